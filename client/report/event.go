@@ -1,0 +1,72 @@
+// Package report holds the plain data with which a client describes itself:
+// the [Event]s of its log and its current [Status]. Both marshal to the JSON
+// that the larchway command prints. Neither names a destination.
+package report
+
+import "time"
+
+// An EventName says what happened. docs/events.md lists each one's fields.
+type EventName string
+
+// Events about one carrier. Each has Carrier, Relay and Kind.
+const (
+	Dial             EventName = "dial"              // a new connection leaves the gate
+	DialFailed       EventName = "dial_failed"       // its handshake failed or timed out
+	CarrierUp        EventName = "carrier_up"        // its handshake with the relay is done
+	CarrierProven    EventName = "carrier_proven"    // it has outlived a freeze allowance
+	CarrierBenched   EventName = "carrier_benched"   // it is late, and its data goes elsewhere
+	CarrierAbandoned EventName = "carrier_abandoned" // it is silent, and nothing relies on it
+	CarrierRevived   EventName = "carrier_revived"   // it delivers again
+	CarrierClosed    EventName = "carrier_closed"    // its socket is closed
+)
+
+// Events about the session and its streams.
+const (
+	SessionStarted EventName = "session_started" // an exit accepted a new session
+	SessionWaiting EventName = "session_waiting" // no carrier delivers
+	SessionResumed EventName = "session_resumed" // one delivers again
+	SessionExpired EventName = "session_expired" // the exit refused a resume as too late
+	SessionLost    EventName = "session_lost"    // no exit holds the session
+	SessionRefused EventName = "session_refused" // an exit turned the account away
+	Failover       EventName = "failover"        // the standby took the session over
+	ExitDraining   EventName = "exit_draining"   // new streams go to another exit
+	StandbyChanged EventName = "standby_changed" // Exit now holds the copy
+	StandbyLost    EventName = "standby_lost"    // no exit holds a copy
+	RelaysUpdated  EventName = "relays_updated"  // the exit sent a newer list of relays
+	FreezeDetected EventName = "freeze_detected" // every connection freezes
+	FreezeEnded    EventName = "freeze_ended"    // one did not
+	StateError     EventName = "state_error"     // the state folder could not be read or written
+	StreamReset    EventName = "stream_reset"    // a stream was cut; has Reset
+)
+
+// An Event is one line of the event log.
+type Event struct {
+	Time time.Time `json:"time"`
+	Name EventName `json:"event"`
+
+	Carrier uint32 `json:"carrier,omitempty"` // counts this client's dials from 1
+	Relay   string `json:"relay,omitempty"`   // the relay's address and port
+	Kind    string `json:"kind,omitempty"`    // "quic" or "tls"
+	Exit    uint16 `json:"exit,omitempty"`    // the exit's node id
+	Epoch   uint64 `json:"epoch,omitempty"`   // rises with each takeover
+	Reason  string `json:"reason,omitempty"`
+
+	*Reset
+}
+
+// Reset holds the fields of a stream_reset event. Offsets count bytes from
+// the start of the stream.
+type Reset struct {
+	// Stream is 0 for a stream that never left the client.
+	Stream uint64 `json:"stream"`
+	// Source is the application's own address, if the stream was given one.
+	Source string `json:"source,omitempty"`
+	// UpConfirmed is how much of the upload the exit had acknowledged.
+	UpConfirmed uint64 `json:"up_confirmed"`
+	// UpDelivered is how much the destination received: exactly if UpExact,
+	// otherwise at least. It is never below UpConfirmed.
+	UpDelivered uint64 `json:"up_delivered"`
+	UpExact     bool   `json:"up_exact"`
+	// DownDelivered is exactly how much of the download the client received.
+	DownDelivered uint64 `json:"down_delivered"`
+}
