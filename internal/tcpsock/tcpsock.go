@@ -1,0 +1,156 @@
+// Package tcpsock makes a cut stream look like a failure on a real TCP socket,
+// and a whole one look whole. Left alone, the kernel blurs the two in three ways:
+//
+//   - It closes a killed process's sockets with FIN. A Conn lingers zero from
+//     the start, so that everything but Close ends in RST.
+//   - A RST discards what is still queued. Drain waits for the queue first.
+//   - It reports a reset only once. If a writer takes the error, the reader sees
+//     EOF, so Read believes an EOF only if a FIN really arrived.
+//
+// The kernel's counters are read on Linux only; see Exact.
+package tcpsock
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// ErrReset is returned in place of an EOF that no FIN caused.
+var ErrReset = errors.New("connection reset by peer")
+
+// Conn is a TCP connection that ends in RST unless Close is called. One
+// goroutine may read, one may write, and any may call the other methods.
+type Conn struct {
+	// Conn is embedded as an interface to hide ReadFrom and WriteTo, through
+	// which io.Copy would bypass the counters.
+	net.Conn
+	tcp *net.TCPConn
+	raw syscall.RawConn
+
+	ackedAtStart uint64 // the kernel counts the SYN of a dialled socket
+	read         atomic.Uint64
+	written      atomic.Uint64
+	writeClosed  atomic.Bool // once set, written is final
+	writeFailed  atomic.Bool
+}
+
+// Wrap takes over tcp, which must not have been read or written yet.
+// On error tcp is closed.
+func Wrap(tcp *net.TCPConn) (*Conn, error) {
+	c := &Conn{Conn: tcp, tcp: tcp}
+	if err := c.init(); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Conn) init() (err error) {
+	if c.raw, err = c.tcp.SyscallConn(); err != nil {
+		return err
+	}
+	if err := c.tcp.SetLinger(0); err != nil {
+		return err
+	}
+	k, err := c.kernelState()
+	c.ackedAtStart = k.acked
+	return err
+}
+
+// state is the kernel's view of a connection. Both counts include a FIN.
+type state struct {
+	acked, received uint64
+	closed          bool // by a reset, a time-out or FINs both ways
+}
+
+// Read returns io.EOF only if the peer sent a FIN.
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.tcp.Read(p)
+	read := c.read.Add(uint64(n))
+	if errors.Is(err, io.EOF) {
+		if k, kerr := c.kernelState(); kerr != nil || k.closed && k.received != read+1 {
+			err = ErrReset
+		}
+	}
+	return n, err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(p []byte) (int, error) {
+	n, err := c.tcp.Write(p)
+	c.written.Add(uint64(n))
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.writeFailed.Store(true)
+	}
+	return n, err
+}
+
+// Written returns how many bytes finished calls to Write gave to the kernel.
+func (c *Conn) Written() uint64 { return c.written.Load() }
+
+// CloseWrite sends a FIN after the queued bytes. No Write may be in progress.
+func (c *Conn) CloseWrite() error {
+	c.writeClosed.Store(true)
+	return c.tcp.CloseWrite()
+}
+
+// Progress says how far the peer's TCP has acknowledged what was written.
+type Progress struct {
+	Acked  uint64 // bytes; it never decreases
+	End    bool   // our FIN was acknowledged too
+	Closed bool   // the connection is over, so Acked and End are final
+}
+
+// Progress asks the kernel. It goes on working after the peer has reset the
+// connection, and fails only after Close or Abort.
+func (c *Conn) Progress() (Progress, error) {
+	k, err := c.kernelState()
+	if err != nil {
+		return Progress{}, err
+	}
+	p := Progress{Acked: k.acked - c.ackedAtStart, Closed: k.closed}
+	if c.writeClosed.Load() && p.Acked > c.Written() {
+		p.Acked, p.End = c.Written(), true
+	}
+	return p, nil
+}
+
+// Drain waits until the peer has acknowledged every byte written, the
+// connection is over or ctx ends, and returns the progress by then. The kernel
+// signals none of this, so it polls.
+func (c *Conn) Drain(ctx context.Context) Progress {
+	var last Progress
+	for wait := time.Millisecond; ; wait = min(2*wait, 100*time.Millisecond) {
+		p, err := c.Progress()
+		if err != nil {
+			return last
+		}
+		if last = p; p.Closed || p.Acked >= c.Written() || ctx.Err() != nil {
+			return p
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+}
+
+// Abort closes the connection with a RST at once. Queued bytes are lost.
+func (c *Conn) Abort() error { return c.tcp.Close() }
+
+// Close ends the connection cleanly: the kernel sends what is queued, then a FIN.
+func (c *Conn) Close() error {
+	return errors.Join(c.tcp.SetLinger(-1), c.tcp.Close())
+}
+
+// SetReadBuffer fixes the kernel's receive buffer, which stops it growing by
+// itself. Linux reserves twice n, and caps n at net.core.rmem_max.
+func (c *Conn) SetReadBuffer(n int) error { return c.tcp.SetReadBuffer(n) }
+
+// SetWriteBuffer is SetReadBuffer for sending; the cap is net.core.wmem_max.
+func (c *Conn) SetWriteBuffer(n int) error { return c.tcp.SetWriteBuffer(n) }

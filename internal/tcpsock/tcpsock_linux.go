@@ -1,0 +1,68 @@
+package tcpsock
+
+import (
+	"errors"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Exact reports whether Progress comes from the peer's acknowledgements.
+const Exact = true
+
+func (c *Conn) kernelState() (k state, err error) {
+	if cerr := c.raw.Control(func(fd uintptr) { k, err = stateOf(fd) }); cerr != nil {
+		return state{}, cerr
+	}
+	return k, err
+}
+
+// stateOf uses TCP_INFO and not SIOCOUTQ, whose answer means something only
+// beside a count of bytes written, and so races with a Write in progress.
+func stateOf(fd uintptr) (state, error) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return state{}, err
+	}
+	return state{acked: info.Bytes_acked, received: info.Bytes_received, closed: info.State == unix.BPF_TCP_CLOSE}, nil
+}
+
+// WaitReadable blocks until Read would not, so that an idle connection needs no
+// buffer. It counts as a read: it obeys the read deadline, and fails on Close.
+func (c *Conn) WaitReadable() error {
+	return c.raw.Read(func(fd uintptr) bool {
+		// Unlike a peek, poll leaves a pending error for Read to report.
+		fds := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		for {
+			if n, err := unix.Poll(fds[:], 0); !errors.Is(err, unix.EINTR) {
+				return n != 0
+			}
+		}
+	})
+}
+
+// WaitClosed blocks until the connection is over, which is how to notice a
+// reset that follows the peer's FIN. It counts as a read, like WaitReadable.
+func (c *Conn) WaitClosed() error {
+	return c.raw.Read(func(fd uintptr) bool {
+		k, err := stateOf(fd)
+		return err != nil || k.closed
+	})
+}
+
+// Prepare sets a socket's buffer sizes before it connects, as a net.Dialer's
+// Control function may. Set later, they come too late for the first window.
+// A size of zero is left to the kernel.
+func Prepare(raw syscall.RawConn, readBuffer, writeBuffer int) error {
+	var err error
+	set := func(fd uintptr, option, n int) {
+		if n > 0 && err == nil {
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, n)
+		}
+	}
+	cerr := raw.Control(func(fd uintptr) {
+		set(fd, unix.SO_RCVBUF, readBuffer)
+		set(fd, unix.SO_SNDBUF, writeBuffer)
+	})
+	return errors.Join(cerr, err)
+}

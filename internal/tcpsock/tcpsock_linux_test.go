@@ -1,0 +1,112 @@
+package tcpsock
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// pair returns a dialled Conn and the plain socket at its other end.
+func pair(t *testing.T) (*Conn, *net.TCPConn) {
+	t.Helper()
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer l.Close()
+	tcp, err := net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr))
+	must(t, err)
+	peer, err := l.AcceptTCP()
+	must(t, err)
+	c, err := Wrap(tcp)
+	must(t, err)
+	t.Cleanup(func() { _ = c.Abort(); peer.Close() })
+	return c, peer
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fill writes until the peer's window and our queue are full.
+func fill(t *testing.T, c *Conn) {
+	t.Helper()
+	must(t, c.SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
+	if _, err := c.Write(make([]byte, 64<<20)); err == nil {
+		t.Fatal("the write never blocked")
+	}
+}
+
+func TestDrainThenAbortDeliversEveryByteAndAReset(t *testing.T) {
+	c, peer := pair(t)
+	fill(t, c)
+	go func() { c.Drain(t.Context()); _ = c.Abort() }()
+	n, err := io.Copy(io.Discard, peer)
+	if uint64(n) != c.Written() || !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("peer read %d of %d bytes, then %v", n, c.Written(), err)
+	}
+}
+
+func TestCloseDeliversEveryByteAndAFIN(t *testing.T) {
+	c, peer := pair(t)
+	fill(t, c)
+	must(t, c.Close())
+	if n, err := io.Copy(io.Discard, peer); uint64(n) != c.Written() || err != nil {
+		t.Fatalf("peer read %d of %d bytes, then %v", n, c.Written(), err)
+	}
+}
+
+func TestResetTakenByTheWriterIsNotEOF(t *testing.T) {
+	c, peer := pair(t)
+	must(t, peer.SetLinger(0))
+	peer.Close()
+	must(t, c.WaitClosed())
+	if _, err := c.Write([]byte("x")); err == nil {
+		t.Fatal("wrote to a reset connection")
+	}
+	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, ErrReset) {
+		t.Fatalf("Read = %v, want ErrReset", err)
+	}
+}
+
+func TestProgressCountsTheFINApart(t *testing.T) {
+	c, peer := pair(t)
+	_, err := c.Write([]byte("hello"))
+	must(t, err)
+	if p := c.Drain(t.Context()); p != (Progress{Acked: 5}) {
+		t.Fatalf("before the FIN: %+v", p)
+	}
+	must(t, c.CloseWrite())
+	_, err = io.ReadAll(peer)
+	must(t, err)
+	peer.Close()
+	must(t, c.WaitReadable())
+	must(t, c.WaitClosed())
+	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("Read = %v, want EOF", err)
+	}
+	if p, _ := c.Progress(); p != (Progress{Acked: 5, End: true, Closed: true}) {
+		t.Fatalf("after the FIN: %+v", p)
+	}
+}
+
+func TestProgressSurvivesAReset(t *testing.T) {
+	c, peer := pair(t)
+	fill(t, c)
+	must(t, c.CloseWrite())
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	before := c.Drain(ctx)
+	peer.Close() // with bytes unread, a RST
+	must(t, c.WaitClosed())
+	p, err := c.Progress()
+	must(t, err)
+	if before.Acked == 0 || p.Acked < before.Acked || p.Acked >= c.Written() || p.End || !p.Closed {
+		t.Fatalf("wrote %d; progress went from %+v to %+v", c.Written(), before, p)
+	}
+}

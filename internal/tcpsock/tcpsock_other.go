@@ -1,0 +1,30 @@
+//go:build !linux
+
+package tcpsock
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Exact reports whether Progress comes from the peer's acknowledgements.
+// On this system a byte counts as acknowledged once the kernel has taken it.
+const Exact = false
+
+func (c *Conn) kernelState() (state, error) {
+	k := state{acked: c.Written(), closed: c.writeFailed.Load()}
+	if c.writeClosed.Load() && !k.closed {
+		k.acked++
+	}
+	return k, nil
+}
+
+// WaitReadable returns at once on this system, and Read does the waiting.
+func (c *Conn) WaitReadable() error { return nil }
+
+// WaitClosed is not supported on this system, where only a Write notices a
+// reset that follows the peer's FIN.
+func (c *Conn) WaitClosed() error { return errors.ErrUnsupported }
+
+// Prepare does nothing on this system; set the sizes on the Conn.
+func Prepare(raw syscall.RawConn, readBuffer, writeBuffer int) error { return nil }
