@@ -1,0 +1,169 @@
+// Package carrier defines the disguised connection between a client and a relay.
+//
+// A carrier is a pipe for small messages and nothing more: it may lose and
+// reorder them, and leaves repair, rate control and judging its health to the
+// session. This package holds what both kinds share. The kinds are in the quic
+// and tls packages, and package endpoint dials and serves either.
+package carrier
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+const (
+	// DialTimeout is how long a handshake may take.
+	DialTimeout = 10 * time.Second
+	// IdleTimeout is how long a relay keeps a carrier on which it hears nothing.
+	// It outlasts a session's five-minute wait, so that a carrier can come back
+	// from an outage without a dial. Carriers send no keep-alives of their own.
+	IdleTimeout = 330 * time.Second
+)
+
+// Errors that callers may want to tell apart. A Dial that runs out of time
+// returns one that matches context.DeadlineExceeded.
+var (
+	// ErrRefused means that the server answered as an ordinary web site.
+	ErrRefused = errors.New("the relay did not accept the secret")
+	// ErrCertificate means that the server is not the relay that was dialled.
+	ErrCertificate = errors.New("the relay's certificate is not the expected one")
+	// ErrClosedByRelay means that the relay ended the carrier.
+	ErrClosedByRelay = errors.New("the relay closed the carrier")
+)
+
+// A Kind is a way of carrying messages.
+type Kind uint8
+
+// The kinds of carrier.
+const (
+	QUIC Kind = iota // HTTP/3 over UDP
+	TLS              // WebSocket over TLS over TCP
+)
+
+func (k Kind) String() string {
+	switch k {
+	case QUIC:
+		return "quic"
+	case TLS:
+		return "tls"
+	}
+	return fmt.Sprintf("kind(%d)", uint8(k))
+}
+
+// MarshalText writes the kind's name.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText reads a kind's name.
+func (k *Kind) UnmarshalText(text []byte) error {
+	for _, known := range []Kind{QUIC, TLS} {
+		if known.String() == string(text) {
+			*k = known
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown carrier kind %q: want quic or tls", text)
+}
+
+// A Secret is what a client must know to use one relay.
+type Secret = [16]byte
+
+// A Target is all that a client needs to open one carrier.
+type Target struct {
+	Addr   netip.AddrPort
+	Kind   Kind
+	Secret Secret
+	// Pin is the relay's public key, as PinOf gives it. With the zero Pin the
+	// certificate is checked against ServerName in the ordinary way.
+	Pin Pin
+	// ServerName goes in the hello and in the request. It is never looked up.
+	ServerName  string
+	Fingerprint Fingerprint
+	Padding     Padding
+}
+
+// Options are the client's own settings for a dial. The zero value works.
+type Options struct {
+	// Control is called on the socket before it is used, as in net.Dialer.
+	Control func(network, address string, c syscall.RawConn) error
+	// LocalAddr, if valid, is the source address.
+	LocalAddr netip.Addr
+	// Answered is called at most once, from any goroutine and before Dial
+	// returns, at the first sign of the peer.
+	Answered func()
+	// Lean leaves the post-quantum key share out of the hello. That saves over
+	// 2 KB where flows freeze after a few, but looks like an older browser.
+	Lean bool
+	// Roots replaces the system's authorities for a Target with no Pin.
+	Roots *x509.CertPool
+}
+
+// A Conn is the client's end of a carrier. It is safe for concurrent use.
+type Conn interface {
+	// Send sends the messages, or drops those for which there is no room. It
+	// does not wait for the network and does not keep msgs.
+	Send(msgs []Message)
+	// Traffic counts what the flow has carried, the handshake included.
+	Traffic() Traffic
+	// LocalAddr is the address that the flow is sent from.
+	LocalAddr() netip.AddrPort
+	// Close ends the carrier without a word to the relay, if its kind allows.
+	// It does not wait for the handler, which may call it.
+	Close() error
+}
+
+// Traffic is a flow's UDP or TCP payload so far. For a tls carrier it leaves
+// out what the kernel resent, and counts reads and writes as packets.
+type Traffic struct {
+	BytesSent, BytesReceived     uint64
+	PacketsSent, PacketsReceived uint64
+}
+
+// A Handler receives what arrives at the client's end of one carrier. Calls
+// come one at a time, may begin just before Dial returns, and never happen if
+// Dial fails.
+type Handler interface {
+	// Received must not keep msgs or their payloads, but may overwrite them.
+	Received(msgs []Message)
+	// Ended is the last call. After Conn.Close, err is net.ErrClosed.
+	Ended(err error)
+}
+
+// An ID names one carrier at a relay. IDs count up from a random start, so one
+// is not used again soon, even across a restart. The low bit is the kind.
+type ID uint32
+
+// Kind returns the carrier's kind.
+func (id ID) Kind() Kind { return Kind(id & 1) }
+
+// An Envelope is a message with the carrier that it came from or goes to.
+type Envelope struct {
+	Carrier ID
+	Message
+}
+
+// A ServerHandler receives what happens at the relay's end of all carriers.
+// Calls come from several goroutines at once, with no lock held, so they may
+// use the Server. Those for one carrier are in order, except that a batch
+// already being delivered can overlap or just follow its Ended.
+type ServerHandler interface {
+	Accepted(id ID)
+	// Received must not keep the batch or its payloads, but may overwrite them.
+	Received(batch []Envelope)
+	Ended(id ID)
+}
+
+// A Server is the relay's end of all carriers. It is safe for concurrent use.
+type Server interface {
+	// Send is like Conn.Send. It drops messages for carriers that are gone.
+	Send(batch []Envelope)
+	// RemoteAddr is where the carrier's newest packet came from.
+	RemoteAddr(id ID) (netip.AddrPort, bool)
+	// Disconnect ends a carrier and tells its client.
+	Disconnect(id ID)
+	// Close ends every carrier, and returns after the last call to the handler.
+	Close() error
+}

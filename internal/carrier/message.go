@@ -1,0 +1,95 @@
+package carrier
+
+import "encoding/binary"
+
+const (
+	// MaxDatagram is the largest UDP payload on a client's link: what a
+	// 1280-byte IPv6 path leaves.
+	MaxDatagram = 1232
+	// MaxPayload is the largest Message.Payload. Larger messages are dropped.
+	MaxPayload = 1204
+	// HeaderSize is what AppendMessage adds to a payload before any padding.
+	HeaderSize = 3
+	// MaxMessage bounds the result of AppendMessage, padding included.
+	MaxMessage = HeaderSize + MaxPayload
+)
+
+// A Type says what a Message is for. Carriers pass on every type from 1 to
+// MaxType without looking at it, and the receiver ignores those it does not know.
+type Type byte
+
+// The message types.
+const (
+	// Data holds a join packet to or from the exit that Message.Exit names.
+	Data Type = 1 + iota
+	// Ping asks the relay for a Pong.
+	Ping
+	// Pong echoes a Ping and adds the address that the relay sees; see AppendPong.
+	Pong
+	// NoExit says that the relay has no live trunk to Message.Exit.
+	NoExit
+	// ExitsQuery asks the relay for a page of signed exit cards.
+	ExitsQuery
+	// Exits answers an ExitsQuery.
+	Exits
+	// Draining says that the relay will stop soon, so the client should move off.
+	Draining
+
+	// Control is a carrier's own signalling, and never reaches a handler.
+	Control Type = 0
+	// MaxType is the highest type that fits the header.
+	MaxType Type = 0x7f
+
+	paddedBit = 0x80
+)
+
+// A Message is the unit that a carrier delivers: whole or not at all, at most
+// once, and not always in order.
+type Message struct {
+	Type    Type
+	Exit    uint16
+	Payload []byte
+}
+
+// Sendable reports whether a carrier accepts m from its user.
+func (m Message) Sendable() bool {
+	return m.Type != Control && m.Type <= MaxType && len(m.Payload) <= MaxPayload
+}
+
+// AppendMessage encodes m with pad bytes of padding, or as many as fit:
+//
+//	padded (1 bit) | type (7 bits) | exit (2) | payload | padding
+//
+// The last byte of the padding, if there is any, is the padding's length.
+func AppendMessage(dst []byte, m Message, pad int) []byte {
+	pad = min(pad, 255, MaxPayload-len(m.Payload))
+	first := byte(m.Type)
+	if pad > 0 {
+		first |= paddedBit
+	}
+	dst = append(dst, first, byte(m.Exit>>8), byte(m.Exit))
+	dst = append(dst, m.Payload...)
+	if pad > 0 {
+		dst = append(dst, zeros[:pad-1]...)
+		dst = append(dst, byte(pad))
+	}
+	return dst
+}
+
+var zeros [255]byte
+
+// ParseMessage undoes AppendMessage. The payload points into b.
+func ParseMessage(b []byte) (m Message, ok bool) {
+	if len(b) < HeaderSize || len(b) > MaxMessage {
+		return Message{}, false
+	}
+	m = Message{Type(b[0] &^ paddedBit), binary.BigEndian.Uint16(b[1:]), b[HeaderSize:]}
+	if b[0]&paddedBit != 0 {
+		pad := int(b[len(b)-1])
+		if pad == 0 || pad > len(m.Payload) {
+			return Message{}, false
+		}
+		m.Payload = m.Payload[:len(m.Payload)-pad]
+	}
+	return m, true
+}

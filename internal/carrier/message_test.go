@@ -1,0 +1,39 @@
+package carrier
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+)
+
+func FuzzMessage(f *testing.F) {
+	f.Add([]byte{1, 0, 2, 'x'}, 0)
+	f.Add([]byte{0x81, 0, 2, 'x', 0, 2}, 300)
+	f.Add([]byte{0x81, 0, 2}, 1)
+	f.Add(make([]byte, MaxMessage-1), 9)
+	f.Fuzz(func(t *testing.T, b []byte, pad int) {
+		m, ok := ParseMessage(b)
+		if !ok {
+			return
+		}
+		again, ok := ParseMessage(AppendMessage(nil, m, pad))
+		if !ok || again.Type != m.Type || again.Exit != m.Exit || !bytes.Equal(again.Payload, m.Payload) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, ok)
+		}
+	})
+}
+
+func FuzzPong(f *testing.F) {
+	f.Add([]byte("ping"))
+	f.Add([]byte{6, 1, 2, 3, 4, 0, 80})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		ParsePong(b)
+		for _, s := range []string{"192.0.2.1:5", "[2001:db8::1]:443"} {
+			want := netip.MustParseAddrPort(s)
+			ping, source, ok := ParsePong(AppendPong(nil, b, want))
+			if !ok || source != want || !bytes.Equal(ping, b) {
+				t.Fatalf("got %q from %v, %v", ping, source, ok)
+			}
+		}
+	})
+}
