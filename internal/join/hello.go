@@ -1,0 +1,132 @@
+package join
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// Version is the version of the messages inside the handshake, and of
+// everything that the join then carries.
+const Version = 1
+
+// MaxToken is the longest account token that a Hello carries.
+const MaxToken = 512
+
+var (
+	// ErrMalformed reports a message that does not parse.
+	ErrMalformed = errors.New("join: malformed message")
+	// ErrVersion reports an authentic message of another version.
+	ErrVersion = errors.New("join: the peer speaks another protocol version")
+)
+
+// SessionID names a session. It is secret: whoever knows it can join.
+type SessionID [16]byte
+
+// NewSessionID returns a random id.
+func NewSessionID() (id SessionID) {
+	rand.Read(id[:])
+	return id
+}
+
+// Score ranks an exit as a session's standby: the highest is the first choice.
+// Both ends use it, so a client that has lost track looks in the right places.
+func Score(session SessionID, exit uint16) uint64 {
+	var in [len(session) + 2]byte
+	binary.BigEndian.PutUint16(in[copy(in[:], session[:]):], exit)
+	sum := sha256.Sum256(in[:])
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Ticket is an exit's reminder to itself of which run of its process accepted
+// an epoch, and when. The client hands it back unchanged.
+type Ticket struct {
+	Boot   uint64
+	Issued uint64
+}
+
+// Intent is what a Hello asks for.
+type Intent uint8
+
+// The intents. See the package comment for when each is sent.
+const (
+	Start Intent = iota
+	Resume
+	Takeover
+	Ask
+)
+
+// Hello is the client's half of the handshake.
+type Hello struct {
+	Intent  Intent
+	Session SessionID
+	Token   []byte // the signed account
+
+	// Epoch and Generation are the client's present ones: zero for Start, and
+	// those it is leaving for Takeover.
+	Epoch      uint32
+	Generation uint32
+	Primary    uint16 // Ask and Takeover: the exit that serves Epoch
+	Ticket     Ticket // Resume: from the epoch's first Welcome
+
+	Path        uint32 // the session core's name for this join
+	Ordered     bool   // the carrier is a byte stream
+	Urgent      bool   // the session has no delivering carrier
+	FirstStream uint64 // the first stream id of the epoch being joined
+	FinalsFrom  uint64 // list no stream below this id
+}
+
+// JoinEpoch returns the epoch to which an accepted Hello's join belongs.
+func (h *Hello) JoinEpoch() uint32 {
+	if h.Intent == Resume {
+		return h.Epoch
+	}
+	return h.Epoch + 1
+}
+
+func (h *Hello) marshal() ([]byte, error) {
+	if len(h.Token) > MaxToken {
+		return nil, errors.New("join: account token too long")
+	}
+	var b cryptobyte.Builder
+	b.AddUint8(Version)
+	b.AddUint8(uint8(h.Intent))
+	b.AddUint8(packFlags(h.Ordered, h.Urgent))
+	b.AddBytes(h.Session[:])
+	b.AddUint32(h.Epoch)
+	b.AddUint32(h.Generation)
+	b.AddUint16(h.Primary)
+	b.AddUint64(h.Ticket.Boot)
+	b.AddUint64(h.Ticket.Issued)
+	b.AddUint32(h.Path)
+	b.AddUint64(h.FirstStream)
+	b.AddUint64(h.FinalsFrom)
+	addField(&b, h.Token)
+	return b.Bytes()
+}
+
+// parseHello ignores what follows the last field: padding today, and room for
+// additions that need no new version.
+func parseHello(p []byte) (Hello, error) {
+	var (
+		h     Hello
+		flags uint8
+	)
+	s, err := afterVersion(p)
+	if err != nil {
+		return h, err
+	}
+	ok := s.ReadUint8((*uint8)(&h.Intent)) && s.ReadUint8(&flags) && s.CopyBytes(h.Session[:]) &&
+		s.ReadUint32(&h.Epoch) && s.ReadUint32(&h.Generation) && s.ReadUint16(&h.Primary) &&
+		s.ReadUint64(&h.Ticket.Boot) && s.ReadUint64(&h.Ticket.Issued) &&
+		s.ReadUint32(&h.Path) && s.ReadUint64(&h.FirstStream) && s.ReadUint64(&h.FinalsFrom) &&
+		readField(&s, &h.Token)
+	if !ok || h.Intent > Ask || len(h.Token) > MaxToken || h.JoinEpoch() == 0 || h.Intent == Start && h.Epoch != 0 {
+		return Hello{}, ErrMalformed
+	}
+	unpackFlags(flags, &h.Ordered, &h.Urgent)
+	return h, nil
+}

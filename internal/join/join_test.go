@@ -1,0 +1,183 @@
+package join
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/flynn/noise"
+)
+
+func newStatic(t testing.TB) *StaticKey {
+	pair, err := noise.DH25519.GenerateKeypair(rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &StaticKey{Private: [32]byte(pair.Private), Public: [32]byte(pair.Public)}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var sample = Hello{
+	Intent: Takeover, Session: SessionID{1, 2, 3, 4, 5, 6, 7, 8}, Token: []byte("account token"),
+	Epoch: 3, Generation: 4, Primary: 5, Ticket: Ticket{6, 7},
+	Path: 8, Urgent: true, FirstStream: 9, FinalsFrom: 10,
+}
+
+// shake runs one handshake and returns what the client learnt and both ends' keys.
+func shake(t testing.TB, key *StaticKey, answer Welcome) (got Welcome, client, exit *Keys) {
+	t.Helper()
+	i := must(Initiate(key.Public, 17, sample))
+	r := must(Receive(key, i.Packet()))
+	if !reflect.DeepEqual(r.Hello, sample) {
+		t.Fatalf("Hello = %+v, want %+v", r.Hello, sample)
+	}
+	packet, exit, err := r.Answer(answer)
+	if err != nil || len(packet) > MaxPacket {
+		t.Fatalf("Answer: %d bytes, %v", len(packet), err)
+	}
+	forged := bytes.Clone(packet)
+	forged[9]++
+	if _, _, err := i.Finish(forged); err == nil {
+		t.Fatal("a forged Welcome opened")
+	}
+	got, client, err = i.Finish(packet)
+	if err != nil {
+		t.Fatalf("the true Welcome after a forged one: %v", err)
+	}
+	return got, client, exit
+}
+
+func TestDataFlowsBothWaysOnce(t *testing.T) {
+	_, client, exit := shake(t, newStatic(t), Welcome{})
+	for _, ends := range [][2]*Keys{{client, exit}, {exit, client}} {
+		buf := make([]byte, MaxPacket)
+		n := copy(buf[HeaderSize:], "in place")
+		packet := ends[0].Seal(buf[:0], 41, buf[HeaderSize:][:n])
+		if _, _, err := ends[0].Open(nil, packet); err == nil {
+			t.Error("a reflected packet opened")
+		}
+		p, number, err := ends[1].Open(nil, packet)
+		if string(p) != "in place" || number != 41 || err != nil {
+			t.Errorf("Open = %q, %d, %v", p, number, err)
+		}
+		if _, _, err := ends[1].Open(nil, packet); err == nil {
+			t.Error("a repeated packet opened")
+		}
+	}
+}
+
+func TestRefusalHasNoKeys(t *testing.T) {
+	want := Welcome{Verdict: Elsewhere, Wait: time.Second, Card: []byte("card"), Reason: "full", HasCopy: true}
+	got, client, exit := shake(t, newStatic(t), want)
+	if !reflect.DeepEqual(got, want) || client != nil || exit != nil {
+		t.Errorf("got %+v with keys %v, %v", got, client, exit)
+	}
+}
+
+func TestReplayedHelloGetsOtherKeys(t *testing.T) {
+	key := newStatic(t)
+	i := must(Initiate(key.Public, 0, sample))
+	first, _, _ := must(Receive(key, i.Packet())).Answer(Welcome{})
+	_, replayed, _ := must(Receive(key, i.Packet())).Answer(Welcome{})
+	_, client, _ := i.Finish(first)
+	if _, _, err := replayed.Open(nil, client.Seal(nil, 0, []byte("x"))); err == nil {
+		t.Error("recorded Data opened under a replayed Hello")
+	}
+}
+
+func TestHelloNeedsTheRightKeyAndSlot(t *testing.T) {
+	key := newStatic(t)
+	packet := must(Initiate(key.Public, 1, sample)).Packet()
+	if _, err := Receive(newStatic(t), packet); err == nil {
+		t.Error("another exit opened the Hello")
+	}
+	packet[0]++
+	if _, err := Receive(key, packet); err == nil {
+		t.Error("the Hello opened in another slot")
+	}
+}
+
+func TestJoinsShareNoVisibleBytes(t *testing.T) {
+	key := newStatic(t)
+	a, b := must(Initiate(key.Public, 0, sample)).Packet(), must(Initiate(key.Public, 0, sample)).Packet()
+	for i := 0; i+6 <= len(a); i++ {
+		if bytes.Contains(b, a[i:i+6]) {
+			t.Fatalf("both Hellos contain %x", a[i:i+6])
+		}
+	}
+}
+
+func TestFinalsArePaged(t *testing.T) {
+	key := newStatic(t)
+	var all, got []Final
+	for i := range uint64(512) {
+		all = append(all, Final{Stream: 1 + i<<20, Delivered: i << 40, Exact: i%2 == 0, End: i%3 == 0})
+	}
+	for more := true; more; {
+		w, _, _ := shake(t, key, Welcome{Verdict: Expired, Finals: all[len(got):]})
+		got, more = append(got, w.Finals...), w.More
+	}
+	if !slices.Equal(got, all) {
+		t.Errorf("got %d finals, want the same %d", len(got), len(all))
+	}
+}
+
+func TestOtherVersion(t *testing.T) {
+	if _, err := parseWelcome([]byte{Version + 1}); !errors.Is(err, ErrVersion) {
+		t.Errorf("err = %v", err)
+	}
+}
+
+func TestRelayPagesOfTwoListsDoNotMix(t *testing.T) {
+	old, list := bytes.Repeat([]byte{1}, 2500), bytes.Repeat([]byte{2}, 2500)
+	var a RelayAssembler
+	a.Add(NoteRelays, must(SplitRelays(1, old))[0])
+	for i, page := range slices.Backward(must(SplitRelays(2, list))) {
+		got := a.Add(NoteRelays+i, page)
+		if i > 0 && got != nil || i == 0 && !bytes.Equal(got, list) {
+			t.Errorf("after page %d: %d bytes", i, len(got))
+		}
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add(must(sample.marshal()))
+	f.Add(must((&Welcome{Finals: []Final{{Stream: 1, Delivered: 300}}}).marshal(1000)))
+	f.Add(Standby{Generation: 1, Card: []byte("card")}.Marshal())
+	key := newStatic(f)
+	f.Fuzz(func(t *testing.T, p []byte) {
+		if h, err := parseHello(p); err == nil && !reflect.DeepEqual(must(parseHello(must(h.marshal()))), h) {
+			t.Errorf("Hello %+v changed", h)
+		}
+		if n, err := ParseStandby(p); err == nil && !reflect.DeepEqual(must(ParseStandby(n.Marshal())), n) {
+			t.Errorf("Standby %+v changed", n)
+		}
+		if n, err := ParseDrain(p); err == nil && !bytes.Equal(n.Marshal(), p) {
+			t.Errorf("Drain %+v changed", n)
+		}
+		_, _ = parseWelcome(p)
+		_, _ = ParseNumber(p)
+		_, _ = Receive(key, p)
+		new(RelayAssembler).Add(NoteRelays, p)
+	})
+}
+
+func BenchmarkExitHandshake(b *testing.B) {
+	key := newStatic(b)
+	packet := must(Initiate(key.Public, 0, sample)).Packet()
+	for b.Loop() {
+		if _, _, err := must(Receive(key, packet)).Answer(Welcome{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package join
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// The kinds of session note. They are untyped so that they convert to the
+// session core's type. A receiver ignores kinds that it does not know.
+const (
+	NoteStandby    = 0 // exit to client: a Standby
+	NoteEcho       = 1 // client to exit: a Number, the newest generation it knows
+	NoteDrain      = 2 // exit to client: a Drain
+	NoteRevoked    = 3 // exit to client: the reason, as text
+	NoteGoodbye    = 4 // client to exit, any body: end the session now
+	NoteHaveRelays = 5 // client to exit: a Number, the digest of its relay list; invites a newer one
+	NoteReports    = 6 // client to exit: how its relays behaved, in the fleet's encoding
+
+	// NoteRelays is the first of RelayPages kinds, exit to client, that
+	// together carry one signed relay list. See SplitRelays.
+	NoteRelays = 8
+	RelayPages = 8
+)
+
+// maxNote is the session core's limit on a note's body.
+const maxNote = 1000
+
+// Number encodes the body of NoteEcho or NoteHaveRelays.
+func Number(n uint64) []byte { return binary.AppendUvarint(nil, n) }
+
+// ParseNumber is the inverse of Number.
+func ParseNumber(p []byte) (n uint64, err error) {
+	if !readUvarint((*cryptobyte.String)(&p), &n) {
+		return 0, ErrMalformed
+	}
+	return n, nil
+}
+
+// Standby announces which exit holds the session's copy.
+type Standby struct {
+	Generation uint32 // 0 if the epoch has had no standby yet
+	Card       []byte // that generation's exit; empty for generation 0
+	// Missing says that no standby can be had just now, so nothing is being
+	// confirmed. The one named is still the best place to try a takeover.
+	Missing bool
+}
+
+// Marshal returns the note's body.
+func (n Standby) Marshal() []byte {
+	p := binary.BigEndian.AppendUint32(nil, n.Generation)
+	return append(append(p, packFlags(n.Missing)), n.Card...)
+}
+
+// ParseStandby decodes a NoteStandby. Card points into p.
+func ParseStandby(p []byte) (n Standby, err error) {
+	var flags uint8
+	s := cryptobyte.String(p)
+	if !s.ReadUint32(&n.Generation) || !s.ReadUint8(&flags) {
+		return Standby{}, ErrMalformed
+	}
+	unpackFlags(flags, &n.Missing)
+	n.Card = s
+	return n, nil
+}
+
+// Drain announces that the exit is shutting down.
+type Drain struct {
+	Within time.Duration // streams still open after this long are reset
+	Card   []byte        // an exit to go to, or empty
+}
+
+// Marshal returns the note's body.
+func (n Drain) Marshal() []byte {
+	var b cryptobyte.Builder
+	addDuration(&b, n.Within)
+	return append(b.BytesOrPanic(), n.Card...)
+}
+
+// ParseDrain decodes a NoteDrain. Card points into p.
+func ParseDrain(p []byte) (n Drain, err error) {
+	s := cryptobyte.String(p)
+	if !readDuration(&s, &n.Within) {
+		return Drain{}, ErrMalformed
+	}
+	n.Card = s
+	return n, nil
+}
+
+// pageHeader is the list's digest and its number of pages.
+const pageHeader = 8 + 1
+
+// SplitRelays cuts a signed relay list into note bodies; the i-th is sent as
+// kind NoteRelays+i. The digest keeps pages of different lists apart.
+func SplitRelays(digest uint64, list []byte) ([][]byte, error) {
+	pages := slices.Collect(slices.Chunk(list, maxNote-pageHeader))
+	if len(pages) > RelayPages {
+		return nil, errors.New("join: relay list too long")
+	}
+	for i, chunk := range pages {
+		header := append(binary.BigEndian.AppendUint64(nil, digest), byte(len(pages)))
+		pages[i] = append(header, chunk...)
+	}
+	return pages, nil
+}
+
+// RelayAssembler puts a relay list together again. The zero value is ready.
+type RelayAssembler struct {
+	pages [RelayPages][]byte
+}
+
+// Add takes a note of any kind, and keeps body. It returns the list if this
+// note completed it, and otherwise nil.
+func (a *RelayAssembler) Add(kind int, body []byte) []byte {
+	i := kind - NoteRelays
+	if i < 0 || i >= RelayPages || len(body) <= pageHeader {
+		return nil
+	}
+	header, count := body[:pageHeader], int(body[pageHeader-1])
+	if i >= count || count > RelayPages {
+		return nil
+	}
+	a.pages[i] = body
+	var list []byte
+	for _, page := range a.pages[:count] {
+		chunk, same := bytes.CutPrefix(page, header)
+		if !same {
+			return nil
+		}
+		list = append(list, chunk...)
+	}
+	return list
+}

@@ -1,0 +1,107 @@
+package join
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// Silence is how long an exit goes without hearing a peer before it counts
+// that peer as dead.
+const Silence = 1500 * time.Millisecond
+
+// Verdict is the exit's answer to a Hello.
+type Verdict uint8
+
+// The verdicts. Only Accepted comes with keys.
+const (
+	Accepted   Verdict = iota // Ticket; for Takeover also Finals and More
+	RetryAfter                // Wait: overloaded or still starting; the session's clock stops meanwhile
+	Elsewhere                 // Reason; Card of an exit to try, or none if the client should choose
+	NotHere                   // no session and no recent enough copy
+	Expired                   // Finals and More
+	Revoked                   // Reason: the account is finished, at every exit
+	Refused                   // Reason: a bad or lapsed account, its session limit, or another version
+	Stale                     // the session has moved on to a later epoch
+	Answer                    // to Ask: PrimaryAlive and HasCopy
+)
+
+var verdictNames = [...]string{
+	"accepted", "retry_after", "elsewhere", "not_here", "expired", "revoked", "refused", "stale", "answer",
+}
+
+func (v Verdict) String() string {
+	if int(v) < len(verdictNames) {
+		return verdictNames[v]
+	}
+	return fmt.Sprintf("verdict(%d)", uint8(v))
+}
+
+// Welcome is the exit's half of the handshake.
+type Welcome struct {
+	Verdict Verdict
+	Ticket  Ticket
+	Wait    time.Duration
+	Card    []byte // a signed exit card
+	Reason  string // for the user
+
+	PrimaryAlive bool // the exit has heard Hello.Primary within Silence
+	HasCopy      bool // it would answer a Takeover with Accepted or Expired
+
+	// Finals are in rising order of stream. The exit may list any number; those
+	// that do not fit in the packet are left out, and More is set.
+	Finals []Final
+	More   bool
+}
+
+// marshal encodes w in at most room bytes.
+func (w *Welcome) marshal(room int) ([]byte, error) {
+	const fixed = 3 + 16 + 4 + 3*2
+	room -= fixed + len(w.Card) + len(w.Reason)
+	if room < maxFinal {
+		return nil, errors.New("join: card and reason too long for a Welcome")
+	}
+	var page []byte
+	rest := w.Finals
+	for ; len(rest) > 0 && len(page)+maxFinal <= room; rest = rest[1:] {
+		page = AppendFinal(page, rest[0])
+	}
+
+	var b cryptobyte.Builder
+	b.AddUint8(Version)
+	b.AddUint8(uint8(w.Verdict))
+	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0))
+	b.AddUint64(w.Ticket.Boot)
+	b.AddUint64(w.Ticket.Issued)
+	addDuration(&b, w.Wait)
+	addField(&b, w.Card)
+	addField(&b, []byte(w.Reason))
+	addField(&b, page)
+	return b.Bytes()
+}
+
+func parseWelcome(p []byte) (Welcome, error) {
+	var (
+		w            Welcome
+		flags        uint8
+		reason, page []byte
+	)
+	s, err := afterVersion(p)
+	if err != nil {
+		return w, err
+	}
+	ok := s.ReadUint8((*uint8)(&w.Verdict)) && s.ReadUint8(&flags) &&
+		s.ReadUint64(&w.Ticket.Boot) && s.ReadUint64(&w.Ticket.Issued) && readDuration(&s, &w.Wait) &&
+		readField(&s, &w.Card) && readField(&s, &reason) && readField(&s, &page)
+	if !ok || w.Verdict > Answer {
+		return Welcome{}, ErrMalformed
+	}
+	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More)
+	w.Reason = string(reason)
+	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {
+		return Welcome{}, ErrMalformed
+	}
+	return w, nil
+}
