@@ -1,0 +1,249 @@
+package middlebox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+)
+
+type blackout struct {
+	fault Fault
+	until time.Time
+}
+
+// Apply does a fault now, and returns how many flows it touched, or for a
+// blackout how many subscribers.
+func (e *Engine) Apply(now time.Time, f Fault) (int, error) {
+	if _, err := ParseFault(f.String()); err != nil {
+		return 0, err
+	}
+	e.Advance(now)
+	defer e.schedule()
+	return e.apply(now, f)
+}
+
+func (e *Engine) apply(now time.Time, f Fault) (int, error) {
+	r, err := e.findRelay(now, f.Relay)
+	if err != nil {
+		return 0, err
+	}
+	until := forever
+	if f.For > 0 {
+		until = now.Add(f.For)
+	}
+	if f.Kind == FaultRebind || f.Kind == FaultMove {
+		return e.readdress(now, f)
+	}
+	e.emit(now, Event{Event: EventFault, Detail: f.String()})
+	switch f.Kind {
+	case FaultSet:
+		return 0, e.set(now, f.Settings)
+	case FaultBurn:
+		return e.burn(now, r, until), nil
+	case FaultBlackout:
+		e.blackouts = slices.DeleteFunc(e.blackouts, func(b blackout) bool { return b.until.Before(now) })
+		e.blackouts = append(e.blackouts, blackout{f, until})
+		n := 0
+		for _, s := range e.subscriberList {
+			if f.selectsSubscriber(s) {
+				e.blackOut(now, s, f.Dir, until)
+				n++
+			}
+		}
+		return n, nil
+	case FaultClear:
+		e.clear(now, f, r)
+	}
+	flows := e.selectFlows(f, r)
+	for _, fl := range flows {
+		e.applyToFlow(now, f, fl, until)
+	}
+	return len(flows), nil
+}
+
+func (e *Engine) applyToFlow(now time.Time, f Fault, fl *flow, until time.Time) {
+	switch f.Kind {
+	case FaultFreeze:
+		e.freeze(now, fl, f.Dir, until, "fault")
+	case FaultHold:
+		if !fl.held.active(now) {
+			fl.heldPackets = 0
+		}
+		fl.held.set(f.Dir, until)
+		e.emit(now, fl.event(EventFlowHeld).lasting(f.Dir, until))
+	case FaultThrottle:
+		fl.throttled.set(f.Dir, until)
+		fl.throttleRate = f.Rate
+		e.emit(now, fl.event(EventFlowThrottled).lasting(f.Dir, until))
+	case FaultReset:
+		fl.reset = true
+		e.emit(now, fl.event(EventFlowReset))
+	case FaultClear:
+		if fl.frozen.active(now) || fl.throttled.active(now) {
+			fl.frozen, fl.throttled = span{}, span{}
+			e.emit(now, fl.event(EventFlowCleared))
+		}
+	}
+}
+
+func (e *Engine) set(now time.Time, settings string) error {
+	period := e.policy.BurnEvery
+	if err := e.policy.Set(settings); err != nil {
+		return err
+	}
+	if e.policy.BurnEvery != period {
+		e.lastBurn = now
+	}
+	for _, r := range e.relayList {
+		e.configure(r)
+	}
+	return nil
+}
+
+func (e *Engine) freeze(now time.Time, f *flow, dirs Dirs, until time.Time, cause string) {
+	f.frozen.set(dirs, until)
+	ev := f.event(EventFlowFrozen).lasting(dirs, until)
+	ev.Cause = cause
+	e.emit(now, ev)
+}
+
+func (e *Engine) burn(now time.Time, r *relay, until time.Time) int {
+	r.burned = until
+	e.emit(now, Event{Event: EventBurn, Relay: r.addr}.lasting(Both, until))
+	flows := e.selectFlows(Fault{}, r)
+	for _, f := range flows {
+		e.emit(now, f.event(EventFlowBurned).lasting(Both, until))
+	}
+	return len(flows)
+}
+
+func (e *Engine) blackOut(now time.Time, s *subscriber, dirs Dirs, until time.Time) {
+	s.blackout.set(dirs, until)
+	e.emit(now, Event{Event: EventBlackout, Subscriber: s.id}.lasting(dirs, until))
+}
+
+// clear lifts the burns and blackouts that lie wholly within f's selection.
+func (e *Engine) clear(now time.Time, f Fault, only *relay) {
+	if f.Flow != "" || f.Proto != "" {
+		return
+	}
+	everyone := !f.Subscriber.IsValid() && f.Share == 0
+	for _, r := range e.relayList {
+		if everyone && (only == nil || only == r) && now.Before(r.burned) {
+			r.burned = time.Time{}
+			e.emit(now, Event{Event: EventBurnCleared, Relay: r.addr})
+		}
+	}
+	if only != nil {
+		return
+	}
+	e.blackouts = slices.DeleteFunc(e.blackouts, func(b blackout) bool {
+		return everyone || b.fault.Subscriber == f.Subscriber && b.fault.Share == f.Share
+	})
+	for _, s := range e.subscriberList {
+		if f.selectsSubscriber(s) && s.blackout.active(now) {
+			s.blackout = span{}
+			e.emit(now, Event{Event: EventBlackoutCleared, Subscriber: s.id})
+		}
+	}
+}
+
+// readdress gives a subscriber a new address and ends its flows. It stays the
+// same subscriber, with the same count of connections.
+func (e *Engine) readdress(now time.Time, f Fault) (int, error) {
+	s := e.subscribers[f.Subscriber]
+	switch {
+	case f.Subscriber.IsValid() && s == nil:
+		s = e.subscriber(now, f.Subscriber)
+	case s == nil && len(e.subscriberList) == 1:
+		s = e.subscriberList[0]
+	case s == nil:
+		return 0, fmt.Errorf("%s needs subscriber=, as there are %d", f.Kind, len(e.subscriberList))
+	}
+	if other := e.subscribers[f.To]; other != nil && other != s {
+		return 0, fmt.Errorf("%s belongs to subscriber %s", f.To, other.id)
+	}
+	if f.To.Is4() != s.id.Is4() {
+		return 0, fmt.Errorf("%s and %s are of different address families", f.To, s.id)
+	}
+	e.emit(now, Event{Event: EventFault, Subscriber: s.id, Detail: f.String()})
+	e.subscribers[f.To] = s
+	s.public = f.To
+	if f.Kind == FaultMove {
+		s.addr = f.To
+	}
+	flows := e.flowsWhere(func(fl *flow) bool { return fl.sub == s })
+	for _, fl := range flows {
+		e.forget(now, fl, string(f.Kind))
+	}
+	return len(flows), nil
+}
+
+// Inside returns the address of the subscriber whom relays see as public.
+func (e *Engine) Inside(public netip.Addr) (netip.Addr, bool) {
+	if s := e.subscribers[public]; s != nil && s.public == public {
+		return s.addr, true
+	}
+	return netip.Addr{}, false
+}
+
+func (f *Fault) selectsSubscriber(s *subscriber) bool {
+	return (!f.Subscriber.IsValid() || f.Subscriber == s.id || f.Subscriber == s.addr) &&
+		(f.Share == 0 || s.draw < f.Share)
+}
+
+// selectFlows returns the open flows that f selects, of relay r unless it is nil.
+func (e *Engine) selectFlows(f Fault, r *relay) []*flow {
+	id, err := strconv.ParseUint(f.Flow, 10, 64)
+	byID := err == nil
+	flows := e.flowsWhere(func(fl *flow) bool {
+		return !fl.ended && f.selectsSubscriber(fl.sub) && (r == nil || fl.relay == r) &&
+			(f.Proto == "" || fl.key.Proto == f.Proto) && (!byID || fl.id == id)
+	})
+	if f.Flow == Busiest && len(flows) > 0 {
+		return []*flow{slices.MaxFunc(flows, func(a, b *flow) int { return cmp.Compare(a.recent, b.recent) })}
+	}
+	return flows
+}
+
+// findRelay returns nil for an empty name.
+func (e *Engine) findRelay(now time.Time, name string) (*relay, error) {
+	if name == "" {
+		return nil, nil
+	}
+	if name == Busiest {
+		if r := e.busiestRelay(now); r != nil {
+			return r, nil
+		}
+		return nil, errNoBusiest
+	}
+	if addr, err := netip.ParseAddrPort(name); err == nil {
+		return e.relay(addr), nil
+	}
+	for _, r := range e.relayList {
+		if strconv.Itoa(r.position) == name {
+			return r, nil
+		}
+	}
+	return nil, fmt.Errorf("there is no relay number %s", name)
+}
+
+var errNoBusiest = errors.New("no unburned relay has carried anything")
+
+// busiestRelay goes by recent traffic, and on an idle network by all traffic.
+func (e *Engine) busiestRelay(now time.Time) *relay {
+	var best *relay
+	for _, r := range e.relayList {
+		if r.bytes == 0 || now.Before(r.burned) {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(r.recent, best.recent), cmp.Compare(r.bytes, best.bytes)) > 0 {
+			best = r
+		}
+	}
+	return best
+}

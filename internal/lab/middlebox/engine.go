@@ -1,0 +1,260 @@
+package middlebox
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+)
+
+const (
+	sweepEvery    = time.Second
+	tcpIdle       = 30 * time.Minute
+	tcpLinger     = 2 * time.Minute // how long a closed TCP flow still carries packets
+	throttleDepth = 2 * time.Second // long, since late duplicates are the point of a throttle
+	maxHeld       = 8192            // packets of one held flow
+)
+
+// Config is what an [Engine] starts from.
+type Config struct {
+	Policy Policy
+	Seed   uint64
+	// Relays are the destinations known in advance. Exactly Policy.Freeze of
+	// them freeze; any other destination does so with that probability.
+	Relays []netip.AddrPort
+	// Log, if set, is given every event. It must not call the engine.
+	Log func(Event)
+}
+
+// An Engine decides the fate of packets. The same seed and the same calls give
+// the same results. Times passed to it must not decrease, and it is not safe
+// for concurrent use.
+type Engine struct {
+	policy Policy
+	seed   uint64
+	rng    *rand.Rand
+	log    func(Event)
+
+	flows          map[FlowKey]*flow
+	relays         map[netip.AddrPort]*relay
+	relayList      []*relay
+	subscribers    map[netip.Addr]*subscriber // by every address that each has had
+	subscriberList []*subscriber
+	newestLink     *link
+	blackouts      []blackout // kept for subscribers that have yet to appear
+
+	// The clock starts with the first flow, so that the time a network takes
+	// to start does not shift its faults.
+	began     time.Time
+	nextSweep time.Time
+	lastBurn  time.Time
+	script    []Step    // those still to come
+	due       time.Time // the earliest of the three above; zero until began is set
+
+	flowCount uint64
+	traffic   [2]Traffic
+}
+
+// New returns an engine with no flows.
+func New(c Config) *Engine {
+	e := &Engine{
+		policy:      c.Policy,
+		seed:        c.Seed,
+		rng:         rand.New(rand.NewPCG(c.Seed, 0)),
+		log:         c.Log,
+		flows:       make(map[FlowKey]*flow),
+		relays:      make(map[netip.AddrPort]*relay),
+		subscribers: make(map[netip.Addr]*subscriber),
+		script:      c.Policy.Script,
+	}
+	for d := range e.traffic {
+		e.traffic[d].Dropped = make(map[Cause]Count)
+	}
+	e.addKnownRelays(c.Relays)
+	return e
+}
+
+// Handle decides what becomes of a packet that arrives now.
+func (e *Engine) Handle(now time.Time, p Packet) Verdict {
+	if e.began.IsZero() && p.Dir == Up {
+		e.start(now)
+	}
+	e.Advance(now)
+	v := e.judge(now, &p)
+
+	t := &e.traffic[p.Dir]
+	switch {
+	case v.Action == Deliver:
+		t.Offered.add(p.Size)
+		t.Delivered.add(p.Size)
+	case !p.Reliable: // which is only made to wait, and will be back
+		t.Offered.add(p.Size)
+		dropped := t.Dropped[v.Cause]
+		dropped.add(p.Size)
+		t.Dropped[v.Cause] = dropped
+	}
+	return v
+}
+
+func (e *Engine) judge(now time.Time, p *Packet) Verdict {
+	f := e.track(now, p)
+	if cause := e.censor(now, f, p); cause != "" {
+		if p.Flow.Proto == TCP && !p.RST && (cause == CauseReset || cause == CauseNoFlow) {
+			return Verdict{Action: Reset, Cause: cause}
+		}
+		return Verdict{Cause: cause}
+	}
+	out, cause := e.shape(now, f, p)
+	if cause != "" {
+		return Verdict{Cause: cause}
+	}
+	at := e.arrival(now, out, f, p)
+	e.charge(now, f, p)
+	return Verdict{Action: Deliver, At: at, Source: f.sub.public}
+}
+
+// censor returns why the packet may not pass, if it may not. f may be nil.
+func (e *Engine) censor(now time.Time, f *flow, p *Packet) Cause {
+	var s *subscriber
+	var r *relay
+	if f != nil {
+		s, r = f.sub, f.relay
+	} else {
+		s, r = e.subscribers[p.Flow.Client.Addr()], e.relays[p.Flow.Relay]
+	}
+	switch {
+	case s != nil && (s.blackout.covers(now, p.Dir) || s.addr != p.Flow.Client.Addr()):
+		return CauseBlackout
+	case r != nil && now.Before(r.burned):
+		return CauseBurned
+	case p.Flow.Proto == UDP && e.policy.BlockUDP:
+		return CauseBlocked
+	case f == nil:
+		return CauseNoFlow
+	case f.reset:
+		return CauseReset
+	case f.frozen.covers(now, p.Dir):
+		return CauseFrozen
+	}
+	return ""
+}
+
+// shape returns when the packet leaves the bottleneck, or why it never does.
+func (e *Engine) shape(now time.Time, f *flow, p *Packet) (time.Time, Cause) {
+	pol, d, link := &e.policy, p.Dir, f.sub.link
+	if p.Size > pol.MTU && !p.Reliable {
+		return now, CauseMTU
+	}
+	if f.held.covers(now, d) && f.heldPackets >= maxHeld {
+		return now, CauseQueue
+	}
+	if !link.policer[d].admit(now, p.Size, pol.Police[d], pol.PoliceBurst) {
+		return now, CausePolicer
+	}
+	depth := pol.Queue
+	if p.Reliable {
+		depth /= 2 // a stream never backs off, so it would leave no room for others
+	}
+	limits := [...]limit{
+		{&link.queue[d], pol.Rate[d], depth},
+		{&f.relay.queue[d], f.relay.rate, depth},
+		{&f.throttle[d], 0, throttleDepth},
+	}
+	if f.throttled.covers(now, d) {
+		limits[2].rate = f.throttleRate
+	}
+	out, ok := pass(now, p.Size, limits[:])
+	if !ok {
+		return now, CauseQueue
+	}
+	if !p.Reliable && f.sub.loss[d].lose(out, pol.Loss[d], pol, e.rng) {
+		return now, CauseLoss
+	}
+	return out, ""
+}
+
+// arrival returns when a packet that leaves the bottleneck at out arrives.
+func (e *Engine) arrival(now, out time.Time, f *flow, p *Packet) time.Time {
+	pol, d := &e.policy, p.Dir
+	if f.held.covers(now, d) {
+		f.heldPackets++
+		out = later(out, f.held[d])
+	}
+	at := out.Add((pol.RTT + f.relay.rtt) / 2)
+	if pol.Jitter > 0 {
+		at = at.Add(time.Duration(e.rng.Int64N(int64(pol.Jitter))))
+	}
+	at = later(at, f.lastAt[d])
+	f.lastAt[d] = at
+	if pol.Reorder > 0 && !p.Reliable && e.rng.Float64() < pol.Reorder {
+		at = at.Add(pol.ReorderDelay)
+	}
+	return at
+}
+
+// charge counts a packet that got through. The one that spends the last of an
+// allowance is the last to pass.
+func (e *Engine) charge(now time.Time, f *flow, p *Packet) {
+	f.payload[p.Dir] += int64(p.Payload)
+	f.recent += int64(p.Size)
+	f.relay.recent += int64(p.Size)
+	f.relay.bytes += int64(p.Size)
+	f.sub.stats.Bytes[p.Dir] += int64(p.Size)
+	if p.Payload == 0 || !f.relay.freezes {
+		return
+	}
+	f.bytesLeft -= int64(p.Payload)
+	f.packetsLeft--
+	if f.bytesLeft <= 0 || f.packetsLeft <= 0 {
+		f.bytesLeft, f.packetsLeft = unlimited, unlimited
+		e.freeze(now, f, e.policy.FreezeDirs, forever, "allowance")
+	}
+}
+
+func (e *Engine) start(now time.Time) {
+	e.began, e.lastBurn, e.nextSweep = now, now, now.Add(sweepEvery)
+	e.emit(now, Event{Event: EventStart, Detail: e.policy.Name})
+	e.schedule()
+}
+
+// NextTimeout returns when Advance next has work, or zero before the first flow.
+func (e *Engine) NextTimeout() time.Time { return e.due }
+
+// Advance does all that was due by now: scripted faults, burns and the ageing
+// of flows, each dated when it was due. The other methods call it themselves.
+func (e *Engine) Advance(now time.Time) {
+	for !e.due.IsZero() && !now.Before(e.due) {
+		at := e.due
+		switch {
+		case len(e.script) > 0 && !at.Before(e.began.Add(e.script[0].After)):
+			fault := e.script[0].Fault
+			e.script = e.script[1:]
+			if _, err := e.apply(at, fault); err != nil {
+				e.emit(at, Event{Event: EventFaultFailed, Detail: fault.String(), Cause: err.Error()})
+			}
+		case at.Equal(e.nextSweep):
+			e.nextSweep = at.Add(sweepEvery)
+			e.sweep(at)
+		default:
+			e.lastBurn = at
+			if r := e.busiestRelay(at); r != nil {
+				e.burn(at, r, forever)
+			}
+		}
+		e.schedule()
+	}
+}
+
+func (e *Engine) schedule() {
+	if e.began.IsZero() {
+		return
+	}
+	e.due = e.nextSweep
+	if burn := e.lastBurn.Add(e.policy.BurnEvery); e.policy.BurnEvery > 0 && burn.Before(e.due) {
+		e.due = burn
+	}
+	if len(e.script) > 0 {
+		if step := e.began.Add(e.script[0].After); step.Before(e.due) {
+			e.due = step
+		}
+	}
+}

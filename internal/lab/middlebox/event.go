@@ -1,0 +1,75 @@
+package middlebox
+
+import (
+	"net/netip"
+	"time"
+)
+
+// LogVersion is the version of the log's format.
+const LogVersion = 1
+
+// The values of Event.Event. Those that begin with flow_ describe one flow.
+const (
+	EventStart           = "start" // the first flow is about to begin; Detail is the policy
+	EventFlowStart       = "flow_start"
+	EventFlowEnd         = "flow_end"    // Cause is closed, idle, rebind or move
+	EventFlowFrozen      = "flow_frozen" // Cause is allowance, penalty or fault
+	EventFlowBurned      = "flow_burned"
+	EventFlowHeld        = "flow_held"
+	EventFlowThrottled   = "flow_throttled"
+	EventFlowReset       = "flow_reset"
+	EventFlowCleared     = "flow_cleared"
+	EventBurn            = "burn"
+	EventBurnCleared     = "burn_cleared"
+	EventBlackout        = "blackout" // one for each subscriber
+	EventBlackoutCleared = "blackout_cleared"
+	EventPenalty         = "penalty"
+	EventFault           = "fault"        // Detail is its text; its effects follow
+	EventFaultFailed     = "fault_failed" // a scripted one; Cause says why
+)
+
+// An Event is one line of the middlebox's log.
+type Event struct {
+	Version    int            `json:"v"`
+	Time       time.Time      `json:"time"`
+	Event      string         `json:"event"`
+	Flow       uint64         `json:"flow,omitempty"` // numbered from 1 in each log
+	Proto      Proto          `json:"proto,omitempty"`
+	Subscriber netip.Addr     `json:"subscriber,omitzero"` // the address that it first had
+	Client     netip.AddrPort `json:"client,omitzero"`
+	Relay      netip.AddrPort `json:"relay,omitzero"`
+	Dir        string         `json:"dir,omitempty"`  // up, down or both
+	Until      time.Time      `json:"until,omitzero"` // absent if it lasts until cleared
+	Cause      string         `json:"cause,omitempty"`
+	Detail     string         `json:"detail,omitempty"`
+	UpBytes    int64          `json:"up_bytes,omitempty"` // the flow's payload delivered so far
+	DownBytes  int64          `json:"down_bytes,omitempty"`
+}
+
+func (f *flow) event(name string) Event {
+	return Event{
+		Event:      name,
+		Flow:       f.id,
+		Proto:      f.key.Proto,
+		Subscriber: f.sub.id,
+		Client:     f.key.Client,
+		Relay:      f.key.Relay,
+		UpBytes:    f.payload[Up],
+		DownBytes:  f.payload[Down],
+	}
+}
+
+func (ev Event) lasting(dirs Dirs, until time.Time) Event {
+	ev.Dir = dirs.String()
+	if !until.Equal(forever) {
+		ev.Until = until
+	}
+	return ev
+}
+
+func (e *Engine) emit(now time.Time, ev Event) {
+	if e.log != nil {
+		ev.Version, ev.Time = LogVersion, now
+		e.log(ev)
+	}
+}

@@ -1,0 +1,110 @@
+package middlebox
+
+import "time"
+
+// track finds the packet's flow, or starts one, as a stateful firewall does.
+// It returns nil for a packet that belongs to none and cannot begin one.
+func (e *Engine) track(now time.Time, p *Packet) *flow {
+	f := e.flows[p.Flow]
+	opens := p.Dir == Up && (p.SYN || p.Flow.Proto == UDP)
+	if f != nil && (e.idle(now, f) || opens && f.ended) {
+		e.forget(now, f, "idle")
+		f = nil
+	}
+	if f == nil {
+		if !opens {
+			return nil
+		}
+		f = e.open(now, p.Flow)
+	}
+	if p.Dir == Up {
+		f.heard = now
+	}
+	if p.RST || p.FIN && p.Dir == Up {
+		e.end(now, f, "closed")
+	}
+	return f
+}
+
+func (e *Engine) open(now time.Time, key FlowKey) *flow {
+	e.flowCount++
+	f := &flow{
+		id:          e.flowCount,
+		key:         key,
+		sub:         e.subscriber(now, key.Client.Addr()),
+		relay:       e.relay(key.Relay),
+		began:       now,
+		bytesLeft:   e.allowance(e.policy.FreezeBytes),
+		packetsLeft: e.allowance(e.policy.FreezePackets),
+	}
+	e.flows[key] = f
+	e.emit(now, f.event(EventFlowStart))
+	e.countDial(now, f.sub)
+	if now.Before(f.sub.punished) {
+		e.freeze(now, f, Both, forever, "penalty")
+	}
+	if now.Before(f.relay.burned) {
+		e.emit(now, f.event(EventFlowBurned).lasting(Both, f.relay.burned))
+	}
+	return f
+}
+
+func (e *Engine) allowance(r Range) int64 {
+	if r.Max == 0 {
+		return unlimited
+	}
+	return int64(r.Min) + e.rng.Int64N(int64(r.Max-r.Min)+1)
+}
+
+func (e *Engine) countDial(now time.Time, s *subscriber) {
+	for len(s.dials) > 0 && now.Sub(s.dials[0]) >= DialWindow {
+		s.dials = s.dials[1:]
+	}
+	s.dials = append(s.dials, now)
+	s.stats.Flows++
+	s.stats.MostDials = max(s.stats.MostDials, len(s.dials))
+	if len(s.dials) > e.policy.DialLimit && e.policy.Penalty > 0 {
+		s.punished = now.Add(e.policy.Penalty)
+		s.stats.Penalties++
+		e.emit(now, Event{Event: EventPenalty, Subscriber: s.id, Until: s.punished})
+	}
+}
+
+func (e *Engine) idle(now time.Time, f *flow) bool {
+	limit := tcpIdle
+	if f.key.Proto == UDP {
+		limit = e.policy.UDPIdle
+	} else if f.ended {
+		limit = tcpLinger
+	}
+	return limit > 0 && now.Sub(f.heard) > limit
+}
+
+func (e *Engine) end(now time.Time, f *flow, cause string) {
+	if !f.ended {
+		f.ended = true
+		ev := f.event(EventFlowEnd)
+		ev.Cause = cause
+		e.emit(now, ev)
+	}
+}
+
+func (e *Engine) forget(now time.Time, f *flow, cause string) {
+	e.end(now, f, cause)
+	delete(e.flows, f.key)
+}
+
+// Tracks reports whether the engine still knows a flow.
+func (e *Engine) Tracks(key FlowKey) bool { return e.flows[key] != nil }
+
+func (e *Engine) sweep(now time.Time) {
+	for _, r := range e.relayList {
+		r.recent /= 2
+	}
+	for _, f := range e.flowsWhere(func(f *flow) bool {
+		f.recent /= 2
+		return e.idle(now, f)
+	}) {
+		e.forget(now, f, "idle")
+	}
+}

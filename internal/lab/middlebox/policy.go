@@ -1,0 +1,240 @@
+package middlebox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Policy describes a network. Start from [Parse]; the zero value is not useful.
+type Policy struct {
+	Name string // the text that it was parsed from
+
+	Rate        [2]float64    // bit/s of each link, by Dir; 0 is no limit
+	Queue       time.Duration // the longest wait for a rate limit, then tail drop
+	Shared      int           // subscribers on each link, in order of appearance
+	Police      [2]float64    // bit/s of a token bucket on each link; 0 is none
+	PoliceBurst int           // its depth in bytes
+	MTU         int           // larger IP packets vanish, with no ICMP
+
+	Loss         [2]float64    // the share of packets lost, by Dir
+	BurstPackets float64       // the mean length of a run of losses, or
+	BurstTime    time.Duration // its mean duration; with neither, losses are independent
+
+	RTT          time.Duration
+	Jitter       time.Duration // up to this much more each way, keeping a flow's order
+	Reorder      float64       // the share of packets that others may pass
+	ReorderDelay time.Duration // how late those are
+
+	Freeze        float64 // the share of relays whose flows freeze
+	FreezeBytes   Range   // each flow draws its allowance from here, unless zero
+	FreezePackets Range   // likewise, counting packets that have a payload
+	FreezeDirs    Dirs    // what stops; both directions always count
+
+	BurnEvery time.Duration // how often the busiest relay is burned; 0 is never
+	BlockUDP  bool
+	UDPIdle   time.Duration // a UDP flow is forgotten when its client is silent this long
+
+	DialLimit int           // new flows allowed a subscriber in any DialWindow
+	Penalty   time.Duration // after one more, its new flows are born frozen this long
+
+	// Relays holds what differs by relay. A key is "*" for all of them, a
+	// position in Config.Relays counting from 1, or an address and port.
+	Relays map[string]RelayPolicy
+
+	// Script is applied as time passes, counting from the first flow.
+	Script []Step
+}
+
+// RelayPolicy is what sets one relay apart. Nil fields are left as they were.
+type RelayPolicy struct {
+	RTT    *time.Duration // added to the round trip
+	Rate   *float64       // bit/s each way, over all of its flows
+	Freeze *bool          // overrides Policy.Freeze
+}
+
+// A Range is the whole numbers from Min to Max inclusive.
+type Range struct{ Min, Max int }
+
+// A Step is a fault and when to apply it.
+type Step struct {
+	After time.Duration
+	Fault Fault
+}
+
+// DialWindow is the sliding period over which new flows are counted.
+const DialWindow = time.Minute
+
+const (
+	baseSettings  = "queue=100ms,shared=1,police-burst=64KB,mtu=1500,reorder-delay=10ms,freeze-bytes=16KB-20KB,udp-idle=30s,dials=6"
+	cleanSettings = "rate-down=20M,rate-up=5M,rtt=100ms"
+	lossySettings = cleanSettings + ",loss=30%"
+)
+
+var profiles = map[string]string{
+	"open":       "",
+	"clean":      cleanSettings,
+	"lossy":      lossySettings,
+	"hostile":    lossySettings + ",freeze=50%,burn-every=40s",
+	"tcp-only":   lossySettings + ",block-udp=true",
+	"all-freeze": lossySettings + ",freeze=100%",
+}
+
+// Profiles returns the names of the networks that [Parse] knows.
+func Profiles() []string { return slices.Sorted(maps.Keys(profiles)) }
+
+// Parse reads a profile's name, then any settings that override it, then any
+// faults with their times:
+//
+//	hostile
+//	lossy,rtt=300ms,burst=20ms,relay.2.rate=128k
+//	clean; 30s: set loss=45%; 1m: blackout for=10s
+func Parse(spec string) (Policy, error) {
+	parts := strings.Split(spec, ";")
+	name, overrides, _ := strings.Cut(parts[0], ",")
+	profile, ok := profiles[strings.TrimSpace(name)]
+	if !ok {
+		return Policy{}, fmt.Errorf("unknown profile %q: choose from %s", name, strings.Join(Profiles(), ", "))
+	}
+	p := Policy{Name: spec}
+	if err := p.Set(baseSettings + "," + profile + "," + overrides); err != nil {
+		return Policy{}, err
+	}
+	for _, part := range parts[1:] {
+		when, text, _ := strings.Cut(part, ":")
+		var step Step
+		err := parseDuration(&step.After, strings.TrimSpace(when))
+		if err == nil {
+			step.Fault, err = ParseFault(text)
+		}
+		if err != nil {
+			return Policy{}, fmt.Errorf("step %q, which should read TIME: FAULT: %w", strings.TrimSpace(part), err)
+		}
+		p.Script = append(p.Script, step)
+	}
+	slices.SortStableFunc(p.Script, func(a, b Step) int { return cmp.Compare(a.After, b.After) })
+	return p, nil
+}
+
+// Set applies key=value settings, separated by commas or spaces. On an error
+// it changes nothing.
+func (p *Policy) Set(settings string) error {
+	next := *p
+	next.Relays = maps.Clone(p.Relays)
+	for _, setting := range fields(settings) {
+		key, value, _ := strings.Cut(setting, "=")
+		if err := next.set(key, value); err != nil {
+			return fmt.Errorf("setting %q: %w", setting, err)
+		}
+	}
+	*p = next
+	return nil
+}
+
+func (p *Policy) set(key, value string) error {
+	if rest, ok := strings.CutPrefix(key, "relay."); ok {
+		return p.setRelay(rest, value)
+	}
+	switch key {
+	case "rate", "rate-up", "rate-down":
+		return setByDir(&p.Rate, key, value, parseRate)
+	case "police", "police-up", "police-down":
+		return setByDir(&p.Police, key, value, parseRate)
+	case "loss", "loss-up", "loss-down":
+		return setByDir(&p.Loss, key, value, parseShare)
+	case "queue":
+		return parseDuration(&p.Queue, value)
+	case "shared":
+		return parseCount(&p.Shared, value, 1)
+	case "police-burst":
+		return parseCount(&p.PoliceBurst, value, 1500)
+	case "mtu":
+		return parseCount(&p.MTU, value, 68)
+	case "burst":
+		p.BurstPackets, p.BurstTime = 0, 0
+		if parseDuration(&p.BurstTime, value) == nil {
+			return nil
+		}
+		return parseNumber(&p.BurstPackets, value, 1, "a number of packets or a duration")
+	case "rtt":
+		return parseDuration(&p.RTT, value)
+	case "jitter":
+		return parseDuration(&p.Jitter, value)
+	case "reorder":
+		return parseShare(&p.Reorder, value)
+	case "reorder-delay":
+		return parseDuration(&p.ReorderDelay, value)
+	case "freeze":
+		return parseShare(&p.Freeze, value)
+	case "freeze-bytes":
+		p.FreezePackets = Range{}
+		return parseRange(&p.FreezeBytes, value)
+	case "freeze-packets":
+		p.FreezeBytes = Range{}
+		return parseRange(&p.FreezePackets, value)
+	case "freeze-dir":
+		return parseDirs(&p.FreezeDirs, value)
+	case "burn-every":
+		if err := parseDuration(&p.BurnEvery, value); err != nil || p.BurnEvery == 0 || p.BurnEvery >= time.Second {
+			return err
+		}
+		return errors.New("want a second or more, or 0 for never")
+	case "block-udp":
+		return parseBool(&p.BlockUDP, value)
+	case "udp-idle":
+		return parseDuration(&p.UDPIdle, value)
+	case "dials":
+		return parseCount(&p.DialLimit, value, 1)
+	case "penalty":
+		return parseDuration(&p.Penalty, value)
+	}
+	return errUnknownKey
+}
+
+// setByDir sets one direction if key ends in -up or -down, and otherwise both.
+func setByDir(dst *[2]float64, key, value string, parse func(*float64, string) error) error {
+	_, suffix, _ := strings.Cut(key, "-")
+	for _, d := range []Dir{Up, Down} {
+		if Dirs(suffix).has(d) {
+			if err := parse(&dst[d], value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// setRelay handles WHICH.KEY=VALUE, where WHICH may itself hold dots.
+func (p *Policy) setRelay(key, value string) (err error) {
+	dot := strings.LastIndexByte(key, '.')
+	if dot < 0 {
+		return errUnknownKey
+	}
+	which := key[:dot]
+	if which != "*" && !namesRelay(which) {
+		return fmt.Errorf("%q is not *, a relay's number or its address and port", which)
+	}
+	r := p.Relays[which]
+	switch key[dot+1:] {
+	case "rtt":
+		r.RTT = new(time.Duration)
+		err = parseDuration(r.RTT, value)
+	case "rate":
+		r.Rate = new(float64)
+		err = parseRate(r.Rate, value)
+	case "freeze":
+		r.Freeze = new(bool)
+		err = parseBool(r.Freeze, value)
+	default:
+		return errUnknownKey
+	}
+	if p.Relays == nil {
+		p.Relays = make(map[string]RelayPolicy)
+	}
+	p.Relays[which] = r
+	return err
+}

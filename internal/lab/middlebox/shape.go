@@ -1,0 +1,91 @@
+package middlebox
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// A queue is a FIFO in front of a rate limit. It holds no packets: the time at
+// which it will have drained says all there is to know.
+type queue struct{ drained time.Time }
+
+// A limit is a queue with the figures that apply to it just now.
+type limit struct {
+	queue *queue
+	rate  float64 // bit/s; 0 is no limit
+	depth time.Duration
+}
+
+// pass puts a packet through all of the limits or none, and returns when the
+// slowest lets it out. Offering it to each at once, and not in series, keeps a
+// packet that waits in a slow flow's queue from holding a place in the link's.
+func pass(now time.Time, size int, limits []limit) (out time.Time, ok bool) {
+	for _, l := range limits {
+		if l.rate > 0 && l.queue.drained.Sub(now) > l.depth {
+			return now, false
+		}
+	}
+	out = now
+	for _, l := range limits {
+		if l.rate > 0 {
+			sending := time.Duration(float64(size) * 8 / l.rate * float64(time.Second))
+			l.queue.drained = later(now, l.queue.drained).Add(sending)
+			out = later(out, l.queue.drained)
+		}
+	}
+	return out, true
+}
+
+// A policer is a token bucket. The zero value is full.
+type policer struct {
+	spent float64 // bytes
+	at    time.Time
+}
+
+func (p *policer) admit(now time.Time, size int, rate float64, burst int) bool {
+	if rate == 0 {
+		return true
+	}
+	p.spent = max(0, p.spent-now.Sub(p.at).Seconds()*rate/8)
+	p.at = now
+	if p.spent+float64(size) > float64(burst) {
+		return false
+	}
+	p.spent += float64(size)
+	return true
+}
+
+// A lossChain is a two-state Markov chain (Gilbert's model) that loses every
+// packet in its bad state, and is in that state for the given share of the time.
+type lossChain struct {
+	bad bool
+	at  time.Time
+}
+
+func (c *lossChain) lose(now time.Time, share float64, p *Policy, rng *rand.Rand) bool {
+	if share == 0 || share == 1 {
+		return share == 1
+	}
+	// memory is the chain's correlation between the last packet and this one.
+	var memory float64
+	switch {
+	case p.BurstTime > 0:
+		memory = math.Exp(-max(0, now.Sub(c.at).Seconds()) / (p.BurstTime.Seconds() * (1 - share)))
+	case p.BurstPackets > 0:
+		memory = max(0, 1-1/(p.BurstPackets*(1-share)))
+	}
+	chance := share * (1 - memory)
+	if c.bad {
+		chance += memory
+	}
+	c.bad, c.at = rng.Float64() < chance, now
+	return c.bad
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,162 @@
+package middlebox
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// forever ends a fault that has no duration.
+var forever = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A span says, for each direction, until when a fault is in force.
+type span [2]time.Time
+
+func (s *span) set(dirs Dirs, until time.Time) {
+	for d := range s {
+		if dirs.has(Dir(d)) {
+			s[d] = until
+		}
+	}
+}
+
+func (s *span) covers(now time.Time, d Dir) bool { return now.Before(s[d]) }
+func (s *span) active(now time.Time) bool        { return s.covers(now, Up) || s.covers(now, Down) }
+
+// A link is the bottleneck of one subscriber, or of several.
+type link struct {
+	queue   [2]queue
+	policer [2]policer
+	users   int
+}
+
+type subscriber struct {
+	id     netip.Addr // the address that it first had
+	addr   netip.Addr // the address that it has now
+	public netip.Addr // the address that relays see
+	draw   float64    // in [0, 1); a fault on a share of subscribers hits those below it
+	link   *link
+	loss   [2]lossChain
+
+	blackout span
+	punished time.Time   // flows that start before this are born frozen
+	dials    []time.Time // when its flows of the last DialWindow started, oldest first
+	stats    SubscriberStats
+}
+
+type relay struct {
+	addr     netip.AddrPort
+	position int // in Config.Relays, counting from 1; 0 for any other destination
+	rank     float64
+
+	// From the policy.
+	freezes bool
+	rtt     time.Duration
+	rate    float64
+
+	queue  [2]queue
+	burned time.Time // until when
+	bytes  int64     // IP bytes delivered
+	recent int64     // the same, halved at every sweep
+}
+
+type flow struct {
+	id    uint64
+	key   FlowKey
+	sub   *subscriber
+	relay *relay
+	began time.Time
+	heard time.Time // the client's last packet
+	ended bool      // logged as ended; it lingers to carry a TCP close
+
+	// What is left of the allowance. Both are unlimited once it has frozen, so
+	// that it freezes only once.
+	bytesLeft, packetsLeft int64
+
+	frozen, held, throttled span
+	reset                   bool
+	heldPackets             int
+	throttleRate            float64
+	throttle                [2]queue
+	lastAt                  [2]time.Time // no packet passes an earlier one unless reordered
+
+	payload [2]int64 // delivered
+	recent  int64    // IP bytes delivered, halved at every sweep
+}
+
+const unlimited = math.MaxInt64
+
+// draw returns a number in [0, 1) that depends only on the seed and the name,
+// so that the processes of one sharded proxy agree on it.
+func (e *Engine) draw(name string) float64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return rand.New(rand.NewPCG(e.seed, h.Sum64())).Float64()
+}
+
+func (e *Engine) subscriber(now time.Time, addr netip.Addr) *subscriber {
+	if s := e.subscribers[addr]; s != nil {
+		return s
+	}
+	if e.newestLink == nil || e.newestLink.users >= e.policy.Shared {
+		e.newestLink = new(link)
+	}
+	e.newestLink.users++
+	s := &subscriber{id: addr, addr: addr, public: addr, draw: e.draw(addr.String()), link: e.newestLink}
+	e.subscribers[addr] = s
+	e.subscriberList = append(e.subscriberList, s)
+	for _, b := range e.blackouts {
+		if now.Before(b.until) && b.fault.selectsSubscriber(s) {
+			e.blackOut(now, s, b.fault.Dir, b.until)
+		}
+	}
+	return s
+}
+
+func (e *Engine) relay(addr netip.AddrPort) *relay {
+	r := e.relays[addr]
+	if r == nil {
+		r = &relay{addr: addr, rank: e.draw(addr.String())}
+		e.relays[addr] = r
+		e.relayList = append(e.relayList, r)
+		e.configure(r)
+	}
+	return r
+}
+
+// addKnownRelays ranks the relays evenly over [0, 1) in a seeded order, so that
+// a share of them is an exact number, whatever their addresses.
+func (e *Engine) addKnownRelays(addrs []netip.AddrPort) {
+	for i, place := range e.rng.Perm(len(addrs)) {
+		r := e.relay(addrs[i])
+		r.position, r.rank = i+1, (float64(place)+0.5)/float64(len(addrs))
+		e.configure(r)
+	}
+}
+
+func (e *Engine) configure(r *relay) {
+	r.freezes, r.rtt, r.rate = r.rank < e.policy.Freeze, 0, 0
+	for _, name := range []string{"*", strconv.Itoa(r.position), r.addr.String()} {
+		p := e.policy.Relays[name]
+		r.freezes = *cmp.Or(p.Freeze, &r.freezes)
+		r.rtt = *cmp.Or(p.RTT, &r.rtt)
+		r.rate = *cmp.Or(p.Rate, &r.rate)
+	}
+}
+
+// flowsWhere returns flows oldest first, so that no log depends on map order.
+func (e *Engine) flowsWhere(keep func(*flow) bool) []*flow {
+	var flows []*flow
+	for _, f := range e.flows {
+		if keep(f) {
+			flows = append(flows, f)
+		}
+	}
+	slices.SortFunc(flows, func(a, b *flow) int { return cmp.Compare(a.id, b.id) })
+	return flows
+}

@@ -1,0 +1,138 @@
+package middlebox
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Count is a number of packets and their IP bytes.
+type Count struct {
+	Packets int64 `json:"packets"`
+	Bytes   int64 `json:"bytes"`
+}
+
+func (c *Count) add(size int) { *c = c.plus(Count{1, int64(size)}) }
+
+func (c Count) plus(o Count) Count { return Count{c.Packets + o.Packets, c.Bytes + o.Bytes} }
+
+// Traffic counts one direction. Offered is Delivered plus all of Dropped.
+type Traffic struct {
+	Offered   Count           `json:"offered"`
+	Delivered Count           `json:"delivered"`
+	Dropped   map[Cause]Count `json:"dropped"`
+}
+
+// Passed is what the bottleneck let through, whether or not it was then lost.
+func (t Traffic) Passed() Count { return t.Delivered.plus(t.Dropped[CauseLoss]) }
+
+// Stats is a snapshot of the counters. Its arrays are indexed by [Dir].
+type Stats struct {
+	Traffic     [2]Traffic        `json:"traffic"`
+	Flows       int               `json:"flows"`      // ever started
+	MostDials   int               `json:"most_dials"` // by any one subscriber in any DialWindow
+	Relays      []RelayStats      `json:"relays"`
+	Subscribers []SubscriberStats `json:"subscribers"`
+}
+
+// RelayStats describes one destination.
+type RelayStats struct {
+	Addr    netip.AddrPort `json:"addr"`
+	Freezes bool           `json:"freezes"`
+	Burned  bool           `json:"burned"`
+	Bytes   int64          `json:"bytes"`  // IP bytes delivered, both ways
+	Recent  int64          `json:"recent"` // the same, halved every second
+}
+
+// SubscriberStats describes one subscriber.
+type SubscriberStats struct {
+	Addr      netip.Addr `json:"addr"` // the address that it first had
+	Flows     int        `json:"flows"`
+	MostDials int        `json:"most_dials"`
+	Penalties int        `json:"penalties"`
+	Bytes     [2]int64   `json:"bytes"` // IP bytes delivered
+}
+
+// FlowStats describes one open flow.
+type FlowStats struct {
+	ID      uint64         `json:"id"`
+	Proto   Proto          `json:"proto"`
+	Client  netip.AddrPort `json:"client"`
+	Relay   netip.AddrPort `json:"relay"`
+	Began   time.Time      `json:"began"`
+	State   string         `json:"state"`   // open, burned, reset, frozen, held or throttled
+	Payload [2]int64       `json:"payload"` // delivered
+}
+
+// Stats returns the counters.
+func (e *Engine) Stats(now time.Time) Stats {
+	e.Advance(now)
+	st := Stats{Traffic: e.traffic, Flows: int(e.flowCount)}
+	for d := range st.Traffic {
+		st.Traffic[d].Dropped = maps.Clone(e.traffic[d].Dropped)
+	}
+	for _, r := range e.relayList {
+		st.Relays = append(st.Relays, RelayStats{r.addr, r.freezes, now.Before(r.burned), r.bytes, r.recent})
+	}
+	for _, s := range e.subscriberList {
+		s.stats.Addr = s.id
+		st.Subscribers = append(st.Subscribers, s.stats)
+		st.MostDials = max(st.MostDials, s.stats.MostDials)
+	}
+	return st
+}
+
+// Flows returns the open flows, oldest first.
+func (e *Engine) Flows(now time.Time) []FlowStats {
+	e.Advance(now)
+	var flows []FlowStats
+	for _, f := range e.selectFlows(Fault{}, nil) {
+		flows = append(flows, FlowStats{f.id, f.key.Proto, f.key.Client, f.key.Relay, f.began, f.state(now), f.payload})
+	}
+	return flows
+}
+
+func (f *flow) state(now time.Time) string {
+	switch {
+	case now.Before(f.relay.burned):
+		return "burned"
+	case f.reset:
+		return "reset"
+	case f.frozen.active(now):
+		return "frozen"
+	case f.held.active(now):
+		return "held"
+	case f.throttled.active(now):
+		return "throttled"
+	}
+	return "open"
+}
+
+// WireBytes is every IP byte that either side sent, whatever became of it.
+func (s Stats) WireBytes() int64 {
+	return s.Traffic[Up].Offered.Bytes + s.Traffic[Down].Offered.Bytes
+}
+
+// String returns a summary of a few lines.
+func (s Stats) String() string {
+	var b strings.Builder
+	for d, name := range []string{Up: "up", Down: "down"} {
+		t := s.Traffic[d]
+		fmt.Fprintf(&b, "%-4s %d wire bytes in %d packets, %d bytes delivered", name, t.Offered.Bytes, t.Offered.Packets, t.Delivered.Bytes)
+		for _, cause := range slices.Sorted(maps.Keys(t.Dropped)) {
+			fmt.Fprintf(&b, ", %s %.1f%%", cause, 100*float64(t.Dropped[cause].Packets)/float64(t.Offered.Packets))
+		}
+		b.WriteByte('\n')
+	}
+	burned := 0
+	for _, r := range s.Relays {
+		if r.Burned {
+			burned++
+		}
+	}
+	fmt.Fprintf(&b, "flows %d, subscribers %d, relays burned %d, most new flows in any 60 s %d", s.Flows, len(s.Subscribers), burned, s.MostDials)
+	return b.String()
+}
