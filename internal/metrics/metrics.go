@@ -1,0 +1,130 @@
+// Package metrics serves a node's Prometheus metrics and health check.
+//
+//	GET /metrics       the Prometheus text format
+//	GET /healthz       200 "ok", or 503 and the reason
+//	GET /debug/pprof/  Go's profiles, only when listening on loopback
+//
+// Metrics are totals for the node. None names an account, a client's address
+// or a destination.
+package metrics
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// AddrFile is the file in a node's state folder that holds the address of its
+// metrics, as one line.
+const AddrFile = "metrics.addr"
+
+// FlagUsage describes Config.Addr, for a command's --metrics flag.
+const FlagUsage = "`address` for /metrics and /healthz (default: a free loopback port, written to " + AddrFile + " in the state folder)"
+
+// Config says where to serve.
+type Config struct {
+	// Addr is a host and port. If it is empty, the server takes the loopback
+	// port that it had last time, or else any that is free, so that many nodes
+	// can share a machine.
+	Addr string
+	// StateDir, if set, is an existing folder that gets an AddrFile.
+	StateDir string
+	// Health returns nil if the node can do its job, or else the reason.
+	Health func() error
+}
+
+// A Server answers on one address until it is closed.
+type Server struct {
+	http *http.Server
+	addr netip.AddrPort
+	done chan struct{}
+}
+
+// Serve publishes the given metrics, with those of the process and of Go.
+func Serve(cfg Config, metrics ...prometheus.Collector) (*Server, error) {
+	registry := prometheus.NewRegistry()
+	standard := []prometheus.Collector{collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})}
+	for _, c := range append(standard, metrics...) {
+		if err := registry.Register(c); err != nil {
+			return nil, fmt.Errorf("register metrics: %w", err)
+		}
+	}
+	ln, err := listen(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("listen for metrics: %w", err)
+	}
+	s := &Server{addr: ln.Addr().(*net.TCPAddr).AddrPort(), done: make(chan struct{})}
+	if cfg.StateDir != "" {
+		if err := os.WriteFile(filepath.Join(cfg.StateDir, AddrFile), []byte(s.addr.String()+"\n"), 0o644); err != nil {
+			return nil, errors.Join(fmt.Errorf("record the metrics address: %w", err), ln.Close())
+		}
+	}
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if cfg.Health != nil {
+			if err := cfg.Health(); err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		_, _ = io.WriteString(w, "ok\n")
+	})
+	if s.addr.Addr().IsLoopback() {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	s.http = &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
+	go func() {
+		defer close(s.done)
+		_ = s.http.Serve(ln) // it retries whatever can be retried
+	}()
+	return s, nil
+}
+
+func listen(cfg Config) (net.Listener, error) {
+	if cfg.Addr != "" {
+		return net.Listen("tcp", cfg.Addr)
+	}
+	if cfg.StateDir != "" {
+		if last, err := ReadAddr(cfg.StateDir); err == nil && last.Addr().IsLoopback() {
+			if ln, err := net.Listen("tcp", last.String()); err == nil {
+				return ln, nil
+			}
+		}
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
+}
+
+// ReadAddr returns where the node with that state folder last served.
+func ReadAddr(stateDir string) (netip.AddrPort, error) {
+	line, err := os.ReadFile(filepath.Join(stateDir, AddrFile))
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.ParseAddrPort(strings.TrimSpace(string(line)))
+}
+
+// Addr returns the address that the server listens on.
+func (s *Server) Addr() netip.AddrPort { return s.addr }
+
+// Close stops the server.
+func (s *Server) Close() error {
+	err := s.http.Close()
+	<-s.done
+	return err
+}

@@ -1,0 +1,80 @@
+package metrics
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func get(t *testing.T, s *Server, path string) (int, string) {
+	t.Helper()
+	resp, err := http.Get("http://" + s.Addr().String() + path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return resp.StatusCode, string(body)
+}
+
+func serve(t *testing.T, cfg Config) *Server {
+	t.Helper()
+	s, err := Serve(cfg, Snapshot(func(r Report) {
+		r.Counter("packets_total", "Packets.", 7, "direction", "up")
+		r.Counter("packets_total", "Packets.", 9, "direction", "down")
+		r.Gauge("carriers", "Carriers.", 3)
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func TestMetricsAndHealth(t *testing.T) {
+	var sick atomic.Bool
+	s := serve(t, Config{Health: func() error {
+		if sick.Load() {
+			return errors.New("no trunk is up")
+		}
+		return nil
+	}})
+	if !s.Addr().Addr().IsLoopback() {
+		t.Errorf("the default address is %v, want loopback", s.Addr())
+	}
+	_, page := get(t, s, "/metrics")
+	for _, want := range []string{`larchway_packets_total{direction="down"} 9`, "larchway_carriers 3", "go_goroutines"} {
+		if !strings.Contains(page, want) {
+			t.Errorf("no %q in:\n%s", want, page)
+		}
+	}
+	if status, _ := get(t, s, "/healthz"); status != http.StatusOK {
+		t.Errorf("healthy: status %d", status)
+	}
+	sick.Store(true)
+	if status, body := get(t, s, "/healthz"); status != http.StatusServiceUnavailable || body != "no trunk is up\n" {
+		t.Errorf("sick: status %d, body %q", status, body)
+	}
+}
+
+func TestDefaultPortIsKeptWhenFree(t *testing.T) {
+	cfg := Config{StateDir: t.TempDir()}
+	first := serve(t, cfg)
+	first.Close()
+	if again := serve(t, cfg); again.Addr() != first.Addr() {
+		t.Errorf("moved from %v to %v at a restart", first.Addr(), again.Addr())
+	}
+	other := serve(t, cfg)
+	if saved, err := ReadAddr(cfg.StateDir); err != nil || saved != other.Addr() || saved == first.Addr() {
+		t.Errorf("with %v taken, serving on %v and saved %v, %v", first.Addr(), other.Addr(), saved, err)
+	}
+	if _, err := Serve(Config{Addr: other.Addr().String()}); err == nil {
+		t.Error("no error for a named address that is in use")
+	}
+}
