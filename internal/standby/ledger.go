@@ -1,0 +1,164 @@
+// Package standby decides what an exit may confirm, what it holds for other
+// exits, and what it tells a client that asks for a session.
+//
+// A [Ledger] is all that one exit knows about one session. It does no I/O and
+// reads no clock: messages and the time go in, and messages come out, so a
+// simulator can drive the code that ships. Messages may be lost, late or
+// repeated without harm to safety; to make progress after a loss, the caller
+// reports a new [Peer.Link].
+//
+// The client is the arbiter. It alone raises the epoch, by taking over, and it
+// alone makes a generation count, by echoing it. The rules that follow are:
+//
+//   - The primary confirms an offset only if the standby of the generation that
+//     the client echoed holds it. So the copy to which the client will turn is
+//     never behind an acknowledgement.
+//   - Copies are ordered by (epoch, generation), and a takeover needs one no
+//     older than the client's.
+//   - An exit that knows of a later epoch refuses everything from an earlier
+//     one, deletions included.
+//   - An epoch opens at most once, so no request is ever made twice.
+package standby
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/join"
+)
+
+// Time is a reading of a monotonic clock. Each exit has its own origin, which
+// must precede all readings.
+type Time = time.Duration
+
+const (
+	// ticketLife is how long an accepted epoch may wait for its first packet.
+	ticketLife = 305 * time.Second
+	// MinKeep is the least time for which an ended session must be remembered:
+	// until no ticket can open it again.
+	MinKeep = ticketLife + time.Second
+
+	// The standby hears of a session's clock only when it has moved by
+	// clockStep, and adds clockSlack so as never to expire it early.
+	clockStep  = time.Second
+	clockSlack = 1500 * time.Millisecond
+)
+
+// Self describes the exit that keeps a ledger.
+type Self struct {
+	ID   uint16
+	Zone string
+	Boot uint64 // random and not zero, for each run of the process
+}
+
+// Role is what an exit is to a session.
+type Role uint8
+
+// The roles.
+const (
+	Blank     Role = iota // it knows nothing
+	Primary               // it serves the session
+	Copy                  // it is, or was, the standby
+	Tombstone             // the epoch is over
+)
+
+// Cause is why an epoch ended.
+type Cause uint8
+
+// The causes.
+const (
+	Closed     Cause = iota // by the client, or for the account's sake
+	Expired                 // the client stayed away too long
+	Superseded              // the client took over elsewhere
+)
+
+// Ledger is one exit's knowledge of one session. It is not safe for
+// concurrent use.
+type Ledger struct {
+	session join.SessionID
+	account uint64
+	role    Role
+	cause   Cause // of a Tombstone
+
+	// epoch never decreases, and generation never decreases within an epoch.
+	// Both are zero while the role is Blank.
+	epoch, generation uint32
+	// sequence numbers the records of a generation: the last one sent by a
+	// Primary, or applied by a Copy.
+	sequence uint64
+	source   uint16 // the primary that feeds a Copy
+
+	streams table
+	// expiry is when the session lapses, or when a Tombstone's epoch ended.
+	expiry Time
+	// held postpones expiry for a client that was told to come back later.
+	held Time
+
+	feed *feed // set exactly while the role is Primary
+}
+
+// NewLedger returns a Blank ledger.
+func NewLedger(session join.SessionID) Ledger { return Ledger{session: session} }
+
+// Role returns what this exit is to the session.
+func (l *Ledger) Role() Role { return l.role }
+
+// Epoch returns the latest epoch of which this exit knows anything.
+func (l *Ledger) Epoch() uint32 { return l.epoch }
+
+// Account returns the account that the session belongs to.
+func (l *Ledger) Account() uint64 { return l.account }
+
+// Expiry returns when the session lapses unless the client is heard.
+func (l *Ledger) Expiry() Time { return max(l.expiry, l.held) }
+
+// Hold stops the session's clock until the given time. It revives nothing.
+func (l *Ledger) Hold(now, until Time) {
+	if l.role != Tombstone && now < l.Expiry() {
+		l.held = max(l.held, until)
+	}
+}
+
+// Forgettable reports whether the ledger may be dropped. An expired session is
+// remembered for keep, so that its client is told so; keep is at least MinKeep.
+func (l *Ledger) Forgettable(now Time, keep time.Duration) bool {
+	switch {
+	case l.role == Blank || l.role == Primary:
+		return l.role == Blank
+	case l.role == Tombstone && l.cause != Expired:
+		keep = MinKeep
+	}
+	return now > l.Expiry()+max(keep, MinKeep)
+}
+
+// Clone returns an independent copy, for exploring interleavings.
+func (l *Ledger) Clone() Ledger {
+	c := *l
+	c.streams = slices.Clone(l.streams)
+	if l.feed != nil {
+		c.feed = l.feed.clone()
+	}
+	return c
+}
+
+// expired reports whether the answer to the client is "too late". A Primary
+// never is: its caller must End it first, to learn the final offsets.
+func (l *Ledger) expired(now Time) bool {
+	return l.role == Tombstone && l.cause == Expired || l.role == Copy && now >= l.Expiry()
+}
+
+func (l *Ledger) bury(now Time, cause Cause) {
+	l.role, l.cause, l.feed = Tombstone, cause, nil
+	l.expiry, l.held = now, 0
+	if cause != Expired {
+		l.streams = nil
+	}
+}
+
+// supersede notes that the given epoch has opened at another exit.
+func (l *Ledger) supersede(now Time, epoch uint32) {
+	if l.role != Blank && l.epoch < epoch {
+		l.epoch, l.generation = epoch-1, 0
+		l.bury(now, Superseded)
+	}
+}

@@ -1,0 +1,91 @@
+package standby
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchway.example/larchway/internal/join"
+)
+
+// Kind is the kind of a message between exits.
+type Kind uint8
+
+// The kinds. Full, Delta and End are records, from the primary to its standby.
+const (
+	Full   Kind = iota // the first record of a generation: every stream
+	Delta              // the streams that have changed or gone, and the clock
+	End                // the epoch is over: Cause, and the final offsets
+	Ack                // the standby holds this record
+	Refill             // the standby lacks what came before this record
+	Fence              // Epoch has opened; all before it are void
+)
+
+// Message is what one exit tells another about a session. No payload is ever
+// copied, only how far each upload has got.
+type Message struct {
+	Kind       Kind
+	Cause      Cause
+	Session    join.SessionID
+	Account    uint64
+	Epoch      uint32
+	Generation uint32
+	Sequence   uint64
+	// Boot names the run of the standby for which a record is meant. Otherwise
+	// a late repeat could give a restarted standby a copy that looks current,
+	// yet lacks what its earlier run had acknowledged.
+	Boot uint64
+	// Remaining is the time left until expiry. It is relative, so the exits'
+	// clocks need not agree.
+	Remaining time.Duration
+	Streams   []join.Final
+	Gone      []uint64
+}
+
+// Append appends the encoding of m to dst.
+func (m *Message) Append(dst []byte) []byte {
+	b := cryptobyte.NewBuilder(dst)
+	b.AddUint8(uint8(m.Kind))
+	b.AddUint8(uint8(m.Cause))
+	b.AddBytes(m.Session[:])
+	b.AddUint64(m.Account)
+	b.AddUint32(m.Epoch)
+	b.AddUint32(m.Generation)
+	b.AddUint64(m.Sequence)
+	b.AddUint64(m.Boot)
+	b.AddUint32(uint32(m.Remaining.Milliseconds()))
+	b.AddUint32(uint32(len(m.Gone)))
+	for _, stream := range m.Gone {
+		b.AddUint64(stream)
+	}
+	dst = b.BytesOrPanic() // only a length prefix can fail
+	for _, f := range m.Streams {
+		dst = join.AppendFinal(dst, f)
+	}
+	return dst
+}
+
+var errMalformed = errors.New("standby: malformed message")
+
+// ParseMessage decodes one whole message. It does not keep p.
+func ParseMessage(p []byte) (m Message, err error) {
+	var remaining, gone uint32
+	s := cryptobyte.String(p)
+	ok := s.ReadUint8((*uint8)(&m.Kind)) && s.ReadUint8((*uint8)(&m.Cause)) && s.CopyBytes(m.Session[:]) &&
+		s.ReadUint64(&m.Account) && s.ReadUint32(&m.Epoch) && s.ReadUint32(&m.Generation) &&
+		s.ReadUint64(&m.Sequence) && s.ReadUint64(&m.Boot) && s.ReadUint32(&remaining) && s.ReadUint32(&gone)
+	if !ok || m.Kind > Fence || m.Cause > Superseded || m.Epoch == 0 || uint64(gone)*8 > uint64(len(s)) {
+		return Message{}, errMalformed
+	}
+	m.Remaining = time.Duration(remaining) * time.Millisecond
+	for range gone {
+		var stream uint64
+		s.ReadUint64(&stream)
+		m.Gone = append(m.Gone, stream)
+	}
+	if m.Streams, err = join.ParseFinals(s); err != nil {
+		return Message{}, errMalformed
+	}
+	return m, nil
+}

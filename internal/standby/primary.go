@@ -1,0 +1,234 @@
+package standby
+
+import (
+	"slices"
+
+	"larchway.example/larchway/internal/join"
+)
+
+// Peer is another exit that can be reached just now.
+type Peer struct {
+	ID   uint16
+	Zone string
+	Boot uint64 // its Self.Boot
+	// Link is not zero, and changes whenever a message to or from the peer may
+	// have been lost.
+	Link     uint64
+	Draining bool
+}
+
+// feed is the primary's side of the copy. One record is in flight at a time,
+// so whatever happens meanwhile is batched into the next.
+type feed struct {
+	// standby holds, or is being sent, the present generation. Its Link is zero
+	// if there is none.
+	standby Peer
+	chosen  bool // Choose has been called
+	// waiting is set while record Ledger.sequence is unacknowledged.
+	waiting    bool
+	sentExpiry Time
+
+	// An offset moves from changed to sent to safe, and out through Confirmable.
+	changed, sent, safe table
+	gone                []uint64
+
+	// announced is the newest generation whose copy was complete, at announcedAt.
+	announced, echoed uint32
+	announcedAt       uint16
+
+	// deposed served the previous epoch. If fencing, it is told so once on each
+	// new link, lest it hold connections to destinations until they expire.
+	deposed           Peer
+	fencing, fenceDue bool
+}
+
+func (f *feed) clone() *feed {
+	c := *f
+	c.changed, c.sent, c.safe = slices.Clone(f.changed), slices.Clone(f.sent), slices.Clone(f.safe)
+	c.gone = slices.Clone(f.gone)
+	return &c
+}
+
+// The methods in this file do nothing unless the role is Primary.
+
+// Choose tells the primary which exits are reachable; call it whenever that
+// changes. It keeps its standby unless that one has gone, or one in a better
+// position has come.
+func (l *Ledger) Choose(self Self, peers []Peer) {
+	f := l.feed
+	if f == nil {
+		return
+	}
+	f.chosen = true
+	var current, best Peer
+	var bestScore uint64
+	for _, p := range peers {
+		if f.fencing && p.ID == f.deposed.ID && p.Link != f.deposed.Link {
+			f.deposed, f.fenceDue = p, true
+		}
+		if p.ID == f.standby.ID && p.Boot == f.standby.Boot && p.Link == f.standby.Link {
+			current = p
+		}
+		if c := self.class(p); c >= self.class(best) {
+			if score := join.Score(l.session, p.ID); c > self.class(best) || score > bestScore {
+				best, bestScore = p, score
+			}
+		}
+	}
+	if current.Link == 0 || self.class(best) > self.class(current) {
+		l.beginGeneration(best)
+	}
+}
+
+// class orders standbys before their scores do. No standby at all is class 0.
+func (s Self) class(p Peer) int {
+	switch {
+	case p.Link == 0:
+		return 0
+	case p.Draining:
+		return 1
+	case p.Zone == s.Zone:
+		return 2
+	}
+	return 3
+}
+
+// beginGeneration turns to a new standby, or to none. What the old one holds
+// no longer counts. It is not told: the client may yet take over there.
+func (l *Ledger) beginGeneration(standby Peer) {
+	f := l.feed
+	f.standby, f.waiting = standby, false
+	f.changed, f.sent, f.safe, f.gone = nil, nil, nil, nil
+	if standby.Link != 0 {
+		l.generation, l.sequence = l.generation+1, 0
+	}
+}
+
+// Heard sets when the session will expire unless the client is heard again.
+func (l *Ledger) Heard(expiry Time) {
+	if l.feed != nil {
+		l.expiry = expiry
+	}
+}
+
+// Progress notes how much of a stream its destination has acknowledged.
+func (l *Ledger) Progress(f join.Final) {
+	if l.feed == nil {
+		return
+	}
+	if f, changed := l.streams.raise(f); changed && l.feed.standby.Link != 0 {
+		l.feed.changed.raise(f)
+	}
+}
+
+// Forget drops a stream whose end the client knows.
+func (l *Ledger) Forget(stream uint64) {
+	if f := l.feed; f != nil && l.streams.remove(stream) && f.standby.Link != 0 {
+		f.changed.remove(stream)
+		f.sent.remove(stream)
+		f.safe.remove(stream)
+		f.gone = append(f.gone, stream)
+	}
+}
+
+// Poll returns the next message to send, and to whom.
+func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
+	f := l.feed
+	if f == nil {
+		return 0, m, false
+	}
+	if f.fenceDue {
+		f.fenceDue = false
+		return f.deposed.ID, l.message(Fence), true
+	}
+	if f.standby.Link == 0 || f.waiting {
+		return 0, m, false
+	}
+	clockMoved := (l.Expiry() - f.sentExpiry).Abs() >= clockStep
+	if l.sequence > 0 && len(f.changed) == 0 && len(f.gone) == 0 && !clockMoved {
+		return 0, m, false
+	}
+	l.sequence++
+	if m = l.message(Delta); l.sequence == 1 {
+		m.Kind, m.Streams = Full, l.streams.from(0)
+	} else {
+		m.Streams, m.Gone = f.changed, f.gone
+	}
+	m.Boot, m.Remaining = f.standby.Boot, max(l.Expiry()-now, 0)
+	f.sent, f.changed, f.gone = slices.Clone(m.Streams), nil, nil
+	f.waiting, f.sentExpiry = true, l.Expiry()
+	return f.standby.ID, m, true
+}
+
+func (l *Ledger) message(kind Kind) Message {
+	return Message{Kind: kind, Session: l.session, Account: l.account, Epoch: l.epoch, Generation: l.generation, Sequence: l.sequence}
+}
+
+// answered takes the standby's reply to the record in flight.
+func (l *Ledger) answered(from uint16, m *Message) {
+	f := l.feed
+	if f == nil || !f.waiting || from != f.standby.ID ||
+		m.Epoch != l.epoch || m.Generation != l.generation || m.Sequence != l.sequence {
+		return
+	}
+	if m.Kind == Refill {
+		l.beginGeneration(f.standby)
+		return
+	}
+	f.safe.raiseAll(f.sent)
+	f.sent, f.waiting = nil, false
+	f.announced, f.announcedAt = l.generation, from
+}
+
+// Announcement is what the client should know about its standby.
+type Announcement struct {
+	Generation uint32 // 0 until a copy has been complete
+	Exit       uint16
+	Missing    bool // there is no standby just now
+}
+
+// Announcement returns the present one. Tell the client when it changes.
+func (l *Ledger) Announcement() Announcement {
+	f := l.feed
+	if f == nil {
+		return Announcement{}
+	}
+	return Announcement{Generation: f.announced, Exit: f.announcedAt, Missing: f.chosen && f.standby.Link == 0}
+}
+
+// Echo notes that the client knows of a generation.
+func (l *Ledger) Echo(generation uint32) {
+	if f := l.feed; f != nil && generation <= f.announced {
+		f.echoed = max(f.echoed, generation)
+	}
+}
+
+// Protected reports whether the client knows of a live standby with a whole copy.
+func (l *Ledger) Protected() bool {
+	return l.feed != nil && l.feed.standby.Link != 0 && l.feed.echoed == l.generation
+}
+
+// Confirmable returns the offsets that have become safe to confirm since the
+// last call.
+func (l *Ledger) Confirmable() []join.Final {
+	if !l.Protected() {
+		return nil
+	}
+	safe := l.feed.safe
+	l.feed.safe = nil
+	return safe
+}
+
+// End finishes the epoch; report each stream's last Progress first. It returns
+// a message for the standby, if there is one. Should that be lost, the copy
+// expires by its own clock.
+func (l *Ledger) End(now Time, cause Cause) (to uint16, m Message, ok bool) {
+	if l.feed == nil {
+		return 0, m, false
+	}
+	standby := l.feed.standby
+	l.bury(now, cause)
+	m = l.message(End)
+	m.Boot, m.Cause, m.Streams = standby.Boot, cause, l.streams.from(0)
+	return standby.ID, m, standby.Link != 0
+}

@@ -1,0 +1,103 @@
+package standby
+
+import "larchway.example/larchway/internal/join"
+
+// Judge answers a Hello from a valid account, and changes nothing. The caller
+// may still turn an Accepted into a refusal of its own, and fills in
+// PrimaryAlive.
+func (l *Ledger) Judge(now Time, self Self, account uint64, h *join.Hello) join.Welcome {
+	if l.role != Blank && l.account != account {
+		if h.Intent == join.Ask {
+			return join.Welcome{Verdict: join.Answer}
+		}
+		return join.Welcome{Verdict: join.NotHere}
+	}
+	w := join.Welcome{Verdict: l.verdict(now, self, h)}
+	switch w.Verdict {
+	case join.Answer:
+		w.HasCopy = l.covers(h)
+	case join.Expired:
+		w.Finals = l.streams.from(h.FinalsFrom)
+	case join.Accepted:
+		w.Ticket = join.Ticket{Boot: self.Boot, Issued: uint64(now)}
+		if h.Intent == join.Takeover && l.Opens(h) {
+			w.Finals = l.streams.from(h.FinalsFrom)
+		}
+	}
+	return w
+}
+
+func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
+	switch epoch := h.JoinEpoch(); {
+	case h.Intent == join.Ask:
+		return join.Answer
+
+	case l.epoch > epoch, l.epoch == epoch && l.role == Tombstone && l.cause == Superseded:
+		return join.Stale
+	case l.epoch == epoch && l.role == Primary:
+		return join.Accepted
+	case l.epoch == epoch && l.expired(now):
+		return join.Expired
+	case l.epoch == epoch:
+		return join.NotHere
+
+	// From here on, the Hello asks to open an epoch.
+	case h.Intent == join.Start, h.Intent == join.Resume && self.honours(now, h.Ticket):
+		return join.Accepted
+	case h.Intent == join.Resume, !l.covers(h):
+		return join.NotHere
+	case l.expired(now):
+		return join.Expired
+	default:
+		return join.Accepted
+	}
+}
+
+// covers reports whether the ledger is no older than the client's last standby.
+func (l *Ledger) covers(h *join.Hello) bool {
+	usable := l.role == Primary || l.role == Copy || l.role == Tombstone && l.cause == Expired
+	return usable && l.epoch == h.Epoch && l.generation >= h.Generation
+}
+
+// honours reports whether this process issued t so recently that it would
+// still remember the epoch, had it ever opened.
+func (s Self) honours(now Time, t join.Ticket) bool {
+	return t.Boot == s.Boot && t.Issued <= uint64(now) && now-Time(t.Issued) <= ticketLife
+}
+
+// Opens reports whether committing h would open an epoch, not join one.
+func (l *Ledger) Opens(h *join.Hello) bool { return l.epoch < h.JoinEpoch() }
+
+// Outcome is the effect of a join's first packet.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// Void: things have moved on since the Welcome. Drop the join.
+	Void Outcome = iota
+	// Joined: add a path to the live session.
+	Joined
+	// Opened: this exit is now the primary of a new epoch. Abort the streams of
+	// any earlier one, make a fresh session, and call Heard and Choose.
+	Opened
+)
+
+// Commit acts on an accepted Hello, once its join has carried a packet. The
+// ticket is the one that Judge issued for it.
+func (l *Ledger) Commit(now Time, self Self, account uint64, h *join.Hello, ticket join.Ticket) Outcome {
+	switch {
+	case l.role != Blank && l.account != account:
+		return Void
+	case l.role == Primary && l.epoch == h.JoinEpoch():
+		return Joined
+	case !l.Opens(h) || !self.honours(now, ticket):
+		return Void
+	}
+	f := new(feed)
+	if l.role == Copy {
+		f.deposed = Peer{ID: l.source}
+		f.fencing = true
+	}
+	*l = Ledger{session: l.session, account: account, role: Primary, epoch: h.JoinEpoch(), expiry: now + ticketLife, feed: f}
+	return Opened
+}
