@@ -1,0 +1,101 @@
+package front
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/tcpsock"
+)
+
+const (
+	directTimeout = 15 * time.Second
+	directQueue   = 64 // datagrams that may wait for a name to be resolved
+)
+
+// Direct is the Network outside the tunnel. The zero value works.
+type Direct struct {
+	// Control, if set, is called on each socket before it is used.
+	Control  func(network, address string, c syscall.RawConn) error
+	Resolver *net.Resolver
+}
+
+// Dial implements Network.
+func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
+	dialer := net.Dialer{Timeout: directTimeout, Control: d.Control, Resolver: d.Resolver}
+	conn, err := dialer.DialContext(ctx, "tcp", to.String())
+	if err != nil {
+		return nil, err
+	}
+	stream, err := tcpsock.Wrap(conn.(*net.TCPConn))
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+// Associate implements Network.
+func (d Direct) Associate(ctx context.Context, receive Receiver) (Association, error) {
+	pc, err := (&net.ListenConfig{Control: d.Control}).ListenPacket(ctx, "udp", ":0")
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	s := &directSocket{conn: pc.(*net.UDPConn), named: make(chan namedDatagram, directQueue), cancel: cancel}
+	go receiveAll(pc, receive)
+	go s.sendNamed(ctx, d.Resolver)
+	return s, nil
+}
+
+type directSocket struct {
+	conn   *net.UDPConn
+	named  chan namedDatagram
+	cancel context.CancelFunc
+}
+
+type namedDatagram struct {
+	to      dest.Addr
+	payload []byte
+}
+
+func (s *directSocket) Send(to dest.Addr, p []byte) {
+	if to.IP.IsValid() {
+		_, _ = s.conn.WriteToUDPAddrPort(p, to.AddrPort())
+		return
+	}
+	select {
+	case s.named <- namedDatagram{to, slices.Clone(p)}:
+	default:
+	}
+}
+
+// sendNamed resolves names away from Send, which must not block. A socket
+// nearly always talks to one name, so only the latest answer is kept.
+func (s *directSocket) sendNamed(ctx context.Context, resolver *net.Resolver) {
+	var name string
+	var ip netip.Addr
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case d := <-s.named:
+			if d.to.Name != name {
+				ips, err := resolver.LookupNetIP(ctx, "ip", d.to.Name)
+				if err != nil {
+					continue
+				}
+				name, ip = d.to.Name, ips[0].Unmap()
+			}
+			_, _ = s.conn.WriteToUDPAddrPort(d.payload, netip.AddrPortFrom(ip, d.to.Port))
+		}
+	}
+}
+
+func (s *directSocket) Close() error {
+	s.cancel()
+	return s.conn.Close()
+}

@@ -1,0 +1,148 @@
+// Package httpproxy is an HTTP/1 proxy: CONNECT, and plain requests with
+// keep-alive and upgrades.
+//
+// It parses with net/http but does not use its Server or Transport. The first
+// ends a cut response with a FIN, and the second sends a request again when a
+// reused connection fails, which a destination must never see.
+package httpproxy
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front"
+)
+
+const idleTimeout = 2 * time.Minute // between the requests of one connection
+
+// Server serves HTTP proxy requests. With a Password, any user name will do.
+type Server struct {
+	Network  front.Network
+	Password front.Password
+	// Local, if set, answers requests that are meant for the proxy itself. It
+	// must check the password on its own. Its responses are buffered whole.
+	Local http.Handler
+}
+
+// Serve is a front.Handler.
+func (s *Server) Serve(ctx context.Context, c *front.Conn) {
+	in := newReader(c)
+	for timeout := front.HandshakeTimeout; ; timeout = idleTimeout {
+		_ = c.SetReadDeadline(time.Now().Add(timeout))
+		if _, err := in.Peek(1); err != nil {
+			c.Close()
+			return
+		}
+		req, err := in.readRequest()
+		if err != nil {
+			refuse(c, http.StatusBadRequest, "This port speaks SOCKS5 and HTTP/1, and the request is malformed or its head is over 64 KB.")
+			return
+		}
+		_ = c.SetReadDeadline(time.Time{})
+		if !s.serveRequest(ctx, c, in, req) {
+			return
+		}
+	}
+}
+
+// serveRequest reports whether the connection can carry another request.
+func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, req *http.Request) bool {
+	if req.Method != http.MethodConnect && !req.URL.IsAbs() {
+		return s.serveLocal(c, req)
+	}
+	if !s.Password.Admits(proxyPassword(req)) {
+		return refuse(c, http.StatusProxyAuthRequired, "This proxy needs its password.")
+	}
+	to, err := destination(req)
+	if err != nil {
+		return refuse(c, http.StatusBadRequest, err.Error())
+	}
+	far, err := s.Network.Dial(ctx, to)
+	if errors.Is(err, front.ErrBlocked) {
+		return refuse(c, http.StatusForbidden, "A rule blocks this destination.")
+	}
+	if err != nil {
+		return refuse(c, http.StatusBadGateway, err.Error())
+	}
+	if req.Method != http.MethodConnect {
+		x := exchange{app: c, appIn: in, far: far, farIn: newReader(far), req: req}
+		return x.run(ctx)
+	}
+	// As in SOCKS5, success is reported without waiting for the destination.
+	_, _ = io.WriteString(c, "HTTP/1.1 200 Connection established\r\n\r\n") // Splice sees a failure too
+	c.Unread(in.takeBuffered())
+	front.Splice(ctx, c, far)
+	return false
+}
+
+func destination(req *http.Request) (dest.Addr, error) {
+	port := req.URL.Port()
+	switch scheme := req.URL.Scheme; {
+	case req.Method == http.MethodConnect:
+		return dest.Parse(req.URL.Host)
+	case scheme != "http" && scheme != "ws":
+		return dest.Addr{}, fmt.Errorf("only http URLs are fetched; use CONNECT for %q", scheme)
+	case port == "":
+		port = "80"
+	}
+	return dest.Parse(net.JoinHostPort(req.URL.Hostname(), port))
+}
+
+func proxyPassword(req *http.Request) string {
+	basic := http.Request{Header: http.Header{"Authorization": req.Header["Proxy-Authorization"]}}
+	_, password, _ := basic.BasicAuth()
+	return password
+}
+
+func (s *Server) serveLocal(c *front.Conn, req *http.Request) bool {
+	if s.Local == nil {
+		return refuse(c, http.StatusBadRequest, "This is a proxy: ask for an absolute URL.")
+	}
+	r := &response{status: http.StatusOK, header: http.Header{}}
+	s.Local.ServeHTTP(r, req)
+	return r.send(c, req, !req.Close && req.Body == http.NoBody)
+}
+
+// refuse answers with an error and closes the connection, so it returns false.
+func refuse(c *front.Conn, status int, text string) bool {
+	r := &response{header: http.Header{}}
+	if status == http.StatusProxyAuthRequired {
+		r.header.Set("Proxy-Authenticate", `Basic realm="proxy"`)
+	}
+	http.Error(r, text, status)
+	return r.send(c, nil, false)
+}
+
+// response is an answer of the proxy's own, as an http.ResponseWriter.
+type response struct {
+	bytes.Buffer
+	status int
+	header http.Header
+}
+
+func (r *response) Header() http.Header    { return r.header }
+func (r *response) WriteHeader(status int) { r.status = status }
+
+// send reports whether the connection is still open.
+func (r *response) send(c *front.Conn, req *http.Request, keepAlive bool) bool {
+	resp := http.Response{
+		StatusCode: r.status, ProtoMajor: 1, ProtoMinor: 1, Header: r.header, Request: req,
+		ContentLength: int64(r.Len()), Body: io.NopCloser(r), Close: !keepAlive,
+	}
+	w := bufio.NewWriter(c)
+	if resp.Write(w) != nil || w.Flush() != nil {
+		return false
+	}
+	if !keepAlive {
+		c.Dismiss()
+	}
+	return keepAlive
+}

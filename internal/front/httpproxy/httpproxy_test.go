@@ -1,0 +1,189 @@
+package httpproxy
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+func start(t *testing.T, password front.Password) uint16 {
+	return ft.Serve(t, (&Server{Network: &ft.Network{}, Password: password}).Serve)
+}
+
+// script starts a destination that reads a request's head and then runs f.
+func script(t *testing.T, f front.Handler) string {
+	return fmt.Sprint("origin.test:", ft.Serve(t, func(ctx context.Context, c *front.Conn) {
+		if _, err := http.ReadRequest(bufio.NewReader(c)); err == nil {
+			f(ctx, c)
+		}
+	}))
+}
+
+func TestRequestsShareAConnectionAndKeepTheirMeaning(t *testing.T) {
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.Header().Set("Trailer", "Sum")
+		fmt.Fprintf(w, "%s %s %s %s%s", r.Method, r.RequestURI, body, r.Header.Get("Proxy-Authorization"), r.Header.Get("Hop"))
+		w.Header().Set("Sum", "42")
+	}))
+	defer origin.Close()
+	var conns atomic.Int32
+	server := &Server{Network: &ft.Network{}, Password: "secret"}
+	port := ft.Serve(t, func(ctx context.Context, c *front.Conn) { conns.Add(1); server.Serve(ctx, c) })
+	proxy := &url.URL{Scheme: "http", User: url.UserPassword("any", "secret"), Host: fmt.Sprint("127.0.0.1:", port)}
+	client := http.Client{Timeout: ft.Timeout, Transport: &http.Transport{Proxy: http.ProxyURL(proxy), ExpectContinueTimeout: 2 * ft.Timeout, MaxConnsPerHost: 1}}
+
+	for _, tc := range []struct {
+		method string
+		body   io.Reader
+		expect bool
+		want   string
+	}{
+		{"GET", nil, false, "GET /a%2Fb?q=1  "},
+		{"HEAD", nil, false, ""},
+		{"POST", strings.NewReader("sized"), false, "POST /a%2Fb?q=1 sized "},
+		{"PUT", io.MultiReader(strings.NewReader("chunked")), false, "PUT /a%2Fb?q=1 chunked "},
+		{"POST", strings.NewReader("asked for"), true, "POST /a%2Fb?q=1 asked for "},
+	} {
+		req, err := http.NewRequest(tc.method, origin.URL+"/a%2Fb?q=1", tc.body)
+		ft.Must(t, err)
+		req.Header.Set("Connection", "Hop")
+		req.Header.Set("Hop", "private")
+		if tc.expect {
+			req.Header.Set("Expect", "100-continue")
+		}
+		resp, err := client.Do(req)
+		ft.Must(t, err)
+		got, err := io.ReadAll(resp.Body)
+		if string(got) != tc.want || err != nil || tc.method != "HEAD" && resp.Trailer.Get("Sum") != "42" {
+			t.Errorf("%s: got %q, %v, trailer %v; want %q", tc.method, got, err, resp.Trailer, tc.want)
+		}
+	}
+	if n := conns.Load(); n != 1 {
+		t.Errorf("used %d connections", n)
+	}
+}
+
+func TestCutBodyNeverLooksComplete(t *testing.T) {
+	port := start(t, "")
+	for _, version := range []string{"1.0", "1.1"} {
+		for _, tc := range []struct {
+			rest       string
+			fin, whole bool
+		}{
+			{"\r\npart", true, true},
+			{"\r\npart", false, false},
+			{"Content-Length: 9\r\n\r\npart", true, false},
+			{"Transfer-Encoding: chunked\r\n\r\n4\r\npart\r\n", true, false},
+		} {
+			host := script(t, func(ctx context.Context, c *front.Conn) {
+				fmt.Fprint(c, "HTTP/1.1 200 OK\r\n", tc.rest)
+				if c.Drain(ctx); tc.fin {
+					c.Close()
+				}
+			})
+			c := ft.Dial(t, port)
+			ft.Send(t, c, "GET http://"+host+"/ HTTP/"+version+"\r\n\r\n")
+			resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+			ft.Must(t, err)
+			if body, err := io.ReadAll(resp.Body); string(body) != "part" || (err == nil) != tc.whole {
+				t.Errorf("HTTP/%s, %+v: read %q, %v", version, tc, body, err)
+			}
+		}
+	}
+}
+
+func TestConnectAndUpgradeKeepEarlyBytes(t *testing.T) {
+	port := start(t, "")
+	c := ft.Dial(t, port)
+	ft.Send(t, c, fmt.Sprintf("CONNECT origin.test:%d HTTP/1.1\r\n\r\nearly", ft.Serve(t, ft.Echo)))
+	ft.Expect(t, c, "HTTP/1.1 200 Connection established\r\n\r\nearly")
+
+	const switched = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\nhello"
+	host := script(t, func(ctx context.Context, c *front.Conn) { fmt.Fprint(c, switched); ft.Echo(ctx, c) })
+	c = ft.Dial(t, port)
+	ft.Send(t, c, "GET http://"+host+"/ HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\r\nearly")
+	ft.Expect(t, c, switched+"early")
+	ft.Must(t, c.CloseWrite())
+	_, err := io.ReadAll(c)
+	ft.Must(t, err)
+}
+
+func TestCancelledRequestReachesTheDestination(t *testing.T) {
+	for _, linger := range []int{0, -1} {
+		step := make(chan bool, 2)
+		host := script(t, func(_ context.Context, c *front.Conn) {
+			step <- true
+			_, _ = io.ReadAll(c)
+			step <- true
+		})
+		c := ft.Dial(t, start(t, ""))
+		ft.Send(t, c, "GET http://"+host+"/long-poll HTTP/1.1\r\n\r\n")
+		ft.Await(t, step)
+		ft.Must(t, c.SetLinger(linger))
+		c.Close()
+		ft.Await(t, step)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	silent := script(t, func(context.Context, *front.Conn) {})
+	early := script(t, func(_ context.Context, c *front.Conn) {
+		fmt.Fprint(c, "HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n")
+		c.Dismiss()
+	})
+	for _, tc := range []struct {
+		password front.Password
+		request  string
+		want     int
+	}{
+		{"secret", "CONNECT origin.test:443 HTTP/1.1", 407},
+		{"secret", "GET http://origin.test/ HTTP/1.1\r\nProxy-Authorization: Basic dTp3cm9uZw==", 407},
+		{"", "CONNECT origin.test HTTP/1.1", 400},
+		{"", "GET https://origin.test/ HTTP/1.1", 400},
+		{"", "GET / HTTP/1.1", 400},
+		{"", "NONSENSE", 400},
+		{"", "GET http://origin.test/ HTTP/1.1\r\nBig: " + strings.Repeat("x", 2*maxHead), 400},
+		{"", "GET http://" + silent + "/ HTTP/1.1", 502},
+		{"", "PUT http://" + early + "/ HTTP/1.1\r\nContent-Length: 999999", 413},
+	} {
+		c := ft.Dial(t, start(t, tc.password))
+		ft.Send(t, c, tc.request+"\r\n\r\n")
+		got, err := io.ReadAll(c)
+		if !strings.HasPrefix(string(got), fmt.Sprint("HTTP/1.1 ", tc.want)) || err != nil {
+			t.Errorf("%.50q: got %q, %v; want status %d", tc.request, got, err, tc.want)
+		}
+	}
+}
+
+// FuzzRequest checks that no request names a destination that means something
+// else once it is text again.
+func FuzzRequest(f *testing.F) {
+	f.Add("GET http://[::1]:80/ HTTP/1.1\r\nConnection: Content-Length\r\nContent-Length: 1\r\n\r\nx")
+	f.Add("CONNECT a.test:443 HTTP/1.1\r\n\r\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		req, err := http.ReadRequest(bufio.NewReader(strings.NewReader(text)))
+		if err != nil {
+			return
+		}
+		if req.ContentLength > 0 && endToEnd(req.Header).Get("Content-Length") == "" {
+			t.Fatal("the body lost its length")
+		}
+		if to, err := destination(req); err == nil {
+			if host, _, err := net.SplitHostPort(to.String()); err != nil || host != to.Host() {
+				t.Fatalf("%v splits into %q, %v", to, host, err)
+			}
+		}
+	})
+}

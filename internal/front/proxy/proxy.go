@@ -1,0 +1,36 @@
+// Package proxy serves SOCKS5 and HTTP proxy requests on one port.
+package proxy
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/httpproxy"
+	"larchway.example/larchway/internal/front/socks"
+)
+
+// Handler tells the protocols apart by their first byte. local answers HTTP
+// requests that are meant for the proxy itself, and may be nil.
+func Handler(network front.Network, password front.Password, local http.Handler) front.Handler {
+	socksServer := &socks.Server{Network: network, Password: password}
+	httpServer := &httpproxy.Server{Network: network, Password: password, Local: local}
+	return func(ctx context.Context, c *front.Conn) {
+		_ = c.SetReadDeadline(time.Now().Add(front.HandshakeTimeout))
+		first := make([]byte, 1)
+		if _, err := io.ReadFull(c, first); err != nil {
+			return
+		}
+		c.Unread(first)
+		switch b := first[0]; {
+		case b == socks.Version:
+			socksServer.Serve(ctx, c)
+		case 'A' <= b && b <= 'Z':
+			httpServer.Serve(ctx, c)
+		}
+		// Anything else, such as SOCKS4 or TLS, is reset at once: waiting for the
+		// end of a line that never comes would look like a hang.
+	}
+}

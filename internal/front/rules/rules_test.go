@@ -1,0 +1,87 @@
+package rules
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+const example = "\ufeff# a comment\r\n" + `
+tunnel news.bank.test
+direct *.bank.test   # and the domain itself
+block  ads.test
+direct рф
+block  192.0.2.7
+direct 192.0.2.0/24
+direct 2001:db8::/48
+`
+
+func load(t *testing.T) *Set {
+	s := &Set{}
+	ft.Must(t, s.Read(strings.NewReader(example)))
+	return s
+}
+
+func TestMostSpecificRuleWins(t *testing.T) {
+	s := load(t)
+	for host, want := range map[string]Action{
+		"bank.test": Direct, "WWW.Bank.Test.": Direct, "a.news.bank.test": Tunnel, "notbank.test": Tunnel,
+		"bank.test.other.test": Tunnel, "x.ads.test": Block, "site.xn--p1ai": Direct,
+		"192.0.2.1": Direct, "::ffff:192.0.2.7": Block, "198.51.100.1": Tunnel, "2001:db8::1": Direct, "2001:db8:1::1": Tunnel,
+	} {
+		to, err := dest.New(host, 443)
+		ft.Must(t, err)
+		if got := s.Match(to); got != want {
+			t.Errorf("%s: action %d, want %d", host, got, want)
+		}
+	}
+}
+
+func TestBadRuleNamesItsLine(t *testing.T) {
+	for _, line := range []string{"allow a.test", "direct", "direct a b", "direct 192.0.2.0/33", "direct 192.0.2", "block https://a.test", "block a..test", "block *"} {
+		if err := new(Set).Read(strings.NewReader("\n" + line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
+}
+
+func TestRouterUsesOnlyTheChosenNetwork(t *testing.T) {
+	for host, want := range map[string]Action{"other.test": Tunnel, "bank.test": Direct, "ads.test": Block} {
+		tunnel, direct := &ft.Network{}, &ft.Network{}
+		r := &Router{Rules: load(t), Tunnel: tunnel, Direct: direct}
+		tcp, udp := dest.Addr{Name: host, Port: ft.Serve(t, ft.Echo)}, dest.Addr{Name: host, Port: ft.ServeUDP(t, ft.EchoUDP)}
+
+		stream, err := r.Dial(t.Context(), tcp)
+		if errors.Is(err, front.ErrBlocked) != (want == Block) {
+			t.Errorf("%s: Dial: %v", host, err)
+		}
+		if err == nil {
+			stream.Close()
+		}
+		a, err := r.Associate(t.Context(), func(dest.Addr, []byte) {})
+		ft.Must(t, err)
+		a.Send(udp, []byte("x"))
+		ft.Must(t, a.Close())
+
+		for _, to := range []dest.Addr{tcp, udp} {
+			if (tunnel.Asked(to.Port) == to) != (want == Tunnel) || (direct.Asked(to.Port) == to) != (want == Direct) {
+				t.Errorf("%v took the wrong way", to)
+			}
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(example, "a.bank.test")
+	f.Fuzz(func(t *testing.T, text, host string) {
+		var s Set
+		to, err := dest.New(host, 1)
+		if s.Read(strings.NewReader(text)) == nil && err == nil && s.Match(to) == Direct && !strings.Contains(text, "direct") {
+			t.Fatal("left the tunnel with no direct rule")
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package socks
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front"
+)
+
+// A datagram starts with two reserved bytes and a fragment number; an address follows.
+const datagramPrefix = 3
+
+// udpRelay is the application's side of one association.
+type udpRelay struct {
+	conn *net.UDPConn
+
+	mu sync.Mutex
+	// app is the only sender heard. Its address is that of the control
+	// connection, which is how the password covers UDP. Its port is zero until
+	// the request or the first well-formed datagram fixes it.
+	app netip.AddrPort
+	out []byte
+}
+
+// associate relays datagrams for exactly as long as c stays open.
+func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Addr) {
+	local := c.LocalAddr().(*net.TCPAddr)
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
+	if err != nil {
+		refuse(c, generalFailure)
+		return
+	}
+	defer conn.Close()
+
+	peer := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	r := &udpRelay{conn: conn, app: netip.AddrPortFrom(peer, 0)}
+	// An application that announces some other address is behind a NAT, or has
+	// put its destination there. Either way its port means nothing to us.
+	if announced.IP.IsUnspecified() || announced.IP == peer {
+		r.app = netip.AddrPortFrom(peer, announced.Port)
+	}
+	far, err := s.Network.Associate(ctx, r.deliver)
+	if err != nil {
+		refuse(c, generalFailure)
+		return
+	}
+	defer far.Close()
+	if reply(c, succeeded, dest.FromAddrPort(conn.LocalAddr().(*net.UDPAddr).AddrPort())) != nil {
+		return
+	}
+
+	go r.forward(far)
+	_ = front.Copy(io.Discard, c, c.WaitReadable)
+	conn.Close() // before the application can see the control connection end
+	c.Close()
+}
+
+// forward sends the application's datagrams on, until the socket is closed.
+func (r *udpRelay) forward(far front.Association) {
+	buf := make([]byte, datagramPrefix+dest.MaxLen+front.MaxDatagram+1)
+	for {
+		n, from, err := r.conn.ReadFromUDPAddrPort(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if to, payload, ok := parseDatagram(buf[:max(n, 0)]); err == nil && ok && r.admit(from) {
+			far.Send(to, payload)
+		}
+	}
+}
+
+// parseDatagram refuses fragments, as RFC 1928 allows.
+func parseDatagram(b []byte) (to dest.Addr, payload []byte, ok bool) {
+	if len(b) < datagramPrefix || [datagramPrefix]byte(b) != [datagramPrefix]byte{} {
+		return to, nil, false
+	}
+	to, payload, err := dest.Decode(b[datagramPrefix:])
+	return to, payload, err == nil && len(payload) <= front.MaxDatagram
+}
+
+func (r *udpRelay) admit(from netip.AddrPort) bool {
+	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.app.Port() == 0 && r.app.Addr() == from.Addr() {
+		r.app = from
+	}
+	return r.app == from
+}
+
+func (r *udpRelay) deliver(from dest.Addr, p []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.out = append(from.Append(append(r.out[:0], 0, 0, 0)), p...)
+	_, _ = r.conn.WriteToUDPAddrPort(r.out, r.app)
+}

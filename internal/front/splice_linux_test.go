@@ -1,0 +1,121 @@
+package front_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+// forwardTo starts a destination and a forward to it, and returns the forward's port.
+func forwardTo(t *testing.T, destination front.Handler) uint16 {
+	return ft.Serve(t, front.Forward(&ft.Network{}, dest.Addr{Name: "origin.test", Port: ft.Serve(t, destination)}))
+}
+
+func noise(seed byte, n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
+	return b
+}
+
+func TestStreamsNeverMixBytes(t *testing.T) {
+	port := forwardTo(t, ft.Echo)
+	var streams sync.WaitGroup
+	for seed := range byte(80) { // more than there are large buffers
+		c, want := ft.Dial(t, port), noise(seed, 512<<10)
+		streams.Go(func() { _, _ = c.Write(want); _ = c.CloseWrite() })
+		streams.Go(func() {
+			if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("stream %d: %d bytes, %v", seed, len(got), err)
+			}
+		})
+	}
+	streams.Wait()
+}
+
+func TestReplyFollowsAHalfClose(t *testing.T) {
+	c := ft.Dial(t, forwardTo(t, func(_ context.Context, c *front.Conn) {
+		if request, err := io.ReadAll(c); err == nil {
+			time.Sleep(100 * time.Millisecond)
+			_, _ = c.Write(request)
+			c.Close()
+		}
+	}))
+	ft.Send(t, c, "late")
+	ft.Must(t, c.CloseWrite())
+	if got, err := io.ReadAll(c); string(got) != "late" || err != nil {
+		t.Fatalf("read %q, %v", got, err)
+	}
+}
+
+func TestUploadOutlivesTheDownload(t *testing.T) {
+	received := make(chan string, 1)
+	c := ft.Dial(t, forwardTo(t, func(_ context.Context, c *front.Conn) {
+		_ = c.CloseWrite()
+		if b, err := io.ReadAll(c); err == nil {
+			received <- string(b)
+		}
+	}))
+	_, err := io.ReadAll(c)
+	ft.Must(t, err)
+	ft.Send(t, c, "still here")
+	c.Close()
+	if got := ft.Await(t, received); got != "still here" {
+		t.Fatalf("destination read %q", got)
+	}
+}
+
+func TestSlowReaderGetsEveryByteAndThenAReset(t *testing.T) {
+	want := noise(1, 2<<20)
+	c := ft.Dial(t, forwardTo(t, func(ctx context.Context, c *front.Conn) {
+		_, _ = c.Write(want)
+		c.Drain(ctx)
+	}))
+	time.Sleep(200 * time.Millisecond)
+	if got, err := io.ReadAll(c); !bytes.Equal(got, want) || !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("read %d of %d bytes, then %v", len(got), len(want), err)
+	}
+}
+
+func TestApplicationGivingUpReachesTheDestination(t *testing.T) {
+	flood := func(c io.Writer) {
+		for err := error(nil); err == nil; {
+			_, err = c.Write(make([]byte, 64<<10))
+		}
+	}
+	silent := func(c *front.Conn) { _ = c.WaitClosed() }
+	for name, tc := range map[string]struct {
+		destination func(*front.Conn)
+		app         func(*net.TCPConn)
+	}{
+		"during a download":     {func(c *front.Conn) { flood(c) }, func(*net.TCPConn) {}},
+		"while all is quiet":    {silent, func(*net.TCPConn) {}},
+		"after its half-close":  {silent, func(c *net.TCPConn) { _ = c.CloseWrite(); time.Sleep(50 * time.Millisecond) }},
+		"with its upload stuck": {silent, func(c *net.TCPConn) { _ = c.SetWriteDeadline(time.Now().Add(time.Second)); flood(c) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ended := make(chan bool, 1)
+			c := ft.Dial(t, forwardTo(t, func(_ context.Context, c *front.Conn) {
+				_, _ = c.Write([]byte("hi"))
+				tc.destination(c)
+				ended <- true
+			}))
+			ft.Expect(t, c, "hi")
+			tc.app(c)
+			ft.Must(t, c.SetLinger(0))
+			c.Close()
+			ft.Await(t, ended)
+		})
+	}
+}
