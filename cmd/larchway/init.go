@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet/authority"
+)
+
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use:   "init NET",
+		Short: "Create a network: a folder with the key that signs its nodes and accounts",
+		Long: `Create a network in the folder NET. Keep it on your own computer and back it up:
+no server needs it, and whoever has it owns the network.
+
+Then add two or more exits, then relays, then accounts.`,
+		Example: `  larchway init mynet
+  larchway node add mynet --role exit  --name e1 --addr 192.0.2.1:7000
+  larchway node add mynet --role exit  --name e2 --addr 192.0.2.2:7000
+  larchway node add mynet --role relay --name r1 --addr 192.0.2.3:443
+  larchway user add mynet --name ada --qr`,
+		Args:              netArg,
+		ValidArgsFunction: completeNet,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a, err := authority.Init(args[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Created a network in %s. Keep the folder secret, and back it up.\n", args[0])
+			return a.Close()
+		},
+	})
+}
+
+// netArg accepts the one argument of the operator's commands.
+func netArg(cmd *cobra.Command, args []string) error {
+	if len(args) != 1 || args[0] == "" {
+		return fmt.Errorf("give the network's folder, and no other argument: %s", cmd.UseLine())
+	}
+	return nil
+}
+
+func completeNet(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+	return nil, cobra.ShellCompDirectiveFilterDirs
+}
+
+// withAuthority completes a command that works in the folder NET.
+func withAuthority(cmd *cobra.Command, run func(*cobra.Command, *authority.Authority) error) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = netArg, completeNet
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		a, err := authority.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer a.Close()
+		return run(cmd, a)
+	}
+	return cmd
+}
+
+// newGroup returns a command that only holds others. Cobra would answer a
+// mistyped subcommand with help and a status of 0.
+func newGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+// requireFlags marks flags that the command has just defined.
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+func init() {
+	root.AddCommand(newGroup("node", "Add, change and retire a network's exits and relays", nodeAddCommand()))
+}
+
+func nodeAddCommand() *cobra.Command {
+	var role, name, out string
+	cmd := &cobra.Command{
+		Use:   "add NET --role exit|relay --name NAME --addr IP:PORT",
+		Short: "Sign a new exit or relay and write its file",
+		Long: `Sign a new exit or relay and write the one file that it needs. Copy that file to
+the server and start it there; it introduces itself to the running network.
+
+Add the exits first, two at least, since a relay's file says where they are.`,
+		Example: `  larchway node add mynet --role exit  --name e1 --addr 192.0.2.1:7000 --zone ams --out e1.toml
+  larchway node add mynet --role relay --name r1 --addr 192.0.2.3:443 --out r1.toml
+  larchway node add mynet --role relay --name r2 --addr 192.0.2.4:443 \
+      --server-name www.example.org --acme --site-dir /var/www/html`,
+	}
+	cmd.Flags().StringVar(&role, "role", "", "exit or relay")
+	cmd.Flags().StringVar(&name, "name", "", "your name for the node; clients never see it")
+	cmd.Flags().StringVar(&out, "out", "", "where to write the node's `file` (default NAME.toml)")
+	addNodeFlags(cmd.Flags())
+	requireFlags(cmd, "role", "name", "addr")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role",
+		cobra.FixedCompletions([]string{"exit", "relay"}, cobra.ShellCompDirectiveNoFileComp)))
+
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		spec := authority.NodeSpec{Name: name, Role: map[string]fleet.Role{"exit": fleet.RoleExit, "relay": fleet.RoleRelay}[role]}
+		if spec.Role == 0 {
+			return fmt.Errorf("--role: %q is neither exit nor relay", role)
+		}
+		spec.Settings = new(nodefile.Defaults(spec.Role))
+		if err := applyNodeFlags(cmd.Flags(), &spec); err != nil {
+			return err
+		}
+		out = cmp.Or(out, name+".toml")
+		if _, err := a.AddNode(spec, out); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. On the server: larchway %s --config %[1]s --state DIR\n", out, role)
+		return nil
+	})
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// addNodeFlags defines what "node add" and "node set" share: the fields that
+// the authority signs, and the settings of both roles.
+func addNodeFlags(f *pflag.FlagSet) {
+	f.SortFlags = false
+	f.String("addr", "", "public `ip:port`; a relay uses it for TCP and UDP, and an exit also uses the next two ports")
+	f.String("zone", "", "exit: where it runs; a session's standby goes in another zone if it can")
+	f.String("pool", "", "relay: only accounts in this pool learn of it")
+	f.String("server-name", "", "relay: the name that clients send in their TLS hello (default: a random one)")
+	f.String("fingerprint", "chrome", "relay: the browser whose hello tls carriers imitate: chrome, firefox, safari, edge or ios")
+	f.Uint8("padding", uint8(carrier.DefaultPadding), "relay: the most random bytes added to a short message")
+	f.String("pin-cert", "", "relay: PEM `file` of its own certificate, for clients to pin if no public issuer signed it")
+
+	exit, relay := settingFlags(fleet.RoleExit), settingFlags(fleet.RoleRelay)
+	for _, pair := range [][2]*pflag.FlagSet{{exit, relay}, {relay, exit}} {
+		own, other := pair[0], pair[1]
+		own.VisitAll(func(setting *pflag.Flag) {
+			if twin := other.Lookup(setting.Name); twin == nil {
+				setting.Usage = own.Name() + ": " + setting.Usage
+			} else if twin.DefValue != setting.DefValue {
+				setting.Usage += fmt.Sprintf(" (default %s for an exit, %s for a relay)", setting.DefValue, twin.DefValue)
+				setting.DefValue = ""
+			}
+		})
+		f.AddFlagSet(own)
+	}
+}
+
+func settingFlags(role fleet.Role) *pflag.FlagSet { return new(nodefile.Defaults(role)).Flags(role) }
+
+// applyNodeFlags changes spec as the flags that were given say.
+func applyNodeFlags(f *pflag.FlagSet, spec *authority.NodeSpec) (err error) {
+	f.Visit(func(flag *pflag.Flag) {
+		if flagErr := applyNodeFlag(f, flag, spec); flagErr != nil {
+			err = errors.Join(err, fmt.Errorf("--%s: %w", flag.Name, flagErr))
+		}
+	})
+	return err
+}
+
+func applyNodeFlag(f *pflag.FlagSet, flag *pflag.Flag, spec *authority.NodeSpec) (err error) {
+	text := flag.Value.String()
+	switch flag.Name {
+	case "addr":
+		spec.Addr, err = nodefile.ParseAddr(text)
+	case "zone":
+		spec.Zone = text
+	case "pool":
+		spec.Pool = text
+	case "server-name":
+		spec.ServerName = strings.ToLower(text)
+	case "fingerprint":
+		err = spec.Fingerprint.UnmarshalText([]byte(text))
+	case "padding":
+		var n uint8
+		n, err = f.GetUint8(flag.Name)
+		spec.Padding = new(carrier.Padding(n))
+	case "pin-cert":
+		spec.Pin, err = pinOfFile(text)
+	default:
+		err = applySetting(flag, spec)
+	}
+	return err
+}
+
+func applySetting(flag *pflag.Flag, spec *authority.NodeSpec) error {
+	setting := spec.Settings.Flags(spec.Role).Lookup(flag.Name)
+	if setting == nil {
+		if settingFlags(fleet.RoleExit).Lookup(flag.Name) != nil || settingFlags(fleet.RoleRelay).Lookup(flag.Name) != nil {
+			return fmt.Errorf("%ss have no such setting", spec.Role)
+		}
+		return nil // one of the command's own flags
+	}
+	if list, ok := setting.Value.(pflag.SliceValue); ok {
+		return list.Replace([]string{flag.Value.String()})
+	}
+	return setting.Value.Set(flag.Value.String())
+}
+
+// pinOfFile returns the pin of the first certificate in a PEM file, or no pin for no path.
+func pinOfFile(path string) (carrier.Pin, error) {
+	if path == "" {
+		return carrier.Pin{}, nil
+	}
+	rest, err := os.ReadFile(path)
+	if err != nil {
+		return carrier.Pin{}, err
+	}
+	for block, rest := pem.Decode(rest); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			return carrier.PinOf(cert.RawSubjectPublicKeyInfo), nil
+		}
+	}
+	return carrier.Pin{}, fmt.Errorf("%s holds no PEM certificate", path)
+}

@@ -1,0 +1,198 @@
+package authority
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/statefile"
+)
+
+// issueBatch is how many accounts share one write to the disk.
+const issueBatch = 8192
+
+// A User is an account and the operator's name for it.
+type User struct {
+	Name string
+	fleet.Account
+}
+
+// AddUser issues one account on the given terms, whose ID is ignored.
+func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Invite, err error) {
+	err = a.AddUsers([]string{name}, terms, func(_ string, inv *fleet.Invite) error {
+		invite = inv
+		return nil
+	})
+	return invite, err
+}
+
+// AddUsers issues an account to each name, and calls each with the invites in
+// order. If a name is bad or taken, none is issued. An account is on the disk
+// before its invite is seen, so every invite in the world can be revoked.
+func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name string, invite *fleet.Invite) error) error {
+	roster := fleet.NewRoster(a.rosterKey(), a.nodeRecords())
+	if err := errors.Join(terms.Validate(), checkServed(roster, terms), a.checkNewNames(names)); err != nil {
+		return err
+	}
+	if !terms.Expires.IsZero() {
+		terms.Expires = terms.Expires.Truncate(time.Second).UTC()
+	}
+	for batch := range slices.Chunk(names, issueBatch) {
+		invites := make([]*fleet.Invite, len(batch))
+		entries := make([][]byte, len(batch))
+		inParallel(len(batch), func(i int) {
+			u := User{batch[i], terms}
+			u.ID = randomAccountID()
+			invites[i], entries[i] = a.invite(roster, u.Account), u.entry()
+		})
+		if err := a.log(accountsFile).Append(entries...); err != nil {
+			return err
+		}
+		for i, invite := range invites {
+			if err := each(batch[i], invite); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Invite returns a fresh invite to an existing account, with today's relays.
+func (a *Authority) Invite(account fleet.Account) (*fleet.Invite, error) {
+	roster := fleet.NewRoster(a.rosterKey(), a.nodeRecords())
+	if err := checkServed(roster, account); err != nil {
+		return nil, err
+	}
+	return a.invite(roster, account), nil
+}
+
+func (a *Authority) invite(roster *fleet.Roster, account fleet.Account) *fleet.Invite {
+	relays, _ := roster.Relays(account)
+	inv := &fleet.Invite{
+		Authority: a.PublicKey(), Token: a.signer.SignToken(account), Account: account,
+		Relays: make([]fleet.Relay, len(relays)),
+	}
+	for i, r := range relays {
+		inv.Relays[i] = *r.Relay
+	}
+	for _, r := range roster.Exits(account) {
+		inv.Exits = append(inv.Exits, fleet.Certificate{Role: fleet.RoleExit, ID: r.Exit.ID, Key: r.Exit.Key})
+	}
+	return inv
+}
+
+// checkServed refuses to make an invite that could not get anyone online.
+func checkServed(roster *fleet.Roster, account fleet.Account) error {
+	relays, _ := roster.Relays(account)
+	switch {
+	case len(roster.Exits(account)) == 0:
+		return errors.New(`the network has no active exit: add exits and relays first, with "larchway node add"`)
+	case len(relays) == 0 && account.Pool != "":
+		return fmt.Errorf("pool %q has no relay", account.Pool)
+	case len(relays) == 0:
+		return errors.New(`the default pool has no relay: add one first, with "larchway node add"`)
+	}
+	return nil
+}
+
+// checkNewNames lets a revoked account's name be used again.
+func (a *Authority) checkNewNames(names []string) error {
+	wanted := make(map[string]bool, len(names))
+	for _, name := range names {
+		if err := checkName(name); err != nil {
+			return err
+		}
+		if wanted[name] {
+			return fmt.Errorf("the name %q is given twice", name)
+		}
+		wanted[name] = true
+	}
+	revoked, err := a.Revoked()
+	if err != nil {
+		return err
+	}
+	for u, err := range a.Users() {
+		if err != nil {
+			return err
+		}
+		if wanted[u.Name] && !revoked[u.ID] {
+			return fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", u.Name)
+		}
+	}
+	return nil
+}
+
+// Users yields every account ever issued, oldest first, or an error and no more.
+func (a *Authority) Users() iter.Seq2[User, error] {
+	return func(yield func(User, error) bool) {
+		stop := errors.New("stop")
+		err := a.log(accountsFile).Read(func(entry []byte) error {
+			u, err := parseUser(entry)
+			if err == nil && !yield(u, nil) {
+				return stop
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, stop) {
+			yield(User{}, err)
+		}
+	}
+}
+
+// entry returns u's line in the log: id, expiry, rate, sessions, name and pool,
+// between tabs. JSON would take several seconds to read for a million accounts.
+func (u User) entry() []byte {
+	var expires int64
+	if !u.Expires.IsZero() {
+		expires = u.Expires.Unix()
+	}
+	return fmt.Appendf(nil, "%s\t%d\t%d\t%d\t%s\t%s", u.ID, expires, u.RateKbit, u.MaxSessions, u.Name, u.Pool)
+}
+
+func parseUser(entry []byte) (User, error) {
+	fields := strings.Split(string(entry), "\t")
+	if len(fields) != 6 {
+		return User{}, statefile.ErrDamaged
+	}
+	id, idErr := strconv.ParseUint(fields[0], 16, 64)
+	expires, expiresErr := strconv.ParseUint(fields[1], 10, 32)
+	rate, rateErr := strconv.ParseUint(fields[2], 10, 32)
+	sessions, sessionsErr := strconv.ParseUint(fields[3], 10, 16)
+	u := User{fields[4], fleet.Account{ID: fleet.AccountID(id), Pool: fields[5], RateKbit: uint32(rate), MaxSessions: uint16(sessions)}}
+	if errors.Join(idErr, expiresErr, rateErr, sessionsErr, u.Validate()) != nil {
+		return User{}, statefile.ErrDamaged
+	}
+	if expires != 0 {
+		u.Expires = time.Unix(int64(expires), 0).UTC()
+	}
+	return u, nil
+}
+
+func randomAccountID() fleet.AccountID {
+	var id [8]byte
+	rand.Read(id[:])
+	return fleet.AccountID(binary.BigEndian.Uint64(id[:]))
+}
+
+// inParallel calls do for 0 to n-1 on all cores.
+func inParallel(n int, do func(i int)) {
+	workers := min(n, runtime.GOMAXPROCS(0))
+	var wg sync.WaitGroup
+	for first := range workers {
+		wg.Go(func() {
+			for i := first; i < n; i += workers {
+				do(i)
+			}
+		})
+	}
+	wg.Wait()
+}

@@ -1,0 +1,122 @@
+// Package authority is the operator's folder: the key that signs a network's
+// nodes, accounts and revocations, and the logs of what it has signed. No
+// running node reads it, and nothing here touches the network.
+package authority
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/statefile"
+)
+
+const (
+	folderVersion = 1
+
+	keyFile         = "authority.key"
+	lockFile        = "lock"
+	nodesFile       = "nodes.log"
+	accountsFile    = "accounts.log"
+	revocationsFile = "revocations.log"
+)
+
+// An Authority is an open folder. It holds the folder's lock until Close, so
+// two commands never hand out one id. It is not safe for concurrent use.
+type Authority struct {
+	dir    string
+	lock   *flock.Flock
+	seed   [32]byte // every key that the network shares derives from it
+	signer fleet.Signer
+
+	nodes        []*Node // by id, from 1, with no gaps
+	lastRevision uint64
+}
+
+// Init creates a network in dir and opens it. It never replaces an authority.
+func Init(dir string) (*Authority, error) {
+	seed := randomSeed()
+	err := statefile.Create(filepath.Join(dir, keyFile), fmt.Appendf(nil, `{"version":%d,"data":"%x"}`+"\n", folderVersion, seed))
+	if errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%s already holds a network's authority, and it was left as it is", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	return Open(dir)
+}
+
+// Open opens the network in dir, waiting while another process has it open.
+func Open(dir string) (*Authority, error) {
+	keyPath := filepath.Join(dir, keyFile)
+	var text string
+	if err := statefile.Load(keyPath, folderVersion, &text); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no network: create one with \"larchway init %[1]s\"", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	seed, err := hex.DecodeString(text)
+	if err != nil || len(seed) != 32 {
+		return nil, fmt.Errorf("%s: %w", keyPath, statefile.ErrDamaged)
+	}
+	a := &Authority{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), seed: [32]byte(seed)}
+	a.signer = fleet.NewSigner(fleet.DeriveKey(a.seed, "authority"))
+	if err := a.lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	if err := a.log(nodesFile).Read(a.loadNode); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
+}
+
+// Close lets other processes open the folder.
+func (a *Authority) Close() error { return a.lock.Unlock() }
+
+// PublicKey returns the key that identifies the network.
+func (a *Authority) PublicKey() fleet.PublicKey { return a.signer.Public() }
+
+// Operator returns a fresh identity with which to command running exits.
+func (a *Authority) Operator() (*fleet.Identity, error) {
+	credentials, err := a.signer.Issue(fleet.RoleOperator, 0, randomSeed())
+	if err != nil {
+		return nil, err
+	}
+	return credentials.Identity(fleet.RoleOperator)
+}
+
+func (a *Authority) log(name string) statefile.Log {
+	return statefile.Log{Path: filepath.Join(a.dir, name), Version: folderVersion}
+}
+
+// sign gives r the next revision. Revisions follow the clock, so a folder
+// restored from a backup still outranks what was signed after the backup.
+func (a *Authority) sign(r fleet.Record) (*fleet.Record, error) {
+	a.lastRevision = max(a.lastRevision+1, uint64(time.Now().UnixNano()))
+	r.Revision = a.lastRevision
+	return a.signer.SignRecord(r)
+}
+
+func randomSeed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@+-]{0,63}$`)
+
+// checkName accepts the name of a node or an account. Names stay in the folder
+// and in the node's own file.
+func checkName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name %q: start with a letter or digit, and use at most 64 letters, digits and . _ @ + -", name)
+	}
+	return nil
+}

@@ -1,0 +1,246 @@
+package authority
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/statefile"
+)
+
+// A NodeSpec is what the operator chooses about a node.
+type NodeSpec struct {
+	Role fleet.Role
+	Name string
+	Addr netip.AddrPort
+
+	Zone string // exits only
+
+	// Relays only; fleet.Relay explains them.
+	Pool        string
+	ServerName  string // "" means a generated one
+	Fingerprint carrier.Fingerprint
+	Padding     *carrier.Padding // nil means carrier.DefaultPadding
+	Pin         carrier.Pin      // of the relay's own certificate; zero verifies it in the ordinary way
+
+	Settings *nodefile.Settings // nil means nodefile.Defaults
+}
+
+// A Node is the folder's entry for an exit or a relay. The log holds one for
+// each change, and the last one counts.
+type Node struct {
+	NodeSpec
+	ID     fleet.NodeID
+	State  fleet.State
+	Record *fleet.Record `json:"-"`
+
+	Signed []byte // Record, for the log
+	Seed   []byte // the node's keys derive from it
+}
+
+func (a *Authority) loadNode(entry []byte) error {
+	n := new(Node)
+	err := json.Unmarshal(entry, n)
+	if err == nil {
+		n.Record, err = fleet.ParseRecord(n.Signed)
+	}
+	if err != nil || n.ID == 0 || int(n.ID) > len(a.nodes)+1 || len(n.Seed) != 32 || n.Settings == nil {
+		return statefile.ErrDamaged
+	}
+	a.remember(n)
+	return nil
+}
+
+func (a *Authority) remember(n *Node) {
+	if int(n.ID) > len(a.nodes) {
+		a.nodes = append(a.nodes, nil)
+	}
+	a.nodes[n.ID-1] = n
+	a.lastRevision = max(a.lastRevision, n.Record.Revision)
+}
+
+// Nodes returns every node in order of id, retired ones too. They must not be changed.
+func (a *Authority) Nodes() []*Node { return slices.Clone(a.nodes) }
+
+// Node returns the node with a name. A retired node's name is free again.
+func (a *Authority) Node(name string) (*Node, error) {
+	for _, n := range a.nodes {
+		if n.Name == name && n.State != fleet.Retired {
+			return n, nil
+		}
+	}
+	return nil, fmt.Errorf("no node in service is named %q; \"larchway node list %s\" shows them", name, a.dir)
+}
+
+// AddNode signs a new node. If out is not empty its file is written there
+// first, so a path that cannot be written adds nothing.
+func (a *Authority) AddNode(spec NodeSpec, out string) (*nodefile.Node, error) {
+	if len(a.nodes) == math.MaxUint16 {
+		return nil, fmt.Errorf("the network has used all of its %d node ids", math.MaxUint16)
+	}
+	if spec.Role == fleet.RoleRelay && len(a.ExitRecords()) == 0 {
+		return nil, errors.New("add the exits first: a relay's file tells it where they are")
+	}
+	if spec.Settings == nil {
+		spec.Settings = new(nodefile.Defaults(spec.Role))
+	}
+	n := &Node{NodeSpec: spec, ID: fleet.NodeID(len(a.nodes) + 1), Seed: make([]byte, 32)}
+	rand.Read(n.Seed)
+	return a.put(n, out)
+}
+
+// ChangeNode signs the node again as edit leaves it, and writes its file to out
+// if that is not empty. Its id, role and keys stay as they are.
+func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.State) error) (*nodefile.Node, error) {
+	old, err := a.Node(name)
+	if err != nil {
+		return nil, err
+	}
+	n := *old
+	n.Settings = new(*old.Settings)
+	if err := edit(&n.NodeSpec, &n.State); err != nil {
+		return nil, err
+	}
+	n.Role = old.Role
+	if n.State == fleet.Draining && n.Role != fleet.RoleExit {
+		return nil, fmt.Errorf("%s is a relay: it drains when it gets SIGTERM, and leaves for good with \"larchway node retire\"", name)
+	}
+	return a.put(&n, out)
+}
+
+// put checks and signs n, and then commits it.
+func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
+	if err := a.checkNode(n); err != nil {
+		return nil, err
+	}
+	file, err := a.grant(n)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := json.Marshal(n)
+	if err != nil {
+		return nil, err
+	}
+	if out != "" {
+		if err := file.Save(out); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.log(nodesFile).Append(entry); err != nil {
+		return nil, err
+	}
+	a.remember(n)
+	return file, nil
+}
+
+func (a *Authority) checkNode(n *Node) error {
+	if err := checkName(n.Name); err != nil {
+		return err
+	}
+	switch {
+	case n.Role != fleet.RoleExit && n.Role != fleet.RoleRelay:
+		return errors.New("a node's role is exit or relay")
+	case n.Role == fleet.RoleExit && (n.Pool != "" || n.ServerName != "" || n.Fingerprint != 0 || n.Padding != nil || n.Pin != carrier.Pin{}):
+		return errors.New("pool, server name, fingerprint, padding and pin are for relays")
+	case n.Role == fleet.RoleRelay && n.Zone != "":
+		return errors.New("zones are for exits; relays go in pools")
+	case n.Settings.OwnCertificate() && n.ServerName == "":
+		return errors.New("a relay with a certificate of its own needs the server name that it is for")
+	case !n.Settings.OwnCertificate() && n.Pin != carrier.Pin{}:
+		return errors.New("a pin is for a relay with a certificate of its own; a generated one is always pinned")
+	}
+	first, last := n.ports()
+	for _, other := range a.nodes {
+		if other.ID == n.ID || other.State == fleet.Retired {
+			continue
+		}
+		if other.Name == n.Name {
+			return fmt.Errorf("there is already a node named %q", n.Name)
+		}
+		// One CDN address can front many relays, told apart by their names.
+		shared := n.Settings.BehindProxy && other.Settings.BehindProxy && n.ServerName != other.ServerName
+		if from, to := other.ports(); other.Addr.Addr() == n.Addr.Addr() && first <= to && from <= last && !shared {
+			return fmt.Errorf("address %s clashes with %s %q at %s (an exit also uses the two ports after its own)",
+				n.Addr, other.Role, other.Name, other.Addr)
+		}
+	}
+	return nil
+}
+
+func (n *Node) ports() (first, last uint16) {
+	if n.Role == fleet.RoleExit {
+		return n.Addr.Port(), fleet.DirectoryAddr(n.Addr).Port()
+	}
+	return n.Addr.Port(), n.Addr.Port()
+}
+
+// grant signs a new record for n and returns n's file.
+func (a *Authority) grant(n *Node) (*nodefile.Node, error) {
+	credentials, err := a.signer.Issue(n.Role, n.ID, [32]byte(n.Seed))
+	if err != nil {
+		return nil, err
+	}
+	g := nodefile.Grant{Name: n.Name, Credentials: credentials}
+	record := fleet.Record{State: n.State, Pool: n.Pool}
+	if n.Role == fleet.RoleExit {
+		record.Exit = &fleet.Exit{ID: n.ID, Card: credentials.Certificate, Addr: n.Addr, Zone: n.Zone}
+		g.GossipKey, g.RosterKey = fleet.DeriveKey(a.seed, "gossip"), a.rosterKey()
+	} else {
+		record.Relay = n.relay()
+	}
+	if n.Record, err = a.sign(record); err != nil {
+		return nil, err
+	}
+	n.Signed, g.Record = n.Record.Signed, n.Record.Signed
+	for _, r := range a.ExitRecords() {
+		if r.Exit.ID != n.ID {
+			g.Exits = append(g.Exits, r.Signed)
+		}
+	}
+	return nodefile.New(g, *n.Settings)
+}
+
+// relay returns n's entry for clients. The generated key never changes, so
+// invites that pin it outlive a change of name or address.
+func (n *Node) relay() *fleet.Relay {
+	cover := nodefile.CoverSeed([32]byte(n.Seed))
+	secret := fleet.DeriveKey([32]byte(n.Seed), "relay secret")
+	r := &fleet.Relay{
+		ID: n.ID, Addr: n.Addr, Secret: carrier.Secret(secret[:]), Pin: n.Pin, ServerName: n.ServerName,
+		Fingerprint: n.Fingerprint, Padding: carrier.DefaultPadding, TLSOnly: n.Settings.BehindProxy,
+	}
+	if r.ServerName == "" {
+		r.ServerName = cover.Name()
+	}
+	if n.Padding != nil {
+		r.Padding = *n.Padding
+	}
+	if !n.Settings.OwnCertificate() {
+		r.Pin = cover.Pin()
+	}
+	return r
+}
+
+// ExitRecords returns the records of the exits that are not retired.
+func (a *Authority) ExitRecords() []*fleet.Record {
+	return slices.DeleteFunc(a.nodeRecords(), func(r *fleet.Record) bool {
+		return r.Exit == nil || r.State == fleet.Retired
+	})
+}
+
+func (a *Authority) nodeRecords() []*fleet.Record {
+	records := make([]*fleet.Record, len(a.nodes))
+	for i, n := range a.nodes {
+		records[i] = n.Record
+	}
+	return records
+}
+
+func (a *Authority) rosterKey() [32]byte { return fleet.DeriveKey(a.seed, "roster") }

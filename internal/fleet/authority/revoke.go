@@ -1,0 +1,93 @@
+package authority
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+// FindUsers returns the latest account of each name, or fails if one is unknown.
+func (a *Authority) FindUsers(names ...string) ([]User, error) {
+	found := make(map[string]User, len(names))
+	for _, name := range names {
+		found[name] = User{}
+	}
+	for u, err := range a.Users() {
+		if err != nil {
+			return nil, err
+		}
+		if _, wanted := found[u.Name]; wanted {
+			found[u.Name] = u
+		}
+	}
+	users := make([]User, len(names))
+	for i, name := range names {
+		if users[i] = found[name]; users[i].Name == "" {
+			return nil, fmt.Errorf("there is no account named %q", name)
+		}
+	}
+	return users, nil
+}
+
+// Revoke withdraws accounts for good, and returns how many were not revoked
+// already. Exits learn of it once they are given Records.
+func (a *Authority) Revoke(ids ...fleet.AccountID) (int, error) {
+	revoked, err := a.Revoked()
+	if err != nil {
+		return 0, err
+	}
+	var fresh []fleet.AccountID
+	for _, id := range ids {
+		if !revoked[id] {
+			revoked[id] = true
+			fresh = append(fresh, id)
+		}
+	}
+	var entries [][]byte
+	for batch := range slices.Chunk(fresh, fleet.MaxRevokedPerRecord) {
+		r, err := a.sign(fleet.Record{Revoked: batch})
+		if err != nil {
+			return 0, err
+		}
+		entries = append(entries, base64.StdEncoding.AppendEncode(nil, r.Signed))
+	}
+	return len(fresh), a.log(revocationsFile).Append(entries...)
+}
+
+// Revoked returns the set of revoked accounts.
+func (a *Authority) Revoked() (map[fleet.AccountID]bool, error) {
+	records, err := a.revocations()
+	revoked := map[fleet.AccountID]bool{}
+	for _, r := range records {
+		for _, id := range r.Revoked {
+			revoked[id] = true
+		}
+	}
+	return revoked, err
+}
+
+// Records returns all that exits should know: each node's latest record, and
+// every revocation.
+func (a *Authority) Records() ([]*fleet.Record, error) {
+	revocations, err := a.revocations()
+	return append(a.nodeRecords(), revocations...), err
+}
+
+func (a *Authority) revocations() (records []*fleet.Record, err error) {
+	err = a.log(revocationsFile).Read(func(entry []byte) error {
+		signed, err := base64.StdEncoding.AppendDecode(nil, entry)
+		if err != nil {
+			return err
+		}
+		r, err := fleet.ParseRecord(signed)
+		if err != nil {
+			return err
+		}
+		records = append(records, r)
+		a.lastRevision = max(a.lastRevision, r.Revision)
+		return nil
+	})
+	return records, err
+}

@@ -1,0 +1,168 @@
+package fleet
+
+import (
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// An invite is InviteScheme and then, in base32,
+//
+//	format (1) | length of body (2) | body | CRC-32 of all before it (4)
+//
+// Base32 has no character that a chat program takes for markup or the end of a
+// link, survives a change of case, and packs 5.5 bits a character into a QR
+// code. The length tells a link that was cut short from one that was mistyped,
+// and tells where a link ends when text follows it.
+const (
+	InviteScheme = "larchway://"
+
+	inviteFormat  = 1
+	inviteHeadLen = 3
+	maxPastedLen  = 64 << 10
+)
+
+// ErrInviteDamaged marks a link that was changed or cut short on its way.
+var ErrInviteDamaged = errors.New("the invite is damaged")
+
+var (
+	inviteEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
+	schemePattern  = regexp.MustCompile(`(?i)` + InviteScheme)
+)
+
+// An Invite is all that a client needs to get online. It is a secret.
+type Invite struct {
+	Authority PublicKey
+	Token     []byte
+	Account   Account       // what Token says
+	Exits     []Certificate // a few exits to try first
+	Relays    []Relay
+}
+
+// String returns the invite as a link.
+func (inv *Invite) String() string {
+	b := cryptobyte.NewBuilder(append(make([]byte, 0, 1024), inviteFormat))
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
+		b.AddBytes(inv.Authority[:])
+		addShort(b, inv.Token)
+		b.AddUint8(uint8(len(inv.Exits)))
+		for _, e := range inv.Exits {
+			b.AddUint16(e.ID)
+			b.AddBytes(e.Key[:])
+		}
+		var revision uint64
+		for _, r := range inv.Relays {
+			revision = max(revision, r.Revision)
+		}
+		b.AddUint64(revision)
+		for i := range inv.Relays {
+			inv.Relays[i].add(b)
+		}
+	})
+	raw := b.BytesOrPanic()
+	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
+	return InviteScheme + inviteEncoding.EncodeToString(raw)
+}
+
+// ParseInvite finds the first link in text as people paste it: in either case,
+// wrapped, quoted, indented, and with other words before and after. Its errors
+// never repeat the text.
+func ParseInvite(text string) (*Invite, error) {
+	if len(text) > maxPastedLen {
+		return nil, errors.New("not an invite: it is far too long")
+	}
+	text = strings.Map(dropLayout, text)
+	if text == "" {
+		return nil, errors.New("the invite is empty")
+	}
+	at := schemePattern.FindStringIndex(text)
+	if at == nil {
+		return nil, errors.New("not an invite: it should start with " + InviteScheme)
+	}
+	body, err := decodeInvite(strings.ToUpper(text[at[1]:]))
+	if err != nil {
+		return nil, err
+	}
+	inv := new(Invite)
+	if !inv.read(body) {
+		return nil, fmt.Errorf("%w: its parts do not fit together", ErrInviteDamaged)
+	}
+	if inv.Account, err = inv.Authority.VerifyToken(inv.Token); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInviteDamaged, err)
+	}
+	return inv, nil
+}
+
+// dropLayout removes what wrapping and quoting put inside a link: white space,
+// invisible marks (a byte-order mark, a soft hyphen), hyphens, a reply's ">"
+// and a shell's "\". Dropping NULs also reads the UTF-16 that PowerShell writes.
+func dropLayout(r rune) rune {
+	if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune("->\\\x00", r) {
+		return -1
+	}
+	return r
+}
+
+// decodeInvite returns the checked body of the link whose base32 starts text.
+func decodeInvite(text string) (cryptobyte.String, error) {
+	decode := func(size int) ([]byte, error) {
+		need := inviteEncoding.EncodedLen(size)
+		if len(text) < need {
+			return nil, fmt.Errorf("%w: part of it is missing; copy the whole link again", ErrInviteDamaged)
+		}
+		raw, err := inviteEncoding.DecodeString(text[:need])
+		if err != nil || len(raw) != size {
+			return nil, fmt.Errorf("%w: it is cut short or holds a character that no link has; copy it again", ErrInviteDamaged)
+		}
+		return raw, nil
+	}
+	head, err := decode(5) // a whole number of base32 characters
+	if err != nil {
+		return nil, err
+	}
+	end := inviteHeadLen + int(binary.BigEndian.Uint16(head[1:]))
+	raw, err := decode(end + crc32.Size)
+	if err != nil {
+		return nil, err
+	}
+	if crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
+		return nil, fmt.Errorf("%w: its checksum is wrong; copy the whole link again", ErrInviteDamaged)
+	}
+	if raw[0] != inviteFormat {
+		return nil, fmt.Errorf("the invite has format %d, which needs a newer release of Larchway", raw[0])
+	}
+	return raw[inviteHeadLen:end], nil
+}
+
+func (inv *Invite) read(s cryptobyte.String) bool {
+	var exits uint8
+	if !s.CopyBytes(inv.Authority[:]) || !readShort(&s, &inv.Token) || !s.ReadUint8(&exits) {
+		return false
+	}
+	for range exits {
+		e := Certificate{Role: RoleExit}
+		if !s.ReadUint16(&e.ID) || !s.CopyBytes(e.Key[:]) {
+			return false
+		}
+		inv.Exits = append(inv.Exits, e)
+	}
+	var revision uint64
+	if !s.ReadUint64(&revision) {
+		return false
+	}
+	for !s.Empty() {
+		r := Relay{Revision: revision}
+		if !r.read(&s) || r.validate() != nil {
+			return false
+		}
+		inv.Relays = append(inv.Relays, r)
+	}
+	return len(inv.Exits) > 0 && len(inv.Relays) > 0
+}

@@ -1,0 +1,114 @@
+// Package nodefile reads and writes the one file that an exit or a relay
+// needs: commented TOML with the settings that an operator may edit, and one
+// block of keys and signed records that only the authority can make.
+package nodefile
+
+import (
+	"errors"
+	"net/netip"
+
+	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/fleet"
+)
+
+// A Grant is what the authority gives a node.
+type Grant struct {
+	Name        string // the operator's name for the node
+	Credentials fleet.Credentials
+	Record      []byte   // the node's own signed record
+	Exits       [][]byte // the signed records of the other exits so far
+
+	// Exits only. All of a network's exits hold the same two.
+	GossipKey [32]byte
+	RosterKey [32]byte
+}
+
+// A Node is a checked node file.
+type Node struct {
+	*fleet.Identity
+	Settings
+	Name string
+
+	// Record holds the node's public address and its zone (Record.Exit), or
+	// its secret, server name and pool (Record.Relay), as they were when the
+	// file was written.
+	Record *fleet.Record
+	// Exits are the other exits that existed then. It is empty for the first.
+	Exits []*fleet.Record
+
+	GossipKey [32]byte // exits only
+	RosterKey [32]byte // exits only
+
+	grant Grant
+}
+
+// New checks a grant and settings, and makes a node of them.
+func New(g Grant, s Settings) (*Node, error) {
+	n, err := fromGrant(g)
+	if err != nil {
+		return nil, err
+	}
+	n.Settings = s
+	return n, n.check()
+}
+
+func fromGrant(g Grant) (*Node, error) {
+	record, err := fleet.ParseRecord(g.Record)
+	if err != nil {
+		return nil, err
+	}
+	role := fleet.RoleExit
+	if record.Relay != nil {
+		role = fleet.RoleRelay
+	}
+	id, err := g.Credentials.Identity(role)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := id.Authority.VerifyRecord(g.Record); err != nil {
+		return nil, err
+	}
+	if record.Key().ID != uint64(id.ID) {
+		return nil, errors.New("the record is another node's")
+	}
+	n := &Node{
+		Identity: id, Settings: Defaults(role), Name: g.Name, Record: record,
+		GossipKey: g.GossipKey, RosterKey: g.RosterKey, grant: g,
+	}
+	for _, signed := range g.Exits {
+		// Whoever could change these could change the authority's key beside them.
+		r, err := fleet.ParseRecord(signed)
+		if err != nil || r.Exit == nil {
+			return nil, errors.New("the list of exits is malformed")
+		}
+		n.Exits = append(n.Exits, r)
+	}
+	return n, nil
+}
+
+func (n *Node) check() error {
+	ownCertificate := n.Record.Relay != nil && n.Record.Relay.Pin != n.CoverSeed().Pin()
+	return n.Settings.check(n.Record, ownCertificate)
+}
+
+// CoverSeed returns the seed of a relay's generated site and certificate.
+func (n *Node) CoverSeed() identity.Seed { return CoverSeed(n.grant.Credentials.Seed) }
+
+// CoverSeed derives a relay's cover from the seed of its credentials.
+func CoverSeed(nodeSeed [32]byte) identity.Seed { return fleet.DeriveKey(nodeSeed, "cover") }
+
+// Addr returns the address at which others reach the node.
+func (n *Node) Addr() netip.AddrPort {
+	if n.Record.Exit != nil {
+		return n.Record.Exit.Addr
+	}
+	return n.Record.Relay.Addr
+}
+
+// BindAddr returns the address that the node binds and sends from.
+func (n *Node) BindAddr() netip.AddrPort {
+	if n.Listen.IsValid() {
+		return n.Listen
+	}
+	return n.Addr()
+}

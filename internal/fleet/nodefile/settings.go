@@ -1,0 +1,138 @@
+package nodefile
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+// Settings are the part of a node file that an operator may edit. They matter
+// only to the node itself, which reads them when it starts.
+type Settings struct {
+	Listen    netip.AddrPort // zero means the node's public address; see Node.BindAddr
+	Metrics   string         // "auto", "off", or an IP address and port
+	DrainTime time.Duration
+
+	// For an exit.
+	Memory      int64 // bytes
+	MaxSessions int   // 0 means as many as Memory allows
+	AllowDest   []netip.Prefix
+	AllowSMTP   bool
+	Resolver    netip.AddrPort // zero means the system's
+	StartAlone  bool
+
+	// For a relay.
+	MaxCarriers int
+	SiteDir     string
+	SiteProxy   string // an http or https URL
+	CertFile    string
+	KeyFile     string
+	ACME        bool
+	ACMEEmail   string
+	ACMEServer  string // "" means Let's Encrypt
+	ACMERoots   string // a PEM file; "" means the system's
+	BehindProxy bool
+}
+
+// Defaults returns the settings of a node whose file names none.
+func Defaults(role fleet.Role) Settings {
+	if role == fleet.RoleExit {
+		return Settings{Metrics: "auto", DrainTime: time.Minute, Memory: 2 << 30}
+	}
+	return Settings{Metrics: "auto", DrainTime: 10 * time.Second, MaxCarriers: 20000}
+}
+
+// Flags binds the settings of a role to flags. This is the one list of them:
+// a flag's name is also its key in a node file, and its usage is the comment
+// above that key.
+func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
+	f := pflag.NewFlagSet(role.String(), pflag.ContinueOnError)
+	f.SortFlags = false
+	f.Var(addrValue(&s.Listen), "listen", "address to bind and send from, if not the public one (behind NAT or a reverse proxy)")
+	f.Var(metricsValue(&s.Metrics), "metrics", `address for /metrics and /healthz; "auto" is a port on loopback, "off" is none`)
+	f.Var(durationValue(&s.DrainTime), "drain-time", "how long open work may go on after SIGTERM")
+	if role == fleet.RoleExit {
+		f.Var(sizeValue(&s.Memory), "memory", "budget for the heap and the kernel's socket buffers together")
+		f.Var(countValue(&s.MaxSessions, 0), "max-sessions", "refuse new sessions beyond this many; 0 leaves it to the memory budget")
+		f.Var((*prefixList)(&s.AllowDest), "allow-dest", "private or special address ranges that clients may reach, such as 10.1.0.0/16")
+		f.BoolVar(&s.AllowSMTP, "allow-smtp", s.AllowSMTP, "let clients reach port 25")
+		f.Var(addrValue(&s.Resolver), "resolver", "DNS server for destinations' names, such as 192.0.2.53:53, if not the system's")
+		f.BoolVar(&s.StartAlone, "start-alone", s.StartAlone, "admit clients without catching up from another exit, at the risk of missing a revocation")
+		return f
+	}
+	f.Var(countValue(&s.MaxCarriers, 1), "max-carriers", "refuse new carriers beyond this many")
+	f.StringVar(&s.SiteDir, "site-dir", s.SiteDir, "folder to serve as the relay's web site, in place of a generated one")
+	f.Var(urlValue(&s.SiteProxy), "site-proxy", "URL of a real site to serve through the relay, in place of a generated one")
+	f.StringVar(&s.CertFile, "cert-file", s.CertFile, "PEM certificate chain for the server name, in place of a generated one")
+	f.StringVar(&s.KeyFile, "key-file", s.KeyFile, "PEM private key for cert-file")
+	f.BoolVar(&s.ACME, "acme", s.ACME, "get and renew a certificate for the server name by ACME, accepting the issuer's terms")
+	f.StringVar(&s.ACMEEmail, "acme-email", s.ACMEEmail, "contact address for the ACME account")
+	f.Var(urlValue(&s.ACMEServer), "acme-server", "ACME directory URL, if not Let's Encrypt's")
+	f.StringVar(&s.ACMERoots, "acme-roots", s.ACMERoots, "PEM roots to trust for acme-server, if not the system's")
+	f.BoolVar(&s.BehindProxy, "behind-proxy", s.BehindProxy, "a reverse proxy or CDN ends TLS at the public address; serve plain HTTP on listen")
+	return f
+}
+
+// OwnCertificate reports whether a relay's clients see some other certificate
+// than the generated one.
+func (s *Settings) OwnCertificate() bool {
+	return s.ACME || s.CertFile != "" || s.BehindProxy
+}
+
+// A settingError blames one key, so that a file can name its line.
+type settingError struct {
+	key string
+	err error
+}
+
+func (e *settingError) Error() string { return e.key + ": " + e.err.Error() }
+
+func conflict(key, reason string) error { return &settingError{key, errors.New(reason)} }
+
+// check finds settings that contradict each other or the node's record,
+// which tells clients whether to expect the relay's own certificate.
+func (s *Settings) check(r *fleet.Record, ownCertificate bool) error {
+	if r.Exit != nil {
+		if fleet.DirectoryAddr(s.Listen).Port() < s.Listen.Port() {
+			return conflict("listen", "an exit also needs the two ports after its own")
+		}
+		return nil
+	}
+	const announce = `clients must be told of this change: make it with "larchway node set"`
+	switch {
+	case s.SiteDir != "" && s.SiteProxy != "":
+		return conflict("site-proxy", "a relay has one site, and site-dir is set too")
+	case s.CertFile != "" && s.KeyFile == "":
+		return conflict("cert-file", "it needs key-file too")
+	case s.CertFile == "" && s.KeyFile != "":
+		return conflict("key-file", "it needs cert-file too")
+	case s.ACME && s.CertFile != "":
+		return conflict("acme", "a relay has one certificate, and cert-file is set too")
+	case s.BehindProxy && (s.ACME || s.CertFile != ""):
+		return conflict("behind-proxy", "the proxy holds the certificate, so leave acme and cert-file unset")
+	case s.BehindProxy && !s.Listen.IsValid():
+		return conflict("behind-proxy", "it needs listen, the address to which the proxy forwards")
+	case s.BehindProxy != r.Relay.TLSOnly:
+		return conflict("behind-proxy", announce)
+	case s.OwnCertificate() != ownCertificate:
+		if s.ACME {
+			return conflict("acme", announce)
+		}
+		return conflict("cert-file", announce)
+	}
+	return nil
+}
+
+func checkURL(text string) error {
+	u, err := url.Parse(text)
+	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return fmt.Errorf("%q is not a URL such as https://example.org", text)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package nodefile
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"larchway.example/larchway/internal/statefile"
+)
+
+const (
+	fileVersion = 1
+	versionKey  = "version"
+	grantKey    = "credentials"
+)
+
+// Save writes the node's file, readable only by its owner.
+func (n *Node) Save(path string) error { return statefile.Write(path, n.Marshal()) }
+
+// Marshal returns the node's file.
+func (n *Node) Marshal() []byte {
+	var b bytes.Buffer
+	fmt.Fprintf(&b, "# Larchway %s %q, node %d. Keep this file secret: it holds the node's keys.\n", n.Role, n.Name, n.ID)
+	fmt.Fprintf(&b, "# Run it with: larchway %s --config FILE --state DIR\n#\n", n.Role)
+	b.WriteString("# The authority signed these, so change them with \"larchway node set\":\n")
+	fmt.Fprintf(&b, "#   addr         %s\n", n.Addr())
+	if relay := n.Record.Relay; relay != nil {
+		fmt.Fprintf(&b, "#   server-name  %s\n#   pool         %q\n", relay.ServerName, n.Record.Pool)
+	} else {
+		fmt.Fprintf(&b, "#   zone         %q\n", n.Record.Exit.Zone)
+	}
+	fmt.Fprintf(&b, "\n# the format of this file\n%s = %d\n", versionKey, fileVersion)
+	n.Flags(n.Role).VisitAll(func(f *pflag.Flag) {
+		fmt.Fprintf(&b, "\n# %s\n%s = %s\n", f.Usage, f.Name, literal(f.Value))
+	})
+	fmt.Fprintf(&b, "\n# keys and signed records; do not edit\n%s = \"\"\"\n", grantKey)
+	for line := range slices.Chunk(encodeGrant(n.grant), 76) {
+		fmt.Fprintf(&b, "%s\n", line)
+	}
+	b.WriteString("\"\"\"\n")
+	return b.Bytes()
+}
+
+// literal returns v in TOML, whose strings and arrays are written like JSON's.
+func literal(v pflag.Value) []byte {
+	if list, ok := v.(pflag.SliceValue); ok {
+		return mustJSON(list.GetSlice())
+	}
+	if v.Type() == "bool" || v.Type() == "int" {
+		return []byte(v.String())
+	}
+	return mustJSON(v.String())
+}
+
+// encodeGrant returns g as JSON and its CRC-32, in base64.
+func encodeGrant(g Grant) []byte {
+	raw := mustJSON(g)
+	return base64.StdEncoding.AppendEncode(nil, binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+}
+
+// mustJSON is for types that always have an encoding.
+func mustJSON(v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}

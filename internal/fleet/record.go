@@ -1,0 +1,200 @@
+package fleet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// MaxRevokedPerRecord bounds the accounts that one record revokes.
+const MaxRevokedPerRecord = 4096
+
+// A State is what the operator wants of a node.
+type State uint8
+
+// The states of a node.
+const (
+	Active   State = iota
+	Draining       // an exit that takes no new sessions
+	Retired        // no longer part of the network, for good
+)
+
+func (s State) String() string {
+	switch s {
+	case Active:
+		return "active"
+	case Draining:
+		return "draining"
+	case Retired:
+		return "retired"
+	}
+	return fmt.Sprintf("state %d", uint8(s))
+}
+
+// An Exit is what other nodes need to reach one exit. Clients never see it.
+type Exit struct {
+	ID   NodeID
+	Key  [32]byte       // X25519 public key
+	Card []byte         // its signed Certificate, which clients may be given
+	Addr netip.AddrPort // UDP for trunks, TCP for standby copies
+	Zone string         // exits in one zone may fail together
+}
+
+// GossipAddr is where an exit at addr gossips, on UDP and TCP.
+func GossipAddr(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr(), addr.Port()+1)
+}
+
+// DirectoryAddr is where an exit at addr serves its directory, on TCP.
+func DirectoryAddr(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr(), addr.Port()+2)
+}
+
+// A Record is the authority's word on one exit, one relay, or some revoked
+// accounts. Of the records with one Key, the highest Revision holds. A signed
+// record is shared and must not be changed.
+type Record struct {
+	Revision uint64
+	State    State  // of the exit or relay
+	Pool     string // of the relay
+
+	// Exactly one of these is set.
+	Exit    *Exit
+	Relay   *Relay
+	Revoked []AccountID
+
+	Signed []byte // the whole record as it travels
+}
+
+// A RecordKey names what a record is about.
+type RecordKey struct {
+	Kind RecordKind
+	ID   uint64
+}
+
+// A RecordKind tells which field of a Record is set.
+type RecordKind uint8
+
+// The kinds of record.
+const (
+	KindExit RecordKind = iota + 1
+	KindRelay
+	KindRevocation
+)
+
+// Key returns what r is about. Nothing supersedes a revocation, so its
+// revision serves as its id.
+func (r *Record) Key() RecordKey {
+	switch {
+	case r.Exit != nil:
+		return RecordKey{KindExit, uint64(r.Exit.ID)}
+	case r.Relay != nil:
+		return RecordKey{KindRelay, uint64(r.Relay.ID)}
+	}
+	return RecordKey{KindRevocation, r.Revision}
+}
+
+// Supersedes reports whether r replaces old, which has the same key or is nil.
+func (r *Record) Supersedes(old *Record) bool {
+	return old == nil || r.Revision > old.Revision
+}
+
+func (r *Record) validate() error {
+	switch {
+	case r.Exit != nil:
+		if r.Exit.Addr.Port() > math.MaxUint16-2 {
+			return fmt.Errorf("address %s: an exit also needs the two ports after its own", r.Exit.Addr)
+		}
+		return errors.Join(checkAddr(r.Exit.Addr), checkLabel("zone", r.Exit.Zone))
+	case r.Relay != nil:
+		return errors.Join(r.Relay.validate(), checkLabel("pool", r.Pool))
+	case len(r.Revoked) == 0 || len(r.Revoked) > MaxRevokedPerRecord:
+		return fmt.Errorf("a record revokes from 1 to %d accounts", MaxRevokedPerRecord)
+	}
+	return nil
+}
+
+// SignRecord returns a copy of r with Signed set.
+func (s Signer) SignRecord(r Record) (*Record, error) {
+	if err := r.validate(); err != nil {
+		return nil, err
+	}
+	kind := r.Key().Kind
+	return ParseRecord(s.sign(forRecord, func(b *cryptobyte.Builder) {
+		b.AddUint8(uint8(kind))
+		b.AddUint64(r.Revision)
+		b.AddUint8(uint8(r.State))
+		switch kind {
+		case KindExit:
+			b.AddBytes(r.Exit.Card)
+			addAddr(b, r.Exit.Addr)
+			addShort(b, r.Exit.Zone)
+		case KindRelay:
+			r.Relay.add(b)
+			addShort(b, r.Pool)
+		case KindRevocation:
+			for _, id := range r.Revoked {
+				b.AddUint64(uint64(id))
+			}
+		}
+	}))
+}
+
+// VerifyRecord checks and decodes a record. It does not keep signed.
+func (k PublicKey) VerifyRecord(signed []byte) (*Record, error) {
+	if _, err := k.open(forRecord, signed); err != nil {
+		return nil, err
+	}
+	return ParseRecord(signed)
+}
+
+// ParseRecord decodes a record without checking its signature, for one that
+// was checked before it was stored. It does not keep signed.
+func ParseRecord(signed []byte) (*Record, error) {
+	r := &Record{Signed: bytes.Clone(signed)}
+	body, err := unwrap(forRecord, r.Signed)
+	if err != nil {
+		return nil, err
+	}
+	var kind RecordKind
+	if !body.ReadUint8((*uint8)(&kind)) || !body.ReadUint64(&r.Revision) || !body.ReadUint8((*uint8)(&r.State)) ||
+		r.State > Retired || !r.readSubject(kind, &body) || !body.Empty() {
+		return nil, forRecord.wrap(errMalformed)
+	}
+	return r, nil
+}
+
+func (r *Record) readSubject(kind RecordKind, s *cryptobyte.String) bool {
+	switch kind {
+	case KindExit:
+		r.Exit = new(Exit)
+		return r.Exit.read(s)
+	case KindRelay:
+		r.Relay = &Relay{Revision: r.Revision}
+		return r.Relay.read(s) && readShort(s, &r.Pool)
+	case KindRevocation:
+		for id := uint64(0); s.ReadUint64(&id); {
+			r.Revoked = append(r.Revoked, AccountID(id))
+		}
+		return len(r.Revoked) > 0
+	}
+	return false
+}
+
+func (e *Exit) read(s *cryptobyte.String) bool {
+	if !s.ReadBytes(&e.Card, CertificateSize) || !readAddr(s, &e.Addr) || !readShort(s, &e.Zone) {
+		return false
+	}
+	// The record's own signature vouches for the card inside it.
+	body, err := unwrap(forCertificate, e.Card)
+	if err != nil {
+		return false
+	}
+	c, err := readCertificate(body)
+	e.ID, e.Key = c.ID, c.Key
+	return err == nil
+}

@@ -1,0 +1,117 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	// RelaysPerAccount is how many active relays an account is told of.
+	RelaysPerAccount = 12
+	// ExitsPerInvite is how many exits an invite names.
+	ExitsPerInvite = 3
+)
+
+// A Roster assigns nodes to accounts by keyed rendezvous hashing. The choice
+// depends on nothing but the key, the account and the nodes' ids, so the
+// authority and every exit agree on it, a relay keeps its accounts when its
+// address changes, and adding or retiring a relay changes at most one entry of
+// an account's list. A Roster never changes and is safe to share.
+type Roster struct {
+	key     [32]byte
+	exits   []candidate
+	relays  map[string][]candidate // active ones, by pool
+	retired map[string][]candidate // by pool, the latest first
+}
+
+type candidate struct {
+	record *Record
+	weight uint64 // a keyed hash of the node's id, or its score for one account
+}
+
+// NewRoster arranges the current records of a network's nodes.
+func NewRoster(key [32]byte, records []*Record) *Roster {
+	ro := &Roster{key: key, relays: map[string][]candidate{}, retired: map[string][]candidate{}}
+	for _, r := range records {
+		c := candidate{r, ro.hash('n', r.Key().ID)}
+		switch {
+		case r.Exit != nil && r.State == Active:
+			ro.exits = append(ro.exits, c)
+		case r.Relay != nil && r.State == Retired:
+			ro.retired[r.Pool] = append(ro.retired[r.Pool], c)
+		case r.Relay != nil:
+			ro.relays[r.Pool] = append(ro.relays[r.Pool], c)
+		}
+	}
+	for _, pool := range ro.retired {
+		slices.SortFunc(pool, func(a, b candidate) int { return cmp.Compare(b.record.Revision, a.record.Revision) })
+	}
+	return ro
+}
+
+// Relays returns the account's active relays, best ranked first, and the
+// retired ones that it would have had otherwise, so that it can forget them.
+// Neither list is longer than RelaysPerAccount.
+func (ro *Roster) Relays(a Account) (active, retired []*Record) {
+	seed := ro.hash('a', uint64(a.ID))
+	chosen := best(ro.relays[a.Pool], seed, RelaysPerAccount)
+	var threshold uint64
+	if len(chosen) == RelaysPerAccount {
+		threshold = chosen[len(chosen)-1].weight
+	}
+	for _, c := range ro.retired[a.Pool] {
+		if len(retired) < RelaysPerAccount && score(seed, c.weight) >= threshold {
+			retired = append(retired, c.record)
+		}
+	}
+	return recordsOf(chosen), retired
+}
+
+// Exits returns the exits for an account's invite, so that first sessions
+// spread over the fleet.
+func (ro *Roster) Exits(a Account) []*Record {
+	return recordsOf(best(ro.exits, ro.hash('a', uint64(a.ID)), ExitsPerInvite))
+}
+
+func (ro *Roster) hash(domain byte, id uint64) uint64 {
+	mac := hmac.New(sha256.New, ro.key[:])
+	mac.Write(binary.BigEndian.AppendUint64([]byte{domain}, id))
+	return binary.BigEndian.Uint64(mac.Sum(nil))
+}
+
+// score mixes two secret hashes with SplitMix64's finaliser. An HMAC for each
+// pair would make 600 million of them for 1.5 million accounts and 400 relays.
+func score(account, node uint64) uint64 {
+	x := account ^ node
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// best returns the n candidates that score highest, with their scores as weights.
+func best(all []candidate, seed uint64, n int) []candidate {
+	top := make([]candidate, 0, n+1)
+	for _, c := range all {
+		c.weight = score(seed, c.weight)
+		at := len(top)
+		for at > 0 && top[at-1].weight < c.weight {
+			at--
+		}
+		if at < n {
+			top = slices.Insert(top, at, c)
+			top = top[:min(len(top), n)]
+		}
+	}
+	return top
+}
+
+func recordsOf(chosen []candidate) []*Record {
+	records := make([]*Record, len(chosen))
+	for i, c := range chosen {
+		records[i] = c.record
+	}
+	return records
+}

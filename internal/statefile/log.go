@@ -1,0 +1,134 @@
+package statefile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+)
+
+const (
+	logHeader   = "larchway log %d\n"
+	checksumLen = len("01234567 ")
+)
+
+// A Log is a text file that only grows: a header with the format's version,
+// then one entry a line, each after its CRC-32. A last line with no newline is
+// an append that a crash cut short, and does not count.
+//
+// The caller keeps writers apart.
+type Log struct {
+	Path    string
+	Version int
+}
+
+// Read calls each for every entry, oldest first. A missing log is empty.
+func (l Log) Read(each func(entry []byte) error) error {
+	f, err := os.Open(l.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+
+	r := bufio.NewReaderSize(f, 64<<10)
+	var version int
+	if _, err := fmt.Fscanf(r, logHeader, &version); err != nil {
+		return fmt.Errorf("%s:1: %w", l.Path, ErrDamaged)
+	}
+	if version != l.Version {
+		return versionError(l.Path, version, l.Version)
+	}
+	var sum []byte
+	for n := 2; ; n++ {
+		line, err := r.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		entry := line[min(checksumLen, len(line)-1) : len(line)-1]
+		if sum = appendChecksum(sum[:0], entry); !bytes.HasPrefix(line, sum) {
+			return fmt.Errorf("%s:%d: %w", l.Path, n, ErrDamaged)
+		}
+		if err := each(entry); err != nil {
+			return fmt.Errorf("%s:%d: %w", l.Path, n, err)
+		}
+	}
+}
+
+// Append adds entries, which must hold no newline. After a crash the log may
+// hold only the first few of them.
+func (l Log) Append(entries ...[]byte) error {
+	f, err := os.OpenFile(l.Path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.Replace(entries...)
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+
+	lines, err := appendLines(nil, entries)
+	if err != nil {
+		return err
+	}
+	end, err := endOfLastLine(f)
+	if err != nil {
+		return err
+	}
+	if err := f.Truncate(end); err != nil {
+		return err
+	}
+	if _, err := f.WriteAt(lines, end); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// Replace atomically makes entries the whole log.
+func (l Log) Replace(entries ...[]byte) error {
+	data, err := appendLines(fmt.Appendf(nil, logHeader, l.Version), entries)
+	if err != nil {
+		return err
+	}
+	return Write(l.Path, data)
+}
+
+func appendLines(dst []byte, entries [][]byte) ([]byte, error) {
+	for _, entry := range entries {
+		if bytes.IndexByte(entry, '\n') >= 0 {
+			return nil, errors.New("a log entry holds a newline")
+		}
+		dst = append(append(appendChecksum(dst, entry), entry...), '\n')
+	}
+	return dst, nil
+}
+
+func appendChecksum(dst, entry []byte) []byte {
+	return fmt.Appendf(dst, "%08x ", crc32.ChecksumIEEE(entry))
+}
+
+func endOfLastLine(f *os.File) (int64, error) {
+	end, err := f.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	buf := make([]byte, 4096)
+	for end > 0 {
+		start := max(0, end-int64(len(buf)))
+		block := buf[:end-start]
+		if _, err := f.ReadAt(block, start); err != nil {
+			return 0, err
+		}
+		if i := bytes.LastIndexByte(block, '\n'); i >= 0 {
+			return start + int64(i) + 1, nil
+		}
+		end = start
+	}
+	return 0, fmt.Errorf("%s: %w", f.Name(), ErrDamaged)
+}

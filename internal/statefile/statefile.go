@@ -1,0 +1,117 @@
+// Package statefile keeps small files that must survive a crash or a power
+// cut: whole files that are replaced atomically, and logs that only grow.
+// Files are private to their owner, and a call that writes returns only once
+// the data is on the disk.
+package statefile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+var (
+	// ErrDamaged marks a file that this package cannot have written.
+	ErrDamaged = errors.New("the file is damaged")
+	// ErrVersion marks a file in a format that the caller does not read.
+	ErrVersion = errors.New("unsupported format version")
+)
+
+type envelope struct {
+	Version int             `json:"version"`
+	Data    json.RawMessage `json:"data"`
+}
+
+// Save replaces path with v as JSON, marked with the format's version (1 or more).
+func Save(path string, version int, v any) error {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return Write(path, fmt.Appendf(nil, "{\"version\":%d,\"data\":%s}\n", version, data))
+}
+
+// Load reads what Save wrote into v. Its error matches fs.ErrNotExist,
+// ErrDamaged or ErrVersion where one of them applies.
+func Load(path string, version int, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var e envelope
+	if err := json.Unmarshal(data, &e); err != nil || e.Version == 0 {
+		return fmt.Errorf("%s: %w", path, ErrDamaged)
+	}
+	if e.Version != version {
+		return versionError(path, e.Version, version)
+	}
+	if err := json.Unmarshal(e.Data, v); err != nil {
+		return fmt.Errorf("%s: %w: %w", path, ErrDamaged, err)
+	}
+	return nil
+}
+
+func versionError(path string, got, want int) error {
+	return fmt.Errorf("%s: %w %d (this release reads %d)", path, ErrVersion, got, want)
+}
+
+// Write replaces path with data, creating its folder if need be. A reader, or
+// a process that starts after a crash, sees the old content or the new.
+func Write(path string, data []byte) error {
+	return install(path, data, os.Rename)
+}
+
+// Create is Write for a file that must not exist yet. If it does, the error
+// matches fs.ErrExist and the file is untouched.
+func Create(path string, data []byte) error {
+	return install(path, data, os.Link)
+}
+
+// install writes data beside path and gives it its name with place.
+func install(path string, data []byte, place func(from, to string) error) error {
+	// Renaming over a device such as /dev/null would destroy it.
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	if err != nil {
+		return writeError(path, err)
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return writeError(path, err)
+	}
+	if err := place(f.Name(), path); err != nil {
+		return writeError(path, err)
+	}
+	return syncDir(dir)
+}
+
+// writeError names the file that was asked for instead of the temporary one.
+func writeError(path string, err error) error {
+	if cause := errors.Unwrap(err); cause != nil {
+		err = cause
+	}
+	return &fs.PathError{Op: "write", Path: path, Err: err}
+}
+
+// syncDir makes a change of name durable. Windows has no way to ask for that.
+func syncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
