@@ -54,6 +54,8 @@ type Stream struct {
 	ID    uint64    `json:"id,string"`
 	Kind  string    `json:"kind,omitempty"` // such as "fetch"; known to the application only
 	Start time.Time `json:"start"`
+	// Source is the application's own address, which a stream_reset may repeat.
+	Source string `json:"source,omitempty"`
 
 	Wrote    int64 `json:"wrote"` // bytes that the connection accepted
 	WriteEnd End   `json:"write_end"`
@@ -100,6 +102,7 @@ type Event struct {
 
 	// These describe a stream_reset.
 	Stream        uint64 `json:"stream,omitempty"`
+	Source        string `json:"source,omitempty"`
 	Reason        string `json:"reason,omitempty"`
 	UpConfirmed   int64  `json:"up_confirmed,omitempty"`
 	UpDelivered   int64  `json:"up_delivered,omitempty"`

@@ -1,0 +1,116 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// A Mix is what one user does at once.
+type Mix struct {
+	// These are arrivals a second. They come at random, whether or not the
+	// earlier ones have finished, so a slow tunnel cannot thin its own load.
+	Fetches, Pages, BigPages float64
+	Echoes                   float64 // of 100 KB
+	HalfCloses               float64 // of 100 KB, with a reply after HalfCloseDelay
+	HalfCloseDelay           time.Duration
+
+	// These run from start to end.
+	Calls, Downloads, Uploads int
+	Videos                    int // of 2 Mbit/s
+	Chats                     int // with a message every 20 s or so
+}
+
+// MainJob is one person's browsing with a call and a download beside it.
+var MainJob = Mix{Fetches: 5, Pages: 1, Calls: 1, Downloads: 1}
+
+// Validate returns an error if a number in the mix is out of range.
+func (m Mix) Validate() error {
+	const most = 100_000
+	for _, rate := range []float64{m.Fetches, m.Pages, m.BigPages, m.Echoes, m.HalfCloses} {
+		if rate != 0 && !(1.0/most <= rate && rate <= most) {
+			return fmt.Errorf("%v arrivals a second is not between 1/%d and %[2]d", rate, most)
+		}
+	}
+	for _, n := range []int{m.Calls, m.Downloads, m.Uploads, m.Videos, m.Chats} {
+		if n < 0 || n > most {
+			return fmt.Errorf("%d activities at once is not between 0 and %d", n, most)
+		}
+	}
+	if m.HalfCloseDelay < 0 || m.HalfCloseDelay > time.Hour {
+		return fmt.Errorf("a half-close delay of %v is not between 0 and an hour", m.HalfCloseDelay)
+	}
+	return nil
+}
+
+// Run plays the mix for d, and returns when what arrived in that time has
+// finished or failed. The seed fixes the arrival times and the pages' shapes.
+func (u *User) Run(ctx context.Context, m Mix, d time.Duration, seed uint64) {
+	start := time.Now()
+	u.Stats.beginRun(start)
+	window, cancel := context.WithDeadline(ctx, start.Add(d))
+	defer cancel()
+
+	// Errors are dropped here because the Stats has them.
+	var running sync.WaitGroup
+	defer running.Wait()
+	seeds := rand.New(rand.NewPCG(seed, 0))
+	arrive := func(rate float64, do func(due time.Time, seed uint64) error) {
+		seed := seeds.Uint64()
+		if rate <= 0 {
+			return
+		}
+		next := poisson(start, time.Duration(float64(time.Second)/rate), seed)
+		running.Go(func() {
+			for i, due := seed, next(); sleepUntil(window, due); i, due = i+1, next() {
+				running.Go(func() { _ = do(due, i) })
+			}
+		})
+	}
+	arrive(m.Fetches, func(due time.Time, _ uint64) error { return u.fetch(ctx, due) })
+	arrive(m.Pages, func(due time.Time, seed uint64) error { return u.page(ctx, SmallLayout, seed, due) })
+	arrive(m.BigPages, func(due time.Time, seed uint64) error { return u.page(ctx, BigLayout, seed, due) })
+	arrive(m.Echoes, func(time.Time, uint64) error { return u.Echo(ctx, 100_000) })
+	arrive(m.HalfCloses, func(time.Time, uint64) error { return u.HalfClose(ctx, 100_000, m.HalfCloseDelay) })
+
+	for range m.Calls {
+		running.Go(func() { _ = u.Call(ctx, d) })
+	}
+	for range m.Downloads {
+		running.Go(func() { _ = u.Download(window, Endless) })
+	}
+	for range m.Uploads {
+		running.Go(func() { _ = u.Upload(window, Endless) })
+	}
+	for range m.Videos {
+		running.Go(func() { u.Video(window, 2_000_000) })
+	}
+	for range m.Chats {
+		seed := seeds.Uint64()
+		running.Go(func() { u.Chat(window, 20*time.Second, seed) })
+	}
+	<-window.Done()
+	u.Stats.endRun(time.Now())
+}
+
+// poisson returns a function that gives the times of independent arrivals.
+func poisson(start time.Time, meanGap time.Duration, seed uint64) func() time.Time {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	return func() time.Time {
+		start = start.Add(time.Duration(rng.ExpFloat64() * float64(meanGap)))
+		return start
+	}
+}
+
+// sleepUntil reports whether ctx is still alive at t.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	timer := time.NewTimer(time.Until(t))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,197 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/lab/traffic"
+)
+
+// A Kind names an activity in results and histories.
+type Kind string
+
+// The activities.
+const (
+	Fetch     Kind = "fetch"
+	Page      Kind = "page"
+	BigPage   Kind = "big-page"
+	Message   Kind = "message"
+	Segment   Kind = "video-segment"
+	Echo      Kind = "echo"
+	HalfClose Kind = "half-close"
+	Download  Kind = "download"
+	Upload    Kind = "upload"
+)
+
+// handshake has the sizes of a TLS 1.3 hello and its answer with a certificate.
+var handshake = traffic.Turn{Up: 512 - traffic.HeaderSize, Down: 3000}
+
+// get is an HTTP-like request, of 400 bytes, for a reply of the given size.
+func get(size int64) traffic.Turn { return traffic.Turn{Up: 400 - traffic.HeaderSize, Down: size} }
+
+// Fetch opens a connection, shakes hands and gets a 10 KB reply. The wait runs
+// from before the dial to the reply's last byte.
+func (u *User) Fetch(ctx context.Context) error { return u.fetch(ctx, time.Now()) }
+
+func (u *User) fetch(ctx context.Context, due time.Time) error {
+	return u.exchange(ctx, Fetch, due, handshake, get(10_000))
+}
+
+// Echo sends size bytes while it reads as many back.
+func (u *User) Echo(ctx context.Context, size int64) error {
+	return u.exchange(ctx, Echo, time.Now(), traffic.Turn{Up: size, AckEvery: 1})
+}
+
+// HalfClose uploads size bytes and closes for writing. The origin replies with
+// 10 KB once it has seen that close and waited for delay.
+func (u *User) HalfClose(ctx context.Context, size int64, delay time.Duration) error {
+	return u.exchange(ctx, HalfClose, time.Now(), traffic.Turn{Up: size, Down: 10_000, HalfClose: true, Delay: delay})
+}
+
+// exchange times a new stream that takes the given turns.
+func (u *User) exchange(ctx context.Context, kind Kind, due time.Time, turns ...traffic.Turn) error {
+	return u.timed(ctx, kind, due, turns[len(turns)-1].Delay, func(ctx context.Context) (done time.Time, err error) {
+		err = u.stream(ctx, kind, func(c conn) error {
+			for _, t := range turns {
+				if err := c.turn(t, nil); err != nil {
+					return err
+				}
+			}
+			done = time.Now()
+			return nil
+		})
+		return done, err
+	})
+}
+
+// A Layout is the shape of a page.
+type Layout struct {
+	Kind        Kind
+	Total       int64 // bytes, the document's included
+	Document    int64
+	Objects     int
+	Connections int
+}
+
+// The two pages of the promises.
+var (
+	SmallLayout = Layout{Kind: Page, Total: 300_000, Document: 30_000, Objects: 12, Connections: 4}
+	BigLayout   = Layout{Kind: BigPage, Total: 2_200_000, Document: 60_000, Objects: 48, Connections: 12}
+)
+
+// sizes divides the page among its objects. Their sizes are log-normal, as on
+// the web: mostly small, with a few large ones.
+func (l Layout) sizes(seed uint64) []int64 {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	weights, sum := make([]float64, l.Objects), 0.0
+	for i := range weights {
+		weights[i] = math.Exp(rng.NormFloat64())
+		sum += weights[i]
+	}
+	sizes, left := make([]int64, l.Objects), l.Total-l.Document
+	for i, w := range weights {
+		sizes[i] = int64(float64(l.Total-l.Document) * w / sum)
+		left -= sizes[i]
+	}
+	sizes[0] += left
+	return sizes
+}
+
+// Page gets a document on one connection, and then the objects on that one and
+// on new ones, each taking the next object when it is free. The wait runs to
+// the last byte of the last object. The seed chooses the objects' sizes.
+func (u *User) Page(ctx context.Context, l Layout, seed uint64) error {
+	return u.page(ctx, l, seed, time.Now())
+}
+
+func (u *User) page(ctx context.Context, l Layout, seed uint64, due time.Time) error {
+	return u.timed(ctx, l.Kind, due, 0, func(ctx context.Context) (done time.Time, err error) {
+		objects := make(chan int64, l.Objects)
+		for _, size := range l.sizes(seed) {
+			objects <- size
+		}
+		close(objects)
+		var loaded atomic.Int64
+		getObjects := func(c conn) error {
+			for size := range objects {
+				if err := c.turn(get(size), nil); err != nil {
+					return err
+				}
+				if loaded.Add(1) == int64(l.Objects) {
+					done = time.Now()
+				}
+			}
+			return nil
+		}
+
+		var others sync.WaitGroup
+		errs := make([]error, l.Connections)
+		errs[0] = u.secure(ctx, l.Kind, func(c conn) error {
+			if err := c.turn(get(l.Document), nil); err != nil {
+				return err
+			}
+			for i := 1; i < l.Connections; i++ {
+				others.Go(func() { errs[i] = u.secure(ctx, l.Kind, getObjects) })
+			}
+			return getObjects(c)
+		})
+		others.Wait()
+		return done, errors.Join(errs...)
+	})
+}
+
+// secure is stream, with a TLS-like handshake first.
+func (u *User) secure(ctx context.Context, kind Kind, use func(conn) error) error {
+	return u.stream(ctx, kind, func(c conn) error {
+		if err := c.turn(handshake, nil); err != nil {
+			return err
+		}
+		return use(c)
+	})
+}
+
+// Chat holds one connection open until ctx ends, and exchanges a message of 200
+// bytes each way at random times that are gap apart on average.
+func (u *User) Chat(ctx context.Context, gap time.Duration, seed uint64) {
+	message := traffic.Turn{Up: 200 - traffic.HeaderSize, Down: 200}
+	u.repeat(ctx, Message, message, poisson(time.Now(), gap, seed))
+}
+
+// segmentLength is how much video a player asks for at once.
+const segmentLength = 4 * time.Second
+
+// Video holds one connection open until ctx ends, and gets a segment every 4 s
+// of a video of the given bit rate. A wait over 4 s eats into a player's buffer.
+func (u *User) Video(ctx context.Context, bitsPerSecond int64) {
+	due := time.Now().Add(-segmentLength)
+	u.repeat(ctx, Segment, get(bitsPerSecond/8*int64(segmentLength/time.Second)), func() time.Time {
+		due = due.Add(segmentLength)
+		return due
+	})
+}
+
+// repeat takes the same turn on a lasting connection whenever one is due. A
+// turn that is held up by the one before still counts its wait from when it was
+// due. There is no time-out: such a connection should outlast an outage.
+func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func() time.Time) {
+	for due := next(); ctx.Err() == nil; {
+		err := u.secure(ctx, kind, func(c conn) error {
+			for ; sleepUntil(ctx, due); due = next() {
+				if err := c.turn(t, nil); err != nil {
+					return err
+				}
+				u.Stats.addWait(kind, due, Wait(time.Since(due)))
+			}
+			return context.Cause(ctx)
+		})
+		if err != nil && sleepUntil(ctx, due) {
+			u.Stats.addWait(kind, due, Failed)
+			due = next()
+		}
+	}
+}
