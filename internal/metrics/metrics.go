@@ -30,14 +30,11 @@ import (
 // metrics, as one line.
 const AddrFile = "metrics.addr"
 
-// FlagUsage describes Config.Addr, for a command's --metrics flag.
-const FlagUsage = "`address` for /metrics and /healthz (default: a free loopback port, written to " + AddrFile + " in the state folder)"
-
 // Config says where to serve.
 type Config struct {
-	// Addr is a host and port. If it is empty, the server takes the loopback
-	// port that it had last time, or else any that is free, so that many nodes
-	// can share a machine.
+	// Addr is a host and port, "off", or "auto" (the default). With "auto" the
+	// server takes the loopback port that it had last time, or else any that is
+	// free, so that many nodes can share a machine.
 	Addr string
 	// StateDir, if set, is an existing folder that gets an AddrFile.
 	StateDir string
@@ -47,13 +44,16 @@ type Config struct {
 
 // A Server answers on one address until it is closed.
 type Server struct {
-	http *http.Server
+	http *http.Server // nil if off
 	addr netip.AddrPort
 	done chan struct{}
 }
 
 // Serve publishes the given metrics, with those of the process and of Go.
 func Serve(cfg Config, metrics ...prometheus.Collector) (*Server, error) {
+	if cfg.Addr == "off" {
+		return &Server{}, nil
+	}
 	registry := prometheus.NewRegistry()
 	standard := []prometheus.Collector{collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})}
 	for _, c := range append(standard, metrics...) {
@@ -97,7 +97,7 @@ func Serve(cfg Config, metrics ...prometheus.Collector) (*Server, error) {
 }
 
 func listen(cfg Config) (net.Listener, error) {
-	if cfg.Addr != "" {
+	if cfg.Addr != "" && cfg.Addr != "auto" {
 		return net.Listen("tcp", cfg.Addr)
 	}
 	if cfg.StateDir != "" {
@@ -119,11 +119,14 @@ func ReadAddr(stateDir string) (netip.AddrPort, error) {
 	return netip.ParseAddrPort(strings.TrimSpace(string(line)))
 }
 
-// Addr returns the address that the server listens on.
+// Addr returns the address that the server listens on, or zero if it is off.
 func (s *Server) Addr() netip.AddrPort { return s.addr }
 
 // Close stops the server.
 func (s *Server) Close() error {
+	if s.http == nil {
+		return nil
+	}
 	err := s.http.Close()
 	<-s.done
 	return err
