@@ -1,0 +1,146 @@
+package trunk
+
+import (
+	"bytes"
+	"maps"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/udpio"
+)
+
+const (
+	// helloQueue lets every relay of a large fleet say Hello at once.
+	helloQueue = 1024
+	// maxSpares bounds one relay's channels, apart from the one in use.
+	maxSpares = 8
+
+	// How many seconds an exit keeps a channel on which it hears nothing. The
+	// first outlasts a relay's attempts with one Hello, and the second several
+	// keep-alives.
+	spareSeconds   = 10
+	currentSeconds = 30
+)
+
+// A hello is a Hello that waits for its turn.
+type hello struct {
+	conn *udpio.Conn
+	from netip.AddrPort
+	data []byte
+}
+
+// accepted is the exit's end of a channel.
+type accepted struct {
+	*channel
+	serial uint64 // orders the channels by creation
+	// confirmed is set by the first sealed datagram. That proves the Hello
+	// fresh and its source address real, since its sender saw the Welcome.
+	confirmed atomic.Bool
+
+	// Only admit's goroutine uses these.
+	hello, welcome []byte
+	silence        int // in seconds
+}
+
+// admit does the handshakes and expires channels. It is one goroutine, so a
+// flood of Hellos takes at most one core and never holds up a reader.
+func (l *Listener) admit() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case h := <-l.hellos:
+			if welcome := l.welcome(h); welcome != nil {
+				_ = h.conn.WriteTo(welcome, h.from) // the relay will ask again
+			} else {
+				l.counts.refused.Add(1)
+			}
+		case <-ticker.C:
+			l.sweep()
+		case <-l.done:
+			return
+		}
+	}
+}
+
+// welcome returns the answer to h, or nil to refuse it. Only this goroutine
+// changes l.channels, so it reads them without the lock.
+func (l *Listener) welcome(h hello) []byte {
+	for _, c := range l.channels {
+		if c.addr == h.from && bytes.Equal(c.hello, h.data) {
+			return c.welcome
+		}
+	}
+	welcome, ch, err := answer(l.cfg.Identity, freeIndex(l.channels), h.data)
+	if err != nil || l.cfg.Retired(ch.peer) {
+		return nil
+	}
+	ch.conn, ch.addr = h.conn, h.from
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.makeRoomLocked(ch.peer)
+	l.serial++
+	l.channels[ch.index] = &accepted{channel: ch, serial: l.serial, hello: h.data, welcome: welcome}
+	return welcome
+}
+
+// makeRoomLocked drops a relay's oldest spare channel if it has too many. The
+// one in use is never at stake, whatever is replayed.
+func (l *Listener) makeRoomLocked(relay uint16) {
+	var oldest *accepted
+	spares, current := 0, (*l.current.Load())[relay]
+	for _, c := range l.channels {
+		if c.peer == relay && c != current {
+			if spares++; oldest == nil || c.serial < oldest.serial {
+				oldest = c
+			}
+		}
+	}
+	if spares >= maxSpares {
+		delete(l.channels, oldest.index)
+	}
+}
+
+// confirm starts sending on c, unless a newer channel got there first.
+func (l *Listener) confirm(c *accepted) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.channels[c.index] != c || c.confirmed.Swap(true) {
+		return
+	}
+	l.counts.handshakes.Add(1)
+	if old := (*l.current.Load())[c.peer]; old == nil || old.serial < c.serial {
+		current := maps.Clone(*l.current.Load())
+		current[c.peer] = c
+		l.current.Store(&current)
+	}
+}
+
+// sweep drops the channels that are silent or belong to retired relays.
+func (l *Listener) sweep() {
+	for _, c := range l.channels {
+		if c.silence++; c.heard.Swap(false) {
+			c.silence = 0
+		}
+		limit := spareSeconds
+		if (*l.current.Load())[c.peer] == c {
+			limit = currentSeconds
+		}
+		if c.silence > limit || l.cfg.Retired(c.peer) {
+			l.drop(c)
+		}
+	}
+}
+
+func (l *Listener) drop(c *accepted) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.channels, c.index)
+	if (*l.current.Load())[c.peer] == c {
+		current := maps.Clone(*l.current.Load())
+		delete(current, c.peer)
+		l.current.Store(&current)
+	}
+}

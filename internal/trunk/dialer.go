@@ -1,0 +1,245 @@
+package trunk
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/udpio"
+)
+
+// An Exit is where a trunk leads. The caller vouches that the authority signed it.
+type Exit struct {
+	ID   uint16
+	Addr netip.AddrPort
+	Key  [32]byte // its static Noise key
+}
+
+// DialConfig describes a relay's end of its trunks.
+type DialConfig struct {
+	Identity *fleet.Identity
+	// Source is the address to send from, on a port that the system picks. For
+	// an exit that it cannot reach (one of the other IP family, or a remote one
+	// from loopback), the system picks the address too.
+	Source netip.Addr
+	// Received gets the exits' packets as Data messages for their carriers. It
+	// must not keep the batch or its payloads, but may overwrite them.
+	Received func(batch []carrier.Envelope)
+	// Changed, if set, is told when a trunk comes up or dies.
+	Changed func(exit uint16, up bool)
+}
+
+// A Dialer is a relay's end of all its trunks. It is safe for concurrent use.
+type Dialer struct {
+	cfg    DialConfig
+	counts counters
+	done   chan struct{}
+	wg     sync.WaitGroup
+
+	// links is read for every packet, so it is replaced (under mu) and never
+	// modified.
+	links atomic.Pointer[map[uint16]*link]
+
+	mu      sync.RWMutex
+	closed  bool
+	sockets map[netip.Addr]*udpio.Conn // by source; the zero address means any
+	indexes map[uint32]*link           // of every channel and offer
+}
+
+// NewDialer returns a Dialer with no exits yet.
+func NewDialer(cfg DialConfig) (*Dialer, error) {
+	if cfg.Source = cfg.Source.Unmap(); cfg.Source.IsUnspecified() {
+		cfg.Source = netip.Addr{}
+	}
+	d := &Dialer{
+		cfg:     cfg,
+		done:    make(chan struct{}),
+		sockets: map[netip.Addr]*udpio.Conn{},
+		indexes: map[uint32]*link{},
+	}
+	d.links.Store(&map[uint16]*link{})
+	if _, err := d.socketLocked(cfg.Source); err != nil {
+		return nil, err
+	}
+	d.wg.Go(d.maintain)
+	return d, nil
+}
+
+func (d *Dialer) socketLocked(source netip.Addr) (*udpio.Conn, error) {
+	if conn := d.sockets[source]; conn != nil {
+		return conn, nil
+	}
+	addr := ":0"
+	if source.IsValid() {
+		addr = netip.AddrPortFrom(source, 0).String()
+	}
+	conn, err := udpio.Listen(addr)
+	if err != nil {
+		return nil, fmt.Errorf("open a socket for trunks: %w", err)
+	}
+	d.sockets[source] = conn
+	r := &dialReader{Dialer: d}
+	d.wg.Go(func() { serve(conn, r.read) })
+	return conn, nil
+}
+
+func (d *Dialer) sourceFor(exit netip.Addr) netip.Addr {
+	if s := d.cfg.Source; s.Is4() == exit.Unmap().Is4() && (exit.IsLoopback() || !s.IsLoopback()) {
+		return s
+	}
+	return netip.Addr{}
+}
+
+// SetExits makes trunks to these exits and cuts all others. The trunk to an
+// exit that has not changed is left alone.
+func (d *Dialer) SetExits(exits []Exit) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return nil
+	}
+	old, links := *d.links.Load(), make(map[uint16]*link, len(exits))
+	for _, exit := range exits {
+		l := old[exit.ID]
+		if l == nil || l.exit != exit {
+			conn, err := d.socketLocked(d.sourceFor(exit.Addr.Addr()))
+			if err != nil {
+				return err
+			}
+			l = &link{exit: exit, conn: conn}
+		}
+		links[exit.ID] = l
+	}
+	for index, l := range d.indexes {
+		if links[l.exit.ID] != l {
+			delete(d.indexes, index)
+		}
+	}
+	d.links.Store(&links)
+	for id, l := range links {
+		if old[id] != l {
+			d.stepLocked(l)
+		}
+	}
+	return nil
+}
+
+// Up reports whether the trunk to an exit is alive.
+func (d *Dialer) Up(exit uint16) bool {
+	l := (*d.links.Load())[exit]
+	return l != nil && l.up.Load()
+}
+
+// Forward sends each Data message to the exit that it names, without waiting.
+// It calls down for those whose trunk is not up. They are still sent while
+// there are keys, so that a false alarm loses nothing.
+func (d *Dialer) Forward(batch []carrier.Envelope, down func(*carrier.Envelope)) {
+	links, out := *d.links.Load(), newOutbox()
+	var l *link // the latest used, which is usually the next too
+	for i := range batch {
+		e := &batch[i]
+		if e.Type != carrier.Data || len(e.Payload) > MaxPacket {
+			continue
+		}
+		if l == nil || l.exit.ID != e.Exit {
+			l = links[e.Exit]
+		}
+		if c := l.channel(); c != nil {
+			raise(&c.sent)
+			out.add(c, record{kindData, uint32(e.Carrier), e.Payload})
+		}
+		if l == nil || !l.up.Load() {
+			down(e)
+		}
+	}
+	out.send()
+}
+
+// Closed tells an exit, once, that a carrier has ended.
+func (d *Dialer) Closed(exit uint16, id carrier.ID) {
+	if c := (*d.links.Load())[exit].channel(); c != nil {
+		c.signal(kindClosed, uint32(id))
+	}
+}
+
+// Stats returns the counts so far.
+func (d *Dialer) Stats() Stats {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	up := 0
+	for _, l := range *d.links.Load() {
+		if l.up.Load() {
+			up++
+		}
+	}
+	return d.counts.stats(up, slices.Collect(maps.Values(d.sockets)))
+}
+
+// Close cuts every trunk, and returns after the last callback.
+func (d *Dialer) Close() error {
+	d.mu.Lock()
+	if !d.closed {
+		d.closed = true
+		close(d.done)
+		for _, conn := range d.sockets {
+			conn.Close()
+		}
+	}
+	d.mu.Unlock()
+	d.wg.Wait()
+	return nil
+}
+
+// A dialReader serves one of the dialer's sockets. It takes datagrams from any
+// address, since an exit with several may answer from another.
+type dialReader struct {
+	*Dialer
+	batch []carrier.Envelope
+}
+
+func (r *dialReader) read(batch []udpio.Packet) {
+	var c *channel // the latest used, which is usually the next too
+	for _, p := range batch {
+		switch typ, index := parsePrefix(p.Data); typ {
+		case typeWelcome:
+			r.welcomed(index, p.Data)
+		case typeSealed:
+			if c == nil || c.index != index {
+				c = r.find(index)
+			}
+			if c == nil || !r.readSealed(c, p.Data) {
+				r.counts.junk.Add(1)
+			}
+		default:
+			r.counts.junk.Add(1)
+		}
+	}
+	if len(r.batch) > 0 {
+		r.cfg.Received(r.batch)
+		r.batch = r.batch[:0]
+	}
+}
+
+func (r *dialReader) readSealed(c *channel, datagram []byte) bool {
+	records, ok := c.open(datagram)
+	if !ok {
+		return false
+	}
+	for rec, rest, ok := cutRecord(records); ok; rec, rest, ok = cutRecord(rest) {
+		switch rec.kind {
+		case kindData:
+			r.batch = append(r.batch, carrier.Envelope{
+				Carrier: carrier.ID(rec.carrier),
+				Message: carrier.Message{Type: carrier.Data, Exit: c.peer, Payload: rec.body},
+			})
+		case kindBye:
+			r.dismissed(c)
+		}
+	}
+	return true
+}

@@ -1,0 +1,149 @@
+package trunk
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/udpio"
+)
+
+// A link is a relay's trunk to one exit, through all its channels.
+type link struct {
+	exit Exit
+	conn *udpio.Conn
+
+	// The data path reads these; they change under Dialer.mu.
+	current atomic.Pointer[channel] // nil unless watch.keyed
+	up      atomic.Bool             // a copy of watch.up()
+
+	// Dialer.mu guards the rest.
+	watch    watch
+	previous *channel // the exit sends on it until it hears from current
+	offer    *offer   // the handshake under way, if any
+	offerAge int      // in ticks
+	reported bool     // what DialConfig.Changed was last told
+}
+
+// channel returns the channel to send on, or nil. The link may be nil too.
+func (l *link) channel() *channel {
+	if l == nil {
+		return nil
+	}
+	return l.current.Load()
+}
+
+// maintain is the one timer of all links.
+func (d *Dialer) maintain() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-d.done:
+			return
+		}
+		// The lock is taken for each link, so that the readers never wait
+		// behind more than one handshake.
+		for id, l := range *d.links.Load() {
+			d.mu.Lock()
+			if (*d.links.Load())[id] == l {
+				d.stepLocked(l)
+			}
+			up := l.up.Load()
+			changed := l.reported != up
+			l.reported = up
+			d.mu.Unlock()
+			if changed && d.cfg.Changed != nil {
+				d.cfg.Changed(id, up)
+			}
+		}
+	}
+}
+
+func (d *Dialer) stepLocked(l *link) {
+	c := l.current.Load()
+	ping, hello := l.watch.step(c != nil && c.sent.Swap(false), c != nil && c.heard.Swap(false))
+	if c != nil && !l.watch.keyed {
+		d.rotateLocked(l, nil)
+	}
+	l.up.Store(l.watch.up())
+	if ping {
+		c.signal(kindPing, 0)
+	}
+	if l.offerAge++; l.offer != nil && l.offerAge > helloLifetime {
+		delete(d.indexes, l.offer.index)
+		l.offer = nil
+	}
+	if hello {
+		d.helloLocked(l)
+	}
+}
+
+func (d *Dialer) helloLocked(l *link) {
+	if l.offer == nil {
+		o, err := newOffer(d.cfg.Identity, freeIndex(d.indexes), l.exit.Key)
+		if err != nil { // the exit's key is no usable point
+			d.counts.refused.Add(1)
+			return
+		}
+		l.offer, l.offerAge = o, 0
+		d.indexes[o.index] = l
+	}
+	_ = l.conn.WriteTo(l.offer.hello, l.exit.Addr) // it will be sent again
+}
+
+// rotateLocked makes c, which may be nil, the channel to send on.
+func (d *Dialer) rotateLocked(l *link, c *channel) {
+	if l.previous != nil {
+		delete(d.indexes, l.previous.index)
+	}
+	l.previous = l.current.Swap(c)
+}
+
+// welcomed finishes the handshake that a Welcome answers.
+func (d *Dialer) welcomed(index uint32, welcome []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := d.indexes[index]
+	if l == nil || l.offer == nil || l.offer.index != index {
+		return // most likely the answer to a repeated Hello
+	}
+	c, err := l.offer.finish(welcome)
+	if err != nil {
+		d.counts.refused.Add(1)
+		return
+	}
+	d.counts.handshakes.Add(1)
+	c.peer, c.conn, c.addr = l.exit.ID, l.conn, l.exit.Addr
+	l.offer = nil
+	d.rotateLocked(l, c)
+	l.watch.established(rand.IntN(rekeyAfter / 2))
+	l.up.Store(true)
+	c.signal(kindPing, 0)
+}
+
+// dismissed takes a trunk down because its exit said goodbye on c.
+func (d *Dialer) dismissed(c *channel) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l := d.indexes[c.index]; l.channel() == c {
+		d.rotateLocked(l, nil)
+		l.watch = watch{}
+		l.up.Store(false)
+	}
+}
+
+// find returns the channel that has an index, or nil.
+func (d *Dialer) find(index uint32) *channel {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if l := d.indexes[index]; l != nil {
+		for _, c := range [...]*channel{l.current.Load(), l.previous} {
+			if c != nil && c.index == index {
+				return c
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,223 @@
+package trunk
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/udpio"
+)
+
+// A Route names one carrier at one relay. It stays the same when the trunk is
+// given new keys or made again.
+type Route struct {
+	Relay   uint16
+	Carrier uint32
+}
+
+// A Packet is what arrived on a Route.
+type Packet struct {
+	Route Route
+	Data  []byte
+}
+
+// A Handler receives what arrives at an exit. Calls come from several
+// goroutines, with no lock held, and a slow one delays other relays too.
+type Handler interface {
+	// Received must not keep the batch or its data, but may overwrite them.
+	Received(batch []Packet)
+	// Closed says that a carrier has ended. The notice can be lost.
+	Closed(Route)
+}
+
+// ListenConfig describes an exit's end of its trunks.
+type ListenConfig struct {
+	Addr     string // host and UDP port
+	Identity *fleet.Identity
+	// Retired, if set, is asked at each handshake and once a second for each
+	// trunk. A retired relay is refused, and its trunk is cut.
+	Retired func(relay uint16) bool
+	// Readers is the most goroutines that read at once. Zero suits the machine.
+	Readers int
+}
+
+// Stats are the counts of either end.
+type Stats struct {
+	Trunks     int    // that are up now
+	Handshakes uint64 // completed
+	Refused    uint64 // handshakes that were forged, unauthorised or too many
+	Junk       uint64 // other datagrams that were malformed, forged or replayed
+	Unsent     uint64 // datagrams that the socket would not take
+}
+
+type counters struct{ handshakes, refused, junk atomic.Uint64 }
+
+func (c *counters) stats(trunks int, conns []*udpio.Conn) Stats {
+	s := Stats{Trunks: trunks, Handshakes: c.handshakes.Load(), Refused: c.refused.Load(), Junk: c.junk.Load()}
+	for _, conn := range conns {
+		s.Unsent += conn.Dropped()
+	}
+	return s
+}
+
+// A Listener is an exit's end of all its trunks. It is safe for concurrent use.
+type Listener struct {
+	cfg     ListenConfig
+	handler Handler
+	conns   []*udpio.Conn
+	hellos  chan hello
+	counts  counters
+
+	done      chan struct{}
+	closeOnce sync.Once
+	wg        sync.WaitGroup
+
+	// current holds, by relay, the channel to send on. It is read for every
+	// packet, so it is replaced (under mu) and never modified.
+	current atomic.Pointer[map[uint16]*accepted]
+
+	mu       sync.RWMutex
+	channels map[uint32]*accepted // by index; includes those in current
+	serial   uint64               // of the newest channel
+}
+
+// Listen binds cfg.Addr and accepts trunks until Close.
+func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
+	if cfg.Readers <= 0 {
+		cfg.Readers = min(runtime.GOMAXPROCS(0), 8)
+	}
+	if cfg.Retired == nil {
+		cfg.Retired = func(uint16) bool { return false }
+	}
+	conns, err := udpio.ListenGroup(cfg.Addr, cfg.Readers)
+	if err != nil {
+		return nil, fmt.Errorf("listen for trunks: %w", err)
+	}
+	l := &Listener{
+		cfg:      cfg,
+		handler:  handler,
+		conns:    conns,
+		hellos:   make(chan hello, helloQueue),
+		done:     make(chan struct{}),
+		channels: map[uint32]*accepted{},
+	}
+	l.current.Store(&map[uint16]*accepted{})
+	for _, conn := range conns {
+		r := &listenReader{Listener: l, conn: conn}
+		l.wg.Go(func() { serve(conn, r.read) })
+	}
+	l.wg.Go(l.admit)
+	return l, nil
+}
+
+// Addr returns the address that the listener is bound to.
+func (l *Listener) Addr() netip.AddrPort { return l.conns[0].LocalAddr() }
+
+// Stats returns the counts so far.
+func (l *Listener) Stats() Stats { return l.counts.stats(len(*l.current.Load()), l.conns) }
+
+// Close tells the relays, and returns after the last call to the handler.
+func (l *Listener) Close() error {
+	l.closeOnce.Do(func() {
+		close(l.done)
+		for _, c := range *l.current.Load() {
+			c.signal(kindBye, 0)
+		}
+		for _, conn := range l.conns {
+			conn.Close()
+		}
+	})
+	l.wg.Wait()
+	return nil
+}
+
+// A Batch collects packets for any routes. It is for one goroutine.
+type Batch struct {
+	current map[uint16]*accepted
+	out     *outbox
+}
+
+// Batch starts a batch, which must end soon with Send.
+func (l *Listener) Batch() Batch { return Batch{*l.current.Load(), newOutbox()} }
+
+// Add copies a packet into the batch. It drops the packet and returns false if
+// the relay has no trunk, or the packet is longer than MaxPacket.
+func (b Batch) Add(to Route, packet []byte) bool {
+	c := b.current[to.Relay]
+	if c == nil || len(packet) > MaxPacket {
+		return false
+	}
+	b.out.add(c.channel, record{kindData, to.Carrier, packet})
+	return true
+}
+
+// Send sends the batch without waiting. The batch must not be used again.
+func (b Batch) Send() { b.out.send() }
+
+// A listenReader serves one of the listener's sockets.
+type listenReader struct {
+	*Listener
+	conn    *udpio.Conn
+	packets []Packet // not yet delivered
+}
+
+func (r *listenReader) read(batch []udpio.Packet) {
+	var c *accepted // the latest used, which is usually the next too
+	for _, p := range batch {
+		switch typ, index := parsePrefix(p.Data); typ {
+		case typeHello:
+			select {
+			case r.hellos <- hello{r.conn, p.From, bytes.Clone(p.Data)}:
+			default:
+				r.counts.refused.Add(1)
+			}
+		case typeSealed:
+			if c == nil || c.index != index {
+				r.mu.RLock()
+				c = r.channels[index]
+				r.mu.RUnlock()
+			}
+			// A channel never moves, so a stolen copy of a datagram can
+			// neither redirect it nor use up the original's number.
+			if c == nil || c.addr != p.From || !r.readSealed(c, p.Data) {
+				r.counts.junk.Add(1)
+			}
+		default:
+			r.counts.junk.Add(1)
+		}
+	}
+	r.deliver()
+}
+
+func (r *listenReader) readSealed(c *accepted, datagram []byte) bool {
+	records, ok := c.open(datagram)
+	if !ok {
+		return false
+	}
+	if !c.confirmed.Load() {
+		r.confirm(c)
+	}
+	for rec, rest, ok := cutRecord(records); ok; rec, rest, ok = cutRecord(rest) {
+		switch route := (Route{c.peer, rec.carrier}); rec.kind {
+		case kindData:
+			r.packets = append(r.packets, Packet{route, rec.body})
+		case kindClosed:
+			r.deliver()
+			r.handler.Closed(route)
+		case kindPing:
+			c.signal(kindPong, 0)
+		}
+	}
+	return true
+}
+
+func (r *listenReader) deliver() {
+	if len(r.packets) > 0 {
+		r.handler.Received(r.packets)
+		r.packets = r.packets[:0]
+	}
+}

@@ -1,0 +1,249 @@
+package trunk
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/udpio"
+)
+
+func TestMixedBatchesReachTheirExitsInOrder(t *testing.T) {
+	t.Parallel()
+	exits := []*testExit{1: startExit(t, 1), 2: startExit(t, 2)}
+	r := startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(1, exits[1].Addr()), exitAt(2, exits[2].Addr()))
+	eventually(t, "both trunks are up", func() bool { return r.Up(1) && r.Up(2) })
+
+	src := rand.NewChaCha8([32]byte{2})
+	rng := rand.New(src)
+	for range 10 {
+		var batch []carrier.Envelope
+		for range 200 {
+			payload := make([]byte, []int{0, 40, rng.IntN(MaxPacket), MaxPacket, MaxPacket}[rng.IntN(5)])
+			_, _ = src.Read(payload)
+			batch = append(batch, data(carrier.ID(rng.Uint32()), 1+uint16(rng.IntN(2)), payload))
+		}
+		r.Forward(batch, func(*carrier.Envelope) {})
+		for _, want := range batch {
+			e := exits[want.Exit]
+			p := receive(t, e.packets)
+			if p.Route != (Route{relayID, uint32(want.Carrier)}) || !bytes.Equal(p.Data, want.Payload) {
+				t.Fatalf("got %d bytes on %v, want %d on carrier %d", len(p.Data), p.Route, len(want.Payload), want.Carrier)
+			}
+			b := e.Batch()
+			b.Add(p.Route, p.Data)
+			b.Send()
+			if m := receive(t, r.messages); m.Carrier != want.Carrier || m.Exit != want.Exit || !bytes.Equal(m.Payload, want.Payload) {
+				t.Fatalf("the echo of carrier %d came back as carrier %d", want.Carrier, m.Carrier)
+			}
+		}
+	}
+
+	r.Closed(2, 9)
+	if route := receive(t, exits[2].closed); route != (Route{relayID, 9}) {
+		t.Errorf("told that %v closed", route)
+	}
+	b := exits[1].Batch()
+	if b.Add(Route{Relay: relayID + 1}, nil) || b.Add(Route{Relay: relayID}, make([]byte, MaxPacket+1)) {
+		t.Error("Add took a packet that cannot be sent")
+	}
+	b.Send()
+}
+
+func TestSmallPacketsShareADatagram(t *testing.T) {
+	t.Parallel()
+	r, p, e := startTapped(t)
+	var batch []carrier.Envelope
+	for id := range carrier.ID(20) {
+		batch = append(batch, data(id, exitID, make([]byte, 50)))
+	}
+	r.Forward(batch, func(*carrier.Envelope) {})
+	for range batch {
+		receive(t, e.packets)
+	}
+	_, toExit, _ := p.captured()
+	for _, d := range toExit {
+		if len(d) > 20*50 {
+			return
+		}
+	}
+	t.Error("no datagram held all twenty")
+}
+
+func TestExitStartsLateCrashesAndReturns(t *testing.T) {
+	t.Parallel()
+	p := startTap(t)
+	r := startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(exitID, p.LocalAddr()))
+	if r.send("too early") {
+		t.Error("up with no exit")
+	}
+	e := startExit(t, exitID)
+	p.leadTo(e.Addr())
+	roundTrip(t, r, e)
+
+	p.leadTo(netip.AddrPort{})
+	eventually(t, "the trunk is found dead", func() bool { return !r.send("lost") })
+	eventually(t, "the tap has swallowed those", func() bool {
+		_, toExit, _ := p.captured()
+		return toExit[len(toExit)-1][0] == typeHello
+	})
+	e = startExit(t, exitID)
+	p.leadTo(e.Addr())
+	roundTrip(t, r, e)
+
+	e.Close()
+	eventually(t, "the goodbye arrives", func() bool { return (*r.links.Load())[exitID].channel() == nil })
+}
+
+func TestRoutesSurviveNewKeys(t *testing.T) {
+	t.Parallel()
+	r, _, e := startTapped(t)
+	for range 2 * maxSpares {
+		old := (*e.current.Load())[relayID]
+		r.mu.Lock()
+		l := (*r.links.Load())[exitID]
+		r.helloLocked(l)
+		r.mu.Unlock()
+		eventually(t, "the exit has new keys", func() bool {
+			roundTrip(t, r, e)
+			return (*e.current.Load())[relayID] != old
+		})
+	}
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if len(e.channels) > 1+maxSpares {
+		t.Errorf("the exit keeps %d channels for one relay", len(e.channels))
+	}
+}
+
+func TestReplaysAndJunkChangeNothing(t *testing.T) {
+	t.Parallel()
+	r, p, e := startTapped(t)
+	relay, toExit, toRelay := p.captured()
+
+	// Everything again, on the same path and from many other ports.
+	var sent, answered atomic.Int64
+	for _, d := range toExit {
+		_ = p.WriteTo(d, e.Addr())
+	}
+	for range 3 * maxSpares {
+		other := must(udpio.Listen("127.0.0.1:0"))
+		defer other.Close()
+		welcomed := make(chan bool, len(toExit))
+		go serve(other, func(batch []udpio.Packet) {
+			for _, d := range batch {
+				answered.Add(int64(len(d.Data)))
+				welcomed <- true
+			}
+		})
+		for _, d := range toExit {
+			_ = other.WriteTo(d, e.Addr())
+			if d[0] == typeHello {
+				sent.Add(int64(len(d)))
+			}
+		}
+		for _, d := range toRelay {
+			_ = other.WriteTo(d, relay)
+		}
+		receive(t, welcomed)
+		roundTrip(t, r, e)
+	}
+
+	// Damaged copies pass the cheap checks more often than noise would.
+	rng := rand.New(rand.NewPCG(3, 0))
+	for to, datagrams := range map[netip.AddrPort][][]byte{e.Addr(): toExit, relay: toRelay} {
+		for range 30 {
+			for _, d := range datagrams {
+				d = bytes.Clone(d)
+				d[rng.IntN(len(d))] ^= 1 << rng.IntN(8)
+				_ = p.WriteTo(d, to)
+				_ = p.WriteTo(d[:1+rng.IntN(len(d))], to)
+			}
+			roundTrip(t, r, e)
+		}
+	}
+	if answered.Load() >= sent.Load() {
+		t.Errorf("strangers were sent %d bytes for %d of Hellos", answered.Load(), sent.Load())
+	}
+	if e.Stats().Junk == 0 || r.Stats().Junk == 0 {
+		t.Errorf("junk was not counted: %+v, %+v", e.Stats(), r.Stats())
+	}
+}
+
+func TestOnlyTheNetworksRelaysAreAdmitted(t *testing.T) {
+	t.Parallel()
+	borrower := identity(network, fleet.RoleRelay, relayID+1)
+	borrower.Certificate = identity(network, fleet.RoleRelay, relayID).Certificate
+	for name, self := range map[string]*fleet.Identity{
+		"another network's relay": identity(fleet.NewSigner([32]byte{9}), fleet.RoleRelay, relayID),
+		"an exit":                 identity(network, fleet.RoleExit, 2),
+		"a borrowed certificate":  borrower,
+	} {
+		e := startExit(t, exitID)
+		r := startRelay(t, self, exitAt(exitID, e.Addr()))
+		eventually(t, name+" is refused", func() bool { return e.Stats().Refused > 0 })
+		if r.Up(exitID) || e.Stats().Trunks > 0 {
+			t.Errorf("%s got a trunk", name)
+		}
+	}
+}
+
+func TestRetiredNodesAreCutOff(t *testing.T) {
+	t.Parallel()
+	r, p, e := startTapped(t)
+	if err := r.SetExits(nil); err != nil || r.send("to a retired exit") {
+		t.Fatalf("still up after SetExits(nil), which returned %v", err)
+	}
+	if err := r.SetExits([]Exit{exitAt(exitID, p.LocalAddr())}); err != nil {
+		t.Fatal(err)
+	}
+	roundTrip(t, r, e)
+
+	e.retired.Store(true)
+	eventually(t, "the exit cuts the trunk", func() bool { return e.Stats().Trunks == 0 })
+	eventually(t, "the relay is refused", func() bool { return !r.send("refused") && e.Stats().Refused > 0 })
+	if len(e.packets) > 0 {
+		t.Error("a retired relay's packet was delivered")
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	f.Add(appendRecord(appendRecord(nil, record{kindData, 1, []byte("abc")}), record{kind: kindPing}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var again []byte
+		for r, rest, ok := cutRecord(b); ok; r, rest, ok = cutRecord(rest) {
+			again = appendRecord(again, r)
+		}
+		if !bytes.HasPrefix(b, again) {
+			t.Fatalf("%x was read as %x", b, again)
+		}
+	})
+}
+
+func FuzzHandshake(f *testing.F) {
+	relay, exit := identity(network, fleet.RoleRelay, relayID), identity(network, fleet.RoleExit, exitID)
+	key := exitAt(exitID, netip.AddrPort{}).Key
+	hello := must(newOffer(relay, 1, key)).hello
+	welcome, _, err := answer(exit, 2, hello)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(hello)
+	f.Add(welcome)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		switch typ, _ := parsePrefix(b); typ {
+		case typeHello:
+			if welcome, c, err := answer(exit, 2, b); err == nil && (c.peer != relayID || len(welcome) >= len(b)) {
+				t.Fatalf("answered %x as relay %d with %d bytes", b, c.peer, len(welcome))
+			}
+		case typeWelcome:
+			if _, err := must(newOffer(relay, 1, key)).finish(b); err == nil {
+				t.Fatalf("%x finished a fresh handshake", b)
+			}
+		}
+	})
+}

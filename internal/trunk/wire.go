@@ -1,0 +1,96 @@
+// Package trunk links relays to exits over authenticated, encrypted UDP.
+//
+// A relay's [Dialer] keeps one trunk to every exit, and an exit's [Listener]
+// accepts one from every relay that the authority signed. A trunk carries
+// opaque packets, each labelled with the carrier it came from or goes to. It
+// neither resends nor queues: the session repairs loss end to end.
+//
+// The relay does all the watching and all the reconnecting. An exit only
+// answers. docs/wire-trunk.md describes the conversation.
+package trunk
+
+import (
+	"encoding/binary"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/seal"
+)
+
+// Every datagram starts with a type, whose high four bits are the version,
+// and an index, by which the receiver finds its keys.
+const (
+	// typeHello: type | relay's index (4) | Noise IK message with its certificate
+	typeHello = 0x11
+	// typeWelcome: type | relay's index (4) | Noise IK message with the exit's index
+	typeWelcome = 0x12
+	// typeSealed: type | receiver's index (4) | number (4) | sealed records
+	typeSealed = 0x13
+
+	prefixSize = 1 + 4
+	headerSize = prefixSize + 4
+
+	// MaxPacket is the longest packet that a trunk carries.
+	MaxPacket = carrier.MaxPayload
+	// maxRecords is just enough for the longest packet. Packing more would
+	// save little, and would need paths that carry larger datagrams.
+	maxRecords  = recordHeaderSize + MaxPacket
+	maxDatagram = headerSize + maxRecords + seal.Overhead
+)
+
+func appendPrefix(dst []byte, typ byte, index uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(dst, typ), index)
+}
+
+// parsePrefix returns type 0 for what cannot be a trunk's datagram.
+func parsePrefix(datagram []byte) (typ byte, index uint32) {
+	n := len(datagram)
+	if n < headerSize+seal.Overhead || n > maxDatagram {
+		return 0, 0
+	}
+	typ = datagram[0]
+	if typ == typeHello && n != helloSize || typ == typeWelcome && n != welcomeSize {
+		return 0, 0
+	}
+	return typ, binary.BigEndian.Uint32(datagram[1:])
+}
+
+// A kind says what a record is for. Unknown kinds are skipped.
+type kind uint8
+
+const (
+	kindData   kind = 1 + iota // a packet of that carrier, either way
+	kindClosed                 // to the exit: that carrier has ended
+	kindPing                   // to the exit
+	kindPong                   // to the relay
+	kindBye                    // to the relay: the exit is stopping
+)
+
+// A record is the unit inside a sealed datagram:
+//
+//	kind (4 bits) | length of body (12 bits) | carrier (4) | body
+type record struct {
+	kind    kind
+	carrier uint32
+	body    []byte
+}
+
+const recordHeaderSize = 2 + 4
+
+func appendRecord(dst []byte, r record) []byte {
+	dst = binary.BigEndian.AppendUint16(dst, uint16(r.kind)<<12|uint16(len(r.body)))
+	dst = binary.BigEndian.AppendUint32(dst, r.carrier)
+	return append(dst, r.body...)
+}
+
+// cutRecord takes the first record off b, if there is a whole one.
+func cutRecord(b []byte) (r record, rest []byte, ok bool) {
+	if len(b) < recordHeaderSize {
+		return record{}, nil, false
+	}
+	head := binary.BigEndian.Uint16(b)
+	end := recordHeaderSize + int(head&0xfff)
+	if end > len(b) {
+		return record{}, nil, false
+	}
+	return record{kind(head >> 12), binary.BigEndian.Uint32(b[2:]), b[recordHeaderSize:end:end]}, b[end:], true
+}
