@@ -34,7 +34,10 @@ func (e *Engine) apply(now time.Time, f Fault) (int, error) {
 	until := forever
 	if f.For > 0 {
 		until = now.Add(f.For)
+		i, _ := slices.BinarySearchFunc(e.endings, until, time.Time.Compare)
+		e.endings = slices.Insert(e.endings, i, until)
 	}
+	defer e.reviewAll(now)
 	if f.Kind == FaultRebind || f.Kind == FaultMove {
 		return e.readdress(now, f)
 	}
@@ -43,7 +46,7 @@ func (e *Engine) apply(now time.Time, f Fault) (int, error) {
 	case FaultSet:
 		return 0, e.set(now, f.Settings)
 	case FaultBurn:
-		return e.burn(now, r, until), nil
+		e.burn(now, r, until)
 	case FaultBlackout:
 		e.blackouts = slices.DeleteFunc(e.blackouts, func(b blackout) bool { return b.until.Before(now) })
 		e.blackouts = append(e.blackouts, blackout{f, until})
@@ -56,7 +59,7 @@ func (e *Engine) apply(now time.Time, f Fault) (int, error) {
 		}
 		return n, nil
 	case FaultClear:
-		e.clear(now, f, r)
+		e.clear(f, r)
 	}
 	flows := e.selectFlows(f, r)
 	for _, fl := range flows {
@@ -68,25 +71,20 @@ func (e *Engine) apply(now time.Time, f Fault) (int, error) {
 func (e *Engine) applyToFlow(now time.Time, f Fault, fl *flow, until time.Time) {
 	switch f.Kind {
 	case FaultFreeze:
-		e.freeze(now, fl, f.Dir, until, "fault")
+		fl.freeze(f.Dir, until, "fault")
 	case FaultHold:
 		if !fl.held.active(now) {
 			fl.heldPackets = 0
 		}
 		fl.held.set(f.Dir, until)
-		e.emit(now, fl.event(EventFlowHeld).lasting(f.Dir, until))
 	case FaultThrottle:
 		fl.throttled.set(f.Dir, until)
 		fl.throttleRate = f.Rate
 		e.emit(now, fl.event(EventFlowThrottled).lasting(f.Dir, until))
 	case FaultReset:
 		fl.reset = true
-		e.emit(now, fl.event(EventFlowReset))
 	case FaultClear:
-		if fl.frozen.active(now) || fl.throttled.active(now) {
-			fl.frozen, fl.throttled = span{}, span{}
-			e.emit(now, fl.event(EventFlowCleared))
-		}
+		fl.frozen, fl.throttled = span{}, span{}
 	}
 }
 
@@ -104,38 +102,26 @@ func (e *Engine) set(now time.Time, settings string) error {
 	return nil
 }
 
-func (e *Engine) freeze(now time.Time, f *flow, dirs Dirs, until time.Time, cause string) {
-	f.frozen.set(dirs, until)
-	ev := f.event(EventFlowFrozen).lasting(dirs, until)
-	ev.Cause = cause
-	e.emit(now, ev)
-}
-
-func (e *Engine) burn(now time.Time, r *relay, until time.Time) int {
-	r.burned = until
+func (e *Engine) burn(now time.Time, r *relay, until time.Time) {
+	r.burned, r.dark = until, true
 	e.emit(now, Event{Event: EventBurn, Relay: r.addr}.lasting(Both, until))
-	flows := e.selectFlows(Fault{}, r)
-	for _, f := range flows {
-		e.emit(now, f.event(EventFlowBurned).lasting(Both, until))
-	}
-	return len(flows)
 }
 
 func (e *Engine) blackOut(now time.Time, s *subscriber, dirs Dirs, until time.Time) {
 	s.blackout.set(dirs, until)
+	s.dark = true
 	e.emit(now, Event{Event: EventBlackout, Subscriber: s.id}.lasting(dirs, until))
 }
 
 // clear lifts the burns and blackouts that lie wholly within f's selection.
-func (e *Engine) clear(now time.Time, f Fault, only *relay) {
+func (e *Engine) clear(f Fault, only *relay) {
 	if f.Flow != "" || f.Proto != "" {
 		return
 	}
 	everyone := !f.Subscriber.IsValid() && f.Share == 0
 	for _, r := range e.relayList {
-		if everyone && (only == nil || only == r) && now.Before(r.burned) {
+		if everyone && (only == nil || only == r) {
 			r.burned = time.Time{}
-			e.emit(now, Event{Event: EventBurnCleared, Relay: r.addr})
 		}
 	}
 	if only != nil {
@@ -145,9 +131,8 @@ func (e *Engine) clear(now time.Time, f Fault, only *relay) {
 		return everyone || b.fault.Subscriber == f.Subscriber && b.fault.Share == f.Share
 	})
 	for _, s := range e.subscriberList {
-		if f.selectsSubscriber(s) && s.blackout.active(now) {
+		if f.selectsSubscriber(s) {
 			s.blackout = span{}
-			e.emit(now, Event{Event: EventBlackoutCleared, Subscriber: s.id})
 		}
 	}
 }

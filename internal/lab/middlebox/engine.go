@@ -47,8 +47,9 @@ type Engine struct {
 	began     time.Time
 	nextSweep time.Time
 	lastBurn  time.Time
-	script    []Step    // those still to come
-	due       time.Time // the earliest of the three above; zero until began is set
+	script    []Step      // those still to come
+	endings   []time.Time // when faults run out, in order
+	due       time.Time   // the earliest of the four above; zero until began is set
 
 	flowCount uint64
 	traffic   [2]Traffic
@@ -206,7 +207,8 @@ func (e *Engine) charge(now time.Time, f *flow, p *Packet) {
 	f.packetsLeft--
 	if f.bytesLeft <= 0 || f.packetsLeft <= 0 {
 		f.bytesLeft, f.packetsLeft = unlimited, unlimited
-		e.freeze(now, f, e.policy.FreezeDirs, forever, "allowance")
+		f.freeze(e.policy.FreezeDirs, forever, "allowance")
+		e.review(now, f)
 	}
 }
 
@@ -231,6 +233,9 @@ func (e *Engine) Advance(now time.Time) {
 			if _, err := e.apply(at, fault); err != nil {
 				e.emit(at, Event{Event: EventFaultFailed, Detail: fault.String(), Cause: err.Error()})
 			}
+		case len(e.endings) > 0 && !at.Before(e.endings[0]):
+			e.endings = e.endings[1:]
+			e.reviewAll(at)
 		case at.Equal(e.nextSweep):
 			e.nextSweep = at.Add(sweepEvery)
 			e.sweep(at)
@@ -238,6 +243,7 @@ func (e *Engine) Advance(now time.Time) {
 			e.lastBurn = at
 			if r := e.busiestRelay(at); r != nil {
 				e.burn(at, r, forever)
+				e.reviewAll(at)
 			}
 		}
 		e.schedule()
@@ -251,6 +257,9 @@ func (e *Engine) schedule() {
 	e.due = e.nextSweep
 	if burn := e.lastBurn.Add(e.policy.BurnEvery); e.policy.BurnEvery > 0 && burn.Before(e.due) {
 		e.due = burn
+	}
+	if len(e.endings) > 0 && e.endings[0].Before(e.due) {
+		e.due = e.endings[0]
 	}
 	if len(e.script) > 0 {
 		if step := e.began.Add(e.script[0].After); step.Before(e.due) {

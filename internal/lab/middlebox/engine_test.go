@@ -213,7 +213,7 @@ func TestBusiestRelayBurnsEveryPeriod(t *testing.T) {
 		}
 		r.sleep(time.Second)
 	}
-	burns := r.logged(EventFlowBurned)
+	burns := r.logged(EventFlowFrozen)
 	if len(burns) != 3 {
 		t.Fatalf("%d burns, want 3", len(burns))
 	}
@@ -310,6 +310,25 @@ func TestTCPFlows(t *testing.T) {
 	}
 	if got := r.Stats(r.now).Flows; got != 1 {
 		t.Errorf("%d flows, want 1", got)
+	}
+}
+
+func TestOverlappingFaultsLogOneFreeze(t *testing.T) {
+	r, key := newRig(t, "open; 1s: hold for=3s; 2s: blackout for=5s"), udpFlow(1, 1, 1)
+	for range 4 {
+		r.send(key, Up, 100)
+		r.sleep(3 * time.Second)
+	}
+	var got []string
+	for _, ev := range r.events {
+		got = append(got, fmt.Sprint(ev.Time.Sub(epoch), " ", ev.Event))
+	}
+	want := []string{
+		"0s start", "0s flow_start", "1s fault", "1s flow_frozen", "2s fault", "2s blackout",
+		"3s flow_sent", "7s blackout_over", "7s flow_thawed",
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("logged %q", got)
 	}
 }
 

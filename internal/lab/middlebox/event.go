@@ -10,22 +10,22 @@ const LogVersion = 1
 
 // The values of Event.Event. Those that begin with flow_ describe one flow.
 const (
-	EventStart           = "start" // the first flow is about to begin; Detail is the policy
-	EventFlowStart       = "flow_start"
-	EventFlowEnd         = "flow_end"    // Cause is closed, idle, rebind or move
-	EventFlowFrozen      = "flow_frozen" // Cause is allowance, penalty or fault
-	EventFlowBurned      = "flow_burned"
-	EventFlowHeld        = "flow_held"
-	EventFlowThrottled   = "flow_throttled"
-	EventFlowReset       = "flow_reset"
-	EventFlowCleared     = "flow_cleared"
-	EventBurn            = "burn"
-	EventBurnCleared     = "burn_cleared"
-	EventBlackout        = "blackout" // one for each subscriber
-	EventBlackoutCleared = "blackout_cleared"
-	EventPenalty         = "penalty"
-	EventFault           = "fault"        // Detail is its text; its effects follow
-	EventFaultFailed     = "fault_failed" // a scripted one; Cause says why
+	EventStart     = "start" // the first flow is about to begin; Detail is the policy
+	EventFlowStart = "flow_start"
+	EventFlowEnd   = "flow_end" // Cause is closed, idle, rebind or move
+	// EventFlowFrozen is the moment from which nothing passes in Dir. Cause is
+	// allowance, penalty, fault, hold, reset, burned, blackout or blocked.
+	EventFlowFrozen    = "flow_frozen"
+	EventFlowSent      = "flow_sent"   // the client's first payload since it froze
+	EventFlowThawed    = "flow_thawed" // it passes both ways again
+	EventFlowThrottled = "flow_throttled"
+	EventBurn          = "burn"
+	EventBurnOver      = "burn_over"
+	EventBlackout      = "blackout" // one for each subscriber
+	EventBlackoutOver  = "blackout_over"
+	EventPenalty       = "penalty"
+	EventFault         = "fault"        // Detail is its text; its effects follow
+	EventFaultFailed   = "fault_failed" // a scripted one; Cause says why
 )
 
 // An Event is one line of the middlebox's log.
@@ -39,7 +39,7 @@ type Event struct {
 	Client     netip.AddrPort `json:"client,omitzero"`
 	Relay      netip.AddrPort `json:"relay,omitzero"`
 	Dir        string         `json:"dir,omitempty"`  // up, down or both
-	Until      time.Time      `json:"until,omitzero"` // absent if it lasts until cleared
+	Until      time.Time      `json:"until,omitzero"` // when a fault will end, if that is known
 	Cause      string         `json:"cause,omitempty"`
 	Detail     string         `json:"detail,omitempty"`
 	UpBytes    int64          `json:"up_bytes,omitempty"` // the flow's payload delivered so far

@@ -19,6 +19,10 @@ func (e *Engine) track(now time.Time, p *Packet) *flow {
 	}
 	if p.Dir == Up {
 		f.heard = now
+		if f.quiet && !f.ended && (p.Payload > 0 || p.SYN) {
+			f.quiet = false
+			e.emit(now, f.event(EventFlowSent))
+		}
 	}
 	if p.RST || p.FIN && p.Dir == Up {
 		e.end(now, f, "closed")
@@ -41,11 +45,9 @@ func (e *Engine) open(now time.Time, key FlowKey) *flow {
 	e.emit(now, f.event(EventFlowStart))
 	e.countDial(now, f.sub)
 	if now.Before(f.sub.punished) {
-		e.freeze(now, f, Both, forever, "penalty")
+		f.freeze(Both, forever, "penalty")
 	}
-	if now.Before(f.relay.burned) {
-		e.emit(now, f.event(EventFlowBurned).lasting(Both, f.relay.burned))
-	}
+	e.review(now, f)
 	return f
 }
 
@@ -106,5 +108,67 @@ func (e *Engine) sweep(now time.Time) {
 		return e.idle(now, f)
 	}) {
 		e.forget(now, f, "idle")
+	}
+}
+
+func (f *flow) freeze(dirs Dirs, until time.Time, cause string) {
+	f.frozen.set(dirs, until)
+	f.frozenBy = cause
+}
+
+// stoppage returns what keeps a flow from passing, if anything does, and in
+// which directions.
+func (e *Engine) stoppage(now time.Time, f *flow) (cause string, dirs Dirs) {
+	switch {
+	case now.Before(f.relay.burned):
+		return string(CauseBurned), Both
+	case f.key.Proto == UDP && e.policy.BlockUDP:
+		return string(CauseBlocked), Both
+	case f.reset:
+		return string(CauseReset), Both
+	case f.frozen.active(now):
+		return f.frozenBy, f.frozen.dirs(now)
+	case f.sub.blackout.active(now):
+		return string(CauseBlackout), f.sub.blackout.dirs(now)
+	case f.held.active(now):
+		return string(FaultHold), f.held.dirs(now)
+	}
+	return "", Both
+}
+
+// review logs a flow's freezing or thawing. Causes overlap, so it goes by the
+// result: in the log the two always alternate.
+func (e *Engine) review(now time.Time, f *flow) {
+	cause, dirs := e.stoppage(now, f)
+	if f.ended || f.stopped == (cause != "") {
+		return
+	}
+	f.stopped, f.quiet = !f.stopped, !f.stopped
+	ev := f.event(EventFlowThawed)
+	if f.stopped {
+		ev.Event, ev.Cause, ev.Dir = EventFlowFrozen, cause, dirs.String()
+	}
+	e.emit(now, ev)
+}
+
+// reviewAll logs the effects of a fault's start or end.
+func (e *Engine) reviewAll(now time.Time) {
+	for _, r := range e.relayList {
+		if r.dark && !now.Before(r.burned) {
+			r.dark = false
+			e.emit(now, Event{Event: EventBurnOver, Relay: r.addr})
+		}
+	}
+	for _, s := range e.subscriberList {
+		if s.dark && !s.blackout.active(now) {
+			s.dark = false
+			e.emit(now, Event{Event: EventBlackoutOver, Subscriber: s.id})
+		}
+	}
+	for _, f := range e.flowsWhere(func(f *flow) bool {
+		cause, _ := e.stoppage(now, f)
+		return f.stopped != (cause != "")
+	}) {
+		e.review(now, f)
 	}
 }

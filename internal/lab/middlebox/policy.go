@@ -69,6 +69,9 @@ type Step struct {
 // DialWindow is the sliding period over which new flows are counted.
 const DialWindow = time.Minute
 
+// MaxMTU is the size of the largest IP packet that any policy passes.
+const MaxMTU = 1500
+
 const (
 	baseSettings  = "queue=100ms,shared=1,police-burst=64KB,mtu=1500,reorder-delay=10ms,freeze-bytes=16KB-20KB,udp-idle=30s,dials=6"
 	cleanSettings = "rate-down=20M,rate-up=5M,rtt=100ms"
@@ -153,7 +156,10 @@ func (p *Policy) set(key, value string) error {
 	case "police-burst":
 		return parseCount(&p.PoliceBurst, value, 1500)
 	case "mtu":
-		return parseCount(&p.MTU, value, 68)
+		if err := parseCount(&p.MTU, value, 68); err != nil || p.MTU <= MaxMTU {
+			return err
+		}
+		return fmt.Errorf("want at most %d", MaxMTU)
 	case "burst":
 		p.BurstPackets, p.BurstTime = 0, 0
 		if parseDuration(&p.BurstTime, value) == nil {

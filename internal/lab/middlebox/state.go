@@ -28,6 +28,17 @@ func (s *span) set(dirs Dirs, until time.Time) {
 func (s *span) covers(now time.Time, d Dir) bool { return now.Before(s[d]) }
 func (s *span) active(now time.Time) bool        { return s.covers(now, Up) || s.covers(now, Down) }
 
+// dirs returns the directions in which s is active, if it is.
+func (s *span) dirs(now time.Time) Dirs {
+	switch {
+	case !s.covers(now, Down):
+		return UpOnly
+	case !s.covers(now, Up):
+		return DownOnly
+	}
+	return Both
+}
+
 // A link is the bottleneck of one subscriber, or of several.
 type link struct {
 	queue   [2]queue
@@ -44,6 +55,7 @@ type subscriber struct {
 	loss   [2]lossChain
 
 	blackout span
+	dark     bool        // the log has a blackout and not yet its end
 	punished time.Time   // flows that start before this are born frozen
 	dials    []time.Time // when its flows of the last DialWindow started, oldest first
 	stats    SubscriberStats
@@ -61,6 +73,7 @@ type relay struct {
 
 	queue  [2]queue
 	burned time.Time // until when
+	dark   bool      // the log has a burn and not yet its end
 	bytes  int64     // IP bytes delivered
 	recent int64     // the same, halved at every sweep
 }
@@ -74,11 +87,15 @@ type flow struct {
 	heard time.Time // the client's last packet
 	ended bool      // logged as ended; it lingers to carry a TCP close
 
+	// What the log last said: that it froze, and that the client has not sent since.
+	stopped, quiet bool
+
 	// What is left of the allowance. Both are unlimited once it has frozen, so
 	// that it freezes only once.
 	bytesLeft, packetsLeft int64
 
 	frozen, held, throttled span
+	frozenBy                string
 	reset                   bool
 	heldPackets             int
 	throttleRate            float64

@@ -63,8 +63,8 @@ type FlowStats struct {
 	Client  netip.AddrPort `json:"client"`
 	Relay   netip.AddrPort `json:"relay"`
 	Began   time.Time      `json:"began"`
-	State   string         `json:"state"`   // open, burned, reset, frozen, held or throttled
-	Payload [2]int64       `json:"payload"` // delivered
+	Frozen  string         `json:"frozen,omitempty"` // why, as in EventFlowFrozen
+	Payload [2]int64       `json:"payload"`          // delivered
 }
 
 // Stats returns the counters.
@@ -90,25 +90,10 @@ func (e *Engine) Flows(now time.Time) []FlowStats {
 	e.Advance(now)
 	var flows []FlowStats
 	for _, f := range e.selectFlows(Fault{}, nil) {
-		flows = append(flows, FlowStats{f.id, f.key.Proto, f.key.Client, f.key.Relay, f.began, f.state(now), f.payload})
+		cause, _ := e.stoppage(now, f)
+		flows = append(flows, FlowStats{f.id, f.key.Proto, f.key.Client, f.key.Relay, f.began, cause, f.payload})
 	}
 	return flows
-}
-
-func (f *flow) state(now time.Time) string {
-	switch {
-	case now.Before(f.relay.burned):
-		return "burned"
-	case f.reset:
-		return "reset"
-	case f.frozen.active(now):
-		return "frozen"
-	case f.held.active(now):
-		return "held"
-	case f.throttled.active(now):
-		return "throttled"
-	}
-	return "open"
 }
 
 // WireBytes is every IP byte that either side sent, whatever became of it.
@@ -135,4 +120,30 @@ func (s Stats) String() string {
 	}
 	fmt.Fprintf(&b, "flows %d, subscribers %d, relays burned %d, most new flows in any 60 s %d", s.Flows, len(s.Subscribers), burned, s.MostDials)
 	return b.String()
+}
+
+// Add adds the counters of another shard, which has other subscribers.
+func (s *Stats) Add(o Stats) {
+	for d := range s.Traffic {
+		t := &s.Traffic[d]
+		t.Offered = t.Offered.plus(o.Traffic[d].Offered)
+		t.Delivered = t.Delivered.plus(o.Traffic[d].Delivered)
+		if t.Dropped == nil {
+			t.Dropped = make(map[Cause]Count)
+		}
+		for cause, n := range o.Traffic[d].Dropped {
+			t.Dropped[cause] = t.Dropped[cause].plus(n)
+		}
+	}
+	s.Flows += o.Flows
+	s.MostDials = max(s.MostDials, o.MostDials)
+	s.Subscribers = append(s.Subscribers, o.Subscribers...)
+	for _, r := range o.Relays {
+		if i := slices.IndexFunc(s.Relays, func(have RelayStats) bool { return have.Addr == r.Addr }); i >= 0 {
+			s.Relays[i].Bytes += r.Bytes
+			s.Relays[i].Recent += r.Recent
+		} else {
+			s.Relays = append(s.Relays, r)
+		}
+	}
 }

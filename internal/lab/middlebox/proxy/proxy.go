@@ -1,0 +1,100 @@
+// Package proxy attaches a middlebox to ordinary sockets, so it needs no
+// privileges. It listens on each relay's public address and forwards to where
+// the relay really listens. Subscribers are told apart by source address, of
+// which Linux lends any program all of 127.0.0.0/8.
+//
+// UDP is treated exactly as on TUN devices. TCP is not: see [Caveat].
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+
+	"larchway.example/larchway/internal/lab/middlebox"
+)
+
+// Caveat is for every user interface that offers this attachment.
+const Caveat = "A socket proxy cannot lose TCP segments: TCP is delayed, rate-limited, frozen and reset, but sees no loss, and its handshake always succeeds."
+
+// A Route leads from a relay's public address to its real one, for TCP and UDP.
+type Route struct{ Public, Real netip.AddrPort }
+
+// A Shard is one of several proxies that listen on the same addresses, each
+// serving all the flows of its share of IPv4 subscribers. They must add every
+// route in the order of their indexes, and all stay up. The zero value is a
+// proxy on its own; any other needs Linux.
+type Shard struct{ Index, Count int }
+
+// A Proxy forwards any number of routes. It holds one descriptor for each UDP
+// flow and two for each TCP flow.
+type Proxy struct {
+	box    *middlebox.Box
+	shard  Shard
+	ctx    context.Context // every socket is closed when it ends
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mu  sync.Mutex
+	err error
+}
+
+// New returns a proxy with no routes.
+func New(box *middlebox.Box, shard Shard) *Proxy {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Proxy{box: box, shard: shard, ctx: ctx, cancel: cancel}
+}
+
+// Add starts forwarding a route.
+func (p *Proxy) Add(r Route) error {
+	tcp, err := new(net.ListenConfig{Control: p.shard.share}).Listen(p.ctx, "tcp", r.Public.String())
+	if err != nil {
+		return err
+	}
+	conn, err := new(net.ListenConfig{Control: p.shard.share}).ListenPacket(p.ctx, "udp", r.Public.String())
+	if err != nil {
+		tcp.Close()
+		return err
+	}
+	udp := conn.(*net.UDPConn)
+	err = errors.Join(p.shard.steer(tcp.(*net.TCPListener)), p.shard.steer(udp))
+	if err == nil {
+		err = p.serveUDP(udp, r)
+	}
+	if err != nil {
+		tcp.Close()
+		udp.Close()
+		return fmt.Errorf("proxy on %s: %w", r.Public, err)
+	}
+	context.AfterFunc(p.ctx, func() { tcp.Close() })
+	p.tasks.Go(func() { p.serveTCP(tcp.(*net.TCPListener), r) })
+	return nil
+}
+
+// Close ends every flow. It returns the first failure that made the proxy drop
+// traffic against the policy, such as running out of descriptors.
+func (p *Proxy) Close() error {
+	p.cancel()
+	p.tasks.Wait()
+	return p.err
+}
+
+func (p *Proxy) failed(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.err == nil && p.ctx.Err() == nil {
+		p.err = fmt.Errorf("the socket proxy dropped traffic: %w", err)
+	}
+}
+
+// onward returns the address to forward from. On loopback that can be the
+// subscriber's own, which also gives each subscriber its own range of ports.
+func onward(subscriber netip.Addr, r Route) netip.AddrPort {
+	if subscriber.IsLoopback() && r.Real.Addr().IsLoopback() && subscriber.Is4() == r.Real.Addr().Is4() {
+		return netip.AddrPortFrom(subscriber, 0)
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,143 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/delay"
+)
+
+const (
+	// A longer datagram is cut to this, and is still too large to pass.
+	datagramBuffer = middlebox.MaxMTU
+	socketBuffer   = 8 << 20
+	reapEvery      = 10 * time.Second
+)
+
+// A target is a socket, and an address unless the socket is connected.
+type target struct {
+	conn *net.UDPConn
+	addr netip.AddrPort
+}
+
+type udpRoute struct {
+	*Proxy
+	Route
+	public *net.UDPConn
+	line   *delay.Line[target]
+
+	mu    sync.Mutex
+	flows map[netip.AddrPort]*udpFlow // by client
+}
+
+type udpFlow struct {
+	conn   *net.UDPConn // to the relay
+	source netip.Addr
+}
+
+func (p *Proxy) serveUDP(public *net.UDPConn, r Route) error {
+	// A write fails when nobody listens at the other end, which is their affair.
+	line, err := delay.NewLine(func(packet []byte, to target) {
+		if to.addr.IsValid() {
+			_, _ = to.conn.WriteToUDPAddrPort(packet, to.addr)
+		} else {
+			_, _ = to.conn.Write(packet)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	_ = public.SetReadBuffer(socketBuffer) // the system may allow less
+	u := &udpRoute{Proxy: p, Route: r, public: public, line: line, flows: make(map[netip.AddrPort]*udpFlow)}
+	context.AfterFunc(p.ctx, func() { public.Close() })
+	p.tasks.Go(func() {
+		defer line.Close()
+		u.readClients()
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		for _, f := range u.flows {
+			f.conn.Close()
+		}
+	})
+	return nil
+}
+
+func (u *udpRoute) key(client netip.AddrPort) middlebox.FlowKey {
+	return middlebox.FlowKey{Proto: middlebox.UDP, Client: client, Relay: u.Public}
+}
+
+func (u *udpRoute) judge(client netip.AddrPort, dir middlebox.Dir, payload int) middlebox.Verdict {
+	return u.box.Handle(middlebox.Packet{Flow: u.key(client), Dir: dir, Size: payload + middlebox.UDPOverhead, Payload: payload})
+}
+
+func (u *udpRoute) readClients() {
+	buf := make([]byte, datagramBuffer)
+	for {
+		n, client, err := u.public.ReadFromUDPAddrPort(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			continue
+		}
+		v := u.judge(client, middlebox.Up, n)
+		if v.Action != middlebox.Deliver {
+			continue
+		}
+		if f, err := u.flow(client, v.Source); err != nil {
+			u.failed(err)
+		} else {
+			u.line.Add(v.At, buf[:n], target{conn: f.conn})
+		}
+	}
+}
+
+// flow returns the client's socket to the relay, a new one if its address has changed.
+func (u *udpRoute) flow(client netip.AddrPort, source netip.Addr) (*udpFlow, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if f := u.flows[client]; f != nil {
+		if f.source == source {
+			return f, nil
+		}
+		f.conn.Close()
+	}
+	conn, err := new(net.Dialer).DialUDP(u.ctx, "udp", onward(source, u.Route), u.Real)
+	if err != nil {
+		delete(u.flows, client)
+		return nil, err
+	}
+	_ = conn.SetReadBuffer(socketBuffer)
+	f := &udpFlow{conn, source}
+	u.flows[client] = f
+	u.tasks.Go(func() { u.readRelay(client, f) })
+	return f, nil
+}
+
+func (u *udpRoute) readRelay(client netip.AddrPort, f *udpFlow) {
+	buf := make([]byte, datagramBuffer)
+	for f.conn.SetReadDeadline(time.Now().Add(reapEvery)) == nil {
+		for {
+			n, err := f.conn.Read(buf)
+			if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+				break
+			} else if err != nil {
+				continue // the relay is down, and may come back
+			}
+			if v := u.judge(client, middlebox.Down, n); v.Action == middlebox.Deliver {
+				u.line.Add(v.At, buf[:n], target{u.public, client})
+			}
+		}
+		u.mu.Lock()
+		if u.flows[client] == f && !u.box.Tracks(u.key(client)) {
+			delete(u.flows, client)
+			f.conn.Close()
+		}
+		u.mu.Unlock()
+	}
+}

@@ -1,0 +1,126 @@
+// Package tun attaches a middlebox to TUN devices, where it drops, delays and
+// resets real IP packets, TCP's included. It carries TCP and UDP over IPv4 and
+// IPv6, and drops ICMP, fragments and all else without counting them.
+package tun
+
+import (
+	"io"
+	"net/netip"
+	"sync"
+
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/delay"
+)
+
+// A Device reads and writes one IP packet a call.
+type Device = io.ReadWriteCloser
+
+// An Attachment forwards packets between the devices of any number of
+// subscribers and one device that leads to the relays.
+type Attachment struct {
+	box     *middlebox.Box
+	far     Device
+	lines   [2]*delay.Line[Device] // by Dir
+	readers sync.WaitGroup
+
+	mu      sync.RWMutex
+	devices []Device
+	behind  map[netip.Addr]Device // where each subscriber was last heard
+}
+
+// Attach starts forwarding to far, and owns it if it succeeds.
+func Attach(box *middlebox.Box, far Device) (*Attachment, error) {
+	a := &Attachment{box: box, far: far, behind: make(map[netip.Addr]Device)}
+	for d := range a.lines {
+		// A write fails only when the device is down, which is one more loss.
+		line, err := delay.NewLine(func(p []byte, to Device) { _, _ = to.Write(p) })
+		if err != nil {
+			a.Close()
+			return nil, err
+		}
+		a.lines[d] = line
+	}
+	a.serve(far, middlebox.Down)
+	return a, nil
+}
+
+// Add takes over a device behind which there are subscribers, one for each
+// source address.
+func (a *Attachment) Add(near Device) { a.serve(near, middlebox.Up) }
+
+// Close closes every device.
+func (a *Attachment) Close() {
+	a.mu.Lock()
+	for _, d := range a.devices {
+		d.Close()
+	}
+	a.mu.Unlock()
+	a.readers.Wait()
+	for _, line := range a.lines {
+		if line != nil {
+			line.Close()
+		}
+	}
+}
+
+func (a *Attachment) serve(from Device, dir middlebox.Dir) {
+	a.mu.Lock()
+	a.devices = append(a.devices, from)
+	a.mu.Unlock()
+	a.readers.Go(func() {
+		buf := make([]byte, 1<<16)
+		for {
+			n, err := from.Read(buf)
+			if err != nil {
+				return
+			}
+			if p, ok := parse(buf[:n]); ok {
+				a.forward(&p, dir, from)
+			}
+		}
+	})
+}
+
+func (a *Attachment) forward(p *packet, dir middlebox.Dir, from Device) {
+	key, to := middlebox.FlowKey{Proto: p.proto, Client: p.source(), Relay: p.destination()}, a.far
+	if dir == middlebox.Up {
+		a.learn(key.Client.Addr(), from)
+	} else {
+		inside, ok := a.box.Inside(p.destination().Addr())
+		if to = a.lookUp(inside); !ok || to == nil {
+			return
+		}
+		p.translate(p.dst, inside)
+		key.Client, key.Relay = p.destination(), p.source()
+	}
+	v := a.box.Handle(middlebox.Packet{
+		Flow: key, Dir: dir, Size: len(p.ip), Payload: p.payload,
+		SYN: p.flags&(flagSYN|flagACK) == flagSYN, FIN: p.flags&flagFIN != 0, RST: p.flags&flagRST != 0,
+	})
+	switch v.Action {
+	case middlebox.Deliver:
+		if dir == middlebox.Up {
+			p.translate(p.src, v.Source)
+		}
+		a.lines[dir].Add(v.At, p.ip, to)
+	case middlebox.Reset:
+		// An end that finds the number inexact challenges it, which earns an exact one.
+		onward, back := p.resets()
+		_, _ = to.Write(onward)
+		_, _ = from.Write(back)
+	}
+}
+
+func (a *Attachment) learn(subscriber netip.Addr, d Device) {
+	if a.lookUp(subscriber) != d {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.behind[subscriber] = d
+	}
+}
+
+func (a *Attachment) lookUp(subscriber netip.Addr) Device {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.behind[subscriber]
+}
