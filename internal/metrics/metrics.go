@@ -122,6 +122,14 @@ func ReadAddr(stateDir string) (netip.AddrPort, error) {
 // Addr returns the address that the server listens on, or zero if it is off.
 func (s *Server) Addr() netip.AddrPort { return s.addr }
 
+// String returns the URL of the metrics, or "off".
+func (s *Server) String() string {
+	if s.http == nil {
+		return "off"
+	}
+	return "http://" + s.addr.String() + "/metrics"
+}
+
 // Close stops the server.
 func (s *Server) Close() error {
 	if s.http == nil {

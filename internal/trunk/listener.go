@@ -45,25 +45,6 @@ type ListenConfig struct {
 	Readers int
 }
 
-// Stats are the counts of either end.
-type Stats struct {
-	Trunks     int    // that are up now
-	Handshakes uint64 // completed
-	Refused    uint64 // handshakes that were forged, unauthorised or too many
-	Junk       uint64 // other datagrams that were malformed, forged or replayed
-	Unsent     uint64 // datagrams that the socket would not take
-}
-
-type counters struct{ handshakes, refused, junk atomic.Uint64 }
-
-func (c *counters) stats(trunks int, conns []*udpio.Conn) Stats {
-	s := Stats{Trunks: trunks, Handshakes: c.handshakes.Load(), Refused: c.refused.Load(), Junk: c.junk.Load()}
-	for _, conn := range conns {
-		s.Unsent += conn.Dropped()
-	}
-	return s
-}
-
 // A Listener is an exit's end of all its trunks. It is safe for concurrent use.
 type Listener struct {
 	cfg     ListenConfig
