@@ -1,0 +1,45 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// nodeCommand completes cmd as the command that runs a node in some role. It
+// adds --config, --state, and a flag for each of the named settings, which
+// overrides the node's file.
+func nodeCommand(cmd *cobra.Command, role fleet.Role, settings []string, run func(node *nodefile.Node, stateDir string, log *slog.Logger) error) *cobra.Command {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	config := flags.String("config", "", "the `file` that \"larchway node add\" wrote for this node")
+	stateDir := flags.String("state", "", "`folder` for what the node keeps across restarts; created if missing")
+	for _, name := range settings {
+		flags.AddFlag(settingFlags(role).Lookup(name))
+	}
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *config == "" || *stateDir == "" {
+			return errors.New("both --config and --state are required")
+		}
+		node, err := nodefile.Load(*config, role)
+		if err != nil {
+			return err
+		}
+		own := node.Flags(role)
+		for _, name := range settings {
+			if flag := flags.Lookup(name); flag.Changed {
+				if err := own.Set(name, flag.Value.String()); err != nil {
+					return fmt.Errorf("--%s: %w", name, err)
+				}
+			}
+		}
+		return run(node, *stateDir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+	}
+	return cmd
+}
