@@ -28,7 +28,7 @@ const (
 // returns one that matches context.DeadlineExceeded.
 var (
 	// ErrRefused means that the server answered as an ordinary web site.
-	ErrRefused = errors.New("the relay did not accept the secret")
+	ErrRefused = errors.New("the relay did not accept the secret, or is full")
 	// ErrCertificate means that the server is not the relay that was dialled.
 	ErrCertificate = errors.New("the relay's certificate is not the expected one")
 	// ErrClosedByRelay means that the relay ended the carrier.
@@ -94,9 +94,15 @@ type Options struct {
 	// Answered is called at most once, from any goroutine and before Dial
 	// returns, at the first sign of the peer.
 	Answered func()
-	// Lean leaves the post-quantum key share out of the hello. That saves over
-	// 2 KB where flows freeze after a few, but looks like an older browser.
+	// Lean leaves the post-quantum key share out of the hello, and pads nothing
+	// that the client sends. That saves over 2 KB where flows freeze after a few,
+	// but the hello is no longer a current browser's.
 	Lean bool
+	// Early lets a quic dial return a round trip sooner: once the relay has
+	// proved who it is, and before it has accepted the secret. Messages sent at
+	// once then travel with the request. A refusal or a time-out that would have
+	// failed the dial ends the carrier instead.
+	Early bool
 	// Roots replaces the system's authorities for a Target with no Pin.
 	Roots *x509.CertPool
 }
@@ -147,8 +153,8 @@ type Envelope struct {
 
 // A ServerHandler receives what happens at the relay's end of all carriers.
 // Calls come from several goroutines at once, with no lock held, so they may
-// use the Server. Those for one carrier are in order, except that a batch
-// already being delivered can overlap or just follow its Ended.
+// use the Server. A carrier's Accepted returns before its first message is
+// delivered. A batch already on its way can overlap or just follow its Ended.
 type ServerHandler interface {
 	Accepted(id ID)
 	// Received must not keep the batch or its payloads, but may overwrite them.

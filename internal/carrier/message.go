@@ -4,7 +4,8 @@ import "encoding/binary"
 
 const (
 	// MaxDatagram is the largest UDP payload on a client's link: what a
-	// 1280-byte IPv6 path leaves.
+	// 1280-byte IPv6 path leaves. Only a quic hello over IPv4 is larger: it is
+	// Chrome's 1250 bytes, which still fit a 1280-byte path.
 	MaxDatagram = 1232
 	// MaxPayload is the largest Message.Payload. Larger messages are dropped.
 	MaxPayload = 1204

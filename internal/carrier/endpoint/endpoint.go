@@ -1,0 +1,195 @@
+// Package endpoint dials and serves carriers of either kind.
+package endpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+
+	quicgo "github.com/apernet/quic-go"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+	"larchway.example/larchway/internal/carrier/quic"
+	"larchway.example/larchway/internal/carrier/tls"
+	"larchway.example/larchway/internal/cover"
+	"larchway.example/larchway/internal/udpio"
+)
+
+// Dial opens a carrier. It makes exactly one new flow, looks up no name, and
+// gives up after carrier.DialTimeout. If it fails, nothing is left sending.
+func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Handler) (c carrier.Conn, err error) {
+	if o.Lean {
+		t.Padding = 0
+	}
+	switch {
+	case !t.Addr.IsValid():
+		err = errors.New("the relay has no address")
+	case t.Kind == carrier.QUIC:
+		c, err = quic.Dial(ctx, t, o, h)
+	case t.Kind == carrier.TLS:
+		c, err = tls.Dial(ctx, t, o, h)
+	default:
+		err = errors.New("unknown kind of carrier")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("dial %v carrier to %v: %w", t.Kind, t.Addr, err)
+	}
+	return c, nil
+}
+
+// DefaultMaxCarriers is the limit of a Config that names none.
+const DefaultMaxCarriers = 100_000
+
+// maxReaders bounds the UDP sockets, each of which has a goroutine and buffers.
+const maxReaders = 8
+
+// Config describes a relay's public side.
+type Config struct {
+	// Addr is for both TCP and UDP. With port 0, a free one is chosen.
+	Addr    netip.AddrPort
+	Secret  carrier.Secret
+	Padding carrier.Padding
+	// MaxCarriers bounds both kinds together. Further clients get the site.
+	MaxCarriers int
+	// With Site.BehindProxy, only tls carriers are served.
+	Site cover.Config
+}
+
+// A Server is a web site on one address that also accepts carriers.
+type Server struct {
+	addr netip.AddrPort
+	door *login.Door
+	web  *cover.Server
+	tls  *tls.Server
+	quic *quic.Server // nil behind a proxy
+}
+
+var _ carrier.Server = (*Server)(nil)
+
+// Listen starts a server. It may call h before it returns.
+func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
+	if config.Secret == (carrier.Secret{}) {
+		return nil, errors.New("the relay has no secret")
+	}
+	if config.MaxCarriers <= 0 {
+		config.MaxCarriers = DefaultMaxCarriers
+	}
+	site, err := cover.Open(config.Site)
+	if err != nil {
+		return nil, err
+	}
+	tcp, udp, err := bind(config.Addr, !config.Site.BehindProxy)
+	if err != nil {
+		site.Close()
+		return nil, err
+	}
+	door := login.NewDoor(config.Secret, config.MaxCarriers)
+	s := &Server{
+		addr: udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
+		door: door,
+		tls:  tls.NewServer(door, config.Padding, h),
+	}
+	var transport *quicgo.Transport
+	if udp != nil {
+		s.quic = quic.Serve(udp, door, config.Padding, h)
+		transport = s.quic.Transport()
+	}
+	if s.web, err = site.Serve(tls.Listener(tcp), transport, s.takeOver); err != nil {
+		s.closeCarriers()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Server) takeOver(w http.ResponseWriter, r *http.Request) bool {
+	if r.ProtoMajor == 3 {
+		return s.quic.TakeOver(r)
+	}
+	return s.tls.TakeOver(w, r)
+}
+
+// bind opens a port for TCP, and if asked the same one for UDP.
+func bind(addr netip.AddrPort, withUDP bool) (*net.TCPListener, []*udpio.Conn, error) {
+	if !addr.IsValid() {
+		return nil, nil, errors.New("the relay has no address to listen on")
+	}
+	var lc net.ListenConfig
+	lc.SetMultipathTCP(false) // its sockets refuse the tls carrier's options
+	for tries := 1; ; tries++ {
+		tcp, err := lc.Listen(context.Background(), "tcp", addr.String())
+		if err != nil {
+			return nil, nil, err
+		}
+		if !withUDP {
+			return tcp.(*net.TCPListener), nil, nil
+		}
+		udp, err := udpio.ListenGroup(tcp.Addr().String(), min(runtime.GOMAXPROCS(0), maxReaders))
+		if err == nil {
+			return tcp.(*net.TCPListener), udp, nil
+		}
+		tcp.Close()
+		// A port that was free for TCP need not be for UDP.
+		if addr.Port() != 0 || tries == 20 {
+			return nil, nil, err
+		}
+	}
+}
+
+// Addr is the address that the server listens on.
+func (s *Server) Addr() netip.AddrPort { return s.addr }
+
+// Send implements carrier.Server.
+func (s *Server) Send(batch []carrier.Envelope) {
+	if s.quic != nil {
+		s.quic.Send(batch)
+	}
+	s.tls.Send(batch)
+}
+
+// owner returns the server that has the carrier, if any has.
+func (s *Server) owner(id carrier.ID) carrier.Server {
+	if id.Kind() == carrier.QUIC && s.quic != nil {
+		return s.quic
+	}
+	return s.tls
+}
+
+// RemoteAddr implements carrier.Server.
+func (s *Server) RemoteAddr(id carrier.ID) (netip.AddrPort, bool) { return s.owner(id).RemoteAddr(id) }
+
+// Disconnect implements carrier.Server.
+func (s *Server) Disconnect(id carrier.ID) { s.owner(id).Disconnect(id) }
+
+// StopAccepting shows new clients only the site. Open carriers go on.
+func (s *Server) StopAccepting() { s.door.Shut() }
+
+// Stats are counts since the server started.
+type Stats struct {
+	// Refused counts clients that knew the secret, but found the server full or
+	// no longer accepting, or repeated a cookie.
+	Refused uint64
+	// Dropped counts messages that found a tls carrier's queue full.
+	Dropped uint64
+}
+
+// Stats returns the current counts.
+func (s *Server) Stats() Stats { return Stats{s.door.Refused(), s.tls.Dropped()} }
+
+// Close implements carrier.Server.
+func (s *Server) Close() error {
+	s.web.Close()
+	s.closeCarriers()
+	return nil
+}
+
+func (s *Server) closeCarriers() {
+	if s.quic != nil {
+		s.quic.Close()
+	}
+	s.tls.Close()
+}

@@ -1,0 +1,211 @@
+package endpoint
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+func TestEarlyMessageTravelsWithTheRequest(t *testing.T) {
+	relay := startRelay(t)
+	for _, lean := range []bool{false, true} {
+		p := newPath(t, relay.Addr(), 5*time.Millisecond, nil)
+		dial(t, p.target(), carrier.Options{Early: true, Lean: lean}).echo(t, "sent once")
+	}
+}
+
+func TestEarlyDialIsRefusedLater(t *testing.T) {
+	to := target(startRelay(t).Addr(), carrier.QUIC)
+	to.Secret[0]++
+	c, err := tryDial(t, to, carrier.Options{Early: true})
+	if err == nil {
+		err = receive(t, c.ended)
+	}
+	if !errors.Is(err, carrier.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestDialSurvivesTheLossOfAnyRunOfPackets(t *testing.T) {
+	relay := startRelay(t)
+	var wg sync.WaitGroup
+	for i := range 14 * 3 * 2 {
+		first, length, lean := i/6, 1+i%3, i%2 == 0
+		n := -1
+		p := newPath(t, relay.Addr(), 5*time.Millisecond, func(bool, []byte) bool {
+			n++
+			return first <= n && n < first+length
+		})
+		wg.Go(func() {
+			if _, err := tryDial(t, p.target(), carrier.Options{Lean: lean}); err != nil {
+				t.Errorf("%d lost from packet %d, lean %v: %v", length, first, lean, err)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestOnlyNewerPacketsMoveTheReturnAddress(t *testing.T) {
+	relay := startRelay(t)
+	p := newPath(t, relay.Addr(), 0, nil)
+	c := dial(t, p.target(), carrier.Options{})
+	id := receive(t, relay.accepted)
+
+	// Nothing that the handshake left on its way is this long.
+	late := strings.Repeat("late", 100)
+	held := make(chan []byte, 1)
+	var old *net.UDPConn
+	p.with(func() {
+		old = p.back
+		p.drop = func(up bool, packet []byte) bool {
+			hold := up && len(packet) > len(late) && len(packet) < 2*len(late)
+			if hold {
+				held <- packet
+			}
+			return hold
+		}
+	})
+	c.say(late)
+	packet := receive(t, held)
+	moved := p.move()
+	c.echo(t, "from the new address")
+
+	old.Write(packet)
+	c.hear(t, late)
+	old.Write(packet)
+	if addr, _ := relay.RemoteAddr(id); addr.String() != moved.LocalAddr().String() {
+		t.Errorf("the carrier is at %v, not %v", addr, moved.LocalAddr())
+	}
+	c.echo(t, "and no repeat before this")
+}
+
+func TestPacketsFitThePathAndLookLikeQUIC(t *testing.T) {
+	for addr, largest := range map[string]int{"127.0.0.1:0": 1280 - 20 - 8, "[::1]:0": 1280 - 40 - 8} {
+		t.Run(addr, func(t *testing.T) {
+			probe, err := net.ListenPacket("udp", addr)
+			if err != nil {
+				t.Skip(err)
+			}
+			probe.Close()
+			relay := startRelay(t, func(c *Config) { c.Addr = netip.MustParseAddrPort(addr) })
+			p := newPath(t, relay.Addr(), 0, nil)
+			c := dial(t, p.target(), carrier.Options{})
+			c.echo(t, strings.Repeat("x", carrier.MaxPayload))
+			const repeats = 50
+			for range repeats {
+				c.echo(t, "the same every time")
+			}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			for _, packet := range slices.Concat(p.up, p.down) {
+				if len(packet) > largest || packet[0]&0x40 == 0 {
+					t.Errorf("a packet of %d bytes starts with %#x", len(packet), packet[0])
+				}
+			}
+			for _, packets := range [][][]byte{p.up, p.down} {
+				sizes, flags := map[int]bool{}, map[byte]bool{}
+				for _, packet := range packets[len(packets)-repeats:] {
+					sizes[len(packet)], flags[packet[0]] = true, true
+				}
+				if len(sizes) < 8 || len(flags) < 8 {
+					t.Errorf("only %d sizes and %d first bytes", len(sizes), len(flags))
+				}
+			}
+		})
+	}
+}
+
+func TestIdleClosedAndFailedCarriersAreSilent(t *testing.T) {
+	relay := startRelay(t)
+	idle, closed, early := newPath(t, relay.Addr(), 0, nil), newPath(t, relay.Addr(), 0, nil), newPath(t, relay.Addr(), 0, nil)
+	blocked := newPath(t, relay.Addr(), 0, lossy(0, 1))
+	dial(t, idle.target(), carrier.Options{})
+	dial(t, closed.target(), carrier.Options{}).Close()
+	dial(t, early.target(), carrier.Options{Early: true}).Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := Dial(ctx, blocked.target(), carrier.Options{}, nil); err == nil {
+		t.Fatal("dialled through a blocked path")
+	}
+
+	counts := func() (n [5]int) {
+		for i, p := range []*path{idle, closed, early, blocked} {
+			p.with(func() { n[i] = len(p.up) })
+		}
+		idle.with(func() { n[4] = len(idle.down) })
+		return n
+	}
+	time.Sleep(500 * time.Millisecond) // for what is on its way
+	before := counts()
+	time.Sleep(1500 * time.Millisecond) // past QUIC's next resends
+	if after := counts(); after != before {
+		t.Errorf("packet counts went from %v to %v", before, after)
+	}
+}
+
+func TestPortOfAClosedCarrierCanDialAgain(t *testing.T) {
+	relay := startRelay(t)
+	p := newPath(t, relay.Addr(), 0, nil)
+	for range 3 {
+		c := dial(t, p.target(), carrier.Options{})
+		c.echo(t, "same address and port")
+		c.Close()
+	}
+}
+
+// BenchmarkDial dials over a path with a 100 ms round trip. It reports how long
+// after the start the first message came back, resent every 100 ms, and how many
+// bytes had got through by then. Run it with -benchtime 1000x.
+func BenchmarkDial(b *testing.B) {
+	for _, bench := range []struct {
+		name    string
+		loss    float64
+		options carrier.Options
+	}{
+		{"clean", 0, carrier.Options{}},
+		{"clean-early", 0, carrier.Options{Early: true}},
+		{"clean-early-lean", 0, carrier.Options{Early: true, Lean: true}},
+		{"lossy", 0.3, carrier.Options{}},
+		{"lossy-early", 0.3, carrier.Options{Early: true}},
+		{"lossy-early-lean", 0.3, carrier.Options{Early: true, Lean: true}},
+	} {
+		b.Run(bench.name, func(b *testing.B) {
+			relay := startRelay(b)
+			dialled, echoed, spent := make([]float64, b.N), make([]float64, b.N), make([]float64, b.N)
+			var wg sync.WaitGroup
+			for i := range b.N {
+				time.Sleep(3 * time.Millisecond)
+				p := newPath(b, relay.Addr(), 50*time.Millisecond, lossy(uint64(i), bench.loss))
+				wg.Go(func() {
+					start := time.Now()
+					c, err := tryDial(b, p.target(), bench.options)
+					dialled[i] = time.Since(start).Seconds()
+					for err == nil && len(c.messages) == 0 && len(c.ended) == 0 {
+						c.say("")
+						for n := 0; n < 50 && len(c.messages) == 0; n++ {
+							time.Sleep(2 * time.Millisecond)
+						}
+					}
+					echoed[i] = time.Since(start).Seconds()
+					p.with(func() { spent[i] = float64(p.passed) })
+				})
+			}
+			wg.Wait()
+			for unit, values := range map[string][]float64{"dial-s": dialled, "echo-s": echoed, "bytes": spent} {
+				slices.Sort(values)
+				for name, percent := range map[string]int{"-p50": 50, "-p90": 90, "-p99": 99} {
+					b.ReportMetric(values[b.N*percent/100], unit+name)
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}

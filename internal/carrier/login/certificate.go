@@ -1,0 +1,54 @@
+package login
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// Verifier returns the VerifyPeerCertificate function for a dial to t. It does
+// the whole check, so the TLS library's own must be turned off.
+func Verifier(t carrier.Target, roots *x509.CertPool) func([][]byte, [][]*x509.Certificate) error {
+	return func(chain [][]byte, _ [][]*x509.Certificate) error {
+		if err := verifyChain(chain, t, roots); err != nil {
+			return fmt.Errorf("%w: %w", carrier.ErrCertificate, err)
+		}
+		return nil
+	}
+}
+
+func verifyChain(chain [][]byte, t carrier.Target, roots *x509.CertPool) error {
+	if len(chain) == 0 {
+		return errors.New("it sent none")
+	}
+	leaf, err := x509.ParseCertificate(chain[0])
+	if err != nil {
+		return err
+	}
+	if t.Pin != (carrier.Pin{}) {
+		if carrier.PinOf(leaf.RawSubjectPublicKeyInfo) != t.Pin {
+			return errors.New("its key does not match the pin")
+		}
+		return nil
+	}
+	intermediates := x509.NewCertPool()
+	for _, der := range chain[1:] {
+		cert, err := x509.ParseCertificate(der)
+		if err != nil {
+			return err
+		}
+		intermediates.AddCert(cert)
+	}
+	_, err = leaf.Verify(x509.VerifyOptions{
+		DNSName:       ServerName(t),
+		Roots:         roots,
+		Intermediates: intermediates,
+		// A device with a wrong clock must still get online, so the chain is
+		// judged as it stood in the middle of the leaf's life. An expired
+		// certificate thus passes; the join's secrecy does not rest on it.
+		CurrentTime: leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2),
+	})
+	return err
+}

@@ -1,0 +1,184 @@
+package quic
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+	"larchway.example/larchway/internal/udpio"
+)
+
+// A conn is the client's end of a carrier.
+type conn struct {
+	socket *udpio.Conn
+	meter  carrier.Meter
+
+	// alive ends with the carrier, and its cause is the reason.
+	alive context.Context
+	kill  context.CancelCauseFunc
+
+	// handshake is nil from the moment that the relay's first own packet arrives.
+	handshake atomic.Pointer[handshake]
+
+	// handler is set or left nil by Dial, before it closes dialled.
+	handler carrier.Handler
+	dialled chan struct{}
+
+	// The reader's own.
+	in       unpacker
+	received []carrier.Message
+
+	mu  sync.Mutex
+	out packer
+	id  connID
+}
+
+// Dial opens a carrier to t, from one new socket.
+func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Handler) (carrier.Conn, error) {
+	udp, err := o.Dialer("udp").DialContext(ctx, "udp", t.Addr.String())
+	if err != nil {
+		return nil, err
+	}
+	socket, err := udpio.Wrap(udp.(*net.UDPConn))
+	if err != nil {
+		return nil, err
+	}
+	header, key := login.Header(t)
+	c := &conn{
+		socket:  socket,
+		dialled: make(chan struct{}),
+		in:      newUnpacker(key, towardsClient),
+		out:     newPacker(key, towardsRelay, t.Padding),
+	}
+	defer close(c.dialled)
+	c.alive, c.kill = context.WithCancelCause(context.Background())
+	hs := newHandshake(c, t, o)
+	defer hs.answered.Do(func() {}) // none may come after the return
+	c.handshake.Store(hs)
+	go c.read()
+	go func() {
+		if err := hs.run(header); err != nil {
+			c.end(err)
+		}
+	}()
+
+	ready := hs.confirmed
+	if o.Early {
+		ready = hs.requested
+	}
+	select {
+	case <-ready:
+		c.handler = h
+		return c, nil
+	case <-ctx.Done():
+		c.end(context.Cause(ctx))
+	case <-c.alive.Done():
+		c.socket.Close() // whoever ended it may not have got that far
+	}
+	return nil, context.Cause(c.alive)
+}
+
+func (c *conn) read() {
+	if err := c.socket.Serve(c.receive); err != nil {
+		c.end(err)
+	}
+	if <-c.dialled; c.handler != nil {
+		c.handler.Ended(context.Cause(c.alive))
+	}
+}
+
+func (c *conn) receive(packets []udpio.Packet) {
+	msgs, goodbye := c.received[:0], false
+	for _, p := range packets {
+		c.meter.Received(len(p.Data))
+		m, ok := c.open(p.Data)
+		switch {
+		case !ok:
+		case m.Type != carrier.Control:
+			msgs = append(msgs, m)
+		case m.Exit == signalGoodbye:
+			goodbye = true
+		}
+	}
+	if len(msgs) > 0 {
+		if <-c.dialled; c.handler != nil {
+			c.handler.Received(msgs)
+		}
+		clear(msgs) // or they would keep the socket's pooled buffer alive
+		c.received = msgs
+	}
+	if goodbye {
+		c.end(carrier.ErrClosedByRelay)
+	}
+}
+
+// open returns a packet's message. Until the first success, the packets that
+// do not open are the QUIC stack's.
+func (c *conn) open(packet []byte) (carrier.Message, bool) {
+	hs := c.handshake.Load()
+	if hs == nil {
+		m, _, ok := c.in.unpack(packet, 0)
+		return m, ok
+	}
+	m, _, ok := c.in.unpack(bytes.Clone(packet), 0)
+	if ok {
+		c.handshake.Store(nil)
+		close(hs.welcomed)
+	} else {
+		hs.receive(packet)
+	}
+	return m, ok
+}
+
+func (c *conn) Send(msgs []carrier.Message) {
+	batch := c.socket.Batch()
+	c.mu.Lock()
+	for _, m := range msgs {
+		if m.Sendable() {
+			c.add(batch, m)
+		}
+	}
+	c.mu.Unlock()
+	_ = batch.Send() // a carrier may lose any packet
+}
+
+func (c *conn) knock(filler int) {
+	batch := c.socket.Batch()
+	c.mu.Lock()
+	c.add(batch, signal(signalKnock, filler))
+	c.mu.Unlock()
+	_ = batch.Send()
+}
+
+// add needs c.mu.
+func (c *conn) add(batch *udpio.Batch, m carrier.Message) {
+	packet := c.out.pack(batch.Buffer(), c.id[:], m)
+	c.meter.Sent(len(packet))
+	batch.Add(packet, netip.AddrPort{})
+}
+
+// write sends one of the QUIC stack's datagrams.
+func (c *conn) write(datagram []byte) {
+	c.meter.Sent(len(datagram))
+	_ = c.socket.WriteTo(datagram, netip.AddrPort{})
+}
+
+func (c *conn) Traffic() carrier.Traffic  { return c.meter.Traffic() }
+func (c *conn) LocalAddr() netip.AddrPort { return c.socket.LocalAddr() }
+
+// Close sends nothing: a packet on a flow that a NAT has forgotten would count
+// as a new connection.
+func (c *conn) Close() error {
+	c.end(net.ErrClosed)
+	return nil
+}
+
+func (c *conn) end(cause error) {
+	c.kill(cause)
+	c.socket.Close()
+}

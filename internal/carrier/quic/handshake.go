@@ -1,0 +1,232 @@
+package quic
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync"
+	"time"
+
+	quicgo "github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/http3"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+	"larchway.example/larchway/internal/udpio"
+)
+
+const (
+	// The relay needs the client's Finished and its request, in that order, and
+	// QUIC resends the second only after the first is acknowledged, with a
+	// back-off for each. They are small, so the client sends them again as they
+	// were. A link that loses nothing never sees a repeat.
+	minRepeatGap = 40 * time.Millisecond
+	maxRepeatGap = 400 * time.Millisecond
+	// lastFlightBytes is room for both, and for the stream that HTTP/3 opens first.
+	lastFlightBytes = 2 * carrier.MaxDatagram
+
+	// stackDelay is how long the QUIC stack gets to send what it was given.
+	stackDelay = 10 * time.Millisecond
+)
+
+// A handshake runs the client's QUIC stack until the relay has taken over.
+type handshake struct {
+	conn     *conn
+	target   carrier.Target
+	options  carrier.Options
+	pipe     *pipe
+	answered sync.Once
+
+	requested chan struct{} // closed once the conn can send
+	welcomed  chan struct{} // closed once the relay has taken over
+	confirmed chan struct{} // closed once both are
+	sentShort chan struct{} // has a value once the stack has sent application data
+
+	mu       sync.Mutex
+	lastSent time.Time
+	rtt      time.Duration // a rough one, from the first answer; zero before it
+	id       connID        // the relay's, as the stack last used it
+	// flight is what the stack has sent since it verified the relay.
+	flight      [][]byte
+	flightBytes int
+	verified    bool
+	rejected    error // why the relay was not verified
+}
+
+func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
+	h := &handshake{
+		conn: c, target: t, options: o,
+		requested: make(chan struct{}),
+		welcomed:  make(chan struct{}),
+		confirmed: make(chan struct{}),
+		sentShort: make(chan struct{}, 1),
+	}
+	h.pipe = newPipe(c.LocalAddr(), 32, h.send)
+	return h
+}
+
+// run returns nil when the relay has taken over, and leaves no stack running.
+func (h *handshake) run(header http.Header) error {
+	ctx, cancel := context.WithTimeout(h.conn.alive, carrier.DialTimeout)
+	defer cancel()
+	transport := &quicgo.Transport{Conn: h.pipe, ConnectionIDGenerator: quicgo.ZeroLengthConnectionIDGenerator{}}
+	defer transport.Close()
+	defer h.pipe.Close()
+
+	tlsConfig, quicConfig := h.configs()
+	qc, err := transport.Dial(ctx, net.UDPAddrFromAddrPort(h.target.Addr), tlsConfig, quicConfig)
+	if err != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return cmp.Or(h.rejected, err) // the parrot keeps only the error's text
+	}
+	stream, err := request(ctx, qc, login.Host(h.target), header)
+	if err != nil {
+		return err
+	}
+	refused := make(chan struct{})
+	go func() {
+		// A relay that accepts never responds.
+		if _, err := stream.ReadResponse(); err == nil {
+			close(refused)
+		}
+	}()
+	gap := h.adoptFlow()
+
+	// The first wait is long enough for an answer; later ones know of loss.
+	timer := time.NewTimer(gap + gap/4)
+	defer timer.Stop()
+	for gap /= 2; ; gap = min(gap+gap/8, maxRepeatGap) {
+		select {
+		case <-h.welcomed:
+			close(h.confirmed)
+			return nil
+		case <-refused:
+			_ = qc.CloseWithError(quicgo.ApplicationErrorCode(http3.ErrCodeNoError), "")
+			return carrier.ErrRefused
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-timer.C:
+			h.repeat()
+			timer.Reset(gap*3/4 + rand.N(gap/2))
+		}
+	}
+}
+
+func (h *handshake) configs() (*tls.Config, *quicgo.Config) {
+	verify := login.Verifier(h.target, h.options.Roots)
+	tlsConfig := &tls.Config{
+		ServerName:         login.ServerName(h.target),
+		NextProtos:         []string{http3.NextProtoH3},
+		InsecureSkipVerify: true, // the function below does it all
+	}
+	tlsConfig.VerifyPeerCertificate = func(chain [][]byte, _ [][]*x509.Certificate) error {
+		err := verify(chain, nil)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.verified, h.rejected = err == nil, err
+		return err
+	}
+	if h.options.Lean {
+		tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519}
+	}
+	return tlsConfig, &quicgo.Config{
+		// The parrot insists on the post-quantum share, and on 1250-byte
+		// datagrams, which are too long for a 1280-byte IPv6 path.
+		ChromeParrot:            !h.options.Lean && h.target.Addr.Addr().Unmap().Is4(),
+		Versions:                []quicgo.Version{quicgo.Version1},
+		InitialPacketSize:       1200,
+		DisablePathMTUDiscovery: true,
+		HandshakeIdleTimeout:    2 * carrier.DialTimeout, // the context ends first
+	}
+}
+
+func request(ctx context.Context, qc *quicgo.Conn, host string, header http.Header) (*http3.RequestStream, error) {
+	stream, err := (&http3.Transport{DisableCompression: true}).NewClientConn(qc).OpenRequestStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "https", Host: host, Path: "/"}, Header: header}
+	return stream, errors.Join(stream.SendRequestHeader(r), stream.Close())
+}
+
+// adoptFlow lets the conn send, under the connection ID that the stack uses for
+// application data, so that an observer sees no change. It returns how long an
+// answer should take.
+func (h *handshake) adoptFlow() time.Duration {
+	select {
+	case <-h.sentShort:
+	case <-time.After(stackDelay):
+	}
+	h.mu.Lock()
+	id, rtt := h.id, h.rtt
+	h.mu.Unlock()
+	h.conn.mu.Lock()
+	h.conn.id = id
+	h.conn.mu.Unlock()
+	h.knock()
+	close(h.requested)
+	return min(max(rtt, minRepeatGap), maxRepeatGap)
+}
+
+func (h *handshake) repeat() {
+	h.mu.Lock()
+	flight := h.flight
+	h.mu.Unlock()
+	for _, datagram := range flight {
+		h.conn.write(datagram)
+	}
+	h.knock()
+}
+
+func (h *handshake) knock() {
+	if h.options.Lean {
+		h.conn.knock(0)
+	} else {
+		h.conn.knock(maxFiller)
+	}
+}
+
+// send takes a datagram from the stack.
+func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastSent = time.Now()
+	h.conn.write(datagram)
+	if id, ok := relayConnID(datagram); ok {
+		h.id = id
+	}
+	if h.verified && h.flightBytes < lastFlightBytes {
+		h.flightBytes += len(datagram)
+		if rest := withoutInitial(datagram); len(rest) > 0 {
+			h.flight = append(h.flight, bytes.Clone(rest))
+		}
+	}
+	if isShortHeader(datagram) {
+		select {
+		case h.sentShort <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// receive takes a datagram for the stack.
+func (h *handshake) receive(datagram []byte) {
+	h.mu.Lock()
+	if h.rtt == 0 {
+		h.rtt = time.Since(h.lastSent)
+	}
+	h.mu.Unlock()
+	if h.options.Answered != nil {
+		h.answered.Do(h.options.Answered)
+	}
+	h.pipe.deliver(udpio.Packet{From: udpio.Unmap(h.target.Addr), Data: datagram})
+}

@@ -1,0 +1,51 @@
+package quic
+
+import "github.com/apernet/quic-go/quicvarint"
+
+// These read the little that the carrier must know of a QUIC version 1 long
+// header (RFC 9000, section 17.2). None of it is encrypted.
+const (
+	longTypeMask   = 0xf0
+	initialType    = 0xc0
+	destIDLengthAt = 5
+)
+
+func isInitial(datagram []byte) bool {
+	return len(datagram) > destIDLengthAt && datagram[0]&longTypeMask == initialType
+}
+
+// opensConnection reports whether a datagram is from a client that has not yet
+// heard from the relay, and so addresses it by a longer ID of its own making.
+func opensConnection(datagram []byte) bool {
+	return len(datagram) > destIDLengthAt && datagram[0]&longHeaderBit != 0 && datagram[destIDLengthAt] > connIDSize
+}
+
+// relayConnID returns the relay's connection ID from a client's datagram.
+func relayConnID(datagram []byte) (connID, bool) {
+	switch {
+	case isShortHeader(datagram):
+		return connID(datagram[1:]), true
+	case len(datagram) > destIDLengthAt+connIDSize && datagram[destIDLengthAt] == connIDSize:
+		return connID(datagram[destIDLengthAt+1:]), true
+	}
+	return connID{}, false
+}
+
+// withoutInitial returns the packets that follow a datagram's Initial packet,
+// which is padded to fill it. A datagram with none is returned whole.
+func withoutInitial(datagram []byte) []byte {
+	if !isInitial(datagram) {
+		return datagram
+	}
+	// Two connection IDs, the token and the payload, each after its length.
+	// An ID's one-byte length is below 64, and so reads as a varint too.
+	rest := datagram[destIDLengthAt:]
+	for range 4 {
+		length, n, err := quicvarint.Parse(rest)
+		if err != nil || length > uint64(len(rest)-n) {
+			return nil
+		}
+		rest = rest[n+int(length):]
+	}
+	return rest
+}

@@ -1,0 +1,132 @@
+// Package quic is the carrier that looks like HTTP/3.
+//
+// The client makes a real QUIC handshake and sends one request, with a cookie
+// from package login. Then both ends silence their QUIC stacks and go on, on the
+// same flow, with packets of their own that are shaped like QUIC's short-header
+// packets. Each holds one message:
+//
+//	flags (1) | connection ID (4, towards the relay only) | number (4) | sealed message | tag (16)
+//
+// The flags' low five bits and the number are masked as in RFC 9001, section 5.4.
+package quic
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/seal"
+)
+
+const (
+	longHeaderBit = 0x80
+	shortFlags    = 0x43 // the fixed bit, and a four-byte number
+	maskedFlags   = 0x1f
+	numberSize    = 4
+	connIDSize    = 4 // the relay's; like Chrome, the client has none
+
+	minBody = numberSize + carrier.HeaderSize + seal.Overhead
+)
+
+type connID [connIDSize]byte
+
+// Signals are Control messages, and travel in the Exit field.
+const (
+	signalKnock   uint16 = 1 + iota // client: have you taken over?
+	signalWelcome                   // relay: yes
+	signalGoodbye                   // relay: the carrier is closed
+)
+
+// maxFiller makes a signal about as long as the packets that end a handshake.
+const maxFiller = 160
+
+var filler [maxFiller]byte
+
+// signal returns a Control message with up to limit bytes of filler.
+func signal(which uint16, limit int) carrier.Message {
+	n := rand.IntN(min(limit, maxFiller) + 1)
+	return carrier.Message{Type: carrier.Control, Exit: which, Payload: filler[:n]}
+}
+
+func isShortHeader(packet []byte) bool {
+	return len(packet) > connIDSize && packet[0]&longHeaderBit == 0
+}
+
+// The directions, which name their keys.
+const (
+	towardsRelay  = "quic up"
+	towardsClient = "quic down"
+)
+
+// A masker applies and removes header protection.
+type masker struct {
+	block cipher.Block
+	mask  [aes.BlockSize]byte
+}
+
+func newMasker(key seal.Secret, direction string) masker {
+	secret := seal.Derive(key, direction+" header")
+	block, _ := aes.NewCipher(secret[:16]) // the key size is valid
+	return masker{block: block}
+}
+
+// toggle masks or unmasks header, which is followed by sealed on the wire.
+func (m *masker) toggle(header, sealed []byte) {
+	m.block.Encrypt(m.mask[:], sealed)
+	header[0] ^= m.mask[0] & maskedFlags
+	number := header[len(header)-numberSize:]
+	for i := range number {
+		number[i] ^= m.mask[1+i]
+	}
+}
+
+// A packer builds the packets of one direction. It is for one goroutine at a time.
+type packer struct {
+	sealer  *seal.Sealer
+	masker  masker
+	padding carrier.Padding
+	next    uint64
+}
+
+func newPacker(key seal.Secret, direction string, padding carrier.Padding) packer {
+	return packer{sealer: seal.NewSealer(seal.Derive(key, direction)), masker: newMasker(key, direction), padding: padding}
+}
+
+// pack builds m's packet in buf, which must have room for carrier.MaxDatagram bytes.
+func (p *packer) pack(buf, id []byte, m carrier.Message) []byte {
+	header := append(append(buf[:0], shortFlags), id...)
+	header = binary.BigEndian.AppendUint32(header, uint32(p.next))
+	text := carrier.AppendMessage(header[len(header):], m, p.padding.For(len(m.Payload)))
+	sealed := p.sealer.Seal(text[:0], p.next, header, text)
+	p.next++
+	p.masker.toggle(header, sealed)
+	return buf[:len(header)+len(sealed)]
+}
+
+// An unpacker opens the packets of one direction. It is for one goroutine at a time.
+type unpacker struct {
+	opener *seal.Opener
+	masker masker
+}
+
+func newUnpacker(key seal.Secret, direction string) unpacker {
+	return unpacker{seal.NewOpener(seal.Derive(key, direction)), newMasker(key, direction)}
+}
+
+// unpack opens a packet in place, and spoils one that it refuses. It also
+// reports whether the packet is newer than all before it.
+func (u *unpacker) unpack(packet []byte, idSize int) (m carrier.Message, newest, ok bool) {
+	if len(packet) < 1+idSize+minBody {
+		return m, false, false
+	}
+	header, sealed := packet[:1+idSize+numberSize], packet[1+idSize+numberSize:]
+	u.masker.toggle(header, sealed)
+	text, number, err := u.opener.Open(sealed[:0], binary.BigEndian.Uint32(header[1+idSize:]), header, sealed)
+	if err != nil {
+		return m, false, false
+	}
+	m, ok = carrier.ParseMessage(text)
+	return m, number+1 == u.opener.Next(), ok
+}

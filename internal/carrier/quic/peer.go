@@ -1,0 +1,56 @@
+package quic
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/udpio"
+)
+
+// A peer is the relay's end of one carrier. It has no goroutine and no timer.
+type peer struct {
+	id carrier.ID
+	// addr is the source of the newest authentic packet.
+	addr atomic.Pointer[netip.AddrPort]
+	// heard is set by every authentic packet and cleared by every sweep.
+	heard atomic.Bool
+
+	inMu sync.Mutex
+	in   unpacker
+
+	outMu sync.Mutex
+	out   packer
+
+	// Guarded by Server.mu.
+	connID  connID
+	bound   bool // the client has shown its connID
+	expires time.Time
+}
+
+// open returns the message of an authentic packet.
+func (p *peer) open(packet udpio.Packet) (carrier.Message, bool) {
+	p.inMu.Lock()
+	defer p.inMu.Unlock()
+	m, newest, ok := p.in.unpack(packet.Data, connIDSize)
+	if !ok {
+		return m, false
+	}
+	if !p.heard.Load() {
+		p.heard.Store(true)
+	}
+	// A packet held back on an old path must not pull the carrier back there.
+	if newest && *p.addr.Load() != packet.From {
+		p.addr.Store(new(packet.From))
+	}
+	return m, true
+}
+
+func (p *peer) add(batch *udpio.Batch, m carrier.Message) {
+	p.outMu.Lock()
+	packet := p.out.pack(batch.Buffer(), nil, m)
+	p.outMu.Unlock()
+	batch.Add(packet, *p.addr.Load())
+}

@@ -1,0 +1,140 @@
+package tls
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/gorilla/websocket"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+)
+
+// A conn is the client's end of a carrier.
+type conn struct {
+	stream
+	meter  carrier.Meter
+	closed atomic.Bool
+}
+
+// Dial opens a carrier to t, over one new TCP connection.
+func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Handler) (carrier.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, carrier.DialTimeout)
+	defer cancel()
+	socket, err := connect(ctx, t.Addr, o)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{stream: stream{socket: socket, padding: t.Padding}}
+	keep := context.AfterFunc(ctx, func() { socket.Close() })
+	c.ws, err = upgrade(meteredConn{socket, &c.meter}, t, o)
+	if !keep() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	go func() { h.Ended(c.explain(c.read(h.Received))) }()
+	return c, nil
+}
+
+func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.TCPConn, error) {
+	dialer := o.Dialer("tcp")
+	dialer.Control = func(network, address string, raw syscall.RawConn) error {
+		tune(raw)
+		if o.Control == nil {
+			return nil
+		}
+		return o.Control(network, address, raw)
+	}
+	c, err := dialer.DialContext(ctx, "tcp", addr.String())
+	if o.Answered != nil && (err == nil || errors.Is(err, syscall.ECONNREFUSED)) {
+		o.Answered()
+	}
+	if err != nil {
+		return nil, err
+	}
+	socket := c.(*net.TCPConn)
+	// Otherwise the kernel would go on resending for a closed or failed carrier.
+	_ = socket.SetLinger(0)
+	return socket, nil
+}
+
+// upgrade makes the TLS and WebSocket handshakes. Closing socket interrupts it.
+func upgrade(socket net.Conn, t carrier.Target, o carrier.Options) (*websocket.Conn, error) {
+	secure, err := handshake(socket, t, o)
+	if err != nil {
+		return nil, err
+	}
+	dialer := websocket.Dialer{
+		NetDialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil },
+		ReadBufferSize:    readBuffer,
+		WriteBufferSize:   maxBundle,
+		WriteBufferPool:   &writeBuffers,
+	}
+	header, _ := login.Header(t)
+	ws, response, err := dialer.Dial("wss://"+login.Host(t)+"/", header)
+	switch {
+	case !errors.Is(err, websocket.ErrBadHandshake):
+		return ws, err
+	case response.StatusCode >= http.StatusInternalServerError:
+		// Most likely a reverse proxy that cannot reach the relay.
+		return nil, fmt.Errorf("the server answered with status %d", response.StatusCode)
+	}
+	return nil, carrier.ErrRefused
+}
+
+// explain turns the reader's error into the handler's.
+func (c *conn) explain(err error) error {
+	var closeFrame *websocket.CloseError // also stands for the end of the TCP stream
+	switch {
+	case c.closed.Load():
+		return net.ErrClosed
+	case errors.As(err, &closeFrame):
+		return carrier.ErrClosedByRelay
+	case errors.Is(err, net.ErrClosed):
+		return errors.New("the connection to the relay broke while sending")
+	}
+	return err
+}
+
+func (c *conn) Send(msgs []carrier.Message) { c.send(msgs) }
+func (c *conn) Traffic() carrier.Traffic    { return c.meter.Traffic() }
+func (c *conn) LocalAddr() netip.AddrPort   { return addrPort(c.socket.LocalAddr()) }
+
+func (c *conn) Close() error {
+	c.closed.Store(true)
+	c.socket.Close()
+	return nil
+}
+
+func addrPort(a net.Addr) netip.AddrPort {
+	addr := a.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
+type meteredConn struct {
+	net.Conn
+	meter *carrier.Meter
+}
+
+func (c meteredConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.meter.Received(n)
+	}
+	return n, err
+}
+
+func (c meteredConn) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.meter.Sent(n)
+	return n, err
+}

@@ -1,0 +1,185 @@
+package tls
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+)
+
+var upgrader = websocket.Upgrader{
+	HandshakeTimeout: carrier.DialTimeout,
+	ReadBufferSize:   readBuffer,
+	WriteBufferSize:  maxBundle,
+	WriteBufferPool:  &writeBuffers,
+}
+
+// A Server is the relay's end of all tls carriers. It gets them from a web server.
+type Server struct {
+	door    *login.Door
+	padding carrier.Padding
+	handler carrier.ServerHandler
+	idle    time.Duration
+	readers sync.WaitGroup
+	dropped atomic.Uint64
+
+	mu      sync.RWMutex
+	streams map[carrier.ID]*stream
+	closing bool
+}
+
+var _ carrier.Server = (*Server)(nil)
+
+// NewServer returns a server with no carriers.
+func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandler) *Server {
+	return &Server{door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, streams: map[carrier.ID]*stream{}}
+}
+
+// Listener tunes the connections that ln accepts for a lossy link. It cannot
+// wait to see which are carriers, since the handshake needs that the most.
+func Listener(ln *net.TCPListener) net.Listener { return tunedListener{ln} }
+
+type tunedListener struct{ *net.TCPListener }
+
+func (ln tunedListener) Accept() (net.Conn, error) {
+	c, err := ln.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	if raw, err := c.SyscallConn(); err == nil {
+		tune(raw)
+	}
+	return c, nil
+}
+
+// TakeOver turns r's connection into a carrier, if r asks for that with a good
+// cookie. If not, it reports false and has touched nothing.
+func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
+	if r.ProtoMajor != 1 || !websocket.IsWebSocketUpgrade(r) {
+		return false
+	}
+	id, _, ok := s.door.Admit(r, carrier.TLS)
+	if !ok {
+		return false
+	}
+	ws, err := upgrader.Upgrade(w, r, nil)
+	if err != nil { // and the upgrader has answered
+		s.door.Leave(id)
+		return true
+	}
+	socket := ws.NetConn()
+	if secure, ok := socket.(*tls.Conn); ok { // behind a proxy it is not
+		socket = secure.NetConn()
+	}
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
+	}
+	c := &stream{ws: ws, socket: socket, padding: s.padding}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing {
+		socket.Close()
+		s.door.Leave(id)
+		return true
+	}
+	s.streams[id] = c
+	// A goroutine of its own lets the web server's state for r be freed.
+	s.readers.Go(func() { s.serve(id, c) })
+	return true
+}
+
+func (s *Server) serve(id carrier.ID, c *stream) {
+	s.handler.Accepted(id)
+	stayAlive := func() { _ = c.socket.SetReadDeadline(time.Now().Add(s.idle)) }
+	stayAlive()
+	var batch []carrier.Envelope
+	_ = c.read(func(msgs []carrier.Message) {
+		stayAlive()
+		batch = batch[:0]
+		for _, m := range msgs {
+			batch = append(batch, carrier.Envelope{Carrier: id, Message: m})
+		}
+		s.handler.Received(batch)
+		clear(batch)
+	})
+	s.mu.Lock()
+	delete(s.streams, id)
+	s.mu.Unlock()
+	s.handler.Ended(id)
+	s.door.Leave(id)
+}
+
+func (s *Server) stream(id carrier.ID) *stream {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.streams[id]
+}
+
+// Send queues those of the messages that are for live tls carriers.
+func (s *Server) Send(envelopes []carrier.Envelope) {
+	for len(envelopes) > 0 {
+		id, n := envelopes[0].Carrier, 1
+		for n < len(envelopes) && envelopes[n].Carrier == id {
+			n++
+		}
+		if id.Kind() == carrier.TLS {
+			s.sendRun(id, envelopes[:n])
+		}
+		envelopes = envelopes[n:]
+	}
+}
+
+// sendRun queues under one lock, so that the run leaves in as few writes as can be.
+func (s *Server) sendRun(id carrier.ID, run []carrier.Envelope) {
+	c := s.stream(id)
+	if c == nil {
+		return
+	}
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range run {
+		if !c.enqueueLocked(e.Message, now) {
+			s.dropped.Add(1)
+		}
+	}
+}
+
+// Dropped counts the messages that found a carrier's queue full.
+func (s *Server) Dropped() uint64 { return s.dropped.Load() }
+
+// RemoteAddr implements carrier.Server. Behind a reverse proxy it is the proxy's.
+func (s *Server) RemoteAddr(id carrier.ID) (netip.AddrPort, bool) {
+	if c := s.stream(id); c != nil {
+		return addrPort(c.socket.RemoteAddr()), true
+	}
+	return netip.AddrPort{}, false
+}
+
+// Disconnect implements carrier.Server.
+func (s *Server) Disconnect(id carrier.ID) {
+	if c := s.stream(id); c != nil {
+		c.socket.Close()
+	}
+}
+
+// Close implements carrier.Server.
+func (s *Server) Close() error {
+	s.mu.Lock()
+	s.closing = true
+	for _, c := range s.streams {
+		c.socket.Close()
+	}
+	s.mu.Unlock()
+	s.readers.Wait()
+	return nil
+}

@@ -1,0 +1,92 @@
+package cover
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/caddyserver/certmagic"
+	"go.uber.org/zap"
+)
+
+// acmeProtocol is the ALPN name of the TLS-ALPN challenge (RFC 8737).
+const acmeProtocol = "acme-tls/1"
+
+// acmeCertificates gets and renews the site's certificate in the background.
+// Until it has the first, handshakes fail.
+type acmeCertificates struct {
+	name   string
+	issuer certmagic.ACMEIssuer
+	cache  *certmagic.Cache
+	magic  *certmagic.Config
+	stop   context.CancelFunc
+}
+
+func openACME(config Config) (certificates, error) {
+	a := &acmeCertificates{name: config.Name, stop: func() {}, issuer: certmagic.ACMEIssuer{
+		CA:     cmp.Or(config.ACMEDirectory, certmagic.LetsEncryptProductionCA),
+		Email:  config.ACMEEmail,
+		Agreed: true,
+		Logger: zap.NewNop(),
+		// The other challenge needs port 80, which a relay does not open.
+		DisableHTTPChallenge: true,
+	}}
+	if config.ACMERoots != "" {
+		roots, err := os.ReadFile(config.ACMERoots)
+		if err != nil {
+			return nil, fmt.Errorf("the ACME roots: %w", err)
+		}
+		a.issuer.TrustedRoots = x509.NewCertPool()
+		if !a.issuer.TrustedRoots.AppendCertsFromPEM(roots) {
+			return nil, fmt.Errorf("the ACME roots: %s holds no PEM certificate", config.ACMERoots)
+		}
+	}
+	a.cache = certmagic.NewCache(certmagic.CacheOptions{
+		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return a.magic, nil },
+		Logger:           zap.NewNop(),
+	})
+	a.magic = certmagic.New(a.cache, certmagic.Config{
+		Storage:            &certmagic.FileStorage{Path: filepath.Join(config.StateDir, "acme")},
+		DefaultServerName:  config.Name,
+		FallbackServerName: config.Name,
+		OCSP:               certmagic.OCSPConfig{DisableStapling: true}, // to keep the handshake small
+		Logger:             zap.NewNop(),
+		OnEvent: func(_ context.Context, event string, data map[string]any) error {
+			switch event {
+			case "cert_obtained":
+				config.Log.Info("got a certificate", "name", config.Name)
+			case "cert_failed":
+				config.Log.Error("cannot get a certificate; will try again", "name", config.Name, "error", data["error"])
+			}
+			return nil
+		},
+	})
+	return a, nil
+}
+
+// start begins the work, for a server that listens on addr with tlsConfig.
+func (a *acmeCertificates) start(addr net.Addr, tlsConfig *tls.Config) error {
+	tlsConfig.NextProtos = append(tlsConfig.NextProtos, acmeProtocol)
+	// Finding this address taken, certmagic leaves the challenge to its owner.
+	tcp := addr.(*net.TCPAddr)
+	a.issuer.ListenHost, a.issuer.AltTLSALPNPort = tcp.IP.String(), tcp.Port
+	a.magic.Issuers = []certmagic.Issuer{certmagic.NewACMEIssuer(a.magic, a.issuer)}
+	var ctx context.Context
+	ctx, a.stop = context.WithCancel(context.Background())
+	return a.magic.ManageAsync(ctx, []string{a.name})
+}
+
+func (a *acmeCertificates) get(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return a.magic.GetCertificate(hello)
+}
+
+func (a *acmeCertificates) Close() error {
+	a.stop()
+	a.cache.Stop()
+	return nil
+}

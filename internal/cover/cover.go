@@ -1,0 +1,98 @@
+// Package cover is the web site that a relay shows to everyone: an ordinary
+// server for HTTP/1.1, HTTP/2 and HTTP/3 with one TLS configuration. It knows
+// nothing of carriers, which only get first refusal of each request.
+package cover
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+
+	"larchway.example/larchway/internal/cover/identity"
+)
+
+// Config describes a site. Only Seed is required.
+type Config struct {
+	// Seed makes up whatever the other fields leave out.
+	Seed identity.Seed
+	// Name is the site's host name.
+	Name string
+
+	// Dir is a folder to serve, and Proxy the URL of a site to pass requests
+	// to. At most one may be set.
+	Dir, Proxy string
+
+	// CertFile and KeyFile are PEM files, which are read again when they change.
+	CertFile, KeyFile string
+
+	// ACME gets and renews a certificate for Name by the TLS-ALPN challenge,
+	// and accepts the authority's terms. It needs StateDir.
+	ACME      bool
+	ACMEEmail string
+	// ACMEDirectory is the authority's URL, by default Let's Encrypt's, and
+	// ACMERoots a PEM file of the roots by which to check that URL's certificate.
+	ACMEDirectory, ACMERoots string
+	StateDir                 string
+
+	// BehindProxy serves plain HTTP, for a reverse proxy that holds the certificate.
+	BehindProxy bool
+
+	// Log gets news of certificates, and nothing about visitors. It may be nil.
+	Log *slog.Logger
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Seed == identity.Seed{}:
+		return errors.New("the site has no seed")
+	case c.Dir != "" && c.Proxy != "":
+		return errors.New("a site is either a folder or a proxy, not both")
+	case (c.CertFile == "") != (c.KeyFile == ""):
+		return errors.New("a certificate file and its key file go together")
+	case c.ACME && c.CertFile != "":
+		return errors.New("a certificate comes either from ACME or from files, not both")
+	case c.BehindProxy && (c.ACME || c.CertFile != ""):
+		return errors.New("behind a proxy, the certificate is the proxy's")
+	case c.ACME && c.Name == "":
+		return errors.New("ACME needs the site's real name")
+	case c.ACME && c.StateDir == "":
+		return errors.New("ACME needs a state folder")
+	}
+	return nil
+}
+
+// A Site is content and a certificate, ready to be served.
+type Site struct {
+	content      http.Handler
+	certificates certificates // nil behind a proxy
+}
+
+// Open checks the configuration and loads what it names.
+func Open(config Config) (*Site, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	config.Name = cmp.Or(config.Name, config.Seed.Name())
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	content, err := openContent(config)
+	if err != nil {
+		return nil, err
+	}
+	site := &Site{content: content}
+	if site.certificates, err = openCertificates(config); err != nil {
+		site.Close()
+		return nil, err
+	}
+	return site, nil
+}
+
+// Close frees a site that was never served.
+func (s *Site) Close() {
+	for _, part := range []any{s.content, s.certificates} {
+		if closer, ok := part.(io.Closer); ok {
+			closer.Close()
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package cover
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	quicgo "github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/http3"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+const (
+	// headerTimeout covers a TLS handshake, or a request's headers.
+	headerTimeout = 30 * time.Second
+	idleTimeout   = 75 * time.Second
+	maxHeader     = 64 << 10
+)
+
+// quiet is for the standard library's error logs, which name visitors' addresses.
+var quiet = log.New(io.Discard, "", 0)
+
+// An Interceptor sees each request before the site does, and reports whether it
+// has dealt with it. If not, it must have left no trace.
+type Interceptor func(http.ResponseWriter, *http.Request) bool
+
+// A Server serves a Site.
+type Server struct {
+	site      *Site
+	tcp       net.Listener
+	transport *quicgo.Transport
+	overTCP   *http.Server
+	overUDP   *http3.Server
+	serving   sync.WaitGroup
+}
+
+type quicConnKey struct{}
+
+// QUICConn returns the connection of an HTTP/3 request, and nil for any other.
+func QUICConn(r *http.Request) *quicgo.Conn {
+	c, _ := r.Context().Value(quicConnKey{}).(*quicgo.Conn)
+	return c
+}
+
+// Serve serves the site in the background. The server owns the site, the
+// listener, and the transport with its socket, and closes them if it cannot
+// start. The transport must be nil exactly when the site is behind a proxy. The
+// interceptor may be nil.
+func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Interceptor) (*Server, error) {
+	visitors := newCrowd(maxVisitors)
+	server := &Server{site: s, tcp: tcp, transport: udp, overTCP: &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if intercept != nil && intercept(w, r) {
+				return
+			}
+			if udp != nil {
+				w.Header().Set("Alt-Svc", altSvc(r))
+			}
+			s.content.ServeHTTP(w, r)
+		}),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeader,
+		ErrorLog:          quiet,
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				visitors.enter(c, func() { c.Close() })
+			case http.StateHijacked, http.StateClosed:
+				visitors.leave(c)
+			}
+		},
+	}}
+	if udp == nil {
+		server.serving.Go(func() { _ = server.overTCP.Serve(tcp) })
+	} else if err := server.serveTLS(); err != nil {
+		server.Close()
+		return nil, fmt.Errorf("start the site: %w", err)
+	}
+	return server, nil
+}
+
+func (s *Server) serveTLS() error {
+	tlsConfig := &tls.Config{
+		GetCertificate: s.site.certificates.get,
+		NextProtos:     []string{"h2", "http/1.1"},
+		// No carrier resumes, and a ticket would spend its flow's allowance.
+		SessionTicketsDisabled: true,
+	}
+	s.overTCP.TLSConfig = tlsConfig.Clone()
+	visitors := newCrowd(maxVisitors)
+	s.overUDP = &http3.Server{
+		Handler:        s.overTCP.Handler,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeader,
+		ConnContext: func(ctx context.Context, c *quicgo.Conn) context.Context {
+			visitors.enter(c, func() { _ = c.CloseWithError(quicgo.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") })
+			context.AfterFunc(c.Context(), func() { visitors.leave(c) })
+			return context.WithValue(ctx, quicConnKey{}, c)
+		},
+	}
+	limitHandshakes(s.transport)
+	listener, err := s.transport.ListenEarly(http3.ConfigureTLSConfig(tlsConfig), &quicgo.Config{
+		HandshakeIdleTimeout:    carrier.DialTimeout,
+		InitialPacketSize:       1200,
+		DisablePathMTUDiscovery: true,
+	})
+	if err != nil {
+		return err
+	}
+	if acme, ok := s.site.certificates.(*acmeCertificates); ok {
+		if err := acme.start(s.tcp.Addr(), s.overTCP.TLSConfig); err != nil {
+			return err
+		}
+	}
+	// Both ride out passing errors, and return when they are closed.
+	s.serving.Go(func() { _ = s.overTCP.ServeTLS(s.tcp, "", "") })
+	s.serving.Go(func() { _ = s.overUDP.ServeListener(listener) })
+	return nil
+}
+
+// altSvc offers HTTP/3 on the port that the visitor used, which behind a NAT
+// is not the one that the server listens on.
+func altSvc(r *http.Request) string {
+	_, text, _ := net.SplitHostPort(r.Host)
+	port, _ := strconv.ParseUint(text, 10, 16)
+	return fmt.Sprintf(`h3=":%d"; ma=2592000`, cmp.Or(port, 443))
+}
+
+// Close stops the server at once. Hijacked connections are left to their owners.
+func (s *Server) Close() {
+	s.overTCP.Close()
+	s.tcp.Close()
+	if s.overUDP != nil {
+		s.overUDP.Close()
+		s.transport.Conn.Close()
+		s.transport.Close()
+	}
+	s.serving.Wait()
+	s.site.Close()
+}
