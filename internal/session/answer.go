@@ -1,0 +1,115 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/receipt"
+	"larchway.example/larchway/internal/session/repair"
+)
+
+const (
+	maxReceiptDelay = 20 * time.Millisecond
+	// receiptEvery packets, a receipt leaves without delay.
+	receiptEvery = 128
+	repeatGap    = 8 * time.Millisecond
+)
+
+// answers is when receipts are due. One packet carries those of all paths.
+type answers struct {
+	due      Time
+	waiting  int  // packets that asked since the last receipt
+	matters  bool // one of them had cargo, so a lost receipt costs a resend
+	repeats  int
+	repeatAt Time
+	// repairedTo is how long receipts are preceded by the decoder's report.
+	repairedTo Time
+}
+
+// asked notes that a packet on p needs an answer.
+func (s *Session) asked(p *path, hadCargo bool) {
+	a := &s.answer
+	a.waiting++
+	a.matters = a.matters || hadCargo
+	p.news = receipt.Repeats / 2
+	p.owedAt = min(p.owedAt, s.now+maxReceiptDelay+5*time.Millisecond)
+
+	delay := maxReceiptDelay
+	switch {
+	case a.waiting >= receiptEvery:
+		delay = 0
+	case a.waiting >= 4 || s.rtt() < maxReceiptDelay:
+		delay = min(s.rtt()/16, maxReceiptDelay)
+	}
+	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))
+}
+
+// answerPath returns the path that needs a packet now, with or without cargo.
+// If there is none, it leaves in wakeAt when there will be.
+func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
+	var owed *path // for longest
+	for _, p := range s.paths {
+		if p.closed {
+			continue
+		}
+		if s.due(s.probeAt(p)) {
+			return p, true
+		}
+		if p.owedAt != Never && (owed == nil || p.owedAt < owed.owedAt) {
+			owed = p
+		}
+	}
+	if owed != nil && s.due(min(owed.owedAt, s.answer.due)) {
+		return owed, false
+	}
+	if len(usable) > 0 && s.due(min(s.answer.due, s.answer.repeatAt, s.signals.lazyAt)) {
+		return usable[s.random.IntN(len(usable))], false
+	}
+	return nil, false
+}
+
+// due reports whether t has come, and otherwise sees to it that the session
+// wakes for it.
+func (s *Session) due(t Time) bool {
+	if t > s.now {
+		s.wakeAt = min(s.wakeAt, t)
+	}
+	return t <= s.now
+}
+
+// addReceipts adds what there is to tell to a packet on via, as far as it fits.
+func (s *Session) addReceipts(d *draft, via *path) {
+	a := &s.answer
+	if s.now < a.repairedTo {
+		if d.room() < 24 {
+			return
+		}
+		d.bytes = s.decoder.Report().Append(d.bytes)
+	}
+	// After an outage, the peer's first news must include the dead paths'
+	// last packets, or it spends the new path on sending them again.
+	resuming := via.receipted == 0 && s.thrifty || !via.health.Delivering() && !s.Delivering()
+	var scratch [receipt.MaxBitmap]byte
+	for _, p := range s.paths {
+		if p.news == 0 && (!resuming || p.arrived.Next() == 0 || s.now-p.heardAt > closedLinger) {
+			continue
+		}
+		f := p.arrived.Frame(s.now, uint64(p.id), &scratch)
+		if 32+len(f.Bitmap) > d.room() {
+			return
+		}
+		d.bytes = f.Append(d.bytes)
+		p.arrived.Sent()
+		p.news = max(p.news-1, 0)
+	}
+
+	if a.matters {
+		// Receipts are lost too, and after a flight's last there is no next.
+		a.repeats = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
+	} else if a.repeats > 0 {
+		a.repeats--
+	}
+	a.due, a.waiting, a.matters, a.repeatAt = Never, 0, false, Never
+	if a.repeats > 0 {
+		a.repeatAt = s.now + repeatGap + s.jitter(repeatGap/2)
+	}
+}

@@ -1,0 +1,262 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"larchway.example/larchway/internal/session/health"
+	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/receipt"
+	"larchway.example/larchway/internal/session/wire"
+)
+
+// errFalseReceipt reports a peer that receipts what it cannot have seen, as one
+// would that wants more than its share of the link.
+var errFalseReceipt = errors.New("receipt for a packet never sent")
+
+const (
+	// overhead is about what the join, the carrier, UDP and IP add to a packet.
+	overhead = 77
+	// A packet that no receipt ever spoke of is forgotten after this long.
+	// That bounds the ledger of a silent path.
+	forgetAfter    = 30 * time.Second
+	maxForgotten   = 4096
+	pathLossMemory = 64
+)
+
+// fate is what is known of a sent packet.
+type fate uint8
+
+const (
+	inFlight     fate = iota
+	presumedLost      // its cargo was given up on, but a late receipt still counts
+	receipted
+	skipped // the number was left out, to catch false receipts
+)
+
+// sentPacket is one entry of a path's ledger.
+type sentPacket struct {
+	rate.Stamp
+	size    uint16
+	fate    fate
+	asks    bool // needs a receipt, and counts as in flight
+	missing bool // a receipt has spoken of it, and said no
+	block   *block
+	first   cargo
+	more    []cargo
+}
+
+// cargo is something in a packet that must be sent again if it is lost: a range
+// of a stream, a version of a signal, or a piece of a datagram.
+type cargo struct {
+	stream     *Stream
+	signal     *signal
+	piece      *piece
+	start, end uint64 // a signal's version is in start
+}
+
+func (s *Session) delivered(c cargo) {
+	switch {
+	case c.stream != nil:
+		c.stream.receipted(c.start, c.end)
+	case c.signal != nil:
+		s.signalDelivered(c.signal, c.start)
+	case c.piece != nil:
+		s.finishPiece(c.piece)
+	}
+}
+
+func (s *Session) lost(c cargo) {
+	switch {
+	case c.stream != nil:
+		c.stream.lost(c.start, c.end)
+	case c.signal != nil:
+		s.signalLost(c.signal, c.start)
+	case c.piece != nil:
+		s.pieceLost(c.piece)
+	}
+}
+
+func (s *Session) nextSkip(after uint64) uint64 { return after + 64 + s.random.Uint64N(1024) }
+
+// record enters a packet in p's ledger, and returns its number.
+func (s *Session) record(p *path, d *draft) uint64 {
+	if p.next == p.skipAt {
+		p.sent.Push(sentPacket{Stamp: rate.Stamp{At: s.now}, fate: skipped})
+		p.next++
+		p.skipAt = s.nextSkip(p.next)
+	}
+	size := len(d.bytes) + overhead
+	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), asks: d.asks, block: d.block, first: d.first, more: d.more}
+	if p.kind == Unordered {
+		e.Stamp = s.control.Sent(s.now, size)
+	}
+	if d.asks {
+		p.inflight += size
+		p.askedAt = s.now
+		p.health.Asked(s.now, s.route.enough())
+	}
+	p.sent.Push(e)
+	p.next++
+	p.bytesSent += uint64(len(d.bytes))
+	p.packetsSent++
+	s.settle(p)
+	s.tidySoon()
+	return p.next - 1
+}
+
+func (p *path) oldest() uint64 { return p.next - uint64(p.sent.Len()) }
+
+func (s *Session) handleReceipt(f *wire.Receipt) error {
+	p := s.path(PathID(f.Path))
+	if p == nil {
+		return nil
+	}
+	if f.Largest >= p.next {
+		return errFalseReceipt
+	}
+	oldest := p.oldest()
+	for n := max(oldest, receipt.Lowest(f)); n <= f.Largest; n++ {
+		e := p.sent.At(int(n - oldest))
+		switch {
+		case e.fate == receipted:
+		case !receipt.Arrived(f, n):
+			e.missing = true
+		case e.fate == skipped:
+			return errFalseReceipt
+		default:
+			if n == f.Largest {
+				s.measure(p, e, f)
+			}
+			s.markReceipted(p, e)
+		}
+	}
+	p.receipted = max(p.receipted, f.Largest+1)
+	s.settle(p)
+	return nil
+}
+
+// stale reports a packet that sat through an outage, and so says nothing about
+// the path as it is.
+func (p *path) stale(e *sentPacket) bool {
+	return e.At < p.downAt && p.reported < Benched || p.closed
+}
+
+func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
+	if p.stale(e) || p.reported >= Benched || f.Delay > uint64(time.Second.Microseconds()) {
+		return
+	}
+	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
+	p.delay.Add(s.now, rtt, e.At, f.Arrival)
+
+	least := p.delay.Least()
+	s.route.rtt = p.delay.Smoothed
+	for _, o := range s.paths {
+		if s.standing(o) <= s.standing(p) && o.receipted > 0 {
+			least, s.route.rtt = min(least, o.delay.Least()), min(s.route.rtt, o.delay.Smoothed)
+		}
+	}
+	if p.kind == Unordered {
+		if !s.measured {
+			s.measured = true
+			s.control.Start(rtt)
+		}
+		s.control.Delayed(s.now, e.Stamp, &p.delay, least)
+		s.reviewShare(p)
+	}
+	if e.Sequence%16 == 0 || s.route.questions == 0 {
+		s.route.questions = health.Enough(s.control.Loss.Share())
+	}
+}
+
+func (s *Session) markReceipted(p *path, e *sentPacket) {
+	if e.missing && e.fate == presumedLost && !p.stale(e) {
+		// It was overtaken, not lost. Wait longer for the next.
+		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
+	}
+	p.health.Receipted(int(e.size))
+	if p.kind == Ordered {
+		p.window.Delivered(s.now, int(e.size), p.delay.Least())
+	}
+	s.delivered(e.first)
+	for _, c := range e.more {
+		s.delivered(c)
+	}
+	s.resolve(p, e, receipted)
+	e.block, e.first, e.more = nil, cargo{}, nil
+}
+
+func (s *Session) presumeLost(p *path, e *sentPacket) {
+	if !e.block.holds(e) {
+		s.lost(e.first)
+		for _, c := range e.more {
+			s.lost(c)
+		}
+	}
+	s.resolve(p, e, presumedLost)
+}
+
+func (s *Session) resolve(p *path, e *sentPacket, to fate) {
+	if e.fate == inFlight {
+		if e.asks {
+			p.inflight -= int(e.size)
+		}
+		if e.block != nil {
+			s.symbolResolved(e.block, to == presumedLost)
+		}
+	}
+	e.fate = to
+}
+
+func (s *Session) presumeAllLost(p *path) {
+	for ; p.judged < p.sent.Len(); p.judged++ {
+		if e := p.sent.At(p.judged); e.fate == inFlight {
+			s.presumeLost(p, e)
+		}
+	}
+}
+
+// lossAt returns when the oldest packet in flight will be presumed lost.
+func (p *path) lossAt() Time {
+	if p.judged == p.sent.Len() {
+		return Never
+	}
+	e := p.sent.At(p.judged)
+	switch {
+	case p.oldest()+uint64(p.judged) < p.receipted:
+		// A later packet has been receipted.
+		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
+	case p.kind == Ordered:
+		// It will come, but another path may be quicker.
+		return e.At + max(2*p.timeout(), time.Second)
+	}
+	return e.At + p.timeout()
+}
+
+// settle presumes lost what is overdue, and then drops from the ledger the
+// packets whose fate is certain enough to count.
+func (s *Session) settle(p *path) {
+	for ; p.judged < p.sent.Len(); p.judged++ {
+		e := p.sent.At(p.judged)
+		if e.fate != inFlight {
+			continue
+		}
+		if e.asks && s.now < p.lossAt() {
+			break
+		}
+		s.presumeLost(p, e)
+	}
+	for ; p.judged > 0; p.judged-- {
+		e := p.sent.At(0)
+		age, passed := s.now-e.At, p.oldest() < p.receipted
+		if e.fate != receipted && (!passed || age < p.delay.Smoothed*5/4+p.reorder) && age < forgetAfter && p.judged < maxForgotten {
+			return
+		}
+		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered {
+			p.loss.Count(lost, pathLossMemory)
+			s.control.Resolved(s.now, e.Stamp, lost)
+			p.reorder -= p.reorder / 4096
+		}
+		p.sent.Pop()
+	}
+}

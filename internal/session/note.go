@@ -1,0 +1,89 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+
+	"larchway.example/larchway/internal/session/wire"
+)
+
+// NoteKind names a small value that one driver tells the other. Kinds 0 to 62
+// are the drivers' to define.
+type NoteKind uint8
+
+// thriftNote is the core's own: one byte, 1 while every carrier freezes.
+const thriftNote NoteKind = 63
+
+var errBadNote = errors.New("note of an unknown kind or size")
+
+type note struct {
+	kind     NoteKind
+	value    []byte // ours, until it is replaced
+	signal   signal
+	received uint64 // the version of the peer's
+}
+
+func (s *Session) note(kind NoteKind) *note {
+	for _, n := range s.notes {
+		if n.kind == kind {
+			return n
+		}
+	}
+	n := &note{kind: kind}
+	n.signal = signal{kind: noteSignal, note: n}
+	s.notes = append(s.notes, n)
+	return n
+}
+
+// SetNote sends p, of at most MaxNote bytes, until it arrives or is replaced.
+// Notes do not keep a session from being idle.
+func (s *Session) SetNote(now Time, kind NoteKind, p []byte) {
+	if len(p) > MaxNote {
+		panic("session: note too long")
+	}
+	s.now = now
+	n := s.note(kind)
+	n.value = bytes.Clone(p)
+	s.raise(&n.signal)
+}
+
+// NoteDelivered reports whether the newest note of that kind has reached the peer.
+func (s *Session) NoteDelivered(kind NoteKind) bool {
+	g := &s.note(kind).signal
+	return g.version > 0 && g.settled()
+}
+
+// SetThrifty tells both ends that every carrier freezes after a few kilobytes,
+// so that they spend none on repair or filler.
+func (s *Session) SetThrifty(on bool) {
+	if on == s.thrifty {
+		return
+	}
+	s.thrifty = on
+	s.sendThrift()
+}
+
+func (s *Session) sendThrift() {
+	value := []byte{0}
+	if s.thrifty {
+		value[0] = 1
+	}
+	s.SetNote(s.now, thriftNote, value)
+}
+
+func (s *Session) handleNote(f wire.Note) error {
+	if f.Kind > uint64(thriftNote) || len(f.Bytes) > MaxNote {
+		return errBadNote
+	}
+	n := s.note(NoteKind(f.Kind))
+	if f.Version <= n.received {
+		return nil
+	}
+	n.received = f.Version
+	if n.kind == thriftNote {
+		s.thrifty = bytes.Equal(f.Bytes, []byte{1})
+	} else {
+		s.events.Push(Event{Kind: NoteReceived, Note: n.kind, Data: bytes.Clone(f.Bytes)})
+	}
+	return nil
+}

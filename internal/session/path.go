@@ -1,0 +1,276 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/session/health"
+	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/receipt"
+	"larchway.example/larchway/internal/session/ring"
+	"larchway.example/larchway/internal/session/wire"
+)
+
+// PathID names a path. The client chooses ids, and they only grow.
+type PathID uint32
+
+// PathKind says what a path's carrier does about loss.
+type PathKind uint8
+
+// The kinds of path.
+const (
+	Unordered PathKind = iota // loses packets: quic
+	Ordered                   // resends them itself, and stalls meanwhile: tls
+)
+
+// PathState is a path's health.
+type PathState = health.State
+
+// The states of a path.
+const (
+	Trial     = health.Trial
+	Proven    = health.Proven
+	Benched   = health.Benched
+	Abandoned = health.Abandoned
+)
+
+const (
+	// maxPaths leaves room, beside four carriers, for paths that have just closed.
+	maxPaths = 8
+	// A closed path's last receipts are still worth having for this long:
+	// without them, what it delivered just before it froze is sent again.
+	closedLinger = 40 * time.Second
+	defaultRTT   = 100 * time.Millisecond
+)
+
+// path is the core's view of one join.
+type path struct {
+	id       PathID
+	kind     PathKind
+	closed   bool // kept only for its receipts
+	retired  bool // its relay is draining
+	reported PathState
+	health   health.Monitor
+	verdict  signal // tells the peer that it is abandoned, retired or closed
+
+	// Sending. sent holds the numbers from next-sent.Len() up to next, and
+	// those before index judged are no longer in flight.
+	sent      ring.Queue[sentPacket]
+	next      uint64
+	judged    int
+	skipAt    uint64 // the next number to leave out
+	inflight  int    // bytes
+	receipted uint64 // one more than the largest number receipted
+	reorder   time.Duration
+	downAt    Time // when it was last seen benched; older packets measure nothing
+	askedAt   Time // when it last carried a packet that needs an answer
+	probeAt   Time // the earliest time for another probe
+	delay     rate.Delay
+	loss      rate.Mean
+	share     share
+	window    rate.Window // Ordered only
+
+	// Receiving.
+	arrived receipt.Log
+	news    int  // how many more receipts should speak of it
+	owedAt  Time // when the peer must have a packet on it
+	heardAt Time
+
+	bytesSent, bytesReceived, packetsSent, packetsReceived uint64
+}
+
+// PathStatus is a snapshot of a path.
+type PathStatus struct {
+	ID        PathID
+	Kind      PathKind
+	State     PathState
+	Proven    bool // ever
+	Throttled bool // delivers far less than its siblings
+	RTT       time.Duration
+	Loss      float64
+	LastHeard Time
+
+	BytesSent, BytesReceived, PacketsSent, PacketsReceived uint64
+}
+
+// AddPath starts using a join. The client calls it when the exit accepts the
+// join, and the exit on the join's first packet. rtt is the handshake's
+// estimate, or 0. proven says that the carrier was proven under an earlier join.
+func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration, proven bool) {
+	s.now = now
+	if s.detached || s.path(id) != nil {
+		return
+	}
+	if len(s.paths) == maxPaths {
+		s.evictPath()
+	}
+	if rtt <= 0 {
+		rtt = s.rtt()
+	}
+	p := &path{
+		id:      id,
+		kind:    kind,
+		delay:   rate.NewDelay(rtt),
+		share:   share{weight: 1, pass: s.route.pass},
+		askedAt: now - keepAliveMax, // so the client probes it at once
+		owedAt:  Never,
+		heardAt: now,
+		skipAt:  s.nextSkip(0),
+	}
+	p.verdict = signal{kind: pathSignal, path: p}
+	if proven {
+		p.health.Prove()
+		p.reported = Proven
+	}
+	s.paths = append(s.paths, p)
+	s.reviewPaths()
+}
+
+func (s *Session) evictPath() {
+	stalest := s.paths[0]
+	for _, p := range s.paths {
+		if p.closed && !stalest.closed || p.closed == stalest.closed && p.heardAt < stalest.heardAt {
+			stalest = p
+		}
+	}
+	if !stalest.closed {
+		s.closePath(stalest)
+		s.events.Push(Event{Kind: PathClosed, Path: stalest.id})
+	}
+	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p == stalest })
+}
+
+// RemovePath stops using a path. What it carried is resent on others, and the
+// peer is told.
+func (s *Session) RemovePath(now Time, id PathID) {
+	s.now = now
+	if p := s.path(id); p != nil && !p.closed {
+		s.closePath(p)
+		s.raiseLazily(&p.verdict)
+	}
+}
+
+// RetirePath makes both ends use a path only while no other delivers.
+func (s *Session) RetirePath(now Time, id PathID) {
+	s.now = now
+	if p := s.path(id); p != nil && !p.closed && !p.retired {
+		p.retired = true
+		s.raise(&p.verdict)
+	}
+}
+
+func (s *Session) closePath(p *path) {
+	p.closed, p.owedAt = true, Never
+	s.presumeAllLost(p)
+	s.reviewPaths()
+}
+
+func (s *Session) forgetClosedPaths() {
+	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return p.closed && s.now-p.heardAt > closedLinger })
+}
+
+func (p *path) verdictFrame() wire.Path {
+	f := wire.Path{Path: uint64(p.id), Verdict: wire.PathAbandoned, Number: p.next}
+	switch {
+	case p.closed:
+		f.Verdict = wire.PathClosed
+	case p.retired:
+		f.Verdict = wire.PathRetired
+	}
+	return f
+}
+
+func (s *Session) handlePathVerdict(f wire.Path) {
+	p := s.path(PathID(f.Path))
+	if p == nil || p.closed {
+		return
+	}
+	switch f.Verdict {
+	case wire.PathAbandoned:
+		if p.arrived.Next() <= f.Number && s.now-p.heardAt > s.timing(p).Timeout {
+			p.health.Abandon(s.now)
+		}
+	case wire.PathRetired:
+		p.retired = true
+	case wire.PathClosed:
+		s.closePath(p)
+		s.events.Push(Event{Kind: PathClosed, Path: p.id})
+	}
+}
+
+// reviewPaths acts on changes of health.
+func (s *Session) reviewPaths() {
+	was := s.route.delivering
+	s.route.delivering = false
+	for _, p := range s.paths {
+		if p.closed {
+			continue
+		}
+		state := p.health.State()
+		s.route.delivering = s.route.delivering || p.health.Delivering()
+		if state >= Benched || p.reported >= Benched {
+			p.downAt = s.now
+		}
+		if state == p.reported {
+			continue
+		}
+		if state >= Benched {
+			s.presumeAllLost(p)
+		}
+		if state == Abandoned && s.config.Role == Client {
+			s.raiseLazily(&p.verdict)
+		}
+		p.reported = state
+		s.events.Push(Event{Kind: PathChanged, Path: p.id, State: state})
+	}
+	if s.route.delivering && !was {
+		s.wakeWriters()
+	}
+}
+
+// Delivering reports whether some path is on trial or proven.
+func (s *Session) Delivering() bool { return s.route.delivering }
+
+// Paths returns a snapshot of the open paths.
+func (s *Session) Paths() []PathStatus {
+	list := make([]PathStatus, 0, len(s.paths))
+	for _, p := range s.paths {
+		if p.closed {
+			continue
+		}
+		list = append(list, PathStatus{
+			ID: p.id, Kind: p.kind, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
+			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt,
+			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
+			PacketsSent: p.packetsSent, PacketsReceived: p.packetsReceived,
+		})
+	}
+	return list
+}
+
+func (s *Session) path(id PathID) *path {
+	for _, p := range s.paths {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// rtt returns the round trip of the quickest path that was last measured.
+func (s *Session) rtt() time.Duration {
+	if s.route.rtt == 0 {
+		return defaultRTT
+	}
+	return s.route.rtt
+}
+
+// timeout returns how long after sending a packet its receipt is overdue.
+func (p *path) timeout() time.Duration {
+	d := &p.delay
+	return d.Smoothed + max(4*d.Variance, d.Smoothed/16, p.reorder) + maxReceiptDelay + 5*time.Millisecond
+}
+
+func (s *Session) timing(p *path) health.Timing {
+	return health.Timing{RTT: p.delay.Least(), Timeout: p.timeout(), Enough: s.route.enough()}
+}

@@ -1,0 +1,111 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/health"
+)
+
+const (
+	// idleAfter is how long after the last stream byte or datagram the client
+	// stops relying on its carriers.
+	idleAfter = 10 * time.Second
+	// Keep-alives stay under the 30 s after which a NAT may forget a flow.
+	keepAliveMin, keepAliveMax = 23 * time.Second, 27 * time.Second
+	// expiryMargin covers the gap between probes and the way to the exit.
+	expiryMargin = 2 * time.Second
+
+	// An overdue path is probed often enough that, at 30% loss each way, loss
+	// alone explains its silence until abandonment less than once in 100,000.
+	denseProbes  = 80 * time.Millisecond
+	parkedProbes = time.Second
+	// A parked path is probed during an idle session's keep-alive round for this long.
+	roundLength = 2 * time.Second
+)
+
+// Idle reports whether the session has carried nothing for so long that the
+// client only keeps its carriers alive.
+func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
+
+// Wake makes the client leave idleness and probe every path now, as it should
+// after sleep or a change of network.
+func (s *Session) Wake(now Time) {
+	s.now, s.activeAt = now, now
+	for _, p := range s.paths {
+		p.probeAt, p.askedAt = now, now-keepAliveMax
+	}
+}
+
+// LastHeard returns when the last packet arrived.
+func (s *Session) LastHeard() Time { return s.heardAt }
+
+// Expiry returns when the exit gives the session up unless it hears from the
+// client. An idle client may have lost its carriers a whole keep-alive period
+// after it was last heard.
+func (s *Session) Expiry() Time {
+	t := s.heardAt + ResumeWindow + expiryMargin
+	if s.heardAt-s.activeAt >= idleAfter-expiryMargin {
+		t += keepAliveMax
+	}
+	return t
+}
+
+// probeAt returns when p should next be asked for an answer, if nothing else asks.
+func (s *Session) probeAt(p *path) Time {
+	client := s.config.Role == Client
+	if p.health.State() == Abandoned {
+		switch {
+		case !client && (s.Delivering() || p.probeAt > s.heardAt+keepAliveMin):
+			// It asks along with its answers. In total silence it also asks
+			// unprompted for a while, since a packet from outside revives a
+			// carrier at no cost to the client's dials.
+			return Never
+		case s.Idle() && s.Delivering() && s.now-s.roundAt > roundLength:
+			return s.keepAliveAt
+		}
+		return p.probeAt
+	}
+	if overdue := p.health.Overdue(s.timing(p)); overdue != Never {
+		if p.receipted == 0 && client && p.next < 3 && !s.thrifty {
+			return p.askedAt + maxReceiptDelay // the exit cannot use the join until it hears
+		}
+		return max(overdue, p.probeAt)
+	}
+	switch {
+	case !client:
+		return Never
+	case !s.Idle() || p.askedAt < s.roundAt || p.receipted == 0:
+		// The low bits of the time are as good a jitter as any.
+		return p.askedAt + health.ProbeEvery - p.askedAt.Abs()*997%(health.ProbeEvery/4)
+	}
+	return s.keepAliveAt
+}
+
+// keepAlive starts a round of probes on all paths at once when one is due, so
+// that a phone's radio wakes once for them all.
+func (s *Session) keepAlive() {
+	if s.Idle() && s.now < s.keepAliveAt {
+		return
+	}
+	if s.Idle() {
+		s.roundAt = s.now
+	}
+	if s.keepAliveAt < s.now+keepAliveMin-time.Second {
+		s.keepAliveAt = s.now + keepAliveMin + s.jitter(keepAliveMax-keepAliveMin-health.ProbeEvery)
+	}
+}
+
+func (s *Session) probed(p *path) {
+	gap := denseProbes
+	switch {
+	case p.health.State() == Abandoned:
+		gap = parkedProbes
+	case p.kind == Ordered:
+		gap = health.ProbeEvery // the carrier resends the first
+	}
+	p.probeAt = s.now + gap*3/4 + s.jitter(gap/2)
+}
+
+func (s *Session) jitter(d time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(d)))
+}

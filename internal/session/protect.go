@@ -1,0 +1,243 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/session/repair"
+	"larchway.example/larchway/internal/session/wire"
+)
+
+const (
+	// The accepted chance that a block cannot be rebuilt. A stream then waits a
+	// round trip; a call has no time for one.
+	datagramRisk, shortRisk, flightRisk = 0.003, 0.01, 0.04
+
+	// callLinger gathers a few packets of a call into one block, which needs
+	// far fewer repairs than one block each.
+	callLinger = 50 * time.Millisecond
+	// flightLinger waits for the rest of a reply that is written in pieces.
+	flightLinger = time.Millisecond
+
+	// unsureAfter is how long the peer may be silent before any path may be dead.
+	unsureAfter = 2 * time.Second
+	maxSymbol   = MaxPacket - wire.SymbolHeaderSize
+)
+
+// block is the sender's view of a repair block.
+type block struct {
+	id      uint64
+	encoder repair.Encoder
+	risk    float64
+
+	closeAt, latest Time // while it is open
+	closed          bool
+
+	sources, repairs int // repairs is set on closing
+	repairsSent      int
+	repairAt         Time
+	gap              time.Duration // between repairs
+	resolved, lost   int           // of the symbols sent
+
+	// Until its outcome is known, the cargo of lost sources is not resent.
+	pending     bool
+	cargo, held []cargo
+}
+
+// protector holds the blocks whose outcome is not known yet.
+type protector struct {
+	next uint64
+	// Datagrams are often tiny, and a repair is as long as its block's longest
+	// source, so they have a block of their own.
+	streams, datagrams *block
+	repairing          []*block // closed, with repairs left to send
+	pending            []*block
+}
+
+// protecting reports whether repair is worth sending on these paths now.
+func (s *Session) protecting(usable []*path) bool {
+	switch {
+	case s.thrifty:
+		return false
+	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:
+		return true
+	case usable[0].kind == Ordered:
+		return len(usable) > 1 && s.rtt() > usable[0].delay.Least()*5/4+5*time.Millisecond
+	}
+	return s.control.Loss.Share() > 0.005
+}
+
+// wantsRepair reports whether losing the stream's next bytes would keep its
+// reader waiting. In the middle of a long transfer it would not: the resend
+// arrives while later bytes are still being sent.
+func (st *Stream) wantsRepair() bool {
+	backlog := st.out.Backlog()
+	return st.class() == 0 || backlog == 0 || !st.pressed() && backlog <= st.s.control.Bytes(st.s.rtt())
+}
+
+// addSource fills the draft with frames, as a source of the open block.
+func (s *Session) addSource(d *draft, kind work, next *Stream) {
+	open, risk, linger, life := &s.blocks.streams, shortRisk, flightLinger, s.rtt()/4
+	switch {
+	case kind == workDatagram:
+		open, risk, life = &s.blocks.datagrams, datagramRisk, callLinger
+		if s.datagrams.gap < callLinger {
+			linger = callLinger
+		}
+	case kind == workStream && next.class() > 1:
+		risk, linger = flightRisk, life/2
+	case kind == workStream && next.class() > 0:
+		risk = flightRisk
+	}
+	if *open == nil {
+		*open = &block{id: s.blocks.next, risk: risk, latest: s.now + life, pending: true}
+		s.blocks.next++
+		s.blocks.pending = append(s.blocks.pending, *open)
+	}
+	b := *open
+	b.risk, b.closeAt = min(b.risk, risk), min(s.now+linger, b.latest)
+
+	var frames [maxSymbol]byte
+	packet := d.bytes
+	d.bytes, d.limit = frames[:0], maxSymbol
+	s.addFrames(d, kind, true)
+	b.encoder.Add(d.bytes)
+	s.loan.Charge(repair.SymbolCost)
+	d.bytes, d.limit = wire.Symbol{Block: b.id, Index: uint64(b.sources), Bytes: d.bytes}.Append(packet), MaxPacket
+	d.block, d.asks = b, true
+	b.sources++
+	b.cargo = append(append(b.cargo, d.first), d.more...)
+}
+
+// closeBlocks closes the open blocks that are full or whose flight has ended.
+// next is the stream whose turn it is.
+func (s *Session) closeBlocks(usable []*path, next *Stream) {
+	// A block is no use until it is whole, so it must not take long to send.
+	full := min(max(s.control.Bytes(s.rtt()/5)/MaxPacket, 12), repair.MaxSources)
+	if b := s.blocks.streams; b != nil {
+		more := next != nil && next.wantsRepair() && s.now < b.latest+s.rtt()/4
+		if b.sources >= full || s.due(b.closeAt) && !more {
+			s.closeBlock(b, usable)
+		}
+	}
+	if b := s.blocks.datagrams; b != nil && (b.sources >= full || s.due(b.closeAt)) {
+		s.closeBlock(b, usable)
+	}
+}
+
+func (s *Session) closeBlock(b *block, usable []*path) {
+	loss := &s.control.Loss
+	if usable[0].kind == Unordered {
+		b.repairs = repair.Count(b.sources, loss.Share(), loss.Burst(), b.risk)
+	} else if b.risk <= shortRisk {
+		b.repairs = b.sources // so that one carrier's stall is another's to hide
+	}
+	if s.now-s.heardAt > unsureAfter && b.sources <= 4 {
+		b.repairs = max(b.repairs, b.sources*(len(usable)-1)) // any one path will do
+	}
+	if loss.Burst() > 1 {
+		b.gap = min(s.rtt()/3, 40*time.Millisecond) / time.Duration(b.repairs+1)
+	}
+	b.repairAt = s.now + b.gap
+	s.seal(b)
+	if b.repairs > 0 {
+		s.blocks.repairing = append(s.blocks.repairing, b)
+	} else {
+		s.releaseSources(b)
+	}
+	s.reviewBlock(b)
+}
+
+func (s *Session) seal(b *block) {
+	b.closed = true
+	switch b {
+	case s.blocks.streams:
+		s.blocks.streams = nil
+	case s.blocks.datagrams:
+		s.blocks.datagrams = nil
+	}
+}
+
+func (s *Session) releaseSources(b *block) {
+	s.loan.Charge(-b.encoder.Release() * repair.SymbolCost)
+	s.blocks.repairing = slices.DeleteFunc(s.blocks.repairing, func(o *block) bool { return o == b })
+}
+
+// repairDue returns a block whose next repair should leave now, or nil.
+func (s *Session) repairDue() *block {
+	for _, b := range s.blocks.repairing {
+		if s.due(b.repairAt) {
+			return b
+		}
+	}
+	return nil
+}
+
+func (s *Session) addRepair(d *draft) {
+	b := s.repairDue()
+	var out [maxSymbol]byte
+	f := wire.Symbol{Block: b.id, Index: uint64(b.repairsSent), Count: uint64(b.sources)}
+	f.Bytes = b.encoder.Repair(b.repairsSent, out[:])
+	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true
+	b.repairAt += b.gap
+	if b.repairsSent++; b.repairsSent == b.repairs {
+		s.releaseSources(b)
+	}
+}
+
+// holds keeps a lost packet's cargo back if its block may yet be rebuilt.
+func (b *block) holds(e *sentPacket) bool {
+	if b == nil || !b.pending {
+		return false
+	}
+	b.held = append(append(b.held, e.first), e.more...)
+	return true
+}
+
+func (s *Session) symbolResolved(b *block, lost bool) {
+	if b.resolved++; lost {
+		b.lost++
+	}
+	s.reviewBlock(b)
+}
+
+// reviewBlock gives up on a block that can no longer be rebuilt, or need not be.
+func (s *Session) reviewBlock(b *block) {
+	if !b.pending {
+		return
+	}
+	allKnown := b.resolved == b.sources+b.repairsSent
+	if allKnown && (b.lost == 0 || b.closed && b.repairsSent == b.repairs) || b.closed && b.lost > b.repairs {
+		s.giveUp(b)
+	}
+}
+
+func (s *Session) giveUp(b *block) {
+	held := b.held
+	s.endBlock(b)
+	for _, c := range held {
+		s.lost(c)
+	}
+}
+
+func (s *Session) handleRepaired(f wire.Repaired) {
+	for i := 0; i < len(s.blocks.pending); {
+		b := s.blocks.pending[i]
+		if b.id > f.Newest || f.Mask>>(f.Newest-b.id)&1 == 0 || b.repairsSent == 0 {
+			i++
+			continue
+		}
+		cargo := b.cargo
+		s.endBlock(b)
+		for _, c := range cargo {
+			s.delivered(c)
+		}
+	}
+}
+
+func (s *Session) endBlock(b *block) {
+	s.seal(b)
+	s.releaseSources(b)
+	b.pending, b.cargo, b.held = false, nil, nil
+	s.blocks.pending = slices.DeleteFunc(s.blocks.pending, func(o *block) bool { return o == b })
+}

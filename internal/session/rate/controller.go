@@ -1,0 +1,229 @@
+// Package rate finds how fast a session may send, on links where loss alone
+// says nothing about congestion.
+//
+// The controller sets the rate at which bytes enter the link, lost ones
+// included. It raises that rate until a queue appears, then measures how fast
+// the queue was passing bytes, drains it, and carries on from just under that
+// figure. One-way delay is its signal, so loss does not blur it. A policer or a
+// shallow buffer never shows a queue; policer.go catches those by asking
+// whether sending less loses less.
+package rate
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	packet = 1280 // bytes on the wire, for the constants that count packets
+
+	minRate = 8 * packet // bytes a second
+	maxRate = 5e9
+
+	// A session starts with this many packets a round trip, within limits.
+	startPackets               = 32
+	minStartRate, maxStartRate = 200e3, 2.5e6
+
+	// minRound keeps decisions from following scheduler noise on short paths.
+	minRound = 5 * time.Millisecond
+
+	// Growth a round trip: gentle near the rate that last built a queue, and
+	// faster for each round that builds none.
+	minGain, maxGain = 0.01, 0.25
+	gainStep         = 1.5
+
+	resumeShare = 0.98 // of the measured capacity, after a drain
+	drainShare  = 0.6  // of it, during a drain
+)
+
+// Stamp is what the controller needs back when a packet's fate is known.
+type Stamp struct {
+	At       time.Duration
+	total    uint64 // bytes sent up to and including it
+	rate     float32
+	Sequence uint32
+	paced    bool // the pacer was what held the sender back
+}
+
+// point is the packet that met the least queue in a short interval.
+type point struct {
+	Stamp
+	queue time.Duration
+}
+
+// Controller paces one session. Make one with NewController.
+type Controller struct {
+	Loss Loss
+
+	rate     float64 // bytes a second
+	pacer    Pacer
+	total    uint64
+	sequence uint32
+	pacedTo  time.Duration // packets sent until then were held back by the pacer
+
+	round time.Duration // the least round trip, or minRound
+	noise time.Duration
+
+	starting bool    // doubling every round, until the first sign of congestion
+	gain     float64 // growth a round
+	grownTo  uint64  // the total up to which growth was granted
+
+	// After a cut the rate is lower until drainTo, and packets sent before then
+	// say nothing about the new rate.
+	drainTo time.Duration
+	cutAt   time.Duration // of the last cut for delay
+
+	best    point // of the interval being collected
+	since   time.Duration
+	samples int
+	points  [8]point // the latest intervals, newest first
+
+	policer policer
+}
+
+// NewController returns a controller for a path with about that round trip.
+func NewController(rtt time.Duration) Controller {
+	c := Controller{starting: true, gain: 1, cutAt: math.MinInt64 / 2}
+	c.Start(rtt)
+	return c
+}
+
+// Start sets the first rate from the first round trip measured.
+func (c *Controller) Start(rtt time.Duration) {
+	c.round = max(rtt, minRound)
+	c.rate = min(max(startPackets*packet/c.round.Seconds(), minStartRate), maxStartRate)
+}
+
+// Rate returns the sending rate in bytes a second.
+func (c *Controller) Rate() float64 { return c.rate }
+
+// Bytes returns how much is sent in d.
+func (c *Controller) Bytes(d time.Duration) int { return int(min(c.rate*d.Seconds(), 1<<30)) }
+
+// Window returns how many bytes may be in flight. It binds only when receipts
+// stall or the link's rate falls suddenly.
+func (c *Controller) Window() int {
+	return c.Bytes(c.round*3/2+2*c.Tolerance()) + 16*packet
+}
+
+// Tolerance returns the queue delay above which the controller backs off. It
+// is higher for slower sessions, so where two share a link the faster yields.
+func (c *Controller) Tolerance() time.Duration {
+	const atReference, reference = 10 * time.Millisecond, 2.5e6
+	return max(time.Duration(float64(atReference)*math.Sqrt(reference/c.rate)), 3*time.Millisecond) + 2*c.noise
+}
+
+// Ready reports whether the pacer lets a packet leave now, and if not, when to
+// ask again. Call it only with a packet to send.
+func (c *Controller) Ready(now time.Duration) (ok bool, wake time.Duration) {
+	if c.pacer.Ready(now) {
+		return true, now
+	}
+	wake = c.pacer.Wake(now)
+	c.pacedTo = wake + slack
+	return false, wake
+}
+
+// Sent accounts for a packet of size bytes on the wire.
+func (c *Controller) Sent(now time.Duration, size int) Stamp {
+	rate := c.rate
+	if now < c.drainTo {
+		rate *= drainShare
+	}
+	c.pacer.Spend(now, size, rate)
+	c.total += uint64(size)
+	c.sequence++
+	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo}
+}
+
+// Delayed takes the delay that a packet met, as measured by its path's meter.
+// least is the least round trip of the paths in use.
+func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) {
+	c.round = max(least, minRound)
+	c.noise += (d.Noise - c.noise) / 8
+	c.grow(s)
+
+	// The least of a few samples ignores jitter, and a queue at one relay only.
+	if c.samples == 0 {
+		c.since = s.At
+	}
+	if c.samples == 0 || d.Queue <= c.best.queue {
+		c.best = point{s, d.Queue}
+	}
+	if c.samples++; c.samples >= 4 && s.At-c.since >= c.round/10 {
+		c.samples = 0
+		copy(c.points[1:], c.points[:])
+		c.points[0] = c.best
+		c.judge(now)
+	}
+}
+
+// grow raises the rate by gain for each round's worth of bytes that the pacer
+// held back. A sender with little to say learns nothing about the link.
+func (c *Controller) grow(s Stamp) {
+	if s.total <= c.grownTo {
+		return
+	}
+	rounds := min(float64(s.total-c.grownTo)/(c.rate*c.round.Seconds()), 0.5)
+	c.grownTo = s.total
+	if !s.paced || s.At < c.drainTo || c.policer.testing {
+		return
+	}
+	c.rate = min(c.rate*(1+c.gain*rounds), maxRate)
+	if !c.starting {
+		c.gain = min(c.gain*math.Pow(gainStep, rounds), maxGain)
+	}
+}
+
+// judge reacts to the newest point.
+func (c *Controller) judge(now time.Duration) {
+	p, tolerance := c.points[0], c.Tolerance()
+	if p.At < c.drainTo {
+		return
+	}
+	if !c.starting && p.queue > tolerance/3+c.noise {
+		c.gain = minGain
+	}
+	if p.queue <= tolerance {
+		return
+	}
+	capacity := c.passed(tolerance / 4)
+	least := 0.5
+	switch {
+	case !p.paced && float64(c.total-p.total) < 8*packet:
+		return // too little is in flight for the queue to be ours
+	case !p.paced:
+		least = 0.8
+	case c.starting:
+		least = 0.1
+	}
+	capacity = min(max(capacity, least*float64(p.rate), minRate), c.rate)
+
+	// The queue went on growing while the news travelled.
+	excess := p.queue + max(0, transmit(float64(c.total-p.total), capacity)-(now-p.At))
+	c.drainTo = now + min(time.Duration(float64(excess)/(1-drainShare)), 4*c.round)
+	c.cutAt = now
+	c.settle(resumeShare * capacity)
+	c.policer.restart()
+}
+
+// passed returns the rate at which the link passed our bytes while it had a
+// queue. Counting bytes sent, not bytes received, keeps random loss out of it.
+func (c *Controller) passed(busy time.Duration) float64 {
+	newest, oldest := c.points[0], c.points[1]
+	for _, p := range c.points[2:] {
+		if p.queue < busy || p.At < c.drainTo || newest.At-p.At > c.round {
+			break
+		}
+		oldest = p
+	}
+	took := newest.At + newest.queue - oldest.At - oldest.queue
+	if took <= 0 || newest.total <= oldest.total {
+		return c.rate
+	}
+	return float64(newest.total-oldest.total) / took.Seconds()
+}
+
+func (c *Controller) settle(rate float64) {
+	c.rate, c.starting, c.gain = max(rate, minRate), false, minGain
+}

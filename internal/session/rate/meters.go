@@ -1,0 +1,149 @@
+package rate
+
+import "time"
+
+// baseWindow is how long a least delay is believed, at least. The controller
+// empties its own queue more often than this, so a delay that stays is someone
+// else's queue or a new route, and yielding to it would not end it.
+const baseWindow = 2 * time.Second
+
+// floor is the least sample of the last one or two windows.
+type floor struct {
+	current, previous time.Duration
+	turnAt            time.Duration
+	set               bool
+}
+
+func (f *floor) add(now, sample, window time.Duration) {
+	switch {
+	case !f.set:
+		*f = floor{sample, sample, now + window, true}
+	case now >= f.turnAt:
+		f.previous, f.current, f.turnAt = f.current, sample, now+window
+	default:
+		f.current = min(f.current, sample)
+	}
+}
+
+func (f *floor) value() time.Duration { return min(f.current, f.previous) }
+
+// Delay measures one path's round trip and the queue on its way out.
+type Delay struct {
+	Smoothed time.Duration // round trip
+	Variance time.Duration // its mean deviation
+	Queue    time.Duration // the latest one-way delay, above the least
+	Noise    time.Duration // the mean step between one-way samples
+
+	least  floor         // round trip
+	base   floor         // one way; includes the offset between the two clocks
+	oneWay time.Duration // the latest sample, unwrapped
+	raw    uint32        // the same as it came
+}
+
+// NewDelay returns a meter that assumes the given round trip until it has a sample.
+func NewDelay(guess time.Duration) Delay { return Delay{Smoothed: guess, Variance: guess / 4} }
+
+// Least returns the least recent round trip.
+func (d *Delay) Least() time.Duration {
+	if !d.least.set {
+		return d.Smoothed
+	}
+	return d.least.value()
+}
+
+// Add takes one packet's round trip, when it left, and when it arrived in
+// microseconds on the peer's clock.
+func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
+	raw := arrival - uint32(sent.Microseconds())
+	if d.least.set {
+		step := time.Duration(int32(raw-d.raw)) * time.Microsecond
+		d.oneWay += step
+		d.Noise += (min(step.Abs(), 2*d.Noise+time.Millisecond) - d.Noise) / 16
+		d.Variance += ((rtt - d.Smoothed).Abs() - d.Variance) / 8
+		d.Smoothed += (rtt - d.Smoothed) / 8
+	} else {
+		d.Smoothed, d.Variance = rtt, rtt/8
+	}
+	d.raw = raw
+	window := max(baseWindow, 12*d.Least())
+	d.least.add(now, rtt, window)
+	d.base.add(now, d.oneWay, window)
+	d.Queue = d.oneWay - d.base.value()
+}
+
+// Mean is the average of roughly the last so many samples. The zero value has none.
+type Mean struct{ Value, Weight float64 }
+
+// Add takes a sample that counts for weight, keeping a total of at most limit.
+func (m *Mean) Add(sample, weight, limit float64) {
+	m.Weight = max(min(m.Weight+weight, limit), weight)
+	m.Value += (sample - m.Value) * weight / m.Weight
+}
+
+// Count takes one packet's fate into a share of lost packets.
+func (m *Mean) Count(lost bool, limit float64) {
+	sample := 0.0
+	if lost {
+		sample = 1
+	}
+	m.Add(sample, 1, limit)
+}
+
+const (
+	// Until this many packets have met their fate, a link is partly assumed to
+	// be as bad as the ones that we are built for.
+	priorPackets = 32
+	priorLoss    = 0.3
+
+	groupSize = 16
+)
+
+// Loss measures how much a link loses and how bursty that is. The zero value
+// is ready to use.
+type Loss struct {
+	mean Mean
+	// Burstiness is how much the loss in groups of consecutive packets varies,
+	// against what independent loss would give.
+	groups             [16]group
+	observed, expected Mean
+}
+
+type group struct {
+	id         uint32
+	seen, lost uint8
+}
+
+// Share returns the share of packets lost lately.
+func (l *Loss) Share() float64 {
+	doubt := max(0, 1-l.mean.Weight/priorPackets)
+	return doubt*priorLoss + (1-doubt)*l.mean.Value
+}
+
+// Burst returns how many packets tend to share one fate, at least 1.
+func (l *Loss) Burst() float64 {
+	// The constant keeps a handful of losses from looking like a pattern.
+	burst := (l.observed.Value + 0.1) / (l.expected.Value + 0.1)
+	if burst < 1.4 || l.expected.Weight < 8 {
+		return 1
+	}
+	return min(burst, 8)
+}
+
+// Count takes the fate of the packet with that place in the order of sending.
+func (l *Loss) Count(sequence uint32, lost bool) {
+	l.mean.Count(lost, 400)
+	id := sequence / groupSize
+	g := &l.groups[id%uint32(len(l.groups))]
+	if g.id != id {
+		*g = group{id: id}
+	}
+	if g.seen++; lost {
+		g.lost++
+	}
+	if g.seen == groupSize {
+		p := l.mean.Value
+		off := float64(g.lost) - groupSize*p
+		l.observed.Add(off*off, 1, 100)
+		l.expected.Add(groupSize*p*(1-p), 1, 100)
+	}
+}

@@ -1,0 +1,31 @@
+package rate
+
+import "time"
+
+const (
+	// quantum is the least that the pacer sleeps, so that a fast session
+	// sends in batches.
+	quantum = time.Millisecond
+	// slack is how late a timer may be without costing any rate.
+	slack = 3 * time.Millisecond
+)
+
+// Pacer spreads bytes over time. The zero value is ready to send.
+type Pacer struct {
+	free time.Duration // when all that was sent will have left
+}
+
+// Ready reports whether a packet may leave now.
+func (p *Pacer) Ready(now time.Duration) bool { return p.free <= now }
+
+// Wake returns when to ask again after Ready said no.
+func (p *Pacer) Wake(now time.Duration) time.Duration { return max(p.free, now+quantum) }
+
+// Spend accounts for size bytes at a rate in bytes a second.
+func (p *Pacer) Spend(now time.Duration, size int, rate float64) {
+	p.free = max(p.free, now-slack) + transmit(float64(size), rate)
+}
+
+func transmit(bytes, rate float64) time.Duration {
+	return time.Duration(bytes / rate * float64(time.Second))
+}

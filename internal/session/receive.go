@@ -1,0 +1,157 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"larchway.example/larchway/internal/session/stream"
+	"larchway.example/larchway/internal/session/wire"
+)
+
+var errNested = errors.New("frame that a repair block may not hold")
+
+// arrival is what handling one packet's frames found.
+type arrival struct {
+	asks, cargo bool
+	refused     bool // a frame found no room, so the packet gets no receipt
+}
+
+// HandlePacket takes a packet that the join has authenticated and seen for the
+// first time. It does not keep p. An error means that the peer broke the
+// protocol, and the session should be dropped.
+func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte) error {
+	s.now = now
+	p := s.path(id)
+	if p == nil || p.closed {
+		return nil
+	}
+	p.health.Heard(len(packet))
+	p.heardAt, s.heardAt = now, now
+	p.bytesReceived += uint64(len(packet))
+	p.packetsReceived++
+
+	var a arrival
+	if err := s.handleFrames(packet, &a, false); err != nil {
+		return fmt.Errorf("session: %w", err)
+	}
+	if !a.refused {
+		p.arrived.Add(now, number)
+	}
+	if (a.asks || a.cargo) && !p.closed && p.arrived.Next() > 0 {
+		s.asked(p, a.cargo)
+	}
+	s.reviewPaths()
+	s.tidySoon()
+	return nil
+}
+
+// handleFrames handles a packet, or with inBlock the frames of a source symbol.
+func (s *Session) handleFrames(frames []byte, a *arrival, inBlock bool) error {
+	r := wire.NewReader(frames)
+	for t := r.Next(); t != wire.TypePadding; t = r.Next() {
+		var err error
+		switch t {
+		case wire.TypePing:
+			a.asks = true
+		case wire.TypeReceipt, wire.TypeRepaired, wire.TypeSource, wire.TypeRepair:
+			if inBlock {
+				return errNested
+			}
+			err = s.handleOuter(t, &r, a)
+		default:
+			a.cargo = true
+			err = s.handleCargo(t, &r)
+		}
+		if errors.Is(err, stream.ErrNoRoom) {
+			a.refused, err = true, nil
+		}
+		if err = errors.Join(r.Err(), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
+	switch t {
+	case wire.TypeReceipt:
+		if f := r.Receipt(); r.Err() == nil {
+			return s.handleReceipt(&f)
+		}
+	case wire.TypeRepaired:
+		if f := r.Repaired(); r.Err() == nil {
+			s.handleRepaired(f)
+		}
+	default:
+		if f := r.Symbol(); r.Err() == nil {
+			a.cargo = true
+			return s.handleSymbol(f, a)
+		}
+	}
+	return nil
+}
+
+func (s *Session) handleSymbol(f wire.Symbol, a *arrival) error {
+	if f.Count == 0 {
+		if err := s.handleFrames(f.Bytes, a, true); err != nil {
+			return err
+		}
+		if a.refused {
+			s.decoder.Refuse(s.now, f.Block)
+			return nil
+		}
+	}
+	var broken error
+	err := s.decoder.Add(s.now, f, func(frames []byte) bool {
+		var rebuilt arrival
+		broken = errors.Join(broken, s.handleFrames(frames, &rebuilt, true))
+		s.answer.repairedTo = s.now + 200*time.Millisecond
+		return !rebuilt.refused
+	})
+	return errors.Join(err, broken)
+}
+
+func (s *Session) handleCargo(t wire.Type, r *wire.Reader) error {
+	switch t {
+	case wire.TypeData, wire.TypeDataEnd:
+		if f := r.Data(t); r.Err() == nil {
+			return s.handleData(f)
+		}
+	case wire.TypeOpen:
+		if f := r.Open(); r.Err() == nil {
+			return s.handleOpen(f)
+		}
+	case wire.TypeWindow:
+		if f := r.Window(); r.Err() == nil {
+			return s.handleWindow(f)
+		}
+	case wire.TypeReset:
+		if f := r.Reset(); r.Err() == nil {
+			return s.handleReset(f)
+		}
+	case wire.TypeStreamLimit:
+		if limit := r.Integer(); s.config.Role == Client {
+			s.streamLimit.offered = max(s.streamLimit.offered, StreamID(limit))
+		}
+	case wire.TypeDatagram:
+		if f := r.Datagram(); r.Err() == nil {
+			return s.handlePiece(f)
+		}
+	case wire.TypeFlowClosed:
+		if flow := r.Integer(); r.Err() == nil {
+			s.handleFlowClosed(FlowID(flow))
+		}
+	case wire.TypeNote:
+		if f := r.Note(); r.Err() == nil {
+			return s.handleNote(f)
+		}
+	case wire.TypePath:
+		if f := r.Path(); r.Err() == nil {
+			s.handlePathVerdict(f)
+		}
+	default:
+		return fmt.Errorf("unknown frame type %d", t)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package session
+
+// Final is what an exit knows of a stream whose epoch is over.
+type Final struct {
+	Stream    StreamID
+	Delivered uint64 // bytes that the destination received
+	Exact     bool   // otherwise Delivered is a lower bound
+	End       bool   // it acknowledged the FIN too
+}
+
+// Detach ends the client's epoch: every path is dropped at once, and nothing
+// more is heard of it. Streams wait for Restart.
+func (s *Session) Detach(now Time) {
+	s.now = now
+	for _, p := range s.paths {
+		s.presumeAllLost(p)
+	}
+	for len(s.blocks.pending) > 0 {
+		s.giveUp(s.blocks.pending[0])
+	}
+	s.decoder.Expire(Never)
+	s.incoming.release(s)
+	s.detached, s.paths, s.route = true, nil, router{rtt: s.route.rtt}
+}
+
+// Restart makes the client ready for a fresh session at an exit, made with
+// NextStream as its FirstStream.
+//
+// Nothing is ever reopened, since a request could then arrive twice. Every
+// unfinished stream that was sent is reset, stating the larger of its confirmed
+// offset and its Final's. Unsent streams and datagram flows carry on. Notes are
+// forgotten.
+func (s *Session) Restart(now Time, reason Reason, finals []Final) {
+	s.Detach(now)
+	known := make(map[StreamID]Final, len(finals))
+	for _, f := range finals {
+		known[f.Stream] = f
+	}
+	for _, st := range s.sortedStreams() {
+		st.end(reason, known[st.id])
+	}
+	s.startEpoch()
+	if s.thrifty {
+		s.sendThrift()
+	}
+}
+
+// Fail resets every stream of the client, the unsent ones too.
+func (s *Session) Fail(now Time, reason Reason) {
+	s.Restart(now, reason, nil)
+	for s.unsent.Len() > 0 {
+		s.unsent.Pop().Reset(now, reason, 0, false)
+	}
+}
+
+// end finishes a stream of an epoch that is over.
+func (st *Stream) end(reason Reason, f Final) {
+	_, sent := st.out.Confirmed()
+	whole := (sent || f.End && st.out.Ended() && f.Delivered == st.out.Written()) && st.in.Whole()
+	if !whole || st.cut != nil {
+		c := st.beginCut(reason)
+		if c.stated {
+			f = Final{Delivered: c.err.UpDelivered, Exact: c.err.UpExact}
+		}
+		st.drop()
+		st.conclude(min(f.Delivered, st.out.Written()), f.Exact)
+	}
+	st.forget()
+}

@@ -1,0 +1,211 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/health"
+)
+
+// router is what the choice of path remembers.
+type router struct {
+	delivering bool
+	rtt        time.Duration // smoothed, of the quickest path
+	questions  int           // see health.Enough
+
+	pass    float64 // virtual time of the stride scheduler
+	current *path   // keeps bulk for run more bytes, so that packets leave in batches
+	run     int
+
+	trialDebt int // bytes of filler owed to paths on trial
+}
+
+func (r *router) enough() int {
+	if r.questions == 0 {
+		return health.Enough(0.3)
+	}
+	return r.questions
+}
+
+// share is a path's part of the traffic. It falls while the path does worse
+// than its siblings, which no session-wide controller can see.
+type share struct {
+	weight   float64 // from minWeight to 1
+	pass     float64
+	reviewAt Time
+	queue    time.Duration // the least of the last round
+	seen     time.Duration // the least of this one
+	poorAt   Time          // since when weight has been below poorWeight
+}
+
+const (
+	minWeight, poorWeight = 1.0 / 64, 1.0 / 6
+	throttledAfter        = 10 * time.Second
+)
+
+func (h *share) throttled(now Time) bool {
+	return h.weight < poorWeight && now-h.poorAt > throttledAfter
+}
+
+// reviewShare compares p with its siblings, once a round trip.
+func (s *Session) reviewShare(p *path) {
+	h := &p.share
+	if h.seen = min(h.seen, p.delay.Queue); s.now < h.reviewAt {
+		return
+	}
+	h.reviewAt = s.now + max(s.rtt(), 20*time.Millisecond)
+	h.queue, h.seen = h.seen, p.delay.Queue
+
+	worse, heaviest := false, h.weight
+	for _, o := range s.paths {
+		if o == p || o.closed || o.kind != p.kind || s.standing(o) != s.standing(p) {
+			continue
+		}
+		heaviest = max(heaviest, o.share.weight)
+		queued := min(h.queue, p.delay.Queue) > max(o.share.queue, o.delay.Queue)+s.control.Tolerance()/2
+		losing := min(p.loss.Weight, o.loss.Weight) >= pathLossMemory/2 && 1-p.loss.Value < 0.7*(1-o.loss.Value)
+		worse = worse || s.now-o.share.reviewAt < s.rtt() && (queued || losing)
+	}
+	if h.weight >= poorWeight {
+		h.poorAt = s.now
+	}
+	switch {
+	case worse:
+		h.weight = max(h.weight*0.7, minWeight)
+	case h.weight == heaviest:
+		h.weight = 1
+	default:
+		h.weight = min(h.weight*1.05, 1)
+	}
+}
+
+// A path's standing. Only the best that any path has is given data.
+const (
+	standingProven = iota
+	standingProvenOrdered
+	standingTrial
+	standingTrialOrdered
+	standingRetired
+	standingOverdue // added to the above
+	standingNone    = 2 * standingOverdue
+)
+
+func (s *Session) standing(p *path) int {
+	standing := int(p.kind)
+	switch {
+	case p.closed || !p.health.Delivering():
+		return standingNone
+	case p.retired:
+		standing = standingRetired
+	case !p.health.Proven():
+		standing += standingTrial
+	}
+	return standing
+}
+
+// overdue reports that p is late with an answer, though not yet benched.
+func (s *Session) overdue(p *path) bool {
+	return s.now >= p.health.Overdue(health.Timing{Timeout: p.timeout()})
+}
+
+// usable fills list with the paths of the best standing.
+func (s *Session) usable(list []*path) []*path {
+	best := standingNone
+	for _, p := range s.paths {
+		standing := s.standing(p)
+		if standing < standingOverdue && s.overdue(p) {
+			standing += standingOverdue
+		}
+		if standing < best {
+			best, list = standing, list[:0]
+		}
+		if standing == best && best < standingNone {
+			list = append(list, p)
+		}
+	}
+	return list
+}
+
+// pick returns the path for the next packet, or nil if none may take it now.
+// Urgent packets take turns among the quickest paths, so that one path's death
+// costs a block only a few symbols. Bulk is striped over them all.
+func (s *Session) pick(paths []*path, urgent bool) *path {
+	if len(paths) == 0 {
+		return nil
+	}
+	quickest := Never
+	for _, p := range paths {
+		if s.fits(p, urgent) {
+			quickest = min(quickest, p.expected())
+		}
+	}
+	var best *path
+	for _, p := range paths {
+		if !s.fits(p, urgent) || urgent && p.expected() > quickest+max(quickest/8, 10*time.Millisecond) {
+			continue
+		}
+		if !urgent && p == s.route.current && s.route.run > 0 {
+			return p
+		}
+		if best == nil || p.share.pass < best.share.pass {
+			best = p
+		}
+	}
+	if best != nil && !urgent {
+		s.route.current, s.route.run = best, min(s.control.Bytes(time.Millisecond/2), 48*MaxPacket)
+	}
+	return best
+}
+
+// expected is the round trip that a packet should count on.
+func (p *path) expected() time.Duration {
+	if p.share.weight < 0.25 {
+		return 2*p.delay.Smoothed + 20*time.Millisecond
+	}
+	return p.delay.Smoothed
+}
+
+// fits reports whether the windows let one more packet onto p. Urgent packets
+// may go a little over, so that bulk never shuts them out.
+func (s *Session) fits(p *path, urgent bool) bool {
+	inflight, window := p.inflight, 0
+	if p.kind == Ordered {
+		window = p.window.Bytes()
+	} else {
+		inflight, window = 0, s.control.Window()
+		for _, o := range s.paths {
+			if o.kind == Unordered {
+				inflight += o.inflight
+			}
+		}
+	}
+	if urgent {
+		window += window / 2
+	}
+	return inflight < window
+}
+
+// charge counts a packet of payload against p's turn.
+func (s *Session) charge(p *path, size int) {
+	r := &s.route
+	// A path that sat out does not get to catch up.
+	r.pass = max(p.share.pass, r.pass-float64(4*max(r.run, MaxPacket)))
+	p.share.pass = r.pass + float64(size)/p.share.weight
+	r.run -= size
+	if p.health.Proven() && !s.thrifty {
+		r.trialDebt = min(r.trialDebt+size/2, 2*MaxPacket)
+	}
+}
+
+// onTrial returns a path that needs filler to prove itself. While a proven
+// path delivers, it carries nothing else, so its freezing stalls nothing.
+func (s *Session) onTrial() *path {
+	if s.route.trialDebt < MaxPacket {
+		return nil
+	}
+	for _, p := range s.paths {
+		if !p.closed && p.health.State() == Trial && !s.overdue(p) && p.inflight < 24*MaxPacket {
+			return p
+		}
+	}
+	return nil
+}

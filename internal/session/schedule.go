@@ -1,0 +1,88 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"larchway.example/larchway/internal/session/ring"
+)
+
+// classLimits sort streams by how much they have sent in their current flight.
+// Whoever has sent least goes first, which favours short replies without
+// knowing their length. The last class is bulk.
+var classLimits = [...]float64{16 << 10, 128 << 10, 1 << 20}
+
+const (
+	bulkClass = len(classLimits)
+	// flightHalfLife is how fast a stream with nothing to send is forgiven what
+	// it sent before.
+	flightHalfLife = 150 * time.Millisecond
+	// One turn in this many goes to the heaviest class, so that it never starves.
+	heavyTurn = 16
+)
+
+// schedule decides whose bytes go next. Within a class, streams finish in the
+// order that they came, except that bulk takes turns.
+type schedule struct {
+	classes [bulkClass + 1]ring.Queue[*Stream]
+	turn    int
+}
+
+// place is a stream's standing in the schedule.
+type place struct {
+	queued bool
+	class  int     // the queue that it is in
+	flight float64 // bytes, decayed
+	sentAt Time
+}
+
+func (st *Stream) class() int {
+	for class, limit := range classLimits {
+		if st.place.flight < limit {
+			return class
+		}
+	}
+	return bulkClass
+}
+
+// add queues a stream that may have something to send.
+func (q *schedule) add(st *Stream) {
+	p := &st.place
+	if p.queued || !st.sendable() {
+		return
+	}
+	// Waiting for credit is no pause in a flight.
+	if rested := st.s.now - p.sentAt; rested > 0 && !st.pressed() {
+		p.flight *= math.Exp2(-rested.Seconds() / flightHalfLife.Seconds())
+		p.sentAt = st.s.now
+	}
+	p.queued, p.class = true, st.class()
+	q.classes[p.class].Push(st)
+}
+
+// peek returns the stream whose turn it is, or nil.
+func (q *schedule) peek() *Stream {
+	for i := range q.classes {
+		if q.turn%heavyTurn == heavyTurn-1 {
+			i = bulkClass - i
+		}
+		for c := &q.classes[i]; c.Len() > 0; c.Pop().place.queued = false {
+			if st := *c.At(0); st.sendable() {
+				return st
+			}
+		}
+	}
+	return nil
+}
+
+// served ends the turn of the stream from peek, which sent n new bytes.
+func (q *schedule) served(st *Stream, n int) {
+	p := &st.place
+	q.turn++
+	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now
+	if class := st.class(); class != p.class || class == bulkClass {
+		q.classes[p.class].Pop()
+		p.class = class
+		q.classes[class].Push(st)
+	}
+}

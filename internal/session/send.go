@@ -1,0 +1,191 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/wire"
+)
+
+// Packet describes what PollPacket wrote.
+type Packet struct {
+	Path PathID
+	// Number grows on each path and is never reused, so the join takes it as
+	// the nonce. Some numbers are skipped.
+	Number uint64
+	Len    int
+}
+
+// draft is a packet being filled.
+type draft struct {
+	bytes []byte
+	limit int
+	asks  bool
+	block *block
+	first cargo
+	more  []cargo
+}
+
+func (d *draft) room() int { return d.limit - len(d.bytes) }
+
+func (d *draft) carry(c cargo) {
+	if d.first == (cargo{}) {
+		d.first = c
+	} else {
+		d.more = append(d.more, c)
+	}
+	d.asks = true
+}
+
+// pad ends the packet with n bytes that mean nothing.
+func (d *draft) pad(n int) { d.bytes = append(d.bytes, make([]byte, min(n, d.room()))...) }
+
+func (d *draft) ping() {
+	d.bytes = wire.Append(d.bytes, wire.TypePing)
+	d.asks = true
+}
+
+// PollPacket writes the next packet to send to buf, which holds at least
+// MaxPacket bytes. It reports false if there is nothing to send yet.
+func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
+	s.now, s.wakeAt = now, Never
+	if s.config.Role == Client {
+		s.keepAlive()
+	}
+	var list [maxPaths]*path
+	usable := s.usable(list[:0])
+	d := draft{bytes: buf[:0], limit: MaxPacket}
+
+	p, probe := s.answerPath(usable)
+	if p != nil {
+		s.draftAnswer(&d, p, probe)
+	} else if p = s.draftPayload(&d, usable); p == nil {
+		return Packet{}, false
+	}
+	p.owedAt = Never
+	return Packet{Path: p.id, Number: s.record(p, &d), Len: len(d.bytes)}, true
+}
+
+// draftAnswer makes a packet of receipts, probes and lazy signals. These are
+// small and few, and no window or pacer holds them back.
+func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
+	if probe || !p.health.Delivering() {
+		d.ping()
+		s.probed(p)
+	}
+	s.addReceipts(d, p)
+	if g := &s.signals; p.health.Delivering() && s.now >= g.lazyAt-s.lazyDelay()/2 {
+		if s.addSignals(d, &g.lazy); !pending(&g.lazy) {
+			g.lazyAt = Never
+		}
+	}
+	if probe || len(d.bytes) == 0 {
+		d.pad(1 + s.random.IntN(16))
+	}
+}
+
+// work is a kind of payload, most urgent first.
+type work uint8
+
+const (
+	workDatagram work = iota
+	workRepair
+	workSignal
+	workFiller
+	workStream
+	workNone
+)
+
+// draftPayload fills the draft with the most urgent payload, and returns the
+// path for it, or nil.
+func (s *Session) draftPayload(d *draft, usable []*path) *path {
+	if len(usable) == 0 {
+		return nil
+	}
+	next := s.turns.peek()
+	s.closeBlocks(usable, next)
+	kind := s.nextWork(usable, next)
+	if kind == workNone {
+		return nil
+	}
+	protect := kind == workDatagram || kind == workSignal || kind == workStream && next.wantsRepair()
+	p := s.onTrial()
+	if kind != workFiller {
+		p = s.pick(usable, kind < workFiller || protect && next.class() == 0 || protect && s.protecting(usable))
+	}
+	if p == nil || !s.paced(p) {
+		return nil
+	}
+
+	switch {
+	case kind == workFiller:
+		s.route.trialDebt -= MaxPacket
+		d.ping()
+		d.pad(d.room() - s.random.IntN(64))
+		return p
+	case kind == workRepair:
+		s.addRepair(d)
+	case protect && s.protecting(usable):
+		s.addSource(d, kind, next)
+	default:
+		s.addFrames(d, kind, false)
+	}
+	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0) && d.room() >= 64 {
+		s.addReceipts(d, p)
+	}
+	s.charge(p, len(d.bytes))
+	if s.config.RateLimit > 0 {
+		s.output.Spend(s.now, len(d.bytes), float64(s.config.RateLimit))
+	}
+	return p
+}
+
+func (s *Session) nextWork(usable []*path, next *Stream) work {
+	s.dropStaleDatagrams()
+	datagrams := s.datagrams.queue.Len() > 0
+	switch {
+	case datagrams && (next == nil || s.datagrams.share.Ready(s.now+50*time.Millisecond)):
+		return workDatagram
+	case s.repairDue() != nil:
+		return workRepair
+	case pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0]):
+		return workSignal
+	case (next == nil || next.class() > 0) && s.onTrial() != nil:
+		return workFiller
+	case next != nil:
+		return workStream
+	}
+	return workNone
+}
+
+// paced reports whether the pacers let a packet onto p now.
+func (s *Session) paced(p *path) bool {
+	if !s.output.Ready(s.now) {
+		return s.due(s.output.Wake(s.now))
+	}
+	if p.kind == Ordered {
+		return true
+	}
+	ok, wake := s.control.Ready(s.now)
+	return ok || s.due(wake)
+}
+
+// addFrames fills the draft with datagrams, or with signals and stream bytes.
+// In a protected packet it takes only streams that want repair.
+func (s *Session) addFrames(d *draft, kind work, protected bool) {
+	if kind == workDatagram {
+		s.addPieces(d)
+		return
+	}
+	if kind == workSignal {
+		if s.canOpen() {
+			s.openNext()
+		}
+		s.addSignals(d, &s.signals.urgent)
+	}
+	for st := s.turns.peek(); st != nil && d.room() >= 48; st = s.turns.peek() {
+		if d.asks && protected != st.wantsRepair() && (protected || kind == workStream) {
+			return
+		}
+		s.turns.served(st, st.addData(d))
+	}
+}

@@ -1,0 +1,247 @@
+// Package session is the core of the tunnel: one end of a session that holds
+// streams and datagram flows, and outlives the paths that carry it.
+//
+// Both ends run this state machine. It has no I/O, goroutines or clock, and is
+// not safe for concurrent use. After any input a driver does this:
+//
+//	for p, ok := s.PollPacket(now, buf); ok; p, ok = s.PollPacket(now, buf) {
+//		// seal buf[:p.Len] under p.Number with the join of p.Path, and send it
+//	}
+//	for e, ok := s.PollEvent(); ok; e, ok = s.PollEvent() {
+//		// if this calls the session, poll for packets again
+//	}
+//	// at s.NextTimeout(), call s.HandleTimeout and start over
+//
+// Packets are numbered by path, and measure loss and delay. Stream bytes are
+// numbered by offset, which gives order and makes late copies harmless. Three
+// signals come back, each valid on any path: a receipt says that a packet
+// arrived, a confirm that bytes are safe and may be freed, and credit that more
+// may be sent.
+//
+// To follow a byte, read stream.go (written), schedule.go (whose turn), send.go
+// (into a packet), protect.go (repair), route.go (onto a path), receive.go (out
+// again) and ledger.go (receipted or lost).
+package session
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"larchway.example/larchway/internal/session/budget"
+	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/repair"
+	"larchway.example/larchway/internal/session/ring"
+	"larchway.example/larchway/internal/session/span"
+	"larchway.example/larchway/internal/session/stream"
+)
+
+// Time is a monotonic instant, counted from any fixed origin.
+type Time = time.Duration
+
+// Never is the time of a timer that is not set.
+const Never Time = math.MaxInt64
+
+// Protocol limits.
+const (
+	// MaxPacket is what is left of a 1280-byte IPv6 packet inside a carrier and a join.
+	MaxPacket = 1183
+	// MaxDatagram is the largest datagram.
+	MaxDatagram = 65535
+	// MaxNote is the largest note.
+	MaxNote = 1000
+	// MaxDestination is the longest destination of a stream.
+	MaxDestination = 300
+	// StreamFloor is what a stream may hold in each direction without borrowing.
+	StreamFloor = stream.Floor
+	// MaxStreams is how many streams may be open at once. More wait at the client.
+	MaxStreams = 512
+	// ResumeWindow is how long a session with no carrier can always be resumed.
+	ResumeWindow = 300 * time.Second
+)
+
+// Role says which end a session is.
+type Role uint8
+
+// The two ends. Only the client opens streams.
+const (
+	Client Role = iota
+	Exit
+)
+
+// Config sets up one end of a session.
+type Config struct {
+	Role Role
+	Pool *budget.Pool
+	Seed uint64 // for jitter, padding and skipped packet numbers
+	// FirstStream is, at the exit, the client's NextStream when it joined.
+	FirstStream StreamID
+	// RateLimit bounds what this end sends, and ReadLimit what it takes from
+	// the peer, in bytes a second. Zero is no limit.
+	RateLimit, ReadLimit int64
+}
+
+// Session is one end of a session.
+type Session struct {
+	config Config
+	loan   *budget.Loan
+	random *rand.Rand
+	now    Time // of the latest call
+	events ring.Queue[Event]
+	stats  Stats
+
+	epoch
+	nextStream StreamID // client: the next id to give
+	unsent     ring.Queue[*Stream]
+	datagrams  datagramSender
+
+	control        rate.Controller
+	measured       bool // control has started from a real round trip
+	output, intake rate.Pacer
+	thrifty        bool
+
+	activeAt    Time // of the last stream byte or datagram
+	heardAt     Time
+	keepAliveAt Time // client: the next round of probes, when idle
+	roundAt     Time // and the last
+	tidyAt      Time
+	wakeAt      Time // when PollPacket, having said no, may say yes
+}
+
+// epoch is the state that both ends share a view of. The client starts a new
+// one when it turns to an exit that has none.
+type epoch struct {
+	detached bool
+	paths    []*path
+	route    router
+	answer   answers
+
+	streams     map[StreamID]*Stream
+	closed      span.Set // exit: ids that a late frame must not open again
+	streamLimit streamLimit
+	turns       schedule
+	waitingRead []*Stream // held back by ReadLimit
+
+	signals  signals
+	notes    []*note
+	blocks   protector
+	decoder  repair.Decoder
+	incoming datagramReceiver
+}
+
+// New returns a session with no paths.
+func New(now Time, c Config) *Session {
+	s := &Session{
+		config:     c,
+		loan:       c.Pool.Open(),
+		random:     rand.New(rand.NewPCG(c.Seed, uint64(c.Role))),
+		now:        now,
+		nextStream: max(c.FirstStream, 1),
+		control:    rate.NewController(defaultRTT),
+		activeAt:   now,
+		heardAt:    now,
+		tidyAt:     Never,
+		wakeAt:     Never,
+	}
+	s.startEpoch()
+	return s
+}
+
+func (s *Session) startEpoch() {
+	s.epoch = epoch{
+		answer:      answers{due: Never, repeatAt: Never},
+		streams:     map[StreamID]*Stream{},
+		streamLimit: newStreamLimit(s.nextStream),
+		signals:     signals{lazyAt: Never},
+		decoder:     repair.NewDecoder(s.loan),
+	}
+	s.closed.Add(0, uint64(s.nextStream))
+}
+
+// Close returns the session's memory to its pool. Streams can still hand over
+// the bytes that they hold.
+func (s *Session) Close() {
+	s.Detach(s.now)
+	s.loan.Close()
+}
+
+// Borrow charges n bytes that the driver holds for this session, such as a
+// socket's buffer, if they leave most of the session's share to its streams.
+func (s *Session) Borrow(n int) bool {
+	return s.Delivering() && 2*n <= s.loan.Headroom() && s.loan.Take(n)
+}
+
+// Repay undoes Borrow.
+func (s *Session) Repay(n int) { s.loan.Charge(-n) }
+
+// Stats is a snapshot of a session's figures.
+type Stats struct {
+	SendRate        float64 // bytes a second that the controller allows
+	RTT             time.Duration
+	Loss            float64 // share of the packets sent
+	PayloadSent     uint64  // each byte counted once
+	PayloadReceived uint64
+	Streams         int
+	Borrowed        int
+}
+
+// Stats returns the session's figures.
+func (s *Session) Stats() Stats {
+	st := s.stats
+	st.SendRate, st.RTT, st.Loss = s.control.Rate(), s.rtt(), s.control.Loss.Share()
+	st.Streams, st.Borrowed = len(s.streams), s.loan.Held()
+	return st
+}
+
+// NextTimeout returns when HandleTimeout is next due. It is valid once
+// PollPacket has said no.
+func (s *Session) NextTimeout() Time {
+	t := min(s.wakeAt, s.tidyAt, s.decoder.Expiry())
+	if len(s.waitingRead) > 0 {
+		t = min(t, s.intake.Wake(s.now))
+	}
+	for _, p := range s.paths {
+		if !p.closed {
+			t = min(t, p.lossAt(), p.health.Deadline(s.timing(p)))
+		}
+	}
+	return t
+}
+
+// HandleTimeout does what has fallen due. Calling it early is harmless.
+func (s *Session) HandleTimeout(now Time) {
+	s.now = now
+	for _, p := range s.paths {
+		if !p.closed {
+			s.settle(p)
+			p.health.Tick(now, s.timing(p))
+		}
+	}
+	s.reviewPaths()
+	s.decoder.Expire(now)
+	s.resumeReaders()
+	if now >= s.tidyAt {
+		s.tidy()
+	}
+}
+
+// tidyAfter is how long after a packet the session looks for memory to give back.
+const tidyAfter = 3 * time.Second
+
+func (s *Session) tidySoon() { s.tidyAt = min(s.tidyAt, s.now+tidyAfter) }
+
+func (s *Session) tidy() {
+	s.tidyAt = Never
+	s.incoming.expire(s)
+	s.dropStaleDatagrams()
+	s.forgetClosedPaths()
+	for _, p := range s.paths {
+		p.sent.Shrink()
+	}
+	s.events.Shrink()
+	s.unsent.Shrink()
+	s.datagrams.queue.Shrink()
+	if len(s.incoming.partial) > 0 || s.datagrams.queue.Len() > 0 {
+		s.tidySoon()
+	}
+}

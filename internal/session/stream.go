@@ -1,0 +1,308 @@
+package session
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"larchway.example/larchway/internal/session/stream"
+	"larchway.example/larchway/internal/session/wire"
+)
+
+// StreamID names a stream. Ids start at 1 and are never reused.
+type StreamID uint64
+
+// ErrWriteClosed reports a Write after CloseWrite.
+var ErrWriteClosed = errors.New("write on a closed stream")
+
+// Stream is one TCP-like stream. It shares its session's rules on concurrency.
+type Stream struct {
+	// User is the driver's to use.
+	User any
+
+	s           *Session
+	id          StreamID // 0 until the open is sent
+	destination []byte
+	opened      bool // exit: the open has arrived
+	released    bool // exit: it no longer counts against MaxStreams
+	forgotten   bool
+	cut         *cut // set once either end has reset it
+
+	out       stream.Sender
+	place     place
+	granted   int  // room that was promised, and is honoured whatever the budget does
+	wantsRoom bool // the writer is waiting
+	pressedAt Time // when it last was
+
+	in        stream.Receiver
+	wantsData bool // the reader is waiting
+	unread    bool // client: closed, so nobody will read
+	window    window
+
+	openSignal signal
+}
+
+func (s *Session) newStream() *Stream {
+	st := &Stream{
+		s:         s,
+		out:       stream.NewSender(s.loan, initialCredit),
+		in:        stream.NewReceiver(s.loan, initialCredit),
+		wantsData: true,
+		pressedAt: -Never / 2,
+	}
+	st.openSignal = signal{kind: openSignal, stream: st}
+	st.window = window{signal: signal{kind: windowSignal, stream: st}, size: initialWindow, offered: initialCredit}
+	return st
+}
+
+// ID returns the stream's id, which is 0 until its open has been sent.
+func (st *Stream) ID() StreamID { return st.id }
+
+// Destination returns what the client gave to Open.
+func (st *Stream) Destination() []byte { return st.destination }
+
+// Confirmed returns how many of the bytes written the peer has confirmed, and
+// whether it has confirmed their end.
+func (st *Stream) Confirmed() (offset uint64, end bool) { return st.out.Confirmed() }
+
+// Room returns how much the next Write is sure to take. While it is 0, the
+// driver must not read the stream's source.
+func (st *Stream) Room() int {
+	if st.cut != nil || st.out.Ended() {
+		st.wantsRoom = st.Err() == nil
+		return 0
+	}
+	room := st.room()
+	if room == 0 {
+		st.press()
+	}
+	st.granted = max(st.granted, min(room, maxGrant))
+	return st.granted
+}
+
+// maxGrant bounds what one stream can hold beyond its session's share.
+const maxGrant = 256 << 10
+
+func (st *Stream) room() int {
+	s := st.s
+	if !s.Delivering() {
+		return st.out.Room(StreamFloor, StreamFloor)
+	}
+	// Reading ahead by two round trips shows where a transfer's tail begins.
+	// Under loss a byte stays unconfirmed for several.
+	round := s.roundBytes()
+	return st.out.Room(max(2*round, 64<<10), max(16*round, 512<<10))
+}
+
+// roundBytes returns about how much the session sends in a round trip.
+func (s *Session) roundBytes() int {
+	n := s.control.Bytes(max(s.rtt(), 2*time.Millisecond))
+	for _, p := range s.paths {
+		if p.kind == Ordered {
+			n = max(n, p.window.Bytes())
+		}
+	}
+	return n
+}
+
+func (st *Stream) press() { st.wantsRoom, st.pressedAt = true, st.s.now }
+
+// pressed reports whether the writer has more than the stream will take.
+func (st *Stream) pressed() bool {
+	return !st.out.Ended() && (st.wantsRoom || st.s.now-st.pressedAt < st.s.rtt()/2)
+}
+
+// Write takes as much of p as there is room for. It never blocks.
+func (st *Stream) Write(now Time, p []byte) (int, error) {
+	st.s.now = now
+	switch {
+	case st.Err() != nil:
+		return 0, st.Err()
+	case st.out.Ended():
+		return 0, ErrWriteClosed
+	case st.cut != nil:
+		// The error comes once the bytes before the reset have.
+		st.wantsRoom = true
+		return 0, nil
+	}
+	n := min(len(p), max(st.granted, st.room()))
+	st.granted = 0
+	if n < len(p) {
+		st.press()
+	}
+	if n > 0 {
+		st.out.Write(p[:n])
+		st.s.activeAt = now
+		st.s.turns.add(st)
+	}
+	return n, nil
+}
+
+// CloseWrite ends the stream's outgoing half, after the bytes written.
+func (st *Stream) CloseWrite(now Time) {
+	if st.s.now = now; st.cut != nil || st.out.Ended() {
+		return
+	}
+	st.out.End()
+	st.s.activeAt = now
+	st.s.turns.add(st)
+}
+
+// Readable returns the number of bytes that are ready to be read.
+func (st *Stream) Readable() int { return st.in.Readable() }
+
+// Read moves bytes to p, which gives the peer credit. It returns 0 and no error
+// if there is nothing yet. After the last byte it returns io.EOF if the stream
+// is whole, and a *ResetError if it was cut.
+func (st *Stream) Read(now Time, p []byte) (int, error) {
+	s := st.s
+	s.now = now
+	if st.in.Readable() == 0 {
+		switch {
+		case st.Err() != nil:
+			return 0, st.Err()
+		case st.cut == nil && st.in.Whole():
+			s.streamLimit.review(st)
+			return 0, io.EOF
+		}
+		st.wantsData = true
+		return 0, nil
+	}
+	if !s.intake.Ready(now) {
+		if !st.wantsData {
+			st.wantsData = true
+			s.waitingRead = append(s.waitingRead, st)
+		}
+		return 0, nil
+	}
+	if limit := s.config.ReadLimit; limit > 0 {
+		p = p[:min(int64(len(p)), limit/20+1)]
+	}
+	n := st.in.Read(p)
+	s.consumed(n)
+	st.reviewCredit()
+	st.wantsData = st.in.Readable() == 0
+	return n, nil
+}
+
+func (s *Session) consumed(n int) {
+	if s.config.ReadLimit > 0 {
+		s.intake.Spend(s.now, n, float64(s.config.ReadLimit))
+	}
+}
+
+func (s *Session) resumeReaders() {
+	if s.intake.Ready(s.now) {
+		for _, st := range s.waitingRead {
+			st.wakeReader()
+		}
+		s.waitingRead = nil
+	}
+}
+
+// Close is the client's close of a socket: what was written is delivered and
+// ended, but if bytes are unread, or more arrive, the stream is reset.
+func (st *Stream) Close(now Time) {
+	st.s.now, st.unread = now, true
+	if st.in.Readable() > 0 {
+		st.Reset(now, ReasonAborted, 0, false)
+	}
+	st.CloseWrite(now)
+}
+
+func (st *Stream) wakeReader() {
+	if st.wantsData {
+		st.wantsData = false
+		st.s.events.Push(Event{Kind: StreamReadable, Stream: st})
+	}
+}
+
+func (st *Stream) wakeWriter() {
+	// Waking for a sliver of room would cost a system call for each packet.
+	if st.wantsRoom && (st.Err() != nil || st.cut == nil && st.room() >= st.worthWaking()) {
+		st.wantsRoom, st.pressedAt = false, st.s.now
+		st.s.events.Push(Event{Kind: StreamWritable, Stream: st})
+	}
+}
+
+func (st *Stream) worthWaking() int {
+	return min(max(st.out.Backlog()/3, 1), maxGrant)
+}
+
+func (s *Session) wakeWriters() {
+	for _, st := range s.sortedStreams() {
+		st.wakeWriter()
+	}
+}
+
+func (st *Stream) sendable() bool {
+	if st.id == 0 || st.forgotten || st.cut != nil && st.cut.dropped {
+		return false
+	}
+	next, _ := st.out.Next()
+	return next.Start < next.End
+}
+
+// addData adds the stream's next frame to the draft, and returns how many of
+// its bytes are new.
+func (st *Stream) addData(d *draft) int {
+	next, again := st.out.Next()
+	n := min(int(min(next.End, st.out.Written())-next.Start), d.room()-wire.DataHeaderSize(uint64(st.id), next.Start))
+	end := next.Start + uint64(n)
+	last := end == st.out.Written() && next.End > end
+	if last {
+		end++
+	}
+	d.bytes = wire.AppendDataHeader(d.bytes, uint64(st.id), next.Start, n, last)
+	at := len(d.bytes)
+	d.bytes = d.bytes[:at+n]
+	st.out.Take(next.Start, end, d.bytes[at:])
+	d.carry(cargo{stream: st, start: next.Start, end: end})
+
+	st.s.activeAt = st.s.now
+	if again {
+		return 0
+	}
+	st.s.stats.PayloadSent += uint64(n)
+	st.wakeWriter()
+	return n
+}
+
+func (st *Stream) receipted(start, end uint64) {
+	if !st.forgotten {
+		st.out.Receipted(start, end)
+	}
+}
+
+func (st *Stream) lost(start, end uint64) {
+	if !st.forgotten {
+		st.out.Lost(start, end)
+		st.s.turns.add(st)
+	}
+}
+
+func (s *Session) handleData(f wire.Data) error {
+	st, err := s.streamFor(f.Stream)
+	if st == nil || st.cut != nil && st.cut.deaf {
+		return err
+	}
+	s.activeAt = s.now
+	before := st.in.Contiguous()
+	if err := st.in.Store(f.Offset, f.Bytes, f.End); err != nil {
+		s.raiseLazily(&st.window.signal) // the credit has lapsed
+		return err
+	}
+	s.stats.PayloadReceived += st.in.Contiguous() - before
+	st.tuneWindow(len(f.Bytes))
+	if s.config.Role == Client {
+		st.confirm(st.in.Contiguous(), st.in.Whole())
+	}
+	switch {
+	case st.unread && st.in.Readable() > 0:
+		st.Reset(s.now, ReasonAborted, 0, false)
+	case (st.in.Readable() > 0 || st.in.Whole()) && (st.opened || s.config.Role == Client):
+		st.wakeReader()
+	}
+	st.review()
+	return nil
+}

@@ -1,0 +1,126 @@
+package stream
+
+import (
+	"errors"
+
+	"larchway.example/larchway/internal/session/budget"
+	"larchway.example/larchway/internal/session/span"
+)
+
+// ErrConfirmedUnsent reports a peer that confirmed what it cannot have.
+var ErrConfirmedUnsent = errors.New("confirm of bytes never sent")
+
+// Sender is the writing half. Make one with NewSender.
+type Sender struct {
+	pages pages
+	// confirmed <= sent <= limit(). Bytes from confirmed to written are kept.
+	confirmed, sent, written uint64
+	ended                    bool
+	credit                   uint64
+
+	receipted span.Set // reached the peer; never sent again, though not yet freed
+	lost      span.Set // to send again; disjoint from receipted
+}
+
+// NewSender returns a sender that may send credit bytes before it hears more.
+func NewSender(loan *budget.Loan, credit uint64) Sender {
+	return Sender{pages: pages{loan: loan}, credit: credit}
+}
+
+// Written returns the number of bytes written.
+func (s *Sender) Written() uint64 { return s.written }
+
+// Ended reports whether End was called.
+func (s *Sender) Ended() bool { return s.ended }
+
+// Confirmed returns the bytes that the peer confirmed, and whether it
+// confirmed the end.
+func (s *Sender) Confirmed() (uint64, bool) {
+	return min(s.confirmed, s.written), s.confirmed > s.written
+}
+
+// Backlog returns the bytes that may be sent and never were.
+func (s *Sender) Backlog() int {
+	return int(max(s.sent, min(s.written, s.credit)) - s.sent)
+}
+
+// Room returns how much more may be written, given how much may wait unsent
+// and how much may be held in all. The floor is there whatever the limits.
+func (s *Sender) Room(maxUnsent, maxHeld int) int {
+	if s.ended {
+		return 0
+	}
+	held := int(s.written - s.confirmed)
+	room := min(s.pages.allowance(s.confirmed), max(maxHeld, Floor)) - held
+	room = min(room, maxUnsent-int(s.written-s.sent))
+	return int(max(0, min(int64(room), int64(s.credit+Floor)-int64(s.written))))
+}
+
+// Write stores all of p. The caller has checked Room.
+func (s *Sender) Write(p []byte) {
+	s.pages.store(s.written, p)
+	s.written += uint64(len(p))
+}
+
+// End marks the end of the stream.
+func (s *Sender) End() { s.ended = true }
+
+// Next returns the range to send next, lost ranges first, and whether it was
+// sent before. The range is empty if nothing may be sent.
+func (s *Sender) Next() (next span.Span, again bool) {
+	limit := s.limit()
+	if s.credit < s.written {
+		limit = s.credit
+	}
+	if next = s.lost.First(); s.lost.Len() > 0 {
+		return span.Span{Start: next.Start, End: max(next.Start, min(next.End, limit))}, true
+	}
+	return span.Span{Start: s.sent, End: max(s.sent, limit)}, false
+}
+
+// Take fills b from offset, where a range from Next starts, and counts the
+// offsets up to end as sent.
+func (s *Sender) Take(offset, end uint64, b []byte) {
+	s.pages.load(offset, b)
+	s.lost.Remove(offset, end)
+	s.sent = max(s.sent, end)
+}
+
+// Receipted notes that a range reached the peer.
+func (s *Sender) Receipted(start, end uint64) {
+	s.receipted.Add(start, end)
+	s.lost.Remove(start, end)
+}
+
+// Lost notes that a range did not, unless another copy did.
+func (s *Sender) Lost(start, end uint64) { s.lost.AddExcept(start, end, &s.receipted) }
+
+// Confirm frees what lies below offset.
+func (s *Sender) Confirm(offset uint64) error {
+	if offset > s.sent {
+		return ErrConfirmedUnsent
+	}
+	if offset > s.confirmed {
+		s.confirmed = offset
+		s.Receipted(0, offset)
+		s.pages.release(offset, s.written)
+	}
+	return nil
+}
+
+// SetCredit allows bytes below offset to be sent. Credit may shrink.
+func (s *Sender) SetCredit(offset uint64) { s.credit = offset }
+
+// Discard frees everything. Only Written, Ended, Confirmed and Confirm may be
+// called afterwards.
+func (s *Sender) Discard() {
+	s.pages.release(s.written, s.written)
+	s.receipted, s.lost = span.Set{}, span.Set{}
+}
+
+func (s *Sender) limit() uint64 {
+	if s.ended {
+		return s.written + 1
+	}
+	return s.written
+}

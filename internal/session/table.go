@@ -1,0 +1,181 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"larchway.example/larchway/internal/session/wire"
+)
+
+var (
+	errStreamID = errors.New("frame for a stream beyond the limit")
+	errBadOpen  = errors.New("open from the exit, or with too long a destination")
+)
+
+// maxLingering is how many finished streams may wait for a confirm without
+// counting against MaxStreams. They pile up only while there is no standby.
+const maxLingering = 4096
+
+// streamLimit is the credit on the number of streams.
+type streamLimit struct {
+	offered StreamID // the client may open ids below it
+	// The rest is the exit's.
+	limit     StreamID
+	highest   StreamID
+	lingering int
+	signal    *signal
+}
+
+func newStreamLimit(first StreamID) streamLimit {
+	return streamLimit{offered: first + MaxStreams, limit: first + MaxStreams, signal: &signal{kind: limitSignal}}
+}
+
+func (l *streamLimit) offer() StreamID {
+	l.offered = l.limit
+	return l.limit
+}
+
+// review releases the place of a stream that only waits for the exit's confirm.
+func (l *streamLimit) review(st *Stream) {
+	_, sent := st.out.Confirmed()
+	if st.s.config.Role == Exit && sent && st.in.Whole() && st.in.Readable() == 0 && !st.released && l.lingering < maxLingering {
+		l.lingering++
+		l.release(st)
+	}
+}
+
+func (l *streamLimit) release(st *Stream) {
+	st.released = true
+	l.limit++
+	l.tell(st.s)
+}
+
+func (l *streamLimit) tell(s *Session) {
+	if l.limit > l.offered && l.offered < l.highest+MaxStreams*3/4 {
+		s.raiseLazily(l.signal)
+	}
+}
+
+// Open starts a stream to a destination of at most MaxDestination bytes, which
+// only the drivers interpret. Bytes written before the next PollPacket travel
+// with the open. While no path delivers it waits unsent, and so survives Restart.
+func (s *Session) Open(now Time, destination []byte) *Stream {
+	if len(destination) > MaxDestination {
+		panic("session: destination too long")
+	}
+	s.now, s.activeAt = now, now
+	st := s.newStream()
+	st.destination = bytes.Clone(destination)
+	s.unsent.Push(st)
+	return st
+}
+
+// NextStream returns the id that the next stream to be sent will get.
+func (s *Session) NextStream() StreamID { return s.nextStream }
+
+func (s *Session) canOpen() bool {
+	for s.unsent.Len() > 0 && (*s.unsent.At(0)).forgotten {
+		s.unsent.Pop()
+	}
+	return s.unsent.Len() > 0 && s.nextStream < s.streamLimit.offered
+}
+
+func (s *Session) openNext() {
+	st := s.unsent.Pop()
+	st.id = s.nextStream
+	s.nextStream++
+	s.streams[st.id] = st
+	s.activeAt = s.now
+	s.raise(&st.openSignal)
+	s.turns.add(st)
+	st.wakeWriter()
+}
+
+func (st *Stream) openFrame() wire.Open {
+	return wire.Open{Stream: uint64(st.id), Credit: st.offer(), Destination: st.destination}
+}
+
+// streamFor returns the stream that a frame is for, or nil if it is closed. At
+// the exit any frame creates its stream, since the open may come later.
+func (s *Session) streamFor(number uint64) (*Stream, error) {
+	id := StreamID(number)
+	if st := s.streams[id]; st != nil {
+		return st, nil
+	}
+	switch client := s.config.Role == Client; {
+	case client && id < s.nextStream, !client && s.closed.Contains(number):
+		return nil, nil
+	case client || id >= s.streamLimit.offered:
+		return nil, errStreamID
+	}
+	st := s.newStream()
+	st.id = id
+	s.streams[id] = st
+	s.streamLimit.highest = max(s.streamLimit.highest, id)
+	s.streamLimit.tell(s)
+	return st, nil
+}
+
+func (s *Session) handleOpen(f wire.Open) error {
+	if s.config.Role == Client || len(f.Destination) > MaxDestination {
+		return errBadOpen
+	}
+	st, err := s.streamFor(f.Stream)
+	if st == nil || st.opened || st.cut != nil {
+		return err
+	}
+	s.activeAt = s.now
+	st.opened, st.destination = true, bytes.Clone(f.Destination)
+	if st.window.heard == 0 {
+		st.out.SetCredit(f.Credit)
+	}
+	s.events.Push(Event{Kind: StreamOpened, Stream: st})
+	if st.in.Readable() > 0 || st.in.Whole() {
+		st.wakeReader()
+	}
+	return nil
+}
+
+// review forgets a stream once neither end can need anything more of it.
+func (st *Stream) review() {
+	if st.forgotten {
+		return
+	}
+	if st.cut != nil {
+		st.reviewCut()
+		return
+	}
+	_, sent := st.out.Confirmed()
+	if sent && st.in.Whole() && st.window.confirmed > st.in.Contiguous() && st.window.signal.settled() {
+		st.forget()
+	}
+}
+
+func (st *Stream) forget() {
+	s := st.s
+	st.forgotten = true
+	st.out.Discard()
+	st.openSignal.delivered = st.openSignal.version
+	st.window.signal.delivered = st.window.signal.version
+	delete(s.streams, st.id)
+	if s.config.Role == Exit {
+		st.in.Discard()
+		s.closed.Add(uint64(st.id), uint64(st.id)+1)
+		if st.released {
+			s.streamLimit.lingering--
+		} else {
+			s.streamLimit.release(st)
+		}
+	}
+	if st.opened || s.config.Role == Client {
+		s.events.Push(Event{Kind: StreamDone, Stream: st})
+	}
+}
+
+// sortedStreams keeps the order of events independent of the map's.
+func (s *Session) sortedStreams() []*Stream {
+	return slices.SortedFunc(maps.Values(s.streams), func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
+}

@@ -1,0 +1,116 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/wire"
+)
+
+const (
+	// initialCredit is what either end may send on a stream before it hears.
+	initialCredit = 128 << 10
+	initialWindow = 512 << 10
+	maxWindow     = 64 << 20
+	// windowRounds is how many round trips of data a window covers. At 30% loss
+	// the unluckiest packet of a round needs about six tries, and all that
+	// follows it waits in the window meanwhile.
+	windowRounds = 12
+)
+
+// window is what a stream tells its peer: the confirm and the credit.
+type window struct {
+	signal    signal
+	size      int    // how far credit runs ahead of the reader, if the budget allows
+	confirmed uint64 // the end counts as one byte
+
+	offered, told uint64 // the credit and the confirm last sent
+	heard         uint64 // the version of the peer's last
+
+	roundEnd Time
+	arrived  int // bytes in this round
+}
+
+// tuneWindow grows the window with the rate at which bytes arrive, as long as
+// the reader keeps up.
+func (st *Stream) tuneWindow(n int) {
+	w := &st.window
+	if st.s.now >= w.roundEnd {
+		w.roundEnd, w.arrived = st.s.now+max(st.s.rtt(), 2*time.Millisecond), 0
+	}
+	if w.arrived += n; st.in.Readable() < w.size/2 {
+		w.size = min(max(w.size, windowRounds*w.arrived), maxWindow)
+	}
+}
+
+// reviewCredit tells the peer of new credit once it is worth a frame.
+func (st *Stream) reviewCredit() {
+	if st.forgotten || st.cut != nil || st.in.Whole() {
+		return
+	}
+	w := &st.window
+	credit := st.in.Credit(w.size)
+	if span := credit - st.in.Consumed(); credit > w.offered+span/8 && !w.signal.queued {
+		st.raiseWindow(credit > w.offered+span/2)
+	}
+}
+
+func (st *Stream) raiseWindow(pressing bool) {
+	s := st.s
+	s.raiseLazily(&st.window.signal)
+	if pressing {
+		s.signals.lazyAt = min(s.signals.lazyAt, s.now+s.lazyDelay()/4)
+	}
+}
+
+// Confirm tells the client that the destination's TCP has acknowledged, and the
+// standby holds, offset bytes, and with end their FIN too. Only the exit calls
+// it: the client confirms bytes as they arrive in order.
+func (st *Stream) Confirm(now Time, offset uint64, end bool) {
+	if st.s.now = now; offset > st.in.Consumed() {
+		panic("session: confirm of bytes that were never read")
+	}
+	if !st.forgotten && st.cut == nil {
+		st.confirm(offset, end && st.in.Whole() && offset == st.in.Contiguous())
+	}
+}
+
+func (st *Stream) confirm(offset uint64, end bool) {
+	if end {
+		offset++
+	}
+	if w := &st.window; offset > w.confirmed {
+		w.confirmed = offset
+		st.raiseWindow(offset-w.told > uint64(w.size/8))
+	}
+}
+
+func (st *Stream) offer() uint64 {
+	st.window.offered = st.in.Credit(st.window.size)
+	st.in.Offer(st.window.offered)
+	return st.window.offered
+}
+
+func (st *Stream) windowFrame() wire.Window {
+	w := &st.window
+	// A resend may state another credit, so each frame is a version of its own.
+	w.signal.version++
+	w.told = w.confirmed
+	return wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: st.offer()}
+}
+
+func (s *Session) handleWindow(f wire.Window) error {
+	st, err := s.streamFor(f.Stream)
+	if st == nil || f.Version <= st.window.heard || st.cut != nil && st.cut.final {
+		return err
+	}
+	st.window.heard = f.Version
+	if err := st.out.Confirm(f.Confirmed); err != nil {
+		return err
+	}
+	st.out.SetCredit(f.Credit)
+	s.turns.add(st)
+	st.wakeWriter()
+	s.streamLimit.review(st)
+	st.review()
+	return nil
+}
