@@ -93,7 +93,7 @@ func (w *Writer) Close() error {
 // Read calls add for each record of a history.
 func Read(r io.Reader, add func(Record)) error {
 	started := false
-	err := eachLine(r, func(line []byte) error {
+	err := EachLine(r, func(line []byte) error {
 		var v struct {
 			header
 			Record
@@ -159,7 +159,7 @@ func ParseEvent(client string, line []byte) (Record, error) {
 // ReadEvents calls add for each line of the named client's event log, as
 // written by `larchway client --events`.
 func ReadEvents(client string, r io.Reader, add func(Record)) error {
-	return eachLine(r, func(line []byte) error {
+	return EachLine(r, func(line []byte) error {
 		rec, err := ParseEvent(client, line)
 		if err == nil {
 			add(rec)
@@ -168,7 +168,9 @@ func ReadEvents(client string, r io.Reader, add func(Record)) error {
 	})
 }
 
-func eachLine(r io.Reader, f func([]byte) error) error {
+// EachLine calls f with each line that is not blank, and adds the line's number
+// to an error. f must not keep the slice.
+func EachLine(r io.Reader, f func([]byte) error) error {
 	s := bufio.NewScanner(r)
 	s.Buffer(nil, maxLine)
 	n := 1

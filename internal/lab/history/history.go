@@ -64,6 +64,9 @@ type Stream struct {
 	// WrongAt is the offset of the first byte read that the other side did not
 	// write there, if there was one.
 	WrongAt *int64 `json:"wrong_at,omitempty"`
+	// Short means that an EOF came in the middle of a request or a reply, where
+	// the other side never closes.
+	Short bool `json:"short,omitempty"`
 	// Stalls are the times, StallFloor or longer, for which the application
 	// was owed bytes and received none.
 	Stalls []Span `json:"stalls,omitempty"`
@@ -149,7 +152,11 @@ type Fault struct {
 	// Target is the name or address of the node hit.
 	Target string `json:"target,omitempty"`
 	// Over marks the end of an earlier fault of the same kind, target and client.
-	Over   bool   `json:"over,omitempty"`
+	Over bool `json:"over,omitempty"`
+	// Until is when the fault will end by itself, if it will.
+	Until time.Time `json:"until,omitzero"`
+	// OneWay marks a blackout of one direction only.
+	OneWay bool   `json:"one_way,omitempty"`
 	Detail string `json:"detail,omitempty"`
 }
 

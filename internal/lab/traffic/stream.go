@@ -154,7 +154,7 @@ func (s *Stream) NextTurn() (Turn, error) {
 	for got := 0; got < len(b); {
 		n, err := s.read(b[got:])
 		if err != nil && got > 0 {
-			return Turn{}, unexpected(err)
+			return Turn{}, s.unexpected(err)
 		} else if err != nil {
 			return Turn{}, err
 		}
@@ -170,8 +170,9 @@ func (s *Stream) NextTurn() (Turn, error) {
 	return t, nil
 }
 
-func unexpected(err error) error {
+func (s *Stream) unexpected(err error) error {
 	if errors.Is(err, io.EOF) {
+		s.rec.Short = true
 		return io.ErrUnexpectedEOF
 	}
 	return err
@@ -191,7 +192,7 @@ func (s *Stream) Read(n int64, progress func(int)) error {
 			s.rec.Stalls = append(s.rec.Stalls, history.Span{From: asked, To: now})
 		}
 		if err != nil {
-			return unexpected(err)
+			return s.unexpected(err)
 		}
 		if i := in.mismatch((*buf)[:m], offset); i >= 0 {
 			return s.wrong(offset + int64(i))
@@ -247,7 +248,7 @@ func (s *Stream) End() *history.Stream {
 	// A kernel reports a reset once. If the writer took it, the reader saw an
 	// EOF that no FIN caused. (After a real FIN the writer gets EPIPE instead.)
 	if r.ReadEnd == history.FIN && errors.Is(s.writeErr, syscall.ECONNRESET) {
-		r.ReadEnd, s.readErr = history.Reset, s.writeErr
+		r.ReadEnd, r.Short, s.readErr = history.Reset, false, s.writeErr
 	}
 	if r.ReadEnd == history.FIN && r.WriteEnd == history.FIN {
 		s.conn.Close()

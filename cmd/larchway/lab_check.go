@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/lab/check"
+)
+
+func init() {
+	var required []string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "check FILE...",
+		Short: "Judge a recorded run against every promise",
+		Long: `Judge a recorded run against every promise, and show the smallest
+counter-example to each that was broken.
+
+A FILE is a history (from lab load, lab origin and others), a middlebox's log, or
+a client's event log. When there are several clients, write an event log as
+NAME=FILE, where NAME is the address by which the middlebox knows that client,
+and give lab load the same name with --client.
+
+The exit status is 0 only if no promise was broken and some were exercised.`,
+		Example: "  larchway lab check load.jsonl origin.jsonl middlebox.jsonl events.jsonl --require P4,P5",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) (err error) {
+			var checker check.Checker
+			if err := checker.AddFiles(files...); err != nil {
+				return err
+			}
+			report := checker.Check()
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			} else {
+				err = report.Table(cmd.OutOrStdout())
+			}
+			return errors.Join(err, report.Err(required...))
+		},
+	}
+	cmd.Flags().StringSliceVar(&required, "require", nil, "also fail unless the run exercised these `promises` or clauses")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the verdicts as JSON")
+	lab.AddCommand(cmd)
+}

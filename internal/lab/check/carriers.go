@@ -1,0 +1,207 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/load"
+)
+
+// A carrier is a time for which the client relied on one connection, from its
+// carrier_up, and what the middlebox did to that connection.
+type carrier struct {
+	span
+	ended   record // the event that ended it, if one did
+	flow    []record
+	freezes []span // blackouts included; sorted by their start
+}
+
+var protoOf = map[string]string{"quic": "udp", "tls": "tcp"}
+
+func (c *client) findCarriers() (list []carrier) {
+	type key struct{ relay, proto string }
+	flows := map[key][]record{}
+	for _, r := range c.flows {
+		k := key{r.Flow.Dst, r.Flow.Proto}
+		flows[k] = append(flows[k], r)
+	}
+	open := map[key]int{}
+	for _, r := range c.events {
+		e := r.Event
+		if e.Name != evUp && e.Name != evAbandoned && e.Name != evClosed {
+			continue
+		}
+		k := key{e.Relay, protoOf[e.Kind]}
+		if i, ok := open[k]; ok {
+			list[i].to, list[i].ended = earlier(list[i].to, r.Time), r
+			delete(open, k)
+		}
+		if e.Name == evUp {
+			open[k] = len(list)
+			list = append(list, c.newCarrier(r, flows[k]))
+		}
+	}
+	return list
+}
+
+// newCarrier takes the carrier's flow to be the newest to its relay.
+func (c *client) newCarrier(up record, flows []record) carrier {
+	k := carrier{span: span{up.Time, never, up}, freezes: slices.Clone(c.blackouts)}
+	var opened record
+	for _, r := range between(flows, time.Time{}, up.Time) {
+		if r.Flow.What == history.FlowOpen {
+			opened = r
+		}
+	}
+	for _, r := range between(flows, opened.Time, never) {
+		if opened.Flow == nil || r.Flow.Src != opened.Flow.Src || r.Time.After(k.to) {
+			continue
+		}
+		k.flow = append(k.flow, r)
+		switch r.Flow.What {
+		case history.FlowFreeze:
+			k.freezes = append(k.freezes, span{r.Time, never, r})
+		case history.FlowThaw:
+			for i, f := range k.freezes {
+				if f.by.Flow != nil {
+					k.freezes[i].to = earlier(f.to, r.Time)
+				}
+			}
+		case history.FlowClose:
+			k.to = r.Time
+		}
+	}
+	for _, crash := range c.crashes {
+		if crash.from.After(up.Time) {
+			k.to = earlier(k.to, crash.from)
+		}
+	}
+	slices.SortFunc(k.freezes, func(a, b span) int { return a.from.Compare(b.from) })
+	return k
+}
+
+// delivering returns a carrier that was up and untouched for all that time.
+func (c *client) delivering(from, to time.Time) (carrier, bool) {
+	for _, k := range c.carriers {
+		if k.flow != nil && k.covers(from) && k.covers(to) {
+			if _, frozen := overlapping(k.freezes, from, to); !frozen {
+				return k, true
+			}
+		}
+	}
+	return carrier{}, false
+}
+
+func (c *client) checkCarriers(j *judge) {
+	var up []carrier
+	for _, k := range c.carriers {
+		c.checkAbandonment(j, k)
+
+		j.count(carriersFour, 1)
+		up = append(slices.DeleteFunc(up, func(o carrier) bool { return !o.to.After(k.from) }), k)
+		if len(up) > carrierLimit {
+			var evidence []record
+			for _, o := range up {
+				evidence = append(evidence, o.by)
+			}
+			j.fail(carriersFour, evidence, "%d carriers were up at once", len(up))
+		}
+	}
+	for _, app := range c.streams {
+		if load.Kind(app.Stream.Kind) != load.HalfClose { // its origin waits on purpose
+			for _, stall := range app.Stream.Stalls {
+				c.checkStall(j, app, stall)
+			}
+		}
+	}
+}
+
+// checkAbandonment judges the first freeze of k that lasted long enough to count.
+func (c *client) checkAbandonment(j *judge, k carrier) {
+	for _, freeze := range k.freezes {
+		// A carrier can freeze just before its last handshake packet arrives.
+		start, evidence := later(freeze.from, k.from), []record{freeze.by}
+		if !freeze.overlaps(k.from, k.to) {
+			continue
+		}
+		if !c.busyThrough(start, start.Add(abandonLimit)) {
+			sent := slices.IndexFunc(k.flow, func(r record) bool { return r.Flow.What == history.FlowSent && !r.Time.Before(freeze.from) })
+			if sent < 0 {
+				continue
+			}
+			start, evidence = later(start, k.flow[sent].Time), append(evidence, k.flow[sent])
+		}
+		deadline := start.Add(abandonLimit)
+		if _, ok := c.delivering(start, start.Add(stallLimit)); ok && c.busyThrough(start, start.Add(stallLimit)) {
+			j.count(p4Progress, 1)
+		}
+		switch ended := k.ended.Event != nil && k.ended.Time.Equal(k.to); {
+		case ended && !k.to.After(deadline):
+			j.count(p4Abandon, 1)
+			j.measure(p4Abandon, "slowest", k.to.Sub(start))
+		case earlier(earlier(freeze.to, k.to), c.lastSeen).Before(deadline):
+			continue // it thawed or closed, or the run ended, before the time was up
+		case k.ended.Event != nil:
+			j.fail(p4Abandon, append(evidence, k.ended), "the carrier to %s was given up after %v", k.by.Event.Relay, round(k.ended.Time.Sub(start)))
+		default:
+			j.fail(p4Abandon, append(evidence, k.by), "the carrier to %s was never abandoned", k.by.Event.Relay)
+		}
+		return
+	}
+}
+
+// checkStall looks for stallLimit of a stall through which a carrier delivered.
+// Such a stretch starts with the stall, with a carrier, or with a thaw.
+func (c *client) checkStall(j *judge, app record, stall history.Span) {
+	starts := []time.Time{stall.From}
+	if stall.Length() > stallLimit {
+		for _, k := range c.carriers {
+			starts = append(starts, k.from)
+			for _, f := range k.freezes {
+				starts = append(starts, f.to.Add(time.Nanosecond))
+			}
+		}
+	}
+	for _, from := range starts {
+		to := from.Add(stallLimit)
+		if from.Before(stall.From) || !to.Before(stall.To) || len(c.exitsHit(from, to)) > 0 {
+			continue
+		}
+		if k, ok := c.delivering(from, to); ok {
+			j.fail(p4Progress, []record{k.by, app}, "a stream got nothing for %v from %s, though the carrier to %s was untouched from %s for at least %v",
+				round(stall.Length()), clock(stall.From), k.by.Event.Relay, clock(from), stallLimit)
+			return
+		}
+	}
+	if _, ok := c.delivering(stall.From, stall.To); ok {
+		j.measure(p4Progress, "longest stall beside a working carrier", stall.Length())
+	}
+}
+
+func clock(t time.Time) string { return t.UTC().Format("15:04:05.000") }
+
+// checkDials goes by the middlebox's count alone, not by the client's word.
+func (c *client) checkDials(j *judge) {
+	var dials []record
+	for _, r := range c.flows {
+		if r.Flow.What != history.FlowOpen {
+			continue
+		}
+		dials = append(dials, r)
+		n := len(dials)
+		if n > 1 {
+			j.count(p5Apart, 1)
+			if gap := r.Time.Sub(dials[n-2].Time); gap < dialGap {
+				j.fail(p5Apart, dials[n-2:], "two new connections were %v apart", gap)
+			}
+		}
+		if n > dialLimit {
+			j.count(p5Six, 1)
+			seven := dials[n-dialLimit-1:]
+			if took := r.Time.Sub(seven[0].Time); took < dialWindow {
+				j.fail(p5Six, seven, "%d new connections in %v", len(seven), took)
+			}
+		}
+	}
+}

@@ -1,0 +1,374 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/middlebox"
+)
+
+func at(seconds float64) time.Time {
+	return time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// A story is one client's history, with a name for each record.
+type story map[string]*record
+
+func (s story) event(name string, t float64, e history.Event) {
+	s[name] = &record{Time: at(t), Client: "u1", Event: &e}
+}
+
+func (s story) say(name string, t float64, event string) {
+	s.event(name, t, history.Event{Name: event})
+}
+
+func relay(n int) string { return fmt.Sprintf("198.18.1.%d:443", n) }
+
+func (s story) flow(name string, t float64, n int, what history.FlowEvent) {
+	s[name] = &record{Time: at(t), Client: "u1", Flow: &history.Flow{What: what, Proto: "udp", Src: fmt.Sprint("10.0.0.1:", n), Dst: relay(n)}}
+}
+
+func (s story) carrier(t float64, n int, event string) {
+	s.event(fmt.Sprint(event, " ", n), t, history.Event{Name: event, Relay: relay(n), Kind: "quic"})
+}
+
+func (s story) dial(t float64, n int) {
+	s.carrier(t, n, evDial)
+	s.flow(fmt.Sprint("open ", n), t, n, history.FlowOpen)
+	s.carrier(t+0.3, n, evUp)
+}
+
+func (s story) fault(name string, from, to float64, f history.Fault) {
+	f.Until = at(to)
+	s[name] = &record{Time: at(from), Fault: &f}
+}
+
+// stream adds both accounts of a stream that moved 900 bytes up and 5,000 down.
+// If it is cut, another 100 were on their way in each direction.
+func (s story) stream(name, kind string, from, to float64, end history.End, stalls ...history.Span) {
+	id, lost := uint64(len(s)+1), int64(0)
+	if end != history.FIN {
+		lost = 100
+	}
+	s[name+" app"] = &record{Time: at(to), Client: "u1", Stream: &history.Stream{Side: history.App, ID: id, Kind: kind,
+		Start: at(from), Wrote: 900 + lost, WriteEnd: end, Read: 5000, ReadEnd: end, Stalls: stalls}}
+	s[name+" dest"] = &record{Time: at(to), Stream: &history.Stream{Side: history.Dest, ID: id,
+		Start: at(from), Wrote: 5000 + lost, WriteEnd: end, Read: 900, ReadEnd: end}}
+}
+
+func stall(from, to float64) history.Span { return history.Span{From: at(from), To: at(to)} }
+
+// honest is a run that puts every clause to the test, right at its limit.
+func honest() story {
+	s := story{}
+	// The censor freezes carriers as fast as the client may dial them.
+	for i := range 4 {
+		s.dial(float64(i), i+1)
+	}
+	s.say("started", 0.5, evStarted)
+	s.stream("fetch", "fetch", 1, 2, history.FIN)
+	s["call"] = &record{Time: at(30), Client: "u1", Datagrams: &history.Datagrams{Side: history.App, Start: at(1), Received: 1000}}
+	for i, t := range []float64{5, 20, 50} {
+		s.flow(fmt.Sprint("freeze ", i+2), t, i+2, history.FlowFreeze)
+		s.carrier(t+3, i+2, evAbandoned)
+		s.dial(t+10, i+5)
+	}
+
+	// An exit dies under a download.
+	s.stream("first", "download", 1, 133, history.Reset, stall(5, 8.5), stall(130, 133))
+	s.fault("kill", 130, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e1"})
+	s.say("failover", 133, evFailover)
+	s.event("first reset", 133, history.Event{Name: evReset, UpConfirmed: 700, UpDelivered: 800, DownDelivered: 5000})
+
+	// The next download outlives a blackout of 295 s, but not one of 320 s.
+	s.stream("second", "download", 134, 1322, history.Reset, stall(300, 596), stall(1000, 1322))
+	s["second dest"].Time = at(1302)
+	s.fault("short blackout", 300, 595, history.Fault{Kind: history.Blackout})
+	for _, n := range []int{1, 5, 6, 7} {
+		s.carrier(303, n, evAbandoned)
+	}
+	s.say("short wait", 303, evWaiting)
+	s.dial(595.2, 8)
+	s.say("resumed", 596, evResumed)
+
+	s.fault("long blackout", 1000, 1320, history.Fault{Kind: history.Blackout})
+	s.carrier(1003, 8, evAbandoned)
+	s.say("long wait", 1003, evWaiting)
+	s.dial(1321, 9)
+	s.say("expired", 1322, evExpired)
+	s.event("second reset", 1322, history.Event{Name: evReset, UpConfirmed: 900, UpDelivered: 900, UpExact: true, DownDelivered: 5000})
+	s.say("restarted", 1323, evStarted)
+
+	// The new session is idle, so its 3 s run from the next packet.
+	s.flow("idle freeze", 1400, 9, history.FlowFreeze)
+	s.flow("idle packet", 1420, 9, history.FlowSent)
+	s.carrier(1423, 9, evAbandoned)
+	s.dial(1500, 10)
+	return s
+}
+
+// check judges the story by way of a file, as the command does.
+func (s story) check(t *testing.T) Report {
+	var file bytes.Buffer
+	w := history.NewWriter(&file)
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		w.Add(*s[name])
+	}
+	var k Checker
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if err := k.AddFrom("", &file); err != nil {
+		t.Fatal(err)
+	}
+	return k.Check()
+}
+
+func (r Report) with(outcome Outcome) (ids []string) {
+	for _, v := range r.Verdicts {
+		if v.Outcome == outcome {
+			ids = append(ids, v.ID)
+		}
+	}
+	return ids
+}
+
+func (r Report) String() string {
+	var b strings.Builder
+	_ = r.Table(&b)
+	return b.String()
+}
+
+func TestAnHonestRunExercisesEveryClause(t *testing.T) {
+	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "carriers") != nil {
+		t.Error(r)
+	}
+}
+
+var doctored = []struct {
+	name   string
+	breaks string
+	doctor func(s story)
+}{
+	{"a repeated frame", p1Prefix, func(s story) { s["fetch app"].Stream.WrongAt = new(int64(1200)) }},
+	{"bytes from nowhere", p1Prefix, func(s story) { s["fetch dest"].Stream.Read++ }},
+	{"a lost tail", p1Whole, func(s story) { s["fetch app"].Stream.Read-- }},
+	{"FIN for a reset, at the application", p1Reset, func(s story) { s["first app"].Stream.ReadEnd = history.FIN }},
+	{"FIN for a reset, at the destination", p1Reset, func(s story) { s["first dest"].Stream.ReadEnd = history.FIN }},
+	{"FIN for a refusal", p1Reset, func(s story) { delete(s, "fetch dest"); s["fetch app"].Stream.Short = true }},
+	{"a reset that is not logged", p1Stated, func(s story) { delete(s, "first reset") }},
+	{"one log line for two resets", p1Stated, func(s story) { s.stream("twin", "fetch", 129, 133, history.Reset) }},
+	{"a download offset that is off by one", p1Down, func(s story) { s["second reset"].Event.DownDelivered++ }},
+	{"an upload offset above what arrived", p1Up, func(s story) { s["second reset"].Event.UpDelivered++ }},
+	{"an upload offset below a confirm", p1Up, func(s story) { e := s["second reset"].Event; e.UpDelivered, e.UpExact = 899, false }},
+	{"a lower bound called exact", p1Exact, func(s story) { s["first reset"].Event.UpExact = true }},
+	{"a duplicate datagram", p1Datagrams, func(s story) { s["call"].Datagrams.Duplicates = 1 }},
+
+	{"early expiry", p2Resumes, func(s story) {
+		s["long blackout"].Fault.Until, s["expired"].Time, s["restarted"].Time = at(1295), at(1299.9), at(1301)
+		s["second app"].Stream.Stalls[1].To = at(1300)
+	}},
+	{"a session lost for no reason", p2Resumes, func(s story) { delete(s, "kill"); s["failover"].Event.Name = evLost }},
+	{"a resume that resets a stream", p2Streams, func(s story) {
+		s.stream("third", "fetch", 299, 596, history.Reset)
+		s.event("third reset", 596, history.Event{Name: evReset, DownDelivered: 5000})
+	}},
+	{"late expiry", p2Expires, func(s story) { s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606) }},
+	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
+	{"a stream that hangs after expiry", p2Resets, func(s story) {
+		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))
+		s["third dest"].Time = at(1302)
+		delete(s, "open 9") // or the hang is a stall as well
+	}},
+	{"a destination left open", p2Closes, func(s story) { s["second dest"].Time = at(1400) }},
+	{"no new session", p2Restarts, func(s story) { delete(s, "restarted") }},
+
+	{"a confirm before the copy", p3Confirm, func(s story) { s["first reset"].Event.UpConfirmed = 850 }},
+	{"a confirm before the delivery", p3Confirm, func(s story) { e := s["first reset"].Event; e.UpConfirmed, e.UpDelivered = 950, 950 }},
+	{"a standby that overstates", p3Stated, func(s story) { s["first reset"].Event.UpDelivered = 901 }},
+	{"no standby", p3Standby, func(s story) { s["failover"].Event.Name = evLost; s.say("again", 134, evStarted) }},
+	{"a dial to fail over", p3NoDial, func(s story) { s.carrier(132, 11, evDial) }},
+	{"a repeated request", p3Once, func(s story) { again := *s["first dest"]; again.Time = at(134); s["again"] = &again }},
+
+	{"a stall beside a working carrier", p4Progress, func(s story) { s["first app"].Stream.Stalls[0].To = at(10.1) }},
+	{"a 4 s abandonment", p4Abandon, func(s story) { s["carrier_abandoned 2"].Time = at(9) }},
+	{"a 4 s abandonment in a blackout", p4Abandon, func(s story) { s["carrier_abandoned 8"].Time = at(1004) }},
+	{"a 4 s abandonment when idle", p4Abandon, func(s story) { s["carrier_abandoned 9"].Time = at(1424) }},
+	{"no abandonment", p4Abandon, func(s story) { delete(s, "carrier_abandoned 9") }},
+
+	{"a seventh dial", p5Six, func(s story) { s["open 7"].Time = at(59.999) }},
+	{"dials under 1 s apart", p5Apart, func(s story) { s["open 4"].Time = at(2.999) }},
+	{"a fifth carrier", carriersFour, func(s story) { s.dial(200, 11); s.carrier(303, 11, evAbandoned) }},
+}
+
+func TestEachDoctoredHistoryBreaksItsOwnClauseOnly(t *testing.T) {
+	caught := map[string]bool{}
+	for _, d := range doctored {
+		s := honest()
+		d.doctor(s)
+		if r := s.check(t); !slices.Equal(r.with(Broken), []string{d.breaks}) || r.Err() == nil {
+			t.Errorf("%s should break %s:\n%v", d.name, d.breaks, r)
+		}
+		caught[d.breaks] = true
+	}
+	for _, c := range Clauses {
+		if c.Unseen == "" && !caught[c.ID] {
+			t.Errorf("nothing shows that %s can fail", c.ID)
+		}
+	}
+}
+
+func TestWhatThePromisesAllowPasses(t *testing.T) {
+	for name, change := range map[string]func(s story){
+		"a hold that ends within 3 s": func(s story) {
+			s.flow("hold", 100, 1, history.FlowFreeze)
+			s.flow("release", 102, 1, history.FlowThaw)
+		},
+		"both exits dying": func(s story) {
+			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e2"})
+			s["failover"].Event.Name = evLost
+		},
+		"a killed client logging no reset": func(s story) {
+			s.stream("third", "fetch", 1501, 1502, history.Reset)
+			s.fault("crash", 1502, 1503, history.Fault{Kind: history.Kill, Role: "client"})
+		},
+		"an idle session resuming after 320 s": func(s story) {
+			s.fault("idle blackout", 1600, 1920, history.Fault{Kind: history.Blackout})
+			s.say("idle resume", 1921, evResumed)
+		},
+		"resets that fit only one way round": func(s story) {
+			s.stream("twin", "fetch", 129, 133.5, history.Reset)
+			s["twin dest"].Stream.Read = 800
+			s.event("twin reset", 133.1, history.Event{Name: evReset, UpDelivered: 900, DownDelivered: 5000})
+		},
+	} {
+		s := honest()
+		change(s)
+		if r := s.check(t); r.Err() != nil {
+			t.Errorf("%s:\n%v", name, r)
+		}
+	}
+}
+
+func TestAnEasyRunProvesLittle(t *testing.T) {
+	s := story{}
+	s.stream("fetch", "fetch", 1, 2, history.FIN)
+	r := s.check(t)
+	if !slices.Equal(r.with(Held), []string{p1Prefix, p1Whole, p3Once}) || r.Err() != nil || r.Err("P5") == nil || r.Err("P9") == nil {
+		t.Error(r)
+	}
+	if (story{}).check(t).Err() == nil {
+		t.Error("an empty history passed")
+	}
+}
+
+func TestTheSmallestExampleIsShown(t *testing.T) {
+	s := honest()
+	s["first app"].Stream.WrongAt = new(int64(4000))
+	s["second dest"].Stream.WrongAt = new(int64(800))
+	s["fetch dest"].Stream.Read++
+	v := s.check(t).Verdicts[0]
+	if v.Violations != 3 || !reflect.DeepEqual(v.Example.Records, []record{*s["second dest"]}) {
+		t.Errorf("got %+v", v.Example)
+	}
+}
+
+func TestARealMiddleboxLogMeetsAnEventLog(t *testing.T) {
+	policy, err := middlebox.Parse("open; 1s: burn relay=1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var log bytes.Buffer
+	to := netip.MustParseAddrPort(relay(1))
+	box := middlebox.New(middlebox.Config{Policy: policy, Relays: []netip.AddrPort{to}, Log: func(e middlebox.Event) { _ = json.NewEncoder(&log).Encode(e) }})
+	for i := range 7 {
+		from := netip.AddrPortFrom(netip.MustParseAddr("10.0.0.1"), uint16(i+1))
+		box.Handle(at(float64(2*i)), middlebox.Packet{Flow: middlebox.FlowKey{Proto: middlebox.UDP, Client: from, Relay: to}, Dir: middlebox.Up, Size: 100})
+	}
+	events := `{"time":"2026-03-01T12:00:00.5Z","event":"carrier_up","relay":"198.18.1.1:443","kind":"quic"}
+{"time":"2026-03-01T12:00:05Z","event":"carrier_abandoned","relay":"198.18.1.1:443","kind":"quic"}`
+
+	var k Checker
+	k.Add(record{Time: at(20), Client: "u1", Datagrams: &history.Datagrams{Side: history.App, Start: at(0)}})
+	if err1, err2 := k.AddFrom("", &log), k.AddFrom("events.jsonl", strings.NewReader(events)); err1 != nil || err2 != nil {
+		t.Fatal(err1, err2)
+	}
+	if r := k.Check(); !slices.Equal(r.with(Broken), []string{p4Abandon, p5Six}) {
+		t.Error(r)
+	}
+}
+
+// fleet adds n copies of the honest story, each as another client.
+func fleet(k *Checker, n int) {
+	one := honest()
+	for i := range n {
+		for _, r := range one {
+			r := *r
+			switch {
+			case r.Fault != nil && i > 0:
+				continue
+			case r.Stream != nil:
+				r.Stream = new(*r.Stream)
+				r.Stream.ID += uint64(i) << 16
+			case r.Event != nil:
+				r.Event = new(*r.Event)
+			case r.Flow != nil:
+				r.Flow = new(*r.Flow)
+			}
+			if r.Client != "" {
+				r.Client = fmt.Sprint("u", i)
+			}
+			k.Add(r)
+		}
+	}
+}
+
+func TestOneBadClientAmongMany(t *testing.T) {
+	var k Checker
+	fleet(&k, 2000)
+	k.Add(record{Time: at(1500.5), Client: "u1234", Flow: &history.Flow{What: history.FlowOpen}})
+	r := k.Check()
+	v := r.Verdicts[slices.IndexFunc(r.Verdicts, func(v Verdict) bool { return v.ID == p5Apart })]
+	if len(r.with(Broken)) != 1 || v.Violations != 1 || v.Example.Records[0].Client != "u1234" {
+		t.Error(r)
+	}
+}
+
+func BenchmarkWholeFleet(b *testing.B) {
+	for b.Loop() {
+		var k Checker
+		fleet(&k, 300_000)
+		r := k.Check()
+		if r.Err() != nil {
+			b.Fatal(r)
+		}
+		b.ReportMetric(float64(r.Records), "records")
+	}
+}
+
+func FuzzCheck(f *testing.F) {
+	var file bytes.Buffer
+	w := history.NewWriter(&file)
+	for _, r := range honest() {
+		w.Add(*r)
+	}
+	_ = w.Close()
+	f.Add(file.String())
+	f.Add(`{"v":1,"time":"2026-03-01T12:00:00Z","event":"flow_start"}`)
+	f.Fuzz(func(t *testing.T, file string) {
+		var k Checker
+		_ = k.AddFrom("u1", strings.NewReader(file))
+		if r := k.Check(); len(r.Verdicts) != len(Clauses) {
+			t.Error(r)
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/load"
+)
+
+// never is later than anything in a history.
+var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// A span is a stretch of time, and the record that began it.
+type span struct {
+	from, to time.Time
+	by       record
+}
+
+func (s span) covers(t time.Time) bool          { return !t.Before(s.from) && !t.After(s.to) }
+func (s span) overlaps(from, to time.Time) bool { return !s.from.After(to) && !s.to.Before(from) }
+
+func overlapping(spans []span, from, to time.Time) (span, bool) {
+	for _, s := range spans {
+		if s.overlaps(from, to) {
+			return s, true
+		}
+	}
+	return span{}, false
+}
+
+func orNever(t time.Time) time.Time {
+	if t.IsZero() {
+		return never
+	}
+	return t
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func byTime(list []record) {
+	slices.SortStableFunc(list, func(a, b record) int { return a.Time.Compare(b.Time) })
+}
+
+// faults are the faults that the rules care about, from start to end.
+type faults struct {
+	blackouts    []span
+	exits        []span // an exit was killed, paused or cut off
+	crashes      []span // the client was
+	clockStepped bool
+}
+
+func faultsOf(list []record) (f faults) {
+	byTime(list)
+	for _, r := range list {
+		var spans *[]span
+		switch {
+		case r.Fault.Kind == history.ClockStep:
+			f.clockStepped = true
+			continue
+		case r.Fault.Kind == history.Blackout:
+			spans = &f.blackouts
+		case r.Fault.Role == "exit":
+			spans = &f.exits
+		case r.Fault.Role == "client":
+			spans = &f.crashes
+		default:
+			continue
+		}
+		if !r.Fault.Over {
+			*spans = append(*spans, span{r.Time, orNever(r.Fault.Until), r})
+			continue
+		}
+		for i, s := range *spans {
+			if s.by.Fault.Kind == r.Fault.Kind && s.by.Fault.Target == r.Fault.Target {
+				(*spans)[i].to = earlier(s.to, r.Time)
+			}
+		}
+	}
+	return f
+}
+
+// A client is one subscriber's records, arranged for the rules.
+type client struct {
+	records // each list sorted by time
+	faults
+	dests    map[uint64]record
+	busy     []span // when the session was certainly not idle; sorted and disjoint
+	carriers []carrier
+	lastSeen time.Time // the client was running at least until then
+}
+
+func newClient(recs records, shared faults, dests map[uint64]record) *client {
+	own := faultsOf(recs.faults)
+	c := &client{records: recs, dests: dests, faults: faults{
+		blackouts:    join(own.blackouts, shared.blackouts),
+		exits:        join(own.exits, shared.exits),
+		crashes:      join(own.crashes, shared.crashes),
+		clockStepped: own.clockStepped || shared.clockStepped,
+	}}
+	byTime(c.flows)
+	for _, list := range [][]record{c.streams, c.calls, c.events} {
+		if byTime(list); len(list) > 0 {
+			c.lastSeen = later(c.lastSeen, list[len(list)-1].Time)
+		}
+	}
+	c.busy = c.busySpans()
+	c.carriers = c.findCarriers()
+	return c
+}
+
+// join avoids a copy of the shared faults for each of many clients.
+func join(own, shared []span) []span {
+	if len(own) == 0 {
+		return shared
+	}
+	return slices.Concat(own, shared)
+}
+
+func (c *client) busySpans() []span {
+	// A second's margin covers the time between an application and the client.
+	const busyFor = idleAfter - time.Second
+	var spans []span
+	for _, r := range c.calls {
+		spans = append(spans, span{from: r.Datagrams.Start, to: r.Time})
+	}
+	for _, r := range c.streams {
+		s := r.Stream
+		spans = append(spans, span{from: s.Start, to: s.Start.Add(busyFor)})
+		// These kinds never pause, so they were moving except in their stalls.
+		if kind := load.Kind(s.Kind); kind == load.Download || kind == load.Upload || kind == load.Segment {
+			from := s.Start
+			for _, stall := range s.Stalls {
+				spans = append(spans, span{from: from, to: stall.From.Add(busyFor)})
+				from = stall.To
+			}
+			spans = append(spans, span{from: from, to: r.Time})
+		}
+	}
+	slices.SortFunc(spans, func(a, b span) int { return a.from.Compare(b.from) })
+	merged := spans[:0]
+	for _, s := range spans {
+		if n := len(merged); n > 0 && merged[n-1].covers(s.from) {
+			merged[n-1].to = later(merged[n-1].to, s.to)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	return merged
+}
+
+// busyThrough reports whether the session was certainly in use for all that time.
+func (c *client) busyThrough(from, to time.Time) bool {
+	i := sort.Search(len(c.busy), func(i int) bool { return !c.busy[i].to.Before(to) })
+	return i < len(c.busy) && c.busy[i].covers(from)
+}
+
+// between returns the part of a sorted list that is dated from from to to.
+func between(list []record, from, to time.Time) []record {
+	list = list[sort.Search(len(list), func(i int) bool { return !list[i].Time.Before(from) }):]
+	return list[:sort.Search(len(list), func(i int) bool { return list[i].Time.After(to) })]
+}
+
+// firstEvent returns the earliest event in that time that has one of the names.
+func (c *client) firstEvent(from, to time.Time, names ...string) (record, bool) {
+	for _, r := range between(c.events, from, to) {
+		if slices.Contains(names, r.Event.Name) {
+			return r, true
+		}
+	}
+	return record{}, false
+}
+
+// crashed reports whether the client itself was killed or paused in that time.
+// A kill with no recorded end is taken to last for the aftermath.
+func (c *client) crashed(from, to time.Time) bool {
+	return slices.ContainsFunc(c.crashes, func(s span) bool {
+		if s.to.Equal(never) {
+			s.to = s.from.Add(aftermath)
+		}
+		return s.overlaps(from, to)
+	})
+}
+
+// exitsHit returns a fault for each exit that was down, or lately had been, in that time.
+func (c *client) exitsHit(from, to time.Time) (hit []span) {
+	for _, s := range c.exits {
+		same := func(h span) bool { return h.by.Fault.Target == s.by.Fault.Target }
+		if s.overlaps(from.Add(-aftermath), to) && !slices.ContainsFunc(hit, same) {
+			hit = append(hit, s)
+		}
+	}
+	return hit
+}

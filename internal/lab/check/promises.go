@@ -1,0 +1,121 @@
+// Package check judges a history against Larchway's promises.
+//
+// It was written from the promises and the manual, and uses no code of the
+// tunnel. It starts from the list in this file: every clause has a rule, or says
+// why a history cannot show it. A rule reports how many cases it judged, so a
+// promise that a run never put to the test is not taken for one that held.
+package check
+
+import "time"
+
+// A Clause is one checkable statement within a promise.
+type Clause struct {
+	ID   string `json:"id"`
+	Text string `json:"text"`
+	// Unseen, if set, says why no history can show whether the clause holds.
+	Unseen string `json:"unseen,omitempty"`
+}
+
+// Clauses lists everything that is promised.
+var Clauses = []Clause{
+	{ID: p1Prefix, Text: "what each end read is an exact prefix of what the other wrote"},
+	{ID: p1Whole, Text: "a stream that ends cleanly is whole"},
+	{ID: p1Reset, Text: "a cut stream ends in a reset, never in a FIN"},
+	{ID: p1Stated, Text: "every reset states its offsets"},
+	{ID: p1Down, Text: "the stated download offset is exact"},
+	{ID: p1Up, Text: "confirmed <= stated upload offset <= what arrived"},
+	{ID: p1Exact, Text: "an upload offset that is said to be exact is"},
+	{ID: p1Datagrams, Text: "a datagram arrives whole, and at most once"},
+
+	{ID: p2Resumes, Text: "a session is never refused within 300 s of losing its last carrier"},
+	{ID: p2Streams, Text: "a resumed session's streams go on"},
+	{ID: p2Expires, Text: "after 305 s (idle: 330 s) a session is refused, with an explicit expiry"},
+	{ID: p2Resets, Text: "expiry ends every stream"},
+	{ID: p2Closes, Text: "expiry closes the destinations' connections"},
+	{ID: p2Restarts, Text: "after expiry the client starts a new session unaided"},
+	{ID: "P2.memory", Text: "expiry frees the session's memory", Unseen: "only the exit's metrics show it"},
+
+	{ID: p3Confirm, Text: "no confirm leaves before the copy: none is taken back at a failover"},
+	{ID: p3Stated, Text: "at a failover, the stated offset <= what the destination received"},
+	{ID: p3Standby, Text: "the session goes on at the standby"},
+	{ID: p3NoDial, Text: "a failover costs no dial"},
+	{ID: p3Once, Text: "no request reaches a destination twice"},
+
+	{ID: p4Progress, Text: "while one carrier delivers, streams make progress"},
+	{ID: p4Abandon, Text: "a frozen carrier is abandoned within 3 s"},
+
+	{ID: p5Six, Text: "at most 6 new connections in any 60 s"},
+	{ID: p5Apart, Text: "new connections are at least 1 s apart"},
+
+	{ID: carriersFour, Text: "a session has at most four carriers at once"},
+	{ID: "carriers.unlinked", Text: "nothing in their bytes links a session's carriers", Unseen: "only a packet capture shows it"},
+}
+
+const (
+	p1Prefix     = "P1.prefix"
+	p1Whole      = "P1.whole"
+	p1Reset      = "P1.reset"
+	p1Stated     = "P1.stated"
+	p1Down       = "P1.down"
+	p1Up         = "P1.up"
+	p1Exact      = "P1.exact"
+	p1Datagrams  = "P1.datagrams"
+	p2Resumes    = "P2.resumes"
+	p2Streams    = "P2.streams"
+	p2Expires    = "P2.expires"
+	p2Resets     = "P2.resets"
+	p2Closes     = "P2.closes"
+	p2Restarts   = "P2.restarts"
+	p3Confirm    = "P3.confirm"
+	p3Stated     = "P3.stated"
+	p3Standby    = "P3.standby"
+	p3NoDial     = "P3.no-dial"
+	p3Once       = "P3.once"
+	p4Progress   = "P4.progress"
+	p4Abandon    = "P4.abandon"
+	p5Six        = "P5.six"
+	p5Apart      = "P5.apart"
+	carriersFour = "carriers.four"
+)
+
+// The promises' own numbers. They are applied with no tolerance.
+const (
+	resumeWindow = 300 * time.Second
+	expiryLimit  = 305 * time.Second
+	keepAlive    = 25 * time.Second
+	idleAfter    = 10 * time.Second
+	abandonLimit = 3 * time.Second
+	dialLimit    = 6
+	dialWindow   = time.Minute
+	dialGap      = time.Second
+	carrierLimit = 4
+)
+
+// Where a promise gives no number, the checker chooses one.
+const (
+	// stallLimit is no progress: time to abandon a carrier, and to resend.
+	stallLimit = 5 * time.Second
+	// notice is how long news may take to cross a lossy path or reach a log.
+	notice = 5 * time.Second
+	// closeLimit is how long a reset may wait for queued bytes to drain.
+	closeLimit = 15 * time.Second
+	// restartLimit is time for a new session: two windows of the dial limit.
+	restartLimit = 2 * dialWindow
+	// aftermath is how long a fault explains what follows its end.
+	aftermath = time.Minute
+)
+
+// The events of a client's log that the rules read.
+const (
+	evDial      = "dial"
+	evUp        = "carrier_up"
+	evAbandoned = "carrier_abandoned"
+	evClosed    = "carrier_closed"
+	evStarted   = "session_started"
+	evWaiting   = "session_waiting"
+	evResumed   = "session_resumed"
+	evExpired   = "session_expired"
+	evLost      = "session_lost"
+	evFailover  = "failover"
+	evReset     = "stream_reset"
+)

@@ -1,0 +1,180 @@
+package check
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+)
+
+// An Outcome is what a history says about one clause.
+type Outcome string
+
+// The outcomes.
+const (
+	Held         Outcome = "held"
+	Broken       Outcome = "BROKEN"
+	NotExercised Outcome = "not exercised" // the run had no case of it
+	NotVisible   Outcome = "not visible"   // no history can show it
+)
+
+// A Verdict is the judgement of one clause.
+type Verdict struct {
+	Clause
+	Outcome    Outcome `json:"outcome"`
+	Cases      int     `json:"cases"`
+	Violations int     `json:"violations"`
+	// Extreme tells how near to its limit the run took the clause.
+	Extreme string `json:"extreme,omitempty"`
+	// Example is the smallest violation: the one with the fewest records, then
+	// the fewest bytes read, then the earliest.
+	Example *Example `json:"example,omitempty"`
+
+	longest time.Duration // what Extreme describes
+}
+
+// An Example is a violation, and the records that show it.
+type Example struct {
+	What    string           `json:"what"`
+	Records []history.Record `json:"records"`
+}
+
+func compareEvidence(a, b []record) int {
+	bytes := func(list []record) (n int64) {
+		for _, r := range list {
+			if r.Stream != nil {
+				n += r.Stream.Read
+			}
+		}
+		return n
+	}
+	return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(bytes(a), bytes(b)), a[0].Time.Compare(b[0].Time))
+}
+
+// A judge keeps the score for each clause, by its id.
+type judge struct{ clauses map[string]*Verdict }
+
+func newJudge() *judge {
+	j := &judge{map[string]*Verdict{}}
+	for _, c := range Clauses {
+		j.clauses[c.ID] = &Verdict{Clause: c}
+	}
+	return j
+}
+
+// count notes cases to which a clause applied.
+func (j *judge) count(id string, n int) { j.clauses[id].Cases += n }
+
+// measure keeps the longest of some durations.
+func (j *judge) measure(id, what string, d time.Duration) {
+	if v := j.clauses[id]; d > v.longest {
+		v.longest, v.Extreme = d, fmt.Sprint(what, " ", round(d))
+	}
+}
+
+func (j *judge) fail(id string, evidence []record, format string, args ...any) {
+	v := j.clauses[id]
+	v.Violations++
+	if v.Example == nil || compareEvidence(evidence, v.Example.Records) < 0 {
+		v.Example = &Example{fmt.Sprintf(format, args...), slices.Clone(evidence)}
+	}
+}
+
+func (j *judge) verdicts() (list []Verdict) {
+	for _, c := range Clauses {
+		v := *j.clauses[c.ID]
+		v.Cases = max(v.Cases, v.Violations)
+		switch {
+		case v.Unseen != "":
+			v.Outcome = NotVisible
+		case v.Violations > 0:
+			v.Outcome = Broken
+		case v.Cases == 0:
+			v.Outcome = NotExercised
+		default:
+			v.Outcome = Held
+		}
+		list = append(list, v)
+	}
+	return list
+}
+
+// A Report has a verdict for each of Clauses, in order.
+type Report struct {
+	Version  int       `json:"version"`
+	Records  int       `json:"records"`
+	Clients  int       `json:"clients"`
+	Verdicts []Verdict `json:"verdicts"`
+	Notes    []string  `json:"notes,omitempty"`
+}
+
+// Err returns an error if a clause was broken, if none was exercised, or if a
+// required one was not. A requirement is a clause's id, or a promise such as
+// "P5" for all of its visible clauses.
+func (r Report) Err(required ...string) error {
+	var broken, missing []string
+	for _, v := range r.Verdicts {
+		if v.Outcome == Broken {
+			broken = append(broken, v.ID)
+		}
+	}
+	for _, want := range required {
+		known := false
+		for _, v := range r.Verdicts {
+			if v.ID == want || strings.HasPrefix(v.ID, want+".") {
+				if known = true; v.Outcome == NotExercised {
+					missing = append(missing, v.ID)
+				}
+			}
+		}
+		if !known {
+			return fmt.Errorf("there is no promise or clause %q", want)
+		}
+	}
+	switch {
+	case broken != nil:
+		return fmt.Errorf("broken: %s", strings.Join(broken, ", "))
+	case missing != nil:
+		return fmt.Errorf("not exercised: %s", strings.Join(missing, ", "))
+	case !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return v.Outcome == Held }):
+		return fmt.Errorf("the %d records exercise no promise", r.Records)
+	}
+	return nil
+}
+
+// Table writes the verdicts, and then each counter-example, for people.
+func (r Report) Table(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "records: %d; clients: %d\n\nclause\tverdict\tcases\t\n", r.Records, r.Clients)
+	for _, v := range r.Verdicts {
+		text := v.Text
+		if aside := v.Unseen + v.Extreme; aside != "" {
+			text += " (" + aside + ")"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", v.ID, v.Outcome, v.Cases, text)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(w, "\nNote: %s.", note)
+	}
+	fmt.Fprintln(w)
+	for _, v := range r.Verdicts {
+		if v.Example == nil {
+			continue
+		}
+		fmt.Fprintf(w, "%s, the smallest of %d: %s\n", v.ID, v.Violations, v.Example.What)
+		for _, rec := range v.Example.Records {
+			line, err := json.Marshal(rec)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(w, "  %s\n", line)
+		}
+	}
+	return w.Flush()
+}

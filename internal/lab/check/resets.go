@@ -1,0 +1,171 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/traffic"
+)
+
+// checkResets judges the offsets that a client stated for the streams that its
+// applications saw reset.
+//
+// A stream and its stream_reset share no id. Where both name the application's
+// address, that pairs them. Otherwise the client is given the benefit of the
+// doubt: it passes if there is any one-to-one pairing under which all is true.
+func (c *client) checkResets(j *judge) {
+	if len(c.events) == 0 {
+		return
+	}
+	m := matcher{c: c, bySource: map[string][]record{}, taken: map[*history.Event]record{}}
+	for _, r := range c.events {
+		if r.Event.Name != evReset {
+			continue
+		}
+		m.all = append(m.all, r)
+		m.bySource[r.Event.Source] = append(m.bySource[r.Event.Source], r)
+
+		clause := c.atFailover(r, p3Confirm, p1Up)
+		j.count(clause, 1)
+		if e := r.Event; e.UpConfirmed > e.UpDelivered {
+			j.fail(clause, []record{r}, "%d bytes were confirmed, but the reset states %d", e.UpConfirmed, e.UpDelivered)
+		}
+	}
+
+	var unmatched []record
+	for _, app := range c.streams {
+		if app.Stream.ReadEnd != history.Reset || c.crashed(app.Stream.Start, app.Time) {
+			continue
+		}
+		j.count(p1Stated, 1)
+		if !m.match(app, map[*history.Event]bool{}) {
+			unmatched = append(unmatched, app)
+		}
+	}
+	for _, app := range unmatched {
+		m.blame(j, app)
+	}
+	for _, r := range m.all {
+		if _, ok := m.taken[r.Event]; ok {
+			j.count(p1Down, 1)
+			if r.Event.UpExact {
+				j.count(p1Exact, 1)
+			}
+			if c.atFailover(r, p3Stated, "") != "" {
+				j.count(p3Stated, 1)
+			}
+		}
+	}
+}
+
+// atFailover chooses a clause by whether an exit's death caused the reset.
+func (c *client) atFailover(reset record, then, otherwise string) string {
+	if _, ok := c.firstEvent(reset.Time.Add(-closeLimit), reset.Time.Add(notice), evFailover, evLost); ok {
+		return then
+	}
+	return otherwise
+}
+
+// misstated returns the clause that reset breaks if it belongs to app, and how.
+func (c *client) misstated(app, reset record) (clause, how string) {
+	e := reset.Event
+	if e.DownDelivered != app.Stream.Read {
+		return p1Down, fmt.Sprintf("the reset states %d bytes down, but the application read %d", e.DownDelivered, app.Stream.Read)
+	}
+	// What arrived is known exactly only if the destination read to the end.
+	least, most := int64(0), app.Stream.Wrote
+	if dest, ok := c.dests[app.Stream.ID]; ok {
+		if least = dest.Stream.Read; dest.Stream.ReadEnd != history.Aborted {
+			most = least
+		}
+	} else if len(c.dests) > 0 {
+		most = min(most, traffic.HeaderSize-1) // with more it would have learnt the id
+	}
+	switch {
+	case e.UpConfirmed > most:
+		return c.atFailover(reset, p3Confirm, p1Up), fmt.Sprintf("%d bytes were confirmed, but at most %d arrived", e.UpConfirmed, most)
+	case e.UpDelivered > most:
+		return c.atFailover(reset, p3Stated, p1Up), fmt.Sprintf("the reset states %d bytes up, but at most %d arrived", e.UpDelivered, most)
+	case e.UpExact && e.UpDelivered < least:
+		return p1Exact, fmt.Sprintf("the reset states exactly %d bytes up, but %d arrived", e.UpDelivered, least)
+	}
+	return "", ""
+}
+
+// A matcher pairs streams with resets by Kuhn's algorithm.
+type matcher struct {
+	c        *client
+	all      []record
+	bySource map[string][]record
+	taken    map[*history.Event]record // a reset's stream
+}
+
+// candidates returns the resets that could be app's, going by time and address.
+func (m *matcher) candidates(app record) []record {
+	list := m.all
+	if source := app.Stream.Source; source != "" {
+		if list = m.bySource[source]; list == nil {
+			list = m.bySource[""]
+		}
+	}
+	if m.c.clockStepped {
+		return list
+	}
+	return between(list, app.Stream.Start.Add(-notice), app.Time.Add(notice))
+}
+
+func (m *matcher) match(app record, tried map[*history.Event]bool) bool {
+	var fitting []*history.Event
+	for _, r := range m.candidates(app) {
+		if tried[r.Event] || r.Event.DownDelivered != app.Stream.Read {
+			continue
+		}
+		if clause, _ := m.c.misstated(app, r); clause != "" {
+			continue
+		}
+		if _, taken := m.taken[r.Event]; !taken {
+			m.taken[r.Event] = app
+			return true
+		}
+		fitting = append(fitting, r.Event)
+	}
+	for _, e := range fitting {
+		if !tried[e] {
+			tried[e] = true
+			if m.match(m.taken[e], tried) {
+				m.taken[e] = app
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// blame reports a stream that no reset fits, with the likeliest reset left over.
+func (m *matcher) blame(j *judge, app record) {
+	distance := func(r record) time.Duration {
+		d := r.Time.Sub(app.Time).Abs()
+		if r.Event.DownDelivered != app.Stream.Read {
+			d += time.Hour
+		}
+		return d
+	}
+	var reset record
+	for _, r := range m.candidates(app) {
+		if _, taken := m.taken[r.Event]; !taken && (reset.Event == nil || distance(r) < distance(reset)) {
+			reset = r
+		}
+	}
+	if reset.Event == nil {
+		j.fail(p1Stated, []record{app}, "the application saw a reset, but the client logged no stream_reset for it")
+		return
+	}
+	m.taken[reset.Event] = app
+	evidence := []record{app, reset}
+	clause, how := m.c.misstated(app, reset)
+	if dest, ok := m.c.dests[app.Stream.ID]; ok && clause != p1Down {
+		evidence = append(evidence, dest)
+	}
+	j.fail(clause, evidence, "%s", how)
+}
