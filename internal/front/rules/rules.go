@@ -34,9 +34,18 @@ type Set struct {
 	lengths []int // the prefix lengths in ranges, ascending
 }
 
-// Add adds a rule for an IP address, a range such as 192.0.2.0/24, or a domain
-// and everything under it. It replaces an earlier rule for the same pattern.
-func (s *Set) Add(action Action, pattern string) error {
+// Add adds a rule for each pattern: an IP address, a range such as 192.0.2.0/24,
+// or a domain and everything under it. It replaces any rule for the same pattern.
+func (s *Set) Add(action Action, patterns ...string) error {
+	for _, pattern := range patterns {
+		if err := s.add(action, pattern); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) add(action Action, pattern string) error {
 	if s.domains == nil {
 		s.domains, s.ranges = make(map[string]Action), make(map[netip.Prefix]Action)
 	}

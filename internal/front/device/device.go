@@ -1,0 +1,152 @@
+// Package device is the front for a whole device. It reads IP packets from a
+// TUN device, ends their TCP connections in gVisor's network stack, and carries
+// the streams and datagrams over a front.Network. Other protocols, ping among
+// them, are dropped. dns.go says what happens to name look-ups.
+package device
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.zx2c4.com/wireguard/tun"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv6"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+const (
+	// MTU is a good size for a device. Its packets never reach a wire, so they
+	// can be large, and the stack's cost is mostly per packet.
+	MTU = 32 << 10
+
+	minMTU, maxMTU = header.IPv6MinimumMTU, 65535
+
+	nic = 1
+	// tcpBuffer is the limit for each direction of a connection. The round trip
+	// to the application is microseconds, so more would buy only memory.
+	tcpBuffer = 256 << 10
+)
+
+// Server serves one device. Set the exported fields before Serve.
+type Server struct {
+	Network front.Network
+	MTU     int
+	// Rules, if set, are those that Network applies. The server needs them to
+	// keep the names that they mention from turning into addresses.
+	Rules *rules.Set
+	// DNS, if set, takes the queries that were meant for a local resolver.
+	DNS netip.AddrPort
+
+	stack    *stack.Stack
+	names    standIns
+	resolver atomic.Pointer[netip.AddrPort]
+	conns    chan struct{} // one token for each TCP connection
+
+	mu       sync.Mutex
+	stopped  bool
+	handlers sync.WaitGroup // added to only under mu, while not stopped
+	flows    map[flowKey]*flow
+}
+
+// Serve runs until ctx ends, when it returns nil, or the device fails. Either
+// way it resets the applications' connections and closes dev.
+func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
+	defer dev.Close()
+	if s.MTU < minMTU || s.MTU > maxMTU {
+		return fmt.Errorf("the device's MTU is %d, and must be from %d to %d", s.MTU, minMTU, maxMTU)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	link := newLink(dev, s.MTU)
+	if err := s.start(ctx, link); err != nil {
+		return fmt.Errorf("starting the network stack: %s", err)
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- link.run(); cancel() }()
+
+	<-ctx.Done()
+	s.stop() // while the device can still carry the resets
+	if len(failed) > 0 {
+		return <-failed
+	}
+	return nil
+}
+
+func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
+	s.conns = make(chan struct{}, front.MaxConns)
+	s.flows = make(map[flowKey]*flow)
+	s.stack = stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+	})
+	sack := tcpip.TCPSACKEnabled(true)
+	// The application's own kernel never delays a segment, so there is nothing
+	// for TIME-WAIT to absorb, and a minute of it would hold many endpoints.
+	timeWait := tcpip.TCPTimeWaitTimeoutOption(time.Second)
+	for _, option := range []tcpip.SettableTransportProtocolOption{
+		&sack, &timeWait,
+		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer},
+		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer},
+	} {
+		if err := s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
+			return err
+		}
+	}
+	forwarder := tcp.NewForwarder(s.stack, tcpBuffer, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, forwarder.HandlePacket)
+	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
+		src, dst := endpoints(id)
+		s.serveUDP(ctx, src, dst, pkt.Data().AsRange().ToSlice())
+		return true
+	})
+
+	if err := s.stack.CreateNIC(nic, link); err != nil {
+		return err
+	}
+	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic}})
+	// The stack poses as every destination: it accepts for any address, and sends from any.
+	if err := s.stack.SetPromiscuousMode(nic, true); err != nil {
+		return err
+	}
+	return s.stack.SetSpoofing(nic, true)
+}
+
+// enter registers a handler for stop to wait for, unless it is too late.
+func (s *Server) enter() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.stopped {
+		s.handlers.Add(1)
+	}
+	return !s.stopped
+}
+
+func (s *Server) stop() {
+	s.mu.Lock()
+	s.stopped = true
+	for _, f := range s.flows {
+		s.closeFlowLocked(f)
+	}
+	s.mu.Unlock()
+	s.stack.Close() // aborts handshakes too, which ctx does not
+	s.handlers.Wait()
+	s.stack.Wait()
+}
+
+// endpoints returns the application's address and the one that it sent to.
+func endpoints(id stack.TransportEndpointID) (src, dst netip.AddrPort) {
+	from, _ := netip.AddrFromSlice(id.RemoteAddress.AsSlice())
+	to, _ := netip.AddrFromSlice(id.LocalAddress.AsSlice())
+	return netip.AddrPortFrom(from, id.RemotePort), netip.AddrPortFrom(to, id.LocalPort)
+}

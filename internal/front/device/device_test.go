@@ -1,0 +1,194 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+	"golang.zx2c4.com/wireguard/tun"
+	"golang.zx2c4.com/wireguard/tun/netstack"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// host is a second network stack that plays the applications, with a router
+// for its resolver, joined to a Server by a TUN device in memory.
+type host struct {
+	*netstack.Net
+	tunnel *ft.Network
+}
+
+func start(t *testing.T, dns netip.AddrPort, ruleText string) host {
+	addrs := []netip.Addr{netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("fd00::2")}
+	dev, apps, err := netstack.CreateNetTUN(addrs, []netip.Addr{netip.MustParseAddr("192.168.1.1")}, 1500)
+	ft.Must(t, err)
+	h := host{apps, &ft.Network{}}
+	s := &Server{MTU: 1500, DNS: dns, Rules: &rules.Set{}}
+	ft.Must(t, s.Rules.Read(strings.NewReader(ruleText)))
+	s.Network = &rules.Router{Rules: s.Rules, Tunnel: h.tunnel, Direct: h.tunnel}
+	var served sync.WaitGroup
+	served.Go(func() {
+		if err := s.Serve(t.Context(), keepOpen{dev}); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(served.Wait)
+	return h
+}
+
+// keepOpen spares the memory device a Close, which races with its own timers.
+type keepOpen struct{ tun.Device }
+
+func (keepOpen) Close() error { return nil }
+
+func (h host) dial(t *testing.T, network, name string, port uint16) net.Conn {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), ft.Timeout)
+	defer cancel()
+	c, err := h.DialContext(ctx, network, net.JoinHostPort(name, fmt.Sprint(port)))
+	ft.Must(t, err)
+	t.Cleanup(func() { c.Close() })
+	ft.Must(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
+	return c
+}
+
+func noise(n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}
+
+func TestStreamsAndDatagramsReachAddressesAndNames(t *testing.T) {
+	h := start(t, netip.AddrPort{}, "")
+	for _, name := range []string{"192.0.2.1", "2001:db8::1", "origin.test"} {
+		tcpPort, udpPort := ft.Serve(t, ft.Echo), ft.ServeUDP(t, ft.EchoUDP)
+		c, want := h.dial(t, "tcp", name, tcpPort), noise(1<<20)
+		go func() { _, _ = c.Write(want); _ = c.(interface{ CloseWrite() error }).CloseWrite() }()
+		if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s: echoed %d bytes, %v", name, len(got), err)
+		}
+		u := h.dial(t, "udp", name, udpPort)
+		for _, size := range []int{1, 1200, 4000} {
+			ft.Send(t, u, string(want[:size]))
+			ft.Expect(t, u, string(want[:size]))
+		}
+		if a, b := h.tunnel.Asked(tcpPort), h.tunnel.Asked(udpPort); a.Host() != name || b.Host() != name {
+			t.Errorf("%s became %v and %v", name, a, b)
+		}
+	}
+}
+
+func TestCutStreamEndsInAResetAfterItsLastByte(t *testing.T) {
+	want := noise(1 << 20)
+	c := start(t, netip.AddrPort{}, "").dial(t, "tcp", "192.0.2.1", ft.Serve(t, func(ctx context.Context, c *front.Conn) {
+		_, _ = c.Write(want)
+		c.Drain(ctx)
+	}))
+	// Unlike Linux, the test's stack drops unread bytes on a reset, so this
+	// checks the kind of ending; the test of package routes counts the bytes.
+	got, err := io.ReadAll(c)
+	if !bytes.HasPrefix(want, got) || err == nil || !strings.Contains(err.Error(), "reset") {
+		t.Fatalf("read %d bytes, then %v", len(got), err)
+	}
+}
+
+func TestCancelledDownloadStops(t *testing.T) {
+	stopped := make(chan bool, 1)
+	c := start(t, netip.AddrPort{}, "").dial(t, "tcp", "192.0.2.1", ft.Serve(t, func(_ context.Context, c *front.Conn) {
+		_, err := io.Copy(c, rand.NewChaCha8([32]byte{}))
+		stopped <- err != nil
+	}))
+	ft.Expect(t, c, string(noise(1000)))
+	c.Close()
+	ft.Await(t, stopped)
+}
+
+func TestLocalResolverIsReplaced(t *testing.T) {
+	replacement := netip.AddrPortFrom(netip.MustParseAddr("192.0.2.53"), ft.ServeUDP(t, ft.EchoUDP))
+	h := start(t, replacement, "")
+	u := h.dial(t, "udp", "192.168.1.1", dnsPort)
+	ft.Send(t, u, string(query(t, "origin.test.", dnsmessage.TypeMX)))
+	ft.Expect(t, u, string(query(t, "origin.test.", dnsmessage.TypeMX)))
+	if got := h.tunnel.Asked(replacement.Port()); got != dest.FromAddrPort(replacement) {
+		t.Fatalf("the query went to %v", got)
+	}
+}
+
+func TestBlockedAndUnknownDestinationsAreRefused(t *testing.T) {
+	h := start(t, netip.AddrPort{}, "block ads.test\nblock 192.0.2.0/24")
+	port := ft.Serve(t, ft.Echo)
+	var dnsErr *net.DNSError
+	if _, err := h.LookupHost("x.ads.test"); !errors.As(err, &dnsErr) || !dnsErr.IsNotFound {
+		t.Errorf("looking up a blocked name: %v", err)
+	}
+	for _, ip := range []string{"192.0.2.1", "240.0.0.1"} {
+		if _, err := h.Dial("tcp", fmt.Sprint(ip, ":", port)); err == nil || !strings.Contains(err.Error(), "refused") {
+			t.Errorf("%s: %v", ip, err)
+		}
+	}
+}
+
+func TestQueriesOverTCP(t *testing.T) {
+	c := start(t, netip.AddrPort{}, "").dial(t, "tcp", "192.168.1.1", dnsPort)
+	q := query(t, "origin.test.", dnsmessage.TypeA)
+	want := new(Server).answer(q, true)
+	ft.Send(t, c, string(append([]byte{0, byte(len(q))}, q...)))
+	ft.Expect(t, c, string(append([]byte{0, byte(len(want))}, want...)))
+}
+
+func TestPublicResolverKeepsNamesWithNoRule(t *testing.T) {
+	s := &Server{Rules: &rules.Set{}}
+	ft.Must(t, s.Rules.Add(rules.Direct, "bank.test"))
+	if s.answer(query(t, "other.test.", dnsmessage.TypeA), false) != nil || s.answer(query(t, "www.bank.test.", dnsmessage.TypeA), false) == nil {
+		t.Fatal("only the name with a rule should be answered here")
+	}
+}
+
+func TestStandInsAreBoundedAndKeepNamesInUse(t *testing.T) {
+	var names standIns
+	kept := names.assign("kept.test")
+	for i := range 10 * maxNames {
+		name := fmt.Sprint(i, ".test")
+		addr := names.assign(name)
+		if got, _ := names.lookUp(addr); got != name || !standInRange.Contains(addr) {
+			t.Fatalf("%s has %v, which leads to %q", name, addr, got)
+		}
+		if got, _ := names.lookUp(kept); got != "kept.test" {
+			t.Fatalf("after %d names, the one in use leads to %q", i, got)
+		}
+	}
+	if n := len(names.recent) + len(names.older); n > 2*maxNames {
+		t.Fatalf("%d names are held", n)
+	}
+}
+
+func query(t testing.TB, name string, kind dnsmessage.Type) []byte {
+	m := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name), Type: kind, Class: dnsmessage.ClassINET}}}
+	b, err := m.Pack()
+	ft.Must(t, err)
+	return b
+}
+
+func FuzzAnswer(f *testing.F) {
+	f.Add(query(f, "origin.test.", dnsmessage.TypeA))
+	f.Add(query(f, ".", dnsmessage.TypeNS))
+	var s Server
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if reply := s.answer(b, true); reply != nil && (new(dnsmessage.Message).Unpack(reply) != nil || !bytes.Equal(reply[:2], b[:2])) {
+			t.Fatalf("bad reply %x", reply)
+		}
+	})
+}

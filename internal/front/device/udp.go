@@ -1,0 +1,158 @@
+package device
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front"
+)
+
+const (
+	maxFlows    = 256             // beyond this, the one that has been quiet longest is closed
+	flowTimeout = 2 * time.Minute // the least that RFC 4787 allows a NAT
+	dnsTimeout  = 10 * time.Second
+)
+
+// flowKey names an application's socket. All that it sends shares one flow, and
+// so one port at the exit, as calls need in order to cross NATs. The exception
+// is a destination that we replace: replies must seem to come from the
+// original, so it gets a flow of its own, and posing is set.
+type flowKey struct{ src, posing netip.AddrPort }
+
+type flow struct {
+	key   flowKey
+	far   front.Association
+	timer *time.Timer
+	// lastUsed is in the units of now. It is atomic so that replies need no lock.
+	lastUsed atomic.Int64
+	timeout  time.Duration
+}
+
+var origin = time.Now()
+
+func now() int64 { return int64(time.Since(origin)) }
+
+func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload []byte) {
+	if dst.Port() == dnsPort {
+		s.resolver.Store(&dst)
+		if answer := s.answer(payload, s.answersFor(dst)); answer != nil {
+			s.writeUDP(dst, src, answer)
+			return
+		}
+	}
+	to, ok := s.destination(dst)
+	if !ok || len(payload) > front.MaxDatagram {
+		return
+	}
+	key := flowKey{src: src}
+	if to != dest.FromAddrPort(dst) {
+		key.posing = dst
+	}
+	timeout := flowTimeout
+	if dst.Port() == dnsPort {
+		timeout = dnsTimeout
+	}
+	if f := s.useFlow(ctx, key, timeout); f != nil {
+		f.far.Send(to, payload)
+	}
+}
+
+// useFlow returns the flow for key, opening it if need be, or nil.
+func (s *Server) useFlow(ctx context.Context, key flowKey, timeout time.Duration) *flow {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.flows[key]
+	if f == nil && !s.stopped {
+		f = s.openFlowLocked(ctx, key, timeout)
+	}
+	if f != nil {
+		f.lastUsed.Store(now())
+		f.timeout = max(f.timeout, timeout)
+	}
+	return f
+}
+
+func (s *Server) openFlowLocked(ctx context.Context, key flowKey, timeout time.Duration) *flow {
+	if len(s.flows) >= maxFlows {
+		var oldest *flow
+		for _, f := range s.flows {
+			if oldest == nil || f.lastUsed.Load() < oldest.lastUsed.Load() {
+				oldest = f
+			}
+		}
+		s.closeFlowLocked(oldest)
+	}
+	f := &flow{key: key}
+	far, err := s.Network.Associate(ctx, func(from dest.Addr, p []byte) {
+		f.lastUsed.Store(now())
+		if key.posing.IsValid() {
+			s.writeUDP(key.posing, key.src, p)
+		} else if from.IP.BitLen() == key.src.Addr().BitLen() {
+			s.writeUDP(from.AddrPort(), key.src, p)
+		}
+	})
+	if err != nil {
+		return nil
+	}
+	f.far, f.timer = far, time.AfterFunc(timeout, func() { s.expireFlow(f) })
+	s.flows[key] = f
+	return f
+}
+
+func (s *Server) expireFlow(f *flow) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.flows[f.key] != f {
+		return
+	}
+	if left := f.timeout - time.Duration(now()-f.lastUsed.Load()); left > 0 {
+		f.timer.Reset(left)
+	} else {
+		s.closeFlowLocked(f)
+	}
+}
+
+func (s *Server) closeFlowLocked(f *flow) {
+	delete(s.flows, f.key)
+	f.timer.Stop()
+	f.far.Close()
+}
+
+// writeUDP sends a datagram to an application. It goes through the stack and
+// not straight to the device so that a long one is fragmented.
+func (s *Server) writeUDP(from, to netip.AddrPort, payload []byte) {
+	protocol := header.IPv4ProtocolNumber
+	if to.Addr().Is6() {
+		protocol = header.IPv6ProtocolNumber
+	}
+	route, err := s.stack.FindRoute(nic, tcpip.AddrFromSlice(from.Addr().AsSlice()), tcpip.AddrFromSlice(to.Addr().AsSlice()), protocol, false)
+	if err != nil {
+		return
+	}
+	defer route.Release()
+	pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{
+		ReserveHeaderBytes: header.UDPMinimumSize + int(route.MaxHeaderLength()),
+		Payload:            buffer.MakeWithData(payload),
+	})
+	defer pkt.DecRef()
+
+	length := uint16(header.UDPMinimumSize + len(payload))
+	pkt.TransportProtocolNumber = header.UDPProtocolNumber
+	h := header.UDP(pkt.TransportHeader().Push(header.UDPMinimumSize))
+	h.Encode(&header.UDPFields{SrcPort: from.Port(), DstPort: to.Port(), Length: length})
+	sum := h.CalculateChecksum(checksum.Checksum(payload, route.PseudoHeaderChecksum(header.UDPProtocolNumber, length)))
+	if sum != 0xffff { // its complement, zero, would mean that there is no checksum
+		sum = ^sum
+	}
+	h.SetChecksum(sum)
+	_ = route.WritePacket(stack.NetworkHeaderParams{Protocol: header.UDPProtocolNumber, TTL: route.DefaultTTL()}, pkt)
+}

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package routes
+
+import (
+	"errors"
+	"syscall"
+)
+
+var errUnsupported = errors.New("whole-device mode works only on Linux; use the proxy port")
+
+// Capture always fails on this system.
+func Capture(mtu int) (fd int, restore func() error, err error) { return 0, nil, errUnsupported }
+
+// Exempt always fails on this system.
+func Exempt(network, address string, socket syscall.RawConn) error { return errUnsupported }

@@ -1,0 +1,119 @@
+// Package status shows a client's state to its user: as JSON, as text, and as
+// a page that draws each carrier's life.
+package status
+
+import (
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/front"
+)
+
+const (
+	// SampleEvery is how often Record should be called.
+	SampleEvery = time.Second
+	// Path is where a Server has the status as JSON.
+	Path = "/status.json"
+
+	keptSamples = 300
+)
+
+//go:embed page
+var page embed.FS
+
+// A sample is what the page needs of a past status.
+type sample struct {
+	Time     time.Time `json:"time"`
+	Sent     uint64    `json:"sent"`
+	Received uint64    `json:"received"`
+	Loss     float64   `json:"loss"`
+	Dials    int       `json:"dials"`
+	// Carried is each open carrier's bytes, both ways together.
+	Carried map[uint32]uint64 `json:"carried"`
+}
+
+// Server serves the page and its data. It only ever reads.
+type Server struct {
+	current  func() report.Status
+	password front.Password
+	mux      http.ServeMux
+
+	mu      sync.Mutex
+	samples []sample // oldest first
+}
+
+// NewServer returns a Server for the client whose Status method is current.
+func NewServer(current func() report.Status, password front.Password) *Server {
+	s := &Server{current: current, password: password}
+	files, _ := fs.Sub(page, "page")
+	s.mux.Handle("GET /", http.FileServerFS(files))
+	s.mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, current()) })
+	s.mux.HandleFunc("GET /timeline.json", s.serveTimeline)
+	return s
+}
+
+// Record adds a point to the page's charts.
+func (s *Server) Record(st report.Status) {
+	point := sample{st.Time, st.BytesSent, st.BytesReceived, st.Loss, len(st.Gate.Recent), map[uint32]uint64{}}
+	for _, c := range st.Carriers {
+		if c.State != report.Gone {
+			point.Carried[c.ID] = c.BytesSent + c.BytesReceived
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.samples = append(s.samples[max(0, len(s.samples)+1-keptSamples):], point)
+}
+
+func (s *Server) serveTimeline(w http.ResponseWriter, _ *http.Request) {
+	s.mu.Lock()
+	samples := slices.Clone(s.samples)
+	s.mu.Unlock()
+	writeJSON(w, map[string]any{"status": s.current(), "samples": samples})
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(v)
+}
+
+// ServeHTTP guards against other sites in the user's browser, since the status
+// lists relays, which are exactly what a censor wants to learn.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	h := w.Header()
+	h.Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+	h.Set("Cross-Origin-Resource-Policy", "same-origin")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Cache-Control", "no-store")
+
+	site := r.Header.Get("Sec-Fetch-Site")
+	_, guess, _ := r.BasicAuth()
+	switch {
+	case !isOwnHost(r.Host) || site == "cross-site" || site == "same-site":
+		http.Error(w, "Type this address into the browser yourself, with an IP address or localhost.", http.StatusForbidden)
+	case !s.password.Admits(guess):
+		h.Set("WWW-Authenticate", `Basic realm="status"`)
+		http.Error(w, "This page needs the proxy's password, with any user name.", http.StatusUnauthorized)
+	default:
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+// isOwnHost refuses every name but localhost. Another site could point a name
+// of its own at this port, and the browser would then let it read the answers.
+func isOwnHost(host string) bool {
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	_, err := netip.ParseAddr(strings.Trim(host, "[]"))
+	return err == nil || strings.EqualFold(host, "localhost")
+}

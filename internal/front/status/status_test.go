@@ -1,0 +1,116 @@
+package status
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+func outage() report.Status {
+	now := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+	return report.Status{
+		Time: now, State: report.NoNetwork, Detail: "<b>nothing</b> answers", ResumeBy: now.Add(200 * time.Second),
+		Exit: 2, BytesReceived: 12_345_678,
+		Gate: report.Gate{Limit: 6, Recent: []time.Time{now}, Next: now.Add(9 * time.Second)},
+		Carriers: []report.Carrier{{ID: 7, Relay: "192.0.2.1:443", Kind: "quic", State: report.Abandoned, History: []report.Change{
+			{Time: now.Add(-30 * time.Second), State: report.Proven}, {Time: now.Add(-9 * time.Second), State: report.Abandoned},
+		}}},
+	}
+}
+
+func requireAll(t *testing.T, text string, wanted ...string) {
+	t.Helper()
+	for _, want := range wanted {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}
+
+func TestOtherSitesCannotReadIt(t *testing.T) {
+	s := NewServer(outage, "secret")
+	for _, tc := range []struct {
+		host, site, password string
+		want                 int
+	}{
+		{"127.0.0.1:1080", "none", "secret", 200},
+		{"[::1]:1080", "same-origin", "secret", 200},
+		{"localhost", "", "secret", 200},
+		{"127.0.0.1:1080", "none", "wrong", 401},
+		{"127.0.0.1:1080", "cross-site", "secret", 403},
+		{"127.0.0.1:1080", "same-site", "secret", 403},
+		{"rebound.test:1080", "same-origin", "secret", 403},
+		{"localhost.rebound.test", "", "secret", 403},
+	} {
+		for _, path := range []string{"/", Path, "/timeline.json"} {
+			r, w := httptest.NewRequest(http.MethodGet, "http://"+tc.host+path, nil), httptest.NewRecorder()
+			r.Header.Set("Sec-Fetch-Site", tc.site)
+			r.SetBasicAuth("", tc.password)
+			s.ServeHTTP(w, r)
+			if w.Code != tc.want || w.Code != 200 && strings.Contains(w.Body.String(), "192.0.2.1") {
+				t.Errorf("%+v, %s: status %d", tc, path, w.Code)
+			}
+		}
+	}
+}
+
+func TestFetchedStatusAsText(t *testing.T) {
+	server := httptest.NewServer(NewServer(outage, "secret"))
+	defer server.Close()
+	if _, err := Fetch(t.Context(), server.Listener.Addr().String(), ""); err == nil || !strings.Contains(err.Error(), "password") {
+		t.Errorf("with no password: %v", err)
+	}
+	st, err := Fetch(t.Context(), server.Listener.Addr().String(), "secret")
+	ft.Must(t, err)
+	var text strings.Builder
+	ft.Must(t, WriteText(&text, st))
+	requireAll(t, text.String(), "no network: ", "(in 3m20s)", "1 of 6", "(in 9s)", "12.3 MB down", "standby none", "abandoned")
+}
+
+func TestSamplesAreBounded(t *testing.T) {
+	s := NewServer(outage, "")
+	for n := range uint64(3 * keptSamples) {
+		s.Record(report.Status{BytesSent: n})
+	}
+	if len(s.samples) != keptSamples || s.samples[0].Sent != 2*keptSamples {
+		t.Fatalf("%d samples from number %d", len(s.samples), s.samples[0].Sent)
+	}
+}
+
+func TestPageInABrowser(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium")
+	}
+	s := NewServer(outage, "")
+	s.Record(outage())
+	s.Record(outage())
+	server := httptest.NewServer(s)
+	defer server.Close()
+
+	args := []string{
+		"--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server",
+		"--user-data-dir=" + t.TempDir(), "--window-size=1100,800", "--virtual-time-budget=900", "--dump-dom", server.URL,
+	}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	dom, err := exec.CommandContext(ctx, chromium, args...).Output()
+	ft.Must(t, err)
+	requireAll(t, string(dom), ">No network</h1>", "resume for 3:20 more", "Next dial in 0:09", "&lt;b&gt;nothing",
+		"192.0.2.1:443 quic", `<rect class="proven"`, `<rect class="abandoned"`, "1 of 6 used")
+	if strings.Contains(string(dom), "NaN") {
+		t.Errorf("a coordinate is not a number:\n%s", dom)
+	}
+}

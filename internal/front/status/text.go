@@ -1,0 +1,86 @@
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/front"
+)
+
+// Fetch asks the client that listens on addr for its status.
+func Fetch(ctx context.Context, addr string, password front.Password) (st report.Status, err error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+Path, nil)
+	if err != nil {
+		return st, err
+	}
+	req.SetBasicAuth("", string(password))
+	// A Transport of its own, to ignore any proxy that the environment names.
+	resp, err := (&http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Do(req)
+	if err != nil {
+		return st, fmt.Errorf("no client answers on %s: %w", addr, errors.Unwrap(err))
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusUnauthorized {
+		return st, fmt.Errorf("the client on %s wants its password", addr)
+	}
+	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&st) != nil || st.State == "" {
+		return st, fmt.Errorf("what listens on %s gave no status (%s)", addr, resp.Status)
+	}
+	return st, nil
+}
+
+// Headline returns the state and its explanation on one line.
+func Headline(st report.Status) string {
+	return strings.ReplaceAll(string(st.State), "_", " ") + ": " + st.Detail
+}
+
+// WriteText writes st for a person at a terminal.
+func WriteText(out io.Writer, st report.Status) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%s\n\n", Headline(st))
+	if st.ResumeBy.After(st.Time) {
+		fmt.Fprintf(w, "resume\t%s\n", deadline(st.Time, st.ResumeBy, "streams wait until"))
+	}
+	fmt.Fprintf(w, "session\texit %s, standby %s, streams %d\n", node(st.Exit), node(st.Standby), st.Streams)
+	fmt.Fprintf(w, "traffic\t%s down, %s up\n", size(st.BytesReceived), size(st.BytesSent))
+	fmt.Fprintf(w, "path\t%d ms round trip, %.0f%% loss\n", st.RTT.Milliseconds(), 100*st.Loss)
+	fmt.Fprintf(w, "dials\t%d of %d in the last minute", len(st.Gate.Recent), st.Gate.Limit)
+	if st.Gate.Next.After(st.Time) {
+		fmt.Fprintf(w, "; %s", deadline(st.Time, st.Gate.Next, "the next at"))
+	}
+	fmt.Fprint(w, "\n\nCARRIER\tRELAY\tKIND\tSTATE\tRTT\tLOSS\tDOWN\tUP\n")
+	for _, c := range st.Carriers {
+		if c.State != report.Gone {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d ms\t%.0f%%\t%s\t%s\n",
+				c.ID, c.Relay, c.Kind, c.State, c.RTT.Milliseconds(), 100*c.Loss, size(c.BytesReceived), size(c.BytesSent))
+		}
+	}
+	return w.Flush()
+}
+
+func deadline(now, t time.Time, words string) string {
+	return fmt.Sprintf("%s %s (in %v)", words, t.Local().Format(time.TimeOnly), t.Sub(now).Round(time.Second))
+}
+
+func node(id uint16) string {
+	if id == 0 {
+		return "none"
+	}
+	return fmt.Sprint(id)
+}
+
+func size(n uint64) string {
+	value, unit := float64(n)/1000, 0
+	for ; value >= 1000 && unit < 3; unit++ {
+		value /= 1000
+	}
+	return fmt.Sprintf("%.1f %cB", value, "kMGT"[unit])
+}
