@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"larchway.example/larchway/internal/lab/model"
+)
+
+func init() {
+	var (
+		job          string
+		paths, seeds int
+		first        uint64
+		length       time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "model NETWORK...",
+		Short: "Measure the session core alone, on a virtual clock",
+		Long: "Model runs a job between the two ends of the session core, through the middlebox's engine, with no\n" +
+			"sockets, carriers or dial gate. It is for tuning; `lab bench` measures the real programs.",
+		Example: "  larchway lab model --job main --seeds 3 clean lossy lossy,rtt=300ms",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, networks []string) error {
+			results := make([]model.Result, len(networks)*seeds)
+			var runs errgroup.Group
+			for i := range results {
+				runs.Go(func() (err error) {
+					results[i], err = model.Measure(networks[i/seeds], job, paths, length, first+uint64(i%seeds))
+					return err
+				})
+			}
+			if err := runs.Wait(); err != nil {
+				return err
+			}
+			out := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(out, "network\tfetch p50/p99 s\tpage p50/p95 s\tcall\tMbit/s\tstall s\tneighbour\twire\toffered")
+			for i, r := range results {
+				fmt.Fprintf(out, "%s\t%.3f/%.3f\t%.2f/%.2f\t%.1f%%\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", networks[i/seeds],
+					r.Fetches.Percentile(0.5).Seconds(), r.Fetches.Percentile(0.99).Seconds(),
+					r.Pages.Percentile(0.5).Seconds(), r.Pages.Percentile(0.95).Seconds(),
+					100*r.OnTime, r.Transfer, r.Stall.Seconds(), r.Neighbour, r.Wire, r.Offered)
+			}
+			return out.Flush()
+		},
+	}
+	cmd.Flags().StringVar(&job, "job", "main", fmt.Sprint("one of ", model.Jobs))
+	cmd.Flags().IntVar(&paths, "paths", 4, "paths of each session")
+	cmd.Flags().IntVar(&seeds, "seeds", 1, "runs on each network")
+	cmd.Flags().Uint64Var(&first, "seed", 1, "the first run's seed")
+	cmd.Flags().DurationVar(&length, "for", 200*time.Second, "virtual length of a run")
+	lab.AddCommand(cmd)
+}

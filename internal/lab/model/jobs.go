@@ -1,0 +1,172 @@
+package model
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/session"
+)
+
+// Waits is how long each of many things took. One that never finished counts
+// as forever.
+type Waits []time.Duration
+
+// Percentile returns the wait that the share p of them did not exceed.
+func (w Waits) Percentile(p float64) time.Duration {
+	if len(w) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(w))[int(math.Ceil(p*float64(len(w))))-1]
+}
+
+// start adds a wait, and returns the function that ends it.
+func (w *Waits) start(world *World) func() {
+	i, began := len(*w), world.Now
+	*w = append(*w, session.Never)
+	return func() { (*w)[i] = world.Now - began }
+}
+
+// Ask sends a request, has the origin reply once it has it, and calls done when
+// the reply is whole.
+func (c *Conn) Ask(request, reply uint64, done func()) {
+	asked, answered := c.App.goal+request, c.Origin.goal+reply
+	c.Origin.OnRead = func() {
+		if c.Origin.Read == asked && c.Origin.goal < answered {
+			c.Origin.Send(reply)
+		} else if c.Origin.EOF {
+			c.Origin.CloseWrite()
+		}
+	}
+	c.App.OnRead = func() {
+		if c.App.Read == answered {
+			c.App.OnRead = nil
+			done()
+		}
+	}
+	c.App.Send(request)
+}
+
+// secure opens a stream and makes a TLS-like round trip on it.
+func (p *Pair) secure(then func(*Conn)) {
+	c := p.Open()
+	c.Ask(512, 3000, func() { then(c) })
+}
+
+// Fetch gets 10 KB on a new stream, and adds the time taken to waits.
+func (p *Pair) Fetch(waits *Waits) {
+	done := waits.start(p.w)
+	p.secure(func(c *Conn) {
+		c.Ask(400, 10_000, func() {
+			done()
+			c.App.CloseWrite()
+		})
+	})
+}
+
+// Page gets a document and then objects of uneven sizes on several streams.
+func (p *Pair) Page(waits *Waits, total float64, objects, streams int) {
+	done, document := waits.start(p.w), min(total/10, 60_000)
+	weights, sum := make([]float64, objects), 0.0
+	for i := range weights {
+		weights[i] = math.Exp(p.w.Random.NormFloat64())
+		sum += weights[i]
+	}
+	var next func(*Conn)
+	next = func(c *Conn) {
+		if len(weights) == 0 {
+			c.App.CloseWrite()
+			return
+		}
+		size := 1 + uint64((total-document)*weights[0]/sum)
+		weights = weights[1:]
+		c.Ask(400, size, func() {
+			if objects--; objects == 0 {
+				done()
+			}
+			next(c)
+		})
+	}
+	p.secure(func(c *Conn) {
+		c.Ask(400, uint64(document), func() {
+			for range streams - 1 {
+				p.secure(next)
+			}
+			next(c)
+		})
+	})
+}
+
+// Every calls f at random times that are gap apart on average, for d.
+func (w *World) Every(gap, d time.Duration, f func()) {
+	for at := time.Duration(0); at < d; at += time.Duration(w.Random.ExpFloat64() * float64(gap)) {
+		w.After(at, f)
+	}
+}
+
+// Call is 50 datagrams a second of 160 bytes, each way.
+type Call struct {
+	Delays Waits // one way, of each datagram
+}
+
+// Call holds a call for d. It takes over both ends' OnEvent.
+func (p *Pair) Call(d time.Duration) *Call {
+	call, w := &Call{}, p.w
+	var arrived []func()
+	for _, e := range []*End{p.Client, p.Exit} {
+		e.OnEvent = func(event session.Event) {
+			if event.Kind != session.Datagram {
+				return
+			}
+			i := binary.BigEndian.Uint32(event.Data)
+			if call.Delays[i] != session.Never {
+				w.fault("datagram %d arrived twice", i)
+			}
+			arrived[i]()
+		}
+		for at := time.Duration(0); at < d; at += 20 * time.Millisecond {
+			w.After(at, func() {
+				payload := make([]byte, 160+7) // with an IPv4 address
+				binary.BigEndian.PutUint32(payload, uint32(len(arrived)))
+				arrived = append(arrived, call.Delays.start(w))
+				if err := e.SendDatagram(w.Now, 1, payload); err != nil {
+					w.fault("%w", err)
+				}
+				e.Flush()
+			})
+		}
+	}
+	return call
+}
+
+// OnTime returns the share of datagrams that took no longer than limit.
+func (c *Call) OnTime(limit time.Duration) float64 {
+	late := 0
+	for _, d := range c.Delays {
+		if d > limit {
+			late++
+		}
+	}
+	return 1 - float64(late)/float64(max(len(c.Delays), 1))
+}
+
+// Transfer is an endless download or upload.
+type Transfer struct {
+	*Socket               // the receiving one
+	Stall   time.Duration // the longest wait for a byte, after the first
+}
+
+// Transfer starts one.
+func (p *Pair) Transfer(upload bool) *Transfer {
+	c := p.Open()
+	from, t := &c.Origin, &Transfer{Socket: &c.App}
+	if upload {
+		from, t.Socket = &c.App, &c.Origin
+	}
+	last := session.Never
+	t.OnRead = func() { t.Stall, last = max(t.Stall, p.w.Now-last), p.w.Now }
+	from.Send(1 << 60)
+	p.Client.Flush()
+	return t
+}

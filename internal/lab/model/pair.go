@@ -1,0 +1,152 @@
+package model
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/budget"
+)
+
+const (
+	// wrapping is what a join and a quic carrier add to a session packet.
+	wrapping = 49
+	// Real timers fire up to this much late.
+	timerSlop = time.Millisecond
+	// redial is how long a carrier takes to replace.
+	redial = 2 * time.Second
+)
+
+// Pair is the two ends of one session.
+type Pair struct {
+	Client, Exit *End
+	// Replace makes the client swap an abandoned path for a new one.
+	Replace bool
+
+	w       *World
+	address netip.Addr
+	flows   map[session.PathID]middlebox.FlowKey
+	dialled session.PathID
+	conns   []*Conn
+}
+
+// End is one session core and its driver.
+type End struct {
+	*session.Session
+	Pool *budget.Pool
+	// OnEvent, if set, sees every event.
+	OnEvent func(session.Event)
+
+	pair    *Pair
+	dir     middlebox.Dir
+	peer    *End
+	joined  map[session.PathID]bool
+	timerAt time.Duration
+	busy    bool
+}
+
+// Connect starts a session on that many paths.
+func (w *World) Connect(paths int) *Pair {
+	p := &Pair{w: w, address: w.subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
+	p.Client, p.Exit = p.newEnd(session.Client, middlebox.Up, 32<<20), p.newEnd(session.Exit, middlebox.Down, 1<<30)
+	p.Client.peer, p.Exit.peer = p.Exit, p.Client
+	for range paths {
+		p.Dial()
+	}
+	return p
+}
+
+func (p *Pair) newEnd(role session.Role, dir middlebox.Dir, memory int64) *End {
+	e := &End{pair: p, dir: dir, Pool: budget.NewPool(memory), joined: map[session.PathID]bool{}, timerAt: session.Never}
+	e.Session = session.New(p.w.Now, session.Config{Role: role, Pool: e.Pool, Seed: p.w.Random.Uint64()})
+	return e
+}
+
+// Dial adds a path through the next relay.
+func (p *Pair) Dial() session.PathID {
+	relay := p.w.relays[int(p.dialled)%relayCount]
+	p.dialled++
+	p.flows[p.dialled] = middlebox.FlowKey{Proto: middlebox.UDP, Client: netip.AddrPortFrom(p.address, uint16(p.dialled)), Relay: relay}
+	p.Client.join(p.dialled)
+	p.Client.Flush()
+	return p.dialled
+}
+
+func (e *End) join(id session.PathID) {
+	if !e.joined[id] {
+		e.joined[id] = true
+		e.AddPath(e.pair.w.Now, id, session.Unordered, 0, false)
+	}
+}
+
+// Flush sends what the session has to send, handles its events and sets its timer.
+func (e *End) Flush() {
+	if e.busy {
+		return
+	}
+	e.busy = true
+	for again := true; again; {
+		again = false
+		for event, ok := e.PollEvent(); ok; event, ok = e.PollEvent() {
+			e.handle(event)
+		}
+		var buf [session.MaxPacket]byte
+		for p, ok := e.PollPacket(e.pair.w.Now, buf[:]); ok; p, ok = e.PollPacket(e.pair.w.Now, buf[:]) {
+			e.transmit(p, bytes.Clone(buf[:p.Len]))
+			again = true
+		}
+	}
+	e.busy = false
+	e.setTimer()
+}
+
+func (e *End) transmit(p session.Packet, packet []byte) {
+	w, peer := e.pair.w, e.peer
+	w.send(e.pair.flows[p.Path], e.dir, len(packet)+wrapping, func() {
+		peer.join(p.Path)
+		if err := peer.HandlePacket(w.Now, p.Path, p.Number, packet); err != nil {
+			w.fault("an honest packet was rejected: %w", err)
+		}
+		peer.Flush()
+	})
+}
+
+func (e *End) setTimer() {
+	w, at := e.pair.w, e.NextTimeout()
+	if at >= e.timerAt {
+		return
+	}
+	e.timerAt = at
+	w.After(at-w.Now+time.Duration(w.Random.Int64N(int64(timerSlop))), func() {
+		if e.timerAt != at {
+			return
+		}
+		e.timerAt = session.Never
+		e.HandleTimeout(w.Now)
+		if e.Flush(); e.timerAt <= w.Now {
+			w.fault("the session's timer spins")
+		}
+	})
+}
+
+func (e *End) handle(event session.Event) {
+	if e.OnEvent != nil {
+		e.OnEvent(event)
+	}
+	p := e.pair
+	switch event.Kind {
+	case session.StreamOpened:
+		p.accept(event.Stream)
+	case session.StreamReadable, session.StreamWritable:
+		event.Stream.User.(*Socket).Pump()
+	case session.StreamAborted:
+		event.Stream.User.(*Socket).Abort()
+	case session.PathChanged:
+		if p.Replace && e == p.Client && event.State == session.Abandoned {
+			e.RemovePath(p.w.Now, event.Path)
+			p.w.After(redial, func() { p.Dial() })
+		}
+	}
+}
