@@ -12,11 +12,9 @@ type EventName string
 const (
 	Dial             EventName = "dial"              // a new connection leaves the gate
 	DialFailed       EventName = "dial_failed"       // its handshake failed or timed out
-	CarrierUp        EventName = "carrier_up"        // its handshake with the relay is done
+	CarrierUp        EventName = "carrier_up"        // its handshake with the relay is done, or it has revived
 	CarrierProven    EventName = "carrier_proven"    // it has outlived a freeze allowance
-	CarrierBenched   EventName = "carrier_benched"   // it is late, and its data goes elsewhere
 	CarrierAbandoned EventName = "carrier_abandoned" // it is silent, and nothing relies on it
-	CarrierRevived   EventName = "carrier_revived"   // it delivers again
 	CarrierClosed    EventName = "carrier_closed"    // its socket is closed
 )
 

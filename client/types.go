@@ -1,12 +1,20 @@
-// Package client carries a Go program's connections through a Larchway
-// network.
 package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
+)
+
+var (
+	// ErrRevoked means that the account is revoked or has run out. The Client
+	// has stopped, and needs a new invite.
+	ErrRevoked = pilot.ErrRevoked
+	// ErrTooManyStreams means that MaxStreams streams are open or waiting.
+	ErrTooManyStreams = errors.New("too many open streams")
 )
 
 // An Event is one line of the event log.

@@ -1,0 +1,162 @@
+// Package client carries a Go program's connections through a Larchway
+// network.
+//
+// A [Client] keeps one session alive over up to four disguised connections,
+// and replaces them as they are blocked. Its streams are ordinary [net.Conn]s
+// that outlast all of that, and outages of up to five minutes:
+//
+//	c, err := client.New(client.Config{Invite: link, StateDir: dir})
+//	...
+//	web := &http.Client{Transport: &http.Transport{DialContext: c.DialContext}}
+//
+// A stream either ends whole, with [io.EOF], or with a [*ResetError] that says
+// how much was delivered. Names are resolved by the exit, never locally.
+package client
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/budget"
+	"larchway.example/larchway/internal/uptime"
+)
+
+const (
+	// DefaultMemoryLimit is Config.MemoryLimit when that is zero.
+	DefaultMemoryLimit = 32 << 20
+	// MaxStreams is how many streams may be open or waiting for their turn.
+	MaxStreams = 2048
+
+	minMemoryLimit = 256 << 10
+)
+
+// Config is what a Client needs. Only Invite is required.
+type Config struct {
+	// Invite is a larchway:// link, as a person would paste it.
+	Invite string
+	// StateDir is where the Client keeps its count of dials and what it learns
+	// about relays. It is created if need be, and no two Clients can share it.
+	// If it is empty nothing is kept, and so restarts can exceed the limit of six
+	// connections a minute.
+	StateDir string
+	// OnEvent is called for each event, in order, on a goroutine of its own. It
+	// may call any method of the Client but Close.
+	OnEvent func(Event)
+	// Control is called on each socket before it is used, as in [net.Dialer].
+	// A VPN uses it to keep the tunnel's own traffic out of the tunnel.
+	Control func(network, address string, c syscall.RawConn) error
+	// LocalAddr, if valid, is the source address of every connection.
+	LocalAddr netip.Addr
+	// MemoryLimit bounds, in bytes, what streams buffer beyond 16 KiB each way.
+	MemoryLimit int64
+}
+
+// A Client is one end of a tunnel. It is safe for concurrent use.
+type Client struct {
+	config Config
+	store  *store // nil without a StateDir
+	events eventQueue
+	busy   sync.WaitGroup // dials and saves
+	done   chan struct{}  // closed when the pilot has stopped
+
+	// mu guards all that follows, and every Conn and PacketConn. Take it with
+	// lock and release it with unlock, which between them drive the pilot.
+	mu       sync.Mutex
+	clock    uptime.Clock
+	pilot    *pilot.Pilot
+	timer    *time.Timer
+	armed    pilot.Time // when timer fires
+	finished bool       // done is closed
+	links    []*link
+	conns    map[*Conn]struct{} // those whose streams have not ended
+	flows    map[session.FlowID]*PacketConn
+	lastFlow session.FlowID
+
+	closeOnce sync.Once
+}
+
+// New returns a Client that has begun to connect. It does not wait: streams
+// that are dialled meanwhile do.
+func New(config Config) (*Client, error) {
+	invite, err := fleet.ParseInvite(config.Invite)
+	if err != nil {
+		return nil, err
+	}
+	if config.MemoryLimit == 0 {
+		config.MemoryLimit = DefaultMemoryLimit
+	}
+	if config.MemoryLimit < minMemoryLimit {
+		return nil, fmt.Errorf("the memory limit is %d bytes, but must be at least %d", config.MemoryLimit, minMemoryLimit)
+	}
+	c := &Client{
+		config: config,
+		events: eventQueue{deliver: config.OnEvent},
+		done:   make(chan struct{}),
+		clock:  uptime.NewClock(),
+		armed:  session.Never,
+		conns:  make(map[*Conn]struct{}),
+		flows:  make(map[session.FlowID]*PacketConn),
+	}
+	start := pilot.Config{Invite: invite, Pool: budget.NewPool(config.MemoryLimit)}
+	rand.Read(start.Seed[:])
+	if config.StateDir != "" {
+		if err := c.openStore(&start); err != nil {
+			return nil, err
+		}
+	}
+
+	c.mu.Lock()
+	now, _ := c.clock.Read()
+	c.pilot = pilot.New(now, start)
+	c.timer = time.AfterFunc(time.Hour, c.onTimer)
+	c.unlock(now)
+	return c, nil
+}
+
+// Status returns a snapshot of the Client.
+func (c *Client) Status() Status {
+	now := c.lock()
+	defer c.unlock(now)
+	c.drive(now)
+	return c.pilot.Status(now, time.Now())
+}
+
+// Wake tells the Client that the machine has changed networks, so that it need
+// not find out by silence. It notices sleep by itself.
+func (c *Client) Wake() {
+	now := c.lock()
+	defer c.unlock(now)
+	c.pilot.Wake(now)
+}
+
+// Close resets the streams that are still open, gives those already closed two
+// seconds to finish, and ends the session. No event is delivered after it returns.
+func (c *Client) Close() (err error) {
+	c.closeOnce.Do(func() {
+		now := c.lock()
+		c.pilot.Stop(now)
+		for conn := range c.conns {
+			if !conn.closed {
+				conn.abortLocked(now, session.ReasonClosed)
+			}
+		}
+		c.failFlowsLocked()
+		c.unlock(now)
+
+		<-c.done
+		c.busy.Wait()
+		if c.store != nil {
+			err = errors.Join(c.saveGate(), c.saveMemory(), c.store.Close())
+		}
+		c.events.wait()
+	})
+	return err
+}

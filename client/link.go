@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/endpoint"
+	"larchway.example/larchway/internal/pilot"
+)
+
+// A link is a real carrier, or the dial for one. It is in Client.links until
+// the pilot closes it.
+type link struct {
+	client *Client
+	id     pilot.CarrierID
+	cancel context.CancelFunc
+	conn   carrier.Conn // nil until the dial succeeds; the pilot sends nothing before
+}
+
+func (c *Client) startDialLocked(out pilot.Output) {
+	// The time-out starts here, because the gate has already dated the dial by it.
+	ctx, cancel := context.WithTimeout(context.Background(), carrier.DialTimeout)
+	l := &link{client: c, id: out.Carrier, cancel: cancel}
+	c.links = append(c.links, l)
+	c.busy.Go(func() {
+		defer cancel()
+		l.dial(ctx, *out.Target, out.Lean)
+	})
+}
+
+func (l *link) dial(ctx context.Context, target carrier.Target, lean bool) {
+	c := l.client
+	if c.store != nil {
+		c.logStateError(c.saveGate())
+	}
+	now := c.lock()
+	c.pilot.HandleDialStarted(now, l.id)
+	c.unlock(now)
+	if err := ctx.Err(); err != nil {
+		l.Ended(err)
+		return
+	}
+
+	conn, err := endpoint.Dial(ctx, target, carrier.Options{
+		Control:   c.config.Control,
+		LocalAddr: c.config.LocalAddr,
+		Answered:  l.answered,
+		Lean:      lean,
+		Early:     true,
+	}, l)
+	if err != nil {
+		l.Ended(err)
+		return
+	}
+	now = c.lock()
+	defer c.unlock(now)
+	if !slices.Contains(c.links, l) {
+		conn.Close()
+		return
+	}
+	l.conn = conn
+	c.pilot.HandleUp(now, l.id)
+}
+
+func (l *link) answered() {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleAnswered(now, l.id)
+}
+
+// Received implements carrier.Handler.
+func (l *link) Received(msgs []carrier.Message) {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleMessages(now, l.id, msgs)
+}
+
+// Ended implements carrier.Handler.
+func (l *link) Ended(err error) {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleEnded(now, l.id, err)
+}
+
+func (c *Client) closeLinkLocked(id pilot.CarrierID) {
+	i := slices.IndexFunc(c.links, func(l *link) bool { return l.id == id })
+	l := c.links[i]
+	c.links = slices.Delete(c.links, i, i+1)
+	l.cancel()
+	if l.conn != nil {
+		l.conn.Close()
+	}
+}

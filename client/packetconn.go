@@ -1,0 +1,140 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// MaxDatagram is the largest datagram that WriteTo takes for any address.
+	MaxDatagram = session.MaxDatagram - dest.MaxLen
+
+	// Datagrams that arrive beyond these limits are dropped, as by a full socket.
+	maxQueuedBytes     = 256 << 10
+	maxQueuedDatagrams = 1024
+)
+
+// A PacketConn is a UDP socket at the exit. Datagrams are delivered whole and
+// at most once, and are dropped rather than kept through an outage. The address
+// from which destinations see them changes if the session moves to another exit.
+type PacketConn struct {
+	deadlines
+	flow   session.FlowID
+	queue  [][]byte // each begins with its source
+	queued int      // bytes
+	err    error    // set once closed
+}
+
+var _ net.PacketConn = (*PacketConn)(nil)
+
+// ListenPacket returns a new *PacketConn. It does not wait for the network.
+func (c *Client) ListenPacket(ctx context.Context) (net.PacketConn, error) {
+	now := c.lock()
+	defer c.unlock(now)
+	if err := cmp.Or(ctx.Err(), c.pilot.Err()); err != nil {
+		return nil, &net.OpError{Op: "listen", Net: "udp", Err: err}
+	}
+	c.lastFlow++
+	pc := &PacketConn{deadlines: deadlines{client: c}, flow: c.lastFlow}
+	c.flows[pc.flow] = pc
+	return pc, nil
+}
+
+// WriteTo sends a datagram, and never waits. The address may be any whose
+// String is "host:port"; a name is resolved by the exit.
+func (pc *PacketConn) WriteTo(p []byte, addr net.Addr) (int, error) {
+	to, err := dest.FromNetAddr(addr)
+	if err != nil {
+		return 0, err
+	}
+	var room [1500]byte
+	datagram := append(to.Append(room[:0]), p...)
+	if len(datagram) > session.MaxDatagram {
+		return 0, fmt.Errorf("a datagram of %d bytes is too large", len(p))
+	}
+
+	c := pc.client
+	now := c.lock()
+	defer c.unlock(now)
+	switch {
+	case pc.err != nil:
+		return 0, pc.err
+	case pc.writers.expired:
+		return 0, os.ErrDeadlineExceeded
+	}
+	if err := c.pilot.SendDatagram(now, pc.flow, datagram); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// ReadFrom waits for a datagram, and cuts it short if p is too small. The
+// address is a *net.UDPAddr, unless the exit gave a name.
+func (pc *PacketConn) ReadFrom(p []byte) (int, net.Addr, error) {
+	c := pc.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		switch {
+		case pc.err != nil:
+			return 0, nil, pc.err
+		case pc.readers.expired:
+			return 0, nil, os.ErrDeadlineExceeded
+		case len(pc.queue) == 0:
+			pc.readers.wait(c)
+			continue
+		}
+		datagram := pc.queue[0]
+		pc.queue[0], pc.queue = nil, pc.queue[1:]
+		pc.queued -= len(datagram)
+		switch from, payload, err := dest.Decode(datagram); {
+		case err != nil: // junk is dropped
+		case from.Name != "":
+			return copy(p, payload), from, nil
+		default:
+			return copy(p, payload), net.UDPAddrFromAddrPort(from.AddrPort()), nil
+		}
+	}
+}
+
+func (pc *PacketConn) receiveLocked(datagram []byte) {
+	if len(pc.queue) < maxQueuedDatagrams && pc.queued+len(datagram) <= maxQueuedBytes {
+		pc.queue = append(pc.queue, datagram)
+		pc.queued += len(datagram)
+		pc.readers.wake()
+	}
+}
+
+// Close frees the socket at the exit.
+func (pc *PacketConn) Close() error {
+	c := pc.client
+	now := c.lock()
+	defer c.unlock(now)
+	if pc.err != nil {
+		return net.ErrClosed
+	}
+	c.pilot.CloseFlow(now, pc.flow)
+	pc.failLocked(net.ErrClosed)
+	return nil
+}
+
+func (pc *PacketConn) failLocked(err error) {
+	pc.err, pc.queue = err, nil
+	pc.clearLocked()
+	delete(pc.client.flows, pc.flow)
+}
+
+func (c *Client) failFlowsLocked() {
+	for _, pc := range c.flows {
+		pc.failLocked(c.pilot.Err())
+	}
+}
+
+// LocalAddr returns the unspecified address, since the real one is at the exit.
+func (pc *PacketConn) LocalAddr() net.Addr { return &net.UDPAddr{IP: net.IPv4zero} }

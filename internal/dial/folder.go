@@ -1,0 +1,101 @@
+package dial
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"larchway.example/larchway/internal/statefile"
+	"larchway.example/larchway/internal/uptime"
+)
+
+const (
+	fileVersion = 1
+	gateFile    = "gate.json"
+	lockFile    = "gate.lock"
+)
+
+// A Folder is a client's state on disk. Only one process can have it open,
+// since two that shared a gate would each spend all of it.
+//
+// Files are stamped with the machine's uptime and never with the date, so
+// setting the clock releases no dial.
+type Folder struct {
+	dir  string
+	lock *flock.Flock
+	used bool // some client had it before
+}
+
+type stamped struct {
+	Uptime time.Duration `json:"uptime"`
+	Data   any           `json:"data"`
+}
+
+// OpenFolder creates dir if need be, and locks it.
+func OpenFolder(dir string) (*Folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("state folder: %w", err)
+	}
+	path := filepath.Join(dir, lockFile)
+	_, err := os.Stat(path)
+	f := &Folder{dir: dir, lock: flock.New(path), used: err == nil}
+	switch locked, err := f.lock.TryLock(); {
+	case err != nil:
+		return nil, fmt.Errorf("state folder: %w", err)
+	case !locked:
+		return nil, fmt.Errorf("state folder %s is in use by another client", dir)
+	}
+	return f, nil
+}
+
+// Close unlocks the folder.
+func (f *Folder) Close() error { return f.lock.Close() }
+
+// Save replaces the named file with v, and returns once it is on the disk.
+func (f *Folder) Save(name string, v any) error {
+	return statefile.Save(filepath.Join(f.dir, name), fileVersion, stamped{uptime.Now(), v})
+}
+
+// Load reads the named file into v, and returns at least how long ago it was saved.
+func (f *Folder) Load(name string, v any) (elapsed time.Duration, err error) {
+	s := stamped{Uptime: -1, Data: v}
+	path := filepath.Join(f.dir, name)
+	if err := statefile.Load(path, fileVersion, &s); err != nil {
+		return 0, err
+	}
+	if s.Uptime < 0 {
+		return 0, fmt.Errorf("%s: %w", path, statefile.ErrDamaged)
+	}
+	return uptime.Since(s.Uptime), nil
+}
+
+// SaveGate saves a gate's Ages. If that fails it removes the old count, so that
+// the next process assumes the worst instead of believing it.
+func (f *Folder) SaveGate(ages []time.Duration) error {
+	err := f.Save(gateFile, ages)
+	if err != nil {
+		os.Remove(filepath.Join(f.dir, gateFile))
+	}
+	return err
+}
+
+// LoadGate returns a gate that is safe to use even with an error, which says
+// why the count was lost and the gate is therefore shut for a minute.
+func (f *Folder) LoadGate(now Time) (Gate, error) {
+	var ages []time.Duration
+	elapsed, err := f.Load(gateFile, &ages)
+	switch {
+	case err == nil && ages != nil:
+		return RestoreGate(now, ages, elapsed), nil
+	case err == nil:
+		err = fmt.Errorf("%s: %w", gateFile, statefile.ErrDamaged)
+	case errors.Is(err, fs.ErrNotExist) && !f.used:
+		return Gate{}, nil
+	}
+	return SpentGate(now), err
+}

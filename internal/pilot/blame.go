@@ -1,0 +1,186 @@
+package pilot
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+)
+
+// A failure is held against a relay only if something else worked at the time.
+// Otherwise the client's own link may have been down.
+
+const (
+	// revivalGrace lets parked links answer after an outage, before they are judged.
+	revivalGrace = 3 * time.Second
+	// promptAnswer is how soon a dial is answered if the link was up when it began.
+	promptAnswer = 3 * time.Second
+	// freezeStreak carriers that freeze in a row, with no proven one open, mean that all do.
+	freezeStreak = 4
+	// doubtLife is how long an unexplained silence sends a relay down the queue.
+	doubtLife = 2 * time.Minute
+)
+
+type blame struct {
+	// suspects went silent on trial with nothing to compare them with. The next
+	// dial decides: if it is answered promptly, they froze.
+	suspects []suspect
+	freezes  int
+}
+
+type suspect struct {
+	addr netip.AddrPort
+	kind carrier.Kind
+}
+
+type doubt struct {
+	count int
+	until Time
+}
+
+// patience is how long an abandoned link may yet be healthy. At heavy loss TCP
+// falls silent for seconds, several times a minute.
+func (l *link) patience() time.Duration {
+	switch {
+	case l.kind == carrier.QUIC:
+		return 0
+	case l.proven:
+		return time.Minute
+	}
+	return 20 * time.Second
+}
+
+// weighDial gives up hope of a dial that is unanswered while other relays answer.
+func (p *Pilot) weighDial(now Time, l *link) {
+	patience := 4 * time.Second
+	if l.kind == carrier.TLS {
+		patience = 7 * time.Second
+	}
+	if l.answered || l.judged || !p.due(now, l.dialled+patience) {
+		return
+	}
+	var tcp, udp bool
+	for _, o := range p.links {
+		if p.alive(now, o) && o.state != report.Benched && p.recovered < now-revivalGrace {
+			tcp, udp = tcp || o.kind == carrier.TLS, udp || o.kind == carrier.QUIC
+		}
+	}
+	if !tcp && !udp {
+		p.due(now, p.recovered+revivalGrace+1)
+		return
+	}
+	l.judged = true
+	if l.kind == carrier.QUIC && !udp {
+		p.record.NoteUDP(now, false)
+	}
+	p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unreachable)
+}
+
+func (p *Pilot) weighSilence(now Time, l *link) {
+	if l.judged {
+		return
+	}
+	if p.troubled || l.hushed {
+		if l.kind == carrier.QUIC && l.mute(now) && !l.proven {
+			p.suspect(l)
+		}
+		return
+	}
+	if !p.due(now, max(l.changed+l.patience(), p.recovered+revivalGrace)) {
+		return
+	}
+	l.judged = true
+	outcome := dial.Froze
+	if l.noExit {
+		outcome = dial.Unhelpful
+	} else if l.proven {
+		outcome = dial.Unreachable
+	}
+	p.noteOutcome(now, l.relay.Addr, l.kind, outcome)
+}
+
+// weighClose has the last word on a link that was not judged while it was open.
+func (p *Pilot) weighClose(now Time, l *link) {
+	switch {
+	case l.judged:
+	case l.state == report.Dialling && !l.answered:
+		p.blame.suspects = nil
+	case l.throttled && l.state != report.Abandoned:
+		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unhelpful)
+	case l.mute(now) && !l.proven:
+		p.suspect(l)
+	}
+	if !l.judged && !l.delivering() {
+		p.doubt(now, l.relay.Addr)
+	}
+}
+
+func (p *Pilot) suspect(l *link) {
+	l.judged = true
+	p.doubt(l.changed, l.relay.Addr)
+	if len(p.blame.suspects) < 2*MaxCarriers {
+		p.blame.suspects = append(p.blame.suspects, suspect{l.relay.Addr, l.kind})
+	}
+}
+
+// weighAnswer takes a dial's first answer as evidence about the suspects.
+func (p *Pilot) weighAnswer(now Time, l *link) {
+	if now < l.dialled+promptAnswer {
+		for _, s := range p.blame.suspects {
+			p.noteOutcome(now, s.addr, s.kind, dial.Froze)
+			delete(p.dialler.doubts, s.addr)
+		}
+	}
+	p.blame.suspects = nil
+	// Whatever was doubted during an outage deserves another chance.
+	for addr, d := range p.dialler.doubts {
+		p.dialler.doubts[addr] = doubt{1, d.until}
+	}
+}
+
+// acquit clears the name of a link that has revived.
+func (p *Pilot) acquit(now Time, l *link) {
+	p.blame.suspects = slices.DeleteFunc(p.blame.suspects, func(s suspect) bool { return s.addr == l.relay.Addr })
+	if l.judged && l.proven {
+		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Proven)
+	}
+	l.judged = false
+}
+
+func (p *Pilot) doubt(now Time, addr netip.AddrPort) {
+	for other, d := range p.dialler.doubts {
+		if d.until <= now {
+			delete(p.dialler.doubts, other)
+		}
+	}
+	p.dialler.doubts[addr] = doubt{p.dialler.doubts[addr].count + 1, now + doubtLife}
+}
+
+func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, outcome dial.Outcome) {
+	p.record.Note(now, addr, kind, outcome)
+	p.outputs.push(Output{Kind: SaveMemory})
+	p.dir.unreported, p.dirty = true, true
+
+	switch outcome {
+	case dial.Proven:
+		p.blame.freezes = 0
+	case dial.Froze:
+		if !slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
+			p.blame.freezes++
+		}
+	}
+	if thrifty := p.blame.freezes >= freezeStreak; thrifty != p.thrifty {
+		p.thrifty = thrifty
+		name := report.FreezeEnded
+		if thrifty {
+			name = report.FreezeDetected
+		}
+		p.log(report.Event{Name: name})
+		for _, t := range p.tunnels {
+			t.core.SetThrifty(thrifty)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/session"
+)
+
+func (p *Pilot) startDial(now Time, relay fleet.Relay, kind carrier.Kind, pass dial.Pass) {
+	d := &p.dialler
+	d.count++
+	d.burst++
+	d.last, d.starting = now, true
+	d.wanted, d.luck = session.Never, p.rng.Float64()
+
+	l := &link{id: d.count, relay: relay, kind: kind, pass: pass, dialled: now}
+	l.enter(now, report.Dialling)
+	p.links = append(p.links, l)
+	p.outputs.push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(kind)), Lean: p.thrifty})
+	p.dirty = true
+}
+
+// HandleDialStarted says that the gate is saved, and the dial's first packet
+// is about to leave. It must follow every Dial output, even a cancelled one.
+func (p *Pilot) HandleDialStarted(now Time, id CarrierID) {
+	p.dialler.starting, p.dirty = false, true
+	p.gate.Started(now)
+	if l := p.link(id); l != nil {
+		p.logLink(l, report.Dial, "")
+	}
+}
+
+// HandleAnswered says that a dial has had its first sign of the relay.
+func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
+	l := p.link(id)
+	if l == nil || l.answered {
+		return
+	}
+	l.answered, l.judged = true, false
+	p.gate.Settle(now, l.pass)
+	p.outputs.push(Output{Kind: SaveGate})
+	if l.kind == carrier.QUIC {
+		p.record.NoteUDP(now, true)
+	}
+	p.weighAnswer(now, l)
+	p.dirty = true
+}
+
+// HandleUp says that a dial has succeeded.
+func (p *Pilot) HandleUp(now Time, id CarrierID) {
+	p.HandleAnswered(now, id)
+	l := p.link(id)
+	if l == nil || l.up() {
+		return
+	}
+	l.enter(now, report.Joining)
+	l.heard, l.sent = now, now
+	l.nextCheck = now + p.between(time.Second, 2*time.Second)
+	if p.thrifty {
+		l.nextPing, l.nextCheck = now+sparsePing, now+time.Minute
+	}
+	p.dialler.burst = 0
+	p.logLink(l, report.CarrierUp, "")
+	p.dirty = true
+}
+
+// HandleEnded says that a dial has failed, or that a carrier has ended.
+func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
+	l := p.link(id)
+	if l == nil {
+		return
+	}
+	switch {
+	case l.judged || l.draining:
+	case l.answered && !l.up() && errors.Is(err, context.DeadlineExceeded) && l.kind == carrier.QUIC:
+		p.suspect(l) // a handshake that meets loss can use up a whole allowance
+	case errors.Is(err, carrier.ErrRefused), errors.Is(err, carrier.ErrCertificate), p.deliversBesides(l):
+		l.judged = true
+		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unreachable)
+	default:
+		p.doubt(now, l.relay.Addr)
+	}
+	if l.up() && l.state != report.Abandoned {
+		p.logLink(l, report.CarrierAbandoned, err.Error())
+	}
+	p.close(now, l, err.Error())
+}

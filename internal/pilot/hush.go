@@ -1,0 +1,168 @@
+package pilot
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// An old UDP flow is a new one to the censor if a NAT has forgotten it, or has
+// given it another address. The client cannot see either happen. So when it
+// has reason to wonder, after sleep or in a total silence, it hushes its quic
+// links. One of them, the scout, goes on sending, and is paid for at the gate
+// like a dial. If the address turns out to be unchanged, the scout's fare is
+// refunded and the others speak again.
+
+const (
+	// natTimeout is how long a flow may send nothing and still be the same flow.
+	natTimeout = 29500 * time.Millisecond
+	// natMemory is how long after it was last heard that is sure to hold, even
+	// if nothing that it sent since got as far as the NAT.
+	natMemory = 28 * time.Second
+	// scoutLife ends before the relay forgets the carrier.
+	scoutLife = carrier.IdleTimeout - 10*time.Second
+	// scoutReserve leaves the gate's last places to dials, which also help if
+	// relays are blocked. Meanwhile a packet from the exit can end the hush.
+	scoutReserve = 2
+)
+
+// Wake tells the Pilot that the machine has slept, or changed networks.
+func (p *Pilot) Wake(now Time) {
+	p.hush(now)
+	p.dialler.burst = 0
+	for _, t := range p.tunnels {
+		t.awake = now
+		t.core.Wake(now)
+	}
+	p.dirty = true
+}
+
+// maySend is the last check before any message leaves on l.
+func (p *Pilot) maySend(now Time, l *link) bool {
+	if l.hushed || !l.up() {
+		return false
+	}
+	if l.kind == carrier.QUIC && now >= l.sent+natTimeout {
+		p.Wake(now) // the process was stopped, or slept unnoticed
+		return false
+	}
+	l.sent = now
+	return true
+}
+
+func (p *Pilot) hush(now Time) {
+	var best *link
+	for _, l := range p.links {
+		if l.kind != carrier.QUIC || !l.up() {
+			continue
+		}
+		if l.scout && now >= l.sent+natTimeout {
+			p.gate.Settle(now, l.pass)
+			l.scout, l.pass = false, 0
+		}
+		l.hushed = l.hushed || !l.scout
+		// A link that never was proven has more likely frozen than been cut off.
+		if l.proven && !l.draining && now < l.heard+scoutLife && (best == nil || l.heard > best.heard) {
+			best = l
+		}
+	}
+	if best != nil && p.scout() == nil {
+		best.scout = true
+	}
+}
+
+func (p *Pilot) scout() *link {
+	for _, l := range p.links {
+		if l.scout {
+			return l
+		}
+	}
+	return nil
+}
+
+func (p *Pilot) planHush(now Time) {
+	speaks := func(l *link) bool { return l.kind == carrier.QUIC && l.up() && !l.hushed && !l.scout }
+	if p.stranded(now) && slices.ContainsFunc(p.links, speaks) {
+		p.hush(now)
+	}
+	for _, l := range p.openLinks() {
+		switch {
+		case l.scout && p.due(now, l.heard+scoutLife), l.hushed && !l.scout && p.due(now, l.heard+natMemory):
+			p.close(now, l, "forgotten")
+		case l.scout && l.hushed && p.due(now, p.gate.Opens(now, scoutReserve)):
+			l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
+			l.hushed, l.sent, l.lastSure = false, now, l.heard
+			p.outputs.push(Output{Kind: SaveGate})
+			p.dirty = true
+		}
+	}
+}
+
+// unhush lets every link speak that a NAT must still remember.
+func (p *Pilot) unhush(now Time) {
+	for _, l := range p.links {
+		if l.hushed && now < l.heard+natMemory {
+			l.hushed, l.scout, l.nextPing, l.watchedSince = false, false, now, now
+		}
+	}
+	for _, t := range p.tunnels {
+		t.core.Wake(now)
+	}
+	p.recovered, p.dirty = now, true
+}
+
+// learnAddress takes the address from which l's relay sees the client.
+func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
+	was := l.source
+	l.source = source
+	moved := was.IsValid() && was != source && l.kind == carrier.QUIC
+	if !l.relay.TLSOnly && (moved || !was.IsValid() && !p.deliversBesides(l)) {
+		p.record.Locate(source.Addr())
+	}
+
+	switch scout := p.scout(); {
+	case l == scout && !l.hushed:
+		p.endScout(now, l, !moved)
+	case moved:
+		p.gate.Charge(now)
+		p.outputs.push(Output{Kind: SaveGate})
+		for _, o := range p.links {
+			o.nextCheck = now // the others have probably moved too
+		}
+	case scout != nil && !scout.hushed:
+		// The link is up, so the scout has told all that it can.
+		if !p.endScout(now, scout, scout.source.Addr() == source.Addr()) {
+			p.close(now, scout, "forgotten")
+		}
+	}
+
+	if slices.ContainsFunc(p.links, func(o *link) bool { return o.hushed }) {
+		sameHost := func(o *link) bool { return o.hushed && o.source.Addr() == source.Addr() }
+		if !moved && slices.ContainsFunc(p.links, sameHost) {
+			p.unhush(now)
+		}
+		for _, o := range p.links {
+			o.scout = o.scout && !o.hushed // no need to pay for one now
+		}
+	}
+}
+
+// endScout settles the scout's account, and reports whether it was the old flow after all.
+func (p *Pilot) endScout(now Time, l *link, sameAddress bool) (old bool) {
+	if old = sameAddress && now < l.lastSure+natMemory; old {
+		p.gate.Refund(l.pass)
+	} else {
+		p.gate.Settle(now, l.pass)
+	}
+	l.scout, l.pass = false, 0
+	p.outputs.push(Output{Kind: SaveGate})
+	for _, t := range p.tunnels {
+		t.core.Wake(now)
+	}
+	return old
+}
+
+// GateAges returns the gate's saved form; see dial.RestoreGate.
+func (p *Pilot) GateAges(now Time) []time.Duration { return p.gate.Ages(now) }

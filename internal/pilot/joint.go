@@ -1,0 +1,236 @@
+package pilot
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// helloCopies gets a join through 30% loss each way at the first try seven times in eight.
+	helloCopies = 3
+	denseHello  = 120 * time.Millisecond
+	sparseHello = time.Second
+	// rejoinAfter bounds how often a forged hint can cause a handshake.
+	rejoinAfter = 500 * time.Millisecond
+	// maxJoints keeps a link far from running out of slots.
+	maxJoints = join.Slots / 2
+)
+
+// A joint is one join of a tunnel through a link: first a handshake, and then,
+// if the exit accepts it, a path of the tunnel's core.
+type joint struct {
+	link    *link
+	tunnel  *tunnel
+	exit    uint16
+	slot    join.Slot
+	intent  join.Intent
+	path    session.PathID
+	started Time
+
+	hello     *join.Initiator // nil once accepted
+	hellos    int
+	nextHello Time
+
+	keys    *join.Keys // nil until accepted
+	state   session.PathState
+	unknown bool // the exit hinted that it has lost these keys
+}
+
+func (t *tunnel) jointOf(path session.PathID) *joint {
+	for _, j := range t.paths {
+		if j.path == path {
+			return j
+		}
+	}
+	return nil
+}
+
+// greet sees to it that every link has a handshake with this intent under way
+// to the exit, or a path that it can use.
+func (p *Pilot) greet(now Time, t *tunnel, exit uint16, intent join.Intent, finalsFrom uint64) {
+	for _, l := range p.links {
+		has := func(j *joint) bool {
+			if j.tunnel != t || j.exit != exit {
+				return false
+			}
+			if j.keys != nil {
+				return intent == join.Resume && !j.unknown
+			}
+			return j.intent == intent
+		}
+		if l.up() && !l.hushed && len(l.joints) < maxJoints && !slices.ContainsFunc(l.joints, has) {
+			p.addJoint(now, t, l, exit, intent, finalsFrom)
+		}
+	}
+}
+
+func (p *Pilot) addJoint(now Time, t *tunnel, l *link, exit uint16, intent join.Intent, finalsFrom uint64) {
+	key, ok := p.dir.key(exit)
+	if !ok {
+		return
+	}
+	t.lastPath++
+	j := &joint{link: l, tunnel: t, exit: exit, slot: l.freeSlot(), intent: intent, path: t.lastPath, started: now}
+	var err error
+	j.hello, err = join.Initiate(key, j.slot, join.Hello{
+		Intent:      intent,
+		Session:     t.id,
+		Token:       p.dir.token,
+		Epoch:       t.epoch,
+		Generation:  t.generation,
+		Primary:     t.exit,
+		Ticket:      t.ticket,
+		Path:        uint32(j.path),
+		Ordered:     l.kind == carrier.TLS,
+		Urgent:      t.troubled,
+		FirstStream: uint64(t.firstStream),
+		FinalsFrom:  finalsFrom,
+	})
+	if err != nil {
+		p.refusal = err.Error()
+		return
+	}
+	l.joints = append(l.joints, j)
+}
+
+func (l *link) freeSlot() join.Slot {
+	for {
+		slot := l.nextSlot
+		l.nextSlot = (slot + 1) % join.Slots
+		if !slices.ContainsFunc(l.joints, func(j *joint) bool { return j.slot == slot }) {
+			return slot
+		}
+	}
+}
+
+// planHellos repeats each of t's unanswered Hellos.
+func (p *Pilot) planHellos(now Time, t *tunnel) {
+	for _, l := range p.links {
+		for _, j := range l.joints {
+			if j.tunnel == t && j.hello != nil && !l.hushed && p.due(now, j.nextHello) {
+				p.sendHello(now, j)
+				p.due(now, j.nextHello)
+			}
+		}
+	}
+}
+
+func (p *Pilot) sendHello(now Time, j *joint) {
+	copies, wait := 1, denseHello
+	switch first := j.hellos == 0; {
+	case j.link.kind == carrier.TLS:
+		wait = sparseHello / 2 // only the trunk can lose it
+	case now > j.started+joinPatience && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longTrouble):
+		wait = sparseHello
+	case first && p.thrifty:
+		wait = sparseHello / 2
+	case first && j.intent != join.Ask && (j.tunnel.troubled || j.tunnel.core.Stats().Loss > 0.02):
+		copies = helloCopies
+	}
+	for range copies {
+		p.send(j.link, carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: j.hello.Packet()})
+	}
+	j.hellos++
+	j.nextHello = now + p.between(wait, wait*5/4)
+}
+
+func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) {
+	kind, slot, ok := join.Peek(packet)
+	i := slices.IndexFunc(l.joints, func(j *joint) bool { return j.slot == slot && j.exit == exit })
+	if !ok || i < 0 {
+		return
+	}
+	j := l.joints[i]
+	switch {
+	case kind == join.TypeData && j.keys != nil && len(packet) > join.HeaderSize:
+		plain, number, err := j.keys.Open(packet[join.HeaderSize:join.HeaderSize], packet)
+		if err != nil {
+			return
+		}
+		t := j.tunnel
+		t.heard = now
+		if err := t.core.HandlePacket(now, j.path, number, plain); err != nil {
+			p.endSession(now, t, report.SessionLost, session.ReasonLost, nil, err.Error())
+		}
+	case kind == join.TypeWelcome && j.hello != nil:
+		w, keys, err := j.hello.Finish(packet)
+		if errors.Is(err, join.ErrVersion) {
+			w = join.Welcome{Verdict: join.Refused, Reason: "the exit speaks another version of the protocol"}
+		} else if err != nil {
+			return
+		}
+		p.dropJoint(now, j)
+		p.handleWelcome(now, j, w, keys)
+	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:
+		j.unknown, p.dirty = true, true
+	}
+}
+
+// addPath hands an accepted join to its core, in place of any earlier one on that link.
+func (p *Pilot) addPath(now Time, j *joint, keys *join.Keys) {
+	t, l := j.tunnel, j.link
+	p.dropJoints(now, t, func(o *joint) bool { return o.link == l && o.keys != nil })
+	j.hello, j.keys, j.state = nil, keys, session.Trial
+	if l.proven {
+		j.state = session.Proven
+	}
+	l.joints, t.paths = append(l.joints, j), append(t.paths, j)
+
+	kind := session.Unordered
+	if l.kind == carrier.TLS {
+		kind = session.Ordered
+	}
+	// If the Hello was repeated, the answer may be to any copy.
+	rtt := now - j.started
+	if j.hellos > 1 && l.rtt > 0 {
+		rtt = min(rtt, l.rtt)
+	}
+	t.core.AddPath(now, j.path, kind, rtt, l.proven)
+	if l.draining {
+		t.core.RetirePath(now, j.path)
+	}
+}
+
+func (p *Pilot) dropJoint(now Time, j *joint) {
+	is := func(o *joint) bool { return o == j }
+	j.link.joints = slices.DeleteFunc(j.link.joints, is)
+	if t := j.tunnel; slices.Contains(t.paths, j) {
+		t.paths = slices.DeleteFunc(t.paths, is)
+		t.core.RemovePath(now, j.path)
+	}
+	p.dirty = true
+}
+
+// dropJoints drops those of t's joints that match.
+func (p *Pilot) dropJoints(now Time, t *tunnel, match func(*joint) bool) {
+	for _, l := range p.links {
+		for i := len(l.joints) - 1; i >= 0; i-- {
+			if j := l.joints[i]; j.tunnel == t && match(j) {
+				p.dropJoint(now, j)
+			}
+		}
+	}
+}
+
+func anyJoint(*joint) bool { return true }
+
+// pathStatus returns the core's figures for l's newest path.
+func (l *link) pathStatus() (session.PathStatus, bool) {
+	for _, j := range slices.Backward(l.joints) {
+		if j.keys == nil {
+			continue
+		}
+		for _, status := range j.tunnel.core.Paths() {
+			if status.ID == j.path {
+				return status, true
+			}
+		}
+	}
+	return session.PathStatus{}, false
+}

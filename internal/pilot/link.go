@@ -1,0 +1,228 @@
+package pilot
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// muteAfter is how long a link may ignore dense pings. They begin a few
+	// tenths of a second after a freeze, so this keeps within the promised 3 s.
+	muteAfter = 2100 * time.Millisecond
+	// joinPatience is how long a join may stay unanswered while others deliver.
+	joinPatience = 2700 * time.Millisecond
+	// parkFor is how long an abandoned link is kept in the hope that it revives.
+	parkFor = 70 * time.Second
+	// parkIdleFor replaces parkFor in an idle session, since probes wake the radio.
+	parkIdleFor = 5 * time.Second
+)
+
+// A link is one carrier, from its dial to its close.
+type link struct {
+	id    CarrierID
+	relay fleet.Relay
+	kind  carrier.Kind
+
+	state   report.CarrierState
+	changed Time // when it entered that state
+	history []change
+	proven  bool // it was once in state Proven
+	judged  bool // its present failure has been weighed; see blame.go
+
+	// pass is unsettled while the censor may yet see this flow for the first time.
+	pass     dial.Pass
+	dialled  Time
+	answered bool // its dial has had a first sign of the relay
+
+	heard, sent Time
+	source      netip.AddrPort // the client's address, as the relay last saw it
+	pinger
+	hushed bool // it must send nothing; see hush.go
+	scout  bool // it sends, or is about to, through a total silence
+	// lastSure is when a scout was last heard before the silence.
+	lastSure Time
+
+	joints   []*joint
+	nextSlot join.Slot
+
+	draining       bool
+	noExit         bool // since it last delivered, the relay said that it cannot reach the exit
+	throttled      bool
+	throttledSince Time
+
+	bytesSent, bytesReceived uint64
+}
+
+func (p *Pilot) link(id CarrierID) *link {
+	for _, l := range p.links {
+		if l.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// openLinks returns a copy of p.links, so that the caller can close some.
+func (p *Pilot) openLinks() []*link { return slices.Clone(p.links) }
+
+func (l *link) up() bool { return l.state != report.Dialling && l.state != report.Gone }
+
+func (l *link) delivering() bool { return l.state == report.Trial || l.state == report.Proven }
+
+// alive reports whether the relay can be reached through l, as far as is known.
+// While the exit is silent, an abandoned link that answers pings is still alive.
+func (p *Pilot) alive(now Time, l *link) bool {
+	return l.up() && !l.hushed && !l.scout && (l.state != report.Abandoned || p.troubled && !l.mute(now))
+}
+
+// stranded reports whether no relay can be reached.
+func (p *Pilot) stranded(now Time) bool {
+	return !slices.ContainsFunc(p.links, func(l *link) bool { return p.alive(now, l) })
+}
+
+// hear notes that something authentic from the relay arrived on l.
+func (p *Pilot) hear(now Time, l *link) {
+	if l.hushed && now < l.heard+natMemory {
+		p.unhush(now) // its old address still works
+	}
+	if !l.hushed {
+		l.heard = now
+	}
+	p.dirty = p.dirty || l.state == report.Abandoned && l.watched
+}
+
+func (p *Pilot) planLink(now Time, l *link) {
+	if l.state == report.Dialling {
+		p.weighDial(now, l)
+		return
+	}
+	state := p.pathState(now, l)
+	p.planPings(now, l, p.troubled || l.scout || state == report.Joining)
+	if l.mute(now) {
+		state = report.Abandoned
+	}
+	// A link stays abandoned until it shows a sign of life.
+	if l.state != report.Abandoned || state != report.Benched && l.heard > l.changed {
+		p.setState(now, l, state)
+	}
+
+	switch {
+	case l.draining && p.deliversBesides(l):
+		p.close(now, l, "relay draining")
+	case l.state == report.Abandoned && !l.scout:
+		p.weighSilence(now, l)
+		park := parkFor
+		if l.judged && !p.troubled && p.lead().core.Idle() {
+			park = parkIdleFor
+		}
+		if p.due(now, l.changed+park) && (!p.troubled || l.mute(now)) {
+			p.close(now, l, "silent")
+		}
+	}
+}
+
+// pathState sums up what the session cores think of l. A tunnel in trouble
+// counts only if no other can tell, as the fault may be its exit's.
+func (p *Pilot) pathState(now Time, l *link) report.CarrierState {
+	order := []report.CarrierState{report.Joining, report.Trial, report.Proven, report.Benched, report.Abandoned}
+	worst, unsure := 0, 0
+	overdue := false
+	for _, j := range l.joints {
+		sure := !j.tunnel.troubled
+		if j.keys == nil {
+			overdue = overdue || sure && p.due(now, max(j.started, j.tunnel.changed)+joinPatience)
+			continue
+		}
+		rank := slices.Index(order, pathStates[j.state])
+		if sure {
+			worst = max(worst, rank)
+		} else {
+			unsure = max(unsure, rank)
+		}
+	}
+	switch {
+	case worst > 0:
+		return order[worst]
+	case overdue:
+		return report.Abandoned
+	}
+	return order[unsure]
+}
+
+var pathStates = map[session.PathState]report.CarrierState{
+	session.Trial:     report.Trial,
+	session.Proven:    report.Proven,
+	session.Benched:   report.Benched,
+	session.Abandoned: report.Abandoned,
+}
+
+func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
+	was := l.state
+	if state == was {
+		return
+	}
+	l.enter(now, state)
+	switch {
+	case state == report.Abandoned:
+		p.logLink(l, report.CarrierAbandoned, "")
+	case was == report.Abandoned:
+		p.logLink(l, report.CarrierUp, "revived")
+		p.acquit(now, l)
+	}
+	if l.delivering() {
+		l.noExit = false
+	}
+	if state == report.Proven && !l.proven {
+		l.proven = true
+		p.logLink(l, report.CarrierProven, "")
+		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Proven)
+	}
+}
+
+func (p *Pilot) deliversBesides(l *link) bool {
+	return slices.ContainsFunc(p.links, func(o *link) bool { return o != l && o.state == report.Proven && !o.draining })
+}
+
+func (p *Pilot) handleRelayDraining(now Time, l *link) {
+	if l.draining {
+		return
+	}
+	l.draining = true
+	p.doubt(now, l.relay.Addr)
+	for _, j := range l.joints {
+		if j.keys != nil {
+			j.tunnel.core.RetirePath(now, j.path)
+		}
+	}
+}
+
+// close forgets l and has the driver close it.
+func (p *Pilot) close(now Time, l *link, reason string) {
+	p.weighClose(now, l)
+	p.gate.Settle(now, l.pass)
+	name := report.CarrierClosed
+	if l.state == report.Dialling {
+		name = report.DialFailed
+	}
+	p.logLink(l, name, reason)
+	for len(l.joints) > 0 {
+		p.dropJoint(now, l.joints[0])
+	}
+	l.enter(now, report.Gone)
+	p.past.add(l, reason)
+	p.links = slices.DeleteFunc(p.links, func(o *link) bool { return o == l })
+	p.outputs.push(Output{Kind: Close, Carrier: l.id})
+	p.dirty = true
+}
+
+func (p *Pilot) logLink(l *link, name report.EventName, reason string) {
+	p.log(report.Event{Name: name, Carrier: uint32(l.id), Relay: l.relay.Addr.String(), Kind: l.kind.String(), Reason: reason})
+}

@@ -1,0 +1,286 @@
+// Package pilot is the client's control logic: which relays to dial and when,
+// which carriers to keep, and which exit serves the session.
+//
+// A [Pilot] does no I/O, starts no goroutine and reads no clock. Given the same
+// seed and inputs it makes the same decisions; only handshake keys and padding
+// are drawn afresh. It is not safe for concurrent use. After any input, or any
+// call to one of its streams, the driver runs:
+//
+//	for {
+//		for out, ok := p.PollOutput(now); ok; out, ok = p.PollOutput(now) { act on out }
+//		for id, m, ok := p.PollMessage(now, buf); ok; ... { send m on carrier id }
+//		if no message was sent, and no output is pending: break
+//	}
+//	call p.HandleTimeout at p.NextTimeout()
+//
+// Inside, a link is a carrier as the pilot sees it, a tunnel is a session, and
+// a joint is a join between the two. Inputs only record what happened. One
+// function, plan, then compares what is with what should be, and acts.
+package pilot
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/budget"
+)
+
+// Time is a reading of a monotonic clock that also runs during sleep.
+type Time = session.Time
+
+// MaxCarriers is how many carriers are open at once, parked ones and dials included.
+const MaxCarriers = 4
+
+// A CarrierID names a carrier. IDs count dials from 1.
+type CarrierID uint32
+
+// Config is what a Pilot starts from.
+type Config struct {
+	Invite *fleet.Invite
+	Gate   dial.Gate
+	Memory Memory // from an earlier run, or zero
+	Pool   *budget.Pool
+	// Seed must be secret and random outside tests, since session ids come from it.
+	Seed [32]byte
+}
+
+// An OutputKind says what the driver must do with an Output.
+type OutputKind uint8
+
+const (
+	// Dial: save GateAges, call HandleDialStarted, and dial Target within
+	// carrier.DialTimeout of now. Report the result to HandleUp or HandleEnded.
+	Dial OutputKind = iota
+	// Close: close the carrier, or cancel its dial. Later input for it is ignored.
+	Close
+	// SaveGate: save GateAges soon.
+	SaveGate
+	// SaveMemory: save Memory at leisure.
+	SaveMemory
+	// Log: set the time of Event and log it.
+	Log
+	// Traffic: Session is an event about a stream or a flow.
+	Traffic
+)
+
+// An Output is a request from the Pilot to its driver.
+type Output struct {
+	Kind    OutputKind
+	Carrier CarrierID
+	Target  *carrier.Target
+	Lean    bool // Dial: keep the handshake small
+	Event   *report.Event
+	Session session.Event
+}
+
+// A Pilot steers one client.
+type Pilot struct {
+	rng    *rand.Rand
+	pool   *budget.Pool
+	dir    directory
+	gate   dial.Gate
+	record dial.Record
+
+	links   []*link   // at most MaxCarriers, each through a different relay
+	tunnels []*tunnel // the last takes new streams; the others are draining
+	dialler dialler
+	blame   blame
+
+	// troubled is set while some tunnel has no delivering path. Links are then
+	// pinged, to tell a silent relay from a silent exit.
+	troubled  bool
+	recovered Time // when the last long trouble ended
+	answers   answers
+	thrifty   bool // every connection freezes
+
+	stopped report.State // Revoked or Closed once nothing more is dialled
+	stopBy  Time         // when streams that are still finishing are cut
+	refusal string       // why exits last turned the account away
+	expired bool         // the last session expired, and no new one has started
+	past    past
+
+	dirty    bool // plan must run
+	wake     Time // when it must run even so
+	outputs  queue[Output]
+	messages queue[addressed]
+}
+
+type addressed struct {
+	link *link
+	carrier.Message
+}
+
+// New returns a Pilot that is about to dial.
+func New(now Time, c Config) *Pilot {
+	p := &Pilot{
+		rng:    rand.New(rand.NewChaCha8(c.Seed)),
+		pool:   c.Pool,
+		dir:    newDirectory(c.Invite, c.Memory),
+		gate:   c.Gate,
+		record: c.Memory.Record.Shifted(now),
+		dirty:  true,
+	}
+	p.dialler.doubts = make(map[netip.AddrPort]doubt)
+	p.dialler.wanted = session.Never
+	p.addTunnel(now, p.dir.firstChoices())
+	return p
+}
+
+// HandleTimeout does what has fallen due.
+func (p *Pilot) HandleTimeout(now Time) {
+	for _, t := range p.tunnels {
+		if t.core.NextTimeout() <= now {
+			t.core.HandleTimeout(now)
+		}
+	}
+	p.dirty = p.dirty || p.wake <= now
+}
+
+// NextTimeout returns when HandleTimeout is next due, or session.Never.
+func (p *Pilot) NextTimeout() Time {
+	next := p.wake
+	for _, t := range p.tunnels {
+		next = min(next, t.core.NextTimeout())
+	}
+	return next
+}
+
+// PollOutput returns the next thing for the driver to do.
+func (p *Pilot) PollOutput(now Time) (Output, bool) {
+	for p.outputs.empty() {
+		for i := 0; i < len(p.tunnels); i++ {
+			p.drainEvents(now, p.tunnels[i])
+		}
+		if !p.dirty {
+			break
+		}
+		p.plan(now)
+	}
+	return p.outputs.pop()
+}
+
+// PollMessage returns the next message to send. Its payload is in buf, which
+// must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
+func (p *Pilot) PollMessage(now Time, buf []byte) (CarrierID, carrier.Message, bool) {
+	for m, ok := p.messages.pop(); ok; m, ok = p.messages.pop() {
+		if p.maySend(now, m.link) {
+			return m.link.id, m.Message, true
+		}
+	}
+	for _, t := range p.tunnels {
+		for {
+			packet, ok := t.core.PollPacket(now, buf[join.HeaderSize:])
+			if !ok {
+				break
+			}
+			j := t.jointOf(packet.Path)
+			if j == nil || !p.maySend(now, j.link) {
+				continue
+			}
+			if now >= j.link.nextCheck {
+				p.checkAddress(now, j.link, t.core.Idle())
+			}
+			sealed := j.keys.Seal(buf[:0], packet.Number, buf[join.HeaderSize:][:packet.Len])
+			j.link.bytesSent += uint64(len(sealed))
+			return j.link.id, carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: sealed}, true
+		}
+	}
+	return 0, carrier.Message{}, false
+}
+
+// HandleMessages takes what arrived on a carrier. It may overwrite the
+// payloads, and does not keep them.
+func (p *Pilot) HandleMessages(now Time, id CarrierID, msgs []carrier.Message) {
+	l := p.link(id)
+	if l == nil || l.state == report.Dialling {
+		return
+	}
+	p.hear(now, l)
+	for _, m := range msgs {
+		if l.state == report.Gone {
+			return
+		}
+		l.bytesReceived += uint64(len(m.Payload))
+		switch m.Type {
+		case carrier.Data:
+			p.handleJoinPacket(now, l, m.Exit, m.Payload)
+			continue
+		case carrier.Pong:
+			p.handlePong(now, l, m.Payload)
+		case carrier.NoExit:
+			p.handleNoExit(l, m.Exit)
+		case carrier.Exits:
+			p.handleExits(now, m.Payload)
+		case carrier.Draining:
+			p.handleRelayDraining(now, l)
+		}
+		p.dirty = true
+	}
+}
+
+// plan brings everything up to date. Each step asks due about the times that
+// it waits for, which leaves the earliest in p.wake.
+func (p *Pilot) plan(now Time) {
+	p.dirty, p.wake = false, session.Never
+	p.planTrouble(now)
+	for _, l := range p.openLinks() {
+		p.planLink(now, l)
+	}
+	p.planHush(now)
+	for i := len(p.tunnels) - 1; i >= 0; i-- {
+		p.planTunnel(now, p.tunnels[i])
+	}
+	if p.stopped == "" {
+		p.planDial(now)
+		p.planExitsQuery(now)
+	}
+}
+
+// due reports whether the time has come, and if not has plan run again then.
+func (p *Pilot) due(now, at Time) bool {
+	if at > now {
+		p.wake = min(p.wake, at)
+	}
+	return at <= now
+}
+
+// between draws a wait, so that nothing the client does has a fixed beat.
+func (p *Pilot) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(p.rng.Int64N(int64(hi-lo)+1))
+}
+
+func (p *Pilot) send(l *link, m carrier.Message) {
+	p.messages.push(addressed{l, m})
+}
+
+func (p *Pilot) log(e report.Event) {
+	p.outputs.push(Output{Kind: Log, Event: &e})
+}
+
+// queue is first in, first out, and reuses its memory once it runs empty.
+type queue[T any] struct {
+	items []T
+	head  int
+}
+
+func (q *queue[T]) empty() bool { return q.head == len(q.items) }
+
+func (q *queue[T]) push(v T) { q.items = append(q.items, v) }
+
+func (q *queue[T]) pop() (v T, ok bool) {
+	if q.empty() {
+		return v, false
+	}
+	v, q.items[q.head] = q.items[q.head], v
+	if q.head++; q.empty() {
+		q.items, q.head = q.items[:0], 0
+	}
+	return v, true
+}

@@ -1,0 +1,134 @@
+package pilot
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// Pings are answered by the relay itself. They tell a frozen carrier from a
+// silent exit, and show the address from which the relay sees the client.
+
+const (
+	densePing  = 100 * time.Millisecond
+	sparsePing = 800 * time.Millisecond
+	// longTrouble is when pings thin out on links that still answer them.
+	longTrouble = 8 * time.Second
+	// throttlePatience is how long a link may lag far behind the others.
+	throttlePatience = 30 * time.Second
+)
+
+type pinger struct {
+	watched      bool // it is pinged until further notice
+	watchedSince Time
+	nextPing     Time
+	nextCheck    Time // when a ping next goes along with data
+
+	// A ping holds only a counter of this link's own. A time of day would be
+	// the same at every relay, and so link the carriers.
+	count  uint8
+	sentAt [16]Time // by count; zero once answered
+	rtt    time.Duration
+}
+
+// quietSince is the start of a watched link's present silence.
+func (l *link) quietSince() Time { return max(l.heard, l.watchedSince) }
+
+// mute reports whether l has ignored so many pings that loss cannot explain it.
+func (l *link) mute(now Time) bool { return l.watched && now >= l.quietSince()+muteAfter }
+
+func (p *Pilot) planPings(now Time, l *link, watch bool) {
+	if watch && !l.watched {
+		l.watchedSince = now
+	}
+	if l.watched = watch; !watch {
+		return
+	}
+	mute := p.due(now, l.quietSince()+muteAfter)
+	if l.hushed {
+		return
+	}
+	next := l.nextPing
+	if now > l.watchedSince+longTrouble && !l.scout {
+		next = max(next, l.heard+sparsePing/2)
+	}
+	if !p.due(now, next) {
+		return
+	}
+	p.ping(now, l)
+	wait := densePing
+	switch {
+	case mute:
+		wait = sparsePing
+	case l.kind == carrier.TLS:
+		wait = 2 * densePing // TCP resends for us
+	}
+	l.nextPing = now + p.between(wait*3/4, wait*5/4)
+	p.due(now, l.nextPing)
+}
+
+func (p *Pilot) ping(now Time, l *link) {
+	l.count++
+	l.sentAt[int(l.count)%len(l.sentAt)] = now
+	p.send(l, carrier.Message{Type: carrier.Ping, Payload: []byte{l.count}})
+}
+
+// checkAddress sends a ping beside outgoing data, where it wakes no radio.
+func (p *Pilot) checkAddress(now Time, l *link, idle bool) {
+	wait := 6 * time.Second
+	if idle || p.thrifty {
+		wait = 2 * time.Minute
+	}
+	l.nextCheck = now + p.between(wait/2, wait)
+	p.ping(now, l)
+}
+
+func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
+	echo, source, ok := carrier.ParsePong(payload)
+	if !ok || len(echo) != 1 || int(l.count-echo[0]) >= len(l.sentAt) {
+		return // too old to say anything about the present
+	}
+	sentAt := &l.sentAt[int(echo[0])%len(l.sentAt)]
+	if *sentAt == 0 {
+		return
+	}
+	if sample := now - *sentAt; l.rtt == 0 || sample < l.rtt {
+		l.rtt = sample
+	}
+	*sentAt = 0
+	p.answers.add(now)
+	p.learnAddress(now, l, source)
+	p.checkThrottle(now, l)
+}
+
+func (p *Pilot) checkThrottle(now Time, l *link) {
+	status, _ := l.pathStatus()
+	if status.Throttled && !l.throttled {
+		l.throttledSince = now
+	}
+	l.throttled = status.Throttled
+}
+
+// answers measures how much relays have answered. Every patience with an exit
+// is counted in it and not in plain time, so an outage of the client's own
+// link can never use one up.
+type answers struct {
+	reading
+	last Time
+}
+
+// A reading is a count of pongs, and the time during which they kept coming.
+type reading struct {
+	pongs int
+	time  time.Duration
+}
+
+func (a *answers) add(now Time) {
+	a.pongs++
+	if gap := now - a.last; gap < muteAfter {
+		a.time += min(gap, sparsePing)
+	}
+	a.last = now
+}
+
+func (a *answers) since(r reading) reading { return reading{a.pongs - r.pongs, a.time - r.time} }

@@ -1,0 +1,325 @@
+package pilot
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// giveUpAfter ends a session for which no exit could be asked. It is well
+	// past the exit's own deadline, because the exit knows the exact offsets.
+	giveUpAfter = session.ResumeWindow + time.Minute
+	// wakeGrace is how long a client that slept through that tries to ask anyway.
+	wakeGrace = 20 * time.Second
+	// goodbyeWait is how long a goodbye is repeated.
+	goodbyeWait = time.Second
+	// waitingAfter is when a silent exit is reported even though relays answer.
+	waitingAfter = 3 * time.Second
+	// askEvery is the pause between questions about the primary.
+	askEvery = 300 * time.Millisecond
+)
+
+// A tunnel is a session core, and whichever session and epoch it now serves.
+// It outlives them: streams that were never sent move on to the next.
+type tunnel struct {
+	core     *session.Session
+	paths    []*joint // the accepted joints; none unless serving
+	lastPath session.PathID
+	streams  int // not yet done, the unsent included
+
+	id          join.SessionID
+	exit        uint16 // the primary
+	epoch       uint32 // 0 until an exit accepts the session
+	ticket      join.Ticket
+	firstStream session.StreamID
+	// search is set while the tunnel looks for an exit, and nil while one serves it.
+	search *search
+
+	generation     uint32
+	standby        uint16
+	standbyMissing bool
+
+	heard     Time // the primary's last authentic word
+	awake     Time // the last wake from sleep
+	notBefore Time // the primary asked for no Hello until then
+
+	troubled bool // no path delivers
+	changed  Time // when that last changed
+	waiting  bool // session_waiting was logged, and session_resumed is owed
+	inquest
+
+	draining  bool
+	leaveBy   Time // set once it has said goodbye
+	announced bool // this epoch's exit knows which relay list the client has
+}
+
+// An inquest is the state of the questions about one silence of the primary.
+type inquest struct {
+	arbiter
+	of      Time    // the value of heard that it is about
+	opened  reading // the relays' answers when it began
+	nextAsk Time
+	cutOff  bool // these relays may be the trouble
+}
+
+func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
+
+func (p *Pilot) addTunnel(now Time, first []uint16) *tunnel {
+	t := &tunnel{core: session.New(now, session.Config{Role: session.Client, Pool: p.pool, Seed: p.rng.Uint64()})}
+	t.core.SetThrifty(p.thrifty)
+	p.tunnels = append(p.tunnels, t)
+	p.beginSession(t, first)
+	return t
+}
+
+// beginSession looks for an exit to start a new session, trying first those named.
+func (p *Pilot) beginSession(t *tunnel, first []uint16) {
+	binary.LittleEndian.PutUint64(t.id[:], p.rng.Uint64())
+	binary.LittleEndian.PutUint64(t.id[8:], p.rng.Uint64())
+	t.epoch, t.generation, t.ticket, t.waiting = 0, 0, join.Ticket{}, false
+	p.beginSearch(t, join.Start, first...)
+}
+
+// leaveEpoch is irrevocable: nothing more is heard from the primary.
+func (p *Pilot) leaveEpoch(now Time, t *tunnel) {
+	t.paths = nil
+	t.core.Detach(now)
+	p.dropJoints(now, t, anyJoint)
+}
+
+// endSession resets the streams that were sent, and starts again.
+func (p *Pilot) endSession(now Time, t *tunnel, name report.EventName, reason session.Reason, finals []session.Final, why string) {
+	p.log(report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch), Reason: why})
+	p.expired = name == report.SessionExpired
+	p.leaveEpoch(now, t)
+	t.core.Restart(now, reason, finals)
+	p.beginSession(t, nil)
+}
+
+func (p *Pilot) takeOver(now Time, t *tunnel) {
+	p.leaveEpoch(now, t)
+	if t.generation == 0 {
+		p.beginSearch(t, join.Takeover) // a copy may exist that was not yet announced
+	} else {
+		p.beginSearch(t, join.Takeover, t.standby)
+	}
+}
+
+// enterEpoch makes j's exit the primary.
+func (p *Pilot) enterEpoch(now Time, j *joint, w join.Welcome, keys *join.Keys, finals []session.Final) {
+	t := j.tunnel
+	p.dropJoints(now, t, anyJoint)
+	t.search, t.exit, t.ticket = nil, j.exit, w.Ticket
+	t.epoch++
+	t.generation, t.standby, t.standbyMissing = 0, 0, false
+	t.heard, t.notBefore, t.announced, t.cutOff = now, 0, false, false
+	p.refusal, p.expired = "", false
+
+	name := report.SessionStarted
+	if j.intent == join.Takeover {
+		name = report.Failover
+		t.core.Restart(now, session.ReasonFailover, finals)
+	}
+	p.log(report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
+	t.core.SetThrifty(p.thrifty)
+	p.addPath(now, j, keys)
+}
+
+func (p *Pilot) handleWelcome(now Time, j *joint, w join.Welcome, keys *join.Keys) {
+	t := j.tunnel
+	switch {
+	case w.Verdict == join.Revoked:
+		p.revoke(now, w.Reason)
+	case t.search != nil:
+		p.handleSearchAnswer(now, j, w, keys)
+	case j.intent == join.Ask:
+		if w.Verdict == join.Answer {
+			t.hear(t.generation > 0 && j.exit == t.standby, w.PrimaryAlive, w.HasCopy)
+		}
+		p.dropJoints(now, t, func(o *joint) bool { return o.intent == join.Ask && o.exit == j.exit })
+		t.nextAsk = now + p.between(askEvery, askEvery+min(p.answers.since(t.opened).time/4, time.Second))
+	default:
+		p.handleResumeAnswer(now, j, w, keys)
+	}
+}
+
+func (p *Pilot) handleResumeAnswer(now Time, j *joint, w join.Welcome, keys *join.Keys) {
+	t := j.tunnel
+	if t.leaveBy != 0 && w.Verdict != join.Accepted {
+		t.leaveBy = now // the goodbye has arrived
+		return
+	}
+	switch w.Verdict {
+	case join.Accepted:
+		t.heard = now
+		p.addPath(now, j, keys)
+	case join.NotHere, join.Stale:
+		p.takeOver(now, t)
+	case join.Expired:
+		p.leaveEpoch(now, t)
+		p.beginSearch(t, join.Resume, t.exit)
+		p.handleSearchAnswer(now, j, w, keys)
+	case join.Refused:
+		p.refusal = w.Reason
+		p.endSession(now, t, report.SessionLost, session.ReasonRevoked, nil, w.Reason)
+	default:
+		t.heard, t.notBefore = now, now+p.retryWait(w)
+	}
+}
+
+// retryWait spreads out the clients that were all told the same wait.
+func (p *Pilot) retryWait(w join.Welcome) time.Duration {
+	wait := min(max(w.Wait, 100*time.Millisecond), 10*time.Second)
+	return p.between(wait, wait*5/4)
+}
+
+func (p *Pilot) planTrouble(now Time) {
+	troubled := false
+	for _, t := range p.tunnels {
+		if is := !t.core.Delivering() && t.leaveBy == 0; is != t.troubled {
+			t.troubled, t.changed = is, now
+			p.reopenInquest(now, t)
+		}
+		troubled = troubled || t.troubled
+	}
+	switch {
+	case troubled && !p.troubled:
+		p.answers.last = now - muteAfter // the first pong proves no stretch of time
+	case !troubled && p.troubled && len(p.tunnels) > 0 && p.lead().waiting:
+		p.recovered = now
+	}
+	p.troubled = troubled
+}
+
+func (p *Pilot) reopenInquest(now Time, t *tunnel) {
+	t.inquest = inquest{of: t.heard, opened: p.answers.reading}
+	p.dropJoints(now, t, func(j *joint) bool { return j.intent == join.Ask })
+}
+
+// cutOff reports whether relays answer, but others should be tried to reach an exit.
+func (p *Pilot) cutOff() bool {
+	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.cutOff })
+}
+
+func (p *Pilot) planTunnel(now Time, t *tunnel) {
+	switch {
+	case p.planLeaving(now, t):
+		return
+	case t.epoch > 0 && t.troubled && p.due(now, max(t.heard+giveUpAfter, t.awake+wakeGrace)):
+		p.endSession(now, t, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")
+	case t.search != nil:
+		p.planSearch(now, t)
+	default:
+		if t.troubled {
+			p.planInquest(now, t)
+		}
+		if t.search == nil && p.due(now, t.notBefore) {
+			p.greet(now, t, t.exit, join.Resume, 0)
+		}
+		p.planNotes(now, t)
+	}
+	p.planHellos(now, t)
+
+	waiting := t.epoch > 0 && t.troubled && (t.waiting || p.stranded(now) || p.due(now, t.changed+waitingAfter))
+	if waiting != t.waiting && !p.dirty {
+		name := report.SessionResumed
+		if waiting {
+			name = report.SessionWaiting
+		}
+		t.waiting = waiting
+		p.log(report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
+	}
+}
+
+func (p *Pilot) planInquest(now Time, t *tunnel) {
+	if t.of != t.heard {
+		p.reopenInquest(now, t)
+	}
+	r := t.rule(p.answers.since(t.opened))
+	if t.cutOff = r.tryOtherRelays; r.takeOver {
+		p.takeOver(now, t)
+		return
+	}
+	if !r.askStandby || !p.due(now, t.nextAsk) {
+		return
+	}
+	if t.generation > 0 {
+		p.greet(now, t, t.standby, join.Ask, 0)
+	}
+	if r.askOthers || t.generation == 0 {
+		p.wantExits(now)
+		const witnesses = 2
+		others := slices.DeleteFunc(p.dir.ranked(t.id), func(e uint16) bool { return e == t.exit || e == t.standby })
+		for _, exit := range others[:min(len(others), witnesses)] {
+			p.greet(now, t, exit, join.Ask, 0)
+		}
+	}
+}
+
+// planLeaving says goodbye once t has no more work, and reports whether t is leaving.
+func (p *Pilot) planLeaving(now Time, t *tunnel) bool {
+	if t.leaveBy == 0 {
+		// Calls stay with a draining exit until the next one is ready for them.
+		done := p.stopped != "" || t.draining && (t.troubled || p.lead().search == nil)
+		cut := p.stopped != "" && (t.troubled || p.due(now, p.stopBy))
+		if !done || t.streams > 0 && !cut {
+			return false
+		}
+		t.core.Fail(now, session.ReasonClosed)
+		t.core.SetNote(now, join.NoteGoodbye, []byte{0})
+		t.leaveBy = now + min(goodbyeWait, 50*time.Millisecond+5*t.core.Stats().RTT)
+		if t.troubled {
+			t.leaveBy = max(now, 1)
+		}
+	}
+	if p.due(now, t.leaveBy) || t.core.NoteDelivered(join.NoteGoodbye) {
+		p.removeTunnel(now, t)
+	}
+	return true
+}
+
+func (p *Pilot) removeTunnel(now Time, t *tunnel) {
+	p.drainEvents(now, t)
+	p.leaveEpoch(now, t)
+	stats := t.core.Stats()
+	p.past.sent += stats.PayloadSent
+	p.past.received += stats.PayloadReceived
+	t.core.Close()
+	p.tunnels = slices.DeleteFunc(p.tunnels, func(o *tunnel) bool { return o == t })
+	if p.dirty = true; len(p.tunnels) == 0 {
+		for _, l := range p.openLinks() {
+			p.close(now, l, string(p.stopped))
+		}
+	}
+}
+
+// drainEvents acts on the core's events, and passes on those about traffic.
+func (p *Pilot) drainEvents(now Time, t *tunnel) {
+	for e, ok := t.core.PollEvent(); ok; e, ok = t.core.PollEvent() {
+		switch e.Kind {
+		case session.PathChanged:
+			if j := t.jointOf(e.Path); j != nil {
+				j.state, p.dirty = e.State, true
+			}
+		case session.PathClosed:
+			if j := t.jointOf(e.Path); j != nil {
+				p.dropJoint(now, j)
+			}
+		case session.NoteReceived:
+			if t.search == nil {
+				p.handleNote(now, t, e.Note, e.Data)
+			}
+		default:
+			p.outputs.push(Output{Kind: Traffic, Session: e})
+			if e.Kind == session.StreamDone {
+				t.streams--
+				p.dirty = p.dirty || t.draining || p.stopped != ""
+			}
+		}
+	}
+}

@@ -1,0 +1,293 @@
+package pilot
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// burstDials follow each other closely when the last carrier is lost. Later
+	// ones are spread, or an outage would leave the client blind for a minute.
+	burstDials = 3
+	// dialCycle is how long an unanswered dial, dated by its timeout, holds its place in the gate.
+	dialCycle = dial.Window + carrier.DialTimeout
+	// raceAfter is how long an unanswered dial runs alone.
+	raceAfter = 1500 * time.Millisecond
+	// slowBurst replaces it when a new dial would cost something more: a proven
+	// link that may yet revive, or a freeze allowance.
+	slowBurst = 4 * time.Second
+	// tcpStall is how long TCP at heavy loss is given before it makes way for a dial.
+	tcpStall = 8 * time.Second
+	// spareWithin spreads the replacement of spares after mass blocking.
+	spareWithin = 20 * time.Second
+)
+
+type dialler struct {
+	count    CarrierID
+	last     Time // when the last dial began
+	starting bool // its first packet has not left yet
+	burst    int  // dials since a link last came up
+
+	wanted Time    // since when a dial has been wanted, or Never
+	luck   float64 // in [0, 1), drawn anew for each dial
+	next   Time    // when it is planned, or Never
+
+	doubts map[netip.AddrPort]doubt
+}
+
+// A wish is the dial that the Pilot would like to make next.
+type wish struct {
+	kind      carrier.Kind
+	urgent    bool          // any relay will do
+	reserve   int           // how many dials it must leave in the gate
+	notBefore Time          // apart from the gate
+	spread    time.Duration // the longest random wait
+	victim    *link         // to be closed first, if there is no room
+}
+
+func (p *Pilot) planDial(now Time) {
+	d := &p.dialler
+	d.next = session.Never
+	w, ok := p.wish(now)
+	if !ok {
+		d.wanted = session.Never
+		return
+	}
+	if scout := p.scout(); d.starting || scout != nil && scout.hushed && p.gate.Free(now) > scoutReserve {
+		return // whichever it is comes first
+	}
+	d.wanted = min(d.wanted, now)
+	at := max(w.notBefore, p.gate.Opens(d.wanted, w.reserve))
+	if d.count > 0 {
+		const jitter = 250 * time.Millisecond
+		at = max(at+time.Duration(d.luck*float64(jitter)), d.wanted+time.Duration(d.luck*float64(w.spread)))
+	}
+	if d.next = at; !p.due(now, at) {
+		return
+	}
+	d.next = session.Never
+	relay, ok := p.chooseRelay(now, &w)
+	if !ok {
+		return
+	}
+	if w.victim != nil {
+		p.close(now, w.victim, "replaced")
+	}
+	// Giving up a dial or a scout restarts the gap, and then plan comes back.
+	if pass, ok := p.gate.Take(now, now+carrier.DialTimeout); ok {
+		p.startDial(now, relay, w.kind, pass)
+	}
+}
+
+func (p *Pilot) wish(now Time) (w wish, ok bool) {
+	if p.stranded(now) {
+		w, ok = p.rescue(now), true
+	} else {
+		w, ok = p.spare(now)
+	}
+	if len(p.links) < MaxCarriers {
+		w.victim = nil
+	}
+	return w, ok && (w.victim != nil || len(p.links) < MaxCarriers)
+}
+
+// rescue plans a dial for when no relay can be reached.
+func (p *Pilot) rescue(now Time) wish {
+	d := &p.dialler
+	w := wish{kind: p.usualKind(), urgent: true, spread: 300 * time.Millisecond}
+	w.victim = p.leastValuable(now, func(l *link) bool { return l.up() && !l.scout || l.judged })
+	answered := slices.ContainsFunc(p.links, func(l *link) bool { return l.state == report.Dialling && l.answered })
+	// Every third unanswered dial tries the other kind. So does one in twelve
+	// when everything freezes, in case only one kind does.
+	if d.burst%3 == 1 && !answered || p.thrifty && d.count%12 == 0 {
+		w.kind = carrier.QUIC + carrier.TLS - w.kind
+	}
+
+	// In an outage a dial may be counted twice, if a NAT changes the client's
+	// address while it is unanswered. Leave room for that.
+	places := dial.Limit
+	if d.burst >= 2 {
+		w.reserve, places = 1, places-1
+	}
+	if scout := p.scout(); scout != nil && !scout.hushed && d.burst >= burstDials {
+		w.reserve, places = 2, places-2
+	}
+
+	evicts := len(p.links) == MaxCarriers && w.victim != nil
+	switch {
+	case d.burst == 0:
+	case d.burst >= burstDials:
+		share := (p.gate.Refills(now) - d.last) / time.Duration(max(p.gate.Free(now)-w.reserve, 0)+1)
+		w.notBefore = d.last + max(dialCycle/time.Duration(places), share)
+	case p.thrifty || evicts && w.victim.proven:
+		w.notBefore = d.last + slowBurst
+	case !answered:
+		w.notBefore = d.last + raceAfter
+	}
+	if evicts && w.victim.kind == carrier.TLS {
+		w.notBefore = max(w.notBefore, w.victim.heard+tcpStall)
+	}
+	return w
+}
+
+// spare plans a dial for when some relay answers.
+func (p *Pilot) spare(now Time) (wish, bool) {
+	d := &p.dialler
+	retryUDP, blocked := p.record.UDPBlocked()
+	var kept, hopeful, proven int
+	var quicUp, quicPending bool
+	for _, l := range p.links {
+		quicUp = quicUp || l.kind == carrier.QUIC && (p.alive(now, l) || l.state == report.Dialling && l.answered)
+		quicPending = quicPending || l.kind == carrier.QUIC && l.state == report.Dialling && !l.judged
+	}
+	for _, l := range p.links {
+		if p.spent(now, l) {
+			continue
+		}
+		kept++
+		// Where UDP works, a tls link is too slow at heavy loss to count as a spare.
+		if l.state != report.Abandoned && (l.kind == carrier.QUIC || !quicUp) {
+			hopeful++
+			if l.proven {
+				proven++
+			}
+		}
+	}
+
+	w := wish{kind: p.usualKind(), urgent: hopeful == 0, reserve: 2}
+	w.victim = p.leastValuable(now, func(l *link) bool { return p.spent(now, l) })
+	if quicPending && !quicUp {
+		w.kind = carrier.TLS
+	}
+	switch {
+	case p.thrifty:
+		return w, kept == 0
+	case p.cutOff():
+		w.urgent, w.reserve, w.notBefore = true, 1, d.last+promptAnswer
+	case kept == MaxCarriers:
+		// Now and then, give up one tls link to see whether UDP works again.
+		if !blocked || p.lead().core.Idle() || !p.due(now, retryUDP) {
+			return w, false
+		}
+		w.kind, w.reserve, w.victim = carrier.QUIC, 3, p.leastValuable(now, (*link).up)
+	case blocked:
+		w.reserve = 0 // each tls link adds its share of the rate
+		if retryUDP <= now && !quicPending && kept > 0 {
+			w.kind, w.reserve = carrier.QUIC, 2
+		}
+	case hopeful < 2 && p.record.Freezes():
+		w.reserve = 0 // a dial may freeze, so a proven spare is worth more than one in reserve
+	case hopeful < 2:
+		w.reserve, w.spread = 1, time.Second
+	case proven >= 2 && d.count >= MaxCarriers:
+		w.spread = spareWithin
+	}
+	return w, true
+}
+
+func (p *Pilot) usualKind() carrier.Kind {
+	if _, blocked := p.record.UDPBlocked(); blocked {
+		return carrier.TLS
+	}
+	return carrier.QUIC
+}
+
+// spent reports whether l should be replaced, given that some relay answers.
+func (p *Pilot) spent(now Time, l *link) bool {
+	switch {
+	case l.judged || l.draining || l.hushed && !l.scout:
+		return true
+	case !l.up():
+		return false
+	case !l.delivering() && p.cutOff():
+		return now >= l.dialled+promptAnswer
+	case l.state == report.Abandoned:
+		return l.kind == carrier.QUIC && l.mute(now) && !l.scout
+	case l.throttled:
+		return now >= l.throttledSince+throttlePatience
+	case l.kind == carrier.TLS && !l.relay.TLSOnly:
+		return slices.ContainsFunc(p.links, func(o *link) bool { return o.kind == carrier.QUIC && o.state == report.Proven })
+	}
+	return !p.dir.listed(l.relay.Addr)
+}
+
+// leastValuable picks among the eligible links the one to close first.
+func (p *Pilot) leastValuable(now Time, eligible func(*link) bool) (worst *link) {
+	value := func(l *link) (v int) {
+		for _, good := range []bool{p.alive(now, l), l.proven, !l.judged} {
+			if v *= 2; good {
+				v++
+			}
+		}
+		return v
+	}
+	for _, l := range p.links {
+		if eligible(l) && (worst == nil || value(l) < value(worst) || value(l) == value(worst) && l.heard < worst.heard) {
+			worst = l
+		}
+	}
+	return worst
+}
+
+// chooseRelay picks a relay that has no link. If the need is urgent and all
+// have one, it picks one whose link is useless, and makes that the victim.
+func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
+	need := dial.Need{Kind: w.kind, Urgent: w.urgent}
+	for _, l := range p.links {
+		if l.delivering() {
+			need.InUse = append(need.InUse, l.relay.Addr)
+		}
+	}
+	var relays []fleet.Relay
+	var candidates []dial.Candidate
+	for _, r := range p.dir.relays {
+		if slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == r.Addr }) {
+			continue
+		}
+		c := dial.Candidate{Addr: r.Addr}
+		if d := p.dialler.doubts[r.Addr]; d.until > now {
+			c.Doubts = d.count
+		}
+		if r.TLSOnly && w.kind == carrier.QUIC {
+			if w.victim != nil && p.alive(now, w.victim) && !w.urgent && !w.victim.draining {
+				continue // no better than the link that it would replace
+			}
+			c.Doubts++
+		}
+		relays, candidates = append(relays, r), append(candidates, c)
+	}
+
+	var relay fleet.Relay
+	if i, ready := p.record.Choose(now, candidates, need, p.rng); i >= 0 {
+		relay = relays[i]
+	} else if p.due(now, ready); !w.urgent {
+		return relay, false
+	} else {
+		w.victim = p.leastValuable(now, func(l *link) bool {
+			return !p.alive(now, l) && p.due(now, max(l.dialled, l.heard)+l.redialAfter())
+		})
+		if w.victim == nil {
+			return relay, false
+		}
+		relay = w.victim.relay
+	}
+	if relay.TLSOnly {
+		w.kind = carrier.TLS
+	}
+	return relay, true
+}
+
+// redialAfter is how long l is silent before a new dial to its relay is the better bet.
+func (l *link) redialAfter() time.Duration {
+	if l.kind == carrier.TLS || l.scout || l.answered && !l.up() {
+		return tcpStall
+	}
+	return promptAnswer
+}
