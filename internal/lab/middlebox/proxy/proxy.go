@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -23,11 +24,38 @@ const Caveat = "A socket proxy cannot lose TCP segments: TCP is delayed, rate-li
 // A Route leads from a relay's public address to its real one, for TCP and UDP.
 type Route struct{ Public, Real netip.AddrPort }
 
+// ParseRoutes reads routes written as PUBLIC=REAL.
+func ParseRoutes(texts []string) ([]Route, error) {
+	var routes []Route
+	for _, text := range texts {
+		from, to, _ := strings.Cut(text, "=")
+		var r Route
+		r.Public, _ = netip.ParseAddrPort(from)
+		r.Real, _ = netip.ParseAddrPort(to)
+		if r.Public.Port() == 0 || r.Real.Port() == 0 || r.Public == r.Real || r.Public.Addr().IsUnspecified() {
+			return nil, fmt.Errorf("route %q: want two different addresses, as in 127.0.0.1:4431=127.0.0.1:5431", text)
+		}
+		routes = append(routes, r)
+	}
+	return routes, nil
+}
+
 // A Shard is one of several proxies that listen on the same addresses, each
 // serving all the flows of its share of IPv4 subscribers. They must add every
 // route in the order of their indexes, and all stay up. The zero value is a
 // proxy on its own; any other needs Linux.
 type Shard struct{ Index, Count int }
+
+// Check returns an error if the shard cannot exist, or cannot follow a policy.
+func (s Shard) Check(p middlebox.Policy) error {
+	if s.Index < 0 || s.Index >= max(s.Count, 1) {
+		return fmt.Errorf("there is no shard %d of %d", s.Index, s.Count)
+	}
+	if s.Count > 1 && p.BurnEvery > 0 {
+		return errors.New("no shard knows the busiest relay of all: set burn-every=0, and burn through the control API")
+	}
+	return nil
+}
 
 // A Proxy forwards any number of routes. It holds one descriptor for each UDP
 // flow and two for each TCP flow.

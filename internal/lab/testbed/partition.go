@@ -1,0 +1,127 @@
+package testbed
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/middlebox/delay"
+	"larchway.example/larchway/internal/lab/middlebox/tun"
+)
+
+// Faults between servers are routing rules in the router, for IPv4. They need
+// no firewall or queueing module in the kernel.
+const (
+	cutRule    = "priority 10 from %s to %s blackhole"
+	detourRule = "priority 20 iif %s to %s table 100"
+)
+
+type path struct{ from, to *Host }
+
+// Cut silently drops what one server sends to others, but not what it receives.
+func (n *Network) Cut(from *Host, to ...*Host) error {
+	r, err := n.router()
+	if err != nil {
+		return err
+	}
+	for _, h := range to {
+		p := path{from, h}
+		if h == from || r.cut[p] {
+			continue
+		}
+		n.History.Add(p.record(false))
+		if err := r.ns.IP("rule add "+cutRule, from.Addr, h.Addr); err != nil {
+			return err
+		}
+		r.cut[p] = true
+	}
+	return nil
+}
+
+// Partition cuts one server off from others, both ways.
+func (n *Network) Partition(h *Host, others ...*Host) error {
+	err := n.Cut(h, others...)
+	for _, other := range others {
+		err = errors.Join(err, n.Cut(other, h))
+	}
+	return err
+}
+
+// Heal undoes every Cut and Partition.
+func (n *Network) Heal() error {
+	r, err := n.router()
+	if err != nil {
+		return err
+	}
+	for p := range r.cut {
+		if err := r.ns.IP("rule del "+cutRule, p.from.Addr, p.to.Addr); err != nil {
+			return err
+		}
+		delete(r.cut, p)
+		n.History.Add(p.record(true))
+	}
+	return nil
+}
+
+func (p path) record(over bool) history.Record {
+	return history.Record{Fault: &history.Fault{Kind: history.Partition, Target: p.from.Name + ">" + p.to.Name, Over: over}}
+}
+
+// Delay sets the round trip between two servers.
+func (n *Network) Delay(a, b *Host, rtt time.Duration) error {
+	r, err := n.router()
+	if err != nil {
+		return err
+	}
+	if r.detour == nil {
+		if r.detour, err = newDetour(r); err != nil {
+			return err
+		}
+		if err := r.ns.IP("route add default dev detour table 100"); err != nil {
+			return err
+		}
+	}
+	for _, p := range []path{{a, b}, {b, a}} {
+		if _, known := r.detour.delays.Swap([2]netip.Addr{p.from.Addr, p.to.Addr}, rtt/2); !known {
+			err = errors.Join(err, r.ns.IP("rule add "+detourRule, p.from.link(), p.to.Addr))
+		}
+	}
+	return err
+}
+
+// A detour is a device that hands every packet back to the router, later.
+type detour struct {
+	device tun.Device
+	delays sync.Map // source and destination to a duration
+	reader sync.WaitGroup
+}
+
+func newDetour(r *router) (*detour, error) {
+	device, err := openDevice(r.ns, "detour")
+	if err != nil {
+		return nil, err
+	}
+	line, err := delay.NewLine(func(p []byte, to tun.Device) { _, _ = to.Write(p) })
+	if err != nil {
+		device.Close()
+		return nil, err
+	}
+	d := &detour{device: device}
+	d.reader.Go(func() {
+		defer line.Close()
+		p := make([]byte, 1<<16)
+		for n, err := device.Read(p); err == nil; n, err = device.Read(p) {
+			if wait, ok := d.delays.Load([2]netip.Addr{netip.AddrFrom4([4]byte(p[12:])), netip.AddrFrom4([4]byte(p[16:]))}); ok {
+				line.Add(time.Now().Add(wait.(time.Duration)), p[:n], device)
+			}
+		}
+	})
+	return d, nil
+}
+
+func (d *detour) close() {
+	d.device.Close()
+	d.reader.Wait()
+}

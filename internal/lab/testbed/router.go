@@ -1,0 +1,165 @@
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/tun"
+	"larchway.example/larchway/internal/lab/netns"
+)
+
+// Addresses are from the range set aside for benchmarks (RFC 2544), and no
+// namespace has a route to the outside.
+const (
+	gateway     = "198.18.0.1"
+	subscribers = "198.19.0.0/16"
+	perZone     = 250 // hosts
+	// A TUN device drops what its reader is slow to take; this rides out a long pause.
+	deviceQueue = 20000
+)
+
+func zoneAddr(z zone, i int) netip.Addr {
+	if z == subscriberZone {
+		return netip.AddrFrom4([4]byte{198, 19, byte(i / perZone), byte(i % perZone)})
+	}
+	return netip.AddrFrom4([4]byte{198, 18, byte(z) + 1, byte(i)})
+}
+
+// A router wires hosts that are namespaces, each by a link of its own to the
+// router's namespace.
+type router struct {
+	direct     bool
+	ns         *netns.Namespace
+	namespaces []*netns.Namespace
+	attachment *tun.Attachment // nil if direct
+	detour     *detour         // made when first needed
+	cut        map[path]bool
+}
+
+func newRouter(direct bool) (_ *router, err error) {
+	r := &router{direct: direct, cut: make(map[path]bool)}
+	if r.ns, err = r.newNamespace(); err != nil {
+		return nil, err
+	}
+	if err := r.ns.Sysctl("net/ipv4/ip_forward=1", "net/ipv6/conf/all/forwarding=1",
+		"net/ipv4/conf/all/rp_filter=0", "net/ipv4/conf/default/rp_filter=0"); err != nil {
+		return nil, errors.Join(err, r.close())
+	}
+	return r, nil
+}
+
+func (r *router) newNamespace() (*netns.Namespace, error) {
+	ns, err := netns.New()
+	if err == nil {
+		r.namespaces = append(r.namespaces, ns)
+	}
+	return ns, err
+}
+
+func (r *router) connect(h *Host, z zone, i int) (err error) {
+	if z != subscriberZone && i > perZone {
+		return fmt.Errorf("there is room for %d namespaces of each kind of server; use sockets for more", perZone)
+	}
+	if h.ns, err = r.newNamespace(); err != nil {
+		return err
+	}
+	h.Addr = zoneAddr(z, i)
+	if z == subscriberZone && !r.direct {
+		device, err := openDevice(h.ns, "eth0")
+		if err != nil {
+			return err
+		}
+		r.attachment.Add(device)
+		return h.ns.IP("link set lo up\naddress add %s dev eth0\nroute add default dev eth0", h.Addr)
+	}
+	err = r.ns.IP(`link add %[1]s type veth peer name eth0 netns %[2]s
+		address add %[3]s dev %[1]s
+		address add fe80::1/64 dev %[1]s nodad
+		link set %[1]s up
+		route add %[4]s dev %[1]s
+		route add %[5]s dev %[1]s`, h.link(), h.ns.Path(), gateway, h.Addr, h.Addr6())
+	if err != nil {
+		return err
+	}
+	return h.ns.IP(`link set lo up
+		address add %s dev eth0
+		address add %s dev eth0 nodad
+		link set eth0 up
+		route add default via %s dev eth0 onlink
+		route add default via fe80::1 dev eth0`, h.Addr, h.Addr6(), gateway)
+}
+
+// link names the router's end of the host's veth pair.
+func (h *Host) link() string { return "to-" + h.Name }
+
+func openDevice(ns *netns.Namespace, name string) (device tun.Device, err error) {
+	if err := ns.Do(func() error { device, err = tun.Open(name); return err }); err != nil {
+		return nil, err
+	}
+	if err := ns.IP("link set %s txqueuelen %d up", name, deviceQueue); err != nil {
+		device.Close()
+		return nil, err
+	}
+	return device, nil
+}
+
+func (r *router) attach(box *middlebox.Box) error {
+	if r.direct {
+		return nil
+	}
+	device, err := openDevice(r.ns, "middlebox")
+	if err != nil {
+		return err
+	}
+	if r.attachment, err = tun.Attach(box, device); err != nil {
+		device.Close()
+		return err
+	}
+	return r.ns.IP("route add %s dev middlebox", subscribers)
+}
+
+func (*router) publish(s *Site) error {
+	s.Listen = s.Public
+	return nil
+}
+
+func (*router) destinations() []netip.Prefix {
+	origin := Host{Addr: zoneAddr(originZone, 0)}
+	return []netip.Prefix{netip.PrefixFrom(origin.Addr, 24), netip.PrefixFrom(origin.Addr6(), 120)}
+}
+
+func (r *router) close() error {
+	if r.attachment != nil {
+		r.attachment.Close()
+	}
+	if r.detour != nil {
+		r.detour.close()
+	}
+	netns.Close(r.namespaces...)
+	return nil
+}
+
+// Move gives a subscriber a new address, as when a phone changes network. Its
+// old sockets stop working, and the middlebox goes on with its count.
+func (n *Network) Move(h *Host) error {
+	r, err := n.router()
+	if err != nil || r.direct {
+		return errors.New("only the TUN attachment can move a subscriber; try the middlebox's rebind")
+	}
+	n.hostCount[subscriberZone]++
+	from, to := h.Addr, zoneAddr(subscriberZone, n.hostCount[subscriberZone])
+	if _, err := n.Box.Apply(middlebox.Fault{Kind: middlebox.FaultMove, Subscriber: from, To: to}); err != nil {
+		return err
+	}
+	h.Addr = to
+	return h.ns.IP("address add %s dev eth0\naddress del %s/32 dev eth0", to, from)
+}
+
+func (n *Network) router() (*router, error) {
+	if r, ok := n.wiring.(*router); ok {
+		return r, nil
+	}
+	return nil, errors.New("this needs namespaces, not the socket proxy")
+}
