@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/caddyserver/certmagic"
 	"go.uber.org/zap"
@@ -25,6 +26,7 @@ type acmeCertificates struct {
 	cache  *certmagic.Cache
 	magic  *certmagic.Config
 	stop   context.CancelFunc
+	closed sync.Once
 }
 
 func openACME(config Config) (certificates, error) {
@@ -86,7 +88,9 @@ func (a *acmeCertificates) get(hello *tls.ClientHelloInfo) (*tls.Certificate, er
 }
 
 func (a *acmeCertificates) Close() error {
-	a.stop()
-	a.cache.Stop()
+	a.closed.Do(func() {
+		a.stop()
+		a.cache.Stop()
+	})
 	return nil
 }

@@ -87,7 +87,7 @@ func selfSigned(seed identity.Seed, name string, now time.Time) (tls.Certificate
 	start := now.Add(-offset - time.Hour).Truncate(life / 2).Add(offset)
 
 	serial := make([]byte, 8+r.IntN(12))
-	seed.Stream(fmt.Sprint("serial ", start.Unix())).Read(serial)
+	_, _ = seed.Stream(fmt.Sprint("serial ", start.Unix())).Read(serial)
 	template := &x509.Certificate{
 		SerialNumber:          new(big.Int).SetBytes(serial),
 		Subject:               pkix.Name{CommonName: name},

@@ -24,6 +24,10 @@ const (
 	headerTimeout = 30 * time.Second
 	idleTimeout   = 75 * time.Second
 	maxHeader     = 64 << 10
+
+	// The QUIC stack refuses a connection when 32 wait to be accepted. In a
+	// storm of dials on few cores, one goroutine is not run often enough.
+	acceptors = 32
 )
 
 // quiet is for the standard library's error logs, which name visitors' addresses.
@@ -124,7 +128,9 @@ func (s *Server) serveTLS() error {
 	}
 	// Both ride out passing errors, and return when they are closed.
 	s.serving.Go(func() { _ = s.overTCP.ServeTLS(s.tcp, "", "") })
-	s.serving.Go(func() { _ = s.overUDP.ServeListener(listener) })
+	for range acceptors {
+		s.serving.Go(func() { _ = s.overUDP.ServeListener(listener) })
+	}
 	return nil
 }
 

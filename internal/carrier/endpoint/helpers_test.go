@@ -211,9 +211,9 @@ func (p *path) pump(from *net.UDPConn, up bool) {
 		packet = packet[:n]
 		p.mu.Lock()
 		back, client := p.back, p.client
-		send := func() { p.front.WriteToUDPAddrPort(packet, client) }
+		send := func() { _, _ = p.front.WriteToUDPAddrPort(packet, client) }
 		if up {
-			p.client, p.up, send = source, append(p.up, packet), func() { back.Write(packet) }
+			p.client, p.up, send = source, append(p.up, packet), func() { _, _ = back.Write(packet) }
 		} else {
 			p.down = append(p.down, packet)
 		}

@@ -78,9 +78,9 @@ func TestOnlyNewerPacketsMoveTheReturnAddress(t *testing.T) {
 	moved := p.move()
 	c.echo(t, "from the new address")
 
-	old.Write(packet)
+	must(old.Write(packet))
 	c.hear(t, late)
-	old.Write(packet)
+	must(old.Write(packet))
 	if addr, _ := relay.RemoteAddr(id); addr.String() != moved.LocalAddr().String() {
 		t.Errorf("the carrier is at %v, not %v", addr, moved.LocalAddr())
 	}

@@ -33,6 +33,12 @@ const (
 	// lastFlightBytes is room for both, and for the stream that HTTP/3 opens first.
 	lastFlightBytes = 2 * carrier.MaxDatagram
 
+	// maxQuiet is about the longest wait between hellos. The stack's own waits
+	// are 0.2, 0.4, 0.8, 1.6 and 3.2 s.
+	maxQuiet = 1100 * time.Millisecond
+	// helloDatagrams is how many a hello with the post-quantum share fills.
+	helloDatagrams = 2
+
 	// stackDelay is how long the QUIC stack gets to send what it was given.
 	stackDelay = 10 * time.Millisecond
 )
@@ -52,6 +58,7 @@ type handshake struct {
 
 	mu       sync.Mutex
 	lastSent time.Time
+	hello    [][]byte      // the stack's first datagrams; nil once the relay has answered
 	rtt      time.Duration // a rough one, from the first answer; zero before it
 	id       connID        // the relay's, as the stack last used it
 	// flight is what the stack has sent since it verified the relay.
@@ -81,6 +88,7 @@ func (h *handshake) run(header http.Header) error {
 	defer transport.Close()
 	defer h.pipe.Close()
 
+	go h.repeatHello(ctx)
 	tlsConfig, quicConfig := h.configs()
 	qc, err := transport.Dial(ctx, net.UDPAddrFromAddrPort(h.target.Addr), tlsConfig, quicConfig)
 	if err != nil {
@@ -116,10 +124,32 @@ func (h *handshake) run(header http.Header) error {
 			return context.Cause(ctx)
 		case <-timer.C:
 			h.repeat()
-			timer.Reset(gap*3/4 + rand.N(gap/2))
+			timer.Reset(jitter(gap))
 		}
 	}
 }
+
+// repeatHello caps the stack's back-off until the relay first answers, so that a
+// dial begun in an outage notices its end.
+func (h *handshake) repeatHello(ctx context.Context) {
+	for wait := maxQuiet; ; {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return
+		}
+		h.mu.Lock()
+		if wait = jitter(maxQuiet) - time.Since(h.lastSent); wait <= 0 {
+			for _, datagram := range h.hello {
+				h.conn.write(datagram)
+			}
+			h.lastSent, wait = time.Now(), maxQuiet*3/4
+		}
+		h.mu.Unlock()
+	}
+}
+
+func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }
 
 func (h *handshake) configs() (*tls.Config, *quicgo.Config) {
 	verify := login.Verifier(h.target, h.options.Roots)
@@ -201,6 +231,9 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	defer h.mu.Unlock()
 	h.lastSent = time.Now()
 	h.conn.write(datagram)
+	if h.rtt == 0 && len(h.hello) < helloDatagrams {
+		h.hello = append(h.hello, bytes.Clone(datagram))
+	}
 	if id, ok := relayConnID(datagram); ok {
 		h.id = id
 	}
@@ -222,7 +255,7 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 func (h *handshake) receive(datagram []byte) {
 	h.mu.Lock()
 	if h.rtt == 0 {
-		h.rtt = time.Since(h.lastSent)
+		h.rtt, h.hello = max(time.Since(h.lastSent), 1), nil
 	}
 	h.mu.Unlock()
 	if h.options.Answered != nil {

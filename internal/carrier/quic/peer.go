@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/seal"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -28,6 +29,17 @@ type peer struct {
 	connID  connID
 	bound   bool // the client has shown its connID
 	expires time.Time
+}
+
+func newPeer(id carrier.ID, key seal.Secret, padding carrier.Padding, addr netip.AddrPort, now time.Time) *peer {
+	p := &peer{
+		id:      id,
+		in:      newUnpacker(key, towardsRelay),
+		out:     newPacker(key, towardsClient, padding),
+		expires: now.Add(lobbyTime), // until it is first heard
+	}
+	p.addr.Store(&addr)
+	return p
 }
 
 // open returns the message of an authentic packet.

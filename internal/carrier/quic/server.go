@@ -87,13 +87,7 @@ func (s *Server) TakeOver(r *http.Request) bool {
 		return false
 	}
 	now, addr := time.Now(), addrPort(qc.RemoteAddr())
-	p := &peer{
-		id:      id,
-		in:      newUnpacker(key, towardsRelay),
-		out:     newPacker(key, towardsClient, s.padding),
-		expires: now.Add(lobbyTime),
-	}
-	p.addr.Store(&addr)
+	p := newPeer(id, key, s.padding, addr, now)
 	if !s.register(p) {
 		s.door.Leave(id)
 		return false

@@ -26,7 +26,7 @@ func (s Seed) Key() *ecdsa.PrivateKey {
 	stream := s.Stream("key")
 	for {
 		var raw [32]byte
-		stream.Read(raw[:])
+		_, _ = stream.Read(raw[:]) // never fails
 		// One draw in 2^32 is out of the curve's range.
 		if key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), raw[:]); err == nil {
 			return key

@@ -1,0 +1,207 @@
+package endpoint
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/cover"
+	"larchway.example/larchway/internal/cover/identity"
+)
+
+const realName = "site.example"
+
+func writeFile(t *testing.T, name string, data []byte) string {
+	path := filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// certificateFiles writes a certificate for realName and for loopback.
+func certificateFiles(t *testing.T) (certFile, keyFile string, roots *x509.CertPool) {
+	key := identity.Seed{9}.Key()
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1), DNSNames: []string{realName}, IPAddresses: []net.IP{loopback.Addr().AsSlice()},
+		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour),
+	}
+	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(nil, template, template, key.Public(), key))})
+	roots = x509.NewCertPool()
+	roots.AppendCertsFromPEM(cert)
+	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})
+	return writeFile(t, "cert.pem", cert), writeFile(t, "key.pem", keyPEM), roots
+}
+
+// byName is a target whose certificate is checked in the ordinary way.
+func byName(addr netip.AddrPort, kind carrier.Kind) carrier.Target {
+	return carrier.Target{Addr: addr, Kind: kind, Secret: secret, ServerName: realName}
+}
+
+func freeAddr() netip.AddrPort {
+	ln := must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
+	defer ln.Close()
+	return ln.Addr().(*net.TCPAddr).AddrPort()
+}
+
+func eventually(t *testing.T, try func() error) {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if err := try(); err == nil {
+			return
+		} else if time.Since(start) > patience {
+			t.Fatal(err)
+		}
+	}
+}
+
+// startServer runs cmd until the test ends, and waits for it to listen on addr.
+func startServer(t *testing.T, cmd *exec.Cmd, addr netip.AddrPort) {
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	eventually(t, func() error {
+		c, err := net.Dial("tcp", addr.String())
+		if err == nil {
+			c.Close()
+		}
+		return err
+	})
+}
+
+func TestCertificateFromFiles(t *testing.T) {
+	eachKind(t, func(t *testing.T, kind carrier.Kind) {
+		certFile, keyFile, roots := certificateFiles(t)
+		relay := startRelay(t, func(c *Config) { c.Site.CertFile, c.Site.KeyFile = certFile, keyFile })
+		to := byName(relay.Addr(), kind)
+		dial(t, to, carrier.Options{Roots: roots}).echo(t, "trusted")
+		if _, err := tryDial(t, to, carrier.Options{}); !errors.Is(err, carrier.ErrCertificate) {
+			t.Errorf("with the system's roots: %v", err)
+		}
+	})
+}
+
+func TestTLSCarrierThroughNginx(t *testing.T) {
+	nginx := program(t, "nginx")
+	certFile, keyFile, roots := certificateFiles(t)
+	for _, scheme := range []string{"http", "https"} {
+		relay := startRelay(t, func(c *Config) { c.Site.BehindProxy = scheme == "http" })
+		public := freeAddr()
+		config := writeFile(t, "nginx.conf", fmt.Appendf(nil, `
+			daemon off; master_process off; pid nginx.pid; events {}
+			http {
+				access_log off;
+				client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+				map $http_upgrade $connection_upgrade { default upgrade; '' close; }
+				server {
+					listen %v ssl http2;
+					ssl_protocols TLSv1.2 TLSv1.3; ssl_certificate %s; ssl_certificate_key %s;
+					location / {
+						proxy_pass %s://%v;
+						proxy_http_version 1.1;
+						proxy_set_header Upgrade $http_upgrade;
+						proxy_set_header Connection $connection_upgrade;
+						proxy_read_timeout 6m;
+					}
+				}
+			}`, public, certFile, keyFile, scheme, relay.Addr()))
+		startServer(t, exec.Command(nginx, "-e", "stderr", "-p", filepath.Dir(config), "-c", config), public)
+
+		to, options := byName(public, carrier.TLS), carrier.Options{Roots: roots}
+		c := dial(t, to, options)
+		for size := range 100 {
+			c.echo(t, strings.Repeat("x", 12*size))
+		}
+		if got := get(public, carrier.TLS, http.Header{}); !strings.Contains(got, "200 OK") || !strings.Contains(got, "<title>") {
+			t.Errorf("a stranger got %s", got)
+		}
+		to.Secret[0]++
+		if _, err := tryDial(t, to, options); !errors.Is(err, carrier.ErrRefused) {
+			t.Errorf("with a wrong secret: %v", err)
+		}
+	}
+}
+
+// startDNS answers that every name is on loopback.
+func startDNS(t *testing.T) net.Addr {
+	c := must(net.ListenPacket("udp", loopback.String()))
+	t.Cleanup(func() { c.Close() })
+	go func() {
+		for buf := make([]byte, 1500); ; {
+			n, from, err := c.ReadFrom(buf)
+			if err != nil {
+				return
+			}
+			var m dnsmessage.Message
+			if m.Unpack(buf[:n]) != nil || len(m.Questions) != 1 {
+				continue
+			}
+			m.Response, m.RecursionAvailable = true, true
+			if q := m.Questions[0]; q.Type == dnsmessage.TypeA {
+				m.Answers = []dnsmessage.Resource{{
+					Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class},
+					Body:   &dnsmessage.AResource{A: loopback.Addr().As4()},
+				}}
+			}
+			_, _ = c.WriteTo(must(m.Pack()), from)
+		}
+	}()
+	return c.LocalAddr()
+}
+
+func TestCertificateFromACME(t *testing.T) {
+	pebble := program(t, "pebble")
+	certFile, keyFile, pebbleRoots := certificateFiles(t)
+	api, admin := freeAddr(), freeAddr()
+	site := cover.Config{
+		Seed: seed, Name: realName, StateDir: t.TempDir(),
+		ACME: true, ACMEDirectory: fmt.Sprintf("https://%v/dir", api), ACMERoots: certFile,
+	}
+	public := freeAddr()
+	cmd := exec.Command(pebble, "-dnsserver", startDNS(t).String(), "-config", writeFile(t, "pebble.json", fmt.Appendf(nil,
+		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "httpPort": %[5]d, "tlsPort": %[5]d}}`,
+		api, admin, certFile, keyFile, public.Port())))
+	cmd.Env = []string{"PEBBLE_VA_NOSLEEP=1", "PEBBLE_WFE_NONCEREJECT=0"}
+	startServer(t, cmd, api)
+	options := carrier.Options{Roots: x509.NewCertPool()}
+	eventually(t, func() error {
+		web := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: pebbleRoots}}}
+		response, err := web.Get(fmt.Sprintf("https://%v/roots/0", admin))
+		if err == nil {
+			defer response.Body.Close()
+			options.Roots.AppendCertsFromPEM(must(io.ReadAll(response.Body)))
+		}
+		return err
+	})
+
+	relay := startRelay(t, func(c *Config) { c.Addr, c.Site = public, site })
+	eventually(t, func() error {
+		_, err := tryDial(t, byName(public, carrier.TLS), options)
+		return err
+	})
+	dial(t, byName(public, carrier.QUIC), options).echo(t, "with an issued certificate")
+
+	// After a restart the stored certificate serves, with no authority to ask.
+	relay.Close()
+	_ = cmd.Process.Kill()
+	relay = startRelay(t, func(c *Config) { c.Site = site })
+	dial(t, byName(relay.Addr(), carrier.TLS), options).echo(t, "with the stored one")
+}

@@ -1,0 +1,110 @@
+package login
+
+import (
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"net/http"
+	"net/netip"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/cover/identity"
+)
+
+var relay = carrier.Target{Addr: netip.MustParseAddrPort("192.0.2.1:443"), Kind: carrier.TLS, Secret: carrier.Secret{1}, ServerName: "relay.example"}
+
+func request(t carrier.Target) *http.Request {
+	header, _ := Header(t)
+	return &http.Request{Header: header}
+}
+
+func TestCookieOpensOneCarrierOfItsKind(t *testing.T) {
+	door := NewDoor(relay.Secret, 10)
+	header, want := Header(relay)
+	r := &http.Request{Header: header}
+	if _, _, ok := door.Admit(r, carrier.QUIC); ok {
+		t.Error("admitted as the other kind")
+	}
+	id, key, ok := door.Admit(r, carrier.TLS)
+	if !ok || key != want || id.Kind() != carrier.TLS {
+		t.Fatalf("got %v, %v; same key: %v", id, ok, key == want)
+	}
+	door.Leave(id)
+	if _, _, ok := door.Admit(r, carrier.TLS); ok {
+		t.Error("admitted twice")
+	}
+}
+
+func TestLeavingMakesRoom(t *testing.T) {
+	door := NewDoor(relay.Secret, 1)
+	first, _, _ := door.Admit(request(relay), carrier.TLS)
+	if _, _, ok := door.Admit(request(relay), carrier.TLS); ok {
+		t.Error("admitted over the limit")
+	}
+	door.Leave(first)
+	if id, _, ok := door.Admit(request(relay), carrier.TLS); !ok || id == first {
+		t.Errorf("after %d left: %d, %v", first, id, ok)
+	}
+}
+
+func TestMemoryOfCookiesIsBounded(t *testing.T) {
+	door := NewDoor(relay.Secret, 1)
+	numbered := func(i int) nonce { return nonce{byte(i), byte(i >> 8), byte(i >> 16)} }
+	const total = 2*remembered + 1
+	for i := range total {
+		id, _ := door.enter(numbered(i), carrier.TLS)
+		door.Leave(id)
+	}
+	if _, ok := door.enter(numbered(total-remembered), carrier.TLS); ok {
+		t.Error("forgot a cookie too soon")
+	}
+	if n := len(door.recent) + len(door.older); n > 2*remembered {
+		t.Errorf("holds %d cookies", n)
+	}
+}
+
+func FuzzDoor(f *testing.F) {
+	stranger := relay
+	stranger.Secret[1]++
+	f.Add(request(stranger).Header.Get("Cookie"))
+	f.Add(cookieName(relay.Secret) + "=AAAA")
+	f.Fuzz(func(t *testing.T, cookie string) {
+		if _, _, ok := NewDoor(relay.Secret, 1).Admit(&http.Request{Header: http.Header{"Cookie": {cookie}}}, carrier.TLS); ok {
+			t.Fatal("admitted without the secret")
+		}
+	})
+}
+
+func TestCertificateCheckIgnoresTheClock(t *testing.T) {
+	key := identity.Seed{1}.Key()
+	for _, year := range []int{1999, 2200} {
+		start := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
+		template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{relay.ServerName}, NotBefore: start, NotAfter: start.AddDate(0, 3, 0)}
+		der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cert, _ := x509.ParseCertificate(der)
+		trusting := x509.NewCertPool()
+		trusting.AddCert(cert)
+		for _, c := range []struct {
+			name  string
+			pin   carrier.Pin
+			roots *x509.CertPool
+			want  error
+		}{
+			{relay.ServerName, carrier.Pin{}, trusting, nil},
+			{"other.example", identity.Seed{1}.Pin(), x509.NewCertPool(), nil},
+			{"other.example", carrier.Pin{}, trusting, carrier.ErrCertificate},
+			{relay.ServerName, carrier.Pin{}, x509.NewCertPool(), carrier.ErrCertificate},
+			{relay.ServerName, identity.Seed{2}.Pin(), trusting, carrier.ErrCertificate},
+		} {
+			err := Verifier(carrier.Target{ServerName: c.name, Pin: c.pin}, c.roots)([][]byte{der}, nil)
+			if !errors.Is(err, c.want) {
+				t.Errorf("year %d, %s, pin %x: got %v, want %v", year, c.name, c.pin, err, c.want)
+			}
+		}
+	}
+}

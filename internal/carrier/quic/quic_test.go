@@ -1,0 +1,96 @@
+package quic
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+	"larchway.example/larchway/internal/seal"
+	"larchway.example/larchway/internal/udpio"
+)
+
+func FuzzPacket(f *testing.F) {
+	f.Add([]byte{}, 0)
+	f.Add(make([]byte, carrier.MaxPayload), 3)
+	f.Add([]byte{0xc0, 0, 0, 0, 1, 4, 1, 2, 3, 4, 0, 0, 1, 9, 0xe0}, 40)
+	f.Fuzz(func(t *testing.T, data []byte, flip int) {
+		relayConnID(data)
+		opensConnection(data)
+		if rest := withoutInitial(data); !bytes.HasSuffix(data, rest) {
+			t.Fatalf("%x is not the end of %x", rest, data)
+		}
+		out, in := newPacker(seal.Secret{}, towardsRelay, 255), newUnpacker(seal.Secret{}, towardsRelay)
+		if _, _, ok := in.unpack(bytes.Clone(data), connIDSize); ok {
+			t.Fatal("opened junk")
+		}
+		m := carrier.Message{Type: carrier.Data, Payload: data[:min(len(data), carrier.MaxPayload)]}
+		packet := out.pack(make([]byte, carrier.MaxDatagram), []byte{1, 2, 3, 4}, m)
+		damaged := bytes.Clone(packet)
+		damaged[uint(flip)/8%uint(len(packet))] ^= 1 << (uint(flip) % 8)
+		if _, _, ok := in.unpack(damaged, connIDSize); ok {
+			t.Fatal("opened a damaged packet")
+		}
+		if got, newest, ok := in.unpack(packet, connIDSize); !ok || !newest || !bytes.Equal(got.Payload, m.Payload) {
+			t.Fatalf("got %v, %v, %v", got, newest, ok)
+		}
+	})
+}
+
+func TestWithoutInitial(t *testing.T) {
+	initial, handshake := []byte{0xc0, 0, 0, 0, 1, 4, 1, 2, 3, 4, 0, 0, 0x40, 2, 9, 9}, []byte{0xe0, 0, 0, 0, 1, 4, 1}
+	for _, datagram := range [][]byte{handshake, slices.Concat(initial, handshake)} {
+		if got := withoutInitial(datagram); !bytes.Equal(got, handshake) {
+			t.Errorf("%x gave %x", datagram, got)
+		}
+	}
+}
+
+type endings []carrier.ID
+
+func (*endings) Accepted(carrier.ID)         {}
+func (*endings) Received([]carrier.Envelope) {}
+func (e *endings) Ended(id carrier.ID)       { *e = append(*e, id) }
+
+func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
+	var ended endings
+	s := &Server{
+		door: login.NewDoor(carrier.Secret{}, 2), handler: &ended,
+		lobby: lobby{guests: map[netip.AddrPort]guest{}},
+		byID:  map[carrier.ID]*peer{}, byConnID: map[connID]*peer{},
+	}
+	start := time.Now()
+	const used, unused = 2, 4
+	addr := func(id carrier.ID) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id)) }
+	for _, id := range []carrier.ID{used, unused} {
+		s.byID[id] = newPeer(id, seal.Secret{}, 0, addr(id), start)
+		s.lobby.enter(addr(id), s.byID[id], start)
+	}
+	out := newPacker(seal.Secret{}, towardsRelay, 0)
+	speak := func() {
+		packet := out.pack(make([]byte, carrier.MaxDatagram), []byte{1, 2, 3, 4}, carrier.Message{Type: carrier.Ping})
+		if got := s.receive([]udpio.Packet{{From: addr(used), Data: packet}}, nil); len(got) != 1 {
+			t.Fatal("the packet was not delivered")
+		}
+	}
+	expect := func(after time.Duration, muted bool, want ...carrier.ID) {
+		t.Helper()
+		s.sweep(start.Add(after))
+		if !slices.Equal(ended, want) || s.lobby.muted(addr(used)) != muted {
+			t.Fatalf("after %v: ended %v, muted %v", after, ended, !muted)
+		}
+	}
+	speak()
+	expect(lobbyTime, true)
+	expect(lobbyTime+time.Second, false, unused)
+	speak()
+	expect(5*time.Minute, false, unused)
+	expect(5*time.Minute+carrier.IdleTimeout, false, unused)
+	expect(5*time.Minute+carrier.IdleTimeout+time.Second, false, unused, used)
+	if len(s.byID)+len(s.byConnID)+len(s.lobby.guests) > 0 {
+		t.Error("something was left behind")
+	}
+}

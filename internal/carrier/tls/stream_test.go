@@ -1,0 +1,89 @@
+package tls
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
+)
+
+func FuzzBundle(f *testing.F) {
+	f.Add(appendMessage(appendMessage(nil, carrier.Message{Type: carrier.Ping}, 5), carrier.Message{}, 0))
+	f.Add([]byte{0xff, 0xff, 1})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		msgs, err := parseBundle(nil, data)
+		if err != nil {
+			return
+		}
+		var again []byte
+		for _, m := range msgs {
+			again = appendMessage(again, m, 3)
+		}
+		got, err := parseBundle(nil, again)
+		if err != nil || len(got) != len(msgs) {
+			t.Fatalf("%d messages became %d: %v", len(msgs), len(got), err)
+		}
+		for i, m := range msgs {
+			if !m.Sendable() || !bytes.Equal(m.Payload, got[i].Payload) {
+				t.Fatalf("%v became %v", m, got[i])
+			}
+		}
+	})
+}
+
+func TestQueueTakesABurstButStaysShortWhenStalled(t *testing.T) {
+	full := carrier.Message{Type: carrier.Data, Payload: make([]byte, carrier.MaxPayload)}
+	for gap, want := range map[time.Duration]int{0: longQueue, 10 * time.Millisecond: shortQueue} {
+		s := stream{writing: true} // and stuck
+		for now := time.Now(); s.enqueueLocked(full, now); now = now.Add(gap) {
+		}
+		if len(s.queue) != want {
+			t.Errorf("a message every %v queued %d bundles, want %d", gap, len(s.queue), want)
+		}
+		if n := len(s.queue[0].data); n > maxBundle || n < maxBundle-2*carrier.MaxMessage {
+			t.Errorf("a bundle of %d bytes", n)
+		}
+	}
+}
+
+type endings chan carrier.ID
+
+func (endings) Accepted(carrier.ID)         {}
+func (endings) Received([]carrier.Envelope) {}
+func (e endings) Ended(id carrier.ID)       { e <- id }
+
+func TestServerEndsSilentAndGarbledCarriers(t *testing.T) {
+	for name, bundle := range map[string][]byte{"silent": nil, "garbled": {9}, "too long": make([]byte, maxBundle+1)} {
+		t.Run(name, func(t *testing.T) {
+			ended := make(endings, 1)
+			s := NewServer(login.NewDoor(carrier.Secret{}, 1), 0, ended)
+			if bundle == nil {
+				s.idle = time.Millisecond
+			}
+			defer s.Close()
+			web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.TakeOver(w, r) }))
+			defer web.Close()
+			header, _ := login.Header(carrier.Target{Kind: carrier.TLS})
+			ws, _, err := websocket.DefaultDialer.Dial(strings.Replace(web.URL, "http", "ws", 1), header)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer ws.Close()
+			if bundle != nil {
+				_ = ws.WriteMessage(websocket.BinaryMessage, bundle)
+			}
+			select {
+			case <-ended:
+			case <-time.After(20 * time.Second):
+				t.Fatal("the carrier is still open")
+			}
+		})
+	}
+}
