@@ -76,10 +76,7 @@ type splice struct {
 
 func (s *splice) upload(ctx context.Context) {
 	err := Copy(s, s.app, s.app.WaitReadable)
-	if err == nil && s.far.CloseWrite() != nil {
-		err = ErrWrite
-	}
-	s.uploaded <- err == nil
+	s.uploaded <- err == nil && s.far.CloseWrite() == nil
 	switch {
 	case err == nil:
 		// Nothing reads from app any more, so watch for it to give up.
