@@ -1,0 +1,178 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/daemon"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// clientFlags holds the flags that need reading before they are a daemon.Config.
+type clientFlags struct {
+	daemon.Config
+	inviteFile, passwordFile, localAddr, dns string
+	forwards, direct, block, ruleFiles       []string
+}
+
+func init() {
+	var f clientFlags
+	cmd := &cobra.Command{
+		Use:   "client [LINK]",
+		Short: "Go online with an invite link",
+		Long: `Start a session, and serve SOCKS5, HTTP proxy requests and a status page on one port.
+
+The invite comes from LINK ("-" for standard input), from --invite-file or from
+` + daemon.InviteVariable + `. It is remembered, so later runs need none of them.`,
+		Example: `  larchway client larchway://...
+  curl -x socks5h://127.0.0.1:1080 https://site.example/
+
+  larchway client --direct bank.example --forward 2222=server.example:22
+  sudo larchway client --invite-file invite --tun`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := f.read(args); err != nil {
+				return err
+			}
+			f.Log = log.New(cmd.ErrOrStderr(), "", log.Ltime)
+			return daemon.Run(cmd.Context(), f.Config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.inviteFile, "invite-file", "", "read the invite from `FILE` (- for standard input)")
+	flags.StringVar(&f.Listen, "listen", "127.0.0.1:1080", "the proxy's `ADDRESS`; one that is not loopback needs a password")
+	flags.StringVar(&f.StateDir, "state", "", stateUsage)
+	flags.StringVar(&f.EventsFile, "events", "", "append events to `FILE`, one JSON object a line")
+	flags.StringVar(&f.passwordFile, "password-file", "", passwordUsage)
+	flags.StringArrayVar(&f.forwards, "forward", nil, "join a local port to a destination, as `LOCAL=HOST:PORT` (repeatable)")
+	flags.StringSliceVar(&f.direct, "direct", nil, "reach this domain or address range, `PATTERN`, outside the tunnel (repeatable)")
+	flags.StringSliceVar(&f.block, "block", nil, "refuse this domain or address range, `PATTERN` (repeatable)")
+	flags.StringArrayVar(&f.ruleFiles, "rules", nil, "read lines such as \"direct bank.example\" from `FILE` (repeatable)")
+	flags.BoolVar(&f.WholeDevice, "tun", false, "carry the whole device's traffic (Linux, as root)")
+	flags.StringVar(&f.dns, "dns", "", "with --tun, ask the resolver at `IP` through the tunnel in place of the local network's")
+	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
+	root.AddCommand(cmd)
+}
+
+const (
+	stateUsage    = "the client's state `FOLDER` (default: larchway in the user's configuration folder)"
+	passwordUsage = "read the proxy's password from `FILE` (default: $" + daemon.PasswordVariable + ")"
+)
+
+func (f *clientFlags) read(args []string) (err error) {
+	if f.StateDir, err = daemon.StateDir(f.StateDir); err != nil {
+		return err
+	}
+	if f.Password, err = readPassword(f.passwordFile); err != nil {
+		return err
+	}
+	for _, text := range f.forwards {
+		forward, err := daemon.ParseForward(text)
+		if err != nil {
+			return fmt.Errorf("--forward: %w", err)
+		}
+		f.Forwards = append(f.Forwards, forward)
+	}
+	if f.localAddr != "" {
+		if f.LocalAddr, err = netip.ParseAddr(f.localAddr); err != nil {
+			return fmt.Errorf("--local-addr: %q is not an IP address", f.localAddr)
+		}
+	}
+	for _, step := range []func() error{f.readDNS, f.readRules} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return f.readInvite(args)
+}
+
+func (f *clientFlags) readInvite(args []string) (err error) {
+	switch {
+	case len(args) > 0 && f.inviteFile != "":
+		return errors.New("give the invite once: as an argument or with --invite-file")
+	case len(args) == 1 && args[0] == "-":
+		f.Invite, err = readSecret("-")
+	case len(args) > 0: // several, if the link was pasted with spaces in it
+		f.Invite = strings.Join(args, " ")
+	case f.inviteFile != "":
+		f.Invite, err = readSecret(f.inviteFile)
+	default:
+		f.Invite = os.Getenv(daemon.InviteVariable)
+	}
+	return err
+}
+
+func (f *clientFlags) readDNS() (err error) {
+	if f.dns == "" {
+		return nil
+	}
+	if !f.WholeDevice {
+		return errors.New("--dns needs --tun; through the proxy, the exit looks up every name")
+	}
+	if ip, err := netip.ParseAddr(f.dns); err == nil {
+		f.DNS = netip.AddrPortFrom(ip, 53)
+	} else if f.DNS, err = netip.ParseAddrPort(f.dns); err != nil {
+		return fmt.Errorf("--dns: %q is not an IP address", f.dns)
+	}
+	return nil
+}
+
+// readRules adds rules from the weakest source to the strongest.
+func (f *clientFlags) readRules() error {
+	f.Rules = new(rules.Set)
+	if f.WholeDevice {
+		if err := f.Rules.Add(rules.Direct, daemon.LocalDomains...); err != nil {
+			return err
+		}
+	}
+	for _, path := range f.ruleFiles {
+		file, err := os.Open(path)
+		if err != nil {
+			return fmt.Errorf("--rules: %w", err)
+		}
+		if err := errors.Join(f.Rules.Read(file), file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return errors.Join(f.Rules.Add(rules.Direct, f.direct...), f.Rules.Add(rules.Block, f.block...))
+}
+
+func readPassword(path string) (front.Password, error) {
+	text := os.Getenv(daemon.PasswordVariable)
+	if path != "" {
+		var err error
+		if text, err = readSecret(path); err != nil {
+			return "", err
+		}
+		text = strings.TrimRight(strings.TrimPrefix(text, "\ufeff"), "\r\n")
+	}
+	if len(text) > 255 || strings.ContainsAny(text, "\r\n") {
+		return "", errors.New("the password must be one line of at most 255 bytes, as SOCKS5 requires")
+	}
+	return front.Password(text), nil
+}
+
+// readSecret reads a short file, or standard input for "-". An empty one is an
+// error, so that it never passes for "none given".
+func readSecret(path string) (string, error) {
+	file := os.Stdin
+	if path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return "", err
+		}
+		defer file.Close()
+	}
+	b, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	if err == nil && strings.Trim(string(b), "\ufeff \t\r\n") == "" {
+		err = fmt.Errorf("%s is empty", file.Name())
+	}
+	return string(b), err
+}

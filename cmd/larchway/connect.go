@@ -1,0 +1,37 @@
+package main
+
+import (
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/dest"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "connect HOST:PORT",
+		Short: "Join standard input and output to a destination, through the running client",
+		Long: `Join standard input and output to a destination, through the running client.
+The exit status is 0 only if the connection ended cleanly.`,
+		Example: "  ssh -o ProxyCommand='larchway connect %h %p' server.example",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	find := addClientFinder(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 2 { // apart, as ssh gives an IPv6 address no brackets
+			args[0] = net.JoinHostPort(args[0], args[1])
+		}
+		to, err := dest.Parse(args[0])
+		if err != nil {
+			return err
+		}
+		address, err := find()
+		if err != nil {
+			return err
+		}
+		return address.Connect(cmd.Context(), to, os.Stdin, os.Stdout)
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,145 @@
+// Package daemon is the running client: one session, the fronts that lead into
+// it, and the state folder through which other commands find it.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/proxy"
+	"larchway.example/larchway/internal/front/routes"
+	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/front/status"
+)
+
+// Config is what the flags of the client command say.
+type Config struct {
+	Invite     string // empty for the one remembered in StateDir
+	StateDir   string
+	EventsFile string // empty for none
+	LocalAddr  netip.Addr
+
+	Listen   string
+	Password front.Password
+	Forwards []Forward
+	Rules    *rules.Set
+
+	WholeDevice bool
+	DNS         netip.AddrPort // see device.Server
+
+	Log *log.Logger
+}
+
+// Run serves until ctx ends, and then resets what is still open. It dials no
+// relay until its ports and its device are open.
+func Run(ctx context.Context, config Config) (err error) {
+	invite, err := chooseInvite(config.Invite, config.StateDir)
+	if err != nil {
+		return err
+	}
+	listeners, err := listenAll(config)
+	for _, l := range listeners {
+		defer l.Close()
+	}
+	if err != nil {
+		return err
+	}
+
+	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr}
+	if config.EventsFile != "" {
+		events, err := openEventLog(config.EventsFile, config.Log)
+		if err != nil {
+			return err
+		}
+		defer events.file.Close()
+		clientConfig.OnEvent = events.add
+	}
+	router := &rules.Router{Rules: config.Rules, Direct: front.Direct{}}
+	var whole *wholeDevice
+	if config.WholeDevice {
+		if whole, err = captureDevice(router, config.DNS); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, whole.close()) }()
+		clientConfig.Control = routes.Exempt
+	}
+	c, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	router.Tunnel = front.Tunnel{Client: c}
+	withdraw, err := announce(config.StateDir, invite, Address{Proxy: reachable(listeners[0]), Password: config.Password})
+	if err != nil {
+		return err
+	}
+	defer withdraw()
+
+	ctx, cancel := context.WithCancel(ctx)
+	var fronts sync.WaitGroup
+	defer fronts.Wait()
+	defer cancel()
+	page := status.NewServer(c.Status, config.Password)
+	fronts.Go(func() { front.Serve(ctx, listeners[0], proxy.Handler(router, config.Password, page)) })
+	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
+	for i, f := range config.Forwards {
+		fronts.Go(func() { front.Serve(ctx, listeners[1+i], front.Forward(router, f.To)) })
+		config.Log.Printf("forwarding %v", listeners[1+i].Addr())
+	}
+	fronts.Go(func() { watch(ctx, c, page, config.Log) })
+	if whole != nil {
+		config.Log.Printf("the whole device goes through %s", routes.Device)
+		return whole.serve(ctx)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// listenAll opens the proxy port and then each forward's. On error it returns
+// those that it had opened.
+func listenAll(config Config) ([]*net.TCPListener, error) {
+	refusal := "anyone who can reach it could use your account; set a password with --password-file or " + PasswordVariable
+	if config.Password != "" {
+		refusal = ""
+	}
+	l, err := listen(config.Listen, refusal)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	listeners := []*net.TCPListener{l}
+	for _, f := range config.Forwards {
+		if l, err = listen(f.Listen, "a forwarded port cannot ask for a password"); err != nil {
+			return listeners, fmt.Errorf("--forward: %w", err)
+		}
+		listeners = append(listeners, l)
+	}
+	return listeners, nil
+}
+
+// watch feeds the status page, and logs each change of state.
+func watch(ctx context.Context, c *client.Client, page *status.Server, logger *log.Logger) {
+	tick := time.NewTicker(status.SampleEvery)
+	defer tick.Stop()
+	for last := report.Connecting; ; {
+		st := c.Status()
+		page.Record(st)
+		if st.State != last {
+			last = st.State
+			logger.Print(status.Headline(st))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+
+	"golang.zx2c4.com/wireguard/tun"
+
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/device"
+	"larchway.example/larchway/internal/front/routes"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// LocalDomains hold names that only the local network can resolve. In
+// whole-device mode they should be direct unless the user says otherwise.
+var LocalDomains = []string{"lan", "local", "home.arpa"}
+
+// wholeDevice is a TUN device that the host's routes lead to.
+type wholeDevice struct {
+	server  device.Server
+	dev     tun.Device
+	restore func() error
+}
+
+// captureDevice also makes the router's direct sockets avoid the device.
+func captureDevice(router *rules.Router, dns netip.AddrPort) (*wholeDevice, error) {
+	fd, restore, err := routes.Capture(device.MTU)
+	if err != nil {
+		return nil, err
+	}
+	dev, err := device.Open(fd)
+	if err != nil {
+		return nil, errors.Join(err, restore())
+	}
+	w := &wholeDevice{device.Server{Network: router, MTU: device.MTU, Rules: router.Rules, DNS: dns}, dev, restore}
+	router.Direct = front.Direct{Control: routes.Exempt, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
+	return w, nil
+}
+
+// dialResolver reaches a resolver outside the tunnel, for a direct name. It
+// bypasses one on loopback, such as systemd-resolved, whose own query would
+// enter the device and be given a stand-in.
+func (w *wholeDevice) dialResolver(ctx context.Context, network, address string) (net.Conn, error) {
+	if addr, err := netip.ParseAddrPort(address); err == nil && addr.Addr().IsLoopback() {
+		if upstream, ok := w.server.Resolver(); ok {
+			address = upstream.String()
+		}
+	}
+	return (&net.Dialer{Control: routes.Exempt}).DialContext(ctx, network, address)
+}
+
+func (w *wholeDevice) serve(ctx context.Context) error { return w.server.Serve(ctx, w.dev) }
+
+func (w *wholeDevice) close() error {
+	w.dev.Close()
+	return w.restore()
+}

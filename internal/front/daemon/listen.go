@@ -1,0 +1,66 @@
+package daemon
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+
+	"larchway.example/larchway/internal/dest"
+)
+
+// A Forward joins every connection on a local port to one destination.
+type Forward struct {
+	Listen string
+	To     dest.Addr
+}
+
+// ParseForward reads LOCAL=HOST:PORT.
+func ParseForward(text string) (Forward, error) {
+	local, remote, ok := strings.Cut(text, "=")
+	if !ok {
+		return Forward{}, fmt.Errorf("%q is not LOCAL=HOST:PORT, such as 2222=server.example:22", text)
+	}
+	if _, err := ParseLocal(local); err != nil {
+		return Forward{}, err
+	}
+	to, err := dest.Parse(remote)
+	return Forward{Listen: local, To: to}, err
+}
+
+// ParseLocal reads an address to listen on: IP:PORT, localhost:PORT, a port
+// alone for loopback, or :PORT for every address. It looks up no name.
+func ParseLocal(text string) (netip.AddrPort, error) {
+	full := strings.TrimPrefix(text, "localhost:")
+	if strings.HasPrefix(full, ":") {
+		full = "0.0.0.0" + full
+	} else if !strings.Contains(full, ":") {
+		full = "127.0.0.1:" + full
+	}
+	addr, err := netip.ParseAddrPort(full)
+	if err != nil {
+		return addr, fmt.Errorf("%q is not a port or an IP address and port, such as 127.0.0.1:1080", text)
+	}
+	return addr, nil
+}
+
+// listen allows only loopback, unless refusal, the reason for that, is empty.
+func listen(text, refusal string) (*net.TCPListener, error) {
+	addr, err := ParseLocal(text)
+	if err != nil {
+		return nil, err
+	}
+	if refusal != "" && !addr.Addr().IsLoopback() {
+		return nil, fmt.Errorf("%v is not a loopback address, and %s", addr, refusal)
+	}
+	return net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+}
+
+// reachable returns an address at which this machine can reach l.
+func reachable(l *net.TCPListener) string {
+	addr := *l.Addr().(*net.TCPAddr)
+	if addr.IP.IsUnspecified() {
+		addr.IP = net.IPv4(127, 0, 0, 1)
+	}
+	return addr.String()
+}

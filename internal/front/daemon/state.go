@@ -1,0 +1,85 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/statefile"
+)
+
+// Environment variables for secrets, which other users could see in arguments.
+const (
+	InviteVariable   = "LARCHWAY_INVITE"
+	PasswordVariable = "LARCHWAY_PASSWORD"
+)
+
+// The files that this package keeps in the state folder, beside package client's.
+const (
+	inviteFile     = "invite" // the link, which carries its own version
+	addressFile    = "running.json"
+	addressVersion = 1
+)
+
+// StateDir returns dir, or if that is empty the user's default state folder.
+func StateDir(dir string) (string, error) {
+	if dir != "" {
+		return dir, nil
+	}
+	base, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("there is no default state folder (%w); give --state", err)
+	}
+	return filepath.Join(base, "larchway"), nil
+}
+
+// Address is how to reach a running client.
+type Address struct {
+	Proxy    string         `json:"proxy"`
+	Password front.Password `json:"password,omitempty"`
+}
+
+// Find returns the address of the client that runs in a state folder.
+func Find(dir string) (Address, error) {
+	var a Address
+	err := statefile.Load(filepath.Join(dir, addressFile), addressVersion, &a)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("no client is running with the state folder %s; start one, or give its --state or --proxy", dir)
+	}
+	return a, err
+}
+
+// chooseInvite returns the link in given, or else the remembered one.
+func chooseInvite(given, dir string) (string, error) {
+	source := "the invite"
+	if given == "" {
+		source = filepath.Join(dir, inviteFile)
+		saved, err := os.ReadFile(source)
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", fmt.Errorf("no invite: give the link as an argument, with --invite-file or in %s", InviteVariable)
+		}
+		if err != nil {
+			return "", err
+		}
+		given = string(saved)
+	}
+	invite, err := fleet.ParseInvite(given)
+	if err != nil {
+		return "", fmt.Errorf("reading %s: %w", source, err)
+	}
+	return invite.String(), nil
+}
+
+// announce leaves in the state folder the invite, for the next run, and the
+// address, for other commands. The caller's client must hold the folder's lock.
+func announce(dir, invite string, address Address) (withdraw func(), err error) {
+	if err := statefile.Write(filepath.Join(dir, inviteFile), []byte(invite+"\n")); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, addressFile)
+	return func() { os.Remove(path) }, statefile.Save(path, addressVersion, address)
+}
