@@ -1,11 +1,11 @@
 package authority
 
 import (
-	"encoding/base64"
 	"fmt"
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
 )
 
 // FindUsers returns the latest account of each name, or fails if one is unknown.
@@ -45,15 +45,15 @@ func (a *Authority) Revoke(ids ...fleet.AccountID) (int, error) {
 			fresh = append(fresh, id)
 		}
 	}
-	var entries [][]byte
+	var records []*fleet.Record
 	for batch := range slices.Chunk(fresh, fleet.MaxRevokedPerRecord) {
 		r, err := a.sign(fleet.Record{Revoked: batch})
 		if err != nil {
 			return 0, err
 		}
-		entries = append(entries, base64.StdEncoding.AppendEncode(nil, r.Signed))
+		records = append(records, r)
 	}
-	return len(fresh), a.log(revocationsFile).Append(entries...)
+	return len(fresh), a.log(revocationsFile).Append(ledger.LogEntries(records)...)
 }
 
 // Revoked returns the set of revoked accounts.
@@ -75,19 +75,10 @@ func (a *Authority) Records() ([]*fleet.Record, error) {
 	return append(a.nodeRecords(), revocations...), err
 }
 
-func (a *Authority) revocations() (records []*fleet.Record, err error) {
-	err = a.log(revocationsFile).Read(func(entry []byte) error {
-		signed, err := base64.StdEncoding.AppendDecode(nil, entry)
-		if err != nil {
-			return err
-		}
-		r, err := fleet.ParseRecord(signed)
-		if err != nil {
-			return err
-		}
-		records = append(records, r)
+func (a *Authority) revocations() ([]*fleet.Record, error) {
+	records, err := ledger.ReadLog(a.log(revocationsFile))
+	for _, r := range records {
 		a.lastRevision = max(a.lastRevision, r.Revision)
-		return nil
-	})
+	}
 	return records, err
 }

@@ -97,6 +97,9 @@ func (n *Node) CoverSeed() identity.Seed { return CoverSeed(n.grant.Credentials.
 // CoverSeed derives a relay's cover from the seed of its credentials.
 func CoverSeed(nodeSeed [32]byte) identity.Seed { return fleet.DeriveKey(nodeSeed, "cover") }
 
+// Records returns every record in the node's file.
+func (n *Node) Records() []*fleet.Record { return append([]*fleet.Record{n.Record}, n.Exits...) }
+
 // Addr returns the address at which others reach the node.
 func (n *Node) Addr() netip.AddrPort {
 	if n.Record.Exit != nil {

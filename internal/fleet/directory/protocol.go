@@ -1,0 +1,131 @@
+// Package directory is the API that every exit serves two ports after its own:
+// JSON over HTTP over mutual TLS. The caller's certificate decides what it may ask.
+//
+//	POST /v1/announce  relay           tell its record and load, learn the exits
+//	POST /v1/hello     exit            compare ledgers and membership
+//	POST /v1/pull      exit, operator  fetch the records of buckets that differ
+//	POST /v1/push      exit, operator  hand over records
+//	POST /v1/status    operator        health, load, and clients' reports on relays
+//
+// A relay is told of exits and of itself, and of nothing else. A retired node
+// is told only that it is retired.
+package directory
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+const (
+	pathAnnounce = "/v1/announce"
+	pathHello    = "/v1/hello"
+	pathPull     = "/v1/pull"
+	pathPush     = "/v1/push"
+	pathStatus   = "/v1/status"
+
+	// pageSize is where a pull or a push is cut, at the end of a bucket, so
+	// that a slow link makes progress and a stalled one is noticed.
+	pageSize = 256 << 10
+	// maxBody bounds any request or reply.
+	maxBody = 8 << 20
+)
+
+// Load is how busy a node is.
+type Load struct {
+	Sessions      int     `json:"sessions"`
+	Carriers      int     `json:"carriers"`
+	BitsPerSecond int64   `json:"bits_per_second"`
+	MemoryBytes   int64   `json:"memory_bytes"`
+	Fullness      float64 `json:"fullness"` // of its tightest limit, from 0 to 1
+	Draining      bool    `json:"draining"`
+}
+
+// Sane returns l with a Fullness that is in range, and that JSON can hold.
+func (l Load) Sane() Load {
+	if l.Fullness > 0 {
+		l.Fullness = min(l.Fullness, 1)
+	} else {
+		l.Fullness = 0
+	}
+	return l
+}
+
+type announcement struct {
+	// Records are the relay's own and, when it first calls an exit, those of
+	// the exits that it knows: an exit with an empty disk may know of none.
+	Records [][]byte `json:"records"`
+	Seen    uint64   `json:"seen"` // the Digest of the last reply from this exit
+	Load    Load     `json:"load"`
+}
+
+type announceReply struct {
+	Records  [][]byte `json:"records"` // the relay's own and the exits', unless Seen is Digest
+	Digest   uint64   `json:"digest"`
+	CaughtUp bool     `json:"caught_up"`
+}
+
+type hello struct {
+	Record []byte `json:"record"`
+}
+
+// A HelloReply is how one exit stands towards another.
+type HelloReply struct {
+	Record   []byte `json:"record"`  // the caller's, as this exit has it
+	Retired  bool   `json:"retired"` // the caller is; the fields below are empty
+	CaughtUp bool   `json:"caught_up"`
+	Digest   uint64 `json:"digest"`   // of its ledger, taken after CaughtUp
+	SeesYou  bool   `json:"sees_you"` // its gossip counts the caller alive
+}
+
+type pull struct {
+	From    int            `json:"from"` // the first bucket to compare
+	Digests ledger.Digests `json:"digests"`
+}
+
+type pullReply struct {
+	Buckets []int    `json:"buckets"` // those that differ, from From to before Next
+	Records [][]byte `json:"records"` // all that is in them
+	Next    int      `json:"next"`
+}
+
+type push struct {
+	Records [][]byte `json:"records"`
+}
+
+// Status is what one exit knows of itself and of the relays.
+type Status struct {
+	Uptime   time.Duration  `json:"uptime_ns"`
+	CaughtUp bool           `json:"caught_up"`
+	Load     Load           `json:"load"`
+	Digest   uint64         `json:"digest"`
+	Revoked  int            `json:"revoked"`
+	Sees     []fleet.NodeID `json:"sees"` // the other exits that its gossip counts alive
+	Relays   []RelaySeen    `json:"relays"`
+	Tallies  []Tally        `json:"tallies"`
+}
+
+// RelaySeen is a relay's last announcement to one exit.
+type RelaySeen struct {
+	ID   fleet.NodeID  `json:"id"`
+	Age  time.Duration `json:"age_ns"`
+	Load Load          `json:"load"`
+}
+
+// A Tally estimates how many accounts lately reported each outcome for one
+// kind of carrier to one relay.
+type Tally struct {
+	Relay    fleet.NodeID           `json:"relay"`
+	Kind     carrier.Kind           `json:"kind"`
+	Accounts [fleet.NumOutcomes]int `json:"accounts"`
+}
+
+func signedOf(records []*fleet.Record) [][]byte {
+	signed := make([][]byte, len(records))
+	for i, r := range records {
+		signed[i] = r.Signed
+	}
+	return signed
+}

@@ -1,0 +1,198 @@
+package directory
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+// maxConns is enough for every node of a large fleet at once, and keeps
+// strangers from using up the exit's descriptors.
+const maxConns = 1024
+
+var errRetired = errors.New("this node has been retired")
+
+// A Host is the exit that a Server speaks for. It is called from many goroutines.
+type Host interface {
+	// Add puts records in the ledger, and acts on those that are news.
+	Add(signed ...[]byte) error
+	// Standing reports whether the exit has caught up, and whether its gossip
+	// counts another exit alive.
+	Standing(other fleet.NodeID) (caughtUp, alive bool)
+	// Status leaves Relays to the server.
+	Status() Status
+}
+
+// A Server is one exit's directory.
+type Server struct {
+	host   Host
+	ledger *ledger.Ledger
+	http   *http.Server
+	done   chan struct{}
+
+	mu     sync.Mutex
+	relays map[fleet.NodeID]sighting
+}
+
+type sighting struct {
+	at   time.Time
+	load Load
+}
+
+// Listen serves the directory on addr until Close.
+func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host) (*Server, error) {
+	listener, err := net.Listen("tcp", addr.String())
+	if err != nil {
+		return nil, fmt.Errorf("directory: %w", err)
+	}
+	s := &Server{host: host, ledger: l, done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
+	mux := http.NewServeMux()
+	route(mux, pathAnnounce, s.announce, fleet.RoleRelay)
+	route(mux, pathHello, s.hello, fleet.RoleExit)
+	route(mux, pathPull, s.pull, fleet.RoleExit, fleet.RoleOperator)
+	route(mux, pathPush, s.push, fleet.RoleExit, fleet.RoleOperator)
+	route(mux, pathStatus, s.status, fleet.RoleOperator)
+	s.http = &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: 5 * time.Second, // the TLS handshake too
+		ReadTimeout:       2 * pageTimeout,
+		WriteTimeout:      2 * pageTimeout,
+		IdleTimeout:       2 * idleTimeout,
+		MaxHeaderBytes:    4 << 10,
+		ErrorLog:          slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // port scans
+	}
+	config := id.ServerTLS(fleet.RoleExit, fleet.RoleRelay, fleet.RoleOperator)
+	go func() {
+		defer close(s.done)
+		_ = s.http.Serve(tls.NewListener(netutil.LimitListener(listener, maxConns), config)) // until Close
+	}()
+	return s, nil
+}
+
+// Close stops the server and drops its connections.
+func (s *Server) Close() error {
+	err := s.http.Close()
+	<-s.done
+	return err
+}
+
+// route serves one call to callers in the given roles.
+func route[In, Out any](mux *http.ServeMux, path string, handle func(caller fleet.NodeID, in *In) (Out, error), roles ...fleet.Role) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		role, caller := fleet.PeerOf(*r.TLS)
+		if !slices.Contains(roles, role) {
+			http.Error(w, "not for the role "+role.String(), http.StatusForbidden)
+			return
+		}
+		var in In
+		var out Out
+		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody)).Decode(&in)
+		if err == nil {
+			out, err = handle(caller, &in)
+		}
+		switch {
+		case errors.Is(err, errRetired):
+			http.Error(w, err.Error(), http.StatusForbidden)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		default:
+			_ = json.NewEncoder(w).Encode(out) // a caller that has gone will ask again
+		}
+	})
+}
+
+// meet takes in the records that a node brings, and returns the node's own.
+func (s *Server) meet(caller fleet.NodeID, signed ...[]byte) (*fleet.Record, error) {
+	if !s.ledger.Retired(caller) {
+		if err := s.host.Add(signed...); err != nil {
+			return nil, err
+		}
+	}
+	own := s.ledger.Node(caller)
+	if own == nil {
+		return nil, errors.New("the caller did not send its own record")
+	}
+	return own, nil
+}
+
+func (s *Server) announce(relay fleet.NodeID, in *announcement) (announceReply, error) {
+	own, err := s.meet(relay, in.Records...)
+	if err != nil {
+		return announceReply{}, err
+	}
+	caughtUp, _ := s.host.Standing(relay)
+	records := []*fleet.Record{own}
+	if own.State != fleet.Retired {
+		records = append(records, s.ledger.ExitRecords()...)
+		s.mu.Lock()
+		s.relays[relay] = sighting{time.Now(), in.Load.Sane()}
+		s.mu.Unlock()
+	}
+	out := announceReply{Digest: ledger.Digest(records...), CaughtUp: caughtUp}
+	if out.Digest != in.Seen {
+		out.Records = signedOf(records)
+	}
+	return out, nil
+}
+
+func (s *Server) hello(exit fleet.NodeID, in *hello) (HelloReply, error) {
+	own, err := s.meet(exit, in.Record)
+	if err != nil {
+		return HelloReply{}, err
+	}
+	out := HelloReply{Record: own.Signed, Retired: own.State == fleet.Retired}
+	if !out.Retired {
+		out.CaughtUp, out.SeesYou = s.host.Standing(exit)
+		out.Digest = s.ledger.Digests().Sum()
+	}
+	return out, nil
+}
+
+func (s *Server) pull(caller fleet.NodeID, in *pull) (pullReply, error) {
+	if s.ledger.Retired(caller) {
+		return pullReply{}, errRetired
+	}
+	out := pullReply{Next: max(in.From, 0)}
+	digests := s.ledger.Digests()
+	for size := 0; out.Next < ledger.Buckets && size < pageSize; out.Next++ {
+		if digests[out.Next] == in.Digests[out.Next] {
+			continue
+		}
+		out.Buckets = append(out.Buckets, out.Next)
+		for _, r := range s.ledger.Bucket(out.Next) {
+			out.Records = append(out.Records, r.Signed)
+			size += len(r.Signed)
+		}
+	}
+	return out, nil
+}
+
+func (s *Server) push(caller fleet.NodeID, in *push) (struct{}, error) {
+	if s.ledger.Retired(caller) {
+		return struct{}{}, errRetired
+	}
+	return struct{}{}, s.host.Add(in.Records...)
+}
+
+func (s *Server) status(fleet.NodeID, *struct{}) (Status, error) {
+	status := s.host.Status()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, seen := range s.relays {
+		status.Relays = append(status.Relays, RelaySeen{id, time.Since(seen.at), seen.load})
+	}
+	return status, nil
+}

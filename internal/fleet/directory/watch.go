@@ -1,0 +1,135 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+const (
+	// AnnounceInterval is how often a relay calls an exit.
+	AnnounceInterval = 2 * time.Second
+	retryInterval    = 250 * time.Millisecond
+	// A relay moves to the next exit after this many calls, in case the one
+	// that it has is cut off from the others.
+	callsPerExit = 15
+)
+
+// WatchConfig is what a relay gives to Watch. The callbacks are called one at a time.
+type WatchConfig struct {
+	Node     *nodefile.Node
+	StateDir string
+	Log      *slog.Logger // nil means slog.Default
+
+	Load func() Load
+	// OnExits gets the exits that are not retired, by id: once before Watch
+	// returns, and then whenever they change.
+	OnExits func([]fleet.Exit)
+	// OnRecord, if not nil, gets the relay's own record whenever there is a
+	// later one than that in its file.
+	OnRecord func(*fleet.Record)
+}
+
+// A Watcher announces a relay to one exit at a time, and learns the exits from it.
+type Watcher struct {
+	config WatchConfig
+	ledger *ledger.Ledger
+	stop   context.CancelFunc
+	done   chan struct{}
+}
+
+// Watch starts from the exits in the relay's file and state folder, and keeps
+// trying them until Close.
+func Watch(config WatchConfig) (*Watcher, error) {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	node := config.Node
+	l, err := ledger.Open(config.StateDir, node.Identity, node.Records(), config.Log)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	w := &Watcher{config: config, ledger: l, stop: stop, done: make(chan struct{})}
+	config.OnExits(l.Exits())
+	if own := l.Node(node.ID); own.Supersedes(node.Record) && config.OnRecord != nil {
+		config.OnRecord(own)
+	}
+	go w.run(ctx)
+	return w, nil
+}
+
+// Close stops the watcher, and returns after its last callback.
+func (w *Watcher) Close() error {
+	w.stop()
+	<-w.done
+	return nil
+}
+
+func (w *Watcher) run(ctx context.Context) {
+	defer close(w.done)
+	failures := 0
+	for turn := rand.IntN(1 << 16); ctx.Err() == nil; turn++ {
+		if exits := w.ledger.Exits(); len(exits) > 0 {
+			answered, err := w.stayWith(ctx, exits[turn%len(exits)])
+			if answered && failures > 4*len(exits) {
+				w.config.Log.Info("an exit answers again")
+			}
+			if failures++; answered {
+				failures = 0
+			} else if failures == 4*len(exits)+1 && ctx.Err() == nil {
+				w.config.Log.Warn("no exit answers; still trying", "error", err)
+			}
+		}
+		sleep(ctx, retryInterval)
+	}
+}
+
+// stayWith announces to one exit until it fails or its turn is over.
+func (w *Watcher) stayWith(ctx context.Context, exit fleet.Exit) (answered bool, err error) {
+	node := w.config.Node
+	client := NewClient(node.Identity, node.BindAddr().Addr(), exit)
+	defer client.Close()
+	in := announcement{Records: signedOf(w.ledger.Nodes())}
+	for range callsPerExit {
+		in.Load = w.config.Load().Sane()
+		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
+		if err == nil {
+			err = w.learn(out.Records)
+		}
+		if err != nil {
+			return answered, err
+		}
+		answered = true
+		in.Seen, in.Records = out.Digest, [][]byte{w.ledger.Node(node.ID).Signed}
+		if !sleep(ctx, AnnounceInterval) || !out.CaughtUp || w.ledger.Retired(exit.ID) {
+			break
+		}
+	}
+	return true, nil
+}
+
+func (w *Watcher) learn(signed [][]byte) error {
+	added, err := w.ledger.Add(signed...)
+	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Exit != nil }) {
+		w.config.OnExits(w.ledger.Exits())
+	}
+	if own := w.ledger.Node(w.config.Node.ID); slices.Contains(added, own) && w.config.OnRecord != nil {
+		w.config.OnRecord(own)
+	}
+	return err
+}
+
+// sleep waits for about d, and reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d*3/4 + rand.N(d/2)):
+	}
+	return ctx.Err() == nil
+}

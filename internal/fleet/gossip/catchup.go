@@ -1,0 +1,122 @@
+package gossip
+
+import (
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+const (
+	// coldStartWait is long enough for any running exit to have visited: it
+	// calls a dead peer twice a second, and the live ones in turn.
+	coldStartWait = time.Second
+	// silentPeerWait replaces it while a known exit has not answered, which
+	// leaves time for a lost SYN to be sent again.
+	silentPeerWait = 2 * time.Second
+	// An exit that has not been scheduled for pauseGap was paused.
+	pauseGap = 5 * time.Second
+	// A peer that answered this recently is waited for, though its records are
+	// not all here yet.
+	answerLife = 15 * time.Second
+)
+
+// catchUp decides when an exit knows enough to admit accounts.
+//
+// It has caught up once it holds all the records of an exit that had caught up.
+// When a whole network starts there is no such exit. So it is also enough to
+// hold the records of every exit that answers, at least one, if none that has
+// caught up shows itself within coldStartWait.
+//
+// After a pause the same holds, except that no other exit need answer: this one
+// may be the last, and its sessions depend on it.
+type catchUp struct {
+	done chan struct{} // closed when it first catches up
+
+	mu       sync.Mutex
+	current  bool      // caught up since the start or the last pause
+	alone    bool      // the wait may end with no answer at all
+	lastTick time.Time // of the driver, which ticks several times a second
+	began    time.Time // the start or the end of the last pause; older visits do not count
+	since    time.Time // when the wait for a caught-up exit began; zero until it has
+	answered map[fleet.NodeID]time.Time
+	copied   map[fleet.NodeID]bool
+}
+
+func newCatchUp(now time.Time, alone bool) *catchUp {
+	c := &catchUp{done: make(chan struct{}), alone: alone, lastTick: now}
+	c.begin(now)
+	return c
+}
+
+func (c *catchUp) begin(now time.Time) {
+	c.current, c.began, c.since = false, now, time.Time{}
+	c.answered, c.copied = map[fleet.NodeID]time.Time{}, map[fleet.NodeID]bool{}
+	if c.alone {
+		c.since = now
+	}
+}
+
+func (c *catchUp) finish() {
+	c.current, c.alone = true, true
+	select {
+	case <-c.done:
+	default:
+		close(c.done)
+	}
+}
+
+// ready is false from the first instant after a pause, before tick has run.
+func (c *catchUp) ready(now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current && now.Sub(c.lastTick) < pauseGap
+}
+
+// heard notes that a peer has answered, and that its records are on their way.
+func (c *catchUp) heard(now time.Time, peer fleet.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answered[peer] = now
+}
+
+// holds notes that the exit now has all that peer had when it was asked.
+func (c *catchUp) holds(asked, now time.Time, peer fleet.NodeID, peerCaughtUp bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current || asked.Before(c.began) {
+		return
+	}
+	c.copied[peer] = true
+	if c.since.IsZero() {
+		c.since = now
+	}
+	if peerCaughtUp {
+		c.finish()
+	}
+}
+
+func (c *catchUp) tick(now time.Time, peers []Peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.lastTick) >= pauseGap {
+		c.begin(now)
+	}
+	c.lastTick = now
+	if c.current || c.since.IsZero() {
+		return
+	}
+	wait := coldStartWait
+	for _, p := range peers {
+		if c.copied[p.ID] {
+			continue
+		}
+		if at, ok := c.answered[p.ID]; ok && now.Sub(at) < answerLife {
+			return
+		}
+		wait = silentPeerWait
+	}
+	if now.Sub(c.since) >= wait {
+		c.finish()
+	}
+}

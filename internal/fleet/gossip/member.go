@@ -1,0 +1,219 @@
+// Package gossip makes an exit a member of its fleet.
+//
+// Who is alive, draining and how full travels by SWIM (hashicorp/memberlist),
+// encrypted under a key that only exits hold. Signed records travel by visits:
+// four times a second an exit calls the directory of the next of its peers, and
+// if their ledgers differ they exchange the difference. Peers that seem dead
+// are visited twice a second for ever, which is how exits find each other in
+// any order of starting and after any partition.
+//
+// An exit that has just started may have missed a revocation, so it is not
+// ready until it has caught up; catchup.go has the rules.
+package gossip
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// Config is what an exit gives to Start.
+type Config struct {
+	Node     *nodefile.Node
+	StateDir string
+	Log      *slog.Logger // nil means slog.Default
+	// Load is called four times a second and when the operator asks, from
+	// several goroutines. It may call the Member.
+	Load func() directory.Load
+}
+
+// A Peer is another exit that is not retired.
+type Peer struct {
+	fleet.Exit
+	Alive    bool // a death shows here after 2 to 5 s
+	CaughtUp bool
+	Draining bool // by its own word or by the operator's
+	Fullness float64
+}
+
+// A Member is one exit's view of the fleet. It is safe for concurrent use.
+type Member struct {
+	config    Config
+	started   time.Time
+	ledger    *ledger.Ledger
+	directory *directory.Server
+	swim      *swim
+	catchUp   *catchUp
+	tallies   tallies
+
+	roster atomic.Pointer[fleet.Roster]
+	peers  atomic.Pointer[[]Peer]
+
+	mu      sync.Mutex    // orders the writers of roster and peers, and guards changed
+	changed chan struct{} // closed and replaced at each change
+
+	syncing chan struct{} // held during an exchange of records
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+}
+
+// Start opens the exit's gossip and directory ports, and looks for its peers.
+func Start(config Config) (*Member, error) {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	node := config.Node
+	l, err := ledger.Open(config.StateDir, node.Identity, node.Records(), config.Log)
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{
+		config: config, started: time.Now(), ledger: l,
+		changed: make(chan struct{}), syncing: make(chan struct{}, 1),
+	}
+	m.catchUp = newCatchUp(m.started, node.StartAlone)
+	m.swim = &swim{members: map[fleet.NodeID]vitals{}, log: config.Log, onChange: func() { m.refresh(nil) }}
+	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
+	m.peers.Store(new(m.listPeers()))
+	if err := m.swim.start(node); err != nil {
+		return nil, err
+	}
+	m.directory, err = directory.Listen(fleet.DirectoryAddr(node.BindAddr()), node.Identity, l, host{m})
+	if err != nil {
+		return nil, errors.Join(err, m.swim.close())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	m.stop = stop
+	m.tasks.Go(func() { m.visitPeers(ctx) })
+	m.tasks.Go(func() { m.publishVitals(ctx) })
+	return m, nil
+}
+
+// Close tells the other exits that this one is leaving, and stops.
+func (m *Member) Close() error {
+	m.stop()
+	m.tasks.Wait()
+	return errors.Join(m.directory.Close(), m.swim.close())
+}
+
+// CaughtUp is closed once the exit has first caught up.
+func (m *Member) CaughtUp() <-chan struct{} { return m.catchUp.done }
+
+// Ready reports whether the exit may admit an account now: it has caught up,
+// and if it has since been paused, it has caught up again.
+func (m *Member) Ready() bool { return m.catchUp.ready(time.Now()) }
+
+// Changed is closed at the next change to the records or, load apart, to Peers.
+func (m *Member) Changed() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changed
+}
+
+// Peers returns the other exits by id. The slice is shared and must not be changed.
+func (m *Member) Peers() []Peer { return *m.peers.Load() }
+
+// Exit returns an exit that is known and not retired, this one included.
+func (m *Member) Exit(id fleet.NodeID) (fleet.Exit, bool) {
+	r := m.ledger.Node(id)
+	if r == nil || r.Exit == nil || r.State == fleet.Retired {
+		return fleet.Exit{}, false
+	}
+	return *r.Exit, true
+}
+
+// State returns what the operator wants of this exit.
+func (m *Member) State() fleet.State { return m.own().State }
+
+func (m *Member) own() *fleet.Record { return m.ledger.Node(m.config.Node.ID) }
+
+// Revoked reports whether an account is revoked.
+func (m *Member) Revoked(id fleet.AccountID) bool { return m.ledger.Revoked(id) }
+
+// Retired reports whether an exit or relay is known to be retired.
+func (m *Member) Retired(id fleet.NodeID) bool { return m.ledger.Retired(id) }
+
+// RelayList returns an account's current relays, as fleet.Roster.RelayList does.
+func (m *Member) RelayList(a fleet.Account) (list []byte, digest uint64) {
+	return m.roster.Load().RelayList(a)
+}
+
+// Report counts a client's note on its relays. A malformed note is ignored, and
+// so is a report on a relay that is not the account's.
+func (m *Member) Report(a fleet.Account, note []byte) {
+	reports, _ := fleet.ParseReports(note)
+	own, _ := m.roster.Load().Relays(a)
+	m.tallies.add(time.Now(), a.ID, slices.DeleteFunc(reports, func(report fleet.Report) bool {
+		return !slices.ContainsFunc(own, func(r *fleet.Record) bool { return r.Relay.ID == report.Relay })
+	}))
+}
+
+func (m *Member) add(signed ...[]byte) error {
+	added, err := m.ledger.Add(signed...)
+	if len(added) > 0 {
+		m.refresh(added)
+	}
+	return err
+}
+
+// refresh brings the roster and the peers up to date, and tells those who wait.
+func (m *Member) refresh(added []*fleet.Record) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Relay != nil }) {
+		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
+	}
+	peers := m.listPeers()
+	same := slices.EqualFunc(*m.peers.Swap(&peers), peers, func(a, b Peer) bool {
+		return a.Alive == b.Alive && a.CaughtUp == b.CaughtUp && a.Draining == b.Draining
+	})
+	if !same || len(added) > 0 {
+		close(m.changed)
+		m.changed = make(chan struct{})
+	}
+}
+
+func (m *Member) listPeers() (peers []Peer) {
+	for _, r := range m.ledger.ExitRecords() {
+		if r.State == fleet.Retired || r.Exit.ID == m.config.Node.ID {
+			continue
+		}
+		v, alive := m.swim.vitalsOf(r.Exit.ID)
+		peers = append(peers, Peer{
+			Exit: *r.Exit, Alive: alive, CaughtUp: v.caughtUp,
+			Draining: v.draining || r.State == fleet.Draining, Fullness: float64(v.percentFull) / 100,
+		})
+	}
+	return peers
+}
+
+// host is the Member as its directory sees it.
+type host struct{ *Member }
+
+func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
+
+func (h host) Standing(other fleet.NodeID) (caughtUp, alive bool) {
+	_, alive = h.swim.vitalsOf(other)
+	return h.Ready(), alive
+}
+
+func (h host) Status() directory.Status {
+	s := directory.Status{
+		Uptime: time.Since(h.started), CaughtUp: h.Ready(), Load: h.config.Load().Sane(),
+		Digest: h.ledger.Digests().Sum(), Revoked: h.ledger.NumRevoked(), Tallies: h.tallies.list(time.Now()),
+	}
+	for _, p := range h.Peers() {
+		if p.Alive {
+			s.Sees = append(s.Sees, p.ID)
+		}
+	}
+	return s
+}
