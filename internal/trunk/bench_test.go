@@ -1,6 +1,7 @@
 package trunk
 
 import (
+	"fmt"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -10,47 +11,55 @@ import (
 	"larchway.example/larchway/internal/fleet"
 )
 
-// BenchmarkTrunk sends full packets from an exit to a relay on loopback, with
-// one goroutine at each end, and counts those that arrive.
+// BenchmarkTrunk stripes full packets from one goroutine at an exit over some
+// relays on loopback, and counts those that arrive.
 func BenchmarkTrunk(b *testing.B) {
-	const window = 16 * outboxSlots // fits the socket buffer that root gets
+	for _, relays := range []int{1, 4} {
+		b.Run(fmt.Sprint("relays=", relays), func(b *testing.B) { benchmarkTrunk(b, relays) })
+	}
+}
+
+func benchmarkTrunk(b *testing.B, relays int) {
+	const window = 16 * sheetSlots // fits a 4 MiB socket buffer
 	var arrived atomic.Int64
 	progress := make(chan struct{}, 1)
 	e := startExit(b, exitID)
-	d := must(NewDialer(DialConfig{
-		Identity: identity(network, fleet.RoleRelay, relayID),
-		Source:   netip.MustParseAddr("127.0.0.1"),
-		Received: func(batch []carrier.Envelope) {
-			arrived.Add(int64(len(batch)))
-			select {
-			case progress <- struct{}{}:
-			default:
-			}
-		},
-	}))
-	defer d.Close()
-	if err := d.SetExits([]Exit{exitAt(exitID, e.Addr())}); err != nil {
-		b.Fatal(err)
+	for i := range uint16(relays) {
+		d := must(NewDialer(DialConfig{
+			Identity: identity(network, fleet.RoleRelay, relayID+i),
+			Source:   netip.MustParseAddr("127.0.0.1"),
+			Received: func(batch []carrier.Envelope) {
+				arrived.Add(int64(len(batch)))
+				select {
+				case progress <- struct{}{}:
+				default:
+				}
+			},
+		}))
+		defer d.Close()
+		if err := d.SetExits([]Exit{exitAt(exitID, e.Addr())}); err != nil {
+			b.Fatal(err)
+		}
 	}
-	eventually(b, "the trunk is up", func() bool { return e.Stats().Trunks == 1 })
+	eventually(b, "the trunks are up", func() bool { return e.Stats().Trunks == relays })
 
 	packet := make([]byte, MaxPacket)
-	var inFlight int64 // plus arrived
+	var sent int64 // less those given up for lost
 	b.ReportAllocs()
 	for b.Loop() {
-		for inFlight-arrived.Load() > window {
+		for sent-arrived.Load() > window {
 			select {
 			case <-progress:
 			case <-time.After(tick):
-				inFlight = arrived.Load()
+				sent = arrived.Load()
 			}
 		}
 		batch := e.Batch()
-		for range outboxSlots {
-			batch.Add(Route{relayID, 1}, packet)
+		for i := range sheetSlots {
+			batch.Add(Route{relayID + uint16(i%relays), 1}, packet)
 		}
 		batch.Send()
-		inFlight += outboxSlots
+		sent += sheetSlots
 	}
 	b.ReportMetric(8*MaxPacket*float64(arrived.Load())/1e9/b.Elapsed().Seconds(), "Gbit/s")
 }

@@ -26,6 +26,11 @@ type channel struct {
 	// packet has to read the clock.
 	sent, heard atomic.Bool
 
+	// backlog counts the lanes promised to the pump and not yet sent. A pump
+	// runs exactly while it is above zero.
+	backlog atomic.Int32
+	queue   chan lane
+
 	sealMu sync.Mutex
 	sealer *seal.Sealer
 	number uint64 // of the next datagram
@@ -64,11 +69,11 @@ func (c *channel) open(datagram []byte) (records []byte, ok bool) {
 	return records, true
 }
 
-// signal sends a record that has no body, at once.
+// signal sends a record that has no body, ahead of any backlog.
 func (c *channel) signal(k kind, carrier uint32) {
-	o := newOutbox()
-	o.add(c, record{kind: k, carrier: carrier})
-	o.send()
+	batch := c.conn.Batch()
+	batch.Add(c.seal(batch.Buffer(), appendRecord(nil, record{kind: k, carrier: carrier})), c.addr)
+	_ = batch.Send() // every signal may be lost
 }
 
 // freeIndex draws an index that is not a key of taken. It is unpredictable, so

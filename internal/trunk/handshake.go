@@ -101,6 +101,7 @@ func newChannel(index, remoteIndex uint32, out, in *noise.CipherState) *channel 
 	return &channel{
 		index:       index,
 		remoteIndex: remoteIndex,
+		queue:       make(chan lane, pumpQueue),
 		sealer:      seal.NewSealer(out.UnsafeKey()),
 		opener:      seal.NewOpener(in.UnsafeKey()),
 	}

@@ -247,3 +247,27 @@ func FuzzHandshake(f *testing.F) {
 		}
 	})
 }
+
+func TestShortBatchesDoNotOvertakeLongOnes(t *testing.T) {
+	t.Parallel()
+	e := startExit(t, exitID)
+	r := startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(exitID, e.Addr()))
+	roundTrip(t, r, e)
+	packet := make([]byte, MaxPacket)
+	for range 50 {
+		var sent carrier.ID
+		for _, length := range []int{2 * pumpFrom, 1, pumpFrom, 2} {
+			b := e.Batch()
+			for range length {
+				b.Add(Route{relayID, uint32(sent)}, packet)
+				sent++
+			}
+			b.Send()
+		}
+		for want := range sent {
+			if m := receive(t, r.messages); m.Carrier != want {
+				t.Fatalf("packet %d came in place of %d", m.Carrier, want)
+			}
+		}
+	}
+}

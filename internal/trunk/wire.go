@@ -2,8 +2,8 @@
 //
 // A relay's [Dialer] keeps one trunk to every exit, and an exit's [Listener]
 // accepts one from every relay that the authority signed. A trunk carries
-// opaque packets, each labelled with the carrier it came from or goes to. It
-// neither resends nor queues: the session repairs loss end to end.
+// opaque packets, each labelled with the carrier it came from or goes to. It never
+// resends, and never waits for the network: the session repairs loss end to end.
 //
 // The relay does all the watching and all the reconnecting. An exit only
 // answers. docs/wire-trunk.md describes the conversation.
