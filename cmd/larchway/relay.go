@@ -1,0 +1,37 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/relay"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "relay --config FILE --state DIR",
+		Short: "Run a relay: a web site that also forwards clients' packets to exits",
+		Long: `Run a relay. It serves an ordinary web site on one TCP and UDP port, and
+forwards the packets of clients who know its secret to the network's exits.
+It may start before the exits do.
+
+On SIGTERM or Ctrl-C it refuses new carriers, asks clients to move to other
+relays, and stops when they have or when the drain time is over. A second
+signal stops it at once.
+
+The flags after --state override the settings in the file.`,
+		Example: "  larchway relay --config r1.toml --state /var/lib/larchway/r1",
+	}
+	settings := []string{"listen", "metrics", "drain-time", "max-carriers"}
+	root.AddCommand(nodeCommand(cmd, fleet.RoleRelay, settings, func(node *nodefile.Node, stateDir string, log *slog.Logger) error {
+		r, err := relay.Start(relay.Config{Node: node, StateDir: stateDir, Log: log})
+		if err != nil {
+			return err
+		}
+		r.Run(cmd.Context())
+		return nil
+	}))
+}

@@ -1,0 +1,182 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// A page of exits is far longer than its query, so each carrier is rationed.
+// The burst is enough to page through a large fleet on a lossy link.
+const (
+	pagesPerSecond = 10
+	pageBurst      = 50
+)
+
+// A forwarder joins the relay's carriers to its trunks. It has no queue and no
+// goroutine: whichever goroutine read a batch sends it on.
+type forwarder struct {
+	trunks *trunk.Dialer
+	// server is nil until the carriers' listener, which needs the forwarder
+	// first, has been made. Nothing is sent to carriers before then.
+	server atomic.Pointer[carrier.Server]
+	exits  atomic.Pointer[[]fleet.Exit] // in order of id
+
+	up, down flow
+	accepted [kinds]atomic.Uint64
+	noExit   atomic.Uint64 // packets for an exit with no live trunk
+
+	mu       sync.Mutex
+	carriers map[carrier.ID]*tenant
+}
+
+// kinds is the number of kinds of carrier.
+const kinds = 2
+
+// A flow counts the Data messages of one direction.
+type flow struct{ packets, bytes atomic.Uint64 }
+
+func (f *flow) count(batch []carrier.Envelope) {
+	var packets, bytes uint64
+	for i := range batch {
+		if batch[i].Type == carrier.Data {
+			packets++
+			bytes += uint64(len(batch[i].Payload))
+		}
+	}
+	f.packets.Add(packets)
+	f.bytes.Add(bytes)
+}
+
+// A tenant is all that the forwarder knows of a carrier.
+type tenant struct {
+	// exits are the last that it named, newest first, and are told when it
+	// ends. Zero is no exit's id.
+	exits [4]fleet.NodeID
+	pages *rate.Limiter // nil until it first asks
+}
+
+func (t *tenant) named(exit fleet.NodeID) {
+	if !slices.Contains(t.exits[:], exit) {
+		copy(t.exits[1:], t.exits[:])
+		t.exits[0] = exit
+	}
+}
+
+// setExits makes exits the only ones that carriers can reach and learn of.
+func (f *forwarder) setExits(exits []fleet.Exit) error {
+	exits = slices.SortedFunc(slices.Values(exits), func(a, b fleet.Exit) int { return int(a.ID) - int(b.ID) })
+	f.exits.Store(&exits)
+	targets := make([]trunk.Exit, len(exits))
+	for i, e := range exits {
+		targets[i] = trunk.Exit{ID: e.ID, Addr: e.Addr, Key: e.Key}
+	}
+	return f.trunks.SetExits(targets)
+}
+
+// Accepted implements carrier.ServerHandler.
+func (f *forwarder) Accepted(id carrier.ID) {
+	f.accepted[id.Kind()].Add(1)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.carriers[id] = new(tenant)
+}
+
+// Ended implements carrier.ServerHandler.
+func (f *forwarder) Ended(id carrier.ID) {
+	f.mu.Lock()
+	t := f.carriers[id]
+	delete(f.carriers, id)
+	f.mu.Unlock()
+	if t != nil {
+		for _, exit := range t.exits {
+			f.trunks.Closed(exit, id)
+		}
+	}
+}
+
+// Received implements carrier.ServerHandler.
+func (f *forwarder) Received(batch []carrier.Envelope) {
+	server := f.server.Load()
+	if server == nil {
+		return
+	}
+	f.noteExits(batch)
+	f.up.count(batch)
+
+	out := replyPool.Get().(*replies)
+	f.trunks.Forward(batch, func(e *carrier.Envelope) {
+		f.noExit.Add(1)
+		out.noExit(e)
+	})
+	for i := range batch {
+		switch e := &batch[i]; e.Type {
+		case carrier.Ping:
+			if source, ok := (*server).RemoteAddr(e.Carrier); ok {
+				out.pong(e, source)
+			}
+		case carrier.ExitsQuery:
+			if !f.allowPage(e.Carrier) {
+				continue
+			}
+			if page := fleet.AnswerExitsQuery(e.Payload, *f.exits.Load()); page != nil {
+				out.add(e, carrier.Exits, page)
+			}
+		}
+	}
+	if len(out.batch) > 0 {
+		(*server).Send(out.batch)
+	}
+	out.release()
+}
+
+func (f *forwarder) noteExits(batch []carrier.Envelope) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var last *carrier.Envelope
+	for i := range batch {
+		e := &batch[i]
+		if e.Type != carrier.Data || last != nil && last.Carrier == e.Carrier && last.Exit == e.Exit {
+			continue
+		}
+		if t := f.carriers[e.Carrier]; t != nil {
+			t.named(e.Exit)
+		}
+		last = e
+	}
+}
+
+func (f *forwarder) allowPage(id carrier.ID) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t := f.carriers[id]
+	if t == nil {
+		return false
+	}
+	if t.pages == nil {
+		t.pages = rate.NewLimiter(pagesPerSecond, pageBurst)
+	}
+	return t.pages.Allow()
+}
+
+// send passes a batch to its carriers.
+func (f *forwarder) send(batch []carrier.Envelope) {
+	if server := f.server.Load(); server != nil {
+		f.down.count(batch)
+		(*server).Send(batch)
+	}
+}
+
+// open returns the carriers that have not ended.
+func (f *forwarder) open() []carrier.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Collect(maps.Keys(f.carriers))
+}

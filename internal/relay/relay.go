@@ -1,0 +1,213 @@
+// Package relay is the node that clients dial. It forwards opaque packets
+// between carriers and the exits that the authority signed, and knows no
+// session, no account and no other relay.
+//
+// The parts are elsewhere: package endpoint accepts carriers, package trunk
+// reaches the exits, and package directory learns which exits there are.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/endpoint"
+	"larchway.example/larchway/internal/cover"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// Config is what a relay is started with.
+type Config struct {
+	Node *nodefile.Node
+	// StateDir keeps the exits that the relay has learnt of, and certificates.
+	// It is created if it is missing.
+	StateDir string
+	// Log hears of the relay and its trunks, never of clients. It may be nil.
+	Log *slog.Logger
+}
+
+// A Relay is a running relay.
+type Relay struct {
+	node      *nodefile.Node
+	log       *slog.Logger
+	forwarder forwarder
+	public    *endpoint.Server
+	meter     meter
+	draining  atomic.Bool
+
+	retired chan struct{} // closed when the operator retires this relay
+	retire  func()
+
+	parts []io.Closer // in the order of their start
+	stop  func()
+}
+
+// Start returns once the relay is accepting carriers. It does not wait for an
+// exit, since nodes start in any order.
+func Start(cfg Config) (*Relay, error) {
+	r := &Relay{node: cfg.Node, log: cfg.Log, retired: make(chan struct{})}
+	if r.log == nil {
+		r.log = slog.New(slog.DiscardHandler)
+	}
+	r.retire = sync.OnceFunc(func() { close(r.retired) })
+	r.stop = sync.OnceFunc(func() {
+		for _, part := range slices.Backward(r.parts) {
+			part.Close()
+		}
+	})
+	if err := r.start(cfg.StateDir); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Relay) start(stateDir string) (err error) {
+	if err := os.MkdirAll(stateDir, 0o700); err != nil {
+		return fmt.Errorf("create the state folder: %w", err)
+	}
+	f := &r.forwarder
+	f.carriers = map[carrier.ID]*tenant{}
+	f.exits.Store(new([]fleet.Exit))
+	f.trunks, err = trunk.NewDialer(trunk.DialConfig{
+		Identity: r.node.Identity,
+		Source:   r.node.BindAddr().Addr(),
+		Received: f.send,
+		Changed:  r.trunkChanged,
+	})
+	if err != nil {
+		return explainBind(err)
+	}
+	r.parts = append(r.parts, f.trunks)
+
+	// No exit is dialled until the public port is bound. Otherwise a second
+	// copy, started by mistake, would take the first one's trunks as it failed.
+	if r.public, err = endpoint.Listen(r.publicConfig(stateDir), f); err != nil {
+		return explainBind(err)
+	}
+	r.parts = append(r.parts, r.public)
+	f.server.Store(new(carrier.Server(r.public)))
+
+	watcher, err := directory.Watch(directory.WatchConfig{
+		Node:     r.node,
+		StateDir: stateDir,
+		Log:      r.log,
+		Load:     r.load,
+		OnExits:  r.exitsChanged,
+		OnRecord: r.recordChanged,
+	})
+	if err != nil {
+		return err
+	}
+	r.parts = append(r.parts, watcher)
+
+	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: r.Health}, metrics.Snapshot(r.report))
+	if err != nil {
+		return err
+	}
+	r.parts = append(r.parts, monitor)
+	r.log.Info("relay started", "name", r.node.Name, "addr", r.Addr(), "metrics", monitor)
+	return nil
+}
+
+func (r *Relay) publicConfig(stateDir string) endpoint.Config {
+	n, entry := r.node, r.node.Record.Relay
+	return endpoint.Config{
+		Addr:        n.BindAddr(),
+		Secret:      entry.Secret,
+		Padding:     entry.Padding,
+		MaxCarriers: n.MaxCarriers,
+		Site: cover.Config{
+			Seed:          n.CoverSeed(),
+			Name:          entry.ServerName,
+			Dir:           n.SiteDir,
+			Proxy:         n.SiteProxy,
+			CertFile:      n.CertFile,
+			KeyFile:       n.KeyFile,
+			ACME:          n.ACME,
+			ACMEEmail:     n.ACMEEmail,
+			ACMEDirectory: n.ACMEServer,
+			ACMERoots:     n.ACMERoots,
+			BehindProxy:   n.BehindProxy,
+			StateDir:      stateDir,
+			Log:           r.log,
+		},
+	}
+}
+
+// explainBind adds the remedy to the two errors that a first start often meets.
+func explainBind(err error) error {
+	var op *net.OpError
+	switch {
+	case !errors.As(err, &op) || op.Op != "listen":
+		return err
+	case errors.Is(err, syscall.EADDRNOTAVAIL):
+		return fmt.Errorf("%w (behind NAT, give this machine's own address with --listen)", err)
+	case errors.Is(err, os.ErrPermission):
+		return fmt.Errorf("%w (a port below 1024 needs root or CAP_NET_BIND_SERVICE)", err)
+	}
+	return err
+}
+
+func (r *Relay) exitsChanged(exits []fleet.Exit) {
+	if err := r.forwarder.setExits(exits); err != nil {
+		r.log.Error("cannot use the new list of exits", "error", err)
+	}
+}
+
+func (r *Relay) recordChanged(record *fleet.Record) {
+	if record.State == fleet.Retired {
+		r.log.Warn("the operator has retired this relay")
+		r.retire()
+		return
+	}
+	if old, now := r.node.Record.Relay, record.Relay; old.Addr != now.Addr || old.Secret != now.Secret || old.Pin != now.Pin {
+		r.log.Warn("clients now expect another address, secret or certificate; restart this relay with its new file", "addr", now.Addr)
+	}
+}
+
+func (r *Relay) trunkChanged(exit fleet.NodeID, up bool) {
+	if up {
+		r.log.Info("trunk up", "exit", exit)
+	} else {
+		r.log.Warn("trunk down", "exit", exit)
+	}
+}
+
+// Addr returns the address on which the relay accepts carriers.
+func (r *Relay) Addr() netip.AddrPort { return r.public.Addr() }
+
+// Run serves until ctx ends or the relay is retired. Then it refuses new
+// carriers, gives clients at most the node's DrainTime to move off, and closes.
+func (r *Relay) Run(ctx context.Context) {
+	defer r.Close()
+	select {
+	case <-ctx.Done():
+	case <-r.retired:
+	}
+	r.draining.Store(true)
+	r.public.StopAccepting()
+	r.log.Info("draining", "carriers", len(r.forwarder.open()), "limit", r.node.DrainTime)
+	if r.forwarder.drain(r.node.DrainTime) {
+		r.log.Info("drained")
+	} else {
+		r.log.Warn("the drain time is over, and some clients are still sending")
+	}
+}
+
+// Close stops the relay at once. It may be called more than once.
+func (r *Relay) Close() { r.stop() }

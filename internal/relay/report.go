@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/metrics"
+)
+
+// Health returns nil if a client that dialled now could reach an exit.
+func (r *Relay) Health() error {
+	switch {
+	case r.draining.Load():
+		return errors.New("draining")
+	case r.forwarder.trunks.Stats().Trunks == 0:
+		return errors.New("no trunk to any exit is up")
+	case len(r.forwarder.open()) >= r.node.MaxCarriers:
+		return errors.New("full: max-carriers is reached")
+	}
+	return nil
+}
+
+// load is what the relay announces to the exits.
+func (r *Relay) load() directory.Load {
+	f := &r.forwarder
+	carriers := len(f.open())
+	return directory.Load{
+		Carriers:      carriers,
+		BitsPerSecond: r.meter.read(time.Now(), f.up.bytes.Load()+f.down.bytes.Load()),
+		Fullness:      float64(carriers) / float64(r.node.MaxCarriers),
+		Draining:      r.draining.Load(),
+	}
+}
+
+// A meter turns a running total of bytes into bits a second, over the time
+// between readings but at least a second. The zero value works.
+type meter struct {
+	mu    sync.Mutex
+	since time.Time
+	bytes uint64
+	rate  int64
+}
+
+func (m *meter) read(now time.Time, bytes uint64) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if elapsed := now.Sub(m.since); elapsed >= time.Second {
+		m.rate = int64(8 * float64(bytes-m.bytes) / elapsed.Seconds())
+		m.since, m.bytes = now, bytes
+	}
+	return m.rate
+}
+
+func (r *Relay) report(out metrics.Report) {
+	f := &r.forwarder
+	var open [kinds]int
+	for _, id := range f.open() {
+		open[id.Kind()]++
+	}
+	for kind := range carrier.Kind(kinds) {
+		out.Gauge("relay_carriers", "Carriers that are open.", float64(open[kind]), "kind", kind.String())
+		out.Counter("relay_carriers_accepted_total", "Carriers accepted.", f.accepted[kind].Load(), "kind", kind.String())
+	}
+	for direction, flow := range map[string]*flow{"up": &f.up, "down": &f.down} {
+		out.Counter("relay_packets_total", "Join packets received for forwarding.", flow.packets.Load(), "direction", direction)
+		out.Counter("relay_bytes_total", "Bytes of join packets received for forwarding.", flow.bytes.Load(), "direction", direction)
+	}
+	public := r.public.Stats()
+	out.Counter("relay_carriers_refused_total", "Carriers refused because the relay was full or draining.", public.Refused)
+	out.Counter("relay_dropped_total", "Messages dropped because a carrier's queue or socket was full.", public.Dropped)
+	out.Counter("relay_no_exit_total", "Packets for an exit with no live trunk.", f.noExit.Load())
+	out.Gauge("relay_exits", "Exits that the relay knows of.", float64(len(*f.exits.Load())))
+	draining := 0.0
+	if r.draining.Load() {
+		draining = 1
+	}
+	out.Gauge("relay_draining", "1 once the relay has begun to stop.", draining)
+	f.trunks.Stats().Report(out)
+}
