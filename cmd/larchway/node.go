@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,27 @@ import (
 )
 
 func init() {
-	root.AddCommand(newGroup("node", "Add, change and retire a network's exits and relays", nodeAddCommand()))
+	root.AddCommand(newGroup("node", "Add, change and retire a network's exits and relays",
+		nodeAddCommand(), nodeListCommand(), nodeSetCommand(), nodeDrainCommand(), nodeRetireCommand()))
+}
+
+func nodeListCommand() *cobra.Command {
+	return withAuthority(&cobra.Command{
+		Use:     "list NET",
+		Short:   "List the nodes in the folder, without asking the network",
+		Example: "  larchway node list mynet",
+	}, func(cmd *cobra.Command, a *authority.Authority) error {
+		t := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(t, "ID\tNAME\tROLE\tSTATE\tADDRESS\tZONE/POOL\tSERVER NAME")
+		for _, n := range a.Nodes() {
+			serverName := "-"
+			if relay := n.Record.Relay; relay != nil {
+				serverName = relay.ServerName
+			}
+			fmt.Fprintf(t, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", n.ID, n.Name, n.Role, n.State, n.Addr, cmp.Or(n.Zone, n.Pool, "-"), serverName)
+		}
+		return t.Flush()
+	})
 }
 
 func nodeAddCommand() *cobra.Command {

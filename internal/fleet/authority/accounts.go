@@ -67,7 +67,22 @@ func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name
 }
 
 // Invite returns a fresh invite to an existing account, with today's relays.
-func (a *Authority) Invite(account fleet.Account) (*fleet.Invite, error) {
+func (a *Authority) Invite(name string) (*fleet.Invite, error) {
+	users, err := a.FindUsers(name)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := a.Revoked()
+	if err != nil {
+		return nil, err
+	}
+	account := users[0].Account
+	if revoked[account.ID] {
+		return nil, fmt.Errorf("the account %q is revoked; \"larchway user add\" issues a new one", name)
+	}
+	if account.Expired(time.Now()) {
+		return nil, fmt.Errorf("the account %q has expired; \"larchway user add\" issues a new one", name)
+	}
 	roster := fleet.NewRoster(a.rosterKey(), a.nodeRecords())
 	if err := checkServed(roster, account); err != nil {
 		return nil, err
@@ -104,7 +119,7 @@ func checkServed(roster *fleet.Roster, account fleet.Account) error {
 	return nil
 }
 
-// checkNewNames lets a revoked account's name be used again.
+// checkNewNames lets the name of a revoked or expired account be used again.
 func (a *Authority) checkNewNames(names []string) error {
 	wanted := make(map[string]bool, len(names))
 	for _, name := range names {
@@ -124,7 +139,7 @@ func (a *Authority) checkNewNames(names []string) error {
 		if err != nil {
 			return err
 		}
-		if wanted[u.Name] && !revoked[u.ID] {
+		if wanted[u.Name] && !revoked[u.ID] && !u.Expired(time.Now()) {
 			return fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", u.Name)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"os"
 	"slices"
 
 	"larchway.example/larchway/internal/carrier"
@@ -129,6 +130,9 @@ func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
 		return nil, err
 	}
 	if out != "" {
+		if err := a.checkReplaceable(out, n); err != nil {
+			return nil, err
+		}
 		if err := file.Save(out); err != nil {
 			return nil, err
 		}
@@ -138,6 +142,22 @@ func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
 	}
 	a.remember(n)
 	return file, nil
+}
+
+// checkReplaceable keeps a slip of the hand from destroying a file. Only an
+// empty file may be replaced, or a node file that no other node here needs.
+func (a *Authority) checkReplaceable(path string, n *Node) error {
+	if info, err := os.Stat(path); err != nil || info.Size() == 0 || !info.Mode().IsRegular() {
+		return nil // writing will say if something is wrong
+	}
+	old, err := nodefile.Load(path, nodefile.AnyRole)
+	if err != nil {
+		return fmt.Errorf("%s is in the way: mend it, remove it or write elsewhere (%w)", path, err)
+	}
+	if old.Authority == a.PublicKey() && old.ID != n.ID && int(old.ID) <= len(a.nodes) && a.nodes[old.ID-1].State != fleet.Retired {
+		return fmt.Errorf("%s is the file of %s %q: write elsewhere", path, old.Role, old.Name)
+	}
+	return nil
 }
 
 func (a *Authority) checkNode(n *Node) error {

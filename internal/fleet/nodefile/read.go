@@ -24,6 +24,9 @@ import (
 // maxFileSize leaves room for the records of some 10,000 exits.
 const maxFileSize = 4 << 20
 
+// AnyRole lets Load accept the file of an exit or of a relay.
+const AnyRole fleet.Role = 0
+
 // Load reads the file of a node that must have the given role.
 func Load(path string, role fleet.Role) (*Node, error) {
 	f, err := os.Open(path)
@@ -41,7 +44,7 @@ func Load(path string, role fleet.Role) (*Node, error) {
 		return nil, fmt.Errorf("%s: not a node file: it is larger than %d MiB", path, maxFileSize>>20)
 	}
 	n, err := Parse(path, data)
-	if err == nil && n.Role != role {
+	if err == nil && role != AnyRole && n.Role != role {
 		return nil, fmt.Errorf("%s is the file of %s %q: run it with \"larchway %[2]s\"", path, n.Role, n.Name)
 	}
 	return n, err

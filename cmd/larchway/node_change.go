@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+func nodeSetCommand() *cobra.Command {
+	var name, out string
+	cmd := &cobra.Command{
+		Use:   "set NET --name NAME",
+		Short: "Change a node's address, zone, pool or disguise, and write its file again",
+		Long: `Change a node, write its file again, and tell the running exits, which tell the
+clients. The node keeps its id and keys. Edits in the file at --out are kept.
+
+A change of zone, pool or fingerprint is complete at once. For anything else, copy
+the new file to the node and restart that node.`,
+		Example: `  larchway node set mynet --name r1 --addr 192.0.2.77:443
+  larchway node set mynet --name r1 --server-name cdn.example.org --fingerprint firefox
+  larchway node set mynet --name e1 --zone fra`,
+	}
+	cmd.Flags().StringVar(&name, "name", "", "the node to change")
+	cmd.Flags().StringVar(&out, "out", "", "where to write the node's `file` (default NAME.toml)")
+	addNodeFlags(cmd.Flags())
+	requireFlags(cmd, "name")
+	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		node, err := a.Node(name)
+		if err != nil {
+			return err
+		}
+		out = cmp.Or(out, name+".toml")
+		// Any other file there is left to ChangeNode, which knows what it may replace.
+		edited, _ := nodefile.Load(out, node.Role)
+		_, err = a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
+			if edited != nil && edited.Authority == a.PublicKey() && edited.ID == node.ID {
+				spec.Settings = &edited.Settings
+			}
+			return applyNodeFlags(cmd.Flags(), spec)
+		})
+		if err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s.\n", out)
+		}
+		return err
+	})
+}
+
+func nodeDrainCommand() *cobra.Command {
+	var cancel bool
+	cmd := &cobra.Command{
+		Use:   "drain NET --name NAME",
+		Short: "Move sessions off an exit, and keep new ones away",
+		Long: `Tell an exit to take no new sessions and to move its clients elsewhere. It keeps
+running, and stays drained across restarts until --cancel. To restart a node,
+SIGTERM is enough: it drains before it stops.`,
+		Example: `  larchway node drain mynet --name e1
+  larchway node drain mynet --name e1 --cancel`,
+	}
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "put the exit back in service")
+	return stateCommand(cmd, func() fleet.State {
+		if cancel {
+			return fleet.Active
+		}
+		return fleet.Draining
+	})
+}
+
+func nodeRetireCommand() *cobra.Command {
+	return stateCommand(&cobra.Command{
+		Use:   "retire NET --name NAME",
+		Short: "Withdraw a node for good",
+		Long: `Withdraw a node for good: the others stop talking to it, and a relay's accounts
+learn a replacement. Use it for a server that is given up, lost or seized. Drain a
+healthy exit first. The name and the address can be given to a new node.`,
+		Example: "  larchway node retire mynet --name r1",
+	}, func() fleet.State { return fleet.Retired })
+}
+
+// stateCommand completes a command that puts the node --name in a state.
+func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command {
+	name := cmd.Flags().String("name", "", "the node")
+	requireFlags(cmd, "name")
+	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		_, err := a.ChangeNode(*name, "", func(_ *authority.NodeSpec, state *fleet.State) error {
+			*state = wanted()
+			return nil
+		})
+		if err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s is now %s.\n", *name, wanted())
+		}
+		return err
+	})
+}

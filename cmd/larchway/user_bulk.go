@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+)
+
+// maxBulk bounds the names that one run holds in memory.
+const maxBulk = 10_000_000
+
+func userBulkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bulk NET --count N --out FILE",
+		Short: "Issue many accounts, and write their invites to a CSV file",
+		Long: `Issue many accounts on the same terms. Each line of the output is a name, a comma
+and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
+		Example: `  larchway user bulk mynet --count 1500000 --prefix u --expires 365d --out invites.csv
+  larchway user bulk mynet --names-file staff.txt --pool staff --out staff.csv`,
+	}
+	f := cmd.Flags()
+	count := f.Int("count", 0, "how many accounts, named PREFIX1, PREFIX2 and so on")
+	prefix := f.String("prefix", "user", "the start of each name, with --count")
+	namesFile := f.String("names-file", "", "a `file` of names, one a line")
+	out := f.String("out", "", "the CSV `file` to create")
+	requireFlags(cmd, "out")
+	cmd.MarkFlagsOneRequired("count", "names-file")
+	cmd.MarkFlagsMutuallyExclusive("count", "names-file")
+	terms := termsFlags(cmd)
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		account, err := terms()
+		if err != nil {
+			return err
+		}
+		names, err := bulkNames(*namesFile, *prefix, *count)
+		if err != nil {
+			return err
+		}
+		return issueToFile(cmd, a, names, account, *out)
+	})
+}
+
+func bulkNames(namesFile, prefix string, count int) ([]string, error) {
+	if namesFile != "" {
+		return authority.ReadNames(namesFile)
+	}
+	if count < 1 || count > maxBulk {
+		return nil, fmt.Errorf("--count: it must be from 1 to %d", maxBulk)
+	}
+	names := make([]string, count)
+	for i := range names {
+		names[i] = prefix + strconv.Itoa(i+1)
+	}
+	return names, nil
+}
+
+func issueToFile(cmd *cobra.Command, a *authority.Authority, names []string, terms fleet.Account, path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	bar := progressbar.DefaultSilent(int64(len(names)))
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		bar = progressbar.Default(int64(len(names)), "Issuing")
+	}
+	w, started, issued := bufio.NewWriterSize(file, 1<<20), time.Now(), 0
+	err = a.AddUsers(names, terms, func(name string, invite *fleet.Invite) error {
+		issued++
+		_, err := fmt.Fprintf(w, "%s,%s\n", name, invite)
+		return errors.Join(err, bar.Add(1), cmd.Context().Err())
+	})
+	err = errors.Join(err, w.Flush(), file.Sync(), file.Close())
+	switch {
+	case err != nil && issued == 0:
+		return errors.Join(err, os.Remove(path))
+	case err != nil:
+		return fmt.Errorf("stopped after %d of %d accounts: %w", issued, len(names), err)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d invites to %s in %s.\n", issued, path, time.Since(started).Round(time.Millisecond))
+	return nil
+}

@@ -1,0 +1,83 @@
+package authority
+
+import (
+	"bufio"
+	"fmt"
+	"math"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// ParseExpiry reads a time from now ("90d", "12h"), a date, which means its
+// first instant in UTC, or an RFC 3339 time. Empty text is no expiry.
+func ParseExpiry(text string, now time.Time) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	var at time.Time
+	if days, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
+		at = now.UTC().AddDate(0, 0, int(days))
+	} else if d, err := time.ParseDuration(text); err == nil {
+		at = now.Add(d)
+	} else if at, err = time.Parse(time.DateOnly, text); err != nil {
+		if at, err = time.Parse(time.RFC3339, text); err != nil {
+			return time.Time{}, fmt.Errorf("expiry %q: write it as 90d, 12h, 2030-12-31 or 2030-12-31T18:00:00Z", text)
+		}
+	}
+	if !at.After(now) {
+		return time.Time{}, fmt.Errorf("expiry %q: it is not in the future", text)
+	}
+	return at, nil
+}
+
+// A rate must say "bit": 20MB and 20Mb differ eightfold.
+var ratePattern = regexp.MustCompile(`(?i)^(\d+(?:\.\d+)?) ?([kmg])bit(?:/s)?$`)
+
+// ParseRate reads a rate such as "20mbit" into kbit/s. Empty text is no limit.
+func ParseRate(text string) (uint32, error) {
+	if text == "" {
+		return 0, nil
+	}
+	if m := ratePattern.FindStringSubmatch(text); m != nil {
+		n, err := strconv.ParseFloat(m[1], 64)
+		kbit := math.Round(n * math.Pow(1000, float64(strings.Index("kmg", strings.ToLower(m[2])))))
+		if err == nil && kbit >= 1 && kbit <= math.MaxUint32 {
+			return uint32(kbit), nil
+		}
+	}
+	return 0, fmt.Errorf("rate %q: write it as 500kbit, 20mbit or 1.5gbit", text)
+}
+
+// ReadNames reads a file of accounts' names, one a line, skipping empty lines
+// and those that start with "#".
+func ReadNames(path string) (names []string, err error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	lines := bufio.NewScanner(transform.NewReader(f, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	for n := 1; lines.Scan(); n++ {
+		name := strings.TrimSpace(lines.Text())
+		if name == "" || name[0] == '#' {
+			continue
+		}
+		if err := checkName(name); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, n, err)
+		}
+		names = append(names, name)
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(names) == 0 {
+		return nil, fmt.Errorf("%s holds no names", path)
+	}
+	return names, nil
+}

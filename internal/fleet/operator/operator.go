@@ -1,0 +1,93 @@
+// Package operator speaks to a network's running exits for its authority: it
+// hands them new records, and gathers what they know into one survey. It never
+// contacts a relay, so the operator's own address stays unknown to them.
+package operator
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+// An Operator is a copy of what the folder held, so the folder can be closed
+// while exits are waited for.
+type Operator struct {
+	identity *fleet.Identity
+	ledger   *ledger.Ledger
+	nodes    []*authority.Node // those in service, by id
+	exits    []*authority.Node // the exits among them
+}
+
+// New reads a's present state.
+func New(a *authority.Authority) (*Operator, error) {
+	identity, err := a.Operator()
+	if err != nil {
+		return nil, err
+	}
+	records, err := a.Records()
+	if err != nil {
+		return nil, err
+	}
+	o := &Operator{identity: identity, ledger: ledger.New(a.PublicKey(), records)}
+	for _, n := range a.Nodes() {
+		if n.State == fleet.Retired {
+			continue
+		}
+		o.nodes = append(o.nodes, n)
+		if n.Role == fleet.RoleExit {
+			o.exits = append(o.exits, n)
+		}
+	}
+	return o, nil
+}
+
+// askExits calls ask for all exits at once, with each one's index in o.exits.
+func (o *Operator) askExits(ask func(i int, c *directory.Client) error) []error {
+	errs := make([]error, len(o.exits))
+	var wg sync.WaitGroup
+	for i, n := range o.exits {
+		wg.Go(func() {
+			c := directory.NewClient(o.identity, netip.Addr{}, *n.Record.Exit)
+			defer c.Close()
+			errs[i] = ask(i, c)
+		})
+	}
+	wg.Wait()
+	return errs
+}
+
+// A Delivery is the outcome of Publish.
+type Delivery struct {
+	Reached int
+	Missed  map[string]error // by the exit's name
+	// Foreign counts records that the exits have and the folder lacks. They
+	// were signed from another copy of it.
+	Foreign int
+}
+
+// Publish gives every exit all the records that it lacks. Reaching one is
+// enough, since exits pass records on.
+func (o *Operator) Publish(ctx context.Context) Delivery {
+	var foreign atomic.Int64
+	add := func(signed ...[]byte) error {
+		added, err := o.ledger.Add(signed...)
+		foreign.Add(int64(len(added)))
+		return err
+	}
+	d := Delivery{Missed: map[string]error{}}
+	for i, err := range o.askExits(func(_ int, c *directory.Client) error { return c.Sync(ctx, o.ledger, add) }) {
+		if err != nil {
+			d.Missed[o.exits[i].Name] = err
+		} else {
+			d.Reached++
+		}
+	}
+	d.Foreign = int(foreign.Load())
+	return d
+}

@@ -1,0 +1,191 @@
+package operator
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+)
+
+const (
+	surveyVersion = 1
+	// relaySilence is how long a relay may go unheard before it counts as down.
+	relaySilence = 5 * directory.AnnounceInterval
+)
+
+// A node's Health.
+const (
+	HealthOK         = "ok"
+	HealthDown       = "down"        // an exit did not answer, or no exit has heard a relay
+	HealthUnknown    = "unknown"     // a relay, when no exit answered
+	HealthCatchingUp = "catching-up" // an exit that admits nobody yet
+	HealthDraining   = "draining"
+	HealthFull       = "full"
+)
+
+// How a relay Looks to its clients.
+const (
+	LooksUnreported = "unreported"
+	LooksOK         = "ok"
+	LooksBurned     = "burned"   // most cannot reach it
+	LooksFrozen     = "frozen"   // most reach it, and then their connections freeze
+	LooksTLSOnly    = "tls-only" // quic fails and tls works
+	LooksQUICOnly   = "quic-only"
+)
+
+// A Survey is the fleet as its exits tell it. Its JSON is that of "fleet status --json".
+type Survey struct {
+	Version  int          `json:"version"`
+	Time     time.Time    `json:"time"`
+	Answered int          `json:"exits_answering"`
+	Exits    []ExitState  `json:"exits"`
+	Relays   []RelayState `json:"relays"`
+}
+
+// NodeState is what exits and relays have in common.
+type NodeState struct {
+	ID     fleet.NodeID   `json:"id"`
+	Name   string         `json:"name"`
+	Addr   netip.AddrPort `json:"addr"`
+	Health string         `json:"health"`
+	Load   directory.Load `json:"load"`
+}
+
+// ExitState is one exit.
+type ExitState struct {
+	NodeState
+	Zone          string   `json:"zone"`
+	Error         string   `json:"error,omitempty"` // why it counts as down
+	UptimeSeconds int64    `json:"uptime_seconds"`
+	CannotSee     []string `json:"cannot_see,omitempty"` // exits that answer the operator but not it
+	InSync        bool     `json:"in_sync"`              // its records are the folder's
+	Revoked       int      `json:"revoked_accounts"`
+}
+
+// RelayState is one relay.
+type RelayState struct {
+	NodeState
+	Pool  string   `json:"pool"`
+	Looks string   `json:"looks"`
+	QUIC  Accounts `json:"quic"`
+	TLS   Accounts `json:"tls"`
+}
+
+// Accounts estimates how many accounts lately had each outcome with one kind of carrier.
+type Accounts struct {
+	Worked      int `json:"worked"`
+	Unreachable int `json:"unreachable"`
+	Froze       int `json:"froze"`
+}
+
+func (a Accounts) failed() int { return a.Unreachable + a.Froze }
+
+// Survey asks every exit for its status.
+func (o *Operator) Survey(ctx context.Context) Survey {
+	statuses := make([]directory.Status, len(o.exits))
+	errs := o.askExits(func(i int, c *directory.Client) (err error) {
+		statuses[i], err = c.Status(ctx)
+		return err
+	})
+	s := Survey{Version: surveyVersion, Time: time.Now().UTC(), Exits: []ExitState{}, Relays: []RelayState{}}
+	for i := range o.exits {
+		s.Exits = append(s.Exits, o.exitState(i, statuses[i], errs))
+		if errs[i] == nil {
+			s.Answered++
+		}
+	}
+	for _, n := range o.nodes {
+		if n.Role != fleet.RoleRelay {
+			continue
+		}
+		relay := relayState(n, statuses)
+		if s.Answered == 0 {
+			relay.Health = HealthUnknown
+		}
+		s.Relays = append(s.Relays, relay)
+	}
+	return s
+}
+
+func nodeState(n *authority.Node, load directory.Load) NodeState {
+	s := NodeState{ID: n.ID, Name: n.Name, Addr: n.Addr, Health: HealthOK, Load: load}
+	if load.Draining || n.State == fleet.Draining {
+		s.Health = HealthDraining
+	} else if load.Fullness >= 1 {
+		s.Health = HealthFull
+	}
+	return s
+}
+
+func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitState {
+	n := o.exits[i]
+	s := ExitState{NodeState: nodeState(n, status.Load), Zone: n.Zone}
+	if errs[i] != nil {
+		s.Health, s.Error = HealthDown, errs[i].Error()
+		return s
+	}
+	if !status.CaughtUp {
+		s.Health = HealthCatchingUp
+	}
+	s.UptimeSeconds, s.Revoked = int64(status.Uptime.Seconds()), status.Revoked
+	s.InSync = status.Digest == o.ledger.Digests().Sum()
+	for j, other := range o.exits {
+		if j != i && errs[j] == nil && !slices.Contains(status.Sees, other.ID) {
+			s.CannotSee = append(s.CannotSee, other.Name)
+		}
+	}
+	return s
+}
+
+// relayState takes the relay's latest announcement to any exit, and adds up
+// the exits' tallies: a session reports to one exit only.
+func relayState(n *authority.Node, statuses []directory.Status) RelayState {
+	s := RelayState{NodeState: nodeState(n, directory.Load{}), Pool: n.Pool}
+	s.Health = HealthDown
+	age := relaySilence
+	for _, status := range statuses {
+		for _, seen := range status.Relays {
+			if seen.ID == n.ID && seen.Age < age {
+				s.NodeState, age = nodeState(n, seen.Load), seen.Age
+			}
+		}
+		for _, tally := range status.Tallies {
+			if tally.Relay != n.ID {
+				continue
+			}
+			sum := &s.QUIC
+			if tally.Kind == carrier.TLS {
+				sum = &s.TLS
+			}
+			sum.Worked += tally.Accounts[fleet.Worked]
+			sum.Unreachable += tally.Accounts[fleet.Unreachable]
+			sum.Froze += tally.Accounts[fleet.Froze]
+		}
+	}
+	s.Looks = looks(s.QUIC, s.TLS)
+	return s
+}
+
+// looks goes by the majority for each kind of carrier.
+func looks(quic, tls Accounts) string {
+	works := func(a Accounts) bool { return a.Worked > 0 && a.Worked >= a.failed() }
+	fails := func(a Accounts) bool { return a.failed() > a.Worked }
+	switch {
+	case works(tls) && fails(quic):
+		return LooksTLSOnly
+	case works(quic) && fails(tls):
+		return LooksQUICOnly
+	case works(quic) || works(tls):
+		return LooksOK
+	case !fails(quic) && !fails(tls):
+		return LooksUnreported
+	case quic.Froze+tls.Froze > quic.Unreachable+tls.Unreachable:
+		return LooksFrozen
+	}
+	return LooksBurned
+}

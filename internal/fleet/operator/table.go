@@ -1,0 +1,67 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// String returns the survey as two tables, and then what needs attention.
+func (s Survey) String() string {
+	var b bytes.Buffer
+	t := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(t, "EXIT\tADDRESS\tZONE\tHEALTH\tSESSIONS\tMBIT/S\tMEMORY\tFULL\tUPTIME")
+	for _, e := range s.Exits {
+		load := "-\t-\t-\t-\t-"
+		if e.Health != HealthDown {
+			load = fmt.Sprintf("%d\t%.1f\t%s\t%.0f%%\t%s", e.Load.Sessions, float64(e.Load.BitsPerSecond)/1e6,
+				humanize.IBytes(uint64(max(e.Load.MemoryBytes, 0))), 100*e.Load.Fullness, time.Duration(e.UptimeSeconds)*time.Second)
+		}
+		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\n", e.Name, e.Addr, cmp.Or(e.Zone, "-"), e.Health, load)
+	}
+	fmt.Fprintln(t, "\nRELAY\tADDRESS\tPOOL\tHEALTH\tCARRIERS\tMBIT/S\tFULL\tTO CLIENTS\tWORKED\tUNREACHABLE\tFROZE")
+	for _, r := range s.Relays {
+		load := "-\t-\t-"
+		if r.Health != HealthDown && r.Health != HealthUnknown {
+			load = fmt.Sprintf("%d\t%.1f\t%.0f%%", r.Load.Carriers, float64(r.Load.BitsPerSecond)/1e6, 100*r.Load.Fullness)
+		}
+		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", r.Name, r.Addr, cmp.Or(r.Pool, "-"), r.Health, load, r.Looks,
+			r.QUIC.Worked+r.TLS.Worked, r.QUIC.Unreachable+r.TLS.Unreachable, r.QUIC.Froze+r.TLS.Froze)
+	}
+	_ = t.Flush() // a bytes.Buffer takes everything
+	if notes := s.notes(); len(notes) > 0 {
+		fmt.Fprintf(&b, "\n%s\n", strings.Join(notes, "\n"))
+	}
+	return b.String()
+}
+
+func (s Survey) notes() (notes []string) {
+	var behind, blocked []string
+	for _, e := range s.Exits {
+		if e.Error != "" {
+			notes = append(notes, fmt.Sprintf("%s does not answer: %s", e.Name, e.Error))
+		} else if !e.InSync {
+			behind = append(behind, e.Name)
+		}
+		if len(e.CannotSee) > 0 {
+			notes = append(notes, fmt.Sprintf("%s cannot see %s", e.Name, strings.Join(e.CannotSee, ", ")))
+		}
+	}
+	for _, r := range s.Relays {
+		if r.Health != HealthDown && (r.Looks == LooksBurned || r.Looks == LooksFrozen) {
+			blocked = append(blocked, r.Name)
+		}
+	}
+	if len(behind) > 0 {
+		notes = append(notes, `Records differ from the folder's, until "larchway fleet sync": `+strings.Join(behind, ", "))
+	}
+	if len(blocked) > 0 {
+		notes = append(notes, `Running, but failing for most clients; "larchway node set --addr" moves one: `+strings.Join(blocked, ", "))
+	}
+	return notes
+}
