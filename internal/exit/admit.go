@@ -1,0 +1,139 @@
+package exit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"larchway.example/larchway/internal/exit/mesh"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/standby"
+)
+
+// holdSlack is how long after its RetryAfter a client has to get through.
+const holdSlack = 10 * time.Second
+
+// judge answers a Hello.
+func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Account) {
+	if r.OtherVersion {
+		return join.Welcome{Verdict: join.Refused, Reason: "the exit speaks another protocol version"}, fleet.Account{}
+	}
+	h := &r.Hello
+	account, err := x.node.Authority.VerifyToken(h.Token)
+	if err != nil {
+		return join.Welcome{Verdict: join.Refused, Reason: "the account is not one of this network's"}, account
+	}
+	if w, barred := x.barred(account); barred {
+		return w, account
+	}
+	if h.Intent == join.Start {
+		x.evictAbandoned(account)
+	}
+
+	e := x.sessions.lock(h.Session)
+	defer x.sessions.unlock(e)
+	now := x.now()
+	e.expireIfDue(now)
+	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
+	switch w.Verdict {
+	case join.Answer:
+		_, linked := x.mesh.Neighbour(h.Primary)
+		w.PrimaryAlive = linked || h.Primary == x.self.ID
+	case join.Accepted:
+		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
+			w = refusal
+		}
+		if w.Verdict == join.RetryAfter {
+			e.ledger.Hold(now, now+w.Wait+holdSlack)
+			if e.live != nil {
+				e.live.flush(now) // the standby's clock stops too
+			}
+		}
+	}
+	return w, account
+}
+
+// barred reports whether an account has been revoked or has run out.
+func (x *Exit) barred(account fleet.Account) (join.Welcome, bool) {
+	switch {
+	case x.fleet.Revoked(account.ID):
+		return join.Welcome{Verdict: join.Revoked, Reason: "the account has been revoked"}, true
+	case account.Expired(time.Now()):
+		return join.Welcome{Verdict: join.Refused, Reason: "the account expired on " + account.Expires.UTC().Format(time.DateOnly)}, true
+	}
+	return join.Welcome{}, false
+}
+
+// refuse gives the exit's own reasons for not accepting a Hello that is in
+// order. A session that exists is only ever delayed; a new one is sent away.
+func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded bool) (join.Welcome, bool) {
+	switch {
+	case overloaded:
+		return retryAfter(2 * time.Second), true
+	case !e.ledger.Opens(h):
+		return join.Welcome{}, false
+	case !x.fleet.Ready():
+		// It may not yet know of a revocation. This takes moments as a rule, so
+		// it is not worth sending the client away unless another exit is ready.
+		if other, ok := x.otherExit(); ok && h.Intent == join.Start {
+			return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "the exit is starting"}, true
+		}
+		return retryAfter(200 * time.Millisecond), true
+	case !e.isNew(h):
+		return retryAfter(time.Second), x.memory.pressure() >= fullPressure
+	case h.Intent != join.Start:
+		return join.Welcome{Verdict: join.NotHere}, !x.hasRoom(account)
+	case x.accounts.full(account):
+		return join.Welcome{Verdict: join.Refused, Reason: fmt.Sprintf("the account is at its limit of %d sessions", account.MaxSessions)}, true
+	}
+	other, ok := x.otherExit()
+	if err := x.Health(); err != nil {
+		return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: err.Error()}, true
+	}
+	// Some are let in regardless, since the client may be unable to reach the other.
+	shed := ok && x.busierThan(other) && rand.IntN(8) > 0
+	return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "another exit is less busy"}, shed
+}
+
+// isNew reports whether h would open a session that the exit has no duty to serve.
+func (e *entry) isNew(h *join.Hello) bool {
+	role := e.ledger.Role()
+	return e.ledger.Opens(h) && role != standby.Primary && role != standby.Copy
+}
+
+// hasRoom applies the hard limits on a new session. They are checked again when
+// an offer is taken up, or a client could gather offers first and use them all.
+func (x *Exit) hasRoom(account fleet.Account) bool {
+	return !x.accounts.full(account) && x.stats.sessions.Load() < x.capacity() && x.memory.pressure() < someSocketsPressure
+}
+
+// otherExit returns the emptier of two random exits that admit sessions. Always
+// naming the emptiest would send every exit's overflow to the same place.
+func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
+	peers, candidates := x.mesh.Peers(), 0
+	for _, i := range rand.Perm(len(peers)) {
+		n, alive := x.mesh.Neighbour(peers[i].ID)
+		if !alive || !n.Open {
+			continue
+		}
+		if candidates++; candidates == 1 || share(n.Status, 0) < share(best.Status, 0) {
+			best = n
+		}
+		if candidates == 2 {
+			break
+		}
+	}
+	return best, candidates > 0
+}
+
+// busierThan needs a clear margin, so that a small or even fleet moves nobody.
+func (x *Exit) busierThan(other mesh.Neighbour) bool {
+	ours := mesh.Status{Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity())}
+	return share(ours, 0) > 1.2*share(other.Status, 50)
+}
+
+// share is how full an exit would be with more sessions.
+func share(s mesh.Status, more uint32) float64 {
+	return float64(s.Sessions+more) / float64(max(s.Capacity, 1))
+}

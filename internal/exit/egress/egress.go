@@ -1,0 +1,165 @@
+// Package egress connects an exit's streams and flows to their destinations.
+//
+// It resolves names, refuses addresses that a stranger must not reach from
+// inside the exit's network, and moves bytes between sockets and the tunnel.
+// Nothing is read from a destination without a grant from the tunnel, and an
+// idle connection holds no buffer.
+package egress
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/tcpsock"
+)
+
+const (
+	dialTimeout = 20 * time.Second
+	maxLookups  = 256
+)
+
+// Config is an exit's policy on destinations.
+type Config struct {
+	Allow     []netip.Prefix // reachable although private, special or the exit's own
+	AllowSMTP bool
+	Resolver  netip.AddrPort // zero means the system's
+	Source    netip.Addr     // to send from, where it can reach the destination
+	Public    netip.Addr     // the exit's address outside a NAT, which is refused too
+}
+
+// Egress is safe for concurrent use.
+type Egress struct {
+	cfg      Config
+	resolver *net.Resolver
+	dialer   net.Dialer
+	own      atomic.Pointer[ownAddrs]
+	lookups  chan struct{} // a slot for each look-up that flows have running
+	// The kernel grants no larger socket buffers than these.
+	maxReceive, maxSend int
+}
+
+// New returns an Egress with the given policy.
+func New(cfg Config) *Egress {
+	e := &Egress{cfg: cfg, resolver: net.DefaultResolver, lookups: make(chan struct{}, maxLookups)}
+	e.maxReceive, e.maxSend = bufferLimits()
+	if cfg.Resolver.IsValid() {
+		e.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, cfg.Resolver.String())
+		}}
+	}
+	e.dialer = net.Dialer{Timeout: dialTimeout, KeepAlive: time.Minute, Resolver: e.resolver, Control: e.control}
+	return e
+}
+
+// control runs for each address that is really dialled, so a name that
+// resolves differently a second time gains nothing.
+func (e *Egress) control(_, address string, raw syscall.RawConn) error {
+	to, err := netip.ParseAddrPort(address)
+	if err != nil || !e.Permits(to) {
+		return errForbidden
+	}
+	// The window scale is fixed by the buffer's size at the handshake, so it is
+	// large for now. Nothing can arrive before dial shrinks it.
+	if err := errors.Join(tcpsock.Prepare(raw, e.maxReceive/2, 0), limitSegments(raw)); err != nil {
+		return err
+	}
+	if from := SourceFor(e.cfg.Source, to.Addr()); from.IsValid() {
+		return bindSource(raw, from)
+	}
+	return nil
+}
+
+func (e *Egress) dial(ctx context.Context, to dest.Addr) (*socket, error) {
+	c, err := e.dialer.DialContext(ctx, "tcp", to.String())
+	if err != nil {
+		return nil, err
+	}
+	tcp := c.(*net.TCPConn)
+	conn := new(socket)
+	if conn.Conn, err = tcpsock.Wrap(tcp); err != nil {
+		return nil, err
+	}
+	if conn.raw, err = tcp.SyscallConn(); err != nil {
+		return nil, errors.Join(err, conn.Abort())
+	}
+	if err := errors.Join(conn.SetReadBuffer(receiveFloor/2), conn.SetWriteBuffer(sendFloor/2)); err != nil {
+		return nil, errors.Join(err, conn.Abort())
+	}
+	return conn, nil
+}
+
+// A socket is a connection to a destination.
+type socket struct {
+	*tcpsock.Conn
+	raw syscall.RawConn
+}
+
+// SetReadBuffer also lets the advertised window follow the buffer, which the
+// kernel stops doing by itself once a size has been set.
+func (s *socket) SetReadBuffer(n int) error {
+	return errors.Join(s.Conn.SetReadBuffer(n), limitWindow(s.raw, 2*n))
+}
+
+// SourceFor returns own if a socket bound to it can reach to, and otherwise the
+// zero address, which leaves the choice to the system.
+func SourceFor(own, to netip.Addr) netip.Addr {
+	own, to = own.Unmap(), to.Unmap()
+	if !own.IsValid() || own.IsUnspecified() || own.Is4() != to.Is4() || own.IsLoopback() != to.IsLoopback() {
+		return netip.Addr{}
+	}
+	return own
+}
+
+// reasonFor names the cause of a failed dial.
+func reasonFor(err error) session.Reason {
+	var (
+		dns     *net.DNSError
+		timeout net.Error
+	)
+	switch {
+	case errors.Is(err, errForbidden):
+		return session.ReasonForbidden
+	case errors.As(err, &dns) && !dns.IsTimeout:
+		return session.ReasonNoSuchHost
+	case errors.As(err, &timeout) && timeout.Timeout():
+		return session.ReasonTimeout
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return session.ReasonRefused
+	case errors.Is(err, syscall.ECONNRESET):
+		return session.ReasonDestinationReset
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.EADDRNOTAVAIL):
+		return session.ReasonBusy
+	}
+	return session.ReasonUnreachable
+}
+
+// A bufferPool lends buffers of one size.
+type bufferPool struct {
+	size int
+	free sync.Pool
+}
+
+var bufferPools = [...]bufferPool{{size: 2 << 10}, {size: 16 << 10}, {size: 64 << 10}, {size: 256 << 10}}
+
+// withBuffer lends use a buffer of n bytes, or the largest there is.
+func withBuffer(n int, use func([]byte)) {
+	i := 0
+	for i < len(bufferPools)-1 && bufferPools[i].size < n {
+		i++
+	}
+	pool := &bufferPools[i]
+	buf, ok := pool.free.Get().(*[]byte)
+	if !ok {
+		buf = new(make([]byte, pool.size))
+	}
+	use((*buf)[:min(n, pool.size)])
+	pool.free.Put(buf)
+}

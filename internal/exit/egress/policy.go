@@ -1,0 +1,95 @@
+package egress
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+var errForbidden = errors.New("the exit does not connect to this address")
+
+const smtpPort = 25
+
+var (
+	globalIPv6 = netip.MustParsePrefix("2000::/3")
+	nat64      = netip.MustParsePrefix("64:ff9b::/96")
+
+	// special is what remains of IANA's special-purpose registries once IPv6 is
+	// confined to globalIPv6.
+	special = []netip.Prefix{
+		netip.MustParsePrefix("0.0.0.0/8"),
+		netip.MustParsePrefix("10.0.0.0/8"),
+		netip.MustParsePrefix("100.64.0.0/10"), // carrier-grade NAT
+		netip.MustParsePrefix("127.0.0.0/8"),
+		netip.MustParsePrefix("168.63.129.16/32"), // Azure's host services, though it looks public
+		netip.MustParsePrefix("169.254.0.0/16"),   // link-local, with most clouds' host services
+		netip.MustParsePrefix("172.16.0.0/12"),
+		netip.MustParsePrefix("192.0.0.0/24"),
+		netip.MustParsePrefix("192.0.2.0/24"),
+		netip.MustParsePrefix("192.88.99.0/24"),
+		netip.MustParsePrefix("192.168.0.0/16"),
+		netip.MustParsePrefix("198.18.0.0/15"), // benchmarking
+		netip.MustParsePrefix("198.51.100.0/24"),
+		netip.MustParsePrefix("203.0.113.0/24"),
+		netip.MustParsePrefix("224.0.0.0/3"), // multicast, reserved and broadcast
+		netip.MustParsePrefix("2001::/23"),   // protocol assignments, with Teredo
+		netip.MustParsePrefix("2001:db8::/32"),
+		netip.MustParsePrefix("2002::/16"), // 6to4, which can wrap any IPv4 address
+		netip.MustParsePrefix("3fff::/20"),
+	}
+)
+
+// Permits reports whether clients may reach an address.
+func (e *Egress) Permits(to netip.AddrPort) bool {
+	return to.Port() != 0 && (to.Port() != smtpPort || e.cfg.AllowSMTP) && e.permitsHost(to.Addr())
+}
+
+func (e *Egress) permitsHost(ip netip.Addr) bool {
+	ip = ip.Unmap().WithZone("")
+	switch {
+	case !ip.IsValid() || ip.IsUnspecified(): // the kernel would take it for loopback
+		return false
+	case covers(e.cfg.Allow, ip):
+		return true
+	case nat64.Contains(ip):
+		return e.permitsHost(netip.AddrFrom4([4]byte(ip.AsSlice()[12:])))
+	}
+	return (ip.Is4() || globalIPv6.Contains(ip)) && !covers(special, ip) && !e.isOwn(ip)
+}
+
+func covers(ranges []netip.Prefix, ip netip.Addr) bool {
+	return slices.ContainsFunc(ranges, func(p netip.Prefix) bool { return p.Contains(ip) })
+}
+
+// ownAddrs are the machine's addresses. Services that listen on them often
+// trust a connection that comes from the machine itself.
+type ownAddrs struct {
+	addrs []netip.Addr
+	read  time.Time
+}
+
+func (e *Egress) isOwn(ip netip.Addr) bool {
+	own := e.own.Load()
+	if own == nil || time.Since(own.read) > 5*time.Second {
+		own = readOwnAddrs(own)
+		e.own.Store(own)
+	}
+	return ip == e.cfg.Public.Unmap() || ip == e.cfg.Source.Unmap() || slices.Contains(own.addrs, ip)
+}
+
+// readOwnAddrs keeps the previous list if the system will not give a new one.
+func readOwnAddrs(previous *ownAddrs) *ownAddrs {
+	own := &ownAddrs{read: time.Now()}
+	addrs, err := net.InterfaceAddrs()
+	if err != nil && previous != nil {
+		own.addrs = previous.addrs
+	}
+	for _, a := range addrs {
+		if p, err := netip.ParsePrefix(a.String()); err == nil {
+			own.addrs = append(own.addrs, p.Addr().Unmap())
+		}
+	}
+	return own
+}

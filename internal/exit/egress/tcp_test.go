@@ -1,0 +1,264 @@
+package egress
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/tcpsock"
+)
+
+const patience = 20 * time.Second
+
+var loopback = Config{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}}
+
+type outcome struct {
+	Delivery
+	clean  bool
+	reason session.Reason
+}
+
+// fakeTunnel is a stream whose grants the test controls.
+type fakeTunnel struct {
+	t    *testing.T
+	tcp  *TCP
+	done chan outcome
+
+	mu             sync.Mutex
+	room, borrowed int
+	up, down       bytes.Buffer
+	upEnd, downEnd bool
+	progress       Delivery
+}
+
+func connect(t *testing.T, e *Egress, to dest.Addr, room int) *fakeTunnel {
+	f := &fakeTunnel{t: t, room: room, done: make(chan outcome, 1)}
+	f.tcp = e.Connect(to, f)
+	t.Cleanup(func() { f.tcp.Cut() })
+	return f
+}
+
+func (f *fakeTunnel) with(do func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	do()
+}
+
+func (f *fakeTunnel) Room() (n int)       { f.with(func() { n = f.room }); return n }
+func (f *fakeTunnel) CloseWrite()         { f.with(func() { f.downEnd = true }) }
+func (f *fakeTunnel) Buffered() (n int)   { f.with(func() { n = f.up.Len() }); return n }
+func (f *fakeTunnel) Borrow(n int) bool   { f.with(func() { f.borrowed += n }); return true }
+func (f *fakeTunnel) Repay(n int)         { f.with(func() { f.borrowed -= n }) }
+func (f *fakeTunnel) Progress(d Delivery) { f.with(func() { f.progress = d }) }
+func (f *fakeTunnel) Finished(d Delivery) { f.done <- outcome{Delivery: d, clean: true} }
+
+func (f *fakeTunnel) Reset(reason session.Reason, d Delivery) {
+	f.done <- outcome{Delivery: d, reason: reason}
+}
+
+func (f *fakeTunnel) Write(p []byte) error {
+	f.with(func() {
+		if f.room -= len(p); f.room < 0 {
+			f.t.Error("wrote beyond the grant")
+		}
+		f.down.Write(p)
+	})
+	return nil
+}
+
+func (f *fakeTunnel) Read(p []byte) (n int, err error) {
+	f.with(func() {
+		if n, err = f.up.Read(p); !f.upEnd {
+			err = nil
+		}
+	})
+	return n, err
+}
+
+func (f *fakeTunnel) send(p []byte, end bool) {
+	f.with(func() { f.up.Write(p); f.upEnd = end })
+	f.tcp.Readable()
+}
+
+func (f *fakeTunnel) await(what string, done func() bool) {
+	f.t.Helper()
+	eventually(f.t, what, func() (ok bool) { f.with(func() { ok = done() }); return ok })
+}
+
+func (f *fakeTunnel) outcome() outcome {
+	f.t.Helper()
+	select {
+	case o := <-f.done:
+		return o
+	case <-time.After(patience):
+		f.t.Fatal("the connection did not end")
+		return outcome{}
+	}
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+func listenTCP(t *testing.T) net.Listener {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+func tcpAddr(l net.Listener) dest.Addr { return dest.FromAddrPort(l.Addr().(*net.TCPAddr).AddrPort()) }
+
+func accept(t *testing.T, l net.Listener) *net.TCPConn {
+	c, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	_ = c.SetDeadline(time.Now().Add(patience))
+	return c.(*net.TCPConn)
+}
+
+func pair(t *testing.T, room int) (*fakeTunnel, *net.TCPConn) {
+	if !tcpsock.Exact {
+		t.Skip("this system does not report acknowledgements")
+	}
+	t.Parallel()
+	l := listenTCP(t)
+	return connect(t, New(loopback), tcpAddr(l), room), accept(t, l)
+}
+
+func noise(n int) []byte {
+	p := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(p)
+	return p
+}
+
+func TestReplyAfterHalfClose(t *testing.T) {
+	f, c := pair(t, 1<<30)
+	data := noise(8 << 20)
+	f.send(data, true)
+	if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, data) {
+		t.Fatalf("the destination read %d bytes, %v", len(got), err)
+	}
+	whole := Delivery{uint64(len(data)), true, true}
+	f.await("the FIN's acknowledgement", func() bool { return f.progress == whole })
+	if _, err := c.Write(data); err != nil {
+		t.Fatal(err)
+	}
+	c.Close()
+	if got := f.outcome(); got != (outcome{Delivery: whole, clean: true}) || !f.downEnd || !bytes.Equal(f.down.Bytes(), data) {
+		t.Errorf("outcome %+v with %d bytes down", got, f.down.Len())
+	}
+}
+
+func TestUploadAfterDestinationsFIN(t *testing.T) {
+	f, c := pair(t, 1)
+	_ = c.CloseWrite()
+	f.await("the FIN", func() bool { return f.downEnd })
+	f.send([]byte("late"), true)
+	if got, err := io.ReadAll(c); string(got) != "late" || err != nil || !f.outcome().clean {
+		t.Errorf("the destination read %q, %v", got, err)
+	}
+}
+
+func TestNoGrantNoRead(t *testing.T) {
+	f, c := pair(t, 1000)
+	data := noise(1 << 20)
+	go func() { _, _ = c.Write(data) }()
+	f.await("the grant to be used", func() bool { return f.room == 0 })
+	f.with(func() {
+		if f.borrowed != 0 {
+			t.Errorf("a stalled stream borrowed %d bytes", f.borrowed)
+		}
+		f.room = len(data)
+	})
+	f.tcp.Writable()
+	f.await("the rest", func() bool { return bytes.Equal(f.down.Bytes(), data) })
+	f.await("an idle stream to repay", func() bool { return f.borrowed == 0 })
+}
+
+func TestReplyBeforeAResetIsDelivered(t *testing.T) {
+	f, c := pair(t, 0)
+	f.send([]byte("request"), false)
+	f.await("the request", func() bool { return f.progress.Bytes == 7 })
+	_, _ = c.Write([]byte("no"))
+	_ = c.SetLinger(0)
+	c.Close()
+	f.send([]byte("more"), false) // the writer may take the error first
+	f.with(func() { f.room = 100 })
+	f.tcp.Writable()
+	got := f.outcome()
+	if got.clean || got.reason != session.ReasonDestinationReset || got.Bytes != 7 || f.downEnd || f.down.String() != "no" {
+		t.Errorf("outcome %+v, FIN %v, reply %q", got, f.downEnd, f.down.String())
+	}
+}
+
+func TestAbortOfASettledStreamIsExact(t *testing.T) {
+	f, c := pair(t, 1)
+	f.send(noise(5000), false)
+	f.await("the acknowledgement", func() bool { return f.progress.Bytes == 5000 })
+	f.tcp.Abort(session.ReasonAborted)
+	if got := f.outcome(); got.Delivery != (Delivery{Bytes: 5000, Exact: true}) {
+		t.Errorf("outcome = %+v", got)
+	}
+	if got, err := io.ReadAll(c); len(got) != 5000 || !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination read %d bytes, %v", len(got), err)
+	}
+}
+
+func TestCutOfAStalledUploadStatesALowerBound(t *testing.T) {
+	f, c := pair(t, 1)
+	f.send(noise(64<<20), true)
+	f.await("some progress", func() bool { return f.progress.Bytes > 0 })
+	d := f.tcp.Cut()
+	got, err := io.Copy(io.Discard, c)
+	var confirmed uint64
+	f.with(func() { confirmed = f.progress.Bytes })
+	if !errors.Is(err, syscall.ECONNRESET) || d.End || confirmed > d.Bytes || d.Bytes > uint64(got) || d.Exact && d.Bytes != uint64(got) {
+		t.Errorf("confirmed %d, stated %+v; the destination read %d, %v", confirmed, d, got, err)
+	}
+}
+
+func TestRefusedConnection(t *testing.T) {
+	// A connected socket holds its port, and nothing listens there.
+	c, err := net.Dial("tcp", listenTCP(t).Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	to := dest.FromAddrPort(c.LocalAddr().(*net.TCPAddr).AddrPort())
+	if got := connect(t, New(loopback), to, 1).outcome(); got.reason != session.ReasonRefused {
+		t.Errorf("outcome = %+v", got)
+	}
+}
+
+func TestIPv6Destination(t *testing.T) {
+	l, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skip("no IPv6:", err)
+	}
+	defer l.Close()
+	cfg := loopback
+	cfg.Source = netip.MustParseAddr("127.0.0.1")
+	connect(t, New(cfg), tcpAddr(l), 1).send([]byte("six"), true)
+	if got, err := io.ReadAll(accept(t, l)); string(got) != "six" {
+		t.Errorf("read %q, %v", got, err)
+	}
+}

@@ -1,0 +1,63 @@
+package egress
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+)
+
+type owner struct {
+	sockets atomic.Int32
+	replies chan []byte
+}
+
+func (o *owner) Reserve() bool    { o.sockets.Add(1); return true }
+func (o *owner) Release()         { o.sockets.Add(-1) }
+func (o *owner) Deliver(p []byte) { o.replies <- bytes.Clone(p) }
+
+func listenUDP(t *testing.T) *net.UDPConn {
+	c, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	_ = c.SetDeadline(time.Now().Add(patience))
+	return c
+}
+
+func udpAddr(c *net.UDPConn) netip.AddrPort { return c.LocalAddr().(*net.UDPAddr).AddrPort() }
+
+func TestFlowServesManyDestinationsFromOnePort(t *testing.T) {
+	cfg := loopback
+	cfg.Resolver = startResolver(t, resolveTo("127.0.0.1"))
+	o := &owner{replies: make(chan []byte, 1)}
+	f := New(cfg).NewFlow(o)
+	byAddr, byName := listenUDP(t), listenUDP(t)
+	sources := map[netip.AddrPort]bool{}
+	buf := make([]byte, maxDatagram)
+	for server, to := range map[*net.UDPConn]dest.Addr{
+		byAddr: dest.FromAddrPort(udpAddr(byAddr)),
+		byName: {Name: "echo.test", Port: udpAddr(byName).Port()},
+	} {
+		for _, size := range []int{0, 1, 4000, 9000} {
+			f.Send(to, noise(size))
+			n, from, err := server.ReadFromUDPAddrPort(buf)
+			if err != nil {
+				t.Fatal(err)
+			}
+			sources[from] = true
+			_, _ = server.WriteToUDPAddrPort(buf[:n], from)
+			if got := <-o.replies; !bytes.Equal(got, append(to.Append(nil), noise(size)...)) {
+				t.Errorf("%v: a reply of %d bytes came as %d, with its address", to, size, len(got))
+			}
+		}
+	}
+	if f.Close(); len(sources) != 1 || o.sockets.Load() != 0 {
+		t.Errorf("sent from %v; %d sockets left", sources, o.sockets.Load())
+	}
+}

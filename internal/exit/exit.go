@@ -1,0 +1,199 @@
+// Package exit is the far end of every session. It drives one session core for
+// each client, connects its streams and flows to their destinations, and keeps
+// copies for other exits.
+//
+// It has no goroutine for a session or a carrier. Whichever goroutine brings a
+// session some input (a trunk reader, its timer, a destination's socket, a link
+// to another exit) takes the session's one mutex, and sends what results.
+//
+// Locks are taken in this order: a binding's, an entry's, then any other.
+package exit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/exit/mesh"
+	"larchway.example/larchway/internal/fleet/gossip"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// Config is what an exit needs to start.
+type Config struct {
+	Node     *nodefile.Node
+	StateDir string       // created if missing
+	Log      *slog.Logger // nil discards
+	// OwnsProcess lets the exit set Go's memory limit from its budget.
+	OwnsProcess bool
+}
+
+// Exit is a running exit.
+type Exit struct {
+	cfg    Config
+	node   *nodefile.Node
+	log    *slog.Logger
+	self   standby.Self
+	key    join.StaticKey
+	origin time.Time
+
+	memory   *memory
+	egress   *egress.Egress
+	sessions sessionTable
+	bindings bindingTable
+	accounts accountTable
+	hellos   helloQueue
+	stats    stats
+
+	// Packets may come before all of these are set, and wait for started.
+	mesh    *mesh.Mesh
+	fleet   *gossip.Member
+	trunks  *trunk.Listener
+	metrics *metrics.Server
+	started chan struct{}
+
+	// drainBy is when open streams will be reset: zero if the exit is not
+	// draining, and session.Never if the operator has set no deadline.
+	drainBy atomic.Int64
+	retired chan struct{}
+
+	ctx       context.Context
+	stop      context.CancelFunc
+	wg        sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// Start binds the exit's ports and begins to serve.
+func Start(cfg Config) (*Exit, error) {
+	node := cfg.Node
+	if node.Memory < MinMemory {
+		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", MinMemory>>20)
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	x := &Exit{
+		cfg: cfg, node: node, log: cfg.Log, origin: time.Now(),
+		self:   standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: rand.Uint64() | 1},
+		key:    join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
+		memory: newMemory(node.Memory),
+		hellos: newHelloQueue(),
+		egress: egress.New(egress.Config{
+			Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
+			Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
+		}),
+		started: make(chan struct{}), retired: make(chan struct{}),
+	}
+	x.sessions.memory = x.memory
+	x.ctx, x.stop = context.WithCancel(context.Background())
+	if err := x.listen(); err != nil {
+		x.stop()
+		close(x.started)
+		x.Close()
+		return nil, err
+	}
+	close(x.started)
+	x.publish()
+	x.mesh.Start()
+	for range helloWorkers() {
+		x.wg.Go(x.answerHellos)
+	}
+	x.wg.Go(x.watchPeers)
+	x.wg.Go(x.watchFleet)
+	x.keepHouse()
+	x.log.Info("exit started", "name", node.Name, "id", node.ID, "addr", node.BindAddr(), "metrics", x.metrics)
+	return x, nil
+}
+
+func (x *Exit) listen() (err error) {
+	node := x.node
+	if err := os.MkdirAll(x.cfg.StateDir, 0o700); err != nil {
+		return err
+	}
+	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load})
+	if err != nil {
+		return err
+	}
+	x.mesh, err = mesh.Listen(mesh.Config{
+		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
+		Retired: x.fleet.Retired, Received: x.fromPeer,
+	})
+	if err != nil {
+		return err
+	}
+	x.trunks, err = trunk.Listen(trunk.ListenConfig{Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired}, receiver{x})
+	if err != nil {
+		return err
+	}
+	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health}, metrics.Snapshot(x.report))
+	return err
+}
+
+// Close stops the exit at once. Open streams are reset at their destinations,
+// and the standbys keep their copies, so clients fail over as after a crash.
+func (x *Exit) Close() {
+	x.closeOnce.Do(func() {
+		x.stop()
+		x.wg.Wait()
+		if x.metrics != nil {
+			x.metrics.Close()
+		}
+		if x.trunks != nil {
+			x.trunks.Close()
+		}
+		if x.mesh != nil {
+			x.mesh.Close()
+		}
+		x.sessions.eachLive(func(s *live) { s.teardown() })
+		if x.fleet != nil {
+			x.fleet.Close()
+		}
+	})
+}
+
+// Run serves until ctx ends or the operator retires the exit, and then drains it.
+func (x *Exit) Run(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-x.retired:
+	}
+	x.Drain()
+}
+
+// Health returns nil if the exit would admit a new session, and else the reason.
+func (x *Exit) Health() error {
+	switch {
+	case x.draining():
+		return errors.New("the exit is draining")
+	case !x.fleet.Ready():
+		return errors.New("the exit is still catching up from the others")
+	case x.memory.pressure() >= newSessionPressure:
+		return errors.New("the exit is short of memory or descriptors")
+	case x.stats.sessions.Load() >= x.capacity():
+		return errors.New("the exit has all the sessions it may")
+	}
+	return nil
+}
+
+// capacity is the most sessions that the exit would start if all were idle.
+func (x *Exit) capacity() int64 {
+	n := int64(newSessionPressure * float64(x.memory.floorLimit) / sessionCost)
+	if x.node.MaxSessions > 0 {
+		return min(n, int64(x.node.MaxSessions))
+	}
+	return n
+}
+
+func (x *Exit) now() session.Time { return time.Since(x.origin) }

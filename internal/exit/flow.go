@@ -1,0 +1,110 @@
+package exit
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// maxFlows is the most that a session has; one more evicts the stalest.
+	maxFlows = 512
+	// flowIdle outlasts the longest outage that a session survives, so that a
+	// call keeps its port.
+	flowIdle = session.ResumeWindow + 30*time.Second
+	// flowCost covers a flow's names and the datagrams that wait for them.
+	flowCost = 32 << 10
+)
+
+// A flow ties one of the client's UDP associations to its sockets.
+type flow struct {
+	*egress.Flow
+	session *live
+	id      session.FlowID
+}
+
+func (s *live) onDatagram(id session.FlowID, p []byte) {
+	to, payload, err := dest.Decode(p)
+	if err != nil || s.told.revoked {
+		return
+	}
+	f := s.flows[id]
+	if f == nil {
+		if f = s.openFlow(id); f == nil {
+			return
+		}
+	}
+	s.exit.stats.bytesUp.Add(uint64(len(payload)))
+	f.Send(to, payload)
+}
+
+func (s *live) openFlow(id session.FlowID) *flow {
+	if len(s.flows) >= maxFlows {
+		var stalest *flow
+		for _, f := range s.flows {
+			if stalest == nil || f.LastUsed().Before(stalest.LastUsed()) {
+				stalest = f
+			}
+		}
+		s.closeFlow(stalest.id)
+	}
+	if !s.exit.memory.admitsSocket(len(s.flows)) {
+		return nil
+	}
+	f := &flow{session: s, id: id}
+	if f.Flow = s.exit.egress.NewFlow(f); s.flows == nil {
+		s.flows = map[session.FlowID]*flow{}
+	}
+	s.flows[id] = f
+	s.exit.memory.floors.Add(flowCost)
+	s.exit.stats.flows.Add(1)
+	return f
+}
+
+func (s *live) closeFlow(id session.FlowID) {
+	f := s.flows[id]
+	if f == nil {
+		return
+	}
+	f.Close()
+	if delete(s.flows, id); len(s.flows) == 0 {
+		s.flows = nil
+	}
+	s.exit.memory.floors.Add(-flowCost)
+	s.exit.stats.flows.Add(-1)
+}
+
+func (s *live) closeIdleFlows() {
+	for id, f := range s.flows {
+		if time.Since(f.LastUsed()) > flowIdle {
+			s.closeFlow(id)
+		}
+	}
+}
+
+// The rest implements egress.FlowOwner.
+
+func (f *flow) Reserve() bool {
+	ok := f.session.exit.memory.admitsSocket(int(f.session.sockets.Load()))
+	if ok {
+		f.charge(1)
+	}
+	return ok
+}
+
+func (f *flow) Release() { f.charge(-1) }
+
+func (f *flow) charge(n int32) {
+	f.session.sockets.Add(n)
+	f.session.exit.memory.chargeSockets(int64(n), egress.UDPCost, egress.UDPKernelCost)
+}
+
+func (f *flow) Deliver(p []byte) {
+	f.session.do(func(now session.Time) {
+		if f.session.core.SendDatagram(now, f.id, p) == nil {
+			f.session.exit.stats.bytesDown.Add(uint64(len(p)))
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package exit
+
+import (
+	"runtime/debug"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/session/budget"
+)
+
+// MinMemory is the smallest budget with which an exit starts.
+const MinMemory = 64 << 20
+
+// The budget is split three ways. Floors are what a session, stream or flow
+// takes by existing, and are refused when they run out. Loans come on top, from
+// a pool that only slows its borrowers down. What is left is for the collector
+// to work in, and for the process itself.
+const (
+	floorShare = 0.66
+	loanShare  = 0.21
+	// fixedCost covers the program, the trunks' sockets and the queue of Hellos.
+	fixedCost = 32 << 20
+
+	sessionCost = 32 << 10
+	ledgerCost  = 1 << 10
+
+	// spareDescriptors are kept for links, gossip, relays and look-ups.
+	spareDescriptors = 1024
+)
+
+// As floors run out, those who ask for most are refused first. Each of these is
+// the pressure at which one kind of request stops being granted.
+const (
+	manySocketsPressure = 0.70 // from a session that has manySockets
+	newSessionPressure  = 0.85
+	someSocketsPressure = 0.95 // from a session that has someSockets
+	fullPressure        = 1.00 // takeovers, and a session's first sockets
+
+	manySockets = 32
+	someSockets = 4
+)
+
+// memory is an exit's budget. Checks and charges are not one atomic step, so
+// a limit can be passed by about one request for each core.
+type memory struct {
+	total           int64
+	floorLimit      int64
+	descriptorLimit int64
+	loans           *budget.Pool
+
+	floors      atomic.Int64
+	descriptors atomic.Int64
+	// kernel is the part of floors and loans that is granted to socket buffers.
+	kernel atomic.Int64
+
+	peak int64 // of used, since memory was last returned; for govern only
+}
+
+func newMemory(total int64) *memory {
+	usable, descriptors := float64(total-fixedCost), descriptorLimit()
+	return &memory{
+		total:           total,
+		floorLimit:      int64(usable * floorShare),
+		descriptorLimit: descriptors - min(spareDescriptors, descriptors/4),
+		loans:           budget.NewPool(int64(usable * loanShare)),
+	}
+}
+
+func (m *memory) used() int64 { return m.floors.Load() + m.loans.Used() }
+
+// pressure is the share that is taken of floors or descriptors, whichever is
+// scarcer.
+func (m *memory) pressure() float64 {
+	return max(float64(m.floors.Load())/float64(m.floorLimit), float64(m.descriptors.Load())/float64(m.descriptorLimit))
+}
+
+// admitsSocket reports whether a session with this many streams and flows may
+// have one more.
+func (m *memory) admitsSocket(has int) bool {
+	switch p := m.pressure(); {
+	case has >= manySockets:
+		return p < manySocketsPressure
+	case has >= someSockets:
+		return p < someSocketsPressure
+	default:
+		return p < fullPressure
+	}
+}
+
+// chargeSockets accounts for n more sockets, or fewer if n is negative.
+func (m *memory) chargeSockets(n, cost, inKernel int64) {
+	m.descriptors.Add(n)
+	m.floors.Add(n * cost)
+	m.kernel.Add(n * inKernel)
+}
+
+// govern gives Go whatever the kernel has not been promised, and hands memory
+// back after a flood, which Go would otherwise take minutes to do.
+func (m *memory) govern() {
+	debug.SetMemoryLimit(m.total - fixedCost/2 - m.total/20 - m.kernel.Load())
+	used := m.used()
+	if m.peak = max(m.peak, used); m.peak-used > 16<<20 && used < m.peak/4 {
+		m.peak = used
+		debug.FreeOSMemory()
+		debug.FreeOSMemory() // pooled buffers outlive one collection
+	}
+}

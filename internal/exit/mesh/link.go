@@ -1,0 +1,148 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/standby"
+)
+
+const (
+	// maxBacklog is far above what a live peer lets build up, since a session
+	// has one record in flight at a time.
+	maxBacklog = 16 << 20
+	// keptBuffer is the largest buffer that outlives the burst that needed it.
+	keptBuffer = 64 << 10
+)
+
+type link struct {
+	conn *tls.Conn
+	in   *bufio.Reader
+	peer standby.Peer
+	card []byte
+
+	status atomic.Pointer[Status]
+	silent atomic.Int32 // heartbeats since the peer was last heard
+
+	wake      chan struct{}
+	done      chan struct{}
+	closeOnce sync.Once
+
+	mu  sync.Mutex
+	out []byte // frames not yet written
+}
+
+// greet completes the TLS handshake and exchanges greetings. On error it
+// closes conn.
+func (m *Mesh) greet(ctx context.Context, conn *tls.Conn) (_ *link, err error) {
+	l := &link{conn: conn, in: bufio.NewReader(conn), wake: make(chan struct{}, 1), done: make(chan struct{})}
+	defer context.AfterFunc(ctx, l.close)()
+	defer func() {
+		if err != nil {
+			l.close()
+		}
+	}()
+	if err := conn.SetDeadline(time.Now().Add(setupTimeout)); err != nil {
+		return nil, err
+	}
+	ours := greeting{boot: m.cfg.Self.Boot, zone: m.cfg.Self.Zone, card: m.cfg.Identity.Certificate, status: *m.status.Load()}
+	if _, err := conn.Write(appendFrame(nil, frameGreeting, ours.append)); err != nil {
+		return nil, err
+	}
+	kind, body, err := readFrame(l.in, nil)
+	if err != nil {
+		return nil, err
+	}
+	theirs, ok := parseGreeting(body)
+	_, id := fleet.PeerOf(conn.ConnectionState())
+	if kind != frameGreeting || !ok || id == m.cfg.Self.ID || m.cfg.Retired(id) {
+		return nil, errors.New("unacceptable greeting")
+	}
+	l.peer, l.card = standby.Peer{ID: id, Zone: theirs.zone, Boot: theirs.boot}, theirs.card
+	l.status.Store(&theirs.status)
+	return l, conn.SetDeadline(time.Time{})
+}
+
+// close skips TLS's own farewell, which would wait for a paused peer.
+func (l *link) close() {
+	l.closeOnce.Do(func() {
+		close(l.done)
+		l.conn.NetConn().Close()
+	})
+}
+
+func (l *link) send(kind frameKind, body func([]byte) []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.out) > maxBacklog {
+		l.close()
+		return
+	}
+	l.out = appendFrame(l.out, kind, body)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// write batches without a timer: what is queued during one write makes the next.
+func (l *link) write() {
+	var batch []byte
+	for {
+		select {
+		case <-l.done:
+			return
+		case <-l.wake:
+		}
+		l.mu.Lock()
+		batch, l.out = l.out, recycle(batch)
+		l.mu.Unlock()
+		if _, err := l.conn.Write(batch); err != nil {
+			l.close()
+		}
+	}
+}
+
+func recycle(buf []byte) []byte {
+	if cap(buf) > keptBuffer {
+		return nil
+	}
+	return buf[:0]
+}
+
+func (m *Mesh) read(l *link) error {
+	var buf []byte
+	for {
+		kind, body, err := readFrame(l.in, recycle(buf))
+		if errors.Is(err, io.EOF) {
+			return errors.New("closed by the peer")
+		} else if err != nil {
+			return err
+		}
+		buf = body
+		l.silent.Store(0)
+		switch kind {
+		case frameStatus:
+			s, ok := parseStatus(body)
+			if !ok {
+				return errors.New("malformed status")
+			}
+			if l.status.Swap(&s).Draining != s.Draining {
+				m.update(func(map[uint16]*link) {})
+			}
+		case frameMessage:
+			msg, err := standby.ParseMessage(body)
+			if err != nil {
+				return err
+			}
+			m.cfg.Received(l.peer.ID, &msg)
+		}
+	}
+}

@@ -1,0 +1,278 @@
+// Package mesh keeps a link between every two exits. The links carry standby
+// messages, and their heartbeats tell each exit, within join.Silence, which of
+// the others are alive and how loaded they are.
+//
+// A link is one TCP connection with mutual TLS. The exit with the higher id
+// dials, because its node file has named the other from the start.
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/standby"
+)
+
+const (
+	heartbeat     = 150 * time.Millisecond
+	redial        = 200 * time.Millisecond // to twice this
+	setupTimeout  = 3 * time.Second
+	maxHandshakes = 256
+)
+
+// Config describes one exit's end of its links.
+type Config struct {
+	Identity *fleet.Identity
+	Addr     netip.AddrPort
+	Self     standby.Self
+	Log      *slog.Logger
+	// Retired is asked of each peer at every heartbeat.
+	Retired func(exit uint16) bool
+	// Received gets each link's messages in order. It must not keep m.
+	Received func(from uint16, m *standby.Message)
+}
+
+// Status is what an exit tells the others at every heartbeat.
+type Status struct {
+	Draining bool
+	Open     bool   // it admits new sessions
+	Sessions uint32 // of which it is the primary
+	Capacity uint32 // the most it could have
+}
+
+// Neighbour is a live exit.
+type Neighbour struct {
+	Status
+	ID   uint16
+	Card []byte
+}
+
+// Mesh is safe for concurrent use.
+type Mesh struct {
+	cfg      Config
+	listener net.Listener
+	ctx      context.Context
+	stop     context.CancelFunc
+	wg       sync.WaitGroup
+	changed  chan struct{}
+
+	status atomic.Pointer[Status]
+	// view is replaced under mu and never modified.
+	view atomic.Pointer[view]
+
+	mu      sync.Mutex
+	serial  uint64
+	dialled map[netip.AddrPort]dialler
+}
+
+type view struct {
+	links map[uint16]*link
+	peers []standby.Peer
+}
+
+type dialler struct {
+	exit uint16
+	stop context.CancelFunc
+}
+
+// Listen binds cfg.Addr. Nothing is accepted or dialled before Start.
+func Listen(cfg Config) (*Mesh, error) {
+	listener, err := net.Listen("tcp", cfg.Addr.String())
+	if err != nil {
+		return nil, fmt.Errorf("listen for other exits: %w", err)
+	}
+	m := &Mesh{cfg: cfg, listener: listener, changed: make(chan struct{}, 1), dialled: map[netip.AddrPort]dialler{}}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.status.Store(new(Status))
+	m.view.Store(&view{links: map[uint16]*link{}})
+	return m, nil
+}
+
+// Start begins to accept links.
+func (m *Mesh) Start() {
+	m.wg.Go(m.accept)
+	m.wg.Go(m.beat)
+}
+
+// Close cuts every link, and returns after the last callback.
+func (m *Mesh) Close() {
+	m.stop()
+	m.listener.Close()
+	m.wg.Wait()
+}
+
+// Changed receives a value after Peers has changed.
+func (m *Mesh) Changed() <-chan struct{} { return m.changed }
+
+// Peers returns the exits that have a live link. The caller must not modify it.
+func (m *Mesh) Peers() []standby.Peer { return m.view.Load().peers }
+
+// Neighbour returns a live exit's latest word.
+func (m *Mesh) Neighbour(exit uint16) (Neighbour, bool) {
+	l := m.view.Load().links[exit]
+	if l == nil {
+		return Neighbour{}, false
+	}
+	return Neighbour{Status: *l.status.Load(), ID: exit, Card: l.card}, true
+}
+
+// SetStatus sets what the next heartbeats say.
+func (m *Mesh) SetStatus(s Status) { m.status.Store(&s) }
+
+// Send queues a message without waiting. If it is lost, Peers changes.
+func (m *Mesh) Send(to uint16, msg *standby.Message) {
+	if l := m.view.Load().links[to]; l != nil {
+		l.send(frameMessage, msg.Append)
+	}
+}
+
+// SetExits names the network's exits, so that those with lower ids are dialled.
+func (m *Mesh) SetExits(exits []*fleet.Exit) {
+	wanted := map[netip.AddrPort]uint16{}
+	for _, e := range exits {
+		if e.ID < m.cfg.Self.ID {
+			wanted[e.Addr] = e.ID
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for addr, d := range m.dialled {
+		if wanted[addr] != d.exit {
+			d.stop()
+			delete(m.dialled, addr)
+		}
+	}
+	for addr, exit := range wanted {
+		if _, ok := m.dialled[addr]; !ok && m.ctx.Err() == nil {
+			ctx, stop := context.WithCancel(m.ctx)
+			m.dialled[addr] = dialler{exit, stop}
+			m.wg.Go(func() { m.dial(ctx, exit, addr) })
+		}
+	}
+}
+
+func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
+	d := net.Dialer{Timeout: setupTimeout}
+	if from := egress.SourceFor(m.cfg.Addr.Addr(), addr.Addr()); from.IsValid() {
+		d.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
+	}
+	for {
+		if conn, err := d.DialContext(ctx, "tcp", addr.String()); err == nil {
+			if l, err := m.greet(ctx, tls.Client(conn, m.cfg.Identity.ClientTLS(exit))); err == nil {
+				m.serve(ctx, l)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redial + rand.N(redial)):
+		}
+	}
+}
+
+func (m *Mesh) accept() {
+	config := m.cfg.Identity.ServerTLS(fleet.RoleExit)
+	handshakes := make(chan struct{}, maxHandshakes)
+	for m.ctx.Err() == nil {
+		conn, err := m.listener.Accept()
+		if err != nil {
+			time.Sleep(10 * time.Millisecond) // closed, or out of descriptors
+			continue
+		}
+		select {
+		case handshakes <- struct{}{}:
+		default:
+			conn.Close()
+			continue
+		}
+		m.wg.Go(func() {
+			l, err := m.greet(m.ctx, tls.Server(conn, config))
+			<-handshakes
+			if err == nil {
+				m.serve(m.ctx, l)
+			}
+		})
+	}
+}
+
+// serve publishes a link, and reads it until it ends.
+func (m *Mesh) serve(ctx context.Context, l *link) {
+	defer context.AfterFunc(ctx, l.close)()
+	m.update(func(links map[uint16]*link) {
+		if old := links[l.peer.ID]; old != nil {
+			old.close()
+		}
+		m.serial++
+		l.peer.Link, links[l.peer.ID] = m.serial, l
+	})
+	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)
+	m.wg.Go(l.write)
+	err := m.read(l)
+	l.close()
+	m.update(func(links map[uint16]*link) {
+		if links[l.peer.ID] == l {
+			delete(links, l.peer.ID)
+		}
+	})
+	if l.silent.Load() >= silentBeats {
+		err = fmt.Errorf("silent for %v", join.Silence)
+	}
+	if ctx.Err() == nil {
+		m.cfg.Log.Warn("lost the link to exit", "exit", l.peer.ID, "cause", err)
+	}
+}
+
+func (m *Mesh) update(change func(map[uint16]*link)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	v := &view{links: maps.Clone(m.view.Load().links)}
+	change(v.links)
+	for _, l := range v.links {
+		p := l.peer
+		p.Draining = l.status.Load().Draining
+		v.peers = append(v.peers, p)
+	}
+	slices.SortFunc(v.peers, func(a, b standby.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	m.view.Store(v)
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Silence is counted in our own heartbeats and not by the clock, so that an
+// exit which was itself paused does not wake to find all the others dead.
+const silentBeats = int32(join.Silence / heartbeat)
+
+func (m *Mesh) beat() {
+	ticker := time.NewTicker(heartbeat)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for exit, l := range m.view.Load().links {
+			if l.silent.Add(1) >= silentBeats || m.cfg.Retired(exit) {
+				l.close()
+			} else {
+				l.send(frameStatus, m.status.Load().append)
+			}
+		}
+	}
+}

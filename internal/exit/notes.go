@@ -1,0 +1,109 @@
+package exit
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+)
+
+// How long a session lingers so that the client hears its last word.
+const (
+	goodbyeLinger = 200 * time.Millisecond
+	revokedLinger = 3 * time.Second
+)
+
+// notesSent is what the client has been told, so that it is not told again.
+type notesSent struct {
+	standby standby.Announcement
+	card    []byte // of that standby
+	drainBy session.Time
+	revoked bool
+
+	// relays is the digest of the list that the client has or has been sent.
+	relays      uint64
+	wantsRelays bool
+}
+
+func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
+	switch kind {
+	case join.NoteEcho:
+		if n, err := join.ParseNumber(body); err == nil {
+			s.ledger.Echo(uint32(n))
+		}
+	case join.NoteGoodbye:
+		s.closeAt = min(s.closeAt, now+goodbyeLinger)
+	case join.NoteHaveRelays:
+		// Only the first counts: from then on the exit knows what it has sent, and
+		// a client cannot make it rank the relays again with every packet.
+		if digest, err := join.ParseNumber(body); err == nil && !s.told.wantsRelays {
+			s.told.relays, s.told.wantsRelays = digest, true
+			s.noteRelays(now)
+		}
+	case join.NoteReports:
+		s.exit.fleet.Report(s.account, body)
+	}
+}
+
+// noteRelays sends the account's relays if the client has some other list.
+func (s *live) noteRelays(now session.Time) {
+	if !s.told.wantsRelays || s.told.revoked {
+		return
+	}
+	list, digest := s.exit.fleet.RelayList(s.account)
+	if digest == s.told.relays {
+		return
+	}
+	pages, err := join.SplitRelays(digest, list)
+	if err != nil {
+		s.exit.log.Warn("cannot tell a client its relays", "cause", err)
+	}
+	for i, page := range pages {
+		s.core.SetNote(now, session.NoteKind(join.NoteRelays+i), page)
+	}
+	s.told.relays = digest
+}
+
+// noteStandby announces a new standby, or the lack of one.
+func (s *live) noteStandby(now session.Time) {
+	a := s.ledger.Announcement()
+	if a == s.told.standby {
+		return
+	}
+	if a.Generation != s.told.standby.Generation {
+		n, ok := s.exit.mesh.Neighbour(a.Exit)
+		if !ok {
+			return // it has just gone, and another will be chosen
+		}
+		s.told.card = n.Card
+	}
+	s.told.standby = a
+	s.core.SetNote(now, join.NoteStandby, join.Standby{Generation: a.Generation, Card: s.told.card, Missing: a.Missing}.Marshal())
+}
+
+func (s *live) noteDrain(now session.Time) {
+	by := session.Time(s.exit.drainBy.Load())
+	if by == 0 || by == s.told.drainBy {
+		return
+	}
+	s.told.drainBy = by
+	other, _ := s.exit.otherExit()
+	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: by - now, Card: other.Card}.Marshal())
+}
+
+// checkAccount ends the session if its account has been revoked or has run out.
+func (s *live) checkAccount(now session.Time) {
+	w, barred := s.exit.barred(s.account)
+	if !barred || s.told.revoked {
+		return
+	}
+	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
+	s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
+	for _, st := range s.streams {
+		st.abort(now, session.ReasonRevoked)
+	}
+	for id := range s.flows {
+		s.closeFlow(id)
+	}
+}

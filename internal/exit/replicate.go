@@ -1,0 +1,63 @@
+package exit
+
+import (
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+)
+
+// replicate sends the standby what has changed, and confirms what it holds.
+// This is the only place where the exit confirms anything.
+func (s *live) replicate(now session.Time) {
+	s.ledger.Heard(s.core.Expiry())
+	for to, m, ok := s.ledger.Poll(now); ok; to, m, ok = s.ledger.Poll(now) {
+		s.exit.sendToPeer(to, m)
+	}
+	s.noteStandby(now)
+	for _, f := range s.ledger.Confirmable() {
+		if st := s.streams[session.StreamID(f.Stream)]; st != nil {
+			st.core.Confirm(now, f.Delivered, f.End)
+		}
+	}
+}
+
+// sendToPeer takes m by value, so that only a message that is sent is allocated.
+func (x *Exit) sendToPeer(to uint16, m standby.Message) { x.mesh.Send(to, &m) }
+
+// fromPeer takes a message from another exit.
+func (x *Exit) fromPeer(from uint16, m *standby.Message) {
+	e := x.sessions.lock(m.Session)
+	defer x.sessions.unlock(e)
+	now := x.now()
+	if reply, ok := e.ledger.Handle(now, x.self, from, m); ok {
+		x.sendToPeer(from, reply)
+	}
+	switch s := e.live; {
+	case s == nil:
+	case e.ledger.Role() == standby.Primary:
+		s.flush(now)
+	default:
+		x.stats.ended[standby.Superseded].Add(1)
+		s.teardown()
+	}
+}
+
+// watchPeers moves each session's copy when its standby's link is lost.
+func (x *Exit) watchPeers() {
+	for {
+		select {
+		case <-x.ctx.Done():
+			return
+		case <-x.mesh.Changed():
+		}
+		x.update(func(s *live, _ session.Time) { s.ledger.Choose(x.self, x.mesh.Peers()) })
+	}
+}
+
+// update applies f to every live session, and sends what results.
+func (x *Exit) update(f func(s *live, now session.Time)) {
+	x.sessions.eachLive(func(s *live) {
+		now := x.now()
+		f(s, now)
+		s.flush(now)
+	})
+}

@@ -1,0 +1,131 @@
+package exit
+
+import (
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+)
+
+// stats are totals for the whole exit. None says who went where.
+type stats struct {
+	sessions, joins, streams, flows atomic.Int64 // now open
+
+	started, takenOver, violations atomic.Uint64
+	ended                          [standby.Superseded + 1]atomic.Uint64
+	verdicts                       [join.Answer + 1]atomic.Uint64
+	streamsOpened                  atomic.Uint64
+	resets                         [session.ReasonClosed + 1]atomic.Uint64
+	hellosDropped, junk            atomic.Uint64
+	packetsIn, packetsOut          atomic.Uint64
+	bytesUp, bytesDown             atomic.Uint64
+
+	bitsPerSecond atomic.Int64
+	// The last reading of measureRate, which alone uses them.
+	measuredAt    session.Time
+	measuredBytes uint64
+}
+
+func (s *stats) countReset(reason session.Reason) { s.resets[reason].Add(1) }
+
+func (s *stats) measureRate(now session.Time) {
+	bytes := s.bytesUp.Load() + s.bytesDown.Load()
+	s.bitsPerSecond.Store(int64(8 * float64(bytes-s.measuredBytes) / (now - s.measuredAt).Seconds()))
+	s.measuredAt, s.measuredBytes = now, bytes
+}
+
+// census holds the counts that take a walk through the table.
+type census struct {
+	copies, ended int
+	// Of the live sessions:
+	waiting     int // with no delivering carrier
+	unprotected int // with no standby that the client knows of
+	busy        int // with an unfinished stream
+}
+
+func (x *Exit) census() (c census) {
+	now := x.now()
+	x.sessions.each(func(e *entry) {
+		s := e.live
+		if s == nil {
+			if e.ledger.Role() == standby.Copy && now < e.ledger.Expiry() {
+				c.copies++
+			} else {
+				c.ended++
+			}
+			return
+		}
+		if !s.core.Delivering() {
+			c.waiting++
+		}
+		if !e.ledger.Protected() {
+			c.unprotected++
+		}
+		for _, st := range s.streams {
+			if st.busy() {
+				c.busy++
+				break
+			}
+		}
+	})
+	return c
+}
+
+// load is the exit's line in the fleet's status.
+func (x *Exit) load() directory.Load {
+	sessions := x.stats.sessions.Load()
+	return directory.Load{
+		Sessions: int(sessions), Carriers: int(x.stats.joins.Load()),
+		BitsPerSecond: x.stats.bitsPerSecond.Load(), MemoryBytes: x.memory.used(),
+		Fullness: min(1, max(x.memory.pressure()/newSessionPressure, float64(sessions)/float64(x.capacity()))),
+		Draining: x.draining(),
+	}
+}
+
+func (x *Exit) report(r metrics.Report) {
+	s, m, c := &x.stats, x.memory, x.census()
+	r.Gauge("exit_sessions", "Sessions of which this exit is the primary.", float64(s.sessions.Load()))
+	r.Gauge("exit_sessions_waiting", "Sessions with no delivering carrier.", float64(c.waiting))
+	r.Gauge("exit_sessions_unprotected", "Sessions with no standby, in which nothing is being confirmed.", float64(c.unprotected))
+	r.Gauge("exit_standby_copies", "Sessions for which this exit holds a copy.", float64(c.copies))
+	r.Gauge("exit_tombstones", "Ended sessions that this exit remembers.", float64(c.ended))
+	r.Gauge("exit_joins", "Carriers joined to sessions.", float64(s.joins.Load()))
+	r.Gauge("exit_streams", "Open connections to destinations.", float64(s.streams.Load()))
+	r.Gauge("exit_flows", "Open UDP flows.", float64(s.flows.Load()))
+	r.Gauge("exit_peers", "Other exits with a live link.", float64(len(x.mesh.Peers())))
+	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(len(x.hellos.unread)+len(x.hellos.deferred)))
+
+	r.Gauge("exit_memory_budget_bytes", "The memory budget.", float64(m.total))
+	r.Gauge("exit_memory_floor_bytes", "Memory granted to sessions, streams and flows for existing.", float64(m.floors.Load()))
+	r.Gauge("exit_memory_loan_bytes", "Memory lent on top of the floors.", float64(m.loans.Used()))
+	r.Gauge("exit_memory_kernel_bytes", "The part of floors and loans granted to socket buffers.", float64(m.kernel.Load()))
+	r.Gauge("exit_pressure", "The share in use of floors or descriptors, whichever is scarcer.", m.pressure())
+
+	const opened = "Sessions opened, by how."
+	r.Counter("exit_sessions_opened_total", opened, s.started.Load(), "how", "start")
+	r.Counter("exit_sessions_opened_total", opened, s.takenOver.Load(), "how", "takeover")
+	for cause, name := range [...]string{standby.Closed: "closed", standby.Expired: "expired", standby.Superseded: "superseded"} {
+		r.Counter("exit_sessions_ended_total", "Sessions ended, by cause.", s.ended[cause].Load(), "cause", name)
+	}
+	for v := range s.verdicts {
+		r.Counter("exit_hellos_total", "Hellos answered, by verdict.", s.verdicts[v].Load(), "verdict", join.Verdict(v).String())
+	}
+	for reason := range s.resets {
+		if n := s.resets[reason].Load(); n > 0 {
+			r.Counter("exit_stream_resets_total", "Streams reset, by reason.", n, "reason", session.Reason(reason).String())
+		}
+	}
+	r.Counter("exit_streams_opened_total", "Streams that clients opened.", s.streamsOpened.Load())
+	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full.", s.hellosDropped.Load())
+	r.Counter("exit_protocol_violations_total", "Sessions dropped for breaking the protocol.", s.violations.Load())
+	r.Counter("exit_junk_packets_total", "Packets that were malformed, forged or repeated.", s.junk.Load())
+	const packets, payload = "Session packets.", "Bytes of streams and datagrams."
+	r.Counter("exit_packets_total", packets, s.packetsIn.Load(), "direction", "up")
+	r.Counter("exit_packets_total", packets, s.packetsOut.Load(), "direction", "down")
+	r.Counter("exit_payload_bytes_total", payload, s.bytesUp.Load(), "direction", "up")
+	r.Counter("exit_payload_bytes_total", payload, s.bytesDown.Load(), "direction", "down")
+	x.trunks.Stats().Report(r)
+}

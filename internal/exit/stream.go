@@ -1,0 +1,200 @@
+package exit
+
+import (
+	"errors"
+	"io"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+// streamCost is what the core may hold for a stream before it borrows.
+const streamCost = 2 * session.StreamFloor
+
+var errStreamOver = errors.New("the stream is over")
+
+// A stream ties one of the core's streams to its destination. The session's
+// mutex guards it.
+type stream struct {
+	session *live
+	core    *session.Stream
+
+	// tcp is nil once the socket is closed and its last word is recorded.
+	tcp      *egress.TCP
+	last     egress.Delivery
+	borrowed int // for kernel buffers
+}
+
+func (s *live) openStream(now session.Time, core *session.Stream) {
+	x := s.exit
+	st := &stream{session: s, core: core}
+	if core.User = st; s.streams == nil {
+		s.streams = map[session.StreamID]*stream{}
+	}
+	s.streams[core.ID()] = st
+	x.memory.floors.Add(streamCost)
+	x.stats.streamsOpened.Add(1)
+
+	nothing := egress.Delivery{Exact: true}
+	to, rest, err := dest.Decode(core.Destination())
+	switch {
+	case err != nil || len(rest) > 0:
+		st.reset(now, session.ReasonUnreachable, nothing)
+	case s.told.revoked:
+		st.reset(now, session.ReasonRevoked, nothing)
+	case x.pastDrainDeadline(now):
+		st.reset(now, session.ReasonDrained, nothing)
+	case !x.memory.admitsSocket(max(len(s.streams)-1, int(s.sockets.Load()))):
+		st.reset(now, session.ReasonBusy, nothing)
+	default:
+		s.sockets.Add(1)
+		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
+		x.stats.streams.Add(1)
+		st.tcp = x.egress.Connect(to, st)
+	}
+}
+
+func (st *stream) handle(now session.Time, event session.EventKind) {
+	switch {
+	case event == session.StreamDone:
+		st.session.ledger.Forget(uint64(st.core.ID()))
+		st.free()
+	case event == session.StreamAborted:
+		st.abort(now, session.ReasonAborted)
+	case st.tcp == nil:
+	case event == session.StreamReadable:
+		st.tcp.Readable()
+	case event == session.StreamWritable:
+		st.tcp.Writable()
+	}
+}
+
+// abort resets the destination, and then the client's end.
+func (st *stream) abort(now session.Time, reason session.Reason) {
+	if st.tcp == nil {
+		st.core.Reset(now, reason, st.last.Bytes, st.last.Exact)
+	} else if !st.tcp.Abort(reason) {
+		st.reset(now, reason, st.tcp.Cut()) // it was ending anyway, perhaps cleanly
+	}
+}
+
+// reset needs no word from the standby: the offset that it states is already at
+// the destination.
+func (st *stream) reset(now session.Time, reason session.Reason, d egress.Delivery) {
+	st.record(d)
+	st.closeSocket()
+	st.core.Reset(now, reason, d.Bytes, d.Exact)
+	st.session.exit.stats.countReset(reason)
+}
+
+// record starts an offset on its way to the standby, and so to being confirmed.
+func (st *stream) record(d egress.Delivery) {
+	st.last = d
+	st.session.ledger.Progress(join.Final{Stream: uint64(st.core.ID()), Delivered: d.Bytes, Exact: d.Exact, End: d.End})
+}
+
+func (st *stream) closeSocket() {
+	if st.tcp == nil {
+		return
+	}
+	s := st.session
+	st.tcp.Cut()
+	st.tcp = nil
+	st.repay(st.borrowed)
+	s.sockets.Add(-1)
+	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
+	s.exit.stats.streams.Add(-1)
+}
+
+func (st *stream) repay(n int) {
+	if n > 0 {
+		st.borrowed -= n
+		st.session.core.Repay(n)
+		st.session.exit.memory.kernel.Add(-int64(n))
+	}
+}
+
+func (st *stream) free() {
+	s := st.session
+	st.closeSocket()
+	st.core.User = nil
+	if delete(s.streams, st.core.ID()); len(s.streams) == 0 {
+		s.streams = nil // a map never shrinks
+	}
+	s.exit.memory.floors.Add(-streamCost)
+}
+
+// busy reports whether the client could still lose something by the exit's leaving.
+func (st *stream) busy() bool {
+	_, delivered := st.core.Confirmed()
+	return st.tcp != nil || !delivered || st.session.ledger.Protected()
+}
+
+// The rest implements egress.Tunnel, for the socket's goroutines.
+
+// do runs f unless the socket's last word has already been recorded.
+func (st *stream) do(f func(now session.Time)) {
+	st.session.do(func(now session.Time) {
+		if st.tcp != nil {
+			f(now)
+		}
+	})
+}
+
+func (st *stream) Room() (n int) {
+	st.do(func(session.Time) { n = st.core.Room() })
+	return n
+}
+
+func (st *stream) Write(p []byte) error {
+	err := errStreamOver
+	st.do(func(now session.Time) {
+		var n int
+		if n, err = st.core.Write(now, p); err == nil && n < len(p) {
+			err = io.ErrShortWrite // the grant was broken; a reset is better than a gap
+		}
+		st.session.exit.stats.bytesDown.Add(uint64(n))
+	})
+	return err
+}
+
+func (st *stream) CloseWrite() { st.do(st.core.CloseWrite) }
+
+func (st *stream) Buffered() (n int) {
+	st.session.peek(func() { n = st.core.Readable() })
+	return n
+}
+
+func (st *stream) Read(p []byte) (n int, err error) {
+	err = errStreamOver
+	st.do(func(now session.Time) { n, err = st.core.Read(now, p) })
+	st.session.exit.stats.bytesUp.Add(uint64(n))
+	return n, err
+}
+
+func (st *stream) Borrow(n int) (ok bool) {
+	st.do(func(session.Time) {
+		if ok = st.session.core.Borrow(n); ok {
+			st.borrowed += n
+			st.session.exit.memory.kernel.Add(int64(n))
+		}
+	})
+	return ok
+}
+
+func (st *stream) Repay(n int) { st.do(func(session.Time) { st.repay(n) }) }
+
+func (st *stream) Progress(d egress.Delivery) { st.do(func(session.Time) { st.record(d) }) }
+
+func (st *stream) Finished(d egress.Delivery) {
+	st.do(func(session.Time) {
+		st.record(d)
+		st.closeSocket()
+	})
+}
+
+func (st *stream) Reset(reason session.Reason, d egress.Delivery) {
+	st.do(func(now session.Time) { st.reset(now, reason, d) })
+}

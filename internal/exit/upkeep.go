@@ -1,0 +1,121 @@
+package exit
+
+import (
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/exit/mesh"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+)
+
+const (
+	publishEvery = 100 * time.Millisecond
+	governEvery  = time.Second
+	sweepEvery   = 5 * time.Second
+
+	// keepExpired is how long a client that comes back is told that its session
+	// expired, and not merely that it is unknown, while memory allows.
+	keepExpired = 24 * time.Hour
+	// Beyond this share of the floors, ended sessions are forgotten early.
+	ledgerShare = 0.1
+)
+
+// watchFleet applies the operator's records as they arrive.
+func (x *Exit) watchFleet() {
+	retire := sync.OnceFunc(func() {
+		x.log.Warn("the operator has retired this exit")
+		close(x.retired)
+	})
+	for {
+		changed := x.fleet.Changed()
+		var exits []*fleet.Exit
+		for _, p := range x.fleet.Peers() {
+			exits = append(exits, &p.Exit)
+		}
+		x.mesh.SetExits(exits)
+		switch x.fleet.State() {
+		case fleet.Active:
+			x.drainBy.CompareAndSwap(int64(session.Never), 0)
+		case fleet.Draining:
+			x.drainBy.CompareAndSwap(0, int64(session.Never))
+		case fleet.Retired:
+			retire()
+		}
+
+		start := time.Now()
+		x.update(func(s *live, now session.Time) {
+			s.checkAccount(now)
+			s.noteDrain(now)
+			s.noteRelays(now)
+		})
+		// However fast the fleet changes, this takes a quarter of a core at most.
+		if !x.sleep(3 * time.Since(start)) {
+			return
+		}
+		select {
+		case <-x.ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// sleep reports false if the exit was closed meanwhile.
+func (x *Exit) sleep(d time.Duration) bool {
+	select {
+	case <-x.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// keepHouse starts the periodic work.
+func (x *Exit) keepHouse() {
+	every := func(d time.Duration, f func()) {
+		x.wg.Go(func() {
+			for x.sleep(d) {
+				f()
+			}
+		})
+	}
+	every(publishEvery, x.publish)
+	every(sweepEvery, x.sweep)
+	every(governEvery, func() {
+		x.stats.measureRate(x.now())
+		if x.cfg.OwnsProcess {
+			x.memory.govern()
+		}
+	})
+}
+
+// publish tells the other exits how this one stands.
+func (x *Exit) publish() {
+	x.mesh.SetStatus(mesh.Status{
+		Draining: x.draining(), Open: x.Health() == nil,
+		Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity()),
+	})
+}
+
+// sweep does the chores that are not worth a timer each.
+func (x *Exit) sweep() {
+	x.bindings.expire(x.now())
+	keep := keepExpired
+	if float64(x.census().ended*ledgerCost) > ledgerShare*float64(x.memory.floorLimit) {
+		keep = standby.MinKeep
+	}
+	x.sessions.each(func(e *entry) {
+		now := x.now()
+		switch s := e.live; {
+		case s != nil:
+			s.closeIdleFlows()
+			if s.checkAccount(now); s.told.revoked {
+				s.flush(now)
+			}
+		case e.ledger.Forgettable(now, keep):
+			x.sessions.removeLocked(e)
+		}
+	})
+}
