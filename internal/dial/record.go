@@ -103,14 +103,19 @@ func (r *Record) Locate(public netip.Addr) {
 // Note records an outcome on the present network.
 func (r *Record) Note(now Time, addr netip.AddrPort, kind carrier.Kind, outcome Outcome) {
 	e := Entry{Addr: addr, Kind: kind, Outcome: outcome, At: now}
+	old := r.lookup(now, addr)
 	if outcome != Proven {
-		e.Strikes = 1
-		if old := r.lookup(now, addr); old != nil {
+		if e.Strikes = 1; old != nil {
 			e.Strikes += old.Strikes
 		}
 	}
+	// If a relay that froze now works, the censor's rule has changed, or an
+	// outage was mistaken for freezing. The others deserve another try.
+	thaw := outcome == Proven && old != nil && old.Outcome == Froze
 	n := r.here()
-	n.Relays = slices.DeleteFunc(n.Relays, func(old Entry) bool { return old.Addr == addr || now-old.At >= memory })
+	n.Relays = slices.DeleteFunc(n.Relays, func(o Entry) bool {
+		return o.Addr == addr || now-o.At >= memory || thaw && o.Outcome == Froze
+	})
 	n.Relays = append(n.Relays, e)
 }
 

@@ -27,8 +27,9 @@ const (
 type blame struct {
 	// suspects went silent on trial with nothing to compare them with. The next
 	// dial decides: if it is answered promptly, they froze.
-	suspects []suspect
-	freezes  int
+	suspects   []suspect
+	freezes    int // in a row
+	lastFreeze Time
 }
 
 type suspect struct {
@@ -128,7 +129,11 @@ func (p *Pilot) suspect(l *link) {
 
 // weighAnswer takes a dial's first answer as evidence about the suspects.
 func (p *Pilot) weighAnswer(now Time, l *link) {
-	if now < l.dialled+promptAnswer {
+	switch {
+	case now >= l.dialled+promptAnswer:
+	case len(p.blame.suspects) > 1 && !p.record.Freezes():
+		p.countFreeze(now) // together, they may as well have met a short outage
+	default:
 		for _, s := range p.blame.suspects {
 			p.noteOutcome(now, s.addr, s.kind, dial.Froze)
 			delete(p.dialler.doubts, s.addr)
@@ -167,20 +172,36 @@ func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, ou
 	switch outcome {
 	case dial.Proven:
 		p.blame.freezes = 0
+		p.setThrifty(false)
 	case dial.Froze:
-		if !slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
-			p.blame.freezes++
-		}
+		p.countFreeze(now)
 	}
-	if thrifty := p.blame.freezes >= freezeStreak; thrifty != p.thrifty {
-		p.thrifty = thrifty
-		name := report.FreezeEnded
-		if thrifty {
-			name = report.FreezeDetected
-		}
-		p.log(report.Event{Name: name})
-		for _, t := range p.tunnels {
-			t.core.SetThrifty(thrifty)
-		}
+}
+
+func (p *Pilot) countFreeze(now Time) {
+	if slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
+		return
+	}
+	b := &p.blame
+	if now > b.lastFreeze+doubtLife {
+		b.freezes = 0
+	}
+	if b.freezes, b.lastFreeze = b.freezes+1, now; b.freezes >= freezeStreak {
+		p.setThrifty(true)
+	}
+}
+
+func (p *Pilot) setThrifty(on bool) {
+	if on == p.thrifty {
+		return
+	}
+	p.thrifty = on
+	name := report.FreezeEnded
+	if on {
+		name = report.FreezeDetected
+	}
+	p.log(report.Event{Name: name})
+	for _, t := range p.tunnels {
+		t.core.SetThrifty(on)
 	}
 }

@@ -63,7 +63,7 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 	l.heard, l.sent = now, now
 	l.nextCheck = now + p.between(time.Second, 2*time.Second)
 	if p.thrifty {
-		l.nextPing, l.nextCheck = now+sparsePing, now+time.Minute
+		l.nextPing = now + sparsePing
 	}
 	p.dialler.burst = 0
 	p.logLink(l, report.CarrierUp, "")

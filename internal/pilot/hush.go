@@ -63,8 +63,9 @@ func (p *Pilot) hush(now Time) {
 			l.scout, l.pass = false, 0
 		}
 		l.hushed = l.hushed || !l.scout
-		// A link that never was proven has more likely frozen than been cut off.
-		if l.proven && !l.draining && now < l.heard+scoutLife && (best == nil || l.heard > best.heard) {
+		// Where links freeze, one on trial has more likely done so than been cut off.
+		hopeful := l.proven || !p.record.Freezes()
+		if hopeful && !l.draining && now < l.heard+scoutLife && (best == nil || l.heard > best.heard) {
 			best = l
 		}
 	}
@@ -129,7 +130,7 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
 		p.gate.Charge(now)
 		p.outputs.push(Output{Kind: SaveGate})
 		for _, o := range p.links {
-			o.nextCheck = now // the others have probably moved too
+			o.nextCheck = now - idleCheck // the others have probably moved too
 		}
 	case scout != nil && !scout.hushed:
 		// The link is up, so the scout has told all that it can.

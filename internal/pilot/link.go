@@ -170,6 +170,7 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 		return
 	}
 	l.enter(now, state)
+	p.dirty = true
 	switch {
 	case state == report.Abandoned:
 		p.logLink(l, report.CarrierAbandoned, "")
@@ -188,7 +189,7 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 }
 
 func (p *Pilot) deliversBesides(l *link) bool {
-	return slices.ContainsFunc(p.links, func(o *link) bool { return o != l && o.state == report.Proven && !o.draining })
+	return slices.ContainsFunc(p.links, func(o *link) bool { return o != l && o.delivering() && !o.draining })
 }
 
 func (p *Pilot) handleRelayDraining(now Time, l *link) {

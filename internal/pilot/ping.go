@@ -3,6 +3,7 @@ package pilot
 import (
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 )
 
@@ -14,6 +15,9 @@ const (
 	sparsePing = 800 * time.Millisecond
 	// longTrouble is when pings thin out on links that still answer them.
 	longTrouble = 8 * time.Second
+	// A busy link's address is checked every addressCheck, an idle one's every idleCheck.
+	addressCheck = 6 * time.Second
+	idleCheck    = 100 * time.Second
 	// throttlePatience is how long a link may lag far behind the others.
 	throttlePatience = 30 * time.Second
 )
@@ -35,7 +39,14 @@ type pinger struct {
 func (l *link) quietSince() Time { return max(l.heard, l.watchedSince) }
 
 // mute reports whether l has ignored so many pings that loss cannot explain it.
-func (l *link) mute(now Time) bool { return l.watched && now >= l.quietSince()+muteAfter }
+func (l *link) mute(now Time) bool { return l.watched && now >= l.muteAt() }
+
+func (l *link) muteAt() Time {
+	if l.state == report.Abandoned && l.heard < l.watchedSince {
+		return l.watchedSince + muteAfter/2 // the core's probes went unanswered too
+	}
+	return l.quietSince() + muteAfter
+}
 
 func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	if watch && !l.watched {
@@ -44,7 +55,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	if l.watched = watch; !watch {
 		return
 	}
-	mute := p.due(now, l.quietSince()+muteAfter)
+	mute := p.due(now, l.muteAt())
 	if l.hushed {
 		return
 	}
@@ -75,11 +86,10 @@ func (p *Pilot) ping(now Time, l *link) {
 
 // checkAddress sends a ping beside outgoing data, where it wakes no radio.
 func (p *Pilot) checkAddress(now Time, l *link, idle bool) {
-	wait := 6 * time.Second
-	if idle || p.thrifty {
-		wait = 2 * time.Minute
+	if (idle || p.thrifty) && now < l.nextCheck+idleCheck {
+		return
 	}
-	l.nextCheck = now + p.between(wait/2, wait)
+	l.nextCheck = now + p.between(addressCheck/2, addressCheck)
 	p.ping(now, l)
 }
 

@@ -270,7 +270,6 @@ func (p *Pilot) planLeaving(now Time, t *tunnel) bool {
 		if !done || t.streams > 0 && !cut {
 			return false
 		}
-		t.core.Fail(now, session.ReasonClosed)
 		t.core.SetNote(now, join.NoteGoodbye, []byte{0})
 		t.leaveBy = now + min(goodbyeWait, 50*time.Millisecond+5*t.core.Stats().RTT)
 		if t.troubled {
@@ -284,8 +283,9 @@ func (p *Pilot) planLeaving(now Time, t *tunnel) bool {
 }
 
 func (p *Pilot) removeTunnel(now Time, t *tunnel) {
-	p.drainEvents(now, t)
 	p.leaveEpoch(now, t)
+	t.core.Fail(now, session.ReasonClosed)
+	p.drainEvents(now, t)
 	stats := t.core.Stats()
 	p.past.sent += stats.PayloadSent
 	p.past.received += stats.PayloadReceived

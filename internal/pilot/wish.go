@@ -186,7 +186,7 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		w.reserve = 0 // a dial may freeze, so a proven spare is worth more than one in reserve
 	case hopeful < 2:
 		w.reserve, w.spread = 1, time.Second
-	case proven >= 2 && d.count >= MaxCarriers:
+	case d.count >= MaxCarriers && (proven >= 2 || !p.record.Freezes()):
 		w.spread = spareWithin
 	}
 	return w, true

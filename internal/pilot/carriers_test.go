@@ -1,0 +1,315 @@
+package pilot
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+)
+
+const second = time.Second
+
+// seeds runs a story in a few worlds, or in PILOT_SEEDS of them. A story may
+// return a time, and then the spread of those is logged.
+func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Duration) {
+	n := 3
+	if more, err := strconv.Atoi(os.Getenv("PILOT_SEEDS")); err == nil {
+		n = more
+	}
+	t.Parallel()
+	var times []time.Duration
+	for seed := range uint64(n) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { times = append(times, story(t, newWorld(t, profile, seed))) })
+	}
+	if slices.Sort(times); len(times) > 0 && times[len(times)-1] > 0 {
+		t.Logf("median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
+	}
+}
+
+func TestColdStart(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		took := w.mustFetch(10_000, 6*second)
+		w.run(20 * second)
+		w.expectState(report.Connected)
+		w.expect(report.SessionStarted, 1)
+		w.expect(report.Dial, MaxCarriers)
+		for i := 1; i < len(w.flows); i++ {
+			if gap := w.flows[i] - w.flows[i-1]; gap < dial.Gap {
+				t.Errorf("dials %v apart", gap)
+			}
+		}
+		return took
+	})
+}
+
+func TestLossAloneCostsNoDial(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle()
+		dials := len(w.flows)
+		took := w.slowest(w.browse(2 * time.Minute))
+		w.run(10 * time.Minute)
+		if len(w.flows) != dials {
+			t.Errorf("%d more dials", len(w.flows)-dials)
+		}
+		w.expect(report.Failover, 0)
+		return took
+	})
+}
+
+func TestHostile(t *testing.T) {
+	seeds(t, "hostile", func(t *testing.T, w *world) time.Duration {
+		took := w.slowest(w.browse(150 * second)[20:])
+		w.expect(report.Failover, 0)
+		w.expect(report.SessionStarted, 1)
+		return took
+	})
+}
+
+func TestFrozenCarrierIsAbandonedAndReplaced(t *testing.T) {
+	for _, dir := range []string{"up", "down"} {
+		t.Run(dir, func(t *testing.T) {
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				w.settle().fetch(endless)
+				w.run(3 * second)
+				before := w.count(report.CarrierAbandoned)
+				w.fault(fmt.Sprintf("freeze relay=%s dir=%s", w.pilot.links[1].relay.Addr, dir))
+				took := w.until(3*second, "abandonment", func() bool { return w.count(report.CarrierAbandoned) > before })
+				w.until(40*second, "replacement", func() bool { return w.delivering() == MaxCarriers })
+				return took
+			})
+		})
+	}
+}
+
+func TestHeldCarrierRevives(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().fetch(endless)
+		w.run(second)
+		w.fault("hold flow=busiest for=2s")
+		took := w.slowest(w.browse(30 * second))
+		if len(w.flows) != MaxCarriers || w.delivering() != MaxCarriers || took > second {
+			t.Errorf("%d dials, %d deliver, slowest fetch %v", len(w.flows), w.delivering(), took)
+		}
+		return took
+	})
+}
+
+func TestMassBlocking(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f := w.settle().fetch(endless)
+		w.run(second)
+		for _, l := range w.pilot.links {
+			w.fault(fmt.Sprint("burn relay=", l.relay.Addr))
+		}
+		w.run(second)
+		took := w.mustFetch(10_000, 30*second)
+		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers })
+		if f.done {
+			t.Errorf("stream ended: %v", f.err)
+		}
+		return took
+	})
+}
+
+func TestBlackoutResumes(t *testing.T) {
+	for _, length := range []time.Duration{5 * second, 20 * second, 45 * second, 295 * second} {
+		for _, moved := range []bool{false, true} {
+			t.Run(fmt.Sprint(length, moved), func(t *testing.T) {
+				seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+					f := w.settle().fetch(endless)
+					w.run(second)
+					w.fault(fmt.Sprint("blackout for=", length))
+					w.run(length * 9 / 10)
+					if moved {
+						w.fault("rebind to=203.0.113.9")
+					}
+					w.run(length / 10)
+					w.expectState(report.NoNetwork)
+					took := w.mustFetch(10_000, 15*second)
+					got := f.got
+					w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers && f.got > got })
+					w.expect(report.SessionStarted, 1)
+					w.expect(report.Failover, 0)
+					if w.count(report.SessionWaiting) == 0 || w.count(report.SessionWaiting) != w.count(report.SessionResumed) {
+						t.Error("waiting and resuming do not pair up")
+					}
+					for _, e := range w.pilot.record.Entries() {
+						if e.Outcome == dial.Froze {
+							t.Errorf("%v was blamed for the blackout", e.Addr)
+						}
+					}
+					return took
+				})
+			})
+		}
+	}
+}
+
+// The first minute's dials leave the gate no room for a scout.
+func TestBlackoutJustAfterStart(t *testing.T) {
+	for _, length := range []time.Duration{6 * second, 280 * second} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				w.fetch(endless)
+				w.run(10 * second)
+				w.fault(fmt.Sprint("blackout for=", length))
+				w.run(length)
+				return w.mustFetch(10_000, 15*second)
+			})
+		})
+	}
+}
+
+func TestExpiry(t *testing.T) {
+	for _, length := range []time.Duration{320 * second, 10 * time.Minute} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				cut := w.settle().fetch(endless)
+				w.run(second)
+				w.fault(fmt.Sprint("blackout for=", length))
+				w.run(time.Minute)
+				unsent := w.fetch(10_000)
+				w.run(length - time.Minute)
+				w.expectState(report.Expired)
+				took := w.finish(unsent, 40*second)
+				if cut.reason() != "expired" {
+					t.Errorf("the open stream ended with %v", cut.err)
+				}
+				w.expect(report.SessionExpired, 1)
+				w.expect(report.SessionStarted, 2)
+				return took
+			})
+		})
+	}
+}
+
+func TestSleep(t *testing.T) {
+	for _, length := range []time.Duration{10 * second, 2 * time.Minute} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				w.settle().mustFetch(10_000, 3*second)
+				w.asleep = true
+				w.run(length)
+				w.fault("rebind to=203.0.113.9")
+				w.asleep = false
+				before := len(w.flows)
+				w.pilot.Wake(w.now)
+				took := w.mustFetch(10_000, 6*second)
+				w.run(2 * time.Minute)
+				for i := before + 1; i < len(w.flows); i++ {
+					if gap := w.flows[i] - w.flows[i-1]; gap < dial.Gap {
+						t.Errorf("new flows %v apart", gap)
+					}
+				}
+				return took
+			})
+		})
+	}
+}
+
+func TestUnseenRebindingIsCharged(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().fetch(endless)
+		w.run(second)
+		w.fault("rebind to=203.0.113.9")
+		w.run(8 * second)
+		if n := len(w.status().Gate.Recent); n != MaxCarriers {
+			t.Errorf("the gate counts %d flows", n)
+		}
+		return 0
+	})
+}
+
+func TestUDPBlocked(t *testing.T) {
+	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		took := w.mustFetch(10_000, 4*second)
+		w.fetch(endless)
+		w.until(20*second, "four tls carriers", func() bool {
+			return len(w.pilot.links) == MaxCarriers && !slices.ContainsFunc(w.pilot.links, func(l *link) bool { return !l.up() })
+		})
+		w.run(time.Minute)
+		dials := len(w.flows)
+		w.fault("hold flow=busiest for=6s")
+		w.run(30 * second)
+		if len(w.flows) != dials {
+			t.Error("a stall of TCP cost a dial")
+		}
+
+		w.fault("set block-udp=false")
+		w.until(10*time.Minute, "return to quic", func() bool {
+			return !slices.ContainsFunc(w.pilot.links, func(l *link) bool { return l.kind == carrier.TLS })
+		})
+		return took
+	})
+}
+
+func TestOneRelayWithUDPBlocked(t *testing.T) {
+	w := newWorldOf(t, "tcp-only", 1, 1)
+	w.mustFetch(10_000, 8*second)
+}
+
+func TestAllFreeze(t *testing.T) {
+	seeds(t, "all-freeze", func(t *testing.T, w *world) time.Duration {
+		w.mustFetch(100_000, 3*time.Minute)
+		w.expectState(report.Limited)
+		const size = 400_000
+		took := w.mustFetch(size, size*second/1100)
+		w.expect(report.SessionStarted, 1)
+
+		w.fault("set freeze=0")
+		w.mustFetch(size, 2*time.Minute)
+		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers })
+		w.expect(report.FreezeEnded, 1)
+		return took
+	})
+}
+
+func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle().run(time.Minute)
+		w.sends = nil
+		w.run(time.Hour)
+		wakes := 0
+		for i := range w.sends {
+			if i == 0 || w.sends[i]-w.sends[i-1] > 2*second {
+				wakes++
+			}
+		}
+		if wakes > 3*60 {
+			t.Errorf("%d wakes in an hour", wakes)
+		}
+		return 0
+	})
+}
+
+func TestRelayDrains(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle()
+		old := w.pilot.links[0]
+		w.wires[old.id].relay.draining = true
+		took := w.slowest(w.browse(40 * second))
+		if old.state != report.Gone || w.delivering() != MaxCarriers {
+			t.Errorf("the draining carrier is %s, and %d deliver", old.state, w.delivering())
+		}
+		return took
+	})
+}
+
+func TestMemoryAvoidsRelaysThatFroze(t *testing.T) {
+	w := newWorld(t, "hostile,burn-every=0", 1)
+	w.browse(3 * time.Minute)
+	record := w.pilot.Memory(w.now).Record
+
+	w = newWorld(t, "hostile,burn-every=0", 1)
+	w.pilot.record = record
+	w.browse(25 * second)
+	if w.delivering() < MaxCarriers-1 { // the first dial was chosen before the record was set
+		t.Errorf("%d deliver", w.delivering())
+	}
+}

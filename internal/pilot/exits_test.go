@@ -1,0 +1,217 @@
+package pilot
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/join"
+)
+
+// busy settles the world, and returns a stream that stays open.
+func (w *world) busy() *fetch {
+	f := w.settle().fetch(endless)
+	w.run(2 * second)
+	return f
+}
+
+func TestTakeover(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		cut, standby, dials := w.busy(), w.standby(), len(w.flows)
+		// The model's exits notice a kill as slowly as real ones notice a pause.
+		w.primary().kill()
+		took := w.until(4*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+		took += w.mustFetch(1000, 2*second)
+		w.run(time.Minute)
+		if cut.reason() != "failover" || w.primary() != standby || len(w.flows) != dials {
+			t.Errorf("stream: %v; exit %d, want %d; %d dials", cut.err, w.primary().id, standby.id, len(w.flows)-dials)
+		}
+		return took
+	})
+}
+
+func TestRequestMadeDuringTakeoverWaits(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.primary().kill()
+		w.until(2*second, "trouble", func() bool { return w.pilot.troubled })
+		return w.mustFetch(1000, 5*second)
+	})
+}
+
+func TestPrimaryRestarts(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.primary().restart()
+		return w.until(2*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	})
+}
+
+func TestBothExitsDie(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		cut := w.busy()
+		w.standby().kill()
+		w.primary().kill()
+		took := w.until(15*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+		w.mustFetch(1000, 5*second)
+		if cut.reason() != "lost" {
+			t.Errorf("stream: %v", cut.err)
+		}
+		return took
+	})
+}
+
+func TestEveryExitDiesAndOneReturns(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		for _, x := range w.exits {
+			x.kill()
+		}
+		w.until(40*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+		w.run(time.Minute)
+		w.expectState(report.NoExit)
+		w.exits[3].restart() // the one that the invite does not name
+		return w.mustFetch(1000, 20*second)
+	})
+}
+
+func TestExitDiesDuringBlackout(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.fault("blackout for=100s")
+		w.primary().kill()
+		w.run(100 * second)
+		w.expect(report.Failover, 0)
+		took := w.mustFetch(1000, 15*second)
+		w.expect(report.Failover, 1)
+		return took
+	})
+}
+
+// With the exits parted, the standby always says that the primary is dead, so
+// only the arbiter's own evidence stands in the way of a takeover.
+func TestNoFalseTakeover(t *testing.T) {
+	seeds(t, "hostile", func(t *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.run(20 * second)
+		w.primary().isolated = true
+		for range 10 {
+			w.fault("blackout for=2s")
+			w.run(9 * second)
+		}
+		w.expect(report.Failover, 0)
+		w.expect(report.SessionLost, 0)
+		return 0
+	})
+}
+
+func TestExitReachableThroughOtherRelaysOnly(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f := w.busy()
+		for _, l := range w.pilot.links {
+			w.wires[l.id].relay.cutOff = w.primary().id
+		}
+		w.run(2 * second)
+		took := w.mustFetch(1000, 12*second)
+		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers })
+		if w.expect(report.Failover, 0); f.done {
+			t.Errorf("stream: %v", f.err)
+		}
+		return took
+	})
+}
+
+func TestExitDrains(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		old, dials := w.settle().primary(), len(w.flows)
+		long := w.fetch(5_000_000)
+		w.run(second)
+		old.verdict = &join.Welcome{Verdict: join.Elsewhere}
+		old.note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		took := w.slowest(w.browse(3 * second))
+		w.finish(long, time.Minute)
+		w.until(5*second, "end of the old session", func() bool { return len(w.pilot.tunnels) == 1 })
+		if w.primary() == old || len(w.flows) != dials {
+			t.Errorf("still at exit %d, or %d dials", old.id, len(w.flows)-dials)
+		}
+		return took
+	})
+}
+
+func TestOverloadedExitsSendTheClientElsewhere(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.exits[0].verdict = &join.Welcome{Verdict: join.RetryAfter, Wait: 5 * second}
+		w.exits[1].verdict = &join.Welcome{Verdict: join.Elsewhere, Card: w.exits[3].card}
+		took := w.mustFetch(1000, 6*second)
+		if w.primary() != w.exits[3] {
+			t.Errorf("at exit %d", w.primary().id)
+		}
+		return took
+	})
+}
+
+func TestRetryAfterHoldsTheSession(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f, primary := w.busy(), w.primary()
+		primary.verdict = &join.Welcome{Verdict: join.RetryAfter, Wait: 2 * second}
+		for _, l := range w.pilot.links {
+			w.fault("burn relay=" + l.relay.Addr.String())
+		}
+		w.run(time.Minute)
+		primary.verdict = nil
+		took := w.mustFetch(1000, 5*second)
+		if w.expect(report.Failover, 0); f.done {
+			t.Errorf("stream: %v", f.err)
+		}
+		return took
+	})
+}
+
+func TestRefusalFailsWaitingStreams(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	for _, x := range w.exits {
+		x.verdict = &join.Welcome{Verdict: join.Refused, Reason: "too many sessions"}
+	}
+	f := w.fetch(1000)
+	w.until(5*second, "refusal", func() bool { return f.done })
+	w.expectState(report.NoExit)
+	w.exits[0].verdict = nil
+	w.mustFetch(1000, 5*second)
+}
+
+func TestRevoked(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	w.primary().note(join.NoteRevoked, []byte("leaked"))
+	w.until(2*second, "stop", w.pilot.Done)
+	w.expectState(report.Revoked)
+	if again := w.fetch(1); f.reason() != "revoked" || !errors.Is(again.err, ErrRevoked) {
+		t.Errorf("open stream: %v; new stream: %v", f.err, again.err)
+	}
+}
+
+func TestStopSaysGoodbye(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.mustFetch(1000, second)
+	primary := w.primary()
+	w.pilot.Stop(w.now)
+	w.drive()
+	w.until(second, "stop", w.pilot.Done)
+	if w.run(second); len(primary.live()) > 0 {
+		t.Error("the exit still holds the session")
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add(uint8(1), uint16(1), []byte{0xc0})
+	f.Add(uint8(3), uint16(0), []byte{6, 1, 2, 3, 4, 5, 6, 1})
+	f.Fuzz(func(t *testing.T, kind uint8, exit uint16, payload []byte) {
+		w := newWorld(t, "clean", 1)
+		w.mustFetch(100, second)
+		w.down(w.wires[1], carrier.Message{Type: carrier.Type(kind), Exit: exit, Payload: payload})
+		w.mustFetch(100, 5*second)
+		w.expect(report.SessionStarted, 1)
+	})
+}
