@@ -76,6 +76,7 @@ func (p *Pilot) weighDial(now Time, l *link) {
 	l.judged = true
 	if l.kind == carrier.QUIC && !udp {
 		p.record.NoteUDP(now, false)
+		p.dialler.udpWorked = false
 	}
 	p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unreachable)
 }

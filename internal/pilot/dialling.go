@@ -47,6 +47,7 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	p.outputs.push(Output{Kind: SaveGate})
 	if l.kind == carrier.QUIC {
 		p.record.NoteUDP(now, true)
+		p.dialler.udpWorked = true
 	}
 	p.weighAnswer(now, l)
 	p.dirty = true

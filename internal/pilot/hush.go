@@ -21,6 +21,8 @@ const (
 	// natMemory is how long after it was last heard that is sure to hold, even
 	// if nothing that it sent since got as far as the NAT.
 	natMemory = 28 * time.Second
+	// staleAfterWake is how long packets from before a sleep may still be arriving.
+	staleAfterWake = 500 * time.Millisecond
 	// scoutLife ends before the relay forgets the carrier.
 	scoutLife = carrier.IdleTimeout - 10*time.Second
 	// scoutReserve leaves the gate's last places to dials, which also help if
@@ -31,9 +33,8 @@ const (
 // Wake tells the Pilot that the machine has slept, or changed networks.
 func (p *Pilot) Wake(now Time) {
 	p.hush(now)
-	p.dialler.burst = 0
+	p.woke, p.dialler.burst, p.dialler.udpWorked = now, 0, false
 	for _, t := range p.tunnels {
-		t.awake = now
 		t.core.Wake(now)
 	}
 	p.dirty = true

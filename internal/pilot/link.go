@@ -90,7 +90,7 @@ func (p *Pilot) stranded(now Time) bool {
 
 // hear notes that something authentic from the relay arrived on l.
 func (p *Pilot) hear(now Time, l *link) {
-	if l.hushed && now < l.heard+natMemory {
+	if l.hushed && now < l.heard+natMemory && now > p.woke+staleAfterWake {
 		p.unhush(now) // its old address still works
 	}
 	if !l.hushed {

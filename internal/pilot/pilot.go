@@ -97,6 +97,7 @@ type Pilot struct {
 	// pinged, to tell a silent relay from a silent exit.
 	troubled  bool
 	recovered Time // when the last long trouble ended
+	woke      Time // when Wake was last called
 	answers   answers
 	thrifty   bool // every connection freezes
 

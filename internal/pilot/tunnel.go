@@ -45,7 +45,6 @@ type tunnel struct {
 	standbyMissing bool
 
 	heard     Time // the primary's last authentic word
-	awake     Time // the last wake from sleep
 	notBefore Time // the primary asked for no Hello until then
 
 	troubled bool // no path delivers
@@ -210,7 +209,7 @@ func (p *Pilot) planTunnel(now Time, t *tunnel) {
 	switch {
 	case p.planLeaving(now, t):
 		return
-	case t.epoch > 0 && t.troubled && p.due(now, max(t.heard+giveUpAfter, t.awake+wakeGrace)):
+	case t.epoch > 0 && t.troubled && p.due(now, max(t.heard+giveUpAfter, p.woke+wakeGrace)):
 		p.endSession(now, t, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")
 	case t.search != nil:
 		p.planSearch(now, t)

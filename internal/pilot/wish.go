@@ -30,10 +30,11 @@ const (
 )
 
 type dialler struct {
-	count    CarrierID
-	last     Time // when the last dial began
-	starting bool // its first packet has not left yet
-	burst    int  // dials since a link last came up
+	count     CarrierID
+	last      Time // when the last dial began
+	starting  bool // its first packet has not left yet
+	burst     int  // dials since a link last came up
+	udpWorked bool // the last quic dial that told anything was answered
 
 	wanted Time    // since when a dial has been wanted, or Never
 	luck   float64 // in [0, 1), drawn anew for each dial
@@ -104,9 +105,14 @@ func (p *Pilot) rescue(now Time) wish {
 	w := wish{kind: p.usualKind(), urgent: true, spread: 300 * time.Millisecond}
 	w.victim = p.leastValuable(now, func(l *link) bool { return l.up() && !l.scout || l.judged })
 	answered := slices.ContainsFunc(p.links, func(l *link) bool { return l.state == report.Dialling && l.answered })
-	// Every third unanswered dial tries the other kind. So does one in twelve
-	// when everything freezes, in case only one kind does.
-	if d.burst%3 == 1 && !answered || p.thrifty && d.count%12 == 0 {
+	// Every third unanswered dial tries the other kind: the second, or the third
+	// if UDP worked until now. So does one in twelve when everything freezes, in
+	// case only one kind does.
+	turn := 1
+	if d.udpWorked {
+		turn = 2
+	}
+	if d.burst%3 == turn && !answered || p.thrifty && d.count%12 == 0 {
 		w.kind = carrier.QUIC + carrier.TLS - w.kind
 	}
 
@@ -177,9 +183,9 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 			return w, false
 		}
 		w.kind, w.reserve, w.victim = carrier.QUIC, 3, p.leastValuable(now, (*link).up)
-	case blocked:
+	case blocked || !quicUp && hopeful > 0 && !d.udpWorked:
 		w.reserve = 0 // each tls link adds its share of the rate
-		if retryUDP <= now && !quicPending && kept > 0 {
+		if blocked && retryUDP <= now && !quicPending && kept > 0 {
 			w.kind, w.reserve = carrier.QUIC, 2
 		}
 	case hopeful < 2 && p.record.Freezes():
