@@ -86,7 +86,7 @@ The attachments tun and direct need root on Linux; direct has no middlebox.
 		}
 		client, err := bed.AddClient(cmd.Context(), clientFlags...)
 		if err == nil {
-			err = bed.RunCommand(client, command)
+			err = bed.RunCommand(cmd.Context(), client, command)
 		}
 		err = errors.Join(err, bed.Close())
 		if config.Attachment != testbed.Direct {

@@ -30,6 +30,7 @@ func (ev Event) Record() history.Record {
 		r.Fault.Kind = history.Burn
 	case EventBlackout, EventBlackoutOver:
 		r.Fault.Kind = history.Blackout
+		r.Fault.OneWay = ev.Dir == string(UpOnly) || ev.Dir == string(DownOnly)
 	}
 	return r
 }

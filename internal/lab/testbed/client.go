@@ -64,8 +64,8 @@ func (b *Bed) DefineClient(ctx context.Context, flags ...string) (*Client, error
 }
 
 // RunCommand runs cmd on a client's host, with the network's addresses in its
-// environment.
-func (b *Bed) RunCommand(c *Client, cmd *exec.Cmd) error {
+// environment. Meanwhile it brings burned relays back.
+func (b *Bed) RunCommand(ctx context.Context, c *Client, cmd *exec.Cmd) error {
 	cmd.Env = append(cmd.Environ(),
 		"LARCHWAY_PROXY="+c.Addr.String(),
 		"LARCHWAY_ORIGIN="+b.Origin.Addr(),
@@ -73,10 +73,15 @@ func (b *Bed) RunCommand(c *Client, cmd *exec.Cmd) error {
 		"LARCHWAY_CONTROL="+b.Control,
 		"LARCHWAY_DIR="+b.Dir,
 	)
-	if err := c.Host.Run(cmd); err != nil {
-		return fmt.Errorf("%s: %w", cmd.Args[0], err)
+	ctx, stop := context.WithCancel(ctx)
+	reviving := make(chan error)
+	go func() { reviving <- b.ReviveBurned(ctx, ReviveAfter, nil) }()
+	err := c.Host.Run(cmd)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", cmd.Args[0], err)
 	}
-	return nil
+	stop()
+	return errors.Join(err, <-reviving)
 }
 
 // User returns a load that goes through the client's SOCKS5 proxy to the

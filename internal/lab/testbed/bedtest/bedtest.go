@@ -94,9 +94,9 @@ func Network(t testing.TB, profile string, c testbed.NetworkConfig) *testbed.Net
 	return n
 }
 
-// Start starts a fleet behind a profile, and one client, to last as long as the
-// test. The test fails if a node crashes. With -artifacts, the logs are kept.
-func Start(t testing.TB, profile string, c testbed.Config) (*testbed.Bed, *testbed.Client) {
+// Fleet starts exits and relays behind a profile, to last as long as the test.
+// The test fails if a node crashes. With -artifacts, the logs are kept.
+func Fleet(t testing.TB, profile string, c testbed.Config) *testbed.Bed {
 	t.Helper()
 	c.NetworkConfig = prepare(t, profile, c.NetworkConfig)
 	c.Binary = Binary(t)
@@ -105,6 +105,13 @@ func Start(t testing.TB, profile string, c testbed.Config) (*testbed.Bed, *testb
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { finish(t, bed.Network, bed.Close()) })
+	return bed
+}
+
+// Start is Fleet with one client.
+func Start(t testing.TB, profile string, c testbed.Config) (*testbed.Bed, *testbed.Client) {
+	t.Helper()
+	bed := Fleet(t, profile, c)
 	client, err := bed.AddClient(t.Context())
 	if err != nil {
 		t.Fatal(err)

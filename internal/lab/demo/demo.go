@@ -1,0 +1,171 @@
+// Package demo runs a whole network on loopback, plays one person's traffic
+// through it, and shows what the censor does and what the session does about it.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchway.example/larchway/internal/front/status"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/testbed"
+)
+
+const (
+	usualProxy  = "127.0.0.1:1080"
+	refresh     = 500 * time.Millisecond
+	loadSitting = time.Hour // an endless demo starts its call and download afresh this often
+)
+
+// Config says what to run and where to show it.
+type Config struct {
+	Network testbed.NetworkConfig
+	Listen  netip.AddrPort // the proxy's address; if zero, the usual one or any that is free
+	For     time.Duration  // if zero, until the context ends
+	Out     io.Writer      // a terminal gets a live screen, and anything else gets lines
+}
+
+// Run runs the demo and removes what it made. A demo that runs its time fails
+// unless all of its traffic arrived intact; one that is interrupted fails only
+// if something wrong arrived.
+func Run(ctx context.Context, c Config) error {
+	story := new(story)
+	c.Network.Attachment, c.Network.OnEvent = testbed.Sockets, story.addCensor
+	fmt.Fprintln(c.Out, "Starting the exits, the relays, the middlebox and a client...")
+	bed, err := testbed.Start(ctx, testbed.Config{
+		NetworkConfig: c.Network,
+		Exits:         3,
+		// The user's own servers, which the user could reach anyway.
+		ExitFlags: []string{"--allow-dest", "127.0.0.0/8", "--allow-dest", "::1/128"},
+	})
+	if err != nil {
+		return unlessInterrupted(ctx, err)
+	}
+	for _, relay := range bed.Relays {
+		story.name(relay.Addr, relay.Name)
+	}
+	client, err := startClient(ctx, bed, c.Listen)
+	if err != nil {
+		return errors.Join(unlessInterrupted(ctx, err), bed.Close())
+	}
+	d := &demo{Config: c, bed: bed, client: client, user: client.User(), story: story, began: time.Now()}
+	d.user.OneWay = c.Network.Policy.RTT / 2
+	if err := errors.Join(d.play(ctx), bed.Close()); err != nil {
+		return err
+	}
+	return d.conclude(ctx.Err() != nil)
+}
+
+func unlessInterrupted(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func startClient(ctx context.Context, bed *testbed.Bed, listen netip.AddrPort) (*testbed.Client, error) {
+	client, err := bed.DefineClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	want := usualProxy
+	if listen.IsValid() {
+		want = listen.String()
+	}
+	// Ready could not tell the client from another program on its port.
+	if l, err := net.Listen("tcp", want); err == nil {
+		client.Addr = l.Addr().(*net.TCPAddr).AddrPort()
+		client.Args = append(client.Args, "--listen", client.Addr.String())
+		l.Close()
+	} else if listen.IsValid() {
+		return nil, err
+	}
+	if err := client.Start(); err != nil {
+		return nil, err
+	}
+	return client, client.Ready(ctx)
+}
+
+type demo struct {
+	Config
+	bed    *testbed.Bed
+	client *testbed.Client
+	user   *load.User
+	story  *story
+	began  time.Time
+}
+
+// play returns when the load is over.
+func (d *demo) play(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer stop()
+		if d.For > 0 {
+			d.user.Run(ctx, load.MainJob, d.For, d.Network.Seed)
+			return nil
+		}
+		for seed := d.Network.Seed; ctx.Err() == nil; seed++ {
+			d.user.Run(ctx, load.MainJob, loadSitting, seed)
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		return d.bed.ReviveBurned(ctx, testbed.ReviveAfter, func(relay *testbed.Node) {
+			d.story.name(relay.Addr, relay.Name)
+			d.story.add(line{time.Now(), operator, "moves " + relay.Name + " to a new address"})
+		})
+	})
+	tasks.Go(func() error { return d.watch(ctx) })
+	return tasks.Wait()
+}
+
+func (d *demo) watch(ctx context.Context) error {
+	view := newView(d)
+	defer view.close()
+	for told, tick := 0, time.Tick(refresh); ctx.Err() == nil; {
+		if err := d.client.Crashed(); err != nil {
+			return err
+		}
+		events, err := d.client.Events()
+		if err != nil {
+			return err
+		}
+		for ; told < len(events); told++ {
+			d.story.addSession(events[told])
+		}
+		if st, err := status.Fetch(ctx, d.client.Addr.String(), ""); err == nil {
+			view.show(snapshot{time.Now(), st, d.bed.Box.Stats(), d.bed.Box.Flows(), d.user.Stats.Result()})
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (d *demo) conclude(interrupted bool) error {
+	result := d.user.Stats.Result()
+	fmt.Fprintln(d.Out)
+	if err := result.Table(d.Out); err != nil {
+		return err
+	}
+	fmt.Fprintf(d.Out, "\nThe middlebox saw:\n%v\n\n", d.bed.Box.Stats())
+	err := result.Err()
+	if err == nil {
+		fmt.Fprintf(d.Out, "Every byte checked out: %s in %d streams, and none broke.\n", size(result.UpBytes+result.DownBytes), result.Streams.Total)
+	}
+	if interrupted {
+		return result.Corruption()
+	}
+	return err
+}
