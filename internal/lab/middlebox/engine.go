@@ -108,8 +108,11 @@ func (e *Engine) judge(now time.Time, p *Packet) Verdict {
 	if cause != "" {
 		return Verdict{Cause: cause}
 	}
+	if e.spend(now, f, p); f.frozen.covers(now, p.Dir) {
+		return Verdict{Cause: CauseFrozen}
+	}
 	at := e.arrival(now, out, f, p)
-	e.charge(now, f, p)
+	f.count(p)
 	return Verdict{Action: Deliver, At: at, Source: f.sub.public}
 }
 
@@ -192,24 +195,28 @@ func (e *Engine) arrival(now, out time.Time, f *flow, p *Packet) time.Time {
 	return at
 }
 
-// charge counts a packet that got through. The one that spends the last of an
-// allowance is the last to pass.
-func (e *Engine) charge(now time.Time, f *flow, p *Packet) {
-	f.payload[p.Dir] += int64(p.Payload)
-	f.recent += int64(p.Size)
-	f.relay.recent += int64(p.Size)
-	f.relay.bytes += int64(p.Size)
-	f.sub.stats.Bytes[p.Dir] += int64(p.Size)
+// spend takes a packet from its flow's allowance, and freezes the flow if it
+// does not fit.
+func (e *Engine) spend(now time.Time, f *flow, p *Packet) {
 	if p.Payload == 0 || !f.relay.freezes {
 		return
 	}
 	f.bytesLeft -= int64(p.Payload)
 	f.packetsLeft--
-	if f.bytesLeft <= 0 || f.packetsLeft <= 0 {
+	if f.bytesLeft < 0 || f.packetsLeft < 0 {
 		f.bytesLeft, f.packetsLeft = unlimited, unlimited
 		f.freeze(e.policy.FreezeDirs, forever, "allowance")
 		e.review(now, f)
 	}
+}
+
+// count adds a delivered packet to the totals of its flow, relay and subscriber.
+func (f *flow) count(p *Packet) {
+	f.payload[p.Dir] += int64(p.Payload)
+	f.recent += int64(p.Size)
+	f.relay.recent += int64(p.Size)
+	f.relay.bytes += int64(p.Size)
+	f.sub.stats.Bytes[p.Dir] += int64(p.Size)
 }
 
 func (e *Engine) start(now time.Time) {

@@ -148,10 +148,10 @@ func TestTCPFreezes(t *testing.T) {
 	onBothAttachments(t, "open,freeze=1", func(t *testing.T, r rig) {
 		client, server := r.tcp(t)
 		go func() { _, _ = server.Write(make([]byte, 50_000)) }()
-		n := must(io.ReadFull(client, make([]byte, 16_000)))
+		n := must(io.ReadFull(client, make([]byte, 16_000-middlebox.MaxMTU)))
 		check(t, client.SetReadDeadline(time.Now().Add(time.Second)))
 		rest, err := io.ReadAll(client)
-		if n += len(rest); n > 20_000+middlebox.MaxMTU || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if n += len(rest); n > 20_000 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("read %d bytes, then %v", n, err)
 		}
 	})
