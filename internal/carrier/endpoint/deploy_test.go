@@ -27,7 +27,7 @@ import (
 
 const realName = "site.example"
 
-func writeFile(t *testing.T, name string, data []byte) string {
+func writeFile(t testing.TB, name string, data []byte) string {
 	path := filepath.Join(t.TempDir(), name)
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func writeFile(t *testing.T, name string, data []byte) string {
 }
 
 // certificateFiles writes a certificate for realName and for loopback.
-func certificateFiles(t *testing.T) (certFile, keyFile string, roots *x509.CertPool) {
+func certificateFiles(t testing.TB) (certFile, keyFile string, roots *x509.CertPool) {
 	key := identity.Seed{9}.Key()
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1), DNSNames: []string{realName}, IPAddresses: []net.IP{loopback.Addr().AsSlice()},
