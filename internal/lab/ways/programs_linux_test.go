@@ -1,0 +1,266 @@
+package ways
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+var outage = flag.Duration("outage", 4*time.Second, "how long the link is gone under an ssh login")
+
+const (
+	resolver = "198.18.3.1" // on the origin's host
+	router   = "192.168.7.1"
+)
+
+type site struct {
+	*testbed.Bed
+	seen sync.Map // the far end of every flow at the middlebox
+}
+
+// startSite starts a fleet, and on the origin's host a web server and a resolver
+// for it. The page / says who asked for it, and /endless has no length or end.
+func startSite(t *testing.T) *site {
+	bedtest.Need(t, "curl", "unshare")
+	bed := new(site)
+	config := testbed.Config{ExitFlags: []string{"--resolver", resolver + ":53"}}
+	config.OnEvent = func(e middlebox.Event) {
+		if e.Relay.IsValid() {
+			bed.seen.Store(e.Relay.String(), true)
+		}
+	}
+	bed.Bed = startFleet(t, "clean,rtt=20ms", config)
+	web, err := bed.OriginHost.Listen("tcp", ":80")
+	must(t, err)
+	dns, err := bed.OriginHost.ListenPacket("udp", resolver+":53")
+	must(t, err)
+	t.Cleanup(func() { web.Close(); dns.Close() })
+	go func() {
+		_ = http.Serve(web, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			fmt.Fprintln(w, r.RemoteAddr)
+			if r.URL.Path == "/endless" {
+				w.(http.Flusher).Flush()
+				<-r.Context().Done()
+			}
+		}))
+	}()
+	go serveNames(dns, bed.OriginHost)
+	return bed
+}
+
+// serveNames gives six.test only the host's IPv6 address, and other names only its IPv4 one.
+func serveNames(conn net.PacketConn, h *testbed.Host) {
+	buf := make([]byte, 1500)
+	for {
+		n, from, err := conn.ReadFrom(buf)
+		if err != nil {
+			return
+		}
+		var m dnsmessage.Message
+		if m.Unpack(buf[:n]) != nil || len(m.Questions) != 1 {
+			continue
+		}
+		q := m.Questions[0]
+		head, six := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, q.Name.String() == "six.test."
+		m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
+		if q.Type == dnsmessage.TypeA && !six {
+			m.Answers = []dnsmessage.Resource{{Header: head, Body: &dnsmessage.AResource{A: h.Addr.As4()}}}
+		} else if q.Type == dnsmessage.TypeAAAA && six {
+			m.Answers = []dnsmessage.Resource{{Header: head, Body: &dnsmessage.AAAAResource{AAAA: h.Addr6().As16()}}}
+		}
+		reply, _ := m.Pack()
+		_, _ = conn.WriteTo(reply, from)
+	}
+}
+
+// withResolver returns the arguments with which unshare runs a program that sees only one resolver.
+func withResolver(t *testing.T, nameserver string, program ...string) []string {
+	conf := filepath.Join(t.TempDir(), "resolv.conf")
+	must(t, os.WriteFile(conf, []byte("nameserver "+nameserver+"\n"), 0o600))
+	return append([]string{"--mount", "sh", "-c", `mount --bind "$0" /etc/resolv.conf && exec "$@"`, conf}, program...)
+}
+
+func curl(t *testing.T, h *testbed.Host, nameserver string, args ...string) (string, error) {
+	args = append([]string{"env", "-i", "curl", "-sSf", "--max-time", "30"}, args...)
+	out, err := h.Output(t.Context(), "unshare", withResolver(t, nameserver, args...)...)
+	return string(out), err
+}
+
+// leaks returns all but relays that the middlebox has seen a packet for.
+func (s *site) leaks() (addrs []string) {
+	for addr := range s.seen.Range {
+		if s.Relay(addr.(string)) == nil {
+			addrs = append(addrs, addr.(string))
+		}
+	}
+	return addrs
+}
+
+func (s *site) requireNoLeak(t *testing.T) {
+	if addrs := s.leaks(); len(addrs) > 0 {
+		t.Errorf("traffic for %v left the tunnel", addrs)
+	}
+}
+
+func TestCurlThroughTheProxyLooksUpNothing(t *testing.T) {
+	t.Parallel()
+	bed := startSite(t)
+	c, err := bed.AddClient(t.Context())
+	must(t, err)
+	for _, how := range [][]string{{"-x", "socks5h://" + c.Addr.String()}, {"-x", c.Addr.String()}, {"-p", "-x", c.Addr.String()}} {
+		for _, name := range []string{"site.test", "six.test"} {
+			if _, err := curl(t, c.Host, resolver, append(how, "http://"+name+"/")...); err != nil {
+				t.Errorf("%v %s: %v", how, name, err)
+			}
+		}
+	}
+	bed.requireNoLeak(t)
+}
+
+func TestWholeDeviceLeaksNothing(t *testing.T) {
+	t.Parallel()
+	bed := startSite(t)
+	c, err := bed.DefineClient(t.Context(), "--tun", "--block", "ads.test")
+	must(t, err)
+	must(t, c.Host.Namespace().IP("route add %s dev eth0", router))
+	routing := func() string {
+		out, err := c.Host.Output(t.Context(), "sh", "-c", "ip rule; ip -6 rule; ip -4 route show table all")
+		must(t, err)
+		return string(out)
+	}
+	before := routing()
+	start(t, c)
+
+	for _, nameserver := range []string{router, resolver} {
+		for _, host := range []string{"site.test", "six.test", resolver, "[" + bed.OriginHost.Addr6().String() + "]"} {
+			if _, err := curl(t, c.Host, nameserver, "http://"+host+"/"); err != nil {
+				t.Errorf("%s, asking %s: %v", host, nameserver, err)
+			}
+		}
+		if _, err := curl(t, c.Host, nameserver, "http://ads.test/"); err == nil || !strings.Contains(err.Error(), "resolve") {
+			t.Errorf("a blocked name, asking %s: %v", nameserver, err)
+		}
+	}
+	_, err = bed.Box.Fault("blackout for=4s")
+	must(t, err)
+	if _, err := curl(t, c.Host, router, "http://site.test/"); err != nil {
+		t.Errorf("a request made during an outage: %v", err)
+	}
+
+	must(t, c.Stop(t.Context()))
+	if after := routing(); after != before {
+		t.Errorf("routing before:\n%s\nafter:\n%s", before, after)
+	}
+	bed.requireNoLeak(t)
+}
+
+func TestDirectRuleLeavesTheWholeDevice(t *testing.T) {
+	t.Parallel()
+	bed := startSite(t)
+	c, err := bed.DefineClient(t.Context())
+	must(t, err)
+	// The client itself looks up a direct name, so it too needs the test's resolver.
+	args := withResolver(t, resolver, c.Binary, "client", "--tun", "--direct", "bank.test", "--state", c.StateDir)
+	c.Process, err = c.Host.Spawn(c.Name, exec.Command("unshare", append(args, c.Args...)...))
+	must(t, err)
+	_, err = c.AwaitEvent(t.Context(), report.SessionStarted, 1)
+	must(t, err)
+	for name, direct := range map[string]bool{"www.bank.test": true, "site.test": false} {
+		seen, err := curl(t, c.Host, resolver, "http://"+name+"/")
+		if err != nil || strings.HasPrefix(seen, c.Host.Addr.String()+":") != direct {
+			t.Errorf("%s was asked by %q, %v", name, seen, err)
+		}
+	}
+	if len(bed.leaks()) == 0 {
+		t.Error("the check for leaks missed a direct connection")
+	}
+}
+
+func TestEndingTheClientResetsABodyWithNoLength(t *testing.T) {
+	t.Parallel()
+	bed := startSite(t)
+	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		c, err := bed.AddClient(t.Context())
+		must(t, err)
+		conn, err := c.Host.Dial(t.Context(), "tcp", c.Addr.String())
+		must(t, err)
+		must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		fronttest.Send(t, conn, "GET http://site.test/endless HTTP/1.0\r\n\r\n")
+		fronttest.Expect(t, conn, "HTTP/1.1 200")
+		if signal == syscall.SIGKILL {
+			c.Kill()
+		} else {
+			must(t, c.Stop(t.Context()))
+		}
+		if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("after %v the body ended with %v", signal, err)
+		}
+		conn.Close()
+	}
+}
+
+func TestSSHLoginOutlivesAnOutage(t *testing.T) {
+	t.Parallel()
+	bedtest.Need(t, "ssh", "sshd", "ssh-keygen", "unshare")
+	bed, c := bedtest.Start(t, "lossy", testbed.Config{})
+	key := filepath.Join(t.TempDir(), "key") // serves both the user and the host
+	must(t, exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key).Run())
+	sshd, _ := exec.LookPath("sshd")
+	server, err := bed.OriginHost.Spawn("sshd", exec.Command("unshare", "--mount", "sh", "-c",
+		`mount -t tmpfs run /run && mkdir /run/sshd && exec "$@"`, "sh",
+		sshd, "-D", "-e", "-f", os.DevNull, "-h", key, "-o", "AuthorizedKeysFile="+key+".pub", "-o", "StrictModes=no"))
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), *outage+2*time.Minute)
+	defer cancel()
+	must(t, server.Await(ctx, func() error {
+		conn, err := bed.OriginHost.Dial(ctx, "tcp", bed.OriginHost.Addr.String()+":22")
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}))
+
+	ssh := exec.CommandContext(ctx, "ssh", "-F", os.DevNull, "-i", key, "-o", "BatchMode=yes", "-o", "LogLevel=error",
+		"-o", "StrictHostKeyChecking=no", "-o", "UserKnownHostsFile="+os.DevNull,
+		"-o", fmt.Sprintf("ProxyCommand=%s connect --state %s %%h %%p", c.Binary, c.StateDir), bed.OriginHost.Addr.String(), "sh")
+	ssh.Stderr = t.Output()
+	keyboard, err := ssh.StdinPipe()
+	must(t, err)
+	stdout, err := ssh.StdoutPipe()
+	must(t, err)
+	screen := bufio.NewReader(stdout)
+	must(t, c.Host.Start(ssh))
+	fronttest.Send(t, keyboard, "kept=remembered; echo in\n")
+	fronttest.Expect(t, screen, "in\n")
+
+	_, err = bed.Box.Fault(fmt.Sprint("blackout for=", *outage))
+	must(t, err)
+	back := time.Now().Add(*outage)
+	fronttest.Send(t, keyboard, "echo $kept\n")
+	must(t, bed.Move(c.Host))
+	fronttest.Expect(t, screen, "remembered\n")
+	t.Logf("the answer came %v after an outage of %v and a change of address", time.Since(back).Round(time.Millisecond), *outage)
+	keyboard.Close()
+	must(t, ssh.Wait())
+}

@@ -1,0 +1,180 @@
+package ways
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+const (
+	jobVariable = "LARCHWAY_WAYS_JOB"
+	forwardAddr = "127.0.0.1:2000"
+)
+
+var (
+	ways = []string{"socks5", "http", "forward", "tun", "go"}
+	must = fronttest.Must
+)
+
+// A job is a load to play by one way. The test binary runs it as a process of
+// its own, since the Go package can only be measured on the subscriber's host.
+type job struct {
+	Way, Proxy, Origin, Invite string
+	Phases                     []phase
+}
+
+type phase struct {
+	Mix load.Mix
+	For time.Duration
+}
+
+func TestMain(m *testing.M) {
+	text := os.Getenv(jobVariable)
+	if text == "" {
+		bedtest.Main(m)
+		return
+	}
+	var j job
+	err := json.Unmarshal([]byte(text), &j)
+	if err == nil {
+		err = j.run(context.Background())
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func (j job) run(ctx context.Context) error {
+	user := load.User{Origin: j.Origin, Dial: load.Direct, Stats: new(load.Stats)}
+	switch j.Way {
+	case "socks5":
+		user.Dial = load.SOCKS5(j.Proxy, load.Direct)
+	case "http":
+		user.Dial = load.HTTPConnect(j.Proxy, load.Direct)
+	case "forward":
+		user.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return load.Direct(ctx, network, forwardAddr)
+		}
+	case "go":
+		c, err := client.New(client.Config{Invite: j.Invite})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		user.Dial = load.Through(c)
+	}
+	if err := user.Fetch(ctx); err != nil { // so that no phase includes the cold start
+		return err
+	}
+	var results []load.Result
+	for _, p := range j.Phases {
+		user.Stats = new(load.Stats)
+		user.Run(ctx, p.Mix, p.For, 1)
+		results = append(results, user.Stats.Result())
+	}
+	return json.NewEncoder(os.Stdout).Encode(results)
+}
+
+// startFleet starts a fleet with no client.
+func startFleet(t testing.TB, profile string, config testbed.Config) *testbed.Bed {
+	bed, unused := bedtest.Start(t, profile, config)
+	unused.Kill()
+	return bed
+}
+
+// play runs the phases by one way, on a new client, and returns a result for each.
+func play(t testing.TB, bed *testbed.Bed, way string, phases ...phase) []load.Result {
+	flags := map[string][]string{"tun": {"--tun"}, "forward": {"--forward", forwardAddr + "=" + bed.Origin.Addr()}}
+	c, err := bed.DefineClient(t.Context(), flags[way]...)
+	must(t, err)
+	if way != "go" {
+		start(t, c)
+		defer c.Kill()
+	}
+	invite, err := os.ReadFile(c.File)
+	must(t, err)
+	text, err := json.Marshal(job{way, c.Addr.String(), bed.Origin.Addr(), string(invite), phases})
+	must(t, err)
+
+	var out, problems strings.Builder
+	cmd := exec.CommandContext(t.Context(), os.Args[0])
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), jobVariable+"="+string(text)), &out, &problems
+	if err := c.Host.Run(cmd); err != nil {
+		t.Fatalf("%s: %v: %s", way, err, &problems)
+	}
+	var results []load.Result
+	must(t, json.Unmarshal([]byte(out.String()), &results))
+	for _, r := range results {
+		if err := r.Err(); err != nil {
+			t.Errorf("%s: %v", way, err)
+		}
+	}
+	return results
+}
+
+// start returns once the client has a session, and so has set any routes.
+func start(t testing.TB, c *testbed.Client) {
+	earlier, err := c.Events(report.SessionStarted)
+	must(t, err)
+	must(t, c.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = c.AwaitEvent(ctx, report.SessionStarted, len(earlier)+1)
+	must(t, err)
+}
+
+func TestEveryWayCarriesEveryActivity(t *testing.T) {
+	t.Parallel()
+	bed := startFleet(t, "clean,rtt=20ms", testbed.Config{})
+	for _, way := range ways {
+		mix := load.Mix{Fetches: 5, Pages: 1, Echoes: 2, HalfCloses: 2, HalfCloseDelay: 100 * time.Millisecond}
+		if way != "http" && way != "forward" {
+			mix.Calls = 1
+		}
+		if call := play(t, bed, way, phase{mix, time.Second})[0].Call; mix.Calls > 0 && call.DownOnTime == 0 {
+			t.Errorf("%s: nothing of the call came back: %+v", way, call)
+		}
+	}
+}
+
+// BenchmarkWays makes the table in docs/use.md. Run it with -benchtime 1x.
+func BenchmarkWays(b *testing.B) {
+	for _, network := range []struct {
+		profile        string
+		attachment     testbed.Attachment
+		fetches        float64 // a second
+		browsing, bulk time.Duration
+	}{
+		{"lossy", testbed.TUN, 20, 55 * time.Second, 20 * time.Second},
+		{"open", testbed.Direct, 200, 6 * time.Second, 5 * time.Second},
+	} {
+		for _, way := range ways {
+			b.Run(network.profile+"/"+way, func(b *testing.B) {
+				bed := startFleet(b, network.profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Attachment: network.attachment}})
+				r := play(b, bed, way,
+					phase{load.Mix{Fetches: network.fetches}, network.browsing},
+					phase{load.Mix{Downloads: 1}, network.bulk},
+					phase{load.Mix{Uploads: 1}, network.bulk})
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(r[0].Waits[load.Fetch].P50.Milliseconds(), "fetch-p50-ms")
+				b.ReportMetric(r[0].Waits[load.Fetch].P99.Milliseconds(), "fetch-p99-ms")
+				b.ReportMetric(r[1].Download.Mbit, "down-Mbit/s")
+				b.ReportMetric(r[2].Upload.Mbit, "up-Mbit/s")
+			})
+		}
+	}
+}
