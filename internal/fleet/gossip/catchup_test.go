@@ -1,0 +1,117 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+)
+
+// A story drives a catchUp, whose peers are 2 and 3, on a virtual clock.
+type story struct {
+	*testing.T
+	*catchUp
+	now time.Time
+}
+
+func newStory(t *testing.T, alone bool) *story {
+	now := time.Unix(1e9, 0)
+	return &story{t, newCatchUp(now, alone), now}
+}
+
+func (s *story) after(d time.Duration, wantReady bool) {
+	s.Helper()
+	for end := s.now.Add(d); s.now.Before(end); {
+		s.now = s.now.Add(tickInterval)
+		s.tick(s.now, []Peer{{Exit: fleet.Exit{ID: 2}}, {Exit: fleet.Exit{ID: 3}}})
+	}
+	if got := s.ready(s.now); got != wantReady {
+		s.Fatalf("ready is %v", got)
+	}
+}
+
+func (s *story) copy(peer fleet.NodeID, caughtUp bool) {
+	s.heard(s.now, peer)
+	s.holds(s.now, s.now, peer, caughtUp)
+}
+
+func TestCatchingUp(t *testing.T) {
+	t.Run("from an exit that has", func(t *testing.T) {
+		s := newStory(t, false)
+		s.after(time.Hour, false)
+		s.copy(2, true)
+		s.after(0, true)
+		<-s.done
+	})
+	t.Run("in a new network", func(t *testing.T) {
+		s := newStory(t, false)
+		s.copy(2, false)
+		s.copy(3, false)
+		s.after(coldStartWait-tickInterval, false)
+		s.after(tickInterval, true)
+	})
+	t.Run("a silent peer is given longer", func(t *testing.T) {
+		s := newStory(t, false)
+		s.copy(2, false)
+		s.after(silentPeerWait-tickInterval, false)
+		s.after(tickInterval, true)
+	})
+	t.Run("a slow copy is waited for", func(t *testing.T) {
+		s := newStory(t, false)
+		s.copy(2, false)
+		s.heard(s.now, 3)
+		s.after(10*time.Second, false)
+		s.copy(3, true)
+		s.after(0, true)
+	})
+	t.Run("alone, if told to", func(t *testing.T) {
+		newStory(t, true).after(silentPeerWait, true)
+	})
+	t.Run("again after a pause", func(t *testing.T) {
+		s := newStory(t, false)
+		s.copy(2, true)
+		asked := s.now
+		s.now = s.now.Add(20 * time.Second)
+		s.after(0, false)
+		s.after(tickInterval, false)
+		s.holds(asked, s.now, 2, true) // an answer from before the pause
+		s.after(0, false)
+		s.copy(2, true)
+		s.after(0, true)
+
+		s.now = s.now.Add(20 * time.Second)
+		s.after(silentPeerWait+tickInterval, true) // it is the last exit
+	})
+}
+
+func TestTalliesFollowTheLatestReportsAndFade(t *testing.T) {
+	var all tallies
+	now := time.Unix(1e9, 0)
+	report := func(accounts fleet.AccountID, outcome fleet.Outcome) {
+		for id := range accounts {
+			all.add(now, id, []fleet.Report{{Relay: 1, Kind: carrier.QUIC, Outcome: outcome}})
+		}
+	}
+	report(10, fleet.Worked)
+	now = now.Add(tallyWindow)
+	report(8, fleet.Unreachable)
+	for _, want := range [][fleet.NumOutcomes]int{{2, 8, 0}, {0, 8, 0}} {
+		if got := all.list(now); len(got) != 1 || got[0].Accounts != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+		now = now.Add(tallyWindow)
+	}
+	if got := all.list(now); len(got) != 0 {
+		t.Errorf("old reports remain: %v", got)
+	}
+}
+
+func FuzzParseVitals(f *testing.F) {
+	f.Add(vitals{true, true, 42}.marshal())
+	f.Fuzz(func(t *testing.T, p []byte) {
+		if v := parseVitals(p); v.percentFull > 100 || parseVitals(v.marshal()) != v {
+			t.Fatalf("parsed %+v", v)
+		}
+	})
+}

@@ -1,0 +1,273 @@
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/operator"
+)
+
+// The first exit's file names no other, so it can only wait to be found.
+func TestExitsStartInEitherOrder(t *testing.T) {
+	for name, first := range map[string]int{"oldest first": 0, "newest first": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			nodes := [...]*nodefile.Node{r.add(fleet.RoleExit), r.add(fleet.RoleExit)}
+			early := r.startExit(nodes[first], "")
+			if time.Sleep(silentPeerWait + time.Second); early.Ready() {
+				t.Fatal("an exit is ready without having heard from another")
+			}
+			late := r.startExit(nodes[1-first], "")
+			r.awaitAll([]*exit{early, late}, "both are ready", func(e *exit) bool { return e.Ready() && e.readyPeers() == 1 })
+		})
+	}
+}
+
+func TestLoadDrainingAndDeathSpread(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(3)
+	first, others := exits[0], exits[1:]
+	first.load.Store(&directory.Load{Fullness: 0.42, Draining: true})
+	r.awaitAll(others, "load spreads", func(e *exit) bool { return e.Peers()[0].Draining && e.Peers()[0].Fullness == 0.42 })
+
+	changed := others[0].Changed()
+	first.kill()
+	r.awaitAll(others, "the death is noticed", func(e *exit) bool { return !e.Peers()[0].Alive })
+	<-changed
+
+	moved := must(r.ChangeNode(first.node.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.Addr = r.nextAddr()
+		return nil
+	}))
+	exits[0] = r.startExit(moved, first.dir)
+	r.awaitAll(exits, "it is back at a new address", func(e *exit) bool { return e.readyPeers() == 2 })
+	if p := others[0].Peers()[0]; p.Addr != moved.Addr() || p.Draining {
+		t.Errorf("the others see %+v", p)
+	}
+}
+
+// The two oldest exits know only of each other, come back before they are
+// missed, and must not take their two empty disks for a new network.
+func TestRevocationOutlivesEmptyDisks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(3)
+	ids := make([]fleet.AccountID, 100_000)
+	for i := range ids {
+		ids[i] = fleet.AccountID(i)
+	}
+	must(r.Revoke(ids...))
+	if d := r.publish(); d.Reached != 3 || d.Foreign != 0 {
+		t.Fatalf("delivery: %+v", d)
+	}
+	exits[0].kill()
+	exits[1].kill()
+	for i := range 2 {
+		exits[i] = r.startExit(exits[i].node, "")
+	}
+	for _, e := range exits[:2] {
+		if r.await("it is ready", e.Ready); e.ledger.NumRevoked() != len(ids) {
+			t.Errorf("exit %d is ready with %d revocations of %d", e.node.ID, e.ledger.NumRevoked(), len(ids))
+		}
+	}
+	r.awaitAll(exits, "all see each other again", func(e *exit) bool { return e.readyPeers() == 2 })
+}
+
+func TestAWholeFleetRestartsFromItsNewestDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	exits[0].kill()
+	must(r.Revoke(7))
+	if d := r.publish(); d.Reached != 1 || d.Missed["n1"] == nil {
+		t.Fatalf("delivery: %+v", d)
+	}
+	exits[1].kill()
+	stale := r.startExit(exits[0].node, exits[0].dir)
+	r.startExit(exits[1].node, exits[1].dir)
+	if r.await("it is ready", stale.Ready); !stale.Revoked(7) {
+		t.Error("the exit with the old disk is ready without the revocation")
+	}
+}
+
+func TestRelaysLearnExitsAndNothingElse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	one, two := r.startRelay(r.add(fleet.RoleRelay)), r.startRelay(r.add(fleet.RoleRelay))
+	invite := must(r.AddUser("ada", fleet.Account{}))
+	r.awaitAll(exits, "exits would give the invite's relays", func(e *exit) bool {
+		_, digest := e.RelayList(invite.Account)
+		return digest == fleet.DigestRelays(invite.Relays)
+	})
+	later := r.startExit(r.add(fleet.RoleExit), "")
+	must(r.Revoke(7))
+	r.publish()
+	r.await("the relay learns of the later exit", func() bool { return len(*one.exits.Load()) == 3 })
+
+	stored := must(ledger.Open(one.dir, one.node.Identity, nil, quiet))
+	if len(stored.Exits()) != 3 || stored.Node(two.node.ID) != nil || stored.NumRevoked() > 0 {
+		t.Errorf("the relay's disk holds %d nodes and %d revocations", len(stored.Nodes()), stored.NumRevoked())
+	}
+	asRelay := directory.NewClient(one.node.Identity, netip.Addr{}, *later.node.Record.Exit)
+	defer asRelay.Close()
+	_, statusErr := asRelay.Status(t.Context())
+	_, helloErr := asRelay.Hello(t.Context(), one.node.Record)
+	for _, err := range []error{statusErr, helloErr, asRelay.Sync(t.Context(), stored, nil)} {
+		if err == nil || !strings.Contains(err.Error(), "not for the role relay") {
+			t.Errorf("a relay's call: %v", err)
+		}
+	}
+
+	r.setState(two.node, fleet.Retired)
+	r.publish()
+	r.await("the relay learns that it is retired", func() bool { return two.record.Load().State == fleet.Retired })
+	list, _ := later.RelayList(invite.Account)
+	if got := must(invite.Authority.UpdateRelays(invite.Relays, list)); len(got) != 1 || got[0].ID != one.node.ID {
+		t.Errorf("the account is left with %v", got)
+	}
+}
+
+func TestARetiredExitLearnsOnlyThat(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(3)
+	r.setState(exits[1].node, fleet.Draining)
+	r.setState(exits[2].node, fleet.Retired)
+	r.publish()
+	r.await("it hears", func() bool { return exits[2].State() == fleet.Retired })
+	if peers := exits[0].Peers(); len(peers) != 1 || !peers[0].Draining || exits[1].State() != fleet.Draining {
+		t.Errorf("the first exit's peers are %+v", peers)
+	}
+	must(r.Revoke(7))
+	r.publish()
+	asRetired := directory.NewClient(exits[2].node.Identity, netip.Addr{}, *exits[0].node.Record.Exit)
+	defer asRetired.Close()
+	if err := asRetired.Sync(t.Context(), exits[2].ledger, exits[2].add); err == nil {
+		t.Error("a retired exit may still fetch records")
+	}
+	if time.Sleep(4 * visitInterval); exits[2].Revoked(7) {
+		t.Error("a retired exit is still given records")
+	}
+}
+
+func TestSurvey(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	r.add(fleet.RoleExit)
+	var ids []fleet.NodeID
+	for range 4 {
+		ids = append(ids, r.startRelay(r.add(fleet.RoleRelay)).node.ID)
+	}
+	r.add(fleet.RoleRelay)
+	r.publish()
+	exits[0].load.Store(&directory.Load{Sessions: 5})
+	note := fleet.MarshalReports([]fleet.Report{
+		{Relay: ids[0], Outcome: fleet.Worked},
+		{Relay: ids[1], Outcome: fleet.Unreachable},
+		{Relay: ids[2], Outcome: fleet.Froze},
+		{Relay: ids[3], Outcome: fleet.Unreachable}, {Relay: ids[3], Kind: carrier.TLS, Outcome: fleet.Worked},
+	})
+	for id := range fleet.AccountID(6) {
+		exits[id%2].Report(fleet.Account{ID: id}, note)
+	}
+	// Neither one insistent account nor the accounts of another pool outvote them.
+	lie := fleet.MarshalReports([]fleet.Report{{Relay: ids[0], Outcome: fleet.Unreachable}})
+	for id := range fleet.AccountID(100) {
+		exits[0].Report(fleet.Account{ID: 99}, lie)
+		exits[0].Report(fleet.Account{ID: id, Pool: "other"}, lie)
+	}
+
+	var survey operator.Survey
+	r.await("the running relays are heard", func() bool {
+		survey = must(operator.New(r.Authority)).Survey(context.Background())
+		return strings.Count(survey.String(), " down ") == 2
+	})
+	for i, want := range []string{"ok", "burned", "frozen", "tls-only", "unreported"} {
+		if got := survey.Relays[i]; got.Looks != want || (got.Load.Carriers == 7) != (i < 4) {
+			t.Errorf("relay %d is %+v, want it to look %s", i, got, want)
+		}
+	}
+	if e := survey.Exits; e[0].Load.Sessions != 5 || !e[0].InSync || e[1].Health != "ok" || e[2].Health != "down" {
+		t.Errorf("survey:\n%s", survey)
+	}
+}
+
+func TestJunkAndBusyPorts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	addr, junk := exits[0].node.Addr(), rand.NewChaCha8([32]byte{})
+	for size := range int64(100) {
+		for _, conn := range []net.Conn{
+			must(net.Dial("udp", fleet.GossipAddr(addr).String())),
+			must(net.Dial("tcp", fleet.GossipAddr(addr).String())),
+			must(net.Dial("tcp", fleet.DirectoryAddr(addr).String())),
+		} {
+			_, _ = io.CopyN(conn, junk, size*13)
+			conn.Close()
+		}
+	}
+	if d := r.publish(); d.Reached != 2 {
+		t.Errorf("delivery after junk: %+v", d)
+	}
+	if _, err := Start(Config{Node: exits[0].node, StateDir: t.TempDir(), Log: quiet}); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("a second start: %v", err)
+	}
+}
+
+// BenchmarkFleet times a fleet of full size in one process. Each phase's
+// figure is in seconds.
+func BenchmarkFleet(b *testing.B) {
+	r := newRig(b)
+	start := time.Now()
+	lap := func(name string) {
+		b.ReportMetric(time.Since(start).Seconds(), name)
+		start = time.Now()
+	}
+	exits := r.startFleet(60)
+	lap("s/cold-start")
+	for range 400 {
+		r.startRelay(r.add(fleet.RoleRelay))
+	}
+	r.awaitAll(exits, "all know every relay", func(e *exit) bool { return len(e.ledger.Nodes()) == 460 })
+	lap("s/400-relays")
+
+	ids := make([]fleet.AccountID, 300_001)
+	for i := range ids {
+		ids[i] = fleet.AccountID(rand.Uint64())
+	}
+	for _, batch := range [][]fleet.AccountID{ids[1:], ids[:1]} {
+		must(r.Revoke(batch...))
+		for _, record := range must(r.Records()) {
+			must(0, exits[0].add(record.Signed))
+		}
+		start = time.Now()
+		want := exits[0].ledger.NumRevoked()
+		r.awaitAll(exits, "it spreads", func(e *exit) bool { return e.ledger.NumRevoked() == want })
+		lap(fmt.Sprintf("s/revoke-%d", len(batch)))
+	}
+
+	exits[0].kill()
+	start = time.Now()
+	r.awaitAll(exits[1:], "the death is noticed", func(e *exit) bool { return !e.Peers()[0].Alive })
+	lap("s/death")
+	r.await("it catches up", r.startExit(exits[0].node, "").Ready)
+	lap("s/empty-disk")
+}

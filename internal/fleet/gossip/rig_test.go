@@ -1,0 +1,155 @@
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/operator"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A rig is a network whose nodes each have a loopback address of their own.
+type rig struct {
+	testing.TB
+	*authority.Authority
+	last netip.Addr
+}
+
+func newRig(t testing.TB) *rig {
+	r := &rig{t, must(authority.Init(t.TempDir())), netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1})}
+	t.Cleanup(func() { r.Close() })
+	probe, err := net.Listen("tcp", netip.AddrPortFrom(r.last, 0).String())
+	if err != nil {
+		t.Skipf("this system has only one loopback address: %v", err)
+	}
+	probe.Close()
+	return r
+}
+
+func (r *rig) nextAddr() netip.AddrPort {
+	r.last = r.last.Next()
+	return netip.AddrPortFrom(r.last, 17000)
+}
+
+func (r *rig) add(role fleet.Role) *nodefile.Node {
+	return must(r.AddNode(authority.NodeSpec{Role: role, Name: fmt.Sprint("n", len(r.Nodes())+1), Addr: r.nextAddr()}, ""))
+}
+
+func (r *rig) setState(node *nodefile.Node, state fleet.State) {
+	must(r.ChangeNode(node.Name, "", func(_ *authority.NodeSpec, s *fleet.State) error {
+		*s = state
+		return nil
+	}))
+}
+
+func (r *rig) publish() operator.Delivery {
+	return must(operator.New(r.Authority)).Publish(context.Background())
+}
+
+type exit struct {
+	*Member
+	node *nodefile.Node
+	dir  string
+	load atomic.Pointer[directory.Load]
+	once sync.Once
+}
+
+// startExit gives the exit an empty disk if dir is "".
+func (r *rig) startExit(node *nodefile.Node, dir string) *exit {
+	if dir == "" {
+		dir = r.TempDir()
+	}
+	e := &exit{node: node, dir: dir}
+	e.load.Store(new(directory.Load))
+	e.Member = must(Start(Config{Node: node, StateDir: dir, Log: quiet, Load: func() directory.Load { return *e.load.Load() }}))
+	r.Cleanup(e.kill)
+	return e
+}
+
+// kill stops the exit without a word to the others.
+func (e *exit) kill() {
+	e.once.Do(func() {
+		e.stop()
+		e.tasks.Wait()
+		e.directory.Close()
+		must(0, e.swim.list.Shutdown())
+	})
+}
+
+// startFleet returns n new exits once they all see each other ready.
+func (r *rig) startFleet(n int) (exits []*exit) {
+	var nodes []*nodefile.Node
+	for range n {
+		nodes = append(nodes, r.add(fleet.RoleExit))
+	}
+	for _, node := range nodes {
+		exits = append(exits, r.startExit(node, ""))
+	}
+	r.awaitAll(exits, "every exit sees the others ready", func(e *exit) bool { return e.Ready() && e.readyPeers() == n-1 })
+	return exits
+}
+
+func (e *exit) readyPeers() (n int) {
+	for _, p := range e.Peers() {
+		if p.Alive && p.CaughtUp {
+			n++
+		}
+	}
+	return n
+}
+
+type relay struct {
+	node   *nodefile.Node
+	exits  atomic.Pointer[[]fleet.Exit]
+	record atomic.Pointer[fleet.Record]
+	dir    string
+}
+
+func (r *rig) startRelay(node *nodefile.Node) *relay {
+	rl := &relay{node: node, dir: r.TempDir()}
+	rl.record.Store(node.Record)
+	w := must(directory.Watch(directory.WatchConfig{
+		Node: node, StateDir: rl.dir, Log: quiet,
+		Load:     func() directory.Load { return directory.Load{Carriers: 7} },
+		OnExits:  func(exits []fleet.Exit) { rl.exits.Store(&exits) },
+		OnRecord: rl.record.Store,
+	}))
+	r.Cleanup(func() { w.Close() })
+	return rl
+}
+
+// await allows the 60 s that a revocation may take.
+func (r *rig) await(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+func (r *rig) awaitAll(exits []*exit, what string, done func(*exit) bool) {
+	r.Helper()
+	r.await(what, func() bool { return !slices.ContainsFunc(exits, func(e *exit) bool { return !done(e) }) })
+}
