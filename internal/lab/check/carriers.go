@@ -85,7 +85,11 @@ func (c *client) newCarrier(up record, flows []record) carrier {
 func (c *client) delivering(from, to time.Time) (carrier, bool) {
 	for _, k := range c.carriers {
 		if k.flow != nil && k.covers(from) && k.covers(to) {
-			if _, frozen := overlapping(k.freezes, from, to); !frozen {
+			_, frozen := overlapping(k.freezes, from, to)
+			down := slices.ContainsFunc(c.relays, func(s span) bool {
+				return s.by.Fault.Target == k.by.Event.Relay && s.overlaps(from, to)
+			})
+			if !frozen && !down {
 				return k, true
 			}
 		}

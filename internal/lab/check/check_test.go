@@ -233,6 +233,12 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.flow("hold", 100, 1, history.FlowFreeze)
 			s.flow("release", 102, 1, history.FlowThaw)
 		},
+		"a stall while the only unfrozen carriers' relays are down": func(s story) {
+			s["first app"].Stream.Stalls[0].To = at(10.1)
+			for _, n := range []int{1, 3, 4} {
+				s.fault(fmt.Sprint("pause ", n), 6, 10, history.Fault{Kind: history.Pause, Role: "relay", Target: relay(n)})
+			}
+		},
 		"both exits dying": func(s story) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e2"})
 			s["failover"].Event.Name = evLost

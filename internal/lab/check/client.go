@@ -59,6 +59,7 @@ func byTime(list []record) {
 type faults struct {
 	blackouts    []span
 	exits        []span // an exit was killed, paused or cut off
+	relays       []span // a relay was
 	crashes      []span // the client was
 	clockStepped bool
 }
@@ -73,7 +74,9 @@ func faultsOf(list []record) (f faults) {
 			continue
 		case r.Fault.Kind == history.Blackout:
 			spans = &f.blackouts
-		case r.Fault.Role == "exit":
+		case r.Fault.Role == "relay":
+			spans = &f.relays
+		case r.Fault.Role == "exit" || r.Fault.Role == "" && r.Fault.Kind == history.Partition:
 			spans = &f.exits
 		case r.Fault.Role == "client":
 			spans = &f.crashes
@@ -85,7 +88,8 @@ func faultsOf(list []record) (f faults) {
 			continue
 		}
 		for i, s := range *spans {
-			if s.by.Fault.Kind == r.Fault.Kind && s.by.Fault.Target == r.Fault.Target {
+			// A restart ends whatever else was done to the process.
+			if (s.by.Fault.Kind == r.Fault.Kind || r.Fault.Kind == history.Kill) && s.by.Fault.Target == r.Fault.Target {
 				(*spans)[i].to = earlier(s.to, r.Time)
 			}
 		}
@@ -108,6 +112,7 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 	c := &client{records: recs, dests: dests, faults: faults{
 		blackouts:    join(own.blackouts, shared.blackouts),
 		exits:        join(own.exits, shared.exits),
+		relays:       shared.relays,
 		crashes:      join(own.crashes, shared.crashes),
 		clockStepped: own.clockStepped || shared.clockStepped,
 	}}

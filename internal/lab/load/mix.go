@@ -12,10 +12,11 @@ import (
 type Mix struct {
 	// These are arrivals a second. They come at random, whether or not the
 	// earlier ones have finished, so a slow tunnel cannot thin its own load.
-	Fetches, Pages, BigPages float64
-	Echoes                   float64 // of 100 KB
-	HalfCloses               float64 // of 100 KB, with a reply after HalfCloseDelay
-	HalfCloseDelay           time.Duration
+	Fetches, Pages float64
+	BigPages       float64 // evenly spaced, unlike the rest
+	Echoes         float64 // of 100 KB
+	HalfCloses     float64 // of 100 KB, with a reply after HalfCloseDelay
+	HalfCloseDelay time.Duration
 
 	// These run from start to end.
 	Calls, Downloads, Uploads int
@@ -57,23 +58,23 @@ func (u *User) Run(ctx context.Context, m Mix, d time.Duration, seed uint64) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	seeds := rand.New(rand.NewPCG(seed, 0))
-	arrive := func(rate float64, do func(due time.Time, seed uint64) error) {
+	arrive := func(rate float64, times func(time.Time, time.Duration, uint64) func() time.Time, do func(due time.Time, seed uint64) error) {
 		seed := seeds.Uint64()
 		if rate <= 0 {
 			return
 		}
-		next := poisson(start, time.Duration(float64(time.Second)/rate), seed)
+		next := times(start, time.Duration(float64(time.Second)/rate), seed)
 		running.Go(func() {
 			for i, due := seed, next(); sleepUntil(window, due); i, due = i+1, next() {
 				running.Go(func() { _ = do(due, i) })
 			}
 		})
 	}
-	arrive(m.Fetches, func(due time.Time, _ uint64) error { return u.fetch(ctx, due) })
-	arrive(m.Pages, func(due time.Time, seed uint64) error { return u.page(ctx, SmallLayout, seed, due) })
-	arrive(m.BigPages, func(due time.Time, seed uint64) error { return u.page(ctx, BigLayout, seed, due) })
-	arrive(m.Echoes, func(time.Time, uint64) error { return u.Echo(ctx, 100_000) })
-	arrive(m.HalfCloses, func(time.Time, uint64) error { return u.HalfClose(ctx, 100_000, m.HalfCloseDelay) })
+	arrive(m.Fetches, poisson, func(due time.Time, _ uint64) error { return u.FetchSince(ctx, due) })
+	arrive(m.Pages, poisson, func(due time.Time, seed uint64) error { return u.page(ctx, SmallLayout, seed, due) })
+	arrive(m.BigPages, evenly, func(due time.Time, seed uint64) error { return u.page(ctx, BigLayout, seed, due) })
+	arrive(m.Echoes, poisson, func(time.Time, uint64) error { return u.Echo(ctx, 100_000) })
+	arrive(m.HalfCloses, poisson, func(time.Time, uint64) error { return u.HalfClose(ctx, 100_000, m.HalfCloseDelay) })
 
 	for range m.Calls {
 		running.Go(func() { _ = u.Call(ctx, d) })
@@ -100,6 +101,15 @@ func poisson(start time.Time, meanGap time.Duration, seed uint64) func() time.Ti
 	rng := rand.New(rand.NewPCG(seed, 1))
 	return func() time.Time {
 		start = start.Add(time.Duration(rng.ExpFloat64() * float64(meanGap)))
+		return start
+	}
+}
+
+// evenly is like poisson, for arrivals at start and after every gap.
+func evenly(start time.Time, gap time.Duration, _ uint64) func() time.Time {
+	start = start.Add(-gap)
+	return func() time.Time {
+		start = start.Add(gap)
 		return start
 	}
 }

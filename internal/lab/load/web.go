@@ -36,9 +36,10 @@ func get(size int64) traffic.Turn { return traffic.Turn{Up: 400 - traffic.Header
 
 // Fetch opens a connection, shakes hands and gets a 10 KB reply. The wait runs
 // from before the dial to the reply's last byte.
-func (u *User) Fetch(ctx context.Context) error { return u.fetch(ctx, time.Now()) }
+func (u *User) Fetch(ctx context.Context) error { return u.FetchSince(ctx, time.Now()) }
 
-func (u *User) fetch(ctx context.Context, due time.Time) error {
+// FetchSince is Fetch for a user who has been waiting since due.
+func (u *User) FetchSince(ctx context.Context, due time.Time) error {
 	return u.exchange(ctx, Fetch, due, handshake, get(10_000))
 }
 
@@ -168,11 +169,8 @@ const segmentLength = 4 * time.Second
 // Video holds one connection open until ctx ends, and gets a segment every 4 s
 // of a video of the given bit rate. A wait over 4 s eats into a player's buffer.
 func (u *User) Video(ctx context.Context, bitsPerSecond int64) {
-	due := time.Now().Add(-segmentLength)
-	u.repeat(ctx, Segment, get(bitsPerSecond/8*int64(segmentLength/time.Second)), func() time.Time {
-		due = due.Add(segmentLength)
-		return due
-	})
+	segment := get(bitsPerSecond / 8 * int64(segmentLength/time.Second))
+	u.repeat(ctx, Segment, segment, evenly(time.Now(), segmentLength, 0))
 }
 
 // repeat takes the same turn on a lasting connection whenever one is due. A

@@ -10,6 +10,8 @@ import (
 
 // A call, as the promises define it.
 const (
+	// PacketMark is a packet's first byte, and never a stream's.
+	PacketMark     = 'C'
 	PacketSize     = 160
 	PacketInterval = time.Second / 50
 	// Slack is how much later than the path's one-way delay a packet is on time.
@@ -51,7 +53,7 @@ const (
 // Encode returns the packet as the given side sends it.
 func (p Packet) Encode(from history.Side) []byte {
 	be := binary.BigEndian
-	b := append(make([]byte, 0, PacketSize), 'C', version, 0, 0)
+	b := append(make([]byte, 0, PacketSize), PacketMark, version, 0, 0)
 	b = be.AppendUint64(b, p.ID)
 	b = be.AppendUint32(b, p.Number)
 	b = be.AppendUint32(b, p.Count)
@@ -68,7 +70,7 @@ func (p Packet) Encode(from history.Side) []byte {
 // damaged one it still returns the ID, if there seems to be one.
 func DecodePacket(b []byte, from history.Side) (p Packet, intact bool) {
 	be := binary.BigEndian
-	if len(b) < 12 || b[0] != 'C' || b[1] != version {
+	if len(b) < 12 || b[0] != PacketMark || b[1] != version {
 		return p, false
 	}
 	p.ID = be.Uint64(b[4:])

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/testbed"
+)
+
+// A Tunnel is a contestant: a build of Larchway, or another program.
+type Tunnel struct {
+	Name   string
+	binary string // of a Larchway; empty for this very program
+	peer   *peer  // nil for a Larchway
+}
+
+// Self is the name of this very program as a contestant.
+const Self = "larchway"
+
+//go:embed peers/*.toml
+var builtIn embed.FS
+
+// A name goes into tables and folders' names.
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.+-]*$`)
+
+// ErrMissing means that a peer's program is not installed.
+var ErrMissing = errors.New("not on PATH")
+
+// FindTunnel takes Self, a built-in peer's name, a peer's FILE.toml, or
+// NAME=PATH for another build of Larchway.
+func FindTunnel(word string) (t Tunnel, err error) {
+	name, binary, isBuild := strings.Cut(word, "=")
+	switch {
+	case word == Self:
+		return Tunnel{Name: Self}, nil
+	case isBuild:
+		t.Name = name
+		t.binary, err = findProgram(binary)
+	default:
+		if t.peer, err = readPeer(word); err != nil {
+			return t, err
+		}
+		t.Name = t.peer.Name
+		for _, command := range [][]string{t.peer.Server, t.peer.Client} {
+			program, lookErr := findProgram(command[0])
+			if lookErr != nil {
+				return t, fmt.Errorf("%s is %w", command[0], ErrMissing)
+			}
+			command[0] = program
+		}
+	}
+	if err == nil && !validName.MatchString(t.Name) {
+		err = fmt.Errorf("a tunnel's name takes letters, digits and _.+- only, not %q", t.Name)
+	}
+	return t, err
+}
+
+func findProgram(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+func readPeer(word string) (*peer, error) {
+	var text []byte
+	var err error
+	if filepath.Ext(word) == ".toml" {
+		text, err = os.ReadFile(word)
+	} else if text, err = builtIn.ReadFile("peers/" + word + ".toml"); err != nil {
+		err = fmt.Errorf("unknown tunnel %q: choose %s, %s, FILE.toml or NAME=PATH", word, Self, strings.Join(PeerNames(), ", "))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := new(peer)
+	if err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(p); err == nil {
+		err = p.validate()
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		err = fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", word, err)
+	}
+	return p, nil
+}
+
+// PeerNames lists the built-in peers.
+func PeerNames() (names []string) {
+	files, _ := fs.Glob(builtIn, "peers/*.toml") // the pattern is valid
+	for _, file := range files {
+		names = append(names, strings.TrimSuffix(filepath.Base(file), ".toml"))
+	}
+	return names
+}
+
+// A rig is a tunnel's servers, running on a network of their own.
+type rig struct {
+	*testbed.Network
+	// ends are the processes at either end of the tunnel, and relays those between.
+	ends, relays []*testbed.Process
+	// launch starts a client with no past, on a new subscriber's host.
+	launch func(context.Context) (*client, error)
+	close  func() error
+}
+
+// A client is a tunnel's client whose port is open.
+type client struct {
+	user     *load.User
+	launched time.Time
+	kill     func()
+}
+
+func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) (*rig, error) {
+	if t.peer != nil {
+		return t.peer.setUp(ctx, c, s)
+	}
+	bed, err := testbed.Start(ctx, testbed.Config{NetworkConfig: c, Binary: t.binary})
+	if err != nil {
+		return nil, err
+	}
+	r := &rig{Network: bed.Network, close: bed.Close}
+	for _, n := range bed.Exits {
+		r.ends = append(r.ends, n.Process)
+	}
+	for _, n := range bed.Relays {
+		r.relays = append(r.relays, n.Process)
+	}
+	r.launch = func(ctx context.Context) (*client, error) {
+		c, err := bed.DefineClient(ctx)
+		if err != nil {
+			return nil, err
+		}
+		launched := time.Now()
+		if err := c.Start(); err != nil {
+			return nil, err
+		}
+		r.ends = append(r.ends, c.Process)
+		return &client{c.User(), launched, c.Kill}, c.Ready(ctx)
+	}
+	return r, nil
+}
