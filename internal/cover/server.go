@@ -102,9 +102,10 @@ func (s *Server) serveTLS() error {
 	}
 	s.overTCP.TLSConfig = tlsConfig.Clone()
 	visitors := newCrowd(maxVisitors)
+	// It has no IdleTimeout, whose timer would keep each closed connection in
+	// memory until it fired. QUIC's own ends a silent one after 30 s.
 	s.overUDP = &http3.Server{
 		Handler:        s.overTCP.Handler,
-		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeader,
 		ConnContext: func(ctx context.Context, c *quicgo.Conn) context.Context {
 			visitors.enter(c, func() { _ = c.CloseWithError(quicgo.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") })

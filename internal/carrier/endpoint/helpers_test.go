@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -153,7 +152,6 @@ type path struct {
 	// drop is called with mu held.
 	drop     func(up bool, packet []byte) bool
 	up, down [][]byte // all that was sent, dropped or not
-	passed   int      // bytes, both ways
 }
 
 func newPath(t testing.TB, relay netip.AddrPort, delay time.Duration, drop func(bool, []byte) bool) *path {
@@ -163,11 +161,6 @@ func newPath(t testing.TB, relay netip.AddrPort, delay time.Duration, drop func(
 	p.move()
 	go p.pump(p.front, true)
 	return p
-}
-
-func lossy(seed uint64, rate float64) func(bool, []byte) bool {
-	r := rand.New(rand.NewPCG(seed, 0))
-	return func(bool, []byte) bool { return r.Float64() < rate }
 }
 
 func (p *path) target() carrier.Target {
@@ -218,7 +211,6 @@ func (p *path) pump(from *net.UDPConn, up bool) {
 			p.down = append(p.down, packet)
 		}
 		if (up || from == back) && (p.drop == nil || !p.drop(up, packet)) {
-			p.passed += n
 			offer(line, delayed{time.Now().Add(p.delay), send})
 		}
 		p.mu.Unlock()

@@ -126,7 +126,7 @@ func TestPacketsFitThePathAndLookLikeQUIC(t *testing.T) {
 func TestIdleClosedAndFailedCarriersAreSilent(t *testing.T) {
 	relay := startRelay(t)
 	idle, closed, early := newPath(t, relay.Addr(), 0, nil), newPath(t, relay.Addr(), 0, nil), newPath(t, relay.Addr(), 0, nil)
-	blocked := newPath(t, relay.Addr(), 0, lossy(0, 1))
+	blocked := newPath(t, relay.Addr(), 0, func(bool, []byte) bool { return true })
 	dial(t, idle.target(), carrier.Options{})
 	dial(t, closed.target(), carrier.Options{}).Close()
 	dial(t, early.target(), carrier.Options{Early: true}).Close()
@@ -158,54 +158,5 @@ func TestPortOfAClosedCarrierCanDialAgain(t *testing.T) {
 		c := dial(t, p.target(), carrier.Options{})
 		c.echo(t, "same address and port")
 		c.Close()
-	}
-}
-
-// BenchmarkDial dials over a path with a 100 ms round trip. It reports how long
-// after the start the first message came back, resent every 100 ms, and how many
-// bytes had got through by then. Run it with -benchtime 1000x.
-func BenchmarkDial(b *testing.B) {
-	for _, bench := range []struct {
-		name    string
-		loss    float64
-		options carrier.Options
-	}{
-		{"clean", 0, carrier.Options{}},
-		{"clean-early", 0, carrier.Options{Early: true}},
-		{"clean-early-lean", 0, carrier.Options{Early: true, Lean: true}},
-		{"lossy", 0.3, carrier.Options{}},
-		{"lossy-early", 0.3, carrier.Options{Early: true}},
-		{"lossy-early-lean", 0.3, carrier.Options{Early: true, Lean: true}},
-	} {
-		b.Run(bench.name, func(b *testing.B) {
-			relay := startRelay(b)
-			dialled, echoed, spent := make([]float64, b.N), make([]float64, b.N), make([]float64, b.N)
-			var wg sync.WaitGroup
-			for i := range b.N {
-				time.Sleep(3 * time.Millisecond)
-				p := newPath(b, relay.Addr(), 50*time.Millisecond, lossy(uint64(i), bench.loss))
-				wg.Go(func() {
-					start := time.Now()
-					c, err := tryDial(b, p.target(), bench.options)
-					dialled[i] = time.Since(start).Seconds()
-					for err == nil && len(c.messages) == 0 && len(c.ended) == 0 {
-						c.say("")
-						for n := 0; n < 50 && len(c.messages) == 0; n++ {
-							time.Sleep(2 * time.Millisecond)
-						}
-					}
-					echoed[i] = time.Since(start).Seconds()
-					p.with(func() { spent[i] = float64(p.passed) })
-				})
-			}
-			wg.Wait()
-			for unit, values := range map[string][]float64{"dial-s": dialled, "echo-s": echoed, "bytes": spent} {
-				slices.Sort(values)
-				for name, percent := range map[string]int{"-p50": 50, "-p90": 90, "-p99": 99} {
-					b.ReportMetric(values[b.N*percent/100], unit+name)
-				}
-			}
-			b.ReportMetric(0, "ns/op")
-		})
 	}
 }
