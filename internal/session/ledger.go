@@ -148,6 +148,7 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
 	p.delay.Add(s.now, rtt, e.At, f.Arrival)
+	p.reorder -= p.reorder / 1024
 
 	least := p.delay.Least()
 	s.route.rtt = p.delay.Smoothed
@@ -254,8 +255,10 @@ func (s *Session) settle(p *path) {
 		}
 		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered {
 			p.loss.Count(lost, pathLossMemory)
-			s.control.Resolved(s.now, e.Stamp, lost)
-			p.reorder -= p.reorder / 4096
+			if p.streak++; !lost {
+				p.streak = 0
+			}
+			s.control.Resolved(s.now, e.Stamp, p.streak)
 		}
 		p.sent.Pop()
 	}

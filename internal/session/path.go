@@ -67,6 +67,7 @@ type path struct {
 	probeAt   Time // the earliest time for another probe
 	delay     rate.Delay
 	loss      rate.Mean
+	streak    int // packets lost in a row
 	share     share
 	window    rate.Window // Ordered only
 

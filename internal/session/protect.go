@@ -11,7 +11,7 @@ import (
 const (
 	// The accepted chance that a block cannot be rebuilt. A stream then waits a
 	// round trip; a call has no time for one.
-	datagramRisk, shortRisk, flightRisk = 0.003, 0.01, 0.04
+	datagramRisk, shortRisk, flightRisk = 0.003, 0.002, 0.04
 
 	// callLinger gathers a few packets of a call into one block, which needs
 	// far fewer repairs than one block each.

@@ -51,7 +51,7 @@ func (s *Session) newStream() *Stream {
 		pressedAt: -Never / 2,
 	}
 	st.openSignal = signal{kind: openSignal, stream: st}
-	st.window = window{signal: signal{kind: windowSignal, stream: st}, size: initialWindow, offered: initialCredit}
+	st.window = window{signal: signal{kind: windowSignal, stream: st}, size: s.firstWindow(), offered: initialCredit}
 	return st
 }
 
@@ -289,7 +289,7 @@ func (s *Session) handleData(f wire.Data) error {
 	s.activeAt = s.now
 	before := st.in.Contiguous()
 	if err := st.in.Store(f.Offset, f.Bytes, f.End); err != nil {
-		s.raiseLazily(&st.window.signal) // the credit has lapsed
+		st.lapse()
 		return err
 	}
 	s.stats.PayloadReceived += st.in.Contiguous() - before

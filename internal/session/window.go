@@ -30,6 +30,18 @@ type window struct {
 	arrived  int // bytes in this round
 }
 
+// firstWindow lets a typical web object through without a pause, unless so many
+// streams are open that their windows together would promise too much.
+func (s *Session) firstWindow() int {
+	return max(min(s.loan.Headroom()/(2*len(s.streams)+2*s.unsent.Len()+1), initialWindow), StreamFloor)
+}
+
+// lapse takes back the credit above the floor, after a frame found no room.
+func (st *Stream) lapse() {
+	st.window.size, st.window.arrived = StreamFloor, 0
+	st.raiseWindow(true)
+}
+
 // tuneWindow grows the window with the rate at which bytes arrive, as long as
 // the reader keeps up.
 func (st *Stream) tuneWindow(n int) {

@@ -24,7 +24,7 @@ type Conn struct {
 type Socket struct {
 	Stream        *session.Stream // nil at the exit until the stream opens
 	Written, Read uint64
-	EOF           bool
+	EOF, Aborted  bool
 	Err           *session.ResetError
 	// Paused stops it reading. Call Pump after clearing it.
 	Paused bool
@@ -77,6 +77,7 @@ func (s *Socket) Abort() {
 	if s.end == s.end.pair.Exit {
 		reason = session.ReasonDestinationReset
 	}
+	s.Aborted = true
 	s.Stream.Reset(s.end.pair.w.Now, reason, s.Read, true)
 	s.Pump()
 }
@@ -124,7 +125,7 @@ func (s *Socket) drain() (news bool) {
 			w.fault("stream %d has wrong bytes after offset %d", s.Stream.ID(), s.Read)
 		}
 		s.Read += uint64(n)
-		if s.EOF = errors.Is(err, io.EOF); s.EOF && (!s.peer.closing || s.Read != s.peer.goal) {
+		if s.EOF = errors.Is(err, io.EOF); s.EOF && !s.Aborted && (!s.peer.closing || s.Read != s.peer.goal) {
 			w.fault("stream %d ended cleanly at %d, before its end", s.Stream.ID(), s.Read)
 		}
 		errors.As(err, &s.Err)

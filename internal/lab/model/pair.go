@@ -50,17 +50,30 @@ type End struct {
 // Connect starts a session on that many paths.
 func (w *World) Connect(paths int) *Pair {
 	p := &Pair{w: w, address: w.subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
-	p.Client, p.Exit = p.newEnd(session.Client, middlebox.Up, 32<<20), p.newEnd(session.Exit, middlebox.Down, 1<<30)
-	p.Client.peer, p.Exit.peer = p.Exit, p.Client
+	p.Client = p.newEnd(session.Client, middlebox.Up, 32<<20, 0)
+	p.startExit()
 	for range paths {
 		p.Dial()
 	}
 	return p
 }
 
-func (p *Pair) newEnd(role session.Role, dir middlebox.Dir, memory int64) *End {
+// Failover moves the client to a fresh exit, on one new path.
+func (p *Pair) Failover(finals ...session.Final) {
+	p.Exit.Close()
+	p.Client.Restart(p.w.Now, session.ReasonFailover, finals)
+	p.startExit()
+	p.Dial()
+}
+
+func (p *Pair) startExit() {
+	p.Exit = p.newEnd(session.Exit, middlebox.Down, 1<<30, p.Client.NextStream())
+	p.Client.peer, p.Exit.peer = p.Exit, p.Client
+}
+
+func (p *Pair) newEnd(role session.Role, dir middlebox.Dir, memory int64, first session.StreamID) *End {
 	e := &End{pair: p, dir: dir, Pool: budget.NewPool(memory), joined: map[session.PathID]bool{}, timerAt: session.Never}
-	e.Session = session.New(p.w.Now, session.Config{Role: role, Pool: e.Pool, Seed: p.w.Random.Uint64()})
+	e.Session = session.New(p.w.Now, session.Config{Role: role, Pool: e.Pool, Seed: p.w.Random.Uint64(), FirstStream: first})
 	return e
 }
 

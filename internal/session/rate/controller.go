@@ -19,6 +19,8 @@ const (
 
 	minRate = 8 * packet // bytes a second
 	maxRate = 5e9
+	// Tolerance and gain scale with the rate, and are stated for this one.
+	referenceRate = 2.5e6
 
 	// A session starts with this many packets a round trip, within limits.
 	startPackets               = 32
@@ -29,10 +31,10 @@ const (
 
 	// Growth a round trip: gentle near the rate that last built a queue, and
 	// faster for each round that builds none.
-	minGain, maxGain = 0.01, 0.25
-	gainStep         = 1.5
+	maxGain  = 0.25
+	gainStep = 1.5
 
-	resumeShare = 0.98 // of the measured capacity, after a drain
+	resumeShare = 0.97 // of the measured capacity, after a drain
 	drainShare  = 0.6  // of it, during a drain
 )
 
@@ -51,22 +53,28 @@ type point struct {
 	queue time.Duration
 }
 
+// growth is a rate and how fast it is rising.
+type growth struct {
+	rate     float64 // bytes a second
+	gain     float64 // a round
+	starting bool    // doubling every round, until the first sign of congestion
+}
+
 // Controller paces one session. Make one with NewController.
 type Controller struct {
 	Loss Loss
 
-	rate     float64 // bytes a second
+	growth
 	pacer    Pacer
 	total    uint64
 	sequence uint32
 	pacedTo  time.Duration // packets sent until then were held back by the pacer
 
 	round time.Duration // the least round trip, or minRound
+	rtt   time.Duration // smoothed
 	noise time.Duration
 
-	starting bool    // doubling every round, until the first sign of congestion
-	gain     float64 // growth a round
-	grownTo  uint64  // the total up to which growth was granted
+	grownTo uint64 // the total up to which growth was granted
 
 	// After a cut the rate is lower until drainTo, and packets sent before then
 	// say nothing about the new rate.
@@ -79,11 +87,12 @@ type Controller struct {
 	points  [8]point // the latest intervals, newest first
 
 	policer policer
+	contest contest
 }
 
 // NewController returns a controller for a path with about that round trip.
 func NewController(rtt time.Duration) Controller {
-	c := Controller{starting: true, gain: 1, cutAt: math.MinInt64 / 2}
+	c := Controller{growth: growth{starting: true, gain: 1}, cutAt: math.MinInt64 / 2}
 	c.Start(rtt)
 	return c
 }
@@ -103,14 +112,18 @@ func (c *Controller) Bytes(d time.Duration) int { return int(min(c.rate*d.Second
 // Window returns how many bytes may be in flight. It binds only when receipts
 // stall or the link's rate falls suddenly.
 func (c *Controller) Window() int {
-	return c.Bytes(c.round*3/2+2*c.Tolerance()) + 16*packet
+	span := c.round*3/2 + 2*c.Tolerance()
+	if c.contest.on {
+		span = c.rtt * 3 / 2
+	}
+	return c.Bytes(span) + 16*packet
 }
 
 // Tolerance returns the queue delay above which the controller backs off. It
 // is higher for slower sessions, so where two share a link the faster yields.
 func (c *Controller) Tolerance() time.Duration {
-	const atReference, reference = 10 * time.Millisecond, 2.5e6
-	return max(time.Duration(float64(atReference)*math.Sqrt(reference/c.rate)), 3*time.Millisecond) + 2*c.noise
+	const atReference = 10 * time.Millisecond
+	return max(time.Duration(float64(atReference)*math.Sqrt(referenceRate/c.rate)), 3*time.Millisecond) + 2*c.noise
 }
 
 // Ready reports whether the pacer lets a packet leave now, and if not, when to
@@ -140,6 +153,7 @@ func (c *Controller) Sent(now time.Duration, size int) Stamp {
 // least is the least round trip of the paths in use.
 func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) {
 	c.round = max(least, minRound)
+	c.rtt = max(d.Smoothed, minRound)
 	c.noise += (d.Noise - c.noise) / 8
 	c.grow(s)
 
@@ -166,7 +180,7 @@ func (c *Controller) grow(s Stamp) {
 	}
 	rounds := min(float64(s.total-c.grownTo)/(c.rate*c.round.Seconds()), 0.5)
 	c.grownTo = s.total
-	if !s.paced || s.At < c.drainTo || c.policer.testing {
+	if !s.paced || s.At < c.drainTo || c.policer.dipping || c.contest.on {
 		return
 	}
 	c.rate = min(c.rate*(1+c.gain*rounds), maxRate)
@@ -178,11 +192,16 @@ func (c *Controller) grow(s Stamp) {
 // judge reacts to the newest point.
 func (c *Controller) judge(now time.Duration) {
 	p, tolerance := c.points[0], c.Tolerance()
+	c.contest.lowest = min(c.contest.lowest, p.queue)
 	if p.At < c.drainTo {
 		return
 	}
+	if c.contest.on && !c.policer.dipping {
+		c.compete(now, p)
+		return
+	}
 	if !c.starting && p.queue > tolerance/3+c.noise {
-		c.gain = minGain
+		c.gain = c.minGain()
 	}
 	if p.queue <= tolerance {
 		return
@@ -201,8 +220,12 @@ func (c *Controller) judge(now time.Duration) {
 
 	// The queue went on growing while the news travelled.
 	excess := p.queue + max(0, transmit(float64(c.total-p.total), capacity)-(now-p.At))
-	c.drainTo = now + min(time.Duration(float64(excess)/(1-drainShare)), 4*c.round)
+	drain := min(time.Duration(float64(excess)/(1-drainShare)), 4*c.round)
 	c.cutAt = now
+	if c.contested(now, p.queue, time.Duration(float64(drain)*(1-drainShare))-(excess-p.queue)) {
+		return
+	}
+	c.drainTo = now + drain
 	c.settle(resumeShare * capacity)
 	c.policer.restart()
 }
@@ -225,5 +248,11 @@ func (c *Controller) passed(busy time.Duration) float64 {
 }
 
 func (c *Controller) settle(rate float64) {
-	c.rate, c.starting, c.gain = max(rate, minRate), false, minGain
+	c.rate, c.starting = max(rate, minRate), false
+	c.gain = c.minGain()
+}
+
+// minGain is higher for slower sessions, so that two on one link converge.
+func (c *Controller) minGain() float64 {
+	return min(max(0.012*math.Pow(referenceRate/c.rate, 0.8), 0.002), 0.06)
 }

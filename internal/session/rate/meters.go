@@ -2,10 +2,10 @@ package rate
 
 import "time"
 
-// baseWindow is how long a least delay is believed, at least. The controller
-// empties its own queue more often than this, so a delay that stays is someone
-// else's queue or a new route, and yielding to it would not end it.
-const baseWindow = 2 * time.Second
+// How long a least delay is believed, at least. The round trip sizes windows,
+// so it follows a queue that stays. The one-way delay must outlast one, and
+// gives way only to a new route or a drifting clock.
+const leastWindow, baseWindow = 2 * time.Second, 15 * time.Second
 
 // floor is the least sample of the last one or two windows.
 type floor struct {
@@ -65,9 +65,8 @@ func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
 		d.Smoothed, d.Variance = rtt, rtt/8
 	}
 	d.raw = raw
-	window := max(baseWindow, 12*d.Least())
-	d.least.add(now, rtt, window)
-	d.base.add(now, d.oneWay, window)
+	d.least.add(now, rtt, max(leastWindow, 12*d.Least()))
+	d.base.add(now, d.oneWay, baseWindow)
 	d.Queue = d.oneWay - d.base.value()
 }
 

@@ -8,39 +8,48 @@ import (
 const (
 	// overshoot is the extra share of packets lost that the alarm listens for.
 	overshoot = 0.12
-	// testShare is how far under the rate that seemed to pass a test runs.
-	testShare   = 0.85
-	testPackets = 100
-	// firstPackets set the first estimate of background loss.
-	firstPackets = 30
+	// A dip runs at this share of the rate that seems to pass: deep while the
+	// background is in doubt, shallow once dips agree on it.
+	deepDip, shallowDip = 0.6, 0.85
+	dipPackets          = 100
+	// The first packets of a session are taken to show the background.
+	firstPackets, youngPackets = 30, 200
 )
 
 // policer tells loss that the sender causes from loss that it cannot help.
 //
-// It keeps an estimate of the background loss and a cumulative sum (CUSUM) of
-// the evidence that loss has risen above it. When that sounds the alarm, it
-// runs a test: send less for a while. If the loss falls, the link was full. If
-// it stays, the background has changed, and the rate is restored.
+// It keeps an estimate of the background loss, and a cumulative sum (CUSUM) of
+// the evidence that loss has risen above it. When that sounds the alarm, the
+// sender dips: it sends less for a while, and takes the loss that remains as
+// the background. The new rate is what was being delivered, plus that much. So
+// if sending less lost no less, the old rate is restored.
 type policer struct {
 	background Mean
+	agreed     bool // the last dip confirmed the background
 
-	evidence float64 // log-likelihood ratio of the current run
-	run      Mean    // the packets since evidence was last zero, or those of the test
-	since    time.Duration
+	evidence  float64 // log-likelihood ratio of the run
+	run, rate Mean    // loss and rate since evidence was last zero, or in the dip
+	since     time.Duration
 
-	testing bool
-	alarmed float64 // the loss that sounded the alarm
-	before  float64 // the rate then
+	dipping   bool
+	delivered float64 // bytes a second, when the alarm sounded
+	before    growth
 }
 
-func (p *policer) restart() { p.evidence, p.run, p.testing = 0, Mean{}, false }
+func (p *policer) restart() { p.evidence, p.run, p.rate, p.dipping = 0, Mean{}, Mean{}, false }
 
-// Resolved takes a packet's fate.
-func (c *Controller) Resolved(now time.Duration, s Stamp, lost bool) {
+// Resolved takes a packet's fate. streak is how many packets in a row, up to
+// this one, its path has lost.
+func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
+	lost := streak > 0
 	c.Loss.Count(s.Sequence, lost)
 	p := &c.policer
-	if s.At < c.drainTo {
+	// A policer drops evenly. A long streak is a fade, and is left out.
+	if s.At < c.drainTo || streak > 4 && c.Loss.Burst() > 1 {
 		return
+	}
+	if lost && p.background.Value < 0.01 {
+		c.contestLost(now, s)
 	}
 	if p.background.Weight < firstPackets {
 		p.background.Count(lost, firstPackets)
@@ -50,66 +59,71 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, lost bool) {
 		p.since = s.At
 	}
 	p.run.Count(lost, math.Inf(1))
-	if p.testing {
-		if p.run.Weight >= testPackets && s.At-p.since >= c.round/2 {
-			c.conclude(now)
+	p.rate.Add(float64(s.rate), 1, math.Inf(1))
+	burst, lasted := c.Loss.Burst(), s.At-p.since >= c.round/2
+	if p.dipping {
+		if p.run.Weight >= dipPackets*math.Sqrt(burst) && lasted {
+			c.endDip(now)
 		}
 		return
 	}
 
-	burst := c.Loss.Burst()
-	usual := min(max(p.background.Value+deviation(p.background, burst), 0.005), 0.9)
+	usual := min(max(p.background.Value+deviation(p.background, burst), 0.005), 0.6)
 	if lost {
 		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / burst
 	} else {
 		p.evidence += math.Log(1-overshoot) / burst
 	}
+	// Where the link shows its limit by queueing, loss is very likely not ours.
+	queues := now-c.cutAt < 30*c.round
 	perRound := float64(c.Bytes(c.round)) / packet
+	alarm := 3 + math.Log1p(perRound/10)
+	if queues {
+		alarm += 4
+	}
 	switch {
 	case p.evidence <= 0:
-		p.background.Add(p.run.Value, p.run.Weight, max(2000, 50*perRound))
+		// Otherwise a slow climb past a policer would pass for background.
+		if queues || !s.paced || p.background.Weight < youngPackets || p.run.Value < p.background.Value && p.run.Weight > 50 {
+			p.background.Add(p.run.Value, p.run.Weight, max(2000, 50*perRound))
+		}
 		p.restart()
-	case p.evidence > c.alarmLevel(now, perRound) && s.At-p.since >= c.round/2:
-		p.alarmed, p.before = p.run.Value, c.rate
-		passing := min(float64(s.rate), c.rate) * (1 - p.alarmed) / (1 - min(p.background.Value, p.alarmed))
-		c.test(now, max(passing, 0.3*c.rate))
+	case p.evidence > alarm && lasted:
+		p.before, p.delivered = c.growth, min(p.rate.Value, c.rate)*(1-p.run.Value)
+		c.dip(now, p.delivered/(1-min(p.background.Value, p.run.Value, 0.6)))
 	}
 }
 
-// alarmLevel keeps false alarms rare a round, however many packets that is,
-// and rarer still on a link that has lately shown its limit by queueing.
-func (c *Controller) alarmLevel(now time.Duration, perRound float64) float64 {
-	level := 4 + math.Log1p(perRound/10)
-	if now-c.cutAt < 30*c.round {
-		level += 4
+func (c *Controller) dip(now time.Duration, passing float64) {
+	p, depth := &c.policer, deepDip
+	if p.agreed {
+		depth = shallowDip
 	}
-	return level
-}
-
-func (c *Controller) test(now time.Duration, rate float64) {
-	c.settle(testShare * rate)
+	c.settle(depth * max(passing, 0.2*c.rate))
 	c.drainTo = now
-	c.policer.restart()
-	c.policer.testing = true
+	p.restart()
+	p.dipping = true
 }
 
-func (c *Controller) conclude(now time.Duration) {
+func (c *Controller) endDip(now time.Duration) {
 	p := &c.policer
-	seen, usual := p.run, p.background.Value
-	doubt := deviation(Mean{max(usual, seen.Value), seen.Weight}, c.Loss.Burst())
-	switch {
-	case seen.Value < usual-1.5*doubt:
-		// Some of what passed for background was ours. There may be more.
-		p.background, p.alarmed = seen, usual
-		p.before = c.rate
-		c.test(now, c.rate)
-		return
-	case seen.Value > max(usual+2*doubt, (usual+p.alarmed)/2):
-		p.background = seen
-		c.rate, c.gain = p.before, maxGain/4
-	default:
+	seen, burst := p.run, c.Loss.Burst()
+	doubt := math.Hypot(deviation(seen, burst), deviation(p.background, burst))
+	if p.agreed = math.Abs(seen.Value-p.background.Value) <= 2*doubt; p.agreed {
 		p.background.Add(seen.Value, seen.Weight, p.background.Weight+seen.Weight)
-		c.rate *= resumeShare / testShare
+	} else {
+		p.background = seen
+	}
+	passing := p.delivered / (1 - min(p.background.Value, 0.9))
+	if !p.agreed && seen.Value > 0.05 && passing < 1.15*c.rate && c.rate > minRate {
+		// The dip delivered as much as before, so it was over the limit too.
+		c.dip(now, c.rate)
+		return
+	}
+	if passing > 0.9*p.before.rate {
+		c.growth = p.before
+	} else {
+		c.settle(resumeShare * passing)
 	}
 	c.drainTo = now
 	p.restart()

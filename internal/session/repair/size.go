@@ -13,6 +13,7 @@ func Count(k int, loss, burst, risk float64) int {
 	loss = min(loss, maxLoss)
 	// Take each burst as one trial. The trials lost before enough have arrived
 	// follow a negative binomial distribution.
+	burst = min(burst, 4) // longer ones cost more repair than a resend is worth
 	need := max(1, float64(k)/burst)
 	term := math.Pow(1-loss, need)
 	lost := 0.0
@@ -23,5 +24,5 @@ func Count(k int, loss, burst, risk float64) int {
 	if lost == 0 {
 		return 0
 	}
-	return min(int(math.Round((need+lost)*burst))-k, 3*k+10, MaxRepairs)
+	return min(int(math.Round((need+lost)*burst))-k, 2*k+10, MaxRepairs)
 }

@@ -58,7 +58,7 @@ func (r *Receiver) Store(offset uint64, b []byte, last bool) error {
 	}
 	have := r.Contiguous()
 	if start := max(offset, have); start < end {
-		if end > max(r.owed, r.read-r.read%pageSize+Floor) && !r.affords(start, end) ||
+		if end > max(r.owed, r.read+Floor) && !r.affords(start, end) ||
 			start > have && r.fragmented() {
 			return ErrNoRoom
 		}
