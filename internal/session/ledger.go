@@ -40,6 +40,7 @@ type sentPacket struct {
 	size    uint16
 	fate    fate
 	asks    bool // needs a receipt, and counts as in flight
+	filler  bool
 	missing bool // a receipt has spoken of it, and said no
 	block   *block
 	first   cargo
@@ -87,7 +88,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 		p.skipAt = s.nextSkip(p.next)
 	}
 	size := len(d.bytes) + overhead
-	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), asks: d.asks, block: d.block, first: d.first, more: d.more}
+	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
 	if p.kind == Unordered {
 		e.Stamp = s.control.Sent(s.now, size)
 	}
@@ -258,7 +259,10 @@ func (s *Session) settle(p *path) {
 			if p.streak++; !lost {
 				p.streak = 0
 			}
-			s.control.Resolved(s.now, e.Stamp, p.streak)
+			// A path's own trouble says nothing about the link that all share.
+			if !e.filler && p.share.weight > 0.5 {
+				s.control.Resolved(s.now, e.Stamp, p.streak)
+			}
 		}
 		p.sent.Pop()
 	}

@@ -86,7 +86,7 @@ func (s *Session) addSource(d *draft, kind work, next *Stream) {
 		}
 	case kind == workStream && next.class() > 1:
 		risk, linger = flightRisk, life/2
-	case kind == workStream && next.class() > 0:
+	case kind == workStream && next.place.flight+float64(next.out.Backlog()) > classLimits[0]:
 		risk = flightRisk
 	}
 	if *open == nil {

@@ -55,27 +55,32 @@ func (s *Session) reviewShare(p *path) {
 	h.reviewAt = s.now + max(s.rtt(), 20*time.Millisecond)
 	h.queue, h.seen = h.seen, p.delay.Queue
 
-	worse, heaviest := false, h.weight
+	var excess time.Duration
+	losing, heaviest := false, 0.0
 	for _, o := range s.paths {
-		if o == p || o.closed || o.kind != p.kind || s.standing(o) != s.standing(p) {
+		if o == p || o.closed || o.kind != p.kind || s.standing(o) != s.standing(p) || s.now-o.share.reviewAt > 4*s.rtt() {
 			continue
 		}
 		heaviest = max(heaviest, o.share.weight)
-		queued := min(h.queue, p.delay.Queue) > max(o.share.queue, o.delay.Queue)+s.control.Tolerance()/2
-		losing := min(p.loss.Weight, o.loss.Weight) >= pathLossMemory/2 && 1-p.loss.Value < 0.7*(1-o.loss.Value)
-		worse = worse || s.now-o.share.reviewAt < s.rtt() && (queued || losing)
+		excess = max(excess, min(h.queue, p.delay.Queue)-max(o.share.queue, o.delay.Queue)-2*p.delay.Noise)
+		losing = losing || min(p.loss.Weight, o.loss.Weight) >= pathLossMemory/2 && 1-p.loss.Value < 0.65*(1-o.loss.Value)
 	}
 	if h.weight >= poorWeight {
 		h.poorAt = s.now
 	}
 	switch {
-	case worse:
-		h.weight = max(h.weight*0.7, minWeight)
-	case h.weight == heaviest:
+	case heaviest == 0:
 		h.weight = 1
+	case losing:
+		h.weight *= 0.8
+	case excess > s.control.Tolerance()/3:
+		// Enough to drain its queue in a few rounds, and no more: the others
+		// must take what it gives up.
+		h.weight *= 1 - min(excess.Seconds()/(5*s.rtt().Seconds()), 0.25)
 	default:
-		h.weight = min(h.weight*1.05, 1)
+		h.weight *= 1.02
 	}
+	h.weight = min(max(h.weight, minWeight), 1)
 }
 
 // A path's standing. Only the best that any path has is given data.

@@ -17,12 +17,13 @@ type Packet struct {
 
 // draft is a packet being filled.
 type draft struct {
-	bytes []byte
-	limit int
-	asks  bool
-	block *block
-	first cargo
-	more  []cargo
+	bytes  []byte
+	limit  int
+	asks   bool
+	filler bool
+	block  *block
+	first  cargo
+	more   []cargo
 }
 
 func (d *draft) room() int { return d.limit - len(d.bytes) }
@@ -119,6 +120,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	switch {
 	case kind == workFiller:
 		s.route.trialDebt -= MaxPacket
+		d.filler = true
 		d.ping()
 		d.pad(d.room() - s.random.IntN(64))
 		return p

@@ -120,6 +120,7 @@ type epoch struct {
 	closed      span.Set // exit: ids that a late frame must not open again
 	streamLimit streamLimit
 	turns       schedule
+	lapseAt     Time      // the earliest time for another review of all credit
 	waitingRead []*Stream // held back by ReadLimit
 
 	signals  signals

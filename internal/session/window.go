@@ -37,9 +37,20 @@ func (s *Session) firstWindow() int {
 }
 
 // lapse takes back the credit above the floor, after a frame found no room.
+// The other streams' credit has no memory behind it either.
 func (st *Stream) lapse() {
+	s := st.s
 	st.window.size, st.window.arrived = StreamFloor, 0
 	st.raiseWindow(true)
+	if s.now < s.lapseAt {
+		return
+	}
+	s.lapseAt = s.now + s.rtt()
+	for _, o := range s.sortedStreams() {
+		if o.cut == nil && !o.in.Whole() && o.window.offered > o.in.Credit(o.window.size) {
+			o.raiseWindow(true)
+		}
+	}
 }
 
 // tuneWindow grows the window with the rate at which bytes arrive, as long as
@@ -49,7 +60,7 @@ func (st *Stream) tuneWindow(n int) {
 	if st.s.now >= w.roundEnd {
 		w.roundEnd, w.arrived = st.s.now+max(st.s.rtt(), 2*time.Millisecond), 0
 	}
-	if w.arrived += n; st.in.Readable() < w.size/2 {
+	if w.arrived += n; st.in.Consumed() > 0 && st.in.Readable() < w.size/4 {
 		w.size = min(max(w.size, windowRounds*w.arrived), maxWindow)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Jobs names what Measure can run.
-var Jobs = []string{"main", "big-pages", "browse", "download", "upload", "two-sessions", "beside-tcp", "after-tcp"}
+var Jobs = []string{"main", "main-upload", "big-pages", "browse", "download", "upload", "two-sessions", "beside-tcp", "after-tcp"}
 
 // Result is what a job experienced. Rates are in Mbit/s.
 type Result struct {
@@ -47,7 +47,10 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	w.Run(3 * time.Second)
 
 	switch job {
-	case "main", "big-pages", "browse":
+	case "main", "main-upload", "big-pages", "browse":
+		if job == "main-upload" {
+			neighbour = &p.Transfer(true).Read
+		}
 		call = p.Call(d)
 		w.Every(200*time.Millisecond, d, func() { p.Fetch(&r.Fetches) })
 		if job != "big-pages" {

@@ -4,11 +4,12 @@ import "time"
 
 const (
 	// failedDrains in a row show a neighbour that keeps the queue full.
-	failedDrains = 2
+	failedDrains = 3
 	// A contest is broken off this often, to see whether the neighbour has gone.
 	contestLength = 5 * time.Second
-	// As CUBIC: what a loss leaves of the window.
-	contestCut = 0.7
+	// contestCut is what a loss leaves of the window. It is milder than TCP's,
+	// to make up for the drains.
+	contestCut = 0.8
 )
 
 // contest is how the controller holds its own against TCP.
@@ -29,17 +30,26 @@ type contest struct {
 // contested is told of each cut, and reports whether to hold on instead.
 func (c *Controller) contested(now time.Duration, queue, drained time.Duration) bool {
 	k := &c.contest
-	recent := now-c.drainTo < 3*c.rtt
-	if recent && k.lowest > max(k.hoped, c.Tolerance()) {
-		k.fails++
-	} else if k.fails = 0; now > k.until+c.rtt {
-		k.window = min(c.rate, c.passed(0)) * c.rtt.Seconds()
+	// TCP's own back-off can empty the queue for a moment, so a recent contest
+	// is taken up again quickly, and where it left off.
+	recent := k.until > 0 && now < k.until+2*contestLength
+	if k.fails++; k.lowest <= max(k.hoped, c.empty()) {
+		k.fails = 0
 	}
+	if k.fails == 0 && !recent {
+		k.window = 0
+	}
+	k.window = max(k.window, min(c.rate, c.passed(0))*c.round.Seconds()/2)
 	k.lowest, k.hoped = queue, queue-min(queue, drained)*3/4
-	if k.on = k.fails >= failedDrains; k.on {
-		k.fails, k.until = 0, now+max(contestLength, 20*c.rtt)
+	if k.on = k.fails >= failedDrains || recent && k.fails > 0; k.on {
+		k.fails, k.until = -1, now+max(contestLength, 20*c.rtt)
 	}
 	return k.on
+}
+
+// empty returns the queue delay that is as good as none.
+func (c *Controller) empty() time.Duration {
+	return 8*time.Millisecond + 2*c.noise
 }
 
 // compete takes the newest point during a contest.
@@ -47,17 +57,17 @@ func (c *Controller) compete(now time.Duration, p point) {
 	k := &c.contest
 	if p.paced {
 		// About as fast as CUBIC regains a cut.
-		perRound := max(1.5*packet, k.window*c.rtt.Seconds()/15)
+		perRound := max(2*packet, max(16*packet, k.window/15)*c.rtt.Seconds())
 		k.window += perRound * min(float64(p.total-min(p.total, c.points[1].total))/k.window, 1)
 	}
 	c.settle(k.window / c.rtt.Seconds())
-	if p.queue < c.Tolerance()/2 || now >= k.until {
+	if p.queue < c.empty() || now >= k.until {
 		k.on, k.until = false, now
 	}
 }
 
 func (c *Controller) contestLost(now time.Duration, s Stamp) {
-	if k := &c.contest; k.on && s.At > k.lostAt {
+	if k := &c.contest; s.At > k.lostAt {
 		k.window, k.lostAt = max(k.window*contestCut, 4*packet), now
 	}
 }

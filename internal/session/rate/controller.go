@@ -31,10 +31,10 @@ const (
 
 	// Growth a round trip: gentle near the rate that last built a queue, and
 	// faster for each round that builds none.
-	maxGain  = 0.25
+	fastGain = 0.25
 	gainStep = 1.5
 
-	resumeShare = 0.97 // of the measured capacity, after a drain
+	resumeShare = 0.96 // of the measured capacity, after a drain
 	drainShare  = 0.6  // of it, during a drain
 )
 
@@ -123,7 +123,8 @@ func (c *Controller) Window() int {
 // is higher for slower sessions, so where two share a link the faster yields.
 func (c *Controller) Tolerance() time.Duration {
 	const atReference = 10 * time.Millisecond
-	return max(time.Duration(float64(atReference)*math.Sqrt(referenceRate/c.rate)), 3*time.Millisecond) + 2*c.noise
+	scaled := time.Duration(float64(atReference) * math.Sqrt(referenceRate/c.rate))
+	return min(max(scaled, 3*time.Millisecond), 25*time.Millisecond) + 2*c.noise
 }
 
 // Ready reports whether the pacer lets a packet leave now, and if not, when to
@@ -185,7 +186,7 @@ func (c *Controller) grow(s Stamp) {
 	}
 	c.rate = min(c.rate*(1+c.gain*rounds), maxRate)
 	if !c.starting {
-		c.gain = min(c.gain*math.Pow(gainStep, rounds), maxGain)
+		c.gain = min(c.gain*math.Pow(gainStep, rounds), c.maxGain())
 	}
 }
 
@@ -201,7 +202,7 @@ func (c *Controller) judge(now time.Duration) {
 		return
 	}
 	if !c.starting && p.queue > tolerance/3+c.noise {
-		c.gain = c.minGain()
+		c.gain = min(c.minGain(), c.maxGain())
 	}
 	if p.queue <= tolerance {
 		return
@@ -225,7 +226,7 @@ func (c *Controller) judge(now time.Duration) {
 	if c.contested(now, p.queue, time.Duration(float64(drain)*(1-drainShare))-(excess-p.queue)) {
 		return
 	}
-	c.drainTo = now + drain
+	c.drainTo, c.policer.ceiling = now+drain, 0
 	c.settle(resumeShare * capacity)
 	c.policer.restart()
 }
@@ -249,7 +250,7 @@ func (c *Controller) passed(busy time.Duration) float64 {
 
 func (c *Controller) settle(rate float64) {
 	c.rate, c.starting = max(rate, minRate), false
-	c.gain = c.minGain()
+	c.gain = min(c.minGain(), c.maxGain())
 }
 
 // minGain is higher for slower sessions, so that two on one link converge.
