@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"net/netip"
 	"os"
@@ -17,30 +16,15 @@ import (
 	"larchway.example/larchway/internal/carrier"
 )
 
-// A variant is a way of carrying messages whose cost to the relay is measured.
-type variant struct {
-	kind  carrier.Kind
-	dial  func(context.Context, carrier.Target, carrier.Options, carrier.Handler) (carrier.Conn, error)
-	serve func(testing.TB) netip.AddrPort
-}
-
-func serveEcho(t testing.TB) netip.AddrPort { return startRelay(t).Addr() }
-
-var variants = map[string]variant{
-	"quic": {carrier.QUIC, Dial, serveEcho},
-	"tls":  {carrier.TLS, Dial, serveEcho},
-}
-
-const variantVariable = "LARCHWAY_BENCH_VARIANT"
+const relayVariable = "LARCHWAY_BENCH_RELAY"
 
 // TestRelayProcess is the relay of the benchmarks below, in a process of its
 // own so that the clients' costs stay out. It answers each line with its memory.
 func TestRelayProcess(t *testing.T) {
-	v, ok := variants[os.Getenv(variantVariable)]
-	if !ok {
+	if os.Getenv(relayVariable) == "" {
 		t.Skip("run by the benchmarks")
 	}
-	fmt.Println(v.serve(t))
+	fmt.Println(startRelay(t).Addr())
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		runtime.GC() // the first collection only ages the pools
 		debug.FreeOSMemory()
@@ -51,22 +35,21 @@ func TestRelayProcess(t *testing.T) {
 }
 
 type relayProcess struct {
-	variant
 	addr   netip.AddrPort
 	memory func() (bytes, goroutines float64)
 	stop   func() (cpu time.Duration)
 }
 
-func startRelayProcess(b *testing.B, name string) relayProcess {
+func startRelayProcess(b *testing.B) relayProcess {
 	cmd := exec.Command(os.Args[0], "-test.run=^TestRelayProcess$")
-	cmd.Env = append(os.Environ(), variantVariable+"="+name, "GOMAXPROCS=1")
+	cmd.Env = append(os.Environ(), relayVariable+"=1", "GOMAXPROCS=1")
 	in, out := must(cmd.StdinPipe()), bufio.NewReader(must(cmd.StdoutPipe()))
 	if err := cmd.Start(); err != nil {
 		b.Fatal(err)
 	}
 	var addr string
 	must(fmt.Fscanln(out, &addr))
-	p := relayProcess{variant: variants[name], addr: netip.MustParseAddrPort(addr)}
+	p := relayProcess{addr: netip.MustParseAddrPort(addr)}
 	p.memory = func() (bytes, goroutines float64) {
 		fmt.Fprintln(in)
 		must(fmt.Fscanln(out, &bytes, &goroutines))
@@ -92,10 +75,10 @@ func (c *bouncer) Received(msgs []carrier.Message) {
 	(*c.conn.Load()).Send(msgs)
 }
 
-func (p relayProcess) connect(b *testing.B, n int) []bouncer {
+func (p relayProcess) connect(b *testing.B, kind carrier.Kind, n int) []bouncer {
 	clients := make([]bouncer, n)
 	for i := range clients {
-		conn := must(p.dial(b.Context(), target(p.addr, p.kind), carrier.Options{}, &clients[i]))
+		conn := must(Dial(b.Context(), target(p.addr, kind), carrier.Options{}, &clients[i]))
 		clients[i].conn.Store(&conn)
 		b.Cleanup(func() { conn.Close() })
 	}
@@ -106,11 +89,11 @@ func (p relayProcess) connect(b *testing.B, n int) []bouncer {
 // carriers. Run it with -benchtime 1x.
 func BenchmarkRelayMemory(b *testing.B) {
 	const carriers = 3000
-	for name := range variants {
-		b.Run(name, func(b *testing.B) {
-			p := startRelayProcess(b, name)
+	for _, kind := range kinds {
+		b.Run(kind.String(), func(b *testing.B) {
+			p := startRelayProcess(b)
 			bytes, goroutines := p.memory()
-			p.connect(b, carriers)
+			p.connect(b, kind, carriers)
 			time.Sleep(2 * time.Second) // for the handshakes' state to be dropped
 			moreBytes, moreGoroutines := p.memory()
 			b.ReportMetric((moreBytes-bytes)/carriers, "B/carrier")
@@ -124,11 +107,11 @@ func BenchmarkRelayMemory(b *testing.B) {
 // sends back for each second of its processor time, handshakes included. Run it
 // with -benchtime 1x.
 func BenchmarkRelayEcho(b *testing.B) {
-	for name := range variants {
+	for _, kind := range kinds {
 		for _, load := range []struct{ carriers, inFlight int }{{16, 16}, {500, 1}} {
-			b.Run(fmt.Sprintf("%s/%dx%d", name, load.carriers, load.inFlight), func(b *testing.B) {
-				p := startRelayProcess(b, name)
-				clients := p.connect(b, load.carriers)
+			b.Run(fmt.Sprintf("%s/%dx%d", kind, load.carriers, load.inFlight), func(b *testing.B) {
+				p := startRelayProcess(b)
+				clients := p.connect(b, kind, load.carriers)
 				flight := make([]carrier.Message, load.inFlight)
 				for i := range flight {
 					flight[i] = carrier.Message{Type: carrier.Data, Payload: make([]byte, 1150)}

@@ -19,12 +19,13 @@ const patience = 20 * time.Second
 
 var (
 	loopback = netip.MustParseAddrPort("127.0.0.1:0")
+	kinds    = []carrier.Kind{carrier.QUIC, carrier.TLS}
 	seed     = identity.Seed{1}
 	secret   = carrier.Secret{2}
 )
 
 func eachKind(t *testing.T, test func(*testing.T, carrier.Kind)) {
-	for _, kind := range []carrier.Kind{carrier.QUIC, carrier.TLS} {
+	for _, kind := range kinds {
 		t.Run(kind.String(), func(t *testing.T) { test(t, kind) })
 	}
 }
