@@ -34,9 +34,7 @@ const (
 func (p *Pilot) Wake(now Time) {
 	p.hush(now)
 	p.woke, p.dialler.burst, p.dialler.udpWorked = now, 0, false
-	for _, t := range p.tunnels {
-		t.core.Wake(now)
-	}
+	p.probeAll(now)
 	p.dirty = true
 }
 
@@ -64,6 +62,7 @@ func (p *Pilot) hush(now Time) {
 			l.scout, l.pass = false, 0
 		}
 		l.hushed = l.hushed || !l.scout
+		clear(l.sentAt[:]) // answers to these would tell of the old address
 		// Where links freeze, one on trial has more likely done so than been cut off.
 		hopeful := l.proven || !p.record.Freezes()
 		if hopeful && !l.draining && now < l.heard+scoutLife && (best == nil || l.heard > best.heard) {
@@ -102,17 +101,22 @@ func (p *Pilot) planHush(now Time) {
 	}
 }
 
-// unhush lets every link speak that a NAT must still remember.
-func (p *Pilot) unhush(now Time) {
+// unhush takes evidence that the client still has a public address, and lets
+// those links speak that had it too and that a NAT must still remember.
+func (p *Pilot) unhush(now Time, public netip.Addr) {
 	for _, l := range p.links {
-		if l.hushed && now < l.heard+natMemory {
+		if l.hushed && l.source.Addr() == public && now < l.heard+natMemory {
 			l.hushed, l.scout, l.nextPing, l.watchedSince = false, false, now, now
+			p.recovered, p.dirty = now, true
+			p.probeAll(now)
 		}
 	}
+}
+
+func (p *Pilot) probeAll(now Time) {
 	for _, t := range p.tunnels {
 		t.core.Wake(now)
 	}
-	p.recovered, p.dirty = now, true
 }
 
 // learnAddress takes the address from which l's relay sees the client.
@@ -125,7 +129,7 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
 	}
 
 	switch scout := p.scout(); {
-	case l == scout && !l.hushed:
+	case l == scout:
 		p.endScout(now, l, !moved)
 	case moved:
 		p.gate.Charge(now)
@@ -140,14 +144,11 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
 		}
 	}
 
-	if slices.ContainsFunc(p.links, func(o *link) bool { return o.hushed }) {
-		sameHost := func(o *link) bool { return o.hushed && o.source.Addr() == source.Addr() }
-		if !moved && slices.ContainsFunc(p.links, sameHost) {
-			p.unhush(now)
-		}
-		for _, o := range p.links {
-			o.scout = o.scout && !o.hushed // no need to pay for one now
-		}
+	if !moved {
+		p.unhush(now, source.Addr())
+	}
+	for _, o := range p.links {
+		o.scout = o.scout && !o.hushed // no need to pay for one now
 	}
 }
 
@@ -158,11 +159,9 @@ func (p *Pilot) endScout(now Time, l *link, sameAddress bool) (old bool) {
 	} else {
 		p.gate.Settle(now, l.pass)
 	}
-	l.scout, l.pass = false, 0
+	l.scout, l.pass, l.scouted = false, 0, now
 	p.outputs.push(Output{Kind: SaveGate})
-	for _, t := range p.tunnels {
-		t.core.Wake(now)
-	}
+	p.probeAll(now)
 	return old
 }
 

@@ -49,6 +49,7 @@ type link struct {
 	scout  bool // it sends, or is about to, through a total silence
 	// lastSure is when a scout was last heard before the silence.
 	lastSure Time
+	scouted  Time // when it last stopped being one
 
 	joints   []*joint
 	nextSlot join.Slot
@@ -80,7 +81,10 @@ func (l *link) delivering() bool { return l.state == report.Trial || l.state == 
 // alive reports whether the relay can be reached through l, as far as is known.
 // While the exit is silent, an abandoned link that answers pings is still alive.
 func (p *Pilot) alive(now Time, l *link) bool {
-	return l.up() && !l.hushed && !l.scout && (l.state != report.Abandoned || p.troubled && !l.mute(now))
+	if !l.up() || l.hushed || l.scout {
+		return false
+	}
+	return l.state != report.Abandoned || l.watched && !l.mute(now)
 }
 
 // stranded reports whether no relay can be reached.
@@ -91,7 +95,7 @@ func (p *Pilot) stranded(now Time) bool {
 // hear notes that something authentic from the relay arrived on l.
 func (p *Pilot) hear(now Time, l *link) {
 	if l.hushed && now < l.heard+natMemory && now > p.woke+staleAfterWake {
-		p.unhush(now) // its old address still works
+		p.unhush(now, l.source.Addr()) // its old address still works
 	}
 	if !l.hushed {
 		l.heard = now
@@ -105,7 +109,8 @@ func (p *Pilot) planLink(now Time, l *link) {
 		return
 	}
 	state := p.pathState(now, l)
-	p.planPings(now, l, p.troubled || l.scout || state == report.Joining)
+	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged
+	p.planPings(now, l, p.troubled || l.scout || returning || state == report.Joining)
 	if l.mute(now) {
 		state = report.Abandoned
 	}

@@ -16,6 +16,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
@@ -189,7 +190,7 @@ func (w *world) drive() {
 			c := w.wires[id]
 			m.Payload, busy = bytes.Clone(m.Payload), true
 			w.sends = append(w.sends, w.now)
-			w.carry(c, middlebox.Up, len(m.Payload)+40, func(source netip.Addr) { w.relay(c, source, m) })
+			w.carry(c, middlebox.Up, wireSize(m), func(source netip.Addr) { w.relay(c, source, m) })
 		}
 		if out, ok := w.pilot.PollOutput(w.now); ok {
 			w.act(out)
@@ -214,6 +215,16 @@ func (w *world) act(out Output) {
 	if len(w.pilot.links) > MaxCarriers {
 		w.t.Fatal("too many carriers")
 	}
+}
+
+// wireSize ignores the padding of handshakes, which no seed controls, so that
+// a world always runs the same way.
+func wireSize(m carrier.Message) int {
+	const overhead = 40
+	if kind, _, _ := join.Peek(m.Payload); m.Type == carrier.Data && kind != join.TypeData {
+		return 250 + overhead
+	}
+	return len(m.Payload) + overhead
 }
 
 // carry puts a packet through the middlebox.
@@ -293,7 +304,7 @@ func (w *world) relay(c *wire, source netip.Addr, m carrier.Message) {
 }
 
 func (w *world) down(c *wire, m carrier.Message) {
-	w.carry(c, middlebox.Down, len(m.Payload)+40, func(netip.Addr) {
+	w.carry(c, middlebox.Down, wireSize(m), func(netip.Addr) {
 		m.Payload = bytes.Clone(m.Payload)
 		w.pilot.HandleMessages(w.now, c.id, []carrier.Message{m})
 	})
