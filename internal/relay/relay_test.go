@@ -161,7 +161,9 @@ func TestDrainForwardsUntilClientsHaveMovedOff(t *testing.T) {
 	}
 	receive(t, stopped)
 	for _, c := range clients {
-		receive(t, c.ended)
+		if receive(t, c.ended) == nil {
+			t.Error("a carrier ended with no reason")
+		}
 	}
 }
 
