@@ -144,8 +144,8 @@ func BenchmarkDownload(b *testing.B) {
 		{carrier.TLS, 3000, 60, 1, 500, 1},
 		{carrier.TLS, 3000, 60, 8, 500, 1},
 		{carrier.QUIC, 1, 2, 104, 5000, 1},
-		{carrier.QUIC, 1, 2, 104, 12000, 2},
-		{carrier.TLS, 1, 2, 104, 5000, 2},
+		{carrier.QUIC, 1, 2, 104, 3000, 1},
+		{carrier.TLS, 1, 2, 104, 3000, 2},
 	} {
 		b.Run(fmt.Sprintf("%v/carriers=%d/burst=%d/mbit=%d", c.kind, c.carriers, c.burst, c.mbit), func(b *testing.B) {
 			n := newNetwork(b, c.exits)

@@ -69,8 +69,8 @@ func (r *Relay) report(out metrics.Report) {
 		out.Counter("relay_bytes_total", "Bytes of join packets received for forwarding.", flow.bytes.Load(), "direction", direction)
 	}
 	public := r.public.Stats()
-	out.Counter("relay_carriers_refused_total", "Carriers refused because the relay was full or draining.", public.Refused)
-	out.Counter("relay_dropped_total", "Messages dropped because a carrier's queue or socket was full.", public.Dropped)
+	out.Counter("relay_carriers_refused_total", "Carriers refused: the relay was full or draining, or the request was a replay.", public.Refused)
+	out.Counter("relay_dropped_total", "Messages that found a tls carrier's queue full.", public.Dropped)
 	out.Counter("relay_no_exit_total", "Packets for an exit with no live trunk.", f.noExit.Load())
 	out.Gauge("relay_exits", "Exits that the relay knows of.", float64(len(*f.exits.Load())))
 	draining := 0.0
