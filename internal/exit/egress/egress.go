@@ -71,7 +71,7 @@ func (e *Egress) control(_, address string, raw syscall.RawConn) error {
 	if err := errors.Join(tcpsock.Prepare(raw, e.maxReceive/2, 0), limitSegments(raw)); err != nil {
 		return err
 	}
-	if from := SourceFor(e.cfg.Source, to.Addr()); from.IsValid() {
+	if from := sourceFor(e.cfg.Source, to.Addr()); from.IsValid() {
 		return bindSource(raw, from)
 	}
 	return nil
@@ -108,9 +108,9 @@ func (s *socket) SetReadBuffer(n int) error {
 	return errors.Join(s.Conn.SetReadBuffer(n), limitWindow(s.raw, 2*n))
 }
 
-// SourceFor returns own if a socket bound to it can reach to, and otherwise the
+// sourceFor returns own if a socket bound to it can reach to, and otherwise the
 // zero address, which leaves the choice to the system.
-func SourceFor(own, to netip.Addr) netip.Addr {
+func sourceFor(own, to netip.Addr) netip.Addr {
 	own, to = own.Unmap(), to.Unmap()
 	if !own.IsValid() || own.IsUnspecified() || own.Is4() != to.Is4() || own.IsLoopback() != to.IsLoopback() {
 		return netip.Addr{}

@@ -176,7 +176,7 @@ func (f *Flow) socketLocked(to netip.Addr) *net.UDPConn {
 	if to.Is4() {
 		network, from = "udp4", netip.IPv4Unspecified()
 	}
-	if own := SourceFor(f.egress.cfg.Source, to); own.IsValid() {
+	if own := sourceFor(f.egress.cfg.Source, to); own.IsValid() {
 		from = own
 	}
 	if conn := f.sockets[from]; conn != nil {

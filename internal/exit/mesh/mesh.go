@@ -21,8 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/standby"
 )
@@ -166,10 +166,7 @@ func (m *Mesh) SetExits(exits []*fleet.Exit) {
 }
 
 func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
-	d := net.Dialer{Timeout: setupTimeout}
-	if from := egress.SourceFor(m.cfg.Addr.Addr(), addr.Addr()); from.IsValid() {
-		d.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
-	}
+	d := directory.Dialer(m.cfg.Addr.Addr(), addr.Addr(), setupTimeout)
 	for {
 		if conn, err := d.DialContext(ctx, "tcp", addr.String()); err == nil {
 			if l, err := m.greet(ctx, tls.Client(conn, m.cfg.Identity.ClientTLS(exit))); err == nil {

@@ -1,0 +1,295 @@
+package exit
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+// sink is a destination that reports how each connection ended.
+func (r *rig) sink() (net.Addr, chan error) {
+	ends := make(chan error, 1000)
+	return r.serve(func(c *net.TCPConn) {
+		_, err := io.Copy(io.Discard, c)
+		ends <- err
+	}), ends
+}
+
+func expectRST(t *testing.T, ends chan error) {
+	t.Helper()
+	if err := <-ends; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination saw %v, want a reset", err)
+	}
+}
+
+func confirmed(st *session.Stream) uint64 {
+	n, _ := st.Confirmed()
+	return n
+}
+
+func TestHelloChangesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, h := r.exits[0], startHello(r.account(fleet.Account{}))
+	packet := must(join.Initiate(x.key.Public, 9, h)).Packet()
+	w := r.wire(x)
+	if first := w.exchange(packet, join.TypeWelcome); !bytes.Equal(first, w.exchange(packet, join.TypeWelcome)) {
+		t.Error("a repeated Hello got another answer")
+	}
+	r.wire(x).exchange(packet, join.TypeWelcome)
+
+	random := rand.NewChaCha8([32]byte{})
+	for n := range 1000 {
+		junk := make([]byte, n%200)
+		_, _ = random.Read(junk)
+		w.send(junk)
+	}
+	r.wire(x).exchange([]byte{byte(join.TypeData) * join.Slots}, join.TypeUnknown)
+	x.bindings.expire(x.now() + offerLife + time.Second)
+	if n := x.stats.started.Load(); n != 0 || x.memory.used() != 0 {
+		t.Errorf("%d sessions started, %d bytes in use", n, x.memory.used())
+	}
+}
+
+func TestNothingIsConfirmedBeforeTheStandbyCounts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	p := r.play(r.exits[0], r.account(fleet.Account{}))
+	st := p.open(r.serve(func(c *net.TCPConn) { _, _ = io.Copy(c, c) }), "ping")
+	takeover := p.hello
+	takeover.Intent, takeover.Generation = join.Takeover, 1
+	standby := r.wire(r.exits[1])
+	p.until("the reply and the copy", func() bool {
+		w, _ := standby.greet(takeover, join.Accepted)
+		return st.Readable() == 4 && slices.Equal(w.Finals, []join.Final{{Stream: 1, Delivered: 4}})
+	})
+	if confirmed(st) != 0 {
+		t.Fatal("confirmed before the echo")
+	}
+	p.echo()
+	p.until("the confirm", func() bool { return confirmed(st) == 4 })
+
+	r.exits[1].Close()
+	p.until("word of the loss", func() bool { return must(join.ParseStandby(p.notes[join.NoteStandby])).Missing })
+	must(st.Write(p.to.now(), []byte("pong")))
+	if p.until("the second reply", func() bool { return st.Readable() == 8 }); confirmed(st) != 4 {
+		t.Fatal("confirmed with no standby")
+	}
+}
+
+func TestAskAndTakeover(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	to, ends := r.sink()
+	p := r.play(r.exits[0], r.account(fleet.Account{}))
+	p.echo()
+	st := p.open(to, "request")
+	p.until("the confirm", func() bool { return confirmed(st) == 7 })
+
+	h, standby := p.hello, r.wire(r.exits[1])
+	h.Intent, h.Primary, h.Path, h.FirstStream = join.Ask, r.exits[0].self.ID, 2, 2
+	if w, _ := standby.greet(h, join.Answer); !w.PrimaryAlive || !w.HasCopy {
+		t.Errorf("answer = %+v", w)
+	}
+	// The client may take over even so, and the live primary must then let go.
+	h.Intent = join.Takeover
+	w, keys := standby.greet(h, join.Accepted)
+	p.core.Restart(p.to.now(), session.ReasonFailover, nil)
+	old := p.wire
+	p.wire, p.keys = standby, keys
+	p.core.AddPath(p.to.now(), 1, session.Unordered, 0, true)
+	p.until("the old primary to let go", func() bool { return r.exits[0].stats.sessions.Load() == 0 })
+	expectRST(t, ends)
+	old.greet(p.hello, join.Stale)
+
+	r.exits[0].Close()
+	h.Intent, h.Epoch, h.Ticket = join.Ask, 2, w.Ticket
+	eventually(t, "word of the death", func() bool {
+		w, _ := standby.greet(h, join.Answer)
+		return !w.PrimaryAlive
+	})
+}
+
+func TestExpiryStatesOffsetsAndFreesEverything(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[0]
+	to, ends := r.sink()
+	p := r.play(x, r.account(fleet.Account{}))
+	p.echo()
+	st := p.open(to, "request")
+	udp := must(net.ListenUDP("udp", &net.UDPAddr{IP: localhost.AsSlice()}))
+	defer udp.Close()
+	p.until("the confirm and the flow", func() bool {
+		_ = p.core.SendDatagram(x.now(), 1, must(dest.FromNetAddr(udp.LocalAddr())).Append(nil))
+		return confirmed(st) == 7 && x.memory.descriptors.Load() == 2
+	})
+
+	e := x.sessions.lock(p.hello.Session)
+	heard := e.live.core.LastHeard()
+	if e.expireIfDue(heard + 300*time.Second); e.live == nil {
+		t.Error("expired within 300 s")
+	}
+	e.expireIfDue(heard + 305*time.Second)
+	x.sessions.unlock(e)
+
+	expectRST(t, ends)
+	want := []join.Final{{Stream: 1, Delivered: 7, Exact: true}}
+	if w, _ := p.greet(p.hello, join.Expired); !slices.Equal(w.Finals, want) {
+		t.Errorf("finals = %+v", w.Finals)
+	}
+	eventually(t, "the standby's tombstone", func() bool { return r.exits[1].census().ended == 1 })
+	if m := x.memory; m.used() != ledgerCost || m.descriptors.Load() != 0 || m.kernel.Load() != 0 || x.stats.joins.Load() != 0 {
+		t.Errorf("left over: %d bytes, %d descriptors, %d in the kernel", m.used(), m.descriptors.Load(), m.kernel.Load())
+	}
+}
+
+func TestAbortedStreamsLeaveNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[0]
+	endless := r.serve(func(c *net.TCPConn) { _, _ = io.Copy(c, rand.NewChaCha8([32]byte{})) })
+	p := r.play(x, r.account(fleet.Account{}))
+	p.echo()
+	for i := range 200 {
+		st := p.open(endless, "go")
+		p.until("the stream to start", func() bool { return st.ID() != 0 && (i%2 == 0 || st.Readable() > 0) })
+		st.Reset(x.now(), session.ReasonAborted, 0, false)
+	}
+	p.until("the exit to let go", func() bool {
+		return x.stats.streamsOpened.Load() >= 100 && p.core.Stats().Streams == 0 && x.memory.floors.Load() == sessionCost+ledgerCost
+	})
+	p.core.SetNote(x.now(), join.NoteGoodbye, nil)
+	p.until("the goodbye", func() bool { return x.memory.used() == ledgerCost })
+	if x.memory.descriptors.Load() != 0 || x.memory.kernel.Load() != 0 {
+		t.Error("sockets are still charged")
+	}
+	p.greet(p.hello, join.NotHere)
+}
+
+func TestBadAccountsAreRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	r.addRelay()
+	w := r.wire(r.exits[0])
+	w.greet(startHello(&fleet.Invite{Token: []byte("junk")}), join.Refused)
+	w.greet(startHello(&fleet.Invite{Token: fleet.NewSigner([32]byte{1}).SignToken(fleet.Account{ID: 1})}), join.Refused)
+	w.greet(startHello(r.account(fleet.Account{Expires: time.Unix(1e9, 0)})), join.Refused)
+
+	h := r.play(r.exits[0], r.account(fleet.Account{})).hello
+	h.Token = r.account(fleet.Account{}).Token
+	w.greet(h, join.NotHere)
+}
+
+func TestRevocationEndsALiveSession(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	to, ends := r.sink()
+	invite := r.account(fleet.Account{})
+	p := r.play(r.exits[0], invite)
+	p.echo()
+	st := p.open(to, "request")
+	p.until("the confirm", func() bool { return confirmed(st) == 7 })
+
+	must(r.authority.Revoke(invite.Account.ID))
+	r.push(r.exits[1])
+	p.awaitReset(st, session.ReasonRevoked)
+	expectRST(t, ends)
+	p.until("the note", func() bool { return p.notes[join.NoteRevoked] != nil })
+	p.greet(p.hello, join.Revoked)
+	eventually(t, "the session to end", func() bool { return r.exits[0].stats.sessions.Load() == 0 })
+}
+
+func TestSessionLimits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(s *nodefile.Settings) { s.MaxSessions = 2 })
+	x, limited := r.exits[0], r.account(fleet.Account{MaxSessions: 1})
+	early := r.wire(x)
+	_, keys := early.greet(startHello(limited), join.Accepted)
+	first := r.play(x, limited)
+	r.wire(x).greet(startHello(limited), join.Refused)
+	early.exchange(keys.Seal(nil, 0, nil), join.TypeUnknown) // an offer gathered earlier is no way round
+
+	r.play(x, r.account(fleet.Account{}))
+	w, _ := r.wire(x).greet(startHello(r.account(fleet.Account{})), join.Elsewhere)
+	if !bytes.Equal(w.Card, r.exits[1].node.Certificate) {
+		t.Error("not sent to the other exit")
+	}
+	r.wire(x).greet(first.hello, join.Accepted)
+}
+
+func TestRelayListIsSentWhenItDiffers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	r.push(x)
+	p := r.play(x, invite)
+	p.core.SetNote(x.now(), join.NoteHaveRelays, join.Number(fleet.DigestRelays(invite.Relays)))
+	p.awaitReset(p.open(dest.Addr{IP: localhost}, ""), session.ReasonForbidden) // a round trip
+	if p.notes[join.NoteRelays] != nil {
+		t.Error("sent a list that the client has")
+	}
+	r.addRelay()
+	r.push(x)
+	p.until("the list", func() bool { return p.notes[join.NoteRelays] != nil })
+	list := new(join.RelayAssembler).Add(join.NoteRelays, p.notes[join.NoteRelays])
+	if relays, err := invite.Authority.UpdateRelays(invite.Relays, list); len(relays) != 2 {
+		t.Errorf("%d relays, %v", len(relays), err)
+	}
+}
+
+func TestGreedySessionLeavesRoomForOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(s *nodefile.Settings) { s.Memory = MinMemory })
+	x := r.exits[0]
+	to, _ := r.sink()
+	greedy := r.play(x, r.account(fleet.Account{}))
+	var last *session.Stream
+	for range session.MaxStreams {
+		last = greedy.open(to, "x")
+	}
+	greedy.awaitReset(last, session.ReasonBusy)
+	greedy.until("the refused streams to go", func() bool { return x.Health() == nil })
+
+	p := r.play(x, r.account(fleet.Account{}))
+	p.echo()
+	for range 12 {
+		st := p.open(to, "request")
+		p.until("the confirm", func() bool { return confirmed(st) == 7 })
+	}
+}
+
+func TestOverloadDelaysOnlyThoseWithACarrier(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	p := r.play(r.exits[0], r.account(fleet.Account{}))
+
+	// An exit with a long backlog and nowhere to set Hellos aside.
+	x := r.exits[0]
+	x.stop()
+	x.wg.Wait()
+	x.hellos.deferred = nil
+	for range busyBacklog + 1 {
+		x.hellos.unread <- unreadHello{}
+	}
+	for urgent, want := range map[bool]join.Verdict{true: join.Accepted, false: join.RetryAfter} {
+		p.hello.Urgent = urgent
+		i, b := must(join.Initiate(x.key.Public, 0, p.hello)), new(binding)
+		x.read(unreadHello{b, i.Packet()})
+		if w, _, err := i.Finish(b.welcome); err != nil || w.Verdict != want {
+			t.Errorf("urgent %v: %v, %v", urgent, w.Verdict, err)
+		}
+	}
+}

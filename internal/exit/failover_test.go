@@ -1,0 +1,372 @@
+package exit_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+func TestMain(m *testing.M) { bedtest.Main(m) }
+
+// long is set for the runs that take real time, on a machine that has it to give.
+var long = os.Getenv("LARCHWAY_LONG") != ""
+
+func needLong(t *testing.T) {
+	if !long {
+		t.Skip("takes real time; set LARCHWAY_LONG=1")
+	}
+}
+
+// A trial is real processes under load on the lossy network, to which a test
+// does harm. The history checker then judges what every stream saw.
+type trial struct {
+	*testing.T
+	ctx    context.Context
+	bed    *testbed.Bed
+	client *testbed.Client
+	user   *load.User
+	stop   func() // ends the load
+}
+
+var busy = load.Mix{Fetches: 5, Echoes: 1, Calls: 1, Downloads: 1, Uploads: 1}
+
+func startTrial(t *testing.T, attach testbed.Attachment, exits int, mix load.Mix, exitFlags ...string) *trial {
+	t.Parallel()
+	bed, client := bedtest.Start(t, "lossy", testbed.Config{
+		Exits: exits, ExitFlags: exitFlags, NetworkConfig: testbed.NetworkConfig{Relays: 6, Attachment: attach, Seed: 1},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	r := &trial{T: t, ctx: ctx, bed: bed, client: client, user: client.User()}
+	r.await(report.StandbyChanged, 1)
+	r.await(report.CarrierUp, 4)
+
+	loadCtx, stop := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() { r.user.Run(loadCtx, mix, time.Hour, 1) })
+	r.stop = func() { stop(); wg.Wait() }
+	t.Cleanup(r.stop)
+	if mix.Uploads > 0 {
+		r.uploads()
+	}
+	return r
+}
+
+func (r *trial) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *trial) await(name report.EventName, nth int) report.Event {
+	r.Helper()
+	ev, err := r.client.AwaitEvent(r.ctx, name, nth)
+	r.must(err)
+	return ev
+}
+
+func (r *trial) events(names ...report.EventName) []report.Event {
+	r.Helper()
+	events, err := r.client.Events(names...)
+	r.must(err)
+	return events
+}
+
+func (r *trial) until(what string, done func() bool) {
+	r.Helper()
+	for !done() {
+		if r.ctx.Err() != nil {
+			r.Fatal("gave up waiting for", what)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// latest returns the exit that the last of the named events names.
+func (r *trial) latest(names ...report.EventName) *testbed.Node {
+	events := r.events(names...)
+	return r.bed.Exits[events[len(events)-1].Exit-1]
+}
+
+func (r *trial) primary() *testbed.Node { return r.latest(report.SessionStarted, report.Failover) }
+func (r *trial) standby() *testbed.Node { return r.latest(report.StandbyChanged) }
+
+func (r *trial) awaitStandbyOtherThan(old ...*testbed.Node) {
+	r.Helper()
+	r.until("a new standby", func() bool { return !slices.Contains(old, r.standby()) })
+}
+
+func (r *trial) metric(n *testbed.Node, name string) float64 {
+	r.Helper()
+	page, err := n.Get(r.ctx, "/metrics")
+	r.must(err)
+	m := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (.*)$`).FindSubmatch(page)
+	if m == nil {
+		r.Fatal("no metric", name)
+	}
+	v, err := strconv.ParseFloat(string(m[1]), 64)
+	r.must(err)
+	return v
+}
+
+// uploads checks that more can be sent than fits in any window, so that
+// confirms must be flowing.
+func (r *trial) uploads() {
+	r.Helper()
+	r.must(r.client.User().Upload(r.ctx, 200<<10))
+}
+
+// recovers starts a fetch every 50 ms, and notes when the first succeeds. Those
+// that were sent to the dead exit are reset, and the rest wait.
+func (r *trial) recovers(harm func(), goal time.Duration) {
+	r.Helper()
+	harm()
+	start := time.Now()
+	ctx, stop := context.WithCancel(r.ctx)
+	worked := make(chan struct{})
+	succeed := sync.OnceFunc(func() { close(worked) })
+	user := r.client.User()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer stop()
+	for {
+		wg.Go(func() {
+			if user.Fetch(ctx) == nil && ctx.Err() == nil {
+				succeed()
+			}
+		})
+		select {
+		case <-worked:
+			took := time.Since(start)
+			r.Logf("a new stream worked after %v", took.Round(time.Millisecond))
+			if long && took > goal {
+				r.Errorf("the goal is %v", goal)
+			}
+			return
+		case <-r.ctx.Done():
+			r.Fatal("no new stream worked")
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// verdict ends the trial. It fails unless the client logged just so many
+// failovers and lost sessions, and the promises held.
+func (r *trial) verdict(failovers, lost int, exercised ...string) {
+	r.Helper()
+	r.stop()
+	if f, l := len(r.events(report.Failover)), len(r.events(report.SessionLost)); f != failovers || l != lost {
+		r.Errorf("%d failovers and %d lost sessions, want %d and %d", f, l, failovers, lost)
+	}
+	r.must(r.user.Stats.Result().Corruption())
+	r.must(r.bed.Close())
+	var checker check.Checker
+	r.must(checker.AddFiles(filepath.Join(r.bed.Dir, testbed.HistoryFile)))
+	result := checker.Check()
+	if err := result.Err(append(exercised, "P1.prefix", "P3.once")...); err != nil {
+		_ = result.Table(r.Output())
+		r.Error(err)
+	}
+}
+
+func (r *trial) nothingBroke() {
+	r.Helper()
+	r.stop()
+	if err := r.user.Stats.Result().Err(); err != nil {
+		r.Error(err, r.user.Stats.Result().Errors)
+	}
+}
+
+var takeover = []string{"P1.reset", "P1.stated", "P1.down", "P3.confirm", "P3.stated", "P3.standby", "P3.no-dial"}
+
+func TestKillPrimary(t *testing.T) {
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	old := r.standby()
+	r.recovers(r.primary().Kill, 3*time.Second)
+	r.awaitStandbyOtherThan(old)
+	r.uploads()
+	r.verdict(1, 0, takeover...)
+}
+
+func TestKillStandby(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	old := r.standby()
+	old.Kill()
+	r.awaitStandbyOtherThan(old)
+	r.uploads()
+	r.nothingBroke()
+	r.verdict(0, 0)
+}
+
+func TestKillStandbyThenPrimary(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	old := r.standby()
+	old.Kill()
+	r.awaitStandbyOtherThan(old)
+	r.recovers(r.primary().Kill, 3*time.Second)
+	r.verdict(1, 0, takeover...)
+}
+
+func TestKillPrimaryThenItsSuccessor(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	old := r.standby()
+	r.recovers(r.primary().Kill, 3*time.Second)
+	r.awaitStandbyOtherThan(old)
+	r.uploads()
+	r.recovers(r.primary().Kill, 3*time.Second)
+	r.verdict(2, 0, takeover...)
+}
+
+func TestKillBoth(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	primary, standby := r.primary(), r.standby()
+	r.recovers(func() {
+		// Stopped first, or the survivor would move the copy between the kills.
+		r.must(standby.Pause())
+		primary.Kill()
+		standby.Kill()
+	}, 30*time.Second)
+	r.verdict(0, 1, "P1.reset", "P1.stated", "P1.up")
+}
+
+func TestPausePrimary(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	old, wake := r.primary(), time.After(20*time.Second)
+	r.recovers(func() { r.must(old.Pause()) }, 5*time.Second)
+	<-wake
+	r.must(old.Resume())
+	r.until("the old primary to drop the session", func() bool {
+		return r.metric(old, "larchway_exit_sessions")+r.metric(old, "larchway_exit_streams") == 0
+	})
+	r.uploads()
+	r.verdict(1, 0, takeover...)
+}
+
+func TestPauseStandby(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	old, start := r.standby(), time.Now()
+	r.must(old.Pause())
+	r.awaitStandbyOtherThan(old)
+	t.Logf("replaced after %v", time.Since(start).Round(time.Millisecond))
+	r.uploads()
+	r.must(old.Resume())
+	r.uploads()
+	r.nothingBroke()
+	r.verdict(0, 0)
+}
+
+func TestPrimaryReturnsWithAnEmptyDisk(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 2, busy)
+	old := r.primary()
+	r.recovers(func() {
+		old.Kill()
+		r.must(old.Wipe())
+		r.must(old.Start())
+	}, 3*time.Second)
+	r.until("the old primary to stand by", func() bool { return r.standby() == old })
+	r.uploads()
+	r.must(old.Ready(r.ctx))
+	r.recovers(r.primary().Kill, 3*time.Second)
+	r.verdict(2, 0, takeover...)
+}
+
+func TestPartitionBetweenExits(t *testing.T) {
+	needLong(t)
+	for name, cut := range map[string]func(n *testbed.Network, primary, standby *testbed.Host) error{
+		"both ways":    func(n *testbed.Network, p, s *testbed.Host) error { return n.Partition(p, s) },
+		"from primary": func(n *testbed.Network, p, s *testbed.Host) error { return n.Cut(p, s) },
+		"to primary":   func(n *testbed.Network, p, s *testbed.Host) error { return n.Cut(s, p) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startTrial(t, testbed.TUN, 2, busy)
+			r.must(cut(r.bed.Network, r.primary().Host, r.standby().Host))
+			r.await(report.StandbyLost, 1)
+			for end := time.Now().Add(15 * time.Second); time.Now().Before(end); {
+				r.must(r.client.User().Download(r.ctx, 500<<10))
+			}
+			r.must(r.bed.Heal())
+			r.await(report.StandbyChanged, 2)
+			r.uploads()
+			r.nothingBroke()
+			r.verdict(0, 0)
+		})
+	}
+}
+
+func TestPartitionBetweenRelaysAndPrimary(t *testing.T) {
+	needLong(t)
+	for _, n := range []int{2, 4} {
+		t.Run(fmt.Sprint(n, " relays in use"), func(t *testing.T) {
+			r := startTrial(t, testbed.TUN, 2, busy)
+			var relays []*testbed.Host
+			for _, ev := range r.events(report.CarrierUp)[:n] {
+				relays = append(relays, r.bed.Relay(ev.Relay).Host)
+			}
+			r.recovers(func() { r.must(r.bed.Partition(r.primary().Host, relays...)) }, 30*time.Second)
+			r.uploads()
+			r.nothingBroke()
+			r.verdict(0, 0)
+		})
+	}
+}
+
+func TestWaitingSessionOutlivesItsExit(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, busy)
+	primary, standby := r.primary(), r.standby()
+	_, err := r.bed.Box.Fault("blackout for=10s")
+	r.must(err)
+	r.await(report.SessionWaiting, 1)
+	standby.Kill() // the client cannot be told of the next one
+	time.Sleep(3 * time.Second)
+	primary.Kill()
+	r.await(report.Failover, 1)
+	r.must(r.client.User().Fetch(r.ctx))
+	r.verdict(1, 0, "P1.reset", "P3.stated")
+}
+
+func TestDrainFailsNoRequest(t *testing.T) {
+	r := startTrial(t, testbed.Sockets, 2, load.Mix{Fetches: 10, Pages: 1, Calls: 1})
+	user, slow := r.client.User(), make(chan error)
+	go func() { slow <- user.HalfClose(r.ctx, 1000, 4*time.Second) }()
+	r.until("the slow request to arrive", func() bool { return r.bed.Origin.Counts().Streams > 10 })
+	r.must(r.primary().Stop(r.ctx))
+	r.must(<-slow)
+	r.must(user.Fetch(r.ctx))
+	r.nothingBroke()
+	r.verdict(0, 0)
+}
+
+func TestDrainResetsWhatOutlastsIt(t *testing.T) {
+	needLong(t)
+	r := startTrial(t, testbed.Sockets, 3, load.Mix{Downloads: 1, Uploads: 1}, "--drain-time", "3s")
+	r.must(r.primary().Stop(r.ctx))
+	for n := range 2 {
+		if ev := r.await(report.StreamReset, n+1); ev.Reason != "drained" {
+			t.Errorf("a stream was reset for the reason %q", ev.Reason)
+		}
+	}
+	r.uploads()
+	r.verdict(0, 0, "P1.reset", "P1.stated", "P1.up")
+}
