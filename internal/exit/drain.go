@@ -8,10 +8,10 @@ import (
 
 const (
 	// moveTime is how long a client with no open stream has to start its next
-	// session before the exit leaves.
+	// session and say goodbye before the exit leaves.
 	moveTime = 3 * time.Second
 	// resetTime is how long the resets made at the deadline have to arrive.
-	resetTime = 2 * time.Second
+	resetTime = 3 * time.Second
 	// handOverTime is how long other exits have to find another standby.
 	handOverTime = 500 * time.Millisecond
 )
@@ -27,10 +27,15 @@ func (x *Exit) Drain() {
 	x.log.Info("draining", "sessions", x.stats.sessions.Load(), "streams", x.stats.streams.Load(), "at_most", x.node.DrainTime)
 	x.update((*live).noteDrain)
 
-	x.waitUntil(deadline, func() bool {
-		c, elapsed := x.census(), x.now()-start
-		return c.busy == 0 && (x.stats.sessions.Load() == 0 || elapsed > moveTime) && (c.copies == 0 || elapsed > handOverTime)
-	})
+	lastBusy := start
+	finished := func() bool {
+		c, now := x.census(), x.now()
+		if c.busy > 0 {
+			lastBusy = now
+		}
+		return (x.stats.sessions.Load() == 0 || now-lastBusy > moveTime) && (c.copies == 0 || now-start > handOverTime)
+	}
+	x.waitUntil(deadline, finished)
 	if busy := x.census().busy; busy > 0 && x.pastDrainDeadline(x.now()) {
 		x.log.Warn("resetting the streams that outlasted the drain", "sessions", busy)
 		x.update(func(s *live, now session.Time) {
@@ -40,7 +45,7 @@ func (x *Exit) Drain() {
 				}
 			}
 		})
-		x.waitUntil(x.now()+resetTime, func() bool { return x.census().busy == 0 })
+		x.waitUntil(x.now()+resetTime, finished)
 	}
 	x.Close()
 }

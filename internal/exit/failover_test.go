@@ -244,7 +244,7 @@ func TestKillBoth(t *testing.T) {
 		primary.Kill()
 		standby.Kill()
 	}, 30*time.Second)
-	r.verdict(0, 1, "P1.reset", "P1.stated", "P1.up")
+	r.verdict(0, 1, "P1.reset", "P1.stated")
 }
 
 func TestPausePrimary(t *testing.T) {
@@ -293,6 +293,7 @@ func TestPrimaryReturnsWithAnEmptyDisk(t *testing.T) {
 
 func TestPartitionBetweenExits(t *testing.T) {
 	needLong(t)
+	t.Parallel()
 	for name, cut := range map[string]func(n *testbed.Network, primary, standby *testbed.Host) error{
 		"both ways":    func(n *testbed.Network, p, s *testbed.Host) error { return n.Partition(p, s) },
 		"from primary": func(n *testbed.Network, p, s *testbed.Host) error { return n.Cut(p, s) },
@@ -316,6 +317,7 @@ func TestPartitionBetweenExits(t *testing.T) {
 
 func TestPartitionBetweenRelaysAndPrimary(t *testing.T) {
 	needLong(t)
+	t.Parallel()
 	for _, n := range []int{2, 4} {
 		t.Run(fmt.Sprint(n, " relays in use"), func(t *testing.T) {
 			r := startTrial(t, testbed.TUN, 2, busy)
@@ -368,5 +370,5 @@ func TestDrainResetsWhatOutlastsIt(t *testing.T) {
 		}
 	}
 	r.uploads()
-	r.verdict(0, 0, "P1.reset", "P1.stated", "P1.up")
+	r.verdict(0, 0, "P1.reset", "P1.stated")
 }

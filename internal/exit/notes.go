@@ -10,7 +10,7 @@ import (
 
 // How long a session lingers so that the client hears its last word.
 const (
-	goodbyeLinger = 200 * time.Millisecond
+	goodbyeLinger = time.Second
 	revokedLinger = 3 * time.Second
 )
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,6 +104,8 @@ func (r *rig) addRelay() *nodefile.Node {
 // freeAddr returns three free ports, on an address that other tests do not use
 // where the system has one.
 func freeAddr() netip.AddrPort {
+	syscall.ForkLock.RLock() // a child would hold the probes open until its exec
+	defer syscall.ForkLock.RUnlock()
 	ip := netip.AddrFrom4([4]byte{127, 77, byte(os.Getpid()), byte(1 + rand.IntN(250))})
 	for try := 0; ; try++ {
 		if try == 10 {

@@ -180,6 +180,7 @@ func (b *Bed) Close() (err error) {
 	}
 	for _, n := range nodes {
 		err = errors.Join(err, n.Crashed())
+		n.stopped = true // so that a second Close does not take our own kill for a crash
 	}
 	err = errors.Join(err, b.Network.Close())
 	if bad := b.Origin.Counts().Err(); bad != nil {

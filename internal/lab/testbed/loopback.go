@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"syscall"
 
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/proxy"
@@ -77,6 +78,9 @@ func (n *Network) freePorts(addr netip.Addr) uint16 {
 }
 
 func isFree(addr netip.Addr, port int) bool {
+	// A process forked meanwhile would hold the probe open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	at := netip.AddrPortFrom(addr, uint16(port))
 	tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at))
 	if err != nil {

@@ -1,0 +1,70 @@
+package exit
+
+import (
+	"io"
+	"net"
+	"runtime"
+	"testing"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+func liveHeap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+// The budget charges a fixed sum for each session, so that sum must be enough.
+// This test is not parallel, because it measures the whole process.
+func TestIdleSessionFitsItsCharge(t *testing.T) {
+	const sessions = 100
+	r := newRig(t, nil)
+	r.exits[1].drainBy.Store(int64(session.Never)) // so that none is sent there
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	to := r.serve(func(c *net.TCPConn) {
+		_, _ = io.Copy(io.Discard, c)
+		_, _ = c.Write(make([]byte, 10<<10))
+	})
+	buf := make([]byte, 16<<10)
+	before := liveHeap()
+	for range sessions {
+		p := r.play(x, invite)
+		p.echo()
+		st := p.open(to, "request")
+		st.CloseWrite(x.now())
+		p.until("the fetch", func() bool {
+			_, _ = st.Read(x.now(), buf)
+			return p.core.Stats().Streams == 0 && x.memory.floors.Load()%(sessionCost+ledgerCost) == 0
+		})
+		// Three more joins.
+		for path := range session.PathID(3) {
+			w, h := r.wire(x), p.hello
+			h.Path = uint32(path + 2)
+			_, keys := w.greet(h, join.Accepted)
+			p.core.AddPath(x.now(), path+2, session.Unordered, 0, true)
+			for sent := false; !sent; {
+				p.core.HandleTimeout(x.now())
+				out, ok := p.core.PollPacket(x.now(), buf)
+				if sent = ok && out.Path == path+2; sent {
+					w.exchange(keys.Seal(nil, out.Number, buf[:out.Len]), join.TypeData)
+				}
+			}
+		}
+		r.mu.Lock()
+		clear(r.carriers)
+		r.mu.Unlock()
+	}
+	if got := x.stats.joins.Load(); got != 4*sessions {
+		t.Fatalf("%d joins", got)
+	}
+	each := (liveHeap() - before) / sessions
+	t.Logf("a session with four joins, and its copy at the standby, take %d bytes", each)
+	if each > sessionCost {
+		t.Errorf("the charge is %d", sessionCost)
+	}
+}

@@ -1,0 +1,157 @@
+package mesh
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/standby"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+type node struct {
+	*Mesh
+	got     chan standby.Message
+	retired atomic.Bool // every peer is
+}
+
+func start(t *testing.T, network byte, id uint16) *node {
+	signer := fleet.NewSigner([32]byte{network})
+	n := &node{got: make(chan standby.Message, 10000)}
+	n.Mesh = must(Listen(Config{
+		Identity: must(must(signer.Issue(fleet.RoleExit, id, [32]byte{byte(id)})).Identity(fleet.RoleExit)),
+		Addr:     netip.MustParseAddrPort("127.0.0.1:0"),
+		Self:     standby.Self{ID: id, Zone: "north", Boot: 100 + uint64(id)},
+		Log:      slog.New(slog.DiscardHandler),
+		Retired:  func(uint16) bool { return n.retired.Load() },
+		Received: func(_ uint16, m *standby.Message) { n.got <- *m },
+	}))
+	n.Start()
+	t.Cleanup(n.Close)
+	return n
+}
+
+func (n *node) meet(id uint16, at net.Addr) {
+	n.SetExits([]*fleet.Exit{{ID: id, Addr: at.(*net.TCPAddr).AddrPort()}})
+}
+
+func (n *node) awaitPeers(t *testing.T, count int) (peers []standby.Peer) {
+	t.Helper()
+	eventually(t, "the links to change", func() bool { peers = n.Peers(); return len(peers) == count })
+	return peers
+}
+
+func TestMessagesAndStatusCrossALink(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, 1, 1), start(t, 1, 2)
+	b.meet(1, a.listener.Addr())
+	if p := a.awaitPeers(t, 1)[0]; p != (standby.Peer{ID: 2, Zone: "north", Boot: 102, Link: p.Link}) {
+		t.Errorf("peer = %+v", p)
+	}
+	for i := range uint64(cap(b.got)) {
+		a.Send(2, &standby.Message{Epoch: 1, Sequence: i})
+	}
+	for i := range uint64(cap(b.got)) {
+		if m := <-b.got; m.Sequence != i {
+			t.Fatalf("message %d came as number %d", m.Sequence, i)
+		}
+	}
+	b.SetStatus(Status{Draining: true, Sessions: 7})
+	eventually(t, "word of the drain", func() bool { return a.Peers()[0].Draining })
+	if n, _ := a.Neighbour(2); n.Sessions != 7 || !bytes.Equal(n.Card, b.cfg.Identity.Certificate) {
+		t.Errorf("neighbour = %+v", n)
+	}
+	a.retired.Store(true)
+	a.awaitPeers(t, 0)
+}
+
+// A gate forwards TCP, except while it is locked.
+type gate struct {
+	io.Writer
+	shut *sync.RWMutex
+}
+
+func (g gate) Write(p []byte) (int, error) {
+	g.shut.RLock()
+	defer g.shut.RUnlock()
+	return g.Writer.Write(p)
+}
+
+func TestSilentLinkIsDroppedAndMadeAgain(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, 1, 1), start(t, 1, 2)
+	var shut sync.RWMutex
+	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer proxy.Close()
+	go func() {
+		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
+			out, err := net.Dial("tcp", a.listener.Addr().String())
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(gate{out, &shut}, in); out.Close() }()
+			go func() { _, _ = io.Copy(gate{in, &shut}, out); in.Close() }()
+		}
+	}()
+	b.meet(1, proxy.Addr())
+	before := a.awaitPeers(t, 1)[0]
+	shut.Lock()
+	a.awaitPeers(t, 0)
+	b.awaitPeers(t, 0)
+	shut.Unlock()
+	if a.awaitPeers(t, 1)[0].Link == before.Link {
+		t.Error("the new link has the old one's number, which hides the loss")
+	}
+}
+
+func TestStrangersGetNoLink(t *testing.T) {
+	t.Parallel()
+	a, stranger := start(t, 1, 1), start(t, 2, 2)
+	stranger.meet(1, a.listener.Addr())
+	junk := must(net.Dial("tcp", a.listener.Addr().String()))
+	defer junk.Close()
+	must(junk.Write([]byte("GET / HTTP/1.1\r\n\r\n")))
+	_, _ = io.Copy(io.Discard, junk)
+
+	start(t, 1, 3).meet(1, a.listener.Addr())
+	if p := a.awaitPeers(t, 1)[0]; p.ID != 3 || len(stranger.Peers()) != 0 {
+		t.Errorf("linked to %+v", p)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(appendFrame(nil, frameGreeting, (&greeting{boot: 1, zone: "z", card: []byte("card")}).append))
+	f.Fuzz(func(t *testing.T, p []byte) {
+		_, body, err := readFrame(bytes.NewReader(p), nil)
+		if err != nil {
+			return
+		}
+		if g, ok := parseGreeting(body); ok {
+			if again, _ := parseGreeting(g.append(nil)); again.zone != g.zone || again.status != g.status || !bytes.Equal(again.card, g.card) {
+				t.Errorf("%+v became %+v", g, again)
+			}
+		}
+	})
+}
