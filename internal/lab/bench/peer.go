@@ -216,7 +216,10 @@ func (r *peerRun) launch(ctx context.Context) (*client, error) {
 	if r.Forward {
 		dial = forwarded(r.settings.Listen.String(), h.Dial)
 	}
-	user := &load.User{Dial: dial, Origin: r.rig.Origin.Addr(), Stats: new(load.Stats), Name: h.Name, History: r.rig.History}
+	user := &load.User{
+		Dial: dial, Origin: r.rig.Origin.Addr(), Stats: new(load.Stats),
+		Name: h.Name, History: r.rig.History, Redial: 3 * time.Second,
+	}
 	return &client{user, launched, p.Kill}, awaitPort(ctx, p, r.settings.Listen.Port())
 }
 

@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -26,21 +28,13 @@ func cpuSeconds(processes []*testbed.Process) (sum float64) {
 func awaitPort(ctx context.Context, p *testbed.Process, port uint16) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
+	bound := regexp.MustCompile(fmt.Sprintf(`: \w+:%04X `, port)) // the column after the row's number
 	return p.Await(ctx, func() error {
-		fs, err := procfs.NewFS(fmt.Sprint("/proc/", p.PID))
-		if err != nil {
-			return err
-		}
-		// A table that cannot be read, as without IPv6, has no sockets.
-		tcp, _ := fs.NetTCP()
-		tcp6, _ := fs.NetTCP6()
-		udp, _ := fs.NetUDP()
-		udp6, _ := fs.NetUDP6()
-		for _, table := range []procfs.NetTCP{tcp, tcp6, procfs.NetTCP(udp), procfs.NetTCP(udp6)} {
-			for _, socket := range table {
-				if socket.LocalPort == uint64(port) {
-					return nil
-				}
+		for _, protocol := range []string{"tcp", "tcp6", "udp", "udp6"} {
+			// A table that cannot be read, as without IPv6, has no sockets.
+			table, _ := os.ReadFile(fmt.Sprintf("/proc/%d/net/%s", p.PID, protocol))
+			if bound.Match(table) {
+				return nil
 			}
 		}
 		return fmt.Errorf("port %d is not open", port)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,20 +25,16 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 	}
 	p := traffic.Packet{ID: traffic.NewID(), Count: uint32(d / traffic.PacketInterval), OneWay: u.OneWay}
 	start := time.Now()
+	l := &line{stats: u.Stats, id: p.ID, final: make(chan struct{})}
 	dialing, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
-	conn, err := u.Dial(dialing, "udp", u.Origin)
-	if err != nil {
+	if err := l.dial(dialing, u); err != nil {
 		if ctx.Err() == nil {
 			u.Stats.addCall(int64(p.Count), traffic.Heard{}, traffic.Heard{})
 			u.Stats.addError(err)
 		}
 		return err
 	}
-
-	l := &listener{stats: u.Stats, id: p.ID, final: make(chan struct{})}
-	var listening sync.WaitGroup
-	listening.Go(func() { l.listen(conn) })
 
 	// Packets are dated by the schedule, so one that a blocked Write or a slow
 	// dial holds up is late.
@@ -46,39 +43,70 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 		if !sleepUntil(ctx, p.Sent) {
 			break
 		}
-		_ = conn.SetWriteDeadline(time.Now().Add(askFor))
-		_, _ = conn.Write(p.Encode(history.App)) // a failure shows as loss
+		if u.Redial > 0 && time.Since(*l.heard.Load()) > u.Redial {
+			u.Stats.addError(l.dial(dialing, u))
+		}
+		l.send(p)
 		u.Stats.addCall(1, traffic.Heard{}, traffic.Heard{})
 	}
 	// The question must not overtake packets that can still be on time.
 	if sleepUntil(ctx, time.Now().Add(u.OneWay+traffic.Slack)) {
-		l.ask(ctx, conn, p)
+		l.ask(ctx, p)
 	}
-	conn.Close()
-	listening.Wait()
+	l.hangUp()
 	u.History.Add(history.Record{Client: u.Name, Datagrams: l.down.Account(history.App, p.ID, start, p.Number)})
 	return context.Cause(ctx)
 }
 
-// A listener is the receiving half of a call.
-type listener struct {
-	stats *Stats
-	id    uint64
-	final chan struct{} // closed when the origin's final figures have come
-	down  traffic.Tally
-	up    traffic.Heard // the most that the origin has reported
+// A line is the application's end of a call.
+type line struct {
+	stats     *Stats
+	id        uint64
+	conn      net.Conn
+	listening sync.WaitGroup
+	heard     atomic.Pointer[time.Time] // the last packet or dial
+	final     chan struct{}             // closed when the origin's final figures have come
+
+	// These belong to listen while it runs.
+	gotFinal bool
+	down     traffic.Tally
+	up       traffic.Heard // the most that the origin has reported
 }
 
-func (l *listener) listen(conn net.Conn) {
-	gotFinal := sync.OnceFunc(func() { close(l.final) })
+// dial replaces the line's socket, unless it fails.
+func (l *line) dial(ctx context.Context, u *User) error {
+	conn, err := u.Dial(ctx, "udp", u.Origin)
+	l.heard.Store(new(time.Now()))
+	if err == nil {
+		l.hangUp()
+		l.conn = conn
+		l.listening.Go(l.listen)
+	}
+	return err
+}
+
+func (l *line) hangUp() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.listening.Wait()
+	}
+}
+
+func (l *line) send(p traffic.Packet) {
+	_ = l.conn.SetWriteDeadline(time.Now().Add(askFor))
+	_, _ = l.conn.Write(p.Encode(history.App)) // a failure shows as loss
+}
+
+func (l *line) listen() {
 	buf := make([]byte, 2*traffic.PacketSize) // room to see that one is too long
 	for {
-		n, err := conn.Read(buf)
+		n, err := l.conn.Read(buf)
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			continue // an ICMP error, about one packet only
 		} else if err != nil {
 			return
 		}
+		l.heard.Store(new(time.Now()))
 		up, down := l.up, l.down.Heard
 		if p, intact := traffic.DecodePacket(buf[:n], history.Dest); !intact || p.ID != l.id {
 			l.down.Wrong++
@@ -89,8 +117,9 @@ func (l *listener) listen(conn net.Conn) {
 			}
 			if p.Number < p.Count {
 				l.down.Add(p, time.Now())
-			} else {
-				gotFinal()
+			} else if !l.gotFinal {
+				l.gotFinal = true
+				close(l.final)
 			}
 		}
 		l.stats.addCall(0, gain(up, l.up), gain(down, l.down.Heard))
@@ -104,12 +133,11 @@ func gain(from, to traffic.Heard) traffic.Heard {
 	}
 }
 
-func (l *listener) ask(ctx context.Context, conn net.Conn, question traffic.Packet) {
+func (l *line) ask(ctx context.Context, question traffic.Packet) {
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
-	_ = conn.SetWriteDeadline(time.Now().Add(askFor))
 	for {
-		_, _ = conn.Write(question.Encode(history.App))
+		l.send(question)
 		select {
 		case <-time.After(5 * traffic.PacketInterval):
 		case <-l.final:

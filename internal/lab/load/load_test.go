@@ -204,6 +204,26 @@ func TestCallMeasuresEachDirectionApart(t *testing.T) {
 	}
 }
 
+func TestASilentCallIsDialledAgain(t *testing.T) {
+	void, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer void.Close()
+	dials := 0
+	u, _ := newUser(t, func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if dials++; dials == 1 {
+			addr = void.LocalAddr().String()
+		}
+		return Direct(ctx, network, addr)
+	}, nil)
+	u.OneWay, u.Redial = time.Second, 200*time.Millisecond
+	err = u.Call(t.Context(), time.Second)
+	if call := u.Stats.Result().Call; err != nil || call.UpOnTime == 0 || call.DownOnTime == 0 {
+		t.Errorf("got %+v, %v", call, err)
+	}
+}
+
 func TestFailuresAreInfinitelySlow(t *testing.T) {
 	var samples []Sample
 	for i := range 98 {

@@ -36,6 +36,9 @@ type User struct {
 	OneWay time.Duration
 	// Timeout replaces DefaultTimeout if it is not zero.
 	Timeout time.Duration
+	// Redial, if not zero, is the silence after which a call opens a new socket.
+	// Some tunnels tie a socket to one server for good.
+	Redial time.Duration
 }
 
 var errTimeout = errors.New("timed out")

@@ -75,26 +75,25 @@ type Layout struct {
 	Kind        Kind
 	Total       int64 // bytes, the document's included
 	Document    int64
-	Objects     int
-	Connections int
+	Connections int // each gets one object
 }
 
 // The two pages of the promises.
 var (
-	SmallLayout = Layout{Kind: Page, Total: 300_000, Document: 30_000, Objects: 12, Connections: 4}
-	BigLayout   = Layout{Kind: BigPage, Total: 2_200_000, Document: 60_000, Objects: 48, Connections: 12}
+	SmallLayout = Layout{Kind: Page, Total: 300_000, Document: 30_000, Connections: 4}
+	BigLayout   = Layout{Kind: BigPage, Total: 2_200_000, Document: 60_000, Connections: 12}
 )
 
 // sizes divides the page among its objects. Their sizes are log-normal, as on
 // the web: mostly small, with a few large ones.
 func (l Layout) sizes(seed uint64) []int64 {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	weights, sum := make([]float64, l.Objects), 0.0
+	weights, sum := make([]float64, l.Connections), 0.0
 	for i := range weights {
 		weights[i] = math.Exp(rng.NormFloat64())
 		sum += weights[i]
 	}
-	sizes, left := make([]int64, l.Objects), l.Total-l.Document
+	sizes, left := make([]int64, l.Connections), l.Total-l.Document
 	for i, w := range weights {
 		sizes[i] = int64(float64(l.Total-l.Document) * w / sum)
 		left -= sizes[i]
@@ -103,31 +102,23 @@ func (l Layout) sizes(seed uint64) []int64 {
 	return sizes
 }
 
-// Page gets a document on one connection, and then the objects on that one and
-// on new ones, each taking the next object when it is free. The wait runs to
-// the last byte of the last object. The seed chooses the objects' sizes.
+// Page gets a document on one connection, and then objects in parallel, on that
+// one and on new ones. The wait runs to the last byte of the last object. The
+// seed chooses the objects' sizes.
 func (u *User) Page(ctx context.Context, l Layout, seed uint64) error {
 	return u.page(ctx, l, seed, time.Now())
 }
 
 func (u *User) page(ctx context.Context, l Layout, seed uint64, due time.Time) error {
 	return u.timed(ctx, l.Kind, due, 0, func(ctx context.Context) (done time.Time, err error) {
-		objects := make(chan int64, l.Objects)
-		for _, size := range l.sizes(seed) {
-			objects <- size
-		}
-		close(objects)
+		sizes := l.sizes(seed)
 		var loaded atomic.Int64
-		getObjects := func(c conn) error {
-			for size := range objects {
-				if err := c.turn(get(size), nil); err != nil {
-					return err
-				}
-				if loaded.Add(1) == int64(l.Objects) {
-					done = time.Now()
-				}
+		getObject := func(c conn, i int) error {
+			err := c.turn(get(sizes[i]), nil)
+			if err == nil && loaded.Add(1) == int64(l.Connections) {
+				done = time.Now()
 			}
-			return nil
+			return err
 		}
 
 		var others sync.WaitGroup
@@ -137,9 +128,9 @@ func (u *User) page(ctx context.Context, l Layout, seed uint64, due time.Time) e
 				return err
 			}
 			for i := 1; i < l.Connections; i++ {
-				others.Go(func() { errs[i] = u.secure(ctx, l.Kind, getObjects) })
+				others.Go(func() { errs[i] = u.secure(ctx, l.Kind, func(c conn) error { return getObject(c, i) }) })
 			}
-			return getObjects(c)
+			return getObject(c, 0)
 		})
 		others.Wait()
 		return done, errors.Join(errs...)

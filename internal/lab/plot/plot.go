@@ -42,6 +42,7 @@ func Waits(path string, panels ...Panel) error {
 		p.X.Min, p.X.Max = p.X.Min/1.1, p.X.Max*1.1
 		p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, plot.TickerFunc(logTicks)
 		p.Y.Min, p.Y.Max = 0, maxNines
+		p.Legend.Left, p.Legend.XOffs = true, 2*vg.Millimeter // where no curve goes
 		p.Y.Tick.Marker = plot.ConstantTicks{
 			{Value: 0, Label: "0"}, {Value: nines(0.5), Label: "50%"}, {Value: 1, Label: "90%"},
 			{Value: nines(0.95), Label: "95%"}, {Value: 2, Label: "99%"}, {Value: maxNines, Label: "99.9%"},
