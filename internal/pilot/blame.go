@@ -65,7 +65,8 @@ func (p *Pilot) weighDial(now Time, l *link) {
 	}
 	var tcp, udp bool
 	for _, o := range p.links {
-		if p.alive(now, o) && o.state != report.Benched && p.recovered < now-revivalGrace {
+		works := p.alive(now, o) && o.state != report.Benched || o.state == report.Dialling && o.answered && now > o.dialled+promptAnswer
+		if works && p.recovered < now-revivalGrace {
 			tcp, udp = tcp || o.kind == carrier.TLS, udp || o.kind == carrier.QUIC
 		}
 	}

@@ -241,8 +241,15 @@ func TestUDPBlocked(t *testing.T) {
 			t.Error("a stall of TCP cost a dial")
 		}
 
+		// Looking for UDP again costs one tls carrier, not all.
+		for range 600 {
+			if w.run(second); w.delivering() < MaxCarriers-1 {
+				t.Fatalf("%d carriers deliver", w.delivering())
+			}
+		}
+
 		w.fault("set block-udp=false")
-		w.until(10*time.Minute, "return to quic", func() bool {
+		w.until(20*time.Minute, "return to quic", func() bool {
 			return !slices.ContainsFunc(w.pilot.links, func(l *link) bool { return l.kind == carrier.TLS })
 		})
 		return took

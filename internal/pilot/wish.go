@@ -179,7 +179,7 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		w.urgent, w.reserve, w.notBefore = true, 1, d.last+promptAnswer
 	case kept == MaxCarriers:
 		// Now and then, give up one tls link to see whether UDP works again.
-		if !blocked || p.lead().core.Idle() || !p.due(now, retryUDP) {
+		if !blocked || quicPending || p.lead().core.Idle() || !p.due(now, retryUDP) {
 			return w, false
 		}
 		w.kind, w.reserve, w.victim = carrier.QUIC, 3, p.leastValuable(now, (*link).up)

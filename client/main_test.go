@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/exit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/relay"
+)
+
+// TestMain runs two exits and two relays on loopback, and puts an invite where
+// the examples look for one.
+func TestMain(m *testing.M) {
+	dir := must(os.MkdirTemp("", "larchway-client-test"))
+	defer os.RemoveAll(dir)
+	a := must(authority.Init(filepath.Join(dir, "net")))
+	defer a.Close()
+
+	add := func(role fleet.Role, name string) *nodefile.Node {
+		settings := nodefile.Defaults(role)
+		settings.Metrics = "off"
+		if role == fleet.RoleExit {
+			settings.AllowDest = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+		}
+		return must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: freePorts(), Settings: &settings}, ""))
+	}
+	var health []func() error
+	for _, name := range []string{"e1", "e2"} {
+		x := must(exit.Start(exit.Config{Node: add(fleet.RoleExit, name), StateDir: filepath.Join(dir, name)}))
+		defer x.Close()
+		health = append(health, x.Health)
+	}
+	for _, name := range []string{"r1", "r2"} {
+		r := must(relay.Start(relay.Config{Node: add(fleet.RoleRelay, name), StateDir: filepath.Join(dir, name)}))
+		defer r.Close()
+		health = append(health, r.Health)
+	}
+	deadline := time.Now().Add(time.Minute)
+	for _, healthy := range health {
+		for healthy() != nil && time.Now().Before(deadline) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	os.Setenv("LARCHWAY_INVITE", must(a.AddUser("u1", fleet.Account{})).String())
+	m.Run()
+}
+
+// freePorts returns the first of three free ports, below those that the system hands out.
+func freePorts() netip.AddrPort {
+search:
+	for {
+		port := 10000 + rand.IntN(20000)
+		for i := range 3 {
+			addr := fmt.Sprint("127.0.0.1:", port+i)
+			tcp, err := net.Listen("tcp", addr)
+			if err != nil {
+				continue search
+			}
+			tcp.Close()
+			udp, err := net.ListenPacket("udp", addr)
+			if err != nil {
+				continue search
+			}
+			udp.Close()
+		}
+		return netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port))
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
