@@ -87,8 +87,15 @@ func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 	default:
 		p.doubt(now, l.relay.Addr)
 	}
-	if l.up() && l.state != report.Abandoned {
-		p.logLink(l, report.CarrierAbandoned, err.Error())
+	reason := err.Error()
+	switch {
+	case errors.Is(err, context.DeadlineExceeded) && l.answered:
+		reason = "the handshake stalled"
+	case errors.Is(err, context.DeadlineExceeded):
+		reason = "no answer"
 	}
-	p.close(now, l, err.Error())
+	if l.up() && l.state != report.Abandoned {
+		p.logLink(l, report.CarrierAbandoned, reason)
+	}
+	p.close(now, l, reason)
 }
