@@ -41,6 +41,7 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
 			if err := f.read(args); err != nil {
 				return err
 			}
+			daemon.TuneRuntime()
 			f.Log = log.New(cmd.ErrOrStderr(), "", log.Ltime)
 			return daemon.Run(cmd.Context(), f.Config)
 		},

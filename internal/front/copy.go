@@ -10,8 +10,8 @@ import (
 // hundreds of stalled streams cannot pin hundreds of large buffers, those are
 // rationed, and a copy that finds none left makes do with a small one.
 const (
-	largeBuffer  = 128 << 10
-	largeBuffers = 32
+	largeBuffer  = 64 << 10
+	largeBuffers = 24
 	smallBuffer  = 4 << 10
 )
 

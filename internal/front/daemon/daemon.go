@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr}
+	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, MemoryLimit: memoryLimit}
 	if config.EventsFile != "" {
 		events, err := openEventLog(config.EventsFile, config.Log)
 		if err != nil {

@@ -39,7 +39,11 @@ func Fetch(ctx context.Context, addr string, password front.Password) (st report
 
 // Headline returns the state and its explanation on one line.
 func Headline(st report.Status) string {
-	return strings.ReplaceAll(string(st.State), "_", " ") + ": " + st.Detail
+	state := strings.ReplaceAll(string(st.State), "_", " ")
+	if strings.EqualFold(state+".", st.Detail) {
+		return state
+	}
+	return state + ": " + st.Detail
 }
 
 // WriteText writes st for a person at a terminal.

@@ -107,7 +107,7 @@ function carrierNote(c, rate) {
 function showHeader(state, headline, detail, deadline) {
   byId("state").dataset.state = state;
   if (byId("state").textContent !== headline) byId("state").textContent = headline; // so it is announced once
-  byId("detail").textContent = detail;
+  byId("detail").textContent = detail === `${headline}.` ? "" : detail;
   byId("deadline").textContent = deadline;
   document.title = `${headline} · Larchway`;
 }
