@@ -32,6 +32,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	root.AddCommand(lab)
+	setVersion(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "larchway:", err)
 		os.Exit(1)

@@ -100,7 +100,7 @@ func fromValues(keys []string, values map[string]any) (*Node, error) {
 	if values[versionKey] == nil || values[grantKey] == nil {
 		return nil, fmt.Errorf(`not a whole node file: it needs the keys %s and %s, as "larchway node add" writes them`, versionKey, grantKey)
 	}
-	if values[versionKey] != int64(fileVersion) {
+	if fmt.Sprint(values[versionKey]) != fmt.Sprint(fileVersion) {
 		return nil, conflict(versionKey, fmt.Sprintf("this release reads version %d", fileVersion))
 	}
 	n, err := decodeGrant(values[grantKey])
