@@ -26,7 +26,8 @@ type User struct {
 	fleet.Account
 }
 
-// AddUser issues one account on the given terms, whose ID is ignored.
+// AddUser issues one account on the given terms, whose ID is ignored. It
+// reads the whole log of accounts, so use AddUsers for many.
 func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Invite, err error) {
 	err = a.AddUsers([]string{name}, terms, func(_ string, inv *fleet.Invite) error {
 		invite = inv

@@ -105,6 +105,10 @@ func TestTalliesFollowTheLatestReportsAndFade(t *testing.T) {
 	if got := all.list(now); len(got) != 0 {
 		t.Errorf("old reports remain: %v", got)
 	}
+	report(8, fleet.Unreachable)
+	if all.forget(1); len(all.list(now)) != 0 {
+		t.Error("reports on a relay's old address remain")
+	}
 }
 
 func FuzzParseVitals(f *testing.F) {

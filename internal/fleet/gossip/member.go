@@ -158,6 +158,11 @@ func (m *Member) Report(a fleet.Account, note []byte) {
 
 func (m *Member) add(signed ...[]byte) error {
 	added, err := m.ledger.Add(signed...)
+	for _, r := range added {
+		if r.Relay != nil {
+			m.tallies.forget(r.Relay.ID)
+		}
+	}
 	if len(added) > 0 {
 		m.refresh(added)
 	}

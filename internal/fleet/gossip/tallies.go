@@ -65,6 +65,14 @@ func (t *tallies) add(now time.Time, account fleet.AccountID, reports []fleet.Re
 	}
 }
 
+// forget gives a relay that has been moved or changed a clean slate.
+func (t *tallies) forget(relay fleet.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.counts, subject{relay, carrier.QUIC})
+	delete(t.counts, subject{relay, carrier.TLS})
+}
+
 func (t *tallies) ageLocked(now time.Time) {
 	switch age := now.Sub(t.start); {
 	case age >= 2*tallyWindow:

@@ -112,6 +112,11 @@ func (n *Node) Stop(ctx context.Context) error {
 	if err := n.Process.Signal(syscall.SIGTERM); err != nil {
 		return errors.Join(err, n.Crashed())
 	}
+	return n.AwaitEnd(ctx)
+}
+
+// AwaitEnd waits for a node that has been asked to end, by a signal or by being retired.
+func (n *Node) AwaitEnd(ctx context.Context) error {
 	n.stopped = true
 	select {
 	case <-n.Process.Done():
