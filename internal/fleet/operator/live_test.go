@@ -1,4 +1,4 @@
-package e2e
+package operator_test
 
 import (
 	"context"
@@ -13,6 +13,15 @@ import (
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
+
+func TestMain(m *testing.M) { bedtest.Main(m) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
 
 // A desk is where the operator of a testbed types commands.
 type desk struct {
