@@ -157,6 +157,8 @@ func (v visitor) chromium(t *testing.T) {
 	pin := sha256.Sum256(v.secure.Certificate().RawSubjectPublicKeyInfo)
 	// Not t.TempDir: the browser's helper processes write here until the network closes.
 	home := filepath.Join(filepath.Dir(v.client.StateDir), "chromium")
+	temp := must(os.MkdirTemp("", "chromium")) // short enough for a socket's path
+	defer os.RemoveAll(temp)
 	args := strings.Fields(`--headless --disable-gpu --no-first-run --disable-background-networking
 		--disable-component-update --disable-sync --remote-debugging-port=0`)
 	args = append(args, "--user-data-dir="+home,
@@ -168,7 +170,7 @@ func (v visitor) chromium(t *testing.T) {
 		args = append(args, "--no-sandbox")
 	}
 	cmd := exec.Command("chromium", append(args, v.secure.URL)...)
-	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home}
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "TMPDIR=" + temp}
 	browser := must(v.client.Host.Spawn("chromium", cmd))
 	defer browser.Kill()
 	select {

@@ -15,7 +15,7 @@ func TestABurnedRelayComesBackOnANewAddress(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	bed, client := bedtest.Start(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 2, Attachment: testbed.Sockets}})
-	second, err := client.AwaitEvent(ctx, report.CarrierProven, 2)
+	second, err := client.AwaitEvent(ctx, report.CarrierUp, 2)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +26,7 @@ func TestABurnedRelayComesBackOnANewAddress(t *testing.T) {
 		t.Error(err)
 	}
 	stop()
-	third, err := client.AwaitEvent(ctx, report.CarrierProven, 3)
+	third, err := client.AwaitEvent(ctx, report.CarrierUp, 3)
 	if err != nil || third.Relay == second.Relay || bed.Relay(third.Relay) != relay {
 		t.Errorf("the next carrier: %+v, %v", third, err)
 	}

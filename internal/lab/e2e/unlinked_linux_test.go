@@ -47,13 +47,13 @@ func TestNothingLinksFourCarriers(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			// A light load, as an idle client is in no hurry for spares.
+			// Only traffic proves a carrier, and a proven one has surely joined.
 			for _, c := range bed.Clients {
-				for user := c.User(); len(must(c.Events(report.CarrierProven))) < 4; time.Sleep(time.Second) {
-					if err := c.Ready(ctx); err != nil {
-						t.Fatal(err)
-					}
-					if err := user.Echo(ctx, 2000); err != nil || ctx.Err() != nil {
+				if err := c.Ready(ctx); err != nil {
+					t.Fatal(err)
+				}
+				for user := c.User(); len(must(c.Events(report.CarrierProven))) < 4; time.Sleep(200 * time.Millisecond) {
+					if err := user.Echo(ctx, 5000); err != nil || ctx.Err() != nil {
 						t.Fatalf("before there were four carriers: %v, %v", err, ctx.Err())
 					}
 				}
