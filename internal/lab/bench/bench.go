@@ -16,9 +16,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"larchway.example/larchway/internal/lab/load"
 )
 
 // Config says what to measure.
@@ -69,7 +72,9 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 
 	parallel := cmp.Or(c.Parallel, max(runtime.GOMAXPROCS(0)/2, 1))
 	fmt.Fprintf(c.Progress, "%d trials, up to %d at once\n", len(r.Trials), parallel)
+	lag := watchLag()
 	runTrials(ctx, r.Trials, parallel, dir, c.Progress)
+	r.Lag = lag()
 	if c.Dir != "" {
 		err = r.save(dir)
 	}
@@ -112,6 +117,28 @@ func plan(c Config) (*Report, error) {
 		return nil, fmt.Errorf("there is nothing to run; skipped: %q", r.Skipped)
 	}
 	return r, nil
+}
+
+// watchLag measures how late this process's timers fire, until the function that
+// it returns is called for the 99th percentile. The middleboxes run on such
+// timers, so on a busy machine every wait grows by several times that much.
+func watchLag() (stop func() load.Wait) {
+	const period = 20 * time.Millisecond
+	result := make(chan load.Wait)
+	var stopped atomic.Bool
+	go func() {
+		var lags []load.Sample
+		for !stopped.Load() {
+			start := time.Now()
+			time.Sleep(period)
+			lags = append(lags, load.Sample{Wait: load.Wait(time.Since(start) - period)})
+		}
+		result <- load.Summarize(lags).P99
+	}()
+	return func() load.Wait {
+		stopped.Store(true)
+		return <-result
+	}
 }
 
 func runTrials(ctx context.Context, trials []*Trial, parallel int, dir string, progress io.Writer) {

@@ -21,10 +21,13 @@ type Report struct {
 	Version   int        `json:"version"`
 	Started   time.Time  `json:"started"`
 	Cores     int        `json:"cores"`
+	Lag       load.Wait  `json:"timer_lag_p99_ms"` // how late the bench's own timers fired
 	Scenarios []Scenario `json:"scenarios"`
 	Trials    []*Trial   `json:"trials"`
 	Skipped   []string   `json:"skipped,omitempty"` // tunnels, and why
 }
+
+const maxLag = load.Wait(3 * time.Millisecond)
 
 // Err returns an error unless every trial ran, and every Larchway in them kept
 // its promises. Another tunnel's failures are figures, not errors.
@@ -83,7 +86,10 @@ func (r *Report) Markdown() string {
 	}
 
 	out.WriteString("Waits are over all seeds' samples, and other figures are medians; brackets give the range over seeds.\n")
-	fmt.Fprintf(&out, "A star marks a p99 from fewer than %d samples. The machine has %d cores.\n", load.EnoughForP99, r.Cores)
+	fmt.Fprintf(&out, "A star marks a p99 from fewer than %d samples. The machine has %d cores; timers were %v late at p99.\n", load.EnoughForP99, r.Cores, r.Lag)
+	if r.Lag > maxLag {
+		out.WriteString("\nThe machine was too busy, and the waits are inflated. Stop other work, or lower --parallel.\n")
+	}
 	for _, skipped := range r.Skipped {
 		fmt.Fprintf(&out, "\nSkipped %s.\n", skipped)
 	}

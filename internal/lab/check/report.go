@@ -121,7 +121,7 @@ func (r Report) Err(required ...string) error {
 	var broken, missing []string
 	for _, v := range r.Verdicts {
 		if v.Outcome == Broken {
-			broken = append(broken, v.ID)
+			broken = append(broken, fmt.Sprintf("%s (%s)", v.ID, v.Example.What))
 		}
 	}
 	for _, want := range required {
