@@ -106,7 +106,9 @@ func TestBadNodesAddNothing(t *testing.T) {
 		{with(func(s *NodeSpec) { s.Pool = strings.Repeat("p", 300) }), "", "at most 32"},
 		{with(func(s *NodeSpec) { s.ServerName = "a b" }), "", "server name"},
 		{with(func(s *NodeSpec) { s.Settings = &nodefile.Settings{ACME: true} }), "", "server name"},
-		{good, filepath.Join(a.dir, keyFile), "in the way"},
+		{good, filepath.Join(a.dir, keyFile), "must end in .toml"},
+		{good, filepath.Join(a.dir, revocationsFile), "must end in .toml"},
+		{good, filepath.Join(newNetwork(t, 0).dir, keyFile), "in the way"},
 		{good, r2File, `file of relay "r2"`},
 		{good, filepath.Join(r2File, "below"), "r2.toml"},
 	} {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"larchway.example/larchway/internal/carrier"
@@ -147,6 +148,11 @@ func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
 // checkReplaceable keeps a slip of the hand from destroying a file. Only an
 // empty file may be replaced, or a node file that no other node here needs.
 func (a *Authority) checkReplaceable(path string, n *Node) error {
+	folder, _ := os.Stat(a.dir)
+	parent, _ := os.Stat(filepath.Dir(path))
+	if os.SameFile(folder, parent) && filepath.Ext(path) != ".toml" {
+		return fmt.Errorf("%s: inside the network's folder, a node file's name must end in .toml", path)
+	}
 	if info, err := os.Stat(path); err != nil || info.Size() == 0 || !info.Mode().IsRegular() {
 		return nil // writing will say if something is wrong
 	}
