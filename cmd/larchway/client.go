@@ -38,8 +38,16 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
   larchway client --direct bank.example --forward 2222=server.example:22
   sudo larchway client --invite-file invite --tun`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := f.read(args); err != nil {
-				return err
+			// Standard input cannot be interrupted, but Ctrl-C must still work.
+			read := make(chan error, 1)
+			go func() { read <- f.read(args) }()
+			select {
+			case err := <-read:
+				if err != nil {
+					return err
+				}
+			case <-cmd.Context().Done():
+				return nil
 			}
 			daemon.TuneRuntime()
 			f.Log = log.New(cmd.ErrOrStderr(), "", log.Ltime)
@@ -86,10 +94,8 @@ func (f *clientFlags) read(args []string) (err error) {
 			return fmt.Errorf("--local-addr: %q is not an IP address", f.localAddr)
 		}
 	}
-	for _, step := range []func() error{f.readDNS, f.readRules} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err := errors.Join(f.readDNS(), f.readRules()); err != nil {
+		return err
 	}
 	return f.readInvite(args)
 }
@@ -98,6 +104,8 @@ func (f *clientFlags) readInvite(args []string) (err error) {
 	switch {
 	case len(args) > 0 && f.inviteFile != "":
 		return errors.New("give the invite once: as an argument or with --invite-file")
+	case len(args) == 1 && args[0] == "":
+		return errors.New("the invite is empty")
 	case len(args) == 1 && args[0] == "-":
 		f.Invite, err = readSecret("-")
 	case len(args) > 0: // several, if the link was pasted with spaces in it

@@ -46,6 +46,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkLocalAddr(config.LocalAddr); err != nil {
+		return err
+	}
 	listeners, err := listenAll(config)
 	for _, l := range listeners {
 		defer l.Close()

@@ -33,7 +33,7 @@ func ParseForward(text string) (Forward, error) {
 func ParseLocal(text string) (netip.AddrPort, error) {
 	full := strings.TrimPrefix(text, "localhost:")
 	if strings.HasPrefix(full, ":") {
-		full = "0.0.0.0" + full
+		full = "[::]" + full
 	} else if !strings.Contains(full, ":") {
 		full = "127.0.0.1:" + full
 	}
@@ -53,7 +53,24 @@ func listen(text, refusal string) (*net.TCPListener, error) {
 	if refusal != "" && !addr.Addr().IsLoopback() {
 		return nil, fmt.Errorf("%v is not a loopback address, and %s", addr, refusal)
 	}
-	return net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+	network := "tcp"
+	if addr.Addr().Is4() {
+		network = "tcp4" // or 0.0.0.0 would open IPv6 as well
+	}
+	return net.ListenTCP(network, net.TCPAddrFromAddrPort(addr))
+}
+
+// checkLocalAddr tries the source address now. Otherwise a wrong one would show
+// only as dials that fail, and would spend the budget on them.
+func checkLocalAddr(ip netip.Addr) error {
+	if !ip.IsValid() {
+		return nil
+	}
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err != nil {
+		return fmt.Errorf("--local-addr: %w", err)
+	}
+	return conn.Close()
 }
 
 // reachable returns an address at which this machine can reach l.

@@ -50,7 +50,7 @@ func startSite(t *testing.T) *site {
 			bed.seen.Store(e.Relay.String(), true)
 		}
 	}
-	bed.Bed = startFleet(t, "clean,rtt=20ms", config)
+	bed.Bed = bedtest.Fleet(t, "clean,rtt=20ms", config)
 	web, err := bed.OriginHost.Listen("tcp", ":80")
 	must(t, err)
 	dns, err := bed.OriginHost.ListenPacket("udp", resolver+":53")

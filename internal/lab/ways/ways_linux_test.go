@@ -89,13 +89,6 @@ func (j job) run(ctx context.Context) error {
 	return json.NewEncoder(os.Stdout).Encode(results)
 }
 
-// startFleet starts a fleet with no client.
-func startFleet(t testing.TB, profile string, config testbed.Config) *testbed.Bed {
-	bed, unused := bedtest.Start(t, profile, config)
-	unused.Kill()
-	return bed
-}
-
 // play runs the phases by one way, on a new client, and returns a result for each.
 func play(t testing.TB, bed *testbed.Bed, way string, phases ...phase) []load.Result {
 	flags := map[string][]string{"tun": {"--tun"}, "forward": {"--forward", forwardAddr + "=" + bed.Origin.Addr()}}
@@ -139,7 +132,7 @@ func start(t testing.TB, c *testbed.Client) {
 
 func TestEveryWayCarriesEveryActivity(t *testing.T) {
 	t.Parallel()
-	bed := startFleet(t, "clean,rtt=20ms", testbed.Config{})
+	bed := bedtest.Fleet(t, "clean,rtt=20ms", testbed.Config{})
 	for _, way := range ways {
 		mix := load.Mix{Fetches: 5, Pages: 1, Echoes: 2, HalfCloses: 2, HalfCloseDelay: 100 * time.Millisecond}
 		if way != "http" && way != "forward" {
@@ -164,7 +157,7 @@ func BenchmarkWays(b *testing.B) {
 	} {
 		for _, way := range ways {
 			b.Run(network.profile+"/"+way, func(b *testing.B) {
-				bed := startFleet(b, network.profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Attachment: network.attachment}})
+				bed := bedtest.Fleet(b, network.profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Attachment: network.attachment}})
 				r := play(b, bed, way,
 					phase{load.Mix{Fetches: network.fetches}, network.browsing},
 					phase{load.Mix{Downloads: 1}, network.bulk},
