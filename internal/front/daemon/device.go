@@ -45,7 +45,9 @@ func captureDevice(router *rules.Router, dns netip.AddrPort) (*wholeDevice, erro
 // enter the device and be given a stand-in.
 func (w *wholeDevice) dialResolver(ctx context.Context, network, address string) (net.Conn, error) {
 	if addr, err := netip.ParseAddrPort(address); err == nil && addr.Addr().IsLoopback() {
-		if upstream, ok := w.server.Resolver(); ok {
+		if upstream, ok := routes.Uplink(); ok {
+			address = upstream.String()
+		} else if upstream, ok := w.server.Resolver(); ok {
 			address = upstream.String()
 		}
 	}

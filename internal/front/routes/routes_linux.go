@@ -95,7 +95,7 @@ func steer(mtu int) error {
 			return err
 		}
 	}
-	return nil
+	return steerResolved()
 }
 
 func (f family) steer(link netlink.Link) error {

@@ -4,6 +4,7 @@ package routes
 
 import (
 	"errors"
+	"net/netip"
 	"syscall"
 )
 
@@ -14,3 +15,6 @@ func Capture(mtu int) (fd int, restore func() error, err error) { return 0, nil,
 
 // Exempt always fails on this system.
 func Exempt(network, address string, socket syscall.RawConn) error { return errUnsupported }
+
+// Uplink knows of no resolver on this system.
+func Uplink() (netip.AddrPort, bool) { return netip.AddrPort{}, false }

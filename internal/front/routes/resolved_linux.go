@@ -1,0 +1,55 @@
+package routes
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// systemd-resolved ties each query to the interface that its resolver is on,
+// and no routing rule can stop that. So it is told to send all queries to a
+// resolver on the device. It forgets this by itself when the device goes.
+
+// deviceResolver is that resolver's address. Any private one would do.
+var deviceResolver = netip.MustParseAddrPort("10.76.87.53:53")
+
+// resolvedUplinks lists the resolvers that systemd-resolved knows, while it runs.
+var resolvedUplinks = "/run/systemd/resolve/resolv.conf"
+
+// Uplink returns a resolver of the real network, if systemd-resolved knows one.
+func Uplink() (netip.AddrPort, bool) {
+	text, _ := os.ReadFile(resolvedUplinks)
+	for line := range strings.Lines(string(text)) {
+		ip, err := netip.ParseAddr(strings.TrimSpace(strings.TrimPrefix(line, "nameserver")))
+		if err == nil && ip != deviceResolver.Addr() {
+			return netip.AddrPortFrom(ip, deviceResolver.Port()), true
+		}
+	}
+	return netip.AddrPort{}, false
+}
+
+// inOtherNamespace reports whether we are away from the host's network. Our
+// device's number would then name some other device to its systemd-resolved.
+func inOtherNamespace() bool {
+	own, _ := os.Readlink("/proc/self/ns/net")
+	hosts, err := os.Readlink("/proc/1/ns/net")
+	return err == nil && hosts != own
+}
+
+func steerResolved() error {
+	if _, err := os.Stat(resolvedUplinks); err != nil || inOtherNamespace() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	for _, args := range [][]string{{"dns", Device, deviceResolver.Addr().String()}, {"domain", Device, "~."}, {"flush-caches"}} {
+		if out, err := exec.CommandContext(ctx, "resolvectl", args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("systemd-resolved would leak look-ups, since resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package routes
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
+	if inOtherNamespace() {
+		t.Skip("systemd-resolved is left alone from here")
+	}
+	dir, real := t.TempDir(), resolvedUplinks
+	t.Cleanup(func() { resolvedUplinks = real })
+	resolvedUplinks = filepath.Join(dir, "resolv.conf")
+	t.Setenv("PATH", dir) // so only the fake below can run
+	ft.Must(t, steerResolved())
+
+	ft.Must(t, os.WriteFile(resolvedUplinks, []byte("# comment\nnameserver 10.76.87.53\nnameserver 192.168.7.1\n"), 0o600))
+	if uplink, _ := Uplink(); uplink.String() != "192.168.7.1:53" {
+		t.Errorf("the uplink is %v", uplink)
+	}
+	if err := steerResolved(); err == nil || !strings.Contains(err.Error(), "would leak") {
+		t.Errorf("with no resolvectl: %v", err)
+	}
+
+	ft.Must(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\necho \"$@\" >>\"$0.log\"\n"), 0o700))
+	ft.Must(t, steerResolved())
+	calls, _ := os.ReadFile(filepath.Join(dir, "resolvectl.log"))
+	if want := "dns larchway0 10.76.87.53\ndomain larchway0 ~.\nflush-caches\n"; string(calls) != want {
+		t.Errorf("resolvectl was told:\n%s", calls)
+	}
+}
