@@ -54,6 +54,7 @@ type handshake struct {
 	requested chan struct{} // closed once the conn can send
 	welcomed  chan struct{} // closed once the relay has taken over
 	confirmed chan struct{} // closed once both are
+	sentID    chan struct{} // has a value once id is set
 	sentShort chan struct{} // has a value once the stack has sent application data
 
 	mu       sync.Mutex
@@ -74,6 +75,7 @@ func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
 		requested: make(chan struct{}),
 		welcomed:  make(chan struct{}),
 		confirmed: make(chan struct{}),
+		sentID:    make(chan struct{}, 1),
 		sentShort: make(chan struct{}, 1),
 	}
 	h.pipe = newPipe(c.LocalAddr(), 32, h.send)
@@ -100,14 +102,16 @@ func (h *handshake) run(header http.Header) error {
 	if err != nil {
 		return err
 	}
-	refused := make(chan struct{})
+	failed := make(chan error, 1)
 	go func() {
-		// A relay that accepts never responds.
-		if _, err := stream.ReadResponse(); err == nil {
-			close(refused)
+		if err := awaitRefusal(stream); err != nil {
+			failed <- err
 		}
 	}()
-	gap := h.adoptFlow()
+	gap, err := h.adoptFlow(ctx)
+	if err != nil {
+		return err
+	}
 
 	// The first wait is long enough for an answer; later ones know of loss.
 	timer := time.NewTimer(gap + gap/4)
@@ -117,9 +121,9 @@ func (h *handshake) run(header http.Header) error {
 		case <-h.welcomed:
 			close(h.confirmed)
 			return nil
-		case <-refused:
+		case err := <-failed:
 			_ = qc.CloseWithError(quicgo.ApplicationErrorCode(http3.ErrCodeNoError), "")
-			return carrier.ErrRefused
+			return err
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-timer.C:
@@ -188,10 +192,29 @@ func request(ctx context.Context, qc *quicgo.Conn, host string, header http.Head
 	return stream, errors.Join(stream.SendRequestHeader(r), stream.Close())
 }
 
+// awaitRefusal returns why the request failed. A relay that accepts it never
+// responds, though its stack's polite close may slip out; that gives nil.
+func awaitRefusal(stream *http3.RequestStream) error {
+	_, err := stream.ReadResponse()
+	if err == nil {
+		return carrier.ErrRefused
+	}
+	if broken, ok := errors.AsType[*quicgo.TransportError](err); ok {
+		return broken // such as CONNECTION_REFUSED, from a relay that is overloaded
+	}
+	return nil
+}
+
 // adoptFlow lets the conn send, under the connection ID that the stack uses for
 // application data, so that an observer sees no change. It returns how long an
 // answer should take.
-func (h *handshake) adoptFlow() time.Duration {
+func (h *handshake) adoptFlow(ctx context.Context) (time.Duration, error) {
+	select {
+	case <-h.sentID:
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+	// The ID may change with the first packet of application data.
 	select {
 	case <-h.sentShort:
 	case <-time.After(stackDelay):
@@ -204,7 +227,7 @@ func (h *handshake) adoptFlow() time.Duration {
 	h.conn.mu.Unlock()
 	h.knock()
 	close(h.requested)
-	return min(max(rtt, minRepeatGap), maxRepeatGap)
+	return min(max(rtt, minRepeatGap), maxRepeatGap), nil
 }
 
 func (h *handshake) repeat() {
@@ -236,6 +259,7 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	}
 	if id, ok := relayConnID(datagram); ok {
 		h.id = id
+		notify(h.sentID)
 	}
 	if h.verified && h.flightBytes < lastFlightBytes {
 		h.flightBytes += len(datagram)
@@ -244,10 +268,14 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 		}
 	}
 	if isShortHeader(datagram) {
-		select {
-		case h.sentShort <- struct{}{}:
-		default:
-		}
+		notify(h.sentShort)
+	}
+}
+
+func notify(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
