@@ -1,0 +1,41 @@
+# Short, small handshakes at 30% loss
+
+**The problem.** A cold start waits for a dial, and where flows freeze after 16 to 20 KB the handshake also spends the
+allowance. The aims were a median under 0.9 s at 30% loss each way, and 11 KB left for payload. A prototype took
+0.9 / 1.9 / 4.6 s (p50 / p90 / p99) to its first echo, and 11.8 KB.
+
+All times below are for a 100 ms round trip and 1,000 dials. Those in this first table come from a dropping proxy on
+loopback; the ones in `docs/wire-carriers.md` come from the packet-level middlebox, and agree. Bytes are those that got through.
+
+| quic carrier at 30% loss | First echo, p50 / p90 / p99 | KB, p50 / p90 / p99 |
+|---|---|---|
+| The client repeats its last flight, and waits to be accepted | 0.84 / 1.72 / 4.5 | 8.7 / 12.8 / 16.5 |
+| **Also sends its first messages with the request** | 0.64 / 1.53 / 4.4 | 8.5 / 12.6 / 16.4 |
+| Also repeats its latest datagrams after 600 ms of quiet | 0.65 / 1.53 / 4.1 | 8.5 / 12.8 / 20.7 |
+| The same after 300 ms | 0.65 / 1.44 / 3.8 | 8.8 / 14.5 / 27.0 |
+| **The second row with a lean hello** | 0.51 / 1.10 / 2.3 | 5.0 / 8.4 / 11.1 |
+
+**Kept.**
+
+- *Repeating the last flight.* QUIC will not resend the request until the Finished is acknowledged, and backs off for each. Both are tiny, so the client sends them again as they were, without the padded Initial. A clean link sees no repeat.
+- *Not waiting to be accepted.* The relay has proved itself after one round trip, so the join's hello can follow the request at once. The relay keeps recent unclaimed packets for this, since they always beat the goroutine that reads the request. It saves a whole round trip, 0.31 s to 0.21 s without loss.
+- *Small things.* A P-256 certificate under 450 bytes, no session tickets, no response to the request, and an optional hello without the post-quantum share. Without loss the quic handshake is 6.7 KB, or 4.0 lean. At 30% loss a lean one leaves 11 KB of 16 only about half of the time.
+
+**A wrong guess.** We took the tail for the client's back-off, and capped it (rows three and four). That bought little and
+spent up to 10 KB more. Packet traces showed why: in slow dials the *server* has lost one of its two Initial datagrams,
+and its timer alternates between Initial and Handshake packets while doubling. Repeating the server's flight should fix
+that, but then any prober could draw byte-identical datagrams from a relay, which no real server sends. So the tail
+stays, and the client covers it by starting a second dial. The cap survives only for a hello that has had no answer.
+
+**A bug that only load showed.** The client gave its stack 10 ms to reveal the relay's connection ID. On an overloaded
+machine it sometimes had not, so several clients claimed an ID of zeros and all but one timed out. It now waits for the ID.
+
+**The tls carrier misses the aim:** its median is 2.0 s. Half of all SYN exchanges fail, and Linux resends a SYN after
+1 s, with no socket option to shorten that. Reconnecting sooner from the same port was not tried, because a censor may
+count a SYN with a new sequence number as a new connection. Sending messages before the upgrade is answered would save a
+round trip, but the WebSocket standard forbids it and a CDN need not pass it.
+
+**The parrot's limits.** The library's Chrome imitation fixes its datagrams at 1,250 bytes and always sends the
+post-quantum share. The first is too long for a 1280-byte IPv6 path, and the second is not lean. We could have forked the
+library or re-encrypted its Initials with less padding, but a resent Initial need not have any to remove. Those two
+cases use the library's plain hello, and the manual says so.
