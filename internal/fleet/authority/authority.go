@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 
@@ -110,12 +111,13 @@ func randomSeed() (seed [32]byte) {
 	return seed
 }
 
-var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@+-]{0,63}$`)
+// A count in the pattern would cost every process megabytes when it starts.
+var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@+-]*$`)
 
 // checkName accepts the name of a node or an account. Names stay in the folder
 // and in the node's own file.
 func checkName(name string) error {
-	if !namePattern.MatchString(name) {
+	if utf8.RuneCountInString(name) > 64 || !namePattern.MatchString(name) {
 		return fmt.Errorf("name %q: start with a letter or digit, and use at most 64 letters, digits and . _ @ + -", name)
 	}
 	return nil

@@ -97,6 +97,7 @@ func TestBadNodesAddNothing(t *testing.T) {
 		out, want string
 	}{
 		{spec(fleet.RoleRelay, "r1", "192.0.2.9:443"), "", "already a node"},
+		{spec(fleet.RoleRelay, strings.Repeat("é", 65), "192.0.2.9:443"), "", "at most 64"},
 		{spec(fleet.RoleRelay, "../x", "192.0.2.9:443"), "", "name"},
 		{spec(fleet.RoleRelay, "new", "192.0.2.1:7002"), "", "clashes"},
 		{spec(fleet.RoleExit, "new", "192.0.2.1:6998"), "", "clashes"},
