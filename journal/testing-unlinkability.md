@@ -9,7 +9,7 @@ of protocol constants.
 
 ## What the test does
 
-It runs two clients through the same four relays, and looks for any 8 bytes that
+It runs two clients through the same relays, and looks for any 8 bytes that
 two carriers of the first share, and of which no 4 occur in the second's traffic.
 The wire is read from a packet socket. For the relays' view we considered a debug
 hook in the relay, and rejected it: a switch that dumps traffic does not belong
@@ -23,7 +23,7 @@ over TLS reported `0c000a1a1a11ec00`. That is Chrome's list of key groups with t
 GREASE value `1a1a`, one of sixteen: two of our hellos had drawn it and none of the
 stranger's. Padding lengths and the shuffled order of extensions can collide in
 the same way. Masking each known case would teach the test to ignore bytes, so
-the stranger now makes 320 more handshakes, enough to show every small choice.
+the stranger now makes 480 more handshakes, enough to show every small choice.
 
 ## What it cannot see
 

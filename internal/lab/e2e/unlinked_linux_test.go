@@ -35,7 +35,8 @@ func TestNothingLinksFourCarriers(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 			defer cancel()
-			bed := bedtest.Fleet(t, profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 4}})
+			// Two to spare, since the client rests a relay that its quic dial could not reach.
+			bed := bedtest.Fleet(t, profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 6}})
 			var wire, inside observer
 			for _, relay := range bed.Relays {
 				tapRelay(t, relay, &inside)
