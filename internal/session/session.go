@@ -85,10 +85,12 @@ type Config struct {
 type Session struct {
 	config Config
 	loan   *budget.Loan
-	random *rand.Rand
-	now    Time // of the latest call
-	events ring.Queue[Event]
-	stats  Stats
+	// What streams hold of the loan.
+	sending, receiving budget.Part
+	random             *rand.Rand
+	now                Time // of the latest call
+	events             ring.Queue[Event]
+	stats              Stats
 
 	epoch
 	nextStream StreamID // client: the next id to give
@@ -144,6 +146,7 @@ func New(now Time, c Config) *Session {
 		tidyAt:     Never,
 		wakeAt:     Never,
 	}
+	s.sending.Loan, s.receiving.Loan = s.loan, s.loan
 	s.startEpoch()
 	return s
 }

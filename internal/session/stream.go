@@ -45,8 +45,8 @@ type Stream struct {
 func (s *Session) newStream() *Stream {
 	st := &Stream{
 		s:         s,
-		out:       stream.NewSender(s.loan, initialCredit),
-		in:        stream.NewReceiver(s.loan, initialCredit),
+		out:       stream.NewSender(&s.sending, initialCredit),
+		in:        stream.NewReceiver(&s.receiving, initialCredit),
 		wantsData: true,
 		pressedAt: -Never / 2,
 	}

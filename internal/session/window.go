@@ -33,7 +33,7 @@ type window struct {
 // firstWindow lets a typical web object through without a pause, unless so many
 // streams are open that their windows together would promise too much.
 func (s *Session) firstWindow() int {
-	return max(min(s.loan.Headroom()/(2*len(s.streams)+2*s.unsent.Len()+1), initialWindow), StreamFloor)
+	return max(min(s.receiving.Headroom()/(2*len(s.streams)+2*s.unsent.Len()+1), initialWindow), StreamFloor)
 }
 
 // lapse takes back the credit above the floor, after a frame found no room.

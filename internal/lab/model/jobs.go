@@ -65,35 +65,31 @@ func (p *Pair) Fetch(waits *Waits) {
 	})
 }
 
-// Page gets a document and then objects of uneven sizes on several streams.
-func (p *Pair) Page(waits *Waits, total float64, objects, streams int) {
+// Page gets a document, and then one object on each of several streams. The
+// objects' sizes are uneven.
+func (p *Pair) Page(waits *Waits, total float64, streams int) {
 	done, document := waits.start(p.w), min(total/10, 60_000)
-	weights, sum := make([]float64, objects), 0.0
+	weights, sum := make([]float64, streams), 0.0
 	for i := range weights {
 		weights[i] = math.Exp(p.w.Random.NormFloat64())
 		sum += weights[i]
 	}
-	var next func(*Conn)
-	next = func(c *Conn) {
-		if len(weights) == 0 {
-			c.App.CloseWrite()
-			return
-		}
+	object := func(c *Conn) {
 		size := 1 + uint64((total-document)*weights[0]/sum)
 		weights = weights[1:]
 		c.Ask(400, size, func() {
-			if objects--; objects == 0 {
+			if streams--; streams == 0 {
 				done()
 			}
-			next(c)
+			c.App.CloseWrite()
 		})
 	}
 	p.secure(func(c *Conn) {
 		c.Ask(400, uint64(document), func() {
 			for range streams - 1 {
-				p.secure(next)
+				p.secure(object)
 			}
-			next(c)
+			object(c)
 		})
 	})
 }

@@ -54,11 +54,11 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 		call = p.Call(d)
 		w.Every(200*time.Millisecond, d, func() { p.Fetch(&r.Fetches) })
 		if job != "big-pages" {
-			w.Every(time.Second, d, func() { p.Page(&r.Pages, 300_000, 12, 4) })
+			w.Every(time.Second, d, func() { p.Page(&r.Pages, 300_000, 4) })
 			break
 		}
 		for at := time.Duration(0); at < d; at += 5 * time.Second {
-			w.After(at, func() { p.Page(&r.Pages, 2_200_000, 48, 12) })
+			w.After(at, func() { p.Page(&r.Pages, 2_200_000, 12) })
 		}
 	case "two-sessions":
 		neighbour = &w.Connect(paths).Transfer(false).Read

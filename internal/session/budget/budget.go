@@ -10,8 +10,9 @@ package budget
 import "sync/atomic"
 
 const (
-	// maxShare bounds one session: it covers 500 Mbit/s for a second.
-	maxShare = 64 << 20
+	// maxShare bounds one session. A stream can have half of it, which covers
+	// 500 Mbit/s for a second.
+	maxShare = 128 << 20
 	// spareDivisor is how many sessions it takes to borrow most of the
 	// second half.
 	spareDivisor = 16
@@ -53,11 +54,14 @@ func (l *Loan) Held() int { return l.held }
 // Headroom returns how much more may be borrowed now. It is negative when the
 // session's share has shrunk below what it holds.
 func (l *Loan) Headroom() int {
+	return int(min(int64(l.share()-l.held), l.pool.size-l.pool.used.Load()))
+}
+
+func (l *Loan) share() int {
 	p, half := l.pool, l.pool.size/2
-	used := p.used.Load()
 	even := half / max(1, p.loans.Load())
-	spare := max(0, half-used) / spareDivisor
-	return int(min(min(even+spare, maxShare)-int64(l.held), p.size-used))
+	spare := max(0, half-p.used.Load()) / spareDivisor
+	return int(min(even+spare, maxShare))
 }
 
 // Take borrows n bytes if there is headroom for them.
@@ -87,4 +91,21 @@ func (l *Loan) Close() {
 	l.Charge(-l.held)
 	l.closed = true
 	l.pool.loans.Add(-1)
+}
+
+// Part is what one direction of a session holds of its loan. It may take only
+// two thirds of the session's share, so that uploads never starve downloads,
+// nor the other way round.
+type Part struct {
+	Loan *Loan
+	held int
+}
+
+// Headroom returns how much more the direction may borrow now.
+func (p *Part) Headroom() int { return min(p.Loan.Headroom(), p.Loan.share()/3*2-p.held) }
+
+// Charge is Loan.Charge.
+func (p *Part) Charge(n int) {
+	p.held += n
+	p.Loan.Charge(n)
 }

@@ -31,8 +31,9 @@ const (
 
 	// Growth a round trip: gentle near the rate that last built a queue, and
 	// faster for each round that builds none.
-	fastGain = 0.25
-	gainStep = 1.5
+	fastGain   = 0.25
+	gainStep   = 1.8
+	calmRounds = 3
 
 	resumeShare = 0.96 // of the measured capacity, after a drain
 	drainShare  = 0.6  // of it, during a drain
@@ -57,6 +58,7 @@ type point struct {
 type growth struct {
 	rate     float64 // bytes a second
 	gain     float64 // a round
+	calm     float64 // rounds since the last sign of a queue
 	starting bool    // doubling every round, until the first sign of congestion
 }
 
@@ -181,11 +183,11 @@ func (c *Controller) grow(s Stamp) {
 	}
 	rounds := min(float64(s.total-c.grownTo)/(c.rate*c.round.Seconds()), 0.5)
 	c.grownTo = s.total
-	if !s.paced || s.At < c.drainTo || c.policer.dipping || c.contest.on {
+	if !s.paced || s.At < c.drainTo || c.policer.phase != listening && !c.starting || c.contest.on {
 		return
 	}
 	c.rate = min(c.rate*(1+c.gain*rounds), maxRate)
-	if !c.starting {
+	if c.calm += rounds; !c.starting && c.calm > calmRounds {
 		c.gain = min(c.gain*math.Pow(gainStep, rounds), c.maxGain())
 	}
 }
@@ -197,12 +199,12 @@ func (c *Controller) judge(now time.Duration) {
 	if p.At < c.drainTo {
 		return
 	}
-	if c.contest.on && !c.policer.dipping {
+	if c.contest.on && c.policer.phase != dipping {
 		c.compete(now, p)
 		return
 	}
 	if !c.starting && p.queue > tolerance/3+c.noise {
-		c.gain = min(c.minGain(), c.maxGain())
+		c.gain, c.calm = min(c.minGain(), c.maxGain()), 0
 	}
 	if p.queue <= tolerance {
 		return
@@ -228,7 +230,7 @@ func (c *Controller) judge(now time.Duration) {
 	}
 	c.drainTo, c.policer.ceiling = now+drain, 0
 	c.settle(resumeShare * capacity)
-	c.policer.restart()
+	c.policer.enter(listening)
 }
 
 // passed returns the rate at which the link passed our bytes while it had a
@@ -250,10 +252,10 @@ func (c *Controller) passed(busy time.Duration) float64 {
 
 func (c *Controller) settle(rate float64) {
 	c.rate, c.starting = max(rate, minRate), false
-	c.gain = min(c.minGain(), c.maxGain())
+	c.gain, c.calm = min(c.minGain(), c.maxGain()), 0
 }
 
 // minGain is higher for slower sessions, so that two on one link converge.
 func (c *Controller) minGain() float64 {
-	return min(max(0.012*math.Pow(referenceRate/c.rate, 0.8), 0.002), 0.06)
+	return min(max(0.012*referenceRate/c.rate, 0.003), 0.06)
 }

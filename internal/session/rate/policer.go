@@ -11,147 +11,196 @@ const (
 	// A dip runs at this share of the rate that seems to pass: deep while the
 	// background is in doubt, shallow once dips agree on it.
 	deepDip, shallowDip = 0.6, 0.85
-	dipPackets          = 100
+	// samplePackets are enough to measure independent loss to within a few points.
+	samplePackets = 100
 	// The first packets of a session are taken to show the background.
 	firstPackets, youngPackets = 30, 200
+)
+
+type phase uint8
+
+const (
+	listening  phase = iota
+	confirming       // the rate is held
+	dipping
 )
 
 // policer tells loss that the sender causes from loss that it cannot help.
 //
 // It keeps an estimate of the background loss, and a cumulative sum (CUSUM) of
-// the evidence that loss has risen above it. When that sounds the alarm, the
-// sender dips: it sends less for a while, and takes the loss that remains as
-// the background. The new rate is what was being delivered, plus that much. So
-// if sending less lost no less, the old rate is restored.
+// the evidence that loss has risen above it. An alarm picks out an unlucky run,
+// so it is only a reason to measure afresh. If that confirms it, the sender
+// dips: it sends less for a while, and takes the loss that remains as the
+// background. The new rate is what was being delivered, plus that much. So if
+// sending less lost no less, the old rate is restored.
 type policer struct {
 	background Mean
 	agreed     bool // the last dip confirmed the background
+	// The share of packets that are lost, and that begin a streak of losses.
+	losses, streaks Mean
 
-	evidence  float64 // log-likelihood ratio of the run
-	run, pace Mean    // loss and seconds a byte since evidence was last zero, or in the dip
-	since     time.Duration
+	phase    phase
+	evidence float64 // log-likelihood ratio of the sample
+	sample   sample  // since evidence was last zero, or since the phase began
+	high     sample  // the one that confirmed the alarm
+	before   growth
 
-	ceiling   float64       // the rate that the last dip found, until it is disproved
-	ceilingTo time.Duration // or until then
-
-	dipping   bool
-	delivered float64 // bytes a second, when the alarm sounded
-	before    growth
+	// The rate that the last dip found is believed until ceilingTo.
+	ceiling   float64
+	ceilingTo time.Duration
 }
 
-func (p *policer) restart() { p.evidence, p.run, p.pace, p.dipping = 0, Mean{}, Mean{}, false }
+// sample is the loss over a stretch of sending.
+type sample struct {
+	loss, pace Mean // pace is in seconds a byte
+	since      time.Duration
+}
+
+func (s *sample) add(stamp Stamp, lost bool) {
+	if s.loss.Weight == 0 {
+		s.since = stamp.At
+	}
+	s.loss.Count(lost, math.Inf(1))
+	s.pace.Add(1/float64(stamp.rate), 1, math.Inf(1))
+}
+
+func (s *sample) delivered() float64 { return (1 - s.loss.Value) / s.pace.Value }
+
+func (p *policer) enter(phase phase) { p.phase, p.evidence, p.sample = phase, 0, sample{} }
+
+// clean reports a link with next to no background loss.
+func (p *policer) clean() bool { return p.background.Value < 0.02 }
+
+// burst returns how many packets count as one independent trial. A policer
+// drops evenly, so unlike Loss.Burst this is not raised by our own overshoot.
+func (p *policer) burst() float64 {
+	if p.streaks.Value == 0 {
+		return 1
+	}
+	streak := p.losses.Value / p.streaks.Value * (1 - p.losses.Value)
+	return min(max(2*streak-1, 1), 20)
+}
+
+// above returns by how many standard errors a's loss exceeds b's.
+func (p *policer) above(a, b Mean) float64 {
+	pooled := max((a.Value*a.Weight+b.Value*b.Weight)/(a.Weight+b.Weight), 0.005)
+	return (a.Value - b.Value) / math.Sqrt(pooled*(1.001-pooled)*p.burst()*(1/a.Weight+1/b.Weight))
+}
 
 // Resolved takes a packet's fate. streak is how many packets in a row, up to
 // this one, its path has lost.
 func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
-	lost := streak > 0
+	p, lost := &c.policer, streak > 0
 	c.Loss.Count(s.Sequence, lost)
-	p := &c.policer
-	// Where the link shows its limit by queueing, loss is very likely not ours,
-	// and a long streak of it is a fade.
-	queues := now-c.cutAt < max(100*c.round, 10*time.Second)
-	if s.At < c.drainTo || queues && streak > 3 {
+	p.losses.Count(lost, 1000)
+	p.streaks.Count(streak == 1, 1000)
+	switch {
+	case s.At < c.drainTo:
 		return
-	}
-	if c.contest.on && p.clean() {
+	case c.contest.on && p.clean():
 		if lost {
 			c.contestLost(now, s)
 		}
 		return
-	}
-	if p.background.Weight < firstPackets {
+	case p.background.Weight < firstPackets:
 		p.background.Count(lost, firstPackets)
 		return
 	}
-	if p.run.Weight == 0 {
-		p.since = s.At
-	}
-	p.run.Count(lost, math.Inf(1))
-	p.pace.Add(1/float64(s.rate), 1, math.Inf(1))
-	burst, lasted := c.Loss.Burst(), s.At-p.since >= c.round/2
-	if p.dipping {
-		if lasted && (p.run.Weight >= dipPackets*math.Sqrt(burst) || p.run.Weight >= dipPackets/5 && p.run.Value == 0) {
+
+	p.sample.add(s, lost)
+	lasted := s.At-p.sample.since >= c.round/2
+	seen := p.sample.loss
+	full := lasted && seen.Weight >= samplePackets*math.Sqrt(p.burst())
+	early := lasted && seen.Weight >= samplePackets/5*p.burst()
+	switch p.phase {
+	case listening:
+		c.listen(now, s, lost)
+	case confirming:
+		if above := p.above(seen, p.background); full && above > 1 || early && above > 4 {
+			p.high, p.before = p.sample, c.growth
+			c.dip(now, p.high.delivered()/(1-min(p.background.Value, 0.6)))
+		} else if full || early && above < 0 {
+			p.background.Add(seen.Value, seen.Weight, max(p.background.Weight, youngPackets+seen.Weight))
+			p.enter(listening)
+		}
+	case dipping:
+		if full || early && seen.Value == 0 && p.clean() {
 			c.endDip(now)
 		}
-		return
 	}
+}
 
-	usual := min(max(p.background.Value+deviation(p.background, burst), 0.005), 0.6)
+func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
+	p := &c.policer
+	usual := min(max(p.background.Value+1/p.background.Weight, 0.005), 0.6)
 	if lost {
-		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / burst
+		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / p.burst()
 	} else {
-		p.evidence += math.Log(1-overshoot) / burst
+		p.evidence += math.Log(1-overshoot) / p.burst()
 	}
+	// Where the link shows its limit by queueing, loss is very likely not ours.
+	queues := now-c.cutAt < max(100*c.round, 10*time.Second)
 	perRound := float64(c.Bytes(c.round)) / packet
-	alarm := 3 + math.Log1p(perRound/10)
+	alarm := 2.5 + math.Log1p(perRound/10)
 	if queues {
 		alarm += 4
 	}
-	switch {
+	switch seen := p.sample.loss; {
+	case p.evidence > alarm:
+		p.enter(confirming)
 	case p.evidence <= 0:
 		// Otherwise a slow climb past a policer would pass for background.
-		if queues || !s.paced || p.background.Weight < youngPackets || p.run.Value < p.background.Value && p.run.Weight > 50 {
-			p.background.Add(p.run.Value, p.run.Weight, max(2000, 50*perRound))
+		if queues || !s.paced || p.background.Weight < youngPackets {
+			p.background.Add(seen.Value, seen.Weight, max(2000, 50*perRound))
 		}
-		p.restart()
-	case p.evidence > alarm && lasted:
-		p.before, p.delivered = c.growth, min(1/p.pace.Value, c.rate)*(1-p.run.Value)
-		c.dip(now, p.delivered/(1-min(p.background.Value, p.run.Value, 0.6)))
+		p.enter(listening)
 	}
 }
 
 func (c *Controller) dip(now time.Duration, passing float64) {
-	p, depth := &c.policer, deepDip
-	if p.agreed {
+	depth := deepDip
+	if c.policer.agreed {
 		depth = shallowDip
 	}
-	c.settle(depth * max(passing, 0.2*c.rate))
+	c.settle(depth * min(max(passing, 0.4*c.rate), c.rate))
 	c.drainTo = now
-	p.restart()
-	p.dipping = true
+	c.policer.enter(dipping)
 }
 
 func (c *Controller) endDip(now time.Duration) {
 	p := &c.policer
-	seen, burst := p.run, c.Loss.Burst()
-	doubt := math.Hypot(deviation(seen, burst), deviation(p.background, burst))
-	if p.agreed = math.Abs(seen.Value-p.background.Value) <= 2*doubt && seen.Value < 0.5; p.agreed {
-		p.background.Add(seen.Value, seen.Weight, p.background.Weight+seen.Weight)
+	low := p.sample
+	if p.agreed = math.Abs(p.above(low.loss, p.background)) <= 2 && low.loss.Value < 0.5; p.agreed {
+		p.background.Add(low.loss.Value, low.loss.Weight, p.background.Weight+low.loss.Weight)
 	} else {
-		p.background = seen
+		p.background = low.loss
 	}
-	passing := p.delivered / (1 - min(p.background.Value, 0.9))
-	if !p.agreed && seen.Value > 0.05 && passing < 1.2*c.rate && c.rate > minRate {
+	passing := max(p.high.delivered(), low.delivered()) / (1 - min(p.background.Value, 0.9))
+	switch {
+	case p.above(p.high.loss, p.background) < 1.5 && low.loss.Value < 0.6:
+		c.growth = p.before
+	case !p.agreed && low.loss.Value > 0.05 && passing < 1.2*c.rate && c.rate > minRate:
 		// The dip delivered as much as before, so it was over the limit too.
+		p.high, p.before = low, c.growth
 		c.dip(now, c.rate)
 		return
-	}
-	if passing > 0.9*p.before.rate {
-		c.growth = p.before
-	} else {
+	default:
 		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second)
-		c.settle(resumeShare * passing)
+		c.settle(min(resumeShare*passing, p.before.rate))
 	}
 	c.drainTo = now
-	p.restart()
+	p.enter(listening)
 }
 
 // maxGain returns how fast the rate may grow. Near a policer's limit it must
 // grow slowly enough for the alarm, which needs many packets, to keep up.
 func (c *Controller) maxGain() float64 {
-	if c.rate > 1.6*c.policer.ceiling || c.points[0].At > c.policer.ceilingTo {
+	p := &c.policer
+	switch {
+	case c.rate > 1.6*p.ceiling || c.points[0].At > p.ceilingTo:
 		return fastGain
-	}
-	if c.policer.clean() {
+	case p.clean():
 		return min(max(c.minGain(), 0.02), 0.04) // there a few losses sound it
 	}
 	return min(max(0.0003*float64(c.Bytes(c.round))/packet, 0.004), 0.03)
-}
-
-// clean reports a link with next to no background loss.
-func (p *policer) clean() bool { return p.background.Value < 0.02 }
-
-// deviation returns the standard error of a measured share of lost packets.
-func deviation(m Mean, burst float64) float64 {
-	return math.Sqrt(m.Value * (1 - m.Value) * burst / m.Weight)
 }

@@ -26,7 +26,7 @@ var freePages = sync.Pool{New: func() any { return new(page) }}
 // pages stores bytes by stream offset, with holes, and charges a loan for all
 // that it holds above the floor.
 type pages struct {
-	loan  *budget.Loan
+	loan  *budget.Part
 	first uint64            // the page number of the queue's front
 	queue ring.Queue[*page] // nil where nothing was stored
 	count int               // of pages that are not nil
@@ -36,10 +36,10 @@ type pages struct {
 func (p *pages) borrowed() int { return max(0, p.count*pageSize-Floor) }
 
 // allowance returns how far past start the pages may reach. A stream takes
-// only two thirds of what its session could still lend it, which leaves some
+// only three quarters of what its session could still lend it, which leaves some
 // for the next.
 func (p *pages) allowance(start uint64) int {
-	return Floor - int(start%pageSize) + max(0, p.loan.Headroom()+p.borrowed())/3*2
+	return Floor - int(start%pageSize) + max(0, p.loan.Headroom()+p.borrowed())/4*3
 }
 
 // missing returns the bytes that storing from start to end would allocate.

@@ -26,7 +26,7 @@ type Receiver struct {
 }
 
 // NewReceiver returns a receiver whose peer starts with the given credit.
-func NewReceiver(loan *budget.Loan, credit uint64) Receiver {
+func NewReceiver(loan *budget.Part, credit uint64) Receiver {
 	return Receiver{pages: pages{loan: loan}, maxCredit: credit}
 }
 

@@ -23,7 +23,7 @@ type Sender struct {
 }
 
 // NewSender returns a sender that may send credit bytes before it hears more.
-func NewSender(loan *budget.Loan, credit uint64) Sender {
+func NewSender(loan *budget.Part, credit uint64) Sender {
 	return Sender{pages: pages{loan: loan}, credit: credit}
 }
 

@@ -18,7 +18,7 @@ func FuzzReassembly(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
 		pool := budget.NewPool(64 << 10)
-		r := NewReceiver(pool.Open(), uint64(len(content)))
+		r := NewReceiver(&budget.Part{Loan: pool.Open()}, uint64(len(content)))
 		var got []byte
 		for ; len(script) >= 3; script = script[3:] {
 			start := int(script[0]) * 200
@@ -36,7 +36,7 @@ func FuzzReassembly(f *testing.F) {
 }
 
 func TestFloorNeedsNoPool(t *testing.T) {
-	loan := budget.NewPool(0).Open()
+	loan := &budget.Part{Loan: budget.NewPool(0).Open()}
 	r := NewReceiver(loan, 1<<20)
 	if err := r.Store(100_000, []byte{1}, false); !errors.Is(err, ErrNoRoom) {
 		t.Errorf("a frame far ahead, with no pool: %v", err)
