@@ -19,10 +19,10 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, kind carrier.Kind, pass d
 	d.last, d.starting = now, true
 	d.wanted, d.luck = session.Never, p.rng.Float64()
 
-	l := &link{id: d.count, relay: relay, kind: kind, pass: pass, dialled: now}
+	l := &link{id: d.count, relay: relay, kind: kind, lean: p.thrifty, pass: pass, dialled: now}
 	l.enter(now, report.Dialling)
 	p.links = append(p.links, l)
-	p.outputs.push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(kind)), Lean: p.thrifty})
+	p.outputs.push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(kind)), Lean: l.lean})
 	p.dirty = true
 }
 

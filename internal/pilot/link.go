@@ -30,6 +30,7 @@ type link struct {
 	id    CarrierID
 	relay fleet.Relay
 	kind  carrier.Kind
+	lean  bool // dialled while everything froze
 
 	state   report.CarrierState
 	changed Time // when it entered that state
@@ -60,6 +61,7 @@ type link struct {
 	throttledSince Time
 
 	bytesSent, bytesReceived uint64
+	bytesSentWhenHeard       uint64 // what was sent since may never have arrived
 }
 
 func (p *Pilot) link(id CarrierID) *link {
@@ -98,7 +100,7 @@ func (p *Pilot) hear(now Time, l *link) {
 		p.unhush(now, l.source.Addr()) // its old address still works
 	}
 	if !l.hushed {
-		l.heard = now
+		l.heard, l.bytesSentWhenHeard = now, l.bytesSent
 	}
 	p.dirty = p.dirty || l.state == report.Abandoned && l.watched
 }

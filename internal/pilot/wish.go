@@ -103,16 +103,18 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 func (p *Pilot) rescue(now Time) wish {
 	d := &p.dialler
 	w := wish{kind: p.usualKind(), urgent: true, spread: 300 * time.Millisecond}
+	if p.thrifty {
+		w.kind = p.richerKind()
+	}
 	w.victim = p.leastValuable(now, func(l *link) bool { return l.up() && !l.scout || l.judged })
 	answered := slices.ContainsFunc(p.links, func(l *link) bool { return l.state == report.Dialling && l.answered })
 	// Every third unanswered dial tries the other kind: the second, or the third
-	// if UDP worked until now. So does one in twelve when everything freezes, in
-	// case only one kind does.
+	// if UDP worked until now.
 	turn := 1
 	if d.udpWorked {
 		turn = 2
 	}
-	if d.burst%3 == turn && !answered || p.thrifty && d.count%12 == 0 {
+	if d.burst%3 == turn && !answered {
 		w.kind = carrier.QUIC + carrier.TLS - w.kind
 	}
 
@@ -127,10 +129,13 @@ func (p *Pilot) rescue(now Time) wish {
 	}
 
 	evicts := len(p.links) == MaxCarriers && w.victim != nil
+	// share spreads the dials that are left over the wait for more.
+	share := (p.gate.Refills(now) - d.last) / time.Duration(max(p.gate.Free(now)-w.reserve, 0)+1)
 	switch {
+	case d.burst == 0 && p.thrifty && p.gate.Free(now) <= dial.Limit-burstDials:
+		w.notBefore = d.last + min(share, dialCycle/dial.Limit) // a steady trickle, not a gush and a drought
 	case d.burst == 0:
 	case d.burst >= burstDials:
-		share := (p.gate.Refills(now) - d.last) / time.Duration(max(p.gate.Free(now)-w.reserve, 0)+1)
 		w.notBefore = d.last + max(dialCycle/time.Duration(places), share)
 	case p.thrifty || evicts && w.victim.proven:
 		w.notBefore = d.last + slowBurst
@@ -203,6 +208,30 @@ func (p *Pilot) usualKind() carrier.Kind {
 		return carrier.TLS
 	}
 	return carrier.QUIC
+}
+
+// richerKind is the kind whose recent links carried more before they froze.
+// Handshakes differ in size, and censors in what they count. A kind that has
+// not been tried lately gets a turn.
+func (p *Pilot) richerKind() carrier.Kind {
+	var bytes, count [2]uint64
+	tally := func(l *link) {
+		if l.lean && l.state != report.Dialling {
+			bytes[l.kind] += l.bytesReceived + l.bytesSentWhenHeard
+			count[l.kind]++
+		}
+	}
+	for _, l := range p.past.links {
+		tally(l.link)
+	}
+	for _, l := range p.links {
+		tally(l)
+	}
+	const quic, tls = carrier.QUIC, carrier.TLS
+	if count[quic] > 0 && (count[tls] == 0 || bytes[tls]/count[tls] > bytes[quic]/count[quic]) {
+		return tls
+	}
+	return quic
 }
 
 // spent reports whether l should be replaced, given that some relay answers.
