@@ -31,7 +31,7 @@ import (
 
 const (
 	// DefaultMemoryLimit is Config.MemoryLimit when that is zero.
-	DefaultMemoryLimit = 32 << 20
+	DefaultMemoryLimit = 20 << 20
 	// MaxStreams is how many streams may be open or waiting for their turn.
 	MaxStreams = 2048
 

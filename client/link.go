@@ -16,6 +16,8 @@ type link struct {
 	id     pilot.CarrierID
 	cancel context.CancelFunc
 	conn   carrier.Conn // nil until the dial succeeds; the pilot sends nothing before
+
+	unsealer pilot.Unsealer // the carrier's reader's own
 }
 
 func (c *Client) startDialLocked(out pilot.Output) {
@@ -71,9 +73,10 @@ func (l *link) answered() {
 
 // Received implements carrier.Handler.
 func (l *link) Received(msgs []carrier.Message) {
+	l.unsealer.Unseal(msgs)
 	now := l.client.lock()
 	defer l.client.unlock(now)
-	l.client.pilot.HandleMessages(now, l.id, msgs)
+	l.client.pilot.HandleUnsealed(now, l.id, &l.unsealer)
 }
 
 // Ended implements carrier.Handler.

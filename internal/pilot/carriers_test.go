@@ -2,6 +2,7 @@ package pilot
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -11,6 +12,8 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
 )
 
 const second = time.Second
@@ -306,6 +309,35 @@ func TestRelayDrains(t *testing.T) {
 		}
 		return took
 	})
+}
+
+func TestThrottledCarrierIsReplaced(t *testing.T) {
+	w := newWorld(t, "clean,rate-down=4M", 1)
+	w.settle().fetch(1 << 30)
+	slow := w.pilot.links[0]
+	w.fault(fmt.Sprint("throttle rate=128k relay=", slow.relay.Addr))
+	w.until(90*second, "replacement", func() bool { return slow.state == report.Gone && w.delivering() == MaxCarriers })
+}
+
+func TestRelayMoves(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.settle().fetch(endless)
+	old := w.pilot.links[0]
+	moved := w.wires[old.id].relay
+	moved.Addr = netip.MustParseAddrPort("198.18.99.1:443")
+	record, err := w.signer.SignRecord(fleet.Record{Revision: 2, Relay: &moved.Relay})
+	if err != nil {
+		t.Fatal(err)
+	}
+	pages, _ := join.SplitRelays(1, fleet.AppendRecords(nil, []*fleet.Record{record}))
+	w.primary().note(join.NoteRelays, pages[0])
+	w.until(30*second, "end of the old carrier", func() bool { return old.state == report.Gone })
+	w.expect(report.RelaysUpdated, 1)
+
+	again := New(0, Config{Invite: w.invite, Memory: w.pilot.Memory(w.now), Pool: w.pilot.pool})
+	if !again.dir.listed(moved.Addr) || again.dir.listed(old.relay.Addr) {
+		t.Errorf("after a restart the relays are %v", again.dir.relays)
+	}
 }
 
 func TestMemoryAvoidsRelaysThatFroze(t *testing.T) {

@@ -126,6 +126,8 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 	switch first := j.hellos == 0; {
 	case j.link.kind == carrier.TLS:
 		wait = sparseHello / 2 // only the trunk can lose it
+	case j.tunnel.search != nil && j.tunnel.search.rounds > 0:
+		wait = sparseHello / 2 // the exits are down or full, and every client is asking
 	case now > j.started+joinPatience && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longTrouble):
 		wait = sparseHello
 	case first && p.thrifty:
@@ -142,21 +144,12 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 
 func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) {
 	kind, slot, ok := join.Peek(packet)
-	i := slices.IndexFunc(l.joints, func(j *joint) bool { return j.slot == slot && j.exit == exit })
-	if !ok || i < 0 {
-		return
-	}
-	j := l.joints[i]
+	j := findJoint(l.joints, exit, slot)
 	switch {
-	case kind == join.TypeData && j.keys != nil && len(packet) > join.HeaderSize:
-		plain, number, err := j.keys.Open(packet[join.HeaderSize:join.HeaderSize], packet)
-		if err != nil {
-			return
-		}
-		t := j.tunnel
-		t.heard = now
-		if err := t.core.HandlePacket(now, j.path, number, plain); err != nil {
-			p.endSession(now, t, report.SessionLost, session.ReasonLost, nil, err.Error())
+	case !ok || j == nil:
+	case kind == join.TypeData && j.keys != nil:
+		if packet, ok := j.unseal(packet); ok {
+			p.handlePacket(now, packet)
 		}
 	case kind == join.TypeWelcome && j.hello != nil:
 		w, keys, err := j.hello.Finish(packet)
@@ -169,6 +162,14 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 		p.handleWelcome(now, j, w, keys)
 	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:
 		j.unknown, p.dirty = true, true
+	}
+}
+
+func (p *Pilot) handlePacket(now Time, packet unsealed) {
+	t := packet.joint.tunnel
+	t.heard = now
+	if err := t.core.HandlePacket(now, packet.joint.path, packet.number, packet.plain); err != nil {
+		p.endSession(now, t, report.SessionLost, session.ReasonLost, nil, err.Error())
 	}
 }
 

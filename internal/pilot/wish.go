@@ -124,8 +124,8 @@ func (p *Pilot) rescue(now Time) wish {
 	if d.burst >= 2 {
 		w.reserve, places = 1, places-1
 	}
-	if scout := p.scout(); scout != nil && !scout.hushed && d.burst >= burstDials {
-		w.reserve, places = 2, places-2
+	if scout := p.scout(); scout != nil && !scout.hushed {
+		places--
 	}
 
 	evicts := len(p.links) == MaxCarriers && w.victim != nil
@@ -182,6 +182,9 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		return w, kept == 0
 	case p.cutOff():
 		w.urgent, w.reserve, w.notBefore = true, 1, d.last+promptAnswer
+		if p.lead().epoch == 0 {
+			w.notBefore = d.last + spareWithin // more likely, every exit is down
+		}
 	case kept == MaxCarriers:
 		// Now and then, give up one tls link to see whether UDP works again.
 		if !blocked || quicPending || p.lead().core.Idle() || !p.due(now, retryUDP) {

@@ -31,6 +31,7 @@ type world struct {
 	asleep bool
 
 	pilot  *Pilot
+	invite *fleet.Invite
 	box    *middlebox.Engine
 	signer fleet.Signer
 	relays []*modelRelay
@@ -87,11 +88,11 @@ func newWorldOf(t *testing.T, profile string, seed uint64, relays int) *world {
 		}
 	}}
 	for i := range relays {
-		r := fleet.Relay{ID: uint16(100 + i), Addr: netip.MustParseAddrPort(fmt.Sprintf("198.18.%d.1:443", i))}
+		r := fleet.Relay{ID: uint16(100 + i), ServerName: "relay.example", Addr: netip.MustParseAddrPort(fmt.Sprintf("198.18.%d.1:443", i))}
 		w.relays = append(w.relays, &modelRelay{Relay: r})
 		invite.Relays, config.Relays = append(invite.Relays, r), append(config.Relays, r.Addr)
 	}
-	w.box = middlebox.New(config)
+	w.box, w.invite = middlebox.New(config), invite
 	w.pilot = New(0, Config{Invite: invite, Pool: budget.NewPool(8 << 20), Seed: [32]byte{byte(seed), byte(seed >> 8)}})
 	w.drive()
 	t.Cleanup(func() {
