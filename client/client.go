@@ -75,6 +75,7 @@ type Client struct {
 	timer    *time.Timer
 	armed    pilot.Time // when timer fires
 	finished bool       // done is closed
+	roamer   roamer
 	links    []*link
 	conns    map[*Conn]struct{} // those whose streams have not ended
 	flows    map[session.FlowID]*PacketConn

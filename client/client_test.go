@@ -37,7 +37,7 @@ func pipe(t testing.TB, c *client.Client) (*client.Conn, *net.TCPConn) {
 	l := must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
 	defer l.Close()
 	near := must(c.DialContext(client.WithSource(t.Context(), "app:1"), "tcp", l.Addr().String())).(*client.Conn)
-	l.SetDeadline(time.Now().Add(time.Minute))
+	_ = l.SetDeadline(time.Now().Add(time.Minute))
 	far := must(l.AcceptTCP())
 	t.Cleanup(func() { near.Close(); far.Close() })
 	return near, far
@@ -45,7 +45,7 @@ func pipe(t testing.TB, c *client.Client) (*client.Conn, *net.TCPConn) {
 
 func random(seed byte, size int) []byte {
 	p := make([]byte, size)
-	rand.NewChaCha8([32]byte{seed}).Read(p)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(p)
 	return p
 }
 
@@ -63,8 +63,8 @@ func TestEchoesWithHalfClose(t *testing.T) {
 	for i := range byte(16) {
 		near, far := pipe(t, c)
 		sent := random(i, 1<<i<<5)
-		all.Go(func() { io.Copy(far, far); far.CloseWrite() })
-		all.Go(func() { near.Write(sent); near.CloseWrite() })
+		all.Go(func() { _, _ = io.Copy(far, far); _ = far.CloseWrite() })
+		all.Go(func() { _, _ = near.Write(sent); _ = near.CloseWrite() })
 		all.Go(func() {
 			if err := near.WaitReadable(); err != nil {
 				t.Error(err)
@@ -88,11 +88,11 @@ func TestResetStatesOffsets(t *testing.T) {
 		}
 	}})
 	near, far := pipe(t, c)
-	near.Write(make([]byte, 300))
+	_, _ = near.Write(make([]byte, 300))
 	must(io.ReadFull(far, make([]byte, 300)))
-	far.Write(make([]byte, 500))
+	_, _ = far.Write(make([]byte, 500))
 	must(io.ReadFull(near, make([]byte, 500)))
-	far.SetLinger(0)
+	_ = far.SetLinger(0)
 	far.Close()
 
 	_, err := near.Read(make([]byte, 1))
@@ -114,7 +114,7 @@ func TestAbortAndCloseResetTheDestination(t *testing.T) {
 		near, far := pipe(t, c)
 		read := make(chan error)
 		go func() { _, err := near.Read(make([]byte, 1)); read <- err }()
-		end(near)
+		_ = end(near)
 		if _, err := io.ReadAll(far); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("the destination got %v", err)
 		}
@@ -133,7 +133,7 @@ func TestAbortAndCloseResetTheDestination(t *testing.T) {
 func TestCloseDeliversClosedStreams(t *testing.T) {
 	c := start(t, client.Config{})
 	near, far := pipe(t, c)
-	near.Write([]byte("last words"))
+	_, _ = near.Write([]byte("last words"))
 	near.Close()
 	go c.Close()
 	if got, err := io.ReadAll(far); err != nil || string(got) != "last words" {
@@ -151,13 +151,13 @@ func TestDatagrams(t *testing.T) {
 	for _, size := range []int{0, 1, 1200, 4000} {
 		sent := random(1, size)
 		must(pc.WriteTo(sent, server.LocalAddr()))
-		server.SetDeadline(time.Now().Add(20 * time.Second))
+		_ = server.SetDeadline(time.Now().Add(20 * time.Second))
 		n, exit, err := server.ReadFrom(buf)
 		if err != nil {
 			t.Fatal(err)
 		}
-		server.WriteTo(buf[:n], exit)
-		pc.SetDeadline(time.Now().Add(20 * time.Second))
+		_, _ = server.WriteTo(buf[:n], exit)
+		_ = pc.SetDeadline(time.Now().Add(20 * time.Second))
 		if n, from, err := pc.ReadFrom(buf); err != nil || !bytes.Equal(buf[:n], sent) || from.String() != server.LocalAddr().String() {
 			t.Errorf("%d of %d bytes from %v: %v", n, size, from, err)
 		}
@@ -193,7 +193,7 @@ func TestRestartsShareTheGate(t *testing.T) {
 		t.Errorf("%d dials, want 1 to %d", n, most)
 	}
 
-	os.WriteFile(filepath.Join(dir, "gate.json"), []byte("junk"), 0o600)
+	_ = os.WriteFile(filepath.Join(dir, "gate.json"), []byte("junk"), 0o600)
 	events := make(chan client.Event, 100)
 	c := start(t, client.Config{StateDir: dir, OnEvent: func(e client.Event) { events <- e }})
 	if s, e := c.Status(), <-events; s.State != report.Waiting || len(s.Gate.Recent) != s.Gate.Limit || e.Name != report.StateError {
@@ -214,7 +214,7 @@ func TestWaitingStreamsAreBounded(t *testing.T) {
 	if _, err := c.DialContext(t.Context(), "tcp", "127.0.0.1:9"); !errors.Is(err, client.ErrTooManyStreams) {
 		t.Errorf("one too many gave %v", err)
 	}
-	last.(*client.Conn).Abort()
+	_ = last.(*client.Conn).Abort()
 	must(c.DialContext(t.Context(), "tcp", "127.0.0.1:9"))
 }
 

@@ -55,6 +55,7 @@ func (c *Client) drive(now pilot.Time) {
 		close(c.done)
 		return
 	}
+	c.watchAddressesLocked()
 	// A timer that fires early costs less than moving it for every packet.
 	if next := c.pilot.NextTimeout(); next < c.armed {
 		c.armed = next

@@ -36,7 +36,7 @@ func Example() {
 		log.Fatal(err)
 	}
 	defer response.Body.Close()
-	io.Copy(os.Stdout, response.Body)
+	_, _ = io.Copy(os.Stdout, response.Body)
 	// Output: hello from beyond the exit
 }
 
@@ -74,7 +74,7 @@ func ExampleClient_ListenPacket() {
 			if err != nil {
 				return
 			}
-			server.WriteTo([]byte("pong"), from)
+			_, _ = server.WriteTo([]byte("pong"), from)
 		}
 	}()
 
@@ -91,8 +91,8 @@ func ExampleClient_ListenPacket() {
 
 	buf := make([]byte, 100)
 	for range 60 {
-		pc.WriteTo([]byte("ping"), server.LocalAddr())
-		pc.SetReadDeadline(time.Now().Add(500 * time.Millisecond))
+		_, _ = pc.WriteTo([]byte("ping"), server.LocalAddr())
+		_ = pc.SetReadDeadline(time.Now().Add(500 * time.Millisecond))
 		if n, _, err := pc.ReadFrom(buf); err == nil {
 			fmt.Printf("%s\n", buf[:n])
 			break

@@ -121,7 +121,7 @@ func TestLostCountShutsTheGate(t *testing.T) {
 		dir := t.TempDir()
 		open(t, dir).Close()
 		if content != "missing" {
-			os.WriteFile(filepath.Join(dir, gateFile), []byte(content), 0o600)
+			_ = os.WriteFile(filepath.Join(dir, gateFile), []byte(content), 0o600)
 		}
 		if g, err := open(t, dir).LoadGate(0); err == nil || g.Opens(0, 0) != Window {
 			t.Errorf("%q: the gate opens at %v: %v", content, g.Opens(0, 0), err)

@@ -111,7 +111,7 @@ func (p *Pilot) weighClose(now Time, l *link) {
 	case l.judged:
 	case l.state == report.Dialling && !l.answered:
 		p.blame.suspects = nil
-	case l.throttled && l.state != report.Abandoned:
+	case l.throttled() && l.state != report.Abandoned:
 		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unhelpful)
 	case l.mute(now) && !l.proven:
 		p.suspect(l)

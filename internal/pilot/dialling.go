@@ -63,9 +63,6 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 	l.enter(now, report.Joining)
 	l.heard, l.sent = now, now
 	l.nextCheck = now + p.between(time.Second, 2*time.Second)
-	if p.thrifty {
-		l.nextPing = now + sparsePing
-	}
 	p.dialler.burst = 0
 	p.logLink(l, report.CarrierUp, "")
 	p.dirty = true

@@ -112,8 +112,13 @@ func (l *link) freeSlot() join.Slot {
 // planHellos repeats each of t's unanswered Hellos.
 func (p *Pilot) planHellos(now Time, t *tunnel) {
 	for _, l := range p.links {
+		// A Hello that overtakes the end of the handshake is wasted. That is a
+		// cheap bet on a round trip, unless every byte counts.
+		if l.hushed || p.thrifty && !l.confirmed {
+			continue
+		}
 		for _, j := range l.joints {
-			if j.tunnel == t && j.hello != nil && !l.hushed && p.due(now, j.nextHello) {
+			if j.tunnel == t && j.hello != nil && p.due(now, j.nextHello) {
 				p.sendHello(now, j)
 				p.due(now, j.nextHello)
 			}
@@ -130,8 +135,8 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 		wait = sparseHello / 2 // the exits are down or full, and every client is asking
 	case now > j.started+joinPatience && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longTrouble):
 		wait = sparseHello
-	case first && p.thrifty:
-		wait = sparseHello / 2
+	case p.thrifty:
+		wait = max(wait, j.link.rtt*3/2)
 	case first && j.intent != join.Ask && (j.tunnel.troubled || j.tunnel.core.Stats().Loss > 0.02):
 		copies = helloCopies
 	}
@@ -189,7 +194,7 @@ func (p *Pilot) addPath(now Time, j *joint, keys *join.Keys) {
 	}
 	// If the Hello was repeated, the answer may be to any copy.
 	rtt := now - j.started
-	if j.hellos > 1 && l.rtt > 0 {
+	if (j.hellos > 1 || p.thrifty) && l.rtt > 0 {
 		rtt = min(rtt, l.rtt)
 	}
 	t.core.AddPath(now, j.path, kind, rtt, l.proven)

@@ -43,6 +43,7 @@ type link struct {
 	dialled  Time
 	answered bool // its dial has had a first sign of the relay
 
+	confirmed   bool // a message has arrived, so the relay has accepted it
 	heard, sent Time
 	source      netip.AddrPort // the client's address, as the relay last saw it
 	pinger
@@ -55,10 +56,11 @@ type link struct {
 	joints   []*joint
 	nextSlot join.Slot
 
-	draining       bool
-	noExit         bool // since it last delivered, the relay said that it cannot reach the exit
-	throttled      bool
-	throttledSince Time
+	draining         bool
+	noExit           bool   // since it last delivered, the relay said that it cannot reach the exit
+	markOwn, markAll uint64 // its own and the Pilot's bytesReceived at the last check
+	slowSightings    int
+	slowSeen         Time
 
 	bytesSent, bytesReceived uint64
 	bytesSentWhenHeard       uint64 // what was sent since may never have arrived
@@ -102,7 +104,8 @@ func (p *Pilot) hear(now Time, l *link) {
 	if !l.hushed {
 		l.heard, l.bytesSentWhenHeard = now, l.bytesSent
 	}
-	p.dirty = p.dirty || l.state == report.Abandoned && l.watched
+	p.dirty = p.dirty || !l.confirmed || l.state == report.Abandoned && l.watched
+	l.confirmed = true
 }
 
 func (p *Pilot) planLink(now Time, l *link) {

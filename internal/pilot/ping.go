@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -18,8 +19,13 @@ const (
 	// A busy link's address is checked every addressCheck, an idle one's every idleCheck.
 	addressCheck = 6 * time.Second
 	idleCheck    = 100 * time.Second
-	// throttlePatience is how long a link may lag far behind the others.
-	throttlePatience = 30 * time.Second
+	// A link is throttled once throttleSightings checks, at most throttleMemory
+	// apart, have found it far behind the others.
+	throttleSightings = 3
+	throttleMemory    = 30 * time.Second
+	// A link is starved if it brought less than one starvedShare-th of at least starvedSample bytes.
+	starvedShare  = 5 * MaxCarriers
+	starvedSample = 256 << 10
 )
 
 type pinger struct {
@@ -71,6 +77,8 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	switch {
 	case mute:
 		wait = sparsePing
+	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing:
+		wait = sparsePing // each one spends the allowance
 	case l.kind == carrier.TLS:
 		wait = 2 * densePing // TCP resends for us
 	}
@@ -111,12 +119,20 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	p.checkThrottle(now, l)
 }
 
+func (l *link) throttled() bool { return l.slowSightings >= throttleSightings }
+
 func (p *Pilot) checkThrottle(now Time, l *link) {
-	status, _ := l.pathStatus()
-	if status.Throttled && !l.throttled {
-		l.throttledSince = now
+	// The core knows only of the upload. The exit moves a download off a slow
+	// link by itself, which shows here as a small share of what arrives.
+	own, all := l.bytesReceived-l.markOwn, p.bytesReceived-l.markAll
+	l.markOwn, l.markAll = l.bytesReceived, p.bytesReceived
+	mixed := slices.ContainsFunc(p.links, func(o *link) bool { return o.kind != l.kind && o.delivering() })
+	starved := l.state == report.Proven && !mixed && all > starvedSample && own < all/starvedShare
+	if status, _ := l.pathStatus(); status.Throttled || starved {
+		l.slowSightings, l.slowSeen = l.slowSightings+1, now
+	} else if now > l.slowSeen+throttleMemory {
+		l.slowSightings = 0
 	}
-	l.throttled = status.Throttled
 }
 
 // answers measures how much relays have answered. Every patience with an exit

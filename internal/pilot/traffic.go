@@ -48,6 +48,9 @@ func (p *Pilot) CloseFlow(now Time, flow session.FlowID) {
 	}
 }
 
+// Troubled reports whether some session has no carrier that delivers.
+func (p *Pilot) Troubled() bool { return p.troubled }
+
 // Err says why the Pilot takes no more traffic, or is nil.
 func (p *Pilot) Err() error {
 	switch p.stopped {

@@ -248,8 +248,8 @@ func (p *Pilot) spent(now Time, l *link) bool {
 		return now >= l.dialled+promptAnswer
 	case l.state == report.Abandoned:
 		return l.kind == carrier.QUIC && l.mute(now) && !l.scout
-	case l.throttled:
-		return now >= l.throttledSince+throttlePatience
+	case l.throttled():
+		return true
 	case l.kind == carrier.TLS && !l.relay.TLSOnly:
 		return slices.ContainsFunc(p.links, func(o *link) bool { return o.kind == carrier.QUIC && o.state == report.Proven })
 	}

@@ -396,7 +396,7 @@ func (f *fetch) pump(now Time) {
 			}
 		}
 		if f.got += n; err != nil {
-			if f.done, f.took = true, now-f.began; err != io.EOF || f.got != f.size {
+			if f.done, f.took = true, now-f.began; !errors.Is(err, io.EOF) || f.got != f.size {
 				f.err = err
 			}
 		} else if n == 0 {

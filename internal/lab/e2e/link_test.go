@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+// These tests put real processes through faults of the client's link. The
+// pilot's own tests tell the long stories on a virtual clock.
+
+// An outing is one user on one network.
+type outing struct {
+	*testing.T
+	bed    *testbed.Bed
+	client *testbed.Client
+	user   *load.User
+}
+
+// setOut starts a network. A run of minutes needs LARCHWAY_LONG to be set.
+func setOut(t *testing.T, profile string, minutes bool) outing {
+	if minutes && os.Getenv("LARCHWAY_LONG") == "" {
+		t.Skip("takes minutes; set LARCHWAY_LONG=1")
+	}
+	t.Parallel()
+	bed, client := bedtest.Start(t, profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Seed: 1}})
+	return outing{t, bed, client, client.User()}
+}
+
+// play runs a mix in the background, and returns a function that ends it.
+func (o outing) play(mix load.Mix) (stop func()) {
+	ctx, cancel := context.WithCancel(o.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		o.user.Run(ctx, mix, time.Hour, 1)
+	}()
+	return func() { cancel(); <-done }
+}
+
+func (o outing) await(name report.EventName, nth int, limit time.Duration) {
+	o.Helper()
+	ctx, cancel := context.WithTimeout(o.Context(), limit)
+	defer cancel()
+	if _, err := o.client.AwaitEvent(ctx, name, nth); err != nil {
+		o.Fatalf("waiting for %s: %v", name, err)
+	}
+}
+
+// judge ends the network, has the checker read its history, and returns what the user saw.
+func (o outing) judge(required ...string) load.Result {
+	o.Helper()
+	result := o.user.Stats.Result()
+	var out strings.Builder
+	_ = result.Table(&out)
+	var checker check.Checker
+	err := o.bed.Close()
+	if err == nil {
+		err = checker.AddFiles(filepath.Join(o.bed.Dir, testbed.HistoryFile))
+	}
+	if err != nil {
+		o.Fatal(err)
+	}
+	verdicts := checker.Check()
+	if err := verdicts.Err(required...); err != nil {
+		_ = verdicts.Table(&out)
+		o.Error(err)
+	}
+	o.Log("\n" + out.String())
+	return result
+}
+
+func TestMainJobOnHostile(t *testing.T) {
+	o := setOut(t, "hostile", true)
+	o.user.Run(t.Context(), load.MainJob, 150*time.Second, 1)
+	if r := o.judge("P4", "P5"); r.Err() != nil || r.Download.Mbit < 5 {
+		t.Errorf("%.1f Mbit/s: %v", r.Download.Mbit, r.Err())
+	}
+}
+
+func TestAllFreezeTrickles(t *testing.T) {
+	o := setOut(t, "all-freeze", true)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	defer cancel()
+	if err := o.user.Download(ctx, 100_000); err != nil || ctx.Err() != nil {
+		t.Errorf("the download did not end: %v", err)
+	}
+	o.await(report.FreezeDetected, 1, time.Second)
+	o.judge("P5")
+}
+
+func TestHeldCarrier(t *testing.T) {
+	for _, hold := range []time.Duration{2 * time.Second, 10 * time.Second, 40 * time.Second} {
+		t.Run(hold.String(), func(t *testing.T) {
+			o := setOut(t, "lossy,rate-down=5M", false)
+			stop := o.play(load.Mix{Fetches: 2, Calls: 1, Downloads: 1, Uploads: 1})
+			o.await(report.CarrierProven, 2, time.Minute)
+			must(o.bed.Box.Fault("hold flow=busiest for=" + hold.String()))
+			time.Sleep(hold + 4*time.Second)
+			stop()
+			if err := o.judge("P1.datagrams", "P4.progress").Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestBlackoutAndNewAddress(t *testing.T) {
+	for _, length := range []time.Duration{8 * time.Second, 295 * time.Second} {
+		t.Run(length.String(), func(t *testing.T) {
+			o := setOut(t, "lossy,rate-down=5M", length > time.Minute)
+			stop := o.play(load.Mix{Calls: 1, Downloads: 1, Uploads: 1})
+			o.await(report.CarrierProven, 2, time.Minute)
+			must(o.bed.Box.Fault("blackout for=" + length.String()))
+			time.Sleep(length / 2)
+			if err := o.bed.Move(o.client.Host); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(length / 2)
+			o.await(report.SessionResumed, 1, time.Minute)
+			before := o.user.Stats.Result()
+			time.Sleep(8 * time.Second)
+			stop()
+
+			after := o.judge("P2.resumes", "P2.streams", "P5.six")
+			if after.Err() != nil || after.Download.Bytes == before.Download.Bytes ||
+				after.Upload.Bytes == before.Upload.Bytes || after.Call.DownOnTime == before.Call.DownOnTime {
+				t.Errorf("not everything went on (%v); at the resume: %+v", after.Err(), before)
+			}
+		})
+	}
+}
+
+func TestExpiry(t *testing.T) {
+	o := setOut(t, "lossy,rate-down=5M", true)
+	stop := o.play(load.Mix{Downloads: 1, Uploads: 1})
+	o.await(report.CarrierProven, 2, time.Minute)
+	must(o.bed.Box.Fault("blackout for=320s"))
+	o.await(report.SessionExpired, 1, 340*time.Second)
+	if err := o.user.Fetch(t.Context()); err != nil {
+		t.Errorf("after expiry: %v", err)
+	}
+	time.Sleep(2 * time.Second)
+	stop()
+	if r := o.judge("P2.expires", "P2.resets", "P2.closes", "P2.restarts"); r.Streams.Broken != 2 {
+		t.Errorf("%d streams saw an error, want 2", r.Streams.Broken)
+	}
+}
