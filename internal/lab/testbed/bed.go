@@ -37,6 +37,9 @@ type Bed struct {
 
 // Start sets a fleet up and returns once every node is ready.
 func Start(ctx context.Context, c Config) (_ *Bed, err error) {
+	if c.Exits < 0 {
+		return nil, errors.New("a fleet needs exits")
+	}
 	if c.Binary == "" {
 		if c.Binary, err = os.Executable(); err != nil {
 			return nil, err

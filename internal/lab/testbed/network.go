@@ -67,7 +67,7 @@ type Site struct {
 type Network struct {
 	Dir     string
 	Box     *middlebox.Box
-	Control string          // the address of the middlebox's control API
+	Control string          // the address of the middlebox's control API; empty with Direct
 	History *history.Writer // has the middlebox's, the origin's and the clients' records; add the load's
 	Sites   []Site
 
@@ -200,6 +200,10 @@ func (n *Network) startMiddlebox(c NetworkConfig) (err error) {
 	}
 	n.Box = middlebox.Start(config)
 	n.onClose(func() error { n.Box.Close(); return nil })
+	if c.Attachment == Direct {
+		n.Control = "" // a fault would seem to work, and do nothing
+		return nil
+	}
 	server, err := control.Serve(n.Control, n.Box)
 	if err != nil {
 		return err

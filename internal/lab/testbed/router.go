@@ -106,9 +106,6 @@ func openDevice(ns *netns.Namespace, name string) (device tun.Device, err error)
 }
 
 func (r *router) attach(box *middlebox.Box) error {
-	if r.direct {
-		return nil
-	}
 	device, err := openDevice(r.ns, "middlebox")
 	if err != nil {
 		return err
