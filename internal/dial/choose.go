@@ -70,7 +70,7 @@ func (r *Record) cost(now Time, addr netip.AddrPort, kind carrier.Kind) (cost fl
 		// Among relays that all freeze, take turns: one may have been let off.
 		return costFreezes + 1 - 1/float64(1+max(e.Strikes, 0)), e.rested()
 	}
-	if _, blocked := r.UDPBlocked(); blocked && e.Kind == carrier.QUIC && kind == carrier.TLS {
+	if r.here().UDPMisses > 0 && e.Kind == carrier.QUIC && kind == carrier.TLS {
 		return costRested, now // the fault was probably UDP's, not the relay's
 	}
 	if e.rested() > now {

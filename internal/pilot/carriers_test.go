@@ -259,9 +259,14 @@ func TestUDPBlocked(t *testing.T) {
 	})
 }
 
-func TestOneRelayWithUDPBlocked(t *testing.T) {
-	w := newWorldOf(t, "tcp-only", 1, 1)
-	w.mustFetch(10_000, 8*second)
+func TestFewRelaysWithUDPBlocked(t *testing.T) {
+	for relays := 1; relays <= MaxCarriers; relays++ {
+		for seed := range uint64(10) {
+			w := newWorldOf(t, "tcp-only", seed, relays)
+			w.mustFetch(10_000, 8*second)
+			w.until(30*second, "carrier to each relay", func() bool { return w.delivering() == relays })
+		}
+	}
 }
 
 func TestAllFreeze(t *testing.T) {

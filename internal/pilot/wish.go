@@ -75,6 +75,10 @@ func (p *Pilot) planDial(now Time) {
 	}
 	d.next = session.Never
 	relay, ok := p.chooseRelay(now, &w)
+	if !ok && w.kind == carrier.QUIC && !d.udpWorked && (w.victim == nil || !w.victim.up()) {
+		w.kind = carrier.TLS // the relays that are left have failed only over UDP
+		relay, ok = p.chooseRelay(now, &w)
+	}
 	if !ok {
 		return
 	}
@@ -305,16 +309,15 @@ func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
 	var relay fleet.Relay
 	if i, ready := p.record.Choose(now, candidates, need, p.rng); i >= 0 {
 		relay = relays[i]
-	} else if p.due(now, ready); !w.urgent {
-		return relay, false
 	} else {
-		w.victim = p.leastValuable(now, func(l *link) bool {
-			return !p.alive(now, l) && p.due(now, max(l.dialled, l.heard)+l.redialAfter())
+		p.due(now, ready)
+		useless := p.leastValuable(now, func(l *link) bool {
+			return w.urgent && !p.alive(now, l) && p.due(now, max(l.dialled, l.heard)+l.redialAfter())
 		})
-		if w.victim == nil {
+		if useless == nil {
 			return relay, false
 		}
-		relay = w.victim.relay
+		w.victim, relay = useless, useless.relay
 	}
 	if relay.TLSOnly {
 		w.kind = carrier.TLS

@@ -59,7 +59,7 @@ type handshake struct {
 
 	mu       sync.Mutex
 	lastSent time.Time
-	hello    [][]byte      // the stack's first datagrams; nil once the relay has answered
+	hello    [][]byte      // the stack's first datagrams; nil once the relay is verified
 	rtt      time.Duration // a rough one, from the first answer; zero before it
 	id       connID        // the relay's, as the stack last used it
 	// flight is what the stack has sent since it verified the relay.
@@ -133,8 +133,9 @@ func (h *handshake) run(header http.Header) error {
 	}
 }
 
-// repeatHello caps the stack's back-off until the relay first answers, so that a
-// dial begun in an outage notices its end.
+// repeatHello caps the stack's back-off until the relay is verified, so that a
+// dial begun in an outage notices its end, even if only half of the hello gets
+// through at first.
 func (h *handshake) repeatHello(ctx context.Context) {
 	for wait := maxQuiet; ; {
 		select {
@@ -166,7 +167,7 @@ func (h *handshake) configs() (*tls.Config, *quicgo.Config) {
 		err := verify(chain, nil)
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.verified, h.rejected = err == nil, err
+		h.verified, h.rejected, h.hello = err == nil, err, nil
 		return err
 	}
 	if h.options.Lean {
@@ -283,7 +284,7 @@ func notify(c chan<- struct{}) {
 func (h *handshake) receive(datagram []byte) {
 	h.mu.Lock()
 	if h.rtt == 0 {
-		h.rtt, h.hello = max(time.Since(h.lastSent), 1), nil
+		h.rtt = max(time.Since(h.lastSent), 1)
 	}
 	h.mu.Unlock()
 	if h.options.Answered != nil {
