@@ -72,7 +72,8 @@ func (s *Session) protecting(usable []*path) bool {
 // arrives while later bytes are still being sent.
 func (st *Stream) wantsRepair() bool {
 	backlog := st.out.Backlog()
-	return st.class() == 0 || backlog == 0 || !st.pressed() && backlog <= st.s.control.Bytes(st.s.rtt())
+	rivals := st.s.turns.classes[st.place.class].Len()
+	return st.class() == 0 || backlog == 0 || !st.pressed() && backlog*rivals <= st.s.control.Bytes(st.s.rtt())
 }
 
 // addSource fills the draft with frames, as a source of the open block.
@@ -128,7 +129,7 @@ func (s *Session) closeBlocks(usable []*path, next *Stream) {
 func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := &s.control.Loss
 	if usable[0].kind == Unordered {
-		b.repairs = repair.Count(b.sources, loss.Share(), loss.Burst(), b.risk)
+		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), b.risk)
 	} else if b.risk <= shortRisk {
 		b.repairs = b.sources // so that one carrier's stall is another's to hide
 	}
@@ -136,7 +137,13 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 		b.repairs = max(b.repairs, b.sources*(len(usable)-1)) // any one path will do
 	}
 	if loss.Burst() > 1 {
-		b.gap = min(s.rtt()/3, 40*time.Millisecond) / time.Duration(b.repairs+1)
+		// Repairs that leave together are lost together. Later than a resend
+		// would come, or than a call can wait, they are no use.
+		useful := s.rtt() * 3 / 4
+		if b == s.blocks.datagrams {
+			useful = 2 * callLinger
+		}
+		b.gap = min(time.Duration(loss.Burst()*loss.Burst()*float64(2*time.Millisecond)), useful) / time.Duration(b.repairs+1)
 	}
 	b.repairAt = s.now + b.gap
 	s.seal(b)
@@ -146,6 +153,18 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 		s.releaseSources(b)
 	}
 	s.reviewBlock(b)
+}
+
+// outlast returns how long a burst the block's repairs are sized for. Beyond a
+// few packets a burst is a fade, which spacing hides better than number.
+func (b *block) outlast(burst float64) float64 {
+	switch {
+	case burst <= 5:
+		return burst
+	case b.risk < flightRisk:
+		return 1.5
+	}
+	return 1
 }
 
 func (s *Session) seal(b *block) {

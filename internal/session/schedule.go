@@ -17,12 +17,12 @@ const (
 	// flightHalfLife is how fast a stream with nothing to send is forgiven what
 	// it sent before.
 	flightHalfLife = 150 * time.Millisecond
-	// One turn in this many goes to the heaviest class, so that it never starves.
-	heavyTurn = 16
+	// One turn in this many goes to a later class, so that none starves.
+	laterTurn = 12
 )
 
-// schedule decides whose bytes go next. Within a class, streams finish in the
-// order that they came, except that bulk takes turns.
+// schedule decides whose bytes go next. In the first class streams go in the
+// order that they came, and in the others they take turns.
 type schedule struct {
 	classes [bulkClass + 1]ring.Queue[*Stream]
 	turn    int
@@ -62,11 +62,12 @@ func (q *schedule) add(st *Stream) {
 
 // peek returns the stream whose turn it is, or nil.
 func (q *schedule) peek() *Stream {
+	first := 0
+	if q.turn%laterTurn == 0 {
+		first = 1 + q.turn/laterTurn%bulkClass
+	}
 	for i := range q.classes {
-		if q.turn%heavyTurn == heavyTurn-1 {
-			i = bulkClass - i
-		}
-		for c := &q.classes[i]; c.Len() > 0; c.Pop().place.queued = false {
+		for c := &q.classes[(first+i)%len(q.classes)]; c.Len() > 0; c.Pop().place.queued = false {
 			if st := *c.At(0); st.sendable() {
 				return st
 			}
@@ -80,7 +81,7 @@ func (q *schedule) served(st *Stream, n int) {
 	p := &st.place
 	q.turn++
 	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now
-	if class := st.class(); class != p.class || class == bulkClass {
+	if class := st.class(); class > 0 {
 		q.classes[p.class].Pop()
 		p.class = class
 		q.classes[class].Push(st)

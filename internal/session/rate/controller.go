@@ -157,7 +157,8 @@ func (c *Controller) Sent(now time.Duration, size int) Stamp {
 func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) {
 	c.round = max(least, minRound)
 	c.rtt = max(d.Smoothed, minRound)
-	c.noise += (d.Noise - c.noise) / 8
+	// Our own batches account for the first millisecond.
+	c.noise += (max(2*d.Noise-time.Millisecond, 0) - c.noise) / 8
 	c.grow(s)
 
 	// The least of a few samples ignores jitter, and a queue at one relay only.

@@ -38,11 +38,12 @@ type policer struct {
 	agreed     bool // the last dip confirmed the background
 	// The share of packets that are lost, and that begin a streak of losses.
 	losses, streaks Mean
+	burst           float64
 
 	phase    phase
 	evidence float64 // log-likelihood ratio of the sample
 	sample   sample  // since evidence was last zero, or since the phase began
-	high     sample  // the one that confirmed the alarm
+	high     sample  // the one that sounded the alarm, and then the one that confirmed it
 	before   growth
 
 	// The rate that the last dip found is believed until ceilingTo.
@@ -53,12 +54,12 @@ type policer struct {
 // sample is the loss over a stretch of sending.
 type sample struct {
 	loss, pace Mean // pace is in seconds a byte
-	since      time.Duration
+	first      Stamp
 }
 
 func (s *sample) add(stamp Stamp, lost bool) {
 	if s.loss.Weight == 0 {
-		s.since = stamp.At
+		s.first = stamp
 	}
 	s.loss.Count(lost, math.Inf(1))
 	s.pace.Add(1/float64(stamp.rate), 1, math.Inf(1))
@@ -71,20 +72,23 @@ func (p *policer) enter(phase phase) { p.phase, p.evidence, p.sample = phase, 0,
 // clean reports a link with next to no background loss.
 func (p *policer) clean() bool { return p.background.Value < 0.02 }
 
-// burst returns how many packets count as one independent trial. A policer
-// drops evenly, so unlike Loss.Burst this is not raised by our own overshoot.
-func (p *policer) burst() float64 {
-	if p.streaks.Value == 0 {
-		return 1
+// measureBurst sets how many packets count as one independent trial. Our own
+// overshoot makes loss look bursty too, but a policer drops evenly, so only
+// long streaks are believed.
+func (p *policer) measureBurst(overall float64) {
+	p.burst = 1
+	if p.streaks.Value > 0 {
+		streak := p.losses.Value / p.streaks.Value * (1 - p.losses.Value)
+		if streak > 1.15 {
+			p.burst = min(max(2*streak-1, overall), 30)
+		}
 	}
-	streak := p.losses.Value / p.streaks.Value * (1 - p.losses.Value)
-	return min(max(2*streak-1, 1), 20)
 }
 
 // above returns by how many standard errors a's loss exceeds b's.
 func (p *policer) above(a, b Mean) float64 {
 	pooled := max((a.Value*a.Weight+b.Value*b.Weight)/(a.Weight+b.Weight), 0.005)
-	return (a.Value - b.Value) / math.Sqrt(pooled*(1.001-pooled)*p.burst()*(1/a.Weight+1/b.Weight))
+	return (a.Value - b.Value) / math.Sqrt(pooled*(1.001-pooled)*p.burst*(1/a.Weight+1/b.Weight))
 }
 
 // Resolved takes a packet's fate. streak is how many packets in a row, up to
@@ -94,6 +98,7 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	c.Loss.Count(s.Sequence, lost)
 	p.losses.Count(lost, 1000)
 	p.streaks.Count(streak == 1, 1000)
+	p.measureBurst(c.Loss.Burst())
 	switch {
 	case s.At < c.drainTo:
 		return
@@ -108,19 +113,23 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	}
 
 	p.sample.add(s, lost)
-	lasted := s.At-p.sample.since >= c.round/2
+	lasted := s.At-p.sample.first.At >= c.round/2
 	seen := p.sample.loss
-	full := lasted && seen.Weight >= samplePackets*math.Sqrt(p.burst())
-	early := lasted && seen.Weight >= samplePackets/5*p.burst()
+	full := lasted && seen.Weight >= samplePackets*math.Sqrt(p.burst)
+	early := lasted && seen.Weight >= samplePackets/5*p.burst
 	switch p.phase {
 	case listening:
 		c.listen(now, s, lost)
 	case confirming:
-		if above := p.above(seen, p.background); full && above > 1 || early && above > 4 {
+		// Sending less is no experiment for a sender that has little to send.
+		sent := (float64(s.total) - float64(p.sample.first.total)) * p.sample.pace.Value
+		busy := p.clean() || sent > (s.At-p.sample.first.At).Seconds()/2
+		if above := p.above(seen, p.background); busy && (full && above > 1.5 || early && above > 4) {
 			p.high, p.before = p.sample, c.growth
 			c.dip(now, p.high.delivered()/(1-min(p.background.Value, 0.6)))
 		} else if full || early && above < 0 {
-			p.background.Add(seen.Value, seen.Weight, max(p.background.Weight, youngPackets+seen.Weight))
+			seen.Add(p.high.loss.Value, p.high.loss.Weight, math.Inf(1))
+			p.background.Add(seen.Value, seen.Weight, max(p.background.Weight, youngPackets)+seen.Weight)
 			p.enter(listening)
 		}
 	case dipping:
@@ -134,9 +143,9 @@ func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	p := &c.policer
 	usual := min(max(p.background.Value+1/p.background.Weight, 0.005), 0.6)
 	if lost {
-		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / p.burst()
+		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / p.burst
 	} else {
-		p.evidence += math.Log(1-overshoot) / p.burst()
+		p.evidence += math.Log(1-overshoot) / p.burst
 	}
 	// Where the link shows its limit by queueing, loss is very likely not ours.
 	queues := now-c.cutAt < max(100*c.round, 10*time.Second)
@@ -147,6 +156,7 @@ func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	}
 	switch seen := p.sample.loss; {
 	case p.evidence > alarm:
+		p.high = p.sample
 		p.enter(confirming)
 	case p.evidence <= 0:
 		// Otherwise a slow climb past a policer would pass for background.

@@ -13,7 +13,6 @@ func Count(k int, loss, burst, risk float64) int {
 	loss = min(loss, maxLoss)
 	// Take each burst as one trial. The trials lost before enough have arrived
 	// follow a negative binomial distribution.
-	burst = min(burst, 4) // longer ones cost more repair than a resend is worth
 	need := max(1, float64(k)/burst)
 	term := math.Pow(1-loss, need)
 	lost := 0.0
