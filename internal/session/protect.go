@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// The accepted chance that a block cannot be rebuilt. A stream then waits a
-	// round trip; a call has no time for one.
-	datagramRisk, shortRisk, flightRisk = 0.003, 0.002, 0.04
-
 	// callLinger gathers a few packets of a call into one block, which needs
 	// far fewer repairs than one block each.
 	callLinger = 50 * time.Millisecond
@@ -24,11 +20,27 @@ const (
 	maxSymbol   = MaxPacket - wire.SymbolHeaderSize
 )
 
+// A lane is a kind of traffic whose frames share blocks. A repair is as long as
+// its block's longest source, and no use until the block closes, so small and
+// hurried frames are kept apart from the rest.
+type lane uint8
+
+const (
+	datagramLane lane = iota
+	shortLane         // signals, and flights that are over within the first class
+	flightLane
+	noLane // no repair
+)
+
+// risks is, by lane, the accepted chance that a block cannot be rebuilt. Its
+// streams then wait a round trip, which a call has no time for.
+var risks = [noLane]float64{0.003, 0.002, 0.05}
+
 // block is the sender's view of a repair block.
 type block struct {
 	id      uint64
 	encoder repair.Encoder
-	risk    float64
+	lane    lane
 
 	closeAt, latest Time // while it is open
 	closed          bool
@@ -46,12 +58,10 @@ type block struct {
 
 // protector holds the blocks whose outcome is not known yet.
 type protector struct {
-	next uint64
-	// Datagrams are often tiny, and a repair is as long as its block's longest
-	// source, so they have a block of their own.
-	streams, datagrams *block
-	repairing          []*block // closed, with repairs left to send
-	pending            []*block
+	next      uint64
+	open      [noLane]*block
+	repairing []*block // closed, with repairs left to send
+	pending   []*block
 }
 
 // protecting reports whether repair is worth sending on these paths now.
@@ -67,46 +77,52 @@ func (s *Session) protecting(usable []*path) bool {
 	return s.control.Loss.Share() > 0.005
 }
 
-// wantsRepair reports whether losing the stream's next bytes would keep its
-// reader waiting. In the middle of a long transfer it would not: the resend
-// arrives while later bytes are still being sent.
-func (st *Stream) wantsRepair() bool {
+// lane returns how the stream's next bytes are protected. In the middle of a
+// long transfer they are not: a resend arrives while later bytes are still
+// being sent, and so keeps nobody waiting unless it is lost again and again.
+func (st *Stream) lane() lane {
 	backlog := st.out.Backlog()
 	rivals := st.s.turns.classes[st.place.class].Len()
-	return st.class() == 0 || backlog == 0 || !st.pressed() && backlog*rivals <= st.s.control.Bytes(st.s.rtt())
+	next, again := st.out.Next()
+	stuck := again && next.Start == st.out.Reached() && st.s.now-st.movedAt > st.s.rtt()*3/2
+	switch {
+	case stuck || st.place.flight+float64(backlog) <= classLimits[0]:
+		return shortLane
+	case backlog == 0 || !st.pressed() && backlog*rivals <= st.s.control.Bytes(st.s.rtt()):
+		return flightLane
+	}
+	return noLane
 }
 
-// addSource fills the draft with frames, as a source of the open block.
-func (s *Session) addSource(d *draft, kind work, next *Stream) {
-	open, risk, linger, life := &s.blocks.streams, shortRisk, flightLinger, s.rtt()/4
-	switch {
-	case kind == workDatagram:
-		open, risk, life = &s.blocks.datagrams, datagramRisk, callLinger
-		if s.datagrams.gap < callLinger {
-			linger = callLinger
+// addSource fills the draft with frames, as a source of the lane's open block.
+func (s *Session) addSource(d *draft, kind work, l lane) {
+	b := s.blocks.open[l]
+	if b == nil {
+		life := s.rtt() / 3
+		if l == datagramLane {
+			life = callLinger
 		}
-	case kind == workStream && next.class() > 1:
-		risk, linger = flightRisk, life/2
-	case kind == workStream && next.place.flight+float64(next.out.Backlog()) > classLimits[0]:
-		risk = flightRisk
-	}
-	if *open == nil {
-		*open = &block{id: s.blocks.next, risk: risk, latest: s.now + life, pending: true}
+		b = &block{id: s.blocks.next, lane: l, latest: s.now + life, pending: true}
 		s.blocks.next++
-		s.blocks.pending = append(s.blocks.pending, *open)
+		s.blocks.open[l], s.blocks.pending = b, append(s.blocks.pending, b)
 	}
-	b := *open
-	b.risk, b.closeAt = min(b.risk, risk), min(s.now+linger, b.latest)
+	next := s.turns.peek()
 
 	var frames [maxSymbol]byte
 	packet := d.bytes
 	d.bytes, d.limit = frames[:0], maxSymbol
-	s.addFrames(d, kind, true)
+	s.addFrames(d, kind, l)
 	b.encoder.Add(d.bytes)
 	s.loan.Charge(repair.SymbolCost)
 	d.bytes, d.limit = wire.Symbol{Block: b.id, Index: uint64(b.sources), Bytes: d.bytes}.Append(packet), MaxPacket
 	d.block, d.asks = b, true
 	b.sources++
+	// The block stays open while more is sure to come for it.
+	b.closeAt = min(s.now+flightLinger, b.latest)
+	if l == datagramLane && s.datagrams.gap < callLinger ||
+		kind == workStream && (next.sendable() || next.class() == bulkClass) {
+		b.closeAt = b.latest
+	}
 	b.cargo = append(append(b.cargo, d.first), d.more...)
 }
 
@@ -114,23 +130,23 @@ func (s *Session) addSource(d *draft, kind work, next *Stream) {
 // next is the stream whose turn it is.
 func (s *Session) closeBlocks(usable []*path, next *Stream) {
 	// A block is no use until it is whole, so it must not take long to send.
-	full := min(max(s.control.Bytes(s.rtt()/5)/MaxPacket, 12), repair.MaxSources)
-	if b := s.blocks.streams; b != nil {
-		more := next != nil && next.wantsRepair() && s.now < b.latest+s.rtt()/4
+	full := min(max(s.control.Bytes(s.rtt()/3)/MaxPacket, 16), repair.MaxSources)
+	for _, b := range s.blocks.open {
+		if b == nil {
+			continue
+		}
+		more := next != nil && next.lane() == b.lane && s.now < b.latest+s.rtt()/3
 		if b.sources >= full || s.due(b.closeAt) && !more {
 			s.closeBlock(b, usable)
 		}
-	}
-	if b := s.blocks.datagrams; b != nil && (b.sources >= full || s.due(b.closeAt)) {
-		s.closeBlock(b, usable)
 	}
 }
 
 func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := &s.control.Loss
 	if usable[0].kind == Unordered {
-		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), b.risk)
-	} else if b.risk <= shortRisk {
+		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), risks[b.lane])
+	} else if b.lane != flightLane {
 		b.repairs = b.sources // so that one carrier's stall is another's to hide
 	}
 	if s.now-s.heardAt > unsureAfter && b.sources <= 4 {
@@ -140,7 +156,7 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 		// Repairs that leave together are lost together. Later than a resend
 		// would come, or than a call can wait, they are no use.
 		useful := s.rtt() * 3 / 4
-		if b == s.blocks.datagrams {
+		if b.lane == datagramLane {
 			useful = 2 * callLinger
 		}
 		b.gap = min(time.Duration(loss.Burst()*loss.Burst()*float64(2*time.Millisecond)), useful) / time.Duration(b.repairs+1)
@@ -161,7 +177,7 @@ func (b *block) outlast(burst float64) float64 {
 	switch {
 	case burst <= 5:
 		return burst
-	case b.risk < flightRisk:
+	case b.lane != flightLane:
 		return 1.5
 	}
 	return 1
@@ -169,11 +185,8 @@ func (b *block) outlast(burst float64) float64 {
 
 func (s *Session) seal(b *block) {
 	b.closed = true
-	switch b {
-	case s.blocks.streams:
-		s.blocks.streams = nil
-	case s.blocks.datagrams:
-		s.blocks.datagrams = nil
+	if s.blocks.open[b.lane] == b {
+		s.blocks.open[b.lane] = nil
 	}
 }
 

@@ -108,10 +108,19 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if kind == workNone {
 		return nil
 	}
-	protect := kind == workDatagram || kind == workSignal || kind == workStream && next.wantsRepair()
+	l := noLane
+	switch kind {
+	case workDatagram:
+		l = datagramLane
+	case workSignal:
+		l = shortLane
+	case workStream:
+		l = next.lane()
+	}
+	protect := l != noLane && s.protecting(usable)
 	p := s.onTrial()
 	if kind != workFiller {
-		p = s.pick(usable, kind < workFiller || protect && next.class() == 0 || protect && s.protecting(usable))
+		p = s.pick(usable, kind == workRepair || l <= shortLane || protect)
 	}
 	if p == nil || !s.paced(p) {
 		return nil
@@ -126,10 +135,10 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return p
 	case kind == workRepair:
 		s.addRepair(d)
-	case protect && s.protecting(usable):
-		s.addSource(d, kind, next)
+	case protect:
+		s.addSource(d, kind, l)
 	default:
-		s.addFrames(d, kind, false)
+		s.addFrames(d, kind, l)
 	}
 	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0) && d.room() >= 64 {
 		s.addReceipts(d, p)
@@ -171,9 +180,9 @@ func (s *Session) paced(p *path) bool {
 	return ok || s.due(wake)
 }
 
-// addFrames fills the draft with datagrams, or with signals and stream bytes.
-// In a protected packet it takes only streams that want repair.
-func (s *Session) addFrames(d *draft, kind work, protected bool) {
+// addFrames fills the draft with datagrams, or with signals and the bytes of
+// streams in that lane.
+func (s *Session) addFrames(d *draft, kind work, l lane) {
 	if kind == workDatagram {
 		s.addPieces(d)
 		return
@@ -185,7 +194,7 @@ func (s *Session) addFrames(d *draft, kind work, protected bool) {
 		s.addSignals(d, &s.signals.urgent)
 	}
 	for st := s.turns.peek(); st != nil && d.room() >= 48; st = s.turns.peek() {
-		if d.asks && protected != st.wantsRepair() && (protected || kind == workStream) {
+		if st.lane() != l {
 			return
 		}
 		s.turns.served(st, st.addData(d))

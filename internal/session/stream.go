@@ -32,6 +32,7 @@ type Stream struct {
 	place     place
 	granted   int  // room that was promised, and is honoured whatever the budget does
 	wantsRoom bool // the writer is waiting
+	movedAt   Time // when the peer last got its next byte
 	pressedAt Time // when it last was
 
 	in        stream.Receiver
@@ -269,9 +270,13 @@ func (st *Stream) addData(d *draft) int {
 }
 
 func (st *Stream) receipted(start, end uint64) {
-	if !st.forgotten {
-		st.out.Receipted(start, end)
+	if st.forgotten {
+		return
 	}
+	if start <= st.out.Reached() && end > st.out.Reached() {
+		st.movedAt = st.s.now
+	}
+	st.out.Receipted(start, end)
 }
 
 func (st *Stream) lost(start, end uint64) {

@@ -141,14 +141,20 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 
 func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	p := &c.policer
+	// Where the link shows its limit by queueing, loss is very likely not ours,
+	// and if it comes in fades, no test is quick enough to be worth its errors.
+	queues := now-c.cutAt < max(100*c.round, 10*time.Second)
+	if queues && p.burst > 3 {
+		p.background.Count(lost, 5000)
+		p.enter(listening)
+		return
+	}
 	usual := min(max(p.background.Value+1/p.background.Weight, 0.005), 0.6)
 	if lost {
 		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / p.burst
 	} else {
 		p.evidence += math.Log(1-overshoot) / p.burst
 	}
-	// Where the link shows its limit by queueing, loss is very likely not ours.
-	queues := now-c.cutAt < max(100*c.round, 10*time.Second)
 	perRound := float64(c.Bytes(c.round)) / packet
 	alarm := 2.5 + math.Log1p(perRound/10)
 	if queues {

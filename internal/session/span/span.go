@@ -26,6 +26,14 @@ func (s *Set) First() Span {
 	return s.spans[0]
 }
 
+// Prefix returns the lowest integer that is not in the set.
+func (s *Set) Prefix() uint64 {
+	if first := s.First(); first.Start == 0 {
+		return first.End
+	}
+	return 0
+}
+
 // Contains reports whether v is in the set.
 func (s *Set) Contains(v uint64) bool {
 	i := s.search(v + 1)

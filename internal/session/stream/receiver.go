@@ -31,12 +31,7 @@ func NewReceiver(loan *budget.Part, credit uint64) Receiver {
 }
 
 // Contiguous returns the number of bytes that have arrived in order.
-func (r *Receiver) Contiguous() uint64 {
-	if first := r.arrived.First(); first.Start == 0 {
-		return first.End
-	}
-	return 0
-}
+func (r *Receiver) Contiguous() uint64 { return r.arrived.Prefix() }
 
 // Whole reports whether every byte, and the end, has arrived.
 func (r *Receiver) Whole() bool { return r.ended && r.Contiguous() == r.highest }

@@ -86,6 +86,9 @@ func (s *Sender) Take(offset, end uint64, b []byte) {
 	s.sent = max(s.sent, end)
 }
 
+// Reached returns the offset below which every byte has been receipted.
+func (s *Sender) Reached() uint64 { return s.receipted.Prefix() }
+
 // Receipted notes that a range reached the peer.
 func (s *Sender) Receipted(start, end uint64) {
 	s.receipted.Add(start, end)
