@@ -36,7 +36,8 @@ type Verdict struct {
 	// the fewest bytes read, then the earliest.
 	Example *Example `json:"example,omitempty"`
 
-	longest time.Duration // what Extreme describes
+	// Longest is what Extreme describes.
+	Longest time.Duration `json:"longest_ns,omitempty"`
 }
 
 // An Example is a violation, and the records that show it.
@@ -73,8 +74,8 @@ func (j *judge) count(id string, n int) { j.clauses[id].Cases += n }
 
 // measure keeps the longest of some durations.
 func (j *judge) measure(id, what string, d time.Duration) {
-	if v := j.clauses[id]; d > v.longest {
-		v.longest, v.Extreme = d, fmt.Sprint(what, " ", round(d))
+	if v := j.clauses[id]; d > v.Longest {
+		v.Longest, v.Extreme = d, fmt.Sprint(what, " ", round(d))
 	}
 }
 
@@ -112,6 +113,28 @@ type Report struct {
 	Clients  int       `json:"clients"`
 	Verdicts []Verdict `json:"verdicts"`
 	Notes    []string  `json:"notes,omitempty"`
+}
+
+// Add merges in the report on other clients of the same run.
+func (r *Report) Add(o Report) {
+	r.Records += o.Records
+	r.Clients += o.Clients
+	for _, from := range o.Verdicts {
+		i := slices.IndexFunc(r.Verdicts, func(v Verdict) bool { return v.ID == from.ID })
+		if i < 0 {
+			continue
+		}
+		v := &r.Verdicts[i]
+		v.Cases += from.Cases
+		v.Violations += from.Violations
+		v.Example = cmp.Or(v.Example, from.Example)
+		if from.Longest > v.Longest {
+			v.Longest, v.Extreme = from.Longest, from.Extreme
+		}
+		if from.Outcome == Broken || v.Outcome == NotExercised {
+			v.Outcome = from.Outcome
+		}
+	}
 }
 
 // Err returns an error if a clause was broken, if none was exercised, or if a

@@ -110,10 +110,16 @@ const unlimited = math.MaxInt64
 
 // draw returns a number in [0, 1) that depends only on the seed and the name,
 // so that the processes of one sharded proxy agree on it.
-func (e *Engine) draw(name string) float64 {
+func (e *Engine) draw(name string) float64 { return draw(e.seed, name) }
+
+// Draw returns a subscriber's place in [0, 1) under a seed. A fault on a share
+// of subscribers hits those whose place is below that share.
+func Draw(seed uint64, subscriber netip.Addr) float64 { return draw(seed, subscriber.String()) }
+
+func draw(seed uint64, name string) float64 {
 	h := fnv.New64a()
 	h.Write([]byte(name))
-	return rand.New(rand.NewPCG(e.seed, h.Sum64())).Float64()
+	return rand.New(rand.NewPCG(seed, h.Sum64())).Float64()
 }
 
 func (e *Engine) subscriber(now time.Time, addr netip.Addr) *subscriber {

@@ -23,14 +23,27 @@ type Process struct {
 // Spawn starts cmd in the background, appending its output to NAME.log in the
 // network's folder.
 func (h *Host) Spawn(name string, cmd *exec.Cmd) (*Process, error) {
-	log, err := os.OpenFile(filepath.Join(h.network.Dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	p, err := spawn(h.network.Dir, name, cmd, h.Start)
+	if err == nil {
+		h.network.onClose(func() error { p.Kill(); return nil })
+	}
+	return p, err
+}
+
+// Spawn is [Host.Spawn] on the machine's own network. The caller ends the process.
+func Spawn(dir, name string, cmd *exec.Cmd) (*Process, error) {
+	return spawn(dir, name, cmd, (*exec.Cmd).Start)
+}
+
+func spawn(dir, name string, cmd *exec.Cmd, start func(*exec.Cmd) error) (*Process, error) {
+	log, err := os.OpenFile(filepath.Join(dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	detach(cmd)
-	if err := h.Start(cmd); err != nil {
+	if err := start(cmd); err != nil {
 		return nil, fmt.Errorf("starting %s: %w", name, err)
 	}
 	p := &Process{PID: cmd.Process.Pid, Log: log.Name(), name: name, cmd: cmd, done: make(chan struct{})}
@@ -38,7 +51,6 @@ func (h *Host) Spawn(name string, cmd *exec.Cmd) (*Process, error) {
 		defer close(p.done)
 		_ = cmd.Wait() // State has the result
 	}()
-	h.network.onClose(func() error { p.Kill(); return nil })
 	return p, nil
 }
 

@@ -22,7 +22,12 @@ import (
 const Caveat = "A socket proxy cannot lose TCP segments: TCP is delayed, rate-limited, frozen and reset, but sees no loss, and its handshake always succeeds."
 
 // A Route leads from a relay's public address to its real one, for TCP and UDP.
-type Route struct{ Public, Real netip.AddrPort }
+type Route struct {
+	Public, Real netip.AddrPort
+	// From, if valid, is the source address towards a relay on another machine.
+	// With none, a flow needs a port that is free on every local address.
+	From netip.Addr
+}
 
 // ParseRoutes reads routes written as PUBLIC=REAL.
 func ParseRoutes(texts []string) ([]Route, error) {
@@ -124,5 +129,5 @@ func onward(subscriber netip.Addr, r Route) netip.AddrPort {
 	if subscriber.IsLoopback() && r.Real.Addr().IsLoopback() && subscriber.Is4() == r.Real.Addr().Is4() {
 		return netip.AddrPortFrom(subscriber, 0)
 	}
-	return netip.AddrPort{}
+	return netip.AddrPortFrom(r.From, 0)
 }

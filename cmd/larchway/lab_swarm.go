@@ -1,0 +1,204 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/lab/swarm"
+)
+
+func init() {
+	cmd := swarmCommand()
+	cmd.AddCommand(swarmPlanCommand(), swarmRunCommand(), swarmReportCommand(), swarmWorkerCommand())
+	lab.AddCommand(cmd)
+}
+
+func swarmCommand() *cobra.Command {
+	var keep, figure string
+	cmd := &cobra.Command{
+		Use:   "swarm [SCENARIO...]",
+		Short: "Run a fleet and thousands of real clients through faults",
+		Long: `Run a fleet of any size on this machine, with real clients that are each a
+subscriber of their own to the middlebox. After a quiet baseline it plays the
+scenarios in turn, and reports the affected sessions apart from the rest:
+
+` + swarm.Scenarios() + `
+Every byte is checked, and the history is judged as by "lab check". The exit
+status is 0 only if that finds nothing. It needs Linux, but no privileges.
+
+For many machines, use "plan", then "run" on each, then "report".`,
+		Example: "  larchway lab swarm storm --sessions 3000 --relays 40 --exits 3 --plot storm.svg",
+		Args:    cobra.ArbitraryArgs,
+	}
+	options := swarmFlags(cmd)
+	cmd.Flags().StringVar(&keep, "keep", "", "keep the plan, logs and histories in this new `folder`")
+	cmd.Flags().StringVar(&figure, "plot", "", "draw the timeline into this .svg or .png `file`")
+	cmd.RunE = func(cmd *cobra.Command, scenarios []string) (err error) {
+		dir := keep
+		if dir == "" {
+			if dir, err = os.MkdirTemp("", "larchway-swarm"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(dir)
+		}
+		options.Scenarios = scenarios
+		plan, err := swarm.Prepare(filepath.Join(dir, "plan"), *options)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "The run takes %v once the fleet is up.\n", plan.Length)
+		result, err := runSwarmMachine(cmd, filepath.Join(dir, "plan"), dir, "")
+		if err != nil {
+			return err
+		}
+		return reportSwarm(cmd.OutOrStdout(), swarm.Summarize(plan, result), figure)
+	}
+	return cmd
+}
+
+func swarmFlags(cmd *cobra.Command) *swarm.Options {
+	o, f := new(swarm.Defaults()), cmd.Flags()
+	f.SortFlags = false
+	f.IntVar(&o.Sessions, "sessions", o.Sessions, "sessions at any moment")
+	f.IntVar(&o.Relays, "relays", o.Relays, "relays")
+	f.IntVar(&o.Exits, "exits", o.Exits, "exits")
+	f.StringVar(&o.Profile, "profile", o.Profile, "each subscriber's network, as for \"lab middlebox\"")
+	f.Float64Var(&o.Traffic.Scale, "traffic", o.Traffic.Scale, "how often pages, videos, calls and transfers begin; at 1, 5,000 sessions move about 1 Gbit/s")
+	f.DurationVar(&o.Traffic.FetchGap, "fetch-gap", o.Traffic.FetchGap, "mean time between the fetches of one who browses; 0 for none")
+	f.DurationVar(&o.Traffic.ChatGap, "chat-gap", o.Traffic.ChatGap, "mean time between messages on the stream that each session holds; 0 for no stream")
+	f.DurationVar(&o.Traffic.Visit, "visit", o.Traffic.Visit, "mean time until a session leaves and another comes; 0 for never")
+	f.DurationVar(&o.Ramp, "ramp", o.Ramp, "time over which the sessions arrive")
+	f.DurationVar(&o.Settle, "settle", o.Settle, "time from the ramp's end to the baseline")
+	f.DurationVar(&o.Quiet, "quiet", o.Quiet, "length of the baseline")
+	f.DurationVar(&o.Watch, "watch", o.Watch, "how long each fault's effects are followed")
+	f.Float64Var(&o.Together, "together", o.Together, "`share` of the exits or relays that a rolling restart takes at once")
+	f.DurationVar(&o.DrainTime, "drain-time", o.DrainTime, "every node's drain time")
+	f.Int64Var(&o.ExitMemory, "exit-memory", o.ExitMemory, "each exit's budget in `bytes`")
+	f.IntVar(&o.ExitCores, "exit-cores", o.ExitCores, "cores that each exit may use; 0 for all")
+	f.IntVar(&o.RelayCores, "relay-cores", o.RelayCores, "cores that each relay may use; 0 for all")
+	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the traffic and the faults")
+	return o
+}
+
+func swarmPlanCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "plan DIR [SCENARIO...]",
+		Short: "Prepare a run for many machines",
+		Long: `Write a plan and a fleet's keys into DIR, which is then copied to every machine.
+A host may be in several lists. The machines' clocks must agree within 0.1 s.`,
+		Example: "  larchway lab swarm plan big storm blackout --sessions 30000 --relays 40 --exits 6 \\\n" +
+			"    --exit-hosts 10.0.0.1,10.0.0.2 --relay-hosts 10.0.0.3 --client-hosts 10.0.0.4,10.0.0.5",
+		Args: cobra.MinimumNArgs(1),
+	}
+	options := swarmFlags(cmd)
+	hosts := map[*[]netip.Addr]*[]string{
+		&options.ExitHosts:   cmd.Flags().StringSlice("exit-hosts", nil, "IPv4 `addresses` of the machines for exits and origins"),
+		&options.RelayHosts:  cmd.Flags().StringSlice("relay-hosts", nil, "IPv4 `addresses` of the machines for relays"),
+		&options.ClientHosts: cmd.Flags().StringSlice("client-hosts", nil, "IPv4 `addresses` of the machines for clients"),
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		for list, texts := range hosts {
+			for _, text := range *texts {
+				addr, err := netip.ParseAddr(text)
+				if err != nil {
+					return fmt.Errorf("host %q is not an IP address", text)
+				}
+				*list = append(*list, addr)
+			}
+		}
+		options.Scenarios = args[1:]
+		plan, err := swarm.Prepare(args[0], *options)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "The run takes %v on %d machines once the fleet is up.\n", plan.Length, len(plan.Hosts()))
+		}
+		return err
+	}
+	return cmd
+}
+
+func swarmRunCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "run PLAN DIR",
+		Short: "Play this machine's part of a plan",
+		Long: `Play this machine's part of the plan in the folder PLAN, keeping logs and
+histories in the new folder DIR. Start it on all machines within two minutes.`,
+		Example: "  larchway lab swarm run big /tmp/run1 --result $(hostname).gz",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, err := runSwarmMachine(cmd, args[0], args[1], out)
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&out, "result", "", "`file` for this machine's result (default DIR/result.gz)")
+	return cmd
+}
+
+func runSwarmMachine(cmd *cobra.Command, planDir, dir, out string) (*swarm.Result, error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	result, err := (&swarm.Machine{PlanDir: planDir, Dir: dir, Binary: binary}).Run(cmd.Context())
+	if err != nil {
+		return nil, err
+	}
+	return result, result.Save(cmp.Or(out, filepath.Join(dir, "result.gz")))
+}
+
+func swarmReportCommand() *cobra.Command {
+	var figure string
+	cmd := &cobra.Command{
+		Use:     "report PLAN RESULT...",
+		Short:   "Merge the machines' results",
+		Example: "  larchway lab swarm report big results/*.gz --plot storm.svg",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, err := swarm.LoadPlan(args[0])
+			if err != nil {
+				return err
+			}
+			results := make([]*swarm.Result, len(args)-1)
+			for i, path := range args[1:] {
+				if results[i], err = swarm.ReadResult(path); err != nil {
+					return err
+				}
+			}
+			return reportSwarm(cmd.OutOrStdout(), swarm.Summarize(plan, results...), figure)
+		},
+	}
+	cmd.Flags().StringVar(&figure, "plot", "", "draw the timeline into this .svg or .png `file`")
+	return cmd
+}
+
+func reportSwarm(out io.Writer, s swarm.Summary, figure string) error {
+	err := s.Table(out)
+	if figure != "" {
+		err = errors.Join(err, s.Plot(figure))
+	}
+	return errors.Join(err, s.Err())
+}
+
+func swarmWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "worker PLAN DIR NUMBER",
+		Short:  "Hold some of a machine's clients; \"run\" starts these",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			number, err := strconv.Atoi(args[2])
+			if err != nil {
+				return err
+			}
+			return swarm.Work(cmd.Context(), args[0], args[1], number)
+		},
+	}
+}

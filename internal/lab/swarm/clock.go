@@ -1,0 +1,24 @@
+package swarm
+
+import (
+	"context"
+	"time"
+)
+
+// A clock tells the time since a run's start.
+type clock struct{ start time.Time }
+
+func (c clock) now() time.Duration              { return time.Since(c.start) }
+func (c clock) of(t time.Time) time.Duration    { return t.Sub(c.start) }
+func (c clock) date(at time.Duration) time.Time { return c.start.Add(at) }
+
+// sleepUntil reports whether ctx is still alive at that time.
+func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-c.now()) }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

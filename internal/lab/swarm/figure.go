@@ -1,0 +1,62 @@
+package swarm
+
+import (
+	"math"
+	"time"
+
+	"larchway.example/larchway/internal/lab/plot"
+)
+
+// fewestForP99 is the fewest fetches from which the timeline draws a point.
+// Periods are pooled until they have as many.
+const fewestForP99 = 200
+
+// Plot draws the run's timeline into a file that ends in .svg or .png.
+func (s Summary) Plot(path string) error {
+	exits, relays := s.traces(roleExit), s.traces(roleRelay)
+	perSecond := 1 / sampleEvery.Seconds()
+	joins := func(i int) (sum, most float64) {
+		return over(exits, func(t *Trace) float64 { return t.step(Hellos, i) * perSecond })
+	}
+	largest := func(traces []*Trace, gauges ...Quantity) func(int) float64 {
+		return func(i int) float64 {
+			_, most := over(traces, func(t *Trace) float64 { return t.Samples[i].sum(gauges...) / mebibyte })
+			return most
+		}
+	}
+	return plot.Timeline(path,
+		plot.Panel{Title: "Dials and joins in the whole fleet", YLabel: "a second", Series: []plot.Series{
+			s.series("dials", func(i int) float64 { return float64(entry(s.Bins, i-1).Dials) * perSecond }),
+			s.series("joins", func(i int) float64 { sum, _ := joins(i); return sum }),
+		}},
+		plot.Panel{Title: "Memory of the largest node", YLabel: "MiB", Series: []plot.Series{
+			s.series("exit: resident and sockets", largest(exits, Resident, SocketMemory)),
+			s.series("exit: sockets", largest(exits, SocketMemory)),
+			s.series("relay: resident", largest(relays, Resident)),
+		}},
+		plot.Panel{Title: "Fetch p99 (a failure leaves a gap)", XLabel: "seconds", YLabel: "ms", Series: []plot.Series{
+			s.series("untouched sessions", s.tail(func(b *Bin) Histogram { return b.Fetches })),
+			s.series("affected sessions", s.tail(func(b *Bin) Histogram { return b.Affected })),
+		}},
+	)
+}
+
+// series has a value for each sample, and calls for them in order.
+func (s Summary) series(name string, value func(sample int) float64) plot.Series {
+	line := plot.Series{Name: name}
+	for i := range int(s.Plan.Length / sampleEvery) {
+		line.X, line.Y = append(line.X, (time.Duration(i)*sampleEvery).Seconds()), append(line.Y, value(i))
+	}
+	return line
+}
+
+func (s Summary) tail(of func(*Bin) Histogram) func(int) float64 {
+	var pool Histogram
+	return func(i int) float64 {
+		if pool.add(of(entry(s.Bins, i-1))); pool.Count() < fewestForP99 {
+			return math.NaN()
+		}
+		defer func() { pool = Histogram{} }()
+		return pool.Percentile(99).Milliseconds()
+	}
+}

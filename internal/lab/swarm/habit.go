@@ -1,0 +1,189 @@
+package swarm
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/traffic"
+)
+
+// Traffic says how busy the sessions are. Zero turns each part off.
+type Traffic struct {
+	// Scale is how often pages, videos, calls and transfers begin. At 1, five
+	// thousand sessions move about 1 Gbit/s. Each keeps its real size and rate.
+	Scale float64
+	// FetchGap is the mean time between the fetches of one who browses.
+	FetchGap time.Duration
+	// ChatGap is the mean time between small messages, on a stream that every
+	// session holds open.
+	ChatGap time.Duration
+	// Visit is the mean time for which a session stays. Another then comes.
+	Visit time.Duration
+}
+
+// The shares of sessions with each habit. The other 70% only chat.
+const browsing, watching, calling, moving = 0.15, 0.08, 0.04, 0.03
+
+const (
+	// bout is how long a video or call lasts, and at scale 1 the mean time
+	// between the starts of anything.
+	bout         = 20 * time.Second
+	videoRate    = 2_000_000
+	transferSize = 1_500_000
+	// maxWeight is how much busier than the mean the busiest users are.
+	maxWeight = 8
+)
+
+// startHabits starts whatever the visitor does until ctx ends. Errors are
+// dropped, as the stats have them.
+func (v *visit) startHabits(ctx context.Context) {
+	p, rng := v.worker.plan, rand.New(rand.NewPCG(v.seed, 0))
+	for _, s := range p.Steps {
+		if s.Kind == Vanish && v.cutOffBy(s) {
+			v.tasks.Go(func() { v.downloadThrough(ctx, s) })
+			return
+		}
+		if s.Kind == Hog && v.hogs() {
+			v.tasks.Go(func() { v.hog(ctx, s) })
+			return
+		}
+	}
+	if gap := p.Traffic.ChatGap; gap > 0 {
+		u, seed := v.anyUser(rng), rng.Uint64()
+		v.tasks.Go(func() { u.Chat(ctx, gap, seed) })
+	}
+
+	// A user of rank r is busy in proportion to 1/√r: Zipf's law, with a mean of 1.
+	weight := min(0.5/math.Sqrt(1-rng.Float64()), maxWeight)
+	rate := p.Traffic.Scale * weight / bout.Seconds()
+	habit := rng.Float64()
+	if gap := p.Traffic.FetchGap; gap > 0 && (habit < browsing || p.fewBystanders()) {
+		v.repeat(ctx, rng, weight/gap.Seconds(), func(u *load.User, _ uint64) { _ = u.Fetch(ctx) })
+	}
+	switch {
+	case habit < browsing:
+		v.repeat(ctx, rng, rate, func(u *load.User, seed uint64) { _ = u.Page(ctx, load.SmallLayout, seed) })
+	case habit < browsing+watching:
+		v.repeat(ctx, rng, rate, func(u *load.User, _ uint64) {
+			// It ends between two segments, so that none is cut short.
+			clip, cancel := context.WithTimeout(ctx, bout-time.Second)
+			defer cancel()
+			u.Video(clip, videoRate)
+		})
+	case habit < browsing+watching+calling:
+		v.repeat(ctx, rng, rate, func(u *load.User, _ uint64) { _ = u.Call(ctx, bout) })
+	case habit < browsing+watching+calling+moving:
+		v.repeat(ctx, rng, rate, func(u *load.User, seed uint64) {
+			if seed%4 == 0 {
+				_ = u.Upload(ctx, transferSize)
+			} else {
+				_ = u.Download(ctx, transferSize)
+			}
+		})
+	}
+}
+
+// fewBystanders reports whether so few sessions are spared that all of them must
+// fetch, to give a 99th percentile.
+func (p *Plan) fewBystanders() bool {
+	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Kind == Vanish })
+}
+
+// anyUser picks a destination by Zipf's law.
+func (v *visit) anyUser(rng *rand.Rand) *load.User {
+	origins := v.worker.plan.Origins
+	return v.user(origins[rand.NewZipf(rng, 1.1, 1, uint64(len(origins)-1)).Uint64()])
+}
+
+// repeat starts do at random times, whether or not the last has finished.
+func (v *visit) repeat(ctx context.Context, seeds *rand.Rand, perSecond float64, do func(u *load.User, seed uint64)) {
+	if perSecond == 0 {
+		return
+	}
+	rng := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+	v.tasks.Go(func() {
+		for due := v.stay.from.Seconds(); ; {
+			due += rng.ExpFloat64() / perSecond
+			if due >= v.stay.to.Seconds() || !v.worker.clock.sleepUntil(ctx, time.Duration(due*float64(time.Second))) {
+				return
+			}
+			u, seed := v.anyUser(rng), rng.Uint64()
+			v.tasks.Go(func() { do(u, seed) })
+		}
+	})
+}
+
+const (
+	// A download that is to vanish begins this long before, at full speed.
+	surge = 10 * time.Second
+	// Once it is back, it reads this much more and gives up.
+	afterResume = 128 << 10
+)
+
+// downloadThrough downloads from an origin that never stops, across a blackout.
+func (v *visit) downloadThrough(ctx context.Context, s Step) {
+	c := v.worker.clock
+	if !c.sleepUntil(ctx, s.At-surge) {
+		return
+	}
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	u := v.user(v.worker.plan.Origins[0])
+	dial := u.Dial
+	u.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &rationed{Conn: conn.(*client.Conn), from: c.date(s.At + s.For), left: afterResume, spent: enough}, nil
+	}
+	_ = u.Download(ctx, load.Endless-1) // an Endless one would start again
+}
+
+// A rationed stream says when it has read enough since some time.
+type rationed struct {
+	*client.Conn
+	from  time.Time
+	left  int
+	spent func()
+}
+
+func (r *rationed) Read(b []byte) (int, error) {
+	n, err := r.Conn.Read(b)
+	if time.Now().After(r.from) {
+		if r.left -= n; r.left <= 0 {
+			r.spent()
+		}
+	}
+	return n, err
+}
+
+func (v *visit) hogs() bool { return v.seat < hogsPerExit*v.worker.plan.Exits }
+
+// hog asks for an endless reply on every stream that the client will open, and
+// reads none of them.
+func (v *visit) hog(ctx context.Context, s Step) {
+	c := v.worker.clock
+	if !c.sleepUntil(ctx, s.At) {
+		return
+	}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for range client.MaxStreams {
+		conn, err := v.client.DialContext(ctx, "tcp", v.worker.plan.Origins[0].String())
+		if err != nil {
+			break
+		}
+		stream := traffic.Open(conn, "hog")
+		defer stream.Abort()
+		requests.Go(func() { _ = stream.Request(traffic.Turn{Down: traffic.Endless}) })
+	}
+	c.sleepUntil(ctx, s.At+s.For)
+}

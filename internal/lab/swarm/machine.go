@@ -1,0 +1,318 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/origin"
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/metrics"
+)
+
+// farewell is how long the fleet outlives its clients, so that they can close.
+const farewell = 8 * time.Second
+
+// A Machine is one host's part in a run.
+type Machine struct {
+	PlanDir string
+	// Dir gets logs, state and histories. It must not have been used before.
+	Dir    string
+	Binary string // the larchway to run
+
+	plan    *Plan
+	host    netip.Addr
+	clock   clock
+	history *history.Writer // the origins'; nil if there are none
+	origins []*origin.Server
+
+	mu        sync.Mutex
+	processes map[string]*process // the latest of each name
+}
+
+// A process is an exit, a relay or a worker.
+type process struct {
+	*testbed.Process
+	role     string
+	expected bool // it may have ended. Guarded by Machine.mu.
+}
+
+// Run plays this machine's part, and returns what it saw. If a process fails the
+// run goes on, and the result says so.
+func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
+	if err := m.prepare(); err != nil {
+		return nil, err
+	}
+	defer m.stop()
+	if err := m.startServers(); err != nil {
+		return nil, err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	if m.host == m.plan.Hosts()[0] {
+		board, err := openNoticeBoard(m.plan, filepath.Join(m.Dir, netDir))
+		if err != nil {
+			return nil, err
+		}
+		defer board.server.Close()
+		tasks.Go(func() error { return board.keep(ctx) })
+	}
+	r = newResult()
+	tasks.Go(func() error { return m.play(ctx, r) })
+	if err := tasks.Wait(); err != nil {
+		return nil, errors.Join(append(m.failures(), err)...)
+	}
+	return r, m.collect(r)
+}
+
+func (m *Machine) prepare() (err error) {
+	if m.plan, err = LoadPlan(m.PlanDir); err != nil {
+		return err
+	}
+	if m.host, err = findHost(m.plan.Hosts()); err != nil {
+		return err
+	}
+	m.processes = map[string]*process{}
+	// Each machine issues its own clients' accounts, from a copy of the authority.
+	if err := os.MkdirAll(m.Dir, 0o700); err != nil {
+		return err
+	}
+	if err := os.Mkdir(filepath.Join(m.Dir, netDir), 0o700); err != nil {
+		return fmt.Errorf("a run needs a folder of its own: %w", err)
+	}
+	return os.CopyFS(filepath.Join(m.Dir, netDir), os.DirFS(filepath.Join(m.PlanDir, netDir)))
+}
+
+// findHost returns the first of the addresses that is this machine's.
+func findHost(hosts []netip.Addr) (netip.Addr, error) {
+	for _, h := range hosts {
+		if probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(h, 0))); err == nil {
+			return h, probe.Close()
+		}
+	}
+	return netip.Addr{}, fmt.Errorf("this machine has none of the plan's %d addresses, such as %v", len(hosts), hosts[0])
+}
+
+func (m *Machine) originHistory() string { return filepath.Join(m.Dir, "origin"+historySuffix) }
+
+func (m *Machine) startServers() (err error) {
+	if slices.Contains(m.plan.ExitHosts, m.host) {
+		if m.history, err = history.Create(m.originHistory()); err != nil {
+			return err
+		}
+		for _, addr := range m.plan.Origins {
+			o, err := origin.Listen(addr.String(), m.history)
+			if err != nil {
+				return err
+			}
+			m.origins = append(m.origins, o)
+		}
+	}
+	for _, n := range m.plan.Nodes {
+		if m.has(n) {
+			if err := m.startNode(n); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Machine) has(n Node) bool { return n.Listen.Addr() == m.host }
+
+func (m *Machine) startNode(n Node) error {
+	cmd := exec.Command(m.Binary, n.Role, "--config", n.file(m.PlanDir), "--state", stateDir(m.Dir, n.Name))
+	if cores := map[string]int{roleExit: m.plan.ExitCores, roleRelay: m.plan.RelayCores}[n.Role]; cores > 0 {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	}
+	_, err := m.spawn(n.Name, n.Role, cmd)
+	return err
+}
+
+func stateDir(dir, name string) string { return filepath.Join(dir, name+".state") }
+
+func (m *Machine) spawn(name, role string, cmd *exec.Cmd) (*process, error) {
+	started, err := testbed.Spawn(m.Dir, name, cmd)
+	if err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.processes[name] = &process{Process: started, role: role}
+	return m.processes[name], nil
+}
+
+// workers returns the numbers of this machine's workers, among those of all.
+func (m *Machine) workers() (numbers []int) {
+	if place := slices.Index(m.plan.ClientHosts, m.host); place >= 0 {
+		for i := range m.plan.Workers {
+			numbers = append(numbers, place*m.plan.Workers+i)
+		}
+	}
+	return numbers
+}
+
+// startWorkers goes one by one, as the shards of a proxy must bind in order.
+func (m *Machine) startWorkers(ctx context.Context) error {
+	for _, number := range m.workers() {
+		name := workerName(number)
+		p, err := m.spawn(name, roleWorker, exec.Command(m.Binary, "lab", "swarm", "worker", m.PlanDir, m.Dir, strconv.Itoa(number)))
+		if err != nil {
+			return err
+		}
+		if err := p.Await(ctx, func() error { _, err := metrics.ReadAddr(stateDir(m.Dir, name)); return err }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Machine) play(ctx context.Context, r *Result) (err error) {
+	if err := m.startWorkers(ctx); err != nil {
+		return err
+	}
+	if m.clock, err = m.plan.awaitStart(ctx); err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { r.Traces = m.observe(ctx); return nil })
+	for i, s := range m.plan.Steps {
+		if s.Kind == KillExit {
+			tasks.Go(func() error { return m.kill(ctx, i) })
+		}
+		for _, t := range m.plan.turns(s) {
+			if m.has(t.Node) {
+				tasks.Go(func() error { return m.restart(ctx, t) })
+			}
+		}
+	}
+	tasks.Go(func() error {
+		m.clock.sleepUntil(ctx, m.plan.Length+farewell)
+		for _, number := range m.workers() {
+			p := m.release(workerName(number))
+			select {
+			case <-p.Done():
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	})
+	return tasks.Wait()
+}
+
+// release returns a process whose end is no failure from now on, unless it has
+// failed already.
+func (m *Machine) release(name string) *process {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.processes[name]
+	p.expected = p.State() == nil || p.State().Success()
+	return p
+}
+
+func (m *Machine) kill(ctx context.Context, step int) error {
+	victims, err := m.plan.awaitVictims(ctx, m.clock, step)
+	if err != nil {
+		return err
+	}
+	s, n := m.plan.Steps[step], victims[0]
+	if !m.has(n) || !m.clock.sleepUntil(ctx, s.At) {
+		return nil
+	}
+	p := m.release(n.Name)
+	p.Kill()
+	if !p.expected || !m.clock.sleepUntil(ctx, s.At+s.For) {
+		return nil
+	}
+	return m.startNode(n)
+}
+
+func (m *Machine) restart(ctx context.Context, t turn) error {
+	if !m.clock.sleepUntil(ctx, t.at) {
+		return nil
+	}
+	p := m.release(t.Name)
+	if !p.expected {
+		return nil
+	}
+	if err := p.Signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	select {
+	case <-p.Done():
+		return m.startNode(t.Node)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// failures names the processes that ended unasked.
+func (m *Machine) failures() (errs []error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, p := range m.processes {
+		if state := p.State(); state != nil && !p.expected {
+			errs = append(errs, fmt.Errorf("%s ended by itself (%v):\n%s", name, state, p.Tail()))
+		}
+	}
+	return errs
+}
+
+// stop may be called twice.
+func (m *Machine) stop() {
+	for _, p := range m.processes {
+		p.Kill()
+	}
+	for _, o := range m.origins {
+		o.Close()
+	}
+}
+
+// collect adds the workers' results and the checker's verdicts to r.
+func (m *Machine) collect(r *Result) error {
+	errs := m.failures()
+	m.stop()
+	for _, o := range m.origins {
+		errs = append(errs, o.Counts().Err())
+	}
+	if err := m.history.Close(); err != nil {
+		return err
+	}
+	var histories []string
+	for _, number := range m.workers() {
+		path := filepath.Join(m.Dir, workerName(number))
+		part, err := ReadResult(path + resultSuffix)
+		if errs = append(errs, err); err == nil {
+			r.add(part)
+			histories = append(histories, path+historySuffix)
+		}
+	}
+	// The destinations' accounts are of use only if they are all here.
+	if len(m.plan.Hosts()) == 1 {
+		histories = append(histories, m.originHistory())
+	}
+	var checker check.Checker
+	if errs = append(errs, checker.AddFiles(histories...)); len(histories) > 0 {
+		r.Checked = new(checker.Check())
+	}
+	for _, err := range errs {
+		if err != nil {
+			r.Failures = append(r.Failures, err.Error())
+		}
+	}
+	r.Machines = 1
+	return nil
+}

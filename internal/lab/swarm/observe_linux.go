@@ -1,0 +1,61 @@
+package swarm
+
+import (
+	"runtime"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// sampleMachine shows whether the machine, and not the fleet, was the limit.
+func sampleMachine() Sample {
+	s := Sample{Cores: float64(runtime.NumCPU())}
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
+	}
+	if stat, err := fs.Stat(); err == nil {
+		c := stat.CPUTotal
+		s[CPUSeconds] = c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+	}
+	if self, err := fs.Self(); err == nil {
+		if snmp, err := self.Snmp(); err == nil && snmp.Udp.RcvbufErrors != nil {
+			s[UDPDrops] = *snmp.Udp.RcvbufErrors
+		}
+	}
+	return s
+}
+
+// socketMemory returns what the kernel has charged to a child's sockets. It
+// borrows each descriptor for one question, as no file in /proc tells this.
+func socketMemory(pid int) (total int64, err error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	descriptors, err := proc.FileDescriptors()
+	if err != nil {
+		return 0, err
+	}
+	handle, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(handle)
+	for _, theirs := range descriptors {
+		fd, err := unix.PidfdGetfd(handle, int(theirs), 0)
+		if err == unix.EBADF { // closed meanwhile
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		var info [unix.SK_MEMINFO_VARS]uint32 // stays zero if fd is no socket
+		size := uint32(unsafe.Sizeof(info))
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		unix.Close(fd)
+		total += int64(info[unix.SK_MEMINFO_RMEM_ALLOC]) + int64(info[unix.SK_MEMINFO_WMEM_QUEUED]) + int64(int32(info[unix.SK_MEMINFO_FWD_ALLOC]))
+	}
+	return total, nil
+}

@@ -1,0 +1,257 @@
+// Package swarm runs a whole fleet, and as many real clients as its machines
+// will hold, through faults that only show at scale.
+//
+// A run has three stages. [Prepare] signs the nodes and writes a [Plan]. Each
+// machine then follows the plan by itself in [Run]: it starts its share of
+// exits, relays and workers, and writes one [Result]. [Summarize] merges the
+// results and judges them.
+//
+// A worker is a process with thousands of clients and a middlebox of its own,
+// attached as a socket proxy. Every client has its own loopback address, and so
+// is a subscriber of its own. The relays' public addresses are loopback ones
+// too, the same on every machine, and the proxy forwards to the real ones.
+//
+// No machine commands another. They keep to one timetable by their clocks,
+// which must agree to a small part of a second, and read from the first machine
+// only what no plan can know: when the fleet is ready, and who is busiest.
+package swarm
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/statefile"
+)
+
+const (
+	// version is that of plans and of results.
+	version = 1
+
+	planFile = "plan.json"
+	netDir   = "net"
+	nodesDir = "nodes"
+
+	// clientsPerWorker keeps a worker within 20,000 descriptors. A client has
+	// four sockets, the proxy one for each, and replaced ones linger.
+	clientsPerWorker = 1700
+	destinations     = 16
+
+	maxSessions, maxExits, maxRelays = 1_000_000, 500, 4000
+
+	// Every port is below 16384, out of the way of those that systems choose.
+	noticePort, originPort        = 6000, 6001
+	firstExitPort, firstRelayPort = 7000, 9000
+	firstPublicPort, publicPorts  = 13000, 3000
+)
+
+// Options are what a person chooses about a run.
+type Options struct {
+	Sessions, Relays, Exits int
+	// Each kind of process is spread evenly over its hosts. A host may be in
+	// several lists. With none at all, everything runs on this machine.
+	ExitHosts, RelayHosts, ClientHosts []netip.Addr
+
+	Scenarios []string // in the order that they are played
+	Profile   string   // each subscriber's network, as middlebox.Parse takes it
+	Traffic   Traffic
+	Seed      uint64
+
+	// Sessions arrive evenly during Ramp, then have Settle to find their
+	// carriers. Nothing happens during Quiet, which gives the baseline.
+	Ramp, Settle, Quiet time.Duration
+	// Watch is how long the effects of each fault are followed.
+	Watch time.Duration
+	// Together is the share of the relays, or of the exits, that a rolling
+	// restart takes down at once.
+	Together float64
+
+	ExitMemory            int64 // bytes
+	DrainTime             time.Duration
+	ExitCores, RelayCores int // GOMAXPROCS of each; 0 leaves it alone
+}
+
+// Defaults returns a small fleet that a laptop can run.
+func Defaults() Options {
+	return Options{
+		Sessions: 1000, Relays: 20, Exits: 3,
+		Profile: "clean,penalty=2m", Seed: 1,
+		Traffic: Traffic{Scale: 0.05, FetchGap: 30 * time.Second, ChatGap: 2 * time.Minute, Visit: 30 * time.Minute},
+		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
+		Together: 0.05, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
+	}
+}
+
+func (o *Options) validate() error {
+	t := o.Traffic
+	switch hosts := []int{len(o.ExitHosts), len(o.RelayHosts), len(o.ClientHosts)}; {
+	case runtime.GOOS != "linux":
+		return errors.New("a swarm needs Linux, which lends each client a loopback address of its own")
+	case o.Sessions < 1 || o.Sessions > maxSessions:
+		return fmt.Errorf("a swarm has from 1 to %d sessions", maxSessions)
+	case o.Exits < 2 || o.Exits > maxExits || o.Relays < 1 || o.Relays > maxRelays:
+		return fmt.Errorf("a fleet has from 2 to %d exits and from 1 to %d relays", maxExits, maxRelays)
+	case slices.Min(hosts) == 0 && slices.Max(hosts) > 0:
+		return errors.New("name hosts for all of exits, relays and clients, or for none")
+	case slices.ContainsFunc(slices.Concat(o.ExitHosts, o.RelayHosts, o.ClientHosts), func(a netip.Addr) bool { return !a.Is4() }):
+		return errors.New("hosts must have IPv4 addresses")
+	case min(o.Ramp, o.Settle, o.DrainTime, t.FetchGap, t.ChatGap, t.Visit) < 0 || min(o.Quiet, o.Watch) < time.Second:
+		return errors.New("no duration may be negative, and quiet and watch need a second at least")
+	case !(t.Scale >= 0 && t.Scale <= 100):
+		return errors.New("the scale of traffic is from 0 to 100")
+	case !(o.Together > 0 && o.Together <= 1):
+		return errors.New("the share restarted together is above 0 and at most 1")
+	}
+	policy, err := middlebox.Parse(o.Profile)
+	if err == nil && policy.BurnEvery > 0 {
+		err = errors.New("no worker knows the busiest relay of all: set burn-every=0 in the profile, and play the storm")
+	}
+	return err
+}
+
+// A Plan is all that the machines of one run agree on.
+type Plan struct {
+	Options
+	Nodes []Node // the exits, then the relays
+	Steps []Step
+	// Length is how long the clients stay, from the start of the ramp.
+	Length time.Duration
+	// Workers is the number on each client host.
+	Workers int
+	// Origins are the destinations. Each exit host serves all of them itself.
+	Origins []netip.AddrPort
+}
+
+// A Node is an exit or a relay.
+type Node struct {
+	Name   string
+	Role   string         // the command that it runs
+	Listen netip.AddrPort // on its host
+	Public netip.AddrPort // where the others are told to find it
+}
+
+// The roles of the processes on a machine.
+const (
+	roleExit   = "exit"
+	roleRelay  = "relay"
+	roleWorker = "worker"
+)
+
+// Prepare writes a plan, an authority and the nodes' files into dir, which is
+// then copied to every machine.
+func Prepare(dir string, o Options) (*Plan, error) {
+	if err := o.validate(); err != nil {
+		return nil, err
+	}
+	p := newPlan(o)
+	if err := p.schedule(); err != nil {
+		return nil, err
+	}
+	a, err := authority.Init(filepath.Join(dir, netDir))
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	if err := os.MkdirAll(filepath.Join(dir, nodesDir), 0o700); err != nil {
+		return nil, err
+	}
+	for _, n := range p.Nodes {
+		if _, err := a.AddNode(p.spec(n), n.file(dir)); err != nil {
+			return nil, err
+		}
+	}
+	return p, statefile.Save(filepath.Join(dir, planFile), version, p)
+}
+
+// LoadPlan reads the plan that Prepare wrote into dir.
+func LoadPlan(dir string) (*Plan, error) {
+	p := new(Plan)
+	if err := statefile.Load(filepath.Join(dir, planFile), version, p); err != nil {
+		return nil, fmt.Errorf("no swarm's plan in %s: %w", dir, err)
+	}
+	return p, p.validate()
+}
+
+// newPlan chooses addresses. Those on loopback are random, so that two swarms
+// on one machine keep out of each other's way.
+func newPlan(o Options) *Plan {
+	block := [4]byte{127, byte(96 + rand.N(32)), byte(rand.N(256)), 1}
+	if len(o.ExitHosts) == 0 {
+		here := []netip.Addr{netip.AddrFrom4(block)}
+		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
+	}
+	p := &Plan{Options: o, Workers: ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker)}
+	for range destinations {
+		block[3]++
+		p.Origins = append(p.Origins, netip.AddrPortFrom(netip.AddrFrom4(block), originPort))
+	}
+	for i := range o.Exits {
+		at := netip.AddrPortFrom(o.ExitHosts[i%len(o.ExitHosts)], uint16(firstExitPort+3*i))
+		p.Nodes = append(p.Nodes, Node{fmt.Sprint("e", i+1), roleExit, at, at})
+	}
+	port := uint16(firstPublicPort + rand.N(publicPorts))
+	for i := range o.Relays {
+		// Each has a subnet to itself, as clients look for that.
+		public := netip.AddrFrom4([4]byte{127, byte(64 + i%32), byte(i / 32), block[2] | 1})
+		at := netip.AddrPortFrom(o.RelayHosts[i%len(o.RelayHosts)], uint16(firstRelayPort+i))
+		p.Nodes = append(p.Nodes, Node{fmt.Sprint("r", i+1), roleRelay, at, netip.AddrPortFrom(public, port)})
+	}
+	return p
+}
+
+func (p *Plan) spec(n Node) authority.NodeSpec {
+	role := fleet.RoleRelay
+	if n.Role == roleExit {
+		role = fleet.RoleExit
+	}
+	s := nodefile.Defaults(role)
+	s.DrainTime = p.DrainTime
+	if role == fleet.RoleRelay {
+		s.Listen = n.Listen
+	} else {
+		s.Memory = p.ExitMemory
+		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked()}
+	}
+	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Settings: &s}
+}
+
+func (n Node) file(dir string) string { return filepath.Join(dir, nodesDir, n.Name+".toml") }
+
+func (p *Plan) exits() []Node  { return p.Nodes[:p.Exits] }
+func (p *Plan) relays() []Node { return p.Nodes[p.Exits:] }
+
+// Hosts returns every machine once. The first is the one that posts notices.
+func (p *Plan) Hosts() []netip.Addr {
+	var hosts []netip.Addr
+	for _, h := range slices.Concat(p.ClientHosts, p.RelayHosts, p.ExitHosts) {
+		if !slices.Contains(hosts, h) {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+// baseline is the quiet time before the first fault.
+func (p *Plan) baseline() window { return window{p.Ramp + p.Settle, p.Ramp + p.Settle + p.Quiet} }
+
+// A window is a stretch of a run, measured from its start.
+type window struct{ from, to time.Duration }
+
+func (w window) covers(t time.Duration) bool { return w.from <= t && t < w.to }
+func (w window) overlaps(o window) bool      { return w.from < o.to && o.from < w.to }
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+// shareOf returns a share of n, rounded, but at least one.
+func shareOf(n int, share float64) int { return cmp.Or(int(float64(n)*share+0.5), 1) }

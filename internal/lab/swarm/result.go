@@ -1,0 +1,195 @@
+package swarm
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/load"
+)
+
+const resultSuffix, historySuffix = ".result.gz", ".history.jsonl"
+
+// A Result is what a worker, a machine or a whole run saw. Results add up.
+type Result struct {
+	Version  int `json:"version"`
+	Machines int `json:"machines"`
+	Visits   int `json:"visits"` // sessions that came, and perhaps went
+
+	Baseline Group `json:"baseline"`
+	// Groups parts the sessions by what each step did to them.
+	Groups map[int]map[Fate]*Group `json:"groups"`
+	// Bins is the timeline, by period.
+	Bins map[int]*Bin `json:"bins"`
+
+	Streams load.Streams `json:"streams"`
+	Call    load.Call    `json:"call"`
+	// MostDials is the most by one subscriber in any minute, as the middlebox counted.
+	MostDials int `json:"most_dials"`
+	Penalties int `json:"penalties"`
+
+	Traces   []*Trace      `json:"traces,omitempty"`
+	Checked  *check.Report `json:"checked,omitempty"`
+	Failures []string      `json:"failures,omitempty"` // of the run itself
+}
+
+// A Fate is what a step did to a session.
+type Fate string
+
+// The fates.
+const (
+	Untouched  Fate = "untouched"
+	LostSome   Fate = "lost some carriers"
+	LostAll    Fate = "lost every carrier"
+	LostExit   Fate = "lost its exit"
+	CutOff     Fate = "cut off"
+	Hogging    Fate = "hogs"
+	Restarting Fate = "all"
+)
+
+// A Group is the experience of some sessions during some time.
+type Group struct {
+	Sessions int `json:"sessions"`
+	// Back is the time until each session worked again: until a request made at
+	// the fault was answered, or from a blackout's end to the resume.
+	Back     Histogram `json:"back"`
+	Fetches  Histogram `json:"fetches"`
+	Messages Histogram `json:"messages"`
+	// Stalls has each session's longest wait for bytes that it was owed, if that
+	// was a second or more.
+	Stalls Histogram `json:"stalls"`
+	// Failed counts requests of any kind that failed or timed out.
+	Failed int `json:"failed"`
+	// Events counts some of the clients' events; a reset's name has its reason.
+	Events map[string]int `json:"events,omitempty"`
+	// Exits counts where the sessions were once they worked again.
+	Exits map[uint16]int `json:"exits,omitempty"`
+}
+
+// A Bin is what began in one period.
+type Bin struct {
+	Dials int `json:"dials"`
+	// Fetches are those of sessions that no step had touched at the time.
+	Fetches  Histogram `json:"fetches"`
+	Affected Histogram `json:"affected"`
+}
+
+func newResult() *Result {
+	return &Result{Version: version, Groups: map[int]map[Fate]*Group{}, Bins: map[int]*Bin{}}
+}
+
+// entry returns m[key], which it creates if need be.
+func entry[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}
+
+func tally[K comparable](m *map[K]int, key K, n int) {
+	if *m == nil {
+		*m = map[K]int{}
+	}
+	(*m)[key] += n
+}
+
+func (r *Result) group(step int, f Fate) *Group {
+	if r.Groups[step] == nil {
+		r.Groups[step] = map[Fate]*Group{}
+	}
+	return entry(r.Groups[step], f)
+}
+
+func (r *Result) add(o *Result) {
+	r.Machines += o.Machines
+	r.Visits += o.Visits
+	r.Baseline.add(&o.Baseline)
+	for step, groups := range o.Groups {
+		for fate, g := range groups {
+			r.group(step, fate).add(g)
+		}
+	}
+	for i, from := range o.Bins {
+		b := entry(r.Bins, i)
+		b.Dials += from.Dials
+		b.Fetches.add(from.Fetches)
+		b.Affected.add(from.Affected)
+	}
+	r.addTotals(o.Streams, o.Call)
+	r.MostDials = max(r.MostDials, o.MostDials)
+	r.Penalties += o.Penalties
+	r.Traces = append(r.Traces, o.Traces...)
+	r.Failures = append(r.Failures, o.Failures...)
+	if r.Checked == nil {
+		r.Checked = o.Checked
+	} else if o.Checked != nil {
+		r.Checked.Add(*o.Checked)
+	}
+}
+
+func (r *Result) addTotals(s load.Streams, c load.Call) {
+	r.Streams.Total += s.Total
+	r.Streams.Broken += s.Broken
+	r.Streams.Truncated += s.Truncated
+	r.Streams.Wrong += s.Wrong
+	r.Call.Packets += c.Packets
+	r.Call.UpOnTime += c.UpOnTime
+	r.Call.DownOnTime += c.DownOnTime
+	r.Call.Duplicates += c.Duplicates
+	r.Call.Wrong += c.Wrong
+}
+
+func (g *Group) add(o *Group) {
+	g.Sessions += o.Sessions
+	g.Failed += o.Failed
+	g.Back.add(o.Back)
+	g.Fetches.add(o.Fetches)
+	g.Messages.add(o.Messages)
+	g.Stalls.add(o.Stalls)
+	for name, n := range o.Events {
+		tally(&g.Events, name, n)
+	}
+	for id, n := range o.Exits {
+		tally(&g.Exits, id, n)
+	}
+}
+
+// traces returns those of one role.
+func (r *Result) traces(role string) []*Trace {
+	return slices.DeleteFunc(slices.Clone(r.Traces), func(t *Trace) bool { return t.Role != role })
+}
+
+// Save writes the result as compressed JSON.
+func (r *Result) Save(path string) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	z := gzip.NewWriter(f)
+	return errors.Join(json.NewEncoder(z).Encode(r), z.Close(), f.Close())
+}
+
+// ReadResult reads what Save wrote.
+func ReadResult(path string) (*Result, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r := new(Result)
+	z, err := gzip.NewReader(f)
+	if err == nil {
+		err = json.NewDecoder(z).Decode(r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a swarm's result: %w", path, err)
+	}
+	if r.Version != version {
+		return nil, fmt.Errorf("%s has version %d, and this build reads version %d", path, r.Version, version)
+	}
+	return r, nil
+}

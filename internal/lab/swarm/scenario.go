@@ -1,0 +1,140 @@
+package swarm
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Step is one fault, and the time for which its effects are followed.
+type Step struct {
+	Kind StepKind
+	At   time.Duration // from the start of the run
+	// For is how long the fault lasts, and Until is when the watching ends.
+	For, Until time.Duration
+	Share      float64 // of the subscribers, in a blackout
+}
+
+// A StepKind is a kind of fault.
+type StepKind string
+
+// The kinds of fault.
+const (
+	BurnRandom  StepKind = "burn random relays"
+	BurnBusiest StepKind = "burn the busiest relays"
+	KillExit    StepKind = "kill the busiest exit"
+	Blackout    StepKind = "black out"
+	// Vanish is a blackout of sessions that are all downloading.
+	Vanish        StepKind = "black out downloads"
+	Hog           StepKind = "open every stream and read nothing"
+	RestartExits  StepKind = "restart every exit"
+	RestartRelays StepKind = "restart every relay"
+)
+
+const (
+	burnShare = 0.1
+	// killDelay puts an exit's death where the storm's redials are thickest.
+	killDelay = 10 * time.Second
+	// vanishShare is 5,000 sessions of each 5,500.
+	vanishShare = 5000.0 / 5500
+	hogsPerExit = 50
+	// restartGap is the time that a drained node has to come back and settle.
+	restartGap = 8 * time.Second
+)
+
+// A scenario returns its steps, given when it starts.
+type scenario struct {
+	about string
+	steps func(p *Plan, at time.Duration) []Step
+}
+
+var scenarios = map[string]scenario{
+	"storm": {"burn a tenth of the relays at random; then the busiest tenth, and kill the busiest exit",
+		func(p *Plan, at time.Duration) []Step {
+			second := at + p.Watch + p.Watch/6
+			return []Step{
+				p.watched(BurnRandom, at), p.watched(BurnBusiest, second),
+				p.watched(KillExit, second+min(killDelay, p.Watch/2)),
+			}
+		}},
+	"blackout": {"cut off 60% of the subscribers for 280 s", outage(Blackout, 0.6, 280*time.Second)},
+	"vanish":   {"ten of every eleven sessions download, and are cut off for 290 s", outage(Vanish, vanishShare, 290*time.Second)},
+	"expire":   {"the same for 320 s, so that they expire", outage(Vanish, vanishShare, 320*time.Second)},
+	"hogs": {"fifty sessions an exit open every stream that they may, and read nothing",
+		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(Hog, at)} }},
+	"rolling": {"drain and restart every exit in turn, then every relay",
+		func(p *Plan, at time.Duration) []Step {
+			exits := p.rolling(RestartExits, at, p.Exits)
+			return []Step{exits, p.rolling(RestartRelays, exits.Until, p.Relays)}
+		}},
+}
+
+// Scenarios returns a line about each scenario.
+func Scenarios() string {
+	var b strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
+		fmt.Fprintf(&b, "  %-9s %s\n", name, scenarios[name].about)
+	}
+	return b.String()
+}
+
+func (p *Plan) watched(kind StepKind, at time.Duration) Step {
+	return Step{Kind: kind, At: at, For: p.Watch, Until: at + p.Watch}
+}
+
+func outage(kind StepKind, share float64, d time.Duration) func(*Plan, time.Duration) []Step {
+	return func(p *Plan, at time.Duration) []Step {
+		return []Step{{Kind: kind, At: at, For: d, Until: at + d + p.Watch, Share: share}}
+	}
+}
+
+func (p *Plan) rolling(kind StepKind, at time.Duration, nodes int) Step {
+	d := time.Duration(ceilDiv(nodes, shareOf(nodes, p.Together))) * (p.DrainTime + restartGap)
+	return Step{Kind: kind, At: at, For: d, Until: at + d}
+}
+
+// A turn is when one node is restarted.
+type turn struct {
+	Node
+	at time.Duration
+}
+
+// turns returns the restarts that make up s, if it is a rolling one.
+func (p *Plan) turns(s Step) (turns []turn) {
+	nodes := map[StepKind][]Node{RestartExits: p.exits(), RestartRelays: p.relays()}[s.Kind]
+	for i, n := range nodes {
+		wave := i / shareOf(len(nodes), p.Together)
+		turns = append(turns, turn{n, s.At + time.Duration(wave)*(p.DrainTime+restartGap)})
+	}
+	return turns
+}
+
+// schedule lays the scenarios end to end after the baseline.
+func (p *Plan) schedule() error {
+	p.Length = p.baseline().to
+	for _, name := range p.Scenarios {
+		s, ok := scenarios[name]
+		if !ok {
+			return fmt.Errorf("there is no scenario %q; these are:\n%s", name, Scenarios())
+		}
+		for _, step := range s.steps(p, p.Length) {
+			p.Steps = append(p.Steps, step)
+			p.Length = max(p.Length, step.Until)
+		}
+	}
+	return nil
+}
+
+func (s Step) window() window { return window{s.At, s.Until} }
+
+// dark reports whether s is a blackout of either kind.
+func (s Step) dark() bool { return s.Kind == Blackout || s.Kind == Vanish }
+
+func (s Step) String() string {
+	if s.dark() {
+		return fmt.Sprintf("%s: %.0f%% for %.0f s", s.Kind, 100*s.Share, s.For.Seconds())
+	}
+	return string(s.Kind)
+}

@@ -1,0 +1,145 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
+)
+
+const (
+	// censusLead is how long before a fault each client is asked what it relies on.
+	censusLead = 500 * time.Millisecond
+	// Of the sessions that keep a carrier through a burn, one in probeEvery is
+	// probed. Waking them all would be a storm of the swarm's own making.
+	probeEvery = 10
+	probeSize  = 200
+	probePause = 50 * time.Millisecond
+)
+
+// playStep does the worker's part of a step, and sorts its sessions by their fates.
+func (w *worker) playStep(ctx context.Context, step int) (err error) {
+	s := w.plan.Steps[step]
+	var victims []Node
+	if s.hasVictims() {
+		if victims, err = w.plan.awaitVictims(ctx, w.clock, step); err != nil {
+			return err
+		}
+	}
+	if !w.clock.sleepUntil(ctx, s.At-censusLead) {
+		return nil
+	}
+	fates := map[*visit]Fate{}
+	for _, v := range w.present(window{s.At - censusLead, s.Until}) {
+		fates[v] = v.foresee(s, victims)
+		v.setFate(step, fate{Fate: fates[v]})
+	}
+	w.clock.sleepUntil(ctx, s.At)
+	err = w.inflict(s, victims)
+
+	ctx, cancel := context.WithDeadline(ctx, w.clock.date(s.Until-censusLead))
+	defer cancel()
+	var probes sync.WaitGroup
+	for v, f := range fates {
+		if f == LostAll || f == LostExit || f == LostSome && v.seed%probeEvery == 0 {
+			probes.Go(func() {
+				back := v.probe(ctx, s.At)
+				v.setFate(step, fate{f, true, back, v.client.Status().Exit})
+			})
+		}
+	}
+	probes.Wait()
+	return err
+}
+
+// foresee returns what a step is about to do to the visit.
+func (v *visit) foresee(s Step, victims []Node) Fate {
+	switch {
+	case v.cutOffBy(s):
+		return CutOff
+	case s.Kind == Hog && v.hogs():
+		return Hogging
+	case s.Kind == RestartExits || s.Kind == RestartRelays:
+		return Restarting
+	case victims == nil:
+		return Untouched
+	}
+	status := v.client.Status()
+	if s.Kind == KillExit {
+		// Ids count from 1 in the order of the plan.
+		if int(status.Exit) == slices.Index(v.worker.plan.Nodes, victims[0])+1 {
+			return LostExit
+		}
+		return Untouched
+	}
+	var lost, kept int
+	for _, c := range status.Carriers {
+		switch {
+		case c.State != report.Trial && c.State != report.Proven && c.State != report.Benched:
+		case slices.ContainsFunc(victims, func(n Node) bool { return n.Public.String() == c.Relay }):
+			lost++
+		default:
+			kept++
+		}
+	}
+	switch {
+	case lost == 0:
+		return Untouched
+	case kept == 0:
+		return LostAll
+	}
+	return LostSome
+}
+
+// inflict does what is the middlebox's to do, and records what the machines do,
+// so that each worker's history is whole.
+func (w *worker) inflict(s Step, victims []Node) (err error) {
+	switch s.Kind {
+	case BurnRandom, BurnBusiest:
+		for _, n := range victims {
+			_, failed := w.box.Apply(middlebox.Fault{Kind: middlebox.FaultBurn, Relay: n.Public.String(), For: s.For})
+			err = errors.Join(err, failed)
+		}
+	case Blackout, Vanish:
+		_, err = w.box.Apply(middlebox.Fault{Kind: middlebox.FaultBlackout, Share: s.Share, For: s.For})
+	case KillExit:
+		w.recordAbsence(victims[0], window{s.At, s.At + s.For})
+	}
+	for _, t := range w.plan.turns(s) {
+		w.recordAbsence(t.Node, window{t.at, t.at + w.plan.DrainTime + restartGap})
+	}
+	return err
+}
+
+func (w *worker) recordAbsence(n Node, when window) {
+	f := &history.Fault{Kind: history.Kill, Role: n.Role, Target: n.Name, Until: w.clock.date(when.to)}
+	if n.Role == roleRelay {
+		f.Target = n.Public.String() // as flows and events name it
+	}
+	w.history.Add(history.Record{Time: w.clock.date(when.from), Fault: f})
+}
+
+// probe makes a small request, again if it is reset, and returns how long after
+// since it was answered.
+func (v *visit) probe(ctx context.Context, since time.Duration) load.Wait {
+	u := v.user(v.worker.plan.Origins[0])
+	u.Stats, u.Timeout = new(load.Stats), v.worker.plan.Watch
+	for {
+		_ = u.Echo(ctx, probeSize)
+		// The answer counts, and not the close that follows it.
+		for _, s := range u.Stats.Samples(load.Echo) {
+			if s.Wait != load.Failed {
+				return load.Wait(v.worker.clock.of(s.Start)-since) + s.Wait
+			}
+		}
+		if !sleep(ctx, probePause) {
+			return load.Failed
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package swarm
+
+import (
+	"context"
+	"encoding/json"
+	"net/netip"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
+)
+
+const (
+	minVisit = 10 * time.Second
+	// clientMemory is less than a client's default, so that thousands fit in a
+	// process. It still covers the clean profile's rate.
+	clientMemory = 2 << 20
+)
+
+// A visit is one subscriber's stay, with one client.
+type visit struct {
+	worker *worker
+	seat   int
+	seed   uint64
+	stay   window
+	addr   netip.Addr
+	client *client.Client
+	stats  load.Stats
+	tasks  sync.WaitGroup
+
+	mu     sync.Mutex
+	events []event
+	fates  map[int]fate // by step; only for steps that the visit lasts through
+}
+
+// An event is what is kept in memory of a client's.
+type event struct {
+	at     time.Duration
+	name   report.EventName
+	reason string
+}
+
+// A fate is what one step did to one visit.
+type fate struct {
+	Fate
+	// If it was probed: how long the answer took, and where the session then was.
+	probed bool
+	back   load.Wait
+	exit   uint16
+}
+
+func (v *visit) connect(addr netip.Addr, invite string) (err error) {
+	v.addr, v.fates = addr, map[int]fate{}
+	v.client, err = client.New(client.Config{Invite: invite, LocalAddr: addr, MemoryLimit: clientMemory, OnEvent: v.note})
+	return err
+}
+
+func (v *visit) note(e client.Event) {
+	line, _ := json.Marshal(e) // plain data
+	if r, err := history.ParseEvent(v.addr.String(), line); err == nil {
+		v.worker.history.Add(r)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason})
+}
+
+func (v *visit) live(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, v.worker.clock.date(v.stay.to))
+	defer cancel()
+	v.startHabits(ctx)
+	<-ctx.Done()
+	v.tasks.Wait()
+	_ = v.client.Close() // it has no state to save
+}
+
+func (v *visit) stays(through window) bool {
+	return v.stay.from <= through.from && through.to <= v.stay.to
+}
+
+func (v *visit) setFate(step int, f fate) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.fates[step] = f
+}
+
+// cutOffBy reports whether a step blacks this subscriber out.
+func (v *visit) cutOffBy(s Step) bool {
+	return s.dark() && middlebox.Draw(v.worker.plan.Seed, v.addr) < s.Share
+}
+
+// user returns the visitor's applications, talking to one destination.
+func (v *visit) user(origin netip.AddrPort) *load.User {
+	return &load.User{
+		Dial: load.Through(v.client), Origin: origin.String(), Stats: &v.stats,
+		Name: v.addr.String(), History: v.worker.history, OneWay: v.worker.policy.RTT / 2,
+	}
+}

@@ -1,0 +1,201 @@
+package swarm
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/proxy"
+	"larchway.example/larchway/internal/metrics"
+)
+
+// firstSubscriber is 127.1.0.0. Subscribers have the addresses from there up to
+// the relays', of which there are four million.
+const firstSubscriber = 127<<24 | 1<<16
+
+// A worker is one process full of clients, and the middlebox that they are behind.
+type worker struct {
+	plan    *Plan
+	number  int // among the workers of all machines
+	clock   clock
+	policy  middlebox.Policy
+	box     *middlebox.Box
+	history *history.Writer
+
+	mu     sync.Mutex
+	visits []*visit // every one so far
+}
+
+func workerName(number int) string { return fmt.Sprint("w", number+1) }
+
+// Work is the whole life of a worker process, which a Machine starts.
+func Work(ctx context.Context, planDir, dir string, number int) (err error) {
+	w := &worker{number: number}
+	if w.plan, err = LoadPlan(planDir); err != nil {
+		return err
+	}
+	if number < 0 || number >= w.plan.allWorkers() {
+		return fmt.Errorf("the plan has no worker %d", number)
+	}
+	invites, err := w.issueInvites(filepath.Join(dir, netDir))
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, workerName(number))
+	if w.history, err = history.Create(path + historySuffix); err != nil {
+		return err
+	}
+	wire, err := w.startMiddlebox()
+	if err != nil {
+		return err
+	}
+	// The address file tells the machine that the next worker may start.
+	state := stateDir(dir, workerName(number))
+	if err := os.MkdirAll(state, 0o700); err != nil {
+		return err
+	}
+	server, err := metrics.Serve(metrics.Config{StateDir: state})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	if w.clock, err = w.plan.awaitStart(ctx); err != nil {
+		return err
+	}
+
+	playErr := w.play(ctx, invites)
+	w.box.Close()
+	if err := w.history.Close(); err != nil {
+		return err
+	}
+	r, err := w.measure(path + historySuffix)
+	if err != nil {
+		return err
+	}
+	// The other shards of the proxy need this one until their clients have left.
+	w.clock.sleepUntil(ctx, w.plan.Length+farewell)
+	if err := errors.Join(playErr, wire.Close()); err != nil {
+		r.Failures = append(r.Failures, fmt.Sprintf("%s: %v", workerName(number), err))
+	}
+	return r.Save(path + resultSuffix)
+}
+
+func (p *Plan) allWorkers() int { return p.Workers * len(p.ClientHosts) }
+
+// seats returns the numbers of a worker's sessions. A seat always has one
+// session, though who sits in it changes.
+func (w *worker) seats() (seats []int) {
+	for seat := w.number; seat < w.plan.Sessions; seat += w.plan.allWorkers() {
+		seats = append(seats, seat)
+	}
+	return seats
+}
+
+// address returns that of a worker's nth subscriber. No other worker has it, and
+// the proxy's shards steer it to this one.
+func (p *Plan) address(worker, nth int) netip.Addr {
+	var addr [4]byte
+	first := ceilDiv(firstSubscriber, p.Workers) * p.Workers
+	binary.BigEndian.PutUint32(addr[:], uint32(first+nth*p.allWorkers()+worker))
+	return netip.AddrFrom4(addr)
+}
+
+func (w *worker) issueInvites(dir string) (invites []string, err error) {
+	a, err := authority.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	var names []string
+	for _, seat := range w.seats() {
+		names = append(names, fmt.Sprint("u", seat))
+	}
+	err = a.AddUsers(names, fleet.Account{}, func(_ string, invite *fleet.Invite) error {
+		invites = append(invites, invite.String())
+		return nil
+	})
+	return invites, err
+}
+
+func (w *worker) startMiddlebox() (_ *proxy.Proxy, err error) {
+	if w.policy, err = middlebox.Parse(w.plan.Profile); err != nil {
+		return nil, err
+	}
+	config := middlebox.Config{Policy: w.policy, Seed: w.plan.Seed, Log: func(e middlebox.Event) { w.history.Add(e.Record()) }}
+	for _, n := range w.plan.relays() {
+		config.Relays = append(config.Relays, n.Public)
+	}
+	w.box = middlebox.Start(config)
+	wire := proxy.New(w.box, proxy.Shard{Index: w.number % w.plan.Workers, Count: w.plan.Workers})
+	for _, n := range w.plan.relays() {
+		if err := wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.number/w.plan.Workers]}); err != nil {
+			return nil, err
+		}
+	}
+	return wire, nil
+}
+
+func (w *worker) play(ctx context.Context, invites []string) error {
+	var tasks errgroup.Group
+	for i, seat := range w.seats() {
+		tasks.Go(func() error { return w.fillSeat(ctx, seat, invites[i]) })
+	}
+	for i := range w.plan.Steps {
+		tasks.Go(func() error { return w.playStep(ctx, i) })
+	}
+	return errors.Join(tasks.Wait(), ctx.Err())
+}
+
+// fillSeat has one visit follow another from the seat's time in the ramp on.
+func (w *worker) fillSeat(ctx context.Context, seat int, invite string) error {
+	p := w.plan
+	rng := rand.New(rand.NewPCG(p.Seed, uint64(seat)))
+	from := time.Duration(float64(p.Ramp) * float64(seat) / float64(p.Sessions))
+	for from < p.Length && w.clock.sleepUntil(ctx, from) {
+		v := &visit{worker: w, seat: seat, stay: window{from, p.Length}, seed: rng.Uint64()}
+		if p.Traffic.Visit > 0 {
+			v.stay.to = min(p.Length, from+minVisit+time.Duration(rng.ExpFloat64()*float64(p.Traffic.Visit)))
+		}
+		if err := w.admit(v, invite); err != nil {
+			return err
+		}
+		v.live(ctx)
+		from = v.stay.to
+	}
+	return nil
+}
+
+func (w *worker) admit(v *visit, invite string) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := v.connect(w.plan.address(w.number, len(w.visits)), invite); err != nil {
+		return err
+	}
+	w.visits = append(w.visits, v)
+	return nil
+}
+
+// present returns the visits that last through a window.
+func (w *worker) present(through window) (visits []*visit) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, v := range w.visits {
+		if v.stays(through) {
+			visits = append(visits, v)
+		}
+	}
+	return visits
+}
