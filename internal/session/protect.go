@@ -130,7 +130,7 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 // next is the stream whose turn it is.
 func (s *Session) closeBlocks(usable []*path, next *Stream) {
 	// A block is no use until it is whole, so it must not take long to send.
-	const full = 1 // plain copies
+	full := min(max(s.control.Bytes(s.rtt()/3)/MaxPacket, 16), repair.MaxSources)
 	for _, b := range s.blocks.open {
 		if b == nil {
 			continue
