@@ -165,6 +165,8 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 	s.seal(b)
 	if b.repairs > 0 {
 		s.blocks.repairing = append(s.blocks.repairing, b)
+	} else {
+		s.releaseSources(b)
 	}
 	s.reviewBlock(b)
 }
@@ -211,7 +213,7 @@ func (s *Session) addRepair(d *draft) {
 	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true
 	b.repairAt += b.gap
 	if b.repairsSent++; b.repairsSent == b.repairs {
-		s.blocks.repairing = slices.DeleteFunc(s.blocks.repairing, func(o *block) bool { return o == b })
+		s.releaseSources(b)
 	}
 }
 
@@ -235,15 +237,6 @@ func (s *Session) symbolResolved(b *block, lost bool) {
 func (s *Session) reviewBlock(b *block) {
 	if !b.pending {
 		return
-	}
-	// Rateless: a block that falls short is topped up with fresh repairs.
-	if short := b.lost - b.repairs; b.closed && short > 0 && b.lane != datagramLane {
-		if more := short + repair.Count(short, s.control.Loss.Share(), 1, risks[b.lane]); b.repairs+more <= repair.MaxRepairs {
-			if b.repairsSent == b.repairs {
-				s.blocks.repairing = append(s.blocks.repairing, b)
-			}
-			b.repairs, b.repairAt = b.repairs+more, s.now
-		}
 	}
 	allKnown := b.resolved == b.sources+b.repairsSent
 	if allKnown && (b.lost == 0 || b.closed && b.repairsSent == b.repairs) || b.closed && b.lost > b.repairs {
