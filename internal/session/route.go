@@ -176,12 +176,10 @@ func (s *Session) fits(p *path, urgent bool) bool {
 	if p.kind == Ordered {
 		window = p.window.Bytes()
 	} else {
-		inflight, window = 0, s.control.Window()
-		for _, o := range s.paths {
-			if o.kind == Unordered {
-				inflight += o.inflight
-			}
+		if ok, wake := p.control.Ready(s.now); !ok {
+			return s.due(wake)
 		}
+		window = p.control.Window()
 	}
 	if urgent {
 		window += window / 2
