@@ -90,8 +90,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	size := len(d.bytes) + overhead
 	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
 	if p.kind == Unordered {
-		e.Stamp = p.control.Sent(s.now, size)
-		e.Sequence = s.control.Sent(s.now, 0).Sequence
+		e.Stamp = s.control.Sent(s.now, size)
 	}
 	if d.asks {
 		p.inflight += size
@@ -164,14 +163,8 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 			s.measured = true
 			s.control.Start(rtt)
 		}
-		p.control.Delayed(s.now, e.Stamp, &p.delay, p.delay.Least())
-		sum := 0.0
-		for _, o := range s.paths {
-			if s.standing(o) == s.standing(p) {
-				sum += o.control.Rate()
-			}
-		}
-		s.control.SetRate(sum, least)
+		s.control.Delayed(s.now, e.Stamp, &p.delay, least)
+		s.reviewShare(p)
 	}
 	if e.Sequence%16 == 0 || s.route.questions == 0 {
 		s.route.questions = health.Enough(s.control.Loss.Share())
@@ -268,8 +261,7 @@ func (s *Session) settle(p *path) {
 			}
 			// A path's own trouble says nothing about the link that all share.
 			if !e.filler && p.share.weight > 0.5 {
-				p.control.Resolved(s.now, e.Stamp, p.streak)
-				s.control.Loss.Count(e.Sequence, lost)
+				s.control.Resolved(s.now, e.Stamp, p.streak)
 			}
 		}
 		p.sent.Pop()

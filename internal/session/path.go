@@ -66,7 +66,6 @@ type path struct {
 	askedAt   Time // when it last carried a packet that needs an answer
 	probeAt   Time // the earliest time for another probe
 	delay     rate.Delay
-	control   rate.Controller
 	loss      rate.Mean
 	streak    int // packets lost in a row
 	share     share
@@ -113,7 +112,6 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		id:      id,
 		kind:    kind,
 		delay:   rate.NewDelay(rtt),
-		control: rate.NewController(rtt),
 		share:   share{weight: 1, pass: s.route.pass},
 		askedAt: now - keepAliveMax, // so the client probes it at once
 		owedAt:  Never,

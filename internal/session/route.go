@@ -176,10 +176,12 @@ func (s *Session) fits(p *path, urgent bool) bool {
 	if p.kind == Ordered {
 		window = p.window.Bytes()
 	} else {
-		if ok, wake := p.control.Ready(s.now); !ok {
-			return s.due(wake)
+		inflight, window = 0, s.control.Window()
+		for _, o := range s.paths {
+			if o.kind == Unordered {
+				inflight += o.inflight
+			}
 		}
-		window = p.control.Window()
 	}
 	if urgent {
 		window += window / 2

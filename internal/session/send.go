@@ -173,7 +173,11 @@ func (s *Session) paced(p *path) bool {
 	if !s.output.Ready(s.now) {
 		return s.due(s.output.Wake(s.now))
 	}
-	return true
+	if p.kind == Ordered {
+		return true
+	}
+	ok, wake := s.control.Ready(s.now)
+	return ok || s.due(wake)
 }
 
 // addFrames fills the draft with datagrams, or with signals and the bytes of

@@ -105,9 +105,6 @@ func (c *Controller) Start(rtt time.Duration) {
 	c.rate = min(max(startPackets*packet/c.round.Seconds(), minStartRate), maxStartRate)
 }
 
-// SetRate makes the controller stand for the sum of others.
-func (c *Controller) SetRate(rate float64, round time.Duration) { c.rate, c.round = rate, round }
-
 // Rate returns the sending rate in bytes a second.
 func (c *Controller) Rate() float64 { return c.rate }
 
