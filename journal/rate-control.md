@@ -1,0 +1,91 @@
+# Finding the rate when loss means nothing
+
+## The problem
+
+The sender is not told the link's rate, and 30% of packets vanish whatever it
+does. It must fill the link, keep the queue short enough for a call, and still
+back off for congestion and policers. BBR's probe gain of 1.25 cannot confirm an
+estimate above 20% loss. Hysteria's Brutal needs the rate and never backs off.
+
+Figures are from `larchway lab model`, which runs the real cores on a virtual
+clock.
+
+## The idea
+
+Control the bytes that *enter* the link, and listen to one-way delay. A receipt
+carries the arrival time of its newest packet. Between two such packets the
+sender knows how many bytes it sent, lost or not, and how far apart they arrived.
+While there is a queue, that ratio is the link's rate, with no noise from random
+loss in it. So: grow until a queue appears, measure, drain, resume just below.
+The first version did 12.96 Mbit/s of a possible 14 on `lossy`, and held from
+20 to 400 ms. Everything after that was about links that show no honest queue.
+
+## One controller for the session, or one for each carrier
+
+| | One for the session (kept) | One a carrier (`44cacb9`) |
+|---|---|---|
+| `lossy` fetch p99, ms | 276–280 | 294–311 |
+| `clean` fetch p99, ms | 243–245 | 274–275 |
+| Download alone, Mbit/s | 12.7–12.9 | 12.8 |
+| Four relays capped at 5 Mbit/s | 12.6–12.8 | 12.8 |
+| Sent / passed behind a lossy policer | 1.10–1.17 | 1.56–1.63 |
+| A TCP neighbour's share | 61–62% | 23% |
+
+Four controllers each see a quarter of the samples and each keep their own queue.
+They win slightly only where relays are the bottleneck. The session's controller
+takes the least delay over its paths, which is the shared queue, and a weight for
+each path handles what is left. The first weights overreacted (0.7 a round, and
+the heaviest snapped back to 1): traffic sloshed from relay to relay and four
+capped relays gave 7.8 Mbit/s. Cutting in proportion to a path's own queue gave 12.8.
+
+## Policers: three designs
+
+A policer drops without queueing, so its loss has to be told from background loss.
+
+1. **Alarm, send less, pick the likelier of two explanations.** Behind 1 Mbit/s it
+   sent 13 times what passed. The session started above the limit, learned 70% as
+   "background", and every later test was too shallow to disprove that.
+2. **Alarm, dip, take the dip's loss as the background.** No choice to get wrong:
+   the new rate is what was delivered divided by what the dip delivered a packet.
+   But "what was delivered" came from the run that sounded the alarm, and an alarm
+   selects bad luck. One session in 30 fell to a fifth of its rate in its first
+   second, and with 20 ms fades the median session got 1.2 Mbit/s in its first 6 s.
+3. **Alarm, measure again, then dip** (kept). The second sample is unbiased, and a
+   false alarm costs only a pause in growth. The worst of 60 starts became
+   8.9 Mbit/s, and the median with fades 9.6.
+
+Two more lessons. A sender with little to send cannot run the experiment, since
+lowering a rate that it does not use changes nothing; its false alarms ratcheted
+the client's upstream to 1 Mbit/s, so they are now ignored. And growth near a
+known limit must be slow in *packets*, not round trips, because the alarm needs
+about a hundred packets. At 1 Mbit/s that is a second, and the sender still
+offers 1.2 to 1.4 times what passes there. At 5 Mbit/s and more it is 1.05 to 1.17.
+
+## Beside TCP
+
+A sender that yields to delay starves beside one that yields only to loss: 1.9
+Mbit/s against 17.4. I guessed that forgetting the base delay after a few
+seconds would be enough, since TCP's standing queue would then become the new
+zero. It was not; TCP's queue keeps rising, and each rise is another cut.
+
+What works is to notice that draining did not drain, three times running, and
+then keep a window as TCP does until the queue empties. The first attempt never
+triggered, because the tolerated delay grows as the rate falls, and the session
+rode that curve down to 0.2 Mbit/s. With the tolerance capped it gets 33 to 40%.
+With a 500 ms buffer it gets under 20%, and with a 20 ms buffer it takes over 80%.
+
+## Two sessions
+
+Both see the same queue and cut in the same proportion, which preserves any
+unfairness. Slower sessions therefore grow faster and tolerate more delay. That
+converges, but over tens of seconds: a session that joins late has 36 to 44% of
+its first minute.
+
+## Packet size
+
+Packets always fit a 1280-byte path, and never grow. A 1500-byte packet would
+carry 94.6% payload against 93.3%. For that 1.4% the session would need probing,
+black-hole detection, and repair blocks whose symbols fit every carrier's
+current size. "Large packets vanish while the status says connected" is a known
+failure of other tunnels, and with one size it cannot happen on any path that
+IPv6 allows. The cost is 15% more packets at gigabit rates.

@@ -1,0 +1,44 @@
+# Lending memory to sessions
+
+## The problem
+
+Bytes that the peer has not confirmed cannot be dropped, and a session may hold
+them for five minutes with no carrier. One fast download wants megabytes. Five
+thousand at once cannot all have that, and which ones will vanish is not known.
+
+## Options
+
+- **A fixed buffer each.** 1 GiB over 5,000 is 200 KB, which limits a download on
+  `lossy` to about 2 Mbit/s even on an empty exit. Rejected by arithmetic.
+- **A share of what is free**, as switches do. It adapts, but loans are not
+  returned: if sessions borrow a 64th each and vanish in turn, 500 of them leave
+  nothing. Rejected by arithmetic.
+- **Half split evenly, half by a share of what is free** (kept). Whatever the
+  others do, a session can have half the pool divided by the number of sessions.
+
+## Credit that lapses
+
+Credit cannot all be backed by memory, or every new stream would reserve its
+window. So credit is a hope, memory is taken when a frame arrives, and a frame
+that finds none gets no receipt. The design first said that credit only grows.
+Then a refused sender resends at full rate for ever, so a window frame carries a
+version that grows and a credit that may shrink.
+
+A test with 511 unread streams found that this was still not enough. Each stream
+recomputed its credit from pages that it already held, offered it again, and was
+refused again: 1 MB/s of waste for ever. The refusals also looked like 95% loss,
+and took the rate down to 2 Mbit/s for every other stream. Now a refusal drops
+that stream's window to the floor and reviews all the others at once, a window
+grows only if its reader reads, and the first window shrinks as streams multiply.
+The same test now settles in 2 s and then sends nothing.
+
+With 100 uploads and 100 downloads at once, the uploads took the client's whole
+loan and downloads got an eighth of their rate. Each direction may now take two
+thirds of a session's share, and one stream three quarters of that.
+
+## The cost
+
+Under 30% loss a window must cover about eight round trips, because everything
+waits behind the unluckiest packet. The client's whole process is kept under
+50 MB, so on a lossy link of 500 Mbit/s and 100 ms, memory limits the download
+and not the link.
