@@ -31,7 +31,6 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 		_, _ = c.Write(make([]byte, 10<<10))
 	})
 	buf := make([]byte, 16<<10)
-	before := liveHeap()
 	for range sessions {
 		p := r.play(x, invite)
 		p.echo()
@@ -55,16 +54,26 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 				}
 			}
 		}
-		r.mu.Lock()
-		clear(r.carriers)
-		r.mu.Unlock()
 	}
 	if got := x.stats.joins.Load(); got != 4*sessions {
 		t.Fatalf("%d joins", got)
 	}
-	each := (liveHeap() - before) / sessions
-	t.Logf("a session with four joins, and its copy at the standby, take %d bytes", each)
-	if each > sessionCost {
+	// With all else at rest, what the sessions held is what ending them frees.
+	r.dialer.Close()
+	r.exits[1].Close()
+	x.trunks.Close()
+	eventually(t, "the link to go", func() bool { return len(x.mesh.Peers()) == 0 })
+	x.stop()
+	x.wg.Wait()
+	x.sessions.eachLive(func(s *live) {
+		s.timer.Stop()
+		s.armed = 0
+	})
+	before := liveHeap()
+	x.sessions.eachLive((*live).teardown)
+	each := (before - liveHeap()) / sessions
+	t.Logf("a session with four joins takes %d bytes", each)
+	if each > sessionCost || each < 1000 {
 		t.Errorf("the charge is %d", sessionCost)
 	}
 }

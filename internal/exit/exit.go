@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,7 @@ type Exit struct {
 	accounts accountTable
 	hellos   helloQueue
 	stats    stats
+	batches  chan struct{} // a slot for each batch being filled or sent
 
 	// Packets may come before all of these are set, and wait for started.
 	mesh    *mesh.Mesh
@@ -86,10 +88,11 @@ func Start(cfg Config) (*Exit, error) {
 	}
 	x := &Exit{
 		cfg: cfg, node: node, log: cfg.Log, origin: time.Now(),
-		self:   standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: rand.Uint64() | 1},
-		key:    join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
-		memory: newMemory(node.Memory),
-		hellos: newHelloQueue(),
+		self:    standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: rand.Uint64() | 1},
+		key:     join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
+		memory:  newMemory(node.Memory),
+		hellos:  newHelloQueue(),
+		batches: make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
 		egress: egress.New(egress.Config{
 			Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
 			Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),

@@ -15,8 +15,8 @@ const MinMemory = 64 << 20
 // a pool that only slows its borrowers down. What is left is for the collector
 // to work in, and for the process itself.
 const (
-	floorShare = 0.66
-	loanShare  = 0.21
+	floorShare = 0.70
+	loanShare  = 0.18
 	// fixedCost covers the program, the trunks' sockets and the queue of Hellos.
 	fixedCost = 32 << 20
 
@@ -31,8 +31,8 @@ const (
 // the pressure at which one kind of request stops being granted.
 const (
 	manySocketsPressure = 0.70 // from a session that has manySockets
-	newSessionPressure  = 0.85
-	someSocketsPressure = 0.95 // from a session that has someSockets
+	newSessionPressure  = 0.90
+	someSocketsPressure = 0.96 // from a session that has someSockets
 	fullPressure        = 1.00 // takeovers, and a session's first sockets
 
 	manySockets = 32

@@ -154,7 +154,20 @@ func (x *Exit) commit(now session.Time, e *entry, o *offer) *live {
 
 // send sends one packet that belongs to no session.
 func (x *Exit) send(to trunk.Route, packet []byte) {
-	batch := x.trunks.Batch()
+	batch := x.beginBatch()
 	batch.Add(to, packet)
+	x.sendBatch(batch)
+}
+
+// beginBatch waits for one of a few turns. A batch holds a quarter of a megabyte
+// of buffers, and on an overloaded machine thousands of sessions would each be
+// part-way through one. The caller must take no lock before sendBatch.
+func (x *Exit) beginBatch() trunk.Batch {
+	x.batches <- struct{}{}
+	return x.trunks.Batch()
+}
+
+func (x *Exit) sendBatch(batch trunk.Batch) {
 	batch.Send()
+	<-x.batches
 }

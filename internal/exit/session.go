@@ -173,12 +173,12 @@ func (s *live) transmit(now session.Time) {
 			continue
 		}
 		if n++; n == 1 {
-			batch = s.exit.trunks.Batch()
+			batch = s.exit.beginBatch()
 		}
 		batch.Add(b.route, b.keys.Seal(buf[:0], p.Number, plaintext[:p.Len]))
 	}
 	if n > 0 {
-		batch.Send()
+		s.exit.sendBatch(batch)
 		s.exit.stats.packetsOut.Add(n)
 	}
 }

@@ -14,22 +14,25 @@ import (
 // for a grant. An application that only writes would otherwise never be told.
 const brokenGrace = 10 * time.Second
 
+// stalledAfter is how long without a grant makes a stream stalled.
+const stalledAfter = 500 * time.Millisecond
+
 // download moves the destination's bytes into the tunnel, and reports how the
 // connection ended. It is the last to know, so that a reply which came before
 // a reset is not lost.
 func (t *TCP) download(conn *socket) {
-	w := newWindow(t.tunnel, conn.SetReadBuffer, receiveFloor, t.egress.maxReceive)
+	b := &receiveBuffer{tunnel: t.tunnel, sock: conn}
 	var err error
 	for err == nil {
-		if err = awaitData(conn, &w); err == nil {
-			err = t.forward(conn, &w)
+		if err = awaitData(conn, b); err == nil {
+			err = t.forward(conn, b)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
 		t.fail(session.ReasonDestinationReset)
 		return
 	}
-	w.shrink()
+	b.idle()
 	t.mu.Lock()
 	t.sawEOF = true
 	t.mu.Unlock()
@@ -52,41 +55,41 @@ func (t *TCP) download(conn *socket) {
 }
 
 // awaitData comes before asking for room, so an idle stream holds no grant.
-func awaitData(conn *socket, w *window) error {
-	if !w.grown() {
+func awaitData(conn *socket, b *receiveBuffer) error {
+	if b.borrowed == 0 {
 		return conn.WaitReadable()
 	}
 	_ = conn.SetReadDeadline(time.Now().Add(shrinkAfter)) // if it is closed, the wait says so
 	err := conn.WaitReadable()
 	_ = conn.SetReadDeadline(time.Time{})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		w.shrink()
+		b.idle()
 		return conn.WaitReadable()
 	}
 	return err
 }
 
 // forward waits for a grant, and reads once.
-func (t *TCP) forward(conn *socket, w *window) (err error) {
+func (t *TCP) forward(conn *socket, b *receiveBuffer) (err error) {
 	room := t.tunnel.Room()
 	if room == 0 {
-		if room, err = t.awaitRoom(); err != nil {
+		if room, err = t.awaitRoom(b); err != nil {
 			return err
 		}
-		w.restart(time.Now())
 	}
-	withBuffer(min(room, w.size), func(buf []byte) {
+	withBuffer(min(room, b.charged()/2), func(buf []byte) {
 		var n int
 		if n, err = conn.Read(buf); n > 0 {
 			err = t.tunnel.Write(buf[:n])
-			w.observe(time.Now(), n, n < len(buf))
 		}
 	})
+	b.review()
 	return err
 }
 
-func (t *TCP) awaitRoom() (int, error) {
-	broken := t.broken
+func (t *TCP) awaitRoom(b *receiveBuffer) (int, error) {
+	broken, stalled := t.broken, time.NewTimer(stalledAfter)
+	defer stalled.Stop()
 	var giveUp <-chan time.Time
 	for {
 		select {
@@ -94,6 +97,8 @@ func (t *TCP) awaitRoom() (int, error) {
 			if room := t.tunnel.Room(); room > 0 {
 				return room, nil
 			}
+		case <-stalled.C:
+			b.stalled()
 		case <-broken:
 			broken, giveUp = nil, time.After(brokenGrace)
 		case <-giveUp:

@@ -42,14 +42,13 @@ type Egress struct {
 	dialer   net.Dialer
 	own      atomic.Pointer[ownAddrs]
 	lookups  chan struct{} // a slot for each look-up that flows have running
-	// The kernel grants no larger socket buffers than these.
-	maxReceive, maxSend int
+	maxSend  int           // the kernel grants no larger send buffer
 }
 
 // New returns an Egress with the given policy.
 func New(cfg Config) *Egress {
 	e := &Egress{cfg: cfg, resolver: net.DefaultResolver, lookups: make(chan struct{}, maxLookups)}
-	e.maxReceive, e.maxSend = bufferLimits()
+	e.maxSend = sendLimit()
 	if cfg.Resolver.IsValid() {
 		e.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, network, cfg.Resolver.String())
@@ -65,11 +64,6 @@ func (e *Egress) control(_, address string, raw syscall.RawConn) error {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil || !e.Permits(to) {
 		return errForbidden
-	}
-	// The window scale is fixed by the buffer's size at the handshake, so it is
-	// large for now. Nothing can arrive before dial shrinks it.
-	if err := errors.Join(tcpsock.Prepare(raw, e.maxReceive/2, 0), limitSegments(raw)); err != nil {
-		return err
 	}
 	if from := sourceFor(e.cfg.Source, to.Addr()); from.IsValid() {
 		return bindSource(raw, from)
@@ -90,7 +84,7 @@ func (e *Egress) dial(ctx context.Context, to dest.Addr) (*socket, error) {
 	if conn.raw, err = tcp.SyscallConn(); err != nil {
 		return nil, errors.Join(err, conn.Abort())
 	}
-	if err := errors.Join(conn.SetReadBuffer(receiveFloor/2), conn.SetWriteBuffer(sendFloor/2)); err != nil {
+	if err := conn.SetWriteBuffer(sendFloor / 2); err != nil {
 		return nil, errors.Join(err, conn.Abort())
 	}
 	return conn, nil
@@ -100,12 +94,6 @@ func (e *Egress) dial(ctx context.Context, to dest.Addr) (*socket, error) {
 type socket struct {
 	*tcpsock.Conn
 	raw syscall.RawConn
-}
-
-// SetReadBuffer also lets the advertised window follow the buffer, which the
-// kernel stops doing by itself once a size has been set.
-func (s *socket) SetReadBuffer(n int) error {
-	return errors.Join(s.Conn.SetReadBuffer(n), limitWindow(s.raw, 2*n))
 }
 
 // sourceFor returns own if a socket bound to it can reach to, and otherwise the

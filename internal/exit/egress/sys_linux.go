@@ -11,17 +11,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bufferLimits returns the most that a socket's buffers can be made to hold.
-func bufferLimits() (receive, send int) {
-	limit := func(name string) int {
-		text, _ := os.ReadFile("/proc/sys/net/core/" + name)
-		n, err := strconv.Atoi(strings.TrimSpace(string(text)))
-		if err != nil {
-			return maxBuffer // the kernel will cut it down
-		}
-		return min(2*n, maxBuffer)
+// sendLimit returns the most that a socket's send buffer can be made to hold.
+func sendLimit() int {
+	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max")
+	n, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		return maxBuffer // the kernel will cut it down
 	}
-	return limit("rmem_max"), limit("wmem_max")
+	return 2 * min(n, maxBuffer/2)
+}
+
+// receiveSize returns the receive buffer's size, or 0 if the socket is closed.
+func (s *socket) receiveSize() (n int) {
+	_ = control(s.raw, func(fd int) (err error) {
+		n, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		return err
+	})
+	return n
+}
+
+// unpinReceive sets the receive buffer's size and hands it back to the kernel.
+// Before Linux 5.14 it stays pinned at that size.
+func (s *socket) unpinReceive(n int) {
+	_ = s.SetReadBuffer(n / 2)
+	_ = setOption(s.raw, unix.SOL_SOCKET, unix.SO_BUF_LOCK, unix.SOCK_SNDBUF_LOCK)
 }
 
 // bindSource leaves the port to be chosen at connect. An ordinary bind would
@@ -35,16 +48,6 @@ func bindSource(raw syscall.RawConn, from netip.Addr) error {
 		return err
 	}
 	return control(raw, func(fd int) error { return unix.Bind(fd, sa) })
-}
-
-// limitSegments keeps to Ethernet's segment size on every path. Where a segment
-// can be as large as our buffers, as on loopback, TCP waits for timers.
-func limitSegments(raw syscall.RawConn) error {
-	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460)
-}
-
-func limitWindow(raw syscall.RawConn, n int) error {
-	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, n)
 }
 
 func setOption(raw syscall.RawConn, level, option, value int) error {

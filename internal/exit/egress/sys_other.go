@@ -7,14 +7,14 @@ import (
 	"syscall"
 )
 
-func bufferLimits() (receive, send int) { return maxBuffer, maxBuffer }
+func sendLimit() int { return maxBuffer }
+
+// On this system the receive buffer is left to the kernel, and never seen to grow.
+func (*socket) receiveSize() int { return 0 }
+func (*socket) unpinReceive(int) {}
 
 // bindSource leaves the source address to the system.
 func bindSource(syscall.RawConn, netip.Addr) error { return nil }
-
-func limitSegments(syscall.RawConn) error { return nil }
-
-func limitWindow(syscall.RawConn, int) error { return nil }
 
 // waitDatagram returns at once, so an idle flow holds a buffer on this system.
 func waitDatagram(syscall.RawConn) error { return nil }

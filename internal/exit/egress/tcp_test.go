@@ -35,6 +35,7 @@ type fakeTunnel struct {
 
 	mu             sync.Mutex
 	room, borrowed int
+	poor           bool // it is lent nothing
 	up, down       bytes.Buffer
 	upEnd, downEnd bool
 	progress       Delivery
@@ -56,10 +57,18 @@ func (f *fakeTunnel) with(do func()) {
 func (f *fakeTunnel) Room() (n int)       { f.with(func() { n = f.room }); return n }
 func (f *fakeTunnel) CloseWrite()         { f.with(func() { f.downEnd = true }) }
 func (f *fakeTunnel) Buffered() (n int)   { f.with(func() { n = f.up.Len() }); return n }
-func (f *fakeTunnel) Borrow(n int) bool   { f.with(func() { f.borrowed += n }); return true }
 func (f *fakeTunnel) Repay(n int)         { f.with(func() { f.borrowed -= n }) }
 func (f *fakeTunnel) Progress(d Delivery) { f.with(func() { f.progress = d }) }
 func (f *fakeTunnel) Finished(d Delivery) { f.done <- outcome{Delivery: d, clean: true} }
+
+func (f *fakeTunnel) Borrow(n int) (ok bool) {
+	f.with(func() {
+		if ok = !f.poor; ok {
+			f.borrowed += n
+		}
+	})
+	return ok
+}
 
 func (f *fakeTunnel) Reset(reason session.Reason, d Delivery) {
 	f.done <- outcome{Delivery: d, reason: reason}
@@ -183,15 +192,26 @@ func TestNoGrantNoRead(t *testing.T) {
 	data := noise(1 << 20)
 	go func() { _, _ = c.Write(data) }()
 	f.await("the grant to be used", func() bool { return f.room == 0 })
-	f.with(func() {
-		if f.borrowed != 0 {
-			t.Errorf("a stalled stream borrowed %d bytes", f.borrowed)
-		}
-		f.room = len(data)
-	})
+	f.with(func() { f.room = len(data) })
 	f.tcp.Writable()
 	f.await("the rest", func() bool { return bytes.Equal(f.down.Bytes(), data) })
 	f.await("an idle stream to repay", func() bool { return f.borrowed == 0 })
+}
+
+func TestReceiveBufferStaysWithinItsCharge(t *testing.T) {
+	f, c := pair(t, 0)
+	go func() { _, _ = c.Write(make([]byte, 128<<20)) }()
+	f.with(func() { f.poor, f.room = true, 32<<20 })
+	f.tcp.Writable()
+	f.await("a fast phase", func() bool { return f.room == 0 })
+	f.tcp.mu.Lock()
+	sock := f.tcp.conn
+	f.tcp.mu.Unlock()
+	time.Sleep(2 * stalledAfter)
+	// The kernel may stretch an eased buffer by a packet or two.
+	if size := sock.receiveSize(); size > 2*receiveFloor {
+		t.Errorf("the buffer is %d bytes", size)
+	}
 }
 
 func TestReplyBeforeAResetIsDelivered(t *testing.T) {

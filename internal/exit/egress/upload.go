@@ -23,7 +23,7 @@ const (
 type uploader struct {
 	*TCP
 	sock   *socket
-	window window
+	buffer sendBuffer
 
 	reported Delivery
 	polled   time.Time
@@ -31,7 +31,7 @@ type uploader struct {
 }
 
 func (t *TCP) upload(conn *socket) {
-	u := uploader{TCP: t, sock: conn, window: newWindow(t.tunnel, conn.SetWriteBuffer, sendFloor, t.egress.maxSend)}
+	u := uploader{TCP: t, sock: conn, buffer: sendBuffer{tunnel: t.tunnel, sock: conn, size: sendFloor, max: t.egress.maxSend}}
 	if err := u.run(); err != nil {
 		close(t.broken) // uploading stays set, so this happens once
 	}
@@ -55,9 +55,9 @@ func (u *uploader) run() error {
 		settled := u.reported.Bytes == u.sock.Written() && u.reported.End == u.sentEnd
 		switch {
 		case settled && u.sentEnd:
-			u.window.shrink()
+			u.buffer.shrink()
 			return nil
-		case settled && u.window.grown():
+		case settled && u.buffer.grown():
 			wait = shrinkAfter
 		case settled && u.rest():
 			return nil
@@ -67,7 +67,7 @@ func (u *uploader) run() error {
 		case <-u.readable:
 		case <-timer.C:
 			if settled {
-				u.window.shrink()
+				u.buffer.shrink()
 			}
 		case <-u.ctx.Done():
 			return u.ctx.Err()
@@ -88,7 +88,7 @@ func (u *uploader) copy() (wrote bool, err error) {
 	for more := !u.sentEnd; more && err == nil; {
 		// Reading gives the client credit, so what we hold beside a blocked
 		// socket must stay in proportion to what we have been granted.
-		withBuffer(min(max(u.tunnel.Buffered(), 1), u.window.size/2), func(buf []byte) {
+		withBuffer(min(max(u.tunnel.Buffered(), 1), u.buffer.size/2), func(buf []byte) {
 			var n int
 			n, err = u.tunnel.Read(buf)
 			if more = n > 0; more {
@@ -121,7 +121,7 @@ func (u *uploader) write(p []byte) error {
 		}
 		p = p[n:]
 		now := time.Now()
-		u.window.observe(now, n, u.sock.Written()-u.reported.Bytes >= uint64(u.window.size/2))
+		u.buffer.wrote(now, n, u.sock.Written()-u.reported.Bytes)
 		if now.Sub(u.polled) >= minPoll {
 			if err := u.poll(); err != nil {
 				return err
