@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
@@ -19,6 +20,22 @@ func liveHeap() int64 {
 	return int64(m.HeapAlloc)
 }
 
+// fallIdle joins two cores directly, for twenty seconds of virtual time.
+func fallIdle(start session.Time, ends ...*session.Session) {
+	buf := make([]byte, session.MaxPacket)
+	for now := start; now < start+20*time.Second; now += 5 * time.Millisecond {
+		for i, from := range ends {
+			from.HandleTimeout(now)
+			for p, ok := from.PollPacket(now, buf); ok; p, ok = from.PollPacket(now, buf) {
+				_ = ends[1-i].HandlePacket(now, p.Path, p.Number, buf[:p.Len])
+			}
+			for more := true; more; {
+				_, more = from.PollEvent()
+			}
+		}
+	}
+}
+
 // The budget charges a fixed sum for each session, so that sum must be enough.
 // This test is not parallel, because it measures the whole process.
 func TestIdleSessionFitsItsCharge(t *testing.T) {
@@ -31,9 +48,11 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 		_, _ = c.Write(make([]byte, 10<<10))
 	})
 	buf := make([]byte, 16<<10)
+	clients := map[join.SessionID]*session.Session{}
 	for range sessions {
 		p := r.play(x, invite)
 		p.echo()
+		clients[p.hello.Session] = p.core
 		st := p.open(to, "request")
 		st.CloseWrite(x.now())
 		p.until("the fetch", func() bool {
@@ -68,7 +87,9 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 	x.sessions.eachLive(func(s *live) {
 		s.timer.Stop()
 		s.armed = 0
+		fallIdle(x.now(), clients[s.id], s.core)
 	})
+	clear(clients)
 	before := liveHeap()
 	x.sessions.eachLive((*live).teardown)
 	each := (before - liveHeap()) / sessions

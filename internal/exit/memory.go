@@ -8,7 +8,7 @@ import (
 )
 
 // MinMemory is the smallest budget with which an exit starts.
-const MinMemory = 64 << 20
+const MinMemory = 128 << 20
 
 // The budget is split three ways. Floors are what a session, stream or flow
 // takes by existing, and are refused when they run out. Loans come on top, from
@@ -18,7 +18,7 @@ const (
 	floorShare = 0.70
 	loanShare  = 0.18
 	// fixedCost covers the program, the trunks' sockets and the queue of Hellos.
-	fixedCost = 32 << 20
+	fixedCost = 64 << 20
 
 	sessionCost = 32 << 10
 	ledgerCost  = 1 << 10
@@ -96,7 +96,7 @@ func (m *memory) chargeSockets(n, cost, inKernel int64) {
 // govern gives Go whatever the kernel has not been promised, and hands memory
 // back after a flood, which Go would otherwise take minutes to do.
 func (m *memory) govern() {
-	debug.SetMemoryLimit(m.total - fixedCost/2 - m.total/20 - m.kernel.Load())
+	debug.SetMemoryLimit(m.total - fixedCost/4 - m.total/20 - m.kernel.Load())
 	used := m.used()
 	if m.peak = max(m.peak, used); m.peak-used > 16<<20 && used < m.peak/4 {
 		m.peak = used
