@@ -20,10 +20,10 @@ func liveHeap() int64 {
 	return int64(m.HeapAlloc)
 }
 
-// fallIdle joins two cores directly, for twenty seconds of virtual time.
+// fallIdle joins two cores directly, for fifty seconds of virtual time.
 func fallIdle(start session.Time, ends ...*session.Session) {
 	buf := make([]byte, session.MaxPacket)
-	for now := start; now < start+20*time.Second; now += 5 * time.Millisecond {
+	for now := start; now < start+50*time.Second; now += 20 * time.Millisecond {
 		for i, from := range ends {
 			from.HandleTimeout(now)
 			for p, ok := from.PollPacket(now, buf); ok; p, ok = from.PollPacket(now, buf) {

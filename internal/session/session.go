@@ -240,7 +240,9 @@ func (s *Session) tidy() {
 	s.dropStaleDatagrams()
 	s.forgetClosedPaths()
 	for _, p := range s.paths {
-		p.sent.Shrink()
+		if p.sent.Shrink(); p.sent.Len() > 2 {
+			s.tidySoon() // they are forgotten by age, and no packet may come to ask again
+		}
 	}
 	s.events.Shrink()
 	s.unsent.Shrink()
