@@ -102,6 +102,7 @@ type Event struct {
 	Name  string `json:"event"`
 	Relay string `json:"relay,omitempty"` // address and port
 	Kind  string `json:"kind,omitempty"`  // "quic" or "tls"
+	Exit  uint16 `json:"exit,omitempty"`  // a node id
 
 	// These describe a stream_reset.
 	Stream        uint64 `json:"stream,omitempty"`
@@ -151,6 +152,11 @@ type Fault struct {
 	Role string `json:"role,omitempty"`
 	// Target is the name or address of the node hit.
 	Target string `json:"target,omitempty"`
+	// Exits has the node ids of the exits hit, or of those on the two ends of a
+	// partition, and Relay the address of a relay on one end. A fault that hit an
+	// exit and leaves these out is taken to concern every session.
+	Exits []uint16 `json:"exits,omitempty"`
+	Relay string   `json:"relay,omitempty"`
 	// Over marks the end of an earlier fault of the same kind, target and client.
 	Over bool `json:"over,omitempty"`
 	// Until is when the fault will end by itself, if it will.

@@ -24,6 +24,7 @@ const (
 	Segment   Kind = "video-segment"
 	Echo      Kind = "echo"
 	HalfClose Kind = "half-close"
+	Cut       Kind = "cut"
 	Download  Kind = "download"
 	Upload    Kind = "upload"
 )
@@ -52,6 +53,12 @@ func (u *User) Echo(ctx context.Context, size int64) error {
 // 10 KB once it has seen that close and waited for delay.
 func (u *User) HalfClose(ctx context.Context, size int64, delay time.Duration) error {
 	return u.exchange(ctx, HalfClose, time.Now(), traffic.Turn{Up: size, Down: 10_000, HalfClose: true, Delay: delay})
+}
+
+// Cut uploads up bytes and asks for down, after which the origin resets the
+// stream. So it returns an error unless the tunnel has hidden that.
+func (u *User) Cut(ctx context.Context, up, down int64) error {
+	return u.exchange(ctx, Cut, time.Now(), traffic.Turn{Up: up, Down: down, Cut: true}, get(1))
 }
 
 // exchange times a new stream that takes the given turns.

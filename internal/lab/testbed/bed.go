@@ -149,6 +149,7 @@ func (s Site) listenFlag() []string {
 }
 
 func (b *Bed) define(ctx context.Context, n *Node, flags []string) error {
+	n.ID = uint16(len(b.Exits) + len(b.Relays)) // the authority counts from 1
 	n.File = filepath.Join(b.Dir, n.Name+".toml")
 	n.Args = []string{"--config", n.File}
 	_, err := b.Operate(ctx, append([]string{

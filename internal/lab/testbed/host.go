@@ -20,6 +20,7 @@ type Host struct {
 
 	ns      *netns.Namespace
 	network *Network
+	node    *Node // the server or client that runs here, if one does
 }
 
 // Addr6 returns the IPv6 address that a host beyond the middlebox has as well,

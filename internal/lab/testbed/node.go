@@ -20,6 +20,7 @@ import (
 // What is done to it goes into the history.
 type Node struct {
 	Name     string
+	ID       uint16 // a server's node id
 	Role     string // the command that it runs: exit, relay or client
 	Host     *Host
 	Addr     netip.AddrPort // a server's public address, or a client's proxy
@@ -36,10 +37,11 @@ type Node struct {
 }
 
 func (b *Bed) newNode(role string, h *Host) *Node {
-	return &Node{
+	h.node = &Node{
 		Name: h.Name, Role: role, Host: h, StateDir: filepath.Join(b.Dir, h.Name+".state"),
 		Binary: b.config.Binary, Env: b.config.Env,
 	}
+	return h.node
 }
 
 // Start runs the node with whatever is in its state folder.
@@ -172,6 +174,8 @@ func (n *Node) record(kind string, over bool) {
 	switch n.Role {
 	case "client":
 		r.Client = n.Name
+	case "exit":
+		r.Fault.Exits = []uint16{n.ID}
 	case "relay":
 		r.Fault.Target = n.Addr.String() // as flows and events name it
 	}

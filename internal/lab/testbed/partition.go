@@ -66,7 +66,19 @@ func (n *Network) Heal() error {
 }
 
 func (p path) record(over bool) history.Record {
-	return history.Record{Fault: &history.Fault{Kind: history.Partition, Target: p.from.Name + ">" + p.to.Name, Over: over}}
+	f := &history.Fault{Kind: history.Partition, Target: p.from.Name + ">" + p.to.Name, Over: over}
+	for _, n := range []*Node{p.from.node, p.to.node} {
+		switch {
+		case n == nil:
+			f.Exits, f.Relay = nil, ""
+			return history.Record{Fault: f}
+		case n.Role == "exit":
+			f.Exits = append(f.Exits, n.ID)
+		default:
+			f.Relay = n.Addr.String()
+		}
+	}
+	return history.Record{Fault: f}
 }
 
 // Delay sets the round trip between two servers.

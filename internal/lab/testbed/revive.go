@@ -30,6 +30,7 @@ func (b *Bed) Readdress(ctx context.Context, relay *Node) error {
 	}
 	relay.Kill()
 	relay.Host, relay.Addr = site.Host, site.Public
+	site.node = relay
 	return launch(ctx, relay)
 }
 

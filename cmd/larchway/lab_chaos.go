@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/lab/chaos"
+)
+
+func init() {
+	var (
+		config   chaos.Config
+		required []string
+		onlyPlan bool
+	)
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Run a fleet under load and a seeded schedule of faults, and check every promise",
+		Long: `Start exits, relays and clients, each a process in a network namespace of its own.
+Load them unevenly, inject the faults that the seed draws, and judge what the
+applications and the destination saw, as "lab check" does. It fails if a promise
+is broken, a node crashes, or a client does not work again afterwards.
+
+  flows       one client's: freezes, holds, throttles, resets, blackouts, new addresses
+  weather     everyone's: loss, bursts, delay, reordering, MTU, policing, no UDP
+  relays      kills, pauses, drains and burns; restarts with an empty or old state folder
+  exits       the same, less the burns
+  partitions  between exits, and between relays and an exit; one way or both
+  clients     kills, pauses and restarts
+  clocks      steps of a client's wall clock; the machine's is never touched
+
+It needs root on Linux, and about 20 MB a client. For clocks it builds the clients
+anew, so it needs Go and must be run within the source. Sessions expire only in a
+run of more than six minutes.`,
+		Example: `  sudo larchway lab chaos --clients 500 --for 15m --seed 7 --keep out
+  larchway lab chaos --seed 7 --faults exits,partitions --plan`,
+		Args: cobra.NoArgs,
+	}
+	f := cmd.Flags()
+	parse := networkFlags(f, &config.NetworkConfig, "clean,loss=10%,freeze=25%")
+	f.Lookup("seed").Usage = "seed of the faults, the load and the middlebox"
+	f.DurationVar(&config.For, "for", 2*time.Minute, "how long the faults go on")
+	f.IntVar(&config.Clients, "clients", 50, "number of clients")
+	f.IntVar(&config.Exits, "exits", 6, "number of exits")
+	f.IntVar(&config.Relays, "relays", 16, "number of relays")
+	f.StringSliceVar(&config.Faults, "faults", chaos.Classes, "the `classes` of fault")
+	f.Float64Var(&config.Pace, "pace", 1, "multiplies the rate of every fault")
+	f.StringVar(&config.Dir, "keep", "", "keep the logs, the events and the history in this new `folder`")
+	f.StringSliceVar(&required, "require", nil, "also fail unless the run exercised these `promises` or clauses")
+	f.BoolVar(&onlyPlan, "plan", false, "print the faults, and run nothing")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := errors.Join(parse(), config.Validate()); err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		if onlyPlan {
+			for _, step := range config.Plan() {
+				fmt.Fprintln(out, step)
+			}
+			return nil
+		}
+		config.Log = cmd.ErrOrStderr()
+		result, err := chaos.Run(cmd.Context(), config)
+		if result == nil {
+			return err
+		}
+		fmt.Fprintf(out, "faults: %d; the machine's longest lag: %v; ", result.Faults, result.Lag.Round(time.Millisecond))
+		return errors.Join(err, result.Table(out), result.Err(required...))
+	}
+	lab.AddCommand(cmd)
+}

@@ -1,0 +1,218 @@
+// Package chaos runs a fleet and its clients, each a real process, under uneven
+// load and a seeded schedule of faults, and hands what they did to the checker.
+//
+// A seed fixes the faults and the load, but not how they interleave with packets
+// on a real clock. Only the simulator repeats a run exactly.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/testbed"
+)
+
+// recovery is how long a client may take to work again once the faults are over:
+// two windows of the dial limit, and a handshake.
+const recovery = 130 * time.Second
+
+// Config describes a run.
+type Config struct {
+	testbed.Config
+	Clients int
+	For     time.Duration
+	Faults  []string  // some of Classes
+	Pace    float64   // multiplies the rate of every fault
+	Log     io.Writer // hears of progress, and of each fault that hits more than one client
+}
+
+// Validate returns an error if a run cannot be made of c.
+func (c Config) Validate() error {
+	for _, class := range c.Faults {
+		if !slices.Contains(Classes, class) {
+			return fmt.Errorf("there are no faults of %q; choose from %s", class, strings.Join(Classes, ", "))
+		}
+	}
+	switch {
+	case c.Clients < 1 || c.Clients > 5000 || c.Exits < 2 || c.Relays < 1:
+		return errors.New("a run needs 1 to 5,000 clients, two exits or more, and a relay")
+	case c.For <= 0 || c.For > 24*time.Hour:
+		return errors.New("a run must last for some time, and a day at most")
+	case !(c.Pace >= 0.01 && c.Pace <= 100):
+		return errors.New("the pace must be from 0.01 to 100")
+	}
+	return nil
+}
+
+// A Result is what a run showed.
+type Result struct {
+	check.Report
+	Faults int `json:"faults"`
+	// Lag is the longest that the machine kept this process from running. The
+	// promises' times are applied regardless.
+	Lag time.Duration `json:"lag_ns"`
+}
+
+type run struct {
+	Config
+	bed     *testbed.Bed
+	targets map[string]*target
+
+	routes    sync.Mutex // held through a partition, since Heal ends them all
+	addresses sync.Mutex
+	lastNAT   netip.Addr
+}
+
+// Run plays the plan and judges the history. An error beside a result means that
+// a node crashed or a client never worked again; broken promises are in the result.
+func Run(ctx context.Context, c Config) (*Result, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	temp, err := os.MkdirTemp("", "larchway-chaos-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(temp)
+	if c.Dir == "" {
+		c.Dir = filepath.Join(temp, "run")
+	}
+	var stepping string
+	if slices.Contains(c.Faults, "clocks") {
+		fmt.Fprintln(c.Log, "building a client whose clock can be stepped")
+		if stepping, err = BuildStepping(ctx, temp); err != nil {
+			return nil, err
+		}
+	}
+	// Hundreds of processes must not each start a thread for every core.
+	c.Env = append([]string{"GOMAXPROCS=2"}, c.Env...)
+	c.ExitFlags = append([]string{"--drain-time", "15s"}, c.ExitFlags...)
+	r := &run{Config: c, targets: map[string]*target{}, lastNAT: netip.MustParseAddr("198.19.128.0")}
+	if r.bed, err = testbed.Start(ctx, c.Config); err != nil {
+		return nil, err
+	}
+	if err := r.addTargets(ctx, stepping); err != nil {
+		return nil, errors.Join(err, r.bed.Close())
+	}
+
+	result := new(Result)
+	err = r.play(ctx, result)
+	for _, t := range r.targets {
+		if t.clock != nil {
+			err = errors.Join(err, t.clock.Correct())
+		}
+	}
+	var checker check.Checker
+	err = errors.Join(err, r.bed.Close(), checker.AddFiles(filepath.Join(r.bed.Dir, testbed.HistoryFile)))
+	result.Report = checker.Check()
+	return result, err
+}
+
+func (r *run) addTargets(ctx context.Context, stepping string) error {
+	for _, n := range slices.Concat(r.bed.Exits, r.bed.Relays) {
+		t := &target{Node: n}
+		r.targets[n.Name] = t
+		// If a file moves under the copy, one is made at the first restart instead.
+		if restore, err := n.Snapshot(); err == nil {
+			t.restore = restore
+		}
+	}
+	fmt.Fprintf(r.Log, "starting %d clients\n", r.Clients)
+	for range r.Clients {
+		c, err := r.bed.DefineClient(ctx)
+		if err != nil {
+			return err
+		}
+		t := &target{Node: c.Node, subscriber: c.Host.Addr}
+		r.targets[c.Name] = t
+		if stepping != "" {
+			if t.clock, err = NewClock(c, stepping, r.bed.History); err != nil {
+				return err
+			}
+		}
+		if err := c.Start(); err != nil {
+			return err
+		}
+	}
+	for _, c := range r.bed.Clients {
+		if err := c.Ready(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) play(ctx context.Context, result *Result) error {
+	loading, stop := context.WithCancel(ctx)
+	var users sync.WaitGroup
+	defer users.Wait()
+	defer stop()
+	for i, c := range r.bed.Clients {
+		users.Go(func() { Play(loading, c.User(), gapOf(i), r.Seed<<20+uint64(i)) })
+	}
+	users.Go(func() { result.Lag = watchLag(loading) })
+
+	start := time.Now()
+	faults, going := errgroup.WithContext(ctx)
+	for _, s := range r.Plan() {
+		if !sleep(going, time.Until(start.Add(s.At))) {
+			break
+		}
+		if !strings.HasPrefix(s.Node, "u") {
+			fmt.Fprintln(r.Log, s)
+		}
+		result.Faults++
+		faults.Go(func() error {
+			if err := r.do(going, s); err != nil {
+				return fmt.Errorf("%v: %w", s, err)
+			}
+			return nil
+		})
+	}
+	sleep(going, time.Until(start.Add(r.For)))
+	if err := errors.Join(faults.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	fmt.Fprintln(r.Log, "the faults are over; waiting until every client can fetch")
+	return r.recover(ctx)
+}
+
+// recover fails unless every client works again, unaided.
+func (r *run) recover(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recovery)
+	defer cancel()
+	errs := make([]error, r.Clients)
+	var fetches sync.WaitGroup
+	for i, c := range r.bed.Clients {
+		fetches.Go(func() {
+			for u := c.User(); u.Fetch(ctx) != nil; {
+				if !sleep(ctx, time.Second) {
+					errs[i] = fmt.Errorf("%s could fetch nothing in the %v after the last fault", c.Name, recovery)
+					return
+				}
+			}
+		})
+	}
+	fetches.Wait()
+	return errors.Join(errs...)
+}
+
+func watchLag(ctx context.Context) (longest time.Duration) {
+	const tick = 20 * time.Millisecond
+	for last := time.Now(); sleep(ctx, tick); last = time.Now() {
+		longest = max(longest, time.Since(last)-tick)
+	}
+	return longest
+}

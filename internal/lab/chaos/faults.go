@@ -1,0 +1,142 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/testbed"
+)
+
+// A target is a node that faults can hit.
+type target struct {
+	*testbed.Node
+	subscriber netip.Addr // a client's first address
+	clock      *Clock     // a client's, if clocks are stepped
+
+	busy    sync.Mutex   // held through a fault on the process: a drain may outlast the plan
+	restore func() error // puts an old state folder back
+}
+
+// do carries a step out, and returns when it is over.
+func (r *run) do(ctx context.Context, s Step) error {
+	t := r.targets[s.Node]
+	switch s.Action {
+	case actFlows:
+		return r.aim(s, t)
+	case actWeather:
+		if _, err := r.bed.Box.Fault("set " + s.Arg); err != nil {
+			return err
+		}
+		sleep(ctx, s.For)
+		_, err := r.bed.Box.Fault("set " + usual(r.Policy))
+		return err
+	case actRebind, actMove:
+		return r.readdress(s, t)
+	case actCut:
+		return r.cut(ctx, s, t)
+	case actClock:
+		wrong, err := time.ParseDuration(s.Arg)
+		if err != nil {
+			return err
+		}
+		return t.clock.Set(wrong)
+	}
+	t.busy.Lock()
+	defer t.busy.Unlock()
+	if s.Action == actPause {
+		err := t.Pause()
+		sleep(ctx, s.For)
+		return errors.Join(err, t.Resume())
+	}
+	return t.restart(ctx, s)
+}
+
+func (r *run) aim(s Step, t *target) error {
+	text := s.Arg + " relay=" + t.Addr.String()
+	if t.Role == "client" {
+		text = s.Arg + " subscriber=" + t.subscriber.String()
+	}
+	if s.For > 0 {
+		text += " for=" + s.For.String()
+	}
+	_, err := r.bed.Box.Fault(text)
+	return err
+}
+
+// usual returns the settings that undo any weather.
+func usual(p middlebox.Policy) string {
+	const up, down = middlebox.Up, middlebox.Down
+	burst := p.BurstTime.String()
+	if p.BurstPackets > 0 {
+		burst = fmt.Sprint(p.BurstPackets)
+	}
+	return fmt.Sprintf("loss-up=%f loss-down=%f burst=%s rtt=%v jitter=%v reorder=%f mtu=%d block-udp=%t police-up=%.0f police-down=%.0f rate-up=%.0f rate-down=%.0f",
+		p.Loss[up], p.Loss[down], burst, p.RTT, p.Jitter, p.Reorder, p.MTU, p.BlockUDP, p.Police[up], p.Police[down], p.Rate[up], p.Rate[down])
+}
+
+func (r *run) readdress(s Step, t *target) error {
+	r.addresses.Lock()
+	defer r.addresses.Unlock()
+	if s.Action == actMove {
+		return r.bed.Move(t.Host)
+	}
+	r.lastNAT = r.lastNAT.Next()
+	_, err := r.bed.Box.Apply(middlebox.Fault{Kind: middlebox.FaultRebind, Subscriber: t.subscriber, To: r.lastNAT})
+	return err
+}
+
+func (r *run) cut(ctx context.Context, s Step, t *target) (err error) {
+	r.routes.Lock()
+	defer r.routes.Unlock()
+	for _, name := range s.Peers {
+		peer := r.targets[name].Host
+		if s.Arg != "from" {
+			err = errors.Join(err, r.bed.Cut(t.Host, peer))
+		}
+		if s.Arg != "to" {
+			err = errors.Join(err, r.bed.Cut(peer, t.Host))
+		}
+	}
+	sleep(ctx, s.For)
+	return errors.Join(err, r.bed.Heal())
+}
+
+func (t *target) restart(ctx context.Context, s Step) (err error) {
+	if err := t.Crashed(); err != nil {
+		return err
+	}
+	if s.Action == actKill {
+		t.Kill()
+	} else if err := t.Stop(ctx); err != nil {
+		return err
+	}
+	switch {
+	case s.Arg == "empty":
+		err = t.Wipe()
+	case s.Arg == "old" && t.restore != nil:
+		err = t.restore()
+	case t.restore == nil:
+		t.restore, err = t.Snapshot()
+	}
+	sleep(ctx, s.For)
+	if err = errors.Join(err, t.Start()); err != nil {
+		return err
+	}
+	// A signal that came before the process could catch it would look like a crash.
+	sleep(ctx, 2*time.Second)
+	return nil
+}
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
