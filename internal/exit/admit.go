@@ -2,7 +2,6 @@ package exit
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"larchway.example/larchway/internal/exit/mesh"
@@ -38,7 +37,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
 	switch w.Verdict {
 	case join.Answer:
-		_, linked := x.mesh.Neighbour(h.Primary)
+		_, linked := x.env.Mesh.Neighbour(h.Primary)
 		w.PrimaryAlive = linked || h.Primary == x.self.ID
 	case join.Accepted:
 		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
@@ -57,7 +56,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 // barred reports whether an account has been revoked or has run out.
 func (x *Exit) barred(account fleet.Account) (join.Welcome, bool) {
 	switch {
-	case x.fleet.Revoked(account.ID):
+	case x.env.Fleet.Revoked(account.ID):
 		return join.Welcome{Verdict: join.Revoked, Reason: "the account has been revoked"}, true
 	case account.Expired(time.Now()):
 		return join.Welcome{Verdict: join.Refused, Reason: "the account expired on " + account.Expires.UTC().Format(time.DateOnly)}, true
@@ -70,18 +69,18 @@ func (x *Exit) barred(account fleet.Account) (join.Welcome, bool) {
 func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded bool) (join.Welcome, bool) {
 	switch {
 	case overloaded:
-		return retryAfter(2 * time.Second), true
+		return x.retryAfter(2 * time.Second), true
 	case !e.ledger.Opens(h):
 		return join.Welcome{}, false
-	case !x.fleet.Ready():
+	case !x.env.Fleet.Ready():
 		// It may not yet know of a revocation. This takes moments as a rule, so
 		// it is not worth sending the client away unless another exit is ready.
 		if other, ok := x.otherExit(); ok && h.Intent == join.Start {
 			return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "the exit is starting"}, true
 		}
-		return retryAfter(200 * time.Millisecond), true
+		return x.retryAfter(200 * time.Millisecond), true
 	case !e.isNew(h):
-		return retryAfter(time.Second), x.memory.pressure() >= fullPressure
+		return x.retryAfter(time.Second), x.memory.pressure() >= fullPressure
 	case h.Intent != join.Start:
 		return join.Welcome{Verdict: join.NotHere}, !x.hasRoom(account)
 	case x.accounts.full(account):
@@ -92,7 +91,7 @@ func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded
 		return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: err.Error()}, true
 	}
 	// Some are let in regardless, since the client may be unable to reach the other.
-	shed := ok && x.busierThan(other) && rand.IntN(8) > 0
+	shed := ok && x.busierThan(other) && x.random.IntN(8) > 0
 	return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "another exit is less busy"}, shed
 }
 
@@ -111,9 +110,9 @@ func (x *Exit) hasRoom(account fleet.Account) bool {
 // otherExit returns the emptier of two random exits that admit sessions. Always
 // naming the emptiest would send every exit's overflow to the same place.
 func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
-	peers, candidates := x.mesh.Peers(), 0
-	for _, i := range rand.Perm(len(peers)) {
-		n, alive := x.mesh.Neighbour(peers[i].ID)
+	peers, candidates := x.env.Mesh.Peers(), 0
+	for _, i := range x.random.Perm(len(peers)) {
+		n, alive := x.env.Mesh.Neighbour(peers[i].ID)
 		if !alive || !n.Open {
 			continue
 		}

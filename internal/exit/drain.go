@@ -20,39 +20,49 @@ const (
 // node's drain time to finish, resets the rest, and closes the exit. It returns
 // early when nothing is left to wait for.
 func (x *Exit) Drain() {
-	start := x.now()
-	deadline := start + x.node.DrainTime
-	x.drainBy.Store(int64(deadline))
+	d := x.beginDrain()
+	for wait, over := d.step(); !over && x.sleep(wait); wait, over = d.step() {
+	}
+	x.Close()
+}
+
+// A drain is an exit's leaving, in progress.
+type drain struct {
+	*Exit
+	start, deadline, lastBusy session.Time
+	cut                       bool // the streams have been reset, and deadline extended
+}
+
+func (x *Exit) beginDrain() *drain {
+	now := x.now()
+	d := &drain{Exit: x, start: now, deadline: now + x.node.DrainTime, lastBusy: now}
+	x.drainBy.Store(int64(d.deadline))
 	x.publish()
 	x.log.Info("draining", "sessions", x.stats.sessions.Load(), "streams", x.stats.streams.Load(), "at_most", x.node.DrainTime)
 	x.update((*live).noteDrain)
+	return d
+}
 
-	lastBusy := start
-	finished := func() bool {
-		c, now := x.census(), x.now()
-		if c.busy > 0 {
-			lastBusy = now
-		}
-		return (x.stats.sessions.Load() == 0 || now-lastBusy > moveTime) && (c.copies == 0 || now-start > handOverTime)
+// step reports whether the exit may close, or else when to ask again.
+func (d *drain) step() (wait time.Duration, over bool) {
+	c, now := d.census(), d.now()
+	if c.busy > 0 {
+		d.lastBusy = now
 	}
-	x.waitUntil(deadline, finished)
-	if busy := x.census().busy; busy > 0 && x.pastDrainDeadline(x.now()) {
-		x.log.Warn("resetting the streams that outlasted the drain", "sessions", busy)
-		x.update(func(s *live, now session.Time) {
-			for _, st := range s.streams {
+	if now >= d.deadline && c.busy > 0 && !d.cut {
+		d.log.Warn("resetting the streams that outlasted the drain", "sessions", c.busy)
+		d.update(func(s *live, now session.Time) {
+			for _, st := range s.sortedStreams() {
 				if st.tcp != nil {
 					st.abort(now, session.ReasonDrained)
 				}
 			}
 		})
-		x.waitUntil(x.now()+resetTime, finished)
+		d.cut, d.deadline = true, now+resetTime
 	}
-	x.Close()
-}
-
-func (x *Exit) waitUntil(deadline session.Time, done func() bool) {
-	for x.now() < deadline && !done() && x.sleep(min(100*time.Millisecond, deadline-x.now())) {
-	}
+	moved := d.stats.sessions.Load() == 0 || now-d.lastBusy > moveTime
+	handedOver := c.copies == 0 || now-d.start > handOverTime
+	return min(100*time.Millisecond, d.deadline-now), now >= d.deadline || moved && handedOver
 }
 
 func (x *Exit) draining() bool { return x.drainBy.Load() != 0 }

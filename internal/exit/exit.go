@@ -48,16 +48,16 @@ type Exit struct {
 	log    *slog.Logger
 	self   standby.Self
 	key    join.StaticKey
-	origin time.Time
+	env    Environment
+	random *rand.Rand
 
 	memory   *memory
-	egress   *egress.Egress
 	sessions sessionTable
 	bindings bindingTable
 	accounts accountTable
 	hellos   helloQueue
 	stats    stats
-	batches  chan struct{} // a slot for each batch being filled or sent
+	batches  chan Outbox // those that nobody is filling or sending
 
 	// Packets may come before all of these are set, and wait for started.
 	mesh    *mesh.Mesh
@@ -83,24 +83,13 @@ func Start(cfg Config) (*Exit, error) {
 	if node.Memory < MinMemory {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", MinMemory>>20)
 	}
-	if cfg.Log == nil {
-		cfg.Log = slog.New(slog.DiscardHandler)
-	}
-	x := &Exit{
-		cfg: cfg, node: node, log: cfg.Log, origin: time.Now(),
-		self:    standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: rand.Uint64() | 1},
-		key:     join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
-		memory:  newMemory(node.Memory),
-		hellos:  newHelloQueue(),
-		batches: make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
-		egress: egress.New(egress.Config{
+	x := newExit(cfg, Environment{
+		Clock: systemClock{time.Now()}, Random: systemRandom{},
+		Egress: systemEgress{egress.New(egress.Config{
 			Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
 			Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
-		}),
-		started: make(chan struct{}), retired: make(chan struct{}),
-	}
-	x.sessions.memory = x.memory
-	x.ctx, x.stop = context.WithCancel(context.Background())
+		})},
+	})
 	if err := x.listen(); err != nil {
 		x.stop()
 		close(x.started)
@@ -120,6 +109,25 @@ func Start(cfg Config) (*Exit, error) {
 	return x, nil
 }
 
+func newExit(cfg Config, env Environment) *Exit {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	node, random := cfg.Node, rand.New(env.Random)
+	x := &Exit{
+		cfg: cfg, node: node, log: cfg.Log, env: env, random: random,
+		self:    standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: random.Uint64() | 1},
+		key:     join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
+		memory:  newMemory(node.Memory),
+		hellos:  newHelloQueue(),
+		batches: make(chan Outbox, 2*runtime.GOMAXPROCS(0)),
+		started: make(chan struct{}), retired: make(chan struct{}),
+	}
+	x.sessions.memory = x.memory
+	x.ctx, x.stop = context.WithCancel(context.Background())
+	return x
+}
+
 func (x *Exit) listen() (err error) {
 	node := x.node
 	if err := os.MkdirAll(x.cfg.StateDir, 0o700); err != nil {
@@ -129,6 +137,7 @@ func (x *Exit) listen() (err error) {
 	if err != nil {
 		return err
 	}
+	x.env.Fleet = x.fleet
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
 		Retired: x.fleet.Retired, Received: x.fromPeer,
@@ -136,9 +145,13 @@ func (x *Exit) listen() (err error) {
 	if err != nil {
 		return err
 	}
+	x.env.Mesh = x.mesh
 	x.trunks, err = trunk.Listen(trunk.ListenConfig{Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired}, receiver{x})
 	if err != nil {
 		return err
+	}
+	for range cap(x.batches) {
+		x.batches <- &trunkOutbox{listener: x.trunks}
 	}
 	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health}, metrics.Snapshot(x.report))
 	return err
@@ -180,7 +193,7 @@ func (x *Exit) Health() error {
 	switch {
 	case x.draining():
 		return errors.New("the exit is draining")
-	case !x.fleet.Ready():
+	case !x.env.Fleet.Ready():
 		return errors.New("the exit is still catching up from the others")
 	case x.memory.pressure() >= newSessionPressure:
 		return errors.New("the exit is short of memory or descriptors")
@@ -199,4 +212,4 @@ func (x *Exit) capacity() int64 {
 	return n
 }
 
-func (x *Exit) now() session.Time { return time.Since(x.origin) }
+func (x *Exit) now() session.Time { return x.env.Clock.Now() }

@@ -20,7 +20,7 @@ const (
 
 // A flow ties one of the client's UDP associations to its sockets.
 type flow struct {
-	*egress.Flow
+	Association
 	session *live
 	id      session.FlowID
 }
@@ -54,7 +54,7 @@ func (s *live) openFlow(id session.FlowID) *flow {
 		return nil
 	}
 	f := &flow{session: s, id: id}
-	if f.Flow = s.exit.egress.NewFlow(f); s.flows == nil {
+	if f.Association = s.exit.env.Egress.NewFlow(f); s.flows == nil {
 		s.flows = map[session.FlowID]*flow{}
 	}
 	s.flows[id] = f

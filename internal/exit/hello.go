@@ -2,7 +2,6 @@ package exit
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -115,6 +114,6 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 }
 
 // retryAfter spreads the return of those who were turned away together.
-func retryAfter(wait time.Duration) join.Welcome {
-	return join.Welcome{Verdict: join.RetryAfter, Wait: wait + rand.N(wait)}
+func (x *Exit) retryAfter(wait time.Duration) join.Welcome {
+	return join.Welcome{Verdict: join.RetryAfter, Wait: wait + time.Duration(x.random.Int64N(int64(wait)))}
 }

@@ -42,7 +42,7 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 			s.noteRelays(now)
 		}
 	case join.NoteReports:
-		s.exit.fleet.Report(s.account, body)
+		s.exit.env.Fleet.Report(s.account, body)
 	}
 }
 
@@ -51,7 +51,7 @@ func (s *live) noteRelays(now session.Time) {
 	if !s.told.wantsRelays || s.told.revoked {
 		return
 	}
-	list, digest := s.exit.fleet.RelayList(s.account)
+	list, digest := s.exit.env.Fleet.RelayList(s.account)
 	if digest == s.told.relays {
 		return
 	}
@@ -72,7 +72,7 @@ func (s *live) noteStandby(now session.Time) {
 		return
 	}
 	if a.Generation != s.told.standby.Generation {
-		n, ok := s.exit.mesh.Neighbour(a.Exit)
+		n, ok := s.exit.env.Mesh.Neighbour(a.Exit)
 		if !ok {
 			return // it has just gone, and another will be chosen
 		}
@@ -100,7 +100,7 @@ func (s *live) checkAccount(now session.Time) {
 	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
 	s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
-	for _, st := range s.streams {
+	for _, st := range s.sortedStreams() {
 		st.abort(now, session.ReasonRevoked)
 	}
 	for id := range s.flows {

@@ -137,7 +137,7 @@ func (x *Exit) takeUp(b *binding, packet []byte) bool {
 // no longer stands.
 func (x *Exit) commit(now session.Time, e *entry, o *offer) *live {
 	e.expireIfDue(now)
-	if x.fleet.Revoked(o.account.ID) || e.isNew(&o.hello) && !x.hasRoom(o.account) {
+	if x.env.Fleet.Revoked(o.account.ID) || e.isNew(&o.hello) && !x.hasRoom(o.account) {
 		return nil
 	}
 	switch e.ledger.Commit(now, x.self, uint64(o.account.ID), &o.hello, o.ticket) {
@@ -162,12 +162,13 @@ func (x *Exit) send(to trunk.Route, packet []byte) {
 // beginBatch waits for one of a few turns. A batch holds a quarter of a megabyte
 // of buffers, and on an overloaded machine thousands of sessions would each be
 // part-way through one. The caller must take no lock before sendBatch.
-func (x *Exit) beginBatch() trunk.Batch {
-	x.batches <- struct{}{}
-	return x.trunks.Batch()
+func (x *Exit) beginBatch() Outbox {
+	batch := <-x.batches
+	batch.Begin()
+	return batch
 }
 
-func (x *Exit) sendBatch(batch trunk.Batch) {
+func (x *Exit) sendBatch(batch Outbox) {
 	batch.Send()
-	<-x.batches
+	x.batches <- batch
 }

@@ -21,7 +21,7 @@ func (s *live) replicate(now session.Time) {
 }
 
 // sendToPeer takes m by value, so that only a message that is sent is allocated.
-func (x *Exit) sendToPeer(to uint16, m standby.Message) { x.mesh.Send(to, &m) }
+func (x *Exit) sendToPeer(to uint16, m standby.Message) { x.env.Mesh.Send(to, &m) }
 
 // fromPeer takes a message from another exit.
 func (x *Exit) fromPeer(from uint16, m *standby.Message) {
@@ -49,8 +49,12 @@ func (x *Exit) watchPeers() {
 			return
 		case <-x.mesh.Changed():
 		}
-		x.update(func(s *live, _ session.Time) { s.ledger.Choose(x.self, x.mesh.Peers()) })
+		x.chooseStandbys()
 	}
+}
+
+func (x *Exit) chooseStandbys() {
+	x.update(func(s *live, _ session.Time) { s.ledger.Choose(x.self, x.env.Mesh.Peers()) })
 }
 
 // update applies f to every live session, and sends what results.

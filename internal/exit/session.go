@@ -1,17 +1,14 @@
 package exit
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
-	"larchway.example/larchway/internal/trunk"
 )
 
 // live is one epoch of a session of which this exit is the primary. Its entry's
@@ -28,7 +25,7 @@ type live struct {
 	// sockets counts TCP and UDP sockets. Flows change it without the mutex.
 	sockets atomic.Int32
 
-	timer *time.Timer
+	timer Timer
 	armed session.Time // when the timer fires, or Never
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
@@ -42,11 +39,11 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	s := &live{
 		entry: e, exit: x, account: o.account, armed: session.Never, closeAt: session.Never,
 		core: session.New(now, session.Config{
-			Role: session.Exit, Pool: x.memory.loans, Seed: rand.Uint64(),
+			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
 		}),
 	}
-	s.timer = time.AfterFunc(session.Never, s.onTimer)
+	s.timer = x.env.Clock.AfterFunc(session.Never, s.onTimer)
 	e.live = s
 	x.accounts.add(s)
 	x.memory.floors.Add(sessionCost)
@@ -56,7 +53,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	} else {
 		x.stats.takenOver.Add(1)
 	}
-	e.ledger.Choose(x.self, x.mesh.Peers())
+	e.ledger.Choose(x.self, x.env.Mesh.Peers())
 	s.noteDrain(now)
 }
 
@@ -163,7 +160,7 @@ func (s *live) transmit(now session.Time) {
 	buf := packetBuffers.Get().(*[join.MaxPacket]byte)
 	defer packetBuffers.Put(buf)
 	var (
-		batch trunk.Batch
+		batch Outbox
 		n     uint64
 	)
 	plaintext := buf[join.HeaderSize:][:session.MaxPacket]
@@ -202,7 +199,7 @@ func (s *live) dropPath(path session.PathID) {
 
 // end finishes the epoch, and leaves its final offsets here and at the standby.
 func (s *live) end(now session.Time, cause standby.Cause) {
-	for _, st := range s.streams {
+	for _, st := range s.sortedStreams() {
 		if st.tcp != nil {
 			st.record(st.tcp.Cut())
 		}
@@ -217,7 +214,7 @@ func (s *live) end(now session.Time, cause standby.Cause) {
 // teardown frees the session without touching the ledger, which may already
 // describe a later epoch.
 func (s *live) teardown() {
-	for _, st := range s.streams {
+	for _, st := range s.sortedStreams() {
 		st.free()
 	}
 	for id := range s.flows {

@@ -1,8 +1,11 @@
 package exit
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/exit/egress"
@@ -22,7 +25,7 @@ type stream struct {
 	core    *session.Stream
 
 	// tcp is nil once the socket is closed and its last word is recorded.
-	tcp      *egress.TCP
+	tcp      Connection
 	last     egress.Delivery
 	borrowed int // for kernel buffers
 }
@@ -52,8 +55,13 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		s.sockets.Add(1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
 		x.stats.streams.Add(1)
-		st.tcp = x.egress.Connect(to, st)
+		st.tcp = x.env.Egress.Connect(to, st)
 	}
+}
+
+// sortedStreams is for work whose order shows, which must not be left to a map.
+func (s *live) sortedStreams() []*stream {
+	return slices.SortedFunc(maps.Values(s.streams), func(a, b *stream) int { return cmp.Compare(a.core.ID(), b.core.ID()) })
 }
 
 func (st *stream) handle(now session.Time, event session.EventKind) {

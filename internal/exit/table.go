@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"bytes"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -49,6 +50,7 @@ type entry struct {
 type sessionTable struct {
 	entries sharded[join.SessionID, *entry]
 	memory  *memory
+	ordered bool // each goes by id, so that a simulation repeats
 }
 
 // lock returns the entry for id, locked. It makes a blank one if need be.
@@ -91,14 +93,17 @@ func (t *sessionTable) each(visit func(*entry)) {
 	for i := range t.entries {
 		s := &t.entries[i]
 		s.Lock()
-		entries = slices.AppendSeq(entries[:0], maps.Values(s.m))
+		entries = slices.AppendSeq(entries, maps.Values(s.m))
 		s.Unlock()
-		for _, e := range entries {
-			if e.mu.Lock(); !e.removed {
-				visit(e)
-			}
-			e.mu.Unlock()
+	}
+	if t.ordered {
+		slices.SortFunc(entries, func(a, b *entry) int { return bytes.Compare(a.id[:], b.id[:]) })
+	}
+	for _, e := range entries {
+		if e.mu.Lock(); !e.removed {
+			visit(e)
 		}
+		e.mu.Unlock()
 	}
 }
 

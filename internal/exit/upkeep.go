@@ -45,11 +45,7 @@ func (x *Exit) watchFleet() {
 		}
 
 		start := time.Now()
-		x.update(func(s *live, now session.Time) {
-			s.checkAccount(now)
-			s.noteDrain(now)
-			s.noteRelays(now)
-		})
+		x.update((*live).followFleet)
 		// However fast the fleet changes, this takes a quarter of a core at most.
 		if !x.sleep(3 * time.Since(start)) {
 			return
@@ -60,6 +56,12 @@ func (x *Exit) watchFleet() {
 		case <-changed:
 		}
 	}
+}
+
+func (s *live) followFleet(now session.Time) {
+	s.checkAccount(now)
+	s.noteDrain(now)
+	s.noteRelays(now)
 }
 
 // sleep reports false if the exit was closed meanwhile.
@@ -93,7 +95,7 @@ func (x *Exit) keepHouse() {
 
 // publish tells the other exits how this one stands.
 func (x *Exit) publish() {
-	x.mesh.SetStatus(mesh.Status{
+	x.env.Mesh.SetStatus(mesh.Status{
 		Draining: x.draining(), Open: x.Health() == nil,
 		Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity()),
 	})

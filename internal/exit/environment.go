@@ -1,0 +1,108 @@
+package exit
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/exit/mesh"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// An Environment is all that an exit's decisions depend on. [Start] makes one
+// of sockets and the system's clock; [Host] is given one.
+type Environment struct {
+	Clock  Clock
+	Random rand.Source
+	Fleet  Fleet
+	Mesh   Mesh
+	Egress Egress
+}
+
+// A Clock is monotonic, and starts before the exit does.
+type Clock interface {
+	Now() session.Time
+	AfterFunc(time.Duration, func()) Timer
+}
+
+// A Timer is as a [time.Timer].
+type Timer interface {
+	Reset(time.Duration) bool
+	Stop() bool
+}
+
+// Fleet is the operator's records, as a gossip member has them.
+type Fleet interface {
+	Ready() bool
+	Revoked(fleet.AccountID) bool
+	RelayList(fleet.Account) (list []byte, digest uint64)
+	Report(a fleet.Account, note []byte)
+}
+
+// Mesh is the links to the other exits, as a [mesh.Mesh] keeps them.
+type Mesh interface {
+	Peers() []standby.Peer
+	Neighbour(exit uint16) (mesh.Neighbour, bool)
+	Send(to uint16, m *standby.Message)
+	SetStatus(mesh.Status)
+}
+
+// Egress reaches destinations, as an [egress.Egress] does.
+type Egress interface {
+	Connect(dest.Addr, egress.Tunnel) Connection
+	NewFlow(egress.FlowOwner) Association
+}
+
+// A Connection is as an [egress.TCP].
+type Connection interface {
+	Readable()
+	Writable()
+	Abort(session.Reason) bool
+	Cut() egress.Delivery
+}
+
+// An Association is as an [egress.Flow].
+type Association interface {
+	Send(to dest.Addr, p []byte)
+	LastUsed() time.Time
+	Close()
+}
+
+// An Outbox takes one batch of packets for relays after another.
+type Outbox interface {
+	Begin()
+	Add(to trunk.Route, packet []byte) // does not keep packet
+	Send()
+}
+
+type systemClock struct{ origin time.Time }
+
+func (c systemClock) Now() session.Time                       { return time.Since(c.origin) }
+func (systemClock) AfterFunc(d time.Duration, f func()) Timer { return time.AfterFunc(d, f) }
+
+// systemRandom has no state of its own, so a Rand made of it may be shared.
+type systemRandom struct{}
+
+func (systemRandom) Uint64() uint64 { return rand.Uint64() }
+
+type systemEgress struct{ real *egress.Egress }
+
+func (e systemEgress) Connect(to dest.Addr, t egress.Tunnel) Connection { return e.real.Connect(to, t) }
+func (e systemEgress) NewFlow(o egress.FlowOwner) Association           { return e.real.NewFlow(o) }
+
+type trunkOutbox struct {
+	listener *trunk.Listener
+	batch    trunk.Batch
+}
+
+func (o *trunkOutbox) Begin()                            { o.batch = o.listener.Batch() }
+func (o *trunkOutbox) Add(to trunk.Route, packet []byte) { o.batch.Add(to, packet) }
+
+func (o *trunkOutbox) Send() {
+	o.batch.Send()
+	o.batch = trunk.Batch{} // its buffers are back in their pool
+}

@@ -1,0 +1,83 @@
+package exit
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// A Hosted exit has no socket or goroutine, and acts only inside its methods
+// and its environment's callbacks, which must all come from one goroutine. The
+// same inputs then give the same decisions, so a simulator can run it.
+type Hosted struct{ x *Exit }
+
+// Host starts an exit in env, which sends its packets to out.
+func Host(cfg Config, env Environment, out Outbox) Hosted {
+	h := Hosted{newExit(cfg, env)}
+	h.x.sessions.ordered = true
+	h.x.batches <- out
+	close(h.x.started)
+	h.every(publishEvery, h.x.publish)
+	h.every(sweepEvery, h.x.sweep)
+	return h
+}
+
+func (h Hosted) every(d time.Duration, f func()) {
+	var timer Timer
+	timer = h.x.env.Clock.AfterFunc(0, func() {
+		if h.x.ctx.Err() == nil {
+			f()
+			timer.Reset(d)
+		}
+	})
+}
+
+// Self returns what the exit tells the others of itself.
+func (h Hosted) Self() standby.Self { return h.x.self }
+
+// Received is as a trunk.Handler's.
+func (h Hosted) Received(batch []trunk.Packet) {
+	receiver{h.x}.Received(batch)
+	for q := h.x.hellos; len(q.unread) > 0; {
+		h.x.read(<-q.unread)
+		if len(q.deferred) > 0 {
+			h.x.answer(<-q.deferred, false)
+		}
+	}
+}
+
+// Closed is as a trunk.Handler's.
+func (h Hosted) Closed(route trunk.Route) { receiver{h.x}.Closed(route) }
+
+// FromPeer takes a message from another exit.
+func (h Hosted) FromPeer(from uint16, m *standby.Message) { h.x.fromPeer(from, m) }
+
+// PeersChanged must follow any change in the Mesh's Peers.
+func (h Hosted) PeersChanged() { h.x.chooseStandbys() }
+
+// FleetChanged must follow any change in the Fleet's records.
+func (h Hosted) FleetChanged() { h.x.update((*live).followFleet) }
+
+// Drain begins what [Exit.Drain] does, and calls closed at its end.
+func (h Hosted) Drain(closed func()) {
+	d := h.x.beginDrain()
+	var timer Timer
+	timer = h.x.env.Clock.AfterFunc(session.Never, func() {
+		if wait, over := d.step(); !over {
+			timer.Reset(wait)
+			return
+		}
+		h.x.Close()
+		closed()
+	})
+	timer.Reset(0)
+}
+
+// Held returns the memory that is charged to sessions, leaving out the ledgers
+// that outlive them.
+func (h Hosted) Held() int64 {
+	c := h.x.census()
+	return h.x.memory.used() - int64(c.copies+c.ended)*ledgerCost
+}
