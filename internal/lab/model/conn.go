@@ -20,9 +20,17 @@ type Conn struct {
 	Opens int
 }
 
+// A Pipe is what a Socket reads and writes: a session.Stream, or the like.
+type Pipe interface {
+	Room() int
+	Write(now session.Time, p []byte) (int, error)
+	CloseWrite(now session.Time)
+	Read(now session.Time, p []byte) (int, error)
+}
+
 // Socket is an application that writes seeded bytes and checks what it reads.
 type Socket struct {
-	Stream        *session.Stream // nil at the exit until the stream opens
+	Stream        *session.Stream // in a Pair; nil at the exit until the stream opens
 	Written, Read uint64
 	EOF, Aborted  bool
 	Err           *session.ResetError
@@ -31,7 +39,11 @@ type Socket struct {
 	// OnRead, if set, is called when Read, EOF or Err has changed.
 	OnRead func()
 
-	end        *End
+	w          *World
+	id         int
+	pipe       Pipe
+	flush      func()
+	end        *End // in a Pair
 	peer       *Socket
 	seed       uint64
 	goal       uint64
@@ -39,13 +51,27 @@ type Socket struct {
 	confirming bool
 }
 
+// NewConn returns two applications that wait to be attached. Faults name them by id.
+func (w *World) NewConn(id int) *Conn {
+	c := &Conn{}
+	c.App = Socket{w: w, id: id, peer: &c.Origin, seed: w.Random.Uint64() >> 8}
+	c.Origin = Socket{w: w, id: id, peer: &c.App, seed: w.Random.Uint64() >> 8}
+	return c
+}
+
+// Attach gives s its pipe, and what to call after each use of it.
+func (s *Socket) Attach(pipe Pipe, flush func()) { s.pipe, s.flush = pipe, flush }
+
+// Backlog returns how much of what was given to Send is still to be written.
+func (s *Socket) Backlog() uint64 { return s.goal - s.Written }
+
 // Open starts a stream.
 func (p *Pair) Open() *Conn {
-	c := &Conn{}
-	c.App = Socket{end: p.Client, peer: &c.Origin, seed: p.w.Random.Uint64() >> 8}
-	c.Origin = Socket{end: p.Exit, peer: &c.App, seed: p.w.Random.Uint64() >> 8}
+	c := p.w.NewConn(len(p.conns) + 1)
+	c.App.end, c.Origin.end = p.Client, p.Exit
 	c.App.Stream = p.Client.Open(p.w.Now, binary.BigEndian.AppendUint64(nil, uint64(len(p.conns))))
 	c.App.Stream.User = &c.App
+	c.App.Attach(c.App.Stream, p.Client.Flush)
 	p.conns = append(p.conns, c)
 	return c
 }
@@ -53,9 +79,10 @@ func (p *Pair) Open() *Conn {
 func (p *Pair) accept(st *session.Stream) {
 	c := p.conns[binary.BigEndian.Uint64(st.Destination())]
 	if c.Opens++; c.Opens > 1 {
-		p.w.fault("stream %d was opened twice", st.ID())
+		p.w.Broke("stream %d was opened twice", st.ID())
 	}
 	c.Origin.Stream, st.User = st, &c.Origin
+	c.Origin.Attach(st, c.Origin.end.Flush)
 	c.Origin.Pump()
 }
 
@@ -71,33 +98,33 @@ func (s *Socket) CloseWrite() {
 	s.Pump()
 }
 
-// Abort resets the stream.
+// Abort resets the stream of a Pair.
 func (s *Socket) Abort() {
 	reason := session.ReasonAborted
 	if s.end == s.end.pair.Exit {
 		reason = session.ReasonDestinationReset
 	}
 	s.Aborted = true
-	s.Stream.Reset(s.end.pair.w.Now, reason, s.Read, true)
+	s.Stream.Reset(s.w.Now, reason, s.Read, true)
 	s.Pump()
 }
 
 // Pump reads and writes all that it can.
 func (s *Socket) Pump() {
-	if s.Stream == nil {
+	if s.pipe == nil {
 		return
 	}
-	now := s.end.pair.w.Now
+	now := s.w.Now
 	for s.Written < s.goal {
-		p := s.content(s.Written, int(min(s.goal-s.Written, uint64(s.Stream.Room()))))
+		p := s.content(s.Written, int(min(s.goal-s.Written, uint64(s.pipe.Room()))))
 		if len(p) == 0 {
 			break
 		}
-		n, _ := s.Stream.Write(now, p)
+		n, _ := s.pipe.Write(now, p)
 		s.Written += uint64(n)
 	}
 	if s.closing && s.Written == s.goal {
-		s.Stream.CloseWrite(now)
+		s.pipe.CloseWrite(now)
 	}
 	if !s.Paused && !s.EOF && s.Err == nil && s.drain() {
 		s.confirmSoon()
@@ -105,28 +132,28 @@ func (s *Socket) Pump() {
 			s.OnRead()
 		}
 	}
-	s.end.Flush()
+	s.flush()
 }
 
 // content returns some of the n bytes that it writes from offset.
 func (s *Socket) content(offset uint64, n int) []byte {
-	noise := s.end.pair.w.noise
+	noise := s.w.noise
 	noise = noise[(s.seed+offset)%uint64(len(noise)):]
 	return noise[:min(n, len(noise))]
 }
 
 // drain reads, and reports whether there was any news.
 func (s *Socket) drain() (news bool) {
-	w := s.end.pair.w
+	w := s.w
 	for {
 		want := s.peer.content(s.Read, len(w.scratch))
-		n, err := s.Stream.Read(w.Now, w.scratch[:len(want)])
+		n, err := s.pipe.Read(w.Now, w.scratch[:len(want)])
 		if !bytes.Equal(w.scratch[:n], want[:n]) || s.Read+uint64(n) > s.peer.Written {
-			w.fault("stream %d has wrong bytes after offset %d", s.Stream.ID(), s.Read)
+			w.Broke("stream %d has wrong bytes after offset %d", s.id, s.Read)
 		}
 		s.Read += uint64(n)
 		if s.EOF = errors.Is(err, io.EOF); s.EOF && !s.Aborted && (!s.peer.closing || s.Read != s.peer.goal) {
-			w.fault("stream %d ended cleanly at %d, before its end", s.Stream.ID(), s.Read)
+			w.Broke("stream %d ended cleanly at %d, before its end", s.id, s.Read)
 		}
 		errors.As(err, &s.Err)
 		if n == 0 {
@@ -137,10 +164,10 @@ func (s *Socket) drain() (news bool) {
 }
 
 func (s *Socket) confirmSoon() {
-	if s.end != s.end.pair.Exit || s.confirming {
+	if s.end == nil || s.end != s.end.pair.Exit || s.confirming {
 		return
 	}
-	w := s.end.pair.w
+	w := s.w
 	s.confirming = true
 	w.After(confirmLag, func() {
 		s.confirming = false

@@ -26,7 +26,7 @@ const segment = 1448
 // Neighbour starts a TCP download by another subscriber.
 func (w *World) Neighbour() *Cubic {
 	c := &Cubic{w: w, window: 10, rtt: 100 * time.Millisecond}
-	c.flow = middlebox.FlowKey{Proto: middlebox.UDP, Client: netip.AddrPortFrom(w.subscriber(), 1), Relay: w.relays[relayCount-1]}
+	c.flow = middlebox.FlowKey{Proto: middlebox.UDP, Client: netip.AddrPortFrom(w.Subscriber(), 1), Relay: w.relays[relayCount-1]}
 	w.send(c.flow, middlebox.Up, 24, c.fill)
 	return c
 }

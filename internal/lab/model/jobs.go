@@ -117,7 +117,7 @@ func (p *Pair) Call(d time.Duration) *Call {
 			}
 			i := binary.BigEndian.Uint32(event.Data)
 			if call.Delays[i] != session.Never {
-				w.fault("datagram %d arrived twice", i)
+				w.Broke("datagram %d arrived twice", i)
 			}
 			arrived[i]()
 		}
@@ -127,7 +127,7 @@ func (p *Pair) Call(d time.Duration) *Call {
 				binary.BigEndian.PutUint32(payload, uint32(len(arrived)))
 				arrived = append(arrived, call.Delays.start(w))
 				if err := e.SendDatagram(w.Now, 1, payload); err != nil {
-					w.fault("%w", err)
+					w.Broke("%w", err)
 				}
 				e.Flush()
 			})

@@ -49,7 +49,7 @@ type End struct {
 
 // Connect starts a session on that many paths.
 func (w *World) Connect(paths int) *Pair {
-	p := &Pair{w: w, address: w.subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
+	p := &Pair{w: w, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
 	p.Client = p.newEnd(session.Client, middlebox.Up, 32<<20, 0)
 	p.startExit()
 	for range paths {
@@ -120,7 +120,7 @@ func (e *End) transmit(p session.Packet, packet []byte) {
 	w.send(e.pair.flows[p.Path], e.dir, len(packet)+wrapping, func() {
 		peer.join(p.Path)
 		if err := peer.HandlePacket(w.Now, p.Path, p.Number, packet); err != nil {
-			w.fault("an honest packet was rejected: %w", err)
+			w.Broke("an honest packet was rejected: %w", err)
 		}
 		peer.Flush()
 	})
@@ -139,7 +139,7 @@ func (e *End) setTimer() {
 		e.timerAt = session.Never
 		e.HandleTimeout(w.Now)
 		if e.Flush(); e.timerAt <= w.Now {
-			w.fault("the session's timer spins")
+			w.Broke("the session's timer spins")
 		}
 	})
 }

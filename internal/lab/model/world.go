@@ -18,12 +18,17 @@ import (
 
 const relayCount = 12
 
+// Origin is the wall time at which every world begins.
+var Origin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // World is a clock, a middlebox, and the pairs that send through it.
 type World struct {
 	Now    time.Duration
 	Random *rand.Rand
 	// Faults lists every broken promise seen so far.
 	Faults []error
+	// OnEvent, if set, is given the middlebox's log.
+	OnEvent func(middlebox.Event)
 
 	box         *middlebox.Engine
 	relays      []netip.AddrPort
@@ -48,7 +53,11 @@ func New(spec string, seed uint64) (*World, error) {
 	for i := range byte(relayCount) {
 		w.relays = append(w.relays, netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 1, i + 1}), 443))
 	}
-	w.box = middlebox.New(middlebox.Config{Policy: policy, Seed: seed, Relays: w.relays})
+	w.box = middlebox.New(middlebox.Config{Policy: policy, Seed: seed, Relays: w.relays, Log: func(e middlebox.Event) {
+		if w.OnEvent != nil {
+			w.OnEvent(e)
+		}
+	}})
 	return w, nil
 }
 
@@ -73,21 +82,30 @@ func (w *World) Run(d time.Duration) {
 func (w *World) Fault(text string) error {
 	f, err := middlebox.ParseFault(text)
 	if err == nil {
-		_, err = w.box.Apply(w.wall(), f)
+		_, err = w.box.Apply(w.Wall(), f)
 	}
 	return err
 }
 
 // Stats returns the middlebox's counters.
-func (w *World) Stats() middlebox.Stats { return w.box.Stats(w.wall()) }
+func (w *World) Stats() middlebox.Stats { return w.box.Stats(w.Wall()) }
 
-func (w *World) wall() time.Time { return time.Unix(1e9, 0).Add(w.Now) }
+// Relays returns the addresses that the middlebox knows as relays.
+func (w *World) Relays() []netip.AddrPort { return w.relays }
 
-func (w *World) fault(format string, args ...any) {
+// Offer puts a packet through the middlebox now.
+func (w *World) Offer(p middlebox.Packet) middlebox.Verdict { return w.box.Handle(w.Wall(), p) }
+
+// Wall returns the time as the middlebox has it.
+func (w *World) Wall() time.Time { return Origin.Add(w.Now) }
+
+// Broke records a broken promise.
+func (w *World) Broke(format string, args ...any) {
 	w.Faults = append(w.Faults, fmt.Errorf("at %v: %w", w.Now, fmt.Errorf(format, args...)))
 }
 
-func (w *World) subscriber() netip.Addr {
+// Subscriber returns a new client's address.
+func (w *World) Subscriber() netip.Addr {
 	w.subscribers++
 	return netip.AddrFrom4([4]byte{198, 18, 0, w.subscribers})
 }
@@ -95,9 +113,9 @@ func (w *World) subscriber() netip.Addr {
 // send offers a UDP payload of that size to the middlebox, and calls arrive if
 // and when it gets through.
 func (w *World) send(flow middlebox.FlowKey, dir middlebox.Dir, size int, arrive func()) bool {
-	v := w.box.Handle(w.wall(), middlebox.Packet{Flow: flow, Dir: dir, Size: size + middlebox.UDPOverhead, Payload: size})
+	v := w.Offer(middlebox.Packet{Flow: flow, Dir: dir, Size: size + middlebox.UDPOverhead, Payload: size})
 	if v.Action == middlebox.Deliver {
-		w.After(v.At.Sub(w.wall()), arrive)
+		w.After(v.At.Sub(w.Wall()), arrive)
 	}
 	return v.Action == middlebox.Deliver
 }
