@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/exit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/budget"
+)
+
+// A client is one subscriber's machine.
+type client struct {
+	w       *world
+	name    string
+	addr    netip.Addr
+	account fleet.AccountID
+	invite  *fleet.Invite
+	run     *clientRun // the latest, which may be dead
+	port    uint16     // of its last dial
+	call    call
+
+	// What its state folder holds, and when each was saved.
+	gate             []time.Duration
+	memory           pilot.Memory
+	gateAt, memoryAt time.Duration
+
+	primary, standby uint16 // as its events last said
+	// servedSince is when each exit last began an epoch for it.
+	servedSince map[uint16]time.Duration
+}
+
+// A clientRun drives a real pilot, as package client does.
+type clientRun struct {
+	*process
+	*client
+	w     *world
+	pilot *pilot.Pilot
+	pool  *budget.Pool
+	wires []*wire
+	open  []*stream
+	timer exit.Timer
+	armed session.Time
+	busy  bool
+}
+
+func newClient(w *world, account fleet.AccountID, invite *fleet.Invite) *client {
+	addr := w.Subscriber()
+	return &client{w: w, name: addr.String(), addr: addr, account: account, invite: invite, servedSince: map[uint16]time.Duration{}}
+}
+
+// start runs the client, perhaps with a state folder that it cannot read.
+func (c *client) start(unreadable bool) {
+	w := c.w
+	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20), armed: session.Never}
+	config := pilot.Config{Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
+	if !unreadable {
+		config.Gate, config.Memory = dial.RestoreGate(r.Now(), c.gate, w.Now-c.gateAt), c.memory
+		config.Memory.Record = c.memory.Record.Shifted(c.memoryAt - w.Now)
+	}
+	binary.BigEndian.PutUint64(config.Seed[:], w.Random.Uint64())
+	r.pilot = pilot.New(r.Now(), config)
+	r.timer = r.AfterFunc(session.Never, func() {
+		r.armed = session.Never
+		r.pilot.HandleTimeout(r.Now())
+		if r.drive(); r.armed <= r.Now() && !r.dead {
+			w.Broke("sim.timer: %s has a timer that spins", c.name)
+			r.die()
+		}
+	})
+	c.run = r
+	r.saveGate()
+	r.drive()
+}
+
+func (c *client) stop() {
+	r := c.run
+	c.w.record(history.Record{Client: c.name, Fault: &history.Fault{Kind: history.Kill, Role: "client", Target: c.name}})
+	r.pilot.Stop(r.Now())
+	r.drive()
+	if !c.w.await(5*time.Second, r.pilot.Done) {
+		c.w.Broke("sim.stops: %s does not stop", c.name)
+	} else if held := r.pool.Used(); held != 0 {
+		c.w.Broke("P2.memory: %s holds %d bytes after it stopped", c.name, held)
+	}
+}
+
+func (r *clientRun) die() {
+	r.dead = true
+	for _, c := range r.wires {
+		c.close()
+	}
+	for len(r.open) > 0 {
+		r.open[0].App.Aborted = true
+		r.open[0].end()
+	}
+}
+
+// drive is the loop in the pilot's package comment.
+func (r *clientRun) drive() {
+	if r.busy || !r.running() {
+		return
+	}
+	r.busy = true
+	now := r.Now()
+	var buf [carrier.MaxPayload]byte
+	r.act(now)
+	for again := true; again; again = r.act(now) {
+		for id, m, ok := r.pilot.PollMessage(now, buf[:]); ok; id, m, ok = r.pilot.PollMessage(now, buf[:]) {
+			m.Payload = bytes.Clone(m.Payload)
+			r.wires[r.wireAt(id)].send(m)
+		}
+	}
+	r.busy = false
+	for _, s := range r.open {
+		s.checkConfirm()
+	}
+	if next := r.pilot.NextTimeout(); next < r.armed {
+		r.armed = next
+		r.timer.Reset(next - now)
+	}
+}
+
+func (r *clientRun) act(now session.Time) (acted bool) {
+	for out, ok := r.pilot.PollOutput(now); ok; out, ok = r.pilot.PollOutput(now) {
+		acted = true
+		switch out.Kind {
+		case pilot.Dial:
+			r.dial(out)
+		case pilot.Close:
+			i := r.wireAt(out.Carrier)
+			r.wires[i].close()
+			r.wires = slices.Delete(r.wires, i, i+1)
+		case pilot.SaveGate:
+			r.saveGate()
+		case pilot.SaveMemory:
+			r.memory, r.memoryAt = r.pilot.Memory(now), r.w.Now
+		case pilot.Log:
+			r.log(*out.Event)
+		case pilot.Traffic:
+			if e := out.Session; e.Kind == session.Datagram {
+				r.call.hear(r.client, e.Data)
+			} else if e.Stream != nil {
+				e.Stream.User.(*stream).handle(e.Kind)
+			}
+		}
+	}
+	return acted
+}
+
+func (r *clientRun) wireAt(id pilot.CarrierID) int {
+	return slices.IndexFunc(r.wires, func(c *wire) bool { return c.id == id })
+}
+
+func (r *clientRun) saveGate() { r.gate, r.gateAt = r.pilot.GateAges(r.Now()), r.w.Now }
+
+func (r *clientRun) dial(out pilot.Output) {
+	r.port++
+	c := &wire{client: r, relay: r.w.relayAt(out.Target.Addr), id: out.Carrier, key: middlebox.FlowKey{
+		Proto: middlebox.UDP, Client: netip.AddrPortFrom(r.addr, r.port), Relay: out.Target.Addr,
+	}}
+	if out.Target.Kind == carrier.TLS {
+		c.key.Proto = middlebox.TCP
+	}
+	if r.wires = append(r.wires, c); len(r.wires) > pilot.MaxCarriers {
+		r.w.Broke("carriers.four: %s has %d connections open", r.name, len(r.wires))
+	}
+	r.saveGate()
+	r.pilot.HandleDialStarted(r.Now(), c.id)
+	c.dial(out.Lean)
+}
+
+func (c *client) log(e report.Event) {
+	w := c.w
+	w.result.Events[e.Name]++
+	w.trace("%s %s #%d %s %s exit=%d %s", c.name, e.Name, e.Carrier, e.Relay, e.Kind, e.Exit, e.Reason)
+	event := &history.Event{Name: string(e.Name), Relay: e.Relay, Kind: e.Kind, Reason: e.Reason}
+	if r := e.Reset; r != nil {
+		event.Stream, event.Source, event.UpExact = r.Stream, r.Source, r.UpExact
+		event.UpConfirmed, event.UpDelivered, event.DownDelivered = int64(r.UpConfirmed), int64(r.UpDelivered), int64(r.DownDelivered)
+	}
+	w.record(history.Record{Client: c.name, Event: event})
+
+	if (e.Name == report.Failover || e.Name == report.SessionLost) && !c.hadCause() {
+		w.Broke("sim.takeover: %s logged %s, though no exit of its own had failed", c.name, e.Name)
+	}
+	switch e.Name {
+	case report.SessionStarted, report.Failover:
+		c.primary, c.servedSince[e.Exit] = e.Exit, w.Now
+	case report.StandbyChanged:
+		c.standby = e.Exit
+	}
+}
+
+// hadCause reports whether an exit has been hurt since it began to serve c.
+func (c *client) hadCause() bool {
+	return slices.ContainsFunc(c.w.exits, func(x *exitNode) bool {
+		since, served := c.servedSince[x.node.ID]
+		return served && x.hurtUntil >= since
+	})
+}

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/exit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// An exitNode is an exit's machine.
+type exitNode struct {
+	w           *world
+	name        string
+	node        *nodefile.Node
+	certificate fleet.Certificate
+	run         *exitRun // the latest, which may be dead
+
+	// hurtUntil is when the last fault ended that could justify a takeover.
+	hurtUntil time.Duration
+}
+
+// An exitRun is a real exit, and the environment that it runs in.
+type exitRun struct {
+	*process
+	exit.Hosted
+	meshEnds
+	host *exitNode
+
+	readyAt  time.Duration
+	ignorant bool // it started with an empty disk, and has met no other exit
+	draining bool
+	// Relays have a trunk to it from trunksAt, and last heard it at silentSince
+	// if it is paused or dead.
+	trunksAt, silentSince time.Duration
+	connections           []*destination // the open ones
+}
+
+// start runs the exit, which takes up to warmUp to be reached and to catch up.
+func (x *exitNode) start(warmUp time.Duration, emptyDisk bool) {
+	w := x.w
+	r := &exitRun{
+		process: w.newProcess(), host: x, ignorant: emptyDisk,
+		readyAt: w.Now + w.between(0, warmUp), trunksAt: w.Now + w.between(0, warmUp/2),
+	}
+	r.Hosted = exit.Host(exit.Config{Node: x.node}, exit.Environment{
+		Clock: r.process, Random: rand.NewPCG(w.Random.Uint64(), 0), Fleet: r, Mesh: r, Egress: r,
+	}, outbox{r})
+	r.after(w.between(0, heartbeat), r.beat)
+	x.run = r
+}
+
+// die ends the process. Unless the machine goes too, its kernel tells the other exits.
+func (r *exitRun) die(machine bool) {
+	if r.running() {
+		r.silentSince = r.w.Now
+	}
+	r.dead = true
+	for len(r.connections) > 0 {
+		r.connections[0].Cut()
+	}
+	for _, e := range r.ends {
+		if !machine {
+			e.hangUp()
+		}
+	}
+}
+
+// outbox implements exit.Outbox.
+type outbox struct{ *exitRun }
+
+func (outbox) Begin() {}
+func (outbox) Send()  {}
+
+func (o outbox) Add(to trunk.Route, packet []byte) {
+	id := o.host.node.ID
+	if o.w.cut(id, to.Relay) {
+		return
+	}
+	r, m := o.w.relays[to.Relay-firstRelayID], carrier.Message{Type: carrier.Data, Exit: id, Payload: bytes.Clone(packet)}
+	r.after(trunkLag, func() {
+		if c := r.carrier(to.Carrier); c != nil {
+			c.down(m)
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"crypto/ecdh"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+const (
+	firstRelayID = 100
+	// reviveAfter is when the operator gives a burned relay a new address.
+	reviveAfter = 2 * time.Minute
+	// warmUp lets the exits find each other before any client starts.
+	warmUp = time.Second
+)
+
+// authority is the operator, whose records reach every exit at once.
+type authority struct {
+	signer    fleet.Signer
+	cards     []fleet.Exit
+	relayList []byte // signed; nil until a relay has moved
+	digest    uint64
+	moves     int
+}
+
+func (w *world) build(p plan) {
+	w.signer = fleet.NewSigner([32]byte{1})
+	for i, addr := range w.Relays() {
+		entry := fleet.Relay{ID: uint16(firstRelayID + i), Revision: 1, Addr: addr, Secret: carrier.Secret{1}, ServerName: "relay.example"}
+		w.relays = append(w.relays, &relay{Relay: entry, process: w.newProcess()})
+	}
+	w.digest = fleet.DigestRelays(w.relayEntries())
+
+	for i := range p.exits {
+		id := uint16(i + 1)
+		key := must(ecdh.X25519().NewPrivateKey(append(make([]byte, 30), byte(id), 0)))
+		certificate := fleet.Certificate{Role: fleet.RoleExit, ID: id, Key: [32]byte(key.PublicKey().Bytes())}
+		card := fleet.Exit{ID: id, Key: certificate.Key, Card: w.signer.SignCertificate(certificate), Zone: fmt.Sprint(i % p.zones)}
+		node := &nodefile.Node{
+			Identity: &fleet.Identity{Authority: w.signer.Public(), Role: fleet.RoleExit, ID: id, NoiseKey: key, Certificate: card.Card},
+			Settings: nodefile.Defaults(fleet.RoleExit), Record: &fleet.Record{Exit: &card},
+		}
+		node.DrainTime = p.drainTime
+		x := &exitNode{w: w, name: fmt.Sprint("exit", id), node: node, certificate: certificate, hurtUntil: -1}
+		x.start(0, false)
+		w.cards, w.exits = append(w.cards, card), append(w.exits, x)
+	}
+
+	for i := range p.clients {
+		account := fleet.Account{ID: fleet.AccountID(i + 1)}
+		invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Relays: w.relayEntries()}
+		for _, j := range w.Random.Perm(p.exits)[:min(p.exits, fleet.ExitsPerInvite)] {
+			invite.Exits = append(invite.Exits, w.exits[j].certificate)
+		}
+		c := newClient(w, account.ID, invite)
+		w.clients = append(w.clients, c)
+		w.After(warmUp, func() {
+			c.start(false)
+			c.work(p.habit)
+		})
+	}
+}
+
+func (w *world) relayEntries() (entries []fleet.Relay) {
+	for _, r := range w.relays {
+		entries = append(entries, r.Relay)
+	}
+	return entries
+}
+
+// relayAt returns nil for an address that no relay has any more.
+func (w *world) relayAt(addr netip.AddrPort) *relay {
+	if i := slices.IndexFunc(w.relays, func(r *relay) bool { return r.Addr == addr }); i >= 0 {
+		return w.relays[i]
+	}
+	return nil
+}
+
+// readdress moves a relay, which its accounts then learn through the tunnel.
+func (w *world) readdress(old netip.AddrPort) {
+	moved := w.relayAt(old)
+	if moved == nil {
+		return
+	}
+	w.moves++
+	moved.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(w.moves), byte(1 + w.moves>>8)}), old.Port())
+	moved.Revision++
+	var records []*fleet.Record
+	for _, r := range w.relayEntries() {
+		records = append(records, must(w.signer.SignRecord(fleet.Record{Revision: r.Revision, Relay: &r})))
+	}
+	w.relayList, w.digest = fleet.AppendRecords(nil, records), fleet.DigestRelays(w.relayEntries())
+	for _, x := range w.exits {
+		x.run.do(x.run.FleetChanged)
+	}
+}
+
+// The rest implements exit.Fleet. An exit keeps no session on disk, so an empty
+// one only means that it cannot admit anyone before it has met another exit.
+
+func (r *exitRun) Ready() bool                              { return r.w.Now >= r.readyAt && !r.ignorant }
+func (r *exitRun) Revoked(fleet.AccountID) bool             { return false }
+func (r *exitRun) RelayList(fleet.Account) ([]byte, uint64) { return r.w.relayList, r.w.digest }
+func (r *exitRun) Report(fleet.Account, []byte)             {}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/exit"
+	"larchway.example/larchway/internal/session"
+)
+
+// timerSlop is how late a timer may fire.
+const timerSlop = time.Millisecond
+
+// A process is one run of a program. It can be paused, and it can die.
+type process struct {
+	w       *world
+	born    time.Duration
+	dead    bool
+	paused  bool
+	backlog []func() // what came while it was paused
+}
+
+func (w *world) newProcess() *process { return &process{w: w, born: w.Now} }
+
+// Now reads the process's own clock, whose origin no other process shares.
+func (p *process) Now() session.Time { return p.w.Now - p.born + time.Millisecond }
+
+func (p *process) running() bool { return !p.dead && !p.paused }
+
+// do runs f as soon as the process can.
+func (p *process) do(f func()) {
+	if p.running() {
+		f()
+	} else if !p.dead {
+		p.backlog = append(p.backlog, f)
+	}
+}
+
+func (p *process) after(d time.Duration, f func()) { p.w.After(d, func() { p.do(f) }) }
+
+func (p *process) resume() {
+	backlog := p.backlog
+	p.paused, p.backlog = false, nil
+	for _, f := range backlog {
+		p.do(f)
+	}
+}
+
+// AfterFunc implements exit.Clock.
+func (p *process) AfterFunc(d time.Duration, f func()) exit.Timer {
+	t := &timer{process: p, f: f}
+	t.Reset(d)
+	return t
+}
+
+type timer struct {
+	*process
+	f       func()
+	setting int // only the latest one fires
+	set     bool
+}
+
+func (t *timer) Reset(d time.Duration) bool {
+	was := t.Stop()
+	if d > session.Never/2 {
+		return was
+	}
+	t.set = true
+	setting := t.setting
+	t.after(max(d, 0)+t.w.between(time.Microsecond, timerSlop), func() {
+		if t.setting == setting {
+			t.set = false
+			t.f()
+		}
+	})
+	return was
+}
+
+func (t *timer) Stop() bool {
+	was := t.set
+	t.set = false
+	t.setting++
+	return was
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/trunk"
+)
+
+const (
+	trunkLag = 3 * time.Millisecond
+	// trunkSilence is how long a relay takes to call a trunk dead.
+	trunkSilence = time.Second
+)
+
+// A relay forwards and answers as package relay does.
+type relay struct {
+	fleet.Relay
+	*process
+	carriers []*wire
+	draining bool
+	cutAt    time.Duration // when it was last cut off from an exit
+}
+
+func (r *relay) carrier(id uint32) *wire {
+	for _, c := range r.carriers {
+		if c.route.Carrier == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// accept reports whether the relay takes the carrier, or has already.
+func (r *relay) accept(c *wire) bool {
+	if c.route.Carrier == 0 && !r.draining && r.Addr == c.key.Relay {
+		r.w.carriers++
+		c.route = trunk.Route{Relay: r.ID, Carrier: r.w.carriers}
+		r.carriers = append(r.carriers, c)
+	}
+	return slices.Contains(r.carriers, c)
+}
+
+func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
+	if !slices.Contains(r.carriers, c) {
+		return
+	}
+	switch m.Type {
+	case carrier.Ping:
+		from := netip.AddrPortFrom(source, c.key.Client.Port())
+		c.down(carrier.Message{Type: carrier.Pong, Payload: carrier.AppendPong(nil, m.Payload, from)})
+	case carrier.ExitsQuery:
+		c.down(carrier.Message{Type: carrier.Exits, Payload: fleet.AnswerExitsQuery(m.Payload, r.w.cards)})
+	case carrier.Data:
+		x := r.w.exits[m.Exit-1].run
+		if r.trunkDead(x) {
+			c.down(carrier.Message{Type: carrier.NoExit, Exit: m.Exit})
+		}
+		r.forward(x, func() { x.Received([]trunk.Packet{{Route: c.route, Data: m.Payload}}) })
+	}
+}
+
+func (r *relay) trunkDead(x *exitRun) bool {
+	w, id := r.w, x.host.node.ID
+	cut := w.cut(r.ID, id) || w.cut(id, r.ID)
+	return w.Now < x.trunksAt || cut && w.Now > r.cutAt+trunkSilence || !x.running() && w.Now > x.silentSince+trunkSilence
+}
+
+func (r *relay) forward(x *exitRun, arrive func()) {
+	if r.w.Now >= x.trunksAt && !r.w.cut(r.ID, x.host.node.ID) {
+		x.after(trunkLag, arrive)
+	}
+}
+
+// drop forgets a carrier that has ended, and tells the exits.
+func (r *relay) drop(c *wire) {
+	if i := slices.Index(r.carriers, c); i >= 0 {
+		r.carriers = slices.Delete(r.carriers, i, i+1)
+		for _, x := range r.w.exits {
+			run := x.run
+			r.forward(run, func() { run.Closed(c.route) })
+		}
+	}
+}
+
+func (r *relay) die() {
+	for _, c := range r.carriers {
+		c.hangUpDown()
+	}
+	r.dead, r.carriers, r.draining = true, nil, false
+}
+
+// drain warns the relay's clients until it dies.
+func (r *relay) drain() {
+	r.draining = true
+	for _, c := range r.carriers {
+		c.down(carrier.Message{Type: carrier.Draining})
+	}
+	r.after(r.w.between(150*time.Millisecond, 450*time.Millisecond), r.drain)
+}

@@ -1,0 +1,207 @@
+// Package sim runs whole Larchway networks on a virtual clock.
+//
+// The clients' pilots, the exits, the joins and the session cores are the code
+// that ships, and so is the middlebox's engine. Only what touches a socket is
+// modelled: carriers, relays, the links between exits, gossip and destinations.
+//
+// A [Scenario] and a seed decide a run, so any failure repeats exactly. Bytes,
+// confirms and takeovers are checked as they happen. At the end every fault is
+// lifted, all work must finish and all memory must come back, and the run's
+// history goes to the same checker that judges real processes.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// finishLimit is how long streams may take to end once all is well again. It
+	// allows for a spent dial gate and a run of relays that freeze.
+	finishLimit = 5 * time.Minute
+	// releaseLimit is how long exits may hold the sessions of clients that have gone.
+	releaseLimit = session.ResumeWindow + 45*time.Second
+)
+
+// Options change how a scenario is run. The zero value changes nothing.
+type Options struct {
+	Network string        // in place of the scenario's
+	Length  time.Duration // likewise
+	Trace   io.Writer     // gets every fault and event
+	History *history.Writer
+}
+
+// Result is the outcome of one run.
+type Result struct {
+	// Broken lists the promises that were not kept.
+	Broken []error
+	// Digest covers every packet's time and size, so two runs agree on it only
+	// if they went the same way.
+	Digest           uint64
+	Simulated        time.Duration
+	Packets, Streams int
+	Events           map[report.EventName]int
+	Faults           map[string]int
+	Report           check.Report
+}
+
+// Err joins the broken promises.
+func (r Result) Err() error { return errors.Join(r.Broken...) }
+
+// A world is one run.
+type world struct {
+	*model.World
+	options Options
+	result  Result
+	checker check.Checker
+
+	authority
+	exits   []*exitNode
+	relays  []*relay
+	clients []*client
+	streams []*stream // a stream's id is its place here, from 1
+
+	cuts     map[hop]int // how many faults block each hop between servers
+	meshLag  time.Duration
+	carriers uint32 // relays number their carriers from it
+	// copied is the highest offset of each upload that has reached a standby.
+	copied map[uploadID]uint64
+
+	calmAt   time.Duration // every fault is over by then
+	stopping bool          // no new work starts
+}
+
+// Run runs one seed of a scenario. An error means that it could not start.
+func Run(s Scenario, seed uint64, o Options) (Result, error) {
+	plan := s.draw(seed, o)
+	base, err := model.New(plan.network, seed)
+	if err != nil {
+		return Result{}, err
+	}
+	w := &world{
+		World: base, options: o, cuts: map[hop]int{}, copied: map[uploadID]uint64{}, meshLag: plan.meshLag,
+		result: Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
+	}
+	w.OnEvent = w.observe
+	w.trace("%s on %s: %d exits, %d clients", s.Name, plan.network, plan.exits, plan.clients)
+	w.play(s, plan)
+
+	w.result.Simulated, w.result.Streams = w.Now, len(w.streams)
+	w.result.Report, w.result.Broken = w.checker.Check(), w.Faults
+	for _, v := range w.result.Report.Verdicts {
+		if v.Outcome == check.Broken {
+			last := slices.MaxFunc(v.Example.Records, func(a, b history.Record) int { return a.Time.Compare(b.Time) })
+			w.result.Broken = append(w.result.Broken, fmt.Errorf("by %v: %s: %s", last.Time.Sub(model.Origin), v.ID, v.Example.What))
+		}
+	}
+	return w.result, nil
+}
+
+func (w *world) play(s Scenario, p plan) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.Broke("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	w.build(p)
+	s.script(w, p)
+	w.Run(p.length)
+	for w.Now < w.calmAt {
+		w.Run(w.calmAt - w.Now)
+	}
+	w.finish()
+}
+
+// finish checks that the network recovers, and that nothing is left behind.
+func (w *world) finish() {
+	w.trace("finishing")
+	w.stopping = true
+	unfinished := func(s *stream) bool { return !s.over }
+	if !w.await(finishLimit, func() bool { return !slices.ContainsFunc(w.streams, unfinished) }) {
+		s := w.streams[slices.IndexFunc(w.streams, unfinished)]
+		w.Broke("sim.finishes: %v hangs", s)
+	}
+	for _, c := range w.clients {
+		// The first try may be what tells the client that its session is gone.
+		if !c.canFetch() && !c.canFetch() {
+			w.Broke("sim.recovers: %s cannot fetch after the last fault", c.name)
+		}
+	}
+	for _, c := range w.clients {
+		c.stop()
+	}
+	holds := func(x *exitNode) bool { return x.run.Held() != 0 }
+	if !w.await(releaseLimit, func() bool { return !slices.ContainsFunc(w.exits, holds) }) {
+		x := w.exits[slices.IndexFunc(w.exits, holds)]
+		w.Broke("P2.memory: %s holds %d bytes with no client left", x.name, x.run.Held())
+	}
+	for _, s := range w.streams {
+		s.audit()
+	}
+}
+
+func (w *world) await(limit time.Duration, done func() bool) bool {
+	for end := w.Now + limit; !done(); w.Run(time.Second) {
+		if w.Now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) observe(e middlebox.Event) {
+	if e.Event == middlebox.EventBurn && e.Until.IsZero() {
+		w.After(reviveAfter, func() { w.readdress(e.Relay) })
+	}
+	if w.options.Trace != nil {
+		w.trace("middlebox %s %v %v %s %s %s", e.Event, e.Client, e.Relay, e.Proto, e.Cause, e.Detail)
+	}
+	w.record(e.Record())
+}
+
+func (w *world) record(r history.Record) {
+	if r.Time.IsZero() {
+		r.Time = w.Wall()
+	}
+	w.options.History.Add(r)
+	w.checker.Add(r)
+}
+
+func (w *world) trace(format string, args ...any) {
+	if w.options.Trace != nil {
+		fmt.Fprintf(w.options.Trace, "%9.3f %s\n", w.Now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// offer puts a packet through the middlebox, and into the digest.
+func (w *world) offer(p middlebox.Packet) middlebox.Verdict {
+	const prime = 1099511628211 // FNV's
+	w.result.Packets++
+	w.result.Digest = (w.result.Digest ^ uint64(w.Now)<<12 ^ uint64(p.Size)<<1 ^ uint64(p.Dir)) * prime
+	return w.Offer(p)
+}
+
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.Random.Int64N(int64(hi-lo)+1))
+}
+
+func (w *world) oneIn(n int) bool { return w.Random.IntN(n) == 0 }
+
+// must is for what only a bug in the simulator can make fail.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

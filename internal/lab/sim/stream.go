@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
+)
+
+// A stream is one connection from an application to a destination.
+type stream struct {
+	*model.Conn
+	*session.Stream // the application's pipe
+	w               *world
+	client          *clientRun
+	number          int
+	kind            load.Kind
+	start           time.Time
+	dest            *destination // nil until an exit connects it
+
+	confirmed uint64
+	closed    bool // the application has ended its half
+	over      bool // the client is done with it
+
+	// owed is set while the application waits for bytes; it last got some at fed.
+	owed   bool
+	fed    time.Time
+	stalls []history.Span
+}
+
+// connect starts a stream, which leaves with the next use of its App.
+func (r *clientRun) connect(kind load.Kind) *stream {
+	w := r.w
+	s := &stream{w: w, client: r, number: len(w.streams) + 1, kind: kind, start: w.Wall(), fed: w.Wall()}
+	s.Conn = w.NewConn(s.number)
+	s.Stream = must(r.pilot.Open(r.Now(), must(dest.New(strconv.Itoa(s.number)+streamDomain, 443)).Append(nil)))
+	s.User = s
+	s.App.Attach(s, r.drive)
+	w.streams, r.open = append(w.streams, s), append(r.open, s)
+	return s
+}
+
+// streamDomain follows a stream's number in the name of its destination.
+const streamDomain = ".example"
+
+func (s *stream) String() string {
+	return fmt.Sprintf("stream %d (%s, id %d, up %d of %d, down %d of %d)",
+		s.number, s.kind, s.ID(), s.Origin.Read, s.App.Written, s.App.Read, s.Origin.Written)
+}
+
+// A Socket gives the world's time, and the core wants the process's.
+
+func (s *stream) Write(_ session.Time, p []byte) (int, error) {
+	return s.Stream.Write(s.client.Now(), p)
+}
+
+func (s *stream) CloseWrite(session.Time) {
+	s.closed = s.closed || s.Err() == nil
+	s.Stream.CloseWrite(s.client.Now())
+}
+
+func (s *stream) Read(_ session.Time, p []byte) (int, error) {
+	n, err := s.Stream.Read(s.client.Now(), p)
+	if n > 0 || err != nil {
+		s.feed()
+	}
+	s.owed = s.owed && err == nil
+	return n, err
+}
+
+func (s *stream) feed() {
+	now := s.w.Wall()
+	if s.owed && now.Sub(s.fed) >= history.StallFloor {
+		s.stalls = append(s.stalls, history.Span{From: s.fed, To: now})
+	}
+	s.fed = now
+}
+
+func (s *stream) abort() {
+	if !s.over {
+		s.App.Aborted = true
+		s.Reset(s.client.Now(), session.ReasonAborted, 0, false)
+		s.App.Pump()
+	}
+}
+
+func (s *stream) handle(kind session.EventKind) {
+	s.App.Pump()
+	switch kind {
+	case session.StreamReset:
+		e := s.Err()
+		s.client.log(report.Event{Name: report.StreamReset, Reason: e.Reason.String(), Reset: &report.Reset{
+			Stream: uint64(e.Stream), Source: strconv.Itoa(s.number),
+			UpConfirmed: e.UpConfirmed, UpDelivered: e.UpDelivered, UpExact: e.UpExact, DownDelivered: e.DownDelivered,
+		}})
+		s.end()
+	case session.StreamDone:
+		s.end()
+		s.Close(s.client.Now())
+	}
+}
+
+// end writes the application's account.
+func (s *stream) end() {
+	if s.over {
+		return
+	}
+	s.over = true
+	s.feed()
+	s.client.open = slices.DeleteFunc(s.client.open, func(o *stream) bool { return o == s })
+	account := s.account(history.App, &s.App, s.closed)
+	account.Kind, account.Source, account.Stalls = string(s.kind), strconv.Itoa(s.number), s.stalls
+	s.w.record(history.Record{Client: s.client.name, Stream: account})
+}
+
+func (s *stream) account(side history.Side, socket *model.Socket, closed bool) *history.Stream {
+	end := func(clean bool) history.End {
+		switch {
+		case clean:
+			return history.FIN
+		case socket.Aborted:
+			return history.Aborted
+		}
+		return history.Reset
+	}
+	return &history.Stream{
+		Side: side, ID: uint64(s.number), Start: s.start,
+		Wrote: int64(socket.Written), WriteEnd: end(closed), Read: int64(socket.Read), ReadEnd: end(socket.EOF),
+	}
+}
+
+// checkConfirm judges each confirm as it reaches the client, where a history
+// shows only those that a failure happens to expose.
+func (s *stream) checkConfirm() {
+	offset, _ := s.Confirmed()
+	if offset <= s.confirmed {
+		return
+	}
+	s.confirmed = offset
+	if s.dest == nil || offset > s.dest.acked.Bytes {
+		s.w.Broke("P1.up: %v is confirmed to %d, which its destination has not acknowledged", s, offset)
+	}
+	if copied := s.w.copied[uploadID{uint64(s.client.account), uint64(s.ID())}]; offset > copied {
+		s.w.Broke("P3.confirm: %v is confirmed to %d, but copied only to %d", s, offset, copied)
+	}
+}
+
+// audit compares what the client last believed with what the destination got
+// in the end. It covers streams that the application itself cut, too.
+func (s *stream) audit() {
+	switch e, got := s.Err(), s.Origin.Read; {
+	case s.dest != nil && !s.dest.closed:
+		s.w.Broke("P2.closes: the destination of %v was never closed", s)
+	case !s.over || s.client.dead:
+	case e == nil && !s.App.Aborted && !(s.Origin.EOF && s.App.EOF):
+		s.w.Broke("P1.whole: %v ended with no reset, but is not whole", s)
+	case e != nil && (e.UpDelivered > got || e.UpDelivered < s.confirmed || e.UpExact && e.UpDelivered != got):
+		s.w.Broke("P1.up: %v was confirmed to %d, and reset with %+v", s, s.confirmed, *e)
+	}
+}
