@@ -18,7 +18,7 @@ import (
 )
 
 // forwardTo starts a destination and a forward to it, and returns the forward's port.
-func forwardTo(t *testing.T, destination front.Handler) uint16 {
+func forwardTo(t testing.TB, destination front.Handler) uint16 {
 	return ft.Serve(t, front.Forward(&ft.Network{}, dest.Addr{Name: "origin.test", Port: ft.Serve(t, destination)}))
 }
 
@@ -117,5 +117,21 @@ func TestApplicationGivingUpReachesTheDestination(t *testing.T) {
 			c.Close()
 			ft.Await(t, ended)
 		})
+	}
+}
+
+// BenchmarkSplice measures the splice alone, between two loopback sockets.
+func BenchmarkSplice(b *testing.B) {
+	chunk := make([]byte, 1<<20)
+	c := ft.Dial(b, forwardTo(b, func(_ context.Context, c *front.Conn) {
+		for err := error(nil); err == nil; {
+			_, err = c.Write(chunk)
+		}
+	}))
+	buf := make([]byte, len(chunk))
+	b.SetBytes(int64(len(buf)))
+	for b.Loop() {
+		_, err := io.ReadFull(c, buf)
+		ft.Must(b, err)
 	}
 }
