@@ -69,6 +69,7 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	link := newLink(dev, s.MTU)
+	defer link.flush()
 	if err := s.start(ctx, link); err != nil {
 		return fmt.Errorf("starting the network stack: %s", err)
 	}

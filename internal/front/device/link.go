@@ -2,7 +2,6 @@ package device
 
 import (
 	"errors"
-	"sync"
 
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
@@ -16,35 +15,55 @@ import (
 const headroom = 16
 
 // link joins the stack to a device. It borrows a channel endpoint for all but
-// sending, which it does at once: a queue would cost a goroutine switch a
-// packet, and would lose the last resets at shutdown.
+// sending, because that endpoint's queue drops packets when it is full.
+//
+// Packets are written by a goroutine of their own. The kernel does the
+// application's TCP work inside our write, and that would otherwise hold up the
+// goroutine that feeds the tunnel.
 type link struct {
 	*channel.Endpoint
-	dev tun.Device
-
-	mu  sync.Mutex
-	out [1][]byte
+	dev     tun.Device
+	out     chan *stack.PacketBuffer // nil ends the writer
+	flushed chan struct{}            // closed when it has ended
 }
 
 func newLink(dev tun.Device, mtu int) *link {
-	l := &link{Endpoint: channel.New(0, uint32(mtu), ""), dev: dev}
+	l := &link{channel.New(0, uint32(mtu), ""), dev, make(chan *stack.PacketBuffer, 64), make(chan struct{})}
 	l.LinkEPCapabilities = stack.CapabilityRXChecksumOffload // packets come from memory, not a wire
-	l.out[0] = make([]byte, headroom, headroom+mtu)
+	go l.write()
 	return l
 }
 
 // WritePackets implements stack.LinkEndpoint.
 func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, pkt := range packets.AsSlice() {
-		l.out[0] = l.out[0][:headroom]
-		for _, part := range pkt.AsSlices() {
-			l.out[0] = append(l.out[0], part...)
+	for i, pkt := range packets.AsSlice() {
+		select {
+		case l.out <- pkt.IncRef():
+		case <-l.flushed:
+			pkt.DecRef()
+			return i, &tcpip.ErrClosedForSend{}
 		}
-		_, _ = l.dev.Write(l.out[:], headroom) // a failure is a lost packet; run notices a dead device
 	}
 	return packets.Len(), nil
+}
+
+func (l *link) write() {
+	defer close(l.flushed)
+	bufs := [][]byte{make([]byte, headroom+l.MTU())}
+	for pkt := <-l.out; pkt != nil; pkt = <-l.out {
+		bufs[0] = bufs[0][:headroom]
+		for _, part := range pkt.AsSlices() {
+			bufs[0] = append(bufs[0], part...)
+		}
+		pkt.DecRef()
+		_, _ = l.dev.Write(bufs, headroom) // a failure is a lost packet; run notices a dead device
+	}
+}
+
+// flush writes what is queued, which at shutdown is the resets, and then no more.
+func (l *link) flush() {
+	l.out <- nil
+	<-l.flushed
 }
 
 // run hands the device's packets to the stack until reading fails.
