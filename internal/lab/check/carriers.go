@@ -86,15 +86,28 @@ func (c *client) delivering(from, to time.Time) (carrier, bool) {
 	for _, k := range c.carriers {
 		if k.flow != nil && k.covers(from) && k.covers(to) {
 			_, frozen := overlapping(k.freezes, from, to)
-			down := slices.ContainsFunc(c.relays, func(s span) bool {
-				return s.by.Fault.Target == k.by.Event.Relay && s.overlaps(from, to)
-			})
-			if !frozen && !down {
+			if !frozen && !c.relayHit(k, from, to) {
 				return k, true
 			}
 		}
 	}
 	return carrier{}, false
+}
+
+// relayHit reports whether k's relay was down in that time, or cut off from the primary.
+func (c *client) relayHit(k carrier, from, to time.Time) bool {
+	relay := k.by.Event.Relay
+	return slices.ContainsFunc(c.relays, func(s span) bool { return s.by.Fault.Target == relay && s.overlaps(from, to) }) ||
+		c.primaryHit(from, to, func(f *history.Fault) bool { return f.Relay == relay })
+}
+
+// waitsForExit reports whether an exit's fault explains why a stream stood still.
+func (c *client) waitsForExit(app record, from, to time.Time) bool {
+	return c.primaryHit(from, to, func(f *history.Fault) bool { return ofProcess(f) && f.Kind != history.Stop }) ||
+		// A stream stays with a draining exit after the client has turned to another.
+		c.draining(app.Stream.Start, to) && c.primaryHit(app.Stream.Start, to, ofProcess) ||
+		// With no standby nothing is confirmed, and a long upload waits.
+		app.Stream.Wrote > uploadFloor && len(c.hit(c.standbys, from, to, stopsCopies)) > 0
 }
 
 func (c *client) checkCarriers(j *judge) {
@@ -169,7 +182,7 @@ func (c *client) checkStall(j *judge, app record, stall history.Span) {
 	}
 	for _, from := range starts {
 		to := from.Add(stallLimit)
-		if from.Before(stall.From) || !to.Before(stall.To) || len(c.exitsHit(from, to)) > 0 {
+		if from.Before(stall.From) || !to.Before(stall.To) || c.waitsForExit(app, from, to) {
 			continue
 		}
 		if k, ok := c.delivering(from, to); ok {
@@ -178,7 +191,7 @@ func (c *client) checkStall(j *judge, app record, stall history.Span) {
 			return
 		}
 	}
-	if _, ok := c.delivering(stall.From, stall.To); ok {
+	if _, ok := c.delivering(stall.From, stall.To); ok && !c.waitsForExit(app, stall.From, stall.To) {
 		j.measure(p4Progress, "longest stall beside a working carrier", stall.Length())
 	}
 }

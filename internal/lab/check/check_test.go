@@ -74,7 +74,8 @@ func honest() story {
 	for i := range 4 {
 		s.dial(float64(i), i+1)
 	}
-	s.say("started", 0.5, evStarted)
+	s.event("started", 0.5, history.Event{Name: evStarted, Exit: 1})
+	s.event("standby", 0.9, history.Event{Name: evStandby, Exit: 2})
 	s.stream("fetch", "fetch", 1, 2, history.FIN)
 	s["call"] = &record{Time: at(30), Client: "u1", Datagrams: &history.Datagrams{Side: history.App, Start: at(1), Received: 1000}}
 	for i, t := range []float64{5, 20, 50} {
@@ -83,10 +84,17 @@ func honest() story {
 		s.dial(t+10, i+5)
 	}
 
+	// The standby is paused while a stream lives and is cut.
+	s.fault("pause", 70, 80, history.Fault{Kind: history.Pause, Role: "exit", Target: "e2", Exits: []uint16{2}})
+	s.stream("cut", "cut", 71, 72, history.Reset)
+	s["cut app"].Stream.Source, s["cut dest"].Stream.ReadEnd = "127.0.0.1:5000", history.Aborted
+	s.event("cut reset", 72, history.Event{Name: evReset, Source: "127.0.0.1:5000", UpDelivered: 900, DownDelivered: 5000})
+	s.event("standby again", 86, history.Event{Name: evStandby, Exit: 3})
+
 	// An exit dies under a download.
 	s.stream("first", "download", 1, 133, history.Reset, stall(5, 8.5), stall(130, 133))
-	s.fault("kill", 130, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e1"})
-	s.say("failover", 133, evFailover)
+	s.fault("kill", 130, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e1", Exits: []uint16{1}})
+	s.event("failover", 133, history.Event{Name: evFailover, Exit: 3})
 	s.event("first reset", 133, history.Event{Name: evReset, UpConfirmed: 700, UpDelivered: 800, DownDelivered: 5000})
 
 	// The next download outlives a blackout of 295 s, but not one of 320 s.
@@ -171,6 +179,7 @@ var doctored = []struct {
 	{"an upload offset above what arrived", p1Up, func(s story) { s["second reset"].Event.UpDelivered++ }},
 	{"an upload offset below a confirm", p1Up, func(s story) { e := s["second reset"].Event; e.UpDelivered, e.UpExact = 899, false }},
 	{"a lower bound called exact", p1Exact, func(s story) { s["first reset"].Event.UpExact = true }},
+	{"an exact offset called a lower bound", p1Exact, func(s story) { s["second app"].Stream.Wrote, s["second reset"].Event.UpExact = 900, false }},
 	{"a duplicate datagram", p1Datagrams, func(s story) { s["call"].Datagrams.Duplicates = 1 }},
 
 	{"early expiry", p2Resumes, func(s story) {
@@ -182,6 +191,7 @@ var doctored = []struct {
 		s.stream("third", "fetch", 299, 596, history.Reset)
 		s.event("third reset", 596, history.Event{Name: evReset, DownDelivered: 5000})
 	}},
+	{"a reset for no reason, while another exit is down", p2Streams, func(s story) { s["cut dest"].Stream.ReadEnd = history.Reset }},
 	{"late expiry", p2Expires, func(s story) { s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606) }},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
@@ -192,7 +202,17 @@ var doctored = []struct {
 	{"a destination left open", p2Closes, func(s story) { s["second dest"].Time = at(1400) }},
 	{"no new session", p2Restarts, func(s story) { delete(s, "restarted") }},
 
-	{"a confirm before the copy", p3Confirm, func(s story) { s["first reset"].Event.UpConfirmed = 850 }},
+	{"a confirm before the copy", p3Copied, func(s story) { s["cut reset"].Event.UpConfirmed = 1 }},
+	{"a confirm with no standby", p3Copied, func(s story) {
+		s.say("no standby", 70.5, evNoStandby)
+		s["cut reset"].Event.UpConfirmed = 1
+	}},
+	{"a takeover from a healthy exit", p3Needed, func(s story) { s["kill"].Fault.Exits = []uint16{4} }},
+	{"a takeover that is slow to come", p3Standby, func(s story) {
+		s["kill"].Time = at(121)
+		s.stream("third", "fetch", 122, 134, history.FIN)
+	}},
+	{"a confirm that is taken back", p3Confirm, func(s story) { s["first reset"].Event.UpConfirmed = 850 }},
 	{"a confirm before the delivery", p3Confirm, func(s story) { e := s["first reset"].Event; e.UpConfirmed, e.UpDelivered = 950, 950 }},
 	{"a standby that overstates", p3Stated, func(s story) { s["first reset"].Event.UpDelivered = 901 }},
 	{"no standby", p3Standby, func(s story) { s["failover"].Event.Name = evLost; s.say("again", 134, evStarted) }},
@@ -200,6 +220,7 @@ var doctored = []struct {
 	{"a repeated request", p3Once, func(s story) { again := *s["first dest"]; again.Time = at(134); s["again"] = &again }},
 
 	{"a stall beside a working carrier", p4Progress, func(s story) { s["first app"].Stream.Stalls[0].To = at(10.1) }},
+	{"a stall while another exit is down", p4Progress, func(s story) { s.stream("third", "fetch", 71, 78, history.FIN, stall(71, 77)) }},
 	{"a 4 s abandonment", p4Abandon, func(s story) { s["carrier_abandoned 2"].Time = at(9) }},
 	{"a 4 s abandonment in a blackout", p4Abandon, func(s story) { s["carrier_abandoned 8"].Time = at(1004) }},
 	{"a 4 s abandonment when idle", p4Abandon, func(s story) { s["carrier_abandoned 9"].Time = at(1424) }},
@@ -239,8 +260,12 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 				s.fault(fmt.Sprint("pause ", n), 6, 10, history.Fault{Kind: history.Pause, Role: "relay", Target: relay(n)})
 			}
 		},
+		"a long upload waiting for a paused standby": func(s story) {
+			s.stream("third", "upload", 71, 78, history.FIN, stall(71, 77))
+			s["third app"].Stream.Wrote, s["third dest"].Stream.Read = 1e6, 1e6
+		},
 		"both exits dying": func(s story) {
-			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e2"})
+			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost
 		},
 		"a killed client logging no reset": func(s story) {

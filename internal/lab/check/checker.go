@@ -116,6 +116,7 @@ func (k *Checker) Check() Report {
 		withBoth += min(len(c.events), len(c.flows), 1)
 		if !c.clockStepped {
 			c.checkSessions(j)
+			c.checkUnbroken(j)
 			c.checkFailovers(j)
 			c.checkCarriers(j)
 		}

@@ -74,6 +74,8 @@ func faultsOf(list []record) (f faults) {
 			continue
 		case r.Fault.Kind == history.Blackout:
 			spans = &f.blackouts
+		case r.Fault.Kind == history.Wipe: // of a node that a kill has stopped already
+			continue
 		case r.Fault.Role == "relay":
 			spans = &f.relays
 		case r.Fault.Role == "exit" || r.Fault.Role == "" && r.Fault.Kind == history.Partition:
@@ -94,6 +96,11 @@ func faultsOf(list []record) (f faults) {
 			}
 		}
 	}
+	for i, s := range f.crashes {
+		if s.to.Equal(never) { // a kill whose restart went unrecorded
+			f.crashes[i].to = s.from.Add(aftermath)
+		}
+	}
 	return f
 }
 
@@ -101,10 +108,12 @@ func faultsOf(list []record) (f faults) {
 type client struct {
 	records // each list sorted by time
 	faults
-	dests    map[uint64]record
-	busy     []span // when the session was certainly not idle; sorted and disjoint
-	carriers []carrier
-	lastSeen time.Time // the client was running at least until then
+	dests               map[uint64]record
+	busy                []span // when the session was certainly not idle; sorted and disjoint
+	carriers            []carrier
+	kills               []span // the crashes that were not pauses
+	primaries, standbys []term
+	lastSeen            time.Time // the client was running at least until then
 }
 
 func newClient(recs records, shared faults, dests map[uint64]record) *client {
@@ -122,6 +131,8 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 			c.lastSeen = later(c.lastSeen, list[len(list)-1].Time)
 		}
 	}
+	c.kills = slices.DeleteFunc(slices.Clone(c.crashes), func(s span) bool { return s.by.Fault.Kind == history.Pause })
+	c.primaries, c.standbys = c.findTerms()
 	c.busy = c.busySpans()
 	c.carriers = c.findCarriers()
 	return c
@@ -189,24 +200,24 @@ func (c *client) firstEvent(from, to time.Time, names ...string) (record, bool) 
 	return record{}, false
 }
 
-// crashed reports whether the client itself was killed or paused in that time.
-// A kill with no recorded end is taken to last for the aftermath.
-func (c *client) crashed(from, to time.Time) bool {
-	return slices.ContainsFunc(c.crashes, func(s span) bool {
-		if s.to.Equal(never) {
-			s.to = s.from.Add(aftermath)
-		}
-		return s.overlaps(from, to)
-	})
-}
-
-// exitsHit returns a fault for each exit that was down, or lately had been, in that time.
-func (c *client) exitsHit(from, to time.Time) (hit []span) {
-	for _, s := range c.exits {
-		same := func(h span) bool { return h.by.Fault.Target == s.by.Fault.Target }
-		if s.overlaps(from.Add(-aftermath), to) && !slices.ContainsFunc(hit, same) {
-			hit = append(hit, s)
+// lastEvent returns the latest event up to a time that has one of the names.
+func (c *client) lastEvent(to time.Time, names ...string) (record, bool) {
+	for _, r := range slices.Backward(between(c.events, time.Time{}, to)) {
+		if slices.Contains(names, r.Event.Name) {
+			return r, true
 		}
 	}
-	return hit
+	return record{}, false
+}
+
+// crashed reports whether the client itself was killed or paused in that time.
+func (c *client) crashed(from, to time.Time) bool {
+	_, ok := overlapping(c.crashes, from, to)
+	return ok
+}
+
+// killed is like crashed, but a pause does not count: it ends no stream.
+func (c *client) killed(from, to time.Time) bool {
+	_, ok := overlapping(c.kills, from, to)
+	return ok
 }

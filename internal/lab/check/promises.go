@@ -24,20 +24,22 @@ var Clauses = []Clause{
 	{ID: p1Stated, Text: "every reset states its offsets"},
 	{ID: p1Down, Text: "the stated download offset is exact"},
 	{ID: p1Up, Text: "confirmed <= stated upload offset <= what arrived"},
-	{ID: p1Exact, Text: "an upload offset that is said to be exact is"},
+	{ID: p1Exact, Text: "the upload offset is exact if it says so, and if nothing was in flight"},
 	{ID: p1Datagrams, Text: "a datagram arrives whole, and at most once"},
 
 	{ID: p2Resumes, Text: "a session is never refused within 300 s of losing its last carrier"},
-	{ID: p2Streams, Text: "a resumed session's streams go on"},
+	{ID: p2Streams, Text: "streams go on for as long as their session does"},
 	{ID: p2Expires, Text: "after 305 s (idle: 330 s) a session is refused, with an explicit expiry"},
 	{ID: p2Resets, Text: "expiry ends every stream"},
 	{ID: p2Closes, Text: "expiry closes the destinations' connections"},
 	{ID: p2Restarts, Text: "after expiry the client starts a new session unaided"},
 	{ID: "P2.memory", Text: "expiry frees the session's memory", Unseen: "only the exit's metrics show it"},
 
-	{ID: p3Confirm, Text: "no confirm leaves before the copy: none is taken back at a failover"},
+	{ID: p3Copied, Text: "nothing is confirmed while no standby can hold it"},
+	{ID: p3Confirm, Text: "no confirm is taken back at a failover"},
 	{ID: p3Stated, Text: "at a failover, the stated offset <= what the destination received"},
 	{ID: p3Standby, Text: "the session goes on at the standby"},
+	{ID: p3Needed, Text: "no session fails over from a healthy exit"},
 	{ID: p3NoDial, Text: "a failover costs no dial"},
 	{ID: p3Once, Text: "no request reaches a destination twice"},
 
@@ -66,6 +68,8 @@ const (
 	p2Resets     = "P2.resets"
 	p2Closes     = "P2.closes"
 	p2Restarts   = "P2.restarts"
+	p3Copied     = "P3.copied"
+	p3Needed     = "P3.needed"
 	p3Confirm    = "P3.confirm"
 	p3Stated     = "P3.stated"
 	p3Standby    = "P3.standby"
@@ -95,13 +99,19 @@ const (
 const (
 	// stallLimit is no progress: time to abandon a carrier, and to resend.
 	stallLimit = 5 * time.Second
+	// takeoverLimit is time to give up on a paused primary, and then that again.
+	takeoverLimit = 2 * stallLimit
+	// signalTime is how long after its record a kill or a pause may take hold.
+	signalTime = 100 * time.Millisecond
+	// uploadFloor is how much of an upload goes out with nothing confirmed.
+	uploadFloor = 16 << 10
 	// notice is how long news may take to cross a lossy path or reach a log.
 	notice = 5 * time.Second
 	// closeLimit is how long a reset may wait for queued bytes to drain.
 	closeLimit = 15 * time.Second
 	// restartLimit is time for a new session: two windows of the dial limit.
 	restartLimit = 2 * dialWindow
-	// aftermath is how long a fault explains what follows its end.
+	// aftermath is how long a fault at an unnamed exit explains what follows its end.
 	aftermath = time.Minute
 )
 
@@ -117,5 +127,9 @@ const (
 	evExpired   = "session_expired"
 	evLost      = "session_lost"
 	evFailover  = "failover"
+	evRefused   = "session_refused"
+	evDraining  = "exit_draining"
+	evStandby   = "standby_changed"
+	evNoStandby = "standby_lost"
 	evReset     = "stream_reset"
 )

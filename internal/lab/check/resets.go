@@ -35,7 +35,11 @@ func (c *client) checkResets(j *judge) {
 
 	var unmatched []record
 	for _, app := range c.streams {
-		if app.Stream.ReadEnd != history.Reset || c.crashed(app.Stream.Start, app.Time) {
+		// A port is soon used again, so only the stream's own lifetime is searched.
+		if own := between(m.bySource[app.Stream.Source], app.Stream.Start, app.Time.Add(notice)); app.Stream.Source != "" && len(own) == 1 && !c.clockStepped {
+			c.checkCopied(j, app, own[0])
+		}
+		if app.Stream.ReadEnd != history.Reset || c.killed(app.Stream.Start, app.Time) {
 			continue
 		}
 		j.count(p1Stated, 1)
@@ -89,6 +93,8 @@ func (c *client) misstated(app, reset record) (clause, how string) {
 		return c.atFailover(reset, p3Stated, p1Up), fmt.Sprintf("the reset states %d bytes up, but at most %d arrived", e.UpDelivered, most)
 	case e.UpExact && e.UpDelivered < least:
 		return p1Exact, fmt.Sprintf("the reset states exactly %d bytes up, but %d arrived", e.UpDelivered, least)
+	case !e.UpExact && e.UpConfirmed == app.Stream.Wrote && c.atFailover(reset, p3Stated, "") == "" && !c.primaryHit(app.Stream.Start, reset.Time, hidesFromRelay):
+		return p1Exact, fmt.Sprintf("all %d bytes were confirmed and no exit crashed, but the reset is not exact", e.UpConfirmed)
 	}
 	return "", ""
 }

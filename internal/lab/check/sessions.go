@@ -64,7 +64,7 @@ func (c *client) outageBefore(end, alive, waiting record) (outage, bool) {
 func (c *client) checkSessions(j *judge) {
 	for _, o := range c.outages() {
 		both, name := []record{o.began, o.ended}, o.ended.Event.Name
-		exitHit := len(c.exitsHit(o.earliest, o.ended.Time)) > 0
+		exitHit := c.primaryHit(o.earliest, o.ended.Time, hidesFromRelay) || c.draining(o.earliest, o.ended.Time)
 
 		// At most this long had passed when the client learnt the session's fate,
 		// and at least that long when it can first have asked.
@@ -81,8 +81,8 @@ func (c *client) checkSessions(j *judge) {
 			j.measure(p2Resumes, "longest outage survived", atLeast)
 			if atLeast > limit {
 				j.fail(p2Expires, both, "the session went on after %v with no carrier", round(atLeast))
-			} else if name == evResumed && !exitHit {
-				c.checkResumedStreams(j, o)
+			} else if name == evResumed {
+				c.countResumedStreams(j, o)
 			}
 		case name == evExpired:
 			j.count(p2Expires, 1)
@@ -100,17 +100,30 @@ func (c *client) checkSessions(j *judge) {
 	}
 }
 
-func (c *client) checkResumedStreams(j *judge, o outage) {
-	for _, app := range between(c.streams, o.latest, never) {
-		dest, known := c.dests[app.Stream.ID]
-		if !known || app.Stream.Start.After(o.latest) || dest.Stream.WriteEnd == history.Aborted {
-			continue // it was not open, or the destination itself cut it
-		}
-		reset := app.Stream.ReadEnd == history.Reset && app.Time.Before(o.ended.Time.Add(notice))
-		if reset {
-			j.fail(p2Streams, []record{o.began, o.ended, app}, "a stream was reset, though its session resumed")
-		} else if app.Time.After(o.ended.Time) {
+func (c *client) countResumedStreams(j *judge, o outage) {
+	for _, app := range between(c.streams, o.ended.Time, never) {
+		if dest, ok := c.dests[app.Stream.ID]; ok && dest.Stream.Start.Before(o.latest) {
 			j.count(p2Streams, 1)
+		}
+	}
+}
+
+// checkUnbroken requires a cause for every reset of a stream that had reached its
+// destination. No fault of a carrier, a relay or a standby is one.
+func (c *client) checkUnbroken(j *judge) {
+	if len(c.events) == 0 {
+		return
+	}
+	for _, app := range c.streams {
+		dest, known := c.dests[app.Stream.ID]
+		if app.Stream.ReadEnd != history.Reset || !known || dest.Stream.ReadEnd == history.Aborted || dest.Stream.WriteEnd == history.Aborted {
+			continue
+		}
+		from, to := app.Stream.Start, app.Time.Add(notice)
+		_, ended := c.firstEvent(from, to, evFailover, evExpired, evLost, evRefused)
+		_, replaced := c.firstEvent(dest.Stream.Start, to, evStarted) // with no word of why: P2.expires
+		if !ended && !replaced && !c.draining(from, to) && !c.killed(from, app.Time) {
+			j.fail(p2Streams, []record{app, dest}, "a stream was reset, though neither end cut it and its session went on")
 		}
 	}
 }
@@ -125,7 +138,7 @@ func (c *client) checkExpiry(j *judge, o outage, limit time.Duration) {
 		}
 		if known && dest.Time.After(o.latest) && dest.Stream.ReadEnd != history.FIN {
 			j.count(p2Closes, 1)
-			if dest.Time.After(closeBy) && len(c.exitsHit(o.earliest, dest.Time)) == 0 {
+			if dest.Time.After(closeBy) && !c.primaryHit(o.earliest, dest.Time, ofProcess) {
 				j.fail(p2Closes, []record{o.began, dest}, "a destination's connection was still open %v after the last carrier was lost", round(dest.Time.Sub(o.latest)))
 			}
 		}
@@ -150,55 +163,6 @@ func (c *client) checkExpiry(j *judge, o outage, limit time.Duration) {
 		j.count(p2Restarts, 1)
 	} else if c.lastSeen.After(by) && !blackedOut && !c.crashed(expired.Time, by) {
 		j.fail(p2Restarts, []record{expired}, "no session started in the %v after the network came back", restartLimit)
-	}
-}
-
-func (c *client) checkFailovers(j *judge) {
-	var changed time.Time // when the session last got a new primary
-	for _, r := range c.events {
-		switch r.Event.Name {
-		case evStarted:
-			changed = r.Time
-		case evFailover:
-			changed = r.Time
-			j.count(p3Standby, 1)
-			c.checkFailoverDials(j, r)
-		case evLost:
-			// Losing both copies, or the only one before it is copied, is
-			// beyond the promise.
-			hit := c.exitsHit(r.Time.Add(-expiryLimit-keepAlive), r.Time)
-			if len(hit) == 1 && hit[0].from.Sub(changed) > notice {
-				j.fail(p3Standby, []record{hit[0].by, r}, "the session was lost when only one exit had failed")
-			}
-		}
-	}
-}
-
-// checkFailoverDials judges only a client with no other reason to dial: one
-// whose carriers had been left alone for a whole window of the dial limit.
-func (c *client) checkFailoverDials(j *judge, failover record) {
-	var fault span
-	for _, s := range c.exits {
-		if s.from.After(fault.from) && s.from.Before(failover.Time) && failover.Time.Sub(s.from) < aftermath {
-			fault = s
-		}
-	}
-	if fault.by.Fault == nil {
-		return
-	}
-	j.measure(p3Standby, "slowest failover", failover.Time.Sub(fault.from))
-	quietFrom := fault.from.Add(-dialWindow)
-	_, unsettled := c.firstEvent(quietFrom, fault.from, evDial, evAbandoned, evClosed)
-	_, blackedOut := overlapping(c.blackouts, quietFrom, failover.Time)
-	for _, r := range between(c.flows, quietFrom, failover.Time) {
-		unsettled = unsettled || r.Flow.What != history.FlowOpen
-	}
-	dial, dialled := c.firstEvent(fault.from, failover.Time, evDial)
-	switch {
-	case !dialled:
-		j.count(p3NoDial, 1)
-	case !unsettled && !blackedOut:
-		j.fail(p3NoDial, []record{fault.by, dial, failover}, "the client dialled during a failover, with all its carriers intact")
 	}
 }
 

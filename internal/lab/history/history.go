@@ -174,6 +174,8 @@ const (
 	Pause     = "pause"
 	Partition = "partition"
 	PowerLoss = "power_loss"
+	Stop      = "stop" // a node is asked to drain and end
+	Wipe      = "wipe" // a stopped node's state folder is emptied or replaced
 	// ClockStep is a jump of a client's clock, after which the times in its
 	// event log cannot be compared with any others.
 	ClockStep = "clock_step"

@@ -110,7 +110,7 @@ func (n *Node) Kill() {
 
 // Stop asks the node to drain and end, and waits until it has.
 func (n *Node) Stop(ctx context.Context) error {
-	n.record("stop", false)
+	n.record(history.Stop, false)
 	if err := n.Process.Signal(syscall.SIGTERM); err != nil {
 		return errors.Join(err, n.Crashed())
 	}
@@ -146,7 +146,7 @@ func (n *Node) Resume() error {
 
 // Wipe empties the state folder of a node that is not running.
 func (n *Node) Wipe() error {
-	n.record("wipe", false)
+	n.record(history.Wipe, false)
 	return os.RemoveAll(n.StateDir)
 }
 
