@@ -11,7 +11,7 @@ import (
 
 func init() {
 	var required []string
-	var asJSON bool
+	var asJSON, all bool
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Judge a recorded run against every promise",
@@ -28,12 +28,18 @@ The exit status is 0 only if no promise was broken and some were exercised.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) (err error) {
 			var checker check.Checker
+			out := json.NewEncoder(cmd.OutOrStdout())
+			if all {
+				checker.OnViolation = func(clause string, v check.Example) {
+					_ = out.Encode(map[string]any{"clause": clause, "what": v.What, "records": v.Records}) // the verdicts' write reports a failure
+				}
+			}
 			if err := checker.AddFiles(files...); err != nil {
 				return err
 			}
 			report := checker.Check()
 			if asJSON {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+				err = out.Encode(report)
 			} else {
 				err = report.Table(cmd.OutOrStdout())
 			}
@@ -42,5 +48,6 @@ The exit status is 0 only if no promise was broken and some were exercised.`,
 	}
 	cmd.Flags().StringSliceVar(&required, "require", nil, "also fail unless the run exercised these `promises` or clauses")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the verdicts as JSON")
+	cmd.Flags().BoolVar(&all, "all", false, "first print every violation, as a line of JSON")
 	lab.AddCommand(cmd)
 }

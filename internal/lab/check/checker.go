@@ -14,6 +14,9 @@ type record = history.Record
 // A Checker gathers records, in any order, and then judges them. The zero value
 // is ready, and Add is safe for concurrent use.
 type Checker struct {
+	// OnViolation, if set, hears of every violation; a Report keeps one a clause.
+	OnViolation func(clause string, violation Example)
+
 	mu      sync.Mutex
 	records int
 	clients map[string]*records
@@ -101,7 +104,7 @@ func (k *Checker) Check() Report {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.mergeLoneClient()
-	j := newJudge()
+	j := newJudge(k.OnViolation)
 	k.checkDestinations(j)
 
 	shared := faultsOf(k.faults)

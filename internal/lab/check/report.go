@@ -59,10 +59,13 @@ func compareEvidence(a, b []record) int {
 }
 
 // A judge keeps the score for each clause, by its id.
-type judge struct{ clauses map[string]*Verdict }
+type judge struct {
+	clauses map[string]*Verdict
+	each    func(clause string, violation Example) // may be nil
+}
 
-func newJudge() *judge {
-	j := &judge{map[string]*Verdict{}}
+func newJudge(each func(string, Example)) *judge {
+	j := &judge{map[string]*Verdict{}, each}
 	for _, c := range Clauses {
 		j.clauses[c.ID] = &Verdict{Clause: c}
 	}
@@ -82,6 +85,9 @@ func (j *judge) measure(id, what string, d time.Duration) {
 func (j *judge) fail(id string, evidence []record, format string, args ...any) {
 	v := j.clauses[id]
 	v.Violations++
+	if j.each != nil {
+		j.each(id, Example{fmt.Sprintf(format, args...), slices.Clone(evidence)})
+	}
 	if v.Example == nil || compareEvidence(evidence, v.Example.Records) < 0 {
 		v.Example = &Example{fmt.Sprintf(format, args...), slices.Clone(evidence)}
 	}
