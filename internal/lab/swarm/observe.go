@@ -52,21 +52,21 @@ const (
 // quantities says which metrics add up to each quantity. A name with no labels
 // stands for all of its series.
 var quantities = map[string]Quantity{
-	"process_cpu_seconds_total":          CPUSeconds,
-	"process_resident_memory_bytes":      Resident,
-	"go_memstats_next_gc_bytes":          HeapGoal,
-	"exit_sessions":                      Sessions,
-	"exit_standby_copies":                Copies,
-	"exit_joins":                         Carriers,
-	"relay_carriers":                     Carriers,
-	"exit_hellos_total":                  Hellos,
-	"exit_hellos_dropped_total":          TurnedAway,
-	`exit_hellos_total{verdict="RETRY"}`: TurnedAway,
-	"relay_carriers_refused_total":       TurnedAway,
-	"exit_payload_bytes_total":           Payload,
-	"relay_bytes_total":                  Payload,
-	"exit_packets_total":                 Packets,
-	"relay_packets_total":                Packets,
+	"process_cpu_seconds_total":                CPUSeconds,
+	"process_resident_memory_bytes":            Resident,
+	"go_memstats_next_gc_bytes":                HeapGoal,
+	"exit_sessions":                            Sessions,
+	"exit_standby_copies":                      Copies,
+	"exit_joins":                               Carriers,
+	"relay_carriers":                           Carriers,
+	"exit_hellos_total":                        Hellos,
+	"exit_hellos_dropped_total":                TurnedAway,
+	`exit_hellos_total{verdict="retry_after"}`: TurnedAway,
+	"relay_carriers_refused_total":             TurnedAway,
+	"exit_payload_bytes_total":                 Payload,
+	"relay_bytes_total":                        Payload,
+	"exit_packets_total":                       Packets,
+	"relay_packets_total":                      Packets,
 }
 
 // observe samples the machine and its processes until the clients leave.
