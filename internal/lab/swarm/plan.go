@@ -106,6 +106,8 @@ func (o *Options) validate() error {
 		return errors.New("name hosts for all of exits, relays and clients, or for none")
 	case slices.ContainsFunc(slices.Concat(o.ExitHosts, o.RelayHosts, o.ClientHosts), func(a netip.Addr) bool { return !a.Is4() }):
 		return errors.New("hosts must have IPv4 addresses")
+	case len(slices.Compact(slices.SortedFunc(slices.Values(o.ClientHosts), netip.Addr.Compare))) < len(o.ClientHosts):
+		return errors.New("a client host is named twice")
 	case min(o.Ramp, o.Settle, o.DrainTime, t.FetchGap, t.ChatGap, t.Visit) < 0 || min(o.Quiet, o.Watch) < time.Second:
 		return errors.New("no duration may be negative, and quiet and watch need a second at least")
 	case !(t.Scale >= 0 && t.Scale <= 100):
@@ -171,7 +173,11 @@ func Prepare(dir string, o Options) (*Plan, error) {
 			return nil, err
 		}
 	}
-	return p, statefile.Save(filepath.Join(dir, planFile), version, p)
+	return p, p.save(dir)
+}
+
+func (p *Plan) save(dir string) error {
+	return statefile.Save(filepath.Join(dir, planFile), version, p)
 }
 
 // LoadPlan reads the plan that Prepare wrote into dir.
