@@ -58,6 +58,7 @@ type block struct {
 
 // protector holds the blocks whose outcome is not known yet.
 type protector struct {
+	on        bool // repair is worth sending
 	next      uint64
 	open      [noLane]*block
 	repairing []*block // closed, with repairs left to send
@@ -88,6 +89,8 @@ func (st *Stream) lane() lane {
 	switch {
 	case stuck || st.place.flight+float64(backlog) <= classLimits[0]:
 		return shortLane
+	case !st.s.blocks.on:
+		return noLane
 	case backlog == 0 || !st.pressed() && backlog*rivals <= st.s.control.Bytes(st.s.rtt()):
 		return flightLane
 	}

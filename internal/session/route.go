@@ -1,10 +1,14 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/health"
 )
+
+// maxRun is about what the kernel takes in one segmented send.
+const maxRun = 50 * MaxPacket
 
 // router is what the choice of path remembers.
 type router struct {
@@ -15,6 +19,7 @@ type router struct {
 	pass    float64 // virtual time of the stride scheduler
 	current *path   // keeps bulk for run more bytes, so that packets leave in batches
 	run     int
+	runAt   Time // when it last took some
 
 	trialDebt int // bytes of filler owed to paths on trial
 }
@@ -137,6 +142,9 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 	if len(paths) == 0 {
 		return nil
 	}
+	if s.route.run > 0 && !urgent && slices.Contains(paths, s.route.current) && s.fits(s.route.current, false) {
+		return s.route.current
+	}
 	quickest := Never
 	for _, p := range paths {
 		if s.fits(p, urgent) {
@@ -148,15 +156,12 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 		if !s.fits(p, urgent) || urgent && p.expected() > quickest+max(quickest/8, 10*time.Millisecond) {
 			continue
 		}
-		if !urgent && p == s.route.current && s.route.run > 0 {
-			return p
-		}
 		if best == nil || p.share.pass < best.share.pass {
 			best = p
 		}
 	}
 	if best != nil && !urgent {
-		s.route.current, s.route.run = best, min(s.control.Bytes(time.Millisecond/2), 48*MaxPacket)
+		s.route.current, s.route.run = best, min(s.control.Bytes(time.Millisecond/2), maxRun)
 	}
 	return best
 }
@@ -189,13 +194,16 @@ func (s *Session) fits(p *path, urgent bool) bool {
 	return inflight < window
 }
 
-// charge counts a packet of payload against p's turn.
+// charge counts a packet of payload against p's turn and the account's limit.
 func (s *Session) charge(p *path, size int) {
 	r := &s.route
 	// A path that sat out does not get to catch up.
 	r.pass = max(p.share.pass, r.pass-float64(4*max(r.run, MaxPacket)))
 	p.share.pass = r.pass + float64(size)/p.share.weight
 	r.run -= size
+	if s.config.RateLimit > 0 {
+		s.output.Spend(s.now, size, float64(s.config.RateLimit))
+	}
 	if p.health.Proven() && !s.thrifty {
 		r.trialDebt = min(r.trialDebt+size/2, 2*MaxPacket)
 	}

@@ -52,18 +52,35 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	if s.config.Role == Client {
 		s.keepAlive()
 	}
-	var list [maxPaths]*path
-	usable := s.usable(list[:0])
 	d := draft{bytes: buf[:0], limit: MaxPacket}
-
-	p, probe := s.answerPath(usable)
-	if p != nil {
-		s.draftAnswer(&d, p, probe)
-	} else if p = s.draftPayload(&d, usable); p == nil {
-		return Packet{}, false
+	p := s.continueRun(&d)
+	if p == nil {
+		var list [maxPaths]*path
+		usable, probe := s.usable(list[:0]), false
+		if p, probe = s.answerPath(usable); p != nil {
+			s.draftAnswer(&d, p, probe)
+		} else if p = s.draftPayload(&d, usable); p == nil {
+			return Packet{}, false
+		}
 	}
 	p.owedAt = Never
 	return Packet{Path: p.id, Number: s.record(p, &d), Len: len(d.bytes)}, true
+}
+
+// continueRun adds bulk to the run that the last packet began, at the same
+// instant and on the same path. A fast session thus weighs its choices once a
+// batch, not once a packet.
+func (s *Session) continueRun(d *draft) *path {
+	r := &s.route
+	if r.run <= 0 || r.runAt != s.now || s.standing(r.current) == standingNone {
+		return nil
+	}
+	if next := s.turns.peek(); next == nil || next.lane() != noLane || !s.paced(r.current) {
+		return nil
+	}
+	s.addFrames(d, workStream, noLane)
+	s.charge(r.current, len(d.bytes))
+	return r.current
 }
 
 // draftAnswer makes a packet of receipts, probes and lazy signals. These are
@@ -102,6 +119,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if len(usable) == 0 {
 		return nil
 	}
+	s.blocks.on = s.protecting(usable)
 	next := s.turns.peek()
 	s.closeBlocks(usable, next)
 	kind := s.nextWork(usable, next)
@@ -117,7 +135,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	case workStream:
 		l = next.lane()
 	}
-	protect := l != noLane && s.protecting(usable)
+	protect := l != noLane && s.blocks.on
 	p := s.onTrial()
 	if kind != workFiller {
 		p = s.pick(usable, kind == workRepair || l <= shortLane || protect)
@@ -144,8 +162,8 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		s.addReceipts(d, p)
 	}
 	s.charge(p, len(d.bytes))
-	if s.config.RateLimit > 0 {
-		s.output.Spend(s.now, len(d.bytes), float64(s.config.RateLimit))
+	if l == noLane && kind == workStream && p == s.route.current && p.kind == Unordered {
+		s.route.runAt = s.now
 	}
 	return p
 }

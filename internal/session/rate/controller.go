@@ -70,6 +70,7 @@ type Controller struct {
 	pacer    Pacer
 	total    uint64
 	sequence uint32
+	sleepTo  time.Duration
 	pacedTo  time.Duration // packets sent until then were held back by the pacer
 
 	round time.Duration // the least round trip, or minRound
@@ -132,12 +133,16 @@ func (c *Controller) Tolerance() time.Duration {
 // Ready reports whether the pacer lets a packet leave now, and if not, when to
 // ask again. Call it only with a packet to send.
 func (c *Controller) Ready(now time.Duration) (ok bool, wake time.Duration) {
+	if now < c.sleepTo {
+		return false, c.sleepTo
+	}
 	if c.pacer.Ready(now) {
 		return true, now
 	}
-	wake = c.pacer.Wake(now)
-	c.pacedTo = wake + slack
-	return false, wake
+	// Waking early, as every arrival would have it, breaks up the batch.
+	c.sleepTo = c.pacer.Wake(now)
+	c.pacedTo = c.sleepTo + slack
+	return false, c.sleepTo
 }
 
 // Sent accounts for a packet of size bytes on the wire.
