@@ -91,10 +91,19 @@ func (st *Stream) lane() lane {
 		return shortLane
 	case !st.s.blocks.on:
 		return noLane
+	case st.windowBound():
+		return flightLane
 	case backlog == 0 || !st.pressed() && backlog*rivals <= st.s.control.Bytes(st.s.rtt()):
 		return flightLane
 	}
 	return noLane
+}
+
+// windowBound reports that the peer's memory, and not the link or its reader,
+// limits the stream. Repair then costs nothing, and frees the window sooner.
+func (st *Stream) windowBound() bool {
+	span, binding := st.out.Span()
+	return binding && span > 2*initialWindow && span < 2*uint64(st.s.roundBytes())
 }
 
 // addSource fills the draft with frames, as a source of the lane's open block.

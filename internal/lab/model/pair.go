@@ -50,7 +50,7 @@ type End struct {
 // Connect starts a session on that many paths.
 func (w *World) Connect(paths int) *Pair {
 	p := &Pair{w: w, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
-	p.Client = p.newEnd(session.Client, middlebox.Up, 32<<20, 0)
+	p.Client = p.newEnd(session.Client, middlebox.Up, 20<<20, 0)
 	p.startExit()
 	for range paths {
 		p.Dial()

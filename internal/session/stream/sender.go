@@ -44,6 +44,12 @@ func (s *Sender) Backlog() int {
 	return int(max(s.sent, min(s.written, s.credit)) - s.sent)
 }
 
+// Span returns how far the credit reaches past what the peer has confirmed,
+// and whether that is what holds written bytes back.
+func (s *Sender) Span() (bytes uint64, binding bool) {
+	return s.credit - min(s.credit, s.confirmed), s.written > s.credit
+}
+
 // Room returns how much more may be written, given how much may wait unsent
 // and how much may be held in all. The floor is there whatever the limits.
 func (s *Sender) Room(maxUnsent, maxHeld int) int {
