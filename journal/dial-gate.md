@@ -1,0 +1,56 @@
+# The dial gate
+
+## The problem
+
+The promise is six new connections in any 60 s by the censor's count, not ours. The two differ whenever the censor
+sees something as new that we do not, or sees it later than we sent it.
+
+## Dating a dial
+
+A token bucket of six allows twelve in a minute, so the gate keeps dates. Dating by the first packet is wrong when
+that packet is lost before the censor: a retransmission up to 10 s later is then the first, and six later dials fall
+within a minute of it. We date a dial by its first answer or its time-out. The price is that an unanswered dial holds
+its place for 70 s, so an outage gets about five dials a minute.
+
+## Across restarts
+
+The wall clock cannot be used, since stepping it would release dials. The first plan was the kernel's boot id with its
+uptime, which needs different code on each system. The id turned out to be needless. If the uptime now is below the
+saved one, the machine has rebooted and at least the present uptime has passed. Otherwise at least the difference has,
+reboot or not. Either bound errs towards waiting.
+
+A lost count could mean "none" or "six just now". A lock file tells a used folder from a new one, and a used folder
+with no count waits a minute. An emptied folder looks new, and making every new client wait a minute was not acceptable.
+
+## Old flows that become new
+
+After sleep, or a blackout in which a NAT changed the address, each of four old UDP flows is new to the censor as soon
+as it sends. Three designs, on the virtual clock, on `lossy`:
+
+| Design | Result |
+|---|---|
+| Keep probing the old flows | After sleep with a new address, flows appeared under 1 s apart in 100 of 100 runs |
+| Silence them, and only dial | Safe. A fetch took a median of 7.6 s or 5.1 s after blackouts of 45 s and 295 s |
+| Silence all but one scout, counted as a dial | Safe. A median of 0.9 s and 1.1 s |
+
+The scout holds one place in the gate for the whole outage, and probes once a second. It is refunded if the address
+turns out unchanged. When the gate has no room for it, the exit's probes in the first 25 s of a silence wake a flow
+from outside, which needs no permission.
+
+Two mistakes were found by the tests. Packets left in a socket's buffer from before a sleep were taken as proof that
+the old address still worked. And a scout that had just learned a new address was silenced again before the exit
+answered, after which its second pong released the other three.
+
+## The reserve
+
+The design said to keep two dials in reserve once a carrier is proven. On `hostile` that leaves many sessions with
+a single carrier when the first relay is burned. In 200 runs of 150 s:
+
+| With no proven spare | Runs with a fetch over 2 s | Worst |
+|---|---|---|
+| Keep two in reserve | 63 | 51 s |
+| Spend them, if this network freezes connections | 10 | 24 s |
+
+We spend them. Most of the ten cannot be helped: of six relays drawn from twelve, of which half freeze, at most one
+is good 4% of the time, and when it is burned at 40 s the gate is shut until 60 s. A client that has run before knows
+which relays freeze, and does not have this problem.
