@@ -186,13 +186,17 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 	return workNone
 }
 
+// thriftyWindow keeps TCP from spending a whole freeze allowance on segments
+// behind a lost one, which the peer then never gets to read.
+const thriftyWindow = 3 * MaxPacket
+
 // paced reports whether the pacers let a packet onto p now.
 func (s *Session) paced(p *path) bool {
 	if !s.output.Ready(s.now) {
 		return s.due(s.output.Wake(s.now))
 	}
 	if p.kind == Ordered {
-		return true
+		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
 	}
 	ok, wake := s.control.Ready(s.now)
 	return ok || s.due(wake)
