@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -63,6 +64,7 @@ func TestLiesEndTheSession(t *testing.T) {
 		stream.ErrConfirmedUnsent: wire.Window{Stream: 1, Version: 1, Confirmed: 1 << 30}.Append(nil),
 		errStreamID:               data(1+MaxStreams, 0, 1),
 		errFalseReceipt:           wire.Receipt{Path: 1, Largest: 1 << 20}.Append(nil),
+		errManyReceipts:           bytes.Repeat(wire.Receipt{Path: 9}.Append(nil), maxPaths+1),
 		errBadPiece:               wire.Datagram{Count: 1 << 20}.Append(nil),
 		errNested:                 wire.Symbol{Bytes: wire.Symbol{}.Append(nil)}.Append(nil),
 		wire.ErrMalformed:         data(1, 0, 100)[:50],

@@ -9,11 +9,15 @@ import (
 	"larchway.example/larchway/internal/session/wire"
 )
 
-var errNested = errors.New("frame that a repair block may not hold")
+var (
+	errNested       = errors.New("frame that a repair block may not hold")
+	errManyReceipts = errors.New("more receipts than paths")
+)
 
 // arrival is what handling one packet's frames found.
 type arrival struct {
 	asks, cargo bool
+	receipts    int
 	refused     bool // a frame found no room, so the packet gets no receipt
 }
 
@@ -76,6 +80,10 @@ func (s *Session) handleFrames(frames []byte, a *arrival, inBlock bool) error {
 func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 	switch t {
 	case wire.TypeReceipt:
+		// Each can cost a walk over a path's whole ledger.
+		if a.receipts++; a.receipts > maxPaths {
+			return errManyReceipts
+		}
 		if f := r.Receipt(); r.Err() == nil {
 			return s.handleReceipt(&f)
 		}
