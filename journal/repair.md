@@ -63,3 +63,7 @@ from the measured loss and burstiness. With no loss that number is zero.
   swamped the link (fetch p99 15 s). Above five packets a burst, blocks now get
   fewer repairs, spread over up to three quarters of a round trip: p99 0.96 s.
   Calls are still only 91% on time there, and this is the design's weakest case.
+- **Small packets are free.** On a 500 kbit/s uplink, six copies of every request and
+  160 receipts a second were more than the link, and no fetch ever finished. Repair now
+  has a budget of 30% of the rate and receipts one of an eighth. The main job then runs
+  there, though badly (fetch p50 2.5 s), and on 1 Mbit/s its p99 fell from 1.3 s to 0.77.

@@ -11,7 +11,9 @@ const (
 	maxReceiptDelay = 20 * time.Millisecond
 	// receiptEvery packets, a receipt leaves without delay.
 	receiptEvery = 128
-	repeatGap    = 8 * time.Millisecond
+	// receiptCost is eight times a receipt's size, so receipts take an eighth of the rate at most.
+	receiptCost = 8 * 150
+	repeatGap   = 8 * time.Millisecond
 )
 
 // answers is when receipts are due. One packet carries those of all paths.
@@ -31,14 +33,20 @@ func (s *Session) asked(p *path, hadCargo bool) {
 	a.waiting++
 	a.matters = a.matters || hadCargo
 	p.news = receipt.Repeats / 2
-	p.owedAt = min(p.owedAt, s.now+maxReceiptDelay+5*time.Millisecond)
+	// On a slow uplink, receipts must leave room for something else.
+	spacing := min(time.Duration(receiptCost/s.control.Rate()*float64(time.Second)), maxReceiptDelay)
+	owed := maxReceiptDelay + 5*time.Millisecond
+	if hadCargo {
+		owed = max(owed, 4*spacing)
+	}
+	p.owedAt = min(p.owedAt, s.now+owed)
 
 	delay := maxReceiptDelay
 	switch {
 	case a.waiting >= receiptEvery:
 		delay = 0
 	case a.waiting >= 4 || s.rtt() < maxReceiptDelay:
-		delay = min(s.rtt()/16, maxReceiptDelay)
+		delay = min(max(s.rtt()/16, spacing), maxReceiptDelay)
 	}
 	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))
 }

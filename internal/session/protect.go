@@ -1,14 +1,20 @@
 package session
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/wire"
 )
 
 const (
+	// Repair may take repairShare of the rate, and run repairBurst ahead of that.
+	repairShare = 0.3
+	repairBurst = time.Second
+
 	// callLinger gathers a few packets of a call into one block, which needs
 	// far fewer repairs than one block each.
 	callLinger = 50 * time.Millisecond
@@ -58,6 +64,7 @@ type block struct {
 
 // protector holds the blocks whose outcome is not known yet.
 type protector struct {
+	budget    rate.Pacer
 	on        bool // repair is worth sending
 	next      uint64
 	open      [noLane]*block
@@ -157,7 +164,7 @@ func (s *Session) closeBlocks(usable []*path, next *Stream) {
 func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := &s.control.Loss
 	if usable[0].kind == Unordered {
-		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), risks[b.lane])
+		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), s.risk(b.lane))
 	} else if b.lane != flightLane {
 		b.repairs = b.sources // so that one carrier's stall is another's to hide
 	}
@@ -181,6 +188,14 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 		s.releaseSources(b)
 	}
 	s.reviewBlock(b)
+}
+
+// risk returns the lane's accepted risk. It rises towards certainty while repair
+// takes more than its share of the link, since the queue that it would build
+// costs more than the resends that it saves.
+func (s *Session) risk(l lane) float64 {
+	over := max(s.blocks.budget.Debt(s.now)-repairBurst, 0)
+	return math.Pow(risks[l], max(1-over.Seconds()/repairBurst.Seconds(), 0))
 }
 
 // outlast returns how long a burst the block's repairs are sized for. Beyond a
@@ -223,6 +238,7 @@ func (s *Session) addRepair(d *draft) {
 	f := wire.Symbol{Block: b.id, Index: uint64(b.repairsSent), Count: uint64(b.sources)}
 	f.Bytes = b.encoder.Repair(b.repairsSent, out[:])
 	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true
+	s.blocks.budget.Spend(s.now, len(d.bytes)+overhead, repairShare*s.control.Rate())
 	b.repairAt += b.gap
 	if b.repairsSent++; b.repairsSent == b.repairs {
 		s.releaseSources(b)

@@ -21,6 +21,9 @@ func (p *Pacer) Ready(now time.Duration) bool { return p.free <= now }
 // Wake returns when to ask again after Ready said no.
 func (p *Pacer) Wake(now time.Duration) time.Duration { return max(p.free, now+quantum) }
 
+// Debt returns how long it is until a packet may leave.
+func (p *Pacer) Debt(now time.Duration) time.Duration { return max(p.free-now, 0) }
+
 // Spend accounts for size bytes at a rate in bytes a second.
 func (p *Pacer) Spend(now time.Duration, size int, rate float64) {
 	p.free = max(p.free, now-slack) + transmit(float64(size), rate)
