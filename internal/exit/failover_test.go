@@ -372,3 +372,25 @@ func TestDrainResetsWhatOutlastsIt(t *testing.T) {
 	r.uploads()
 	r.verdict(0, 0, "P1.reset", "P1.stated")
 }
+
+// A fetch is two round trips. Were either to wait for the copy, it would take
+// longer than the round trip between the exits.
+func TestDistantStandbyDelaysNoRequest(t *testing.T) {
+	needLong(t)
+	t.Parallel()
+	const apart = 400 * time.Millisecond
+	bed, client := bedtest.Start(t, "open", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 2, Attachment: testbed.Direct}})
+	r := &trial{T: t, ctx: t.Context(), bed: bed, client: client}
+	r.await(report.StandbyChanged, 1)
+	for _, rtt := range []time.Duration{time.Millisecond, 50 * time.Millisecond, apart} {
+		r.must(bed.Delay(bed.Exits[0].Host, bed.Exits[1].Host, rtt))
+		fetcher, uploader := client.User(), client.User()
+		fetcher.Run(r.ctx, load.Mix{Fetches: 50}, 3*time.Second, 1)
+		uploader.Run(r.ctx, load.Mix{Uploads: 1}, 4*time.Second, 1)
+		median := time.Duration(fetcher.Stats.Result().Waits[load.Fetch].P50)
+		t.Logf("%v between exits: median fetch %v, upload %.0f Mbit/s", rtt, median, uploader.Stats.Result().Upload.Mbit)
+		if median > apart/2 {
+			t.Error("fetches waited for the standby")
+		}
+	}
+}
