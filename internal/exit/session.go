@@ -2,11 +2,9 @@ package exit
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 )
@@ -30,7 +28,8 @@ type live struct {
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
-	told notesSent
+	told   notesSent
+	sealer sealer
 }
 
 // open makes the session for an epoch that the ledger has just opened.
@@ -150,34 +149,6 @@ func (s *live) handleEvents(now session.Time) (some bool) {
 		}
 	}
 	return some
-}
-
-var packetBuffers = sync.Pool{New: func() any { return new([join.MaxPacket]byte) }}
-
-// transmit sends before the mutex is released, so packets leave in the order
-// of their numbers and are not taken for lost.
-func (s *live) transmit(now session.Time) {
-	buf := packetBuffers.Get().(*[join.MaxPacket]byte)
-	defer packetBuffers.Put(buf)
-	var (
-		batch Outbox
-		n     uint64
-	)
-	plaintext := buf[join.HeaderSize:][:session.MaxPacket]
-	for p, ok := s.core.PollPacket(now, plaintext); ok; p, ok = s.core.PollPacket(now, plaintext) {
-		b := s.binding(p.Path)
-		if b == nil {
-			continue
-		}
-		if n++; n == 1 {
-			batch = s.exit.beginBatch()
-		}
-		batch.Add(b.route, b.keys.Seal(buf[:0], p.Number, plaintext[:p.Len]))
-	}
-	if n > 0 {
-		s.exit.sendBatch(batch)
-		s.exit.stats.packetsOut.Add(n)
-	}
 }
 
 func (s *live) binding(path session.PathID) *binding {
