@@ -39,6 +39,9 @@ func (s *Session) asked(p *path, hadCargo bool) {
 	if hadCargo {
 		owed = max(owed, 4*spacing)
 	}
+	if p.kind == Ordered {
+		owed = pipeQuiet
+	}
 	p.owedAt = min(p.owedAt, s.now+owed)
 
 	delay := maxReceiptDelay
@@ -65,6 +68,9 @@ func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 		if p.owedAt != Never && (owed == nil || p.owedAt < owed.owedAt) {
 			owed = p
 		}
+	}
+	if owed != nil && owed.kind == Ordered && !s.due(owed.owedAt) && len(usable) > 0 {
+		owed = s.receiptPipe(usable)
 	}
 	if owed != nil && s.due(min(owed.owedAt, s.answer.due)) {
 		return owed, false
@@ -110,7 +116,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 		p.news = max(p.news-1, 0)
 	}
 
-	if a.matters {
+	if a.matters && via.kind == Unordered {
 		// Receipts are lost too, and after a flight's last there is no next.
 		a.repeats = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
 	} else if a.repeats > 0 {

@@ -148,6 +148,7 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 		return
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
+	queue := p.delay.Queue
 	p.delay.Add(s.now, rtt, e.At, f.Arrival)
 	p.reorder -= p.reorder / 1024
 
@@ -165,6 +166,8 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 		}
 		s.control.Delayed(s.now, e.Stamp, &p.delay, least)
 		s.reviewShare(p)
+	} else {
+		s.measurePipe(p, rtt, p.delay.Queue-queue)
 	}
 	if e.Sequence%16 == 0 || s.route.questions == 0 {
 		s.route.questions = health.Enough(s.control.Loss.Share())
@@ -178,7 +181,7 @@ func (s *Session) markReceipted(p *path, e *sentPacket) {
 	}
 	p.health.Receipted(int(e.size))
 	if p.kind == Ordered {
-		p.window.Delivered(s.now, int(e.size), p.delay.Least())
+		s.pipeDelivered(p, e)
 	}
 	s.delivered(e.first)
 	for _, c := range e.more {
@@ -225,12 +228,11 @@ func (p *path) lossAt() Time {
 	}
 	e := p.sent.At(p.judged)
 	switch {
+	case p.kind == Ordered && !e.missing:
+		return p.pipeLossAt(e.At)
 	case p.oldest()+uint64(p.judged) < p.receipted:
 		// A later packet has been receipted.
 		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
-	case p.kind == Ordered:
-		// It will come, but another path may be quicker.
-		return e.At + max(2*p.timeout(), time.Second)
 	}
 	return e.At + p.timeout()
 }
@@ -245,6 +247,9 @@ func (s *Session) settle(p *path) {
 		}
 		if e.asks && s.now < p.lossAt() {
 			break
+		}
+		if e.asks && p.kind == Ordered {
+			p.pipe.cloggedTo = p.oldest() + uint64(p.judged) + 1
 		}
 		s.presumeLost(p, e)
 	}

@@ -69,7 +69,7 @@ type path struct {
 	loss      rate.Mean
 	streak    int // packets lost in a row
 	share     share
-	window    rate.Window // Ordered only
+	pipe      pipe // Ordered only
 
 	// Receiving.
 	arrived receipt.Log
@@ -269,7 +269,11 @@ func (s *Session) rtt() time.Duration {
 // timeout returns how long after sending a packet its receipt is overdue.
 func (p *path) timeout() time.Duration {
 	d := &p.delay
-	return d.Smoothed + max(4*d.Variance, d.Smoothed/16, p.reorder) + maxReceiptDelay + 5*time.Millisecond
+	t := d.Smoothed + max(4*d.Variance, d.Smoothed/16, p.reorder) + maxReceiptDelay + 5*time.Millisecond
+	if p.kind == Ordered {
+		return p.pipeTimeout(t)
+	}
+	return t
 }
 
 func (s *Session) timing(p *path) health.Timing {

@@ -72,6 +72,8 @@ func (s *Session) probeAt(p *path) Time {
 		return max(overdue, p.probeAt)
 	}
 	switch {
+	case p.clogged():
+		return p.probeAt // the relay may have dropped the last of what it held
 	case !client:
 		return Never
 	case !s.Idle() || p.askedAt < s.roundAt || p.receipted == 0:

@@ -79,8 +79,6 @@ func (s *Session) protecting(usable []*path) bool {
 		return false
 	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:
 		return true
-	case usable[0].kind == Ordered:
-		return len(usable) > 1 && s.rtt() > usable[0].delay.Least()*5/4+5*time.Millisecond
 	}
 	return s.control.Loss.Share() > 0.005
 }
@@ -165,8 +163,8 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := &s.control.Loss
 	if usable[0].kind == Unordered {
 		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), s.risk(b.lane))
-	} else if b.lane != flightLane {
-		b.repairs = b.sources // so that one carrier's stall is another's to hide
+	} else {
+		b.repairs = s.pipeRepairs(b, usable)
 	}
 	if s.now-s.heardAt > unsureAfter && b.sources <= 4 {
 		b.repairs = max(b.repairs, b.sources*(len(usable)-1)) // any one path will do

@@ -179,7 +179,7 @@ func (p *path) expected() time.Duration {
 func (s *Session) fits(p *path, urgent bool) bool {
 	inflight, window := p.inflight, 0
 	if p.kind == Ordered {
-		window = p.window.Bytes()
+		window = p.pipe.window.Bytes()
 	} else {
 		inflight, window = 0, s.control.Window()
 		for _, o := range s.paths {

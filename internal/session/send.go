@@ -137,7 +137,11 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	}
 	protect := l != noLane && s.blocks.on
 	p := s.onTrial()
-	if kind != workFiller {
+	switch {
+	case kind == workFiller:
+	case usable[0].kind == Ordered:
+		p, protect = s.pickPipe(usable, kind, l, next)
+	default:
 		p = s.pick(usable, kind == workRepair || l <= shortLane || protect)
 	}
 	if p == nil || !s.paced(p) {

@@ -116,6 +116,7 @@ type epoch struct {
 	detached bool
 	paths    []*path
 	route    router
+	pipes    pipes
 	answer   answers
 
 	streams     map[StreamID]*Stream

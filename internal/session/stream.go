@@ -100,7 +100,7 @@ func (s *Session) roundBytes() int {
 	n := s.control.Bytes(max(s.rtt(), 2*time.Millisecond))
 	for _, p := range s.paths {
 		if p.kind == Ordered {
-			n = max(n, p.window.Bytes())
+			n = max(n, p.pipe.window.Bytes())
 		}
 	}
 	return n

@@ -79,10 +79,11 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if secure, ok := socket.(*tls.Conn); ok { // behind a proxy it is not
 		socket = secure.NetConn()
 	}
+	c := &stream{ws: ws, socket: socket, padding: s.padding}
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
+		c.raw, _ = tcp.SyscallConn()
 	}
-	c := &stream{ws: ws, socket: socket, padding: s.padding}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -24,12 +25,14 @@ const (
 	// maxBundle leaves room in a TLS record for the WebSocket header.
 	maxBundle = 16384 - 16
 
-	// The send queue takes a burst while the connection drains quickly, and
-	// only shortQueue bundles once the oldest has waited for stalled. What waits
-	// longer is better lost, since the session can resend it on another carrier.
-	longQueue  = 32
-	shortQueue = 2
-	stalled    = 50 * time.Millisecond
+	// A lossy connection delivers in bursts, so the session sends in bursts too.
+	// The send queue takes them while it moves, and only shortQueue bundles once
+	// the oldest has waited for stalled. What waits longer is better lost, since
+	// the session can resend it on another carrier.
+	shortQueue, longQueue = 2, 128
+	stalled               = 1500 * time.Millisecond
+	// Beyond ownQueue, all streams together get sharedQueue bundles, or 64 MiB.
+	ownQueue, sharedQueue = 16, 4096
 
 	// readBuffer is small because every idle carrier holds one; bundles bypass it.
 	readBuffer = 256
@@ -41,11 +44,21 @@ var errMalformed = errors.New("malformed bundle on a tls carrier")
 type bundle struct {
 	data    []byte
 	started time.Time
+	shared  bool // counted in sharedBundles
+}
+
+func (b *bundle) release() {
+	if b.shared {
+		sharedBundles.Add(-1)
+	}
+	b.shared = false
+	bundles.Put(b)
 }
 
 var (
-	bundles      = sync.Pool{New: func() any { return &bundle{data: make([]byte, 0, maxBundle+1)} }}
-	writeBuffers sync.Pool // for package websocket
+	bundles       = sync.Pool{New: func() any { return &bundle{data: make([]byte, 0, maxBundle+1)} }}
+	sharedBundles atomic.Int32
+	writeBuffers  sync.Pool // for package websocket
 )
 
 // A stream carries messages over a WebSocket, at either end.
@@ -54,11 +67,12 @@ type stream struct {
 	socket  net.Conn // beneath TLS, so that closing it never waits
 	padding carrier.Padding
 
-	mu sync.Mutex
-	// queue is not empty only while a goroutine is writing, or after a write
-	// has failed.
-	queue   []*bundle
+	mu      sync.Mutex
+	queue   []*bundle // not empty only while a goroutine is writing
 	writing bool
+	broken  bool // a write has failed
+	writer
+	chaser
 }
 
 // send queues the messages that there is room for.
@@ -73,7 +87,7 @@ func (s *stream) send(msgs []carrier.Message) {
 
 // enqueueLocked reports whether m was queued.
 func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
-	if !m.Sendable() {
+	if !m.Sendable() || s.broken {
 		return false
 	}
 	n := len(s.queue)
@@ -81,12 +95,17 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 		if n >= longQueue || n >= shortQueue && now.Sub(s.queue[0].started) > stalled {
 			return false
 		}
+		if n >= ownQueue && sharedBundles.Add(1) > sharedQueue {
+			sharedBundles.Add(-1)
+			return false
+		}
 		b := bundles.Get().(*bundle)
-		b.data, b.started = b.data[:0], now
+		b.data, b.started, b.shared = b.data[:0], now, n >= ownQueue
 		s.queue = append(s.queue, b)
 	}
 	b := s.queue[len(s.queue)-1]
 	b.data = appendMessage(b.data, m, s.padding.For(len(m.Payload)))
+	s.chases = 0
 	if !s.writing {
 		s.writing = true
 		go s.write()
@@ -94,29 +113,25 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 	return true
 }
 
-// write drains the queue. After a failure it leaves s.writing set, so that
-// nothing more is tried, and the reader reports the end.
-func (s *stream) write() {
-	for b := s.dequeue(); b != nil; b = s.dequeue() {
-		err := s.ws.WriteMessage(websocket.BinaryMessage, b.data)
-		bundles.Put(b)
-		if err != nil {
-			s.socket.Close()
-			return
-		}
-	}
-}
-
 func (s *stream) dequeue() *bundle {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) == 0 {
-		s.writing = false
+		s.restLocked()
 		return nil
 	}
 	b := s.queue[0]
 	s.queue = slices.Delete(s.queue, 0, 1)
 	return b
+}
+
+func (s *stream) discard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.queue {
+		b.release()
+	}
+	s.queue, s.broken = nil, true
 }
 
 // read delivers each bundle's messages until the stream fails, and then closes it.

@@ -40,7 +40,7 @@ func FuzzBundle(f *testing.F) {
 
 func TestQueueTakesABurstButStaysShortWhenStalled(t *testing.T) {
 	full := carrier.Message{Type: carrier.Data, Payload: make([]byte, carrier.MaxPayload)}
-	for gap, want := range map[time.Duration]int{0: longQueue, 10 * time.Millisecond: shortQueue} {
+	for gap, want := range map[time.Duration]int{0: longQueue, stalled / 5: shortQueue} {
 		s := stream{writing: true} // and stuck
 		for now := time.Now(); s.enqueueLocked(full, now); now = now.Add(gap) {
 		}
@@ -50,6 +50,27 @@ func TestQueueTakesABurstButStaysShortWhenStalled(t *testing.T) {
 		if n := len(s.queue[0].data); n > maxBundle || n < maxBundle-2*carrier.MaxMessage {
 			t.Errorf("a bundle of %d bytes", n)
 		}
+		s.discard()
+	}
+}
+
+func TestStuckQueuesShareOneBudget(t *testing.T) {
+	full := carrier.Message{Type: carrier.Data, Payload: make([]byte, carrier.MaxPayload)}
+	streams, total, now := make([]stream, 50), 0, time.Now()
+	for i := range streams {
+		s := &streams[i]
+		for s.writing = true; s.enqueueLocked(full, now); {
+		}
+		total += len(s.queue)
+	}
+	if want := sharedQueue + len(streams)*ownQueue; total != want {
+		t.Errorf("%d bundles are queued, want %d", total, want)
+	}
+	for i := range streams {
+		streams[i].discard()
+	}
+	if n := sharedBundles.Load(); n != 0 {
+		t.Errorf("%d bundles were never given back", n)
 	}
 }
 

@@ -109,6 +109,13 @@ func Scenarios() []Scenario {
 			Scenario{Name: "tcp-download", About: "a download alone", Network: "tcp-only", mix: download, duration: long, peers: vless, figures: downloadFigures},
 			Scenario{Name: "tcp-one-relay", About: "the same through one relay", Network: "tcp-only", relays: 1, mix: download, duration: long, figures: downloadFigures},
 			Scenario{Name: "tcp-only", About: mainJob, Network: "tcp-only", mix: load.MainJob, duration: long, peers: vless, figures: mainFigures},
+			Scenario{Name: "tcp-clean", About: mainJob + ", with no loss", Network: "tcp-only,loss=0", mix: load.MainJob, duration: short, peers: vless, figures: mainFigures},
+			Scenario{Name: "tcp-policer", About: "a download through a policer", Network: "tcp-only,loss=0,police-down=10M", mix: download, duration: short, figures: policerFigures},
+			Scenario{Name: "tcp-lossy-policer", About: "the same with loss behind it", Network: "tcp-only,police-down=10M", mix: download, duration: short, figures: policerFigures},
+			Scenario{Name: "tcp-congestion", About: "a download over a short, lossy queue whose link slows down", Network: "tcp-only,queue=20ms; 20s: set rate-down=5M",
+				mix: download, duration: short, figures: policerFigures},
+			Scenario{Name: "tcp-two", About: "two subscribers' downloads on one lossy bottleneck", Network: "tcp-only,shared=2", mix: download,
+				rival: sameTunnel, duration: short, figures: shareFigures},
 		),
 		group(Sweep, sweep()...),
 	)

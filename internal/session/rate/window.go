@@ -1,35 +1,55 @@
 package rate
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// TCP needs a few packets in flight to notice a loss without its timer.
-	minWindow = 16 * packet
-	maxWindow = 16 << 20
+	minWindow   = 16 * packet
+	firstWindow = 64 * packet
+	maxWindow   = 16 << 20
 )
 
-// Window bounds the bytes in flight on a path whose carrier has congestion
-// control of its own. Its only job is to keep that carrier busy without
-// queueing far ahead of it. The zero value is ready to use.
+// Window bounds the bytes in flight on a path whose carrier resends and has
+// congestion control of its own. Its only job is to keep that carrier busy
+// without queueing far ahead of it.
+//
+// Such a carrier delivers nothing while it waits for a resend, and then much. So
+// its rate is taken only over whole rounds, each of which ends when a packet
+// sent after its start is receipted. The zero value is ready to use.
 type Window struct {
-	bytes     int
+	bytes   int
+	settled bool // it has been too large once, and now moves by half steps
+
+	since     time.Duration // the start of the round
 	delivered int
-	since     time.Duration
+	filled    bool
 }
 
 // Bytes returns the window.
-func (w *Window) Bytes() int { return max(w.bytes, minWindow) }
+func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 
-// Delivered counts size bytes as receipted. The window follows three times
-// what the path delivers in its least round trip: up at once, down slowly.
-func (w *Window) Delivered(now time.Duration, size int, least time.Duration) {
-	round := max(least, minRound)
+// Sent notes how many bytes are now in flight.
+func (w *Window) Sent(inflight int) { w.filled = w.filled || inflight > w.Bytes()*3/4 }
+
+// Delivered counts a packet that was sent at that time as receipted. The window
+// follows what the path delivers in span.
+func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration) {
 	w.delivered += size
 	took := now - w.since
-	target := int(3 * float64(w.delivered) * round.Seconds() / max(took, round).Seconds())
-	w.bytes = min(max(w.bytes, target), maxWindow)
-	if took >= round {
-		w.bytes -= (w.bytes - min(target, w.bytes)) / 8
-		w.delivered, w.since = 0, now
+	if sent < w.since || took < minRound {
+		return
 	}
+	// A sender with little to say learns nothing about the path.
+	if w.filled {
+		have := float64(w.Bytes())
+		want := min(float64(w.delivered)*span.Seconds()/took.Seconds(), 3*have, maxWindow)
+		if w.settled = w.settled || want < have && have > 2*firstWindow; w.settled || want < have {
+			want = (have + want) / 2
+		}
+		w.bytes = max(int(want), minWindow)
+	}
+	w.since, w.delivered, w.filled = now, 0, false
 }

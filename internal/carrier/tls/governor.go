@@ -1,0 +1,209 @@
+package tls
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"larchway.example/larchway/internal/session/rate"
+)
+
+const (
+	// A connection is governed from the first share of loss down to the second.
+	engageLoss, releaseLoss = 0.04, 0.015
+	lossMemory              = 400 // segments
+	// maxLoss is the most that is ever put down to the link and not to us.
+	maxLoss = 0.55
+
+	readingsPerRound = 8
+	minGain, maxGain = 0.01, 0.25 // a round
+	// One late acknowledgement lifts the kernel's average round trip for a few
+	// rounds, on a connection with little traffic.
+	lastingQueue = 5 // rounds
+
+	minPace       = 12e3 // bytes a second
+	startSegments = 32   // a round trip
+
+	// After a cut, slowShare of the pace drains the queue. Every dipEvery it
+	// also shows what the link loses when we are not the cause.
+	slowShare   = 0.6
+	dipEvery    = 5 * time.Second
+	dipSegments = 100
+)
+
+// A reading is what the kernel says of a connection. Counts run from its start.
+type reading struct {
+	rtt, minRTT     time.Duration
+	segment         int    // the largest, in bytes
+	delivered, lost uint32 // segments
+	written, acked  uint64 // bytes
+	unsent          int    // bytes
+	timedOut        bool   // and not yet recovered
+}
+
+// A governor decides how fast to write to a connection that loses packets for
+// reasons other than congestion.
+//
+// BBR sends about what it last saw delivered, so above 20% loss it spirals
+// down to a trickle. But in its start-up phase it sends nearly three times
+// that, and it stays there for as long as the application is what holds it
+// back. So on a lossy link the governor becomes the congestion control: it
+// paces the writes, slows when the round trip shows a queue or when sending
+// less loses less, and the kernel only resends.
+//
+// The zero value leaves the connection alone.
+type governor struct {
+	engaged bool
+	pace    float64 // bytes a second, resends included
+	tooMuch float64 // the pace that last proved too much
+	pacer   rate.Pacer
+
+	readAt time.Duration
+	last   reading
+	round  tally
+	queued int // rounds in a row with a queue
+
+	loss, background rate.Mean
+	slowTo, steadyAt time.Duration // rounds that began before steadyAt decide nothing
+	dipAt            time.Duration // when the next dip begins, or this one began
+	dipping          bool
+	dipped           float64 // segments measured in this dip
+}
+
+// A tally is what happened in one round trip.
+type tally struct {
+	since           time.Duration
+	delivered, lost float64
+	spent           int           // bytes
+	held            bool          // the pace held the writer back
+	rtt             time.Duration // the least of its second half
+}
+
+// wait returns how long the next write must wait.
+func (g *governor) wait(now time.Duration) time.Duration {
+	if !g.engaged || g.pacer.Ready(now) {
+		return 0
+	}
+	g.round.held = true
+	return g.pacer.Wake(now) - now
+}
+
+// spend accounts for n bytes written or resent.
+func (g *governor) spend(now time.Duration, n int) {
+	g.round.spent += n
+	switch {
+	case !g.engaged:
+	case g.dipping || now < g.slowTo:
+		g.pacer.Spend(now, n, slowShare*g.pace)
+	default:
+		g.pacer.Spend(now, n, g.pace)
+	}
+}
+
+func (g *governor) roundTrip() time.Duration { return max(g.last.minRTT, 20*time.Millisecond) }
+
+// due reports whether it is time for another reading.
+func (g *governor) due(now time.Duration) bool {
+	return now-g.readAt >= g.roundTrip()/readingsPerRound
+}
+
+// observe takes a reading, and reports whether that ended a round.
+func (g *governor) observe(now time.Duration, r reading) bool {
+	t := &g.round
+	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
+	t.lost += float64(lost)
+	t.delivered += float64(r.delivered - g.last.delivered)
+	if lost > 0 && now-g.readAt < g.roundTrip()/2 {
+		g.spend(now, lost*r.segment)
+	}
+	g.readAt, g.last = now, r
+	if now-t.since >= g.roundTrip()/2 {
+		t.rtt = min(cmp.Or(t.rtt, r.rtt), r.rtt)
+	}
+	if now-t.since < g.roundTrip() {
+		return false
+	}
+	if t.lost = max(t.lost, 0); t.lost+t.delivered > 0 {
+		g.endRound(now, *t)
+	}
+	*t = tally{since: now}
+	return true
+}
+
+func (g *governor) endRound(now time.Duration, t tally) {
+	sent, took := t.lost+t.delivered, (now - t.since).Seconds()
+	passed := sent * float64(g.last.segment) / took
+	if g.dipping {
+		// Losses come to light more than a round trip late.
+		if t.since-g.dipAt > g.roundTrip()*3/2 {
+			g.background.Add(t.lost/sent, sent, lossMemory)
+			g.dipped += sent
+		}
+		if g.dipped >= dipSegments || now-g.dipAt > 10*g.roundTrip() {
+			g.dipping, g.dipAt, g.steadyAt = false, now+dipEvery, now+g.roundTrip()
+		}
+		return
+	}
+	if t.since < g.steadyAt {
+		return
+	}
+	g.loss.Add(t.lost/sent, sent, lossMemory)
+	switch {
+	case !g.engaged && g.loss.Value > engageLoss:
+		g.engaged, g.tooMuch, g.dipAt = true, math.Inf(1), now+dipEvery/2
+		g.pace = max(passed*(1-g.loss.Value), g.startPace())
+		g.background = rate.Mean{Value: g.loss.Value, Weight: min(g.loss.Weight, dipSegments/4)}
+	case !g.engaged:
+	case g.loss.Value < releaseLoss && !t.held:
+		g.engaged = false
+	default:
+		if passed < g.pace/3 && !t.held {
+			g.background.Add(t.lost/sent, sent, lossMemory)
+		}
+		g.adjust(now, t, passed, t.held && float64(t.spent) > 0.8*g.pace*took)
+	}
+}
+
+// adjust sets the pace after a round. passed is the rate at which the link
+// delivered or lost our bytes, and full says that the writer used all its pace.
+func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool) {
+	// A slower connection bears more queue, so where two share a link the faster yields.
+	queue, tolerance := t.rtt-g.last.minRTT, max(g.last.minRTT/10, 8*time.Millisecond)
+	tolerance += time.Duration(float64(3*tolerance) * min(g.startPace()/g.pace, 1))
+	if g.queued++; queue <= tolerance {
+		g.queued = 0
+	}
+	background := min(g.background.Value, maxLoss)
+	doubt := 1.5 * math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight))
+	switch {
+	case !full && g.last.unsent == 0 || g.last.timedOut:
+		// A writer with little to say neither learns nor harms.
+	case queue > tolerance:
+		if full && (g.pace > g.startPace() || queue > g.last.minRTT) || g.queued >= lastingQueue {
+			g.cut(now, max(passed, g.pace*0.7), min(time.Duration(float64(queue)*2/(1-slowShare)), 10*g.roundTrip()))
+		}
+	case !full:
+	case g.loss.Value > background+max(doubt, 0.04):
+		g.cut(now, g.pace*max((1-g.loss.Value)/(1-background), 0.5), 0)
+		g.loss = rate.Mean{Value: background, Weight: dipSegments / 2}
+		if g.background.Weight < lossMemory/2 {
+			g.dipAt = now
+		}
+	case now >= g.dipAt:
+		g.dipping, g.dipAt, g.dipped = true, now, 0
+	case queue < tolerance/2:
+		// Gently near the pace that was too much, and faster away from it.
+		g.pace *= 1 + min(max(math.Abs(math.Log(g.pace/g.tooMuch))/3, minGain), maxGain)
+	}
+}
+
+// cut goes on from just under what the link seems to take, after draining.
+func (g *governor) cut(now time.Duration, capacity float64, drain time.Duration) {
+	g.tooMuch = min(capacity, g.pace)
+	g.pace, g.queued = max(0.95*g.tooMuch, minPace), 0
+	g.slowTo, g.steadyAt = now+drain, now+drain+g.roundTrip()/2
+}
+
+func (g *governor) startPace() float64 {
+	return startSegments * float64(g.last.segment) / max(g.last.minRTT, 50*time.Millisecond).Seconds()
+}

@@ -1,0 +1,75 @@
+package tls
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// tcpRTOMaxMS is TCP_RTO_MAX_MS, from Linux 6.15.
+	tcpRTOMaxMS = 44
+	// caLoss is TCP_CA_Loss, the state after a timeout.
+	caLoss = 4
+	// Only in its start-up is BBR's pacing gain above 2, in its units.
+	startupGain = 2 << 8
+)
+
+// tune readies a TCP socket for heavy loss. Each option is only an improvement,
+// and a kernel or a sandbox may refuse any of them.
+func tune(raw syscall.RawConn) {
+	_ = raw.Control(func(fd uintptr) {
+		set := func(option, value int) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) }
+		// BBR does not take loss for congestion.
+		_ = setCongestion(fd, "bbr")
+		// Data that waits in our queue can still be dropped; in the kernel's it cannot.
+		set(unix.TCP_NOTSENT_LOWAT, maxBundle)
+		set(unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		set(tcpRTOMaxMS, 1000) // the least that the kernel allows
+		// With that cap the kernel would give up after 15 s, on a carrier that
+		// may yet come back and save a dial.
+		set(unix.TCP_USER_TIMEOUT, 90_000)
+	})
+}
+
+func setCongestion(fd uintptr, name string) error {
+	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+}
+
+// inspect reads a connection's state, if the system tells it.
+func inspect(raw syscall.RawConn) (r reading, ok bool) {
+	_ = raw.Control(func(fd uintptr) {
+		i, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if ok = err == nil && i.Rtt > 0 && i.Min_rtt > 0; !ok {
+			return
+		}
+		r = reading{
+			rtt:       time.Duration(i.Rtt) * time.Microsecond,
+			minRTT:    time.Duration(min(i.Min_rtt, i.Rtt)) * time.Microsecond,
+			segment:   int(i.Snd_mss),
+			delivered: i.Delivered,
+			lost:      i.Total_retrans + i.Lost - i.Retrans,
+			acked:     i.Bytes_acked,
+			unsent:    int(i.Notsent_bytes),
+			written:   i.Bytes_sent - i.Bytes_retrans + uint64(i.Notsent_bytes),
+			timedOut:  i.Ca_state == caLoss,
+		}
+	})
+	return r, ok
+}
+
+// restartBBR puts BBR back in its start-up phase if it has left it. Choosing
+// an algorithm anew resets it, and keeps the congestion window.
+func restartBBR(raw syscall.RawConn, anyway bool) (done bool) {
+	_ = raw.Control(func(fd uintptr) {
+		if name, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); err != nil || name != "bbr" {
+			return
+		}
+		bbr, err := unix.GetsockoptTCPCCBBRInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		if err == nil && (anyway || bbr.Pacing_gain < startupGain) && setCongestion(fd, "reno") == nil {
+			done = setCongestion(fd, "bbr") == nil
+		}
+	})
+	return done
+}

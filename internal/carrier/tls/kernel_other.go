@@ -1,0 +1,11 @@
+//go:build !linux
+
+package tls
+
+import "syscall"
+
+// Other systems have none of Linux's options, so their TCP is left as it is.
+
+func tune(syscall.RawConn)                    {}
+func inspect(syscall.RawConn) (reading, bool) { return reading{}, false }
+func restartBBR(syscall.RawConn, bool) bool   { return false }
