@@ -76,6 +76,8 @@ type Association interface {
 type Outbox interface {
 	Begin()
 	Add(to trunk.Route, packet []byte) // does not keep packet
+	// AddPlain adds the packet that keys make of a plaintext, which it does not keep.
+	AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte)
 	Send()
 }
 
@@ -101,6 +103,10 @@ type trunkOutbox struct {
 
 func (o *trunkOutbox) Begin()                            { o.batch = o.listener.Batch() }
 func (o *trunkOutbox) Add(to trunk.Route, packet []byte) { o.batch.Add(to, packet) }
+
+func (o *trunkOutbox) AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte) {
+	o.batch.AddPlain(to, keys, number, plaintext)
+}
 
 func (o *trunkOutbox) Send() {
 	o.batch.Send()

@@ -58,9 +58,6 @@ type Exit struct {
 	hellos   helloQueue
 	stats    stats
 	batches  chan Outbox // those that nobody is filling or sending
-	// Sealers help only while cores are idle, so few may run; the limit is soft.
-	sealers    atomic.Int32
-	maxSealers int32
 
 	// Packets may come before all of these are set, and wait for started.
 	mesh    *mesh.Mesh
@@ -153,7 +150,6 @@ func (x *Exit) listen() (err error) {
 	if err != nil {
 		return err
 	}
-	x.maxSealers = int32(runtime.GOMAXPROCS(0) / 4)
 	for range cap(x.batches) {
 		x.batches <- &trunkOutbox{listener: x.trunks}
 	}

@@ -179,26 +179,6 @@ func TestAbortedStreamsLeaveNothing(t *testing.T) {
 	p.greet(p.hello, join.NotHere)
 }
 
-func TestDownloadThroughASealerIsWhole(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, nil)
-	x, want := r.exits[0], make([]byte, 1<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
-	p := r.play(x, r.account(fleet.Account{}))
-	st := p.open(r.serve(func(c *net.TCPConn) { _, _ = c.Write(want) }), "")
-	x.sealers.Add(-1) // there is room for one even on a small machine
-	got, n := make([]byte, len(want)), 0
-	p.until("the download", func() bool {
-		x.sessions.eachLive(func(s *live) { s.sealer.fast = true })
-		more, _ := st.Read(x.now(), got[n:])
-		n += more
-		return n == len(got)
-	})
-	if !bytes.Equal(got, want) {
-		t.Error("the bytes differ")
-	}
-}
-
 func TestBadAccountsAreRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)

@@ -159,7 +159,7 @@ func (x *Exit) send(to trunk.Route, packet []byte) {
 	x.sendBatch(batch)
 }
 
-// beginBatch waits for one of a few turns. A batch holds a quarter of a megabyte
+// beginBatch waits for one of a few turns. A batch holds nearly half a megabyte
 // of buffers, and on an overloaded machine thousands of sessions would each be
 // part-way through one. The caller must take no lock before sendBatch.
 func (x *Exit) beginBatch() Outbox {

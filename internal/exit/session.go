@@ -2,6 +2,7 @@ package exit
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"larchway.example/larchway/internal/fleet"
@@ -28,8 +29,7 @@ type live struct {
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
-	told   notesSent
-	sealer sealer
+	told notesSent
 }
 
 // open makes the session for an epoch that the ledger has just opened.
@@ -149,6 +149,34 @@ func (s *live) handleEvents(now session.Time) (some bool) {
 		}
 	}
 	return some
+}
+
+var packetBuffers = sync.Pool{New: func() any { return new([session.MaxPacket]byte) }}
+
+// transmit sends before the mutex is released, so packets leave in the order
+// of their numbers and are not taken for lost.
+func (s *live) transmit(now session.Time) {
+	buf := packetBuffers.Get().(*[session.MaxPacket]byte)
+	defer packetBuffers.Put(buf)
+	var (
+		batch Outbox
+		n     uint64
+	)
+	plaintext := buf[:]
+	for p, ok := s.core.PollPacket(now, plaintext); ok; p, ok = s.core.PollPacket(now, plaintext) {
+		b := s.binding(p.Path)
+		if b == nil {
+			continue
+		}
+		if n++; n == 1 {
+			batch = s.exit.beginBatch()
+		}
+		batch.AddPlain(b.route, b.keys, p.Number, plaintext[:p.Len])
+	}
+	if n > 0 {
+		s.exit.sendBatch(batch)
+		s.exit.stats.packetsOut.Add(n)
+	}
 }
 
 func (s *live) binding(path session.PathID) *binding {

@@ -2,6 +2,7 @@ package join
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"larchway.example/larchway/internal/seal"
 )
@@ -13,12 +14,14 @@ const (
 	Overhead = HeaderSize + seal.Overhead
 )
 
-// Keys seal and open the Data packets of one join. Seal and Open may run at
-// the same time as each other, but neither at the same time as itself.
+// Keys seal and open the Data packets of one join. Seal may run at the same
+// time as anything, but only one Open may run at a time.
 type Keys struct {
 	slot   Slot
-	sealer *seal.Sealer
 	opener *seal.Opener
+
+	mu     sync.Mutex
+	sealer *seal.Sealer
 }
 
 func newKeys(slot Slot, send, receive seal.Secret) *Keys {
@@ -33,6 +36,8 @@ func (k *Keys) Slot() Slot { return k.slot }
 func (k *Keys) Seal(dst []byte, number uint64, plaintext []byte) []byte {
 	dst = append(dst, firstByte(TypeData, k.slot))
 	dst = binary.BigEndian.AppendUint32(dst, uint32(number))
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	return k.sealer.Seal(dst, number, dst[len(dst)-HeaderSize:], plaintext)
 }
 

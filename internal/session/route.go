@@ -7,8 +7,9 @@ import (
 	"larchway.example/larchway/internal/session/health"
 )
 
-// maxRun is about what the kernel takes in one segmented send.
-const maxRun = 50 * MaxPacket
+// maxRun is a few segmented sends. Every run wakes a thread at the exit, the
+// relay and the client, which costs as much as dozens of packets.
+const maxRun = 232 * MaxPacket
 
 // router is what the choice of path remembers.
 type router struct {

@@ -136,6 +136,24 @@ func (b Batch) Add(to Route, packet []byte) bool {
 	return true
 }
 
+// A Sealer makes packets, as a join's keys do. It must be safe for concurrent use.
+type Sealer interface {
+	// Seal appends to dst a packet of at most MaxPacket bytes, and no shorter
+	// than the plaintext.
+	Seal(dst []byte, number uint64, plaintext []byte) []byte
+}
+
+// AddPlain is Add for the packet that s makes of a plaintext, which it copies.
+// Sealing may be left to another core, and may outlast Send.
+func (b Batch) AddPlain(to Route, s Sealer, number uint64, plaintext []byte) bool {
+	c := b.current[to.Relay]
+	if c == nil || len(plaintext) > MaxPacket {
+		return false
+	}
+	b.out.addPlain(c.channel, lateSeal{s, number, to.Carrier}, plaintext)
+	return true
+}
+
 // Send sends the batch without waiting. The batch must not be used again.
 func (b Batch) Send() { b.out.send() }
 

@@ -8,8 +8,8 @@ import (
 	"larchway.example/larchway/internal/udpio"
 )
 
-// sheetSlots makes two full segmented sends.
-const sheetSlots = 104
+// sheetSlots takes a quarter of a megabyte of a stream in one flush.
+const sheetSlots = 232
 
 // An outbox packs records into datagrams and sorts those by channel, because
 // the kernel sends a run of datagrams to one address for the price of a few.
@@ -18,6 +18,8 @@ type outbox struct {
 	sheet *sheet // nil while there are no lanes
 	used  int    // sheet.slots[:used] belong to lanes
 	lanes []lane // at most one for each channel
+
+	scratch [udpio.MaxDatagram]byte
 }
 
 // A lane is a list of slots, of which only the last still takes records.
@@ -32,7 +34,16 @@ type lane struct {
 type slot struct {
 	next    *slot
 	records []byte // in buf
-	buf     [maxRecords]byte
+	// If late has a Sealer, the slot holds one packet's plaintext in place of records.
+	late lateSeal
+	buf  [maxRecords]byte
+}
+
+// lateSeal is what turns a plaintext into a record.
+type lateSeal struct {
+	Sealer
+	number  uint64
+	carrier uint32
 }
 
 // A sheet is the memory of an outbox's lanes, some of which may outlive the
@@ -59,22 +70,43 @@ func newOutbox() *outbox { return outboxes.Get().(*outbox) }
 
 // add queues a record whose body is no longer than MaxPacket.
 func (o *outbox) add(c *channel, r record) {
-	l := o.lane(c)
-	if l == nil || len(l.last.records)+recordHeaderSize+len(r.body) > maxRecords {
-		if o.used == sheetSlots {
-			o.flush()
-			l = nil
-		}
-		s := o.newSlot()
-		if l == nil {
-			o.lanes = append(o.lanes, lane{channel: c, sheet: o.sheet, first: s, last: s})
-			l = &o.lanes[len(o.lanes)-1]
-		} else {
-			l.last.next, l.last = s, s
-		}
+	var s *slot
+	if l := o.lane(c); l != nil && l.last.takes(r) {
+		s = l.last
+	} else {
+		s = o.extend(c)
+	}
+	s.records = appendRecord(s.records, r)
+}
+
+func (s *slot) takes(r record) bool {
+	return s.late.Sealer == nil && len(s.records)+recordHeaderSize+len(r.body) <= maxRecords
+}
+
+// addPlain queues a packet that is still to be sealed. A long one has a datagram
+// to itself, so its sealing can wait for whoever sends the lane.
+func (o *outbox) addPlain(c *channel, late lateSeal, plaintext []byte) {
+	if len(plaintext) < maxRecords/2 {
+		o.add(c, record{kindData, late.carrier, late.Seal(o.scratch[:0], late.number, plaintext)})
+		return
+	}
+	s := o.extend(c)
+	s.records, s.late = append(s.records, plaintext...), late
+}
+
+// extend adds an empty slot to c's lane.
+func (o *outbox) extend(c *channel) *slot {
+	if o.used == sheetSlots {
+		o.flush()
+	}
+	s, l := o.newSlot(), o.lane(c)
+	if l == nil {
+		o.lanes = append(o.lanes, lane{channel: c, sheet: o.sheet, first: s, last: s, length: 1})
+	} else {
+		l.last.next, l.last = s, s
 		l.length++
 	}
-	l.last.records = appendRecord(l.last.records, r)
+	return s
 }
 
 func (o *outbox) lane(c *channel) *lane {
@@ -120,8 +152,21 @@ func (o *outbox) flush() {
 func (l lane) sealInto(batch *udpio.Batch) {
 	c := l.channel
 	for s := l.first; s != nil; s = s.next {
-		batch.Add(c.seal(batch.Buffer(), s.records), c.addr)
+		buf, records := batch.Buffer(), s.records
+		if s.late.Sealer != nil {
+			// Made where the datagram will be, which is then sealed in place.
+			records = s.late.appendRecord(buf[headerSize:headerSize], s.records)
+			s.late = lateSeal{} // a pooled sheet must not keep keys alive
+		}
+		batch.Add(c.seal(buf, records), c.addr)
 	}
+}
+
+func (l lateSeal) appendRecord(dst, plaintext []byte) []byte {
+	body := len(dst) + recordHeaderSize
+	out := l.Seal(dst[:body], l.number, plaintext)
+	appendRecordHeader(dst, kindData, l.carrier, len(out)-body)
+	return out
 }
 
 // send flushes the outbox and gives it back.

@@ -11,9 +11,9 @@ import (
 const (
 	// pumpFrom is the length of lane whose work is several times a wake-up's.
 	pumpFrom = 16
-	// pumpQueue lanes are about a millisecond of work. With more, the sender
+	// pumpQueue long lanes are about a millisecond of work. With more, the sender
 	// waits for the pump, as it would have waited for itself.
-	pumpQueue = 8
+	pumpQueue = 2
 )
 
 var (

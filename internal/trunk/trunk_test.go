@@ -2,6 +2,7 @@ package trunk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -267,6 +268,39 @@ func TestShortBatchesDoNotOvertakeLongOnes(t *testing.T) {
 		for want := range sent {
 			if m := receive(t, r.messages); m.Carrier != want {
 				t.Fatalf("packet %d came in place of %d", m.Carrier, want)
+			}
+		}
+	}
+}
+
+// numberer is a Sealer that puts the number in front.
+type numberer struct{}
+
+func (numberer) Seal(dst []byte, number uint64, plaintext []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(dst, number), plaintext...)
+}
+
+func TestPacketsSealedLateKeepTheirPlaceAndBytes(t *testing.T) {
+	t.Parallel()
+	e := startExit(t, exitID)
+	r := startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(exitID, e.Addr()))
+	roundTrip(t, r, e)
+	src := rand.NewChaCha8([32]byte{3})
+	rng := rand.New(src)
+	const longest = MaxPacket - 8
+	for _, length := range []int{1, pumpFrom - 1, sheetSlots + pumpFrom, 2 * sheetSlots} {
+		var want [][]byte
+		b, buf := e.Batch(), make([]byte, longest)
+		for i := range length {
+			plaintext := buf[:[]int{0, 40, rng.IntN(longest), longest, longest}[rng.IntN(5)]]
+			_, _ = src.Read(plaintext)
+			b.AddPlain(Route{relayID, uint32(i)}, numberer{}, uint64(i), plaintext)
+			want = append(want, numberer{}.Seal(nil, uint64(i), plaintext))
+		}
+		b.Send()
+		for i, packet := range want {
+			if m := receive(t, r.messages); m.Carrier != carrier.ID(i) || !bytes.Equal(m.Payload, packet) {
+				t.Fatalf("packet %d of %d came as carrier %d's, with %d bytes of %d", i, length, m.Carrier, len(m.Payload), len(packet))
 			}
 		}
 	}

@@ -77,9 +77,12 @@ type record struct {
 const recordHeaderSize = 2 + 4
 
 func appendRecord(dst []byte, r record) []byte {
-	dst = binary.BigEndian.AppendUint16(dst, uint16(r.kind)<<12|uint16(len(r.body)))
-	dst = binary.BigEndian.AppendUint32(dst, r.carrier)
-	return append(dst, r.body...)
+	return append(appendRecordHeader(dst, r.kind, r.carrier, len(r.body)), r.body...)
+}
+
+func appendRecordHeader(dst []byte, k kind, carrier uint32, length int) []byte {
+	dst = binary.BigEndian.AppendUint16(dst, uint16(k)<<12|uint16(length))
+	return binary.BigEndian.AppendUint32(dst, carrier)
 }
 
 // cutRecord takes the first record off b, if there is a whole one.

@@ -76,6 +76,10 @@ type outbox struct{ *exitRun }
 func (outbox) Begin() {}
 func (outbox) Send()  {}
 
+func (o outbox) AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte) {
+	o.Add(to, keys.Seal(nil, number, plaintext))
+}
+
 func (o outbox) Add(to trunk.Route, packet []byte) {
 	id := o.host.node.ID
 	if o.w.cut(id, to.Relay) {
