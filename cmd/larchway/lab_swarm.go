@@ -84,6 +84,7 @@ func swarmFlags(cmd *cobra.Command) *swarm.Options {
 	f.Int64Var(&o.ExitMemory, "exit-memory", o.ExitMemory, "each exit's budget in `bytes`")
 	f.IntVar(&o.ExitCores, "exit-cores", o.ExitCores, "cores that each exit may use; 0 for all")
 	f.IntVar(&o.RelayCores, "relay-cores", o.RelayCores, "cores that each relay may use; 0 for all")
+	f.IntVar(&o.WorkerCores, "worker-cores", o.WorkerCores, "cores that each process of clients may use; 0 for all")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the traffic and the faults")
 	return o
 }

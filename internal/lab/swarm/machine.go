@@ -134,17 +134,17 @@ func (m *Machine) startServers() (err error) {
 func (m *Machine) has(n Node) bool { return n.Listen.Addr() == m.host }
 
 func (m *Machine) startNode(n Node) error {
-	cmd := exec.Command(m.Binary, n.Role, "--config", n.file(m.PlanDir), "--state", stateDir(m.Dir, n.Name))
-	if cores := map[string]int{roleExit: m.plan.ExitCores, roleRelay: m.plan.RelayCores}[n.Role]; cores > 0 {
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
-	}
-	_, err := m.spawn(n.Name, n.Role, cmd)
+	_, err := m.spawn(n.Name, n.Role, n.Role, "--config", n.file(m.PlanDir), "--state", stateDir(m.Dir, n.Name))
 	return err
 }
 
 func stateDir(dir, name string) string { return filepath.Join(dir, name+".state") }
 
-func (m *Machine) spawn(name, role string, cmd *exec.Cmd) (*process, error) {
+func (m *Machine) spawn(name, role string, args ...string) (*process, error) {
+	p, cmd := m.plan, exec.Command(m.Binary, args...)
+	if cores := map[string]int{roleExit: p.ExitCores, roleRelay: p.RelayCores, roleWorker: p.WorkerCores}[role]; cores > 0 {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	}
 	started, err := testbed.Spawn(m.Dir, name, cmd)
 	if err != nil {
 		return nil, err
@@ -169,7 +169,7 @@ func (m *Machine) workers() (numbers []int) {
 func (m *Machine) startWorkers(ctx context.Context) error {
 	for _, number := range m.workers() {
 		name := workerName(number)
-		p, err := m.spawn(name, roleWorker, exec.Command(m.Binary, "lab", "swarm", "worker", m.PlanDir, m.Dir, strconv.Itoa(number)))
+		p, err := m.spawn(name, roleWorker, "lab", "swarm", "worker", m.PlanDir, m.Dir, strconv.Itoa(number))
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ func (w *worker) measure(historyPath string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, box := newResult(), w.box.Stats()
+	r, box := w.result, w.box.Stats()
 	r.Visits, r.MostDials = len(w.visits), box.MostDials
 	for _, s := range box.Subscribers {
 		r.Penalties += s.Penalties

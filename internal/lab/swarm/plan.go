@@ -77,9 +77,11 @@ type Options struct {
 	// restart takes down at once.
 	Together float64
 
-	ExitMemory            int64 // bytes
-	DrainTime             time.Duration
-	ExitCores, RelayCores int // GOMAXPROCS of each; 0 leaves it alone
+	ExitMemory int64 // bytes
+	DrainTime  time.Duration
+	// These are the GOMAXPROCS of each process; 0 leaves it alone. With many
+	// processes to a machine, idle threads that look for work take half of it.
+	ExitCores, RelayCores, WorkerCores int
 }
 
 // Defaults returns a small fleet that a laptop can run.
@@ -87,9 +89,10 @@ func Defaults() Options {
 	return Options{
 		Sessions: 1000, Relays: 20, Exits: 3,
 		Profile: "clean,penalty=2m", Seed: 1,
-		Traffic: Traffic{Scale: 0.05, FetchGap: 30 * time.Second, ChatGap: 2 * time.Minute, Visit: 30 * time.Minute},
+		Traffic: Traffic{Scale: 0.02, FetchGap: time.Minute, ChatGap: 5 * time.Minute, Visit: 30 * time.Minute},
 		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
 		Together: 0.05, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
+		RelayCores: 1, WorkerCores: 2,
 	}
 }
 

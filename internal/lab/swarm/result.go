@@ -76,6 +76,9 @@ type Bin struct {
 	// Fetches are those of sessions that no step had touched at the time.
 	Fetches  Histogram `json:"fetches"`
 	Affected Histogram `json:"affected"`
+	// Lag is how late the workers' timers fired. Where it is long, the figures
+	// tell of the machines and not of the fleet.
+	Lag Histogram `json:"lag"`
 }
 
 func newResult() *Result {
@@ -118,6 +121,7 @@ func (r *Result) add(o *Result) {
 		b.Dials += from.Dials
 		b.Fetches.add(from.Fetches)
 		b.Affected.add(from.Affected)
+		b.Lag.add(from.Lag)
 	}
 	r.addTotals(o.Streams, o.Call)
 	r.MostDials = max(r.MostDials, o.MostDials)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"larchway.example/larchway/internal/lab/load"
 )
@@ -119,6 +120,9 @@ func describe(h Histogram, percentiles ...float64) string {
 
 const mebibyte = 1 << 20
 
+// starved is the lag from which a worker distorts what it measures.
+const starved = load.Wait(50 * time.Millisecond)
+
 // over returns the sum and the largest of some figure over the traces.
 func over(traces []*Trace, figure func(*Trace) float64) (sum, most float64) {
 	for _, t := range traces {
@@ -154,6 +158,14 @@ func (s Summary) writeNodes(w io.Writer, during window) {
 	drops, _ := over(machines, func(t *Trace) float64 { return t.rise(UDPDrops, during) })
 	fmt.Fprintf(w, "Machines were %.0f%% busy, and the busiest %.0f%%. Their sockets dropped %.0f datagrams.\n",
 		busy/float64(max(len(machines), 1)), busiest, drops)
+	var lag Histogram
+	for i := during.from / sampleEvery; i < during.to/sampleEvery; i++ {
+		lag.add(entry(s.Bins, int(i)).Lag)
+	}
+	fmt.Fprintf(w, "The workers' timers ran %v late at p99, and %v at most.\n", lag.Percentile(99), lag.Percentile(100))
+	if lag.Percentile(99) > starved {
+		fmt.Fprintln(w, "WARNING: the clients and the middlebox were starved of CPU. Use more machines or less traffic.")
+	}
 }
 
 // writeCosts divides what the fleet used in the baseline among its sessions.

@@ -17,6 +17,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/proxy"
 	"larchway.example/larchway/internal/metrics"
@@ -26,6 +27,9 @@ import (
 // the relays', of which there are four million.
 const firstSubscriber = 127<<24 | 1<<16
 
+// deliveryTick adds about as much to each round trip.
+const deliveryTick = 2 * time.Millisecond
+
 // A worker is one process full of clients, and the middlebox that they are behind.
 type worker struct {
 	plan    *Plan
@@ -34,6 +38,7 @@ type worker struct {
 	policy  middlebox.Policy
 	box     *middlebox.Box
 	history *history.Writer
+	result  *Result // only watchLag touches it until the clients have left
 
 	mu     sync.Mutex
 	visits []*visit // every one so far
@@ -43,7 +48,7 @@ func workerName(number int) string { return fmt.Sprint("w", number+1) }
 
 // Work is the whole life of a worker process, which a Machine starts.
 func Work(ctx context.Context, planDir, dir string, number int) (err error) {
-	w := &worker{number: number}
+	w := &worker{number: number, result: newResult()}
 	if w.plan, err = LoadPlan(planDir); err != nil {
 		return err
 	}
@@ -140,6 +145,9 @@ func (w *worker) startMiddlebox() (_ *proxy.Proxy, err error) {
 	}
 	w.box = middlebox.Start(config)
 	wire := proxy.New(w.box, proxy.Shard{Index: w.number % w.plan.Workers, Count: w.plan.Workers})
+	if err := wire.Coarsen(deliveryTick); err != nil {
+		return nil, err
+	}
 	for _, n := range w.plan.relays() {
 		if err := wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.number/w.plan.Workers]}); err != nil {
 			return nil, err
@@ -156,7 +164,15 @@ func (w *worker) play(ctx context.Context, invites []string) error {
 	for i := range w.plan.Steps {
 		tasks.Go(func() error { return w.playStep(ctx, i) })
 	}
+	w.watchLag(ctx)
 	return errors.Join(tasks.Wait(), ctx.Err())
+}
+
+func (w *worker) watchLag(ctx context.Context) {
+	const every = 50 * time.Millisecond
+	for due := every; due < w.plan.Length && w.clock.sleepUntil(ctx, due); due += every {
+		entry(w.result.Bins, int(due/sampleEvery)).Lag.record(load.Wait(w.clock.now() - due))
+	}
 }
 
 // fillSeat has one visit follow another from the seat's time in the ramp on.

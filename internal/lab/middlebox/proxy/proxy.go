@@ -14,8 +14,10 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/middlebox/delay"
 )
 
 // Caveat is for every user interface that offers this attachment.
@@ -70,6 +72,11 @@ type Proxy struct {
 	ctx    context.Context // every socket is closed when it ends
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+
+	// These are set by Coarsen.
+	tick       time.Duration
+	epoch      time.Time
+	sharedLine *delay.Line[target]
 
 	mu  sync.Mutex
 	err error

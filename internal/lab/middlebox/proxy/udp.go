@@ -41,7 +41,25 @@ type udpFlow struct {
 	source netip.Addr
 }
 
-func (p *Proxy) serveUDP(public *net.UDPConn, r Route) error {
+// Coarsen trades exact delays for far fewer wake-ups, which are most of the cost
+// of thousands of slow flows: datagrams of all routes leave together, up to a
+// tick late. It must be called before Add.
+func (p *Proxy) Coarsen(tick time.Duration) (err error) {
+	p.tick, p.epoch = tick, time.Now()
+	p.sharedLine, err = p.newLine()
+	return err
+}
+
+// due returns when a datagram leaves.
+func (p *Proxy) due(v middlebox.Verdict) time.Time {
+	if p.tick == 0 {
+		return v.At
+	}
+	return p.epoch.Add(v.At.Sub(p.epoch).Truncate(p.tick) + p.tick)
+}
+
+// newLine returns a line that lasts as long as the proxy.
+func (p *Proxy) newLine() (*delay.Line[target], error) {
 	// A write fails when nobody listens at the other end, which is their affair.
 	line, err := delay.NewLine(func(packet []byte, to target) {
 		if to.addr.IsValid() {
@@ -50,14 +68,26 @@ func (p *Proxy) serveUDP(public *net.UDPConn, r Route) error {
 			_, _ = to.conn.Write(packet)
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		p.tasks.Go(func() {
+			<-p.ctx.Done()
+			line.Close()
+		})
+	}
+	return line, err
+}
+
+func (p *Proxy) serveUDP(public *net.UDPConn, r Route) (err error) {
+	line := p.sharedLine
+	if line == nil {
+		if line, err = p.newLine(); err != nil {
+			return err
+		}
 	}
 	_ = public.SetReadBuffer(socketBuffer) // the system may allow less
 	u := &udpRoute{Proxy: p, Route: r, public: public, line: line, flows: make(map[netip.AddrPort]*udpFlow)}
 	context.AfterFunc(p.ctx, func() { public.Close() })
 	p.tasks.Go(func() {
-		defer line.Close()
 		u.readClients()
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -92,7 +122,7 @@ func (u *udpRoute) readClients() {
 		if f, err := u.flow(client, v.Source); err != nil {
 			u.failed(err)
 		} else {
-			u.line.Add(v.At, buf[:n], target{conn: f.conn})
+			u.line.Add(u.due(v), buf[:n], target{conn: f.conn})
 		}
 	}
 }
@@ -130,7 +160,7 @@ func (u *udpRoute) readRelay(client netip.AddrPort, f *udpFlow) {
 				continue // the relay is down, and may come back
 			}
 			if v := u.judge(client, middlebox.Down, n); v.Action == middlebox.Deliver {
-				u.line.Add(v.At, buf[:n], target{u.public, client})
+				u.line.Add(u.due(v), buf[:n], target{u.public, client})
 			}
 		}
 		u.mu.Lock()
