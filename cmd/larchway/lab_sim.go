@@ -80,6 +80,7 @@ func init() {
 	flags.StringVar(&o.Network, "profile", "", "the network, in place of the scenario's choice")
 	flags.DurationVar(&o.Length, "for", 0, "how long faults go on, in place of the scenario's length")
 	flags.BoolVar(&trace, "trace", false, "print every fault and event")
+	flags.BoolVar(&o.Packets, "packets", false, "with --trace, print every packet too")
 	flags.StringVar(&historyFile, "history", "", "write the run's history to this `file`, for lab check")
 	lab.AddCommand(cmd)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -156,6 +157,22 @@ func (r *clientRun) act(now session.Time) (acted bool) {
 		}
 	}
 	return acted
+}
+
+// roamEvery is how often a client in trouble reads its machine's addresses.
+const roamEvery = time.Second
+
+func (r *clientRun) noticeMove() {
+	stale := slices.DeleteFunc(slices.Clone(r.wires), func(c *wire) bool { return !c.up || !c.stranded() })
+	if len(stale) > 0 && !r.pilot.Troubled() {
+		r.after(roamEvery, r.noticeMove)
+		return
+	}
+	for _, c := range stale {
+		r.pilot.HandleEnded(r.Now(), c.id, net.ErrClosed)
+	}
+	r.pilot.Wake(r.Now())
+	r.drive()
 }
 
 func (r *clientRun) wireAt(id pilot.CarrierID) int {

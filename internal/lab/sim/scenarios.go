@@ -83,17 +83,23 @@ func (w *world) span(limits ...time.Duration) time.Duration {
 	return w.between(limit/10, limit)
 }
 
+// schedule does a fault later, and keeps the run going until then.
+func (w *world) schedule(d time.Duration, fault func()) {
+	w.calmAt = max(w.calmAt, w.Now+d)
+	w.After(d, fault)
+}
+
 // scatter calls f at random times, gap apart on average, once the clients have started.
 func (w *world) scatter(p plan, gap time.Duration, f func()) {
 	for at := warmUp + w.between(1, 2*gap); at < p.length; at += w.between(0, 2*gap) {
-		w.After(at, f)
+		w.schedule(at, f)
 	}
 }
 
 func failover(w *world, p plan) {
 	at := warmUp + w.span(second, p.length/2, p.length/2)
 	for range 1 + w.Random.IntN(4) {
-		w.After(at, w.exitFault)
+		w.schedule(at, w.exitFault)
 		at += w.span(100*time.Millisecond, 2*second, 4*second, 10*second)
 	}
 }
@@ -113,9 +119,9 @@ func outage(w *world, p plan) {
 	const window = session.ResumeWindow
 	start := warmUp + w.between(second, p.length)
 	d := pick(w.Random, w.between(10*second, window), w.between(window-15*second, window), w.between(window, window+40*second))
-	w.After(start, func() { w.clients[0].blackout(d) })
+	w.schedule(start, func() { w.clients[0].blackout(d) })
 	for range w.Random.IntN(3) {
-		w.After(start+pick(w.Random, w.between(0, 3*second), w.between(0, d), d+w.between(-3*second, 3*second)), w.exitFault)
+		w.schedule(start+pick(w.Random, w.between(0, 3*second), w.between(0, d), d+w.between(-3*second, 3*second)), w.exitFault)
 	}
 }
 
@@ -128,10 +134,7 @@ func (c *client) blackout(d time.Duration) {
 	w := c.w
 	c.censor("blackout", "", d)
 	if d > 10*second && w.oneIn(3) {
-		w.After(w.between(5*second, d), func() {
-			w.moves++
-			c.censor("rebind", fmt.Sprintf("to=100.64.%d.%d", w.moves>>8, w.moves&255), 0)
-		})
+		w.schedule(w.between(5*second, d), pick(w.Random, c.rebind, c.move))
 	}
 }
 
@@ -172,7 +175,7 @@ func (w *world) pathFault() {
 		relay = cmp.Or(pick(r, wires...).relay, relay)
 	}
 	d := w.span(2*second, 10*second, 40*second)
-	switch r.IntN(9) {
+	switch r.IntN(10) {
 	case 0:
 		c.censor("freeze", "flow=busiest "+dir, d)
 	case 1:
@@ -191,6 +194,8 @@ func (w *world) pathFault() {
 		relay.kill(0, d)
 	case 8:
 		relay.kill(w.between(3*second, 10*second), d)
+	case 9:
+		pick(r, c.rebind, c.move)()
 	}
 }
 

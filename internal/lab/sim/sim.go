@@ -39,6 +39,7 @@ type Options struct {
 	Network string        // in place of the scenario's
 	Length  time.Duration // likewise
 	Trace   io.Writer     // gets every fault and event
+	Packets bool          // and every packet
 	History *history.Writer
 }
 
@@ -78,6 +79,8 @@ type world struct {
 	// copied is the highest offset of each upload that has reached a standby.
 	copied map[uploadID]uint64
 
+	rebound map[middlebox.FlowKey]bool
+
 	calmAt   time.Duration // every fault is over by then
 	stopping bool          // no new work starts
 }
@@ -91,7 +94,8 @@ func Run(s Scenario, seed uint64, o Options) (Result, error) {
 	}
 	w := &world{
 		World: base, options: o, cuts: map[hop]int{}, copied: map[uploadID]uint64{}, meshLag: plan.meshLag,
-		result: Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
+		rebound: map[middlebox.FlowKey]bool{},
+		result:  Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
 	}
 	w.OnEvent = w.observe
 	w.trace("%s on %s: %d exits, %d clients", s.Name, plan.network, plan.exits, plan.clients)
@@ -134,7 +138,7 @@ func (w *world) finish() {
 	}
 	for _, c := range w.clients {
 		// The first try may be what tells the client that its session is gone.
-		if !c.canFetch() && !c.canFetch() {
+		if c.canFetch(); !c.canFetch() {
 			w.Broke("sim.recovers: %s cannot fetch after the last fault", c.name)
 		}
 	}
@@ -164,8 +168,16 @@ func (w *world) observe(e middlebox.Event) {
 	if e.Event == middlebox.EventBurn && e.Until.IsZero() {
 		w.After(reviveAfter, func() { w.readdress(e.Relay) })
 	}
-	if w.options.Trace != nil {
-		w.trace("middlebox %s %v %v %s %s %s", e.Event, e.Client, e.Relay, e.Proto, e.Cause, e.Detail)
+	if e.Flow == 0 {
+		w.trace("middlebox %s %s", e.Event, e.Detail)
+	} else {
+		w.trace("middlebox %s %v %v %s %s", e.Event, e.Client, e.Relay, e.Proto, e.Cause)
+	}
+	// When a NAT changes the address of a flow that is in use, the censor counts
+	// it again, and the client can neither see nor prevent that.
+	if key := (middlebox.FlowKey{Proto: e.Proto, Client: e.Client, Relay: e.Relay}); e.Event == middlebox.EventFlowStart && w.rebound[key] {
+		delete(w.rebound, key)
+		return
 	}
 	w.record(e.Record())
 }
@@ -189,7 +201,11 @@ func (w *world) offer(p middlebox.Packet) middlebox.Verdict {
 	const prime = 1099511628211 // FNV's
 	w.result.Packets++
 	w.result.Digest = (w.result.Digest ^ uint64(w.Now)<<12 ^ uint64(p.Size)<<1 ^ uint64(p.Dir)) * prime
-	return w.Offer(p)
+	v := w.Offer(p)
+	if w.options.Packets {
+		w.trace("packet %v %s %v %d bytes %s", p.Flow.Client, [...]string{"→", "←"}[p.Dir], p.Flow.Relay, p.Payload, v.Cause)
+	}
+	return v
 }
 
 func (w *world) between(lo, hi time.Duration) time.Duration {

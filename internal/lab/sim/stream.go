@@ -159,7 +159,7 @@ func (s *stream) audit() {
 	case s.dest != nil && !s.dest.closed:
 		s.w.Broke("P2.closes: the destination of %v was never closed", s)
 	case !s.over || s.client.dead:
-	case e == nil && !s.App.Aborted && !(s.Origin.EOF && s.App.EOF):
+	case e == nil && !s.App.Aborted && (!s.Origin.EOF || !s.App.EOF):
 		s.w.Broke("P1.whole: %v ended with no reset, but is not whole", s)
 	case e != nil && (e.UpDelivered > got || e.UpDelivered < s.confirmed || e.UpExact && e.UpDelivered != got):
 		s.w.Broke("P1.up: %v was confirmed to %d, and reset with %+v", s, s.confirmed, *e)

@@ -48,6 +48,9 @@ type segment struct {
 
 func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
 
+// stranded reports whether the client has left the address that c is bound to.
+func (c *wire) stranded() bool { return c.key.Client.Addr() != c.client.addr }
+
 // dial tries the handshake with QUIC's back-off.
 func (c *wire) dial(lean bool) {
 	size, client := handshakeSize, c.client
@@ -176,6 +179,9 @@ func (c *wire) push(dir middlebox.Dir, wait time.Duration) {
 // try reports whether the middlebox took the segment.
 func (c *wire) try(s segment) bool {
 	w := c.client.w
+	if c.stranded() {
+		return false
+	}
 	v := w.offer(s.Packet)
 	switch v.Action {
 	case middlebox.Deliver:
