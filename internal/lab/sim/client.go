@@ -86,7 +86,7 @@ func (c *client) start(unreadable bool) {
 
 func (c *client) stop() {
 	r := c.run
-	c.w.record(history.Record{Client: c.name, Fault: &history.Fault{Kind: history.Kill, Role: "client", Target: c.name}})
+	c.w.record(history.Record{Client: c.name, Fault: new(c.fault(history.Kill))})
 	r.pilot.Stop(r.Now())
 	r.drive()
 	if !c.w.await(5*time.Second, r.pilot.Done) {
@@ -201,7 +201,7 @@ func (c *client) log(e report.Event) {
 	w := c.w
 	w.result.Events[e.Name]++
 	w.trace("%s %s #%d %s %s exit=%d %s", c.name, e.Name, e.Carrier, e.Relay, e.Kind, e.Exit, e.Reason)
-	event := &history.Event{Name: string(e.Name), Relay: e.Relay, Kind: e.Kind, Reason: e.Reason}
+	event := &history.Event{Name: string(e.Name), Relay: e.Relay, Kind: e.Kind, Exit: e.Exit, Reason: e.Reason}
 	if r := e.Reset; r != nil {
 		event.Stream, event.Source, event.UpExact = r.Stream, r.Source, r.UpExact
 		event.UpConfirmed, event.UpDelivered, event.DownDelivered = int64(r.UpConfirmed), int64(r.UpDelivered), int64(r.DownDelivered)

@@ -76,7 +76,7 @@ func (d *destination) finishIfWhole() {
 // refuse makes the server reset the connection.
 func (d *destination) refuse() {
 	d.exit.do(func() {
-		if d.connected && !d.ending {
+		if d.connected && !d.ending && (!d.gotFIN || !d.stream.Origin.EOF) {
 			d.stream.Origin.Aborted = true
 			d.tunnel.Reset(session.ReasonDestinationReset, d.Cut())
 		}

@@ -11,23 +11,34 @@ import (
 // exitWarmUp is the most that a restarted or long-paused exit takes to catch up.
 const exitWarmUp = 2 * time.Second
 
-// hurt records a fault that lasts d, and calls undo at its end.
-func (w *world) hurt(kind, role, target string, d time.Duration, undo func()) {
-	w.trace("FAULT %s %s %s for %v", kind, role, target, d.Round(time.Millisecond))
-	w.result.Faults[role+" "+kind]++
-	r := history.Record{Fault: &history.Fault{Kind: kind, Role: role, Target: target, Until: w.Wall().Add(d)}}
-	if role == "client" {
-		r.Client = target
+// hurt records a fault that lasts d, once for each of its parts, and calls undo at its end.
+func (w *world) hurt(name string, d time.Duration, undo func(), parts ...history.Fault) {
+	w.result.Faults[name]++
+	for _, f := range parts {
+		w.trace("FAULT %s: %s %v %s for %v", name, f.Target, f.Exits, f.Relay, d.Round(time.Millisecond))
+		f.Until = w.Wall().Add(d)
+		r := history.Record{Fault: &f}
+		if f.Role == "client" {
+			r.Client = f.Target
+		}
+		w.record(r)
 	}
-	w.record(r)
 	w.calmAt = max(w.calmAt, w.Now+d+time.Millisecond)
 	w.After(d, undo)
+}
+
+func (x *exitNode) fault(kind string) history.Fault {
+	return history.Fault{Kind: kind, Role: "exit", Target: x.name, Exits: []uint16{x.node.ID}}
+}
+
+func (c *client) fault(kind string) history.Fault {
+	return history.Fault{Kind: kind, Role: "client", Target: c.name}
 }
 
 // hurt is for the faults after which the exit's clients may take over elsewhere.
 func (x *exitNode) hurt(kind string, d time.Duration, undo func()) {
 	x.hurtUntil = max(x.hurtUntil, x.w.Now+d)
-	x.w.hurt(kind, "exit", x.name, d, undo)
+	x.w.hurt("exit "+kind, d, undo, x.fault(kind))
 }
 
 // kill stops the exit for d. With a power loss, the other exits are not told.
@@ -64,7 +75,7 @@ func (x *exitNode) drain(d time.Duration) {
 	}
 	r.draining = true
 	x.hurt("drain", x.node.DrainTime+4*time.Second, func() {})
-	r.Drain(func() { x.kill("stop", d, false) })
+	r.Drain(func() { x.kill(history.Kill, d, false) })
 }
 
 // block cuts hops between servers, and returns what heals them.
@@ -82,12 +93,12 @@ func (w *world) block(hops []hop) (heal func()) {
 }
 
 // A way is which of an exit's packets a partition stops.
-type way int
+type way string
 
 const (
-	bothWays way = iota
-	outward
-	inward
+	bothWays way = ""
+	outward  way = " (outward)"
+	inward   way = " (inward)"
 )
 
 func (y way) hops(exit, other uint16) []hop {
@@ -102,26 +113,30 @@ func (y way) hops(exit, other uint16) []hop {
 
 // partFromExits is no reason for a takeover, since clients still reach the exit.
 func (x *exitNode) partFromExits(others []*exitNode, y way, d time.Duration) {
-	w := x.w
 	var hops []hop
+	var parts []history.Fault
 	for _, o := range others {
 		if o != x {
-			hops = append(hops, y.hops(x.node.ID, o.node.ID)...)
-			// Either may be the one that a client loses by it.
-			w.record(history.Record{Fault: &history.Fault{Kind: history.Partition, Role: "exit", Target: o.name, Until: w.Wall().Add(d)}})
+			f := x.fault(history.Partition)
+			f.Exits = append(f.Exits, o.node.ID)
+			hops, parts = append(hops, y.hops(x.node.ID, o.node.ID)...), append(parts, f)
 		}
 	}
-	w.trace("the next cuts %v", hops)
-	w.hurt(history.Partition, "exit", x.name, d, w.block(hops))
+	if len(parts) > 0 {
+		x.w.hurt("exit from exits"+string(y), d, x.w.block(hops), parts...)
+	}
 }
 
 func (x *exitNode) partFromRelays(relays []*relay, y way, d time.Duration) {
 	var hops []hop
+	var parts []history.Fault
 	for _, r := range relays {
-		hops, r.cutAt = append(hops, y.hops(x.node.ID, r.ID)...), x.w.Now
+		f := x.fault(history.Partition)
+		f.Relay, r.cutAt = r.Addr.String(), x.w.Now
+		hops, parts = append(hops, y.hops(x.node.ID, r.ID)...), append(parts, f)
 	}
-	x.w.trace("the next cuts %v", hops)
-	x.hurt("trunk cut", d, x.w.block(hops))
+	x.hurtUntil = max(x.hurtUntil, x.w.Now+d)
+	x.w.hurt("exit from relays"+string(y), d, x.w.block(hops), parts...)
 }
 
 // kill stops the relay for d, after a warning of that length if it is to drain.
@@ -138,13 +153,13 @@ func (r *relay) kill(warning, d time.Duration) {
 	} else {
 		r.die()
 	}
-	w.hurt(kind, "relay", r.Addr.String(), warning+d, func() { r.process = w.newProcess() })
+	w.hurt("relay "+kind, warning+d, func() { r.process = w.newProcess() }, history.Fault{Kind: kind, Role: "relay", Target: r.Addr.String()})
 }
 
 func (c *client) kill(d time.Duration, unreadable bool) {
 	if c.run.running() {
 		c.run.die()
-		c.w.hurt(history.Kill, "client", c.name, d, func() { c.start(unreadable) })
+		c.w.hurt("client kill", d, func() { c.start(unreadable) }, c.fault(history.Kill))
 	}
 }
 
@@ -154,13 +169,13 @@ func (c *client) sleep(d time.Duration) {
 		return
 	}
 	r.paused = true
-	c.w.hurt(history.Pause, "client", c.name, d, func() {
+	c.w.hurt("client sleep", d, func() {
 		if d > 5*time.Second { // a shorter one goes unnoticed
 			r.pilot.Wake(r.Now())
 		}
 		r.resume()
 		r.drive()
-	})
+	}, c.fault(history.Pause))
 }
 
 func (w *world) newAddress() netip.Addr {
@@ -171,7 +186,7 @@ func (w *world) newAddress() netip.Addr {
 // rebind has a NAT give the client another address, of which it is not told.
 func (c *client) rebind() {
 	for _, wire := range c.run.wires {
-		if !wire.closed && !wire.tcp() {
+		if !wire.closed {
 			c.w.rebound[wire.key] = true
 		}
 	}
