@@ -87,6 +87,9 @@ func (w *World) Fault(text string) error {
 	return err
 }
 
+// Flows returns the middlebox's open flows.
+func (w *World) Flows() []middlebox.FlowStats { return w.box.Flows(w.Wall()) }
+
 // Stats returns the middlebox's counters.
 func (w *World) Stats() middlebox.Stats { return w.box.Stats(w.Wall()) }
 

@@ -15,6 +15,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/model"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
@@ -22,21 +23,23 @@ import (
 
 // A client is one subscriber's machine.
 type client struct {
-	w       *world
-	name    string
-	addr    netip.Addr
-	account fleet.AccountID
-	invite  *fleet.Invite
-	run     *clientRun // the latest, which may be dead
-	port    uint16     // of its last dial
-	call    call
+	w        *world
+	name     string
+	addr     netip.Addr
+	account  fleet.AccountID
+	invite   *fleet.Invite
+	run      *clientRun // the latest, which may be dead
+	port     uint16     // of its last dial
+	call     call
+	holdsEnd []time.Duration // when each hold on its flows ends
 
 	// What its state folder holds, and when each was saved.
 	gate             []time.Duration
 	memory           pilot.Memory
 	gateAt, memoryAt time.Duration
 
-	primary, standby uint16 // as its events last said
+	logged           time.Duration // its last event
+	primary, standby uint16        // as its events last said
 	// servedSince is when each exit last began an epoch for it.
 	servedSince map[uint16]time.Duration
 }
@@ -206,7 +209,9 @@ func (c *client) log(e report.Event) {
 		event.Stream, event.Source, event.UpExact = r.Stream, r.Source, r.UpExact
 		event.UpConfirmed, event.UpDelivered, event.DownDelivered = int64(r.UpConfirmed), int64(r.UpDelivered), int64(r.DownDelivered)
 	}
-	w.record(history.Record{Client: c.name, Event: event})
+	// The checker orders events by their times, which on a real clock all differ.
+	c.logged = max(w.Now, c.logged+1)
+	w.record(history.Record{Time: model.Origin.Add(c.logged), Client: c.name, Event: event})
 
 	if (e.Name == report.Failover || e.Name == report.SessionLost) && !c.hadCause() {
 		w.Broke("sim.takeover: %s logged %s, though no exit of its own had failed", c.name, e.Name)

@@ -50,7 +50,12 @@ func (x *exitNode) kill(kind string, d time.Duration, emptyDisk bool) {
 		x.w.result.Faults["exit empty disk"]++
 	}
 	x.run.die(kind == history.PowerLoss)
-	x.hurt(kind, d, func() { x.start(exitWarmUp, emptyDisk) })
+	x.hurt(kind, d, func() {
+		restart := x.fault(history.Kill)
+		restart.Over = true // which ends a pause too
+		x.w.record(history.Record{Fault: &restart})
+		x.start(exitWarmUp, emptyDisk)
+	})
 }
 
 func (x *exitNode) pause(d time.Duration) {
@@ -206,6 +211,9 @@ func (c *client) move() {
 
 // censor has the middlebox do a fault to one client for d.
 func (c *client) censor(kind, settings string, d time.Duration) {
+	if kind == "hold" {
+		c.holdsEnd = append(c.holdsEnd, c.w.Now+d)
+	}
 	c.w.censor(kind, fmt.Sprintf("subscriber=%v %s", c.name, settings), d)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
@@ -176,6 +177,12 @@ func (c *wire) push(dir middlebox.Dir, wait time.Duration) {
 	}
 }
 
+// frozen keeps held packets from getting through a freeze that began after
+// their hold did. The history would say that nothing passed, and be wrong.
+func (c *wire) frozen() bool {
+	return slices.ContainsFunc(c.client.w.Flows(), func(f middlebox.FlowStats) bool { return f.Client == c.key.Client && f.Frozen != "" })
+}
+
 // try reports whether the middlebox took the segment.
 func (c *wire) try(s segment) bool {
 	w := c.client.w
@@ -185,7 +192,13 @@ func (c *wire) try(s segment) bool {
 	v := w.offer(s.Packet)
 	switch v.Action {
 	case middlebox.Deliver:
-		w.After(v.At.Sub(w.Wall()), func() { s.arrive(v.Source) })
+		delay := v.At.Sub(w.Wall())
+		held := slices.ContainsFunc(c.client.holdsEnd, func(end time.Duration) bool { return w.Now < end && end <= w.Now+delay })
+		w.After(delay, func() {
+			if !held || !c.frozen() {
+				s.arrive(v.Source)
+			}
+		})
 	case middlebox.Reset:
 		w.After(0, func() {
 			c.end(io.ErrUnexpectedEOF)
