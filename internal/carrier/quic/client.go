@@ -7,10 +7,12 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/uptime"
 )
 
 // A conn is the client's end of a carrier.
@@ -24,6 +26,9 @@ type conn struct {
 
 	// handshake is nil from the moment that the relay's first own packet arrives.
 	handshake atomic.Pointer[handshake]
+	// dialEnds is the uptime after which the handshake sends nothing. Its timers
+	// fire late after a sleep, when a NAT may have forgotten the flow.
+	dialEnds time.Duration
 
 	// handler is set or left nil by Dial, before it closes dialled.
 	handler carrier.Handler
@@ -50,10 +55,11 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	}
 	header, key := login.Header(t)
 	c := &conn{
-		socket:  socket,
-		dialled: make(chan struct{}),
-		in:      newUnpacker(key, towardsClient),
-		out:     newPacker(key, towardsRelay, t.Padding),
+		socket:   socket,
+		dialEnds: uptime.Now() + carrier.DialTimeout,
+		dialled:  make(chan struct{}),
+		in:       newUnpacker(key, towardsClient),
+		out:      newPacker(key, towardsRelay, t.Padding),
 	}
 	defer close(c.dialled)
 	c.alive, c.kill = context.WithCancelCause(context.Background())
@@ -148,6 +154,9 @@ func (c *conn) Send(msgs []carrier.Message) {
 }
 
 func (c *conn) knock(filler int) {
+	if uptime.Now() > c.dialEnds {
+		return
+	}
 	batch := c.socket.Batch()
 	c.mu.Lock()
 	c.add(batch, signal(signalKnock, filler))
@@ -164,6 +173,9 @@ func (c *conn) add(batch *udpio.Batch, m carrier.Message) {
 
 // write sends one of the QUIC stack's datagrams.
 func (c *conn) write(datagram []byte) {
+	if uptime.Now() > c.dialEnds {
+		return
+	}
 	c.meter.Sent(len(datagram))
 	_ = c.socket.WriteTo(datagram, netip.AddrPort{})
 }

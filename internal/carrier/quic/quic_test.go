@@ -11,6 +11,7 @@ import (
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/seal"
 	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/uptime"
 )
 
 func FuzzPacket(f *testing.F) {
@@ -92,5 +93,13 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 	expect(5*time.Minute+carrier.IdleTimeout+time.Second, false, unused, used)
 	if len(s.byID)+len(s.byConnID)+len(s.lobby.guests) > 0 {
 		t.Error("something was left behind")
+	}
+}
+
+func TestAHandshakeThatSleptThroughItsTimeSendsNothing(t *testing.T) {
+	c := &conn{dialEnds: uptime.Now() - time.Second} // with no socket, sending would panic
+	h := &handshake{conn: c, flight: [][]byte{{1}}}
+	if h.repeat(); c.Traffic() != (carrier.Traffic{}) {
+		t.Errorf("it sent %+v", c.Traffic())
 	}
 }
