@@ -113,6 +113,9 @@ func (e *Engine) judge(now time.Time, p *Packet) Verdict {
 	}
 	at := e.arrival(now, out, f, p)
 	f.count(p)
+	if p.RST {
+		e.end(now, f, "closed")
+	}
 	return Verdict{Action: Deliver, At: at, Source: f.sub.public}
 }
 

@@ -24,7 +24,9 @@ func (e *Engine) track(now time.Time, p *Packet) *flow {
 			e.emit(now, f.event(EventFlowSent))
 		}
 	}
-	if p.RST || p.FIN && p.Dir == Up {
+	// A refusal may yet be lost, and then the client's next SYN is the same dial.
+	refusal := p.Dir == Down && f.payload[Up] == 0
+	if p.RST && !refusal || p.FIN && p.Dir == Up {
 		e.end(now, f, "closed")
 	}
 	return f

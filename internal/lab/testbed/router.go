@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/tun"
@@ -147,11 +148,17 @@ func (n *Network) Move(h *Host) error {
 	}
 	n.hostCount[subscriberZone]++
 	from, to := h.Addr, zoneAddr(subscriberZone, n.hostCount[subscriberZone])
+	// The link is down in between, or the old address's last packets would reach
+	// the middlebox after the move, and count as new flows.
+	if err := h.ns.IP("route del default"); err != nil {
+		return err
+	}
+	time.Sleep(100 * time.Millisecond)
 	if _, err := n.Box.Apply(middlebox.Fault{Kind: middlebox.FaultMove, Subscriber: from, To: to}); err != nil {
 		return err
 	}
 	h.Addr = to
-	return h.ns.IP("address add %s dev eth0\naddress del %s/32 dev eth0", to, from)
+	return h.ns.IP("address add %s dev eth0\naddress del %s/32 dev eth0\nroute add default dev eth0", to, from)
 }
 
 func (n *Network) router() (*router, error) {

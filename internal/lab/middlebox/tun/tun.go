@@ -15,12 +15,16 @@ import (
 // A Device reads and writes one IP packet a call.
 type Device = io.ReadWriteCloser
 
+// A write to a device does the kernel's work of delivery, so one line falls
+// behind with a few hundred busy subscribers.
+const shards = 8
+
 // An Attachment forwards packets between the devices of any number of
 // subscribers and one device that leads to the relays.
 type Attachment struct {
 	box     *middlebox.Box
 	far     Device
-	lines   [2]*delay.Line[Device] // by Dir
+	lines   [2 * shards]*delay.Line[Device] // by the subscriber's shard, then Dir
 	readers sync.WaitGroup
 
 	mu      sync.RWMutex
@@ -102,7 +106,8 @@ func (a *Attachment) forward(p *packet, dir middlebox.Dir, from Device) {
 		if dir == middlebox.Up {
 			p.translate(p.src, v.Source)
 		}
-		a.lines[dir].Add(v.At, p.ip, to)
+		shard := int(key.Client.Addr().As16()[15]) % shards
+		a.lines[2*shard+int(dir)].Add(v.At, p.ip, to)
 	case middlebox.Reset:
 		// An end that finds the number inexact challenges it, which earns an exact one.
 		onward, back := p.resets()
