@@ -31,6 +31,8 @@ is broken, a node crashes, or a client does not work again afterwards.
   partitions  between exits, and between relays and an exit; one way or both
   clients     kills, pauses and restarts
   clocks      steps of a client's wall clock; the machine's is never touched
+  nat         a NAT changes the address of working flows. Only on request, since
+              the censor then sees up to four at once and no client can prevent it
 
 It needs root on Linux, and about 20 MB a client. For clocks it builds the clients
 anew, so it needs Go and must be run within the source. Sessions expire only in a
@@ -46,7 +48,7 @@ run of more than six minutes.`,
 	f.IntVar(&config.Clients, "clients", 50, "number of clients")
 	f.IntVar(&config.Exits, "exits", 6, "number of exits")
 	f.IntVar(&config.Relays, "relays", 16, "number of relays")
-	f.StringSliceVar(&config.Faults, "faults", chaos.Classes, "the `classes` of fault")
+	f.StringSliceVar(&config.Faults, "faults", chaos.Classes[:len(chaos.Classes)-1], "the `classes` of fault")
 	f.Float64Var(&config.Pace, "pace", 1, "multiplies the rate of every fault")
 	f.StringVar(&config.Dir, "keep", "", "keep the logs, the events and the history in this new `folder`")
 	f.StringSliceVar(&required, "require", nil, "also fail unless the run exercised these `promises` or clauses")

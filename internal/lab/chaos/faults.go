@@ -36,6 +36,12 @@ func (r *run) do(ctx context.Context, s Step) error {
 		_, err := r.bed.Box.Fault("set " + usual(r.Policy))
 		return err
 	case actRebind, actMove:
+		if s.For > 0 {
+			if err := r.aim(Step{Arg: "blackout", For: s.For}, t); err != nil {
+				return err
+			}
+			sleep(ctx, s.For-time.Second)
+		}
 		return r.readdress(s, t)
 	case actCut:
 		return r.cut(ctx, s, t)

@@ -10,7 +10,7 @@ import (
 )
 
 // Classes names the families of fault, in the order in which they are drawn.
-var Classes = []string{"flows", "weather", "relays", "exits", "partitions", "clients", "clocks"}
+var Classes = []string{"flows", "weather", "relays", "exits", "partitions", "clients", "clocks", "nat"}
 
 // The actions of a Step.
 const (
@@ -19,7 +19,7 @@ const (
 	actPause   = "pause"   // SIGSTOP, then SIGCONT
 	actFlows   = "fault"   // Arg is a middlebox fault, aimed at the node if there is one
 	actWeather = "weather" // Arg is settings of the middlebox
-	actRebind  = "rebind"
+	actRebind  = "rebind"  // with For, at the end of a blackout of that length
 	actMove    = "move"
 	actCut     = "cut"   // Arg is the direction in which Node loses Peers: to, from or both
 	actClock   = "clock" // Arg is how wrong the client's clock is from now on
@@ -74,6 +74,7 @@ func (p *planner) draw(class string) (steps []Step) {
 		"exits":      {40 * time.Second, p.exit},
 		"partitions": {60 * time.Second, p.partition},
 		"clients":    {15 * time.Minute / each, p.client},
+		"nat":        {30 * time.Minute / each, p.nat},
 		"clocks":     {15 * time.Minute / each, p.clock},
 	}[class]
 	for at := time.Duration(0); ; {
@@ -125,15 +126,20 @@ func (p *planner) flows() (Step, string) {
 		s.Arg, s.For = "blackout", p.seconds(306, 345)
 	case n < 34:
 		s.Arg = "clear"
-	case n < 37:
-		s.Action = actRebind
+	case n < 36:
+		s.Action, s.For = actRebind, p.seconds(8, 120)
 	default:
 		s.Action = actMove
 	}
-	if strings.HasPrefix(s.Arg, "blackout") || s.Arg == "clear" {
+	if strings.HasPrefix(s.Arg, "blackout") || s.Action == actRebind || s.Arg == "clear" {
 		return s, s.Node // so that an outage lasts as long as was drawn
 	}
 	return s, ""
+}
+
+// nat changes the address of working flows, which no client can see coming.
+func (p *planner) nat() (Step, string) {
+	return Step{Action: actRebind, Node: p.node("u", p.Clients)}, ""
 }
 
 func (p *planner) weather() (Step, string) {

@@ -198,27 +198,56 @@ func (c *client) checkStall(j *judge, app record, stall history.Span) {
 
 func clock(t time.Time) string { return t.UTC().Format("15:04:05.000") }
 
-// checkDials goes by the middlebox's count alone, not by the client's word.
+// checkDials goes by the middlebox's count alone, not by the client's word. Every
+// flow counts. An excess that would not be one without the flows that a NAT gave
+// a new address is still a violation, but of a clause of its own: no client can
+// prevent it, and it must not hide one that a client could.
 func (c *client) checkDials(j *judge) {
-	var dials []record
+	type key struct{ src, dst string }
+	var all, own []record
+	rebound := map[key]time.Time{}
 	for _, r := range c.flows {
+		k := key{r.Flow.Src, r.Flow.Dst}
+		if r.Flow.What == history.FlowClose && r.Flow.Cause == "rebind" {
+			rebound[k] = r.Time
+		}
 		if r.Flow.What != history.FlowOpen {
 			continue
 		}
-		dials = append(dials, r)
-		n := len(dials)
-		if n > 1 {
-			j.count(p5Apart, 1)
-			if gap := r.Time.Sub(dials[n-2].Time); gap < dialGap {
-				j.fail(p5Apart, dials[n-2:], "two new connections were %v apart", gap)
+		all = append(all, r)
+		// Later than that, the client knew that the flow might be forgotten.
+		unseen := r.Flow.Proto == "udp" && r.Time.Sub(rebound[k]) < natMemory
+		if delete(rebound, k); unseen {
+			j.count(p5Rebound, 1)
+		} else {
+			own = append(own, r)
+			if checkLastDial(j, own, p5Apart, p5Six) {
+				continue
 			}
 		}
-		if n > dialLimit {
-			j.count(p5Six, 1)
-			seven := dials[n-dialLimit-1:]
-			if took := r.Time.Sub(seven[0].Time); took < dialWindow {
-				j.fail(p5Six, seven, "%d new connections in %v", len(seven), took)
-			}
+		if len(all) > len(own) {
+			checkLastDial(j, all, p5Rebound, p5Rebound)
 		}
 	}
+}
+
+// checkLastDial reports whether the last of some dials came too soon.
+func checkLastDial(j *judge, dials []record, apart, six string) (broken bool) {
+	n := len(dials)
+	if n > 1 {
+		j.count(apart, 1)
+		if gap := dials[n-1].Time.Sub(dials[n-2].Time); gap < dialGap {
+			j.fail(apart, dials[n-2:], "two new connections were %v apart", gap)
+			broken = true
+		}
+	}
+	if n > dialLimit {
+		j.count(six, 1)
+		seven := dials[n-dialLimit-1:]
+		if took := dials[n-1].Time.Sub(seven[0].Time); took < dialWindow {
+			j.fail(six, seven, "%d new connections in %v", len(seven), took)
+			broken = true
+		}
+	}
+	return broken
 }

@@ -121,6 +121,9 @@ func honest() story {
 	s.flow("idle packet", 1420, 9, history.FlowSent)
 	s.carrier(1423, 9, evAbandoned)
 	s.dial(1500, 10)
+	s.flow("rebind", 1510, 10, history.FlowClose)
+	s["rebind"].Flow.Cause = "rebind"
+	s.flow("rebound", 1520, 10, history.FlowOpen)
 	return s
 }
 
@@ -157,7 +160,7 @@ func (r Report) String() string {
 }
 
 func TestAnHonestRunExercisesEveryClause(t *testing.T) {
-	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "carriers") != nil {
+	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "rebound", "carriers") != nil {
 		t.Error(r)
 	}
 }
@@ -228,6 +231,8 @@ var doctored = []struct {
 
 	{"a seventh dial", p5Six, func(s story) { s["open 7"].Time = at(59.999) }},
 	{"dials under 1 s apart", p5Apart, func(s story) { s["open 4"].Time = at(2.999) }},
+	{"a dial just after a NAT's new flow", p5Rebound, func(s story) { s.dial(1520.5, 11) }},
+	{"a dial just after an old flow that the client knew to be new", p5Apart, func(s story) { s["rebound"].Time = at(1541); s.dial(1541.5, 11) }},
 	{"a fifth carrier", carriersFour, func(s story) { s.dial(200, 11); s.carrier(303, 11, evAbandoned) }},
 }
 

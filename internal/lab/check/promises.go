@@ -48,6 +48,7 @@ var Clauses = []Clause{
 
 	{ID: p5Six, Text: "at most 6 new connections in any 60 s"},
 	{ID: p5Apart, Text: "new connections are at least 1 s apart"},
+	{ID: p5Rebound, Text: "both hold even counting the flows that a NAT gave a new address"},
 
 	{ID: carriersFour, Text: "a session has at most four carriers at once"},
 	{ID: "carriers.unlinked", Text: "nothing in their bytes links a session's carriers", Unseen: "only a packet capture shows it"},
@@ -79,6 +80,7 @@ const (
 	p4Abandon    = "P4.abandon"
 	p5Six        = "P5.six"
 	p5Apart      = "P5.apart"
+	p5Rebound    = "rebound.P5"
 	carriersFour = "carriers.four"
 )
 
@@ -87,6 +89,7 @@ const (
 	resumeWindow = 300 * time.Second
 	expiryLimit  = 305 * time.Second
 	keepAlive    = 25 * time.Second
+	natMemory    = 30 * time.Second
 	idleAfter    = 10 * time.Second
 	abandonLimit = 3 * time.Second
 	dialLimit    = 6
