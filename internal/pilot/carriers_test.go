@@ -357,3 +357,19 @@ func TestMemoryAvoidsRelaysThatFroze(t *testing.T) {
 		t.Errorf("%d deliver", w.delivering())
 	}
 }
+
+func TestAQUICCarrierThatOutlivesABlockOfUDPWastesNoDial(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().fetch(endless)
+		w.run(time.Minute)
+		// This is how things stand when one revives after the others were replaced.
+		w.pilot.record.NoteUDP(w.now, false)
+		w.pilot.record.NoteUDP(w.now, false)
+		w.pilot.close(w.now, w.pilot.links[0], "silent")
+		dials := len(w.flows)
+		if w.run(40 * second); len(w.flows) != dials+1 {
+			t.Errorf("one carrier was replaced with %d dials", len(w.flows)-dials)
+		}
+		return 0
+	})
+}

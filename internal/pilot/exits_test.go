@@ -215,3 +215,19 @@ func FuzzMessages(f *testing.F) {
 		w.expect(report.SessionStarted, 1)
 	})
 }
+
+func TestTakeoverGivesAFrozenCarrierNoMoreTime(t *testing.T) {
+	for lead := time.Duration(0); lead < 1500*time.Millisecond; lead += 250 * time.Millisecond {
+		t.Run(lead.String(), func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				w.busy()
+				l := w.pilot.links[1]
+				w.fault("freeze relay=" + l.relay.Addr.String())
+				w.run(lead)
+				w.primary().kill()
+				w.primary().restart()
+				return w.until(2900*time.Millisecond-lead, "abandonment", func() bool { return l.state == report.Abandoned })
+			})
+		})
+	}
+}

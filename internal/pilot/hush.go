@@ -47,6 +47,9 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 		p.Wake(now) // the process was stopped, or slept unnoticed
 		return false
 	}
+	if l.unanswered <= l.heard {
+		l.unanswered = now
+	}
 	l.sent = now
 	return true
 }

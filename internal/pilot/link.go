@@ -17,6 +17,8 @@ const (
 	// muteAfter is how long a link may ignore dense pings. They begin a few
 	// tenths of a second after a freeze, so this keeps within the promised 3 s.
 	muteAfter = 2100 * time.Millisecond
+	// askedPatience is how long a link may be silent after it has sent anything.
+	askedPatience = 2300 * time.Millisecond
 	// joinPatience is how long a join may stay unanswered while others deliver.
 	joinPatience = 2700 * time.Millisecond
 	// parkFor is how long an abandoned link is kept in the hope that it revives.
@@ -45,6 +47,7 @@ type link struct {
 
 	confirmed   bool // a message has arrived, so the relay has accepted it
 	heard, sent Time
+	unanswered  Time           // when it first sent after it was last heard
 	source      netip.AddrPort // the client's address, as the relay last saw it
 	pinger
 	hushed bool // it must send nothing; see hush.go

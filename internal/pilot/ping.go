@@ -51,7 +51,13 @@ func (l *link) muteAt() Time {
 	if l.state == report.Abandoned && l.heard < l.watchedSince {
 		return l.watchedSince + muteAfter/2 // the core's probes went unanswered too
 	}
-	return l.quietSince() + muteAfter
+	at := l.quietSince() + muteAfter
+	if l.state != report.Abandoned && l.unanswered > l.heard {
+		// The silence is older than the pings. The core that was timing it may
+		// be gone, if the exit has changed meanwhile.
+		at = min(at, max(l.unanswered+askedPatience, l.watchedSince+muteAfter/2))
+	}
+	return at
 }
 
 func (p *Pilot) planPings(now Time, l *link, watch bool) {

@@ -211,10 +211,15 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 }
 
 func (p *Pilot) usualKind() carrier.Kind {
-	if _, blocked := p.record.UDPBlocked(); blocked {
+	// Beside a proven quic link, a new tls link would be spent as soon as it was up.
+	if _, blocked := p.record.UDPBlocked(); blocked && !p.quicProven() {
 		return carrier.TLS
 	}
 	return carrier.QUIC
+}
+
+func (p *Pilot) quicProven() bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.kind == carrier.QUIC && l.state == report.Proven })
 }
 
 // richerKind is the kind whose recent links carried more before they froze.
@@ -255,7 +260,7 @@ func (p *Pilot) spent(now Time, l *link) bool {
 	case l.throttled():
 		return true
 	case l.kind == carrier.TLS && !l.relay.TLSOnly:
-		return slices.ContainsFunc(p.links, func(o *link) bool { return o.kind == carrier.QUIC && o.state == report.Proven })
+		return p.quicProven()
 	}
 	return !p.dir.listed(l.relay.Addr)
 }
