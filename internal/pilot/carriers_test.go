@@ -269,6 +269,18 @@ func TestFewRelaysWithUDPBlocked(t *testing.T) {
 	}
 }
 
+func TestStalledHandshakeWithUDPBlocked(t *testing.T) {
+	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.stalls = 2
+		return w.mustFetch(10_000, 5*second)
+	})
+}
+
+func TestAllFreezeWithUDPBlocked(t *testing.T) {
+	w := newWorld(t, "all-freeze,block-udp=true", 1)
+	w.mustFetch(100_000, 4*time.Minute)
+}
+
 func TestAllFreeze(t *testing.T) {
 	seeds(t, "all-freeze", func(t *testing.T, w *world) time.Duration {
 		w.mustFetch(100_000, 3*time.Minute)

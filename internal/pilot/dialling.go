@@ -48,7 +48,10 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	if l.kind == carrier.QUIC {
 		p.record.NoteUDP(now, true)
 		p.dialler.udpWorked = true
+	} else {
+		p.dialler.tcpWorked = true
 	}
+	p.dialler.burst = min(p.dialler.burst, 1) // this is no outage, however the handshake ends
 	p.weighAnswer(now, l)
 	p.dirty = true
 }

@@ -34,6 +34,7 @@ const (
 func (p *Pilot) Wake(now Time) {
 	p.hush(now)
 	p.woke, p.dialler.burst, p.dialler.udpWorked = now, 0, false
+	p.dialler.tcpWorked = false
 	p.probeAll(now)
 	p.dirty = true
 }

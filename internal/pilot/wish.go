@@ -33,8 +33,9 @@ type dialler struct {
 	count     CarrierID
 	last      Time // when the last dial began
 	starting  bool // its first packet has not left yet
-	burst     int  // dials since a link last came up
+	burst     int  // dials since a link last came up, or at most 1 after an answer
 	udpWorked bool // the last quic dial that told anything was answered
+	tcpWorked bool // some tls dial was, on this network
 
 	wanted Time    // since when a dial has been wanted, or Never
 	luck   float64 // in [0, 1), drawn anew for each dial
@@ -107,15 +108,18 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 func (p *Pilot) rescue(now Time) wish {
 	d := &p.dialler
 	w := wish{kind: p.usualKind(), urgent: true, spread: 300 * time.Millisecond}
-	if p.thrifty {
+	switch {
+	case p.thrifty:
 		w.kind = p.richerKind()
+	case d.tcpWorked && !d.udpWorked:
+		w.kind = carrier.TLS
 	}
 	w.victim = p.leastValuable(now, func(l *link) bool { return l.up() && !l.scout || l.judged })
 	answered := slices.ContainsFunc(p.links, func(l *link) bool { return l.state == report.Dialling && l.answered })
 	// Every third unanswered dial tries the other kind: the second, or the third
-	// if UDP worked until now.
+	// if one kind worked until now.
 	turn := 1
-	if d.udpWorked {
+	if d.udpWorked || d.tcpWorked {
 		turn = 2
 	}
 	if d.burst%3 == turn && !answered {

@@ -29,6 +29,7 @@ type world struct {
 	now    Time
 	agenda agenda
 	asleep bool
+	stalls CarrierID // a dial that is answered, and gets no further
 
 	pilot  *Pilot
 	invite *fleet.Invite
@@ -260,12 +261,14 @@ func (w *world) dial(out Output) {
 	if out.Lean {
 		size = 660
 	}
-	answered := false
+	answered, stalls := false, c.id == w.stalls
 	attempt := func() {
 		for i := 0; i < 3 && !c.up && !c.closed && !w.asleep; i++ {
 			w.carry(c, middlebox.Up, size, func(netip.Addr) {
 				w.carry(c, middlebox.Down, size, func(netip.Addr) {
-					if !answered {
+					if stalls {
+						w.pilot.HandleAnswered(w.now, c.id)
+					} else if !answered {
 						answered, c.up = true, true
 						w.pilot.HandleUp(w.now, c.id)
 					}

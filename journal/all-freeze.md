@@ -1,0 +1,28 @@
+# When every connection freezes
+
+Six dials a minute of 18 KB each bound the rate at 1.8 KB/s, so the only question is how much of each allowance becomes
+payload. The goal was 1.1 KB/s. Figures are from real processes behind the packet-level middlebox, a download of 300 s.
+
+| Design | 30% loss | Longest stall |
+|---|---|---|
+| Lean quic handshakes, dials as soon as the gate allows (first minute included, one run) | 0.82 KB/s | 51 s |
+| Also paced dials, the better kind, no Hello before the relay has answered (three runs, from here on after the first minute) | 0.84 to 0.91 | 24 to 31 s |
+| Also four packets in flight, on both kinds (three runs) | 0.89 to 0.93 | 18 to 21 s |
+| Only tls, no limit in flight (three runs) | 0 to 0.05 | over 250 s |
+| Only tls, three packets in flight (three runs) | 0.87 to 0.91 | 15 to 28 s |
+| Shipped: the better kind, three packets in flight on tls only (two runs) | 0.93 to 0.98 | 22 s |
+
+Without loss the shipped design gives 1.19 to 1.21 KB/s. With loss and UDP blocked, one run gave 0.65.
+
+We expected tls to win, since its handshake is 1.7 KB against quic's 4.0. It first delivered nothing. The likely cause
+is that the exit filled TCP's window, the segments behind the first lost one used up the allowance, and the resent
+one arrived after the freeze. A limit on what is in flight cures it. On quic the same limit buys little and costs receipts.
+
+Which kind is better depends on the loss and on what the censor counts, so the client does not guess. It compares what
+its last ten carriers of either kind brought, and gives a kind that is missing from them a turn.
+
+The design also said to learn the size of the allowance. That would save the 3 s spent noticing each freeze, but
+the next dial waits for the gate anyway, so we left it out.
+
+The goal is missed under loss. A lean quic handshake at 30% loss spends a median of 5 KB and 8.4 KB at p90, and a quic
+carrier sent 4.6 KB upward on average before it froze. A resumed handshake without certificates is the next thing to try.
