@@ -171,8 +171,10 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 }
 
 func (p *Pilot) handlePacket(now Time, packet unsealed) {
-	t := packet.joint.tunnel
+	t, size := packet.joint.tunnel, uint64(len(packet.plain)+join.Overhead)
 	t.heard = now
+	packet.joint.link.bytesReceived += size
+	p.bytesReceived += size
 	if err := t.core.HandlePacket(now, packet.joint.path, packet.number, packet.plain); err != nil {
 		p.endSession(now, t, report.SessionLost, session.ReasonLost, nil, err.Error())
 	}

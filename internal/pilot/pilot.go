@@ -107,7 +107,7 @@ type Pilot struct {
 	expired bool         // the last session expired, and no new one has started
 	past    past
 
-	bytesReceived uint64 // on all links
+	bytesReceived uint64 // of session packets, on all links
 
 	dirty    bool // plan must run
 	wake     Time // when it must run even so
@@ -210,7 +210,6 @@ func (p *Pilot) HandleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 		if l.state == report.Gone {
 			return
 		}
-		p.countReceived(l, len(m.Payload))
 		switch m.Type {
 		case carrier.Data:
 			p.handleJoinPacket(now, l, m.Exit, m.Payload)
@@ -226,11 +225,6 @@ func (p *Pilot) HandleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 		}
 		p.dirty = true
 	}
-}
-
-func (p *Pilot) countReceived(l *link, n int) {
-	l.bytesReceived += uint64(n)
-	p.bytesReceived += uint64(n)
 }
 
 // plan brings everything up to date. Each step asks due about the times that

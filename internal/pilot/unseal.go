@@ -49,7 +49,6 @@ func (p *Pilot) HandleUnsealed(now Time, id CarrierID, u *Unsealer) {
 	u.joints = u.joints[:0]
 	if l := p.link(id); l != nil {
 		for _, packet := range u.packets {
-			p.countReceived(l, len(packet.plain)+join.Overhead)
 			if slices.Contains(l.joints, packet.joint) { // it may have been dropped meanwhile
 				p.handlePacket(now, packet)
 			}
