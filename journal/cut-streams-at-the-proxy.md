@@ -1,0 +1,39 @@
+# The proxy: making a cut look like a cut
+
+## The problem
+
+The session knows whether a stream ended whole. The application sees only a TCP socket, and for a body with no length
+the one signal is FIN against RST. Every layer in between likes to turn the second into the first.
+
+## One splice
+
+SOCKS5, HTTP CONNECT, upgrades, forwards and the TUN device all end in `front.Splice`, so the endings are written once.
+`io.Copy` both ways and then `Close`, which is what most proxies do, gets three things wrong:
+
+- It closes with FIN after an error. Ours linger zero from the start, which also covers `kill -9`.
+- A RST sent at once throws away what the kernel still queues. Ours waits until the application's TCP has it all.
+- Once the application has half-closed, or its upload is stalled, nothing reads its socket, so its reset goes unseen
+  and the stream stays open at the exit. Ours watches the socket's state in both cases.
+
+The count of acknowledged bytes comes from `TCP_INFO`. The plan was `SIOCOUTQ`, but that must be subtracted from a count
+of bytes written, which is out of date while a write is in progress.
+
+gVisor's stack has the same traps and exposes no such count. Shrinking its send buffer to one byte gives the answer,
+since only an empty queue is then writable.
+
+One case has no good ending: an application that is blocked writing to a cut stream, and so never reads. Discarding its
+upload would make the writes look successful, so it gets a minute to read and then the reset.
+
+## No ReverseProxy
+
+`httputil.ReverseProxy` would have been about thirty lines. It was rejected on what it is documented to do, and not
+built. Its server ends an aborted response with FIN, which an HTTP/1.0 client takes for a whole body. Its transport
+repeats a request when a reused connection fails, and we promise that none reaches a destination twice. So each request
+gets a stream of its own. That costs a handshake between exit and destination, but no round trip on the bad link. It
+does break NTLM, which ties a login to a connection.
+
+## Answering CONNECT at once
+
+Waiting for the destination would give a precise SOCKS error, for a third round trip on every fetch. At 30% loss each
+way, half of all unrepaired round trips fail. With the early answer a fetch takes 0.22 s at the median on a 100 ms path,
+which is two round trips. The price is that "refused" arrives as a reset.
