@@ -104,7 +104,7 @@ func (e *entry) isNew(h *join.Hello) bool {
 // hasRoom applies the hard limits on a new session. They are checked again when
 // an offer is taken up, or a client could gather offers first and use them all.
 func (x *Exit) hasRoom(account fleet.Account) bool {
-	return !x.accounts.full(account) && x.stats.sessions.Load() < x.capacity() && x.memory.pressure() < someSocketsPressure
+	return !x.accounts.full(account) && x.memory.pressure() < someSocketsPressure
 }
 
 // otherExit returns the emptier of two random exits that admit sessions. Always

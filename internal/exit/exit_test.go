@@ -222,7 +222,9 @@ func TestSessionLimits(t *testing.T) {
 	r.wire(x).greet(startHello(limited), join.Refused)
 	early.exchange(keys.Seal(nil, 0, nil), join.TypeUnknown) // an offer gathered earlier is no way round
 
+	late := r.offer(x, r.account(fleet.Account{}))
 	r.play(x, r.account(fleet.Account{}))
+	late.until("a request to move on", func() bool { return late.notes[join.NoteDrain] != nil })
 	w, _ := r.wire(x).greet(startHello(r.account(fleet.Account{})), join.Elsewhere)
 	if !bytes.Equal(w.Card, r.exits[1].node.Certificate) {
 		t.Error("not sent to the other exit")

@@ -84,9 +84,12 @@ func (s *live) noteStandby(now session.Time) {
 
 func (s *live) noteDrain(now session.Time) {
 	by := session.Time(s.exit.drainBy.Load())
-	if by == 0 || by == s.told.drainBy {
-		return
+	if by != 0 && by != s.told.drainBy {
+		s.askToLeave(now, by)
 	}
+}
+
+func (s *live) askToLeave(now, by session.Time) {
 	s.told.drainBy = by
 	other, _ := s.exit.otherExit()
 	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: by - now, Card: other.Card}.Marshal())

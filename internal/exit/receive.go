@@ -140,12 +140,18 @@ func (x *Exit) commit(now session.Time, e *entry, o *offer) *live {
 	if x.env.Fleet.Revoked(o.account.ID) || e.isNew(&o.hello) && !x.hasRoom(o.account) {
 		return nil
 	}
+	isNew := e.isNew(&o.hello)
 	switch e.ledger.Commit(now, x.self, uint64(o.account.ID), &o.hello, o.ticket) {
 	case standby.Opened:
 		if e.live != nil {
 			e.live.teardown()
 		}
 		x.open(now, e, o)
+		if isNew && x.stats.sessions.Load() > x.capacity() {
+			// Several were offered the last place. Refusing one now would cost it
+			// its first requests, so it is served and asked to move on.
+			e.live.askToLeave(now, session.Never)
+		}
 	case standby.Void:
 		return nil
 	}

@@ -219,13 +219,20 @@ func startHello(invite *fleet.Invite) join.Hello {
 // play starts a session, and returns once the exit has it.
 func (r *rig) play(x *Exit, invite *fleet.Invite) *player {
 	r.Helper()
+	p := r.offer(x, invite)
+	p.until("a standby", func() bool { return p.notes[join.NoteStandby] != nil })
+	return p
+}
+
+// offer has a session accepted, and sends nothing more.
+func (r *rig) offer(x *Exit, invite *fleet.Invite) *player {
+	r.Helper()
 	p := &player{wire: r.wire(x), hello: startHello(invite), notes: map[session.NoteKind][]byte{}}
 	var w join.Welcome
 	w, p.keys = p.greet(p.hello, join.Accepted)
 	p.hello.Intent, p.hello.Epoch, p.hello.Ticket = join.Resume, 1, w.Ticket
 	p.core = session.New(x.now(), session.Config{Role: session.Client, Pool: budget.NewPool(32 << 20), Seed: 1})
 	p.core.AddPath(x.now(), 1, session.Unordered, time.Millisecond, true)
-	p.until("a standby", func() bool { return p.notes[join.NoteStandby] != nil })
 	return p
 }
 
