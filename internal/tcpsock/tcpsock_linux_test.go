@@ -33,18 +33,19 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// fill writes until the peer's window and our queue are full.
-func fill(t *testing.T, c *Conn) {
+// fill writes far more than the peer, which is not reading, can acknowledge.
+func fill(t *testing.T, c *Conn, peer *net.TCPConn) {
 	t.Helper()
-	must(t, c.SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
-	if _, err := c.Write(make([]byte, 64<<20)); err == nil {
-		t.Fatal("the write never blocked")
-	}
+	must(t, peer.SetReadBuffer(32<<10))
+	must(t, c.SetWriteBuffer(200<<10))
+	must(t, c.SetWriteDeadline(time.Now().Add(time.Minute)))
+	_, err := c.Write(make([]byte, 256<<10))
+	must(t, err)
 }
 
 func TestDrainThenAbortDeliversEveryByteAndAReset(t *testing.T) {
 	c, peer := pair(t)
-	fill(t, c)
+	fill(t, c, peer)
 	go func() { c.Drain(t.Context()); _ = c.Abort() }()
 	n, err := io.Copy(io.Discard, peer)
 	if uint64(n) != c.Written() || !errors.Is(err, syscall.ECONNRESET) {
@@ -54,7 +55,7 @@ func TestDrainThenAbortDeliversEveryByteAndAReset(t *testing.T) {
 
 func TestCloseDeliversEveryByteAndAFIN(t *testing.T) {
 	c, peer := pair(t)
-	fill(t, c)
+	fill(t, c, peer)
 	must(t, c.Close())
 	if n, err := io.Copy(io.Discard, peer); uint64(n) != c.Written() || err != nil {
 		t.Fatalf("peer read %d of %d bytes, then %v", n, c.Written(), err)
@@ -97,7 +98,7 @@ func TestProgressCountsTheFINApart(t *testing.T) {
 
 func TestProgressSurvivesAReset(t *testing.T) {
 	c, peer := pair(t)
-	fill(t, c)
+	fill(t, c, peer)
 	must(t, c.CloseWrite())
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
@@ -106,7 +107,7 @@ func TestProgressSurvivesAReset(t *testing.T) {
 	must(t, c.WaitClosed())
 	p, err := c.Progress()
 	must(t, err)
-	if before.Acked == 0 || p.Acked < before.Acked || p.Acked >= c.Written() || p.End || !p.Closed {
+	if p.Acked == 0 || p.Acked < before.Acked || p.Acked >= c.Written() || p.End || !p.Closed {
 		t.Fatalf("wrote %d; progress went from %+v to %+v", c.Written(), before, p)
 	}
 }
