@@ -269,6 +269,11 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.stream("third", "upload", 71, 78, history.FIN, stall(71, 77))
 			s["third app"].Stream.Wrote, s["third dest"].Stream.Read = 1e6, 1e6
 		},
+		"the late reset of an earlier stream from the same port": func(s story) {
+			s.stream("third", "fetch", 60, 61, history.FIN)
+			s["third app"].Stream.Source, s["cut app"].Stream.ReadEnd = "127.0.0.1:5000", history.Aborted
+			s["cut reset"].Event.UpConfirmed = 900
+		},
 		"both exits dying": func(s story) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost

@@ -33,10 +33,15 @@ func (c *client) checkResets(j *judge) {
 		}
 	}
 
+	uses := map[string]int{}
+	for _, app := range c.streams {
+		uses[app.Stream.Source]++
+	}
 	var unmatched []record
 	for _, app := range c.streams {
-		// A port is soon used again, so only the stream's own lifetime is searched.
-		if own := between(m.bySource[app.Stream.Source], app.Stream.Start, app.Time.Add(notice)); app.Stream.Source != "" && len(own) == 1 && !c.clockStepped {
+		// A stream that has ended for its application may be reset much later, when
+		// another has its port. So only a port that was used once names a stream.
+		if own := m.bySource[app.Stream.Source]; app.Stream.Source != "" && uses[app.Stream.Source] == 1 && len(own) == 1 && !c.clockStepped {
 			c.checkCopied(j, app, own[0])
 		}
 		if app.Stream.ReadEnd != history.Reset || c.killed(app.Stream.Start, app.Time) {
