@@ -76,7 +76,7 @@ func (s *Session) probeAt(p *path) Time {
 		return p.probeAt // the relay may have dropped the last of what it held
 	case !client:
 		return Never
-	case !s.Idle() || p.askedAt < s.roundAt || p.receipted == 0:
+	case !s.Idle() || p.askedAt < s.roundAt || p.receipted == 0 || p.health.Awaiting():
 		// The low bits of the time are as good a jitter as any.
 		return p.askedAt + health.ProbeEvery - p.askedAt.Abs()*997%(health.ProbeEvery/4)
 	}

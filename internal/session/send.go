@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"larchway.example/larchway/internal/session/health"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -89,6 +90,8 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 	if probe || !p.health.Delivering() {
 		d.ping()
 		s.probed(p)
+	} else if s.config.Role == Client && s.now+health.ProbeEvery-s.activeAt >= idleAfter {
+		d.ping() // no probe will follow, and a frozen path's 3 s run from any packet
 	}
 	s.addReceipts(d, p)
 	if g := &s.signals; p.health.Delivering() && s.now >= g.lazyAt-s.lazyDelay()/2 {

@@ -53,6 +53,12 @@ type Monitor struct {
 	out, in silence // waiting for a receipt; waiting for any packet
 	down    State   // Benched or Abandoned, or else Trial
 	proven  bool
+	// lastAsk is when the latest question was sent, and lastThrough when the
+	// latest packet was that is known to have arrived.
+	lastAsk, lastThrough time.Duration
+	// limit is when the path is abandoned however late its receipts come, or 0.
+	// A receipt shows that the path worked when the packet left, and no later.
+	limit   time.Duration
 	bytes   int // delivered either way, until proven
 	packets int
 }
@@ -105,18 +111,28 @@ func (m *Monitor) Prove() { m.proven = true }
 
 // Abandon takes the peer's word that the path is dead.
 func (m *Monitor) Abandon(now time.Duration) {
-	m.down = Abandoned
+	m.down, m.limit = Abandoned, 0
 	m.Asked(now, 1)
 }
 
 // Asked notes a packet that the peer must answer.
 func (m *Monitor) Asked(now time.Duration, enough int) {
+	m.lastAsk = now
 	m.out.ask(now, enough)
 	m.in.ask(now, enough)
 }
 
-// Receipted notes a receipt for a packet sent on the path.
-func (m *Monitor) Receipted(size int) { m.answered(&m.out, size) }
+// Receipted notes a receipt for a packet that was sent on the path at a time.
+func (m *Monitor) Receipted(size int, sent time.Duration) {
+	m.lastThrough, m.limit = max(m.lastThrough, sent), 0
+	if m.Awaiting() && m.down != Abandoned {
+		m.limit = m.lastThrough + abandonWithin
+	}
+	m.answered(&m.out, size)
+}
+
+// Awaiting reports whether nothing is known to have arrived since the latest question.
+func (m *Monitor) Awaiting() bool { return m.lastAsk > m.lastThrough }
 
 // Heard notes a packet that arrived on the path.
 func (m *Monitor) Heard(size int) { m.answered(&m.in, size) }
@@ -151,7 +167,9 @@ func (m *Monitor) Deadline(t Timing) time.Duration {
 
 // Tick moves the state on as time passes.
 func (m *Monitor) Tick(now time.Duration, t Timing) {
-	if now >= m.abandonAt(t) {
+	if m.limit > 0 && now >= m.limit {
+		m.Abandon(now)
+	} else if now >= m.abandonAt(t) {
 		m.down = Abandoned
 	} else if m.down == Trial && now >= m.benchAt(t) {
 		m.down = Benched
@@ -171,7 +189,11 @@ func (m *Monitor) benchAt(t Timing) time.Duration {
 // which answers were still on their way, and then the gap between probes.
 func (m *Monitor) abandonAt(t Timing) time.Duration {
 	patience := max(abandonWithin-ProbeEvery-t.RTT, minPatience)
-	return m.earliest(func(s *silence) time.Duration { return s.since + patience })
+	at := m.earliest(func(s *silence) time.Duration { return s.since + patience })
+	if m.limit > 0 {
+		at = min(at, m.limit)
+	}
+	return at
 }
 
 func (m *Monitor) earliest(at func(*silence) time.Duration) time.Duration {
