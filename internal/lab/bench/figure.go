@@ -61,6 +61,7 @@ var (
 	callDown = measured("call on time down, %", 1, func(t *Trial) float64 { _, down := t.Load.Call.OnTime(); return down })
 
 	downRate     = measured("download, Mbit/s", 2, func(t *Trial) float64 { return t.Load.Download.Mbit })
+	upGbit       = measured("upload, Gbit/s", 2, func(t *Trial) float64 { return t.Load.Upload.Mbit / 1000 })
 	downGbit     = measured("download, Gbit/s", 2, func(t *Trial) float64 { return t.Load.Download.Mbit / 1000 })
 	trickle      = measured("download, KB/s", 2, func(t *Trial) float64 { return t.Load.Download.Mbit * 125 })
 	upRate       = measured("upload, Mbit/s", 2, func(t *Trial) float64 { return t.Load.Upload.Mbit })

@@ -87,6 +87,8 @@ func Scenarios() []Scenario {
 				cold: true, duration: long, peers: udpPeers, figures: []figure{fetchP50, fetchP99, fetchFailed}},
 			Scenario{Name: "open", About: "a download with no middlebox in the path", Network: "open", direct: true, mix: download,
 				duration: 10 * time.Second, peers: []string{"hysteria", "kcptun", "vless"}, figures: []figure{downGbit, cpuEnds, cpuRelays, broken}},
+			Scenario{Name: "open-upload", About: "an upload with no middlebox in the path", Network: "open", direct: true, mix: load.Mix{Uploads: 1},
+				duration: 10 * time.Second, peers: hysteria, figures: []figure{upGbit, cpuEnds, cpuRelays, broken}},
 		),
 		group(Neighbour,
 			Scenario{Name: "policer", About: "a download through a policer", Network: "clean,police-down=10M", mix: download, duration: short, figures: policerFigures},
