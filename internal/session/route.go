@@ -7,9 +7,14 @@ import (
 	"larchway.example/larchway/internal/session/health"
 )
 
-// maxRun is a few segmented sends. Every run wakes a thread at the exit, the
+// Bulk stays on one path for a run. Every run wakes a thread at the exit, the
 // relay and the client, which costs as much as dozens of packets.
-const maxRun = 232 * MaxPacket
+const (
+	// A run is half a millisecond of sending, unless that is more than fastRun.
+	// Then it is all that leaves in one instant, up to maxRun.
+	fastRun = 50 * MaxPacket
+	maxRun  = 232 * MaxPacket
+)
 
 // router is what the choice of path remembers.
 type router struct {
@@ -21,6 +26,7 @@ type router struct {
 	current *path   // keeps bulk for run more bytes, so that packets leave in batches
 	run     int
 	runAt   Time // when it last took some
+	fast    bool // the run ends when time moves on
 
 	trialDebt int // bytes of filler owed to paths on trial
 }
@@ -143,8 +149,9 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 	if len(paths) == 0 {
 		return nil
 	}
-	if s.route.run > 0 && !urgent && slices.Contains(paths, s.route.current) && s.fits(s.route.current, false) {
-		return s.route.current
+	r := &s.route
+	if r.run > 0 && !urgent && (!r.fast || r.runAt == s.now) && slices.Contains(paths, r.current) && s.fits(r.current, false) {
+		return r.current
 	}
 	quickest := Never
 	for _, p := range paths {
@@ -162,7 +169,10 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 		}
 	}
 	if best != nil && !urgent {
-		s.route.current, s.route.run = best, min(s.control.Bytes(time.Millisecond/2), maxRun)
+		r.current, r.run = best, s.control.Bytes(time.Millisecond/2)
+		if r.fast = r.run > fastRun; r.fast {
+			r.run = maxRun
+		}
 	}
 	return best
 }

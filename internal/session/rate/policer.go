@@ -17,6 +17,8 @@ const (
 	firstPackets, youngPackets = 30, 200
 )
 
+var evidenceOfArrival = math.Log(1 - overshoot)
+
 type phase uint8
 
 const (
@@ -153,15 +155,15 @@ func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	if lost {
 		p.evidence += math.Log(1+overshoot*(1-usual)/usual) / p.burst
 	} else {
-		p.evidence += math.Log(1-overshoot) / p.burst
+		p.evidence += evidenceOfArrival / p.burst
 	}
 	perRound := float64(c.Bytes(c.round)) / packet
-	alarm := 2.5 + math.Log1p(perRound/10)
+	alarm := 2.5
 	if queues {
 		alarm += 4
 	}
 	switch seen := p.sample.loss; {
-	case p.evidence > alarm:
+	case p.evidence > alarm && p.evidence > alarm+math.Log1p(perRound/10): // most packets are spared the logarithm
 		p.high = p.sample
 		p.enter(confirming)
 	case p.evidence <= 0:

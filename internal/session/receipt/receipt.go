@@ -7,6 +7,7 @@ package receipt
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"larchway.example/larchway/internal/session/wire"
@@ -67,9 +68,12 @@ func (l *Log) Frame(now time.Duration, path uint64, scratch *[MaxBitmap]byte) wi
 	low = max(low, oldest)
 
 	n := f.Largest
-	for ; n > low && l.has(n-1); n-- {
-		f.Run++
+	for n > low && l.has(n-1) {
+		// All the ones that follow in this word.
+		ones := bits.LeadingZeros64(^(l.bits[(n-1)%window/64] << (63 - (n-1)%64)))
+		n -= min(uint64(ones), n-low)
 	}
+	f.Run = f.Largest - n
 	f.Bitmap = scratch[:(n-low+7)/8]
 	clear(f.Bitmap)
 	for i := range min(uint64(len(f.Bitmap))*8, n-oldest) {

@@ -50,6 +50,10 @@ func (s *Set) Add(start, end uint64) {
 	for ; j < len(s.spans) && s.spans[j].Start <= end; j++ {
 		start, end = min(start, s.spans[j].Start), max(end, s.spans[j].End)
 	}
+	if j == i+1 { // the usual case, for which Replace is slow
+		s.spans[i] = Span{start, end}
+		return
+	}
 	s.spans = slices.Replace(s.spans, i, j, Span{start, end})
 }
 
