@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 )
@@ -93,44 +92,6 @@ func (c *Client) dispatchLocked(e session.Event) {
 		}
 	} else if e.Stream != nil {
 		e.Stream.User.(*Conn).handleLocked(e.Kind)
-	}
-}
-
-// batchSize messages are as many as the kernel segments in one call.
-const batchSize = 52
-
-// A batch is room for messages on their way out. All Clients share a pool of
-// them, so an idle one holds no buffer.
-type batch struct {
-	payloads [batchSize][carrier.MaxPayload]byte
-	msgs     [batchSize]carrier.Message
-	ids      [batchSize]pilot.CarrierID
-	sorted   [batchSize]carrier.Message
-}
-
-var batches = sync.Pool{New: func() any { return new(batch) }}
-
-func (c *Client) transmit(now pilot.Time) {
-	b := batches.Get().(*batch)
-	defer batches.Put(b)
-	for more := true; more; {
-		n := 0
-		for ; n < batchSize; n++ {
-			if b.ids[n], b.msgs[n], more = c.pilot.PollMessage(now, b.payloads[n][:]); !more {
-				break
-			}
-		}
-		for _, l := range c.links {
-			msgs := b.sorted[:0]
-			for i, id := range b.ids[:n] {
-				if id == l.id {
-					msgs = append(msgs, b.msgs[i])
-				}
-			}
-			if len(msgs) > 0 {
-				l.conn.Send(msgs)
-			}
-		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/pump"
 )
 
 // A link is a real carrier, or the dial for one. It is in Client.links until
@@ -16,6 +17,7 @@ type link struct {
 	id     pilot.CarrierID
 	cancel context.CancelFunc
 	conn   carrier.Conn // nil until the dial succeeds; the pilot sends nothing before
+	pump   *pump.Pump[lane]
 
 	unsealer pilot.Unsealer // the carrier's reader's own
 }
@@ -23,7 +25,7 @@ type link struct {
 func (c *Client) startDialLocked(out pilot.Output) {
 	// The time-out starts here, because the gate has already dated the dial by it.
 	ctx, cancel := context.WithTimeout(context.Background(), carrier.DialTimeout)
-	l := &link{client: c, id: out.Carrier, cancel: cancel}
+	l := &link{client: c, id: out.Carrier, cancel: cancel, pump: pump.New[lane](pumpQueue)}
 	c.links = append(c.links, l)
 	c.busy.Go(func() {
 		defer cancel()

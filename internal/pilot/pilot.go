@@ -8,7 +8,7 @@
 //
 //	for {
 //		for out, ok := p.PollOutput(now); ok; out, ok = p.PollOutput(now) { act on out }
-//		for id, m, ok := p.PollMessage(now, buf); ok; ... { send m on carrier id }
+//		for o, ok := p.PollMessage(now, buf); ok; ... { send o.Seal() on o.Carrier }
 //		if no message was sent, and no output is pending: break
 //	}
 //	call p.HandleTimeout at p.NextTimeout()
@@ -169,12 +169,32 @@ func (p *Pilot) PollOutput(now Time) (Output, bool) {
 	return p.outputs.pop()
 }
 
+// An Outgoing is a message that may still have to be encrypted. That is a large
+// part of an upload's work, and this lets the driver do it outside the lock that
+// guards the Pilot.
+type Outgoing struct {
+	Carrier CarrierID
+	message carrier.Message
+	keys    *join.Keys // nil if the message is ready
+	number  uint64
+}
+
+// Seal returns the message. Call it once; it may run at the same time as any
+// method of the Pilot.
+func (o *Outgoing) Seal() carrier.Message {
+	m := o.message
+	if o.keys != nil {
+		m.Payload = o.keys.Seal(m.Payload[:0], o.number, m.Payload[join.HeaderSize:])
+	}
+	return m
+}
+
 // PollMessage returns the next message to send. Its payload is in buf, which
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
-func (p *Pilot) PollMessage(now Time, buf []byte) (CarrierID, carrier.Message, bool) {
+func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 	for m, ok := p.messages.pop(); ok; m, ok = p.messages.pop() {
 		if p.maySend(now, m.link) {
-			return m.link.id, m.Message, true
+			return Outgoing{Carrier: m.link.id, message: m.Message}, true
 		}
 	}
 	for _, t := range p.tunnels {
@@ -190,12 +210,12 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (CarrierID, carrier.Message, b
 			if now >= j.link.nextCheck {
 				p.checkAddress(now, j.link, t.core.Idle())
 			}
-			sealed := j.keys.Seal(buf[:0], packet.Number, buf[join.HeaderSize:][:packet.Len])
-			j.link.bytesSent += uint64(len(sealed))
-			return j.link.id, carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: sealed}, true
+			j.link.bytesSent += uint64(packet.Len + join.Overhead)
+			m := carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: buf[:join.HeaderSize+packet.Len]}
+			return Outgoing{j.link.id, m, j.keys, packet.Number}, true
 		}
 	}
-	return 0, carrier.Message{}, false
+	return Outgoing{}, false
 }
 
 // HandleMessages takes what arrived on a carrier. It may overwrite the

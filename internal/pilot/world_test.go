@@ -188,7 +188,8 @@ func (w *world) drive() {
 			w.act(out)
 		}
 		var buf [carrier.MaxPayload]byte
-		for id, m, ok := w.pilot.PollMessage(w.now, buf[:]); ok; id, m, ok = w.pilot.PollMessage(w.now, buf[:]) {
+		for o, ok := w.pilot.PollMessage(w.now, buf[:]); ok; o, ok = w.pilot.PollMessage(w.now, buf[:]) {
+			id, m := o.Carrier, o.Seal()
 			c := w.wires[id]
 			m.Payload, busy = bytes.Clone(m.Payload), true
 			w.sends = append(w.sends, w.now)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/pump"
 	"larchway.example/larchway/internal/seal"
 	"larchway.example/larchway/internal/udpio"
 )
@@ -26,10 +27,7 @@ type channel struct {
 	// packet has to read the clock.
 	sent, heard atomic.Bool
 
-	// backlog counts the lanes promised to the pump and not yet sent. A pump
-	// runs exactly while it is above zero.
-	backlog atomic.Int32
-	queue   chan lane
+	pump *pump.Pump[lane]
 
 	sealMu sync.Mutex
 	sealer *seal.Sealer

@@ -8,6 +8,7 @@ import (
 	"github.com/flynn/noise"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pump"
 	"larchway.example/larchway/internal/seal"
 )
 
@@ -101,7 +102,7 @@ func newChannel(index, remoteIndex uint32, out, in *noise.CipherState) *channel 
 	return &channel{
 		index:       index,
 		remoteIndex: remoteIndex,
-		queue:       make(chan lane, pumpQueue),
+		pump:        pump.New[lane](pumpQueue),
 		sealer:      seal.NewSealer(out.UnsafeKey()),
 		opener:      seal.NewOpener(in.UnsafeKey()),
 	}

@@ -8,8 +8,12 @@ import (
 	"larchway.example/larchway/internal/udpio"
 )
 
-// sheetSlots takes a quarter of a megabyte of a stream in one flush.
-const sheetSlots = 232
+const (
+	// sheetSlots takes a quarter of a megabyte of a stream in one flush.
+	sheetSlots = 232
+	// pumpQueue long lanes are about a millisecond of work.
+	pumpQueue = 2
+)
 
 // An outbox packs records into datagrams and sorts those by channel, because
 // the kernel sends a run of datagrams to one address for the price of a few.
@@ -147,6 +151,24 @@ func (o *outbox) flush() {
 	o.sheet.release()
 	clear(o.lanes)
 	o.sheet, o.used, o.lanes = nil, 0, o.lanes[:0]
+}
+
+// handOver reports whether the channel's pump has taken the lane.
+func (l lane) handOver() bool {
+	if !l.channel.pump.Wants(l.length) {
+		return false
+	}
+	l.sheet.hold()
+	l.channel.pump.Add(l)
+	return true
+}
+
+// Send implements pump.Job.
+func (l lane) Send() {
+	batch := l.channel.conn.Batch()
+	l.sealInto(batch)
+	l.sheet.release()
+	_ = batch.Send()
 }
 
 func (l lane) sealInto(batch *udpio.Batch) {

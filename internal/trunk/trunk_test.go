@@ -10,6 +10,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pump"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -257,7 +258,7 @@ func TestShortBatchesDoNotOvertakeLongOnes(t *testing.T) {
 	packet := make([]byte, MaxPacket)
 	for range 50 {
 		var sent carrier.ID
-		for _, length := range []int{2 * pumpFrom, 1, pumpFrom, 2} {
+		for _, length := range []int{2 * pump.From, 1, pump.From, 2} {
 			b := e.Batch()
 			for range length {
 				b.Add(Route{relayID, uint32(sent)}, packet)
@@ -288,7 +289,7 @@ func TestPacketsSealedLateKeepTheirPlaceAndBytes(t *testing.T) {
 	src := rand.NewChaCha8([32]byte{3})
 	rng := rand.New(src)
 	const longest = MaxPacket - 8
-	for _, length := range []int{1, pumpFrom - 1, sheetSlots + pumpFrom, 2 * sheetSlots} {
+	for _, length := range []int{1, pump.From - 1, sheetSlots + pump.From, 2 * sheetSlots} {
 		var want [][]byte
 		b, buf := e.Batch(), make([]byte, longest)
 		for i := range length {

@@ -120,7 +120,8 @@ func (r *clientRun) drive() {
 	var buf [carrier.MaxPayload]byte
 	r.act(now)
 	for again := true; again; again = r.act(now) {
-		for id, m, ok := r.pilot.PollMessage(now, buf[:]); ok; id, m, ok = r.pilot.PollMessage(now, buf[:]) {
+		for o, ok := r.pilot.PollMessage(now, buf[:]); ok; o, ok = r.pilot.PollMessage(now, buf[:]) {
+			id, m := o.Carrier, o.Seal()
 			m.Payload = bytes.Clone(m.Payload)
 			r.wires[r.wireAt(id)].send(m)
 		}
