@@ -95,8 +95,12 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		}
 		return errno != unix.EAGAIN
 	}
+	read := func() error { return c.sys.raw.Read(receive) }
+	if w := c.sys.watched; w != nil {
+		read = w.reader(c.sys.raw, receive)
+	}
 	for {
-		if err := c.sys.raw.Read(receive); err != nil {
+		if err := read(); err != nil {
 			return err
 		}
 		switch errno {
