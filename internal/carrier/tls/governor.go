@@ -24,10 +24,13 @@ const (
 	minPace       = 12e3 // bytes a second
 	startSegments = 32   // a round trip
 
-	// After a cut, slowShare of the pace drains the queue. Every dipEvery it
-	// also shows what the link loses when we are not the cause.
-	slowShare   = 0.6
-	dipEvery    = 5 * time.Second
+	drainShare = 0.6 // of the pace, after a cut
+
+	// About every dipEvery, a dip in the pace shows what the link loses when we
+	// are not the cause. It is deep because a session's other carriers, at other
+	// relays, go on loading the same link.
+	dipShare    = 0.35
+	dipEvery    = 3 * time.Second
 	dipSegments = 100
 )
 
@@ -93,8 +96,10 @@ func (g *governor) spend(now time.Duration, n int) {
 	g.round.spent += n
 	switch {
 	case !g.engaged:
-	case g.dipping || now < g.slowTo:
-		g.pacer.Spend(now, n, slowShare*g.pace)
+	case g.dipping:
+		g.pacer.Spend(now, n, dipShare*g.pace)
+	case now < g.slowTo:
+		g.pacer.Spend(now, n, drainShare*g.pace)
 	default:
 		g.pacer.Spend(now, n, g.pace)
 	}
@@ -136,11 +141,12 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	if g.dipping {
 		// Losses come to light more than a round trip late.
 		if t.since-g.dipAt > g.roundTrip()*3/2 {
-			g.background.Add(t.lost/sent, sent, lossMemory)
+			g.background.Add(t.lost/sent, sent, lossMemory/2)
 			g.dipped += sent
 		}
 		if g.dipped >= dipSegments || now-g.dipAt > 10*g.roundTrip() {
-			g.dipping, g.dipAt, g.steadyAt = false, now+dipEvery, now+g.roundTrip()
+			// The low bits of the time are as good a jitter as any.
+			g.dipping, g.dipAt, g.steadyAt = false, now+dipEvery/2+now*997%dipEvery, now+g.roundTrip()
 		}
 		return
 	}
@@ -158,7 +164,7 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		g.engaged = false
 	default:
 		if passed < g.pace/3 && !t.held {
-			g.background.Add(t.lost/sent, sent, lossMemory)
+			g.background.Add(t.lost/sent, sent, lossMemory/2)
 		}
 		g.adjust(now, t, passed, t.held && float64(t.spent) > 0.8*g.pace*took)
 	}
@@ -180,18 +186,19 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		// A writer with little to say neither learns nor harms.
 	case queue > tolerance:
 		if full && (g.pace > g.startPace() || queue > g.last.minRTT) || g.queued >= lastingQueue {
-			g.cut(now, max(passed, g.pace*0.7), min(time.Duration(float64(queue)*2/(1-slowShare)), 10*g.roundTrip()))
+			g.cut(now, max(passed, g.pace*0.7), min(time.Duration(float64(queue)*2/(1-drainShare)), 10*g.roundTrip()))
+			g.dipAt = now + 2*dipEvery // a link that queues is no policer
 		}
 	case !full:
 	case g.loss.Value > background+max(doubt, 0.04):
 		g.cut(now, g.pace*max((1-g.loss.Value)/(1-background), 0.5), 0)
 		g.loss = rate.Mean{Value: background, Weight: dipSegments / 2}
-		if g.background.Weight < lossMemory/2 {
+		if g.background.Weight < dipSegments {
 			g.dipAt = now
 		}
 	case now >= g.dipAt:
 		g.dipping, g.dipAt, g.dipped = true, now, 0
-	case queue < tolerance/2:
+	case queue < tolerance/2 && g.loss.Value < background+0.02:
 		// Gently near the pace that was too much, and faster away from it.
 		g.pace *= 1 + min(max(math.Abs(math.Log(g.pace/g.tooMuch))/3, minGain), maxGain)
 	}

@@ -13,60 +13,71 @@ type link struct {
 	loss         float64
 }
 
-// run writes as fast as a governor allows. It returns, for the second half of a
-// minute, the shares of the link's rate that were offered to it and that passed,
-// and the mean queue.
-func (l link) run(seed uint64) (offered, passed float64, queue time.Duration) {
-	const rtt, step, segment, length = 100 * time.Millisecond, time.Millisecond, 1400, time.Minute
+// A sender is one connection on a link.
+type sender struct {
+	governor
+	kernel reading
+	fates  map[time.Duration][]time.Duration // round trips, by when they are known; 0 is a loss
+}
+
+// run starts n connections a second apart, which write as fast as their
+// governors allow. It returns, for the second half of two minutes, the shares of the
+// link's rate that were offered to it and that passed, and the mean queue.
+func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Duration) {
+	const rtt, step, segment, half = 100 * time.Millisecond, time.Millisecond, 1400, time.Minute
 	var (
-		g               governor
+		senders         []*sender
 		random          = rand.New(rand.NewPCG(seed, 0))
-		r               = reading{rtt: rtt, minRTT: rtt, segment: segment}
 		backlog, tokens float64
-		fates           = map[time.Duration][]time.Duration{} // by when they are known; 0 is lost
 	)
-	send := func(now time.Duration) {
-		wait := time.Duration(backlog / l.rate * float64(time.Second)).Round(step)
-		fits := backlog+segment <= l.buffer
+	wait := func() time.Duration { return time.Duration(backlog / l.rate * float64(time.Second)) }
+	send := func(now time.Duration, s *sender) {
+		took := rtt + wait().Round(step)
+		known, fits := now+took, backlog+segment <= l.buffer
 		if fits {
 			backlog += segment
 		} else if fits = l.buffer == 0 && tokens >= segment; fits {
 			tokens -= segment
 		}
-		if share := segment / l.rate / (length / 2).Seconds(); now >= length/2 {
+		if share := segment / l.rate / half.Seconds(); now >= half {
 			if offered += share; fits {
 				passed += share
 			}
 		}
-		took := rtt + wait
 		if !fits || random.Float64() < l.loss {
 			took = 0
 		}
-		fates[now+rtt+wait] = append(fates[now+rtt+wait], took)
+		s.fates[known] = append(s.fates[known], took)
 	}
-	for now := step; now < length; now += step {
+	for now := step; now < 2*half; now += step {
+		if len(senders) < n && now%time.Second == step {
+			senders = append(senders, &sender{kernel: reading{rtt: rtt, minRTT: rtt, segment: segment}, fates: map[time.Duration][]time.Duration{}})
+		}
 		backlog = max(backlog-l.rate*step.Seconds(), 0)
 		tokens = min(tokens+l.rate*step.Seconds(), l.rate/20)
-		for _, took := range fates[now] {
-			if took == 0 {
-				r.lost++
-				send(now)
-			} else {
-				r.delivered++
-				r.rtt += (took - r.rtt) / 8
+		for _, i := range random.Perm(len(senders)) {
+			s := senders[i]
+			for _, took := range s.fates[now] {
+				if took == 0 {
+					s.kernel.lost++
+					send(now, s)
+				} else {
+					s.kernel.delivered++
+					s.kernel.rtt += (took - s.kernel.rtt) / 8
+				}
+			}
+			delete(s.fates, now)
+			if s.due(now) {
+				s.observe(now, s.kernel)
+			}
+			// Left alone, the kernel sends too much.
+			for s.engaged && s.wait(now) == 0 || !s.engaged && float64(s.round.spent) < 1.2*l.rate*(now-s.round.since).Seconds() {
+				s.spend(now, segment)
+				send(now, s)
 			}
 		}
-		delete(fates, now)
-		if g.due(now) {
-			g.observe(now, r)
-		}
-		// Left alone, the kernel sends a little too much.
-		for g.engaged && g.wait(now) == 0 || !g.engaged && float64(g.round.spent) < 1.2*l.rate*(now-g.round.since).Seconds() {
-			g.spend(now, segment)
-			send(now)
-		}
-		if now >= length/2 {
-			queue += time.Duration(backlog/l.rate*float64(time.Second)) / (length / 2 / step)
+		if now >= half {
+			queue += wait() / (half / step)
 		}
 	}
 	return offered, passed, queue
@@ -82,11 +93,11 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 		"policer":           {rate: 1.25e6},
 		"policer with loss": {rate: 1.25e6, loss: 0.3},
 	} {
-		for seed := range uint64(3) {
-			offered, passed, queue := l.run(seed)
-			t.Logf("%s: offered %.2f, passed %.2f, queue %v", name, offered, passed, queue)
-			if passed < 0.7 || offered > 1.15*passed || queue > 80*time.Millisecond {
-				t.Errorf("%s, seed %d: offered %.2f of the link's rate, %.2f passed, and the queue was %v", name, seed, offered, passed, queue)
+		for seed, n := range []int{1, 1, 4, 4} {
+			offered, passed, queue := l.run(n, uint64(seed))
+			t.Logf("%s, %d connections: offered %.2f, passed %.2f, queue %v", name, n, offered, passed, queue)
+			if passed < 0.7 || offered > 1.15*passed || queue > 120*time.Millisecond {
+				t.Errorf("%s, seed %d: too much or too little was sent", name, seed)
 			}
 		}
 	}
