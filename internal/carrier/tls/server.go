@@ -57,9 +57,6 @@ func (ln tunedListener) Accept() (net.Conn, error) {
 	if raw, err := c.SyscallConn(); err == nil {
 		tune(raw)
 	}
-	if ownTCP != "" {
-		return &movable{c}, nil
-	}
 	return c, nil
 }
 
@@ -83,9 +80,7 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 		socket = secure.NetConn()
 	}
 	c := &stream{ws: ws, socket: socket, padding: s.padding}
-	if m, ok := socket.(*movable); ok {
-		c.adopt(m)
-	} else if tcp, ok := socket.(*net.TCPConn); ok {
+	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
 		c.raw, _ = tcp.SyscallConn()
 	}

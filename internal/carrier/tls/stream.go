@@ -121,12 +121,6 @@ func (s *stream) dequeue() *bundle {
 		return nil
 	}
 	b := s.queue[0]
-	if s.own != nil {
-		if len(s.queue) > 3 {
-			s.thickAt = b.started
-		}
-		s.own.SetThin(b.started.Sub(s.thickAt) > 3*time.Second)
-	}
 	s.queue = slices.Delete(s.queue, 0, 1)
 	return b
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/gorilla/websocket"
 
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/carrier/tls/rawtcp"
 )
 
 const (
@@ -29,9 +28,7 @@ func clock() time.Duration { return time.Since(origin) }
 // the writing goroutine while there is one, and otherwise to the stream's lock.
 type writer struct {
 	raw         syscall.RawConn // nil leaves the connection to the kernel
-	thickAt     time.Time
 	governor    governor
-	own         *rawtcp.Conn
 	restartedAt time.Duration
 }
 
@@ -64,10 +61,7 @@ func (s *stream) writeBundle(data []byte) error {
 	for len(data) > 0 {
 		time.Sleep(g.wait(clock()))
 		now, n := clock(), len(data)
-		if s.own != nil && g.due(now) {
-			g.observe(now, ownReading(s.own))
-			g.engaged = true // nothing else would hold it back
-		} else if s.raw != nil && g.due(now) {
+		if s.raw != nil && g.due(now) {
 			s.observe(now)
 		}
 		if g.engaged {
@@ -111,7 +105,7 @@ func wholeMessages(data []byte, limit int) (n int) {
 func (s *stream) restLocked() {
 	s.writing = false
 	g := &s.governor
-	if !g.engaged || s.own != nil {
+	if !g.engaged {
 		return
 	}
 	gap := g.roundTrip() / chasesPerRound
