@@ -65,6 +65,8 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 	l := &p.pipe
 	if l.least == 0 || rtt < l.least {
 		l.least = rtt
+	} else if l.window.Small() {
+		l.least = max(l.least, p.delay.Least()) // the delay is not of our making
 	}
 	if s.now-l.stalledAt > 20*l.least {
 		l.stall, l.stalledAt = l.stall*7/8, s.now
@@ -76,7 +78,9 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 }
 
 // span is how long a window must last, for the path to stay busy through a stall.
-func (l *pipe) span() time.Duration { return 5*l.least/2 + 2*l.stall + min(l.stall, 3*l.least/2) }
+func (l *pipe) span() time.Duration {
+	return 5*l.least/2 + 2*l.stall + min(l.stall, 3*l.least/2) + 10*time.Millisecond
+}
 
 func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), p.pipe.span())

@@ -15,8 +15,8 @@ const (
 	// maxLoss is the most that is ever put down to the link and not to us.
 	maxLoss = 0.55
 
-	readingsPerRound = 8
-	minGain, maxGain = 0.01, 0.25 // a round
+	readingsPerRound           = 8
+	minGain, waryGain, maxGain = 0.01, 0.03, 0.25 // a round
 	// One late acknowledgement lifts the kernel's average round trip for a few
 	// rounds, on a connection with little traffic.
 	lastingQueue = 5 // rounds
@@ -57,8 +57,9 @@ type reading struct {
 // The zero value leaves the connection alone.
 type governor struct {
 	engaged bool
-	pace    float64 // bytes a second, resends included
-	tooMuch float64 // the pace that last proved too much
+	pace    float64       // bytes a second, resends included
+	tooMuch float64       // the pace that last proved too much
+	waryTo  time.Duration // growth is slow for a while after a cut for loss
 	pacer   rate.Pacer
 
 	readAt time.Duration
@@ -180,7 +181,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		g.queued = 0
 	}
 	background := min(g.background.Value, maxLoss)
-	doubt := 1.5 * math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight))
+	doubt := 1.3 * math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight))
 	switch {
 	case !full && g.last.unsent == 0 || g.last.timedOut:
 		// A writer with little to say neither learns nor harms.
@@ -190,18 +191,26 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 			g.dipAt = now + 2*dipEvery // a link that queues is no policer
 		}
 	case !full:
-	case g.loss.Value > background+max(doubt, 0.04):
+	case g.loss.Value > background+max(doubt, 0.03):
 		g.cut(now, g.pace*max((1-g.loss.Value)/(1-background), 0.5), 0)
-		g.loss = rate.Mean{Value: background, Weight: dipSegments / 2}
+		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+dipEvery
 		if g.background.Weight < dipSegments {
 			g.dipAt = now
 		}
 	case now >= g.dipAt:
 		g.dipping, g.dipAt, g.dipped = true, now, 0
 	case queue < tolerance/2 && g.loss.Value < background+0.02:
-		// Gently near the pace that was too much, and faster away from it.
-		g.pace *= 1 + min(max(math.Abs(math.Log(g.pace/g.tooMuch))/3, minGain), maxGain)
+		g.pace *= 1 + g.gain(now)
 	}
+}
+
+// gain is gentle near the pace that was too much, and greater away from it.
+func (g *governor) gain(now time.Duration) float64 {
+	most := maxGain
+	if now < g.waryTo {
+		most = waryGain
+	}
+	return min(max(math.Abs(math.Log(g.pace/g.tooMuch))/3, minGain), most)
 }
 
 // cut goes on from just under what the link seems to take, after draining.

@@ -93,7 +93,7 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 		"policer":           {rate: 1.25e6},
 		"policer with loss": {rate: 1.25e6, loss: 0.3},
 	} {
-		for seed, n := range []int{1, 1, 4, 4} {
+		for seed, n := range []int{1, 1, 4, 4, 4} {
 			offered, passed, queue := l.run(n, uint64(seed))
 			t.Logf("%s, %d connections: offered %.2f, passed %.2f, queue %v", name, n, offered, passed, queue)
 			if passed < 0.7 || offered > 1.15*passed || queue > 120*time.Millisecond {

@@ -31,6 +31,9 @@ type Window struct {
 // Bytes returns the window.
 func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 
+// Small reports that the window is too small to build much of a queue.
+func (w *Window) Small() bool { return w.Bytes() <= 3*minWindow/2 }
+
 // Sent notes how many bytes are now in flight.
 func (w *Window) Sent(inflight int) { w.filled = w.filled || inflight > w.Bytes()*3/4 }
 
