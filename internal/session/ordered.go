@@ -86,7 +86,6 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), p.pipe.span())
 	s.pipes.calm++
 	p.pipe.movedAt = s.now
-
 }
 
 // receiptPipe returns the path for receipts: the one that heard last, which
@@ -141,7 +140,8 @@ func (s *Session) copying() bool {
 }
 
 // bulkPipe returns the path for the next packet of bulk. Both ends take the
-// oldest, so that its receipts come back on it too.
+// oldest that has not proved slow, so that its receipts come back on it too.
+// Transfers that are not long yet take the next, if a third is left free.
 func (s *Session) bulkPipe(usable []*path, long bool) (best *path) {
 	var list [maxPaths]*path
 	open := list[:0]
@@ -151,7 +151,7 @@ func (s *Session) bulkPipe(usable []*path, long bool) (best *path) {
 		}
 	}
 	if s.now < s.pipes.reservedTo && len(open) > 1 {
-		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.id, b.id) })
+		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) })
 		if !long && len(open) > 2 && s.fits(open[1], false) {
 			return open[1]
 		}
@@ -163,6 +163,13 @@ func (s *Session) bulkPipe(usable []*path, long bool) (best *path) {
 		}
 	}
 	return best
+}
+
+func (p *path) bulkRank() uint64 {
+	if p.pipe.window.Small() {
+		return 1<<32 + uint64(p.id)
+	}
+	return uint64(p.id)
 }
 
 // expressPipes fills list with the paths that an urgent packet may take: those

@@ -181,7 +181,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		g.queued = 0
 	}
 	background := min(g.background.Value, maxLoss)
-	doubt := 1.3 * math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight))
+	doubt := 1.2 * math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight))
 	switch {
 	case !full && g.last.unsent == 0 || g.last.timedOut:
 		// A writer with little to say neither learns nor harms.
@@ -193,7 +193,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 	case !full:
 	case g.loss.Value > background+max(doubt, 0.03):
 		g.cut(now, g.pace*max((1-g.loss.Value)/(1-background), 0.5), 0)
-		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+dipEvery
+		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+2*dipEvery
 		if g.background.Weight < dipSegments {
 			g.dipAt = now
 		}

@@ -30,6 +30,7 @@ type Pair struct {
 	flows   map[session.PathID]middlebox.FlowKey
 	dialled session.PathID
 	conns   []*Conn
+	kind    session.PathKind
 }
 
 // End is one session core and its driver.
@@ -43,13 +44,17 @@ type End struct {
 	dir     middlebox.Dir
 	peer    *End
 	joined  map[session.PathID]bool
+	tcp     map[session.PathID]*tcp
 	timerAt time.Duration
 	busy    bool
 }
 
 // Connect starts a session on that many paths.
-func (w *World) Connect(paths int) *Pair {
-	p := &Pair{w: w, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
+func (w *World) Connect(paths int) *Pair { return w.ConnectBy(session.Unordered, paths) }
+
+// ConnectBy starts a session on that many paths of one kind.
+func (w *World) ConnectBy(kind session.PathKind, paths int) *Pair {
+	p := &Pair{w: w, kind: kind, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
 	p.Client = p.newEnd(session.Client, middlebox.Up, 20<<20, 0)
 	p.startExit()
 	for range paths {
@@ -72,7 +77,7 @@ func (p *Pair) startExit() {
 }
 
 func (p *Pair) newEnd(role session.Role, dir middlebox.Dir, memory int64, first session.StreamID) *End {
-	e := &End{pair: p, dir: dir, Pool: budget.NewPool(memory), joined: map[session.PathID]bool{}, timerAt: session.Never}
+	e := &End{pair: p, dir: dir, Pool: budget.NewPool(memory), joined: map[session.PathID]bool{}, tcp: map[session.PathID]*tcp{}, timerAt: session.Never}
 	e.Session = session.New(p.w.Now, session.Config{Role: role, Pool: e.Pool, Seed: p.w.Random.Uint64(), FirstStream: first})
 	return e
 }
@@ -90,7 +95,7 @@ func (p *Pair) Dial() session.PathID {
 func (e *End) join(id session.PathID) {
 	if !e.joined[id] {
 		e.joined[id] = true
-		e.AddPath(e.pair.w.Now, id, session.Unordered, 0, false)
+		e.AddPath(e.pair.w.Now, id, e.pair.kind, 0, false)
 	}
 }
 
@@ -115,9 +120,21 @@ func (e *End) Flush() {
 	e.setTimer()
 }
 
+// carrier returns how a packet is sent on a path.
+func (e *End) carrier(id session.PathID) func(size int, arrive func()) {
+	w, flow := e.pair.w, e.pair.flows[id]
+	if e.pair.kind == session.Unordered {
+		return func(size int, arrive func()) { w.send(flow, e.dir, size, arrive) }
+	}
+	if e.tcp[id] == nil {
+		e.tcp[id] = &tcp{w: w, flow: flow, dir: e.dir}
+	}
+	return e.tcp[id].send
+}
+
 func (e *End) transmit(p session.Packet, packet []byte) {
 	w, peer := e.pair.w, e.peer
-	w.send(e.pair.flows[p.Path], e.dir, len(packet)+wrapping, func() {
+	e.carrier(p.Path)(len(packet)+wrapping, func() {
 		peer.join(p.Path)
 		if err := peer.HandlePacket(w.Now, p.Path, p.Number, packet); err != nil {
 			w.Broke("an honest packet was rejected: %w", err)
