@@ -48,6 +48,9 @@ type Event struct {
 	Exit    uint16 `json:"exit,omitempty"`    // the exit's node id
 	Epoch   uint64 `json:"epoch,omitempty"`   // rises with each takeover
 	Reason  string `json:"reason,omitempty"`
+	// Draining marks an event of an old session, which only finishes its streams
+	// at an exit that is stopping.
+	Draining bool `json:"draining,omitempty"`
 
 	*Reset
 }

@@ -231,3 +231,20 @@ func TestTakeoverGivesAFrozenCarrierNoMoreTime(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainingSessionsEventsSayWhoseTheyAre(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		old := w.primary()
+		old.note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		w.until(10*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
+		old.kill()
+		w.until(30*second, "failover", func() bool { return w.count(report.Failover) == 1 })
+		for _, e := range w.events {
+			if e.Name == report.Failover && !e.Draining || e.Name == report.SessionStarted && e.Draining {
+				t.Errorf("%+v", e)
+			}
+		}
+		return 0
+	})
+}

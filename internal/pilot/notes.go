@@ -49,9 +49,9 @@ func (p *Pilot) handleStandby(now Time, t *tunnel, n join.Standby) {
 	}
 	switch {
 	case n.Missing && !t.standbyMissing:
-		p.log(report.Event{Name: report.StandbyLost})
+		p.logSession(t, report.Event{Name: report.StandbyLost})
 	case !n.Missing && t.generation > 0 && (changed || t.standbyMissing):
-		p.log(report.Event{Name: report.StandbyChanged, Exit: t.standby})
+		p.logSession(t, report.Event{Name: report.StandbyChanged, Exit: t.standby})
 	}
 	t.standbyMissing = n.Missing
 }

@@ -68,6 +68,11 @@ type inquest struct {
 
 func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
 
+func (p *Pilot) logSession(t *tunnel, e report.Event) {
+	e.Draining = t.draining
+	p.log(e)
+}
+
 func (p *Pilot) addTunnel(now Time, first []uint16) *tunnel {
 	t := &tunnel{core: session.New(now, session.Config{Role: session.Client, Pool: p.pool, Seed: p.rng.Uint64()})}
 	t.core.SetThrifty(p.thrifty)
@@ -93,7 +98,7 @@ func (p *Pilot) leaveEpoch(now Time, t *tunnel) {
 
 // endSession resets the streams that were sent, and starts again.
 func (p *Pilot) endSession(now Time, t *tunnel, name report.EventName, reason session.Reason, finals []session.Final, why string) {
-	p.log(report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch), Reason: why})
+	p.logSession(t, report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch), Reason: why})
 	p.expired = name == report.SessionExpired
 	p.leaveEpoch(now, t)
 	t.core.Restart(now, reason, finals)
@@ -124,7 +129,7 @@ func (p *Pilot) enterEpoch(now Time, j *joint, w join.Welcome, keys *join.Keys, 
 		name = report.Failover
 		t.core.Restart(now, session.ReasonFailover, finals)
 	}
-	p.log(report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
+	p.logSession(t, report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
 	t.core.SetThrifty(p.thrifty)
 	p.addPath(now, j, keys)
 }
@@ -231,7 +236,7 @@ func (p *Pilot) planTunnel(now Time, t *tunnel) {
 			name = report.SessionWaiting
 		}
 		t.waiting = waiting
-		p.log(report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
+		p.logSession(t, report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
 	}
 }
 

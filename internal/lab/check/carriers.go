@@ -105,7 +105,7 @@ func (c *client) relayHit(k carrier, from, to time.Time) bool {
 func (c *client) waitsForExit(app record, from, to time.Time) bool {
 	return c.primaryHit(from, to, func(f *history.Fault) bool { return ofProcess(f) && f.Kind != history.Stop }) ||
 		// A stream stays with a draining exit after the client has turned to another.
-		c.draining(app.Stream.Start, to) && c.primaryHit(app.Stream.Start, to, ofProcess) ||
+		c.anySession(app.Stream.Start, to, evDraining) && len(c.hit([]term{{span: span{to: never}}}, from, to, anyFault)) > 0 ||
 		// With no standby nothing is confirmed, and a long upload waits.
 		app.Stream.Wrote > uploadFloor && len(c.hit(c.standbys, from, to, stopsCopies)) > 0
 }

@@ -274,6 +274,9 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s["third app"].Stream.Source, s["cut app"].Stream.ReadEnd = "127.0.0.1:5000", history.Aborted
 			s["cut reset"].Event.UpConfirmed = 900
 		},
+		"an old session being lost long after its exit began to drain": func(s story) {
+			s.event("old", 1450, history.Event{Name: evLost, Exit: 4, Draining: true})
+		},
 		"both exits dying": func(s story) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost

@@ -108,9 +108,11 @@ func faultsOf(list []record) (f faults) {
 type client struct {
 	records // each list sorted by time
 	faults
-	dests               map[uint64]record
-	busy                []span // when the session was certainly not idle; sorted and disjoint
-	carriers            []carrier
+	dests    map[uint64]record
+	busy     []span // when the session was certainly not idle; sorted and disjoint
+	carriers []carrier
+	// oldEvents are those of draining sessions, which are kept out of events.
+	oldEvents           []record
 	kills               []span // the crashes that were not pauses
 	primaries, standbys []term
 	lastSeen            time.Time // the client was running at least until then
@@ -129,6 +131,14 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 	for _, list := range [][]record{c.streams, c.calls, c.events} {
 		if byTime(list); len(list) > 0 {
 			c.lastSeen = later(c.lastSeen, list[len(list)-1].Time)
+		}
+	}
+	c.events = nil
+	for _, r := range recs.events {
+		if r.Event.Draining {
+			c.oldEvents = append(c.oldEvents, r)
+		} else {
+			c.events = append(c.events, r)
 		}
 	}
 	c.kills = slices.DeleteFunc(slices.Clone(c.crashes), func(s span) bool { return s.by.Fault.Kind == history.Pause })
@@ -198,6 +208,13 @@ func (c *client) firstEvent(from, to time.Time, names ...string) (record, bool) 
 		}
 	}
 	return record{}, false
+}
+
+// anySession reports whether the session, or an old one that is draining, logged
+// one of the names in that time.
+func (c *client) anySession(from, to time.Time, names ...string) bool {
+	named := func(r record) bool { return slices.Contains(names, r.Event.Name) }
+	return slices.ContainsFunc(between(c.events, from, to), named) || slices.ContainsFunc(between(c.oldEvents, from, to), named)
 }
 
 // lastEvent returns the latest event up to a time that has one of the names.

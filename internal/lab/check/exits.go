@@ -29,14 +29,14 @@ func (c *client) findTerms() (primaries, standbys []term) {
 		changes = append(changes, record{Time: kill.from})
 	}
 	for _, r := range c.events {
-		if slices.Contains([]string{evStarted, evFailover, evExpired, evLost, evStandby, evNoStandby}, r.Event.Name) {
+		if slices.Contains([]string{evStarted, evFailover, evExpired, evLost, evDraining, evStandby, evNoStandby}, r.Event.Name) {
 			changes = append(changes, r)
 		}
 	}
 	byTime(changes)
 	for _, r := range changes {
 		switch e := r.Event; {
-		case e == nil || e.Name == evExpired || e.Name == evLost:
+		case e == nil || e.Name == evExpired || e.Name == evLost || e.Name == evDraining:
 			primaries, standbys = begin(primaries, r, 0), begin(standbys, r, 0)
 		case e.Name == evStandby:
 			standbys = begin(standbys, r, e.Exit)
@@ -103,13 +103,6 @@ func (c *client) primaryHit(from, to time.Time, filter func(*history.Fault) bool
 	return len(c.hit(c.primaries, from, to, filter)) > 0
 }
 
-// draining reports whether the client may have had a second session in that
-// time, on an exit that was stopping. Its log does not tell the two apart.
-func (c *client) draining(from, to time.Time) bool {
-	_, ok := c.firstEvent(from.Add(-2*aftermath), to, evDraining)
-	return ok
-}
-
 func (c *client) checkFailovers(j *judge) {
 	for _, m := range c.primaries {
 		c.checkTakeoverComes(j, m)
@@ -125,7 +118,7 @@ func (c *client) checkFailovers(j *judge) {
 			if waiting, ok := c.lastEvent(r.Time, evWaiting, evResumed); ok && waiting.Event.Name == evWaiting {
 				from = waiting.Time.Add(-notice)
 			}
-			if len(c.hit([]term{m}, from, r.Time, hidesFromRelay)) == 0 && !c.draining(r.Time, r.Time) {
+			if len(c.hit([]term{m}, from, r.Time, hidesFromRelay)) == 0 {
 				j.fail(p3Needed, []record{r}, "the session failed over from a healthy exit")
 			}
 			c.checkFailoverDials(j, m, r)
@@ -139,7 +132,7 @@ func (c *client) checkFailovers(j *judge) {
 func (c *client) checkLoss(j *judge, lost record) {
 	primary, standby := termBefore(c.primaries, lost.Time), termBefore(c.standbys, lost.Time)
 	hit := c.hit([]term{primary}, lost.Time.Add(-expiryLimit-keepAlive), lost.Time, hidesFromRelay)
-	if len(hit) == 0 || c.draining(lost.Time, lost.Time) {
+	if len(hit) == 0 {
 		return // with no fault, it is the second promise's business
 	}
 	if standby.exit != 0 {
@@ -170,7 +163,7 @@ func (c *client) checkTakeoverComes(j *judge, m term) {
 				continue
 			}
 			standby := termBefore(c.standbys, by)
-			if _, ok := c.delivering(from, by); ok && standby.exit != 0 && len(c.hit([]term{standby}, standby.from, by, anyFault)) == 0 && !c.draining(from, by) {
+			if _, ok := c.delivering(from, by); ok && standby.exit != 0 && len(c.hit([]term{standby}, standby.from, by, anyFault)) == 0 {
 				j.fail(p3Standby, []record{s.by, app}, "a stream waited %v on a dead primary, with a carrier and a standby to hand", takeoverLimit)
 				return
 			}
@@ -216,7 +209,7 @@ func (c *client) checkFailoverDials(j *judge, old term, failover record) {
 // A new standby counts only once the client knows of it, and so has logged it.
 func (c *client) checkCopied(j *judge, app, reset record) {
 	from, to := app.Stream.Start, reset.Time
-	if _, ok := c.firstEvent(from, to, evStandby); ok || termBefore(c.primaries, from).exit == 0 || c.draining(from, to) {
+	if c.anySession(from, to, evStandby, evDraining) || termBefore(c.primaries, from).exit == 0 {
 		return
 	}
 	standby := termBefore(c.standbys, from)

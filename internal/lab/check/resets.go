@@ -70,7 +70,7 @@ func (c *client) checkResets(j *judge) {
 
 // atFailover chooses a clause by whether an exit's death caused the reset.
 func (c *client) atFailover(reset record, then, otherwise string) string {
-	if _, ok := c.firstEvent(reset.Time.Add(-closeLimit), reset.Time.Add(notice), evFailover, evLost); ok {
+	if c.anySession(reset.Time.Add(-closeLimit), reset.Time.Add(notice), evFailover, evLost) {
 		return then
 	}
 	return otherwise

@@ -25,6 +25,8 @@ func (c *client) outages() (list []outage) {
 			if waiting.Event == nil {
 				waiting = r
 			}
+		case evDraining:
+			alive, waiting = record{}, record{}
 		case evStarted, evResumed, evFailover, evExpired, evLost:
 			if alive.Event != nil && !c.crashed(alive.Time, r.Time) {
 				if o, ok := c.outageBefore(r, alive, waiting); ok {
@@ -64,7 +66,7 @@ func (c *client) outageBefore(end, alive, waiting record) (outage, bool) {
 func (c *client) checkSessions(j *judge) {
 	for _, o := range c.outages() {
 		both, name := []record{o.began, o.ended}, o.ended.Event.Name
-		exitHit := c.primaryHit(o.earliest, o.ended.Time, hidesFromRelay) || c.draining(o.earliest, o.ended.Time)
+		exitHit := c.primaryHit(o.earliest, o.ended.Time, hidesFromRelay)
 
 		// At most this long had passed when the client learnt the session's fate,
 		// and at least that long when it can first have asked.
@@ -120,9 +122,9 @@ func (c *client) checkUnbroken(j *judge) {
 			continue
 		}
 		from, to := app.Stream.Start, app.Time.Add(notice)
-		_, ended := c.firstEvent(from, to, evFailover, evExpired, evLost, evRefused)
+		ended := c.anySession(from, to, evFailover, evExpired, evLost, evRefused, evDraining)
 		_, replaced := c.firstEvent(dest.Stream.Start, to, evStarted) // with no word of why: P2.expires
-		if !ended && !replaced && !c.draining(from, to) && !c.killed(from, app.Time) {
+		if !ended && !replaced && !c.killed(from, app.Time) {
 			j.fail(p2Streams, []record{app, dest}, "a stream was reset, though neither end cut it and its session went on")
 		}
 	}

@@ -103,6 +103,8 @@ type Event struct {
 	Relay string `json:"relay,omitempty"` // address and port
 	Kind  string `json:"kind,omitempty"`  // "quic" or "tls"
 	Exit  uint16 `json:"exit,omitempty"`  // a node id
+	// Draining marks an event of an old session at an exit that is stopping.
+	Draining bool `json:"draining,omitempty"`
 
 	// These describe a stream_reset.
 	Stream        uint64 `json:"stream,omitempty"`

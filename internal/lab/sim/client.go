@@ -205,7 +205,7 @@ func (c *client) log(e report.Event) {
 	w := c.w
 	w.result.Events[e.Name]++
 	w.trace("%s %s #%d %s %s exit=%d %s", c.name, e.Name, e.Carrier, e.Relay, e.Kind, e.Exit, e.Reason)
-	event := &history.Event{Name: string(e.Name), Relay: e.Relay, Kind: e.Kind, Exit: e.Exit, Reason: e.Reason}
+	event := &history.Event{Name: string(e.Name), Draining: e.Draining, Relay: e.Relay, Kind: e.Kind, Exit: e.Exit, Reason: e.Reason}
 	if r := e.Reset; r != nil {
 		event.Stream, event.Source, event.UpExact = r.Stream, r.Source, r.UpExact
 		event.UpConfirmed, event.UpDelivered, event.DownDelivered = int64(r.UpConfirmed), int64(r.UpDelivered), int64(r.DownDelivered)
