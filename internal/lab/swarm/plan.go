@@ -237,6 +237,9 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 
 func (n Node) file(dir string) string { return filepath.Join(dir, nodesDir, n.Name+".toml") }
 
+// id returns a node's id, which the authority gave out in the order of the plan.
+func (p *Plan) id(n Node) uint16 { return uint16(slices.Index(p.Nodes, n) + 1) }
+
 func (p *Plan) exits() []Node  { return p.Nodes[:p.Exits] }
 func (p *Plan) relays() []Node { return p.Nodes[p.Exits:] }
 

@@ -72,8 +72,7 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 	}
 	status := v.client.Status()
 	if s.Kind == KillExit {
-		// Ids count from 1 in the order of the plan.
-		if int(status.Exit) == slices.Index(v.worker.plan.Nodes, victims[0])+1 {
+		if status.Exit == v.worker.plan.id(victims[0]) {
 			return LostExit
 		}
 		return Untouched
@@ -121,6 +120,8 @@ func (w *worker) recordAbsence(n Node, when window) {
 	f := &history.Fault{Kind: history.Kill, Role: n.Role, Target: n.Name, Until: w.clock.date(when.to)}
 	if n.Role == roleRelay {
 		f.Target = n.Public.String() // as flows and events name it
+	} else {
+		f.Exits = []uint16{w.plan.id(n)}
 	}
 	w.history.Add(history.Record{Time: w.clock.date(when.from), Fault: f})
 }
