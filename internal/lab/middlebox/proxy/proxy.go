@@ -90,11 +90,13 @@ func New(box *middlebox.Box, shard Shard) *Proxy {
 
 // Add starts forwarding a route.
 func (p *Proxy) Add(r Route) error {
-	tcp, err := new(net.ListenConfig{Control: p.shard.share}).Listen(p.ctx, "tcp", r.Public.String())
+	config := net.ListenConfig{Control: p.shard.share}
+	config.SetMultipathTCP(false) // such a socket cannot be steered
+	tcp, err := config.Listen(p.ctx, "tcp", r.Public.String())
 	if err != nil {
 		return err
 	}
-	conn, err := new(net.ListenConfig{Control: p.shard.share}).ListenPacket(p.ctx, "udp", r.Public.String())
+	conn, err := config.ListenPacket(p.ctx, "udp", r.Public.String())
 	if err != nil {
 		tcp.Close()
 		return err
