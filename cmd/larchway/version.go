@@ -12,10 +12,10 @@ import (
 // version is set by "make dist". Other builds use what Go recorded of the checkout.
 var version string
 
-// setVersion gives cmd and every command beneath it a --version flag.
+// setVersion gives cmd and every command beneath it a --version flag. It keeps
+// cobra's wording, since a template of our own would link in text/template.
 func setVersion(cmd *cobra.Command) {
 	cmd.Version = versionText()
-	cmd.SetVersionTemplate("larchway {{.Version}}\n")
 	cmd.Flags().Bool("version", false, "print the version") // cobra's own would take -v too
 	for _, sub := range cmd.Commands() {
 		setVersion(sub)

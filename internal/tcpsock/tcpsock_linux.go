@@ -2,7 +2,6 @@ package tcpsock
 
 import (
 	"errors"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,21 +37,4 @@ func (c *Conn) WaitClosed() error {
 		k, err := stateOf(fd)
 		return err != nil || k.closed
 	})
-}
-
-// Prepare sets a socket's buffer sizes before it connects, as a net.Dialer's
-// Control function may. Set later, they come too late for the first window.
-// A size of zero is left to the kernel.
-func Prepare(raw syscall.RawConn, readBuffer, writeBuffer int) error {
-	var err error
-	set := func(fd uintptr, option, n int) {
-		if n > 0 && err == nil {
-			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, n)
-		}
-	}
-	cerr := raw.Control(func(fd uintptr) {
-		set(fd, unix.SO_RCVBUF, readBuffer)
-		set(fd, unix.SO_SNDBUF, writeBuffer)
-	})
-	return errors.Join(cerr, err)
 }

@@ -2,10 +2,7 @@
 
 package tcpsock
 
-import (
-	"errors"
-	"syscall"
-)
+import "errors"
 
 // Exact reports whether Progress comes from the peer's acknowledgements.
 // On this system a byte counts as acknowledged once the kernel has taken it.
@@ -28,6 +25,3 @@ func (c *Conn) WaitReadable() error { return nil }
 // WaitClosed is not supported on this system, where only a Write notices a
 // reset that follows the peer's FIN.
 func (c *Conn) WaitClosed() error { return errors.ErrUnsupported }
-
-// Prepare does nothing on this system; set the sizes on the Conn.
-func Prepare(raw syscall.RawConn, readBuffer, writeBuffer int) error { return nil }

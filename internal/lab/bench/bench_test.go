@@ -52,13 +52,13 @@ func writePeer(t *testing.T, text string) string {
 func TestBadTunnelsAreNamed(t *testing.T) {
 	const good = "name = 'x'\nserver = ['go']\nclient = ['go']\n"
 	for word, want := range map[string]string{
-		"nothing":                                      "unknown tunnel",
-		"old=/no/such/file":                            "/no/such/file",
-		"a/b=go":                                       "a tunnel's name",
-		writePeer(t, "name = 'x'"):                     "needs",
-		writePeer(t, good+"forwards = true"):           `unknown key "forwards"`,
-		writePeer(t, good+"files.'../a' = ''"):         "plain file name",
-		writePeer(t, good+"files.a = '{{.Nonsense}}'"): "Nonsense",
+		"nothing":                                    "unknown tunnel",
+		"old=/no/such/file":                          "/no/such/file",
+		"a/b=go":                                     "a tunnel's name",
+		writePeer(t, "name = 'x'"):                   "needs",
+		writePeer(t, good+"forwards = true"):         `unknown key "forwards"`,
+		writePeer(t, good+"files.'../a' = ''"):       "plain file name",
+		writePeer(t, good+"files.a = '${nonsense}'"): "nonsense",
 	} {
 		if _, err := FindTunnel(word); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", word, err, want)

@@ -16,8 +16,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
-	"text/template"
 	"time"
 
 	"larchway.example/larchway/internal/lab/load"
@@ -25,8 +23,8 @@ import (
 	"larchway.example/larchway/internal/lab/testbed"
 )
 
-// A peer says how to run another tunnel. Its commands and files are templates
-// over settings. docs/bench.md describes the file that it is read from.
+// A peer says how to run another tunnel. Its commands and files may name
+// settings. docs/bench.md describes the file that it is read from.
 type peer struct {
 	Name       string            `toml:"name"`
 	Server     []string          `toml:"server"`
@@ -34,42 +32,6 @@ type peer struct {
 	Files      map[string]string `toml:"files"`
 	Forward    bool              `toml:"forward"`     // the client forwards a port, and is no SOCKS5 proxy
 	EveryRelay bool              `toml:"every_relay"` // a server runs at every site, not only the first
-}
-
-// settings is what a peer's templates may use.
-type settings struct {
-	Server  netip.AddrPort // this server, or for a client the first
-	Servers []netip.AddrPort
-	Listen  netip.AddrPort // the client's own port
-	Target  string         // where a forwarding server must connect
-	// ProbeURL answers any request with status 204, from beside the origin.
-	ProbeURL   string
-	Secret     string // a random UUID
-	ServerName string // the name in cert.pem
-
-	// Unlike Larchway, a peer is told about the network.
-	Up, Down float64 // bit/s; 0 is no limit
-	Loss     float64 // downwards
-	RTT      time.Duration
-}
-
-// Window returns the bandwidth-delay product in packets of a size.
-func (s settings) Window(rate float64, size int) int {
-	if rate == 0 {
-		return 4096
-	}
-	return max(int(rate/8*s.RTT.Seconds())/size, 16)
-}
-
-func (s settings) expand(text string) (string, error) {
-	scale := func(v, by float64) int64 { return int64(v * by) }
-	t, err := template.New("").Funcs(template.FuncMap{"scale": scale}).Parse(text)
-	if err != nil {
-		return "", err
-	}
-	var out strings.Builder
-	err = t.Execute(&out, s)
-	return out.String(), err
 }
 
 func (p *peer) validate() error {
@@ -84,7 +46,7 @@ func (p *peer) validate() error {
 		texts = append(texts, text)
 	}
 	for _, text := range texts {
-		if _, err := new(settings).expand(text); err != nil {
+		if _, err := (settings{Servers: make([]netip.AddrPort, 1)}).expand(text); err != nil {
 			return err
 		}
 	}

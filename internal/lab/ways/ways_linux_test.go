@@ -91,13 +91,25 @@ func (j job) run(ctx context.Context) error {
 
 // play runs the phases by one way, on a new client, and returns a result for each.
 func play(t testing.TB, bed *testbed.Bed, way string, phases ...phase) []load.Result {
+	c := clientFor(t, bed, way)
+	if way != "go" {
+		defer c.Kill()
+	}
+	return playOn(t, bed, c, way, phases...)
+}
+
+// clientFor adds a client, and starts it unless the job is to be its own.
+func clientFor(t testing.TB, bed *testbed.Bed, way string) *testbed.Client {
 	flags := map[string][]string{"tun": {"--tun"}, "forward": {"--forward", forwardAddr + "=" + bed.Origin.Addr()}}
 	c, err := bed.DefineClient(t.Context(), flags[way]...)
 	must(t, err)
 	if way != "go" {
 		start(t, c)
-		defer c.Kill()
 	}
+	return c
+}
+
+func playOn(t testing.TB, bed *testbed.Bed, c *testbed.Client, way string, phases ...phase) []load.Result {
 	invite, err := os.ReadFile(c.File)
 	must(t, err)
 	text, err := json.Marshal(job{way, c.Addr.String(), bed.Origin.Addr(), string(invite), phases})
