@@ -1,8 +1,6 @@
 package tcpsock
 
 import (
-	"errors"
-
 	"golang.org/x/sys/unix"
 )
 
