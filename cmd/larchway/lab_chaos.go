@@ -70,7 +70,7 @@ run of more than six minutes.`,
 		if result == nil {
 			return err
 		}
-		fmt.Fprintf(out, "faults: %d; the machine's longest lag: %v; ", result.Faults, result.Lag.Round(time.Millisecond))
+		fmt.Fprintf(out, "faults: %d; longest round trip through the lab: %v; ", result.Faults, result.Lag.Round(time.Millisecond))
 		return errors.Join(err, result.Table(out), result.Err(required...))
 	}
 	lab.AddCommand(cmd)

@@ -60,8 +60,9 @@ func (c Config) Validate() error {
 type Result struct {
 	check.Report
 	Faults int `json:"faults"`
-	// Lag is the longest that the machine kept this process from running. The
-	// promises' times are applied regardless.
+	// Lag is the longest round trip of a probe through the middlebox. Above a
+	// second, the machine was too busy to forward packets on time. The promises'
+	// times are applied regardless.
 	Lag time.Duration `json:"lag_ns"`
 }
 
@@ -159,10 +160,14 @@ func (r *run) play(ctx context.Context, result *Result) error {
 	var users sync.WaitGroup
 	defer users.Wait()
 	defer stop()
+	probe, err := newProbe(r.bed.Network)
+	if err != nil {
+		return err
+	}
+	users.Go(func() { result.Lag = probe.watch(loading, r.Log) })
 	for i, c := range r.bed.Clients {
 		users.Go(func() { Play(loading, c.User(), gapOf(i), r.Seed<<20+uint64(i)) })
 	}
-	users.Go(func() { result.Lag = watchLag(loading) })
 
 	start := time.Now()
 	faults, going := errgroup.WithContext(ctx)
@@ -207,12 +212,4 @@ func (r *run) recover(ctx context.Context) error {
 	}
 	fetches.Wait()
 	return errors.Join(errs...)
-}
-
-func watchLag(ctx context.Context) (longest time.Duration) {
-	const tick = 20 * time.Millisecond
-	for last := time.Now(); sleep(ctx, tick); last = time.Now() {
-		longest = max(longest, time.Since(last)-tick)
-	}
-	return longest
 }
