@@ -37,3 +37,18 @@ func FuzzPong(f *testing.F) {
 		}
 	})
 }
+
+func FuzzNames(f *testing.F) {
+	f.Add("quic")
+	f.Add("firefox")
+	f.Fuzz(func(t *testing.T, text string) {
+		var kind, sameKind Kind
+		if kind.UnmarshalText([]byte(text)) == nil && (sameKind.UnmarshalText([]byte(kind.String())) != nil || sameKind != kind) {
+			t.Errorf("the kind %v changed", kind)
+		}
+		var hello, sameHello Fingerprint
+		if hello.UnmarshalText([]byte(text)) == nil && (sameHello.UnmarshalText([]byte(hello.String())) != nil || sameHello != hello) {
+			t.Errorf("the fingerprint %v changed", hello)
+		}
+	})
+}

@@ -148,6 +148,7 @@ func FuzzFrames(f *testing.F) {
 		if err != nil {
 			return
 		}
+		parseStatus(body)
 		if g, ok := parseGreeting(body); ok {
 			if again, _ := parseGreeting(g.append(nil)); again.zone != g.zone || again.status != g.status || !bytes.Equal(again.card, g.card) {
 				t.Errorf("%+v became %+v", g, again)

@@ -99,3 +99,13 @@ func FuzzReadSOCKSAddr(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseProxy(f *testing.F) {
+	f.Add("socks5://127.0.0.1:1080")
+	f.Add("[::1]:1080")
+	f.Fuzz(func(t *testing.T, text string) {
+		if dial, err := ParseProxy(text); (dial == nil) == (err == nil) {
+			t.Errorf("%q gave both or neither of a dialer and an error: %v", text, err)
+		}
+	})
+}
