@@ -31,8 +31,6 @@ const (
 // After a pause the same holds, except that no other exit need answer: this one
 // may be the last, and its sessions depend on it.
 type catchUp struct {
-	done chan struct{} // closed when it first catches up
-
 	mu       sync.Mutex
 	current  bool      // caught up since the start or the last pause
 	alone    bool      // the wait may end with no answer at all
@@ -44,7 +42,7 @@ type catchUp struct {
 }
 
 func newCatchUp(now time.Time, alone bool) *catchUp {
-	c := &catchUp{done: make(chan struct{}), alone: alone, lastTick: now}
+	c := &catchUp{alone: alone, lastTick: now}
 	c.begin(now)
 	return c
 }
@@ -57,14 +55,7 @@ func (c *catchUp) begin(now time.Time) {
 	}
 }
 
-func (c *catchUp) finish() {
-	c.current, c.alone = true, true
-	select {
-	case <-c.done:
-	default:
-		close(c.done)
-	}
-}
+func (c *catchUp) finish() { c.current, c.alone = true, true }
 
 // ready is false from the first instant after a pause, before tick has run.
 func (c *catchUp) ready(now time.Time) bool {

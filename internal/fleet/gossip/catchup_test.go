@@ -42,7 +42,6 @@ func TestCatchingUp(t *testing.T) {
 		s.after(time.Hour, false)
 		s.copy(2, true)
 		s.after(0, true)
-		<-s.done
 	})
 	t.Run("in a new network", func(t *testing.T) {
 		s := newStory(t, false)
@@ -109,13 +108,4 @@ func TestTalliesFollowTheLatestReportsAndFade(t *testing.T) {
 	if all.forget(1); len(all.list(now)) != 0 {
 		t.Error("reports on a relay's old address remain")
 	}
-}
-
-func FuzzParseVitals(f *testing.F) {
-	f.Add(vitals{true, true, 42}.marshal())
-	f.Fuzz(func(t *testing.T, p []byte) {
-		if v := parseVitals(p); v.percentFull > 100 || parseVitals(v.marshal()) != v {
-			t.Fatalf("parsed %+v", v)
-		}
-	})
 }

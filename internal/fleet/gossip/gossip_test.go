@@ -32,19 +32,16 @@ func TestExitsStartInEitherOrder(t *testing.T) {
 				t.Fatal("an exit is ready without having heard from another")
 			}
 			late := r.startExit(nodes[1-first], "")
-			r.awaitAll([]*exit{early, late}, "both are ready", func(e *exit) bool { return e.Ready() && e.readyPeers() == 1 })
+			r.awaitAll([]*exit{early, late}, "both are ready", func(e *exit) bool { return e.Ready() && e.livePeers() == 1 })
 		})
 	}
 }
 
-func TestLoadDrainingAndDeathSpread(t *testing.T) {
+func TestDeathAndReturnSpread(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(3)
 	first, others := exits[0], exits[1:]
-	first.load.Store(&directory.Load{Fullness: 0.42, Draining: true})
-	r.awaitAll(others, "load spreads", func(e *exit) bool { return e.Peers()[0].Draining && e.Peers()[0].Fullness == 0.42 })
-
 	changed := others[0].Changed()
 	first.kill()
 	r.awaitAll(others, "the death is noticed", func(e *exit) bool { return !e.Peers()[0].Alive })
@@ -55,8 +52,8 @@ func TestLoadDrainingAndDeathSpread(t *testing.T) {
 		return nil
 	}))
 	exits[0] = r.startExit(moved, first.dir)
-	r.awaitAll(exits, "it is back at a new address", func(e *exit) bool { return e.readyPeers() == 2 })
-	if p := others[0].Peers()[0]; p.Addr != moved.Addr() || p.Draining {
+	r.awaitAll(exits, "it is back at a new address", func(e *exit) bool { return e.livePeers() == 2 })
+	if p := others[0].Peers()[0]; p.Addr != moved.Addr() {
 		t.Errorf("the others see %+v", p)
 	}
 }
@@ -85,7 +82,7 @@ func TestRevocationOutlivesEmptyDisks(t *testing.T) {
 			t.Errorf("exit %d is ready with %d revocations of %d", e.node.ID, e.ledger.NumRevoked(), len(ids))
 		}
 	}
-	r.awaitAll(exits, "all see each other again", func(e *exit) bool { return e.readyPeers() == 2 })
+	r.awaitAll(exits, "all see each other again", func(e *exit) bool { return e.livePeers() == 2 })
 }
 
 func TestAWholeFleetRestartsFromItsNewestDisk(t *testing.T) {
@@ -151,7 +148,7 @@ func TestARetiredExitLearnsOnlyThat(t *testing.T) {
 	r.setState(exits[2].node, fleet.Retired)
 	r.publish()
 	r.await("it hears", func() bool { return exits[2].State() == fleet.Retired })
-	if peers := exits[0].Peers(); len(peers) != 1 || !peers[0].Draining || exits[1].State() != fleet.Draining {
+	if peers := exits[0].Peers(); len(peers) != 1 || exits[1].State() != fleet.Draining {
 		t.Errorf("the first exit's peers are %+v", peers)
 	}
 	must(r.Revoke(7))

@@ -1,7 +1,7 @@
 // Package gossip makes an exit a member of its fleet.
 //
-// Who is alive, draining and how full travels by SWIM (hashicorp/memberlist),
-// encrypted under a key that only exits hold. Signed records travel by visits:
+// Who is alive travels by SWIM (hashicorp/memberlist), encrypted under a key
+// that only exits hold. Signed records travel by visits:
 // four times a second an exit calls the directory of the next of its peers, and
 // if their ledgers differ they exchange the difference. Peers that seem dead
 // are visited twice a second for ever, which is how exits find each other in
@@ -32,18 +32,14 @@ type Config struct {
 	Node     *nodefile.Node
 	StateDir string
 	Log      *slog.Logger // nil means slog.Default
-	// Load is called four times a second and when the operator asks, from
-	// several goroutines. It may call the Member.
+	// Load is called when the operator asks, from any goroutine. It may call the Member.
 	Load func() directory.Load
 }
 
 // A Peer is another exit that is not retired.
 type Peer struct {
 	fleet.Exit
-	Alive    bool // a death shows here after 2 to 5 s
-	CaughtUp bool
-	Draining bool // by its own word or by the operator's
-	Fullness float64
+	Alive bool // a death shows here after 2 to 5 s
 }
 
 // A Member is one exit's view of the fleet. It is safe for concurrent use.
@@ -80,7 +76,7 @@ func Start(config Config) (*Member, error) {
 		changed: make(chan struct{}), syncing: make(chan struct{}, 1),
 	}
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
-	m.swim = &swim{members: map[fleet.NodeID]vitals{}, log: config.Log, onChange: func() { m.refresh(nil) }}
+	m.swim = &swim{alive: map[fleet.NodeID]bool{}, log: config.Log, onChange: func() { m.refresh(nil) }}
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
 	m.peers.Store(new(m.listPeers()))
 	if err := m.swim.start(node); err != nil {
@@ -93,7 +89,6 @@ func Start(config Config) (*Member, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.tasks.Go(func() { m.visitPeers(ctx) })
-	m.tasks.Go(func() { m.publishVitals(ctx) })
 	return m, nil
 }
 
@@ -104,14 +99,11 @@ func (m *Member) Close() error {
 	return errors.Join(m.directory.Close(), m.swim.close())
 }
 
-// CaughtUp is closed once the exit has first caught up.
-func (m *Member) CaughtUp() <-chan struct{} { return m.catchUp.done }
-
 // Ready reports whether the exit may admit an account now: it has caught up,
 // and if it has since been paused, it has caught up again.
 func (m *Member) Ready() bool { return m.catchUp.ready(time.Now()) }
 
-// Changed is closed at the next change to the records or, load apart, to Peers.
+// Changed is closed at the next change to the records or to Peers.
 func (m *Member) Changed() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -120,15 +112,6 @@ func (m *Member) Changed() <-chan struct{} {
 
 // Peers returns the other exits by id. The slice is shared and must not be changed.
 func (m *Member) Peers() []Peer { return *m.peers.Load() }
-
-// Exit returns an exit that is known and not retired, this one included.
-func (m *Member) Exit(id fleet.NodeID) (fleet.Exit, bool) {
-	r := m.ledger.Node(id)
-	if r == nil || r.Exit == nil || r.State == fleet.Retired {
-		return fleet.Exit{}, false
-	}
-	return *r.Exit, true
-}
 
 // State returns what the operator wants of this exit.
 func (m *Member) State() fleet.State { return m.own().State }
@@ -177,9 +160,7 @@ func (m *Member) refresh(added []*fleet.Record) {
 		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
 	}
 	peers := m.listPeers()
-	same := slices.EqualFunc(*m.peers.Swap(&peers), peers, func(a, b Peer) bool {
-		return a.Alive == b.Alive && a.CaughtUp == b.CaughtUp && a.Draining == b.Draining
-	})
+	same := slices.EqualFunc(*m.peers.Swap(&peers), peers, func(a, b Peer) bool { return a.Alive == b.Alive })
 	if !same || len(added) > 0 {
 		close(m.changed)
 		m.changed = make(chan struct{})
@@ -191,11 +172,7 @@ func (m *Member) listPeers() (peers []Peer) {
 		if r.State == fleet.Retired || r.Exit.ID == m.config.Node.ID {
 			continue
 		}
-		v, alive := m.swim.vitalsOf(r.Exit.ID)
-		peers = append(peers, Peer{
-			Exit: *r.Exit, Alive: alive, CaughtUp: v.caughtUp,
-			Draining: v.draining || r.State == fleet.Draining, Fullness: float64(v.percentFull) / 100,
-		})
+		peers = append(peers, Peer{Exit: *r.Exit, Alive: m.swim.sees(r.Exit.ID)})
 	}
 	return peers
 }
@@ -206,8 +183,7 @@ type host struct{ *Member }
 func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
 
 func (h host) Standing(other fleet.NodeID) (caughtUp, alive bool) {
-	_, alive = h.swim.vitalsOf(other)
-	return h.Ready(), alive
+	return h.Ready(), h.swim.sees(other)
 }
 
 func (h host) Status() directory.Status {

@@ -97,7 +97,7 @@ func (e *exit) kill() {
 	})
 }
 
-// startFleet returns n new exits once they all see each other ready.
+// startFleet returns n new exits once all are ready and see each other.
 func (r *rig) startFleet(n int) (exits []*exit) {
 	var nodes []*nodefile.Node
 	for range n {
@@ -106,13 +106,13 @@ func (r *rig) startFleet(n int) (exits []*exit) {
 	for _, node := range nodes {
 		exits = append(exits, r.startExit(node, ""))
 	}
-	r.awaitAll(exits, "every exit sees the others ready", func(e *exit) bool { return e.Ready() && e.readyPeers() == n-1 })
+	r.awaitAll(exits, "every exit is ready and sees the others", func(e *exit) bool { return e.Ready() && e.livePeers() == n-1 })
 	return exits
 }
 
-func (e *exit) readyPeers() (n int) {
+func (e *exit) livePeers() (n int) {
 	for _, p := range e.Peers() {
-		if p.Alive && p.CaughtUp {
+		if p.Alive {
 			n++
 		}
 	}

@@ -1,10 +1,8 @@
 package gossip
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/netip"
 	"strconv"
@@ -18,46 +16,7 @@ import (
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
-const (
-	pollInterval = 250 * time.Millisecond
-	// loadInterval is the least time between two broadcasts that tell only of load.
-	loadInterval  = time.Second
-	broadcastWait = 500 * time.Millisecond
-)
-
-// vitals are what an exit says of itself in gossip, as
-//
-//	format (1) | flags (1) | percent full (1)
-type vitals struct {
-	caughtUp    bool
-	draining    bool
-	percentFull uint8
-}
-
-const (
-	vitalsFormat = 1
-	flagCaughtUp = 1 << 0
-	flagDraining = 1 << 1
-)
-
-func (v vitals) marshal() []byte {
-	p := []byte{vitalsFormat, 0, v.percentFull}
-	if v.caughtUp {
-		p[1] |= flagCaughtUp
-	}
-	if v.draining {
-		p[1] |= flagDraining
-	}
-	return p
-}
-
-// parseVitals takes an exit that it cannot understand for one that is not ready.
-func parseVitals(p []byte) vitals {
-	if len(p) < 3 || p[0] != vitalsFormat {
-		return vitals{}
-	}
-	return vitals{caughtUp: p[1]&flagCaughtUp != 0, draining: p[1]&flagDraining != 0, percentFull: min(p[2], 100)}
-}
+const broadcastWait = 500 * time.Millisecond
 
 // swim is the failure detector. A member's name is its node id.
 type swim struct {
@@ -65,9 +24,8 @@ type swim struct {
 	log      *slog.Logger
 	onChange func() // runs under memberlist's lock, and must not call list
 
-	mu      sync.Mutex
-	own     vitals
-	members map[fleet.NodeID]vitals // the live ones
+	mu    sync.Mutex
+	alive map[fleet.NodeID]bool
 }
 
 func (s *swim) start(node *nodefile.Node) error {
@@ -84,7 +42,7 @@ func (s *swim) start(node *nodefile.Node) error {
 	c.AdvertiseAddr, c.AdvertisePort = public.Addr().String(), int(public.Port())
 	c.Transport = boundTransport{sockets, bind.Addr()}
 	c.SecretKey = node.GossipKey[:]
-	c.Delegate, c.Events, c.Logger = s, s, logger
+	c.Events, c.Logger = s, logger
 	// Exits may be continents apart: a probe is failed only at ProbeInterval.
 	c.ProbeInterval, c.ProbeTimeout = 600*time.Millisecond, 300*time.Millisecond
 	c.SuspicionMult, c.SuspicionMaxTimeoutMult = 3, 3
@@ -110,38 +68,10 @@ func (s *swim) join(peer fleet.Exit) error {
 	return err
 }
 
-func (s *swim) vitalsOf(id fleet.NodeID) (v vitals, alive bool) {
+func (s *swim) sees(id fleet.NodeID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v, alive = s.members[id]
-	return v, alive
-}
-
-// publishVitals broadcasts the exit's vitals when they change, until ctx ends.
-func (m *Member) publishVitals(ctx context.Context) {
-	var told vitals
-	var toldAt time.Time
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for firstReady := m.CaughtUp(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-firstReady:
-			firstReady = nil
-		case <-ticker.C:
-		}
-		load := m.config.Load().Sane()
-		v := vitals{caughtUp: m.Ready(), draining: load.Draining, percentFull: uint8(math.Round(load.Fullness * 100))}
-		if v == told || v.caughtUp == told.caughtUp && v.draining == told.draining && time.Since(toldAt) < loadInterval {
-			continue
-		}
-		told, toldAt = v, time.Now()
-		m.swim.mu.Lock()
-		m.swim.own = v
-		m.swim.mu.Unlock()
-		_ = m.swim.list.UpdateNode(time.Millisecond) // the broadcast goes on after the wait ends
-	}
+	return s.alive[id]
 }
 
 func (s *swim) note(n *memberlist.Node, alive bool) {
@@ -150,11 +80,7 @@ func (s *swim) note(n *memberlist.Node, alive bool) {
 		return
 	}
 	s.mu.Lock()
-	if alive {
-		s.members[fleet.NodeID(id)] = parseVitals(n.Meta)
-	} else {
-		delete(s.members, fleet.NodeID(id))
-	}
+	s.alive[fleet.NodeID(id)] = alive
 	s.mu.Unlock()
 	s.onChange()
 }
@@ -171,20 +97,7 @@ func (s *swim) NotifyLeave(n *memberlist.Node) {
 	s.note(n, false)
 }
 
-func (s *swim) NotifyUpdate(n *memberlist.Node) { s.note(n, true) }
-
-// These make swim a memberlist.Delegate that has only metadata to spread.
-
-func (s *swim) NodeMeta(int) []byte {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.own.marshal()
-}
-
-func (*swim) NotifyMsg([]byte)                {}
-func (*swim) GetBroadcasts(int, int) [][]byte { return nil }
-func (*swim) LocalState(bool) []byte          { return nil }
-func (*swim) MergeRemoteState([]byte, bool)   {}
+func (*swim) NotifyUpdate(*memberlist.Node) {}
 
 // boundTransport makes TCP connections leave from the exit's own address too.
 type boundTransport struct {

@@ -103,7 +103,7 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 		return err
 	}
 	m.catchUp.holds(asked, time.Now(), peer.ID, reply.CaughtUp)
-	if _, alive := m.swim.vitalsOf(peer.ID); !alive || !reply.SeesYou {
+	if !m.swim.sees(peer.ID) || !reply.SeesYou {
 		return m.swim.join(peer)
 	}
 	return nil
