@@ -1,12 +1,16 @@
 package gossip
 
 import (
+	"bytes"
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -267,4 +271,27 @@ func BenchmarkFleet(b *testing.B) {
 	lap("s/death")
 	r.await("it catches up", r.startExit(exits[0].node, "").Ready)
 	lap("s/empty-disk")
+}
+
+// Anyone who records a gossip message can change the byte that names its
+// encryption, which the tag does not cover.
+func TestMessageRelabelledAsPadded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	addr := fleet.GossipAddr(exits[0].node.Addr()).String()
+	gcm := must(cipher.NewGCM(must(aes.NewCipher(exits[0].node.GossipKey[:]))))
+	nonce, text := make([]byte, gcm.NonceSize()), bytes.Repeat([]byte{0xff}, 20)
+	relabelled := func(header []byte) []byte { return gcm.Seal(slices.Concat(header, []byte{0}, nonce), nonce, text, header) }
+
+	udp, tcp := must(net.Dial("udp", addr)), must(net.Dial("tcp", addr))
+	defer udp.Close()
+	defer tcp.Close()
+	const encrypted = 10 // memberlist's type of message
+	must(udp.Write(relabelled(nil)))
+	must(tcp.Write(relabelled([]byte{encrypted, 0, 0, 0, byte(len(relabelled(nil)))})))
+	_, _ = io.Copy(io.Discard, tcp)
+	if err := exits[1].swim.join(*exits[0].node.Record.Exit); err != nil {
+		t.Error(err)
+	}
 }

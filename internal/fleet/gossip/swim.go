@@ -3,8 +3,6 @@ package gossip
 import (
 	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
@@ -40,7 +37,7 @@ func (s *swim) start(node *nodefile.Node) error {
 	c := memberlist.DefaultLANConfig()
 	c.Name = strconv.Itoa(int(node.ID))
 	c.AdvertiseAddr, c.AdvertisePort = public.Addr().String(), int(public.Port())
-	c.Transport = boundTransport{sockets, bind.Addr()}
+	c.Transport = newTransport(sockets, bind.Addr())
 	c.SecretKey = node.GossipKey[:]
 	c.Events, c.Logger = s, logger
 	// Exits may be continents apart: a probe is failed only at ProbeInterval.
@@ -52,7 +49,7 @@ func (s *swim) start(node *nodefile.Node) error {
 	c.UDPBufferSize = 1200
 	c.EnableCompression = false // its LZW tables cost more than these packets do
 	if s.list, err = memberlist.Create(c); err != nil {
-		_ = sockets.Shutdown()
+		_ = c.Transport.Shutdown()
 		return fmt.Errorf("gossip: %w", err)
 	}
 	return nil
@@ -98,21 +95,3 @@ func (s *swim) NotifyLeave(n *memberlist.Node) {
 }
 
 func (*swim) NotifyUpdate(*memberlist.Node) {}
-
-// boundTransport makes TCP connections leave from the exit's own address too.
-type boundTransport struct {
-	*memberlist.NetTransport
-	source netip.Addr
-}
-
-func (t boundTransport) DialTimeout(addr string, timeout time.Duration) (net.Conn, error) {
-	to, err := netip.ParseAddrPort(addr)
-	if err != nil {
-		return nil, err
-	}
-	return directory.Dialer(t.source, to.Addr(), timeout).Dial("tcp", addr)
-}
-
-func (t boundTransport) DialAddressTimeout(a memberlist.Address, timeout time.Duration) (net.Conn, error) {
-	return t.DialTimeout(a.Addr, timeout)
-}
