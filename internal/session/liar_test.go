@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,6 +108,27 @@ func TestGreedGainsNoMemory(t *testing.T) {
 				t.Fatalf("one session borrowed %d of %d bytes", used, v.pool.Size())
 			}
 		}
+	}
+}
+
+// The driver charges for a stream when it is opened, so until then the session must.
+func TestStreamsThatAreNeverOpenedAreCharged(t *testing.T) {
+	v := newVictim()
+	for id := uint64(1); id <= MaxStreams; id++ {
+		if err := v.take(slices.Concat(data(id, 0, 1), data(id, 4096, 1), data(id, 8192, 1), data(id, 12288, 1))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held := int64(v.Stats().Streams * StreamFloor); held == 0 || held > v.pool.Used() {
+		t.Errorf("%d bytes are held, and %d charged", held, v.pool.Used())
+	}
+	for id := uint64(1); id <= MaxStreams; id++ {
+		if err := v.take(wire.Open{Stream: id}.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(v.streams) != MaxStreams || v.pool.Used() > 64<<10 {
+		t.Errorf("%d streams opened, and %d bytes are still charged", len(v.streams), v.pool.Used())
 	}
 }
 

@@ -24,6 +24,7 @@ type Stream struct {
 	id          StreamID // 0 until the open is sent
 	destination []byte
 	opened      bool // exit: the open has arrived
+	deposit     int  // exit: what it has borrowed until then
 	released    bool // exit: it no longer counts against MaxStreams
 	forgotten   bool
 	cut         *cut // set once either end has reset it

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"larchway.example/larchway/internal/session/stream"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -18,6 +19,9 @@ var (
 // maxLingering is how many finished streams may wait for a confirm without
 // counting against MaxStreams. They pile up only while there is no standby.
 const maxLingering = 4096
+
+// earlyCost is what a stream can hold before its open arrives: a floor, and itself.
+const earlyCost = StreamFloor + 1<<10
 
 // streamLimit is the credit on the number of streams.
 type streamLimit struct {
@@ -99,8 +103,12 @@ func (st *Stream) openFrame() wire.Open {
 }
 
 // streamFor returns the stream that a frame is for, or nil if it is closed. At
-// the exit any frame creates its stream, since the open may come later.
-func (s *Session) streamFor(number uint64) (*Stream, error) {
+// the exit any frame creates its stream, since the open may come later. Until
+// it does, the driver knows nothing of the stream, so its floor is borrowed.
+func (s *Session) streamFor(number uint64) (*Stream, error) { return s.findStream(number, earlyCost) }
+
+// findStream is streamFor, with what a new stream must borrow.
+func (s *Session) findStream(number uint64, deposit int) (*Stream, error) {
 	id := StreamID(number)
 	if st := s.streams[id]; st != nil {
 		return st, nil
@@ -110,9 +118,11 @@ func (s *Session) streamFor(number uint64) (*Stream, error) {
 		return nil, nil
 	case client || id >= s.streamLimit.offered:
 		return nil, errStreamID
+	case deposit > 0 && !s.loan.Take(deposit):
+		return nil, stream.ErrNoRoom
 	}
 	st := s.newStream()
-	st.id = id
+	st.id, st.deposit = id, deposit
 	s.streams[id] = st
 	s.streamLimit.highest = max(s.streamLimit.highest, id)
 	s.streamLimit.tell(s)
@@ -123,11 +133,12 @@ func (s *Session) handleOpen(f wire.Open) error {
 	if s.config.Role == Client || len(f.Destination) > MaxDestination {
 		return errBadOpen
 	}
-	st, err := s.streamFor(f.Stream)
+	st, err := s.findStream(f.Stream, 0)
 	if st == nil || st.opened || st.cut != nil {
 		return err
 	}
 	s.activeAt = s.now
+	st.repayDeposit()
 	st.opened, st.destination = true, bytes.Clone(f.Destination)
 	if st.window.heard == 0 {
 		st.out.SetCredit(f.Credit)
@@ -137,6 +148,11 @@ func (s *Session) handleOpen(f wire.Open) error {
 		st.wakeReader()
 	}
 	return nil
+}
+
+func (st *Stream) repayDeposit() {
+	st.s.loan.Charge(-st.deposit)
+	st.deposit = 0
 }
 
 // review forgets a stream once neither end can need anything more of it.
@@ -163,6 +179,7 @@ func (st *Stream) forget() {
 	delete(s.streams, st.id)
 	if s.config.Role == Exit {
 		st.in.Discard()
+		st.repayDeposit()
 		s.closed.Add(uint64(st.id), uint64(st.id)+1)
 		if st.released {
 			s.streamLimit.lingering--
