@@ -16,6 +16,7 @@ import (
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
+	frames "larchway.example/larchway/internal/session/wire"
 )
 
 // sink is a destination that reports how each connection ended.
@@ -270,6 +271,22 @@ func TestGreedySessionLeavesRoomForOthers(t *testing.T) {
 	for range 12 {
 		st := p.open(to, "request")
 		p.until("the confirm", func() bool { return confirmed(st) == 7 })
+	}
+}
+
+// A refused stream is remembered until the client receipts its reset.
+func TestRefusedStreamsTakeNoFloors(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[0]
+	deaf := r.play(x, r.account(fleet.Account{}))
+	before := x.memory.floors.Load()
+	for id := uint64(1); id <= session.MaxStreams; id++ {
+		deaf.send(deaf.keys.Seal(nil, 1000+id, frames.Open{Stream: id}.Append(nil)))
+		eventually(t, "the refusal", func() bool { return x.stats.resets[session.ReasonUnreachable].Load() == id })
+	}
+	if taken := x.memory.floors.Load() - before; taken > 1<<20 {
+		t.Errorf("streams that hold no bytes took %d of the floors", taken)
 	}
 }
 

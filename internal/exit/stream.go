@@ -13,8 +13,13 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
-// streamCost is what the core may hold for a stream before it borrows.
-const streamCost = 2 * session.StreamFloor
+const (
+	// streamCost is what the core may hold for a stream before it borrows.
+	streamCost = 2 * session.StreamFloor
+	// refusedCost is for a stream that is reset at once, and so never holds a
+	// byte. It passes no admission, so at streamCost it could use up the floors.
+	refusedCost = 1 << 10
+)
 
 var errStreamOver = errors.New("the stream is over")
 
@@ -23,6 +28,7 @@ var errStreamOver = errors.New("the stream is over")
 type stream struct {
 	session *live
 	core    *session.Stream
+	cost    int64 // of the floors
 
 	// tcp is nil once the socket is closed and its last word is recorded.
 	tcp      Connection
@@ -32,12 +38,11 @@ type stream struct {
 
 func (s *live) openStream(now session.Time, core *session.Stream) {
 	x := s.exit
-	st := &stream{session: s, core: core}
+	st := &stream{session: s, core: core, cost: refusedCost}
 	if core.User = st; s.streams == nil {
 		s.streams = map[session.StreamID]*stream{}
 	}
 	s.streams[core.ID()] = st
-	x.memory.floors.Add(streamCost)
 	x.stats.streamsOpened.Add(1)
 
 	nothing := egress.Delivery{Exact: true}
@@ -52,11 +57,13 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 	case !x.memory.admitsSocket(max(len(s.streams)-1, int(s.sockets.Load()))):
 		st.reset(now, session.ReasonBusy, nothing)
 	default:
+		st.cost = streamCost
 		s.sockets.Add(1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
 		x.stats.streams.Add(1)
 		st.tcp = x.env.Egress.Connect(to, st)
 	}
+	x.memory.floors.Add(st.cost)
 }
 
 // sortedStreams is for work whose order shows, which must not be left to a map.
@@ -131,7 +138,7 @@ func (st *stream) free() {
 	if delete(s.streams, st.core.ID()); len(s.streams) == 0 {
 		s.streams = nil // a map never shrinks
 	}
-	s.exit.memory.floors.Add(-streamCost)
+	s.exit.memory.floors.Add(-st.cost)
 }
 
 // busy reports whether the client could still lose something by the exit's leaving.
