@@ -21,10 +21,7 @@ import (
 	"larchway.example/larchway/internal/tcpsock"
 )
 
-const (
-	dialTimeout = 20 * time.Second
-	maxLookups  = 256
-)
+const dialTimeout = 20 * time.Second
 
 // Config is an exit's policy on destinations.
 type Config struct {
@@ -41,13 +38,12 @@ type Egress struct {
 	resolver *net.Resolver
 	dialer   net.Dialer
 	own      atomic.Pointer[ownAddrs]
-	lookups  chan struct{} // a slot for each look-up that flows have running
-	maxSend  int           // the kernel grants no larger send buffer
+	maxSend  int // the kernel grants no larger send buffer
 }
 
 // New returns an Egress with the given policy.
 func New(cfg Config) *Egress {
-	e := &Egress{cfg: cfg, resolver: net.DefaultResolver, lookups: make(chan struct{}, maxLookups)}
+	e := &Egress{cfg: cfg, resolver: net.DefaultResolver}
 	e.maxSend = sendLimit()
 	if cfg.Resolver.IsValid() {
 		e.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {

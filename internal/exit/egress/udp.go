@@ -29,8 +29,8 @@ const (
 
 // FlowOwner is a flow's session.
 type FlowOwner interface {
-	// Reserve is asked before each socket opens, from Send or from the flow's
-	// own goroutines, and must take no lock that a caller of Send holds.
+	// Reserve is asked before each socket or look-up, from Send or from the
+	// flow's own goroutines, and must take no lock that a caller of Send holds.
 	Reserve() bool
 	// Release undoes one Reserve, under the same rule.
 	Release()
@@ -127,9 +127,7 @@ func (f *Flow) nameLocked(to dest.Addr) *name {
 		}
 		f.names = slices.Delete(f.names, 0, 1)
 	}
-	select {
-	case f.egress.lookups <- struct{}{}:
-	default:
+	if !f.owner.Reserve() {
 		return nil
 	}
 	n := &name{dest: to}
@@ -142,7 +140,7 @@ func (f *Flow) resolve(n *name) {
 	ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
 	defer cancel()
 	ips, _ := f.egress.resolver.LookupNetIP(ctx, "ip", n.dest.Name) // UDP has no way to report an error
-	<-f.egress.lookups
+	f.owner.Release()
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -61,3 +61,27 @@ func TestFlowServesManyDestinationsFromOnePort(t *testing.T) {
 		t.Errorf("sent from %v; %d sockets left", sources, o.sockets.Load())
 	}
 }
+
+func TestUnansweredLookUpsDelayNobodyElse(t *testing.T) {
+	silent := listenUDP(t)
+	cfg := loopback
+	cfg.Resolver = udpAddr(silent)
+	e, hog := New(cfg), new(owner)
+	for range 10 {
+		f := e.NewFlow(hog)
+		defer f.Close()
+		for i := range maxNames {
+			f.Send(dest.Addr{Name: "silent.test", Port: uint16(1000 + i)}, nil)
+		}
+	}
+	if hog.sockets.Load() == 0 {
+		t.Error("the look-ups are charged to nobody")
+	}
+	f := e.NewFlow(new(owner))
+	defer f.Close()
+	f.Send(dest.Addr{Name: "other.test", Port: 1000}, nil)
+	if f.mu.Lock(); len(f.names) == 0 {
+		t.Error("another session's look-up was refused")
+	}
+	f.mu.Unlock()
+}
