@@ -60,6 +60,7 @@ type Exit struct {
 	batches  chan Outbox // those that nobody is filling or sending
 
 	// Packets may come before all of these are set, and wait for started.
+	egress  *egress.Egress
 	mesh    *mesh.Mesh
 	fleet   *gossip.Member
 	trunks  *trunk.Listener
@@ -83,13 +84,12 @@ func Start(cfg Config) (*Exit, error) {
 	if node.Memory < MinMemory {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", MinMemory>>20)
 	}
-	x := newExit(cfg, Environment{
-		Clock: systemClock{time.Now()}, Random: systemRandom{},
-		Egress: systemEgress{egress.New(egress.Config{
-			Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
-			Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
-		})},
+	out := egress.New(egress.Config{
+		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
+		Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
 	})
+	x := newExit(cfg, Environment{Clock: systemClock{time.Now()}, Random: systemRandom{}, Egress: systemEgress{out}})
+	x.egress = out
 	if err := x.listen(); err != nil {
 		x.stop()
 		close(x.started)

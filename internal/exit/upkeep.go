@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -31,9 +32,11 @@ func (x *Exit) watchFleet() {
 	for {
 		changed := x.fleet.Changed()
 		var exits []*fleet.Exit
+		var addrs []netip.Addr
 		for _, p := range x.fleet.Peers() {
-			exits = append(exits, &p.Exit)
+			exits, addrs = append(exits, &p.Exit), append(addrs, p.Addr.Addr())
 		}
+		x.egress.SetExits(addrs)
 		x.mesh.SetExits(exits)
 		switch x.fleet.State() {
 		case fleet.Active:

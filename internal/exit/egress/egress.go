@@ -38,6 +38,7 @@ type Egress struct {
 	resolver *net.Resolver
 	dialer   net.Dialer
 	own      atomic.Pointer[ownAddrs]
+	exits    atomic.Pointer[[]netip.Addr]
 	maxSend  int // the kernel grants no larger send buffer
 }
 

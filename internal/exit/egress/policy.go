@@ -56,7 +56,17 @@ func (e *Egress) permitsHost(ip netip.Addr) bool {
 	case nat64.Contains(ip):
 		return e.permitsHost(netip.AddrFrom4([4]byte(ip.AsSlice()[12:])))
 	}
-	return (ip.Is4() || globalIPv6.Contains(ip)) && !covers(special, ip) && !e.isOwn(ip)
+	return (ip.Is4() || globalIPv6.Contains(ip)) && !covers(special, ip) && !e.isOwn(ip) && !e.isExit(ip)
+}
+
+// SetExits names the network's other exits, which are refused like this one.
+// Their firewalls admit this exit, and would otherwise admit its clients too.
+// Relays are not refused, since a refusal would tell a client that it had found one.
+func (e *Egress) SetExits(addrs []netip.Addr) { e.exits.Store(&addrs) }
+
+func (e *Egress) isExit(ip netip.Addr) bool {
+	exits := e.exits.Load()
+	return exits != nil && slices.Contains(*exits, ip)
 }
 
 func covers(ranges []netip.Prefix, ip netip.Addr) bool {

@@ -18,12 +18,14 @@ func TestPolicy(t *testing.T) {
 		Allow:  []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16"), netip.MustParsePrefix("0.0.0.0/8")},
 		Public: netip.MustParseAddr("100.0.0.9"),
 	})
+	e.SetExits([]netip.Addr{netip.MustParseAddr("100.0.0.7")})
 	for addr, want := range map[string]bool{
 		"100.0.0.1:443": true, "[2a00::1]:443": true, "[64:ff9b::6400:1]:443": true,
 		"10.1.2.3:80": true, "[::ffff:10.1.2.3]:80": true,
 
 		"100.0.0.1:25": false, "10.1.2.3:25": false, "100.0.0.1:0": false,
 		"100.0.0.9:443": false, "[::ffff:100.0.0.9]:443": false,
+		"100.0.0.7:7001": false, "[64:ff9b::6400:7]:7001": false,
 		"10.2.0.1:80": false, "127.0.0.1:80": false, "0.0.0.0:80": false, "169.254.1.1:80": false,
 		"172.31.0.1:80": false, "192.168.0.1:80": false, "100.64.0.1:80": false, "198.18.3.1:80": false,
 		"224.0.0.1:80": false, "255.255.255.255:80": false,
