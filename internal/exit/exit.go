@@ -81,8 +81,8 @@ type Exit struct {
 // Start binds the exit's ports and begins to serve.
 func Start(cfg Config) (*Exit, error) {
 	node := cfg.Node
-	if node.Memory < MinMemory {
-		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", MinMemory>>20)
+	if node.Memory < nodefile.MinMemory {
+		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", nodefile.MinMemory>>20)
 	}
 	out := egress.New(egress.Config{
 		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,

@@ -255,7 +255,7 @@ func TestRelayListIsSentWhenItDiffers(t *testing.T) {
 
 func TestGreedySessionLeavesRoomForOthers(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, func(s *nodefile.Settings) { s.Memory = MinMemory })
+	r := newRig(t, func(s *nodefile.Settings) { s.Memory = nodefile.MinMemory })
 	x := r.exits[0]
 	to, _ := r.sink()
 	greedy := r.play(x, r.account(fleet.Account{}))

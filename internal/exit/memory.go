@@ -7,9 +7,6 @@ import (
 	"larchway.example/larchway/internal/session/budget"
 )
 
-// MinMemory is the smallest budget with which an exit starts.
-const MinMemory = 128 << 20
-
 // The budget is split three ways. Floors are what a session, stream or flow
 // takes by existing, and are refused when they run out. Loans come on top, from
 // a pool that only slows its borrowers down. What is left is for the collector

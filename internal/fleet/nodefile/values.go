@@ -12,7 +12,8 @@ import (
 	"github.com/spf13/pflag"
 )
 
-const minMemory = 16 << 20
+// MinMemory is the smallest budget with which an exit starts.
+const MinMemory = 128 << 20
 
 // A value is a flag whose errors say what was expected.
 type value[T any] struct {
@@ -108,8 +109,8 @@ func sizeValue(p *int64) pflag.Value {
 	parse := func(text string) (int64, error) {
 		// humanize skips commas, which would make "1,5GiB" ten times too large.
 		n, err := humanize.ParseBytes(text)
-		if err != nil || strings.Contains(text, ",") || n < minMemory || n > math.MaxInt64 {
-			return 0, fmt.Errorf("%q is not a size of at least 16MiB, such as 512MiB or 1.5GiB", text)
+		if err != nil || strings.Contains(text, ",") || n < MinMemory || n > math.MaxInt64 {
+			return 0, fmt.Errorf("%q is not a size of at least %dMiB, such as 512MiB or 1.5GiB", text, MinMemory>>20)
 		}
 		return int64(n), nil
 	}
