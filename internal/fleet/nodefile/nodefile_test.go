@@ -76,6 +76,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 	}{
 		{exit, "memory", `memory = "lots"`, "not a size"},
 		{exit, "memory", `memory = 2048`, "not a size"},
+		{exit, "memory", `memory = "64MiB"`, "at least 128MiB"},
 		{exit, "memory", `memory = "1,5GiB"`, "not a size"},
 		{exit, "memory", `memory = 2GiB`, "toml"},
 		{exit, "memory", `version = 1`, "already"},
