@@ -128,6 +128,7 @@ func (r *Relay) publicConfig(stateDir string) endpoint.Config {
 	n, entry := r.node, r.node.Record.Relay
 	return endpoint.Config{
 		Addr:        n.BindAddr(),
+		Public:      n.Addr(),
 		Secret:      entry.Secret,
 		Padding:     entry.Padding,
 		MaxCarriers: n.MaxCarriers,

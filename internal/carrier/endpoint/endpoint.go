@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"slices"
 
 	quicgo "github.com/apernet/quic-go"
 
@@ -51,7 +52,9 @@ const maxReaders = 8
 // Config describes a relay's public side.
 type Config struct {
 	// Addr is for both TCP and UDP. With port 0, a free one is chosen.
-	Addr    netip.AddrPort
+	Addr netip.AddrPort
+	// Public, if valid, is the address that clients dial.
+	Public  netip.AddrPort
 	Secret  carrier.Secret
 	Padding carrier.Padding
 	// MaxCarriers bounds both kinds together. Further clients get the site.
@@ -83,7 +86,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp, udp, err := bind(config.Addr, !config.Site.BehindProxy)
+	tcp, udp, err := bind(config.Addr, config.udpHost(), !config.Site.BehindProxy)
 	if err != nil {
 		site.Close()
 		return nil, err
@@ -113,8 +116,27 @@ func (s *Server) takeOver(w http.ResponseWriter, r *http.Request) bool {
 	return s.tls.TakeOver(w, r)
 }
 
-// bind opens a port for TCP, and if asked the same one for UDP.
-func bind(addr netip.AddrPort, withUDP bool) (*net.TCPListener, []*udpio.Conn, error) {
+// udpHost returns the address to bind for UDP. A wildcard socket answers from
+// whichever address the route prefers: the client drops that, and the censor
+// learns of it. So the public address is bound instead, if it is this machine's.
+func (c Config) udpHost() netip.Addr {
+	public := c.Public.Addr()
+	if c.Addr.Addr().IsUnspecified() && c.Addr.Port() == c.Public.Port() && isLocal(public) {
+		return public
+	}
+	return c.Addr.Addr()
+}
+
+func isLocal(ip netip.Addr) bool {
+	addrs, _ := net.InterfaceAddrs()
+	return ip.IsLoopback() || slices.ContainsFunc(addrs, func(a net.Addr) bool {
+		prefix, err := netip.ParsePrefix(a.String())
+		return err == nil && prefix.Addr() == ip
+	})
+}
+
+// bind opens a port for TCP, and if asked the same one at udpHost for UDP.
+func bind(addr netip.AddrPort, udpHost netip.Addr, withUDP bool) (*net.TCPListener, []*udpio.Conn, error) {
 	if !addr.IsValid() {
 		return nil, nil, errors.New("the relay has no address to listen on")
 	}
@@ -128,7 +150,8 @@ func bind(addr netip.AddrPort, withUDP bool) (*net.TCPListener, []*udpio.Conn, e
 		if !withUDP {
 			return tcp.(*net.TCPListener), nil, nil
 		}
-		udp, err := udpio.ListenGroup(tcp.Addr().String(), min(runtime.GOMAXPROCS(0), maxReaders))
+		port := tcp.Addr().(*net.TCPAddr).AddrPort().Port()
+		udp, err := udpio.ListenGroup(netip.AddrPortFrom(udpHost, port).String(), min(runtime.GOMAXPROCS(0), maxReaders))
 		if err == nil {
 			return tcp.(*net.TCPListener), udp, nil
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -159,4 +160,14 @@ func TestPortOfAClosedCarrierCanDialAgain(t *testing.T) {
 		c.echo(t, "same address and port")
 		c.Close()
 	}
+}
+
+// Left to itself, the kernel would answer from 127.0.0.1.
+func TestWildcardListenerAnswersFromThePublicAddress(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs a second loopback address")
+	}
+	public := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), freeAddr().Port())
+	startRelay(t, func(c *Config) { c.Addr, c.Public = netip.AddrPortFrom(netip.IPv4Unspecified(), public.Port()), public })
+	dial(t, target(public, carrier.QUIC), carrier.Options{}).echo(t, "hello")
 }

@@ -282,7 +282,9 @@ func TestMessageRelabelledAsPadded(t *testing.T) {
 	addr := fleet.GossipAddr(exits[0].node.Addr()).String()
 	gcm := must(cipher.NewGCM(must(aes.NewCipher(exits[0].node.GossipKey[:]))))
 	nonce, text := make([]byte, gcm.NonceSize()), bytes.Repeat([]byte{0xff}, 20)
-	relabelled := func(header []byte) []byte { return gcm.Seal(slices.Concat(header, []byte{0}, nonce), nonce, text, header) }
+	relabelled := func(header []byte) []byte {
+		return gcm.Seal(slices.Concat(header, []byte{0}, nonce), nonce, text, header)
+	}
 
 	udp, tcp := must(net.Dial("udp", addr)), must(net.Dial("tcp", addr))
 	defer udp.Close()
