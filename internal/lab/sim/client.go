@@ -40,6 +40,7 @@ type client struct {
 
 	logged           time.Duration // its last event
 	primary, standby uint16        // as its events last said
+	drained          bool          // it has had two sessions at once
 	// servedSince is when each exit last began an epoch for it.
 	servedSince map[uint16]time.Duration
 }
@@ -222,6 +223,8 @@ func (c *client) log(e report.Event) {
 		c.primary, c.servedSince[e.Exit] = e.Exit, w.Now
 	case report.StandbyChanged:
 		c.standby = e.Exit
+	case report.ExitDraining:
+		c.drained = true
 	}
 }
 

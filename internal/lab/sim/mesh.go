@@ -23,9 +23,12 @@ type hop struct{ from, to uint16 }
 
 func (w *world) cut(from, to uint16) bool { return len(w.cuts) > 0 && w.cuts[hop{from, to}] > 0 }
 
-// An uploadID names a stream as well as a standby message can. A client's later
+// An uploadID names a stream at one exit as well as a standby message can. A client's later
 // session may use it again, which can only make the check on confirms milder.
-type uploadID struct{ account, stream uint64 }
+type uploadID struct {
+	exit            uint16
+	account, stream uint64
+}
 
 type meshEnds struct {
 	ends    []*linkEnd // open, by the peer's id
@@ -164,7 +167,7 @@ func (m *meshEnds) Send(to uint16, sent *standby.Message) {
 	e.send(func() {
 		copied := far.owner.w.copied
 		for _, f := range msg.Streams {
-			id := uploadID{msg.Account, f.Stream}
+			id := uploadID{e.peer.ID, msg.Account, f.Stream}
 			copied[id] = max(copied[id], f.Delivered)
 		}
 		far.owner.FromPeer(far.peer.ID, &msg)

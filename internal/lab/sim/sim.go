@@ -168,8 +168,9 @@ func (w *world) observe(e middlebox.Event) {
 	if e.Event == middlebox.EventBurn && e.Until.IsZero() {
 		w.After(reviveAfter, func() { w.readdress(e.Relay) })
 	}
-	if e.Flow == 0 {
-		w.trace("middlebox %s %s", e.Event, e.Detail)
+	r := e.Record()
+	if r.Fault != nil {
+		w.trace("middlebox %s %s%s", e.Event, r.Fault.Target, e.Detail)
 	} else {
 		w.trace("middlebox %s %v %v %s %s", e.Event, e.Client, e.Relay, e.Proto, e.Cause)
 	}
@@ -179,7 +180,7 @@ func (w *world) observe(e middlebox.Event) {
 		delete(w.rebound, key)
 		return
 	}
-	w.record(e.Record())
+	w.record(r)
 }
 
 func (w *world) record(r history.Record) {

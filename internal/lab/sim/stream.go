@@ -147,8 +147,13 @@ func (s *stream) checkConfirm() {
 	if s.dest == nil || offset > s.dest.acked.Bytes {
 		s.w.Broke("P1.up: %v is confirmed to %d, which its destination has not acknowledged", s, offset)
 	}
-	if copied := s.w.copied[uploadID{uint64(s.client.account), uint64(s.ID())}]; offset > copied {
-		s.w.Broke("P3.confirm: %v is confirmed to %d, but copied only to %d", s, offset, copied)
+	holds := func(x *exitNode) bool {
+		// With two sessions, the client's events do not say whose standby is which.
+		known := x.node.ID == s.client.standby || s.client.drained
+		return known && s.w.copied[uploadID{x.node.ID, uint64(s.client.account), uint64(s.ID())}] >= offset
+	}
+	if !slices.ContainsFunc(s.w.exits, holds) {
+		s.w.Broke("P3.confirm: %v is confirmed to %d, which the standby that the client knows does not hold", s, offset)
 	}
 }
 
