@@ -40,6 +40,10 @@ type suspect struct {
 type doubt struct {
 	count int
 	until Time
+	// ignored is set if it has ignored a dial, of this kind, since any relay last
+	// answered one. The first time, an outage is assumed and it is pardoned.
+	ignored, pardoned bool
+	kind              carrier.Kind
 }
 
 // patience is how long an abandoned link may yet be healthy. At heavy loss TCP
@@ -118,6 +122,10 @@ func (p *Pilot) weighClose(now Time, l *link) {
 	}
 	if !l.judged && !l.delivering() {
 		p.doubt(now, l.relay.Addr)
+		if d := p.dialler.doubts[l.relay.Addr]; !l.answered {
+			d.ignored, d.kind = true, l.kind
+			p.dialler.doubts[l.relay.Addr] = d
+		}
 	}
 }
 
@@ -143,8 +151,18 @@ func (p *Pilot) weighAnswer(now Time, l *link) {
 	}
 	p.blame.suspects = nil
 	// Whatever was doubted during an outage deserves another chance.
-	for addr, d := range p.dialler.doubts {
-		p.dialler.doubts[addr] = doubt{1, d.until}
+	// Not for ever, though: while the relays that answer all freeze, no link lives
+	// long enough to testify, and blocked relays would take every dial.
+	delete(p.dialler.doubts, l.relay.Addr)
+	for _, r := range p.dir.relays {
+		d, doubted := p.dialler.doubts[r.Addr]
+		if !doubted {
+			continue
+		}
+		if d.ignored && d.pardoned {
+			p.noteOutcome(now, r.Addr, d.kind, dial.Unreachable)
+		}
+		p.dialler.doubts[r.Addr] = doubt{count: 1, until: d.until, pardoned: d.pardoned || d.ignored}
 	}
 }
 
@@ -163,7 +181,9 @@ func (p *Pilot) doubt(now Time, addr netip.AddrPort) {
 			delete(p.dialler.doubts, other)
 		}
 	}
-	p.dialler.doubts[addr] = doubt{p.dialler.doubts[addr].count + 1, now + doubtLife}
+	d := p.dialler.doubts[addr]
+	d.count, d.until = d.count+1, now+doubtLife
+	p.dialler.doubts[addr] = d
 }
 
 func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, outcome dial.Outcome) {

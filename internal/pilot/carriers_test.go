@@ -385,3 +385,25 @@ func TestAQUICCarrierThatOutlivesABlockOfUDPWastesNoDial(t *testing.T) {
 		return 0
 	})
 }
+
+func TestBlockedRelaysAreBlamedThoughTheOthersAllFreeze(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		var blocked []netip.AddrPort
+		for _, l := range w.pilot.links {
+			blocked = append(blocked, l.relay.Addr)
+			w.fault("burn relay=" + l.relay.Addr.String())
+		}
+		w.fault("set freeze=100%")
+		w.fetch(1 << 20)
+		w.run(10 * time.Minute)
+		failed, dials := w.count(report.DialFailed), w.count(report.Dial)
+		w.fetch(1 << 20)
+		w.run(10 * time.Minute)
+		failed, dials = w.count(report.DialFailed)-failed, w.count(report.Dial)-dials
+		if failed > dials/2 {
+			t.Errorf("%d of %d dials went to %v", failed, dials, blocked)
+		}
+		return 0
+	})
+}

@@ -248,3 +248,22 @@ func TestADrainingSessionsEventsSayWhoseTheyAre(t *testing.T) {
 		return 0
 	})
 }
+
+func TestTakeoverGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
+	for lead := 600 * time.Millisecond; lead < 1500*time.Millisecond; lead += 200 * time.Millisecond {
+		t.Run(lead.String(), func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				w.busy()
+				l := w.pilot.links[1]
+				w.fault("freeze dir=up relay=" + l.relay.Addr.String())
+				// The exit goes on sending through it until it dies.
+				for end := w.now + lead; w.now < end; w.run(50 * time.Millisecond) {
+					w.down(w.wires[l.id], carrier.Message{Type: carrier.Data})
+				}
+				w.primary().kill()
+				w.primary().restart()
+				return w.until(3*second-lead, "abandonment", func() bool { return l.state == report.Abandoned })
+			})
+		})
+	}
+}

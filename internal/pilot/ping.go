@@ -31,6 +31,7 @@ const (
 type pinger struct {
 	watched      bool // it is pinged until further notice
 	watchedSince Time
+	benchedAt    Time // when it was benched, if it already was when the watch began
 	nextPing     Time
 	nextCheck    Time // when a ping next goes along with data
 
@@ -57,12 +58,19 @@ func (l *link) muteAt() Time {
 		// be gone, if the exit has changed meanwhile.
 		at = min(at, max(l.unanswered+askedPatience, l.watchedSince+muteAfter/2))
 	}
+	if l.benchedAt > 0 && l.heard < l.watchedSince {
+		// If only its upward half is frozen, it was heard for as long as the exit was.
+		at = min(at, max(l.benchedAt+muteAfter, l.watchedSince+muteAfter/2))
+	}
 	return at
 }
 
 func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	if watch && !l.watched {
-		l.watchedSince = now
+		l.watchedSince, l.benchedAt = now, 0
+		if l.state == report.Benched {
+			l.benchedAt = l.changed
+		}
 	}
 	if l.watched = watch; !watch {
 		return

@@ -285,3 +285,23 @@ func TestRestartResetsSentStreamsAndKeepsUnsent(t *testing.T) {
 		t.Error("the unsent stream did not survive")
 	}
 }
+
+func TestUploadLeavesSomeOfAFreezeAllowanceToTheExit(t *testing.T) {
+	for seed := range uint64(5) {
+		w := world(t, "clean", seed)
+		p := w.Connect(1)
+		p.Client.SetThrifty(true)
+		p.Transfer(true)
+		w.Run(2 * time.Second)
+		fault(t, w, "burn relay=1")
+		fault(t, w, "set freeze=100%% freeze-bytes=12KB-13KB")
+		w.Run(10 * time.Second)
+		p.Exit.SetNote(w.Now, 1, make([]byte, session.MaxNote))
+		heard := false
+		p.Client.OnEvent = func(e session.Event) { heard = heard || e.Kind == session.NoteReceived }
+		p.Dial()
+		if w.Run(5 * time.Second); !heard {
+			t.Errorf("seed %d: the exit got no word in", seed)
+		}
+	}
+}

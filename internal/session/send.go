@@ -205,6 +205,11 @@ func (s *Session) paced(p *path) bool {
 	if p.kind == Ordered {
 		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
 	}
+	if s.thrifty && s.config.Role == Client && p.receipted == 0 && p.inflight >= thriftyWindow {
+		// The client speaks first on a new path. An upload would spend the whole
+		// allowance before the exit could say anything, even where new relays are.
+		return false
+	}
 	ok, wake := s.control.Ready(s.now)
 	return ok || s.due(wake)
 }

@@ -215,8 +215,9 @@ func (c *client) checkDials(j *judge) {
 			continue
 		}
 		all = append(all, r)
-		// Later than that, the client knew that the flow might be forgotten.
-		unseen := r.Flow.Proto == "udp" && r.Time.Sub(rebound[k]) < natMemory
+		// Later than that, the client knew that the flow might be forgotten. A TCP
+		// flow comes back only as the repeated SYN of a dial that was under way.
+		unseen := r.Time.Sub(rebound[k]) < natMemory
 		if delete(rebound, k); unseen {
 			j.count(p5Rebound, 1)
 		} else {

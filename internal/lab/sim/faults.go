@@ -190,11 +190,6 @@ func (w *world) newAddress() netip.Addr {
 
 // rebind has a NAT give the client another address, of which it is not told.
 func (c *client) rebind() {
-	for _, wire := range c.run.wires {
-		if !wire.closed {
-			c.w.rebound[wire.key] = true
-		}
-	}
 	c.censor("rebind", fmt.Sprint("to=", c.w.newAddress()), 0)
 }
 

@@ -32,6 +32,8 @@ const (
 	finishLimit = 5 * time.Minute
 	// releaseLimit is how long exits may hold the sessions of clients that have gone.
 	releaseLimit = session.ResumeWindow + 45*time.Second
+
+	reboundClause = "rebound.P5"
 )
 
 // Options change how a scenario is run. The zero value changes nothing.
@@ -47,6 +49,9 @@ type Options struct {
 type Result struct {
 	// Broken lists the promises that were not kept.
 	Broken []error
+	// Rebound is set if the dial limit was passed, but only by flows to which a
+	// NAT gave a new address. No client can prevent that, so it is kept apart.
+	Rebound bool
 	// Digest covers every packet's time and size, so two runs agree on it only
 	// if they went the same way.
 	Digest           uint64
@@ -79,8 +84,6 @@ type world struct {
 	// copied is the highest offset of each upload that has reached a standby.
 	copied map[uploadID]uint64
 
-	rebound map[middlebox.FlowKey]bool
-
 	calmAt   time.Duration // every fault is over by then
 	stopping bool          // no new work starts
 }
@@ -94,8 +97,7 @@ func Run(s Scenario, seed uint64, o Options) (Result, error) {
 	}
 	w := &world{
 		World: base, options: o, cuts: map[hop]int{}, copied: map[uploadID]uint64{}, meshLag: plan.meshLag,
-		rebound: map[middlebox.FlowKey]bool{},
-		result:  Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
+		result: Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
 	}
 	w.OnEvent = w.observe
 	w.trace("%s on %s: %d exits, %d clients", s.Name, plan.network, plan.exits, plan.clients)
@@ -104,7 +106,9 @@ func Run(s Scenario, seed uint64, o Options) (Result, error) {
 	w.result.Simulated, w.result.Streams = w.Now, len(w.streams)
 	w.result.Report, w.result.Broken = w.checker.Check(), w.Faults
 	for _, v := range w.result.Report.Verdicts {
-		if v.Outcome == check.Broken {
+		if v.ID == reboundClause {
+			w.result.Rebound = v.Outcome == check.Broken
+		} else if v.Outcome == check.Broken {
 			last := slices.MaxFunc(v.Example.Records, func(a, b history.Record) int { return a.Time.Compare(b.Time) })
 			w.result.Broken = append(w.result.Broken, fmt.Errorf("by %v: %s: %s", last.Time.Sub(model.Origin), v.ID, v.Example.What))
 		}
@@ -173,12 +177,6 @@ func (w *world) observe(e middlebox.Event) {
 		w.trace("middlebox %s %s%s", e.Event, r.Fault.Target, e.Detail)
 	} else {
 		w.trace("middlebox %s %v %v %s %s", e.Event, e.Client, e.Relay, e.Proto, e.Cause)
-	}
-	// When a NAT changes the address of a flow that is in use, the censor counts
-	// it again, and the client can neither see nor prevent that.
-	if key := (middlebox.FlowKey{Proto: e.Proto, Client: e.Client, Relay: e.Relay}); e.Event == middlebox.EventFlowStart && w.rebound[key] {
-		delete(w.rebound, key)
-		return
 	}
 	w.record(r)
 }
