@@ -13,6 +13,10 @@ import (
 // holdSlack is how long after its RetryAfter a client has to get through.
 const holdSlack = 10 * time.Second
 
+// firstPacketWait keeps a session from expiring between its Welcome and the
+// packet that takes it up.
+const firstPacketWait = time.Second
+
 // judge answers a Hello.
 func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Account) {
 	if r.OtherVersion {
@@ -48,6 +52,9 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 			if e.live != nil {
 				e.live.flush(now) // the standby's clock stops too
 			}
+		} else if w.Verdict == join.Accepted && e.live != nil {
+			// Counted from the session's own deadline, so replays add no more.
+			e.ledger.Hold(now, min(now, e.live.core.Expiry())+firstPacketWait)
 		}
 	}
 	return w, account

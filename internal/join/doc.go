@@ -14,8 +14,9 @@
 //	Data                              ⇄      Data
 //	                                  ←      Unknown
 //
-// A Hello changes nothing at the exit. The exit acts on an [Accepted] Hello
-// when the join's first Data packet arrives, so a replay is harmless and the
+// A Hello changes nothing at the exit, but for putting off an expiry that is
+// less than a second away. The exit acts on an [Accepted] Hello when
+// the join's first Data packet arrives, so a replay is harmless and the
 // client may drop any Welcome that it no longer wants.
 //
 // Unknown answers Data for which the exit has no keys. Anyone on the path can

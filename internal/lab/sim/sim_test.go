@@ -2,23 +2,81 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/session"
 )
 
-func run(t *testing.T, scenario string, seed uint64, o Options) Result {
+func run(t *testing.T, s Scenario, seed uint64, o Options) Result {
 	t.Helper()
-	r, err := Run(must(Find(scenario)), seed, o)
+	r, err := Run(s, seed, o)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return r
 }
 
+// sweep fails the test for each seed that breaks a promise.
+func sweep(t *testing.T, s Scenario, seeds int, o Options) Summary {
+	t.Helper()
+	sum, err := Sweep(t.Context(), s, 1, seeds, 1, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range sum.Failures {
+		t.Errorf("%s --seed %d: %v", s.Name, f.Seed, f.Broken)
+	}
+	return sum
+}
+
+// story is a scenario with one steady client, and one thing done to it at 10 s.
+func story(network string, do func(*world, *client)) Scenario {
+	return Scenario{
+		Name: "story", networks: []string{network}, length: 20 * second, habits: []habit{steady}, clients: 1,
+		script: func(w *world, _ plan) { w.schedule(10*second, func() { do(w, w.clients[0]) }) },
+	}
+}
+
+func TestFixedSeeds(t *testing.T) {
+	for _, c := range []struct {
+		scenario string
+		seeds    int
+		reaches  []report.EventName
+	}{
+		{"failover", 40, []report.EventName{report.Failover, report.ExitDraining, report.StandbyLost}},
+		{"chaos", 16, []report.EventName{report.Failover, report.SessionResumed}},
+		{"outage", 24, []report.EventName{report.SessionResumed, report.SessionExpired}},
+		{"censor", 16, []report.EventName{report.CarrierAbandoned, report.SessionResumed}},
+	} {
+		t.Run(c.scenario, func(t *testing.T) {
+			t.Parallel()
+			sum := sweep(t, must(Find(c.scenario)), c.seeds, Options{})
+			for _, name := range c.reaches {
+				if sum.Events[name] == 0 {
+					t.Errorf("no run had a %s", name)
+				}
+			}
+		})
+	}
+}
+
+func TestHealthyExitsAreNeverLeft(t *testing.T) {
+	t.Parallel()
+	sum := sweep(t, must(Find("hour-blackouts")), 2, Options{Network: "hostile,loss=45%", Length: 10 * minute})
+	if n := sum.Events[report.Failover] + sum.Events[report.SessionLost]; n > 0 {
+		t.Errorf("%d takeovers", n)
+	}
+}
+
 func TestASeedRepeatsExactly(t *testing.T) {
 	t.Parallel()
-	seen := map[uint64]bool{}
+	s, seen := must(Find("chaos")), map[uint64]bool{}
 	for seed := range uint64(6) {
-		a, b := run(t, "chaos", seed, Options{}), run(t, "chaos", seed, Options{})
+		a, b := run(t, s, seed, Options{}), run(t, s, seed, Options{})
 		if a.Digest != b.Digest || fmt.Sprint(a.Events, a.Broken) != fmt.Sprint(b.Events, b.Broken) {
 			t.Errorf("seed %d went two ways: %d packets, then %d", seed, a.Packets, b.Packets)
 		}
@@ -26,5 +84,54 @@ func TestASeedRepeatsExactly(t *testing.T) {
 			t.Errorf("seed %d went the same way as another", seed)
 		}
 		seen[a.Digest] = true
+	}
+}
+
+// On a slow link, some seeds get a Hello through just before the deadline.
+func TestAnAcceptedResumeIsNotThenExpired(t *testing.T) {
+	t.Parallel()
+	sum := sweep(t, story("clean,rtt=800ms", func(w *world, c *client) {
+		c.censor("blackout", "", session.ResumeWindow+w.between(-2*second, second))
+		w.schedule(w.between(minute, 4*minute), c.move)
+	}), 30, Options{})
+	if sum.Events[report.SessionResumed] == 0 || sum.Events[report.SessionExpired] == 0 {
+		t.Errorf("the runs do not straddle the deadline: %v", sum.Events)
+	}
+}
+
+// Each of these does, behind the simulator's back, what a faulty build would.
+func TestChecksCanFail(t *testing.T) {
+	t.Parallel()
+	upload := func(c *client) *stream {
+		for _, s := range c.run.open {
+			if s.kind == trickle {
+				return s
+			}
+		}
+		panic("no upload")
+	}
+	for clause, spoil := range map[string]func(*world, *client){
+		"P1.up": func(_ *world, c *client) {
+			s := upload(c)
+			d := s.dest.Cut()
+			s.Origin.Read++ // the destination got more than the exit says
+			d.Exact = true
+			s.dest.tunnel.Reset(session.ReasonDestinationReset, d)
+		},
+		"P3.confirm": func(_ *world, c *client) { c.standby = c.primary },
+		"sim.takeover": func(w *world, c *client) {
+			x := w.exits[c.primary-1]
+			x.kill(history.Kill, second, false)
+			x.hurtUntil = -1
+		},
+		"sim.finishes": func(_ *world, c *client) { upload(c).Origin.Paused = true },
+		"P5.six": func(w *world, c *client) {
+			c.gate = nil
+			c.kill(time.Second, false)
+		},
+	} {
+		if err := run(t, story("clean", spoil), 1, Options{}).Err(); err == nil || !strings.Contains(err.Error(), clause) {
+			t.Errorf("%s was not caught: %v", clause, err)
+		}
 	}
 }

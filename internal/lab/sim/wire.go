@@ -52,7 +52,7 @@ func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
 // stranded reports whether the client has left the address that c is bound to.
 func (c *wire) stranded() bool { return c.key.Client.Addr() != c.client.addr }
 
-// dial tries the handshake with QUIC's back-off.
+// dial repeats the handshake as a real carrier does, at most a second apart.
 func (c *wire) dial(lean bool) {
 	size, client := handshakeSize, c.client
 	if lean {
@@ -79,8 +79,8 @@ func (c *wire) dial(lean bool) {
 		}
 	}
 	attempt()
-	for _, ms := range []time.Duration{300, 700, 1500, 3100, 6300} {
-		client.after(ms*time.Millisecond, attempt)
+	for at := 300 * time.Millisecond; at < carrier.DialTimeout; at += min(at, time.Second) {
+		client.after(at, attempt)
 	}
 	client.after(carrier.DialTimeout, func() {
 		if !c.up {
