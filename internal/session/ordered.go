@@ -79,7 +79,8 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 
 // span is how long a window must last, for the path to stay busy through a stall.
 func (l *pipe) span() time.Duration {
-	return 5*l.least/2 + 2*l.stall + min(l.stall, 3*l.least/2) + 10*time.Millisecond
+	stalls := min(2*l.stall+min(l.stall, 3*l.least/2), maxPipeAge/3)
+	return 5*l.least/2 + stalls + 10*time.Millisecond
 }
 
 func (s *Session) pipeDelivered(p *path, e *sentPacket) {

@@ -39,6 +39,7 @@ type reading struct {
 	rtt, minRTT     time.Duration
 	segment         int    // the largest, in bytes
 	delivered, lost uint32 // segments
+	needless        uint32 // segments that were taken for lost, and arrived twice
 	written, acked  uint64 // bytes
 	unsent          int    // bytes
 	timedOut        bool   // and not yet recovered
@@ -56,11 +57,12 @@ type reading struct {
 //
 // The zero value leaves the connection alone.
 type governor struct {
-	engaged bool
-	pace    float64       // bytes a second, resends included
-	tooMuch float64       // the pace that last proved too much
-	waryTo  time.Duration // growth is slow for a while after a cut for loss
-	pacer   rate.Pacer
+	engaged  bool
+	pace     float64       // bytes a second, resends included
+	tooMuch  float64       // the pace that last proved too much
+	waryTo   time.Duration // growth is slow for a while after a cut for loss
+	queuesTo time.Duration // for a while after a queue, the link is taken for no policer
+	pacer    rate.Pacer
 
 	readAt time.Duration
 	last   reading
@@ -117,7 +119,7 @@ func (g *governor) due(now time.Duration) bool {
 func (g *governor) observe(now time.Duration, r reading) bool {
 	t := &g.round
 	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
-	t.lost += float64(lost)
+	t.lost += float64(lost) - float64(r.needless-g.last.needless)
 	t.delivered += float64(r.delivered - g.last.delivered)
 	if lost > 0 && now-g.readAt < g.roundTrip()/2 {
 		g.spend(now, lost*r.segment)
@@ -181,17 +183,22 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		g.queued = 0
 	}
 	background := min(g.background.Value, maxLoss)
-	doubt := 1.2 * math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight))
+	doubt := max(1.2*math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight)), 0.03)
+	calm := 0.02
+	if now < g.queuesTo {
+		doubt, calm = 2*doubt, doubt
+	}
 	switch {
 	case !full && g.last.unsent == 0 || g.last.timedOut:
 		// A writer with little to say neither learns nor harms.
 	case queue > tolerance:
 		if full && (g.pace > g.startPace() || queue > g.last.minRTT) || g.queued >= lastingQueue {
 			g.cut(now, max(passed, g.pace*0.7), min(time.Duration(float64(queue)*2/(1-drainShare)), 10*g.roundTrip()))
-			g.dipAt = now + 2*dipEvery // a link that queues is no policer
+			g.queuesTo = now + 2*dipEvery
+			g.dipAt = g.queuesTo
 		}
 	case !full:
-	case g.loss.Value > background+max(doubt, 0.03):
+	case g.loss.Value > background+doubt:
 		g.cut(now, g.pace*max((1-g.loss.Value)/(1-background), 0.5), 0)
 		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+2*dipEvery
 		if g.background.Weight < dipSegments {
@@ -199,7 +206,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		}
 	case now >= g.dipAt:
 		g.dipping, g.dipAt, g.dipped = true, now, 0
-	case queue < tolerance/2 && g.loss.Value < background+0.02:
+	case queue < tolerance/2 && g.loss.Value < background+calm:
 		g.pace *= 1 + g.gain(now)
 	}
 }

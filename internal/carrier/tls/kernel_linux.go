@@ -50,6 +50,7 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 			segment:   int(i.Snd_mss),
 			delivered: i.Delivered,
 			lost:      i.Total_retrans + i.Lost - i.Retrans,
+			needless:  i.Dsack_dups,
 			acked:     i.Bytes_acked,
 			unsent:    int(i.Notsent_bytes),
 			written:   i.Bytes_sent - i.Bytes_retrans + uint64(i.Notsent_bytes),

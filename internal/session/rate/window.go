@@ -25,6 +25,7 @@ type Window struct {
 
 	since     time.Duration // the start of the round
 	delivered int
+	long      bool // the last round took longer than the window should last
 	filled    bool
 }
 
@@ -48,10 +49,16 @@ func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration
 	// A sender with little to say learns nothing about the path.
 	if w.filled {
 		have := float64(w.Bytes())
-		want := min(float64(w.delivered)*span.Seconds()/took.Seconds(), 3*have, maxWindow)
-		if w.settled = w.settled || want < have && have > 2*firstWindow; w.settled || want < have {
+		want := min(float64(w.delivered)*span.Seconds()/took.Seconds(), max(min(3*have, 6*firstWindow), 1.75*have), maxWindow)
+		long := want < have
+		switch {
+		case long && !w.long && have < 4*firstWindow:
+			want = have // one long round is a stall, and two are a queue
+		case long || w.settled:
+			w.settled = w.settled || have > 2*firstWindow
 			want = (have + want) / 2
 		}
+		w.long = long
 		w.bytes = max(int(want), minWindow)
 	}
 	w.since, w.delivered, w.filled = now, 0, false
