@@ -14,7 +14,7 @@ import (
 const (
 	// recordOverhead is the most that WebSocket and TLS add to a bundle.
 	recordOverhead            = 8 + 22
-	chasesPerRound, maxChases = 3, 30
+	chasesPerRound, maxChases = 6, 60
 	// Ten seconds after it starts, BBR shuts its window to measure the round trip.
 	restartEvery = 8 * time.Second
 )

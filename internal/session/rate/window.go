@@ -26,6 +26,7 @@ type Window struct {
 	since     time.Duration // the start of the round
 	delivered int
 	long      bool // the last round took longer than the window should last
+	drained   bool // the carrier ran dry, so the round includes time that it sat idle
 	filled    bool
 }
 
@@ -36,7 +37,10 @@ func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 func (w *Window) Small() bool { return w.Bytes() <= 3*minWindow/2 }
 
 // Sent notes how many bytes are now in flight.
-func (w *Window) Sent(inflight int) { w.filled = w.filled || inflight > w.Bytes()*3/4 }
+func (w *Window) Sent(inflight int) {
+	w.filled = w.filled || inflight > w.Bytes()*3/4
+	w.drained = w.drained || inflight < w.Bytes()/4
+}
 
 // Delivered counts a packet that was sent at that time as receipted. The window
 // follows what the path delivers in span.
@@ -48,6 +52,9 @@ func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration
 	}
 	// A sender with little to say learns nothing about the path.
 	if w.filled {
+		if w.drained {
+			span += span / 2
+		}
 		have := float64(w.Bytes())
 		want := min(float64(w.delivered)*span.Seconds()/took.Seconds(), max(min(3*have, 6*firstWindow), 1.75*have), maxWindow)
 		long := want < have
@@ -61,5 +68,5 @@ func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration
 		w.long = long
 		w.bytes = max(int(want), minWindow)
 	}
-	w.since, w.delivered, w.filled = now, 0, false
+	w.since, w.delivered, w.filled, w.drained = now, 0, false, false
 }
