@@ -70,7 +70,7 @@ type state struct {
 
 // Read returns io.EOF only if the peer sent a FIN.
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.sysRead(p)
+	n, err := c.tcp.Read(p)
 	read := c.read.Add(uint64(n))
 	if errors.Is(err, io.EOF) {
 		if k, kerr := c.kernelState(); kerr != nil || k.closed && k.received != read+1 {
@@ -82,7 +82,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 // Write implements net.Conn.
 func (c *Conn) Write(p []byte) (int, error) {
-	n, err := c.sysWrite(p)
+	n, err := c.tcp.Write(p)
 	c.written.Add(uint64(n))
 	if errors.Is(err, syscall.ECONNRESET) {
 		c.writeFailed.Store(true)

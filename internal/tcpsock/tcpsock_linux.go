@@ -1,6 +1,8 @@
 package tcpsock
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -26,7 +28,17 @@ func stateOf(fd uintptr) (state, error) {
 
 // WaitReadable blocks until Read would not, so that an idle connection needs no
 // buffer. It counts as a read: it obeys the read deadline, and fails on Close.
-func (c *Conn) WaitReadable() error { return c.raw.Read(readable) }
+func (c *Conn) WaitReadable() error {
+	return c.raw.Read(func(fd uintptr) bool {
+		// Unlike a peek, poll leaves a pending error for Read to report.
+		fds := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		for {
+			if n, err := unix.Poll(fds[:], 0); !errors.Is(err, unix.EINTR) {
+				return n != 0
+			}
+		}
+	})
+}
 
 // WaitClosed blocks until the connection is over, which is how to notice a
 // reset that follows the peer's FIN. It counts as a read, like WaitReadable.

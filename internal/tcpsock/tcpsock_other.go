@@ -16,9 +16,6 @@ func (c *Conn) kernelState() (state, error) {
 	return k, nil
 }
 
-func (c *Conn) sysRead(p []byte) (int, error)  { return c.tcp.Read(p) }
-func (c *Conn) sysWrite(p []byte) (int, error) { return c.tcp.Write(p) }
-
 // WaitReadable returns at once on this system, and Read does the waiting.
 func (c *Conn) WaitReadable() error { return nil }
 

@@ -95,12 +95,8 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		}
 		return errno != unix.EAGAIN
 	}
-	read := func() error { return c.sys.raw.Read(receive) }
-	if w := c.sys.watched; w != nil {
-		read = w.reader(c.sys.raw, receive)
-	}
 	for {
-		if err := read(); err != nil {
+		if err := c.sys.raw.Read(receive); err != nil {
 			return err
 		}
 		switch errno {

@@ -14,21 +14,13 @@ import (
 )
 
 type sysConn struct {
-	raw     syscall.RawConn
-	watched *watched    // a server's; it has taken the place of Conn.udp
-	ipv6    bool        // the socket's family, whatever its peers' is
-	gso     atomic.Bool // cleared for good when a device refuses it
+	raw  syscall.RawConn
+	ipv6 bool        // the socket's family, whatever its peers' is
+	gso  atomic.Bool // cleared for good when a device refuses it
 }
 
 func (c *Conn) init() (err error) {
-	var socket syscall.Conn = c.udp
-	if c.server {
-		if c.sys.watched, err = watch(c.udp); err != nil {
-			return err
-		}
-		socket, c.closer = c.sys.watched.socket, c.sys.watched
-	}
-	if c.sys.raw, err = socket.SyscallConn(); err != nil {
+	if c.sys.raw, err = c.udp.SyscallConn(); err != nil {
 		return err
 	}
 	return control(c.sys.raw, func(fd int) error {

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -40,7 +39,6 @@ type Packet struct {
 // together, and the plain read calls cannot part them.
 type Conn struct {
 	udp     *net.UDPConn
-	closer  io.Closer
 	server  bool
 	dropped atomic.Uint64
 	sys     sysConn
@@ -51,7 +49,7 @@ type Conn struct {
 func Wrap(udp *net.UDPConn) (*Conn, error) { return wrap(udp, false) }
 
 func wrap(udp *net.UDPConn, server bool) (*Conn, error) {
-	c := &Conn{udp: udp, closer: udp, server: server}
+	c := &Conn{udp: udp, server: server}
 	size := clientBuffer
 	if server {
 		size = serverBuffer
@@ -60,7 +58,7 @@ func wrap(udp *net.UDPConn, server bool) (*Conn, error) {
 	_ = udp.SetReadBuffer(size)
 	_ = udp.SetWriteBuffer(size)
 	if err := c.init(); err != nil {
-		c.Close()
+		udp.Close()
 		return nil, fmt.Errorf("set up UDP socket: %w", err)
 	}
 	return c, nil
@@ -124,7 +122,7 @@ func (c *Conn) WriteTo(p []byte, to netip.AddrPort) error {
 func (c *Conn) Dropped() uint64 { return c.dropped.Load() }
 
 // Close closes the socket and ends Serve.
-func (c *Conn) Close() error { return c.closer.Close() }
+func (c *Conn) Close() error { return c.udp.Close() }
 
 // Unmap rewrites an IPv4-mapped IPv6 address as IPv4, so that equal addresses
 // compare equal.
