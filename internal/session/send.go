@@ -76,9 +76,11 @@ func (s *Session) continueRun(d *draft) *path {
 	if r.run <= 0 || r.runAt != s.now || s.standing(r.current) == standingNone {
 		return nil
 	}
-	if next := s.turns.peek(); next == nil || next.lane() != noLane || !s.paced(r.current) {
+	next := s.turns.peek()
+	if next == nil || next.lane() != noLane || !s.paced(r.current) {
 		return nil
 	}
+	s.turns.served(next, next.addData(d))
 	s.addFrames(d, workStream, noLane)
 	s.charge(r.current, len(d.bytes))
 	return r.current
@@ -227,8 +229,9 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 		}
 		s.addSignals(d, &s.signals.urgent)
 	}
-	for st := s.turns.peek(); st != nil && d.room() >= 48; st = s.turns.peek() {
-		if st.lane() != l {
+	for d.room() >= 48 {
+		st := s.turns.peek()
+		if st == nil || st.lane() != l {
 			return
 		}
 		s.turns.served(st, st.addData(d))
