@@ -76,6 +76,8 @@ type Association interface {
 type Outbox interface {
 	Begin()
 	Add(to trunk.Route, packet []byte) // does not keep packet
+	// Buffer returns room for the next AddPlain's plaintext, which saves a copy.
+	Buffer() []byte
 	// AddPlain adds the packet that keys make of a plaintext, which it does not keep.
 	AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte)
 	Send()
@@ -103,6 +105,8 @@ type trunkOutbox struct {
 
 func (o *trunkOutbox) Begin()                            { o.batch = o.listener.Batch() }
 func (o *trunkOutbox) Add(to trunk.Route, packet []byte) { o.batch.Add(to, packet) }
+
+func (o *trunkOutbox) Buffer() []byte { return o.batch.Buffer() }
 
 func (o *trunkOutbox) AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte) {
 	o.batch.AddPlain(to, keys, number, plaintext)

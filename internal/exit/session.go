@@ -172,6 +172,7 @@ func (s *live) transmit(now session.Time) {
 			batch = s.exit.beginBatch()
 		}
 		batch.AddPlain(b.route, b.keys, p.Number, plaintext[:p.Len])
+		plaintext = batch.Buffer()
 	}
 	if n > 0 {
 		s.exit.sendBatch(batch)

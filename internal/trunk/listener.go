@@ -143,7 +143,11 @@ type Sealer interface {
 	Seal(dst []byte, number uint64, plaintext []byte) []byte
 }
 
-// AddPlain is Add for the packet that s makes of a plaintext, which it copies.
+// Buffer returns room for a plaintext, which the next AddPlain need not copy.
+// It is the caller's only until the batch is next used.
+func (b Batch) Buffer() []byte { return b.out.nextSlot().buf[:MaxPacket] }
+
+// AddPlain is Add for the packet that s makes of a plaintext, which it does not keep.
 // Sealing may be left to another core, and may outlast Send.
 func (b Batch) AddPlain(to Route, s Sealer, number uint64, plaintext []byte) bool {
 	c := b.current[to.Relay]

@@ -19,7 +19,7 @@ const (
 // the kernel sends a run of datagrams to one address for the price of a few.
 // Each channel's records stay in order.
 type outbox struct {
-	sheet *sheet // nil while there are no lanes
+	sheet *sheet // nil until a slot is needed
 	used  int    // sheet.slots[:used] belong to lanes
 	lanes []lane // at most one for each channel
 
@@ -95,16 +95,30 @@ func (o *outbox) addPlain(c *channel, late lateSeal, plaintext []byte) {
 		return
 	}
 	s := o.extend(c)
-	s.records, s.late = append(s.records, plaintext...), late
+	s.records, s.late = s.buf[:len(plaintext)], late
+	if &s.buf[0] != &plaintext[0] {
+		copy(s.records, plaintext)
+	}
+}
+
+// nextSlot returns the slot that extend will use.
+func (o *outbox) nextSlot() *slot {
+	if o.used == sheetSlots {
+		o.flush()
+	}
+	if o.sheet == nil {
+		o.sheet = sheets.Get().(*sheet)
+		o.sheet.hold()
+	}
+	return &o.sheet.slots[o.used]
 }
 
 // extend adds an empty slot to c's lane.
 func (o *outbox) extend(c *channel) *slot {
-	if o.used == sheetSlots {
-		o.flush()
-	}
-	s, l := o.newSlot(), o.lane(c)
-	if l == nil {
+	s := o.nextSlot()
+	o.used++
+	s.next, s.records = nil, s.buf[:0]
+	if l := o.lane(c); l == nil {
 		o.lanes = append(o.lanes, lane{channel: c, sheet: o.sheet, first: s, last: s, length: 1})
 	} else {
 		l.last.next, l.last = s, s
@@ -120,17 +134,6 @@ func (o *outbox) lane(c *channel) *lane {
 		}
 	}
 	return nil
-}
-
-func (o *outbox) newSlot() *slot {
-	if o.sheet == nil {
-		o.sheet = sheets.Get().(*sheet)
-		o.sheet.hold()
-	}
-	s := &o.sheet.slots[o.used]
-	o.used++
-	s.next, s.records = nil, s.buf[:0]
-	return s
 }
 
 // flush sends everything, or leaves it to pumps. The sockets count what they

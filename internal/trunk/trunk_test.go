@@ -293,10 +293,10 @@ func TestPacketsSealedLateKeepTheirPlaceAndBytes(t *testing.T) {
 		var want [][]byte
 		b, buf := e.Batch(), make([]byte, longest)
 		for i := range length {
-			plaintext := buf[:[]int{0, 40, rng.IntN(longest), longest, longest}[rng.IntN(5)]]
+			plaintext := [][]byte{buf, b.Buffer()}[rng.IntN(2)][:[]int{0, 40, rng.IntN(longest), longest, longest}[rng.IntN(5)]]
 			_, _ = src.Read(plaintext)
-			b.AddPlain(Route{relayID, uint32(i)}, numberer{}, uint64(i), plaintext)
 			want = append(want, numberer{}.Seal(nil, uint64(i), plaintext))
+			b.AddPlain(Route{relayID, uint32(i)}, numberer{}, uint64(i), plaintext)
 		}
 		b.Send()
 		for i, packet := range want {

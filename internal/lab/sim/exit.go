@@ -76,6 +76,8 @@ type outbox struct{ *exitRun }
 func (outbox) Begin() {}
 func (outbox) Send()  {}
 
+func (outbox) Buffer() []byte { return make([]byte, trunk.MaxPacket) }
+
 func (o outbox) AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte) {
 	o.Add(to, keys.Seal(nil, number, plaintext))
 }
