@@ -102,20 +102,22 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	// After an outage, the peer's first news must include the dead paths'
 	// last packets, or it spends the new path on sending them again.
 	resuming := via.receipted == 0 && s.thrifty || !via.health.Delivering() && !s.Delivering()
-	var scratch [receipt.MaxBitmap]byte
+	var list [maxPaths]*path
+	quiet := list[:0]
 	for _, p := range s.paths {
-		if p.news == 0 && (!resuming || p.arrived.Next() == 0 || s.now-p.heardAt > closedLinger) {
-			continue
+		switch {
+		case p.news > 0:
+			if !s.addReceipt(d, p) {
+				return // still due, and the next packet has less news to tell
+			}
+		case resuming && p.arrived.Next() > 0 && s.now-p.heardAt <= closedLinger:
+			quiet = append(quiet, p)
 		}
-		f := p.arrived.Frame(s.now, uint64(p.id), &scratch)
-		if 32+len(f.Bitmap) > d.room() {
-			return
-		}
-		d.bytes = f.Append(d.bytes)
-		p.arrived.Sent()
-		p.news = max(p.news-1, 0)
 	}
-
+	// These never run out, so nothing may wait for all of them to fit.
+	for _, p := range quiet {
+		s.addReceipt(d, p)
+	}
 	if a.matters && via.kind == Unordered {
 		// Receipts are lost too, and after a flight's last there is no next.
 		a.repeats = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
@@ -126,4 +128,17 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	if a.repeats > 0 {
 		a.repeatAt = s.now + repeatGap + s.jitter(repeatGap/2)
 	}
+}
+
+// addReceipt reports whether p's receipt fitted.
+func (s *Session) addReceipt(d *draft, p *path) bool {
+	var scratch [receipt.MaxBitmap]byte
+	f := p.arrived.Frame(s.now, uint64(p.id), &scratch)
+	if 32+len(f.Bitmap) > d.room() {
+		return false
+	}
+	d.bytes = f.Append(d.bytes)
+	p.arrived.Sent()
+	p.news = max(p.news-1, 0)
+	return true
 }

@@ -132,6 +132,25 @@ func TestStreamsThatAreNeverOpenedAreCharged(t *testing.T) {
 	}
 }
 
+func TestReceiptsThatOverflowAPacketDoNotLoop(t *testing.T) {
+	v := newVictim()
+	thrift := wire.Note{Kind: uint64(thriftNote), Version: 1, Bytes: []byte{1}}.Append(nil)
+	for id := PathID(1); id <= maxPaths; id++ {
+		v.AddPath(0, id, Ordered, 0, true)
+		// The gap makes the longest bitmap.
+		if err := errors.Join(v.HandlePacket(0, id, 0, thrift), v.HandlePacket(0, id, 2000, thrift)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	buf := make([]byte, MaxPacket)
+	for range 100 {
+		if _, ok := v.PollPacket(time.Second, buf); !ok {
+			return
+		}
+	}
+	t.Error("it sends without end")
+}
+
 func TestLateOpenOfAClosedStreamDialsNothing(t *testing.T) {
 	v := newVictim()
 	err := errors.Join(v.take(greedyOpen), v.take(wire.Reset{Stream: 1}.Append(nil)))

@@ -95,7 +95,10 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 	} else if s.config.Role == Client && s.now+health.ProbeEvery-s.activeAt >= idleAfter {
 		d.ping() // no probe will follow, and a frozen path's 3 s run from any packet
 	}
+	// A lazy signal that never found room would call for one packet after another.
+	d.limit -= signalSize
 	s.addReceipts(d, p)
+	d.limit += signalSize
 	if g := &s.signals; p.health.Delivering() && s.now >= g.lazyAt-s.lazyDelay()/2 {
 		if s.addSignals(d, &g.lazy); !pending(&g.lazy) {
 			g.lazyAt = Never

@@ -112,15 +112,17 @@ func (s *Session) addSignals(d *draft, q *ring.Queue[*signal]) {
 	}
 }
 
+// signalSize bounds a signal's frame, apart from a destination or a note's value.
+const signalSize = 40
+
 func (g *signal) maxSize() int {
-	const integers = 40
 	switch g.kind {
 	case openSignal:
-		return integers + len(g.stream.destination)
+		return signalSize + len(g.stream.destination)
 	case noteSignal:
-		return integers + len(g.note.value)
+		return signalSize + len(g.note.value)
 	}
-	return integers
+	return signalSize
 }
 
 func (s *Session) appendSignal(b []byte, g *signal) []byte {
