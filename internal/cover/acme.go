@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -80,6 +82,14 @@ func (a *acmeCertificates) start(addr net.Addr, tlsConfig *tls.Config) error {
 	a.magic.Issuers = []certmagic.Issuer{certmagic.NewACMEIssuer(a.magic, a.issuer)}
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
+	// ManageAsync would read a stored certificate only after the first clients
+	// had come, and would not say why it could not.
+	switch cert, err := a.magic.CacheManagedCertificate(ctx, a.name); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("the stored certificate: %w", err)
+	case err == nil && cert.NeedsRenewal(a.magic):
+		a.cache.Remove([]string{cert.Hash()}) // or its renewal would wait for the next round
+	}
 	return a.magic.ManageAsync(ctx, []string{a.name})
 }
 

@@ -167,7 +167,9 @@ func TestWildcardListenerAnswersFromThePublicAddress(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs a second loopback address")
 	}
-	public := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), freeAddr().Port())
+	probe := must(net.ListenTCP("tcp", nil))
+	probe.Close()
+	public := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), probe.Addr().(*net.TCPAddr).AddrPort().Port())
 	startRelay(t, func(c *Config) { c.Addr, c.Public = netip.AddrPortFrom(netip.IPv4Unspecified(), public.Port()), public })
 	dial(t, target(public, carrier.QUIC), carrier.Options{}).echo(t, "hello")
 }
