@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/chaos"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+)
+
+// Clock steps need a build of their own, and have TestWrongAndSteppingClocks.
+func TestAShortChaosKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
+	bedtest.NeedNamespaces(t)
+	c := chaos.Config{Clients: 10, For: 30 * time.Second, Pace: 6, Log: t.Output()}
+	c.Faults = []string{"flows", "weather", "relays", "exits", "partitions", "clients"}
+	c.Binary, c.Exits, c.Relays, c.Seed = bedtest.Binary(t), 3, 8, 1
+	c.Policy, c.Dir = must(middlebox.Parse("clean,loss=10%,freeze=25%")), filepath.Join(t.ArtifactDir(), "run")
+	result, err := chaos.Run(t.Context(), c)
+	if err != nil {
+		t.Error(err)
+	}
+	if result != nil && result.Err("P1.prefix", "P1.reset", "P1.down", "P3.standby", "P4.abandon", "P5.apart") != nil {
+		t.Error("a promise was broken, or not put to the test")
+		_ = result.Table(t.Output())
+	}
+}
