@@ -52,6 +52,7 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.
 	dialer := o.Dialer("tcp")
 	dialer.Control = func(network, address string, raw syscall.RawConn) error {
 		tune(raw)
+		limitSegments(raw)
 		if o.Control == nil {
 			return nil
 		}

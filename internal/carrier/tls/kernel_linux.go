@@ -10,6 +10,8 @@ import (
 const (
 	// tcpRTOMaxMS is TCP_RTO_MAX_MS, from Linux 6.15.
 	tcpRTOMaxMS = 44
+	// maxSegment fits a 1280-byte IPv6 path.
+	maxSegment = 1220
 	// caLoss is TCP_CA_Loss, the state after a timeout.
 	caLoss = 4
 	// Only in its start-up is BBR's pacing gain above 2, in its units.
@@ -31,6 +33,12 @@ func tune(raw syscall.RawConn) {
 		// may yet come back and save a dial.
 		set(unix.TCP_USER_TIMEOUT, 90_000)
 	})
+}
+
+// limitSegments keeps both ends' packets small enough for a path that drops larger
+// ones with no ICMP. It must come before the handshake, which tells the peer.
+func limitSegments(raw syscall.RawConn) {
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegment) })
 }
 
 func setCongestion(fd uintptr, name string) error {

@@ -9,3 +9,6 @@ import "syscall"
 func tune(syscall.RawConn)                    {}
 func inspect(syscall.RawConn) (reading, bool) { return reading{}, false }
 func restartBBR(syscall.RawConn, bool) bool   { return false }
+
+// limitSegments is left to the relay, whose limit binds both ends.
+func limitSegments(syscall.RawConn) {}

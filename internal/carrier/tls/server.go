@@ -45,7 +45,12 @@ func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandle
 
 // Listener tunes the connections that ln accepts for a lossy link. It cannot
 // wait to see which are carriers, since the handshake needs that the most.
-func Listener(ln *net.TCPListener) net.Listener { return tunedListener{ln} }
+func Listener(ln *net.TCPListener) net.Listener {
+	if raw, err := ln.SyscallConn(); err == nil {
+		limitSegments(raw)
+	}
+	return tunedListener{ln}
+}
 
 type tunedListener struct{ *net.TCPListener }
 
