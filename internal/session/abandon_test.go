@@ -52,3 +52,21 @@ func TestLateReceiptsOfOldPacketsGiveAFrozenPathNoMoreTime(t *testing.T) {
 		expectAbandoned(t, seed, p)
 	}
 }
+
+func TestAPathWithARoundTripOfSecondsStaysInUse(t *testing.T) {
+	w := world(t, "clean,rate-down=2M", 1)
+	p := w.Connect(2)
+	p.Transfer(false)
+	w.Run(3 * time.Second)
+	fault(t, w, "set rtt=3s")
+	w.Run(20 * time.Second)
+	abandoned := 0
+	p.Client.OnEvent = func(e session.Event) {
+		if e.Kind == session.PathChanged && e.State == session.Abandoned {
+			abandoned++
+		}
+	}
+	if w.Run(time.Minute); abandoned > 0 {
+		t.Errorf("paths that lost nothing were abandoned %d times", abandoned)
+	}
+}

@@ -36,7 +36,10 @@ const (
 	// abandonWithin runs from the freeze. It leaves a margin, for late timers,
 	// under the 3 s that are promised.
 	abandonWithin = 2700 * time.Millisecond
-	minPatience   = 1500 * time.Millisecond
+	// A path whose receipts take this long could never meet that limit. It is
+	// slow and not frozen for as long as they keep coming.
+	slowPath    = 2 * time.Second
+	minPatience = 1500 * time.Millisecond
 
 	// askSpacing makes questions count separately only if their answers would
 	// travel separately.
@@ -123,9 +126,9 @@ func (m *Monitor) Asked(now time.Duration, enough int) {
 }
 
 // Receipted notes a receipt for a packet that was sent on the path at a time.
-func (m *Monitor) Receipted(size int, sent time.Duration) {
+func (m *Monitor) Receipted(size int, sent, now time.Duration) {
 	m.lastThrough, m.limit = max(m.lastThrough, sent), 0
-	if m.Awaiting() && m.down != Abandoned {
+	if m.Awaiting() && m.down != Abandoned && now-m.lastThrough < slowPath {
 		m.limit = m.lastThrough + abandonWithin
 	}
 	m.answered(&m.out, size)
