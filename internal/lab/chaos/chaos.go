@@ -198,18 +198,21 @@ func (r *run) play(ctx context.Context, result *Result) error {
 func (r *run) recover(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recovery)
 	defer cancel()
-	errs := make([]error, r.Clients)
+	stuck := make([]string, r.Clients)
 	var fetches sync.WaitGroup
 	for i, c := range r.bed.Clients {
 		fetches.Go(func() {
 			for u := c.User(); u.Fetch(ctx) != nil; {
 				if !sleep(ctx, time.Second) {
-					errs[i] = fmt.Errorf("%s could fetch nothing in the %v after the last fault", c.Name, recovery)
+					stuck[i] = c.Name
 					return
 				}
 			}
 		})
 	}
 	fetches.Wait()
-	return errors.Join(errs...)
+	if stuck = slices.DeleteFunc(stuck, func(name string) bool { return name == "" }); len(stuck) > 0 {
+		return fmt.Errorf("%d clients could fetch nothing in the %v after the last fault, such as %s", len(stuck), recovery, stuck[0])
+	}
+	return nil
 }
