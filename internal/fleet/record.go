@@ -55,8 +55,8 @@ func DirectoryAddr(addr netip.AddrPort) netip.AddrPort {
 }
 
 // A Record is the authority's word on one exit, one relay, or some revoked
-// accounts. Of the records with one Key, the highest Revision holds. A signed
-// record is shared and must not be changed.
+// accounts. Of the records with one Key, the highest Revision holds, but see
+// Supersedes. A signed record is shared and must not be changed.
 type Record struct {
 	Revision uint64
 	State    State  // of the exit or relay
@@ -99,7 +99,12 @@ func (r *Record) Key() RecordKey {
 }
 
 // Supersedes reports whether r replaces old, which has the same key or is nil.
+// Retirement is final, or a folder restored from a backup could let a seized
+// node back in.
 func (r *Record) Supersedes(old *Record) bool {
+	if old != nil && (r.State == Retired) != (old.State == Retired) {
+		return r.State == Retired
+	}
 	return old == nil || r.Revision > old.Revision
 }
 

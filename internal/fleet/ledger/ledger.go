@@ -100,8 +100,9 @@ func (l *Ledger) insertOne(r *fleet.Record) bool {
 	}
 	l.digests[b] ^= Digest(r)
 	l.buckets[b][key] = r
-	if key.Kind != fleet.KindRevocation {
-		l.nodes[fleet.NodeID(key.ID)] = r
+	// An id has two keys if a restored folder gave it out again, in the other role.
+	if id := fleet.NodeID(key.ID); key.Kind != fleet.KindRevocation && r.Supersedes(l.nodes[id]) {
+		l.nodes[id] = r
 	}
 	for _, id := range r.Revoked {
 		l.revoked[id] = struct{}{}

@@ -46,6 +46,25 @@ func TestOrderOfArrivalDoesNotMatter(t *testing.T) {
 	}
 }
 
+// A folder restored from a backup can sign a retired node again, or give its id away.
+func TestRetirementIsFinal(t *testing.T) {
+	addr := netip.MustParseAddrPort("192.0.2.1:443")
+	exit := &fleet.Exit{ID: 7, Addr: addr, Card: signer.SignCertificate(fleet.Certificate{Role: fleet.RoleExit, ID: 7})}
+	retired := must(signer.SignRecord(fleet.Record{Revision: 1, State: fleet.Retired, Exit: exit})).Signed
+	for _, later := range []fleet.Record{
+		{Revision: 2, Exit: exit},
+		{Revision: 2, Relay: &fleet.Relay{ID: 7, Addr: addr, ServerName: "example.org"}},
+	} {
+		signed := must(signer.SignRecord(later)).Signed
+		for _, order := range [][][]byte{{retired, signed}, {signed, retired}} {
+			l := New(signer.Public(), nil)
+			if must(l.Add(order...)); !l.Retired(7) {
+				t.Errorf("%+v brings a retired exit back", later)
+			}
+		}
+	}
+}
+
 func TestDisk(t *testing.T) {
 	dir := t.TempDir()
 	open := func(s fleet.Signer) *Ledger {
