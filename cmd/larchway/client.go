@@ -137,9 +137,7 @@ func (f *clientFlags) readDNS() (err error) {
 func (f *clientFlags) readRules() error {
 	f.Rules = new(rules.Set)
 	if f.WholeDevice {
-		if err := f.Rules.Add(rules.Direct, daemon.LocalDomains...); err != nil {
-			return err
-		}
+		f.Rules.Local = daemon.LocalDomains
 	}
 	for _, path := range f.ruleFiles {
 		file, err := os.Open(path)

@@ -29,6 +29,11 @@ var actions = map[string]Action{"tunnel": Tunnel, "direct": Direct, "block": Blo
 // Set holds rules. The most specific one that matches wins, whatever their
 // order. The zero value is empty. Reading is safe once all are added.
 type Set struct {
+	// Local domains' hosts, such as printer.lan, are direct unless a rule says
+	// otherwise. Deeper names are not: when a look-up of news.example fails or
+	// times out, resolvers try news.example.lan, which must not leave in the clear.
+	Local []string
+
 	domains map[string]Action // lower case, no final dot
 	ranges  map[netip.Prefix]Action
 	lengths []int // the prefix lengths in ranges, ascending
@@ -121,6 +126,9 @@ func (s *Set) Match(to dest.Addr) Action {
 		if action, ok := s.domains[name]; ok {
 			return action
 		}
+	}
+	if _, parent, _ := strings.Cut(canonical(to.Name), "."); slices.Contains(s.Local, parent) {
+		return Direct
 	}
 	return Tunnel
 }

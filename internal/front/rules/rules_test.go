@@ -85,3 +85,15 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyHostsOfLocalDomainsAreDirect(t *testing.T) {
+	s := &Set{Local: []string{"lan", "home.arpa"}}
+	ft.Must(t, s.Add(Tunnel, "far.lan"))
+	for name, want := range map[string]Action{
+		"printer.lan": Direct, "NAS.home.arpa.": Direct, "far.lan": Tunnel, "news.example.lan": Tunnel,
+	} {
+		if got := s.Match(dest.Addr{Name: name}); got != want {
+			t.Errorf("%s: got %v, want %v", name, got, want)
+		}
+	}
+}
