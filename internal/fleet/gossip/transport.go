@@ -27,9 +27,11 @@ const (
 	// maxStream holds a list of thousands of exits. A message is buffered whole
 	// before it is authenticated, and memberlist would allow strangers 20 MB each.
 	maxStream = 512 << 10
+	// An empty message, which a retired exit could seal, makes it panic too.
+	emptyStream = 1 + 12 + 16
 )
 
-var errStreamHeader = errors.New("a gossip message that is too long, or encrypted in another way")
+var errStreamHeader = errors.New("a gossip message that is empty, too long or encrypted in another way")
 
 // A transport checks what arrives before memberlist reads it, and makes TCP
 // connections leave from the exit's own address.
@@ -103,7 +105,7 @@ func (c *checkedConn) Read(p []byte) (int, error) {
 		if _, err := io.ReadFull(c.Conn, header); err != nil {
 			return 0, err
 		}
-		if binary.BigEndian.Uint32(header[1:]) > maxStream || header[5] != encryptionVersion {
+		if n := binary.BigEndian.Uint32(header[1:]); n <= emptyStream || n > maxStream || header[5] != encryptionVersion {
 			return 0, errStreamHeader
 		}
 		c.checked = io.MultiReader(bytes.NewReader(header), c.Conn)
