@@ -3,6 +3,7 @@ package session
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/session/rate"
@@ -111,6 +112,9 @@ func (st *Stream) windowBound() bool {
 	return binding && span > 2*initialWindow && span < 2*uint64(st.s.roundBytes())
 }
 
+// symbolDrafts spares an allocation for each source, and idle sessions a buffer each.
+var symbolDrafts = sync.Pool{New: func() any { return new([maxSymbol]byte) }}
+
 // addSource fills the draft with frames, as a source of the lane's open block.
 func (s *Session) addSource(d *draft, kind work, l lane) {
 	b := s.blocks.open[l]
@@ -125,7 +129,8 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 	}
 	next := s.turns.peek()
 
-	var frames [maxSymbol]byte
+	frames := symbolDrafts.Get().(*[maxSymbol]byte)
+	defer symbolDrafts.Put(frames)
 	packet := d.bytes
 	d.bytes, d.limit = frames[:0], maxSymbol
 	s.addFrames(d, kind, l)

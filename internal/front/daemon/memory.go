@@ -4,12 +4,19 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 )
 
 // These keep the process small. docs/use.md has the measured sizes.
 const (
 	// memoryLimit is the client's; its one session can use about half.
 	memoryLimit = 20 << 20
+	// runtimeLimit is for all that Go's runtime holds. With the resident part of
+	// the program's file it makes 50 MB.
+	runtimeLimit = 24 << 20
+	// leastGarbage is the room that the collector always has. Without it, live
+	// data near the limit would make it run without pause and free nothing.
+	leastGarbage = 3 << 20
 	// gcPercent suits a heap of buffers that are reused and hold no pointers.
 	// Much lower, and collections empty the pools faster than they fill.
 	gcPercent = 50
@@ -24,7 +31,26 @@ func TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		reviewLimit()
+	}
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
+}
+
+// reviewLimit sets the runtime's soft limit, now and after every collection.
+func reviewLimit() {
+	needed := readMetric("/memory/classes/total:bytes") + readMetric("/gc/heap/live:bytes")
+	for _, class := range []string{"objects", "free", "released"} {
+		needed -= readMetric("/memory/classes/heap/" + class + ":bytes")
+	}
+	debug.SetMemoryLimit(max(runtimeLimit, needed+leastGarbage))
+	runtime.AddCleanup(new([32]byte), func(struct{}) { reviewLimit() }, struct{}{})
+}
+
+func readMetric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }

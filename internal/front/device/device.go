@@ -33,9 +33,6 @@ const (
 	minMTU, maxMTU = header.IPv6MinimumMTU, 65535
 
 	nic = 1
-	// tcpBuffer is the limit for each direction of a connection. The round trip
-	// to the application is microseconds, so more would buy only memory.
-	tcpBuffer = 256 << 10
 )
 
 // Server serves one device. Set the exported fields before Serve.
@@ -52,6 +49,7 @@ type Server struct {
 	names    standIns
 	resolver atomic.Pointer[netip.AddrPort]
 	conns    chan struct{} // one token for each TCP connection
+	large    chan struct{} // one for each large buffer
 
 	mu       sync.Mutex
 	stopped  bool
@@ -86,6 +84,7 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 
 func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	s.conns = make(chan struct{}, front.MaxConns)
+	s.large = make(chan struct{}, largeBuffers)
 	s.flows = make(map[flowKey]*flow)
 	s.stack = stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
@@ -97,14 +96,14 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	timeWait := tcpip.TCPTimeWaitTimeoutOption(time.Second)
 	for _, option := range []tcpip.SettableTransportProtocolOption{
 		&sack, &timeWait,
-		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer},
-		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer},
+		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
+		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 	} {
 		if err := s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
 			return err
 		}
 	}
-	forwarder := tcp.NewForwarder(s.stack, tcpBuffer, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
+	forwarder := tcp.NewForwarder(s.stack, smallBuffer, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, forwarder.HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
 		src, dst := endpoints(id)

@@ -34,7 +34,8 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 
 	src, dst := endpoints(r.ID())
 	if s.answersFor(dst) {
-		if app, ok := accept(r); ok {
+		if app, ok := s.accept(r); ok {
+			defer app.repay()
 			s.serveDNS(app)
 		}
 		return
@@ -49,7 +50,8 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 		r.Complete(true)
 		return
 	}
-	if app, ok := accept(r); ok {
+	if app, ok := s.accept(r); ok {
+		defer app.repay()
 		front.Splice(ctx, app, far)
 	} else {
 		_ = far.Abort()
@@ -60,18 +62,27 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 // traps that package tcpsock describes, since the stack copies Linux faithfully.
 type conn struct {
 	*gonet.TCPConn
-	ep    tcpip.Endpoint
-	queue *waiter.Queue
+	ep                 tcpip.Endpoint
+	queue              *waiter.Queue
+	receiving, sending bufferLoan
 }
 
-func accept(r *tcp.ForwarderRequest) (*conn, bool) {
+func (s *Server) accept(r *tcp.ForwarderRequest) (*conn, bool) {
 	queue := new(waiter.Queue)
 	ep, err := r.CreateEndpoint(queue)
 	r.Complete(err != nil)
 	if err != nil {
 		return nil, false
 	}
-	return &conn{gonet.NewTCPConn(queue, ep), ep, queue}, true
+	c := &conn{TCPConn: gonet.NewTCPConn(queue, ep), ep: ep, queue: queue}
+	c.receiving.init(s.large, ep.SocketOptions().SetReceiveBufferSize)
+	c.sending.init(s.large, ep.SocketOptions().SetSendBufferSize)
+	return c, true
+}
+
+func (c *conn) repay() {
+	c.receiving.close()
+	c.sending.close()
 }
 
 func (c *conn) state() tcp.EndpointState { return tcp.EndpointState(c.ep.State()) }
@@ -83,9 +94,16 @@ func (c *conn) over() bool {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
+	c.receiving.moved(n)
 	if errors.Is(err, io.EOF) && c.state() == tcp.StateError {
 		err = tcpsock.ErrReset
 	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	n, err := c.TCPConn.Write(p)
+	c.sending.moved(n)
 	return n, err
 }
 
@@ -124,6 +142,7 @@ func (c *conn) Progress() (tcpsock.Progress, error) {
 // Drain learns that the send queue is empty by shrinking it to one byte, after
 // which only an empty queue is writable. Once a FIN is queued, the state tells.
 func (c *conn) Drain(ctx context.Context) tcpsock.Progress {
+	c.sending.close() // so that it resizes nothing
 	c.ep.SocketOptions().SetSendBufferSize(1, true)
 	for ctx.Err() == nil {
 		state := c.state()

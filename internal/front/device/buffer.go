@@ -1,0 +1,79 @@
+package device
+
+import (
+	"sync"
+	"time"
+)
+
+// A connection's TCP buffers are in this process, and are full whenever the
+// tunnel is slower than the application. The round trip to the application is
+// microseconds, so a small buffer serves all but the fastest streams, and a few
+// large ones are lent to those.
+const (
+	smallBuffer  = 32 << 10
+	largeBuffer  = 256 << 10
+	largeBuffers = 4
+
+	// A direction is fast if it moves fastBytes within fastPeriod: 80 Mbit/s.
+	fastBytes  = 1 << 20
+	fastPeriod = 100 * time.Millisecond
+)
+
+// A bufferLoan sizes one direction's buffer. It is safe for concurrent use.
+type bufferLoan struct {
+	lent   chan struct{} // one token for each large buffer, among all connections
+	resize func(bytes int64, notify bool)
+
+	mu     sync.Mutex
+	bytes  int         // moved since start
+	start  int64       // in the units of now
+	expiry *time.Timer // not nil while the buffer is large
+	closed bool
+}
+
+func (l *bufferLoan) init(lent chan struct{}, resize func(int64, bool)) {
+	l.lent, l.resize, l.start = lent, resize, now()
+	resize(smallBuffer, true) // or the stack would tune it upwards
+}
+
+// moved counts n bytes, and takes or renews the loan if they make the stream fast.
+func (l *bufferLoan) moved(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bytes += n; l.bytes < fastBytes || l.closed {
+		return
+	}
+	fast := time.Duration(now()-l.start) < fastPeriod
+	l.bytes, l.start = 0, now()
+	switch {
+	case !fast:
+	case l.expiry != nil:
+		l.expiry.Reset(10 * fastPeriod)
+	default:
+		select {
+		case l.lent <- struct{}{}:
+			l.resize(largeBuffer, true)
+			l.expiry = time.AfterFunc(10*fastPeriod, l.repay)
+		default:
+		}
+	}
+}
+
+func (l *bufferLoan) repay() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.expiry != nil {
+		l.expiry.Stop()
+		l.expiry = nil
+		l.resize(smallBuffer, true)
+		<-l.lent
+	}
+}
+
+// close repays the loan, and takes no other.
+func (l *bufferLoan) close() {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	l.repay()
+}
