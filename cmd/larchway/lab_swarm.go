@@ -40,7 +40,7 @@ For many machines, use "plan", then "run" on each, then "report".`,
 	}
 	options := swarmFlags(cmd)
 	cmd.Flags().StringVar(&keep, "keep", "", "keep the plan, logs and histories in this new `folder`")
-	cmd.Flags().StringVar(&figure, "plot", "", "draw the timeline into this .svg or .png `file`")
+	cmd.Flags().StringVar(&figure, "plot", "", "draw the timeline into this .svg `file`")
 	cmd.RunE = func(cmd *cobra.Command, scenarios []string) (err error) {
 		dir := keep
 		if dir == "" {
@@ -176,7 +176,7 @@ func swarmReportCommand() *cobra.Command {
 			return reportSwarm(cmd.OutOrStdout(), swarm.Summarize(plan, results...), figure)
 		},
 	}
-	cmd.Flags().StringVar(&figure, "plot", "", "draw the timeline into this .svg or .png `file`")
+	cmd.Flags().StringVar(&figure, "plot", "", "draw the timeline into this .svg `file`")
 	return cmd
 }
 

@@ -153,7 +153,7 @@ func (x *Exit) listen() (err error) {
 	for range cap(x.batches) {
 		x.batches <- &trunkOutbox{listener: x.trunks}
 	}
-	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health}, metrics.Snapshot(x.report))
+	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health}, x.report)
 	return err
 }
 

@@ -20,10 +20,6 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 // AddrFile is the file in a node's state folder that holds the address of its
@@ -50,16 +46,9 @@ type Server struct {
 }
 
 // Serve publishes the given metrics, with those of the process and of Go.
-func Serve(cfg Config, metrics ...prometheus.Collector) (*Server, error) {
+func Serve(cfg Config, snapshots ...Snapshot) (*Server, error) {
 	if cfg.Addr == "off" {
 		return &Server{}, nil
-	}
-	registry := prometheus.NewRegistry()
-	standard := []prometheus.Collector{collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})}
-	for _, c := range append(standard, metrics...) {
-		if err := registry.Register(c); err != nil {
-			return nil, fmt.Errorf("register metrics: %w", err)
-		}
 	}
 	ln, err := listen(cfg)
 	if err != nil {
@@ -73,7 +62,10 @@ func Serve(cfg Config, metrics ...prometheus.Collector) (*Server, error) {
 	}
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		_, _ = w.Write(scrape(snapshots))
+	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if cfg.Health != nil {
 			if err := cfg.Health(); err != nil {

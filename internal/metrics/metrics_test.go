@@ -27,8 +27,8 @@ func serve(t *testing.T, cfg Config) *Server {
 	t.Helper()
 	s, err := Serve(cfg, Snapshot(func(r Report) {
 		r.Counter("packets_total", "Packets.", 7, "direction", "up")
-		r.Counter("packets_total", "Packets.", 9, "direction", "down")
 		r.Gauge("carriers", "Carriers.", 3)
+		r.Counter("packets_total", "Packets.", 9, "direction", "down")
 	}))
 	if err != nil {
 		t.Fatal(err)
@@ -49,7 +49,13 @@ func TestMetricsAndHealth(t *testing.T) {
 		t.Errorf("the default address is %v, want loopback", s.Addr())
 	}
 	_, page := get(t, s, "/metrics")
-	for _, want := range []string{`larchway_packets_total{direction="down"} 9`, "larchway_carriers 3", "go_goroutines"} {
+	for _, want := range []string{
+		`# HELP larchway_packets_total Packets.
+# TYPE larchway_packets_total counter
+larchway_packets_total{direction="up"} 7
+larchway_packets_total{direction="down"} 9
+`, "larchway_carriers 3", "go_goroutines", "go_memstats_next_gc_bytes",
+	} {
 		if !strings.Contains(page, want) {
 			t.Errorf("no %q in:\n%s", want, page)
 		}

@@ -1,41 +1,64 @@
 package metrics
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
 
-// A Snapshot is a collector that reports values which a node already keeps,
-// so that the data path need not know of Prometheus. It is called at each scrape.
+	"github.com/VictoriaMetrics/metrics"
+)
+
+// A Snapshot reports values that a node already keeps, so that the data path
+// need not know of metrics. It is called at each scrape.
 type Snapshot func(Report)
 
-// Describe implements prometheus.Collector. It describes nothing, which leaves
-// the checking of names to each scrape.
-func (Snapshot) Describe(chan<- *prometheus.Desc) {}
-
-// Collect implements prometheus.Collector.
-func (s Snapshot) Collect(out chan<- prometheus.Metric) { s(Report{out}) }
-
 // A Report takes the values of one scrape. Names get the prefix "larchway_",
-// and labels are given as name, value, name, value.
-type Report struct{ out chan<- prometheus.Metric }
+// and labels are given as name, value, name, value. All are the program's own
+// words, never a peer's.
+type Report struct {
+	families map[string][]byte // the format wants a name's lines together
+}
 
 // Counter reports a total that only grows.
 func (r Report) Counter(name, help string, value uint64, labels ...string) {
-	r.add(prometheus.CounterValue, name, help, float64(value), labels)
+	r.add("counter", name, help, strconv.FormatUint(value, 10), labels)
 }
 
 // Gauge reports a level.
 func (r Report) Gauge(name, help string, value float64, labels ...string) {
-	r.add(prometheus.GaugeValue, name, help, value, labels)
+	r.add("gauge", name, help, strconv.FormatFloat(value, 'g', -1, 64), labels)
 }
 
-func (r Report) add(typ prometheus.ValueType, name, help string, value float64, pairs []string) {
-	labels := prometheus.Labels{}
-	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		labels[pairs[0]] = pairs[1]
+func (r Report) add(kind, name, help, value string, labels []string) {
+	name = "larchway_" + name
+	if r.families[name] == nil {
+		r.families[name] = fmt.Appendf(nil, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
 	}
-	desc := prometheus.NewDesc("larchway_"+name, help, nil, labels)
-	m, err := prometheus.NewConstMetric(desc, typ, value)
-	if err != nil {
-		m = prometheus.NewInvalidMetric(desc, err)
+	var pairs []string
+	for pair := range slices.Chunk(labels, 2) {
+		pairs = append(pairs, fmt.Sprintf("%s=%q", pair[0], pair[1]))
 	}
-	r.out <- m
+	series := name
+	if pairs != nil {
+		series += "{" + strings.Join(pairs, ",") + "}"
+	}
+	r.families[name] = fmt.Appendf(r.families[name], "%s %s\n", series, value)
+}
+
+// scrape returns the page of metrics, with those of the process and of Go.
+func scrape(snapshots []Snapshot) []byte {
+	r := Report{make(map[string][]byte)}
+	for _, s := range snapshots {
+		s(r)
+	}
+	var page bytes.Buffer
+	for _, name := range slices.Sorted(maps.Keys(r.families)) {
+		page.Write(r.families[name])
+	}
+	metrics.WriteProcessMetrics(&page)
+	metrics.WriteFDMetrics(&page)
+	return page.Bytes()
 }

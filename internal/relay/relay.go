@@ -115,7 +115,7 @@ func (r *Relay) start(stateDir string) (err error) {
 	}
 	r.parts = append(r.parts, watcher)
 
-	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: r.Health}, metrics.Snapshot(r.report))
+	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: r.Health}, r.report)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ const (
 	memoryLimit = 20 << 20
 	// runtimeLimit is for all that Go's runtime holds. With the resident part of
 	// the program's file it makes 50 MB.
-	runtimeLimit = 24 << 20
+	runtimeLimit = 25 << 20
 	// leastGarbage is the room that the collector always has. Without it, live
 	// data near the limit would make it run without pause and free nothing.
 	leastGarbage = 3 << 20

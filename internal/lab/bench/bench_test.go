@@ -133,7 +133,7 @@ func TestARealPeerThroughTheMiddlebox(t *testing.T) {
 	if trial.Load.Waits[load.Fetch].P50.Milliseconds() < 200 || trial.Load.Download.Mbit > 20 || wire.measure(trial) < 1 || trial.MostDials != 1 {
 		t.Error(r.Markdown())
 	}
-	for _, name := range []string{"results.json", "results.md", "clean.svg", "clean.png"} {
+	for _, name := range []string{"results.json", "results.md", "clean.svg"} {
 		if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
 			t.Error(err)
 		}

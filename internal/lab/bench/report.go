@@ -168,8 +168,7 @@ func (r *Report) save(dir string) error {
 		os.WriteFile(filepath.Join(dir, "results.md"), []byte(r.Markdown()), 0o644))
 	for _, s := range r.Scenarios {
 		if panels := r.panels(s); panels != nil {
-			name := filepath.Join(dir, s.Name)
-			err = errors.Join(err, plot.Waits(name+".svg", panels...), plot.Waits(name+".png", panels...))
+			err = errors.Join(err, plot.Waits(filepath.Join(dir, s.Name+".svg"), panels...))
 		}
 	}
 	return err

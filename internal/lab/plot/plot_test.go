@@ -17,7 +17,7 @@ func TestACurveEndsWhereItsFailuresBegin(t *testing.T) {
 		}
 	}
 	points := tail(s)
-	if last := points[len(points)-1]; last.X < 898 || last.X > 900 || math.Abs(last.Y-1) > 0.02 {
+	if last := points[len(points)-1]; last.x < math.Log10(898) || last.x > math.Log10(900) || math.Abs(last.y-1) > 0.02 {
 		t.Errorf("with a tenth failed, the curve ends at %+v", last)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Periods are pooled until they have as many.
 const fewestForP99 = 200
 
-// Plot draws the run's timeline into a file that ends in .svg or .png.
+// Plot draws the run's timeline into a file that ends in .svg.
 func (s Summary) Plot(path string) error {
 	exits, relays := s.traces(roleExit), s.traces(roleRelay)
 	perSecond := 1 / sampleEvery.Seconds()
