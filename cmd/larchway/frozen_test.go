@@ -1,0 +1,143 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"net/netip"
+	"os"
+	"reflect"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/front/daemon"
+	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/pilot"
+)
+
+// These tests open what the first version stored; see testdata/README.md.
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func equal[T any](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("%s: got %+v, want %+v", what, got, want)
+	}
+}
+
+// thaw moves into a copy of the samples, since opening them writes to some.
+func thaw(t *testing.T) (*authority.Authority, *fleet.Invite) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/v1")); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(dir)
+	a := must(authority.Open("net"))
+	t.Cleanup(func() { a.Close() })
+	return a, must(fleet.ParseInvite(string(must(os.ReadFile("invite")))))
+}
+
+func TestFrozenAuthority(t *testing.T) {
+	a, _ := thaw(t)
+	var nodes []string
+	for _, n := range a.Nodes() {
+		nodes = append(nodes, strings.Join([]string{n.Name, n.Role.String(), n.Addr.String(), n.Zone, n.State.String()}, ","))
+	}
+	equal(t, "nodes", nodes, []string{
+		"test-e1,exit,127.91.0.1:17400,test-a,active", "test-e2,exit,127.91.0.2:17400,test-b,active",
+		"test-r1,relay,127.91.0.3:17443,,active", "test-retired,relay,127.91.0.4:17443,,retired",
+		"test-later,relay,127.91.0.5:17443,,active",
+	})
+	for _, r := range must(a.Records()) {
+		must(a.PublicKey().VerifyRecord(r.Signed))
+	}
+	equal(t, "revocations", must(a.Revoked()), map[fleet.AccountID]bool{must(a.FindUsers("test-revoked"))[0].ID: true})
+}
+
+func TestFrozenInviteMatchesItsAuthority(t *testing.T) {
+	a, invite := thaw(t)
+	want := fleet.Account{ID: invite.Account.ID, Expires: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC), RateKbit: 20_000, MaxSessions: 3}
+	equal(t, "terms", must(a.PublicKey().VerifyToken(invite.Token)), want)
+	equal(t, "account", must(a.FindUsers("test-ada"))[0].Account, want)
+	fresh := must(a.Invite("test-ada"))
+	equal(t, "authority", invite.Authority, fresh.Authority)
+	equal(t, "exits", invite.Exits, fresh.Exits)
+	equal(t, "relays", len(invite.Relays), 2)
+	for _, r := range invite.Relays {
+		equal(t, "relay", r.Target(carrier.TLS), a.Nodes()[r.ID-1].Record.Relay.Target(carrier.TLS))
+	}
+}
+
+func TestFrozenNodeFiles(t *testing.T) {
+	a, _ := thaw(t)
+	exit, relay := must(nodefile.Load("exit.toml", fleet.RoleExit)), must(nodefile.Load("relay.toml", fleet.RoleRelay))
+	equal(t, "exit", []any{exit.Memory, exit.MaxSessions, exit.AllowDest, exit.DrainTime},
+		[]any{int64(512 << 20), 100, []netip.Prefix{netip.MustParsePrefix("127.91.0.9/32")}, time.Minute})
+	entry := relay.Record.Relay
+	equal(t, "relay", []any{relay.MaxCarriers, len(relay.Exits), entry.ServerName, entry.Fingerprint, entry.Padding},
+		[]any{50, 2, "r1.test", carrier.Firefox, carrier.Padding(8)})
+	equal(t, "the pin of the relay's certificate", relay.CoverSeed().Pin(), entry.Pin)
+
+	// Keys are derived and not stored, so a file that is written today must agree.
+	for _, old := range []*nodefile.Node{exit, relay} {
+		fresh := must(a.ChangeNode(old.Name, "", func(*authority.NodeSpec, *fleet.State) error { return nil }))
+		equal(t, "settings", fresh.Settings, old.Settings)
+		equal(t, "keys", []any{fresh.Certificate, fresh.GossipKey, fresh.RosterKey}, []any{old.Certificate, old.GossipKey, old.RosterKey})
+		if old == relay {
+			equal(t, "entry", fresh.Record.Relay.Target(carrier.TLS), entry.Target(carrier.TLS))
+		}
+	}
+}
+
+func TestFrozenNodeStates(t *testing.T) {
+	a, _ := thaw(t)
+	records := must(a.Records()) // nodes by id, and then revocations
+	for role, want := range map[string][]*fleet.Record{"exit": records, "relay": records[:3]} {
+		node := must(nodefile.Load(role+".toml", nodefile.AnyRole))
+		stored := must(ledger.Open(role, node.Identity, nil, slog.Default()))
+		equal(t, role+"'s records", stored.Digests().Sum(), ledger.Digest(want...))
+		must(metrics.ReadAddr(role))
+	}
+}
+
+func TestFrozenClientState(t *testing.T) {
+	a, _ := thaw(t)
+	equal(t, "address", must(daemon.Find("client")), daemon.Address{Proxy: "127.91.0.8:17480"})
+	c := must(client.New(client.Config{
+		Invite: string(must(os.ReadFile("client/invite"))), StateDir: "client",
+		Control: func(string, string, syscall.RawConn) error { return errors.New("this test sends nothing") },
+		OnEvent: func(e client.Event) {
+			if e.Name == report.StateError {
+				t.Error(e.Reason)
+			}
+		},
+	}))
+	if err := c.Close(); err != nil {
+		t.Fatal(err)
+	}
+
+	// What the client writes back shows what it understood.
+	folder := must(dial.OpenFolder("client"))
+	defer folder.Close()
+	var memory pilot.Memory
+	must(folder.Load("relays.json", &memory))
+	equal(t, "relays", fleet.DigestRelays(memory.Relays), fleet.DigestRelays([]fleet.Relay{*a.Nodes()[2].Record.Relay, *a.Nodes()[4].Record.Relay}))
+	equal(t, "exits", len(memory.Exits), 2)
+	equal(t, "network", memory.Record.Networks[0].Range, netip.MustParsePrefix("127.0.0.0/16"))
+	equal(t, "outcomes", len(memory.Record.Entries()), 3)
+}
