@@ -111,7 +111,7 @@ func (p *path) pipeLossAt(sent Time) Time {
 // belongs in a repair block.
 func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *path, protect bool) {
 	if kind == workStream && l != shortLane {
-		if p = s.bulkPipe(usable, next.class() == bulkClass); p != nil {
+		if p = s.bulkPipe(usable, next); p != nil {
 			p.pipe.bulkTo = p.next + 1
 			p.pipe.window.Sent(p.inflight)
 		}
@@ -143,7 +143,10 @@ func (s *Session) copying() bool {
 // bulkPipe returns the path for the next packet of bulk. Both ends take the
 // oldest that has not proved slow, so that its receipts come back on it too.
 // Transfers that are not long yet take the next, if a third is left free.
-func (s *Session) bulkPipe(usable []*path, long bool) (best *path) {
+func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
+	// Short flights wait while it is this stream's turn, so a full window must
+	// not hold it up if they could be next.
+	urgent := next.class() == 0 || s.turns.first() > 0
 	var list [maxPaths]*path
 	open := list[:0]
 	for _, p := range usable {
@@ -153,13 +156,13 @@ func (s *Session) bulkPipe(usable []*path, long bool) (best *path) {
 	}
 	if s.now < s.pipes.reservedTo && len(open) > 1 {
 		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) })
-		if !long && len(open) > 2 && s.fits(open[1], false) {
+		if next.class() < bulkClass && len(open) > 2 && s.fits(open[1], urgent) {
 			return open[1]
 		}
 		open = open[:1]
 	}
 	for _, p := range open {
-		if s.fits(p, false) && (best == nil || p.share.pass < best.share.pass) {
+		if s.fits(p, urgent) && (best == nil || p.share.pass < best.share.pass) {
 			best = p
 		}
 	}

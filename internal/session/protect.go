@@ -78,6 +78,8 @@ func (s *Session) protecting(usable []*path) bool {
 	switch {
 	case s.thrifty:
 		return false
+	case usable[0].kind == Ordered:
+		return true // pickPipe decides
 	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:
 		return true
 	}

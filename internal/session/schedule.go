@@ -18,7 +18,8 @@ const (
 	// it sent before.
 	flightHalfLife = 150 * time.Millisecond
 	// One turn in this many goes to a later class, so that none starves.
-	laterTurn = 12
+	// Ordered paths are slower, and carry those classes apart from the first.
+	laterTurn, laterOrderedTurn = 12, 4
 )
 
 // schedule decides whose bytes go next. In the first class streams go in the
@@ -26,6 +27,7 @@ const (
 type schedule struct {
 	classes [bulkClass + 1]ring.Queue[*Stream]
 	turn    int
+	ordered bool // the paths in use are Ordered
 }
 
 // place is a stream's standing in the schedule.
@@ -60,12 +62,20 @@ func (q *schedule) add(st *Stream) {
 	q.classes[p.class].Push(st)
 }
 
+// first returns the class that this turn goes to, if it has anything to send.
+func (q *schedule) first() int {
+	switch {
+	case q.ordered && q.turn%laterOrderedTurn == 0:
+		return 1 + q.turn/laterOrderedTurn%bulkClass
+	case q.turn%laterTurn == 0:
+		return 1 + q.turn/laterTurn%bulkClass
+	}
+	return 0
+}
+
 // peek returns the stream whose turn it is, or nil.
 func (q *schedule) peek() *Stream {
-	first := 0
-	if q.turn%laterTurn == 0 {
-		first = 1 + q.turn/laterTurn%bulkClass
-	}
+	first := q.first()
 	for i := range q.classes {
 		for c := &q.classes[(first+i)%len(q.classes)]; c.Len() > 0; c.Pop().place.queued = false {
 			if st := *c.At(0); st.sendable() {

@@ -127,7 +127,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if len(usable) == 0 {
 		return nil
 	}
-	s.blocks.on = s.protecting(usable)
+	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
 	next := s.turns.peek()
 	s.closeBlocks(usable, next)
 	kind := s.nextWork(usable, next)
