@@ -267,3 +267,20 @@ func TestTakeoverGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
 		})
 	}
 }
+
+func TestDataForADroppedJoinKeepsNoCarrierAlive(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		l, old := w.pilot.links[1], w.primary()
+		w.pilot.takeOver(w.now, w.pilot.lead())
+		stale := carrier.Message{Type: carrier.Data, Exit: old.id, Payload: []byte{byte(join.TypeData) << 6, 0, 0, 0, 0, 0}}
+		for i := range 30 {
+			w.after(time.Duration(i)*100*time.Millisecond, func() { w.down(w.wires[l.id], stale) })
+		}
+		for _, other := range w.pilot.links {
+			w.fault("freeze dir=up relay=" + other.relay.Addr.String())
+		}
+		w.drive()
+		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
+	})
+}

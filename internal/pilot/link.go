@@ -99,6 +99,16 @@ func (p *Pilot) stranded(now Time) bool {
 	return !slices.ContainsFunc(p.links, func(l *link) bool { return p.alive(now, l) })
 }
 
+// vouchedForBy reports whether m is a sign that l works. Data for a join that
+// has been dropped is none: an exit goes on sending it when only the upward half
+// is frozen, and no core is left to notice that.
+func (l *link) vouchedForBy(m carrier.Message) bool {
+	if kind, _, _ := join.Peek(m.Payload); m.Type != carrier.Data || kind != join.TypeData {
+		return true
+	}
+	return slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys != nil })
+}
+
 // hear notes that something authentic from the relay arrived on l.
 func (p *Pilot) hear(now Time, l *link) {
 	if l.hushed && now < l.heard+natMemory && now > p.woke+staleAfterWake {

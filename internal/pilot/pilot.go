@@ -21,6 +21,7 @@ package pilot
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -225,7 +226,9 @@ func (p *Pilot) HandleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 	if l == nil || l.state == report.Dialling {
 		return
 	}
-	p.hear(now, l)
+	if slices.ContainsFunc(msgs, l.vouchedForBy) {
+		p.hear(now, l)
+	}
 	for _, m := range msgs {
 		if l.state == report.Gone {
 			return

@@ -52,15 +52,17 @@ func (l *link) muteAt() Time {
 	if l.state == report.Abandoned && l.heard < l.watchedSince {
 		return l.watchedSince + muteAfter/2 // the core's probes went unanswered too
 	}
-	at := l.quietSince() + muteAfter
+	at, soonest := l.quietSince()+muteAfter, l.watchedSince+muteAfter/2
+	if l.benchedAt > 0 && l.heard < l.watchedSince {
+		// The core has been probing it. If only its upward half is frozen, it was
+		// heard for as long as the exit was, so it is timed from its benching too.
+		soonest = l.benchedAt + muteAfter/2
+		at = min(at, l.benchedAt+muteAfter)
+	}
 	if l.state != report.Abandoned && l.unanswered > l.heard {
 		// The silence is older than the pings. The core that was timing it may
 		// be gone, if the exit has changed meanwhile.
-		at = min(at, max(l.unanswered+askedPatience, l.watchedSince+muteAfter/2))
-	}
-	if l.benchedAt > 0 && l.heard < l.watchedSince {
-		// If only its upward half is frozen, it was heard for as long as the exit was.
-		at = min(at, max(l.benchedAt+muteAfter, l.watchedSince+muteAfter/2))
+		at = min(at, max(l.unanswered+askedPatience, soonest))
 	}
 	return at
 }

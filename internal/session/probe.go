@@ -8,8 +8,9 @@ import (
 
 const (
 	// idleAfter is how long after the last stream byte or datagram the client
-	// stops relying on its carriers.
-	idleAfter = 10 * time.Second
+	// stops relying on its carriers. A session counts as idle after 10 s; the
+	// client probes a little longer, so that the exit hears from it as such.
+	idleAfter = 10*time.Second + expiryMargin
 	// Keep-alives stay under the 30 s after which a NAT may forget a flow.
 	keepAliveMin, keepAliveMax = 23 * time.Second, 27 * time.Second
 	// expiryMargin covers the gap between probes and the way to the exit.

@@ -305,3 +305,17 @@ func TestUploadLeavesSomeOfAFreezeAllowanceToTheExit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnIdleSessionIsKeptLonger(t *testing.T) {
+	for quiet := 7 * time.Second; quiet < 15*time.Second; quiet += 500 * time.Millisecond {
+		w := world(t, "clean", 1)
+		p := w.Connect(2)
+		p.Open().App.Send(1)
+		w.Run(quiet)
+		fault(t, w, "blackout")
+		kept := p.Exit.Expiry() - w.Now
+		if kept < session.ResumeWindow || quiet < 10*time.Second && kept > 305*time.Second {
+			t.Errorf("quiet for %v, it is kept for %v", quiet, kept)
+		}
+	}
+}

@@ -138,16 +138,35 @@ func (e *Engine) stoppage(now time.Time, f *flow) (cause string, dirs Dirs) {
 	return "", Both
 }
 
+// shut returns the directions in which nothing passes, for all causes together.
+func (e *Engine) shut(now time.Time, f *flow) (shut [2]bool) {
+	cause, dirs := e.stoppage(now, f)
+	for _, d := range []Dir{Up, Down} {
+		shut[d] = cause != "" && dirs.has(d) || f.sub.blackout.covers(now, d) || f.held.covers(now, d)
+	}
+	return shut
+}
+
 // review logs a flow's freezing or thawing. Causes overlap, so it goes by the
-// result: in the log the two always alternate.
+// result: in the log the two always alternate. If one direction opens after
+// the other has been shut, that is a new freeze.
 func (e *Engine) review(now time.Time, f *flow) {
 	cause, dirs := e.stoppage(now, f)
+	shut := e.shut(now, f)
+	if f.stopped {
+		f.shut = [2]bool{f.shut[Up] && shut[Up], f.shut[Down] && shut[Down]}
+	}
+	if f.stopped && !f.ended && cause != "" && f.shut == [2]bool{} {
+		f.stopped = false
+		e.emit(now, f.event(EventFlowThawed))
+	}
 	if f.ended || f.stopped == (cause != "") {
 		return
 	}
 	f.stopped, f.quiet = !f.stopped, !f.stopped
 	ev := f.event(EventFlowThawed)
 	if f.stopped {
+		f.shut = shut
 		ev.Event, ev.Cause, ev.Dir = EventFlowFrozen, cause, dirs.String()
 	}
 	e.emit(now, ev)
@@ -169,7 +188,7 @@ func (e *Engine) reviewAll(now time.Time) {
 	}
 	for _, f := range e.flowsWhere(func(f *flow) bool {
 		cause, _ := e.stoppage(now, f)
-		return f.stopped != (cause != "")
+		return f.stopped || cause != ""
 	}) {
 		e.review(now, f)
 	}

@@ -89,6 +89,7 @@ type flow struct {
 
 	// What the log last said: that it froze, and that the client has not sent since.
 	stopped, quiet bool
+	shut           [2]bool // the directions in which nothing has passed since it stopped
 
 	// What is left of the allowance. Both are unlimited once it has frozen, so
 	// that it freezes only once.

@@ -111,7 +111,7 @@ func (c *wire) close() {
 
 // hangUpDown is what a dying relay's kernel does.
 func (c *wire) hangUpDown() {
-	if c.stuck[middlebox.Down] = nil; c.tcp() {
+	if c.stuck[middlebox.Down] = nil; c.tcp() && c.up {
 		rst := c.packet(middlebox.Down, 0)
 		rst.RST = true
 		c.try(segment{rst, func(netip.Addr) { c.end(io.EOF) }})
