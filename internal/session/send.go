@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/health"
@@ -202,18 +203,26 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 // behind a lost one, which the peer then never gets to read.
 const thriftyWindow = 3 * MaxPacket
 
+// lifeline reports whether p is a client's only way back after an outage, and
+// may freeze. The client speaks first, and an upload would spend the whole
+// allowance before the exit could say anything, even where new relays are.
+func (s *Session) lifeline(p *path) bool {
+	if s.config.Role != Client || p.health.Proven() || !s.thrifty && s.route.rtt == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(s.paths, func(o *path) bool { return !o.closed && o.receipted > 0 && o.health.Delivering() })
+}
+
 // paced reports whether the pacers let a packet onto p now.
 func (s *Session) paced(p *path) bool {
 	if !s.output.Ready(s.now) {
 		return s.due(s.output.Wake(s.now))
 	}
+	if p.receipted == 0 && p.inflight >= thriftyWindow && s.lifeline(p) {
+		return false // a receipt will make room
+	}
 	if p.kind == Ordered {
 		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
-	}
-	if s.thrifty && s.config.Role == Client && p.receipted == 0 && p.inflight >= thriftyWindow {
-		// The client speaks first on a new path. An upload would spend the whole
-		// allowance before the exit could say anything, even where new relays are.
-		return false
 	}
 	ok, wake := s.control.Ready(s.now)
 	return ok || s.due(wake)
