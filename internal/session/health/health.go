@@ -128,9 +128,6 @@ func (m *Monitor) Asked(now time.Duration, enough int) {
 // Receipted notes a receipt for a packet that was sent on the path at a time.
 func (m *Monitor) Receipted(size int, sent, now time.Duration) {
 	m.lastThrough, m.limit = max(m.lastThrough, sent), 0
-	if m.down == Abandoned && m.lastAsk-sent > abandonWithin {
-		return // too old to revive it; if it works, newer receipts are on their way
-	}
 	if m.Awaiting() && m.down != Abandoned && now-m.lastThrough < slowPath {
 		m.limit = m.lastThrough + abandonWithin
 	}
