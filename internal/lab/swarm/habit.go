@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -45,15 +44,14 @@ const (
 // dropped, as the stats have them.
 func (v *visit) startHabits(ctx context.Context) {
 	p, rng := v.worker.plan, rand.New(rand.NewPCG(v.seed, 0))
-	for _, s := range p.Steps {
-		if s.Kind == Vanish && v.cutOffBy(s) {
-			v.tasks.Go(func() { v.downloadThrough(ctx, s) })
-			return
-		}
-		if s.Kind == Hog && v.hogs() {
-			v.tasks.Go(func() { v.hog(ctx, s) })
-			return
-		}
+	vanish, fewSpared := p.find(Vanish)
+	if v.cutOffBy(vanish) {
+		v.tasks.Go(func() { v.downloadThrough(ctx, vanish) })
+		return
+	}
+	if s, ok := p.find(Hog); ok && v.hogs() {
+		v.tasks.Go(func() { v.hog(ctx, s) })
+		return
 	}
 	if gap := p.Traffic.ChatGap; gap > 0 {
 		u, seed := v.anyUser(rng), rng.Uint64()
@@ -64,7 +62,8 @@ func (v *visit) startHabits(ctx context.Context) {
 	weight := min(0.5/math.Sqrt(1-rng.Float64()), maxWeight)
 	rate := p.Traffic.Scale * weight / bout.Seconds()
 	habit := rng.Float64()
-	if gap := p.Traffic.FetchGap; gap > 0 && (habit < browsing || p.fewBystanders()) {
+	// Where few sessions are spared they all fetch, or there would be no 99th percentile.
+	if gap := p.Traffic.FetchGap; gap > 0 && (habit < browsing || fewSpared) {
 		v.repeat(ctx, rng, weight/gap.Seconds(), func(u *load.User, _ uint64) { _ = u.Fetch(ctx) })
 	}
 	switch {
@@ -88,12 +87,6 @@ func (v *visit) startHabits(ctx context.Context) {
 			}
 		})
 	}
-}
-
-// fewBystanders reports whether so few sessions are spared that all of them must
-// fetch, to give a 99th percentile.
-func (p *Plan) fewBystanders() bool {
-	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Kind == Vanish })
 }
 
 // anyUser picks a destination by Zipf's law.
@@ -121,16 +114,17 @@ func (v *visit) repeat(ctx context.Context, seeds *rand.Rand, perSecond float64,
 }
 
 const (
-	// A download that is to vanish begins this long before, at full speed.
-	surge = 10 * time.Second
-	// Once it is back, it reads this much more and gives up.
-	afterResume = 128 << 10
+	// A download that is to vanish begins this long before.
+	surge = 2 * time.Second
+	// Once it is back, it reads this much more and gives up. That is more than
+	// waits in a socket at the exit, so the origin must have moved again too.
+	afterResume = 256 << 10
 )
 
 // downloadThrough downloads from an origin that never stops, across a blackout.
 func (v *visit) downloadThrough(ctx context.Context, s Step) {
 	c := v.worker.clock
-	if !c.sleepUntil(ctx, s.At-surge) {
+	if !c.sleepUntil(ctx, v.cutAt(s)-surge) {
 		return
 	}
 	ctx, enough := context.WithCancel(ctx)
@@ -142,7 +136,7 @@ func (v *visit) downloadThrough(ctx context.Context, s Step) {
 		if err != nil {
 			return nil, err
 		}
-		return &rationed{Conn: conn.(*client.Conn), from: c.date(s.At + s.For), left: afterResume, spent: enough}, nil
+		return &rationed{Conn: conn.(*client.Conn), from: c.date(v.cutAt(s) + s.For), left: afterResume, spent: enough}, nil
 	}
 	_ = u.Download(ctx, load.Endless-1) // an Endless one would start again
 }

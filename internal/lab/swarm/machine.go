@@ -190,7 +190,7 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { r.Traces = m.observe(ctx); return nil })
 	for i, s := range m.plan.Steps {
-		if s.Kind == KillExit {
+		if s.Kind == KillExit && slices.Contains(m.plan.ExitHosts, m.host) {
 			tasks.Go(func() error { return m.kill(ctx, i) })
 		}
 		for _, t := range m.plan.turns(s) {

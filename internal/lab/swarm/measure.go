@@ -47,8 +47,7 @@ func (v *visit) measure(r *Result, stalls []window) {
 	r.addTotals(totals.Streams, totals.Call)
 	v.addToTimeline(r)
 	if v.stays(p.baseline()) {
-		// What began just before the first fault is that fault's.
-		v.addToGroup(&r.Baseline, window{p.baseline().from, p.baseline().to - lookBack}, stalls)
+		v.addToGroup(&r.Baseline, p.calm(), stalls)
 	}
 	for step, f := range v.fates {
 		s := p.Steps[step]
@@ -62,13 +61,23 @@ func (v *visit) measure(r *Result, stalls []window) {
 			g.Back.record(f.back)
 			tally(&g.Exits, f.exit, 1)
 		case f.Fate == CutOff:
-			g.Back.record(v.backAfter(s.At + s.For))
+			g.Back.record(v.backAfter(v.cutAt(s) + s.For))
 		}
 	}
 }
 
 // lookBack is how long before a fault a request may begin and still meet it.
 const lookBack = 500 * time.Millisecond
+
+// calm is the baseline, less the time in which the first step already tells.
+func (p *Plan) calm() window {
+	w := p.baseline()
+	if len(p.Steps) > 0 && p.Steps[0].Kind == Vanish {
+		w.to -= surge
+	}
+	w.to -= lookBack
+	return w
+}
 
 // confounded reports whether the visit would blur a step's figures, because a
 // step at the same time did something worse to it.

@@ -173,6 +173,6 @@ func (p *Plan) awaitStart(ctx context.Context) (clock, error) {
 // awaitVictims returns the nodes that a step hits, shortly before it is due.
 func (p *Plan) awaitVictims(ctx context.Context, c clock, step int) ([]Node, error) {
 	c.sleepUntil(ctx, p.Steps[step].At-choiceLead+pollEvery)
-	n, err := p.awaitNotice(ctx, 2*choiceLead, func(n notices) bool { return n.Victims[step] != nil })
+	n, err := p.awaitNotice(ctx, readyTimeout, func(n notices) bool { return n.Victims[step] != nil })
 	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node Node) bool { return !slices.Contains(n.Victims[step], node.Name) }), err
 }

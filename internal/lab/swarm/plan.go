@@ -59,6 +59,9 @@ const (
 // Options are what a person chooses about a run.
 type Options struct {
 	Sessions, Relays, Exits int
+	// Spares is how many of the exits only stand by, so that the others can be
+	// loaded on their own.
+	Spares int
 	// Each kind of process is spread evenly over its hosts. A host may be in
 	// several lists. With none at all, everything runs on this machine.
 	ExitHosts, RelayHosts, ClientHosts []netip.Addr
@@ -73,9 +76,14 @@ type Options struct {
 	Ramp, Settle, Quiet time.Duration
 	// Watch is how long the effects of each fault are followed.
 	Watch time.Duration
+	// Stagger spreads the start of a blackout, and so its end, over this long.
+	Stagger time.Duration
 	// Together is the share of the relays, or of the exits, that a rolling
 	// restart takes down at once.
 	Together float64
+
+	// DownloadKbit limits the accounts whose downloads vanish; 0 is no limit.
+	DownloadKbit uint32
 
 	ExitMemory int64 // bytes
 	DrainTime  time.Duration
@@ -91,7 +99,7 @@ func Defaults() Options {
 		Profile: "clean,penalty=2m", Seed: 1,
 		Traffic: Traffic{Scale: 0.02, FetchGap: time.Minute, ChatGap: 5 * time.Minute, Visit: 30 * time.Minute},
 		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
-		Together: 0.05, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
+		Together: 0.05, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
 		RelayCores: 1, WorkerCores: 2,
 	}
 }
@@ -105,13 +113,15 @@ func (o *Options) validate() error {
 		return fmt.Errorf("a swarm has from 1 to %d sessions", maxSessions)
 	case o.Exits < 2 || o.Exits > maxExits || o.Relays < 1 || o.Relays > maxRelays:
 		return fmt.Errorf("a fleet has from 2 to %d exits and from 1 to %d relays", maxExits, maxRelays)
+	case o.Spares < 0 || o.Spares >= o.Exits:
+		return errors.New("at least one exit must not be a spare")
 	case slices.Min(hosts) == 0 && slices.Max(hosts) > 0:
 		return errors.New("name hosts for all of exits, relays and clients, or for none")
 	case slices.ContainsFunc(slices.Concat(o.ExitHosts, o.RelayHosts, o.ClientHosts), func(a netip.Addr) bool { return !a.Is4() }):
 		return errors.New("hosts must have IPv4 addresses")
 	case len(slices.Compact(slices.SortedFunc(slices.Values(o.ClientHosts), netip.Addr.Compare))) < len(o.ClientHosts):
 		return errors.New("a client host is named twice")
-	case min(o.Ramp, o.Settle, o.DrainTime, t.FetchGap, t.ChatGap, t.Visit) < 0 || min(o.Quiet, o.Watch) < time.Second:
+	case min(o.Ramp, o.Settle, o.Stagger, o.DrainTime, t.FetchGap, t.ChatGap, t.Visit) < 0 || min(o.Quiet, o.Watch) < time.Second:
 		return errors.New("no duration may be negative, and quiet and watch need a second at least")
 	case !(t.Scale >= 0 && t.Scale <= 100):
 		return errors.New("the scale of traffic is from 0 to 100")
@@ -230,6 +240,9 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 		s.Listen = n.Listen
 	} else {
 		s.Memory = p.ExitMemory
+		if int(p.id(n)) > p.Exits-p.Spares {
+			s.MaxSessions = 1 // the least there is
+		}
 		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked()}
 	}
 	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Settings: &s}

@@ -79,6 +79,8 @@ type Bin struct {
 	// Lag is how late the workers' timers fired. Where it is long, the figures
 	// tell of the machines and not of the fleet.
 	Lag Histogram `json:"lag"`
+	// Shed counts the datagrams that the middlebox dropped for want of CPU.
+	Shed int64 `json:"shed"`
 }
 
 func newResult() *Result {
@@ -116,12 +118,8 @@ func (r *Result) add(o *Result) {
 			r.group(step, fate).add(g)
 		}
 	}
-	for i, from := range o.Bins {
-		b := entry(r.Bins, i)
-		b.Dials += from.Dials
-		b.Fetches.add(from.Fetches)
-		b.Affected.add(from.Affected)
-		b.Lag.add(from.Lag)
+	for i, b := range o.Bins {
+		entry(r.Bins, i).add(b)
 	}
 	r.addTotals(o.Streams, o.Call)
 	r.MostDials = max(r.MostDials, o.MostDials)
@@ -145,6 +143,14 @@ func (r *Result) addTotals(s load.Streams, c load.Call) {
 	r.Call.DownOnTime += c.DownOnTime
 	r.Call.Duplicates += c.Duplicates
 	r.Call.Wrong += c.Wrong
+}
+
+func (b *Bin) add(o *Bin) {
+	b.Dials += o.Dials
+	b.Shed += o.Shed
+	b.Fetches.add(o.Fetches)
+	b.Affected.add(o.Affected)
+	b.Lag.add(o.Lag)
 }
 
 func (g *Group) add(o *Group) {

@@ -3,9 +3,12 @@ package swarm
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
+
+	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 // A Step is one fault, and the time for which its effects are followed.
@@ -15,6 +18,8 @@ type Step struct {
 	// For is how long the fault lasts, and Until is when the watching ends.
 	For, Until time.Duration
 	Share      float64 // of the subscribers, in a blackout
+	// Stagger is the time over which those are cut off, each for the whole of For.
+	Stagger time.Duration
 }
 
 // A StepKind is a kind of fault.
@@ -86,7 +91,7 @@ func (p *Plan) watched(kind StepKind, at time.Duration) Step {
 
 func outage(kind StepKind, share float64, d time.Duration) func(*Plan, time.Duration) []Step {
 	return func(p *Plan, at time.Duration) []Step {
-		return []Step{{Kind: kind, At: at, For: d, Until: at + d + p.Watch, Share: share}}
+		return []Step{{Kind: kind, At: at, For: d, Until: at + p.Stagger + d + p.Watch, Share: share, Stagger: p.Stagger}}
 	}
 }
 
@@ -124,7 +129,23 @@ func (p *Plan) schedule() error {
 			p.Length = max(p.Length, step.Until)
 		}
 	}
+	if _, ok := p.find(Vanish); ok {
+		p.Traffic.Visit = 0 // the downloads are to last, and their accounts are chosen beforehand
+	}
 	return nil
+}
+
+// find returns the first step of a kind.
+func (p *Plan) find(kind StepKind) (Step, bool) {
+	if i := slices.IndexFunc(p.Steps, func(s Step) bool { return s.Kind == kind }); i >= 0 {
+		return p.Steps[i], true
+	}
+	return Step{}, false
+}
+
+// cutsOff reports whether a step blacks a subscriber out.
+func (p *Plan) cutsOff(s Step, subscriber netip.Addr) bool {
+	return s.dark() && middlebox.Draw(p.Seed, subscriber) < s.Share
 }
 
 func (s Step) window() window { return window{s.At, s.Until} }

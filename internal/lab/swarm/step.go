@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,7 +42,7 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 		v.setFate(step, fate{Fate: fates[v]})
 	}
 	w.clock.sleepUntil(ctx, s.At)
-	err = w.inflict(s, victims)
+	err = w.inflict(ctx, s, victims)
 
 	ctx, cancel := context.WithDeadline(ctx, w.clock.date(s.Until-censusLead))
 	defer cancel()
@@ -98,7 +99,7 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 
 // inflict does what is the middlebox's to do, and records what the machines do,
 // so that each worker's history is whole.
-func (w *worker) inflict(s Step, victims []Node) (err error) {
+func (w *worker) inflict(ctx context.Context, s Step, victims []Node) (err error) {
 	switch s.Kind {
 	case BurnRandom, BurnBusiest:
 		for _, n := range victims {
@@ -106,7 +107,7 @@ func (w *worker) inflict(s Step, victims []Node) (err error) {
 			err = errors.Join(err, failed)
 		}
 	case Blackout, Vanish:
-		_, err = w.box.Apply(middlebox.Fault{Kind: middlebox.FaultBlackout, Share: s.Share, For: s.For})
+		err = w.blackOut(ctx, s)
 	case KillExit:
 		w.recordAbsence(victims[0], window{s.At, s.At + s.For})
 	}
@@ -114,6 +115,23 @@ func (w *worker) inflict(s Step, victims []Node) (err error) {
 		w.recordAbsence(t.Node, window{t.at, t.at + w.plan.DrainTime + restartGap})
 	}
 	return err
+}
+
+func (w *worker) blackOut(ctx context.Context, s Step) error {
+	if s.Stagger == 0 {
+		_, err := w.box.Apply(middlebox.Fault{Kind: middlebox.FaultBlackout, Share: s.Share, For: s.For})
+		return err
+	}
+	visits := w.present(window{s.At - censusLead, s.At})
+	slices.SortFunc(visits, func(a, b *visit) int { return cmp.Compare(a.cutAt(s), b.cutAt(s)) })
+	for _, v := range visits {
+		if v.cutOffBy(s) && w.clock.sleepUntil(ctx, v.cutAt(s)) {
+			if _, err := w.box.Apply(middlebox.Fault{Kind: middlebox.FaultBlackout, Subscriber: v.addr, For: s.For}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (w *worker) recordAbsence(n Node, when window) {

@@ -158,12 +158,13 @@ func (s Summary) writeNodes(w io.Writer, during window) {
 	drops, _ := over(machines, func(t *Trace) float64 { return t.rise(UDPDrops, during) })
 	fmt.Fprintf(w, "Machines were %.0f%% busy, and the busiest %.0f%%. Their sockets dropped %.0f datagrams.\n",
 		busy/float64(max(len(machines), 1)), busiest, drops)
-	var lag Histogram
+	var all Bin
 	for i := during.from / sampleEvery; i < during.to/sampleEvery; i++ {
-		lag.add(entry(s.Bins, int(i)).Lag)
+		all.add(entry(s.Bins, int(i)))
 	}
-	fmt.Fprintf(w, "The workers' timers ran %v late at p99, and %v at most.\n", lag.Percentile(99), lag.Percentile(100))
-	if lag.Percentile(99) > starved {
+	fmt.Fprintf(w, "The workers' timers ran %v late at p99, and %v at most. They shed %d datagrams.\n",
+		all.Lag.Percentile(99), all.Lag.Percentile(100), all.Shed)
+	if all.Lag.Percentile(99) > starved || all.Shed > 0 {
 		fmt.Fprintln(w, "WARNING: the clients and the middlebox were starved of CPU. Use more machines or less traffic.")
 	}
 }

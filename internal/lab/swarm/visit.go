@@ -11,7 +11,6 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
-	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 const (
@@ -53,9 +52,9 @@ type fate struct {
 	exit   uint16
 }
 
-func (v *visit) connect(addr netip.Addr, invite string) (err error) {
-	v.addr, v.fates = addr, map[int]fate{}
-	v.client, err = client.New(client.Config{Invite: invite, LocalAddr: addr, MemoryLimit: clientMemory, OnEvent: v.note})
+func (v *visit) connect(invite string) (err error) {
+	v.fates = map[int]fate{}
+	v.client, err = client.New(client.Config{Invite: invite, LocalAddr: v.addr, MemoryLimit: clientMemory, OnEvent: v.note})
 	return err
 }
 
@@ -88,9 +87,11 @@ func (v *visit) setFate(step int, f fate) {
 	v.fates[step] = f
 }
 
-// cutOffBy reports whether a step blacks this subscriber out.
-func (v *visit) cutOffBy(s Step) bool {
-	return s.dark() && middlebox.Draw(v.worker.plan.Seed, v.addr) < s.Share
+func (v *visit) cutOffBy(s Step) bool { return v.worker.plan.cutsOff(s, v.addr) }
+
+// cutAt returns when a step that cuts this subscriber off does so.
+func (v *visit) cutAt(s Step) time.Duration {
+	return s.At + time.Duration(v.seed%uint64(s.Stagger+1))
 }
 
 // user returns the visitor's applications, talking to one destination.

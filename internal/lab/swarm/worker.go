@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,8 +38,11 @@ type worker struct {
 	clock   clock
 	policy  middlebox.Policy
 	box     *middlebox.Box
+	wire    *proxy.Proxy
 	history *history.Writer
 	result  *Result // only watchLag touches it until the clients have left
+
+	latecomers atomic.Int64
 
 	mu     sync.Mutex
 	visits []*visit // every one so far
@@ -63,8 +67,7 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	if w.history, err = history.Create(path + historySuffix); err != nil {
 		return err
 	}
-	wire, err := w.startMiddlebox()
-	if err != nil {
+	if err := w.startMiddlebox(); err != nil {
 		return err
 	}
 	// The address file tells the machine that the next worker may start.
@@ -92,7 +95,7 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	}
 	// The other shards of the proxy need this one until their clients have left.
 	w.clock.sleepUntil(ctx, w.plan.Length+farewell)
-	if err := errors.Join(playErr, wire.Close()); err != nil {
+	if err := errors.Join(playErr, w.wire.Close()); err != nil {
 		r.Failures = append(r.Failures, fmt.Sprintf("%s: %v", workerName(number), err))
 	}
 	return r.Save(path + resultSuffix)
@@ -118,48 +121,67 @@ func (p *Plan) address(worker, nth int) netip.Addr {
 	return netip.AddrFrom4(addr)
 }
 
-func (w *worker) issueInvites(dir string) (invites []string, err error) {
+// issueInvites returns an invite for each of the worker's seats, by account name.
+func (w *worker) issueInvites(dir string) (map[string]string, error) {
 	a, err := authority.Open(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer a.Close()
-	var names []string
+	byRate, invites := map[uint32][]string{}, map[string]string{}
 	for _, seat := range w.seats() {
-		names = append(names, fmt.Sprint("u", seat))
+		var rate uint32
+		if s, ok := w.plan.find(Vanish); ok && w.plan.cutsOff(s, w.firstAddress(seat)) {
+			rate = w.plan.DownloadKbit
+		}
+		byRate[rate] = append(byRate[rate], accountName(seat))
 	}
-	err = a.AddUsers(names, fleet.Account{}, func(_ string, invite *fleet.Invite) error {
-		invites = append(invites, invite.String())
-		return nil
-	})
+	for rate, names := range byRate {
+		err = errors.Join(err, a.AddUsers(names, fleet.Account{RateKbit: rate}, func(name string, invite *fleet.Invite) error {
+			invites[name] = invite.String()
+			return nil
+		}))
+	}
 	return invites, err
 }
 
-func (w *worker) startMiddlebox() (_ *proxy.Proxy, err error) {
+func accountName(seat int) string { return fmt.Sprint("u", seat) }
+
+// firstAddress is that of a seat's first visitor.
+func (w *worker) firstAddress(seat int) netip.Addr {
+	return w.plan.address(w.number, seat/w.plan.allWorkers())
+}
+
+// freshAddress is for a later one.
+func (w *worker) freshAddress() netip.Addr {
+	return w.plan.address(w.number, w.plan.Sessions/w.plan.allWorkers()+int(w.latecomers.Add(1)))
+}
+
+func (w *worker) startMiddlebox() (err error) {
 	if w.policy, err = middlebox.Parse(w.plan.Profile); err != nil {
-		return nil, err
+		return err
 	}
 	config := middlebox.Config{Policy: w.policy, Seed: w.plan.Seed, Log: func(e middlebox.Event) { w.history.Add(e.Record()) }}
 	for _, n := range w.plan.relays() {
 		config.Relays = append(config.Relays, n.Public)
 	}
 	w.box = middlebox.Start(config)
-	wire := proxy.New(w.box, proxy.Shard{Index: w.number % w.plan.Workers, Count: w.plan.Workers})
-	if err := wire.Coarsen(deliveryTick); err != nil {
-		return nil, err
+	w.wire = proxy.New(w.box, proxy.Shard{Index: w.number % w.plan.Workers, Count: w.plan.Workers})
+	if err := w.wire.Coarsen(deliveryTick); err != nil {
+		return err
 	}
 	for _, n := range w.plan.relays() {
-		if err := wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.number/w.plan.Workers]}); err != nil {
-			return nil, err
+		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.number/w.plan.Workers]}); err != nil {
+			return err
 		}
 	}
-	return wire, nil
+	return nil
 }
 
-func (w *worker) play(ctx context.Context, invites []string) error {
+func (w *worker) play(ctx context.Context, invites map[string]string) error {
 	var tasks errgroup.Group
-	for i, seat := range w.seats() {
-		tasks.Go(func() error { return w.fillSeat(ctx, seat, invites[i]) })
+	for _, seat := range w.seats() {
+		tasks.Go(func() error { return w.fillSeat(ctx, seat, invites[accountName(seat)]) })
 	}
 	for i := range w.plan.Steps {
 		tasks.Go(func() error { return w.playStep(ctx, i) })
@@ -170,8 +192,11 @@ func (w *worker) play(ctx context.Context, invites []string) error {
 
 func (w *worker) watchLag(ctx context.Context) {
 	const every = 50 * time.Millisecond
+	var shed int64
 	for due := every; due < w.plan.Length && w.clock.sleepUntil(ctx, due); due += every {
-		entry(w.result.Bins, int(due/sampleEvery)).Lag.record(load.Wait(w.clock.now() - due))
+		bin, more := entry(w.result.Bins, int(due/sampleEvery)), w.wire.Shed()-shed
+		bin.Lag.record(load.Wait(w.clock.now() - due))
+		bin.Shed, shed = bin.Shed+more, shed+more
 	}
 }
 
@@ -180,27 +205,20 @@ func (w *worker) fillSeat(ctx context.Context, seat int, invite string) error {
 	p := w.plan
 	rng := rand.New(rand.NewPCG(p.Seed, uint64(seat)))
 	from := time.Duration(float64(p.Ramp) * float64(seat) / float64(p.Sessions))
-	for from < p.Length && w.clock.sleepUntil(ctx, from) {
-		v := &visit{worker: w, seat: seat, stay: window{from, p.Length}, seed: rng.Uint64()}
+	for addr := w.firstAddress(seat); from < p.Length && w.clock.sleepUntil(ctx, from); addr = w.freshAddress() {
+		v := &visit{worker: w, seat: seat, addr: addr, stay: window{from, p.Length}, seed: rng.Uint64()}
 		if p.Traffic.Visit > 0 {
 			v.stay.to = min(p.Length, from+minVisit+time.Duration(rng.ExpFloat64()*float64(p.Traffic.Visit)))
 		}
-		if err := w.admit(v, invite); err != nil {
+		if err := v.connect(invite); err != nil {
 			return err
 		}
+		w.mu.Lock()
+		w.visits = append(w.visits, v)
+		w.mu.Unlock()
 		v.live(ctx)
 		from = v.stay.to
 	}
-	return nil
-}
-
-func (w *worker) admit(v *visit, invite string) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if err := v.connect(w.plan.address(w.number, len(w.visits)), invite); err != nil {
-		return err
-	}
-	w.visits = append(w.visits, v)
 	return nil
 }
 

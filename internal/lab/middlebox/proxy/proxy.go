@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -77,6 +78,7 @@ type Proxy struct {
 	tick       time.Duration
 	epoch      time.Time
 	sharedLine *delay.Line[target]
+	shed       atomic.Int64
 
 	mu  sync.Mutex
 	err error

@@ -18,12 +18,16 @@ const (
 	datagramBuffer = middlebox.MaxMTU
 	socketBuffer   = 8 << 20
 	reapEvery      = 10 * time.Second
+	// maxLate bounds the queue of a coarse proxy that cannot keep up. Without it
+	// the queue grows to gigabytes, and outlives the overload by minutes.
+	maxLate = 250 * time.Millisecond
 )
 
 // A target is a socket, and an address unless the socket is connected.
 type target struct {
 	conn *net.UDPConn
 	addr netip.AddrPort
+	due  time.Time
 }
 
 type udpRoute struct {
@@ -43,28 +47,35 @@ type udpFlow struct {
 
 // Coarsen trades exact delays for far fewer wake-ups, which are most of the cost
 // of thousands of slow flows: datagrams of all routes leave together, up to a
-// tick late. It must be called before Add.
+// tick late. Those that it cannot send in time are dropped, and counted by Shed.
+// It must be called before Add.
 func (p *Proxy) Coarsen(tick time.Duration) (err error) {
 	p.tick, p.epoch = tick, time.Now()
 	p.sharedLine, err = p.newLine()
 	return err
 }
 
-// due returns when a datagram leaves.
-func (p *Proxy) due(v middlebox.Verdict) time.Time {
-	if p.tick == 0 {
-		return v.At
+// Shed returns how many datagrams were dropped for want of CPU.
+func (p *Proxy) Shed() int64 { return p.shed.Load() }
+
+// forward sends a datagram on when its verdict says.
+func (u *udpRoute) forward(v middlebox.Verdict, packet []byte, to target) {
+	if to.due = v.At; u.tick > 0 {
+		to.due = u.epoch.Add(v.At.Sub(u.epoch).Truncate(u.tick) + u.tick)
 	}
-	return p.epoch.Add(v.At.Sub(p.epoch).Truncate(p.tick) + p.tick)
+	u.line.Add(to.due, packet, to)
 }
 
 // newLine returns a line that lasts as long as the proxy.
 func (p *Proxy) newLine() (*delay.Line[target], error) {
 	// A write fails when nobody listens at the other end, which is their affair.
 	line, err := delay.NewLine(func(packet []byte, to target) {
-		if to.addr.IsValid() {
+		switch {
+		case p.tick > 0 && time.Since(to.due) > maxLate:
+			p.shed.Add(1)
+		case to.addr.IsValid():
 			_, _ = to.conn.WriteToUDPAddrPort(packet, to.addr)
-		} else {
+		default:
 			_, _ = to.conn.Write(packet)
 		}
 	})
@@ -122,7 +133,7 @@ func (u *udpRoute) readClients() {
 		if f, err := u.flow(client, v.Source); err != nil {
 			u.failed(err)
 		} else {
-			u.line.Add(u.due(v), buf[:n], target{conn: f.conn})
+			u.forward(v, buf[:n], target{conn: f.conn})
 		}
 	}
 }
@@ -160,7 +171,7 @@ func (u *udpRoute) readRelay(client netip.AddrPort, f *udpFlow) {
 				continue // the relay is down, and may come back
 			}
 			if v := u.judge(client, middlebox.Down, n); v.Action == middlebox.Deliver {
-				u.line.Add(u.due(v), buf[:n], target{u.public, client})
+				u.forward(v, buf[:n], target{conn: u.public, addr: client})
 			}
 		}
 		u.mu.Lock()
