@@ -159,7 +159,10 @@ func (r *rationed) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (v *visit) hogs() bool { return v.seat < hogsPerExit*v.worker.plan.Exits }
+func (v *visit) hogs() bool {
+	p := v.worker.plan
+	return v.seat < hogsPerExit*(p.Exits-p.Spares)
+}
 
 // hog asks for an endless reply on every stream that the client will open, and
 // reads none of them.
