@@ -284,3 +284,18 @@ func TestDataForADroppedJoinKeepsNoCarrierAlive(t *testing.T) {
 		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
 	})
 }
+
+func TestAGoodbyeStartsAFrozenCarriersThreeSeconds(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		last := w.busy()
+		w.primary().note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		w.until(10*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
+		w.run(15 * second) // the new one falls idle
+		l := w.pilot.links[1]
+		w.fault("freeze relay=" + l.relay.Addr.String())
+		last.stream.Close(w.now)
+		w.drive()
+		w.until(second, "the goodbye", func() bool { return len(w.pilot.tunnels) == 1 })
+		return w.until(2500*time.Millisecond, "abandonment", func() bool { return l.state == report.Abandoned })
+	})
+}

@@ -275,6 +275,9 @@ func (p *Pilot) planLeaving(now Time, t *tunnel) bool {
 			return false
 		}
 		t.core.SetNote(now, join.NoteGoodbye, []byte{0})
+		if p.stopped == "" {
+			p.probeAll(now) // t will be gone before it can tell that a link froze
+		}
 		t.leaveBy = now + min(goodbyeWait, 50*time.Millisecond+5*t.core.Stats().RTT)
 		if t.troubled {
 			t.leaveBy = max(now, 1)
