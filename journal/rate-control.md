@@ -71,15 +71,16 @@ zero. It was not; TCP's queue keeps rising, and each rise is another cut.
 What works is to notice that draining did not drain, three times running, and
 then keep a window as TCP does until the queue empties. The first attempt never
 triggered, because the tolerated delay grows as the rate falls, and the session
-rode that curve down to 0.2 Mbit/s. With the tolerance capped it gets 33 to 40%.
-With a 500 ms buffer it gets under 20%, and with a 20 ms buffer it takes over 80%.
+rode that curve down to 0.2 Mbit/s. With the tolerance capped it gets 39 to 45%.
+With a 500 ms buffer it still gets under 20%.
 
 ## Two sessions
 
 Both see the same queue and cut in the same proportion, which preserves any
 unfairness. Slower sessions therefore grow faster and tolerate more delay. That
-converges, but over tens of seconds: a session that joins late has 36 to 44% of
-its first minute.
+converges, but over tens of seconds. With growth inversely proportional to the rate,
+a session that joined late had 36 to 46% of its first minute. With the power 1.5, and
+five rounds before growth speeds up, it has 44 to 47%.
 
 ## Packet size
 

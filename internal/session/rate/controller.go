@@ -33,7 +33,7 @@ const (
 	// faster for each round that builds none.
 	fastGain   = 0.25
 	gainStep   = 1.8
-	calmRounds = 3
+	calmRounds = 5
 
 	resumeShare = 0.96 // of the measured capacity, after a drain
 	drainShare  = 0.6  // of it, during a drain
@@ -263,5 +263,5 @@ func (c *Controller) settle(rate float64) {
 
 // minGain is higher for slower sessions, so that two on one link converge.
 func (c *Controller) minGain() float64 {
-	return min(max(0.012*referenceRate/c.rate, 0.003), 0.06)
+	return min(max(0.010*math.Pow(referenceRate/c.rate, 1.5), 0.003), 0.08)
 }
