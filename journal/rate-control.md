@@ -59,7 +59,9 @@ lowering a rate that it does not use changes nothing; its false alarms ratcheted
 the client's upstream to 1 Mbit/s, so they are now ignored. And growth near a
 known limit must be slow in *packets*, not round trips, because the alarm needs
 about a hundred packets. At 1 Mbit/s that is a second, and the sender still
-offers 1.2 to 1.4 times what passes there. At 5 Mbit/s and more it is 1.05 to 1.17.
+offers 1.3 to 1.6 times what passes there in its first minute, most of it while it
+unlearns the loss that it caused by starting too fast. Dipping again whenever a dip
+delivered as much as before did not help. At 5 Mbit/s and more it is 1.05 to 1.17.
 
 ## Beside TCP
 
