@@ -22,7 +22,8 @@ const (
 	// maxOrderedTimeout leaves time to resend elsewhere, twice, before a stream
 	// has waited for seconds.
 	maxOrderedTimeout = 1500 * time.Millisecond
-	maxPipeAge        = 2500 * time.Millisecond
+	// What a path has held for this long is sent on another too.
+	maxPipeAge = 2500 * time.Millisecond
 	// Each packet on a path risks a hole, so it waits this long for an answer on
 	// the same path. Its receipt does not wait, since any path takes that.
 	pipeQuiet = 150 * time.Millisecond
@@ -38,7 +39,9 @@ type pipe struct {
 	// one-way delay. It fades.
 	stall     time.Duration
 	stalledAt Time
-	movedAt   Time // of the last receipt
+	// back is how long receipts wait on the way back. That is no queue of ours.
+	back    time.Duration
+	movedAt Time // of the last receipt
 
 	// The path carries bulk until bulkTo is receipted, and is clogged until
 	// cloggedTo is: what it holds has been given to others.
@@ -52,6 +55,7 @@ type pipes struct {
 	lossyTo    Time
 	calm       int // packets receipted since the last stall
 	turn       uint64
+	alone      bool // only one is usable
 }
 
 // lossy reports whether Ordered paths stall. A new session assumes so.
@@ -68,6 +72,7 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 	} else if l.window.Small() {
 		l.least = max(l.least, p.delay.Least()) // the delay is not of our making
 	}
+	l.back += (max(rtt-l.least-p.delay.Queue, 0) - l.back) / 8
 	if s.now-l.stalledAt > 20*l.least {
 		l.stall, l.stalledAt = l.stall*7/8, s.now
 	}
@@ -84,7 +89,12 @@ func (l *pipe) span() time.Duration {
 }
 
 func (s *Session) pipeDelivered(p *path, e *sentPacket) {
-	p.pipe.window.Delivered(s.now, e.At, int(e.size), p.pipe.span())
+	span := p.pipe.span()
+	if s.pipes.alone {
+		// Beside other paths, a queue this long would be sent twice.
+		span += min(p.pipe.back, maxPipeAge/5)
+	}
+	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
 	s.pipes.calm++
 	p.pipe.movedAt = s.now
 }
@@ -110,6 +120,7 @@ func (p *path) pipeLossAt(sent Time) Time {
 // pickPipe is pick for Ordered paths. It also reports whether the packet
 // belongs in a repair block.
 func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *path, protect bool) {
+	s.pipes.alone = len(usable) == 1
 	if kind == workStream && l != shortLane {
 		if p = s.bulkPipe(usable, next); p != nil {
 			p.pipe.bulkTo = p.next + 1

@@ -183,7 +183,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		g.queued = 0
 	}
 	background := min(g.background.Value, maxLoss)
-	doubt := max(1.2*math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight)), 0.03)
+	doubt := max(2*math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight)), 0.03)
 	calm := 0.02
 	if now < g.queuesTo {
 		doubt, calm = 2*doubt, doubt
@@ -199,7 +199,8 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		}
 	case !full:
 	case g.loss.Value > background+doubt:
-		g.cut(now, g.pace*max((1-g.loss.Value)/(1-background), 0.5), 0)
+		// By more than our own excess, since others may be adding to it.
+		g.cut(now, g.pace*max(math.Pow((1-g.loss.Value)/(1-background), 1.5), 0.5), 0)
 		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+2*dipEvery
 		if g.background.Weight < dipSegments {
 			g.dipAt = now
