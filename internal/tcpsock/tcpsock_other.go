@@ -2,7 +2,10 @@
 
 package tcpsock
 
-import "errors"
+import (
+	"errors"
+	"syscall"
+)
 
 // Exact reports whether Progress comes from the peer's acknowledgements.
 // On this system a byte counts as acknowledged once the kernel has taken it.
@@ -22,3 +25,7 @@ func (c *Conn) WaitReadable() error { return nil }
 // WaitClosed is not supported on this system, where only a Write notices a
 // reset that follows the peer's FIN.
 func (c *Conn) WaitClosed() error { return errors.ErrUnsupported }
+
+// Prepare does nothing on this system, where a dial that is cancelled just after
+// the peer accepted it ends in a FIN.
+func Prepare(syscall.RawConn) error { return nil }

@@ -62,6 +62,9 @@ func (e *Egress) control(_, address string, raw syscall.RawConn) error {
 	if err != nil || !e.Permits(to) {
 		return errForbidden
 	}
+	if err := tcpsock.Prepare(raw); err != nil {
+		return err
+	}
 	if from := sourceFor(e.cfg.Source, to.Addr()); from.IsValid() {
 		return bindSource(raw, from)
 	}
