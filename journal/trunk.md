@@ -72,8 +72,8 @@ Batches of 16 or more datagrams for one relay are now handed to a goroutine that
 | 4 relays | 4.9, 4.7 | 10.6, 10.9 | 4.3 against 6.1 |
 
 So it buys a single session's top speed with 40% more CPU for those packets. Short batches stay in line. With two cores
-it gained little or nothing, and there it is off. The gain has been measured for the trunk alone, not for a whole
-download.
+it gained little or nothing, and there it is off. These figures are for the trunk alone; [open-link.md](open-link.md)
+has a whole download's.
 
 Authenticating the join packets without encrypting them again would save part of the AES time. It was not tried: their
 clear headers would let whoever watches a trunk count each carrier's joins and packets.
