@@ -19,6 +19,7 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func start(t testing.TB, config client.Config) *client.Client {
@@ -34,11 +35,11 @@ func start(t testing.TB, config client.Config) *client.Client {
 
 // pipe returns a stream, and the destination's end of it.
 func pipe(t testing.TB, c *client.Client) (*client.Conn, *net.TCPConn) {
-	l := must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
+	l := testkit.Must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
 	defer l.Close()
-	near := must(c.DialContext(client.WithSource(t.Context(), "app:1"), "tcp", l.Addr().String())).(*client.Conn)
+	near := testkit.Must(c.DialContext(client.WithSource(t.Context(), "app:1"), "tcp", l.Addr().String())).(*client.Conn)
 	_ = l.SetDeadline(time.Now().Add(time.Minute))
-	far := must(l.AcceptTCP())
+	far := testkit.Must(l.AcceptTCP())
 	t.Cleanup(func() { near.Close(); far.Close() })
 	return near, far
 }
@@ -89,9 +90,9 @@ func TestResetStatesOffsets(t *testing.T) {
 	}})
 	near, far := pipe(t, c)
 	_, _ = near.Write(make([]byte, 300))
-	must(io.ReadFull(far, make([]byte, 300)))
+	testkit.Must(io.ReadFull(far, make([]byte, 300)))
 	_, _ = far.Write(make([]byte, 500))
-	must(io.ReadFull(near, make([]byte, 500)))
+	testkit.Must(io.ReadFull(near, make([]byte, 500)))
 	_ = far.SetLinger(0)
 	far.Close()
 
@@ -144,13 +145,13 @@ func TestCloseDeliversClosedStreams(t *testing.T) {
 func TestDatagrams(t *testing.T) {
 	c := start(t, client.Config{})
 	pipe(t, c) // datagrams do not wait for the session
-	server := must(net.ListenPacket("udp", "127.0.0.1:0"))
+	server := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer server.Close()
-	pc := must(c.ListenPacket(t.Context()))
+	pc := testkit.Must(c.ListenPacket(t.Context()))
 	buf := make([]byte, 5000)
 	for _, size := range []int{0, 1, 1200, 4000} {
 		sent := random(1, size)
-		must(pc.WriteTo(sent, server.LocalAddr()))
+		testkit.Must(pc.WriteTo(sent, server.LocalAddr()))
 		_ = server.SetDeadline(time.Now().Add(20 * time.Second))
 		n, exit, err := server.ReadFrom(buf)
 		if err != nil {
@@ -209,13 +210,13 @@ func TestWaitingStreamsAreBounded(t *testing.T) {
 	c := start(t, client.Config{Control: blocked(new(atomic.Int32))})
 	var last net.Conn
 	for range client.MaxStreams {
-		last = must(c.DialContext(t.Context(), "tcp", "127.0.0.1:9"))
+		last = testkit.Must(c.DialContext(t.Context(), "tcp", "127.0.0.1:9"))
 	}
 	if _, err := c.DialContext(t.Context(), "tcp", "127.0.0.1:9"); !errors.Is(err, client.ErrTooManyStreams) {
 		t.Errorf("one too many gave %v", err)
 	}
 	_ = last.(*client.Conn).Abort()
-	must(c.DialContext(t.Context(), "tcp", "127.0.0.1:9"))
+	testkit.Must(c.DialContext(t.Context(), "tcp", "127.0.0.1:9"))
 }
 
 func TestBadInput(t *testing.T) {
@@ -247,6 +248,6 @@ func BenchmarkDownload(b *testing.B) {
 	buf := make([]byte, size)
 	b.SetBytes(size)
 	for b.Loop() {
-		must(io.ReadFull(near, buf))
+		testkit.Must(io.ReadFull(near, buf))
 	}
 }

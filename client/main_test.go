@@ -15,14 +15,15 @@ import (
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/relay"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // TestMain runs two exits and two relays on loopback, and puts an invite where
 // the examples look for one.
 func TestMain(m *testing.M) {
-	dir := must(os.MkdirTemp("", "larchway-client-test"))
+	dir := testkit.Must(os.MkdirTemp("", "larchway-client-test"))
 	defer os.RemoveAll(dir)
-	a := must(authority.Init(filepath.Join(dir, "net")))
+	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
 	defer a.Close()
 
 	add := func(role fleet.Role, name string) *nodefile.Node {
@@ -31,16 +32,16 @@ func TestMain(m *testing.M) {
 		if role == fleet.RoleExit {
 			settings.AllowDest = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 		}
-		return must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: freePorts(), Settings: &settings}, ""))
+		return testkit.Must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: freePorts(), Settings: &settings}, ""))
 	}
 	var health []func() error
 	for _, name := range []string{"e1", "e2"} {
-		x := must(exit.Start(exit.Config{Node: add(fleet.RoleExit, name), StateDir: filepath.Join(dir, name)}))
+		x := testkit.Must(exit.Start(exit.Config{Node: add(fleet.RoleExit, name), StateDir: filepath.Join(dir, name)}))
 		defer x.Close()
 		health = append(health, x.Health)
 	}
 	for _, name := range []string{"r1", "r2"} {
-		r := must(relay.Start(relay.Config{Node: add(fleet.RoleRelay, name), StateDir: filepath.Join(dir, name)}))
+		r := testkit.Must(relay.Start(relay.Config{Node: add(fleet.RoleRelay, name), StateDir: filepath.Join(dir, name)}))
 		defer r.Close()
 		health = append(health, r.Health)
 	}
@@ -50,7 +51,7 @@ func TestMain(m *testing.M) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
-	os.Setenv("LARCHWAY_INVITE", must(a.AddUser("u1", fleet.Account{})).String())
+	os.Setenv("LARCHWAY_INVITE", testkit.Must(a.AddUser("u1", fleet.Account{})).String())
 	m.Run()
 }
 
@@ -74,11 +75,4 @@ search:
 		}
 		return netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port))
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

@@ -22,16 +22,10 @@ import (
 	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // These tests open what the first version stored; see testdata/README.md.
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func equal[T any](t *testing.T, what string, got, want T) {
 	t.Helper()
@@ -47,9 +41,9 @@ func thaw(t *testing.T) (*authority.Authority, *fleet.Invite) {
 		t.Fatal(err)
 	}
 	t.Chdir(dir)
-	a := must(authority.Open("net"))
+	a := testkit.Must(authority.Open("net"))
 	t.Cleanup(func() { a.Close() })
-	return a, must(fleet.ParseInvite(string(must(os.ReadFile("invite")))))
+	return a, testkit.Must(fleet.ParseInvite(string(testkit.Must(os.ReadFile("invite")))))
 }
 
 func TestFrozenAuthority(t *testing.T) {
@@ -63,18 +57,18 @@ func TestFrozenAuthority(t *testing.T) {
 		"test-r1,relay,127.91.0.3:17443,,active", "test-retired,relay,127.91.0.4:17443,,retired",
 		"test-later,relay,127.91.0.5:17443,,active",
 	})
-	for _, r := range must(a.Records()) {
-		must(a.PublicKey().VerifyRecord(r.Signed))
+	for _, r := range testkit.Must(a.Records()) {
+		testkit.Must(a.PublicKey().VerifyRecord(r.Signed))
 	}
-	equal(t, "revocations", must(a.Revoked()), map[fleet.AccountID]bool{must(a.FindUsers("test-revoked"))[0].ID: true})
+	equal(t, "revocations", testkit.Must(a.Revoked()), map[fleet.AccountID]bool{testkit.Must(a.FindUsers("test-revoked"))[0].ID: true})
 }
 
 func TestFrozenInviteMatchesItsAuthority(t *testing.T) {
 	a, invite := thaw(t)
 	want := fleet.Account{ID: invite.Account.ID, Expires: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC), RateKbit: 20_000, MaxSessions: 3}
-	equal(t, "terms", must(a.PublicKey().VerifyToken(invite.Token)), want)
-	equal(t, "account", must(a.FindUsers("test-ada"))[0].Account, want)
-	fresh := must(a.Invite("test-ada"))
+	equal(t, "terms", testkit.Must(a.PublicKey().VerifyToken(invite.Token)), want)
+	equal(t, "account", testkit.Must(a.FindUsers("test-ada"))[0].Account, want)
+	fresh := testkit.Must(a.Invite("test-ada"))
 	equal(t, "authority", invite.Authority, fresh.Authority)
 	equal(t, "exits", invite.Exits, fresh.Exits)
 	equal(t, "relays", len(invite.Relays), 2)
@@ -85,7 +79,7 @@ func TestFrozenInviteMatchesItsAuthority(t *testing.T) {
 
 func TestFrozenNodeFiles(t *testing.T) {
 	a, _ := thaw(t)
-	exit, relay := must(nodefile.Load("exit.toml", fleet.RoleExit)), must(nodefile.Load("relay.toml", fleet.RoleRelay))
+	exit, relay := testkit.Must(nodefile.Load("exit.toml", fleet.RoleExit)), testkit.Must(nodefile.Load("relay.toml", fleet.RoleRelay))
 	equal(t, "exit", []any{exit.Memory, exit.MaxSessions, exit.AllowDest, exit.DrainTime},
 		[]any{int64(512 << 20), 100, []netip.Prefix{netip.MustParsePrefix("127.91.0.9/32")}, time.Minute})
 	entry := relay.Record.Relay
@@ -95,7 +89,7 @@ func TestFrozenNodeFiles(t *testing.T) {
 
 	// Keys are derived and not stored, so a file that is written today must agree.
 	for _, old := range []*nodefile.Node{exit, relay} {
-		fresh := must(a.ChangeNode(old.Name, "", func(*authority.NodeSpec, *fleet.State) error { return nil }))
+		fresh := testkit.Must(a.ChangeNode(old.Name, "", func(*authority.NodeSpec, *fleet.State) error { return nil }))
 		equal(t, "settings", fresh.Settings, old.Settings)
 		equal(t, "keys", []any{fresh.Certificate, fresh.GossipKey, fresh.RosterKey}, []any{old.Certificate, old.GossipKey, old.RosterKey})
 		if old == relay {
@@ -106,20 +100,20 @@ func TestFrozenNodeFiles(t *testing.T) {
 
 func TestFrozenNodeStates(t *testing.T) {
 	a, _ := thaw(t)
-	records := must(a.Records()) // nodes by id, and then revocations
+	records := testkit.Must(a.Records()) // nodes by id, and then revocations
 	for role, want := range map[string][]*fleet.Record{"exit": records, "relay": records[:3]} {
-		node := must(nodefile.Load(role+".toml", nodefile.AnyRole))
-		stored := must(ledger.Open(role, node.Identity, nil, slog.Default()))
+		node := testkit.Must(nodefile.Load(role+".toml", nodefile.AnyRole))
+		stored := testkit.Must(ledger.Open(role, node.Identity, nil, slog.Default()))
 		equal(t, role+"'s records", stored.Digests().Sum(), ledger.Digest(want...))
-		must(metrics.ReadAddr(role))
+		testkit.Must(metrics.ReadAddr(role))
 	}
 }
 
 func TestFrozenClientState(t *testing.T) {
 	a, _ := thaw(t)
-	equal(t, "address", must(daemon.Find("client")), daemon.Address{Proxy: "127.91.0.8:17480"})
-	c := must(client.New(client.Config{
-		Invite: string(must(os.ReadFile("client/invite"))), StateDir: "client",
+	equal(t, "address", testkit.Must(daemon.Find("client")), daemon.Address{Proxy: "127.91.0.8:17480"})
+	c := testkit.Must(client.New(client.Config{
+		Invite: string(testkit.Must(os.ReadFile("client/invite"))), StateDir: "client",
 		Control: func(string, string, syscall.RawConn) error { return errors.New("this test sends nothing") },
 		OnEvent: func(e client.Event) {
 			if e.Name == report.StateError {
@@ -132,10 +126,10 @@ func TestFrozenClientState(t *testing.T) {
 	}
 
 	// What the client writes back shows what it understood.
-	folder := must(dial.OpenFolder("client"))
+	folder := testkit.Must(dial.OpenFolder("client"))
 	defer folder.Close()
 	var memory pilot.Memory
-	must(folder.Load("relays.json", &memory))
+	testkit.Must(folder.Load("relays.json", &memory))
 	equal(t, "relays", fleet.DigestRelays(memory.Relays), fleet.DigestRelays([]fleet.Relay{*a.Nodes()[2].Record.Relay, *a.Nodes()[4].Record.Relay}))
 	equal(t, "exits", len(memory.Exits), 2)
 	equal(t, "network", memory.Record.Networks[0].Range, netip.MustParsePrefix("127.0.0.0/16"))

@@ -20,10 +20,7 @@ var (
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	lab = &cobra.Command{
-		Use:   "lab",
-		Short: "Tools for testing and measuring",
-	}
+	lab = newGroup("lab", "Tools for testing and measuring")
 )
 
 func main() {
@@ -32,7 +29,6 @@ func main() {
 	context.AfterFunc(ctx, stop)
 
 	root.AddCommand(lab)
-	setVersion(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "larchway:", err)
 		os.Exit(1)

@@ -3,23 +3,21 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
-
-	"github.com/spf13/cobra"
 )
 
 // version is set by "make dist". Other builds use what Go recorded of the checkout.
 var version string
 
-// setVersion gives cmd and every command beneath it a --version flag. It keeps
-// cobra's wording, since a template of our own would link in text/template.
-func setVersion(cmd *cobra.Command) {
-	cmd.Version = versionText()
-	cmd.Flags().Bool("version", false, "print the version") // cobra's own would take -v too
-	for _, sub := range cmd.Commands() {
-		setVersion(sub)
-	}
+// Cobra's own --version is for the root alone, and rewording it would link in text/template.
+func init() {
+	root.PersistentFlags().BoolFunc("version", "print the version", func(string) error {
+		fmt.Println("larchway", versionText())
+		os.Exit(0)
+		return nil
+	})
 }
 
 func versionText() string {

@@ -18,19 +18,13 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/testkit"
 )
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func visit(t *testing.T, config Config, path string) *httptest.ResponseRecorder {
 	t.Helper()
 	site, err := Open(config)
-	check(t, err)
+	testkit.Check(t, err)
 	defer site.Close()
 	w := httptest.NewRecorder()
 	site.content.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
@@ -40,9 +34,9 @@ func visit(t *testing.T, config Config, path string) *httptest.ResponseRecorder 
 func leaf(t *testing.T, seed identity.Seed, now time.Time) *x509.Certificate {
 	t.Helper()
 	cert, err := selfSigned(seed, seed.Name(), now)
-	check(t, err)
+	testkit.Check(t, err)
 	parsed, err := x509.ParseCertificate(cert.Certificate[0])
-	check(t, err)
+	testkit.Check(t, err)
 	return parsed
 }
 
@@ -96,10 +90,10 @@ func TestFolderShowsOnlyPublicFiles(t *testing.T) {
 	dir := filepath.Join(parent, "site")
 	for _, name := range []string{"secret", "site/index.html", "site/.git/config", "site/img/a.txt", "site/.well-known/x"} {
 		path := filepath.Join(parent, name)
-		check(t, os.MkdirAll(filepath.Dir(path), 0o700))
-		check(t, os.WriteFile(path, []byte(name), 0o600))
+		testkit.Check(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		testkit.Check(t, os.WriteFile(path, []byte(name), 0o600))
 	}
-	check(t, os.Symlink("../secret", filepath.Join(dir, "link")))
+	testkit.Check(t, os.Symlink("../secret", filepath.Join(dir, "link")))
 	for path, want := range map[string]int{
 		"/": 200, "/img/a.txt": 200, "/.well-known/x": 200,
 		"/img/": 404, "/.git/config": 404, "/link": 404, "/../secret": 404, "/missing": 404,
@@ -151,7 +145,7 @@ func TestReloaderKeepsTheLastGoodCertificate(t *testing.T) {
 			version++
 			return tls.Certificate{Certificate: [][]byte{{version}}}, failure
 		})
-		check(t, err)
+		testkit.Check(t, err)
 		for _, step := range []struct {
 			wait    time.Duration
 			failure error

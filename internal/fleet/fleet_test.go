@@ -14,6 +14,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/testkit"
 )
 
 var (
@@ -22,15 +23,8 @@ var (
 	network  = signer.Public()
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func relayRecord(id NodeID, revision uint64, state State) *Record {
-	return must(signer.SignRecord(Record{Revision: revision, State: state, Relay: &Relay{
+	return testkit.Must(signer.SignRecord(Record{Revision: revision, State: state, Relay: &Relay{
 		ID: id, Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, byte(id >> 8), byte(id)}), 442+uint16(revision)),
 		Secret: carrier.Secret{byte(id)}, Pin: carrier.Pin{1}, ServerName: fmt.Sprintf("www.site%03d.com", id), Padding: 24,
 	}}))
@@ -38,7 +32,7 @@ func relayRecord(id NodeID, revision uint64, state State) *Record {
 
 func exitRecord(id NodeID) *Record {
 	card := signer.SignCertificate(Certificate{RoleExit, id, [32]byte{byte(id)}})
-	return must(signer.SignRecord(Record{Revision: 1, Exit: &Exit{Card: card, Addr: netip.MustParseAddrPort("[2001:db8::1]:7000"), Zone: "ams"}}))
+	return testkit.Must(signer.SignRecord(Record{Revision: 1, Exit: &Exit{Card: card, Addr: netip.MustParseAddrPort("[2001:db8::1]:7000"), Zone: "ams"}}))
 }
 
 func TestSignedThingsResistChange(t *testing.T) {
@@ -79,7 +73,7 @@ func TestSignedThingsResistChange(t *testing.T) {
 
 func TestMutualTLS(t *testing.T) {
 	identity := func(s Signer, role Role, id NodeID) *Identity {
-		return must(must(s.Issue(role, id, [32]byte{byte(id)})).Identity(role))
+		return testkit.Must(testkit.Must(s.Issue(role, id, [32]byte{byte(id)})).Identity(role))
 	}
 	exit, relay := identity(signer, RoleExit, 1), identity(signer, RoleRelay, 300)
 	foreign := identity(stranger, RoleRelay, 300).ClientTLS(1)
@@ -94,9 +88,9 @@ func TestMutualTLS(t *testing.T) {
 		"relay as exit":    {relay.ServerTLS(RoleExit), exit.ClientTLS(300), false},
 		"another network":  {exit.ServerTLS(RoleRelay), foreign, false},
 	} {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
-		client := tls.Client(must(net.Dial("tcp", listener.Addr().String())), c.client)
-		server := tls.Server(must(listener.Accept()), c.server)
+		listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		client := tls.Client(testkit.Must(net.Dial("tcp", listener.Addr().String())), c.client)
+		server := tls.Server(testkit.Must(listener.Accept()), c.server)
 		clientErr := make(chan error)
 		go func() { clientErr <- client.Handshake() }()
 		if err := errors.Join(server.Handshake(), <-clientErr); (err == nil) != c.ok {
@@ -122,7 +116,7 @@ func TestExitPagesListEveryExit(t *testing.T) {
 		if len(answer) > carrier.MaxPayload {
 			t.Fatalf("a page of %d bytes", len(answer))
 		}
-		page := must(network.VerifyExitPage(answer))
+		page := testkit.Must(network.VerifyExitPage(answer))
 		got = append(got, page.Exits...)
 		after, more = got[len(got)-1].ID, page.More
 	}
@@ -144,7 +138,7 @@ func TestReportsRoundTrip(t *testing.T) {
 
 // The fuzzer cannot forge signatures, so its input is also tried as a signed body.
 func FuzzParsers(f *testing.F) {
-	revocation := must(signer.SignRecord(Record{Revoked: []AccountID{1, 2}}))
+	revocation := testkit.Must(signer.SignRecord(Record{Revoked: []AccountID{1, 2}}))
 	for _, r := range []*Record{exitRecord(1), relayRecord(2, 1, Active), revocation} {
 		f.Add(r.Signed)
 		f.Add(AppendRecords(nil, []*Record{r}))

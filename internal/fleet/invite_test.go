@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf16"
+
+	"larchway.example/larchway/internal/testkit"
 )
 
 func sampleInvite() *Invite {
@@ -30,7 +32,7 @@ func TestInviteAsPeoplePasteIt(t *testing.T) {
 		t.Errorf("the link has %d characters", len(link))
 	}
 	wrap := func(between string) string { return regexp.MustCompile(`.{72}`).ReplaceAllString(link, "${0}"+between) }
-	powerShell := must(binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune("\ufeff"+link+"\r\n"))))
+	powerShell := testkit.Must(binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune("\ufeff"+link+"\r\n"))))
 	for name, text := range map[string]string{
 		"plain":            link + "\n",
 		"BOM and CRLF":     "\ufeff" + wrap("\r\n"),
@@ -85,10 +87,10 @@ func TestDamagedInviteSaysSo(t *testing.T) {
 
 func FuzzParseInvite(f *testing.F) {
 	link := sampleInvite().String()
-	f.Add(link, []byte(must(decodeInvite(link[len(InviteScheme):]))))
+	f.Add(link, []byte(testkit.Must(decodeInvite(link[len(InviteScheme):]))))
 	f.Fuzz(func(t *testing.T, text string, body []byte) {
 		new(Invite).read(body) // what a valid checksum lets through
-		if inv, err := ParseInvite(text); err == nil && !reflect.DeepEqual(must(ParseInvite(inv.String())), inv) {
+		if inv, err := ParseInvite(text); err == nil && !reflect.DeepEqual(testkit.Must(ParseInvite(inv.String())), inv) {
 			t.Fatal("the invite changed in a round trip")
 		}
 	})

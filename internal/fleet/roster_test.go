@@ -3,6 +3,8 @@ package fleet
 import (
 	"slices"
 	"testing"
+
+	"larchway.example/larchway/internal/testkit"
 )
 
 func relayRecords(n NodeID) (records []*Record) {
@@ -62,7 +64,7 @@ func TestRetiringARelayChangesOneEntry(t *testing.T) {
 		if _, retired := after.Relays(account); (len(retired) > 0) != affected || (digest != DigestRelays(have)) != affected {
 			t.Fatalf("account %d: affected is %v, yet it is told of %d retired relays", id, affected, len(retired))
 		}
-		got := must(network.UpdateRelays(have, list))
+		got := testkit.Must(network.UpdateRelays(have, list))
 		if len(got) != RelaysPerAccount || slices.Contains(got, gone) || DigestRelays(got) != digest {
 			t.Fatalf("account %d ends with %v", id, got)
 		}
@@ -74,7 +76,7 @@ func TestRetiringARelayChangesOneEntry(t *testing.T) {
 
 func TestAnExitThatIsBehindCostsNoRelay(t *testing.T) {
 	old, moved, other := relayRecord(1, 1, Active), relayRecord(1, 2, Active), relayRecord(2, 1, Active)
-	forged := must(stranger.SignRecord(*relayRecord(3, 1, Active)))
+	forged := testkit.Must(stranger.SignRecord(*relayRecord(3, 1, Active)))
 	for name, c := range map[string]struct{ have, list, want []*Record }{
 		"a move":           {[]*Record{old, other}, []*Record{moved, other}, []*Record{moved, other}},
 		"an old record":    {[]*Record{moved, other}, []*Record{old, other}, []*Record{moved, other}},

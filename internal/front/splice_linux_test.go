@@ -15,6 +15,7 @@ import (
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // forwardTo starts a destination and a forward to it, and returns the forward's port.
@@ -52,7 +53,7 @@ func TestReplyFollowsAHalfClose(t *testing.T) {
 		}
 	}))
 	ft.Send(t, c, "late")
-	ft.Must(t, c.CloseWrite())
+	testkit.Check(t, c.CloseWrite())
 	if got, err := io.ReadAll(c); string(got) != "late" || err != nil {
 		t.Fatalf("read %q, %v", got, err)
 	}
@@ -67,10 +68,10 @@ func TestUploadOutlivesTheDownload(t *testing.T) {
 		}
 	}))
 	_, err := io.ReadAll(c)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	ft.Send(t, c, "still here")
 	c.Close()
-	if got := ft.Await(t, received); got != "still here" {
+	if got := testkit.Receive(t, received); got != "still here" {
 		t.Fatalf("destination read %q", got)
 	}
 }
@@ -113,9 +114,9 @@ func TestApplicationGivingUpReachesTheDestination(t *testing.T) {
 			}))
 			ft.Expect(t, c, "hi")
 			tc.app(c)
-			ft.Must(t, c.SetLinger(0))
+			testkit.Check(t, c.SetLinger(0))
 			c.Close()
-			ft.Await(t, ended)
+			testkit.Receive(t, ended)
 		})
 	}
 }
@@ -132,6 +133,6 @@ func BenchmarkSplice(b *testing.B) {
 	b.SetBytes(int64(len(buf)))
 	for b.Loop() {
 		_, err := io.ReadFull(c, buf)
-		ft.Must(b, err)
+		testkit.Check(b, err)
 	}
 }

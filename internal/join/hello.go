@@ -1,7 +1,6 @@
 package join
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -25,12 +24,6 @@ var (
 
 // SessionID names a session. It is secret: whoever knows it can join.
 type SessionID [16]byte
-
-// NewSessionID returns a random id.
-func NewSessionID() (id SessionID) {
-	rand.Read(id[:])
-	return id
-}
 
 // Score ranks an exit as a session's standby: the highest is the first choice.
 // Both ends use it, so a client that has lost track looks in the right places.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/flynn/noise"
+
+	"larchway.example/larchway/internal/testkit"
 )
 
 func newStatic(t testing.TB) *StaticKey {
@@ -18,13 +20,6 @@ func newStatic(t testing.TB) *StaticKey {
 		t.Fatal(err)
 	}
 	return &StaticKey{Private: [32]byte(pair.Private), Public: [32]byte(pair.Public)}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 var sample = Hello{
@@ -36,8 +31,8 @@ var sample = Hello{
 // shake runs one handshake and returns what the client learnt and both ends' keys.
 func shake(t testing.TB, key *StaticKey, answer Welcome) (got Welcome, client, exit *Keys) {
 	t.Helper()
-	i := must(Initiate(key.Public, 17, sample))
-	r := must(Receive(key, i.Packet()))
+	i := testkit.Must(Initiate(key.Public, 17, sample))
+	r := testkit.Must(Receive(key, i.Packet()))
 	if !reflect.DeepEqual(r.Hello, sample) {
 		t.Fatalf("Hello = %+v, want %+v", r.Hello, sample)
 	}
@@ -86,9 +81,9 @@ func TestRefusalHasNoKeys(t *testing.T) {
 
 func TestReplayedHelloGetsOtherKeys(t *testing.T) {
 	key := newStatic(t)
-	i := must(Initiate(key.Public, 0, sample))
-	first, _, _ := must(Receive(key, i.Packet())).Answer(Welcome{})
-	_, replayed, _ := must(Receive(key, i.Packet())).Answer(Welcome{})
+	i := testkit.Must(Initiate(key.Public, 0, sample))
+	first, _, _ := testkit.Must(Receive(key, i.Packet())).Answer(Welcome{})
+	_, replayed, _ := testkit.Must(Receive(key, i.Packet())).Answer(Welcome{})
 	_, client, _ := i.Finish(first)
 	if _, _, err := replayed.Open(nil, client.Seal(nil, 0, []byte("x"))); err == nil {
 		t.Error("recorded Data opened under a replayed Hello")
@@ -97,7 +92,7 @@ func TestReplayedHelloGetsOtherKeys(t *testing.T) {
 
 func TestHelloNeedsTheRightKeyAndSlot(t *testing.T) {
 	key := newStatic(t)
-	packet := must(Initiate(key.Public, 1, sample)).Packet()
+	packet := testkit.Must(Initiate(key.Public, 1, sample)).Packet()
 	if _, err := Receive(newStatic(t), packet); err == nil {
 		t.Error("another exit opened the Hello")
 	}
@@ -109,7 +104,7 @@ func TestHelloNeedsTheRightKeyAndSlot(t *testing.T) {
 
 func TestJoinsShareNoVisibleBytes(t *testing.T) {
 	key := newStatic(t)
-	a, b := must(Initiate(key.Public, 0, sample)).Packet(), must(Initiate(key.Public, 0, sample)).Packet()
+	a, b := testkit.Must(Initiate(key.Public, 0, sample)).Packet(), testkit.Must(Initiate(key.Public, 0, sample)).Packet()
 	for i := 0; i+6 <= len(a); i++ {
 		if bytes.Contains(b, a[i:i+6]) {
 			t.Fatalf("both Hellos contain %x", a[i:i+6])
@@ -141,8 +136,8 @@ func TestOtherVersion(t *testing.T) {
 func TestRelayPagesOfTwoListsDoNotMix(t *testing.T) {
 	old, list := bytes.Repeat([]byte{1}, 2500), bytes.Repeat([]byte{2}, 2500)
 	var a RelayAssembler
-	a.Add(NoteRelays, must(SplitRelays(1, old))[0])
-	for i, page := range slices.Backward(must(SplitRelays(2, list))) {
+	a.Add(NoteRelays, testkit.Must(SplitRelays(1, old))[0])
+	for i, page := range slices.Backward(testkit.Must(SplitRelays(2, list))) {
 		got := a.Add(NoteRelays+i, page)
 		if i > 0 && got != nil || i == 0 && !bytes.Equal(got, list) {
 			t.Errorf("after page %d: %d bytes", i, len(got))
@@ -151,15 +146,15 @@ func TestRelayPagesOfTwoListsDoNotMix(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(must(sample.marshal()))
-	f.Add(must((&Welcome{Finals: []Final{{Stream: 1, Delivered: 300}}}).marshal(1000)))
+	f.Add(testkit.Must(sample.marshal()))
+	f.Add(testkit.Must((&Welcome{Finals: []Final{{Stream: 1, Delivered: 300}}}).marshal(1000)))
 	f.Add(Standby{Generation: 1, Card: []byte("card")}.Marshal())
 	key := newStatic(f)
 	f.Fuzz(func(t *testing.T, p []byte) {
-		if h, err := parseHello(p); err == nil && !reflect.DeepEqual(must(parseHello(must(h.marshal()))), h) {
+		if h, err := parseHello(p); err == nil && !reflect.DeepEqual(testkit.Must(parseHello(testkit.Must(h.marshal()))), h) {
 			t.Errorf("Hello %+v changed", h)
 		}
-		if n, err := ParseStandby(p); err == nil && !reflect.DeepEqual(must(ParseStandby(n.Marshal())), n) {
+		if n, err := ParseStandby(p); err == nil && !reflect.DeepEqual(testkit.Must(ParseStandby(n.Marshal())), n) {
 			t.Errorf("Standby %+v changed", n)
 		}
 		if n, err := ParseDrain(p); err == nil && !bytes.Equal(n.Marshal(), p) {
@@ -174,9 +169,9 @@ func FuzzMessages(f *testing.F) {
 
 func BenchmarkExitHandshake(b *testing.B) {
 	key := newStatic(b)
-	packet := must(Initiate(key.Public, 0, sample)).Packet()
+	packet := testkit.Must(Initiate(key.Public, 0, sample)).Packet()
 	for b.Loop() {
-		if _, _, err := must(Receive(key, packet)).Answer(Welcome{}); err != nil {
+		if _, _, err := testkit.Must(Receive(key, packet)).Answer(Welcome{}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -188,7 +188,7 @@ func (p *Pilot) doubt(now Time, addr netip.AddrPort) {
 
 func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, outcome dial.Outcome) {
 	p.record.Note(now, addr, kind, outcome)
-	p.outputs.push(Output{Kind: SaveMemory})
+	p.outputs.Push(Output{Kind: SaveMemory})
 	p.dir.unreported, p.dirty = true, true
 
 	switch outcome {

@@ -22,7 +22,7 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, kind carrier.Kind, pass d
 	l := &link{id: d.count, relay: relay, kind: kind, lean: p.thrifty, pass: pass, dialled: now}
 	l.enter(now, report.Dialling)
 	p.links = append(p.links, l)
-	p.outputs.push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(kind)), Lean: l.lean})
+	p.outputs.Push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(kind)), Lean: l.lean})
 	p.dirty = true
 }
 
@@ -44,7 +44,7 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	}
 	l.answered, l.judged = true, false
 	p.gate.Settle(now, l.pass)
-	p.outputs.push(Output{Kind: SaveGate})
+	p.outputs.Push(Output{Kind: SaveGate})
 	if l.kind == carrier.QUIC {
 		p.record.NoteUDP(now, true)
 		p.dialler.udpWorked = true

@@ -135,7 +135,7 @@ func (d *directory) ranked(id join.SessionID) []uint16 {
 func (p *Pilot) learnCard(signed []byte) (uint16, bool) {
 	card, err := p.dir.authority.VerifyCertificate(signed, fleet.RoleExit)
 	if err == nil && p.dir.add(card) {
-		p.outputs.push(Output{Kind: SaveMemory})
+		p.outputs.Push(Output{Kind: SaveMemory})
 	}
 	return card.ID, err == nil
 }
@@ -173,7 +173,7 @@ func (p *Pilot) handleExits(now Time, payload []byte) {
 	}
 	for _, card := range page.Exits {
 		if p.dir.add(card) {
-			p.outputs.push(Output{Kind: SaveMemory})
+			p.outputs.Push(Output{Kind: SaveMemory})
 		}
 	}
 	if n := len(page.Exits); page.More && n > 0 {

@@ -99,7 +99,7 @@ func (p *Pilot) planHush(now Time) {
 		case l.scout && l.hushed && p.due(now, p.gate.Opens(now, scoutReserve)):
 			l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
 			l.hushed, l.sent, l.lastSure = false, now, l.heard
-			p.outputs.push(Output{Kind: SaveGate})
+			p.outputs.Push(Output{Kind: SaveGate})
 			p.dirty = true
 		}
 	}
@@ -137,7 +137,7 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
 		p.endScout(now, l, !moved)
 	case moved:
 		p.gate.Charge(now)
-		p.outputs.push(Output{Kind: SaveGate})
+		p.outputs.Push(Output{Kind: SaveGate})
 		for _, o := range p.links {
 			o.nextCheck = now - idleCheck // the others have probably moved too
 		}
@@ -164,7 +164,7 @@ func (p *Pilot) endScout(now Time, l *link, sameAddress bool) (old bool) {
 		p.gate.Settle(now, l.pass)
 	}
 	l.scout, l.pass, l.scouted = false, 0, now
-	p.outputs.push(Output{Kind: SaveGate})
+	p.outputs.Push(Output{Kind: SaveGate})
 	p.probeAll(now)
 	return old
 }

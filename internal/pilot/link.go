@@ -243,7 +243,7 @@ func (p *Pilot) close(now Time, l *link, reason string) {
 	l.enter(now, report.Gone)
 	p.past.add(l, reason)
 	p.links = slices.DeleteFunc(p.links, func(o *link) bool { return o == l })
-	p.outputs.push(Output{Kind: Close, Carrier: l.id})
+	p.outputs.Push(Output{Kind: Close, Carrier: l.id})
 	p.dirty = true
 }
 

@@ -75,7 +75,7 @@ func (p *Pilot) handleRelayList(list []byte) {
 	}
 	p.dir.relays = relays
 	p.log(report.Event{Name: report.RelaysUpdated})
-	p.outputs.push(Output{Kind: SaveMemory})
+	p.outputs.Push(Output{Kind: SaveMemory})
 	p.lead().announced = false
 }
 

@@ -31,6 +31,7 @@ import (
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
+	"larchway.example/larchway/internal/session/ring"
 )
 
 // Time is a reading of a monotonic clock that also runs during sleep.
@@ -112,8 +113,8 @@ type Pilot struct {
 
 	dirty    bool // plan must run
 	wake     Time // when it must run even so
-	outputs  queue[Output]
-	messages queue[addressed]
+	outputs  ring.Queue[Output]
+	messages ring.Queue[addressed]
 }
 
 type addressed struct {
@@ -158,7 +159,7 @@ func (p *Pilot) NextTimeout() Time {
 
 // PollOutput returns the next thing for the driver to do.
 func (p *Pilot) PollOutput(now Time) (Output, bool) {
-	for p.outputs.empty() {
+	for p.outputs.Len() == 0 {
 		for i := 0; i < len(p.tunnels); i++ {
 			p.drainEvents(now, p.tunnels[i])
 		}
@@ -167,7 +168,10 @@ func (p *Pilot) PollOutput(now Time) (Output, bool) {
 		}
 		p.plan(now)
 	}
-	return p.outputs.pop()
+	if p.outputs.Len() == 0 {
+		return Output{}, false
+	}
+	return p.outputs.Pop(), true
 }
 
 // An Outgoing is a message that may still have to be encrypted. That is a large
@@ -193,7 +197,8 @@ func (o *Outgoing) Seal() carrier.Message {
 // PollMessage returns the next message to send. Its payload is in buf, which
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
 func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
-	for m, ok := p.messages.pop(); ok; m, ok = p.messages.pop() {
+	for p.messages.Len() > 0 {
+		m := p.messages.Pop()
 		if p.maySend(now, m.link) {
 			return Outgoing{Carrier: m.link.id, message: m.Message}, true
 		}
@@ -282,30 +287,9 @@ func (p *Pilot) between(lo, hi time.Duration) time.Duration {
 }
 
 func (p *Pilot) send(l *link, m carrier.Message) {
-	p.messages.push(addressed{l, m})
+	p.messages.Push(addressed{l, m})
 }
 
 func (p *Pilot) log(e report.Event) {
-	p.outputs.push(Output{Kind: Log, Event: &e})
-}
-
-// queue is first in, first out, and reuses its memory once it runs empty.
-type queue[T any] struct {
-	items []T
-	head  int
-}
-
-func (q *queue[T]) empty() bool { return q.head == len(q.items) }
-
-func (q *queue[T]) push(v T) { q.items = append(q.items, v) }
-
-func (q *queue[T]) pop() (v T, ok bool) {
-	if q.empty() {
-		return v, false
-	}
-	v, q.items[q.head] = q.items[q.head], v
-	if q.head++; q.empty() {
-		q.items, q.head = q.items[:0], 0
-	}
-	return v, true
+	p.outputs.Push(Output{Kind: Log, Event: &e})
 }

@@ -67,6 +67,9 @@ func (p *Pilot) Status(now Time, wall time.Time) report.Status {
 			continue
 		}
 		s.Exit, s.Standby, s.Epoch = t.exit, t.standby, uint64(t.epoch)
+		if t.standbyMissing {
+			s.Standby = 0
+		}
 		s.Idle, s.RTT, s.Loss = t.core.Idle(), stats.RTT, stats.Loss
 		if t.waiting {
 			s.ResumeBy = clock(t.heard + session.ResumeWindow)

@@ -69,7 +69,7 @@ func (p *Pilot) Stop(now Time) {
 }
 
 // Done reports whether the Pilot has stopped and has nothing more to do.
-func (p *Pilot) Done() bool { return len(p.tunnels) == 0 && p.outputs.empty() }
+func (p *Pilot) Done() bool { return len(p.tunnels) == 0 && p.outputs.Len() == 0 }
 
 func (p *Pilot) revoke(now Time, reason string) {
 	if p.stopped != "" {

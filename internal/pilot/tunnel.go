@@ -322,7 +322,7 @@ func (p *Pilot) drainEvents(now Time, t *tunnel) {
 				p.handleNote(now, t, e.Note, e.Data)
 			}
 		default:
-			p.outputs.push(Output{Kind: Traffic, Session: e})
+			p.outputs.Push(Output{Kind: Traffic, Session: e})
 			if e.Kind == session.StreamDone {
 				t.streams--
 				p.dirty = p.dirty || t.draining || p.stopped != ""

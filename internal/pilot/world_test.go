@@ -2,7 +2,6 @@ package pilot
 
 import (
 	"bytes"
-	"container/heap"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/lab/agenda"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
@@ -27,7 +27,7 @@ import (
 type world struct {
 	t      *testing.T
 	now    Time
-	agenda agenda
+	agenda agenda.Agenda[func()]
 	asleep bool
 	stalls CarrierID // a dial that is answered, and gets no further
 
@@ -112,34 +112,7 @@ func newWorldOf(t *testing.T, profile string, seed uint64, relays int) *world {
 	return w
 }
 
-type task struct {
-	at    Time
-	order int
-	do    func()
-}
-
-type agenda struct {
-	tasks []task
-	count int
-}
-
-func (a *agenda) Len() int      { return len(a.tasks) }
-func (a *agenda) Swap(i, j int) { a.tasks[i], a.tasks[j] = a.tasks[j], a.tasks[i] }
-func (a *agenda) Push(x any)    { a.tasks = append(a.tasks, x.(task)) }
-func (a *agenda) Less(i, j int) bool {
-	x, y := a.tasks[i], a.tasks[j]
-	return x.at < y.at || x.at == y.at && x.order < y.order
-}
-func (a *agenda) Pop() any {
-	last := a.tasks[len(a.tasks)-1]
-	a.tasks = a.tasks[:len(a.tasks)-1]
-	return last
-}
-
-func (w *world) after(d time.Duration, do func()) {
-	w.agenda.count++
-	heap.Push(&w.agenda, task{w.now + d, w.agenda.count, do})
-}
+func (w *world) after(d time.Duration, do func()) { w.agenda.Add(w.now+d, do) }
 
 // until runs the world until done, and returns how long that took. It fails
 // the test if that is longer than limit.
@@ -165,9 +138,8 @@ func (w *world) advance(end Time, done func() bool) {
 				next, do = at, x.handleTimeout
 			}
 		}
-		if w.agenda.Len() > 0 && w.agenda.tasks[0].at < next {
-			task := heap.Pop(&w.agenda).(task)
-			next, do = task.at, task.do
+		if at, ok := w.agenda.Next(); ok && at < next {
+			next, do = at, w.agenda.Take()
 		}
 		if next > w.now {
 			w.now, spins = next, 0

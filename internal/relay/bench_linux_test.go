@@ -21,6 +21,7 @@ import (
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -37,9 +38,9 @@ func TestMain(m *testing.M) {
 	if path == "" {
 		os.Exit(m.Run())
 	}
-	node := must(nodefile.Load(path, fleet.RoleRelay))
+	node := testkit.Must(nodefile.Load(path, fleet.RoleRelay))
 	node.Listen = netip.AddrPortFrom(node.Addr().Addr(), 0)
-	r := must(Start(Config{Node: node, StateDir: path + ".state"}))
+	r := testkit.Must(Start(Config{Node: node, StateDir: path + ".state"}))
 	for r.forwarder.trunks.Stats().Trunks < len(node.Exits) {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -48,7 +49,7 @@ func TestMain(m *testing.M) {
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		var u syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
-		_, peak, _ := strings.Cut(string(must(os.ReadFile("/proc/self/status"))), "VmHWM:")
+		_, peak, _ := strings.Cut(string(testkit.Must(os.ReadFile("/proc/self/status"))), "VmHWM:")
 		fmt.Println(u.Utime.Nano()+u.Stime.Nano(), strings.Fields(peak)[0])
 	}
 }
@@ -60,10 +61,10 @@ type child struct {
 }
 
 func startChild(b *testing.B, n *network, cores int) *child {
-	cmd := exec.Command(must(os.Executable()))
+	cmd := exec.Command(testkit.Must(os.Executable()))
 	cmd.Env = append(os.Environ(), childEnv+"="+n.nodePath, "GOMAXPROCS="+strconv.Itoa(cores))
 	cmd.Stderr = os.Stderr
-	in, out := must(cmd.StdinPipe()), bufio.NewReader(must(cmd.StdoutPipe()))
+	in, out := testkit.Must(cmd.StdinPipe()), bufio.NewReader(testkit.Must(cmd.StdoutPipe()))
 	if err := cmd.Start(); err != nil {
 		b.Fatal(err)
 	}
@@ -71,12 +72,12 @@ func startChild(b *testing.B, n *network, cores int) *child {
 		in.Close()
 		_ = cmd.Wait()
 	})
-	return &child{netip.MustParseAddrPort(strings.TrimSpace(must(out.ReadString('\n')))), in, out}
+	return &child{netip.MustParseAddrPort(strings.TrimSpace(testkit.Must(out.ReadString('\n')))), in, out}
 }
 
 func (c *child) usage() (cpu time.Duration, peakKiB int) {
-	must(fmt.Fprintln(c.in))
-	must(fmt.Fscanln(c.out, &cpu, &peakKiB))
+	testkit.Must(fmt.Fprintln(c.in))
+	testkit.Must(fmt.Fscanln(c.out, &cpu, &peakKiB))
 	return cpu, peakKiB
 }
 
@@ -116,7 +117,7 @@ func dialAll(b *testing.B, n *network, target carrier.Target, count int, packets
 		all[i] = d
 		slots <- struct{}{}
 		wg.Go(func() {
-			conn := must(endpoint.Dial(context.Background(), target, carrier.Options{}, d))
+			conn := testkit.Must(endpoint.Dial(context.Background(), target, carrier.Options{}, d))
 			d.conn.Store(&conn)
 			b.Cleanup(func() { conn.Close() })
 			<-slots
@@ -125,7 +126,7 @@ func dialAll(b *testing.B, n *network, target carrier.Target, count int, packets
 	wg.Wait()
 	for _, d := range all {
 		d.acknowledge()
-		d.route = receive(b, d.exit.routes)
+		d.route = testkit.Receive(b, d.exit.routes)
 	}
 	return all
 }

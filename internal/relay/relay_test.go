@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func TestForwardsBetweenEveryCarrierAndExit(t *testing.T) {
@@ -22,7 +23,7 @@ func TestForwardsBetweenEveryCarrierAndExit(t *testing.T) {
 	r := n.start(t)
 	var clients []*client
 	for i := range 4 {
-		clients = append(clients, must(dial(t, r, bothKinds[i%2])))
+		clients = append(clients, testkit.Must(dial(t, r, bothKinds[i%2])))
 	}
 	src := rand.NewChaCha8([32]byte{1})
 	for _, size := range []int{0, 1, 100, 999, carrier.MaxPayload - 1} {
@@ -41,7 +42,7 @@ func TestAnswersForItself(t *testing.T) {
 	n := newNetwork(t, 14)
 	r := n.start(t)
 	for _, kind := range bothKinds {
-		c := must(dial(t, r, kind))
+		c := testkit.Must(dial(t, r, kind))
 
 		c.send(carrier.Ping, 0, []byte("hello"))
 		ping, source, ok := carrier.ParsePong(c.expect(t, carrier.Pong).Payload)
@@ -52,7 +53,7 @@ func TestAnswersForItself(t *testing.T) {
 		var learnt []fleet.Certificate
 		for after, more := fleet.NodeID(0), true; more; after = learnt[len(learnt)-1].ID {
 			c.send(carrier.ExitsQuery, 0, fleet.ExitsQuery(after))
-			page := must(n.node.Authority.VerifyExitPage(c.expect(t, carrier.Exits).Payload))
+			page := testkit.Must(n.node.Authority.VerifyExitPage(c.expect(t, carrier.Exits).Payload))
 			learnt, more = append(learnt, page.Exits...), page.More
 		}
 		if len(learnt) != len(n.exits) {
@@ -70,11 +71,11 @@ func TestStoppedExitIsReportedAndOthersGoOn(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
 	r := n.start(t)
-	c := must(dial(t, r, carrier.QUIC))
+	c := testkit.Must(dial(t, r, carrier.QUIC))
 	gone, other := n.exits[0], n.exits[1]
 	c.echo(t, gone.id, nil)
 	gone.listener().Close()
-	eventually(t, "the trunk is down", func() bool { return !r.forwarder.trunks.Up(gone.id) })
+	testkit.Eventually(t, "the trunk is down", func() bool { return !r.forwarder.trunks.Up(gone.id) })
 	c.send(carrier.Data, gone.id, []byte{echo})
 	if m := c.expect(t, carrier.NoExit); m.Exit != gone.id {
 		t.Errorf("NoExit names %d, want %d", m.Exit, gone.id)
@@ -84,17 +85,17 @@ func TestStoppedExitIsReportedAndOthersGoOn(t *testing.T) {
 		t.Errorf("with one exit left: %v", err)
 	}
 	other.listener().Close()
-	eventually(t, "the relay is unhealthy", func() bool { return r.Health() != nil })
+	testkit.Eventually(t, "the relay is unhealthy", func() bool { return r.Health() != nil })
 }
 
 func TestExitHearsThatACarrierEnded(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
-	c, e := must(dial(t, n.start(t), carrier.TLS)), n.exits[1]
+	c, e := testkit.Must(dial(t, n.start(t), carrier.TLS)), n.exits[1]
 	c.send(carrier.Data, e.id, []byte("note"))
-	route := receive(t, e.routes)
+	route := testkit.Receive(t, e.routes)
 	c.Close()
-	if closed := receive(t, e.closed); closed != route || route.Relay != n.node.ID {
+	if closed := testkit.Receive(t, e.closed); closed != route || route.Relay != n.node.ID {
 		t.Errorf("%v closed, want %v at relay %d", closed, route, n.node.ID)
 	}
 }
@@ -104,8 +105,8 @@ func TestLimits(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.node.MaxCarriers = 2
 	r := n.start(t)
-	must(dial(t, r, carrier.QUIC))
-	c := must(dial(t, r, carrier.TLS))
+	testkit.Must(dial(t, r, carrier.QUIC))
+	c := testkit.Must(dial(t, r, carrier.TLS))
 	for _, kind := range bothKinds {
 		if _, err := dial(t, r, kind); !errors.Is(err, carrier.ErrRefused) {
 			t.Errorf("a third carrier, of kind %v: %v", kind, err)
@@ -119,7 +120,7 @@ func TestLimits(t *testing.T) {
 	for range 4 * pageBurst {
 		c.send(carrier.ExitsQuery, 0, fleet.ExitsQuery(0))
 		c.send(carrier.Ping, 0, nil)
-		for receive(t, c.messages).Type != carrier.Pong {
+		for testkit.Receive(t, c.messages).Type != carrier.Pong {
 			pages++
 		}
 	}
@@ -145,7 +146,7 @@ func TestDrainForwardsUntilClientsHaveMovedOff(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.node.DrainTime = time.Hour
 	r := n.start(t)
-	clients := []*client{must(dial(t, r, carrier.QUIC)), must(dial(t, r, carrier.TLS))}
+	clients := []*client{testkit.Must(dial(t, r, carrier.QUIC)), testkit.Must(dial(t, r, carrier.TLS))}
 	stopped := startDrain(r)
 	for range 2 {
 		for i, c := range clients {
@@ -159,9 +160,9 @@ func TestDrainForwardsUntilClientsHaveMovedOff(t *testing.T) {
 	if r.Health() == nil {
 		t.Error("healthy while draining")
 	}
-	receive(t, stopped)
+	testkit.Receive(t, stopped)
 	for _, c := range clients {
-		if receive(t, c.ended) == nil {
+		if testkit.Receive(t, c.ended) == nil {
 			t.Error("a carrier ended with no reason")
 		}
 	}
@@ -172,9 +173,9 @@ func TestDrainEndsOnTimeWithABusyClient(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.node.DrainTime = 500 * time.Millisecond
 	r := n.start(t)
-	c, start := must(dial(t, r, carrier.QUIC)), time.Now()
+	c, start := testkit.Must(dial(t, r, carrier.QUIC)), time.Now()
 	stopped := startDrain(r)
-	eventually(t, "the relay stops", func() bool {
+	testkit.Eventually(t, "the relay stops", func() bool {
 		c.send(carrier.Data, n.exits[0].id, []byte("busy"))
 		select {
 		case <-stopped:
@@ -192,11 +193,11 @@ func TestJunkOnEverySocket(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
 	state := t.TempDir()
-	r := must(Start(Config{Node: n.node, StateDir: state}))
+	r := testkit.Must(Start(Config{Node: n.node, StateDir: state}))
 	defer r.Close()
-	eventually(t, "the trunks are up", func() bool { return r.forwarder.trunks.Up(n.exits[0].id) })
-	clients := []*client{must(dial(t, r, carrier.QUIC)), must(dial(t, r, carrier.TLS))}
-	monitor := must(metrics.ReadAddr(state)).String()
+	testkit.Eventually(t, "the trunks are up", func() bool { return r.forwarder.trunks.Up(n.exits[0].id) })
+	clients := []*client{testkit.Must(dial(t, r, carrier.QUIC)), testkit.Must(dial(t, r, carrier.TLS))}
+	monitor := testkit.Must(metrics.ReadAddr(state)).String()
 
 	src := rand.NewChaCha8([32]byte{2})
 	rng := rand.New(src)
@@ -208,7 +209,7 @@ func TestJunkOnEverySocket(t *testing.T) {
 	// The trunks' sockets get theirs in package trunk.
 	for range 30 {
 		for _, to := range [][2]string{{"udp", r.Addr().String()}, {"tcp", r.Addr().String()}, {"tcp", monitor}} {
-			conn := must(net.Dial(to[0], to[1]))
+			conn := testkit.Must(net.Dial(to[0], to[1]))
 			for range 10 {
 				_, _ = conn.Write(junk(3000))
 			}
@@ -223,9 +224,9 @@ func TestJunkOnEverySocket(t *testing.T) {
 		}
 	}
 
-	resp := must(http.Get("http://" + monitor + "/metrics"))
+	resp := testkit.Must(http.Get("http://" + monitor + "/metrics"))
 	defer resp.Body.Close()
-	page := string(must(io.ReadAll(resp.Body)))
+	page := string(testkit.Must(io.ReadAll(resp.Body)))
 	for _, want := range []string{`larchway_relay_carriers{kind="tls"} 1`, `larchway_relay_packets_total{direction="down"} 60`, "larchway_relay_no_exit_total 60"} {
 		if !strings.Contains(page, want) {
 			t.Errorf("no %q in:\n%s", want, page)
@@ -237,7 +238,7 @@ func TestSecondCopyFailsAndLeavesTheFirstAlone(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
 	r := n.start(t)
-	c := must(dial(t, r, carrier.QUIC))
+	c := testkit.Must(dial(t, r, carrier.QUIC))
 	twin := *n.node
 	twin.Listen = r.Addr()
 	if _, err := Start(Config{Node: &twin, StateDir: t.TempDir()}); err == nil || !strings.Contains(err.Error(), r.Addr().String()) {

@@ -14,39 +14,14 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
 	"larchway.example/larchway/internal/trunk"
 )
 
 // patience only bounds a failure: every wait ends on an event.
-const patience = 20 * time.Second
+const patience = testkit.Patience
 
 var bothKinds = []carrier.Kind{carrier.QUIC, carrier.TLS}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
-
-func receive[T any](t testing.TB, from <-chan T) (v T) {
-	t.Helper()
-	select {
-	case v = <-from:
-	case <-time.After(patience):
-		t.Fatal("nothing arrived")
-	}
-	return v
-}
 
 // A network is an authority, some exits that echo, and one relay's file.
 type network struct {
@@ -59,7 +34,7 @@ type network struct {
 // address can be signed and yet be nobody else's.
 func hold(t testing.TB) (*net.UDPConn, netip.AddrPort) {
 	for {
-		tcp := must(net.Listen("tcp", "127.0.0.1:0"))
+		tcp := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { tcp.Close() })
 		addr := tcp.Addr().(*net.TCPAddr).AddrPort()
 		if udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr)); err == nil {
@@ -82,7 +57,7 @@ func holdExit(t testing.TB) (*net.UDPConn, netip.AddrPort) {
 
 func newNetwork(t testing.TB, exits int) *network {
 	dir := t.TempDir()
-	a := must(authority.Init(filepath.Join(dir, "net")))
+	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
 	defer a.Close()
 	n := &network{nodePath: filepath.Join(dir, "relay.toml")}
 	for i := range exits {
@@ -100,16 +75,16 @@ func newNetwork(t testing.TB, exits int) *network {
 		}
 	}
 	_, addr := hold(t)
-	n.node = must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, n.nodePath))
+	n.node = testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, n.nodePath))
 	n.node.Listen = netip.AddrPortFrom(addr.Addr(), 0)
 	return n
 }
 
 // start runs the relay until the test ends, and waits for its trunks.
 func (n *network) start(t testing.TB) *Relay {
-	r := must(Start(Config{Node: n.node, StateDir: filepath.Join(t.TempDir(), "state")}))
+	r := testkit.Must(Start(Config{Node: n.node, StateDir: filepath.Join(t.TempDir(), "state")}))
 	t.Cleanup(r.Close)
-	eventually(t, "the trunks are up", func() bool { return r.forwarder.trunks.Stats().Trunks == len(n.exits) })
+	testkit.Eventually(t, "the trunks are up", func() bool { return r.forwarder.trunks.Stats().Trunks == len(n.exits) })
 	return r
 }
 
@@ -133,7 +108,7 @@ func startExit(t testing.TB, node *nodefile.Node) *echoExit {
 		routes:   make(chan trunk.Route, 4096),
 		closed:   make(chan trunk.Route, 4096),
 	}
-	l = must(trunk.Listen(trunk.ListenConfig{Addr: node.Addr().String(), Identity: node.Identity, Readers: 1}, e))
+	l = testkit.Must(trunk.Listen(trunk.ListenConfig{Addr: node.Addr().String(), Identity: node.Identity, Readers: 1}, e))
 	close(ready)
 	t.Cleanup(func() { l.Close() })
 	return e

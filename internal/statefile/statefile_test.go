@@ -9,14 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-)
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"larchway.example/larchway/internal/testkit"
+)
 
 func TestSaveAndLoad(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "state.json")
@@ -24,9 +19,9 @@ func TestSaveAndLoad(t *testing.T) {
 	if err := Load(path, 1, &got); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("missing file: %v", err)
 	}
-	must(t, Save(path, 1, []int{1}))
-	must(t, Save(path, 1, []int{2, 3}))
-	if must(t, Load(path, 1, &got)); !slices.Equal(got, []int{2, 3}) {
+	testkit.Check(t, Save(path, 1, []int{1}))
+	testkit.Check(t, Save(path, 1, []int{2, 3}))
+	if testkit.Check(t, Load(path, 1, &got)); !slices.Equal(got, []int{2, 3}) {
 		t.Errorf("loaded %v", got)
 	}
 	if err := Load(path, 2, &got); !errors.Is(err, ErrVersion) {
@@ -39,7 +34,7 @@ func TestSaveAndLoad(t *testing.T) {
 		t.Errorf("temporary files were left: %v", entries)
 	}
 	for _, junk := range []string{"", "{", "{}", `{"version":1}`, `{"version":1,"data":"text"}`} {
-		must(t, os.WriteFile(path, []byte(junk), 0o600))
+		testkit.Check(t, os.WriteFile(path, []byte(junk), 0o600))
 		if err := Load(path, 1, &got); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%q: %v", junk, err)
 		}
@@ -48,7 +43,7 @@ func TestSaveAndLoad(t *testing.T) {
 
 func TestCreateNeverReplaces(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
-	must(t, Create(path, []byte("first")))
+	testkit.Check(t, Create(path, []byte("first")))
 	if err := Create(path, []byte("second")); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second Create: %v", err)
 	}
@@ -71,16 +66,16 @@ func readAll(l Log) (entries []string, err error) {
 // A power cut can leave any prefix of an append.
 func TestLogSurvivesATornAppend(t *testing.T) {
 	l := Log{filepath.Join(t.TempDir(), "log"), 1}
-	must(t, l.Append([]byte("one"), nil))
+	testkit.Check(t, l.Append([]byte("one"), nil))
 	before, _ := os.ReadFile(l.Path)
-	must(t, l.Append([]byte(strings.Repeat("long", 2000))))
+	testkit.Check(t, l.Append([]byte(strings.Repeat("long", 2000))))
 	whole, _ := os.ReadFile(l.Path)
 	for _, cut := range []int{len(before), len(before) + 1, len(before) + 9, len(before) + 4096, len(whole) - 1} {
-		must(t, os.WriteFile(l.Path, whole[:cut], 0o600))
+		testkit.Check(t, os.WriteFile(l.Path, whole[:cut], 0o600))
 		if got, err := readAll(l); err != nil || !slices.Equal(got, []string{"one", ""}) {
 			t.Fatalf("cut at %d: read %q, %v", cut, got, err)
 		}
-		must(t, l.Append([]byte("two")))
+		testkit.Check(t, l.Append([]byte("two")))
 		if got, err := readAll(l); err != nil || !slices.Equal(got, []string{"one", "", "two"}) {
 			t.Fatalf("cut at %d, then appended: read %q, %v", cut, got, err)
 		}
@@ -89,7 +84,7 @@ func TestLogSurvivesATornAppend(t *testing.T) {
 
 func TestLogNamesTheDamagedLine(t *testing.T) {
 	l := Log{filepath.Join(t.TempDir(), "log"), 1}
-	must(t, l.Replace([]byte("one"), []byte("two"), []byte("three")))
+	testkit.Check(t, l.Replace([]byte("one"), []byte("two"), []byte("three")))
 	if err := l.Append([]byte("a\nb")); err == nil {
 		t.Error("took an entry of two lines")
 	}
@@ -97,7 +92,7 @@ func TestLogNamesTheDamagedLine(t *testing.T) {
 		t.Errorf("other version: %v", err)
 	}
 	data, _ := os.ReadFile(l.Path)
-	must(t, os.WriteFile(l.Path, []byte(strings.Replace(string(data), "two", "twa", 1)), 0o600))
+	testkit.Check(t, os.WriteFile(l.Path, []byte(strings.Replace(string(data), "two", "twa", 1)), 0o600))
 	got, err := readAll(l)
 	if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "log:3") || len(got) != 1 {
 		t.Errorf("read %q, %v", got, err)
@@ -108,7 +103,7 @@ func FuzzLogRead(f *testing.F) {
 	f.Add([]byte("larchway log 1\n7a6c86f1 one\n\n00000000 \ntorn"))
 	l := Log{filepath.Join(f.TempDir(), "log"), 1}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		must(t, os.WriteFile(l.Path, data, 0o600))
+		testkit.Check(t, os.WriteFile(l.Path, data, 0o600))
 		if _, err := readAll(l); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrVersion) {
 			t.Fatal(err)
 		}

@@ -8,39 +8,34 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"larchway.example/larchway/internal/testkit"
 )
 
 // pair returns a dialled Conn and the plain socket at its other end.
 func pair(t *testing.T) (*Conn, *net.TCPConn) {
 	t.Helper()
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	must(t, err)
+	testkit.Check(t, err)
 	defer l.Close()
 	tcp, err := net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr))
-	must(t, err)
+	testkit.Check(t, err)
 	peer, err := l.AcceptTCP()
-	must(t, err)
+	testkit.Check(t, err)
 	c, err := Wrap(tcp)
-	must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { _ = c.Abort(); peer.Close() })
 	return c, peer
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // fill writes far more than the peer, which is not reading, can acknowledge.
 func fill(t *testing.T, c *Conn, peer *net.TCPConn) {
 	t.Helper()
-	must(t, peer.SetReadBuffer(32<<10))
-	must(t, c.SetWriteBuffer(200<<10))
-	must(t, c.SetWriteDeadline(time.Now().Add(time.Minute)))
+	testkit.Check(t, peer.SetReadBuffer(32<<10))
+	testkit.Check(t, c.SetWriteBuffer(200<<10))
+	testkit.Check(t, c.SetWriteDeadline(time.Now().Add(time.Minute)))
 	_, err := c.Write(make([]byte, 256<<10))
-	must(t, err)
+	testkit.Check(t, err)
 }
 
 func TestDrainThenAbortDeliversEveryByteAndAReset(t *testing.T) {
@@ -56,7 +51,7 @@ func TestDrainThenAbortDeliversEveryByteAndAReset(t *testing.T) {
 func TestCloseDeliversEveryByteAndAFIN(t *testing.T) {
 	c, peer := pair(t)
 	fill(t, c, peer)
-	must(t, c.Close())
+	testkit.Check(t, c.Close())
 	if n, err := io.Copy(io.Discard, peer); uint64(n) != c.Written() || err != nil {
 		t.Fatalf("peer read %d of %d bytes, then %v", n, c.Written(), err)
 	}
@@ -64,9 +59,9 @@ func TestCloseDeliversEveryByteAndAFIN(t *testing.T) {
 
 func TestResetTakenByTheWriterIsNotEOF(t *testing.T) {
 	c, peer := pair(t)
-	must(t, peer.SetLinger(0))
+	testkit.Check(t, peer.SetLinger(0))
 	peer.Close()
-	must(t, c.WaitClosed())
+	testkit.Check(t, c.WaitClosed())
 	if _, err := c.Write([]byte("x")); err == nil {
 		t.Fatal("wrote to a reset connection")
 	}
@@ -78,16 +73,16 @@ func TestResetTakenByTheWriterIsNotEOF(t *testing.T) {
 func TestProgressCountsTheFINApart(t *testing.T) {
 	c, peer := pair(t)
 	_, err := c.Write([]byte("hello"))
-	must(t, err)
+	testkit.Check(t, err)
 	if p := c.Drain(t.Context()); p != (Progress{Acked: 5}) {
 		t.Fatalf("before the FIN: %+v", p)
 	}
-	must(t, c.CloseWrite())
+	testkit.Check(t, c.CloseWrite())
 	_, err = io.ReadAll(peer)
-	must(t, err)
+	testkit.Check(t, err)
 	peer.Close()
-	must(t, c.WaitReadable())
-	must(t, c.WaitClosed())
+	testkit.Check(t, c.WaitReadable())
+	testkit.Check(t, c.WaitClosed())
 	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("Read = %v, want EOF", err)
 	}
@@ -99,14 +94,14 @@ func TestProgressCountsTheFINApart(t *testing.T) {
 func TestProgressSurvivesAReset(t *testing.T) {
 	c, peer := pair(t)
 	fill(t, c, peer)
-	must(t, c.CloseWrite())
+	testkit.Check(t, c.CloseWrite())
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	before := c.Drain(ctx)
 	peer.Close() // with bytes unread, a RST
-	must(t, c.WaitClosed())
+	testkit.Check(t, c.WaitClosed())
 	p, err := c.Progress()
-	must(t, err)
+	testkit.Check(t, err)
 	if p.Acked == 0 || p.Acked < before.Acked || p.Acked >= c.Written() || p.End || !p.Closed {
 		t.Fatalf("wrote %d; progress went from %+v to %+v", c.Written(), before, p)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // BenchmarkTrunk stripes full packets from one goroutine at an exit over some
@@ -25,7 +26,7 @@ func benchmarkTrunk(b *testing.B, relays int) {
 	progress := make(chan struct{}, 1)
 	e := startExit(b, exitID)
 	for i := range uint16(relays) {
-		d := must(NewDialer(DialConfig{
+		d := testkit.Must(NewDialer(DialConfig{
 			Identity: identity(network, fleet.RoleRelay, relayID+i),
 			Source:   netip.MustParseAddr("127.0.0.1"),
 			Received: func(batch []carrier.Envelope) {
@@ -41,7 +42,7 @@ func benchmarkTrunk(b *testing.B, relays int) {
 			b.Fatal(err)
 		}
 	}
-	eventually(b, "the trunks are up", func() bool { return e.Stats().Trunks == relays })
+	testkit.Eventually(b, "the trunks are up", func() bool { return e.Stats().Trunks == relays })
 
 	packet := make([]byte, MaxPacket)
 	var sent int64 // less those given up for lost

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -17,39 +17,12 @@ const (
 	exitID  = 1
 	relayID = 7
 	// patience only bounds a failure: every wait ends on an event.
-	patience = 20 * time.Second
 )
 
 var network = fleet.NewSigner([32]byte{1})
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func identity(signer fleet.Signer, role fleet.Role, id uint16) *fleet.Identity {
-	return must(must(signer.Issue(role, id, [32]byte{byte(id), byte(id >> 8)})).Identity(role))
-}
-
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
-}
-
-func receive[T any](t testing.TB, from <-chan T) (v T) {
-	t.Helper()
-	select {
-	case v = <-from:
-	case <-time.After(patience):
-		t.Fatal("nothing arrived")
-	}
-	return v
+	return testkit.Must(testkit.Must(signer.Issue(role, id, [32]byte{byte(id), byte(id >> 8)})).Identity(role))
 }
 
 // A testExit records what its listener delivers.
@@ -62,7 +35,7 @@ type testExit struct {
 
 func startExit(t testing.TB, id uint16) *testExit {
 	e := &testExit{packets: make(chan Packet, 4096), closed: make(chan Route, 16)}
-	e.Listener = must(Listen(ListenConfig{
+	e.Listener = testkit.Must(Listen(ListenConfig{
 		Addr:     "127.0.0.1:0",
 		Identity: identity(network, fleet.RoleExit, id),
 		Retired:  func(uint16) bool { return e.retired.Load() },
@@ -92,7 +65,7 @@ type testRelay struct {
 
 func startRelay(t testing.TB, self *fleet.Identity, exits ...Exit) *testRelay {
 	r := &testRelay{messages: make(chan carrier.Envelope, 4096)}
-	r.Dialer = must(NewDialer(DialConfig{
+	r.Dialer = testkit.Must(NewDialer(DialConfig{
 		Identity: self,
 		Source:   netip.MustParseAddr("127.0.0.1"),
 		Received: func(batch []carrier.Envelope) {
@@ -123,16 +96,16 @@ func (r *testRelay) send(payload string) (up bool) {
 // roundTrip checks that the next packet each way is the one that it sends.
 func roundTrip(t *testing.T, r *testRelay, e *testExit) {
 	t.Helper()
-	eventually(t, "the trunk is up", func() bool { return r.Up(exitID) })
+	testkit.Eventually(t, "the trunk is up", func() bool { return r.Up(exitID) })
 	r.send("up")
 	route := Route{relayID, 5}
-	if p := receive(t, e.packets); p.Route != route || string(p.Data) != "up" {
+	if p := testkit.Receive(t, e.packets); p.Route != route || string(p.Data) != "up" {
 		t.Fatalf("the exit got %q on %v", p.Data, p.Route)
 	}
 	b := e.Batch()
 	b.Add(route, []byte("down"))
 	b.Send()
-	if m := receive(t, r.messages); m.Carrier != 5 || m.Exit != exitID || string(m.Payload) != "down" {
+	if m := testkit.Receive(t, r.messages); m.Carrier != 5 || m.Exit != exitID || string(m.Payload) != "down" {
 		t.Fatalf("the relay got %+v", m)
 	}
 }
@@ -148,7 +121,7 @@ type tap struct {
 }
 
 func startTap(t *testing.T) *tap {
-	p := &tap{Conn: must(udpio.Listen("127.0.0.1:0")), exits: map[netip.AddrPort]bool{}}
+	p := &tap{Conn: testkit.Must(udpio.Listen("127.0.0.1:0")), exits: map[netip.AddrPort]bool{}}
 	t.Cleanup(func() { p.Close() })
 	go serve(p.Conn, func(batch []udpio.Packet) {
 		p.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pump"
+	"larchway.example/larchway/internal/testkit"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -18,7 +19,7 @@ func TestMixedBatchesReachTheirExitsInOrder(t *testing.T) {
 	t.Parallel()
 	exits := []*testExit{1: startExit(t, 1), 2: startExit(t, 2)}
 	r := startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(1, exits[1].Addr()), exitAt(2, exits[2].Addr()))
-	eventually(t, "both trunks are up", func() bool { return r.Up(1) && r.Up(2) })
+	testkit.Eventually(t, "both trunks are up", func() bool { return r.Up(1) && r.Up(2) })
 
 	src := rand.NewChaCha8([32]byte{2})
 	rng := rand.New(src)
@@ -32,21 +33,21 @@ func TestMixedBatchesReachTheirExitsInOrder(t *testing.T) {
 		r.Forward(batch, func(*carrier.Envelope) {})
 		for _, want := range batch {
 			e := exits[want.Exit]
-			p := receive(t, e.packets)
+			p := testkit.Receive(t, e.packets)
 			if p.Route != (Route{relayID, uint32(want.Carrier)}) || !bytes.Equal(p.Data, want.Payload) {
 				t.Fatalf("got %d bytes on %v, want %d on carrier %d", len(p.Data), p.Route, len(want.Payload), want.Carrier)
 			}
 			b := e.Batch()
 			b.Add(p.Route, p.Data)
 			b.Send()
-			if m := receive(t, r.messages); m.Carrier != want.Carrier || m.Exit != want.Exit || !bytes.Equal(m.Payload, want.Payload) {
+			if m := testkit.Receive(t, r.messages); m.Carrier != want.Carrier || m.Exit != want.Exit || !bytes.Equal(m.Payload, want.Payload) {
 				t.Fatalf("the echo of carrier %d came back as carrier %d", want.Carrier, m.Carrier)
 			}
 		}
 	}
 
 	r.Closed(2, 9)
-	if route := receive(t, exits[2].closed); route != (Route{relayID, 9}) {
+	if route := testkit.Receive(t, exits[2].closed); route != (Route{relayID, 9}) {
 		t.Errorf("told that %v closed", route)
 	}
 	b := exits[1].Batch()
@@ -65,7 +66,7 @@ func TestSmallPacketsShareADatagram(t *testing.T) {
 	}
 	r.Forward(batch, func(*carrier.Envelope) {})
 	for range batch {
-		receive(t, e.packets)
+		testkit.Receive(t, e.packets)
 	}
 	_, toExit, _ := p.captured()
 	for _, d := range toExit {
@@ -88,8 +89,8 @@ func TestExitStartsLateCrashesAndReturns(t *testing.T) {
 	roundTrip(t, r, e)
 
 	p.leadTo(netip.AddrPort{})
-	eventually(t, "the trunk is found dead", func() bool { return !r.send("lost") })
-	eventually(t, "the tap has swallowed those", func() bool {
+	testkit.Eventually(t, "the trunk is found dead", func() bool { return !r.send("lost") })
+	testkit.Eventually(t, "the tap has swallowed those", func() bool {
 		_, toExit, _ := p.captured()
 		return toExit[len(toExit)-1][0] == typeHello
 	})
@@ -98,7 +99,7 @@ func TestExitStartsLateCrashesAndReturns(t *testing.T) {
 	roundTrip(t, r, e)
 
 	e.Close()
-	eventually(t, "the goodbye arrives", func() bool { return (*r.links.Load())[exitID].channel() == nil })
+	testkit.Eventually(t, "the goodbye arrives", func() bool { return (*r.links.Load())[exitID].channel() == nil })
 }
 
 func TestRoutesSurviveNewKeys(t *testing.T) {
@@ -110,7 +111,7 @@ func TestRoutesSurviveNewKeys(t *testing.T) {
 		l := (*r.links.Load())[exitID]
 		r.helloLocked(l)
 		r.mu.Unlock()
-		eventually(t, "the exit has new keys", func() bool {
+		testkit.Eventually(t, "the exit has new keys", func() bool {
 			roundTrip(t, r, e)
 			return (*e.current.Load())[relayID] != old
 		})
@@ -133,7 +134,7 @@ func TestReplaysAndJunkChangeNothing(t *testing.T) {
 		_ = p.WriteTo(d, e.Addr())
 	}
 	for range 3 * maxSpares {
-		other := must(udpio.Listen("127.0.0.1:0"))
+		other := testkit.Must(udpio.Listen("127.0.0.1:0"))
 		defer other.Close()
 		welcomed := make(chan bool, len(toExit))
 		go serve(other, func(batch []udpio.Packet) {
@@ -151,7 +152,7 @@ func TestReplaysAndJunkChangeNothing(t *testing.T) {
 		for _, d := range toRelay {
 			_ = other.WriteTo(d, relay)
 		}
-		receive(t, welcomed)
+		testkit.Receive(t, welcomed)
 		roundTrip(t, r, e)
 	}
 
@@ -187,7 +188,7 @@ func TestOnlyTheNetworksRelaysAreAdmitted(t *testing.T) {
 	} {
 		e := startExit(t, exitID)
 		r := startRelay(t, self, exitAt(exitID, e.Addr()))
-		eventually(t, name+" is refused", func() bool { return e.Stats().Refused > 0 })
+		testkit.Eventually(t, name+" is refused", func() bool { return e.Stats().Refused > 0 })
 		if r.Up(exitID) || e.Stats().Trunks > 0 {
 			t.Errorf("%s got a trunk", name)
 		}
@@ -206,8 +207,8 @@ func TestRetiredNodesAreCutOff(t *testing.T) {
 	roundTrip(t, r, e)
 
 	e.retired.Store(true)
-	eventually(t, "the exit cuts the trunk", func() bool { return e.Stats().Trunks == 0 })
-	eventually(t, "the relay is refused", func() bool { return !r.send("refused") && e.Stats().Refused > 0 })
+	testkit.Eventually(t, "the exit cuts the trunk", func() bool { return e.Stats().Trunks == 0 })
+	testkit.Eventually(t, "the relay is refused", func() bool { return !r.send("refused") && e.Stats().Refused > 0 })
 	if len(e.packets) > 0 {
 		t.Error("a retired relay's packet was delivered")
 	}
@@ -229,7 +230,7 @@ func FuzzRecords(f *testing.F) {
 func FuzzHandshake(f *testing.F) {
 	relay, exit := identity(network, fleet.RoleRelay, relayID), identity(network, fleet.RoleExit, exitID)
 	key := exitAt(exitID, netip.AddrPort{}).Key
-	hello := must(newOffer(relay, 1, key)).hello
+	hello := testkit.Must(newOffer(relay, 1, key)).hello
 	welcome, _, err := answer(exit, 2, hello)
 	if err != nil {
 		f.Fatal(err)
@@ -243,7 +244,7 @@ func FuzzHandshake(f *testing.F) {
 				t.Fatalf("answered %x as relay %d with %d bytes", b, c.peer, len(welcome))
 			}
 		case typeWelcome:
-			if _, err := must(newOffer(relay, 1, key)).finish(b); err == nil {
+			if _, err := testkit.Must(newOffer(relay, 1, key)).finish(b); err == nil {
 				t.Fatalf("%x finished a fresh handshake", b)
 			}
 		}
@@ -267,7 +268,7 @@ func TestShortBatchesDoNotOvertakeLongOnes(t *testing.T) {
 			b.Send()
 		}
 		for want := range sent {
-			if m := receive(t, r.messages); m.Carrier != want {
+			if m := testkit.Receive(t, r.messages); m.Carrier != want {
 				t.Fatalf("packet %d came in place of %d", m.Carrier, want)
 			}
 		}
@@ -300,7 +301,7 @@ func TestPacketsSealedLateKeepTheirPlaceAndBytes(t *testing.T) {
 		}
 		b.Send()
 		for i, packet := range want {
-			if m := receive(t, r.messages); m.Carrier != carrier.ID(i) || !bytes.Equal(m.Payload, packet) {
+			if m := testkit.Receive(t, r.messages); m.Carrier != carrier.ID(i) || !bytes.Equal(m.Payload, packet) {
 				t.Fatalf("packet %d of %d came as carrier %d's, with %d bytes of %d", i, length, m.Carrier, len(m.Payload), len(packet))
 			}
 		}

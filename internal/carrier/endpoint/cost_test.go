@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/testkit"
 )
 
 const relayVariable = "LARCHWAY_BENCH_RELAY"
@@ -43,16 +44,16 @@ type relayProcess struct {
 func startRelayProcess(b *testing.B) relayProcess {
 	cmd := exec.Command(os.Args[0], "-test.run=^TestRelayProcess$")
 	cmd.Env = append(os.Environ(), relayVariable+"=1", "GOMAXPROCS=1")
-	in, out := must(cmd.StdinPipe()), bufio.NewReader(must(cmd.StdoutPipe()))
+	in, out := testkit.Must(cmd.StdinPipe()), bufio.NewReader(testkit.Must(cmd.StdoutPipe()))
 	if err := cmd.Start(); err != nil {
 		b.Fatal(err)
 	}
 	var addr string
-	must(fmt.Fscanln(out, &addr))
+	testkit.Must(fmt.Fscanln(out, &addr))
 	p := relayProcess{addr: netip.MustParseAddrPort(addr)}
 	p.memory = func() (bytes, goroutines float64) {
 		fmt.Fprintln(in)
-		must(fmt.Fscanln(out, &bytes, &goroutines))
+		testkit.Must(fmt.Fscanln(out, &bytes, &goroutines))
 		return bytes, goroutines
 	}
 	p.stop = sync.OnceValue(func() time.Duration {
@@ -78,7 +79,7 @@ func (c *bouncer) Received(msgs []carrier.Message) {
 func (p relayProcess) connect(b *testing.B, kind carrier.Kind, n int) []bouncer {
 	clients := make([]bouncer, n)
 	for i := range clients {
-		conn := must(Dial(b.Context(), target(p.addr, kind), carrier.Options{}, &clients[i]))
+		conn := testkit.Must(Dial(b.Context(), target(p.addr, kind), carrier.Options{}, &clients[i]))
 		clients[i].conn.Store(&conn)
 		b.Cleanup(func() { conn.Close() })
 	}

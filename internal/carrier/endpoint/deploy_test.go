@@ -23,6 +23,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/testkit"
 )
 
 const realName = "site.example"
@@ -42,10 +43,10 @@ func certificateFiles(t testing.TB) (certFile, keyFile string, roots *x509.CertP
 		SerialNumber: big.NewInt(1), DNSNames: []string{realName}, IPAddresses: []net.IP{loopback.Addr().AsSlice()},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour),
 	}
-	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(nil, template, template, key.Public(), key))})
+	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: testkit.Must(x509.CreateCertificate(nil, template, template, key.Public(), key))})
 	roots = x509.NewCertPool()
 	roots.AppendCertsFromPEM(cert)
-	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})
+	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(key))})
 	return writeFile(t, "cert.pem", cert), writeFile(t, "key.pem", keyPEM), roots
 }
 
@@ -55,7 +56,7 @@ func byName(addr netip.AddrPort, kind carrier.Kind) carrier.Target {
 }
 
 func freeAddr() netip.AddrPort {
-	ln := must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
+	ln := testkit.Must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
 	defer ln.Close()
 	return ln.Addr().(*net.TCPAddr).AddrPort()
 }
@@ -142,28 +143,9 @@ func TestTLSCarrierThroughNginx(t *testing.T) {
 
 // startDNS answers that every name is on loopback.
 func startDNS(t *testing.T) net.Addr {
-	c := must(net.ListenPacket("udp", loopback.String()))
+	c := testkit.Must(net.ListenPacket("udp", loopback.String()))
 	t.Cleanup(func() { c.Close() })
-	go func() {
-		for buf := make([]byte, 1500); ; {
-			n, from, err := c.ReadFrom(buf)
-			if err != nil {
-				return
-			}
-			var m dnsmessage.Message
-			if m.Unpack(buf[:n]) != nil || len(m.Questions) != 1 {
-				continue
-			}
-			m.Response, m.RecursionAvailable = true, true
-			if q := m.Questions[0]; q.Type == dnsmessage.TypeA {
-				m.Answers = []dnsmessage.Resource{{
-					Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class},
-					Body:   &dnsmessage.AResource{A: loopback.Addr().As4()},
-				}}
-			}
-			_, _ = c.WriteTo(must(m.Pack()), from)
-		}
-	}()
+	go testkit.ServeDNS(c, func(dnsmessage.Question) netip.Addr { return loopback.Addr() })
 	return c.LocalAddr()
 }
 
@@ -187,7 +169,7 @@ func TestCertificateFromACME(t *testing.T) {
 		response, err := web.Get(fmt.Sprintf("https://%v/roots/0", admin))
 		if err == nil {
 			defer response.Body.Close()
-			options.Roots.AppendCertsFromPEM(must(io.ReadAll(response.Body)))
+			options.Roots.AppendCertsFromPEM(testkit.Must(io.ReadAll(response.Body)))
 		}
 		return err
 	})

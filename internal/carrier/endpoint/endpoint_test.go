@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func TestMessagesOfEverySizeComeBack(t *testing.T) {
@@ -27,7 +28,7 @@ func TestMessagesOfEverySizeComeBack(t *testing.T) {
 		if sockets.Load() != 1 || answers.Load() != 1 {
 			t.Errorf("%d sockets and %d answers, want one of each", sockets.Load(), answers.Load())
 		}
-		id := receive(t, relay.accepted)
+		id := testkit.Receive(t, relay.accepted)
 		if addr, _ := relay.RemoteAddr(id); id.Kind() != kind || addr != c.LocalAddr() {
 			t.Errorf("the relay sees a %v carrier from %v, not from %v", id.Kind(), addr, c.LocalAddr())
 		}
@@ -35,12 +36,12 @@ func TestMessagesOfEverySizeComeBack(t *testing.T) {
 			want := carrier.Message{Type: carrier.Exits, Exit: uint16(size), Payload: bytes.Repeat([]byte{byte(size)}, size)}
 			tooLong := carrier.Message{Type: carrier.Data, Payload: make([]byte, carrier.MaxPayload+1)}
 			c.Send([]carrier.Message{tooLong, {Type: carrier.Control}, want})
-			if got := receive(t, c.messages); got.Type != want.Type || got.Exit != want.Exit || !bytes.Equal(got.Payload, want.Payload) {
+			if got := testkit.Receive(t, c.messages); got.Type != want.Type || got.Exit != want.Exit || !bytes.Equal(got.Payload, want.Payload) {
 				t.Fatalf("sent %v, got %v", want, got)
 			}
 		}
 		c.Close()
-		if err := receive(t, c.ended); !errors.Is(err, net.ErrClosed) {
+		if err := testkit.Receive(t, c.ended); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("ended with %v", err)
 		}
 	})
@@ -79,12 +80,12 @@ func TestRelayEndsCarriers(t *testing.T) {
 		relay := startRelay(t)
 		for _, end := range []func(carrier.ID){relay.Disconnect, func(carrier.ID) { relay.Close() }} {
 			c := dial(t, target(relay.Addr(), kind), carrier.Options{})
-			id := receive(t, relay.accepted)
+			id := testkit.Receive(t, relay.accepted)
 			end(id)
-			if err := receive(t, c.ended); !errors.Is(err, carrier.ErrClosedByRelay) {
+			if err := testkit.Receive(t, c.ended); !errors.Is(err, carrier.ErrClosedByRelay) {
 				t.Errorf("the client's end: %v", err)
 			}
-			if got := receive(t, relay.ended); got != id {
+			if got := testkit.Receive(t, relay.ended); got != id {
 				t.Errorf("carrier %d ended, not %d", got, id)
 			}
 			relay.Send([]carrier.Envelope{{Carrier: id, Message: carrier.Message{Type: carrier.Data}}})

@@ -12,10 +12,11 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // patience bounds every wait for something that must happen.
-const patience = 20 * time.Second
+const patience = testkit.Patience
 
 var (
 	loopback = netip.MustParseAddrPort("127.0.0.1:0")
@@ -27,24 +28,6 @@ var (
 func eachKind(t *testing.T, test func(*testing.T, carrier.Kind)) {
 	for _, kind := range kinds {
 		t.Run(kind.String(), func(t *testing.T) { test(t, kind) })
-	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func receive[T any](t testing.TB, c <-chan T) T {
-	t.Helper()
-	select {
-	case v := <-c:
-		return v
-	case <-time.After(patience):
-		t.Fatal("nothing came")
-		panic("unreachable")
 	}
 }
 
@@ -129,7 +112,7 @@ func (c *client) say(text string) {
 
 func (c *client) hear(t testing.TB, text string) {
 	t.Helper()
-	if got := receive(t, c.messages); string(got.Payload) != text {
+	if got := testkit.Receive(t, c.messages); string(got.Payload) != text {
 		t.Fatalf("heard %q, want %q", got.Payload, text)
 	}
 }
@@ -157,7 +140,7 @@ type path struct {
 
 func newPath(t testing.TB, relay netip.AddrPort, delay time.Duration, drop func(bool, []byte) bool) *path {
 	local := net.UDPAddrFromAddrPort(netip.AddrPortFrom(relay.Addr(), 0))
-	p := &path{t: t, front: must(net.ListenUDP("udp", local)), relay: relay, delay: delay, drop: drop}
+	p := &path{t: t, front: testkit.Must(net.ListenUDP("udp", local)), relay: relay, delay: delay, drop: drop}
 	t.Cleanup(func() { p.front.Close() })
 	p.move()
 	go p.pump(p.front, true)
@@ -170,7 +153,7 @@ func (p *path) target() carrier.Target {
 
 // move gives the client a new source address, as a NAT might, and returns its socket.
 func (p *path) move() *net.UDPConn {
-	back := must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(p.relay)))
+	back := testkit.Must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(p.relay)))
 	p.t.Cleanup(func() { back.Close() })
 	p.with(func() { p.back = back })
 	go p.pump(back, false)

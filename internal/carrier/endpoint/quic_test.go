@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func TestEarlyMessageTravelsWithTheRequest(t *testing.T) {
@@ -28,7 +29,7 @@ func TestEarlyDialIsRefusedLater(t *testing.T) {
 	to.Secret[0]++
 	c, err := tryDial(t, to, carrier.Options{Early: true})
 	if err == nil {
-		err = receive(t, c.ended)
+		err = testkit.Receive(t, c.ended)
 	}
 	if !errors.Is(err, carrier.ErrRefused) {
 		t.Errorf("got %v", err)
@@ -58,7 +59,7 @@ func TestOnlyNewerPacketsMoveTheReturnAddress(t *testing.T) {
 	relay := startRelay(t)
 	p := newPath(t, relay.Addr(), 0, nil)
 	c := dial(t, p.target(), carrier.Options{})
-	id := receive(t, relay.accepted)
+	id := testkit.Receive(t, relay.accepted)
 
 	// Nothing that the handshake left on its way is this long.
 	late := strings.Repeat("late", 100)
@@ -75,13 +76,13 @@ func TestOnlyNewerPacketsMoveTheReturnAddress(t *testing.T) {
 		}
 	})
 	c.say(late)
-	packet := receive(t, held)
+	packet := testkit.Receive(t, held)
 	moved := p.move()
 	c.echo(t, "from the new address")
 
-	must(old.Write(packet))
+	testkit.Must(old.Write(packet))
 	c.hear(t, late)
-	must(old.Write(packet))
+	testkit.Must(old.Write(packet))
 	if addr, _ := relay.RemoteAddr(id); addr.String() != moved.LocalAddr().String() {
 		t.Errorf("the carrier is at %v, not %v", addr, moved.LocalAddr())
 	}
@@ -167,7 +168,7 @@ func TestWildcardListenerAnswersFromThePublicAddress(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs a second loopback address")
 	}
-	probe := must(net.ListenTCP("tcp", nil))
+	probe := testkit.Must(net.ListenTCP("tcp", nil))
 	probe.Close()
 	public := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), probe.Addr().(*net.TCPAddr).AddrPort().Port())
 	startRelay(t, func(c *Config) { c.Addr, c.Public = netip.AddrPortFrom(netip.IPv4Unspecified(), public.Port()), public })

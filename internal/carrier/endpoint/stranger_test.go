@@ -28,6 +28,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/cover"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // twins are a relay, and the same site on ordinary sockets with no tunnel.
@@ -39,13 +40,13 @@ type twins struct {
 func startTwins(t *testing.T, config cover.Config) twins {
 	config.Seed = seed
 	for {
-		tcp := must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
+		tcp := testkit.Must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
 		udp, err := net.ListenPacket("udp", tcp.Addr().String())
 		if err != nil {
 			tcp.Close()
 			continue
 		}
-		t.Cleanup(must(must(cover.Open(config)).Serve(tcp, &quicgo.Transport{Conn: udp}, nil)).Close)
+		t.Cleanup(testkit.Must(testkit.Must(cover.Open(config)).Serve(tcp, &quicgo.Transport{Conn: udp}, nil)).Close)
 		return twins{startRelay(t, func(c *Config) { c.Site = config }), tcp.Addr().(*net.TCPAddr).AddrPort()}
 	}
 }
@@ -67,7 +68,7 @@ func (w twins) compare(t *testing.T, want string, visit func(netip.AddrPort) str
 // WebSocket upgrade for tls.
 func get(addr netip.AddrPort, kind carrier.Kind, header http.Header) string {
 	config := &tls.Config{InsecureSkipVerify: true}
-	r := must(http.NewRequest(http.MethodGet, "https://"+addr.String()+"/", nil))
+	r := testkit.Must(http.NewRequest(http.MethodGet, "https://"+addr.String()+"/", nil))
 	r.Host, r.Header = seed.Name(), header.Clone()
 	client := http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: config}}
 	if kind == carrier.QUIC {
@@ -109,14 +110,14 @@ func TestReplayedCookieGetsTheSite(t *testing.T) {
 		w := startTwins(t, cover.Config{})
 		header, _ := login.Header(target(w.plain, kind))
 		go get(w.relay.Addr(), kind, header) // over HTTP/3 it is never answered
-		receive(t, w.relay.accepted)
+		testkit.Receive(t, w.relay.accepted)
 		w.compare(t, "200 OK", func(addr netip.AddrPort) string { return get(addr, kind, header) })
 	})
 }
 
 // overTCP sends bytes and describes the answer by its TLS record types, or its text.
 func overTCP(addr netip.AddrPort, data []byte) string {
-	c := must(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(addr)))
+	c := testkit.Must(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(addr)))
 	defer c.Close()
 	_ = c.SetDeadline(time.Now().Add(patience))
 	_, _ = c.Write(data)
@@ -133,13 +134,13 @@ func overTCP(addr netip.AddrPort, data []byte) string {
 // overUDP sends datagrams and then one of an unknown QUIC version. The server
 // must answer that one, and does so in order, so earlier answers come before it.
 func overUDP(addr netip.AddrPort, datagrams [][]byte) string {
-	c := must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr)))
+	c := testkit.Must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr)))
 	defer c.Close()
 	const mark = "the last"
 	last := append([]byte("\xc0\x1a\x2a\x3a\x4a\x08"+mark), make([]byte, 1200)...)
 	_ = c.SetDeadline(time.Now().Add(patience))
 	for _, d := range append(datagrams[:len(datagrams):len(datagrams)], last) {
-		must(c.Write(d))
+		testkit.Must(c.Write(d))
 	}
 	var sizes []int
 	for buf := make([]byte, 2048); ; {
@@ -157,7 +158,7 @@ func TestRandomBytesGetTheSitesAnswer(t *testing.T) {
 	for _, start := range []string{"", "\x16\x03\x01\x00\x20", "GET / HTTP/1.1\r\n\r\n", "\x43", "\xc0\x00\x00\x00\x01\x00", "\xc0\xff\xff\xff\xff\x04"} {
 		for _, size := range []int{1, 5, 50, 1200, 1400} {
 			junk := append([]byte(start), make([]byte, size)...)
-			must(random.Read(junk[len(start):]))
+			testkit.Must(random.Read(junk[len(start):]))
 			w.compare(t, "<nil>", func(addr netip.AddrPort) string { return overUDP(addr, [][]byte{junk}) })
 			if size < 500 { // with more unread, a reset races the answer
 				w.compare(t, "closed true", func(addr netip.AddrPort) string { return overTCP(addr, junk) })
@@ -169,11 +170,11 @@ func TestRandomBytesGetTheSitesAnswer(t *testing.T) {
 
 func TestReplayedTLSHandshakeGetsTheSitesAnswer(t *testing.T) {
 	w := startTwins(t, cover.Config{})
-	tap := must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
+	tap := testkit.Must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
 	defer tap.Close()
 	recorded := make(chan string, 1)
 	go func() {
-		client, relay := must(tap.Accept()), must(net.Dial("tcp", w.relay.Addr().String()))
+		client, relay := testkit.Must(tap.Accept()), testkit.Must(net.Dial("tcp", w.relay.Addr().String()))
 		defer client.Close()
 		defer relay.Close()
 		go func() { _, _ = io.Copy(client, relay) }()
@@ -182,7 +183,7 @@ func TestReplayedTLSHandshakeGetsTheSitesAnswer(t *testing.T) {
 		recorded <- sent.String()
 	}()
 	dial(t, target(tap.Addr().(*net.TCPAddr).AddrPort(), carrier.TLS), carrier.Options{Lean: true}).Close()
-	sent := receive(t, recorded)
+	sent := testkit.Receive(t, recorded)
 	hello := 5 + int(sent[3])<<8 + int(sent[4])
 	// The hello, the change of cipher and the Finished, after which both hang up.
 	w.compare(t, "records [22 20 23", func(addr netip.AddrPort) string { return overTCP(addr, []byte(sent[:hello+6+58])) })
@@ -204,13 +205,13 @@ func TestReplayedQUICFlowGetsTheSitesAnswer(t *testing.T) {
 	})
 	w.compare(t, "answers [], <nil>", func(addr netip.AddrPort) string { return overUDP(addr, short) })
 	w.compare(t, "a server's hello", func(addr netip.AddrPort) string {
-		c := must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr)))
+		c := testkit.Must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr)))
 		defer c.Close()
 		// Like any QUIC server, the relay ignores the hello of a connection
 		// that it still remembers.
 		for start, buf := time.Now(), make([]byte, 2048); time.Since(start) < patience; {
-			must(c.Write(long[0]))
-			must(c.Write(long[1]))
+			testkit.Must(c.Write(long[0]))
+			testkit.Must(c.Write(long[1]))
 			_ = c.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 			if n, _ := c.Read(buf); n >= 1200 && buf[0]&0xf0 == 0xc0 {
 				return "a server's hello"
@@ -265,11 +266,11 @@ func TestChromiumSeesOnlyTheSite(t *testing.T) {
 		t.Fatal(err)
 	}
 	w := startTwins(t, cover.Config{Dir: dir})
-	key := sha256.Sum256(must(x509.MarshalPKIXPublicKey(seed.Key().Public())))
+	key := sha256.Sum256(testkit.Must(x509.MarshalPKIXPublicKey(seed.Key().Public())))
 	for protocol, flag := range map[string]string{"h2": "--disable-quic", "h3": "--origin-to-force-quic-on=*"} {
 		w.compare(t, "<title>came by "+protocol, func(addr netip.AddrPort) string {
 			// Not t.TempDir: the browser's children may write to it a moment longer.
-			profile := must(os.MkdirTemp("", "chromium"))
+			profile := testkit.Must(os.MkdirTemp("", "chromium"))
 			defer os.RemoveAll(profile)
 			args := []string{
 				"--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--user-data-dir=" + profile,

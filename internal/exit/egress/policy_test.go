@@ -10,6 +10,7 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // This test only asks the policy; it sends nothing.
@@ -42,29 +43,7 @@ func TestPolicy(t *testing.T) {
 // startResolver answers every name with what answer returns for the query's type.
 func startResolver(t *testing.T, answer func(dnsmessage.Type) netip.Addr) netip.AddrPort {
 	conn := listenUDP(t)
-	go func() {
-		buf := make([]byte, 1500)
-		for {
-			n, from, err := conn.ReadFromUDPAddrPort(buf)
-			if err != nil {
-				return
-			}
-			var m dnsmessage.Message
-			if m.Unpack(buf[:n]) != nil || len(m.Questions) != 1 {
-				continue
-			}
-			q := m.Questions[0]
-			m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
-			header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
-			if ip := answer(q.Type); ip.Is4() && q.Type == dnsmessage.TypeA {
-				m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: ip.As4()}}}
-			} else if ip.Is6() && q.Type == dnsmessage.TypeAAAA {
-				m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AAAAResource{AAAA: ip.As16()}}}
-			}
-			reply, _ := m.Pack()
-			_, _ = conn.WriteToUDPAddrPort(reply, from)
-		}
-	}()
+	go testkit.ServeDNS(conn, func(q dnsmessage.Question) netip.Addr { return answer(q.Type) })
 	return udpAddr(conn)
 }
 
@@ -90,7 +69,7 @@ func TestNamesDoNotReachACanary(t *testing.T) {
 		f := e.NewFlow(new(owner))
 		f.Send(dest.FromAddrPort(udpAddr(udpCanary)), []byte("forbidden"))
 		f.Send(dest.Addr{Name: "canary.test", Port: udpAddr(udpCanary).Port()}, []byte("forbidden"))
-		eventually(t, "the look-up", func() bool {
+		testkit.Eventually(t, "the look-up", func() bool {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			return f.waiting == 0

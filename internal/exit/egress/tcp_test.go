@@ -15,9 +15,10 @@ import (
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/testkit"
 )
 
-const patience = 20 * time.Second
+const patience = testkit.Patience
 
 var loopback = Config{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}}
 
@@ -100,7 +101,7 @@ func (f *fakeTunnel) send(p []byte, end bool) {
 
 func (f *fakeTunnel) await(what string, done func() bool) {
 	f.t.Helper()
-	eventually(f.t, what, func() (ok bool) { f.with(func() { ok = done() }); return ok })
+	testkit.Eventually(f.t, what, func() (ok bool) { f.with(func() { ok = done() }); return ok })
 }
 
 func (f *fakeTunnel) outcome() outcome {
@@ -111,15 +112,6 @@ func (f *fakeTunnel) outcome() outcome {
 	case <-time.After(patience):
 		f.t.Fatal("the connection did not end")
 		return outcome{}
-	}
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
 	}
 }
 

@@ -9,27 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/testkit"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
-}
 
 type node struct {
 	*Mesh
@@ -40,8 +24,8 @@ type node struct {
 func start(t *testing.T, network byte, id uint16) *node {
 	signer := fleet.NewSigner([32]byte{network})
 	n := &node{got: make(chan standby.Message, 10000)}
-	n.Mesh = must(Listen(Config{
-		Identity: must(must(signer.Issue(fleet.RoleExit, id, [32]byte{byte(id)})).Identity(fleet.RoleExit)),
+	n.Mesh = testkit.Must(Listen(Config{
+		Identity: testkit.Must(testkit.Must(signer.Issue(fleet.RoleExit, id, [32]byte{byte(id)})).Identity(fleet.RoleExit)),
 		Addr:     netip.MustParseAddrPort("127.0.0.1:0"),
 		Self:     standby.Self{ID: id, Zone: "north", Boot: 100 + uint64(id)},
 		Log:      slog.New(slog.DiscardHandler),
@@ -59,7 +43,7 @@ func (n *node) meet(id uint16, at net.Addr) {
 
 func (n *node) awaitPeers(t *testing.T, count int) (peers []standby.Peer) {
 	t.Helper()
-	eventually(t, "the links to change", func() bool { peers = n.Peers(); return len(peers) == count })
+	testkit.Eventually(t, "the links to change", func() bool { peers = n.Peers(); return len(peers) == count })
 	return peers
 }
 
@@ -79,7 +63,7 @@ func TestMessagesAndStatusCrossALink(t *testing.T) {
 		}
 	}
 	b.SetStatus(Status{Draining: true, Sessions: 7})
-	eventually(t, "word of the drain", func() bool { return a.Peers()[0].Draining })
+	testkit.Eventually(t, "word of the drain", func() bool { return a.Peers()[0].Draining })
 	if n, _ := a.Neighbour(2); n.Sessions != 7 || !bytes.Equal(n.Card, b.cfg.Identity.Certificate) {
 		t.Errorf("neighbour = %+v", n)
 	}
@@ -103,7 +87,7 @@ func TestSilentLinkIsDroppedAndMadeAgain(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, 1, 1), start(t, 1, 2)
 	var shut sync.RWMutex
-	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
+	proxy := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer proxy.Close()
 	go func() {
 		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
@@ -130,9 +114,9 @@ func TestStrangersGetNoLink(t *testing.T) {
 	t.Parallel()
 	a, stranger := start(t, 1, 1), start(t, 2, 2)
 	stranger.meet(1, a.listener.Addr())
-	junk := must(net.Dial("tcp", a.listener.Addr().String()))
+	junk := testkit.Must(net.Dial("tcp", a.listener.Addr().String()))
 	defer junk.Close()
-	must(junk.Write([]byte("GET / HTTP/1.1\r\n\r\n")))
+	testkit.Must(junk.Write([]byte("GET / HTTP/1.1\r\n\r\n")))
 	_, _ = io.Copy(io.Discard, junk)
 
 	start(t, 1, 3).meet(1, a.listener.Addr())

@@ -13,14 +13,8 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func spec(role fleet.Role, name, addr string) NodeSpec {
 	return NodeSpec{Role: role, Name: name, Addr: netip.MustParseAddrPort(addr)}
@@ -28,11 +22,11 @@ func spec(role fleet.Role, name, addr string) NodeSpec {
 
 // newNetwork has the exit e1 and the relays r1 to rN.
 func newNetwork(t testing.TB, relays int) *Authority {
-	a := must(Init(filepath.Join(t.TempDir(), "net")))
+	a := testkit.Must(Init(filepath.Join(t.TempDir(), "net")))
 	t.Cleanup(func() { a.Close() })
-	must(a.AddNode(spec(fleet.RoleExit, "e1", "192.0.2.1:7000"), ""))
+	testkit.Must(a.AddNode(spec(fleet.RoleExit, "e1", "192.0.2.1:7000"), ""))
 	for i := 1; i <= relays; i++ {
-		must(a.AddNode(spec(fleet.RoleRelay, fmt.Sprint("r", i), fmt.Sprintf("192.0.2.2:%d", i)), ""))
+		testkit.Must(a.AddNode(spec(fleet.RoleRelay, fmt.Sprint("r", i), fmt.Sprintf("192.0.2.2:%d", i)), ""))
 	}
 	return a
 }
@@ -54,7 +48,7 @@ func TestInitKeepsAnExistingAuthority(t *testing.T) {
 	a.Close()
 	_, err := Init(a.dir)
 	wantError(t, err, "already holds")
-	again := must(Open(a.dir))
+	again := testkit.Must(Open(a.dir))
 	defer again.Close()
 	if again.PublicKey() != a.PublicKey() || !reflect.DeepEqual(again.Nodes(), a.Nodes()) {
 		t.Error("the folder changed")
@@ -69,13 +63,13 @@ func TestConcurrentCommandsShareNoID(t *testing.T) {
 	var wg sync.WaitGroup
 	for i := range 8 {
 		wg.Go(func() {
-			a := must(Open(first.dir))
+			a := testkit.Must(Open(first.dir))
 			defer a.Close()
-			must(a.AddNode(spec(fleet.RoleRelay, fmt.Sprint("r", i), fmt.Sprintf("192.0.2.2:%d", i+1)), ""))
+			testkit.Must(a.AddNode(spec(fleet.RoleRelay, fmt.Sprint("r", i), fmt.Sprintf("192.0.2.2:%d", i+1)), ""))
 		})
 	}
 	wg.Wait()
-	a := must(Open(first.dir))
+	a := testkit.Must(Open(first.dir))
 	defer a.Close()
 	if n := len(a.Nodes()); n != 9 {
 		t.Errorf("%d nodes of 9", n)
@@ -85,7 +79,7 @@ func TestConcurrentCommandsShareNoID(t *testing.T) {
 func TestBadNodesAddNothing(t *testing.T) {
 	a := newNetwork(t, 1)
 	r2File := filepath.Join(t.TempDir(), "r2.toml")
-	must(a.AddNode(spec(fleet.RoleRelay, "r2", "192.0.2.3:443"), r2File))
+	testkit.Must(a.AddNode(spec(fleet.RoleRelay, "r2", "192.0.2.3:443"), r2File))
 	good := spec(fleet.RoleRelay, "new", "192.0.2.9:443")
 	with := func(edit func(*NodeSpec)) NodeSpec {
 		s := good
@@ -116,25 +110,25 @@ func TestBadNodesAddNothing(t *testing.T) {
 		_, err := a.AddNode(c.spec, c.out)
 		wantError(t, err, c.want)
 	}
-	if n := must(a.AddNode(good, "")); n.ID != 4 {
+	if n := testkit.Must(a.AddNode(good, "")); n.ID != 4 {
 		t.Errorf("the next node has id %d", n.ID)
 	}
 }
 
 func TestAMovedRelayKeepsItsKeysAndARetiredOneItsID(t *testing.T) {
 	a := newNetwork(t, 1)
-	before := must(a.Node("r1")).Record
-	moved := must(a.ChangeNode("r1", "", func(s *NodeSpec, _ *fleet.State) error {
+	before := testkit.Must(a.Node("r1")).Record
+	moved := testkit.Must(a.ChangeNode("r1", "", func(s *NodeSpec, _ *fleet.State) error {
 		s.Addr, s.ServerName = netip.MustParseAddrPort("192.0.2.7:443"), "example.org"
 		return nil
 	})).Record
 	if !moved.Supersedes(before) || moved.Relay.Addr.Port() != 443 || moved.Relay.Pin != before.Relay.Pin || moved.Relay.Secret != before.Relay.Secret {
 		t.Errorf("moved from %+v to %+v", before.Relay, moved.Relay)
 	}
-	must(a.ChangeNode("r1", "", retire))
+	testkit.Must(a.ChangeNode("r1", "", retire))
 	_, err := a.AddUser("ada", fleet.Account{})
 	wantError(t, err, "no relay")
-	next := must(a.AddNode(spec(fleet.RoleRelay, "r1", "192.0.2.7:443"), "")).Record.Relay
+	next := testkit.Must(a.AddNode(spec(fleet.RoleRelay, "r1", "192.0.2.7:443"), "")).Record.Relay
 	if next.ID == before.Relay.ID || next.Secret == before.Relay.Secret || next.Pin == before.Relay.Pin || next.ServerName == before.Relay.ServerName {
 		t.Errorf("the new r1 shares something with the old: %+v", next)
 	}
@@ -143,11 +137,11 @@ func TestAMovedRelayKeepsItsKeysAndARetiredOneItsID(t *testing.T) {
 func TestLifeOfAnAccount(t *testing.T) {
 	a := newNetwork(t, 14)
 	terms := fleet.Account{Expires: time.Now().Add(time.Hour), RateKbit: 5000, MaxSessions: 2}
-	issued := must(a.AddUser("zoë@example.org", terms))
-	if got := must(fleet.ParseInvite(issued.String())); got.Account != issued.Account || len(got.Relays) != fleet.RelaysPerAccount {
+	issued := testkit.Must(a.AddUser("zoë@example.org", terms))
+	if got := testkit.Must(fleet.ParseInvite(issued.String())); got.Account != issued.Account || len(got.Relays) != fleet.RelaysPerAccount {
 		t.Errorf("the link holds %+v and %d relays", got.Account, len(got.Relays))
 	}
-	if again := must(a.Invite("zoë@example.org")); again.String() != issued.String() {
+	if again := testkit.Must(a.Invite("zoë@example.org")); again.String() != issued.String() {
 		t.Error("the invite changed")
 	}
 	wantError(t, a.AddUsers([]string{"bob", "zoë@example.org"}, terms, nil), "already an account")
@@ -156,12 +150,12 @@ func TestLifeOfAnAccount(t *testing.T) {
 	_, err := a.FindUsers("bob")
 	wantError(t, err, "no account")
 
-	if first, second := must(a.Revoke(issued.Account.ID)), must(a.Revoke(issued.Account.ID)); first != 1 || second != 0 {
+	if first, second := testkit.Must(a.Revoke(issued.Account.ID)), testkit.Must(a.Revoke(issued.Account.ID)); first != 1 || second != 0 {
 		t.Errorf("revoked %d and then %d", first, second)
 	}
 	_, err = a.Invite("zoë@example.org")
 	wantError(t, err, "revoked")
-	if fresh := must(a.AddUser("zoë@example.org", terms)); must(a.Revoked())[fresh.Account.ID] {
+	if fresh := testkit.Must(a.AddUser("zoë@example.org", terms)); testkit.Must(a.Revoked())[fresh.Account.ID] {
 		t.Error("the new account is revoked too")
 	}
 }
@@ -173,16 +167,16 @@ func TestBulkKeepsOrderAcrossBatches(t *testing.T) {
 		names[i] = fmt.Sprint("u", i)
 	}
 	var ids []fleet.AccountID
-	must(0, a.AddUsers(names, fleet.Account{}, func(_ string, inv *fleet.Invite) error {
+	testkit.Must(0, a.AddUsers(names, fleet.Account{}, func(_ string, inv *fleet.Invite) error {
 		ids = append(ids, inv.Account.ID)
 		return nil
 	}))
-	for i, u := range must(a.FindUsers(names...)) {
+	for i, u := range testkit.Must(a.FindUsers(names...)) {
 		if u.ID != ids[i] {
 			t.Fatalf("%s is %s in the folder and %s in its invite", u.Name, u.ID, ids[i])
 		}
 	}
-	if must(a.Revoke(ids...)); len(must(a.Revoked())) != len(names) {
+	if testkit.Must(a.Revoke(ids...)); len(testkit.Must(a.Revoked())) != len(names) {
 		t.Error("not all are revoked")
 	}
 }
@@ -203,11 +197,11 @@ func TestTerms(t *testing.T) {
 		}
 	}
 	path := filepath.Join(t.TempDir(), "names")
-	must(0, os.WriteFile(path, []byte("\ufeff# staff\r\n ada \r\n\r\nbob"), 0o600))
-	if got := must(ReadNames(path)); !reflect.DeepEqual(got, []string{"ada", "bob"}) {
+	testkit.Must(0, os.WriteFile(path, []byte("\ufeff# staff\r\n ada \r\n\r\nbob"), 0o600))
+	if got := testkit.Must(ReadNames(path)); !reflect.DeepEqual(got, []string{"ada", "bob"}) {
 		t.Errorf("names %q", got)
 	}
-	must(0, os.WriteFile(path, []byte("ada\nbob,7\n"), 0o600))
+	testkit.Must(0, os.WriteFile(path, []byte("ada\nbob,7\n"), 0o600))
 	_, err := ReadNames(path)
 	wantError(t, err, "names:2")
 }
@@ -217,7 +211,7 @@ func FuzzParsers(f *testing.F) {
 	f.Add("1.5gbit")
 	f.Add("90d")
 	f.Fuzz(func(t *testing.T, text string) {
-		if u, err := parseUser([]byte(text)); err == nil && must(parseUser(u.entry())) != u {
+		if u, err := parseUser([]byte(text)); err == nil && testkit.Must(parseUser(u.entry())) != u {
 			t.Fatal("the account changed in a round trip")
 		}
 		_, _ = ParseRate(text)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
@@ -127,9 +128,5 @@ func (w *Watcher) learn(signed [][]byte) error {
 
 // sleep waits for about d, and reports whether ctx is still live.
 func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d*3/4 + rand.N(d/2)):
-	}
-	return ctx.Err() == nil
+	return ctxtime.Sleep(ctx, d*3/4+rand.N(d/2))
 }

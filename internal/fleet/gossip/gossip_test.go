@@ -22,6 +22,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // The first exit's file names no other, so it can only wait to be found.
@@ -51,7 +52,7 @@ func TestDeathAndReturnSpread(t *testing.T) {
 	r.awaitAll(others, "the death is noticed", func(e *exit) bool { return !e.Peers()[0].Alive })
 	<-changed
 
-	moved := must(r.ChangeNode(first.node.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
+	moved := testkit.Must(r.ChangeNode(first.node.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
 		s.Addr = r.nextAddr()
 		return nil
 	}))
@@ -72,7 +73,7 @@ func TestRevocationOutlivesEmptyDisks(t *testing.T) {
 	for i := range ids {
 		ids[i] = fleet.AccountID(i)
 	}
-	must(r.Revoke(ids...))
+	testkit.Must(r.Revoke(ids...))
 	if d := r.publish(); d.Reached != 3 || d.Foreign != 0 {
 		t.Fatalf("delivery: %+v", d)
 	}
@@ -94,7 +95,7 @@ func TestAWholeFleetRestartsFromItsNewestDisk(t *testing.T) {
 	r := newRig(t)
 	exits := r.startFleet(2)
 	exits[0].kill()
-	must(r.Revoke(7))
+	testkit.Must(r.Revoke(7))
 	if d := r.publish(); d.Reached != 1 || d.Missed["n1"] == nil {
 		t.Fatalf("delivery: %+v", d)
 	}
@@ -111,17 +112,17 @@ func TestRelaysLearnExitsAndNothingElse(t *testing.T) {
 	r := newRig(t)
 	exits := r.startFleet(2)
 	one, two := r.startRelay(r.add(fleet.RoleRelay)), r.startRelay(r.add(fleet.RoleRelay))
-	invite := must(r.AddUser("ada", fleet.Account{}))
+	invite := testkit.Must(r.AddUser("ada", fleet.Account{}))
 	r.awaitAll(exits, "exits would give the invite's relays", func(e *exit) bool {
 		_, digest := e.RelayList(invite.Account)
 		return digest == fleet.DigestRelays(invite.Relays)
 	})
 	later := r.startExit(r.add(fleet.RoleExit), "")
-	must(r.Revoke(7))
+	testkit.Must(r.Revoke(7))
 	r.publish()
 	r.await("the relay learns of the later exit", func() bool { return len(*one.exits.Load()) == 3 })
 
-	stored := must(ledger.Open(one.dir, one.node.Identity, nil, quiet))
+	stored := testkit.Must(ledger.Open(one.dir, one.node.Identity, nil, quiet))
 	if len(stored.Exits()) != 3 || stored.Node(two.node.ID) != nil || stored.NumRevoked() > 0 {
 		t.Errorf("the relay's disk holds %d nodes and %d revocations", len(stored.Nodes()), stored.NumRevoked())
 	}
@@ -139,7 +140,7 @@ func TestRelaysLearnExitsAndNothingElse(t *testing.T) {
 	r.publish()
 	r.await("the relay learns that it is retired", func() bool { return two.record.Load().State == fleet.Retired })
 	list, _ := later.RelayList(invite.Account)
-	if got := must(invite.Authority.UpdateRelays(invite.Relays, list)); len(got) != 1 || got[0].ID != one.node.ID {
+	if got := testkit.Must(invite.Authority.UpdateRelays(invite.Relays, list)); len(got) != 1 || got[0].ID != one.node.ID {
 		t.Errorf("the account is left with %v", got)
 	}
 }
@@ -155,7 +156,7 @@ func TestARetiredExitLearnsOnlyThat(t *testing.T) {
 	if peers := exits[0].Peers(); len(peers) != 1 || exits[1].State() != fleet.Draining {
 		t.Errorf("the first exit's peers are %+v", peers)
 	}
-	must(r.Revoke(7))
+	testkit.Must(r.Revoke(7))
 	r.publish()
 	asRetired := directory.NewClient(exits[2].node.Identity, netip.Addr{}, *exits[0].node.Record.Exit)
 	defer asRetired.Close()
@@ -197,7 +198,7 @@ func TestSurvey(t *testing.T) {
 
 	var survey operator.Survey
 	r.await("the running relays are heard", func() bool {
-		survey = must(operator.New(r.Authority)).Survey(context.Background())
+		survey = testkit.Must(operator.New(r.Authority)).Survey(context.Background())
 		return strings.Count(survey.String(), " down ") == 2
 	})
 	for i, want := range []string{"ok", "burned", "frozen", "tls-only", "unreported"} {
@@ -217,9 +218,9 @@ func TestJunkAndBusyPorts(t *testing.T) {
 	addr, junk := exits[0].node.Addr(), rand.NewChaCha8([32]byte{})
 	for size := range int64(100) {
 		for _, conn := range []net.Conn{
-			must(net.Dial("udp", fleet.GossipAddr(addr).String())),
-			must(net.Dial("tcp", fleet.GossipAddr(addr).String())),
-			must(net.Dial("tcp", fleet.DirectoryAddr(addr).String())),
+			testkit.Must(net.Dial("udp", fleet.GossipAddr(addr).String())),
+			testkit.Must(net.Dial("tcp", fleet.GossipAddr(addr).String())),
+			testkit.Must(net.Dial("tcp", fleet.DirectoryAddr(addr).String())),
 		} {
 			_, _ = io.CopyN(conn, junk, size*13)
 			conn.Close()
@@ -255,9 +256,9 @@ func BenchmarkFleet(b *testing.B) {
 		ids[i] = fleet.AccountID(rand.Uint64())
 	}
 	for _, batch := range [][]fleet.AccountID{ids[1:], ids[:1]} {
-		must(r.Revoke(batch...))
-		for _, record := range must(r.Records()) {
-			must(0, exits[0].add(record.Signed))
+		testkit.Must(r.Revoke(batch...))
+		for _, record := range testkit.Must(r.Records()) {
+			testkit.Must(0, exits[0].add(record.Signed))
 		}
 		start = time.Now()
 		want := exits[0].ledger.NumRevoked()
@@ -280,18 +281,18 @@ func TestMessageRelabelledAsPadded(t *testing.T) {
 	r := newRig(t)
 	exits := r.startFleet(2)
 	addr := fleet.GossipAddr(exits[0].node.Addr()).String()
-	gcm := must(cipher.NewGCM(must(aes.NewCipher(exits[0].node.GossipKey[:]))))
+	gcm := testkit.Must(cipher.NewGCM(testkit.Must(aes.NewCipher(exits[0].node.GossipKey[:]))))
 	nonce, text := make([]byte, gcm.NonceSize()), bytes.Repeat([]byte{0xff}, 20)
 	relabelled := func(header []byte) []byte {
 		return gcm.Seal(slices.Concat(header, []byte{0}, nonce), nonce, text, header)
 	}
 
-	udp, tcp := must(net.Dial("udp", addr)), must(net.Dial("tcp", addr))
+	udp, tcp := testkit.Must(net.Dial("udp", addr)), testkit.Must(net.Dial("tcp", addr))
 	defer udp.Close()
 	defer tcp.Close()
 	const encrypted = 10 // memberlist's type of message
-	must(udp.Write(relabelled(nil)))
-	must(tcp.Write(relabelled([]byte{encrypted, 0, 0, 0, byte(len(relabelled(nil)))})))
+	testkit.Must(udp.Write(relabelled(nil)))
+	testkit.Must(tcp.Write(relabelled([]byte{encrypted, 0, 0, 0, byte(len(relabelled(nil)))})))
 	_, _ = io.Copy(io.Discard, tcp)
 	if err := exits[1].swim.join(*exits[0].node.Record.Exit); err != nil {
 		t.Error(err)

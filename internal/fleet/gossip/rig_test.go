@@ -18,16 +18,10 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/testkit"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A rig is a network whose nodes each have a loopback address of their own.
 type rig struct {
@@ -37,7 +31,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t, must(authority.Init(t.TempDir())), netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1})}
+	r := &rig{t, testkit.Must(authority.Init(t.TempDir())), netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1})}
 	t.Cleanup(func() { r.Close() })
 	probe, err := net.Listen("tcp", netip.AddrPortFrom(r.last, 0).String())
 	if err != nil {
@@ -53,18 +47,18 @@ func (r *rig) nextAddr() netip.AddrPort {
 }
 
 func (r *rig) add(role fleet.Role) *nodefile.Node {
-	return must(r.AddNode(authority.NodeSpec{Role: role, Name: fmt.Sprint("n", len(r.Nodes())+1), Addr: r.nextAddr()}, ""))
+	return testkit.Must(r.AddNode(authority.NodeSpec{Role: role, Name: fmt.Sprint("n", len(r.Nodes())+1), Addr: r.nextAddr()}, ""))
 }
 
 func (r *rig) setState(node *nodefile.Node, state fleet.State) {
-	must(r.ChangeNode(node.Name, "", func(_ *authority.NodeSpec, s *fleet.State) error {
+	testkit.Must(r.ChangeNode(node.Name, "", func(_ *authority.NodeSpec, s *fleet.State) error {
 		*s = state
 		return nil
 	}))
 }
 
 func (r *rig) publish() operator.Delivery {
-	return must(operator.New(r.Authority)).Publish(context.Background())
+	return testkit.Must(operator.New(r.Authority)).Publish(context.Background())
 }
 
 type exit struct {
@@ -82,7 +76,7 @@ func (r *rig) startExit(node *nodefile.Node, dir string) *exit {
 	}
 	e := &exit{node: node, dir: dir}
 	e.load.Store(new(directory.Load))
-	e.Member = must(Start(Config{Node: node, StateDir: dir, Log: quiet, Load: func() directory.Load { return *e.load.Load() }}))
+	e.Member = testkit.Must(Start(Config{Node: node, StateDir: dir, Log: quiet, Load: func() directory.Load { return *e.load.Load() }}))
 	r.Cleanup(e.kill)
 	return e
 }
@@ -93,7 +87,7 @@ func (e *exit) kill() {
 		e.stop()
 		e.tasks.Wait()
 		e.directory.Close()
-		must(0, e.swim.list.Shutdown())
+		testkit.Must(0, e.swim.list.Shutdown())
 	})
 }
 
@@ -129,7 +123,7 @@ type relay struct {
 func (r *rig) startRelay(node *nodefile.Node) *relay {
 	rl := &relay{node: node, dir: r.TempDir()}
 	rl.record.Store(node.Record)
-	w := must(directory.Watch(directory.WatchConfig{
+	w := testkit.Must(directory.Watch(directory.WatchConfig{
 		Node: node, StateDir: rl.dir, Log: quiet,
 		Load:     func() directory.Load { return directory.Load{Carriers: 7} },
 		OnExits:  func(exits []fleet.Exit) { rl.exits.Store(&exits) },

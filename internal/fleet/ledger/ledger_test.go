@@ -9,35 +9,29 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
 )
 
 var signer = fleet.NewSigner([32]byte{1})
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func revocation(s fleet.Signer, id fleet.AccountID) []byte {
-	return must(s.SignRecord(fleet.Record{Revision: uint64(id), Revoked: []fleet.AccountID{id}})).Signed
+	return testkit.Must(s.SignRecord(fleet.Record{Revision: uint64(id), Revoked: []fleet.AccountID{id}})).Signed
 }
 
 func TestOrderOfArrivalDoesNotMatter(t *testing.T) {
 	signed := [][]byte{revocation(signer, 1), revocation(signer, 2)}
 	for revision, state := range []fleet.State{fleet.Active, fleet.Active, fleet.Retired} {
 		relay := &fleet.Relay{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:443"), ServerName: "example.org"}
-		signed = append(signed, must(signer.SignRecord(fleet.Record{Revision: uint64(revision), State: state, Relay: relay})).Signed)
+		signed = append(signed, testkit.Must(signer.SignRecord(fleet.Record{Revision: uint64(revision), State: state, Relay: relay})).Signed)
 	}
 	want := New(signer.Public(), nil)
-	must(want.Add(signed...))
+	testkit.Must(want.Add(signed...))
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20 {
 		random.Shuffle(len(signed), func(i, j int) { signed[i], signed[j] = signed[j], signed[i] })
 		l := New(signer.Public(), nil)
-		must(l.Add(signed...))
-		if again := must(l.Add(signed...)); len(again) > 0 || *l.Digests() != *want.Digests() || !l.Retired(7) || l.NumRevoked() != 2 {
+		testkit.Must(l.Add(signed...))
+		if again := testkit.Must(l.Add(signed...)); len(again) > 0 || *l.Digests() != *want.Digests() || !l.Retired(7) || l.NumRevoked() != 2 {
 			t.Fatal("the ledgers differ")
 		}
 	}
@@ -50,15 +44,15 @@ func TestOrderOfArrivalDoesNotMatter(t *testing.T) {
 func TestRetirementIsFinal(t *testing.T) {
 	addr := netip.MustParseAddrPort("192.0.2.1:443")
 	exit := &fleet.Exit{ID: 7, Addr: addr, Card: signer.SignCertificate(fleet.Certificate{Role: fleet.RoleExit, ID: 7})}
-	retired := must(signer.SignRecord(fleet.Record{Revision: 1, State: fleet.Retired, Exit: exit})).Signed
+	retired := testkit.Must(signer.SignRecord(fleet.Record{Revision: 1, State: fleet.Retired, Exit: exit})).Signed
 	for _, later := range []fleet.Record{
 		{Revision: 2, Exit: exit},
 		{Revision: 2, Relay: &fleet.Relay{ID: 7, Addr: addr, ServerName: "example.org"}},
 	} {
-		signed := must(signer.SignRecord(later)).Signed
+		signed := testkit.Must(signer.SignRecord(later)).Signed
 		for _, order := range [][][]byte{{retired, signed}, {signed, retired}} {
 			l := New(signer.Public(), nil)
-			if must(l.Add(order...)); !l.Retired(7) {
+			if testkit.Must(l.Add(order...)); !l.Retired(7) {
 				t.Errorf("%+v brings a retired exit back", later)
 			}
 		}
@@ -68,28 +62,28 @@ func TestRetirementIsFinal(t *testing.T) {
 func TestDisk(t *testing.T) {
 	dir := t.TempDir()
 	open := func(s fleet.Signer) *Ledger {
-		return must(Open(dir, &fleet.Identity{Authority: s.Public(), ID: 1}, nil, slog.New(slog.DiscardHandler)))
+		return testkit.Must(Open(dir, &fleet.Identity{Authority: s.Public(), ID: 1}, nil, slog.New(slog.DiscardHandler)))
 	}
 	l := open(signer)
-	must(l.Add(revocation(signer, 1)))
+	testkit.Must(l.Add(revocation(signer, 1)))
 	if !open(signer).Revoked(1) || open(fleet.NewSigner([32]byte{2})).Revoked(1) {
 		t.Error("a revocation must outlive a restart, in its own network only")
 	}
 
 	// While the file cannot be written, records still count, and reach it later.
 	path := l.disk.log.Path
-	must(0, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
-	if must(l.Add(revocation(signer, 2))); !l.Revoked(2) {
+	testkit.Must(0, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+	if testkit.Must(l.Add(revocation(signer, 2))); !l.Revoked(2) {
 		t.Error("a failed write lost a revocation")
 	}
-	must(0, os.Remove(path))
-	must(l.Add(revocation(signer, 3)))
+	testkit.Must(0, os.Remove(path))
+	testkit.Must(l.Add(revocation(signer, 3)))
 	if n := open(signer).NumRevoked(); n != 3 {
 		t.Errorf("%d of 3 revocations are on the disk", n)
 	}
 
-	must(0, os.WriteFile(path, append(must(os.ReadFile(path)), "junk\n"...), 0o600))
-	must(open(signer).Add(revocation(signer, 4)))
+	testkit.Must(0, os.WriteFile(path, append(testkit.Must(os.ReadFile(path)), "junk\n"...), 0o600))
+	testkit.Must(open(signer).Add(revocation(signer, 4)))
 	if n := open(signer).NumRevoked(); n != 4 {
 		t.Errorf("%d of 4 revocations survived a damaged line", n)
 	}

@@ -14,19 +14,13 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func sampleNodes(t testing.TB) (exit, relay *nodefile.Node) {
-	a := must(authority.Init(t.TempDir()))
+	a := testkit.Must(authority.Init(t.TempDir()))
 	defer a.Close()
-	exit = must(a.AddNode(authority.NodeSpec{
+	exit = testkit.Must(a.AddNode(authority.NodeSpec{
 		Role: fleet.RoleExit, Name: "e1", Addr: netip.MustParseAddrPort("192.0.2.1:7000"),
 		Settings: &nodefile.Settings{
 			Listen: netip.MustParseAddrPort("[::]:7100"), Metrics: "off", DrainTime: 90 * time.Second, Memory: 1536 << 20,
@@ -35,7 +29,7 @@ func sampleNodes(t testing.TB) (exit, relay *nodefile.Node) {
 	}, ""))
 	settings := nodefile.Defaults(fleet.RoleRelay)
 	settings.SiteDir = "C:\\sites\\\"Zoë\" <#1>\n"
-	relay = must(a.AddNode(authority.NodeSpec{
+	relay = testkit.Must(a.AddNode(authority.NodeSpec{
 		Role: fleet.RoleRelay, Name: "r1", Addr: netip.MustParseAddrPort("192.0.2.2:443"), Settings: &settings,
 	}, ""))
 	return exit, relay

@@ -12,16 +12,10 @@ import (
 	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func TestMain(m *testing.M) { bedtest.Main(m) }
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A desk is where the operator of a testbed types commands.
 type desk struct {
@@ -78,7 +72,7 @@ func (d desk) awaitStatus(what string, shows func(operator.Survey) bool) {
 
 func TestRevokedAccountStaysOff(t *testing.T) {
 	d, client := newDesk(t, 2, 2)
-	other := must(d.bed.AddClient(d.ctx))
+	other := testkit.Must(d.bed.AddClient(d.ctx))
 	d.check(other.User().Fetch(d.ctx))
 	start := time.Now()
 	d.run("user", "revoke", "--invite-file", client.File)
@@ -96,11 +90,11 @@ func TestRevokedAccountStaysOff(t *testing.T) {
 		d.check(exit.Ready(d.ctx))
 	}
 	client.Kill()
-	refusals := len(must(client.Events(report.SessionRefused)))
+	refusals := len(testkit.Must(client.Events(report.SessionRefused)))
 	d.check(client.Wipe())
 	d.check(client.Start())
 	d.event(client, report.SessionRefused, refusals+1)
-	if n := len(must(client.Events(report.SessionStarted))); n != 1 {
+	if n := len(testkit.Must(client.Events(report.SessionStarted))); n != 1 {
 		d.Errorf("the revoked account started %d sessions", n)
 	}
 }
@@ -108,7 +102,7 @@ func TestRevokedAccountStaysOff(t *testing.T) {
 func TestClientsFollowTheRelays(t *testing.T) {
 	d, client := newDesk(t, 2, 2)
 	first, second := d.bed.Relays[0], d.bed.Relays[1]
-	must(d.bed.AddRelay(d.ctx))
+	testkit.Must(d.bed.AddRelay(d.ctx))
 	d.event(client, report.RelaysUpdated, 1)
 	for i, relay := range []*testbed.Node{first, second} {
 		d.run("node", "retire", "--name", relay.Name)
@@ -125,7 +119,7 @@ func TestClientsFollowTheRelays(t *testing.T) {
 func TestDrainedExitLosesItsSessions(t *testing.T) {
 	d, client := newDesk(t, 2, 2)
 	id := d.event(client, report.SessionStarted, 1).Exit
-	third := must(d.bed.AddExit(d.ctx))
+	third := testkit.Must(d.bed.AddExit(d.ctx))
 	d.run("node", "drain", "--name", d.bed.Exits[id-1].Name)
 	d.event(client, report.ExitDraining, 1)
 	d.check(client.User().Fetch(d.ctx))
@@ -154,7 +148,7 @@ func TestStatusShowsABurnedRelay(t *testing.T) {
 
 	// A carrier that dies while still on trial is reported as frozen instead.
 	burned := d.bed.Relay(d.event(client, report.CarrierProven, 2).Relay)
-	must(d.bed.Box.Fault("burn relay=" + burned.Addr.String()))
+	testkit.Must(d.bed.Box.Fault("burn relay=" + burned.Addr.String()))
 	d.awaitStatus("one relay burned and one not", func(s operator.Survey) bool {
 		return !slices.ContainsFunc(s.Relays, func(r operator.RelayState) bool {
 			return r.Looks != map[bool]string{true: operator.LooksBurned, false: operator.LooksOK}[r.Name == burned.Name]

@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/proxy"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func wantError(t *testing.T, err error, words string) {
@@ -49,7 +50,7 @@ func TestStateFolderRemembersTheInviteAndAddress(t *testing.T) {
 
 	address := Address{Proxy: "127.0.0.1:1", Password: "secret"}
 	withdraw, err := announce(dir, "larchway://CUT", address)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	if found, err := Find(dir); found != address || err != nil {
 		t.Errorf("found %v, %v", found, err)
 	}
@@ -68,7 +69,7 @@ func TestConnect(t *testing.T) {
 	port := ft.Serve(t, proxy.Handler(&ft.Network{}, "secret", nil))
 	run := func(password front.Password, destination front.Handler) (string, error) {
 		in, feed, err := os.Pipe()
-		ft.Must(t, err)
+		testkit.Check(t, err)
 		defer in.Close()
 		ft.Send(t, feed, "request")
 		feed.Close()

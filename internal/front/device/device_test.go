@@ -22,6 +22,7 @@ import (
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // host is a second network stack that plays the applications, with a router
@@ -34,10 +35,10 @@ type host struct {
 func start(t *testing.T, dns netip.AddrPort, ruleText string) host {
 	addrs := []netip.Addr{netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("fd00::2")}
 	dev, apps, err := netstack.CreateNetTUN(addrs, []netip.Addr{netip.MustParseAddr("192.168.1.1")}, 1500)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	h := host{apps, &ft.Network{}}
 	s := &Server{MTU: 1500, DNS: dns, Rules: &rules.Set{}}
-	ft.Must(t, s.Rules.Read(strings.NewReader(ruleText)))
+	testkit.Check(t, s.Rules.Read(strings.NewReader(ruleText)))
 	s.Network = &rules.Router{Rules: s.Rules, Tunnel: h.tunnel, Direct: h.tunnel}
 	var served sync.WaitGroup
 	served.Go(func() {
@@ -59,9 +60,9 @@ func (h host) dial(t *testing.T, network, name string, port uint16) net.Conn {
 	ctx, cancel := context.WithTimeout(t.Context(), ft.Timeout)
 	defer cancel()
 	c, err := h.DialContext(ctx, network, net.JoinHostPort(name, fmt.Sprint(port)))
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { c.Close() })
-	ft.Must(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
+	testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
 	return c
 }
 
@@ -113,7 +114,7 @@ func TestCancelledDownloadStops(t *testing.T) {
 	}))
 	ft.Expect(t, c, string(noise(1000)))
 	c.Close()
-	ft.Await(t, stopped)
+	testkit.Receive(t, stopped)
 }
 
 func TestLocalResolverIsReplaced(t *testing.T) {
@@ -151,7 +152,7 @@ func TestQueriesOverTCP(t *testing.T) {
 
 func TestPublicResolverKeepsNamesWithNoRule(t *testing.T) {
 	s := &Server{Rules: &rules.Set{}}
-	ft.Must(t, s.Rules.Add(rules.Direct, "bank.test"))
+	testkit.Check(t, s.Rules.Add(rules.Direct, "bank.test"))
 	if s.answer(query(t, "other.test.", dnsmessage.TypeA), false) != nil || s.answer(query(t, "www.bank.test.", dnsmessage.TypeA), false) == nil {
 		t.Fatal("only the name with a rule should be answered here")
 	}
@@ -178,7 +179,7 @@ func TestStandInsAreBoundedAndKeepNamesInUse(t *testing.T) {
 func query(t testing.TB, name string, kind dnsmessage.Type) []byte {
 	m := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name), Type: kind, Class: dnsmessage.ClassINET}}}
 	b, err := m.Pack()
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	return b
 }
 

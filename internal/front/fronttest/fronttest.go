@@ -13,10 +13,11 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // Timeout bounds every wait, so that a hang fails the test.
-const Timeout = 20 * time.Second
+const Timeout = testkit.Patience
 
 // Network sends everything to the same port on loopback, and remembers what it
 // was asked for. Replies seem to come from the address last sent to on that port.
@@ -60,19 +61,11 @@ type association struct {
 
 func (a association) Send(to dest.Addr, p []byte) { a.Association.Send(a.network.redirect(to), p) }
 
-// Must fails the test if err is not nil.
-func Must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // Serve runs a handler on loopback until the test ends, and returns its port.
 func Serve(t testing.TB, handle front.Handler) uint16 {
 	t.Helper()
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	Must(t, err)
+	testkit.Check(t, err)
 	var served sync.WaitGroup
 	served.Go(func() { front.Serve(t.Context(), l, handle) })
 	t.Cleanup(served.Wait)
@@ -90,7 +83,7 @@ func Echo(_ context.Context, c *front.Conn) {
 func ServeUDP(t testing.TB, answer func([]byte) []byte) uint16 {
 	t.Helper()
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	Must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	go func() {
 		buf := make([]byte, 1<<16)
@@ -112,9 +105,9 @@ func EchoUDP(p []byte) []byte { return p }
 func Dial(t testing.TB, port uint16) *net.TCPConn {
 	t.Helper()
 	c, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)})
-	Must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { c.Close() })
-	Must(t, c.SetDeadline(time.Now().Add(Timeout)))
+	testkit.Check(t, c.SetDeadline(time.Now().Add(Timeout)))
 	return c
 }
 
@@ -122,7 +115,7 @@ func Dial(t testing.TB, port uint16) *net.TCPConn {
 func Send(t testing.TB, w io.Writer, text string) {
 	t.Helper()
 	_, err := io.WriteString(w, text)
-	Must(t, err)
+	testkit.Check(t, err)
 }
 
 // Expect reads exactly want.
@@ -132,15 +125,4 @@ func Expect(t testing.TB, r io.Reader, want string) {
 	if n, err := io.ReadFull(r, got); err != nil || string(got) != want {
 		t.Fatalf("read %q, %v; want %q", got[:n], err, want)
 	}
-}
-
-// Await returns the next value from ch.
-func Await[T any](t testing.TB, ch <-chan T) (v T) {
-	t.Helper()
-	select {
-	case v = <-ch:
-	case <-time.After(Timeout):
-		t.Fatal("timed out")
-	}
-	return v
 }

@@ -15,6 +15,7 @@ import (
 
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func start(t *testing.T, password front.Password) uint16 {
@@ -57,14 +58,14 @@ func TestRequestsShareAConnectionAndKeepTheirMeaning(t *testing.T) {
 		{"POST", strings.NewReader("asked for"), true, "POST /a%2Fb?q=1 asked for "},
 	} {
 		req, err := http.NewRequest(tc.method, origin.URL+"/a%2Fb?q=1", tc.body)
-		ft.Must(t, err)
+		testkit.Check(t, err)
 		req.Header.Set("Connection", "Hop")
 		req.Header.Set("Hop", "private")
 		if tc.expect {
 			req.Header.Set("Expect", "100-continue")
 		}
 		resp, err := client.Do(req)
-		ft.Must(t, err)
+		testkit.Check(t, err)
 		got, err := io.ReadAll(resp.Body)
 		if string(got) != tc.want || err != nil || tc.method != "HEAD" && resp.Trailer.Get("Sum") != "42" {
 			t.Errorf("%s: got %q, %v, trailer %v; want %q", tc.method, got, err, resp.Trailer, tc.want)
@@ -96,7 +97,7 @@ func TestCutBodyNeverLooksComplete(t *testing.T) {
 			c := ft.Dial(t, port)
 			ft.Send(t, c, "GET http://"+host+"/ HTTP/"+version+"\r\n\r\n")
 			resp, err := http.ReadResponse(bufio.NewReader(c), nil)
-			ft.Must(t, err)
+			testkit.Check(t, err)
 			if body, err := io.ReadAll(resp.Body); string(body) != "part" || (err == nil) != tc.whole {
 				t.Errorf("HTTP/%s, %+v: read %q, %v", version, tc, body, err)
 			}
@@ -115,9 +116,9 @@ func TestConnectAndUpgradeKeepEarlyBytes(t *testing.T) {
 	c = ft.Dial(t, port)
 	ft.Send(t, c, "GET http://"+host+"/ HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: websocket\r\n\r\nearly")
 	ft.Expect(t, c, switched+"early")
-	ft.Must(t, c.CloseWrite())
+	testkit.Check(t, c.CloseWrite())
 	_, err := io.ReadAll(c)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 }
 
 func TestCancelledRequestReachesTheDestination(t *testing.T) {
@@ -130,10 +131,10 @@ func TestCancelledRequestReachesTheDestination(t *testing.T) {
 		})
 		c := ft.Dial(t, start(t, ""))
 		ft.Send(t, c, "GET http://"+host+"/long-poll HTTP/1.1\r\n\r\n")
-		ft.Await(t, step)
-		ft.Must(t, c.SetLinger(linger))
+		testkit.Receive(t, step)
+		testkit.Check(t, c.SetLinger(linger))
 		c.Close()
-		ft.Await(t, step)
+		testkit.Receive(t, step)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func TestOnePortServesAll(t *testing.T) {
@@ -48,8 +49,8 @@ func TestAbortsLeaveNothingBehind(t *testing.T) {
 		c := ft.Dial(t, port)
 		ft.Send(t, c, requests[i%len(requests)])
 		_, err := io.ReadFull(c, make([]byte, 12))
-		ft.Must(t, err)
-		ft.Must(t, c.SetLinger(0))
+		testkit.Check(t, err)
+		testkit.Check(t, c.SetLinger(0))
 		c.Close()
 	}
 	for deadline := time.Now().Add(ft.Timeout); held() > before; time.Sleep(10 * time.Millisecond) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
@@ -17,9 +17,9 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 	t.Cleanup(func() { resolvedUplinks = real })
 	resolvedUplinks = filepath.Join(dir, "resolv.conf")
 	t.Setenv("PATH", dir) // so only the fake below can run
-	ft.Must(t, steerResolved())
+	testkit.Check(t, steerResolved())
 
-	ft.Must(t, os.WriteFile(resolvedUplinks, []byte("# comment\nnameserver 10.76.87.53\nnameserver 192.168.7.1\n"), 0o600))
+	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("# comment\nnameserver 10.76.87.53\nnameserver 192.168.7.1\n"), 0o600))
 	if uplink, _ := Uplink(); uplink.String() != "192.168.7.1:53" {
 		t.Errorf("the uplink is %v", uplink)
 	}
@@ -27,8 +27,8 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 		t.Errorf("with no resolvectl: %v", err)
 	}
 
-	ft.Must(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\necho \"$@\" >>\"$0.log\"\n"), 0o700))
-	ft.Must(t, steerResolved())
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\necho \"$@\" >>\"$0.log\"\n"), 0o700))
+	testkit.Check(t, steerResolved())
 	calls, _ := os.ReadFile(filepath.Join(dir, "resolvectl.log"))
 	if want := "dns larchway0 10.76.87.53\ndomain larchway0 ~.\nflush-caches\n"; string(calls) != want {
 		t.Errorf("resolvectl was told:\n%s", calls)

@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // isolate runs the calling test again in a new network namespace, and returns
@@ -65,14 +66,14 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	ft.Must(t, os.WriteFile("/proc/sys/net/ipv4/conf/lan/rp_filter", []byte("1"), 0))
+	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv4/conf/lan/rp_filter", []byte("1"), 0))
 	snapshot := func() string {
 		filter, _ := os.ReadFile("/proc/sys/net/ipv4/conf/all/rp_filter")
 		return ip(t, "-4 rule") + ip(t, "-6 rule") + ip(t, "-4 route show table all") + ip(t, "-6 route show default table all") + string(filter)
 	}
 	before := snapshot()
 	fd, restore, err := Capture(device.MTU)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	if _, _, err := Capture(device.MTU); err == nil || !strings.Contains(err.Error(), "only one client") {
 		t.Errorf("a second capture: %v", err)
 	}
@@ -89,7 +90,7 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 			t.Errorf("%s should use %s: %s", query, want, got)
 		}
 	}
-	ft.Must(t, errors.Join(syscall.Close(fd), restore()))
+	testkit.Check(t, errors.Join(syscall.Close(fd), restore()))
 	if after := snapshot(); after != before {
 		t.Errorf("before:\n%s\nafter:\n%s", before, after)
 	}
@@ -101,17 +102,17 @@ func TestStartAfterACrash(t *testing.T) {
 	}
 	before := ip(t, "rule")
 	fd, _, err := Capture(device.MTU)
-	ft.Must(t, errors.Join(err, syscall.Close(fd)))
+	testkit.Check(t, errors.Join(err, syscall.Close(fd)))
 	if got := ip(t, "route get 192.0.2.1"); !strings.Contains(got, "dev lan") {
 		t.Errorf("the crash left the host offline: %s", got)
 	}
-	ft.Must(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0))
+	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0))
 	fd, restore, err := Capture(device.MTU)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	if c, err := net.Dial("udp", "[2001:db8::1]:9"); err == nil {
 		t.Errorf("with no IPv6 on the device, it leaves from %v", c.LocalAddr())
 	}
-	ft.Must(t, errors.Join(syscall.Close(fd), restore()))
+	testkit.Check(t, errors.Join(syscall.Close(fd), restore()))
 	if after := ip(t, "rule"); after != before {
 		t.Errorf("rules were left:\n%s", after)
 	}
@@ -122,17 +123,17 @@ func TestKernelSocketsThroughTheDevice(t *testing.T) {
 		return
 	}
 	fd, _, err := Capture(device.MTU)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	dev, err := device.Open(fd)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	served := make(chan error, 1)
 	go func() { served <- (&device.Server{Network: &ft.Network{}, MTU: device.MTU}).Serve(ctx, dev) }()
 	dial := func(network, host string, port uint16) net.Conn {
 		c, err := net.DialTimeout(network, net.JoinHostPort(host, fmt.Sprint(port)), ft.Timeout)
-		ft.Must(t, err)
-		ft.Must(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
+		testkit.Check(t, err)
+		testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
 		return c
 	}
 
@@ -161,7 +162,7 @@ func TestKernelSocketsThroughTheDevice(t *testing.T) {
 	ft.Send(t, open, "open")
 	ft.Expect(t, open, "open")
 	stop()
-	ft.Must(t, ft.Await(t, served))
+	testkit.Check(t, testkit.Receive(t, served))
 	if _, err := io.ReadAll(open); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("at shutdown an open connection got %v", err)
 	}

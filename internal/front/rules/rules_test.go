@@ -8,6 +8,7 @@ import (
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 const example = "\ufeff# a comment\r\n" + `
@@ -22,7 +23,7 @@ direct 2001:db8::/48
 
 func load(t *testing.T) *Set {
 	s := &Set{}
-	ft.Must(t, s.Read(strings.NewReader(example)))
+	testkit.Check(t, s.Read(strings.NewReader(example)))
 	return s
 }
 
@@ -34,7 +35,7 @@ func TestMostSpecificRuleWins(t *testing.T) {
 		"192.0.2.1": Direct, "::ffff:192.0.2.7": Block, "198.51.100.1": Tunnel, "2001:db8::1": Direct, "2001:db8:1::1": Tunnel,
 	} {
 		to, err := dest.New(host, 443)
-		ft.Must(t, err)
+		testkit.Check(t, err)
 		if got := s.Match(to); got != want {
 			t.Errorf("%s: action %d, want %d", host, got, want)
 		}
@@ -63,9 +64,9 @@ func TestRouterUsesOnlyTheChosenNetwork(t *testing.T) {
 			stream.Close()
 		}
 		a, err := r.Associate(t.Context(), func(dest.Addr, []byte) {})
-		ft.Must(t, err)
+		testkit.Check(t, err)
 		a.Send(udp, []byte("x"))
-		ft.Must(t, a.Close())
+		testkit.Check(t, a.Close())
 
 		for _, to := range []dest.Addr{tcp, udp} {
 			if (tunnel.Asked(to.Port) == to) != (want == Tunnel) || (direct.Asked(to.Port) == to) != (want == Direct) {
@@ -88,7 +89,7 @@ func FuzzRead(f *testing.F) {
 
 func TestOnlyHostsOfLocalDomainsAreDirect(t *testing.T) {
 	s := &Set{Local: []string{"lan", "home.arpa"}}
-	ft.Must(t, s.Add(Tunnel, "far.lan"))
+	testkit.Check(t, s.Add(Tunnel, "far.lan"))
 	for name, want := range map[string]Action{
 		"printer.lan": Direct, "NAS.home.arpa.": Direct, "far.lan": Tunnel, "news.example.lan": Tunnel,
 	} {

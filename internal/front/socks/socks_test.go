@@ -11,6 +11,7 @@ import (
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 const (
@@ -65,21 +66,21 @@ func associate(t *testing.T, port uint16, announce string) (*net.TCPConn, *net.U
 	ft.Send(t, c, greeting+"\x05\x03\x00"+announce)
 	ft.Expect(t, c, agreed+"\x05\x00\x00")
 	relay, err := dest.Read(c)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	return c, net.UDPAddrFromAddrPort(relay.AddrPort())
 }
 
 func dialUDP(t *testing.T, relay *net.UDPAddr) *net.UDPConn {
 	u, err := net.DialUDP("udp", nil, relay)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { u.Close() })
-	ft.Must(t, u.SetDeadline(time.Now().Add(ft.Timeout)))
+	testkit.Check(t, u.SetDeadline(time.Now().Add(ft.Timeout)))
 	return u
 }
 
 func datagram(t *testing.T, host string, port uint16, payload string) string {
 	to, err := dest.New(host, port)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	return "\x00\x00\x00" + string(to.Append(nil)) + payload
 }
 
@@ -123,11 +124,11 @@ func TestAssociationDropsJunkAndStrangers(t *testing.T) {
 func TestAssociationEndsWithItsControlConnection(t *testing.T) {
 	_, port := start(t, "")
 	c, relay := associate(t, port, nowhere)
-	ft.Must(t, c.CloseWrite())
+	testkit.Check(t, c.CloseWrite())
 	_, err := io.ReadAll(c)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	freed, err := net.ListenUDP("udp", relay)
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	freed.Close()
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 func outage() report.Status {
@@ -69,9 +69,9 @@ func TestFetchedStatusAsText(t *testing.T) {
 		t.Errorf("with no password: %v", err)
 	}
 	st, err := Fetch(t.Context(), server.Listener.Addr().String(), "secret")
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	var text strings.Builder
-	ft.Must(t, WriteText(&text, st))
+	testkit.Check(t, WriteText(&text, st))
 	requireAll(t, text.String(), "no network: ", "(in 3m20s)", "1 of 6", "(in 9s)", "12.3 MB down", "standby none", "abandoned")
 }
 
@@ -107,7 +107,7 @@ func TestPageInABrowser(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	dom, err := exec.CommandContext(ctx, chromium, args...).Output()
-	ft.Must(t, err)
+	testkit.Check(t, err)
 	requireAll(t, string(dom), ">No network</h1>", "resume for 3:20 more", "Next dial in 0:09", "&lt;b&gt;nothing",
 		"192.0.2.1:443 quic", `<rect class="proven"`, `<rect class="abandoned"`, "1 of 6 used")
 	if strings.Contains(string(dom), "NaN") {

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/testbed"
 )
@@ -172,7 +173,7 @@ func (r *run) play(ctx context.Context, result *Result) error {
 	start := time.Now()
 	faults, going := errgroup.WithContext(ctx)
 	for _, s := range r.Plan() {
-		if !sleep(going, time.Until(start.Add(s.At))) {
+		if !ctxtime.Sleep(going, time.Until(start.Add(s.At))) {
 			break
 		}
 		if !strings.HasPrefix(s.Node, "u") {
@@ -186,7 +187,7 @@ func (r *run) play(ctx context.Context, result *Result) error {
 			return nil
 		})
 	}
-	sleep(going, time.Until(start.Add(r.For)))
+	ctxtime.Sleep(going, time.Until(start.Add(r.For)))
 	if err := errors.Join(faults.Wait(), ctx.Err()); err != nil {
 		return err
 	}
@@ -203,7 +204,7 @@ func (r *run) recover(ctx context.Context) error {
 	for i, c := range r.bed.Clients {
 		fetches.Go(func() {
 			for u := c.User(); u.Fetch(ctx) != nil; {
-				if !sleep(ctx, time.Second) {
+				if !ctxtime.Sleep(ctx, time.Second) {
 					stuck[i] = c.Name
 					return
 				}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
 )
@@ -32,7 +33,7 @@ func (r *run) do(ctx context.Context, s Step) error {
 		if _, err := r.bed.Box.Fault("set " + s.Arg); err != nil {
 			return err
 		}
-		sleep(ctx, s.For)
+		ctxtime.Sleep(ctx, s.For)
 		_, err := r.bed.Box.Fault("set " + usual(r.Policy))
 		return err
 	case actRebind, actMove:
@@ -40,7 +41,7 @@ func (r *run) do(ctx context.Context, s Step) error {
 			if err := r.aim(Step{Arg: "blackout", For: s.For}, t); err != nil {
 				return err
 			}
-			sleep(ctx, s.For-time.Second)
+			ctxtime.Sleep(ctx, s.For-time.Second)
 		}
 		return r.readdress(s, t)
 	case actCut:
@@ -56,7 +57,7 @@ func (r *run) do(ctx context.Context, s Step) error {
 	defer t.busy.Unlock()
 	if s.Action == actPause {
 		err := t.Pause()
-		sleep(ctx, s.For)
+		ctxtime.Sleep(ctx, s.For)
 		return errors.Join(err, t.Resume())
 	}
 	return t.restart(ctx, s)
@@ -108,7 +109,7 @@ func (r *run) cut(ctx context.Context, s Step, t *target) (err error) {
 			err = errors.Join(err, r.bed.Cut(peer, t.Host))
 		}
 	}
-	sleep(ctx, s.For)
+	ctxtime.Sleep(ctx, s.For)
 	return errors.Join(err, r.bed.Heal())
 }
 
@@ -129,20 +130,11 @@ func (t *target) restart(ctx context.Context, s Step) (err error) {
 	case t.restore == nil:
 		t.restore, err = t.Snapshot()
 	}
-	sleep(ctx, s.For)
+	ctxtime.Sleep(ctx, s.For)
 	if err = errors.Join(err, t.Start()); err != nil {
 		return err
 	}
 	// A signal that came before the process could catch it would look like a crash.
-	sleep(ctx, 2*time.Second)
+	ctxtime.Sleep(ctx, 2*time.Second)
 	return nil
-}
-
-// sleep reports whether ctx is still alive after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

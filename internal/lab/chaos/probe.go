@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/testbed"
 )
 
@@ -59,7 +60,7 @@ func (p probe) watch(ctx context.Context, log io.Writer) (longest time.Duration)
 			}
 		}
 	})
-	for sleep(ctx, 100*time.Millisecond) {
+	for ctxtime.Sleep(ctx, 100*time.Millisecond) {
 		_ = binary.Write(p.near, binary.BigEndian, time.Since(start)) // likewise
 	}
 	p.near.Close()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/load"
 )
 
@@ -23,7 +24,7 @@ func Play(ctx context.Context, u *load.User, gap time.Duration, seed uint64) {
 	running.Go(func() { u.Chat(ctx, 4*gap, seed) })
 	// A person stops clicking when nothing loads.
 	slots := make(chan struct{}, 24)
-	for sleep(ctx, time.Duration(rng.ExpFloat64()*float64(gap))) {
+	for ctxtime.Sleep(ctx, time.Duration(rng.ExpFloat64()*float64(gap))) {
 		kind, size, seed := rng.IntN(40), 1+rng.Int64N(1<<(10+rng.IntN(10))), rng.Uint64()
 		select {
 		case slots <- struct{}{}:

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/traffic"
 )
 
@@ -45,7 +46,7 @@ func (u *User) transfer(ctx context.Context, kind Kind, t traffic.Turn, m *meter
 	m.transfers.Add(1)
 	for {
 		err := u.stream(ctx, kind, func(c conn) error { return c.turn(t, moved) })
-		if size == Endless && sleepUntil(ctx, time.Now().Add(retryPause)) {
+		if size == Endless && ctxtime.SleepUntil(ctx, time.Now().Add(retryPause)) {
 			continue
 		}
 		switch {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/traffic"
 )
@@ -40,7 +41,7 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 	// dial holds up is late.
 	for ; p.Number < p.Count; p.Number++ {
 		p.Sent = start.Add(time.Duration(p.Number) * traffic.PacketInterval)
-		if !sleepUntil(ctx, p.Sent) {
+		if !ctxtime.SleepUntil(ctx, p.Sent) {
 			break
 		}
 		if u.Redial > 0 && time.Since(*l.heard.Load()) > u.Redial {
@@ -50,7 +51,7 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 		u.Stats.addCall(1, traffic.Heard{}, traffic.Heard{})
 	}
 	// The question must not overtake packets that can still be on time.
-	if sleepUntil(ctx, time.Now().Add(u.OneWay+traffic.Slack)) {
+	if ctxtime.SleepUntil(ctx, time.Now().Add(u.OneWay+traffic.Slack)) {
 		l.ask(ctx, p)
 	}
 	l.hangUp()

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"larchway.example/larchway/internal/ctxtime"
 )
 
 // A Mix is what one user does at once.
@@ -65,7 +67,7 @@ func (u *User) Run(ctx context.Context, m Mix, d time.Duration, seed uint64) {
 		}
 		next := times(start, time.Duration(float64(time.Second)/rate), seed)
 		running.Go(func() {
-			for i, due := seed, next(); sleepUntil(window, due); i, due = i+1, next() {
+			for i, due := seed, next(); ctxtime.SleepUntil(window, due); i, due = i+1, next() {
 				running.Go(func() { _ = do(due, i) })
 			}
 		})
@@ -112,15 +114,4 @@ func evenly(start time.Time, gap time.Duration, _ uint64) func() time.Time {
 		start = start.Add(gap)
 		return start
 	}
-}
-
-// sleepUntil reports whether ctx is still alive at t.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	timer := time.NewTimer(time.Until(t))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/traffic"
 )
 
@@ -177,7 +178,7 @@ func (u *User) Video(ctx context.Context, bitsPerSecond int64) {
 func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func() time.Time) {
 	for due := next(); ctx.Err() == nil; {
 		err := u.secure(ctx, kind, func(c conn) error {
-			for ; sleepUntil(ctx, due); due = next() {
+			for ; ctxtime.SleepUntil(ctx, due); due = next() {
 				if err := c.turn(t, nil); err != nil {
 					return err
 				}
@@ -185,7 +186,7 @@ func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func(
 			}
 			return context.Cause(ctx)
 		})
-		if err != nil && sleepUntil(ctx, due) {
+		if err != nil && ctxtime.SleepUntil(ctx, due) {
 			u.Stats.addWait(kind, due, Failed)
 			due = next()
 		}

@@ -7,12 +7,12 @@
 package model
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"time"
 
+	"larchway.example/larchway/internal/lab/agenda"
 	"larchway.example/larchway/internal/lab/middlebox"
 )
 
@@ -33,8 +33,7 @@ type World struct {
 	box         *middlebox.Engine
 	relays      []netip.AddrPort
 	oneWay      time.Duration
-	agenda      agenda
-	scheduled   uint64
+	agenda      agenda.Agenda[func()]
 	subscribers byte
 	noise       []byte // stream contents are windows on this
 	scratch     [16 << 10]byte
@@ -63,17 +62,15 @@ func New(spec string, seed uint64) (*World, error) {
 
 // After schedules f.
 func (w *World) After(d time.Duration, f func()) {
-	w.scheduled++
-	heap.Push(&w.agenda, appointment{w.Now + max(d, 0), w.scheduled, f})
+	w.agenda.Add(w.Now+max(d, 0), f)
 }
 
 // Run lets d pass.
 func (w *World) Run(d time.Duration) {
 	end := w.Now + d
-	for len(w.agenda) > 0 && w.agenda[0].at <= end {
-		next := heap.Pop(&w.agenda).(appointment)
-		w.Now = next.at
-		next.do()
+	for at, ok := w.agenda.Next(); ok && at <= end; at, ok = w.agenda.Next() {
+		w.Now = at
+		w.agenda.Take()()
 	}
 	w.Now = end
 }
@@ -121,24 +118,4 @@ func (w *World) send(flow middlebox.FlowKey, dir middlebox.Dir, size int, arrive
 		w.After(v.At.Sub(w.Wall()), arrive)
 	}
 	return v.Action == middlebox.Deliver
-}
-
-type appointment struct {
-	at    time.Duration
-	order uint64
-	do    func()
-}
-
-type agenda []appointment
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
-}
-func (a *agenda) Push(x any) { *a = append(*a, x.(appointment)) }
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
 }

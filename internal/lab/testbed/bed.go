@@ -158,15 +158,6 @@ func (b *Bed) define(ctx context.Context, n *Node, flags []string) error {
 	return err
 }
 
-// Servers returns the hosts of all exits and relays, for Cut and Partition.
-func (b *Bed) Servers() []*Host {
-	var hosts []*Host
-	for _, n := range slices.Concat(b.Exits, b.Relays) {
-		hosts = append(hosts, n.Host)
-	}
-	return hosts
-}
-
 // Relay returns the relay with an address, spelt as in events, or nil.
 func (b *Bed) Relay(addr string) *Node {
 	if i := slices.IndexFunc(b.Relays, func(n *Node) bool { return n.Addr.String() == addr }); i >= 0 {

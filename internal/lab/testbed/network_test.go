@@ -20,21 +20,8 @@ import (
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
+	"larchway.example/larchway/internal/testkit"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // A rig is one subscriber and one server.
 type rig struct {
@@ -45,7 +32,7 @@ type rig struct {
 
 func newRig(t testing.TB, profile string, a testbed.Attachment) rig {
 	n := bedtest.Network(t, profile, testbed.NetworkConfig{Attachment: a, Relays: 1, Seed: 1})
-	return rig{n, must(n.AddSubscriber()), n.Sites[0]}
+	return rig{n, testkit.Must(n.AddSubscriber()), n.Sites[0]}
 }
 
 func onBothAttachments(t *testing.T, profile string, test func(*testing.T, rig)) {
@@ -59,20 +46,20 @@ func onBothAttachments(t *testing.T, profile string, test func(*testing.T, rig))
 }
 
 func (r rig) udp(t testing.TB) (client net.Conn, server *net.UDPConn) {
-	server = must(r.site.ListenPacket("udp", r.site.Listen.String())).(*net.UDPConn)
-	check(t, server.SetReadBuffer(4<<20))
-	client = must(r.user.Dial(t.Context(), "udp", r.site.Public.String()))
+	server = testkit.Must(r.site.ListenPacket("udp", r.site.Listen.String())).(*net.UDPConn)
+	testkit.Check(t, server.SetReadBuffer(4<<20))
+	client = testkit.Must(r.user.Dial(t.Context(), "udp", r.site.Public.String()))
 	t.Cleanup(func() { client.Close(); server.Close() })
 	return client, server
 }
 
 func (r rig) tcp(t testing.TB) (client, server *net.TCPConn) {
-	l := must(r.site.Host.Listen("tcp", r.site.Listen.String()))
+	l := testkit.Must(r.site.Host.Listen("tcp", r.site.Listen.String()))
 	defer l.Close()
-	client = must(r.user.Dial(t.Context(), "tcp", r.site.Public.String())).(*net.TCPConn)
-	server = must(l.Accept()).(*net.TCPConn)
+	client = testkit.Must(r.user.Dial(t.Context(), "tcp", r.site.Public.String())).(*net.TCPConn)
+	server = testkit.Must(l.Accept()).(*net.TCPConn)
 	t.Cleanup(func() { client.Close(); server.Close() })
-	check(t, errors.Join(client.SetDeadline(time.Now().Add(time.Minute)), server.SetDeadline(time.Now().Add(time.Minute))))
+	testkit.Check(t, errors.Join(client.SetDeadline(time.Now().Add(time.Minute)), server.SetDeadline(time.Now().Add(time.Minute))))
 	return client, server
 }
 
@@ -92,7 +79,7 @@ func TestUDPLossRateDelayAndCounts(t *testing.T) {
 		p := make([]byte, size-middlebox.UDPOverhead)
 		for i := range int64(packets) {
 			binary.BigEndian.PutUint16(p, uint16(i))
-			must(client.Write(p))
+			testkit.Must(client.Write(p))
 			for r.Box.Stats().Traffic[middlebox.Up].Offered.Packets < i-50 {
 				time.Sleep(time.Millisecond) // so that no socket overflows
 			}
@@ -126,14 +113,14 @@ func TestTCPArrivesWhole(t *testing.T) {
 	onBothAttachments(t, "clean,rtt=10ms,loss=5%", func(t *testing.T, r rig) {
 		client, server := r.tcp(t)
 		want := make([]byte, 300_000)
-		must(rand.NewChaCha8([32]byte{}).Read(want))
+		testkit.Must(rand.NewChaCha8([32]byte{}).Read(want))
 		go func() {
 			all, _ := io.ReadAll(server)
 			_, _ = server.Write(all)
 			server.Close()
 		}()
-		must(client.Write(want))
-		check(t, client.CloseWrite())
+		testkit.Must(client.Write(want))
+		testkit.Check(t, client.CloseWrite())
 		if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%d bytes came back, %v", len(got), err)
 		}
@@ -148,8 +135,8 @@ func TestTCPFreezes(t *testing.T) {
 	onBothAttachments(t, "open,freeze=1", func(t *testing.T, r rig) {
 		client, server := r.tcp(t)
 		go func() { _, _ = server.Write(make([]byte, 50_000)) }()
-		n := must(io.ReadFull(client, make([]byte, 16_000-middlebox.MaxMTU)))
-		check(t, client.SetReadDeadline(time.Now().Add(time.Second)))
+		n := testkit.Must(io.ReadFull(client, make([]byte, 16_000-middlebox.MaxMTU)))
+		testkit.Check(t, client.SetReadDeadline(time.Now().Add(time.Second)))
 		rest, err := io.ReadAll(client)
 		if n += len(rest); n > 20_000 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("read %d bytes, then %v", n, err)
@@ -160,8 +147,8 @@ func TestTCPFreezes(t *testing.T) {
 func TestResetReachesBothEnds(t *testing.T) {
 	onBothAttachments(t, "open", func(t *testing.T, r rig) {
 		client, server := r.tcp(t)
-		must(r.Box.Fault("reset"))
-		must(client.Write([]byte("x")))
+		testkit.Must(r.Box.Fault("reset"))
+		testkit.Must(client.Write([]byte("x")))
 		for _, c := range []net.Conn{client, server} {
 			if _, err := c.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("read: %v", err)
@@ -174,12 +161,12 @@ func TestResetReachesBothEnds(t *testing.T) {
 func echo(t *testing.T, client net.Conn, server *net.UDPConn) netip.Addr {
 	t.Helper()
 	p, deadline := []byte("x"), time.Now().Add(10*time.Second)
-	check(t, errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)))
-	must(client.Write(p))
+	testkit.Check(t, errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)))
+	testkit.Must(client.Write(p))
 	_, from, err := server.ReadFromUDPAddrPort(p)
-	check(t, err)
-	must(server.WriteToUDPAddrPort(p, from))
-	must(client.Read(p))
+	testkit.Check(t, err)
+	testkit.Must(server.WriteToUDPAddrPort(p, from))
+	testkit.Must(client.Read(p))
 	return from.Addr()
 }
 
@@ -190,7 +177,7 @@ func TestRebindShowsTheNewAddress(t *testing.T) {
 		}
 		client, server := r.udp(t)
 		to := echo(t, client, server).Next()
-		must(r.Box.Apply(middlebox.Fault{Kind: middlebox.FaultRebind, To: to}))
+		testkit.Must(r.Box.Apply(middlebox.Fault{Kind: middlebox.FaultRebind, To: to}))
 		if got, st := echo(t, client, server), r.Box.Stats(); got != to || st.MostDials != 2 {
 			t.Errorf("the server saw %v, want %v; counted:\n%v", got, to, st)
 		}
@@ -202,8 +189,8 @@ func TestMoveKeepsTheSubscriber(t *testing.T) {
 	r := newRig(t, "open", testbed.TUN)
 	client, server := r.udp(t)
 	old := echo(t, client, server)
-	check(t, r.Move(r.user))
-	client = must(r.user.Dial(t.Context(), "udp", r.site.Public.String()))
+	testkit.Check(t, r.Move(r.user))
+	client = testkit.Must(r.user.Dial(t.Context(), "udp", r.site.Public.String()))
 	defer client.Close()
 	if got, st := echo(t, client, server), r.Box.Stats(); got == old || got != r.user.Addr || st.MostDials != 2 {
 		t.Errorf("the server saw %v; counted:\n%v", got, st)
@@ -213,7 +200,7 @@ func TestMoveKeepsTheSubscriber(t *testing.T) {
 func TestPartitionAndDelay(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "open", testbed.Direct)
-	a, b := must(r.AddServer()), r.OriginHost
+	a, b := testkit.Must(r.AddServer()), r.OriginHost
 	connect := func(addr string, patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
@@ -223,18 +210,18 @@ func TestPartitionAndDelay(t *testing.T) {
 		}
 		return err
 	}
-	v6 := must(b.Listen("tcp", netip.AddrPortFrom(b.Addr6(), 80).String()))
+	v6 := testkit.Must(b.Listen("tcp", netip.AddrPortFrom(b.Addr6(), 80).String()))
 	defer v6.Close()
-	check(t, connect(v6.Addr().String(), 10*time.Second))
+	testkit.Check(t, connect(v6.Addr().String(), 10*time.Second))
 
-	check(t, r.Delay(a, b, 80*time.Millisecond))
-	check(t, r.Cut(b, a))
+	testkit.Check(t, r.Delay(a, b, 80*time.Millisecond))
+	testkit.Check(t, r.Cut(b, a))
 	if err := connect(r.Origin.Addr(), 300*time.Millisecond); !os.IsTimeout(err) {
 		t.Errorf("across a cut: %v", err)
 	}
-	check(t, r.Heal())
+	testkit.Check(t, r.Heal())
 	began := time.Now()
-	check(t, connect(r.Origin.Addr(), 10*time.Second))
+	testkit.Check(t, connect(r.Origin.Addr(), 10*time.Second))
 	if took := time.Since(began); took < 80*time.Millisecond {
 		t.Errorf("connected in %v", took)
 	}
@@ -244,11 +231,11 @@ func TestCloseKillsEvenGrandchildren(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "open", testbed.TUN)
 	cmd := exec.Command("sh", "-c", "sleep 600 & echo; wait")
-	out := must(cmd.StdoutPipe())
-	check(t, r.user.Start(cmd))
-	must(out.Read(make([]byte, 1)))
-	check(t, r.Close())
-	must(io.ReadAll(out)) // which ends only when both have
+	out := testkit.Must(cmd.StdoutPipe())
+	testkit.Check(t, r.user.Start(cmd))
+	testkit.Must(out.Read(make([]byte, 1)))
+	testkit.Check(t, r.Close())
+	testkit.Must(io.ReadAll(out)) // which ends only when both have
 	if cmd.Wait() == nil {
 		t.Error("the shell ended by itself")
 	}
@@ -262,8 +249,8 @@ func BenchmarkTiming(b *testing.B) {
 			var late []time.Duration
 			for p := make([]byte, 1200); b.Loop(); {
 				began := time.Now()
-				must(client.Write(p))
-				must(server.Read(p))
+				testkit.Must(client.Write(p))
+				testkit.Must(server.Read(p))
 				late = append(late, time.Since(began)-2*time.Millisecond)
 			}
 			slices.Sort(late)
@@ -280,7 +267,7 @@ func BenchmarkTiming(b *testing.B) {
 				}()
 				p := make([]byte, 1<<17)
 				for b.Loop() {
-					must(io.ReadFull(client, p))
+					testkit.Must(io.ReadFull(client, p))
 				}
 				b.ReportMetric(float64(b.N*len(p))*8/1e6/b.Elapsed().Seconds(), "Mbit/s")
 			})

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 // BenchmarkMemory makes the table in docs/use.md. Run it with -benchtime 1x.
@@ -34,9 +35,9 @@ func BenchmarkMemory(b *testing.B) {
 					mbit += (r.Download.Mbit + r.Upload.Mbit) / float64(len(row.phases))
 				}
 				process, err := procfs.NewProc(c.Process.PID)
-				must(b, err)
+				testkit.Check(b, err)
 				status, err := process.NewStatus()
-				must(b, err)
+				testkit.Check(b, err)
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(float64(status.VmHWM)/1e6, "peak-MB")
 				b.ReportMetric(float64(status.RssFile)/1e6, "file-MB")

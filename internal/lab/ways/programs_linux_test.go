@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,7 @@ import (
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 var outage = flag.Duration("outage", 4*time.Second, "how long the link is gone under an ssh login")
@@ -52,9 +54,9 @@ func startSite(t *testing.T) *site {
 	}
 	bed.Bed = bedtest.Fleet(t, "clean,rtt=20ms", config)
 	web, err := bed.OriginHost.Listen("tcp", ":80")
-	must(t, err)
+	testkit.Check(t, err)
 	dns, err := bed.OriginHost.ListenPacket("udp", resolver+":53")
-	must(t, err)
+	testkit.Check(t, err)
 	t.Cleanup(func() { web.Close(); dns.Close() })
 	go func() {
 		_ = http.Serve(web, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -71,33 +73,18 @@ func startSite(t *testing.T) *site {
 
 // serveNames gives six.test only the host's IPv6 address, and other names only its IPv4 one.
 func serveNames(conn net.PacketConn, h *testbed.Host) {
-	buf := make([]byte, 1500)
-	for {
-		n, from, err := conn.ReadFrom(buf)
-		if err != nil {
-			return
+	testkit.ServeDNS(conn, func(q dnsmessage.Question) netip.Addr {
+		if q.Name.String() == "six.test." {
+			return h.Addr6()
 		}
-		var m dnsmessage.Message
-		if m.Unpack(buf[:n]) != nil || len(m.Questions) != 1 {
-			continue
-		}
-		q := m.Questions[0]
-		head, six := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, q.Name.String() == "six.test."
-		m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
-		if q.Type == dnsmessage.TypeA && !six {
-			m.Answers = []dnsmessage.Resource{{Header: head, Body: &dnsmessage.AResource{A: h.Addr.As4()}}}
-		} else if q.Type == dnsmessage.TypeAAAA && six {
-			m.Answers = []dnsmessage.Resource{{Header: head, Body: &dnsmessage.AAAAResource{AAAA: h.Addr6().As16()}}}
-		}
-		reply, _ := m.Pack()
-		_, _ = conn.WriteTo(reply, from)
-	}
+		return h.Addr
+	})
 }
 
 // withResolver returns the arguments with which unshare runs a program that sees only one resolver.
 func withResolver(t *testing.T, nameserver string, program ...string) []string {
 	conf := filepath.Join(t.TempDir(), "resolv.conf")
-	must(t, os.WriteFile(conf, []byte("nameserver "+nameserver+"\n"), 0o600))
+	testkit.Check(t, os.WriteFile(conf, []byte("nameserver "+nameserver+"\n"), 0o600))
 	return append([]string{"--mount", "sh", "-c", `mount --bind "$0" /etc/resolv.conf && exec "$@"`, conf}, program...)
 }
 
@@ -127,7 +114,7 @@ func TestCurlThroughTheProxyLooksUpNothing(t *testing.T) {
 	t.Parallel()
 	bed := startSite(t)
 	c, err := bed.AddClient(t.Context())
-	must(t, err)
+	testkit.Check(t, err)
 	for _, how := range [][]string{{"-x", "socks5h://" + c.Addr.String()}, {"-x", c.Addr.String()}, {"-p", "-x", c.Addr.String()}} {
 		for _, name := range []string{"site.test", "six.test"} {
 			if _, err := curl(t, c.Host, resolver, append(how, "http://"+name+"/")...); err != nil {
@@ -142,11 +129,11 @@ func TestWholeDeviceLeaksNothing(t *testing.T) {
 	t.Parallel()
 	bed := startSite(t)
 	c, err := bed.DefineClient(t.Context(), "--tun", "--block", "ads.test")
-	must(t, err)
-	must(t, c.Host.Namespace().IP("route add %s dev eth0", router))
+	testkit.Check(t, err)
+	testkit.Check(t, c.Host.Namespace().IP("route add %s dev eth0", router))
 	routing := func() string {
 		out, err := c.Host.Output(t.Context(), "sh", "-c", "ip rule; ip -6 rule; ip -4 route show table all")
-		must(t, err)
+		testkit.Check(t, err)
 		return string(out)
 	}
 	before := routing()
@@ -163,12 +150,12 @@ func TestWholeDeviceLeaksNothing(t *testing.T) {
 		}
 	}
 	_, err = bed.Box.Fault("blackout for=4s")
-	must(t, err)
+	testkit.Check(t, err)
 	if _, err := curl(t, c.Host, router, "http://site.test/"); err != nil {
 		t.Errorf("a request made during an outage: %v", err)
 	}
 
-	must(t, c.Stop(t.Context()))
+	testkit.Check(t, c.Stop(t.Context()))
 	if after := routing(); after != before {
 		t.Errorf("routing before:\n%s\nafter:\n%s", before, after)
 	}
@@ -179,13 +166,13 @@ func TestDirectRuleLeavesTheWholeDevice(t *testing.T) {
 	t.Parallel()
 	bed := startSite(t)
 	c, err := bed.DefineClient(t.Context())
-	must(t, err)
+	testkit.Check(t, err)
 	// The client itself looks up a direct name, so it too needs the test's resolver.
 	args := withResolver(t, resolver, c.Binary, "client", "--tun", "--direct", "bank.test", "--state", c.StateDir)
 	c.Process, err = c.Host.Spawn(c.Name, exec.Command("unshare", append(args, c.Args...)...))
-	must(t, err)
+	testkit.Check(t, err)
 	_, err = c.AwaitEvent(t.Context(), report.SessionStarted, 1)
-	must(t, err)
+	testkit.Check(t, err)
 	for name, direct := range map[string]bool{"www.bank.test": true, "site.test": false} {
 		seen, err := curl(t, c.Host, resolver, "http://"+name+"/")
 		if err != nil || strings.HasPrefix(seen, c.Host.Addr.String()+":") != direct {
@@ -202,16 +189,16 @@ func TestEndingTheClientResetsABodyWithNoLength(t *testing.T) {
 	bed := startSite(t)
 	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 		c, err := bed.AddClient(t.Context())
-		must(t, err)
+		testkit.Check(t, err)
 		conn, err := c.Host.Dial(t.Context(), "tcp", c.Addr.String())
-		must(t, err)
-		must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		testkit.Check(t, err)
+		testkit.Check(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 		fronttest.Send(t, conn, "GET http://site.test/endless HTTP/1.0\r\n\r\n")
 		fronttest.Expect(t, conn, "HTTP/1.1 200")
 		if signal == syscall.SIGKILL {
 			c.Kill()
 		} else {
-			must(t, c.Stop(t.Context()))
+			testkit.Check(t, c.Stop(t.Context()))
 		}
 		if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("after %v the body ended with %v", signal, err)
@@ -225,15 +212,15 @@ func TestSSHLoginOutlivesAnOutage(t *testing.T) {
 	bedtest.Need(t, "ssh", "sshd", "ssh-keygen", "unshare")
 	bed, c := bedtest.Start(t, "lossy", testbed.Config{})
 	key := filepath.Join(t.TempDir(), "key") // serves both the user and the host
-	must(t, exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key).Run())
+	testkit.Check(t, exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key).Run())
 	sshd, _ := exec.LookPath("sshd")
 	server, err := bed.OriginHost.Spawn("sshd", exec.Command("unshare", "--mount", "sh", "-c",
 		`mount -t tmpfs run /run && mkdir /run/sshd && exec "$@"`, "sh",
 		sshd, "-D", "-e", "-f", os.DevNull, "-h", key, "-o", "AuthorizedKeysFile="+key+".pub", "-o", "StrictModes=no"))
-	must(t, err)
+	testkit.Check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), *outage+2*time.Minute)
 	defer cancel()
-	must(t, server.Await(ctx, func() error {
+	testkit.Check(t, server.Await(ctx, func() error {
 		conn, err := bed.OriginHost.Dial(ctx, "tcp", bed.OriginHost.Addr.String()+":22")
 		if err == nil {
 			conn.Close()
@@ -246,21 +233,21 @@ func TestSSHLoginOutlivesAnOutage(t *testing.T) {
 		"-o", fmt.Sprintf("ProxyCommand=%s connect --state %s %%h %%p", c.Binary, c.StateDir), bed.OriginHost.Addr.String(), "sh")
 	ssh.Stderr = t.Output()
 	keyboard, err := ssh.StdinPipe()
-	must(t, err)
+	testkit.Check(t, err)
 	stdout, err := ssh.StdoutPipe()
-	must(t, err)
+	testkit.Check(t, err)
 	screen := bufio.NewReader(stdout)
-	must(t, c.Host.Start(ssh))
+	testkit.Check(t, c.Host.Start(ssh))
 	fronttest.Send(t, keyboard, "kept=remembered; echo in\n")
 	fronttest.Expect(t, screen, "in\n")
 
 	_, err = bed.Box.Fault(fmt.Sprint("blackout for=", *outage))
-	must(t, err)
+	testkit.Check(t, err)
 	back := time.Now().Add(*outage)
 	fronttest.Send(t, keyboard, "echo $kept\n")
-	must(t, bed.Move(c.Host))
+	testkit.Check(t, bed.Move(c.Host))
 	fronttest.Expect(t, screen, "remembered\n")
 	t.Logf("the answer came %v after an outage of %v and a change of address", time.Since(back).Round(time.Millisecond), *outage)
 	keyboard.Close()
-	must(t, ssh.Wait())
+	testkit.Check(t, ssh.Wait())
 }

@@ -13,10 +13,10 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
+	"larchway.example/larchway/internal/testkit"
 )
 
 const (
@@ -26,7 +26,6 @@ const (
 
 var (
 	ways = []string{"socks5", "http", "forward", "tun", "go"}
-	must = fronttest.Must
 )
 
 // A job is a load to play by one way. The test binary runs it as a process of
@@ -102,7 +101,7 @@ func play(t testing.TB, bed *testbed.Bed, way string, phases ...phase) []load.Re
 func clientFor(t testing.TB, bed *testbed.Bed, way string) *testbed.Client {
 	flags := map[string][]string{"tun": {"--tun"}, "forward": {"--forward", forwardAddr + "=" + bed.Origin.Addr()}}
 	c, err := bed.DefineClient(t.Context(), flags[way]...)
-	must(t, err)
+	testkit.Check(t, err)
 	if way != "go" {
 		start(t, c)
 	}
@@ -111,9 +110,9 @@ func clientFor(t testing.TB, bed *testbed.Bed, way string) *testbed.Client {
 
 func playOn(t testing.TB, bed *testbed.Bed, c *testbed.Client, way string, phases ...phase) []load.Result {
 	invite, err := os.ReadFile(c.File)
-	must(t, err)
+	testkit.Check(t, err)
 	text, err := json.Marshal(job{way, c.Addr.String(), bed.Origin.Addr(), string(invite), phases})
-	must(t, err)
+	testkit.Check(t, err)
 
 	var out, problems strings.Builder
 	cmd := exec.CommandContext(t.Context(), os.Args[0])
@@ -122,7 +121,7 @@ func playOn(t testing.TB, bed *testbed.Bed, c *testbed.Client, way string, phase
 		t.Fatalf("%s: %v: %s", way, err, &problems)
 	}
 	var results []load.Result
-	must(t, json.Unmarshal([]byte(out.String()), &results))
+	testkit.Check(t, json.Unmarshal([]byte(out.String()), &results))
 	for _, r := range results {
 		if err := r.Err(); err != nil {
 			t.Errorf("%s: %v", way, err)
@@ -134,12 +133,12 @@ func playOn(t testing.TB, bed *testbed.Bed, c *testbed.Client, way string, phase
 // start returns once the client has a session, and so has set any routes.
 func start(t testing.TB, c *testbed.Client) {
 	earlier, err := c.Events(report.SessionStarted)
-	must(t, err)
-	must(t, c.Start())
+	testkit.Check(t, err)
+	testkit.Check(t, c.Start())
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	_, err = c.AwaitEvent(ctx, report.SessionStarted, len(earlier)+1)
-	must(t, err)
+	testkit.Check(t, err)
 }
 
 func TestEveryWayCarriesEveryActivity(t *testing.T) {

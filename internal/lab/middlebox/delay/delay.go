@@ -2,9 +2,10 @@
 package delay
 
 import (
-	"container/heap"
 	"sync"
 	"time"
+
+	"larchway.example/larchway/internal/lab/agenda"
 )
 
 // A Line delivers packets at given times, and those due at the same time in the
@@ -13,10 +14,10 @@ type Line[To any] struct {
 	deliver func(packet []byte, to To)
 	alarm   *alarm
 	done    chan struct{}
+	origin  time.Time // of the times in waiting
 
 	mu      sync.Mutex
-	waiting items[To]
-	count   uint64
+	waiting agenda.Agenda[item[To]]
 	spare   [][]byte // buffers to reuse
 }
 
@@ -31,7 +32,7 @@ func NewLine[To any](deliver func(packet []byte, to To)) (*Line[To], error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Line[To]{deliver: deliver, alarm: a, done: make(chan struct{})}
+	l := &Line[To]{deliver: deliver, alarm: a, done: make(chan struct{}), origin: time.Now()}
 	go func() {
 		defer close(l.done)
 		for a.wait() {
@@ -47,7 +48,8 @@ func (l *Line[To]) Add(at time.Time, packet []byte, to To) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wait := time.Until(at)
-	first := len(l.waiting) == 0 || at.Before(l.waiting[0].at)
+	next, busy := l.waiting.Next()
+	first := !busy || at.Sub(l.origin) < next
 	if first && wait <= 0 {
 		l.deliver(packet, to)
 		return
@@ -58,10 +60,7 @@ func (l *Line[To]) Add(at time.Time, packet []byte, to To) {
 	} else {
 		buffer = make([]byte, 0, bufferSize)
 	}
-	l.count++
-	// Appending and fixing avoids the allocation of heap.Push's argument.
-	l.waiting = append(l.waiting, item[To]{at, l.count, append(buffer, packet...), to})
-	heap.Fix(&l.waiting, len(l.waiting)-1)
+	l.waiting.Add(at.Sub(l.origin), item[To]{append(buffer, packet...), to})
 	if first {
 		l.alarm.set(wait)
 	}
@@ -71,15 +70,15 @@ func (l *Line[To]) Add(at time.Time, packet []byte, to To) {
 func (l *Line[To]) deliverOne() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.waiting) == 0 {
+	next, busy := l.waiting.Next()
+	if !busy {
 		return false
 	}
-	first := l.waiting[0]
-	if wait := time.Until(first.at); wait > 0 {
+	if wait := next - time.Since(l.origin); wait > 0 {
 		l.alarm.set(wait)
 		return false
 	}
-	heap.Pop(&l.waiting)
+	first := l.waiting.Take()
 	l.deliver(first.packet, first.to)
 	if len(l.spare) < maxSpare {
 		l.spare = append(l.spare, first.packet[:0])
@@ -94,27 +93,6 @@ func (l *Line[To]) Close() {
 }
 
 type item[To any] struct {
-	at     time.Time
-	order  uint64
 	packet []byte
 	to     To
-}
-
-type items[To any] []item[To]
-
-func (h *items[To]) Len() int      { return len(*h) }
-func (h *items[To]) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *items[To]) Push(x any)    { *h = append(*h, x.(item[To])) }
-
-func (h *items[To]) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return a.at.Before(b.at) || a.at.Equal(b.at) && a.order < b.order
-}
-
-// Pop returns nothing: the caller has already read the first item.
-func (h *items[To]) Pop() any {
-	last := len(*h) - 1
-	(*h)[last] = item[To]{}
-	*h = (*h)[:last]
-	return nil
 }

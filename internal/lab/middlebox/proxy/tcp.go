@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
 )
 
@@ -41,7 +42,7 @@ func (p *Proxy) serveTCP(l *net.TCPListener, r Route) {
 			return
 		} else if err != nil {
 			p.failed(err)
-			sleep(p.ctx, 100*time.Millisecond)
+			ctxtime.Sleep(p.ctx, 100*time.Millisecond)
 			continue
 		}
 		p.tasks.Go(func() { p.forwardTCP(client, r) })
@@ -57,7 +58,7 @@ func (p *Proxy) forwardTCP(client *net.TCPConn, r Route) {
 	keepClient := f.resetOnCancel(client)
 
 	v, ok := f.offer(middlebox.Packet{Dir: middlebox.Up, SYN: true})
-	if !ok || !sleep(f.ctx, time.Until(v.At)) {
+	if !ok || !ctxtime.Sleep(f.ctx, time.Until(v.At)) {
 		return
 	}
 	relay, err := new(net.Dialer).DialTCP(f.ctx, "tcp", onward(v.Source, r), r.Real)
@@ -96,7 +97,7 @@ func (f *tcpFlow) offer(p middlebox.Packet) (middlebox.Verdict, bool) {
 		if v.Action == middlebox.Deliver {
 			return v, true
 		}
-		if v.Action == middlebox.Reset || !sleep(f.ctx, min(2*time.Millisecond+time.Since(began)/2, time.Second)) {
+		if v.Action == middlebox.Reset || !ctxtime.Sleep(f.ctx, min(2*time.Millisecond+time.Since(began)/2, time.Second)) {
 			break
 		}
 	}
@@ -124,7 +125,7 @@ func (f *tcpFlow) read(dir middlebox.Dir, from *net.TCPConn, path chan<- segment
 // write drains path whatever happens, so that read never blocks for good.
 func (f *tcpFlow) write(to *net.TCPConn, path <-chan segment) {
 	for s := range path {
-		if !sleep(f.ctx, time.Until(s.at)) {
+		if !ctxtime.Sleep(f.ctx, time.Until(s.at)) {
 			continue
 		}
 		err := s.end
@@ -137,15 +138,4 @@ func (f *tcpFlow) write(to *net.TCPConn, path <-chan segment) {
 			f.cancel()
 		}
 	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
