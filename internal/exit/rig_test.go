@@ -3,7 +3,7 @@ package exit
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -214,7 +214,7 @@ type player struct {
 }
 
 func startHello(invite *fleet.Invite) join.Hello {
-	return join.Hello{Intent: join.Start, Session: join.SessionID([]byte(rand.Text())), Token: invite.Token, Path: 1, FirstStream: 1}
+	return join.Hello{Intent: join.Start, Session: join.SessionID([]byte(cryptorand.Text())), Token: invite.Token, Path: 1, FirstStream: 1}
 }
 
 // play starts a session, and returns once the exit has it.

@@ -16,7 +16,6 @@ import (
 const (
 	exitID  = 1
 	relayID = 7
-	// patience only bounds a failure: every wait ends on an event.
 )
 
 var network = fleet.NewSigner([32]byte{1})
