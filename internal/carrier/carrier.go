@@ -122,10 +122,9 @@ type Conn interface {
 }
 
 // Traffic is a flow's UDP or TCP payload so far. For a tls carrier it leaves
-// out what the kernel resent, and counts reads and writes as packets.
+// out what the kernel resent.
 type Traffic struct {
-	BytesSent, BytesReceived     uint64
-	PacketsSent, PacketsReceived uint64
+	BytesSent, BytesReceived uint64
 }
 
 // A Handler receives what arrives at the client's end of one carrier. Calls

@@ -21,23 +21,20 @@ func (o Options) Dialer(network string) *net.Dialer {
 
 // A Meter counts a flow's Traffic. The zero value works, and is safe to share.
 type Meter struct {
-	bytesSent, bytesReceived     atomic.Uint64
-	packetsSent, packetsReceived atomic.Uint64
+	bytesSent, bytesReceived atomic.Uint64
 }
 
-// Sent counts a packet of n bytes.
+// Sent counts n bytes.
 func (m *Meter) Sent(n int) {
 	m.bytesSent.Add(uint64(n))
-	m.packetsSent.Add(1)
 }
 
-// Received counts a packet of n bytes.
+// Received counts n bytes.
 func (m *Meter) Received(n int) {
 	m.bytesReceived.Add(uint64(n))
-	m.packetsReceived.Add(1)
 }
 
 // Traffic returns the counts so far.
 func (m *Meter) Traffic() Traffic {
-	return Traffic{m.bytesSent.Load(), m.bytesReceived.Load(), m.packetsSent.Load(), m.packetsReceived.Load()}
+	return Traffic{m.bytesSent.Load(), m.bytesReceived.Load()}
 }

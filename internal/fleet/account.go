@@ -13,9 +13,6 @@ type AccountID uint64
 
 func (id AccountID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-// MaxTokenSize is the length of a token with the longest name of a pool.
-const MaxTokenSize = 1 + 8 + 4 + 4 + 2 + 1 + 32 + 64
-
 // An Account is what a token entitles its holder to. Zero means no limit.
 type Account struct {
 	ID          AccountID

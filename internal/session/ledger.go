@@ -100,7 +100,6 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	p.sent.Push(e)
 	p.next++
 	p.bytesSent += uint64(len(d.bytes))
-	p.packetsSent++
 	s.settle(p)
 	s.tidySoon()
 	return p.next - 1

@@ -77,7 +77,7 @@ type path struct {
 	owedAt  Time // when the peer must have a packet on it
 	heardAt Time
 
-	bytesSent, bytesReceived, packetsSent, packetsReceived uint64
+	bytesSent, bytesReceived uint64
 }
 
 // PathStatus is a snapshot of a path.
@@ -91,7 +91,7 @@ type PathStatus struct {
 	Loss      float64
 	LastHeard Time
 
-	BytesSent, BytesReceived, PacketsSent, PacketsReceived uint64
+	BytesSent, BytesReceived uint64
 }
 
 // AddPath starts using a join. The client calls it when the exit accepts the
@@ -243,7 +243,6 @@ func (s *Session) Paths() []PathStatus {
 			ID: p.id, Kind: p.kind, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
 			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt,
 			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
-			PacketsSent: p.packetsSent, PacketsReceived: p.packetsReceived,
 		})
 	}
 	return list

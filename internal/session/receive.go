@@ -33,7 +33,6 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	p.health.Heard(len(packet))
 	p.heardAt, s.heardAt = now, now
 	p.bytesReceived += uint64(len(packet))
-	p.packetsReceived++
 
 	var a arrival
 	if err := s.handleFrames(packet, &a, false); err != nil {

@@ -187,14 +187,13 @@ type Stats struct {
 	PayloadSent     uint64  // each byte counted once
 	PayloadReceived uint64
 	Streams         int
-	Borrowed        int
 }
 
 // Stats returns the session's figures.
 func (s *Session) Stats() Stats {
 	st := s.stats
 	st.SendRate, st.RTT, st.Loss = s.control.Rate(), s.rtt(), s.control.Loss.Share()
-	st.Streams, st.Borrowed = len(s.streams), s.loan.Held()
+	st.Streams = len(s.streams)
 	return st
 }
 
