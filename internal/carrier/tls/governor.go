@@ -20,6 +20,8 @@ const (
 	// One late acknowledgement lifts the kernel's average round trip for a few
 	// rounds, on a connection with little traffic.
 	lastingQueue = 5 // rounds
+	// A delay that outlasts this many cuts is a new route, or another's queue.
+	vainCuts, maxForeign = 5, 300 * time.Millisecond
 
 	minPace       = 12e3 // bytes a second
 	startSegments = 32   // a round trip
@@ -64,10 +66,13 @@ type governor struct {
 	queuesTo time.Duration // for a while after a queue, the link is taken for no policer
 	pacer    rate.Pacer
 
-	readAt time.Duration
-	last   reading
-	round  tally
-	queued int // rounds in a row with a queue
+	readAt  time.Duration
+	last    reading
+	round   tally
+	queued  int // rounds in a row with a queue
+	cuts    int // in a row that left the queue at about cutFor, with no overflow
+	cutFor  time.Duration
+	foreign time.Duration // the part of the delay that is no queue of ours
 
 	loss, background rate.Mean
 	slowTo, steadyAt time.Duration // rounds that began before steadyAt decide nothing
@@ -108,7 +113,9 @@ func (g *governor) spend(now time.Duration, n int) {
 	}
 }
 
-func (g *governor) roundTrip() time.Duration { return max(g.last.minRTT, 20*time.Millisecond) }
+func (g *governor) roundTrip() time.Duration {
+	return max(g.last.minRTT+g.foreign, 20*time.Millisecond)
+}
 
 // due reports whether it is time for another reading.
 func (g *governor) due(now time.Duration) bool {
@@ -141,6 +148,7 @@ func (g *governor) observe(now time.Duration, r reading) bool {
 func (g *governor) endRound(now time.Duration, t tally) {
 	sent, took := t.lost+t.delivered, (now - t.since).Seconds()
 	passed := sent * float64(g.last.segment) / took
+	g.foreign = min(g.foreign, t.rtt-g.last.minRTT)
 	if g.dipping {
 		// Losses come to light more than a round trip late.
 		if t.since-g.dipAt > g.roundTrip()*3/2 {
@@ -177,10 +185,10 @@ func (g *governor) endRound(now time.Duration, t tally) {
 // delivered or lost our bytes, and full says that the writer used all its pace.
 func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool) {
 	// A slower connection bears more queue, so where two share a link the faster yields.
-	queue, tolerance := t.rtt-g.last.minRTT, max(g.last.minRTT/10, 8*time.Millisecond)
+	queue, tolerance := t.rtt-g.last.minRTT-g.foreign, max(g.last.minRTT/10, 8*time.Millisecond)
 	tolerance += time.Duration(float64(3*tolerance) * min(g.startPace()/g.pace, 1))
 	if g.queued++; queue <= tolerance {
-		g.queued = 0
+		g.queued, g.cuts = 0, 0
 	}
 	background := min(g.background.Value, maxLoss)
 	doubt := max(2*math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight)), 0.03)
@@ -191,9 +199,14 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 	switch {
 	case !full && g.last.unsent == 0 || g.last.timedOut:
 		// A writer with little to say neither learns nor harms.
+	case g.cuts >= vainCuts && g.foreign+queue <= maxForeign:
+		g.foreign += queue
 	case queue > tolerance:
 		if full && (g.pace > g.startPace() || queue > g.last.minRTT) || g.queued >= lastingQueue {
 			g.cut(now, max(passed, g.pace*0.7), min(time.Duration(float64(queue)*2/(1-drainShare)), 10*g.roundTrip()))
+			if g.cuts++; (queue-g.cutFor).Abs() > queue/4 || g.loss.Value > background+doubt {
+				g.cuts, g.cutFor = 0, queue
+			}
 			g.queuesTo = now + 2*dipEvery
 			g.dipAt = g.queuesTo
 		}

@@ -11,6 +11,7 @@ import (
 type link struct {
 	rate, buffer float64 // bytes a second, and bytes; with no buffer it is a policer
 	loss         float64
+	detour       time.Duration // added to the round trip after 20 s
 }
 
 // A sender is one connection on a link.
@@ -33,6 +34,9 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 	wait := func() time.Duration { return time.Duration(backlog / l.rate * float64(time.Second)) }
 	send := func(now time.Duration, s *sender) {
 		took := rtt + wait().Round(step)
+		if now > 20*time.Second {
+			took += l.detour
+		}
 		known, fits := now+took, backlog+segment <= l.buffer
 		if fits {
 			backlog += segment
@@ -87,6 +91,7 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 	for name, l := range map[string]link{
 		"30% loss":          {rate: 2.5e6, buffer: 250e3, loss: 0.3},
 		"10% loss":          {rate: 2.5e6, buffer: 250e3, loss: 0.1},
+		"longer route":      {rate: 2.5e6, buffer: 250e3, loss: 0.3, detour: 80 * time.Millisecond},
 		"slow":              {rate: 125e3, buffer: 125e3, loss: 0.3},
 		"fast":              {rate: 25e6, buffer: 2.5e6, loss: 0.2},
 		"shallow":           {rate: 2.5e6, buffer: 12e3, loss: 0.2},

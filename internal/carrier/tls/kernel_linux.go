@@ -49,7 +49,8 @@ func setCongestion(fd uintptr, name string) error {
 func inspect(raw syscall.RawConn) (r reading, ok bool) {
 	_ = raw.Control(func(fd uintptr) {
 		i, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if ok = err == nil && i.Rtt > 0 && i.Min_rtt > 0; !ok {
+		// Before Linux 4.19 the later fields stay zero.
+		if ok = err == nil && i.Rtt > 0 && i.Min_rtt > 0 && i.Bytes_sent > 0; !ok {
 			return
 		}
 		r = reading{

@@ -22,6 +22,11 @@ func FuzzBundle(f *testing.F) {
 		if err != nil {
 			return
 		}
+		if n := wholeMessages(data, len(data)/2); len(data) > 0 {
+			if _, err := parseBundle(nil, data[:n]); n == 0 || err != nil {
+				t.Fatalf("a cut at %d of %d bytes: %v", n, len(data), err)
+			}
+		}
 		var again []byte
 		for _, m := range msgs {
 			again = appendMessage(again, m, 3)
