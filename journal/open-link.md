@@ -30,6 +30,11 @@ The goal is met side by side, but only on the overloaded machine: the idle one h
 figures that the goal was drawn from (2.7 Gbit/s and 10 s/GB, in another harness), the idle runs would be 1.8 times and
 0.64, a miss. Relays, which Hysteria does not have, take another 2.1 s/GB down and 3.2 up on the idle machine.
 
+A later set of three was worse, with the machine's host busier. There c60516f made 4.42 Gbit/s (4.41 to 4.72) down for
+7.2 s/GB and 3.45 (3.27 to 3.67) up for 8.2. Beside it 6e564a1, which has a smaller client among other changes, made 4.55
+(4.28 to 4.81) for 6.8 and 3.16 (3.16 to 3.28) for 9.1. The client's peak resident size was 43 to 45 MB in the first and 38
+to 39 MB in the second.
+
 On `lossy`, three runs of 60 s against 2537b4d showed no change: fetch p99 326 ms against 325, and the download 7.9 Mbit/s
 against 7.7.
 
