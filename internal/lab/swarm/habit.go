@@ -159,9 +159,11 @@ func (r *rationed) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// hogs are all in the first worker. They starve their own process, which must
+// not be taken for the exit's doing.
 func (v *visit) hogs() bool {
 	p := v.worker.plan
-	return v.seat < hogsPerExit*(p.Exits-p.Spares)
+	return v.worker.number == 0 && v.seat/p.allWorkers() < hogsPerExit*(p.Exits-p.Spares)
 }
 
 // hog asks for an endless reply on every stream that the client will open, and

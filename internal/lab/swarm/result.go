@@ -48,6 +48,7 @@ const (
 	LostExit   Fate = "lost its exit"
 	CutOff     Fate = "cut off"
 	Hogging    Fate = "hogs"
+	BesideHogs Fate = "in the hogs' process"
 	Restarting Fate = "all"
 )
 

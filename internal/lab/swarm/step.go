@@ -66,6 +66,8 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return CutOff
 	case s.Kind == Hog && v.hogs():
 		return Hogging
+	case s.Kind == Hog && v.worker.number == 0:
+		return BesideHogs
 	case s.Kind == RestartExits || s.Kind == RestartRelays:
 		return Restarting
 	case victims == nil:
