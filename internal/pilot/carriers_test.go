@@ -169,6 +169,24 @@ func TestBlackoutJustAfterStart(t *testing.T) {
 	}
 }
 
+// Answers that lead nowhere must not spend each minute's dials in its first seconds.
+func TestBlackoutBehindATransparentProxy(t *testing.T) {
+	for length := 240 * second; length <= 290*second; length += 10 * second {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				w.proxied = true
+				w.settle().fetch(endless)
+				w.run(second)
+				w.fault(fmt.Sprint("blackout for=", length))
+				w.run(length)
+				took := w.mustFetch(10_000, 15*second)
+				w.expect(report.SessionStarted, 1)
+				return took
+			})
+		})
+	}
+}
+
 func TestExpiry(t *testing.T) {
 	for _, length := range []time.Duration{320 * second, 10 * time.Minute} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {

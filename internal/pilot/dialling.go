@@ -51,7 +51,11 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	} else {
 		p.dialler.tcpWorked = true
 	}
-	p.dialler.burst = min(p.dialler.burst, 1) // this is no outage, however the handshake ends
+	// One answer says that this is no outage, however its handshake ends. More
+	// that lead nowhere come from something nearer, such as a transparent proxy.
+	if d := &p.dialler; !d.heartened {
+		d.burst, d.heartened = min(d.burst, 1), true
+	}
 	p.weighAnswer(now, l)
 	p.dirty = true
 }
@@ -66,7 +70,7 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 	l.enter(now, report.Joining)
 	l.heard, l.sent = now, now
 	l.nextCheck = now + p.between(time.Second, 2*time.Second)
-	p.dialler.burst = 0
+	p.dialler.burst, p.dialler.heartened = 0, false
 	p.logLink(l, report.CarrierUp, "")
 	p.dirty = true
 }

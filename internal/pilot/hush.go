@@ -33,7 +33,7 @@ const (
 // Wake tells the Pilot that the machine has slept, or changed networks.
 func (p *Pilot) Wake(now Time) {
 	p.hush(now)
-	p.woke, p.dialler.burst, p.dialler.udpWorked = now, 0, false
+	p.woke, p.dialler.burst, p.dialler.heartened, p.dialler.udpWorked = now, 0, false, false
 	p.dialler.tcpWorked = false
 	p.probeAll(now)
 	p.dirty = true

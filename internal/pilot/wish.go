@@ -33,7 +33,8 @@ type dialler struct {
 	count     CarrierID
 	last      Time // when the last dial began
 	starting  bool // its first packet has not left yet
-	burst     int  // dials since a link last came up, or at most 1 after an answer
+	burst     int  // dials since a link last came up, or at most 1 after the first answer
+	heartened bool // that answer has come
 	udpWorked bool // the last quic dial that told anything was answered
 	tcpWorked bool // some tls dial was, on this network
 

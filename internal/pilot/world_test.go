@@ -30,6 +30,8 @@ type world struct {
 	agenda agenda.Agenda[func()]
 	asleep bool
 	stalls CarrierID // a dial that is answered, and gets no further
+	// proxied means that something nearer than the middlebox completes TCP's handshakes.
+	proxied bool
 
 	pilot  *Pilot
 	invite *fleet.Invite
@@ -248,6 +250,9 @@ func (w *world) dial(out Output) {
 				})
 			})
 		}
+	}
+	if w.proxied && c.key.Proto == middlebox.TCP {
+		w.after(time.Millisecond, func() { w.pilot.HandleAnswered(w.now, c.id) })
 	}
 	for _, ms := range []time.Duration{0, 300, 700, 1500, 3100, 6300} {
 		w.after(ms*time.Millisecond, attempt)
