@@ -56,10 +56,12 @@ func (v *visit) measure(r *Result, stalls []window) {
 		}
 		g := r.group(step, f.Fate)
 		v.addToGroup(g, window{s.At - lookBack, s.Until - lookBack}, stalls)
+		if exit, ok := v.failedOverTo(s.window()); ok && f.Fate == LostExit {
+			tally(&g.Exits, exit, 1)
+		}
 		switch {
 		case f.probed:
 			g.Back.record(f.back)
-			tally(&g.Exits, f.exit, 1)
 		case f.Fate == CutOff:
 			g.Back.record(v.backAfter(v.cutAt(s) + s.For))
 		}
@@ -105,6 +107,15 @@ func (v *visit) backAfter(since time.Duration) load.Wait {
 		}
 	}
 	return load.Failed
+}
+
+func (v *visit) failedOverTo(during window) (exit uint16, ok bool) {
+	for _, e := range v.events {
+		if e.name == report.Failover && during.covers(e.at) {
+			return e.exit, true
+		}
+	}
+	return 0, false
 }
 
 var requestKinds = []load.Kind{load.Fetch, load.Message, load.Page, load.Segment, load.Download, load.Upload}

@@ -100,7 +100,7 @@ func Defaults() Options {
 		Traffic: Traffic{Scale: 0.02, FetchGap: time.Minute, ChatGap: 5 * time.Minute, Visit: 30 * time.Minute},
 		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
 		Together: 0.05, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
-		RelayCores: 1, WorkerCores: 2,
+		RelayCores: 1, WorkerCores: 4,
 	}
 }
 

@@ -67,7 +67,7 @@ type Group struct {
 	Failed int `json:"failed"`
 	// Events counts some of the clients' events; a reset's name has its reason.
 	Events map[string]int `json:"events,omitempty"`
-	// Exits counts where the sessions were once they worked again.
+	// Exits counts the exits that took the sessions over.
 	Exits map[uint16]int `json:"exits,omitempty"`
 }
 

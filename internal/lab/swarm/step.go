@@ -17,7 +17,7 @@ import (
 const (
 	// censusLead is how long before a fault each client is asked what it relies on.
 	censusLead = 500 * time.Millisecond
-	// Of the sessions that keep a carrier through a burn, one in probeEvery is
+	// Of the sessions that are hit but keep a carrier, one in probeEvery is
 	// probed. Waking them all would be a storm of the swarm's own making.
 	probeEvery = 10
 	probeSize  = 200
@@ -48,11 +48,8 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 	defer cancel()
 	var probes sync.WaitGroup
 	for v, f := range fates {
-		if f == LostAll || f == LostExit || f == LostSome && v.seed%probeEvery == 0 {
-			probes.Go(func() {
-				back := v.probe(ctx, s.At)
-				v.setFate(step, fate{f, true, back, v.client.Status().Exit})
-			})
+		if f == LostAll || (f == LostExit || f == LostSome) && v.seed%probeEvery == 0 {
+			probes.Go(func() { v.setFate(step, fate{f, true, v.probe(ctx, s.At)}) })
 		}
 	}
 	probes.Wait()

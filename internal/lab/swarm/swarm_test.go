@@ -72,8 +72,8 @@ func TestStorm(t *testing.T) {
 	if g := s.group(0, LostSome); g.Sessions == 0 || g.Events["carrier_abandoned"] == 0 {
 		t.Errorf("the burn left no mark on those it hit: %+v", g)
 	}
-	if g := s.group(2, LostExit); g.Sessions < o.Sessions/o.Exits || g.Back.Count() != g.Sessions {
-		t.Errorf("the busiest exit had %d sessions, of which %d were probed", g.Sessions, g.Back.Count())
+	if g := s.group(2, LostExit); g.Sessions < o.Sessions/o.Exits || g.Events["failover"] == 0 {
+		t.Errorf("the busiest exit had %d sessions, with events %v", g.Sessions, g.Events)
 	}
 	for _, trace := range s.traces(roleExit) {
 		if trace.peak(p.baseline(), Resident) == 0 {

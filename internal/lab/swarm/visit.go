@@ -41,15 +41,15 @@ type event struct {
 	at     time.Duration
 	name   report.EventName
 	reason string
+	exit   uint16
 }
 
 // A fate is what one step did to one visit.
 type fate struct {
 	Fate
-	// If it was probed: how long the answer took, and where the session then was.
+	// If it was probed: how long the answer took.
 	probed bool
 	back   load.Wait
-	exit   uint16
 }
 
 func (v *visit) connect(invite string) (err error) {
@@ -65,7 +65,7 @@ func (v *visit) note(e client.Event) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason})
+	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Exit})
 }
 
 func (v *visit) live(ctx context.Context) {
