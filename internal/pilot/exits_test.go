@@ -275,7 +275,10 @@ func TestDataForADroppedJoinKeepsNoCarrierAlive(t *testing.T) {
 		w.pilot.takeOver(w.now, w.pilot.lead())
 		stale := carrier.Message{Type: carrier.Data, Exit: old.id, Payload: []byte{byte(join.TypeData) << 6, 0, 0, 0, 0, 0}}
 		for i := range 30 {
-			w.after(time.Duration(i)*100*time.Millisecond, func() { w.down(w.wires[l.id], stale) })
+			w.after(time.Duration(i)*100*time.Millisecond, func() {
+				w.down(w.wires[l.id], stale)
+				w.down(w.wires[l.id], carrier.Message{Type: carrier.Draining})
+			})
 		}
 		for _, other := range w.pilot.links {
 			w.fault("freeze dir=up relay=" + other.relay.Addr.String())

@@ -99,11 +99,12 @@ func (p *Pilot) stranded(now Time) bool {
 	return !slices.ContainsFunc(p.links, func(l *link) bool { return p.alive(now, l) })
 }
 
-// vouchedForBy reports whether m is a sign that l works. Data for a join that
-// has been dropped is none: an exit goes on sending it when only the upward half
+// vouchedForBy reports whether m is a sign that l works. What comes unasked is
+// none once its joins are dropped: it goes on coming when only the upward half
 // is frozen, and no core is left to notice that.
 func (l *link) vouchedForBy(m carrier.Message) bool {
-	if kind, _, _ := join.Peek(m.Payload); m.Type != carrier.Data || kind != join.TypeData {
+	kind, _, _ := join.Peek(m.Payload)
+	if unasked := m.Type == carrier.Draining || m.Type == carrier.Data && kind == join.TypeData; !unasked {
 		return true
 	}
 	return slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys != nil })
@@ -193,6 +194,11 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 		return
 	}
 	l.enter(now, state)
+	if state == report.Benched {
+		l.benchedAt = now
+	} else if state != report.Joining {
+		l.benchedAt = 0
+	}
 	p.dirty = true
 	switch {
 	case state == report.Abandoned:

@@ -31,7 +31,7 @@ const (
 type pinger struct {
 	watched      bool // it is pinged until further notice
 	watchedSince Time
-	benchedAt    Time // when it was benched, if it already was when the watch began
+	benchedAt    Time // when it was benched, if nothing is known to have gone up it since
 	nextPing     Time
 	nextCheck    Time // when a ping next goes along with data
 
@@ -53,7 +53,7 @@ func (l *link) muteAt() Time {
 		return l.watchedSince + muteAfter/2 // the core's probes went unanswered too
 	}
 	at, soonest := l.quietSince()+muteAfter, l.watchedSince+muteAfter/2
-	if l.benchedAt > 0 && l.heard < l.watchedSince {
+	if l.benchedAt > 0 {
 		// The core has been probing it. If only its upward half is frozen, it was
 		// heard for as long as the exit was, so it is timed from its benching too.
 		soonest = l.benchedAt + muteAfter/2
@@ -69,10 +69,7 @@ func (l *link) muteAt() Time {
 
 func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	if watch && !l.watched {
-		l.watchedSince, l.benchedAt = now, 0
-		if l.state == report.Benched {
-			l.benchedAt = l.changed
-		}
+		l.watchedSince = now
 	}
 	if l.watched = watch; !watch {
 		return
@@ -129,7 +126,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	if sample := now - *sentAt; l.rtt == 0 || sample < l.rtt {
 		l.rtt = sample
 	}
-	*sentAt = 0
+	*sentAt, l.benchedAt = 0, 0
 	p.answers.add(now)
 	p.learnAddress(now, l, source)
 	p.checkThrottle(now, l)

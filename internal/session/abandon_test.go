@@ -70,3 +70,16 @@ func TestAPathWithARoundTripOfSecondsStaysInUse(t *testing.T) {
 		t.Errorf("paths that lost nothing were abandoned %d times", abandoned)
 	}
 }
+
+func TestReceiptsThatWaitedAtTheExitDoNotMakeAPathSlow(t *testing.T) {
+	for seed := range uint64(10) {
+		w := world(t, "clean,rate-down=2M", seed)
+		p := w.Connect(1)
+		p.Transfer(true)
+		w.Run(3 * time.Second)
+		fault(t, w, "freeze dir=up")
+		fault(t, w, "blackout dir=down for=2s")
+		w.Run(2900 * time.Millisecond)
+		expectAbandoned(t, seed, p)
+	}
+}

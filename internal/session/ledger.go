@@ -128,7 +128,7 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 			if n == f.Largest {
 				s.measure(p, e, f)
 			}
-			s.markReceipted(p, e)
+			s.markReceipted(p, e, time.Duration(min(f.Delay, uint64(time.Hour.Microseconds())))*time.Microsecond)
 		}
 	}
 	p.receipted = max(p.receipted, f.Largest+1)
@@ -173,12 +173,14 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	}
 }
 
-func (s *Session) markReceipted(p *path, e *sentPacket) {
+// markReceipted takes a receipt that the peer says it kept for so long.
+func (s *Session) markReceipted(p *path, e *sentPacket, kept time.Duration) {
 	if e.missing && e.fate == presumedLost && !p.stale(e) {
 		// It was overtaken, not lost. Wait longer for the next.
 		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
 	}
-	p.health.Receipted(int(e.size), e.At, s.now)
+	// A receipt that waited at the peer is late, but does not make the path slow.
+	p.health.Receipted(int(e.size), e.At, s.now-kept)
 	if p.kind == Ordered {
 		s.pipeDelivered(p, e)
 	}

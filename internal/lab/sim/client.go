@@ -220,7 +220,11 @@ func (c *client) log(e report.Event) {
 	}
 	switch e.Name {
 	case report.SessionStarted, report.Failover:
-		c.primary, c.servedSince[e.Exit] = e.Exit, w.Now
+		// After a drain, an older session at the same exit may still be going.
+		if _, again := c.servedSince[e.Exit]; !again || !c.drained {
+			c.servedSince[e.Exit] = w.Now
+		}
+		c.primary = e.Exit
 	case report.StandbyChanged:
 		c.standby = e.Exit
 	case report.ExitDraining:

@@ -123,7 +123,7 @@ func (x *exitNode) partFromExits(others []*exitNode, y way, d time.Duration) {
 	for _, o := range others {
 		if o != x {
 			f := x.fault(history.Partition)
-			f.Exits = append(f.Exits, o.node.ID)
+			f.Target, f.Exits = x.name+"-"+o.name, append(f.Exits, o.node.ID)
 			hops, parts = append(hops, y.hops(x.node.ID, o.node.ID)...), append(parts, f)
 		}
 	}
