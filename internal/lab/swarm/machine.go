@@ -113,8 +113,12 @@ func (m *Machine) startServers() (err error) {
 		if m.history, err = history.Create(m.originHistory()); err != nil {
 			return err
 		}
-		for _, addr := range m.plan.Origins {
-			o, err := origin.Listen(addr.String(), m.history)
+		addrs := m.plan.Origins
+		if m.plan.CallOrigin.Addr() == m.host {
+			addrs = append(slices.Clip(addrs), m.plan.CallOrigin)
+		}
+		for _, addr := range addrs {
+			o, err := m.startOrigin(addr)
 			if err != nil {
 				return err
 			}
@@ -129,6 +133,20 @@ func (m *Machine) startServers() (err error) {
 		}
 	}
 	return nil
+}
+
+func (m *Machine) startOrigin(addr netip.AddrPort) (*origin.Server, error) {
+	config := net.ListenConfig{Control: confine}
+	config.SetMultipathTCP(false)
+	tcp, err := config.Listen(context.Background(), "tcp", addr.String())
+	if err != nil {
+		return nil, err
+	}
+	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+	if err != nil {
+		return nil, errors.Join(err, tcp.Close())
+	}
+	return origin.Serve(tcp, udp, m.history), nil
 }
 
 func (m *Machine) has(n Node) bool { return n.Listen.Addr() == m.host }

@@ -146,6 +146,8 @@ type Plan struct {
 	Workers int
 	// Origins are the destinations. Each exit host serves all of them itself.
 	Origins []netip.AddrPort
+	// CallOrigin is on one host only, since a call outlives a change of exit.
+	CallOrigin netip.AddrPort
 }
 
 // A Node is an exit or a relay.
@@ -211,6 +213,7 @@ func newPlan(o Options) *Plan {
 		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
 	}
 	p := &Plan{Options: o, Workers: ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker)}
+	p.CallOrigin = netip.AddrPortFrom(o.ExitHosts[0], originPort)
 	for range destinations {
 		block[3]++
 		p.Origins = append(p.Origins, netip.AddrPortFrom(netip.AddrFrom4(block), originPort))
@@ -243,7 +246,7 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 		if int(p.id(n)) > p.Exits-p.Spares {
 			s.MaxSessions = 1 // the least there is
 		}
-		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked()}
+		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked(), netip.PrefixFrom(p.CallOrigin.Addr(), 32)}
 	}
 	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Settings: &s}
 }

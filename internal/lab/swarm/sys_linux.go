@@ -1,12 +1,26 @@
 package swarm
 
 import (
+	"errors"
 	"runtime"
+	"syscall"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
+
+// confine gives an origin's sockets a small send buffer, and segments to suit.
+// It shares a kernel with the exits, and thousands of stalled replies at
+// megabytes each would put all TCP on the machine under memory pressure.
+func confine(_, _ string, c syscall.RawConn) (err error) {
+	closed := c.Control(func(fd uintptr) {
+		err = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, 24<<10),
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 8000))
+	})
+	return errors.Join(closed, err)
+}
 
 // sampleMachine shows whether the machine, and not the fleet, was the limit.
 func sampleMachine() Sample {

@@ -2,9 +2,14 @@
 
 package swarm
 
-import "errors"
+import (
+	"errors"
+	"syscall"
+)
 
 // A plan is refused on other systems, so these are never called.
+
+func confine(_, _ string, _ syscall.RawConn) error { return errors.ErrUnsupported }
 
 func sampleMachine() Sample { return nil }
 

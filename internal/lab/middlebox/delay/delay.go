@@ -16,9 +16,10 @@ type Line[To any] struct {
 	done    chan struct{}
 	origin  time.Time // of the times in waiting
 
-	mu      sync.Mutex
-	waiting agenda.Agenda[item[To]]
-	spare   [][]byte // buffers to reuse
+	mu         sync.Mutex
+	waiting    agenda.Agenda[item[To]]
+	spare      [][]byte // buffers to reuse
+	delivering bool     // a packet that has left waiting
 }
 
 const (
@@ -50,7 +51,7 @@ func (l *Line[To]) Add(at time.Time, packet []byte, to To) {
 	wait := time.Until(at)
 	next, busy := l.waiting.Next()
 	first := !busy || at.Sub(l.origin) < next
-	if first && wait <= 0 {
+	if first && wait <= 0 && !l.delivering {
 		l.deliver(packet, to)
 		return
 	}
@@ -79,7 +80,12 @@ func (l *Line[To]) deliverOne() bool {
 		return false
 	}
 	first := l.waiting.Take()
+	// Under load a delivery is always in progress, and Add must not queue behind it.
+	l.delivering = true
+	l.mu.Unlock()
 	l.deliver(first.packet, first.to)
+	l.mu.Lock()
+	l.delivering = false
 	if len(l.spare) < maxSpare {
 		l.spare = append(l.spare, first.packet[:0])
 	}

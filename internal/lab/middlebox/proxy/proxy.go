@@ -75,10 +75,11 @@ type Proxy struct {
 	tasks  sync.WaitGroup
 
 	// These are set by Coarsen.
-	tick       time.Duration
-	epoch      time.Time
-	sharedLine *delay.Line[target]
-	shed       atomic.Int64
+	tick   time.Duration
+	epoch  time.Time
+	lines  []*delay.Line[target] // one for each core; routes take them in turn
+	routes atomic.Uint64
+	shed   atomic.Int64
 
 	mu  sync.Mutex
 	err error

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -49,10 +50,16 @@ type udpFlow struct {
 // of thousands of slow flows: datagrams of all routes leave together, up to a
 // tick late. Those that it cannot send in time are dropped, and counted by Shed.
 // It must be called before Add.
-func (p *Proxy) Coarsen(tick time.Duration) (err error) {
+func (p *Proxy) Coarsen(tick time.Duration) error {
 	p.tick, p.epoch = tick, time.Now()
-	p.sharedLine, err = p.newLine()
-	return err
+	p.lines = make([]*delay.Line[target], runtime.GOMAXPROCS(0))
+	for i := range p.lines {
+		var err error
+		if p.lines[i], err = p.newLine(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Shed returns how many datagrams were dropped for want of CPU.
@@ -89,11 +96,11 @@ func (p *Proxy) newLine() (*delay.Line[target], error) {
 }
 
 func (p *Proxy) serveUDP(public *net.UDPConn, r Route) (err error) {
-	line := p.sharedLine
-	if line == nil {
-		if line, err = p.newLine(); err != nil {
-			return err
-		}
+	var line *delay.Line[target]
+	if p.lines != nil {
+		line = p.lines[p.routes.Add(1)%uint64(len(p.lines))]
+	} else if line, err = p.newLine(); err != nil {
+		return err
 	}
 	_ = public.SetReadBuffer(socketBuffer) // the system may allow less
 	u := &udpRoute{Proxy: p, Route: r, public: public, line: line, flows: make(map[netip.AddrPort]*udpFlow)}
