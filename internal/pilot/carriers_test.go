@@ -175,8 +175,8 @@ func TestBlackoutBehindATransparentProxy(t *testing.T) {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 				w.proxied = true
-				w.settle().fetch(endless)
-				w.run(second)
+				w.fetch(endless)
+				w.run(10 * second) // too soon for a scout, which would hide it
 				w.fault(fmt.Sprint("blackout for=", length))
 				w.run(length)
 				took := w.mustFetch(10_000, 15*second)
