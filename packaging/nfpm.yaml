@@ -21,6 +21,7 @@ contents:
   - {src: packaging/systemd/*.service, dst: /usr/lib/systemd/system/}
   - {src: packaging/sysctl.conf, dst: /usr/share/larchway/sysctl.conf}
   - {src: LICENSE, dst: /usr/share/doc/larchway/copyright}
+  - {src: README.md, dst: /usr/share/doc/larchway/README.md}
   - {src: docs, dst: /usr/share/doc/larchway/docs, type: tree}
   - {dst: /etc/larchway, type: dir, file_info: {mode: 0700}}
 scripts:

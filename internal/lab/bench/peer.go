@@ -75,7 +75,7 @@ func (p *peer) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) (
 	return run.rig, nil
 }
 
-// startServers starts the peer's servers, and helpers that last as long as ctx.
+// startServers starts the peer's servers, and listeners that last as long as ctx.
 func (r *peerRun) startServers(ctx context.Context, p middlebox.Policy, s Scenario) (err error) {
 	var id [16]byte
 	rand.Read(id[:])

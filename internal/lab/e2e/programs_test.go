@@ -155,7 +155,7 @@ func (v visitor) git(t *testing.T) {
 
 func (v visitor) chromium(t *testing.T) {
 	pin := sha256.Sum256(v.secure.Certificate().RawSubjectPublicKeyInfo)
-	// Not t.TempDir: the browser's helper processes write here until the network closes.
+	// Not t.TempDir: the browser's child processes write here until the network closes.
 	home := filepath.Join(filepath.Dir(v.client.StateDir), "chromium")
 	temp := must(os.MkdirTemp("", "chromium")) // short enough for a socket's path
 	defer os.RemoveAll(temp)
