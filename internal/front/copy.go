@@ -12,47 +12,53 @@ import (
 // with a smaller one.
 type shelf struct {
 	size int
-	lent chan struct{} // its capacity is the ration; nil is none
-	free sync.Pool
+
+	mu     sync.Mutex
+	unmade int       // how much of the ration has not been needed yet
+	free   []*[]byte // not a sync.Pool, which would keep spares for each thread
 }
 
 // shelves are largest first. The first is only for a copy whose last read was
 // long: every write wakes the application, so a fast stream wants few.
-var shelves = [...]shelf{
-	{size: 256 << 10, lent: make(chan struct{}, 2)},
-	{size: 64 << 10, lent: make(chan struct{}, 20)},
-	{size: 4 << 10},
-}
+var shelves = [...]shelf{{size: 256 << 10, unmade: 2}, {size: 64 << 10, unmade: 16}}
+
+// smallBuffers have no ration.
+var smallBuffers = sync.Pool{New: func() any { return new(make([]byte, 4<<10)) }}
 
 // takeBuffer returns the largest buffer that is to be had.
-func takeBuffer(fast bool) (*shelf, *[]byte) {
-	i := 1
-	if fast {
-		i = 0
+func takeBuffer(fast bool) *[]byte {
+	for i := range shelves {
+		if fast || i > 0 {
+			if buf := shelves[i].take(); buf != nil {
+				return buf
+			}
+		}
 	}
-	for !shelves[i].reserve() {
-		i++
-	}
-	s := &shelves[i]
-	if buf, ok := s.free.Get().(*[]byte); ok {
-		return s, buf
-	}
-	return s, new(make([]byte, s.size))
+	return smallBuffers.Get().(*[]byte)
 }
 
-func (s *shelf) reserve() bool {
-	select {
-	case s.lent <- struct{}{}:
-		return true
-	default:
-		return s.lent == nil
+func (s *shelf) take() (buf *[]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.free) - 1; last >= 0 {
+		buf, s.free = s.free[last], s.free[:last]
+	} else if s.unmade > 0 {
+		s.unmade--
+		buf = new(make([]byte, s.size))
 	}
+	return buf
 }
 
-func (s *shelf) giveBack(buf *[]byte) {
-	if s.free.Put(buf); s.lent != nil {
-		<-s.lent
+func giveBack(buf *[]byte) {
+	for i := range shelves {
+		if s := &shelves[i]; s.size == len(*buf) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.free = append(s.free, buf)
+			return
+		}
 	}
+	smallBuffers.Put(buf)
 }
 
 // ErrWrite marks an error from Copy as the receiver's and not the source's.
@@ -63,14 +69,14 @@ var ErrWrite = errors.New("write failed")
 func Copy(dst io.Writer, src io.Reader, wait func() error) error {
 	for fast := false; ; {
 		_ = wait() // whatever is wrong, Read reports it after the last byte
-		shelf, buf := takeBuffer(fast)
+		buf := takeBuffer(fast)
 		n, err := src.Read(*buf)
 		if n > 0 {
 			if _, werr := dst.Write((*buf)[:n]); werr != nil {
 				err = errors.Join(ErrWrite, werr)
 			}
 		}
-		shelf.giveBack(buf)
+		giveBack(buf)
 		fast = n >= shelves[1].size/2
 		if err == io.EOF { //nolint:errorlint // an error that merely wraps EOF is not a clean end
 			return nil
