@@ -20,8 +20,9 @@ const (
 	Limit = 6
 	// Window is a minute, and a margin for a censor whose clock runs slow.
 	Window = time.Minute + 250*time.Millisecond
-	// Gap is the least time between two dials.
-	Gap = time.Second
+	// Gap is the least time between two dials: a second, and a margin for making
+	// the first one's handshake. A scout's packet leaves with no such delay.
+	Gap = time.Second + 50*time.Millisecond
 )
 
 // A Pass names one dial's place in the gate. The zero Pass names none.

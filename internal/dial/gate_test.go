@@ -138,3 +138,13 @@ func FuzzRestoreGate(f *testing.F) {
 		}
 	})
 }
+
+func TestGapLeavesTimeForAHandshakeToBeMade(t *testing.T) {
+	const making = 40 * time.Millisecond // keys are drawn between Started and the first packet
+	var g Gate
+	g.Take(0, time.Minute)
+	g.Started(0)
+	if next := g.Opens(0, 0); next-making < time.Second {
+		t.Errorf("the next flow may follow a late first packet by %v", next-making)
+	}
+}
