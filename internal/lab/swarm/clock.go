@@ -3,6 +3,8 @@ package swarm
 import (
 	"context"
 	"time"
+
+	"larchway.example/larchway/internal/ctxtime"
 )
 
 // A clock tells the time since a run's start.
@@ -13,12 +15,6 @@ func (c clock) of(t time.Time) time.Duration    { return t.Sub(c.start) }
 func (c clock) date(at time.Duration) time.Time { return c.start.Add(at) }
 
 // sleepUntil reports whether ctx is still alive at that time.
-func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-c.now()) }
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return ctxtime.Sleep(ctx, at-c.now())
 }

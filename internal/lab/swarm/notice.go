@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
 )
@@ -119,7 +120,7 @@ func (b *noticeBoard) awaitFleet(ctx context.Context) error {
 		if len(late) == 0 {
 			return nil
 		}
-		if time.Now().After(deadline) || !sleep(ctx, pollEvery) {
+		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, pollEvery) {
 			return fmt.Errorf("%d nodes did not come up, such as %s at %v, which is %s", len(late), late[0].Name, late[0].Addr, late[0].Health)
 		}
 	}
@@ -159,7 +160,7 @@ func (p *Plan) awaitNotice(ctx context.Context, patience time.Duration, has func
 				return n, nil
 			}
 		}
-		if !sleep(ctx, pollEvery) {
+		if !ctxtime.Sleep(ctx, pollEvery) {
 			return n, fmt.Errorf("no notice from %s: %w", p.noticeAddr(), errors.Join(ctx.Err(), err))
 		}
 	}

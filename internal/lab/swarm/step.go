@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -156,7 +157,7 @@ func (v *visit) probe(ctx context.Context, since time.Duration) load.Wait {
 				return load.Wait(v.worker.clock.of(s.Start)-since) + s.Wait
 			}
 		}
-		if !sleep(ctx, probePause) {
+		if !ctxtime.Sleep(ctx, probePause) {
 			return load.Failed
 		}
 	}
