@@ -45,6 +45,11 @@ func setCongestion(fd uintptr, name string) error {
 	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
 
+// cork, with 1, holds back segments that are not full, until it is called with 0.
+func cork(raw syscall.RawConn, on int) {
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, on) })
+}
+
 // inspect reads a connection's state, if the system tells it.
 func inspect(raw syscall.RawConn) (r reading, ok bool) {
 	_ = raw.Control(func(fd uintptr) {

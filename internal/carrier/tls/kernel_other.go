@@ -7,6 +7,7 @@ import "syscall"
 // Other systems have none of Linux's options, so their TCP is left as it is.
 
 func tune(syscall.RawConn)                    {}
+func cork(syscall.RawConn, int)               {}
 func inspect(syscall.RawConn) (reading, bool) { return reading{}, false }
 func restartBBR(syscall.RawConn, bool) bool   { return false }
 

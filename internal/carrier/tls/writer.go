@@ -58,6 +58,11 @@ func (s *stream) write() {
 // until all of it has arrived, so on a lossy link it is cut into small ones.
 func (s *stream) writeBundle(data []byte) error {
 	g := &s.governor
+	if g.engaged && len(data) > g.last.segment {
+		// Or each record would end in a runt, as easily lost as a full segment.
+		cork(s.raw, 1)
+		defer cork(s.raw, 0)
+	}
 	for len(data) > 0 {
 		time.Sleep(g.wait(clock()))
 		now, n := clock(), len(data)
