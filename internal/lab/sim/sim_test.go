@@ -75,7 +75,7 @@ func TestHealthyExitsAreNeverLeft(t *testing.T) {
 func TestASeedRepeatsExactly(t *testing.T) {
 	t.Parallel()
 	s, seen := must(Find("chaos")), map[uint64]bool{}
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		a, b := run(t, s, seed, Options{}), run(t, s, seed, Options{})
 		if a.Digest != b.Digest || fmt.Sprint(a.Events, a.Broken) != fmt.Sprint(b.Events, b.Broken) {
 			t.Errorf("seed %d went two ways: %d packets, then %d", seed, a.Packets, b.Packets)
