@@ -37,7 +37,7 @@ The governor was tuned against a small model of a link, which is now its test. T
 | Dip to 35% every 3 s, and grow slowly after a cut for loss (chosen) | 1.05 or less | 1.13 or less |
 
 A session's four governors sit at four relays, and one's dip is filled by the others. They could dip together at times derived from the client's address,
-but a censor could compute those times too. On the real kernel one policer run in three still sent 57% too much.
+but a censor could compute those times too. On the real kernel one policer run in six still sent 57% too much.
 
 ## A sender of our own
 
@@ -79,8 +79,8 @@ A carrier with holes delivers nothing for half a second, and then 700 packets.
 We guessed that one carrier was slow because its window left in bursts, and the last row shows that we were wrong. Receipts were waiting on the thin uplink, and the window took that for
 a queue. Allowing for it took one carrier from 1.8 to between 2.5 and 6 Mbit/s.
 
-Four carriers were meant to give three times what one gives. Under plain BBR they gave eight times. Now they give 2.6 times, because one gives eight
-times what it did and four reach 65% of the link's ceiling.
+Four carriers were meant to give three times what one gives. Under plain BBR they gave eight times. Now they give just three times (9.9 against 3.3, and 2.6 times in an earlier set of runs), because one gives eight
+times what it did and four reach 71% of the link's ceiling.
 
 ## Short flights
 
@@ -89,3 +89,6 @@ changes, until we saw that the scheduler's turn for heavy streams waited for the
 window gave 370 to 440 ms. Over an ideal TCP, in the model, it is 305.
 
 Six empty messages a round trip after a flight, against three, cut the longest stall on one carrier from 3.1 s (1.4 to 3.7) to 1.3 s (0.9 to 2.8).
+
+When segments were capped to fit a 1280-byte path, a full message no longer fitted one, and each small record ended in a runt. Corking the socket for the length of a bundle
+took a download's wire bytes a payload byte from 1.92 to 1.76, and the main job's fetch p50 from 1,544 to 1,191 ms (two seeds).
