@@ -76,13 +76,21 @@ triggered, because the tolerated delay grows as the rate falls, and the session
 rode that curve down to 0.2 Mbit/s. With the tolerance capped it gets 39 to 45%.
 With a 500 ms buffer it still gets under 20%.
 
+A route that gets longer looks the same as TCP's queue, and is handled by the same
+means. The contest first began from the rate that three failed drains had left, and a
+step from 100 to 300 ms then kept fetches waiting up to 19 s. It now begins from half of
+the rate before them.
+
 ## Two sessions
 
 Both see the same queue and cut in the same proportion, which preserves any
 unfairness. Slower sessions therefore grow faster and tolerate more delay. That
-converges, but over tens of seconds. With growth inversely proportional to the rate,
-a session that joined late had 36 to 46% of its first minute. With the power 1.5, and
-five rounds before growth speeds up, it has 44 to 47%.
+converged at 20 Mbit/s, over tens of seconds, and I took it as done. A test at 10 Mbit/s
+then stuck at 77/23. I suspected a false contest, then the cap on the gain; neither
+was it. The slower session's drains are longer, it did not grow during them, and the
+faster one's next overshoot came just as they ended. With growth going on through a
+drain, a session that joins late gets 42 to 45% of its first 40 s on 20 Mbit/s, 35 to
+53% on 10, and 26 to 55% on 4.
 
 ## Packet size
 
@@ -92,3 +100,12 @@ black-hole detection, and repair blocks whose symbols fit every carrier's
 current size. "Large packets vanish while the status says connected" is a known
 failure of other tunnels, and with one size it cannot happen on any path that
 IPv6 allows. The cost is 15% more packets at gigabit rates.
+
+## When the link's rate collapses
+
+Each cut was bounded, so that one hiccup could not wreck the rate, and the next cut
+waited for news of packets sent after the last. When 20 Mbit/s fell to 2 behind a 2 s
+buffer, as on a phone, that news took seconds, the buffer filled, the failed drains
+passed for a TCP neighbour, and the download stalled for 7 s. A delay that climbs over
+three intervals in a row is now believed at once and without a bound. The rate is then
+right within 0.4 s.

@@ -19,10 +19,11 @@ const (
 // short, so the controller keeps a window as TCP does until it empties.
 type contest struct {
 	fails         int
+	before        float64       // the rate before the first drain that failed
 	lowest, hoped time.Duration // the queue since the last cut, and what draining alone would reach
 
 	on     bool
-	window float64 // bytes; before a contest, what was in flight at the first failed drain
+	window float64 // bytes
 	until  time.Duration
 	lostAt time.Duration
 }
@@ -36,12 +37,15 @@ func (c *Controller) contested(now time.Duration, queue, drained time.Duration) 
 	if k.fails++; k.lowest <= max(k.hoped, c.empty()) {
 		k.fails = 0
 	}
-	if k.fails == 0 && !recent {
-		k.window = 0
+	if k.fails == 0 {
+		k.before = c.rate
 	}
-	k.window = max(k.window, min(c.rate, c.passed(0))*c.round.Seconds()/2)
 	k.lowest, k.hoped = queue, queue-min(queue, drained)*3/4
 	if k.on = k.fails >= failedDrains || recent && k.fails > 0; k.on {
+		if !recent {
+			// Half is fair to one newcomer, and a longer route deserves no less.
+			k.window = k.before / 2 * (c.round + queue).Seconds()
+		}
 		k.fails, k.until = -1, now+max(contestLength, 20*c.rtt)
 	}
 	return k.on

@@ -21,6 +21,7 @@ const (
 	maxRate = 5e9
 	// Tolerance and gain scale with the rate, and are stated for this one.
 	referenceRate = 2.5e6
+	maxTolerance  = 25 * time.Millisecond
 
 	// A session starts with this many packets a round trip, within limits.
 	startPackets               = 32
@@ -127,7 +128,7 @@ func (c *Controller) Window() int {
 func (c *Controller) Tolerance() time.Duration {
 	const atReference = 10 * time.Millisecond
 	scaled := time.Duration(float64(atReference) * math.Sqrt(referenceRate/c.rate))
-	return min(max(scaled, 3*time.Millisecond), 25*time.Millisecond) + 2*c.noise
+	return min(max(scaled, 3*time.Millisecond), maxTolerance) + 2*c.noise
 }
 
 // Ready reports whether the pacer lets a packet leave now, and if not, when to
@@ -182,14 +183,15 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 }
 
 // grow raises the rate by gain for each round's worth of bytes that the pacer
-// held back. A sender with little to say learns nothing about the link.
+// held back. A sender with little to say learns nothing about the link. Growth
+// goes on through a short drain, or a slow session beside a fast one would never grow.
 func (c *Controller) grow(s Stamp) {
 	if s.total <= c.grownTo {
 		return
 	}
 	rounds := min(float64(s.total-c.grownTo)/(c.rate*c.round.Seconds()), 0.5)
 	c.grownTo = s.total
-	if !s.paced || s.At < c.drainTo || c.policer.phase != listening && !c.starting || c.contest.on {
+	if !s.paced || s.At < max(c.cutAt, c.drainTo-2*c.round) || c.policer.phase != listening && !c.starting || c.contest.on {
 		return
 	}
 	c.rate = min(c.rate*(1+c.gain*rounds), maxRate)
@@ -202,7 +204,7 @@ func (c *Controller) grow(s Stamp) {
 func (c *Controller) judge(now time.Duration) {
 	p, tolerance := c.points[0], c.Tolerance()
 	c.contest.lowest = min(c.contest.lowest, p.queue)
-	if p.At < c.drainTo {
+	if c.collapsed(now) || p.At < c.drainTo {
 		return
 	}
 	if c.contest.on && c.policer.phase != dipping {
@@ -220,6 +222,8 @@ func (c *Controller) judge(now time.Duration) {
 	switch {
 	case !p.paced && float64(c.total-p.total) < 8*packet:
 		return // too little is in flight for the queue to be ours
+	case !p.paced && p.queue < c.points[len(c.points)/2].queue+tolerance/2:
+		return // a queue that a light load is not raising would not fall for a cut
 	case !p.paced:
 		least = 0.8
 	case c.starting:
@@ -237,6 +241,35 @@ func (c *Controller) judge(now time.Duration) {
 	c.drainTo, c.policer.ceiling = now+drain, 0
 	c.settle(resumeShare * capacity)
 	c.policer.enter(listening)
+}
+
+// collapsed follows a link whose rate has fallen far below ours, and reports
+// whether it has. One jump in delay may be a hiccup or a new route, so an
+// ordinary cut is bounded. A delay that keeps climbing can be believed.
+func (c *Controller) collapsed(now time.Duration) bool {
+	const steps = 3
+	newest, oldest := c.points[0], c.points[steps]
+	rise := newest.queue - oldest.queue
+	if rise < 4*c.Tolerance() || newest.total <= oldest.total {
+		return false
+	}
+	for i := range steps {
+		if c.points[i].queue-c.points[i+1].queue < rise/(2*steps) {
+			return false
+		}
+	}
+	took := newest.At - oldest.At + rise
+	capacity := max(float64(newest.total-oldest.total)/took.Seconds(), minRate)
+	if capacity > 0.7*c.rate || rise < (newest.At-oldest.At)/2 {
+		return false
+	}
+	// All that is in flight waits in that queue, or is lost.
+	queued := min(transmit(float64(c.total-newest.total), capacity), 2*time.Second)
+	c.drainTo, c.cutAt = now+time.Duration(float64(queued)/(1-drainShare)), now
+	c.contest = contest{}
+	c.settle(resumeShare * capacity)
+	c.policer.enter(listening)
+	return true
 }
 
 // passed returns the rate at which the link passed our bytes while it had a
@@ -263,5 +296,8 @@ func (c *Controller) settle(rate float64) {
 
 // minGain is higher for slower sessions, so that two on one link converge.
 func (c *Controller) minGain() float64 {
-	return min(max(0.010*math.Pow(referenceRate/c.rate, 1.5), 0.003), 0.08)
+	if c.rate > referenceRate {
+		return max(0.01*referenceRate/c.rate, 0.003)
+	}
+	return 0.01 + 0.035*math.Log(referenceRate/c.rate)
 }

@@ -1,0 +1,38 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/model"
+)
+
+func measure(t *testing.T, network, job string) model.Result {
+	t.Helper()
+	r, err := model.Measure(network, job, 4, 40*time.Second, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestSenderBacksOffForALimit(t *testing.T) {
+	for _, network := range []string{
+		"clean,police-down=5M",
+		"clean,rate-down=8M,queue=20ms; 10s: set rate-down=3M",
+		"clean,queue=2s; 5s: set rate-down=2M", // once a collapse, and a stall of 7 s
+	} {
+		if r := measure(t, network, "download"); r.Offered > 1.15 || r.Stall > 3*time.Second {
+			t.Errorf("%s: sent %.2f times what passed, and stalled for %v", network, r.Offered, r.Stall)
+		}
+	}
+}
+
+func TestNeighboursKeepAQuarter(t *testing.T) {
+	for _, job := range []string{"two-sessions", "beside-tcp", "after-tcp"} {
+		r := measure(t, "clean,rate-down=10M,shared=2", job)
+		if share := r.Transfer / (r.Transfer + r.Neighbour); share < 0.25 || share > 0.75 {
+			t.Errorf("%s: the session took %.0f%%", job, 100*share)
+		}
+	}
+}
