@@ -12,10 +12,42 @@ too, and 114 MB with 450 streams open, 200 of them saturated. Of each figure, 21
 | A regular expression with a counted Unicode class, compiled at start | no count; it had allocated 2.5 MB |
 
 `GOGC=20` was tried first and made things worse. Frequent collections emptied the pools, refilling them caused more
-collections, and one load in whole-device mode allocated 2.4 GB where it now allocates 160 MB. A soft memory limit was
-not tried: when live data passes it, the collector takes up to half the processor and frees nothing.
+collections, and one load in whole-device mode allocated 2.4 GB where it now allocates 160 MB.
 
-Browsing with a call and a download on the hostile network now peaks at 40 MB. The goal is still missed with many
-saturated streams, since each has a floor outside the pool and two goroutines, and sooner in whole-device mode, where
-each connection's TCP buffers are in our process and not in the kernel. docs/use.md has the figures. A binary with only
-the client in it would save part of the file's share, at the cost of having two programs to hand out.
+That left 40 MB on the hostile network, but 75 MB with 200 saturated streams, and 112 MB in whole-device mode.
+
+## The program's file
+
+The suspects were the package initialisers of the lab, gVisor, certmagic and the rest. They allocate about 1 MB in all,
+and are not the cause. The kernel maps a file's pages in runs of 64 KB or more, so scattered use makes about 80% of the
+code and its tables resident, whatever runs. Only a smaller file helps. Builds with parts taken out, idle:
+
+| Build | Resident file, MiB | Taken? |
+|---|---|---|
+| Everything | 27.4 | |
+| No `text/template` | 23.5 | yes |
+| And no plotting library | 20.8 | yes: the lab writes SVG itself, and no longer PNG |
+| And no Prometheus client, which brings protobuf | 19.4 | yes: VictoriaMetrics' small library gives the process's metrics |
+| No templates, and no lab at all | 19.3 | no: the demo is in the one binary |
+| Only the client's commands | 14.0 | no: there would be two programs to hand out |
+
+The first step was the surprise. A template can call any method by name, so one reachable `Execute` makes the linker keep
+every exported method of every type. There were two: the wording of `--version`, and the bench's peer files. CI now fails
+if one comes back. Unmapping the file's pages after start-up would lower the figure and free nothing, so it was not tried.
+
+## The heap under load
+
+| Cause | Change |
+|---|---|
+| 14 MB in gVisor's TCP buffers, 256 KB for each upload | 32 KB, and four large ones on loan to streams above 80 Mbit/s |
+| A buffer that escaped to the heap for each protected packet: 64% of all allocation | a pool |
+| 4.3 MB of copy buffers under a ration of 1.8 MB, since `sync.Pool` keeps spares for each thread | a plain free list |
+| Garbage, and free pages that the runtime kept | a soft limit of 25 MiB |
+
+A fixed limit would let the collector take half the processor and free nothing once live data passed it. So the limit is
+set again after each collection, never less than 3 MiB above what is live. It still costs something: with 200 transfers,
+two pairs of runs on a busy machine gave 54 and 50 MB against 70 and 71 without it, at 8% and 25% less rate. In
+whole-device mode they gave 67 MB against 88 and 94, at 33% and 45% less. One transfer stays below the limit.
+
+The goal is still missed by the heaviest loads; docs/use.md has the figures. What remains is the session's 10 MB window
+and two goroutines with 8 KB of stack for each stream, 7 to 9 MB with 450 open.
