@@ -18,7 +18,7 @@ That left 40 MB on the hostile network, but 75 MB with 200 saturated streams, an
 
 ## The program's file
 
-The suspects were the package initialisers of the lab, gVisor, certmagic and the rest. They allocate about 1 MB in all,
+The suspects were the package initialisers of the lab, gVisor, certmagic and the rest. They allocate 1.3 MB in all,
 and are not the cause. The kernel maps a file's pages in runs of 64 KB or more, so scattered use makes about 80% of the
 code and its tables resident, whatever runs. Only a smaller file helps. Builds with parts taken out, idle:
 

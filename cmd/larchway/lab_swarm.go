@@ -135,7 +135,7 @@ func swarmRunCommand() *cobra.Command {
 		Short: "Play this machine's part of a plan",
 		Long: `Play this machine's part of the plan in the folder PLAN, keeping logs and
 histories in the new folder DIR. Start it on all machines within two minutes.`,
-		Example: "  larchway lab swarm run big /tmp/run1 --result $(hostname).gz",
+		Example: "  larchway lab swarm run big run1 --result $(hostname).gz",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			_, err := runSwarmMachine(cmd, args[0], args[1], out)
