@@ -13,6 +13,8 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/client/tun"
+	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
@@ -22,6 +24,7 @@ import (
 const (
 	jobVariable = "LARCHWAY_WAYS_JOB"
 	forwardAddr = "127.0.0.1:2000"
+	phoneMTU    = 9000
 )
 
 var (
@@ -75,6 +78,17 @@ func (j job) run(ctx context.Context) error {
 		}
 		defer c.Close()
 		user.Dial = load.Through(c)
+	case "descriptor": // as a phone app does
+		fd, _, err := routes.Capture(phoneMTU) // the namespace goes with the test
+		if err != nil {
+			return err
+		}
+		c, err := client.New(client.Config{Invite: j.Invite, Control: routes.Exempt})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		go func() { fmt.Fprintln(os.Stderr, "tun.Serve ended:", tun.Serve(ctx, c, fd, tun.Config{MTU: phoneMTU})) }()
 	}
 	if err := user.Fetch(ctx); err != nil { // so that no phase includes the cold start
 		return err
@@ -91,18 +105,20 @@ func (j job) run(ctx context.Context) error {
 // play runs the phases by one way, on a new client, and returns a result for each.
 func play(t testing.TB, bed *testbed.Bed, way string, phases ...phase) []load.Result {
 	c := clientFor(t, bed, way)
-	if way != "go" {
+	if !ownClient(way) {
 		defer c.Kill()
 	}
 	return playOn(t, bed, c, way, phases...)
 }
+
+func ownClient(way string) bool { return way == "go" || way == "descriptor" }
 
 // clientFor adds a client, and starts it unless the job is to be its own.
 func clientFor(t testing.TB, bed *testbed.Bed, way string) *testbed.Client {
 	flags := map[string][]string{"tun": {"--tun"}, "forward": {"--forward", forwardAddr + "=" + bed.Origin.Addr()}}
 	c, err := bed.DefineClient(t.Context(), flags[way]...)
 	testkit.Check(t, err)
-	if way != "go" {
+	if !ownClient(way) {
 		start(t, c)
 	}
 	return c
@@ -144,7 +160,7 @@ func start(t testing.TB, c *testbed.Client) {
 func TestEveryWayCarriesEveryActivity(t *testing.T) {
 	t.Parallel()
 	bed := bedtest.Fleet(t, "clean,rtt=20ms", testbed.Config{})
-	for _, way := range ways {
+	for _, way := range append(ways, "descriptor") {
 		mix := load.Mix{Fetches: 5, Pages: 1, Echoes: 2, HalfCloses: 2, HalfCloseDelay: 100 * time.Millisecond}
 		if way != "http" && way != "forward" {
 			mix.Calls = 1
