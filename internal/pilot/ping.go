@@ -55,9 +55,10 @@ func (l *link) muteAt() Time {
 	at, soonest := l.quietSince()+muteAfter, l.watchedSince+muteAfter/2
 	if l.benchedAt > 0 {
 		// The core has been probing it. If only its upward half is frozen, it was
-		// heard for as long as the exit was, so it is timed from its benching too.
+		// heard for as long as the exit was, so it is timed from its benching too,
+		// which on a spare comes up to a second into the silence.
 		soonest = l.benchedAt + muteAfter/2
-		at = min(at, l.benchedAt+muteAfter)
+		at = min(at, l.benchedAt+muteAfter*2/3)
 	}
 	if l.state != report.Abandoned && l.unanswered > l.heard {
 		// The silence is older than the pings. The core that was timing it may

@@ -135,3 +135,13 @@ func TestChecksCanFail(t *testing.T) {
 		}
 	}
 }
+
+// A spare's upward half is held, and its session ends before it is abandoned.
+func TestASpareThatOutlivesItsSessionIsAbandonedInTime(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1039, 1374} {
+		if r := run(t, must(Find("chaos")), seed, Options{}); len(r.Broken) > 0 {
+			t.Errorf("seed %d: %v", seed, r.Broken)
+		}
+	}
+}
