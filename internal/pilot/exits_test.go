@@ -302,3 +302,16 @@ func TestAGoodbyeStartsAFrozenCarriersThreeSeconds(t *testing.T) {
 		return w.until(2500*time.Millisecond, "abandonment", func() bool { return l.state == report.Abandoned })
 	})
 }
+
+func TestASecondSessionsHelloStartsAFrozenCarriersThreeSeconds(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().mustFetch(10_000, 3*second)
+		w.pilot.lead().streams++ // a quiet stream keeps the old session
+		w.run(15 * second)
+		l := w.pilot.links[1]
+		w.fault("freeze relay=" + l.relay.Addr.String())
+		w.primary().note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		w.until(5*second, "the drain", func() bool { return w.count(report.ExitDraining) == 1 })
+		return w.until(2900*time.Millisecond, "abandonment", func() bool { return l.state == report.Abandoned })
+	})
+}
