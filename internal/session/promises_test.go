@@ -319,3 +319,18 @@ func TestOnlyAnIdleSessionIsKeptLonger(t *testing.T) {
 		}
 	}
 }
+
+// The client of a takeover may have been idle for long, and stays so.
+func TestIdleSessionIsKeptLongerAfterATakeover(t *testing.T) {
+	for quiet := time.Second; quiet < 30*time.Second; quiet += 2 * time.Second {
+		w := world(t, "clean", 1)
+		p := w.Connect(2)
+		w.Run(time.Minute)
+		p.Failover()
+		w.Run(quiet)
+		fault(t, w, "blackout")
+		if kept := p.Exit.Expiry() - w.Now; kept < session.ResumeWindow {
+			t.Errorf("%v after the takeover, it is kept for only %v", quiet, kept)
+		}
+	}
+}

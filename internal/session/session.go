@@ -147,6 +147,11 @@ func New(now Time, c Config) *Session {
 		tidyAt:     Never,
 		wakeAt:     Never,
 	}
+	if c.Role == Exit {
+		// Its client may have been idle since before a takeover, and will not
+		// probe long enough to show it.
+		s.activeAt -= idleAfter
+	}
 	s.sending.Loan, s.receiving.Loan = s.loan, s.loan
 	s.startEpoch()
 	return s
