@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/lab/plot"
@@ -34,9 +35,9 @@ func (s Summary) Plot(path string) error {
 			s.series("exit: sockets", largest(exits, SocketMemory)),
 			s.series("relay: resident", largest(relays, Resident)),
 		}},
-		plot.Panel{Title: "Fetch p99 (a failure leaves a gap)", XLabel: "seconds", YLabel: "ms", Series: []plot.Series{
-			s.series("untouched sessions", s.tail(func(b *Bin) Histogram { return b.Fetches })),
-			s.series("affected sessions", s.tail(func(b *Bin) Histogram { return b.Affected })),
+		plot.Panel{Title: "Fetch p99", XLabel: "seconds", YLabel: "ms", Series: []plot.Series{
+			s.series("untouched sessions", s.tail(func(i int) Histogram { return entry(s.Bins, i).Fetches })),
+			s.series("affected sessions, less resets and blackouts", s.tail(s.affected)),
 		}},
 	)
 }
@@ -50,10 +51,20 @@ func (s Summary) series(name string, value func(sample int) float64) plot.Series
 	return line
 }
 
-func (s Summary) tail(of func(*Bin) Histogram) func(int) float64 {
+// affected leaves out blackouts, in which a fetch only waits for the end, and
+// fetches that a failover reset. The table counts both.
+func (s Summary) affected(bin int) Histogram {
+	at := time.Duration(bin+1) * sampleEvery
+	if slices.ContainsFunc(s.Plan.Steps, func(step Step) bool { return step.dark() && step.window().covers(at) }) {
+		return Histogram{}
+	}
+	return Histogram{Buckets: entry(s.Bins, bin).Affected.Buckets}
+}
+
+func (s Summary) tail(of func(bin int) Histogram) func(int) float64 {
 	var pool Histogram
 	return func(i int) float64 {
-		if pool.add(of(entry(s.Bins, i-1))); pool.Count() < fewestForP99 {
+		if pool.add(of(i - 1)); pool.Count() < fewestForP99 {
 			return math.NaN()
 		}
 		defer func() { pool = Histogram{} }()

@@ -32,6 +32,7 @@ const (
 
 // notices are what the first machine posts, for the others to read.
 type notices struct {
+	Plan  uint32    `json:"plan"`
 	Start time.Time `json:"start,omitzero"`
 	// Victims holds the names of the nodes that a step hits, by its index.
 	Victims map[int][]string `json:"victims"`
@@ -56,7 +57,7 @@ func openNoticeBoard(p *Plan, netDir string) (*noticeBoard, error) {
 		return nil, err
 	}
 	defer a.Close()
-	b := &noticeBoard{plan: p, posted: notices{Victims: map[int][]string{}}}
+	b := &noticeBoard{plan: p, posted: notices{Plan: p.ID, Victims: map[int][]string{}}}
 	if b.operator, err = operator.New(a); err != nil {
 		return nil, err
 	}
@@ -156,7 +157,7 @@ func (p *Plan) awaitNotice(ctx context.Context, patience time.Duration, has func
 		var n notices
 		page, err := get(ctx, "http://"+p.noticeAddr())
 		if err == nil {
-			if err = json.Unmarshal(page, &n); err == nil && has(n) {
+			if err = json.Unmarshal(page, &n); err == nil && n.Plan == p.ID && has(n) {
 				return n, nil
 			}
 		}

@@ -138,6 +138,8 @@ func (o *Options) validate() error {
 // A Plan is all that the machines of one run agree on.
 type Plan struct {
 	Options
+	// ID tells this plan's notices from those of a run that is just ending.
+	ID    uint32
 	Nodes []Node // the exits, then the relays
 	Steps []Step
 	// Length is how long the clients stay, from the start of the ramp.
@@ -212,7 +214,7 @@ func newPlan(o Options) *Plan {
 		here := []netip.Addr{netip.AddrFrom4(block)}
 		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
 	}
-	p := &Plan{Options: o, Workers: ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker)}
+	p := &Plan{Options: o, ID: rand.Uint32(), Workers: ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker)}
 	p.CallOrigin = netip.AddrPortFrom(o.ExitHosts[0], originPort)
 	for range destinations {
 		block[3]++
