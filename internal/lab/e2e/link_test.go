@@ -131,7 +131,16 @@ func TestBlackoutAndNewAddress(t *testing.T) {
 			time.Sleep(8 * time.Second)
 			stop()
 
-			after := o.judge("P2.resumes", "P2.streams", "P5.six")
+			// The checker has no case for the limit until there is a seventh dial,
+			// which a short blackout need not cost.
+			if most := o.bed.Box.Stats().MostDials; most > 6 {
+				t.Errorf("%d new connections in 60 s", most)
+			}
+			required := []string{"P2.resumes", "P2.streams", "P5.apart"}
+			if length > time.Minute {
+				required = append(required, "P5.six")
+			}
+			after := o.judge(required...)
 			if after.Err() != nil || after.Download.Bytes == before.Download.Bytes ||
 				after.Upload.Bytes == before.Upload.Bytes || after.Call.DownOnTime == before.Call.DownOnTime {
 				t.Errorf("not everything went on (%v); at the resume: %+v", after.Err(), before)
