@@ -43,5 +43,6 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [The middlebox](middlebox.md) | How it is built, and what it counts |
 | [The simulator](simulator.md) | Running the real exit on a virtual clock, and what that found |
+| [Bottlenecks at scale](fleet-bottlenecks.md) | What 30,000 sessions showed, in the lab and in the product |
 | [What chaos found](what-chaos-found.md) | Bugs that needed two faults at once |
 | [Testing unlinkability](testing-unlinkability.md) | Showing that no bytes link a session's carriers |

@@ -5,10 +5,11 @@ such fault first looked like a broken promise.
 
 ## 1. The harness needed no coordinator
 
-We weighed a controller that sends commands to agents against a timetable that every machine follows alone. The
+We weighed a controller that commands every machine against a timetable that every machine follows alone. The
 timetable won: it has nothing to overload in a storm, and the same code runs on one machine. Its price is agreeing
 clocks, and one read-only page for the two facts that no plan can know, the start and who is busiest. That page was
-itself a weak point once: a machine that could not read it for 10 s gave up and took 13 relays with it.
+itself a weak point once: a machine that could not read it for 10 s gave up and took 13 relays with it. Another
+time a machine read the last run's page, so the page now names its plan.
 
 ## 2. An idle session held its ledger
 
@@ -63,5 +64,19 @@ while its machine was 62% busy. There is now a line for each core, and it writes
 
 Beside fifty sessions that read nothing, the others' median fetch went from 224 to 492 ms, on an exit that used 0.6
 of a core. We suspected the origin's send buffers, which grow to megabytes for each stalled reply and count against the
-same limit on TCP memory as the exit's sockets. They are now small. Each exit's machine also had an origin of its own
+same limit on TCP memory as the exit's sockets. They are now small, and on a larger machine the median stays at 222 ms. Each exit's machine also had an origin of its own
 for calls, so a call that changed exits was answered from its start again, and the checker reported duplicates.
+
+## 10. An idle session's takeover shortened its five minutes
+
+The first sound run of 30,000 sessions had 294 expiries in a blackout of 280 s. All the twelve that we traced had failed
+over, while idle, some 20 s before it. An exit adds a keep-alive period to the five minutes only for an idle session, and
+the new exit counted a session as busy from its creation, while the client stayed silent. We could have woken the client
+at a takeover, at 200 packets for each session in the middle of a storm. The exit now starts a session as idle.
+
+## What is still open
+
+- The full size never ran: we had 168 cores, and it needs about ten times as many.
+- The return of 5,000 downloads took their neighbours' fetch p99 to 15 s, and tripped the dial limit 15 times. The
+  clients' machines were overloaded then, so it needs a run on more of them. We first blamed the exit's collector for
+  a poor p99 over the whole outage; the timeline showed it unchanged except at the two ends.
