@@ -76,6 +76,10 @@ triggered, because the tolerated delay grows as the rate falls, and the session
 rode that curve down to 0.2 Mbit/s. With the tolerance capped it gets 39 to 45%.
 With a 500 ms buffer it still gets under 20%.
 
+The model's neighbour is CUBIC, and I tuned to it. Beside a real kernel's BBR the session
+got 20 to 23%. A milder cut alone, or faster growth alone, gave 25%; both together give
+30 to 34%, and leave the model's CUBIC 33 to 42%.
+
 A route that gets longer looks the same as TCP's queue, and is handled by the same
 means. The contest first began from the rate that three failed drains had left, and a
 step from 100 to 300 ms then kept fetches waiting up to 19 s. It now begins from half of

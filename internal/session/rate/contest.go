@@ -9,7 +9,7 @@ const (
 	contestLength = 5 * time.Second
 	// contestCut is what a loss leaves of the window. It is milder than TCP's,
 	// to make up for the drains.
-	contestCut = 0.8
+	contestCut = 0.88
 )
 
 // contest is how the controller holds its own against TCP.
@@ -60,8 +60,8 @@ func (c *Controller) empty() time.Duration {
 func (c *Controller) compete(now time.Duration, p point) {
 	k := &c.contest
 	if p.paced {
-		// About as fast as CUBIC regains a cut.
-		perRound := max(2*packet, max(16*packet, k.window/15)*c.rtt.Seconds())
+		// Faster than CUBIC regains a cut, since BBR never makes one.
+		perRound := max(2*packet, max(32*packet, k.window/15)*c.rtt.Seconds())
 		k.window += perRound * min(float64(p.total-min(p.total, c.points[1].total))/k.window, 1)
 	}
 	c.settle(k.window / c.rtt.Seconds())
