@@ -6,6 +6,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | The session | |
 |---|---|
 | [Starting decisions](starting-decisions.md) | What experiments settled before there was any code |
+| [The baseline](baseline.md) | The first whole version, and its figures |
 | [Four carriers or one](four-carriers-or-one.md) | What spares buy over one carrier that resumes |
 | [Repair](repair.md) | Sending repair ahead of loss, and how much |
 | [Rate control](rate-control.md) | Finding the link's rate when loss means nothing |
