@@ -203,11 +203,11 @@ func clock(t time.Time) string { return t.UTC().Format("15:04:05.000") }
 // a new address is still a violation, but of a clause of its own: no client can
 // prevent it, and it must not hide one that a client could.
 func (c *client) checkDials(j *judge) {
-	type key struct{ src, dst string }
+	type key struct{ proto, src, dst string }
 	var all, own []record
 	rebound := map[key]time.Time{}
 	for _, r := range c.flows {
-		k := key{r.Flow.Src, r.Flow.Dst}
+		k := key{r.Flow.Proto, r.Flow.Src, r.Flow.Dst}
 		if r.Flow.What == history.FlowClose && r.Flow.Cause == "rebind" {
 			rebound[k] = r.Time
 		}
