@@ -22,6 +22,7 @@ var ErrWrongByte = errors.New("wrong byte")
 type Stream struct {
 	conn    net.Conn
 	aborted atomic.Bool
+	abort   sync.Once
 	// rec's Wrote and WriteEnd belong to the writer; the rest of what changes
 	// belongs to the reader.
 	rec      history.Stream
@@ -225,11 +226,12 @@ func (s *Stream) ReadEOF() error {
 	return err
 }
 
-// Abort resets the connection, which ends any read or write in progress.
-func (s *Stream) Abort() {
-	if s.aborted.Swap(true) {
-		return
-	}
+// Abort resets the connection, which ends any read or write in progress. A second
+// caller waits for the first: a process that ended in between would send a FIN.
+func (s *Stream) Abort() { s.abort.Do(s.reset) }
+
+func (s *Stream) reset() {
+	s.aborted.Store(true)
 	switch c := s.conn.(type) {
 	case interface{ Abort() }:
 		c.Abort()
