@@ -247,6 +247,22 @@ func TestUnseenRebindingIsCharged(t *testing.T) {
 	})
 }
 
+func TestReboundCarrierThatNeverSaysSoIsCharged(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().fetch(endless)
+		w.run(second)
+		before := len(w.flows)
+		w.fault("rebind to=203.0.113.9")
+		w.run(second / 20)
+		w.fault("freeze flow=busiest")
+		w.run(8 * second)
+		if n, seen := len(w.status().Gate.Recent), len(w.flows)-before; n < seen {
+			t.Errorf("the gate counts %d flows, and the censor %d", n, seen)
+		}
+		return 0
+	})
+}
+
 func TestUDPBlocked(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
 		took := w.mustFetch(10_000, 4*second)

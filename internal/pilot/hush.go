@@ -132,15 +132,15 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
 		p.record.Locate(source.Addr())
 	}
 
+	charged := l.chargedMove
+	l.chargedMove = false
+
 	switch scout := p.scout(); {
 	case l == scout:
 		p.endScout(now, l, !moved)
+	case moved && !charged:
+		p.chargeMove(now, l)
 	case moved:
-		p.gate.Charge(now)
-		p.outputs.Push(Output{Kind: SaveGate})
-		for _, o := range p.links {
-			o.nextCheck = now - idleCheck // the others have probably moved too
-		}
 	case scout != nil && !scout.hushed:
 		// The link is up, so the scout has told all that it can.
 		if !p.endScout(now, scout, scout.source.Addr() == source.Addr()) {
@@ -154,6 +154,20 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
 	for _, o := range p.links {
 		o.scout = o.scout && !o.hushed // no need to pay for one now
 	}
+}
+
+// chargeMove counts l's new flow, and one for each other link that was in use.
+// They have probably moved too, and one that freezes will never say so.
+func (p *Pilot) chargeMove(now Time, l *link) {
+	p.gate.Charge(now)
+	for _, o := range p.links {
+		o.nextCheck = now - idleCheck
+		if o != l && o.kind == carrier.QUIC && !o.hushed && !o.chargedMove {
+			o.chargedMove = true
+			p.gate.Charge(now)
+		}
+	}
+	p.outputs.Push(Output{Kind: SaveGate})
 }
 
 // endScout settles the scout's account, and reports whether it was the old flow after all.

@@ -64,7 +64,7 @@ func (p *Pilot) handleDrain(now Time, t *tunnel, n join.Drain) {
 		first = append(first, exit)
 	}
 	t.draining = true
-	p.probeAll(now) // or an idle t would vouch for a link that ignores the new Hellos
+	p.probeAll(now)                       // or an idle t would vouch for a link that ignores the new Hellos
 	p.addTunnel(now, first).exit = t.exit // so that it is asked last
 }
 

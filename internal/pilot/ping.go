@@ -32,6 +32,7 @@ type pinger struct {
 	watched      bool // it is pinged until further notice
 	watchedSince Time
 	benchedAt    Time // when it was benched, if nothing is known to have gone up it since
+	chargedMove  bool // the gate has counted a new flow that its next pong may report
 	nextPing     Time
 	nextCheck    Time // when a ping next goes along with data
 
