@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
 )
 
 func measure(t *testing.T, network, job string) model.Result {
@@ -33,6 +34,24 @@ func TestNeighboursKeepAQuarter(t *testing.T) {
 		r := measure(t, "clean,rate-down=10M,shared=2", job)
 		if share := r.Transfer / (r.Transfer + r.Neighbour); share < 0.25 || share > 0.75 {
 			t.Errorf("%s: the session took %.0f%%", job, 100*share)
+		}
+	}
+}
+
+func TestANewPathRescuesStreamsFromAThrottledOne(t *testing.T) {
+	for seed := range uint64(10) {
+		w := world(t, "clean,loss=10%", seed)
+		p := w.Connect(1)
+		p.Transfer(true)
+		w.Run(2 * time.Second)
+		fault(t, w, "throttle relay=1 dir=up rate=64000")
+		w.Run(4 * time.Second)
+		var waits model.Waits
+		p.Fetch(&waits)
+		w.Run(time.Second)
+		p.Dial()
+		if w.Run(2 * time.Second); waits[0] == session.Never {
+			t.Errorf("seed %d: two seconds after a free path came, the fetch still waits", seed)
 		}
 	}
 }

@@ -212,6 +212,9 @@ func (s *Session) reviewPaths() {
 		if state >= Benched || p.reported >= Benched {
 			p.downAt = s.now
 		}
+		if s.clogged(p) {
+			s.presumeAllLost(p) // its own timeout has grown with its queue
+		}
 		if state == p.reported {
 			continue
 		}

@@ -16,6 +16,9 @@ const (
 	maxRun  = 232 * MaxPacket
 )
 
+// cloggedQueue is far more queue than the controller ever keeps by choice.
+const cloggedQueue = 400 * time.Millisecond
+
 // router is what the choice of path remembers.
 type router struct {
 	delivering bool
@@ -124,12 +127,24 @@ func (s *Session) overdue(p *path) bool {
 	return s.now >= p.health.Overdue(health.Timing{Timeout: p.timeout()})
 }
 
+// clogged reports that p answers, but from behind a queue so much longer than
+// a sibling's that even a path on trial is the better bet.
+func (s *Session) clogged(p *path) bool {
+	if p.kind != Unordered || p.delay.Queue < cloggedQueue {
+		return false
+	}
+	return slices.ContainsFunc(s.paths, func(o *path) bool {
+		return o.kind == Unordered && s.standing(o) < standingRetired && !s.overdue(o) &&
+			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
+	})
+}
+
 // usable fills list with the paths of the best standing.
 func (s *Session) usable(list []*path) []*path {
 	best := standingNone
 	for _, p := range s.paths {
 		standing := s.standing(p)
-		if standing < standingOverdue && s.overdue(p) {
+		if standing < standingOverdue && (s.overdue(p) || s.clogged(p)) {
 			standing += standingOverdue
 		}
 		if standing < best {
