@@ -37,5 +37,5 @@ also probes the spares for free, and adds up relays that are capped.
 Data kept to proven paths while any delivered. A chaos run then throttled a client's only
 proven carrier to 64 kbit/s. It still answered, so it kept all the traffic, and its loss
 timer grew with its queue, so nothing was resent on the free carriers that came. Streams
-stalled for 5 to 7 s in 2 runs of 13. A path far behind a sibling now gives up its place
+stalled for 5 to 7 s in 2 runs of 12. A path far behind a sibling now gives up its place
 and its packets. That gave 20 runs of 20 with no such stall, which is too few to call it gone.
