@@ -47,7 +47,7 @@ func (c *client) findCarriers() (list []carrier) {
 
 // newCarrier takes the carrier's flow to be the newest to its relay.
 func (c *client) newCarrier(up record, flows []record) carrier {
-	k := carrier{span: span{up.Time, never, up}, freezes: slices.Clone(c.blackouts)}
+	k := carrier{span: span{up.Time, never, up}}
 	var opened record
 	for _, r := range between(flows, time.Time{}, up.Time) {
 		if r.Flow.What == history.FlowOpen {
@@ -59,17 +59,16 @@ func (c *client) newCarrier(up record, flows []record) carrier {
 			continue
 		}
 		k.flow = append(k.flow, r)
-		switch r.Flow.What {
-		case history.FlowFreeze:
-			k.freezes = append(k.freezes, span{r.Time, never, r})
-		case history.FlowThaw:
-			for i, f := range k.freezes {
-				if f.by.Flow != nil {
-					k.freezes[i].to = earlier(f.to, r.Time)
-				}
-			}
-		case history.FlowClose:
+		if r.Flow.What == history.FlowClose {
 			k.to = r.Time
+		}
+	}
+	k.freezes = freezesOf(k.flow)
+	for _, b := range c.blackouts {
+		// A middlebox's account of the flow is the better one: it has each direction's times.
+		from := later(b.from, opened.Time)
+		if b.overlaps(from, k.to) && !slices.ContainsFunc(k.freezes, func(f span) bool { return f.by.Flow != nil && f.covers(from) }) {
+			k.freezes = append(k.freezes, b)
 		}
 	}
 	for _, crash := range c.crashes {
@@ -79,6 +78,43 @@ func (c *client) newCarrier(up record, flows []record) carrier {
 	}
 	slices.SortFunc(k.freezes, func(a, b span) int { return a.from.Compare(b.from) })
 	return k
+}
+
+// freezesOf gives each freeze of a flow its length. It lasts until the client can
+// have word that it is over: until what it shut is open, and the way down too.
+func freezesOf(flow []record) (freezes []span) {
+	var upShut, downShut bool
+	var awaitUp, awaitDown []int // the freezes that have not ended
+	for _, r := range flow {
+		shuts := r.Flow.What == history.FlowFreeze
+		if !shuts && r.Flow.What != history.FlowThaw {
+			continue
+		}
+		if r.Flow.Dir != "down" {
+			upShut = shuts
+		}
+		if r.Flow.Dir != "up" {
+			downShut = shuts
+		}
+		if shuts {
+			if r.Flow.Dir == "down" {
+				awaitDown = append(awaitDown, len(freezes))
+			} else {
+				awaitUp = append(awaitUp, len(freezes))
+			}
+			freezes = append(freezes, span{r.Time, never, r})
+		}
+		if !upShut {
+			awaitUp, awaitDown = nil, append(awaitDown, awaitUp...)
+		}
+		if !downShut {
+			for _, i := range awaitDown {
+				freezes[i].to = r.Time
+			}
+			awaitDown = nil
+		}
+	}
+	return freezes
 }
 
 // delivering returns a carrier that was up and untouched for all that time.

@@ -37,6 +37,28 @@ func (s story) flow(name string, t float64, n int, what history.FlowEvent) {
 	s[name] = &record{Time: at(t), Client: "u1", Flow: &history.Flow{What: what, Proto: "udp", Src: fmt.Sprint("10.0.0.1:", n), Dst: relay(n)}}
 }
 
+// oneWay shuts one direction of a flow for a time.
+func (s story) oneWay(dir string, from, to float64, n int) {
+	for what, t := range map[history.FlowEvent]float64{history.FlowFreeze: from, history.FlowThaw: to} {
+		name := fmt.Sprint(what, " ", dir, n)
+		s.flow(name, t, n, what)
+		s[name].Flow.Dir = dir
+	}
+}
+
+// turningBlackout is a brief blackout downward, and a longer one upward that
+// begins in it, at 100.5 s. A middlebox logs their end once.
+func (s story) turningBlackout(abandoned float64) {
+	s.fault("down", 100, 104, history.Fault{Kind: history.Blackout, OneWay: true})
+	s.fault("up", 100.5, 104, history.Fault{Kind: history.Blackout, OneWay: true})
+	for _, n := range []int{1, 5, 6, 7} {
+		s.oneWay("down", 100, 101.5, n)
+		s.oneWay("up", 100.5, 104, n)
+		s.event(fmt.Sprint("given up ", n), abandoned, history.Event{Name: evAbandoned, Relay: relay(n), Kind: "quic"})
+		s.event(fmt.Sprint("revived ", n), 104.2, history.Event{Name: evUp, Relay: relay(n), Kind: "quic"})
+	}
+}
+
 func (s story) carrier(t float64, n int, event string) {
 	s.event(fmt.Sprint(event, " ", n), t, history.Event{Name: event, Relay: relay(n), Kind: "quic"})
 }
@@ -227,6 +249,14 @@ var doctored = []struct {
 	{"a 4 s abandonment", p4Abandon, func(s story) { s["carrier_abandoned 2"].Time = at(9) }},
 	{"a 4 s abandonment in a blackout", p4Abandon, func(s story) { s["carrier_abandoned 8"].Time = at(1004) }},
 	{"a 4 s abandonment when idle", p4Abandon, func(s story) { s["carrier_abandoned 9"].Time = at(1424) }},
+	{"a late abandonment after a blackout has turned", p4Abandon, func(s story) { s.turningBlackout(103.501) }},
+	{"a freeze upward that outlasts one downward", p4Abandon, func(s story) { s.oneWay("down", 100, 102, 1); s.oneWay("up", 101, 104.1, 1) }},
+	{"a freeze that turns downward", p4Abandon, func(s story) { s.oneWay("up", 100, 102, 1); s.oneWay("down", 101.9, 103.1, 1) }},
+	{"a freeze that thaws in one direction only", p4Abandon, func(s story) {
+		s.oneWay("down", 100, 101, 1)
+		s["freeze down1"].Flow.Dir = ""
+		s.flow("release", 103.1, 1, history.FlowThaw)
+	}},
 	{"no abandonment", p4Abandon, func(s story) { delete(s, "carrier_abandoned 9") }},
 
 	{"a seventh dial", p5Six, func(s story) { s["open 7"].Time = at(59.999) }},
@@ -259,6 +289,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.flow("hold", 100, 1, history.FlowFreeze)
 			s.flow("release", 102, 1, history.FlowThaw)
 		},
+		"3 s from the start of the direction that stayed shut": func(s story) { s.turningBlackout(103.5) },
 		"a stall while the only unfrozen carriers' relays are down": func(s story) {
 			s["first app"].Stream.Stalls[0].To = at(10.1)
 			for _, n := range []int{1, 3, 4} {

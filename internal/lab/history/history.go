@@ -125,6 +125,8 @@ type Flow struct {
 	Src   string `json:"src"`
 	Dst   string `json:"dst"`
 	Cause string `json:"cause,omitempty"` // of a freeze or a close, for people
+	// Dir is "up" or "down" if a freeze or a thaw concerns that direction alone.
+	Dir string `json:"dir,omitempty"`
 }
 
 // A FlowEvent is a step in the life of a flow.
@@ -139,7 +141,7 @@ const (
 	FlowFreeze FlowEvent = "freeze"
 	// FlowSent is the first packet that the client sent at or after a freeze.
 	FlowSent FlowEvent = "sent"
-	// FlowThaw is the moment from which a frozen flow passes again.
+	// FlowThaw is the moment from which a frozen direction, or both, passes again.
 	FlowThaw FlowEvent = "thaw"
 	// FlowClose is the end of a flow: closed, reset or forgotten.
 	FlowClose FlowEvent = "close"

@@ -378,7 +378,7 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func TestAFreezeThatChangesDirectionIsLoggedAsTwo(t *testing.T) {
+func TestEachDirectionIsLoggedWhenItShutsAndOpens(t *testing.T) {
 	r, key := newRig(t, "open; 1s: freeze dir=down for=2s; 2s: blackout dir=up for=3s"), udpFlow(1, 1, 1)
 	r.send(key, Up, 100)
 	r.Advance(epoch.Add(10 * time.Second))
@@ -388,7 +388,7 @@ func TestAFreezeThatChangesDirectionIsLoggedAsTwo(t *testing.T) {
 			got = append(got, fmt.Sprint(ev.Time.Sub(epoch), " ", ev.Event, ev.Dir))
 		}
 	}
-	if want := []string{"1s flow_frozendown", "3s flow_thawed", "3s flow_frozenup", "5s flow_thawed"}; !slices.Equal(got, want) {
+	if want := []string{"1s flow_frozendown", "2s flow_frozenup", "3s flow_thaweddown", "5s flow_thawedup"}; !slices.Equal(got, want) {
 		t.Errorf("logged %q", got)
 	}
 }

@@ -16,8 +16,8 @@ const (
 	// EventFlowFrozen is the moment from which nothing passes in Dir. Cause is
 	// allowance, penalty, fault, hold, reset, burned, blackout or blocked.
 	EventFlowFrozen    = "flow_frozen"
-	EventFlowSent      = "flow_sent"   // the client's first payload since it froze
-	EventFlowThawed    = "flow_thawed" // it passes both ways again
+	EventFlowSent      = "flow_sent"   // the client's first payload since the latest freeze
+	EventFlowThawed    = "flow_thawed" // it passes again in Dir
 	EventFlowThrottled = "flow_throttled"
 	EventBurn          = "burn"
 	EventBurnOver      = "burn_over"

@@ -1,6 +1,9 @@
 package middlebox
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // track finds the packet's flow, or starts one, as a stateful firewall does.
 // It returns nil for a packet that belongs to none and cannot begin one.
@@ -118,58 +121,48 @@ func (f *flow) freeze(dirs Dirs, until time.Time, cause string) {
 	f.frozenBy = cause
 }
 
-// stoppage returns what keeps a flow from passing, if anything does, and in
-// which directions.
-func (e *Engine) stoppage(now time.Time, f *flow) (cause string, dirs Dirs) {
+// stoppage returns what keeps a flow from passing in one direction, if anything does.
+func (e *Engine) stoppage(now time.Time, f *flow, d Dir) (cause string) {
 	switch {
 	case now.Before(f.relay.burned):
-		return string(CauseBurned), Both
+		return string(CauseBurned)
 	case f.key.Proto == UDP && e.policy.BlockUDP:
-		return string(CauseBlocked), Both
+		return string(CauseBlocked)
 	case f.reset:
-		return string(CauseReset), Both
-	case f.frozen.active(now):
-		return f.frozenBy, f.frozen.dirs(now)
-	case f.sub.blackout.active(now):
-		return string(CauseBlackout), f.sub.blackout.dirs(now)
-	case f.held.active(now):
-		return string(FaultHold), f.held.dirs(now)
+		return string(CauseReset)
+	case f.frozen.covers(now, d):
+		return f.frozenBy
+	case f.sub.blackout.covers(now, d):
+		return string(CauseBlackout)
+	case f.held.covers(now, d):
+		return string(FaultHold)
 	}
-	return "", Both
+	return ""
 }
 
-// shut returns the directions in which nothing passes, for all causes together.
-func (e *Engine) shut(now time.Time, f *flow) (shut [2]bool) {
-	cause, dirs := e.stoppage(now, f)
-	for _, d := range []Dir{Up, Down} {
-		shut[d] = cause != "" && dirs.has(d) || f.sub.blackout.covers(now, d) || f.held.covers(now, d)
-	}
-	return shut
-}
-
-// review logs a flow's freezing or thawing. Causes overlap, so it goes by the
-// result: in the log the two always alternate. If one direction opens after
-// the other has been shut, that is a new freeze.
+// review logs the directions of a flow that have shut or opened. Causes overlap,
+// so it goes by the result: for each direction, the two always alternate.
 func (e *Engine) review(now time.Time, f *flow) {
-	cause, dirs := e.stoppage(now, f)
-	shut := e.shut(now, f)
-	if f.stopped {
-		f.shut = [2]bool{f.shut[Up] && shut[Up], f.shut[Down] && shut[Down]}
-	}
-	if f.stopped && !f.ended && cause != "" && f.shut == [2]bool{} {
-		f.stopped = false
-		e.emit(now, f.event(EventFlowThawed))
-	}
-	if f.ended || f.stopped == (cause != "") {
+	if f.ended {
 		return
 	}
-	f.stopped, f.quiet = !f.stopped, !f.stopped
-	ev := f.event(EventFlowThawed)
-	if f.stopped {
-		f.shut = shut
-		ev.Event, ev.Cause, ev.Dir = EventFlowFrozen, cause, dirs.String()
+	var opened, closed [2]bool
+	frozen := f.event(EventFlowFrozen)
+	for d, was := range f.shut {
+		cause := e.stoppage(now, f, Dir(d))
+		f.shut[d] = cause != ""
+		if opened[d], closed[d] = was && !f.shut[d], !was && f.shut[d]; closed[d] {
+			frozen.Cause = cmp.Or(frozen.Cause, cause)
+		}
 	}
-	e.emit(now, ev)
+	if opened[Up] || opened[Down] {
+		f.quiet = f.quiet && (f.shut[Up] || f.shut[Down])
+		e.emit(now, f.event(EventFlowThawed).lasting(dirsOf(opened), forever))
+	}
+	if closed[Up] || closed[Down] {
+		f.quiet = true
+		e.emit(now, frozen.lasting(dirsOf(closed), forever))
+	}
 }
 
 // reviewAll logs the effects of a fault's start or end.
@@ -187,8 +180,7 @@ func (e *Engine) reviewAll(now time.Time) {
 		}
 	}
 	for _, f := range e.flowsWhere(func(f *flow) bool {
-		cause, _ := e.stoppage(now, f)
-		return f.stopped || cause != ""
+		return f.shut != [2]bool{e.stoppage(now, f, Up) != "", e.stoppage(now, f, Down) != ""}
 	}) {
 		e.review(now, f)
 	}

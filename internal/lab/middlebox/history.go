@@ -17,8 +17,12 @@ func (ev Event) Record() history.Record {
 	if ev.Subscriber.IsValid() {
 		r.Client = ev.Subscriber.String()
 	}
+	oneWay := ev.Dir == string(UpOnly) || ev.Dir == string(DownOnly)
 	if step, ok := flowSteps[ev.Event]; ok {
 		r.Flow = &history.Flow{What: step, Proto: string(ev.Proto), Src: ev.Client.String(), Dst: ev.Relay.String(), Cause: ev.Cause}
+		if oneWay {
+			r.Flow.Dir = ev.Dir
+		}
 		return r
 	}
 	r.Fault = &history.Fault{Kind: ev.Event, Detail: ev.Detail, Over: ev.Event == EventBurnOver || ev.Event == EventBlackoutOver}
@@ -30,7 +34,7 @@ func (ev Event) Record() history.Record {
 		r.Fault.Kind = history.Burn
 	case EventBlackout, EventBlackoutOver:
 		r.Fault.Kind = history.Blackout
-		r.Fault.OneWay = ev.Dir == string(UpOnly) || ev.Dir == string(DownOnly)
+		r.Fault.OneWay = oneWay
 	}
 	return r
 }

@@ -48,6 +48,17 @@ const (
 
 func (s Dirs) has(d Dir) bool { return s == Both || (s == UpOnly) == (d == Up) }
 
+// dirsOf names the directions that are set. At least one must be.
+func dirsOf(set [2]bool) Dirs {
+	switch {
+	case !set[Down]:
+		return UpOnly
+	case !set[Up]:
+		return DownOnly
+	}
+	return Both
+}
+
 func (s Dirs) String() string {
 	if s == Both {
 		return "both"

@@ -28,17 +28,6 @@ func (s *span) set(dirs Dirs, until time.Time) {
 func (s *span) covers(now time.Time, d Dir) bool { return now.Before(s[d]) }
 func (s *span) active(now time.Time) bool        { return s.covers(now, Up) || s.covers(now, Down) }
 
-// dirs returns the directions in which s is active, if it is.
-func (s *span) dirs(now time.Time) Dirs {
-	switch {
-	case !s.covers(now, Down):
-		return UpOnly
-	case !s.covers(now, Up):
-		return DownOnly
-	}
-	return Both
-}
-
 // A link is the bottleneck of one subscriber, or of several.
 type link struct {
 	queue   [2]queue
@@ -87,9 +76,10 @@ type flow struct {
 	heard time.Time // the client's last packet
 	ended bool      // logged as ended; it lingers to carry a TCP close
 
-	// What the log last said: that it froze, and that the client has not sent since.
-	stopped, quiet bool
-	shut           [2]bool // the directions in which nothing has passed since it stopped
+	// What the log last said: which directions are frozen, and that the client has
+	// not sent since the latest freeze.
+	shut  [2]bool
+	quiet bool
 
 	// What is left of the allowance. Both are unlimited once it has frozen, so
 	// that it freezes only once.

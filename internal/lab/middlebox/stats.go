@@ -1,6 +1,7 @@
 package middlebox
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -90,7 +91,7 @@ func (e *Engine) Flows(now time.Time) []FlowStats {
 	e.Advance(now)
 	var flows []FlowStats
 	for _, f := range e.selectFlows(Fault{}, nil) {
-		cause, _ := e.stoppage(now, f)
+		cause := cmp.Or(e.stoppage(now, f, Up), e.stoppage(now, f, Down))
 		flows = append(flows, FlowStats{f.id, f.key.Proto, f.key.Client, f.key.Relay, f.began, cause, f.payload})
 	}
 	return flows
