@@ -59,6 +59,17 @@ func (s story) turningBlackout(abandoned float64) {
 	}
 }
 
+// lostAfterSleep has the client learn of its failover when it wakes, and lose the
+// session soon after. The new primary crashes briefly at the given time.
+func (s story) lostAfterSleep(crash float64) {
+	s.fault("sleep", 1602, 1630, history.Fault{Kind: history.Pause, Role: "client"})
+	s.fault("old crash", 1601, 1640, history.Fault{Kind: history.Kill, Role: "exit", Target: "e1", Exits: []uint16{1}})
+	s.fault("new crash", crash, crash+1, history.Fault{Kind: history.Kill, Role: "exit", Target: "e2", Exits: []uint16{2}})
+	s["restarted"].Event.Exit = 1
+	s.event("late failover", 1630, history.Event{Name: evFailover, Exit: 2})
+	s.say("lost", 1645, evLost)
+}
+
 func (s story) carrier(t float64, n int, event string) {
 	s.event(fmt.Sprint(event, " ", n), t, history.Event{Name: event, Relay: relay(n), Kind: "quic"})
 }
@@ -211,7 +222,13 @@ var doctored = []struct {
 		s["long blackout"].Fault.Until, s["expired"].Time, s["restarted"].Time = at(1295), at(1299.9), at(1301)
 		s["second app"].Stream.Stalls[1].To = at(1300)
 	}},
+	{"early expiry, long after the client was paused", p2Resumes, func(s story) {
+		s.fault("sleep", 700, 701, history.Fault{Kind: history.Pause, Role: "client"})
+		s["long blackout"].Fault.Until, s["expired"].Time, s["restarted"].Time = at(1295), at(1299.9), at(1301)
+		s["second app"].Stream.Stalls[1].To = at(1300)
+	}},
 	{"a session lost for no reason", p2Resumes, func(s story) { delete(s, "kill"); s["failover"].Event.Name = evLost }},
+	{"a session lost by an exit that crashed before it had it", p2Resumes, func(s story) { s.lostAfterSleep(1600) }},
 	{"a resume that resets a stream", p2Streams, func(s story) {
 		s.stream("third", "fetch", 299, 596, history.Reset)
 		s.event("third reset", 596, history.Event{Name: evReset, DownDelivered: 5000})
@@ -312,6 +329,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost
 		},
+		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
 		"a killed client logging no reset": func(s story) {
 			s.stream("third", "fetch", 1501, 1502, history.Reset)
 			s.fault("crash", 1502, 1503, history.Fault{Kind: history.Kill, Role: "client"})

@@ -13,6 +13,9 @@ import (
 type term struct {
 	span
 	exit uint16
+	// since is when the exit may first have had the session. It is before from if
+	// the client was paused until then, with the news waiting in its socket.
+	since time.Time
 }
 
 // findTerms returns the client's primaries and its standbys. Each list is in
@@ -22,7 +25,13 @@ func (c *client) findTerms() (primaries, standbys []term) {
 		if n := len(list); n > 0 {
 			list[n-1].to = r.Time
 		}
-		return append(list, term{span{r.Time, never, r}, exit})
+		m := term{span{r.Time, never, r}, exit, r.Time}
+		for _, s := range c.crashes {
+			if s.by.Fault.Kind == history.Pause && s.overlaps(r.Time.Add(-signalTime), r.Time) {
+				m.since = s.from
+			}
+		}
+		return append(list, m)
 	}
 	changes := []record{{}}
 	for _, kill := range c.kills {
@@ -69,7 +78,7 @@ func (m term) felt(s span) span {
 	switch {
 	case m.exit == 0 || len(s.by.Fault.Exits) == 0:
 		s.to = s.to.Add(aftermath)
-	case s.isCrash() && m.covers(s.from):
+	case s.isCrash() && !s.from.Before(m.since) && !s.from.After(m.to):
 		s.to = never // a restart does not bring the session back
 	default:
 		s.to = s.to.Add(notice)

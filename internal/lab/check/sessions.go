@@ -28,8 +28,9 @@ func (c *client) outages() (list []outage) {
 		case evDraining:
 			alive, waiting = record{}, record{}
 		case evStarted, evResumed, evFailover, evExpired, evLost:
-			if alive.Event != nil && !c.crashed(alive.Time, r.Time) {
-				if o, ok := c.outageBefore(r, alive, waiting); ok {
+			if alive.Event != nil && !c.killed(alive.Time, r.Time) {
+				// A pause hides when an outage began or ended, but is no reason to lose a session.
+				if o, ok := c.outageBefore(r, alive, waiting); ok && (name == evLost || !c.crashed(o.earliest.Add(-notice), r.Time)) {
 					list = append(list, o)
 				}
 			}
