@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/lab/middlebox/delay"
+	"larchway.example/larchway/internal/udpio"
 )
 
 // Caveat is for every user interface that offers this attachment.
@@ -27,8 +27,8 @@ const Caveat = "A socket proxy cannot lose TCP segments: TCP is delayed, rate-li
 // A Route leads from a relay's public address to its real one, for TCP and UDP.
 type Route struct {
 	Public, Real netip.AddrPort
-	// From, if valid, is the source address towards a relay on another machine.
-	// With none, a flow needs a port that is free on every local address.
+	// From, if valid, is the source address towards the relay. With none, a relay
+	// on loopback sees the subscriber's own, and any other the system's choice.
 	From netip.Addr
 }
 
@@ -65,21 +65,22 @@ func (s Shard) Check(p middlebox.Policy) error {
 	return nil
 }
 
-// A Proxy forwards any number of routes. It holds one descriptor for each UDP
-// flow and two for each TCP flow.
+// A Proxy forwards any number of routes. It holds two descriptors for each TCP
+// flow. UDP flows from one address to different relays share one.
 type Proxy struct {
 	box    *middlebox.Box
 	shard  Shard
 	ctx    context.Context // every socket is closed when it ends
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	epoch  time.Time
+	nat    nat
 
 	// These are set by Coarsen.
-	tick   time.Duration
-	epoch  time.Time
-	lines  []*delay.Line[target] // one for each core; routes take them in turn
-	routes atomic.Uint64
-	shed   atomic.Int64
+	tick     time.Duration
+	couriers []*courier // one for each core; routes take them in turn
+	routes   atomic.Uint64
+	shed     atomic.Int64
 
 	mu  sync.Mutex
 	err error
@@ -88,11 +89,15 @@ type Proxy struct {
 // New returns a proxy with no routes.
 func New(box *middlebox.Box, shard Shard) *Proxy {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Proxy{box: box, shard: shard, ctx: ctx, cancel: cancel}
+	p := &Proxy{box: box, shard: shard, ctx: ctx, cancel: cancel, epoch: time.Now()}
+	p.nat.flows, p.nat.ports = map[middlebox.FlowKey]*udpFlow{}, map[netip.Addr][]*port{}
+	p.tasks.Go(p.reap)
+	return p
 }
 
 // Add starts forwarding a route.
 func (p *Proxy) Add(r Route) error {
+	r.Real = answersFrom(r.Real)
 	config := net.ListenConfig{Control: p.shard.share}
 	config.SetMultipathTCP(false) // such a socket cannot be steered
 	tcp, err := config.Listen(p.ctx, "tcp", r.Public.String())
@@ -138,8 +143,19 @@ func (p *Proxy) failed(err error) {
 // onward returns the address to forward from. On loopback that can be the
 // subscriber's own, which also gives each subscriber its own range of ports.
 func onward(subscriber netip.Addr, r Route) netip.AddrPort {
-	if subscriber.IsLoopback() && r.Real.Addr().IsLoopback() && subscriber.Is4() == r.Real.Addr().Is4() {
+	if !r.From.IsValid() && subscriber.IsLoopback() && r.Real.Addr().IsLoopback() && subscriber.Is4() == r.Real.Addr().Is4() {
 		return netip.AddrPortFrom(subscriber, 0)
 	}
 	return netip.AddrPortFrom(r.From, 0)
+}
+
+// answersFrom returns the source of the answers to what is sent to an address.
+func answersFrom(to netip.AddrPort) netip.AddrPort {
+	switch to = udpio.Unmap(to); to.Addr() {
+	case netip.IPv4Unspecified():
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), to.Port())
+	case netip.IPv6Unspecified():
+		return netip.AddrPortFrom(netip.IPv6Loopback(), to.Port())
+	}
+	return to
 }

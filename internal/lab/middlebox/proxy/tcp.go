@@ -24,6 +24,7 @@ const (
 type tcpFlow struct {
 	box    *middlebox.Box
 	key    middlebox.FlowKey
+	client *net.TCPConn
 	ctx    context.Context // both sockets are reset when it ends
 	cancel context.CancelFunc
 }
@@ -51,14 +52,14 @@ func (p *Proxy) serveTCP(l *net.TCPListener, r Route) {
 
 func (p *Proxy) forwardTCP(client *net.TCPConn, r Route) {
 	from := client.RemoteAddr().(*net.TCPAddr).AddrPort()
-	f := &tcpFlow{box: p.box, key: middlebox.FlowKey{Proto: middlebox.TCP, Client: from, Relay: r.Public}}
+	f := &tcpFlow{box: p.box, client: client, key: middlebox.FlowKey{Proto: middlebox.TCP, Client: from, Relay: r.Public}}
 	f.ctx, f.cancel = context.WithCancel(p.ctx)
 	defer f.cancel()
 	defer f.box.Handle(middlebox.Packet{Flow: f.key, Size: middlebox.TCPOverhead, RST: true, Reliable: true})
 	keepClient := f.resetOnCancel(client)
 
 	v, ok := f.offer(middlebox.Packet{Dir: middlebox.Up, SYN: true})
-	if !ok || !ctxtime.Sleep(f.ctx, time.Until(v.At)) {
+	if !ok || !ctxtime.Sleep(f.ctx, time.Until(v.At)) || f.givenUp() {
 		return
 	}
 	relay, err := new(net.Dialer).DialTCP(f.ctx, "tcp", onward(v.Source, r), r.Real)
@@ -97,12 +98,19 @@ func (f *tcpFlow) offer(p middlebox.Packet) (middlebox.Verdict, bool) {
 		if v.Action == middlebox.Deliver {
 			return v, true
 		}
-		if v.Action == middlebox.Reset || !ctxtime.Sleep(f.ctx, min(2*time.Millisecond+time.Since(began)/2, time.Second)) {
+		if v.Action == middlebox.Reset || !ctxtime.Sleep(f.ctx, min(2*time.Millisecond+time.Since(began)/2, time.Second)) || p.SYN && f.givenUp() {
 			break
 		}
 	}
 	f.cancel()
 	return middlebox.Verdict{}, false
+}
+
+// givenUp reports whether the client has reset its connection. Its kernel would
+// send no more SYNs, so the end of an outage must not let all its old dials through.
+func (f *tcpFlow) givenUp() bool {
+	_, err := f.client.Write(nil)
+	return err != nil
 }
 
 func (f *tcpFlow) read(dir middlebox.Dir, from *net.TCPConn, path chan<- segment) {

@@ -2,118 +2,83 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
-	"os"
-	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/lab/middlebox/delay"
+	"larchway.example/larchway/internal/udpio"
 )
 
 const (
-	// A longer datagram is cut to this, and is still too large to pass.
-	datagramBuffer = middlebox.MaxMTU
-	socketBuffer   = 8 << 20
-	reapEvery      = 10 * time.Second
-	// maxLate bounds the queue of a coarse proxy that cannot keep up. Without it
-	// the queue grows to gigabytes, and outlives the overload by minutes.
-	maxLate = 250 * time.Millisecond
+	socketBuffer = 8 << 20
+	reapEvery    = 10 * time.Second
 )
-
-// A target is a socket, and an address unless the socket is connected.
-type target struct {
-	conn *net.UDPConn
-	addr netip.AddrPort
-	due  time.Time
-}
 
 type udpRoute struct {
 	*Proxy
 	Route
-	public *net.UDPConn
-	line   *delay.Line[target]
+	public  *udpio.Conn
+	courier *courier
+}
 
-	mu    sync.Mutex
-	flows map[netip.AddrPort]*udpFlow // by client
+// A nat gives each flow a source towards its relay.
+type nat struct {
+	mu    sync.RWMutex
+	flows map[middlebox.FlowKey]*udpFlow
+	ports map[netip.Addr][]*port // the open ones, by their address
 }
 
 type udpFlow struct {
-	conn   *net.UDPConn // to the relay
-	source netip.Addr
+	route  *udpRoute
+	client netip.AddrPort
+	source netip.Addr // the subscriber's public address, when the flow got its port
+	port   *port
 }
 
-// Coarsen trades exact delays for far fewer wake-ups, which are most of the cost
-// of thousands of slow flows: datagrams of all routes leave together, up to a
-// tick late. Those that it cannot send in time are dropped, and counted by Shed.
-// It must be called before Add.
-func (p *Proxy) Coarsen(tick time.Duration) error {
-	p.tick, p.epoch = tick, time.Now()
-	p.lines = make([]*delay.Line[target], runtime.GOMAXPROCS(0))
-	for i := range p.lines {
-		var err error
-		if p.lines[i], err = p.newLine(); err != nil {
-			return err
-		}
-	}
-	return nil
+// A port is a socket towards the relays. Like a carrier-grade NAT's, it serves
+// one flow for each of them, so that a large fleet needs few descriptors.
+type port struct {
+	conn *udpio.Conn
+	addr netip.Addr
+	// flows is by relay. One that has ended leaves a nil, so that no other gets
+	// what the relay still sends to it.
+	flows map[netip.AddrPort]*udpFlow
+	live  int // the port is closed when this returns to zero
 }
 
-// Shed returns how many datagrams were dropped for want of CPU.
-func (p *Proxy) Shed() int64 { return p.shed.Load() }
-
-// forward sends a datagram on when its verdict says.
-func (u *udpRoute) forward(v middlebox.Verdict, packet []byte, to target) {
-	if to.due = v.At; u.tick > 0 {
-		to.due = u.epoch.Add(v.At.Sub(u.epoch).Truncate(u.tick) + u.tick)
-	}
-	u.line.Add(to.due, packet, to)
+func openUDP(conn *net.UDPConn) (*udpio.Conn, error) {
+	wrapped, err := udpio.Wrap(conn)
+	_ = conn.SetReadBuffer(socketBuffer) // the system may allow less
+	return wrapped, err
 }
 
-// newLine returns a line that lasts as long as the proxy.
-func (p *Proxy) newLine() (*delay.Line[target], error) {
-	// A write fails when nobody listens at the other end, which is their affair.
-	line, err := delay.NewLine(func(packet []byte, to target) {
-		switch {
-		case p.tick > 0 && time.Since(to.due) > maxLate:
-			p.shed.Add(1)
-		case to.addr.IsValid():
-			_, _ = to.conn.WriteToUDPAddrPort(packet, to.addr)
-		default:
-			_, _ = to.conn.Write(packet)
-		}
-	})
-	if err == nil {
-		p.tasks.Go(func() {
-			<-p.ctx.Done()
-			line.Close()
-		})
-	}
-	return line, err
-}
-
-func (p *Proxy) serveUDP(public *net.UDPConn, r Route) (err error) {
-	var line *delay.Line[target]
-	if p.lines != nil {
-		line = p.lines[p.routes.Add(1)%uint64(len(p.lines))]
-	} else if line, err = p.newLine(); err != nil {
+func (p *Proxy) serveUDP(conn *net.UDPConn, r Route) (err error) {
+	u := &udpRoute{Proxy: p, Route: r}
+	if u.courier, err = p.nextCourier(); err != nil {
 		return err
 	}
-	_ = public.SetReadBuffer(socketBuffer) // the system may allow less
-	u := &udpRoute{Proxy: p, Route: r, public: public, line: line, flows: make(map[netip.AddrPort]*udpFlow)}
-	context.AfterFunc(p.ctx, func() { public.Close() })
+	if u.public, err = openUDP(conn); err != nil {
+		return err
+	}
+	context.AfterFunc(p.ctx, func() { u.public.Close() })
+	p.serve(u.public, u.fromClient)
+	return nil
+}
+
+func (p *Proxy) serve(conn *udpio.Conn, handle func(udpio.Packet)) {
 	p.tasks.Go(func() {
-		u.readClients()
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		for _, f := range u.flows {
-			f.conn.Close()
+		if err := conn.Serve(func(packets []udpio.Packet) {
+			for _, packet := range packets {
+				handle(packet)
+			}
+		}); err != nil {
+			p.failed(err)
 		}
 	})
-	return nil
 }
 
 func (u *udpRoute) key(client netip.AddrPort) middlebox.FlowKey {
@@ -124,68 +89,100 @@ func (u *udpRoute) judge(client netip.AddrPort, dir middlebox.Dir, payload int) 
 	return u.box.Handle(middlebox.Packet{Flow: u.key(client), Dir: dir, Size: payload + middlebox.UDPOverhead, Payload: payload})
 }
 
-func (u *udpRoute) readClients() {
-	buf := make([]byte, datagramBuffer)
-	for {
-		n, client, err := u.public.ReadFromUDPAddrPort(buf)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			continue
-		}
-		v := u.judge(client, middlebox.Up, n)
-		if v.Action != middlebox.Deliver {
-			continue
-		}
-		if f, err := u.flow(client, v.Source); err != nil {
-			u.failed(err)
-		} else {
-			u.forward(v, buf[:n], target{conn: f.conn})
-		}
+func (u *udpRoute) fromClient(packet udpio.Packet) {
+	v := u.judge(packet.From, middlebox.Up, len(packet.Data))
+	if v.Action != middlebox.Deliver {
+		return
+	}
+	if f, err := u.flow(packet.From, v.Source); err != nil {
+		u.failed(err)
+	} else {
+		u.courier.add(v.At, packet.Data, f.port.conn, u.Real)
 	}
 }
 
-// flow returns the client's socket to the relay, a new one if its address has changed.
-func (u *udpRoute) flow(client netip.AddrPort, source netip.Addr) (*udpFlow, error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if f := u.flows[client]; f != nil {
-		if f.source == source {
-			return f, nil
-		}
-		f.conn.Close()
+func (p *Proxy) fromRelay(to *port, packet udpio.Packet) {
+	p.nat.mu.RLock()
+	f := to.flows[packet.From]
+	p.nat.mu.RUnlock()
+	if f == nil {
+		return
 	}
-	conn, err := new(net.Dialer).DialUDP(u.ctx, "udp", onward(source, u.Route), u.Real)
+	if v := f.route.judge(f.client, middlebox.Down, len(packet.Data)); v.Action == middlebox.Deliver {
+		f.route.courier.add(v.At, packet.Data, f.route.public, f.client)
+	}
+}
+
+// flow returns the client's flow, a new one if its public address has changed.
+func (u *udpRoute) flow(client netip.AddrPort, source netip.Addr) (*udpFlow, error) {
+	n, key := &u.nat, u.key(client)
+	n.mu.RLock()
+	f := n.flows[key]
+	n.mu.RUnlock()
+	if f != nil && f.source == source {
+		return f, nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if f = n.flows[key]; f != nil {
+		n.endLocked(f)
+	}
+	port, err := u.freePortLocked(onward(source, u.Route))
 	if err != nil {
-		delete(u.flows, client)
 		return nil, err
 	}
-	_ = conn.SetReadBuffer(socketBuffer)
-	f := &udpFlow{conn, source}
-	u.flows[client] = f
-	u.tasks.Go(func() { u.readRelay(client, f) })
+	f = &udpFlow{u, client, source, port}
+	n.flows[key], port.flows[u.Real] = f, f
+	port.live++
 	return f, nil
 }
 
-func (u *udpRoute) readRelay(client netip.AddrPort, f *udpFlow) {
-	buf := make([]byte, datagramBuffer)
-	for f.conn.SetReadDeadline(time.Now().Add(reapEvery)) == nil {
-		for {
-			n, err := f.conn.Read(buf)
-			if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
-				break
-			} else if err != nil {
-				continue // the relay is down, and may come back
-			}
-			if v := u.judge(client, middlebox.Down, n); v.Action == middlebox.Deliver {
-				u.forward(v, buf[:n], target{conn: u.public, addr: client})
+// freePortLocked returns a port on an address that the route's relay has not seen.
+func (u *udpRoute) freePortLocked(from netip.AddrPort) (*port, error) {
+	for _, p := range u.nat.ports[from.Addr()] {
+		if _, used := p.flows[u.Real]; !used {
+			return p, nil
+		}
+	}
+	if err := u.ctx.Err(); err != nil {
+		return nil, err // nothing would close it
+	}
+	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(from))
+	if err != nil {
+		return nil, err
+	}
+	p := &port{addr: from.Addr(), flows: map[netip.AddrPort]*udpFlow{}}
+	if p.conn, err = openUDP(udp); err != nil {
+		return nil, err
+	}
+	u.nat.ports[p.addr] = append(u.nat.ports[p.addr], p)
+	u.serve(p.conn, func(packet udpio.Packet) { u.fromRelay(p, packet) })
+	return p, nil
+}
+
+func (n *nat) endLocked(f *udpFlow) {
+	p := f.port
+	delete(n.flows, f.route.key(f.client))
+	p.flows[f.route.Real] = nil
+	if p.live--; p.live > 0 {
+		return
+	}
+	p.conn.Close()
+	if n.ports[p.addr] = slices.DeleteFunc(n.ports[p.addr], func(o *port) bool { return o == p }); len(n.ports[p.addr]) == 0 {
+		delete(n.ports, p.addr)
+	}
+}
+
+// reap ends the flows that the middlebox has forgotten, and at last all of them.
+func (p *Proxy) reap() {
+	for alive := true; alive; {
+		alive = ctxtime.Sleep(p.ctx, reapEvery)
+		p.nat.mu.Lock()
+		for key, f := range p.nat.flows {
+			if !alive || !p.box.Tracks(key) {
+				p.nat.endLocked(f)
 			}
 		}
-		u.mu.Lock()
-		if u.flows[client] == f && !u.box.Tracks(u.key(client)) {
-			delete(u.flows, client)
-			f.conn.Close()
-		}
-		u.mu.Unlock()
+		p.nat.mu.Unlock()
 	}
 }
