@@ -88,6 +88,7 @@ func swarmFlags(cmd *cobra.Command) *swarm.Options {
 	f.IntVar(&o.ExitCores, "exit-cores", o.ExitCores, "cores that each exit may use; 0 for all")
 	f.IntVar(&o.RelayCores, "relay-cores", o.RelayCores, "cores that each relay may use; 0 for all")
 	f.IntVar(&o.WorkerCores, "worker-cores", o.WorkerCores, "cores that each process of clients may use; 0 for all")
+	f.IntVar(&o.Workers, "workers", o.Workers, "least number of processes of clients on each of their hosts")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the traffic and the faults")
 	return o
 }
@@ -108,6 +109,7 @@ A host may be in several lists. The machines' clocks must agree within 0.1 s.`,
 		&options.RelayHosts:  cmd.Flags().StringSlice("relay-hosts", nil, "IPv4 `addresses` of the machines for relays"),
 		&options.ClientHosts: cmd.Flags().StringSlice("client-hosts", nil, "IPv4 `addresses` of the machines for clients"),
 	}
+	cmd.Flags().IntVar(&options.Pools, "pools", 0, "part the relays and the client hosts into this many pools, each in turn")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for list, texts := range hosts {
 			for _, text := range *texts {

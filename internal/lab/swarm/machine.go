@@ -318,12 +318,11 @@ func (m *Machine) collect(r *Result) error {
 			histories = append(histories, path+historySuffix)
 		}
 	}
-	// The destinations' accounts are of use only if they are all here.
+	// The destinations' accounts are of use only if they are all here. Otherwise
+	// each worker has judged its own clients.
 	if len(m.plan.Hosts()) == 1 {
-		histories = append(histories, m.originHistory())
-	}
-	var checker check.Checker
-	if errs = append(errs, checker.AddFiles(histories...)); len(histories) > 0 {
+		var checker check.Checker
+		errs = append(errs, checker.AddFiles(append(histories, m.originHistory())...))
 		r.Checked = new(checker.Check())
 	}
 	for _, err := range errs {

@@ -1,7 +1,7 @@
 package swarm
 
 import (
-	"os"
+	"fmt"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -10,8 +10,8 @@ import (
 )
 
 // measure sums up the worker's visits, which have all ended.
-func (w *worker) measure(historyPath string) (*Result, error) {
-	stalls, err := w.readStalls(historyPath)
+func (w *worker) measure(path string) (*Result, error) {
+	stalls, err := w.readStalls(path + historySuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -23,17 +23,18 @@ func (w *worker) measure(historyPath string) (*Result, error) {
 	for _, v := range w.visits {
 		v.measure(r, stalls[v.addr.String()])
 	}
-	return r, nil
+	// A lone machine has the destinations' accounts too, and judges them all at once.
+	if len(w.plan.Hosts()) > 1 {
+		if r.Checked, err = w.suspects.judge(path + historySuffix); err != nil {
+			return nil, err
+		}
+	}
+	return r, w.suspects.excerpt(path)
 }
 
 func (w *worker) readStalls(historyPath string) (map[string][]window, error) {
-	f, err := os.Open(historyPath)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
 	stalls := map[string][]window{}
-	return stalls, history.Read(f, func(r history.Record) {
+	return stalls, readHistory(historyPath, func(r history.Record) {
 		if r.Stream != nil {
 			for _, s := range r.Stream.Stalls {
 				stalls[r.Client] = append(stalls[r.Client], window{w.clock.of(s.From), w.clock.of(s.To)})
@@ -47,7 +48,7 @@ func (v *visit) measure(r *Result, stalls []window) {
 	r.addTotals(totals.Streams, totals.Call)
 	v.addToTimeline(r)
 	if v.stays(p.baseline()) {
-		v.addToGroup(&r.Baseline, p.calm(), stalls)
+		v.addToGroup(&r.Baseline, p.calm(), stalls, func(trouble string) { v.worker.suspects.add("baseline: "+trouble, v.addr.String()) })
 	}
 	for step, f := range v.fates {
 		s := p.Steps[step]
@@ -55,17 +56,29 @@ func (v *visit) measure(r *Result, stalls []window) {
 			continue
 		}
 		g := r.group(step, f.Fate)
-		v.addToGroup(g, window{s.At - lookBack, s.Until - lookBack}, stalls)
+		suspect := func(trouble string) {
+			v.worker.suspects.add(fmt.Sprintf("%v, %s: %s", s, f.Fate, trouble), v.addr.String())
+		}
+		v.addToGroup(g, window{s.At - lookBack, s.Until - lookBack}, stalls, suspect)
 		if exit, ok := v.failedOverTo(s.window()); ok && f.Fate == LostExit {
 			tally(&g.Exits, exit, 1)
 		}
-		switch {
-		case f.probed:
+		if f.Fate == CutOff {
+			f.probed, f.back = true, v.backAfter(v.cutAt(s)+s.For)
+		}
+		if f.probed {
 			g.Back.record(f.back)
-		case f.Fate == CutOff:
-			g.Back.record(v.backAfter(v.cutAt(s) + s.For))
+		}
+		if f.back > slowReturn[f.Fate] {
+			suspect("slow to work again")
 		}
 	}
+}
+
+// slowReturn is the goal for each fate, from which a session is worth a look.
+var slowReturn = map[Fate]load.Wait{
+	LostSome: load.Wait(time.Second), LostAll: load.Wait(30 * time.Second),
+	LostExit: load.Wait(5 * time.Second), CutOff: load.Wait(15 * time.Second), Relieved: load.Wait(15 * time.Second),
 }
 
 // lookBack is how long before a fault a request may begin and still meet it.
@@ -120,7 +133,7 @@ func (v *visit) failedOverTo(during window) (exit uint16, ok bool) {
 
 var requestKinds = []load.Kind{load.Fetch, load.Message, load.Page, load.Segment, load.Download, load.Upload}
 
-func (v *visit) addToGroup(g *Group, w window, stalls []window) {
+func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(trouble string)) {
 	g.Sessions++
 	for _, kind := range requestKinds {
 		for _, s := range v.stats.Samples(kind) {
@@ -129,6 +142,7 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window) {
 			}
 			if s.Wait == load.Failed {
 				g.Failed++
+				suspect("a request failed")
 			}
 			switch kind {
 			case load.Fetch:
@@ -150,6 +164,9 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window) {
 	for _, e := range v.events {
 		if name, ok := e.counted(); ok && w.covers(e.at) {
 			tally(&g.Events, name, 1)
+			if e.name == report.SessionExpired || e.name == report.SessionLost {
+				suspect(name)
+			}
 		}
 	}
 }
@@ -184,7 +201,7 @@ func (v *visit) addToTimeline(r *Result) {
 
 func (v *visit) untouchedAt(at time.Duration) bool {
 	for step, s := range v.worker.plan.Steps {
-		if f := v.fates[step].Fate; s.window().covers(at+lookBack) && f != Untouched && f != Restarting {
+		if f := v.fates[step].Fate; s.window().covers(at+lookBack) && f != Untouched && f != Restarting && f != Relieved {
 			return false
 		}
 	}

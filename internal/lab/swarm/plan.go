@@ -44,11 +44,11 @@ const (
 	nodesDir = "nodes"
 
 	// clientsPerWorker keeps a worker within 20,000 descriptors. A client has
-	// four sockets, the proxy one for each, and replaced ones linger.
+	// four sockets, and the proxy has two more for each that is TCP.
 	clientsPerWorker = 1700
 	destinations     = 16
 
-	maxSessions, maxExits, maxRelays = 1_000_000, 500, 4000
+	maxSessions, maxExits, maxRelays, maxWorkers = 1_000_000, 500, 4000, 1000
 
 	// Every port is below 16384, out of the way of those that systems choose.
 	noticePort, originPort        = 6000, 6001
@@ -65,6 +65,12 @@ type Options struct {
 	// Each kind of process is spread evenly over its hosts. A host may be in
 	// several lists. With none at all, everything runs on this machine.
 	ExitHosts, RelayHosts, ClientHosts []netip.Addr
+	// Pools parts the relays, and the client hosts, into so many pools, each in
+	// turn. With the same hosts for both and a pool for each, only trunks cross
+	// the machines' network. Zero is one pool.
+	Pools int
+	// Workers is the number on each client host. Zero is as few as will do.
+	Workers int
 
 	Scenarios []string // in the order that they are played
 	Profile   string   // each subscriber's network, as middlebox.Parse takes it
@@ -115,6 +121,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("a fleet has from 2 to %d exits and from 1 to %d relays", maxExits, maxRelays)
 	case o.Spares < 0 || o.Spares >= o.Exits:
 		return errors.New("at least one exit must not be a spare")
+	case o.Pools < 0 || o.Pools > min(o.Relays, max(len(o.ClientHosts), 1)):
+		return errors.New("each pool needs a relay and a client host")
+	case o.Workers < 0 || o.Workers > maxWorkers:
+		return fmt.Errorf("a host has at most %d workers", maxWorkers)
 	case slices.Min(hosts) == 0 && slices.Max(hosts) > 0:
 		return errors.New("name hosts for all of exits, relays and clients, or for none")
 	case slices.ContainsFunc(slices.Concat(o.ExitHosts, o.RelayHosts, o.ClientHosts), func(a netip.Addr) bool { return !a.Is4() }):
@@ -132,6 +142,9 @@ func (o *Options) validate() error {
 	if err == nil && policy.BurnEvery > 0 {
 		err = errors.New("no worker knows the busiest relay of all: set burn-every=0 in the profile, and play the storm")
 	}
+	if err == nil && slices.Contains(o.Scenarios, "squeeze") && slices.Contains(policy.Rate[:], 0) {
+		err = errors.New("a squeeze needs a profile with a rate in each direction")
+	}
 	return err
 }
 
@@ -144,8 +157,6 @@ type Plan struct {
 	Steps []Step
 	// Length is how long the clients stay, from the start of the ramp.
 	Length time.Duration
-	// Workers is the number on each client host.
-	Workers int
 	// Origins are the destinations. Each exit host serves all of them itself.
 	Origins []netip.AddrPort
 	// CallOrigin is on one host only, since a call outlives a change of exit.
@@ -158,6 +169,7 @@ type Node struct {
 	Role   string         // the command that it runs
 	Listen netip.AddrPort // on its host
 	Public netip.AddrPort // where the others are told to find it
+	Pool   string         // a relay's
 }
 
 // The roles of the processes on a machine.
@@ -190,11 +202,7 @@ func Prepare(dir string, o Options) (*Plan, error) {
 			return nil, err
 		}
 	}
-	return p, p.save(dir)
-}
-
-func (p *Plan) save(dir string) error {
-	return statefile.Save(filepath.Join(dir, planFile), version, p)
+	return p, statefile.Save(filepath.Join(dir, planFile), version, p)
 }
 
 // LoadPlan reads the plan that Prepare wrote into dir.
@@ -214,7 +222,8 @@ func newPlan(o Options) *Plan {
 		here := []netip.Addr{netip.AddrFrom4(block)}
 		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
 	}
-	p := &Plan{Options: o, ID: rand.Uint32(), Workers: ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker)}
+	o.Workers = max(o.Workers, ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker))
+	p := &Plan{Options: o, ID: rand.Uint32()}
 	p.CallOrigin = netip.AddrPortFrom(o.ExitHosts[0], originPort)
 	for range destinations {
 		block[3]++
@@ -222,14 +231,14 @@ func newPlan(o Options) *Plan {
 	}
 	for i := range o.Exits {
 		at := netip.AddrPortFrom(o.ExitHosts[i%len(o.ExitHosts)], uint16(firstExitPort+3*i))
-		p.Nodes = append(p.Nodes, Node{fmt.Sprint("e", i+1), roleExit, at, at})
+		p.Nodes = append(p.Nodes, Node{fmt.Sprint("e", i+1), roleExit, at, at, ""})
 	}
 	port := uint16(firstPublicPort + rand.N(publicPorts))
 	for i := range o.Relays {
 		// Each has a subnet to itself, as clients look for that.
 		public := netip.AddrFrom4([4]byte{127, byte(64 + i%32), byte(i / 32), block[2] | 1})
 		at := netip.AddrPortFrom(o.RelayHosts[i%len(o.RelayHosts)], uint16(firstRelayPort+i))
-		p.Nodes = append(p.Nodes, Node{fmt.Sprint("r", i+1), roleRelay, at, netip.AddrPortFrom(public, port)})
+		p.Nodes = append(p.Nodes, Node{fmt.Sprint("r", i+1), roleRelay, at, netip.AddrPortFrom(public, port), p.pool(i)})
 	}
 	return p
 }
@@ -250,7 +259,15 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 		}
 		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked(), netip.PrefixFrom(p.CallOrigin.Addr(), 32)}
 	}
-	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Settings: &s}
+	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Pool: n.Pool, Settings: &s}
+}
+
+// pool returns that of the nth relay, or of the nth client host.
+func (p *Plan) pool(nth int) string {
+	if p.Pools <= 1 {
+		return ""
+	}
+	return fmt.Sprint("p", nth%p.Pools+1)
 }
 
 func (n Node) file(dir string) string { return filepath.Join(dir, nodesDir, n.Name+".toml") }

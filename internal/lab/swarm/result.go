@@ -12,7 +12,7 @@ import (
 	"larchway.example/larchway/internal/lab/load"
 )
 
-const resultSuffix, historySuffix = ".result.gz", ".history.jsonl"
+const resultSuffix, historySuffix, suspectsSuffix = ".result.gz", ".history.jsonl", ".suspects.jsonl"
 
 // A Result is what a worker, a machine or a whole run saw. Results add up.
 type Result struct {
@@ -50,6 +50,8 @@ const (
 	Hogging    Fate = "hogs"
 	BesideHogs Fate = "in the hogs' process"
 	Restarting Fate = "all"
+	Squeezed   Fate = "squeezed"
+	Relieved   Fate = "relieved"
 )
 
 // A Group is the experience of some sessions during some time.

@@ -34,6 +34,8 @@ const (
 	// Vanish is a blackout of sessions that are all downloading.
 	Vanish        StepKind = "black out downloads"
 	Hog           StepKind = "open every stream and read nothing"
+	Squeeze       StepKind = "cut every link's rate to a twentieth"
+	Relieve       StepKind = "restore the rate"
 	RestartExits  StepKind = "restart every exit"
 	RestartRelays StepKind = "restart every relay"
 )
@@ -43,8 +45,9 @@ const (
 	// killDelay puts an exit's death where the storm's redials are thickest.
 	killDelay = 10 * time.Second
 	// vanishShare is 5,000 sessions of each 5,500.
-	vanishShare = 5000.0 / 5500
-	hogsPerExit = 50
+	vanishShare  = 5000.0 / 5500
+	hogsPerExit  = 50
+	squeezeShare = 0.05
 	// restartGap is the time that a drained node has to come back and settle.
 	restartGap = 8 * time.Second
 )
@@ -69,6 +72,10 @@ var scenarios = map[string]scenario{
 	"expire":   {"the same for 320 s, so that they expire", outage(Vanish, vanishShare, 320*time.Second)},
 	"hogs": {"fifty sessions an exit open every stream that they may, and read nothing",
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(Hog, at)} }},
+	"squeeze": {"cut the rate of every link to a twentieth, then restore it; best with shared= in the profile",
+		func(p *Plan, at time.Duration) []Step {
+			return []Step{p.watched(Squeeze, at), p.watched(Relieve, at+p.Watch)}
+		}},
 	"rolling": {"drain and restart every exit in turn, then every relay",
 		func(p *Plan, at time.Duration) []Step {
 			exits := p.rolling(RestartExits, at, p.Exits)

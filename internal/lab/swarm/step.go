@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +50,7 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 	defer cancel()
 	var probes sync.WaitGroup
 	for v, f := range fates {
-		if f == LostAll || (f == LostExit || f == LostSome) && v.seed%probeEvery == 0 {
+		if f == LostAll || (f == LostExit || f == LostSome || f == Relieved) && v.seed%probeEvery == 0 {
 			probes.Go(func() { v.setFate(step, fate{f, true, v.probe(ctx, s.At)}) })
 		}
 	}
@@ -68,6 +69,10 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return BesideHogs
 	case s.Kind == RestartExits || s.Kind == RestartRelays:
 		return Restarting
+	case s.Kind == Squeeze:
+		return Squeezed
+	case s.Kind == Relieve:
+		return Relieved
 	case victims == nil:
 		return Untouched
 	}
@@ -108,12 +113,22 @@ func (w *worker) inflict(ctx context.Context, s Step, victims []Node) (err error
 		}
 	case Blackout, Vanish:
 		err = w.blackOut(ctx, s)
+	case Squeeze:
+		err = w.scaleRates(squeezeShare)
+	case Relieve:
+		err = w.scaleRates(1)
 	case KillExit:
 		w.recordAbsence(victims[0], window{s.At, s.At + s.For})
 	}
 	for _, t := range w.plan.turns(s) {
 		w.recordAbsence(t.Node, window{t.at, t.at + w.plan.DrainTime + restartGap})
 	}
+	return err
+}
+
+func (w *worker) scaleRates(share float64) error {
+	rate := w.policy.Rate
+	_, err := w.box.Fault(fmt.Sprintf("set rate-up=%.0f rate-down=%.0f", share*rate[middlebox.Up], share*rate[middlebox.Down]))
 	return err
 }
 

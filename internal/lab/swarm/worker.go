@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,16 +32,21 @@ const firstSubscriber = 127<<24 | 1<<16
 // deliveryTick adds about as much to each round trip.
 const deliveryTick = 2 * time.Millisecond
 
+// A worker collects garbage seldom while it is small. Every dial leaves some,
+// and each collection visits thousands of clients that have not changed.
+const workerGCPercent, workerMemory = 500, 2 << 30
+
 // A worker is one process full of clients, and the middlebox that they are behind.
 type worker struct {
-	plan    *Plan
-	number  int // among the workers of all machines
-	clock   clock
-	policy  middlebox.Policy
-	box     *middlebox.Box
-	wire    *proxy.Proxy
-	history *history.Writer
-	result  *Result // only watchLag touches it until the clients have left
+	plan     *Plan
+	number   int // among the workers of all machines
+	clock    clock
+	policy   middlebox.Policy
+	box      *middlebox.Box
+	wire     *proxy.Proxy
+	history  *history.Writer
+	result   *Result  // only watchLag touches it until the clients have left
+	suspects suspects // filled once they have
 
 	latecomers atomic.Int64
 
@@ -52,7 +58,9 @@ func workerName(number int) string { return fmt.Sprint("w", number+1) }
 
 // Work is the whole life of a worker process, which a Machine starts.
 func Work(ctx context.Context, planDir, dir string, number int) (err error) {
-	w := &worker{number: number, result: newResult()}
+	debug.SetGCPercent(workerGCPercent)
+	debug.SetMemoryLimit(workerMemory)
+	w := &worker{number: number, result: newResult(), suspects: suspects{}}
 	if w.plan, err = LoadPlan(planDir); err != nil {
 		return err
 	}
@@ -89,7 +97,7 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	if err := w.history.Close(); err != nil {
 		return err
 	}
-	r, err := w.measure(path + historySuffix)
+	r, err := w.measure(path)
 	if err != nil {
 		return err
 	}
@@ -102,6 +110,9 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 }
 
 func (p *Plan) allWorkers() int { return p.Workers * len(p.ClientHosts) }
+
+// host returns the place of the worker's machine among the client hosts.
+func (w *worker) host() int { return w.number / w.plan.Workers }
 
 // seats returns the numbers of a worker's sessions. A seat always has one
 // session, though who sits in it changes.
@@ -137,7 +148,7 @@ func (w *worker) issueInvites(dir string) (map[string]string, error) {
 		byRate[rate] = append(byRate[rate], accountName(seat))
 	}
 	for rate, names := range byRate {
-		err = errors.Join(err, a.AddUsers(names, fleet.Account{RateKbit: rate}, func(name string, invite *fleet.Invite) error {
+		err = errors.Join(err, a.AddUsers(names, fleet.Account{Pool: w.plan.pool(w.host()), RateKbit: rate}, func(name string, invite *fleet.Invite) error {
 			invites[name] = invite.String()
 			return nil
 		}))
@@ -171,7 +182,10 @@ func (w *worker) startMiddlebox() (err error) {
 		return err
 	}
 	for _, n := range w.plan.relays() {
-		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.number/w.plan.Workers]}); err != nil {
+		if n.Pool != w.plan.pool(w.host()) {
+			continue
+		}
+		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.host()]}); err != nil {
 			return err
 		}
 	}
