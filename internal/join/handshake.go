@@ -15,7 +15,7 @@ const (
 	maxPadding = 128
 )
 
-var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+var suite = noise.NewCipherSuite(curve{}, noise.CipherAESGCM, noise.HashSHA256)
 
 // config binds the slot into the handshake, so a packet moved to another slot
 // does not open.
