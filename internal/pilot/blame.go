@@ -48,8 +48,10 @@ type doubt struct {
 
 // patience is how long an abandoned link may yet be healthy. At heavy loss TCP
 // falls silent for seconds, several times a minute.
-func (l *link) patience() time.Duration {
+func (p *Pilot) patience(now Time, l *link) time.Duration {
 	switch {
+	case l.kind == carrier.QUIC && p.pace.congested(now):
+		return congestedSilence
 	case l.kind == carrier.QUIC:
 		return 0
 	case l.proven:
@@ -91,12 +93,12 @@ func (p *Pilot) weighSilence(now Time, l *link) {
 		return
 	}
 	if p.troubled || l.hushed {
-		if l.kind == carrier.QUIC && l.mute(now) && !l.proven {
+		if l.mute(now) && !l.proven && p.patience(now, l) == 0 {
 			p.suspect(l)
 		}
 		return
 	}
-	if !p.due(now, max(l.changed+l.patience(), p.recovered+revivalGrace)) {
+	if !p.due(now, max(l.changed+p.patience(now, l), p.recovered+revivalGrace)) {
 		return
 	}
 	l.judged = true

@@ -158,7 +158,7 @@ func (p *Pilot) planExitsQuery(now Time) {
 	}
 	p.send(alive[q.tries%len(alive)], carrier.Message{Type: carrier.ExitsQuery, Payload: fleet.ExitsQuery(q.after)})
 	q.tries++
-	q.next = now + p.between(queryEvery, queryEvery*5/4)
+	q.next = now + p.repeatAfter(now, queryEvery)
 	p.due(now, q.next)
 }
 

@@ -34,7 +34,7 @@ const (
 func (p *Pilot) Wake(now Time) {
 	p.hush(now)
 	p.woke, p.dialler.burst, p.dialler.heartened, p.dialler.udpWorked = now, 0, false, false
-	p.dialler.tcpWorked = false
+	p.dialler.tcpWorked, p.pace = false, pace{}
 	p.probeAll(now)
 	p.dirty = true
 }

@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -14,8 +15,10 @@ import (
 const (
 	// helloCopies gets a join through 30% loss each way at the first try seven times in eight.
 	helloCopies = 3
-	denseHello  = 120 * time.Millisecond
+	denseHello  = 135 * time.Millisecond
 	sparseHello = time.Second
+	// longHello is when Hellos thin out even on a link that answers pings.
+	longHello = 8 * time.Second
 	// rejoinAfter bounds how often a forged hint can cause a handshake.
 	rejoinAfter = 500 * time.Millisecond
 	// maxJoints keeps a link far from running out of slots.
@@ -52,9 +55,15 @@ func (t *tunnel) jointOf(path session.PathID) *joint {
 }
 
 // greet sees to it that every link has a handshake with this intent under way
-// to the exit, or a path that it can use.
+// to the exit, or a path that it can use. A question needs only one answer, and
+// each handshake costs the exit a key exchange, so it begins on two links.
 func (p *Pilot) greet(now Time, t *tunnel, exit uint16, intent join.Intent, finalsFrom uint64) {
-	for _, l := range p.links {
+	links := p.links
+	if intent == join.Ask {
+		links = p.openLinks()
+		slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(b.heard, a.heard) })
+	}
+	for _, l := range links {
 		has := func(j *joint) bool {
 			if j.tunnel != t || j.exit != exit {
 				return false
@@ -65,9 +74,24 @@ func (p *Pilot) greet(now Time, t *tunnel, exit uint16, intent join.Intent, fina
 			return j.intent == intent
 		}
 		if l.up() && !l.hushed && len(l.joints) < maxJoints && !slices.ContainsFunc(l.joints, has) {
+			if n, last := p.asked(t, exit); intent == join.Ask && n >= 2 && !p.due(now, last+askEvery) {
+				return
+			}
 			p.addJoint(now, t, l, exit, intent, finalsFrom)
 		}
 	}
+}
+
+// asked returns how many links carry a question to an exit, and when the last began to.
+func (p *Pilot) asked(t *tunnel, exit uint16) (n int, last Time) {
+	for _, l := range p.links {
+		for _, j := range l.joints {
+			if j.tunnel == t && j.exit == exit && j.intent == join.Ask {
+				n, last = n+1, max(last, j.started)
+			}
+		}
+	}
+	return n, last
 }
 
 func (p *Pilot) addJoint(now Time, t *tunnel, l *link, exit uint16, intent join.Intent, finalsFrom uint64) {
@@ -129,22 +153,27 @@ func (p *Pilot) planHellos(now Time, t *tunnel) {
 func (p *Pilot) sendHello(now Time, j *joint) {
 	copies, wait := 1, denseHello
 	switch first := j.hellos == 0; {
+	case p.pace.hellos.exhausted(now) && !p.thrifty:
+		wait = sparseHello
 	case j.link.kind == carrier.TLS:
 		wait = sparseHello / 2 // only the trunk can lose it
 	case j.tunnel.search != nil && j.tunnel.search.rounds > 0:
 		wait = sparseHello / 2 // the exits are down or full, and every client is asking
-	case now > j.started+joinPatience && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longTrouble):
+	case now > j.started+joinPatience && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longHello):
 		wait = sparseHello
 	case p.thrifty:
-		wait = max(wait, j.link.rtt*3/2)
-	case first && j.intent != join.Ask && (j.tunnel.troubled || j.tunnel.core.Stats().Loss > 0.02):
+		wait = max(wait, j.link.rtt*7/4)
+	case first && !j.tunnel.troubled && !p.lossy():
+		wait = max(wait, j.tunnel.core.Stats().RTT*3/2)
+	case first && j.intent != join.Ask && !p.pace.congested(now):
 		copies = helloCopies
 	}
 	for range copies {
+		p.pace.hellos.spend(now)
 		p.send(j.link, carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: j.hello.Packet()})
 	}
 	j.hellos++
-	j.nextHello = now + p.between(wait, wait*5/4)
+	j.nextHello = now + p.repeatAfter(now, wait)
 }
 
 func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) {
@@ -163,6 +192,7 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 		} else if err != nil {
 			return
 		}
+		p.pace.hellos.answered()
 		p.dropJoint(now, j)
 		p.handleWelcome(now, j, w, keys)
 	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:

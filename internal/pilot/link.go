@@ -205,7 +205,9 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 		p.logLink(l, report.CarrierAbandoned, "")
 	case was == report.Abandoned:
 		p.logLink(l, report.CarrierUp, "revived")
-		p.acquit(now, l)
+		if p.acquit(now, l); l.kind == carrier.QUIC {
+			p.pace.noteSign(now, l.id)
+		}
 	}
 	if l.delivering() {
 		l.noExit = false

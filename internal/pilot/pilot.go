@@ -94,6 +94,7 @@ type Pilot struct {
 	tunnels []*tunnel // the last takes new streams; the others are draining
 	dialler dialler
 	blame   blame
+	pace    pace
 
 	// troubled is set while some tunnel has no delivering path. Links are then
 	// pinged, to tell a silent relay from a silent exit.

@@ -14,8 +14,6 @@ import (
 const (
 	densePing  = 100 * time.Millisecond
 	sparsePing = 800 * time.Millisecond
-	// longTrouble is when pings thin out on links that still answer them.
-	longTrouble = 8 * time.Second
 	// A busy link's address is checked every addressCheck, an idle one's every idleCheck.
 	addressCheck = 6 * time.Second
 	idleCheck    = 100 * time.Second
@@ -39,7 +37,7 @@ type pinger struct {
 	// A ping holds only a counter of this link's own. A time of day would be
 	// the same at every relay, and so link the carriers.
 	count  uint8
-	sentAt [16]Time // by count; zero once answered
+	sentAt [32]Time // by count; zero once answered
 	rtt    time.Duration
 }
 
@@ -81,7 +79,8 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 		return
 	}
 	next := l.nextPing
-	if now > l.watchedSince+longTrouble && !l.scout {
+	if l.confirmed && !l.scout && !p.wantsPongs() {
+		// Something has just arrived, which is all that a pong would tell.
 		next = max(next, l.heard+sparsePing/2)
 	}
 	if !p.due(now, next) {
@@ -90,20 +89,28 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	p.ping(now, l)
 	wait := densePing
 	switch {
-	case mute:
+	case mute, p.pace.pings.exhausted(now) && !p.thrifty:
 		wait = sparsePing
 	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing:
 		wait = sparsePing // each one spends the allowance
-	case l.kind == carrier.TLS:
-		wait = 2 * densePing // TCP resends for us
+	case l.kind == carrier.TLS, !p.lossy() && len(p.links) > 2:
+		wait = 2 * densePing // few are lost, or TCP resends them
 	}
-	l.nextPing = now + p.between(wait*3/4, wait*5/4)
+	l.nextPing = now + p.repeatAfter(now, wait)
 	p.due(now, l.nextPing)
+}
+
+// wantsPongs reports whether some exit's silence has yet to be told from loss.
+func (p *Pilot) wantsPongs() bool {
+	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool {
+		return t.troubled && t.search == nil && p.answers.since(t.opened).pongs < leastPongs
+	})
 }
 
 func (p *Pilot) ping(now Time, l *link) {
 	l.count++
 	l.sentAt[int(l.count)%len(l.sentAt)] = now
+	p.pace.pings.spend(now)
 	p.send(l, carrier.Message{Type: carrier.Ping, Payload: []byte{l.count}})
 }
 
@@ -128,7 +135,11 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	if sample := now - *sentAt; l.rtt == 0 || sample < l.rtt {
 		l.rtt = sample
 	}
+	if l.kind == carrier.QUIC { // TCP is late when it resends
+		p.notePong(now, l.id, now-*sentAt)
+	}
 	*sentAt, l.benchedAt = 0, 0
+	p.pace.pings.answered()
 	p.answers.add(now)
 	p.learnAddress(now, l, source)
 	p.checkThrottle(now, l)

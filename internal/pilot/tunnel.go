@@ -146,7 +146,7 @@ func (p *Pilot) handleWelcome(now Time, j *joint, w join.Welcome, keys *join.Key
 			t.hear(t.generation > 0 && j.exit == t.standby, w.PrimaryAlive, w.HasCopy)
 		}
 		p.dropJoints(now, t, func(o *joint) bool { return o.intent == join.Ask && o.exit == j.exit })
-		t.nextAsk = now + p.between(askEvery, askEvery+min(p.answers.since(t.opened).time/4, time.Second))
+		t.nextAsk = now + p.repeatAfter(now, askEvery+min(p.answers.since(t.opened).time/4, time.Second))
 	default:
 		p.handleResumeAnswer(now, j, w, keys)
 	}

@@ -99,10 +99,25 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 	} else {
 		w, ok = p.spare(now)
 	}
+	if p.pace.congested(now) && !p.thrifty {
+		p.holdBack(now, &w)
+	}
 	if len(p.links) < MaxCarriers {
 		w.victim = nil
 	}
 	return w, ok && (w.victim != nil || len(p.links) < MaxCarriers)
+}
+
+// holdBack puts a dial off, since answers are coming late rather than not at all.
+func (p *Pilot) holdBack(now Time, w *wish) {
+	var heard Time
+	for _, l := range p.links {
+		heard = max(heard, l.heard)
+	}
+	if !p.due(now, heard+congestedSilence) && len(p.links) > 0 {
+		w.spread = congestedSpread
+		p.due(now, p.pace.congestedUntil)
+	}
 }
 
 // rescue plans a dial for when no relay can be reached.
@@ -194,6 +209,8 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		if p.lead().epoch == 0 {
 			w.notBefore = d.last + spareWithin // more likely, every exit is down
 		}
+	case p.troubled && hopeful > 0 && p.lead().epoch > 0:
+		return w, false // the exit is silent, and a spare can wait until that is settled
 	case kept == MaxCarriers:
 		// Now and then, give up one tls link to see whether UDP works again.
 		if !blocked || quicPending || p.lead().core.Idle() || !p.due(now, retryUDP) {
@@ -261,7 +278,7 @@ func (p *Pilot) spent(now Time, l *link) bool {
 	case !l.delivering() && p.cutOff():
 		return now >= l.dialled+promptAnswer
 	case l.state == report.Abandoned:
-		return l.kind == carrier.QUIC && l.mute(now) && !l.scout
+		return l.kind == carrier.QUIC && l.mute(now) && !l.scout && p.due(now, l.changed+p.patience(now, l))
 	case l.throttled():
 		return true
 	case l.kind == carrier.TLS && !l.relay.TLSOnly:

@@ -70,7 +70,7 @@ func (s Scenario) draw(seed uint64, o Options) plan {
 	r := rand.New(rand.NewPCG(seed, 2))
 	return plan{
 		network: cmp.Or(o.Network, pick(r, s.networks...)), length: cmp.Or(o.Length, s.length),
-		exits: pick(r, 2, 3, 3, 3, 4, 6), zones: 1 + r.IntN(3), clients: 1 + r.IntN(s.clients),
+		exits: pick(r, 2, 3, 3, 3, 4, 6), zones: 1 + r.IntN(3), clients: cmp.Or(o.Clients, 1+r.IntN(s.clients)),
 		meshLag:   pick(r, time.Millisecond, 5*time.Millisecond, 25*time.Millisecond, 100*time.Millisecond),
 		drainTime: pick(r, second, 10*second, 30*second),
 		habit:     s.habits[seed%uint64(len(s.habits))],

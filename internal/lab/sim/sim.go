@@ -40,6 +40,7 @@ const (
 type Options struct {
 	Network string        // in place of the scenario's
 	Length  time.Duration // likewise
+	Clients int           // likewise
 	Trace   io.Writer     // gets every fault and event
 	Packets bool          // and every packet
 	History *history.Writer
@@ -71,6 +72,7 @@ type world struct {
 	options Options
 	result  Result
 	checker check.Checker
+	offered offered
 
 	authority
 	exits   []*exitNode

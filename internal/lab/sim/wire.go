@@ -71,6 +71,7 @@ func (c *wire) dial(lean bool) {
 		for i := 0; i < handshakePackets && !c.up && !c.closed && client.Now() < deadline; i++ {
 			hello := c.packet(middlebox.Up, size)
 			hello.SYN = c.tcp()
+			client.w.offered.handshakes++
 			c.try(segment{hello, c.toRelay(func(netip.Addr) {
 				if c.relay.accept(c) {
 					c.try(segment{c.packet(middlebox.Down, size), answered})
@@ -90,6 +91,7 @@ func (c *wire) dial(lean bool) {
 }
 
 func (c *wire) send(m carrier.Message) {
+	c.client.w.offered.add(m)
 	c.carry(segment{c.packet(middlebox.Up, sizeOf(m)), c.toRelay(func(source netip.Addr) { c.relay.receive(c, source, m) })})
 }
 
@@ -139,6 +141,20 @@ func (c *wire) toRelay(input func(netip.Addr)) func(netip.Addr) {
 		if c.relay != nil {
 			c.relay.do(func() { input(source) })
 		}
+	}
+}
+
+// offered counts the packets that clients have sent, by purpose.
+type offered struct{ handshakes, pings, hellos, others int }
+
+func (o *offered) add(m carrier.Message) {
+	switch kind, _, _ := join.Peek(m.Payload); {
+	case m.Type == carrier.Ping:
+		o.pings++
+	case m.Type == carrier.Data && kind == join.TypeHello:
+		o.hellos++
+	default:
+		o.others++
 	}
 }
 
