@@ -95,7 +95,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	if d.asks {
 		p.inflight += size
 		p.askedAt = s.now
-		p.health.Asked(s.now, s.route.enough())
+		p.health.Asked(s.now, s.route.questions().ToBench)
 	}
 	p.sent.Push(e)
 	p.next++
@@ -143,10 +143,13 @@ func (p *path) stale(e *sentPacket) bool {
 }
 
 func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
-	if p.stale(e) || p.reported >= Benched || f.Delay > uint64(time.Second.Microseconds()) {
+	if f.Delay > uint64(time.Second.Microseconds()) {
 		return
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
+	if p.lastTrip = rtt; p.stale(e) || p.reported >= Benched {
+		return
+	}
 	queue := p.delay.Queue
 	p.delay.Add(s.now, rtt, e.At, f.Arrival)
 	p.reorder -= p.reorder / 1024
@@ -168,8 +171,8 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	} else {
 		s.measurePipe(p, rtt, p.delay.Queue-queue)
 	}
-	if e.Sequence%16 == 0 || s.route.questions == 0 {
-		s.route.questions = health.Enough(s.control.Loss.Share())
+	if e.Sequence%16 == 0 || s.route.measured.ToBench == 0 {
+		s.route.measured = health.QuestionsAt(s.control.Loss.Share(), s.route.missed.Value)
 	}
 }
 

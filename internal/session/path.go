@@ -40,7 +40,9 @@ const (
 	// A closed path's last receipts are still worth having for this long:
 	// without them, what it delivered just before it froze is sent again.
 	closedLinger = 40 * time.Second
-	defaultRTT   = 100 * time.Millisecond
+	// maxLateness bounds how long one late answer makes a path wait for the next.
+	maxLateness = 1200 * time.Millisecond
+	defaultRTT  = 100 * time.Millisecond
 )
 
 // path is the core's view of one join.
@@ -66,6 +68,7 @@ type path struct {
 	askedAt   Time // when it last carried a packet that needs an answer
 	probeAt   Time // the earliest time for another probe
 	delay     rate.Delay
+	lastTrip  time.Duration // the latest round trip, even of a stale packet
 	loss      rate.Mean
 	streak    int // packets lost in a row
 	share     share
@@ -279,5 +282,10 @@ func (p *path) timeout() time.Duration {
 }
 
 func (s *Session) timing(p *path) health.Timing {
-	return health.Timing{RTT: p.delay.Least(), Timeout: p.timeout(), Enough: s.route.enough()}
+	t := health.Timing{RTT: p.delay.Least(), Bare: p.delay.Bare(), Timeout: p.timeout(), Questions: s.route.questions()}
+	if p.kind == Unordered && p.lastTrip > t.Timeout {
+		// Otherwise a path that has slowed is benched before each answer, and never measured.
+		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))
+	}
+	return t
 }

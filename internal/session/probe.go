@@ -11,14 +11,13 @@ const (
 	// stops relying on its carriers. A session counts as idle after 10 s; the
 	// client probes a little longer, so that the exit hears from it as such.
 	idleAfter = 10*time.Second + expiryMargin
+	// It goes on until it has asked this long after that byte.
+	watchFor = idleAfter - health.MinGap
 	// Keep-alives stay under the 30 s after which a NAT may forget a flow.
 	keepAliveMin, keepAliveMax = 23 * time.Second, 27 * time.Second
 	// expiryMargin covers the gap between probes and the way to the exit.
 	expiryMargin = 2 * time.Second
 
-	// An overdue path is probed often enough that, at 30% loss each way, loss
-	// alone explains its silence until abandonment less than once in 100,000.
-	denseProbes  = 80 * time.Millisecond
 	parkedProbes = time.Second
 	// A parked path is probed during an idle session's keep-alive round for this long.
 	roundLength = 2 * time.Second
@@ -66,22 +65,58 @@ func (s *Session) probeAt(p *path) Time {
 		}
 		return p.probeAt
 	}
-	if overdue := p.health.Overdue(s.timing(p)); overdue != Never {
-		if p.receipted == 0 && client && p.next < 3 && !s.thrifty {
-			return p.askedAt + maxReceiptDelay // the exit cannot use the join until it hears
-		}
-		return max(overdue, p.probeAt)
+	if p.health.Silent() {
+		return s.retryAt(p)
 	}
 	switch {
 	case p.clogged():
 		return p.probeAt // the relay may have dropped the last of what it held
 	case !client:
 		return Never
-	case !s.Idle() || p.askedAt < s.roundAt || p.receipted == 0 || p.health.Awaiting():
+	case p.askedAt+health.MinGap < s.roundAt:
+		return s.roundAt
+	case s.watching(p) || p.receipted == 0:
+		gap := health.MinGap // TCP's stalls need all the patience there is
+		if p.kind == Unordered {
+			gap = s.timing(p).Gap()
+		}
 		// The low bits of the time are as good a jitter as any.
-		return p.askedAt + health.ProbeEvery - p.askedAt.Abs()*997%(health.ProbeEvery/4)
+		return p.health.NextAsk(gap - p.askedAt.Abs()*997%(gap/8))
+	case p.health.Awaiting():
+		return p.askedAt + max(p.timeout(), health.MinGap)
 	}
 	return s.keepAliveAt
+}
+
+// watching reports whether the client will ask p again before its next keep-alive.
+func (s *Session) watching(p *path) bool { return p.askedAt < s.activeAt+watchFor }
+
+// retryAt returns when to ask p again while it owes an answer.
+//
+// Retries are dense when something may be waiting for them. Otherwise each gets
+// the time to be answered, for as long as the 3 s allow. Most sessions are
+// quiet, so that keeps a crowd from multiplying the load on a saturated link.
+func (s *Session) retryAt(p *path) Time {
+	client := s.config.Role == Client
+	if p.receipted == 0 && client && p.next < 3 && !s.thrifty {
+		return p.askedAt + maxReceiptDelay // the exit cannot use the join until it hears
+	}
+	t := s.timing(p)
+	overdue := p.health.Overdue(t)
+	if !client || p.kind == Ordered {
+		return max(overdue, p.probeAt)
+	}
+	at, lastCall := overdue, p.health.LastCall(t)
+	if s.activeAt < overdue-2*t.Timeout {
+		at = max(at, min(p.askedAt+t.Timeout, lastCall))
+	}
+	if !s.thrifty && p.receipted > 0 {
+		// A long round trip leaves no time to wait for an answer. As far as a
+		// queue is the reason, asking more adds to it.
+		queue := max(p.lastTrip-t.Bare, 0)
+		at = min(at, max(lastCall, p.askedAt+health.DenseGap)+queue/3)
+	}
+	return max(at, p.probeAt)
 }
 
 // keepAlive starts a round of probes on all paths at once when one is due, so
@@ -94,17 +129,19 @@ func (s *Session) keepAlive() {
 		s.roundAt = s.now
 	}
 	if s.keepAliveAt < s.now+keepAliveMin-time.Second {
-		s.keepAliveAt = s.now + keepAliveMin + s.jitter(keepAliveMax-keepAliveMin-health.ProbeEvery)
+		s.keepAliveAt = s.now + keepAliveMin + s.jitter(keepAliveMax-keepAliveMin-2*health.MinGap)
 	}
 }
 
 func (s *Session) probed(p *path) {
-	gap := denseProbes
+	gap := health.DenseGap
 	switch {
 	case p.health.State() == Abandoned:
 		gap = parkedProbes
 	case p.kind == Ordered:
-		gap = health.ProbeEvery // the carrier resends the first
+		gap = health.MinGap // the carrier resends the first
+	case !p.health.Silent() && s.watching(p):
+		s.roundAt = s.now // the others go along, and share its wake-ups
 	}
 	p.probeAt = s.now + gap*3/4 + s.jitter(gap/2)
 }

@@ -30,7 +30,8 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if p == nil || p.closed {
 		return nil
 	}
-	p.health.Heard(len(packet))
+	p.health.Heard(len(packet), now)
+	s.countMissed(p, number)
 	p.heardAt, s.heardAt = now, now
 	p.bytesReceived += uint64(len(packet))
 
@@ -47,6 +48,16 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	s.reviewPaths()
 	s.tidySoon()
 	return nil
+}
+
+// countMissed measures loss on the way here, by the gaps in p's numbers. A long
+// gap is an outage, and counts as a short one.
+func (s *Session) countMissed(p *path, number uint64) {
+	const longestGap, memory = 8, 200
+	if next := p.arrived.Next(); p.kind == Unordered && number >= next {
+		gap := float64(min(number-next, longestGap))
+		s.route.missed.Add(gap/(gap+1), gap+1, memory)
+	}
 }
 
 // handleFrames handles a packet, or with inBlock the frames of a source symbol.

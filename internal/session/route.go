@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/session/health"
+	"larchway.example/larchway/internal/session/rate"
 )
 
 // Bulk stays on one path for a run. Every run wakes a thread at the exit, the
@@ -23,7 +24,8 @@ const cloggedQueue = 400 * time.Millisecond
 type router struct {
 	delivering bool
 	rtt        time.Duration // smoothed, of the quickest path
-	questions  int           // see health.Enough
+	measured   health.Questions
+	missed     rate.Mean // of the peer's packets
 
 	pass    float64 // virtual time of the stride scheduler
 	current *path   // keeps bulk for run more bytes, so that packets leave in batches
@@ -34,11 +36,11 @@ type router struct {
 	trialDebt int // bytes of filler owed to paths on trial
 }
 
-func (r *router) enough() int {
-	if r.questions == 0 {
-		return health.Enough(0.3)
+func (r *router) questions() health.Questions {
+	if r.measured.ToBench == 0 {
+		return health.QuestionsAt(0.3, 0.3)
 	}
-	return r.questions
+	return r.measured
 }
 
 // share is a path's part of the traffic. It falls while the path does worse

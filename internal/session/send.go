@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/session/health"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -93,7 +92,7 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 	if probe || !p.health.Delivering() {
 		d.ping()
 		s.probed(p)
-	} else if s.config.Role == Client && s.now+health.ProbeEvery-s.activeAt >= idleAfter {
+	} else if s.config.Role == Client && !s.watching(p) {
 		d.ping() // no probe will follow, and a frozen path's 3 s run from any packet
 	}
 	// A lazy signal that never found room would call for one packet after another.

@@ -30,23 +30,27 @@ const (
 	provenBytes   = 40 << 10
 	provenPackets = 50
 
-	// ProbeEvery is the longest that a path in use goes without being asked
-	// for an answer.
-	ProbeEvery = 400 * time.Millisecond
+	// A path in use is asked for an answer this often, by how much of its 3 s
+	// the retries may need.
+	MinGap, MaxGap = 400 * time.Millisecond, 1200 * time.Millisecond
+	// DenseGap is the least time between two retries.
+	DenseGap = 80 * time.Millisecond
 	// abandonWithin runs from the freeze. It leaves a margin, for late timers,
 	// under the 3 s that are promised.
 	abandonWithin = 2700 * time.Millisecond
 	// A path whose receipts take this long could never meet that limit. It is
-	// slow and not frozen for as long as they keep coming.
+	// slow and not frozen for as long as they come within minPatience.
 	slowPath    = 2 * time.Second
-	minPatience = 1500 * time.Millisecond
+	minPatience = abandonWithin - MaxGap
+	// rested is a pause in questions so long that nobody relied on the path.
+	rested = MaxGap + MinGap
 
 	// askSpacing makes questions count separately only if their answers would
 	// travel separately.
 	askSpacing = 15 * time.Millisecond
-	// benchRisk is the accepted chance that loss alone benches a path. A false
-	// bench costs only a pause.
-	benchRisk = 0.002
+	// The accepted chances that loss alone benches a path, which costs only a
+	// pause, and that it has one abandoned, which may cost a dial.
+	benchRisk, abandonRisk = 0.002, 1e-5
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -70,12 +74,13 @@ type Monitor struct {
 type silence struct {
 	asked       int
 	since, last time.Duration // when the first and the last that count were asked
+	sure        time.Duration // before since, the latest proof that the path worked
 }
 
 func (s *silence) ask(now time.Duration, enough int) {
 	switch {
 	case s.asked == 0:
-		*s = silence{asked: 1, since: now, last: now}
+		s.asked, s.since, s.last = 1, now, now
 	case s.asked < enough && now-s.last >= askSpacing:
 		s.asked, s.last = s.asked+1, now
 	}
@@ -83,16 +88,22 @@ func (s *silence) ask(now time.Duration, enough int) {
 
 // Timing is what the monitor needs to know of the path.
 type Timing struct {
-	RTT     time.Duration
+	RTT     time.Duration // the least of late
+	Bare    time.Duration // with no queue
 	Timeout time.Duration // by when an answer is overdue
-	Enough  int           // unanswered questions that bench the path
+	Questions
 }
 
-// Enough returns how many questions in a row must go unanswered before loss
-// alone is an unlikely reason.
-func Enough(loss float64) int {
-	fail := min(max(1-(1-loss)*(1-loss), 0.05), 0.7)
-	return int(math.Ceil(math.Log(benchRisk) / math.Log(fail)))
+// Questions is how many in a row must go unanswered before loss alone is an
+// unlikely reason.
+type Questions struct{ ToBench, ToAbandon int }
+
+// QuestionsAt returns the Questions for a link with that loss each way.
+func QuestionsAt(out, in float64) Questions {
+	fail := min(1-(1-out)*(1-in), 0.7)
+	tries := func(risk, fail float64) int { return int(math.Ceil(math.Log(risk) / math.Log(fail))) }
+	// Loss can rise faster than it is measured, so a clean link is not trusted far.
+	return Questions{tries(benchRisk, max(fail, 0.05)), tries(abandonRisk, max(fail, 0.35))}
 }
 
 // State returns the path's state.
@@ -120,29 +131,40 @@ func (m *Monitor) Abandon(now time.Duration) {
 
 // Asked notes a packet that the peer must answer.
 func (m *Monitor) Asked(now time.Duration, enough int) {
+	for _, s := range [...]*silence{&m.out, &m.in} {
+		if s.asked == 0 && now-m.lastAsk > rested {
+			s.sure = now
+		}
+		s.ask(now, enough)
+	}
 	m.lastAsk = now
-	m.out.ask(now, enough)
-	m.in.ask(now, enough)
 }
 
 // Receipted notes a receipt for a packet that was sent on the path at a time.
 func (m *Monitor) Receipted(size int, sent, now time.Duration) {
 	m.lastThrough, m.limit = max(m.lastThrough, sent), 0
-	if m.Awaiting() && m.down != Abandoned && now-m.lastThrough < slowPath {
+	switch {
+	case !m.Awaiting():
+	case now-m.lastThrough < slowPath:
 		m.limit = m.lastThrough + abandonWithin
+	default:
+		m.limit = now + minPatience
 	}
-	m.answered(&m.out, size)
+	m.answered(&m.out, size, m.lastThrough)
 }
+
+// Silent reports whether the path owes an answer.
+func (m *Monitor) Silent() bool { return m.out.asked+m.in.asked > 0 }
 
 // Awaiting reports whether nothing is known to have arrived since the latest question.
 func (m *Monitor) Awaiting() bool { return m.lastAsk > m.lastThrough }
 
 // Heard notes a packet that arrived on the path.
-func (m *Monitor) Heard(size int) { m.answered(&m.in, size) }
+func (m *Monitor) Heard(size int, now time.Duration) { m.answered(&m.in, size, now) }
 
-func (m *Monitor) answered(s *silence, size int) {
-	s.asked = 0
-	if m.out.asked == 0 && m.in.asked == 0 {
+func (m *Monitor) answered(s *silence, size int, sure time.Duration) {
+	s.asked, s.sure = 0, sure
+	if !m.Silent() {
 		m.down = Trial
 	}
 	if !m.proven {
@@ -155,6 +177,25 @@ func (m *Monitor) answered(s *silence, size int) {
 // duration while none is awaited.
 func (m *Monitor) Overdue(t Timing) time.Duration {
 	return m.earliest(func(s *silence) time.Duration { return s.since + t.Timeout })
+}
+
+// Gap returns how long a path may go unasked, and still leave time to wait
+// for two answers before the last call.
+func (t Timing) Gap() time.Duration {
+	return min(max(abandonWithin-t.lead()-2*t.Bare*5/4, MinGap), MaxGap)
+}
+
+// lead is how long before a deadline dense retries must begin.
+func (t Timing) lead() time.Duration { return time.Duration(t.ToAbandon)*DenseGap + t.RTT }
+
+// LastCall returns when dense retries must begin, for enough of them to be
+// answered before the path is abandoned.
+func (m *Monitor) LastCall(t Timing) time.Duration { return m.abandonAt(t) - t.lead() }
+
+// NextAsk returns when a path with no silence to end has gone unasked for gap.
+// A question that nothing has vouched for may have been lost, and does not count.
+func (m *Monitor) NextAsk(gap time.Duration) time.Duration {
+	return max(min(m.lastAsk, m.lastThrough)+gap, m.lastAsk+min(gap, MinGap))
 }
 
 // Deadline returns when the state worsens unless an answer comes.
@@ -181,18 +222,24 @@ func (m *Monitor) Tick(now time.Duration, t Timing) {
 
 func (m *Monitor) benchAt(t Timing) time.Duration {
 	return m.earliest(func(s *silence) time.Duration {
-		if s.asked < t.Enough {
+		if s.asked < t.ToBench {
 			return never
 		}
 		return s.last + t.Timeout
 	})
 }
 
-// The freeze may precede the first unanswered question by a round trip, in
-// which answers were still on their way, and then the gap between probes.
+// The freeze may have come right after the latest proof of life, and a packet
+// that arrived is proof only of up to a round trip earlier. A queue can make
+// it earlier still, so a busy path is allowed no more than one asked every MinGap.
 func (m *Monitor) abandonAt(t Timing) time.Duration {
-	patience := max(abandonWithin-ProbeEvery-t.RTT, minPatience)
-	at := m.earliest(func(s *silence) time.Duration { return s.since + patience })
+	at := m.earliest(func(s *silence) time.Duration {
+		froze := s.sure
+		if s == &m.in {
+			froze -= t.RTT
+		}
+		return max(min(froze, s.since-MinGap-t.RTT)+abandonWithin, s.since+minPatience)
+	})
 	if m.limit > 0 {
 		at = min(at, m.limit)
 	}

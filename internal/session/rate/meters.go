@@ -34,6 +34,7 @@ type Delay struct {
 	Queue    time.Duration // the latest one-way delay, above the least
 	Noise    time.Duration // the mean step between one-way samples
 
+	bare   time.Duration // the least round trip ever
 	least  floor         // round trip
 	base   floor         // one way; includes the offset between the two clocks
 	oneWay time.Duration // the latest sample, unwrapped
@@ -51,6 +52,14 @@ func (d *Delay) Least() time.Duration {
 	return d.least.value()
 }
 
+// Bare returns the round trip with no queue.
+func (d *Delay) Bare() time.Duration {
+	if !d.least.set {
+		return d.Smoothed
+	}
+	return d.bare
+}
+
 // Add takes one packet's round trip, when it left, and when it arrived in
 // microseconds on the peer's clock.
 func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
@@ -61,8 +70,9 @@ func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
 		d.Noise += (min(step.Abs(), 2*d.Noise+time.Millisecond) - d.Noise) / 16
 		d.Variance += ((rtt - d.Smoothed).Abs() - d.Variance) / 8
 		d.Smoothed += (rtt - d.Smoothed) / 8
+		d.bare = min(d.bare, rtt)
 	} else {
-		d.Smoothed, d.Variance = rtt, rtt/8
+		d.Smoothed, d.Variance, d.bare = rtt, rtt/8, rtt
 	}
 	d.raw = raw
 	d.least.add(now, rtt, max(leastWindow, 12*d.Least()))

@@ -1,0 +1,60 @@
+# How often to ask a quiet carrier
+
+## The problem
+
+P4 gives 3 s to notice a freeze, on spares too, for ten seconds after any byte. The first design asked each of four
+carriers every 400 ms, and retried every 80 ms once an answer was overdue. In a fleet, where most sessions send one small
+message now and then, those probes were most of all packets: 270 for a message of 200 bytes. When a shared link
+saturated, every answer was overdue, and the retries kept it saturated ([fleet bottlenecks](fleet-bottlenecks.md)).
+
+Measuring that showed a second fault. On a route of 600 ms at 30% loss, a healthy carrier was abandoned 84 times an hour.
+A lost probe is known to be lost only after a round trip, and by then too few retries could be answered in time.
+
+## What the 3 s are spent on
+
+A path is abandoned 2.7 s after the last proof that it worked. For loss alone to cause that once in 100,000 times, some
+number of tries must fit before then: 17 at 30% loss each way. They need not be spread out. So the cheapest schedule
+asks as late as it can, and goes dense only at a *last call*: the deadline, less a round trip, less those tries.
+
+- The routine gap is what is left before the last call, with room to wait for two answers.
+- Until the last call, a session with nothing waiting retries once for each timeout.
+- On a long route the last call comes before the first answer is due, and the client does not wait for it.
+- Loss is measured both ways now, the way in by gaps in packet numbers. A link that loses only downward looked clean.
+
+## Numbers
+
+The core alone, four paths, four simulated hours each. *Awake* sends a message every 8 s and *idle* one every five
+minutes. Packets a second count both directions. "Then" is a change after 30 s, so the added delay looks like a queue.
+
+| Network | Awake: packets a second | Abandoned in error | Idle: packets a second | Abandoned in error |
+|---|---|---|---|---|
+| clean | 23.4 → 7.9 | 0 → 0 | 1.26 → 0.65 | 0 → 0 |
+| lossy | 37.7 → 20.3 | 0 → 0 | 2.33 → 1.36 | 0 → 0 |
+| 45% loss | 44.0 → 46.0 | 13 → 8 | 3.38 → 4.37 | 0 → 0 |
+| lossy, 600 ms | 33.3 → 46.7 | 334 → 1 | 5.21 → 6.23 | 75 → 1 |
+| lossy in fades of 200 ms | 46.2 → 30.8 | 79 → 117 | 2.78 → 2.12 | 5 → 2 |
+| clean, then 10% loss and 400 ms | 27.5 → 16.2 | 0 → 0 | 2.31 → 1.29 | 0 → 0 |
+| clean, then 30% loss and 400 ms | 35.4 → 34.0 | 4 → 1 | 4.09 → 3.64 | 1 → 0 |
+| clean, then 10% loss and 1 s | 18.0 → 21.4 | 3,508 → 115 | 2.75 → 2.27 | 882 → 169 |
+| clean, then 30% loss and 1 s | 22.1 → 25.3 | 9,651 → 3,534 | 6.98 → 6.02 | 4,592 → 2,736 |
+
+The main job's figures did not move. The price is in long fades, where a quiet path now has 1.5 s of patience and not 2.2.
+
+## What we tried or weighed, and dropped
+
+- **Thinning retries whenever there is a queue.** It is the obvious cure for overload. But a neighbour's bufferbloat on a
+  lossy mobile link looks the same from one client, and there it would abandon about one probe in fifteen (by
+  arithmetic, not run). So only the retries that are sent before an answer is due give way to a queue.
+- **Sending none of those under a queue.** We expected that to cost least. With a queue of 1 s and 10% loss it abandoned
+  paths 3,631 times in four hours, for 16.8 packets a second. An abandonment leads to pings and dials, which cost far
+  more than the 4.6 packets a second that prevent 97% of them.
+- **Sharing one budget of retries among all paths in a total silence.** It would halve the load for a second or two, but it
+  delays benching, and so every failover. Not built.
+
+## Two traps
+
+A path that slowed was benched before each answer, and a benched path's answers are not measured, so its timeout never
+grew. The old 400 ms beat hid this by luck. A late answer now lengthens the wait for the next, without entering the estimate.
+
+The first version never fell idle at 600 ms, and sent 43 packets a second for ever. Each round of early retries left a last
+question unvouched for, which began another round before its answer could come.
