@@ -4,8 +4,32 @@
 
 Two half-default routes plus a host route for each relay would need redoing whenever a relay or the gateway changed, and
 would let any program reach a relay outside the tunnel. Marking our own sockets and adding policy rules, as wg-quick
-does, needs neither. After a crash the rules point to an empty table, so the machine is online and unprotected. Failing
-closed was the alternative; it would leave someone offline with no program running to explain why.
+does, needs neither.
+
+## The kill switch
+
+The first version failed open: after a crash its rules pointed to an empty table. The reason was that failing closed
+leaves someone offline with no program running to explain why. But that is a nuisance, and the alternative is every open
+tab reconnecting in the clear, past the censor, with nothing to show that it has. So it now fails closed, says so when it
+starts, and a reboot clears it.
+
+| Option | Against |
+|---|---|
+| An `unreachable` route under the device's | The kernel lets a socket that is bound to an interface ignore a failed look-up, and systemd-resolved's are bound. systemd-networkd also deletes rules that it did not make. |
+| A device that outlives the process | With no reader it has no carrier, and systemd-resolved goes back to the real link. Rejected on that reasoning, and not built. |
+| A firewall on the output hook | Many systems' `nftables.service` begins with `flush ruleset`. It does not see containers' forwarded packets. |
+| A watchdog process | It dies with the client under `kill -9` of the group, or when memory runs out. |
+
+We use the first and the third together, and a test removes each in turn. Two older caveats went with this. A program
+that bound to an interface used to bypass the tunnel. And "the local network" used to mean any route but the default, so
+a hostile DHCP server could draw a site out by announcing a route to it; now only private ranges can be local.
+
+Two details took thought. A clean stop lifts the block, so `systemctl restart` would open a gap: the block therefore
+has a unit of its own, which stops only when nothing needs it. And starting the client over ssh breaks that login, so a
+fatal SIGHUP would lock the user out of the server; it counts as a clean stop.
+
+Under systemd 252 with systemd-resolved, in a container, a loop of requests by name, IPv4 and IPv6 ran through a SIGKILL,
+a restart of the unit and a restart of the resolver. A capture at the router showed no packet but the relay's.
 
 ## Names
 

@@ -10,7 +10,7 @@ license: MIT
 description: |
   tunnel whose session outlives the connections that carry it
   One binary is the client, the relay, the exit and the operator's tool.
-  The systemd units run without root, and none is enabled by installing.
+  None of its systemd units is enabled by installing.
 recommends:
   - ca-certificates
 contents:

@@ -1,18 +1,22 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log"
 	"net/netip"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/daemon"
+	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/front/rules"
 )
 
@@ -51,7 +55,7 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
 			}
 			daemon.TuneRuntime()
 			f.Log = log.New(cmd.ErrOrStderr(), "", log.Ltime)
-			return daemon.Run(cmd.Context(), f.Config)
+			return f.run(cmd.Context())
 		},
 	}
 	flags := cmd.Flags()
@@ -65,6 +69,7 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
 	flags.StringSliceVar(&f.block, "block", nil, "refuse this domain or address range, `PATTERN` (repeatable)")
 	flags.StringArrayVar(&f.ruleFiles, "rules", nil, "read lines such as \"direct bank.example\" from `FILE` (repeatable)")
 	flags.BoolVar(&f.WholeDevice, "tun", false, "carry the whole device's traffic (Linux, as root)")
+	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, ask the resolver at `IP` through the tunnel in place of the local network's")
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	root.AddCommand(cmd)
@@ -75,7 +80,25 @@ const (
 	passwordUsage = "read the proxy's password from `FILE` (default: $" + daemon.PasswordVariable + ")"
 )
 
+func (f *clientFlags) run(ctx context.Context) error {
+	// Closing the terminal is a request to stop. Otherwise a client started over
+	// a remote login, which it breaks, would lock its user out for good.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
+	err := daemon.Run(ctx, f.Config)
+	if f.WholeDevice && routes.Blocked() {
+		f.Log.Printf("the kill switch is on; to go online without the tunnel, run %q", daemon.UnblockCommand)
+	}
+	return err
+}
+
 func (f *clientFlags) read(args []string) (err error) {
+	if f.StayBlocked && !f.WholeDevice {
+		return errors.New("--keep-kill-switch needs --tun")
+	}
 	if f.StateDir, err = daemon.StateDir(f.StateDir); err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ type Config struct {
 	Rules    *rules.Set
 
 	WholeDevice bool
+	StayBlocked bool           // leave the kill switch on after a clean stop too
 	DNS         netip.AddrPort // see device.Server
 
 	Log *log.Logger
@@ -100,8 +101,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	fronts.Go(func() { watch(ctx, c, page, config.Log) })
 	if whole != nil {
-		config.Log.Printf("the whole device goes through %s", routes.Device)
-		return whole.serve(ctx)
+		config.Log.Printf("the whole device goes through %s; if this client is killed, the machine stays offline until %q", routes.Device, UnblockCommand)
+		return whole.serve(ctx, config.StayBlocked)
 	}
 	<-ctx.Done()
 	return nil

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 
@@ -18,24 +19,31 @@ import (
 // whole-device mode they should be direct unless the user says otherwise.
 var LocalDomains = []string{"lan", "local", "home.arpa"}
 
+// UnblockCommand is what a user types to turn the kill switch off.
+const UnblockCommand = "sudo larchway kill-switch off"
+
 // wholeDevice is a TUN device that the host's routes lead to.
 type wholeDevice struct {
-	server  device.Server
-	dev     tun.Device
-	restore func() error
+	server device.Server
+	dev    tun.Device
+	// unblock says whether close turns the kill switch off. A start that fails
+	// leaves it as it was found, and once serving only a stop on request lifts it.
+	unblock bool
 }
 
 // captureDevice also makes the router's direct sockets avoid the device.
 func captureDevice(router *rules.Router, dns netip.AddrPort) (*wholeDevice, error) {
-	fd, restore, err := routes.Capture(device.MTU)
+	w := &wholeDevice{server: device.Server{Network: router, MTU: device.MTU, Rules: router.Rules, DNS: dns}, unblock: !routes.Blocked()}
+	fd, err := routes.Capture(device.MTU)
+	if err == nil {
+		w.dev, err = device.Open(fd)
+	}
 	if err != nil {
+		if w.unblock && routes.Blocked() {
+			err = errors.Join(err, routes.Unblock())
+		}
 		return nil, err
 	}
-	dev, err := device.Open(fd)
-	if err != nil {
-		return nil, errors.Join(err, restore())
-	}
-	w := &wholeDevice{device.Server{Network: router, MTU: device.MTU, Rules: router.Rules, DNS: dns}, dev, restore}
 	router.Direct = front.Direct{Control: routes.Exempt, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
 	return w, nil
 }
@@ -54,9 +62,19 @@ func (w *wholeDevice) dialResolver(ctx context.Context, network, address string)
 	return (&net.Dialer{Control: routes.Exempt}).DialContext(ctx, network, address)
 }
 
-func (w *wholeDevice) serve(ctx context.Context) error { return w.server.Serve(ctx, w.dev) }
+func (w *wholeDevice) serve(ctx context.Context, stayBlocked bool) error {
+	err := w.server.Serve(ctx, w.dev)
+	w.unblock = err == nil && !stayBlocked
+	if err != nil {
+		return fmt.Errorf("%s failed: %w", routes.Device, err)
+	}
+	return nil
+}
 
 func (w *wholeDevice) close() error {
 	w.dev.Close()
-	return w.restore()
+	if w.unblock {
+		return routes.Unblock()
+	}
+	return nil
 }

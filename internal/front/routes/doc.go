@@ -1,15 +1,22 @@
-// Package routes makes a TUN device on Linux and steers the host's traffic into
-// it. It never edits an existing route. It adds a table whose default route is
-// the device, and three rules for each of IPv4 and IPv6:
+// Package routes makes a TUN device on Linux, steers the host's traffic into it,
+// and keeps that traffic from leaving by any other way.
 //
-//	unmarked, to port 53   the device, so that no look-up reaches the local router
-//	anything               the main table, but not its default route: the local network
-//	unmarked               the device
+// The second job is the kill switch. It lives in the kernel and not in the
+// process, so it holds after a crash, until [Unblock] or a reboot. It has two
+// layers, since other programs flush now the one and now the other.
 //
-// The client's own sockets carry the mark, and fall through to the main table.
-// The rules stay while the session waits, so nothing leaks during an outage.
-// If the process is killed, the device and its routes vanish and the rules
-// match nothing; the next start removes them.
+// The first is a routing table whose last resort is "unreachable", and rules
+// that lead there. While there is a device, it is that table's better route.
+//
+//	unmarked, to port 53   the table, so that no look-up reaches the local router
+//	to a local range       the main table, but not its default route
+//	unmarked               the table
+//
+// The second is a firewall, for sockets that are bound to a real interface: the
+// kernel lets those ignore routes. systemd-resolved's are such.
+//
+// The client's own sockets carry the mark, and pass both. No existing route or
+// firewall rule is edited.
 package routes
 
 // Device is the name of the TUN device.

@@ -11,7 +11,7 @@ import (
 )
 
 // systemd-resolved ties each query to the interface that its resolver is on,
-// and no routing rule can stop that. So it is told to send all queries to a
+// where the firewall drops it. So it is told to send all queries to a
 // resolver on the device. It forgets this by itself when the device goes.
 
 // deviceResolver is that resolver's address. Any private one would do.
@@ -22,14 +22,23 @@ var resolvedUplinks = "/run/systemd/resolve/resolv.conf"
 
 // Uplink returns a resolver of the real network, if systemd-resolved knows one.
 func Uplink() (netip.AddrPort, bool) {
-	text, _ := os.ReadFile(resolvedUplinks)
-	for line := range strings.Lines(string(text)) {
-		ip, err := netip.ParseAddr(strings.TrimSpace(strings.TrimPrefix(line, "nameserver")))
-		if err == nil && ip != deviceResolver.Addr() {
-			return netip.AddrPortFrom(ip, deviceResolver.Port()), true
+	for _, word := range resolvedSetting("nameserver") {
+		if ip, err := netip.ParseAddr(word); err == nil && ip != deviceResolver.Addr() {
+			return netip.AddrPortFrom(ip, dnsPort), true
 		}
 	}
 	return netip.AddrPort{}, false
+}
+
+// resolvedSetting returns the words that follow a keyword in resolvedUplinks.
+func resolvedSetting(keyword string) (words []string) {
+	text, _ := os.ReadFile(resolvedUplinks)
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) > 0 && fields[0] == keyword {
+			words = append(words, fields[1:]...)
+		}
+	}
+	return words
 }
 
 // inOtherNamespace reports whether we are away from the host's network. Our
@@ -46,9 +55,16 @@ func steerResolved() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	for _, args := range [][]string{{"dns", Device, deviceResolver.Addr().String()}, {"domain", Device, "~."}, {"flush-caches"}} {
+	// A name under a link's search domain goes only to the links that name that domain.
+	domains := []string{"domain", Device, "~."}
+	for _, domain := range resolvedSetting("search") {
+		if domain != "." {
+			domains = append(domains, "~"+domain)
+		}
+	}
+	for _, args := range [][]string{{"dns", Device, deviceResolver.Addr().String()}, domains, {"flush-caches"}} {
 		if out, err := exec.CommandContext(ctx, "resolvectl", args...).CombinedOutput(); err != nil {
-			return fmt.Errorf("systemd-resolved would leak look-ups, since resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
+			return fmt.Errorf("systemd-resolved could look nothing up, since resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
 		}
 	}
 	return nil

@@ -1,13 +1,10 @@
 package routes
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
-	"syscall"
+	"net/netip"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -17,154 +14,122 @@ const (
 	mark     = 0x4c57 // "LW"; also the number of the table
 	table    = mark
 	priority = 19500 // of the first rule; the main table's is 32766
+	// lastResort is the metric of the table's "unreachable". The device's route has the default, which is lower.
+	lastResort = 1 << 20
 )
 
-// A family is the device's address in one version of IP. That of IPv6 is a
-// unique local one, which makes programs prefer IPv4 where a host has both:
-// the exit may have no IPv6, and a connection here succeeds before it is tried.
+// A family is one version of IP.
 type family struct {
-	id      int
-	address net.IP
+	id int
+	// address is the device's. That of IPv6 is a unique local one, which makes
+	// programs prefer IPv4 where a host has both: the exit may have no IPv6, and
+	// a connection here succeeds before it is tried.
+	address netip.Addr
+	// local is what may be reached outside the tunnel. It is fixed, since the
+	// network could otherwise draw any site out by announcing a route to it.
+	local []netip.Prefix
 }
 
 var families = []family{
-	{unix.AF_INET, net.IPv4(192, 0, 0, 6).To4()}, // from the range for such uses, RFC 7335
-	{unix.AF_INET6, net.ParseIP("fd4c:6172:6368::1")},
+	{unix.AF_INET, netip.MustParseAddr("192.0.0.6"), // from the range for such uses, RFC 7335
+		prefixes("10.0.0.0/8", "100.64.0.0/10", "169.254.0.0/16", "172.16.0.0/12", "192.168.0.0/16", "224.0.0.0/4", "255.255.255.255/32")},
+	{unix.AF_INET6, netip.MustParseAddr("fd4c:6172:6368::1"), prefixes("fc00::/7", "fe80::/10", "ff00::/8")},
 }
 
-// Exempt is a Control hook that keeps a socket out of the device.
-func Exempt(_, _ string, socket syscall.RawConn) error {
-	var err error
-	cerr := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, mark) })
-	return errors.Join(cerr, err)
+func prefixes(texts ...string) (list []netip.Prefix) {
+	for _, text := range texts {
+		list = append(list, netip.MustParsePrefix(text))
+	}
+	return list
 }
 
-// Capture makes the device and sends the host's traffic to it. Closing fd
-// removes the device and its routes, and restore undoes the rest.
-func Capture(mtu int) (fd int, restore func() error, err error) {
-	fd, err = create()
-	switch {
-	case errors.Is(err, os.ErrPermission):
-		return 0, nil, fmt.Errorf("whole-device mode needs root or CAP_NET_ADMIN: %w", err)
-	case errors.Is(err, unix.EBUSY):
-		return 0, nil, fmt.Errorf("%s exists already: only one client can carry the whole device", Device)
-	case err != nil:
-		return 0, nil, fmt.Errorf("creating %s: %w", Device, err)
-	}
-	restoreFilter, err := loosenSourceFilter()
-	restore = func() error { return errors.Join(removeRules(), restoreFilter()) }
-	if err == nil {
-		err = steer(mtu)
-	}
-	if err != nil {
-		unix.Close(fd)
-		return 0, nil, errors.Join(fmt.Errorf("routing through %s: %w", Device, err), restore())
-	}
-	return fd, restore, nil
+func ipNet(addr netip.Addr, bits int) *net.IPNet {
+	return &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(bits, addr.BitLen())}
 }
 
-// create asks for no offloads. With a large MTU they gain nothing, and reading
-// their batches would take megabytes of buffers.
-func create() (int, error) {
-	request, err := unix.NewIfreq(Device)
-	if err != nil {
-		return 0, err
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_TUN_EXCL)
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, fmt.Errorf("/dev/net/tun: %w", err)
-	}
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		unix.Close(fd)
-		return 0, err
-	}
-	return fd, nil
+func (f family) everything() *net.IPNet {
+	return ipNet(netip.PrefixFrom(f.address, 0).Masked().Addr(), 0)
 }
 
-func steer(mtu int) error {
-	link, err := netlink.LinkByName(Device)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(removeRules(), netlink.LinkSetMTU(link, mtu), netlink.LinkSetUp(link)); err != nil {
-		return err
-	}
+// eachFamily passes over a family that the kernel lacks.
+func eachFamily(do func(family) error) error {
+	var errs []error
 	for _, f := range families {
-		if err := f.steer(link); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
-			return err
+		if err := do(f); !errors.Is(err, unix.EAFNOSUPPORT) && !errors.Is(err, unix.EOPNOTSUPP) {
+			errs = append(errs, err)
 		}
 	}
-	return steerResolved()
+	return errors.Join(errs...)
 }
 
-func (f family) steer(link netlink.Link) error {
-	bits := 8 * len(f.address)
-	everything := &net.IPNet{IP: make(net.IP, len(f.address)), Mask: net.CIDRMask(0, bits)}
-	route := &netlink.Route{Table: table, Dst: everything, LinkIndex: link.Attrs().Index, Src: f.address}
-	err := netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: f.address, Mask: net.CIDRMask(bits, bits)}, Flags: unix.IFA_F_NODAD})
-	if f.id == unix.AF_INET6 && (errors.Is(err, unix.EACCES) || errors.Is(err, unix.EOPNOTSUPP)) {
-		// IPv6 is turned off for new devices, but another may still have it.
-		route, err = &netlink.Route{Table: table, Dst: everything, Type: unix.RTN_UNREACHABLE}, nil
-	}
-	if err != nil {
-		return err
-	}
-	if err := netlink.RouteReplace(route); err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
-		return err
+// block adds what is missing and removes nothing, so a restart leaves no gap.
+func (f family) block() error {
+	if err := netlink.RouteReplace(&netlink.Route{Table: table, Dst: f.everything(), Type: unix.RTN_UNREACHABLE, Priority: lastResort}); err != nil {
+		return fmt.Errorf("adding a route: %w", err)
 	}
 	for _, rule := range f.rules() {
-		if err := netlink.RuleAdd(rule); err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
-			return err
+		if err := netlink.RuleAdd(rule); err != nil && !errors.Is(err, unix.EEXIST) {
+			return fmt.Errorf("adding a routing rule: %w", err)
 		}
 	}
 	return nil
 }
 
 func (f family) rules() []*netlink.Rule {
-	rules := []*netlink.Rule{netlink.NewRule(), netlink.NewRule(), netlink.NewRule()}
-	for i, rule := range rules {
-		rule.Family, rule.Priority, rule.Table = f.id, priority+i, table
-	}
-	dns, local, rest := rules[0], rules[1], rules[2]
-	dns.Mask, dns.Dport = new(uint32(mark)), netlink.NewRulePortRange(53, 53)
-	local.Table, local.SuppressPrefixlen = unix.RT_TABLE_MAIN, 0
+	dns, rest := f.rule(0, table), f.rule(2, table)
+	dns.Mask, dns.Dport = new(uint32(mark)), netlink.NewRulePortRange(dnsPort, dnsPort)
 	rest.Mark, rest.Invert = mark, true
-	return rules
+	rules := []*netlink.Rule{dns}
+	for _, p := range f.local {
+		local := f.localRule()
+		local.Dst = ipNet(p.Addr(), p.Bits())
+		rules = append(rules, local)
+	}
+	return append(rules, rest)
 }
 
-// removeRules also empties the table, in case a route there needs no device.
-func removeRules() error {
-	var errs []error
-	for _, f := range families {
-		for _, rule := range f.rules() {
-			if err := netlink.RuleDel(rule); !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EAFNOSUPPORT) && !errors.Is(err, unix.EOPNOTSUPP) {
-				errs = append(errs, err)
-			}
+func (f family) localRule() *netlink.Rule {
+	rule := f.rule(1, unix.RT_TABLE_MAIN)
+	rule.SuppressPrefixlen = 0
+	return rule
+}
+
+func (f family) rule(rank, table int) *netlink.Rule {
+	rule := netlink.NewRule()
+	rule.Family, rule.Priority, rule.Table = f.id, priority+rank, table
+	return rule
+}
+
+// unblock removes the rules, whatever they match, and empties the table.
+func (f family) unblock() error {
+	for _, rule := range []*netlink.Rule{f.rule(2, table), f.localRule(), f.rule(0, table)} {
+		var err error
+		for err == nil {
+			err = netlink.RuleDel(rule)
 		}
-		left, _ := netlink.RouteListFiltered(f.id, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE)
-		for _, route := range left {
-			errs = append(errs, netlink.RouteDel(&route))
+		if !errors.Is(err, unix.ENOENT) {
+			return fmt.Errorf("removing a routing rule: %w", err)
 		}
 	}
-	return errors.Join(errs...)
+	left, err := f.routes()
+	for _, route := range left {
+		err = errors.Join(err, netlink.RouteDel(&route))
+	}
+	return err
 }
 
-// loosenSourceFilter turns strict reverse-path filtering, if any device has it,
-// into the loose kind. The strict kind would drop every packet from a relay,
-// because the unmarked way back to it is now through the device.
-func loosenSourceFilter() (restore func() error, err error) {
-	const all = "/proc/sys/net/ipv4/conf/all/rp_filter" // the higher of this and a device's own counts
-	restore = func() error { return nil }
-	was, err := os.ReadFile(all)
+func (f family) routes() ([]netlink.Route, error) {
+	return netlink.RouteListFiltered(f.id, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE)
+}
+
+// steer gives the device its address and its route.
+func (f family) steer(link netlink.Link) error {
+	err := netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(f.address, f.address.BitLen()), Flags: unix.IFA_F_NODAD})
+	if f.id == unix.AF_INET6 && errors.Is(err, unix.EACCES) {
+		return nil // IPv6 is turned off for new devices, so it stays unreachable
+	}
 	if err != nil {
-		return restore, err
+		return err
 	}
-	paths, _ := filepath.Glob("/proc/sys/net/ipv4/conf/*/rp_filter")
-	for _, path := range paths {
-		if value, _ := os.ReadFile(path); bytes.HasPrefix(value, []byte("1")) {
-			return func() error { return os.WriteFile(all, was, 0) }, os.WriteFile(all, []byte("2"), 0)
-		}
-	}
-	return restore, nil
+	return netlink.RouteReplace(&netlink.Route{Table: table, Dst: f.everything(), LinkIndex: link.Attrs().Index, Src: f.address.AsSlice()})
 }

@@ -35,6 +35,7 @@ func isolate(t *testing.T) bool {
 			"link set lo up", "link add lan type veth peer name wire", "link set lan up", "link set wire up",
 			"addr add 192.168.7.2/24 dev lan", "addr add fd07::2/64 dev lan nodad",
 			"route add default via 192.168.7.1", "route add default via fd07::1",
+			"route add 203.0.113.0/24 via 192.168.7.1", "route add 2001:db8:7::/48 via fd07::1", // as DHCP can
 		} {
 			ip(t, args)
 		}
@@ -62,23 +63,38 @@ func ip(t *testing.T, args string) string {
 	return string(out)
 }
 
+// snapshot describes all that the package may change. It first makes the source filter strict.
+func snapshot(t *testing.T) string {
+	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv4/conf/lan/rp_filter", []byte("1"), 0))
+	filter, _ := sourceFilter()
+	return fmt.Sprint(ip(t, "-4 rule"), ip(t, "-6 rule"), ip(t, "-4 route show table all"), ip(t, "-6 route show default table all"), filter, Blocked())
+}
+
+func requireRestored(t *testing.T, before string) {
+	t.Helper()
+	testkit.Check(t, errors.Join(Unblock(), Unblock()))
+	if after := snapshot(t); after != before {
+		t.Errorf("before:\n%s\nafter:\n%s", before, after)
+	}
+}
+
 func TestRoutesAreSetAndRestored(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv4/conf/lan/rp_filter", []byte("1"), 0))
-	snapshot := func() string {
-		filter, _ := os.ReadFile("/proc/sys/net/ipv4/conf/all/rp_filter")
-		return ip(t, "-4 rule") + ip(t, "-6 rule") + ip(t, "-4 route show table all") + ip(t, "-6 route show default table all") + string(filter)
-	}
-	before := snapshot()
-	fd, restore, err := Capture(device.MTU)
+	before := snapshot(t)
+	fd, err := Capture(device.MTU)
 	testkit.Check(t, err)
-	if _, _, err := Capture(device.MTU); err == nil || !strings.Contains(err.Error(), "only one client") {
+	if _, err := Capture(device.MTU); err == nil || !strings.Contains(err.Error(), "only one client") {
 		t.Errorf("a second capture: %v", err)
+	}
+	if Unblock() == nil {
+		t.Error("the kill switch was turned off under a running client")
 	}
 	for query, want := range map[string]string{
 		"192.0.2.1": Device, "2001:db8::1": Device,
+		"203.0.113.1": Device, "2001:db8:7::1": Device,
+		"10.1.1.1": Device, "fd08::1": Device,
 		"192.168.7.9": "lan", "fd07::9": "lan",
 		"192.168.7.1 ipproto udp dport 53": Device, "fd07::1 ipproto tcp dport 53": Device,
 		"192.168.7.1 ipproto udp dport 53 mark 0x4c57": "lan",
@@ -90,31 +106,87 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 			t.Errorf("%s should use %s: %s", query, want, got)
 		}
 	}
-	testkit.Check(t, errors.Join(syscall.Close(fd), restore()))
-	if after := snapshot(); after != before {
-		t.Errorf("before:\n%s\nafter:\n%s", before, after)
+	testkit.Check(t, syscall.Close(fd))
+	requireRestored(t, before)
+}
+
+// Sockets of three kinds: an ordinary one, one like systemd-resolved's, and the client's.
+var (
+	plain  = net.Dialer{}
+	exempt = net.Dialer{Control: Exempt}
+	bound  = net.Dialer{Control: func(_, _ string, c syscall.RawConn) (err error) {
+		return errors.Join(c.Control(func(fd uintptr) { err = syscall.BindToDevice(int(fd), "lan") }), err)
+	}}
+)
+
+// What must not leave in the clear, and what may.
+var (
+	private = []string{"192.0.2.1:443", "[2001:db8::1]:443", "203.0.113.1:443", "[2001:db8:7::1]:443", "192.168.7.1:53", "[fd07::1]:53"}
+	local   = []string{"192.168.7.9:631", "[fd07::9]:631"}
+)
+
+// expect sends a datagram to each address, and checks whether it takes the real interface.
+func expect(t *testing.T, when string, leaves bool, d net.Dialer, addrs ...string) {
+	t.Helper()
+	for _, addr := range addrs {
+		c, err := d.Dial("udp", addr)
+		left := false
+		if err == nil {
+			_, err = c.Write([]byte("x"))
+			from := c.LocalAddr().(*net.UDPAddr).IP.String()
+			left = err == nil && (from == "192.168.7.2" || from == "fd07::2")
+			c.Close()
+		}
+		if left != leaves {
+			t.Errorf("%s, a datagram for %s left: %v (%v)", when, addr, left, err)
+		}
 	}
 }
 
-func TestStartAfterACrash(t *testing.T) {
+func TestKillSwitchOutlastsCrashesAndRestarts(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	before := ip(t, "rule")
-	fd, _, err := Capture(device.MTU)
-	testkit.Check(t, errors.Join(err, syscall.Close(fd)))
-	if got := ip(t, "route get 192.0.2.1"); !strings.Contains(got, "dev lan") {
-		t.Errorf("the crash left the host offline: %s", got)
+	before := snapshot(t)
+	check := func(when string) {
+		t.Helper()
+		expect(t, when, false, plain, private...)
+		expect(t, when+", bound", false, bound, append(private, "192.168.7.1:853")...)
+		expect(t, when+", exempt", true, exempt, private...)
+		expect(t, when, true, plain, local...)
 	}
-	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0))
-	fd, restore, err := Capture(device.MTU)
-	testkit.Check(t, err)
-	if c, err := net.Dial("udp", "[2001:db8::1]:9"); err == nil {
-		t.Errorf("with no IPv6 on the device, it leaves from %v", c.LocalAddr())
+	testkit.Check(t, Block())
+	check("before the first start")
+	for _, disableIPv6 := range []string{"0", "1"} {
+		testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte(disableIPv6), 0))
+		rules := ip(t, "rule") + ip(t, "-6 rule")
+		fd, err := Capture(device.MTU)
+		testkit.Check(t, err)
+		check("running")
+		testkit.Check(t, syscall.Close(fd))
+		check("after a crash")
+		if now := ip(t, "rule") + ip(t, "-6 rule"); now != rules {
+			t.Errorf("a restart changed the rules to:\n%s", now)
+		}
 	}
-	testkit.Check(t, errors.Join(syscall.Close(fd), restore()))
-	if after := ip(t, "rule"); after != before {
-		t.Errorf("rules were left:\n%s", after)
+	requireRestored(t, before)
+	expect(t, "unblocked", true, plain, private...)
+	expect(t, "unblocked and bound", true, bound, private...)
+}
+
+func TestEitherLayerBlocksAlone(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	for name, flush := range map[string]func() error{
+		"firewall": lowerFirewall,
+		"routes":   func() error { return eachFamily(family.unblock) },
+	} {
+		testkit.Check(t, errors.Join(Block(), flush()))
+		expect(t, "without the "+name, false, plain, private...)
+		if !Blocked() {
+			t.Errorf("without the %s, the kill switch is said to be off", name)
+		}
 	}
 }
 
@@ -122,7 +194,7 @@ func TestKernelSocketsThroughTheDevice(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	fd, _, err := Capture(device.MTU)
+	fd, err := Capture(device.MTU)
 	testkit.Check(t, err)
 	dev, err := device.Open(fd)
 	testkit.Check(t, err)

@@ -11,7 +11,16 @@ import (
 var errUnsupported = errors.New("whole-device mode works only on Linux; use the proxy port")
 
 // Capture always fails on this system.
-func Capture(mtu int) (fd int, restore func() error, err error) { return 0, nil, errUnsupported }
+func Capture(mtu int) (fd int, err error) { return 0, errUnsupported }
+
+// Block always fails on this system.
+func Block() error { return errUnsupported }
+
+// Unblock always fails on this system.
+func Unblock() error { return errUnsupported }
+
+// Blocked is always false on this system.
+func Blocked() bool { return false }
 
 // Exempt always fails on this system.
 func Exempt(network, address string, socket syscall.RawConn) error { return errUnsupported }

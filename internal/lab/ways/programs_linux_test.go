@@ -162,6 +162,59 @@ func TestWholeDeviceLeaksNothing(t *testing.T) {
 	bed.requireNoLeak(t)
 }
 
+func TestKilledClientLeavesTheDeviceBlocked(t *testing.T) {
+	t.Parallel()
+	bed := startSite(t)
+	c, err := bed.DefineClient(t.Context(), "--tun")
+	testkit.Check(t, err)
+	larchway := func(args ...string) (string, error) {
+		out, err := c.Host.Output(t.Context(), c.Binary, args...)
+		return strings.TrimSpace(string(out)), err
+	}
+	requireBlocked := func(when string) {
+		t.Helper()
+		for _, host := range []string{"site.test", resolver, "[" + bed.OriginHost.Addr6().String() + "]"} {
+			if _, err := curl(t, c.Host, resolver, "http://"+host+"/"); err == nil {
+				t.Errorf("%s, %s was reached", when, host)
+			}
+		}
+		if state, err := larchway("kill-switch"); state != "on" {
+			t.Errorf("%s, the kill switch is %q, %v", when, state, err)
+		}
+	}
+	// Its state folder cannot be made, which it finds out after it has made the device.
+	failToStart := func() {
+		if _, err := larchway("client", "--tun", "--invite-file", c.File, "--state", os.DevNull+"/state"); err == nil {
+			t.Fatal("a client started with no state folder")
+		}
+	}
+
+	failToStart()
+	if state, err := larchway("kill-switch"); state != "off" {
+		t.Errorf("a failed start left the kill switch %q, %v", state, err)
+	}
+	start(t, c)
+	c.Kill()
+	requireBlocked("after a kill")
+	failToStart()
+	requireBlocked("after a kill and a failed start")
+
+	c.Args = append(c.Args, "--keep-kill-switch")
+	start(t, c)
+	if _, err := curl(t, c.Host, resolver, "http://site.test/"); err != nil {
+		t.Errorf("after a restart: %v", err)
+	}
+	testkit.Check(t, c.Stop(t.Context()))
+	requireBlocked("after a stop with --keep-kill-switch")
+	bed.requireNoLeak(t)
+
+	_, err = larchway("kill-switch", "off")
+	testkit.Check(t, err)
+	if seen, err := curl(t, c.Host, resolver, "http://site.test/"); !strings.HasPrefix(seen, c.Host.Addr.String()+":") {
+		t.Errorf("with the kill switch off, the site was asked by %q, %v", seen, err)
+	}
+}
+
 func TestDirectRuleLeavesTheWholeDevice(t *testing.T) {
 	t.Parallel()
 	bed := startSite(t)

@@ -79,7 +79,7 @@ func (j job) run(ctx context.Context) error {
 		defer c.Close()
 		user.Dial = load.Through(c)
 	case "descriptor": // as a phone app does
-		fd, _, err := routes.Capture(phoneMTU) // the namespace goes with the test
+		fd, err := routes.Capture(phoneMTU) // the namespace goes with the test
 		if err != nil {
 			return err
 		}
