@@ -41,7 +41,7 @@ func fallIdle(start session.Time, ends ...*session.Session) {
 func TestIdleSessionFitsItsCharge(t *testing.T) {
 	const sessions = 100
 	r := newRig(t, nil)
-	r.exits[1].drainBy.Store(int64(session.Never)) // so that none is sent there
+	r.exits[1].setDraining(true) // so that none is sent there
 	x, invite := r.exits[0], r.account(fleet.Account{})
 	to := r.serve(func(c *net.TCPConn) {
 		_, _ = io.Copy(io.Discard, c)

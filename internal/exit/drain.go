@@ -3,18 +3,101 @@ package exit
 import (
 	"time"
 
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )
 
 const (
+	// moveGap is the mean time between two sessions' notices. Each move is four
+	// handshakes, so this is under a core's work even if one exit gets them all.
+	moveGap = 2 * time.Millisecond
 	// moveTime is how long a client with no open stream has to start its next
 	// session and say goodbye before the exit leaves.
 	moveTime = 3 * time.Second
-	// resetTime is how long the resets made at the deadline have to arrive.
+
+	// A stream whose time is up is reset between two requests, if it comes to
+	// such a pause within pauseWait. A pause is pauseLength of silence after a reply.
+	pauseWait   = 3 * time.Second
+	pauseLength = 250 * time.Millisecond
+	// resetTime is how long the last resets have to arrive.
 	resetTime = 3 * time.Second
+
 	// handOverTime is how long other exits have to find another standby.
 	handOverTime = 500 * time.Millisecond
 )
+
+// A departure is an exit's wish to be rid of its sessions. Each is told at a
+// time of its own, and its streams have the whole of grace from then.
+type departure struct {
+	start  session.Time
+	spread time.Duration // by then after start, all have been told
+	grace  time.Duration // session.Never if the operator has set no deadline
+}
+
+// depart returns a departure that starts now. An operator who allows little
+// time is in a hurry, so spreading adds a quarter to it at most.
+func (x *Exit) depart(grace time.Duration) *departure {
+	return &departure{x.now(), min(time.Duration(x.stats.sessions.Load())*moveGap, grace/4), grace}
+}
+
+func (x *Exit) draining() bool { return x.departure.Load() != nil }
+
+// setDraining applies the operator's record, which does not undo a Drain.
+func (x *Exit) setDraining(on bool) {
+	switch d := x.departure.Load(); {
+	case on && d == nil:
+		x.departure.CompareAndSwap(nil, x.depart(session.Never))
+	case !on && d != nil && d.grace == session.Never:
+		x.departure.CompareAndSwap(d, nil)
+	}
+}
+
+// leaving is one session's part in a departure.
+type leaving struct {
+	of *departure
+	// next is when followDeparture has more to do, or Never.
+	next session.Time
+	// deadline is when its streams' time is up. It is zero until the client is told.
+	deadline session.Time
+}
+
+func (l *leaving) overdue(now session.Time) bool { return l.deadline != 0 && now >= l.deadline }
+
+// followDeparture is part of every flush.
+func (s *live) followDeparture(now session.Time) {
+	l, d := &s.leaving, s.exit.departure.Load()
+	if l.of != d {
+		if *l = (leaving{of: d, next: session.Never}); d != nil {
+			l.next = d.start + time.Duration(s.exit.random.Int64N(int64(d.spread)+1))
+		}
+	}
+	switch {
+	case now < l.next:
+	case l.deadline == 0:
+		l.deadline = session.Never
+		if d.grace != session.Never {
+			l.deadline = min(now, d.start+d.spread) + d.grace
+		}
+		l.next = max(l.deadline, now)
+		s.askToLeave(now, l.deadline)
+	default:
+		l.next = session.Never
+		for _, st := range s.sortedStreams() {
+			switch {
+			case st.tcp == nil:
+			case st.paused(now) || now >= l.deadline+pauseWait:
+				st.abort(now, session.ReasonDrained)
+			default:
+				l.next = min(now+pauseLength/2, l.deadline+pauseWait)
+			}
+		}
+	}
+}
+
+func (s *live) askToLeave(now, by session.Time) {
+	other, _ := s.exit.otherExit()
+	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: by - now, Card: other.Card}.Marshal())
+}
 
 // Drain sends new sessions and new streams elsewhere, gives open streams the
 // node's drain time to finish, resets the rest, and closes the exit. It returns
@@ -29,45 +112,36 @@ func (x *Exit) Drain() {
 // A drain is an exit's leaving, in progress.
 type drain struct {
 	*Exit
-	start, deadline, lastBusy session.Time
-	cut                       bool // the streams have been reset, and deadline extended
+	*departure
+	// lastBusy is when a stream was last seen open, or the last notice is due.
+	lastBusy session.Time
+	warned   bool
 }
 
 func (x *Exit) beginDrain() *drain {
-	now := x.now()
-	d := &drain{Exit: x, start: now, deadline: now + x.node.DrainTime, lastBusy: now}
-	x.drainBy.Store(int64(d.deadline))
+	d := x.depart(x.node.DrainTime)
+	x.departure.Store(d)
 	x.publish()
-	x.log.Info("draining", "sessions", x.stats.sessions.Load(), "streams", x.stats.streams.Load(), "at_most", x.node.DrainTime)
-	x.update((*live).noteDrain)
-	return d
+	x.log.Info("draining", "sessions", x.stats.sessions.Load(), "streams", x.stats.streams.Load(), "notices_over", d.spread, "drain_time", d.grace)
+	x.update(func(*live, session.Time) {}) // the flush sets each session's time
+	return &drain{Exit: x, departure: d, lastBusy: d.start + d.spread}
 }
 
 // step reports whether the exit may close, or else when to ask again.
 func (d *drain) step() (wait time.Duration, over bool) {
 	c, now := d.census(), d.now()
 	if c.busy > 0 {
-		d.lastBusy = now
+		d.lastBusy = max(d.lastBusy, now)
+		if now >= d.start+d.grace && !d.warned {
+			d.warned = true
+			d.log.Warn("resetting the streams that outlast the drain", "sessions", c.busy)
+		}
 	}
-	if now >= d.deadline && c.busy > 0 && !d.cut {
-		d.log.Warn("resetting the streams that outlasted the drain", "sessions", c.busy)
-		d.update(func(s *live, now session.Time) {
-			for _, st := range s.sortedStreams() {
-				if st.tcp != nil {
-					st.abort(now, session.ReasonDrained)
-				}
-			}
-		})
-		d.cut, d.deadline = true, now+resetTime
+	limit := d.start + d.spread + d.grace
+	if d.warned {
+		limit += pauseWait + resetTime
 	}
 	moved := d.stats.sessions.Load() == 0 || now-d.lastBusy > moveTime
 	handedOver := c.copies == 0 || now-d.start > handOverTime
-	return min(100*time.Millisecond, d.deadline-now), now >= d.deadline || moved && handedOver
-}
-
-func (x *Exit) draining() bool { return x.drainBy.Load() != 0 }
-
-func (x *Exit) pastDrainDeadline(now session.Time) bool {
-	by := session.Time(x.drainBy.Load())
-	return by != 0 && now >= by
+	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver
 }

@@ -67,10 +67,8 @@ type Exit struct {
 	metrics *metrics.Server
 	started chan struct{}
 
-	// drainBy is when open streams will be reset: zero if the exit is not
-	// draining, and session.Never if the operator has set no deadline.
-	drainBy atomic.Int64
-	retired chan struct{}
+	departure atomic.Pointer[departure] // nil unless the exit is draining
+	retired   chan struct{}
 
 	ctx       context.Context
 	stop      context.CancelFunc

@@ -18,7 +18,6 @@ const (
 type notesSent struct {
 	standby standby.Announcement
 	card    []byte // of that standby
-	drainBy session.Time
 	revoked bool
 
 	// relays is the digest of the list that the client has or has been sent.
@@ -80,19 +79,6 @@ func (s *live) noteStandby(now session.Time) {
 	}
 	s.told.standby = a
 	s.core.SetNote(now, join.NoteStandby, join.Standby{Generation: a.Generation, Card: s.told.card, Missing: a.Missing}.Marshal())
-}
-
-func (s *live) noteDrain(now session.Time) {
-	by := session.Time(s.exit.drainBy.Load())
-	if by != 0 && by != s.told.drainBy {
-		s.askToLeave(now, by)
-	}
-}
-
-func (s *live) askToLeave(now, by session.Time) {
-	s.told.drainBy = by
-	other, _ := s.exit.otherExit()
-	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: by - now, Card: other.Card}.Marshal())
 }
 
 // checkAccount ends the session if its account has been revoked or has run out.

@@ -29,14 +29,15 @@ type live struct {
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
-	told notesSent
+	told    notesSent
+	leaving leaving
 }
 
 // open makes the session for an epoch that the ledger has just opened.
 func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
 	s := &live{
-		entry: e, exit: x, account: o.account, armed: session.Never, closeAt: session.Never,
+		entry: e, exit: x, account: o.account, armed: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
@@ -53,7 +54,6 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 		x.stats.takenOver.Add(1)
 	}
 	e.ledger.Choose(x.self, x.env.Mesh.Peers())
-	s.noteDrain(now)
 }
 
 func (s *live) over() bool { return s.live != s }
@@ -115,13 +115,14 @@ func (s *live) flush(now session.Time) {
 	if s.over() {
 		return
 	}
+	s.followDeparture(now)
 	s.handleEvents(now)
 	for again := true; again; again = s.handleEvents(now) {
 		s.replicate(now)
 		s.transmit(now)
 	}
 	// A timer that fires early costs less than moving it for every packet.
-	if next := min(s.core.NextTimeout(), s.ledger.Expiry(), s.closeAt); next < s.armed {
+	if next := min(s.core.NextTimeout(), s.ledger.Expiry(), s.closeAt, s.leaving.next); next < s.armed {
 		s.armed = next
 		s.timer.Reset(next - now)
 	}

@@ -34,6 +34,10 @@ type stream struct {
 	tcp      Connection
 	last     egress.Delivery
 	borrowed int // for kernel buffers
+
+	written uint64       // to the core
+	movedAt session.Time // of the last byte either way
+	asked   bool         // that byte was the client's
 }
 
 func (s *live) openStream(now session.Time, core *session.Stream) {
@@ -52,7 +56,7 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		st.reset(now, session.ReasonUnreachable, nothing)
 	case s.told.revoked:
 		st.reset(now, session.ReasonRevoked, nothing)
-	case x.pastDrainDeadline(now):
+	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
 	case !x.memory.admitsSocket(max(len(s.streams)-1, int(s.sockets.Load()))):
 		st.reset(now, session.ReasonBusy, nothing)
@@ -147,6 +151,13 @@ func (st *stream) busy() bool {
 	return st.tcp != nil || !delivered || st.session.ledger.Protected()
 }
 
+// paused reports whether the stream seems to be between two requests, where a
+// reset costs an application only a new connection.
+func (st *stream) paused(now session.Time) bool {
+	confirmed, _ := st.core.Confirmed()
+	return !st.asked && st.core.Readable() == 0 && confirmed >= st.written && now-st.movedAt >= pauseLength
+}
+
 // The rest implements egress.Tunnel, for the socket's goroutines.
 
 // do runs f unless the socket's last word has already been recorded.
@@ -170,6 +181,7 @@ func (st *stream) Write(p []byte) error {
 		if n, err = st.core.Write(now, p); err == nil && n < len(p) {
 			err = io.ErrShortWrite // the grant was broken; a reset is better than a gap
 		}
+		st.written, st.movedAt, st.asked = st.written+uint64(n), now, false
 		st.session.exit.stats.bytesDown.Add(uint64(n))
 	})
 	return err
@@ -184,7 +196,11 @@ func (st *stream) Buffered() (n int) {
 
 func (st *stream) Read(p []byte) (n int, err error) {
 	err = errStreamOver
-	st.do(func(now session.Time) { n, err = st.core.Read(now, p) })
+	st.do(func(now session.Time) {
+		if n, err = st.core.Read(now, p); n > 0 {
+			st.movedAt, st.asked = now, true
+		}
+	})
 	st.session.exit.stats.bytesUp.Add(uint64(n))
 	return n, err
 }

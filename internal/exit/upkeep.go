@@ -38,13 +38,10 @@ func (x *Exit) watchFleet() {
 		}
 		x.egress.SetExits(addrs)
 		x.mesh.SetExits(exits)
-		switch x.fleet.State() {
-		case fleet.Active:
-			x.drainBy.CompareAndSwap(int64(session.Never), 0)
-		case fleet.Draining:
-			x.drainBy.CompareAndSwap(0, int64(session.Never))
-		case fleet.Retired:
+		if state := x.fleet.State(); state == fleet.Retired {
 			retire()
+		} else {
+			x.setDraining(state == fleet.Draining)
 		}
 
 		start := time.Now()
@@ -63,7 +60,6 @@ func (x *Exit) watchFleet() {
 
 func (s *live) followFleet(now session.Time) {
 	s.checkAccount(now)
-	s.noteDrain(now)
 	s.noteRelays(now)
 }
 

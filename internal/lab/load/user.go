@@ -39,6 +39,10 @@ type User struct {
 	// Redial, if not zero, is the silence after which a call opens a new socket.
 	// Some tunnels tie a socket to one server for good.
 	Redial time.Duration
+	// Reopen has a lasting connection that was reset while idle replaced when it
+	// is next needed, as a browser would. The stream counts as broken, but the
+	// request, of which nothing could be written, only as slow.
+	Reopen bool
 }
 
 var errTimeout = errors.New("timed out")

@@ -177,16 +177,19 @@ func (u *User) Video(ctx context.Context, bitsPerSecond int64) {
 // due. There is no time-out: such a connection should outlast an outage.
 func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func() time.Time) {
 	for due := next(); ctx.Err() == nil; {
+		var unsent bool
 		err := u.secure(ctx, kind, func(c conn) error {
 			for ; ctxtime.SleepUntil(ctx, due); due = next() {
+				before := c.Written()
 				if err := c.turn(t, nil); err != nil {
+					unsent = c.Written() == before
 					return err
 				}
 				u.Stats.addWait(kind, due, Wait(time.Since(due)))
 			}
 			return context.Cause(ctx)
 		})
-		if err != nil && ctxtime.SleepUntil(ctx, due) {
+		if err != nil && (!unsent || !u.Reopen) && ctxtime.SleepUntil(ctx, due) {
 			u.Stats.addWait(kind, due, Failed)
 			due = next()
 		}

@@ -98,6 +98,6 @@ func (v *visit) cutAt(s Step) time.Duration {
 func (v *visit) user(origin netip.AddrPort) *load.User {
 	return &load.User{
 		Dial: load.Through(v.client), Origin: origin.String(), Stats: &v.stats,
-		Name: v.addr.String(), History: v.worker.history, OneWay: v.worker.policy.RTT / 2,
+		Name: v.addr.String(), History: v.worker.history, OneWay: v.worker.policy.RTT / 2, Reopen: true,
 	}
 }

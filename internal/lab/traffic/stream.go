@@ -47,6 +47,9 @@ func Accept(conn net.Conn) *Stream {
 // ID returns the stream's id, or zero if it is not known yet.
 func (s *Stream) ID() uint64 { return s.rec.ID }
 
+// Written returns the number of bytes written. No write may be in progress.
+func (s *Stream) Written() int64 { return s.rec.Wrote }
+
 // Buffers come in two sizes, since a swarm has many small streams waiting at
 // once and a bulk transfer needs few system calls.
 const smallBuffer, largeBuffer = 16 << 10, 256 << 10
