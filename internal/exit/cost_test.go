@@ -9,15 +9,14 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
 )
 
-func liveHeap() int64 {
-	var m runtime.MemStats
+func collectedHeap() int64 {
 	runtime.GC()
 	runtime.GC()
-	runtime.ReadMemStats(&m)
-	return int64(m.HeapAlloc)
+	return metrics.LiveHeap()
 }
 
 // fallIdle joins two cores directly, for fifty seconds of virtual time.
@@ -85,14 +84,14 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 	x.stop()
 	x.wg.Wait()
 	x.sessions.eachLive(func(s *live) {
-		s.timer.Stop()
-		s.armed = 0
+		x.bell.Stop(&s.alarm)
+		s.armed, s.bulk = 0, false
 		fallIdle(x.now(), clients[s.id], s.core)
 	})
 	clear(clients)
-	before := liveHeap()
+	before := collectedHeap()
 	x.sessions.eachLive((*live).teardown)
-	each := (before - liveHeap()) / sessions
+	each := (before - collectedHeap()) / sessions
 	t.Logf("a session with four joins takes %d bytes", each)
 	if each > sessionCost || each < 1000 {
 		t.Errorf("the charge is %d", sessionCost)

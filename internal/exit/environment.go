@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
@@ -23,17 +24,11 @@ type Environment struct {
 	Egress Egress
 }
 
-// A Clock is monotonic, and starts before the exit does.
-type Clock interface {
-	Now() session.Time
-	AfterFunc(time.Duration, func()) Timer
-}
-
-// A Timer is as a [time.Timer].
-type Timer interface {
-	Reset(time.Duration) bool
-	Stop() bool
-}
+// The exit's time, which starts before it does.
+type (
+	Clock = alarm.Clock
+	Timer = alarm.Timer
+)
 
 // Fleet is the operator's records, as a gossip member has them.
 type Fleet interface {

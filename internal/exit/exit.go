@@ -3,7 +3,7 @@
 // copies for other exits.
 //
 // It has no goroutine for a session or a carrier. Whichever goroutine brings a
-// session some input (a trunk reader, its timer, a destination's socket, a link
+// session some input (a trunk reader, its alarm, a destination's socket, a link
 // to another exit) takes the session's one mutex, and sends what results.
 //
 // Locks are taken in this order: a binding's, an entry's, then any other.
@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet/gossip"
@@ -51,6 +52,7 @@ type Exit struct {
 	env    Environment
 	random *rand.Rand
 
+	bell     *alarm.Bell
 	memory   *memory
 	sessions sessionTable
 	bindings bindingTable
@@ -116,6 +118,7 @@ func newExit(cfg Config, env Environment) *Exit {
 		cfg: cfg, node: node, log: cfg.Log, env: env, random: random,
 		self:    standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: random.Uint64() | 1},
 		key:     join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
+		bell:    alarm.New(env.Clock, ringers()),
 		memory:  newMemory(node.Memory),
 		hellos:  newHelloQueue(),
 		batches: make(chan Outbox, 2*runtime.GOMAXPROCS(0)),
@@ -125,6 +128,10 @@ func newExit(cfg Config, env Environment) *Exit {
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	return x
 }
+
+// ringers leaves some cores to the trunks and the destinations, so that a
+// request is still read at once when downloads could use them all.
+func ringers() int { return max(2, runtime.GOMAXPROCS(0)*5/8) }
 
 func (x *Exit) listen() (err error) {
 	node := x.node

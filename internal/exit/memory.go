@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session/budget"
 )
 
@@ -49,7 +50,9 @@ type memory struct {
 	// kernel is the part of floors and loans that is granted to socket buffers.
 	kernel atomic.Int64
 
-	peak int64 // of used, since memory was last returned; for govern only
+	// For govern only.
+	peak      int64 // of used, since memory was last returned
+	gcPercent int
 }
 
 func newMemory(total int64) *memory {
@@ -94,10 +97,25 @@ func (m *memory) chargeSockets(n, cost, inKernel int64) {
 // back after a flood, which Go would otherwise take minutes to do.
 func (m *memory) govern() {
 	debug.SetMemoryLimit(m.total - fixedCost/4 - m.total/20 - m.kernel.Load())
+	if p := gcPercent(metrics.LiveHeap()); p != m.gcPercent {
+		m.gcPercent = p
+		debug.SetGCPercent(p)
+	}
 	used := m.used()
 	if m.peak = max(m.peak, used); m.peak-used > 16<<20 && used < m.peak/4 {
 		m.peak = used
 		debug.FreeOSMemory()
 		debug.FreeOSMemory() // pooled buffers outlive one collection
 	}
+}
+
+// Go lets a heap double between collections. An exit makes little garbage, so it
+// can afford to collect once there is this share of it, or minGarbage if more.
+const (
+	garbagePercent = 12
+	minGarbage     = 16 << 20
+)
+
+func gcPercent(live int64) int {
+	return int(min(max(100*minGarbage/max(live, 1), garbagePercent), 100))
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -24,8 +25,9 @@ type live struct {
 	// sockets counts TCP and UDP sockets. Flows change it without the mutex.
 	sockets atomic.Int32
 
-	timer Timer
-	armed session.Time // when the timer fires, or Never
+	alarm alarm.Alarm
+	armed session.Time // when it rings, or Never
+	bulk  bool         // it may ring late
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
@@ -43,7 +45,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
 		}),
 	}
-	s.timer = x.env.Clock.AfterFunc(session.Never, s.onTimer)
+	s.alarm.Ring = s.onAlarm
 	e.live = s
 	x.accounts.add(s)
 	x.memory.floors.Add(sessionCost)
@@ -82,7 +84,7 @@ func (s *live) peek(f func()) {
 }
 
 // expireIfDue runs before any input, because after a pause the input may come
-// before the timer does.
+// before the alarm rings.
 func (e *entry) expireIfDue(now session.Time) {
 	switch s := e.live; {
 	case s == nil:
@@ -93,7 +95,7 @@ func (e *entry) expireIfDue(now session.Time) {
 	}
 }
 
-func (s *live) onTimer() {
+func (s *live) onAlarm() {
 	s.do(func(now session.Time) {
 		s.armed = session.Never
 		s.core.HandleTimeout(now)
@@ -121,10 +123,11 @@ func (s *live) flush(now session.Time) {
 		s.replicate(now)
 		s.transmit(now)
 	}
-	// A timer that fires early costs less than moving it for every packet.
-	if next := min(s.core.NextTimeout(), s.ledger.Expiry(), s.closeAt, s.leaving.next); next < s.armed {
-		s.armed = next
-		s.timer.Reset(next - now)
+	// An alarm that rings early costs less than moving it for every packet.
+	next, bulk := min(s.core.NextTimeout(), s.ledger.Expiry(), s.closeAt, s.leaving.next), s.core.OnlyBulk()
+	if next < s.armed || s.bulk && !bulk {
+		s.armed, s.bulk = next, bulk
+		s.exit.bell.Set(&s.alarm, now, next, bulk)
 	}
 }
 
@@ -224,7 +227,7 @@ func (s *live) teardown() {
 	for len(s.paths) > 0 {
 		s.dropPath(s.paths[0].path)
 	}
-	s.timer.Stop()
+	s.exit.bell.Stop(&s.alarm)
 	s.core.Close()
 	s.live = nil
 	s.exit.accounts.remove(s)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	runtimemetrics "runtime/metrics"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,6 +60,14 @@ func scrape(snapshots []Snapshot) []byte {
 		page.Write(r.families[name])
 	}
 	metrics.WriteProcessMetrics(&page)
+	metrics.WriteGaugeUint64(&page, "go_gc_heap_live_bytes", uint64(LiveHeap()))
 	metrics.WriteFDMetrics(&page)
 	return page.Bytes()
+}
+
+// LiveHeap returns the size of what the last collection left.
+func LiveHeap() int64 {
+	sample := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }

@@ -62,6 +62,13 @@ func (q *schedule) add(st *Stream) {
 	q.classes[p.class].Push(st)
 }
 
+// OnlyBulk reports whether long transfers have bytes to send and nobody waits
+// for anything short, so that a busy driver may serve other sessions first.
+func (s *Session) OnlyBulk() bool {
+	c := &s.turns.classes
+	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.queue.Len() == 0
+}
+
 // first returns the class that this turn goes to, if it has anything to send.
 func (q *schedule) first() int {
 	switch {

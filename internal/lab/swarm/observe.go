@@ -37,7 +37,7 @@ const (
 	CPUSeconds   Quantity = "cpu"
 	Cores        Quantity = "cores"
 	Resident     Quantity = "resident"
-	HeapGoal     Quantity = "heap_goal" // twice the live heap, unless memory is short
+	LiveHeap     Quantity = "live_heap"
 	SocketMemory Quantity = "sockets"
 	Sessions     Quantity = "sessions"
 	Copies       Quantity = "copies"
@@ -54,7 +54,7 @@ const (
 var quantities = map[string]Quantity{
 	"process_cpu_seconds_total":                CPUSeconds,
 	"process_resident_memory_bytes":            Resident,
-	"go_memstats_next_gc_bytes":                HeapGoal,
+	"go_gc_heap_live_bytes":                    LiveHeap,
 	"exit_sessions":                            Sessions,
 	"exit_standby_copies":                      Copies,
 	"exit_joins":                               Carriers,

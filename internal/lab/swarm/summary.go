@@ -183,6 +183,6 @@ func (s Summary) writeCosts(w io.Writer) {
 		fmt.Fprintf(w, "A session costs the %ss %.0f µs of CPU a second, %.1f packets a second, and %.1f KB of memory (%.1f KB of live heap).\n", role,
 			1e6*each(func(t *Trace) float64 { return t.rate(CPUSeconds, during) }),
 			each(func(t *Trace) float64 { return t.rate(Packets, during) }),
-			growth(Resident, SocketMemory), growth(HeapGoal)/2)
+			growth(Resident, SocketMemory), growth(LiveHeap))
 	}
 }
