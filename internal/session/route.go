@@ -11,10 +11,9 @@ import (
 // Bulk stays on one path for a run. Every run wakes a thread at the exit, the
 // relay and the client, which costs as much as dozens of packets.
 const (
-	// A run is half a millisecond of sending, unless that is more than fastRun.
-	// Then it is all that leaves in one instant, up to maxRun.
-	fastRun = 50 * MaxPacket
-	maxRun  = 232 * MaxPacket
+	// A run is all that leaves in one instant, up to longestRun of sending and maxRun.
+	longestRun = 3 * time.Millisecond
+	maxRun     = 232 * MaxPacket
 )
 
 // cloggedQueue is far more queue than the controller ever keeps by choice.
@@ -31,7 +30,6 @@ type router struct {
 	current *path   // keeps bulk for run more bytes, so that packets leave in batches
 	run     int
 	runAt   Time // when it last took some
-	fast    bool // the run ends when time moves on
 
 	trialDebt int // bytes of filler owed to paths on trial
 }
@@ -167,7 +165,7 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 		return nil
 	}
 	r := &s.route
-	if r.run > 0 && !urgent && (!r.fast || r.runAt == s.now) && slices.Contains(paths, r.current) && s.fits(r.current, false) {
+	if r.run > 0 && !urgent && r.runAt == s.now && slices.Contains(paths, r.current) && s.fits(r.current, false) {
 		return r.current
 	}
 	quickest := Never
@@ -186,10 +184,7 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 		}
 	}
 	if best != nil && !urgent {
-		r.current, r.run = best, s.control.Bytes(time.Millisecond/2)
-		if r.fast = r.run > fastRun; r.fast {
-			r.run = maxRun
-		}
+		r.current, r.run = best, min(s.control.Bytes(longestRun), maxRun)
 	}
 	return best
 }
