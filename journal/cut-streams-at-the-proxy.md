@@ -32,6 +32,17 @@ repeats a request when a reused connection fails, and we promise that none reach
 gets a stream of its own. That costs a handshake between exit and destination, but no round trip on the bad link. It
 does break NTLM, which ties a login to a connection.
 
+## Passing a message on as it was written
+
+The proxy first rebuilt each message from what `net/http` had parsed. Read against RFC 9110 and 9112, that changed
+meanings: `/a%2Fb|c` went on as `/a/b%7Cc`, `/100%` was refused, `Pragma: no-cache` grew a `Cache-Control`, and a chunked
+HTTP/1.0 upload went on with no body. Fields were also sorted and respelt, which no browser does. Now the proxy keeps
+the head as a list and gives `net/http` a copy, only to check it and to find the body's end. Parsing bodies too would
+have been little more code, but that is where request smuggling lives, and the library has had years of it.
+
+Three rules are broken on purpose: there is no `Via`, CONNECT is answered before the destination is reached, and SOCKS5
+has no GSSAPI.
+
 ## Answering CONNECT at once
 
 Waiting for the destination would give a precise SOCKS error, for a third round trip on every fetch. At 30% loss each

@@ -18,7 +18,7 @@ type exchange struct {
 	app          *front.Conn
 	far          front.Stream
 	appIn, farIn *reader
-	req          *http.Request
+	req          request
 
 	// The request is sent while the response is read, since a server may answer
 	// early or ask for the body with 100 Continue.
@@ -42,15 +42,13 @@ func (x *exchange) run(ctx context.Context) bool {
 		return false
 	}
 
-	m := responseMessage(resp)
-	m.header.Del("Upgrade")
-	m.header.Del("Connection")
+	keepAlive, connection := true, ""
+	if x.req.Close || !x.req.ProtoAtLeast(1, 1) {
+		keepAlive, connection = false, "close"
+	}
+	m := resp.message(connection)
 	// Chunks show where a body of unknown length ends, and so whether it did.
 	m.chunked = resp.ContentLength < 0 && resp.Body != http.NoBody && x.req.ProtoAtLeast(1, 1)
-	keepAlive := !x.req.Close && x.req.ProtoAtLeast(1, 1)
-	if !keepAlive {
-		m.header.Set("Connection", "close")
-	}
 	err = m.write(x.app, x.farIn)
 	whole := x.stopSending()
 	if err != nil {
@@ -74,19 +72,7 @@ func (x *exchange) abort() { _ = x.far.Abort() }
 
 // send writes the request, and then watches for the application to go away.
 func (x *exchange) send() (whole bool) {
-	req := x.req
-	m := message{
-		startLine: req.Method + " " + req.URL.RequestURI() + " HTTP/1.1",
-		header:    endToEnd(req.Header),
-		body:      req.Body,
-		chunked:   req.ContentLength < 0,
-		trailer:   &req.Trailer,
-	}
-	m.header.Set("Host", req.Host)
-	if m.header.Get("Connection") == "" {
-		m.header.Set("Connection", "close")
-	}
-	err := m.write(x.far, x.appIn)
+	err := x.req.message().write(x.far, x.appIn)
 	if errors.Is(err, front.ErrWrite) {
 		return false // an early response may still be there to read
 	}
@@ -120,31 +106,30 @@ func (x *exchange) stopSending() (whole bool) {
 }
 
 // awaitResponse passes on interim responses and returns the one that follows them.
-func (x *exchange) awaitResponse() (*http.Response, error) {
+func (x *exchange) awaitResponse() (response, error) {
 	for {
 		resp, err := x.farIn.readResponse(x.req)
+		if err == nil && resp.StatusCode == http.StatusSwitchingProtocols && !x.req.upgrades() {
+			err = errors.New("it changed protocols unasked")
+		}
 		if err != nil || resp.StatusCode >= http.StatusOK || resp.StatusCode == http.StatusSwitchingProtocols {
 			return resp, err
 		}
 		if !x.req.ProtoAtLeast(1, 1) {
 			continue
 		}
-		if err := responseMessage(resp).write(x.app, x.farIn); err != nil {
-			return nil, err
+		if err := resp.message("").write(x.app, x.farIn); err != nil {
+			return resp, err
 		}
 	}
 }
 
-func (x *exchange) upgrade(ctx context.Context, resp *http.Response) {
-	if !x.stopSending() || responseMessage(resp).write(x.app, x.farIn) != nil {
+func (x *exchange) upgrade(ctx context.Context, resp response) {
+	if !x.stopSending() || resp.message("Upgrade").write(x.app, x.farIn) != nil {
 		x.abort()
 		return
 	}
 	_, _ = x.app.Write(x.farIn.takeBuffered()) // Splice sees a failure too
 	x.app.Unread(x.appIn.takeBuffered())
 	front.Splice(ctx, x.app, x.far)
-}
-
-func responseMessage(resp *http.Response) message {
-	return message{startLine: "HTTP/1.1 " + resp.Status, header: endToEnd(resp.Header), body: resp.Body, trailer: &resp.Trailer}
 }

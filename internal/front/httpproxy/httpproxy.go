@@ -15,6 +15,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/dest"
@@ -37,7 +38,7 @@ func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 	in := newReader(c)
 	for timeout := front.HandshakeTimeout; ; timeout = idleTimeout {
 		_ = c.SetReadDeadline(time.Now().Add(timeout))
-		if _, err := in.Peek(1); err != nil {
+		if !in.awaitRequest() {
 			c.Close()
 			return
 		}
@@ -54,16 +55,19 @@ func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 }
 
 // serveRequest reports whether the connection can carry another request.
-func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, req *http.Request) bool {
+func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, req request) bool {
 	if req.Method != http.MethodConnect && !req.URL.IsAbs() {
-		return s.serveLocal(c, req)
+		return s.serveLocal(c, req.Request)
 	}
-	if !s.Password.Admits(proxyPassword(req)) {
+	if !s.Password.Admits(proxyPassword(req.Request)) {
 		return refuse(c, http.StatusProxyAuthRequired, "This proxy needs its password.")
 	}
-	to, err := destination(req)
+	to, err := destination(req.Request)
 	if err != nil {
 		return refuse(c, http.StatusBadRequest, err.Error())
+	}
+	if n, limited := req.hopsLeft(); limited && n == 0 {
+		return refuse(c, http.StatusNotImplemented, "Max-Forwards ends the request at this proxy.")
 	}
 	far, err := s.Network.Dial(ctx, to)
 	if errors.Is(err, front.ErrBlocked) {
@@ -86,6 +90,8 @@ func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, re
 func destination(req *http.Request) (dest.Addr, error) {
 	port := req.URL.Port()
 	switch scheme := req.URL.Scheme; {
+	case port != "" && strings.Trim(port, "0") == "":
+		return dest.Addr{}, errors.New("port 0 cannot be reached")
 	case req.Method == http.MethodConnect:
 		return dest.Parse(req.URL.Host)
 	case scheme != "http" && scheme != "ws":
@@ -106,14 +112,14 @@ func (s *Server) serveLocal(c *front.Conn, req *http.Request) bool {
 	if s.Local == nil {
 		return refuse(c, http.StatusBadRequest, "This is a proxy: ask for an absolute URL.")
 	}
-	r := &response{status: http.StatusOK, header: http.Header{}}
+	r := &answer{status: http.StatusOK, header: http.Header{}}
 	s.Local.ServeHTTP(r, req)
 	return r.send(c, req, !req.Close && req.Body == http.NoBody)
 }
 
 // refuse answers with an error and closes the connection, so it returns false.
 func refuse(c *front.Conn, status int, text string) bool {
-	r := &response{header: http.Header{}}
+	r := &answer{header: http.Header{}}
 	if status == http.StatusProxyAuthRequired {
 		r.header.Set("Proxy-Authenticate", `Basic realm="proxy"`)
 	}
@@ -121,18 +127,18 @@ func refuse(c *front.Conn, status int, text string) bool {
 	return r.send(c, nil, false)
 }
 
-// response is an answer of the proxy's own, as an http.ResponseWriter.
-type response struct {
+// answer is a response of the proxy's own, as an http.ResponseWriter.
+type answer struct {
 	bytes.Buffer
 	status int
 	header http.Header
 }
 
-func (r *response) Header() http.Header    { return r.header }
-func (r *response) WriteHeader(status int) { r.status = status }
+func (r *answer) Header() http.Header    { return r.header }
+func (r *answer) WriteHeader(status int) { r.status = status }
 
 // send reports whether the connection is still open.
-func (r *response) send(c *front.Conn, req *http.Request, keepAlive bool) bool {
+func (r *answer) send(c *front.Conn, req *http.Request, keepAlive bool) bool {
 	resp := http.Response{
 		StatusCode: r.status, ProtoMajor: 1, ProtoMinor: 1, Header: r.header, Request: req,
 		ContentLength: int64(r.Len()), Body: io.NopCloser(r), Close: !keepAlive,

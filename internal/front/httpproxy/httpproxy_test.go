@@ -2,6 +2,7 @@ package httpproxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
@@ -73,6 +75,59 @@ func TestRequestsShareAConnectionAndKeepTheirMeaning(t *testing.T) {
 	}
 	if n := conns.Load(); n != 1 {
 		t.Errorf("used %d connections", n)
+	}
+}
+
+// In these texts | ends a line, and HOST is the destination.
+func TestMessagesArePassedOnAsWritten(t *testing.T) {
+	const (
+		get, got = "GET http://HOST/ HTTP/1.1|Host: x||", "GET / HTTP/1.1|Host: HOST|Connection: close||"
+		empty    = "HTTP/1.1 204 No Content||"
+		refused  = "HTTP/1.1 502 "
+	)
+	for name, tc := range map[string]struct{ request, forwarded, response, returned string }{
+		"order and spelling": {
+			"GET http://HOST/ HTTP/1.1|host: x|Z: 1|SOAPAction: 2|Pragma: no-cache|z: 3|Proxy-Connection: keep-alive||",
+			"GET / HTTP/1.1|host: HOST|Z: 1|SOAPAction: 2|Pragma: no-cache|z: 3|Connection: close||",
+			"HTTP/1.0 304 Same|ETag: 1|Content-Length: 9||", "HTTP/1.1 304 Same|ETag: 1|Content-Length: 9||",
+		},
+		"odd path":     {"GET http://HOST/a%2Fb{é}?^ HTTP/1.1||", "GET /a%2Fb{é}?^ HTTP/1.1|", empty, empty},
+		"bare percent": {"GET http://HOST/100% HTTP/1.1||", "GET /100% HTTP/1.1|", empty, empty},
+		"query alone":  {"GET http://HOST?u=http://a/ HTTP/1.1||", "GET /?u=http://a/ HTTP/1.1|", empty, empty},
+		"whole server": {"OPTIONS http://HOST HTTP/1.1|Max-Forwards: 2||", "OPTIONS * HTTP/1.1|Max-Forwards: 1|", empty, empty},
+		"empty line":   {"|" + get, got, empty, empty},
+		"no reason":    {get, got, "HTTP/1.1 204||", "HTTP/1.1 204 ||"},
+		"hop by hop":   {get, got, "HTTP/1.1 204 OK|Connection: close, Hop|Hop: 1||", "HTTP/1.1 204 OK||"},
+		"loose fields": {get, got, "HTTP/1.1 200 OK|Content-Length : 2|A: b|  c||ok", "HTTP/1.1 200 OK|Content-Length: 2|A: b c||ok"},
+		"both framings up": {
+			"PUT http://HOST/ HTTP/1.1|Host: x|Content-Length: 1|Transfer-Encoding: chunked||2|ok|0||",
+			"PUT / HTTP/1.1|Host: HOST|Connection: close|Transfer-Encoding: chunked||2|ok|0||",
+			empty, "HTTP/1.1 204 No Content|Connection: close||",
+		},
+		"both framings down": {
+			get, got, "HTTP/1.1 200 OK|Content-Length: 1|Connection: Hop|Transfer-Encoding: chunked||2|ok|0|Hop: 1|Sum: 2||",
+			"HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ok|0|Sum: 2||",
+		},
+		"early hints":         {get, got, "HTTP/1.1 103 Hints|Link: a||" + empty, "HTTP/1.1 103 Hints|Link: a||" + empty},
+		"chunks in HTTP/1.0":  {get, got, "HTTP/1.0 200 OK|Transfer-Encoding: chunked||2|ok|0||", refused},
+		"unasked upgrade":     {get, got, "HTTP/1.1 101 Now|Connection: upgrade|Upgrade: x||", refused},
+		"upgrade in HTTP/1.0": {"GET http://HOST/ HTTP/1.0|Host: x|Connection: upgrade|Upgrade: x||", got, empty, "HTTP/1.1 204"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+			defer l.Close()
+			testkit.Check(t, l.(*net.TCPListener).SetDeadline(time.Now().Add(ft.Timeout)))
+			expand := strings.NewReplacer("|", "\r\n", "HOST", l.Addr().String()).Replace
+			c := ft.Dial(t, start(t, ""))
+			ft.Send(t, c, expand(tc.request))
+			server, err := l.Accept()
+			testkit.Check(t, err)
+			defer server.Close()
+			testkit.Check(t, server.SetDeadline(time.Now().Add(ft.Timeout)))
+			ft.Expect(t, server, expand(tc.forwarded))
+			ft.Send(t, server, expand(tc.response))
+			ft.Expect(t, c, expand(tc.returned))
+		})
 	}
 }
 
@@ -155,6 +210,11 @@ func TestRefusals(t *testing.T) {
 		{"", "GET https://origin.test/ HTTP/1.1", 400},
 		{"", "GET / HTTP/1.1", 400},
 		{"", "NONSENSE", 400},
+		{"", "CONNECT origin.test:0 HTTP/1.1", 400},
+		{"", "GET http://origin.test/ HTTP/1.1\r\nAccept : x", 400},
+		{"", "GET http://origin.test/a\rb HTTP/1.1", 400},
+		{"", "POST http://origin.test/ HTTP/1.0\r\nTransfer-Encoding: chunked", 400},
+		{"", "TRACE http://origin.test/ HTTP/1.1\r\nMax-Forwards: 0", 501},
 		{"", "GET http://origin.test/ HTTP/1.1\r\nBig: " + strings.Repeat("x", 2*maxHead), 400},
 		{"", "GET http://" + silent + "/ HTTP/1.1", 502},
 		{"", "PUT http://" + early + "/ HTTP/1.1\r\nContent-Length: 999999", 413},
@@ -168,20 +228,30 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
-// FuzzRequest checks that no request names a destination that means something
-// else once it is text again.
+type textStream struct {
+	front.Stream
+	io.Reader
+}
+
+func (s textStream) Read(p []byte) (int, error) { return s.Reader.Read(p) }
+
+// FuzzRequest checks that no request's destination, fields or length mean
+// something else once they are text again.
 func FuzzRequest(f *testing.F) {
 	f.Add("GET http://[::1]:80/ HTTP/1.1\r\nConnection: Content-Length\r\nContent-Length: 1\r\n\r\nx")
 	f.Add("CONNECT a.test:443 HTTP/1.1\r\n\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		req, err := http.ReadRequest(bufio.NewReader(strings.NewReader(text)))
+		req, err := newReader(textStream{Reader: strings.NewReader(text)}).readRequest()
 		if err != nil {
 			return
 		}
-		if req.ContentLength > 0 && endToEnd(req.Header).Get("Content-Length") == "" {
-			t.Fatal("the body lost its length")
-		}
-		if to, err := destination(req); err == nil {
+		if to, err := destination(req.Request); err == nil {
+			if m := req.message(); req.Method != http.MethodConnect {
+				next, err := newReader(textStream{Reader: bytes.NewReader(m.bytes())}).readHead()
+				if err != nil || len(next.fields) != len(m.fields) || req.ContentLength > 0 && len(next.values("Content-Length")) != 1 {
+					t.Fatalf("it went on as %q, %v", m.bytes(), err)
+				}
+			}
 			if host, _, err := net.SplitHostPort(to.String()); err != nil || host != to.Host() {
 				t.Fatalf("%v splits into %q, %v", to, host, err)
 			}

@@ -2,82 +2,88 @@ package httpproxy
 
 import (
 	"bufio"
-	"bytes"
 	"io"
-	"math"
+	"maps"
 	"net/http"
 	"net/http/httputil"
+	"slices"
+	"strconv"
 	"strings"
-
-	"golang.org/x/net/http/httpguts"
 
 	"larchway.example/larchway/internal/front"
 )
 
-const maxHead = 64 << 10
-
-// reader reads messages from a stream, and bounds the size of their heads.
-type reader struct {
-	*bufio.Reader
-	limit  io.LimitedReader
-	stream front.Stream
-}
-
-func newReader(stream front.Stream) *reader {
-	r := &reader{limit: io.LimitedReader{R: stream, N: math.MaxInt64}, stream: stream}
-	r.Reader = bufio.NewReaderSize(&r.limit, 2<<10)
-	return r
-}
-
-func (r *reader) limitHead() (lift func()) {
-	r.limit.N = maxHead
-	return func() { r.limit.N = math.MaxInt64 }
-}
-
-func (r *reader) readRequest() (*http.Request, error) {
-	defer r.limitHead()()
-	return http.ReadRequest(r.Reader)
-}
-
-func (r *reader) readResponse(req *http.Request) (*http.Response, error) {
-	defer r.limitHead()()
-	return http.ReadResponse(r.Reader, req)
-}
-
-// wait blocks until there is something to read.
-func (r *reader) wait() error {
-	if r.Buffered() > 0 {
-		return nil
-	}
-	return r.stream.WaitReadable()
-}
-
-// takeBuffered returns what was read past the last message. r is of no use afterwards.
-func (r *reader) takeBuffered() []byte {
-	b, _ := r.Peek(r.Buffered())
-	r.Reader = nil
-	return bytes.Clone(b)
-}
-
-// A message is a request or response on its way out.
+// A message is a request or response on its way out. It gets no Via field,
+// although RFC 9110 asks for one: that would tell every site of the tunnel.
 type message struct {
-	startLine string
-	header    http.Header
-	body      io.Reader
-	chunked   bool
-	trailer   *http.Header // filled in once body is exhausted
+	head
+	hidden  []string // the names of fields that were not passed on
+	body    io.Reader
+	chunked bool
+	trailer *http.Header // filled in once body is exhausted
+}
+
+// newMessage takes the end-to-end fields of h. connection is the new value of
+// that field, if it is to have one.
+func newMessage(line string, h head, connection string) message {
+	m := message{head: head{line, slices.Clone(h.fields)}, hidden: h.hopByHop()}
+	m.hidden = slices.DeleteFunc(m.hidden, func(name string) bool {
+		return name == "connection" && connection != "" || name == "upgrade" && connection == "Upgrade"
+	})
+	m.remove(m.hidden...)
+	if lengths := h.values("Content-Length"); h.has("Transfer-Encoding") {
+		m.remove("Content-Length")
+	} else if len(lengths) > 1 { // net/http has checked that they agree
+		m.set("Content-Length", lengths[0])
+	}
+	if connection != "" {
+		m.set("Connection", connection)
+	}
+	return m
+}
+
+// upgrades reports whether the request asks for another protocol, as HTTP/1.0 cannot.
+func (r request) upgrades() bool { return r.ProtoAtLeast(1, 1) && r.head.upgrades() }
+
+// hopsLeft returns the limit that a request puts on its own forwarding, if any.
+func (r request) hopsLeft() (n uint64, limited bool) {
+	n, err := strconv.ParseUint(r.Header.Get("Max-Forwards"), 10, 64)
+	return n, err == nil && (r.Method == http.MethodOptions || r.Method == http.MethodTrace)
+}
+
+func (r request) message() message {
+	target, connection := r.path, "close"
+	if target == "" && r.Method == http.MethodOptions {
+		target = "*" // RFC 9112, section 3.2.4
+	} else if !strings.HasPrefix(target, "/") {
+		target = "/" + target
+	}
+	if r.upgrades() {
+		connection = "Upgrade"
+	}
+	m := newMessage(r.Method+" "+target+" HTTP/1.1", r.head, connection)
+	m.body, m.chunked, m.trailer = r.Body, r.ContentLength < 0, &r.Trailer
+	m.set("Host", r.Host)
+	if n, limited := r.hopsLeft(); limited {
+		m.set("Max-Forwards", strconv.FormatUint(n-1, 10))
+	}
+	return m
+}
+
+func (r response) message(connection string) message {
+	code, reason, _ := strings.Cut(r.Status, " ")
+	m := newMessage("HTTP/1.1 "+code+" "+reason, r.head, connection)
+	m.body, m.trailer = r.Body, &r.Trailer
+	return m
 }
 
 // write passes on each piece of the body as it arrives at from. If the body is
 // cut, the last chunk is never written.
 func (m message) write(w io.Writer, from *reader) error {
 	if m.chunked {
-		m.header.Set("Transfer-Encoding", "chunked")
-		for name := range *m.trailer {
-			m.header.Add("Trailer", name)
-		}
+		m.add("Transfer-Encoding", "chunked")
 	}
-	if err := writeFields(w, m.startLine, m.header); err != nil || m.body == http.NoBody {
+	if err := writeHead(w, m.head); err != nil || m.body == http.NoBody {
 		return err
 	}
 	if !m.chunked {
@@ -87,15 +93,18 @@ func (m message) write(w io.Writer, from *reader) error {
 	if err := front.Copy(chunkWriter{httputil.NewChunkedWriter(buffered), buffered}, m.body, from.wait); err != nil {
 		return err
 	}
-	return writeFields(w, "0", *m.trailer)
+	last := head{line: "0"}
+	for _, name := range slices.Sorted(maps.Keys(*m.trailer)) {
+		for _, value := range (*m.trailer)[name] {
+			last.add(strings.TrimSpace(name), value)
+		}
+	}
+	last.remove(m.hidden...)
+	return writeHead(w, last)
 }
 
-// writeFields writes a line, the fields and an empty line, in one piece.
-func writeFields(w io.Writer, line string, fields http.Header) error {
-	b := bytes.NewBufferString(line + "\r\n")
-	_ = fields.Write(b)
-	b.WriteString("\r\n")
-	if _, err := w.Write(b.Bytes()); err != nil {
+func writeHead(w io.Writer, h head) error {
+	if _, err := w.Write(h.bytes()); err != nil {
 		return front.ErrWrite
 	}
 	return nil
@@ -109,27 +118,4 @@ type chunkWriter struct {
 func (w chunkWriter) Write(p []byte) (int, error) {
 	n, _ := w.chunks.Write(p) // Flush repeats the error
 	return n, w.buffered.Flush()
-}
-
-// endToEnd returns the fields of h that a proxy passes on (RFC 9110, section
-// 7.6.1), and among them a request to upgrade.
-func endToEnd(h http.Header) http.Header {
-	out := h.Clone()
-	for _, list := range h["Connection"] {
-		for name := range strings.SplitSeq(list, ",") {
-			out.Del(strings.TrimSpace(name))
-		}
-	}
-	for _, name := range []string{"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Upgrade"} {
-		out.Del(name)
-	}
-	// Whatever Connection says, the body must keep its framing.
-	if length, ok := h["Content-Length"]; ok {
-		out["Content-Length"] = length
-	}
-	if upgrade, ok := h["Upgrade"]; ok && httpguts.HeaderValuesContainsToken(h["Connection"], "upgrade") {
-		out["Upgrade"] = upgrade
-		out.Set("Connection", "Upgrade")
-	}
-	return out
 }

@@ -1,0 +1,94 @@
+package httpproxy
+
+import (
+	"errors"
+	"net/textproto"
+	"slices"
+	"strings"
+)
+
+// A head is a message's first line and its fields. Unlike an http.Header it
+// keeps their order and spelling, by which servers tell a browser from a robot.
+type head struct {
+	line   string
+	fields []field
+}
+
+type field struct{ name, value string }
+
+var errField = errors.New("malformed header field")
+
+// readFields reads up to an empty line, and unfolds what is folded. A name keeps
+// any white space that stood before its colon.
+func (h *head) readFields(r *textproto.Reader) error {
+	for {
+		line, err := r.ReadContinuedLine()
+		if err != nil || line == "" {
+			return err
+		}
+		name, value, ok := strings.Cut(line, ":")
+		if !ok {
+			return errField
+		}
+		h.add(name, textproto.TrimString(value))
+	}
+}
+
+func (h *head) bytes() []byte {
+	b := []byte(h.line + "\r\n")
+	for _, f := range h.fields {
+		b = append(b, f.name+": "+f.value+"\r\n"...)
+	}
+	return append(b, "\r\n"...)
+}
+
+func (h *head) add(name, value string) { h.fields = append(h.fields, field{name, value}) }
+
+func (h *head) values(name string) (values []string) {
+	for _, f := range h.fields {
+		if strings.EqualFold(f.name, name) {
+			values = append(values, f.value)
+		}
+	}
+	return values
+}
+
+func (h *head) has(name string) bool { return len(h.values(name)) > 0 }
+
+// set leaves one field of that name, in the place of the first if there was one.
+func (h *head) set(name, value string) {
+	i := slices.IndexFunc(h.fields, func(f field) bool { return strings.EqualFold(f.name, name) })
+	if i < 0 {
+		h.add(name, value)
+		return
+	}
+	first := field{h.fields[i].name, value}
+	h.remove(name)
+	h.fields = slices.Insert(h.fields, i, first)
+}
+
+func (h *head) remove(names ...string) {
+	h.fields = slices.DeleteFunc(h.fields, func(f field) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(f.name, name) })
+	})
+}
+
+// options returns the names that the Connection field lists, in lower case.
+func (h *head) options() (names []string) {
+	for _, list := range h.values("Connection") {
+		for name := range strings.SplitSeq(list, ",") {
+			names = append(names, strings.ToLower(textproto.TrimString(name)))
+		}
+	}
+	return names
+}
+
+// upgrades reports whether the message asks for, or makes, a change of protocol.
+func (h *head) upgrades() bool { return h.has("Upgrade") && slices.Contains(h.options(), "upgrade") }
+
+// hopByHop returns the names of the fields that a proxy does not pass on (RFC
+// 9110, section 7.6.1). Whatever Connection says, a body keeps its length.
+func (h *head) hopByHop() []string {
+	names := slices.DeleteFunc(h.options(), func(name string) bool { return name == "content-length" })
+	return append(names, "connection", "keep-alive", "proxy-authenticate", "proxy-authorization", "proxy-connection", "te", "transfer-encoding", "upgrade")
+}

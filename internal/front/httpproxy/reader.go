@@ -1,0 +1,148 @@
+package httpproxy
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"net/textproto"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"larchway.example/larchway/internal/front"
+)
+
+const maxHead = 64 << 10
+
+var errFraming = errors.New("the body's length is ambiguous")
+
+// reader reads messages from a stream. It reads each head itself, to pass it on
+// as it was written, and then puts it back for net/http, which checks it and
+// finds the body's end. So the two always see the same fields.
+type reader struct {
+	*bufio.Reader
+	source source
+}
+
+type source struct {
+	stream  front.Stream
+	limited io.LimitedReader // of stream
+	putBack bytes.Reader     // read first
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	if s.putBack.Len() > 0 {
+		return s.putBack.Read(p)
+	}
+	return s.limited.Read(p)
+}
+
+func newReader(stream front.Stream) *reader {
+	r := &reader{source: source{stream: stream, limited: io.LimitedReader{R: stream, N: math.MaxInt64}}}
+	r.Reader = bufio.NewReaderSize(&r.source, 2<<10)
+	return r
+}
+
+// awaitRequest reports whether another request begins. It skips the empty line
+// that some programs send after a body.
+func (r *reader) awaitRequest() bool {
+	for {
+		b, err := r.ReadByte()
+		if err != nil || b != '\r' && b != '\n' {
+			return err == nil && r.UnreadByte() == nil
+		}
+	}
+}
+
+func (r *reader) readHead() (h head, err error) {
+	r.source.limited.N = maxHead
+	defer func() { r.source.limited.N = math.MaxInt64 }()
+	lines := textproto.NewReader(r.Reader)
+	if h.line, err = lines.ReadLine(); err == nil {
+		err = h.readFields(lines)
+	}
+	return h, err
+}
+
+func (r *reader) putBack(h head) { r.source.putBack.Reset(append(h.bytes(), r.takeBuffered()...)) }
+
+// takeBuffered removes and returns what was read ahead.
+func (r *reader) takeBuffered() []byte {
+	b := make([]byte, r.Buffered()+r.source.putBack.Len())
+	_, _ = io.ReadFull(r, b) // it is all in memory
+	return b
+}
+
+// wait blocks until there is something to read.
+func (r *reader) wait() error {
+	if r.Buffered()+r.source.putBack.Len() > 0 {
+		return nil
+	}
+	return r.source.stream.WaitReadable()
+}
+
+// A request is one as net/http understands it, and as it was written.
+type request struct {
+	*http.Request
+	head head
+	// path is an absolute URL's path and query, which are not in Request.URL.
+	// Package url would refuse some that browsers send, and respell others.
+	path string
+}
+
+func (r *reader) readRequest() (req request, err error) {
+	if req.head, err = r.readHead(); err != nil {
+		return req, err
+	}
+	words := strings.Split(req.head.line, " ")
+	if len(words) != 3 || strings.ContainsFunc(words[1], func(c rune) bool { return c < ' ' || c == 0x7f }) {
+		return req, errors.New("malformed request line")
+	}
+	if scheme, rest, ok := strings.Cut(words[1], "://"); ok && !strings.HasPrefix(scheme, "/") {
+		if end := strings.IndexAny(rest, "/?"); end >= 0 {
+			words[1], req.path = scheme+"://"+rest[:end], rest[end:]
+		}
+	}
+	if slices.ContainsFunc(req.head.fields, func(f field) bool { return !httpguts.ValidHeaderFieldName(f.name) }) {
+		return req, errField
+	}
+	r.putBack(head{strings.Join(words, " "), req.head.fields})
+	if req.Request, err = http.ReadRequest(r.Reader); err != nil {
+		return req, err
+	}
+	// RFC 9112, section 6.1. Given HTTP/1.0, net/http would just ignore the coding.
+	if req.head.has("Transfer-Encoding") {
+		if !req.ProtoAtLeast(1, 1) {
+			return req, errFraming
+		}
+		req.Close = req.Close || req.head.has("Content-Length")
+	}
+	return req, nil
+}
+
+// A response is one as net/http understands it, and as it was written.
+type response struct {
+	*http.Response
+	head head
+}
+
+func (r *reader) readResponse(req request) (resp response, err error) {
+	if resp.head, err = r.readHead(); err != nil {
+		return resp, err
+	}
+	for i, f := range resp.head.fields { // RFC 9112, section 5.1
+		resp.head.fields[i].name = textproto.TrimString(f.name)
+	}
+	r.putBack(resp.head)
+	if resp.Response, err = http.ReadResponse(r.Reader, req.Request); err != nil {
+		return resp, err
+	}
+	if resp.head.has("Transfer-Encoding") && !resp.ProtoAtLeast(1, 1) {
+		return resp, errFraming
+	}
+	return resp, nil
+}
