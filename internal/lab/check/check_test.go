@@ -70,6 +70,13 @@ func (s story) lostAfterSleep(crash float64) {
 	s.say("lost", 1645, evLost)
 }
 
+// answerLate has the session resume 315 s after the short blackout began, and 20 s
+// after its carrier came up. Meanwhile one relay is cut off from the exit.
+func (s story) answerLate(cutOff int) {
+	s.fault("cut", 590, 615, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(cutOff)})
+	s["resumed"].Time = at(615)
+}
+
 func (s story) carrier(t float64, n int, event string) {
 	s.event(fmt.Sprint(event, " ", n), t, history.Event{Name: event, Relay: relay(n), Kind: "quic"})
 }
@@ -235,6 +242,7 @@ var doctored = []struct {
 	}},
 	{"a reset for no reason, while another exit is down", p2Streams, func(s story) { s["cut dest"].Stream.ReadEnd = history.Reset }},
 	{"late expiry", p2Expires, func(s story) { s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606) }},
+	{"late expiry, though a carrier came in time", p2Expires, func(s story) { s.answerLate(7) }},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
 		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))
@@ -330,6 +338,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s["failover"].Event.Name = evLost
 		},
 		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
+		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
 		"a killed client logging no reset": func(s story) {
 			s.stream("third", "fetch", 1501, 1502, history.Reset)
 			s.fault("crash", 1502, 1503, history.Fault{Kind: history.Kill, Role: "client"})

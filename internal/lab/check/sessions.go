@@ -72,7 +72,7 @@ func (c *client) checkSessions(j *judge) {
 		// At most this long had passed when the client learnt the session's fate,
 		// and at least that long when it can first have asked.
 		atMost := o.ended.Time.Sub(o.earliest)
-		atLeast := max(o.ended.Time.Sub(o.latest)-notice, earlier(o.blackout.to, o.ended.Time).Sub(o.blackout.from))
+		atLeast := max(c.asked(o).Sub(o.latest), earlier(o.blackout.to, o.ended.Time).Sub(o.blackout.from))
 		limit := expiryLimit
 		if !c.busyThrough(o.earliest, o.latest) {
 			limit += keepAlive
@@ -101,6 +101,20 @@ func (c *client) checkSessions(j *judge) {
 			j.fail(p2Expires, both, "the session ended in %s, with no session_expired", name)
 		}
 	}
+}
+
+// asked returns the earliest time at which the exit can have heard the client again.
+// That is just before the answer, unless a carrier came up to a relay that was cut
+// off from the exit: the cut may have been of the answers only.
+func (c *client) asked(o outage) time.Time {
+	answered := o.ended.Time.Add(-notice)
+	for _, k := range c.carriers {
+		cutOff := func(f *history.Fault) bool { return f.Relay == k.by.Event.Relay }
+		if k.from.After(o.latest) && k.from.Before(answered) && c.primaryHit(k.from, k.from.Add(notice), cutOff) {
+			return k.from
+		}
+	}
+	return answered
 }
 
 func (c *client) countResumedStreams(j *judge, o outage) {
