@@ -51,8 +51,9 @@ func openACME(config Config) (certificates, error) {
 		}
 	}
 	a.cache = certmagic.NewCache(certmagic.CacheOptions{
-		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return a.magic, nil },
-		Logger:           zap.NewNop(),
+		GetConfigForCert:   func(certmagic.Certificate) (*certmagic.Config, error) { return a.magic, nil },
+		RenewCheckInterval: config.ACMECheck,
+		Logger:             zap.NewNop(),
 	})
 	a.magic = certmagic.New(a.cache, certmagic.Config{
 		Storage:            &certmagic.FileStorage{Path: filepath.Join(config.StateDir, "acme")},

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"larchway.example/larchway/internal/cover/identity"
 )
@@ -35,6 +36,8 @@ type Config struct {
 	// ACMERoots a PEM file of the roots by which to check that URL's certificate.
 	ACMEDirectory, ACMERoots string
 	StateDir                 string
+	// ACMECheck is how often to see whether a renewal is due; by default, 10 minutes.
+	ACMECheck time.Duration
 
 	// BehindProxy serves plain HTTP, for a reverse proxy that holds the certificate.
 	BehindProxy bool

@@ -149,7 +149,15 @@ func startDNS(t *testing.T) net.Addr {
 	return c.LocalAddr()
 }
 
-func TestCertificateFromACME(t *testing.T) {
+// An issuer is a running pebble, and a site that it will certify at one address.
+type issuer struct {
+	cmd     *exec.Cmd
+	site    cover.Config
+	public  netip.AddrPort
+	options carrier.Options // trust it
+}
+
+func startIssuer(t *testing.T, validity time.Duration) issuer {
 	pebble := program(t, "pebble")
 	certFile, keyFile, pebbleRoots := certificateFiles(t)
 	api, admin := freeAddr(), freeAddr()
@@ -159,9 +167,9 @@ func TestCertificateFromACME(t *testing.T) {
 	}
 	public := freeAddr()
 	cmd := exec.Command(pebble, "-dnsserver", startDNS(t).String(), "-config", writeFile(t, "pebble.json", fmt.Appendf(nil,
-		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "httpPort": %[5]d, "tlsPort": %[5]d}}`,
-		api, admin, certFile, keyFile, public.Port())))
-	cmd.Env = []string{"PEBBLE_VA_NOSLEEP=1", "PEBBLE_WFE_NONCEREJECT=0"}
+		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "httpPort": %[5]d, "tlsPort": %[5]d, "certificateValidityPeriod": %d}}`,
+		api, admin, certFile, keyFile, public.Port(), int(validity.Seconds()))))
+	cmd.Env = []string{"PEBBLE_VA_NOSLEEP=1", "PEBBLE_WFE_NONCEREJECT=0", "PEBBLE_AUTHZREUSE=0"}
 	startServer(t, cmd, api)
 	options := carrier.Options{Roots: x509.NewCertPool()}
 	eventually(t, func() error {
@@ -173,17 +181,53 @@ func TestCertificateFromACME(t *testing.T) {
 		}
 		return err
 	})
+	return issuer{cmd, site, public, options}
+}
 
-	relay := startRelay(t, func(c *Config) { c.Addr, c.Site = public, site })
+// awaitCertificate waits until the site shows one other than old.
+func (i issuer) awaitCertificate(t *testing.T, old *x509.Certificate) (leaf *x509.Certificate) {
+	t.Helper()
 	eventually(t, func() error {
-		_, err := tryDial(t, byName(public, carrier.TLS), options)
-		return err
+		c, err := tls.Dial("tcp", i.public.String(), &tls.Config{ServerName: realName, RootCAs: i.options.Roots})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if leaf = c.ConnectionState().PeerCertificates[0]; leaf.Equal(old) {
+			return errors.New("the certificate has not changed")
+		}
+		return nil
 	})
-	dial(t, byName(public, carrier.QUIC), options).echo(t, "with an issued certificate")
+	return leaf
+}
+
+func TestCertificateFromACME(t *testing.T) {
+	ca := startIssuer(t, 24*time.Hour)
+	relay := startRelay(t, func(c *Config) { c.Addr, c.Site = ca.public, ca.site })
+	ca.awaitCertificate(t, nil)
+	dial(t, byName(ca.public, carrier.QUIC), ca.options).echo(t, "with an issued certificate")
 
 	// After a restart the stored certificate serves, with no authority to ask.
 	relay.Close()
-	_ = cmd.Process.Kill()
-	relay = startRelay(t, func(c *Config) { c.Site = site })
-	dial(t, byName(relay.Addr(), carrier.TLS), options).echo(t, "with the stored one")
+	_ = ca.cmd.Process.Kill()
+	relay = startRelay(t, func(c *Config) { c.Site = ca.site })
+	dial(t, byName(relay.Addr(), carrier.TLS), ca.options).echo(t, "with the stored one")
+}
+
+func TestCertificateIsRenewed(t *testing.T) {
+	ca := startIssuer(t, 6*time.Second)
+	ca.site.ACMECheck = 200 * time.Millisecond
+	relay := startRelay(t, func(c *Config) { c.Addr, c.Site = ca.public, ca.site })
+	first := ca.awaitCertificate(t, nil)
+	open := dial(t, byName(ca.public, carrier.TLS), ca.options)
+	second := ca.awaitCertificate(t, first)
+	open.echo(t, "a carrier outlives the renewal")
+	dial(t, byName(ca.public, carrier.QUIC), ca.options).echo(t, "with the renewed certificate")
+
+	// One that ran out while the relay was down is renewed at once.
+	relay.Close()
+	time.Sleep(time.Until(second.NotAfter))
+	ca.site.ACMECheck = time.Hour
+	startRelay(t, func(c *Config) { c.Addr, c.Site = ca.public, ca.site })
+	ca.awaitCertificate(t, second)
 }
