@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -30,11 +29,12 @@ const (
 	Upload    Kind = "upload"
 )
 
-// handshake has the sizes of a TLS 1.3 hello and its answer with a certificate.
-var handshake = traffic.Turn{Up: 512 - traffic.HeaderSize, Down: 3000}
+var handshake = traffic.Turn{Up: traffic.HelloSize - traffic.HeaderSize, Down: traffic.CertificateSize}
 
-// get is an HTTP-like request, of 400 bytes, for a reply of the given size.
-func get(size int64) traffic.Turn { return traffic.Turn{Up: 400 - traffic.HeaderSize, Down: size} }
+// get is an HTTP-like request for a reply of the given size.
+func get(size int64) traffic.Turn {
+	return traffic.Turn{Up: traffic.RequestSize - traffic.HeaderSize, Down: size}
+}
 
 // Fetch opens a connection, shakes hands and gets a 10 KB reply. The wait runs
 // from before the dial to the reply's last byte.
@@ -42,7 +42,7 @@ func (u *User) Fetch(ctx context.Context) error { return u.FetchSince(ctx, time.
 
 // FetchSince is Fetch for a user who has been waiting since due.
 func (u *User) FetchSince(ctx context.Context, due time.Time) error {
-	return u.exchange(ctx, Fetch, due, handshake, get(10_000))
+	return u.exchange(ctx, Fetch, due, handshake, get(traffic.FetchSize))
 }
 
 // Echo sends size bytes while it reads as many back.
@@ -78,35 +78,25 @@ func (u *User) exchange(ctx context.Context, kind Kind, due time.Time, turns ...
 	})
 }
 
-// A Layout is the shape of a page.
+// A Layout is a page, and the name under which its waits are counted.
 type Layout struct {
-	Kind        Kind
-	Total       int64 // bytes, the document's included
-	Document    int64
-	Connections int // each gets one object
+	traffic.Page
+	Kind Kind
 }
 
 // The two pages of the promises.
 var (
-	SmallLayout = Layout{Kind: Page, Total: 300_000, Document: 30_000, Connections: 4}
-	BigLayout   = Layout{Kind: BigPage, Total: 2_200_000, Document: 60_000, Connections: 12}
+	SmallLayout = Layout{traffic.SmallPage, Page}
+	BigLayout   = Layout{traffic.BigPage, BigPage}
 )
 
-// sizes divides the page among its objects. Their sizes are log-normal, as on
-// the web: mostly small, with a few large ones.
+// sizes returns those of the objects. The first takes what rounding left over.
 func (l Layout) sizes(seed uint64) []int64 {
-	rng := rand.New(rand.NewPCG(seed, 0))
-	weights, sum := make([]float64, l.Connections), 0.0
-	for i := range weights {
-		weights[i] = math.Exp(rng.NormFloat64())
-		sum += weights[i]
+	sizes := l.Objects(rand.New(rand.NewPCG(seed, 0)))
+	sizes[0] = l.Total - l.Document
+	for _, size := range sizes[1:] {
+		sizes[0] -= size
 	}
-	sizes, left := make([]int64, l.Connections), l.Total-l.Document
-	for i, w := range weights {
-		sizes[i] = int64(float64(l.Total-l.Document) * w / sum)
-		left -= sizes[i]
-	}
-	sizes[0] += left
 	return sizes
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/lab/traffic"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -51,33 +52,27 @@ func (c *Conn) Ask(request, reply uint64, done func()) {
 // secure opens a stream and makes a TLS-like round trip on it.
 func (p *Pair) secure(then func(*Conn)) {
 	c := p.Open()
-	c.Ask(512, 3000, func() { then(c) })
+	c.Ask(traffic.HelloSize, traffic.CertificateSize, func() { then(c) })
 }
 
 // Fetch gets 10 KB on a new stream, and adds the time taken to waits.
 func (p *Pair) Fetch(waits *Waits) {
 	done := waits.start(p.w)
 	p.secure(func(c *Conn) {
-		c.Ask(400, 10_000, func() {
+		c.Ask(traffic.RequestSize, traffic.FetchSize, func() {
 			done()
 			c.App.CloseWrite()
 		})
 	})
 }
 
-// Page gets a document, and then one object on each of several streams. The
-// objects' sizes are uneven.
-func (p *Pair) Page(waits *Waits, total float64, streams int) {
-	done, document := waits.start(p.w), min(total/10, 60_000)
-	weights, sum := make([]float64, streams), 0.0
-	for i := range weights {
-		weights[i] = math.Exp(p.w.Random.NormFloat64())
-		sum += weights[i]
-	}
+// Page gets a document, and then one object on each of several streams.
+func (p *Pair) Page(waits *Waits, page traffic.Page) {
+	done, sizes, streams := waits.start(p.w), page.Objects(p.w.Random), page.Connections
 	object := func(c *Conn) {
-		size := 1 + uint64((total-document)*weights[0]/sum)
-		weights = weights[1:]
-		c.Ask(400, size, func() {
+		size := 1 + uint64(sizes[0]) // Ask needs a reply
+		sizes = sizes[1:]
+		c.Ask(traffic.RequestSize, size, func() {
 			if streams--; streams == 0 {
 				done()
 			}
@@ -85,7 +80,7 @@ func (p *Pair) Page(waits *Waits, total float64, streams int) {
 		})
 	}
 	p.secure(func(c *Conn) {
-		c.Ask(400, uint64(document), func() {
+		c.Ask(traffic.RequestSize, uint64(page.Document), func() {
 			for range streams - 1 {
 				p.secure(object)
 			}
@@ -121,9 +116,9 @@ func (p *Pair) Call(d time.Duration) *Call {
 			}
 			arrived[i]()
 		}
-		for at := time.Duration(0); at < d; at += 20 * time.Millisecond {
+		for at := time.Duration(0); at < d; at += traffic.PacketInterval {
 			w.After(at, func() {
-				payload := make([]byte, 160+7) // with an IPv4 address
+				payload := make([]byte, traffic.PacketSize+7) // with an IPv4 address
 				binary.BigEndian.PutUint32(payload, uint32(len(arrived)))
 				arrived = append(arrived, call.Delays.start(w))
 				if err := e.SendDatagram(w.Now, 1, payload); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/traffic"
 )
 
 // Jobs names what Measure can run.
@@ -54,11 +55,11 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 		call = p.Call(d)
 		w.Every(200*time.Millisecond, d, func() { p.Fetch(&r.Fetches) })
 		if job != "big-pages" {
-			w.Every(time.Second, d, func() { p.Page(&r.Pages, 300_000, 4) })
+			w.Every(time.Second, d, func() { p.Page(&r.Pages, traffic.SmallPage) })
 			break
 		}
 		for at := time.Duration(0); at < d; at += 5 * time.Second {
-			w.After(at, func() { p.Page(&r.Pages, 2_200_000, 12) })
+			w.After(at, func() { p.Page(&r.Pages, traffic.BigPage) })
 		}
 	case "two-sessions":
 		neighbour = &w.Connect(paths).Transfer(false).Read
@@ -80,6 +81,6 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	r.Offered = float64(down.Offered.Bytes) / float64(down.Passed().Bytes)
 
 	w.Run(min(d/4, 10*time.Second)) // for the last arrivals to finish
-	r.OnTime = call.OnTime(w.oneWay + 150*time.Millisecond)
+	r.OnTime = call.OnTime(w.oneWay + traffic.Slack)
 	return r, errors.Join(w.Faults...)
 }
