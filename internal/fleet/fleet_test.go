@@ -105,6 +105,18 @@ func TestMutualTLS(t *testing.T) {
 	}
 }
 
+func TestAScannerSeesNoCertificate(t *testing.T) {
+	exit := testkit.Must(testkit.Must(signer.Issue(RoleExit, 1, [32]byte{1})).Identity(RoleExit))
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() { _ = tls.Server(far, exit.ServerTLS(RoleRelay)).Handshake() }()
+	scanner := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(s tls.ConnectionState) error {
+		t.Errorf("saw %v", s.PeerCertificates[0].DNSNames)
+		return nil
+	}}
+	_ = tls.Client(near, scanner).Handshake()
+}
+
 func TestExitPagesListEveryExit(t *testing.T) {
 	var exits []Exit
 	for id := range NodeID(60) {

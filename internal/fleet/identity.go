@@ -125,10 +125,16 @@ func (c Credentials) Identity(role Role) (*Identity, error) {
 func (id *Identity) ServerTLS(roles ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{id.leaf},
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		ClientCAs:              id.roots,
 		SessionTicketsDisabled: true,
+		// The certificate says what this is, so a scanner of all addresses gets none.
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if hello.ServerName != tlsName(id.Role, id.ID) {
+				return nil, errors.New("the peer asked for another server")
+			}
+			return &id.leaf, nil
+		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if role, _ := PeerOf(state); !slices.Contains(roles, role) {
 				return fmt.Errorf("this port is not for a peer in the role %s", role)
