@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/lab/bundle"
+)
+
+func init() {
+	var config bundle.Config
+	cmd := &cobra.Command{
+		Use:   "bundle ADDRESS:PORT",
+		Short: "Carry many small packets between a swarm's machines in few large ones",
+		Long: `Lay a network over machines whose own is short of packets a second. Run it as
+root on each, with that machine's IPv4 address and the same port. The addresses
+must be in one /16. The machine at a.b.c.d is then also 198.19.c.d, and a plan
+names it so. Nothing is authenticated, so the network must be your own.`,
+		Example: "  larchway lab bundle 10.0.0.1:6002 --size 8900",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if config.Addr, err = netip.ParseAddrPort(args[0]); err != nil {
+				return fmt.Errorf("%q is not an address and port", args[0])
+			}
+			return bundle.Run(cmd.Context(), config)
+		},
+	}
+	cmd.Flags().DurationVar(&config.Tick, "tick", 5*time.Millisecond, "how long a packet may wait at each end")
+	cmd.Flags().IntVar(&config.Size, "size", 8900, "most `bytes` in a bundle; keep it within the network's MTU")
+	lab.AddCommand(cmd)
+}

@@ -1,0 +1,79 @@
+// Package bundle lays a network over machines whose own is short of packets a
+// second and not of bytes, as virtual ones often are. It gathers the IP packets
+// for each machine for a few milliseconds, and sends them as one datagram.
+//
+// A machine at a.b.c.d has the address 198.19.c.d here, in the range that is
+// set aside for benchmarks. Nothing is encrypted or authenticated.
+package bundle
+
+import (
+	"encoding/binary"
+	"iter"
+	"net/netip"
+	"time"
+)
+
+// Config is one machine's part. All but Addr must be the same on every machine.
+type Config struct {
+	// Addr is where this machine takes bundles. The others are in its /16.
+	Addr netip.AddrPort
+	// Tick is how long a packet may wait, at each of the two ends.
+	Tick time.Duration
+	// Size bounds a bundle, which must fit the machines' MTU.
+	Size int
+}
+
+const (
+	mtu        = 1500
+	maxSize    = 65000
+	headerSize = 20 // IPv4's
+)
+
+var overlay = netip.MustParsePrefix("198.19.0.0/16")
+
+// translate returns the address in network's /16 that ends as host does.
+func translate(host, network netip.Addr) netip.Addr {
+	h, n := host.As4(), network.As4()
+	return netip.AddrFrom4([4]byte{n[0], n[1], h[2], h[3]})
+}
+
+// packets yields the IPv4 packets that lie end to end in a bundle.
+func packets(bundle []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(bundle) >= headerSize && bundle[0]>>4 == 4 {
+			n := int(binary.BigEndian.Uint16(bundle[2:]))
+			if n < headerSize || n > len(bundle) || !yield(bundle[:n]) {
+				return
+			}
+			bundle = bundle[n:]
+		}
+	}
+}
+
+func destination(packet []byte) netip.Addr { return netip.AddrFrom4([4]byte(packet[16:])) }
+
+// A packer sorts packets into bundles.
+type packer struct {
+	size int
+	send func(bundle []byte, to netip.Addr)
+	open map[netip.Addr][]byte // by destination
+}
+
+func (p *packer) add(packet []byte) {
+	to := destination(packet)
+	bundle := p.open[to]
+	if len(bundle)+len(packet) > p.size {
+		p.send(bundle, to)
+		bundle = bundle[:0]
+	}
+	p.open[to] = append(bundle, packet...)
+}
+
+func (p *packer) flush() {
+	for to, bundle := range p.open {
+		if len(bundle) > 0 {
+			p.send(bundle, to)
+			p.open[to] = bundle[:0]
+		}
+	}
+}

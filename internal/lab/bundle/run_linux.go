@@ -1,0 +1,114 @@
+package bundle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/lab/middlebox/tun"
+)
+
+const (
+	device       = "bundle0"
+	deviceQueue  = 30_000 // packets
+	socketBuffer = 32 << 20
+	// mostAtOnce bounds a turn's work, so that a flood cannot hold back a flush.
+	mostAtOnce = 4096
+)
+
+// Run carries this machine's packets until ctx ends. It needs root.
+func Run(ctx context.Context, c Config) error {
+	if !c.Addr.Addr().Is4() || c.Tick <= 0 || c.Size < mtu || c.Size > maxSize {
+		return fmt.Errorf("want an IPv4 address, a tick above 0, and a size from %d to %d", mtu, maxSize)
+	}
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(c.Addr))
+	if err != nil {
+		return err
+	}
+	socket, err := detach(conn)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	for _, option := range []int{unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, option, socketBuffer) // a smaller one only loses more
+	}
+	self := translate(c.Addr.Addr(), overlay.Addr())
+	dev, err := openDevice(self)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(dev)
+
+	// A write that fails is a lost packet, in either direction.
+	out := packer{size: c.Size, open: map[netip.Addr][]byte{}, send: func(bundle []byte, to netip.Addr) {
+		_ = unix.Sendto(socket, bundle, 0, &unix.SockaddrInet4{Addr: translate(to, c.Addr.Addr()).As4(), Port: int(c.Addr.Port())})
+	}}
+	var sending sync.WaitGroup
+	sending.Go(func() { poll(ctx, dev, c.Tick, out.add, out.flush) })
+	poll(ctx, socket, c.Tick, func(packet []byte) {
+		if destination(packet) == self {
+			_, _ = unix.Write(dev, packet)
+		}
+	}, func() {})
+	sending.Wait()
+	return nil
+}
+
+// poll empties a descriptor at every tick. Nothing wakes it between them, and so
+// the programs behind it are woken at most once a tick too.
+func poll(ctx context.Context, fd int, tick time.Duration, each func(packet []byte), done func()) {
+	buf := make([]byte, maxSize)
+	for wait := tick; ctxtime.Sleep(ctx, wait); {
+		began, empty := time.Now(), false
+		for i := 0; i < mostAtOnce && !empty; i++ {
+			n, err := unix.Read(fd, buf)
+			empty = err != nil
+			for packet := range packets(buf[:max(n, 0)]) {
+				each(packet)
+			}
+		}
+		done()
+		wait = tick - time.Since(began)
+	}
+}
+
+// detach takes a descriptor away from Go's poller, which would wake for each packet.
+func detach(f interface {
+	syscall.Conn
+	Close() error
+}) (fd int, err error) {
+	defer f.Close()
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(closed, err)
+}
+
+func openDevice(self netip.Addr) (int, error) {
+	dev, err := tun.Open(device)
+	if err != nil {
+		return 0, err
+	}
+	link, err := netlink.LinkByName(device)
+	if err == nil {
+		addr := &netlink.Addr{IPNet: &net.IPNet{IP: self.AsSlice(), Mask: net.CIDRMask(overlay.Bits(), 32)}}
+		err = errors.Join(netlink.LinkSetTxQLen(link, deviceQueue), netlink.AddrAdd(link, addr), netlink.LinkSetUp(link))
+	}
+	if err != nil {
+		return 0, errors.Join(fmt.Errorf("set up %s: %w", device, err), dev.Close())
+	}
+	return detach(dev.(*os.File))
+}
