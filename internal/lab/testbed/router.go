@@ -72,7 +72,9 @@ func (r *router) connect(h *Host, z zone, i int) (err error) {
 		if err != nil {
 			return err
 		}
-		r.attachment.Add(device)
+		if err := r.attachment.Add(device); err != nil {
+			return errors.Join(err, device.Close())
+		}
 		return h.ns.IP("link set lo up\naddress add %s dev eth0\nroute add default dev eth0", h.Addr)
 	}
 	err = r.ns.IP(`link add %[1]s type veth peer name eth0 netns %[2]s

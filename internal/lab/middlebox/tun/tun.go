@@ -4,8 +4,8 @@
 package tun
 
 import (
-	"io"
 	"net/netip"
+	"os"
 	"sync"
 
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -13,11 +13,11 @@ import (
 )
 
 // A Device reads and writes one IP packet a call.
-type Device = io.ReadWriteCloser
+type Device = *os.File
 
 // A write to a device does the kernel's work of delivery, so one line falls
 // behind with a few hundred busy subscribers.
-const shards = 8
+const shards = 2
 
 // An Attachment forwards packets between the devices of any number of
 // subscribers and one device that leads to the relays.
@@ -25,7 +25,7 @@ type Attachment struct {
 	box     *middlebox.Box
 	far     Device
 	lines   [2 * shards]*delay.Line[Device] // by the subscriber's shard, then Dir
-	readers sync.WaitGroup
+	readers [2]*watcher                     // by Dir
 
 	mu      sync.RWMutex
 	devices []Device
@@ -35,54 +35,64 @@ type Attachment struct {
 // Attach starts forwarding to far, and owns it if it succeeds.
 func Attach(box *middlebox.Box, far Device) (*Attachment, error) {
 	a := &Attachment{box: box, far: far, behind: make(map[netip.Addr]Device)}
-	for d := range a.lines {
-		// A write fails only when the device is down, which is one more loss.
-		line, err := delay.NewLine(func(p []byte, to Device) { _, _ = to.Write(p) })
-		if err != nil {
-			a.Close()
-			return nil, err
-		}
-		a.lines[d] = line
+	if err := a.start(); err != nil {
+		a.Close()
+		return nil, err
 	}
-	a.serve(far, middlebox.Down)
 	return a, nil
 }
 
+func (a *Attachment) start() (err error) {
+	for i := range a.lines {
+		// A write fails only when the device is down, which is one more loss.
+		if a.lines[i], err = delay.NewLine(func(p []byte, to Device) { _, _ = to.Write(p) }); err != nil {
+			return err
+		}
+	}
+	for dir := range a.readers {
+		a.readers[dir], err = newWatcher(func(b []byte, from Device) {
+			if p, ok := parse(b); ok {
+				a.forward(&p, middlebox.Dir(dir), from)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return a.serve(a.far, middlebox.Down)
+}
+
 // Add takes over a device behind which there are subscribers, one for each
-// source address.
-func (a *Attachment) Add(near Device) { a.serve(near, middlebox.Up) }
+// source address. It owns the device if it succeeds.
+func (a *Attachment) Add(near Device) error { return a.serve(near, middlebox.Up) }
+
+func (a *Attachment) serve(d Device, dir middlebox.Dir) error {
+	if err := a.readers[dir].add(d); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.devices = append(a.devices, d)
+	return nil
+}
 
 // Close closes every device.
 func (a *Attachment) Close() {
-	a.mu.Lock()
-	for _, d := range a.devices {
-		d.Close()
+	for _, w := range a.readers {
+		if w != nil {
+			w.close()
+		}
 	}
-	a.mu.Unlock()
-	a.readers.Wait()
 	for _, line := range a.lines {
 		if line != nil {
 			line.Close()
 		}
 	}
-}
-
-func (a *Attachment) serve(from Device, dir middlebox.Dir) {
 	a.mu.Lock()
-	a.devices = append(a.devices, from)
-	a.mu.Unlock()
-	a.readers.Go(func() {
-		buf := make([]byte, 1<<16)
-		for {
-			n, err := from.Read(buf)
-			if err != nil {
-				return
-			}
-			if p, ok := parse(buf[:n]); ok {
-				a.forward(&p, dir, from)
-			}
-		}
-	})
+	defer a.mu.Unlock()
+	for _, d := range a.devices {
+		d.Close()
+	}
 }
 
 func (a *Attachment) forward(p *packet, dir middlebox.Dir, from Device) {
