@@ -98,8 +98,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 			return nil, err
 		}
 	}
-	// Hundreds of processes must not each start a thread for every core.
-	c.Env = append([]string{"GOMAXPROCS=2"}, c.Env...)
+	c.Crowded = true
 	c.ExitFlags = append([]string{"--drain-time", "15s"}, c.ExitFlags...)
 	r := &run{Config: c, targets: map[string]*target{}, lastNAT: netip.MustParseAddr("198.19.128.0")}
 	if r.bed, err = testbed.Start(ctx, c.Config); err != nil {

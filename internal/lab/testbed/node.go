@@ -34,12 +34,16 @@ type Node struct {
 
 	Process *Process // the latest
 	stopped bool     // Process was asked to end
+	crowded bool
 }
 
 func (b *Bed) newNode(role string, h *Host) *Node {
 	h.node = &Node{
 		Name: h.Name, Role: role, Host: h, StateDir: filepath.Join(b.Dir, h.Name+".state"),
-		Binary: b.config.Binary, Env: b.config.Env,
+		Binary: b.config.Binary, Env: b.config.Env, crowded: b.config.Crowded,
+	}
+	if h.node.crowded {
+		h.node.Env = append([]string{b.crowdedEnv(role)}, b.config.Env...)
 	}
 	return h.node
 }
@@ -54,6 +58,9 @@ func (n *Node) Start() error {
 	p, err := n.Host.Spawn(n.Name, cmd)
 	if err != nil {
 		return err
+	}
+	if n.crowded {
+		schedule(p.PID, niceness[n.Role], true)
 	}
 	if n.Process != nil {
 		n.record(history.Kill, true)

@@ -1,0 +1,23 @@
+package testbed
+
+import "os"
+
+// When hundreds of processes share a few cores, the kernel gives the middlebox no
+// more time than any one client, though it must forward the packets of all. So
+// each kind of process is ranked by how many others wait for it.
+var niceness = map[string]int{"middlebox": -8, "exit": -4, "relay": -4, "client": 0}
+
+// rankSelf puts this process, which has the middlebox, ahead of the nodes until Close.
+func (n *Network) rankSelf() {
+	schedule(os.Getpid(), niceness["middlebox"], false)
+	n.onClose(func() error { schedule(os.Getpid(), 0, false); return nil })
+}
+
+// crowdedEnv spares a node the threads that would only spin and wake each other.
+// Exits and one client in ten keep two, so that their code still runs in parallel.
+func (b *Bed) crowdedEnv(role string) string {
+	if role == "exit" || role == "client" && len(b.Clients)%10 == 0 {
+		return "GOMAXPROCS=2"
+	}
+	return "GOMAXPROCS=1"
+}

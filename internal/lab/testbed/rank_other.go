@@ -1,0 +1,5 @@
+//go:build !linux
+
+package testbed
+
+func schedule(int, int, bool) {}
