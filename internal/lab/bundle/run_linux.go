@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -110,5 +109,5 @@ func openDevice(self netip.Addr) (int, error) {
 	if err != nil {
 		return 0, errors.Join(fmt.Errorf("set up %s: %w", device, err), dev.Close())
 	}
-	return detach(dev.(*os.File))
+	return detach(dev)
 }
