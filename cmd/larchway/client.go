@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/daemon"
@@ -181,7 +183,7 @@ func readPassword(path string) (front.Password, error) {
 		if text, err = readSecret(path); err != nil {
 			return "", err
 		}
-		text = strings.TrimRight(strings.TrimPrefix(text, "\ufeff"), "\r\n")
+		text = strings.TrimRight(text, "\r\n")
 	}
 	if len(text) > 255 || strings.ContainsAny(text, "\r\n") {
 		return "", errors.New("the password must be one line of at most 255 bytes, as SOCKS5 requires")
@@ -200,8 +202,9 @@ func readSecret(path string) (string, error) {
 		}
 		defer file.Close()
 	}
-	b, err := io.ReadAll(io.LimitReader(file, 1<<20))
-	if err == nil && strings.Trim(string(b), "\ufeff \t\r\n") == "" {
+	// Windows adds a byte-order mark, or saves as UTF-16.
+	b, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 1<<20))
+	if err == nil && strings.TrimSpace(string(b)) == "" {
 		err = fmt.Errorf("%s is empty", file.Name())
 	}
 	return string(b), err

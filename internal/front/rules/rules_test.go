@@ -98,3 +98,13 @@ func TestOnlyHostsOfLocalDomainsAreDirect(t *testing.T) {
 		}
 	}
 }
+
+func TestFileSavedOnWindows(t *testing.T) {
+	const text = "block ads.test\r\n"
+	for _, saved := range []string{"\ufeff" + text, "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00"} {
+		var s Set
+		if err := s.Read(strings.NewReader(saved)); err != nil || s.Match(dest.Addr{Name: "ads.test"}) != Block {
+			t.Errorf("%q does not block: %v", saved, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/udpio"
 )
 
 // A datagram starts with two reserved bytes and a fragment number; an address follows.
@@ -84,7 +85,7 @@ func parseDatagram(b []byte) (to dest.Addr, payload []byte, ok bool) {
 }
 
 func (r *udpRelay) admit(from netip.AddrPort) bool {
-	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+	from = udpio.Unmap(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.app.Port() == 0 && r.app.Addr() == from.Addr() {
