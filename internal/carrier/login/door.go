@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/recent"
 	"larchway.example/larchway/internal/seal"
 )
 
@@ -24,10 +25,9 @@ type Door struct {
 	mu      sync.Mutex
 	limit   int
 	refused uint64
-	// Every nonce admitted goes into recent, which replaces older when it is full.
-	recent, older map[nonce]struct{}
-	inside        map[carrier.ID]struct{}
-	count         uint32
+	seen    recent.Map[nonce, struct{}]
+	inside  map[carrier.ID]struct{}
+	count   uint32
 }
 
 // NewDoor returns a door that lets in at most limit carriers at a time.
@@ -36,7 +36,6 @@ func NewDoor(secret carrier.Secret, limit int) *Door {
 		secret: secret,
 		cookie: cookieName(secret),
 		limit:  limit,
-		recent: map[nonce]struct{}{},
 		inside: map[carrier.ID]struct{}{},
 		count:  rand.Uint32(),
 	}
@@ -94,16 +93,11 @@ func (d *Door) verify(r *http.Request, kind carrier.Kind) (n nonce, ok bool) {
 func (d *Door) enter(n nonce, kind carrier.Kind) (carrier.ID, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, inRecent := d.recent[n]
-	_, inOlder := d.older[n]
-	if inRecent || inOlder {
+	if _, repeat := d.seen.Get(n); repeat {
 		d.refused++
 		return 0, false
 	}
-	if len(d.recent) == remembered {
-		d.recent, d.older = map[nonce]struct{}{}, d.recent
-	}
-	d.recent[n] = struct{}{}
+	d.seen.Put(n, struct{}{}, remembered)
 	for len(d.inside) < d.limit {
 		d.count++
 		id := carrier.ID(d.count<<1) | carrier.ID(kind)

@@ -60,7 +60,7 @@ func TestMemoryOfCookiesIsBounded(t *testing.T) {
 	if _, ok := door.enter(numbered(total-remembered), carrier.TLS); ok {
 		t.Error("forgot a cookie too soon")
 	}
-	if n := len(door.recent) + len(door.older); n > 2*remembered {
+	if n := door.seen.Len(); n > 2*remembered {
 		t.Errorf("holds %d cookies", n)
 	}
 }

@@ -171,7 +171,7 @@ func TestStandInsAreBoundedAndKeepNamesInUse(t *testing.T) {
 			t.Fatalf("after %d names, the one in use leads to %q", i, got)
 		}
 	}
-	if n := len(names.recent) + len(names.older); n > 2*maxNames {
+	if n := names.names.Len(); n > 2*maxNames {
 		t.Fatalf("%d names are held", n)
 	}
 }

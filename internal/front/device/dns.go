@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/recent"
 )
 
 // A query to a public resolver crosses the tunnel like any other datagram. But
@@ -127,13 +128,12 @@ func (s *Server) serveDNS(c *conn) {
 	}
 }
 
-// standIns remembers at least the maxNames names most recently used, and at
-// most twice as many. An address is a hash of its name and not a counter, so
-// that one which an application kept over a restart leads to the same name or
-// to none, and not to some other site.
+// standIns remembers the names most recently used. An address is a hash of its
+// name and not a counter, so that one which an application kept over a restart
+// leads to the same name or to none, and not to some other site.
 type standIns struct {
-	mu            sync.Mutex
-	recent, older map[netip.Addr]string
+	mu    sync.Mutex
+	names recent.Map[netip.Addr, string]
 }
 
 func (t *standIns) assign(name string) netip.Addr {
@@ -145,32 +145,18 @@ func (t *standIns) assign(name string) netip.Addr {
 		b := standInRange.Addr().As4()
 		binary.BigEndian.PutUint32(b[:], binary.BigEndian.Uint32(b[:])|hash.Sum32()>>standInRange.Bits())
 		addr := netip.AddrFrom4(b)
-		if holder, taken := t.lookUpLocked(addr); !taken || holder == name {
-			t.keepLocked(addr, name)
+		if holder, taken := t.names.Get(addr); !taken || holder == name {
+			t.names.Put(addr, name, maxNames)
 			return addr
 		}
 	}
 }
 
-func (t *standIns) lookUp(addr netip.Addr) (string, bool) {
+func (t *standIns) lookUp(addr netip.Addr) (name string, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.lookUpLocked(addr)
-}
-
-func (t *standIns) lookUpLocked(addr netip.Addr) (name string, ok bool) {
-	if name, ok = t.recent[addr]; ok {
-		return name, true
-	}
-	if name, ok = t.older[addr]; ok {
-		t.keepLocked(addr, name)
+	if name, ok = t.names.Get(addr); ok {
+		t.names.Put(addr, name, maxNames)
 	}
 	return name, ok
-}
-
-func (t *standIns) keepLocked(addr netip.Addr, name string) {
-	if t.recent == nil || len(t.recent) >= maxNames {
-		t.recent, t.older = make(map[netip.Addr]string), t.recent
-	}
-	t.recent[addr] = name
 }

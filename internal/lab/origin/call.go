@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/traffic"
 )
@@ -34,7 +35,7 @@ func (s *Server) readPackets() {
 		n, from, err := s.udp.ReadFrom(buf)
 		if err == nil {
 			s.handlePacket(buf[:n], from, time.Now())
-		} else if !s.sleep(time.Millisecond) {
+		} else if !ctxtime.Sleep(s.ctx, time.Millisecond) {
 			return
 		}
 	}
@@ -81,7 +82,7 @@ func (s *Server) send(p traffic.Packet, to net.Addr) {
 // first packet to arrive, so the time that a call takes to start counts as loss.
 func (s *Server) talk(c *call, p traffic.Packet, start time.Time) {
 	var sent uint32
-	for due := start; p.Number < p.Count && s.sleep(time.Until(due)); due = due.Add(traffic.PacketInterval) {
+	for due := start; p.Number < p.Count && ctxtime.Sleep(s.ctx, time.Until(due)); due = due.Add(traffic.PacketInterval) {
 		c.mu.Lock()
 		to, silence := c.from, due.Sub(c.heard)
 		p.Heard = c.tally.Heard
@@ -95,7 +96,7 @@ func (s *Server) talk(c *call, p traffic.Packet, start time.Time) {
 		}
 		p.Number++
 	}
-	s.sleep(linger)
+	ctxtime.Sleep(s.ctx, linger)
 
 	s.mu.Lock()
 	delete(s.calls, p.ID)

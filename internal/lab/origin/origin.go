@@ -14,8 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/traffic"
+	"larchway.example/larchway/internal/recent"
 )
 
 // Counts is what an origin has seen so far.
@@ -51,9 +53,7 @@ type Server struct {
 	mu     sync.Mutex
 	counts Counts
 	calls  map[uint64]*call
-	// The ids of recent streams: between one and two times remembered of them.
-	// The history has them all.
-	recent, older map[uint64]struct{}
+	seen   recent.Map[uint64, struct{}] // streams' ids; the history has them all
 }
 
 const remembered = 1 << 20
@@ -80,7 +80,7 @@ func Listen(addr string, h *history.Writer) (*Server, error) {
 // Serve starts an origin on two sockets, which it then owns. They should have
 // the same address. The history may be nil.
 func Serve(tcp net.Listener, udp net.PacketConn, h *history.Writer) *Server {
-	s := &Server{tcp: tcp, udp: udp, history: h, calls: map[uint64]*call{}, recent: map[uint64]struct{}{}}
+	s := &Server{tcp: tcp, udp: udp, history: h, calls: map[uint64]*call{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if c, ok := udp.(*net.UDPConn); ok {
 		_ = c.SetReadBuffer(8 << 20) // a smaller one only limits the number of calls
@@ -109,25 +109,12 @@ func (s *Server) Close() error {
 	return err
 }
 
-// sleep reports whether the origin is still open after d.
-func (s *Server) sleep(d time.Duration) bool {
-	if d <= 0 {
-		return s.ctx.Err() == nil
-	}
-	select {
-	case <-time.After(d):
-		return true
-	case <-s.ctx.Done():
-		return false
-	}
-}
-
 func (s *Server) acceptStreams() {
 	for {
 		conn, err := s.tcp.Accept()
 		if err == nil {
 			s.running.Go(func() { s.serveStream(conn) })
-		} else if !s.sleep(10 * time.Millisecond) { // out of descriptors, most likely
+		} else if !ctxtime.Sleep(s.ctx, 10*time.Millisecond) { // out of descriptors, most likely
 			return
 		}
 	}
@@ -162,7 +149,7 @@ func (s *Server) serveTurns(stream *traffic.Stream) error {
 		if err := readRequest(stream, t); err != nil {
 			return err
 		}
-		if !s.sleep(t.Delay) {
+		if !ctxtime.Sleep(s.ctx, t.Delay) {
 			return s.ctx.Err()
 		}
 		if stream.Write(t.Down) != nil {
@@ -197,12 +184,8 @@ func (s *Server) noteStream(id uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.counts.Streams++
-	_, inRecent := s.recent[id]
-	if _, inOlder := s.older[id]; inRecent || inOlder {
+	if _, repeat := s.seen.Get(id); repeat {
 		s.counts.Repeats++
 	}
-	if len(s.recent) == remembered {
-		s.recent, s.older = map[uint64]struct{}{}, s.recent
-	}
-	s.recent[id] = struct{}{}
+	s.seen.Put(id, struct{}{}, remembered)
 }
