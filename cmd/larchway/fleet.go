@@ -88,7 +88,13 @@ func publish(cmd *cobra.Command, a *authority.Authority) error {
 	}
 	if d.Foreign > 0 {
 		fmt.Fprintf(w, "Warning: the exits hold %d record(s) that this folder lacks, so it is not the latest copy.\n"+
-			"Adding a node from it could give two nodes one id.\n", d.Foreign)
+			"It cannot change the nodes that it lacks, and will not give out their ids.\n", d.Foreign)
+		if a, err = authority.Open(cmd.Flags().Arg(0)); err != nil {
+			return err
+		}
+		if err := errors.Join(a.Reserve(d.LastID), a.Close()); err != nil {
+			return err
+		}
 	}
 	switch {
 	case d.Reached == 0:

@@ -27,6 +27,7 @@ const (
 	keyFile         = "authority.key"
 	lockFile        = "lock"
 	nodesFile       = "nodes.log"
+	reservedFile    = "reserved.json"
 	accountsFile    = "accounts.log"
 	revocationsFile = "revocations.log"
 )
@@ -39,7 +40,8 @@ type Authority struct {
 	seed   [32]byte // every key that the network shares derives from it
 	signer fleet.Signer
 
-	nodes        []*Node // by id, from 1, with no gaps
+	nodes        []*Node      // in order of id
+	lastID       fleet.NodeID // the highest that was given out or reserved
 	lastRevision uint64
 }
 
@@ -73,7 +75,10 @@ func Open(dir string) (*Authority, error) {
 	if err := a.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
-	if err := a.log(nodesFile).Read(a.loadNode); err != nil {
+	if err = statefile.Load(filepath.Join(dir, reservedFile), folderVersion, &a.lastID); err == nil || errors.Is(err, os.ErrNotExist) {
+		err = a.log(nodesFile).Read(a.loadNode)
+	}
+	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	return a, nil

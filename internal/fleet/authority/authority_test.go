@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -217,4 +218,18 @@ func FuzzParsers(f *testing.F) {
 		_, _ = ParseRate(text)
 		_, _ = ParseExpiry(text, time.Unix(2e9, 0))
 	})
+}
+
+func TestReservedIDsAreNotGivenOut(t *testing.T) {
+	a := newNetwork(t, 1)
+	if err := errors.Join(a.Reserve(5), a.Reserve(3), a.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []fleet.NodeID{6, 7} {
+		a = testkit.Must(Open(a.dir))
+		n := testkit.Must(a.AddNode(spec(fleet.RoleRelay, fmt.Sprint("n", want), fmt.Sprintf("192.0.2.3:%d", want)), ""))
+		if a.Close(); n.ID != want {
+			t.Errorf("the new node is %d, want %d", n.ID, want)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -53,7 +54,7 @@ func (a *Authority) loadNode(entry []byte) error {
 	if err == nil {
 		n.Record, err = fleet.ParseRecord(n.Signed)
 	}
-	if err != nil || n.ID == 0 || int(n.ID) > len(a.nodes)+1 || len(n.Seed) != 32 || n.Settings == nil {
+	if err != nil || n.ID == 0 || int(n.ID) > int(a.lastID)+1 || len(n.Seed) != 32 || n.Settings == nil {
 		return statefile.ErrDamaged
 	}
 	a.remember(n)
@@ -61,11 +62,29 @@ func (a *Authority) loadNode(entry []byte) error {
 }
 
 func (a *Authority) remember(n *Node) {
-	if int(n.ID) > len(a.nodes) {
-		a.nodes = append(a.nodes, nil)
+	if i, known := a.find(n.ID); known {
+		a.nodes[i] = n
+	} else {
+		a.nodes = slices.Insert(a.nodes, i, n)
 	}
-	a.nodes[n.ID-1] = n
-	a.lastRevision = max(a.lastRevision, n.Record.Revision)
+	a.lastID, a.lastRevision = max(a.lastID, n.ID), max(a.lastRevision, n.Record.Revision)
+}
+
+func (a *Authority) find(id fleet.NodeID) (i int, known bool) {
+	return slices.BinarySearchFunc(a.nodes, id, func(n *Node, id fleet.NodeID) int { return cmp.Compare(n.ID, id) })
+}
+
+// Reserve keeps the ids up to last from new nodes. Another copy of the folder
+// has given them out.
+func (a *Authority) Reserve(last fleet.NodeID) error {
+	if last <= a.lastID {
+		return nil
+	}
+	if err := statefile.Save(filepath.Join(a.dir, reservedFile), folderVersion, last); err != nil {
+		return err
+	}
+	a.lastID = last
+	return nil
 }
 
 // Nodes returns every node in order of id, retired ones too. They must not be changed.
@@ -84,7 +103,7 @@ func (a *Authority) Node(name string) (*Node, error) {
 // AddNode signs a new node. If out is not empty its file is written there
 // first, so a path that cannot be written adds nothing.
 func (a *Authority) AddNode(spec NodeSpec, out string) (*nodefile.Node, error) {
-	if len(a.nodes) == math.MaxUint16 {
+	if a.lastID == math.MaxUint16 {
 		return nil, fmt.Errorf("the network has used all of its %d node ids", math.MaxUint16)
 	}
 	if spec.Role == fleet.RoleRelay && len(a.ExitRecords()) == 0 {
@@ -93,7 +112,7 @@ func (a *Authority) AddNode(spec NodeSpec, out string) (*nodefile.Node, error) {
 	if spec.Settings == nil {
 		spec.Settings = new(nodefile.Defaults(spec.Role))
 	}
-	n := &Node{NodeSpec: spec, ID: fleet.NodeID(len(a.nodes) + 1), Seed: make([]byte, 32)}
+	n := &Node{NodeSpec: spec, ID: a.lastID + 1, Seed: make([]byte, 32)}
 	rand.Read(n.Seed)
 	return a.put(n, out)
 }
@@ -160,7 +179,7 @@ func (a *Authority) checkReplaceable(path string, n *Node) error {
 	if err != nil {
 		return fmt.Errorf("%s is in the way: mend it, remove it or write elsewhere (%w)", path, err)
 	}
-	if old.Authority == a.PublicKey() && old.ID != n.ID && int(old.ID) <= len(a.nodes) && a.nodes[old.ID-1].State != fleet.Retired {
+	if i, known := a.find(old.ID); known && old.Authority == a.PublicKey() && old.ID != n.ID && a.nodes[i].State != fleet.Retired {
 		return fmt.Errorf("%s is the file of %s %q: write elsewhere", path, old.Role, old.Name)
 	}
 	return nil

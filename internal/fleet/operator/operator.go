@@ -69,6 +69,8 @@ type Delivery struct {
 	// Foreign counts records that the exits have and the folder lacks. They
 	// were signed from another copy of it.
 	Foreign int
+	// LastID is the highest id of a node in the folder or at any exit.
+	LastID fleet.NodeID
 }
 
 // Publish gives every exit all the records that it lacks. Reaching one is
@@ -89,5 +91,8 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 		}
 	}
 	d.Foreign = int(foreign.Load())
+	for _, r := range o.ledger.Nodes() {
+		d.LastID = max(d.LastID, fleet.NodeID(r.Key().ID))
+	}
 	return d
 }
