@@ -15,6 +15,12 @@ type blackout struct {
 	until time.Time
 }
 
+// An ending is when a fault runs out.
+type ending struct {
+	at   time.Time
+	only *subscriber // nil if it may concern any
+}
+
 // Apply does a fault now, and returns how many flows it touched, or for a
 // blackout how many subscribers.
 func (e *Engine) Apply(now time.Time, f Fault) (int, error) {
@@ -32,12 +38,16 @@ func (e *Engine) apply(now time.Time, f Fault) (int, error) {
 		return 0, err
 	}
 	until := forever
+	var only *subscriber
+	if f.Kind == FaultBlackout {
+		only = e.subscribers[f.Subscriber]
+	}
 	if f.For > 0 {
 		until = now.Add(f.For)
-		i, _ := slices.BinarySearchFunc(e.endings, until, time.Time.Compare)
-		e.endings = slices.Insert(e.endings, i, until)
+		i, _ := slices.BinarySearchFunc(e.endings, until, func(o ending, t time.Time) int { return o.at.Compare(t) })
+		e.endings = slices.Insert(e.endings, i, ending{until, only})
 	}
-	defer e.reviewAll(now)
+	defer e.reviewFor(now, only)
 	if f.Kind == FaultRebind || f.Kind == FaultMove {
 		return e.readdress(now, f)
 	}
@@ -161,7 +171,7 @@ func (e *Engine) readdress(now time.Time, f Fault) (int, error) {
 	if f.Kind == FaultMove {
 		s.addr = f.To
 	}
-	flows := e.flowsWhere(func(fl *flow) bool { return fl.sub == s })
+	flows := slices.Clone(s.flows)
 	for _, fl := range flows {
 		e.forget(now, fl, string(f.Kind))
 	}

@@ -47,9 +47,9 @@ type Engine struct {
 	began     time.Time
 	nextSweep time.Time
 	lastBurn  time.Time
-	script    []Step      // those still to come
-	endings   []time.Time // when faults run out, in order
-	due       time.Time   // the earliest of the four above; zero until began is set
+	script    []Step    // those still to come
+	endings   []ending  // in order
+	due       time.Time // the earliest of the four above; zero until began is set
 
 	flowCount uint64
 	traffic   [2]Traffic
@@ -243,9 +243,9 @@ func (e *Engine) Advance(now time.Time) {
 			if _, err := e.apply(at, fault); err != nil {
 				e.emit(at, Event{Event: EventFaultFailed, Detail: fault.String(), Cause: err.Error()})
 			}
-		case len(e.endings) > 0 && !at.Before(e.endings[0]):
+		case len(e.endings) > 0 && !at.Before(e.endings[0].at):
+			e.reviewFor(at, e.endings[0].only)
 			e.endings = e.endings[1:]
-			e.reviewAll(at)
 		case at.Equal(e.nextSweep):
 			e.nextSweep = at.Add(sweepEvery)
 			e.sweep(at)
@@ -268,8 +268,8 @@ func (e *Engine) schedule() {
 	if burn := e.lastBurn.Add(e.policy.BurnEvery); e.policy.BurnEvery > 0 && burn.Before(e.due) {
 		e.due = burn
 	}
-	if len(e.endings) > 0 && e.endings[0].Before(e.due) {
-		e.due = e.endings[0]
+	if len(e.endings) > 0 && e.endings[0].at.Before(e.due) {
+		e.due = e.endings[0].at
 	}
 	if len(e.script) > 0 {
 		if step := e.began.Add(e.script[0].After); step.Before(e.due) {

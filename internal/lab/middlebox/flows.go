@@ -2,6 +2,7 @@ package middlebox
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -46,7 +47,7 @@ func (e *Engine) open(now time.Time, key FlowKey) *flow {
 		bytesLeft:   e.allowance(e.policy.FreezeBytes),
 		packetsLeft: e.allowance(e.policy.FreezePackets),
 	}
-	e.flows[key] = f
+	e.flows[key], f.sub.flows = f, append(f.sub.flows, f)
 	e.emit(now, f.event(EventFlowStart))
 	e.countDial(now, f.sub)
 	if now.Before(f.sub.punished) {
@@ -99,6 +100,7 @@ func (e *Engine) end(now time.Time, f *flow, cause string) {
 func (e *Engine) forget(now time.Time, f *flow, cause string) {
 	e.end(now, f, cause)
 	delete(e.flows, f.key)
+	f.sub.flows = slices.DeleteFunc(f.sub.flows, func(o *flow) bool { return o == f })
 }
 
 // Tracks reports whether the engine still knows a flow.
@@ -165,6 +167,27 @@ func (e *Engine) review(now time.Time, f *flow) {
 	}
 }
 
+// reviewFor is reviewAll for a fault that concerns only one subscriber, unless
+// that is nil. Thousands of those may end within seconds, and no packet moves
+// while the flows are searched.
+func (e *Engine) reviewFor(now time.Time, only *subscriber) {
+	if only == nil {
+		e.reviewAll(now)
+		return
+	}
+	e.reviewBlackout(now, only)
+	for _, f := range only.flows {
+		e.review(now, f)
+	}
+}
+
+func (e *Engine) reviewBlackout(now time.Time, s *subscriber) {
+	if s.dark && !s.blackout.active(now) {
+		s.dark = false
+		e.emit(now, Event{Event: EventBlackoutOver, Subscriber: s.id})
+	}
+}
+
 // reviewAll logs the effects of a fault's start or end.
 func (e *Engine) reviewAll(now time.Time) {
 	for _, r := range e.relayList {
@@ -174,10 +197,7 @@ func (e *Engine) reviewAll(now time.Time) {
 		}
 	}
 	for _, s := range e.subscriberList {
-		if s.dark && !s.blackout.active(now) {
-			s.dark = false
-			e.emit(now, Event{Event: EventBlackoutOver, Subscriber: s.id})
-		}
+		e.reviewBlackout(now, s)
 	}
 	for _, f := range e.flowsWhere(func(f *flow) bool {
 		return f.shut != [2]bool{e.stoppage(now, f, Up) != "", e.stoppage(now, f, Down) != ""}

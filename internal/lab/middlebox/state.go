@@ -42,6 +42,7 @@ type subscriber struct {
 	draw   float64    // in [0, 1); a fault on a share of subscribers hits those below it
 	link   *link
 	loss   [2]lossChain
+	flows  []*flow // those that the engine tracks, oldest first
 
 	blackout span
 	dark     bool        // the log has a blackout and not yet its end
