@@ -6,7 +6,7 @@
 // session some input (a trunk reader, its alarm, a destination's socket, a link
 // to another exit) takes the session's one mutex, and sends what results.
 //
-// Locks are taken in this order: a binding's, an entry's, then any other.
+// Locks are taken in this order: a binding's or a turnstile, an entry's, then any other.
 package exit
 
 import (

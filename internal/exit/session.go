@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"larchway.example/larchway/internal/exit/alarm"
+	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -24,6 +25,11 @@ type live struct {
 	flows   map[session.FlowID]*flow
 	// sockets counts TCP and UDP sockets. Flows change it without the mutex.
 	sockets atomic.Int32
+	dials   egress.Dials
+
+	// turnstile is held by a stream's goroutine around the mutex. A trunk's reader,
+	// which serves everybody, then never queues behind hundreds of them.
+	turnstile sync.Mutex
 
 	alarm alarm.Alarm
 	armed session.Time // when it rings, or Never

@@ -162,12 +162,16 @@ func (st *stream) paused(now session.Time) bool {
 
 // do runs f unless the socket's last word has already been recorded.
 func (st *stream) do(f func(now session.Time)) {
+	st.session.turnstile.Lock()
+	defer st.session.turnstile.Unlock()
 	st.session.do(func(now session.Time) {
 		if st.tcp != nil {
 			f(now)
 		}
 	})
 }
+
+func (st *stream) Dials() *egress.Dials { return &st.session.dials }
 
 func (st *stream) Room() (n int) {
 	st.do(func(session.Time) { n = st.core.Room() })
@@ -190,6 +194,8 @@ func (st *stream) Write(p []byte) error {
 func (st *stream) CloseWrite() { st.do(st.core.CloseWrite) }
 
 func (st *stream) Buffered() (n int) {
+	st.session.turnstile.Lock()
+	defer st.session.turnstile.Unlock()
 	st.session.peek(func() { n = st.core.Readable() })
 	return n
 }

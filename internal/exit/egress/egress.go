@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/tcpsock"
@@ -37,6 +39,7 @@ type Egress struct {
 	cfg      Config
 	resolver *net.Resolver
 	dialer   net.Dialer
+	dials    *rate.Limiter // beyond each session's own
 	own      atomic.Pointer[ownAddrs]
 	exits    atomic.Pointer[[]netip.Addr]
 	maxSend  int // the kernel grants no larger send buffer
@@ -44,7 +47,7 @@ type Egress struct {
 
 // New returns an Egress with the given policy.
 func New(cfg Config) *Egress {
-	e := &Egress{cfg: cfg, resolver: net.DefaultResolver}
+	e := &Egress{cfg: cfg, resolver: net.DefaultResolver, dials: newSharedDials()}
 	e.maxSend = sendLimit()
 	if cfg.Resolver.IsValid() {
 		e.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {

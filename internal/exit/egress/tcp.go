@@ -25,6 +25,9 @@ type Delivery struct {
 // called from the TCP's own goroutines, never from its methods, and may still
 // be called after Cut.
 type Tunnel interface {
+	// Dials returns what all the streams of a session share.
+	Dials() *Dials
+
 	// Room is how much the next Write may carry. After a zero, the TCP waits
 	// for Writable.
 	Room() int
@@ -83,6 +86,9 @@ func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
 }
 
 func (t *TCP) connect(to dest.Addr) {
+	if t.tunnel.Dials().await(t.ctx, t.egress.dials) != nil {
+		return // whoever ended it reports
+	}
 	conn, err := t.egress.dial(t.ctx, to)
 	if err != nil {
 		t.fail(reasonFor(err))

@@ -30,9 +30,10 @@ type outcome struct {
 
 // fakeTunnel is a stream whose grants the test controls.
 type fakeTunnel struct {
-	t    *testing.T
-	tcp  *TCP
-	done chan outcome
+	t     *testing.T
+	tcp   *TCP
+	done  chan outcome
+	dials Dials
 
 	mu             sync.Mutex
 	room, borrowed int
@@ -55,6 +56,7 @@ func (f *fakeTunnel) with(do func()) {
 	do()
 }
 
+func (f *fakeTunnel) Dials() *Dials       { return &f.dials }
 func (f *fakeTunnel) Room() (n int)       { f.with(func() { n = f.room }); return n }
 func (f *fakeTunnel) CloseWrite()         { f.with(func() { f.downEnd = true }) }
 func (f *fakeTunnel) Buffered() (n int)   { f.with(func() { n = f.up.Len() }); return n }
