@@ -4,8 +4,9 @@ import "os"
 
 // When hundreds of processes share a few cores, the kernel gives the middlebox no
 // more time than any one client, though it must forward the packets of all. So
-// each kind of process is ranked by how many others wait for it.
-var niceness = map[string]int{"middlebox": -8, "exit": -4, "relay": -4, "client": 0}
+// each kind of process is ranked by how many others wait for it. At -20 a
+// thread weighs as much as 87 clients, and at -10 as 9.
+var niceness = map[string]int{"middlebox": -20, "exit": -10, "relay": -10, "client": 0}
 
 // rankSelf puts this process, which has the middlebox, ahead of the nodes until Close.
 func (n *Network) rankSelf() {
