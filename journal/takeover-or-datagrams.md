@@ -35,3 +35,16 @@ kept closed connections alive for 75 s. It is now left unset.
 are queued, so one slow client could stall a relay's batch. The price is a packet format to maintain, with its own replay
 window and key updates, and a flow that has QUIC's headers but not its habits. That would be the reason to go back: a
 censor that checks for acknowledgement patterns or path challenges would pass option 2 and not this.
+
+## What a capture beside Chromium showed
+
+Checking the carrier's headers against RFC 9000, we printed them next to Chromium's for the same relay. Everything was
+legal, and one thing was different. Chromium addresses the server by the ID in its first packet for the whole connection.
+quic-go moves to a new ID as soon as it is offered one, which is in its second flight, in a long header. So a Chrome hello
+followed by a changed ID picked out every carrier, with no decryption and from the third packet.
+
+The library has no switch for it. Dropping the stack's packets once they bear a new ID would fail a dial whose request
+happened to be one of them, and a relay that withheld the offer would differ from other quic-go sites. So the client keeps
+short-header packets, which carry the offer, from its stack for a second. Only a refusal needs them. At 30% loss the first
+echo took 3.8 to 4.5 s at p99 against 4.3 to 4.7 s before, and 0.64 to 0.67 s at the median against 0.64 to 0.69 (three
+runs of 4,000 dials each): no difference that the runs can show.

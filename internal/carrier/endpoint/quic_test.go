@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -119,6 +120,29 @@ func TestPacketsFitThePathAndLookLikeQUIC(t *testing.T) {
 				}
 				if len(sizes) < 8 || len(flags) < 8 {
 					t.Errorf("only %d sizes and %d first bytes", len(sizes), len(flags))
+				}
+			}
+		})
+	}
+}
+
+// Chromium keeps to the ID in the server's first packet, in the clear for all to see.
+func TestConnectionIDNeverChangesUnderChromesHello(t *testing.T) {
+	// The certificate's length decides which datagram offers a new ID.
+	for _, name := range []string{seed.Name(), strings.Repeat("long.", 24) + "example"} {
+		relay := startRelay(t, func(c *Config) { c.Site.Name = name })
+		p := newPath(t, relay.Addr(), 5*time.Millisecond, nil)
+		began := time.Now()
+		dial(t, p.target(), carrier.Options{}).echo(t, "hello")
+		if time.Since(began) >= time.Second {
+			t.Skip("the machine stalled for as long as the stack is kept from a new ID")
+		}
+		p.with(func() {
+			id := p.down[0][7:11] // after the flags, the version, an empty ID and a length
+			for _, packet := range p.up {
+				short := packet[0]&0x80 == 0
+				if short && (!bytes.Equal(packet[1:5], id) || packet[0]&0x20 != 0) || !short && packet[5] == 4 && !bytes.Equal(packet[6:10], id) {
+					t.Errorf("a packet starts with %x; want the ID %x, and no spin bit", packet[:10], id)
 				}
 			}
 		})

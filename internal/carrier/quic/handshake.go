@@ -41,6 +41,13 @@ const (
 
 	// stackDelay is how long the QUIC stack gets to send what it was given.
 	stackDelay = 10 * time.Millisecond
+
+	// Our stack moves to a new connection ID as soon as it is offered one. Chrome
+	// does not, and anyone on the path can see which happened. So under Chrome's
+	// hello the stack hears no application data for holdFor after the request, by
+	// when most carriers have been taken over. A refusal is that much later.
+	holdFor = time.Second
+	maxHeld = 16 // packets, well within the pipe's depth
 )
 
 // A handshake runs the client's QUIC stack until the relay has taken over.
@@ -67,6 +74,8 @@ type handshake struct {
 	flightBytes int
 	verified    bool
 	rejected    error // why the relay was not verified
+	holding     bool
+	held        [][]byte // the relay's short-header packets, while holding
 }
 
 func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
@@ -77,6 +86,7 @@ func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
 		confirmed: make(chan struct{}),
 		sentID:    make(chan struct{}, 1),
 		sentShort: make(chan struct{}, 1),
+		holding:   imitatesChrome(t, o),
 	}
 	h.pipe = newPipe(c.LocalAddr(), 32, h.send)
 	return h
@@ -112,6 +122,7 @@ func (h *handshake) run(header http.Header) error {
 	if err != nil {
 		return err
 	}
+	defer time.AfterFunc(holdFor, h.release).Stop()
 
 	// The first wait is long enough for an answer; later ones know of loss.
 	timer := time.NewTimer(gap + gap/4)
@@ -174,14 +185,19 @@ func (h *handshake) configs() (*tls.Config, *quicgo.Config) {
 		tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519}
 	}
 	return tlsConfig, &quicgo.Config{
-		// The parrot insists on the post-quantum share, and on 1250-byte
-		// datagrams, which are too long for a 1280-byte IPv6 path.
-		ChromeParrot:            !h.options.Lean && h.target.Addr.Addr().Unmap().Is4(),
+		ChromeParrot:            imitatesChrome(h.target, h.options),
 		Versions:                []quicgo.Version{quicgo.Version1},
 		InitialPacketSize:       1200,
 		DisablePathMTUDiscovery: true,
 		HandshakeIdleTimeout:    2 * carrier.DialTimeout, // the context ends first
 	}
+}
+
+// imitatesChrome reports whether the parrot can be used. It insists on the
+// post-quantum share, and on 1250-byte datagrams, which are too long for a
+// 1280-byte IPv6 path.
+func imitatesChrome(t carrier.Target, o carrier.Options) bool {
+	return !o.Lean && t.Addr.Addr().Unmap().Is4()
 }
 
 func request(ctx context.Context, qc *quicgo.Conn, host string, header http.Header) (*http3.RequestStream, error) {
@@ -286,9 +302,30 @@ func (h *handshake) receive(datagram []byte) {
 	if h.rtt == 0 {
 		h.rtt = max(time.Since(h.lastSent), 1)
 	}
+	if h.holding {
+		var short []byte
+		if datagram, short = cutShort(datagram); len(short) > 0 && len(h.held) < maxHeld {
+			h.held = append(h.held, bytes.Clone(short))
+		}
+	}
 	h.mu.Unlock()
 	if h.options.Answered != nil {
 		h.answered.Do(h.options.Answered)
 	}
-	h.pipe.deliver(udpio.Packet{From: udpio.Unmap(h.target.Addr), Data: datagram})
+	h.deliver(datagram)
+}
+
+func (h *handshake) release() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, packet := range h.held {
+		h.deliver(packet)
+	}
+	h.holding, h.held = false, nil
+}
+
+func (h *handshake) deliver(datagram []byte) {
+	if len(datagram) > 0 {
+		h.pipe.deliver(udpio.Packet{From: udpio.Unmap(h.target.Addr), Data: datagram})
+	}
 }

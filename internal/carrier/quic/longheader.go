@@ -7,6 +7,7 @@ import "github.com/apernet/quic-go/quicvarint"
 const (
 	longTypeMask   = 0xf0
 	initialType    = 0xc0
+	handshakeType  = 0xe0
 	destIDLengthAt = 5
 )
 
@@ -37,10 +38,32 @@ func withoutInitial(datagram []byte) []byte {
 	if !isInitial(datagram) {
 		return datagram
 	}
-	// Two connection IDs, the token and the payload, each after its length.
+	return afterPacket(datagram)
+}
+
+// cutShort returns a datagram's long-header packets, and the short-header one
+// that may end it.
+func cutShort(datagram []byte) (long, short []byte) {
+	short = datagram
+	for len(short) > 0 && short[0]&longHeaderBit != 0 {
+		short = afterPacket(short)
+	}
+	return datagram[:len(datagram)-len(short)], short
+}
+
+// afterPacket returns what follows an Initial or Handshake packet. No other kind
+// that a carrier meets has anything after it.
+func afterPacket(datagram []byte) []byte {
+	// Two connection IDs, an Initial's token and the payload, each after its length.
 	// An ID's one-byte length is below 64, and so reads as a varint too.
+	fields := 3
+	if isInitial(datagram) {
+		fields = 4
+	} else if len(datagram) <= destIDLengthAt || datagram[0]&longTypeMask != handshakeType {
+		return nil
+	}
 	rest := datagram[destIDLengthAt:]
-	for range 4 {
+	for range fields {
 		length, n, err := quicvarint.Parse(rest)
 		if err != nil || length > uint64(len(rest)-n) {
 			return nil

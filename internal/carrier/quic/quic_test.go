@@ -21,6 +21,7 @@ func FuzzPacket(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, flip int) {
 		relayConnID(data)
 		opensConnection(data)
+		cutShort(data)
 		if rest := withoutInitial(data); !bytes.HasSuffix(data, rest) {
 			t.Fatalf("%x is not the end of %x", rest, data)
 		}
@@ -46,6 +47,16 @@ func TestWithoutInitial(t *testing.T) {
 	for _, datagram := range [][]byte{handshake, slices.Concat(initial, handshake)} {
 		if got := withoutInitial(datagram); !bytes.Equal(got, handshake) {
 			t.Errorf("%x gave %x", datagram, got)
+		}
+	}
+}
+
+func TestCutShort(t *testing.T) {
+	initial, handshake := []byte{0xc0, 0, 0, 0, 1, 0, 1, 7, 0, 2, 9, 9}, []byte{0xe0, 0, 0, 0, 1, 0, 1, 7, 1, 9}
+	retry, short := []byte{0xf0, 0, 0, 0, 1, 0, 1, 7, 0, 0x40}, []byte{0x40, 1, 2}
+	for _, want := range [][2][]byte{{nil, short}, {initial, nil}, {retry, nil}, {handshake, short}, {slices.Concat(initial, handshake), short}} {
+		if long, short := cutShort(slices.Concat(want[:]...)); !bytes.Equal(long, want[0]) || !bytes.Equal(short, want[1]) {
+			t.Errorf("%x gave %x and %x", want, long, short)
 		}
 	}
 }
