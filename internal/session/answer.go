@@ -59,7 +59,7 @@ func (s *Session) asked(p *path, hadCargo bool) {
 func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 	var owed *path // for longest
 	for _, p := range s.paths {
-		if p.closed {
+		if p.closed || p.paused {
 			continue
 		}
 		if s.due(s.probeAt(p)) {

@@ -51,6 +51,7 @@ type path struct {
 	kind     PathKind
 	closed   bool // kept only for its receipts
 	retired  bool // its relay is draining
+	paused   bool // nothing may be sent on it for now
 	reported PathState
 	health   health.Monitor
 	verdict  signal // tells the peer that it is abandoned, retired or closed
@@ -93,6 +94,7 @@ type PathStatus struct {
 	RTT       time.Duration
 	Loss      float64
 	LastHeard Time
+	Through   Time // when the latest packet was sent that is known to have arrived
 
 	BytesSent, BytesReceived uint64
 }
@@ -160,6 +162,13 @@ func (s *Session) RetirePath(now Time, id PathID) {
 	if p := s.path(id); p != nil && !p.closed && !p.retired {
 		p.retired = true
 		s.raise(&p.verdict)
+	}
+}
+
+// PausePath stops all sending on a path, or lets it go on. The peer is not told.
+func (s *Session) PausePath(id PathID, paused bool) {
+	if p := s.path(id); p != nil {
+		p.paused = paused
 	}
 }
 
@@ -247,7 +256,7 @@ func (s *Session) Paths() []PathStatus {
 		}
 		list = append(list, PathStatus{
 			ID: p.id, Kind: p.kind, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
-			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt,
+			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt, Through: p.health.Through(),
 			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
 		})
 	}

@@ -112,7 +112,7 @@ const (
 func (s *Session) standing(p *path) int {
 	standing := int(p.kind)
 	switch {
-	case p.closed || !p.health.Delivering():
+	case p.closed || p.paused || !p.health.Delivering():
 		return standingNone
 	case p.retired:
 		standing = standingRetired
@@ -239,7 +239,7 @@ func (s *Session) onTrial() *path {
 		return nil
 	}
 	for _, p := range s.paths {
-		if !p.closed && p.health.State() == Trial && !s.overdue(p) && p.inflight < 24*MaxPacket {
+		if !p.closed && !p.paused && p.health.State() == Trial && !s.overdue(p) && p.inflight < 24*MaxPacket {
 			return p
 		}
 	}

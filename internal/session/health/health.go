@@ -153,6 +153,9 @@ func (m *Monitor) Receipted(size int, sent, now time.Duration) {
 	m.answered(&m.out, size, m.lastThrough)
 }
 
+// Through returns when the latest packet was sent that is known to have arrived.
+func (m *Monitor) Through() time.Duration { return m.lastThrough }
+
 // Silent reports whether the path owes an answer.
 func (m *Monitor) Silent() bool { return m.out.asked+m.in.asked > 0 }
 
