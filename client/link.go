@@ -29,11 +29,11 @@ func (c *Client) startDialLocked(out pilot.Output) {
 	c.links = append(c.links, l)
 	c.busy.Go(func() {
 		defer cancel()
-		l.dial(ctx, *out.Target, out.Lean)
+		l.dial(ctx, out)
 	})
 }
 
-func (l *link) dial(ctx context.Context, target carrier.Target, lean bool) {
+func (l *link) dial(ctx context.Context, out pilot.Output) {
 	c := l.client
 	if c.store != nil {
 		c.logStateError(c.saveGate())
@@ -46,11 +46,12 @@ func (l *link) dial(ctx context.Context, target carrier.Target, lean bool) {
 		return
 	}
 
-	conn, err := endpoint.Dial(ctx, target, carrier.Options{
+	conn, err := endpoint.Dial(ctx, *out.Target, carrier.Options{
 		Control:   c.config.Control,
 		LocalAddr: c.config.LocalAddr,
 		Answered:  l.answered,
-		Lean:      lean,
+		Lean:      out.Lean,
+		Patient:   out.Patient,
 		Early:     true,
 	}, l)
 	if err != nil {

@@ -1,17 +1,16 @@
 package client
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"time"
+
+	"larchway.example/larchway/internal/pilot"
 )
 
 // roamEvery is how often the machine's addresses are read while nothing delivers.
 const roamEvery = time.Second
-
-var errAddressGone = errors.New("the local address is gone")
 
 // A roamer notices a change of network during an outage. Without it, the
 // Client would go on waiting for carriers whose address no longer exists.
@@ -47,7 +46,7 @@ func (c *Client) checkAddresses() {
 		local := l.conn.LocalAddr().Addr().Unmap()
 		successor := func(a netip.Addr) bool { return a.IsGlobalUnicast() && a.Is4() == local.Is4() }
 		if local.IsGlobalUnicast() && !slices.Contains(addrs, local) && slices.ContainsFunc(addrs, successor) {
-			c.pilot.HandleEnded(now, l.id, errAddressGone)
+			c.pilot.HandleEnded(now, l.id, pilot.ErrAddressGone)
 			moved = true
 		}
 	}

@@ -98,6 +98,10 @@ type Options struct {
 	// that the client sends. That saves over 2 KB where flows freeze after a few,
 	// but the hello is no longer a current browser's.
 	Lean bool
+	// Patient has a quic dial repeat nothing for its first second, unless it is
+	// answered, as TCP does. If a NAT changes the address meanwhile, the repeat
+	// is a new flow to a censor, and should not follow the first so closely.
+	Patient bool
 	// Early lets a quic dial return a round trip sooner: once the relay has
 	// proved who it is, and before it has accepted the secret. Messages sent at
 	// once then travel with the request. A refusal or a time-out that would have

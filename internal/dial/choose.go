@@ -14,6 +14,8 @@ type Candidate struct {
 	// Doubts counts silences that were not held against the relay, because the
 	// client's own link may have been down. They only send it down the queue.
 	Doubts int
+	// JustTried says that the latest dial went to it.
+	JustTried bool
 }
 
 // A Need describes the carrier that is wanted.
@@ -21,6 +23,9 @@ type Need struct {
 	Kind carrier.Kind
 	// Urgent admits relays that are still resting after a failure.
 	Urgent bool
+	// Brief says that a few kilobytes will do, if only the relay answers. A censor
+	// blocks what it has seen in use, so the least used is then the best.
+	Brief bool
 	// InUse holds the relays of live carriers, whose subnets are best avoided.
 	InUse []netip.AddrPort
 }
@@ -48,7 +53,11 @@ func (r *Record) Choose(now Time, candidates []Candidate, need Need, rng *rand.R
 			ready = min(ready, rested)
 			continue
 		}
-		cost += costPerDoubt*float64(c.Doubts) + costRandomRange*rng.Float64()
+		cost += costPerDoubt * float64(c.Doubts)
+		if need.Brief {
+			cost = r.wear(now, c)
+		}
+		cost += costRandomRange * rng.Float64()
 		if sharesSubnet(c.Addr.Addr(), need.InUse) {
 			cost += costSameSubnet
 		}
@@ -77,6 +86,20 @@ func (r *Record) cost(now Time, addr netip.AddrPort, kind carrier.Kind) (cost fl
 		return costResting, e.rested()
 	}
 	return costRested, now
+}
+
+// wear ranks a relay by how much a censor has seen of it.
+func (r *Record) wear(now Time, c Candidate) float64 {
+	wear := 0.0
+	if e := r.lookup(now, c.Addr); e != nil && e.Outcome == Froze {
+		wear = 1
+	} else if e != nil {
+		wear = costResting
+	}
+	if c.JustTried {
+		wear += costPerDoubt
+	}
+	return wear
 }
 
 func sharesSubnet(a netip.Addr, others []netip.AddrPort) bool {

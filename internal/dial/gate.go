@@ -59,6 +59,18 @@ func (g *Gate) Opens(now Time, reserve int) Time {
 	return at
 }
 
+// OpensBeside is Opens with no reserve, if flows with those dates count as well.
+func (g *Gate) OpensBeside(now Time, dates []Time) Time {
+	worst := Gate{dials: slices.Clone(g.dials), quiet: g.quiet}
+	for _, date := range dates {
+		worst.insert(counted{date: date})
+	}
+	return worst.Opens(now, 0)
+}
+
+// Quiet returns when the gap after the latest flow ends.
+func (g *Gate) Quiet() Time { return g.quiet }
+
 // Refills returns when the oldest dial leaves the window, or now if there is none.
 func (g *Gate) Refills(now Time) Time {
 	if recent := g.recent(now); len(recent) > 0 {
@@ -132,9 +144,14 @@ func (g *Gate) recent(now Time) []counted {
 }
 
 func (g *Gate) add(now Time, d counted) {
-	g.dials = append(g.recent(now), d)
-	slices.SortStableFunc(g.dials, func(a, b counted) int { return cmp.Compare(a.date, b.date) })
+	g.dials = g.recent(now)
+	g.insert(d)
 	g.Started(now)
+}
+
+func (g *Gate) insert(d counted) {
+	g.dials = append(g.dials, d)
+	slices.SortStableFunc(g.dials, func(a, b counted) int { return cmp.Compare(a.date, b.date) })
 }
 
 func (g *Gate) remove(p Pass) bool {

@@ -33,8 +33,10 @@ type blame struct {
 }
 
 type suspect struct {
-	addr netip.AddrPort
-	kind carrier.Kind
+	addr  netip.AddrPort
+	kind  carrier.Kind
+	heard Time
+	spent bool // it had carried what censors allow
 }
 
 type doubt struct {
@@ -89,7 +91,7 @@ func (p *Pilot) weighDial(now Time, l *link) {
 }
 
 func (p *Pilot) weighSilence(now Time, l *link) {
-	if l.judged {
+	if l.judged || p.lull.began > 0 {
 		return
 	}
 	if p.troubled || l.hushed {
@@ -135,7 +137,7 @@ func (p *Pilot) suspect(l *link) {
 	l.judged = true
 	p.doubt(l.changed, l.relay.Addr)
 	if len(p.blame.suspects) < 2*MaxCarriers {
-		p.blame.suspects = append(p.blame.suspects, suspect{l.relay.Addr, l.kind})
+		p.blame.suspects = append(p.blame.suspects, suspect{l.relay.Addr, l.kind, l.heard, l.carried() >= leastAllowance})
 	}
 }
 
@@ -144,7 +146,12 @@ func (p *Pilot) weighAnswer(now Time, l *link) {
 	switch {
 	case now >= l.dialled+promptAnswer:
 	case len(p.blame.suspects) > 1 && !p.record.Freezes():
-		p.countFreeze(now) // together, they may as well have met a short outage
+		// Those that fell silent together may as well have met a short outage.
+		for i, s := range p.blame.suspects {
+			if i == 0 || s.spent && s.heard > p.blame.suspects[i-1].heard+time.Second {
+				p.countFreeze(now)
+			}
+		}
 	default:
 		for _, s := range p.blame.suspects {
 			p.noteOutcome(now, s.addr, s.kind, dial.Froze)

@@ -3,7 +3,7 @@ package pilot
 import (
 	"context"
 	"errors"
-	"time"
+	"net/netip"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
@@ -12,17 +12,18 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
-func (p *Pilot) startDial(now Time, relay fleet.Relay, kind carrier.Kind, pass dial.Pass) {
+func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
 	d := &p.dialler
 	d.count++
 	d.burst++
-	d.last, d.starting = now, true
+	d.last, d.lastRelay, d.starting = now, relay.Addr, true
 	d.wanted, d.luck = session.Never, p.rng.Float64()
 
-	l := &link{id: d.count, relay: relay, kind: kind, lean: p.thrifty, pass: pass, dialled: now}
+	l := &link{id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
+	l.flow = flow{public: p.exposure.public, sure: now}
 	l.enter(now, report.Dialling)
 	p.links = append(p.links, l)
-	p.outputs.Push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(kind)), Lean: l.lean})
+	p.outputs.Push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(w.kind)), Lean: l.lean, Patient: w.patient})
 	p.dirty = true
 }
 
@@ -42,8 +43,9 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	if l == nil || l.answered {
 		return
 	}
-	l.answered, l.judged = true, false
+	l.answered, l.judged, l.flow.last = true, false, now
 	p.gate.Settle(now, l.pass)
+	l.pass = 0
 	p.outputs.Push(Output{Kind: SaveGate})
 	if l.kind == carrier.QUIC {
 		p.record.NoteUDP(now, true)
@@ -68,9 +70,8 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 		return
 	}
 	l.enter(now, report.Joining)
-	l.heard, l.sent = now, now
-	l.nextCheck = now + p.between(time.Second, 2*time.Second)
-	p.dialler.burst, p.dialler.heartened = 0, false
+	l.heard, l.sent, l.through = now, now, now
+	p.dialler.burst, p.dialler.heartened, p.dialler.everUp = 0, false, true
 	p.logLink(l, report.CarrierUp, "")
 	p.dirty = true
 }
@@ -82,6 +83,9 @@ func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 		return
 	}
 	switch {
+	case errors.Is(err, ErrAddressGone):
+		p.explainSilence(now)
+		l.judged, p.exposure.public = true, netip.Addr{}
 	case l.judged || l.draining:
 	case l.answered && !l.up() && errors.Is(err, context.DeadlineExceeded) && l.kind == carrier.QUIC:
 		p.suspect(l) // a handshake that meets loss can use up a whole allowance

@@ -11,9 +11,12 @@ import (
 // An old UDP flow is a new one to the censor if a NAT has forgotten it, or has
 // given it another address. The client cannot see either happen. So when it
 // has reason to wonder, after sleep or in a total silence, it hushes its quic
-// links. One of them, the scout, goes on sending, and is paid for at the gate
-// like a dial. If the address turns out to be unchanged, the scout's fare is
-// refunded and the others speak again.
+// links. One of them, the scout, may go on, and is paid for at the gate like a
+// dial. If the address turns out to be unchanged, the scout's fare is refunded
+// and the others speak again.
+//
+// Until then only one flow sends at a time, a dial's gap after the last: the
+// scout and the dials take turns. No change of address can then show two at once.
 
 const (
 	// natTimeout is how long a flow may send nothing and still be the same flow.
@@ -25,13 +28,15 @@ const (
 	staleAfterWake = 500 * time.Millisecond
 	// scoutLife ends before the relay forgets the carrier.
 	scoutLife = carrier.IdleTimeout - 10*time.Second
-	// scoutReserve leaves the gate's last places to dials, which also help if
-	// relays are blocked. Meanwhile a packet from the exit can end the hush.
-	scoutReserve = 2
+	// scoutTurn is how long a scout goes first after sleep.
+	scoutTurn = 1500 * time.Millisecond
+	// dialTurn is how long an unanswered dial keeps a scout or another dial waiting.
+	dialTurn = 2200 * time.Millisecond
 )
 
 // Wake tells the Pilot that the machine has slept, or changed networks.
 func (p *Pilot) Wake(now Time) {
+	p.explainSilence(now)
 	p.hush(now)
 	p.woke, p.dialler.burst, p.dialler.heartened, p.dialler.udpWorked = now, 0, false, false
 	p.dialler.tcpWorked, p.pace = false, pace{}
@@ -41,7 +46,7 @@ func (p *Pilot) Wake(now Time) {
 
 // maySend is the last check before any message leaves on l.
 func (p *Pilot) maySend(now Time, l *link) bool {
-	if l.hushed || !l.up() {
+	if l.hushed || l.held || !l.up() {
 		return false
 	}
 	if l.kind == carrier.QUIC && now >= l.sent+natTimeout {
@@ -51,21 +56,28 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 	if l.unanswered <= l.heard {
 		l.unanswered = now
 	}
+	if now > l.sent+rest {
+		l.roused = now
+	}
 	l.sent = now
+	if l.kind == carrier.QUIC {
+		l.flow.last, p.lastSent = now, now
+		if p.lull.on && p.lull.began == 0 {
+			p.beginTurn(now)
+		}
+	}
 	return true
 }
 
 func (p *Pilot) hush(now Time) {
+	p.endLull(now)
+	p.hushedAt = now
 	var best *link
 	for _, l := range p.links {
 		if l.kind != carrier.QUIC || !l.up() {
 			continue
 		}
-		if l.scout && now >= l.sent+natTimeout {
-			p.gate.Settle(now, l.pass)
-			l.scout, l.pass = false, 0
-		}
-		l.hushed = l.hushed || !l.scout
+		l.hushed = true
 		clear(l.sentAt[:]) // answers to these would tell of the old address
 		// Where links freeze, one on trial has more likely done so than been cut off.
 		hopeful := l.proven || !p.record.Freezes()
@@ -76,7 +88,10 @@ func (p *Pilot) hush(now Time) {
 	if best != nil && p.scout() == nil {
 		best.scout = true
 	}
+	p.dirty = true
 }
+
+func (l *link) paidScout() bool { return l.scout && l.pass != 0 }
 
 func (p *Pilot) scout() *link {
 	for _, l := range p.links {
@@ -89,28 +104,84 @@ func (p *Pilot) scout() *link {
 
 func (p *Pilot) planHush(now Time) {
 	speaks := func(l *link) bool { return l.kind == carrier.QUIC && l.up() && !l.hushed && !l.scout }
-	if p.stranded(now) && slices.ContainsFunc(p.links, speaks) {
+	if p.stranded(now) && p.lull.began == 0 && slices.ContainsFunc(p.links, speaks) {
 		p.hush(now)
+		p.gate.Started(p.lastSent)
+		p.outputs.Push(Output{Kind: SaveGate})
 	}
 	for _, l := range p.openLinks() {
-		switch {
-		case l.scout && p.due(now, l.heard+scoutLife), l.hushed && !l.scout && p.due(now, l.heard+natMemory):
+		if l.scout && p.due(now, l.heard+scoutLife) || l.hushed && !l.scout && p.due(now, l.heard+natMemory) {
 			p.close(now, l, "forgotten")
-		case l.scout && l.hushed && p.due(now, p.gate.Opens(now, scoutReserve)):
-			l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
-			l.hushed, l.sent, l.lastSure = false, now, l.heard
-			p.outputs.Push(Output{Kind: SaveGate})
-			p.dirty = true
 		}
 	}
+}
+
+// planScout gives the scout whatever time the dials leave.
+func (p *Pilot) planScout(now Time) {
+	l := p.scout()
+	if l == nil || !l.hushed || p.dialler.starting || p.dialler.next < max(now, p.gate.Quiet())+turnSilence {
+		return
+	}
+	if l.pass != 0 && now >= l.sent+natTimeout {
+		p.gate.Settle(l.sent, l.pass)
+		l.pass = 0
+	}
+	opens := p.gate.Quiet()
+	switch {
+	case now >= l.sent+natTimeout:
+		opens = p.gateOpens(now)
+	case l.pass == 0:
+		// If the address changed before the hush, this flow is no further one.
+		opens = p.gate.Opens(now, 0)
+	}
+	if !p.due(now, opens) || !p.clearAir(now, l) {
+		return
+	}
+	if l.pass == 0 {
+		l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
+		l.lastSure = l.heard
+		p.outputs.Push(Output{Kind: SaveGate})
+	}
+	p.gate.Started(now)
+	l.hushed, l.tried, l.sent, l.nextPing, p.dirty = false, true, now, now, true
+}
+
+// clearAir ends the turns of the scout and of unanswered dials, for the sake of
+// next or of a new dial. It reports whether they were over already.
+func (p *Pilot) clearAir(now Time, next *link) (clear bool) {
+	clear = true
+	for _, l := range p.openLinks() {
+		switch {
+		case l == next:
+		case l.scout && !l.hushed:
+			l.hushed, clear, p.dirty = true, false, true
+			p.gate.Started(l.sent)
+		case l.unansweredDial():
+			if clear = false; p.due(now, l.dialled+l.turn()) {
+				p.close(now, l, "no answer")
+			}
+		}
+	}
+	return clear
+}
+
+// turn is how long an unanswered dial may go on when another flow is waiting.
+func (l *link) turn() time.Duration {
+	if l.kind == carrier.TLS {
+		return dialTurn * 3 / 2 // TCP repeats its first packet only once a second
+	}
+	return dialTurn
 }
 
 // unhush takes evidence that the client still has a public address, and lets
 // those links speak that had it too and that a NAT must still remember.
 func (p *Pilot) unhush(now Time, public netip.Addr) {
+	if slices.ContainsFunc(p.links, func(l *link) bool { return l.held && l.flow.public == public }) {
+		p.endLull(now)
+	}
 	for _, l := range p.links {
-		if l.hushed && l.source.Addr() == public && now < l.heard+natMemory {
-			l.hushed, l.scout, l.nextPing, l.watchedSince = false, false, now, now
+		if l.hushed && l.flow.public == public && now < l.heard+natMemory {
+			l.hushed, l.scout, l.nextPing, l.watchedSince = false, l.paidScout(), now, now
 			p.recovered, p.dirty = now, true
 			p.probeAll(now)
 		}
@@ -123,51 +194,18 @@ func (p *Pilot) probeAll(now Time) {
 	}
 }
 
-// learnAddress takes the address from which l's relay sees the client.
-func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort) {
-	was := l.source
-	l.source = source
-	moved := was.IsValid() && was != source && l.kind == carrier.QUIC
-	if !l.relay.TLSOnly && (moved || !was.IsValid() && !p.deliversBesides(l)) {
-		p.record.Locate(source.Addr())
-	}
-
-	charged := l.chargedMove
-	l.chargedMove = false
-
+// weighScout takes what a pong on l says about the scout.
+func (p *Pilot) weighScout(now Time, l *link, moved bool) {
 	switch scout := p.scout(); {
+	case scout == nil:
+	case scout.pass == 0:
+		scout.scout = false // no need to pay for one now
 	case l == scout:
+		l.hushed = false
 		p.endScout(now, l, !moved)
-	case moved && !charged:
-		p.chargeMove(now, l)
-	case moved:
-	case scout != nil && !scout.hushed:
-		// The link is up, so the scout has told all that it can.
-		if !p.endScout(now, scout, scout.source.Addr() == source.Addr()) {
-			p.close(now, scout, "forgotten")
-		}
+	case !p.endScout(now, scout, scout.flow.public == l.flow.public):
+		p.close(now, scout, "forgotten") // l is up, so the scout has told all that it can
 	}
-
-	if !moved {
-		p.unhush(now, source.Addr())
-	}
-	for _, o := range p.links {
-		o.scout = o.scout && !o.hushed // no need to pay for one now
-	}
-}
-
-// chargeMove counts l's new flow, and one for each other link that was in use.
-// They have probably moved too, and one that freezes will never say so.
-func (p *Pilot) chargeMove(now Time, l *link) {
-	p.gate.Charge(now)
-	for _, o := range p.links {
-		o.nextCheck = now - idleCheck
-		if o != l && o.kind == carrier.QUIC && !o.hushed && !o.chargedMove {
-			o.chargedMove = true
-			p.gate.Charge(now)
-		}
-	}
-	p.outputs.Push(Output{Kind: SaveGate})
 }
 
 // endScout settles the scout's account, and reports whether it was the old flow after all.
@@ -178,10 +216,8 @@ func (p *Pilot) endScout(now Time, l *link, sameAddress bool) (old bool) {
 		p.gate.Settle(now, l.pass)
 	}
 	l.scout, l.pass, l.scouted = false, 0, now
+	l.flow.sure = l.flow.last
 	p.outputs.Push(Output{Kind: SaveGate})
 	p.probeAll(now)
 	return old
 }
-
-// GateAges returns the gate's saved form; see dial.RestoreGate.
-func (p *Pilot) GateAges(now Time) []time.Duration { return p.gate.Ages(now) }

@@ -138,7 +138,7 @@ func (p *Pilot) planHellos(now Time, t *tunnel) {
 	for _, l := range p.links {
 		// A Hello that overtakes the end of the handshake is wasted. That is a
 		// cheap bet on a round trip, unless every byte counts.
-		if l.hushed || p.thrifty && !l.confirmed {
+		if l.hushed || l.held || p.thrifty && !l.confirmed {
 			continue
 		}
 		for _, j := range l.joints {
@@ -193,6 +193,7 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 			return
 		}
 		p.pace.hellos.answered()
+		l.through = max(l.through, j.started)
 		p.dropJoint(now, j)
 		p.handleWelcome(now, j, w, keys)
 	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:
@@ -202,7 +203,7 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 
 func (p *Pilot) handlePacket(now Time, packet unsealed) {
 	t, size := packet.joint.tunnel, uint64(len(packet.plain)+join.Overhead)
-	t.heard = now
+	t.heard, p.dirty = now, p.dirty || t.waiting
 	packet.joint.link.bytesReceived += size
 	p.bytesReceived += size
 	if err := t.core.HandlePacket(now, packet.joint.path, packet.number, packet.plain); err != nil {
@@ -230,6 +231,7 @@ func (p *Pilot) addPath(now Time, j *joint, keys *join.Keys) {
 		rtt = min(rtt, l.rtt)
 	}
 	t.core.AddPath(now, j.path, kind, rtt, l.proven)
+	t.core.PausePath(j.path, l.held)
 	if l.draining {
 		t.core.RetirePath(now, j.path)
 	}

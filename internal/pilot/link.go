@@ -19,12 +19,17 @@ const (
 	muteAfter = 2100 * time.Millisecond
 	// askedPatience is how long a link may be silent after it has sent anything.
 	askedPatience = 2300 * time.Millisecond
+	// abandonWithin runs from the last proof that a link worked both ways.
+	abandonWithin = 2750 * time.Millisecond
+	// rest is a pause in sending so long that nothing relied on the link.
+	rest = 1600 * time.Millisecond
 	// joinPatience is how long a join may stay unanswered while others deliver.
 	joinPatience = 2700 * time.Millisecond
 	// parkFor is how long an abandoned link is kept in the hope that it revives.
 	parkFor = 70 * time.Second
-	// parkIdleFor replaces parkFor in an idle session, since probes wake the radio.
-	parkIdleFor = 5 * time.Second
+	// parkBriefly replaces parkFor in an idle session, since probes wake the radio,
+	// and for a link that froze on trial, whose flow would only be exposed.
+	parkBriefly = 5 * time.Second
 )
 
 // A link is one carrier, from its dial to its close.
@@ -34,11 +39,12 @@ type link struct {
 	kind  carrier.Kind
 	lean  bool // dialled while everything froze
 
-	state   report.CarrierState
-	changed Time // when it entered that state
-	history []change
-	proven  bool // it was once in state Proven
-	judged  bool // its present failure has been weighed; see blame.go
+	state    report.CarrierState
+	changed  Time // when it entered that state
+	history  []change
+	proven   bool // it was once in state Proven
+	cutShort bool // see Pilot.cutShort
+	judged   bool // its present failure has been weighed; see blame.go
 
 	// pass is unsettled while the censor may yet see this flow for the first time.
 	pass     dial.Pass
@@ -48,8 +54,13 @@ type link struct {
 	confirmed   bool // a message has arrived, so the relay has accepted it
 	heard, sent Time
 	unanswered  Time           // when it first sent after it was last heard
+	through     Time           // when the latest packet was sent that is known to have arrived
+	roused      Time           // when it last began to send after a rest
 	source      netip.AddrPort // the client's address, as the relay last saw it
 	pinger
+	flow   flow
+	held   bool // it waits for the end of a lull; see lull.go
+	tried  bool // it has had a turn since the lull or the hush began
 	hushed bool // it must send nothing; see hush.go
 	scout  bool // it sends, or is about to, through a total silence
 	// lastSure is when a scout was last heard before the silence.
@@ -85,6 +96,14 @@ func (l *link) up() bool { return l.state != report.Dialling && l.state != repor
 
 func (l *link) delivering() bool { return l.state == report.Trial || l.state == report.Proven }
 
+// carried counts the bytes of session packets that are known to have passed.
+func (l *link) carried() uint64 { return l.bytesReceived + l.bytesSentWhenHeard }
+
+// hasPath reports whether some session could send through l.
+func (l *link) hasPath() bool {
+	return slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys != nil && j.state != session.Abandoned })
+}
+
 // alive reports whether the relay can be reached through l, as far as is known.
 // While the exit is silent, an abandoned link that answers pings is still alive.
 func (p *Pilot) alive(now Time, l *link) bool {
@@ -112,13 +131,14 @@ func (l *link) vouchedForBy(m carrier.Message) bool {
 
 // hear notes that something authentic from the relay arrived on l.
 func (p *Pilot) hear(now Time, l *link) {
-	if l.hushed && now < l.heard+natMemory && now > p.woke+staleAfterWake {
-		p.unhush(now, l.source.Addr()) // its old address still works
+	if (l.hushed || l.held) && !l.tried && now < l.heard+natMemory && now > p.woke+staleAfterWake {
+		p.unhush(now, l.flow.public) // its old address still works
 	}
 	if !l.hushed {
 		l.heard, l.bytesSentWhenHeard = now, l.bytesSent
+		l.tried = l.tried && (l.scout || p.lull.on)
 	}
-	p.dirty = p.dirty || !l.confirmed || l.state == report.Abandoned && l.watched
+	p.dirty = p.dirty || !l.confirmed || l.state == report.Abandoned
 	l.confirmed = true
 }
 
@@ -129,8 +149,9 @@ func (p *Pilot) planLink(now Time, l *link) {
 	}
 	state := p.pathState(now, l)
 	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged
-	p.planPings(now, l, p.troubled || l.scout || returning || state == report.Joining)
-	if l.mute(now) {
+	unsure := l.scout || l.hushed || l.checking || p.lull.began > 0 && l.kind == carrier.QUIC
+	p.planPings(now, l, p.troubled || unsure || returning || state == report.Joining)
+	if l.mute(now) || l.watched && p.due(now, l.overdueAt(now)) {
 		state = report.Abandoned
 	}
 	// A link stays abandoned until it shows a sign of life.
@@ -144,13 +165,29 @@ func (p *Pilot) planLink(now Time, l *link) {
 	case l.state == report.Abandoned && !l.scout:
 		p.weighSilence(now, l)
 		park := parkFor
-		if l.judged && !p.troubled && p.lead().core.Idle() {
-			park = parkIdleFor
+		if l.judged && !p.troubled && (p.lead().core.Idle() || !l.proven && l.kind == carrier.QUIC) {
+			park = parkBriefly
 		}
 		if p.due(now, l.changed+park) && (!p.troubled || l.mute(now)) {
 			p.close(now, l, "silent")
 		}
 	}
+}
+
+// overdueAt returns when l's three seconds are nearly up. The core keeps the
+// same clock for each path, but a path ends with its exit and a link does not.
+func (l *link) overdueAt(now Time) Time {
+	l.recallPath()
+	if l.held || l.hushed || now > l.sent+rest {
+		return session.Never
+	}
+	return max(min(l.heard, l.through), l.roused) + abandonWithin
+}
+
+// recallPath keeps what the core knows of l's upward half.
+func (l *link) recallPath() {
+	status, _ := l.pathStatus()
+	l.through = max(l.through, status.Through)
 }
 
 // pathState sums up what the session cores think of l. A tunnel in trouble
@@ -193,15 +230,14 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 	if state == was {
 		return
 	}
-	l.enter(now, state)
-	if state == report.Benched {
-		l.benchedAt = now
-	} else if state != report.Joining {
-		l.benchedAt = 0
+	if delivered := l.delivering(); delivered || state == report.Trial || state == report.Proven {
+		l.cutShort = delivered && state != report.Proven && p.cutShort(l)
 	}
+	l.enter(now, state)
 	p.dirty = true
 	switch {
 	case state == report.Abandoned:
+		l.checking = false
 		p.logLink(l, report.CarrierAbandoned, "")
 	case was == report.Abandoned:
 		p.logLink(l, report.CarrierUp, "revived")
@@ -239,6 +275,13 @@ func (p *Pilot) handleRelayDraining(now Time, l *link) {
 // close forgets l and has the driver close it.
 func (p *Pilot) close(now Time, l *link, reason string) {
 	p.weighClose(now, l)
+	if l.unansweredDial() {
+		l.flow.last = now
+	}
+	if l.flow.froze = p.seemsFrozen(l); !l.paidScout() {
+		p.exposure.closed = append(p.exposure.closed, l.flow)
+		p.outputs.Push(Output{Kind: SaveGate})
+	}
 	p.gate.Settle(now, l.pass)
 	name := report.CarrierClosed
 	if l.state == report.Dialling {

@@ -78,6 +78,7 @@ type Output struct {
 	Carrier CarrierID
 	Target  *carrier.Target
 	Lean    bool // Dial: keep the handshake small
+	Patient bool // Dial: repeat nothing for the first second, unless it is answered
 	Event   *report.Event
 	Session session.Event
 }
@@ -95,6 +96,11 @@ type Pilot struct {
 	dialler dialler
 	blame   blame
 	pace    pace
+
+	exposure exposure
+	lull     lull
+	hushedAt Time
+	lastSent Time // on a quic link
 
 	// troubled is set while some tunnel has no delivering path. Links are then
 	// pinged, to tell a silent relay from a silent exit.
@@ -198,6 +204,7 @@ func (o *Outgoing) Seal() carrier.Message {
 // PollMessage returns the next message to send. Its payload is in buf, which
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
 func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
+	p.noticeLull(now)
 	for p.messages.Len() > 0 {
 		m := p.messages.Pop()
 		if p.maySend(now, m.link) {
@@ -214,8 +221,8 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 			if j == nil || !p.maySend(now, j.link) {
 				continue
 			}
-			if now >= j.link.nextCheck {
-				p.checkAddress(now, j.link, t.core.Idle())
+			if now >= p.exposure.nextCheck {
+				p.checkAddress(now, j.link)
 			}
 			j.link.bytesSent += uint64(packet.Len + join.Overhead)
 			m := carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: buf[:join.HeaderSize+packet.Len]}
@@ -264,12 +271,14 @@ func (p *Pilot) plan(now Time) {
 	for _, l := range p.openLinks() {
 		p.planLink(now, l)
 	}
+	p.planLull(now)
 	p.planHush(now)
 	for i := len(p.tunnels) - 1; i >= 0; i-- {
 		p.planTunnel(now, p.tunnels[i])
 	}
 	if p.stopped == "" {
 		p.planDial(now)
+		p.planScout(now)
 		p.planExitsQuery(now)
 	}
 }

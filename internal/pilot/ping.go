@@ -14,9 +14,8 @@ import (
 const (
 	densePing  = 100 * time.Millisecond
 	sparsePing = 800 * time.Millisecond
-	// A busy link's address is checked every addressCheck, an idle one's every idleCheck.
-	addressCheck = 6 * time.Second
-	idleCheck    = 100 * time.Second
+	// addressCheck is the gap between pings while anything is sent. A lost one is followed sooner.
+	addressCheck = 1200 * time.Millisecond
 	// A link is throttled once throttleSightings checks, at most throttleMemory
 	// apart, have found it far behind the others.
 	throttleSightings = 3
@@ -29,10 +28,9 @@ const (
 type pinger struct {
 	watched      bool // it is pinged until further notice
 	watchedSince Time
-	benchedAt    Time // when it was benched, if nothing is known to have gone up it since
-	chargedMove  bool // the gate has counted a new flow that its next pong may report
+	checking     bool // it owes a pong that tells the address
 	nextPing     Time
-	nextCheck    Time // when a ping next goes along with data
+	checked      Time // when a ping last went along with data
 
 	// A ping holds only a counter of this link's own. A time of day would be
 	// the same at every relay, and so link the carriers.
@@ -52,13 +50,6 @@ func (l *link) muteAt() Time {
 		return l.watchedSince + muteAfter/2 // the core's probes went unanswered too
 	}
 	at, soonest := l.quietSince()+muteAfter, l.watchedSince+muteAfter/2
-	if l.benchedAt > 0 {
-		// The core has been probing it. If only its upward half is frozen, it was
-		// heard for as long as the exit was, so it is timed from its benching too,
-		// which on a spare comes up to a second into the silence.
-		soonest = l.benchedAt + muteAfter/2
-		at = min(at, l.benchedAt+muteAfter*2/3)
-	}
 	if l.state != report.Abandoned && l.unanswered > l.heard {
 		// The silence is older than the pings. The core that was timing it may
 		// be gone, if the exit has changed meanwhile.
@@ -75,26 +66,34 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 		return
 	}
 	mute := p.due(now, l.muteAt())
-	if l.hushed {
+	if l.hushed || l.held {
 		return
 	}
 	next := l.nextPing
-	if l.confirmed && !l.scout && !p.wantsPongs() {
+	if l.confirmed && !l.scout && !p.lull.on && !p.wantsPongs() {
 		// Something has just arrived, which is all that a pong would tell.
 		next = max(next, l.heard+sparsePing/2)
 	}
 	if !p.due(now, next) {
 		return
 	}
-	p.ping(now, l)
 	wait := densePing
 	switch {
-	case mute, p.pace.pings.exhausted(now) && !p.thrifty:
+	case mute && l != p.lull.leader:
 		wait = sparsePing
 	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing:
 		wait = sparsePing // each one spends the allowance
 	case l.kind == carrier.TLS, !p.lossy() && len(p.links) > 2:
 		wait = 2 * densePing // few are lost, or TCP resends them
+	}
+	p.pingAgain(now, l, wait)
+}
+
+// pingAgain pings, and lets at least wait pass before the next time.
+func (p *Pilot) pingAgain(now Time, l *link, wait time.Duration) {
+	p.ping(now, l)
+	if p.pace.pings.exhausted(now) && !p.thrifty {
+		wait = max(wait, sparsePing)
 	}
 	l.nextPing = now + p.repeatAfter(now, wait)
 	p.due(now, l.nextPing)
@@ -115,11 +114,13 @@ func (p *Pilot) ping(now Time, l *link) {
 }
 
 // checkAddress sends a ping beside outgoing data, where it wakes no radio.
-func (p *Pilot) checkAddress(now Time, l *link, idle bool) {
-	if (idle || p.thrifty) && now < l.nextCheck+idleCheck {
+func (p *Pilot) checkAddress(now Time, l *link) {
+	// The links take turns, since each pong also tells whether that one is throttled.
+	due := func(o *link) bool { return o.delivering() && !o.held && o.checked < l.checked }
+	if p.thrifty || p.lull.on || !l.delivering() || now < p.exposure.nextCheck+addressCheck/2 && slices.ContainsFunc(p.links, due) {
 		return
 	}
-	l.nextCheck = now + p.between(addressCheck/2, addressCheck)
+	l.checked, p.exposure.nextCheck = now, now+max(p.repeatAfter(now, addressCheck/2), l.rtt*3/2)
 	p.ping(now, l)
 }
 
@@ -138,10 +139,12 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	if l.kind == carrier.QUIC { // TCP is late when it resends
 		p.notePong(now, l.id, now-*sentAt)
 	}
-	*sentAt, l.benchedAt = 0, 0
+	asked := *sentAt
+	*sentAt, l.through, l.checking = 0, max(l.through, asked), false
 	p.pace.pings.answered()
+	p.exposure.nextCheck = max(p.exposure.nextCheck, asked+p.between(addressCheck*3/4, addressCheck))
 	p.answers.add(now)
-	p.learnAddress(now, l, source)
+	p.learnAddress(now, l, source, asked)
 	p.checkThrottle(now, l)
 }
 

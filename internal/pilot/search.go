@@ -138,7 +138,11 @@ func (p *Pilot) endRound(now Time, t *tunnel) {
 		p.endSession(now, t, report.SessionExpired, session.ReasonExpired, s.asked[0].finals, "")
 		return
 	case join.Takeover:
-		p.endSession(now, t, report.SessionLost, session.ReasonLost, nil, "no exit holds a copy")
+		name, reason := report.SessionLost, session.ReasonLost
+		if t.overdue {
+			name, reason = report.SessionExpired, session.ReasonExpired
+		}
+		p.endSession(now, t, name, reason, nil, "no exit holds a copy")
 		return
 	}
 	pause := 300 * time.Millisecond << min(s.rounds, 3)

@@ -49,6 +49,7 @@ type tunnel struct {
 
 	troubled bool // no path delivers
 	changed  Time // when that last changed
+	overdue  bool // its takeover began too late for any exit to owe it the session
 	waiting  bool // session_waiting was logged, and session_resumed is owed
 	inquest
 
@@ -91,6 +92,9 @@ func (p *Pilot) beginSession(t *tunnel, first []uint16) {
 
 // leaveEpoch is irrevocable: nothing more is heard from the primary.
 func (p *Pilot) leaveEpoch(now Time, t *tunnel) {
+	for _, l := range p.links {
+		l.recallPath()
+	}
 	t.paths = nil
 	t.core.Detach(now)
 	p.dropJoints(now, t, anyJoint)
@@ -106,6 +110,7 @@ func (p *Pilot) endSession(now Time, t *tunnel, name report.EventName, reason se
 }
 
 func (p *Pilot) takeOver(now Time, t *tunnel) {
+	t.overdue = now > t.core.Expiry()
 	p.leaveEpoch(now, t)
 	if t.generation == 0 {
 		p.beginSearch(t, join.Takeover) // a copy may exist that was not yet announced
@@ -210,6 +215,12 @@ func (p *Pilot) cutOff() bool {
 	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.cutOff })
 }
 
+// exitSilent reports whether relays answer and the session's exit does not.
+func (p *Pilot) exitSilent() bool {
+	t := p.lead()
+	return t.epoch > 0 && (t.search != nil || t.troubled && p.answers.since(t.opened).pongs > 0)
+}
+
 func (p *Pilot) planTunnel(now Time, t *tunnel) {
 	switch {
 	case p.planLeaving(now, t):
@@ -230,6 +241,8 @@ func (p *Pilot) planTunnel(now Time, t *tunnel) {
 	p.planHellos(now, t)
 
 	waiting := t.epoch > 0 && t.troubled && (t.waiting || p.stranded(now) || p.due(now, t.changed+waitingAfter))
+	// A Welcome is not yet a resume: the exit acts on the first packet after it.
+	waiting = waiting || t.waiting && t.core.LastHeard() < t.changed
 	if waiting != t.waiting && !p.dirty {
 		name := report.SessionResumed
 		if waiting {

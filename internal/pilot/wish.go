@@ -25,6 +25,9 @@ const (
 	slowBurst = 4 * time.Second
 	// tcpStall is how long TCP at heavy loss is given before it makes way for a dial.
 	tcpStall = 8 * time.Second
+	// lastDials are made in the lastCall before a waiting session expires.
+	lastDials = 2
+	lastCall  = 6 * time.Second
 	// spareWithin spreads the replacement of spares after mass blocking.
 	spareWithin = 20 * time.Second
 )
@@ -32,9 +35,11 @@ const (
 type dialler struct {
 	count     CarrierID
 	last      Time // when the last dial began
+	lastRelay netip.AddrPort
 	starting  bool // its first packet has not left yet
 	burst     int  // dials since a link last came up, or at most 1 after the first answer
 	heartened bool // that answer has come
+	everUp    bool // some dial has succeeded
 	udpWorked bool // the last quic dial that told anything was answered
 	tcpWorked bool // some tls dial was, on this network
 
@@ -49,6 +54,8 @@ type dialler struct {
 type wish struct {
 	kind      carrier.Kind
 	urgent    bool          // any relay will do
+	patient   bool          // it will most likely go unanswered; see carrier.Options
+	lastCall  bool          // the session is about to expire
 	reserve   int           // how many dials it must leave in the gate
 	notBefore Time          // apart from the gate
 	spread    time.Duration // the longest random wait
@@ -63,8 +70,8 @@ func (p *Pilot) planDial(now Time) {
 		d.wanted = session.Never
 		return
 	}
-	if scout := p.scout(); d.starting || scout != nil && scout.hushed && p.gate.Free(now) > scoutReserve {
-		return // whichever it is comes first
+	if d.starting || p.lull.began > 0 {
+		return
 	}
 	d.wanted = min(d.wanted, now)
 	at := max(w.notBefore, p.gate.Opens(d.wanted, w.reserve))
@@ -73,6 +80,14 @@ func (p *Pilot) planDial(now Time) {
 		at = max(at+time.Duration(d.luck*float64(jitter)), d.wanted+time.Duration(d.luck*float64(w.spread)))
 	}
 	if d.next = at; !p.due(now, at) {
+		return
+	}
+	if d.next = p.gateOpens(now); !p.due(now, d.next) {
+		p.planCheck(now)
+		return
+	}
+	if p.noticeLull(now); p.lull.on {
+		p.beginTurn(now) // the network may have gone since the last packet
 		return
 	}
 	d.next = session.Never
@@ -84,12 +99,16 @@ func (p *Pilot) planDial(now Time) {
 	if !ok {
 		return
 	}
+	if d.everUp && p.stranded(now) && !p.clearAir(now, nil) {
+		d.next = now
+		return
+	}
 	if w.victim != nil {
 		p.close(now, w.victim, "replaced")
 	}
 	// Giving up a dial or a scout restarts the gap, and then plan comes back.
 	if pass, ok := p.gate.Take(now, now+carrier.DialTimeout); ok {
-		p.startDial(now, relay, w.kind, pass)
+		p.startDial(now, relay, w, pass)
 	}
 }
 
@@ -123,19 +142,13 @@ func (p *Pilot) holdBack(now Time, w *wish) {
 // rescue plans a dial for when no relay can be reached.
 func (p *Pilot) rescue(now Time) wish {
 	d := &p.dialler
-	w := wish{kind: p.usualKind(), urgent: true, spread: 300 * time.Millisecond}
-	switch {
-	case p.thrifty:
-		w.kind = p.richerKind()
-	case d.tcpWorked && !d.udpWorked:
-		w.kind = carrier.TLS
-	}
+	w := wish{kind: p.likeliestKind(), urgent: true, spread: 300 * time.Millisecond}
 	w.victim = p.leastValuable(now, func(l *link) bool { return l.up() && !l.scout || l.judged })
 	answered := slices.ContainsFunc(p.links, func(l *link) bool { return l.state == report.Dialling && l.answered })
 	// Every third unanswered dial tries the other kind: the second, or the third
-	// if one kind worked until now.
+	// if one kind worked until now and there is room for a third.
 	turn := 1
-	if d.udpWorked || d.tcpWorked {
+	if last := p.gate.Free(now) <= len(p.doubtful(now, anyFlow))+1; d.tcpWorked && !d.udpWorked || d.udpWorked && !last {
 		turn = 2
 	}
 	if d.burst%3 == turn && !answered {
@@ -148,7 +161,7 @@ func (p *Pilot) rescue(now Time) wish {
 	if d.burst >= 2 {
 		w.reserve, places = 1, places-1
 	}
-	if scout := p.scout(); scout != nil && !scout.hushed {
+	if scout := p.scout(); scout != nil {
 		places--
 	}
 
@@ -156,7 +169,7 @@ func (p *Pilot) rescue(now Time) wish {
 	// share spreads the dials that are left over the wait for more.
 	share := (p.gate.Refills(now) - d.last) / time.Duration(max(p.gate.Free(now)-w.reserve, 0)+1)
 	switch {
-	case d.burst == 0 && p.thrifty && p.gate.Free(now) <= dial.Limit-burstDials:
+	case d.burst == 0 && p.thrifty && d.count >= dial.Limit && p.gate.Free(now) <= dial.Limit-burstDials:
 		w.notBefore = d.last + min(share, dialCycle/dial.Limit) // a steady trickle, not a gush and a drought
 	case d.burst == 0:
 	case d.burst >= burstDials:
@@ -166,10 +179,35 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
+	w.patient = d.everUp && (d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried }))
+	p.aimAtDeadline(now, &w)
+	if p.scout() != nil && p.woke > 0 {
+		w.notBefore = max(w.notBefore, p.woke+scoutTurn)
+	}
 	if evicts && w.victim.kind == carrier.TLS {
 		w.notBefore = max(w.notBefore, w.victim.heard+tcpStall)
 	}
 	return w
+}
+
+// aimAtDeadline keeps dials for the last seconds of a waiting session. An
+// outage can end at any time, and those dials are after nearly all of them.
+func (p *Pilot) aimAtDeadline(now Time, w *wish) {
+	t, d := p.lead(), &p.dialler
+	end := t.core.Expiry()
+	if t.epoch == 0 || !t.troubled || now < end-lastCall-dialCycle || now > end {
+		return
+	}
+	if now >= end-lastCall-dial.Gap {
+		w.lastCall, w.patient, w.spread, w.kind = true, false, 0, p.likeliestKind()
+		if w.notBefore = d.last; now > end-dialTurn {
+			w.notBefore = end + dial.Gap // too late for a new one, so the present one goes on
+		}
+		return
+	}
+	p.due(now, end-lastCall-dial.Gap)
+	spare := p.gate.Free(end-lastCall) - w.reserve - lastDials
+	w.notBefore = max(w.notBefore, d.last+(end-lastCall-d.last)/time.Duration(max(spare, 0)+1))
 }
 
 // spare plans a dial for when some relay answers.
@@ -209,8 +247,8 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		if p.lead().epoch == 0 {
 			w.notBefore = d.last + spareWithin // more likely, every exit is down
 		}
-	case p.troubled && hopeful > 0 && p.lead().epoch > 0:
-		return w, false // the exit is silent, and a spare can wait until that is settled
+	case hopeful > 0 && p.exitSilent():
+		return w, false // a spare can wait, and a failover costs no dial
 	case kept == MaxCarriers:
 		// Now and then, give up one tls link to see whether UDP works again.
 		if !blocked || quicPending || p.lead().core.Idle() || !p.due(now, retryUDP) {
@@ -232,6 +270,17 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 	return w, true
 }
 
+// likeliestKind is the kind to try first when no relay can be reached.
+func (p *Pilot) likeliestKind() carrier.Kind {
+	switch d := &p.dialler; {
+	case p.thrifty:
+		return p.richerKind()
+	case d.tcpWorked && !d.udpWorked:
+		return carrier.TLS
+	}
+	return p.usualKind()
+}
+
 func (p *Pilot) usualKind() carrier.Kind {
 	// Beside a proven quic link, a new tls link would be spent as soon as it was up.
 	if _, blocked := p.record.UDPBlocked(); blocked && !p.quicProven() {
@@ -251,7 +300,7 @@ func (p *Pilot) richerKind() carrier.Kind {
 	var bytes, count [2]uint64
 	tally := func(l *link) {
 		if l.lean && l.state != report.Dialling {
-			bytes[l.kind] += l.bytesReceived + l.bytesSentWhenHeard
+			bytes[l.kind] += l.carried()
 			count[l.kind]++
 		}
 	}
@@ -308,7 +357,7 @@ func (p *Pilot) leastValuable(now Time, eligible func(*link) bool) (worst *link)
 // chooseRelay picks a relay that has no link. If the need is urgent and all
 // have one, it picks one whose link is useless, and makes that the victim.
 func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
-	need := dial.Need{Kind: w.kind, Urgent: w.urgent}
+	need := dial.Need{Kind: w.kind, Urgent: w.urgent, Brief: w.lastCall}
 	for _, l := range p.links {
 		if l.delivering() {
 			need.InUse = append(need.InUse, l.relay.Addr)
@@ -320,7 +369,7 @@ func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
 		if slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == r.Addr }) {
 			continue
 		}
-		c := dial.Candidate{Addr: r.Addr}
+		c := dial.Candidate{Addr: r.Addr, JustTried: r.Addr == p.dialler.lastRelay}
 		if d := p.dialler.doubts[r.Addr]; d.until > now {
 			c.Doubts = d.count
 		}

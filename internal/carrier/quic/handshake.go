@@ -36,6 +36,8 @@ const (
 	// maxQuiet is about the longest wait between hellos. The stack's own waits
 	// are 0.2, 0.4, 0.8, 1.6 and 3.2 s.
 	maxQuiet = 1100 * time.Millisecond
+	// patientQuiet is how long a Patient dial waits before its first repeat.
+	patientQuiet = 1050 * time.Millisecond
 	// helloDatagrams is how many a hello with the post-quantum share fills.
 	helloDatagrams = 2
 
@@ -65,6 +67,7 @@ type handshake struct {
 	sentShort chan struct{} // has a value once the stack has sent application data
 
 	mu       sync.Mutex
+	began    time.Time // its first datagram
 	lastSent time.Time
 	hello    [][]byte      // the stack's first datagrams; nil once the relay is verified
 	rtt      time.Duration // a rough one, from the first answer; zero before it
@@ -155,7 +158,9 @@ func (h *handshake) repeatHello(ctx context.Context) {
 			return
 		}
 		h.mu.Lock()
-		if wait = jitter(maxQuiet) - time.Since(h.lastSent); wait <= 0 {
+		if wait = jitter(maxQuiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
+			wait = maxQuiet / 8
+		} else if wait <= 0 {
 			for _, datagram := range h.hello {
 				h.conn.write(datagram)
 			}
@@ -265,10 +270,22 @@ func (h *handshake) knock() {
 	}
 }
 
+// holdsBack reports whether a Patient dial must drop what the stack sends now.
+func (h *handshake) holdsBack() bool {
+	since := time.Since(h.began)
+	if h.began.IsZero() {
+		h.began, since = time.Now(), 0
+	}
+	return h.options.Patient && h.rtt == 0 && since > stackDelay && since < patientQuiet
+}
+
 // send takes a datagram from the stack.
 func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.holdsBack() {
+		return
+	}
 	h.lastSent = time.Now()
 	h.conn.write(datagram)
 	if h.rtt == 0 && len(h.hello) < helloDatagrams {

@@ -114,3 +114,15 @@ func TestAHandshakeThatSleptThroughItsTimeSendsNothing(t *testing.T) {
 		t.Errorf("it sent %+v", c.Traffic())
 	}
 }
+
+func TestAPatientDialRepeatsNothingInItsFirstSecond(t *testing.T) {
+	c := &conn{dialEnds: uptime.Now() + time.Minute} // with no socket, sending would panic
+	h := &handshake{conn: c, options: carrier.Options{Patient: true}, began: time.Now().Add(-200 * time.Millisecond)}
+	h.send([]byte{1}, netip.AddrPort{})
+	if h.began = time.Now().Add(-patientQuiet); h.holdsBack() {
+		t.Error("it is silent after that second")
+	}
+	if h.began, h.rtt = time.Now().Add(-200*time.Millisecond), time.Millisecond; h.holdsBack() {
+		t.Error("it is silent after an answer")
+	}
+}

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -174,7 +173,7 @@ func (r *clientRun) noticeMove() {
 		return
 	}
 	for _, c := range stale {
-		r.pilot.HandleEnded(r.Now(), c.id, net.ErrClosed)
+		r.pilot.HandleEnded(r.Now(), c.id, pilot.ErrAddressGone)
 	}
 	r.pilot.Wake(r.Now())
 	r.drive()
@@ -199,7 +198,7 @@ func (r *clientRun) dial(out pilot.Output) {
 	}
 	r.saveGate()
 	r.pilot.HandleDialStarted(r.Now(), c.id)
-	c.dial(out.Lean)
+	c.dial(out)
 }
 
 func (c *client) log(e report.Event) {

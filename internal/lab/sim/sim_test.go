@@ -91,7 +91,7 @@ func TestASeedRepeatsExactly(t *testing.T) {
 func TestAnAcceptedResumeIsNotThenExpired(t *testing.T) {
 	t.Parallel()
 	sum := sweep(t, story("clean,rtt=800ms", func(w *world, c *client) {
-		c.censor("blackout", "", session.ResumeWindow+w.between(-2*second, second))
+		c.censor("blackout", "", session.ResumeWindow+w.between(-2*second, 3*second))
 		w.schedule(w.between(minute, 4*minute), c.move)
 	}), 30, Options{})
 	if sum.Events[report.SessionResumed] == 0 || sum.Events[report.SessionExpired] == 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/pilot"
@@ -53,9 +54,9 @@ func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
 func (c *wire) stranded() bool { return c.key.Client.Addr() != c.client.addr }
 
 // dial repeats the handshake as a real carrier does, at most a second apart.
-func (c *wire) dial(lean bool) {
+func (c *wire) dial(out pilot.Output) {
 	size, client := handshakeSize, c.client
-	if lean {
+	if out.Lean {
 		size = leanSize
 	}
 	deadline := client.Now() + carrier.DialTimeout
@@ -80,7 +81,11 @@ func (c *wire) dial(lean bool) {
 		}
 	}
 	attempt()
-	for at := 300 * time.Millisecond; at < carrier.DialTimeout; at += min(at, time.Second) {
+	first := 300 * time.Millisecond
+	if out.Patient {
+		first = dial.Gap
+	}
+	for at := first; at < carrier.DialTimeout; at += min(at, time.Second) {
 		client.after(at, attempt)
 	}
 	client.after(carrier.DialTimeout, func() {

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/session"
+)
+
+// anyTime is a story whose fault comes at any point of the first two minutes.
+func anyTime(network string, habits []habit, do func(*world, *client)) Scenario {
+	s := story(network, func(w *world, c *client) { w.schedule(w.between(0, 100*second), func() { do(w, c) }) })
+	s.habits, s.length = habits, 2*minute
+	return s
+}
+
+// Once nothing answers, and between an idle client's keep-alives, no two flows
+// send together. So here even the flows that the NAT moved keep the limit.
+func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
+	for _, network := range []string{"clean", "lossy", "hostile", "tcp-only"} {
+		t.Run(network, func(t *testing.T) {
+			t.Parallel()
+			sum := sweep(t, anyTime(network, []habit{idle, steady, idle}, func(w *world, c *client) {
+				d := w.between(8*second, minute)
+				c.censor("blackout", "", d)
+				w.schedule(d-second, c.rebind)
+			}), 12, Options{})
+			if sum.Rebound > 0 {
+				t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
+			}
+		})
+	}
+}
+
+// No pong can tell of a new address that comes as the network goes.
+func TestDialsLeaveRoomForFlowsThatMayHaveMoved(t *testing.T) {
+	t.Parallel()
+	sweep(t, anyTime("lossy", []habit{steady}, func(w *world, c *client) {
+		c.censor("blackout", "", 90*second)
+		w.schedule(w.between(0, second), c.rebind)
+	}), 8, Options{})
+}
+
+func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
+	for name, c := range map[string]struct {
+		network string
+		moves   bool
+	}{"relays are burned": {"hostile", false}, "UDP is blocked": {"tcp-only", false}, "and the client moves": {"tcp-only", true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sum := sweep(t, anyTime(c.network, []habit{steady}, func(w *world, k *client) {
+				const d = session.ResumeWindow - 5*second
+				if k.censor("blackout", "", d); c.moves {
+					w.schedule(w.between(5*second, d-time.Minute), k.move)
+				}
+			}), 8, Options{})
+			if n := sum.Events[report.SessionExpired]; n > 0 {
+				t.Errorf("%d of %d sessions expired", n, sum.Runs)
+			}
+		})
+	}
+}
+
+// The exit acts on a join's first packet, so it never had this session.
+func TestASessionThatItsExitNeverHeardExpires(t *testing.T) {
+	t.Parallel()
+	s := story("clean", func(*world, *client) {})
+	s.script = func(w *world, _ plan) {
+		for w.result.Events[report.SessionStarted] == 0 {
+			w.Run(time.Millisecond)
+			if c := w.clients[0]; c.run != nil && w.offered.hellos > 0 && w.result.Faults["middlebox blackout"] == 0 {
+				c.censor("blackout", "dir=up", session.ResumeWindow+10*second)
+			}
+		}
+	}
+	if sum := sweep(t, s, 2, Options{}); sum.Events[report.SessionLost] > 0 || sum.Events[report.SessionExpired] == 0 {
+		t.Errorf("events: %v", sum.Events)
+	}
+}
