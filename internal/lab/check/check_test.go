@@ -285,6 +285,16 @@ var doctored = []struct {
 	{"no abandonment", p4Abandon, func(s story) { delete(s, "carrier_abandoned 9") }},
 
 	{"a seventh dial", p5Six, func(s story) { s["open 7"].Time = at(59.999) }},
+	{"a dial that is the seventh beside a NAT's new flow", p5Six, func(s story) {
+		for i := range 5 {
+			s.flow(fmt.Sprint("try ", i), 1530+float64(i), 11+i, history.FlowOpen)
+		}
+	}},
+	{"a NAT's new flow that is the seventh", p5Rebound, func(s story) {
+		for i := range 5 {
+			s.flow(fmt.Sprint("try ", i), 1501+float64(i), 11+i, history.FlowOpen)
+		}
+	}},
 	{"dials under 1 s apart", p5Apart, func(s story) { s["open 4"].Time = at(2.999) }},
 	{"a dial just after a NAT's new flow", p5Rebound, func(s story) { s.dial(1520.5, 11) }},
 	{"a dial just after an old flow that the client knew to be new", p5Apart, func(s story) { s["rebound"].Time = at(1541); s.dial(1541.5, 11) }},
