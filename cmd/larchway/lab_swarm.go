@@ -88,7 +88,7 @@ func swarmFlags(cmd *cobra.Command) *swarm.Options {
 	f.IntVar(&o.ExitCores, "exit-cores", o.ExitCores, "cores that each exit may use; 0 for all")
 	f.IntVar(&o.RelayCores, "relay-cores", o.RelayCores, "cores that each relay may use; 0 for all")
 	f.IntVar(&o.WorkerCores, "worker-cores", o.WorkerCores, "cores that each process of clients may use; 0 for all")
-	f.IntVar(&o.Workers, "workers", o.Workers, "least number of processes of clients on each of their hosts")
+	f.IntVar(&o.Workers, "workers", o.Workers, "least number of processes of clients for each mention of a host")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the traffic and the faults")
 	return o
 }
@@ -98,7 +98,8 @@ func swarmPlanCommand() *cobra.Command {
 		Use:   "plan DIR [SCENARIO...]",
 		Short: "Prepare a run for many machines",
 		Long: `Write a plan and a fleet's keys into DIR, which is then copied to every machine.
-A host may be in several lists. The machines' clocks must agree within 0.1 s.`,
+A host may be in several lists, and a faster one may be named more than once in
+each. The machines' clocks must agree within 0.1 s.`,
 		Example: "  larchway lab swarm plan big storm blackout --sessions 30000 --relays 40 --exits 6 \\\n" +
 			"    --exit-hosts 10.0.0.1,10.0.0.2 --relay-hosts 10.0.0.3 --client-hosts 10.0.0.4,10.0.0.5",
 		Args: cobra.MinimumNArgs(1),

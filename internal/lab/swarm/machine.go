@@ -173,15 +173,7 @@ func (m *Machine) spawn(name, role string, args ...string) (*process, error) {
 	return m.processes[name], nil
 }
 
-// workers returns the numbers of this machine's workers, among those of all.
-func (m *Machine) workers() (numbers []int) {
-	if place := slices.Index(m.plan.ClientHosts, m.host); place >= 0 {
-		for i := range m.plan.Workers {
-			numbers = append(numbers, place*m.plan.Workers+i)
-		}
-	}
-	return numbers
-}
+func (m *Machine) workers() []int { return m.plan.workersOn(m.host) }
 
 // startWorkers goes one by one, as the shards of a proxy must bind in order.
 func (m *Machine) startWorkers(ctx context.Context) error {

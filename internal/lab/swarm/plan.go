@@ -63,13 +63,13 @@ type Options struct {
 	// loaded on their own.
 	Spares int
 	// Each kind of process is spread evenly over its hosts. A host may be in
-	// several lists. With none at all, everything runs on this machine.
+	// several lists, and one that is named twice gets twice the share. With none at all, everything runs on this machine.
 	ExitHosts, RelayHosts, ClientHosts []netip.Addr
 	// Pools parts the relays, and the client hosts, into so many pools, each in
 	// turn. With the same hosts for both and a pool for each, only trunks cross
 	// the machines' network. Zero is one pool.
 	Pools int
-	// Workers is the number on each client host. Zero is as few as will do.
+	// Workers is the number for each entry of ClientHosts. Zero is as few as will do.
 	Workers int
 
 	Scenarios []string // in the order that they are played
@@ -129,8 +129,6 @@ func (o *Options) validate() error {
 		return errors.New("name hosts for all of exits, relays and clients, or for none")
 	case slices.ContainsFunc(slices.Concat(o.ExitHosts, o.RelayHosts, o.ClientHosts), func(a netip.Addr) bool { return !a.Is4() }):
 		return errors.New("hosts must have IPv4 addresses")
-	case len(slices.Compact(slices.SortedFunc(slices.Values(o.ClientHosts), netip.Addr.Compare))) < len(o.ClientHosts):
-		return errors.New("a client host is named twice")
 	case min(o.Ramp, o.Settle, o.Stagger, o.DrainTime, t.FetchGap, t.ChatGap, t.Visit) < 0 || min(o.Quiet, o.Watch) < time.Second:
 		return errors.New("no duration may be negative, and quiet and watch need a second at least")
 	case !(t.Scale >= 0 && t.Scale <= 100):

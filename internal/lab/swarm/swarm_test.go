@@ -121,7 +121,6 @@ func TestPrepareRefusesBadOptions(t *testing.T) {
 		"each pool":       func(o *Options) { o.Pools = 2 },
 		"needs a profile": func(o *Options) { o.Profile, o.Scenarios = "open", []string{"squeeze"} },
 		"negative":        func(o *Options) { o.Ramp = -1 },
-		"twice":           func(o *Options) { o.ExitHosts, o.RelayHosts, o.ClientHosts = hosts(1), hosts(1), hosts(2, 2) },
 	} {
 		o, dir := Defaults(), t.TempDir()
 		spoil(&o)
@@ -136,7 +135,7 @@ func TestPrepareRefusesBadOptions(t *testing.T) {
 
 func TestSubscribersAreUniqueAndSteeredToTheirWorker(t *testing.T) {
 	o := Defaults()
-	o.Sessions, o.ExitHosts, o.RelayHosts, o.ClientHosts = 14_000, hosts(1), hosts(2), hosts(3, 4, 5)
+	o.Sessions, o.ExitHosts, o.RelayHosts, o.ClientHosts = 14_000, hosts(1), hosts(2), hosts(5, 3, 4, 3)
 	p := newPlan(o)
 	seen, seats := map[netip.Addr]bool{}, 0
 	for number := range p.allWorkers() {
@@ -146,7 +145,7 @@ func TestSubscribersAreUniqueAndSteeredToTheirWorker(t *testing.T) {
 		}
 		for nth := range 2 * len(mine) {
 			addr := p.address(number, nth)
-			if shard := binary.BigEndian.Uint32(addr.AsSlice()) % uint32(p.Workers); seen[addr] || int(shard) != number%p.Workers {
+			if here := p.workersOn(p.hostOf(number)); seen[addr] || here[binary.BigEndian.Uint32(addr.AsSlice())%uint32(len(here))] != number {
 				t.Fatalf("worker %d got %v, which is taken or belongs to another shard", number, addr)
 			}
 			seen[addr] = true

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +26,8 @@ import (
 	"larchway.example/larchway/internal/metrics"
 )
 
-// firstSubscriber is 127.1.0.0. Subscribers have the addresses from there up to
-// the relays', of which there are four million.
-const firstSubscriber = 127<<24 | 1<<16
+// Subscribers have the addresses from 127.1.0.0 up to the relays'.
+const firstSubscriber, subscriberAddresses = 127<<24 | 1<<16, 62 << 16
 
 // deliveryTick adds about as much to each round trip.
 const deliveryTick = 2 * time.Millisecond
@@ -111,8 +111,26 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 
 func (p *Plan) allWorkers() int { return p.Workers * len(p.ClientHosts) }
 
-// host returns the place of the worker's machine among the client hosts.
-func (w *worker) host() int { return w.number / w.plan.Workers }
+func (p *Plan) hostOf(worker int) netip.Addr { return p.ClientHosts[worker/p.Workers] }
+
+// workersOn returns the numbers of a machine's workers, among those of all.
+func (p *Plan) workersOn(host netip.Addr) (numbers []int) {
+	for number := range p.allWorkers() {
+		if p.hostOf(number) == host {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// shard returns a worker's place among those of its machine.
+func (p *Plan) shard(worker int) proxy.Shard {
+	here := p.workersOn(p.hostOf(worker))
+	return proxy.Shard{Index: slices.Index(here, worker), Count: len(here)}
+}
+
+// pool returns that of the worker's clients.
+func (w *worker) pool() string { return w.plan.pool(w.number / w.plan.Workers) }
 
 // seats returns the numbers of a worker's sessions. A seat always has one
 // session, though who sits in it changes.
@@ -126,9 +144,15 @@ func (w *worker) seats() (seats []int) {
 // address returns that of a worker's nth subscriber. No other worker has it, and
 // the proxy's shards steer it to this one.
 func (p *Plan) address(worker, nth int) netip.Addr {
+	// Each machine has a range in proportion to its workers, who take turns in it.
+	shard, first := p.shard(worker), firstSubscriber
+	for other := range p.allWorkers() {
+		if p.hostOf(other).Less(p.hostOf(worker)) {
+			first += subscriberAddresses / p.allWorkers()
+		}
+	}
 	var addr [4]byte
-	first := ceilDiv(firstSubscriber, p.Workers) * p.Workers
-	binary.BigEndian.PutUint32(addr[:], uint32(first+nth*p.allWorkers()+worker))
+	binary.BigEndian.PutUint32(addr[:], uint32((ceilDiv(first, shard.Count)+nth)*shard.Count+shard.Index))
 	return netip.AddrFrom4(addr)
 }
 
@@ -148,7 +172,7 @@ func (w *worker) issueInvites(dir string) (map[string]string, error) {
 		byRate[rate] = append(byRate[rate], accountName(seat))
 	}
 	for rate, names := range byRate {
-		err = errors.Join(err, a.AddUsers(names, fleet.Account{Pool: w.plan.pool(w.host()), RateKbit: rate}, func(name string, invite *fleet.Invite) error {
+		err = errors.Join(err, a.AddUsers(names, fleet.Account{Pool: w.pool(), RateKbit: rate}, func(name string, invite *fleet.Invite) error {
 			invites[name] = invite.String()
 			return nil
 		}))
@@ -177,15 +201,15 @@ func (w *worker) startMiddlebox() (err error) {
 		config.Relays = append(config.Relays, n.Public)
 	}
 	w.box = middlebox.Start(config)
-	w.wire = proxy.New(w.box, proxy.Shard{Index: w.number % w.plan.Workers, Count: w.plan.Workers})
+	w.wire = proxy.New(w.box, w.plan.shard(w.number))
 	if err := w.wire.Coarsen(deliveryTick); err != nil {
 		return err
 	}
 	for _, n := range w.plan.relays() {
-		if n.Pool != w.plan.pool(w.host()) {
+		if n.Pool != w.pool() {
 			continue
 		}
-		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.ClientHosts[w.host()]}); err != nil {
+		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.hostOf(w.number)}); err != nil {
 			return err
 		}
 	}
