@@ -36,6 +36,13 @@ func TestScenariosAreSound(t *testing.T) {
 	if err != nil || slow[0].mix.Fetches < 0.49 || slow[0].mix.Fetches > 0.51 {
 		t.Errorf("a tenth of the rate should get a tenth of the fetches: %+v, %v", slow, err)
 	}
+	far, err := Select("tcp-congestion,rtt=300ms")
+	if err != nil || far[0].mix != download || far[0].Network != "tcp-only,queue=20ms,rtt=300ms; 20s: set rate-down=5M" {
+		t.Errorf("a scenario should keep its load and its script on a changed network: %+v, %v", far, err)
+	}
+	if _, err := Select("tcp-download,rtt=far"); err == nil {
+		t.Error("a bad setting was accepted")
+	}
 	if _, err := Select("lousy"); err == nil {
 		t.Error("an unknown scenario was accepted")
 	}

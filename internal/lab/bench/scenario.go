@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/lab/load"
@@ -111,6 +112,7 @@ func Scenarios() []Scenario {
 			Scenario{Name: "tcp-download", About: "a download alone", Network: "tcp-only", mix: download, duration: long, peers: vless, figures: downloadFigures},
 			Scenario{Name: "tcp-one-relay", About: "the same through one relay", Network: "tcp-only", relays: 1, mix: download, duration: long, figures: downloadFigures},
 			Scenario{Name: "tcp-only", About: mainJob, Network: "tcp-only", mix: load.MainJob, duration: long, peers: vless, figures: mainFigures},
+			Scenario{Name: "tcp-bursts", About: mainJob + ", with losses in bursts", Network: "tcp-only,burst=20ms", mix: load.MainJob, duration: long, peers: vless, figures: mainFigures},
 			Scenario{Name: "tcp-clean", About: mainJob + ", with no loss", Network: "tcp-only,loss=0", mix: load.MainJob, duration: short, peers: vless, figures: mainFigures},
 			Scenario{Name: "tcp-policer", About: "a download through a policer", Network: "tcp-only,loss=0,police-down=10M", mix: download, duration: short, figures: policerFigures},
 			Scenario{Name: "tcp-lossy-policer", About: "the same with loss behind it", Network: "tcp-only,police-down=10M", mix: download, duration: short, figures: policerFigures},
@@ -175,17 +177,15 @@ func Custom(network string) (Scenario, error) {
 func ceiling(p middlebox.Policy, d middlebox.Dir) float64 { return p.Rate[d] * (1 - p.Loss[d]) }
 
 // Select returns the scenarios that the words name: each is a scenario, a
-// group, "all", or a network to run the main job on.
+// group, "all", or a network to run the main job on. A scenario or a group may
+// be followed by settings that change its network, as in "tcp-download,rtt=300ms".
 func Select(words ...string) (chosen []Scenario, err error) {
 	for i, word := range words {
-		found := slices.DeleteFunc(Scenarios(), func(s Scenario) bool { return word != s.Name && word != s.Group && word != "all" })
+		found := named(word)
 		if len(found) == 0 {
-			s, err := Custom(word)
-			if err != nil {
+			if found, err = unnamed(word, i+1); err != nil {
 				return nil, fmt.Errorf("%q is no scenario or group (see --list), nor a network: %w", word, err)
 			}
-			s.Name = fmt.Sprint("custom-", i+1)
-			found = append(found, s)
 		}
 		for _, s := range found {
 			if !slices.ContainsFunc(chosen, func(c Scenario) bool { return c.Name == s.Name }) {
@@ -194,4 +194,32 @@ func Select(words ...string) (chosen []Scenario, err error) {
 		}
 	}
 	return chosen, nil
+}
+
+func named(word string) []Scenario {
+	return slices.DeleteFunc(Scenarios(), func(s Scenario) bool { return word != s.Name && word != s.Group && word != "all" })
+}
+
+// unnamed makes scenarios of the nth word, which has a network or settings in it.
+func unnamed(word string, n int) ([]Scenario, error) {
+	custom, err := Custom(word)
+	if err == nil {
+		custom.Name = fmt.Sprint("custom-", n)
+		return []Scenario{custom}, nil
+	}
+	name, settings, _ := strings.Cut(word, ",")
+	list := named(name)
+	if len(list) == 0 {
+		return nil, err
+	}
+	for i := range list {
+		s := &list[i]
+		// Before the network's script, if it has one.
+		at := strings.IndexByte(s.Network+";", ';')
+		s.Name, s.Network = fmt.Sprint(s.Name, "-", n), s.Network[:at]+","+settings+s.Network[at:]
+		if _, err := middlebox.Parse(s.Network); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
 }
