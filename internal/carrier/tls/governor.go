@@ -25,6 +25,8 @@ const (
 
 	minPace       = 12e3 // bytes a second
 	startSegments = 32   // a round trip
+	// So many may run ahead of the pace, so that a short flight leaves at once.
+	creditSegments = 16
 
 	drainShare = 0.6 // of the pace, after a cut
 
@@ -34,16 +36,23 @@ const (
 	dipShare    = 0.35
 	dipEvery    = 3 * time.Second
 	dipSegments = 100
+	dipRounds   = 10 // at most
+
+	maxScatter = 9
 )
 
 // A reading is what the kernel says of a connection. Counts run from its start.
 type reading struct {
 	rtt, minRTT     time.Duration
 	segment         int    // the largest, in bytes
+	window          int    // of congestion, in segments
+	outstanding     int    // segments that were sent and are not known to have arrived
 	delivered, lost uint32 // segments
 	needless        uint32 // segments that were taken for lost, and arrived twice
 	written, acked  uint64 // bytes
+	received        uint64 // bytes
 	unsent          int    // bytes
+	recovering      bool   // from any loss
 	timedOut        bool   // and not yet recovered
 }
 
@@ -65,6 +74,7 @@ type governor struct {
 	waryTo   time.Duration // growth is slow for a while after a cut for loss
 	queuesTo time.Duration // for a while after a queue, the link is taken for no policer
 	pacer    rate.Pacer
+	footing
 
 	readAt  time.Duration
 	last    reading
@@ -75,6 +85,7 @@ type governor struct {
 	foreign time.Duration // the part of the delay that is no queue of ours
 
 	loss, background rate.Mean
+	scatter          rate.Mean     // the variance of the background, over what independent loss would give
 	slowTo, steadyAt time.Duration // rounds that began before steadyAt decide nothing
 	dipAt            time.Duration // when the next dip begins, or this one began
 	dipping          bool
@@ -92,11 +103,31 @@ type tally struct {
 
 // wait returns how long the next write must wait.
 func (g *governor) wait(now time.Duration) time.Duration {
-	if !g.engaged || g.pacer.Ready(now) {
+	if !g.engaged {
+		return 0
+	}
+	if g.backedUp(now) {
+		return max(g.readAt+g.roundTrip()/readingsPerRound-now, time.Millisecond)
+	}
+	ahead := now + min(time.Duration(creditSegments*float64(g.last.segment)/g.pace*float64(time.Second)), g.roundTrip())
+	if g.pacer.Ready(ahead) {
 		return 0
 	}
 	g.round.held = true
-	return g.pacer.Wake(now) - now
+	return g.pacer.Wake(ahead) - ahead
+}
+
+// record returns how many bytes to write at once: a TLS record is of no use
+// until all of it has arrived.
+func (g *governor) record() int {
+	return max(g.last.segment-recordOverhead, min(int(g.pace/400), g.last.window/16*g.last.segment))
+}
+
+// wrote accounts for a write of n bytes.
+func (g *governor) wrote(now time.Duration, n int) {
+	if g.spend(now, n); g.engaged {
+		g.taken, g.wroteAt = g.taken+(n+g.last.segment-1)/g.last.segment, now
+	}
 }
 
 // spend accounts for n bytes written or resent.
@@ -117,13 +148,18 @@ func (g *governor) roundTrip() time.Duration {
 	return max(g.last.minRTT+g.foreign, 20*time.Millisecond)
 }
 
+// dipGap is the mean time between dips. On a long path they would otherwise
+// take most of the time.
+func (g *governor) dipGap() time.Duration { return max(dipEvery, 3*dipRounds*g.roundTrip()) }
+
 // due reports whether it is time for another reading.
 func (g *governor) due(now time.Duration) bool {
 	return now-g.readAt >= g.roundTrip()/readingsPerRound
 }
 
-// observe takes a reading, and reports whether that ended a round.
-func (g *governor) observe(now time.Duration, r reading) bool {
+// observe takes a reading.
+func (g *governor) observe(now time.Duration, r reading) {
+	g.footing.observe(now, r)
 	t := &g.round
 	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
 	t.lost += float64(lost) - float64(r.needless-g.last.needless)
@@ -136,13 +172,12 @@ func (g *governor) observe(now time.Duration, r reading) bool {
 		t.rtt = min(cmp.Or(t.rtt, r.rtt), r.rtt)
 	}
 	if now-t.since < g.roundTrip() {
-		return false
+		return
 	}
 	if t.lost = max(t.lost, 0); t.lost+t.delivered > 0 {
 		g.endRound(now, *t)
 	}
 	*t = tally{since: now}
-	return true
 }
 
 func (g *governor) endRound(now time.Duration, t tally) {
@@ -152,12 +187,12 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	if g.dipping {
 		// Losses come to light more than a round trip late.
 		if t.since-g.dipAt > g.roundTrip()*3/2 {
-			g.background.Add(t.lost/sent, sent, lossMemory/2)
+			g.sampleBackground(t)
 			g.dipped += sent
 		}
-		if g.dipped >= dipSegments || now-g.dipAt > 10*g.roundTrip() {
+		if g.dipped >= dipSegments || now-g.dipAt > dipRounds*g.roundTrip() {
 			// The low bits of the time are as good a jitter as any.
-			g.dipping, g.dipAt, g.steadyAt = false, now+dipEvery/2+now*997%dipEvery, now+g.roundTrip()
+			g.dipping, g.dipAt, g.steadyAt = false, now+g.dipGap()/2+now*997%g.dipGap(), now+g.roundTrip()
 		}
 		return
 	}
@@ -167,7 +202,7 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	g.loss.Add(t.lost/sent, sent, lossMemory)
 	switch {
 	case !g.engaged && g.loss.Value > engageLoss:
-		g.engaged, g.tooMuch, g.dipAt = true, math.Inf(1), now+dipEvery/2
+		g.engaged, g.tooMuch, g.dipAt = true, math.Inf(1), now+g.dipGap()/2
 		g.pace = max(passed*(1-g.loss.Value), g.startPace())
 		g.background = rate.Mean{Value: g.loss.Value, Weight: min(g.loss.Weight, dipSegments/4)}
 	case !g.engaged:
@@ -175,10 +210,32 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		g.engaged = false
 	default:
 		if passed < g.pace/3 && !t.held {
-			g.background.Add(t.lost/sent, sent, lossMemory/2)
+			g.sampleBackground(t)
 		}
 		g.adjust(now, t, passed, t.held && float64(t.spent) > 0.8*g.pace*took)
 	}
+}
+
+// sampleBackground takes a round in which we sent too little to cause loss.
+func (g *governor) sampleBackground(t tally) {
+	sent := t.lost + t.delivered
+	if p := g.background.Value; releaseLoss < p && p < 1 {
+		off := t.lost - p*sent
+		g.scatter.Add(off*off/(sent*p*(1-p)), 1, 50)
+	}
+	g.background.Add(t.lost/sent, sent, lossMemory/2)
+}
+
+// doubt returns how far above the background the loss may stray by chance.
+func (g *governor) doubt(background float64) float64 {
+	runs := 0.0
+	if g.fragile() {
+		// Only then: the others' overload of a policer scatters our losses too.
+		runs = min(max(g.scatter.Value, 1), maxScatter) - 1
+	}
+	// Outside a dip, a fade takes more segments.
+	variance := (1+runs/dipShare)/g.loss.Weight + (1+runs)/g.background.Weight
+	return max(2*math.Sqrt(background*(1-background)*variance), 0.03)
 }
 
 // adjust sets the pace after a round. passed is the rate at which the link
@@ -191,10 +248,11 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 		g.queued, g.cuts = 0, 0
 	}
 	background := min(g.background.Value, maxLoss)
-	doubt := max(2*math.Sqrt(background*(1-background)*(1/g.loss.Weight+1/g.background.Weight)), 0.03)
-	calm := 0.02
+	doubt, calm := g.doubt(background), 0.02
 	if now < g.queuesTo {
 		doubt, calm = 2*doubt, doubt
+	} else if now < g.waryTo {
+		calm = 0
 	}
 	switch {
 	case !full && g.last.unsent == 0 || g.last.timedOut:
@@ -207,14 +265,14 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 			if g.cuts++; (queue-g.cutFor).Abs() > queue/4 || g.loss.Value > background+doubt {
 				g.cuts, g.cutFor = 0, queue
 			}
-			g.queuesTo = now + 2*dipEvery
+			g.queuesTo = now + 2*g.dipGap()
 			g.dipAt = g.queuesTo
 		}
 	case !full:
 	case g.loss.Value > background+doubt:
 		// By more than our own excess, since others may be adding to it.
 		g.cut(now, g.pace*max(math.Pow((1-g.loss.Value)/(1-background), 1.5), 0.5), 0)
-		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+2*dipEvery
+		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+4*g.dipGap()
 		if g.background.Weight < dipSegments {
 			g.dipAt = now
 		}

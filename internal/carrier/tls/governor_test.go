@@ -11,6 +11,7 @@ import (
 type link struct {
 	rate, buffer float64 // bytes a second, and bytes; with no buffer it is a policer
 	loss         float64
+	fade         time.Duration // the mean length of a run of losses; 0 for independent ones
 	detour       time.Duration // added to the round trip after 20 s
 }
 
@@ -30,6 +31,7 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 		senders         []*sender
 		random          = rand.New(rand.NewPCG(seed, 0))
 		backlog, tokens float64
+		faded           bool
 	)
 	wait := func() time.Duration { return time.Duration(backlog / l.rate * float64(time.Second)) }
 	send := func(now time.Duration, s *sender) {
@@ -48,7 +50,7 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 				passed += share
 			}
 		}
-		if !fits || random.Float64() < l.loss {
+		if !fits || faded || l.fade == 0 && random.Float64() < l.loss {
 			took = 0
 		}
 		s.fates[known] = append(s.fates[known], took)
@@ -56,6 +58,13 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 	for now := step; now < 2*half; now += step {
 		if len(senders) < n && now%time.Second == step {
 			senders = append(senders, &sender{kernel: reading{rtt: rtt, minRTT: rtt, segment: segment}, fates: map[time.Duration][]time.Duration{}})
+		}
+		if l.fade > 0 {
+			change := float64(step) / float64(l.fade)
+			if !faded {
+				change *= l.loss / (1 - l.loss)
+			}
+			faded = faded != (random.Float64() < change)
 		}
 		backlog = max(backlog-l.rate*step.Seconds(), 0)
 		tokens = min(tokens+l.rate*step.Seconds(), l.rate/20)
@@ -71,6 +80,8 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 				}
 			}
 			delete(s.fates, now)
+			// Real connections time out about four times a minute on such a link.
+			s.kernel.timedOut = l.fade > 0 && now%(15*time.Second) < rtt
 			if s.due(now) {
 				s.observe(now, s.kernel)
 			}
@@ -95,6 +106,7 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 		"slow":              {rate: 125e3, buffer: 125e3, loss: 0.3},
 		"fast":              {rate: 25e6, buffer: 2.5e6, loss: 0.2},
 		"shallow":           {rate: 2.5e6, buffer: 12e3, loss: 0.2},
+		"fades":             {rate: 2.5e6, buffer: 250e3, loss: 0.3, fade: 20 * time.Millisecond},
 		"policer":           {rate: 1.25e6},
 		"policer with loss": {rate: 1.25e6, loss: 0.3},
 	} {

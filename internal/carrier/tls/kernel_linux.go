@@ -1,6 +1,7 @@
 package tls
 
 import (
+	"math"
 	"syscall"
 	"time"
 
@@ -12,8 +13,8 @@ const (
 	tcpRTOMaxMS = 44
 	// maxSegment fits a 1280-byte IPv6 path.
 	maxSegment = 1220
-	// caLoss is TCP_CA_Loss, the state after a timeout.
-	caLoss = 4
+	// TCP_CA_Recovery is the state after a loss, and TCP_CA_Loss after a timeout.
+	caRecovery, caLoss = 3, 4
 	// Only in its start-up is BBR's pacing gain above 2, in its units.
 	startupGain = 2 << 8
 )
@@ -50,25 +51,39 @@ func cork(raw syscall.RawConn, on int) {
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, on) })
 }
 
+// limitRate has the kernel space its segments, resent ones too, to so many bytes
+// a second. Zero lifts the limit.
+func limitRate(raw syscall.RawConn, rate float64) {
+	limit := -1
+	if 0 < rate && rate < math.MaxInt32 {
+		limit = int(rate)
+	}
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit) })
+}
+
 // inspect reads a connection's state, if the system tells it.
 func inspect(raw syscall.RawConn) (r reading, ok bool) {
 	_ = raw.Control(func(fd uintptr) {
 		i, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 		// Before Linux 4.19 the later fields stay zero.
-		if ok = err == nil && i.Rtt > 0 && i.Min_rtt > 0 && i.Bytes_sent > 0; !ok {
+		if ok = err == nil && i.Rtt > 0 && i.Min_rtt > 0 && i.Snd_mss > 0 && i.Bytes_sent > 0; !ok {
 			return
 		}
 		r = reading{
-			rtt:       time.Duration(i.Rtt) * time.Microsecond,
-			minRTT:    time.Duration(min(i.Min_rtt, i.Rtt)) * time.Microsecond,
-			segment:   int(i.Snd_mss),
-			delivered: i.Delivered,
-			lost:      i.Total_retrans + i.Lost - i.Retrans,
-			needless:  i.Dsack_dups,
-			acked:     i.Bytes_acked,
-			unsent:    int(i.Notsent_bytes),
-			written:   i.Bytes_sent - i.Bytes_retrans + uint64(i.Notsent_bytes),
-			timedOut:  i.Ca_state == caLoss,
+			rtt:         time.Duration(i.Rtt) * time.Microsecond,
+			minRTT:      time.Duration(min(i.Min_rtt, i.Rtt)) * time.Microsecond,
+			segment:     int(i.Snd_mss),
+			window:      int(i.Snd_cwnd),
+			outstanding: int(i.Unacked) - int(i.Sacked),
+			delivered:   i.Delivered,
+			lost:        i.Total_retrans + i.Lost - i.Retrans,
+			needless:    i.Dsack_dups,
+			acked:       i.Bytes_acked,
+			received:    i.Bytes_received,
+			unsent:      int(i.Notsent_bytes),
+			written:     i.Bytes_sent - i.Bytes_retrans + uint64(i.Notsent_bytes),
+			recovering:  i.Ca_state >= caRecovery,
+			timedOut:    i.Ca_state == caLoss,
 		}
 	})
 	return r, ok

@@ -8,6 +8,7 @@ import "syscall"
 
 func tune(syscall.RawConn)                    {}
 func cork(syscall.RawConn, int)               {}
+func limitRate(syscall.RawConn, float64)      {}
 func inspect(syscall.RawConn) (reading, bool) { return reading{}, false }
 func restartBBR(syscall.RawConn, bool) bool   { return false }
 

@@ -87,7 +87,16 @@ func (s *stream) send(msgs []carrier.Message) {
 
 // enqueueLocked reports whether m was queued.
 func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
-	if !m.Sendable() || s.broken {
+	if !m.Sendable() || !s.pushLocked(m, now) {
+		return false
+	}
+	s.chases = 0
+	return true
+}
+
+// pushLocked is enqueueLocked for any message, the carrier's own included.
+func (s *stream) pushLocked(m carrier.Message, now time.Time) bool {
+	if s.broken {
 		return false
 	}
 	n := len(s.queue)
@@ -105,7 +114,6 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 	}
 	b := s.queue[len(s.queue)-1]
 	b.data = appendMessage(b.data, m, s.padding.For(len(m.Payload)))
-	s.chases = 0
 	if !s.writing {
 		s.writing = true
 		go s.write()

@@ -2,19 +2,16 @@ package tls
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
+	"math"
 	"syscall"
 	"time"
 
 	"github.com/gorilla/websocket"
-
-	"larchway.example/larchway/internal/carrier"
 )
 
 const (
 	// recordOverhead is the most that WebSocket and TLS add to a bundle.
-	recordOverhead            = 8 + 22
-	chasesPerRound, maxChases = 6, 60
+	recordOverhead = 8 + 22
 	// Ten seconds after it starts, BBR shuts its window to measure the round trip.
 	restartEvery = 8 * time.Second
 )
@@ -30,21 +27,13 @@ type writer struct {
 	raw         syscall.RawConn // nil leaves the connection to the kernel
 	governor    governor
 	restartedAt time.Duration
-}
-
-// A chaser sends small messages that mean nothing after the end of a flight,
-// until that is acknowledged. TCP notices a loss when a later segment arrives,
-// or else only by a timer that also shuts its window.
-type chaser struct {
-	timer     *time.Timer
-	chases    int    // since the last real message
-	flightEnd uint64 // the count of acknowledged bytes that covers that message
+	limit       float64 // the kernel's rate, as last set
 }
 
 // write drains the queue. After a failure the reader reports the end.
 func (s *stream) write() {
 	for b := s.dequeue(); b != nil; b = s.dequeue() {
-		err := s.writeBundle(b.data)
+		err := s.writeBundle(b)
 		b.release()
 		if err != nil {
 			s.socket.Close()
@@ -54,43 +43,61 @@ func (s *stream) write() {
 	}
 }
 
-// writeBundle writes data at the governor's pace. A TLS record is of no use
-// until all of it has arrived, so on a lossy link it is cut into small ones.
-func (s *stream) writeBundle(data []byte) error {
-	g := &s.governor
+// writeBundle writes b at the governor's pace, on a lossy link in small records.
+// What goes stale meanwhile is dropped, so that a connection that comes back
+// from a timeout does not spend its small window on it.
+func (s *stream) writeBundle(b *bundle) error {
+	g, data := &s.governor, b.data
 	if g.engaged && len(data) > g.last.segment {
 		// Or each record would end in a runt, as easily lost as a full segment.
 		cork(s.raw, 1)
 		defer cork(s.raw, 0)
 	}
 	for len(data) > 0 {
-		time.Sleep(g.wait(clock()))
 		now, n := clock(), len(data)
 		if s.raw != nil && g.due(now) {
 			s.observe(now)
 		}
+		if wait := g.wait(now); wait > 0 {
+			if time.Since(b.started) > stalled {
+				return nil
+			}
+			time.Sleep(wait)
+			continue
+		}
 		if g.engaged {
-			n = wholeMessages(data, max(g.last.segment-recordOverhead, int(g.pace/400)))
+			n = wholeMessages(data, g.record())
 		}
 		if err := s.ws.WriteMessage(websocket.BinaryMessage, data[:n]); err != nil {
 			return err
 		}
-		g.spend(now, n)
+		g.wrote(now, n)
 		data = data[n:]
 	}
 	return nil
 }
 
-func (s *stream) observe(now time.Duration) {
+// observe gives the governor a reading and acts on it. It reports false if the
+// kernel has none, as for a closed socket.
+func (s *stream) observe(now time.Duration) bool {
+	g := &s.governor
 	r, ok := inspect(s.raw)
 	if !ok {
-		s.governor.readAt = now
-		return
+		g.readAt, g.engaged = now, false
+		return false
 	}
-	overdue := s.governor.observe(now, r) && now-s.restartedAt > restartEvery
-	if s.governor.engaged && !r.timedOut && restartBBR(s.raw, overdue) {
+	g.observe(now, r)
+	// A restart during recovery costs the window, so a calm moment is taken early.
+	age := now - s.restartedAt
+	overdue := age > restartEvery || age > restartEvery/2 && !r.recovering
+	if g.engaged && !r.timedOut && restartBBR(s.raw, overdue) {
 		s.restartedAt = now
 	}
+	if limit := g.spread(); math.Abs(limit-s.limit) > s.limit/8 {
+		s.limit = limit
+		limitRate(s.raw, limit)
+	}
+	return true
 }
 
 // wholeMessages returns the length of the bundle's first messages: as many as
@@ -104,48 +111,4 @@ func wholeMessages(data []byte, limit int) (n int) {
 		n = next
 	}
 	return n
-}
-
-// restLocked notes that nobody is writing, and on a lossy link plans a chase.
-func (s *stream) restLocked() {
-	s.writing = false
-	g := &s.governor
-	if !g.engaged {
-		return
-	}
-	gap := g.roundTrip() / chasesPerRound
-	if s.chases == 0 {
-		gap /= 4
-	}
-	gap += rand.N(gap/2) - gap/4
-	if s.timer == nil {
-		s.timer = time.AfterFunc(gap, s.chase)
-	} else {
-		s.timer.Reset(gap)
-	}
-}
-
-func (s *stream) chase() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.writing || s.chases >= maxChases {
-		return
-	}
-	r, ok := inspect(s.raw)
-	if !ok {
-		return
-	}
-	if s.chases == 0 {
-		s.flightEnd = r.written
-	}
-	if r.acked >= s.flightEnd {
-		return
-	}
-	if s.chases++; r.unsent > 0 {
-		s.restLocked() // the kernel has something to chase with
-		return
-	}
-	chases := s.chases
-	s.enqueueLocked(carrier.Message{Type: carrier.Control, Payload: make([]byte, rand.N(32))}, time.Now())
-	s.chases = chases
 }

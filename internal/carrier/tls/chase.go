@@ -1,0 +1,69 @@
+package tls
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+const (
+	chasesPerRound, fragileChasesPerRound = 6, 10
+	maxChases                             = 60
+	// A censor may freeze a connection after about this many bytes, both ways
+	// together. Until then none is spent on a chase.
+	freezeAllowance = 24 << 10
+)
+
+// A chaser sends small messages that mean nothing after the end of a flight,
+// until that is acknowledged. TCP notices a loss when a later segment arrives,
+// or else only by a timer that also shuts its window.
+type chaser struct {
+	timer     *time.Timer
+	chases    int    // since the last real message
+	flightEnd uint64 // the count of acknowledged bytes that covers that message
+}
+
+// restLocked notes that nobody is writing, and on a lossy link plans a chase.
+func (s *stream) restLocked() {
+	s.writing = false
+	g := &s.governor
+	if !g.engaged {
+		return
+	}
+	gap := g.roundTrip() / chasesPerRound
+	switch {
+	case g.fragile():
+		gap = g.roundTrip() / fragileChasesPerRound
+	case s.chases == 0:
+		gap *= 2 // a chase can be lost too, and a call's next packet does as well
+	}
+	gap += rand.N(gap/2) - gap/4
+	if s.timer == nil {
+		s.timer = time.AfterFunc(gap, s.chase)
+	} else {
+		s.timer.Reset(gap)
+	}
+}
+
+func (s *stream) chase() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.writing && s.chases < maxChases && s.observe(clock()) {
+		s.chaseLocked(s.governor.last)
+	}
+}
+
+func (s *stream) chaseLocked(r reading) {
+	if s.chases == 0 {
+		s.flightEnd = r.written
+	}
+	if r.acked >= s.flightEnd || r.acked+r.received < freezeAllowance {
+		return
+	}
+	if s.chases++; r.unsent > 0 {
+		s.restLocked() // the kernel has something to chase with
+		return
+	}
+	s.pushLocked(carrier.Message{Type: carrier.Control, Payload: make([]byte, rand.N(32))}, time.Now())
+}

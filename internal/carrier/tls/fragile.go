@@ -1,0 +1,63 @@
+package tls
+
+import "time"
+
+// Where losses come in runs, one run can take every segment in flight, or every
+// acknowledgement. Only TCP's timer ends the silence that follows. It leaves a
+// window of one segment, which the next run takes more easily still, and each
+// time the timer doubles. No option restores the window, so a connection that
+// has timed out is fragile for a while, and is kept from sending all that it
+// may at one moment.
+
+const (
+	fragileFor = 20 * time.Second
+	// The last segments of the window leave one at a time, a few to a round trip.
+	reserveSegments, reservePerRound = 6, 4
+	// The kernel spaces its window over most of a round trip, and over a little
+	// more than one while it has more to resend than the window holds.
+	spreadGain, resendGain = 1.25, 0.875
+	minSpread              = 4 // segments
+)
+
+// footing is what keeps a fragile connection from its next timeout.
+type footing struct {
+	fragileTo time.Duration
+	taken     int // segments of the window: as last read, and what was written since
+	wroteAt   time.Duration
+}
+
+func (f *footing) observe(now time.Duration, r reading) {
+	if r.timedOut {
+		f.fragileTo = now + fragileFor
+	}
+	f.taken = r.outstanding + r.unsent/r.segment
+}
+
+func (g *governor) fragile() bool { return g.readAt < g.fragileTo }
+
+// backedUp reports that the kernel has enough to send until the next reading.
+// What waits in our queue can be dropped when it goes stale; in the kernel's it cannot.
+func (g *governor) backedUp(now time.Duration) bool {
+	r := &g.last
+	switch {
+	case !g.fragile():
+		return r.unsent > (8+r.window/2)*r.segment
+	case g.taken < r.window-min(reserveSegments, r.window/2):
+		return false
+	}
+	return r.unsent >= r.segment || now-g.wroteAt < g.roundTrip()/reservePerRound
+}
+
+// spread returns the most that the kernel should send, in bytes a second, or 0
+// for no limit. BBR keeps its old rate through a timeout, and would send the
+// small window in one burst.
+func (g *governor) spread() float64 {
+	if !g.engaged || !g.fragile() {
+		return 0
+	}
+	gain := spreadGain
+	if g.last.outstanding > g.last.window {
+		gain = resendGain
+	}
+	return gain * float64(max(g.last.window, minSpread)*g.last.segment) / g.roundTrip().Seconds()
+}

@@ -1,0 +1,74 @@
+package tls
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+const (
+	testRTT     = 100 * time.Millisecond
+	testSegment = 1200
+)
+
+// timedOut returns a governor whose connection is coming back from a timeout, with that window.
+func timedOut(now time.Duration, window int) governor {
+	g := governor{engaged: true, pace: 1e6}
+	g.observe(now, reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: window, timedOut: true})
+	return g
+}
+
+func TestAfterATimeoutTheWindowOutlastsAFade(t *testing.T) {
+	for _, window := range []int{8, 16, 64} {
+		g, written := timedOut(time.Second, window), 0
+		now := time.Second
+		for ; written < window; now += time.Millisecond {
+			for ; g.wait(now) == 0; written++ {
+				g.wrote(now, testSegment)
+			}
+		}
+		if took := now - time.Second; took < testRTT || took > 3*testRTT {
+			t.Errorf("a window of %d was written in %v", window, took)
+		}
+		if sent := float64(window*testSegment) / g.spread(); sent < 0.75*testRTT.Seconds() || sent > testRTT.Seconds() {
+			t.Errorf("the kernel may send a window of %d in %.3f s", window, sent)
+		}
+		if g.observe(now+fragileFor, reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: window}); g.spread() != 0 {
+			t.Error("the kernel's rate is limited long after the timeout")
+		}
+	}
+}
+
+func TestWhatGoesStaleBehindATimeoutIsDropped(t *testing.T) {
+	var s stream // with no connection to write to
+	s.governor = timedOut(clock(), 1)
+	s.governor.last.unsent, s.governor.taken = testSegment, 2
+	b := &bundle{data: appendMessage(nil, carrier.Message{Type: carrier.Ping}, 0), started: time.Now().Add(testRTT - stalled)}
+	if err := s.writeBundle(b); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFlightIsChasedUntilItIsAcknowledged(t *testing.T) {
+	for name, c := range map[string]struct {
+		reading
+		chased bool
+	}{
+		"in flight":        {reading{written: 90e3, acked: 80e3}, true},
+		"acknowledged":     {reading{written: 90e3, acked: 90e3}, false},
+		"upward":           {reading{written: 900, acked: 800, received: 90e3}, true},
+		"might yet freeze": {reading{written: 9e3, acked: 8e3, received: 2e3}, false},
+	} {
+		s := stream{writing: true} // and stuck
+		s.chaseLocked(c.reading)
+		if chased := len(s.queue) > 0; chased != c.chased {
+			t.Errorf("%s: chased is %t", name, chased)
+		} else if chased {
+			if msgs, err := parseBundle(nil, s.queue[0].data); err != nil || len(msgs) > 0 {
+				t.Errorf("%s: the peer reads a chase as %v, %v", name, msgs, err)
+			}
+		}
+		s.discard()
+	}
+}
