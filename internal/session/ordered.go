@@ -6,17 +6,9 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/session/rate"
-	"larchway.example/larchway/internal/session/repair"
 )
 
-// An Ordered path loses nothing, but each segment that its TCP loses holds up
-// all that follows. Under bulk there is always such a hole. So while short
-// flights are about, bulk keeps to one path, and each flight is coded across
-// the others so that the first of them to deliver is enough.
-
 const (
-	// Each packet of a short flight keeps paths free of bulk for a while longer.
-	reserveEach, reserveMost = 200 * time.Millisecond, 15 * time.Second
 	// Paths that go so long and deliver so much without a stall lose nothing.
 	calmTime, calmPackets = 20 * time.Second, 200
 	// maxOrderedTimeout leaves time to resend elsewhere, twice, before a stream
@@ -27,8 +19,6 @@ const (
 	// Each packet on a path risks a hole, so it waits this long for an answer on
 	// the same path. Its receipt does not wait, since any path takes that.
 	pipeQuiet = 150 * time.Millisecond
-	// Larger blocks of datagrams are bulk, and get no copies.
-	maxCopiedDatagrams = 6
 )
 
 // pipe is what only an Ordered path has.
@@ -46,23 +36,32 @@ type pipe struct {
 	// The path carries bulk until bulkTo is receipted, and is clogged until
 	// cloggedTo is: what it holds has been given to others.
 	bulkTo, cloggedTo uint64
-	turnAt            uint64 // when it last took an urgent packet, by pipes.turn
 }
 
 // pipes is what a session's Ordered paths share.
 type pipes struct {
 	reservedTo Time
 	lossyTo    Time
-	calm       int // packets receipted since the last stall
-	turn       uint64
+	calm       int  // packets receipted since the last stall
 	alone      bool // only one is usable
+	rescuer    rescuer
 }
 
 // lossy reports whether Ordered paths stall. A new session assumes so.
 func (s *Session) lossy() bool { return s.pipes.calm < calmPackets || s.now < s.pipes.lossyTo }
 
+func (s *Session) noteStall() { s.pipes.calm, s.pipes.lossyTo = 0, s.now+calmTime }
+
 func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
 func (p *path) clogged() bool     { return p.receipted < p.pipe.cloggedTo }
+
+// held returns how long p has had its oldest packet in flight.
+func (s *Session) held(p *path) time.Duration {
+	if p.judged == p.sent.Len() {
+		return 0
+	}
+	return s.now - p.sent.At(p.judged).At
+}
 
 // measurePipe takes a round trip, and the step in the one-way delay that came with it.
 func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
@@ -77,7 +76,7 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 		l.stall, l.stalledAt = l.stall*7/8, s.now
 	}
 	if step > l.least*3/4+10*time.Millisecond {
-		s.pipes.calm, s.pipes.lossyTo = 0, s.now+calmTime
+		s.noteStall()
 		l.stall = min(max(l.stall, step), 5*l.least)
 	}
 }
@@ -95,7 +94,9 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 		span += min(p.pipe.back, maxPipeAge/5)
 	}
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
-	s.pipes.calm++
+	if s.pipes.calm++; e.At < p.downAt {
+		s.noteStall() // one so long that the path was benched, and measured nothing
+	}
 	p.pipe.movedAt = s.now
 }
 
@@ -113,111 +114,6 @@ func (p *path) pipeTimeout(t time.Duration) time.Duration {
 // pipeLossAt returns when to stop waiting for a packet sent at that time. It
 // will come, but if the path has stopped or crawls, another is quicker.
 func (p *path) pipeLossAt(sent Time) Time {
-	patience := max(p.timeout(), time.Second)
-	return min(max(sent, p.pipe.movedAt)+patience, sent+max(maxPipeAge, patience))
-}
-
-// pickPipe is pick for Ordered paths. It also reports whether the packet
-// belongs in a repair block.
-func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *path, protect bool) {
-	s.pipes.alone = len(usable) == 1
-	if kind == workStream && l != shortLane {
-		if p = s.bulkPipe(usable, next); p != nil {
-			p.pipe.bulkTo = p.next + 1
-			p.pipe.window.Sent(p.inflight)
-		}
-		return p, false
-	}
-	if kind == workDatagram || kind == workStream && next.class() == 0 && len(s.streams) > 1 {
-		s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
-	}
-	var list [maxPaths]*path
-	express := s.expressPipes(usable, list[:0])
-	for _, o := range express {
-		if p == nil || o.pipe.turnAt < p.pipe.turnAt {
-			p = o
-		}
-	}
-	if p != nil {
-		s.pipes.turn++
-		p.pipe.turnAt = s.pipes.turn
-		p.pipe.window.Sent(p.inflight)
-	}
-	return p, len(express) > 1 && s.copying()
-}
-
-// copying reports whether short flights go on several paths at once.
-func (s *Session) copying() bool {
-	return !s.thrifty && (s.lossy() || s.now-s.heardAt > unsureAfter)
-}
-
-// bulkPipe returns the path for the next packet of bulk. Both ends take the
-// oldest that has not proved slow, so that its receipts come back on it too.
-// Transfers that are not long yet take the next, if a third is left free.
-func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
-	// Short flights wait while it is this stream's turn, so a full window must
-	// not hold it up if they could be next.
-	urgent := next.class() == 0 || s.turns.first() > 0
-	var list [maxPaths]*path
-	open := list[:0]
-	for _, p := range usable {
-		if !p.clogged() {
-			open = append(open, p)
-		}
-	}
-	if s.now < s.pipes.reservedTo && len(open) > 1 {
-		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) })
-		if next.class() < bulkClass && len(open) > 2 && s.fits(open[1], urgent) {
-			return open[1]
-		}
-		open = open[:1]
-	}
-	for _, p := range open {
-		if s.fits(p, urgent) && (best == nil || p.share.pass < best.share.pass) {
-			best = p
-		}
-	}
-	return best
-}
-
-func (p *path) bulkRank() uint64 {
-	if p.pipe.window.Small() {
-		return 1<<32 + uint64(p.id)
-	}
-	return uint64(p.id)
-}
-
-// expressPipes fills list with the paths that an urgent packet may take: those
-// without bulk, or failing that any. One on trial may freeze, so it is only
-// ever one of several.
-func (s *Session) expressPipes(usable, list []*path) []*path {
-	open := func(p *path) bool { return !p.clogged() && s.fits(p, true) }
-	for _, withBulk := range [...]bool{false, true} {
-		for _, p := range usable {
-			if open(p) && (withBulk || !p.carriesBulk()) {
-				list = append(list, p)
-			}
-		}
-		if len(list) > 0 {
-			break
-		}
-	}
-	if len(list) == 0 || !s.copying() {
-		return list
-	}
-	for _, p := range s.paths {
-		if s.standing(p) == standingTrialOrdered && open(p) && !slices.Contains(usable, p) {
-			list = append(list, p)
-		}
-	}
-	return list
-}
-
-// pipeRepairs returns how many repairs give each express path a whole block's worth.
-func (s *Session) pipeRepairs(b *block, usable []*path) int {
-	if b.lane == datagramLane && b.sources > maxCopiedDatagrams {
-		return 0
-	}
-	var list [maxPaths]*path
-	return min(b.sources*max(len(s.expressPipes(usable, list[:0]))-1, 0), repair.MaxRepairs)
+	patience := max(p.timeout(), time.Second, p.pipe.least+2*p.pipe.stall)
+	return min(max(sent, p.pipe.movedAt)+patience, sent+max(maxPipeAge, 5*patience/3))
 }

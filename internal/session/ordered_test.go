@@ -61,3 +61,69 @@ func TestOrderedDownloadTakesEveryPathAndIsSentOnce(t *testing.T) {
 		t.Errorf("four paths carried %d bytes, and one %d", carried[1], carried[0])
 	}
 }
+
+// Paths fall silent in turn, as TCP does when it backs off, so what is resent
+// keeps landing on the next to stall.
+func TestOrderedStreamsKeepMovingWhileOnePathDoes(t *testing.T) {
+	for seed := range uint64(4) {
+		w := world(t, "lossy,loss=10%,rate-up=20M", seed) // the model's TCP never slows down
+		p := w.ConnectBy(session.Ordered, 4)
+		var transfers []*model.Transfer
+		for i := range 12 {
+			transfers = append(transfers, p.Transfer(i%4 == 0))
+		}
+		w.Run(10 * time.Second)
+		for range 20 {
+			spared := w.Random.IntN(3)
+			for relay := range 3 {
+				if relay != spared {
+					fault(t, w, "freeze relay=%d for=1800ms", relay+1)
+				}
+			}
+			p.Fetch(new(model.Waits))
+			w.Run(2 * time.Second)
+		}
+		for i, transfer := range transfers {
+			if transfer.Stall > 3500*time.Millisecond {
+				t.Errorf("seed %d: transfer %d stalled for %v", seed, i, transfer.Stall)
+			}
+		}
+	}
+}
+
+func TestOrderedFetchesOverloadingOnePathLeaveNoStreamStill(t *testing.T) {
+	w := world(t, "clean,rate-down=1M,queue=2s", 1)
+	p := w.ConnectBy(session.Ordered, 1)
+	var transfers []*model.Transfer
+	for range 60 {
+		transfers = append(transfers, p.Transfer(false))
+	}
+	w.Run(20 * time.Second)
+	w.Every(100*time.Millisecond, 20*time.Second, func() { p.Fetch(new(model.Waits)) })
+	w.Run(40 * time.Second)
+	for i, transfer := range transfers {
+		if transfer.Stall > 5*time.Second {
+			t.Errorf("transfer %d stalled for %v", i, transfer.Stall)
+		}
+	}
+}
+
+// A call's packets, sent between a flight's, must not leave a path short of a whole copy.
+func TestOrderedShortFlightsAreWholeOnEveryPath(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.ConnectBy(session.Ordered, 2)
+	p.Call(2 * time.Second)
+	w.After(time.Second, func() { fault(t, w, "freeze relay=1 for=700ms") }) // paths that never stall get no copies
+	w.Run(4 * time.Second)
+	call := p.Call(20 * time.Second)
+	var waits model.Waits
+	for i := range 10 {
+		fault(t, w, "freeze relay=%d for=700ms", 1+i%2)
+		w.Every(50*time.Millisecond, 300*time.Millisecond, func() { p.Fetch(&waits) })
+		w.Run(2 * time.Second)
+	}
+	w.Run(5 * time.Second)
+	if slowest, onTime := waits.Percentile(1), call.OnTime(100*time.Millisecond); slowest > 400*time.Millisecond || onTime < 0.99 {
+		t.Errorf("a fetch took %v, and %.3f of the call was on time", slowest, onTime)
+	}
+}

@@ -123,6 +123,7 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		heardAt: now,
 		skipAt:  s.nextSkip(0),
 	}
+	p.arrived.Stalls = kind == Ordered
 	p.verdict = signal{kind: pathSignal, path: p}
 	if proven {
 		p.health.Prove()

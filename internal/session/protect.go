@@ -57,6 +57,7 @@ type block struct {
 	repairAt         Time
 	gap              time.Duration // between repairs
 	resolved, lost   int           // of the symbols sent
+	pipes            []PathID      // for each symbol that was sent on an Ordered path
 
 	// Until its outcome is known, the cargo of lost sources is not resent.
 	pending     bool
@@ -141,9 +142,10 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 	d.bytes, d.limit = wire.Symbol{Block: b.id, Index: uint64(b.sources), Bytes: d.bytes}.Append(packet), MaxPacket
 	d.block, d.asks = b, true
 	b.sources++
-	// The block stays open while more is sure to come for it.
+	// The block stays open while more is sure to come for it. On Ordered paths
+	// a call's repairs are whole copies, and gain nothing by waiting.
 	b.closeAt = min(s.now+flightLinger, b.latest)
-	if l == datagramLane && s.datagrams.gap < callLinger ||
+	if l == datagramLane && s.datagrams.gap < callLinger && !s.turns.ordered ||
 		kind == workStream && (next.sendable() || next.class() == bulkClass) {
 		b.closeAt = b.latest
 	}

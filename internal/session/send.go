@@ -129,6 +129,12 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
 	next := s.turns.peek()
+	if s.turns.ordered && !s.thrifty {
+		if p := s.draftRescue(d, next != nil); p != nil {
+			return p
+		}
+		next = s.passBlockedTurn(usable, next)
+	}
 	s.closeBlocks(usable, next)
 	kind := s.nextWork(usable, next)
 	if kind == workNone {

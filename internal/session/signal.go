@@ -84,6 +84,8 @@ func (s *Session) signalDelivered(g *signal, version uint64) {
 
 func (s *Session) signalLost(g *signal, version uint64) {
 	if version == g.version && !g.settled() {
+		// An Ordered path loses only by stalling, so it has waited long already.
+		g.urgent = g.urgent || s.turns.ordered && !g.queued
 		s.enqueue(g)
 	}
 }

@@ -24,6 +24,10 @@ const (
 
 // Log is the arrivals on one path. The zero value is ready to use.
 type Log struct {
+	// Stalls says that earlier receipts may be held up for long, however many they
+	// were. Each then speaks of the whole run of arrivals, which costs nothing.
+	Stalls bool
+
 	next    uint64 // one more than the largest number that arrived
 	arrival time.Duration
 	bits    [window / 64]uint64
@@ -67,14 +71,17 @@ func (l *Log) Frame(now time.Duration, path uint64, scratch *[MaxBitmap]byte) wi
 	}
 	low = max(low, oldest)
 
-	n := f.Largest
-	for n > low && l.has(n-1) {
+	n, reach := f.Largest, low
+	if l.Stalls {
+		reach = oldest
+	}
+	for n > reach && l.has(n-1) {
 		// All the ones that follow in this word.
 		ones := bits.LeadingZeros64(^(l.bits[(n-1)%window/64] << (63 - (n-1)%64)))
-		n -= min(uint64(ones), n-low)
+		n -= min(uint64(ones), n-reach)
 	}
 	f.Run = f.Largest - n
-	f.Bitmap = scratch[:(n-low+7)/8]
+	f.Bitmap = scratch[:(n-min(n, low)+7)/8]
 	clear(f.Bitmap)
 	for i := range min(uint64(len(f.Bitmap))*8, n-oldest) {
 		if l.has(n - 1 - i) {

@@ -52,3 +52,15 @@ func TestALongGapLeavesNoOldBits(t *testing.T) {
 		}
 	}
 }
+
+// Earlier receipts may be stuck on another path, however many they were.
+func TestAReceiptSpeaksOfTheWholeRun(t *testing.T) {
+	log := Log{Stalls: true}
+	for n := range uint64(1000) {
+		log.Add(0, n)
+		log.Sent()
+	}
+	if f := log.Frame(0, 1, new([MaxBitmap]byte)); Lowest(&f) != 0 || len(f.Bitmap) > 0 {
+		t.Errorf("the receipt is %+v", f)
+	}
+}

@@ -74,10 +74,7 @@ func (s *Sender) End() { s.ended = true }
 // Next returns the range to send next, lost ranges first, and whether it was
 // sent before. The range is empty if nothing may be sent.
 func (s *Sender) Next() (next span.Span, again bool) {
-	limit := s.limit()
-	if s.credit < s.written {
-		limit = s.credit
-	}
+	limit := s.allowed()
 	if next = s.lost.First(); s.lost.Len() > 0 {
 		return span.Span{Start: next.Start, End: max(next.Start, min(next.End, limit))}, true
 	}
@@ -104,6 +101,12 @@ func (s *Sender) Receipted(start, end uint64) {
 // Lost notes that a range did not, unless another copy did.
 func (s *Sender) Lost(start, end uint64) { s.lost.AddExcept(start, end, &s.receipted) }
 
+// Pending reports whether anything that may be sent is not yet receipted.
+func (s *Sender) Pending() bool { return s.Reached() < s.allowed() }
+
+// Repeat takes the first n bytes that were sent and not receipted as lost.
+func (s *Sender) Repeat(n uint64) { s.Lost(s.Reached(), min(s.Reached()+n, s.sent)) }
+
 // Confirm frees what lies below offset.
 func (s *Sender) Confirm(offset uint64) error {
 	if offset > s.sent {
@@ -125,6 +128,14 @@ func (s *Sender) SetCredit(offset uint64) { s.credit = offset }
 func (s *Sender) Discard() {
 	s.pages.release(s.written, s.written)
 	s.receipted, s.lost = span.Set{}, span.Set{}
+}
+
+// allowed returns the offset below which everything may be sent.
+func (s *Sender) allowed() uint64 {
+	if s.credit < s.written {
+		return s.credit
+	}
+	return s.limit()
 }
 
 func (s *Sender) limit() uint64 {
