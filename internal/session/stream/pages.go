@@ -21,7 +21,14 @@ const (
 
 type page [pageSize]byte
 
-var freePages = sync.Pool{New: func() any { return new(page) }}
+var freePages = sync.Pool{New: func() any {
+	// Memory fresh from the system must be written before it is read, as a nil
+	// check would. Otherwise Linux maps its page of zeros first, and interrupts
+	// all the process's cores to replace that.
+	p := new(page)
+	p[0] = 1
+	return p
+}}
 
 // pages stores bytes by stream offset, with holes, and charges a loan for all
 // that it holds above the floor.
