@@ -9,8 +9,8 @@ import (
 )
 
 // schedule gives every thread of a process a niceness. A patient one, when woken,
-// waits for a free core or for the end of a time slice. Without the privilege,
-// nothing changes.
+// waits for a free core or for the end of a time slice, and its timers may ring a
+// millisecond late. Without the privilege, nothing changes.
 func schedule(pid, nice int, patient bool) {
 	attr := unix.SchedAttr{Nice: int32(nice)}
 	if patient {
@@ -19,8 +19,8 @@ func schedule(pid, nice int, patient bool) {
 	for range 2 { // a thread that starts during the first pass may inherit the old setting
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		for _, t := range threads {
-			if id, err := strconv.Atoi(t.Name()); err == nil {
-				_ = unix.SchedSetAttr(id, &attr, 0)
+			if id, err := strconv.Atoi(t.Name()); err == nil && unix.SchedSetAttr(id, &attr, 0) == nil && patient {
+				_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", id), []byte("1000000"), 0)
 			}
 		}
 	}
