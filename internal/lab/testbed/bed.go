@@ -22,9 +22,6 @@ type Config struct {
 	// ExitFlags and RelayFlags are added to each "larchway node add".
 	ExitFlags, RelayFlags []string
 	Env                   []string // added to each node's environment
-	// Crowded is for many more nodes than cores. It gives them few threads each, and
-	// has the kernel run the middlebox first, then servers, then clients.
-	Crowded bool
 }
 
 // A Bed is a running fleet. It has no client until AddClient.
@@ -53,9 +50,6 @@ func Start(ctx context.Context, c Config) (_ *Bed, err error) {
 		return nil, err
 	}
 	b := &Bed{Network: n, Net: filepath.Join(n.Dir, "net"), config: c}
-	if c.Crowded {
-		n.rankSelf()
-	}
 	if err := b.startFleet(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}

@@ -49,6 +49,10 @@ type NetworkConfig struct {
 	Seed       uint64
 	Attachment Attachment // TUN if empty
 	Relays     int        // 12 if zero
+	// Crowded is for many more nodes than cores. It gives them few threads each, has
+	// the kernel run the middlebox first, then servers, then clients, and lets
+	// packets and timers be a millisecond late.
+	Crowded bool
 	// Dir gets the logs and the nodes' files, and must be empty or missing.
 	// Without one they go to a temporary folder, which Close removes.
 	Dir string
@@ -125,7 +129,7 @@ func (n *Network) build(c NetworkConfig) (err error) {
 	}
 	switch c.Attachment {
 	case TUN, Direct, "":
-		n.wiring, err = newRouter(c.Attachment == Direct)
+		n.wiring, err = newRouter(c)
 	case Sockets:
 		n.wiring = newLoopback()
 	default:
@@ -135,6 +139,9 @@ func (n *Network) build(c NetworkConfig) (err error) {
 		return err
 	}
 	n.onClose(n.wiring.close)
+	if c.Crowded {
+		n.rankSelf()
+	}
 	if err := n.makeDir(c.Dir); err != nil {
 		return err
 	}

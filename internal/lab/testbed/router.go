@@ -32,6 +32,7 @@ func zoneAddr(z zone, i int) netip.Addr {
 // router's namespace.
 type router struct {
 	direct     bool
+	grain      time.Duration // of the middlebox's deliveries
 	ns         *netns.Namespace
 	namespaces []*netns.Namespace
 	attachment *tun.Attachment // nil if direct
@@ -39,8 +40,11 @@ type router struct {
 	cut        map[path]bool
 }
 
-func newRouter(direct bool) (_ *router, err error) {
-	r := &router{direct: direct, cut: make(map[path]bool)}
+func newRouter(c NetworkConfig) (_ *router, err error) {
+	r := &router{direct: c.Attachment == Direct, cut: make(map[path]bool)}
+	if c.Crowded {
+		r.grain = time.Millisecond
+	}
 	if r.ns, err = r.newNamespace(); err != nil {
 		return nil, err
 	}
@@ -113,7 +117,7 @@ func (r *router) attach(box *middlebox.Box) error {
 	if err != nil {
 		return err
 	}
-	if r.attachment, err = tun.Attach(box, device); err != nil {
+	if r.attachment, err = tun.Attach(box, device, r.grain); err != nil {
 		device.Close()
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/delay"
@@ -24,6 +25,8 @@ const shards = 2
 type Attachment struct {
 	box     *middlebox.Box
 	far     Device
+	grain   time.Duration
+	began   time.Time                       // grains count from it
 	lines   [2 * shards]*delay.Line[Device] // by the subscriber's shard, then Dir
 	readers [2]*watcher                     // by Dir
 
@@ -32,9 +35,10 @@ type Attachment struct {
 	behind  map[netip.Addr]Device // where each subscriber was last heard
 }
 
-// Attach starts forwarding to far, and owns it if it succeeds.
-func Attach(box *middlebox.Box, far Device) (*Attachment, error) {
-	a := &Attachment{box: box, far: far, behind: make(map[netip.Addr]Device)}
+// Attach starts forwarding to far, and owns it if it succeeds. With a grain,
+// packets leave in batches, each up to that much late, for fewer wake-ups.
+func Attach(box *middlebox.Box, far Device, grain time.Duration) (*Attachment, error) {
+	a := &Attachment{box: box, far: far, grain: grain, began: time.Now(), behind: make(map[netip.Addr]Device)}
 	if err := a.start(); err != nil {
 		a.Close()
 		return nil, err
@@ -115,6 +119,9 @@ func (a *Attachment) forward(p *packet, dir middlebox.Dir, from Device) {
 	case middlebox.Deliver:
 		if dir == middlebox.Up {
 			p.translate(p.src, v.Source)
+		}
+		if a.grain > 0 {
+			v.At = v.At.Add(a.grain - v.At.Sub(a.began)%a.grain)
 		}
 		shard := int(key.Client.Addr().As16()[15]) % shards
 		a.lines[2*shard+int(dir)].Add(v.At, p.ip, to)
