@@ -25,6 +25,7 @@ asks as late as it can, and goes dense only at a *last call*: the deadline, less
 
 The core alone, four paths, four simulated hours each. *Awake* sends a message every 8 s and *idle* one every five
 minutes. Packets a second count both directions. "Then" is a change after 30 s, so the added delay looks like a queue.
+These figures predate the next section, since when a delay that lasts counts as a longer route.
 
 | Network | Awake: packets a second | Abandoned in error | Idle: packets a second | Abandoned in error |
 |---|---|---|---|---|
@@ -40,12 +41,39 @@ minutes. Packets a second count both directions. "Then" is a change after 30 s, 
 
 The main job's figures did not move. The price is in long fades, where a quiet path now has 1.5 s of patience and not 2.2.
 
+## A crowd behind one queue
+
+Cheaper probes made overload *worse* by one test's measure. Forty chatty clients share a link that shrinks for a minute,
+and comes back at 1.25 times their healthy need. That need had fallen from 11 to 5.5 kbit/s each, and the crowd stayed at
+34 to 54 for good. Each client took the queue's drops for a lossy link, and answered with up to ten repairs a datagram,
+repeated receipts and dense probes. A busy session does all that within its controller's rate. One that trickles never
+meets its controller.
+
+From one client, a full queue cannot be told from a walk into a basement, where delay and loss also rise together and
+repair is just what is wanted. We nearly left it for that reason. What settled it was to ask whose traffic it is: only a
+session that carries almost nothing backs off, and one fetch makes it busy. Steps, as kbit/s a client offers after the
+link is back with 6.9 (clean, 250 ms of queue, squeezed to 0.7):
+
+| Step | Offered |
+|---|---|
+| none | 53.8 |
+| under a queue, stop counting loss, and wait for each answer | 24.2 |
+| judge the queue against the session's least round trip, since a carrier dialled meanwhile has never seen less | 22.2 |
+| remember the queue for 8 s, since it dips and lets drops be counted; and hold dials back | 13.1 |
+| no repair under a queue unless the link lost a tenth before | 8.0 |
+
+The basement's price, from clean to 300 ms and 30% loss in one step (300 seeds, after the third row): fetch p99 went from
+1.19 to 1.25 s with a fetch a second, and from 1.81 to 2.15 s with one every 30 s. Jitter of 200 ms first passed for a queue, and
+raised false abandonments from 2 to 73 in four hours. Twice the measured jitter is now taken off, and there are none.
+
+With 3 s of queue the crowd works again but keeps the queue full, at 11 kbit/s each: a round trip over 1.5 s has quiet paths
+abandoned and revived by turns. In 4 of 48 further runs, one to three of the forty had no carrier a minute later.
+
 ## What we tried or weighed, and dropped
 
-- **Thinning retries whenever there is a queue.** It is the obvious cure for overload. But a neighbour's bufferbloat on a
-  lossy mobile link looks the same from one client, and there it would abandon about one probe in fifteen (by
-  arithmetic, not run). So only the retries that are sent before an answer is due give way to a queue.
-- **Sending none of those under a queue.** We expected that to cost least. With a queue of 1 s and 10% loss it abandoned
+- **Thinning retries by the queue alone.** A neighbour's bufferbloat on a lossy mobile link would then have about one probe
+  in fifteen abandoned (by arithmetic, not run). So retries stay sized by the loss that came before the queue.
+- **Never retrying early when the delay has risen.** We expected that to cost least. With a queue of 1 s and 10% loss it abandoned
   paths 3,631 times in four hours, for 16.8 packets a second. An abandonment leads to pings and dials, which cost far
   more than the 4.6 packets a second that prevent 97% of them.
 - **Sharing one budget of retries among all paths in a total silence.** It would halve the load for a second or two, but it

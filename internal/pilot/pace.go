@@ -102,5 +102,5 @@ func (p *Pilot) repeatAfter(now Time, wait time.Duration) time.Duration {
 // has been through its first exchanges, nothing says that they will not.
 func (p *Pilot) lossy() bool {
 	t := p.lead()
-	return t.epoch == 0 || t.core.Stats().Loss > 0.02
+	return t.epoch == 0 || t.core.Stats().ExpectedLoss > 0.02
 }

@@ -118,7 +118,7 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 	} else {
 		w, ok = p.spare(now)
 	}
-	if p.pace.congested(now) && !p.thrifty {
+	if (p.pace.congested(now) || p.lead().core.Crowded()) && !p.thrifty {
 		p.holdBack(now, &w)
 	}
 	if len(p.links) < MaxCarriers {

@@ -19,9 +19,11 @@ const (
 	overhead = 77
 	// A packet that no receipt ever spoke of is forgotten after this long.
 	// That bounds the ledger of a silent path.
-	forgetAfter    = 30 * time.Second
-	maxForgotten   = 4096
-	pathLossMemory = 64
+	forgetAfter = 30 * time.Second
+	// One that asked for nothing has no cargo, and most never get a receipt.
+	forgetAnswerAfter = 2 * time.Second
+	maxForgotten      = 4096
+	pathLossMemory    = 64
 )
 
 // fate is what is known of a sent packet.
@@ -149,7 +151,8 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 		return
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
-	if p.lastTrip = rtt; p.stale(e) || p.reported >= Benched {
+	p.lastTrip = rtt
+	if s.measureCrowd(p); p.stale(e) || p.reported >= Benched {
 		return
 	}
 	queue := p.delay.Queue
@@ -262,10 +265,11 @@ func (s *Session) settle(p *path) {
 	for ; p.judged > 0; p.judged-- {
 		e := p.sent.At(0)
 		age, passed := s.now-e.At, p.oldest() < p.receipted
-		if e.fate != receipted && (!passed || age < p.delay.Smoothed*5/4+p.reorder) && age < forgetAfter && p.judged < maxForgotten {
+		remembered := age < forgetAnswerAfter || e.asks && age < forgetAfter
+		if e.fate != receipted && (!passed || age < p.delay.Smoothed*5/4+p.reorder) && remembered && p.judged < maxForgotten {
 			return
 		}
-		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered {
+		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered && !s.Crowded() {
 			p.loss.Count(lost, pathLossMemory)
 			if p.streak++; !lost {
 				p.streak = 0

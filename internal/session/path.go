@@ -292,7 +292,7 @@ func (p *path) timeout() time.Duration {
 }
 
 func (s *Session) timing(p *path) health.Timing {
-	t := health.Timing{RTT: p.delay.Least(), Bare: p.delay.Bare(), Timeout: p.timeout(), Questions: s.route.questions()}
+	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
 	if p.kind == Unordered && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))

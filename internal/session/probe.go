@@ -78,7 +78,11 @@ func (s *Session) probeAt(p *path) Time {
 	case s.watching(p) || p.receipted == 0:
 		gap := health.MinGap // TCP's stalls need all the patience there is
 		if p.kind == Unordered {
-			gap = s.timing(p).Gap()
+			t := s.timing(p)
+			if s.Crowded() {
+				t.RTT = t.Bare
+			}
+			gap = t.Gap()
 		}
 		// The low bits of the time are as good a jitter as any.
 		return p.health.NextAsk(gap - p.askedAt.Abs()*997%(gap/8))
@@ -103,7 +107,11 @@ func (s *Session) retryAt(p *path) Time {
 	}
 	t := s.timing(p)
 	overdue := p.health.Overdue(t)
-	if !client || p.kind == Ordered {
+	switch {
+	case s.Crowded():
+		// One retry for each timeout on a link that was clean, and more by its usual loss.
+		return max(overdue, p.probeAt, p.askedAt+t.Timeout*time.Duration(health.QuestionsAt(0, 0).ToBench)/time.Duration(t.ToBench))
+	case !client || p.kind == Ordered:
 		return max(overdue, p.probeAt)
 	}
 	at, lastCall := overdue, p.health.LastCall(t)
@@ -113,8 +121,7 @@ func (s *Session) retryAt(p *path) Time {
 	if !s.thrifty && p.receipted > 0 {
 		// A long round trip leaves no time to wait for an answer. As far as a
 		// queue is the reason, asking more adds to it.
-		queue := max(p.lastTrip-t.Bare, 0)
-		at = min(at, max(lastCall, p.askedAt+health.DenseGap)+queue/3)
+		at = min(at, max(lastCall, p.askedAt+health.DenseGap)+s.crowd.queue/3)
 	}
 	return max(at, p.probeAt)
 }

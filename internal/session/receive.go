@@ -54,7 +54,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 // gap is an outage, and counts as a short one.
 func (s *Session) countMissed(p *path, number uint64) {
 	const longestGap, memory = 8, 200
-	if next := p.arrived.Next(); p.kind == Unordered && number >= next {
+	if next := p.arrived.Next(); p.kind == Unordered && number >= next && !s.Crowded() {
 		gap := float64(min(number-next, longestGap))
 		s.route.missed.Add(gap/(gap+1), gap+1, memory)
 	}

@@ -91,6 +91,7 @@ type Session struct {
 	now                Time // of the latest call
 	events             ring.Queue[Event]
 	stats              Stats
+	crowd              crowd
 
 	epoch
 	nextStream StreamID // client: the next id to give
@@ -188,7 +189,8 @@ func (s *Session) Repay(n int) { s.loan.Charge(-n) }
 type Stats struct {
 	SendRate        float64 // bytes a second that the controller allows
 	RTT             time.Duration
-	Loss            float64 // share of the packets sent
+	Loss            float64 // measured share of the packets sent
+	ExpectedLoss    float64 // the same, but pessimistic while there are few
 	PayloadSent     uint64  // each byte counted once
 	PayloadReceived uint64
 	Streams         int
@@ -197,7 +199,8 @@ type Stats struct {
 // Stats returns the session's figures.
 func (s *Session) Stats() Stats {
 	st := s.stats
-	st.SendRate, st.RTT, st.Loss = s.control.Rate(), s.rtt(), s.control.Loss.Share()
+	st.SendRate, st.RTT = s.control.Rate(), s.rtt()
+	st.Loss, st.ExpectedLoss = s.control.Loss.Measured(), s.control.Loss.Share()
 	st.Streams = len(s.streams)
 	return st
 }

@@ -7,17 +7,18 @@ import "time"
 // gives way only to a new route or a drifting clock.
 const leastWindow, baseWindow = 2 * time.Second, 15 * time.Second
 
-// floor is the least sample of the last one or two windows.
-type floor struct {
+// Floor is the least sample of the last one or two windows.
+type Floor struct {
 	current, previous time.Duration
 	turnAt            time.Duration
 	set               bool
 }
 
-func (f *floor) add(now, sample, window time.Duration) {
+// Add takes a sample.
+func (f *Floor) Add(now, sample, window time.Duration) {
 	switch {
 	case !f.set:
-		*f = floor{sample, sample, now + window, true}
+		*f = Floor{sample, sample, now + window, true}
 	case now >= f.turnAt:
 		f.previous, f.current, f.turnAt = f.current, sample, now+window
 	default:
@@ -25,7 +26,8 @@ func (f *floor) add(now, sample, window time.Duration) {
 	}
 }
 
-func (f *floor) value() time.Duration { return min(f.current, f.previous) }
+// Value returns it, or zero before the first sample.
+func (f *Floor) Value() time.Duration { return min(f.current, f.previous) }
 
 // Delay measures one path's round trip and the queue on its way out.
 type Delay struct {
@@ -34,9 +36,8 @@ type Delay struct {
 	Queue    time.Duration // the latest one-way delay, above the least
 	Noise    time.Duration // the mean step between one-way samples
 
-	bare   time.Duration // the least round trip ever
-	least  floor         // round trip
-	base   floor         // one way; includes the offset between the two clocks
+	least  Floor         // round trip
+	base   Floor         // one way; includes the offset between the two clocks
 	oneWay time.Duration // the latest sample, unwrapped
 	raw    uint32        // the same as it came
 }
@@ -49,15 +50,7 @@ func (d *Delay) Least() time.Duration {
 	if !d.least.set {
 		return d.Smoothed
 	}
-	return d.least.value()
-}
-
-// Bare returns the round trip with no queue.
-func (d *Delay) Bare() time.Duration {
-	if !d.least.set {
-		return d.Smoothed
-	}
-	return d.bare
+	return d.least.Value()
 }
 
 // Add takes one packet's round trip, when it left, and when it arrived in
@@ -70,14 +63,13 @@ func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
 		d.Noise += (min(step.Abs(), 2*d.Noise+time.Millisecond) - d.Noise) / 16
 		d.Variance += ((rtt - d.Smoothed).Abs() - d.Variance) / 8
 		d.Smoothed += (rtt - d.Smoothed) / 8
-		d.bare = min(d.bare, rtt)
 	} else {
-		d.Smoothed, d.Variance, d.bare = rtt, rtt/8, rtt
+		d.Smoothed, d.Variance = rtt, rtt/8
 	}
 	d.raw = raw
-	d.least.add(now, rtt, max(leastWindow, 12*d.Least()))
-	d.base.add(now, d.oneWay, baseWindow)
-	d.Queue = d.oneWay - d.base.value()
+	d.least.Add(now, rtt, max(leastWindow, 12*d.Least()))
+	d.base.Add(now, d.oneWay, baseWindow)
+	d.Queue = d.oneWay - d.base.Value()
 }
 
 // Mean is the average of roughly the last so many samples. The zero value has none.
@@ -122,7 +114,10 @@ type group struct {
 	seen, lost uint8
 }
 
-// Share returns the share of packets lost lately.
+// Measured returns the share of packets lost lately.
+func (l *Loss) Measured() float64 { return l.mean.Value }
+
+// Share returns the share of packets to expect to lose.
 func (l *Loss) Share() float64 {
 	doubt := max(0, 1-l.mean.Weight/priorPackets)
 	return doubt*priorLoss + (1-doubt)*l.mean.Value

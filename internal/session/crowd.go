@@ -1,0 +1,62 @@
+package session
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/rate"
+)
+
+// Repair, repeated receipts and dense probes all answer loss with more packets.
+// Under load the controller keeps those within the link's rate. A session that
+// only trickles never meets its controller, so a crowd of them behind one full
+// queue would answer its drops by filling it further. Such a session therefore
+// takes loss that comes with a queue for congestion: it goes on sizing its
+// redundancy by the loss that it saw before, and waits for each answer.
+
+const (
+	// crowdedQueue is more than a radio's wake-up usually adds.
+	crowdedQueue = 100 * time.Millisecond
+	// A full queue dips whenever a few of its senders pause.
+	queueMemory = 8 * time.Second
+	// A delay that lasts for one or two of these is taken for a new route.
+	bareMemory = 2 * time.Minute
+	// A session trickles while it carries under trickleBytes in a trickleSpan.
+	trickleBytes, trickleSpan = 8 << 10, 10 * time.Second
+)
+
+// crowd is what a session knows of the queue that all its paths share.
+type crowd struct {
+	bare     rate.Floor    // the round trip with no queue
+	queue    time.Duration // by how much even the quickest path exceeds that, beyond jitter
+	queuedTo Time
+
+	// The session's total payload when the last two spans began.
+	turnAt        Time
+	start, latest uint64
+}
+
+// measureCrowd takes p's latest round trip.
+func (s *Session) measureCrowd(p *path) {
+	if p.kind != Unordered {
+		return
+	}
+	c, quickest := &s.crowd, p.lastTrip
+	c.bare.Add(s.now, p.lastTrip, bareMemory)
+	for _, o := range s.paths {
+		if o.kind == Unordered && o.lastTrip > 0 && s.standing(o) != standingNone {
+			quickest = min(quickest, o.lastTrip)
+		}
+	}
+	if c.queue = max(quickest-c.bare.Value()-2*p.delay.Noise, 0); c.queue > crowdedQueue {
+		c.queuedTo = s.now + queueMemory
+	}
+}
+
+// Crowded reports whether loss is more likely caused by a crowd than cured by copies.
+func (s *Session) Crowded() bool {
+	c, total := &s.crowd, s.stats.PayloadSent+s.stats.PayloadReceived
+	if s.now >= c.turnAt {
+		c.start, c.latest, c.turnAt = c.latest, total, s.now+trickleSpan
+	}
+	return s.now < c.queuedTo && total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
+}
