@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/receipt"
@@ -117,6 +118,9 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	// These never run out, so nothing may wait for all of them to fit.
 	for _, p := range quiet {
 		s.addReceipt(d, p)
+	}
+	if s.standing(via) == standingShunned && !slices.Contains(s.usable(list[:0]), via) {
+		return // they are still due, on a quicker path
 	}
 	if a.matters && via.kind == Unordered {
 		// Receipts are lost too, and after a flight's last there is no next.

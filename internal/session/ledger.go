@@ -171,8 +171,10 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 			s.measured = true
 			s.control.Start(rtt)
 		}
-		s.control.Delayed(s.now, e.Stamp, &p.delay, least)
-		s.reviewShare(p)
+		if !s.shunned(p) {
+			s.control.Delayed(s.now, e.Stamp, &p.delay, least)
+			s.reviewShare(p)
+		}
 	} else {
 		s.measurePipe(p, rtt, p.delay.Queue-queue)
 	}
@@ -191,6 +193,8 @@ func (s *Session) markReceipted(p *path, e *sentPacket, kept time.Duration) {
 	p.health.Receipted(int(e.size), e.At, s.now-kept)
 	if p.kind == Ordered {
 		s.pipeDelivered(p, e)
+	} else {
+		s.control.Arrived(s.now, e.Stamp, int(e.size))
 	}
 	s.delivered(e.first)
 	for _, c := range e.more {

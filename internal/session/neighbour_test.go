@@ -55,3 +55,26 @@ func TestANewPathRescuesStreamsFromAThrottledOne(t *testing.T) {
 		}
 	}
 }
+
+func TestADownloadFollowsItsOnlyPathDownToAThrottle(t *testing.T) {
+	for seed := range uint64(12) {
+		w := world(t, "clean,loss=10%,rate-down=8M", seed)
+		download := w.Connect(1).Transfer(false)
+		w.Run(2 * time.Second)
+		fault(t, w, "throttle relay=1 dir=down rate=%d", choose(w, 64_000, 128_000, 256_000))
+		if w.Run(30 * time.Second); download.Stall > 5*time.Second {
+			t.Errorf("seed %d: no byte for %v", seed, download.Stall)
+		}
+	}
+}
+
+func TestASlowPolicerIsNotFlooded(t *testing.T) {
+	for _, network := range []string{"clean,police-down=256k", "lossy,police-down=256k", "lossy,police-down=128k"} {
+		for seed := range uint64(4) {
+			r, err := model.Measure(network, "download", 4, 90*time.Second, seed+1)
+			if err != nil || r.Offered > 2 || r.Stall > 5*time.Second {
+				t.Errorf("%s, seed %d: offered %.1f times what passed, stalled for %v: %v", network, seed+1, r.Offered, r.Stall, err)
+			}
+		}
+	}
+}

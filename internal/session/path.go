@@ -225,9 +225,7 @@ func (s *Session) reviewPaths() {
 		if state >= Benched || p.reported >= Benched {
 			p.downAt = s.now
 		}
-		if s.clogged(p) {
-			s.presumeAllLost(p) // its own timeout has grown with its queue
-		}
+		s.reviewQueue(p)
 		if state == p.reported {
 			continue
 		}
@@ -293,9 +291,14 @@ func (p *path) timeout() time.Duration {
 
 func (s *Session) timing(p *path) health.Timing {
 	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
-	if p.kind == Unordered && p.lastTrip > t.Timeout {
+	switch {
+	case p.kind == Ordered || p.lastTrip == 0:
+	case p.lastTrip > t.Timeout:
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))
+	default:
+		// And one whose queue has gone is abandoned before its first retry.
+		t.Timeout = min(t.Timeout, max(2*p.lastTrip, maxLateness/2))
 	}
 	return t
 }

@@ -39,19 +39,21 @@ func TestAQuietSessionProbesAsLittleAsItsLinkAllows(t *testing.T) {
 	for _, c := range []struct {
 		network, then string
 		most          float64
+		watch         time.Duration
 	}{
-		{"clean", "loss=0", 9},
-		{"lossy", "loss=30%", 23},
-		{"lossy,rtt=600ms", "loss=30%", 50},
-		{"clean", "rtt=400ms", 9},
-		{"clean", "rtt=900ms", 23},
+		{"clean", "loss=0", 9, 10 * time.Minute},
+		{"lossy", "loss=30%", 23, 10 * time.Minute},
+		{"lossy,rtt=600ms", "loss=30%", 50, 10 * time.Minute},
+		// Until the delay has lasted long enough to be a route, it is a queue.
+		{"clean", "rtt=400ms", 9, time.Minute},
+		{"clean", "rtt=900ms", 9, time.Minute},
 	} {
 		w := world(t, c.network, 1)
 		p := awake(w, 11*time.Minute)
 		w.Run(30 * time.Second)
 		fault(t, w, "set %s", c.then)
 		w.Run(30 * time.Second)
-		if rate, abandoned := watch(w, p, 10*time.Minute); rate > c.most || abandoned > 0 {
+		if rate, abandoned := watch(w, p, c.watch); rate > c.most || abandoned > 0 {
 			t.Errorf("%s, then %s: %.1f packets a second, and %d false alarms", c.network, c.then, rate, abandoned)
 		}
 	}

@@ -16,8 +16,15 @@ const (
 	maxRun     = 232 * MaxPacket
 )
 
-// cloggedQueue is far more queue than the controller ever keeps by choice.
-const cloggedQueue = 400 * time.Millisecond
+const (
+	// longQueue is far more than the controller ever keeps by choice.
+	longQueue = 400 * time.Millisecond
+	// Below crawl, in bytes a second, filler would take many seconds to prove a
+	// path that may be the way round a throttle. So it takes data on trial.
+	crawl = 40e3
+	// shunFor outlasts that queue, which empties as soon as the path is left.
+	shunFor = 10 * time.Second
+)
 
 // router is what the choice of path remembers.
 type router struct {
@@ -44,12 +51,13 @@ func (r *router) questions() health.Questions {
 // share is a path's part of the traffic. It falls while the path does worse
 // than its siblings, which no session-wide controller can see.
 type share struct {
-	weight   float64 // from minWeight to 1
-	pass     float64
-	reviewAt Time
-	queue    time.Duration // the least of the last round
-	seen     time.Duration // the least of this one
-	poorAt   Time          // since when weight has been below poorWeight
+	weight    float64 // from minWeight to 1
+	pass      float64
+	reviewAt  Time
+	queue     time.Duration // the least of the last round
+	seen      time.Duration // the least of this one
+	poorAt    Time          // since when weight has been below poorWeight
+	shunnedTo Time
 }
 
 const (
@@ -105,6 +113,7 @@ const (
 	standingTrial
 	standingTrialOrdered
 	standingRetired
+	standingShunned
 	standingOverdue // added to the above
 	standingNone    = 2 * standingOverdue
 )
@@ -114,9 +123,11 @@ func (s *Session) standing(p *path) int {
 	switch {
 	case p.closed || p.paused || !p.health.Delivering():
 		return standingNone
+	case s.shunned(p):
+		standing = standingShunned
 	case p.retired:
 		standing = standingRetired
-	case !p.health.Proven():
+	case !p.health.Proven() && (p.kind == Ordered || s.control.Rate() > crawl):
 		standing += standingTrial
 	}
 	return standing
@@ -127,24 +138,32 @@ func (s *Session) overdue(p *path) bool {
 	return s.now >= p.health.Overdue(health.Timing{Timeout: p.timeout()})
 }
 
-// clogged reports that p answers, but from behind a queue so much longer than
-// a sibling's that even a path on trial is the better bet.
-func (s *Session) clogged(p *path) bool {
-	if p.kind != Unordered || p.delay.Queue < cloggedQueue {
-		return false
-	}
-	return slices.ContainsFunc(s.paths, func(o *path) bool {
-		return o.kind == Unordered && s.standing(o) < standingRetired && !s.overdue(o) &&
+// reviewQueue shuns p if it answers from behind a queue so much longer than a
+// sibling's that even a path on trial is the better bet.
+func (s *Session) reviewQueue(p *path) {
+	quicker := func(o *path) bool {
+		return o.kind == Unordered && o.receipted > 0 && s.standing(o) < standingRetired && !s.overdue(o) &&
 			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
-	})
+	}
+	if p.kind != Unordered || p.delay.Queue < longQueue || !slices.ContainsFunc(s.paths, quicker) {
+		return
+	}
+	if !s.shunned(p) {
+		s.presumeAllLost(p) // its own timeout has grown with its queue
+		p.share.weight = minWeight
+		s.control.Forget(s.now, s.crowd.bare.Value()) // what it learned there is not true of the link
+	}
+	p.share.shunnedTo = s.now + shunFor
 }
+
+func (s *Session) shunned(p *path) bool { return s.now < p.share.shunnedTo }
 
 // usable fills list with the paths of the best standing.
 func (s *Session) usable(list []*path) []*path {
 	best := standingNone
 	for _, p := range s.paths {
 		standing := s.standing(p)
-		if standing < standingOverdue && (s.overdue(p) || s.clogged(p)) {
+		if standing < standingOverdue && s.overdue(p) {
 			standing += standingOverdue
 		}
 		if standing < best {
@@ -239,7 +258,7 @@ func (s *Session) onTrial() *path {
 		return nil
 	}
 	for _, p := range s.paths {
-		if !p.closed && !p.paused && p.health.State() == Trial && !s.overdue(p) && p.inflight < 24*MaxPacket {
+		if standing := s.standing(p); standing >= standingTrial && standing < standingRetired && !s.overdue(p) && p.inflight < 24*MaxPacket {
 			return p
 		}
 	}

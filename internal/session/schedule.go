@@ -18,8 +18,9 @@ const (
 	// it sent before.
 	flightHalfLife = 150 * time.Millisecond
 	// One turn in this many goes to a later class, so that none starves.
-	// Ordered paths are slower, and carry those classes apart from the first.
-	laterTurn, laterOrderedTurn = 12, 4
+	// That must come sooner at a crawl, and on Ordered paths, which carry those
+	// classes apart from the first.
+	laterTurn, laterSlowTurn = 12, 4
 )
 
 // schedule decides whose bytes go next. In the first class streams go in the
@@ -27,7 +28,7 @@ const (
 type schedule struct {
 	classes [bulkClass + 1]ring.Queue[*Stream]
 	turn    int
-	ordered bool // the paths in use are Ordered
+	slow    bool
 }
 
 // place is a stream's standing in the schedule.
@@ -72,8 +73,8 @@ func (s *Session) OnlyBulk() bool {
 // first returns the class that this turn goes to, if it has anything to send.
 func (q *schedule) first() int {
 	switch {
-	case q.ordered && q.turn%laterOrderedTurn == 0:
-		return 1 + q.turn/laterOrderedTurn%bulkClass
+	case q.slow && q.turn%laterSlowTurn == 0:
+		return 1 + q.turn/laterSlowTurn%bulkClass
 	case q.turn%laterTurn == 0:
 		return 1 + q.turn/laterTurn%bulkClass
 	}

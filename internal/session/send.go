@@ -89,7 +89,8 @@ func (s *Session) continueRun(d *draft) *path {
 // draftAnswer makes a packet of receipts, probes and lazy signals. These are
 // small and few, and no window or pacer holds them back.
 func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
-	if probe || !p.health.Delivering() {
+	// Beside a long queue, a path that was never measured may be a way round it.
+	if probe || !p.health.Delivering() || p.receipted == 0 && !p.health.Silent() && s.crowd.queue > longQueue {
 		d.ping()
 		s.probed(p)
 	} else if s.config.Role == Client && !s.watching(p) {
@@ -127,7 +128,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if len(usable) == 0 {
 		return nil
 	}
-	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
+	s.blocks.on, s.turns.slow = s.protecting(usable), usable[0].kind == Ordered || s.control.Rate() < crawl
 	next := s.turns.peek()
 	if s.turns.ordered && !s.thrifty {
 		if p := s.draftRescue(d, next != nil); p != nil {

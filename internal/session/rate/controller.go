@@ -17,7 +17,7 @@ import (
 const (
 	packet = 1280 // bytes on the wire, for the constants that count packets
 
-	minRate = 8 * packet // bytes a second
+	minRate = 4 * packet // bytes a second
 	maxRate = 5e9
 	// Tolerance and gain scale with the rate, and are stated for this one.
 	referenceRate = 2.5e6
@@ -38,6 +38,7 @@ const (
 
 	resumeShare = 0.96 // of the measured capacity, after a drain
 	drainShare  = 0.6  // of it, during a drain
+	maxDrain    = 4    // rounds
 )
 
 // Stamp is what the controller needs back when a packet's fate is known.
@@ -47,6 +48,7 @@ type Stamp struct {
 	rate     float32
 	Sequence uint32
 	paced    bool // the pacer was what held the sender back
+	small    bool
 }
 
 // point is the packet that met the least queue in a short interval.
@@ -92,6 +94,7 @@ type Controller struct {
 
 	policer policer
 	contest contest
+	overrun overrun
 }
 
 // NewController returns a controller for a path with about that round trip.
@@ -105,6 +108,16 @@ func NewController(rtt time.Duration) Controller {
 func (c *Controller) Start(rtt time.Duration) {
 	c.round = max(rtt, minRound)
 	c.rate = min(max(startPackets*packet/c.round.Seconds(), minStartRate), maxStartRate)
+}
+
+// Forget starts afresh, if the rate has fallen below a new session's.
+func (c *Controller) Forget(now, rtt time.Duration) {
+	fresh := NewController(rtt)
+	if c.rate >= fresh.rate {
+		return
+	}
+	c.growth, c.round, c.drainTo, c.sleepTo = fresh.growth, fresh.round, now, now
+	c.pacer, c.contest, c.policer, c.points = Pacer{}, contest{}, policer{}, fresh.points
 }
 
 // Rate returns the sending rate in bytes a second.
@@ -128,7 +141,8 @@ func (c *Controller) Window() int {
 func (c *Controller) Tolerance() time.Duration {
 	const atReference = 10 * time.Millisecond
 	scaled := time.Duration(float64(atReference) * math.Sqrt(referenceRate/c.rate))
-	return min(max(scaled, 3*time.Millisecond), maxTolerance) + 2*c.noise
+	// On a slow link, a packet's own length passes for a queue.
+	return max(min(max(scaled, 3*time.Millisecond), maxTolerance)+2*c.noise, transmit(1.5*packet, c.rate))
 }
 
 // Ready reports whether the pacer lets a packet leave now, and if not, when to
@@ -155,7 +169,7 @@ func (c *Controller) Sent(now time.Duration, size int) Stamp {
 	c.pacer.Spend(now, size, rate)
 	c.total += uint64(size)
 	c.sequence++
-	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo}
+	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo, small: size < packet/2}
 }
 
 // Delayed takes the delay that a packet met, as measured by its path's meter.
@@ -166,6 +180,7 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 	// Our own batches account for the first millisecond.
 	c.noise += (max(2*d.Noise-time.Millisecond, 0) - c.noise) / 8
 	c.grow(s)
+	c.checkStretch(now, point{s, d.Queue})
 
 	// The least of a few samples ignores jitter, and a queue at one relay only.
 	if c.samples == 0 {
@@ -204,6 +219,9 @@ func (c *Controller) grow(s Stamp) {
 func (c *Controller) judge(now time.Duration) {
 	p, tolerance := c.points[0], c.Tolerance()
 	c.contest.lowest = min(c.contest.lowest, p.queue)
+	if p.At > c.cutAt && p.queue < tolerance && c.drainTo > now+maxDrain*c.round {
+		c.drainTo = now // after a fall, the queue's length was a guess
+	}
 	if c.collapsed(now) || p.At < c.drainTo {
 		return
 	}
@@ -233,7 +251,7 @@ func (c *Controller) judge(now time.Duration) {
 
 	// The queue went on growing while the news travelled.
 	excess := p.queue + max(0, transmit(float64(c.total-p.total), capacity)-(now-p.At))
-	drain := min(time.Duration(float64(excess)/(1-drainShare)), 4*c.round)
+	drain := min(time.Duration(float64(excess)/(1-drainShare)), maxDrain*c.round)
 	c.cutAt = now
 	if c.contested(now, p.queue, time.Duration(float64(drain)*(1-drainShare))-(excess-p.queue)) {
 		return
@@ -263,13 +281,18 @@ func (c *Controller) collapsed(now time.Duration) bool {
 	if capacity > 0.7*c.rate || rise < (newest.At-oldest.At)/2 {
 		return false
 	}
+	c.fall(now, newest, capacity)
+	return true
+}
+
+// fall cuts the rate to a capacity, however far below that is.
+func (c *Controller) fall(now time.Duration, newest point, capacity float64) {
 	// All that is in flight waits in that queue, or is lost.
 	queued := min(transmit(float64(c.total-newest.total), capacity), 2*time.Second)
 	c.drainTo, c.cutAt = now+time.Duration(float64(queued)/(1-drainShare)), now
 	c.contest = contest{}
 	c.settle(resumeShare * capacity)
 	c.policer.enter(listening)
-	return true
 }
 
 // passed returns the rate at which the link passed our bytes while it had a

@@ -13,6 +13,10 @@ const (
 	deepDip, shallowDip = 0.6, 0.85
 	// samplePackets are enough to measure independent loss to within a few points.
 	samplePackets = 100
+	// On a slow link a limit is believed for this many packets, since finding it took hundreds.
+	ceilingPackets = 3000
+	// More loss than this is never taken for background.
+	maxBackground = 0.55
 	// The first packets of a session are taken to show the background.
 	firstPackets, youngPackets = 30, 200
 )
@@ -47,6 +51,7 @@ type policer struct {
 	sample   sample  // since evidence was last zero, or since the phase began
 	high     sample  // the one that sounded the alarm, and then the one that confirmed it
 	before   growth
+	deeper   bool // this dip follows one that was over the limit too
 
 	// The rate that the last dip found is believed until ceilingTo.
 	ceiling   float64
@@ -70,6 +75,9 @@ func (s *sample) add(stamp Stamp, lost bool) {
 func (s *sample) delivered() float64 { return (1 - s.loss.Value) / s.pace.Value }
 
 func (p *policer) enter(phase phase) { p.phase, p.evidence, p.sample = phase, 0, sample{} }
+
+// usual returns the share of packets that are lost whatever the rate.
+func (p *policer) usual() float64 { return min(p.background.Value, maxBackground) }
 
 // clean reports a link with next to no background loss.
 func (p *policer) clean() bool { return p.background.Value < 0.02 }
@@ -96,6 +104,9 @@ func (p *policer) above(a, b Mean) float64 {
 // Resolved takes a packet's fate. streak is how many packets in a row, up to
 // this one, its path has lost.
 func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
+	if s.At < c.overrun.cutAt {
+		return
+	}
 	p, lost := &c.policer, streak > 0
 	c.Loss.Count(s.Sequence, lost)
 	p.losses.Count(lost, 1000)
@@ -104,6 +115,8 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	switch {
 	case s.At < c.drainTo:
 		return
+	case s.small && s.paced:
+		return // it slips through where a limit in bytes drops the rest
 	case c.contest.on && p.clean():
 		if lost {
 			c.contestLost(now, s)
@@ -114,6 +127,7 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		return
 	}
 
+	p.background.Value = p.usual()
 	p.sample.add(s, lost)
 	lasted := s.At-p.sample.first.At >= c.round/2
 	seen := p.sample.loss
@@ -127,8 +141,8 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		sent := (float64(s.total) - float64(p.sample.first.total)) * p.sample.pace.Value
 		busy := p.clean() || sent > (s.At-p.sample.first.At).Seconds()/2
 		if above := p.above(seen, p.background); busy && (full && above > 1.5 || early && above > 4) {
-			p.high, p.before = p.sample, c.growth
-			c.dip(now, p.high.delivered()/(1-min(p.background.Value, 0.6)))
+			p.high, p.before, p.deeper = p.sample, c.growth, false
+			c.dip(now, p.high.delivered()/(1-p.usual()))
 		} else if full || early && above < 0 {
 			seen.Add(p.high.loss.Value, p.high.loss.Weight, math.Inf(1))
 			p.background.Add(seen.Value, seen.Weight, max(p.background.Weight, youngPackets)+seen.Weight)
@@ -175,12 +189,22 @@ func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	}
 }
 
+// distrust takes a sample that no background can explain. It dips to what was
+// delivered, which the link surely passes, and learns the background anew.
+func (c *Controller) distrust(now time.Duration, high sample) {
+	p := &c.policer
+	*p = policer{background: Mean{Weight: firstPackets}, high: high, before: c.growth, deeper: true}
+	c.settle(min(high.delivered(), c.rate))
+	c.drainTo = now
+	p.enter(dipping)
+}
+
 func (c *Controller) dip(now time.Duration, passing float64) {
 	depth := deepDip
 	if c.policer.agreed {
 		depth = shallowDip
 	}
-	c.settle(depth * min(max(passing, 0.4*c.rate), c.rate))
+	c.settle(depth * min(max(passing, 0.1*c.rate), c.rate))
 	c.drainTo = now
 	c.policer.enter(dipping)
 }
@@ -193,17 +217,17 @@ func (c *Controller) endDip(now time.Duration) {
 	} else {
 		p.background = low.loss
 	}
-	passing := max(p.high.delivered(), low.delivered()) / (1 - min(p.background.Value, 0.9))
+	passing := max(p.high.delivered(), low.delivered()) / (1 - p.usual())
 	switch {
-	case p.above(p.high.loss, p.background) < 1.5 && low.loss.Value < 0.6:
+	case p.above(p.high.loss, p.background) < 1.5 && low.loss.Value < maxBackground && !p.deeper:
 		c.growth = p.before
 	case !p.agreed && low.loss.Value > 0.05 && passing < 1.2*c.rate && c.rate > minRate:
 		// The dip delivered as much as before, so it was over the limit too.
-		p.high, p.before = low, c.growth
-		c.dip(now, c.rate)
+		p.high, p.before, p.deeper = low, c.growth, true
+		c.dip(now, passing)
 		return
 	default:
-		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second)
+		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second, transmit(ceilingPackets*packet, passing))
 		c.settle(min(resumeShare*passing, p.before.rate))
 	}
 	c.drainTo = now
