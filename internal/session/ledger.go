@@ -172,7 +172,11 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 			s.control.Start(rtt)
 		}
 		if !s.shunned(p) {
-			s.control.Delayed(s.now, e.Stamp, &p.delay, least)
+			if s.control.Delayed(s.now, e.Stamp, &p.delay, least) {
+				for _, o := range s.paths {
+					o.delay.Rebase()
+				}
+			}
 			s.reviewShare(p)
 		}
 	} else {

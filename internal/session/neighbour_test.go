@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/lab/traffic"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -75,6 +76,20 @@ func TestASlowPolicerIsNotFlooded(t *testing.T) {
 			if err != nil || r.Offered > 2 || r.Stall > 5*time.Second {
 				t.Errorf("%s, seed %d: offered %.1f times what passed, stalled for %v: %v", network, seed+1, r.Offered, r.Stall, err)
 			}
+		}
+	}
+}
+
+func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	for seed := range uint64(20) {
+		w := world(t, "clean,loss=10%", seed)
+		p := w.Connect(4)
+		var pages model.Waits
+		w.Every(2*time.Second, 20*time.Second, func() { p.Page(&pages, traffic.SmallPage) })
+		w.Run(time.Second + time.Duration(w.Random.Int64N(int64(8*time.Second))))
+		fault(t, w, "set rtt=300ms jitter=40ms")
+		if w.Run(25 * time.Second); pages.Percentile(1) > 5*time.Second {
+			t.Errorf("seed %d: a page took %v", seed, pages.Percentile(1))
 		}
 	}
 }

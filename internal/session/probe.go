@@ -76,20 +76,24 @@ func (s *Session) probeAt(p *path) Time {
 	case p.askedAt+health.MinGap < s.roundAt:
 		return s.roundAt
 	case s.watching(p) || p.receipted == 0:
-		gap := health.MinGap // TCP's stalls need all the patience there is
-		if p.kind == Unordered {
-			t := s.timing(p)
-			if s.Crowded() {
-				t.RTT = t.Bare
-			}
-			gap = t.Gap()
-		}
-		// The low bits of the time are as good a jitter as any.
-		return p.health.NextAsk(gap - p.askedAt.Abs()*997%(gap/8))
+		return s.routineAt(p)
 	case p.health.Awaiting():
 		return p.askedAt + max(p.timeout(), health.MinGap)
 	}
 	return s.keepAliveAt
+}
+
+// routineAt returns when to ask a path that owes no answer.
+func (s *Session) routineAt(p *path) Time {
+	// The low bits of the time are as good a jitter as any.
+	early := func(gap time.Duration) time.Duration { return gap - p.askedAt.Abs()*997%(gap/8) }
+	switch {
+	case p.kind == Ordered:
+		return p.health.NextAsk(early(health.MinGap)) // TCP's stalls need all the patience there is
+	case s.Crowded():
+		return p.askedAt + early(health.MaxGap)
+	}
+	return p.health.NextAsk(early(s.timing(p).Gap()))
 }
 
 // watching reports whether the client will ask p again before its next keep-alive.
@@ -145,6 +149,9 @@ func (s *Session) probed(p *path) {
 	switch {
 	case p.health.State() == Abandoned:
 		gap = parkedProbes
+		if s.Crowded() {
+			gap = max(gap, min(s.crowd.queue, 3*gap))
+		}
 	case p.kind == Ordered:
 		gap = health.MinGap // the carrier resends the first
 	case !p.health.Silent() && s.watching(p):

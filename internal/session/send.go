@@ -89,8 +89,7 @@ func (s *Session) continueRun(d *draft) *path {
 // draftAnswer makes a packet of receipts, probes and lazy signals. These are
 // small and few, and no window or pacer holds them back.
 func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
-	// Beside a long queue, a path that was never measured may be a way round it.
-	if probe || !p.health.Delivering() || p.receipted == 0 && !p.health.Silent() && s.crowd.queue > longQueue {
+	if probe || s.asksAlong(p) {
 		d.ping()
 		s.probed(p)
 	} else if s.config.Role == Client && !s.watching(p) {
@@ -108,6 +107,15 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 	if probe || len(d.bytes) == 0 {
 		d.pad(1 + s.random.IntN(16))
 	}
+}
+
+// asksAlong reports whether an answer on p should be a question too.
+func (s *Session) asksAlong(p *path) bool {
+	if !p.health.Delivering() {
+		return !s.Crowded() || s.now >= p.probeAt
+	}
+	// Beside a long queue, a path that was never measured may be a way round it.
+	return p.receipted == 0 && !p.health.Silent() && s.crowd.queue > longQueue
 }
 
 // work is a kind of payload, most urgent first.
@@ -213,7 +221,7 @@ const thriftyWindow = 3 * MaxPacket
 // may freeze. The client speaks first, and an upload would spend the whole
 // allowance before the exit could say anything, even where new relays are.
 func (s *Session) lifeline(p *path) bool {
-	if s.config.Role != Client || p.health.Proven() || !s.thrifty && s.route.rtt == 0 {
+	if s.config.Role != Client || p.health.Proven() || !s.thrifty && len(s.paths) == 1 && s.route.rtt == 0 {
 		return false
 	}
 	return !slices.ContainsFunc(s.paths, func(o *path) bool { return !o.closed && o.receipted > 0 && o.health.Delivering() })

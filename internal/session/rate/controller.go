@@ -95,6 +95,7 @@ type Controller struct {
 	policer policer
 	contest contest
 	overrun overrun
+	step    step
 }
 
 // NewController returns a controller for a path with about that round trip.
@@ -173,8 +174,9 @@ func (c *Controller) Sent(now time.Duration, size int) Stamp {
 }
 
 // Delayed takes the delay that a packet met, as measured by its path's meter.
-// least is the least round trip of the paths in use.
-func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) {
+// least is the least round trip of the paths in use. It reports whether the
+// route has changed, so that every meter needs a new base.
+func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) (rerouted bool) {
 	c.round = max(least, minRound)
 	c.rtt = max(d.Smoothed, minRound)
 	// Our own batches account for the first millisecond.
@@ -193,8 +195,12 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 		c.samples = 0
 		copy(c.points[1:], c.points[:])
 		c.points[0] = c.best
+		if c.rerouted(now) {
+			return true
+		}
 		c.judge(now)
 	}
+	return false
 }
 
 // grow raises the rate by gain for each round's worth of bytes that the pacer

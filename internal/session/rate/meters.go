@@ -72,6 +72,12 @@ func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
 	d.Queue = d.oneWay - d.base.Value()
 }
 
+// Rebase forgets the least delays, which were of another route.
+func (d *Delay) Rebase() {
+	d.base, d.Queue = Floor{}, 0
+	d.least.turnAt, d.least.current = 0, d.Smoothed
+}
+
 // Mean is the average of roughly the last so many samples. The zero value has none.
 type Mean struct{ Value, Weight float64 }
 

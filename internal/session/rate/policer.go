@@ -115,7 +115,7 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	switch {
 	case s.At < c.drainTo:
 		return
-	case s.small && s.paced:
+	case s.small && s.paced && c.rate < referenceRate/4:
 		return // it slips through where a limit in bytes drops the rest
 	case c.contest.on && p.clean():
 		if lost {
