@@ -26,9 +26,10 @@ const (
 // schedule decides whose bytes go next. In the first class streams go in the
 // order that they came, and in the others they take turns.
 type schedule struct {
-	classes [bulkClass + 1]ring.Queue[*Stream]
-	turn    int
-	slow    bool
+	classes  [bulkClass + 1]ring.Queue[*Stream]
+	turn     int
+	ordered  bool // the paths in use are Ordered
+	crawling bool
 }
 
 // place is a stream's standing in the schedule.
@@ -73,7 +74,7 @@ func (s *Session) OnlyBulk() bool {
 // first returns the class that this turn goes to, if it has anything to send.
 func (q *schedule) first() int {
 	switch {
-	case q.slow && q.turn%laterSlowTurn == 0:
+	case (q.ordered || q.crawling) && q.turn%laterSlowTurn == 0:
 		return 1 + q.turn/laterSlowTurn%bulkClass
 	case q.turn%laterTurn == 0:
 		return 1 + q.turn/laterTurn%bulkClass

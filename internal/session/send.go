@@ -136,7 +136,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if len(usable) == 0 {
 		return nil
 	}
-	s.blocks.on, s.turns.slow = s.protecting(usable), usable[0].kind == Ordered || s.control.Rate() < crawl
+	s.blocks.on, s.turns.ordered, s.turns.crawling = s.protecting(usable), usable[0].kind == Ordered, s.control.Rate() < crawl
 	next := s.turns.peek()
 	if s.turns.ordered && !s.thrifty {
 		if p := s.draftRescue(d, next != nil); p != nil {
