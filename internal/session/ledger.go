@@ -125,6 +125,9 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 		switch {
 		case e.fate == receipted:
 		case !receipt.Arrived(f, n):
+			if !e.missing && p.kind == Unordered {
+				s.control.Missed(e.Stamp, int(e.size))
+			}
 			e.missing = true
 		case e.fate == skipped:
 			return errFalseReceipt

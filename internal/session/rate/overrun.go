@@ -14,7 +14,7 @@ const (
 	// What waited in a queue is judged once it took this long to arrive, and a few receipts.
 	stretchSpan, stretchSamples = 200 * time.Millisecond, 3
 	// What was lost is judged over this much sending.
-	yieldSpan, yieldBytes = time.Second, 24 * packet
+	yieldSpan, yieldBytes = time.Second, 64 * packet
 	// unevenGap times the mean gap between arrivals is more than chance makes.
 	unevenGap = 12
 )
@@ -30,12 +30,13 @@ type overrun struct {
 	yield yield
 }
 
-// yield is a stretch of sending, and what arrived of it.
+// yield is a stretch of sending, and what arrived of it. Only a path that still
+// delivers tells of its losses, so one that has died does not count.
 type yield struct {
-	from   mark
-	latest Stamp
-	count  uint64
-	gap    uint64 // the most bytes sent between two arrivals
+	from          time.Duration
+	arrived, lost int // bytes
+	count         int // packets that arrived
+	run, longest  int // bytes lost in a row
 }
 
 // mark is a packet that arrived, and how much had arrived by then.
@@ -44,27 +45,34 @@ type mark struct {
 	arrived uint64
 }
 
+// Missed takes each packet that a later one on its path has overtaken.
+func (c *Controller) Missed(s Stamp, size int) {
+	if y := &c.overrun.yield; s.At >= c.overrun.cutAt {
+		y.lost, y.run = y.lost+size, y.run+size
+	}
+}
+
 // Arrived takes each packet that is receipted, and cuts the rate if few are.
 func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
-	o := &c.overrun
-	o.arrived += uint64(size)
-	y := &o.yield
-	if s.total <= y.latest.total {
+	o, y := &c.overrun, &c.overrun.yield
+	if o.arrived += uint64(size); s.At < o.cutAt {
+		*y = yield{from: o.cutAt}
 		return
 	}
-	y.count, y.gap = y.count+1, max(y.gap, s.total-y.latest.total)
-	y.latest = s
-	sent, took := s.total-y.from.total, s.At-y.from.At
-	if y.from.At >= o.cutAt && (took < yieldSpan || sent < yieldBytes) {
+	y.arrived, y.count, y.run, y.longest = y.arrived+size, y.count+1, 0, max(y.longest, y.run)
+	sent, took := y.arrived+y.lost, (s.At - y.from).Seconds()
+	if took < yieldSpan.Seconds() || sent < yieldBytes {
 		return
 	}
 	// A limit thins packets out evenly. A fade or an outage takes them in one piece.
-	even := y.gap < min(unevenGap*sent/y.count, sent/3)
-	if share := float64(o.arrived-y.from.arrived) / float64(sent); y.from.At >= o.cutAt && even && share < 1/overrunFactor {
+	even := y.longest < min(unevenGap*sent/y.count, sent/3)
+	// What a sender with little to say delivers is no measure of the link.
+	busy := float64(sent)/took > min(c.rate/2, minStartRate/2)
+	if share := float64(y.arrived) / float64(sent); even && busy && share < 1/overrunFactor {
 		o.cutAt, c.contest = now, contest{}
-		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took.Seconds() / float64(sent)}})
+		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took / float64(sent)}})
 	}
-	*y = yield{from: mark{point{Stamp: s}, o.arrived}, latest: s}
+	*y = yield{from: s.At}
 }
 
 // checkStretch cuts the rate if packets arrive much further apart than they left.

@@ -14,7 +14,7 @@ const (
 	// samplePackets are enough to measure independent loss to within a few points.
 	samplePackets = 100
 	// On a slow link a limit is believed for this many packets, since finding it took hundreds.
-	ceilingPackets = 3000
+	ceilingPackets, longestCeiling = 3000, 30 * time.Second
 	// More loss than this is never taken for background.
 	maxBackground = 0.55
 	// The first packets of a session are taken to show the background.
@@ -227,7 +227,7 @@ func (c *Controller) endDip(now time.Duration) {
 		c.dip(now, passing)
 		return
 	default:
-		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second, transmit(ceilingPackets*packet, passing))
+		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second, min(transmit(ceilingPackets*packet, passing), longestCeiling))
 		c.settle(min(resumeShare*passing, p.before.rate))
 	}
 	c.drainTo = now
