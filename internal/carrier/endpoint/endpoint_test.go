@@ -116,7 +116,7 @@ func TestFullOrDrainingRelayRefuses(t *testing.T) {
 func TestHandshakesAreSmall(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind carrier.Kind) {
 		relay := startRelay(t)
-		for lean, limit := range map[bool]uint64{true: 5000, false: 8000} {
+		for lean, limit := range map[bool]uint64{true: 3500, false: 8000} {
 			// A busy machine can only add resends, so the least is the handshake's own size.
 			least := carrier.Traffic{BytesSent: 1 << 20}
 			for range 10 {

@@ -286,9 +286,11 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	if h.holdsBack() {
 		return
 	}
-	h.lastSent = time.Now()
-	h.conn.write(datagram)
-	if h.rtt == 0 && len(h.hello) < helloDatagrams {
+	if needed := h.needed(datagram); len(needed) > 0 {
+		h.lastSent = time.Now()
+		h.conn.write(needed)
+	}
+	if h.rtt == 0 && len(h.hello) < helloDatagrams && (!h.options.Lean || h.hello == nil) { // a lean one fills one
 		h.hello = append(h.hello, bytes.Clone(datagram))
 	}
 	if id, ok := relayConnID(datagram); ok {
@@ -304,6 +306,16 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	if isShortHeader(datagram) {
 		notify(h.sentShort)
 	}
+}
+
+// needed returns the part of a datagram that is worth sending. An Initial packet
+// is padded to a fifteenth of a freeze allowance, so a lean dial leaves out those
+// that only acknowledge, and the second of the two with which the stack probes.
+func (h *handshake) needed(datagram []byte) []byte {
+	if h.options.Lean && (h.verified || time.Since(h.lastSent) < stackDelay) {
+		return withoutInitial(datagram)
+	}
+	return datagram
 }
 
 func notify(c chan<- struct{}) {
