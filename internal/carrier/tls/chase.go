@@ -10,6 +10,8 @@ import (
 const (
 	chasesPerRound, fragileChasesPerRound = 6, 10
 	maxChases                             = 60
+	// With headers a chase is about so many bytes, and they take at most this share of the pace.
+	chaseSize, chaseShare = 100, 0.05
 	// A censor may freeze a connection after about this many bytes, both ways
 	// together. Until then none is spent on a chase.
 	freezeAllowance = 24 << 10
@@ -38,6 +40,7 @@ func (s *stream) restLocked() {
 	case s.chases == 0:
 		gap *= 2 // a chase can be lost too, and a call's next packet does as well
 	}
+	gap = max(gap, time.Duration(chaseSize/(chaseShare*g.pace)*float64(time.Second)))
 	gap += rand.N(gap/2) - gap/4
 	if s.timer == nil {
 		s.timer = time.AfterFunc(gap, s.chase)
