@@ -187,6 +187,9 @@ func (s *live) transmit(now session.Time) {
 	if n > 0 {
 		s.exit.sendBatch(batch)
 		s.exit.stats.packetsOut.Add(n)
+		if rest := s.exit.bell.Rest(); rest > 0 {
+			s.core.RestBulk(now, rest)
+		}
 	}
 }
 

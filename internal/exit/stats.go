@@ -96,6 +96,7 @@ func (x *Exit) report(r metrics.Report) {
 	r.Gauge("exit_streams", "Open connections to destinations.", float64(s.streams.Load()))
 	r.Gauge("exit_flows", "Open UDP flows.", float64(s.flows.Load()))
 	r.Gauge("exit_peers", "Other exits with a live link.", float64(len(x.mesh.Peers())))
+	r.Gauge("exit_bulk_rest_seconds", "The pause imposed on downloads between turns, for want of CPU.", x.bell.Rest().Seconds())
 	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(len(x.hellos.unread)+len(x.hellos.deferred)))
 
 	r.Gauge("exit_memory_budget_bytes", "The memory budget.", float64(m.total))

@@ -93,3 +93,21 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestRestingBulkHoldsUpNoFetch(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.Connect(4)
+	download := p.Transfer(false)
+	w.Run(3 * time.Second)
+	p.Exit.RestBulk(w.Now, 2*time.Second)
+	w.Run(500 * time.Millisecond)
+	before := download.Read
+	var waits model.Waits
+	p.Fetch(&waits)
+	if w.Run(time.Second); waits[0] > 300*time.Millisecond || download.Read > before+20<<10 {
+		t.Errorf("during the rest a fetch took %v, and the download moved %d bytes", waits[0], download.Read-before)
+	}
+	if w.Run(2 * time.Second); download.Read < before+1<<20 {
+		t.Errorf("after the rest the download moved %d bytes", download.Read-before)
+	}
+}

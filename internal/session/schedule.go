@@ -30,6 +30,7 @@ type schedule struct {
 	turn     int
 	ordered  bool // the paths in use are Ordered
 	crawling bool
+	restTo   Time // see RestBulk
 }
 
 // place is a stream's standing in the schedule.
@@ -69,6 +70,14 @@ func (q *schedule) add(st *Stream) {
 func (s *Session) OnlyBulk() bool {
 	c := &s.turns.classes
 	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.queue.Len() == 0
+}
+
+// RestBulk keeps long transfers from sending for d, unless they are resting
+// already or something short is to go too. It is how a driver sheds load.
+func (s *Session) RestBulk(now Time, d time.Duration) {
+	if now >= s.turns.restTo {
+		s.turns.restTo = now + d
+	}
 }
 
 // first returns the class that this turn goes to, if it has anything to send.

@@ -46,6 +46,7 @@ type Timer interface {
 type Bell struct {
 	clock      Clock
 	maxRingers int
+	strain     strain
 
 	mu           sync.Mutex
 	urgent, bulk queue
@@ -80,12 +81,12 @@ func (b *Bell) Set(a *Alarm, now, due Time, bulk bool) {
 	if len(b.urgent)+len(b.bulk) >= crowd && due < never-tick {
 		due = (due + tick - 1) / tick * tick
 	}
-	if a.due, a.queue = due, &b.urgent; bulk {
+	if a.due, a.queue = max(due, now), &b.urgent; bulk {
 		a.queue = &b.bulk
 	}
 	heap.Push(a.queue, a)
-	if due < b.armed {
-		b.arm(now, due)
+	if a.due < b.armed {
+		b.arm(now, a.due)
 	}
 }
 
@@ -134,6 +135,7 @@ func (b *Bell) ring() {
 		if help := max(next, now+helpAfter); help < b.armed && b.ringers < b.maxRingers {
 			b.arm(now, help)
 		}
+		b.strain.note(now, a.due)
 		b.mu.Unlock()
 		a.Ring()
 		b.mu.Lock()

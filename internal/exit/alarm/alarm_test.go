@@ -87,3 +87,28 @@ func TestSlowAlarmsBringHelpUpToTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkRestsOnlyWhileManyAlarmsAreLate(t *testing.T) {
+	var b Bell
+	now := Time(0)
+	play := func(perReview int, late time.Duration) time.Duration {
+		for end := now + 2*time.Second; now < end; now += reviewEvery / Time(perReview) {
+			b.strain.note(now, now-late)
+		}
+		return b.Rest()
+	}
+	for _, c := range []struct {
+		what       string
+		perReview  int
+		late, want time.Duration
+	}{
+		{"a busy exit", 10 * crowd, tick, 0},
+		{"a few sessions on a slow machine", crowd / 2, 2 * lateAfter, 0},
+		{"overload", 10 * crowd, 2 * lateAfter, maxRest},
+		{"recovery", 10 * crowd, tick, 0},
+	} {
+		if got := play(c.perReview, c.late); got != c.want {
+			t.Errorf("%s: bulk rests for %v, want %v", c.what, got, c.want)
+		}
+	}
+}
