@@ -44,8 +44,9 @@ type Config struct {
 	Invite string
 	// StateDir is where the Client keeps its count of dials and what it learns
 	// about relays. It is created if need be, and no two Clients can share it.
-	// If it is empty nothing is kept, and so restarts can exceed the limit of six
-	// connections a minute.
+	// If it is empty, the count passes only to the next Client with the same Invite
+	// and LocalAddr in this process. Restarting the process can then exceed the
+	// limit of six connections a minute.
 	StateDir string
 	// OnEvent is called for each event, in order, on a goroutine of its own. It
 	// may call any method of the Client but Close.
@@ -112,6 +113,9 @@ func New(config Config) (*Client, error) {
 		if err := c.openStore(&start); err != nil {
 			return nil, err
 		}
+	} else {
+		now, _ := c.clock.Read()
+		start.Gate = closedGates.restore(config, now)
 	}
 
 	c.mu.Lock()
@@ -156,6 +160,10 @@ func (c *Client) Close() (err error) {
 		c.busy.Wait()
 		if c.store != nil {
 			err = errors.Join(c.saveGate(), c.saveMemory(), c.store.Close())
+		} else {
+			now := c.lock()
+			closedGates.save(c.config, c.pilot.GateAges(now))
+			c.unlock(now)
 		}
 		c.events.wait()
 	})

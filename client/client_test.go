@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +26,9 @@ import (
 func start(t testing.TB, config client.Config) *client.Client {
 	t.Helper()
 	config.Invite = os.Getenv("LARCHWAY_INVITE")
+	if config.StateDir == "" && !config.LocalAddr.IsValid() {
+		config.StateDir = t.TempDir() // or the tests would share one gate
+	}
 	c, err := client.New(config)
 	if err != nil {
 		t.Fatal(err)
@@ -203,6 +207,20 @@ func TestRestartsShareTheGate(t *testing.T) {
 	_, err := client.New(client.Config{Invite: os.Getenv("LARCHWAY_INVITE"), StateDir: dir})
 	if err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("a second client got %v", err)
+	}
+}
+
+func TestClientsWithNoFolderShareTheGateToo(t *testing.T) {
+	t.Parallel()
+	var dials atomic.Int32
+	began := time.Now()
+	for range 20 {
+		c := start(t, client.Config{LocalAddr: netip.MustParseAddr("127.0.0.1"), Control: blocked(&dials)})
+		time.Sleep(20 * time.Millisecond)
+		c.Close()
+	}
+	if n, most := int(dials.Load()), 1+int(time.Since(began)/time.Second); n > most {
+		t.Errorf("%d dials, want at most %d", n, most)
 	}
 }
 

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/uptime"
+)
+
+// closedGates stands in for the state folder of Clients that have none, so that
+// a program cannot pass the dial limit by closing one and making another.
+var closedGates gateShelf
+
+type gateShelf struct{ gates sync.Map } // *savedGate by subscriber
+
+type subscriber struct {
+	invite string
+	addr   netip.Addr
+}
+
+type savedGate struct {
+	ages []time.Duration
+	at   time.Duration // by uptime.Now
+}
+
+// save keeps a count for as long as it matters.
+func (s *gateShelf) save(c Config, ages []time.Duration) {
+	key, saved := subscriber{c.Invite, c.LocalAddr}, &savedGate{ages, uptime.Now()}
+	s.gates.Store(key, saved)
+	time.AfterFunc(dial.Window, func() { s.gates.CompareAndDelete(key, saved) })
+}
+
+func (s *gateShelf) restore(c Config, now pilot.Time) dial.Gate {
+	found, _ := s.gates.Load(subscriber{c.Invite, c.LocalAddr})
+	if saved, ok := found.(*savedGate); ok {
+		return dial.RestoreGate(now, saved.ages, uptime.Since(saved.at))
+	}
+	return dial.Gate{}
+}
