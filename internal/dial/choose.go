@@ -14,8 +14,6 @@ type Candidate struct {
 	// Doubts counts silences that were not held against the relay, because the
 	// client's own link may have been down. They only send it down the queue.
 	Doubts int
-	// JustTried says that the latest dial went to it.
-	JustTried bool
 }
 
 // A Need describes the carrier that is wanted.
@@ -23,9 +21,12 @@ type Need struct {
 	Kind carrier.Kind
 	// Urgent admits relays that are still resting after a failure.
 	Urgent bool
-	// Brief says that a few kilobytes will do, if only the relay answers. A censor
-	// blocks what it has seen in use, so the least used is then the best.
-	Brief bool
+	// Blocked says that the relays in use may all have been blocked. A censor
+	// blocks what it has seen, so the least used is then the best, even one that
+	// freezes: a few kilobytes resume a session and bring new addresses.
+	Blocked bool
+	// Last says that there is no time left to go through them all.
+	Last bool
 	// InUse holds the relays of live carriers, whose subnets are best avoided.
 	InUse []netip.AddrPort
 }
@@ -53,10 +54,14 @@ func (r *Record) Choose(now Time, candidates []Candidate, need Need, rng *rand.R
 			ready = min(ready, rested)
 			continue
 		}
-		cost += costPerDoubt * float64(c.Doubts)
-		if need.Brief {
-			cost = r.wear(now, c)
+		doubt := costPerDoubt * float64(c.Doubts)
+		if need.Blocked {
+			cost = r.wear(now, c.Addr)
 		}
+		if need.Last {
+			doubt /= 5 // most come from the outage, and only settle ties
+		}
+		cost += doubt
 		cost += costRandomRange * rng.Float64()
 		if sharesSubnet(c.Addr.Addr(), need.InUse) {
 			cost += costSameSubnet
@@ -89,17 +94,16 @@ func (r *Record) cost(now Time, addr netip.AddrPort, kind carrier.Kind) (cost fl
 }
 
 // wear ranks a relay by how much a censor has seen of it.
-func (r *Record) wear(now Time, c Candidate) float64 {
-	wear := 0.0
-	if e := r.lookup(now, c.Addr); e != nil && e.Outcome == Froze {
-		wear = 1
-	} else if e != nil {
-		wear = costResting
+func (r *Record) wear(now Time, addr netip.AddrPort) float64 {
+	switch e := r.lookup(now, addr); {
+	case e == nil:
+		return 0
+	case e.Outcome == Froze:
+		return 1
+	case e.Outcome == Unreachable:
+		return 2 * costResting
 	}
-	if c.JustTried {
-		wear += costPerDoubt
-	}
-	return wear
+	return costResting
 }
 
 func sharesSubnet(a netip.Addr, others []netip.AddrPort) bool {

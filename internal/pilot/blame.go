@@ -8,6 +8,7 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/session/health"
 )
 
 // A failure is held against a relay only if something else worked at the time.
@@ -52,7 +53,7 @@ type doubt struct {
 // falls silent for seconds, several times a minute.
 func (p *Pilot) patience(now Time, l *link) time.Duration {
 	switch {
-	case l.kind == carrier.QUIC && p.pace.congested(now):
+	case l.kind == carrier.QUIC && p.congested(now):
 		return congestedSilence
 	case l.kind == carrier.QUIC:
 		return 0
@@ -101,6 +102,10 @@ func (p *Pilot) weighSilence(now Time, l *link) {
 		return
 	}
 	if !p.due(now, max(l.changed+p.patience(now, l), p.recovered+revivalGrace)) {
+		return
+	}
+	if !slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.heard > l.changed-health.MinGap }) && !p.lead().core.Idle() {
+		p.due(now, now+health.MinGap) // the exit has been as silent, and may be to blame
 		return
 	}
 	l.judged = true
@@ -210,7 +215,7 @@ func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, ou
 }
 
 func (p *Pilot) countFreeze(now Time) {
-	if slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
+	if now < p.pace.congestedUntil || slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
 		return
 	}
 	b := &p.blame

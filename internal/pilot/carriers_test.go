@@ -404,6 +404,23 @@ func TestMemoryAvoidsRelaysThatFroze(t *testing.T) {
 	}
 }
 
+// The relays that do not freeze are the ones that a censor has seen, and blocks.
+func TestRelaysThatFreezeGetATurnWhenAllOthersAreBlocked(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		for i, r := range w.relays {
+			if slices.ContainsFunc(w.pilot.links, func(l *link) bool { return l.relay.Addr == r.Addr }) || i%2 == 0 {
+				w.pilot.record.Note(w.now, r.Addr, carrier.QUIC, dial.Proven)
+				w.fault("burn relay=" + r.Addr.String())
+			} else {
+				w.pilot.record.Note(w.now, r.Addr, carrier.QUIC, dial.Froze)
+			}
+		}
+		w.run(3 * second)
+		return w.mustFetch(1000, 10*second)
+	})
+}
+
 func TestAQUICCarrierThatOutlivesABlockOfUDPWastesNoDial(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(endless)

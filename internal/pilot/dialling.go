@@ -3,7 +3,6 @@ package pilot
 import (
 	"context"
 	"errors"
-	"net/netip"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
@@ -16,11 +15,13 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
 	d := &p.dialler
 	d.count++
 	d.burst++
-	d.last, d.lastRelay, d.starting = now, relay.Addr, true
+	d.last, d.starting = now, true
 	d.wanted, d.luck = session.Never, p.rng.Float64()
 
 	l := &link{id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
-	l.flow = flow{public: p.exposure.public, sure: now}
+	if l.flow.sure = now; !p.exposure.left {
+		l.flow.public = p.exposure.public
+	}
 	l.enter(now, report.Dialling)
 	p.links = append(p.links, l)
 	p.outputs.Push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(w.kind)), Lean: l.lean, Patient: w.patient})
@@ -85,7 +86,7 @@ func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 	switch {
 	case errors.Is(err, ErrAddressGone):
 		p.explainSilence(now)
-		l.judged, p.exposure.public = true, netip.Addr{}
+		l.judged, p.exposure.left = true, true
 	case l.judged || l.draining:
 	case l.answered && !l.up() && errors.Is(err, context.DeadlineExceeded) && l.kind == carrier.QUIC:
 		p.suspect(l) // a handshake that meets loss can use up a whole allowance

@@ -32,6 +32,40 @@ func TestTakeover(t *testing.T) {
 	})
 }
 
+// A slower, lossier link makes carriers look frozen just as the exit dies.
+func TestATakeoverInBadWeatherCostsNoDial(t *testing.T) {
+	for _, weather := range []string{"rtt=300ms jitter=40ms", "loss=30% burst=20ms"} {
+		t.Run(weather, func(t *testing.T) {
+			seeds(t, "clean,loss=10%", func(t *testing.T, w *world) time.Duration {
+				w.settle().fetch(1000)
+				w.run(time.Duration(1+w.pilot.rng.IntN(50)) * second / 10)
+				dials := len(w.flows)
+				w.fault("set " + weather)
+				w.primary().kill()
+				took := w.until(8*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+				if len(w.flows) != dials {
+					t.Errorf("%d dials", len(w.flows)-dials)
+				}
+				return took
+			})
+		})
+	}
+}
+
+// As when a paused exit wakes, and answers Hellos that came long before.
+func TestALateWelcomeGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		l := w.pilot.links[1]
+		w.fault("hold dir=down for=1.5s relay=" + l.relay.Addr.String())
+		w.pilot.dropJoint(w.now, l.joints[0])
+		w.drive()
+		w.run(second / 10)
+		w.fault("freeze dir=up relay=" + l.relay.Addr.String())
+		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
+	})
+}
+
 func TestRequestMadeDuringTakeoverWaits(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()

@@ -44,6 +44,7 @@ type flow struct {
 
 type exposure struct {
 	public    netip.Addr // as the latest pong had it
+	left      bool       // the machine has left that network since
 	nextCheck Time       // when a ping next goes along with data
 	closed    []flow     // that may still count
 }
@@ -68,9 +69,10 @@ func (p *Pilot) flows(now Time) (list []*flow) {
 
 // cutShort reports whether l, which has just stopped delivering, did so as a
 // frozen link does: young, in full flow, and after as much as censors allow.
-func (p *Pilot) cutShort(l *link) bool {
+func (p *Pilot) cutShort(now Time, l *link) bool {
 	checked := p.thrifty || l.heard < l.flow.sure+2*addressCheck
-	return !l.proven && l.heard < l.dialled+dial.Window && l.heard > l.roused && checked && l.carried() >= leastAllowance
+	inFlow := l.heard > l.roused && now < l.heard+staleFlow
+	return !l.proven && l.heard < l.dialled+dial.Window && inFlow && checked && l.carried() >= leastAllowance
 }
 
 // seemsFrozen adds that no proven link fell silent beside it.
@@ -150,7 +152,8 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 		// It may have moved while it was dialled, or the NAT has many addresses.
 		p.exposure.closed = append(p.exposure.closed, l.flow)
 	}
-	l.source, l.flow.public, p.exposure.public = source, public, public
+	l.source, l.flow.public = source, public
+	p.exposure.public, p.exposure.left = public, false
 	if p.weighScout(now, l, moved); moved || l == p.lull.leader {
 		p.endLull(now)
 	}
@@ -201,7 +204,8 @@ func (p *Pilot) chargeMove(now Time, l *link, public netip.Addr) {
 // It explains no silence that was there before.
 func (p *Pilot) explainSilence(now Time) {
 	for _, l := range p.links {
-		if !l.hushed && !l.scout || now < p.hushedAt+noticeMove {
+		recent := !l.hushed && !l.scout && p.lull.began == 0 || now < p.hushedAt+noticeMove
+		if recent && l.flow.public == p.exposure.public {
 			l.flow.sure = l.flow.last
 		}
 	}

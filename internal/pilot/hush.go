@@ -157,7 +157,7 @@ func (p *Pilot) clearAir(now Time, next *link) (clear bool) {
 			l.hushed, clear, p.dirty = true, false, true
 			p.gate.Started(l.sent)
 		case l.unansweredDial():
-			if clear = false; p.due(now, l.dialled+l.turn()) {
+			if clear = false; p.due(now, l.dialled+p.turn(now, l)) {
 				p.close(now, l, "no answer")
 			}
 		}
@@ -166,8 +166,11 @@ func (p *Pilot) clearAir(now Time, next *link) (clear bool) {
 }
 
 // turn is how long an unanswered dial may go on when another flow is waiting.
-func (l *link) turn() time.Duration {
-	if l.kind == carrier.TLS {
+func (p *Pilot) turn(now Time, l *link) time.Duration {
+	switch {
+	case p.congested(now):
+		return carrier.DialTimeout // its answer may be in a queue
+	case l.kind == carrier.TLS:
 		return dialTurn * 3 / 2 // TCP repeats its first packet only once a second
 	}
 	return dialTurn

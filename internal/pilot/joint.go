@@ -165,7 +165,7 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 		wait = max(wait, j.link.rtt*7/4)
 	case first && !j.tunnel.troubled && !p.lossy():
 		wait = max(wait, j.tunnel.core.Stats().RTT*3/2)
-	case first && j.intent != join.Ask && !p.pace.congested(now):
+	case first && j.intent != join.Ask && !p.congested(now):
 		copies = helloCopies
 	}
 	for range copies {
@@ -239,6 +239,7 @@ func (p *Pilot) addPath(now Time, j *joint, keys *join.Keys) {
 
 func (p *Pilot) dropJoint(now Time, j *joint) {
 	is := func(o *joint) bool { return o == j }
+	j.link.recallPath()
 	j.link.joints = slices.DeleteFunc(j.link.joints, is)
 	if t := j.tunnel; slices.Contains(t.paths, j) {
 		t.paths = slices.DeleteFunc(t.paths, is)

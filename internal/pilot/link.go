@@ -165,7 +165,7 @@ func (p *Pilot) planLink(now Time, l *link) {
 	case l.state == report.Abandoned && !l.scout:
 		p.weighSilence(now, l)
 		park := parkFor
-		if l.judged && !p.troubled && (p.lead().core.Idle() || !l.proven && l.kind == carrier.QUIC) {
+		if l.judged && !p.troubled && (p.lead().core.Idle() || l.cutShort && l.kind == carrier.QUIC) {
 			park = parkBriefly
 		}
 		if p.due(now, l.changed+park) && (!p.troubled || l.mute(now)) {
@@ -177,11 +177,16 @@ func (p *Pilot) planLink(now Time, l *link) {
 // overdueAt returns when l's three seconds are nearly up. The core keeps the
 // same clock for each path, but a path ends with its exit and a link does not.
 func (l *link) overdueAt(now Time) Time {
-	l.recallPath()
 	if l.held || l.hushed || now > l.sent+rest {
 		return session.Never
 	}
-	return max(min(l.heard, l.through), l.roused) + abandonWithin
+	return max(l.workedAt(), l.roused) + abandonWithin
+}
+
+// workedAt returns when l is last known to have worked both ways.
+func (l *link) workedAt() Time {
+	l.recallPath()
+	return min(l.heard, l.through)
 }
 
 // recallPath keeps what the core knows of l's upward half.
@@ -231,7 +236,7 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 		return
 	}
 	if delivered := l.delivering(); delivered || state == report.Trial || state == report.Proven {
-		l.cutShort = delivered && state != report.Proven && p.cutShort(l)
+		l.cutShort = delivered && state != report.Proven && p.cutShort(now, l)
 	}
 	l.enter(now, state)
 	p.dirty = true
@@ -242,7 +247,7 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 	case was == report.Abandoned:
 		p.logLink(l, report.CarrierUp, "revived")
 		if p.acquit(now, l); l.kind == carrier.QUIC {
-			p.pace.noteSign(now, l.id)
+			p.noteSign(now, l)
 		}
 	}
 	if l.delivering() {

@@ -125,6 +125,7 @@ func (p *Pilot) endLull(now Time) {
 	}
 	if p.lull.began > 0 && now > p.lull.began+muteAfter {
 		p.recovered = now // those that were given up have yet to be asked
+		p.probeAll(now)
 	}
 	p.lull, p.dirty = lull{}, true
 	for _, l := range p.links {

@@ -25,7 +25,7 @@ const (
 	// lateBy is the queueing delay that counts as congestion.
 	lateBy = 600 * time.Millisecond
 	// congestionMemory is how long a sign of congestion is believed.
-	congestionMemory = 20 * time.Second
+	congestionMemory = 30 * time.Second
 	// congestedSilence is how long a congested network may deliver nothing.
 	congestedSilence = 12 * time.Second
 	// congestedSpread is the longest wait to replace a carrier meanwhile.
@@ -58,10 +58,12 @@ type pace struct {
 	congestedUntil Time
 }
 
-func (c *pace) congested(now Time) bool { return now < c.congestedUntil }
+func (p *Pilot) congested(now Time) bool {
+	return now < p.pace.congestedUntil || len(p.tunnels) > 0 && p.lead().core.Crowded()
+}
 
 // notePong takes the round trip of a ping.
-func (p *Pilot) notePong(now Time, on CarrierID, took time.Duration) {
+func (p *Pilot) notePong(now Time, on *link, took time.Duration) {
 	c := &p.pace
 	if c.quickest == 0 || took < c.quickest {
 		c.quickest = took
@@ -71,22 +73,23 @@ func (p *Pilot) notePong(now Time, on CarrierID, took time.Duration) {
 	case c.pings.exhausted(now) && !p.thrifty, c.queue >= lateBy && p.troubled:
 		c.congestedUntil = now + congestionMemory // this is the best that any carrier does
 	case c.queue >= lateBy:
-		c.noteSign(now, on)
+		p.noteSign(now, on)
 	}
 }
 
 // noteSign takes a late answer, or the return of a carrier that was given up.
-// Signs from one carrier speak only of its relay, and signs that all come at
-// once of an outage that has ended.
-func (c *pace) noteSign(now Time, on CarrierID) {
+// Signs from one carrier speak only of its relay, unless no other does better,
+// and signs that all come at once of an outage that has ended.
+func (p *Pilot) noteSign(now Time, on *link) {
+	c := &p.pace
 	recent := c.signOn != 0 && now < c.signAt+congestionMemory
 	switch {
 	case recent && now < c.signAt+muteAfter:
 		return
-	case recent && on != c.signOn:
+	case recent && (on.id != c.signOn || !p.deliversBesides(on)):
 		c.congestedUntil = now + congestionMemory
 	}
-	c.signOn, c.signAt = on, now
+	c.signOn, c.signAt = on.id, now
 }
 
 // repeatAfter returns how long to wait before repeating a question, given the

@@ -28,6 +28,8 @@ const (
 type pinger struct {
 	watched      bool // it is pinged until further notice
 	watchedSince Time
+	doubted      bool // the reason for that still holds
+	doubtedAt    Time // when it last did
 	checking     bool // it owes a pong that tells the address
 	nextPing     Time
 	checked      Time // when a ping last went along with data
@@ -59,6 +61,11 @@ func (l *link) muteAt() Time {
 }
 
 func (p *Pilot) planPings(now Time, l *link, watch bool) {
+	if watch || l.doubted {
+		l.doubtedAt = now
+	}
+	// A watch ends only with proof, since a core's clock may have started afresh.
+	l.doubted, watch = watch, watch || l.watched && l.state != report.Abandoned && l.workedAt() < l.doubtedAt-l.rtt*3/2
 	if watch && !l.watched {
 		l.watchedSince = now
 	}
@@ -92,7 +99,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 // pingAgain pings, and lets at least wait pass before the next time.
 func (p *Pilot) pingAgain(now Time, l *link, wait time.Duration) {
 	p.ping(now, l)
-	if p.pace.pings.exhausted(now) && !p.thrifty {
+	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty {
 		wait = max(wait, sparsePing)
 	}
 	l.nextPing = now + p.repeatAfter(now, wait)
@@ -137,7 +144,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 		l.rtt = sample
 	}
 	if l.kind == carrier.QUIC { // TCP is late when it resends
-		p.notePong(now, l.id, now-*sentAt)
+		p.notePong(now, l, now-*sentAt)
 	}
 	asked := *sentAt
 	*sentAt, l.through, l.checking = 0, max(l.through, asked), false

@@ -67,6 +67,10 @@ type inquest struct {
 	cutOff  bool // these relays may be the trouble
 }
 
+// deadline is about when t's exit gives the session up. The core knows whether
+// it is idle, but not of a Welcome.
+func (t *tunnel) deadline() Time { return max(t.core.Expiry(), t.heard+session.ResumeWindow) }
+
 func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
 
 func (p *Pilot) logSession(t *tunnel, e report.Event) {
@@ -110,7 +114,7 @@ func (p *Pilot) endSession(now Time, t *tunnel, name report.EventName, reason se
 }
 
 func (p *Pilot) takeOver(now Time, t *tunnel) {
-	t.overdue = now > t.core.Expiry()
+	t.overdue = now > t.deadline()
 	p.leaveEpoch(now, t)
 	if t.generation == 0 {
 		p.beginSearch(t, join.Takeover) // a copy may exist that was not yet announced
@@ -215,10 +219,12 @@ func (p *Pilot) cutOff() bool {
 	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.cutOff })
 }
 
-// exitSilent reports whether relays answer and the session's exit does not.
-func (p *Pilot) exitSilent() bool {
+// exitSilent reports whether the exit is silent, and the relays may not be.
+// Links on trial that answer no ping have more likely frozen.
+func (p *Pilot) exitSilent(now Time) bool {
 	t := p.lead()
-	return t.epoch > 0 && (t.search != nil || t.troubled && p.answers.since(t.opened).pongs > 0)
+	proven := slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) })
+	return t.epoch > 0 && (t.search != nil || t.troubled && (proven || p.answers.since(t.opened).pongs > 0))
 }
 
 func (p *Pilot) planTunnel(now Time, t *tunnel) {

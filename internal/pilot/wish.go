@@ -35,7 +35,6 @@ const (
 type dialler struct {
 	count     CarrierID
 	last      Time // when the last dial began
-	lastRelay netip.AddrPort
 	starting  bool // its first packet has not left yet
 	burst     int  // dials since a link last came up, or at most 1 after the first answer
 	heartened bool // that answer has come
@@ -54,6 +53,7 @@ type dialler struct {
 type wish struct {
 	kind      carrier.Kind
 	urgent    bool          // any relay will do
+	blocked   bool          // the relays in use may be
 	patient   bool          // it will most likely go unanswered; see carrier.Options
 	lastCall  bool          // the session is about to expire
 	reserve   int           // how many dials it must leave in the gate
@@ -118,7 +118,7 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 	} else {
 		w, ok = p.spare(now)
 	}
-	if (p.pace.congested(now) || p.lead().core.Crowded()) && !p.thrifty {
+	if p.congested(now) && !p.thrifty {
 		p.holdBack(now, &w)
 	}
 	if len(p.links) < MaxCarriers {
@@ -148,7 +148,8 @@ func (p *Pilot) rescue(now Time) wish {
 	// Every third unanswered dial tries the other kind: the second, or the third
 	// if one kind worked until now and there is room for a third.
 	turn := 1
-	if last := p.gate.Free(now) <= len(p.doubtful(now, anyFlow))+1; d.tcpWorked && !d.udpWorked || d.udpWorked && !last {
+	last := p.gate.Free(now) <= len(p.doubtful(now, anyFlow))+1
+	if d.tcpWorked && !d.udpWorked || d.udpWorked && !last {
 		turn = 2
 	}
 	if d.burst%3 == turn && !answered {
@@ -180,6 +181,7 @@ func (p *Pilot) rescue(now Time) wish {
 		w.notBefore = d.last + raceAfter
 	}
 	w.patient = d.everUp && (d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried }))
+	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {
 		w.notBefore = max(w.notBefore, p.woke+scoutTurn)
@@ -194,12 +196,12 @@ func (p *Pilot) rescue(now Time) wish {
 // outage can end at any time, and those dials are after nearly all of them.
 func (p *Pilot) aimAtDeadline(now Time, w *wish) {
 	t, d := p.lead(), &p.dialler
-	end := t.core.Expiry()
+	end := t.deadline()
 	if t.epoch == 0 || !t.troubled || now < end-lastCall-dialCycle || now > end {
 		return
 	}
 	if now >= end-lastCall-dial.Gap {
-		w.lastCall, w.patient, w.spread, w.kind = true, false, 0, p.likeliestKind()
+		w.lastCall, w.blocked, w.patient, w.spread, w.kind = true, true, false, 0, p.likeliestKind()
 		if w.notBefore = d.last; now > end-dialTurn {
 			w.notBefore = end + dial.Gap // too late for a new one, so the present one goes on
 		}
@@ -247,7 +249,7 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		if p.lead().epoch == 0 {
 			w.notBefore = d.last + spareWithin // more likely, every exit is down
 		}
-	case hopeful > 0 && p.exitSilent():
+	case p.exitSilent(now):
 		return w, false // a spare can wait, and a failover costs no dial
 	case kept == MaxCarriers:
 		// Now and then, give up one tls link to see whether UDP works again.
@@ -357,7 +359,7 @@ func (p *Pilot) leastValuable(now Time, eligible func(*link) bool) (worst *link)
 // chooseRelay picks a relay that has no link. If the need is urgent and all
 // have one, it picks one whose link is useless, and makes that the victim.
 func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
-	need := dial.Need{Kind: w.kind, Urgent: w.urgent, Brief: w.lastCall}
+	need := dial.Need{Kind: w.kind, Urgent: w.urgent, Blocked: w.blocked, Last: w.lastCall}
 	for _, l := range p.links {
 		if l.delivering() {
 			need.InUse = append(need.InUse, l.relay.Addr)
@@ -369,7 +371,7 @@ func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
 		if slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == r.Addr }) {
 			continue
 		}
-		c := dial.Candidate{Addr: r.Addr, JustTried: r.Addr == p.dialler.lastRelay}
+		c := dial.Candidate{Addr: r.Addr}
 		if d := p.dialler.doubts[r.Addr]; d.until > now {
 			c.Doubts = d.count
 		}
