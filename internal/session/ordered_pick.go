@@ -55,18 +55,16 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 	if kind == workDatagram || kind == workStream && next.class() == 0 && len(s.streams) > 1 {
 		s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
 	}
-	var b *block
-	forCall := l == datagramLane
-	if kind == workRepair {
-		b = s.repairDue()
-		forCall = b.lane == datagramLane
-	} else if l <= shortLane {
-		b = s.blocks.open[l]
-	}
 	var list [maxPaths]*path
-	express := s.expressPipes(s.besideCall(usable, forCall), list[:0])
+	express := s.expressPipes(usable, list[:0])
 	if len(express) == 0 {
 		return nil, false
+	}
+	var b *block
+	if kind == workRepair {
+		b = s.repairDue()
+	} else if l <= shortLane {
+		b = s.blocks.open[l]
 	}
 	p = slices.MinFunc(express, func(x, y *path) int {
 		return cmp.Or(cmp.Compare(b.symbolsOn(x), b.symbolsOn(y)), cmp.Compare(s.held(x), s.held(y)))
@@ -148,7 +146,7 @@ func (s *Session) expressPipes(usable, list []*path) []*path {
 			spare = p
 		}
 	}
-	if spare != nil && (len(list) == 0 || (!onTime || len(list) < 2) && s.copying()) {
+	if spare != nil && (len(list) == 0 || !onTime && s.copying()) {
 		list = append(list, spare)
 	}
 	if len(list) == 0 && !s.thrifty {
@@ -176,16 +174,8 @@ func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
 		return 0
 	}
 	var list [maxPaths]*path
-	for _, p := range s.expressPipes(s.besideCall(usable, b.lane == datagramLane), list[:0]) {
+	for _, p := range s.expressPipes(usable, list[:0]) {
 		n += b.sources - b.symbolsOn(p)
 	}
 	return min(n, repair.MaxRepairs)
-}
-
-// besideCall leaves the last of four paths to a call, while there is one.
-func (s *Session) besideCall(usable []*path, forCall bool) []*path {
-	if !forCall && len(usable) > 3 && s.now-s.datagrams.lastAt < time.Second && s.datagrams.gap < callLinger {
-		return usable[:len(usable)-1]
-	}
-	return usable
 }
