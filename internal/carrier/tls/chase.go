@@ -2,6 +2,7 @@ package tls
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
@@ -15,6 +16,10 @@ const (
 	// A censor may freeze a connection after about this many bytes, both ways
 	// together. Until then none is spent on a chase.
 	freezeAllowance = 24 << 10
+	// A session probes with smaller messages than this, for longer than chaseFor,
+	// before it goes idle. It must leave no lost chase behind: the kernel would
+	// resend that with nobody watching for a freeze.
+	busyPayload, chaseFor = 192, 8 * time.Second
 )
 
 // A chaser sends small messages that mean nothing after the end of a flight,
@@ -24,6 +29,15 @@ type chaser struct {
 	timer     *time.Timer
 	chases    int    // since the last real message
 	flightEnd uint64 // the count of acknowledged bytes that covers that message
+	// busyTo is when chasing ends, by clock. The reader sets it too, without the lock.
+	busyTo atomic.Int64
+}
+
+// carried notes a message that went either way.
+func (c *chaser) carried(m carrier.Message, now time.Time) {
+	if len(m.Payload) >= busyPayload {
+		c.busyTo.Store(int64(now.Sub(origin) + chaseFor))
+	}
 }
 
 // restLocked notes that nobody is writing, and on a lossy link plans a chase.
@@ -61,7 +75,7 @@ func (s *stream) chaseLocked(r reading) {
 	if s.chases == 0 {
 		s.flightEnd = r.written
 	}
-	if r.acked >= s.flightEnd || r.acked+r.received < freezeAllowance {
+	if r.acked >= s.flightEnd || r.acked+r.received < freezeAllowance || clock() > time.Duration(s.busyTo.Load()) {
 		return
 	}
 	if s.chases++; r.unsent > 0 {

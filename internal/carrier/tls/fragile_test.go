@@ -53,14 +53,18 @@ func TestWhatGoesStaleBehindATimeoutIsDropped(t *testing.T) {
 func TestAFlightIsChasedUntilItIsAcknowledged(t *testing.T) {
 	for name, c := range map[string]struct {
 		reading
+		quiet  time.Duration // since the last message that was more than a probe
 		chased bool
 	}{
-		"in flight":        {reading{written: 90e3, acked: 80e3}, true},
-		"acknowledged":     {reading{written: 90e3, acked: 90e3}, false},
-		"upward":           {reading{written: 900, acked: 800, received: 90e3}, true},
-		"might yet freeze": {reading{written: 9e3, acked: 8e3, received: 2e3}, false},
+		"in flight":        {reading{written: 90e3, acked: 80e3}, 0, true},
+		"acknowledged":     {reading{written: 90e3, acked: 90e3}, 0, false},
+		"nearly idle":      {reading{written: 90e3, acked: 80e3}, 10 * time.Second, false},
+		"upward":           {reading{written: 900, acked: 800, received: 90e3}, 0, true},
+		"might yet freeze": {reading{written: 9e3, acked: 8e3, received: 2e3}, 0, false},
 	} {
 		s := stream{writing: true} // and stuck
+		s.carried(carrier.Message{Payload: make([]byte, 400)}, time.Now().Add(-c.quiet))
+		s.carried(carrier.Message{Payload: make([]byte, 100)}, time.Now())
 		s.chaseLocked(c.reading)
 		if chased := len(s.queue) > 0; chased != c.chased {
 			t.Errorf("%s: chased is %t", name, chased)

@@ -91,6 +91,7 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 		return false
 	}
 	s.chases = 0
+	s.carried(m, now)
 	return true
 }
 
@@ -157,6 +158,7 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 			msgs, err = parseBundle(msgs[:0], b.data)
 		}
 		if err == nil && len(msgs) > 0 {
+			s.carried(msgs[0], time.Now())
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
 		}
