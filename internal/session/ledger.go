@@ -22,6 +22,7 @@ const (
 	forgetAfter = 30 * time.Second
 	// One that asked for nothing has no cargo, and most never get a receipt.
 	forgetAnswerAfter = 2 * time.Second
+	slowAfter         = 600 * time.Millisecond
 	maxForgotten      = 4096
 	pathLossMemory    = 64
 )
@@ -155,7 +156,16 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
 	p.lastTrip = rtt
-	if s.measureCrowd(p); p.stale(e) || p.reported >= Benched {
+	s.measureCrowd(p)
+	// What sat through an outage comes all at once. Late packets that keep
+	// coming show a path so slow that it is benched between them.
+	switch {
+	case !p.stale(e) && p.reported < Benched:
+		p.lateSince = Never
+	case s.now-p.lateAt > maxLateness || p.lateSince == Never:
+		p.lateSince = s.now
+	}
+	if p.lateAt = s.now; p.lateSince != Never && s.now-p.lateSince < slowAfter || p.closed {
 		return
 	}
 	queue := p.delay.Queue

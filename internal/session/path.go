@@ -68,12 +68,14 @@ type path struct {
 	downAt    Time // when it was last seen benched; older packets measure nothing
 	askedAt   Time // when it last carried a packet that needs an answer
 	probeAt   Time // the earliest time for another probe
-	delay     rate.Delay
-	lastTrip  time.Duration // the latest round trip, even of a stale packet
-	loss      rate.Mean
-	streak    int // packets lost in a row
-	share     share
-	pipe      pipe // Ordered only
+	// Receipts of such packets have been coming from lateSince to lateAt.
+	lateSince, lateAt Time
+	delay             rate.Delay
+	lastTrip          time.Duration // the latest round trip, even of a stale packet
+	loss              rate.Mean
+	streak            int // packets lost in a row
+	share             share
+	pipe              pipe // Ordered only
 
 	// Receiving.
 	arrived receipt.Log
@@ -114,14 +116,15 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		rtt = s.rtt()
 	}
 	p := &path{
-		id:      id,
-		kind:    kind,
-		delay:   rate.NewDelay(rtt),
-		share:   share{weight: 1, pass: s.route.pass},
-		askedAt: now - keepAliveMax, // so the client probes it at once
-		owedAt:  Never,
-		heardAt: now,
-		skipAt:  s.nextSkip(0),
+		id:        id,
+		kind:      kind,
+		delay:     rate.NewDelay(rtt),
+		share:     share{weight: 1, pass: s.route.pass},
+		askedAt:   now - keepAliveMax, // so the client probes it at once
+		owedAt:    Never,
+		lateSince: Never,
+		heardAt:   now,
+		skipAt:    s.nextSkip(0),
 	}
 	p.arrived.Stalls = kind == Ordered
 	p.verdict = signal{kind: pathSignal, path: p}

@@ -24,7 +24,7 @@ const (
 )
 
 // schedule decides whose bytes go next. In the first class streams go in the
-// order that they came, and in the others they take turns.
+// order that they came. In the others, and in all at a crawl, they take turns.
 type schedule struct {
 	classes  [bulkClass + 1]ring.Queue[*Stream]
 	turn     int
@@ -109,7 +109,7 @@ func (q *schedule) served(st *Stream, n int) {
 	p := &st.place
 	q.turn++
 	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now
-	if class := st.class(); class > 0 {
+	if class := st.class(); class > 0 || q.crawling {
 		q.classes[p.class].Pop()
 		p.class = class
 		q.classes[class].Push(st)
