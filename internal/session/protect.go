@@ -81,6 +81,8 @@ func (s *Session) protecting(usable []*path) bool {
 		return false
 	case usable[0].kind == Ordered:
 		return true // pickPipe decides
+	case s.control.Rate() < crawl/2:
+		return false // a repair takes about as long to send as a resend to be asked for
 	case s.Crowded():
 		return s.control.Loss.Share() > 0.1
 	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:

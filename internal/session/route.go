@@ -17,12 +17,10 @@ const (
 )
 
 const (
-	// longQueue is far more than the controller ever keeps by choice.
-	longQueue = 400 * time.Millisecond
 	// Below crawl, in bytes a second, filler would take many seconds to prove a
 	// path that may be the way round a throttle. So it takes data on trial.
 	crawl = 40e3
-	// shunFor outlasts that queue, which empties as soon as the path is left.
+	// shunFor outlasts a long queue, which empties as soon as the path is left.
 	shunFor = 10 * time.Second
 )
 
@@ -145,7 +143,7 @@ func (s *Session) reviewQueue(p *path) {
 		return o.kind == Unordered && o.receipted > 0 && s.standing(o) < standingRetired && !s.overdue(o) &&
 			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
 	}
-	if p.kind != Unordered || p.delay.Queue < longQueue || !slices.ContainsFunc(s.paths, quicker) {
+	if p.kind != Unordered || p.delay.Queue < rate.LongQueue || !slices.ContainsFunc(s.paths, quicker) {
 		return
 	}
 	if !s.shunned(p) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -115,7 +116,7 @@ func (s *Session) asksAlong(p *path) bool {
 		return !s.Crowded() || s.now >= p.probeAt
 	}
 	// Beside a long queue, a path that was never measured may be a way round it.
-	return p.receipted == 0 && !p.health.Silent() && s.crowd.queue > longQueue
+	return p.receipted == 0 && !p.health.Silent() && s.crowd.queue > rate.LongQueue
 }
 
 // work is a kind of payload, most urgent first.

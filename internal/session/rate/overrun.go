@@ -8,6 +8,9 @@ import "time"
 // are benched so often that few losses count. The two checks here need only the
 // bytes that arrive.
 
+// LongQueue is far more than the controller ever keeps by choice.
+const LongQueue = 400 * time.Millisecond
+
 const (
 	// overrunFactor is more than loss or a neighbour's burst makes of a rate.
 	overrunFactor = 3.3
@@ -15,6 +18,8 @@ const (
 	stretchSpan, stretchSamples = 200 * time.Millisecond, 3
 	// What was lost is judged over this much sending.
 	yieldSpan, yieldBytes = time.Second, 64 * packet
+	// Behind a long queue, this much of the usual yield is too little.
+	fullYield = 0.6
 	// unevenGap times the mean gap between arrivals is more than chance makes.
 	unevenGap = 12
 )
@@ -66,9 +71,10 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	}
 	// A limit thins packets out evenly. A fade or an outage takes them in one piece.
 	even := y.longest < min(unevenGap*sent/y.count, sent/3)
-	// What a sender with little to say delivers is no measure of the link.
+	// What a sender with little to say delivers measures the link only if that is full.
+	share, full := float64(y.arrived)/float64(sent), c.points[0].queue > LongQueue
 	busy := float64(sent)/took > min(c.rate/2, minStartRate/2)
-	if share := float64(y.arrived) / float64(sent); even && busy && share < 1/overrunFactor {
+	if even && (busy && share < 1/overrunFactor || full && share < fullYield*(1-c.policer.usual())) {
 		o.cutAt, c.contest = now, contest{}
 		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took / float64(sent)}})
 	}
