@@ -289,19 +289,24 @@ func (p *path) timeout() time.Duration {
 	if p.kind == Ordered {
 		return p.pipeTimeout(t)
 	}
+	if p.lastTrip > 0 {
+		// A slow path has few samples, and the mean remembers a queue long after it has gone.
+		t = min(t, max(2*p.lastTrip, maxLateness/2))
+	}
 	return t
 }
 
 func (s *Session) timing(p *path) health.Timing {
 	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
-	switch {
-	case p.kind == Ordered || p.lastTrip == 0:
-	case p.lastTrip > t.Timeout:
+	if p.kind == Ordered || p.lastTrip == 0 {
+		return t
+	}
+	if !s.Crowded() {
+		t.Back = p.lastTrip - p.delay.Queue // in a crowd, such haste would only add dials
+	}
+	if p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))
-	default:
-		// And one whose queue has gone is abandoned before its first retry.
-		t.Timeout = min(t.Timeout, max(2*p.lastTrip, maxLateness/2))
 	}
 	return t
 }

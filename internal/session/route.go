@@ -139,11 +139,18 @@ func (s *Session) overdue(p *path) bool {
 // reviewQueue shuns p if it answers from behind a queue so much longer than a
 // sibling's that even a path on trial is the better bet.
 func (s *Session) reviewQueue(p *path) {
+	if p.kind != Unordered || p.delay.Queue < rate.LongQueue && !s.shunned(p) {
+		return
+	}
+	sound := func(o *path) bool { return s.standing(o) < standingShunned }
 	quicker := func(o *path) bool {
-		return o.kind == Unordered && o.receipted > 0 && s.standing(o) < standingRetired && !s.overdue(o) &&
+		return o.kind == Unordered && o.receipted > 0 && sound(o) && !s.overdue(o) &&
 			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
 	}
-	if p.kind != Unordered || p.delay.Queue < rate.LongQueue || !slices.ContainsFunc(s.paths, quicker) {
+	if !slices.ContainsFunc(s.paths, sound) {
+		p.share.shunnedTo, p.share.weight = 0, 1 // it is all that there is, so the controller must hear of it
+	}
+	if p.delay.Queue < rate.LongQueue || !slices.ContainsFunc(s.paths, quicker) {
 		return
 	}
 	if !s.shunned(p) {

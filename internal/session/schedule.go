@@ -21,6 +21,8 @@ const (
 	// That must come sooner at a crawl, and on Ordered paths, which carry those
 	// classes apart from the first.
 	laterTurn, laterSlowTurn = 12, 4
+	// At a crawl streams get a packet at least every crawlTurn, and share it in pieces.
+	crawlTurn, crawlPiece = 400 * time.Millisecond, 300
 )
 
 // schedule decides whose bytes go next. In the first class streams go in the
@@ -31,6 +33,7 @@ type schedule struct {
 	ordered  bool // the paths in use are Ordered
 	crawling bool
 	restTo   Time // see RestBulk
+	servedAt Time
 }
 
 // place is a stream's standing in the schedule.
@@ -78,6 +81,15 @@ func (s *Session) RestBulk(now Time, d time.Duration) {
 	if now >= s.turns.restTo {
 		s.turns.restTo = now + d
 	}
+}
+
+// rivals reports whether more than one stream is waiting.
+func (q *schedule) rivals() bool {
+	n := 0
+	for i := range q.classes {
+		n += q.classes[i].Len()
+	}
+	return n > 1
 }
 
 // first returns the class that this turn goes to, if it has anything to send.

@@ -199,12 +199,17 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 func (s *Session) nextWork(usable []*path, next *Stream) work {
 	s.dropStaleDatagrams()
 	datagrams := s.datagrams.queue.Len() > 0
-	switch {
+	signals := pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0])
+	switch starved := s.starved(); {
+	case starved && signals:
+		return workSignal
+	case starved && next != nil:
+		return workStream
 	case datagrams && (next == nil || s.datagrams.share.Ready(s.now+50*time.Millisecond)):
 		return workDatagram
 	case s.repairDue() != nil:
 		return workRepair
-	case pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0]):
+	case signals:
 		return workSignal
 	case (next == nil || next.class() > 0) && s.onTrial() != nil:
 		return workFiller
@@ -240,7 +245,14 @@ func (s *Session) paced(p *path) bool {
 		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
 	}
 	ok, wake := s.control.Ready(s.now)
-	return ok || s.due(wake)
+	return ok || s.starved() || s.due(wake)
+}
+
+// starved reports that streams have had no packet for too long. At a crawl,
+// receipts and all else that goes before them can take the whole rate.
+func (s *Session) starved() bool {
+	return s.turns.crawling && !s.turns.ordered && (s.turns.peek() != nil || pending(&s.signals.urgent) || s.canOpen()) &&
+		s.due(s.turns.servedAt+crawlTurn)
 }
 
 // addFrames fills the draft with datagrams, or with signals and the bytes of
@@ -250,17 +262,23 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 		s.addPieces(d)
 		return
 	}
+	s.turns.servedAt = s.now
 	if kind == workSignal {
-		if s.canOpen() {
+		for n := 0; s.canOpen() && (n == 0 || s.turns.crawling && n < MaxPacket/crawlPiece); n++ {
 			s.openNext()
 		}
 		s.addSignals(d, &s.signals.urgent)
 	}
 	for d.room() >= 48 {
 		st := s.turns.peek()
-		if st == nil || st.lane() != l {
+		if st == nil || st.lane() != l && (s.blocks.on || !s.turns.crawling) {
 			return
 		}
+		limit := d.limit
+		if s.turns.crawling && s.turns.rivals() {
+			d.limit = min(limit, len(d.bytes)+crawlPiece)
+		}
 		s.turns.served(st, st.addData(d))
+		d.limit = limit
 	}
 }

@@ -90,6 +90,7 @@ func (s *silence) ask(now time.Duration, enough int) {
 type Timing struct {
 	RTT     time.Duration // the least of late
 	Bare    time.Duration // with no queue
+	Back    time.Duration // the longest that an arriving packet can have been on its way
 	Timeout time.Duration // by when an answer is overdue
 	Questions
 }
@@ -237,11 +238,12 @@ func (m *Monitor) benchAt(t Timing) time.Duration {
 // it earlier still, so a busy path is allowed no more than one asked every MinGap.
 func (m *Monitor) abandonAt(t Timing) time.Duration {
 	at := m.earliest(func(s *silence) time.Duration {
-		froze := s.sure
+		froze, patience := s.sure, minPatience
 		if s == &m.in {
-			froze -= t.RTT
+			froze -= max(t.RTT, t.Back)
+			patience = max(minPatience-max(t.Back-t.Bare, 0), MinGap)
 		}
-		return max(min(froze, s.since-MinGap-t.RTT)+abandonWithin, s.since+minPatience)
+		return max(min(froze, s.since-MinGap-t.RTT)+abandonWithin, s.since+patience)
 	})
 	if m.limit > 0 {
 		at = min(at, m.limit)

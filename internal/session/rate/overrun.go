@@ -74,7 +74,7 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	// What a sender with little to say delivers measures the link only if that is full.
 	share, full := float64(y.arrived)/float64(sent), c.points[0].queue > LongQueue
 	busy := float64(sent)/took > min(c.rate/2, minStartRate/2)
-	if even && (busy && share < 1/overrunFactor || full && share < fullYield*(1-c.policer.usual())) {
+	if even && busy && share < 1/overrunFactor || full && y.longest < sent/2 && share < fullYield*(1-c.policer.usual()) {
 		o.cutAt, c.contest = now, contest{}
 		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took / float64(sent)}})
 	}
