@@ -39,9 +39,10 @@ type overrun struct {
 // delivers tells of its losses, so one that has died does not count.
 type yield struct {
 	from          time.Duration
-	arrived, lost int // bytes
-	count         int // packets that arrived
-	run, longest  int // bytes lost in a row
+	arrived, lost int    // bytes
+	count         int    // packets that arrived
+	latest        uint64 // the total at the latest of those
+	longest       int    // bytes sent between two of them
 }
 
 // mark is a packet that arrived, and how much had arrived by then.
@@ -53,7 +54,7 @@ type mark struct {
 // Missed takes each packet that a later one on its path has overtaken.
 func (c *Controller) Missed(s Stamp, size int) {
 	if y := &c.overrun.yield; s.At >= c.overrun.cutAt {
-		y.lost, y.run = y.lost+size, y.run+size
+		y.lost += size
 	}
 }
 
@@ -64,7 +65,10 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 		*y = yield{from: o.cutAt}
 		return
 	}
-	y.arrived, y.count, y.run, y.longest = y.arrived+size, y.count+1, 0, max(y.longest, y.run)
+	if y.arrived, y.count = y.arrived+size, y.count+1; y.latest > 0 && s.total > y.latest {
+		y.longest = max(y.longest, int(s.total-y.latest))
+	}
+	y.latest = max(y.latest, s.total)
 	sent, took := y.arrived+y.lost, (s.At - y.from).Seconds()
 	if took < yieldSpan.Seconds() || sent < yieldBytes {
 		return
@@ -78,7 +82,7 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 		o.cutAt, c.contest = now, contest{}
 		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took / float64(sent)}})
 	}
-	*y = yield{from: s.At}
+	*y = yield{from: s.At, latest: y.latest}
 }
 
 // checkStretch cuts the rate if packets arrive much further apart than they left.
