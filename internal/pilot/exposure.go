@@ -118,25 +118,12 @@ func (p *Pilot) doubtful(now Time, match func(*flow) bool) []Time {
 func anyFlow(*flow) bool { return true }
 
 // gateOpens returns when a new flow may begin, however the NAT has behaved.
-//
-// It also leaves room for a change that is yet to come: for every quic link that
-// sends, and for the new one, to be counted once more.
 func (p *Pilot) gateOpens(now Time) Time {
-	ahead := []Time{now}
-	for _, l := range p.links {
-		if l.kind == carrier.QUIC && !l.hushed && !l.paidScout() {
-			ahead = append(ahead, now)
-		}
-	}
-	unseen := p.doubtful(now, func(f *flow) bool { return f.told == 0 || now > f.told+freshPong })
-	return max(p.gate.OpensBeside(now, ahead), p.gate.OpensBeside(now, unseen))
+	return p.gate.OpensBeside(now, p.doubtful(now, func(f *flow) bool { return f.told == 0 || now > f.told+freshPong }))
 }
 
 // planCheck pings, if a pong would open the gate.
 func (p *Pilot) planCheck(now Time) {
-	if p.gate.Free(now) <= len(p.links)+1 {
-		return
-	}
 	var best *link
 	for _, l := range p.links {
 		others := func(f *flow) bool { return f.public != l.flow.public }
