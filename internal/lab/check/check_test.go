@@ -349,6 +349,11 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		},
 		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
+		"a stream that was first sent in the next session": func(s story) {
+			s.stream("third", "fetch", 999, 1340, history.FIN, stall(1000, 1340))
+			s["third dest"].Stream.Start = at(1339)
+			delete(s, "open 9") // or the wait is a stall
+		},
 		"a killed client logging no reset": func(s story) {
 			s.stream("third", "fetch", 1501, 1502, history.Reset)
 			s.fault("crash", 1502, 1503, history.Fault{Kind: history.Kill, Role: "client"})

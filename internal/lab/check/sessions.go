@@ -150,7 +150,7 @@ func (c *client) checkExpiry(j *judge, o outage, limit time.Duration) {
 	closeBy := o.latest.Add(limit + closeLimit)
 	for _, app := range between(c.streams, o.latest, never) {
 		dest, known := c.dests[app.Stream.ID]
-		if app.Stream.Start.After(o.earliest) || !known && app.Stream.Read == 0 {
+		if app.Stream.Start.After(o.earliest) || !known && app.Stream.Read == 0 || known && dest.Stream.Start.After(expired.Time) {
 			continue // one that was never sent may wait for the next session
 		}
 		if known && dest.Time.After(o.latest) && dest.Stream.ReadEnd != history.FIN {
