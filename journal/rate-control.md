@@ -58,10 +58,9 @@ Two more lessons. A sender with little to send cannot run the experiment, since
 lowering a rate that it does not use changes nothing; its false alarms ratcheted
 the client's upstream to 1 Mbit/s, so they are now ignored. And growth near a
 known limit must be slow in *packets*, not round trips, because the alarm needs
-about a hundred packets. At 1 Mbit/s that is a second, and the sender still
-offers 1.3 to 1.6 times what passes there in its first minute, most of it while it
-unlearns the loss that it caused by starting too fast. Dipping again whenever a dip
-delivered as much as before did not help. At 5 Mbit/s and more it is 1.05 to 1.17.
+about a hundred packets. At 1 Mbit/s that is a second, and the sender
+offered 1.3 to 1.6 times what passed there in its first minute. Below that it was
+[far worse](slow-links.md).
 
 ## Beside TCP
 
@@ -82,8 +81,8 @@ got 20 to 23%. A milder cut alone, or faster growth alone, gave 25%; both togeth
 
 A route that gets longer looks the same as TCP's queue, and is handled by the same
 means. The contest first began from the rate that three failed drains had left, and a
-step from 100 to 300 ms then kept fetches waiting up to 19 s. It now begins from half of
-the rate before them.
+step from 100 to 300 ms then kept fetches waiting up to 19 s. It then began from half of
+the rate before them, which [was not enough](slow-links.md#a-longer-route).
 
 ## Two sessions
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"larchway.example/larchway/internal/session/health"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/receipt"
 	"larchway.example/larchway/internal/session/wire"
@@ -22,7 +21,6 @@ const (
 	forgetAfter = 30 * time.Second
 	// One that asked for nothing has no cargo, and most never get a receipt.
 	forgetAnswerAfter = 2 * time.Second
-	slowAfter         = 600 * time.Millisecond
 	maxForgotten      = 4096
 	pathLossMemory    = 64
 )
@@ -142,62 +140,6 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 	p.receipted = max(p.receipted, f.Largest+1)
 	s.settle(p)
 	return nil
-}
-
-// stale reports a packet that sat through an outage, and so says nothing about
-// the path as it is.
-func (p *path) stale(e *sentPacket) bool {
-	return e.At < p.downAt && p.reported < Benched || p.closed
-}
-
-func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
-	if f.Delay > uint64(time.Second.Microseconds()) {
-		return
-	}
-	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
-	p.lastTrip = rtt
-	s.measureCrowd(p)
-	// What sat through an outage comes all at once. Late packets that keep
-	// coming show a path so slow that it is benched between them.
-	switch {
-	case !p.stale(e) && p.reported < Benched:
-		p.lateSince = Never
-	case s.now-p.lateAt > maxLateness || p.lateSince == Never:
-		p.lateSince = s.now
-	}
-	if p.lateAt = s.now; p.lateSince != Never && s.now-p.lateSince < slowAfter || p.closed {
-		return
-	}
-	queue := p.delay.Queue
-	p.delay.Add(s.now, rtt, e.At, f.Arrival)
-	p.reorder -= p.reorder / 1024
-
-	least := p.delay.Least()
-	s.route.rtt = p.delay.Smoothed
-	for _, o := range s.paths {
-		if s.standing(o) <= s.standing(p) && o.receipted > 0 {
-			least, s.route.rtt = min(least, o.delay.Least()), min(s.route.rtt, o.delay.Smoothed)
-		}
-	}
-	if p.kind == Unordered {
-		if !s.measured {
-			s.measured = true
-			s.control.Start(rtt)
-		}
-		if !s.shunned(p) {
-			if s.control.Delayed(s.now, e.Stamp, &p.delay, least) {
-				for _, o := range s.paths {
-					o.delay.Rebase()
-				}
-			}
-			s.reviewShare(p)
-		}
-	} else {
-		s.measurePipe(p, rtt, p.delay.Queue-queue)
-	}
-	if e.Sequence%16 == 0 || s.route.measured.ToBench == 0 {
-		s.route.measured = health.QuestionsAt(s.control.Loss.Share(), s.route.missed.Value)
-	}
 }
 
 // markReceipted takes a receipt that the peer says it kept for so long.

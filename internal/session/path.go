@@ -68,14 +68,12 @@ type path struct {
 	downAt    Time // when it was last seen benched; older packets measure nothing
 	askedAt   Time // when it last carried a packet that needs an answer
 	probeAt   Time // the earliest time for another probe
-	// Receipts of such packets have been coming from lateSince to lateAt.
-	lateSince, lateAt Time
-	delay             rate.Delay
-	lastTrip          time.Duration // the latest round trip, even of a stale packet
-	loss              rate.Mean
-	streak            int // packets lost in a row
-	share             share
-	pipe              pipe // Ordered only
+	delay     rate.Delay
+	trip
+	loss   rate.Mean
+	streak int // packets lost in a row
+	share  share
+	pipe   pipe // Ordered only
 
 	// Receiving.
 	arrived receipt.Log
@@ -116,15 +114,15 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		rtt = s.rtt()
 	}
 	p := &path{
-		id:        id,
-		kind:      kind,
-		delay:     rate.NewDelay(rtt),
-		share:     share{weight: 1, pass: s.route.pass},
-		askedAt:   now - keepAliveMax, // so the client probes it at once
-		owedAt:    Never,
-		lateSince: Never,
-		heardAt:   now,
-		skipAt:    s.nextSkip(0),
+		id:      id,
+		kind:    kind,
+		delay:   rate.NewDelay(rtt),
+		share:   share{weight: 1, pass: s.route.pass},
+		askedAt: now - keepAliveMax, // so the client probes it at once
+		owedAt:  Never,
+		trip:    trip{lateSince: Never},
+		heardAt: now,
+		skipAt:  s.nextSkip(0),
 	}
 	p.arrived.Stalls = kind == Ordered
 	p.verdict = signal{kind: pathSignal, path: p}
@@ -297,14 +295,8 @@ func (p *path) timeout() time.Duration {
 }
 
 func (s *Session) timing(p *path) health.Timing {
-	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
-	if p.kind == Ordered || p.lastTrip == 0 {
-		return t
-	}
-	if !s.Crowded() {
-		t.Back = p.lastTrip - p.delay.Queue // in a crowd, such haste would only add dials
-	}
-	if p.lastTrip > t.Timeout {
+	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Back: p.back, Timeout: p.timeout(), Questions: s.route.questions()}
+	if p.kind == Unordered && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))
 	}
