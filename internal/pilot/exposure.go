@@ -70,9 +70,9 @@ func (p *Pilot) flows(now Time) (list []*flow) {
 // cutShort reports whether l, which has just stopped delivering, did so as a
 // frozen link does: young, in full flow, and after as much as censors allow.
 func (p *Pilot) cutShort(now Time, l *link) bool {
-	checked := p.thrifty || l.heard < l.flow.sure+2*addressCheck
+	checked := l.heard < l.flow.sure+2*addressCheck
 	inFlow := l.heard > l.roused && now < l.heard+staleFlow
-	return !l.proven && l.heard < l.dialled+dial.Window && inFlow && checked && l.carried() >= leastAllowance
+	return !l.proven && (p.thrifty || l.heard < l.dialled+dial.Window && inFlow && checked && l.carried() >= leastAllowance)
 }
 
 // seemsFrozen adds that no proven link fell silent beside it.

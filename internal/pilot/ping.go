@@ -77,7 +77,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 		return
 	}
 	next := l.nextPing
-	if l.confirmed && !l.scout && !p.lull.on && !p.wantsPongs() {
+	if l.confirmed && !l.scout && !l.checking && !p.wantsPongs() {
 		// Something has just arrived, which is all that a pong would tell.
 		next = max(next, l.heard+sparsePing/2)
 	}
