@@ -124,6 +124,7 @@ func (s *live) flush(now session.Time) {
 		return
 	}
 	s.followDeparture(now)
+	s.core.RestBulk(s.exit.bell.Rest())
 	s.handleEvents(now)
 	for again := true; again; again = s.handleEvents(now) {
 		s.replicate(now)
@@ -187,9 +188,6 @@ func (s *live) transmit(now session.Time) {
 	if n > 0 {
 		s.exit.sendBatch(batch)
 		s.exit.stats.packetsOut.Add(n)
-		if rest := s.exit.bell.Rest(); rest > 0 {
-			s.core.RestBulk(now, rest)
-		}
 	}
 }
 

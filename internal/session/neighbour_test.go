@@ -99,15 +99,20 @@ func TestRestingBulkHoldsUpNoFetch(t *testing.T) {
 	p := w.Connect(4)
 	download := p.Transfer(false)
 	w.Run(3 * time.Second)
-	p.Exit.RestBulk(w.Now, 2*time.Second)
+	p.Exit.RestBulk(time.Second)
 	w.Run(500 * time.Millisecond)
 	before := download.Read
 	var waits model.Waits
 	p.Fetch(&waits)
-	if w.Run(time.Second); waits[0] > 300*time.Millisecond || download.Read > before+20<<10 {
-		t.Errorf("during the rest a fetch took %v, and the download moved %d bytes", waits[0], download.Read-before)
+	if w.Run(400 * time.Millisecond); waits[0] > 300*time.Millisecond {
+		t.Errorf("during a rest, a fetch took %v", waits[0])
 	}
-	if w.Run(2 * time.Second); download.Read < before+1<<20 {
-		t.Errorf("after the rest the download moved %d bytes", download.Read-before)
+	w.Run(3 * time.Second)
+	if moved := download.Read - before; moved < 3*session.MaxPacket || moved > 100<<10 {
+		t.Errorf("in three turns the download moved %d bytes", moved)
+	}
+	p.Exit.RestBulk(0)
+	if w.Run(3 * time.Second); download.Read < before+1<<20 {
+		t.Errorf("afterwards the download moved %d bytes", download.Read-before)
 	}
 }

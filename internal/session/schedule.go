@@ -32,7 +32,7 @@ type schedule struct {
 	turn     int
 	ordered  bool // the paths in use are Ordered
 	crawling bool
-	restTo   Time // see RestBulk
+	rest     time.Duration // see RestBulk
 	servedAt Time
 }
 
@@ -75,12 +75,14 @@ func (s *Session) OnlyBulk() bool {
 	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.queue.Len() == 0
 }
 
-// RestBulk keeps long transfers from sending for d, unless they are resting
-// already or something short is to go too. It is how a driver sheds load.
-func (s *Session) RestBulk(now Time, d time.Duration) {
-	if now >= s.turns.restTo {
-		s.turns.restTo = now + d
-	}
+// RestBulk has long transfers pause for d after each instant in which they send,
+// unless something short is to go too. It is how a driver sheds load.
+func (s *Session) RestBulk(d time.Duration) { s.turns.rest = d }
+
+// resting reports whether RestBulk holds the streams back just now.
+func (s *Session) resting() bool {
+	q := &s.turns
+	return q.rest > 0 && q.servedAt != s.now && s.OnlyBulk() && !s.due(q.servedAt+q.rest)
 }
 
 // rivals reports whether more than one stream is waiting.

@@ -213,7 +213,7 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 		return workSignal
 	case (next == nil || next.class() > 0) && s.onTrial() != nil:
 		return workFiller
-	case next != nil && (!s.OnlyBulk() || s.due(s.turns.restTo)):
+	case next != nil && !s.resting():
 		return workStream
 	}
 	return workNone
