@@ -83,3 +83,20 @@ func TestReceiptsThatWaitedAtTheExitDoNotMakeAPathSlow(t *testing.T) {
 		expectAbandoned(t, seed, p)
 	}
 }
+
+func TestPacketsQueuedBeforeAFreezeGiveItsPathNoMoreTime(t *testing.T) {
+	for seed := range uint64(40) {
+		w := world(t, "clean,loss=10%,rate-down=4M", seed)
+		p := w.Connect(2)
+		p.Call(10 * time.Second)
+		w.Every(300*time.Millisecond, 10*time.Second, func() { p.Fetch(new(model.Waits)) })
+		w.Run(3 * time.Second)
+		dir := choose(w, "up", "down")
+		fault(t, w, "throttle relay=1 dir=%s rate=128k", dir)
+		w.Run(time.Second + time.Duration(w.Random.Int64N(int64(2*time.Second))))
+		fault(t, w, "freeze relay=1 dir=%s", dir)
+		if w.Run(2950 * time.Millisecond); p.Client.Paths()[0].State != session.Abandoned {
+			t.Errorf("seed %d: the path is %v", seed, p.Client.Paths()[0].State)
+		}
+	}
+}

@@ -121,7 +121,7 @@ func (s *Session) addPieces(d *draft) {
 }
 
 func (s *Session) pieceLost(p *piece) {
-	if s.now >= p.deadline {
+	if s.now >= p.deadline || s.Crowded() {
 		s.finishPiece(p)
 	} else if !p.finished && !p.queued {
 		s.datagrams.push(p)

@@ -149,7 +149,7 @@ func (s *Session) markReceipted(p *path, e *sentPacket, kept time.Duration) {
 		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
 	}
 	// A receipt that waited at the peer is late, but does not make the path slow.
-	p.health.Receipted(int(e.size), e.At, s.now-kept)
+	p.health.Receipted(int(e.size), e.At, s.now-kept, s.patient(p))
 	if p.kind == Ordered {
 		s.pipeDelivered(p, e)
 	} else {

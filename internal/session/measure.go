@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/session/health"
+	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/wire"
 )
 
 // trip is a path's latest round trip. Unlike its estimates, this follows stale packets too.
 type trip struct {
 	lastTrip time.Duration
-	back     time.Duration // all of it but the queue on the way out
+	back     time.Duration // the longest that the latest packet can have taken to come
 	// Receipts of stale packets have been coming from lateSince, or Never, to lateAt.
 	lateSince, lateAt Time
 }
@@ -31,10 +32,34 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	if s.measureCrowd(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
-	// In a crowd, haste to abandon would only add dials.
-	if p.back = 0; p.kind == Unordered && !s.Crowded() {
-		p.back = rtt - p.delay.Queue
+}
+
+// inbound measures how long the peer's packets take, less a constant.
+type inbound struct {
+	offset uint32 // between the two clocks, roughly, in microseconds
+	least  rate.Floor
+	known  bool
+}
+
+// measureBack takes a receipt that came on via, since it says when it was sent.
+func (s *Session) measureBack(via *path, f *wire.Receipt) {
+	in := &s.route.inbound
+	raw := uint32(s.now.Microseconds()) - f.Arrival - uint32(f.Delay)
+	if !in.known {
+		in.offset, in.known = raw, true
 	}
+	took := time.Duration(int32(raw-in.offset)) * time.Microsecond
+	in.least.Add(s.now, took, bareMemory)
+	if via.back = 0; !s.patient(via) {
+		via.back = s.crowd.bare.Value() + took - in.least.Value()
+	}
+}
+
+// patient reports whether p's delay should not shorten the wait for its answers.
+// TCP's delays come and go, in a crowd haste would only add dials, and beyond a
+// point no haste could keep the 3 s.
+func (s *Session) patient(p *path) bool {
+	return p.kind == Ordered || s.Crowded() || p.delay.Least() > health.AbandonWithin
 }
 
 // telling reports whether e's delay is that of the path as it is. What sat

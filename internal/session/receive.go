@@ -16,6 +16,7 @@ var (
 
 // arrival is what handling one packet's frames found.
 type arrival struct {
+	via         *path
 	asks, cargo bool
 	receipts    int
 	refused     bool // a frame found no room, so the packet gets no receipt
@@ -35,7 +36,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	p.heardAt, s.heardAt = now, now
 	p.bytesReceived += uint64(len(packet))
 
-	var a arrival
+	a := arrival{via: p}
 	if err := s.handleFrames(packet, &a, false); err != nil {
 		return fmt.Errorf("session: %w", err)
 	}
@@ -95,6 +96,7 @@ func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 			return errManyReceipts
 		}
 		if f := r.Receipt(); r.Err() == nil {
+			s.measureBack(a.via, &f)
 			return s.handleReceipt(&f)
 		}
 	case wire.TypeRepaired:

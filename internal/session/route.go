@@ -28,6 +28,7 @@ const (
 type router struct {
 	delivering bool
 	rtt        time.Duration // smoothed, of the quickest path
+	inbound    inbound
 	measured   health.Questions
 	missed     rate.Mean // of the peer's packets
 

@@ -35,13 +35,13 @@ const (
 	MinGap, MaxGap = 400 * time.Millisecond, 1200 * time.Millisecond
 	// DenseGap is the least time between two retries.
 	DenseGap = 80 * time.Millisecond
-	// abandonWithin runs from the freeze. It leaves a margin, for late timers,
+	// AbandonWithin runs from the freeze. It leaves a margin, for late timers,
 	// under the 3 s that are promised.
-	abandonWithin = 2700 * time.Millisecond
+	AbandonWithin = 2700 * time.Millisecond
 	// A path whose receipts take this long could never meet that limit. It is
-	// slow and not frozen for as long as they come within minPatience.
+	// slow and not frozen for as long as they keep coming.
 	slowPath    = 2 * time.Second
-	minPatience = abandonWithin - MaxGap
+	minPatience = AbandonWithin - MaxGap
 	// rested is a pause in questions so long that nobody relied on the path.
 	rested = MaxGap + MinGap
 
@@ -142,14 +142,15 @@ func (m *Monitor) Asked(now time.Duration, enough int) {
 }
 
 // Receipted notes a receipt for a packet that was sent on the path at a time.
-func (m *Monitor) Receipted(size int, sent, now time.Duration) {
+// A patient monitor lets a slow path pause for longer.
+func (m *Monitor) Receipted(size int, sent, now time.Duration, patient bool) {
 	m.lastThrough, m.limit = max(m.lastThrough, sent), 0
 	switch {
 	case !m.Awaiting():
-	case now-m.lastThrough < slowPath:
-		m.limit = m.lastThrough + abandonWithin
-	default:
+	case patient && now-m.lastThrough >= slowPath:
 		m.limit = now + minPatience
+	default:
+		m.limit = max(m.lastThrough, now-slowPath) + AbandonWithin
 	}
 	m.answered(&m.out, size, m.lastThrough)
 }
@@ -186,7 +187,7 @@ func (m *Monitor) Overdue(t Timing) time.Duration {
 // Gap returns how long a path may go unasked, and still leave time to wait
 // for two answers before the last call.
 func (t Timing) Gap() time.Duration {
-	return min(max(abandonWithin-t.lead()-2*t.Bare*5/4, MinGap), MaxGap)
+	return min(max(AbandonWithin-t.lead()-2*t.Bare*5/4, MinGap), MaxGap)
 }
 
 // lead is how long before a deadline dense retries must begin.
@@ -243,7 +244,7 @@ func (m *Monitor) abandonAt(t Timing) time.Duration {
 			froze -= max(t.RTT, t.Back)
 			patience = max(minPatience-max(t.Back-t.Bare, 0), MinGap)
 		}
-		return max(min(froze, s.since-MinGap-t.RTT)+abandonWithin, s.since+patience)
+		return max(min(froze, s.since-MinGap-t.RTT)+AbandonWithin, s.since+patience)
 	})
 	if m.limit > 0 {
 		at = min(at, m.limit)
