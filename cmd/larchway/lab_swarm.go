@@ -110,7 +110,6 @@ each. The machines' clocks must agree within 0.1 s.`,
 		&options.RelayHosts:  cmd.Flags().StringSlice("relay-hosts", nil, "IPv4 `addresses` of the machines for relays"),
 		&options.ClientHosts: cmd.Flags().StringSlice("client-hosts", nil, "IPv4 `addresses` of the machines for clients"),
 	}
-	cmd.Flags().IntVar(&options.Pools, "pools", 0, "part the relays and the client hosts into this many pools, each in turn")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for list, texts := range hosts {
 			for _, text := range *texts {

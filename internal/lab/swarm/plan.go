@@ -65,10 +65,6 @@ type Options struct {
 	// Each kind of process is spread evenly over its hosts. A host may be in
 	// several lists, and one that is named twice gets twice the share. With none at all, everything runs on this machine.
 	ExitHosts, RelayHosts, ClientHosts []netip.Addr
-	// Pools parts the relays, and the client hosts, into so many pools, each in
-	// turn. With the same hosts for both and a pool for each, only trunks cross
-	// the machines' network. Zero is one pool.
-	Pools int
 	// Workers is the number for each entry of ClientHosts. Zero is as few as will do.
 	Workers int
 
@@ -121,8 +117,6 @@ func (o *Options) validate() error {
 		return fmt.Errorf("a fleet has from 2 to %d exits and from 1 to %d relays", maxExits, maxRelays)
 	case o.Spares < 0 || o.Spares >= o.Exits:
 		return errors.New("at least one exit must not be a spare")
-	case o.Pools < 0 || o.Pools > min(o.Relays, max(len(o.ClientHosts), 1)):
-		return errors.New("each pool needs a relay and a client host")
 	case o.Workers < 0 || o.Workers > maxWorkers:
 		return fmt.Errorf("a host has at most %d workers", maxWorkers)
 	case slices.Min(hosts) == 0 && slices.Max(hosts) > 0:
@@ -167,7 +161,6 @@ type Node struct {
 	Role   string         // the command that it runs
 	Listen netip.AddrPort // on its host
 	Public netip.AddrPort // where the others are told to find it
-	Pool   string         // a relay's
 }
 
 // The roles of the processes on a machine.
@@ -229,14 +222,14 @@ func newPlan(o Options) *Plan {
 	}
 	for i := range o.Exits {
 		at := netip.AddrPortFrom(o.ExitHosts[i%len(o.ExitHosts)], uint16(firstExitPort+3*i))
-		p.Nodes = append(p.Nodes, Node{fmt.Sprint("e", i+1), roleExit, at, at, ""})
+		p.Nodes = append(p.Nodes, Node{fmt.Sprint("e", i+1), roleExit, at, at})
 	}
 	port := uint16(firstPublicPort + rand.N(publicPorts))
 	for i := range o.Relays {
 		// Each has a subnet to itself, as clients look for that.
 		public := netip.AddrFrom4([4]byte{127, byte(64 + i%32), byte(i / 32), block[2] | 1})
 		at := netip.AddrPortFrom(o.RelayHosts[i%len(o.RelayHosts)], uint16(firstRelayPort+i))
-		p.Nodes = append(p.Nodes, Node{fmt.Sprint("r", i+1), roleRelay, at, netip.AddrPortFrom(public, port), p.pool(i)})
+		p.Nodes = append(p.Nodes, Node{fmt.Sprint("r", i+1), roleRelay, at, netip.AddrPortFrom(public, port)})
 	}
 	return p
 }
@@ -257,15 +250,7 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 		}
 		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked(), netip.PrefixFrom(p.CallOrigin.Addr(), 32)}
 	}
-	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Pool: n.Pool, Settings: &s}
-}
-
-// pool returns that of the nth relay, or of the nth client host.
-func (p *Plan) pool(nth int) string {
-	if p.Pools <= 1 {
-		return ""
-	}
-	return fmt.Sprint("p", nth%p.Pools+1)
+	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Settings: &s}
 }
 
 func (n Node) file(dir string) string { return filepath.Join(dir, nodesDir, n.Name+".toml") }

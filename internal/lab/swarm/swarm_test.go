@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
@@ -82,33 +81,6 @@ func TestStorm(t *testing.T) {
 	}
 }
 
-func TestPoolsKeepClientsOnTheirMachine(t *testing.T) {
-	needLinux(t)
-	o := Defaults()
-	o.Sessions, o.Relays, o.Exits, o.Pools = 4, 6, 2, 2
-	o.ExitHosts, o.RelayHosts, o.ClientHosts = hosts(1), hosts(1, 2), hosts(1, 2)
-	dir := t.TempDir()
-	p, err := Prepare(dir, o)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for number, host := range p.ClientHosts {
-		invites, err := (&worker{plan: p, number: number}).issueInvites(filepath.Join(dir, netDir))
-		if err != nil {
-			t.Fatal(err)
-		}
-		invite, err := fleet.ParseInvite(invites[accountName(number)])
-		if err != nil || len(invite.Relays) != 3 {
-			t.Fatalf("invite %v: %v", invite, err)
-		}
-		for _, r := range invite.Relays {
-			if !slices.ContainsFunc(p.relays(), func(n Node) bool { return n.Public == r.Addr && n.Listen.Addr() == host }) {
-				t.Errorf("a client on %v was given %v", host, r.Addr)
-			}
-		}
-	}
-}
-
 func TestPrepareRefusesBadOptions(t *testing.T) {
 	needLinux(t)
 	for want, spoil := range map[string]func(*Options){
@@ -118,7 +90,6 @@ func TestPrepareRefusesBadOptions(t *testing.T) {
 		"unknown profile": func(o *Options) { o.Profile = "fine" },
 		"burn-every":      func(o *Options) { o.Profile = "hostile" },
 		"or for none":     func(o *Options) { o.ExitHosts = hosts(1) },
-		"each pool":       func(o *Options) { o.Pools = 2 },
 		"needs a profile": func(o *Options) { o.Profile, o.Scenarios = "open", []string{"squeeze"} },
 		"negative":        func(o *Options) { o.Ramp = -1 },
 	} {

@@ -129,9 +129,6 @@ func (p *Plan) shard(worker int) proxy.Shard {
 	return proxy.Shard{Index: slices.Index(here, worker), Count: len(here)}
 }
 
-// pool returns that of the worker's clients.
-func (w *worker) pool() string { return w.plan.pool(w.number / w.plan.Workers) }
-
 // seats returns the numbers of a worker's sessions. A seat always has one
 // session, though who sits in it changes.
 func (w *worker) seats() (seats []int) {
@@ -172,7 +169,7 @@ func (w *worker) issueInvites(dir string) (map[string]string, error) {
 		byRate[rate] = append(byRate[rate], accountName(seat))
 	}
 	for rate, names := range byRate {
-		err = errors.Join(err, a.AddUsers(names, fleet.Account{Pool: w.pool(), RateKbit: rate}, func(name string, invite *fleet.Invite) error {
+		err = errors.Join(err, a.AddUsers(names, fleet.Account{RateKbit: rate}, func(name string, invite *fleet.Invite) error {
 			invites[name] = invite.String()
 			return nil
 		}))
@@ -206,9 +203,6 @@ func (w *worker) startMiddlebox() (err error) {
 		return err
 	}
 	for _, n := range w.plan.relays() {
-		if n.Pool != w.pool() {
-			continue
-		}
 		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.hostOf(w.number)}); err != nil {
 			return err
 		}
