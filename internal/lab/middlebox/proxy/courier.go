@@ -14,7 +14,7 @@ import (
 
 // maxLate bounds the queue of a coarse proxy that cannot keep up. Without it
 // the queue grows to gigabytes, and outlives the overload by minutes.
-const maxLate = 250 * time.Millisecond
+const maxLate = time.Second
 
 // A courier holds datagrams, and sends those that are due together in as few
 // system calls as it can.
