@@ -159,12 +159,15 @@ func (s Summary) writeNodes(w io.Writer, during window) {
 	fmt.Fprintf(w, "Machines were %.0f%% busy, and the busiest %.0f%%. Their sockets dropped %.0f datagrams.\n",
 		busy/float64(max(len(machines), 1)), busiest, drops)
 	var all Bin
+	var worst load.Wait // of any one period, since a long outage would hide its return
 	for i := during.from / sampleEvery; i < during.to/sampleEvery; i++ {
-		all.add(entry(s.Bins, int(i)))
+		bin := entry(s.Bins, int(i))
+		all.add(bin)
+		worst = max(worst, bin.Lag.Percentile(99))
 	}
-	fmt.Fprintf(w, "The workers' timers ran %v late at p99, and %v at most. They shed %d datagrams.\n",
-		all.Lag.Percentile(99), all.Lag.Percentile(100), all.Shed)
-	if all.Lag.Percentile(99) > starved || all.Shed > 0 {
+	fmt.Fprintf(w, "The workers' timers ran %v late at p99, %v in the worst %v, and %v at most. They shed %d datagrams.\n",
+		all.Lag.Percentile(99), worst, sampleEvery, all.Lag.Percentile(100), all.Shed)
+	if worst > starved || all.Shed > 0 {
 		fmt.Fprintln(w, "WARNING: the clients and the middlebox were starved of CPU. Use more machines or less traffic.")
 	}
 }
