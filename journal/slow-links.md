@@ -31,13 +31,13 @@ A download for 90 s on four paths, four seeds. *Offered* is what was sent for ea
 
 | Link | Offered, before | After | Longest stall, s | Mbit/s |
 |---|---|---|---|---|
-| policer of 128 kbit/s | 8 to 231 | 3.0 to 3.7 | 16.6 → 1.5 | 0.070 → 0.095 |
-| the same, with 30% loss | 3.8 to 446 | 1.5 to 1.8 | 12.1 → 3.6 | 0.045 → 0.050 |
+| policer of 128 kbit/s | 8 to 231 | 2.8 to 3.2 | 16.6 → 1.5 | 0.070 → 0.100 |
+| the same, with 30% loss | 3.8 to 446 | 1.7 to 1.9 | 12.1 → 2.0 | 0.045 → 0.060 |
 | policer of 256 kbit/s | 3.1 to 185 | 1.7 to 1.8 | 2.8 → 0.7 | 0.163 → 0.198 |
-| policer of 1 Mbit/s, 30% loss | 1.3 to 1.65 | 1.09 to 1.15 | 0.6 → 0.5 | 0.570 → 0.575 |
-| 256 kbit/s, 30% loss, short queue | 2.3 to 4.2 | 1.4 to 1.6 | 5.6 → 1.5 | 0.128 → 0.095 |
-| 128 kbit/s, 30% loss, 1 s of queue | 1.25 to 10 | 2.1 to 3.4 | 61 → 7.4 | 0.042 → 0.065 |
-| 256 kbit/s, 30% loss, 1 s of queue | 1.06 to 1.18 | 1.1 to 1.6 | 3.2 → 13.0 | 0.135 → 0.140 |
+| policer of 1 Mbit/s, 30% loss | 1.3 to 1.65 | 1.09 to 1.15 | 0.6 → 0.5 | 0.570 → 0.568 |
+| 256 kbit/s, 30% loss, short queue | 2.3 to 4.2 | 1.5 to 1.6 | 5.6 → 1.8 | 0.128 → 0.115 |
+| 128 kbit/s, 30% loss, 1 s of queue | 1.25 to 10 | 1.9 to 5.7 | 61 → 8.1 | 0.042 → 0.065 |
+| 256 kbit/s, 30% loss, 1 s of queue | 1.06 to 1.18 | 1.1 to 1.7 | 3.2 → 15.1 | 0.135 → 0.138 |
 
 The last row is worse, and no single change accounts for it. What is still offered at the slowest rates is mostly the first
 second, since a session starts at 3 Mbit/s. With its only path throttled to 64 to 256 kbit/s, a download's median longest
@@ -56,6 +56,13 @@ A rule that cuts to what arrives is dangerous, since it believes the application
 We weighed believing a light sender's queue without any loss. It would be quicker, but a neighbour's bufferbloat would then hold
 every browsing session to the rate of its last fetch. So a sender that offers only a little more than a throttle passes still
 keeps that queue full.
+
+## Coming back
+
+A dip lasts a hundred packets and a limit was believed for three thousand, which at 128 kbit/s is minutes. When such a policer
+was lifted, the next megabyte took 36 s at the median, and 48 s on a lossy route of 300 ms. A slow sender now ends a sample
+after 3 s, and no limit is believed for over 15 s. That gives 10 and 13 s. Growing by 8% a round gave 7 and 13 s, but offered the
+policer over twice what it passed. Doubling the rate whenever a path came back rescued no more streams, and offered up to 13 times.
 
 ## A longer route
 

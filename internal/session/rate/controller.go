@@ -27,6 +27,9 @@ const (
 	startPackets               = 32
 	minStartRate, maxStartRate = 200e3, 2.5e6
 
+	// Answers do not wait for the pacer, and at a crawl can outrun it for good.
+	maxDebt = 500 * time.Millisecond
+
 	// minRound keeps decisions from following scheduler noise on short paths.
 	minRound = 5 * time.Millisecond
 
@@ -168,6 +171,7 @@ func (c *Controller) Sent(now time.Duration, size int) Stamp {
 		rate *= drainShare
 	}
 	c.pacer.Spend(now, size, rate)
+	c.pacer.Forgive(now, maxDebt)
 	c.total += uint64(size)
 	c.sequence++
 	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo, small: size < packet/2}

@@ -29,6 +29,9 @@ func (p *Pacer) Spend(now time.Duration, size int, rate float64) {
 	p.free = max(p.free, now-slack) + transmit(float64(size), rate)
 }
 
+// Forgive limits the debt.
+func (p *Pacer) Forgive(now, most time.Duration) { p.free = min(p.free, now+most) }
+
 func transmit(bytes, rate float64) time.Duration {
 	return time.Duration(bytes / rate * float64(time.Second))
 }

@@ -14,7 +14,8 @@ const (
 	// samplePackets are enough to measure independent loss to within a few points.
 	samplePackets = 100
 	// On a slow link a limit is believed for this many packets, since finding it took hundreds.
-	ceilingPackets, longestCeiling = 3000, 30 * time.Second
+	ceilingPackets, longestCeiling = 3000, 15 * time.Second
+	slowRate, longestSample        = 30 * packet, 3 * time.Second
 	// More loss than this is never taken for background.
 	maxBackground = 0.55
 	// The first packets of a session are taken to show the background.
@@ -131,7 +132,9 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	p.sample.add(s, lost)
 	lasted := s.At-p.sample.first.At >= c.round/2
 	seen := p.sample.loss
-	full := lasted && seen.Weight >= samplePackets*math.Sqrt(p.burst)
+	// The rate cannot grow meanwhile, so a slow sender makes do with fewer packets.
+	full := lasted && seen.Weight >= samplePackets*math.Sqrt(p.burst) ||
+		c.rate < slowRate && seen.Weight >= samplePackets/10 && s.At-p.sample.first.At >= longestSample
 	early := lasted && seen.Weight >= samplePackets/5*p.burst
 	switch p.phase {
 	case listening:
@@ -241,6 +244,8 @@ func (c *Controller) maxGain() float64 {
 	switch {
 	case c.rate > 1.6*p.ceiling || c.points[0].At > p.ceilingTo:
 		return fastGain
+	case c.rate < slowRate:
+		return 0.02 // overshooting costs little there, and a throttle may have ended
 	case p.clean():
 		return min(max(c.minGain(), 0.02), 0.04) // there a few losses sound it
 	}
