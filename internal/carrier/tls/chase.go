@@ -14,8 +14,9 @@ const (
 	// With headers a chase is about so many bytes, and they take at most this share of the pace.
 	chaseSize, chaseShare = 100, 0.05
 	// A censor may freeze a connection after about this many bytes, both ways
-	// together. Until then none is spent on a chase.
-	freezeAllowance = 24 << 10
+	// together. But a new connection also has the smallest window, and may be the
+	// only one. So until then an eager end spends a few short chases, and no other any.
+	freezeAllowance, earlyChases = 24 << 10, 80
 	// A session probes with smaller messages than this, for longer than chaseFor,
 	// before it goes idle. It must leave no lost chase behind: the kernel would
 	// resend that with nobody watching for a freeze.
@@ -29,6 +30,9 @@ type chaser struct {
 	timer     *time.Timer
 	chases    int    // since the last real message
 	flightEnd uint64 // the count of acknowledged bytes that covers that message
+	early     int    // chases within the freeze allowance
+	// A client is eager unless it is lean, and a relay once its client has chased.
+	eager atomic.Bool
 	// busyTo is when chasing ends, by clock. The reader sets it too, without the lock.
 	busyTo atomic.Int64
 }
@@ -75,12 +79,20 @@ func (s *stream) chaseLocked(r reading) {
 	if s.chases == 0 {
 		s.flightEnd = r.written
 	}
-	if r.acked >= s.flightEnd || r.acked+r.received < freezeAllowance || clock() > time.Duration(s.busyTo.Load()) {
+	if r.acked >= s.flightEnd || clock() > time.Duration(s.busyTo.Load()) {
+		return
+	}
+	young := r.acked+r.received < freezeAllowance
+	if young && (!s.eager.Load() || s.early >= earlyChases) {
 		return
 	}
 	if s.chases++; r.unsent > 0 {
 		s.restLocked() // the kernel has something to chase with
 		return
 	}
-	s.pushLocked(carrier.Message{Type: carrier.Control, Payload: make([]byte, rand.N(32))}, time.Now())
+	size := rand.N(32)
+	if young {
+		s.early, size = s.early+1, size/4
+	}
+	s.pushLocked(carrier.Message{Type: carrier.Control, Payload: make([]byte, size)}, time.Now())
 }

@@ -34,6 +34,7 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	c := &conn{stream: stream{socket: socket, padding: t.Padding}}
 	if !o.Lean { // where every byte counts, none is spent on speed
 		c.raw, _ = socket.SyscallConn()
+		c.eager.Store(true)
 	}
 	keep := context.AfterFunc(ctx, func() { socket.Close() })
 	c.ws, err = upgrade(meteredConn{socket, &c.meter}, t, o)

@@ -76,3 +76,16 @@ func TestAFlightIsChasedUntilItIsAcknowledged(t *testing.T) {
 		s.discard()
 	}
 }
+
+func TestAnEagerEndSpendsLittleOfAFreezeAllowanceOnChases(t *testing.T) {
+	s := stream{writing: true} // and stuck
+	defer s.discard()
+	s.eager.Store(true)
+	s.carried(carrier.Message{Payload: make([]byte, 400)}, time.Now())
+	for range 1000 {
+		s.chaseLocked(reading{written: 3e3, acked: 2e3, received: 2e3})
+	}
+	if len(s.queue) != 1 || len(s.queue[0].data)+s.early*recordOverhead > freezeAllowance/6 {
+		t.Errorf("%d chases in %d bundles", s.early, len(s.queue))
+	}
+}

@@ -161,6 +161,8 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 			s.carried(msgs[0], time.Now())
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
+		} else {
+			s.eager.Store(true) // only a chase holds nothing
 		}
 		bundles.Put(b)
 		if err != nil {
