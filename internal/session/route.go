@@ -37,7 +37,8 @@ type router struct {
 	run     int
 	runAt   Time // when it last took some
 
-	trialDebt int // bytes of filler owed to paths on trial
+	forgetAt  Time // the controller is not restarted again before
+	trialDebt int  // bytes of filler owed to paths on trial
 }
 
 func (r *router) questions() health.Questions {
@@ -140,26 +141,31 @@ func (s *Session) overdue(p *path) bool {
 // reviewQueue shuns p if it answers from behind a queue so much longer than a
 // sibling's that even a path on trial is the better bet.
 func (s *Session) reviewQueue(p *path) {
-	if p.kind != Unordered || p.delay.Queue < rate.LongQueue && !s.shunned(p) {
+	long := p.kind == Unordered && p.delay.Queue >= rate.LongQueue
+	if !long && !s.shunned(p) {
 		return
 	}
-	sound := func(o *path) bool { return s.standing(o) < standingShunned }
+	short := func(o *path) bool { return s.standing(o) < standingShunned && o.delay.Queue < rate.LongQueue }
 	quicker := func(o *path) bool {
-		return o.kind == Unordered && o.receipted > 0 && sound(o) && !s.overdue(o) &&
+		return o.kind == Unordered && o.receipted > 0 && short(o) && !s.overdue(o) &&
 			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
 	}
-	if !slices.ContainsFunc(s.paths, sound) {
-		p.share.shunnedTo, p.share.weight = 0, 1 // it is all that there is, so the controller must hear of it
-	}
-	if p.delay.Queue < rate.LongQueue || !slices.ContainsFunc(s.paths, quicker) {
-		return
-	}
-	if !s.shunned(p) {
+	switch {
+	case s.shunned(p) && !slices.ContainsFunc(s.paths, short):
+		p.share.shunnedTo, p.share.weight = 0, 1 // the others are no better
+	case !long || !slices.ContainsFunc(s.paths, quicker):
+	case s.shunned(p):
+		p.share.shunnedTo = s.now + shunFor
+	default:
 		s.presumeAllLost(p) // its own timeout has grown with its queue
-		p.share.weight = minWeight
-		s.control.Forget(s.now, s.crowd.bare.Value()) // what it learned there is not true of the link
+		p.share.shunnedTo, p.share.weight = s.now+shunFor, minWeight
+		// What the controller learned there is not true of the link. But if that
+		// seems so again and again, every path is throttled.
+		if s.now >= s.route.forgetAt {
+			s.control.Forget(s.now, s.crowd.bare.Value())
+		}
+		s.route.forgetAt = s.now + shunFor
 	}
-	p.share.shunnedTo = s.now + shunFor
 }
 
 func (s *Session) shunned(p *path) bool { return s.now < p.share.shunnedTo }
