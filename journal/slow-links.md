@@ -43,7 +43,7 @@ The last row is worse, and no single change accounts for it. What is still offer
 second, since a session starts at 3 Mbit/s. With its only path throttled to 64 to 256 kbit/s, a download's median longest
 stall fell from 22 s to 3 s. The main job's p99 did not move, and its download lost 1 to 2%.
 
-## Three false alarms that we built
+## Four false alarms that we built
 
 A rule that cuts to what arrives is dangerous, since it believes the application's rate to be the link's.
 
@@ -51,6 +51,8 @@ A rule that cuts to what arrives is dangerous, since it believes the application
   path died, it fell to 9 KB/s and stayed there for minutes. Only a path that still delivers now tells of its losses.
 - **Fades.** Losses counted by path looked even, since a fade is split among four paths. A download in fades of 200 ms
   fell from 8.3 to 6.3 Mbit/s. Evenness is judged over all paths together.
+- **Every path throttled.** Each was shunned in turn, and each time the controller started afresh and flooded the next. A path is
+  now taken back when the others are no better. That took stalls in such a sweep from 11 runs in 400 to 4.
 - **A neighbour's queue with fades** first passed for an overrun, and cut our share beside TCP from 4.1 to 0.8 Mbit/s.
 
 We weighed believing a light sender's queue without any loss. It would be quicker, but a neighbour's bufferbloat would then hold
@@ -85,5 +87,5 @@ The last was meant to keep a full queue, which is level too, from passing for a 
         15s: throttle flow=busiest rate=64k for=50s; 30s: throttle flow=busiest rate=64k dir=up for=30s'
 
 This throttles two carriers in turn, among the scenario's other faults, under a load several times what they pass.
-It broke a promise in 53 runs before these changes, in 69 half way through them, and in 30 after. Most are stalls of 5 to 13 s that begin as the
-throttle's 2 s queue fills in both directions.
+It broke P4 in about 50 runs before these changes, in more half way through them, and in 16 after. Most are stalls of 5 to 13 s that
+begin as the throttle's 2 s queue fills in both directions. Judging a long queue's losses three times sooner did not help.
