@@ -37,7 +37,7 @@ type suspect struct {
 	addr  netip.AddrPort
 	kind  carrier.Kind
 	heard Time
-	spent bool // it had carried what censors allow
+	spent bool // it was cut short, as by a freeze
 }
 
 type doubt struct {
@@ -104,8 +104,13 @@ func (p *Pilot) weighSilence(now Time, l *link) {
 	if !p.due(now, max(l.changed+p.patience(now, l), p.recovered+revivalGrace)) {
 		return
 	}
-	if !slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.heard > l.changed-health.MinGap }) && !p.lead().core.Idle() {
-		p.due(now, now+health.MinGap) // the exit has been as silent, and may be to blame
+	outlived := func(t *tunnel) bool { return t.heard > min(l.changed-health.MinGap, l.heard+2*health.MaxGap) }
+	if !slices.ContainsFunc(p.tunnels, outlived) {
+		// The exit has been as silent, and may be to blame.
+		if !p.inUse() {
+			p.probeAll(now)
+		}
+		p.due(now, now+health.MinGap)
 		return
 	}
 	l.judged = true
@@ -142,26 +147,14 @@ func (p *Pilot) suspect(l *link) {
 	l.judged = true
 	p.doubt(l.changed, l.relay.Addr)
 	if len(p.blame.suspects) < 2*MaxCarriers {
-		p.blame.suspects = append(p.blame.suspects, suspect{l.relay.Addr, l.kind, l.heard, l.carried() >= leastAllowance})
+		p.blame.suspects = append(p.blame.suspects, suspect{l.relay.Addr, l.kind, l.heard, l.cutShort})
 	}
 }
 
 // weighAnswer takes a dial's first answer as evidence about the suspects.
 func (p *Pilot) weighAnswer(now Time, l *link) {
-	switch {
-	case now >= l.dialled+promptAnswer:
-	case len(p.blame.suspects) > 1 && !p.record.Freezes():
-		// Those that fell silent together may as well have met a short outage.
-		for i, s := range p.blame.suspects {
-			if i == 0 || s.spent && s.heard > p.blame.suspects[i-1].heard+time.Second {
-				p.countFreeze(now)
-			}
-		}
-	default:
-		for _, s := range p.blame.suspects {
-			p.noteOutcome(now, s.addr, s.kind, dial.Froze)
-			delete(p.dialler.doubts, s.addr)
-		}
+	if now < l.dialled+promptAnswer {
+		p.convict(now)
 	}
 	p.blame.suspects = nil
 	// Whatever was doubted during an outage deserves another chance.
@@ -177,6 +170,24 @@ func (p *Pilot) weighAnswer(now Time, l *link) {
 			p.noteOutcome(now, r.Addr, d.kind, dial.Unreachable)
 		}
 		p.dialler.doubts[r.Addr] = doubt{count: 1, until: d.until, pardoned: d.pardoned || d.ignored}
+	}
+}
+
+// convict takes the suspects to have frozen. Those that fell silent together may
+// as well have met a short outage, so they count once and mark no relay.
+func (p *Pilot) convict(now Time) {
+	suspects, known, unclear := p.blame.suspects, p.record.Freezes(), false
+	for _, s := range suspects {
+		beside := func(o suspect) bool { return o != s && (!s.spent || (o.heard-s.heard).Abs() < time.Second) }
+		if !known && slices.ContainsFunc(suspects, beside) {
+			unclear = true
+			continue
+		}
+		p.noteOutcome(now, s.addr, s.kind, dial.Froze)
+		delete(p.dialler.doubts, s.addr)
+	}
+	if unclear {
+		p.countFreeze(now)
 	}
 }
 

@@ -74,6 +74,18 @@ func TestHostile(t *testing.T) {
 	})
 }
 
+// Once a relay is known to freeze, no dial is kept back while there is no spare.
+func TestRelaysThatFreezeOneAfterAnotherAreAllBlamed(t *testing.T) {
+	seeds(t, "clean,freeze=100%", func(t *testing.T, w *world) time.Duration {
+		w.fetch(1 << 20)
+		w.until(15*second, "a fourth dial's answer", func() bool { return w.count(report.CarrierUp) == 4 })
+		if n := len(w.pilot.record.Entries()); n < 2 {
+			t.Errorf("%d relays were blamed", n)
+		}
+		return 0
+	})
+}
+
 func TestFrozenCarrierIsAbandonedAndReplaced(t *testing.T) {
 	for _, dir := range []string{"up", "down"} {
 		t.Run(dir, func(t *testing.T) {
@@ -344,6 +356,37 @@ func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
 		}
 		if wakes > 3*60 {
 			t.Errorf("%d wakes in an hour", wakes)
+		}
+		return 0
+	})
+}
+
+func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
+	for i := range MaxCarriers {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				w.settle().lull()
+				dials := len(w.flows)
+				w.fault("burn relay=" + w.pilot.links[i].relay.Addr.String())
+				took := w.mustFetch(1000, 700*time.Millisecond)
+				w.run(time.Minute)
+				if w.expect(report.CarrierAbandoned, 1); len(w.flows) != dials+1 {
+					t.Errorf("%d dials", len(w.flows)-dials)
+				}
+				return took
+			})
+		})
+	}
+}
+
+func TestAKeepAliveThatFindsOneCarrierBurnedBlamesNoOther(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		dials := len(w.flows)
+		w.fault("burn relay=" + w.pilot.lull.leader.relay.Addr.String())
+		w.run(90 * second)
+		if w.expect(report.CarrierAbandoned, 1); len(w.flows) != dials+1 {
+			t.Errorf("%d dials", len(w.flows)-dials)
 		}
 		return 0
 	})

@@ -44,7 +44,7 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	if l == nil || l.answered {
 		return
 	}
-	l.answered, l.judged, l.flow.last = true, false, now
+	l.answered, l.judged, l.flow.last, p.dialler.wary = true, false, now, false
 	p.gate.Settle(now, l.pass)
 	l.pass = 0
 	p.outputs.Push(Output{Kind: SaveGate})

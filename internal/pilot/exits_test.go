@@ -52,6 +52,22 @@ func TestATakeoverInBadWeatherCostsNoDial(t *testing.T) {
 	}
 }
 
+func TestAnExitThatDiesAsTheSessionFallsIdleCostsNoDial(t *testing.T) {
+	for quiet := 10 * second; quiet < 13*second; quiet += 300 * time.Millisecond {
+		t.Run(quiet.String(), func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				w.run(70 * second)
+				w.mustFetch(1000, second)
+				w.run(quiet)
+				w.primary().kill()
+				took := w.until(40*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+				w.expect(report.Dial, MaxCarriers)
+				return took
+			})
+		})
+	}
+}
+
 // As when a paused exit wakes, and answers Hellos that came long before.
 func TestALateWelcomeGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {

@@ -67,18 +67,22 @@ func (p *Pilot) flows(now Time) (list []*flow) {
 	return list
 }
 
-// cutShort reports whether l, which has just stopped delivering, did so as a
-// frozen link does: young, in full flow, and after as much as censors allow.
+// cutShort reports whether l, which has just fallen silent, did so as a frozen
+// link does: in its first seconds, since a handshake that meets loss can use up
+// the allowance, or young, in full flow, and after as much as censors allow.
 func (p *Pilot) cutShort(now Time, l *link) bool {
+	if l.proven || p.thrifty || now < l.dialled+carrier.DialTimeout {
+		return !l.proven
+	}
 	checked := l.heard < l.flow.sure+2*addressCheck
 	inFlow := l.heard > l.roused && now < l.heard+staleFlow
-	return !l.proven && (p.thrifty || l.heard < l.dialled+dial.Window && inFlow && checked && l.carried() >= leastAllowance)
+	return l.heard < l.dialled+dial.Window && inFlow && checked && l.carried() >= leastAllowance
 }
 
 // seemsFrozen adds that no proven link fell silent beside it.
 func (p *Pilot) seemsFrozen(l *link) bool {
 	beside := func(o *link) bool { return o.proven && !o.delivering() && (o.heard-l.heard).Abs() < muteAfter }
-	return l.cutShort && !slices.ContainsFunc(p.links, beside)
+	return (l.cutShort || l.answered && !l.up()) && !slices.ContainsFunc(p.links, beside)
 }
 
 // exposed returns the dates of the new flows that one change of address could
@@ -110,7 +114,7 @@ func (p *Pilot) exposed(now Time, match func(*flow) bool) (worst []Time) {
 func (p *Pilot) doubtful(now Time, match func(*flow) bool) []Time {
 	lenient := p.thrifty || p.stranded(now)
 	return p.exposed(now, func(f *flow) bool {
-		excused := lenient && f.froze && f.public == p.exposure.public
+		excused := lenient && f.froze && (f.public == p.exposure.public || !f.public.IsValid())
 		return match(f) && !excused
 	})
 }
@@ -142,6 +146,7 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 	was, public := l.source, source.Addr()
 	// A port of 0 is one that a NAT has changed, and no pong has told yet.
 	moved := l.kind == carrier.QUIC && was.IsValid() && was != source && was != netip.AddrPortFrom(public, 0)
+	moved = moved || l == p.lull.leader && l.flow.public.IsValid() && l.flow.public != public
 	if !l.relay.TLSOnly && (moved || !was.IsValid() && !p.deliversBesides(l)) {
 		p.record.Locate(public)
 	}

@@ -53,11 +53,11 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 		p.Wake(now) // the process was stopped, or slept unnoticed
 		return false
 	}
-	if l.unanswered <= l.heard {
-		l.unanswered = now
-	}
 	if now > l.sent+rest {
 		l.roused = now
+	}
+	if l.unanswered <= l.heard || l.roused == now {
+		l.unanswered = now
 	}
 	l.sent = now
 	if l.kind == carrier.QUIC {
@@ -183,7 +183,8 @@ func (p *Pilot) unhush(now Time, public netip.Addr) {
 		p.endLull(now)
 	}
 	for _, l := range p.links {
-		if l.hushed && l.flow.public == public && now < l.heard+natMemory {
+		froze := l.judged && !l.scout && p.seemsFrozen(l) && p.record.Freezes()
+		if l.hushed && !froze && l.flow.public == public && now < l.heard+natMemory {
 			l.hushed, l.scout, l.nextPing, l.watchedSince = false, l.paidScout(), now, now
 			p.recovered, p.dirty = now, true
 			p.probeAll(now)

@@ -149,8 +149,9 @@ func (p *Pilot) planLink(now Time, l *link) {
 	}
 	state := p.pathState(now, l)
 	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged
-	unsure := l.scout || l.hushed || l.checking || p.lull.began > 0 && l.kind == carrier.QUIC
-	p.planPings(now, l, p.troubled || unsure || returning || state == report.Joining)
+	unsure := l.scout || l.hushed || l.checking
+	waits := l.held && !l.tried // nothing has been asked of it
+	p.planPings(now, l, !waits && (p.troubled || unsure || returning || state == report.Joining))
 	if l.mute(now) || l.watched && p.due(now, l.overdueAt(now)) {
 		state = report.Abandoned
 	}
@@ -235,8 +236,9 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 	if state == was {
 		return
 	}
-	if delivered := l.delivering(); delivered || state == report.Trial || state == report.Proven {
-		l.cutShort = delivered && state != report.Proven && p.cutShort(now, l)
+	silent := func(s report.CarrierState) bool { return s == report.Benched || s == report.Abandoned }
+	if !silent(was) || !silent(state) {
+		l.cutShort = silent(state) && p.cutShort(now, l)
 	}
 	l.enter(now, state)
 	p.dirty = true
@@ -281,7 +283,7 @@ func (p *Pilot) handleRelayDraining(now Time, l *link) {
 func (p *Pilot) close(now Time, l *link, reason string) {
 	p.weighClose(now, l)
 	if l.unansweredDial() {
-		l.flow.last = now
+		l.flow.last, p.dialler.wary = now, p.stranded(now) && !p.thrifty
 	}
 	if l.flow.froze = p.seemsFrozen(l); !l.paidScout() {
 		p.exposure.closed = append(p.exposure.closed, l.flow)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 )
 
@@ -11,7 +12,8 @@ import (
 // becomes of its address. To go on through four flows might show the censor four
 // new ones at once. So after a lull its quic links are held, but for a leader,
 // which takes all the traffic until a pong shows the address unchanged. If the
-// leader is silent, the others take turns, a dial's gap apart.
+// leader is silent, the others take turns, a dial's gap apart. But a user does
+// not wait for that: with traffic to carry they all go on at once.
 
 const (
 	// lullAfter is longer than any gap between the probes of a session in use.
@@ -97,7 +99,7 @@ func (p *Pilot) planLull(now Time) {
 		return
 	}
 	if l := u.leader; l != nil {
-		ends := min(max(u.turn, l.heard)+turnSilence, u.turn+longestTurn)
+		ends := min(max(u.turn, l.heard)+max(turnSilence, 2*l.rtt), u.turn+longestTurn)
 		if p.nextLeader(now) == nil {
 			ends = max(ends, min(l.muteAt(), u.turn+congestedSilence)) // nobody is waiting
 		}
@@ -111,11 +113,24 @@ func (p *Pilot) planLull(now Time) {
 	switch next := p.nextLeader(now); {
 	case next == nil:
 		p.hush(now)
+	case p.inUse():
+		for _, l := range p.links {
+			if l.held && l.hasPath() && !l.tried {
+				l.checking, l.watched, l.watchedSince = true, true, max(u.began, now-turnSilence)
+			}
+		}
+		p.endLull(now)
 	case p.due(now, p.gate.Quiet()):
 		u.leader = next
 		next.hold(false)
 		p.beginTurn(now)
+	default:
+		p.due(now, now+turnSilence/4) // a write to a stream does not run plan
 	}
+}
+
+func (p *Pilot) inUse() bool {
+	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return !t.core.Idle() })
 }
 
 // endLull lets the held links go on, unless the NAT has forgotten them meanwhile.
@@ -123,8 +138,8 @@ func (p *Pilot) endLull(now Time) {
 	if !p.lull.on {
 		return
 	}
-	if p.lull.began > 0 && now > p.lull.began+muteAfter {
-		p.recovered = now // those that were given up have yet to be asked
+	if slices.ContainsFunc(p.links, func(l *link) bool { return l.tried && l.state == report.Abandoned }) {
+		p.recovered = now // those that were given up have been asked only briefly
 		p.probeAll(now)
 	}
 	p.lull, p.dirty = lull{}, true

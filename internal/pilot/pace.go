@@ -70,7 +70,7 @@ func (p *Pilot) notePong(now Time, on *link, took time.Duration) {
 	}
 	c.queue, c.measured = took-c.quickest, now
 	switch {
-	case c.pings.exhausted(now) && !p.thrifty, c.queue >= lateBy && p.troubled:
+	case c.queue >= lateBy && p.troubled:
 		c.congestedUntil = now + congestionMemory // this is the best that any carrier does
 	case c.queue >= lateBy:
 		p.noteSign(now, on)

@@ -141,6 +141,9 @@ func New(now Time, c Config) *Pilot {
 	}
 	p.dialler.doubts = make(map[netip.AddrPort]doubt)
 	p.dialler.wanted = session.Never
+	// A client that restarts within the minute may be doing so in an outage.
+	restart := c.Gate.Free(now) < dial.Limit
+	p.dialler.everUp, p.dialler.wary = restart, restart
 	p.addTunnel(now, p.dir.firstChoices())
 	return p
 }
@@ -221,7 +224,7 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 			if j == nil || !p.maySend(now, j.link) {
 				continue
 			}
-			if now >= p.exposure.nextCheck {
+			if now >= p.exposure.nextCheck && !t.core.Idle() {
 				p.checkAddress(now, j.link)
 			}
 			j.link.bytesSent += uint64(packet.Len + join.Overhead)

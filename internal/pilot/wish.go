@@ -38,7 +38,8 @@ type dialler struct {
 	starting  bool // its first packet has not left yet
 	burst     int  // dials since a link last came up, or at most 1 after the first answer
 	heartened bool // that answer has come
-	everUp    bool // some dial has succeeded
+	everUp    bool // some dial has succeeded, or this is a restart
+	wary      bool // the latest dial that is over went unanswered, or may have
 	udpWorked bool // the last quic dial that told anything was answered
 	tcpWorked bool // some tls dial was, on this network
 
@@ -99,7 +100,7 @@ func (p *Pilot) planDial(now Time) {
 	if !ok {
 		return
 	}
-	if d.everUp && p.stranded(now) && !p.clearAir(now, nil) {
+	if (d.everUp || d.burst >= 2 && !d.heartened) && p.stranded(now) && !p.clearAir(now, nil) {
 		d.next = now
 		return
 	}
@@ -159,7 +160,7 @@ func (p *Pilot) rescue(now Time) wish {
 	// In an outage a dial may be counted twice, if a NAT changes the client's
 	// address while it is unanswered. Leave room for that.
 	places := dial.Limit
-	if d.burst >= 2 {
+	if d.burst >= 2 || d.wary && d.count > 0 {
 		w.reserve, places = 1, places-1
 	}
 	if scout := p.scout(); scout != nil {
@@ -180,7 +181,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
-	w.patient = d.everUp && (d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried }))
+	w.patient = d.wary || d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
 	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {
@@ -329,7 +330,7 @@ func (p *Pilot) spent(now Time, l *link) bool {
 	case !l.delivering() && p.cutOff():
 		return now >= l.dialled+promptAnswer
 	case l.state == report.Abandoned:
-		return l.kind == carrier.QUIC && l.mute(now) && !l.scout && p.due(now, l.changed+p.patience(now, l))
+		return l.kind == carrier.QUIC && l.mute(now) && !l.scout && p.troubled && p.due(now, l.changed+p.patience(now, l))
 	case l.throttled():
 		return true
 	case l.kind == carrier.TLS && !l.relay.TLSOnly:

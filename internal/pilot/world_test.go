@@ -346,6 +346,14 @@ func (w *world) settle() *world {
 	return w
 }
 
+// lull runs until the client has been quiet for a few seconds.
+func (w *world) lull() {
+	for !w.pilot.lull.on || w.pilot.lull.began > 0 {
+		w.run(second)
+		w.drive()
+	}
+}
+
 // A fetch sends a request, and checks the reply that the model exit makes of it.
 type fetch struct {
 	stream      *session.Stream
