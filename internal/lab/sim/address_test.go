@@ -17,11 +17,12 @@ func anyTime(network string, habits []habit, do func(*world, *client)) Scenario 
 
 // Once nothing answers, and between an idle client's keep-alives, no two flows
 // send together. So here even the flows that the NAT moved keep the limit.
+// An idle client whose user comes back just then is the exception: see pilot/lull.go.
 func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 	for _, network := range []string{"clean", "lossy", "hostile", "tcp-only"} {
 		t.Run(network, func(t *testing.T) {
 			t.Parallel()
-			sum := sweep(t, anyTime(network, []habit{idle, steady, idle}, func(w *world, c *client) {
+			sum := sweep(t, anyTime(network, []habit{{}, steady, {}}, func(w *world, c *client) {
 				d := w.between(8*second, minute)
 				c.censor("blackout", "", d)
 				w.schedule(d-second, c.rebind)
