@@ -413,6 +413,17 @@ func TestThrottledCarrierIsReplaced(t *testing.T) {
 	w.until(90*second, "replacement", func() bool { return slow.state == report.Gone && w.delivering() == MaxCarriers })
 }
 
+func TestCarriersKeptFreeOfBulkAreNotReplaced(t *testing.T) {
+	w := newWorld(t, "tcp-only,loss=0,rate-down=10M", 1)
+	w.fetch(1 << 30)
+	w.until(90*second, "four tls carriers", func() bool { return w.delivering() == MaxCarriers })
+	dials := len(w.flows)
+	w.browse(100 * second)
+	if n := len(w.flows) - dials; n > 1 { // one looks whether UDP works again
+		t.Errorf("%d dials while every carrier was sound", n)
+	}
+}
+
 func TestRelayMoves(t *testing.T) {
 	w := newWorld(t, "clean", 1)
 	w.settle().fetch(endless)

@@ -23,6 +23,7 @@ const (
 	// A link is starved if it brought less than one starvedShare-th of at least starvedSample bytes.
 	starvedShare  = 5 * MaxCarriers
 	starvedSample = 256 << 10
+	starvedRTT    = time.Second
 )
 
 type pinger struct {
@@ -152,18 +153,20 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	p.exposure.nextCheck = max(p.exposure.nextCheck, asked+p.between(addressCheck*3/4, addressCheck))
 	p.answers.add(now)
 	p.learnAddress(now, l, source, asked)
-	p.checkThrottle(now, l)
+	p.checkThrottle(now, l, now-asked)
 }
 
 func (l *link) throttled() bool { return l.slowSightings >= throttleSightings }
 
-func (p *Pilot) checkThrottle(now Time, l *link) {
+func (p *Pilot) checkThrottle(now Time, l *link, rtt time.Duration) {
 	// The core knows only of the upload. The exit moves a download off a slow
 	// link by itself, which shows here as a small share of what arrives.
 	own, all := l.bytesReceived-l.markOwn, p.bytesReceived-l.markAll
 	l.markOwn, l.markAll = l.bytesReceived, p.bytesReceived
 	mixed := slices.ContainsFunc(p.links, func(o *link) bool { return o.kind != l.kind && o.delivering() })
 	starved := l.state == report.Proven && !mixed && all > starvedSample && own < all/starvedShare
+	// A tls link may be kept free of bulk on purpose, and is then the quickest.
+	starved = starved && (l.kind == carrier.QUIC || rtt > starvedRTT)
 	if status, _ := l.pathStatus(); status.Throttled || starved {
 		l.slowSightings, l.slowSeen = l.slowSightings+1, now
 	} else if now > l.slowSeen+throttleMemory {
