@@ -71,9 +71,9 @@ func (s story) lostAfterSleep(crash float64) {
 }
 
 // answerLate has the session resume 315 s after the short blackout began, and 20 s
-// after its carrier came up. Meanwhile one relay is cut off from the exit.
+// after its carrier came up. Meanwhile one relay cannot hear the exit.
 func (s story) answerLate(cutOff int) {
-	s.fault("cut", 590, 615, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(cutOff)})
+	s.fault("cut", 590, 615, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(cutOff), Outward: true})
 	s["resumed"].Time = at(615)
 }
 
@@ -243,6 +243,10 @@ var doctored = []struct {
 	{"a reset for no reason, while another exit is down", p2Streams, func(s story) { s["cut dest"].Stream.ReadEnd = history.Reset }},
 	{"late expiry", p2Expires, func(s story) { s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606) }},
 	{"late expiry, though a carrier came in time", p2Expires, func(s story) { s.answerLate(7) }},
+	{"late expiry, though a carrier came in time to a relay that could not reach the exit", p2Expires, func(s story) {
+		s.answerLate(8)
+		s.fault("inward cut", 590, 615, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(8)})
+	}},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
 		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))

@@ -103,14 +103,18 @@ func (c *client) checkSessions(j *judge) {
 	}
 }
 
-// asked returns the earliest time at which the exit can have heard the client again.
-// That is just before the answer, unless a carrier came up to a relay that was cut
-// off from the exit: the cut may have been of the answers only.
+// asked returns when the exit must have heard the client again. That is just before
+// the answer, unless a carrier came up to a relay that could reach the exit and not
+// hear it. Even then the answer is due within one more resume window.
 func (c *client) asked(o outage) time.Time {
 	answered := o.ended.Time.Add(-notice)
 	for _, k := range c.carriers {
-		cutOff := func(f *history.Fault) bool { return f.Relay == k.by.Event.Relay }
-		if k.from.After(o.latest) && k.from.Before(answered) && c.primaryHit(k.from, k.from.Add(notice), cutOff) {
+		cut := func(outward bool) bool {
+			return c.primaryHit(k.from, k.from.Add(notice), func(f *history.Fault) bool {
+				return f.Relay == k.by.Event.Relay && f.Outward == outward
+			})
+		}
+		if k.from.After(o.latest) && k.from.Before(answered) && answered.Sub(k.from) < resumeWindow && cut(true) && !cut(false) {
 			return k.from
 		}
 	}

@@ -165,6 +165,8 @@ type Fault struct {
 	Over bool `json:"over,omitempty"`
 	// Until is when the fault will end by itself, if it will.
 	Until time.Time `json:"until,omitzero"`
+	// Outward marks a partition that stops only what the exit sends to the relay.
+	Outward bool `json:"outward,omitempty"`
 	// OneWay marks a blackout of one direction only.
 	OneWay bool   `json:"one_way,omitempty"`
 	Detail string `json:"detail,omitempty"`

@@ -137,7 +137,7 @@ func (x *exitNode) partFromRelays(relays []*relay, y way, d time.Duration) {
 	var parts []history.Fault
 	for _, r := range relays {
 		f := x.fault(history.Partition)
-		f.Relay, r.cutAt = r.Addr.String(), x.w.Now
+		f.Relay, f.Outward, r.cutAt = r.Addr.String(), y == outward, x.w.Now
 		hops, parts = append(hops, y.hops(x.node.ID, r.ID)...), append(parts, f)
 	}
 	x.hurtUntil = max(x.hurtUntil, x.w.Now+d)

@@ -70,12 +70,12 @@ func (p path) record(over bool) history.Record {
 	for _, n := range []*Node{p.from.node, p.to.node} {
 		switch {
 		case n == nil:
-			f.Exits, f.Relay = nil, ""
+			f.Exits, f.Relay, f.Outward = nil, "", false
 			return history.Record{Fault: f}
 		case n.Role == "exit":
 			f.Exits = append(f.Exits, n.ID)
 		default:
-			f.Relay = n.Addr.String()
+			f.Relay, f.Outward = n.Addr.String(), n == p.to.node
 		}
 	}
 	return history.Record{Fault: f}
