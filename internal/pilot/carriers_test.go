@@ -322,6 +322,14 @@ func TestStalledHandshakeWithUDPBlocked(t *testing.T) {
 	})
 }
 
+func TestANewClientsUnansweredDialsHoldBackNoOthers(t *testing.T) {
+	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.stalls = 2
+		w.fault("blackout for=4s") // so that three dials are under way
+		return w.mustFetch(10_000, 12*second)
+	})
+}
+
 func TestAllFreezeWithUDPBlocked(t *testing.T) {
 	w := newWorld(t, "all-freeze,block-udp=true", 1)
 	w.mustFetch(100_000, 4*time.Minute)

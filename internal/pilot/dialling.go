@@ -19,7 +19,7 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
 	d.wanted, d.luck = session.Never, p.rng.Float64()
 
 	l := &link{id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
-	if l.flow.sure = now; !p.exposure.left {
+	if l.flow.sure, l.flow.raced = now, !d.everUp; !p.exposure.left {
 		l.flow.public = p.exposure.public
 	}
 	l.enter(now, report.Dialling)

@@ -39,6 +39,7 @@ type flow struct {
 	sure   Time       // it had not moved by then
 	last   Time       // when it last sent a packet that could begin a new flow
 	told   Time       // when a fresh ping last set sure
+	raced  bool       // a new client dialled it before any dial had succeeded, and no pong has come
 	froze  bool       // its silence is most likely a freeze
 }
 
@@ -111,11 +112,13 @@ func (p *Pilot) exposed(now Time, match func(*flow) bool) (worst []Time) {
 // doubtful returns the dates of the flows for which a dial must leave room.
 // Where links freeze, finding one that does not takes every dial. So with none
 // left to ask, a freeze raises no doubt, unless some pong has shown another address.
+// Nor do a new client's first dials, which race to find a kind that works, once
+// one is answered.
 func (p *Pilot) doubtful(now Time, match func(*flow) bool) []Time {
-	lenient := p.thrifty || p.stranded(now)
+	lenient, answered := p.thrifty || p.stranded(now), p.dialler.tcpWorked || p.dialler.udpWorked
 	return p.exposed(now, func(f *flow) bool {
 		excused := lenient && f.froze && (f.public == p.exposure.public || !f.public.IsValid())
-		return match(f) && !excused
+		return match(f) && !excused && (!f.raced || !answered)
 	})
 }
 
@@ -164,8 +167,8 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 	}
 
 	for _, f := range p.flows(now) {
-		if f == &l.flow || f.public == public || !f.public.IsValid() && now < f.sure+staleFlow {
-			f.public, f.sure = public, max(f.sure, asked)
+		if f == &l.flow || f.public == public || f.raced || !f.public.IsValid() && now < f.sure+staleFlow {
+			f.public, f.sure, f.raced = public, max(f.sure, asked), false
 			if now-asked <= freshPing {
 				f.told = now
 			}

@@ -73,6 +73,7 @@ type link struct {
 	draining         bool
 	noExit           bool   // since it last delivered, the relay said that it cannot reach the exit
 	markOwn, markAll uint64 // its own and the Pilot's bytesReceived at the last check
+	marked           Time   // when that was
 	slowSightings    int
 	slowSeen         Time
 
@@ -146,6 +147,9 @@ func (p *Pilot) planLink(now Time, l *link) {
 	if l.state == report.Dialling {
 		p.weighDial(now, l)
 		return
+	}
+	if l.delivering() && l.heard < l.checked && p.due(now, l.checked+addressCheck) {
+		l.checking = true // that ping may have been a session's last packet, which no core is timing
 	}
 	state := p.pathState(now, l)
 	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged

@@ -116,7 +116,7 @@ func (p *Pilot) planLull(now Time) {
 	case p.inUse():
 		for _, l := range p.links {
 			if l.held && l.hasPath() && !l.tried {
-				l.checking, l.watched, l.watchedSince = true, true, max(u.began, now-turnSilence)
+				l.checking, l.watched, l.watchedSince = true, true, max(u.began, now-muteAfter/2)
 			}
 		}
 		p.endLull(now)

@@ -16,9 +16,10 @@ const (
 	sparsePing = 800 * time.Millisecond
 	// addressCheck is the gap between pings while anything is sent. A lost one is followed sooner.
 	addressCheck = 1200 * time.Millisecond
-	// A link is throttled once throttleSightings checks, at most throttleMemory
-	// apart, have found it far behind the others.
+	// A link is throttled once throttleSightings checks, from throttleSpan to
+	// throttleMemory apart, have found it far behind the others.
 	throttleSightings = 3
+	throttleSpan      = 3 * time.Second
 	throttleMemory    = 30 * time.Second
 	// A link is starved if it brought less than one starvedShare-th of at least starvedSample bytes.
 	starvedShare  = 5 * MaxCarriers
@@ -128,7 +129,7 @@ func (p *Pilot) checkAddress(now Time, l *link) {
 	if p.thrifty || p.lull.on || !l.delivering() || now < p.exposure.nextCheck+addressCheck/2 && slices.ContainsFunc(p.links, due) {
 		return
 	}
-	l.checked, p.exposure.nextCheck = now, now+max(p.repeatAfter(now, addressCheck/2), l.rtt*3/2)
+	l.checked, p.dirty, p.exposure.nextCheck = now, true, now+max(p.repeatAfter(now, addressCheck/2), l.rtt*3/2)
 	p.ping(now, l)
 }
 
@@ -159,6 +160,10 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 func (l *link) throttled() bool { return l.slowSightings >= throttleSightings }
 
 func (p *Pilot) checkThrottle(now Time, l *link, rtt time.Duration) {
+	if now < l.marked+throttleSpan {
+		return // bulk moves in runs, so a short look says nothing of a link's share
+	}
+	l.marked = now
 	// The core knows only of the upload. The exit moves a download off a slow
 	// link by itself, which shows here as a small share of what arrives.
 	own, all := l.bytesReceived-l.markOwn, p.bytesReceived-l.markAll

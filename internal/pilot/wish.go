@@ -100,7 +100,7 @@ func (p *Pilot) planDial(now Time) {
 	if !ok {
 		return
 	}
-	if (d.everUp || d.burst >= 2 && !d.heartened) && p.stranded(now) && !p.clearAir(now, nil) {
+	if d.everUp && p.stranded(now) && !p.clearAir(now, nil) {
 		d.next = now
 		return
 	}
@@ -181,7 +181,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
-	w.patient = d.wary || d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
+	w.patient = d.wary || d.everUp && d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
 	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {

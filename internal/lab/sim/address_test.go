@@ -22,11 +22,13 @@ func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 	for _, network := range []string{"clean", "lossy", "hostile", "tcp-only"} {
 		t.Run(network, func(t *testing.T) {
 			t.Parallel()
-			sum := sweep(t, anyTime(network, []habit{{}, steady, {}}, func(w *world, c *client) {
+			blackout := func(w *world, c *client) {
 				d := w.between(8*second, minute)
 				c.censor("blackout", "", d)
 				w.schedule(d-second, c.rebind)
-			}), 12, Options{})
+			}
+			sweep(t, anyTime(network, []habit{idle, steady, idle}, blackout), 12, Options{}) // its own dials still keep it
+			sum := sweep(t, anyTime(network, []habit{{}, steady, {}}, blackout), 12, Options{})
 			if sum.Rebound > 0 {
 				t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
 			}
