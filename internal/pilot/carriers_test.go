@@ -387,6 +387,17 @@ func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
 	}
 }
 
+func TestACarrierThatWasHeldIsAbandonedInTime(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		l := w.pilot.links[slices.IndexFunc(w.pilot.links, func(l *link) bool { return l.held })]
+		w.fault("hold for=700ms")
+		w.fetch(endless)
+		w.fault("freeze relay=" + l.relay.Addr.String())
+		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
+	})
+}
+
 func TestAKeepAliveThatFindsOneCarrierBurnedBlamesNoOther(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().lull()

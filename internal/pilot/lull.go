@@ -114,11 +114,6 @@ func (p *Pilot) planLull(now Time) {
 	case next == nil:
 		p.hush(now)
 	case p.inUse():
-		for _, l := range p.links {
-			if l.held && l.hasPath() && !l.tried {
-				l.checking, l.watched, l.watchedSince = true, true, max(u.began, now-muteAfter/2)
-			}
-		}
 		p.endLull(now)
 	case p.due(now, p.gate.Quiet()):
 		u.leader = next
@@ -142,8 +137,15 @@ func (p *Pilot) endLull(now Time) {
 		p.recovered = now // those that were given up have been asked only briefly
 		p.probeAll(now)
 	}
+	// A session in use has relied on the held links since it woke, and the core's
+	// clock, which starts at their first packet, has only a little to spare.
+	began := p.lull.began
+	late := began > 0 && now > began+2*densePing && p.inUse()
 	p.lull, p.dirty = lull{}, true
 	for _, l := range p.links {
+		if l.held && late && l.hasPath() && !l.tried {
+			l.checking, l.watched, l.watchedSince = true, true, max(began, now-muteAfter/2)
+		}
 		if l.held {
 			l.hold(false)
 			l.hushed = now >= l.sent+natTimeout
