@@ -148,21 +148,21 @@ func (p *Pilot) planScout(now Time) {
 
 // clearAir ends the turns of the scout and of unanswered dials, for the sake of
 // next or of a new dial. It reports whether they were over already.
-func (p *Pilot) clearAir(now Time, next *link) (clear bool) {
-	clear = true
+func (p *Pilot) clearAir(now Time, next *link) (over bool) {
+	over = true
 	for _, l := range p.openLinks() {
 		switch {
 		case l == next:
 		case l.scout && !l.hushed:
-			l.hushed, clear, p.dirty = true, false, true
+			l.hushed, over, p.dirty = true, false, true
 			p.gate.Started(l.sent)
 		case l.unansweredDial():
-			if clear = false; p.due(now, l.dialled+p.turn(now, l)) {
+			if over = false; p.due(now, l.dialled+p.turn(now, l)) {
 				p.close(now, l, "no answer")
 			}
 		}
 	}
-	return clear
+	return over
 }
 
 // turn is how long an unanswered dial may go on when another flow is waiting.

@@ -99,7 +99,7 @@ type Pilot struct {
 
 	exposure exposure
 	lull     lull
-	hushedAt Time
+	hushedAt Time // when quic links were last hushed
 	lastSent Time // on a quic link
 
 	// troubled is set while some tunnel has no delivering path. Links are then
