@@ -25,7 +25,8 @@ asks as late as it can, and goes dense only at a *last call*: the deadline, less
 
 The core alone, four paths, four simulated hours each. *Awake* sends a message every 8 s and *idle* one every five
 minutes. Packets a second count both directions. "Then" is a change after 30 s, so the added delay looks like a queue.
-These figures predate the next section, since when a delay that lasts counts as a longer route.
+These figures predate the next section, since when a delay that lasts counts as a longer route. A clean route of 400 ms
+then costs 17 packets a second and one of 900 ms about 30, where the first design sent 22 and 23.
 
 | Network | Awake: packets a second | Abandoned in error | Idle: packets a second | Abandoned in error |
 |---|---|---|---|---|

@@ -116,3 +116,20 @@ func TestRestingBulkHoldsUpNoFetch(t *testing.T) {
 		t.Errorf("afterwards the download moved %d bytes", download.Read-before)
 	}
 }
+
+func TestAnOutageDoesNotLowerTheRate(t *testing.T) {
+	for seed := range uint64(30) {
+		w := world(t, "lossy,rtt=300ms,rate-down=8M", seed)
+		p := w.Connect(3)
+		download := p.Transfer(false)
+		w.Run(4 * time.Second)
+		fault(t, w, "blackout for=%v", choose(w, 2*time.Second, 8*time.Second))
+		w.Run(time.Second)
+		fault(t, w, "hold for=%v", choose(w, 3*time.Second, 10*time.Second))
+		w.Run(14 * time.Second)
+		before := download.Read
+		if w.Run(5 * time.Second); download.Read-before < 1<<20 {
+			t.Errorf("seed %d: %d bytes in 5 s", seed, download.Read-before)
+		}
+	}
+}

@@ -53,7 +53,7 @@ type mark struct {
 
 // Missed takes each packet that a later one on its path has overtaken.
 func (c *Controller) Missed(s Stamp, size int) {
-	if y := &c.overrun.yield; s.At >= c.overrun.cutAt {
+	if y := &c.overrun.yield; s.At >= max(y.from, c.overrun.cutAt) {
 		y.lost += size
 	}
 }
@@ -63,6 +63,8 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	o, y := &c.overrun, &c.overrun.yield
 	if o.arrived += uint64(size); s.At < o.cutAt {
 		*y = yield{from: o.cutAt}
+	}
+	if s.At < y.from {
 		return
 	}
 	if y.arrived, y.count = y.arrived+size, y.count+1; y.latest > 0 && s.total > y.latest {
