@@ -46,4 +46,5 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [The simulator](simulator.md) | Running the real exit on a virtual clock, and what that found |
 | [Bottlenecks at scale](fleet-bottlenecks.md) | What 30,000 sessions showed, in the lab and in the product |
 | [What chaos found](what-chaos-found.md) | Bugs that needed two faults at once |
+| [A lab that keeps up](a-lab-that-keeps-up.md) | Why 500 clients queued for 30 s beside idle cores |
 | [Testing unlinkability](testing-unlinkability.md) | Showing that no bytes link a session's carriers |

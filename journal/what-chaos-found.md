@@ -31,9 +31,34 @@ itself now remembers when it first went unanswered.
 | three flows at once after a move | The testbed told the middlebox before it changed the address. | the lab's |
 | four flows at once after a NAT's rebinding | The client had sent on its own sockets as before. | nobody's |
 
-The last cannot be fixed. To notice a freeze in 3 s the client must send on all four carriers within 3 s, and it learns
+The last cannot be fixed in a busy session. To notice a freeze in 3 s the client must send on all four carriers within 3 s, and it learns
 of the new address only from the answers. Leaving those flows uncounted would have made the check pass and told the
 reader something false. So they still fail it, under a clause of their own, and cannot hide the first two rows.
+
+That clause then hid something itself. It also took the client's own dial, whenever that was the seventh only beside
+moved flows, and it fails no simulator run. Five of the fixed seeds failed as soon as such a dial counted as `P5.six`.
+We had also called the whole clause unavoidable, and most of it was not. In the default faults the address changes
+seconds into a blackout, where a client can send on one flow at a time. That took a run of 500 from about 30 clients
+in breach to two or fewer.
+
+## Once the lab kept up
+
+With [the lab's own queue gone](a-lab-that-keeps-up.md), each run had a handful of violations, and each was the product's.
+
+| Seen | It needed | Cause |
+|---|---|---|
+| a dial half a second before a failover, 14 times in four runs | a dead exit, and a session that was awake but quiet | Rarer probes gave up on carriers one at a time, so the first looked to blame. |
+| abandoned after 3.8 s | an upward freeze while the exit was paused | The exit's first packets on waking restarted the clock. |
+| abandoned after 3.3 to 3.5 s | a spare that froze just after an idle session woke | Spares were now held back for P5, and their clock began when they were let go. |
+| 7 s without a byte on healthy carriers | the round trip tripling | Rate control took the longer route for a queue. |
+| 6 to 11 s without a byte | the only carrier throttled | The sender kept the throttle's 2 s queue full, and was slow to speed up afterwards. |
+| three flows in 0.35 s, then a seventh | a client that started in a blackout, and a new address | Its first three dials raced, as they do on a working network. |
+
+The first and third were made that same day, by a saving for the fleet and by the fix for P5. Each had passed its own tests.
+
+Ten thousand simulator seeds had passed while the fourth and fifth were there, because no scenario drew a throttle or a
+change of delay. Given one in `--profile`, 19 and 53 of 400 seeds failed within seconds. Real processes find the kind of
+fault; the simulator then gives a seed to debug.
 
 ## Large packets
 
@@ -49,3 +74,49 @@ half a minute behind while its timers ran on time. Hence the probe that now cros
 A confirm before the copy could never have been caught. At a failover the client states the larger of its own confirmed
 offset and the standby's, so the two cannot disagree. What shows from outside is a confirm while the standby is paused.
 A build that confirms as soon as the destination has the bytes fails that clause with 498,639 bytes.
+
+The checker was wrong in both directions about time. Each row has a doctored history that must still fail.
+
+| Case | It was | Now |
+|---|---|---|
+| a freeze that turns from one direction to the other | lenient: the second was dated from the end of the first | each direction has its own times |
+| a brief blackout downward, overlapping a long one upward | harsh: timed as one, though receipts passed in between | likewise |
+| a client paused at any time since its last session event | lenient: the next outage was not judged at all | only a pause in the outage spares it, and none excuses a lost session |
+| a new primary that crashes while the client sleeps through its failover | harsh: the crash was not held to concern it | it is |
+| a resume that the exit hears in time, but cannot answer | harsh: a late expiry | allowed if only the exit's packets were cut |
+| a stream that is first sent in the next session | harsh: it had outlived the expiry | allowed |
+
+Our first rule for the fifth row excused any partition, even one that kept the client from being heard. A review caught it.
+
+## Every run of 500 clients
+
+The first ten, of 86 minutes, are from before the lab was mended. Six were saturated for a part or all, and broke P4 and
+P5 widely; in those, four sessions also resumed up to 12 s too late, and 30 were slow to fail over or lost. Of the other four,
+three broke `P4.progress`, two `P4.abandon` and `P5.apart`, and all `rebound.P5`.
+
+These followed, each on a newer build or the same. Numbers are violations, and seeds with a star had the `nat` class too.
+
+| Seed | Minutes | Longest probe | Broken |
+|---|---|---|---|
+| 2001 | 6.5 | 6.8 s | P4 and P5 widely in the last half minute; `rebound.P5` 95 |
+| 2002* | 6.5 | 0.9 s | `P5.apart` 1, by the lab's lateness; `rebound.P5` 377 |
+| 2003 | 6.5 | 0.8 s | `P3.no-dial` 2, `P4.progress` 4, `P4.abandon` 1, `rebound.P5` 98 |
+| 2004 | 6.5 | 31 s | P4 and P5 widely after the last fault, and 121 clients did not recover |
+| 2005 | 8 | 0.4 s | `P3.no-dial` 3, `rebound.P5` 79 |
+| 2006 | 8 | 0.4 s | `P3.no-dial` 6, `P4.progress` 3, `P4.abandon` 1, `rebound.P5` 81 |
+| 2007 | 6.5 | 0.4 s | `P3.no-dial` 3, `P4.progress` 4, `rebound.P5` 1 |
+| 2008 | 6.5 | 2.0 s | `P4.progress` 23, `P4.abandon` 1 |
+| 2009 | 6.5 | 0.4 s | `rebound.P5` 1 |
+| 2010 | 6.5 | 0.4 s | nothing |
+| 2011 | 6.5 | 0.4 s | `P4.progress` 3, `P4.abandon` 2, `P5.six` 3, `rebound.P5` 3 |
+| 3008 | 5 | 0.1 s | `P4.abandon` 1 |
+| 2012 | 6.5 | 0.4 s | `P2.resumes` 1, `P4.progress` 3, `P4.abandon` 1, `P5.six` 2, `rebound.P5` 3 |
+| 3009 | 5 | 0.3 s | `P4.progress` 2, `rebound.P5` 1 |
+| 2013* | 6.5 | 0.4 s | `P4.abandon` 4, `P5.six` 4, `rebound.P5` 257 |
+
+Seven runs of 100 to 200 clients, with faults two or three times as often, came in between; one broke nothing.
+No run of any size broke P1, `P3.confirm`, `P3.stated` or `P3.once`. [The manual](../docs/promises.md#all-at-once) has the latest.
+
+Three early runs on six machines, of 59 to 99 users with 12 power losses and 9 partitions, lost no session. One broke `P1.reset`, and that
+matched a fault in `lab load`, which could end before it had reset a stream. With no tunnel at all it sent a FIN for 338
+of 61,826 aborts, and after the fix for none of 59,314.
