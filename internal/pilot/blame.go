@@ -126,9 +126,9 @@ func (p *Pilot) weighSilence(now Time, l *link) {
 // weighClose has the last word on a link that was not judged while it was open.
 func (p *Pilot) weighClose(now Time, l *link) {
 	switch {
+	case l.unansweredDial():
+		p.blame.suspects = nil // whatever stopped it may have stopped them
 	case l.judged:
-	case l.state == report.Dialling && !l.answered:
-		p.blame.suspects = nil
 	case l.throttled() && l.state != report.Abandoned:
 		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unhelpful)
 	case l.mute(now) && !l.proven:

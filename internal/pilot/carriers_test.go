@@ -246,6 +246,21 @@ func TestSleep(t *testing.T) {
 	}
 }
 
+func TestAScoutThatWasForgottenLeavesRoomToBeMoved(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().asleep = true
+		w.run(2 * time.Minute)
+		w.fault("blackout for=2m")
+		w.asleep = false
+		w.pilot.Wake(w.now)
+		w.run(10 * second)
+		if n, seen := len(w.status().Gate.Recent), len(w.flows)-MaxCarriers; n <= seen {
+			t.Errorf("the gate counts %d flows, and the censor %d", n, seen)
+		}
+		return 0
+	})
+}
+
 func TestUnseenRebindingIsCharged(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(endless)

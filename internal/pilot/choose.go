@@ -111,6 +111,9 @@ func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
 		if slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == r.Addr }) {
 			continue
 		}
+		if n := len(p.past.links); w.lastCall && len(p.dir.relays) > MaxCarriers && n > 0 && p.past.links[n-1].relay.Addr == r.Addr {
+			continue // it has just had its chance
+		}
 		c := dial.Candidate{Addr: r.Addr}
 		if d := p.dialler.doubts[r.Addr]; d.until > now {
 			c.Doubts = d.count

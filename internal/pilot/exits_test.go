@@ -82,6 +82,20 @@ func TestALateWelcomeGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
 	})
 }
 
+// Carriers that return after a takeover are no sign of congestion.
+func TestTakeoversInARowAreAllQuick(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) (took time.Duration) {
+		w.settle()
+		for n := range 3 {
+			w.fetch(endless)
+			w.run(3 * second)
+			w.primary().kill()
+			took = w.until(3500*time.Millisecond, "failover", func() bool { return w.count(report.Failover) > n })
+		}
+		return took
+	})
+}
+
 func TestRequestMadeDuringTakeoverWaits(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
@@ -188,6 +202,20 @@ func TestExitDrains(t *testing.T) {
 		}
 		return took
 	})
+}
+
+func TestADrainFindsNoFaultWithAnIdleSessionsCarriers(t *testing.T) {
+	for wait := time.Duration(0); wait < 30*second; wait += 4 * second {
+		t.Run(wait.String(), func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				w.run(20*second + wait)
+				w.primary().note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+				w.run(10 * second)
+				w.expect(report.CarrierAbandoned, 0)
+				return 0
+			})
+		})
+	}
 }
 
 func TestOverloadedExitsSendTheClientElsewhere(t *testing.T) {

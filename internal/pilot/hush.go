@@ -109,6 +109,13 @@ func (p *Pilot) planHush(now Time) {
 		p.gate.Started(p.lastSent)
 		p.outputs.Push(Output{Kind: SaveGate})
 	}
+	// A scout that the NAT had forgotten was a new flow at once. If it gets no
+	// answer, its fare must also cover a change of address that is yet to come.
+	if l := p.scout(); l != nil && l.pass != 0 && l.reborn != 0 && p.due(now, l.reborn+scoutTurn) {
+		p.gate.Charge(l.reborn)
+		l.reborn = 0
+		p.outputs.Push(Output{Kind: SaveGate})
+	}
 	for _, l := range p.openLinks() {
 		if l.scout && p.due(now, l.heard+scoutLife) || l.hushed && !l.scout && p.due(now, l.heard+natMemory) {
 			p.close(now, l, "forgotten")
@@ -139,7 +146,9 @@ func (p *Pilot) planScout(now Time) {
 	}
 	if l.pass == 0 {
 		l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
-		l.lastSure = l.heard
+		if l.lastSure, l.reborn = l.heard, 0; now >= l.sent+natTimeout {
+			l.reborn = now
+		}
 		p.outputs.Push(Output{Kind: SaveGate})
 	}
 	p.gate.Started(now)

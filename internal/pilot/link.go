@@ -65,6 +65,7 @@ type link struct {
 	scout  bool // it sends, or is about to, through a total silence
 	// lastSure is when a scout was last heard before the silence.
 	lastSure Time
+	reborn   Time // when it set out as a flow that is surely new, until that is counted
 	scouted  Time // when it last stopped being one
 
 	joints   []*joint
@@ -236,7 +237,7 @@ var pathStates = map[session.PathState]report.CarrierState{
 }
 
 func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
-	was := l.state
+	was, since := l.state, l.changed
 	if state == was {
 		return
 	}
@@ -252,7 +253,9 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 		p.logLink(l, report.CarrierAbandoned, "")
 	case was == report.Abandoned:
 		p.logLink(l, report.CarrierUp, "revived")
-		if p.acquit(now, l); l.kind == carrier.QUIC {
+		// If its relay answered meanwhile, or the exit was replaced, the silence was the exit's.
+		ownSilence := l.ponged < since-muteAfter/2 && p.lead().search == nil && p.lead().entered < since
+		if p.acquit(now, l); l.kind == carrier.QUIC && ownSilence {
 			p.noteSign(now, l)
 		}
 	}

@@ -33,6 +33,7 @@ type pinger struct {
 	doubted      bool // the reason for that still holds
 	doubtedAt    Time // when it last did
 	checking     bool // it owes a pong that tells the address
+	ponged       Time
 	nextPing     Time
 	checked      Time // when a ping last went along with data
 
@@ -111,7 +112,8 @@ func (p *Pilot) pingAgain(now Time, l *link, wait time.Duration) {
 // wantsPongs reports whether some exit's silence has yet to be told from loss.
 func (p *Pilot) wantsPongs() bool {
 	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool {
-		return t.troubled && t.search == nil && p.answers.since(t.opened).pongs < leastPongs
+		r := p.answers.since(t.opened)
+		return t.troubled && t.search == nil && (r.pongs < leastPongs || r.time < waitIfStandbySaysDead)
 	})
 }
 
@@ -149,6 +151,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 		p.notePong(now, l, now-*sentAt)
 	}
 	asked := *sentAt
+	l.ponged = now
 	*sentAt, l.through, l.checking = 0, max(l.through, asked), false
 	p.pace.pings.answered()
 	p.exposure.nextCheck = max(p.exposure.nextCheck, asked+p.between(addressCheck*3/4, addressCheck))

@@ -44,12 +44,13 @@ type tunnel struct {
 	standby        uint16
 	standbyMissing bool
 
+	entered   Time // when this epoch began
 	heard     Time // the primary's last authentic word
 	notBefore Time // the primary asked for no Hello until then
 
 	troubled bool // no path delivers
 	changed  Time // when that last changed
-	overdue  bool // its takeover began too late for any exit to owe it the session
+	overdue  bool // its exit may never have had the session, and owes it no longer
 	waiting  bool // session_waiting was logged, and session_resumed is owed
 	inquest
 
@@ -67,9 +68,9 @@ type inquest struct {
 	cutOff  bool // these relays may be the trouble
 }
 
-// deadline is about when t's exit gives the session up. The core knows whether
-// it is idle, but not of a Welcome.
-func (t *tunnel) deadline() Time { return max(t.core.Expiry(), t.heard+session.ResumeWindow) }
+// deadline is about when t's exit gives the session up. A Welcome does not put
+// that off, since the packet that must follow it may never arrive.
+func (t *tunnel) deadline() Time { return max(t.core.Expiry(), t.entered+session.ResumeWindow) }
 
 func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
 
@@ -114,7 +115,7 @@ func (p *Pilot) endSession(now Time, t *tunnel, name report.EventName, reason se
 }
 
 func (p *Pilot) takeOver(now Time, t *tunnel) {
-	t.overdue = now > t.deadline()
+	t.overdue = now > t.deadline() && t.core.LastHeard() <= t.entered
 	p.leaveEpoch(now, t)
 	if t.generation == 0 {
 		p.beginSearch(t, join.Takeover) // a copy may exist that was not yet announced
@@ -128,7 +129,7 @@ func (p *Pilot) enterEpoch(now Time, j *joint, w join.Welcome, keys *join.Keys, 
 	t := j.tunnel
 	p.dropJoints(now, t, anyJoint)
 	t.search, t.exit, t.ticket = nil, j.exit, w.Ticket
-	t.epoch++
+	t.epoch, t.entered = t.epoch+1, now
 	t.generation, t.standby, t.standbyMissing = 0, 0, false
 	t.heard, t.notBefore, t.announced, t.cutOff = now, 0, false, false
 	p.refusal, p.expired = "", false

@@ -125,6 +125,7 @@ func TestWrongAndSteppingClocks(t *testing.T) {
 	}
 	o.user.Timeout = 2 * time.Minute // the gate may well be shut
 	o.works(o.user.Timeout)
+	o.await(report.Dial, 8, o.user.Timeout) // the seventh flow has then been seen, and can be judged
 	o.check(clock.Correct())
 	o.judge("P5")
 }
