@@ -77,6 +77,3 @@ at a takeover, at 200 packets for each session in the middle of a storm. The exi
 ## What is still open
 
 - The full size never ran: we had 168 cores, and it needs about ten times as many.
-- The return of 5,000 downloads took their neighbours' fetch p99 to 15 s, and tripped the dial limit 15 times. The
-  clients' machines were overloaded then, so it needs a run on more of them. We first blamed the exit's collector for
-  a poor p99 over the whole outage; the timeline showed it unchanged except at the two ends.
