@@ -43,8 +43,8 @@ may now grow by 12%. That costs 3% of the profile at 1 Gbit/s, and gives 30 KB. 
 states of four joins and 4 their replay windows.
 
 An emptied exit was to return to within 10% of its first size, and does not: 26 MiB at the start, and 59 after 5,020 stalled
-downloads. Its live heap is as small as at the start. The runtime's records of spans, the collector's bitmaps and the like had
-reserved 25 MB by then, against 5 at the start, and it has no call to give them back.
+downloads. Its live heap is 5 MB larger, with 5,501 tombstones. The runtime's records of spans, the collector's bitmaps and the like had
+reserved 25 MB by then, against 4 at the start, and it has no call to give them back.
 
 ## When 5,020 downloads came back
 
