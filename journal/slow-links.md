@@ -43,7 +43,7 @@ The last row is worse, and no single change accounts for it. What is still offer
 second, since a session starts at 3 Mbit/s. With its only path throttled to 64 to 256 kbit/s, a download's median longest
 stall fell from 22 s to 3 s. The main job's p99 did not move, and its download lost 1 to 2%.
 
-## Four false alarms that we built
+## The false alarms that we built
 
 A rule that cuts to what arrives is dangerous, since it believes the application's rate to be the link's.
 
@@ -51,6 +51,12 @@ A rule that cuts to what arrives is dangerous, since it believes the application
   path died, it fell to 9 KB/s and stayed there for minutes. Only a path that still delivers now tells of its losses.
 - **Fades.** Losses counted by path looked even, since a fade is split among four paths. A download in fades of 200 ms
   fell from 8.3 to 6.3 Mbit/s. Evenness is judged over all paths together.
+- **An outage.** The second path to report its losses fell into a new stretch, where they looked even. After a blackout in mid-download
+  the rate sat at its floor for 15 s. A stretch now counts only what was sent in it.
+- **A blink.** To reach a slow policer sooner we let one dip cut to a tenth. A blackout of 300 ms that fell on the confirming sample then
+  cost 17 s. Only a run of old against new on 500 random networks and fault schedules showed it. The first design had a milder case of the
+  same: with three blinks in 25 s on `lossy`, pages' p95 averaged 3.1 s at first, 9.0 s at our worst, and 1.4 s now. A long streak of losses
+  ends the test, and so does a dip that delivers more than the rate before it.
 - **Every path throttled.** Each was shunned in turn, and each time the controller started afresh and flooded the next. A path is
   now taken back when the others are no better. That took stalls in such a sweep from 11 runs in 400 to 4.
 - **A neighbour's queue with fades** first passed for an overrun, and cut our share beside TCP from 4.1 to 0.8 Mbit/s.

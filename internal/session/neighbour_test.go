@@ -133,3 +133,16 @@ func TestAnOutageDoesNotLowerTheRate(t *testing.T) {
 		}
 	}
 }
+
+func TestABlinkIsNotTakenForAPolicer(t *testing.T) {
+	for seed := range uint64(40) {
+		w := world(t, "lossy,rate-down=5M", seed)
+		download := w.Connect(4).Transfer(false)
+		w.Run(3 * time.Second)
+		fault(t, w, "blackout dir=down for=%v", time.Duration(100+10*seed)*time.Millisecond)
+		before := download.Read
+		if w.Run(8 * time.Second); download.Read-before < 3<<19 {
+			t.Errorf("seed %d: %d bytes in 8 s, of some 3 million", seed, download.Read-before)
+		}
+	}
+}

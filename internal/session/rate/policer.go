@@ -13,9 +13,11 @@ const (
 	deepDip, shallowDip = 0.6, 0.85
 	// samplePackets are enough to measure independent loss to within a few points.
 	samplePackets = 100
-	// On a slow link a limit is believed for this many packets, since finding it took hundreds.
-	ceilingPackets, longestCeiling = 3000, 15 * time.Second
-	slowRate, longestSample        = 30 * packet, 3 * time.Second
+	// A limit that took long to find is believed for longer.
+	longCeiling             = 15 * time.Second
+	slowRate, longestSample = 30 * packet, 3 * time.Second
+	// So many losses in a row on one path are more likely an outage than a limit.
+	outageStreak = 10
 	// More loss than this is never taken for background.
 	maxBackground = 0.55
 	// The first packets of a session are taken to show the background.
@@ -140,6 +142,10 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	case listening:
 		c.listen(now, s, lost)
 	case confirming:
+		if streak >= outageStreak && c.queues(now) {
+			p.enter(listening) // if it is a limit far below the rate, Arrived will see that
+			return
+		}
 		// Sending less is no experiment for a sender that has little to send.
 		sent := (float64(s.total) - float64(p.sample.first.total)) * p.sample.pace.Value
 		busy := p.clean() || sent > (s.At-p.sample.first.At).Seconds()/2
@@ -158,11 +164,16 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	}
 }
 
+// queues reports whether the link has lately shown its limit by queueing. Loss
+// is then very likely not ours.
+func (c *Controller) queues(now time.Duration) bool {
+	return now-c.cutAt < max(100*c.round, 10*time.Second)
+}
+
 func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	p := &c.policer
-	// Where the link shows its limit by queueing, loss is very likely not ours,
-	// and if it comes in fades, no test is quick enough to be worth its errors.
-	queues := now-c.cutAt < max(100*c.round, 10*time.Second)
+	// If loss comes in fades, no test is quick enough to be worth its errors.
+	queues := c.queues(now)
 	if queues && p.burst > 3 {
 		p.background.Count(lost, 5000)
 		p.enter(listening)
@@ -207,7 +218,11 @@ func (c *Controller) dip(now time.Duration, passing float64) {
 	if c.policer.agreed {
 		depth = shallowDip
 	}
-	c.settle(depth * min(max(passing, 0.1*c.rate), c.rate))
+	least := 0.4 // unless a limit is likely, one bad sample must not wreck the rate
+	if c.policer.deeper || !c.queues(now) && c.policer.high.first.paced {
+		least = 0.1
+	}
+	c.settle(depth * min(max(passing, least*c.rate), c.rate))
 	c.drainTo = now
 	c.policer.enter(dipping)
 }
@@ -221,8 +236,10 @@ func (c *Controller) endDip(now time.Duration) {
 		p.background = low.loss
 	}
 	passing := max(p.high.delivered(), low.delivered()) / (1 - p.usual())
+	// No limit passes more for being offered less, so then it was a brief outage.
+	outage := p.agreed && c.rate >= slowRate && low.delivered() > 1.2*p.high.delivered()
 	switch {
-	case p.above(p.high.loss, p.background) < 1.5 && low.loss.Value < maxBackground && !p.deeper:
+	case !p.deeper && (outage || p.above(p.high.loss, p.background) < 1.5 && low.loss.Value < maxBackground):
 		c.growth = p.before
 	case !p.agreed && low.loss.Value > 0.05 && passing < 1.2*c.rate && c.rate > minRate:
 		// The dip delivered as much as before, so it was over the limit too.
@@ -230,7 +247,10 @@ func (c *Controller) endDip(now time.Duration) {
 		c.dip(now, passing)
 		return
 	default:
-		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second, min(transmit(ceilingPackets*packet, passing), longestCeiling))
+		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second)
+		if p.deeper || passing < 2*slowRate {
+			p.ceilingTo = max(p.ceilingTo, now+longCeiling)
+		}
 		c.settle(min(resumeShare*passing, p.before.rate))
 	}
 	c.drainTo = now
