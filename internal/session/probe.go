@@ -77,7 +77,8 @@ func (s *Session) probeAt(p *path) Time {
 		return s.roundAt
 	case s.watching(p) || p.receipted == 0:
 		return s.routineAt(p)
-	case p.health.Awaiting():
+	case p.health.Awaiting() || p.heardAt < p.askedAt+p.delay.Least()*3/4:
+		// What ended the silence was the answer to an earlier question.
 		return p.askedAt + max(p.timeout(), health.MinGap)
 	}
 	return s.keepAliveAt

@@ -94,3 +94,24 @@ func TestOldReceiptsReviveAFrozenPathOnlyBriefly(t *testing.T) {
 		expectAbandoned(t, seed, p)
 	}
 }
+
+func TestAnEarlierAnswerDoesNotVouchForASessionsLastQuestion(t *testing.T) {
+	for seed := range uint64(400) {
+		w := world(t, "lossy,rtt=300ms", seed)
+		p := awake(w, time.Second)
+		w.Run(11*time.Second + time.Duration(w.Random.Int64N(int64(2*time.Second))))
+		sent := session.Never
+		w.OnEvent = func(e middlebox.Event) {
+			if e.Event == middlebox.EventFlowSent {
+				sent = w.Now
+			}
+		}
+		fault(t, w, "freeze relay=1 dir=down")
+		if w.Run(2 * time.Second); sent == session.Never {
+			continue
+		}
+		if w.Run(sent + 2950*time.Millisecond - w.Now); p.Client.Paths()[0].State != session.Abandoned {
+			t.Errorf("seed %d: the path is %v", seed, p.Client.Paths()[0].State)
+		}
+	}
+}
