@@ -10,6 +10,8 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Four carriers or one](four-carriers-or-one.md) | What spares buy over one carrier that resumes |
 | [Repair](repair.md) | Sending repair ahead of loss, and how much |
 | [Rate control](rate-control.md) | Finding the link's rate when loss means nothing |
+| [Slow links](slow-links.md) | Throttles, slow policers and longer routes |
+| [Probing](probing.md) | How often to ask a quiet carrier, and crowds behind one queue |
 | [Session memory](session-memory.md) | Lending memory that may be held for five minutes |
 | [UDP blocked](udp-blocked.md) | Governing the kernel's TCP under heavy loss |
 | [Open link](open-link.md) | Top speed and CPU when nothing is in the way |
@@ -36,6 +38,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [What an acknowledgement waits for](what-an-acknowledgement-waits-for.md) | Where a byte must be before it is confirmed |
 | [Client as arbiter](client-as-arbiter.md) | Why the client decides who its primary is |
 | [Kernel buffers](kernel-buffers.md) | Holding destinations' sockets to a budget |
+| [Exit capacity](exit-capacity.md) | A gigabit for 5,000 sessions, and what gives way under overload |
 | [Invite format](invite-format.md) | Twelve whole relays in one link |
 | [Relay assignment](relay-assignment.md) | Which relays an account learns of |
 | [Spreading records](spreading-records.md) | Records by visits, liveness by gossip |
@@ -44,7 +47,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [The middlebox](middlebox.md) | How it is built, and what it counts |
 | [The simulator](simulator.md) | Running the real exit on a virtual clock, and what that found |
-| [Bottlenecks at scale](fleet-bottlenecks.md) | What 30,000 sessions showed, in the lab and in the product |
+| [Bottlenecks at scale](fleet-bottlenecks.md) | What up to 300,000 sessions showed, in the lab and in the product |
 | [What chaos found](what-chaos-found.md) | Bugs that needed two faults at once |
 | [A lab that keeps up](a-lab-that-keeps-up.md) | Why 500 clients queued for 30 s beside idle cores |
 | [Testing unlinkability](testing-unlinkability.md) | Showing that no bytes link a session's carriers |
