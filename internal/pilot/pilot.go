@@ -235,9 +235,8 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 	return Outgoing{}, false
 }
 
-// HandleMessages takes what arrived on a carrier. It may overwrite the
-// payloads, and does not keep them.
-func (p *Pilot) HandleMessages(now Time, id CarrierID, msgs []carrier.Message) {
+// handleMessages takes what an Unsealer left as it was.
+func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 	l := p.link(id)
 	if l == nil || l.state == report.Dialling {
 		return

@@ -10,8 +10,6 @@ import (
 // An Unsealer decrypts one carrier's packets on that carrier's own goroutine.
 // Decryption is half of a download's work, and this lets the driver do it
 // outside the lock that guards the Pilot. The zero value is ready.
-//
-// A carrier's messages must all go through its Unsealer, or none.
 type Unsealer struct {
 	joints  []*joint // the accepted ones as of the last batch; only their constants are read
 	packets []unsealed
@@ -42,14 +40,16 @@ func (u *Unsealer) Unseal(msgs []carrier.Message) {
 	}
 }
 
-// HandleUnsealed is HandleMessages for what was last given to u.Unseal.
+// HandleUnsealed takes what arrived on a carrier and was last given to u.Unseal.
+// It may overwrite the payloads, and does not keep them.
 func (p *Pilot) HandleUnsealed(now Time, id CarrierID, u *Unsealer) {
-	p.HandleMessages(now, id, u.rest)
+	p.handleMessages(now, id, u.rest)
 	clear(u.joints)
 	u.joints = u.joints[:0]
 	if l := p.link(id); l != nil {
 		for _, packet := range u.packets {
 			if slices.Contains(l.joints, packet.joint) { // it may have been dropped meanwhile
+				p.hear(now, l)
 				p.handlePacket(now, packet)
 			}
 		}

@@ -66,6 +66,8 @@ type wire struct {
 	relay  *modelRelay
 	up     bool
 	closed bool
+
+	unsealer Unsealer
 }
 
 func newWorld(t *testing.T, profile string, seed uint64) *world {
@@ -288,7 +290,8 @@ func (w *world) relay(c *wire, source netip.Addr, m carrier.Message) {
 func (w *world) down(c *wire, m carrier.Message) {
 	w.carry(c, middlebox.Down, wireSize(m), func(netip.Addr) {
 		m.Payload = bytes.Clone(m.Payload)
-		w.pilot.HandleMessages(w.now, c.id, []carrier.Message{m})
+		c.unsealer.Unseal([]carrier.Message{m})
+		w.pilot.HandleUnsealed(w.now, c.id, &c.unsealer)
 	})
 }
 

@@ -39,6 +39,7 @@ type wire struct {
 	key    middlebox.FlowKey
 	route  trunk.Route // zero until the relay accepts it
 
+	unsealer   pilot.Unsealer
 	up, closed bool
 	stuck      [2][]segment // tls only, by direction
 }
@@ -102,7 +103,10 @@ func (c *wire) send(m carrier.Message) {
 
 func (c *wire) down(m carrier.Message) {
 	c.carry(segment{c.packet(middlebox.Down, sizeOf(m)), func(netip.Addr) {
-		c.toClient(func() { c.client.pilot.HandleMessages(c.client.Now(), c.id, []carrier.Message{m}) })
+		c.toClient(func() {
+			c.unsealer.Unseal([]carrier.Message{m})
+			c.client.pilot.HandleUnsealed(c.client.Now(), c.id, &c.unsealer)
+		})
 	}})
 }
 
