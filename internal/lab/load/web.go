@@ -59,7 +59,8 @@ func (u *User) HalfClose(ctx context.Context, size int64, delay time.Duration) e
 // Cut uploads up bytes and asks for down, after which the origin resets the
 // stream. So it returns an error unless the tunnel has hidden that.
 func (u *User) Cut(ctx context.Context, up, down int64) error {
-	return u.exchange(ctx, Cut, time.Now(), traffic.Turn{Up: up, Down: down, Cut: true}, get(1))
+	// Without the origin's acks, a slow upload would be recorded as a stall.
+	return u.exchange(ctx, Cut, time.Now(), traffic.Turn{Up: up, AckEvery: ackEvery, Down: down, Cut: true}, get(1))
 }
 
 // exchange times a new stream that takes the given turns.
