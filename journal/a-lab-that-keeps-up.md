@@ -25,7 +25,7 @@ process and of the clients was Go's scheduler putting threads to sleep and wakin
 ## What we tried
 
 The longest round trip of a probe, on two 8-core virtual machines, of which the second had busier neighbours. The path's
-own is 0.1 s, or 0.38 s in the worst weather. The first five rows are single runs of 75 s, and the product probed less from the fourth on.
+own is 0.1 s, or 0.38 s in the worst weather. The first six rows are single runs of 75 s, and the product probed less from the fourth on.
 
 | Change | First | Second |
 |---|---|---|
@@ -34,6 +34,7 @@ own is 0.1 s, or 0.38 s in the worst weather. The first five rows are single run
 | those, and the middlebox at nice -10 | | 19 s |
 | one goroutine for all subscribers, and nothing else | | 20 s |
 | one goroutine, one thread each, and batched deliveries | 1.7 s | |
+| those, and nice -10 | 0.9 s | |
 | one goroutine, fewer threads, nice -8; runs of 6.5 minutes | 0.8, 0.9 s | 6.8, 31 s |
 | and nice -20, batched deliveries, timers with 1 ms of slack | 0.4 s, five times | 0.4 s three times, 2.0 s once |
 

@@ -47,14 +47,16 @@ With [the lab's own queue gone](a-lab-that-keeps-up.md), each run had a handful 
 
 | Seen | It needed | Cause |
 |---|---|---|
-| a dial half a second before a failover, 14 times in four runs | a dead exit, and a session that was awake but quiet | Rarer probes gave up on carriers one at a time, so the first looked to blame. |
+| a dial about a second before a failover, 14 times in four runs | a dead exit, and a session that was awake but quiet | Rarer probes gave up on carriers one at a time, so the first looked to blame. |
 | abandoned after 3.8 s | an upward freeze while the exit was paused | The exit's first packets on waking restarted the clock. |
 | abandoned after 3.3 to 3.5 s | a spare that froze just after an idle session woke | Spares were now held back for P5, and their clock began when they were let go. |
 | 7 s without a byte on healthy carriers | the round trip tripling | Rate control took the longer route for a queue. |
 | 6 to 11 s without a byte | the only carrier throttled | The sender kept the throttle's 2 s queue full, and was slow to speed up afterwards. |
 | three flows in 0.35 s, then a seventh | a client that started in a blackout, and a new address | Its first three dials raced, as they do on a working network. |
 
-The first and third were made that same day, by a saving for the fleet and by the fix for P5. Each had passed its own tests.
+The third was made by the fix for P5, which had passed its own tests. Under the first lay an older fault: the real client,
+unlike the simulator's, never took a decrypted packet as a sign of its carrier's life. One build abandoned healthy carriers
+several times a minute for that, and no clause objects. It was found by reading events.
 
 Ten thousand simulator seeds had passed while the fourth and fifth were there, because no scenario drew a throttle or a
 change of delay. Given one in `--profile`, 19 and 53 of 400 seeds failed within seconds. Real processes find the kind of
@@ -84,6 +86,7 @@ The checker was wrong in both directions about time. Each row has a doctored his
 | a client paused at any time since its last session event | lenient: the next outage was not judged at all | only a pause in the outage spares it, and none excuses a lost session |
 | a new primary that crashes while the client sleeps through its failover | harsh: the crash was not held to concern it | it is |
 | a resume that the exit hears in time, but cannot answer | harsh: a late expiry | allowed if only the exit's packets were cut |
+| a slow upload on a stream that the origin then cuts | harsh: nothing came back meanwhile, which looked like a stall | the origin reports progress, as for any upload |
 | a stream that is first sent in the next session | harsh: it had outlived the expiry | allowed |
 
 Our first rule for the fifth row excused any partition, even one that kept the client from being heard. A review caught it.
@@ -113,7 +116,14 @@ These followed, each on a newer build or the same. Numbers are violations, and s
 | 2012 | 6.5 | 0.4 s | `P2.resumes` 1, `P4.progress` 3, `P4.abandon` 1, `P5.six` 2, `rebound.P5` 3 |
 | 3009 | 5 | 0.3 s | `P4.progress` 2, `rebound.P5` 1 |
 | 2013* | 6.5 | 0.4 s | `P4.abandon` 4, `P5.six` 4, `rebound.P5` 257 |
+| 4101 | 10 | 0.2 s | `P4.progress` 1, `P5.six` 2, `rebound.P5` 1 |
+| 4102 | 10 | 0.4 s | `P2.resumes` 1, `P4.progress` 1, `rebound.P5` 3 |
+| 4105 | 10 | 0.4 s | `P3.no-dial` 1, `P5.apart` 1 |
+| 4103 | 7 | 0.2 s | `P4.progress` 3, `rebound.P5` 3 |
+| 4104 | 7 | 0.4 s | `P4.progress` 2 |
+| 4106 | 7 | 0.1 s | `P4.progress` 5, `P5.six` 1, `rebound.P5` 5 |
 
+The last six had the build that abandoned healthy carriers, and three were stopped when that came to light.
 Seven runs of 100 to 200 clients, with faults two or three times as often, came in between; one broke nothing.
 No run of any size broke P1, `P3.confirm`, `P3.stated` or `P3.once`. [The manual](../docs/promises.md#all-at-once) has the latest.
 
