@@ -37,6 +37,8 @@ The scout holds one place in the gate for the whole outage, and probes once a se
 turns out unchanged. When the gate has no room for it, the exit's probes in the first 25 s of a silence wake a flow
 from outside, which needs no permission.
 
+The scout and the dials have since learned to [take turns](address-changes.md).
+
 Two mistakes were found by the tests. Packets left in a socket's buffer from before a sleep were taken as proof that
 the old address still worked. And a scout that had just learned a new address was silenced again before the exit
 answered, after which its second pong released the other three.
@@ -54,3 +56,22 @@ a single carrier when the first relay is burned. In 200 runs of 150 s:
 We spend them. Most of the ten cannot be helped: of six relays drawn from twelve, of which half freeze, at most one
 is good 4% of the time, and when it is burned at 40 s the gate is shut until 60 s. A client that has run before knows
 which relays freeze, and does not have this problem.
+
+## The last seconds of a session
+
+A blackout of 295 s ended in expiry in 27 of 60 runs on `hostile`, and 45 of 60 with UDP blocked. Dials were spread
+evenly, so the next was often 14 s away, and of the wrong kind or to a burned relay. But a dial just before the deadline
+comes after nearly every blackout that can be survived. Two are now kept for the last 6 s, and are of the kind that last worked.
+
+They go to the relays that the client has used *least*. We had always preferred proven relays, and those are just the ones
+that a censor has seen and blocked. One that freezes will do, since a resume needs a few kilobytes. No run of the 360 at
+295 s now expires, and at 299 s it is 7 in place of 154.
+
+The same preference explained most lock-outs. After a minute's blackout the client went round six burned relays for four
+minutes, while six that merely freeze could have brought it new addresses. With the least used first from the third
+unanswered dial, hours at 45% loss that ended locked out fell from 5 of 16 to 1.
+
+## The first burn, again
+
+Of 1,600 new clients on `hostile`, 80 stall for about 20 s at the first burn, where 101 did. Chance alone accounts for 64:
+six draws hold at most one good relay. We know no cure but knowledge of which relays freeze, which an invite does not carry.

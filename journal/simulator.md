@@ -88,3 +88,11 @@ own delay field tells the two apart.
 **A wrong alarm.** The first hour-long runs locked out 3 clients in 4 with no blackout at all.
 Revived relays drew their freezing afresh, and the censor burns those that do not freeze, so soon
 all froze. That was the simulator's fault, but it is how we came to look at the lock-out.
+
+## A seam that hid a bug
+
+The pilot had two ways in for a packet. The simulator used the plain one. The real driver decrypts outside the lock, and
+its way never marked the carrier as heard, so only pongs did. For a long time that hardly mattered. Then abandonment and
+dialling came to depend on it, thousands of seeds passed, and real clients gave up healthy carriers 0.4 s after an exit
+died. We saw it only by reading a real failover's events beside a simulated one's. There is now one way in, and with the
+fault put back 13 tests fail.

@@ -1,0 +1,45 @@
+# Overload that feeds itself
+
+## The problem
+
+A fleet of 30,000 sessions saturated its relays' network and [never recovered](fleet-bottlenecks.md). Behind a full
+queue every carrier looks frozen, and all that the client does about a freeze is to send more. The session's own probes
+are [another page](probing.md); this one is about pings, Hellos and dials.
+
+We put 40 simulated clients, each sending a datagram a second, behind one link. For a minute it shrinks to a fifth of what
+they need, and then it returns with a quarter to spare. On a clean link with 3 s of queue:
+
+| For each client | Pings, Hellos and handshake packets a second | Dials a minute | Those packets, 30 to 60 s after the return |
+|---|---|---|---|
+| Healthy | 0.8 | 0 | |
+| Squeezed, at first | 14.5 | 4.9 | 9.8 |
+| Squeezed, now | 4.1 | 0.6 | 0.7 |
+
+    go test ./internal/lab/sim -run Overload -v
+
+The last row includes the session's changes too. One loop was plain from the code: only the last 16 pings were
+remembered, so at ten a second a pong that took over 1.6 s was discarded, and the client could never learn that it was merely slow.
+
+## Three brakes
+
+**An allowance that needs no diagnosis.** With a short queue, saturation is just heavy loss, and "as many tries as the
+measured loss needs" is the loop itself. So questions draw on a token bucket of 80, which an answer refills by two and
+time by 2.5 a second. A failover never empties it, and at 30% loss each way the answers pay for everything.
+
+Our first version had one bucket for pings and Hellos. With both exits dead the Hellos emptied it, the pings thinned,
+healthy relays seemed mute, and a lost session took over 15 s to report instead of 8. There are now two.
+
+**Repeats wait for the queue**, as the latest pong measured it against the quickest.
+
+**Dials wait** after signs of congestion: late pongs, or carriers that were given up and came back. A new carrier would
+share the queue, and its handshake is as large as a hundred probes.
+
+Abandonment still goes by time alone. It costs nothing, so P4 did not have to be traded.
+
+## Two signs that were not
+
+*An empty allowance* seemed a fine sign. But a new client on `hostile` empties it on its first four frozen carriers, and
+then put off the one dial that would have found it a spare before the first burn.
+
+*Any return of a carrier* seemed another. All four return after a takeover, so a second takeover within half a minute
+found the client "congested", pinging slowly, and took up to 7 s. A return now counts only if the relay was silent too.
