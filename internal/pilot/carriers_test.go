@@ -246,6 +246,19 @@ func TestSleep(t *testing.T) {
 	}
 }
 
+// A packet that was on its way out when the process stopped leaves as it resumes.
+func TestNothingFollowsAnUnnoticedPauseAtOnce(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.busy()
+	w.asleep = true
+	w.run(time.Minute)
+	w.asleep = false
+	resumed, before := w.now, len(w.flows)
+	if w.mustFetch(1000, 3*second); w.flows[before] < resumed+second {
+		t.Errorf("a new flow after %v", w.flows[before]-resumed)
+	}
+}
+
 func TestAScoutThatWasForgottenLeavesRoomToBeMoved(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().asleep = true

@@ -171,6 +171,20 @@ func TestNoFalseTakeover(t *testing.T) {
 	})
 }
 
+// After a long blackout only the scout speaks, and its path is seldom probed.
+func TestNoFalseTakeoverAfterALongBlackout(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.primary().isolated = true
+		for range 12 {
+			w.fault("blackout for=40s")
+			w.run(105 * second)
+		}
+		w.expect(report.Failover, 0)
+		return 0
+	})
+}
+
 func TestExitReachableThroughOtherRelaysOnly(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		f := w.busy()

@@ -50,7 +50,9 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 		return false
 	}
 	if l.kind == carrier.QUIC && now >= l.sent+natTimeout {
-		p.Wake(now) // the process was stopped, or slept unnoticed
+		// The process was stopped, perhaps with a packet in hand that is a new flow now.
+		p.gate.Started(now)
+		p.Wake(now)
 		return false
 	}
 	if now > l.sent+rest {

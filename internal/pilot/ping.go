@@ -155,6 +155,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	*sentAt, l.through, l.checking = 0, max(l.through, asked), false
 	p.pace.pings.answered()
 	p.exposure.nextCheck = max(p.exposure.nextCheck, asked+p.between(addressCheck*3/4, addressCheck))
+	p.matchPong(now, l)
 	p.answers.add(now)
 	p.learnAddress(now, l, source, asked)
 	p.checkThrottle(now, l, now-asked)

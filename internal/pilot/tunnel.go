@@ -220,6 +220,18 @@ func (p *Pilot) cutOff() bool {
 	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.cutOff })
 }
 
+// matchPong has a primary that may be taken for dead probed once for each pong, as
+// the arbiter assumes. The core asks an abandoned path only once a second.
+func (p *Pilot) matchPong(now Time, l *link) {
+	for _, t := range p.tunnels {
+		accused := t.testimony == standbySaysDead || t.testimony == othersSayDead
+		unheard := t.testimony == nobodyKnows && l.state == report.Abandoned && p.wantsPongs() && !p.congested(now)
+		if t.troubled && t.search == nil && (accused || unheard) {
+			t.core.Wake(now)
+		}
+	}
+}
+
 // exitSilent reports whether the exit is silent, and the relays may not be.
 // Links on trial that answer no ping have more likely frozen.
 func (p *Pilot) exitSilent(now Time) bool {

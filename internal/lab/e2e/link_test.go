@@ -107,6 +107,9 @@ func TestHeldCarrier(t *testing.T) {
 			must(o.bed.Box.Fault("hold flow=busiest for=" + hold.String()))
 			time.Sleep(hold + 4*time.Second)
 			stop()
+			if given := must(o.client.Events(report.CarrierAbandoned)); len(given) > 1 {
+				t.Errorf("healthy carriers were abandoned too: %+v", given)
+			}
 			if err := o.judge("P1.datagrams", "P4.progress").Err(); err != nil {
 				t.Error(err)
 			}

@@ -17,6 +17,7 @@ import (
 // has bytes as soon as the exit writes them, and the exit learns so a round
 // trip later: the widest gap between what arrived and what is known to have.
 type destination struct {
+	start  time.Time // when its exit dialled it
 	stream *stream
 	exit   *exitRun
 	tunnel egress.Tunnel
@@ -34,7 +35,7 @@ type destination struct {
 func (r *exitRun) Connect(to dest.Addr, tunnel egress.Tunnel) exit.Connection {
 	w := r.w
 	s := w.streams[must(strconv.Atoi(strings.TrimSuffix(to.Name, streamDomain)))-1]
-	d := &destination{stream: s, exit: r, tunnel: tunnel, rtt: w.between(time.Millisecond, 60*time.Millisecond)}
+	d := &destination{start: r.w.Wall(), stream: s, exit: r, tunnel: tunnel, rtt: w.between(time.Millisecond, 60*time.Millisecond)}
 	r.connections = append(r.connections, d)
 	if s.Opens++; s.Opens > 1 {
 		w.Broke("P3.once: %v reached its destination twice", s)
@@ -145,7 +146,9 @@ func (d *destination) Cut() egress.Delivery {
 	if !d.closed {
 		d.ending, d.closed = true, true
 		d.exit.connections = slices.DeleteFunc(d.exit.connections, func(o *destination) bool { return o == d })
-		s.w.record(history.Record{Stream: s.account(history.Dest, &s.Origin, d.gotFIN)})
+		account := s.account(history.Dest, &s.Origin, d.gotFIN)
+		account.Start = d.start
+		s.w.record(history.Record{Stream: account})
 	}
 	return egress.Delivery{Bytes: d.acked.Bytes, End: d.acked.End, Exact: d.acked.Bytes == s.Origin.Read}
 }
