@@ -44,7 +44,7 @@ func (s *Session) LastHeard() Time { return s.heardAt }
 // after it was last heard.
 func (s *Session) Expiry() Time {
 	t := s.heardAt + ResumeWindow + expiryMargin
-	if s.heardAt-s.activeAt >= idleAfter-expiryMargin {
+	if s.heardIdle {
 		t += keepAliveMax
 	}
 	return t

@@ -334,3 +334,18 @@ func TestIdleSessionIsKeptLongerAfterATakeover(t *testing.T) {
 		}
 	}
 }
+
+func TestADestinationsBytesInAnOutageDoNotShortenAnIdleSessionsTime(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.Connect(2)
+	c := p.Open()
+	c.Ask(100, 100, func() {})
+	w.Run(35 * time.Second)
+	fault(t, w, "blackout")
+	lost := w.Now
+	w.Run(time.Minute)
+	c.Origin.Send(100)
+	if w.Run(time.Second); p.Exit.Expiry() < lost+session.ResumeWindow {
+		t.Errorf("it expires %v after its carriers were lost", p.Exit.Expiry()-lost)
+	}
+}

@@ -46,6 +46,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if (a.asks || a.cargo) && !p.closed && p.arrived.Next() > 0 {
 		s.asked(p, a.cargo)
 	}
+	s.heardIdle = now-s.activeAt >= idleAfter-expiryMargin
 	s.reviewPaths()
 	s.tidySoon()
 	return nil

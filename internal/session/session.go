@@ -105,6 +105,7 @@ type Session struct {
 
 	activeAt    Time // of the last stream byte or datagram
 	heardAt     Time
+	heardIdle   bool // it was idle then; what this end does later cannot wake a client that is cut off
 	keepAliveAt Time // client: the next round of probes, when idle
 	roundAt     Time // and the last
 	tidyAt      Time
@@ -151,7 +152,7 @@ func New(now Time, c Config) *Session {
 	if c.Role == Exit {
 		// Its client may have been idle since before a takeover, and will not
 		// probe long enough to show it.
-		s.activeAt -= idleAfter
+		s.activeAt, s.heardIdle = now-idleAfter, true
 	}
 	s.sending.Loan, s.receiving.Loan = s.loan, s.loan
 	s.startEpoch()
