@@ -14,6 +14,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Probing](probing.md) | How often to ask a quiet carrier, and crowds behind one queue |
 | [Session memory](session-memory.md) | Lending memory that may be held for five minutes |
 | [UDP blocked](udp-blocked.md) | Governing the kernel's TCP under heavy loss |
+| [TCP timeouts](tcp-timeouts.md) | Keeping streams moving when losses come in bursts |
 | [Open link](open-link.md) | Top speed and CPU when nothing is in the way |
 
 | The client | |

@@ -26,3 +26,15 @@ the next dial waits for the gate anyway, so we left it out.
 
 The goal is missed under loss. A lean quic handshake at 30% loss spends a median of 5 KB and 8.4 KB at p90, and a quic
 carrier sent 4.6 KB upward on average before it froze. A resumed handshake without certificates is the next thing to try.
+
+## Where an allowance goes
+
+The bench's 0.79 KB/s was over three minutes, of which the first is spent finding out that everything freezes: that took until the seventh dial. Over ten minutes the same build gave 0.92 and 0.95
+(two sets of three runs).
+
+A lean quic handshake was mostly padding. The client's second flight, which only acknowledges the relay's Initial packet, is padded to 1,200 bytes, and the stack probes with two hellos at once. Leaving both out
+took the handshake from 4,000 bytes to 2,900, and a frozen carrier's upward bytes from 4.1 to 3.0 KB. Over ten minutes that gave 0.96 (0.93 to 0.99), and 1.03 (0.95 to 1.06) with the later changes to dialling.
+Over the bench's three minutes the gain is lost in the noise: two sets of runs gave 0.82 and 0.76.
+
+A resumed handshake would save less than we thought, since the relay's whole flight is 1.4 KB. Smaller TCP segments would make needless resends cheaper, but only against a censor that counts bytes and not packets,
+so we did not try them. The goal is still missed.

@@ -92,3 +92,40 @@ Six empty messages a round trip after a flight, against three, cut the longest s
 
 When segments were capped to fit a 1280-byte path, a full message no longer fitted one, and each small record ended in a runt. Corking the socket for the length of a bundle
 took a download's wire bytes a payload byte from 1.92 to 1.76, and the main job's fetch p50 from 1,544 to 1,191 ms (two seeds).
+
+(The chases that this section compares [were never sent](tcp-timeouts.md).)
+
+## Two regressions, traced
+
+Eight builds from the baseline on ran side by side, four runs of 60 s each.
+
+The call's share on time downwards was 22 to 27% until segments were capped at 1,220 bytes (7765ccc), and 12 to 15% from then on. A full message has taken two segments since, and
+each segment can make a hole. The cap stays, since without it a 1280-byte path with no ICMP carries nothing. In six longer runs the baseline itself gave 17%, and the last release 11%.
+The changes for [timeouts](tcp-timeouts.md) did not bring it back: sets of runs since have given 9 to 19%.
+
+The download at 10% loss had not regressed: 12.05 Mbit/s at the baseline and 12.15 at the end. Single runs of one build range from 8.4 to 12.5.
+
+## A path for the call
+
+A packet is on time if it and everything just before it were lost at most once. At 30% loss and 200 segments a second that is about one time in twenty on one path, and at 50 about half. So commit
+0131e02 kept the fourth path for the call alone, and 759b591 removes it. Six runs of 120 s each:
+
+| Loss | | Shared (chosen) | A path for the call |
+|---|---|---|---|
+| 30% | Call on time, down | 16% | 34% |
+| | Fetch p50 and p99, ms | 1,277, 2,481 | 1,640, 2,914 |
+| 10% | Call on time, down | 85% | 92% |
+| | Fetch p50 and p99, ms | 483, 912 | 531, 1,031 |
+
+Neither makes a call usable at 30%, and fetches are the main job. Sending a datagram's copies at once, and not after 50 ms, was kept: it costs no more bytes.
+
+## The policer, and four against one
+
+After a cut for loss, the governor now grows only while the loss is under the link's own, and stays wary twice as long. In the model, over twelve seeds, four connections' excess at a lossy policer went
+from 14% (worst 25) to 10% (worst 11). Longer memories made it worse (23%). Nothing that we tried was enough at 2 Mbit/s, where four start too fast and stay 60% over.
+
+Cutting less deeply for a queue and pacing resends in the kernel raised a download from 9.2 to 10.2 Mbit/s, and the main job's fetch p50 and p99 by an eighth. That was not kept.
+
+Four carriers no longer give three times one, and cannot: one alone now carries over half of what the link can.
+
+Carriers that are kept free of bulk bring under a twentieth of the bytes. The client took them for throttled, and replaced up to six a minute. A tls carrier must now also answer slowly to be judged so.
