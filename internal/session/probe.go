@@ -18,10 +18,14 @@ const (
 	// expiryMargin covers the gap between probes and the way to the exit.
 	expiryMargin = 2 * time.Second
 
+	// parkedProbes is the gap between questions on an abandoned path.
 	parkedProbes = time.Second
 	// A parked path is probed during an idle session's keep-alive round for this long.
 	roundLength = 2 * time.Second
 )
+
+// cleanQuestions is how many bench a path on a link that loses nothing.
+var cleanQuestions = time.Duration(health.QuestionsAt(0, 0).ToBench)
 
 // Idle reports whether the session has carried nothing for so long that the
 // client only keeps its carriers alive.
@@ -115,7 +119,7 @@ func (s *Session) retryAt(p *path) Time {
 	switch {
 	case s.Crowded():
 		// One retry for each timeout on a link that was clean, and more by its usual loss.
-		return max(overdue, p.probeAt, p.askedAt+t.Timeout*time.Duration(health.QuestionsAt(0, 0).ToBench)/time.Duration(t.ToBench))
+		return max(overdue, p.probeAt, p.askedAt+t.Timeout*cleanQuestions/time.Duration(t.ToBench))
 	case !client || p.kind == Ordered:
 		return max(overdue, p.probeAt)
 	}
