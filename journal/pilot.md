@@ -35,3 +35,9 @@ silent together count as one freeze and mark no relay, unless the network is alr
 Four carriers is the limit, so trying quic on a network that blocked it means closing a tls carrier. The first version
 did not wait for the try to end, and closed three in three seconds. A run with real processes showed it; the test now
 watches the number of carriers for ten minutes.
+
+## Pongs must not outnumber probes
+
+Ten pongs are evidence only if the primary was asked about as often. After a long blackout it was not: one carrier spoke,
+pinged ten times a second, while its abandoned path was probed once. With the exits parted, 19 of 720 blackouts of 40 s ended
+in a false takeover. Each pong now brings a probe, or a repeat of the Hello, and none does.

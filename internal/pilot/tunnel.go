@@ -221,13 +221,18 @@ func (p *Pilot) cutOff() bool {
 }
 
 // matchPong has a primary that may be taken for dead probed once for each pong, as
-// the arbiter assumes. The core asks an abandoned path only once a second.
+// the arbiter assumes. An abandoned path, or an old Hello, asks only once a second.
 func (p *Pilot) matchPong(now Time, l *link) {
 	for _, t := range p.tunnels {
 		accused := t.testimony == standbySaysDead || t.testimony == othersSayDead
 		unheard := t.testimony == nobodyKnows && l.state == report.Abandoned && p.wantsPongs() && !p.congested(now)
 		if t.troubled && t.search == nil && (accused || unheard) {
 			t.core.Wake(now)
+			for _, j := range l.joints {
+				if j.tunnel == t && j.intent == join.Resume && j.hello != nil {
+					j.nextHello = now
+				}
+			}
 		}
 	}
 }

@@ -136,6 +136,14 @@ func TestChecksCanFail(t *testing.T) {
 	}
 }
 
+// After a blackout only a slowly repeated Hello asked for a primary that the standby could not hear.
+func TestAnOldHelloKeepsUpWithThePongs(t *testing.T) {
+	t.Parallel()
+	if r := run(t, must(Find("chaos")), 8201743, Options{}); len(r.Broken) > 0 {
+		t.Error(r.Broken)
+	}
+}
+
 // A spare's upward half is held, and its session ends before it is abandoned.
 func TestASpareThatOutlivesItsSessionIsAbandonedInTime(t *testing.T) {
 	t.Parallel()
