@@ -21,6 +21,8 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [The pilot](pilot.md) | One planner with no I/O for dials, joins and failover |
 | [The dial gate](dial-gate.md) | Counting connections as the censor does |
+| [Address changes](address-changes.md) | Keeping the limit when a NAT moves flows unseen |
+| [Overload](overload.md) | Keeping pings and dials from feeding a saturated link |
 | [All freeze](all-freeze.md) | Getting payload out of six frozen connections a minute |
 | [Cut streams at the proxy](cut-streams-at-the-proxy.md) | Making a cut look like a cut to the application |
 | [Whole-device mode](whole-device-mode.md) | Routes and names behind a TUN device |
