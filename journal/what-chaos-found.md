@@ -86,6 +86,7 @@ The checker was wrong in both directions about time. Each row has a doctored his
 | a client paused at any time since its last session event | lenient: the next outage was not judged at all | only a pause in the outage spares it, and none excuses a lost session |
 | a new primary that crashes while the client sleeps through its failover | harsh: the crash was not held to concern it | it is |
 | a resume that the exit hears in time, but cannot answer | harsh: a late expiry | allowed if only the exit's packets were cut |
+| an exit that restarts during a partition | harsh: the restart was taken to heal it | it does not |
 | a slow upload on a stream that the origin then cuts | harsh: nothing came back meanwhile, which looked like a stall | the origin reports progress, as for any upload |
 | a stream that is first sent in the next session | harsh: it had outlived the expiry | allowed |
 

@@ -77,6 +77,16 @@ func (s story) answerLate(cutOff int) {
 	s["resumed"].Time = at(615)
 }
 
+// stallAfterRestart stalls a stream from 200 s to 206 s. The exit that serves it was
+// cut off from the client's relays before it was restarted, until the given time.
+func (s story) stallAfterRestart(healed float64) {
+	for _, n := range []int{1, 5, 6, 7} {
+		s.fault(fmt.Sprint("cut ", n), 60, healed, history.Fault{Kind: history.Partition, Role: "exit", Target: "e3", Exits: []uint16{3}, Relay: relay(n)})
+	}
+	s["restart"] = &record{Time: at(65), Fault: &history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Over: true}}
+	s.stream("third", "fetch", 200, 207, history.FIN, stall(200, 206))
+}
+
 func (s story) carrier(t float64, n int, event string) {
 	s.event(fmt.Sprint(event, " ", n), t, history.Event{Name: event, Relay: relay(n), Kind: "quic"})
 }
@@ -275,6 +285,7 @@ var doctored = []struct {
 
 	{"a stall beside a working carrier", p4Progress, func(s story) { s["first app"].Stream.Stalls[0].To = at(10.1) }},
 	{"a stall while another exit is down", p4Progress, func(s story) { s.stream("third", "fetch", 71, 78, history.FIN, stall(71, 77)) }},
+	{"a stall after a partition has healed", p4Progress, func(s story) { s.stallAfterRestart(190) }},
 	{"a 4 s abandonment", p4Abandon, func(s story) { s["carrier_abandoned 2"].Time = at(9) }},
 	{"a 4 s abandonment in a blackout", p4Abandon, func(s story) { s["carrier_abandoned 8"].Time = at(1004) }},
 	{"a 4 s abandonment when idle", p4Abandon, func(s story) { s["carrier_abandoned 9"].Time = at(1424) }},
@@ -358,6 +369,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s["third dest"].Stream.Start = at(1339)
 			delete(s, "open 9") // or the wait is a stall
 		},
+		"a stall in a partition that outlasts the exit's restart": func(s story) { s.stallAfterRestart(206) },
 		"a killed client logging no reset": func(s story) {
 			s.stream("third", "fetch", 1501, 1502, history.Reset)
 			s.fault("crash", 1502, 1503, history.Fault{Kind: history.Kill, Role: "client"})

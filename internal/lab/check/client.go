@@ -90,8 +90,9 @@ func faultsOf(list []record) (f faults) {
 			continue
 		}
 		for i, s := range *spans {
-			// A restart ends whatever else was done to the process.
-			if (s.by.Fault.Kind == r.Fault.Kind || r.Fault.Kind == history.Kill) && s.by.Fault.Target == r.Fault.Target {
+			// A restart ends whatever else was done to the process, but not to its network.
+			restarted := r.Fault.Kind == history.Kill && s.by.Fault.Kind != history.Partition
+			if (s.by.Fault.Kind == r.Fault.Kind || restarted) && s.by.Fault.Target == r.Fault.Target {
 				(*spans)[i].to = earlier(s.to, r.Time)
 			}
 		}
