@@ -3,6 +3,7 @@ package exit
 import (
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )
@@ -104,7 +105,7 @@ func (s *live) askToLeave(now, by session.Time) {
 // early when nothing is left to wait for.
 func (x *Exit) Drain() {
 	d := x.beginDrain()
-	for wait, over := d.step(); !over && x.sleep(wait); wait, over = d.step() {
+	for wait, over := d.step(); !over && ctxtime.Sleep(x.ctx, wait); wait, over = d.step() {
 	}
 	x.Close()
 }

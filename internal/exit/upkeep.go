@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
@@ -47,7 +48,7 @@ func (x *Exit) watchFleet() {
 		start := time.Now()
 		x.update((*live).followFleet)
 		// However fast the fleet changes, this takes a quarter of a core at most.
-		if !x.sleep(3 * time.Since(start)) {
+		if !ctxtime.Sleep(x.ctx, 3*time.Since(start)) {
 			return
 		}
 		select {
@@ -63,21 +64,11 @@ func (s *live) followFleet(now session.Time) {
 	s.noteRelays(now)
 }
 
-// sleep reports false if the exit was closed meanwhile.
-func (x *Exit) sleep(d time.Duration) bool {
-	select {
-	case <-x.ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // keepHouse starts the periodic work.
 func (x *Exit) keepHouse() {
 	every := func(d time.Duration, f func()) {
 		x.wg.Go(func() {
-			for x.sleep(d) {
+			for ctxtime.Sleep(x.ctx, d) {
 				f()
 			}
 		})

@@ -28,9 +28,6 @@ func newKeys(slot Slot, send, receive seal.Secret) *Keys {
 	return &Keys{slot: slot, sealer: seal.NewSealer(send), opener: seal.NewOpener(receive)}
 }
 
-// Slot returns the join's slot.
-func (k *Keys) Slot() Slot { return k.slot }
-
 // Seal appends a Data packet to dst. To seal in place, put the plaintext
 // HeaderSize bytes past the end of dst. No number may be used twice.
 func (k *Keys) Seal(dst []byte, number uint64, plaintext []byte) []byte {

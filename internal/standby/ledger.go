@@ -106,9 +106,6 @@ func (l *Ledger) Role() Role { return l.role }
 // Epoch returns the latest epoch of which this exit knows anything.
 func (l *Ledger) Epoch() uint32 { return l.epoch }
 
-// Account returns the account that the session belongs to.
-func (l *Ledger) Account() uint64 { return l.account }
-
 // Expiry returns when the session lapses unless the client is heard.
 func (l *Ledger) Expiry() Time { return max(l.expiry, l.held) }
 

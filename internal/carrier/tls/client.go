@@ -14,6 +14,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
+	"larchway.example/larchway/internal/udpio"
 )
 
 // A conn is the client's end of a carrier.
@@ -120,10 +121,7 @@ func (c *conn) Close() error {
 	return nil
 }
 
-func addrPort(a net.Addr) netip.AddrPort {
-	addr := a.(*net.TCPAddr).AddrPort()
-	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
-}
+func addrPort(a net.Addr) netip.AddrPort { return udpio.Unmap(a.(*net.TCPAddr).AddrPort()) }
 
 type meteredConn struct {
 	net.Conn

@@ -228,9 +228,6 @@ func (e *Engine) start(now time.Time) {
 	e.schedule()
 }
 
-// NextTimeout returns when Advance next has work, or zero before the first flow.
-func (e *Engine) NextTimeout() time.Time { return e.due }
-
 // Advance does all that was due by now: scripted faults, burns and the ageing
 // of flows, each dated when it was due. The other methods call it themselves.
 func (e *Engine) Advance(now time.Time) {
