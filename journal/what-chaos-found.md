@@ -128,6 +128,11 @@ The last six had the build that abandoned healthy carriers, and three were stopp
 Seven runs of 100 to 200 clients, with faults two or three times as often, came in between; one broke nothing.
 No run of any size broke P1, `P3.confirm`, `P3.stated` or `P3.once`. [The manual](../docs/promises.md#all-at-once) has the latest.
 
+Two more sweeps of 10,000 new simulator seeds, on the builds of the last six runs and of the manual's hour, failed 45 and 47.
+Of those, 42 and 41 were `P5.six`. The rest had a real takeover from a healthy exit, a session lost after another, stalls, two late
+abandonments and false alarms. One of the late ones, `censor` 8400977, is a freeze upward that turns downward. The checker times that as one
+freeze, which may be harsher than the promise, and we left it so. `censor` 8400311 took 18 s, and was not traced.
+
 Three early runs on six machines, of 59 to 99 users with 12 power losses and 9 partitions, lost no session. One broke `P1.reset`, and that
 matched a fault in `lab load`, which could end before it had reset a stream. With no tunnel at all it sent a FIN for 338
 of 61,826 aborts, and after the fix for none of 59,314.
