@@ -306,21 +306,9 @@ func TestOverloadDelaysOnlyThoseWithACarrier(t *testing.T) {
 	for urgent, want := range map[bool]join.Verdict{true: join.Accepted, false: join.RetryAfter} {
 		p.hello.Urgent = urgent
 		i, b := must(join.Initiate(x.key.Public, 0, p.hello)), new(binding)
-		x.read(unreadHello{b, i.Packet(), x.now()})
+		x.read(unreadHello{b, i.Packet()})
 		if w, _, err := i.Finish(b.welcome); err != nil || w.Verdict != want {
 			t.Errorf("urgent %v: %v, %v", urgent, w.Verdict, err)
 		}
-	}
-}
-
-func TestAHelloThatWaitedTooLongIsNotAnswered(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, nil)
-	x := r.exits[0]
-	p := r.play(x, r.account(fleet.Account{}))
-	i, b := must(join.Initiate(x.key.Public, 0, p.hello)), new(binding)
-	x.read(unreadHello{b, i.Packet(), x.now() - 2*time.Second})
-	if dropped := x.stats.hellosDropped.Load(); b.welcome != nil || dropped != 1 {
-		t.Errorf("answered with %d bytes, and dropped %d", len(b.welcome), dropped)
 	}
 }

@@ -13,10 +13,6 @@ import (
 const (
 	maxUnread   = 4096
 	maxDeferred = 1024
-	// A Hello that has waited for staleAfter is dropped unread. An exit that is
-	// short of cores would otherwise answer each one after its client had given
-	// up, and so stay overloaded for good.
-	staleAfter = time.Second
 	// Beyond this backlog, a session that still has a carrier gives way.
 	busyBacklog = 128
 	// maxDeferral is how long it gives way before it is told to come back.
@@ -33,7 +29,6 @@ type helloQueue struct {
 type unreadHello struct {
 	binding *binding
 	packet  []byte
-	arrived session.Time
 }
 
 type openedHello struct {
@@ -58,15 +53,11 @@ func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
 		return
 	}
 	select {
-	case x.hellos.unread <- unreadHello{b, bytes.Clone(p.Data), x.now()}:
+	case x.hellos.unread <- unreadHello{b, bytes.Clone(p.Data)}:
 	default:
-		x.dropHello(b)
+		x.bindings.remove(b)
+		x.stats.hellosDropped.Add(1)
 	}
-}
-
-func (x *Exit) dropHello(b *binding) {
-	x.bindings.remove(b)
-	x.stats.hellosDropped.Add(1)
 }
 
 func (x *Exit) answerHellos() {
@@ -88,10 +79,6 @@ func (x *Exit) answerHellos() {
 
 // read opens a Hello, which is about a quarter of the work of answering it.
 func (x *Exit) read(u unreadHello) {
-	if x.now()-u.arrived > staleAfter {
-		x.dropHello(u.binding)
-		return
-	}
 	request, err := join.Receive(&x.key, u.packet)
 	if err != nil {
 		x.bindings.remove(u.binding)
