@@ -19,6 +19,7 @@ func expectAbandoned(t *testing.T, seed uint64, p *model.Pair) {
 }
 
 func TestAnIdleSessionsThreeSecondsRunFromAReceiptToo(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := world(t, "clean", seed)
 		p := w.Connect(1)
@@ -40,6 +41,7 @@ func TestAnIdleSessionsThreeSecondsRunFromAReceiptToo(t *testing.T) {
 }
 
 func TestLateReceiptsOfOldPacketsGiveAFrozenPathNoMoreTime(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		w := world(t, "clean,loss=10%,rate-down=2M", seed)
 		p := w.Connect(4)
@@ -54,6 +56,7 @@ func TestLateReceiptsOfOldPacketsGiveAFrozenPathNoMoreTime(t *testing.T) {
 }
 
 func TestAPathWithARoundTripOfSecondsStaysInUse(t *testing.T) {
+	t.Parallel()
 	w := world(t, "clean,rate-down=2M", 1)
 	p := w.Connect(2)
 	p.Transfer(false)
@@ -72,6 +75,7 @@ func TestAPathWithARoundTripOfSecondsStaysInUse(t *testing.T) {
 }
 
 func TestReceiptsThatWaitedAtTheExitDoNotMakeAPathSlow(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := world(t, "clean,rate-down=2M", seed)
 		p := w.Connect(1)
@@ -85,6 +89,7 @@ func TestReceiptsThatWaitedAtTheExitDoNotMakeAPathSlow(t *testing.T) {
 }
 
 func TestPacketsQueuedBeforeAFreezeGiveItsPathNoMoreTime(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		w := world(t, "clean,loss=10%,rate-down=4M", seed)
 		p := w.Connect(2)

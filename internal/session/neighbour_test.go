@@ -19,6 +19,7 @@ func measure(t *testing.T, network, job string) model.Result {
 }
 
 func TestSenderBacksOffForALimit(t *testing.T) {
+	t.Parallel()
 	for _, network := range []string{
 		"clean,police-down=5M",
 		"clean,rate-down=8M,queue=20ms; 10s: set rate-down=3M",
@@ -31,6 +32,7 @@ func TestSenderBacksOffForALimit(t *testing.T) {
 }
 
 func TestNeighboursKeepAQuarter(t *testing.T) {
+	t.Parallel()
 	for _, job := range []string{"two-sessions", "beside-tcp", "after-tcp"} {
 		r := measure(t, "clean,rate-down=10M,shared=2", job)
 		if share := r.Transfer / (r.Transfer + r.Neighbour); share < 0.25 || share > 0.75 {
@@ -40,6 +42,7 @@ func TestNeighboursKeepAQuarter(t *testing.T) {
 }
 
 func TestANewPathRescuesStreamsFromAThrottledOne(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := world(t, "clean,loss=10%", seed)
 		p := w.Connect(1)
@@ -58,6 +61,7 @@ func TestANewPathRescuesStreamsFromAThrottledOne(t *testing.T) {
 }
 
 func TestADownloadFollowsItsOnlyPathDownToAThrottle(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		w := world(t, "clean,loss=10%,rate-down=8M", seed)
 		download := w.Connect(1).Transfer(false)
@@ -70,6 +74,7 @@ func TestADownloadFollowsItsOnlyPathDownToAThrottle(t *testing.T) {
 }
 
 func TestASlowPolicerIsNotFlooded(t *testing.T) {
+	t.Parallel()
 	for _, network := range []string{"clean,police-down=256k", "lossy,police-down=256k", "lossy,police-down=128k"} {
 		for seed := range uint64(4) {
 			r, err := model.Measure(network, "download", 4, 90*time.Second, seed+1)
@@ -81,6 +86,7 @@ func TestASlowPolicerIsNotFlooded(t *testing.T) {
 }
 
 func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := world(t, "clean,loss=10%", seed)
 		p := w.Connect(4)
@@ -95,6 +101,7 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 }
 
 func TestRestingBulkHoldsUpNoFetch(t *testing.T) {
+	t.Parallel()
 	w := world(t, "clean", 1)
 	p := w.Connect(4)
 	download := p.Transfer(false)
@@ -118,6 +125,7 @@ func TestRestingBulkHoldsUpNoFetch(t *testing.T) {
 }
 
 func TestAnOutageDoesNotLowerTheRate(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		w := world(t, "lossy,rtt=300ms,rate-down=8M", seed)
 		p := w.Connect(3)
@@ -135,6 +143,7 @@ func TestAnOutageDoesNotLowerTheRate(t *testing.T) {
 }
 
 func TestABlinkIsNotTakenForAPolicer(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		w := world(t, "lossy,rate-down=5M", seed)
 		download := w.Connect(4).Transfer(false)

@@ -36,6 +36,7 @@ func watch(w *model.World, p *model.Pair, d time.Duration) (rate float64, abando
 }
 
 func TestAQuietSessionProbesAsLittleAsItsLinkAllows(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		network, then string
 		most          float64
@@ -62,6 +63,7 @@ func TestAQuietSessionProbesAsLittleAsItsLinkAllows(t *testing.T) {
 }
 
 func TestALongLossyRouteStillFallsIdle(t *testing.T) {
+	t.Parallel()
 	w := world(t, "lossy,rtt=600ms", 1)
 	p := awake(w, time.Second)
 	w.Run(time.Minute)
@@ -71,6 +73,7 @@ func TestALongLossyRouteStillFallsIdle(t *testing.T) {
 }
 
 func TestAQuietSessionsPathsAreAbandonedWithinThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		networks := []string{"clean", "lossy", "lossy,rtt=20ms", "lossy,rtt=600ms", "clean,loss=10%,jitter=100ms"}
 		w := world(t, networks[seed%5], seed)
@@ -83,6 +86,7 @@ func TestAQuietSessionsPathsAreAbandonedWithinThreeSeconds(t *testing.T) {
 }
 
 func TestOldReceiptsReviveAFrozenPathOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w := world(t, "clean", seed)
 		p := awake(w, time.Minute)
@@ -96,6 +100,7 @@ func TestOldReceiptsReviveAFrozenPathOnlyBriefly(t *testing.T) {
 }
 
 func TestAnEarlierAnswerDoesNotVouchForASessionsLastQuestion(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(400) {
 		w := world(t, "lossy,rtt=300ms", seed)
 		p := awake(w, time.Second)
