@@ -72,8 +72,9 @@ than none; 4 ms was kept.
 | third, the host very busy | 10.4 s, 45% failed | 4.9 s, 2% failed | 157 | 200 |
 
 It gives up throughput for waits, which is the order that we want. The rest stayed at or near its limit of 100 ms, since pages,
-calls and uploads never rest and filled the cores by themselves. Refusing new sessions for want of CPU is the next step. It
-was left out, because exits that are all strained would refuse everybody.
+calls and uploads never rest and filled the cores by themselves. Refusing new sessions for want of CPU was left out at
+first, because exits that are all strained would refuse everybody. A strained exit now sends them only to one that is not. That
+has a test, but has not been measured under load.
 
 The first version began a rest after any packet, so a call could keep a download from its turn. It now runs from the
 streams' own last turn (37660fc); the table is from before that.

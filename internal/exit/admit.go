@@ -98,7 +98,7 @@ func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded
 		return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: err.Error()}, true
 	}
 	// Some are let in regardless, since the client may be unable to reach the other.
-	shed := ok && x.busierThan(other) && x.random.IntN(8) > 0
+	shed := ok && (x.strained() || x.busierThan(other)) && x.random.IntN(8) > 0
 	return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "another exit is less busy"}, shed
 }
 
@@ -132,6 +132,13 @@ func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
 	}
 	return best, candidates > 0
 }
+
+// strained reports that the cores have been behind for longer than a hiccup.
+// Such an exit is named to nobody, so when all are, each keeps its newcomers.
+func (x *Exit) strained() bool { return x.bell.Rest() >= strainedRest }
+
+// strainedRest takes about half a second of late alarms to reach.
+const strainedRest = 20 * time.Millisecond
 
 // busierThan needs a clear margin, so that a small or even fleet moves nobody.
 func (x *Exit) busierThan(other mesh.Neighbour) bool {

@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
@@ -231,6 +233,49 @@ func TestSessionLimits(t *testing.T) {
 		t.Error("not sent to the other exit")
 	}
 	r.wire(x).greet(first.hello, join.Accepted)
+}
+
+// strain has a crowd of x's alarms ring late until the test ends.
+func strain(t *testing.T, x *Exit) {
+	alarms := make([]alarm.Alarm, 500)
+	for i := range alarms {
+		alarms[i].Ring = func() {}
+	}
+	go func() {
+		for ctxtime.Sleep(t.Context(), 5*time.Millisecond) {
+			past := x.now() - 50*time.Millisecond
+			for i := range alarms {
+				x.bell.Set(&alarms[i], past, past, false)
+			}
+		}
+	}()
+	eventually(t, "the strain to show", x.strained)
+}
+
+func TestAStrainedExitSendsNewSessionsOnUnlessAllAreStrained(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	sentOn := func() (n int) {
+		hello := startHello(invite)
+		for range 40 {
+			if w, _ := x.judge(&join.Request{Hello: hello}, false); w.Verdict == join.Elsewhere {
+				n++
+			}
+		}
+		return n
+	}
+	first := r.play(x, invite)
+	if n := sentOn(); n > 0 {
+		t.Fatalf("an exit at ease sent %d of 40 on", n)
+	}
+	strain(t, x)
+	eventually(t, "most to be sent on", func() bool { return sentOn() > 20 })
+	r.wire(x).greet(first.hello, join.Accepted)
+	for _, other := range r.exits[1:] {
+		strain(t, other)
+	}
+	eventually(t, "all to be admitted", func() bool { return sentOn() == 0 })
 }
 
 func TestRelayListIsSentWhenItDiffers(t *testing.T) {
