@@ -42,5 +42,19 @@ seeds of 30 s, so the p99s are from about 450 samples.
 
 The headline did not move. The open link gained 7%. With UDP blocked, short runs lost up to
 15% of their download, and in the full runs the main job's call fell from 27% on time to 8%.
-Neither has been traced. The work between the two went mostly into faults and into networks
+The first proved to be noise, and the second came with [the cap on segments](udp-blocked.md). The work between the two went mostly into faults and into networks
 away from the standard ones.
+
+## `2e334b5` against it
+
+The same method.
+
+| | `baseline` | `2e334b5` |
+|---|---|---|
+| `lossy` fetch p99, ms | 282, 349, 347 | 280, 307, 343 |
+| `lossy` download, Mbit/s | 8.26, 8.27, 8.39 | 8.43, 8.43, 8.32 |
+| Open link, Gbit/s | 4.79, 4.66, 5.31 | 4.61, 4.96, 4.82 |
+| Its CPU, s a GB | 6.7, 6.9, 6.0 | 6.7, 6.2, 6.4 |
+
+None of these differs by more than the runs do, so the open link's 7% above was probably noise too. The gains are on
+[slow and changing links](slow-links.md), in [what a quiet session costs](probing.md), and at [the exit](exit-capacity.md).
