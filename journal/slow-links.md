@@ -31,13 +31,13 @@ A download for 90 s on four paths, four seeds. *Offered* is what was sent for ea
 
 | Link | Offered, before | After | Longest stall, s | Mbit/s |
 |---|---|---|---|---|
-| policer of 128 kbit/s | 8 to 231 | 2.8 to 3.2 | 16.6 → 1.5 | 0.070 → 0.100 |
-| the same, with 30% loss | 3.8 to 446 | 1.7 to 1.9 | 12.1 → 2.0 | 0.045 → 0.060 |
+| policer of 128 kbit/s | 8 to 231 | 2.9 to 3.2 | 16.6 → 1.5 | 0.070 → 0.100 |
+| the same, with 30% loss | 3.8 to 446 | 1.7 to 1.8 | 12.1 → 1.5 | 0.045 → 0.060 |
 | policer of 256 kbit/s | 3.1 to 185 | 1.7 to 1.8 | 2.8 → 0.7 | 0.163 → 0.198 |
-| policer of 1 Mbit/s, 30% loss | 1.3 to 1.65 | 1.09 to 1.15 | 0.6 → 0.5 | 0.570 → 0.568 |
-| 256 kbit/s, 30% loss, short queue | 2.3 to 4.2 | 1.5 to 1.6 | 5.6 → 1.8 | 0.128 → 0.115 |
-| 128 kbit/s, 30% loss, 1 s of queue | 1.25 to 10 | 1.9 to 5.7 | 61 → 8.1 | 0.042 → 0.065 |
-| 256 kbit/s, 30% loss, 1 s of queue | 1.06 to 1.18 | 1.1 to 1.7 | 3.2 → 15.1 | 0.135 → 0.138 |
+| policer of 1 Mbit/s, 30% loss | 1.3 to 1.65 | 1.09 to 1.17 | 0.6 → 0.5 | 0.570 → 0.540 |
+| 256 kbit/s, 30% loss, short queue | 2.3 to 4.2 | 1.5 to 1.7 | 5.6 → 1.9 | 0.128 → 0.115 |
+| 128 kbit/s, 30% loss, 1 s of queue | 1.25 to 10 | 1.8 to 2.4 | 61 → 7.6 | 0.042 → 0.062 |
+| 256 kbit/s, 30% loss, 1 s of queue | 1.06 to 1.18 | 1.2 to 1.7 | 3.2 → 14.7 | 0.135 → 0.140 |
 
 The last row is worse, and no single change accounts for it. What is still offered at the slowest rates is mostly the first
 second, since a session starts at 3 Mbit/s. With its only path throttled to 64 to 256 kbit/s, a download's median longest
