@@ -13,7 +13,8 @@ party that can act on it. Only tls carriers have a queue, because TCP can block.
 
 1. **Refused dials.** With 200 quic dials at once, some got CONNECTION_REFUSED. quic-go holds 32 connections for its
    accepting goroutine, which on one core waits behind the handshakes. Each refusal would cost a client one of its six
-   dials a minute. With 16 accepting goroutines, all 3,000 passed.
+   dials a minute. With 16 accepting goroutines, all 3,000 passed. Even 32 refused some of 84 dials at once on two cores that
+   other programs shared, 35 times in 36 runs. With 256 none was refused in 45.
 2. **Memory that outlived its connection.** The peak was 175 MiB, for carriers that should take 8 KB each. We first
    blamed the handshakes in flight, but dialling 10 at a time still gave 173 MiB. The heap was full of closed QUIC
    connections, about 25 KB each, which the HTTP/3 server's idle timer kept alive for 75 s. Without that timer the peak

@@ -26,8 +26,9 @@ const (
 	maxHeader     = 64 << 10
 
 	// The QUIC stack refuses a connection when 32 wait to be accepted. In a
-	// storm of dials on few cores, one goroutine is not run often enough.
-	acceptors = 32
+	// storm of dials on few cores, one goroutine is not run often enough. Each
+	// that is waiting takes a connection without having to run, for a few KB.
+	acceptors = 256
 )
 
 // quiet is for the standard library's error logs, which name visitors' addresses.
