@@ -122,7 +122,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	if s.standing(via) == standingShunned && !slices.Contains(s.usable(list[:0]), via) {
 		return // they are still due, on a quicker path
 	}
-	if a.matters && via.kind == Unordered && s.control.Rate() >= crawl/2 {
+	if a.matters && via.kind == Unordered && !s.tooSlowForCopies() {
 		// Receipts are lost too, and after a flight's last there is no next.
 		a.repeats = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
 	} else if a.repeats > 0 {

@@ -119,6 +119,7 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 		return errFalseReceipt
 	}
 	oldest := p.oldest()
+	kept := time.Duration(min(f.Delay, uint64(time.Hour.Microseconds()))) * time.Microsecond
 	for n := max(oldest, receipt.Lowest(f)); n <= f.Largest; n++ {
 		e := p.sent.At(int(n - oldest))
 		switch {
@@ -134,7 +135,7 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 			if n == f.Largest {
 				s.measure(p, e, f)
 			}
-			s.markReceipted(p, e, time.Duration(min(f.Delay, uint64(time.Hour.Microseconds())))*time.Microsecond)
+			s.markReceipted(p, e, kept)
 		}
 	}
 	p.receipted = max(p.receipted, f.Largest+1)

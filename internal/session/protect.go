@@ -74,6 +74,10 @@ type protector struct {
 	pending   []*block
 }
 
+// tooSlowForCopies reports that a repair, or a repeated receipt, would take about
+// as long to send as a resend to be asked for.
+func (s *Session) tooSlowForCopies() bool { return s.control.Rate() < crawl/2 }
+
 // protecting reports whether repair is worth sending on these paths now.
 func (s *Session) protecting(usable []*path) bool {
 	switch {
@@ -81,8 +85,8 @@ func (s *Session) protecting(usable []*path) bool {
 		return false
 	case usable[0].kind == Ordered:
 		return true // pickPipe decides
-	case s.control.Rate() < crawl/2:
-		return false // a repair takes about as long to send as a resend to be asked for
+	case s.tooSlowForCopies():
+		return false
 	case s.Crowded():
 		return s.control.Loss.Share() > 0.1
 	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:

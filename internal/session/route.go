@@ -41,9 +41,12 @@ type router struct {
 	trialDebt int  // bytes of filler owed to paths on trial
 }
 
+// assumedQuestions stand until a link's loss has been measured.
+var assumedQuestions = health.QuestionsAt(0.3, 0.3)
+
 func (r *router) questions() health.Questions {
 	if r.measured.ToBench == 0 {
-		return health.QuestionsAt(0.3, 0.3)
+		return assumedQuestions
 	}
 	return r.measured
 }
