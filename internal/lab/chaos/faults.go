@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/netip"
 	"sync"
 	"time"
@@ -34,7 +33,7 @@ func (r *run) do(ctx context.Context, s Step) error {
 			return err
 		}
 		ctxtime.Sleep(ctx, s.For)
-		_, err := r.bed.Box.Fault("set " + usual(r.Policy))
+		_, err := r.bed.Box.Fault("set " + r.Policy.Usual())
 		return err
 	case actRebind, actMove:
 		if s.For > 0 {
@@ -73,17 +72,6 @@ func (r *run) aim(s Step, t *target) error {
 	}
 	_, err := r.bed.Box.Fault(text)
 	return err
-}
-
-// usual returns the settings that undo any weather.
-func usual(p middlebox.Policy) string {
-	const up, down = middlebox.Up, middlebox.Down
-	burst := p.BurstTime.String()
-	if p.BurstPackets > 0 {
-		burst = fmt.Sprint(p.BurstPackets)
-	}
-	return fmt.Sprintf("loss-up=%f loss-down=%f burst=%s rtt=%v jitter=%v reorder=%f mtu=%d block-udp=%t police-up=%.0f police-down=%.0f rate-up=%.0f rate-down=%.0f",
-		p.Loss[up], p.Loss[down], burst, p.RTT, p.Jitter, p.Reorder, p.MTU, p.BlockUDP, p.Police[up], p.Police[down], p.Rate[up], p.Rate[down])
 }
 
 func (r *run) readdress(s Step, t *target) error {

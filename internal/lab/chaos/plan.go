@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 // Classes names the families of fault, in the order in which they are drawn.
@@ -143,9 +145,7 @@ func (p *planner) nat() (Step, string) {
 }
 
 func (p *planner) weather() (Step, string) {
-	return Step{Action: actWeather, For: p.seconds(5, 45), Arg: pick(p,
-		"loss=30%", "loss=30% burst=20ms", "loss-up=30%", "loss=0", "rtt=300ms jitter=40ms",
-		"reorder=10%", "mtu=1280", "block-udp=true", "police=2M", "rate=2M")}, "weather"
+	return Step{Action: actWeather, For: p.seconds(5, 45), Arg: pick(p, middlebox.Weathers...)}, "weather"
 }
 
 func (p *planner) process(prefix string, n int, longest float64) Step {

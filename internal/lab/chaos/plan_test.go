@@ -58,7 +58,7 @@ func TestWeatherIsUndone(t *testing.T) {
 		}
 		for _, s := range anHour(1, "weather").Plan() {
 			got := want
-			if err := got.Set(s.Arg + " " + usual(want)); err != nil || !reflect.DeepEqual(got, want) {
+			if err := got.Set(s.Arg + " " + want.Usual()); err != nil || !reflect.DeepEqual(got, want) {
 				t.Fatalf("%s after %v: %+v, %v", profile, s, got, err)
 			}
 		}

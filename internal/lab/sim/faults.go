@@ -161,6 +161,14 @@ func (r *relay) kill(warning, d time.Duration) {
 	w.hurt("relay "+kind, warning+d, func() { r.process = w.newProcess() }, history.Fault{Kind: kind, Role: "relay", Target: r.Addr.String()})
 }
 
+// pause has the relay keep all that comes for d, and then handle it at once.
+func (r *relay) pause(d time.Duration) {
+	if p := r.process; p.running() {
+		p.paused = true
+		r.w.hurt("relay pause", d, p.resume, history.Fault{Kind: history.Pause, Role: "relay", Target: r.Addr.String()})
+	}
+}
+
 func (c *client) kill(d time.Duration, unreadable bool) {
 	if c.run.running() {
 		c.run.die()

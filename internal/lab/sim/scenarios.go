@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
+	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -38,9 +39,11 @@ var (
 	steady   = habit{fetchEvery: 2 * second, chunk: 600}
 	restless = habit{fetchEvery: 700 * time.Millisecond, chunk: 1500, callGap: 200 * time.Millisecond, unsteady: true}
 	idle     = habit{fetchEvery: 45 * second}
+	browsing = habit{fetchEvery: second / 2, chunk: 20_000, callGap: 20 * time.Millisecond}
 	mainJob  = habit{fetchEvery: second / 2, chunk: 5000, bulk: true, callGap: 20 * time.Millisecond}
 
 	everyday = []habit{steady, restless, restless, idle}
+	busyToo  = []habit{steady, restless, restless, idle, browsing, mainJob}
 	hourLong = []habit{mainJob, steady, restless, idle}
 	networks = []string{"clean", "lossy", "lossy", "hostile", "lossy,rtt=300ms,jitter=30ms,reorder=2%", "clean,block-udp=true"}
 )
@@ -51,6 +54,7 @@ var Scenarios = []Scenario{
 	{"chaos", "every kind of fault, on several clients", networks, minute, everyday, 2, chaos},
 	{"outage", "a blackout up to or past expiry, with exit faults in it", networks, 20 * second, everyday, 1, outage},
 	{"censor", "faults on carriers and relays, with healthy exits", networks, minute, everyday, 1, censor},
+	{"weather", "the same, with throttles, paused relays, and changes of loss, delay and rate", networks, minute, busyToo, 1, weather},
 	{"hour", "an hour of hostile with healthy exits", []string{"hostile"}, time.Hour, hourLong, 1, func(*world, plan) {}},
 	{"hour-blackouts", "the same, with a blackout every few minutes", []string{"hostile"}, time.Hour, hourLong, 1, blackouts},
 }
@@ -113,6 +117,18 @@ func chaos(w *world, p plan) {
 func censor(w *world, p plan) {
 	w.scatter(p, 6*second, w.pathFault)
 	w.scatter(p, minute, w.clientFault)
+}
+
+func weather(w *world, p plan) {
+	usual := must(middlebox.Parse(p.network)).Usual()
+	for at := warmUp + w.between(0, 30*second); at < p.length; at += w.between(second, 30*second) {
+		d := w.between(5*second, pick(w.Random, 15*second, 45*second))
+		w.schedule(at, func() { w.censor("set", pick(w.Random, middlebox.Weathers...), 0) })
+		at += d
+		w.schedule(at, func() { w.censor("set", usual, 0) })
+	}
+	w.scatter(p, 12*second, w.slowFault)
+	w.scatter(p, 12*second, w.pathFault)
 }
 
 func outage(w *world, p plan) {
@@ -196,6 +212,22 @@ func (w *world) pathFault() {
 		relay.kill(w.between(3*second, 10*second), d)
 	case 9:
 		pick(r, c.rebind, c.move)()
+	}
+}
+
+// slowFault delays packets by seconds, and loses them only when a queue is full.
+func (w *world) slowFault() {
+	r := w.Random
+	c := pick(r, w.clients...)
+	if !w.oneIn(4) {
+		c.censor("throttle", "flow=busiest "+pick(r, "rate=64k ", "rate=256k ")+pick(r, "", "dir=up", "dir=down"), w.between(5*second, pick(r, 20*second, minute)))
+		return
+	}
+	d, all := w.span(2*second, 15*second), w.oneIn(2)
+	for _, wire := range c.run.wires {
+		if wire.relay != nil && (all || w.oneIn(2)) {
+			wire.relay.pause(d)
+		}
 	}
 }
 
