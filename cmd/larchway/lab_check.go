@@ -12,6 +12,7 @@ import (
 func init() {
 	var required []string
 	var asJSON, all bool
+	var timeline string
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Judge a recorded run against every promise",
@@ -24,8 +25,9 @@ NAME=FILE, where NAME is the address by which the middlebox knows that client,
 and give lab load the same name with --client.
 
 The exit status is 0 only if no promise was broken and some were exercised.`,
-		Example: "  larchway lab check load.jsonl origin.jsonl middlebox.jsonl events.jsonl --require P4,P5",
-		Args:    cobra.MinimumNArgs(1),
+		Example: `  larchway lab check load.jsonl origin.jsonl middlebox.jsonl events.jsonl --require P4,P5
+  larchway lab check out/history.jsonl --timeline u17`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) (err error) {
 			var checker check.Checker
 			out := json.NewEncoder(cmd.OutOrStdout())
@@ -36,6 +38,9 @@ The exit status is 0 only if no promise was broken and some were exercised.`,
 			}
 			if err := checker.AddFiles(files...); err != nil {
 				return err
+			}
+			if cmd.Flags().Changed("timeline") {
+				return checker.Timeline(cmd.OutOrStdout(), timeline)
 			}
 			report := checker.Check()
 			if asJSON {
@@ -49,5 +54,9 @@ The exit status is 0 only if no promise was broken and some were exercised.`,
 	cmd.Flags().StringSliceVar(&required, "require", nil, "also fail unless the run exercised these `promises` or clauses")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the verdicts as JSON")
 	cmd.Flags().BoolVar(&all, "all", false, "first print every violation, as a line of JSON")
+	cmd.Flags().StringVar(&timeline, "timeline", "", "in place of the verdicts, print what happened to this `client`, in order")
+	for _, other := range []string{"require", "json", "all"} {
+		cmd.MarkFlagsMutuallyExclusive("timeline", other)
+	}
 	lab.AddCommand(cmd)
 }

@@ -111,18 +111,10 @@ func (k *Checker) Check() Report {
 	var withEvents, withFlows, withBoth int
 	for _, name := range slices.Sorted(maps.Keys(k.clients)) {
 		c := newClient(*k.clients[name], shared, k.dests)
-		c.checkStreams(j)
-		c.checkResets(j)
-		c.checkDials(j)
+		c.check(j)
 		withEvents += min(len(c.events), 1)
 		withFlows += min(len(c.flows), 1)
 		withBoth += min(len(c.events), len(c.flows), 1)
-		if !c.clockStepped {
-			c.checkSessions(j)
-			c.checkUnbroken(j)
-			c.checkFailovers(j)
-			c.checkCarriers(j)
-		}
 	}
 
 	r := Report{Version: 1, Records: k.records, Clients: len(k.clients), Verdicts: j.verdicts()}
@@ -136,6 +128,18 @@ func (k *Checker) Check() Report {
 	note(withFlows == 0, "no middlebox's log was given")
 	note(withFlows > 0 && withBoth < withEvents, "some clients with events have no flows: name each client by its subscriber's address")
 	return r
+}
+
+func (c *client) check(j *judge) {
+	c.checkStreams(j)
+	c.checkResets(j)
+	c.checkDials(j)
+	if !c.clockStepped {
+		c.checkSessions(j)
+		c.checkUnbroken(j)
+		c.checkFailovers(j)
+		c.checkCarriers(j)
+	}
 }
 
 // mergeLoneClient spares a run with one client from having to spell its name
