@@ -1,49 +1,28 @@
-package pilot
+package pilot_test
 
 import (
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
-	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/session/budget"
 )
-
-const second = time.Second
-
-// seeds runs a story in a few worlds, or in PILOT_SEEDS of them. A story may
-// return a time, and then the spread of those is logged.
-func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Duration) {
-	n := 3
-	if more, err := strconv.Atoi(os.Getenv("PILOT_SEEDS")); err == nil {
-		n = more
-	}
-	t.Parallel()
-	var times []time.Duration
-	for seed := range uint64(n) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { times = append(times, story(t, newWorld(t, profile, seed))) })
-	}
-	if slices.Sort(times); len(times) > 0 && times[len(times)-1] > 0 {
-		t.Logf("median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
-	}
-}
 
 func TestColdStart(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		took := w.mustFetch(10_000, 6*second)
-		w.run(20 * second)
+		w.Run(20 * second)
 		w.expectState(report.Connected)
 		w.expect(report.SessionStarted, 1)
-		w.expect(report.Dial, MaxCarriers)
-		for i := 1; i < len(w.flows); i++ {
-			if gap := w.flows[i] - w.flows[i-1]; gap < dial.Gap {
+		w.expect(report.Dial, pilot.MaxCarriers)
+		for i := 1; i < len(w.Dials); i++ {
+			if gap := w.Dials[i] - w.Dials[i-1]; gap < dial.Gap {
 				t.Errorf("dials %v apart", gap)
 			}
 		}
@@ -54,11 +33,11 @@ func TestColdStart(t *testing.T) {
 func TestLossAloneCostsNoDial(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.settle()
-		dials := len(w.flows)
+		dials := len(w.Dials)
 		took := w.slowest(w.browse(2 * time.Minute))
-		w.run(10 * time.Minute)
-		if len(w.flows) != dials {
-			t.Errorf("%d more dials", len(w.flows)-dials)
+		w.Run(10 * time.Minute)
+		if len(w.Dials) != dials {
+			t.Errorf("%d more dials", len(w.Dials)-dials)
 		}
 		w.expect(report.Failover, 0)
 		return took
@@ -79,7 +58,7 @@ func TestRelaysThatFreezeOneAfterAnotherAreAllBlamed(t *testing.T) {
 	seeds(t, "clean,freeze=100%", func(t *testing.T, w *world) time.Duration {
 		w.fetch(1 << 20)
 		w.until(15*second, "a fourth dial's answer", func() bool { return w.count(report.CarrierUp) == 4 })
-		if n := len(w.pilot.record.Entries()); n < 2 {
+		if n := len(w.Pilot.Record().Entries()); n < 2 {
 			t.Errorf("%d relays were blamed", n)
 		}
 		return 0
@@ -91,11 +70,11 @@ func TestFrozenCarrierIsAbandonedAndReplaced(t *testing.T) {
 		t.Run(dir, func(t *testing.T) {
 			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 				w.settle().fetch(endless)
-				w.run(3 * second)
+				w.Run(3 * second)
 				before := w.count(report.CarrierAbandoned)
-				w.fault(fmt.Sprintf("freeze relay=%s dir=%s", w.pilot.links[1].relay.Addr, dir))
+				w.fault(fmt.Sprintf("freeze relay=%s dir=%s", w.Pilot.Links()[1].Addr(), dir))
 				took := w.until(3*second, "abandonment", func() bool { return w.count(report.CarrierAbandoned) > before })
-				w.until(40*second, "replacement", func() bool { return w.delivering() == MaxCarriers })
+				w.until(40*second, "replacement", func() bool { return w.delivering() == pilot.MaxCarriers })
 				return took
 			})
 		})
@@ -105,11 +84,11 @@ func TestFrozenCarrierIsAbandonedAndReplaced(t *testing.T) {
 func TestHeldCarrierRevives(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(endless)
-		w.run(second)
+		w.Run(second)
 		w.fault("hold flow=busiest for=2s")
 		took := w.slowest(w.browse(30 * second))
-		if len(w.flows) != MaxCarriers || w.delivering() != MaxCarriers || took > second {
-			t.Errorf("%d dials, %d deliver, slowest fetch %v", len(w.flows), w.delivering(), took)
+		if len(w.Dials) != pilot.MaxCarriers || w.delivering() != pilot.MaxCarriers || took > second {
+			t.Errorf("%d dials, %d deliver, slowest fetch %v", len(w.Dials), w.delivering(), took)
 		}
 		return took
 	})
@@ -118,15 +97,15 @@ func TestHeldCarrierRevives(t *testing.T) {
 func TestMassBlocking(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		f := w.settle().fetch(endless)
-		w.run(second)
-		for _, l := range w.pilot.links {
-			w.fault(fmt.Sprint("burn relay=", l.relay.Addr))
+		w.Run(second)
+		for _, l := range w.Pilot.Links() {
+			w.fault(fmt.Sprint("burn relay=", l.Addr()))
 		}
-		w.run(second)
+		w.Run(second)
 		took := w.mustFetch(10_000, 30*second)
-		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers })
-		if f.done {
-			t.Errorf("stream ended: %v", f.err)
+		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
+		if f.done() {
+			t.Errorf("stream ended: %v", f.err())
 		}
 		return took
 	})
@@ -138,23 +117,23 @@ func TestBlackoutResumes(t *testing.T) {
 			t.Run(fmt.Sprint(length, moved), func(t *testing.T) {
 				seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 					f := w.settle().fetch(endless)
-					w.run(second)
+					w.Run(second)
 					w.fault(fmt.Sprint("blackout for=", length))
-					w.run(length * 9 / 10)
+					w.Run(length * 9 / 10)
 					if moved {
 						w.fault("rebind to=203.0.113.9")
 					}
-					w.run(length / 10)
+					w.Run(length / 10)
 					w.expectState(report.NoNetwork)
 					took := w.mustFetch(10_000, 15*second)
-					got := f.got
-					w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers && f.got > got })
+					got := f.got()
+					w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == pilot.MaxCarriers && f.got() > got })
 					w.expect(report.SessionStarted, 1)
 					w.expect(report.Failover, 0)
 					if w.count(report.SessionWaiting) == 0 || w.count(report.SessionWaiting) != w.count(report.SessionResumed) {
 						t.Error("waiting and resuming do not pair up")
 					}
-					for _, e := range w.pilot.record.Entries() {
+					for _, e := range w.Pilot.Record().Entries() {
 						if e.Outcome == dial.Froze {
 							t.Errorf("%v was blamed for the blackout", e.Addr)
 						}
@@ -172,9 +151,9 @@ func TestBlackoutJustAfterStart(t *testing.T) {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 				w.fetch(endless)
-				w.run(10 * second)
+				w.Run(10 * second)
 				w.fault(fmt.Sprint("blackout for=", length))
-				w.run(length)
+				w.Run(length)
 				return w.mustFetch(10_000, 15*second)
 			})
 		})
@@ -186,11 +165,11 @@ func TestBlackoutBehindATransparentProxy(t *testing.T) {
 	for length := 240 * second; length <= 290*second; length += 10 * second {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
-				w.proxied = true
+				w.Proxied = true
 				w.fetch(endless)
-				w.run(10 * second) // too soon for a scout, which would hide it
+				w.Run(10 * second) // too soon for a scout, which would hide it
 				w.fault(fmt.Sprint("blackout for=", length))
-				w.run(length)
+				w.Run(length)
 				took := w.mustFetch(10_000, 15*second)
 				w.expect(report.SessionStarted, 1)
 				return took
@@ -204,15 +183,15 @@ func TestExpiry(t *testing.T) {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 				cut := w.settle().fetch(endless)
-				w.run(second)
+				w.Run(second)
 				w.fault(fmt.Sprint("blackout for=", length))
-				w.run(time.Minute)
+				w.Run(time.Minute)
 				unsent := w.fetch(10_000)
-				w.run(length - time.Minute)
+				w.Run(length - time.Minute)
 				w.expectState(report.Expired)
 				took := w.finish(unsent, 40*second)
 				if cut.reason() != "expired" {
-					t.Errorf("the open stream ended with %v", cut.err)
+					t.Errorf("the open stream ended with %v", cut.err())
 				}
 				w.expect(report.SessionExpired, 1)
 				w.expect(report.SessionStarted, 2)
@@ -222,21 +201,44 @@ func TestExpiry(t *testing.T) {
 	}
 }
 
+// The exit's final offsets take more than one Welcome.
+func TestExpiryStatesEveryOffset(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle()
+		var cut []*fetch
+		for range 500 {
+			cut = append(cut, w.fetch(quiet))
+			w.Run(second / 50)
+		}
+		w.Run(5 * second)
+		w.fault("blackout for=320s")
+		w.Run(320 * second)
+		w.until(40*second, "expiry", func() bool { return w.count(report.SessionExpired) == 1 })
+		w.Run(second)
+		for _, f := range cut {
+			if f.reason() != "expired" || !f.App.Err.UpExact {
+				t.Fatalf("a stream ended with %v", f.err())
+			}
+		}
+		return 0
+	})
+}
+
 func TestSleep(t *testing.T) {
 	for _, length := range []time.Duration{10 * second, 2 * time.Minute} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 				w.settle().mustFetch(10_000, 3*second)
-				w.asleep = true
-				w.run(length)
+				w.Suspend()
+				w.Run(length)
 				w.fault("rebind to=203.0.113.9")
-				w.asleep = false
-				before := len(w.flows)
-				w.pilot.Wake(w.now)
+				before := len(w.Dials)
+				w.Pilot.Wake(w.Clock())
+				w.Resume()
 				took := w.mustFetch(10_000, 6*second)
-				w.run(2 * time.Minute)
-				for i := before + 1; i < len(w.flows); i++ {
-					if gap := w.flows[i] - w.flows[i-1]; gap < dial.Gap {
+				w.Run(2 * time.Minute)
+				for i := before + 1; i < len(w.Dials); i++ {
+					if gap := w.Dials[i] - w.Dials[i-1]; gap < dial.Gap {
 						t.Errorf("new flows %v apart", gap)
 					}
 				}
@@ -250,24 +252,24 @@ func TestSleep(t *testing.T) {
 func TestNothingFollowsAnUnnoticedPauseAtOnce(t *testing.T) {
 	w := newWorld(t, "clean", 1)
 	w.busy()
-	w.asleep = true
-	w.run(time.Minute)
-	w.asleep = false
-	resumed, before := w.now, len(w.flows)
-	if w.mustFetch(1000, 3*second); w.flows[before] < resumed+second {
-		t.Errorf("a new flow after %v", w.flows[before]-resumed)
+	w.Suspend()
+	w.Run(time.Minute)
+	resumed, before := w.Now, len(w.Dials)
+	w.Resume()
+	if w.mustFetch(1000, 3*second); w.Dials[before] < resumed+second {
+		t.Errorf("a new flow after %v", w.Dials[before]-resumed)
 	}
 }
 
 func TestAScoutThatWasForgottenLeavesRoomToBeMoved(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
-		w.settle().asleep = true
-		w.run(2 * time.Minute)
+		w.settle().Suspend()
+		w.Run(2 * time.Minute)
 		w.fault("blackout for=2m")
-		w.asleep = false
-		w.pilot.Wake(w.now)
-		w.run(10 * second)
-		if n, seen := len(w.status().Gate.Recent), len(w.flows)-MaxCarriers; n <= seen {
+		w.Pilot.Wake(w.Clock())
+		w.Resume()
+		w.Run(10 * second)
+		if n, seen := len(w.status().Gate.Recent), len(w.Dials)-pilot.MaxCarriers; n <= seen {
 			t.Errorf("the gate counts %d flows, and the censor %d", n, seen)
 		}
 		return 0
@@ -277,10 +279,10 @@ func TestAScoutThatWasForgottenLeavesRoomToBeMoved(t *testing.T) {
 func TestUnseenRebindingIsCharged(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(endless)
-		w.run(second)
+		w.Run(second)
 		w.fault("rebind to=203.0.113.9")
-		w.run(8 * second)
-		if n := len(w.status().Gate.Recent); n != MaxCarriers {
+		w.Run(8 * second)
+		if n := len(w.status().Gate.Recent); n != pilot.MaxCarriers {
 			t.Errorf("the gate counts %d flows", n)
 		}
 		return 0
@@ -290,13 +292,13 @@ func TestUnseenRebindingIsCharged(t *testing.T) {
 func TestReboundCarrierThatNeverSaysSoIsCharged(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(endless)
-		w.run(second)
-		before := len(w.flows)
+		w.Run(second)
+		before := len(w.Dials)
 		w.fault("rebind to=203.0.113.9")
-		w.run(second / 20)
+		w.Run(second / 20)
 		w.fault("freeze flow=busiest")
-		w.run(8 * second)
-		if n, seen := len(w.status().Gate.Recent), len(w.flows)-before; n < seen {
+		w.Run(8 * second)
+		if n, seen := len(w.status().Gate.Recent), len(w.Dials)-before; n < seen {
 			t.Errorf("the gate counts %d flows, and the censor %d", n, seen)
 		}
 		return 0
@@ -308,33 +310,33 @@ func TestUDPBlocked(t *testing.T) {
 		took := w.mustFetch(10_000, 4*second)
 		w.fetch(endless)
 		w.until(20*second, "four tls carriers", func() bool {
-			return len(w.pilot.links) == MaxCarriers && !slices.ContainsFunc(w.pilot.links, func(l *link) bool { return !l.up() })
+			return len(w.Pilot.Links()) == pilot.MaxCarriers && !slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.State() == report.Dialling })
 		})
-		w.run(time.Minute)
-		dials := len(w.flows)
+		w.Run(time.Minute)
+		dials := len(w.Dials)
 		w.fault("hold flow=busiest for=6s")
-		w.run(30 * second)
-		if len(w.flows) != dials {
+		w.Run(30 * second)
+		if len(w.Dials) != dials {
 			t.Error("a stall of TCP cost a dial")
 		}
 
 		// Looking for UDP again costs one tls carrier, not all.
 		for range 600 {
-			if w.run(second); w.delivering() < MaxCarriers-1 {
+			if w.Run(second); w.delivering() < pilot.MaxCarriers-1 {
 				t.Fatalf("%d carriers deliver", w.delivering())
 			}
 		}
 
 		w.fault("set block-udp=false")
 		w.until(20*time.Minute, "return to quic", func() bool {
-			return !slices.ContainsFunc(w.pilot.links, func(l *link) bool { return l.kind == carrier.TLS })
+			return !slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Kind() == carrier.TLS })
 		})
 		return took
 	})
 }
 
 func TestFewRelaysWithUDPBlocked(t *testing.T) {
-	for relays := 1; relays <= MaxCarriers; relays++ {
+	for relays := 1; relays <= pilot.MaxCarriers; relays++ {
 		for seed := range uint64(10) {
 			w := newWorldOf(t, "tcp-only", seed, relays)
 			w.mustFetch(10_000, 8*second)
@@ -345,14 +347,14 @@ func TestFewRelaysWithUDPBlocked(t *testing.T) {
 
 func TestStalledHandshakeWithUDPBlocked(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
-		w.stalls = 2
+		w.Stalls = 2
 		return w.mustFetch(10_000, 5*second)
 	})
 }
 
 func TestANewClientsUnansweredDialsHoldBackNoOthers(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
-		w.stalls = 2
+		w.Stalls = 2
 		w.fault("blackout for=4s") // so that three dials are under way
 		return w.mustFetch(10_000, 12*second)
 	})
@@ -373,7 +375,7 @@ func TestAllFreeze(t *testing.T) {
 
 		w.fault("set freeze=0")
 		w.mustFetch(size, 2*time.Minute)
-		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers })
+		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
 		w.expect(report.FreezeEnded, 1)
 		return took
 	})
@@ -381,12 +383,10 @@ func TestAllFreeze(t *testing.T) {
 
 func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
-		w.settle().run(time.Minute)
-		w.sends = nil
-		w.run(time.Hour)
-		wakes := 0
-		for i := range w.sends {
-			if i == 0 || w.sends[i]-w.sends[i-1] > 2*second {
+		w.settle().Run(time.Minute)
+		wakes, last, sent := 0, time.Duration(0), w.Sent()
+		for end := w.Now + time.Hour; w.RunUntil(end-w.Now, func() bool { return w.Sent() > sent }); last, sent = w.Now, w.Sent() {
+			if w.Now-last > 2*second {
 				wakes++
 			}
 		}
@@ -398,16 +398,16 @@ func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
 }
 
 func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
-	for i := range MaxCarriers {
+	for i := range pilot.MaxCarriers {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 				w.settle().lull()
-				dials := len(w.flows)
-				w.fault("burn relay=" + w.pilot.links[i].relay.Addr.String())
+				dials := len(w.Dials)
+				w.fault("burn relay=" + w.Pilot.Links()[i].Addr().String())
 				took := w.mustFetch(1000, 700*time.Millisecond)
-				w.run(time.Minute)
-				if w.expect(report.CarrierAbandoned, 1); len(w.flows) != dials+1 {
-					t.Errorf("%d dials", len(w.flows)-dials)
+				w.Run(time.Minute)
+				if w.expect(report.CarrierAbandoned, 1); len(w.Dials) != dials+1 {
+					t.Errorf("%d dials", len(w.Dials)-dials)
 				}
 				return took
 			})
@@ -418,22 +418,22 @@ func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
 func TestACarrierThatWasHeldIsAbandonedInTime(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().lull()
-		l := w.pilot.links[slices.IndexFunc(w.pilot.links, func(l *link) bool { return l.held })]
+		l := w.Pilot.Links()[slices.IndexFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Held() })]
 		w.fault("hold for=700ms")
 		w.fetch(endless)
-		w.fault("freeze relay=" + l.relay.Addr.String())
-		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
+		w.fault("freeze relay=" + l.Addr().String())
+		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }
 
 func TestAKeepAliveThatFindsOneCarrierBurnedBlamesNoOther(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().lull()
-		dials := len(w.flows)
-		w.fault("burn relay=" + w.pilot.lull.leader.relay.Addr.String())
-		w.run(90 * second)
-		if w.expect(report.CarrierAbandoned, 1); len(w.flows) != dials+1 {
-			t.Errorf("%d dials", len(w.flows)-dials)
+		dials := len(w.Dials)
+		w.fault("burn relay=" + w.Pilot.Leader().Addr().String())
+		w.Run(90 * second)
+		if w.expect(report.CarrierAbandoned, 1); len(w.Dials) != dials+1 {
+			t.Errorf("%d dials", len(w.Dials)-dials)
 		}
 		return 0
 	})
@@ -442,11 +442,11 @@ func TestAKeepAliveThatFindsOneCarrierBurnedBlamesNoOther(t *testing.T) {
 func TestRelayDrains(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.settle()
-		old := w.pilot.links[0]
-		w.wires[old.id].relay.draining = true
+		old := w.Pilot.Links()[0]
+		w.DrainRelay(old.Addr())
 		took := w.slowest(w.browse(40 * second))
-		if old.state != report.Gone || w.delivering() != MaxCarriers {
-			t.Errorf("the draining carrier is %s, and %d deliver", old.state, w.delivering())
+		if old.State() != report.Gone || w.delivering() != pilot.MaxCarriers {
+			t.Errorf("the draining carrier is %s, and %d deliver", old.State(), w.delivering())
 		}
 		return took
 	})
@@ -455,18 +455,18 @@ func TestRelayDrains(t *testing.T) {
 func TestThrottledCarrierIsReplaced(t *testing.T) {
 	w := newWorld(t, "clean,rate-down=4M", 1)
 	w.settle().fetch(1 << 30)
-	slow := w.pilot.links[0]
-	w.fault(fmt.Sprint("throttle rate=128k relay=", slow.relay.Addr))
-	w.until(90*second, "replacement", func() bool { return slow.state == report.Gone && w.delivering() == MaxCarriers })
+	slow := w.Pilot.Links()[0]
+	w.fault(fmt.Sprint("throttle rate=128k relay=", slow.Addr()))
+	w.until(90*second, "replacement", func() bool { return slow.State() == report.Gone && w.delivering() == pilot.MaxCarriers })
 }
 
 func TestCarriersKeptFreeOfBulkAreNotReplaced(t *testing.T) {
 	w := newWorld(t, "tcp-only,loss=0,rate-down=10M", 1)
 	w.fetch(1 << 30)
-	w.until(90*second, "four tls carriers", func() bool { return w.delivering() == MaxCarriers })
-	dials := len(w.flows)
+	w.until(90*second, "four tls carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
+	dials := len(w.Dials)
 	w.browse(100 * second)
-	if n := len(w.flows) - dials; n > 1 { // one looks whether UDP works again
+	if n := len(w.Dials) - dials; n > 1 { // one looks whether UDP works again
 		t.Errorf("%d dials while every carrier was sound", n)
 	}
 }
@@ -474,33 +474,26 @@ func TestCarriersKeptFreeOfBulkAreNotReplaced(t *testing.T) {
 func TestRelayMoves(t *testing.T) {
 	w := newWorld(t, "clean", 1)
 	w.settle().fetch(endless)
-	old := w.pilot.links[0]
-	moved := w.wires[old.id].relay
-	moved.Addr = netip.MustParseAddrPort("198.18.99.1:443")
-	record, err := w.signer.SignRecord(fleet.Record{Revision: 2, Relay: &moved.Relay})
-	if err != nil {
-		t.Fatal(err)
-	}
-	pages, _ := join.SplitRelays(1, fleet.AppendRecords(nil, []*fleet.Record{record}))
-	w.primary().note(join.NoteRelays, pages[0])
-	w.until(30*second, "end of the old carrier", func() bool { return old.state == report.Gone })
+	old := w.Pilot.Links()[0]
+	moved := w.MoveRelay(old.Addr())
+	w.until(30*second, "end of the old carrier", func() bool { return old.State() == report.Gone })
 	w.expect(report.RelaysUpdated, 1)
 
-	again := New(0, Config{Invite: w.invite, Memory: w.pilot.Memory(w.now), Pool: w.pilot.pool})
-	if !again.dir.listed(moved.Addr) || again.dir.listed(old.relay.Addr) {
-		t.Errorf("after a restart the relays are %v", again.dir.relays)
+	again := pilot.New(0, pilot.Config{Invite: w.Invite, Memory: w.Pilot.Memory(w.Clock()), Pool: budget.NewPool(8 << 20)})
+	if !again.Knows(moved) || again.Knows(old.Addr()) {
+		t.Errorf("after a restart it knows %v: %t, and %v: %t", moved, again.Knows(moved), old.Addr(), again.Knows(old.Addr()))
 	}
 }
 
 func TestMemoryAvoidsRelaysThatFroze(t *testing.T) {
 	w := newWorld(t, "hostile,burn-every=0", 1)
 	w.browse(3 * time.Minute)
-	record := w.pilot.Memory(w.now).Record
+	record := w.Pilot.Memory(w.Clock()).Record
 
 	w = newWorld(t, "hostile,burn-every=0", 1)
-	w.pilot.record = record
+	*w.Pilot.Record() = record
 	w.browse(25 * second)
-	if w.delivering() < MaxCarriers-1 { // the first dial was chosen before the record was set
+	if w.delivering() < pilot.MaxCarriers-1 { // the first dial was chosen before the record was set
 		t.Errorf("%d deliver", w.delivering())
 	}
 }
@@ -509,15 +502,15 @@ func TestMemoryAvoidsRelaysThatFroze(t *testing.T) {
 func TestRelaysThatFreezeGetATurnWhenAllOthersAreBlocked(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		for i, r := range w.relays {
-			if slices.ContainsFunc(w.pilot.links, func(l *link) bool { return l.relay.Addr == r.Addr }) || i%2 == 0 {
-				w.pilot.record.Note(w.now, r.Addr, carrier.QUIC, dial.Proven)
-				w.fault("burn relay=" + r.Addr.String())
+		for i, addr := range w.Relays() {
+			if slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Addr() == addr }) || i%2 == 0 {
+				w.Pilot.Record().Note(w.Clock(), addr, carrier.QUIC, dial.Proven)
+				w.fault("burn relay=" + addr.String())
 			} else {
-				w.pilot.record.Note(w.now, r.Addr, carrier.QUIC, dial.Froze)
+				w.Pilot.Record().Note(w.Clock(), addr, carrier.QUIC, dial.Froze)
 			}
 		}
-		w.run(3 * second)
+		w.Run(3 * second)
 		return w.mustFetch(1000, 10*second)
 	})
 }
@@ -525,14 +518,14 @@ func TestRelaysThatFreezeGetATurnWhenAllOthersAreBlocked(t *testing.T) {
 func TestAQUICCarrierThatOutlivesABlockOfUDPWastesNoDial(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(endless)
-		w.run(time.Minute)
+		w.Run(time.Minute)
 		// This is how things stand when one revives after the others were replaced.
-		w.pilot.record.NoteUDP(w.now, false)
-		w.pilot.record.NoteUDP(w.now, false)
-		w.pilot.close(w.now, w.pilot.links[0], "silent")
-		dials := len(w.flows)
-		if w.run(40 * second); len(w.flows) != dials+1 {
-			t.Errorf("one carrier was replaced with %d dials", len(w.flows)-dials)
+		w.Pilot.Record().NoteUDP(w.Clock(), false)
+		w.Pilot.Record().NoteUDP(w.Clock(), false)
+		w.Pilot.CloseLink(w.Clock(), w.Pilot.Links()[0])
+		dials := len(w.Dials)
+		if w.Run(40 * second); len(w.Dials) != dials+1 {
+			t.Errorf("one carrier was replaced with %d dials", len(w.Dials)-dials)
 		}
 		return 0
 	})
@@ -542,16 +535,16 @@ func TestBlockedRelaysAreBlamedThoughTheOthersAllFreeze(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()
 		var blocked []netip.AddrPort
-		for _, l := range w.pilot.links {
-			blocked = append(blocked, l.relay.Addr)
-			w.fault("burn relay=" + l.relay.Addr.String())
+		for _, l := range w.Pilot.Links() {
+			blocked = append(blocked, l.Addr())
+			w.fault("burn relay=" + l.Addr().String())
 		}
 		w.fault("set freeze=100%")
 		w.fetch(1 << 20)
-		w.run(10 * time.Minute)
+		w.Run(10 * time.Minute)
 		failed, dials := w.count(report.DialFailed), w.count(report.Dial)
 		w.fetch(1 << 20)
-		w.run(10 * time.Minute)
+		w.Run(10 * time.Minute)
 		failed, dials = w.count(report.DialFailed)-failed, w.count(report.Dial)-dials
 		if failed > dials/2 {
 			t.Errorf("%d of %d dials went to %v", failed, dials, blocked)

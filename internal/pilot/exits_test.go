@@ -1,4 +1,4 @@
-package pilot
+package pilot_test
 
 import (
 	"errors"
@@ -8,25 +8,18 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot"
 )
-
-// busy settles the world, and returns a stream that stays open.
-func (w *world) busy() *fetch {
-	f := w.settle().fetch(endless)
-	w.run(2 * second)
-	return f
-}
 
 func TestTakeover(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
-		cut, standby, dials := w.busy(), w.standby(), len(w.flows)
-		// The model's exits notice a kill as slowly as real ones notice a pause.
-		w.primary().kill()
+		cut, standby, dials := w.busy(), w.standby(), len(w.Dials)
+		w.primary().Kill()
 		took := w.until(4*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 		took += w.mustFetch(1000, 2*second)
-		w.run(time.Minute)
-		if cut.reason() != "failover" || w.primary() != standby || len(w.flows) != dials {
-			t.Errorf("stream: %v; exit %d, want %d; %d dials", cut.err, w.primary().id, standby.id, len(w.flows)-dials)
+		w.Run(time.Minute)
+		if cut.reason() != "failover" || w.primary() != standby || len(w.Dials) != dials {
+			t.Errorf("stream: %v; exit %d, want %d; %d dials", cut.err(), w.primary().ID(), standby.ID(), len(w.Dials)-dials)
 		}
 		return took
 	})
@@ -38,13 +31,13 @@ func TestATakeoverInBadWeatherCostsNoDial(t *testing.T) {
 		t.Run(weather, func(t *testing.T) {
 			seeds(t, "clean,loss=10%", func(t *testing.T, w *world) time.Duration {
 				w.settle().fetch(1000)
-				w.run(time.Duration(1+w.pilot.rng.IntN(50)) * second / 10)
-				dials := len(w.flows)
+				w.Run(time.Duration(1+w.Random.IntN(50)) * second / 10)
+				dials := len(w.Dials)
 				w.fault("set " + weather)
-				w.primary().kill()
+				w.primary().Kill()
 				took := w.until(8*second, "failover", func() bool { return w.count(report.Failover) > 0 })
-				if len(w.flows) != dials {
-					t.Errorf("%d dials", len(w.flows)-dials)
+				if len(w.Dials) != dials {
+					t.Errorf("%d dials", len(w.Dials)-dials)
 				}
 				return took
 			})
@@ -53,15 +46,15 @@ func TestATakeoverInBadWeatherCostsNoDial(t *testing.T) {
 }
 
 func TestAnExitThatDiesAsTheSessionFallsIdleCostsNoDial(t *testing.T) {
-	for quiet := 10 * second; quiet < 13*second; quiet += 300 * time.Millisecond {
-		t.Run(quiet.String(), func(t *testing.T) {
+	for pause := 10 * second; pause < 13*second; pause += 300 * time.Millisecond {
+		t.Run(pause.String(), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
-				w.run(70 * second)
+				w.Run(70 * second)
 				w.mustFetch(1000, second)
-				w.run(quiet)
-				w.primary().kill()
+				w.Run(pause)
+				w.primary().Kill()
 				took := w.until(40*second, "failover", func() bool { return w.count(report.Failover) > 0 })
-				w.expect(report.Dial, MaxCarriers)
+				w.expect(report.Dial, pilot.MaxCarriers)
 				return took
 			})
 		})
@@ -72,13 +65,13 @@ func TestAnExitThatDiesAsTheSessionFallsIdleCostsNoDial(t *testing.T) {
 func TestALateWelcomeGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		l := w.pilot.links[1]
-		w.fault("hold dir=down for=1.5s relay=" + l.relay.Addr.String())
-		w.pilot.dropJoint(w.now, l.joints[0])
-		w.drive()
-		w.run(second / 10)
-		w.fault("freeze dir=up relay=" + l.relay.Addr.String())
-		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
+		l := w.Pilot.Links()[1]
+		w.fault("hold dir=down for=1.5s relay=" + l.Addr().String())
+		w.Pilot.DropJoint(w.Clock(), l)
+		w.Drive()
+		w.Run(second / 10)
+		w.fault("freeze dir=up relay=" + l.Addr().String())
+		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }
 
@@ -88,8 +81,8 @@ func TestTakeoversInARowAreAllQuick(t *testing.T) {
 		w.settle()
 		for n := range 3 {
 			w.fetch(endless)
-			w.run(3 * second)
-			w.primary().kill()
+			w.Run(3 * second)
+			w.primary().Kill()
 			took = w.until(3500*time.Millisecond, "failover", func() bool { return w.count(report.Failover) > n })
 		}
 		return took
@@ -99,8 +92,8 @@ func TestTakeoversInARowAreAllQuick(t *testing.T) {
 func TestRequestMadeDuringTakeoverWaits(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		w.primary().kill()
-		w.until(2*second, "trouble", func() bool { return w.pilot.troubled })
+		w.primary().Kill()
+		w.until(2*second, "trouble", func() bool { return w.Pilot.Troubled() })
 		return w.mustFetch(1000, 5*second)
 	})
 }
@@ -108,7 +101,7 @@ func TestRequestMadeDuringTakeoverWaits(t *testing.T) {
 func TestPrimaryRestarts(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		w.primary().restart()
+		w.primary().Restart()
 		return w.until(2*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 	})
 }
@@ -116,12 +109,12 @@ func TestPrimaryRestarts(t *testing.T) {
 func TestBothExitsDie(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		cut := w.busy()
-		w.standby().kill()
-		w.primary().kill()
+		w.standby().Kill()
+		w.primary().Kill()
 		took := w.until(15*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
 		w.mustFetch(1000, 5*second)
 		if cut.reason() != "lost" {
-			t.Errorf("stream: %v", cut.err)
+			t.Errorf("stream: %v", cut.err())
 		}
 		return took
 	})
@@ -130,13 +123,13 @@ func TestBothExitsDie(t *testing.T) {
 func TestEveryExitDiesAndOneReturns(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		for _, x := range w.exits {
-			x.kill()
+		for _, x := range w.Exits {
+			x.Kill()
 		}
 		w.until(40*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
-		w.run(time.Minute)
+		w.Run(time.Minute)
 		w.expectState(report.NoExit)
-		w.exits[3].restart() // the one that the invite does not name
+		w.Exits[3].Restart() // the one that the invite does not name
 		return w.mustFetch(1000, 20*second)
 	})
 }
@@ -145,8 +138,8 @@ func TestExitDiesDuringBlackout(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
 		w.fault("blackout for=100s")
-		w.primary().kill()
-		w.run(100 * second)
+		w.primary().Kill()
+		w.Run(100 * second)
 		w.expect(report.Failover, 0)
 		took := w.mustFetch(1000, 15*second)
 		w.expect(report.Failover, 1)
@@ -159,11 +152,11 @@ func TestExitDiesDuringBlackout(t *testing.T) {
 func TestNoFalseTakeover(t *testing.T) {
 	seeds(t, "hostile", func(t *testing.T, w *world) time.Duration {
 		w.fetch(endless)
-		w.run(20 * second)
-		w.primary().isolated = true
+		w.Run(20 * second)
+		w.primary().Isolate()
 		for range 10 {
 			w.fault("blackout for=2s")
-			w.run(9 * second)
+			w.Run(9 * second)
 		}
 		w.expect(report.Failover, 0)
 		w.expect(report.SessionLost, 0)
@@ -175,10 +168,10 @@ func TestNoFalseTakeover(t *testing.T) {
 func TestNoFalseTakeoverAfterALongBlackout(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		w.primary().isolated = true
+		w.primary().Isolate()
 		for range 12 {
 			w.fault("blackout for=40s")
-			w.run(105 * second)
+			w.Run(105 * second)
 		}
 		w.expect(report.Failover, 0)
 		return 0
@@ -188,14 +181,14 @@ func TestNoFalseTakeoverAfterALongBlackout(t *testing.T) {
 func TestExitReachableThroughOtherRelaysOnly(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		f := w.busy()
-		for _, l := range w.pilot.links {
-			w.wires[l.id].relay.cutOff = w.primary().id
+		for _, l := range w.Pilot.Links() {
+			w.primary().CutOff(l.Addr())
 		}
-		w.run(2 * second)
+		w.Run(2 * second)
 		took := w.mustFetch(1000, 12*second)
-		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == MaxCarriers })
-		if w.expect(report.Failover, 0); f.done {
-			t.Errorf("stream: %v", f.err)
+		w.until(3*time.Minute, "full set of carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
+		if w.expect(report.Failover, 0); f.done() {
+			t.Errorf("stream: %v", f.err())
 		}
 		return took
 	})
@@ -203,16 +196,15 @@ func TestExitReachableThroughOtherRelaysOnly(t *testing.T) {
 
 func TestExitDrains(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
-		old, dials := w.settle().primary(), len(w.flows)
+		old, dials := w.settle().primary(), len(w.Dials)
 		long := w.fetch(5_000_000)
-		w.run(second)
-		old.verdict = &join.Welcome{Verdict: join.Elsewhere}
-		old.note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		w.Run(second)
+		old.Drain()
 		took := w.slowest(w.browse(3 * second))
 		w.finish(long, time.Minute)
-		w.until(5*second, "end of the old session", func() bool { return len(w.pilot.tunnels) == 1 })
-		if w.primary() == old || len(w.flows) != dials {
-			t.Errorf("still at exit %d, or %d dials", old.id, len(w.flows)-dials)
+		w.until(5*second, "end of the old session", func() bool { return w.Pilot.Sessions() == 1 })
+		if w.primary() == old || len(w.Dials) != dials {
+			t.Errorf("still at exit %d, or %d dials", old.ID(), len(w.Dials)-dials)
 		}
 		return took
 	})
@@ -222,9 +214,9 @@ func TestADrainFindsNoFaultWithAnIdleSessionsCarriers(t *testing.T) {
 	for wait := time.Duration(0); wait < 30*second; wait += 4 * second {
 		t.Run(wait.String(), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
-				w.run(20*second + wait)
-				w.primary().note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
-				w.run(10 * second)
+				w.Run(20*second + wait)
+				w.primary().Drain()
+				w.Run(10 * second)
 				w.expect(report.CarrierAbandoned, 0)
 				return 0
 			})
@@ -234,11 +226,11 @@ func TestADrainFindsNoFaultWithAnIdleSessionsCarriers(t *testing.T) {
 
 func TestOverloadedExitsSendTheClientElsewhere(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
-		w.exits[0].verdict = &join.Welcome{Verdict: join.RetryAfter, Wait: 5 * second}
-		w.exits[1].verdict = &join.Welcome{Verdict: join.Elsewhere, Card: w.exits[3].card}
+		w.Exits[0].Answer(&join.Welcome{Verdict: join.RetryAfter, Wait: 5 * second})
+		w.Exits[1].Answer(&join.Welcome{Verdict: join.Elsewhere, Card: w.Exits[3].Card()})
 		took := w.mustFetch(1000, 6*second)
-		if w.primary() != w.exits[3] {
-			t.Errorf("at exit %d", w.primary().id)
+		if w.primary() != w.Exits[3] {
+			t.Errorf("at exit %d", w.primary().ID())
 		}
 		return took
 	})
@@ -247,15 +239,15 @@ func TestOverloadedExitsSendTheClientElsewhere(t *testing.T) {
 func TestRetryAfterHoldsTheSession(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		f, primary := w.busy(), w.primary()
-		primary.verdict = &join.Welcome{Verdict: join.RetryAfter, Wait: 2 * second}
-		for _, l := range w.pilot.links {
-			w.fault("burn relay=" + l.relay.Addr.String())
+		primary.Answer(&join.Welcome{Verdict: join.RetryAfter, Wait: 2 * second})
+		for _, l := range w.Pilot.Links() {
+			w.fault("burn relay=" + l.Addr().String())
 		}
-		w.run(time.Minute)
-		primary.verdict = nil
+		w.Run(time.Minute)
+		primary.Answer(nil)
 		took := w.mustFetch(1000, 5*second)
-		if w.expect(report.Failover, 0); f.done {
-			t.Errorf("stream: %v", f.err)
+		if w.expect(report.Failover, 0); f.done() {
+			t.Errorf("stream: %v", f.err())
 		}
 		return took
 	})
@@ -263,24 +255,24 @@ func TestRetryAfterHoldsTheSession(t *testing.T) {
 
 func TestRefusalFailsWaitingStreams(t *testing.T) {
 	w := newWorld(t, "clean", 1)
-	for _, x := range w.exits {
-		x.verdict = &join.Welcome{Verdict: join.Refused, Reason: "too many sessions"}
+	for _, x := range w.Exits {
+		x.Answer(&join.Welcome{Verdict: join.Refused, Reason: "too many sessions"})
 	}
 	f := w.fetch(1000)
-	w.until(5*second, "refusal", func() bool { return f.done })
+	w.until(5*second, "refusal", f.done)
 	w.expectState(report.NoExit)
-	w.exits[0].verdict = nil
+	w.Exits[0].Answer(nil)
 	w.mustFetch(1000, 5*second)
 }
 
 func TestRevoked(t *testing.T) {
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
-	w.primary().note(join.NoteRevoked, []byte("leaked"))
-	w.until(2*second, "stop", w.pilot.Done)
+	w.Revoke()
+	w.until(2*second, "stop", w.Pilot.Done)
 	w.expectState(report.Revoked)
-	if again := w.fetch(1); f.reason() != "revoked" || !errors.Is(again.err, ErrRevoked) {
-		t.Errorf("open stream: %v; new stream: %v", f.err, again.err)
+	if again := w.fetch(1); f.reason() != "revoked" || !errors.Is(again.err(), pilot.ErrRevoked) {
+		t.Errorf("open stream: %v; new stream: %v", f.err(), again.err())
 	}
 }
 
@@ -288,10 +280,10 @@ func TestStopSaysGoodbye(t *testing.T) {
 	w := newWorld(t, "clean", 1)
 	w.mustFetch(1000, second)
 	primary := w.primary()
-	w.pilot.Stop(w.now)
-	w.drive()
-	w.until(second, "stop", w.pilot.Done)
-	if w.run(second); len(primary.live()) > 0 {
+	w.Pilot.Stop(w.Clock())
+	w.Drive()
+	w.until(second, "stop", w.Pilot.Done)
+	if w.Run(second); primary.Held() > 0 {
 		t.Error("the exit still holds the session")
 	}
 }
@@ -302,7 +294,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind uint8, exit uint16, payload []byte) {
 		w := newWorld(t, "clean", 1)
 		w.mustFetch(100, second)
-		w.down(w.wires[1], carrier.Message{Type: carrier.Type(kind), Exit: exit, Payload: payload})
+		w.Inject(1, carrier.Message{Type: carrier.Type(kind), Exit: exit, Payload: payload})
 		w.mustFetch(100, 5*second)
 		w.expect(report.SessionStarted, 1)
 	})
@@ -313,12 +305,12 @@ func TestTakeoverGivesAFrozenCarrierNoMoreTime(t *testing.T) {
 		t.Run(lead.String(), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 				w.busy()
-				l := w.pilot.links[1]
-				w.fault("freeze relay=" + l.relay.Addr.String())
-				w.run(lead)
-				w.primary().kill()
-				w.primary().restart()
-				return w.until(2900*time.Millisecond-lead, "abandonment", func() bool { return l.state == report.Abandoned })
+				l := w.Pilot.Links()[1]
+				w.fault("freeze relay=" + l.Addr().String())
+				w.Run(lead)
+				w.primary().Kill()
+				w.primary().Restart()
+				return w.until(2900*time.Millisecond-lead, "abandonment", func() bool { return l.State() == report.Abandoned })
 			})
 		})
 	}
@@ -328,11 +320,11 @@ func TestADrainingSessionsEventsSayWhoseTheyAre(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()
 		old := w.primary()
-		old.note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		old.Drain()
 		w.until(10*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
-		old.kill()
+		old.Kill()
 		w.until(30*second, "failover", func() bool { return w.count(report.Failover) == 1 })
-		for _, e := range w.events {
+		for _, e := range w.Events {
 			if e.Name == report.Failover && !e.Draining || e.Name == report.SessionStarted && e.Draining {
 				t.Errorf("%+v", e)
 			}
@@ -346,15 +338,15 @@ func TestTakeoverGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
 		t.Run(lead.String(), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 				w.busy()
-				l := w.pilot.links[1]
-				w.fault("freeze dir=up relay=" + l.relay.Addr.String())
+				l := w.Pilot.Links()[1]
+				w.fault("freeze dir=up relay=" + l.Addr().String())
 				// The exit goes on sending through it until it dies.
-				for end := w.now + lead; w.now < end; w.run(50 * time.Millisecond) {
-					w.down(w.wires[l.id], carrier.Message{Type: carrier.Data})
+				for end := w.Now + lead; w.Now < end; w.Run(50 * time.Millisecond) {
+					w.Inject(l.ID(), carrier.Message{Type: carrier.Data})
 				}
-				w.primary().kill()
-				w.primary().restart()
-				return w.until(3*second-lead, "abandonment", func() bool { return l.state == report.Abandoned })
+				w.primary().Kill()
+				w.primary().Restart()
+				return w.until(3*second-lead, "abandonment", func() bool { return l.State() == report.Abandoned })
 			})
 		})
 	}
@@ -363,47 +355,46 @@ func TestTakeoverGivesAHalfFrozenCarrierNoMoreTime(t *testing.T) {
 func TestDataForADroppedJoinKeepsNoCarrierAlive(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()
-		l, old := w.pilot.links[1], w.primary()
-		w.pilot.takeOver(w.now, w.pilot.lead())
-		stale := carrier.Message{Type: carrier.Data, Exit: old.id, Payload: []byte{byte(join.TypeData) << 6, 0, 0, 0, 0, 0}}
+		l, old := w.Pilot.Links()[1], w.primary()
+		w.Pilot.TakeOver(w.Clock())
+		stale := carrier.Message{Type: carrier.Data, Exit: old.ID(), Payload: []byte{byte(join.TypeData) << 6, 0, 0, 0, 0, 0}}
 		for i := range 30 {
-			w.after(time.Duration(i)*100*time.Millisecond, func() {
-				w.down(w.wires[l.id], stale)
-				w.down(w.wires[l.id], carrier.Message{Type: carrier.Draining})
+			w.After(time.Duration(i)*100*time.Millisecond, func() {
+				w.Inject(l.ID(), stale)
+				w.Inject(l.ID(), carrier.Message{Type: carrier.Draining})
 			})
 		}
-		for _, other := range w.pilot.links {
-			w.fault("freeze dir=up relay=" + other.relay.Addr.String())
+		for _, other := range w.Pilot.Links() {
+			w.fault("freeze dir=up relay=" + other.Addr().String())
 		}
-		w.drive()
-		return w.until(3*second, "abandonment", func() bool { return l.state == report.Abandoned })
+		w.Drive()
+		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }
 
 func TestAGoodbyeStartsAFrozenCarriersThreeSeconds(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		last := w.busy()
-		w.primary().note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		w.primary().Drain()
 		w.until(10*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
-		w.run(15 * second) // the new one falls idle
-		l := w.pilot.links[1]
-		w.fault("freeze relay=" + l.relay.Addr.String())
-		last.stream.Close(w.now)
-		w.drive()
-		w.until(second, "the goodbye", func() bool { return len(w.pilot.tunnels) == 1 })
-		return w.until(2500*time.Millisecond, "abandonment", func() bool { return l.state == report.Abandoned })
+		w.Run(15 * second) // the new one falls idle
+		l := w.Pilot.Links()[1]
+		w.fault("freeze relay=" + l.Addr().String())
+		last.Abort()
+		w.until(second, "the goodbye", func() bool { return w.Pilot.Sessions() == 1 })
+		return w.until(2500*time.Millisecond, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }
 
 func TestASecondSessionsHelloStartsAFrozenCarriersThreeSeconds(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().mustFetch(10_000, 3*second)
-		w.pilot.lead().streams++ // a quiet stream keeps the old session
-		w.run(15 * second)
-		l := w.pilot.links[1]
-		w.fault("freeze relay=" + l.relay.Addr.String())
-		w.primary().note(join.NoteDrain, join.Drain{Within: time.Minute}.Marshal())
+		w.fetch(quiet) // which keeps the old session
+		w.Run(15 * second)
+		l := w.Pilot.Links()[1]
+		w.fault("freeze relay=" + l.Addr().String())
+		w.primary().Drain()
 		w.until(5*second, "the drain", func() bool { return w.count(report.ExitDraining) == 1 })
-		return w.until(2900*time.Millisecond, "abandonment", func() bool { return l.state == report.Abandoned })
+		return w.until(2900*time.Millisecond, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }

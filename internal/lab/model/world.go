@@ -66,13 +66,19 @@ func (w *World) After(d time.Duration, f func()) {
 }
 
 // Run lets d pass.
-func (w *World) Run(d time.Duration) {
-	end := w.Now + d
-	for at, ok := w.agenda.Next(); ok && at <= end; at, ok = w.agenda.Next() {
+func (w *World) Run(d time.Duration) { w.RunUntil(d, func() bool { return false }) }
+
+// RunUntil stops at the first moment when done holds, and reports whether that came within limit.
+func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
+	for end := w.Now + limit; !done(); w.agenda.Take()() {
+		at, ok := w.agenda.Next()
+		if !ok || at > end {
+			w.Now = end
+			return done()
+		}
 		w.Now = at
-		w.agenda.Take()()
 	}
-	w.Now = end
+	return true
 }
 
 // Fault applies a middlebox fault, given in its text form.

@@ -31,6 +31,8 @@ type client struct {
 	port     uint16     // of its last dial
 	call     call
 	holdsEnd []time.Duration // when each hold on its flows ends
+	quirks   Quirks
+	onEvent  func(report.Event) // may be nil
 
 	// What its state folder holds, and when each was saved.
 	gate             []time.Duration
@@ -204,6 +206,9 @@ func (r *clientRun) dial(out pilot.Output) {
 func (c *client) log(e report.Event) {
 	w := c.w
 	w.result.Events[e.Name]++
+	if c.onEvent != nil {
+		c.onEvent(e)
+	}
 	w.trace("%s %s #%d %s %s exit=%d %s", c.name, e.Name, e.Carrier, e.Relay, e.Kind, e.Exit, e.Reason)
 	event := &history.Event{Name: string(e.Name), Draining: e.Draining, Relay: e.Relay, Kind: e.Kind, Exit: e.Exit, Reason: e.Reason}
 	if r := e.Reset; r != nil {

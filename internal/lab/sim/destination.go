@@ -35,7 +35,7 @@ type destination struct {
 func (r *exitRun) Connect(to dest.Addr, tunnel egress.Tunnel) exit.Connection {
 	w := r.w
 	s := w.streams[must(strconv.Atoi(strings.TrimSuffix(to.Name, streamDomain)))-1]
-	d := &destination{start: r.w.Wall(), stream: s, exit: r, tunnel: tunnel, rtt: w.between(time.Millisecond, 60*time.Millisecond)}
+	d := &destination{start: r.w.Wall(), stream: s, exit: r, tunnel: tunnel, rtt: w.between(time.Millisecond, w.destRTT)}
 	r.connections = append(r.connections, d)
 	if s.Opens++; s.Opens > 1 {
 		w.Broke("P3.once: %v reached its destination twice", s)

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/exit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -22,6 +23,8 @@ type exitNode struct {
 
 	// hurtUntil is when the last fault ended that could justify a takeover.
 	hurtUntil time.Duration
+	// verdict, if set, answers every request for a session in the exit's place.
+	verdict *join.Welcome
 }
 
 // An exitRun is a real exit, and the environment that it runs in.
@@ -68,6 +71,18 @@ func (r *exitRun) die(machine bool) {
 			e.hangUp()
 		}
 	}
+}
+
+func (r *exitRun) receive(p trunk.Packet) {
+	if kind, _, _ := join.Peek(p.Data); kind == join.TypeHello && r.host.verdict != nil {
+		key := join.StaticKey{Private: [32]byte(r.host.node.NoiseKey.Bytes()), Public: r.host.certificate.Key}
+		if request := must(join.Receive(&key, p.Data)); request.Hello.Intent != join.Ask {
+			answer, _, err := request.Answer(*r.host.verdict)
+			outbox{r}.Add(p.Route, must(answer, err))
+			return
+		}
+	}
+	r.Received([]trunk.Packet{p})
 }
 
 // outbox implements exit.Outbox.

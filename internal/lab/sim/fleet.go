@@ -28,16 +28,30 @@ type authority struct {
 	relayList []byte // signed; nil until a relay has moved
 	digest    uint64
 	moves     int
+	revoked   bool // every account
 }
 
 func (w *world) build(p plan) {
-	w.signer = fleet.NewSigner([32]byte{1})
-	for i, addr := range w.Relays() {
+	w.addRelays(w.Relays())
+	w.addExits(p)
+	for range p.clients {
+		c := w.addClient(w.Random.Perm(p.exits))
+		w.After(warmUp, func() {
+			c.start(false)
+			c.work(p.habit)
+		})
+	}
+}
+
+func (w *world) addRelays(addrs []netip.AddrPort) {
+	for i, addr := range addrs {
 		entry := fleet.Relay{ID: uint16(firstRelayID + i), Revision: 1, Addr: addr, Secret: carrier.Secret{1}, ServerName: "relay.example"}
 		w.relays = append(w.relays, &relay{Relay: entry, process: w.newProcess()})
 	}
 	w.digest = fleet.DigestRelays(w.relayEntries())
+}
 
+func (w *world) addExits(p plan) {
 	for i := range p.exits {
 		id := uint16(i + 1)
 		key := must(ecdh.X25519().NewPrivateKey(append(make([]byte, 30), byte(id), 0)))
@@ -52,20 +66,18 @@ func (w *world) build(p plan) {
 		x.start(0, false)
 		w.cards, w.exits = append(w.cards, card), append(w.exits, x)
 	}
+}
 
-	for i := range p.clients {
-		account := fleet.Account{ID: fleet.AccountID(i + 1)}
-		invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Relays: w.relayEntries()}
-		for _, j := range w.Random.Perm(p.exits)[:min(p.exits, fleet.ExitsPerInvite)] {
-			invite.Exits = append(invite.Exits, w.exits[j].certificate)
-		}
-		c := newClient(w, account.ID, invite)
-		w.clients = append(w.clients, c)
-		w.After(warmUp, func() {
-			c.start(false)
-			c.work(p.habit)
-		})
+// addClient gives it an invite that names the first few of those exits.
+func (w *world) addClient(exits []int) *client {
+	account := fleet.Account{ID: fleet.AccountID(len(w.clients) + 1)}
+	invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Relays: w.relayEntries()}
+	for _, i := range exits[:min(len(exits), fleet.ExitsPerInvite)] {
+		invite.Exits = append(invite.Exits, w.exits[i].certificate)
 	}
+	c := newClient(w, account.ID, invite)
+	w.clients = append(w.clients, c)
+	return c
 }
 
 func (w *world) relayEntries() (entries []fleet.Relay) {
@@ -102,6 +114,10 @@ func (w *world) readdress(old netip.AddrPort) {
 		records = append(records, must(w.signer.SignRecord(fleet.Record{Revision: r.Revision, Relay: &r})))
 	}
 	w.relayList, w.digest = fleet.AppendRecords(nil, records), fleet.DigestRelays(w.relayEntries())
+	w.publish()
+}
+
+func (w *world) publish() {
 	for _, x := range w.exits {
 		x.run.do(x.run.FleetChanged)
 	}
@@ -111,6 +127,6 @@ func (w *world) readdress(old netip.AddrPort) {
 // one only means that it cannot admit anyone before it has met another exit.
 
 func (r *exitRun) Ready() bool                              { return r.w.Now >= r.readyAt && !r.ignorant }
-func (r *exitRun) Revoked(fleet.AccountID) bool             { return false }
+func (r *exitRun) Revoked(fleet.AccountID) bool             { return r.w.revoked }
 func (r *exitRun) RelayList(fleet.Account) ([]byte, uint64) { return r.w.relayList, r.w.digest }
 func (r *exitRun) Report(fleet.Account, []byte)             {}

@@ -8,6 +8,8 @@
 // confirms and takeovers are checked as they happen. At the end every fault is
 // lifted, all work must finish and all memory must come back, and the run's
 // history goes to the same checker that judges real processes.
+//
+// A [Stage] is the same network with no scenario, for tests that tell a story.
 package sim
 
 import (
@@ -19,6 +21,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -82,7 +85,8 @@ type world struct {
 
 	cuts     map[hop]int // how many faults block each hop between servers
 	meshLag  time.Duration
-	carriers uint32 // relays number their carriers from it
+	destRTT  time.Duration // the longest between an exit and a destination
+	carriers uint32        // relays number their carriers from it
 	// copied is the highest offset of each upload that has reached a standby.
 	copied map[uploadID]uint64
 
@@ -90,18 +94,31 @@ type world struct {
 	stopping bool          // no new work starts
 }
 
+func newWorld(p plan, seed uint64, o Options) (*world, error) {
+	base, err := model.New(p.network, seed)
+	if err != nil {
+		return nil, err
+	}
+	return &world{
+		World: base, options: o, cuts: map[hop]int{}, copied: map[uploadID]uint64{}, meshLag: p.meshLag, destRTT: 60 * time.Millisecond,
+		authority: authority{signer: fleet.NewSigner([32]byte{1})},
+		result:    Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
+	}, nil
+}
+
 // Run runs one seed of a scenario. An error means that it could not start.
 func Run(s Scenario, seed uint64, o Options) (Result, error) {
 	plan := s.draw(seed, o)
-	base, err := model.New(plan.network, seed)
+	w, err := newWorld(plan, seed, o)
 	if err != nil {
 		return Result{}, err
 	}
-	w := &world{
-		World: base, options: o, cuts: map[hop]int{}, copied: map[uploadID]uint64{}, meshLag: plan.meshLag,
-		result: Result{Events: map[report.EventName]int{}, Faults: map[string]int{}},
+	w.OnEvent = func(e middlebox.Event) {
+		if e.Event == middlebox.EventBurn && e.Until.IsZero() {
+			w.After(reviveAfter, func() { w.readdress(e.Relay) })
+		}
+		w.observe(e)
 	}
-	w.OnEvent = w.observe
 	w.trace("%s on %s: %d exits, %d clients", s.Name, plan.network, plan.exits, plan.clients)
 	w.play(s, plan)
 
@@ -171,9 +188,6 @@ func (w *world) await(limit time.Duration, done func() bool) bool {
 }
 
 func (w *world) observe(e middlebox.Event) {
-	if e.Event == middlebox.EventBurn && e.Until.IsZero() {
-		w.After(reviveAfter, func() { w.readdress(e.Relay) })
-	}
 	r := e.Record()
 	if r.Fault != nil {
 		w.trace("middlebox %s %s%s", e.Event, r.Fault.Target, e.Detail)

@@ -36,15 +36,18 @@ type stream struct {
 }
 
 // connect starts a stream, which leaves with the next use of its App.
-func (r *clientRun) connect(kind load.Kind) *stream {
+func (r *clientRun) connect(kind load.Kind) (*stream, error) {
 	w := r.w
 	s := &stream{w: w, client: r, number: len(w.streams) + 1, kind: kind, start: w.Wall(), fed: w.Wall()}
 	s.Conn = w.NewConn(s.number)
-	s.Stream = must(r.pilot.Open(r.Now(), must(dest.New(strconv.Itoa(s.number)+streamDomain, 443)).Append(nil)))
+	var err error
+	if s.Stream, err = r.pilot.Open(r.Now(), must(dest.New(strconv.Itoa(s.number)+streamDomain, 443)).Append(nil)); err != nil {
+		return nil, err
+	}
 	s.User = s
 	s.App.Attach(s, r.drive)
 	w.streams, r.open = append(w.streams, s), append(r.open, s)
-	return s
+	return s, nil
 }
 
 // streamDomain follows a stream's number in the name of its destination.

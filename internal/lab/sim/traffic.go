@@ -62,7 +62,7 @@ func (c *client) repeat(gap func() time.Duration, f func()) {
 
 // fetch makes one request. Some are large, and some end their half at once.
 func (r *clientRun) fetch(unsteady bool) *stream {
-	w, s := r.w, r.connect(load.Fetch)
+	w, s := r.w, must(r.connect(load.Fetch))
 	request, reply := 1+w.Random.Uint64N(800), 1+w.Random.Uint64N(12_000)
 	if w.oneIn(20) {
 		reply *= 20
@@ -106,7 +106,7 @@ func (s *stream) cutSoon(within time.Duration) {
 
 // transfer keeps a stream moving until the world stops, and then ends it cleanly.
 func (r *clientRun) transfer(kind load.Kind, h habit) *stream {
-	w, s := r.w, r.connect(kind)
+	w, s := r.w, must(r.connect(kind))
 	from, to, chunk := &s.App, &s.Origin, h.chunk
 	after := r.after
 	if kind == load.Download {

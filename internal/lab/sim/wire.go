@@ -30,6 +30,12 @@ const (
 	tcpRetry = 250 * time.Millisecond
 )
 
+// Quirks are what may happen to a client's dials besides the middlebox.
+type Quirks struct {
+	Stalls  pilot.CarrierID // a dial that is answered, and gets no further
+	Proxied bool            // something nearer than the middlebox completes TCP's handshakes
+}
+
 // A wire is one carrier. A tls one keeps its order, and loses nothing at random:
 // TCP's own resending is not modelled.
 type wire struct {
@@ -61,9 +67,15 @@ func (c *wire) dial(out pilot.Output) {
 		size = leanSize
 	}
 	deadline := client.Now() + carrier.DialTimeout
+	begun := func() { client.pilot.HandleAnswered(client.Now(), c.id) }
+	if client.quirks.Proxied && c.tcp() {
+		client.after(time.Millisecond, func() { c.toClient(begun) })
+	}
 	answered := func(netip.Addr) {
 		c.toClient(func() {
-			if !c.up {
+			if c.id == client.quirks.Stalls {
+				begun()
+			} else if !c.up {
 				c.up = true
 				client.pilot.HandleUp(client.Now(), c.id)
 			}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/session"
+)
+
+// A Stage is a network of four exits and one client, in which nothing happens
+// but what the caller does: there is no traffic, no fault ends by itself, and
+// no operator moves a burned relay. Wrong bytes and confirms are in its Faults.
+type Stage struct {
+	*model.World
+	*Quirks
+	Pilot  *pilot.Pilot
+	Invite *fleet.Invite // it names all exits but the last
+	Exits  []Exit        // by their ids, which count from 1
+
+	Events []report.Event  // the client's
+	Dials  []time.Duration // when the middlebox saw each new flow
+
+	w      *world
+	client *clientRun
+}
+
+// NewStage returns a stage whose client has just started. Trace is as in [Options].
+func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage, error) {
+	p := plan{network: network, exits: 4, zones: 1, meshLag: time.Millisecond, drainTime: time.Minute}
+	w, err := newWorld(p, seed, Options{Trace: trace})
+	if err != nil {
+		return nil, err
+	}
+	w.destRTT = time.Millisecond
+	w.addRelays(w.Relays()[:relays])
+	w.addExits(p)
+	c := w.addClient([]int{0, 1, 2, 3})
+
+	s := &Stage{World: w.World, Quirks: &c.quirks, Invite: c.invite, w: w}
+	for _, x := range w.exits {
+		x.hurtUntil = session.Never // whether a takeover had cause is for the caller to judge
+		s.Exits = append(s.Exits, Exit{x})
+	}
+	c.onEvent = func(e report.Event) { s.Events = append(s.Events, e) }
+	w.OnEvent = func(e middlebox.Event) {
+		if w.observe(e); e.Event == middlebox.EventFlowStart {
+			s.Dials = append(s.Dials, e.Time.Sub(model.Origin))
+		}
+	}
+	w.Run(warmUp)
+	c.start(false)
+	s.client, s.Pilot = c.run, c.run.pilot
+	return s, nil
+}
+
+// Clock returns the time as the Pilot has it.
+func (s *Stage) Clock() session.Time { return s.client.Now() }
+
+// Drive must follow any input that the caller gives the Pilot.
+func (s *Stage) Drive() { s.client.drive() }
+
+// Suspend stops the client's process.
+func (s *Stage) Suspend() { s.client.paused = true }
+
+// Resume lets it go on. It notices nothing unless its Pilot is woken first.
+func (s *Stage) Resume() {
+	s.client.resume()
+	s.Drive()
+}
+
+// Sent counts the messages that the client has sent on its carriers.
+func (s *Stage) Sent() int { return s.w.offered.pings + s.w.offered.hellos + s.w.offered.others }
+
+// Inject has a carrier's relay send m, if the carrier is still open.
+func (s *Stage) Inject(id pilot.CarrierID, m carrier.Message) {
+	if i := s.client.wireAt(id); i >= 0 {
+		m.Payload = slices.Clone(m.Payload)
+		s.client.wires[i].down(m)
+	}
+}
+
+// DrainRelay has a relay warn its clients from now on.
+func (s *Stage) DrainRelay(addr netip.AddrPort) { s.w.relayAt(addr).drain() }
+
+// MoveRelay gives a relay a new address, and returns it.
+func (s *Stage) MoveRelay(addr netip.AddrPort) netip.AddrPort {
+	r := s.w.relayAt(addr)
+	s.w.readdress(addr)
+	return r.Addr
+}
+
+// Revoke revokes the client's account.
+func (s *Stage) Revoke() {
+	s.w.revoked = true
+	s.w.publish()
+}
+
+// A Conn is a stream on a Stage.
+type Conn struct {
+	*model.Conn
+	stream *stream
+}
+
+// Connect opens a stream, which leaves with the next use of its App.
+func (s *Stage) Connect() (Conn, error) {
+	st, err := s.client.connect(load.Fetch)
+	if err != nil {
+		return Conn{}, err
+	}
+	return Conn{st.Conn, st}, nil
+}
+
+// Abort has the application cut the stream.
+func (c Conn) Abort() { c.stream.abort() }
+
+// An Exit is an exit's machine on a Stage.
+type Exit struct{ x *exitNode }
+
+// ID returns its node's id.
+func (e Exit) ID() uint16 { return e.x.node.ID }
+
+// Card returns its signed certificate.
+func (e Exit) Card() []byte { return e.x.node.Certificate }
+
+// Held returns the memory that its sessions hold.
+func (e Exit) Held() int64 { return e.x.run.Held() }
+
+// Kill cuts its power, so the others notice only its silence.
+func (e Exit) Kill() { e.x.run.die(true) }
+
+// Restart replaces its process at once, dead or alive.
+func (e Exit) Restart() {
+	e.x.run.die(false)
+	e.x.start(0, false)
+}
+
+// Drain asks its clients to leave within a minute. It closes when they have.
+func (e Exit) Drain() {
+	r := e.x.run
+	r.Drain(func() { r.die(false) })
+}
+
+// Isolate parts it from the other exits.
+func (e Exit) Isolate() {
+	for _, other := range e.x.w.exits {
+		e.x.w.block(bothWays.hops(e.ID(), other.node.ID))
+	}
+}
+
+// CutOff parts it from a relay.
+func (e Exit) CutOff(addr netip.AddrPort) {
+	w := e.x.w
+	r := w.relayAt(addr)
+	r.cutAt = w.Now
+	w.block(bothWays.hops(e.ID(), r.ID))
+}
+
+// Answer makes verdict its answer to every request for a session; nil ends that.
+func (e Exit) Answer(verdict *join.Welcome) { e.x.verdict = verdict }
