@@ -51,7 +51,11 @@ func (e *Engine) apply(now time.Time, f Fault) (int, error) {
 	if f.Kind == FaultRebind || f.Kind == FaultMove {
 		return e.readdress(now, f)
 	}
-	e.emit(now, Event{Event: EventFault, Detail: f.String()})
+	ev := Event{Event: EventFault, Detail: f.String()}
+	if s := e.subscribers[f.Subscriber]; s != nil {
+		ev.Subscriber = s.id
+	}
+	e.emit(now, ev)
 	switch f.Kind {
 	case FaultSet:
 		return 0, e.set(now, f.Settings)

@@ -392,3 +392,15 @@ func TestEachDirectionIsLoggedWhenItShutsAndOpens(t *testing.T) {
 		t.Errorf("logged %q", got)
 	}
 }
+
+func TestAFaultIsLoggedUnderTheSubscriberThatItWasAimedAt(t *testing.T) {
+	r := newRig(t, "clean")
+	r.expect(udpFlow(1, 1000, 1), Up, "")
+	for text, want := range map[string]string{"throttle rate=64k subscriber=198.19.0.1": "198.19.0.1", "throttle rate=64k": ""} {
+		r.events = nil
+		r.fault(text)
+		if got := r.events[0].Record(); got.Fault == nil || got.Client != want {
+			t.Errorf("%s: logged as %+v, want a fault of client %q", text, got, want)
+		}
+	}
+}
