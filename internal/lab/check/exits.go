@@ -205,12 +205,28 @@ func (c *client) checkFailoverDials(j *judge, old term, failover record) {
 		j.measure(p3Standby, "slowest failover of a busy session", failover.Time.Sub(fault.from))
 	}
 	dial, dialled := c.firstEvent(fault.from, failover.Time, evDial)
+	if dialled && c.addsSpare(fault.from, dial) {
+		dial, dialled = c.firstEvent(dial.Time.Add(time.Nanosecond), failover.Time, evDial)
+	}
 	switch {
 	case !dialled:
 		j.count(p3NoDial, 1)
 	case !unsettled && !blackedOut && !c.crashed(quietFrom, failover.Time):
 		j.fail(p3NoDial, []record{fault.by, dial, failover}, "the client dialled during a failover, with all its carriers intact")
 	}
+}
+
+// addsSpare reports whether a dial made up for a missing carrier before the client
+// had logged any sign of the fault. Such a dial may fall due at any moment.
+func (c *client) addsSpare(fault time.Time, dial record) bool {
+	up := 0
+	for _, k := range c.carriers {
+		if k.covers(fault) {
+			up++
+		}
+	}
+	_, noticed := c.firstEvent(fault, dial.Time, evAbandoned, evClosed, evWaiting)
+	return up < carrierLimit && !noticed
 }
 
 // checkCopied looks for a confirm that no standby can have held: one for a stream
