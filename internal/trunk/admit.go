@@ -21,6 +21,8 @@ const (
 	// keep-alives.
 	spareSeconds   = 10
 	currentSeconds = 30
+	// goneSeconds is longer than a relay leaves the channel that it uses silent.
+	goneSeconds = 7
 )
 
 // A hello is a Hello that waits for its turn.
@@ -112,9 +114,24 @@ func (l *Listener) confirm(c *accepted) {
 	}
 	l.counts.handshakes.Add(1)
 	if old := (*l.current.Load())[c.peer]; old == nil || old.serial < c.serial {
-		current := maps.Clone(*l.current.Load())
-		current[c.peer] = c
-		l.current.Store(&current)
+		l.useLocked(c)
+	}
+}
+
+func (l *Listener) useLocked(c *accepted) {
+	current := maps.Clone(*l.current.Load())
+	current[c.peer] = c
+	l.current.Store(&current)
+}
+
+// fallBack returns to c, which is still heard, if a newer channel has gone
+// silent. That one was another process's, run from the same node file. The
+// relay that is left has its pings answered, so it would not say Hello again.
+func (l *Listener) fallBack(c *accepted) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if newer := (*l.current.Load())[c.peer]; newer == nil || newer.silence > goneSeconds {
+		l.useLocked(c)
 	}
 }
 
@@ -123,6 +140,7 @@ func (l *Listener) sweep() {
 	for _, c := range l.channels {
 		if c.silence++; c.heard.Swap(false) {
 			c.silence = 0
+			l.fallBack(c)
 		}
 		limit := spareSeconds
 		if (*l.current.Load())[c.peer] == c {
