@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -91,6 +92,10 @@ func New(config Config) (*Client, error) {
 	invite, err := fleet.ParseInvite(config.Invite)
 	if err != nil {
 		return nil, err
+	}
+	reaches := func(r fleet.Relay) bool { return r.Addr.Addr().Is4() == config.LocalAddr.Unmap().Is4() }
+	if config.LocalAddr.IsValid() && !config.LocalAddr.IsUnspecified() && !slices.ContainsFunc(invite.Relays, reaches) {
+		return nil, fmt.Errorf("the local address %v is of an IP version that none of the invite's relays has", config.LocalAddr)
 	}
 	if config.MemoryLimit == 0 {
 		config.MemoryLimit = DefaultMemoryLimit

@@ -54,6 +54,13 @@ func random(seed byte, size int) []byte {
 	return p
 }
 
+func TestALocalAddressThatCanReachNoRelayIsRefused(t *testing.T) {
+	if c, err := client.New(client.Config{Invite: os.Getenv("LARCHWAY_INVITE"), LocalAddr: netip.IPv6Loopback()}); err == nil {
+		c.Close()
+		t.Error("it would dial IPv4 relays from an IPv6 address for ever")
+	}
+}
+
 func TestConnIsANetConn(t *testing.T) {
 	c := start(t, client.Config{})
 	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {

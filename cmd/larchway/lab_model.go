@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"text/tabwriter"
 	"time"
@@ -26,6 +27,9 @@ func init() {
 		Example: "  larchway lab model --job main --seeds 3 clean lossy lossy,rtt=300ms",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, networks []string) error {
+			if seeds < 1 || paths < 1 || length < time.Second {
+				return errors.New("--seeds and --paths must be at least 1, and --for at least 1s")
+			}
 			results := make([]model.Result, len(networks)*seeds)
 			var runs errgroup.Group
 			for i := range results {

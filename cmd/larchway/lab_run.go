@@ -69,6 +69,9 @@ The attachments tun and direct need root on Linux; direct has no middlebox.
 		if err := parse(); err != nil {
 			return err
 		}
+		if config.Exits < 2 {
+			return errors.New("--exits must be at least 2, since an exit admits nobody until it has met another")
+		}
 		if config.Attachment == "" && config.Policy.Name == "open" {
 			config.Attachment = testbed.Direct
 		}

@@ -38,6 +38,8 @@ func init() {
 				return errors.New("--seeds and --parallel must be at least 1, and --for not negative")
 			case (trace || historyFile != "") && seeds*len(names) > 1:
 				return errors.New("--trace and --history need one scenario and one seed")
+			case o.Packets && !trace:
+				return errors.New("--packets needs --trace")
 			case trace:
 				o.Trace = out
 			}

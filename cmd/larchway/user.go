@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/skip2/go-qrcode"
@@ -104,6 +102,9 @@ func termsFlags(cmd *cobra.Command) func() (fleet.Account, error) {
 	return func() (fleet.Account, error) {
 		expiry, expiryErr := authority.ParseExpiry(*expires, time.Now())
 		kbit, rateErr := authority.ParseRate(*rate)
+		if !expiry.IsZero() { // 6m is minutes, which someone who meant months must see
+			fmt.Fprintf(cmd.ErrOrStderr(), "Expires at %s.\n", expiry.UTC().Format("2006-01-02 15:04 MST"))
+		}
 		return fleet.Account{Pool: *pool, Expires: expiry, RateKbit: kbit, MaxSessions: *sessions}, errors.Join(expiryErr, rateErr)
 	}
 }
@@ -197,16 +198,11 @@ func accountsToRevoke(a *authority.Authority, names []string, namesFile, inviteF
 }
 
 func accountOfInvite(a *authority.Authority, path string) (fleet.AccountID, error) {
-	f, err := os.Open(path)
+	text, err := readSecret(path)
 	if err != nil {
 		return 0, err
 	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, 1<<20))
-	if err != nil {
-		return 0, err
-	}
-	invite, err := fleet.ParseInvite(string(text))
+	invite, err := fleet.ParseInvite(text)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", path, err)
 	}

@@ -5,16 +5,19 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/recent"
 	"larchway.example/larchway/internal/tcpsock"
 )
 
 const (
 	directTimeout = 15 * time.Second
-	directQueue   = 64 // datagrams that may wait for a name to be resolved
+	directQueue   = 64   // datagrams that may wait for a name to be resolved
+	directPeers   = 1024 // addresses from which one socket takes answers
 )
 
 // Direct is the Network outside the tunnel. The zero value works.
@@ -46,15 +49,38 @@ func (d Direct) Associate(ctx context.Context, receive Receiver) (Association, e
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s := &directSocket{conn: pc.(*net.UDPConn), named: make(chan namedDatagram, directQueue), cancel: cancel}
-	go receiveAll(pc, receive)
+	go receiveAll(pc, func(from dest.Addr, p []byte) {
+		if s.knows(from.IP) {
+			receive(from, p)
+		}
+	})
 	go s.sendNamed(ctx, d.Resolver)
 	return s, nil
 }
 
+// A directSocket hears only the addresses that it has sent to. The application's
+// socket may use the tunnel too, and anyone on the path could pose as its peers there.
 type directSocket struct {
 	conn   *net.UDPConn
 	named  chan namedDatagram
 	cancel context.CancelFunc
+
+	mu    sync.Mutex
+	peers recent.Map[netip.Addr, struct{}]
+}
+
+func (s *directSocket) write(p []byte, to netip.AddrPort) {
+	s.mu.Lock()
+	s.peers.Put(to.Addr(), struct{}{}, directPeers)
+	s.mu.Unlock()
+	_, _ = s.conn.WriteToUDPAddrPort(p, to)
+}
+
+func (s *directSocket) knows(ip netip.Addr) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, ok := s.peers.Get(ip)
+	return ok
 }
 
 type namedDatagram struct {
@@ -64,7 +90,7 @@ type namedDatagram struct {
 
 func (s *directSocket) Send(to dest.Addr, p []byte) {
 	if to.IP.IsValid() {
-		_, _ = s.conn.WriteToUDPAddrPort(p, to.AddrPort())
+		s.write(p, to.AddrPort())
 		return
 	}
 	select {
@@ -90,7 +116,7 @@ func (s *directSocket) sendNamed(ctx context.Context, resolver *net.Resolver) {
 				}
 				name, ip = d.to.Name, ips[0].Unmap()
 			}
-			_, _ = s.conn.WriteToUDPAddrPort(d.payload, netip.AddrPortFrom(ip, d.to.Port))
+			s.write(d.payload, netip.AddrPortFrom(ip, d.to.Port))
 		}
 	}
 }

@@ -25,6 +25,9 @@ func ParseForward(text string) (Forward, error) {
 		return Forward{}, err
 	}
 	to, err := dest.Parse(remote)
+	if err == nil && to.Port == 0 {
+		err = fmt.Errorf("%q: nothing can listen on port 0", remote)
+	}
 	return Forward{Listen: local, To: to}, err
 }
 

@@ -28,6 +28,10 @@ const (
 
 var actions = map[string]Action{"tunnel": Tunnel, "direct": Direct, "block": Block}
 
+// asBrowsersDo gives a name the one spelling in which programs ask for it,
+// however its accents, case and dots were typed.
+var asBrowsersDo = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+
 // Set holds rules. The most specific one that matches wins, whatever their
 // order. The zero value is empty. Reading is safe once all are added.
 type Set struct {
@@ -64,9 +68,8 @@ func (s *Set) add(action Action, pattern string) error {
 		s.addRange(action, prefix.Masked())
 		return nil
 	}
-	domain := canonical(strings.TrimPrefix(strings.TrimPrefix(pattern, "*"), "."))
-	domain, err = idna.Punycode.ToASCII(domain)
-	if err != nil || !validDomain(domain) {
+	domain, err := asBrowsersDo.ToASCII(strings.TrimPrefix(strings.TrimPrefix(pattern, "*"), "."))
+	if domain = canonical(domain); err != nil || !validDomain(domain) {
 		return fmt.Errorf("%q is not a domain, an IP address or a range such as 192.0.2.0/24", pattern)
 	}
 	s.domains[domain] = action
@@ -96,6 +99,9 @@ func validDomain(domain string) bool {
 func (s *Set) Read(r io.Reader) error {
 	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop))) // as Windows saves text
 	for n := 1; lines.Scan(); n++ {
+		if strings.Contains(strings.TrimRight(lines.Text(), "\r"), "\r") { // a comment would hide all that follows
+			return fmt.Errorf("line %d: it has a carriage return and no line feed; save the file with Unix or Windows line ends", n)
+		}
 		line, _, _ := strings.Cut(lines.Text(), "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {

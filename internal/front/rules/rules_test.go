@@ -42,8 +42,20 @@ func TestMostSpecificRuleWins(t *testing.T) {
 	}
 }
 
+func TestADomainMayBeTypedInAnyForm(t *testing.T) {
+	for pattern, name := range map[string]string{
+		"cafe\u0301.test": "xn--caf-dma.test", "CAFÉ.test.": "xn--caf-dma.test", "例え。ｔｅｓｔ": "xn--r8jz45g.test",
+		"straße.test": "xn--strae-oqa.test", "a\u200b.test": "a.test", "_sip.r3---x.test": "_sip.r3---x.test",
+	} {
+		var s Set
+		if err := s.Add(Block, pattern); err != nil || s.Match(dest.Addr{Name: name}) != Block {
+			t.Errorf("%q does not block %s: %v", pattern, name, err)
+		}
+	}
+}
+
 func TestBadRuleNamesItsLine(t *testing.T) {
-	for _, line := range []string{"allow a.test", "direct", "direct a b", "direct 192.0.2.0/33", "direct 192.0.2", "block https://a.test", "block a..test", "block *"} {
+	for _, line := range []string{"allow a.test", "direct", "direct a b", "direct 192.0.2.0/33", "direct 192.0.2", "block https://a.test", "block a..test", "block *", "# old Mac\rblock a.test"} {
 		if err := new(Set).Read(strings.NewReader("\n" + line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
 			t.Errorf("%q: %v", line, err)
 		}
