@@ -35,6 +35,7 @@ type Fleet interface {
 	Ready() bool
 	Revoked(fleet.AccountID) bool
 	RelayList(fleet.Account) (list []byte, digest uint64)
+	RetiredExits(have []byte) []byte
 	Report(a fleet.Account, note []byte)
 }
 

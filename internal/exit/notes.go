@@ -23,6 +23,10 @@ type notesSent struct {
 	// relays is the digest of the list that the client has or has been sent.
 	relays      uint64
 	wantsRelays bool
+
+	// retired is the client's list of retired exits. It sends none that is empty.
+	retired         []byte
+	retiredAnswered bool
 }
 
 func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
@@ -39,7 +43,11 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 		if digest, err := join.ParseNumber(body); err == nil && !s.told.wantsRelays {
 			s.told.relays, s.told.wantsRelays = digest, true
 			s.noteRelays(now)
+			s.noteRetired(now)
 		}
+	case join.NoteHaveRetired:
+		s.told.retired, s.told.retiredAnswered = body, false
+		s.noteRetired(now)
 	case join.NoteReports:
 		s.exit.env.Fleet.Report(s.account, body)
 	}
@@ -62,6 +70,17 @@ func (s *live) noteRelays(now session.Time) {
 		s.core.SetNote(now, session.NoteKind(join.NoteRelays+i), page)
 	}
 	s.told.relays = digest
+}
+
+// noteRetired tells of retired exits that the client does not know. It then asks again.
+func (s *live) noteRetired(now session.Time) {
+	if !s.told.wantsRelays || s.told.retiredAnswered {
+		return
+	}
+	if news := s.exit.env.Fleet.RetiredExits(s.told.retired); news != nil {
+		s.told.retiredAnswered = true
+		s.core.SetNote(now, join.NoteRetired, news)
+	}
 }
 
 // noteStandby announces a new standby, or the lack of one.

@@ -35,7 +35,7 @@ func (s State) String() string {
 	return fmt.Sprintf("state %d", uint8(s))
 }
 
-// An Exit is what other nodes need to reach one exit. Clients never see it.
+// An Exit is what other nodes need to reach one exit. Clients see it only once it is retired.
 type Exit struct {
 	ID   NodeID
 	Key  [32]byte       // X25519 public key

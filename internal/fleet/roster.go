@@ -25,6 +25,8 @@ type Roster struct {
 	exits   []candidate
 	relays  map[string][]candidate // active ones, by pool
 	retired map[string][]candidate // by pool, the latest first
+
+	retiredExits []*Record // by id; at most MaxRetired
 }
 
 type candidate struct {
@@ -40,6 +42,8 @@ func NewRoster(key [32]byte, records []*Record) *Roster {
 		switch {
 		case r.Exit != nil && r.State == Active:
 			ro.exits = append(ro.exits, c)
+		case r.Exit != nil && r.State == Retired:
+			ro.retiredExits = append(ro.retiredExits, r)
 		case r.Relay != nil && r.State == Retired:
 			ro.retired[r.Pool] = append(ro.retired[r.Pool], c)
 		case r.Relay != nil:
@@ -49,6 +53,8 @@ func NewRoster(key [32]byte, records []*Record) *Roster {
 	for _, pool := range ro.retired {
 		slices.SortFunc(pool, func(a, b candidate) int { return cmp.Compare(b.record.Revision, a.record.Revision) })
 	}
+	slices.SortFunc(ro.retiredExits, func(a, b *Record) int { return cmp.Compare(a.Exit.ID, b.Exit.ID) })
+	ro.retiredExits = ro.retiredExits[max(0, len(ro.retiredExits)-MaxRetired):]
 	return ro
 }
 

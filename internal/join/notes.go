@@ -25,6 +25,9 @@ const (
 	// together carry one signed relay list. See SplitRelays.
 	NoteRelays = 8
 	RelayPages = 8
+
+	NoteHaveRetired = 16 // client to exit: the retired exits that it knows, in the fleet's encoding
+	NoteRetired     = 17 // exit to client: the signed records of some others
 )
 
 // maxNote is the session core's limit on a note's body.

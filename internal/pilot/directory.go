@@ -26,18 +26,19 @@ const (
 
 // Memory is what a Pilot has learned that is worth keeping between runs.
 type Memory struct {
-	// Invite is a hash of the invite from which Relays and Exits were learned.
+	// Invite is a hash of the invite from which the nodes below were learned.
 	// They are ignored with any other.
-	Invite string              `json:"invite"`
-	Relays []fleet.Relay       `json:"relays"`
-	Exits  []fleet.Certificate `json:"exits"`
+	Invite  string              `json:"invite"`
+	Relays  []fleet.Relay       `json:"relays"`
+	Exits   []fleet.Certificate `json:"exits"`
+	Retired []fleet.NodeID      `json:"retired_exits,omitempty"`
 	// Record has its times counted from the moment of the snapshot.
 	Record dial.Record `json:"record"`
 }
 
 // Memory returns a snapshot, which shares nothing that the Pilot changes.
 func (p *Pilot) Memory(now Time) Memory {
-	return Memory{Invite: p.dir.invite, Relays: p.dir.relays, Exits: slices.Clone(p.dir.exits), Record: p.record.Shifted(-now)}
+	return Memory{Invite: p.dir.invite, Relays: p.dir.relays, Exits: slices.Clone(p.dir.exits), Retired: p.dir.retired, Record: p.record.Shifted(-now)}
 }
 
 // A directory holds the relays and exits that the client knows.
@@ -49,6 +50,7 @@ type directory struct {
 	relays  []fleet.Relay       // never empty; replaced whole, never changed
 	exits   []fleet.Certificate // the invite's come first
 	invited int
+	retired []fleet.NodeID // exits never to be asked, in rising order; replaced whole
 
 	pages      join.RelayAssembler
 	query      exitsQuery
@@ -76,7 +78,7 @@ func newDirectory(invite *fleet.Invite, m Memory) directory {
 		invited:   len(invite.Exits),
 	}
 	if m.Invite == d.invite && len(m.Relays) > 0 {
-		d.relays = m.Relays
+		d.relays, d.retired = m.Relays, m.Retired
 		for _, card := range m.Exits {
 			d.add(card)
 		}
@@ -114,7 +116,12 @@ func (d *directory) ids(n int) []uint16 {
 	for i := range ids {
 		ids[i] = d.exits[i].ID
 	}
-	return ids
+	return slices.DeleteFunc(ids, d.isRetired)
+}
+
+func (d *directory) isRetired(exit uint16) bool {
+	_, found := slices.BinarySearch(d.retired, exit)
+	return found
 }
 
 // firstChoices returns the invite's exits, which spread accounts over the fleet.

@@ -31,6 +31,8 @@ func (p *Pilot) handleNote(now Time, t *tunnel, kind session.NoteKind, body []by
 		}
 	case join.NoteRevoked:
 		p.revoke(now, string(body))
+	case join.NoteRetired:
+		p.handleRetired(body)
 	default:
 		if list := p.dir.pages.Add(int(kind), body); list != nil {
 			p.handleRelayList(list)
@@ -80,13 +82,24 @@ func (p *Pilot) handleRelayList(list []byte) {
 	p.lead().announced = false
 }
 
-// planNotes tells the exit which relays the client has, and how they behaved.
+func (p *Pilot) handleRetired(records []byte) {
+	if retired, err := p.dir.authority.UpdateRetired(p.dir.retired, records); err == nil && len(retired) > len(p.dir.retired) {
+		p.dir.retired = retired
+		p.outputs.Push(Output{Kind: SaveMemory})
+		p.lead().announced = false
+	}
+}
+
+// planNotes tells the exit what the client knows of the fleet, and how its relays behaved.
 func (p *Pilot) planNotes(now Time, t *tunnel) {
 	if t != p.lead() || t.search != nil {
 		return
 	}
 	if !t.announced {
 		t.announced = true
+		if len(p.dir.retired) > 0 {
+			t.core.SetNote(now, join.NoteHaveRetired, fleet.MarshalRetired(p.dir.retired))
+		}
 		t.core.SetNote(now, join.NoteHaveRelays, join.Number(fleet.DigestRelays(p.dir.relays)))
 	}
 	if d := &p.dir; d.unreported && p.due(now, d.nextReport) {

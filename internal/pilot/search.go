@@ -82,7 +82,7 @@ func (p *Pilot) nextExit(t *tunnel) (uint16, bool) {
 		order = append(order, t.exit) // the exit just left comes last
 	}
 	for _, exit := range order {
-		if s.candidate(exit) == nil {
+		if s.candidate(exit) == nil && !p.dir.isRetired(exit) {
 			return exit, true
 		}
 	}
@@ -105,10 +105,11 @@ func (p *Pilot) planSearch(now Time, t *tunnel) {
 		}
 	}
 	if open == 0 || open < maxAsked && elapsed >= s.nextAt {
-		if len(s.asked) > 0 {
+		exit, ok := p.nextExit(t)
+		if len(s.asked) > 0 || !ok {
 			p.wantExits(now)
 		}
-		if exit, ok := p.nextExit(t); ok {
+		if ok {
 			s.asked = append(s.asked, &candidate{exit: exit, giveUp: elapsed + exitPatience})
 			s.nextAt = elapsed + nextExitAfter
 			open++

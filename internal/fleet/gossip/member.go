@@ -129,6 +129,9 @@ func (m *Member) RelayList(a fleet.Account) (list []byte, digest uint64) {
 	return m.roster.Load().RelayList(a)
 }
 
+// RetiredExits is as fleet.Roster's.
+func (m *Member) RetiredExits(have []byte) []byte { return m.roster.Load().RetiredExits(have) }
+
 // Report counts a client's note on its relays. A malformed note is ignored, and
 // so is a report on a relay that is not the account's.
 func (m *Member) Report(a fleet.Account, note []byte) {
@@ -156,7 +159,7 @@ func (m *Member) add(signed ...[]byte) error {
 func (m *Member) refresh(added []*fleet.Record) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Relay != nil }) {
+	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Relay != nil || r.State == fleet.Retired }) {
 		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
 	}
 	peers := m.listPeers()

@@ -1,8 +1,12 @@
 package operator_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -114,6 +118,20 @@ func TestClientsFollowTheRelays(t *testing.T) {
 	d.check(client.Start())
 	d.event(client, report.SessionStarted, 2)
 	d.check(client.User().Fetch(d.ctx))
+}
+
+func TestClientsKeepTheRetiredExits(t *testing.T) {
+	d, client := newDesk(t, 3, 1)
+	other := d.bed.Exits[d.event(client, report.SessionStarted, 1).Exit%3]
+	d.run("node", "retire", "--name", other.Name)
+	d.check(other.AwaitEnd(d.ctx))
+	d.check(client.Process.Await(d.ctx, func() error {
+		memory, _ := os.ReadFile(filepath.Join(client.StateDir, "relays.json"))
+		if !bytes.Contains(memory, fmt.Appendf(nil, `"retired_exits":[%d]`, other.ID)) {
+			return fmt.Errorf("its state folder has %s", memory)
+		}
+		return nil
+	}))
 }
 
 func TestDrainedExitLosesItsSessions(t *testing.T) {

@@ -28,7 +28,8 @@ type authority struct {
 	relayList []byte // signed; nil until a relay has moved
 	digest    uint64
 	moves     int
-	revoked   bool // every account
+	retired   []*fleet.Record // of exits
+	revoked   bool            // every account
 }
 
 func (w *world) build(p plan) {
@@ -130,3 +131,7 @@ func (r *exitRun) Ready() bool                              { return r.w.Now >= 
 func (r *exitRun) Revoked(fleet.AccountID) bool             { return r.w.revoked }
 func (r *exitRun) RelayList(fleet.Account) ([]byte, uint64) { return r.w.relayList, r.w.digest }
 func (r *exitRun) Report(fleet.Account, []byte)             {}
+
+func (r *exitRun) RetiredExits(have []byte) []byte {
+	return fleet.NewRoster([32]byte{}, r.w.retired).RetiredExits(have)
+}

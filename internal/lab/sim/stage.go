@@ -58,9 +58,19 @@ func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage,
 		}
 	}
 	w.Run(warmUp)
+	s.start(c)
+	return s, nil
+}
+
+func (s *Stage) start(c *client) {
 	c.start(false)
 	s.client, s.Pilot = c.run, c.run.pilot
-	return s, nil
+}
+
+// Restart kills the client, and starts it again from its state folder.
+func (s *Stage) Restart() {
+	s.client.die()
+	s.start(s.client.client)
 }
 
 // Clock returns the time as the Pilot has it.
@@ -148,6 +158,14 @@ func (e Exit) Restart() {
 func (e Exit) Drain() {
 	r := e.x.run
 	r.Drain(func() { r.die(false) })
+}
+
+// Retire tells every exit that it is retired. It goes on running, as a seized one might.
+func (e Exit) Retire() {
+	w, record := e.x.w, *e.x.node.Record.Exit
+	record.Addr = netip.MustParseAddrPort("198.18.2.1:7000")
+	w.retired = append(w.retired, must(w.signer.SignRecord(fleet.Record{State: fleet.Retired, Exit: &record})))
+	w.publish()
 }
 
 // Isolate parts it from the other exits.
