@@ -59,21 +59,3 @@ func withAuthority(cmd *cobra.Command, run func(*cobra.Command, *authority.Autho
 	}
 	return cmd
 }
-
-// newGroup returns a command that only holds others. Cobra would answer a
-// mistyped subcommand with help and a status of 0.
-func newGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: name, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	group.AddCommand(commands...)
-	return group
-}
-
-// requireFlags marks flags that the command has just defined.
-func requireFlags(cmd *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
-}

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"text/tabwriter"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
 )
 
 func init() {
@@ -45,8 +47,8 @@ func init() {
 			fmt.Fprintln(out, "network\tfetch p50/p99 s\tpage p50/p95 s\tcall\tMbit/s\tstall s\tneighbour\twire\toffered")
 			for i, r := range results {
 				fmt.Fprintf(out, "%s\t%.3f/%.3f\t%.2f/%.2f\t%.1f%%\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", networks[i/seeds],
-					r.Fetches.Percentile(0.5).Seconds(), r.Fetches.Percentile(0.99).Seconds(),
-					r.Pages.Percentile(0.5).Seconds(), r.Pages.Percentile(0.95).Seconds(),
+					seconds(r.Fetches.Percentile(0.5)), seconds(r.Fetches.Percentile(0.99)),
+					seconds(r.Pages.Percentile(0.5)), seconds(r.Pages.Percentile(0.95)),
 					100*r.OnTime, r.Transfer, r.Stall.Seconds(), r.Neighbour, r.Wire, r.Offered)
 			}
 			return out.Flush()
@@ -58,4 +60,12 @@ func init() {
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the first run's seed")
 	cmd.Flags().DurationVar(&length, "for", 200*time.Second, "virtual length of a run")
 	lab.AddCommand(cmd)
+}
+
+// seconds gives +Inf for a wait that never ended.
+func seconds(wait time.Duration) float64 {
+	if wait == session.Never {
+		return math.Inf(1)
+	}
+	return wait.Seconds()
 }

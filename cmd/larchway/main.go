@@ -12,25 +12,39 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Each command's file adds itself to root or lab.
-var (
-	root = &cobra.Command{
-		Use:           "larchway",
-		Short:         "A tunnel whose session outlives every connection that carries it",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	lab = newGroup("lab", "Tools for testing and measuring")
-)
+// Each command's file adds itself to root.
+var root = &cobra.Command{
+	Use:           "larchway",
+	Short:         "A tunnel whose session outlives every connection that carries it",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
 
 func main() {
 	// The first signal asks a command to finish; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	root.AddCommand(lab)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "larchway:", err)
 		os.Exit(1)
+	}
+}
+
+// newGroup returns a command that only holds others. Cobra would answer a
+// mistyped subcommand with help and a status of 0.
+func newGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+// requireFlags marks flags that the command has just defined.
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 }

@@ -88,9 +88,7 @@ var (
 	cpuRelays = measured("CPU of relays, s per GB", 1, func(t *Trial) float64 { return ratio(t.RelaysCPU*1e9, float64(t.payload())) })
 
 	dials  = measured("most dials in 60 s", 0, func(t *Trial) float64 { return float64(t.MostDials) })
-	broken = measured("streams broken", 0, func(t *Trial) float64 {
-		return float64(t.Load.Streams.Broken + t.Load.Streams.Truncated + t.Load.Streams.Wrong)
-	})
+	broken = measured("streams broken", 0, func(t *Trial) float64 { return float64(t.Load.Streams.Failed()) })
 )
 
 func samples(trials []*Trial, kind load.Kind) (all []load.Sample) {

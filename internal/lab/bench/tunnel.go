@@ -2,7 +2,6 @@ package bench
 
 import (
 	"bytes"
-	"context"
 	"embed"
 	"errors"
 	"fmt"
@@ -12,12 +11,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
-
-	"larchway.example/larchway/internal/lab/load"
-	"larchway.example/larchway/internal/lab/testbed"
 )
 
 // A Tunnel is a contestant: a build of Larchway, or another program.
@@ -107,51 +102,4 @@ func PeerNames() (names []string) {
 		names = append(names, strings.TrimSuffix(filepath.Base(file), ".toml"))
 	}
 	return names
-}
-
-// A rig is a tunnel's servers, running on a network of their own.
-type rig struct {
-	*testbed.Network
-	// ends are the processes at either end of the tunnel, and relays those between.
-	ends, relays []*testbed.Process
-	// launch starts a client with no past, on a new subscriber's host.
-	launch func(context.Context) (*client, error)
-	close  func() error
-}
-
-// A client is a tunnel's client whose port is open.
-type client struct {
-	user     *load.User
-	launched time.Time
-	kill     func()
-}
-
-func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) (*rig, error) {
-	if t.peer != nil {
-		return t.peer.setUp(ctx, c, s)
-	}
-	bed, err := testbed.Start(ctx, testbed.Config{NetworkConfig: c, Binary: t.binary})
-	if err != nil {
-		return nil, err
-	}
-	r := &rig{Network: bed.Network, close: bed.Close}
-	for _, n := range bed.Exits {
-		r.ends = append(r.ends, n.Process)
-	}
-	for _, n := range bed.Relays {
-		r.relays = append(r.relays, n.Process)
-	}
-	r.launch = func(ctx context.Context) (*client, error) {
-		c, err := bed.DefineClient(ctx)
-		if err != nil {
-			return nil, err
-		}
-		launched := time.Now()
-		if err := c.Start(); err != nil {
-			return nil, err
-		}
-		r.ends = append(r.ends, c.Process)
-		return &client{c.User(), launched, c.Kill}, c.Ready(ctx)
-	}
-	return r, nil
 }

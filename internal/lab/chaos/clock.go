@@ -124,8 +124,8 @@ func (k *Clock) Set(wrong time.Duration) error {
 }
 
 func (k *Clock) log() []byte {
-	text, _ := os.ReadFile(k.client.EventsFile) // there is none before the first start
-	return text[:bytes.LastIndexByte(text, '\n')+1]
+	text, _ := k.client.EventLines() // the testbed reports a failure as it closes
+	return text
 }
 
 // Correct gives the client a copy of its event log with true times, which the

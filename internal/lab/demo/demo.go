@@ -15,6 +15,7 @@ import (
 
 	"larchway.example/larchway/internal/front/status"
 	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
 )
 
@@ -119,7 +120,7 @@ func (d *demo) play(ctx context.Context) error {
 		return nil
 	})
 	tasks.Go(func() error {
-		return d.bed.ReviveBurned(ctx, testbed.ReviveAfter, func(relay *testbed.Node) {
+		return d.bed.ReviveBurned(ctx, middlebox.ReviveAfter, func(relay *testbed.Node) {
 			d.story.name(relay.Addr, relay.Name)
 			d.story.add(line{time.Now(), operator, "moves " + relay.Name + " to a new address"})
 		})

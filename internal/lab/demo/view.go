@@ -129,7 +129,7 @@ func (v *view) experience(s snapshot) []string {
 		"download " + rate(s.load.Download.Bytes-then.load.Download.Bytes, s.time.Sub(then.time)),
 		waits(load.Fetch),
 		call,
-		fmt.Sprintf("%d of %d streams broken", s.load.Streams.Broken+s.load.Streams.Truncated+s.load.Streams.Wrong, s.load.Streams.Total),
+		fmt.Sprintf("%d of %d streams broken", s.load.Streams.Failed(), s.load.Streams.Total),
 	}
 }
 

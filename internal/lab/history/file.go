@@ -156,6 +156,16 @@ func ParseEvent(client string, line []byte) (Record, error) {
 	return Record{Time: v.Time, Client: client, Event: &v.Event}, nil
 }
 
+// EventOf is ParseEvent for an event of a client in this process. It goes by
+// way of the log's line, so that a history holds only what a log would show.
+func EventOf(client string, event any) (Record, error) {
+	line, err := json.Marshal(event)
+	if err != nil {
+		return Record{}, err
+	}
+	return ParseEvent(client, line)
+}
+
 // ReadEvents calls add for each line of the named client's event log, as
 // written by `larchway client --events`.
 func ReadEvents(client string, r io.Reader, add func(Record)) error {

@@ -116,6 +116,9 @@ type Streams struct {
 	Wrong     int64 `json:"wrong"`     // delivered a byte that was not written
 }
 
+// Failed counts the streams that did not end as they should have.
+func (s Streams) Failed() int64 { return s.Broken + s.Truncated + s.Wrong }
+
 // A Result sums up a run.
 type Result struct {
 	Version  int            `json:"version"`

@@ -14,7 +14,6 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/lab/model"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
@@ -201,45 +200,4 @@ func (r *clientRun) dial(out pilot.Output) {
 	r.saveGate()
 	r.pilot.HandleDialStarted(r.Now(), c.id)
 	c.dial(out)
-}
-
-func (c *client) log(e report.Event) {
-	w := c.w
-	w.result.Events[e.Name]++
-	if c.onEvent != nil {
-		c.onEvent(e)
-	}
-	w.trace("%s %s #%d %s %s exit=%d %s", c.name, e.Name, e.Carrier, e.Relay, e.Kind, e.Exit, e.Reason)
-	event := &history.Event{Name: string(e.Name), Draining: e.Draining, Relay: e.Relay, Kind: e.Kind, Exit: e.Exit, Reason: e.Reason}
-	if r := e.Reset; r != nil {
-		event.Stream, event.Source, event.UpExact = r.Stream, r.Source, r.UpExact
-		event.UpConfirmed, event.UpDelivered, event.DownDelivered = int64(r.UpConfirmed), int64(r.UpDelivered), int64(r.DownDelivered)
-	}
-	// The checker orders events by their times, which on a real clock all differ.
-	c.logged = max(w.Now, c.logged+1)
-	w.record(history.Record{Time: model.Origin.Add(c.logged), Client: c.name, Event: event})
-
-	if (e.Name == report.Failover || e.Name == report.SessionLost) && !c.hadCause() {
-		w.Broke("sim.takeover: %s logged %s, though no exit of its own had failed", c.name, e.Name)
-	}
-	switch e.Name {
-	case report.SessionStarted, report.Failover:
-		// After a drain, an older session at the same exit may still be going.
-		if _, again := c.servedSince[e.Exit]; !again || !c.drained {
-			c.servedSince[e.Exit] = w.Now
-		}
-		c.primary = e.Exit
-	case report.StandbyChanged:
-		c.standby = e.Exit
-	case report.ExitDraining:
-		c.drained = true
-	}
-}
-
-// hadCause reports whether an exit has been hurt since it began to serve c.
-func (c *client) hadCause() bool {
-	return slices.ContainsFunc(c.w.exits, func(x *exitNode) bool {
-		since, served := c.servedSince[x.node.ID]
-		return served && x.hurtUntil >= since
-	})
 }

@@ -10,13 +10,10 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 const (
 	firstRelayID = 100
-	// reviveAfter is when the operator gives a burned relay a new address.
-	reviveAfter = 2 * time.Minute
 	// warmUp lets the exits find each other before any client starts.
 	warmUp = time.Second
 )
@@ -97,7 +94,6 @@ func (w *world) relayAt(addr netip.AddrPort) *relay {
 }
 
 // readdress moves a relay, which its accounts then learn through the tunnel.
-// It freezes flows there if it did before, so the share that do is kept.
 func (w *world) readdress(old netip.AddrPort) {
 	moved := w.relayAt(old)
 	if moved == nil {
@@ -106,8 +102,7 @@ func (w *world) readdress(old netip.AddrPort) {
 	w.moves++
 	moved.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(w.moves), byte(1 + w.moves>>8)}), old.Port())
 	moved.Revision++
-	freezes := slices.ContainsFunc(w.Stats().Relays, func(r middlebox.RelayStats) bool { return r.Addr == old && r.Freezes })
-	if err := w.Fault(fmt.Sprintf("set relay.%v.freeze=%t", moved.Addr, freezes)); err != nil {
+	if err := w.Fault(w.Stats().Follow(old, moved.Addr)); err != nil {
 		panic(err)
 	}
 	var records []*fleet.Record

@@ -115,7 +115,7 @@ func Run(s Scenario, seed uint64, o Options) (Result, error) {
 	}
 	w.OnEvent = func(e middlebox.Event) {
 		if e.Event == middlebox.EventBurn && e.Until.IsZero() {
-			w.After(reviveAfter, func() { w.readdress(e.Relay) })
+			w.After(middlebox.ReviveAfter, func() { w.readdress(e.Relay) })
 		}
 		w.observe(e)
 	}

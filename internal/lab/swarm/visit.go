@@ -2,7 +2,6 @@ package swarm
 
 import (
 	"context"
-	"encoding/json"
 	"net/netip"
 	"sync"
 	"time"
@@ -59,8 +58,7 @@ func (v *visit) connect(invite string) (err error) {
 }
 
 func (v *visit) note(e client.Event) {
-	line, _ := json.Marshal(e) // plain data
-	if r, err := history.ParseEvent(v.addr.String(), line); err == nil {
+	if r, err := history.EventOf(v.addr.String(), e); err == nil {
 		v.worker.history.Add(r)
 	}
 	v.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
 )
 
 // A Client is a "larchway client" on a subscriber's host of its own. Its Addr
@@ -57,7 +58,7 @@ func (b *Bed) DefineClient(ctx context.Context, flags ...string) (*Client, error
 	}
 	b.Clients = append(b.Clients, c)
 	b.onClose(func() error { // after the process is killed, which is registered later
-		lines, err := c.eventLines()
+		lines, err := c.EventLines()
 		return errors.Join(err, history.ReadEvents(c.Name, bytes.NewReader(lines), b.History.Add))
 	})
 	return c, os.WriteFile(c.File, invite, 0o600)
@@ -75,7 +76,7 @@ func (b *Bed) RunCommand(ctx context.Context, c *Client, cmd *exec.Cmd) error {
 	)
 	ctx, stop := context.WithCancel(ctx)
 	reviving := make(chan error)
-	go func() { reviving <- b.ReviveBurned(ctx, ReviveAfter, nil) }()
+	go func() { reviving <- b.ReviveBurned(ctx, middlebox.ReviveAfter, nil) }()
 	err := c.Host.Run(cmd)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", cmd.Args[0], err)
@@ -94,8 +95,8 @@ func (c *Client) User() *load.User {
 	}
 }
 
-// eventLines returns the event log, without a line that is still being written.
-func (c *Client) eventLines() ([]byte, error) {
+// EventLines returns the event log, without a line that is still being written.
+func (c *Client) EventLines() ([]byte, error) {
 	text, err := os.ReadFile(c.EventsFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -105,7 +106,7 @@ func (c *Client) eventLines() ([]byte, error) {
 
 // Events returns the client's events so far: all, or those with the given names.
 func (c *Client) Events(names ...report.EventName) ([]report.Event, error) {
-	lines, err := c.eventLines()
+	lines, err := c.EventLines()
 	if err != nil {
 		return nil, err
 	}

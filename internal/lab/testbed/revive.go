@@ -3,25 +3,16 @@ package testbed
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
-
-	"larchway.example/larchway/internal/lab/middlebox"
 )
 
-// ReviveAfter is how long a burned relay stays away in a long run. On the
-// hostile network the first comes back at 160 s, so a standard run sees none.
-const ReviveAfter = 2 * time.Minute
-
-// Readdress moves a relay to a new address, as its operator would, and restarts
-// it. It freezes flows there if it did before, so the share that do is kept.
+// Readdress moves a relay to a new address, as its operator would, and restarts it.
 func (b *Bed) Readdress(ctx context.Context, relay *Node) error {
 	site, err := b.AddSite()
 	if err != nil {
 		return err
 	}
-	freezes := slices.ContainsFunc(b.Box.Stats().Relays, func(r middlebox.RelayStats) bool { return r.Addr == relay.Addr && r.Freezes })
-	if _, err := b.Box.Fault(fmt.Sprintf("set relay.%s.freeze=%t", site.Public, freezes)); err != nil {
+	if _, err := b.Box.Fault(b.Box.Stats().Follow(relay.Addr, site.Public)); err != nil {
 		return err
 	}
 	args := []string{"node", "set", b.Net, "--name", relay.Name, "--addr", site.Public.String(), "--out", relay.File}
