@@ -90,7 +90,10 @@ func (e *Engine) applyToFlow(now time.Time, f Fault, fl *flow, until time.Time) 
 		if !fl.held.active(now) {
 			fl.heldPackets = 0
 		}
+		// No hold cuts another short, since later packets wait behind those that it has.
+		before := fl.held
 		fl.held.set(f.Dir, until)
+		fl.held = span{later(before[Up], fl.held[Up]), later(before[Down], fl.held[Down])}
 	case FaultThrottle:
 		fl.throttled.set(f.Dir, until)
 		fl.throttleRate = f.Rate

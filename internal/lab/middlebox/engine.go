@@ -3,6 +3,7 @@ package middlebox
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -185,6 +186,7 @@ func (e *Engine) arrival(now, out time.Time, f *flow, p *Packet) time.Time {
 	if f.held.covers(now, d) {
 		f.heldPackets++
 		out = later(out, f.held[d])
+		f.releases[d] = slices.Compact(append(f.releases[d], f.held[d]))
 	}
 	at := out.Add((pol.RTT + f.relay.rtt) / 2)
 	if pol.Jitter > 0 {

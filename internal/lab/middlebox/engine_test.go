@@ -332,6 +332,31 @@ func TestOverlappingFaultsLogOneFreeze(t *testing.T) {
 	}
 }
 
+func TestTheLogIsTrueOfWhenHeldPacketsPass(t *testing.T) {
+	for script, want := range map[string][]string{
+		"2s: blackout for=5s": {"1s flow_frozen both", "4s flow_thawed up", "4s flow_frozen up", "7s flow_thawed both"},
+		"2s: hold for=5s":     {"1s flow_frozen both", "4s flow_thawed up", "4s flow_frozen up", "7s flow_thawed both"},
+		"2s: hold for=1s":     {"1s flow_frozen both", "4s flow_thawed both"},
+	} {
+		r, key := newRig(t, "open; 1s: hold for=3s; "+script), udpFlow(1, 1, 1)
+		r.send(key, Up, 100)
+		r.sleep(1500 * time.Millisecond)
+		if passes := r.send(key, Up, 100).At.Sub(epoch); passes.Round(time.Second) != 4*time.Second {
+			t.Errorf("%s: the held packet passes at %v", script, passes)
+		}
+		r.Advance(r.now.Add(10 * time.Second))
+		var got []string
+		for _, ev := range r.events {
+			if ev.Event == EventFlowFrozen || ev.Event == EventFlowThawed {
+				got = append(got, fmt.Sprint(ev.Time.Sub(epoch), " ", ev.Event, " ", ev.Dir))
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: logged %q", script, got)
+		}
+	}
+}
+
 func TestSameSeedSameRun(t *testing.T) {
 	run := func() ([]Event, Stats) {
 		r := newRig(t, "hostile,jitter=5ms,burn-every=3s; 5s: freeze; 6s: clear")

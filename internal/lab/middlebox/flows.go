@@ -143,7 +143,8 @@ func (e *Engine) stoppage(now time.Time, f *flow, d Dir) (cause string) {
 }
 
 // review logs the directions of a flow that have shut or opened. Causes overlap,
-// so it goes by the result: for each direction, the two always alternate.
+// so it goes by the result: for each direction, the two always alternate. A hold's
+// packets pass when it ends, whatever has shut the flow since, so that is a moment's thaw.
 func (e *Engine) review(now time.Time, f *flow) {
 	if f.ended {
 		return
@@ -153,7 +154,9 @@ func (e *Engine) review(now time.Time, f *flow) {
 	for d, was := range f.shut {
 		cause := e.stoppage(now, f, Dir(d))
 		f.shut[d] = cause != ""
-		if opened[d], closed[d] = was && !f.shut[d], !was && f.shut[d]; closed[d] {
+		released := f.releasing(now, Dir(d))
+		f.releases[d] = slices.DeleteFunc(f.releases[d], func(at time.Time) bool { return !now.Before(at) })
+		if opened[d], closed[d] = was && (released || !f.shut[d]), f.shut[d] && (released || !was); closed[d] {
 			frozen.Cause = cmp.Or(frozen.Cause, cause)
 		}
 	}
@@ -165,6 +168,10 @@ func (e *Engine) review(now time.Time, f *flow) {
 		f.quiet = true
 		e.emit(now, frozen.lasting(dirsOf(closed), forever))
 	}
+}
+
+func (f *flow) releasing(now time.Time, d Dir) bool {
+	return len(f.releases[d]) > 0 && !now.Before(f.releases[d][0])
 }
 
 // reviewFor is reviewAll for a fault that concerns only one subscriber, unless
@@ -200,7 +207,7 @@ func (e *Engine) reviewAll(now time.Time) {
 		e.reviewBlackout(now, s)
 	}
 	for _, f := range e.flowsWhere(func(f *flow) bool {
-		return f.shut != [2]bool{e.stoppage(now, f, Up) != "", e.stoppage(now, f, Down) != ""}
+		return f.shut != [2]bool{e.stoppage(now, f, Up) != "", e.stoppage(now, f, Down) != ""} || f.releasing(now, Up) || f.releasing(now, Down)
 	}) {
 		e.review(now, f)
 	}

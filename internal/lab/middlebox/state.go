@@ -90,6 +90,7 @@ type flow struct {
 	frozenBy                string
 	reset                   bool
 	heldPackets             int
+	releases                [2][]time.Time // when packets that are held go on, in order, until that is logged
 	throttleRate            float64
 	throttle                [2]queue
 	lastAt                  [2]time.Time // no packet passes an earlier one unless reordered
