@@ -71,7 +71,7 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 		return
 	}
 	l.enter(now, report.Joining)
-	l.heard, l.sent, l.through, l.checking = now, now, now, true
+	l.heard, l.sent, l.worked, l.checking = now, now, now, true
 	p.dialler.burst, p.dialler.heartened, p.dialler.everUp = 0, false, true
 	p.logLink(l, report.CarrierUp, "")
 	p.dirty = true

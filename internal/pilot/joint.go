@@ -193,7 +193,7 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 			return
 		}
 		p.pace.hellos.answered()
-		l.through = max(l.through, j.started)
+		l.worked = max(l.worked, j.started)
 		p.dropJoint(now, j)
 		p.handleWelcome(now, j, w, keys)
 	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:

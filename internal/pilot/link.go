@@ -19,10 +19,6 @@ const (
 	muteAfter = 2100 * time.Millisecond
 	// askedPatience is how long a link may be silent after it has sent anything.
 	askedPatience = 2300 * time.Millisecond
-	// abandonWithin runs from the last proof that a link worked both ways.
-	abandonWithin = 2750 * time.Millisecond
-	// rest is a pause in sending so long that nothing relied on the link.
-	rest = 1600 * time.Millisecond
 	// joinPatience is how long a join may stay unanswered while others deliver.
 	joinPatience = 2700 * time.Millisecond
 	// parkFor is how long an abandoned link is kept in the hope that it revives.
@@ -54,9 +50,8 @@ type link struct {
 	confirmed   bool // a message has arrived, so the relay has accepted it
 	heard, sent Time
 	unanswered  Time           // when it first sent after it was last heard
-	through     Time           // when the latest packet was sent that is known to have arrived
-	roused      Time           // when it last began to send after a rest
 	source      netip.AddrPort // the client's address, as the relay last saw it
+	clock
 	pinger
 	flow   flow
 	held   bool // it waits for the end of a lull; see lull.go
@@ -149,9 +144,7 @@ func (p *Pilot) planLink(now Time, l *link) {
 		p.weighDial(now, l)
 		return
 	}
-	if l.delivering() && l.heard < l.checked && p.due(now, l.checked+addressCheck) {
-		l.checking = true // that ping may have been a session's last packet, which no core is timing
-	}
+	p.followUp(now, l)
 	state := p.pathState(now, l)
 	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged
 	unsure := l.scout || l.hushed || l.checking
@@ -178,27 +171,6 @@ func (p *Pilot) planLink(now Time, l *link) {
 			p.close(now, l, "silent")
 		}
 	}
-}
-
-// overdueAt returns when l's three seconds are nearly up. The core keeps the
-// same clock for each path, but a path ends with its exit and a link does not.
-func (l *link) overdueAt(now Time) Time {
-	if l.held || l.hushed || now > l.sent+rest {
-		return session.Never
-	}
-	return max(l.workedAt(), l.roused) + abandonWithin
-}
-
-// workedAt returns when l is last known to have worked both ways.
-func (l *link) workedAt() Time {
-	l.recallPath()
-	return min(l.heard, l.through)
-}
-
-// recallPath keeps what the core knows of l's upward half.
-func (l *link) recallPath() {
-	status, _ := l.pathStatus()
-	l.through = max(l.through, status.Through)
 }
 
 // pathState sums up what the session cores think of l. A tunnel in trouble

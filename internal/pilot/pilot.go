@@ -211,6 +211,7 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 	for p.messages.Len() > 0 {
 		m := p.messages.Pop()
 		if p.maySend(now, m.link) {
+			p.told(now, m.link)
 			return Outgoing{Carrier: m.link.id, message: m.Message}, true
 		}
 	}
@@ -227,6 +228,7 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 			if now >= p.exposure.nextCheck && !t.core.Idle() {
 				p.checkAddress(now, j.link)
 			}
+			j.link.coreSent = now
 			j.link.bytesSent += uint64(packet.Len + join.Overhead)
 			m := carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: buf[:join.HeaderSize+packet.Len]}
 			return Outgoing{j.link.id, m, j.keys, packet.Number}, true

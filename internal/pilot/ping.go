@@ -152,7 +152,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	}
 	asked := *sentAt
 	l.ponged = now
-	*sentAt, l.through, l.checking = 0, max(l.through, asked), false
+	*sentAt, l.worked, l.checking = 0, max(l.worked, asked), false
 	p.pace.pings.answered()
 	p.exposure.nextCheck = max(p.exposure.nextCheck, asked+p.between(addressCheck*3/4, addressCheck))
 	p.matchPong(now, l)

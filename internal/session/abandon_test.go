@@ -105,3 +105,52 @@ func TestPacketsQueuedBeforeAFreezeGiveItsPathNoMoreTime(t *testing.T) {
 		}
 	}
 }
+
+// expectAbandonedOnce runs for 2.8 s, in which the first path must be abandoned.
+func expectAbandonedOnce(t *testing.T, seed uint64, w *model.World, p *model.Pair) {
+	t.Helper()
+	if !w.RunUntil(2800*time.Millisecond, func() bool { return p.Client.Paths()[0].State == session.Abandoned }) {
+		t.Errorf("seed %d: the path is %v", seed, p.Client.Paths()[0].State)
+	}
+}
+
+func TestAFreezeThatTurnsDownwardIsTimedFromItsStart(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		w := world(t, []string{"clean", "lossy"}[seed%2], seed)
+		p := w.Connect(3)
+		p.Call(10 * time.Second)
+		w.Run(3 * time.Second)
+		turn := time.Duration(1+w.Random.IntN(20)) * 100 * time.Millisecond
+		fault(t, w, "blackout dir=up for=%v", turn+10*time.Millisecond)
+		w.After(turn, func() { fault(t, w, "freeze relay=1 dir=down") })
+		expectAbandonedOnce(t, seed, w, p)
+	}
+}
+
+func TestReceiptsThatWereHeldBackGiveAFrozenPathNoMoreTime(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		w := world(t, "clean,rtt=900ms", seed)
+		p := awake(w, time.Minute)
+		w.Run(6*time.Second + time.Duration(w.Random.Int64N(int64(2*time.Second))))
+		fault(t, w, "hold dir=down for=%v", time.Duration(15+w.Random.IntN(12))*100*time.Millisecond)
+		fault(t, w, "freeze relay=1 dir=up")
+		expectAbandonedOnce(t, seed, w, p)
+	}
+}
+
+// Packets that are all bulk hold no receipt, and so do not say how old they are.
+func TestADownloadQueuedBeforeAFreezeGivesItsPathNoMoreTime(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := world(t, "clean,rate-down=8M", seed)
+		p := w.ConnectBy(choose(w, session.Unordered, session.Ordered), 2)
+		p.Transfer(false)
+		w.Run(2 * time.Second)
+		fault(t, w, "throttle relay=1 dir=down rate=256k")
+		w.Run(time.Duration(1+w.Random.IntN(30)) * 10 * time.Millisecond)
+		fault(t, w, "freeze relay=1 dir=down")
+		expectAbandonedOnce(t, seed, w, p)
+	}
+}

@@ -94,6 +94,7 @@ func (s *Session) due(t Time) bool {
 // addReceipts adds what there is to tell to a packet on via, as far as it fits.
 func (s *Session) addReceipts(d *draft, via *path) {
 	a := &s.answer
+	via.probed = false
 	if s.now < a.repairedTo {
 		if d.room() < 24 {
 			return

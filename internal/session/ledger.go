@@ -119,7 +119,6 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 		return errFalseReceipt
 	}
 	oldest := p.oldest()
-	kept := time.Duration(min(f.Delay, uint64(time.Hour.Microseconds()))) * time.Microsecond
 	for n := max(oldest, receipt.Lowest(f)); n <= f.Largest; n++ {
 		e := p.sent.At(int(n - oldest))
 		switch {
@@ -135,7 +134,7 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 			if n == f.Largest {
 				s.measure(p, e, f)
 			}
-			s.markReceipted(p, e, kept)
+			s.markReceipted(p, e)
 		}
 	}
 	p.receipted = max(p.receipted, f.Largest+1)
@@ -143,14 +142,12 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 	return nil
 }
 
-// markReceipted takes a receipt that the peer says it kept for so long.
-func (s *Session) markReceipted(p *path, e *sentPacket, kept time.Duration) {
+func (s *Session) markReceipted(p *path, e *sentPacket) {
 	if e.missing && e.fate == presumedLost && !p.stale(e) {
 		// It was overtaken, not lost. Wait longer for the next.
 		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
 	}
-	// A receipt that waited at the peer is late, but does not make the path slow.
-	p.health.Receipted(int(e.size), e.At, s.now-kept, s.patient(p))
+	p.health.Receipted(int(e.size), e.At, s.now)
 	if p.kind == Ordered {
 		s.pipeDelivered(p, e)
 	} else {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/health"
@@ -11,7 +12,9 @@ import (
 // trip is a path's latest round trip. Unlike its estimates, this follows stale packets too.
 type trip struct {
 	lastTrip time.Duration
-	back     time.Duration // the longest that the latest packet can have taken to come
+	// slow is set once round trips have been of a SlowRoute for a while, and until
+	// one is short: false alarms on the way down would keep a crowd's queue full.
+	slow bool
 	// Receipts of stale packets have been coming from lateSince, or Never, to lateAt.
 	lateSince, lateAt Time
 }
@@ -28,7 +31,7 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 		return
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
-	p.lastTrip = rtt
+	p.lastTrip, p.slow = rtt, rtt >= health.MaxGap && (p.slow || p.delay.Least() >= health.SlowRoute)
 	if s.measureCrowd(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
@@ -41,8 +44,9 @@ type inbound struct {
 	known  bool
 }
 
-// measureBack takes a receipt that came on via, since it says when it was sent.
-func (s *Session) measureBack(via *path, f *wire.Receipt) {
+// departure returns the earliest that a receipt which came on via can have been
+// sent. A packet without one may have waited in a queue for any time.
+func (s *Session) departure(via *path, f *wire.Receipt) Time {
 	in := &s.route.inbound
 	raw := uint32(s.now.Microseconds()) - f.Arrival - uint32(f.Delay)
 	if !in.known {
@@ -50,16 +54,19 @@ func (s *Session) measureBack(via *path, f *wire.Receipt) {
 	}
 	took := time.Duration(int32(raw-in.offset)) * time.Microsecond
 	in.least.Add(s.now, took, bareMemory)
-	if via.back = 0; !s.patient(via) {
-		via.back = s.crowd.bare.Value() + took - in.least.Value()
+	if PathID(f.Path) == via.id && f.Largest+1 >= via.receipted {
+		return s.now // at any rate after all that is known to have arrived
 	}
+	return s.now - s.crowd.bare.Value() - (took - in.least.Value())
 }
 
-// patient reports whether p's delay should not shorten the wait for its answers.
-// TCP's delays come and go, in a crowd haste would only add dials, and beyond a
-// point no haste could keep the 3 s.
+// patient reports whether p's late answers are all there is. Until its route has
+// been slow for a while they may as well have been held back, from before a freeze,
+// and so can revive it but not keep it from being abandoned.
 func (s *Session) patient(p *path) bool {
-	return p.kind == Ordered || s.Crowded() || p.delay.Least() > health.AbandonWithin
+	prompt := func(o *path) bool { return !o.closed && o.health.Delivering() && o.lastTrip < health.MaxGap }
+	slow := p.slow || p.reported == Abandoned && p.lastTrip >= health.MaxGap
+	return slow && !slices.ContainsFunc(s.paths, prompt)
 }
 
 // telling reports whether e's delay is that of the path as it is. What sat

@@ -79,6 +79,7 @@ type path struct {
 	arrived receipt.Log
 	news    int  // how many more receipts should speak of it
 	owedAt  Time // when the peer must have a packet on it
+	probed  bool // and that packet must hold a receipt, which dates it
 	heardAt Time
 
 	bytesSent, bytesReceived uint64
@@ -94,7 +95,7 @@ type PathStatus struct {
 	RTT       time.Duration
 	Loss      float64
 	LastHeard Time
-	Through   Time // when the latest packet was sent that is known to have arrived
+	Worked    Time // when it is last known to have worked both ways
 
 	BytesSent, BytesReceived uint64
 }
@@ -124,7 +125,7 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 		heardAt: now,
 		skipAt:  s.nextSkip(0),
 	}
-	p.arrived.Stalls = kind == Ordered
+	p.arrived.Stalls, p.health.Passive = kind == Ordered, s.config.Role == Exit
 	p.verdict = signal{kind: pathSignal, path: p}
 	if proven {
 		p.health.Prove()
@@ -256,7 +257,7 @@ func (s *Session) Paths() []PathStatus {
 		}
 		list = append(list, PathStatus{
 			ID: p.id, Kind: p.kind, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
-			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt, Through: p.health.Through(),
+			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt, Worked: p.health.Worked(),
 			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
 		})
 	}
@@ -295,7 +296,7 @@ func (p *path) timeout() time.Duration {
 }
 
 func (s *Session) timing(p *path) health.Timing {
-	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Back: p.back, Timeout: p.timeout(), Questions: s.route.questions()}
+	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
 	if p.kind == Unordered && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))

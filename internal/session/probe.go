@@ -14,7 +14,7 @@ const (
 	// It goes on until it has asked this long after that byte.
 	watchFor = idleAfter - health.MinGap
 	// Keep-alives stay under the 30 s after which a NAT may forget a flow.
-	keepAliveMin, keepAliveMax = 23 * time.Second, 27 * time.Second
+	keepAliveMin, keepAliveMax = 23 * time.Second, KeepAlive
 	// expiryMargin covers the gap between probes and the way to the exit.
 	expiryMargin = 2 * time.Second
 
@@ -43,6 +43,14 @@ func (s *Session) Wake(now Time) {
 // LastHeard returns when the last packet arrived.
 func (s *Session) LastHeard() Time { return s.heardAt }
 
+// Worked returns when the latest round trip began, on any path.
+func (s *Session) Worked() (t Time) {
+	for _, p := range s.paths {
+		t = max(t, p.health.Worked())
+	}
+	return t
+}
+
 // Expiry returns when the exit gives the session up unless it hears from the
 // client. An idle client may have lost its carriers a whole keep-alive period
 // after it was last heard.
@@ -69,36 +77,60 @@ func (s *Session) probeAt(p *path) Time {
 		}
 		return p.probeAt
 	}
-	if p.health.Silent() {
-		return s.retryAt(p)
+	at := s.questionAt(p)
+	if client && p.health.Awaiting() && s.watching(p) {
+		at = min(at, s.insistAt(p))
 	}
+	return at
+}
+
+// insistAt returns when to ask a path that is relied on, if no round trip comes
+// first. On a long route that is before the last question can be answered. And in
+// a download, packets and receipts can both keep coming without proving one.
+func (s *Session) insistAt(p *path) Time {
+	gap := s.routineGap(p)
+	if p.kind == Ordered {
+		gap = health.MaxGap // the carrier resends the last
+	}
+	if p.health.Silent() {
+		return p.askedAt + gap
+	}
+	return max(p.health.Worked()+gap+p.timeout(), p.probeAt)
+}
+
+// questionAt returns when a path that is not abandoned is next due a question.
+func (s *Session) questionAt(p *path) Time {
 	switch {
+	case p.health.Silent():
+		return s.retryAt(p)
 	case p.clogged():
 		return p.probeAt // the relay may have dropped the last of what it held
-	case !client:
+	case s.config.Role != Client:
 		return Never
 	case p.askedAt+health.MinGap < s.roundAt:
 		return s.roundAt
 	case s.watching(p) || p.receipted == 0:
-		return s.routineAt(p)
-	case p.health.Awaiting() || p.heardAt < p.askedAt+p.delay.Least()*3/4:
+		if p.kind == Unordered && s.Crowded() {
+			return p.askedAt + s.routineGap(p)
+		}
+		return p.health.NextAsk(s.routineGap(p))
+	case p.health.Awaiting():
 		// What ended the silence was the answer to an earlier question.
 		return p.askedAt + max(p.timeout(), health.MinGap)
 	}
 	return s.keepAliveAt
 }
 
-// routineAt returns when to ask a path that owes no answer.
-func (s *Session) routineAt(p *path) Time {
-	// The low bits of the time are as good a jitter as any.
-	early := func(gap time.Duration) time.Duration { return gap - p.askedAt.Abs()*997%(gap/8) }
-	switch {
-	case p.kind == Ordered:
-		return p.health.NextAsk(early(health.MinGap)) // TCP's stalls need all the patience there is
-	case s.Crowded():
-		return p.askedAt + early(health.MaxGap)
+// routineGap returns how long a path that is relied on may go unasked.
+func (s *Session) routineGap(p *path) time.Duration {
+	gap := health.MaxGap
+	if p.kind == Ordered {
+		gap = health.MinGap // TCP's stalls need all the patience there is
+	} else if !s.Crowded() {
+		gap = s.timing(p).Gap()
 	}
-	return p.health.NextAsk(early(s.timing(p).Gap()))
+	// The low bits of the time are as good a jitter as any.
+	return gap - p.askedAt.Abs()*997%(gap/8)
 }
 
 // watching reports whether the client will ask p again before its next keep-alive.
@@ -130,7 +162,7 @@ func (s *Session) retryAt(p *path) Time {
 	if !s.thrifty && p.receipted > 0 {
 		// A long round trip leaves no time to wait for an answer. As far as a
 		// queue is the reason, asking more adds to it.
-		at = min(at, max(lastCall, p.askedAt+health.DenseGap)+s.crowd.queue/3)
+		at = min(at, max(lastCall, p.askedAt+p.health.RetryGap(p.askedAt, t))+s.crowd.queue/3)
 	}
 	return max(at, p.probeAt)
 }
@@ -150,7 +182,7 @@ func (s *Session) keepAlive() {
 }
 
 func (s *Session) probed(p *path) {
-	gap := health.DenseGap
+	gap := p.health.RetryGap(s.now, s.timing(p))
 	switch {
 	case p.health.State() == Abandoned:
 		gap = parkedProbes

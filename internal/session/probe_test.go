@@ -48,8 +48,8 @@ func TestAQuietSessionProbesAsLittleAsItsLinkAllows(t *testing.T) {
 		// Until the delay has lasted long enough to be a route, it is a queue.
 		{"clean", "rtt=400ms", 9, time.Minute},
 		{"clean", "rtt=900ms", 9, time.Minute},
-		{"clean", "rtt=400ms", 18, 10 * time.Minute},
-		{"clean", "rtt=900ms", 31, 10 * time.Minute},
+		{"clean", "rtt=400ms", 9, 10 * time.Minute},
+		{"clean", "rtt=900ms", 23, 10 * time.Minute},
 	} {
 		w := world(t, c.network, 1)
 		p := awake(w, 11*time.Minute)

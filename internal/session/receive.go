@@ -19,6 +19,7 @@ type arrival struct {
 	via         *path
 	asks, cargo bool
 	receipts    int
+	left        Time // the earliest that it can have left the peer; only a receipt tells
 	refused     bool // a frame found no room, so the packet gets no receipt
 }
 
@@ -40,11 +41,13 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if err := s.handleFrames(packet, &a, false); err != nil {
 		return fmt.Errorf("session: %w", err)
 	}
+	p.health.RoundTrip(a.left, now, s.patient(p))
 	if !a.refused {
 		p.arrived.Add(now, number)
 	}
 	if (a.asks || a.cargo) && !p.closed && p.arrived.Next() > 0 {
 		s.asked(p, a.cargo)
+		p.probed = p.probed || a.asks && s.config.Role == Exit
 	}
 	s.heardIdle = now-s.activeAt >= idleAfter-expiryMargin
 	s.reviewPaths()
@@ -97,7 +100,7 @@ func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 			return errManyReceipts
 		}
 		if f := r.Receipt(); r.Err() == nil {
-			s.measureBack(a.via, &f)
+			a.left = max(a.left, s.departure(a.via, &f))
 			return s.handleReceipt(&f)
 		}
 	case wire.TypeRepaired:

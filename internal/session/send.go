@@ -65,7 +65,9 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 			return Packet{}, false
 		}
 	}
-	p.owedAt = Never
+	if !p.probed {
+		p.owedAt = Never
+	}
 	return Packet{Path: p.id, Number: s.record(p, &d), Len: len(d.bytes)}, true
 }
 

@@ -58,6 +58,8 @@ const (
 	MaxStreams = 512
 	// ResumeWindow is how long a session with no carrier can always be resumed.
 	ResumeWindow = 300 * time.Second
+	// KeepAlive is the longest that an idle client leaves its paths unasked.
+	KeepAlive = 27 * time.Second
 )
 
 // Role says which end a session is.

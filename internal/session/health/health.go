@@ -33,17 +33,9 @@ const (
 	// A path in use is asked for an answer this often, by how much of its 3 s
 	// the retries may need.
 	MinGap, MaxGap = 400 * time.Millisecond, 1200 * time.Millisecond
-	// DenseGap is the least time between two retries.
-	DenseGap = 80 * time.Millisecond
-	// AbandonWithin runs from the freeze. It leaves a margin, for late timers,
-	// under the 3 s that are promised.
-	AbandonWithin = 2700 * time.Millisecond
-	// A path whose receipts take this long could never meet that limit. It is
-	// slow and not frozen for as long as they keep coming.
-	slowPath    = 2 * time.Second
-	minPatience = AbandonWithin - MaxGap
-	// rested is a pause in questions so long that nobody relied on the path.
-	rested = MaxGap + MinGap
+	// DenseGap is the usual time between two retries. They come closer only when
+	// time is short, since a fade would take them all.
+	DenseGap, quickGap = 80 * time.Millisecond, 30 * time.Millisecond
 
 	// askSpacing makes questions count separately only if their answers would
 	// travel separately.
@@ -57,15 +49,14 @@ const (
 
 // Monitor watches one path. The zero value is a path on trial.
 type Monitor struct {
+	// Passive is set at the end that asks only along with what it sends. Its
+	// latest round trip may be long past, so it goes by silence alone.
+	Passive bool
+
 	out, in silence // waiting for a receipt; waiting for any packet
 	down    State   // Benched or Abandoned, or else Trial
 	proven  bool
-	// lastAsk is when the latest question was sent, and lastThrough when the
-	// latest packet was that is known to have arrived.
-	lastAsk, lastThrough time.Duration
-	// limit is when the path is abandoned however late its receipts come, or 0.
-	// A receipt shows that the path worked when the packet left, and no later.
-	limit   time.Duration
+	clock
 	bytes   int // delivered either way, until proven
 	packets int
 }
@@ -74,7 +65,6 @@ type Monitor struct {
 type silence struct {
 	asked       int
 	since, last time.Duration // when the first and the last that count were asked
-	sure        time.Duration // before since, the latest proof that the path worked
 }
 
 func (s *silence) ask(now time.Duration, enough int) {
@@ -90,21 +80,28 @@ func (s *silence) ask(now time.Duration, enough int) {
 type Timing struct {
 	RTT     time.Duration // the least of late
 	Bare    time.Duration // with no queue
-	Back    time.Duration // the longest that an arriving packet can have been on its way
 	Timeout time.Duration // by when an answer is overdue
 	Questions
 }
 
 // Questions is how many in a row must go unanswered before loss alone is an
 // unlikely reason.
-type Questions struct{ ToBench, ToAbandon int }
+type Questions struct {
+	ToBench, ToAbandon int
+
+	fail float64       // the chance that one goes unanswered
+	span time.Duration // how long it takes to ask ToAbandon
+}
 
 // QuestionsAt returns the Questions for a link with that loss each way.
 func QuestionsAt(out, in float64) Questions {
-	fail := min(1-(1-out)*(1-in), 0.7)
+	q := Questions{fail: min(max(1-(1-out)*(1-in), 0.05), 0.7)}
 	tries := func(risk, fail float64) int { return int(math.Ceil(math.Log(risk) / math.Log(fail))) }
 	// Loss can rise faster than it is measured, so a clean link is not trusted far.
-	return Questions{tries(benchRisk, max(fail, 0.05)), tries(abandonRisk, max(fail, 0.35))}
+	// But only the tries that the measured loss calls for must be spread out.
+	q.ToBench, q.ToAbandon = tries(benchRisk, q.fail), tries(abandonRisk, max(q.fail, 0.35))
+	q.span = max(time.Duration(tries(abandonRisk, q.fail))*DenseGap, time.Duration(q.ToAbandon)*quickGap)
+	return q
 }
 
 // State returns the path's state.
@@ -124,54 +121,35 @@ func (m *Monitor) Proven() bool { return m.proven }
 // Prove takes the path as proven, because its carrier was under an earlier join.
 func (m *Monitor) Prove() { m.proven = true }
 
-// Abandon takes the peer's word that the path is dead.
+// Abandon gives the path up, until it answers.
 func (m *Monitor) Abandon(now time.Duration) {
-	m.down, m.limit = Abandoned, 0
-	m.Asked(now, 1)
+	m.down = Abandoned
+	m.out.ask(now, 1)
+	m.in.ask(now, 1)
 }
 
 // Asked notes a packet that the peer must answer.
 func (m *Monitor) Asked(now time.Duration, enough int) {
-	for _, s := range [...]*silence{&m.out, &m.in} {
-		if s.asked == 0 && now-m.lastAsk > rested {
-			s.sure = now
-		}
-		s.ask(now, enough)
-	}
-	m.lastAsk = now
+	m.out.ask(now, enough)
+	m.in.ask(now, enough)
+	m.ask(now)
 }
 
 // Receipted notes a receipt for a packet that was sent on the path at a time.
-// A patient monitor lets a slow path pause for longer.
-func (m *Monitor) Receipted(size int, sent, now time.Duration, patient bool) {
-	m.lastThrough, m.limit = max(m.lastThrough, sent), 0
-	switch {
-	case !m.Awaiting():
-	case patient && now-m.lastThrough >= slowPath:
-		m.limit = now + minPatience
-	default:
-		m.limit = max(m.lastThrough, now-slowPath) + AbandonWithin
-	}
-	m.answered(&m.out, size, m.lastThrough)
+func (m *Monitor) Receipted(size int, sent, now time.Duration) {
+	m.through = max(m.through, sent)
+	m.answered(&m.out, size, now)
 }
-
-// Through returns when the latest packet was sent that is known to have arrived.
-func (m *Monitor) Through() time.Duration { return m.lastThrough }
-
-// Silent reports whether the path owes an answer.
-func (m *Monitor) Silent() bool { return m.out.asked+m.in.asked > 0 }
-
-// Awaiting reports whether nothing is known to have arrived since the latest question.
-func (m *Monitor) Awaiting() bool { return m.lastAsk > m.lastThrough }
 
 // Heard notes a packet that arrived on the path.
 func (m *Monitor) Heard(size int, now time.Duration) { m.answered(&m.in, size, now) }
 
-func (m *Monitor) answered(s *silence, size int, sure time.Duration) {
-	s.asked, s.sure = 0, sure
-	if !m.Silent() {
-		m.down = Trial
-	}
+// Silent reports whether the path owes an answer.
+func (m *Monitor) Silent() bool { return m.out.asked+m.in.asked > 0 }
+
+func (m *Monitor) answered(s *silence, size int, now time.Duration) {
+	s.asked = 0
+	m.recover(now)
 	if !m.proven {
 		m.bytes, m.packets = m.bytes+size, m.packets+1
 		m.proven = m.bytes >= provenBytes && m.packets >= provenPackets
@@ -184,14 +162,28 @@ func (m *Monitor) Overdue(t Timing) time.Duration {
 	return m.earliest(func(s *silence) time.Duration { return s.since + t.Timeout })
 }
 
-// Gap returns how long a path may go unasked, and still leave time to wait
-// for two answers before the last call.
+// Gap returns how long a path may go unasked, and still leave time before the
+// last call to wait for an answer, or at heavy loss for two.
 func (t Timing) Gap() time.Duration {
-	return min(max(AbandonWithin-t.lead()-2*t.Bare*5/4, MinGap), MaxGap)
+	wait := time.Duration(min(1+2*t.fail, 2) * float64(t.Bare*5/4))
+	return min(max(AbandonWithin-t.lead()-wait, MinGap), MaxGap)
 }
 
 // lead is how long before a deadline dense retries must begin.
-func (t Timing) lead() time.Duration { return time.Duration(t.ToAbandon)*DenseGap + t.RTT }
+func (t Timing) lead() time.Duration { return t.span + t.RTT }
+
+// RetryGap returns the time from one dense retry to the next.
+func (m *Monitor) RetryGap(now time.Duration, t Timing) time.Duration {
+	left, tries := m.abandonAt(t)-t.RTT-now, t.ToAbandon-m.tries
+	if left <= 0 || tries <= 0 {
+		return DenseGap
+	}
+	least := quickGap
+	if m.Delivering() {
+		least = t.span / time.Duration(t.ToAbandon) // their answers may be on the way
+	}
+	return min(max(left/time.Duration(tries), least), DenseGap)
+}
 
 // LastCall returns when dense retries must begin, for enough of them to be
 // answered before the path is abandoned.
@@ -200,7 +192,7 @@ func (m *Monitor) LastCall(t Timing) time.Duration { return m.abandonAt(t) - t.l
 // NextAsk returns when a path with no silence to end has gone unasked for gap.
 // A question that nothing has vouched for may have been lost, and does not count.
 func (m *Monitor) NextAsk(gap time.Duration) time.Duration {
-	return max(min(m.lastAsk, m.lastThrough)+gap, m.lastAsk+min(gap, MinGap))
+	return max(min(m.lastAsk, m.through)+gap, m.lastAsk+min(gap, MinGap))
 }
 
 // Deadline returns when the state worsens unless an answer comes.
@@ -216,11 +208,11 @@ func (m *Monitor) Deadline(t Timing) time.Duration {
 
 // Tick moves the state on as time passes.
 func (m *Monitor) Tick(now time.Duration, t Timing) {
-	if m.limit > 0 && now >= m.limit {
+	switch {
+	case now < m.Deadline(t):
+	case now >= m.abandonAt(t):
 		m.Abandon(now)
-	} else if now >= m.abandonAt(t) {
-		m.down = Abandoned
-	} else if m.down == Trial && now >= m.benchAt(t) {
+	default:
 		m.down = Benched
 	}
 }
@@ -234,22 +226,14 @@ func (m *Monitor) benchAt(t Timing) time.Duration {
 	})
 }
 
-// The freeze may have come right after the latest proof of life, and a packet
-// that arrived is proof only of up to a round trip earlier. A queue can make
-// it earlier still, so a busy path is allowed no more than one asked every MinGap.
 func (m *Monitor) abandonAt(t Timing) time.Duration {
-	at := m.earliest(func(s *silence) time.Duration {
-		froze, patience := s.sure, minPatience
-		if s == &m.in {
-			froze -= max(t.RTT, t.Back)
-			patience = max(minPatience-max(t.Back-t.Bare, 0), MinGap)
-		}
-		return max(min(froze, s.since-MinGap-t.RTT)+AbandonWithin, s.since+patience)
-	})
-	if m.limit > 0 {
-		at = min(at, m.limit)
+	switch {
+	case m.Passive:
+		return m.earliest(func(s *silence) time.Duration { return s.since + max(AbandonWithin-MinGap-t.RTT, minPatience) })
+	case m.Awaiting():
+		return m.deadline
 	}
-	return at
+	return never
 }
 
 func (m *Monitor) earliest(at func(*silence) time.Duration) time.Duration {

@@ -1,0 +1,61 @@
+package pilot
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/health"
+)
+
+// A core times the three seconds of each of its paths. But a path ends with its
+// exit and a link does not, and pings and Hellos start the three seconds too.
+// So a link keeps the same clock, for the times when it is watched.
+
+const (
+	// abandonWithin lets a core speak first.
+	abandonWithin = health.AbandonWithin + 50*time.Millisecond
+	// rest is a pause in sending so long that nothing relied on the link.
+	rest = health.MaxGap + health.MinGap
+)
+
+type clock struct {
+	worked Time // when its latest round trip began; see workedAt
+	roused Time // when it last began to send after a rest
+	// When it last sent a core's packet, and one of the Pilot's own.
+	coreSent, ownSent Time
+}
+
+// overdueAt returns when l's three seconds are nearly up.
+func (l *link) overdueAt(now Time) Time {
+	if l.held || l.hushed || now > l.sent+rest {
+		return session.Never
+	}
+	return max(l.workedAt(), l.roused) + abandonWithin
+}
+
+// workedAt returns when l is last known to have worked both ways.
+func (l *link) workedAt() Time {
+	l.recallPath()
+	return l.worked
+}
+
+// recallPath keeps what the core knows of l.
+func (l *link) recallPath() {
+	status, _ := l.pathStatus()
+	l.worked = max(l.worked, status.Worked)
+}
+
+// told notes a message of the Pilot's own on l.
+func (p *Pilot) told(now Time, l *link) {
+	l.ownSent = now
+	p.due(now, l.answerDue())
+}
+
+func (l *link) answerDue() Time { return l.ownSent + max(health.MinGap, 2*l.rtt) }
+
+// followUp has l watched if the last that it sent is unanswered, and no core knows of it.
+func (p *Pilot) followUp(now Time, l *link) {
+	if l.delivering() && !l.held && l.ownSent > l.coreSent && l.ownSent > l.workedAt() && p.due(now, l.answerDue()) {
+		l.checking = true
+	}
+}
