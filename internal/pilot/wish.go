@@ -180,7 +180,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
-	w.patient = d.wary || d.everUp && d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
+	w.patient = d.wary || d.everUp && (d.burst > 0 || len(p.links) == 0) || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
 	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {
