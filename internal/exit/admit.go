@@ -37,6 +37,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	e := x.sessions.lock(h.Session)
 	defer x.sessions.unlock(e)
 	now := x.now()
+	e.ledger.Lapse(now, uint64(account.ID), h)
 	e.expireIfDue(now)
 	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
 	switch w.Verdict {

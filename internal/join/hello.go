@@ -69,6 +69,7 @@ type Hello struct {
 	Ordered     bool   // the carrier is a byte stream
 	Proven      bool   // the carrier was proven under an earlier join
 	Urgent      bool   // the session has no delivering carrier
+	Lapsed      bool   // the client has been away too long, and has given Epoch up for good
 	FirstStream uint64 // the first stream id of the epoch being joined
 	FinalsFrom  uint64 // list no stream below this id
 }
@@ -88,7 +89,7 @@ func (h *Hello) marshal() ([]byte, error) {
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(h.Intent))
-	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven))
+	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven, h.Lapsed))
 	b.AddBytes(h.Session[:])
 	b.AddUint32(h.Epoch)
 	b.AddUint32(h.Generation)
@@ -121,6 +122,6 @@ func parseHello(p []byte) (Hello, error) {
 	if !ok || h.Intent > Ask || len(h.Token) > MaxToken || h.JoinEpoch() == 0 || h.Intent == Start && h.Epoch != 0 {
 		return Hello{}, ErrMalformed
 	}
-	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven)
+	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven, &h.Lapsed)
 	return h, nil
 }

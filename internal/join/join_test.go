@@ -25,7 +25,7 @@ func newStatic(t testing.TB) *StaticKey {
 var sample = Hello{
 	Intent: Takeover, Session: SessionID{1, 2, 3, 4, 5, 6, 7, 8}, Token: []byte("account token"),
 	Epoch: 3, Generation: 4, Primary: 5, Ticket: Ticket{6, 7},
-	Path: 8, Urgent: true, FirstStream: 9, FinalsFrom: 10,
+	Path: 8, Urgent: true, Lapsed: true, FirstStream: 9, FinalsFrom: 10,
 }
 
 // shake runs one handshake and returns what the client learnt and both ends' keys.

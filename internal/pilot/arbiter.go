@@ -14,9 +14,9 @@ const (
 	witnessAfter = 1200 * time.Millisecond
 	// leastPongs is the evidence that loss is not to blame. The primary is probed
 	// about as often as relays are, so if it were answering, the chance of this
-	// many pongs before a word from it would be near one in a thousand. It must
+	// many pongs before a word from it would be near one in ten thousand. It must
 	// coincide with a break between the exits to do any harm.
-	leastPongs = 10
+	leastPongs = 14
 
 	// How long the primary is given, by what other exits say of it.
 	waitIfStandbySaysDead = 700 * time.Millisecond

@@ -113,6 +113,7 @@ func (p *Pilot) addJoint(now Time, t *tunnel, l *link, exit uint16, intent join.
 		Path:        uint32(j.path),
 		Ordered:     l.kind == carrier.TLS,
 		Urgent:      t.troubled,
+		Lapsed:      t.lapsed && intent != join.Ask,
 		FirstStream: uint64(t.firstStream),
 		FinalsFrom:  finalsFrom,
 	})
@@ -197,6 +198,9 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 		p.dropJoint(now, j)
 		p.handleWelcome(now, j, w, keys)
 	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:
+		if !j.unknown {
+			j.tunnel.opened = p.answers.reading // no probe on these keys could have been answered
+		}
 		j.unknown, p.dirty = true, true
 	}
 }
@@ -216,6 +220,7 @@ func (p *Pilot) addPath(now Time, j *joint, keys *join.Keys) {
 	t, l := j.tunnel, j.link
 	p.dropJoints(now, t, func(o *joint) bool { return o.link == l && o.keys != nil })
 	j.hello, j.keys, j.state = nil, keys, session.Trial
+	t.welcomed, t.lapsed = now, false
 	if l.proven {
 		j.state = session.Proven
 	}

@@ -186,6 +186,7 @@ func (p *Pilot) handleSearchAnswer(now Time, j *joint, w join.Welcome, keys *joi
 		}
 	case join.RetryAfter:
 		wait := p.retryWait(w)
+		t.lost = now
 		c.notBefore, c.giveUp = now+wait, elapsed+wait+exitPatience
 		if s.intent == join.Start {
 			c.done = len(s.asked) >= maxAsked // leave room to ask the others

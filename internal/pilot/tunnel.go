@@ -11,15 +11,8 @@ import (
 )
 
 const (
-	// giveUpAfter ends a session for which no exit could be asked. It is well
-	// past the exit's own deadline, because the exit knows the exact offsets.
-	giveUpAfter = session.ResumeWindow + time.Minute
-	// wakeGrace is how long a client that slept through that tries to ask anyway.
-	wakeGrace = 20 * time.Second
 	// goodbyeWait is how long a goodbye is repeated.
 	goodbyeWait = time.Second
-	// waitingAfter is when a silent exit is reported even though relays answer.
-	waitingAfter = 3 * time.Second
 	// askEvery is the pause between questions about the primary.
 	askEvery = 300 * time.Millisecond
 )
@@ -50,8 +43,7 @@ type tunnel struct {
 
 	troubled bool // no path delivers
 	changed  Time // when that last changed
-	overdue  bool // its exit may never have had the session, and owes it no longer
-	waiting  bool // session_waiting was logged, and session_resumed is owed
+	absence
 	inquest
 
 	draining  bool
@@ -67,10 +59,6 @@ type inquest struct {
 	nextAsk Time
 	cutOff  bool // these relays may be the trouble
 }
-
-// deadline is about when t's exit gives the session up. A Welcome does not put
-// that off, since the packet that must follow it may never arrive.
-func (t *tunnel) deadline() Time { return max(t.core.Expiry(), t.entered+session.ResumeWindow) }
 
 func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
 
@@ -91,7 +79,7 @@ func (p *Pilot) addTunnel(now Time, first []uint16) *tunnel {
 func (p *Pilot) beginSession(t *tunnel, first []uint16) {
 	binary.LittleEndian.PutUint64(t.id[:], p.rng.Uint64())
 	binary.LittleEndian.PutUint64(t.id[8:], p.rng.Uint64())
-	t.epoch, t.generation, t.ticket, t.waiting = 0, 0, join.Ticket{}, false
+	t.epoch, t.generation, t.ticket, t.absence = 0, 0, join.Ticket{}, absence{}
 	p.beginSearch(t, join.Start, first...)
 }
 
@@ -182,7 +170,7 @@ func (p *Pilot) handleResumeAnswer(now Time, j *joint, w join.Welcome, keys *joi
 		p.refusal = w.Reason
 		p.endSession(now, t, report.SessionLost, session.ReasonRevoked, nil, w.Reason)
 	default:
-		t.heard, t.notBefore = now, now+p.retryWait(w)
+		t.heard, t.lost, t.notBefore = now, now, now+p.retryWait(w)
 	}
 }
 
@@ -246,6 +234,7 @@ func (p *Pilot) exitSilent(now Time) bool {
 }
 
 func (p *Pilot) planTunnel(now Time, t *tunnel) {
+	p.planLapse(now, t)
 	switch {
 	case p.planLeaving(now, t):
 		return
@@ -263,18 +252,7 @@ func (p *Pilot) planTunnel(now Time, t *tunnel) {
 		p.planNotes(now, t)
 	}
 	p.planHellos(now, t)
-
-	waiting := t.epoch > 0 && t.troubled && (t.waiting || p.stranded(now) || p.due(now, t.changed+waitingAfter))
-	// A Welcome is not yet a resume: the exit acts on the first packet after it.
-	waiting = waiting || t.waiting && t.core.LastHeard() < t.changed
-	if waiting != t.waiting && !p.dirty {
-		name := report.SessionResumed
-		if waiting {
-			name = report.SessionWaiting
-		}
-		t.waiting = waiting
-		p.logSession(t, report.Event{Name: name, Exit: t.exit, Epoch: uint64(t.epoch)})
-	}
+	p.planWaiting(now, t)
 }
 
 func (p *Pilot) planInquest(now Time, t *tunnel) {

@@ -219,6 +219,19 @@ func TestClockSurvivesThePrimary(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnClientCanLapseAnEpoch(t *testing.T) {
+	w := protected(t)
+	lapsed, older := takeover(1, 1), takeover(0, 1)
+	lapsed.Lapsed, older.Lapsed = true, true
+	w.exits[1].Lapse(w.now, account+1, &lapsed)
+	w.exits[1].Lapse(w.now, account, &older)
+	w.expect(1, takeover(1, 1), join.Accepted)
+	w.exits[1].Lapse(w.now, account, &lapsed)
+	if got := w.expect(1, lapsed, join.Expired).Finals; len(got) != 1 {
+		t.Errorf("finals = %v", got)
+	}
+}
+
 func TestRetryAfterStopsTheClock(t *testing.T) {
 	w := protected(t)
 	w.now += 299 * time.Second

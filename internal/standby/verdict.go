@@ -2,6 +2,15 @@ package standby
 
 import "larchway.example/larchway/internal/join"
 
+// Lapse makes an epoch expire now if a Hello says that it has run out. The exit knows
+// only when it last heard the client, which a network that holds packets back, or
+// a late record, can put off. The client never takes this back, so a replay adds nothing.
+func (l *Ledger) Lapse(now Time, account uint64, h *join.Hello) {
+	if h.Lapsed && l.account == account && l.epoch == h.Epoch && (l.role == Primary || l.role == Copy) {
+		l.expiry, l.held = min(l.expiry, now), 0
+	}
+}
+
 // Judge answers a Hello from a valid account, and changes nothing. The caller
 // may still turn an Accepted into a refusal of its own, and fills in
 // PrimaryAlive.

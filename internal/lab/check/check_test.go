@@ -77,6 +77,25 @@ func (s story) answerLate(cutOff int) {
 	s["resumed"].Time = at(615)
 }
 
+// briefCarrier has a carrier come up after the short blackout and freeze at once, and
+// the session resume on another.
+func (s story) briefCarrier(up, resumed float64) {
+	s.dial(up-0.3, 11)
+	s.flow("brief freeze", up+0.2, 11, history.FlowFreeze)
+	s.carrier(up+2.5, 11, evAbandoned)
+	s.dial(resumed-0.8, 8)
+	s["resumed"].Time, s["second app"].Stream.Stalls[0].To = at(resumed), at(resumed)
+}
+
+// closeAfterBriefCarrier has a carrier come up and freeze in time to save the session
+// from the long blackout. It expires all the same, at 1322 s.
+func (s story) closeAfterBriefCarrier(closed float64) {
+	s["long blackout"].Fault.Until, s["second dest"].Time = at(1299), at(closed)
+	s.dial(1300, 11)
+	s.flow("brief freeze", 1300.5, 11, history.FlowFreeze)
+	s.carrier(1303, 11, evAbandoned)
+}
+
 // stallAfterRestart stalls a stream from 200 s to 206 s. The exit that serves it was
 // cut off from the client's relays before it was restarted, until the given time.
 func (s story) stallAfterRestart(healed float64) {
@@ -257,6 +276,8 @@ var doctored = []struct {
 		s.answerLate(8)
 		s.fault("inward cut", 590, 615, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(8)})
 	}},
+	{"late expiry, after a brief carrier that came too late", p2Expires, func(s story) { s.briefCarrier(605.1, 640) }},
+	{"late expiry, counted from a brief carrier", p2Expires, func(s story) { s.briefCarrier(600, 910.3) }},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
 		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))
@@ -264,6 +285,7 @@ var doctored = []struct {
 		delete(s, "open 9") // or the hang is a stall as well
 	}},
 	{"a destination left open", p2Closes, func(s story) { s["second dest"].Time = at(1400) }},
+	{"a destination left open after a brief carrier", p2Closes, func(s story) { s.closeAfterBriefCarrier(1337.1) }},
 	{"no new session", p2Restarts, func(s story) { delete(s, "restarted") }},
 
 	{"a confirm before the copy", p3Copied, func(s story) { s["cut reset"].Event.UpConfirmed = 1 }},
@@ -364,6 +386,8 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		},
 		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
+		"a resume 40 s after a brief carrier that came in time":              func(s story) { s.briefCarrier(604.9, 645) },
+		"a destination closed as the client learns of the expiry":            func(s story) { s.closeAfterBriefCarrier(1322) },
 		"a stream that was first sent in the next session": func(s story) {
 			s.stream("third", "fetch", 999, 1340, history.FIN, stall(1000, 1340))
 			s["third dest"].Stream.Start = at(1339)

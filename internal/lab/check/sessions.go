@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
@@ -72,11 +73,12 @@ func (c *client) checkSessions(j *judge) {
 		// At most this long had passed when the client learnt the session's fate,
 		// and at least that long when it can first have asked.
 		atMost := o.ended.Time.Sub(o.earliest)
-		atLeast := max(c.asked(o).Sub(o.latest), earlier(o.blackout.to, o.ended.Time).Sub(o.blackout.from))
 		limit := expiryLimit
 		if !c.busyThrough(o.earliest, o.latest) {
 			limit += keepAlive
 		}
+		lost := c.lastCarried(o, limit)
+		atLeast := max(c.asked(o).Sub(lost), earlier(o.blackout.to, o.ended.Time).Sub(later(o.blackout.from, lost)))
 
 		switch {
 		case name == evResumed || name == evFailover:
@@ -93,7 +95,7 @@ func (c *client) checkSessions(j *judge) {
 			if atMost < resumeWindow {
 				j.fail(p2Resumes, both, "the session expired at most %v after losing its last carrier", round(atMost))
 			}
-			c.checkExpiry(j, o, limit)
+			c.checkExpiry(j, o, lost, limit)
 		case exitHit: // the third promise's business
 		case atMost < resumeWindow:
 			j.fail(p2Resumes, both, "the session was dropped at most %v after losing its last carrier, with no exit at fault", round(atMost))
@@ -101,6 +103,26 @@ func (c *client) checkSessions(j *judge) {
 			j.fail(p2Expires, both, "the session ended in %s, with no session_expired", name)
 		}
 	}
+}
+
+// lastCarried returns the latest time at which the session can have lost its last
+// carrier. One that came up in time and froze at once was a carrier too: the exit may
+// have heard the client through it, and the client no answer.
+func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
+	lost := o.latest
+	for _, k := range c.carriers {
+		if !k.from.After(lost) || k.from.Sub(lost) > limit {
+			continue
+		}
+		i := slices.IndexFunc(k.freezes, func(f span) bool { return f.from.After(k.from) })
+		if i < 0 {
+			continue
+		}
+		if froze := k.freezes[i].from; froze.Sub(k.from) < notice && froze.Before(o.ended.Time) {
+			lost = froze
+		}
+	}
+	return lost
 }
 
 // asked returns when the exit must have heard the client again. That is just before
@@ -149,9 +171,9 @@ func (c *client) checkUnbroken(j *judge) {
 	}
 }
 
-func (c *client) checkExpiry(j *judge, o outage, limit time.Duration) {
+func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Duration) {
 	expired := o.ended
-	closeBy := o.latest.Add(limit + closeLimit)
+	closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
 	for _, app := range between(c.streams, o.latest, never) {
 		dest, known := c.dests[app.Stream.ID]
 		if app.Stream.Start.After(o.earliest) || !known && app.Stream.Read == 0 || known && dest.Stream.Start.After(expired.Time) {

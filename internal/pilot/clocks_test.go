@@ -1,0 +1,66 @@
+package pilot_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+)
+
+func TestAPingThatIsASessionsLastPacketStartsTheThreeSeconds(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		sent := w.Sent()
+		w.until(30*second, "keep-alive", func() bool { return w.Sent() > sent })
+		for sent < w.Sent() {
+			sent = w.Sent()
+			w.Run(second)
+		}
+		l := w.Pilot.Links()[0]
+		w.fault(fmt.Sprint("burn relay=", l.Addr()))
+		w.Pilot.Ping(w.Clock(), l)
+		w.Drive()
+		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
+	})
+}
+
+// In each of these the exit's own clock is seconds behind.
+func TestASessionIsRefusedAfterFiveMinutesWhateverItsExitHeard(t *testing.T) {
+	for name, before := range map[string]func(*world){
+		"the network held its last packets": func(w *world) {
+			w.fetch(1000)
+			w.Run(second)
+			w.fault("hold for=20s")
+			w.Run(second / 2)
+		},
+		"the exit took it for idle": func(w *world) {
+			w.Run(15 * second)
+			w.fault("blackout dir=up for=1s")
+			w.fetch(1000)
+		},
+		"and has died since": func(w *world) {
+			w.Run(15 * second)
+			w.fault("blackout dir=up for=1s")
+			w.fetch(1000)
+			w.After(time.Minute, w.primary().Kill)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+				cut := w.settle().fetch(quiet)
+				before(w)
+				w.fault("blackout for=305s")
+				w.Run(305 * second)
+				took := w.until(40*second, "end of the stream", cut.done)
+				if cut.reason() != "expired" || !cut.App.Err.UpExact {
+					t.Errorf("the stream ended with %v", cut.err())
+				}
+				w.expect(report.SessionResumed, 0)
+				w.expect(report.Failover, 0)
+				w.mustFetch(1000, 10*second)
+				return took
+			})
+		})
+	}
+}
