@@ -35,6 +35,10 @@ const (
 	Exits
 	// Draining says that the relay will stop soon, so the client should move off.
 	Draining
+	// Moved says that a quic carrier's packets come from a new address. Its payload
+	// is a Pong's, with a token for the Ping. The client sends the token back in a
+	// Moved of its own, which proves that it receives there.
+	Moved
 
 	// Control is a carrier's own signalling, and never reaches a handler.
 	Control Type = 0

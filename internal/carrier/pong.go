@@ -1,6 +1,12 @@
 package carrier
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
+
+// MovedGap is the least time between a relay's Moved messages on one carrier.
+const MovedGap = 20 * time.Millisecond
 
 // MaxPing is the largest Ping payload whose Pong is sure to fit a message.
 const MaxPing = MaxPayload - 1 - 18

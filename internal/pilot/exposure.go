@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"slices"
@@ -141,6 +142,20 @@ func (p *Pilot) planCheck(now Time) {
 	if best != nil && p.due(now, best.nextPing) {
 		best.checking, p.dirty = true, true
 		p.pingAgain(now, best, max(2*densePing, best.rtt*3/2))
+	}
+}
+
+// handleMoved takes a relay's word that l has a new address, which comes sooner than a pong's.
+func (p *Pilot) handleMoved(now Time, l *link, payload []byte) {
+	token, source, ok := carrier.ParsePong(payload)
+	if !ok {
+		return
+	}
+	p.send(l, carrier.Message{Type: carrier.Moved, Payload: bytes.Clone(token)})
+	if source != l.source {
+		clear(l.sentAt[:]) // answers to these could tell of the old address
+		l.checking = true
+		p.learnAddress(now, l, source, 0)
 	}
 }
 

@@ -256,6 +256,8 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 			continue
 		case carrier.Pong:
 			p.handlePong(now, l, m.Payload)
+		case carrier.Moved:
+			p.handleMoved(now, l, m.Payload)
 		case carrier.NoExit:
 			p.handleNoExit(l, m.Exit)
 		case carrier.Exits:

@@ -78,11 +78,12 @@ func target(addr netip.AddrPort, kind carrier.Kind) carrier.Target {
 type client struct {
 	carrier.Conn
 	messages chan carrier.Message
+	moves    chan carrier.Message
 	ended    chan error
 }
 
 func tryDial(t testing.TB, to carrier.Target, o carrier.Options) (c *client, err error) {
-	c = &client{messages: make(chan carrier.Message, 256), ended: make(chan error, 1)}
+	c = &client{messages: make(chan carrier.Message, 256), moves: make(chan carrier.Message, 256), ended: make(chan error, 1)}
 	if c.Conn, err = Dial(t.Context(), to, o, c); err == nil {
 		t.Cleanup(func() { c.Close() })
 	}
@@ -102,7 +103,11 @@ func (c *client) Ended(err error) { c.ended <- err }
 func (c *client) Received(msgs []carrier.Message) {
 	for _, m := range msgs {
 		m.Payload = bytes.Clone(m.Payload)
-		offer(c.messages, m)
+		if m.Type == carrier.Moved {
+			offer(c.moves, m)
+		} else {
+			offer(c.messages, m)
+		}
 	}
 }
 

@@ -16,11 +16,16 @@ type peer struct {
 	id carrier.ID
 	// addr is the source of the newest authentic packet.
 	addr atomic.Pointer[netip.AddrPort]
+	// move is nil unless addr is unproven, and rationed counts the packets for
+	// such an address since the last sweep.
+	move     atomic.Pointer[move]
+	rationed atomic.Int32
 	// heard is set by every authentic packet and cleared by every sweep.
 	heard atomic.Bool
 
 	inMu sync.Mutex
 	in   unpacker
+	told time.Time // of a move
 
 	outMu sync.Mutex
 	out   packer
@@ -42,8 +47,8 @@ func newPeer(id carrier.ID, key seal.Secret, padding carrier.Padding, addr netip
 	return p
 }
 
-// open returns the message of an authentic packet.
-func (p *peer) open(packet udpio.Packet) (carrier.Message, bool) {
+// open returns the message of an authentic packet, and passes any answer of the carrier's own to reply.
+func (p *peer) open(packet udpio.Packet, reply func(*peer, carrier.Message)) (carrier.Message, bool) {
 	p.inMu.Lock()
 	defer p.inMu.Unlock()
 	m, newest, ok := p.in.unpack(packet.Data, connIDSize)
@@ -54,15 +59,21 @@ func (p *peer) open(packet udpio.Packet) (carrier.Message, bool) {
 		p.heard.Store(true)
 	}
 	// A packet held back on an old path must not pull the carrier back there.
-	if newest && *p.addr.Load() != packet.From {
-		p.addr.Store(new(packet.From))
+	if newest {
+		if notice, ok := p.follow(packet.From, m); ok {
+			reply(p, notice)
+		}
 	}
 	return m, true
 }
 
 func (p *peer) add(batch *udpio.Batch, m carrier.Message) {
+	to := *p.addr.Load() // first, since a move is stored before its address
+	if !p.mayHave(m) {
+		return
+	}
 	p.outMu.Lock()
 	packet := p.out.pack(batch.Buffer(), nil, m)
 	p.outMu.Unlock()
-	batch.Add(packet, *p.addr.Load())
+	batch.Add(packet, to)
 }

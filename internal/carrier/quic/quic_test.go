@@ -107,6 +107,25 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 	}
 }
 
+func TestOnlyACarrierThatKeepsOutrunningItsRationIsEnded(t *testing.T) {
+	p := newPeer(2, seal.Secret{}, 0, netip.MustParseAddrPort("192.0.2.1:1"), time.Now())
+	p.follow(netip.MustParseAddrPort("192.0.2.2:1"), carrier.Message{Type: carrier.Ping})
+	sweeps := func(packets int) (n int) {
+		for ; n < 100; n++ {
+			for range packets {
+				p.mayHave(carrier.Message{Type: carrier.Data})
+			}
+			if !p.renewRation() {
+				break
+			}
+		}
+		return n
+	}
+	if quiet, busy := sweeps(ration), sweeps(ration+1); quiet != 100 || busy != hungrySweeps-1 {
+		t.Errorf("it survived %d quiet sweeps and %d busy ones", quiet, busy)
+	}
+}
+
 func TestAHandshakeThatSleptThroughItsTimeSendsNothing(t *testing.T) {
 	c := &conn{dialEnds: uptime.Now() - time.Second} // with no socket, sending would panic
 	h := &handshake{conn: c, flight: [][]byte{{1}}}

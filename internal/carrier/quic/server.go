@@ -130,14 +130,15 @@ func (s *Server) receive(packets []udpio.Packet, batch []carrier.Envelope) []car
 				continue
 			}
 		}
-		m, ok := from.open(packet)
+		m, ok := from.open(packet, s.signal)
 		switch {
 		case !ok, p == nil && !s.bind(from, id):
+		case m.Type == carrier.Moved:
 		case m.Type != carrier.Control:
 			batch = append(batch, carrier.Envelope{Carrier: from.id, Message: m})
 		case m.Exit == signalKnock:
 			// A client that spares its own filler is spared ours.
-			s.signal(from, signalWelcome, 2*len(m.Payload))
+			s.signal(from, signal(signalWelcome, 2*len(m.Payload)))
 		}
 	}
 	if len(batch) > 0 {
@@ -197,10 +198,10 @@ func (s *Server) Send(envelopes []carrier.Envelope) {
 	}
 }
 
-func (s *Server) signal(p *peer, which uint16, filler int) {
+func (s *Server) signal(p *peer, m carrier.Message) {
 	batch := s.batch(p.id)
 	for range signalCopies {
-		p.add(batch, signal(which, filler))
+		p.add(batch, m)
 	}
 	_ = batch.Send()
 }
@@ -225,7 +226,7 @@ func (s *Server) Disconnect(id carrier.ID) {
 	s.busy.Add(1)
 	s.mu.Unlock()
 	defer s.busy.Done()
-	s.signal(p, signalGoodbye, maxFiller)
+	s.signal(p, signal(signalGoodbye, maxFiller))
 	s.ended(p)
 }
 
@@ -275,7 +276,7 @@ func (s *Server) sweep(now time.Time) {
 		if p.heard.Swap(false) {
 			p.expires = now.Add(carrier.IdleTimeout)
 		}
-		return now.After(p.expires)
+		return !p.renewRation() || now.After(p.expires)
 	}) {
 		s.ended(p)
 	}
@@ -294,7 +295,7 @@ func (s *Server) Close() error {
 	s.pipe.Close()
 	peers := s.removeIf(func(*peer) bool { return true })
 	for _, p := range peers {
-		s.signal(p, signalGoodbye, maxFiller)
+		s.signal(p, signal(signalGoodbye, maxFiller))
 	}
 	for _, socket := range s.sockets {
 		socket.Close()

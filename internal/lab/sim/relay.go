@@ -48,9 +48,16 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 	if !slices.Contains(r.carriers, c) {
 		return
 	}
+	from := netip.AddrPortFrom(source, c.key.Client.Port())
+	if m.Type == carrier.Moved {
+		c.source = source
+	}
+	if c.source != source && !c.tcp() && r.w.Now >= c.told+carrier.MovedGap {
+		c.told = r.w.Now
+		c.down(carrier.Message{Type: carrier.Moved, Payload: carrier.AppendPong(nil, nil, from)})
+	}
 	switch m.Type {
 	case carrier.Ping:
-		from := netip.AddrPortFrom(source, c.key.Client.Port())
 		c.down(carrier.Message{Type: carrier.Pong, Payload: carrier.AppendPong(nil, m.Payload, from)})
 	case carrier.ExitsQuery:
 		c.down(carrier.Message{Type: carrier.Exits, Payload: fleet.AnswerExitsQuery(m.Payload, r.w.cards)})

@@ -45,6 +45,9 @@ type wire struct {
 	key    middlebox.FlowKey
 	route  trunk.Route // zero until the relay accepts it
 
+	source netip.Addr    // where the relay knows that the client receives
+	told   time.Duration // when it last sent a Moved
+
 	unsealer   pilot.Unsealer
 	up, closed bool
 	stuck      [2][]segment // tls only, by direction
@@ -86,8 +89,8 @@ func (c *wire) dial(out pilot.Output) {
 			hello := c.packet(middlebox.Up, size)
 			hello.SYN = c.tcp()
 			client.w.offered.handshakes++
-			c.try(segment{hello, c.toRelay(func(netip.Addr) {
-				if c.relay.accept(c) {
+			c.try(segment{hello, c.toRelay(func(source netip.Addr) {
+				if c.source = source; c.relay.accept(c) {
 					c.try(segment{c.packet(middlebox.Down, size), answered})
 				}
 			})})
