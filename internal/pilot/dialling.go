@@ -3,6 +3,8 @@ package pilot
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
@@ -19,7 +21,7 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
 	d.wanted, d.luck = session.Never, p.rng.Float64()
 
 	l := &link{id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
-	if l.flow.sure, l.flow.raced = now, !d.everUp; !p.exposure.left {
+	if l.flow.sure, l.flow.first = now, !d.everUp && d.count == 1; !p.exposure.left {
 		l.flow.public = p.exposure.public
 	}
 	l.enter(now, report.Dialling)
@@ -52,6 +54,9 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 		p.record.NoteUDP(now, true)
 		p.dialler.udpWorked = true
 	} else {
+		if p.dialler.ignoredOnlyUDP() {
+			p.record.NoteUDP(now, false)
+		}
 		p.dialler.tcpWorked = true
 	}
 	// One answer says that this is no outage, however its handshake ends. More
@@ -61,6 +66,13 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	}
 	p.weighAnswer(now, l)
 	p.dirty = true
+}
+
+// ignoredOnlyUDP reports, as a new client gets its first answer over TCP, whether
+// a quic dial has been given up. Later, an outage is the likelier cause of that.
+func (d *dialler) ignoredOnlyUDP() bool {
+	ignored := func(o doubt) bool { return o.ignored && o.kind == carrier.QUIC }
+	return !d.everUp && !d.tcpWorked && !d.udpWorked && slices.ContainsFunc(slices.Collect(maps.Values(d.doubts)), ignored)
 }
 
 // HandleUp says that a dial has succeeded.

@@ -40,7 +40,7 @@ type flow struct {
 	sure   Time       // it had not moved by then
 	last   Time       // when it last sent a packet that could begin a new flow
 	told   Time       // when a fresh ping last set sure
-	raced  bool       // a new client dialled it before any dial had succeeded, and no pong has come
+	first  bool       // it is a new client's first dial, and no pong has come
 	froze  bool       // its silence is most likely a freeze
 }
 
@@ -73,24 +73,37 @@ func (p *Pilot) flows(now Time) (list []*flow) {
 // link does: in its first seconds, since a handshake that meets loss can use up
 // the allowance, or young, in full flow, and after as much as censors allow.
 func (p *Pilot) cutShort(now Time, l *link) bool {
-	if l.proven || p.thrifty || now < l.dialled+carrier.DialTimeout {
-		return !l.proven
+	if inFlow := l.heard > l.roused && now < l.heard+staleFlow; l.proven || !inFlow {
+		return false
 	}
 	checked := l.heard < l.flow.sure+2*addressCheck
-	inFlow := l.heard > l.roused && now < l.heard+staleFlow
-	return l.heard < l.dialled+dial.Window && inFlow && checked && l.carried() >= leastAllowance
+	spent := l.heard < l.dialled+dial.Window && checked && l.carried() >= leastAllowance
+	return spent || p.thrifty || l.heard < l.dialled+carrier.DialTimeout/2
 }
 
-// seemsFrozen adds that no proven link fell silent beside it.
+// seemsFrozen adds that no proven link fell silent beside it, though that one be closed by now.
 func (p *Pilot) seemsFrozen(l *link) bool {
 	beside := func(o *link) bool { return o.proven && !o.delivering() && (o.heard-l.heard).Abs() < muteAfter }
-	return (l.cutShort || l.answered && !l.up()) && !slices.ContainsFunc(p.links, beside)
+	if slices.ContainsFunc(p.links, beside) {
+		l.cutShort = false
+		return false
+	}
+	return l.cutShort || l.answered && !l.up()
 }
 
-// exposed returns the dates of the new flows that one change of address could
-// have made of those that match, at the worst moment for it. The latest is first.
+// exposed returns the dates of the new flows that changes of address could have
+// made of those that match. A client with no relay cannot afford to reckon with
+// more than one change, at the worst moment for it.
 func (p *Pilot) exposed(now Time, match func(*flow) bool) (worst []Time) {
 	flows := slices.DeleteFunc(p.flows(now), func(f *flow) bool { return !match(f) || now >= f.last+dial.Window })
+	if !p.stranded(now) {
+		for _, f := range flows {
+			if f.sure < f.last {
+				worst = append(worst, f.last)
+			}
+		}
+		return worst
+	}
 	for _, moment := range flows {
 		var dates []Time
 		for _, f := range flows {
@@ -113,13 +126,13 @@ func (p *Pilot) exposed(now Time, match func(*flow) bool) (worst []Time) {
 // doubtful returns the dates of the flows for which a dial must leave room.
 // Where links freeze, finding one that does not takes every dial. So with none
 // left to ask, a freeze raises no doubt, unless some pong has shown another address.
-// Nor do a new client's first dials, which race to find a kind that works, once
-// one is answered.
+// Nor does a new client's first dial once another is answered: where UDP is
+// blocked it takes all six to learn that, and to open four carriers.
 func (p *Pilot) doubtful(now Time, match func(*flow) bool) []Time {
 	lenient, answered := p.thrifty || p.stranded(now), p.dialler.tcpWorked || p.dialler.udpWorked
 	return p.exposed(now, func(f *flow) bool {
 		excused := lenient && f.froze && (f.public == p.exposure.public || !f.public.IsValid())
-		return match(f) && !excused && (!f.raced || !answered)
+		return match(f) && !excused && (!f.first || !answered)
 	})
 }
 
@@ -182,8 +195,8 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 	}
 
 	for _, f := range p.flows(now) {
-		if f == &l.flow || f.public == public || f.raced || !f.public.IsValid() && now < f.sure+staleFlow {
-			f.public, f.sure, f.raced = public, max(f.sure, asked), false
+		if f == &l.flow || f.public == public || f.first || !f.public.IsValid() && now < f.sure+staleFlow {
+			f.public, f.sure, f.first = public, max(f.sure, asked), false
 			if now-asked <= freshPing {
 				f.told = now
 			}
@@ -228,7 +241,7 @@ func (p *Pilot) chargeMove(now Time, l *link, public netip.Addr) {
 func (p *Pilot) explainSilence(now Time) {
 	for _, l := range p.links {
 		recent := !l.hushed && !l.scout && p.lull.began == 0 || now < p.hushedAt+noticeMove
-		if recent && l.flow.public == p.exposure.public {
+		if recent && l.flow.last < l.flow.sure+staleFlow && l.flow.public == p.exposure.public {
 			l.flow.sure = l.flow.last
 		}
 	}

@@ -32,6 +32,8 @@ const (
 	scoutTurn = 1500 * time.Millisecond
 	// dialTurn is how long an unanswered dial keeps a scout or another dial waiting.
 	dialTurn = 2200 * time.Millisecond
+	// firstTurn is for a new client's first dial, since UDP may be blocked.
+	firstTurn = 1600 * time.Millisecond
 )
 
 // Wake tells the Pilot that the machine has slept, or changed networks.
@@ -183,6 +185,8 @@ func (p *Pilot) turn(now Time, l *link) time.Duration {
 		return carrier.DialTimeout // its answer may be in a queue
 	case l.kind == carrier.TLS:
 		return dialTurn * 3 / 2 // TCP repeats its first packet only once a second
+	case l.flow.first:
+		return firstTurn
 	}
 	return dialTurn
 }

@@ -99,7 +99,7 @@ func (p *Pilot) planDial(now Time) {
 	if !ok {
 		return
 	}
-	if d.everUp && p.stranded(now) && !p.clearAir(now, nil) {
+	if p.stranded(now) && !p.clearAir(now, nil) {
 		d.next = now
 		return
 	}
@@ -180,7 +180,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
-	w.patient = d.wary || d.everUp && (d.burst > 0 || len(p.links) == 0) || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
+	w.patient = d.wary || d.count == 0 || d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
 	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {

@@ -151,20 +151,24 @@ func (h *handshake) run(header http.Header) error {
 // dial begun in an outage notices its end, even if only half of the hello gets
 // through at first.
 func (h *handshake) repeatHello(ctx context.Context) {
-	for wait := maxQuiet; ; {
+	for wait := patientQuiet; ; {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
 			return
 		}
 		h.mu.Lock()
-		if wait = jitter(maxQuiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
-			wait = maxQuiet / 8
+		quiet := maxQuiet
+		if h.options.Patient && h.rtt == 0 && time.Since(h.began) < 2*patientQuiet {
+			quiet /= 5 // for the repeats that it left out
+		}
+		if wait = jitter(quiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
+			wait = maxQuiet / 16
 		} else if wait <= 0 {
 			for _, datagram := range h.hello {
 				h.conn.write(datagram)
 			}
-			h.lastSent, wait = time.Now(), maxQuiet*3/4
+			h.lastSent, wait = time.Now(), quiet*3/4
 		}
 		h.mu.Unlock()
 	}

@@ -100,6 +100,8 @@ func (c *wire) dial(out pilot.Output) {
 	first := 300 * time.Millisecond
 	if out.Patient {
 		first = dial.Gap
+		client.after(first+200*time.Millisecond, attempt)
+		client.after(first+400*time.Millisecond, attempt)
 	}
 	for at := first; at < carrier.DialTimeout; at += min(at, time.Second) {
 		client.after(at, attempt)
