@@ -135,7 +135,7 @@ func (p *Pilot) hear(now Time, l *link) {
 		l.heard, l.bytesSentWhenHeard = now, l.bytesSent
 		l.tried = l.tried && (l.scout || p.lull.on)
 	}
-	p.dirty = p.dirty || !l.confirmed || l.state == report.Abandoned
+	p.dirty = p.dirty || !l.confirmed || l.held || l.state == report.Abandoned
 	l.confirmed = true
 }
 

@@ -12,8 +12,8 @@ import (
 // becomes of its address. To go on through four flows might show the censor four
 // new ones at once. So after a lull its quic links are held, but for a leader,
 // which takes all the traffic until a pong shows the address unchanged. If the
-// leader is silent, the others take turns, a dial's gap apart. But a user does
-// not wait for that: with traffic to carry they all go on at once.
+// leader is silent, the others take turns, a dial's gap apart. The gap runs from
+// a turn's last packet, so while a user waits a turn is as brief as loss allows.
 
 const (
 	// lullAfter is longer than any gap between the probes of a session in use.
@@ -22,11 +22,14 @@ const (
 	// and their gaps take less than 5 s.
 	turnSilence = 400 * time.Millisecond
 	longestTurn = 2 * time.Second
+	// While a user waits, a turn is this many pings, hurriedPing apart.
+	cleanPings, lossyPings = 2, 8
+	hurriedPing            = 30 * time.Millisecond
 )
 
 type lull struct {
 	on     bool
-	leader *link // nil between turns
+	leader *link // held too between turns
 	// When the first turn and the present one began, or 0 if they have not.
 	began, turn Time
 }
@@ -81,12 +84,16 @@ func (p *Pilot) beginTurn(now Time) {
 	if u.turn, u.leader.tried = now, true; u.began == 0 {
 		u.began = now
 	}
-	if p.lossy() {
+	wait := max(densePing, min(u.leader.rtt*3/2, turnSilence/2))
+	if p.inUse() {
+		wait = hurriedPing
+	}
+	if p.lossy() || p.inUse() {
 		p.ping(now, u.leader)
 	}
 	p.lastSent, u.leader.checking = now, true
 	u.leader.watched, u.leader.watchedSince = true, now
-	p.pingAgain(now, u.leader, max(densePing, min(u.leader.rtt*3/2, turnSilence/2)))
+	p.pingAgain(now, u.leader, wait)
 	p.dirty = true
 }
 
@@ -98,30 +105,35 @@ func (p *Pilot) planLull(now Time) {
 	if u.began == 0 {
 		return
 	}
-	if l := u.leader; l != nil {
-		ends := min(max(u.turn, l.heard)+max(turnSilence, 2*l.rtt), u.turn+longestTurn)
-		if p.nextLeader(now) == nil {
-			ends = max(ends, min(l.muteAt(), u.turn+congestedSilence)) // nobody is waiting
-		}
-		if l.up() && !p.due(now, ends) {
-			return
-		}
+	if l := u.leader; l.up() && !p.due(now, p.turnEnds(now, l)) {
+		l.hold(false) // it may have answered since it was held
+		return
+	} else if !l.held {
 		l.hold(true)
-		u.leader = nil
 		p.gate.Started(p.lastSent)
 	}
 	switch next := p.nextLeader(now); {
 	case next == nil:
 		p.hush(now)
-	case p.inUse():
-		p.endLull(now)
 	case p.due(now, p.gate.Quiet()):
 		u.leader = next
 		next.hold(false)
 		p.beginTurn(now)
-	default:
-		p.due(now, now+turnSilence/4) // a write to a stream does not run plan
 	}
+}
+
+func (p *Pilot) turnEnds(now Time, l *link) Time {
+	began := p.lull.turn
+	ends := max(began, l.heard) + max(turnSilence, 2*l.rtt)
+	switch {
+	case p.nextLeader(now) == nil: // nobody is waiting
+		return max(min(ends, began+longestTurn), min(l.muteAt(), began+congestedSilence))
+	case l.heard > began || !p.inUse():
+		return min(ends, began+longestTurn)
+	case p.lossy():
+		return began + lossyPings*hurriedPing
+	}
+	return began + cleanPings*hurriedPing
 }
 
 func (p *Pilot) inUse() bool {
