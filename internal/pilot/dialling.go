@@ -83,6 +83,7 @@ func (p *Pilot) HandleUp(now Time, id CarrierID) {
 		return
 	}
 	l.enter(now, report.Joining)
+	p.heard = now
 	l.heard, l.sent, l.worked, l.checking = now, now, now, true
 	p.dialler.burst, p.dialler.heartened, p.dialler.everUp = 0, false, true
 	p.logLink(l, report.CarrierUp, "")

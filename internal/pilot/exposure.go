@@ -177,7 +177,8 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 	was, public := l.source, source.Addr()
 	// A port of 0 is one that a NAT has changed, and no pong has told yet.
 	moved := l.kind == carrier.QUIC && was.IsValid() && was != source && was != netip.AddrPortFrom(public, 0)
-	moved = moved || l == p.lull.leader && l.flow.public.IsValid() && l.flow.public != public
+	leads := l == p.lull.leader || l.tried && p.lull.began > 0
+	moved = moved || leads && l.flow.public.IsValid() && l.flow.public != public
 	if !l.relay.TLSOnly && (moved || !was.IsValid() && !p.deliversBesides(l)) {
 		p.record.Locate(public)
 	}
@@ -190,12 +191,12 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 	}
 	l.source, l.flow.public = source, public
 	p.exposure.public, p.exposure.left = public, false
-	if p.weighScout(now, l, moved); moved || l == p.lull.leader {
+	if p.weighScout(now, l, moved); moved || leads {
 		p.endLull(now)
 	}
 
 	for _, f := range p.flows(now) {
-		if f == &l.flow || f.public == public || f.first || !f.public.IsValid() && now < f.sure+staleFlow {
+		if f == &l.flow || f.public == public || f.first || !f.public.IsValid() && now < f.sure+staleFlow && f.last > asked {
 			f.public, f.sure, f.first = public, max(f.sure, asked), false
 			if now-asked <= freshPing {
 				f.told = now
@@ -208,17 +209,18 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 }
 
 // chargeMove counts l's new flow, and every other that may have moved with it.
-// One that has frozen since will never say whether it did.
+// One that has frozen since will never say whether it did. One that cannot have
+// moved yet is closed, so that its replacement passes the gate.
 func (p *Pilot) chargeMove(now Time, l *link, public netip.Addr) {
-	const nextProbe = 1500 * time.Millisecond // by when a link in use has sent again
 	old := l.flow.public
 	for _, o := range p.openLinks() {
 		switch {
 		case o == l || o.kind != carrier.QUIC || !o.up() || o.flow.public != old:
-		case o.hushed || o.held:
+		case o.hushed || o.held || o.flow.last <= o.flow.sure:
 			p.close(now, o, "forgotten")
 		default:
-			o.flow.last, o.source = now+nextProbe, netip.AddrPortFrom(public, 0)
+			// If it has not moved, this ping moves it at the date for which it is charged.
+			o.flow.last, o.source, o.checking, o.nextPing = now+densePing, netip.AddrPortFrom(public, 0), true, now
 			clear(o.sentAt[:]) // answers to these could tell of the old address
 		}
 	}

@@ -67,7 +67,7 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 	if l.kind == carrier.QUIC {
 		l.flow.last, p.lastSent = now, now
 		if p.lull.on && p.lull.began == 0 {
-			p.beginTurn(now)
+			p.beginTurn(now, p.lull.leader)
 		}
 	}
 	return true
@@ -143,7 +143,8 @@ func (p *Pilot) planScout(now Time) {
 		opens = p.gateOpens(now)
 	case l.pass == 0:
 		// If the address changed before the hush, this flow is no further one.
-		opens = p.gate.Opens(now, 0)
+		// But the change may as well have come during a dial since.
+		opens = p.gate.OpensBeside(now, p.doubtful(now, func(f *flow) bool { return f.sure >= l.flow.last }))
 	}
 	if !p.due(now, opens) || !p.clearAir(now, l) {
 		return

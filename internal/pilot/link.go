@@ -132,7 +132,7 @@ func (p *Pilot) hear(now Time, l *link) {
 		p.unhush(now, l.flow.public) // its old address still works
 	}
 	if !l.hushed {
-		l.heard, l.bytesSentWhenHeard = now, l.bytesSent
+		p.heard, l.heard, l.bytesSentWhenHeard = now, now, l.bytesSent
 		l.tried = l.tried && (l.scout || p.lull.on)
 	}
 	p.dirty = p.dirty || !l.confirmed || l.held || l.state == report.Abandoned

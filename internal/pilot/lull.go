@@ -12,8 +12,9 @@ import (
 // becomes of its address. To go on through four flows might show the censor four
 // new ones at once. So after a lull its quic links are held, but for a leader,
 // which takes all the traffic until a pong shows the address unchanged. If the
-// leader is silent, the others take turns, a dial's gap apart. The gap runs from
-// a turn's last packet, so while a user waits a turn is as brief as loss allows.
+// leader is silent, the others take turns, a dial's gap apart. But a user does
+// not wait for that: with traffic to carry they all ask at once, in a rush that
+// is as brief as loss allows, and one goes on as the leader.
 
 const (
 	// lullAfter is longer than any gap between the probes of a session in use.
@@ -22,9 +23,9 @@ const (
 	// and their gaps take less than 5 s.
 	turnSilence = 400 * time.Millisecond
 	longestTurn = 2 * time.Second
-	// While a user waits, a turn is this many pings, hurriedPing apart.
-	cleanPings, lossyPings = 2, 8
-	hurriedPing            = 30 * time.Millisecond
+	// A rush is this many pings on each link, rushedPing apart.
+	cleanPings, lossyPings = 3, 8
+	rushedPing             = 45 * time.Millisecond
 )
 
 type lull struct {
@@ -32,6 +33,7 @@ type lull struct {
 	leader *link // held too between turns
 	// When the first turn and the present one began, or 0 if they have not.
 	began, turn Time
+	rushEnds    Time
 }
 
 // noticeLull holds all but one of the quic links if none has sent for a while.
@@ -78,62 +80,73 @@ func (l *link) hold(held bool) {
 	}
 }
 
-// beginTurn has the leader ask for its address.
-func (p *Pilot) beginTurn(now Time) {
+// beginTurn makes l the leader, and has it ask for its address.
+func (p *Pilot) beginTurn(now Time, l *link) {
 	u := &p.lull
-	if u.turn, u.leader.tried = now, true; u.began == 0 {
+	if u.leader, u.turn, l.tried = l, now, true; u.began == 0 {
 		u.began = now
 	}
-	wait := max(densePing, min(u.leader.rtt*3/2, turnSilence/2))
-	if p.inUse() {
-		wait = hurriedPing
+	l.hold(false)
+	if p.lossy() {
+		p.ping(now, l)
 	}
-	if p.lossy() || p.inUse() {
-		p.ping(now, u.leader)
+	p.lastSent, l.checking = now, true
+	l.watched, l.watchedSince = true, now
+	wait := max(densePing, min(l.rtt*3/2, turnSilence/2))
+	if now < u.rushEnds {
+		wait = rushedPing
 	}
-	p.lastSent, u.leader.checking = now, true
-	u.leader.watched, u.leader.watchedSince = true, now
-	p.pingAgain(now, u.leader, wait)
+	p.pingAgain(now, l, wait)
 	p.dirty = true
+}
+
+// rush begins every turn that is left, and leaves first as the leader.
+func (p *Pilot) rush(now Time, first *link) {
+	if p.lull.rushEnds = now + cleanPings*rushedPing; p.lossy() {
+		p.lull.rushEnds = now + lossyPings*rushedPing
+	}
+	for l := first; l != nil; l = p.nextLeader(now) {
+		p.beginTurn(now, l)
+	}
+	p.lull.leader = first
 }
 
 func (p *Pilot) planLull(now Time) {
 	u := &p.lull
-	if l := u.leader; l != nil && !l.up() && u.began == 0 {
+	if u.on && u.began == 0 && !u.leader.up() {
 		p.endLull(now)
 	}
-	if u.began == 0 {
+	if u.began == 0 || !p.due(now, u.rushEnds) {
 		return
 	}
-	if l := u.leader; l.up() && !p.due(now, p.turnEnds(now, l)) {
-		l.hold(false) // it may have answered since it was held
-		return
-	} else if !l.held {
-		l.hold(true)
-		p.gate.Started(p.lastSent)
+	leads := u.leader.up() && !p.due(now, p.turnEnds(now))
+	for _, l := range p.links {
+		if l.tried && !l.held && (l != u.leader || !leads) {
+			l.hold(true)
+			p.gate.Started(l.sent)
+		}
 	}
 	switch next := p.nextLeader(now); {
+	case leads:
+		u.leader.hold(false) // it may have answered since it was held
 	case next == nil:
 		p.hush(now)
-	case p.due(now, p.gate.Quiet()):
-		u.leader = next
-		next.hold(false)
-		p.beginTurn(now)
+	case p.inUse():
+		p.rush(now, next)
+	case p.clearAir(now, next) && p.due(now, p.gate.Quiet()):
+		p.beginTurn(now, next)
+	default:
+		p.due(now, now+turnSilence/4) // a write to a stream does not run plan
 	}
 }
 
-func (p *Pilot) turnEnds(now Time, l *link) Time {
-	began := p.lull.turn
-	ends := max(began, l.heard) + max(turnSilence, 2*l.rtt)
-	switch {
-	case p.nextLeader(now) == nil: // nobody is waiting
-		return max(min(ends, began+longestTurn), min(l.muteAt(), began+congestedSilence))
-	case l.heard > began || !p.inUse():
-		return min(ends, began+longestTurn)
-	case p.lossy():
-		return began + lossyPings*hurriedPing
+func (p *Pilot) turnEnds(now Time) Time {
+	l, began := p.lull.leader, p.lull.turn
+	ends := min(max(began, l.heard)+max(turnSilence, 2*l.rtt), began+longestTurn)
+	if p.nextLeader(now) == nil {
+		ends = max(ends, min(l.muteAt(), began+congestedSilence)) // nobody is waiting
 	}
-	return began + cleanPings*hurriedPing
+	return ends
 }
 
 func (p *Pilot) inUse() bool {

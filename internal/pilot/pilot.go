@@ -101,6 +101,7 @@ type Pilot struct {
 	lull     lull
 	hushedAt Time // when quic links were last hushed
 	lastSent Time // on a quic link
+	heard    Time // from any relay
 
 	// troubled is set while some tunnel has no delivering path. Links are then
 	// pinged, to tell a silent relay from a silent exit.
@@ -137,6 +138,7 @@ func New(now Time, c Config) *Pilot {
 		dir:    newDirectory(c.Invite, c.Memory),
 		gate:   c.Gate,
 		record: c.Memory.Record.Shifted(now),
+		heard:  now - dial.Window,
 		dirty:  true,
 	}
 	p.dialler.doubts = make(map[netip.AddrPort]doubt)

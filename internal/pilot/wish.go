@@ -22,6 +22,8 @@ const (
 	// slowBurst replaces it when a new dial would cost something more: a proven
 	// link that may yet revive, or a freeze allowance.
 	slowBurst = 4 * time.Second
+	// outageAfter is a silence so long that the next dial will most likely go unanswered.
+	outageAfter = 4500 * time.Millisecond
 	// tcpStall is how long TCP at heavy loss is given before it makes way for a dial.
 	tcpStall = 8 * time.Second
 	// lastDials are made in the lastCall before a waiting session expires.
@@ -87,7 +89,7 @@ func (p *Pilot) planDial(now Time) {
 		return
 	}
 	if p.noticeLull(now); p.lull.on {
-		p.beginTurn(now) // the network may have gone since the last packet
+		p.beginTurn(now, p.lull.leader) // the network may have gone since the last packet
 		return
 	}
 	d.next = session.Never
@@ -129,11 +131,7 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 
 // holdBack puts a dial off, since answers are coming late rather than not at all.
 func (p *Pilot) holdBack(now Time, w *wish) {
-	var heard Time
-	for _, l := range p.links {
-		heard = max(heard, l.heard)
-	}
-	if !p.due(now, heard+congestedSilence) && len(p.links) > 0 {
+	if !p.due(now, p.heard+congestedSilence) && len(p.links) > 0 {
 		w.spread = congestedSpread
 		p.due(now, p.pace.congestedUntil)
 	}
@@ -180,7 +178,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
-	w.patient = d.wary || d.count == 0 || d.burst > 0 || slices.ContainsFunc(p.links, func(l *link) bool { return l.tried })
+	w.patient = d.burst > 0 || now > p.heard+outageAfter
 	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {

@@ -27,10 +27,10 @@ func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 				c.censor("blackout", "", d)
 				w.schedule(d-second, c.rebind)
 			}
-			sweep(t, anyTime(network, []habit{idle, steady, idle}, blackout), 12, Options{}) // its own dials still keep it
-			sum := sweep(t, anyTime(network, []habit{{}, steady, {}}, blackout), 12, Options{})
-			if sum.Rebound > 0 {
-				t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
+			for _, light := range []habit{idle, {}} {
+				if sum := sweep(t, anyTime(network, []habit{light, steady, light}, blackout), 12, Options{}); sum.Rebound > 0 {
+					t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
+				}
 			}
 		})
 	}
