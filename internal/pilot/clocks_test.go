@@ -25,6 +25,20 @@ func TestAPingThatIsASessionsLastPacketStartsTheThreeSeconds(t *testing.T) {
 	})
 }
 
+func TestAnIdleSessionsNewCarrierIsAskedBeforeItIsJudged(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle()
+		for range 5 {
+			w.lull()
+			w.Pilot.CloseLink(w.Clock(), w.Pilot.Links()[0])
+			w.Drive()
+			w.Run(70 * second)
+		}
+		w.expect(report.CarrierAbandoned, 0)
+		return 0
+	})
+}
+
 // In each of these the exit's own clock is seconds behind.
 func TestASessionIsRefusedAfterFiveMinutesWhateverItsExitHeard(t *testing.T) {
 	for name, before := range map[string]func(*world){

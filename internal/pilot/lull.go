@@ -41,7 +41,7 @@ func (p *Pilot) noticeLull(now Time) {
 	if p.lull.on || p.troubled || now < p.lastSent+lullAfter {
 		return
 	}
-	if slices.ContainsFunc(p.links, func(l *link) bool { return l.hushed || l.scout }) {
+	if slices.ContainsFunc(p.links, func(l *link) bool { return l.hushed || l.scout || l.state == report.Joining }) {
 		return
 	}
 	for _, l := range p.links {

@@ -104,7 +104,8 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 // pingAgain pings, and lets at least wait pass before the next time.
 func (p *Pilot) pingAgain(now Time, l *link, wait time.Duration) {
 	p.ping(now, l)
-	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty {
+	// A link that still delivers is a few pings from a false alarm, which costs more.
+	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty && !l.delivering() {
 		wait = max(wait, sparsePing)
 	}
 	l.nextPing = now + p.repeatAfter(now, wait)
