@@ -12,9 +12,9 @@ import (
 // trip is a path's latest round trip. Unlike its estimates, this follows stale packets too.
 type trip struct {
 	lastTrip time.Duration
-	// slow is set once round trips have been of a SlowRoute for a while, and until
+	// slowSince is when round trips became those of a SlowRoute, or 0. It lasts until
 	// one is short: false alarms on the way down would keep a crowd's queue full.
-	slow bool
+	slowSince Time
 	// Receipts of stale packets have been coming from lateSince, or Never, to lateAt.
 	lateSince, lateAt Time
 }
@@ -31,7 +31,11 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 		return
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
-	p.lastTrip, p.slow = rtt, rtt >= health.MaxGap && (p.slow || p.delay.Least() >= health.SlowRoute)
+	if p.lastTrip = rtt; rtt < health.MaxGap {
+		p.slowSince = 0
+	} else if rtt >= health.SlowRoute && p.slowSince == 0 {
+		p.slowSince = s.now
+	}
 	if s.measureCrowd(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
@@ -60,12 +64,15 @@ func (s *Session) departure(via *path, f *wire.Receipt) Time {
 	return s.now - s.crowd.bare.Value() - (took - in.least.Value())
 }
 
+// slowFor is longer than a sender takes to drain a queue of its own making.
+const slowFor = 15 * time.Second
+
 // patient reports whether p's late answers are all there is. Until its route has
 // been slow for a while they may as well have been held back, from before a freeze,
 // and so can revive it but not keep it from being abandoned.
 func (s *Session) patient(p *path) bool {
 	prompt := func(o *path) bool { return !o.closed && o.health.Delivering() && o.lastTrip < health.MaxGap }
-	slow := p.slow || p.reported == Abandoned && p.lastTrip >= health.MaxGap
+	slow := p.slowSince > 0 && s.now-p.slowSince > slowFor || p.reported == Abandoned && p.lastTrip >= health.MaxGap
 	return slow && !slices.ContainsFunc(s.paths, prompt)
 }
 
