@@ -96,6 +96,20 @@ func (s story) closeAfterBriefCarrier(closed float64) {
 	s.carrier(1303, 11, evAbandoned)
 }
 
+// falseAlarms has the first carrier abandoned at those times, and revive at once.
+func (s story) falseAlarms(times ...float64) {
+	for _, t := range times {
+		s.event(fmt.Sprint("alarm ", t), t, history.Event{Name: evAbandoned, Relay: relay(1), Kind: "quic"})
+		s.event(fmt.Sprint("all clear ", t), t+0.2, history.Event{Name: evUp, Relay: relay(1), Kind: "quic"})
+	}
+}
+
+// replace has the first carrier abandoned at 200 s, and closed soon after.
+func (s story) replace() {
+	s.carrier(200, 1, evAbandoned)
+	s.event("replaced", 205, history.Event{Name: evClosed, Relay: relay(1), Kind: "quic", Reason: "replaced"})
+}
+
 // stallAfterRestart stalls a stream from 200 s to 206 s. The exit that serves it was
 // cut off from the client's relays before it was restarted, until the given time.
 func (s story) stallAfterRestart(healed float64) {
@@ -335,6 +349,16 @@ var doctored = []struct {
 	{"dials under 1 s apart", p5Apart, func(s story) { s["open 4"].Time = at(2.999) }},
 	{"a dial just after a NAT's new flow", p5Rebound, func(s story) { s.dial(1520.5, 11) }},
 	{"a dial just after an old flow that the client knew to be new", p5Apart, func(s story) { s["rebound"].Time = at(1541); s.dial(1541.5, 11) }},
+	{"a healthy carrier abandoned again and again", carriersHealthy, func(s story) { s.falseAlarms(200, 220, 240) }},
+	{"a healthy carrier replaced", carriersKept, story.replace},
+	{"a healthy carrier replaced, long after its relay was paused", carriersKept, func(s story) {
+		s.fault("relay pause", 180, 190, history.Fault{Kind: history.Pause, Role: "relay", Target: relay(1)})
+		s.replace()
+	}},
+	{"a healthy carrier replaced, while another is throttled", carriersKept, func(s story) {
+		s.fault("throttle", 180, 220, history.Fault{Kind: history.Throttle, Target: relay(5)})
+		s.replace()
+	}},
 	{"a fifth carrier", carriersFour, func(s story) { s.dial(200, 11); s.carrier(303, 11, evAbandoned) }},
 }
 
@@ -388,6 +412,15 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
 		"a resume 40 s after a brief carrier that came in time":              func(s story) { s.briefCarrier(604.9, 645) },
 		"a destination closed as the client learns of the expiry":            func(s story) { s.closeAfterBriefCarrier(1322) },
+		"two false alarms that cost nothing":                                 func(s story) { s.falseAlarms(200, 203, 240) },
+		"replacing a carrier whose relay has restarted": func(s story) {
+			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})
+			s.replace()
+		},
+		"replacing a throttled carrier": func(s story) {
+			s.fault("throttle", 180, 220, history.Fault{Kind: history.Throttle, Target: relay(1)})
+			s.replace()
+		},
 		"a stream that was first sent in the next session": func(s story) {
 			s.stream("third", "fetch", 999, 1340, history.FIN, stall(1000, 1340))
 			s["third dest"].Stream.Start = at(1339)

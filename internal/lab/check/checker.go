@@ -139,6 +139,7 @@ func (c *client) check(j *judge) {
 		c.checkUnbroken(j)
 		c.checkFailovers(j)
 		c.checkCarriers(j)
+		c.checkAlarms(j)
 	}
 }
 

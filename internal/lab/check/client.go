@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
@@ -61,6 +62,8 @@ type faults struct {
 	exits        []span // an exit was killed, paused or cut off
 	relays       []span // a relay was
 	crashes      []span // the client was
+	throttles    []span
+	changes      []span // of the network's loss, delay or rate, and the time to adapt
 	clockStepped bool
 }
 
@@ -74,6 +77,11 @@ func faultsOf(list []record) (f faults) {
 			continue
 		case r.Fault.Kind == history.Blackout:
 			spans = &f.blackouts
+		case r.Fault.Kind == history.Throttle:
+			spans = &f.throttles
+		case strings.HasPrefix(r.Fault.Detail, "set ") && !strings.HasPrefix(r.Fault.Detail, "set relay."):
+			f.changes = append(f.changes, span{r.Time, r.Time.Add(adapt), r})
+			continue
 		case r.Fault.Kind == history.Wipe: // of a node that a kill has stopped already
 			continue
 		case r.Fault.Role == "relay":
@@ -126,6 +134,8 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 		exits:        join(own.exits, shared.exits),
 		relays:       shared.relays,
 		crashes:      join(own.crashes, shared.crashes),
+		throttles:    join(own.throttles, shared.throttles),
+		changes:      join(own.changes, shared.changes),
 		clockStepped: own.clockStepped || shared.clockStepped,
 	}}
 	byTime(c.flows)

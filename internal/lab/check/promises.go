@@ -51,37 +51,42 @@ var Clauses = []Clause{
 	{ID: p5Rebound, Text: "both hold even counting the flows that a NAT gave a new address"},
 
 	{ID: carriersFour, Text: "a session has at most four carriers at once"},
+	{ID: carriersHealthy, Text: "a healthy carrier is seldom abandoned"},
+	{ID: carriersKept, Text: "no false alarm costs a carrier, and so a dial"},
 	{ID: "carriers.unlinked", Text: "nothing in their bytes links a session's carriers", Unseen: "only a packet capture shows it"},
 }
 
 const (
-	p1Prefix     = "P1.prefix"
-	p1Whole      = "P1.whole"
-	p1Reset      = "P1.reset"
-	p1Stated     = "P1.stated"
-	p1Down       = "P1.down"
-	p1Up         = "P1.up"
-	p1Exact      = "P1.exact"
-	p1Datagrams  = "P1.datagrams"
-	p2Resumes    = "P2.resumes"
-	p2Streams    = "P2.streams"
-	p2Expires    = "P2.expires"
-	p2Resets     = "P2.resets"
-	p2Closes     = "P2.closes"
-	p2Restarts   = "P2.restarts"
-	p3Copied     = "P3.copied"
-	p3Needed     = "P3.needed"
-	p3Confirm    = "P3.confirm"
-	p3Stated     = "P3.stated"
-	p3Standby    = "P3.standby"
-	p3NoDial     = "P3.no-dial"
-	p3Once       = "P3.once"
-	p4Progress   = "P4.progress"
-	p4Abandon    = "P4.abandon"
-	p5Six        = "P5.six"
-	p5Apart      = "P5.apart"
-	p5Rebound    = "rebound.P5"
-	carriersFour = "carriers.four"
+	p1Prefix    = "P1.prefix"
+	p1Whole     = "P1.whole"
+	p1Reset     = "P1.reset"
+	p1Stated    = "P1.stated"
+	p1Down      = "P1.down"
+	p1Up        = "P1.up"
+	p1Exact     = "P1.exact"
+	p1Datagrams = "P1.datagrams"
+	p2Resumes   = "P2.resumes"
+	p2Streams   = "P2.streams"
+	p2Expires   = "P2.expires"
+	p2Resets    = "P2.resets"
+	p2Closes    = "P2.closes"
+	p2Restarts  = "P2.restarts"
+	p3Copied    = "P3.copied"
+	p3Needed    = "P3.needed"
+	p3Confirm   = "P3.confirm"
+	p3Stated    = "P3.stated"
+	p3Standby   = "P3.standby"
+	p3NoDial    = "P3.no-dial"
+	p3Once      = "P3.once"
+	p4Progress  = "P4.progress"
+	p4Abandon   = "P4.abandon"
+	p5Six       = "P5.six"
+	p5Apart     = "P5.apart"
+	p5Rebound   = "rebound.P5"
+
+	carriersFour    = "carriers.four"
+	carriersHealthy = "carriers.healthy"
+	carriersKept    = "carriers.kept"
 )
 
 // The promises' own numbers. They are applied with no tolerance.

@@ -174,8 +174,9 @@ type Fault struct {
 
 // The kinds of fault that the promises mention.
 const (
-	Blackout  = "blackout" // the client, or every client, can reach nothing
-	Burn      = "burn"     // a relay can be reached by no one
+	Blackout  = "blackout"       // the client, or every client, can reach nothing
+	Burn      = "burn"           // a relay can be reached by no one
+	Throttle  = "flow_throttled" // the client's flow to a relay is slowed, behind a long queue
 	Kill      = "kill"
 	Pause     = "pause"
 	Partition = "partition"

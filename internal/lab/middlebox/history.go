@@ -32,6 +32,8 @@ func (ev Event) Record() history.Record {
 	switch ev.Event {
 	case EventBurn, EventBurnOver:
 		r.Fault.Kind = history.Burn
+	case EventFlowThrottled:
+		r.Fault.Kind, r.Fault.Until = history.Throttle, ev.Until
 	case EventBlackout, EventBlackoutOver:
 		r.Fault.Kind = history.Blackout
 		r.Fault.OneWay = oneWay
