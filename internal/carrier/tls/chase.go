@@ -28,7 +28,7 @@ const (
 // or else only by a timer that also shuts its window.
 type chaser struct {
 	timer     *time.Timer
-	chases    int    // since the last real message
+	chases    int    // since the last real message; maxChases once they are over
 	flightEnd uint64 // the count of acknowledged bytes that covers that message
 	early     int    // chases within the freeze allowance
 	// A client is eager unless it is lean, and a relay once its client has chased.
@@ -44,21 +44,29 @@ func (c *chaser) carried(m carrier.Message, now time.Time) {
 	}
 }
 
+// young reports that the connection may yet freeze.
+func (r reading) young() bool { return r.acked+r.received < freezeAllowance }
+
 // restLocked notes that nobody is writing, and on a lossy link plans a chase.
 func (s *stream) restLocked() {
 	s.writing = false
 	g := &s.governor
-	if !g.engaged {
+	if s.raw == nil || !g.engaged && !g.last.young() {
 		return
+	}
+	if !g.engaged {
+		s.chases = maxChases // it is only watched, for its first loss
 	}
 	gap := g.roundTrip() / chasesPerRound
 	switch {
+	case s.chases >= maxChases:
+		gap = g.roundTrip()
 	case g.fragile():
 		gap = g.roundTrip() / fragileChasesPerRound
 	case s.chases == 0:
 		gap *= 2 // a chase can be lost too, and a call's next packet does as well
 	}
-	gap = max(gap, time.Duration(chaseSize/(chaseShare*g.pace)*float64(time.Second)))
+	gap = max(gap, time.Duration(chaseSize/(chaseShare*max(g.pace, minPace))*float64(time.Second)))
 	gap += rand.N(gap/2) - gap/4
 	if s.timer == nil {
 		s.timer = time.AfterFunc(gap, s.chase)
@@ -70,8 +78,13 @@ func (s *stream) restLocked() {
 func (s *stream) chase() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.writing && s.chases < maxChases && s.observe(clock()) {
-		s.chaseLocked(s.governor.last)
+	if s.writing || !s.observe(clock()) {
+		return
+	}
+	// Whatever is unacknowledged can time out, and observe must see that.
+	r := s.governor.last
+	if s.chaseLocked(r); !s.writing && r.outstanding > 0 && r.timeouts < promptTimeouts {
+		s.restLocked()
 	}
 }
 
@@ -79,16 +92,13 @@ func (s *stream) chaseLocked(r reading) {
 	if s.chases == 0 {
 		s.flightEnd = r.written
 	}
-	if r.acked >= s.flightEnd || clock() > time.Duration(s.busyTo.Load()) {
-		return
-	}
-	young := r.acked+r.received < freezeAllowance
-	if young && (!s.eager.Load() || s.early >= earlyChases) {
+	young := r.young()
+	if r.acked >= s.flightEnd || clock() > time.Duration(s.busyTo.Load()) || s.chases >= maxChases || young && (!s.eager.Load() || s.early >= earlyChases) {
+		s.chases = maxChases
 		return
 	}
 	if s.chases++; r.unsent > 0 {
-		s.restLocked() // the kernel has something to chase with
-		return
+		return // the kernel has something to chase with
 	}
 	size := rand.N(32)
 	if young {

@@ -33,10 +33,8 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 		return nil, err
 	}
 	c := &conn{stream: stream{socket: socket, padding: t.Padding}}
-	if !o.Lean { // where every byte counts, none is spent on speed
-		c.raw, _ = socket.SyscallConn()
-		c.eager.Store(true)
-	}
+	c.raw, _ = socket.SyscallConn()
+	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
 	keep := context.AfterFunc(ctx, func() { socket.Close() })
 	c.ws, err = upgrade(meteredConn{socket, &c.meter}, t, o)
 	if !keep() {

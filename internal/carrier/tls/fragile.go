@@ -7,16 +7,21 @@ import "time"
 // window of one segment, which the next run takes more easily still, and each
 // time the timer doubles. No option restores the window, so a connection that
 // has timed out is fragile for a while, and is kept from sending all that it
-// may at one moment.
+// may at one moment. So is one that has just begun to lose, and may be the only one.
 
 const (
 	fragileFor = 20 * time.Second
 	// The last segments of the window leave one at a time, a few to a round trip.
 	reserveSegments, reservePerRound = 6, 4
-	// The kernel spaces its window over most of a round trip, and over a little
-	// more than one while it has more to resend than the window holds.
-	spreadGain, resendGain = 1.25, 0.875
+	// The kernel spaces its window over most of a round trip, and over two
+	// while it has more to resend than the window holds.
+	spreadGain, resendGain = 1.25, 0.5
 	minSpread              = 4 // segments
+	// The kernel's timer waits at least so long beyond a round trip: by default,
+	// and at the least on a fragile connection, where it must outlast a delayed acknowledgement.
+	usualPatience, leastPatience = 200 * time.Millisecond, 60 * time.Millisecond
+	// After more timeouts in a row the cause is no loss, and the timer may back off.
+	promptTimeouts = 16
 )
 
 // footing is what keeps a fragile connection from its next timeout.
@@ -60,4 +65,13 @@ func (g *governor) spread() float64 {
 		gain = resendGain
 	}
 	return gain * float64(max(g.last.window, minSpread)*g.last.segment) / g.roundTrip().Seconds()
+}
+
+// patience returns the least that the kernel's timer should wait beyond a round
+// trip. A fragile connection has little window to lose, and tries sooner.
+func (g *governor) patience() time.Duration {
+	if !g.engaged || !g.fragile() {
+		return usualPatience
+	}
+	return min(max(g.roundTrip()*4/5, leastPatience), usualPatience)
 }

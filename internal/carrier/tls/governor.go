@@ -22,6 +22,10 @@ const (
 	lastingQueue = 5 // rounds
 	// A delay that outlasts this many cuts is a new route, or another's queue.
 	vainCuts, maxForeign = 5, 300 * time.Millisecond
+	routeMemory          = time.Minute
+	// A policer adds to the loss of every round. Chance and fades do not, and each
+	// cut for them would make the next more likely, by leaving fewer samples.
+	lastingLoss = 5 // rounds
 
 	minPace       = 12e3 // bytes a second
 	startSegments = 32   // a round trip
@@ -44,16 +48,17 @@ const (
 // A reading is what the kernel says of a connection. Counts run from its start.
 type reading struct {
 	rtt, minRTT     time.Duration
-	segment         int    // the largest, in bytes
-	window          int    // of congestion, in segments
-	outstanding     int    // segments that were sent and are not known to have arrived
-	delivered, lost uint32 // segments
-	needless        uint32 // segments that were taken for lost, and arrived twice
-	written, acked  uint64 // bytes
-	received        uint64 // bytes
-	unsent          int    // bytes
-	recovering      bool   // from any loss
-	timedOut        bool   // and not yet recovered
+	deviation       time.Duration // of rtt, which is a mean
+	segment         int           // the largest, in bytes
+	window          int           // of congestion, in segments
+	outstanding     int           // segments that were sent and are not known to have arrived
+	delivered, lost uint32        // segments
+	written, acked  uint64        // bytes
+	received        uint64        // bytes
+	unsent          int           // bytes
+	recovering      bool          // from any loss
+	timedOut        bool          // and not yet recovered
+	timeouts        int           // in a row, for the oldest segment
 }
 
 // A governor decides how fast to write to a connection that loses packets for
@@ -78,6 +83,7 @@ type governor struct {
 
 	readAt  time.Duration
 	last    reading
+	least   rate.Floor // round trip; the kernel forgets it in undoBackoff
 	round   tally
 	queued  int // rounds in a row with a queue
 	cuts    int // in a row that left the queue at about cutFor, with no overflow
@@ -85,6 +91,7 @@ type governor struct {
 	foreign time.Duration // the part of the delay that is no queue of ours
 
 	loss, background rate.Mean
+	worse            int           // rounds in a row that lost more than the background
 	scatter          rate.Mean     // the variance of the background, over what independent loss would give
 	slowTo, steadyAt time.Duration // rounds that began before steadyAt decide nothing
 	dipAt            time.Duration // when the next dip begins, or this one began
@@ -159,10 +166,14 @@ func (g *governor) due(now time.Duration) bool {
 
 // observe takes a reading.
 func (g *governor) observe(now time.Duration, r reading) {
+	g.least.Add(now, r.minRTT, routeMemory)
+	r.minRTT = g.least.Value()
+	// Lost acknowledgements lift the mean, and its deviation more. A queue lifts only the mean.
+	r.rtt = max(r.rtt-r.deviation, r.minRTT)
 	g.footing.observe(now, r)
 	t := &g.round
 	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
-	t.lost += float64(lost) - float64(r.needless-g.last.needless)
+	t.lost += float64(lost)
 	t.delivered += float64(r.delivered - g.last.delivered)
 	if lost > 0 && now-g.readAt < g.roundTrip()/2 {
 		g.spend(now, lost*r.segment)
@@ -200,9 +211,13 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		return
 	}
 	g.loss.Add(t.lost/sent, sent, lossMemory)
+	if g.worse++; t.lost <= g.background.Value*sent {
+		g.worse = 0
+	}
 	switch {
 	case !g.engaged && g.loss.Value > engageLoss:
 		g.engaged, g.tooMuch, g.dipAt = true, math.Inf(1), now+g.dipGap()/2
+		g.fragileTo = now + fragileFor
 		g.pace = max(passed*(1-g.loss.Value), g.startPace())
 		g.background = rate.Mean{Value: g.loss.Value, Weight: min(g.loss.Weight, dipSegments/4)}
 	case !g.engaged:
@@ -269,7 +284,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 			g.dipAt = g.queuesTo
 		}
 	case !full:
-	case g.loss.Value > background+doubt:
+	case g.loss.Value > background+doubt && g.worse >= lastingLoss:
 		// By more than our own excess, since others may be adding to it.
 		g.cut(now, g.pace*max(math.Pow((1-g.loss.Value)/(1-background), 1.5), 0.5), 0)
 		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+4*g.dipGap()

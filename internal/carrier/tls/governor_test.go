@@ -131,3 +131,27 @@ func TestGovernorLeavesACleanLinkAlone(t *testing.T) {
 		}
 	}
 }
+
+// Each cut that chance brings about must not lead to the next.
+func TestGovernorDoesNotTakeFadesForAPolicer(t *testing.T) {
+	l := link{rate: 2.5e6, buffer: 250e3, loss: 0.3, fade: 50 * time.Millisecond}
+	for seed := range uint64(12) {
+		if _, passed, _ := l.run(1, 50+seed); passed < 0.7 {
+			t.Errorf("seed %d: %.2f of the link was used", 50+seed, passed)
+		}
+	}
+}
+
+func TestGovernorTellsAQueueFromLostAcknowledgements(t *testing.T) {
+	for deviation, slows := range map[time.Duration]bool{testRTT / 20: true, testRTT * 3 / 4: false} {
+		g := governor{engaged: true, pace: 1e5, tooMuch: 1e6}
+		r := reading{rtt: testRTT * 7 / 4, deviation: deviation, minRTT: testRTT, segment: testSegment, window: 10, unsent: testSegment}
+		for now := time.Second; now < 2*time.Second; now += testRTT {
+			r.delivered, r.lost = r.delivered+7, r.lost+3
+			g.observe(now, r)
+		}
+		if g.pace < 1e5 != slows {
+			t.Errorf("with a deviation of %v the pace became %.0f", deviation, g.pace)
+		}
+	}
+}

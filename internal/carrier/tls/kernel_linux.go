@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// tcpRTOMaxMS is TCP_RTO_MAX_MS, from Linux 6.15.
-	tcpRTOMaxMS = 44
+	// These are TCP_RTO_MAX_MS and TCP_RTO_MIN_US, from Linux 6.15.
+	tcpRTOMaxMS, tcpRTOMinUS = 44, 45
 	// maxSegment fits a 1280-byte IPv6 path.
 	maxSegment = 1220
 	// TCP_CA_Recovery is the state after a loss, and TCP_CA_Loss after a timeout.
@@ -61,6 +61,24 @@ func limitRate(raw syscall.RawConn, rate float64) {
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit) })
 }
 
+// limitPatience sets the least that the kernel's timer waits beyond a round trip.
+func limitPatience(raw syscall.RawConn, d time.Duration) {
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMinUS, int(d.Microseconds()))
+	})
+}
+
+// undoBackoff keeps the kernel's next timeout from being longer than the one
+// that it is waiting for. No option is meant for that, but recent kernels work
+// the timeout out afresh when TCP_TX_DELAY changes. They also forget their least
+// round trip. On older ones this does nothing.
+func undoBackoff(raw syscall.RawConn) {
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_TX_DELAY, 1) // microsecond
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_TX_DELAY, 0)
+	})
+}
+
 // inspect reads a connection's state, if the system tells it.
 func inspect(raw syscall.RawConn) (r reading, ok bool) {
 	_ = raw.Control(func(fd uintptr) {
@@ -69,15 +87,17 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 		if ok = err == nil && i.Rtt > 0 && i.Min_rtt > 0 && i.Snd_mss > 0 && i.Bytes_sent > 0; !ok {
 			return
 		}
+		inFlight := i.Unacked - i.Sacked - i.Lost + i.Retrans
 		r = reading{
+			deviation:   time.Duration(i.Rttvar) * time.Microsecond,
+			timeouts:    int(i.Retransmits),
 			rtt:         time.Duration(i.Rtt) * time.Microsecond,
 			minRTT:      time.Duration(min(i.Min_rtt, i.Rtt)) * time.Microsecond,
 			segment:     int(i.Snd_mss),
 			window:      int(i.Snd_cwnd),
 			outstanding: int(i.Unacked) - int(i.Sacked),
 			delivered:   i.Delivered,
-			lost:        i.Total_retrans + i.Lost - i.Retrans,
-			needless:    i.Dsack_dups,
+			lost:        i.Data_segs_out - i.Delivered - inFlight, // one resend can stand for many small ones
 			acked:       i.Bytes_acked,
 			received:    i.Bytes_received,
 			unsent:      int(i.Notsent_bytes),

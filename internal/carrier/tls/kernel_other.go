@@ -2,15 +2,20 @@
 
 package tls
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Other systems have none of Linux's options, so their TCP is left as it is.
 
-func tune(syscall.RawConn)                    {}
-func cork(syscall.RawConn, int)               {}
-func limitRate(syscall.RawConn, float64)      {}
-func inspect(syscall.RawConn) (reading, bool) { return reading{}, false }
-func restartBBR(syscall.RawConn, bool) bool   { return false }
+func tune(syscall.RawConn)                         {}
+func cork(syscall.RawConn, int)                    {}
+func limitRate(syscall.RawConn, float64)           {}
+func limitPatience(syscall.RawConn, time.Duration) {}
+func undoBackoff(syscall.RawConn)                  {}
+func inspect(syscall.RawConn) (reading, bool)      { return reading{}, false }
+func restartBBR(syscall.RawConn, bool) bool        { return false }
 
 // limitSegments is left to the relay, whose limit binds both ends.
 func limitSegments(syscall.RawConn) {}

@@ -86,7 +86,13 @@ func (s *stream) observe(now time.Duration) bool {
 		g.readAt, g.engaged = now, false
 		return false
 	}
-	g.observe(now, r)
+	if 0 < r.timeouts && r.timeouts <= promptTimeouts && (r.timeouts != g.last.timeouts || r.acked != g.last.acked) {
+		undoBackoff(s.raw)
+	}
+	patience := g.patience()
+	if g.observe(now, r); g.patience() != patience {
+		limitPatience(s.raw, g.patience())
+	}
 	// A restart during recovery costs the window, so a calm moment is taken early.
 	age := now - s.restartedAt
 	overdue := age > restartEvery || age > restartEvery/2 && !r.recovering
