@@ -42,8 +42,10 @@ type pipe struct {
 type pipes struct {
 	reservedTo Time
 	lossyTo    Time
-	calm       int  // packets receipted since the last stall
-	alone      bool // only one is usable
+	strainedTo Time  // a while after one was clogged
+	thin       *path // or nil
+	calm       int   // packets receipted since the last stall
+	alone      bool  // only one is usable
 	rescuer    rescuer
 }
 
@@ -100,9 +102,12 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 	p.pipe.movedAt = s.now
 }
 
-// receiptPipe returns the path for receipts: the one that heard last, which
-// under bulk is the one that carries it.
+// receiptPipe returns the path for receipts: the thin one, or else the one that
+// heard last, which under bulk is the one that carries it.
 func (s *Session) receiptPipe(usable []*path) *path {
+	if slices.Contains(usable, s.pipes.thin) {
+		return s.pipes.thin
+	}
 	return slices.MaxFunc(usable, func(a, b *path) int { return cmp.Compare(a.heardAt, b.heardAt) })
 }
 

@@ -31,7 +31,7 @@ const (
 func (s *Session) passBlockedTurn(usable []*path, next *Stream) *Stream {
 	var list [maxPaths]*path
 	if s.turns.first() > 0 && s.turns.classes[0].Len() > 0 && next != nil && next.lane() != shortLane &&
-		s.bulkPipe(usable, next) == nil && len(s.expressPipes(usable, list[:0])) > 0 {
+		s.bulkPipe(usable, next) == nil && len(s.expressPipes(usable, list[:0], shortLane)) > 0 {
 		s.turns.turn++
 		return s.turns.peek()
 	}
@@ -55,16 +55,17 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 	if kind == workDatagram || kind == workStream && next.class() == 0 && len(s.streams) > 1 {
 		s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
 	}
-	var list [maxPaths]*path
-	express := s.expressPipes(usable, list[:0])
-	if len(express) == 0 {
-		return nil, false
-	}
 	var b *block
 	if kind == workRepair {
 		b = s.repairDue()
+		l = b.lane
 	} else if l <= shortLane {
 		b = s.blocks.open[l]
+	}
+	var list [maxPaths]*path
+	express := s.expressPipes(usable, list[:0], l)
+	if len(express) == 0 {
+		return nil, false
 	}
 	p = slices.MinFunc(express, func(x, y *path) int {
 		return cmp.Or(cmp.Compare(b.symbolsOn(x), b.symbolsOn(y)), cmp.Compare(s.held(x), s.held(y)))
@@ -100,7 +101,7 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	var list [maxPaths]*path
 	open := list[:0]
 	for _, p := range usable {
-		if !p.clogged() {
+		if !p.clogged() && p != s.pipes.thin {
 			open = append(open, p)
 		}
 	}
@@ -133,8 +134,8 @@ func (p *path) bulkRank() uint64 {
 // expressPipes fills list with the paths that an urgent packet may take: those
 // without bulk, and the promptest with bulk if none of them is on time. One on
 // trial may freeze, so it is only ever one of several.
-func (s *Session) expressPipes(usable, list []*path) []*path {
-	open := func(p *path) bool { return !p.clogged() && s.fits(p, true) }
+func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
+	open := func(p *path) bool { return !p.clogged() && s.fits(p, true) && s.thinRoom(p, l) > 0 }
 	var spare *path
 	onTime := false
 	for _, p := range usable {
@@ -152,7 +153,7 @@ func (s *Session) expressPipes(usable, list []*path) []*path {
 	if len(list) == 0 && !s.thrifty {
 		// Paths can all look clogged because their receipts are late.
 		for _, p := range usable {
-			if p.inflight < thriftyWindow {
+			if p.inflight < thriftyWindow || p == s.pipes.thin && p.inflight < thinWindow {
 				list = append(list, p)
 			}
 		}
@@ -174,8 +175,8 @@ func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
 		return 0
 	}
 	var list [maxPaths]*path
-	for _, p := range s.expressPipes(usable, list[:0]) {
-		n += b.sources - b.symbolsOn(p)
+	for _, p := range s.expressPipes(usable, list[:0], b.lane) {
+		n += min(b.sources-b.symbolsOn(p), s.thinRoom(p, b.lane))
 	}
 	return min(n, repair.MaxRepairs)
 }

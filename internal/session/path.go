@@ -231,8 +231,8 @@ func (s *Session) reviewPaths() {
 		if state == p.reported {
 			continue
 		}
-		if state >= Benched {
-			s.presumeAllLost(p)
+		if state >= Benched && p.kind == Unordered {
+			s.presumeAllLost(p) // an Ordered path still holds them, and is clogged in its own time
 		}
 		if state == Abandoned && s.config.Role == Client {
 			s.raiseLazily(&p.verdict)

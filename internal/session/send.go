@@ -136,15 +136,14 @@ const (
 // draftPayload fills the draft with the most urgent payload, and returns the
 // path for it, or nil.
 func (s *Session) draftPayload(d *draft, usable []*path) *path {
-	if len(usable) == 0 {
-		return nil
+	if len(usable) == 0 || usable[0].kind == Ordered {
+		if p := s.draftRescue(d); p != nil || len(usable) == 0 {
+			return p
+		}
 	}
 	s.blocks.on, s.turns.ordered, s.turns.crawling = s.protecting(usable), usable[0].kind == Ordered, s.control.Rate() < crawl
 	next := s.turns.peek()
 	if s.turns.ordered && !s.thrifty {
-		if p := s.draftRescue(d, next != nil); p != nil {
-			return p
-		}
 		next = s.passBlockedTurn(usable, next)
 	}
 	s.closeBlocks(usable, next)
@@ -188,7 +187,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	default:
 		s.addFrames(d, kind, l)
 	}
-	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0) && d.room() >= 64 {
+	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0 || p == s.pipes.thin) && d.room() >= 64 {
 		s.addReceipts(d, p)
 	}
 	s.charge(p, len(d.bytes))

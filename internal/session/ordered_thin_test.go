@@ -1,0 +1,82 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/lab/traffic"
+	"larchway.example/larchway/internal/session"
+)
+
+// ask opens a stream, and keeps in longest the longest that it waits for a byte of its reply.
+func ask(w *model.World, p *model.Pair, reply uint64, longest *time.Duration) {
+	c, last, done := p.Open(), w.Now, false
+	c.Ask(traffic.HelloSize, reply, func() { done = true })
+	read := c.App.OnRead
+	c.App.OnRead = func() {
+		last = w.Now
+		read()
+	}
+	var watch func()
+	watch = func() {
+		if !done {
+			*longest = max(*longest, w.Now-last)
+			w.After(50*time.Millisecond, watch)
+		}
+	}
+	watch()
+}
+
+// A fade that takes a path's long flight stops it for seconds. It takes them all at once.
+func TestOrderedStreamsMoveWhileEveryBusyPathIsStopped(t *testing.T) {
+	for seed := range uint64(3) {
+		w := world(t, "lossy", seed)
+		p := w.ConnectBy(session.Ordered, 4)
+		p.Transfer(false)
+		var longest time.Duration
+		w.Every(50*time.Millisecond, 20*time.Second, func() { ask(w, p, traffic.FetchSize, &longest) })
+		w.Run(12 * time.Second)
+		before := p.Exit.Paths()
+		p.Call(8 * time.Second)
+		w.Run(time.Second)
+		for i, path := range p.Exit.Paths() {
+			if path.BytesSent-before[i].BytesSent > 50e3 {
+				fault(t, w, "hold flow=%d dir=down for=7s", w.Flows()[i].ID)
+			}
+		}
+		w.Run(30 * time.Second)
+		if longest > 4*time.Second {
+			t.Errorf("seed %d: a stream waited %v", seed, longest)
+		}
+	}
+}
+
+func TestOrderedThriftyStreamsAllMove(t *testing.T) {
+	w := world(t, "lossy,loss=10%,rtt=300ms", 1)
+	p := w.ConnectBy(session.Ordered, 1)
+	p.Client.SetThrifty(true)
+	w.Run(2 * time.Second)
+	var longest time.Duration
+	for range 10 {
+		ask(w, p, traffic.FetchSize, &longest)
+	}
+	if w.Run(time.Minute); longest > 4*time.Second {
+		t.Errorf("a stream waited %v", longest)
+	}
+}
+
+// What a benched path holds is still on its way.
+func TestOrderedPathThatIsBenchedIsNotFilledAgain(t *testing.T) {
+	w := world(t, "lossy,rtt=300ms", 1)
+	p := w.ConnectBy(session.Ordered, 4)
+	p.Transfer(false)
+	w.Run(2 * time.Minute)
+	var sent uint64
+	for _, path := range p.Exit.Paths() {
+		sent += path.BytesSent
+	}
+	if payload := p.Exit.Stats().PayloadSent; sent > payload*115/100 {
+		t.Errorf("%d bytes were sent for %d of payload", sent, payload)
+	}
+}
