@@ -46,7 +46,9 @@ func (t *tunnel) lapseAt() Time { return max(t.lost, t.welcomed) + lapseAfter }
 
 func (p *Pilot) planLapse(now Time, t *tunnel) {
 	if !t.waiting {
-		t.lost = min(max(t.changed, p.answers.last), t.heard+session.KeepAlive)
+		// A loss that was noticed at once leaves more of the 5 s for a last dial.
+		latest := t.core.Worked() + session.LongestAbsence - lapseAfter
+		t.lost = min(max(t.changed, p.answers.last, latest), t.heard+session.KeepAlive)
 	}
 	if t.waiting && !t.lapsed && p.due(now, t.lapseAt()) {
 		t.lapsed = true

@@ -27,8 +27,8 @@ const (
 	// tcpStall is how long TCP at heavy loss is given before it makes way for a dial.
 	tcpStall = 8 * time.Second
 	// lastDials are made in the lastCall before a waiting session expires.
-	lastDials = 2
-	lastCall  = 6 * time.Second
+	lastDials = 3
+	lastCall  = 9200 * time.Millisecond
 	// spareWithin spreads the replacement of spares after mass blocking.
 	spareWithin = 20 * time.Second
 )

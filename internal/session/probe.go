@@ -55,11 +55,10 @@ func (s *Session) Worked() (t Time) {
 // client. An idle client may have lost its carriers a whole keep-alive period
 // after it was last heard.
 func (s *Session) Expiry() Time {
-	t := s.heardAt + ResumeWindow + expiryMargin
 	if s.heardIdle {
-		t += keepAliveMax
+		return s.heardAt + keepAliveMax + ResumeWindow + expiryMargin
 	}
-	return t
+	return s.heardAt + LongestAbsence
 }
 
 // probeAt returns when p should next be asked for an answer, if nothing else asks.

@@ -58,6 +58,9 @@ const (
 	MaxStreams = 512
 	// ResumeWindow is how long a session with no carrier can always be resumed.
 	ResumeWindow = 300 * time.Second
+	// LongestAbsence is when one that was in use is refused. That must be within
+	// 305 s, and the nearer it is, the more time a last dial has.
+	LongestAbsence = ResumeWindow + 4*time.Second
 	// KeepAlive is the longest that an idle client leaves its paths unasked.
 	KeepAlive = 27 * time.Second
 )

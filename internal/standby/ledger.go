@@ -41,7 +41,7 @@ const (
 	// The standby hears of a session's clock only when it has moved by
 	// clockStep, and adds clockSlack so as never to expire it early.
 	clockStep  = time.Second
-	clockSlack = 1500 * time.Millisecond
+	clockSlack = clockStep
 )
 
 // Self describes the exit that keeps a ledger.
