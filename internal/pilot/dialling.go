@@ -46,7 +46,7 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	if l == nil || l.answered {
 		return
 	}
-	l.answered, l.judged, l.flow.last, p.dialler.wary = true, false, now, false
+	l.answered, l.judged, l.flow.last = true, false, now
 	p.gate.Settle(now, l.pass)
 	l.pass = 0
 	p.outputs.Push(Output{Kind: SaveGate})

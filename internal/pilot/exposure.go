@@ -62,7 +62,7 @@ func (p *Pilot) flows(now Time) (list []*flow) {
 		if l.unansweredDial() {
 			l.flow.last = now // its handshake is being repeated
 		}
-		if l.flow.froze = p.seemsFrozen(l); !l.paidScout() {
+		if l.flow.froze = l.seemsFrozen(); !l.paidScout() {
 			list = append(list, &l.flow)
 		}
 	}
@@ -81,15 +81,22 @@ func (p *Pilot) cutShort(now Time, l *link) bool {
 	return spent || p.thrifty || l.heard < l.dialled+carrier.DialTimeout/2
 }
 
-// seemsFrozen adds that no proven link fell silent beside it, though that one be closed by now.
-func (p *Pilot) seemsFrozen(l *link) bool {
-	beside := func(o *link) bool { return o.proven && !o.delivering() && (o.heard-l.heard).Abs() < muteAfter }
-	if slices.ContainsFunc(p.links, beside) {
-		l.cutShort = false
-		return false
-	}
-	return l.cutShort || l.answered && !l.up()
+// besideProven reports whether a proven link, which no allowance stops, fell silent with l.
+func (p *Pilot) besideProven(l *link) bool {
+	return slices.ContainsFunc(p.links, func(o *link) bool {
+		return o.proven && !o.delivering() && (o.workedAt()-l.workedAt()).Abs() < muteAfter
+	})
 }
+
+// weighCuts follows each change of a link's state. Its verdict outlasts the proven link.
+func (p *Pilot) weighCuts() {
+	for _, l := range p.links {
+		l.cutShort = l.cutShort && !p.besideProven(l)
+	}
+}
+
+// seemsFrozen adds the handshakes that were answered and then stalled.
+func (l *link) seemsFrozen() bool { return l.cutShort || l.answered && !l.up() }
 
 // exposed returns the dates of the new flows that changes of address could have
 // made of those that match. A client with no relay cannot afford to reckon with

@@ -199,7 +199,7 @@ func (p *Pilot) unhush(now Time, public netip.Addr) {
 		p.endLull(now)
 	}
 	for _, l := range p.links {
-		froze := l.judged && !l.scout && p.seemsFrozen(l) && p.record.Freezes()
+		froze := l.judged && !l.scout && l.seemsFrozen() && p.record.Freezes()
 		if l.hushed && !froze && l.flow.public == public && now < l.heard+natMemory {
 			l.hushed, l.scout, l.nextPing, l.watchedSince = false, l.paidScout(), now, now
 			p.recovered, p.dirty = now, true

@@ -218,6 +218,7 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 		l.cutShort = silent(state) && p.cutShort(now, l)
 	}
 	l.enter(now, state)
+	p.weighCuts()
 	p.dirty = true
 	switch {
 	case state == report.Abandoned:
@@ -262,9 +263,9 @@ func (p *Pilot) handleRelayDraining(now Time, l *link) {
 func (p *Pilot) close(now Time, l *link, reason string) {
 	p.weighClose(now, l)
 	if l.unansweredDial() {
-		l.flow.last, p.dialler.wary = now, p.stranded(now) && !p.thrifty
+		l.flow.last = now
 	}
-	if l.flow.froze = p.seemsFrozen(l); !l.paidScout() {
+	if l.flow.froze = l.seemsFrozen(); !l.paidScout() {
 		p.exposure.closed = append(p.exposure.closed, l.flow)
 		p.outputs.Push(Output{Kind: SaveGate})
 	}

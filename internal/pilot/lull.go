@@ -6,13 +6,14 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 )
 
 // While the client sends nothing, as between keep-alives, it cannot tell what
 // becomes of its address. To go on through four flows might show the censor four
 // new ones at once. So after a lull its quic links are held, but for a leader,
 // which takes all the traffic until a pong shows the address unchanged. If the
-// leader is silent, the others take turns, a dial's gap apart. But a user does
+// leader is silent, the others take turns as the gate allows. But a user does
 // not wait for that: with traffic to carry they all ask at once, in a rush that
 // is as brief as loss allows, and one goes on as the leader.
 
@@ -133,7 +134,7 @@ func (p *Pilot) planLull(now Time) {
 		p.hush(now)
 	case p.inUse():
 		p.rush(now, next)
-	case p.clearAir(now, next) && p.due(now, p.gate.Quiet()):
+	case p.clearAir(now, next) && p.due(now, p.gateOpens(now)):
 		p.beginTurn(now, next)
 	default:
 		p.due(now, now+turnSilence/4) // a write to a stream does not run plan
@@ -143,7 +144,7 @@ func (p *Pilot) planLull(now Time) {
 func (p *Pilot) turnEnds(now Time) Time {
 	l, began := p.lull.leader, p.lull.turn
 	ends := min(max(began, l.heard)+max(turnSilence, 2*l.rtt), began+longestTurn)
-	if p.nextLeader(now) == nil {
+	if full := p.gateOpens(now) > now+dial.Gap; p.nextLeader(now) == nil || full && !p.inUse() {
 		ends = max(ends, min(l.muteAt(), began+congestedSilence)) // nobody is waiting
 	}
 	return ends

@@ -144,8 +144,7 @@ func New(now Time, c Config) *Pilot {
 	p.dialler.doubts = make(map[netip.AddrPort]doubt)
 	p.dialler.wanted = session.Never
 	// A client that restarts within the minute may be doing so in an outage.
-	restart := c.Gate.Free(now) < dial.Limit
-	p.dialler.everUp, p.dialler.wary = restart, restart
+	p.dialler.everUp = c.Gate.Free(now) < dial.Limit
 	p.addTunnel(now, p.dir.firstChoices())
 	return p
 }

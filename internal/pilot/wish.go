@@ -40,7 +40,6 @@ type dialler struct {
 	burst     int  // dials since a link last came up, or at most 1 after the first answer
 	heartened bool // that answer has come
 	everUp    bool // some dial has succeeded, or this is a restart
-	wary      bool // the latest dial that is over went unanswered, or may have
 	udpWorked bool // the last quic dial that told anything was answered
 	tcpWorked bool // some tls dial was, on this network
 
@@ -157,7 +156,9 @@ func (p *Pilot) rescue(now Time) wish {
 	// In an outage a dial may be counted twice, if a NAT changes the client's
 	// address while it is unanswered. Leave room for that.
 	places := dial.Limit
-	if d.burst >= 2 || d.wary && d.count > 0 {
+	outage := now > p.heard+outageAfter
+	frozen := p.thrifty || p.record.Freezes() && (d.burst == 0 || answered) // the likelier cause of the silence
+	if d.burst >= 2 || outage && d.count > 0 && !frozen {
 		w.reserve, places = 1, places-1
 	}
 	if scout := p.scout(); scout != nil {
@@ -178,7 +179,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case !answered:
 		w.notBefore = d.last + raceAfter
 	}
-	w.patient = d.burst > 0 || now > p.heard+outageAfter
+	w.patient = d.burst > 0 || outage
 	w.blocked = d.everUp && (d.burst >= 2 || d.burst == 1 && last)
 	p.aimAtDeadline(now, &w)
 	if p.scout() != nil && p.woke > 0 {

@@ -45,6 +45,46 @@ func TestDialsLeaveRoomForFlowsThatMayHaveMoved(t *testing.T) {
 	}), 8, Options{})
 }
 
+// Each story comes while the dials of the start still fill the gate.
+func TestAChangeOfAddressIsNotForgotten(t *testing.T) {
+	for name, story := range map[string]struct {
+		habit habit
+		do    func(*world, *client)
+	}{
+		"when the client is killed just after it": {steady, func(w *world, c *client) {
+			c.rebind()
+			w.schedule(w.between(700*time.Millisecond, second), func() { c.kill(second, false) })
+		}},
+		"when the machine changes network later in the outage": {restless, func(w *world, c *client) {
+			c.censor("blackout", "dir=up", 25*second)
+			w.schedule(second, c.rebind)
+			w.schedule(w.between(8*second, 22*second), c.move)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := anyTime("clean", []habit{story.habit}, story.do)
+			s.script = func(w *world, _ plan) {
+				w.schedule(w.between(8*second, 20*second), func() { story.do(w, w.clients[0]) })
+			}
+			s.length = minute
+			sweep(t, s, 30, Options{})
+		})
+	}
+}
+
+func TestANewClientInABlackoutShowsOneFlowAtATime(t *testing.T) {
+	t.Parallel()
+	s := anyTime("clean", []habit{steady}, nil)
+	s.length, s.script = 30*second, func(w *world, _ plan) {
+		w.censor("blackout", "", 15*second)
+		w.schedule(warmUp+w.between(0, 12*second), w.clients[0].rebind)
+	}
+	if sum := sweep(t, s, 30, Options{}); sum.Rebound > 0 {
+		t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
+	}
+}
+
 func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
 	for name, c := range map[string]struct {
 		network string

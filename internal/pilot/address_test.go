@@ -1,0 +1,40 @@
+package pilot_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// The world itself fails a test that shows seven flows in a minute.
+
+// An idle client that is told of a move has no other reason to send for 25 s.
+func TestAFlowIsChargedForTheDateOnWhichItMoves(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.settle().lull()
+	sent := w.Sent()
+	w.until(30*second, "keep-alive", func() bool { return w.Sent() > sent })
+	w.Run(second)
+	first := w.Pilot.Links()[0].ID()
+	moved := netip.AddrPortFrom(netip.MustParseAddr("100.64.0.1"), uint16(first))
+	w.Inject(first, carrier.Message{Type: carrier.Moved, Payload: carrier.AppendPong(nil, nil, moved)})
+	w.Run(10 * time.Millisecond)
+	w.fault("rebind to=100.64.0.1")
+	w.Run(64 * second)
+	w.Restart()
+	w.Run(30 * second)
+}
+
+func TestAnIdleClientsTurnsWaitForTheGate(t *testing.T) {
+	for at := 20 * second; at < 45*second; at += 500 * time.Millisecond {
+		w := newWorld(t, "clean", 1)
+		w.Run(15 * second)
+		w.lull()
+		w.fault("blackout")
+		w.Run(at)
+		w.fault("rebind to=100.64.0.1")
+		w.Run(time.Minute)
+	}
+}
