@@ -37,6 +37,10 @@ const (
 	MaxStreams = 2048
 
 	minMemoryLimit = 256 << 10
+	// Each stream beyond freeStreams takes streamCost from the pool. A session can
+	// borrow half of the pool, so that pays for a full floor and a goroutine.
+	freeStreams = 100
+	streamCost  = 40 << 10
 )
 
 // Config is what a Client needs. Only Invite is required.
@@ -58,12 +62,14 @@ type Config struct {
 	// LocalAddr, if valid, is the source address of every connection.
 	LocalAddr netip.Addr
 	// MemoryLimit bounds, in bytes, what streams buffer beyond 16 KiB each way.
+	// With over 100 streams open they get less of it, down to a quarter.
 	MemoryLimit int64
 }
 
 // A Client is one end of a tunnel. It is safe for concurrent use.
 type Client struct {
 	config Config
+	pool   *budget.Pool
 	store  *store // nil without a StateDir
 	events eventQueue
 	busy   sync.WaitGroup // dials and saves
@@ -105,6 +111,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config: config,
+		pool:   budget.NewPool(config.MemoryLimit),
 		events: eventQueue{deliver: config.OnEvent},
 		done:   make(chan struct{}),
 		clock:  uptime.NewClock(),
@@ -112,7 +119,7 @@ func New(config Config) (*Client, error) {
 		conns:  make(map[*Conn]struct{}),
 		flows:  make(map[session.FlowID]*PacketConn),
 	}
-	start := pilot.Config{Invite: invite, Pool: budget.NewPool(config.MemoryLimit)}
+	start := pilot.Config{Invite: invite, Pool: c.pool}
 	rand.Read(start.Seed[:])
 	if config.StateDir != "" {
 		if err := c.openStore(&start); err != nil {
@@ -129,6 +136,13 @@ func New(config Config) (*Client, error) {
 	c.timer = time.AfterFunc(time.Hour, c.onTimer)
 	c.unlock(now)
 	return c, nil
+}
+
+// fitPoolLocked follows a change in conns, so that hundreds of streams take
+// little more memory than a few fast ones.
+func (c *Client) fitPoolLocked() {
+	limit, charged := c.config.MemoryLimit, int64(max(0, len(c.conns)-freeStreams))
+	c.pool.Resize(max(limit/4, limit-charged*streamCost))
 }
 
 // Status returns a snapshot of the Client.

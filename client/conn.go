@@ -66,6 +66,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 		return fail(ErrTooManyStreams)
 	}
 	c.conns[conn] = struct{}{}
+	c.fitPoolLocked()
 	conn.opener = time.AfterFunc(openDelay, func() {
 		now := c.lock()
 		defer c.unlock(now)
@@ -126,6 +127,7 @@ func (c *Conn) endLocked() {
 	}
 	c.ended = true
 	delete(c.client.conns, c)
+	c.client.fitPoolLocked()
 	c.readers.wake()
 	c.writers.wake()
 }

@@ -21,16 +21,23 @@ const (
 // Pool is the memory that all sessions of a process borrow from. It is safe
 // for concurrent use.
 type Pool struct {
-	size  int64
+	size  atomic.Int64
 	used  atomic.Int64
 	loans atomic.Int64
 }
 
 // NewPool returns a pool of the given size.
-func NewPool(bytes int64) *Pool { return &Pool{size: bytes} }
+func NewPool(bytes int64) *Pool {
+	p := new(Pool)
+	p.Resize(bytes)
+	return p
+}
+
+// Resize changes the pool's size. Loans beyond it stand, and nothing more is lent.
+func (p *Pool) Resize(bytes int64) { p.size.Store(bytes) }
 
 // Size returns the pool's size in bytes.
-func (p *Pool) Size() int64 { return p.size }
+func (p *Pool) Size() int64 { return p.size.Load() }
 
 // Used returns the bytes now lent.
 func (p *Pool) Used() int64 { return p.used.Load() }
@@ -54,11 +61,11 @@ func (l *Loan) Held() int { return l.held }
 // Headroom returns how much more may be borrowed now. It is negative when the
 // session's share has shrunk below what it holds.
 func (l *Loan) Headroom() int {
-	return int(min(int64(l.share()-l.held), l.pool.size-l.pool.used.Load()))
+	return int(min(int64(l.share()-l.held), l.pool.Size()-l.pool.used.Load()))
 }
 
 func (l *Loan) share() int {
-	p, half := l.pool, l.pool.size/2
+	p, half := l.pool, l.pool.Size()/2
 	even := half / max(1, p.loans.Load())
 	spare := max(0, half-p.used.Load()) / spareDivisor
 	return int(min(even+spare, maxShare))
