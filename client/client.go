@@ -37,10 +37,6 @@ const (
 	MaxStreams = 2048
 
 	minMemoryLimit = 256 << 10
-	// Each stream beyond freeStreams takes streamCost from the pool. A session can
-	// borrow half of the pool, so that pays for a full floor and a goroutine.
-	freeStreams = 100
-	streamCost  = 40 << 10
 )
 
 // Config is what a Client needs. Only Invite is required.
@@ -62,7 +58,7 @@ type Config struct {
 	// LocalAddr, if valid, is the source address of every connection.
 	LocalAddr netip.Addr
 	// MemoryLimit bounds, in bytes, what streams buffer beyond 16 KiB each way.
-	// With over 100 streams open they get less of it, down to a quarter.
+	// When dozens are busy at once they get less of it, down to a quarter.
 	MemoryLimit int64
 }
 
@@ -84,6 +80,7 @@ type Client struct {
 	armed    pilot.Time // when timer fires
 	finished bool       // done is closed
 	roamer   roamer
+	crowd    crowd
 	links    []*link
 	conns    map[*Conn]struct{} // those whose streams have not ended
 	flows    map[session.FlowID]*PacketConn
@@ -136,13 +133,6 @@ func New(config Config) (*Client, error) {
 	c.timer = time.AfterFunc(time.Hour, c.onTimer)
 	c.unlock(now)
 	return c, nil
-}
-
-// fitPoolLocked follows a change in conns, so that hundreds of streams take
-// little more memory than a few fast ones.
-func (c *Client) fitPoolLocked() {
-	limit, charged := c.config.MemoryLimit, int64(max(0, len(c.conns)-freeStreams))
-	c.pool.Resize(max(limit/4, limit-charged*streamCost))
 }
 
 // Status returns a snapshot of the Client.

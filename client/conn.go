@@ -36,6 +36,7 @@ type Conn struct {
 	closed bool
 	reset  *ResetError
 	ended  bool
+	period int64         // the crowd's last in which it was busy
 	done   chan struct{} // made on demand
 }
 
@@ -66,7 +67,6 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 		return fail(ErrTooManyStreams)
 	}
 	c.conns[conn] = struct{}{}
-	c.fitPoolLocked()
 	conn.opener = time.AfterFunc(openDelay, func() {
 		now := c.lock()
 		defer c.unlock(now)
@@ -127,7 +127,6 @@ func (c *Conn) endLocked() {
 	}
 	c.ended = true
 	delete(c.client.conns, c)
-	c.client.fitPoolLocked()
 	c.readers.wake()
 	c.writers.wake()
 }
@@ -163,6 +162,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		}
 		if c.stream != nil {
 			if n, err := c.stream.Read(now, p); n > 0 || err != nil {
+				c.countLocked(now)
 				return n, c.translate(err)
 			}
 		}
@@ -206,6 +206,7 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 		if err := c.usable(&c.writers); err != nil {
 			return written, err
 		}
+		c.countLocked(now)
 		n, err := c.stream.Write(now, p[written:])
 		if written += n; err != nil || written == len(p) {
 			return written, c.translate(err)
