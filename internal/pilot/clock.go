@@ -21,16 +21,34 @@ const (
 type clock struct {
 	worked Time // when its latest round trip began; see workedAt
 	roused Time // when it last began to send after a rest
+	needed Time // when a session last came into use while it was held
 	// When it last sent a core's packet, and one of the Pilot's own.
 	coreSent, ownSent Time
 }
 
 // overdueAt returns when l's three seconds are nearly up.
 func (l *link) overdueAt(now Time) Time {
-	if l.held || l.hushed || now > l.sent+rest {
+	switch worked := l.workedAt(); {
+	case l.needed > worked:
+		return l.needed + abandonWithin
+	case l.held || l.hushed || now > l.sent+rest:
 		return session.Never
+	default:
+		return max(worked, l.roused) + abandonWithin
 	}
-	return max(l.workedAt(), l.roused) + abandonWithin
+}
+
+// noticeUse starts the clocks of the links that a lull holds. A session in use
+// relies on them, however long they wait for their turn.
+func (p *Pilot) noticeUse(now Time) {
+	if !p.lull.on || !p.inUse() {
+		return
+	}
+	for _, l := range p.links {
+		if l.held && l.needed <= l.workedAt() {
+			l.needed = now
+		}
+	}
 }
 
 // workedAt returns when l is last known to have worked both ways.

@@ -2,10 +2,12 @@ package pilot_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
 )
 
 func TestAPingThatIsASessionsLastPacketStartsTheThreeSeconds(t *testing.T) {
@@ -21,6 +23,18 @@ func TestAPingThatIsASessionsLastPacketStartsTheThreeSeconds(t *testing.T) {
 		w.fault(fmt.Sprint("burn relay=", l.Addr()))
 		w.Pilot.Ping(w.Clock(), l)
 		w.Drive()
+		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
+	})
+}
+
+// On a long route the leader's turn lasts a second.
+func TestAHeldCarriersThreeSecondsIncludeTheWaitForItsTurn(t *testing.T) {
+	seeds(t, "clean,rtt=500ms", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		l := w.Pilot.Links()[slices.IndexFunc(w.Pilot.Links(), (*pilot.Link).Held)]
+		w.fault(fmt.Sprint("freeze relay=", w.Pilot.Leader().Addr()))
+		w.fault(fmt.Sprint("freeze relay=", l.Addr()))
+		w.fetch(1000)
 		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }

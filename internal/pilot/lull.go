@@ -163,14 +163,11 @@ func (p *Pilot) endLull(now Time) {
 		p.recovered = now // those that were given up have been asked only briefly
 		p.probeAll(now)
 	}
-	// A session in use has relied on the held links since it woke, and the core's
-	// clock, which starts at their first packet, has only a little to spare.
-	began := p.lull.began
-	late := began > 0 && now > began+2*densePing && p.inUse()
 	p.lull, p.dirty = lull{}, true
 	for _, l := range p.links {
-		if l.held && late && l.hasPath() && !l.tried {
-			l.checking, l.watched, l.watchedSince = true, true, max(began, now-muteAfter/2)
+		// The core's clock, which starts at its first packet, has only a little to spare.
+		if l.held && l.hasPath() && l.needed > l.workedAt() && now > l.needed+2*densePing {
+			l.checking = true
 		}
 		if l.held {
 			l.hold(false)

@@ -209,6 +209,7 @@ func (o *Outgoing) Seal() carrier.Message {
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
 func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 	p.noticeLull(now)
+	p.noticeUse(now)
 	for p.messages.Len() > 0 {
 		m := p.messages.Pop()
 		if p.maySend(now, m.link) {
