@@ -45,6 +45,15 @@ type joint struct {
 	unknown bool // the exit hinted that it has lost these keys
 }
 
+// overdueAt returns when j's Hello has had time enough. While other links deliver
+// that decides its link's fate, so their return starts the time again.
+func (j *joint) overdueAt() Time {
+	if j.tunnel.troubled {
+		return j.started + joinPatience
+	}
+	return max(j.started, j.tunnel.changed) + joinPatience
+}
+
 func (t *tunnel) jointOf(path session.PathID) *joint {
 	for _, j := range t.paths {
 		if j.path == path {
@@ -160,7 +169,7 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 		wait = sparseHello / 2 // only the trunk can lose it
 	case j.tunnel.search != nil && j.tunnel.search.rounds > 0:
 		wait = sparseHello / 2 // the exits are down or full, and every client is asking
-	case now > j.started+joinPatience && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longHello):
+	case now > j.overdueAt() && (j.link.mute(now) || j.link.state == report.Abandoned || now > j.started+longHello):
 		wait = sparseHello
 	case p.thrifty:
 		wait = max(wait, j.link.rtt*7/4)

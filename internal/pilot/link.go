@@ -182,7 +182,7 @@ func (p *Pilot) pathState(now Time, l *link) report.CarrierState {
 	for _, j := range l.joints {
 		sure := !j.tunnel.troubled
 		if j.keys == nil {
-			overdue = overdue || sure && p.due(now, max(j.started, j.tunnel.changed)+joinPatience)
+			overdue = overdue || sure && p.due(now, j.overdueAt())
 			continue
 		}
 		rank := slices.Index(order, pathStates[j.state])
