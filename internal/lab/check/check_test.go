@@ -70,6 +70,15 @@ func (s story) lostAfterSleep(crash float64) {
 	s.say("lost", 1645, evLost)
 }
 
+// failoverAfterSleep has the client sleep from 1602 s, and log a failover when it wakes.
+// Its exit was paused for 3 s from the given time.
+func (s story) failoverAfterSleep(paused float64) {
+	s.fault("sleep", 1602, 1640, history.Fault{Kind: history.Pause, Role: "client"})
+	s.fault("exit pause", paused, paused+3, history.Fault{Kind: history.Pause, Role: "exit", Target: "e1", Exits: []uint16{1}})
+	s["restarted"].Event.Exit = 1
+	s.event("late failover", 1641, history.Event{Name: evFailover, Exit: 2})
+}
+
 // answerLate has the session resume 315 s after the short blackout began, and 20 s
 // after its carrier came up. Meanwhile one relay cannot hear the exit.
 func (s story) answerLate(cutOff int) {
@@ -308,6 +317,7 @@ var doctored = []struct {
 		s["cut reset"].Event.UpConfirmed = 1
 	}},
 	{"a takeover from a healthy exit", p3Needed, func(s story) { s["kill"].Fault.Exits = []uint16{4} }},
+	{"a takeover after sleep, from an exit that had recovered before it", p3Needed, func(s story) { s.failoverAfterSleep(1588) }},
 	{"a takeover that is slow to come", p3Standby, func(s story) {
 		s["kill"].Time = at(121)
 		s.stream("third", "fetch", 122, 134, history.FIN)
@@ -412,6 +422,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
 		"a resume 40 s after a brief carrier that came in time":              func(s story) { s.briefCarrier(604.9, 645) },
 		"a destination closed as the client learns of the expiry":            func(s story) { s.closeAfterBriefCarrier(1322) },
+		"a takeover that was decided just before a sleep":                    func(s story) { s.failoverAfterSleep(1600) },
 		"two false alarms that cost nothing":                                 func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {
 			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})

@@ -122,10 +122,13 @@ func (c *client) checkFailovers(j *judge) {
 			j.count(p3Standby, 1)
 			j.count(p3Needed, 1)
 			m := termBefore(c.primaries, r.Time)
-			// The decision is for good, and an outage may come between it and the event.
+			// The decision is for good, and an outage or a sleep may come between it and the event.
 			from := r.Time.Add(-notice)
-			if waiting, ok := c.lastEvent(r.Time, evWaiting, evResumed); ok && waiting.Event.Name == evWaiting {
+			if waiting, ok := c.lastEvent(r.Time, evWaiting, evResumed, evStarted); ok && waiting.Event.Name == evWaiting {
 				from = waiting.Time.Add(-notice)
+			}
+			if sleep, ok := overlapping(c.crashes, from, r.Time); ok && sleep.by.Fault.Kind == history.Pause {
+				from = earlier(from, sleep.from.Add(-notice))
 			}
 			if len(c.hit([]term{m}, from, r.Time, hidesFromRelay)) == 0 {
 				j.fail(p3Needed, []record{r}, "the session failed over from a healthy exit")
