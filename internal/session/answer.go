@@ -14,7 +14,10 @@ const (
 	receiptEvery = 128
 	// receiptCost is eight times a receipt's size, so receipts take an eighth of the rate at most.
 	receiptCost = 8 * 150
-	repeatGap   = 8 * time.Millisecond
+	// At a crawl that spaces them by more than maxReceiptDelay, up to this. The
+	// peer's timeout allows for it, since a packet takes longer still to send.
+	crawlReceiptGap = 80 * time.Millisecond
+	repeatGap       = 8 * time.Millisecond
 )
 
 // answers is when receipts are due. One packet carries those of all paths.
@@ -23,6 +26,7 @@ type answers struct {
 	waiting  int  // packets that asked since the last receipt
 	matters  bool // one of them had cargo, so a lost receipt costs a resend
 	repeats  int
+	sentAt   Time
 	repeatAt Time
 	// repairedTo is how long receipts are preceded by the decoder's report.
 	repairedTo Time
@@ -35,7 +39,7 @@ func (s *Session) asked(p *path, hadCargo bool) {
 	a.matters = a.matters || hadCargo
 	p.news = receipt.Repeats / 2
 	// On a slow uplink, receipts must leave room for something else.
-	spacing := min(time.Duration(receiptCost/s.control.Rate()*float64(time.Second)), maxReceiptDelay)
+	spacing := min(time.Duration(receiptCost/s.control.Rate()*float64(time.Second)), crawlReceiptGap)
 	owed := maxReceiptDelay + 5*time.Millisecond
 	if hadCargo {
 		owed = max(owed, 4*spacing)
@@ -51,6 +55,9 @@ func (s *Session) asked(p *path, hadCargo bool) {
 		delay = 0
 	case a.waiting >= 4 || s.rtt() < maxReceiptDelay:
 		delay = min(max(s.rtt()/16, spacing), maxReceiptDelay)
+	}
+	if hadCargo && p.kind == Unordered && spacing > maxReceiptDelay {
+		delay = max(delay, a.sentAt+spacing-s.now)
 	}
 	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))
 }
@@ -129,7 +136,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	} else if a.repeats > 0 {
 		a.repeats--
 	}
-	a.due, a.waiting, a.matters, a.repeatAt = Never, 0, false, Never
+	a.due, a.waiting, a.matters, a.repeatAt, a.sentAt = Never, 0, false, Never, s.now
 	if a.repeats > 0 {
 		a.repeatAt = s.now + repeatGap + s.jitter(repeatGap/2)
 	}

@@ -91,7 +91,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	size := len(d.bytes) + overhead
 	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
 	if p.kind == Unordered {
-		e.Stamp = s.control.Sent(s.now, size)
+		e.Stamp = s.control.Sent(s.now, size, d.asks)
 	} else if d.block != nil {
 		d.block.pipes = append(d.block.pipes, p.id)
 	}

@@ -39,6 +39,9 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	if s.measureCrowd(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
+	if p.kind == Unordered && !p.closed && !s.shunned(p) {
+		s.control.Queued(s.now, e.Stamp, p.delay.QueueOf(e.At, f.Arrival))
+	}
 }
 
 // inbound measures how long the peer's packets take, less a constant.

@@ -21,8 +21,8 @@ const (
 	// That must come sooner at a crawl, and on Ordered paths, which carry those
 	// classes apart from the first.
 	laterTurn, laterSlowTurn = 12, 4
-	// At a crawl streams get a packet at least every crawlTurn, and share it in pieces.
-	crawlTurn, crawlPiece = 400 * time.Millisecond, 300
+	// At a crawl streams share a packet in pieces.
+	crawlPiece = 300
 )
 
 // schedule decides whose bytes go next. In the first class streams go in the

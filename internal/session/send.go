@@ -141,10 +141,15 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 			return p
 		}
 	}
-	s.blocks.on, s.turns.ordered, s.turns.crawling = s.protecting(usable), usable[0].kind == Ordered, s.control.Rate() < crawl
+	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
+	s.turns.crawling = s.control.Rate() < crawl || s.control.Braking()
 	next := s.turns.peek()
 	if s.turns.ordered && !s.thrifty {
 		next = s.passBlockedTurn(usable, next)
+	} else if !s.thrifty {
+		if p := s.draftNudge(d, usable, next != nil); p != nil {
+			return p
+		}
 	}
 	s.closeBlocks(usable, next)
 	kind := s.nextWork(usable, next)
@@ -201,11 +206,7 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 	s.dropStaleDatagrams()
 	datagrams := s.datagrams.queue.Len() > 0
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0])
-	switch starved := s.starved(); {
-	case starved && signals:
-		return workSignal
-	case starved && next != nil:
-		return workStream
+	switch {
 	case datagrams && (next == nil || s.datagrams.share.Ready(s.now+50*time.Millisecond)):
 		return workDatagram
 	case s.repairDue() != nil:
@@ -234,26 +235,24 @@ func (s *Session) lifeline(p *path) bool {
 	return !slices.ContainsFunc(s.paths, func(o *path) bool { return !o.closed && o.receipted > 0 && o.health.Delivering() })
 }
 
-// paced reports whether the pacers let a packet onto p now.
-func (s *Session) paced(p *path) bool {
+// allowed reports whether the account's limit and a censor's allowance let a packet onto p now.
+func (s *Session) allowed(p *path) bool {
 	if !s.output.Ready(s.now) {
 		return s.due(s.output.Wake(s.now))
 	}
-	if p.receipted == 0 && p.inflight >= thriftyWindow && s.lifeline(p) {
-		return false // a receipt will make room
+	return p.receipted > 0 || p.inflight < thriftyWindow || !s.lifeline(p) // a receipt will make room
+}
+
+// paced reports whether the pacers do too.
+func (s *Session) paced(p *path) bool {
+	if !s.allowed(p) {
+		return false
 	}
 	if p.kind == Ordered {
 		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
 	}
 	ok, wake := s.control.Ready(s.now)
-	return ok || s.starved() || s.due(wake)
-}
-
-// starved reports that streams have had no packet for too long. At a crawl,
-// receipts and all else that goes before them can take the whole rate.
-func (s *Session) starved() bool {
-	return s.turns.crawling && !s.turns.ordered && (s.turns.peek() != nil || pending(&s.signals.urgent) || s.canOpen()) &&
-		s.due(s.turns.servedAt+crawlTurn)
+	return ok || s.due(wake)
 }
 
 // addFrames fills the draft with datagrams, or with signals and the bytes of

@@ -125,6 +125,7 @@ type epoch struct {
 	route    router
 	pipes    pipes
 	answer   answers
+	nudges   nudger
 
 	streams     map[StreamID]*Stream
 	closed      span.Set // exit: ids that a late frame must not open again

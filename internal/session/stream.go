@@ -36,7 +36,8 @@ type Stream struct {
 	movedAt   Time // when the peer last got its next byte
 	pressedAt Time // when it last was
 
-	standstill standstill // watched only on Ordered paths
+	standstill standstill
+	nudgedAt   Time
 
 	in        stream.Receiver
 	wantsData bool // the reader is waiting

@@ -73,6 +73,7 @@ func (s *Session) Open(now Time, destination []byte) *Stream {
 	s.now, s.activeAt = now, now
 	st := s.newStream()
 	st.destination = bytes.Clone(destination)
+	st.standstill.since = now
 	s.unsent.Push(st)
 	return st
 }

@@ -41,6 +41,7 @@ const (
 
 	resumeShare = 0.96 // of the measured capacity, after a drain
 	drainShare  = 0.6  // of it, during a drain
+	deepDrain   = 0.3  // after a fall to a crawl, where the queue holds seconds
 	maxDrain    = 4    // rounds
 )
 
@@ -88,6 +89,7 @@ type Controller struct {
 	// After a cut the rate is lower until drainTo, and packets sent before then
 	// say nothing about the new rate.
 	drainTo time.Duration
+	drain   float64       // the share of the rate until then
 	cutAt   time.Duration // of the last cut for delay
 
 	best    point // of the interval being collected
@@ -99,6 +101,7 @@ type Controller struct {
 	contest contest
 	overrun overrun
 	step    step
+	brake   brake
 }
 
 // NewController returns a controller for a path with about that round trip.
@@ -164,17 +167,24 @@ func (c *Controller) Ready(now time.Duration) (ok bool, wake time.Duration) {
 	return false, c.sleepTo
 }
 
-// Sent accounts for a packet of size bytes on the wire.
-func (c *Controller) Sent(now time.Duration, size int) Stamp {
+// Sent accounts for a packet of size bytes on the wire, which may ask for a receipt.
+func (c *Controller) Sent(now time.Duration, size int, asks bool) Stamp {
 	rate := c.rate
 	if now < c.drainTo {
-		rate *= drainShare
+		rate *= c.drain
 	}
-	c.pacer.Spend(now, size, rate)
+	if asks {
+		c.brake.asked(now, c.total)
+	}
+	if c.Braking() {
+		c.pacer.Spend(now, size, min(rate, brakeRate))
+	} else {
+		c.pacer.Spend(now, size, rate)
+	}
 	c.pacer.Forgive(now, maxDebt)
 	c.total += uint64(size)
 	c.sequence++
-	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo, small: size < packet/2}
+	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo && !c.Braking(), small: size < packet/2}
 }
 
 // Delayed takes the delay that a packet met, as measured by its path's meter.
@@ -185,8 +195,7 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 	c.rtt = max(d.Smoothed, minRound)
 	// Our own batches account for the first millisecond.
 	c.noise += (max(2*d.Noise-time.Millisecond, 0) - c.noise) / 8
-	c.grow(s)
-	c.checkStretch(now, point{s, d.Queue})
+	c.grow(s, d.Queue)
 
 	// The least of a few samples ignores jitter, and a queue at one relay only.
 	if c.samples == 0 {
@@ -210,12 +219,17 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 // grow raises the rate by gain for each round's worth of bytes that the pacer
 // held back. A sender with little to say learns nothing about the link. Growth
 // goes on through a short drain, or a slow session beside a fast one would never grow.
-func (c *Controller) grow(s Stamp) {
+func (c *Controller) grow(s Stamp, queue time.Duration) {
 	if s.total <= c.grownTo {
 		return
 	}
 	rounds := min(float64(s.total-c.grownTo)/(c.rate*c.round.Seconds()), 0.5)
+	flooding := c.flooding(s.total - c.grownTo)
 	c.grownTo = s.total
+	// A slow sender's samples are few, so it does not wait for them to be judged.
+	if flooding || c.rate < 2*slowRate && queue > c.Tolerance() {
+		return
+	}
 	if !s.paced || s.At < max(c.cutAt, c.drainTo-2*c.round) || c.policer.phase != listening && !c.starting || c.contest.on {
 		return
 	}
@@ -266,7 +280,7 @@ func (c *Controller) judge(now time.Duration) {
 	if c.contested(now, p.queue, time.Duration(float64(drain)*(1-drainShare))-(excess-p.queue)) {
 		return
 	}
-	c.drainTo, c.policer.ceiling = now+drain, 0
+	c.drainTo, c.drain, c.policer.ceiling = now+drain, drainShare, 0
 	c.settle(resumeShare * capacity)
 	c.policer.enter(listening)
 }
@@ -298,8 +312,11 @@ func (c *Controller) collapsed(now time.Duration) bool {
 // fall cuts the rate to a capacity, however far below that is.
 func (c *Controller) fall(now time.Duration, newest point, capacity float64) {
 	// All that is in flight waits in that queue, or is lost.
-	queued := min(transmit(float64(c.total-newest.total), capacity), 2*time.Second)
-	c.drainTo, c.cutAt = now+time.Duration(float64(queued)/(1-drainShare)), now
+	queued := min(max(transmit(float64(c.total-newest.total), capacity), newest.queue), 2*time.Second)
+	if c.drain = drainShare; capacity < 2*slowRate {
+		c.drain = deepDrain
+	}
+	c.drainTo, c.cutAt = now+time.Duration(float64(queued)/(1-c.drain)), now
 	c.contest = contest{}
 	c.settle(resumeShare * capacity)
 	c.policer.enter(listening)

@@ -72,6 +72,14 @@ func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
 	d.Queue = d.oneWay - d.base.Value()
 }
 
+// QueueOf returns what Add would make of Queue, and changes nothing.
+func (d *Delay) QueueOf(sent time.Duration, arrival uint32) time.Duration {
+	if !d.base.set {
+		return 0
+	}
+	return max(d.oneWay+time.Duration(int32(arrival-uint32(sent.Microseconds())-d.raw))*time.Microsecond-d.base.Value(), 0)
+}
+
 // Rebase forgets the least delays, which were of another route.
 func (d *Delay) Rebase() {
 	d.base, d.Queue = Floor{}, 0

@@ -1,11 +1,14 @@
 package rate
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Elsewhere the controller counts bytes sent, which keeps random loss out of its
 // figures, and it trusts its estimate of that loss. Far above a link's rate both
 // mislead: a full queue drops the excess and shows no rising delay, and paths
-// are benched so often that few losses count. The two checks here need only the
+// are benched so often that few losses count. The checks here need only the
 // bytes that arrive.
 
 // LongQueue is far more than the controller ever keeps by choice.
@@ -20,6 +23,8 @@ const (
 	yieldSpan, yieldBytes = time.Second, 64 * packet
 	// Behind a long queue, this much of the usual yield is too little.
 	fullYield = 0.6
+	// So many stretches in a row with so small a yield are no fade.
+	poorYield, poorStretches = 0.4, 3
 	// unevenGap times the mean gap between arrivals is more than chance makes.
 	unevenGap = 12
 )
@@ -33,6 +38,10 @@ type overrun struct {
 	samples int
 
 	yield yield
+	// The share of bytes that went missing in the last round or so, and arrived as of then.
+	missing Mean
+	counted uint64
+	poor    int // stretches in a row
 }
 
 // yield is a stretch of sending, and what arrived of it. Only a path that still
@@ -61,6 +70,7 @@ func (c *Controller) Missed(s Stamp, size int) {
 // Arrived takes each packet that is receipted, and cuts the rate if few are.
 func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	o, y := &c.overrun, &c.overrun.yield
+	c.caughtUp(now, s)
 	if o.arrived += uint64(size); s.At < o.cutAt {
 		*y = yield{from: o.cutAt}
 	}
@@ -80,17 +90,34 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	// What a sender with little to say delivers measures the link only if that is full.
 	share, full := float64(y.arrived)/float64(sent), c.points[0].queue > LongQueue
 	busy := float64(sent)/took > min(c.rate/2, minStartRate/2)
-	if even && busy && share < 1/overrunFactor || full && y.longest < sent/2 && share < fullYield*(1-c.policer.usual()) {
-		o.cutAt, c.contest = now, contest{}
+	if o.poor++; !busy || share >= poorYield {
+		o.poor = 0
+	}
+	if o.poor >= poorStretches || even && busy && share < 1/overrunFactor || full && y.longest < sent/2 && share < fullYield*(1-c.policer.usual()) {
+		o.cutAt, o.poor, c.contest = now, 0, contest{}
 		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took / float64(sent)}})
 	}
 	*y = yield{from: s.At, latest: y.latest}
 }
 
-// checkStretch cuts the rate if packets arrive much further apart than they left.
-func (c *Controller) checkStretch(now time.Duration, p point) {
-	o := &c.overrun
-	if p.queue < 3*c.Tolerance() || p.At < o.cutAt {
+// flooding takes the bytes sent since the last packet that was measured, and
+// reports whether too few arrive for the rate to grow. On a short route it would
+// be a hundred times a policer's before any packet's loss was certain.
+func (c *Controller) flooding(sent uint64) bool {
+	o, memory := &c.overrun, float64(max(c.Bytes(c.round), yieldBytes))
+	weight := min(float64(sent), memory/4)
+	o.missing.Weight = memory
+	o.missing.Add(1-float64(o.arrived-o.counted)/float64(sent), weight, memory)
+	o.counted = o.arrived
+	return 1-o.missing.Value < 1/overrunFactor
+}
+
+// Queued takes the queue that a packet met, and cuts the rate if far less has
+// come out of that queue than went in. Unlike Delayed it may be told of packets
+// that sat through an outage: those arrive faster than they left.
+func (c *Controller) Queued(now time.Duration, s Stamp, queue time.Duration) {
+	o, p := &c.overrun, point{s, queue}
+	if queue < LongQueue && (queue < 3*c.Tolerance() || p.At < o.cutAt) {
 		o.samples = 0
 		return
 	}
@@ -99,13 +126,27 @@ func (c *Controller) checkStretch(now time.Duration, p point) {
 	}
 	sending := p.At - o.queued.At
 	arriving := sending + p.queue - o.queued.queue
-	if o.samples < stretchSamples || arriving < stretchSpan {
+	if o.samples < stretchSamples || arriving < stretchSpan || p.total <= o.queued.total {
 		return
 	}
-	o.samples = 0
-	capacity := max(float64(o.arrived-o.queued.arrived)/arriving.Seconds()/(1-c.policer.usual()), minRate)
-	if arriving.Seconds() > overrunFactor*sending.Seconds() && capacity < c.rate {
-		o.cutAt = now
-		c.fall(now, p, capacity)
+	passed := float64(o.arrived-o.queued.arrived) / (1 - c.policer.usual())
+	capacity := max(passed/arriving.Seconds(), minRate)
+	overrun := arriving.Seconds() > overrunFactor*sending.Seconds()
+	long := queue >= LongQueue
+	if long && !overrun {
+		// A full queue stretches nothing, and drops the excess. A slow sender
+		// has little to lose by a cut, so it allows only for chance.
+		factor := overrunFactor
+		if capacity < 2*slowRate {
+			factor = 1.15 + 3/math.Sqrt(float64(p.Sequence-o.queued.Sequence))
+		}
+		overrun = arriving >= 2*stretchSpan && float64(p.total-o.queued.total)/sending.Seconds() > factor*passed/arriving.Seconds()
+	}
+	// What was sent before the last cut can still show that it was too small.
+	if overrun && (capacity < 0.7*c.rate || o.queued.At >= o.cutAt && (capacity < c.rate || long)) {
+		o.cutAt, o.samples, c.step = now, 0, step{}
+		c.fall(now, p, min(capacity, c.rate))
+	} else if !long || overrun || arriving > 2*time.Second {
+		o.samples = 0
 	}
 }

@@ -104,6 +104,9 @@ func (s *Sender) Lost(start, end uint64) { s.lost.AddExcept(start, end, &s.recei
 // Pending reports whether anything that may be sent is not yet receipted.
 func (s *Sender) Pending() bool { return s.Reached() < s.allowed() }
 
+// Unreached returns how far the bytes that may be sent reach past Reached.
+func (s *Sender) Unreached() uint64 { return s.allowed() - min(s.allowed(), s.Reached()) }
+
 // Repeat takes the first n bytes that were sent and not receipted as lost.
 func (s *Sender) Repeat(n uint64) { s.Lost(s.Reached(), min(s.Reached()+n, s.sent)) }
 

@@ -1,0 +1,58 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/model"
+)
+
+// The throttle's queues fill at once in both directions, so all news is 4 s old.
+func TestEveryStreamMovesWhenTheOnlyPathIsThrottled(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := world(t, "lossy,rate-down=4M,rate-up=2M", seed)
+		p := w.Connect(1)
+		var transfers []*model.Transfer
+		for i := range 6 {
+			transfers = append(transfers, p.Transfer(i < 2))
+		}
+		w.Run(3 * time.Second)
+		fault(t, w, "throttle relay=1 rate=%d", choose(w, 64_000, 256_000))
+		w.Run(30 * time.Second)
+		for i, x := range transfers {
+			before := x.Read
+			if w.Run(5 * time.Second); x.Stall > 5*time.Second || x.Read == before {
+				t.Errorf("seed %d: stream %d had no byte for %v, and then %d in 5 s", seed, i, x.Stall, x.Read-before)
+			}
+		}
+	}
+}
+
+func TestADownloadMovesOnASlowLossyLinkWithADeepQueue(t *testing.T) {
+	t.Parallel()
+	for _, network := range []string{"lossy,rate-down=256k,queue=1s", "lossy,rate-down=144k,queue=1s,rtt=20ms"} {
+		for seed := range uint64(6) {
+			r, err := model.Measure(network, "download", 4, 90*time.Second, seed+1)
+			if err != nil || r.Stall > 5*time.Second {
+				t.Errorf("%s, seed %d: stalled for %v: %v", network, seed+1, r.Stall, err)
+			}
+		}
+	}
+}
+
+// Loss in bursts passed for fades, and the rate grew to a hundred times the limit.
+func TestAPolicerOnAShortRouteIsNotFlooded(t *testing.T) {
+	t.Parallel()
+	for _, network := range []string{
+		"clean,rtt=20ms,loss=2%,burst=4,rate-down=14M,police-down=3500k",
+		"clean,rtt=20ms,loss=10%,burst=20ms,queue=20ms,rate-down=5600k,police-down=1400k",
+	} {
+		for seed := range uint64(6) {
+			r, err := model.Measure(network, "download", 2, 30*time.Second, seed+1)
+			if err != nil || r.Offered > 3 {
+				t.Errorf("%s, seed %d: offered %.1f times what passed: %v", network, seed+1, r.Offered, err)
+			}
+		}
+	}
+}
