@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"larchway.example/larchway/internal/session/wire"
 )
 
 // Behind a throttle, a packet's loss takes seconds to show, and its resend waits
@@ -38,15 +36,15 @@ type nudger struct {
 func (s *Session) draftNudge(d *draft, usable []*path, sending bool) *path {
 	n := &s.nudges
 	look := n.lookAt > 0 && s.now >= n.lookAt || n.lookAt == 0 && (sending || s.canOpen() || pending(&s.signals.urgent))
-	overdue := look && n.lookAt > 0
+	timed := look && n.lookAt > 0
 	if look {
-		s.planNudges(overdue && !s.overdue(usable[0]))
+		s.planNudges(timed && !s.overdue(usable[0]))
 	}
 	if n.lookAt > 0 {
 		s.due(n.lookAt)
 	}
 	// At a crawl, answers can leave the pacer no room for signals either.
-	signals := overdue && s.turns.crawling
+	signals := timed && s.turns.crawling
 	if len(n.queue) == 0 && !signals {
 		return nil
 	}
@@ -59,7 +57,8 @@ func (s *Session) draftNudge(d *draft, usable []*path, sending bool) *path {
 		if before > 0 && st.nudgeSize()+signalSize+st.openSignal.maxSize() > d.room() {
 			break
 		}
-		st.addNudge(d)
+		st.addNeeded(d, st.nudgeSize(), true)
+		st.nudgedAt = s.now
 		if n.queue, n.budget = n.queue[1:], n.budget-(len(d.bytes)-before); n.budget <= 0 {
 			n.queue = nil
 		}
@@ -83,16 +82,9 @@ func (s *Session) planNudges(open bool) {
 	n.lookAt, n.queue, n.budget = 0, nil, max(s.control.Bytes(nudgeEvery)/6, minNudges)
 	again := s.canOpen() || pending(&s.signals.urgent)
 	for _, st := range s.streams {
-		w := &st.standstill
-		if !st.waiting() && !st.opening() {
-			w.since = 0
-			continue
-		}
-		if again = true; w.since == 0 || w.reached != st.out.Reached() {
-			// That began at some time since the last look.
-			*w = standstill{reached: st.out.Reached(), since: s.now - nudgeEvery/2}
-		}
-		if s.now-w.since >= st.patience() {
+		stood, sending := st.stoodStill()
+		// It stopped at some time before the look that first saw it.
+		if again = again || sending; sending && stood+nudgeEvery/2 >= st.patience() {
 			n.queue = append(n.queue, st)
 		}
 	}
@@ -104,16 +96,11 @@ func (s *Session) planNudges(open bool) {
 	}
 }
 
-// opening reports whether the exit may not have heard of the stream.
-func (st *Stream) opening() bool { return !st.forgotten && !st.openSignal.settled() }
-
 // patience returns how long the stream may stand still before it is nudged.
 func (st *Stream) patience() time.Duration {
-	s := st.s
-	next, _ := st.out.Next()
-	queued := st.waiting() && st.sendable() && next.Start == st.out.Reached() && st.nudgedAt < st.standstill.since
+	s, queued := st.s, st.needsTurn() && st.nudgedAt < st.standstill.since
 	switch {
-	case queued && s.turns.crawling && next.Start == 0:
+	case queued && s.turns.crawling && st.out.Reached() == 0:
 		return 0 // a request and its reply share one wait
 	case queued && !s.turns.crawling && s.config.Role == Exit:
 		return nudgeQueuedAfter
@@ -126,24 +113,6 @@ func (st *Stream) nudgeSize() int {
 		return int(rest) // only a whole request is answered
 	}
 	return nudgeSize
-}
-
-// addNudge adds what the peer is waiting for.
-func (st *Stream) addNudge(d *draft) {
-	st.nudgedAt = st.s.now
-	if g := &st.openSignal; st.opening() {
-		d.bytes = st.s.appendSignal(d.bytes, g)
-		d.carry(cargo{signal: g, start: g.version})
-	}
-	if !st.waiting() {
-		return
-	}
-	size, limit := st.nudgeSize(), d.limit
-	st.out.Repeat(uint64(size))
-	st.s.turns.add(st) // in case they do not all fit
-	d.limit = min(limit, len(d.bytes)+wire.DataHeaderSize(uint64(st.id), st.out.Reached())+size)
-	st.addData(d)
-	d.limit = limit
 }
 
 // nudgePath gives every other round to the paths in turn, however poor they seem.

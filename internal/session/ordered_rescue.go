@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"larchway.example/larchway/internal/session/wire"
 )
 
 // Each try on an Ordered path can take seconds, in a queue or behind TCP's
@@ -36,12 +34,6 @@ type rescue struct {
 	path   *path
 }
 
-// standstill is how far a stream had got when it was last seen to move.
-type standstill struct {
-	reached uint64
-	since   Time // zero while it has nothing on the way
-}
-
 // draftRescue fills the draft with rescues and returns their path, or nil.
 func (s *Session) draftRescue(d *draft) (p *path) {
 	var list [maxPaths]*path
@@ -62,12 +54,12 @@ func (s *Session) draftRescue(d *draft) (p *path) {
 	}
 	for len(r.queue) > 0 && s.paced(r.queue[0].path) {
 		next := r.queue[0]
-		if len(d.bytes) > 0 && (next.path != p || d.room() < size+signalSize) {
+		if len(d.bytes) > 0 && (next.path != p || d.room() < size+signalSize+next.stream.openSignal.maxSize()) {
 			break
 		}
 		// On a lone path a second copy could only arrive after the first.
 		if p, r.queue = next.path, r.queue[1:]; slices.Contains(live, p) {
-			next.stream.addRescue(d, size, len(live) > 1 && !s.thrifty)
+			next.stream.addNeeded(d, size, len(live) > 1 && !s.thrifty)
 		}
 	}
 	if len(d.bytes) == 0 {
@@ -80,29 +72,6 @@ func (s *Session) draftRescue(d *draft) (p *path) {
 	return p
 }
 
-// addRescue adds some of the bytes that the peer is waiting for, unless they
-// have arrived. again says to do so even if they are in flight.
-func (st *Stream) addRescue(d *draft, size int, again bool) {
-	if !st.waiting() || st.out.Reached() != st.standstill.reached {
-		return
-	}
-	if again {
-		st.out.Repeat(uint64(size))
-		st.s.turns.add(st) // in case they do not all fit
-	}
-	if next, _ := st.out.Next(); !st.sendable() || next.Start != st.out.Reached() {
-		return
-	}
-	if g := &st.openSignal; !g.settled() {
-		d.bytes = st.s.appendSignal(d.bytes, g)
-		d.carry(cargo{signal: g, start: g.version})
-	}
-	limit := d.limit
-	d.limit = min(limit, len(d.bytes)+size+wire.DataHeaderSize(uint64(st.id), st.out.Reached()))
-	st.addData(d)
-	d.limit = limit
-}
-
 // planRescues adds the streams that are due a rescue, and plans the next look.
 func (s *Session) planRescues(live []*path) {
 	r := &s.pipes.rescuer
@@ -113,17 +82,12 @@ func (s *Session) planRescues(live []*path) {
 	var still []*Stream
 	r.lookAt = 0
 	for _, st := range s.sortedStreams() {
-		w := &st.standstill
-		if !st.waiting() {
-			w.since = 0
-			continue
+		stood, sending := st.stoodStill()
+		if sending {
+			r.lookAt = s.now + rescueEvery
 		}
-		r.lookAt = s.now + rescueEvery
-		switch {
-		case w.since == 0 || w.reached != st.out.Reached():
-			*w = standstill{reached: st.out.Reached(), since: s.now}
-		case len(r.queue) == 0 && s.now-w.since >= max(rescueAfter, 2*least):
-			w.since, still = s.now+rescueAgain, append(still, st)
+		if len(r.queue) == 0 && stood >= max(rescueAfter, 2*least) {
+			st.standstill.since, still = s.now+rescueAgain, append(still, st)
 		}
 	}
 	for _, p := range live {
@@ -131,9 +95,4 @@ func (s *Session) planRescues(live []*path) {
 			r.queue = append(r.queue, rescue{st, p})
 		}
 	}
-}
-
-// waiting reports whether the peer would take bytes that it has not receipted.
-func (st *Stream) waiting() bool {
-	return !st.forgotten && (st.cut == nil || !st.cut.dropped) && st.out.Pending()
 }
