@@ -82,6 +82,7 @@ func swarmFlags(cmd *cobra.Command) *swarm.Options {
 	f.DurationVar(&o.Watch, "watch", o.Watch, "how long each fault's effects are followed")
 	f.DurationVar(&o.Stagger, "stagger", o.Stagger, "time over which a blackout begins, and ends")
 	f.Float64Var(&o.Together, "together", o.Together, "`share` of the exits or relays that a rolling restart takes at once")
+	f.Float64Var(&o.CPUShare, "cpu-share", o.CPUShare, "`share` of the time for which a starved exit runs")
 	f.Uint32Var(&o.DownloadKbit, "download-kbit", o.DownloadKbit, "rate limit of the downloads that vanish; 0 for none")
 	f.DurationVar(&o.DrainTime, "drain-time", o.DrainTime, "every node's drain time")
 	f.Int64Var(&o.ExitMemory, "exit-memory", o.ExitMemory, "each exit's budget in `bytes`")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -203,6 +204,11 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 		if s.Kind == KillExit && slices.Contains(m.plan.ExitHosts, m.host) {
 			tasks.Go(func() error { return m.kill(ctx, i) })
 		}
+		for _, n := range m.plan.starved(s) {
+			if m.has(n) {
+				tasks.Go(func() error { return m.starve(ctx, n, s) })
+			}
+		}
 		for _, t := range m.plan.turns(s) {
 			if m.has(t.Node) {
 				tasks.Go(func() error { return m.restart(ctx, t) })
@@ -267,6 +273,31 @@ func (m *Machine) restart(ctx context.Context, t turn) error {
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// starvePeriod is the period of Linux's own quotas on a container's CPU.
+const starvePeriod = 100 * time.Millisecond
+
+// starve lets an exit run for only a share of each period of a step.
+func (m *Machine) starve(ctx context.Context, n Node, s Step) error {
+	if !m.clock.sleepUntil(ctx, s.At) {
+		return nil
+	}
+	m.mu.Lock()
+	p := m.processes[n.Name]
+	m.mu.Unlock()
+	turn := time.Duration(m.plan.CPUShare * float64(starvePeriod))
+	for at := s.At + rand.N(starvePeriod); at < s.Until && m.clock.sleepUntil(ctx, at); at += starvePeriod {
+		if err := setRunning(p, true); err != nil {
+			return err
+		}
+		time.Sleep(turn)
+		if err := setRunning(p, false); err != nil {
+			return err
+		}
+	}
+	m.clock.sleepUntil(ctx, s.Until)
+	return setRunning(p, true)
 }
 
 // failures names the processes that ended unasked.

@@ -83,6 +83,8 @@ type Options struct {
 	// Together is the share of the relays, or of the exits, that a rolling
 	// restart takes down at once.
 	Together float64
+	// CPUShare is the share of the time for which a starved exit runs.
+	CPUShare float64
 
 	// DownloadKbit limits the accounts whose downloads vanish; 0 is no limit.
 	DownloadKbit uint32
@@ -101,7 +103,7 @@ func Defaults() Options {
 		Profile: "clean,penalty=2m", Seed: 1,
 		Traffic: Traffic{Scale: 0.02, FetchGap: time.Minute, ChatGap: 5 * time.Minute, Visit: 30 * time.Minute},
 		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
-		Together: 0.05, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
+		Together: 0.05, CPUShare: 0.02, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
 		RelayCores: 1, WorkerCores: 4,
 	}
 }
@@ -129,6 +131,8 @@ func (o *Options) validate() error {
 		return errors.New("the scale of traffic is from 0 to 100")
 	case !(o.Together > 0 && o.Together <= 1):
 		return errors.New("the share restarted together is above 0 and at most 1")
+	case !(o.CPUShare >= 0 && o.CPUShare <= 1):
+		return errors.New("the share of the CPU is from 0 to 1")
 	}
 	policy, err := middlebox.Parse(o.Profile)
 	if err == nil && policy.BurnEvery > 0 {

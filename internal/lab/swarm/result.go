@@ -51,6 +51,7 @@ const (
 	BesideHogs Fate = "in the hogs' process"
 	Restarting Fate = "all"
 	Squeezed   Fate = "squeezed"
+	Starved    Fate = "on a starved exit"
 	Relieved   Fate = "relieved"
 )
 

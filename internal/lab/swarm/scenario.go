@@ -18,6 +18,7 @@ type Step struct {
 	// For is how long the fault lasts, and Until is when the watching ends.
 	For, Until time.Duration
 	Share      float64 // of the subscribers, in a blackout
+	Exits      int     // how many are starved, from the first
 	// Stagger is the time over which those are cut off, each for the whole of For.
 	Stagger time.Duration
 }
@@ -36,6 +37,8 @@ const (
 	Hog           StepKind = "open every stream and read nothing"
 	Squeeze       StepKind = "cut every link's rate to a twentieth"
 	Relieve       StepKind = "restore the rate"
+	Starve        StepKind = "starve exits of CPU"
+	Feed          StepKind = "give the CPU back"
 	RestartExits  StepKind = "restart every exit"
 	RestartRelays StepKind = "restart every relay"
 )
@@ -76,6 +79,10 @@ var scenarios = map[string]scenario{
 		func(p *Plan, at time.Duration) []Step {
 			return []Step{p.watched(Squeeze, at), p.watched(Relieve, at+p.Watch)}
 		}},
+	"starve": {"let every exit run for only --cpu-share of the time, then for all of it",
+		func(p *Plan, at time.Duration) []Step { return p.starvation(at, p.Exits) }},
+	"straggle": {"the same for one exit",
+		func(p *Plan, at time.Duration) []Step { return p.starvation(at, 1) }},
 	"rolling": {"drain and restart every exit in turn, then every relay",
 		func(p *Plan, at time.Duration) []Step {
 			exits := p.rolling(RestartExits, at, p.Exits)
@@ -94,6 +101,20 @@ func Scenarios() string {
 
 func (p *Plan) watched(kind StepKind, at time.Duration) Step {
 	return Step{Kind: kind, At: at, For: p.Watch, Until: at + p.Watch}
+}
+
+func (p *Plan) starvation(at time.Duration, exits int) []Step {
+	starve, feed := p.watched(Starve, at), p.watched(Feed, at+p.Watch)
+	starve.Exits, feed.Exits = exits, exits
+	return []Step{starve, feed}
+}
+
+// starved returns the exits that s takes the CPU from.
+func (p *Plan) starved(s Step) []Node {
+	if s.Kind != Starve {
+		return nil
+	}
+	return p.exits()[:s.Exits]
 }
 
 func outage(kind StepKind, share float64, d time.Duration) func(*Plan, time.Duration) []Step {

@@ -71,8 +71,10 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return Restarting
 	case s.Kind == Squeeze:
 		return Squeezed
-	case s.Kind == Relieve:
+	case s.Kind == Relieve, s.Kind == Feed:
 		return Relieved
+	case s.Kind == Starve && int(v.client.Status().Exit) <= s.Exits:
+		return Starved
 	case victims == nil:
 		return Untouched
 	}
@@ -118,10 +120,13 @@ func (w *worker) inflict(ctx context.Context, s Step, victims []Node) (err error
 	case Relieve:
 		err = w.scaleRates(1)
 	case KillExit:
-		w.recordAbsence(victims[0], window{s.At, s.At + s.For})
+		w.recordAbsence(history.Kill, victims[0], window{s.At, s.At + s.For})
+	}
+	for _, n := range w.plan.starved(s) {
+		w.recordAbsence(history.Pause, n, s.window())
 	}
 	for _, t := range w.plan.turns(s) {
-		w.recordAbsence(t.Node, window{t.at, t.at + w.plan.DrainTime + restartGap})
+		w.recordAbsence(history.Kill, t.Node, window{t.at, t.at + w.plan.DrainTime + restartGap})
 	}
 	return err
 }
@@ -149,8 +154,8 @@ func (w *worker) blackOut(ctx context.Context, s Step) error {
 	return nil
 }
 
-func (w *worker) recordAbsence(n Node, when window) {
-	f := &history.Fault{Kind: history.Kill, Role: n.Role, Target: n.Name, Until: w.clock.date(when.to)}
+func (w *worker) recordAbsence(kind string, n Node, when window) {
+	f := &history.Fault{Kind: kind, Role: n.Role, Target: n.Name, Until: w.clock.date(when.to)}
 	if n.Role == roleRelay {
 		f.Target = n.Public.String() // as flows and events name it
 	} else {

@@ -73,3 +73,11 @@ func socketMemory(pid int) (total int64, err error) {
 	}
 	return total, nil
 }
+
+// setRunning stops a process, or lets it go on.
+func setRunning(p *process, running bool) error {
+	if running {
+		return p.Signal(syscall.SIGCONT)
+	}
+	return p.Signal(syscall.SIGSTOP)
+}

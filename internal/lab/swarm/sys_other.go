@@ -11,6 +11,8 @@ import (
 
 func confine(_, _ string, _ syscall.RawConn) error { return errors.ErrUnsupported }
 
+func setRunning(*process, bool) error { return errors.ErrUnsupported }
+
 func sampleMachine() Sample { return nil }
 
 func socketMemory(int) (int64, error) { return 0, errors.ErrUnsupported }
