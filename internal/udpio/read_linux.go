@@ -3,7 +3,9 @@ package udpio
 import (
 	"encoding/binary"
 	"os"
+	"runtime"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +27,9 @@ type inbox struct {
 const (
 	serverSlots = 32
 	clientSlots = 4
+
+	// readsInTurn full reads cost about as much as answering a few of their senders.
+	readsInTurn = 4
 )
 
 var inboxes = sync.Pool{New: func() any { return newInbox(clientSlots) }}
@@ -76,6 +81,7 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		in    *inbox // nil while a client waits
 		n     int
 		errno unix.Errno
+		queue backlog
 	)
 	if c.server {
 		in = newInbox(serverSlots)
@@ -93,6 +99,9 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		if n, errno = mmsg(unix.SYS_RECVMMSG, fd, in.msgs); errno != 0 {
 			release()
 		}
+		if errno == unix.EAGAIN || errno == 0 && n < serverSlots {
+			resizeBuffer(fd, queue.caughtUp())
+		}
 		return errno != unix.EAGAIN
 	}
 	for {
@@ -101,7 +110,11 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		}
 		switch errno {
 		case 0:
-			if packets := in.unpack(n); len(packets) > 0 {
+			packets := in.unpack(n)
+			if n == serverSlots {
+				c.fallBehind(&queue, packets)
+			}
+			if len(packets) > 0 {
 				handle(packets)
 			}
 			release()
@@ -110,5 +123,24 @@ func (c *Conn) serve(handle func([]Packet)) error {
 		default:
 			// An ICMP message, or memory was short for a moment.
 		}
+	}
+}
+
+// fallBehind follows a server's read that left datagrams waiting. Such a reader
+// never blocks, so it makes way for whoever has to act on what it has read.
+func (c *Conn) fallBehind(queue *backlog, packets []Packet) {
+	if size := queue.behind(time.Now(), packets); size > 0 {
+		_ = c.sys.raw.Control(func(fd uintptr) { resizeBuffer(fd, size) }) // the next read finds it closed
+	}
+	if queue.reads%readsInTurn == 0 {
+		runtime.Gosched()
+	}
+}
+
+// resizeBuffer does nothing if size is zero. Only a privileged process may
+// exceed net.core.rmem_max.
+func resizeBuffer(fd uintptr, size int) {
+	if size > 0 && unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size) != nil {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, size)
 	}
 }

@@ -36,7 +36,7 @@ func (c *Conn) init() (err error) {
 		// process may exceed net.core.rmem_max.
 		_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
 		if c.server {
-			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, serverBuffer)
+			resizeBuffer(uintptr(fd), serverBuffer)
 			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, serverBuffer)
 		}
 		return nil
