@@ -70,6 +70,11 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn) (_ *link, err error) {
 	return l, conn.SetDeadline(time.Time{})
 }
 
+func (l *link) waitsForPeer() bool {
+	c, ok := l.conn.NetConn().(*waitingConn)
+	return !ok || c.waitsForPeer()
+}
+
 // close skips TLS's own farewell, which would wait for a paused peer.
 func (l *link) close() {
 	l.closeOnce.Do(func() {

@@ -169,7 +169,7 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 	d := directory.Dialer(m.cfg.Addr.Addr(), addr.Addr(), setupTimeout)
 	for {
 		if conn, err := d.DialContext(ctx, "tcp", addr.String()); err == nil {
-			if l, err := m.greet(ctx, tls.Client(conn, m.cfg.Identity.ClientTLS(exit))); err == nil {
+			if l, err := m.greet(ctx, tls.Client(&waitingConn{Conn: conn}, m.cfg.Identity.ClientTLS(exit))); err == nil {
 				m.serve(ctx, l)
 			}
 		}
@@ -197,7 +197,7 @@ func (m *Mesh) accept() {
 			continue
 		}
 		m.wg.Go(func() {
-			l, err := m.greet(m.ctx, tls.Server(conn, config))
+			l, err := m.greet(m.ctx, tls.Server(&waitingConn{Conn: conn}, config))
 			<-handshakes
 			if err == nil {
 				m.serve(m.ctx, l)
@@ -252,7 +252,8 @@ func (m *Mesh) update(change func(map[uint16]*link)) {
 }
 
 // Silence is counted in our own heartbeats and not by the clock, so that an
-// exit which was itself paused does not wake to find all the others dead.
+// exit which was itself paused does not wake to find all the others dead. A beat
+// counts only if all that the peer has sent has been read.
 const silentBeats = int32(join.Silence / heartbeat)
 
 func (m *Mesh) beat() {
@@ -265,7 +266,7 @@ func (m *Mesh) beat() {
 		case <-ticker.C:
 		}
 		for exit, l := range m.view.Load().links {
-			if l.silent.Add(1) >= silentBeats || m.cfg.Retired(exit) {
+			if l.waitsForPeer() && l.silent.Add(1) >= silentBeats || m.cfg.Retired(exit) {
 				l.close()
 			} else {
 				l.send(frameStatus, m.status.Load().append)

@@ -9,8 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/testkit"
 )
@@ -139,4 +141,22 @@ func FuzzFrames(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAReaderThatIsHeldUpBlamesNoPeer(t *testing.T) {
+	t.Parallel()
+	a, b := start(t, 1, 1), start(t, 1, 2)
+	b.meet(1, a.listener.Addr())
+	before := a.awaitPeers(t, 1)[0]
+	b.awaitPeers(t, 1)
+	for range cap(a.got) + 1 {
+		b.Send(1, &standby.Message{Epoch: 1})
+	}
+	time.Sleep(2 * join.Silence)
+	for len(a.got) > 0 {
+		<-a.got
+	}
+	if peers := a.Peers(); len(peers) != 1 || peers[0] != before {
+		t.Errorf("the link to %+v became %+v", before, peers)
+	}
 }
