@@ -43,7 +43,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		_, linked := x.env.Mesh.Neighbour(h.Primary)
-		w.PrimaryAlive = linked || h.Primary == x.self.ID
+		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, x.swamped(now)
 	case join.Accepted:
 		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
 			w = refusal
@@ -133,13 +133,6 @@ func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
 	}
 	return best, candidates > 0
 }
-
-// strained reports that the cores have been behind for longer than a hiccup.
-// Such an exit is named to nobody, so when all are, each keeps its newcomers.
-func (x *Exit) strained() bool { return x.bell.Rest() >= strainedRest }
-
-// strainedRest takes about half a second of late alarms to reach.
-const strainedRest = 20 * time.Millisecond
 
 // busierThan needs a clear margin, so that a small or even fleet moves nobody.
 func (x *Exit) busierThan(other mesh.Neighbour) bool {

@@ -18,6 +18,8 @@ const (
 	// is kept for answerLife, to be sent again.
 	offerLife  = 30 * time.Second
 	answerLife = 5 * time.Second
+	// A client repeats a Hello at least this often, for as long as it wants an answer.
+	repeatWithin = 2500 * time.Millisecond
 
 	maxPending           = 1 << 15
 	maxPendingPerCarrier = 6
@@ -31,10 +33,11 @@ type binding struct {
 	digest uint64 // of the Hello, to know a repeat
 
 	// Guarded by the table's shard.
-	born    session.Time
-	welcome []byte // nil until answered, and again once committed
-	keys    *join.Keys
-	pending bool
+	born     session.Time
+	repeated session.Time // when its Hello last came
+	welcome  []byte       // nil until answered, and again once committed
+	keys     *join.Keys
+	pending  bool
 
 	// While live is nil, mu guards offer and the use of keys. After that the
 	// session's mutex guards the keys, and path does not change.
@@ -71,6 +74,7 @@ func (t *bindingTable) hello(now session.Time, route trunk.Route, slot join.Slot
 	for _, b := range s.m[route] {
 		switch {
 		case b.digest == digest:
+			b.repeated = now
 			return nil, b.welcome
 		case b.pending && b.slot == slot:
 			victim = b
@@ -89,9 +93,20 @@ func (t *bindingTable) hello(now session.Time, route trunk.Route, slot join.Slot
 		return nil, nil
 	}
 	t.pending.Add(1)
-	fresh = &binding{route: route, slot: slot, digest: digest, born: now, pending: true}
+	fresh = &binding{route: route, slot: slot, digest: digest, born: now, repeated: now, pending: true}
 	s.m[route] = append(s.m[route], fresh)
 	return fresh, nil
+}
+
+// wanted reports whether the client may still be waiting for b's answer. If
+// not it removes b, so that another copy of the Hello would start afresh.
+func (t *bindingTable) wanted(now session.Time, b *binding) bool {
+	s := t.routes.lock(b.route)
+	defer s.Unlock()
+	if now-b.repeated > repeatWithin {
+		t.removeLocked(s, b)
+	}
+	return b.pending
 }
 
 // answered stores a Hello's answer. Keys and offer are nil unless it was accepted.
@@ -152,7 +167,7 @@ func (t *bindingTable) on(route trunk.Route) []*binding {
 	return slices.Clone(s.m[route])
 }
 
-// expire removes the pending bindings that have waited too long.
+// expire removes the answers that have waited too long.
 func (t *bindingTable) expire(now session.Time) {
 	for i := range t.routes {
 		s := &t.routes[i]
@@ -160,7 +175,7 @@ func (t *bindingTable) expire(now session.Time) {
 		var old []*binding
 		for _, bindings := range s.m {
 			for _, b := range bindings {
-				if age := now - b.born; b.pending && (age > offerLife || age > answerLife && b.keys == nil) {
+				if age := now - b.born; b.pending && b.welcome != nil && (age > offerLife || age > answerLife && b.keys == nil) {
 					old = append(old, b)
 				}
 			}

@@ -70,9 +70,16 @@ func (x *Exit) answerHellos() {
 		case <-x.ctx.Done():
 			return
 		case h := <-x.hellos.unread:
-			x.read(h)
+			if x.bindings.wanted(x.now(), h.binding) {
+				x.read(h)
+			} else {
+				x.stats.hellosDropped.Add(1)
+			}
 		case h := <-deferred:
 			x.answer(h, x.now()-h.opened > maxDeferral)
+		}
+		if x.bell.Rest() > 0 {
+			runtime.Gosched() // sessions that are running are waiting for the core too
 		}
 	}
 }

@@ -103,6 +103,7 @@ func (e *entry) expireIfDue(now session.Time) {
 
 func (s *live) onAlarm() {
 	s.do(func(now session.Time) {
+		s.noteWait(now)
 		s.armed = session.Never
 		s.core.HandleTimeout(now)
 	})
@@ -124,8 +125,11 @@ func (s *live) flush(now session.Time) {
 		return
 	}
 	s.followDeparture(now)
-	s.core.RestBulk(s.exit.bell.Rest())
+	s.followStrain(now)
 	s.handleEvents(now)
+	if s.inLine(now) {
+		return
+	}
 	for again := true; again; again = s.handleEvents(now) {
 		s.replicate(now)
 		s.transmit(now)

@@ -97,6 +97,11 @@ func (x *Exit) report(r metrics.Report) {
 	r.Gauge("exit_flows", "Open UDP flows.", float64(s.flows.Load()))
 	r.Gauge("exit_peers", "Other exits with a live link.", float64(len(x.mesh.Peers())))
 	r.Gauge("exit_bulk_rest_seconds", "The pause imposed on downloads between turns, for want of CPU.", x.bell.Rest().Seconds())
+	var swamped float64
+	if x.swamped(x.now()) {
+		swamped = 1
+	}
+	r.Gauge("exit_swamped", "1 while even urgent work waits for CPU, and clients are told to slow down.", swamped)
 	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(len(x.hellos.unread)+len(x.hellos.deferred)))
 
 	r.Gauge("exit_memory_budget_bytes", "The memory budget.", float64(m.total))
@@ -120,7 +125,7 @@ func (x *Exit) report(r metrics.Report) {
 		}
 	}
 	r.Counter("exit_streams_opened_total", "Streams that clients opened.", s.streamsOpened.Load())
-	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full.", s.hellosDropped.Load())
+	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full, or that their clients stopped repeating while they waited.", s.hellosDropped.Load())
 	r.Counter("exit_protocol_violations_total", "Sessions dropped for breaking the protocol.", s.violations.Load())
 	r.Counter("exit_junk_packets_total", "Packets that were malformed, forged or repeated.", s.junk.Load())
 	const packets, payload = "Session packets.", "Bytes of streams and datagrams."

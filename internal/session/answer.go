@@ -70,7 +70,7 @@ func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 		if p.closed || p.paused {
 			continue
 		}
-		if s.due(s.probeAt(p)) {
+		if s.due(s.eased(p, s.probeAt(p))) {
 			return p, true
 		}
 		if p.owedAt != Never && (owed == nil || p.owedAt < owed.owedAt) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/wire"
 )
 
 // Repair, repeated receipts and dense probes all answer loss with more packets.
@@ -20,15 +21,19 @@ const (
 	queueMemory = 8 * time.Second
 	// A delay that lasts for one or two of these is taken for a new route.
 	bareMemory = 2 * time.Minute
+	// The exit's word that it is swamped stands until it is heard this much later without it.
+	swampedMemory = 3 * time.Second
 	// A session trickles while it carries under trickleBytes in a trickleSpan.
 	trickleBytes, trickleSpan = 8 << 10, 10 * time.Second
 )
 
 // crowd is what a session knows of the queue that all its paths share.
 type crowd struct {
-	bare     rate.Floor    // the round trip with no queue
-	queue    time.Duration // by how much even the quickest path exceeds that, beyond jitter
-	queuedTo Time
+	bare      rate.Floor    // the round trip with no queue
+	queue     time.Duration // by how much even the quickest path exceeds that, beyond jitter
+	queuedTo  Time
+	ease      time.Duration // see Session.Ease
+	swampedTo Time
 
 	// The session's total payload when the last two spans began.
 	turnAt        Time
@@ -58,5 +63,36 @@ func (s *Session) Crowded() bool {
 	if s.now >= c.turnAt {
 		c.start, c.latest, c.turnAt = c.latest, total, s.now+trickleSpan
 	}
-	return s.now < c.queuedTo && total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
+	return c.ease > 0 || s.now < c.queuedTo && total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
+}
+
+// Ease tells the session of a crowd that it cannot see, or with zero that there
+// is none. A path that owes an answer is then asked again only after about gap.
+// It is still abandoned on time. An exit's end passes the word on to its client.
+func (s *Session) Ease(gap time.Duration) { s.crowd.ease = gap }
+
+// Swamped reports whether the exit has said of late that it is short of CPU.
+// Silence does not undo that.
+func (s *Session) Swamped() bool { return s.heardAt < s.crowd.swampedTo }
+
+func (s *Session) addHint(d *draft) {
+	if s.config.Role == Exit && s.crowd.ease > 0 && d.room() >= 2 {
+		d.bytes = append(wire.Append(d.bytes, wire.TypePadding), wire.HintSwamped)
+	}
+}
+
+func (s *Session) takeHint(hint byte) {
+	if s.config.Role == Client && hint&wire.HintSwamped != 0 {
+		s.crowd.swampedTo = s.now + swampedMemory
+	}
+}
+
+// eased puts off a probe of p that would be due at the given time.
+func (s *Session) eased(p *path, at Time) Time {
+	gap := s.crowd.ease
+	if gap == 0 || !p.health.Silent() {
+		return at
+	}
+	// The low bits of the time are as good a jitter as any.
+	return max(at, p.askedAt+gap/2+p.askedAt.Abs()*997%time.Second*(gap/time.Millisecond)/1000)
 }

@@ -34,7 +34,13 @@ func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
 // Wake makes the client leave idleness and probe every path now, as it should
 // after sleep or a change of network.
 func (s *Session) Wake(now Time) {
-	s.now, s.activeAt = now, now
+	s.activeAt = now
+	s.Probe(now)
+}
+
+// Probe is Wake for one round, after which an idle client is still idle.
+func (s *Session) Probe(now Time) {
+	s.now = now
 	for _, p := range s.paths {
 		p.probeAt, p.askedAt = now, now-keepAliveMax
 	}

@@ -89,6 +89,7 @@ func (s *Session) handleFrames(frames []byte, a *arrival, inBlock bool) error {
 			return err
 		}
 	}
+	s.takeHint(r.Hint())
 	return nil
 }
 

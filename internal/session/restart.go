@@ -40,6 +40,7 @@ func (s *Session) Restart(now Time, reason Reason, finals []Final) {
 		st.end(reason, known[st.id])
 	}
 	s.startEpoch()
+	s.crowd.swampedTo = 0
 	if s.thrifty {
 		s.sendThrift()
 	}

@@ -107,6 +107,7 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 			g.lazyAt = Never
 		}
 	}
+	s.addHint(d)
 	if probe || len(d.bytes) == 0 {
 		d.pad(1 + s.random.IntN(16))
 	}

@@ -10,6 +10,7 @@ package alarm
 import (
 	"container/heap"
 	"math"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -26,6 +27,9 @@ const (
 	tick  = time.Millisecond
 	// helpAfter is how long a backlog lasts before one more goroutine joins in.
 	helpAfter = tick / 2
+	// slice is how long late alarms are rung before other goroutines get the core.
+	// The packets that would answer them may be waiting to be read.
+	slice = 200 * time.Microsecond
 	// One turn in bulkTurn goes to bulk if any is due, so that it never starves.
 	bulkTurn = 8
 )
@@ -121,7 +125,7 @@ func (b *Bell) ring() {
 		return // they will set the timer again
 	}
 	b.ringers++
-	for {
+	for began := b.clock.Now(); ; {
 		now := b.clock.Now()
 		a := b.takeDue(now)
 		next := min(b.urgent.next(), b.bulk.next())
@@ -136,8 +140,12 @@ func (b *Bell) ring() {
 			b.arm(now, help)
 		}
 		b.strain.note(now, a.due)
+		late := now-a.due > lateAfter
 		b.mu.Unlock()
-		a.Ring()
+		if a.Ring(); late && now-began >= slice {
+			runtime.Gosched()
+			began = b.clock.Now()
+		}
 		b.mu.Lock()
 	}
 }

@@ -106,6 +106,7 @@ func TestBulkRestsOnlyWhileManyAlarmsAreLate(t *testing.T) {
 		{"a few sessions on a slow machine", crowd / 2, 2 * lateAfter, 0},
 		{"overload", 10 * crowd, 2 * lateAfter, maxRest},
 		{"recovery", 10 * crowd, tick, 0},
+		{"starvation", 2, 2 * reviewEvery, maxRest},
 	} {
 		if got := play(c.perReview, c.late); got != c.want {
 			t.Errorf("%s: bulk rests for %v, want %v", c.what, got, c.want)

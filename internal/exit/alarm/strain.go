@@ -25,6 +25,7 @@ type strain struct {
 	// The Bell's mutex guards these.
 	reviewAt   Time
 	rung, late int
+	latest     time.Duration
 }
 
 func (s *strain) note(now, due Time) {
@@ -32,20 +33,21 @@ func (s *strain) note(now, due Time) {
 		s.review(now)
 	}
 	if s.rung++; now-due > lateAfter {
-		s.late++
+		s.late, s.latest = s.late+1, max(s.latest, now-due)
 	}
 }
 
 func (s *strain) review(now Time) {
 	rest := time.Duration(s.rest.Load())
 	// A few late alarms are a hiccup of the machine's, which no rest would cure.
-	if s.rung >= crowd && s.late > s.rung/lateShare {
+	// A process that is badly starved rings only a few, but very late.
+	if (s.rung >= crowd || s.latest > reviewEvery) && s.late > s.rung/lateShare {
 		rest = min(max(rest+rest/4, minRest), maxRest)
 	} else if rest -= rest / 8; rest < minRest || now-s.reviewAt > time.Second {
 		rest = 0
 	}
 	s.rest.Store(int64(rest))
-	s.reviewAt, s.rung, s.late = now+reviewEvery, 0, 0
+	s.reviewAt, s.rung, s.late, s.latest = now+reviewEvery, 0, 0, 0
 }
 
 // Rest returns how long bulk should pause after each turn. It is zero unless

@@ -32,6 +32,17 @@ func (r *Reader) Next() Type {
 	return Type(r.take(1)[0])
 }
 
+// HintSwamped says that the sender is short of CPU. Other bits of a hint are ignored.
+const HintSwamped = 1
+
+// Hint returns the byte that follows the padding which Next has just returned, or zero.
+func (r *Reader) Hint() byte {
+	if len(r.rest) == 0 {
+		return 0
+	}
+	return r.rest[0]
+}
+
 // Integer reads one integer field.
 func (r *Reader) Integer() uint64 {
 	v := r.bits()
