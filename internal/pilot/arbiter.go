@@ -1,6 +1,10 @@
 package pilot
 
-import "time"
+import (
+	"time"
+
+	"larchway.example/larchway/internal/join"
+)
 
 // The client alone decides when its primary exit is to be replaced. A takeover
 // resets streams, so a needless one is a fault: the arbiter acts only on
@@ -18,15 +22,21 @@ const (
 	// coincide with a break between the exits to do any harm.
 	leastPongs = 14
 
-	// How long the primary is given, by what other exits say of it.
+	// How long the primary is given, by what other exits say of it. While none
+	// answers there is nowhere to go, and the primary may only be slow.
 	waitIfStandbySaysDead = 700 * time.Millisecond
 	waitIfOthersSayDead   = 3 * time.Second
-	waitIfNobodyKnows     = 15 * time.Second
 	waitIfAlive           = 40 * time.Second
 
 	// How long before other relays are dialled, in case only these are cut off.
 	redialIfAlive       = 2500 * time.Millisecond
 	redialIfNobodyKnows = 6 * time.Second
+
+	// A primary that is only slow is given slowPatience before any of that, and is
+	// asked ever more rarely. With no user waiting, both are idleFactor times as long.
+	slowPatience           = 20 * time.Second
+	leastEase, longestEase = time.Second, 4 * time.Second
+	idleFactor             = 4
 )
 
 // testimony is what other exits last said about the primary.
@@ -43,18 +53,21 @@ const (
 type arbiter struct {
 	testimony   testimony
 	fromStandby bool // the standby has answered, so other exits are not believed
+	unreached   bool // some relay has said that it cannot reach the primary
 }
 
 // hear takes an exit's answer to the question whether the primary is alive.
-func (a *arbiter) hear(standby, alive, hasCopy bool) {
+func (a *arbiter) hear(standby bool, w join.Welcome) {
 	if a.fromStandby && !standby {
 		return
 	}
 	a.fromStandby = standby
 	switch {
-	case alive:
+	case w.Swamped && !a.unreached:
+		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
+	case w.PrimaryAlive:
 		a.testimony = saidAlive
-	case hasCopy:
+	case w.HasCopy:
 		a.testimony = standbySaysDead
 	default:
 		a.testimony = othersSayDead
@@ -66,11 +79,19 @@ type ruling struct {
 	askStandby, askOthers bool
 	tryOtherRelays        bool
 	takeOver              bool
+	// ease is the gap between questions to an exit that is only slow, or else zero.
+	ease time.Duration
 }
 
-// rule decides, given how much relays have answered since the primary was last heard.
-func (a *arbiter) rule(r reading) ruling {
-	wait, redial := waitIfNobodyKnows, r.time >= redialIfNobodyKnows
+// rule decides, given how much relays have answered since the primary was last
+// heard, whether a user may be waiting, and whether the primary last said that it was swamped.
+func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
+	// Without enough pongs, loss could explain the silence.
+	telling := r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead
+	if !a.unreached && (swamped || telling && a.testimony != standbySaysDead) {
+		return a.ruleSlow(r, inUse)
+	}
+	wait, redial := time.Duration(0), r.time >= redialIfNobodyKnows
 	switch a.testimony {
 	case standbySaysDead:
 		wait, redial = waitIfStandbySaysDead, false
@@ -79,10 +100,30 @@ func (a *arbiter) rule(r reading) ruling {
 	case saidAlive:
 		wait, redial = waitIfAlive, r.time >= redialIfAlive
 	}
+	ask := inUse || a.unreached
 	return ruling{
-		askStandby:     r.time >= askAfter,
+		askStandby:     ask && r.time >= askAfter,
 		askOthers:      r.time >= witnessAfter && !a.fromStandby,
 		tryOtherRelays: redial,
-		takeOver:       r.time >= wait && r.pongs >= leastPongs,
+		takeOver:       a.testimony != nobodyKnows && r.time >= wait && telling,
+	}
+}
+
+// ruleSlow is rule for a primary that every relay still reaches. Its other
+// clients are waiting too, and whatever they all do about it adds to its load.
+// Relays are not trusted, though, so in the end the client acts regardless.
+func (a *arbiter) ruleSlow(r reading, inUse bool) ruling {
+	patience, longest := slowPatience, longestEase
+	if !inUse {
+		patience, longest = idleFactor*patience, idleFactor*longest
+	}
+	overdue := r.time >= patience
+	better := a.fromStandby && a.testimony != nobodyKnows || a.testimony == othersSayDead
+	return ruling{
+		askStandby:     overdue,
+		askOthers:      r.time >= patience+exitPatience && !a.fromStandby,
+		tryOtherRelays: overdue,
+		takeOver:       better && r.time >= patience+slowPatience,
+		ease:           min(max(r.time, leastEase), longest),
 	}
 }

@@ -226,7 +226,7 @@ func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, ou
 }
 
 func (p *Pilot) countFreeze(now Time) {
-	if now < p.pace.congestedUntil || slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
+	if p.congested(now) || slices.ContainsFunc(p.links, func(l *link) bool { return l.proven && p.alive(now, l) }) {
 		return
 	}
 	b := &p.blame

@@ -183,7 +183,7 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 		p.send(j.link, carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: j.hello.Packet()})
 	}
 	j.hellos++
-	j.nextHello = now + p.repeatAfter(now, wait)
+	j.nextHello = now + p.repeatAfter(now, max(wait, p.ease(j.tunnel)))
 }
 
 func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) {

@@ -107,3 +107,17 @@ func (p *Pilot) lossy() bool {
 	t := p.lead()
 	return t.epoch == 0 || t.core.Stats().ExpectedLoss > 0.02
 }
+
+// ease returns the least gap between repeats of a question to t's exit, which is
+// zero unless that exit is slow.
+func (p *Pilot) ease(t *tunnel) time.Duration {
+	switch {
+	case t.search != nil || t.unreached || p.thrifty:
+		return 0
+	case t.troubled && t.ease > 0:
+		return t.ease
+	case t.core.Swamped():
+		return leastEase
+	}
+	return 0
+}

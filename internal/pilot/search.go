@@ -17,6 +17,8 @@ const (
 	exitPatience = 4 * time.Second
 	// searchLimit bounds a search for a copy of the session.
 	searchLimit = 20 * time.Second
+	// standbyPatience replaces both for a standby that relays can reach, and so is only slow.
+	standbyPatience = time.Minute
 	// maxAsked exits are asked at once, so a round takes bounded time and traffic.
 	maxAsked = 3
 	// maxRound bounds how many are asked in a round. Copies are at the best ranked.
@@ -34,6 +36,7 @@ type search struct {
 	nextAt  time.Duration // when, in answers since began, another exit is added
 	pause   Time          // a new round waits until then
 	refused bool          // some exit refused the account in this round
+	heard   bool          // some exit answered in this round
 	rounds  int
 }
 
@@ -42,6 +45,8 @@ type candidate struct {
 	giveUp    time.Duration // in answers since the search began
 	notBefore Time
 	done      bool
+	// unreached is until when, in the same answers, a relay's word stands that it cannot reach the exit.
+	unreached time.Duration
 	finals    []session.Final // the pages so far
 }
 
@@ -95,9 +100,10 @@ func (p *Pilot) planSearch(now Time, t *tunnel) {
 		return
 	}
 	elapsed := p.answers.since(s.began).time
-	open := 0
+	open, waiting := 0, false
 	for _, c := range s.asked {
-		if !c.done && elapsed >= c.giveUp {
+		slow := s.intent == join.Takeover && c.exit == t.standby && !c.done && elapsed >= c.unreached && elapsed < standbyPatience
+		if waiting = waiting || slow; !c.done && !slow && elapsed >= c.giveUp {
 			p.decline(now, t, c)
 		}
 		if !c.done {
@@ -115,7 +121,7 @@ func (p *Pilot) planSearch(now Time, t *tunnel) {
 			open++
 		}
 	}
-	if open == 0 && !p.dir.query.active || s.intent != join.Start && elapsed >= searchLimit {
+	if open == 0 && !p.dir.query.active || s.intent != join.Start && elapsed >= searchLimit && !waiting {
 		p.endRound(now, t)
 		return
 	}
@@ -139,6 +145,12 @@ func (p *Pilot) endRound(now Time, t *tunnel) {
 		p.endSession(now, t, report.SessionExpired, session.ReasonExpired, s.asked[0].finals, "")
 		return
 	case join.Takeover:
+		if !s.heard {
+			// No new session could start either, so there is nothing to gain by giving up.
+			p.dropJoints(now, t, anyJoint)
+			*s, p.dirty = search{intent: s.intent, first: s.first, began: p.answers.reading, rounds: s.rounds + 1}, true
+			return
+		}
 		name, reason := report.SessionLost, session.ReasonLost
 		if t.overdue {
 			name, reason = report.SessionExpired, session.ReasonExpired
@@ -166,6 +178,7 @@ func (p *Pilot) handleSearchAnswer(now Time, j *joint, w join.Welcome, keys *joi
 		return
 	}
 	elapsed := p.answers.since(s.began).time
+	s.heard = true
 	// The other links asked the same question, and it has been answered.
 	p.dropJoints(now, t, func(o *joint) bool { return o.exit == c.exit })
 
@@ -211,8 +224,12 @@ func (p *Pilot) handleNoExit(l *link, exit uint16) {
 	for _, t := range p.tunnels {
 		if s := t.search; s == nil {
 			l.noExit = l.noExit || exit == t.exit
-		} else if n := len(s.asked); n > 0 && s.asked[n-1].exit == exit {
-			s.nextAt = 0
+			t.unreached = t.unreached || exit == t.exit
+		} else if c := s.candidate(exit); c != nil {
+			c.unreached = p.answers.since(s.began).time + muteAfter
+			if c == s.asked[len(s.asked)-1] {
+				s.nextAt = 0
+			}
 		}
 	}
 }

@@ -43,6 +43,7 @@ type tunnel struct {
 
 	troubled bool // no path delivers
 	changed  Time // when that last changed
+	missed   bool // it has been in use since, so a user may be waiting however idle it now looks
 	absence
 	inquest
 
@@ -57,7 +58,8 @@ type inquest struct {
 	of      Time    // the value of heard that it is about
 	opened  reading // the relays' answers when it began
 	nextAsk Time
-	cutOff  bool // these relays may be the trouble
+	cutOff  bool          // these relays may be the trouble
+	ease    time.Duration // as last ruled
 }
 
 func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
@@ -118,7 +120,7 @@ func (p *Pilot) enterEpoch(now Time, j *joint, w join.Welcome, keys *join.Keys, 
 	p.dropJoints(now, t, anyJoint)
 	t.search, t.exit, t.ticket = nil, j.exit, w.Ticket
 	t.epoch, t.entered = t.epoch+1, now
-	t.generation, t.standby, t.standbyMissing = 0, 0, false
+	t.generation, t.standby, t.standbyMissing, t.ease = 0, 0, false, 0
 	t.heard, t.notBefore, t.announced, t.cutOff = now, 0, false, false
 	p.refusal, p.expired = "", false
 
@@ -141,7 +143,7 @@ func (p *Pilot) handleWelcome(now Time, j *joint, w join.Welcome, keys *join.Key
 		p.handleSearchAnswer(now, j, w, keys)
 	case j.intent == join.Ask:
 		if w.Verdict == join.Answer {
-			t.hear(t.generation > 0 && j.exit == t.standby, w.PrimaryAlive, w.HasCopy)
+			t.hear(t.generation > 0 && j.exit == t.standby, w)
 		}
 		p.dropJoints(now, t, func(o *joint) bool { return o.intent == join.Ask && o.exit == j.exit })
 		t.nextAsk = now + p.repeatAfter(now, askEvery+min(p.answers.since(t.opened).time/4, time.Second))
@@ -184,7 +186,7 @@ func (p *Pilot) planTrouble(now Time) {
 	troubled := false
 	for _, t := range p.tunnels {
 		if is := !t.core.Delivering() && t.leaveBy == 0; is != t.troubled {
-			t.troubled, t.changed = is, now
+			t.troubled, t.changed, t.missed = is, now, false
 			p.reopenInquest(now, t)
 		}
 		troubled = troubled || t.troubled
@@ -214,8 +216,8 @@ func (p *Pilot) matchPong(now Time, l *link) {
 	for _, t := range p.tunnels {
 		accused := t.testimony == standbySaysDead || t.testimony == othersSayDead
 		unheard := t.testimony == nobodyKnows && l.state == report.Abandoned && p.wantsPongs() && !p.congested(now)
-		if t.troubled && t.search == nil && (accused || unheard) {
-			t.core.Wake(now)
+		if t.troubled && t.search == nil && t.ease == 0 && (accused || unheard) {
+			t.core.Probe(now)
 			for _, j := range l.joints {
 				if j.tunnel == t && j.intent == join.Resume && j.hello != nil {
 					j.nextHello = now
@@ -251,6 +253,7 @@ func (p *Pilot) planTunnel(now Time, t *tunnel) {
 		}
 		p.planNotes(now, t)
 	}
+	t.core.Ease(p.ease(t))
 	p.planHellos(now, t)
 	p.planWaiting(now, t)
 }
@@ -259,8 +262,9 @@ func (p *Pilot) planInquest(now Time, t *tunnel) {
 	if t.of != t.heard {
 		p.reopenInquest(now, t)
 	}
-	r := t.rule(p.answers.since(t.opened))
-	if t.cutOff = r.tryOtherRelays; r.takeOver {
+	t.missed = t.missed || !t.core.Idle()
+	r := t.rule(p.answers.since(t.opened), t.missed, t.core.Swamped())
+	if t.cutOff, t.ease = r.tryOtherRelays, r.ease; r.takeOver {
 		p.takeOver(now, t)
 		return
 	}
@@ -272,12 +276,26 @@ func (p *Pilot) planInquest(now Time, t *tunnel) {
 	}
 	if r.askOthers || t.generation == 0 {
 		p.wantExits(now)
-		const witnesses = 2
-		others := slices.DeleteFunc(p.dir.ranked(t.id), func(e uint16) bool { return e == t.exit || e == t.standby })
-		for _, exit := range others[:min(len(others), witnesses)] {
+		witnesses := p.witnesses(t)
+		p.dropJoints(now, t, func(j *joint) bool {
+			return j.intent == join.Ask && j.exit != t.standby && !slices.Contains(witnesses, j.exit)
+		})
+		for _, exit := range witnesses {
 			p.greet(now, t, exit, join.Ask, 0)
 		}
 	}
+}
+
+// witnesses returns the exits to ask beside the standby: the two best ranked,
+// and the next two whenever those have been silent for long.
+func (p *Pilot) witnesses(t *tunnel) []uint16 {
+	const atOnce = 2
+	others := slices.DeleteFunc(p.dir.ranked(t.id), func(e uint16) bool { return e == t.exit || e == t.standby })
+	if len(others) <= atOnce {
+		return others
+	}
+	first := atOnce * int(p.answers.since(t.opened).time/exitPatience) % len(others)
+	return []uint16{others[first], others[(first+1)%len(others)]}
 }
 
 // planLeaving says goodbye once t has no more work, and reports whether t is leaving.

@@ -32,7 +32,8 @@ type exitRun struct {
 	*process
 	exit.Hosted
 	meshEnds
-	host *exitNode
+	host   *exitNode
+	intake intake
 
 	readyAt  time.Duration
 	ignorant bool // it started with an empty disk, and has met no other exit
@@ -51,7 +52,7 @@ func (x *exitNode) start(warmUp time.Duration, emptyDisk bool) {
 		readyAt: w.Now + w.between(0, warmUp), trunksAt: w.Now + w.between(0, warmUp/2),
 	}
 	r.Hosted = exit.Host(exit.Config{Node: x.node}, exit.Environment{
-		Clock: r.process, Random: rand.NewPCG(w.Random.Uint64(), 0), Fleet: r, Mesh: r, Egress: r,
+		Clock: lateClock{r}, Random: rand.NewPCG(w.Random.Uint64(), 0), Fleet: r, Mesh: r, Egress: r,
 	}, outbox{r})
 	r.after(w.between(0, heartbeat), r.beat)
 	x.run = r

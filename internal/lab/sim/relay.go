@@ -66,7 +66,7 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 		if r.trunkDead(x) {
 			c.down(carrier.Message{Type: carrier.NoExit, Exit: m.Exit})
 		}
-		r.forward(x, func() { x.receive(trunk.Packet{Route: c.route, Data: m.Payload}) })
+		r.forward(x, func() { x.offer(trunk.Packet{Route: c.route, Data: m.Payload}) })
 	}
 }
 

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+)
+
+// A burden is what a crowd asked of its exits, and what it got.
+type burden struct {
+	hellos, others float64 // packets a second for each client
+	finished       int     // fetches
+	troubled       int     // clients with no delivering carrier at the end
+}
+
+func (b burden) packets() float64 { return b.hellos + b.others }
+
+func (b burden) String() string {
+	return fmt.Sprintf("%5.1f session packets + %4.1f Hellos a second, %d fetches done, %d in trouble", b.others, b.hellos, b.finished, b.troubled)
+}
+
+func (w *world) burden(d time.Duration) (b burden) {
+	add := func(sign int) {
+		for _, x := range w.exits {
+			each := float64(sign) / d.Seconds() / float64(len(w.clients))
+			b.hellos += each * float64(x.run.intake.hellos)
+			b.others += each * float64(x.run.intake.others)
+		}
+		for _, s := range w.streams {
+			if s.over {
+				b.finished += sign
+			}
+		}
+	}
+	add(-1)
+	w.Run(d)
+	add(1)
+	for _, c := range w.clients {
+		if c.run.pilot.Troubled() {
+			b.troubled++
+		}
+	}
+	return b
+}
+
+// For a minute and a half, the exits can read only a share of what a mostly idle
+// crowd sends when all is well. Then they get half as much again as it needs.
+func TestStarvedExitsLoseNoSession(t *testing.T) {
+	const socket = 400 * time.Millisecond // as package udpio keeps it on Linux
+	for _, c := range []struct {
+		maxWait time.Duration
+		share   float64
+	}{{socket, 0.7}, {socket, 0.3}, {socket, 0.05}, {20 * second, 0.3}} {
+		t.Run(fmt.Sprint("queue=", c.maxWait, ",share=", c.share), func(t *testing.T) {
+			t.Parallel()
+			var healthy, starved, after burden
+			crowd := Scenario{
+				Name: "starved", networks: []string{"clean"}, habits: []habit{{fetchEvery: 2 * minute}}, clients: 1,
+				script: func(w *world, _ plan) {
+					allow := func(share float64) {
+						rate := share * healthy.packets() * float64(len(w.clients)) / float64(len(w.exits))
+						for _, x := range w.exits {
+							Exit{x}.Starve(time.Duration(float64(second)/rate), c.maxWait)
+						}
+					}
+					w.Run(80 * second)
+					healthy = w.burden(90 * second)
+					allow(c.share)
+					starved = w.burden(90 * second)
+					allow(1.5)
+					w.Run(minute)
+					after = w.burden(30 * second)
+					allow(1000)
+				},
+			}
+			r := run(t, crowd, 1, Options{Clients: 100})
+			t.Logf("\nhealthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
+			if n := starved.packets() / healthy.packets(); n > 6 {
+				t.Errorf("the crowd sent %.0f times its usual packets", n)
+			}
+			if c.maxWait == socket && after.troubled > 5 {
+				t.Error("the crowd did not recover")
+			}
+			// The checker is told of no fault, so it objects to any failover or lost
+			// session, and also to the stalls and abandonments that a queue must cause.
+			excused := regexp.MustCompile(`P4\.|carriers\.(healthy|kept)`)
+			for _, err := range r.Broken {
+				if !excused.MatchString(err.Error()) {
+					t.Error(err)
+				}
+			}
+		})
+	}
+}

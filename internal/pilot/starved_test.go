@@ -1,0 +1,52 @@
+package pilot_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+)
+
+func TestStreamsOutlastTheSilenceOfEveryExit(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f := w.busy()
+		for _, x := range w.Exits {
+			x.Starve(100*second, 0)
+		}
+		w.Run(100 * second)
+		for _, x := range w.Exits {
+			x.Starve(0, 0)
+		}
+		took := w.mustFetch(1000, 10*second)
+		w.expect(report.Failover, 0)
+		w.expect(report.SessionLost, 0)
+		if f.err() != nil {
+			t.Error(f.err())
+		}
+		return took
+	})
+}
+
+func TestASlowStandbyIsWaitedFor(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.standby().Starve(30*second, 0)
+		w.primary().Kill()
+		standby := w.standby()
+		w.Run(25 * second)
+		standby.Starve(0, 0)
+		took := w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+		w.expect(report.SessionLost, 0)
+		return took
+	})
+}
+
+func TestAStarvedPrimaryIsLeftInTheEnd(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.primary().Starve(time.Hour, 0)
+		w.Run(30 * second)
+		w.expect(report.Failover, 0)
+		return w.until(time.Minute, "failover", func() bool { return w.count(report.Failover) > 0 })
+	})
+}
