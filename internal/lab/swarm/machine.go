@@ -288,16 +288,12 @@ func (m *Machine) starve(ctx context.Context, n Node, s Step) error {
 	m.mu.Unlock()
 	turn := time.Duration(m.plan.CPUShare * float64(starvePeriod))
 	for at := s.At + rand.N(starvePeriod); at < s.Until && m.clock.sleepUntil(ctx, at); at += starvePeriod {
-		if err := setRunning(p, true); err != nil {
-			return err
-		}
-		time.Sleep(turn)
-		if err := setRunning(p, false); err != nil {
+		if err := runFor(p, turn); err != nil {
 			return err
 		}
 	}
 	m.clock.sleepUntil(ctx, s.Until)
-	return setRunning(p, true)
+	return resume(p)
 }
 
 // failures names the processes that ended unasked.

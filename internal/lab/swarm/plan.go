@@ -103,7 +103,7 @@ func Defaults() Options {
 		Profile: "clean,penalty=2m", Seed: 1,
 		Traffic: Traffic{Scale: 0.02, FetchGap: time.Minute, ChatGap: 5 * time.Minute, Visit: 30 * time.Minute},
 		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
-		Together: 0.05, CPUShare: 0.02, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
+		Together: 0.05, CPUShare: 0.01, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
 		RelayCores: 1, WorkerCores: 4,
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -74,10 +75,12 @@ func socketMemory(pid int) (total int64, err error) {
 	return total, nil
 }
 
-// setRunning stops a process, or lets it go on.
-func setRunning(p *process, running bool) error {
-	if running {
-		return p.Signal(syscall.SIGCONT)
-	}
-	return p.Signal(syscall.SIGSTOP)
+// runFor lets a process run, and stops it again. Go's own timers are too coarse for that.
+func runFor(p *process, d time.Duration) error {
+	err := resume(p)
+	turn := syscall.NsecToTimespec(int64(d))
+	_ = syscall.Nanosleep(&turn, nil) // a signal only shortens one turn
+	return errors.Join(err, p.Signal(syscall.SIGSTOP))
 }
+
+func resume(p *process) error { return p.Signal(syscall.SIGCONT) }

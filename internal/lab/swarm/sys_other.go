@@ -5,13 +5,16 @@ package swarm
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // A plan is refused on other systems, so these are never called.
 
 func confine(_, _ string, _ syscall.RawConn) error { return errors.ErrUnsupported }
 
-func setRunning(*process, bool) error { return errors.ErrUnsupported }
+func runFor(*process, time.Duration) error { return errors.ErrUnsupported }
+
+func resume(*process) error { return errors.ErrUnsupported }
 
 func sampleMachine() Sample { return nil }
 
