@@ -156,11 +156,7 @@ func (s *Session) retryAt(p *path) Time {
 	switch {
 	case s.Crowded():
 		// One retry for each timeout on a link that was clean, and more by its usual loss.
-		at := p.askedAt + t.Timeout*cleanQuestions/time.Duration(t.ToBench)
-		if lastCall := p.health.LastCall(t); client && p.kind == Unordered && lastCall > overdue {
-			at = min(at, lastCall) // loss may have come with the delay, and a false alarm costs more
-		}
-		return max(overdue, p.probeAt, at)
+		return max(overdue, p.probeAt, p.askedAt+t.Timeout*cleanQuestions/time.Duration(t.ToBench))
 	case !client || p.kind == Ordered:
 		return max(overdue, p.probeAt)
 	}
