@@ -12,6 +12,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Rate control](rate-control.md) | Finding the link's rate when loss means nothing |
 | [Slow links](slow-links.md) | Throttles, slow policers and longer routes |
 | [Probing](probing.md) | How often to ask a quiet carrier, and crowds behind one queue |
+| [Three seconds](three-seconds.md) | One clock for a frozen carrier, and how much margin |
 | [Session memory](session-memory.md) | Lending memory that may be held for five minutes |
 | [UDP blocked](udp-blocked.md) | Governing the kernel's TCP under heavy loss |
 | [TCP timeouts](tcp-timeouts.md) | Keeping streams moving when losses come in bursts |
@@ -40,6 +41,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [What an acknowledgement waits for](what-an-acknowledgement-waits-for.md) | Where a byte must be before it is confirmed |
 | [Client as arbiter](client-as-arbiter.md) | Why the client decides who its primary is |
+| [Five minutes](five-minutes.md) | Whose clock ends a session |
 | [Kernel buffers](kernel-buffers.md) | Holding destinations' sockets to a budget |
 | [Exit capacity](exit-capacity.md) | A gigabit for 5,000 sessions, and what gives way under overload |
 | [Invite format](invite-format.md) | Twelve whole relays in one link |

@@ -25,8 +25,8 @@ asks as late as it can, and goes dense only at a *last call*: the deadline, less
 
 The core alone, four paths, four simulated hours each. *Awake* sends a message every 8 s and *idle* one every five
 minutes. Packets a second count both directions. "Then" is a change after 30 s, so the added delay looks like a queue.
-These figures predate the next section, since when a delay that lasts counts as a longer route. A clean route of 400 ms
-then costs 17 packets a second and one of 900 ms about 30, where the first design sent 22 and 23.
+These figures predate the next section, since when a delay that lasts counts as a longer route. That made long clean
+routes dear, until [the last section](#long-clean-routes).
 
 | Network | Awake: packets a second | Abandoned in error | Idle: packets a second | Abandoned in error |
 |---|---|---|---|---|
@@ -87,3 +87,22 @@ grew. The old 400 ms beat hid this by luck. A late answer now lengthens the wait
 
 The first version never fell idle at 600 ms, and sent 43 packets a second for ever. Each round of early retries left a last
 question unvouched for, which began another round before its answer could come.
+
+## Long clean routes
+
+A clean link is given 11 tries, in case loss sets in. At 80 ms each they took 0.9 s, so at a round trip of 400 ms the routine gap fell
+to its least, and at 900 ms the last call came before every answer. The test's limits were raised to fit, which was the wrong way round.
+
+Tries are spread out because loss comes in fades, and only those that the *measured* loss calls for need to be. The rest may
+be 30 ms apart. A clean link also waits for one answer before the last call, not two, and asks again before a long route has answered.
+
+| Packets a second, awake | Before | After |
+|---|---|---|
+| clean, 400 ms | 20.8 | 8.0 |
+| clean, 900 ms | 36.1 | 21.9 |
+| lossy | 20.4 | 20.6 |
+| lossy, 600 ms | 46.7 | 46.3 |
+
+A session in a crowd has no last call, so the walk into a basement still raises false alarms. 9a266f1 gave it one. Over six changes from clean to
+400 ms and 30% loss, they fell from about 380 to 22. But a crowd squeezed to 0.7 of its need then offered 10.7 kbit/s each, not 6.9. A
+congested client waits 12 s before it replaces a carrier, so these alarms should cost no dial, and we removed it again.
