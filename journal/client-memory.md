@@ -49,5 +49,20 @@ set again after each collection, never less than 3 MiB above what is live. It st
 two pairs of runs on a busy machine gave 54 and 50 MB against 70 and 71 without it, at 8% and 25% less rate. In
 whole-device mode they gave 67 MB against 88 and 94, at 33% and 45% less. One transfer stays below the limit.
 
-The goal is still missed by the heaviest loads; docs/use.md has the figures. What remains is the session's 10 MB window
-and two goroutines with 8 KB of stack for each stream, 7 to 9 MB with 450 open.
+## Hundreds of streams
+
+With 200 transfers and 250 idle connections, a profile showed 9 MB in the session's window, 7 MB of stacks, 4 MB in gVisor
+and 3 MB of copy buffers. Only the window has a budget, so it was made to give way to the rest. Two runs each, on 4 cores:
+
+| The pool shrinks with | Peak MB: SOCKS5, whole device | A download beside 300 idle connections, Mbit/s |
+|---|---|---|
+| nothing | 58, 68 | 48 to 52 (four runs) |
+| open streams beyond 100 (8ccf340) | 51, 58 to 60 (three runs) | 39 to 41 |
+| busy streams beyond 32 (kept) | 50 to 51, 59 | 45 to 48 |
+
+The download is on `lossy` at 100 Mbit/s, where the window is the limit. There, 200 downloads together moved 59 Mbit/s
+against 52 before (one run each), since their floors are window too. Reading an upload only once the stream has room,
+so that no blocked copy holds a buffer, saved nothing and was not kept.
+
+The goal is still missed by the heaviest loads; docs/use.md has the figures. What remains is the program's file, and two
+goroutines with 8 KB of stack for each stream.

@@ -11,7 +11,7 @@ runs, each repeatable, of the code that ships.
 | Option | For | Against |
 |---|---|---|
 | Whole programs under `testing/synctest` | nothing modelled | goroutine order is not seeded, so a failure does not repeat; QUIC and TLS handshakes would dominate the cost |
-| A model exit, as the pilot's tests have | 280 lines, already written | it looks into its peers' memory, so it tests no admission, copying or draining |
+| A model exit, as the pilot's tests had | 280 lines, already written | it looks into its peers' memory, so it tests no admission, copying or draining |
 | The real exit behind a seam | every decision is the shipped one | five small interfaces in the exit |
 
 We took the third. The exit already ran each input to completion under one lock, so the
@@ -23,6 +23,11 @@ simulated link counts every Hello and Welcome as 250 bytes.
 Each run's history goes to the checker that judges real processes. The simulator adds what only
 it can see: each confirm against the standby's copy as it arrives, memory once the clients have
 gone, and whether everything finishes when the faults stop.
+
+The pilot's tests kept their own world at first, and it drifted: its relays never said that an exit was out of reach, and
+its exits never lost a standby. They now run on the simulator too. The simulator imports the pilot, so they stand in
+an external test package, and `export_test.go` lists what they may touch. All passed unchanged. At 30 seeds each, the real
+exit then showed a fault that the model had not: an idle client abandoned a healthy new carrier.
 
 ## Every interleaving
 

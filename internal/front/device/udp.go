@@ -1,8 +1,11 @@
 package device
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +20,7 @@ import (
 )
 
 const (
-	maxFlows    = 256             // beyond this, the one that has been quiet longest is closed
+	maxFlows    = 256             // beyond this, the one that would expire first is closed
 	flowTimeout = 2 * time.Minute // the least that RFC 4787 allows a NAT
 	dnsTimeout  = 10 * time.Second
 )
@@ -36,6 +39,9 @@ type flow struct {
 	lastUsed atomic.Int64
 	timeout  time.Duration
 }
+
+// expiry is in the units of now. Server.mu must be held.
+func (f *flow) expiry() int64 { return f.lastUsed.Load() + int64(f.timeout) }
 
 var origin = time.Now()
 
@@ -83,13 +89,8 @@ func (s *Server) useFlow(ctx context.Context, key flowKey, timeout time.Duration
 
 func (s *Server) openFlowLocked(ctx context.Context, key flowKey, timeout time.Duration) *flow {
 	if len(s.flows) >= maxFlows {
-		var oldest *flow
-		for _, f := range s.flows {
-			if oldest == nil || f.lastUsed.Load() < oldest.lastUsed.Load() {
-				oldest = f
-			}
-		}
-		s.closeFlowLocked(oldest)
+		// Look-ups expire soon, so a burst of them displaces no call that is on hold.
+		s.closeFlowLocked(slices.MinFunc(slices.Collect(maps.Values(s.flows)), func(a, b *flow) int { return cmp.Compare(a.expiry(), b.expiry()) }))
 	}
 	f := &flow{key: key}
 	far, err := s.Network.Associate(ctx, func(from dest.Addr, p []byte) {
@@ -114,7 +115,7 @@ func (s *Server) expireFlow(f *flow) {
 	if s.flows[f.key] != f {
 		return
 	}
-	if left := f.timeout - time.Duration(now()-f.lastUsed.Load()); left > 0 {
+	if left := time.Duration(f.expiry() - now()); left > 0 {
 		f.timer.Reset(left)
 	} else {
 		s.closeFlowLocked(f)
