@@ -186,7 +186,7 @@ func (s *Session) Close() {
 // Borrow charges n bytes that the driver holds for this session, such as a
 // socket's buffer, if they leave most of the session's share to its streams.
 func (s *Session) Borrow(n int) bool {
-	return s.Delivering() && 2*n <= s.loan.Headroom() && s.loan.Take(n)
+	return 2*n <= s.loan.Headroom() && s.loan.Take(n)
 }
 
 // Repay undoes Borrow.

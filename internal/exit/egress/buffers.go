@@ -69,72 +69,43 @@ func (b *sendBuffer) resize(n int) {
 }
 
 // A receiveBuffer is left to the kernel for as long as the session can pay for
-// what the kernel makes of it, and pinned when it cannot.
+// what the kernel makes of it. The kernel enlarges a buffer when it is read, so
+// it is checked after each read, and set back if the loan is refused.
 //
-// Pinning is the last resort because a pinned buffer drops the end of the
-// window that it has advertised. The destination then backs off, by minutes if
-// the stream is stalled that long, and does not notice the window reopen. The
-// kernel stretches a buffer that is not pinned instead.
-//
-// The kernel enlarges a buffer when it is read, so it is checked after each read.
+// It is pinned only while it is idle. A pinned buffer drops what it has no room
+// for, even within the window that it advertised. If the stream is stalled then,
+// the destination backs off by minutes, and nothing that a receiver can send
+// makes it try sooner. The kernel stretches a buffer that is not pinned instead.
 type receiveBuffer struct {
 	tunnel Tunnel
 	sock   *socket
 
 	borrowed int // on top of receiveFloor
-	// wanted is the size that the kernel had chosen. It is zero unless the
-	// buffer is pinned, or eased.
-	wanted int
-	eased  bool
+	// promised is the most that is left of the window that a pinned buffer advertised, or zero.
+	promised int
 }
 
 func (b *receiveBuffer) charged() int { return receiveFloor + b.borrowed }
 
-// review follows each read.
-func (b *receiveBuffer) review() {
-	if b.wanted == 0 {
-		b.follow()
-		return
-	}
-	if more := b.wanted - b.charged(); more > 0 && b.tunnel.Borrow(more) {
-		b.borrowed += more
-		b.sock.unpinReceive(b.wanted)
-		b.wanted, b.eased = 0, false
-	} else if b.eased {
-		b.pin()
-	}
-}
-
-// follow pays for what the kernel has added, or else takes it back.
-func (b *receiveBuffer) follow() {
-	size := b.sock.receiveSize()
-	switch more := size - b.charged(); {
-	case more <= 0:
-	case size <= maxBuffer && b.tunnel.Borrow(more):
-		b.borrowed += more
-	default:
-		b.wanted = min(size, maxBuffer)
-		b.pin()
-	}
-}
-
-// pin keeps an eighth in hand for stalled.
-func (b *receiveBuffer) pin() {
-	b.eased = false
-	_ = b.sock.SetReadBuffer((b.charged() - b.charged()/8) / 2) // if it is closed, the next read says so
-}
-
-// stalled is for when the tunnel has had no room for a while. With no reads the
-// buffer cannot run away, so it is eased: the window opens once more, and what
-// was dropped gets in before the destination has backed off far.
-func (b *receiveBuffer) stalled() {
-	if b.wanted == 0 {
-		b.follow()
-	}
-	if b.wanted != 0 && !b.eased {
-		b.eased = true
+// review follows each read of n bytes, and a wait for a grant.
+func (b *receiveBuffer) review(n int) {
+	if b.promised > 0 {
+		if b.promised = max(b.promised-n, receiveFloor); b.promised == receiveFloor || b.borrow(b.promised) {
+			b.sock.unpinReceive(b.promised)
+			b.promised = 0
+		}
+	} else if size := b.sock.receiveSize(); size > b.charged() && !b.borrow(size) {
 		b.sock.unpinReceive(b.charged())
 	}
+}
+
+// borrow reports whether a buffer of that size is paid for.
+func (b *receiveBuffer) borrow(size int) bool {
+	if size > maxBuffer || !b.tunnel.Borrow(size-b.charged()) {
+		return false
+	}
+	b.borrowed = size - receiveFloor
+	return true
 }
 
 // idle gives back the loan of an empty buffer. It is pinned meanwhile, since
@@ -143,8 +114,8 @@ func (b *receiveBuffer) idle() {
 	if b.borrowed == 0 {
 		return
 	}
-	b.wanted = max(b.wanted, b.charged())
+	b.promised = b.charged()
 	b.tunnel.Repay(b.borrowed)
 	b.borrowed = 0
-	b.pin()
+	_ = b.sock.SetReadBuffer(receiveFloor / 2) // if it is closed, the next read says so
 }

@@ -77,13 +77,13 @@ func (t *TCP) forward(conn *socket, b *receiveBuffer) (err error) {
 			return err
 		}
 	}
+	var n int
 	withBuffer(min(room, b.charged()/2), func(buf []byte) {
-		var n int
 		if n, err = conn.Read(buf); n > 0 {
 			err = t.tunnel.Write(buf[:n])
 		}
 	})
-	b.review()
+	b.review(n)
 	return err
 }
 
@@ -98,7 +98,7 @@ func (t *TCP) awaitRoom(b *receiveBuffer) (int, error) {
 				return room, nil
 			}
 		case <-stalled.C:
-			b.stalled()
+			b.review(0)
 		case <-broken:
 			broken, giveUp = nil, time.After(brokenGrace)
 		case <-giveUp:

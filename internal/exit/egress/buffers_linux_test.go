@@ -1,0 +1,50 @@
+package egress
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/testkit"
+)
+
+// A destination with bytes unacknowledged backs off for as long as the stall
+// lasts. One that only faces a closed window goes on as soon as that opens.
+func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
+	t.Parallel()
+	const fast = 4 << 20
+	var tunnels []*fakeTunnel
+	var destinations []*socket
+	l, resume := listenTCP(t), make(chan struct{})
+	for range 8 {
+		tunnels = append(tunnels, connect(t, New(loopback), tcpAddr(l), fast))
+		c := accept(t, l)
+		raw, err := c.SyscallConn()
+		if err != nil {
+			t.Fatal(err)
+		}
+		destinations = append(destinations, &socket{raw: raw})
+		go func() {
+			_, _ = c.Write(make([]byte, fast))
+			<-resume
+			_, _ = c.Write(make([]byte, 8*fast))
+		}()
+	}
+	for _, f := range tunnels {
+		f.await("an idle stream to repay", func() bool { return f.room == 0 && f.borrowed == 0 })
+	}
+	close(resume)
+	time.Sleep(2 * stalledAfter)
+	for i, d := range destinations {
+		testkit.Eventually(t, fmt.Sprint("all that destination ", i, " sent to be acknowledged"), func() bool {
+			var info *unix.TCPInfo
+			err := control(d.raw, func(fd int) (err error) {
+				info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+				return err
+			})
+			return err == nil && info.Unacked == 0
+		})
+	}
+}
