@@ -97,6 +97,7 @@ func (s *live) followDeparture(now session.Time) {
 
 func (s *live) askToLeave(now, by session.Time) {
 	other, _ := s.exit.otherExit()
+	s.told.leave = true
 	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: by - now, Card: other.Card}.Marshal())
 }
 

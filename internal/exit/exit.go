@@ -69,7 +69,7 @@ type Exit struct {
 	metrics *metrics.Server
 	started chan struct{}
 
-	swampedTo atomic.Int64              // a session.Time
+	swamp     swamp
 	departure atomic.Pointer[departure] // nil unless the exit is draining
 	retired   chan struct{}
 

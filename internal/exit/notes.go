@@ -19,6 +19,7 @@ type notesSent struct {
 	standby standby.Announcement
 	card    []byte // of that standby
 	revoked bool
+	leave   bool // it has been asked to start a session elsewhere
 
 	// relays is the digest of the list that the client has or has been sent.
 	relays      uint64

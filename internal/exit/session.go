@@ -19,6 +19,7 @@ type live struct {
 	exit    *Exit
 	account fleet.Account
 	core    *session.Session
+	opened  session.Time
 
 	paths   []*binding
 	streams map[session.StreamID]*stream
@@ -45,7 +46,7 @@ type live struct {
 func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
 	s := &live{
-		entry: e, exit: x, account: o.account, armed: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
+		entry: e, exit: x, account: o.account, opened: now, armed: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,

@@ -19,6 +19,7 @@ type stats struct {
 	verdicts                       [join.Answer + 1]atomic.Uint64
 	streamsOpened                  atomic.Uint64
 	resets                         [session.ReasonClosed + 1]atomic.Uint64
+	shed                           atomic.Uint64
 	hellosDropped, junk            atomic.Uint64
 	packetsIn, packetsOut          atomic.Uint64
 	bytesUp, bytesDown             atomic.Uint64
@@ -124,6 +125,7 @@ func (x *Exit) report(r metrics.Report) {
 			r.Counter("exit_stream_resets_total", "Streams reset, by reason.", n, "reason", session.Reason(reason).String())
 		}
 	}
+	r.Counter("exit_sessions_shed_total", "Sessions asked to move for want of CPU.", s.shed.Load())
 	r.Counter("exit_streams_opened_total", "Streams that clients opened.", s.streamsOpened.Load())
 	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full, or that their clients stopped repeating while they waited.", s.hellosDropped.Load())
 	r.Counter("exit_protocol_violations_total", "Sessions dropped for breaking the protocol.", s.violations.Load())

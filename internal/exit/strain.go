@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/session"
@@ -20,14 +21,29 @@ const (
 	swampedMemory = 2 * time.Second
 	// swampedEase is the gap between a swamped exit's own probes. Its clients' tell it enough.
 	swampedEase = 4 * time.Second
+
+	// After shedAfter of being swamped, the exit asks a session to move every shedGap.
+	// One that has only just come stays, so that none is passed round and round.
+	shedAfter = 3 * time.Second
+	shedGap   = 10 * time.Millisecond
+	settleIn  = 20 * time.Second
 )
 
+// A swamp is a stretch of time in which urgent work has had to wait. Each field is a session.Time.
+type swamp struct{ to, nextShed atomic.Int64 }
+
 // strained reports that the cores have been behind for longer than a hiccup.
-// Such an exit is named to nobody, so when all are, each keeps its newcomers.
 func (x *Exit) strained() bool { return x.bell.Rest() >= strainedRest }
 
+// hasCPU reports whether other exits should send sessions here. If none has, each
+// keeps its own. A swamped exit may catch up for a moment, which does not count.
+func (x *Exit) hasCPU() bool {
+	to := session.Time(x.swamp.to.Load())
+	return !x.strained() && (to == 0 || x.now() > to+settleIn)
+}
+
 // swamped reports that resting bulk is not enough, and even urgent work has to wait.
-func (x *Exit) swamped(now session.Time) bool { return int64(now) < x.swampedTo.Load() }
+func (x *Exit) swamped(now session.Time) bool { return int64(now) < x.swamp.to.Load() }
 
 // inLine reports whether the session's alarm is long overdue, so that it has a
 // place in the queue. It then takes input, which is cheap, and answers all of it
@@ -38,8 +54,27 @@ func (s *live) inLine(now session.Time) bool {
 
 // noteWait begins the session's turn.
 func (s *live) noteWait(now session.Time) {
-	if !s.bulk && s.inLine(now) && s.exit.strained() {
-		s.exit.swampedTo.Store(int64(now + swampedMemory))
+	x := s.exit
+	if s.bulk || !s.inLine(now) || !x.strained() {
+		return
+	}
+	if x.swamp.to.Swap(int64(now+swampedMemory)) <= int64(now) {
+		x.swamp.nextShed.Store(int64(now + shedAfter))
+	}
+	s.shed(now)
+}
+
+// shed asks a session that is in use to open its new streams at an exit that
+// keeps up, if there is one. Its old streams stay for as long as they like.
+func (s *live) shed(now session.Time) {
+	x := s.exit
+	next := x.swamp.nextShed.Load()
+	if int64(now) < next || s.told.leave || s.core.Idle() || now < s.opened+settleIn || x.draining() {
+		return
+	}
+	if _, ok := x.otherExit(); ok && x.swamp.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
+		s.askToLeave(now, session.Never)
+		x.stats.shed.Add(1)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"testing"
 	"time"
+
+	"larchway.example/larchway/client/report"
 )
 
 // A burden is what a crowd asked of its exits, and what it got.
@@ -82,14 +84,42 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 			if c.maxWait == socket && after.troubled > 5 {
 				t.Error("the crowd did not recover")
 			}
-			// The checker is told of no fault, so it objects to any failover or lost
-			// session, and also to the stalls and abandonments that a queue must cause.
-			excused := regexp.MustCompile(`P4\.|carriers\.(healthy|kept)`)
-			for _, err := range r.Broken {
-				if !excused.MatchString(err.Error()) {
-					t.Error(err)
-				}
-			}
+			expectOnlyDelays(t, r)
 		})
+	}
+}
+
+func TestUsersLeaveAStarvedExit(t *testing.T) {
+	t.Parallel()
+	var healthy, starved burden
+	crowd := Scenario{
+		Name: "straggler", networks: []string{"clean"}, habits: []habit{{fetchEvery: 10 * second}}, clients: 1,
+		script: func(w *world, _ plan) {
+			w.Run(minute)
+			healthy = w.burden(30 * second)
+			rate := healthy.packets() * float64(len(w.clients)) / float64(len(w.exits)) / 4
+			Exit{w.exits[0]}.Starve(time.Duration(float64(second)/rate), 400*time.Millisecond)
+			w.Run(30 * second)
+			starved = w.burden(30 * second)
+			Exit{w.exits[0]}.Starve(0, 0)
+		},
+	}
+	r := run(t, crowd, 1, Options{Clients: 100})
+	t.Logf("\nhealthy %v\nstarved %v\n%v", healthy, starved, r.Events)
+	if r.Events[report.ExitDraining] == 0 || starved.troubled > 2 {
+		t.Error("the starved exit's users did not move")
+	}
+	expectOnlyDelays(t, r)
+}
+
+func expectOnlyDelays(t *testing.T, r Result) {
+	t.Helper()
+	// The checker is told of no fault, so it objects to any failover or lost
+	// session, and also to the stalls and abandonments that a queue must cause.
+	excused := regexp.MustCompile(`P4\.|carriers\.(healthy|kept)`)
+	for _, err := range r.Broken {
+		if !excused.MatchString(err.Error()) {
+			t.Error(err)
+		}
 	}
 }
