@@ -4,8 +4,10 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
@@ -97,3 +99,48 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 		t.Errorf("the charge is %d", sessionCost)
 	}
 }
+
+// An exit that is filled and emptied again and again must not grow.
+func TestEndedSessionsLeaveNoHeap(t *testing.T) {
+	const rounds, sessions = 4, 50
+	r := newRig(t, nil)
+	r.exits[1].setDraining(true)
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	to := r.serve(func(c *net.TCPConn) {
+		_, _ = c.Write(make([]byte, 20<<10))
+		_, _ = io.Copy(io.Discard, c)
+	})
+	var cores []weak.Pointer[session.Session]
+	var entries []weak.Pointer[entry]
+	for round := range rounds {
+		for range sessions {
+			p := r.play(x, invite)
+			st := p.open(to, "request")
+			p.until("a reply", func() bool { return st.Readable() > 0 })
+			r.mu.Lock()
+			r.carriers[p.id] = nil
+			r.mu.Unlock()
+		}
+		x.sessions.eachLive(func(s *live) {
+			cores = append(cores, weak.Make(s.core))
+			s.expireIfDue(x.now() + time.Hour)
+		})
+		eventually(t, "the standby's tombstones", func() bool { return r.exits[1].census().ended == sessions })
+		for _, x := range r.exits {
+			x.sessions.each(func(e *entry) {
+				entries = append(entries, weak.Make(e))
+				x.sessions.removeLocked(e)
+			})
+		}
+		eventually(t, "the sessions to be collected", func() bool {
+			runtime.GC()
+			return !slices.ContainsFunc(cores, reachable) && !slices.ContainsFunc(entries, reachable)
+		})
+		t.Logf("after round %d the heap is %d bytes", round, collectedHeap())
+	}
+	if len(cores) != rounds*sessions {
+		t.Errorf("watched %d sessions", len(cores))
+	}
+}
+
+func reachable[T any](p weak.Pointer[T]) bool { return p.Value() != nil }
