@@ -12,6 +12,9 @@ import "time"
 //   - A question is not repeated while its answer may still be in a queue.
 //   - After signs of congestion, dials wait. A new carrier would share the queue.
 //
+// An exit that is short of CPU is a saturated link too. The exit says so, or the
+// arbiter finds it slow, and then all questions to it are eased.
+//
 // None of this delays an abandonment, which goes by time alone.
 
 const (
@@ -112,7 +115,7 @@ func (p *Pilot) lossy() bool {
 // zero unless that exit is slow.
 func (p *Pilot) ease(t *tunnel) time.Duration {
 	switch {
-	case t.search != nil || t.unreached || p.thrifty:
+	case t.search != nil || t.troubled && t.unreached || p.thrifty:
 		return 0
 	case t.troubled && t.ease > 0:
 		return t.ease
