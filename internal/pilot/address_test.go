@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/pilot"
 )
 
 // The world itself fails a test that shows seven flows in a minute.
@@ -36,5 +38,26 @@ func TestAnIdleClientsTurnsWaitForTheGate(t *testing.T) {
 		w.Run(at)
 		w.fault("rebind to=100.64.0.1")
 		w.Run(time.Minute)
+	}
+}
+
+func TestAStalledHandshakeDoesNotRepeatBesideTheNextDial(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.busy()
+	w.Stalls = pilot.MaxCarriers + 1
+	w.Pilot.CloseLink(w.Clock(), w.Pilot.Links()[0])
+	dialling := func() (n int) {
+		for _, l := range w.Pilot.Links() {
+			if l.State() == report.Dialling {
+				n++
+			}
+		}
+		return n
+	}
+	w.until(30*second, "dial", func() bool { return dialling() == 1 })
+	w.Run(200 * time.Millisecond)
+	w.fault("blackout")
+	if w.RunUntil(20*second, func() bool { return dialling() > 1 }) {
+		t.Error("two handshakes were under way in an outage")
 	}
 }

@@ -352,6 +352,27 @@ func TestStalledHandshakeWithUDPBlocked(t *testing.T) {
 	})
 }
 
+func TestANewClientWhoseFirstTCPDialIsLostTriesAnother(t *testing.T) {
+	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.fault("blackout for=8s")
+		took := w.mustFetch(10_000, 14*second)
+		w.until(4*second, "second carrier", func() bool { return w.delivering() > 1 })
+		return took
+	})
+}
+
+func TestALoneThrottledCarrierIsSoonJoinedByAnother(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().fetch(1 << 30)
+		w.fault("throttle rate=64k")
+		w.Run(10 * second)
+		for _, l := range w.Pilot.Links()[1:] {
+			w.Pilot.CloseLink(w.Clock(), l)
+		}
+		return w.until(5*second, "second carrier", func() bool { return len(w.Pilot.Links()) > 1 })
+	})
+}
+
 func TestANewClientsUnansweredDialsHoldBackNoOthers(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
 		w.Stalls = 2

@@ -110,14 +110,18 @@ func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 		p.doubt(now, l.relay.Addr)
 	}
 	reason := err.Error()
-	switch {
-	case errors.Is(err, context.DeadlineExceeded) && l.answered:
-		reason = "the handshake stalled"
-	case errors.Is(err, context.DeadlineExceeded):
-		reason = "no answer"
+	if errors.Is(err, context.DeadlineExceeded) {
+		reason = l.timeoutReason()
 	}
 	if l.up() && l.state != report.Abandoned {
 		p.logLink(l, report.CarrierAbandoned, reason)
 	}
 	p.close(now, l, reason)
+}
+
+func (l *link) timeoutReason() string {
+	if l.answered {
+		return "the handshake stalled"
+	}
+	return "no answer"
 }

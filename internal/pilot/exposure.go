@@ -99,11 +99,11 @@ func (p *Pilot) weighCuts() {
 func (l *link) seemsFrozen() bool { return l.cutShort || l.answered && !l.up() }
 
 // exposed returns the dates of the new flows that changes of address could have
-// made of those that match. A client with no relay cannot afford to reckon with
-// more than one change, at the worst moment for it.
+// made of those that match. A client with no quic link needs its dials, and
+// reckons with only one change, at the worst moment for it.
 func (p *Pilot) exposed(now Time, match func(*flow) bool) (worst []Time) {
 	flows := slices.DeleteFunc(p.flows(now), func(f *flow) bool { return !match(f) || now >= f.last+dial.Window })
-	if !p.stranded(now) {
+	if slices.ContainsFunc(p.links, func(l *link) bool { return l.kind == carrier.QUIC && p.alive(now, l) }) {
 		for _, f := range flows {
 			if f.sure < f.last {
 				worst = append(worst, f.last)

@@ -160,8 +160,8 @@ func (p *Pilot) planScout(now Time) {
 	l.hushed, l.tried, l.sent, l.nextPing, p.dirty = false, true, now, now, true
 }
 
-// clearAir ends the turns of the scout and of unanswered dials, for the sake of
-// next or of a new dial. It reports whether they were over already.
+// clearAir ends the turns of the scout and of dials that still repeat themselves,
+// for the sake of next or of a new dial. It reports whether they were over already.
 func (p *Pilot) clearAir(now Time, next *link) (over bool) {
 	over = true
 	for _, l := range p.openLinks() {
@@ -170,22 +170,25 @@ func (p *Pilot) clearAir(now Time, next *link) (over bool) {
 		case l.scout && !l.hushed:
 			l.hushed, over, p.dirty = true, false, true
 			p.gate.Started(l.sent)
-		case l.unansweredDial():
+		case l.unansweredDial() || !l.up() && l.kind == carrier.QUIC && p.dialler.everUp:
 			if over = false; p.due(now, l.dialled+p.turn(now, l)) {
-				p.close(now, l, "no answer")
+				p.close(now, l, l.timeoutReason())
+				p.gate.Started(now)
 			}
 		}
 	}
 	return over
 }
 
-// turn is how long an unanswered dial may go on when another flow is waiting.
+// turn is how long an unfinished dial may go on when another flow is waiting.
 func (p *Pilot) turn(now Time, l *link) time.Duration {
 	switch {
 	case p.congested(now):
 		return carrier.DialTimeout // its answer may be in a queue
 	case l.kind == carrier.TLS:
-		return dialTurn * 3 / 2 // TCP repeats its first packet only once a second
+		return 2 * dialTurn // TCP repeats its first packet only once a second
+	case l.answered:
+		return outageAfter
 	case l.flow.first:
 		return firstTurn
 	}

@@ -130,7 +130,9 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 
 // holdBack puts a dial off, since answers are coming late rather than not at all.
 func (p *Pilot) holdBack(now Time, w *wish) {
-	if !p.due(now, p.heard+congestedSilence) && len(p.links) > 0 {
+	// A lone link cannot tell a full queue from a throttle of its own. A second one can.
+	lone := len(p.links) == 1 && p.due(now, p.dialler.last+congestionMemory)
+	if !p.due(now, p.heard+congestedSilence) && len(p.links) > 0 && !lone {
 		w.spread = congestedSpread
 		p.due(now, p.pace.congestedUntil)
 	}
@@ -142,14 +144,17 @@ func (p *Pilot) rescue(now Time) wish {
 	w := wish{kind: p.likeliestKind(), urgent: true, spread: 300 * time.Millisecond}
 	w.victim = p.leastValuable(now, func(l *link) bool { return l.up() && !l.scout || l.judged })
 	answered := slices.ContainsFunc(p.links, func(l *link) bool { return l.state == report.Dialling && l.answered })
-	// Every third unanswered dial tries the other kind: the second, or the third
-	// if one kind worked until now and there is room for a third.
-	turn := 1
+	// While neither kind is known to work they alternate. Otherwise every third
+	// unanswered dial tries the other: the third, or the second if it is the last.
 	last := p.gate.Free(now) <= len(p.doubtful(now, anyFlow))+1
-	if d.tcpWorked && !d.udpWorked || d.udpWorked && !last {
-		turn = 2
+	other, burst := d.burst%3 == 2, burstDials
+	switch {
+	case !d.tcpWorked && !d.udpWorked:
+		other, burst = d.burst%2 == 1, burstDials+1
+	case d.udpWorked && last:
+		other = d.burst%3 == 1
 	}
-	if d.burst%3 == turn && !answered {
+	if other && !answered {
 		w.kind = carrier.QUIC + carrier.TLS - w.kind
 	}
 
@@ -172,7 +177,7 @@ func (p *Pilot) rescue(now Time) wish {
 	case d.burst == 0 && p.thrifty && d.count >= dial.Limit && p.gate.Free(now) <= dial.Limit-burstDials:
 		w.notBefore = d.last + min(share, dialCycle/dial.Limit) // a steady trickle, not a gush and a drought
 	case d.burst == 0:
-	case d.burst >= burstDials:
+	case d.burst >= burst:
 		w.notBefore = d.last + max(dialCycle/time.Duration(places), share)
 	case p.thrifty || evicts && w.victim.proven:
 		w.notBefore = d.last + slowBurst
@@ -237,7 +242,8 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 
 	w := wish{kind: p.usualKind(), urgent: hopeful == 0, reserve: 2}
 	w.victim = p.leastValuable(now, func(l *link) bool { return p.spent(now, l) })
-	if quicPending && !quicUp {
+	// A lone tls link stalls for seconds at heavy loss, so a second comes before another try of UDP.
+	if !quicUp && (quicPending || hopeful == 1 && !d.udpWorked) {
 		w.kind = carrier.TLS
 	}
 	switch {
