@@ -418,14 +418,19 @@ func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
 	})
 }
 
-func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
+// The next carrier cannot speak within a second of the first, since both may be new flows.
+func TestAnIdleSessionsRequestWaitsOneGapForABurnedCarrier(t *testing.T) {
 	for i := range pilot.MaxCarriers {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 				w.settle().lull()
 				dials := len(w.Dials)
-				w.fault("burn relay=" + w.Pilot.Links()[i].Addr().String())
-				took := w.mustFetch(1000, 700*time.Millisecond)
+				burned, limit := w.Pilot.Links()[i], 700*time.Millisecond
+				if burned == w.Pilot.Leader() {
+					limit = dial.Gap + 350*time.Millisecond
+				}
+				w.fault("burn relay=" + burned.Addr().String())
+				took := w.mustFetch(1000, limit)
 				w.Run(time.Minute)
 				if w.expect(report.CarrierAbandoned, 1); len(w.Dials) != dials+1 {
 					t.Errorf("%d dials", len(w.Dials)-dials)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 )
 
 // An old UDP flow is a new one to the censor if a NAT has forgotten it, or has
@@ -56,6 +57,9 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 		p.gate.Started(now)
 		p.Wake(now)
 		return false
+	}
+	if l.reborn > p.woke+scoutTurn && now > l.reborn+hurriedPing && now < l.reborn+dial.Gap && l.heard < l.reborn {
+		return false // a new flow in an outage is as patient as a dial
 	}
 	if now > l.sent+rest {
 		l.roused = now

@@ -13,9 +13,8 @@ import (
 // becomes of its address. To go on through four flows might show the censor four
 // new ones at once. So after a lull its quic links are held, but for a leader,
 // which takes all the traffic until a pong shows the address unchanged. If the
-// leader is silent, the others take turns as the gate allows. But a user does
-// not wait for that: with traffic to carry they all ask at once, in a rush that
-// is as brief as loss allows, and one goes on as the leader.
+// leader is silent, the others take turns, a dial's gap apart. The gap runs from
+// a turn's last packet, so while a user waits a turn is as brief as loss allows.
 
 const (
 	// lullAfter is longer than any gap between the probes of a session in use.
@@ -24,9 +23,9 @@ const (
 	// and their gaps take less than 5 s.
 	turnSilence = 400 * time.Millisecond
 	longestTurn = 2 * time.Second
-	// A rush is this many pings on each link, rushedPing apart.
-	cleanPings, lossyPings = 3, 8
-	rushedPing             = 45 * time.Millisecond
+	// While a user waits it is briefer, and pings are hurriedPing apart.
+	cleanTurn, lossyTurn = 40 * time.Millisecond, 250 * time.Millisecond
+	hurriedPing          = 30 * time.Millisecond
 )
 
 type lull struct {
@@ -34,7 +33,6 @@ type lull struct {
 	leader *link // held too between turns
 	// When the first turn and the present one began, or 0 if they have not.
 	began, turn Time
-	rushEnds    Time
 }
 
 // noticeLull holds all but one of the quic links if none has sent for a while.
@@ -88,28 +86,22 @@ func (p *Pilot) beginTurn(now Time, l *link) {
 		u.began = now
 	}
 	l.hold(false)
-	if p.lossy() {
+	wait := max(densePing, min(l.rtt*3/2, turnSilence/2))
+	if p.hurried(now) {
+		wait = hurriedPing
+	}
+	if p.lossy() || p.inUse() {
 		p.ping(now, l)
 	}
 	p.lastSent, l.checking = now, true
 	l.watched, l.watchedSince = true, now
-	wait := max(densePing, min(l.rtt*3/2, turnSilence/2))
-	if now < u.rushEnds {
-		wait = rushedPing
-	}
 	p.pingAgain(now, l, wait)
 	p.dirty = true
 }
 
-// rush begins every turn that is left, and leaves first as the leader.
-func (p *Pilot) rush(now Time, first *link) {
-	if p.lull.rushEnds = now + cleanPings*rushedPing; p.lossy() {
-		p.lull.rushEnds = now + lossyPings*rushedPing
-	}
-	for l := first; l != nil; l = p.nextLeader(now) {
-		p.beginTurn(now, l)
-	}
-	p.lull.leader = first
+// hurried reports whether a turn has just begun, and a user is waiting for it.
+func (p *Pilot) hurried(now Time) bool {
+	return p.lull.began > 0 && now < p.lull.turn+lossyTurn && p.inUse()
 }
 
 func (p *Pilot) planLull(now Time) {
@@ -117,37 +109,48 @@ func (p *Pilot) planLull(now Time) {
 	if u.on && u.began == 0 && !u.leader.up() {
 		p.endLull(now)
 	}
-	if u.began == 0 || !p.due(now, u.rushEnds) {
+	if u.began == 0 {
 		return
 	}
-	leads := u.leader.up() && !p.due(now, p.turnEnds(now))
-	for _, l := range p.links {
-		if l.tried && !l.held && (l != u.leader || !leads) {
-			l.hold(true)
-			p.gate.Started(l.sent)
-		}
+	if u.leader.up() && !p.due(now, p.turnEnds(now)) {
+		u.leader.hold(false) // it may have answered since it was held
+		return
+	}
+	if !u.leader.held {
+		u.leader.hold(true)
+		p.gate.Started(p.lastSent)
 	}
 	switch next := p.nextLeader(now); {
-	case leads:
-		u.leader.hold(false) // it may have answered since it was held
 	case next == nil:
 		p.hush(now)
-	case p.inUse():
-		p.rush(now, next)
-	case p.clearAir(now, next) && p.due(now, p.gateOpens(now)):
+	case p.clearAir(now, next) && p.due(now, p.nextTurn(now)):
 		p.beginTurn(now, next)
 	default:
 		p.due(now, now+turnSilence/4) // a write to a stream does not run plan
 	}
 }
 
+// nextTurn returns when another link may speak. It may be a new flow, but a user
+// is not kept from a carrier that probably works for want of room in the gate.
+func (p *Pilot) nextTurn(now Time) Time {
+	if p.inUse() {
+		return p.gate.Quiet()
+	}
+	return p.gateOpens(now)
+}
+
 func (p *Pilot) turnEnds(now Time) Time {
 	l, began := p.lull.leader, p.lull.turn
 	ends := min(max(began, l.heard)+max(turnSilence, 2*l.rtt), began+longestTurn)
-	if full := p.gateOpens(now) > now+dial.Gap; p.nextLeader(now) == nil || full && !p.inUse() {
-		ends = max(ends, min(l.muteAt(), began+congestedSilence)) // nobody is waiting
+	switch {
+	case p.nextLeader(now) == nil || p.nextTurn(now) > now+dial.Gap:
+		return max(ends, min(l.muteAt(), began+congestedSilence)) // nobody is waiting
+	case l.heard > began || !p.inUse():
+		return ends
+	case p.lossy():
+		return began + lossyTurn
 	}
-	return ends
+	return began + cleanTurn
 }
 
 func (p *Pilot) inUse() bool {

@@ -91,8 +91,8 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 	switch {
 	case mute && l != p.lull.leader:
 		wait = sparsePing
-	case now < p.lull.rushEnds:
-		wait = rushedPing
+	case l == p.lull.leader && p.hurried(now):
+		wait = hurriedPing
 	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing:
 		wait = sparsePing // each one spends the allowance
 	case l.kind == carrier.TLS, !p.lossy() && len(p.links) > 2:
