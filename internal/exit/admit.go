@@ -56,6 +56,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 		} else if w.Verdict == join.Accepted && e.live != nil {
 			// Counted from the session's own deadline, so replays add no more.
 			e.ledger.Hold(now, min(now, e.live.core.Expiry())+firstPacketWait)
+			w.News = e.live.makeWayForRelays(now)
 		}
 	}
 	return w, account

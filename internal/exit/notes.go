@@ -14,6 +14,9 @@ const (
 	revokedLinger = 3 * time.Second
 )
 
+// outage is longer than a client with a working carrier leaves a note unanswered.
+const outage = 2 * time.Second
+
 // notesSent is what the client has been told, so that it is not told again.
 type notesSent struct {
 	standby standby.Announcement
@@ -23,6 +26,7 @@ type notesSent struct {
 
 	// relays is the digest of the list that the client has or has been sent.
 	relays      uint64
+	pages       int // in which it was sent
 	wantsRelays bool
 
 	// retired is the client's list of retired exits. It sends none that is empty.
@@ -70,7 +74,20 @@ func (s *live) noteRelays(now session.Time) {
 	for i, page := range pages {
 		s.core.SetNote(now, session.NoteKind(join.NoteRelays+i), page)
 	}
-	s.told.relays = digest
+	s.told.relays, s.told.pages = digest, len(pages)
+}
+
+// makeWayForRelays reports whether a client that is back from an outage has yet to
+// get its list. Its one carrier may freeze within a few packets, and if those are
+// spent on streams it may be left with no relay that works.
+func (s *live) makeWayForRelays(now session.Time) bool {
+	for i := range s.told.pages {
+		if now > s.core.LastHeard()+outage && !s.core.NoteDelivered(session.NoteKind(join.NoteRelays+i)) {
+			s.core.YieldToNotes(now, true)
+			return true
+		}
+	}
+	return false
 }
 
 // noteRetired tells of retired exits that the client does not know. It then asks again.

@@ -50,6 +50,7 @@ type Welcome struct {
 	PrimaryAlive bool // the exit has heard Hello.Primary within Silence
 	HasCopy      bool // it would answer a Takeover with Accepted or Expired
 	Swamped      bool // it is short of CPU
+	News         bool // a list of relays has been waiting for the client
 
 	// Finals are in rising order of stream. The exit may list any number; those
 	// that do not fit in the packet are left out, and More is set.
@@ -73,7 +74,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(w.Verdict))
-	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0, w.Swamped))
+	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0, w.Swamped, w.News))
 	b.AddUint64(w.Ticket.Boot)
 	b.AddUint64(w.Ticket.Issued)
 	addDuration(&b, w.Wait)
@@ -99,7 +100,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 	if !ok || w.Verdict > Answer {
 		return Welcome{}, ErrMalformed
 	}
-	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped)
+	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News)
 	w.Reason = string(reason)
 	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {
 		return Welcome{}, ErrMalformed

@@ -35,6 +35,7 @@ func (p *Pilot) handleNote(now Time, t *tunnel, kind session.NoteKind, body []by
 		p.handleRetired(body)
 	default:
 		if list := p.dir.pages.Add(int(kind), body); list != nil {
+			t.core.YieldToNotes(now, false)
 			p.handleRelayList(list)
 		}
 	}

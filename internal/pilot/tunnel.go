@@ -160,7 +160,9 @@ func (p *Pilot) handleResumeAnswer(now Time, j *joint, w join.Welcome, keys *joi
 	}
 	switch w.Verdict {
 	case join.Accepted:
-		t.heard = now
+		if t.heard = now; w.News && !t.core.Delivering() {
+			t.core.YieldToNotes(now, true)
+		}
 		p.addPath(now, j, keys)
 	case join.NotHere, join.Stale:
 		p.takeOver(now, t)

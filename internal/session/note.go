@@ -3,6 +3,8 @@ package session
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/session/wire"
 )
@@ -13,6 +15,9 @@ type NoteKind uint8
 
 // thriftNote is the core's own: one byte, 1 while every carrier freezes.
 const thriftNote NoteKind = 63
+
+// longestYield is time for a few lost notes to be sent again.
+const longestYield = 1200 * time.Millisecond
 
 var errBadNote = errors.New("note of an unknown kind or size")
 
@@ -51,6 +56,19 @@ func (s *Session) SetNote(now Time, kind NoteKind, p []byte) {
 func (s *Session) NoteDelivered(kind NoteKind) bool {
 	g := &s.note(kind).signal
 	return g.version > 0 && g.settled()
+}
+
+// YieldToNotes keeps streams and datagrams back, for a moment at most, so that the
+// exit's notes have the carrier to themselves. An exit goes on once they have arrived.
+func (s *Session) YieldToNotes(now Time, on bool) {
+	if s.yieldTo = 0; on {
+		s.yieldTo = now + longestYield
+	}
+}
+
+func (s *Session) yielding() bool {
+	unsettled := func(n *note) bool { return !n.signal.settled() }
+	return s.now < s.yieldTo && (s.config.Role == Client || slices.ContainsFunc(s.notes, unsettled)) && !s.due(s.yieldTo)
 }
 
 // SetThrifty tells both ends that every carrier freezes after a few kilobytes,

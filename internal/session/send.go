@@ -137,7 +137,11 @@ const (
 // draftPayload fills the draft with the most urgent payload, and returns the
 // path for it, or nil.
 func (s *Session) draftPayload(d *draft, usable []*path) *path {
-	if len(usable) == 0 || usable[0].kind == Ordered {
+	yielding := s.yielding()
+	if yielding && s.config.Role == Client {
+		return nil
+	}
+	if len(usable) == 0 || usable[0].kind == Ordered && !yielding {
 		if p := s.draftRescue(d); p != nil || len(usable) == 0 {
 			return p
 		}
@@ -145,7 +149,9 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
 	s.turns.crawling = s.control.Rate() < crawl || s.control.Braking()
 	next := s.turns.peek()
-	if s.turns.ordered && !s.thrifty {
+	if yielding {
+		next = nil
+	} else if s.turns.ordered && !s.thrifty {
 		next = s.passBlockedTurn(usable, next)
 	} else if !s.thrifty {
 		if p := s.draftNudge(d, usable, next != nil); p != nil {
@@ -205,7 +211,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 
 func (s *Session) nextWork(usable []*path, next *Stream) work {
 	s.dropStaleDatagrams()
-	datagrams := s.datagrams.queue.Len() > 0
+	datagrams := s.datagrams.queue.Len() > 0 && !s.yielding()
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0])
 	switch {
 	case datagrams && (next == nil || s.datagrams.share.Ready(s.now+50*time.Millisecond)):

@@ -106,6 +106,7 @@ type Session struct {
 	control        rate.Controller
 	measured       bool // control has started from a real round trip
 	output, intake rate.Pacer
+	yieldTo        Time // see YieldToNotes
 	thrifty        bool
 
 	activeAt    Time // of the last stream byte or datagram
