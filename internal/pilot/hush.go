@@ -99,6 +99,10 @@ func (p *Pilot) hush(now Time) {
 	p.dirty = true
 }
 
+// forgottenAt returns when a NAT may have dropped l. Hearing alone does not keep
+// it, since what arrives may have waited out a pause.
+func (l *link) forgottenAt() Time { return min(l.heard+natMemory, l.sent+natTimeout) }
+
 func (l *link) paidScout() bool { return l.scout && l.pass != 0 }
 
 func (p *Pilot) scout() *link {
@@ -125,7 +129,7 @@ func (p *Pilot) planHush(now Time) {
 		p.outputs.Push(Output{Kind: SaveGate})
 	}
 	for _, l := range p.openLinks() {
-		if l.scout && p.due(now, l.heard+scoutLife) || l.hushed && !l.scout && p.due(now, l.heard+natMemory) {
+		if l.scout && p.due(now, l.heard+scoutLife) || l.hushed && !l.scout && p.due(now, l.forgottenAt()) {
 			p.close(now, l, "forgotten")
 		}
 	}
@@ -207,7 +211,7 @@ func (p *Pilot) unhush(now Time, public netip.Addr) {
 	}
 	for _, l := range p.links {
 		froze := l.judged && !l.scout && l.seemsFrozen() && p.record.Freezes()
-		if l.hushed && !froze && l.flow.public == public && now < l.heard+natMemory {
+		if l.hushed && !froze && l.flow.public == public && now < l.forgottenAt() {
 			l.hushed, l.scout, l.nextPing, l.watchedSince = false, l.paidScout(), now, now
 			p.recovered, p.dirty = now, true
 			p.probeAll(now)
