@@ -1,7 +1,6 @@
 package session
 
 import (
-	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/health"
@@ -67,19 +66,28 @@ func (s *Session) departure(via *path, f *wire.Receipt) Time {
 	return s.now - s.crowd.bare.Value() - (took - in.least.Value())
 }
 
-// slowFor is longer than a sender takes to drain a queue of its own making. One that
-// only trickles has made none, and need only tell a queue from a single late answer.
-const slowFor, crowdSlowFor = 15 * time.Second, 3 * time.Second
+// slowFor is longer than a sender takes to drain a queue of its own making. With
+// sharedSlowFor it need only tell a queue from a single late answer.
+const slowFor, sharedSlowFor = 15 * time.Second, 3 * time.Second
 
 // patient reports whether p's late answers are all there is. Until its route has
 // been slow for a while they may as well have been held back, from before a freeze,
 // and so can revive it but not keep it from being abandoned.
 func (s *Session) patient(p *path) bool {
-	prompt := func(o *path) bool { return !o.closed && o.health.Delivering() && o.lastTrip < health.MaxGap }
+	if p.lastTrip < health.MaxGap {
+		return false
+	}
+	shared := s.Crowded()
+	for _, o := range s.paths {
+		if o != p && !o.closed {
+			if o.health.Delivering() && o.lastTrip < health.MaxGap {
+				return false
+			}
+			shared = shared || o.slowSince > 0
+		}
+	}
 	lasted := s.now - p.slowSince
-	slow := p.slowSince > 0 && (lasted > slowFor || lasted > crowdSlowFor && s.Crowded()) ||
-		p.reported == Abandoned && p.lastTrip >= health.MaxGap
-	return slow && !slices.ContainsFunc(s.paths, prompt)
+	return p.reported == Abandoned || p.slowSince > 0 && (lasted > slowFor || lasted > sharedSlowFor && shared)
 }
 
 // telling reports whether e's delay is that of the path as it is. What sat

@@ -132,7 +132,8 @@ func (s *Session) routineGap(p *path) time.Duration {
 	if p.kind == Ordered {
 		gap = health.MinGap // TCP's stalls need all the patience there is
 	} else if !s.Crowded() {
-		gap = s.timing(p).Gap()
+		// Behind a long queue, answers must follow each other within what is left.
+		gap = min(s.timing(p).Gap(), max((health.AbandonWithin-p.lastTrip)/2, 2*health.DenseGap))
 	}
 	// The low bits of the time are as good a jitter as any.
 	return gap - p.askedAt.Abs()*997%(gap/8)
