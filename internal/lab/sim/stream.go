@@ -33,6 +33,7 @@ type stream struct {
 	owed   bool
 	fed    time.Time
 	stalls []history.Span
+	used   time.Time // when it last read, wrote or closed
 }
 
 // connect starts a stream, which leaves with the next use of its App.
@@ -61,11 +62,14 @@ func (s *stream) String() string {
 // A Socket gives the world's time, and the core wants the process's.
 
 func (s *stream) Write(_ session.Time, p []byte) (int, error) {
+	s.used = s.w.Wall()
 	return s.Stream.Write(s.client.Now(), p)
 }
 
 func (s *stream) CloseWrite(session.Time) {
-	s.closed = s.closed || s.Err() == nil
+	if !s.closed {
+		s.closed, s.used = s.Err() == nil, s.w.Wall()
+	}
 	s.Stream.CloseWrite(s.client.Now())
 }
 
@@ -73,6 +77,7 @@ func (s *stream) Read(_ session.Time, p []byte) (int, error) {
 	n, err := s.Stream.Read(s.client.Now(), p)
 	if n > 0 || err != nil {
 		s.feed()
+		s.used = s.fed
 	}
 	s.owed = s.owed && err == nil
 	return n, err
@@ -120,7 +125,11 @@ func (s *stream) end() {
 	s.client.open = slices.DeleteFunc(s.client.open, func(o *stream) bool { return o == s })
 	account := s.account(history.App, &s.App, s.closed)
 	account.Kind, account.Source, account.Stalls = string(s.kind), strconv.Itoa(s.number), s.stalls
-	s.w.record(history.Record{Client: s.client.name, Stream: account})
+	r := history.Record{Client: s.client.name, Stream: account}
+	if s.closed && s.App.EOF && s.Err() == nil {
+		r.Time = s.used // an application does not wait for the confirm
+	}
+	s.w.record(r)
 }
 
 func (s *stream) account(side history.Side, socket *model.Socket, closed bool) *history.Stream {
