@@ -29,7 +29,7 @@ Three things had to follow.
   twice in 200 seeds, and the new one once in 1,500: a carrier held in a lull, whose clock began only with its turn.
 - **A slow route needs an exception**, since at a round trip of 3 s every proof is too old. Our first was for any path that had revived with a late
   answer, and the second for one whose least delay was over 2 s. Throttles met both within seconds, and freezes took 3.3 to 3.8 s. It now takes
-  15 s of such delays, and no quicker path. It ends only below 1.2 s: false alarms on the way down kept a crowd's queue at 2.3 s.
+  15 s of such delays, or 3 s if they are shared, and no quicker path. It ends only below 1.2 s: false alarms on the way down kept a crowd's queue at 2.3 s.
 
 ## More margin?
 
@@ -44,10 +44,12 @@ Every late case that we traced, in real processes too, was a fault of logic that
 ## False alarms in the checker
 
 A client that abandoned everything would keep this promise, and one build nearly did. `carriers.healthy` and `carriers.kept` now object.
-With that bug put back, five minutes on `lossy` break each over 20 times. Their first sweeps found three real faults:
+With that bug put back, five minutes on `lossy` break each over 20 times. Their first sweeps found real faults:
 
 | Seen | Cause |
 |---|---|
 | an idle client's new carrier given up after 2.1 s | A lull began as it came up, and held it. Nothing had been asked of it. |
 | a lone carrier given up after three pings | The allowance of pings was spent, so they were 0.8 s apart. |
 | a carrier replaced while its relay answered every ping | Its Hello was old, from before a sleep, and so went once a second. |
+| a scout closed just after it had brought the session back | Its turn ended for a dial before its first pong. |
+| a new carrier replaced after 2.1 s, under bursts of loss | Most likely the relay still lacked the handshake's last flight. Such a carrier now has the whole 2.75 s. |

@@ -92,3 +92,28 @@ func TestASessionIsRefusedAfterFiveMinutesWhateverItsExitHeard(t *testing.T) {
 		})
 	}
 }
+
+func TestCarriersThatReturnFromAnOutageAreKept(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle().fetch(endless)
+		for range 8 {
+			d := 9*second + time.Duration(w.Random.Int64N(int64(4*second)))
+			w.fault(fmt.Sprint("blackout for=", d))
+			for _, l := range w.Pilot.Links()[1:] {
+				w.Pilot.DropJoint(w.Clock(), l) // so its Hello is old by the end
+			}
+			w.Drive()
+			w.Run(d)
+			from := len(w.Events)
+			w.Run(80 * second)
+			back := map[uint32]bool{}
+			for _, e := range w.Events[from:] {
+				if e.Name == report.CarrierAbandoned && back[e.Carrier] {
+					t.Errorf("carrier %d was abandoned after its return", e.Carrier)
+				}
+				back[e.Carrier] = back[e.Carrier] || e.Name == report.CarrierUp
+			}
+		}
+		return 0
+	})
+}

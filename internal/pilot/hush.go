@@ -175,6 +175,8 @@ func (p *Pilot) clearAir(now Time, next *link) (over bool) {
 	for _, l := range p.openLinks() {
 		switch {
 		case l == next:
+		case l.scout && !l.hushed && !p.due(now, l.workedAt()+scoutTurn):
+			over = false // it has found the way, and its pong may make the dial needless
 		case l.scout && !l.hushed:
 			l.hushed, over, p.dirty = true, false, true
 			p.gate.Started(l.sent)

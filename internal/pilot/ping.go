@@ -51,6 +51,9 @@ func (l *link) quietSince() Time { return max(l.heard, l.watchedSince) }
 func (l *link) mute(now Time) bool { return l.watched && now >= l.muteAt() }
 
 func (l *link) muteAt() Time {
+	if !l.confirmed && l.state == report.Joining {
+		return l.heard + abandonWithin // no ping counts until the handshake's last flight has arrived
+	}
 	if l.state == report.Abandoned && l.heard < l.watchedSince {
 		return l.watchedSince + muteAfter/2 // the core's probes went unanswered too
 	}
