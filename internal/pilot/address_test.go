@@ -61,3 +61,24 @@ func TestAStalledHandshakeDoesNotRepeatBesideTheNextDial(t *testing.T) {
 		t.Error("two handshakes were under way in an outage")
 	}
 }
+
+func TestTheLastDialOfAMinuteIsBrief(t *testing.T) {
+	w := newWorld(t, "clean,freeze=100%", 1)
+	w.fetch(1 << 30)
+	w.until(time.Minute, "fifth dial", func() bool { return len(w.Dials) == 5 })
+	w.Run(second)
+	w.fault("blackout")
+	w.until(10*second, "sixth dial", func() bool { return len(w.Dials) == 6 })
+	w.Run(5 * second)
+	w.fault("rebind to=100.64.0.1")
+	w.Run(10 * second)
+}
+
+func TestADialThatIsAnsweredLateMayHaveBeenTwo(t *testing.T) {
+	w := newWorld(t, "tcp-only", 1)
+	w.fault("blackout for=7s")
+	w.Run(6 * second)
+	w.fault("rebind to=100.64.0.1")
+	w.fetch(endless)
+	w.Run(time.Minute)
+}

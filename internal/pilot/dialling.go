@@ -47,6 +47,12 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 		return
 	}
 	l.answered, l.judged, l.flow.last = true, false, now
+	if now > l.dialled+promptAnswer {
+		// An outage may have ended, on a new address. That doubt must outlast l's own.
+		l.flow.first = false
+		p.exposure.closed = append(p.exposure.closed, l.flow)
+		l.flow = flow{sure: now, last: now}
+	}
 	p.gate.Settle(now, l.pass)
 	l.pass = 0
 	p.outputs.Push(Output{Kind: SaveGate})

@@ -129,6 +129,10 @@ func (p *Pilot) planHush(now Time) {
 		p.outputs.Push(Output{Kind: SaveGate})
 	}
 	for _, l := range p.openLinks() {
+		// With the gate full, a dial that went on repeating might become a seventh flow.
+		if l.unansweredDial() && p.gate.Free(now) == 0 && p.stranded(now) && p.due(now, l.dialled+p.turn(now, l)) {
+			p.close(now, l, l.timeoutReason())
+		}
 		if l.scout && p.due(now, l.heard+scoutLife) || l.hushed && !l.scout && p.due(now, l.forgottenAt()) {
 			p.close(now, l, "forgotten")
 		}

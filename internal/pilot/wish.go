@@ -136,6 +136,11 @@ func (p *Pilot) holdBack(now Time, w *wish) {
 		w.spread = congestedSpread
 		p.due(now, p.pace.congestedUntil)
 	}
+	// If the queue is before the relays, two links that were heard of late will do until it has gone.
+	stale := func(l *link) bool { return now > l.heard+congestedSilence }
+	if now < p.pace.congestedUntil && len(slices.DeleteFunc(p.openLinks(), stale)) >= 2 {
+		w.notBefore = max(w.notBefore, now+congestedSilence)
+	}
 }
 
 // rescue plans a dial for when no relay can be reached.
