@@ -38,6 +38,7 @@ func (l *link) dial(ctx context.Context, out pilot.Output) {
 	if c.store != nil {
 		c.logStateError(c.saveGate())
 	}
+	c.checkAddresses()
 	now := c.lock()
 	c.pilot.HandleDialStarted(now, l.id)
 	c.unlock(now)

@@ -23,20 +23,32 @@ type roamer struct {
 func (c *Client) watchAddressesLocked() {
 	if !c.roamer.watching && !c.config.LocalAddr.IsValid() && c.pilot.Troubled() {
 		c.roamer.watching = true
-		time.AfterFunc(roamEvery, c.checkAddresses)
+		time.AfterFunc(roamEvery, func() {
+			c.checkAddresses()
+			now := c.lock()
+			c.roamer.watching = false
+			c.unlock(now) // which watches again if the trouble goes on
+		})
 	}
 }
 
+// checkAddresses also precedes each dial in an outage. A change that was noticed
+// only after the new carrier came up would have that one hushed with the old.
 func (c *Client) checkAddresses() {
-	addrs := localAddresses()
 	now := c.lock()
+	watching := c.roamer.watching
+	c.unlock(now)
+	if !watching {
+		return
+	}
+	addrs := localAddresses()
+	now = c.lock()
 	defer c.unlock(now)
 	known := c.roamer.known
-	if c.roamer = (roamer{}); !c.pilot.Troubled() || len(addrs) == 0 {
+	if c.roamer.known = nil; !c.pilot.Troubled() || len(addrs) == 0 {
 		return
 	}
 	c.roamer.known = addrs
-
 	moved := known != nil && slices.ContainsFunc(addrs, func(a netip.Addr) bool { return !slices.Contains(known, a) })
 	for _, l := range c.links {
 		if l.conn == nil {
