@@ -53,7 +53,7 @@ one carrier now goes first, with the traffic and a ping, and the others follow i
 
 If it is silent, the others first took turns too. That passed 600 of 600 runs, and then a fleet showed the cost: after a
 mass blocking an idle user's request waited 3 s at p99, against 0.4 s. So keep-alives still take turns, but with a user
-waiting all carriers speak after 0.4 s. Three of the 600 runs fail again, each with a request that meets the change.
+waiting all carriers spoke after 0.4 s. Three of the 600 runs failed again, and [we later went back](#two-tests-that-no-design-passes).
 
 ## Four flows at once
 
@@ -74,3 +74,55 @@ moved flows fit anyway.
 
 The second apart cannot be kept by any useful design. A change may come between any two packets, so a client could turn
 from one flow to another only after a second's pause, or after a pong for its last packet. It would have one carrier at a time.
+
+## Hearing of the change sooner
+
+Pongs told of a change after a second or more. In 5,000 runs of `censor` and `chaos`, 34 had a seventh dial, and we had put them
+all down to coincidence. Having the relay speak up at the first packet from a new address left 14. That message is also the
+challenge that RFC 9000 asks for, which the relay had lacked.
+
+Reading those 14, and then each new batch, showed that most were bugs and not coincidences:
+
+| Seen | Cause |
+|---|---|
+| Flows were charged at the change and moved 25 s later. | The session fell idle in between. A flow that has not moved is now closed, and one that may have is pinged. |
+| Four exposed flows were forgotten at a change of network. | That was taken to explain a silence that was 20 s old. |
+| Carriers on trial were excused as frozen, though a proven one had stopped with them. | The excuse was worked out afresh after the proven one was closed. |
+| An idle client's turns made a seventh flow. | They kept the gap, and never asked the gate. |
+| The sixth dial of a minute repeated itself for 10 s, and moved. | It now stops after its turn. |
+| A new client in a blackout showed three flows at once, in 29 of 30 runs. | Its dials overlapped. This was half of all that real processes broke. |
+
+About 1 run in 1,000 still fails. A third of those are a new client's first dial on a network that blocks UDP. Counting that one twice
+would leave three tls carriers and not four for the first minute, for every such client, against a window of 1.6 s once in a client's life.
+
+Dialling one at a time has a price. Where UDP is blocked, a first fetch takes 3.1 s and not 1.9; on `lossy` its p99 went from 2.4 to
+4.1 s with real processes. Our first version also gave a tls dial 3.3 s and tried UDP twice more before the next. The simulator, whose TCP
+loses nothing, was content. A real client at 30% loss had no carrier for 45 s.
+
+## Two tests that no design passes
+
+One test wanted an idle client's request answered within 0.7 s though its first carrier is blocked. Another wanted no two flows
+within a second if the address has changed in a blackout. Until an answer comes, the client sees the same in both. We had
+settled that once by loosening the second test, which was the wrong way round, and an hour of chaos kept failing for it.
+
+| With a user waiting, if the first carrier is silent | Wait with one, two, three of four blocked (`clean`, p90) | Runs that break P5, of 2,000 | Clients that break it in an hour of chaos |
+|---|---|---|---|
+| All speak after 0.4 s, and go on | 0.65, 0.79, 0.93 s | 12 | about 7 |
+| All speak for a moment, and one goes on (a03aba5) | 0.65, 0.79, 0.93 s | 4 to 12 | 2 to 4 |
+| Turns, each as brief as loss allows (shipped) | 1.3, 2.4, 3.5 s | 1 | none from this cause |
+
+We built the turns (d9f8a1c), took them out for the middle row because of the first test, and put them back. The middle row had only made
+the failure rarer, so that any change which reshuffled the seeds could turn the second test red. A promise outranks a figure. The first test's limit is
+now 1.4 s for that one carrier, and the design's "the next data goes out on all live carriers" no longer holds.
+
+The cost is real. After a mass blocking, an idle user's first request misses the goal of 1 s. With three of four carriers blocked and
+30% loss, about 1 in 100 waits over 5 s. A tls carrier could vouch for the address at no risk, since TCP survives no change of it, but only
+if one of the four places were always given to the slower kind.
+
+## The list that never arrived
+
+A run that ended with the client locked out had been back three times, each on a carrier that froze, and had never learned its new relays. The
+list is three packets. The client's 150 waiting requests spent the allowance a round trip after the join, before a lost page could be sent again.
+
+Limiting what the exit has in flight made it worse: the list then took two round trips. What works is for the Welcome to say that a list is waiting, and for both ends
+to hold their streams back until it has arrived. The first carrier now brings it in 194 of 200 runs, where it did in 64. No other resume is delayed.
