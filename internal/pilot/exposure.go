@@ -250,7 +250,7 @@ func (p *Pilot) chargeMove(now Time, l *link, public netip.Addr) {
 func (p *Pilot) explainSilence(now Time) {
 	for _, l := range p.links {
 		recent := !l.hushed && !l.scout && p.lull.began == 0 || now < p.hushedAt+noticeMove
-		if recent && l.flow.last < l.flow.sure+staleFlow && l.flow.public == p.exposure.public {
+		if recent && l.flow.last < max(l.flow.sure, l.roused)+staleFlow && l.flow.public == p.exposure.public {
 			l.flow.sure = l.flow.last
 		}
 	}
