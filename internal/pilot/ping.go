@@ -180,8 +180,8 @@ func (p *Pilot) checkThrottle(now Time, l *link, rtt time.Duration) {
 	l.markOwn, l.markAll = l.bytesReceived, p.bytesReceived
 	mixed := slices.ContainsFunc(p.links, func(o *link) bool { return o.kind != l.kind && o.delivering() })
 	starved := l.state == report.Proven && !mixed && all > starvedSample && own < all/starvedShare
-	// A tls link may be kept free of bulk on purpose, and is then the quickest.
-	starved = starved && (l.kind == carrier.QUIC || rtt > starvedRTT)
+	// A tls link may be kept free of bulk on purpose, and is then late only by its resends.
+	starved = starved && (l.kind == carrier.QUIC || rtt > starvedRTT+8*l.rtt)
 	if status, _ := l.pathStatus(); status.Throttled || starved {
 		l.slowSightings, l.slowSeen = l.slowSightings+1, now
 	} else if now > l.slowSeen+throttleMemory {

@@ -219,7 +219,7 @@ func (s *Session) settle(p *path) {
 			break
 		}
 		if e.asks && p.kind == Ordered {
-			p.pipe.cloggedTo = p.oldest() + uint64(p.judged) + 1
+			s.clog(p)
 		}
 		s.presumeLost(p, e)
 	}

@@ -16,6 +16,8 @@ const (
 	maxOrderedTimeout = 1500 * time.Millisecond
 	// What a path has held for this long is sent on another too.
 	maxPipeAge = 2500 * time.Millisecond
+	// A segment that is lost a few times in a row holds a path up for so many round trips.
+	unluckyRounds = 7
 	// Each packet on a path risks a hole, so it waits this long for an answer on
 	// the same path. Its receipt does not wait, since any path takes that.
 	pipeQuiet = 150 * time.Millisecond
@@ -56,6 +58,17 @@ func (s *Session) noteStall() { s.pipes.calm, s.pipes.lossyTo = 0, s.now+calmTim
 
 func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
 func (p *path) clogged() bool     { return p.receipted < p.pipe.cloggedTo }
+
+// clog notes that p has held its oldest packet for too long. On a lone path
+// even a rescue waits behind all that it holds, so there the window must shrink,
+// unless a few resends in a row explain the wait.
+func (s *Session) clog(p *path) {
+	var list [maxPaths]*path
+	if !p.clogged() && s.held(p) > unluckyRounds*s.crowd.bare.Value() && len(s.livePipes(list[:0])) == 1 {
+		p.pipe.window.Cut()
+	}
+	p.pipe.cloggedTo = p.oldest() + uint64(p.judged) + 1
+}
 
 // held returns how long p has had its oldest packet in flight.
 func (s *Session) held(p *path) time.Duration {

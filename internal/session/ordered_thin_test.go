@@ -80,3 +80,28 @@ func TestOrderedPathThatIsBenchedIsNotFilledAgain(t *testing.T) {
 		t.Errorf("%d bytes were sent for %d of payload", sent, payload)
 	}
 }
+
+// A rescue on a lone path waits behind all that the path holds.
+func TestOrderedLonePathThatWasSlowGetsLessForAWhile(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.ConnectBy(session.Ordered, 1)
+	download := p.Transfer(false)
+	read := func(d time.Duration) uint64 {
+		before := download.Read
+		w.Run(d)
+		return download.Read - before
+	}
+	w.Run(10 * time.Second)
+	usual := read(time.Second)
+	for range 3 {
+		fault(t, w, "hold flow=busiest dir=down for=2s")
+		w.Run(2600 * time.Millisecond)
+	}
+	if soon := read(time.Second); soon > usual*5/6 {
+		t.Errorf("it carried %d bytes a second at once, of %d", soon, usual)
+	}
+	w.Run(5 * time.Second)
+	if later := read(time.Second); later < usual*9/10 {
+		t.Errorf("it carried %d bytes a second later, of %d", later, usual)
+	}
+}

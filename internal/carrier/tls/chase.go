@@ -57,12 +57,13 @@ func (s *stream) restLocked() {
 	if !g.engaged {
 		s.chases = maxChases // it is only watched, for its first loss
 	}
-	gap := g.roundTrip() / chasesPerRound
+	round := max(g.roundTrip(), g.last.rtt) // or they would feed a queue
+	gap := round / chasesPerRound
 	switch {
 	case s.chases >= maxChases:
 		gap = g.roundTrip()
 	case g.fragile():
-		gap = g.roundTrip() / fragileChasesPerRound
+		gap = round / fragileChasesPerRound
 	case s.chases == 0:
 		gap *= 2 // a chase can be lost too, and a call's next packet does as well
 	}

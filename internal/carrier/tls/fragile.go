@@ -7,7 +7,7 @@ import "time"
 // window of one segment, which the next run takes more easily still, and each
 // time the timer doubles. No option restores the window, so a connection that
 // has timed out is fragile for a while, and is kept from sending all that it
-// may at one moment. So is one that has just begun to lose, and may be the only one.
+// may at one moment.
 
 const (
 	fragileFor = 20 * time.Second

@@ -27,8 +27,8 @@ const (
 	// cut for them would make the next more likely, by leaving fewer samples.
 	lastingLoss = 5 // rounds
 
-	minPace       = 12e3 // bytes a second
-	startSegments = 32   // a round trip
+	minPace       = 4e3 // bytes a second
+	startSegments = 32  // a round trip
 	// So many may run ahead of the pace, so that a short flight leaves at once.
 	creditSegments = 16
 
@@ -42,7 +42,9 @@ const (
 	dipSegments = 100
 	dipRounds   = 10 // at most
 
-	maxScatter = 9
+	// A round counts towards the background as so many segments.
+	leastRound, mostRound = 15, 50
+	maxScatter            = 9
 )
 
 // A reading is what the kernel says of a connection. Counts run from its start.
@@ -217,7 +219,6 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	switch {
 	case !g.engaged && g.loss.Value > engageLoss:
 		g.engaged, g.tooMuch, g.dipAt = true, math.Inf(1), now+g.dipGap()/2
-		g.fragileTo = now + fragileFor
 		g.pace = max(passed*(1-g.loss.Value), g.startPace())
 		g.background = rate.Mean{Value: g.loss.Value, Weight: min(g.loss.Weight, dipSegments/4)}
 	case !g.engaged:
@@ -238,7 +239,8 @@ func (g *governor) sampleBackground(t tally) {
 		off := t.lost - p*sent
 		g.scatter.Add(off*off/(sent*p*(1-p)), 1, 50)
 	}
-	g.background.Add(t.lost/sent, sent, lossMemory/2)
+	// One round can miss every fade, however many segments it has.
+	g.background.Add(t.lost/sent, min(max(sent, leastRound), mostRound), lossMemory/2)
 }
 
 // doubt returns how far above the background the loss may stray by chance.
@@ -259,6 +261,8 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 	// A slower connection bears more queue, so where two share a link the faster yields.
 	queue, tolerance := t.rtt-g.last.minRTT-g.foreign, max(g.last.minRTT/10, 8*time.Millisecond)
 	tolerance += time.Duration(float64(3*tolerance) * min(g.startPace()/g.pace, 1))
+	// On a slow link a segment takes long to send, and its acknowledgement waits for the next.
+	tolerance += time.Duration(0.75 * float64(g.last.segment) / g.pace * float64(time.Second))
 	if g.queued++; queue <= tolerance {
 		g.queued, g.cuts = 0, 0
 	}
@@ -269,14 +273,16 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 	} else if now < g.waryTo {
 		calm = 0
 	}
+	// A slow link is overrun long before the pace is reached, and then each resend waits in its queue.
+	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/2
 	switch {
-	case !full && g.last.unsent == 0 || g.last.timedOut:
+	case !full && g.last.unsent == 0 && !flooding || g.last.timedOut:
 		// A writer with little to say neither learns nor harms.
 	case g.cuts >= vainCuts && g.foreign+queue <= maxForeign:
 		g.foreign += queue
 	case queue > tolerance:
-		if full && (g.pace > g.startPace() || queue > g.last.minRTT) || g.queued >= lastingQueue {
-			g.cut(now, max(passed, g.pace*0.7), min(time.Duration(float64(queue)*2/(1-drainShare)), 10*g.roundTrip()))
+		if full && g.pace > g.startPace() || (full || flooding) && queue > g.last.minRTT || g.queued >= lastingQueue {
+			g.cut(now, max(passed, g.pace*max(0.7-queue.Seconds()/(10*g.roundTrip().Seconds()), 0.2)), min(time.Duration(float64(queue)*2/(1-drainShare)), 10*g.roundTrip()))
 			if g.cuts++; (queue-g.cutFor).Abs() > queue/4 || g.loss.Value > background+doubt {
 				g.cuts, g.cutFor = 0, queue
 			}
@@ -287,13 +293,15 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 	case g.loss.Value > background+doubt && g.worse >= lastingLoss:
 		// By more than our own excess, since others may be adding to it.
 		g.cut(now, g.pace*max(math.Pow((1-g.loss.Value)/(1-background), 1.5), 0.5), 0)
-		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+4*g.dipGap()
-		if g.background.Weight < dipSegments {
-			g.dipAt = now
+		if g.background.Weight < dipSegments || now < g.waryTo {
+			g.dipAt = now // the background may be what is wrong
 		}
+		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+4*g.dipGap()
 	case now >= g.dipAt:
 		g.dipping, g.dipAt, g.dipped = true, now, 0
-	case queue < tolerance/2 && g.loss.Value < background+calm:
+	case queue >= tolerance/2:
+	// A slow connection has too few samples to trust its background, or it might stay slow for good.
+	case g.loss.Value < background+calm, g.worse == 0 && now >= g.waryTo && g.pace < g.startPace():
 		g.pace *= 1 + g.gain(now)
 	}
 }

@@ -155,3 +155,39 @@ func TestGovernorTellsAQueueFromLostAcknowledgements(t *testing.T) {
 		}
 	}
 }
+
+func TestGovernorSlowsForALinkThatOneFlightOverruns(t *testing.T) {
+	const capacity = 32e3
+	g := governor{engaged: true, pace: 12 * capacity, tooMuch: 1e6}
+	r := reading{rtt: 10 * testRTT, minRTT: testRTT, segment: testSegment, window: 30, outstanding: 30}
+	for now := time.Second; now < 4*time.Second; now += testRTT {
+		r.delivered, r.lost = r.delivered+2, r.lost+1
+		g.observe(now, r)
+	}
+	if g.pace > 1.5*capacity {
+		t.Errorf("after 3 s of a long queue the pace is %.0f", g.pace)
+	}
+}
+
+func TestGovernorSpeedsUpThoughItsBackgroundIsTooLow(t *testing.T) {
+	g := governor{engaged: true, pace: 24e3, tooMuch: 25e3, dipAt: time.Hour}
+	g.background.Add(0.03, lossMemory, lossMemory)
+	g.loss.Add(0.1, lossMemory, lossMemory)
+	r := reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: 100}
+	random := rand.New(rand.NewPCG(1, 0))
+	for now := time.Second; now < 7*time.Second; now += time.Millisecond {
+		for g.wait(now) == 0 {
+			if g.spend(now, testSegment); random.Float64() < 0.1 {
+				r.lost++
+			} else {
+				r.delivered++
+			}
+		}
+		if g.due(now) {
+			g.observe(now, r)
+		}
+	}
+	if g.pace < 50e3 {
+		t.Errorf("6 s after a throttle was lifted the pace is %.0f", g.pace)
+	}
+}

@@ -10,6 +10,8 @@ const (
 	minWindow   = 16 * packet
 	firstWindow = 64 * packet
 	maxWindow   = 16 << 20
+	// After a cut the window grows so much a round, or it would overrun a slow link again.
+	cutGrowth = 1.2
 )
 
 // Window bounds the bytes in flight on a path whose carrier resends and has
@@ -23,6 +25,9 @@ type Window struct {
 	bytes   int
 	settled bool // it has been too large once, and now moves by half steps
 
+	cut bool // and not yet back at its first size
+
+	firstSent time.Duration // of the packets delivered in the round
 	since     time.Duration // the start of the round
 	delivered int
 	long      bool // the last round took longer than the window should last
@@ -36,6 +41,9 @@ func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 // Small reports that the window is too small to build much of a queue.
 func (w *Window) Small() bool { return w.Bytes() <= 3*minWindow/2 }
 
+// Cut shrinks the window at once, since the carrier has held bytes for too long.
+func (w *Window) Cut() { w.bytes, w.cut = max(w.Bytes()/3, 2*packet), true }
+
 // Sent notes how many bytes are now in flight.
 func (w *Window) Sent(inflight int) {
 	w.filled = w.filled || inflight > w.Bytes()*3/4
@@ -45,10 +53,17 @@ func (w *Window) Sent(inflight int) {
 // Delivered counts a packet that was sent at that time as receipted. The window
 // follows what the path delivers in span.
 func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration) {
+	if w.delivered == 0 {
+		w.firstSent = sent
+	}
 	w.delivered += size
 	took := now - w.since
 	if sent < w.since || took < minRound {
 		return
+	}
+	if w.cut {
+		// What a slow carrier held comes all at once, and is no sign of speed.
+		took = max(took, sent-w.firstSent)
 	}
 	// A sender with little to say learns nothing about the path.
 	if w.filled {
@@ -66,7 +81,12 @@ func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration
 			want = (have + want) / 2
 		}
 		w.long = long
-		w.bytes = max(int(want), minWindow)
+		least := minWindow
+		if w.cut {
+			want, least = min(want, have*cutGrowth), min(w.bytes+packet/4, minWindow)
+		}
+		w.bytes = max(int(want), least)
+		w.cut = w.cut && w.bytes < firstWindow
 	}
 	w.since, w.delivered, w.filled, w.drained = now, 0, false, false
 }
