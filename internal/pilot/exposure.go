@@ -72,12 +72,12 @@ func (p *Pilot) flows(now Time) (list []*flow) {
 // cutShort reports whether l, which has just fallen silent, did so as a frozen
 // link does: in its first seconds, since a handshake that meets loss can use up
 // the allowance, or young, in full flow, and after as much as censors allow.
+// Had it moved before then, its relay would have said so.
 func (p *Pilot) cutShort(now Time, l *link) bool {
 	if inFlow := l.heard > l.roused && now < l.heard+staleFlow; l.proven || !inFlow {
 		return false
 	}
-	checked := l.heard < l.flow.sure+2*addressCheck
-	spent := l.heard < l.dialled+dial.Window && checked && l.carried() >= leastAllowance
+	spent := l.heard < l.dialled+dial.Window && l.carried() >= leastAllowance
 	return spent || p.thrifty || l.heard < l.dialled+carrier.DialTimeout/2
 }
 
