@@ -43,7 +43,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		_, linked := x.env.Mesh.Neighbour(h.Primary)
-		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, x.swamped(now)
+		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, !x.hasCPU()
 	case join.Accepted:
 		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
 			w = refusal

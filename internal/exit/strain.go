@@ -65,14 +65,14 @@ func (s *live) noteWait(now session.Time) {
 }
 
 // shed asks a session that is in use to open its new streams at an exit that
-// keeps up, if there is one. Its old streams stay for as long as they like.
+// keeps up, if most do. Its old streams stay for as long as they like.
 func (s *live) shed(now session.Time) {
 	x := s.exit
 	next := x.swamp.nextShed.Load()
 	if int64(now) < next || s.told.leave || s.core.Idle() || now < s.opened+settleIn || x.draining() {
 		return
 	}
-	if _, ok := x.otherExit(); ok && x.swamp.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
+	if x.straggling() && x.swamp.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
 		s.askToLeave(now, session.Never)
 		x.stats.shed.Add(1)
 	}
@@ -87,4 +87,16 @@ func (s *live) followStrain(now session.Time) {
 		ease = swampedEase
 	}
 	s.core.Ease(ease)
+}
+
+// straggling reports whether most other exits admit sessions. Where many are short
+// of CPU, the rest have little to spare, and moving sessions only adds work.
+func (x *Exit) straggling() bool {
+	peers, open := x.env.Mesh.Peers(), 0
+	for _, p := range peers {
+		if n, ok := x.env.Mesh.Neighbour(p.ID); ok && n.Open {
+			open++
+		}
+	}
+	return 2*open > len(peers)
 }

@@ -65,8 +65,9 @@
 // stream. If More is set, the client drops that join and asks again with
 // FinalsFrom one past the last stream listed. It then resets its streams, adds
 // one to its epoch, and goes on as after Start. An exit with no such copy says
-// NotHere. When some exit has said so and the rest have stayed silent, the
-// session is lost, and the client starts another under a new id.
+// NotHere. When every exit has said so or stayed silent, the session is lost,
+// and the client starts another under a new id. It asks again, though, if none
+// has answered and relays still reach one.
 //
 // # Expiry
 //

@@ -22,10 +22,11 @@ const (
 	// coincide with a break between the exits to do any harm.
 	leastPongs = 14
 
-	// How long the primary is given, by what other exits say of it. While none
-	// answers there is nowhere to go, and the primary may only be slow.
+	// How long the primary is given, by what other exits say of it. If none
+	// answers, it is left only once relays cannot reach it or its standby.
 	waitIfStandbySaysDead = 700 * time.Millisecond
 	waitIfOthersSayDead   = 3 * time.Second
+	waitIfNobodyKnows     = 15 * time.Second
 	waitIfAlive           = 40 * time.Second
 
 	// How long before other relays are dialled, in case only these are cut off.
@@ -37,6 +38,9 @@ const (
 	slowPatience           = 20 * time.Second
 	leastEase, longestEase = time.Second, 4 * time.Second
 	idleFactor             = 4
+	// It is left only for a standby that answers this often. The primary is probed
+	// after each, so one that is no worse off would almost surely be heard first.
+	leastAnswers = 10
 )
 
 // testimony is what other exits last said about the primary.
@@ -54,6 +58,8 @@ type arbiter struct {
 	testimony   testimony
 	fromStandby bool // the standby has answered, so other exits are not believed
 	unreached   bool // some relay has said that it cannot reach the primary
+	gone        bool // all keep saying so, and of the standby too
+	willing     int  // how many answers in a row have come from a standby with CPU to spare
 }
 
 // hear takes an exit's answer to the question whether the primary is alive.
@@ -71,6 +77,9 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 		a.testimony = standbySaysDead
 	default:
 		a.testimony = othersSayDead
+	}
+	if a.willing++; !standby || a.testimony == nobodyKnows {
+		a.willing = 0
 	}
 }
 
@@ -91,7 +100,7 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 	if !a.unreached && (swamped || telling && a.testimony != standbySaysDead) {
 		return a.ruleSlow(r, inUse)
 	}
-	wait, redial := time.Duration(0), r.time >= redialIfNobodyKnows
+	wait, redial := waitIfNobodyKnows, r.time >= redialIfNobodyKnows
 	switch a.testimony {
 	case standbySaysDead:
 		wait, redial = waitIfStandbySaysDead, false
@@ -105,7 +114,7 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 		askStandby:     ask && r.time >= askAfter,
 		askOthers:      r.time >= witnessAfter && !a.fromStandby,
 		tryOtherRelays: redial,
-		takeOver:       a.testimony != nobodyKnows && r.time >= wait && telling,
+		takeOver:       (a.testimony != nobodyKnows || a.gone) && r.time >= wait && telling,
 	}
 }
 
@@ -118,7 +127,7 @@ func (a *arbiter) ruleSlow(r reading, inUse bool) ruling {
 		patience, longest = idleFactor*patience, idleFactor*longest
 	}
 	overdue := r.time >= patience
-	better := a.fromStandby && a.testimony != nobodyKnows || a.testimony == othersSayDead
+	better := a.willing >= leastAnswers || a.testimony == othersSayDead
 	return ruling{
 		askStandby:     overdue,
 		askOthers:      r.time >= patience+exitPatience && !a.fromStandby,

@@ -126,13 +126,11 @@ func TestEveryExitDiesAndOneReturns(t *testing.T) {
 		for _, x := range w.Exits {
 			x.Kill()
 		}
-		w.Run(100 * second)
+		w.until(40*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+		w.Run(time.Minute)
 		w.expectState(report.NoExit)
-		w.expect(report.SessionLost, 0) // they might only be paused, and no other session could start
-		w.Exits[3].Restart()            // the one that the invite does not name
-		took := w.mustFetch(1000, 20*second)
-		w.expect(report.SessionLost, 1)
-		return took
+		w.Exits[3].Restart() // the one that the invite does not name
+		return w.mustFetch(1000, 20*second)
 	})
 }
 

@@ -261,7 +261,7 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 		case carrier.Moved:
 			p.handleMoved(now, l, m.Payload)
 		case carrier.NoExit:
-			p.handleNoExit(l, m.Exit)
+			p.handleNoExit(now, l, m.Exit)
 		case carrier.Exits:
 			p.handleExits(now, m.Payload)
 		case carrier.Draining:

@@ -37,6 +37,7 @@ type search struct {
 	pause   Time          // a new round waits until then
 	refused bool          // some exit refused the account in this round
 	heard   bool          // some exit answered in this round
+	reached bool          // some exit was silent though relays reached it
 	rounds  int
 }
 
@@ -104,6 +105,7 @@ func (p *Pilot) planSearch(now Time, t *tunnel) {
 	for _, c := range s.asked {
 		slow := s.intent == join.Takeover && c.exit == t.standby && !c.done && elapsed >= c.unreached && elapsed < standbyPatience
 		if waiting = waiting || slow; !c.done && !slow && elapsed >= c.giveUp {
+			s.reached = s.reached || elapsed >= c.unreached
 			p.decline(now, t, c)
 		}
 		if !c.done {
@@ -145,8 +147,8 @@ func (p *Pilot) endRound(now Time, t *tunnel) {
 		p.endSession(now, t, report.SessionExpired, session.ReasonExpired, s.asked[0].finals, "")
 		return
 	case join.Takeover:
-		if !s.heard {
-			// No new session could start either, so there is nothing to gain by giving up.
+		if !s.heard && s.reached {
+			// The exits are alive but starved. No new session could start either.
 			p.dropJoints(now, t, anyJoint)
 			*s, p.dirty = search{intent: s.intent, first: s.first, began: p.answers.reading, rounds: s.rounds + 1}, true
 			return
@@ -220,11 +222,15 @@ const maxFinals = 1 << 16
 
 // handleNoExit takes a relay's word that it cannot reach an exit. A relay is
 // not trusted, so this only brings forward what would happen anyway.
-func (p *Pilot) handleNoExit(l *link, exit uint16) {
+func (p *Pilot) handleNoExit(now Time, l *link, exit uint16) {
 	for _, t := range p.tunnels {
 		if s := t.search; s == nil {
-			l.noExit = l.noExit || exit == t.exit
-			t.unreached = t.unreached || exit == t.exit
+			switch exit {
+			case t.exit:
+				l.noExit, t.unreached, t.noPrimary = true, true, now+muteAfter
+			case t.standby:
+				t.noStandby = now + muteAfter
+			}
 		} else if c := s.candidate(exit); c != nil {
 			c.unreached = p.answers.since(s.began).time + muteAfter
 			if c == s.asked[len(s.asked)-1] {

@@ -60,6 +60,8 @@ type inquest struct {
 	nextAsk Time
 	cutOff  bool          // these relays may be the trouble
 	ease    time.Duration // as last ruled
+	// Until these times, a relay's word stands that it cannot reach that exit.
+	noPrimary, noStandby Time
 }
 
 func (p *Pilot) lead() *tunnel { return p.tunnels[len(p.tunnels)-1] }
@@ -144,6 +146,9 @@ func (p *Pilot) handleWelcome(now Time, j *joint, w join.Welcome, keys *join.Key
 	case j.intent == join.Ask:
 		if w.Verdict == join.Answer {
 			t.hear(t.generation > 0 && j.exit == t.standby, w)
+			if t.ease > 0 && t.willing > 0 {
+				t.core.Probe(now)
+			}
 		}
 		p.dropJoints(now, t, func(o *joint) bool { return o.intent == join.Ask && o.exit == j.exit })
 		t.nextAsk = now + p.repeatAfter(now, askEvery+min(p.answers.since(t.opened).time/4, time.Second))
@@ -264,6 +269,7 @@ func (p *Pilot) planInquest(now Time, t *tunnel) {
 	if t.of != t.heard {
 		p.reopenInquest(now, t)
 	}
+	t.gone = p.exitsGone(now, t)
 	t.missed = t.missed || !t.core.Idle()
 	r := t.rule(p.answers.since(t.opened), t.missed, t.core.Swamped())
 	if t.cutOff, t.ease = r.tryOtherRelays, r.ease; r.takeOver {
@@ -286,6 +292,14 @@ func (p *Pilot) planInquest(now Time, t *tunnel) {
 			p.greet(now, t, exit, join.Ask, 0)
 		}
 	}
+}
+
+// exitsGone reports whether no relay reaches t's primary, and relays are saying
+// just now that they reach neither it nor the standby. A starved exit would be
+// heard by some of them, some of the time.
+func (p *Pilot) exitsGone(now Time, t *tunnel) bool {
+	reaches := func(l *link) bool { return p.alive(now, l) && l.confirmed && !l.held && !l.noExit }
+	return now < t.noPrimary && (t.generation == 0 || now < t.noStandby) && !slices.ContainsFunc(p.links, reaches)
 }
 
 // witnesses returns the exits to ask beside the standby: the two best ranked,
