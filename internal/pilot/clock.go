@@ -30,8 +30,8 @@ type clock struct {
 func (l *link) overdueAt(now Time) Time {
 	switch worked := l.workedAt(); {
 	case l.needed > worked:
-		return l.needed + abandonWithin
-	case l.held || l.hushed || now > l.sent+rest:
+		return l.needed + abandonWithin // even if its turn has not come
+	case !l.watched || l.held || l.hushed || now > l.sent+rest:
 		return session.Never
 	default:
 		return max(worked, l.roused) + abandonWithin

@@ -150,7 +150,7 @@ func (p *Pilot) planLink(now Time, l *link) {
 	unsure := l.scout || l.hushed || l.checking
 	waits := l.held && !l.tried // nothing has been asked of it
 	p.planPings(now, l, !waits && (p.troubled || unsure || returning || state == report.Joining))
-	if l.mute(now) || l.watched && p.due(now, l.overdueAt(now)) {
+	if l.mute(now) || p.due(now, l.overdueAt(now)) {
 		state = report.Abandoned
 	}
 	// A link stays abandoned until it shows a sign of life.
