@@ -44,11 +44,23 @@ func (t *tunnel) deadline() Time {
 
 func (t *tunnel) lapseAt() Time { return max(t.lost, t.welcomed) + lapseAfter }
 
+// lostAt dates the loss of t's last carrier, as late as the 305 s allow.
+func (p *Pilot) lostAt(t *tunnel) Time {
+	const slack = session.LongestAbsence - lapseAfter
+	worked, lost := t.core.Worked(), t.changed
+	if p.turnsBegan > worked {
+		lost = min(lost, p.turnsBegan+slack) // the paths of held links are the last to know
+	}
+	lost = max(lost, worked+slack)
+	for _, l := range p.links {
+		lost = max(lost, l.ponged)
+	}
+	return min(lost, t.heard+session.KeepAlive)
+}
+
 func (p *Pilot) planLapse(now Time, t *tunnel) {
 	if !t.waiting {
-		// A loss that was noticed at once leaves more of the 5 s for a last dial.
-		latest := t.core.Worked() + session.LongestAbsence - lapseAfter
-		t.lost = min(max(t.changed, p.answers.last, latest), t.heard+session.KeepAlive)
+		t.lost = p.lostAt(t)
 	}
 	if t.waiting && !t.lapsed && p.due(now, t.lapseAt()) {
 		t.lapsed = true

@@ -83,7 +83,7 @@ func (l *link) hold(held bool) {
 func (p *Pilot) beginTurn(now Time, l *link) {
 	u := &p.lull
 	if u.leader, u.turn, l.tried = l, now, true; u.began == 0 {
-		u.began = now
+		u.began, p.turnsBegan = now, now
 	}
 	l.hold(false)
 	wait := max(densePing, min(l.rtt*3/2, turnSilence/2))

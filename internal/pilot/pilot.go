@@ -97,11 +97,12 @@ type Pilot struct {
 	blame   blame
 	pace    pace
 
-	exposure exposure
-	lull     lull
-	hushedAt Time // when quic links were last hushed
-	lastSent Time // on a quic link
-	heard    Time // from any relay
+	exposure   exposure
+	lull       lull
+	turnsBegan Time // in the latest lull that had any
+	hushedAt   Time // when quic links were last hushed
+	lastSent   Time // on a quic link
+	heard      Time // from any relay
 
 	// troubled is set while some tunnel has no delivering path. Links are then
 	// pinged, to tell a silent relay from a silent exit.
