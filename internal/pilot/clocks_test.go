@@ -117,3 +117,27 @@ func TestCarriersThatReturnFromAnOutageAreKept(t *testing.T) {
 		return 0
 	})
 }
+
+func TestACarrierWhoseTurnNeverComesIsAbandonedInTime(t *testing.T) {
+	seeds(t, "lossy,rtt=300ms", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		w.fault("blackout for=1m")
+		w.fetch(1000)
+		return w.until(3*second, "abandonment", func() bool { return w.delivering() == 0 })
+	})
+}
+
+func TestAFalseAlarmCostsNoDial(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		dials := len(w.Dials)
+		for i := range 12 {
+			w.fault(fmt.Sprintf("freeze relay=%v for=3500ms", w.Pilot.Links()[i%4].Addr()))
+			w.Run(35 * second)
+		}
+		if w.expect(report.CarrierAbandoned, 12); len(w.Dials) > dials {
+			t.Errorf("%d dials", len(w.Dials)-dials)
+		}
+		return 0
+	})
+}

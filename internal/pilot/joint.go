@@ -38,6 +38,7 @@ type joint struct {
 
 	hello     *join.Initiator // nil once accepted
 	hellos    int
+	heeded    int // repeats sent while the relay was answering
 	nextHello Time
 
 	keys    *join.Keys // nil until accepted
@@ -52,6 +53,14 @@ func (j *joint) overdueAt() Time {
 		return j.started + joinPatience
 	}
 	return max(j.started, j.tunnel.changed) + joinPatience
+}
+
+// mayBeUnlucky reports whether loss alone could explain why a Hello that the session
+// waits for is unanswered. It is then repeated whatever else says to hold back.
+func (j *joint) mayBeUnlucky(now Time) bool {
+	const tries = 10
+	l := j.link
+	return j.heeded < tries && j.tunnel.troubled && j.intent != join.Ask && l.kind == carrier.QUIC && now < l.heard+sparsePing
 }
 
 func (t *tunnel) jointOf(path session.PathID) *joint {
@@ -161,8 +170,11 @@ func (p *Pilot) planHellos(now Time, t *tunnel) {
 }
 
 func (p *Pilot) sendHello(now Time, j *joint) {
-	copies, wait := 1, denseHello
+	copies, wait, ease := 1, denseHello, p.ease(j.tunnel)
 	switch first := j.hellos == 0; {
+	case !first && j.mayBeUnlucky(now) && p.lossy():
+		j.heeded++
+		wait, ease = max(wait, j.link.rtt*7/4), 0
 	case p.pace.hellos.exhausted(now) && !p.thrifty:
 		wait = sparseHello
 	case j.link.kind == carrier.TLS:
@@ -183,7 +195,7 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 		p.send(j.link, carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: j.hello.Packet()})
 	}
 	j.hellos++
-	j.nextHello = now + p.repeatAfter(now, max(wait, p.ease(j.tunnel)))
+	j.nextHello = now + p.repeatAfter(now, max(wait, ease))
 }
 
 func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) {
