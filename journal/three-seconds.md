@@ -31,6 +31,9 @@ Three things had to follow.
   answer, and the second for one whose least delay was over 2 s. Throttles met both within seconds, and freezes took 3.3 to 3.8 s. It now takes
   15 s of such delays, or 3 s if they are shared, and no quicker path. It ends only below 1.2 s: false alarms on the way down kept a crowd's queue at 2.3 s.
 
+Strictness up to a round trip of 2.3 s would also cover a throttle's whole queue. On a route of 2.1 to 2.25 s with 10% loss it raised false alarms from
+170 to 806 in sixteen runs, so the exception stays.
+
 ## More margin?
 
 | Two hours each | Abandon at 2.7 s | At 2.5 s |
@@ -53,3 +56,4 @@ With that bug put back, five minutes on `lossy` break each over 20 times. Their 
 | a carrier replaced while its relay answered every ping | Its Hello was old, from before a sleep, and so went once a second. |
 | a scout closed just after it had brought the session back | Its turn ended for a dial before its first pong. |
 | a new carrier replaced after 2.1 s, under bursts of loss | Most likely the relay still lacked the handshake's last flight. Such a carrier now has the whole 2.75 s. |
+| a carrier closed 0.1 s after a false alarm, beside three that worked | A spare's dial was due, and needed its place. It is now parked for 3 s first. |
