@@ -247,8 +247,10 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 
 	w := wish{kind: p.usualKind(), urgent: hopeful == 0, reserve: 2}
 	w.victim = p.leastValuable(now, func(l *link) bool { return p.spent(now, l) })
-	if v := w.victim; v != nil && len(p.links) == MaxCarriers && proven > 0 && v.state == report.Abandoned && !v.cutShort {
-		w.notBefore = v.changed + revivalGrace // it may have been a false alarm
+	if v := w.victim; v != nil && len(p.links) == MaxCarriers && v.state == report.Abandoned && !v.cutShort {
+		if proven > 0 || hopeful > 0 && v.proven {
+			w.notBefore = v.changed + revivalGrace // it may have been a false alarm
+		}
 	}
 	// A lone tls link stalls for seconds at heavy loss, so a second comes before another try of UDP.
 	if !quicUp && (quicPending || hopeful == 1 && !d.udpWorked) {
