@@ -209,7 +209,9 @@ func (c *client) checkFailoverDials(j *judge, old term, failover record) {
 	}
 	dial, dialled := c.firstEvent(fault.from, failover.Time, evDial)
 	if dialled && c.addsSpare(fault.from, dial) {
-		dial, dialled = c.firstEvent(dial.Time.Add(time.Nanosecond), failover.Time, evDial)
+		if dial, dialled = c.firstEvent(dial.Time.Add(time.Nanosecond), failover.Time, evDial); !dialled {
+			return // this failover shows nothing either way
+		}
 	}
 	switch {
 	case !dialled:
@@ -220,8 +222,9 @@ func (c *client) checkFailoverDials(j *judge, old term, failover record) {
 }
 
 // addsSpare reports whether a dial made up for a missing carrier before the client
-// had logged any sign of the fault. Such a dial may fall due at any moment.
+// could know of the fault. Such a dial may fall due at any moment.
 func (c *client) addsSpare(fault time.Time, dial record) bool {
+	const unaware = 1200 * time.Millisecond // a quiet session's gap between probes, and a round trip
 	up := 0
 	for _, k := range c.carriers {
 		if k.covers(fault) {
@@ -229,7 +232,7 @@ func (c *client) addsSpare(fault time.Time, dial record) bool {
 		}
 	}
 	_, noticed := c.firstEvent(fault, dial.Time, evAbandoned, evClosed, evWaiting)
-	return up < carrierLimit && !noticed
+	return up < carrierLimit && !noticed && dial.Time.Sub(fault) <= unaware
 }
 
 // checkCopied looks for a confirm that no standby can have held: one for a stream

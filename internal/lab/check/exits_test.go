@@ -14,6 +14,7 @@ func TestOnlyOneUnknowingDialForAMissingSpareMayMeetAFailover(t *testing.T) {
 		"by chance":                    {func(story) {}, nil},
 		"after giving a carrier up":    {func(s story) { s.carrier(130.5, 13, evAbandoned) }, []string{p3NoDial}},
 		"after the session is waiting": {func(s story) { s.say("noticed", 130.5, evWaiting) }, []string{p3NoDial}},
+		"later than it could know":     {func(s story) { s["dial 11"].Time = at(131.3) }, []string{p3NoDial}},
 		"and then another":             {func(s story) { s.carrier(132.5, 12, evDial) }, []string{p3NoDial}},
 	} {
 		s := honest()
