@@ -66,6 +66,17 @@ func TestHelloChangesNothing(t *testing.T) {
 	}
 }
 
+// A restarted exit may answer a late copy of a Hello whose first answer the client has taken.
+func TestAnOfferDoesNotHideThatAJoinsKeysAreLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	_, lost := r.wire(x).greet(startHello(invite), join.Accepted)
+	w := r.wire(x)
+	w.greet(startHello(invite), join.Accepted)
+	w.exchange(lost.Seal(nil, 0, nil), join.TypeUnknown)
+}
+
 func TestNothingIsConfirmedBeforeTheStandbyCounts(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)

@@ -59,21 +59,19 @@ func (x *Exit) unbind(b *binding) {
 func (x *Exit) onData(run []trunk.Packet, slot join.Slot) {
 	route := run[0].Route
 	committed, offered := x.bindings.find(route, slot)
-	if committed == nil && offered == nil {
-		x.send(route, join.Unknown(slot))
-		return
-	}
 	if offered != nil && x.takeUp(offered, run[0].Data) {
 		if committed != nil {
 			x.unbind(committed) // the client has come round to this slot again
 		}
 		committed, run = offered, run[1:]
 	}
-	if committed == nil || len(run) == 0 {
+	if committed == nil {
+		// An offer may be to a late copy of a Hello that an earlier run accepted.
+		x.send(route, join.Unknown(slot))
 		return
 	}
 	s := committed.live.Load()
-	if s == nil {
+	if s == nil || len(run) == 0 {
 		return
 	}
 	s.do(func(now session.Time) {
