@@ -98,7 +98,7 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 	// Without enough pongs, loss could explain the silence.
 	telling := r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead
 	if !a.unreached && (swamped || telling && a.testimony != standbySaysDead) {
-		return a.ruleSlow(r, inUse)
+		return a.ruleSlow(r, inUse, swamped)
 	}
 	wait, redial := waitIfNobodyKnows, r.time >= redialIfNobodyKnows
 	switch a.testimony {
@@ -121,17 +121,21 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 // ruleSlow is rule for a primary that every relay still reaches. Its other
 // clients are waiting too, and whatever they all do about it adds to its load.
 // Relays are not trusted, though, so in the end the client acts regardless.
-func (a *arbiter) ruleSlow(r reading, inUse bool) ruling {
+func (a *arbiter) ruleSlow(r reading, inUse, swamped bool) ruling {
 	patience, longest := slowPatience, longestEase
 	if !inUse {
 		patience, longest = idleFactor*patience, idleFactor*longest
 	}
-	overdue := r.time >= patience
+	redial := patience
+	if inUse && !swamped {
+		// It may be that these relays' packets do not reach it, which they cannot tell.
+		redial, longest = redialIfAlive, leastEase
+	}
 	better := a.willing >= leastAnswers || a.testimony == othersSayDead
 	return ruling{
-		askStandby:     overdue,
+		askStandby:     r.time >= patience,
 		askOthers:      r.time >= patience+exitPatience && !a.fromStandby,
-		tryOtherRelays: overdue,
+		tryOtherRelays: r.time >= redial,
 		takeOver:       better && r.time >= patience+slowPatience,
 		ease:           min(max(r.time, leastEase), longest),
 	}

@@ -171,6 +171,11 @@ func (p *Pilot) planHellos(now Time, t *tunnel) {
 
 func (p *Pilot) sendHello(now Time, j *joint) {
 	copies, wait, ease := 1, denseHello, p.ease(j.tunnel)
+	if j.intent != join.Ask {
+		ease = min(ease, leastEase) // a user who comes meanwhile may depend on this one
+	} else if ease > 0 {
+		ease = max(ease, longestEase)
+	}
 	switch first := j.hellos == 0; {
 	case !first && j.mayBeUnlucky(now) && p.lossy():
 		j.heeded++

@@ -62,7 +62,11 @@ type pace struct {
 }
 
 func (p *Pilot) congested(now Time) bool {
-	return now < p.pace.congestedUntil || len(p.tunnels) > 0 && p.lead().core.Crowded()
+	if now < p.pace.congestedUntil || len(p.tunnels) == 0 {
+		return now < p.pace.congestedUntil
+	}
+	t := p.lead()
+	return t.core.Crowded() && (t.ease == 0 || !t.cutOff) // a slow exit has had its time
 }
 
 // notePong takes the round trip of a ping.

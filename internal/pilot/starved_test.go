@@ -50,3 +50,22 @@ func TestAStarvedPrimaryIsLeftInTheEnd(t *testing.T) {
 		return w.until(time.Minute, "failover", func() bool { return w.count(report.Failover) > 0 })
 	})
 }
+
+// To relays, a primary that their packets do not reach looks just like a starved one.
+func TestAUserEndsThePatienceWithADeafPrimary(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		primary := w.settle().primary()
+		w.Run(30 * second)
+		primary.Starve(time.Hour, 0)
+		dials := len(w.Dials)
+		w.Run(70 * second)
+		f := w.fetch(1000)
+		w.until(10*second, "a dial of another relay", func() bool { return len(w.Dials) > dials })
+		primary.Starve(0, 0)
+		took := w.until(5*second, "the session to resume", func() bool { return !w.Pilot.Troubled() })
+		if f.err() != nil {
+			t.Error(f.err())
+		}
+		return took
+	})
+}

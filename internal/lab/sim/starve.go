@@ -53,5 +53,6 @@ const longestTurn = 200 * time.Millisecond
 
 // Starve makes each packet take the exit this long to read. Relays still reach it.
 func (e Exit) Starve(cost, maxWait time.Duration) {
-	e.x.run.intake.cost, e.x.run.intake.maxWait = cost, maxWait
+	in := &e.x.run.intake
+	in.cost, in.maxWait, in.freeAt = cost, maxWait, min(in.freeAt, e.x.w.Now+maxWait)
 }
