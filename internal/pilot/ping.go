@@ -96,7 +96,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 		wait = sparsePing
 	case l == p.lull.leader && p.hurried(now):
 		wait = hurriedPing
-	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing:
+	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing && !p.takeoverAwaitsPongs():
 		wait = sparsePing // each one spends the allowance
 	case l.kind == carrier.TLS, !p.lossy() && len(p.links) > 2:
 		wait = 2 * densePing // few are lost, or TCP resends them
@@ -108,7 +108,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 func (p *Pilot) pingAgain(now Time, l *link, wait time.Duration) {
 	p.ping(now, l)
 	// A link that still delivers is a few pings from a false alarm, which costs more.
-	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty && !l.delivering() {
+	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty && !l.delivering() && !p.takeoverAwaitsPongs() {
 		wait = max(wait, sparsePing)
 	}
 	l.nextPing = now + p.repeatAfter(now, wait)
@@ -121,6 +121,12 @@ func (p *Pilot) wantsPongs() bool {
 		r := p.answers.since(t.opened)
 		return t.troubled && t.search == nil && (r.pongs < leastPongs || r.time < waitIfStandbySaysDead)
 	})
+}
+
+// takeoverAwaitsPongs reports whether a few more pongs are all that a failover
+// lacks. Sparing them would save little, and a lone link would take over 10 s.
+func (p *Pilot) takeoverAwaitsPongs() bool {
+	return p.wantsPongs() && slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.troubled && t.testimony == standbySaysDead })
 }
 
 func (p *Pilot) ping(now Time, l *link) {
