@@ -56,3 +56,17 @@ func TestAPolicerOnAShortRouteIsNotFlooded(t *testing.T) {
 		}
 	}
 }
+
+// The neighbour's drops once passed for a throttle's, and left the session a tenth as much.
+func TestANeighboursDeepQueueIsNotTakenForAThrottle(t *testing.T) {
+	t.Parallel()
+	var share float64
+	rates := []string{"4M", "6M", "9M", "12M", "16M"}
+	for _, rate := range rates {
+		r := measure(t, "clean,rtt=50ms,queue=1s,shared=2,rate-down="+rate, "beside-tcp")
+		share += r.Transfer / (r.Transfer + r.Neighbour) / float64(len(rates))
+	}
+	if share < 0.1 {
+		t.Errorf("the session took %.0f%%", 100*share)
+	}
+}

@@ -30,12 +30,13 @@ const (
 )
 
 type overrun struct {
-	arrived uint64 // bytes, in all
+	arrived, missed uint64 // bytes, in all
 	// Packets sent before cutAt were lost by our own doing.
 	cutAt time.Duration
 
 	queued  mark // the first of a stretch of packets that all met a queue
 	samples int
+	fullTo  time.Duration // until then, a long and level queue is taken to be full
 
 	yield yield
 	// The share of bytes that went missing in the last round or so, and arrived as of then.
@@ -54,14 +55,15 @@ type yield struct {
 	longest       int    // bytes sent between two of them
 }
 
-// mark is a packet that arrived, and how much had arrived by then.
+// mark is a packet that arrived, and how much had arrived and gone missing by then.
 type mark struct {
 	point
-	arrived uint64
+	arrived, missed uint64
 }
 
 // Missed takes each packet that a later one on its path has overtaken.
 func (c *Controller) Missed(s Stamp, size int) {
+	c.overrun.missed += uint64(size)
 	if y := &c.overrun.yield; s.At >= max(y.from, c.overrun.cutAt) {
 		y.lost += size
 	}
@@ -122,31 +124,33 @@ func (c *Controller) Queued(now time.Duration, s Stamp, queue time.Duration) {
 		return
 	}
 	if o.samples++; o.samples == 1 {
-		o.queued = mark{p, o.arrived}
+		o.queued = mark{p, o.arrived, o.missed}
 	}
 	sending := p.At - o.queued.At
 	arriving := sending + p.queue - o.queued.queue
 	if o.samples < stretchSamples || arriving < stretchSpan || p.total <= o.queued.total {
 		return
 	}
-	passed := float64(o.arrived-o.queued.arrived) / (1 - c.policer.usual())
+	arrived := float64(o.arrived - o.queued.arrived)
+	sent, passed := arrived+float64(o.missed-o.queued.missed), arrived/(1-c.policer.usual())
 	capacity := max(passed/arriving.Seconds(), minRate)
-	overrun := arriving.Seconds() > overrunFactor*sending.Seconds()
-	long := queue >= LongQueue
-	if long && !overrun {
-		// A full queue stretches nothing, and drops the excess. A slow sender
-		// has little to lose by a cut, so it allows only for chance.
-		factor := overrunFactor
-		if capacity < 2*slowRate {
-			factor = 1.15 + 3/math.Sqrt(float64(p.Sequence-o.queued.Sequence))
-		}
-		overrun = arriving >= 2*stretchSpan && float64(p.total-o.queued.total)/sending.Seconds() > factor*passed/arriving.Seconds()
+	stretched := arriving.Seconds() > overrunFactor*sending.Seconds()
+	// A full queue stretches nothing, and drops the excess. So does one that a
+	// neighbour fills, but less. A slow sender has less to lose by a mistake.
+	excess := overrunFactor
+	if capacity < 2*slowRate {
+		excess = 2 + 2/math.Sqrt(sent/packet)
+	}
+	full := queue >= LongQueue && arriving >= 2*stretchSpan && sent > excess*passed
+	if full {
+		o.fullTo = now + baseWindow
 	}
 	// What was sent before the last cut can still show that it was too small.
-	if overrun && (capacity < 0.7*c.rate || o.queued.At >= o.cutAt && (capacity < c.rate || long)) {
-		o.cutAt, o.samples, c.step = now, 0, step{}
+	fresh := o.queued.At >= o.cutAt
+	if (stretched || full) && capacity < 0.7*c.rate || fresh && (full || stretched && capacity < c.rate) {
+		o.cutAt, o.samples = now, 0
 		c.fall(now, p, min(capacity, c.rate))
-	} else if !long || overrun || arriving > 2*time.Second {
+	} else if queue < LongQueue || stretched || full || arriving > 2*time.Second {
 		o.samples = 0
 	}
 }
