@@ -53,7 +53,7 @@ one carrier now goes first, with the traffic and a ping, and the others follow i
 
 If it is silent, the others first took turns too. That passed 600 of 600 runs, and then a fleet showed the cost: after a
 mass blocking an idle user's request waited 3 s at p99, against 0.4 s. So keep-alives still take turns, but with a user
-waiting all carriers spoke after 0.4 s. Three of the 600 runs failed again, and [we later went back](#two-tests-that-no-design-passes).
+waiting all carriers spoke after 0.4 s. Three of the 600 runs failed again, and [we later went back](#a-quick-request-or-one-flow-at-a-time).
 
 ## Four flows at once
 
@@ -96,13 +96,14 @@ About 1 run in 1,000 still fails. A third of those are a new client's first dial
 would leave three tls carriers and not four for the first minute, for every such client, against a window of 1.6 s once in a client's life.
 
 Dialling one at a time has a price. Where UDP is blocked, a first fetch takes 3.1 s and not 1.9; on `lossy` its p99 went from 2.4 to
-4.1 s with real processes. Our first version also gave a tls dial 3.3 s and tried UDP twice more before the next. The simulator, whose TCP
+4.1 s with real processes. A tls dial that had to repeat itself counts twice until a pong shows an address known before, so a new client on a lossy
+network with no UDP often has three carriers for its first minute. Our first version also gave a tls dial 3.3 s and tried UDP twice more before the next. The simulator, whose TCP
 loses nothing, was content. A real client at 30% loss had no carrier for 45 s.
 
-## Two tests that no design passes
+## A quick request, or one flow at a time
 
 One test wanted an idle client's request answered within 0.7 s though its first carrier is blocked. Another wanted no two flows
-within a second if the address has changed in a blackout. Until an answer comes, the client sees the same in both. We had
+within a second if the address has changed in a blackout. With four quic carriers no client passes both, since until an answer comes it sees the same in each. We had
 settled that once by loosening the second test, which was the wrong way round, and an hour of chaos kept failing for it.
 
 | With a user waiting, if the first carrier is silent | Wait with one, two, three of four blocked (`clean`, p90) | Runs that break P5, of 2,000 | Clients that break it in an hour of chaos |
@@ -116,8 +117,8 @@ the failure rarer, so that any change which reshuffled the seeds could turn the 
 now 1.4 s for that one carrier, and the design's "the next data goes out on all live carriers" no longer holds.
 
 The cost is real. After a mass blocking, an idle user's first request misses the goal of 1 s. With three of four carriers blocked and
-30% loss, about 1 in 100 waits over 5 s. A tls carrier could vouch for the address at no risk, since TCP survives no change of it, but only
-if one of the four places were always given to the slower kind.
+30% loss, about 1 in 100 waits over 5 s. A tls carrier could vouch for the address at no risk, since TCP survives no change of it, and would pass
+both tests. But one of the four places would always go to the slower kind, and we have not built or measured that.
 
 ## The list that never arrived
 

@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -75,10 +76,12 @@ func TestTheLastDialOfAMinuteIsBrief(t *testing.T) {
 }
 
 func TestADialThatIsAnsweredLateMayHaveBeenTwo(t *testing.T) {
-	w := newWorld(t, "tcp-only", 1)
-	w.fault("blackout for=7s")
-	w.Run(6 * second)
-	w.fault("rebind to=100.64.0.1")
-	w.fetch(endless)
-	w.Run(time.Minute)
+	for _, outage := range []time.Duration{4 * second, 5 * second, 7 * second} {
+		w := newWorld(t, "tcp-only", 1)
+		w.fault(fmt.Sprint("blackout for=", outage))
+		w.Run(outage - 500*time.Millisecond)
+		w.fault("rebind to=100.64.0.1")
+		w.fetch(endless)
+		w.Run(time.Minute)
+	}
 }

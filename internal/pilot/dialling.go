@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
@@ -47,9 +48,8 @@ func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 		return
 	}
 	l.answered, l.judged, l.flow.last = true, false, now
-	if now > l.dialled+promptAnswer {
-		// An outage may have ended, on a new address. That doubt must outlast l's own.
-		l.flow.first = false
+	if now > l.dialled+time.Second && !l.flow.first {
+		// It was repeated, and an outage may have ended on a new address. That doubt must outlast l's own.
 		p.exposure.closed = append(p.exposure.closed, l.flow)
 		l.flow = flow{sure: now, last: now}
 	}
