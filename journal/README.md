@@ -11,6 +11,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Repair](repair.md) | Sending repair ahead of loss, and how much |
 | [Rate control](rate-control.md) | Finding the link's rate when loss means nothing |
 | [Slow links](slow-links.md) | Throttles, slow policers and longer routes |
+| [Standing streams](standing-streams.md) | Keeping every stream moving behind a throttle |
 | [Probing](probing.md) | How often to ask a quiet carrier, and crowds behind one queue |
 | [Three seconds](three-seconds.md) | One clock for a frozen carrier, and how much margin |
 | [Session memory](session-memory.md) | Lending memory that may be held for five minutes |

@@ -40,6 +40,24 @@ hand, and is given it and unpinned after 500 ms without a grant, so that what wa
 This costs 128 KB a stream and not 80. Of 5,000 stalled downloads, 31 still had a destination in back-off. The ones that
 we looked at had already overrun their size when they were pinned, or lacked room for one of loopback's 64 KB segments.
 
+## Third answer: pin only what is idle
+
+A chaos run then had a download wait 53 s after an outage. We suspected a lost window update. But 480 real sockets, stalled for 14 s
+after a fast, slow, unpaid or idle phase, showed about 70 destinations with *unacknowledged* bytes, and a window of zero.
+All had been pinned. Linux stretches only a buffer that is not (`tcp_clamp_window`), and after a drop for lack of
+memory it closes the window, so easing it by an eighth came too late. The sender is then on its retransmission timer,
+which a window update does not cut short. We found nothing for a receiver to send, so the drop has to be avoided.
+
+| | Destinations in back-off | Held beyond the charge, in all |
+|---|---|---|
+| pin, then ease | 67, 70 | none seen |
+| set the size back but unpin at once; an idle buffer borrows for its old window on waking (kept) | 2, 0 | 0.2 to 0.3 MB |
+| the same, leaving 32 KB above what it holds | 0, 1, 0 | 10 to 14 MB |
+
+The two are probably packets that came in the instant for which setting a size pins the buffer. An idle buffer stays pinned,
+since otherwise one user could have hundreds of large windows filled at once, unpaid. Its loan used to be refused
+whenever no carrier delivered, which is just when it matters; that rule is gone.
+
 ## The heap had a hole too
 
 In the same run 730 MB of the heap was pooled send batches. Each is a quarter of a megabyte, and on an overloaded machine

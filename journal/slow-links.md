@@ -87,7 +87,7 @@ drained. A route's delay comes at once and stays level. After two round trips of
 
 The last was meant to keep a full queue, which is level too, from passing for a route. That guard now starts at 55% loss.
 
-## What is left
+## What was left
 
     larchway lab sim censor --seed 5000 --seeds 400 --profile 'clean,loss=10%,freeze=25%;
         15s: throttle flow=busiest rate=64k for=50s; 30s: throttle flow=busiest rate=64k dir=up for=30s'
@@ -95,3 +95,4 @@ The last was meant to keep a full queue, which is level too, from passing for a 
 This throttles two carriers in turn, among the scenario's other faults, under a load several times what they pass.
 It broke P4 in about 50 runs before these changes, in more half way through them, and in 16 after. Most are stalls of 5 to 13 s that
 begin as the throttle's 2 s queue fills in both directions. Judging a long queue's losses three times sooner did not help.
+[Nudges and a brake](standing-streams.md) later took that to none, and the last row of the table above to 2.3 s.

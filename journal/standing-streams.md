@@ -1,0 +1,68 @@
+# Streams that stand still behind a throttle
+
+## The problem
+
+P4 says that streams make progress while one carrier delivers, and the checker allows 5 s. Chaos runs broke that now and then,
+and the simulator hardly ever, because it drew no throttle. The scenario `weather` draws what chaos does, and stalled
+a stream in 64 of its first 600 seeds.
+
+A throttle of 64 kbit/s with 2 s of queue each way leaves one second of the five. Traces showed three things.
+
+- Senders offered it 100 to 600 KB/s for seconds. Packets that time out leave the window, so the window held nothing back,
+  and the receipts that would have told the truth were ignored as stale.
+- A stream's next bytes were lost twice, at 4 s a try, while its turns went to later bytes that were no use yet.
+- Receipts alone took 6 to 8 KB/s of the 8.
+
+## What was done
+
+Runs with a stall, on quic carriers only. From the third row on, the link was 4 Mbit/s, to make sweeps quicker.
+
+| | Runs |
+|---|---|
+| before | 99 of 900 |
+| **nudges**: a few of the bytes that the peer needs next, every 0.3 s, in shared packets | 32 of 900 |
+| and the rate is measured from what leaves a long queue, stale packets included; receipts are spaced | 21 of 900 |
+| without the old rule that gave streams a packet every 400 ms | 13 of 900 |
+| and a **brake** when receipts are half a second later than usual | 18 of 1,800 |
+| and at a crawl a stream's first bytes are nudged at once | 7 of 1,800, and 11 of 2,400 new seeds |
+
+Unchanged, the scenario now stalls 3 of the same 600 seeds, and 7 of 1,000 new ones. Four of those ten are on tls carriers.
+
+A nudge keeps the letter of the promise more than its spirit, since 100 bytes are no TLS record. The brake and the
+measurement are what shorten a fetch. Nudges of a third of the rate made an overloaded link's median fetch 16% slower,
+by undoing the order in which replies are served.
+
+## What the comparison caught
+
+Each step ran against the build before on 800 random `lab model` networks, of 64 kbit/s to 20 Mbit/s. The last of these needed 240 more, with a TCP neighbour.
+
+- **A flood that was already there.** At 20 ms with loss in bursts, the policer test took its drops for fades, and the rate grew to
+  a hundred times the limit. Six of 400 networks were offered 9 to 37 times what passed. Growth is paid for in bytes *sent*, so it now
+  stops while under 30% arrive, and three poor seconds in a row cut the rate however uneven the loss.
+- **A brake on long routes.** The first compared receipts with the least round trip, and tripled fetches' tail at 600 ms. The usual
+  round trip now follows receipts, but rises by only a second in five.
+- **A brake after a pause.** Answers ask for no receipt, so a quiet spell looked like late ones. An existing test caught that.
+- **A neighbour's full queue passed for a throttle.** Beside TCP with 1 to 2 s of buffer our rate fell to about half, and this one
+  landed before we saw it. Demanding 1.15 times more sent than passed, beyond chance, left 73% of the old rate. Twice as much leaves 88%,
+  and stalls no more streams.
+
+One cost stays. With the main job on a link under 1 Mbit/s, which cannot carry it, nudges for hundreds of streams take a third of the download's bytes,
+and the download waits over 5 s in 67 of 97 such runs, against 52. The main job on `lossy` did not move.
+
+## What did not help
+
+Stalls of over 3.5 s in 1,000 runs were 44. Chance is about seven.
+
+| Tried | Stalls |
+|---|---|
+| starting slowly again after a brake | 59 |
+| nudging on benched paths | 57 |
+| starting from 20 KB/s on leaving a shunned path | 46 |
+| half as many nudges again | 45 |
+| nudging after 0.4 s at a crawl | 38 |
+
+Most of what is left is two queues that fill in turn: one end floods before it can know, and then the other, so a request
+and its reply each wait 2 s and lose a try.
+
+Among the random networks, fetches were furthest from what the link allows at round trips of 20 to 50 ms under 8 Mbit/s: up to nine times.
+Growing more slowly there changed nothing.
