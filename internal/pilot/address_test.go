@@ -85,3 +85,19 @@ func TestADialThatIsAnsweredLateMayHaveBeenTwo(t *testing.T) {
 		w.Run(time.Minute)
 	}
 }
+
+func TestAScoutThatWasForgottenIsPatient(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.busy()
+	w.Suspend()
+	w.Run(40 * second)
+	w.fault("blackout")
+	dials := len(w.Dials)
+	w.Pilot.Wake(w.Clock())
+	w.Resume()
+	w.Run(50 * time.Millisecond)
+	w.fault("rebind to=100.64.0.1")
+	if w.Run(900 * time.Millisecond); len(w.Dials) != dials+1 {
+		t.Errorf("new flows at %v", w.Dials[dials:])
+	}
+}

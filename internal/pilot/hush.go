@@ -31,6 +31,8 @@ const (
 	scoutLife = carrier.IdleTimeout - 10*time.Second
 	// scoutTurn is how long a scout goes first after sleep.
 	scoutTurn = 1500 * time.Millisecond
+	// rebornPings go at once on a scout that is a new flow, as it then says nothing for a second.
+	rebornPings = 4
 	// dialTurn is how long an unanswered dial keeps a scout or another dial waiting.
 	dialTurn = 2200 * time.Millisecond
 	// firstTurn is for a new client's first dial, since UDP may be blocked.
@@ -58,8 +60,8 @@ func (p *Pilot) maySend(now Time, l *link) bool {
 		p.Wake(now)
 		return false
 	}
-	if l.reborn > p.woke+scoutTurn && now > l.reborn+hurriedPing && now < l.reborn+dial.Gap && l.heard < l.reborn {
-		return false // a new flow in an outage is as patient as a dial
+	if l.reborn > 0 && now > l.reborn+hurriedPing && now < l.reborn+dial.Gap && l.heard < l.reborn {
+		return false // a new flow is as patient as a dial
 	}
 	if now > l.sent+rest {
 		l.roused = now
@@ -165,6 +167,9 @@ func (p *Pilot) planScout(now Time) {
 		l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
 		if l.lastSure, l.reborn = l.heard, 0; now >= l.sent+natTimeout {
 			l.reborn = now
+			for range rebornPings {
+				p.ping(now, l)
+			}
 		}
 		p.outputs.Push(Output{Kind: SaveGate})
 	}
