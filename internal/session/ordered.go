@@ -17,7 +17,7 @@ const (
 	// What a path has held for this long is sent on another too.
 	maxPipeAge = 2500 * time.Millisecond
 	// A segment that is lost a few times in a row holds a path up for so many round trips.
-	unluckyRounds = 7
+	unluckyRounds = 10
 	// Each packet on a path risks a hole, so it waits this long for an answer on
 	// the same path. Its receipt does not wait, since any path takes that.
 	pipeQuiet = 150 * time.Millisecond
@@ -65,7 +65,7 @@ func (p *path) clogged() bool     { return p.receipted < p.pipe.cloggedTo }
 func (s *Session) clog(p *path) {
 	var list [maxPaths]*path
 	if !p.clogged() && s.held(p) > unluckyRounds*s.crowd.bare.Value() && len(s.livePipes(list[:0])) == 1 {
-		p.pipe.window.Cut()
+		p.pipe.window.Cut(s.crowd.bare.Value())
 	}
 	p.pipe.cloggedTo = p.oldest() + uint64(p.judged) + 1
 }

@@ -93,12 +93,16 @@ func TestOrderedLonePathThatWasSlowGetsLessForAWhile(t *testing.T) {
 	}
 	w.Run(10 * time.Second)
 	usual := read(time.Second)
-	for range 3 {
-		fault(t, w, "hold flow=busiest dir=down for=2s")
-		w.Run(2600 * time.Millisecond)
+	fault(t, w, "hold flow=busiest dir=down for=2s")
+	w.Run(2 * time.Second)
+	var most uint64 // given to the path at once
+	for range 30 {
+		before := p.Exit.Paths()[0].BytesSent
+		w.Run(20 * time.Millisecond)
+		most = max(most, p.Exit.Paths()[0].BytesSent-before)
 	}
-	if soon := read(time.Second); soon > usual*5/6 {
-		t.Errorf("it carried %d bytes a second at once, of %d", soon, usual)
+	if most > usual/4 {
+		t.Errorf("it was given %d bytes at once, and carries %d a second", most, usual)
 	}
 	w.Run(5 * time.Second)
 	if later := read(time.Second); later < usual*9/10 {

@@ -10,8 +10,9 @@ const (
 	minWindow   = 16 * packet
 	firstWindow = 64 * packet
 	maxWindow   = 16 << 20
-	// After a cut the window grows so much a round, or it would overrun a slow link again.
-	cutGrowth = 1.2
+	// After a cut the window grows so much a round, or to what is delivered in
+	// cutSpan. More would overrun a slow link again.
+	cutGrowth, cutSpan = 1.2, 500 * time.Millisecond
 )
 
 // Window bounds the bytes in flight on a path whose carrier resends and has
@@ -25,7 +26,8 @@ type Window struct {
 	bytes   int
 	settled bool // it has been too large once, and now moves by half steps
 
-	cut bool // and not yet back at its first size
+	cut   bool // and not yet back at its first size
+	floor int  // of the last cut
 
 	firstSent time.Duration // of the packets delivered in the round
 	since     time.Duration // the start of the round
@@ -42,7 +44,12 @@ func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 func (w *Window) Small() bool { return w.Bytes() <= 3*minWindow/2 }
 
 // Cut shrinks the window at once, since the carrier has held bytes for too long.
-func (w *Window) Cut() { w.bytes, w.cut = max(w.Bytes()/3, 2*packet), true }
+// On a long route resends are the likelier reason, and a small window is costly.
+func (w *Window) Cut(rtt time.Duration) {
+	rounds := max(rtt.Seconds()/0.1, 1)
+	w.floor = min(int(2*packet*rounds*rounds), minWindow)
+	w.bytes, w.cut = max(w.Bytes()/3, w.floor), true
+}
 
 // Sent notes how many bytes are now in flight.
 func (w *Window) Sent(inflight int) {
@@ -83,7 +90,8 @@ func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration
 		w.long = long
 		least := minWindow
 		if w.cut {
-			want, least = min(want, have*cutGrowth), min(w.bytes+packet/4, minWindow)
+			sure := float64(w.delivered) * cutSpan.Seconds() / took.Seconds()
+			want, least = min(want, max(have*cutGrowth, sure)), min(w.bytes+w.floor/8, minWindow)
 		}
 		w.bytes = max(int(want), least)
 		w.cut = w.cut && w.bytes < firstWindow
