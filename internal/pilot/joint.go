@@ -55,12 +55,12 @@ func (j *joint) overdueAt() Time {
 	return max(j.started, j.tunnel.changed) + joinPatience
 }
 
-// mayBeUnlucky reports whether loss alone could explain why a Hello that the session
-// waits for is unanswered. It is then repeated whatever else says to hold back.
+// mayBeUnlucky reports whether loss alone could explain why j's Hello is unanswered.
+// A session or a link hangs on it, so it is then repeated whatever else says to hold back.
 func (j *joint) mayBeUnlucky(now Time) bool {
 	const tries = 10
 	l := j.link
-	return j.heeded < tries && j.tunnel.troubled && j.intent != join.Ask && l.kind == carrier.QUIC && now < l.heard+sparsePing
+	return j.heeded < tries && j.intent != join.Ask && l.kind == carrier.QUIC && now < l.heard+sparsePing
 }
 
 func (t *tunnel) jointOf(path session.PathID) *joint {
@@ -177,7 +177,7 @@ func (p *Pilot) sendHello(now Time, j *joint) {
 		ease = max(ease, longestEase)
 	}
 	switch first := j.hellos == 0; {
-	case !first && j.mayBeUnlucky(now) && p.lossy():
+	case !first && (j.tunnel.troubled || p.pace.hellos.exhausted(now)) && j.mayBeUnlucky(now) && p.lossy():
 		j.heeded++
 		wait, ease = max(wait, j.link.rtt*7/4), 0
 	case p.pace.hellos.exhausted(now) && !p.thrifty:
