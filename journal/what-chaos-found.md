@@ -173,3 +173,66 @@ Every change to the checker and to an existing fault test was read again. Three 
 | A test of probing watched a longer route for one minute, where it had watched ten. | 17 and 27 packets a second, against limits of 9 and 23 | Ten minutes again, but with limits of 18 and 31. |
 | A test of a new address in a blackout lost its idle clients' fetches. | `rebound.P5` in 1 of 12 seeds, the price of [answering quickly after a lull](address-changes.md) | The old workload runs too, and is held to `P5.six` and `P5.apart` only. |
 | Any partition excused a late resume. | nothing seen | Mended, as above. |
+
+## Ten more hours
+
+Each round was seven to nine runs of 500 clients side by side, each on its own 8-core virtual machine, with seeds not used before and
+the newest build. A run had 6 to 9 minutes of faults, about 250 a minute. Numbers are clients in breach. P1 held throughout,
+as did every clause of P3 about bytes. No node crashed, and every client could fetch afterwards.
+
+| Build | Seeds | Minutes | Runs passed | P2 | P3 | `P4.abandon` | `P4.progress` | P5 | `carriers.*` |
+|---|---|---|---|---|---|---|---|---|---|
+| 86bb041 | 11100 to 11106 | 56 | 0 of 7 | 2 | 1 | | 2 | 11 | not judged |
+| ecf5ea2 | 11200 to 11207 | 69 | 1 of 8 | 1 | | 3 | 1 | 15 | not judged |
+| b6c035b | 11300 to 11307 | 72 | 1 of 8 | | | 2 | 2 | 12 | not judged |
+| a03aba5 | 11400 to 11407 | 64 | 4 of 8 | | | | | 4 | not judged |
+| 4f17bbb | 11500 to 11507 | 64 | 1 of 8 | | | | 3 | 8 | 3 |
+| 8807199 | 11600 to 11607 | 64 | 3 of 8 | | | | | 4 | 2 |
+| 13275df | 11700 to 11707 | 64 | 1 of 8 | | 1 | 4 | 3 | 5 | 21 |
+| c64c823 | 11800 to 11807 | 64 | 1 of 8 | | 1 | 9 | | 1 | 5 |
+| d7a8bba | 11000 to 11007, 11013 | 71 | 0 of 9 | | | | 3 | 4 | 8 |
+
+Seed 11207 ran on 2566127, which has the same product. The row of 13275df leaves out the clients of seed 11700,
+which broke P4, P5 and `carriers.*` widely: UDP was blocked for 64 s in all, the machine fell behind, and the probe took 3.9 s. It took 1.1 s in
+11402, and under 0.4 s in every other run. Sixty clients on tls cost as much CPU as on 86bb041, so we blame the machine.
+
+Two runs on six machines, of 150 clients for 440 s, broke nothing: 269 failovers on 57b8540, and 132 on c64c823. The second had seven
+power losses, with empty and old disks, six pauses and seven partitions. In the first, an exit that lost power was never restarted, by our mistake.
+
+Every breach of P5 but one followed a NAT's change of address in a blackout. Of the first 26, twelve were clients that started in the blackout,
+and six had a request that ended a lull. [Address changes](address-changes.md) has the fixes. These were the other instructive ones:
+
+| Seen | It needed | Cause |
+|---|---|---|
+| stalls of 7 to 16 s, with `session_waiting` once a second | a pause or a hold of about 29 s | Stale packets made a link seem recently heard, so it was let speak. It had not *sent* for longer than a NAT remembers, which was taken for sleep and hushed every link. That repeated for 28 s. |
+| a failover after 11 to 13 s | one carrier, and signs of congestion or of freezing | A takeover waits for 14 pongs, and such a link was pinged once a second. The number had just risen from 10, for a good reason. |
+| abandoned after 3.1 to 3.8 s | all carriers frozen as a request ended a lull | The fourth carrier's turn came after 3 s. A fix for P5 made this, and it was the commonest breach for two rounds. |
+| 15 s without a byte after a partition healed | relays that heard the exit, but could not reach it | The exit looked starved, so it was asked ever more rarely. The fix for starved exits made this. |
+| a new carrier abandoned unasked | a change of network | The machine's addresses were first read 1 s into the outage, just after a dial had come up from the new one. |
+| 5 to 8 s without a byte | the only carrier throttled to 64 kbit/s | Its late pongs counted as congestion, so no second carrier was dialled for over 70 s. |
+
+Three of the six were made by other recent fixes, each of which had passed its own tests and the simulator's fixed seeds.
+One quiet hour proves little, too: a03aba5 showed no stall, though the first row's fault was in it.
+
+The lab was wrong twice.
+
+- A hold's packets were delivered when it ended, even through a later blackout, while the log had the flow frozen. The client heard them,
+  and was judged late. Dropping them would have made the fault milder, so the log now has that moment's thaw.
+- `P3.no-dial` took a quiet minute to mean that a client had no reason to dial. One had a single carrier, since its other relays were resting,
+  and a rest ended 0.97 s after its exit died. Our first excuse lasted until the client logged trouble, which a failover often does not. It now lasts 1.2 s.
+
+A slow machine can fail `carriers.healthy` and `carriers.kept` while the probe stays low, since the middlebox runs ahead of the clients.
+Most of those breaches came in the last seconds, when all 500 fetch at once.
+
+These were seen in the last round, and were open at its end. `lab check --timeline` was written for such tracing.
+
+| Seed | Clause | What happened |
+|---|---|---|
+| 11007 | `P5.six` | A new client's first dial moved, was given up after 1.7 s, and was counted once. |
+| 11006, and 11804 | `rebound.P5` | After sleep the scout was a new flow, and moved before its repeat, under a second later. |
+| 11002 | `rebound.P5` | After five dials, two carriers took their turns from a new address. |
+| 11004 | `P5.apart` | Two forgotten flows each sent a packet as the process woke. Most likely it was paused with both in hand. |
+| 11001, 11004 | `P4.progress` | New tls carriers at 30% loss, with the streams of an outage waiting. |
+| 11005 | `P4.progress` | The only carrier was throttled upward to 64 kbit/s. |
+| 11001 | `carriers.kept` | A carrier came up 26 ms before its dial's deadline, which then ended it. |
+| 11000, 11003, 11005, 11013 | `carriers.*` | False alarms in the first seconds of a run, or after its last fault. Not traced. |
