@@ -44,6 +44,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Client as arbiter](client-as-arbiter.md) | Why the client decides who its primary is |
 | [Five minutes](five-minutes.md) | Whose clock ends a session |
 | [Kernel buffers](kernel-buffers.md) | Holding destinations' sockets to a budget |
+| [Starved exits](starved-exits.md) | Why an exit short of CPU lost its sessions, and how it keeps them |
 | [Exit capacity](exit-capacity.md) | A gigabit for 5,000 sessions, and what gives way under overload |
 | [Invite format](invite-format.md) | Twelve whole relays in one link |
 | [Relay assignment](relay-assignment.md) | Which relays an account learns of |

@@ -44,7 +44,8 @@ states of four joins and 4 their replay windows.
 
 An emptied exit was to return to within 10% of its first size, and does not: 26 MiB at the start, and 59 after 5,020 stalled
 downloads. Its live heap is 5 MB larger, with 5,501 tombstones. The runtime's records of spans, the collector's bitmaps and the like had
-reserved 25 MB by then, against 4 at the start, and it has no call to give them back.
+reserved 25 MB by then, against 4 at the start, and it has no call to give them back. It is no leak: a test watches
+every ended session and its record being collected, and over four rounds of 50 the heap grew by 44, 22 and 8 KB.
 
 ## When 5,020 downloads came back
 
@@ -73,8 +74,8 @@ than none; 4 ms was kept.
 
 It gives up throughput for waits, which is the order that we want. The rest stayed at or near its limit of 100 ms, since pages,
 calls and uploads never rest and filled the cores by themselves. Refusing new sessions for want of CPU was left out at
-first, because exits that are all strained would refuse everybody. A strained exit now sends them only to one that is not. That
-has a test, but has not been measured under load.
+first, because exits that are all strained would refuse everybody. A strained exit now sends them only to one that is not.
+[Starved exits](starved-exits.md) has what happens when resting is not enough.
 
 The first version began a rest after any packet, so a call could keep a download from its turn. It now runs from the
 streams' own last turn (37660fc); the table is from before that.

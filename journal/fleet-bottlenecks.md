@@ -165,6 +165,6 @@ of the cause, but is not all of it.
 
 ## What is still open
 
-- That overload. The manual asks for an idle core on each exit, which is no cure.
+- That overload has [its own page](starved-exits.md). The cure has not run at the full size.
 - Sessions that lose every carrier miss the goal of 99% in 30 s.
 - The full size has run at 0.005 of the design's traffic, and only on clean links.

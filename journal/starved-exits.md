@@ -1,0 +1,66 @@
+# An exit that is starved of CPU
+
+An exit with too little CPU lost most of its sessions, and sometimes stayed down after the CPU returned.
+[docs/fleet.md](../docs/fleet.md#starved-exits) has the method and the figures before and after.
+
+## What fed the overload
+
+We read the exit's counters and socket queues every few seconds, profiled it with `perf`, and then counted the clients'
+packets by kind in the simulator, where an exit can be given a fixed time for each packet.
+
+| Seen | Cause | Remedy |
+|---|---|---|
+| 8 MB in the socket, read at 300 packets a second | A buffer sized for a gigabit held over 20 s. | It is sized by the rate of reading. |
+| 46 packets read and 459 sent, each second | Timers crowded out the receipts that would have cancelled them. | Timers, readers and Hellos take short turns. A late session takes all its input before it answers. |
+| No rest for bulk, and no session sent away | Strain needed 64 alarms in 50 ms, which a starved exit never rings. | One alarm that is 50 ms late counts. |
+| Links between exits dropped, and every session was told twice | Each end counted silence while the heartbeats lay unread. | Only a reader that waits for the peer counts. |
+| 0.6 packets a second from each client became 12, over half of them Hellos | Each silence woke an idle session, and began questions to three exits on four carriers. | A primary that relays still reach is slow, and is asked less. |
+| Sessions lost | With no answer from any exit the client left its primary, and then gave the standby 4 s. | It leaves only when relays reach neither, and waits for a standby that they do reach. |
+
+The fifth is why the overload outlasted its cause. In the simulator, exits that were given back 1.5 times what their
+clients needed still had 54 to 87 of 100 in trouble a minute later. They now have 0 to 2 a minute and a half later, over 12 seeds.
+It also explains why [dropping stale Hellos](fleet-bottlenecks.md#16-an-exit-that-is-short-of-cores-can-stay-down) did
+not help: the queue of Hellos was an effect.
+
+## Who should notice
+
+We first let the client infer a slow exit, from relays that answer and do not say NoExit. That ended the Hellos, but a
+partly starved exit answers on some carriers, which looks like loss, and the client's dense retries went on. So the exit
+now says that it is swamped, in a byte after an answer's padding. A note would have needed receipts, which are what the exit drops.
+
+| 800 sessions, exits stopped for nearly all of each 100 ms; one run each | Fetch p50, p99 | Dropped at one exit's socket, a second |
+|---|---|---|
+| The exit's changes alone | 5.3 s, 14 s | not counted |
+| and the client's inference; the link between the exits also dropped twice | 10.4 s, 26 s | 600 to 4,300 |
+| and the exit's word, with the links fixed | 1.5 s, 5.4 s | 0 to 330 |
+
+## Turns
+
+With 60 busy loops on the exits' core, one run each, a reader that gave way after every 32 datagrams carried 4 to 47 kB/s of
+payload. After every 128 it carried 21 to 52, and never giving way 26 to 88. We took 128, since a reader with
+no limit leaves nothing for answers once its input alone fills the core. The runs are too few to rank the last two.
+
+Packing several sessions' answers into one send was not built, for [the same reason as before](exit-capacity.md#one-timer-for-each-session).
+
+## Wrong guesses
+
+- **That busy sessions' retries were the load.** Counting every session as crowded changed nothing: a fetch p50 of 12.5 s either way.
+- **That no session should be given up while no exit answers** (9e9ae09). Applications then waited six minutes for
+  exits that were dead. Relays can tell dead from starved, so their word decides.
+- **That any answer shows the standby to be better.** Half of the seeds had takeovers between equally starved exits. It now
+  takes ten answers, each followed by a probe of the primary.
+- **That any open exit can take sessions.** With all exits nearly full, sessions were passed round, and 2 of 12 seeds did
+  not recover. Most of the others must now be open.
+- **That relays always notice a partition.** One that stops only their packets to the exit looks like starvation, and a user waited 15 s after it
+  healed. A waiting user now keeps the probes at one a second, unless the exit said that it is swamped.
+
+## Congestion is still diagnosed twice
+
+The pilot measures a queue by pongs, and the session by receipts. We looked at merging them and did not. The exit has no
+pongs, and the pilot needs its figure just when no receipt comes. The difference between the two also tells a slow exit
+from a slow link. Each now hears the other's verdict, through `Crowded` and `Ease`.
+
+## What is left
+
+Probes for P4 cost a starved exit more than its payload does, so its goodput falls faster than its CPU. Relays'
+pongs could vouch for spare carriers while the exit is swamped. None of this has run at the fleet's full size.
