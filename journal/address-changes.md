@@ -81,6 +81,10 @@ Pongs told of a change after a second or more. In 5,000 runs of `censor` and `ch
 all down to coincidence. Having the relay speak up at the first packet from a new address left 14. That message is also the
 challenge that RFC 9000 asks for, which the relay had lacked.
 
+Our first version gave an unproven address 16 packets in 2 s and then dropped the carrier, and the changelog said that an older client would be slow for
+10 s. Nobody had run one. Its gate was full of the four moved flows, so 76 of its 85 fetches failed. One budget for the whole relay lets it
+work, and bounds a forger better, since carriers cost nothing to open.
+
 Reading those 14, and then each new batch, showed that most were bugs and not coincidences:
 
 | Seen | Cause |

@@ -90,47 +90,17 @@ func TestOnlyNewerPacketsMoveTheReturnAddress(t *testing.T) {
 	c.echo(t, "and no repeat before this")
 }
 
-func TestANewAddressGetsLittleUntilItsTokenComesBack(t *testing.T) {
+func TestANewAddressIsToldOfAndWorksMeanwhile(t *testing.T) {
 	relay := startRelay(t)
 	p := newPath(t, relay.Addr(), 0, nil)
 	c := dial(t, p.target(), carrier.Options{})
-	id := testkit.Receive(t, relay.accepted)
 	moved := p.move()
-	c.echo(t, "from the new address")
-	token, source, ok := carrier.ParsePong(testkit.Receive(t, c.moves).Payload)
+	for range 100 {
+		c.echo(t, "from the new address")
+	}
+	_, source, ok := carrier.ParsePong(testkit.Receive(t, c.moves).Payload)
 	if !ok || source.String() != moved.LocalAddr().String() {
-		t.Fatalf("told of a move to %v, not %v", source, moved.LocalAddr())
-	}
-
-	const flood = 100
-	answer := func(token []byte) {
-		before := relay.messages.Load()
-		c.Send([]carrier.Message{{Type: carrier.Moved, Payload: token}})
-		c.say("last")
-		testkit.Eventually(t, "the relay has it", func() bool { return relay.messages.Load() > before })
-	}
-	download := func() {
-		relay.Send(slices.Repeat([]carrier.Envelope{{Carrier: id, Message: carrier.Message{Type: carrier.Data, Payload: []byte("flood")}}}, flood))
-	}
-	// count reads up to the echo of a message that is sent after the token.
-	count := func() (n int) {
-		for c.say("end"); ; {
-			switch string(testkit.Receive(t, c.messages).Payload) {
-			case "flood":
-				n++
-			case "end":
-				return n
-			}
-		}
-	}
-	answer([]byte("a guess!"))
-	download()
-	answer(token)
-	if n := count(); n > flood/2 {
-		t.Errorf("an unproven address got %d packets", n)
-	}
-	if download(); count() != flood {
-		t.Error("a proven address is still rationed")
+		t.Errorf("told of a move to %v, not %v", source, moved.LocalAddr())
 	}
 }
 

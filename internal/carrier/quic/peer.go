@@ -16,10 +16,8 @@ type peer struct {
 	id carrier.ID
 	// addr is the source of the newest authentic packet.
 	addr atomic.Pointer[netip.AddrPort]
-	// move is nil unless addr is unproven, and rationed counts the packets for
-	// such an address since the last sweep.
-	move     atomic.Pointer[move]
-	rationed atomic.Int32
+	// move is nil unless addr is unproven.
+	move atomic.Pointer[move]
 	// heard is set by every authentic packet and cleared by every sweep.
 	heard atomic.Bool
 
@@ -67,9 +65,9 @@ func (p *peer) open(packet udpio.Packet, reply func(*peer, carrier.Message)) (ca
 	return m, true
 }
 
-func (p *peer) add(batch *udpio.Batch, m carrier.Message) {
+func (p *peer) add(batch *udpio.Batch, m carrier.Message, r *ration) {
 	to := *p.addr.Load() // first, since a move is stored before its address
-	if !p.mayHave(m) {
+	if !r.allows(p, m) {
 		return
 	}
 	p.outMu.Lock()

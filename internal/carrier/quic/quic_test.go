@@ -107,23 +107,37 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 	}
 }
 
-func TestOnlyACarrierThatKeepsOutrunningItsRationIsEnded(t *testing.T) {
-	p := newPeer(2, seal.Secret{}, 0, netip.MustParseAddrPort("192.0.2.1:1"), time.Now())
-	p.follow(netip.MustParseAddrPort("192.0.2.2:1"), carrier.Message{Type: carrier.Ping})
-	sweeps := func(packets int) (n int) {
-		for ; n < 100; n++ {
-			for range packets {
-				p.mayHave(carrier.Message{Type: carrier.Data})
-			}
-			if !p.renewRation() {
-				break
+func TestUnprovenAddressesShareOneRation(t *testing.T) {
+	var r ration
+	var peers [2]*peer
+	var token []byte
+	there := netip.MustParseAddrPort("192.0.2.2:1")
+	for i := range peers {
+		peers[i] = newPeer(2, seal.Secret{}, 0, netip.MustParseAddrPort("192.0.2.1:1"), time.Now())
+		notice, _ := peers[i].follow(there, carrier.Message{Type: carrier.Ping})
+		token, _, _ = carrier.ParsePong(notice.Payload)
+	}
+	expect := func(p *peer, want int) {
+		t.Helper()
+		n := 0
+		for range 2 * rationSize {
+			if r.allows(p, carrier.Message{Type: carrier.Data}) {
+				n++
 			}
 		}
-		return n
+		if n != want {
+			t.Errorf("%d packets passed, want %d", n, want)
+		}
 	}
-	if quiet, busy := sweeps(ration), sweeps(ration+1); quiet != 100 || busy != hungrySweeps-1 {
-		t.Errorf("it survived %d quiet sweeps and %d busy ones", quiet, busy)
+	expect(peers[0], rationSize)
+	expect(peers[1], 0)
+	for _, p := range peers {
+		p.follow(there, carrier.Message{Type: carrier.Moved, Payload: token})
 	}
+	expect(peers[0], 0) // that was not its token
+	expect(peers[1], 2*rationSize)
+	r.renew()
+	expect(peers[0], rationSize)
 }
 
 func TestAHandshakeThatSleptThroughItsTimeSendsNothing(t *testing.T) {

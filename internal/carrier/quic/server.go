@@ -34,6 +34,7 @@ type Server struct {
 	handler carrier.ServerHandler
 	pipe    *pipe
 	lobby   lobby
+	ration  ration
 	closed  chan struct{}
 	busy    sync.WaitGroup // all that may call the handler
 
@@ -191,7 +192,7 @@ func (s *Server) Send(envelopes []carrier.Envelope) {
 		if batch == nil {
 			batch = s.batch(p.id)
 		}
-		p.add(batch, e.Message)
+		p.add(batch, e.Message, &s.ration)
 	}
 	if batch != nil {
 		_ = batch.Send() // a carrier may lose any packet
@@ -201,7 +202,7 @@ func (s *Server) Send(envelopes []carrier.Envelope) {
 func (s *Server) signal(p *peer, m carrier.Message) {
 	batch := s.batch(p.id)
 	for range signalCopies {
-		p.add(batch, m)
+		p.add(batch, m, &s.ration)
 	}
 	_ = batch.Send()
 }
@@ -272,11 +273,12 @@ func (s *Server) sweepUntilClosed() {
 // sweep ends silent carriers, without a word: their flows are long forgotten.
 func (s *Server) sweep(now time.Time) {
 	s.lobby.expire(now)
+	s.ration.renew()
 	for _, p := range s.removeIf(func(p *peer) bool {
 		if p.heard.Swap(false) {
 			p.expires = now.Add(carrier.IdleTimeout)
 		}
-		return !p.renewRation() || now.After(p.expires)
+		return now.After(p.expires)
 	}) {
 		s.ended(p)
 	}
