@@ -361,6 +361,16 @@ func TestANewClientWhoseFirstTCPDialIsLostTriesAnother(t *testing.T) {
 	})
 }
 
+func TestTheLastDialIsSpentBesideAThrottledCarrier(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.Run(20 * second)
+	w.Restart()
+	w.fetch(1 << 30)
+	w.Run(5 * second)
+	w.fault("throttle rate=64k")
+	w.until(10*second, "sixth dial", func() bool { return len(w.Dials) == dial.Limit })
+}
+
 func TestALoneThrottledCarrierIsSoonJoinedByAnother(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.settle().fetch(1 << 30)

@@ -131,7 +131,7 @@ func (p *Pilot) wish(now Time) (w wish, ok bool) {
 // holdBack puts a dial off, since answers are coming late rather than not at all.
 func (p *Pilot) holdBack(now Time, w *wish) {
 	// A lone link cannot tell a full queue from a throttle of its own. A second one can.
-	lone := len(p.links) == 1 && p.due(now, p.dialler.last+congestionMemory)
+	lone := len(p.links) == 1 && (p.dialler.burst == 0 || p.due(now, p.dialler.last+congestionMemory))
 	if !p.due(now, p.heard+congestedSilence) && len(p.links) > 0 && !lone {
 		w.spread = congestedSpread
 		p.due(now, p.pace.congestedUntil)
@@ -277,8 +277,8 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		if blocked && retryUDP <= now && !quicPending && kept > 0 {
 			w.kind, w.reserve = carrier.QUIC, 2
 		}
-	case hopeful < 2 && p.record.Freezes():
-		w.reserve = 0 // a dial may freeze, so a proven spare is worth more than one in reserve
+	case hopeful < 2 && (p.record.Freezes() || p.congested(now)):
+		w.reserve = 0 // a dial may freeze, or the link be throttled, so a spare is worth more than a reserve
 	case hopeful < 2:
 		w.reserve, w.spread = 1, time.Second
 	case d.count >= MaxCarriers && (proven >= 2 || !p.record.Freezes()):
