@@ -247,8 +247,8 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 
 	w := wish{kind: p.usualKind(), urgent: hopeful == 0, reserve: 2}
 	w.victim = p.leastValuable(now, func(l *link) bool { return p.spent(now, l) })
-	if v := w.victim; v != nil && len(p.links) == MaxCarriers && v.state == report.Abandoned && !v.cutShort {
-		if proven > 0 || hopeful > 0 && v.proven {
+	if v := w.victim; v != nil && len(p.links) == MaxCarriers && v.state == report.Abandoned {
+		if hopeful >= 2 || !v.cutShort && (proven > 0 || hopeful > 0 && v.proven) {
 			w.notBefore = v.changed + revivalGrace // it may have been a false alarm
 		}
 	}
