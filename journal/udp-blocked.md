@@ -119,6 +119,9 @@ A packet is on time if it and everything just before it were lost at most once. 
 
 Neither makes a call usable at 30%, and fetches are the main job. Sending a datagram's copies at once, and not after 50 ms, was kept: it costs no more bytes.
 
+That path came back as the thin one, because [progress needs it](tcp-timeouts.md#four-more-mechanisms), and with receipts on it the fetches no longer clearly pay. With up to 12 packets of
+copies beside the call, 32% of the call was on time; with none, 46%, for a fetch p50 of 1,353 ms against 1,257 (three runs each). One path at 50 segments a second cannot do much better.
+
 ## The policer, and four against one
 
 After a cut for loss, the governor now grows only while the loss is under the link's own, and stays wary twice as long. In the model, over twelve seeds, four connections' excess at a lossy policer went
