@@ -25,6 +25,7 @@ const (
 	routeMemory          = time.Minute
 	// A policer adds to the loss of every round. Chance and fades do not, and each
 	// cut for them would make the next more likely, by leaving fewer samples.
+	// So a slow connection, or one that times out, waits for so many.
 	lastingLoss = 5 // rounds
 
 	minPace       = 4e3 // bytes a second
@@ -290,7 +291,7 @@ func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool)
 			g.dipAt = g.queuesTo
 		}
 	case !full:
-	case g.loss.Value > background+doubt && g.worse >= lastingLoss:
+	case g.loss.Value > background+doubt && (g.worse >= lastingLoss || background < 2*engageLoss && !g.fragile() && g.pace > g.startPace()/4):
 		// By more than our own excess, since others may be adding to it.
 		g.cut(now, g.pace*max(math.Pow((1-g.loss.Value)/(1-background), 1.5), 0.5), 0)
 		if g.background.Weight < dipSegments || now < g.waryTo {
