@@ -57,10 +57,12 @@ func (l *link) workedAt() Time {
 	return l.worked
 }
 
-// recallPath keeps what the core knows of l.
+// recallPath keeps what the cores know of l. After a drain one of two may be idle.
 func (l *link) recallPath() {
-	status, _ := l.pathStatus()
-	l.worked = max(l.worked, status.Worked)
+	for _, j := range l.joints {
+		status, _ := j.pathStatus()
+		l.worked = max(l.worked, status.Worked)
+	}
 }
 
 // told notes a message of the Pilot's own on l.

@@ -2,6 +2,7 @@ package pilot_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -396,5 +397,45 @@ func TestASecondSessionsHelloStartsAFrozenCarriersThreeSeconds(t *testing.T) {
 		w.primary().Drain()
 		w.until(5*second, "the drain", func() bool { return w.count(report.ExitDraining) == 1 })
 		return w.until(2900*time.Millisecond, "abandonment", func() bool { return l.State() == report.Abandoned })
+	})
+}
+
+// twoSessions leaves an idle stream at a draining exit, and returns a carrier that is dialled afterwards.
+func (w *world) twoSessions(beforeDial func()) *pilot.Link {
+	w.settle().fetch(quiet)
+	w.Run(20 * second)
+	w.primary().Drain()
+	w.until(10*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
+	w.Run(15 * second)
+	w.Pilot.CloseLink(w.Clock(), w.Pilot.Links()[0])
+	beforeDial()
+	w.until(25*second, "fourth carrier", func() bool { return w.delivering() == pilot.MaxCarriers })
+	return w.Pilot.Links()[pilot.MaxCarriers-1]
+}
+
+func TestAnIdleOldSessionCausesNoFalseAlarm(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.twoSessions(func() { w.browse(21 * second) })
+		w.lull()
+		w.mustFetch(1000, second)
+		w.Run(4 * second)
+		w.expect(report.CarrierAbandoned, 0)
+		return 0
+	})
+}
+
+func TestAnIdleOldSessionDoesNotHideAFreeze(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		l := w.twoSessions(func() {
+			w.fetch(endless)
+			for _, r := range w.Invite.Relays {
+				if !slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Addr() == r.Addr }) {
+					w.primary().CutOff(r.Addr)
+				}
+			}
+		})
+		w.Run(2 * second)
+		w.fault("freeze relay=" + l.Addr().String())
+		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }

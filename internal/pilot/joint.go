@@ -295,9 +295,15 @@ func anyJoint(*joint) bool { return true }
 // pathStatus returns the core's figures for l's newest path.
 func (l *link) pathStatus() (session.PathStatus, bool) {
 	for _, j := range slices.Backward(l.joints) {
-		if j.keys == nil {
-			continue
+		if status, ok := j.pathStatus(); ok {
+			return status, true
 		}
+	}
+	return session.PathStatus{}, false
+}
+
+func (j *joint) pathStatus() (session.PathStatus, bool) {
+	if j.keys != nil {
 		for _, status := range j.tunnel.core.Paths() {
 			if status.ID == j.path {
 				return status, true

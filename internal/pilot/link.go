@@ -149,7 +149,9 @@ func (p *Pilot) planLink(now Time, l *link) {
 	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged
 	unsure := l.scout || l.hushed || l.checking
 	waits := l.held && !l.tried // nothing has been asked of it
-	p.planPings(now, l, !waits && (p.troubled || unsure || returning || state == report.Joining))
+	// A path of an idle, draining session does not time a link for the one that it has yet to join.
+	joining := state == report.Joining || state != report.Abandoned && slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys == nil })
+	p.planPings(now, l, !waits && (p.troubled || unsure || returning || joining))
 	if l.mute(now) || p.due(now, l.overdueAt(now)) {
 		state = report.Abandoned
 	}

@@ -25,7 +25,7 @@ const (
 	routeMemory          = time.Minute
 	// A policer adds to the loss of every round. Chance and fades do not, and each
 	// cut for them would make the next more likely, by leaving fewer samples.
-	// So a slow connection, or one that times out, waits for so many.
+	// So a connection waits for so many, unless it is fast and the link loses little.
 	lastingLoss = 5 // rounds
 
 	minPace       = 4e3 // bytes a second
