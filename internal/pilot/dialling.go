@@ -35,7 +35,8 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
 // is about to leave. It must follow every Dial output, even a cancelled one.
 func (p *Pilot) HandleDialStarted(now Time, id CarrierID) {
 	p.dialler.starting, p.dirty = false, true
-	p.gate.Started(now)
+	const keyShare = 250 * time.Millisecond // what making the hello can take on a busy machine
+	p.gate.Started(now + keyShare)
 	if l := p.link(id); l != nil {
 		p.logLink(l, report.Dial, "")
 	}

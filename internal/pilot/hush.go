@@ -189,7 +189,7 @@ func (p *Pilot) clearAir(now Time, next *link) (over bool) {
 		case l.scout && !l.hushed:
 			l.hushed, over, p.dirty = true, false, true
 			p.gate.Started(l.sent)
-		case l.unansweredDial() || !l.up() && l.kind == carrier.QUIC && p.dialler.everUp:
+		case l.unansweredDial() || l.knocks(now) && p.dialler.everUp:
 			if over = false; p.due(now, l.dialled+p.turn(now, l)) {
 				p.close(now, l, l.timeoutReason())
 				p.gate.Started(now)
@@ -197,6 +197,11 @@ func (p *Pilot) clearAir(now Time, next *link) (over bool) {
 		}
 	}
 	return over
+}
+
+// knocks reports whether l's quic handshake may still be repeating, though it be up.
+func (l *link) knocks(now Time) bool {
+	return l.kind == carrier.QUIC && !l.confirmed && now < l.dialled+carrier.DialTimeout
 }
 
 // turn is how long an unfinished dial may go on when another flow is waiting.
