@@ -277,7 +277,7 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 		if blocked && retryUDP <= now && !quicPending && kept > 0 {
 			w.kind, w.reserve = carrier.QUIC, 2
 		}
-	case hopeful < 2 && (p.record.Freezes() || p.congested(now)):
+	case hopeful < 2 && (p.record.Freezes() || p.congested(now) || p.pace.queue >= lateBy):
 		w.reserve = 0 // a dial may freeze, or the link be throttled, so a spare is worth more than a reserve
 	case hopeful < 2:
 		w.reserve, w.spread = 1, time.Second
