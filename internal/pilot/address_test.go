@@ -101,3 +101,13 @@ func TestAScoutThatWasForgottenIsPatient(t *testing.T) {
 		t.Errorf("new flows at %v", w.Dials[dials:])
 	}
 }
+
+func TestADialThatWasSeenToMoveIsRememberedAfterARestart(t *testing.T) {
+	w := newWorld(t, "clean,block-udp=true", 1)
+	w.until(10*second, "fourth dial", func() bool { return len(w.Dials) == 4 })
+	w.Run(800 * time.Millisecond)
+	w.fault("rebind to=100.64.0.1")
+	w.Run(30 * second)
+	w.Restart()
+	w.Run(time.Minute)
+}

@@ -196,6 +196,9 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 		// It may have moved while it was dialled, or the NAT has many addresses.
 		p.exposure.closed = append(p.exposure.closed, l.flow)
 	}
+	if p.exposure.public.IsValid() && p.exposure.public != public {
+		p.outputs.Push(Output{Kind: SaveGate})
+	}
 	l.source, l.flow.public = source, public
 	p.exposure.public, p.exposure.left = public, false
 	if p.weighScout(now, l, moved); moved || leads {
@@ -257,11 +260,14 @@ func (p *Pilot) explainSilence(now Time) {
 }
 
 // GateAges returns the gate's saved form; see dial.RestoreGate. It includes
-// what a silence has exposed, which another process could not clear.
+// what a silence or a new address has exposed, which another process could not clear.
 func (p *Pilot) GateAges(now Time) []time.Duration {
 	ages := p.gate.Ages(now)
 	silent := p.dialler.everUp && p.stranded(now) && p.stopped == ""
-	for _, date := range p.doubtful(now, func(f *flow) bool { return silent || f.last > f.sure+staleFlow }) {
+	lasting := func(f *flow) bool {
+		return silent || f.last > f.sure+staleFlow || f.public.IsValid() && f.public != p.exposure.public
+	}
+	for _, date := range p.doubtful(now, lasting) {
 		ages = append(ages, now-date)
 	}
 	return ages
