@@ -70,6 +70,15 @@ func (s story) lostAfterSleep(crash float64) {
 	s.say("lost", 1645, evLost)
 }
 
+// lateNewsOfStandby has the client hear of a standby only after its primary has crashed, at 130 s,
+// and lose the session. That standby was down for 5 s from the given time.
+func (s story) lateNewsOfStandby(crash float64) {
+	s.fault("other kill", crash, crash+5, history.Fault{Kind: history.Kill, Role: "exit", Target: "e4", Exits: []uint16{4}})
+	s.event("late standby", 132, history.Event{Name: evStandby, Exit: 4})
+	s["failover"].Event.Name = evLost
+	s.say("again", 134, evStarted)
+}
+
 // failoverAfterSleep has the client sleep from 1602 s, and log a failover when it wakes.
 // Its exit was paused for 3 s from the given time.
 func (s story) failoverAfterSleep(paused float64) {
@@ -326,6 +335,7 @@ var doctored = []struct {
 	{"a confirm before the delivery", p3Confirm, func(s story) { e := s["first reset"].Event; e.UpConfirmed, e.UpDelivered = 950, 950 }},
 	{"a standby that overstates", p3Stated, func(s story) { s["first reset"].Event.UpDelivered = 901 }},
 	{"no standby", p3Standby, func(s story) { s["failover"].Event.Name = evLost; s.say("again", 134, evStarted) }},
+	{"a loss beside a standby that was announced late, and had long recovered", p3Standby, func(s story) { s.lateNewsOfStandby(110) }},
 	{"a dial to fail over", p3NoDial, func(s story) { s.carrier(132, 11, evDial) }},
 	{"a repeated request", p3Once, func(s story) { again := *s["first dest"]; again.Time = at(134); s["again"] = &again }},
 
@@ -418,6 +428,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost
 		},
+		"both exits dying, before the news of the standby arrives":           func(s story) { s.lateNewsOfStandby(121) },
 		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
 		"a resume 40 s after a brief carrier that came in time":              func(s story) { s.briefCarrier(604.9, 645) },
