@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/pilot"
@@ -13,12 +14,16 @@ const (
 	batchSize = 52
 	// pumpQueue batches are one of the session's longest runs.
 	pumpQueue = 4
+	// A batch that is older than batchLife was in hand while the process was paused.
+	// Its flows may be new ones to a censor by now, and must not all speak at once.
+	batchLife = 2 * time.Second
 )
 
 // A batch is room for messages on their way out. All Clients share a pool of
 // them, so an idle one holds no buffer.
 type batch struct {
 	holders  atomic.Int32 // transmit, and each lane that waits for a pump
+	decided  time.Time    // the time that the pilot took it to be
 	n        int
 	outgoing [batchSize]pilot.Outgoing
 	sorted   [batchSize]carrier.Message // each lane has a part
@@ -49,7 +54,9 @@ func (l lane) Send() {
 			l.msgs = append(l.msgs, o.Seal())
 		}
 	}
-	l.link.conn.Send(l.msgs)
+	if time.Since(b.decided) < batchLife {
+		l.link.conn.Send(l.msgs)
+	}
 	b.release()
 }
 
@@ -57,6 +64,7 @@ func (c *Client) transmit(now pilot.Time) {
 	for more := true; more; {
 		b := batches.Get().(*batch)
 		b.holders.Store(1)
+		b.decided = c.clock.LastRead()
 		for b.n = 0; b.n < batchSize; b.n++ {
 			if b.outgoing[b.n], more = c.pilot.PollMessage(now, b.payloads[b.n][:]); !more {
 				break

@@ -21,6 +21,7 @@ type Clock struct {
 	boot   time.Duration // Now at origin
 	skew   time.Duration // how far the wall clock was ahead of Go's monotonic one at the last check
 	slept  time.Duration
+	last   time.Time
 }
 
 // NewClock returns a Clock that starts at zero.
@@ -30,6 +31,7 @@ func NewClock() Clock { return Clock{origin: time.Now(), boot: Now()} }
 func (c *Clock) Read() (now time.Duration, woke bool) {
 	t := time.Now()
 	awake := t.Sub(c.origin)
+	c.last = t
 	// Sleep moves the wall clock against the monotonic one. So does a step, and
 	// only then is it worth a system call to tell which.
 	const noise = 500 * time.Millisecond
@@ -41,3 +43,6 @@ func (c *Clock) Read() (now time.Duration, woke bool) {
 	}
 	return awake + c.slept, woke
 }
+
+// LastRead returns Go's own time at the last Read.
+func (c *Clock) LastRead() time.Time { return c.last }
