@@ -111,3 +111,22 @@ func TestADialThatWasSeenToMoveIsRememberedAfterARestart(t *testing.T) {
 	w.Restart()
 	w.Run(time.Minute)
 }
+
+// The packets that waited in its sockets say nothing of what a NAT remembers.
+func TestAScoutIsNotRefundedAfterALongPause(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.Suspend()
+		w.Run(50 * second)
+		dials := len(w.Dials)
+		for _, l := range w.Pilot.Links() {
+			w.Pilot.Hear(w.Clock(), l)
+		}
+		w.Resume()
+		w.Run(10 * second)
+		if seen, counted := len(w.Dials)-dials, len(w.Pilot.GateAges(w.Clock())); counted < seen {
+			t.Errorf("the gate counts %d of %d new flows", counted, seen)
+		}
+		return 0
+	})
+}

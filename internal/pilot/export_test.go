@@ -33,3 +33,4 @@ func (p *Pilot) CloseLink(now Time, l *Link) { p.close(now, l, "silent") }
 func (p *Pilot) DropJoint(now Time, l *Link) { p.dropJoint(now, l.joints[0]) }
 func (p *Pilot) Ping(now Time, l *Link)      { p.ping(now, l) }
 func (p *Pilot) TakeOver(now Time)           { p.takeOver(now, p.lead()) }
+func (p *Pilot) Hear(now Time, l *Link)      { p.hear(now, l) }

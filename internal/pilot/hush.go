@@ -165,7 +165,7 @@ func (p *Pilot) planScout(now Time) {
 	}
 	if l.pass == 0 {
 		l.pass, _ = p.gate.Take(now, l.heard+scoutLife)
-		if l.lastSure, l.reborn = l.heard, 0; now >= l.sent+natTimeout {
+		if l.oldUntil, l.reborn = l.forgottenAt(), 0; now >= l.sent+natTimeout {
 			l.reborn = now
 			for range rebornPings {
 				p.ping(now, l)
@@ -257,7 +257,7 @@ func (p *Pilot) weighScout(now Time, l *link, moved bool) {
 
 // endScout settles the scout's account, and reports whether it was the old flow after all.
 func (p *Pilot) endScout(now Time, l *link, sameAddress bool) (old bool) {
-	if old = sameAddress && now < l.lastSure+natMemory; old {
+	if old = sameAddress && now < l.oldUntil; old {
 		p.gate.Refund(l.pass)
 	} else {
 		p.gate.Settle(now, l.pass)

@@ -58,8 +58,8 @@ type link struct {
 	tried  bool // it has had a turn since the lull or the hush began
 	hushed bool // it must send nothing; see hush.go
 	scout  bool // it sends, or is about to, through a total silence
-	// lastSure is when a scout was last heard before the silence.
-	lastSure Time
+	// oldUntil is how long a scout is surely the flow that it was before the silence.
+	oldUntil Time
 	reborn   Time // when it set out as a flow that is surely new, until that is counted
 	scouted  Time // when it last stopped being one
 
