@@ -588,3 +588,24 @@ func TestBlockedRelaysAreBlamedThoughTheOthersAllFreeze(t *testing.T) {
 		return 0
 	})
 }
+
+func TestATurnInALullStartsTheThreeSeconds(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		w.fault("blackout dir=up")
+		first := w.Pilot.Leader()
+		w.Pilot.Ping(w.Clock(), first) // as before a dial, which no core knows of
+		w.Drive()
+		w.until(2*second, "second turn", func() bool { return w.Pilot.Leader() != first })
+		l := w.Pilot.Leader()
+		w.Run(3 * second / 2)
+		w.Pilot.Hear(w.Clock(), first) // the way down is open
+		w.Pilot.Hear(w.Clock(), l)
+		w.Drive()
+		w.Run(3 * second / 2)
+		if first.Delivering() || l.State() != report.Abandoned {
+			t.Errorf("the first carrier is %s and the second %s", first.State(), l.State())
+		}
+		return 0
+	})
+}

@@ -21,7 +21,7 @@ const (
 type clock struct {
 	worked Time // when its latest round trip began; see workedAt
 	roused Time // when it last began to send after a rest
-	needed Time // when a session last came into use while it was held
+	needed Time // when its turn last began, or a session came into use while it was held
 	// When it last sent a core's packet, and one of the Pilot's own.
 	coreSent, ownSent Time
 }
@@ -45,9 +45,16 @@ func (p *Pilot) noticeUse(now Time) {
 		return
 	}
 	for _, l := range p.links {
-		if l.held && l.needed <= l.workedAt() {
-			l.needed = now
+		if l.held {
+			l.need(now)
 		}
+	}
+}
+
+// need starts l's three seconds, which then run even while it is held.
+func (l *link) need(now Time) {
+	if l.needed <= l.workedAt() {
+		l.needed = now
 	}
 }
 

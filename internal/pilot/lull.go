@@ -86,6 +86,7 @@ func (p *Pilot) beginTurn(now Time, l *link) {
 		u.began, p.turnsBegan = now, now
 	}
 	l.hold(false)
+	l.need(now)
 	wait := max(densePing, min(l.rtt*3/2, turnSilence/2))
 	if p.hurried(now) {
 		wait = hurriedPing
