@@ -439,3 +439,18 @@ func TestAnIdleOldSessionDoesNotHideAFreeze(t *testing.T) {
 		return w.until(3*second, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }
+
+func TestAnIdleSessionDialsNoSpareBeforeItsFailover(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().lull()
+		w.Pilot.CloseLink(w.Clock(), w.Pilot.Links()[0])
+		w.Drive()
+		w.Run(second / 2)
+		w.primary().Kill()
+		dials := len(w.Dials)
+		took := w.until(time.Minute, "failover", func() bool { return w.count(report.Failover) == 1 })
+		w.expect(report.Dial, dials)
+		w.until(time.Minute, "spare", func() bool { return w.delivering() == pilot.MaxCarriers })
+		return took
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/health"
 )
 
 const (
@@ -46,6 +47,7 @@ type dialler struct {
 	wanted Time    // since when a dial has been wanted, or Never
 	luck   float64 // in [0, 1), drawn anew for each dial
 	next   Time    // when it is planned, or Never
+	probed Time    // when the exit was last asked for its sake
 
 	doubts map[netip.AddrPort]doubt
 }
@@ -54,6 +56,7 @@ type dialler struct {
 type wish struct {
 	kind      carrier.Kind
 	urgent    bool          // any relay will do
+	leisurely bool          // it can wait for word from the exit
 	blocked   bool          // the relays in use may be
 	patient   bool          // it will most likely go unanswered; see carrier.Options
 	lastCall  bool          // the session is about to expire
@@ -91,6 +94,9 @@ func (p *Pilot) planDial(now Time) {
 		p.beginTurn(now, p.lull.leader) // the network may have gone since the last packet
 		return
 	}
+	if w.leisurely && !p.exitAnswers(now) {
+		return
+	}
 	d.next = session.Never
 	relay, ok := p.chooseRelay(now, &w)
 	if !ok && w.kind == carrier.QUIC && !d.udpWorked && (w.victim == nil || !w.victim.up()) {
@@ -111,6 +117,21 @@ func (p *Pilot) planDial(now Time) {
 	if pass, ok := p.gate.Take(now, now+carrier.DialTimeout); ok {
 		p.startDial(now, relay, w, pass)
 	}
+}
+
+// exitAnswers reports whether the exit has just been heard, and asks it if not.
+// An idle session would not know of its death, and a failover costs no dial.
+func (p *Pilot) exitAnswers(now Time) bool {
+	t := p.lead()
+	if now < t.heard+health.MinGap {
+		return true
+	}
+	if d := &p.dialler; now >= d.probed+health.MaxGap {
+		d.probed = now
+		t.core.Probe(now)
+	}
+	p.due(now, now+densePing)
+	return false
 }
 
 func (p *Pilot) wish(now Time) (w wish, ok bool) {
@@ -284,5 +305,6 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 	case d.count >= MaxCarriers && (proven >= 2 || !p.record.Freezes()):
 		w.spread = spareWithin
 	}
+	w.leisurely = hopeful >= 2 && !p.troubled
 	return w, true
 }
