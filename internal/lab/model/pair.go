@@ -30,7 +30,8 @@ type Pair struct {
 	flows   map[session.PathID]middlebox.FlowKey
 	dialled session.PathID
 	conns   []*Conn
-	kind    session.PathKind
+	kind    session.PathKind // of the paths that Dial adds
+	kinds   map[session.PathID]session.PathKind
 }
 
 // End is one session core and its driver.
@@ -47,6 +48,8 @@ type End struct {
 	tcp     map[session.PathID]*tcp
 	timerAt time.Duration
 	busy    bool
+	paused  bool
+	backlog []func() // arrivals during the pause
 }
 
 // Connect starts a session on that many paths.
@@ -54,7 +57,7 @@ func (w *World) Connect(paths int) *Pair { return w.ConnectBy(session.Unordered,
 
 // ConnectBy starts a session on that many paths of one kind.
 func (w *World) ConnectBy(kind session.PathKind, paths int) *Pair {
-	p := &Pair{w: w, kind: kind, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}}
+	p := &Pair{w: w, kind: kind, address: w.Subscriber(), flows: map[session.PathID]middlebox.FlowKey{}, kinds: map[session.PathID]session.PathKind{}}
 	p.Client = p.newEnd(session.Client, middlebox.Up, 20<<20, 0)
 	p.startExit()
 	for range paths {
@@ -83,9 +86,13 @@ func (p *Pair) newEnd(role session.Role, dir middlebox.Dir, memory int64, first 
 }
 
 // Dial adds a path through the next relay.
-func (p *Pair) Dial() session.PathID {
+func (p *Pair) Dial() session.PathID { return p.DialBy(p.kind) }
+
+// DialBy adds a path of that kind.
+func (p *Pair) DialBy(kind session.PathKind) session.PathID {
 	relay := p.w.relays[int(p.dialled)%relayCount]
 	p.dialled++
+	p.kinds[p.dialled] = kind
 	p.flows[p.dialled] = middlebox.FlowKey{Proto: middlebox.UDP, Client: netip.AddrPortFrom(p.address, uint16(p.dialled)), Relay: relay}
 	p.Client.join(p.dialled)
 	p.Client.Flush()
@@ -95,13 +102,28 @@ func (p *Pair) Dial() session.PathID {
 func (e *End) join(id session.PathID) {
 	if !e.joined[id] {
 		e.joined[id] = true
-		e.AddPath(e.pair.w.Now, id, e.pair.kind, 0, false)
+		e.AddPath(e.pair.w.Now, id, e.pair.kinds[id], 0, false)
 	}
+}
+
+// Pause stops the end for d, as SIGSTOP would. What arrives meanwhile waits in
+// its socket, and is handled after its overdue timer.
+func (e *End) Pause(d time.Duration) {
+	e.paused = true
+	e.pair.w.After(d, func() {
+		e.paused, e.timerAt = false, session.Never
+		e.HandleTimeout(e.pair.w.Now)
+		e.Flush()
+		for _, arrive := range e.backlog {
+			arrive()
+		}
+		e.backlog = nil
+	})
 }
 
 // Flush sends what the session has to send, handles its events and sets its timer.
 func (e *End) Flush() {
-	if e.busy {
+	if e.busy || e.paused {
 		return
 	}
 	e.busy = true
@@ -123,7 +145,7 @@ func (e *End) Flush() {
 // carrier returns how a packet is sent on a path.
 func (e *End) carrier(id session.PathID) func(size int, arrive func()) {
 	w, flow := e.pair.w, e.pair.flows[id]
-	if e.pair.kind == session.Unordered {
+	if e.pair.kinds[id] == session.Unordered {
 		return func(size int, arrive func()) { w.send(flow, e.dir, size, arrive) }
 	}
 	if e.tcp[id] == nil {
@@ -134,12 +156,19 @@ func (e *End) carrier(id session.PathID) func(size int, arrive func()) {
 
 func (e *End) transmit(p session.Packet, packet []byte) {
 	w, peer := e.pair.w, e.peer
-	e.carrier(p.Path)(len(packet)+wrapping, func() {
+	arrive := func() {
 		peer.join(p.Path)
 		if err := peer.HandlePacket(w.Now, p.Path, p.Number, packet); err != nil {
 			w.Broke("an honest packet was rejected: %w", err)
 		}
 		peer.Flush()
+	}
+	e.carrier(p.Path)(len(packet)+wrapping, func() {
+		if peer.paused {
+			peer.backlog = append(peer.backlog, arrive)
+		} else {
+			arrive()
+		}
 	})
 }
 
@@ -150,7 +179,7 @@ func (e *End) setTimer() {
 	}
 	e.timerAt = at
 	w.After(at-w.Now+time.Duration(w.Random.Int64N(int64(timerSlop))), func() {
-		if e.timerAt != at {
+		if e.timerAt != at || e.paused {
 			return
 		}
 		e.timerAt = session.Never
