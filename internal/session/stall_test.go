@@ -70,3 +70,37 @@ func TestANeighboursDeepQueueIsNotTakenForAThrottle(t *testing.T) {
 		t.Errorf("the session took %.0f%%", 100*share)
 	}
 }
+
+// Receipts that waited out the pause make the path patient, so the freeze does
+// not bench it. Its losses once passed for a policer's, and left 6% of the rate.
+func TestAnOutageAfterAPauseIsNotTakenForAPolicer(t *testing.T) {
+	t.Parallel()
+	const pause, upload = 9 * time.Second, 25_000
+	for seed := range uint64(60) {
+		w := world(t, "clean,loss=10%,rate=2M", seed)
+		p := w.Connect(1)
+		w.Run(300 * time.Millisecond)
+		var waits model.Waits
+		var uploads []*model.Conn
+		for range 10 {
+			c := p.Open()
+			c.App.Send(upload)
+			uploads = append(uploads, c)
+			p.Fetch(&waits)
+			p.Fetch(&waits)
+		}
+		w.Run(time.Second)
+		p.Client.Pause(pause)
+		w.Run(pause - time.Second)
+		fault(t, w, "set rate-up=5M rate-down=20M")
+		fault(t, w, "freeze for=2100ms")
+		w.Run(2100*time.Millisecond + 3*time.Second)
+		missing := uint64(0)
+		for _, c := range uploads {
+			missing += upload - c.Origin.Read
+		}
+		if missing > 0 {
+			t.Errorf("seed %d: 3 s after the freeze %d bytes are missing, at %.0f bytes a second", seed, missing, p.Client.Stats().SendRate)
+		}
+	}
+}

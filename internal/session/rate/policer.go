@@ -14,6 +14,8 @@ const (
 	slowRate, longestSample = 30 * packet, 3 * time.Second
 	// So many losses in a row on one path are more likely an outage than a limit.
 	outageStreak = 10
+	// Even a limit of 64 kbit/s passes a packet more often than this.
+	outageSpan = 300 * time.Millisecond
 	// More loss than this is never taken for background.
 	maxBackground = 0.55
 	// The first packets of a session are taken to show the background.
@@ -44,6 +46,8 @@ type policer struct {
 	// The share of packets that are lost, and that begin a streak of losses.
 	losses, streaks Mean
 	burst           float64
+	// When the first packet of the latest streak was sent, and the last of the latest outage.
+	streakFrom, outageTo time.Duration
 
 	phase    phase
 	evidence float64 // log-likelihood ratio of the sample
@@ -111,8 +115,11 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	p.losses.Count(lost, 1000)
 	p.streaks.Count(streak == 1, 1000)
 	p.measureBurst(c.Loss.Burst())
+	if streak == 1 {
+		p.streakFrom = s.At
+	}
 	switch {
-	case s.At < c.drainTo:
+	case s.At < c.drainTo, s.At < p.outageTo:
 		return
 	case s.small && s.paced && c.rate < referenceRate/4:
 		return // it slips through where a limit in bytes drops the rest
@@ -140,6 +147,15 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	case confirming:
 		if streak >= outageStreak && c.queues(now) {
 			p.enter(listening) // if it is a limit far below the rate, Arrived will see that
+			return
+		}
+		if streak >= outageStreak {
+			// An outage that benched no path would both sound the alarm and confirm
+			// it. Only its length tells it from a limit, so the verdict waits for its end.
+			if s.At-p.streakFrom >= outageSpan {
+				p.outageTo = max(p.outageTo, s.At)
+				p.enter(listening)
+			}
 			return
 		}
 		// Sending less is no experiment for a sender that has little to send.
