@@ -66,3 +66,24 @@ and its reply each wait 2 s and lose a try.
 
 Among the random networks, fetches were furthest from what the link allows at round trips of 20 to 50 ms under 8 Mbit/s: up to nine times.
 Growing more slowly there changed nothing.
+
+## Two stalls on healthy carriers
+
+Two of 6,000 real clients stalled a stream just after an outage, with no throttle in sight. Both looked like a rate that restarted at
+its floor. Only the first was.
+
+**An outage passed for a policer.** A client woke from a pause of 9 s into a freeze of 1 s. Receipts that had waited in its socket showed
+a round trip of 9 s, so the path was given 1.2 s and not benched, and some 200 losses in a row reached the policer test. They sounded
+the alarm and confirmed it, and the dip ran at 6% of the rate. A streak of 300 ms now ends the test. In the model, 250 KB of uploads
+were unfinished 3 s after the freeze in 27 of 60 runs, and now in none.
+
+Ignoring the longest streak, however brief, also cured outages of 100 to 200 ms, which can still leave a tenth of the rate for over 10 s.
+But a new session then offered a 128 kbit/s policer half as much again, so that was dropped.
+
+**A quic path stayed on trial behind a slow tls path.** The tls path was proven first, and took all the data. Filler followed the payload and yielded
+to short flights, so a backlog of them kept the better path from ever being proven. Filler is now hurried while a stream stands still on tls.
+With 25 fetches behind a tls path of 256 kbit/s at 300 ms, the median proof went from 6.3 s to 0.7 s, and the p99 fetch from 23 s to 4.3 s.
+Where the link itself is the limit (256 kbit/s, 1 Mbit/s), that burst's median fetch is 4% and 13% slower.
+
+Neither touches `weather`: 7 of 2,000 new seeds stall before and after. The four that were traced all send into a throttle at
+a rate that was learned before an outage, or that started afresh on leaving a shunned path, and fill its 2 s of queue.

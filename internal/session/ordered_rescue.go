@@ -20,12 +20,15 @@ const (
 	// When many streams stand still the cause is overload, which whole packets
 	// would feed. But only a whole request is answered.
 	replyPiece, requestPiece = 96, 600
+	// hurryFor lasts from one rescue of a stream to its next.
+	hurryFor = rescueAfter + rescueAgain + rescueEvery
 )
 
 // rescuer finds the streams that stand still.
 type rescuer struct {
-	lookAt Time // zero while no stream has bytes on the way
-	queue  []rescue
+	lookAt  Time // zero while no stream has bytes on the way
+	queue   []rescue
+	hurryTo Time // a while after a stream last stood still
 }
 
 // A rescue is one piece to send.
@@ -88,6 +91,7 @@ func (s *Session) planRescues(live []*path) {
 		}
 		if len(r.queue) == 0 && stood >= max(rescueAfter, 2*least) {
 			st.standstill.since, still = s.now+rescueAgain, append(still, st)
+			r.hurryTo = s.now + hurryFor
 		}
 	}
 	for _, p := range live {
@@ -95,4 +99,19 @@ func (s *Session) planRescues(live []*path) {
 			r.queue = append(r.queue, rescue{st, p})
 		}
 	}
+}
+
+// hurried returns an Unordered path on trial that is to have filler now. Filler
+// usually follows the payload and yields to short flights, so Ordered paths that
+// are slow and backed up would put off the proof of the path that relieves them.
+func (s *Session) hurried() *path {
+	if s.now >= s.pipes.rescuer.hurryTo || s.thrifty {
+		return nil
+	}
+	for _, p := range s.paths {
+		if s.standing(p) == standingTrial && s.takesFiller(p) {
+			return p
+		}
+	}
+	return nil
 }

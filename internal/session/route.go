@@ -273,9 +273,11 @@ func (s *Session) onTrial() *path {
 		return nil
 	}
 	for _, p := range s.paths {
-		if standing := s.standing(p); standing >= standingTrial && standing < standingRetired && !s.overdue(p) && p.inflight < 24*MaxPacket {
+		if standing := s.standing(p); standing >= standingTrial && standing < standingRetired && s.takesFiller(p) {
 			return p
 		}
 	}
 	return nil
 }
+
+func (s *Session) takesFiller(p *path) bool { return !s.overdue(p) && p.inflight < 24*MaxPacket }

@@ -145,6 +145,10 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		if p := s.draftRescue(d); p != nil || len(usable) == 0 {
 			return p
 		}
+		if p := s.hurried(); p != nil && s.paced(p) {
+			s.addFiller(d)
+			return p
+		}
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
 	s.turns.crawling = s.control.Rate() < crawl || s.control.Braking()
@@ -188,9 +192,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	switch {
 	case kind == workFiller:
 		s.route.trialDebt -= MaxPacket
-		d.filler = true
-		d.ping()
-		d.pad(d.room() - s.random.IntN(64))
+		s.addFiller(d)
 		return p
 	case kind == workRepair:
 		s.addRepair(d)
@@ -207,6 +209,12 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		s.route.runAt = s.now
 	}
 	return p
+}
+
+func (s *Session) addFiller(d *draft) {
+	d.filler = true
+	d.ping()
+	d.pad(d.room() - s.random.IntN(64))
 }
 
 func (s *Session) nextWork(usable []*path, next *Stream) work {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
 )
 
 // The throttle's queues fill at once in both directions, so all news is 4 s old.
@@ -101,6 +102,29 @@ func TestAnOutageAfterAPauseIsNotTakenForAPolicer(t *testing.T) {
 		}
 		if missing > 0 {
 			t.Errorf("seed %d: 3 s after the freeze %d bytes are missing, at %.0f bytes a second", seed, missing, p.Client.Stats().SendRate)
+		}
+	}
+}
+
+// Short flights once kept all filler from the new path, so it stayed on trial.
+func TestABacklogOnASlowOrderedPathMovesToANewUnorderedOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := world(t, "clean,rtt=300ms,jitter=40ms,loss=10%,relay.1.rate=256k", seed)
+		p := w.ConnectBy(session.Ordered, 1)
+		var first, waits model.Waits
+		for range 4 {
+			p.Fetch(&first)
+		}
+		if !w.RunUntil(time.Minute, func() bool { return first.Percentile(1) < session.Never }) || !p.Client.Paths()[0].Proven {
+			t.Fatalf("seed %d: the first path was not proven", seed)
+		}
+		p.DialBy(session.Unordered)
+		for range 25 {
+			p.Fetch(&waits)
+		}
+		if w.Run(30 * time.Second); waits.Percentile(1) > 6*time.Second {
+			t.Errorf("seed %d: the slowest fetch took %v", seed, waits.Percentile(1))
 		}
 	}
 }
