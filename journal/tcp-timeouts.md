@@ -99,7 +99,7 @@ So a lone carrier in bursts is not clearly better. Its floor is the kernel's: a 
 | Cutting the window on every path, or when the relay drops | Pages took 21 s against 9 in bursts of 20 ms; and a drop is known too late |
 | Sparser chases after probes | 11.9 wire bytes a payload byte against 12.6. Copies and the chases of real flights are the cost. |
 
-The governor's patience has a price, which its model did not show. A download through a real 10 Mbit/s policer now sends 22% (7 to 57) too much, against 8% (8 to 8) before,
-and 13% against 9% with 30% loss behind it. Which of the changes does that is not known. With a path kept thin, most of the main job's pages at 300 ms take over 30 s, where the median was 18.
+The governor's patience has a price, which its model did not show. A download through a real 10 Mbit/s policer sent 22% (7 to 57) too much, against 8% (8 to 8) before.
+The five bad rounds did that. They are needed only where fades can pass for a policer, so a link that loses under 8% by itself now cuts at once: 11% (10 to 11). With a path kept thin, most of the main job's pages at 300 ms take over 30 s, where the median was 18.
 
 So has the cut. A lone carrier at 300 ms and 30% loss clogs by resends alone, and its pages now take over 30 s where they took 14 to 20. We found no signal that tells that from a slow link in time.
