@@ -79,6 +79,18 @@ func (s story) lateNewsOfStandby(crash float64) {
 	s.say("again", 134, evStarted)
 }
 
+// oldSessionExpires has a stream stay with a draining exit through the long blackout.
+// Its session expires, and it is reset, at the given times.
+func (s story) oldSessionExpires(expired, reset float64) {
+	s.stream("third", "fetch", 990, reset, history.Reset, stall(1000, reset))
+	s["third dest"].Time = at(1302)
+	s.say("draining", 995, evDraining)
+	s.say("second session", 995.2, evStarted)
+	s.event("old expired", expired, history.Event{Name: evExpired, Draining: true})
+	s.event("third reset", reset, history.Event{Name: evReset, DownDelivered: 5000})
+	delete(s, "open 9") // or the wait is a stall
+}
+
 // failoverAfterSleep has the client sleep from 1602 s, and log a failover when it wakes.
 // Its exit was paused for 3 s from the given time.
 func (s story) failoverAfterSleep(paused float64) {
@@ -316,6 +328,8 @@ var doctored = []struct {
 		s["third dest"].Time = at(1302)
 		delete(s, "open 9") // or the hang is a stall as well
 	}},
+	{"a stream that hangs after its draining session's expiry", p2Resets, func(s story) { s.oldSessionExpires(1323, 1338.1) }},
+	{"a draining session that expires long after the next", p2Resets, func(s story) { s.oldSessionExpires(1343, 1343) }},
 	{"a destination left open", p2Closes, func(s story) { s["second dest"].Time = at(1400) }},
 	{"a destination left open after a brief carrier", p2Closes, func(s story) { s.closeAfterBriefCarrier(1337.1) }},
 	{"no new session", p2Restarts, func(s story) { delete(s, "restarted") }},
@@ -429,6 +443,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s["failover"].Event.Name = evLost
 		},
 		"both exits dying, before the news of the standby arrives":           func(s story) { s.lateNewsOfStandby(121) },
+		"a draining session that expires after a search for its offsets":     func(s story) { s.oldSessionExpires(1338, 1338) },
 		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
 		"a resume 40 s after a brief carrier that came in time":              func(s story) { s.briefCarrier(604.9, 645) },

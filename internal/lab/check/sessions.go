@@ -171,6 +171,20 @@ func (c *client) checkUnbroken(j *judge) {
 	}
 }
 
+// expiryOf returns when app's own session expired, given when the newest did. One on
+// a draining exit may first look for its final offsets, for as long as the manual allows.
+func (c *client) expiryOf(app record, newest time.Time) time.Time {
+	const search = 20 * time.Second
+	if c.anySession(app.Stream.Start, newest, evDraining) {
+		for _, r := range between(c.oldEvents, newest, newest.Add(search)) {
+			if r.Event.Name == evExpired || r.Event.Name == evLost {
+				return r.Time
+			}
+		}
+	}
+	return newest
+}
+
 func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Duration) {
 	expired := o.ended
 	closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
@@ -189,7 +203,7 @@ func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Dura
 		for _, stall := range app.Stream.Stalls {
 			if stall.From.Before(expired.Time) && stall.To.After(expired.Time.Add(-notice)) {
 				j.count(p2Resets, 1)
-				if late := stall.To.Sub(expired.Time); late > closeLimit {
+				if late := stall.To.Sub(c.expiryOf(app, expired.Time)); late > closeLimit {
 					j.fail(p2Resets, []record{expired, app}, "an application was still waiting %v after the expiry", round(late))
 				}
 			}
