@@ -87,3 +87,7 @@ Where the link itself is the limit (256 kbit/s, 1 Mbit/s), that burst's median f
 
 Neither touches `weather`: 7 of 2,000 new seeds stall before and after. The four that were traced all send into a throttle at
 a rate that was learned before an outage, or that started afresh on leaving a shunned path, and fill its 2 s of queue.
+
+A third client came back from five minutes without a link, and its uploads crawled for 5 s. That one may well have been the rate: nothing ever
+forgot it. In the model, after 64 kbit/s and a blackout, a link of 5 Mbit/s carried 3 to 178 KB in its first 2 s. A silence longer than a keep-alive now
+lifts the rate to a new session's, and all 300 KB arrive. Where the link is still slow that costs one overshoot, as a new session's start does.

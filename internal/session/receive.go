@@ -23,6 +23,9 @@ type arrival struct {
 	refused     bool // a frame found no room, so the packet gets no receipt
 }
 
+// rateLife is a silence so long that the link which set the rate may be gone.
+const rateLife = KeepAlive + 5*time.Second
+
 // HandlePacket takes a packet that the join has authenticated and seen for the
 // first time. It does not keep p. An error means that the peer broke the
 // protocol, and the session should be dropped.
@@ -34,6 +37,9 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	}
 	p.health.Heard(len(packet), now)
 	s.countMissed(p, number)
+	if now > s.heardAt+rateLife && !s.thrifty {
+		s.control.Forget(now, s.crowd.bare.Value())
+	}
 	p.heardAt, s.heardAt = now, now
 	p.bytesReceived += uint64(len(packet))
 

@@ -128,3 +128,23 @@ func TestABacklogOnASlowOrderedPathMovesToANewUnorderedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestARateFromBeforeALongOutageIsForgotten(t *testing.T) {
+	t.Parallel()
+	const upload = 300_000
+	for seed := range uint64(10) {
+		w := world(t, "clean,loss=10%,rate-up=64k", seed)
+		p := w.Connect(1)
+		p.Open().App.Send(upload / 3)
+		w.Run(30 * time.Second)
+		fault(t, w, "blackout for=40s")
+		fault(t, w, "set rate-up=5M")
+		w.Run(40 * time.Second)
+		p.Dial()
+		c := p.Open()
+		c.App.Send(upload)
+		if w.Run(2 * time.Second); c.Origin.Read < upload {
+			t.Errorf("seed %d: %d bytes arrived, at %.0f bytes a second", seed, c.Origin.Read, p.Client.Stats().SendRate)
+		}
+	}
+}
