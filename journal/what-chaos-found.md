@@ -236,3 +236,44 @@ These were seen in the last round, and were open at its end. `lab check --timeli
 | 11005 | `P4.progress` | The only carrier was throttled upward to 64 kbit/s. |
 | 11001 | `carriers.kept` | A carrier came up 26 ms before its dial's deadline, which then ended it. |
 | 11000, 11003, 11005, 11013 | `carriers.*` | False alarms in the first seconds of a run, or after its last fault. Not traced. |
+
+## Until the runs began to pass
+
+Runs of 500 clients and 10 minutes, each on its own 8-core virtual machine, with new seeds. Numbers are clients in breach. P1 and the clauses
+of P3 about bytes held throughout, no node crashed, and every client could fetch afterwards. No probe took a second.
+
+| Build | Seeds | Runs passed | P2 | `P3.no-dial` | `P4.abandon` | `P4.progress` | P5 | `carriers.kept` |
+|---|---|---|---|---|---|---|---|---|
+| bcfdaaa | 14100 to 14111 | 3 of 12 | | 3 | 2 | 4 | 4 | |
+| 077f692 | 14200 to 14215 | 10 of 16 | 1 | | 1 | 4 | | 2 |
+| 3f303ba | 14300 to 14315 | 12 of 16 | | 1 | | 2 | | 2 |
+
+Before those, an hour at e106bdc passed 3 runs of 6, and failed `carriers.kept` 56 times. We had been blaming such false alarms on slow machines. Most
+were one bug: during a drain a carrier serves two sessions, and its clock was read from the idle one. The same bug hid five freezes.
+
+| Seen | It needed | Cause |
+|---|---|---|
+| a seventh flow, with no change of address | a pause of 52 s, and a packet read before the first timer fired | That packet had waited in the socket, but dated the carrier as just heard. So the scout was refunded as a flow that the NAT still knew. |
+| two flows 0.2 ms apart | a pause of 24 s with packets in hand, and a new address | They were sent on waking, past every guard. A batch now expires. |
+| abandoned after 3.6 s | an idle session's turns before a dial, and a freeze upward only | No core had asked anything, so only silence was timed, and the exit spoke. |
+| a dial before a failover, three times | an idle session that wanted a spare | It did not know that its exit had died. It now asks first. |
+| uploads that crawled for 5 to 7 s on a healthy carrier | an outage or a pause just before | [Three causes](standing-streams.md#two-stalls-on-healthy-carriers), in rate control and routing. |
+
+The first row matters most. We had said for days that every breach of P5 followed a change of address, and 10,000 seeds agreed, because the simulator
+replays a paused process's backlog in order of time, and the first in it is a timer. Three of these regression tests passed before their fix, when first
+written. Each had to be made to fail before it meant anything.
+
+The checker was harsh twice. It dated a standby from news that an outage had held back until both exits were dead (`sim chaos` 14000935). And it timed a
+draining session's stream from the newer session's expiry, which is the P2 above.
+
+These were left:
+
+| Seeds | Clause | What happened |
+|---|---|---|
+| 14100, 14108, 14214, 14311 | `P4.progress` | Only tls carriers, at 30% loss in bursts, with an outage's streams waiting. |
+| 14204, 14308 | `P4.progress` | A throttle beside an outage or a freeze. In the second, the only carrier passed 64 kbit/s upward. |
+| 14106, 14206 | `P4.abandon` | A tls carrier of an idle session froze, and its kernel then sent a segment, most likely a resend. The client had its answer and did not know. |
+| 14101 | P5 | Two changes of address in 18 s, each during a dial. |
+| 14109 | `rebound.P5` | A carrier moved after six dials in the minute. |
+| 14302 | `P3.no-dial` | The primary and the standby were paused together. The client tried another relay 0.1 s before it took over. |
+| 14206, 14312 | `carriers.kept` | After the last fault, when all 500 clients fetch at once. |
