@@ -330,6 +330,12 @@ var doctored = []struct {
 	}},
 	{"a stream that hangs after its draining session's expiry", p2Resets, func(s story) { s.oldSessionExpires(1323, 1338.1) }},
 	{"a draining session that expires long after the next", p2Resets, func(s story) { s.oldSessionExpires(1343, 1343) }},
+	{"a stream that outlives its own session, until a later draining one expires", p2Resets, func(s story) {
+		s.oldSessionExpires(1338, 1338)
+		s.event("own end", 996, history.Event{Name: evLost, Draining: true})
+		s.say("draining again", 997, evDraining)
+		s.say("third session", 997.2, evStarted)
+	}},
 	{"a destination left open", p2Closes, func(s story) { s["second dest"].Time = at(1400) }},
 	{"a destination left open after a brief carrier", p2Closes, func(s story) { s.closeAfterBriefCarrier(1337.1) }},
 	{"no new session", p2Restarts, func(s story) { delete(s, "restarted") }},
@@ -350,6 +356,10 @@ var doctored = []struct {
 	{"a standby that overstates", p3Stated, func(s story) { s["first reset"].Event.UpDelivered = 901 }},
 	{"no standby", p3Standby, func(s story) { s["failover"].Event.Name = evLost; s.say("again", 134, evStarted) }},
 	{"a loss beside a standby that was announced late, and had long recovered", p3Standby, func(s story) { s.lateNewsOfStandby(110) }},
+	{"a loss beside a standby that was announced late, and had only been paused", p3Standby, func(s story) {
+		s.lateNewsOfStandby(121)
+		s["other kill"].Fault.Kind = history.Pause
+	}},
 	{"a dial to fail over", p3NoDial, func(s story) { s.carrier(132, 11, evDial) }},
 	{"a repeated request", p3Once, func(s story) { again := *s["first dest"]; again.Time = at(134); s["again"] = &again }},
 

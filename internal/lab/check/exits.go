@@ -148,11 +148,13 @@ func (c *client) checkLoss(j *judge, lost record) {
 		return // with no fault, it is the second promise's business
 	}
 	if standby.exit != 0 {
+		touched := c.hit([]term{standby}, standby.from, lost.Time, anyFault)
 		// An outage can hold the news of a standby back, but its primary sent it before crashing.
+		// Of the faults that were over when the news came, only a crash can have cost the copy.
 		if i := slices.IndexFunc(hit, func(s span) bool { return s.isCrash() && s.from.After(primary.from) }); i >= 0 {
 			standby.from = earlier(standby.from, hit[i].from)
 		}
-		if len(c.hit([]term{standby}, standby.from, lost.Time, anyFault)) == 0 {
+		if len(touched) == 0 && !slices.ContainsFunc(c.hit([]term{standby}, standby.from, lost.Time, anyFault), span.isCrash) {
 			j.fail(p3Standby, []record{standby.by, hit[0].by, lost}, "the session was lost, though its standby was untouched")
 		}
 		return

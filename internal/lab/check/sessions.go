@@ -175,10 +175,10 @@ func (c *client) checkUnbroken(j *judge) {
 // a draining exit may first look for its final offsets, for as long as the manual allows.
 func (c *client) expiryOf(app record, newest time.Time) time.Time {
 	const search = 20 * time.Second
-	if c.anySession(app.Stream.Start, newest, evDraining) {
-		for _, r := range between(c.oldEvents, newest, newest.Add(search)) {
+	if drain, ok := c.firstEvent(app.Stream.Start, newest, evDraining); ok {
+		for _, r := range between(c.oldEvents, drain.Time, newest.Add(search)) {
 			if r.Event.Name == evExpired || r.Event.Name == evLost {
-				return r.Time
+				return later(r.Time, newest) // any further end is another session's
 			}
 		}
 	}
