@@ -145,7 +145,8 @@ of 61,826 aborts, and after the fix for none of 59,314.
 
 ## The last check
 
-It used new seeds, and judged the product from outside. [The manual](../docs/promises.md#the-evidence) has the runs on bc4eee6. These led up to them:
+It used new seeds, and judged the product from outside. On bc4eee6, 11 minutes of chaos let one session go on after 344 s, six machines
+stalled one stream for 5.7 s, and 35 of 10,000 simulator seeds failed. These led up to those runs:
 
 | Build | Run | Result |
 |---|---|---|
@@ -277,3 +278,15 @@ These were left:
 | 14109 | `rebound.P5` | A carrier moved after six dials in the minute. |
 | 14302 | `P3.no-dial` | The primary and the standby were paused together. The client tried another relay 0.1 s before it took over. |
 | 14206, 14312 | `carriers.kept` | After the last fault, when all 500 clients fetch at once. |
+
+## The check of 41ce6e5
+
+[The manual](../docs/promises.md#the-evidence) has the counts. Chaos 15001 to 15006 passed five runs of six; in 15005, `u191` stalled for 5.4 s on a new,
+lone tls carrier. Six machines and mixed builds broke nothing. Of 12,016 simulator runs, 16 broke `P5.six` and 8 `P4.progress`. Two cases were new:
+
+- `censor` 15001862 made a seventh dial after a single change of address, which came while packets were held on the way down.
+- `hour` 15003023 expired after a blackout of only 270 s. It made no dial for 36 s, and then three to burned relays. No clause forbids that.
+
+Each of the checker's last two changes let through a doctored history that it used to catch. A standby that was only paused before its late news excused
+a lost session, and a second draining session's expiry excused a stream of the first. Both are narrowed. That changed no verdict on the chaos runs,
+the six machines, or the 7,500 seeds with faults at exits. Three older excuses are still too wide, and the manual lists them.
