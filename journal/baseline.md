@@ -58,3 +58,17 @@ The same method.
 
 None of these differs by more than the runs do, so the open link's 7% above was probably noise too. The gains are on
 [slow and changing links](slow-links.md), in [what a quiet session costs](probing.md), and at [the exit](exit-capacity.md).
+
+## `41ce6e5` against it
+
+The same method.
+
+| | `baseline` | `41ce6e5` |
+|---|---|---|
+| `lossy` fetch p99, ms | 307, 311, 341 | 311, 273, 326 |
+| `lossy` download, Mbit/s | 8.33, 8.22, 8.24 | 8.38, 8.40, 8.44 |
+| Open link, Gbit/s | 4.36, 4.48, 4.98 | 4.40, 4.58, 4.67 |
+| Its CPU, s a GB | 7.3, 7.3, 6.4 | 7.1, 6.8, 6.8 |
+
+Only the download's 2% is outside the scatter. The work since went into [keeping the promises](what-chaos-found.md), and cost the main job nothing.
+It did cost [an idle client's first request, and a cold start](address-changes.md).
