@@ -114,7 +114,7 @@ func TestADialThatWasSeenToMoveIsRememberedAfterARestart(t *testing.T) {
 
 // The packets that waited in its sockets say nothing of what a NAT remembers.
 func TestAScoutIsNotRefundedAfterALongPause(t *testing.T) {
-	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.busy()
 		w.Suspend()
 		w.Run(50 * second)
@@ -124,9 +124,24 @@ func TestAScoutIsNotRefundedAfterALongPause(t *testing.T) {
 		}
 		w.Resume()
 		w.Run(10 * second)
-		if seen, counted := len(w.Dials)-dials, len(w.Pilot.GateAges(w.Clock())); counted < seen {
-			t.Errorf("the gate counts %d of %d new flows", counted, seen)
-		}
+		w.expectCounted(dials)
 		return 0
 	})
+}
+
+func TestAMoveBeforeTheFirstPongIsCounted(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.until(second, "carrier", func() bool { return w.count(report.CarrierUp) == 1 })
+	w.Run(10 * time.Millisecond)
+	w.fault("rebind to=100.64.0.1")
+	w.Run(10 * second)
+	w.expectCounted(0)
+}
+
+// expectCounted fails unless a restart would know of every new flow after the first so many.
+func (w *world) expectCounted(before int) {
+	w.t.Helper()
+	if seen, counted := len(w.Dials)-before, len(w.Pilot.GateAges(w.Clock())); counted < seen {
+		w.t.Errorf("the gate counts %d of %d new flows", counted, seen)
+	}
 }

@@ -172,6 +172,10 @@ func (p *Pilot) handleMoved(now Time, l *link, payload []byte) {
 		return
 	}
 	p.send(l, carrier.Message{Type: carrier.Moved, Payload: bytes.Clone(token)})
+	if !l.source.IsValid() && !l.flow.public.IsValid() {
+		p.gate.Charge(now) // there is no old address to compare with
+		p.outputs.Push(Output{Kind: SaveGate})
+	}
 	if source != l.source {
 		clear(l.sentAt[:]) // answers to these could tell of the old address
 		l.checking = true
