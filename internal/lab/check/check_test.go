@@ -117,6 +117,30 @@ func (s story) briefCarrier(up, resumed float64) {
 	s["resumed"].Time, s["second app"].Stream.Stalls[0].To = at(resumed), at(resumed)
 }
 
+// briefCarrierCutOff has the session resume at 645 s, after a brief carrier that came in
+// time. That carrier's relay was cut off from the exit, in one direction.
+func (s story) briefCarrierCutOff(outward bool) {
+	s.briefCarrier(600, 645)
+	s.fault("cut", 590, 610, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(11), Outward: outward})
+}
+
+// lostAfterStandbyFault has the session lost at 1750 s, 50 s after its primary
+// crashed. Its standby had a fault for a second from the given time.
+func (s story) lostAfterStandbyFault(kind string, from float64) {
+	s["restarted"].Event.Exit = 1
+	s.event("last standby", 1324, history.Event{Name: evStandby, Exit: 2})
+	s.dial(1600, 11)
+	s.fault("standby fault", from, from+1, history.Fault{Kind: kind, Role: "exit", Target: "e2", Exits: []uint16{2}})
+	s.fault("last kill", 1700, 1710, history.Fault{Kind: history.Kill, Role: "exit", Target: "e1", Exits: []uint16{1}})
+	s.say("lost", 1750, evLost)
+}
+
+// lostWithThirdExit has the standby restart at 1650 s, and a third exit die with the primary.
+func (s story) lostWithThirdExit() {
+	s.lostAfterStandbyFault(history.Kill, 1650)
+	s.fault("third kill", 1701, 1710, history.Fault{Kind: history.Kill, Role: "exit", Target: "e4", Exits: []uint16{4}})
+}
+
 // closeAfterBriefCarrier has a carrier come up and freeze in time to save the session
 // from the long blackout. It expires all the same, at 1322 s.
 func (s story) closeAfterBriefCarrier(closed float64) {
@@ -322,6 +346,7 @@ var doctored = []struct {
 	}},
 	{"late expiry, after a brief carrier that came too late", p2Expires, func(s story) { s.briefCarrier(605.1, 640) }},
 	{"late expiry, counted from a brief carrier", p2Expires, func(s story) { s.briefCarrier(600, 910.3) }},
+	{"late expiry, after a brief carrier that could not reach the exit", p2Expires, func(s story) { s.briefCarrierCutOff(false) }},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
 		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))
@@ -347,6 +372,7 @@ var doctored = []struct {
 	}},
 	{"a takeover from a healthy exit", p3Needed, func(s story) { s["kill"].Fault.Exits = []uint16{4} }},
 	{"a takeover after sleep, from an exit that had recovered before it", p3Needed, func(s story) { s.failoverAfterSleep(1588) }},
+	{"a takeover after sleep, from an exit that failed and recovered in it", p3Needed, func(s story) { s.failoverAfterSleep(1615) }},
 	{"a takeover that is slow to come", p3Standby, func(s story) {
 		s["kill"].Time = at(121)
 		s.stream("third", "fetch", 122, 134, history.FIN)
@@ -360,6 +386,10 @@ var doctored = []struct {
 		s.lateNewsOfStandby(121)
 		s["other kill"].Fault.Kind = history.Pause
 	}},
+	{"a loss beside a standby that was paused long before", p3Standby, func(s story) { s.lostAfterStandbyFault(history.Pause, 1650) }},
+	{"a loss beside a standby that restarted long before", p3Standby, func(s story) { s.lostAfterStandbyFault(history.Kill, 1650) }},
+	{"a loss beside a standby that was paused after the crash, and woke in time", p3Standby, func(s story) { s.lostAfterStandbyFault(history.Pause, 1705) }},
+	{"a loss beside a dead exit that was not the standby", p3Standby, story.lostWithThirdExit},
 	{"a dial to fail over", p3NoDial, func(s story) { s.carrier(132, 11, evDial) }},
 	{"a repeated request", p3Once, func(s story) { again := *s["first dest"]; again.Time = at(134); s["again"] = &again }},
 
@@ -452,14 +482,23 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost
 		},
-		"both exits dying, before the news of the standby arrives":           func(s story) { s.lateNewsOfStandby(121) },
-		"a draining session that expires after a search for its offsets":     func(s story) { s.oldSessionExpires(1338, 1338) },
-		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
-		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
-		"a resume 40 s after a brief carrier that came in time":              func(s story) { s.briefCarrier(604.9, 645) },
-		"a destination closed as the client learns of the expiry":            func(s story) { s.closeAfterBriefCarrier(1322) },
-		"a takeover that was decided just before a sleep":                    func(s story) { s.failoverAfterSleep(1600) },
-		"two false alarms that cost nothing":                                 func(s story) { s.falseAlarms(200, 203, 240) },
+		"both exits dying, before the news of the standby arrives":                     func(s story) { s.lateNewsOfStandby(121) },
+		"a draining session that expires after a search for its offsets":               func(s story) { s.oldSessionExpires(1338, 1338) },
+		"both exits dying, one while the client sleeps through its failover":           func(s story) { s.lostAfterSleep(1610) },
+		"a resume in time whose answer a partition held up":                            func(s story) { s.answerLate(8) },
+		"a resume 40 s after a brief carrier that came in time":                        func(s story) { s.briefCarrier(604.9, 645) },
+		"a destination closed as the client learns of the expiry":                      func(s story) { s.closeAfterBriefCarrier(1322) },
+		"a takeover that was decided just before a sleep":                              func(s story) { s.failoverAfterSleep(1600) },
+		"a takeover on waking, from an exit that is still paused":                      func(s story) { s.failoverAfterSleep(1638) },
+		"a late resume after a brief carrier that the exit heard and could not answer": func(s story) { s.briefCarrierCutOff(true) },
+		"a loss when the primary dies before it can refill its standby":                func(s story) { s.lostAfterStandbyFault(history.Kill, 1697) },
+		"a loss when the standby restarts after the primary has died":                  func(s story) { s.lostAfterStandbyFault(history.Kill, 1705) },
+		"a loss when the standby is paused while the client asks":                      func(s story) { s.lostAfterStandbyFault(history.Pause, 1740) },
+		"a loss when a standby dies that the client had not heard of": func(s story) {
+			s.lostWithThirdExit()
+			s.fault("last blackout", 1640, 1730, history.Fault{Kind: history.Blackout})
+		},
+		"two false alarms that cost nothing": func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {
 			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})
 			s.replace()

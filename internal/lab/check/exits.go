@@ -130,7 +130,8 @@ func (c *client) checkFailovers(j *judge) {
 			if sleep, ok := overlapping(c.crashes, from, r.Time); ok && sleep.by.Fault.Kind == history.Pause {
 				from = earlier(from, sleep.from.Add(-notice))
 			}
-			if len(c.hit([]term{m}, from, r.Time, hidesFromRelay)) == 0 {
+			noticed := func(s span) bool { return !c.sleptThrough(m.felt(s)) }
+			if !slices.ContainsFunc(c.hit([]term{m}, from, r.Time, hidesFromRelay), noticed) {
 				j.fail(p3Needed, []record{r}, "the session failed over from a healthy exit")
 			}
 			c.checkFailoverDials(j, m, r)
@@ -138,6 +139,13 @@ func (c *client) checkFailovers(j *judge) {
 			c.checkLoss(j, r)
 		}
 	}
+}
+
+// sleptThrough reports whether the client was paused from before s until after it.
+func (c *client) sleptThrough(s span) bool {
+	return slices.ContainsFunc(c.crashes, func(sleep span) bool {
+		return sleep.by.Fault.Kind == history.Pause && sleep.covers(s.from.Add(-signalTime)) && sleep.covers(s.to)
+	})
 }
 
 // checkLoss allows the loss of both copies, or of the only one before it is copied.
@@ -154,8 +162,11 @@ func (c *client) checkLoss(j *judge, lost record) {
 		if i := slices.IndexFunc(hit, func(s span) bool { return s.isCrash() && s.from.After(primary.from) }); i >= 0 {
 			standby.from = earlier(standby.from, hit[i].from)
 		}
-		if len(touched) == 0 && !slices.ContainsFunc(c.hit([]term{standby}, standby.from, lost.Time, anyFault), span.isCrash) {
-			j.fail(p3Standby, []record{standby.by, hit[0].by, lost}, "the session was lost, though its standby was untouched")
+		crashes := slices.DeleteFunc(c.hit([]term{standby}, standby.from, lost.Time, anyFault), func(s span) bool { return !s.isCrash() })
+		if !slices.ContainsFunc(append(touched, crashes...), func(s span) bool {
+			return c.costsCopy(s, primary, lost.Time) || c.costsNextCopy(s, primary, lost.Time)
+		}) {
+			j.fail(p3Standby, []record{standby.by, hit[0].by, lost}, "the session was lost, though its standby was untouched or had recovered")
 		}
 		return
 	}
@@ -165,6 +176,28 @@ func (c *client) checkLoss(j *judge, lost record) {
 	if _, heard := c.delivering(primary.from, primary.from.Add(notice)); alone && heard && hit[0].from.Sub(primary.from) > notice {
 		j.fail(p3Standby, []record{hit[0].by, lost}, "the session was lost when only one exit had failed")
 	}
+}
+
+// costsCopy reports whether a standby's fault can have left the client with no copy to find:
+// it lasted into the search for one, or the primary was in no state to make another.
+func (c *client) costsCopy(s span, primary term, lost time.Time) bool {
+	if s.overlaps(lost.Add(-searchLimit-notice), lost) {
+		return true
+	}
+	return stopsCopies(s.by.Fault) && slices.ContainsFunc(c.hit([]term{primary}, s.to, s.to.Add(notice), ofProcess), func(p span) bool {
+		return s.isCrash() || !p.isCrash() || p.from.After(s.from) // once the primary is dead, only a crash harms the copy
+	})
+}
+
+// costsNextCopy reports whether a standby's fault can have moved the copy, unknown
+// to the client, to an exit whose own fault then cost it.
+func (c *client) costsNextCopy(s span, primary term, lost time.Time) bool {
+	if _, told := c.delivering(s.to, s.to.Add(notice)); told || !stopsCopies(s.by.Fault) {
+		return false
+	}
+	return slices.ContainsFunc(c.exits, func(next span) bool {
+		return next.overlaps(s.from, lost) && !slices.Equal(next.by.Fault.Exits, []uint16{primary.exit}) && c.costsCopy(next, primary, lost)
+	})
 }
 
 // checkTakeoverComes requires a session to leave a dead or paused primary, if it

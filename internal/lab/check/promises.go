@@ -115,6 +115,8 @@ const (
 	uploadFloor = 16 << 10
 	// notice is how long news may take to cross a lossy path or reach a log.
 	notice = 5 * time.Second
+	// searchLimit is how long the manual lets a client ask other exits for its session.
+	searchLimit = 20 * time.Second
 	// closeLimit is how long a reset may wait for queued bytes to drain.
 	closeLimit = 15 * time.Second
 	// restartLimit is time for a new session: two windows of the dial limit.

@@ -118,11 +118,24 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 		if i < 0 {
 			continue
 		}
-		if froze := k.freezes[i].from; froze.Sub(k.from) < notice && froze.Before(o.ended.Time) {
+		if froze := k.freezes[i].from; froze.Sub(k.from) < notice && froze.Before(o.ended.Time) && c.mayHaveReached(k, froze, o) {
 			lost = froze
 		}
 	}
 	return lost
+}
+
+// mayHaveReached reports whether an exit that could keep the session may have heard
+// the client through k before it froze. Only the primary can keep one that resumed.
+func (c *client) mayHaveReached(k carrier, froze time.Time, o outage) bool {
+	reached := func(terms []term) bool {
+		return !slices.ContainsFunc(c.exits, func(s span) bool {
+			f := s.by.Fault
+			return (s.isCrash() || f.Relay == k.by.Event.Relay && !f.Outward) && slices.Contains(f.Exits, termBefore(terms, k.from).exit) &&
+				s.covers(k.from.Add(-notice)) && s.covers(froze.Add(notice))
+		})
+	}
+	return reached(c.primaries) || o.ended.Event.Name != evResumed && reached(c.standbys)
 }
 
 // asked returns when the exit must have heard the client again. That is just before
@@ -174,9 +187,8 @@ func (c *client) checkUnbroken(j *judge) {
 // expiryOf returns when app's own session expired, given when the newest did. One on
 // a draining exit may first look for its final offsets, for as long as the manual allows.
 func (c *client) expiryOf(app record, newest time.Time) time.Time {
-	const search = 20 * time.Second
 	if drain, ok := c.firstEvent(app.Stream.Start, newest, evDraining); ok {
-		for _, r := range between(c.oldEvents, drain.Time, newest.Add(search)) {
+		for _, r := range between(c.oldEvents, drain.Time, newest.Add(searchLimit)) {
 			if r.Event.Name == evExpired || r.Event.Name == evLost {
 				return later(r.Time, newest) // any further end is another session's
 			}
