@@ -289,4 +289,13 @@ lone tls carrier. Six machines and mixed builds broke nothing. Of 12,016 simulat
 
 Each of the checker's last two changes let through a doctored history that it used to catch. A standby that was only paused before its late news excused
 a lost session, and a second draining session's expiry excused a stream of the first. Both are narrowed. That changed no verdict on the chaos runs,
-the six machines, or the 7,500 seeds with faults at exits. Three older excuses are still too wide, and the manual lists them.
+the six machines, or the 7,500 seeds with faults at exits. Three older excuses were still too wide.
+
+## The check of c949198
+
+[The manual](../docs/promises.md#the-evidence) has the counts. Chaos 16001 to 16006 passed three runs of six: 16003 broke `rebound.P5` (`u1`, `u53`, `u74`), and 16004
+(`u426`) and 16006 (`u72`) broke `carriers.kept`. Six machines kept all five promises, but failed on false alarms. Of 12,016 simulator runs, 20 broke `P5.six`,
+11 `P4.progress` and 2 `carriers.kept`. `TestMainJobOnHostile` failed its one run with a stall of 23 s. Nothing was run again for a better result.
+
+The three wide excuses are narrowed, and six doctored histories that passed now fail. That changed no verdict on either hour of chaos, and no simulator run broke the narrower rules.
+Three things are left unexplained: the bursts of false alarms after a rise in delay, `u426`'s carrier, and why `censor` 16001047 gave up a carrier that had answered it.
