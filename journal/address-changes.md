@@ -114,7 +114,7 @@ settled that once by loosening the second test, which was the wrong way round, a
 |---|---|---|---|
 | All speak after 0.4 s, and go on | 0.65, 0.79, 0.93 s | 12 | about 7 |
 | All speak for a moment, and one goes on (a03aba5) | 0.65, 0.79, 0.93 s | 4 to 12 | 2 to 4 |
-| Turns, each as brief as loss allows (shipped) | 1.3, 2.4, 3.5 s | 1 | none from this cause |
+| Turns, each as brief as loss allows (shipped) | 1.3, 2.4, 3.5 s | 1 | none traced to this cause |
 
 We built the turns (d9f8a1c), took them out for the middle row because of the first test, and put them back. The middle row had only made
 the failure rarer, so that any change which reshuffled the seeds could turn the second test red. A promise outranks a figure. The first test's limit is
