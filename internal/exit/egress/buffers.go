@@ -94,14 +94,17 @@ func (b *receiveBuffer) review(n int) {
 			b.sock.unpinReceive(b.promised)
 			b.promised = 0
 		}
-	} else if size := b.sock.receiveSize(); size > b.charged() && !b.borrow(size) {
-		b.sock.unpinReceive(b.charged())
+	} else if size := b.sock.receiveSize(); size > b.charged() {
+		// The kernel can leap past maxBuffer, and advertise a window to match.
+		if !b.borrow(min(size, maxBuffer)) || size > maxBuffer {
+			b.sock.unpinReceive(b.charged())
+		}
 	}
 }
 
 // borrow reports whether a buffer of that size is paid for.
 func (b *receiveBuffer) borrow(size int) bool {
-	if size > maxBuffer || !b.tunnel.Borrow(size-b.charged()) {
+	if size > b.charged() && !b.tunnel.Borrow(size-b.charged()) {
 		return false
 	}
 	b.borrowed = size - receiveFloor

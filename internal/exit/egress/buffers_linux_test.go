@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"larchway.example/larchway/internal/tcpsock"
 	"larchway.example/larchway/internal/testkit"
 )
 
@@ -46,5 +47,19 @@ func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
 			})
 			return err == nil && info.Unacked == 0
 		})
+	}
+}
+
+func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
+	l := listenTCP(t)
+	connect(t, New(loopback), tcpAddr(l), 0)
+	c := accept(t, l)
+	raw := testkit.Must(c.SyscallConn())
+	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 2*maxBuffer); err != nil {
+		t.Skip("only root can make such a buffer at will:", err)
+	}
+	b := &receiveBuffer{tunnel: &fakeTunnel{t: t}, sock: &socket{testkit.Must(tcpsock.Wrap(c)), raw}}
+	if b.review(1); b.charged() != maxBuffer || b.sock.receiveSize() > maxBuffer {
+		t.Errorf("%d bytes are charged, for a buffer of %d", b.charged(), b.sock.receiveSize())
 	}
 }
