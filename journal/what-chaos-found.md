@@ -293,9 +293,32 @@ the six machines, or the 7,500 seeds with faults at exits. Three older excuses w
 
 ## The check of c949198
 
-[The manual](../docs/promises.md#the-evidence) has the counts. Chaos 16001 to 16006 passed three runs of six: 16003 broke `rebound.P5` (`u1`, `u53`, `u74`), and 16004
+[The manual](../docs/promises.md#the-evidence) has the simulator's counts. Chaos 16001 to 16006 passed three runs of six: 16003 broke `rebound.P5` (`u1`, `u53`, `u74`), and 16004
 (`u426`) and 16006 (`u72`) broke `carriers.kept`. Six machines kept all five promises, but failed on false alarms. Of 12,016 simulator runs, 20 broke `P5.six`,
 11 `P4.progress` and 2 `carriers.kept`. `TestMainJobOnHostile` failed its one run with a stall of 23 s. Nothing was run again for a better result.
 
 The three wide excuses are narrowed, and six doctored histories that passed now fail. That changed no verdict on either hour of chaos, and no simulator run broke the narrower rules.
 Three things are left unexplained: the bursts of false alarms after a rise in delay, `u426`'s carrier, and why `censor` 16001047 gave up a carrier that had answered it.
+
+| | Ends of streams | Resumes, expiries | Failovers | Freezes | Longest stall |
+|---|---|---|---|---|---|
+| Chaos, 14,989 faults | 380,017 | 7,233 and 59 | 4,716 | 33,728 | 3.9 s |
+| Six machines | 60,515 | 158 and 10 | 672 | 902 | 3.0 s |
+
+- In 16003 a NAT changed three addresses in a blackout, and each client sent again on an old flow: twice a seventh in the minute, and once 0.9996 s after a dial.
+- `u426` abandoned its carrier as its session fell idle, and closed it 12 s later. `u72` replaced one after the last fault, when all 500 fetch at once.
+- The six machines had 5 power losses, 2 kills, 3 pauses and 5 partitions. Of 15 clients cut off for 280 to 298 s, 14 kept their sessions, and all 9 at 310 to 335 s expired.
+  The fifteenth lost its primary at 295 s. It had a carrier from 298.6 s, which froze at 301.3 s before any takeover, and the next came too late.
+- They broke `carriers.healthy` 32 times and `carriers.kept` 4, in three bursts. One followed a pause of six relays, and two followed rises of 0.1 to 0.2 s in a fetch.
+  The users' machine was over 80% busy.
+- Every client could fetch afterwards. On the six machines three idle ones had one fetch reset first, by a failover from the last power loss.
+
+## The check of cb0cc77
+
+The runs with real processes were repeated after a fix to the exit's receive buffers, once each. [The manual](../docs/promises.md#the-evidence) has the counts.
+Chaos 17001 to 17006 passed three runs of six, which makes 11 of 18 over three hours. 17001 broke `P4.progress` (`u12`) and `carriers.kept` (`u497`), 17003 broke
+`carriers.kept` for 11 clients, and 17004 broke `P4.abandon` (`u333`) and `carriers.kept` (`u181`). Nine of those 13 carriers were closed as silent. The two that were
+traced, 17003's `u262` and `u181`, look like 16004's `u426`: abandoned 13 to 14 s after the last fetch, and closed 12 s later.
+
+Six machines broke no promise, but failed on false alarms again, for 36 clients. The schedule crashed all three exits during the long blackouts, so 23 of those 24
+sessions were lost and none expired. To test expiry there, a schedule must leave each such session one copy.
