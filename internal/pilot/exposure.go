@@ -200,7 +200,8 @@ func (p *Pilot) learnAddress(now Time, l *link, source netip.AddrPort, asked Tim
 		// It may have moved while it was dialled, or the NAT has many addresses.
 		p.exposure.closed = append(p.exposure.closed, l.flow)
 	}
-	if p.exposure.public.IsValid() && p.exposure.public != public {
+	// Behind a NAT with many addresses, each link's pong differs from the last and is no news.
+	if p.exposure.public.IsValid() && p.exposure.public != public && l.flow.public != public {
 		p.outputs.Push(Output{Kind: SaveGate})
 	}
 	l.source, l.flow.public = source, public
