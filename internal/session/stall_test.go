@@ -73,7 +73,7 @@ func TestANeighboursDeepQueueIsNotTakenForAThrottle(t *testing.T) {
 }
 
 // Receipts that waited out the pause make the path patient, so the freeze does
-// not bench it. Its losses once passed for a policer's, and left 6% of the rate.
+// not bench it. Its losses could then pass for a policer's.
 func TestAnOutageAfterAPauseIsNotTakenForAPolicer(t *testing.T) {
 	t.Parallel()
 	const pause, upload = 9 * time.Second, 25_000
@@ -106,7 +106,7 @@ func TestAnOutageAfterAPauseIsNotTakenForAPolicer(t *testing.T) {
 	}
 }
 
-// Short flights once kept all filler from the new path, so it stayed on trial.
+// Short flights could keep all filler from the new path, and so keep it on trial.
 func TestABacklogOnASlowOrderedPathMovesToANewUnorderedOne(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
