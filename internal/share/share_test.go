@@ -1,0 +1,75 @@
+package share
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+func TestTableEvictsFromTheLargestHolder(t *testing.T) {
+	table := NewTable[string, int]("joins", 8)
+	table.Add("ann", -1)
+	table.Add("bob", -2)
+	for i := range 100 {
+		if victim, evicted := table.Add("hog", i); evicted != (i >= 6) || evicted && victim != i-6 {
+			t.Fatalf("adding %d evicted %d, %v", i, victim, evicted)
+		}
+	}
+	if victim, _ := table.Add("cat", -3); victim != 94 {
+		t.Errorf("a newcomer evicted %d, want the hog's oldest", victim)
+	}
+	const want = "joins: 8 of 8, 5 held by hog, 95 dropped, last because of hog"
+	if got := table.Report().String(); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestTablePopsInTurns(t *testing.T) {
+	table := NewTable[string, int]("queue", 10)
+	for i, id := range []string{"a", "a", "a", "b", "c", "b"} {
+		table.Add(id, i)
+	}
+	table.Add("a", 0) // now its newest
+	if !table.Remove(4) || table.Remove(4) {
+		t.Error("Remove must succeed once")
+	}
+	var order []int
+	for v, ok := table.Pop(); ok; v, ok = table.Pop() {
+		order = append(order, v)
+	}
+	if want := []int{1, 3, 2, 5, 0}; !slices.Equal(order, want) || len(table.holders) > 0 || table.Used() != 0 {
+		t.Errorf("popped %v and left %d holders, want %v and none", order, len(table.holders), want)
+	}
+}
+
+func TestQuotaLeavesRoomForOthers(t *testing.T) {
+	quota := NewQuota[string]("bytes", 1000)
+	for _, id := range []string{"first", "second"} {
+		for quota.Take(id, 10) {
+		}
+	}
+	if a, b := quota.Held("first"), quota.Held("second"); a != 500 || b != 250 {
+		t.Errorf("greedy holders got %d and %d, want 500 and 250", a, b)
+	}
+	if quota.Take("third", 251) || !quota.Take("third", 250) {
+		t.Error("a newcomer may have what is left, and no more")
+	}
+	quota.Release("first", 9999)
+	if r := quota.Report(); r.Used != 500 || r.Drops != 3 || r.Blamed != "first" {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestSmallHoldersAreNotNamed(t *testing.T) {
+	var registry Registry
+	quota := NewQuota[netip.Prefix]("slots", 100)
+	registry.Add(quota)
+	quota.Take(Source(netip.MustParseAddr("192.0.2.1")), 1)
+	if r := registry.Reports()[0]; r.Largest != "" || r.Notable() {
+		t.Errorf("got %+v", r)
+	}
+	quota.Take(Source(netip.MustParseAddr("2001:db8:0:1ff::1")), 60)
+	if r := registry.Reports()[0]; r.Largest != "2001:db8:0:100::/56" || !r.Notable() {
+		t.Errorf("got %+v", r)
+	}
+}
