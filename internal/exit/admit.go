@@ -125,7 +125,7 @@ func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
 		if !alive || !n.Open {
 			continue
 		}
-		if candidates++; candidates == 1 || share(n.Status, 0) < share(best.Status, 0) {
+		if candidates++; candidates == 1 || fullness(n.Status, 0) < fullness(best.Status, 0) {
 			best = n
 		}
 		if candidates == 2 {
@@ -138,10 +138,10 @@ func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
 // busierThan needs a clear margin, so that a small or even fleet moves nobody.
 func (x *Exit) busierThan(other mesh.Neighbour) bool {
 	ours := mesh.Status{Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity())}
-	return share(ours, 0) > 1.2*share(other.Status, 50)
+	return fullness(ours, 0) > 1.2*fullness(other.Status, 50)
 }
 
-// share is how full an exit would be with more sessions.
-func share(s mesh.Status, more uint32) float64 {
+// fullness is how full an exit would be with more sessions.
+func fullness(s mesh.Status, more uint32) float64 {
 	return float64(s.Sessions+more) / float64(max(s.Capacity, 1))
 }

@@ -29,6 +29,7 @@ import (
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/trunk"
 )
@@ -59,6 +60,7 @@ type Exit struct {
 	accounts accountTable
 	hellos   helloQueue
 	stats    stats
+	shares   share.Registry
 	batches  chan Outbox // those that nobody is filling or sending
 
 	// Packets may come before all of these are set, and wait for started.
@@ -159,7 +161,7 @@ func (x *Exit) listen() (err error) {
 	for range cap(x.batches) {
 		x.batches <- &trunkOutbox{listener: x.trunks}
 	}
-	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health}, x.report)
+	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health, Shares: &x.shares}, x.report)
 	return err
 }
 

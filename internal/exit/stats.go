@@ -82,7 +82,7 @@ func (x *Exit) load() directory.Load {
 		Sessions: int(sessions), Carriers: int(x.stats.joins.Load()),
 		BitsPerSecond: x.stats.bitsPerSecond.Load(), MemoryBytes: x.memory.used(),
 		Fullness: min(1, max(x.memory.pressure()/newSessionPressure, float64(sessions)/float64(x.capacity()))),
-		Draining: x.draining(),
+		Draining: x.draining(), Shares: x.shares.Notable(),
 	}
 }
 

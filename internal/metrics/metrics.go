@@ -1,7 +1,8 @@
 // Package metrics serves a node's Prometheus metrics and health check.
 //
 //	GET /metrics       the Prometheus text format
-//	GET /healthz       200 "ok", or 503 and the reason
+//	GET /healthz       200 "ok", or 503 and the reason; then a line for each
+//	                   shared table that is over half full or has dropped anything
 //	GET /debug/pprof/  Go's profiles, only when listening on loopback
 //
 // Metrics are totals for the node. None names an account, a client's address
@@ -11,7 +12,6 @@ package metrics
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -20,6 +20,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"larchway.example/larchway/internal/share"
 )
 
 // AddrFile is the file in a node's state folder that holds the address of its
@@ -36,6 +38,8 @@ type Config struct {
 	StateDir string
 	// Health returns nil if the node can do its job, or else the reason.
 	Health func() error
+	// Shares, if set, lists what the node's users share.
+	Shares *share.Registry
 }
 
 // A Server answers on one address until it is closed.
@@ -61,19 +65,25 @@ func Serve(cfg Config, snapshots ...Snapshot) (*Server, error) {
 		}
 	}
 
+	snapshots = append(snapshots, shared(cfg.Shares))
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		_, _ = w.Write(scrape(snapshots))
 	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		verdict := "ok"
 		if cfg.Health != nil {
 			if err := cfg.Health(); err != nil {
-				http.Error(w, err.Error(), http.StatusServiceUnavailable)
-				return
+				verdict = err.Error()
+				w.WriteHeader(http.StatusServiceUnavailable)
 			}
 		}
-		_, _ = io.WriteString(w, "ok\n")
+		_, _ = fmt.Fprintln(w, verdict)
+		for _, r := range cfg.Shares.Notable() {
+			_, _ = fmt.Fprintln(w, r)
+		}
 	})
 	if s.addr.Addr().IsLoopback() {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -86,6 +96,18 @@ func Serve(cfg Config, snapshots ...Snapshot) (*Server, error) {
 		_ = s.http.Serve(ln) // it retries whatever can be retried
 	}()
 	return s, nil
+}
+
+// shared reports the shared tables, but not who holds them.
+func shared(registry *share.Registry) Snapshot {
+	return func(out Report) {
+		for _, r := range registry.Reports() {
+			out.Gauge("shared_used", "What is in use of a table, queue or budget that users share.", float64(r.Used), "table", r.Table)
+			out.Gauge("shared_limit", "The size of a shared table.", float64(r.Limit), "table", r.Table)
+			out.Gauge("shared_largest", "What the largest holder has of a shared table.", float64(r.Held), "table", r.Table)
+			out.Counter("shared_drops_total", "Refusals and evictions in a shared table.", r.Drops, "table", r.Table)
+		}
+	}
 }
 
 func listen(cfg Config) (net.Listener, error) {

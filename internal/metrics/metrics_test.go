@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"larchway.example/larchway/internal/share"
 )
 
 func get(t *testing.T, s *Server, path string) (int, string) {
@@ -66,6 +68,22 @@ larchway_packets_total{direction="down"} 9
 	sick.Store(true)
 	if status, body := get(t, s, "/healthz"); status != http.StatusServiceUnavailable || body != "no trunk is up\n" {
 		t.Errorf("sick: status %d, body %q", status, body)
+	}
+}
+
+func TestHealthNamesWhoFillsATable(t *testing.T) {
+	var shares share.Registry
+	quota := share.NewQuota[string]("slots", 10)
+	shares.Add(quota, share.NewQuota[string]("unused", 10))
+	for quota.Take("mallory", 1) {
+	}
+	s := serve(t, Config{Shares: &shares})
+	const want = "ok\nslots: 5 of 10, 5 held by mallory, 1 dropped, last because of mallory\n"
+	if status, body := get(t, s, "/healthz"); status != http.StatusOK || body != want {
+		t.Errorf("status %d, body %q", status, body)
+	}
+	if _, page := get(t, s, "/metrics"); !strings.Contains(page, `shared_drops_total{table="slots"} 1`) || strings.Contains(page, "mallory") {
+		t.Errorf("want the drop counted and nobody named in:\n%s", page)
 	}
 }
 

@@ -27,6 +27,7 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -47,6 +48,7 @@ type Relay struct {
 	forwarder forwarder
 	public    *endpoint.Server
 	meter     meter
+	shares    share.Registry
 	draining  atomic.Bool
 
 	retired chan struct{} // closed when the operator retires this relay
@@ -115,7 +117,7 @@ func (r *Relay) start(stateDir string) (err error) {
 	}
 	r.parts = append(r.parts, watcher)
 
-	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: r.Health}, r.report)
+	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: r.Health, Shares: &r.shares}, r.report)
 	if err != nil {
 		return err
 	}

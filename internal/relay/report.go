@@ -32,6 +32,7 @@ func (r *Relay) load() directory.Load {
 		BitsPerSecond: r.meter.read(time.Now(), f.up.bytes.Load()+f.down.bytes.Load()),
 		Fullness:      float64(carriers) / float64(r.node.MaxCarriers),
 		Draining:      r.draining.Load(),
+		Shares:        r.shares.Notable(),
 	}
 }
 

@@ -89,6 +89,11 @@ func (r *Registry) Reports() []Report {
 	return reports
 }
 
+// Notable returns the reports of which the operator should hear unasked.
+func (r *Registry) Notable() []Report {
+	return slices.DeleteFunc(r.Reports(), func(r Report) bool { return !r.Notable() })
+}
+
 // Source returns the holder for a stranger at addr: the address itself, or for
 // IPv6 the /56 that one subscriber commonly has to itself.
 func Source(addr netip.Addr) netip.Prefix {

@@ -12,11 +12,13 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/share"
 )
 
 const (
@@ -41,15 +43,21 @@ type Load struct {
 	MemoryBytes   int64   `json:"memory_bytes"`
 	Fullness      float64 `json:"fullness"` // of its tightest limit, from 0 to 1
 	Draining      bool    `json:"draining"`
+	// Shares are the shared tables that are filling up or have dropped anything.
+	Shares []share.Report `json:"shares,omitempty"`
 }
 
-// Sane returns l with a Fullness that is in range, and that JSON can hold.
+// Sane returns l with a Fullness that is in range, and that JSON can hold, and with
+// few and short Shares.
 func (l Load) Sane() Load {
 	if l.Fullness > 0 {
 		l.Fullness = min(l.Fullness, 1)
 	} else {
 		l.Fullness = 0
 	}
+	const maxShares, maxText = 32, 256
+	l.Shares = slices.Clone(l.Shares[:min(len(l.Shares), maxShares)])
+	l.Shares = slices.DeleteFunc(l.Shares, func(r share.Report) bool { return len(r.String()) > maxText })
 	return l
 }
 

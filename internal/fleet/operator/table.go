@@ -40,6 +40,14 @@ func (s Survey) String() string {
 	return b.String()
 }
 
+// shareNotes are quoted, because the words are the node's and go to a terminal.
+func (n NodeState) shareNotes() (notes []string) {
+	for _, r := range n.Load.Shares {
+		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, r))
+	}
+	return notes
+}
+
 func (s Survey) notes() (notes []string) {
 	var behind, blocked []string
 	for _, e := range s.Exits {
@@ -48,11 +56,13 @@ func (s Survey) notes() (notes []string) {
 		} else if !e.InSync {
 			behind = append(behind, e.Name)
 		}
+		notes = append(notes, e.shareNotes()...)
 		if len(e.CannotSee) > 0 {
 			notes = append(notes, fmt.Sprintf("%s cannot see %s", e.Name, strings.Join(e.CannotSee, ", ")))
 		}
 	}
 	for _, r := range s.Relays {
+		notes = append(notes, r.shareNotes()...)
 		if r.Health != HealthDown && (r.Looks == LooksBurned || r.Looks == LooksFrozen) {
 			blocked = append(blocked, r.Name)
 		}
