@@ -83,6 +83,11 @@ func (a Advice) For(addr netip.AddrPort) Rating {
 	return Rating{Weight: EvenWeight}
 }
 
+// SameVerdicts reports whether a and b differ in nothing but their weights.
+func (a Advice) SameVerdicts(b Advice) bool {
+	return slices.EqualFunc(a, b, func(x, y Entry) bool { return x.tag == y.tag && x.Kinds == y.Kinds })
+}
+
 // Advice travels as a series of
 //
 //	tag (4) | zero (4 bits) | tls verdict (2 bits) | quic verdict (2 bits) | weight (1)

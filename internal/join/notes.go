@@ -28,6 +28,7 @@ const (
 
 	NoteHaveRetired = 16 // client to exit: the retired exits that it knows, in the fleet's encoding
 	NoteRetired     = 17 // exit to client: the signed records of some others
+	NoteAdvice      = 18 // exit to client: a newer Welcome.Advice
 )
 
 // maxNote is the session core's limit on a note's body.

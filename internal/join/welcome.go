@@ -46,6 +46,7 @@ type Welcome struct {
 	Wait    time.Duration
 	Card    []byte // a signed exit card
 	Reason  string // for the user
+	Advice  []byte // how the account's relays fare on the client's network; see package advice
 
 	PrimaryAlive bool // the exit has heard Hello.Primary within Silence
 	HasCopy      bool // it would answer a Takeover with Accepted or Expired
@@ -60,8 +61,8 @@ type Welcome struct {
 
 // marshal encodes w in at most room bytes.
 func (w *Welcome) marshal(room int) ([]byte, error) {
-	const fixed = 3 + 16 + 4 + 3*2
-	room -= fixed + len(w.Card) + len(w.Reason)
+	const fixed = 3 + 16 + 4 + 4*2
+	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice)
 	if room < maxFinal {
 		return nil, errors.New("join: card and reason too long for a Welcome")
 	}
@@ -81,6 +82,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	addField(&b, w.Card)
 	addField(&b, []byte(w.Reason))
 	addField(&b, page)
+	addField(&b, w.Advice)
 	return b.Bytes()
 }
 
@@ -96,7 +98,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 	}
 	ok := s.ReadUint8((*uint8)(&w.Verdict)) && s.ReadUint8(&flags) &&
 		s.ReadUint64(&w.Ticket.Boot) && s.ReadUint64(&w.Ticket.Issued) && readDuration(&s, &w.Wait) &&
-		readField(&s, &w.Card) && readField(&s, &reason) && readField(&s, &page)
+		readField(&s, &w.Card) && readField(&s, &reason) && readField(&s, &page) && readField(&s, &w.Advice)
 	if !ok || w.Verdict > Answer {
 		return Welcome{}, ErrMalformed
 	}

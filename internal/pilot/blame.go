@@ -161,7 +161,7 @@ func (p *Pilot) weighAnswer(now Time, l *link) {
 	// Not for ever, though: while the relays that answer all freeze, no link lives
 	// long enough to testify, and blocked relays would take every dial.
 	delete(p.dialler.doubts, l.relay.Addr)
-	for _, r := range p.dir.relays {
+	for _, r := range p.dir.Relays() {
 		d, doubted := p.dialler.doubts[r.Addr]
 		if !doubted {
 			continue
@@ -214,7 +214,7 @@ func (p *Pilot) doubt(now Time, addr netip.AddrPort) {
 func (p *Pilot) noteOutcome(now Time, addr netip.AddrPort, kind carrier.Kind, outcome dial.Outcome) {
 	p.record.Note(now, addr, kind, outcome)
 	p.outputs.Push(Output{Kind: SaveMemory})
-	p.dir.unreported, p.dirty = true, true
+	p.unreported, p.dirty = true, true
 
 	switch outcome {
 	case dial.Proven:

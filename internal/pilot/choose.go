@@ -75,7 +75,7 @@ func (p *Pilot) spent(now Time, l *link) bool {
 	case l.kind == carrier.TLS && !l.relay.TLSOnly:
 		return p.quicProven()
 	}
-	return !p.dir.listed(l.relay.Addr)
+	return !p.dir.Listed(l.relay.Addr)
 }
 
 // leastValuable picks among the eligible links the one to close first.
@@ -107,11 +107,11 @@ func (p *Pilot) chooseRelay(now Time, w *wish) (fleet.Relay, bool) {
 	}
 	var relays []fleet.Relay
 	var candidates []dial.Candidate
-	for _, r := range p.dir.relays {
+	for _, r := range p.dir.Relays() {
 		if slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == r.Addr }) {
 			continue
 		}
-		if n := len(p.past.links); w.lastCall && len(p.dir.relays) > MaxCarriers && n > 0 && p.past.links[n-1].relay.Addr == r.Addr {
+		if n := len(p.past.links); w.lastCall && len(p.dir.Relays()) > MaxCarriers && n > 0 && p.past.links[n-1].relay.Addr == r.Addr {
 			continue // it has just had its chance
 		}
 		c := dial.Candidate{Addr: r.Addr}

@@ -27,7 +27,7 @@ func (p *Pilot) Lulled() bool                     { return p.lull.on && p.lull.b
 func (p *Pilot) Sessions() int                    { return len(p.tunnels) }
 func (p *Pilot) Exits() (primary, standby uint16) { return p.lead().exit, p.lead().standby }
 func (p *Pilot) Record() *dial.Record             { return &p.record }
-func (p *Pilot) Knows(addr netip.AddrPort) bool   { return p.dir.listed(addr) }
+func (p *Pilot) Knows(addr netip.AddrPort) bool   { return p.dir.Listed(addr) }
 
 func (p *Pilot) CloseLink(now Time, l *Link) { p.close(now, l, "silent") }
 func (p *Pilot) DropJoint(now Time, l *Link) { p.dropJoint(now, l.joints[0]) }

@@ -113,7 +113,7 @@ func (p *Pilot) asked(t *tunnel, exit uint16) (n int, last Time) {
 }
 
 func (p *Pilot) addJoint(now Time, t *tunnel, l *link, exit uint16, intent join.Intent, finalsFrom uint64) {
-	key, ok := p.dir.key(exit)
+	key, ok := p.dir.Key(exit)
 	if !ok {
 		return
 	}
@@ -123,7 +123,7 @@ func (p *Pilot) addJoint(now Time, t *tunnel, l *link, exit uint16, intent join.
 	j.hello, err = join.Initiate(key, j.slot, join.Hello{
 		Intent:      intent,
 		Session:     t.id,
-		Token:       p.dir.token,
+		Token:       p.dir.Token(),
 		Epoch:       t.epoch,
 		Generation:  t.generation,
 		Primary:     t.exit,
@@ -222,6 +222,7 @@ func (p *Pilot) handleJoinPacket(now Time, l *link, exit uint16, packet []byte) 
 		p.pace.hellos.answered()
 		l.worked = max(l.worked, j.started)
 		p.dropJoint(now, j)
+		p.learnAdvice(w.Advice)
 		p.handleWelcome(now, j, w, keys)
 	case kind == join.TypeUnknown && j.keys != nil && now >= j.started+rejoinAfter:
 		if !j.unknown {

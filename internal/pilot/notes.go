@@ -32,11 +32,19 @@ func (p *Pilot) handleNote(now Time, t *tunnel, kind session.NoteKind, body []by
 	case join.NoteRevoked:
 		p.revoke(now, string(body))
 	case join.NoteRetired:
-		p.handleRetired(body)
+		if p.dir.LearnRetired(body) {
+			p.directoryChanged()
+		}
+	case join.NoteAdvice:
+		p.learnAdvice(body)
 	default:
-		if list := p.dir.pages.Add(int(kind), body); list != nil {
+		complete, changed := p.dir.LearnRelayPage(int(kind), body)
+		if complete {
 			t.core.YieldToNotes(now, false)
-			p.handleRelayList(list)
+		}
+		if changed {
+			p.log(report.Event{Name: report.RelaysUpdated})
+			p.directoryChanged()
 		}
 	}
 }
@@ -71,24 +79,10 @@ func (p *Pilot) handleDrain(now Time, t *tunnel, n join.Drain) {
 	p.addTunnel(now, first).exit = t.exit // so that it is asked last
 }
 
-func (p *Pilot) handleRelayList(list []byte) {
-	p.dir.pages = join.RelayAssembler{}
-	relays, err := p.dir.authority.UpdateRelays(p.dir.relays, list)
-	if err != nil || fleet.DigestRelays(relays) == fleet.DigestRelays(p.dir.relays) {
-		return
-	}
-	p.dir.relays = relays
-	p.log(report.Event{Name: report.RelaysUpdated})
+// directoryChanged saves the directory, and has the exit told what it now holds.
+func (p *Pilot) directoryChanged() {
 	p.outputs.Push(Output{Kind: SaveMemory})
 	p.lead().announced = false
-}
-
-func (p *Pilot) handleRetired(records []byte) {
-	if retired, err := p.dir.authority.UpdateRetired(p.dir.retired, records); err == nil && len(retired) > len(p.dir.retired) {
-		p.dir.retired = retired
-		p.outputs.Push(Output{Kind: SaveMemory})
-		p.lead().announced = false
-	}
 }
 
 // planNotes tells the exit what the client knows of the fleet, and how its relays behaved.
@@ -98,13 +92,13 @@ func (p *Pilot) planNotes(now Time, t *tunnel) {
 	}
 	if !t.announced {
 		t.announced = true
-		if len(p.dir.retired) > 0 {
-			t.core.SetNote(now, join.NoteHaveRetired, fleet.MarshalRetired(p.dir.retired))
+		if len(p.dir.Retired()) > 0 {
+			t.core.SetNote(now, join.NoteHaveRetired, fleet.MarshalRetired(p.dir.Retired()))
 		}
-		t.core.SetNote(now, join.NoteHaveRelays, join.Number(fleet.DigestRelays(p.dir.relays)))
+		t.core.SetNote(now, join.NoteHaveRelays, join.Number(fleet.DigestRelays(p.dir.Relays())))
 	}
-	if d := &p.dir; d.unreported && p.due(now, d.nextReport) {
-		d.unreported, d.nextReport = false, now+reportEvery
+	if p.unreported && p.due(now, p.nextReport) {
+		p.unreported, p.nextReport = false, now+reportEvery
 		t.core.SetNote(now, join.NoteReports, fleet.MarshalReports(p.reports(now)))
 	}
 }
@@ -117,10 +111,10 @@ var reportedOutcomes = map[dial.Outcome]fleet.Outcome{
 
 func (p *Pilot) reports(now Time) (reports []fleet.Report) {
 	for _, e := range p.record.Entries() {
-		i := slices.IndexFunc(p.dir.relays, func(r fleet.Relay) bool { return r.Addr == e.Addr })
+		i := slices.IndexFunc(p.dir.Relays(), func(r fleet.Relay) bool { return r.Addr == e.Addr })
 		open := slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == e.Addr })
 		if outcome, ok := reportedOutcomes[e.Outcome]; ok && i >= 0 && (open || now < e.At+reportAge) {
-			reports = append(reports, fleet.Report{Relay: p.dir.relays[i].ID, Kind: e.Kind, Outcome: outcome})
+			reports = append(reports, fleet.Report{Relay: p.dir.Relays()[i].ID, Kind: e.Kind, Outcome: outcome})
 		}
 	}
 	return reports

@@ -29,6 +29,7 @@ import (
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/directory"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 	"larchway.example/larchway/internal/session/ring"
@@ -87,9 +88,12 @@ type Output struct {
 type Pilot struct {
 	rng    *rand.Rand
 	pool   *budget.Pool
-	dir    directory
+	dir    *directory.Directory
 	gate   dial.Gate
 	record dial.Record
+
+	unreported bool // the record has changed since the exit was told of it
+	nextReport Time
 
 	links   []*link   // at most MaxCarriers, each through a different relay
 	tunnels []*tunnel // the last takes new streams; the others are draining
@@ -136,7 +140,7 @@ func New(now Time, c Config) *Pilot {
 	p := &Pilot{
 		rng:    rand.New(rand.NewChaCha8(c.Seed)),
 		pool:   c.Pool,
-		dir:    newDirectory(c.Invite, c.Memory),
+		dir:    directory.New(c.Invite, c.Memory.Saved),
 		gate:   c.Gate,
 		record: c.Memory.Record.Shifted(now),
 		heard:  now - dial.Window,
@@ -146,7 +150,7 @@ func New(now Time, c Config) *Pilot {
 	p.dialler.wanted = session.Never
 	// A client that restarts within the minute may be doing so in an outage.
 	p.dialler.everUp = c.Gate.Free(now) < dial.Limit
-	p.addTunnel(now, p.dir.firstChoices())
+	p.addTunnel(now, p.dir.FirstChoices())
 	return p
 }
 

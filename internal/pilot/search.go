@@ -83,12 +83,12 @@ func (p *Pilot) nextExit(t *tunnel) (uint16, bool) {
 	if s.intent == join.Resume || len(s.asked) >= maxRound {
 		return 0, false
 	}
-	order := slices.DeleteFunc(slices.Concat(s.first, p.dir.ranked(t.id)), func(e uint16) bool { return e == t.exit })
+	order := slices.DeleteFunc(slices.Concat(s.first, p.dir.Ranked(t.id)), func(e uint16) bool { return e == t.exit })
 	if s.intent == join.Start && t.exit != 0 {
 		order = append(order, t.exit) // the exit just left comes last
 	}
 	for _, exit := range order {
-		if s.candidate(exit) == nil && !p.dir.isRetired(exit) {
+		if s.candidate(exit) == nil && !p.dir.IsRetired(exit) {
 			return exit, true
 		}
 	}
@@ -115,7 +115,7 @@ func (p *Pilot) planSearch(now Time, t *tunnel) {
 	if open == 0 || open < maxAsked && elapsed >= s.nextAt {
 		exit, ok := p.nextExit(t)
 		if len(s.asked) > 0 || !ok {
-			p.wantExits(now)
+			p.dir.WantExits(now)
 		}
 		if ok {
 			s.asked = append(s.asked, &candidate{exit: exit, giveUp: elapsed + exitPatience})
@@ -123,7 +123,7 @@ func (p *Pilot) planSearch(now Time, t *tunnel) {
 			open++
 		}
 	}
-	if open == 0 && !p.dir.query.active || s.intent != join.Start && elapsed >= searchLimit && !waiting {
+	if _, querying := p.dir.NextQuery(); open == 0 && !querying || s.intent != join.Start && elapsed >= searchLimit && !waiting {
 		p.endRound(now, t)
 		return
 	}

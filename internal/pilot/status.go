@@ -51,7 +51,7 @@ func (p *Pilot) Status(now Time, wall time.Time) report.Status {
 	clock := func(t Time) time.Time { return wall.Add(t - now) }
 	s := report.Status{
 		Time:          wall,
-		Relays:        len(p.dir.relays),
+		Relays:        len(p.dir.Relays()),
 		BytesSent:     p.past.sent,
 		BytesReceived: p.past.received,
 		Gate:          report.Gate{Limit: dial.Limit, Recent: []time.Time{}},

@@ -283,7 +283,7 @@ func (p *Pilot) planInquest(now Time, t *tunnel) {
 		p.greet(now, t, t.standby, join.Ask, 0)
 	}
 	if r.askOthers || t.generation == 0 {
-		p.wantExits(now)
+		p.dir.WantExits(now)
 		witnesses := p.witnesses(t)
 		p.dropJoints(now, t, func(j *joint) bool {
 			return j.intent == join.Ask && j.exit != t.standby && !slices.Contains(witnesses, j.exit)
@@ -306,7 +306,7 @@ func (p *Pilot) exitsGone(now Time, t *tunnel) bool {
 // and the next two whenever those have been silent for long.
 func (p *Pilot) witnesses(t *tunnel) []uint16 {
 	const atOnce = 2
-	others := slices.DeleteFunc(p.dir.ranked(t.id), func(e uint16) bool { return e == t.exit || e == t.standby })
+	others := slices.DeleteFunc(p.dir.Ranked(t.id), func(e uint16) bool { return e == t.exit || e == t.standby })
 	if len(others) <= atOnce {
 		return others
 	}

@@ -1,0 +1,195 @@
+// Package directory holds what a client knows of the fleet: its relays, the
+// exits, and the fleet's advice. It checks every signed thing that it is given,
+// does no I/O and reads no clock.
+package directory
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"net/netip"
+	"slices"
+
+	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+)
+
+// maxExits bounds the cards kept. The longest known make way, except the invite's.
+const maxExits = 256
+
+// Saved is the part of a Directory that is worth keeping between runs.
+type Saved struct {
+	// Invite is a hash of the invite from which the rest was learned. It is
+	// ignored with any other.
+	Invite  string              `json:"invite"`
+	Relays  []fleet.Relay       `json:"relays"`
+	Exits   []fleet.Certificate `json:"exits"`
+	Retired []fleet.NodeID      `json:"retired_exits,omitempty"`
+	// Advice guides the first dial of the next run, whose Welcome replaces it.
+	Advice []byte `json:"advice,omitempty"`
+}
+
+// A Directory is not safe for concurrent use.
+type Directory struct {
+	authority fleet.PublicKey
+	token     []byte
+	invite    string // its hash
+
+	relays  []fleet.Relay       // never empty; replaced whole, never changed
+	exits   []fleet.Certificate // the invite's come first
+	invited int
+	retired []fleet.NodeID // exits never to be asked, in rising order; replaced whole
+	advice  advice.Advice
+
+	pages join.RelayAssembler
+	query exitsQuery
+}
+
+// New returns what an invite says, brought up to date by an earlier run.
+func New(invite *fleet.Invite, saved Saved) *Directory {
+	hash := sha256.Sum256([]byte(invite.String()))
+	d := &Directory{
+		authority: invite.Authority,
+		token:     invite.Token,
+		invite:    hex.EncodeToString(hash[:16]),
+		relays:    invite.Relays,
+		exits:     slices.Clone(invite.Exits),
+		invited:   len(invite.Exits),
+	}
+	if saved.Invite == d.invite && len(saved.Relays) > 0 {
+		d.relays, d.retired = saved.Relays, saved.Retired
+		for _, card := range saved.Exits {
+			d.add(card)
+		}
+		d.LearnAdvice(saved.Advice)
+	}
+	return d
+}
+
+// Save returns a snapshot, which shares nothing that the Directory changes.
+func (d *Directory) Save() Saved {
+	return Saved{Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Advice: d.advice.Marshal()}
+}
+
+// Token returns the signed account.
+func (d *Directory) Token() []byte { return d.token }
+
+// Relays returns the account's relays, of which there is at least one. The
+// caller must not change them.
+func (d *Directory) Relays() []fleet.Relay { return d.relays }
+
+// Listed reports whether one of the account's relays has this address.
+func (d *Directory) Listed(addr netip.AddrPort) bool {
+	return slices.ContainsFunc(d.relays, func(r fleet.Relay) bool { return r.Addr == addr })
+}
+
+// LearnRelayPage takes a note that may be a page of a relay list. It reports
+// whether that completed a list, and whether the list changed anything.
+func (d *Directory) LearnRelayPage(kind int, body []byte) (complete, changed bool) {
+	list := d.pages.Add(kind, body)
+	if list == nil {
+		return false, false
+	}
+	d.pages = join.RelayAssembler{}
+	return true, d.LearnRelays(list)
+}
+
+// LearnRelays takes a list of signed records, and reports whether it changed anything.
+func (d *Directory) LearnRelays(list []byte) bool {
+	relays, err := d.authority.UpdateRelays(d.relays, list)
+	if err != nil || fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
+		return false
+	}
+	d.relays = relays
+	return true
+}
+
+// Advice returns the fleet's word on one kind of carrier to the relay at addr.
+func (d *Directory) Advice(addr netip.AddrPort, kind carrier.Kind) dial.Advice {
+	r := d.advice.For(addr)
+	return dial.Advice{Verdict: r.Kinds[kind], Weight: float64(r.Weight) / advice.EvenWeight}
+}
+
+// LearnAdvice takes an exit's advice in place of any earlier, and reports
+// whether a verdict has changed. An exit that says nothing changes nothing.
+func (d *Directory) LearnAdvice(p []byte) (changed bool) {
+	next, err := advice.Parse(p)
+	if err != nil || len(next) == 0 {
+		return false
+	}
+	changed = !next.SameVerdicts(d.advice)
+	d.advice = next
+	return changed
+}
+
+// Key returns an exit's public key.
+func (d *Directory) Key(exit fleet.NodeID) ([32]byte, bool) {
+	for _, card := range d.exits {
+		if card.ID == exit {
+			return card.Key, true
+		}
+	}
+	return [32]byte{}, false
+}
+
+// LearnCard keeps a signed exit card. It returns that exit, and whether it was unknown.
+func (d *Directory) LearnCard(signed []byte) (exit fleet.NodeID, added bool, err error) {
+	card, err := d.authority.VerifyCertificate(signed, fleet.RoleExit)
+	return card.ID, err == nil && d.add(card), err
+}
+
+func (d *Directory) add(card fleet.Certificate) (added bool) {
+	if _, known := d.Key(card.ID); known {
+		return false
+	}
+	if len(d.exits) >= d.invited+maxExits {
+		d.exits = slices.Delete(d.exits, d.invited, d.invited+1)
+	}
+	d.exits = append(d.exits, card)
+	return true
+}
+
+// Retired returns the exits that are never to be asked, in rising order. The
+// caller must not change them.
+func (d *Directory) Retired() []fleet.NodeID { return d.retired }
+
+// IsRetired reports whether an exit is one of Retired.
+func (d *Directory) IsRetired(exit fleet.NodeID) bool {
+	_, found := slices.BinarySearch(d.retired, exit)
+	return found
+}
+
+// LearnRetired takes the signed records of retired exits, and reports whether any was news.
+func (d *Directory) LearnRetired(records []byte) bool {
+	retired, err := d.authority.UpdateRetired(d.retired, records)
+	if err != nil || len(retired) <= len(d.retired) {
+		return false
+	}
+	d.retired = retired
+	return true
+}
+
+// FirstChoices returns the invite's exits, which spread accounts over the fleet.
+func (d *Directory) FirstChoices() []fleet.NodeID { return d.active(d.exits[:d.invited]) }
+
+// Ranked returns every known exit, the session's likeliest standby first.
+func (d *Directory) Ranked(id join.SessionID) []fleet.NodeID {
+	ids := d.active(d.exits)
+	scores := make(map[fleet.NodeID]uint64, len(ids))
+	for _, exit := range ids {
+		scores[exit] = join.Score(id, exit)
+	}
+	slices.SortFunc(ids, func(a, b fleet.NodeID) int { return cmp.Compare(scores[b], scores[a]) })
+	return ids
+}
+
+func (d *Directory) active(cards []fleet.Certificate) []fleet.NodeID {
+	ids := make([]fleet.NodeID, len(cards))
+	for i := range cards {
+		ids[i] = cards[i].ID
+	}
+	return slices.DeleteFunc(ids, d.IsRetired)
+}
