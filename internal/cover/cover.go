@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/share"
 )
 
 // Config describes a site. Only Seed is required.
@@ -42,6 +43,8 @@ type Config struct {
 	// BehindProxy serves plain HTTP, for a reverse proxy that holds the certificate.
 	BehindProxy bool
 
+	// Shares, if not nil, gets the tables that visitors share.
+	Shares *share.Registry
 	// Log gets news of certificates, and nothing about visitors. It may be nil.
 	Log *slog.Logger
 }
@@ -70,6 +73,7 @@ func (c Config) check() error {
 type Site struct {
 	content      http.Handler
 	certificates certificates // nil behind a proxy
+	shares       *share.Registry
 }
 
 // Open checks the configuration and loads what it names.
@@ -83,7 +87,7 @@ func Open(config Config) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	site := &Site{content: content}
+	site := &Site{content: content, shares: config.Shares}
 	if site.certificates, err = openCertificates(config); err != nil {
 		site.Close()
 		return nil, err

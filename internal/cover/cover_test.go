@@ -159,16 +159,3 @@ func TestReloaderKeepsTheLastGoodCertificate(t *testing.T) {
 		}
 	})
 }
-
-func TestCrowdClosesItsOldest(t *testing.T) {
-	c, closed := newCrowd(2), make(chan int, 4)
-	for i := range 4 {
-		c.enter(i, func() { closed <- i })
-		if i == 1 {
-			c.leave(0)
-		}
-	}
-	if got := <-closed; got != 1 || len(c.members) != 2 {
-		t.Errorf("closed %d and kept %d", got, len(c.members))
-	}
-}

@@ -1,74 +1,108 @@
 package cover
 
 import (
-	"container/list"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
-	"sync"
-	"sync/atomic"
+	"net/netip"
 
 	quicgo "github.com/apernet/quic-go"
+
+	"larchway.example/larchway/internal/share"
 )
 
-// These bound the memory that strangers can take, at 40 to 70 KB a connection.
-// A carrier counts only until it is taken over.
+// These bound the memory that strangers can take: about 70 KB for a connection,
+// maxUnread more if it sends ahead, and up to 100 KB for a request. A carrier
+// counts only until it is taken over.
 const (
 	// maxVisitors is for each of TCP and QUIC.
 	maxVisitors = 2048
+	// maxRequests is for all connections together. Each still offers the usual
+	// number of streams, since an unusual one would mark the server.
+	maxRequests = 1024
 	// From retryAbove QUIC connections on, a new one must prove its address,
 	// which costs it a round trip and stops a flood from forged addresses.
 	retryAbove = maxVisitors / 2
-	// refuseAbove bounds those too that never finish their hello.
-	refuseAbove = 2 * maxVisitors
+	// maxHandshakes bounds those too that never finish their hello.
+	maxHandshakes = 2 * maxVisitors
+
+	maxHeader, maxUnread, maxFrame = 32 << 10, 64 << 10, 16 << 10
+	maxOneWayStreams               = 8 // HTTP/3 needs three, and browsers add one
 )
 
-// A crowd is a set of connections that makes room by closing its oldest, so
-// that those who sit idle cannot keep out a client that needs only a second.
-type crowd struct {
-	limit int
-
-	mu      sync.Mutex
-	order   list.List // of member, oldest first
-	members map[any]*list.Element
+// A visitor is one connection. Its close does not wait.
+type visitor struct {
+	source netip.Prefix
+	close  func()
 }
 
-type member struct {
-	conn  any
-	close func()
+type request struct{ *visitor }
+
+// visitors shares the site among addresses. Room is made by closing the oldest
+// connection of the address that has most, so those who sit idle cannot keep
+// out a client that needs only a second.
+type visitors struct {
+	tcp        *share.Table[netip.Prefix, net.Conn]
+	quic       *share.Table[netip.Prefix, *visitor]
+	requests   *share.Table[netip.Prefix, *request]
+	handshakes *share.Quota[netip.Prefix]
 }
 
-func newCrowd(limit int) *crowd { return &crowd{limit: limit, members: map[any]*list.Element{}} }
-
-func (c *crowd) enter(conn any, close func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.members[conn] = c.order.PushBack(member{conn, close})
-	if c.order.Len() > c.limit {
-		oldest := c.order.Remove(c.order.Front()).(member)
-		delete(c.members, oldest.conn)
-		go oldest.close() // closing TLS can wait on the network
+func newVisitors(registry *share.Registry) *visitors {
+	v := &visitors{
+		tcp:        share.NewTable[netip.Prefix, net.Conn]("site_tcp_connections", maxVisitors),
+		quic:       share.NewTable[netip.Prefix, *visitor]("site_quic_connections", maxVisitors),
+		requests:   share.NewTable[netip.Prefix, *request]("site_requests", maxRequests),
+		handshakes: share.NewQuota[netip.Prefix]("site_quic_handshakes", maxHandshakes),
 	}
+	registry.Add(v.tcp, v.quic, v.requests, v.handshakes)
+	return v
 }
 
-func (c *crowd) leave(conn any) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e, ok := c.members[conn]; ok {
-		c.order.Remove(e)
-		delete(c.members, conn)
+func sourceOf(a net.Addr) netip.Prefix {
+	addr, _ := netip.ParseAddrPort(a.String())
+	return share.Source(addr.Addr())
+}
+
+func (v *visitors) enterTCP(c net.Conn) *visitor {
+	source := sourceOf(c.RemoteAddr())
+	if victim, evicted := v.tcp.Add(source, c); evicted {
+		closeAtOnce(victim)
 	}
+	return &visitor{source, func() { closeAtOnce(c) }}
 }
 
-func limitHandshakes(t *quicgo.Transport) {
-	var open atomic.Int64
-	t.VerifySourceAddress = func(net.Addr) bool { return open.Load() >= retryAbove }
-	t.ConnContext = func(ctx context.Context, _ *quicgo.ClientInfo) (context.Context, error) {
-		if open.Load() >= refuseAbove {
+func (v *visitors) leaveTCP(c net.Conn) { v.tcp.Remove(c) }
+
+// closeAtOnce leaves out the goodbye of TLS, which can wait on the network.
+func closeAtOnce(c net.Conn) {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	c.Close()
+}
+
+// request counts a request until done is called.
+func (v *visitors) request(from *visitor) (done func()) {
+	r := &request{from}
+	if victim, evicted := v.requests.Add(from.source, r); evicted {
+		victim.close()
+	}
+	return func() { v.requests.Remove(r) }
+}
+
+func (v *visitors) limitHandshakes(t *quicgo.Transport) {
+	t.VerifySourceAddress = func(net.Addr) bool { return v.handshakes.Used() >= retryAbove }
+	t.ConnContext = func(ctx context.Context, client *quicgo.ClientInfo) (context.Context, error) {
+		var source netip.Prefix // all that may be forged count as one
+		if client.AddrVerified {
+			source = sourceOf(client.RemoteAddr)
+		}
+		if !v.handshakes.Take(source, 1) {
 			return nil, errors.New("too many connections")
 		}
-		open.Add(1)
-		context.AfterFunc(ctx, func() { open.Add(-1) })
+		context.AfterFunc(ctx, func() { v.handshakes.Release(source, 1) })
 		return ctx, nil
 	}
 }

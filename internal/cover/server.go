@@ -23,7 +23,6 @@ const (
 	// headerTimeout covers a TLS handshake, or a request's headers.
 	headerTimeout = 30 * time.Second
 	idleTimeout   = 75 * time.Second
-	maxHeader     = 64 << 10
 
 	// The QUIC stack refuses a connection when 32 wait to be accepted. In a
 	// storm of dials on few cores, one goroutine is not run often enough. Each
@@ -46,9 +45,13 @@ type Server struct {
 	overTCP   *http.Server
 	overUDP   *http3.Server
 	serving   sync.WaitGroup
+	visitors  *visitors
 }
 
-type quicConnKey struct{}
+type (
+	quicConnKey   struct{}
+	tcpVisitorKey struct{}
+)
 
 // QUICConn returns the connection of an HTTP/3 request, and nil for any other.
 func QUICConn(r *http.Request) *quicgo.Conn {
@@ -61,9 +64,12 @@ func QUICConn(r *http.Request) *quicgo.Conn {
 // start. The transport must be nil exactly when the site is behind a proxy. The
 // interceptor may be nil.
 func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Interceptor) (*Server, error) {
-	visitors := newCrowd(maxVisitors)
-	server := &Server{site: s, tcp: tcp, transport: udp, overTCP: &http.Server{
+	visitors := newVisitors(s.shares)
+	server := &Server{site: s, tcp: tcp, transport: udp, visitors: visitors, overTCP: &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if v, ok := r.Context().Value(tcpVisitorKey{}).(*visitor); ok {
+				defer visitors.request(v)()
+			}
 			if intercept != nil && intercept(w, r) {
 				return
 			}
@@ -76,12 +82,13 @@ func (s *Site) Serve(tcp net.Listener, udp *quicgo.Transport, intercept Intercep
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          quiet,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrame, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread},
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, tcpVisitorKey{}, visitors.enterTCP(c))
+		},
 		ConnState: func(c net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				visitors.enter(c, func() { c.Close() })
-			case http.StateHijacked, http.StateClosed:
-				visitors.leave(c)
+			if state == http.StateHijacked || state == http.StateClosed {
+				visitors.leaveTCP(c)
 			}
 		},
 	}}
@@ -102,23 +109,26 @@ func (s *Server) serveTLS() error {
 		SessionTicketsDisabled: true,
 	}
 	s.overTCP.TLSConfig = tlsConfig.Clone()
-	visitors := newCrowd(maxVisitors)
 	// It has no IdleTimeout, whose timer would keep each closed connection in
 	// memory until it fired. QUIC's own ends a silent one after 30 s.
 	s.overUDP = &http3.Server{
 		Handler:        s.overTCP.Handler,
 		MaxHeaderBytes: maxHeader,
 		ConnContext: func(ctx context.Context, c *quicgo.Conn) context.Context {
-			visitors.enter(c, func() { _ = c.CloseWithError(quicgo.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") })
-			context.AfterFunc(c.Context(), func() { visitors.leave(c) })
 			return context.WithValue(ctx, quicConnKey{}, c)
 		},
 	}
-	limitHandshakes(s.transport)
+	s.visitors.limitHandshakes(s.transport)
 	listener, err := s.transport.ListenEarly(http3.ConfigureTLSConfig(tlsConfig), &quicgo.Config{
 		HandshakeIdleTimeout:    carrier.DialTimeout,
 		InitialPacketSize:       1200,
 		DisablePathMTUDiscovery: true,
+
+		InitialStreamReceiveWindow:     maxUnread,
+		MaxStreamReceiveWindow:         maxUnread,
+		InitialConnectionReceiveWindow: maxUnread,
+		MaxConnectionReceiveWindow:     maxUnread,
+		MaxIncomingUniStreams:          maxOneWayStreams,
 	})
 	if err != nil {
 		return err
@@ -131,9 +141,54 @@ func (s *Server) serveTLS() error {
 	// Both ride out passing errors, and return when they are closed.
 	s.serving.Go(func() { _ = s.overTCP.ServeTLS(s.tcp, "", "") })
 	for range acceptors {
-		s.serving.Go(func() { _ = s.overUDP.ServeListener(listener) })
+		s.serving.Go(func() {
+			for {
+				c, err := listener.Accept(context.Background())
+				if err != nil {
+					return
+				}
+				go s.serveQUIC(c)
+			}
+		})
 	}
 	return nil
+}
+
+// serveQUIC does what package http3 would, but counts each request from the
+// opening of its stream, since unfinished headers hold memory too.
+func (s *Server) serveQUIC(c *quicgo.Conn) {
+	v := &visitor{sourceOf(c.RemoteAddr()), sync.OnceFunc(func() {
+		go func() { _ = c.CloseWithError(quicgo.ApplicationErrorCode(http3.ErrCodeExcessiveLoad), "") }()
+	})}
+	if victim, evicted := s.visitors.quic.Add(v.source, v); evicted {
+		victim.close()
+	}
+	defer s.visitors.quic.Remove(v)
+	h3, err := s.overUDP.NewRawServerConn(c)
+	if err != nil {
+		v.close()
+		return
+	}
+	go func() {
+		for {
+			stream, err := c.AcceptUniStream(context.Background())
+			if err != nil {
+				return
+			}
+			go h3.HandleUnidirectionalStream(stream)
+		}
+	}()
+	for {
+		stream, err := c.AcceptStream(context.Background())
+		if err != nil {
+			return
+		}
+		done := s.visitors.request(v)
+		go func() {
+			defer done()
+			h3.HandleRequestStream(stream)
+		}()
+	}
 }
 
 // altSvc offers HTTP/3 on the port that the visitor used, which behind a NAT

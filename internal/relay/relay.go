@@ -148,6 +148,7 @@ func (r *Relay) publicConfig(stateDir string) endpoint.Config {
 			BehindProxy:   n.BehindProxy,
 			StateDir:      stateDir,
 			Log:           r.log,
+			Shares:        &r.shares,
 		},
 	}
 }
