@@ -74,6 +74,7 @@ The exit status is 0 only if every byte was right and nothing broke or failed.`,
 	f.Float64Var(&mix.HalfCloses, "half-closes", 0, "100 KB uploads a second that close and then wait for a reply")
 	f.DurationVar(&mix.HalfCloseDelay, "half-close-delay", time.Second, "how long that reply takes")
 	f.IntVar(&mix.Calls, "calls", 0, "calls at once")
+	f.IntVar(&mix.VideoCalls, "video-calls", 0, "video calls at once")
 	f.IntVar(&mix.Downloads, "downloads", 0, "endless downloads at once")
 	f.IntVar(&mix.Uploads, "uploads", 0, "endless uploads at once")
 	f.IntVar(&mix.Videos, "videos", 0, "2 Mbit/s videos at once")

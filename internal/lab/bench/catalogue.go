@@ -17,10 +17,12 @@ const (
 
 var (
 	download = load.Mix{Downloads: 1}
+	video    = load.Mix{VideoCalls: 1}
 
 	mainFigures     = []figure{fetchP50, fetchP99, fetchFailed, pageP50, pageP95, pageFailed, callUp, callDown, downRate, downStall, wire, dials, broken}
 	downloadFigures = []figure{downRate, downCeiling, downStall, wire, dials, broken}
 	fetchFigures    = []figure{fetchP50, fetchP99, fetchFailed, dials, broken}
+	callFigures     = []figure{callUp, callDown, wire, dials}
 	policerFigures  = []figure{excess, downRate, broken}
 	shareFigures    = []figure{share, downRate, rivalRate, broken}
 	sweepFigures    = []figure{fetchP50, fetchP99, pageP95, callUp, callDown, downRate, totalCeiling, downStall, wire, dials, broken}
@@ -50,6 +52,7 @@ func Scenarios() []Scenario {
 			Scenario{Name: "download", About: "a download alone", Network: "lossy", mix: download, duration: short, peers: udpPeers, figures: downloadFigures},
 			Scenario{Name: "upload", About: "an upload alone", Network: "lossy", mix: load.Mix{Uploads: 1}, duration: short, peers: udpPeers,
 				figures: []figure{upRate, upCeiling, upStall, wire, broken}},
+			Scenario{Name: "video", About: "a video call, at 3% loss", Network: "lossy,loss=3%", mix: video, duration: short, peers: hysteria, figures: callFigures},
 			Scenario{Name: "big-pages", About: "the main job with a 2.2 MB page every 5 s in place of the small ones", Network: "hostile",
 				mix: load.Mix{Fetches: 5, BigPages: 0.2, Calls: 1, Downloads: 1}, duration: hostile, peers: failover,
 				figures: []figure{bigPageP50, bigPageP99, fetchP99, callUp, callDown, downRate, dials, broken}},
@@ -79,6 +82,7 @@ func Scenarios() []Scenario {
 		group(UDPBlocked,
 			Scenario{Name: "tcp-10", About: "5 fetches a second and a download, at 10% loss", Network: "tcp-only,loss=10%",
 				mix: load.Mix{Fetches: 5, Downloads: 1}, duration: long, peers: vless, figures: append([]figure{downRate}, fetchFigures...)},
+			Scenario{Name: "tcp-video", About: "a video call, at 3% loss", Network: "tcp-only,loss=3%", mix: video, duration: short, peers: vless, figures: callFigures},
 			Scenario{Name: "tcp-light", About: "a fetch a second", Network: "tcp-only", mix: load.Mix{Fetches: 1}, duration: long, peers: vless, figures: fetchFigures},
 			Scenario{Name: "tcp-download", About: "a download alone", Network: "tcp-only", mix: download, duration: long, peers: vless, figures: downloadFigures},
 			Scenario{Name: "tcp-one-relay", About: "the same through one relay", Network: "tcp-only", relays: 1, mix: download, duration: long, figures: downloadFigures},

@@ -20,18 +20,24 @@ import (
 const askFor = 3 * time.Second
 
 // Call talks with the origin for d: 50 datagrams a second, of 160 bytes, each way.
-func (u *User) Call(ctx context.Context, d time.Duration) error {
-	if d/traffic.PacketInterval > time.Duration(traffic.MaxPackets) {
-		return fmt.Errorf("a call of %v is longer than the limit of a day", d)
+func (u *User) Call(ctx context.Context, d time.Duration) error { return u.call(ctx, d, false) }
+
+// VideoCall is Call with 1.2 Mbit/s each way, in datagrams of 1,100 bytes.
+func (u *User) VideoCall(ctx context.Context, d time.Duration) error { return u.call(ctx, d, true) }
+
+func (u *User) call(ctx context.Context, d time.Duration, video bool) error {
+	p := traffic.Packet{ID: traffic.NewID(), Video: video, OneWay: u.OneWay}
+	if most := time.Duration(traffic.MaxPackets) * p.Interval(); d > most {
+		return fmt.Errorf("a call of %v is longer than the limit of %v", d, most.Truncate(time.Hour))
 	}
-	p := traffic.Packet{ID: traffic.NewID(), Count: uint32(d / traffic.PacketInterval), OneWay: u.OneWay}
+	p.Count = uint32(d / p.Interval())
 	start := time.Now()
-	l := &line{stats: u.Stats, id: p.ID, final: make(chan struct{})}
+	l := &line{stats: u.Stats, id: p.ID, size: p.Size(), final: make(chan struct{})}
 	dialing, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
 	if err := l.dial(dialing, u); err != nil {
 		if ctx.Err() == nil {
-			u.Stats.addCall(int64(p.Count), traffic.Heard{}, traffic.Heard{})
+			u.Stats.addCall(int64(p.Count), 0, traffic.Heard{}, traffic.Heard{})
 			u.Stats.addError(err)
 		}
 		return err
@@ -40,7 +46,7 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 	// Packets are dated by the schedule, so one that a blocked Write or a slow
 	// dial holds up is late.
 	for ; p.Number < p.Count; p.Number++ {
-		p.Sent = start.Add(time.Duration(p.Number) * traffic.PacketInterval)
+		p.Sent = start.Add(time.Duration(p.Number) * p.Interval())
 		if !ctxtime.SleepUntil(ctx, p.Sent) {
 			break
 		}
@@ -48,7 +54,7 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 			u.Stats.addError(l.dial(dialing, u))
 		}
 		l.send(p)
-		u.Stats.addCall(1, traffic.Heard{}, traffic.Heard{})
+		u.Stats.addCall(1, 0, traffic.Heard{}, traffic.Heard{})
 	}
 	// The question must not overtake packets that can still be on time.
 	if ctxtime.SleepUntil(ctx, time.Now().Add(u.OneWay+traffic.Slack)) {
@@ -63,6 +69,7 @@ func (u *User) Call(ctx context.Context, d time.Duration) error {
 type line struct {
 	stats     *Stats
 	id        uint64
+	size      int // of a packet
 	conn      net.Conn
 	listening sync.WaitGroup
 	heard     atomic.Pointer[time.Time] // the last packet or dial
@@ -99,7 +106,7 @@ func (l *line) send(p traffic.Packet) {
 }
 
 func (l *line) listen() {
-	buf := make([]byte, 2*traffic.PacketSize) // room to see that one is too long
+	buf := make([]byte, 2*l.size) // room to see that one is too long
 	for {
 		n, err := l.conn.Read(buf)
 		if errors.Is(err, syscall.ECONNREFUSED) {
@@ -123,7 +130,7 @@ func (l *line) listen() {
 				close(l.final)
 			}
 		}
-		l.stats.addCall(0, gain(up, l.up), gain(down, l.down.Heard))
+		l.stats.addCall(0, l.size, gain(up, l.up), gain(down, l.down.Heard))
 	}
 }
 

@@ -22,6 +22,7 @@ type Mix struct {
 
 	// These run from start to end.
 	Calls, Downloads, Uploads int
+	VideoCalls                int // of 1.2 Mbit/s each way
 	Videos                    int // of 2 Mbit/s
 	Chats                     int // with a message every 20 s or so
 }
@@ -37,7 +38,7 @@ func (m Mix) Validate() error {
 			return fmt.Errorf("%v arrivals a second is not between 1/%d and %[2]d", rate, most)
 		}
 	}
-	for _, n := range []int{m.Calls, m.Downloads, m.Uploads, m.Videos, m.Chats} {
+	for _, n := range []int{m.Calls, m.VideoCalls, m.Downloads, m.Uploads, m.Videos, m.Chats} {
 		if n < 0 || n > most {
 			return fmt.Errorf("%d activities at once is not between 0 and %d", n, most)
 		}
@@ -80,6 +81,9 @@ func (u *User) Run(ctx context.Context, m Mix, d time.Duration, seed uint64) {
 
 	for range m.Calls {
 		running.Go(func() { _ = u.Call(ctx, d) })
+	}
+	for range m.VideoCalls {
+		running.Go(func() { _ = u.VideoCall(ctx, d) })
 	}
 	for range m.Downloads {
 		running.Go(func() { _ = u.Download(window, Endless) })

@@ -102,9 +102,9 @@ func (s *Stats) addError(err error) {
 	}
 }
 
-func (s *Stats) addCall(packets int64, up, down traffic.Heard) {
-	s.upBytes.Add(int64(up.Received) * traffic.PacketSize)
-	s.downBytes.Add(int64(down.Received) * traffic.PacketSize)
+func (s *Stats) addCall(packets int64, size int, up, down traffic.Heard) {
+	s.upBytes.Add(int64(up.Received) * int64(size))
+	s.downBytes.Add(int64(down.Received) * int64(size))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.call.Packets += packets

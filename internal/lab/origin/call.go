@@ -30,7 +30,7 @@ type call struct {
 }
 
 func (s *Server) readPackets() {
-	buf := make([]byte, 2*traffic.PacketSize) // room to see that one is too long
+	buf := make([]byte, 2*traffic.VideoSize) // room to see that one is too long
 	for {
 		n, from, err := s.udp.ReadFrom(buf)
 		if err == nil {
@@ -82,7 +82,7 @@ func (s *Server) send(p traffic.Packet, to net.Addr) {
 // first packet to arrive, so the time that a call takes to start counts as loss.
 func (s *Server) talk(c *call, p traffic.Packet, start time.Time) {
 	var sent uint32
-	for due := start; p.Number < p.Count && ctxtime.Sleep(s.ctx, time.Until(due)); due = due.Add(traffic.PacketInterval) {
+	for due := start; p.Number < p.Count && ctxtime.Sleep(s.ctx, time.Until(due)); due = due.Add(p.Interval()) {
 		c.mu.Lock()
 		to, silence := c.from, due.Sub(c.heard)
 		p.Heard = c.tally.Heard

@@ -14,6 +14,9 @@ const (
 	PacketMark     = 'C'
 	PacketSize     = 160
 	PacketInterval = time.Second / 50
+	// A video call has larger packets, which make 1.2 Mbit/s.
+	VideoSize     = 1100
+	VideoInterval = time.Second * VideoSize * 8 / 1_200_000
 	// Slack is how much later than the path's one-way delay a packet is on time.
 	Slack = 150 * time.Millisecond
 	// MaxPackets bounds a call, and so the memory that a Tally takes, to a day.
@@ -24,13 +27,14 @@ const (
 // its own schedule, so that the two directions are measured apart. Afterwards
 // the application sends number Count to ask for the origin's final figures.
 //
-// On the wire it is big-endian, and PacketSize long:
+// On the wire it is big-endian, and Size long:
 //
-//	'C', version, 0, 0, id (8), number (4), count (4), sent in Unix ns (8),
+//	'C', version, video (0 or 1), 0, id (8), number (4), count (4), sent in Unix ns (8),
 //	one way in µs (4), received, on time, duplicates, wrong (4 each),
 //	filler, CRC-32 of the rest (4)
 type Packet struct {
 	ID            uint64
+	Video         bool
 	Number, Count uint32
 	Sent          time.Time
 	// OneWay is the path's delay. If it is zero, the receiver uses the least
@@ -45,15 +49,31 @@ type Heard struct {
 	Received, OnTime, Duplicates, Wrong uint32
 }
 
-const (
-	fillerStart = 48
-	fillerEnd   = PacketSize - 4
-)
+const fillerStart = 48
+
+// Size returns the length of each packet of p's call.
+func (p Packet) Size() int {
+	if p.Video {
+		return VideoSize
+	}
+	return PacketSize
+}
+
+// Interval returns the time between the packets of p's call.
+func (p Packet) Interval() time.Duration {
+	if p.Video {
+		return VideoInterval
+	}
+	return PacketInterval
+}
 
 // Encode returns the packet as the given side sends it.
 func (p Packet) Encode(from history.Side) []byte {
 	be := binary.BigEndian
-	b := append(make([]byte, 0, PacketSize), PacketMark, version, 0, 0)
+	b := append(make([]byte, 0, p.Size()), PacketMark, version, 0, 0)
+	if p.Video {
+		b[2] = 1
+	}
 	b = be.AppendUint64(b, p.ID)
 	b = be.AppendUint32(b, p.Number)
 	b = be.AppendUint32(b, p.Count)
@@ -61,8 +81,8 @@ func (p Packet) Encode(from history.Side) []byte {
 	for _, v := range [...]uint32{uint32(p.OneWay.Microseconds()), p.Heard.Received, p.Heard.OnTime, p.Heard.Duplicates, p.Heard.Wrong} {
 		b = be.AppendUint32(b, v)
 	}
-	b = b[:fillerEnd]
-	patternOf(p.ID, from).fill(b[fillerStart:], int64(p.Number)*PacketSize)
+	b = b[:p.Size()-4]
+	patternOf(p.ID, from).fill(b[fillerStart:], int64(p.Number)*int64(p.Size()))
 	return be.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
@@ -73,8 +93,9 @@ func DecodePacket(b []byte, from history.Side) (p Packet, intact bool) {
 	if len(b) < 12 || b[0] != PacketMark || b[1] != version {
 		return p, false
 	}
-	p.ID = be.Uint64(b[4:])
-	if len(b) != PacketSize || be.Uint32(b[fillerEnd:]) != crc32.ChecksumIEEE(b[:fillerEnd]) {
+	p.ID, p.Video = be.Uint64(b[4:]), b[2] == 1
+	fillerEnd := p.Size() - 4
+	if len(b) != p.Size() || be.Uint32(b[fillerEnd:]) != crc32.ChecksumIEEE(b[:fillerEnd]) {
 		return p, false
 	}
 	p.Number, p.Count = be.Uint32(b[12:]), be.Uint32(b[16:])
@@ -82,7 +103,7 @@ func DecodePacket(b []byte, from history.Side) (p Packet, intact bool) {
 	p.OneWay = time.Duration(be.Uint32(b[28:])) * time.Microsecond
 	p.Heard = Heard{be.Uint32(b[32:]), be.Uint32(b[36:]), be.Uint32(b[40:]), be.Uint32(b[44:])}
 	return p, p.Number <= p.Count && p.Count <= MaxPackets &&
-		patternOf(p.ID, from).mismatch(b[fillerStart:fillerEnd], int64(p.Number)*PacketSize) < 0
+		patternOf(p.ID, from).mismatch(b[fillerStart:fillerEnd], int64(p.Number)*int64(p.Size())) < 0
 }
 
 // A Tally judges the packets that one side of a call receives. The zero value
