@@ -16,8 +16,8 @@ const (
 	MaxDatagram = session.MaxDatagram - dest.MaxLen
 
 	// Datagrams that arrive beyond these limits are dropped, as by a full socket.
-	maxQueuedBytes     = 256 << 10
-	maxQueuedDatagrams = 1024
+	maxQueuedBytes     = 1 << 20
+	maxQueuedDatagrams = 4096
 )
 
 // A PacketConn is a UDP socket at the exit. Datagrams are delivered whole and

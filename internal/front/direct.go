@@ -16,7 +16,7 @@ import (
 
 const (
 	directTimeout = 15 * time.Second
-	directQueue   = 64   // datagrams that may wait for a name to be resolved
+	directQueue   = 512  // datagrams that may wait for a name to be resolved
 	directPeers   = 1024 // addresses from which one socket takes answers
 )
 
@@ -41,6 +41,10 @@ func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 	return stream, nil
 }
 
+// DatagramBuffer is the receive buffer to ask for on a UDP socket, so that it holds
+// a burst of several hundred full datagrams. Only what waits there takes memory.
+const DatagramBuffer = 1 << 20
+
 // Associate implements Network.
 func (d Direct) Associate(ctx context.Context, receive Receiver) (Association, error) {
 	pc, err := (&net.ListenConfig{Control: d.Control}).ListenPacket(ctx, "udp", ":0")
@@ -49,6 +53,7 @@ func (d Direct) Associate(ctx context.Context, receive Receiver) (Association, e
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s := &directSocket{conn: pc.(*net.UDPConn), named: make(chan namedDatagram, directQueue), cancel: cancel}
+	_ = s.conn.SetReadBuffer(DatagramBuffer) // the system may allow less
 	go receiveAll(pc, func(from dest.Addr, p []byte) {
 		if s.knows(from.IP) {
 			receive(from, p)

@@ -3,10 +3,7 @@ package session
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"time"
-
-	"golang.zx2c4.com/wireguard/replay"
 
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/ring"
@@ -20,38 +17,48 @@ type FlowID uint64
 // ErrDatagramSize reports a datagram longer than MaxDatagram.
 var ErrDatagramSize = errors.New("datagram too long")
 
-var errBadPiece = errors.New("datagram piece out of range")
-
 const (
-	pieceSize = maxSymbol - 28
-	maxPieces = (MaxDatagram + pieceSize - 1) / pieceSize
-	pieceCost = 96 // memory beside its bytes
-
 	// A datagram is sent, or sent again, for this long plus a round trip.
 	datagramLife = 300 * time.Millisecond
-	// datagramFloor is held for datagrams whatever the budget says, so that
+	datagramCost = 128 // memory beside its bytes
+	// datagramFloor is held for small datagrams whatever the budget says, so that
 	// stalled streams cannot silence a call.
 	datagramFloor = 16 << 10
-
-	maxPartial     = 16
-	maxClosedFlows = 1024 // ranges
+	// maxBurst may wait to be sent even on a slow link: a large key frame of a video.
+	maxBurst = 512 << 10
+	// smallDatagram is more than a packet of speech, a game's update or a look-up.
+	// These are never split between packets.
+	smallDatagram = 360
 )
 
-// piece is a datagram, or one packet's worth of it.
+// datagram is one that is being sent.
+type datagram struct {
+	flow      FlowID
+	number    uint64
+	bytes     []byte // nil once it is finished
+	deadline  Time
+	finished  bool
+	delivered span.Set // if it was split
+}
+
+// piece is a range of a datagram that waits to be sent.
 type piece struct {
-	frame    wire.Datagram // with no bytes once it is finished
-	finished bool
-	queued   bool
-	deadline Time
+	*datagram
+	start, end int
 }
 
 type datagramSender struct {
-	queue   ring.Queue[*piece]
-	next    uint64
-	held    int // memory of all unfinished pieces
-	waiting int // bytes in the queue
-	lastAt  Time
-	gap     time.Duration // between the last two datagrams
+	// A small datagram whose flow has nothing else waiting is sparse, and goes
+	// first. So a call does not wait behind a download over UDP, and no flow is
+	// reordered. Resends go there too, as they have the least time left.
+	sparse, bulk ring.Queue[piece]
+	flows        [16]int32 // pieces in both, by a hash of the flow
+	waiting      int       // bytes in both
+
+	next   uint64
+	held   int // memory of all unfinished datagrams
+	lastAt Time
+	gap    time.Duration // between the last two datagrams
 	// share gives datagrams the first call on half of the rate. Beyond that
 	// they wait for streams, so that a download over UDP cannot starve them.
 	share rate.Pacer
@@ -68,190 +75,113 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	s.tidySoon()
 	q := &s.datagrams
 	q.gap, q.lastAt = now-q.lastAt, now
-	count := max(1, (len(p)+pieceSize-1)/pieceSize)
-	cost := len(p) + count*pieceCost
-	if q.held+cost > datagramFloor && cost > s.loan.Headroom() || q.waiting > max(s.roundBytes()/2, 2*MaxDatagram) {
+	queue, cost := &q.bulk, len(p)+datagramCost
+	if len(p) <= smallDatagram && *q.backlog(flow) == 0 {
+		queue = &q.sparse
+	} else if q.waiting > max(s.roundBytes()/2, maxBurst) {
+		return nil
+	}
+	if q.held+cost > datagramFloor && cost > s.loan.Headroom() {
 		return nil
 	}
 	q.held += cost
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
-	p = bytes.Clone(p)
-	for i := range count {
-		f := wire.Datagram{Flow: uint64(flow), Number: q.next, Index: uint64(i), Count: uint64(count)}
-		f.Bytes = p[i*pieceSize : min((i+1)*pieceSize, len(p))]
-		q.next++
-		q.push(&piece{frame: f, deadline: now + datagramLife + s.rtt()})
-	}
+	q.push(queue, piece{&datagram{flow: flow, number: q.next, bytes: bytes.Clone(p), deadline: now + datagramLife + s.rtt()}, 0, len(p)})
+	q.next++
 	return nil
 }
 
-func (q *datagramSender) push(p *piece) {
-	p.queued = true
-	q.waiting += len(p.frame.Bytes)
-	q.queue.Push(p)
+func (q *datagramSender) backlog(flow FlowID) *int32 { return &q.flows[flow%FlowID(len(q.flows))] }
+
+func (q *datagramSender) len() int { return q.sparse.Len() + q.bulk.Len() }
+
+func (q *datagramSender) push(queue *ring.Queue[piece], p piece) {
+	*q.backlog(p.flow)++
+	q.waiting += p.end - p.start
+	queue.Push(p)
 }
 
-func (q *datagramSender) pop() *piece {
-	p := q.queue.Pop()
-	p.queued = false
-	q.waiting -= len(p.frame.Bytes)
+func (q *datagramSender) pop(queue *ring.Queue[piece]) piece {
+	p := queue.Pop()
+	*q.backlog(p.flow)--
+	q.waiting -= p.end - p.start
 	return p
 }
 
+// first returns the queue whose turn it is.
+func (q *datagramSender) first() *ring.Queue[piece] {
+	if q.sparse.Len() > 0 {
+		return &q.sparse
+	}
+	return &q.bulk
+}
+
 func (s *Session) dropStaleDatagrams() {
-	for q := &s.datagrams; q.queue.Len() > 0; s.finishPiece(q.pop()) {
-		if p := *q.queue.At(0); !p.finished && s.now < p.deadline {
+	for q := &s.datagrams; q.len() > 0; s.finishDatagram(q.pop(q.first()).datagram) {
+		if p := q.first().At(0); !p.finished && s.now < p.deadline {
 			return
 		}
 	}
 }
 
+// datagramsFirst reports whether the next datagram goes ahead of streams.
+func (s *Session) datagramsFirst() bool {
+	return s.datagrams.share.Ready(s.now + 50*time.Millisecond)
+}
+
+// addPieces fills the draft with datagrams. Large ones are cut to fit, so that
+// those a little longer than a packet do not take two each.
 func (s *Session) addPieces(d *draft) {
 	q := &s.datagrams
-	for q.queue.Len() > 0 && len((*q.queue.At(0)).frame.Bytes)+maxSymbol-pieceSize <= d.room() {
-		p := q.pop()
-		d.bytes = p.frame.Append(d.bytes)
-		d.carry(cargo{piece: p})
-		s.dropStaleDatagrams()
+	for ; q.len() > 0; s.dropStaleDatagrams() {
+		p := q.first().At(0)
+		n := min(p.end-p.start, d.room()-wire.DatagramHeaderSize(uint64(p.flow), p.number))
+		if n < p.end-p.start && (len(p.bytes) <= smallDatagram || n < smallDatagram/2) {
+			break
+		}
+		d.bytes = wire.Datagram{
+			Flow: uint64(p.flow), Number: p.number, Size: uint64(len(p.bytes)), Offset: uint64(p.start), Bytes: p.bytes[p.start:][:n],
+		}.Append(d.bytes)
+		d.carry(cargo{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
+		if p.start, q.waiting = p.start+n, q.waiting-n; p.start == p.end {
+			q.pop(q.first())
+		}
 	}
-	if q.share.Ready(s.now + 50*time.Millisecond) {
+	if s.datagramsFirst() {
 		q.share.Spend(s.now, len(d.bytes), s.control.Rate()/2)
 	}
 }
 
-func (s *Session) pieceLost(p *piece) {
+func (s *Session) pieceLost(p piece) {
 	if s.now >= p.deadline || s.Crowded() {
-		s.finishPiece(p)
-	} else if !p.finished && !p.queued {
-		s.datagrams.push(p)
+		s.finishDatagram(p.datagram)
+	} else if !p.finished {
+		s.datagrams.push(&s.datagrams.sparse, p)
 	}
 }
 
-func (s *Session) finishPiece(p *piece) {
-	if p.finished {
+func (s *Session) pieceDelivered(p piece) {
+	if p.end-p.start < len(p.bytes) {
+		if p.delivered.Add(uint64(p.start), uint64(p.end)); p.delivered.Prefix() < uint64(len(p.bytes)) {
+			return
+		}
+	}
+	s.finishDatagram(p.datagram)
+}
+
+func (s *Session) finishDatagram(g *datagram) {
+	if g.finished {
 		return
 	}
-	q, size := &s.datagrams, len(p.frame.Bytes)
-	if p.queued {
-		q.waiting -= size
-	}
-	q.held -= size + pieceCost
-	s.loan.Charge(-size - pieceCost)
-	p.finished, p.frame.Bytes = true, nil
+	cost := len(g.bytes) + datagramCost
+	s.datagrams.held -= cost
+	s.loan.Charge(-cost)
+	g.finished, g.bytes = true, nil
 }
 
 // CloseFlow tells the exit that the client is done with a flow.
 func (s *Session) CloseFlow(now Time, flow FlowID) {
 	s.now = now
 	s.raiseLazily(&signal{kind: flowSignal, flow: flow})
-}
-
-type datagramReceiver struct {
-	seen    *replay.Filter
-	closed  span.Set
-	partial []*partialDatagram
-
-	// Pieces numbered below stale were overtaken a second or more ago, and
-	// come from a carrier that was held.
-	stale, marked, next uint64
-	markAt              Time
-}
-
-type partialDatagram struct {
-	first, flow uint64
-	pieces      [][]byte
-	missing     int
-	cost        int
-	expires     Time
-}
-
-func (s *Session) handleFlowClosed(flow FlowID) {
-	closed := &s.incoming.closed
-	if closed.Contains(uint64(flow)) {
-		return
-	}
-	if closed.Add(uint64(flow), uint64(flow)+1); closed.Len() > maxClosedFlows {
-		closed.Remove(0, closed.First().End)
-	}
-	s.events.Push(Event{Kind: FlowClosed, Flow: flow})
-}
-
-func (s *Session) handlePiece(f wire.Datagram) error {
-	if f.Index >= f.Count || f.Count > maxPieces || f.Index > f.Number {
-		return errBadPiece
-	}
-	r := &s.incoming
-	if !r.fresh(s.now, f.Number) || r.closed.Contains(f.Flow) {
-		return nil
-	}
-	s.activeAt = s.now
-	var whole []byte
-	if f.Count == 1 {
-		whole = append([]byte{}, f.Bytes...)
-	} else if whole = r.assemble(s, f); whole == nil {
-		return nil
-	}
-	// Streams wait their turn under a limit. Datagrams may run a little ahead of it.
-	if s.intake.Ready(s.now + 100*time.Millisecond) {
-		s.consumed(len(whole))
-		s.stats.PayloadReceived += uint64(len(whole))
-		s.events.Push(Event{Kind: Datagram, Flow: FlowID(f.Flow), Data: whole})
-	}
-	return nil
-}
-
-// fresh reports whether a piece is neither a repeat nor far too late.
-func (r *datagramReceiver) fresh(now Time, number uint64) bool {
-	if r.seen == nil {
-		r.seen = new(replay.Filter)
-	}
-	if now >= r.markAt {
-		r.stale, r.marked, r.markAt = r.marked, r.next, now+time.Second
-	}
-	r.next = max(r.next, number+1)
-	return number >= r.stale && r.seen.ValidateCounter(number, 1<<63)
-}
-
-// assemble stores a piece, and returns its datagram if that is now whole.
-func (r *datagramReceiver) assemble(s *Session, f wire.Datagram) []byte {
-	first := f.Number - f.Index
-	i := slices.IndexFunc(r.partial, func(p *partialDatagram) bool { return p.first == first })
-	if i < 0 {
-		if len(r.partial) == maxPartial {
-			r.drop(s, 0)
-		}
-		i = len(r.partial)
-		r.partial = append(r.partial, &partialDatagram{
-			first: first, flow: f.Flow, pieces: make([][]byte, f.Count), missing: int(f.Count), expires: s.now + time.Second,
-		})
-	}
-	p := r.partial[i]
-	if len(p.pieces) != int(f.Count) || p.flow != f.Flow || !s.loan.Take(len(f.Bytes)) {
-		return nil
-	}
-	p.cost += len(f.Bytes)
-	p.pieces[f.Index] = bytes.Clone(f.Bytes)
-	if p.missing--; p.missing > 0 {
-		return nil
-	}
-	r.drop(s, i)
-	return slices.Concat(p.pieces...)
-}
-
-func (r *datagramReceiver) drop(s *Session, i int) {
-	s.loan.Charge(-r.partial[i].cost)
-	r.partial = slices.Delete(r.partial, i, i+1)
-}
-
-func (r *datagramReceiver) expire(s *Session) {
-	for len(r.partial) > 0 && r.partial[0].expires <= s.now {
-		r.drop(s, 0)
-	}
-}
-
-func (r *datagramReceiver) release(s *Session) {
-	for len(r.partial) > 0 {
-		r.drop(s, 0)
-	}
 }

@@ -57,7 +57,7 @@ func (h *havoc) frame(b []byte, nested bool) []byte {
 		return wire.Reset{Stream: id, Reason: h.near(0), Size: h.near(0)}.Append(b)
 	case n < 19:
 		count := 1 + h.Uint64N(3)
-		return wire.Datagram{Flow: h.near(3), Number: 2 + h.near(h.serial), Index: h.Uint64N(count), Count: count, Bytes: junk}.Append(b)
+		return wire.Datagram{Flow: h.near(3), Number: 2 + h.near(h.serial), Offset: h.Uint64N(count) * uint64(len(junk)), Size: count * uint64(len(junk)), Bytes: junk}.Append(b)
 	case n < 20:
 		return wire.Note{Kind: uint64(thriftNote), Version: h.serial, Bytes: []byte{byte(h.IntN(5))}}.Append(b)
 	case n < 21:

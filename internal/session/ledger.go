@@ -53,7 +53,7 @@ type sentPacket struct {
 type cargo struct {
 	stream     *Stream
 	signal     *signal
-	piece      *piece
+	datagram   *datagram
 	start, end uint64 // a signal's version is in start
 }
 
@@ -63,8 +63,8 @@ func (s *Session) delivered(c cargo) {
 		c.stream.receipted(c.start, c.end)
 	case c.signal != nil:
 		s.signalDelivered(c.signal, c.start)
-	case c.piece != nil:
-		s.finishPiece(c.piece)
+	case c.datagram != nil:
+		s.pieceDelivered(piece{c.datagram, int(c.start), int(c.end)})
 	}
 }
 
@@ -74,8 +74,8 @@ func (s *Session) lost(c cargo) {
 		c.stream.lost(c.start, c.end)
 	case c.signal != nil:
 		s.signalLost(c.signal, c.start)
-	case c.piece != nil:
-		s.pieceLost(c.piece)
+	case c.datagram != nil:
+		s.pieceLost(piece{c.datagram, int(c.start), int(c.end)})
 	}
 }
 

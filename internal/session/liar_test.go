@@ -66,7 +66,7 @@ func TestLiesEndTheSession(t *testing.T) {
 		errStreamID:               data(1+MaxStreams, 0, 1),
 		errFalseReceipt:           wire.Receipt{Path: 1, Largest: 1 << 20}.Append(nil),
 		errManyReceipts:           bytes.Repeat(wire.Receipt{Path: 9}.Append(nil), maxPaths+1),
-		errBadPiece:               wire.Datagram{Count: 1 << 20}.Append(nil),
+		errBadPiece:               wire.Datagram{Size: 1 << 20}.Append(nil),
 		errNested:                 wire.Symbol{Bytes: wire.Symbol{}.Append(nil)}.Append(nil),
 		wire.ErrMalformed:         data(1, 0, 100)[:50],
 	} {
@@ -98,7 +98,7 @@ func TestGreedGainsNoMemory(t *testing.T) {
 		for page := range uint64(8) {
 			packets = append(packets, data(id, initialCredit-1-page*4096, 1),
 				wire.Symbol{Block: id, Index: page, Count: 64, Bytes: make([]byte, 1000)}.Append(nil),
-				wire.Datagram{Number: 100 * (8*id + page), Count: 50, Bytes: make([]byte, 1000)}.Append(nil))
+				wire.Datagram{Number: 100 * (8*id + page), Size: 50000, Bytes: make([]byte, 1000)}.Append(nil))
 		}
 		for _, packet := range packets {
 			if err := v.take(packet); err != nil {
@@ -172,7 +172,7 @@ func FuzzPackets(f *testing.F) {
 		greedyOpen, data(1, 0, 20), wire.Receipt{Path: 1, Largest: 2, Bitmap: []byte{1}}.Append(nil),
 		wire.Window{Stream: 1, Version: 1, Confirmed: 5, Credit: 100}.Append(nil),
 		wire.Symbol{Bytes: data(1, 20, 3)}.Append(nil), wire.Symbol{Count: 2, Bytes: make([]byte, 9)}.Append(nil),
-		wire.Datagram{Count: 2, Bytes: []byte{1}}.Append(nil), wire.Note{Version: 1}.Append(nil),
+		wire.Datagram{Size: 2, Bytes: []byte{1}}.Append(nil), wire.Note{Version: 1}.Append(nil),
 		wire.Repaired{Mask: 1}.Append(nil), wire.Reset{Stream: 1, Size: 30}.Append(nil), wire.Path{Path: 1, Verdict: 2}.Append(nil),
 	} {
 		seed = append(append(seed, byte(len(packet))), packet...)

@@ -72,7 +72,7 @@ func (q *schedule) add(st *Stream) {
 // for anything short, so that a busy driver may serve other sessions first.
 func (s *Session) OnlyBulk() bool {
 	c := &s.turns.classes
-	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.queue.Len() == 0
+	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.len() == 0
 }
 
 // RestBulk has long transfers pause for d after each instant in which they send,

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"time"
 
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/wire"
@@ -219,10 +218,10 @@ func (s *Session) addFiller(d *draft) {
 
 func (s *Session) nextWork(usable []*path, next *Stream) work {
 	s.dropStaleDatagrams()
-	datagrams := s.datagrams.queue.Len() > 0 && !s.yielding()
+	datagrams := s.datagrams.len() > 0 && !s.yielding()
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0])
 	switch {
-	case datagrams && (next == nil || s.datagrams.share.Ready(s.now+50*time.Millisecond)):
+	case datagrams && (next == nil || s.datagramsFirst()):
 		return workDatagram
 	case s.repairDue() != nil:
 		return workRepair

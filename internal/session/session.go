@@ -252,7 +252,6 @@ func (s *Session) tidySoon() { s.tidyAt = min(s.tidyAt, s.now+tidyAfter) }
 
 func (s *Session) tidy() {
 	s.tidyAt = Never
-	s.incoming.expire(s)
 	s.dropStaleDatagrams()
 	s.forgetClosedPaths()
 	for _, p := range s.paths {
@@ -262,8 +261,9 @@ func (s *Session) tidy() {
 	}
 	s.events.Shrink()
 	s.unsent.Shrink()
-	s.datagrams.queue.Shrink()
-	if len(s.incoming.partial) > 0 || s.datagrams.queue.Len() > 0 {
+	s.datagrams.sparse.Shrink()
+	s.datagrams.bulk.Shrink()
+	if s.incoming.tidy(s) || s.datagrams.len() > 0 {
 		s.tidySoon()
 	}
 }

@@ -129,15 +129,18 @@ func (f Reset) Append(b []byte) []byte {
 // Datagram is one piece of a UDP datagram.
 type Datagram struct {
 	Flow   uint64
-	Number uint64 // counts pieces over all flows
-	Index  uint64 // of this piece
-	Count  uint64 // of the datagram's pieces
+	Number uint64 // counts datagrams over all flows
+	Size   uint64 // of the whole datagram
+	Offset uint64
 	Bytes  []byte
 }
 
+// DatagramHeaderSize returns the most that a Datagram frame adds to its bytes.
+func DatagramHeaderSize(flow, number uint64) int { return DataHeaderSize(flow, number) + 3 + 3 }
+
 // Append adds the frame to b.
 func (f Datagram) Append(b []byte) []byte {
-	return appendBytes(Append(b, TypeDatagram, f.Flow, f.Number, f.Index, f.Count), f.Bytes)
+	return appendBytes(Append(b, TypeDatagram, f.Flow, f.Number, f.Size, f.Offset), f.Bytes)
 }
 
 // Note is a small value that one driver tells the other.

@@ -1,0 +1,74 @@
+package session_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/session"
+)
+
+// burst sends count datagrams at one instant, and returns how many arrive intact.
+func burst(t *testing.T, w *model.World, from, to *model.End, count, size int) int {
+	t.Helper()
+	sent := map[uint32][]byte{}
+	to.OnEvent = func(e session.Event) {
+		if e.Kind != session.Datagram {
+			return
+		}
+		id := binary.BigEndian.Uint32(e.Data)
+		if !bytes.Equal(e.Data, sent[id]) {
+			t.Fatalf("datagram %d is damaged, or came twice", id)
+		}
+		delete(sent, id)
+	}
+	for id := range uint32(count) {
+		p := binary.BigEndian.AppendUint32(nil, id)
+		for len(p) < size {
+			p = append(p, byte(w.Random.Uint32()))
+		}
+		sent[id] = p
+		if err := from.SendDatagram(w.Now, 1, p); err != nil {
+			t.Fatal(err)
+		}
+	}
+	from.Flush()
+	w.Run(time.Second)
+	return count - len(sent)
+}
+
+func TestBurstsOfLargeDatagramsArriveWhole(t *testing.T) {
+	for _, c := range []struct{ count, size int }{{40, 1200}, {40, 1350}, {300, 1472}, {6, 65000}, {2000, 100}} {
+		// Paths overtake each other, and the link loses nothing.
+		w := world(t, "open,rtt=20ms,reorder=30%,reorder-delay=30ms", 1)
+		p := w.Connect(4)
+		w.Run(time.Second)
+		for range 3 {
+			up, down := burst(t, w, p.Client, p.Exit, c.count, c.size), burst(t, w, p.Exit, p.Client, c.count, c.size)
+			if up != c.count || down != c.count {
+				t.Fatalf("of %d datagrams of %d bytes, %d went up and %d came down", c.count, c.size, up, down)
+			}
+		}
+		if w.Run(10 * time.Second); p.Client.Pool.Used()+p.Exit.Pool.Used() != 0 {
+			t.Errorf("%d and %d bytes are still borrowed", p.Client.Pool.Used(), p.Exit.Pool.Used())
+		}
+	}
+}
+
+func TestASmallDatagramPassesAnotherFlowsBacklog(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.Connect(4)
+	w.Run(time.Second)
+	arrived := false
+	p.Client.OnEvent = func(e session.Event) { arrived = arrived || e.Kind == session.Datagram && e.Flow == 2 }
+	for range 500 {
+		_ = p.Exit.SendDatagram(w.Now, 1, make([]byte, 1350))
+	}
+	_ = p.Exit.SendDatagram(w.Now, 2, make([]byte, 160))
+	p.Exit.Flush()
+	if w.Run(60 * time.Millisecond); !arrived {
+		t.Error("it had not arrived 10 ms after the one-way delay")
+	}
+}
