@@ -19,11 +19,11 @@ const firstPacketWait = time.Second
 
 // judge answers a Hello.
 func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Account) {
-	if r.OtherVersion {
-		return join.Welcome{Verdict: join.Refused, Reason: "the exit speaks another protocol version"}, fleet.Account{}
+	if r.Inquiry {
+		return join.Welcome{Verdict: join.Answer}, fleet.Account{}
 	}
 	h := &r.Hello
-	account, err := x.node.Authority.VerifyToken(h.Token)
+	account, err := x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)
 	if err != nil {
 		return join.Welcome{Verdict: join.Refused, Reason: "the account is not one of this network's"}, account
 	}
@@ -40,6 +40,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	e.ledger.Lapse(now, uint64(account.ID), h)
 	e.expireIfDue(now)
 	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
+	w.IPv6 = true
 	switch w.Verdict {
 	case join.Answer:
 		_, linked := x.env.Mesh.Neighbour(h.Primary)

@@ -203,7 +203,8 @@ func TestBadAccountsAreRefused(t *testing.T) {
 	w.greet(startHello(r.account(fleet.Account{Expires: time.Unix(1e9, 0)})), join.Refused)
 
 	h := r.play(r.exits[0], r.account(fleet.Account{})).hello
-	h.Token = r.account(fleet.Account{}).Token
+	other := r.account(fleet.Account{})
+	h.Token, h.Proof = other.Token, other.Key.Prove(h.Session)
 	w.greet(h, join.NotHere)
 }
 

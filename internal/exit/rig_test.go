@@ -214,7 +214,11 @@ type player struct {
 }
 
 func startHello(invite *fleet.Invite) join.Hello {
-	return join.Hello{Intent: join.Start, Session: join.SessionID([]byte(cryptorand.Text())), Token: invite.Token, Path: 1, FirstStream: 1}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	key := join.NewKey(seed)
+	id := key.Session()
+	return join.Hello{Intent: join.Start, Key: key, Session: id, Token: invite.Token, Proof: invite.Key.Prove(id), Path: 1, FirstStream: 1}
 }
 
 // play starts a session, and returns once the exit has it.

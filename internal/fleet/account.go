@@ -1,12 +1,19 @@
 package fleet
 
 import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
+
+const forSession purpose = "session"
 
 // An AccountID is random, so it tells nothing of the account's name or age.
 type AccountID uint64
@@ -35,6 +42,28 @@ func (a Account) Validate() error {
 	return checkLabel("pool", a.Pool)
 }
 
+// An AccountKey is the seed of an account's Ed25519 key. The token names the
+// public half, and only the invite holds this, so an exit that has seen a
+// token cannot use it. Invites of format 1 have none, and their tokens admit
+// whoever holds them.
+type AccountKey [ed25519.SeedSize]byte
+
+// AccountKey derives an account's key, so that the authority need not store it.
+func (s Signer) AccountKey(id AccountID) *AccountKey {
+	mac := hmac.New(sha256.New, ed25519.PrivateKey(s).Seed())
+	mac.Write(purpose("account key").message(binary.BigEndian.AppendUint64(nil, uint64(id))))
+	return (*AccountKey)(mac.Sum(nil))
+}
+
+// Prove returns the account's signature on the id of one of its sessions, or
+// nil if there is no key.
+func (k *AccountKey) Prove(session [16]byte) []byte {
+	if k == nil {
+		return nil
+	}
+	return ed25519.Sign(ed25519.NewKeyFromSeed(k[:]), forSession.message(session[:]))
+}
+
 // SignToken returns the token of a valid account.
 func (s Signer) SignToken(a Account) []byte {
 	var expires uint32
@@ -47,24 +76,40 @@ func (s Signer) SignToken(a Account) []byte {
 		b.AddUint32(a.RateKbit)
 		b.AddUint16(a.MaxSessions)
 		addShort(b, a.Pool)
+		b.AddBytes(ed25519.NewKeyFromSeed(s.AccountKey(a.ID)[:]).Public().(ed25519.PublicKey))
 	})
 }
 
 // VerifyToken checks a token's signature. Whether the account has expired or
 // was revoked is left to the caller.
 func (k PublicKey) VerifyToken(token []byte) (Account, error) {
+	a, _, err := k.openToken(token)
+	return a, err
+}
+
+// VerifySession is VerifyToken, and checks that the account's key made proof for this session.
+func (k PublicKey) VerifySession(token []byte, session [16]byte, proof []byte) (Account, error) {
+	a, key, err := k.openToken(token)
+	if len(key) > 0 && !ed25519.Verify(key, forSession.message(session[:]), proof) {
+		return Account{}, errors.New("the account's key has not signed this session")
+	}
+	return a, err
+}
+
+// openToken returns an empty key for the token of an invite of format 1.
+func (k PublicKey) openToken(token []byte) (Account, ed25519.PublicKey, error) {
 	body, err := k.open(forToken, token)
 	if err != nil {
-		return Account{}, err
+		return Account{}, nil, err
 	}
 	var a Account
 	var expires uint32
 	if !body.ReadUint64((*uint64)(&a.ID)) || !body.ReadUint32(&expires) || !body.ReadUint32(&a.RateKbit) ||
-		!body.ReadUint16(&a.MaxSessions) || !readShort(&body, &a.Pool) || !body.Empty() {
-		return Account{}, forToken.wrap(errMalformed)
+		!body.ReadUint16(&a.MaxSessions) || !readShort(&body, &a.Pool) || !body.Empty() && len(body) != ed25519.PublicKeySize {
+		return Account{}, nil, forToken.wrap(errMalformed)
 	}
 	if expires != 0 {
 		a.Expires = time.Unix(int64(expires), 0).UTC()
 	}
-	return a, nil
+	return a, ed25519.PublicKey(body), nil
 }

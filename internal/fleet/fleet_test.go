@@ -71,6 +71,26 @@ func TestSignedThingsResistChange(t *testing.T) {
 	}
 }
 
+func TestATokenNeedsItsAccountsKeyUnlessItNamesNone(t *testing.T) {
+	token, session := signer.SignToken(Account{ID: 5}), [16]byte{1}
+	if a, err := network.VerifySession(token, session, signer.AccountKey(5).Prove(session)); a.ID != 5 || err != nil {
+		t.Errorf("got %+v, %v", a, err)
+	}
+	for name, proof := range map[string][]byte{
+		"none":              nil,
+		"another session's": signer.AccountKey(5).Prove([16]byte{2}),
+		"another account's": signer.AccountKey(6).Prove(session),
+	} {
+		if _, err := network.VerifySession(token, session, proof); err == nil {
+			t.Errorf("admitted with a proof that is %s", name)
+		}
+	}
+	old := signer.sign(forToken, addBytes(token[1:len(token)-32-64]))
+	if a, err := network.VerifySession(old, session, nil); a.ID != 5 || err != nil {
+		t.Errorf("a token of an invite of format 1: got %+v, %v", a, err)
+	}
+}
+
 func TestMutualTLS(t *testing.T) {
 	identity := func(s Signer, role Role, id NodeID) *Identity {
 		return testkit.Must(testkit.Must(s.Issue(role, id, [32]byte{byte(id)})).Identity(role))

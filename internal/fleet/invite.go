@@ -24,7 +24,7 @@ import (
 const (
 	InviteScheme = "larchway://"
 
-	inviteFormat  = 1
+	inviteFormat  = 2 // format 1 has no key
 	inviteHeadLen = 3
 	maxPastedLen  = 64 << 10
 )
@@ -41,17 +41,29 @@ var (
 type Invite struct {
 	Authority PublicKey
 	Token     []byte
+	Key       *AccountKey   // nil in an invite of format 1
 	Account   Account       // what Token says
 	Exits     []Certificate // a few exits to try first
 	Relays    []Relay
 }
 
+// format keeps an old link's text as it was, since a client knows its saved state by that.
+func (inv *Invite) format() byte {
+	if inv.Key == nil {
+		return 1
+	}
+	return inviteFormat
+}
+
 // String returns the invite as a link.
 func (inv *Invite) String() string {
-	b := cryptobyte.NewBuilder(append(make([]byte, 0, 1024), inviteFormat))
+	b := cryptobyte.NewBuilder(append(make([]byte, 0, 1024), inv.format()))
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
 		b.AddBytes(inv.Authority[:])
 		addShort(b, inv.Token)
+		if inv.Key != nil {
+			b.AddBytes(inv.Key[:])
+		}
 		b.AddUint8(uint8(len(inv.Exits)))
 		for _, e := range inv.Exits {
 			b.AddUint16(e.ID)
@@ -86,12 +98,12 @@ func ParseInvite(text string) (*Invite, error) {
 	if at == nil {
 		return nil, errors.New("not an invite: it should start with " + InviteScheme)
 	}
-	body, err := decodeInvite(strings.ToUpper(text[at[1]:]))
+	format, body, err := decodeInvite(strings.ToUpper(text[at[1]:]))
 	if err != nil {
 		return nil, err
 	}
 	inv := new(Invite)
-	if !inv.read(body) {
+	if !inv.read(format, body) {
 		return nil, fmt.Errorf("%w: its parts do not fit together", ErrInviteDamaged)
 	}
 	if inv.Account, err = inv.Authority.VerifyToken(inv.Token); err != nil {
@@ -110,8 +122,8 @@ func dropLayout(r rune) rune {
 	return r
 }
 
-// decodeInvite returns the checked body of the link whose base32 starts text.
-func decodeInvite(text string) (cryptobyte.String, error) {
+// decodeInvite returns the format and checked body of the link whose base32 starts text.
+func decodeInvite(text string) (byte, cryptobyte.String, error) {
 	decode := func(size int) ([]byte, error) {
 		need := inviteEncoding.EncodedLen(size)
 		if len(text) < need {
@@ -125,25 +137,31 @@ func decodeInvite(text string) (cryptobyte.String, error) {
 	}
 	head, err := decode(5) // a whole number of base32 characters
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	end := inviteHeadLen + int(binary.BigEndian.Uint16(head[1:]))
 	raw, err := decode(end + crc32.Size)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	if crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
-		return nil, fmt.Errorf("%w: its checksum is wrong; copy the whole link again", ErrInviteDamaged)
+		return 0, nil, fmt.Errorf("%w: its checksum is wrong; copy the whole link again", ErrInviteDamaged)
 	}
-	if raw[0] != inviteFormat {
-		return nil, fmt.Errorf("the invite has format %d, which needs a newer release of Larchway", raw[0])
+	if raw[0] == 0 || raw[0] > inviteFormat {
+		return 0, nil, fmt.Errorf("the invite has format %d, which needs a newer release of Larchway", raw[0])
 	}
-	return raw[inviteHeadLen:end], nil
+	return raw[0], raw[inviteHeadLen:end], nil
 }
 
-func (inv *Invite) read(s cryptobyte.String) bool {
+func (inv *Invite) read(format byte, s cryptobyte.String) bool {
 	var exits uint8
-	if !s.CopyBytes(inv.Authority[:]) || !readShort(&s, &inv.Token) || !s.ReadUint8(&exits) {
+	if !s.CopyBytes(inv.Authority[:]) || !readShort(&s, &inv.Token) {
+		return false
+	}
+	if format > 1 {
+		inv.Key = new(AccountKey)
+	}
+	if inv.Key != nil && !s.CopyBytes(inv.Key[:]) || !s.ReadUint8(&exits) {
 		return false
 	}
 	for range exits {

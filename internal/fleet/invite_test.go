@@ -14,7 +14,7 @@ import (
 
 func sampleInvite() *Invite {
 	account := Account{ID: 42}
-	inv := &Invite{Authority: network, Token: signer.SignToken(account), Account: account}
+	inv := &Invite{Authority: network, Token: signer.SignToken(account), Key: signer.AccountKey(account.ID), Account: account}
 	for id := range NodeID(ExitsPerInvite) {
 		inv.Exits = append(inv.Exits, Certificate{RoleExit, id + 1, [32]byte{byte(id)}})
 	}
@@ -27,8 +27,8 @@ func sampleInvite() *Invite {
 func TestInviteAsPeoplePasteIt(t *testing.T) {
 	want := sampleInvite()
 	link := want.String()
-	// 1,588 characters fill a QR code of version 23.
-	if len(link) > 1580 {
+	// 1,704 characters fill a QR code of version 24.
+	if len(link) > 1690 {
 		t.Errorf("the link has %d characters", len(link))
 	}
 	wrap := func(between string) string { return regexp.MustCompile(`.{72}`).ReplaceAllString(link, "${0}"+between) }
@@ -87,9 +87,10 @@ func TestDamagedInviteSaysSo(t *testing.T) {
 
 func FuzzParseInvite(f *testing.F) {
 	link := sampleInvite().String()
-	f.Add(link, []byte(testkit.Must(decodeInvite(link[len(InviteScheme):]))))
+	_, body, _ := decodeInvite(link[len(InviteScheme):])
+	f.Add(link, []byte(body))
 	f.Fuzz(func(t *testing.T, text string, body []byte) {
-		new(Invite).read(body) // what a valid checksum lets through
+		new(Invite).read(inviteFormat, body) // what a valid checksum lets through
 		if inv, err := ParseInvite(text); err == nil && !reflect.DeepEqual(testkit.Must(ParseInvite(inv.String())), inv) {
 			t.Fatal("the invite changed in a round trip")
 		}

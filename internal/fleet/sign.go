@@ -3,7 +3,7 @@
 //
 //   - A Certificate binds a node's id and role to its Noise key. An exit's
 //     certificate is its card: all that a client needs to join it.
-//   - A token describes an Account, and is the secret that admits its holder.
+//   - A token describes an Account, and names the key that proves it.
 //   - A Record is the current word on one exit or relay, or a revocation.
 //   - An Invite is a token with enough relays and exits to get online.
 //

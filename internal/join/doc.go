@@ -9,10 +9,13 @@
 // a join by its carrier and slot.
 //
 //	client                                   exit
-//	Hello    (Noise NK: e, es)        →      repeated, same bytes, until answered
-//	                                  ←      Welcome (e, ee), cached for repeats
+//	Hello    (Noise IK: e, es, s, ss) →      repeated, same bytes, until answered
+//	                                  ←      Welcome (e, ee, se), cached for repeats
 //	Data                              ⇄      Data
 //	                                  ←      Unknown
+//
+// The client's static key is the session's own, and the [SessionID] is its hash.
+// So no exit, whatever it has served or been asked, can join a session elsewhere.
 //
 // A Hello changes nothing at the exit, but for putting off an expiry that is
 // less than a second away. The exit acts on an [Accepted] Hello when
@@ -24,7 +27,7 @@
 //
 // # Start
 //
-// The client picks a random [SessionID] and sends [Start] with epoch 0, on as
+// The client makes a key with [NewKey] and sends [Start] with epoch 0, on as
 // many carriers as it likes. The first Accepted opens epoch 1 at that exit.
 // The client keeps that Welcome's [Ticket] and the Hello's FirstStream for the
 // whole epoch. It may use other Accepted answers from the same exit, and must

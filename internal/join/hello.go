@@ -10,10 +10,10 @@ import (
 
 // Version is the version of the messages inside the handshake, and of
 // everything that the join then carries.
-const Version = 1
+const Version = 2
 
-// MaxToken is the longest account token that a Hello carries.
-const MaxToken = 512
+// MaxToken is the longest account token that a Hello carries, and the longest proof.
+const MaxToken = 400
 
 var (
 	// ErrMalformed reports a message that does not parse.
@@ -22,8 +22,17 @@ var (
 	ErrVersion = errors.New("join: the peer speaks another protocol version")
 )
 
-// SessionID names a session. It is secret: whoever knows it can join.
+// SessionID names a session. It is a hash of the session's public key, so to
+// know it is not enough to join. Relays never see it.
 type SessionID [16]byte
+
+// Session returns the id of the session whose key this is.
+func (k *StaticKey) Session() SessionID { return sessionOf(k.Public[:]) }
+
+func sessionOf(public []byte) SessionID {
+	sum := sha256.Sum256(public)
+	return SessionID(sum[:len(SessionID{})])
+}
 
 // Score ranks an exit as a session's standby: the highest is the first choice.
 // Both ends use it, so a client that has lost track looks in the right places.
@@ -54,15 +63,19 @@ const (
 
 // Hello is the client's half of the handshake.
 type Hello struct {
-	Intent  Intent
+	Intent Intent
+	// The client sets Key, which the handshake proves. The exit gets Session.
+	Key     *StaticKey
 	Session SessionID
 	Token   []byte // the signed account
+	Proof   []byte // the account's signature on Session
 
 	// Epoch and Generation are the client's present ones: zero for Start, and
 	// those it is leaving for Takeover.
 	Epoch      uint32
 	Generation uint32
 	Primary    uint16 // Ask and Takeover: the exit that serves Epoch
+	Standby    uint16 // Ask and Takeover: the exit that holds Generation
 	Ticket     Ticket // Resume: from the epoch's first Welcome
 
 	Path        uint32 // the session core's name for this join
@@ -83,23 +96,24 @@ func (h *Hello) JoinEpoch() uint32 {
 }
 
 func (h *Hello) marshal() ([]byte, error) {
-	if len(h.Token) > MaxToken {
+	if max(len(h.Token), len(h.Proof)) > MaxToken {
 		return nil, errors.New("join: account token too long")
 	}
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(h.Intent))
 	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven, h.Lapsed))
-	b.AddBytes(h.Session[:])
 	b.AddUint32(h.Epoch)
 	b.AddUint32(h.Generation)
 	b.AddUint16(h.Primary)
+	b.AddUint16(h.Standby)
 	b.AddUint64(h.Ticket.Boot)
 	b.AddUint64(h.Ticket.Issued)
 	b.AddUint32(h.Path)
 	b.AddUint64(h.FirstStream)
 	b.AddUint64(h.FinalsFrom)
 	addField(&b, h.Token)
+	addField(&b, h.Proof)
 	return b.Bytes()
 }
 
@@ -114,12 +128,12 @@ func parseHello(p []byte) (Hello, error) {
 	if err != nil {
 		return h, err
 	}
-	ok := s.ReadUint8((*uint8)(&h.Intent)) && s.ReadUint8(&flags) && s.CopyBytes(h.Session[:]) &&
-		s.ReadUint32(&h.Epoch) && s.ReadUint32(&h.Generation) && s.ReadUint16(&h.Primary) &&
+	ok := s.ReadUint8((*uint8)(&h.Intent)) && s.ReadUint8(&flags) &&
+		s.ReadUint32(&h.Epoch) && s.ReadUint32(&h.Generation) && s.ReadUint16(&h.Primary) && s.ReadUint16(&h.Standby) &&
 		s.ReadUint64(&h.Ticket.Boot) && s.ReadUint64(&h.Ticket.Issued) &&
 		s.ReadUint32(&h.Path) && s.ReadUint64(&h.FirstStream) && s.ReadUint64(&h.FinalsFrom) &&
-		readField(&s, &h.Token)
-	if !ok || h.Intent > Ask || len(h.Token) > MaxToken || h.JoinEpoch() == 0 || h.Intent == Start && h.Epoch != 0 {
+		readField(&s, &h.Token) && readField(&s, &h.Proof)
+	if !ok || h.Intent > Ask || max(len(h.Token), len(h.Proof)) > MaxToken || h.JoinEpoch() == 0 || h.Intent == Start && h.Epoch != 0 {
 		return Hello{}, ErrMalformed
 	}
 	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven, &h.Lapsed)

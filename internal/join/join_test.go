@@ -23,8 +23,8 @@ func newStatic(t testing.TB) *StaticKey {
 }
 
 var sample = Hello{
-	Intent: Takeover, Session: SessionID{1, 2, 3, 4, 5, 6, 7, 8}, Token: []byte("account token"),
-	Epoch: 3, Generation: 4, Primary: 5, Ticket: Ticket{6, 7},
+	Intent: Takeover, Key: NewKey([32]byte{1: 1}), Token: []byte("account token"), Proof: []byte("proof"),
+	Epoch: 3, Generation: 4, Primary: 5, Standby: 11, Ticket: Ticket{6, 7},
 	Path: 8, Urgent: true, Lapsed: true, FirstStream: 9, FinalsFrom: 10,
 }
 
@@ -33,8 +33,9 @@ func shake(t testing.TB, key *StaticKey, answer Welcome) (got Welcome, client, e
 	t.Helper()
 	i := testkit.Must(Initiate(key.Public, 17, sample))
 	r := testkit.Must(Receive(key, i.Packet()))
-	if !reflect.DeepEqual(r.Hello, sample) {
-		t.Fatalf("Hello = %+v, want %+v", r.Hello, sample)
+	want := sample
+	if want.Key, want.Session = nil, sample.Key.Session(); !reflect.DeepEqual(r.Hello, want) {
+		t.Fatalf("Hello = %+v, want %+v", r.Hello, want)
 	}
 	packet, exit, err := r.Answer(answer)
 	if err != nil || len(packet) > MaxPacket {
@@ -44,6 +45,10 @@ func shake(t testing.TB, key *StaticKey, answer Welcome) (got Welcome, client, e
 	forged[9]++
 	if _, _, err := i.Finish(forged); err == nil {
 		t.Fatal("a forged Welcome opened")
+	}
+	clear(forged[1:33]) // an ephemeral key on which the exchange itself fails
+	if _, _, err := i.Finish(forged); err == nil {
+		t.Fatal("a Welcome with a zero key opened")
 	}
 	got, client, err = i.Finish(packet)
 	if err != nil {
@@ -133,6 +138,39 @@ func TestOtherVersion(t *testing.T) {
 	}
 }
 
+// Every Hello of version 1 is an inquiry to this one.
+func TestAnInquiryLearnsTheVersionAndGetsNoKeys(t *testing.T) {
+	key := newStatic(t)
+	i := testkit.Must(Inquire(key.Public, 3))
+	r := testkit.Must(Receive(key, i.Packet()))
+	packet, exit, err := r.Answer(Welcome{Verdict: Accepted})
+	if !r.Inquiry || exit != nil || err != nil {
+		t.Fatalf("inquiry %v, keys %v, %v", r.Inquiry, exit, err)
+	}
+	if _, client, err := i.Finish(packet); client != nil || err != nil {
+		t.Errorf("keys %v, %v", client, err)
+	}
+}
+
+func TestAHelloNeedsTheSessionsPrivateKey(t *testing.T) {
+	key, h := newStatic(t), sample
+	h.Key = &StaticKey{Private: newStatic(t).Private, Public: sample.Key.Public}
+	if r, err := Receive(key, testkit.Must(Initiate(key.Public, 0, h)).Packet()); err == nil {
+		t.Errorf("it opened as session %x", r.Hello.Session)
+	}
+}
+
+func TestANoticeIsForOneGeneration(t *testing.T) {
+	id := SessionID{1}
+	a, b := Notice(id, 2, 3), Notice(id, 2, 3)
+	if !IsNotice(a, id, 2, 3) || IsNotice(a, id, 2, 4) || IsNotice(a, id, 1, 3) || IsNotice(a, SessionID{2}, 2, 3) || IsNotice(Unknown(0), id, 2, 3) {
+		t.Error("a notice must pass for exactly its own session, epoch and generation")
+	}
+	if bytes.Contains(b, a[1:7]) || bytes.Contains(b, a[len(a)-6:]) {
+		t.Error("two notices share bytes, which would link their carriers")
+	}
+}
+
 func TestRelayPagesOfTwoListsDoNotMix(t *testing.T) {
 	old, list := bytes.Repeat([]byte{1}, 2500), bytes.Repeat([]byte{2}, 2500)
 	var a RelayAssembler
@@ -163,6 +201,7 @@ func FuzzMessages(f *testing.F) {
 		_, _ = parseWelcome(p)
 		_, _ = ParseNumber(p)
 		_, _ = Receive(key, p)
+		IsNotice(p, SessionID{}, 1, 1)
 		new(RelayAssembler).Add(NoteRelays, p)
 	})
 }

@@ -49,6 +49,9 @@ type Welcome struct {
 	Advice  []byte // how the account's relays fare on the client's network; see package advice
 
 	PrimaryAlive bool // the exit has heard Hello.Primary within Silence
+	PrimaryGone  bool // that exit's port is closed, so it has died and is not merely silent
+	StandbyGone  bool // the same of Hello.Standby
+	IPv6         bool // this exit reaches IPv6 destinations
 	HasCopy      bool // it would answer a Takeover with Accepted or Expired
 	Swamped      bool // it is short of CPU
 	News         bool // a list of relays has been waiting for the client
@@ -75,7 +78,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(w.Verdict))
-	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0, w.Swamped, w.News))
+	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0, w.Swamped, w.News, w.IPv6, w.PrimaryGone, w.StandbyGone))
 	b.AddUint64(w.Ticket.Boot)
 	b.AddUint64(w.Ticket.Issued)
 	addDuration(&b, w.Wait)
@@ -102,7 +105,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 	if !ok || w.Verdict > Answer {
 		return Welcome{}, ErrMalformed
 	}
-	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News)
+	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
 	w.Reason = string(reason)
 	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {
 		return Welcome{}, ErrMalformed

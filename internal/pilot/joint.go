@@ -122,7 +122,8 @@ func (p *Pilot) addJoint(now Time, t *tunnel, l *link, exit uint16, intent join.
 	var err error
 	j.hello, err = join.Initiate(key, j.slot, join.Hello{
 		Intent:      intent,
-		Session:     t.id,
+		Key:         t.key,
+		Proof:       t.proof,
 		Token:       p.dir.Token(),
 		Epoch:       t.epoch,
 		Generation:  t.generation,

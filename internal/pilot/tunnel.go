@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ type tunnel struct {
 	lastPath session.PathID
 	streams  int // not yet done, the unsent included
 
+	key         *join.StaticKey
+	proof       []byte
 	id          join.SessionID
 	exit        uint16 // the primary
 	epoch       uint32 // 0 until an exit accepts the session
@@ -81,8 +84,13 @@ func (p *Pilot) addTunnel(now Time, first []uint16) *tunnel {
 
 // beginSession looks for an exit to start a new session, trying first those named.
 func (p *Pilot) beginSession(t *tunnel, first []uint16) {
-	binary.LittleEndian.PutUint64(t.id[:], p.rng.Uint64())
-	binary.LittleEndian.PutUint64(t.id[8:], p.rng.Uint64())
+	var seed [16]byte
+	for i := 0; i < len(seed); i += 8 {
+		binary.LittleEndian.PutUint64(seed[i:], p.rng.Uint64())
+	}
+	t.key = join.NewKey(sha256.Sum256(seed[:]))
+	t.id = t.key.Session()
+	t.proof = p.dir.Prove(t.id)
 	t.epoch, t.generation, t.ticket, t.absence = 0, 0, join.Ticket{}, absence{}
 	p.beginSearch(t, join.Start, first...)
 }

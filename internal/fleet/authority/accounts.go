@@ -94,7 +94,7 @@ func (a *Authority) Invite(name string) (*fleet.Invite, error) {
 func (a *Authority) invite(roster *fleet.Roster, account fleet.Account) *fleet.Invite {
 	relays, _ := roster.Relays(account)
 	inv := &fleet.Invite{
-		Authority: a.PublicKey(), Token: a.signer.SignToken(account), Account: account,
+		Authority: a.PublicKey(), Token: a.signer.SignToken(account), Key: a.signer.AccountKey(account.ID), Account: account,
 		Relays: make([]fleet.Relay, len(relays)),
 	}
 	for i, r := range relays {

@@ -69,7 +69,7 @@ func (w *world) addExits(p plan) {
 // addClient gives it an invite that names the first few of those exits.
 func (w *world) addClient(exits []int) *client {
 	account := fleet.Account{ID: fleet.AccountID(len(w.clients) + 1)}
-	invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Relays: w.relayEntries()}
+	invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Key: w.signer.AccountKey(account.ID), Relays: w.relayEntries()}
 	for _, i := range exits[:min(len(exits), fleet.ExitsPerInvite)] {
 		invite.Exits = append(invite.Exits, w.exits[i].certificate)
 	}

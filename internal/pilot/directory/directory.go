@@ -36,6 +36,7 @@ type Saved struct {
 type Directory struct {
 	authority fleet.PublicKey
 	token     []byte
+	key       *fleet.AccountKey
 	invite    string // its hash
 
 	relays  []fleet.Relay       // never empty; replaced whole, never changed
@@ -54,6 +55,7 @@ func New(invite *fleet.Invite, saved Saved) *Directory {
 	d := &Directory{
 		authority: invite.Authority,
 		token:     invite.Token,
+		key:       invite.Key,
 		invite:    hex.EncodeToString(hash[:16]),
 		relays:    invite.Relays,
 		exits:     slices.Clone(invite.Exits),
@@ -76,6 +78,9 @@ func (d *Directory) Save() Saved {
 
 // Token returns the signed account.
 func (d *Directory) Token() []byte { return d.token }
+
+// Prove returns the account's signature on a session's id.
+func (d *Directory) Prove(id join.SessionID) []byte { return d.key.Prove(id) }
 
 // Relays returns the account's relays, of which there is at least one. The
 // caller must not change them.
