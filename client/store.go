@@ -35,7 +35,9 @@ func (c *Client) openStore(start *pilot.Config) error {
 	}
 	now, _ := c.clock.Read()
 	gate, lost := folder.LoadGate(now)
-	if err := folder.SaveGate(gate.Ages(now)); err != nil {
+	if err := folder.SaveGate(gate.Ages(now)); errors.Is(err, dial.ErrUnsaved) {
+		c.logStateError(err)
+	} else if err != nil {
 		folder.Close()
 		return fmt.Errorf("state folder: %w", err)
 	}

@@ -86,6 +86,9 @@ func publish(cmd *cobra.Command, a *authority.Authority) error {
 	for _, name := range slices.Sorted(maps.Keys(d.Missed)) {
 		fmt.Fprintf(w, "Could not reach %s: %v\n", name, d.Missed[name])
 	}
+	for _, name := range slices.Sorted(maps.Keys(d.Unsaved)) {
+		fmt.Fprintf(w, "%s obeys, but cannot write to its disk: %q\n", name, d.Unsaved[name])
+	}
 	if d.Foreign > 0 {
 		fmt.Fprintf(w, "Warning: the exits hold %d record(s) that this folder lacks, so it is not the latest copy.\n"+
 			"It cannot change the nodes that it lacks, and will not give out their ids.\n", d.Foreign)
@@ -96,11 +99,13 @@ func publish(cmd *cobra.Command, a *authority.Authority) error {
 			return err
 		}
 	}
-	switch {
+	switch others := len(d.Missed) + len(d.Unsaved); {
+	case d.Reached == 0 && len(d.Unsaved) > 0:
+		return errors.New(`the folder is up to date, but no exit has stored the change, so a restart would undo it: free their disks and run "larchway fleet sync"`)
 	case d.Reached == 0:
 		return errors.New(`the folder is up to date, but no exit has been told: run "larchway fleet sync" once one is reachable`)
-	case len(d.Missed) > 0:
-		fmt.Fprintf(w, "Told %d of %d exits. The others learn it from them.\n", d.Reached, d.Reached+len(d.Missed))
+	case others > 0:
+		fmt.Fprintf(w, "Told %d of %d exits. The others learn it from them.\n", d.Reached, d.Reached+others)
 	default:
 		fmt.Fprintf(w, "Told %d of %[1]d exits.\n", d.Reached)
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"log"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -91,7 +93,7 @@ func TestFrozenNodeFiles(t *testing.T) {
 	for _, old := range []*nodefile.Node{exit, relay} {
 		fresh := testkit.Must(a.ChangeNode(old.Name, "", func(*authority.NodeSpec, *fleet.State) error { return nil }))
 		equal(t, "settings", fresh.Settings, old.Settings)
-		equal(t, "keys", []any{fresh.Certificate, fresh.GossipKey, fresh.RosterKey}, []any{old.Certificate, old.GossipKey, old.RosterKey})
+		equal(t, "keys", []any{fresh.Certificate, fresh.RosterKey}, []any{old.Certificate, old.RosterKey})
 		if old == relay {
 			equal(t, "entry", fresh.Record.Relay.Target(carrier.TLS), entry.Target(carrier.TLS))
 		}
@@ -134,4 +136,16 @@ func TestFrozenClientState(t *testing.T) {
 	equal(t, "exits", len(memory.Exits), 2)
 	equal(t, "network", memory.Record.Networks[0].Range, netip.MustParsePrefix("127.0.0.0/16"))
 	equal(t, "outcomes", len(memory.Record.Entries()), 3)
+}
+
+func TestFrozenClientStartsOnAFullDisk(t *testing.T) {
+	thaw(t)
+	var said strings.Builder
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	testkit.FullDisk(t)
+	testkit.Check(t, daemon.Run(ctx, daemon.Config{StateDir: "client", Listen: "127.0.0.1:0", Log: log.New(&said, "", 0)}))
+	if !strings.Contains(said.String(), "proxy on") || strings.Contains(said.String(), "not remembered") {
+		t.Errorf("the client said: %s", &said)
+	}
 }

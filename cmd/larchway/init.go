@@ -49,7 +49,11 @@ func completeNet(*cobra.Command, []string, string) ([]string, cobra.ShellCompDir
 // withAuthority completes a command that works in the folder NET.
 func withAuthority(cmd *cobra.Command, run func(*cobra.Command, *authority.Authority) error) *cobra.Command {
 	cmd.Args, cmd.ValidArgsFunction = netArg, completeNet
+	checkOnce := onceEach(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := checkOnce(); err != nil {
+			return err
+		}
 		a, err := authority.Open(args[0])
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/skip2/go-qrcode"
@@ -51,19 +52,44 @@ func userInviteCommand() *cobra.Command {
 		Use:   "invite NET --name NAME",
 		Short: "Print an account's invite again, with today's relays",
 		Long: `Print a fresh invite to an existing account, for someone who has lost theirs or
-can no longer reach any relay in it. Earlier links to the account stay valid.`,
+can no longer reach any relay in it. Earlier links to the account stay valid.
+
+It asks the exits how those relays are, and prints no link if none of them works.`,
 		Example: "  larchway user invite mynet --name ada --qr",
 	}
 	name := cmd.Flags().String("name", "", "the account")
 	requireFlags(cmd, "name")
+	offline := cmd.Flags().Bool("offline", false, "print the link without asking the exits whether its relays work")
 	show := inviteFlags(cmd)
-	return withAuthority(cmd, func(_ *cobra.Command, a *authority.Authority) error {
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		invite, err := a.Invite(*name)
+		if err == nil && !*offline {
+			err = vetInvite(cmd, a, invite)
+		}
 		if err != nil {
 			return err
 		}
 		return show(invite)
 	})
+}
+
+// vetInvite warns of the relays in an invite that do not work, and fails if none does.
+func vetInvite(cmd *cobra.Command, a *authority.Authority, invite *fleet.Invite) error {
+	o, err := leaveFolder(a)
+	if err != nil {
+		return err
+	}
+	survey := o.Survey(cmd.Context())
+	switch failing := survey.Failing(invite.Relays); {
+	case survey.Answered == 0:
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether this link's relays work.")
+	case len(failing) == len(invite.Relays):
+		return fmt.Errorf("no relay of this account works: %s. Start them, move one with \"larchway node set --addr\", "+
+			"or retire some so that others take their place; --offline prints the link regardless", strings.Join(failing, ", "))
+	case len(failing) > 0:
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d of this link's %d relays do not work: %s.\n", len(failing), len(invite.Relays), strings.Join(failing, ", "))
+	}
+	return nil
 }
 
 // inviteFlags adds the flags for QR codes, and returns what prints an invite.
@@ -165,7 +191,7 @@ The names can then be given to new accounts.`,
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		ids, err := accountsToRevoke(a, *names, *namesFile, *inviteFile)
+		ids, err := accountsToRevoke(cmd, a, *names, *namesFile, *inviteFile)
 		if err != nil {
 			return err
 		}
@@ -177,14 +203,18 @@ The names can then be given to new accounts.`,
 	})
 }
 
-func accountsToRevoke(a *authority.Authority, names []string, namesFile, inviteFile string) (ids []fleet.AccountID, err error) {
+func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, names []string, namesFile, inviteFile string) (ids []fleet.AccountID, err error) {
 	if inviteFile != "" {
 		id, err := accountOfInvite(a, inviteFile)
 		return []fleet.AccountID{id}, err
 	}
 	if namesFile != "" {
-		if names, err = authority.ReadNames(namesFile); err != nil {
+		var heading string
+		if names, heading, err = readNames(cmd, namesFile); err != nil {
 			return nil, err
+		}
+		if _, err := a.FindUsers(heading); err == nil {
+			return nil, fmt.Errorf("%s: %q could be a heading or the account of that name: remove the line, and if it is the account give it with --name", namesFile, heading)
 		}
 	}
 	if len(names) == 0 {

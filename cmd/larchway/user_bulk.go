@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/statefile"
 )
 
 // maxBulk bounds the names that one run holds in memory.
@@ -42,7 +44,7 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 		if err != nil {
 			return err
 		}
-		names, err := bulkNames(*namesFile, *prefix, *count)
+		names, err := bulkNames(cmd, *namesFile, *prefix, *count)
 		if err != nil {
 			return err
 		}
@@ -50,9 +52,10 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	})
 }
 
-func bulkNames(namesFile, prefix string, count int) ([]string, error) {
+func bulkNames(cmd *cobra.Command, namesFile, prefix string, count int) ([]string, error) {
 	if namesFile != "" {
-		return authority.ReadNames(namesFile)
+		names, _, err := readNames(cmd, namesFile)
+		return names, err
 	}
 	if count < 1 || count > maxBulk {
 		return nil, fmt.Errorf("--count: it must be from 1 to %d", maxBulk)
@@ -62,6 +65,19 @@ func bulkNames(namesFile, prefix string, count int) ([]string, error) {
 		names[i] = prefix + strconv.Itoa(i+1)
 	}
 	return names, nil
+}
+
+// readNames says what it made of the file, since not every heading can be known for one.
+func readNames(cmd *cobra.Command, path string) (names []string, heading string, err error) {
+	if names, heading, err = authority.ReadNames(path); err != nil {
+		return nil, "", err
+	}
+	under := ""
+	if heading != "" {
+		under = fmt.Sprintf(" under the heading %q", heading)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Read %d name(s)%s, from %q to %q.\n", len(names), under, names[0], names[len(names)-1])
+	return names, heading, nil
 }
 
 func issueToFile(cmd *cobra.Command, a *authority.Authority, names []string, terms fleet.Account, path string) error {
@@ -79,7 +95,7 @@ func issueToFile(cmd *cobra.Command, a *authority.Authority, names []string, ter
 		_, err := fmt.Fprintf(w, "%s,%s\n", name, invite)
 		return errors.Join(err, bar.Add(1), cmd.Context().Err())
 	})
-	err = errors.Join(err, w.Flush(), file.Sync(), file.Close())
+	err = errors.Join(err, w.Flush(), file.Sync(), file.Close(), statefile.SyncDir(filepath.Dir(path)))
 	switch {
 	case err != nil && issued == 0:
 		return errors.Join(err, os.Remove(path))

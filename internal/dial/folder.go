@@ -38,7 +38,7 @@ type stamped struct {
 
 // OpenFolder creates dir if need be, and locks it.
 func OpenFolder(dir string) (*Folder, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := statefile.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("state folder: %w", err)
 	}
 	path := filepath.Join(dir, lockFile)
@@ -74,14 +74,23 @@ func (f *Folder) Load(name string, v any) (elapsed time.Duration, err error) {
 	return uptime.Since(s.Uptime), nil
 }
 
-// SaveGate saves a gate's Ages. If that fails it removes the old count, so that
-// the next process assumes the worst instead of believing it.
+// ErrUnsaved marks a count of dials that could not be saved, but that the next
+// process knows to be lost.
+var ErrUnsaved = errors.New("the count of dials is not saved, so after a restart the first dial waits a minute")
+
+// SaveGate saves a gate's Ages, on a full disk in the room of the old count. If
+// that fails too it removes the old count, so that the next process assumes the
+// worst instead of believing it.
 func (f *Folder) SaveGate(ages []time.Duration) error {
+	path := filepath.Join(f.dir, gateFile)
 	err := f.Save(gateFile, ages)
-	if err != nil {
-		os.Remove(filepath.Join(f.dir, gateFile))
+	if err == nil || statefile.Overwrite(path, fileVersion, stamped{uptime.Now(), ages}) == nil {
+		return nil
 	}
-	return err
+	if gone := os.Remove(path); gone != nil && !errors.Is(gone, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnsaved, errors.Join(err, statefile.SyncDir(f.dir)))
 }
 
 // LoadGate returns a gate that is safe to use even with an error, which says

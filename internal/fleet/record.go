@@ -44,11 +44,6 @@ type Exit struct {
 	Zone string         // exits in one zone may fail together
 }
 
-// GossipAddr is where an exit at addr gossips, on UDP and TCP.
-func GossipAddr(addr netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(addr.Addr(), addr.Port()+1)
-}
-
 // DirectoryAddr is where an exit at addr serves its directory, on TCP.
 func DirectoryAddr(addr netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Addr(), addr.Port()+2)

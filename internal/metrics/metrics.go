@@ -10,7 +10,6 @@
 package metrics
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -60,9 +59,7 @@ func Serve(cfg Config, snapshots ...Snapshot) (*Server, error) {
 	}
 	s := &Server{addr: ln.Addr().(*net.TCPAddr).AddrPort(), done: make(chan struct{})}
 	if cfg.StateDir != "" {
-		if err := os.WriteFile(filepath.Join(cfg.StateDir, AddrFile), []byte(s.addr.String()+"\n"), 0o644); err != nil {
-			return nil, errors.Join(fmt.Errorf("record the metrics address: %w", err), ln.Close())
-		}
+		recordAddr(cfg.StateDir, s.addr)
 	}
 
 	snapshots = append(snapshots, shared(cfg.Shares))
@@ -122,6 +119,18 @@ func listen(cfg Config) (net.Listener, error) {
 		}
 	}
 	return net.Listen("tcp", "127.0.0.1:0")
+}
+
+// recordAddr leaves the right address in the AddrFile or, on a full disk, perhaps
+// no file. That must not stop a node, whose log has the address too.
+func recordAddr(stateDir string, addr netip.AddrPort) {
+	if last, err := ReadAddr(stateDir); err == nil && last == addr {
+		return
+	}
+	path := filepath.Join(stateDir, AddrFile)
+	if os.WriteFile(path, []byte(addr.String()+"\n"), 0o644) != nil {
+		os.Remove(path)
+	}
 }
 
 // ReadAddr returns where the node with that state folder last served.

@@ -28,6 +28,7 @@ import (
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/statefile"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -79,7 +80,7 @@ func Start(cfg Config) (*Relay, error) {
 }
 
 func (r *Relay) start(stateDir string) (err error) {
-	if err := os.MkdirAll(stateDir, 0o700); err != nil {
+	if err := statefile.MakeDir(stateDir); err != nil {
 		return fmt.Errorf("create the state folder: %w", err)
 	}
 	f := &r.forwarder
@@ -117,7 +118,8 @@ func (r *Relay) start(stateDir string) (err error) {
 	}
 	r.parts = append(r.parts, watcher)
 
-	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: r.Health, Shares: &r.shares}, r.report)
+	health := func() error { return errors.Join(r.Health(), watcher.Saved()) }
+	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: health, Shares: &r.shares}, r.report)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (l Log) Read(each func(entry []byte) error) error {
 }
 
 // Append adds entries, which must hold no newline. After a crash the log may
-// hold only the first few of them.
+// hold only the first few of them, and after an error it holds none.
 func (l Log) Append(entries ...[]byte) error {
 	f, err := os.OpenFile(l.Path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -84,10 +84,14 @@ func (l Log) Append(entries ...[]byte) error {
 	if err := f.Truncate(end); err != nil {
 		return err
 	}
-	if _, err := f.WriteAt(lines, end); err != nil {
-		return err
+	if _, err = f.WriteAt(lines, end); err == nil {
+		err = f.Sync()
 	}
-	return f.Sync()
+	if err != nil {
+		// After a failed sync, the lines could be read and yet not be on the disk.
+		_ = f.Truncate(end)
+	}
+	return err
 }
 
 // Replace atomically makes entries the whole log.

@@ -27,12 +27,29 @@ type envelope struct {
 }
 
 // Save replaces path with v as JSON, marked with the format's version (1 or more).
-func Save(path string, version int, v any) error {
+func Save(path string, version int, v any) error { return save(path, version, v, Write) }
+
+// Overwrite is Save for a full disk: it reuses the room that the file has, so
+// it fails if there is no such file. A crash or an error may leave it damaged.
+func Overwrite(path string, version int, v any) error {
+	return save(path, version, v, func(path string, data []byte) error {
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		if _, err = f.Write(data); err == nil {
+			err = f.Truncate(int64(len(data)))
+		}
+		return errors.Join(err, f.Sync(), f.Close())
+	})
+}
+
+func save(path string, version int, v any, write func(string, []byte) error) error {
 	data, err := json.Marshal(v)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return Write(path, fmt.Appendf(nil, "{\"version\":%d,\"data\":%s}\n", version, data))
+	return write(path, fmt.Appendf(nil, "{\"version\":%d,\"data\":%s}\n", version, data))
 }
 
 // Load reads what Save wrote into v. Its error matches fs.ErrNotExist,
@@ -78,7 +95,7 @@ func install(path string, data []byte, place func(from, to string) error) error 
 		return fmt.Errorf("%s is not a regular file", path)
 	}
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return err
 	}
 	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
@@ -93,7 +110,7 @@ func install(path string, data []byte, place func(from, to string) error) error 
 	if err := place(f.Name(), path); err != nil {
 		return writeError(path, err)
 	}
-	return syncDir(dir)
+	return SyncDir(dir)
 }
 
 // writeError names the file that was asked for instead of the temporary one.
@@ -104,8 +121,24 @@ func writeError(path string, err error) error {
 	return &fs.PathError{Op: "write", Path: path, Err: err}
 }
 
-// syncDir makes a change of name durable. Windows has no way to ask for that.
-func syncDir(dir string) error {
+// MakeDir creates a private folder and its parents, so that they outlive a crash.
+func MakeDir(dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return os.MkdirAll(dir, 0o700)
+	}
+	if err := MakeDir(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// SyncDir makes a folder's new names durable. Windows has no way to ask for that.
+func SyncDir(dir string) error {
 	if runtime.GOOS == "windows" {
 		return nil
 	}

@@ -109,3 +109,14 @@ func FuzzLogRead(f *testing.F) {
 		}
 	})
 }
+
+func TestOverwriteReusesTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a", "b", "count")
+	if err := errors.Join(Save(path, 1, "a long value"), Overwrite(path, 1, "short")); err != nil {
+		t.Fatal(err)
+	}
+	var got string
+	if err := Load(path, 1, &got); got != "short" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

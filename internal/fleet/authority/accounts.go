@@ -40,6 +40,7 @@ func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Inv
 // order. If a name is bad or taken, none is issued. An account is on the disk
 // before its invite is seen, so every invite in the world can be revoked.
 func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name string, invite *fleet.Invite) error) error {
+	names = cleanNames(names)
 	roster := fleet.NewRoster(a.rosterKey(), a.nodeRecords())
 	if err := errors.Join(terms.Validate(), checkServed(roster, terms), a.checkNewNames(names)); err != nil {
 		return err
@@ -124,7 +125,7 @@ func checkServed(roster *fleet.Roster, account fleet.Account) error {
 func (a *Authority) checkNewNames(names []string) error {
 	wanted := make(map[string]bool, len(names))
 	for _, name := range names {
-		if err := checkName(name); err != nil {
+		if err := checkUserName(name); err != nil {
 			return err
 		}
 		if wanted[name] {
@@ -140,7 +141,7 @@ func (a *Authority) checkNewNames(names []string) error {
 		if err != nil {
 			return err
 		}
-		if wanted[u.Name] && !revoked[u.ID] && !u.Expired(time.Now()) {
+		if wanted[cleanName(u.Name)] && !revoked[u.ID] && !u.Expired(time.Now()) {
 			return fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", u.Name)
 		}
 	}

@@ -11,9 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"time"
-	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 
@@ -114,16 +112,4 @@ func (a *Authority) sign(r fleet.Record) (*fleet.Record, error) {
 func randomSeed() (seed [32]byte) {
 	rand.Read(seed[:])
 	return seed
-}
-
-// A count in the pattern would cost every process megabytes when it starts.
-var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@+-]*$`)
-
-// checkName accepts the name of a node or an account. Names stay in the folder
-// and in the node's own file.
-func checkName(name string) error {
-	if utf8.RuneCountInString(name) > 64 || !namePattern.MatchString(name) {
-		return fmt.Errorf("name %q: start with a letter or digit, and use at most 64 letters, digits and . _ @ + -", name)
-	}
-	return nil
 }

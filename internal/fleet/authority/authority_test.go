@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -197,14 +196,6 @@ func TestTerms(t *testing.T) {
 			t.Errorf("rate %s: %v, %v", text, got, err)
 		}
 	}
-	path := filepath.Join(t.TempDir(), "names")
-	testkit.Must(0, os.WriteFile(path, []byte("\ufeff# staff\r\n ada \r\n\r\nbob"), 0o600))
-	if got := testkit.Must(ReadNames(path)); !reflect.DeepEqual(got, []string{"ada", "bob"}) {
-		t.Errorf("names %q", got)
-	}
-	testkit.Must(0, os.WriteFile(path, []byte("ada\nbob,7\n"), 0o600))
-	_, err := ReadNames(path)
-	wantError(t, err, "names:2")
 }
 
 func FuzzParsers(f *testing.F) {
@@ -215,6 +206,7 @@ func FuzzParsers(f *testing.F) {
 		if u, err := parseUser([]byte(text)); err == nil && testkit.Must(parseUser(u.entry())) != u {
 			t.Fatal("the account changed in a round trip")
 		}
+		_ = new(nameList).add(text)
 		_, _ = ParseRate(text)
 		_, _ = ParseExpiry(text, time.Unix(2e9, 0))
 	})

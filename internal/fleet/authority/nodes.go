@@ -186,7 +186,7 @@ func (a *Authority) checkReplaceable(path string, n *Node) error {
 }
 
 func (a *Authority) checkNode(n *Node) error {
-	if err := checkName(n.Name); err != nil {
+	if err := checkNodeName(n.Name); err != nil {
 		return err
 	}
 	switch {
@@ -236,7 +236,7 @@ func (a *Authority) grant(n *Node) (*nodefile.Node, error) {
 	record := fleet.Record{State: n.State, Pool: n.Pool}
 	if n.Role == fleet.RoleExit {
 		record.Exit = &fleet.Exit{ID: n.ID, Card: credentials.Certificate, Addr: n.Addr, Zone: n.Zone}
-		g.GossipKey, g.RosterKey = fleet.DeriveKey(a.seed, "gossip"), a.rosterKey()
+		g.RosterKey = a.rosterKey()
 	} else {
 		record.Relay = n.relay()
 	}

@@ -1,8 +1,10 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
@@ -10,21 +12,29 @@ import (
 
 // FindUsers returns the latest account of each name, or fails if one is unknown.
 func (a *Authority) FindUsers(names ...string) ([]User, error) {
-	found := make(map[string]User, len(names))
+	// Older folders may hold two spellings of one name, so an exact match comes first.
+	exact, alike := make(map[string]User, len(names)), make(map[string]User, len(names))
 	for _, name := range names {
-		found[name] = User{}
+		exact[name], alike[cleanName(name)] = User{}, User{}
+	}
+	revoked, err := a.Revoked()
+	if err != nil {
+		return nil, err
 	}
 	for u, err := range a.Users() {
 		if err != nil {
 			return nil, err
 		}
-		if _, wanted := found[u.Name]; wanted {
-			found[u.Name] = u
+		if _, wanted := exact[u.Name]; wanted && !revoked[u.ID] && !u.Expired(time.Now()) {
+			exact[u.Name] = u
+		}
+		if _, wanted := alike[cleanName(u.Name)]; wanted {
+			alike[cleanName(u.Name)] = u
 		}
 	}
 	users := make([]User, len(names))
 	for i, name := range names {
-		if users[i] = found[name]; users[i].Name == "" {
+		if users[i] = cmp.Or(exact[name], alike[cleanName(name)]); users[i].Name == "" {
 			return nil, fmt.Errorf("there is no account named %q", name)
 		}
 	}

@@ -1,17 +1,12 @@
 package authority
 
 import (
-	"bufio"
 	"fmt"
 	"math"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // ParseExpiry reads a time from now ("90d", "12h"), a date, which means its
@@ -52,32 +47,4 @@ func ParseRate(text string) (uint32, error) {
 		}
 	}
 	return 0, fmt.Errorf("rate %q: write it as 500kbit, 20mbit or 1.5gbit", text)
-}
-
-// ReadNames reads a file of accounts' names, one a line, skipping empty lines
-// and those that start with "#".
-func ReadNames(path string) (names []string, err error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	lines := bufio.NewScanner(transform.NewReader(f, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
-	for n := 1; lines.Scan(); n++ {
-		name := strings.TrimSpace(lines.Text())
-		if name == "" || name[0] == '#' {
-			continue
-		}
-		if err := checkName(name); err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, n, err)
-		}
-		names = append(names, name)
-	}
-	if err := lines.Err(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if len(names) == 0 {
-		return nil, fmt.Errorf("%s holds no names", path)
-	}
-	return names, nil
 }

@@ -2,7 +2,7 @@
 // JSON over HTTP over mutual TLS. The caller's certificate decides what it may ask.
 //
 //	POST /v1/announce  relay           tell its record and load, learn the exits
-//	POST /v1/hello     exit            compare ledgers and membership
+//	POST /v1/hello     exit            compare ledgers
 //	POST /v1/pull      exit, operator  fetch the records of buckets that differ
 //	POST /v1/push      exit, operator  hand over records
 //	POST /v1/status    operator        health, load, and clients' reports on relays
@@ -33,6 +33,9 @@ const (
 	pageSize = 256 << 10
 	// maxBody bounds any request or reply.
 	maxBody = 8 << 20
+	// maxGreeting bounds a request that a relay or a retired node may make. It
+	// holds the records of some 3,000 exits.
+	maxGreeting = 1 << 20
 )
 
 // Load is how busy a node is.
@@ -43,12 +46,14 @@ type Load struct {
 	MemoryBytes   int64   `json:"memory_bytes"`
 	Fullness      float64 `json:"fullness"` // of its tightest limit, from 0 to 1
 	Draining      bool    `json:"draining"`
+	// DiskFault says why the node's latest records are not on its disk.
+	DiskFault string `json:"disk_fault,omitempty"`
 	// Shares are the shared tables that are filling up or have dropped anything.
 	Shares []share.Report `json:"shares,omitempty"`
 }
 
 // Sane returns l with a Fullness that is in range, and that JSON can hold, and with
-// few and short Shares.
+// few and short texts.
 func (l Load) Sane() Load {
 	if l.Fullness > 0 {
 		l.Fullness = min(l.Fullness, 1)
@@ -56,9 +61,18 @@ func (l Load) Sane() Load {
 		l.Fullness = 0
 	}
 	const maxShares, maxText = 32, 256
+	l.DiskFault = l.DiskFault[:min(len(l.DiskFault), maxText)]
 	l.Shares = slices.Clone(l.Shares[:min(len(l.Shares), maxShares)])
 	l.Shares = slices.DeleteFunc(l.Shares, func(r share.Report) bool { return len(r.String()) > maxText })
 	return l
+}
+
+// With returns l, made Sane, with the state of the disk under a ledger.
+func (l Load) With(records *ledger.Ledger) Load {
+	if err := records.Saved(); err != nil {
+		l.DiskFault = err.Error()
+	}
+	return l.Sane()
 }
 
 type announcement struct {
@@ -84,8 +98,7 @@ type HelloReply struct {
 	Record   []byte `json:"record"`  // the caller's, as this exit has it
 	Retired  bool   `json:"retired"` // the caller is; the fields below are empty
 	CaughtUp bool   `json:"caught_up"`
-	Digest   uint64 `json:"digest"`   // of its ledger, taken after CaughtUp
-	SeesYou  bool   `json:"sees_you"` // its gossip counts the caller alive
+	Digest   uint64 `json:"digest"` // of its ledger, taken after CaughtUp
 }
 
 type pull struct {
@@ -110,7 +123,7 @@ type Status struct {
 	Load     Load           `json:"load"`
 	Digest   uint64         `json:"digest"`
 	Revoked  int            `json:"revoked"`
-	Sees     []fleet.NodeID `json:"sees"` // the other exits that its gossip counts alive
+	Sees     []fleet.NodeID `json:"sees"` // the other exits that answered its last visit
 	Relays   []RelaySeen    `json:"relays"`
 	Tallies  []Tally        `json:"tallies"`
 }

@@ -13,15 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/share"
 )
-
-// maxConns is enough for every node of a large fleet at once, and keeps
-// strangers from using up the exit's descriptors.
-const maxConns = 1024
 
 var errRetired = errors.New("this node has been retired")
 
@@ -29,19 +24,19 @@ var errRetired = errors.New("this node has been retired")
 type Host interface {
 	// Add puts records in the ledger, and acts on those that are news.
 	Add(signed ...[]byte) error
-	// Standing reports whether the exit has caught up, and whether its gossip
-	// counts another exit alive.
-	Standing(other fleet.NodeID) (caughtUp, alive bool)
+	// Ready reports whether the exit has caught up.
+	Ready() bool
 	// Status leaves Relays to the server.
 	Status() Status
 }
 
 // A Server is one exit's directory.
 type Server struct {
-	host   Host
-	ledger *ledger.Ledger
-	http   *http.Server
-	done   chan struct{}
+	host    Host
+	ledger  *ledger.Ledger
+	callers callers
+	http    *http.Server
+	done    chan struct{}
 
 	mu     sync.Mutex
 	relays map[fleet.NodeID]sighting
@@ -53,20 +48,22 @@ type sighting struct {
 }
 
 // Listen serves the directory on addr until Close.
-func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host) (*Server, error) {
+func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host, shares *share.Registry) (*Server, error) {
 	listener, err := net.Listen("tcp", addr.String())
 	if err != nil {
 		return nil, fmt.Errorf("directory: %w", err)
 	}
-	s := &Server{host: host, ledger: l, done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
+	s := &Server{host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
 	mux := http.NewServeMux()
-	route(mux, pathAnnounce, s.announce, fleet.RoleRelay)
-	route(mux, pathHello, s.hello, fleet.RoleExit)
-	route(mux, pathPull, s.pull, fleet.RoleExit, fleet.RoleOperator)
-	route(mux, pathPush, s.push, fleet.RoleExit, fleet.RoleOperator)
-	route(mux, pathStatus, s.status, fleet.RoleOperator)
+	route(s, mux, pathAnnounce, s.announce, fleet.RoleRelay)
+	route(s, mux, pathHello, s.hello, fleet.RoleExit)
+	route(s, mux, pathPull, s.pull, fleet.RoleExit, fleet.RoleOperator)
+	route(s, mux, pathPush, s.push, fleet.RoleExit, fleet.RoleOperator)
+	route(s, mux, pathStatus, s.status, fleet.RoleOperator)
 	s.http = &http.Server{
 		Handler:           mux,
+		ConnContext:       s.callers.accepted,
+		ConnState:         s.callers.changed,
 		ReadHeaderTimeout: 5 * time.Second, // the TLS handshake too
 		ReadTimeout:       2 * pageTimeout,
 		WriteTimeout:      2 * pageTimeout,
@@ -77,7 +74,7 @@ func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host
 	config := id.ServerTLS(fleet.RoleExit, fleet.RoleRelay, fleet.RoleOperator)
 	go func() {
 		defer close(s.done)
-		_ = s.http.Serve(tls.NewListener(netutil.LimitListener(listener, maxConns), config)) // until Close
+		_ = s.http.Serve(tls.NewListener(listener, config)) // until Close
 	}()
 	return s, nil
 }
@@ -90,16 +87,23 @@ func (s *Server) Close() error {
 }
 
 // route serves one call to callers in the given roles.
-func route[In, Out any](mux *http.ServeMux, path string, handle func(caller fleet.NodeID, in *In) (Out, error), roles ...fleet.Role) {
+func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(caller fleet.NodeID, in *In) (Out, error), roles ...fleet.Role) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		role, caller := fleet.PeerOf(*r.TLS)
 		if !slices.Contains(roles, role) {
 			http.Error(w, "not for the role "+role.String(), http.StatusForbidden)
 			return
 		}
+		retired, limit := s.ledger.Retired(caller), int64(maxBody)
+		if retired || !s.callers.admit(r, member{role, caller}) {
+			w.Header().Set("Connection", "close")
+		}
+		if retired || role == fleet.RoleRelay {
+			limit = maxGreeting
+		}
 		var in In
 		var out Out
-		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody)).Decode(&in)
+		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&in)
 		if err == nil {
 			out, err = handle(caller, &in)
 		}
@@ -133,7 +137,7 @@ func (s *Server) announce(relay fleet.NodeID, in *announcement) (announceReply, 
 	if err != nil {
 		return announceReply{}, err
 	}
-	caughtUp, _ := s.host.Standing(relay)
+	caughtUp := s.host.Ready()
 	records := []*fleet.Record{own}
 	if own.State != fleet.Retired {
 		records = append(records, s.ledger.ExitRecords()...)
@@ -155,7 +159,7 @@ func (s *Server) hello(exit fleet.NodeID, in *hello) (HelloReply, error) {
 	}
 	out := HelloReply{Record: own.Signed, Retired: own.State == fleet.Retired}
 	if !out.Retired {
-		out.CaughtUp, out.SeesYou = s.host.Standing(exit)
+		out.CaughtUp = s.host.Ready()
 		out.Digest = s.ledger.Digests().Sum()
 	}
 	return out, nil

@@ -65,6 +65,9 @@ func Watch(config WatchConfig) (*Watcher, error) {
 	return w, nil
 }
 
+// Saved is as ledger.Ledger's.
+func (w *Watcher) Saved() error { return w.ledger.Saved() }
+
 // Close stops the watcher, and returns after its last callback.
 func (w *Watcher) Close() error {
 	w.stop()
@@ -98,7 +101,7 @@ func (w *Watcher) stayWith(ctx context.Context, exit fleet.Exit) (answered bool,
 	defer client.Close()
 	in := announcement{Records: signedOf(w.ledger.Nodes())}
 	for range callsPerExit {
-		in.Load = w.config.Load().Sane()
+		in.Load = w.config.Load().With(w.ledger)
 		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
 		if err == nil {
 			err = w.learn(out.Records)

@@ -1,15 +1,13 @@
 package gossip
 
 import (
-	"bytes"
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +20,8 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/statefile"
 	"larchway.example/larchway/internal/testkit"
 )
 
@@ -47,10 +47,8 @@ func TestDeathAndReturnSpread(t *testing.T) {
 	r := newRig(t)
 	exits := r.startFleet(3)
 	first, others := exits[0], exits[1:]
-	changed := others[0].Changed()
 	first.kill()
 	r.awaitAll(others, "the death is noticed", func(e *exit) bool { return !e.Peers()[0].Alive })
-	<-changed
 
 	moved := testkit.Must(r.ChangeNode(first.node.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
 		s.Addr = r.nextAddr()
@@ -217,14 +215,9 @@ func TestJunkAndBusyPorts(t *testing.T) {
 	exits := r.startFleet(2)
 	addr, junk := exits[0].node.Addr(), rand.NewChaCha8([32]byte{})
 	for size := range int64(100) {
-		for _, conn := range []net.Conn{
-			testkit.Must(net.Dial("udp", fleet.GossipAddr(addr).String())),
-			testkit.Must(net.Dial("tcp", fleet.GossipAddr(addr).String())),
-			testkit.Must(net.Dial("tcp", fleet.DirectoryAddr(addr).String())),
-		} {
-			_, _ = io.CopyN(conn, junk, size*13)
-			conn.Close()
-		}
+		conn := testkit.Must(net.Dial("tcp", fleet.DirectoryAddr(addr).String()))
+		_, _ = io.CopyN(conn, junk, size*13)
+		conn.Close()
 	}
 	if d := r.publish(); d.Reached != 2 {
 		t.Errorf("delivery after junk: %+v", d)
@@ -274,27 +267,53 @@ func BenchmarkFleet(b *testing.B) {
 	lap("s/empty-disk")
 }
 
-// Anyone who records a gossip message can change the byte that names its
-// encryption, which the tag does not cover.
-func TestMessageRelabelledAsPadded(t *testing.T) {
+func TestIdleStrangersKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(2)
-	addr := fleet.GossipAddr(exits[0].node.Addr()).String()
-	gcm := testkit.Must(cipher.NewGCM(testkit.Must(aes.NewCipher(exits[0].node.GossipKey[:]))))
-	nonce, text := make([]byte, gcm.NonceSize()), bytes.Repeat([]byte{0xff}, 20)
-	relabelled := func(header []byte) []byte {
-		return gcm.Seal(slices.Concat(header, []byte{0}, nonce), nonce, text, header)
+	addr := exits[0].node.Addr()
+	if conn, err := net.Dial("tcp", netip.AddrPortFrom(addr.Addr(), addr.Port()+1).String()); err == nil {
+		conn.Close()
+		t.Error("the exit has a port that asks for no certificate")
+	}
+	stranger := directory.Dialer(r.nextAddr().Addr(), addr.Addr(), testkit.Patience)
+	for range 1100 {
+		conn := testkit.Must(stranger.Dial("tcp", fleet.DirectoryAddr(addr).String()))
+		defer conn.Close()
+	}
+	if d := r.publish(); d.Reached != 2 {
+		t.Errorf("delivery: %+v", d)
+	}
+	blamed := share.Source(r.last).String()
+	if !slices.ContainsFunc(exits[0].config.Shares.Reports(), func(r share.Report) bool { return r.Drops > 0 && r.Blamed == blamed }) {
+		t.Errorf("%s is not blamed in %v", blamed, exits[0].config.Shares.Reports())
+	}
+}
+
+func TestARevocationOnFullDisksIsNotReportedAsDelivered(t *testing.T) {
+	r := newRig(t)
+	exits := r.startFleet(2)
+	testkit.Must(r.Revoke(7))
+	free := testkit.FullDisk(t)
+	if d := r.publish(); d.Reached != 0 || len(d.Unsaved) != 2 || !exits[0].Revoked(7) {
+		t.Errorf("delivery to full disks: %+v", d)
+	}
+	survey := testkit.Must(operator.New(r.Authority)).Survey(t.Context())
+	if survey.Exits[0].Health != operator.HealthDiskFault || !strings.Contains(survey.String(), "in memory only") {
+		t.Errorf("survey:\n%s", survey)
 	}
 
-	udp, tcp := testkit.Must(net.Dial("udp", addr)), testkit.Must(net.Dial("tcp", addr))
-	defer udp.Close()
-	defer tcp.Close()
-	const encrypted = 10 // memberlist's type of message
-	testkit.Must(udp.Write(relabelled(nil)))
-	testkit.Must(tcp.Write(relabelled([]byte{encrypted, 0, 0, 0, byte(len(relabelled(nil)))})))
-	_, _ = io.Copy(io.Discard, tcp)
-	if err := exits[1].swim.join(*exits[0].node.Record.Exit); err != nil {
-		t.Error(err)
+	// With no further word, the record reaches the disks once they have room.
+	free()
+	path := testkit.Must(filepath.Glob(filepath.Join(exits[0].dir, "records-*")))[0]
+	r.await("it is on the disk", func() bool {
+		stored, _ := ledger.ReadLog(statefile.Log{Path: path, Version: 1})
+		return slices.ContainsFunc(stored, func(r *fleet.Record) bool { return len(r.Revoked) > 0 })
+	})
+	exits[0].kill()
+	exits[1].kill()
+	testkit.FullDisk(t)
+	if again := r.startExit(exits[0].node, exits[0].dir); !again.Revoked(7) || again.Saved() != nil {
+		t.Errorf("after a start on a full disk: revoked %v, %v", again.Revoked(7), again.Saved())
 	}
 }

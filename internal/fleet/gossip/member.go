@@ -1,11 +1,11 @@
 // Package gossip makes an exit a member of its fleet.
 //
-// Who is alive travels by SWIM (hashicorp/memberlist), encrypted under a key
-// that only exits hold. Signed records travel by visits:
-// four times a second an exit calls the directory of the next of its peers, and
-// if their ledgers differ they exchange the difference. Peers that seem dead
-// are visited twice a second for ever, which is how exits find each other in
-// any order of starting and after any partition.
+// Signed records travel by visits: four times a second an exit calls the
+// directory of the next of its peers, and if their ledgers differ they exchange
+// the difference. Peers that did not answer are visited twice a second for ever,
+// which is how exits find each other in any order of starting and after any
+// partition. Each end of a visit shows its own certificate, so exits share no
+// key that a retired one could go on using.
 //
 // An exit that has just started may have missed a revocation, so it is not
 // ready until it has caught up; catchup.go has the rules.
@@ -14,17 +14,18 @@ package gossip
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/share"
 )
 
 // Config is what an exit gives to Start.
@@ -34,12 +35,14 @@ type Config struct {
 	Log      *slog.Logger // nil means slog.Default
 	// Load is called when the operator asks, from any goroutine. It may call the Member.
 	Load func() directory.Load
+	// Shares, if set, gets the tables that callers share.
+	Shares *share.Registry
 }
 
 // A Peer is another exit that is not retired.
 type Peer struct {
 	fleet.Exit
-	Alive bool // a death shows here after 2 to 5 s
+	Alive bool // it answered the last visit
 }
 
 // A Member is one exit's view of the fleet. It is safe for concurrent use.
@@ -48,22 +51,22 @@ type Member struct {
 	started   time.Time
 	ledger    *ledger.Ledger
 	directory *directory.Server
-	swim      *swim
 	catchUp   *catchUp
 	tallies   tallies
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
 
-	mu      sync.Mutex    // orders the writers of roster and peers, and guards changed
+	mu      sync.Mutex    // orders the writers of roster and peers, and guards what follows
 	changed chan struct{} // closed and replaced at each change
+	alive   map[fleet.NodeID]bool
 
 	syncing chan struct{} // held during an exchange of records
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 }
 
-// Start opens the exit's gossip and directory ports, and looks for its peers.
+// Start opens the exit's directory port, and looks for its peers.
 func Start(config Config) (*Member, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	node := config.Node
@@ -73,37 +76,41 @@ func Start(config Config) (*Member, error) {
 	}
 	m := &Member{
 		config: config, started: time.Now(), ledger: l,
-		changed: make(chan struct{}), syncing: make(chan struct{}, 1),
+		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
-	m.swim = &swim{alive: map[fleet.NodeID]bool{}, log: config.Log, onChange: func() { m.refresh(nil) }}
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
 	m.peers.Store(new(m.listPeers()))
-	if err := m.swim.start(node); err != nil {
-		return nil, err
-	}
-	m.directory, err = directory.Listen(fleet.DirectoryAddr(node.BindAddr()), node.Identity, l, host{m})
+	m.directory, err = directory.Listen(fleet.DirectoryAddr(node.BindAddr()), node.Identity, l, host{m}, config.Shares)
 	if err != nil {
-		return nil, errors.Join(err, m.swim.close())
+		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.tasks.Go(func() { m.visitPeers(ctx) })
+	m.tasks.Go(func() {
+		for ctxtime.Sleep(ctx, time.Second) {
+			_ = l.Saved() // tries a full disk again
+		}
+	})
 	return m, nil
 }
 
-// Close tells the other exits that this one is leaving, and stops.
+// Close stops the member.
 func (m *Member) Close() error {
 	m.stop()
 	m.tasks.Wait()
-	return errors.Join(m.directory.Close(), m.swim.close())
+	return m.directory.Close()
 }
 
 // Ready reports whether the exit may admit an account now: it has caught up,
 // and if it has since been paused, it has caught up again.
 func (m *Member) Ready() bool { return m.catchUp.ready(time.Now()) }
 
-// Changed is closed at the next change to the records or to Peers.
+// Saved is as ledger.Ledger's.
+func (m *Member) Saved() error { return m.ledger.Saved() }
+
+// Changed is closed at the next change to the records.
 func (m *Member) Changed() <-chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -162,11 +169,24 @@ func (m *Member) refresh(added []*fleet.Record) {
 	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Relay != nil || r.State == fleet.Retired }) {
 		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
 	}
-	peers := m.listPeers()
-	same := slices.EqualFunc(*m.peers.Swap(&peers), peers, func(a, b Peer) bool { return a.Alive == b.Alive })
-	if !same || len(added) > 0 {
-		close(m.changed)
-		m.changed = make(chan struct{})
+	m.peers.Store(new(m.listPeers()))
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// noteVisit records whether a peer answered.
+func (m *Member) noteVisit(peer fleet.NodeID, answered bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.alive[peer] == answered {
+		return
+	}
+	m.alive[peer] = answered
+	m.peers.Store(new(m.listPeers()))
+	if answered {
+		m.config.Log.Info("an exit is up", "exit", peer)
+	} else {
+		m.config.Log.Info("an exit is down", "exit", peer)
 	}
 }
 
@@ -175,7 +195,7 @@ func (m *Member) listPeers() (peers []Peer) {
 		if r.State == fleet.Retired || r.Exit.ID == m.config.Node.ID {
 			continue
 		}
-		peers = append(peers, Peer{Exit: *r.Exit, Alive: m.swim.sees(r.Exit.ID)})
+		peers = append(peers, Peer{Exit: *r.Exit, Alive: m.alive[r.Exit.ID]})
 	}
 	return peers
 }
@@ -185,13 +205,9 @@ type host struct{ *Member }
 
 func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
 
-func (h host) Standing(other fleet.NodeID) (caughtUp, alive bool) {
-	return h.Ready(), h.swim.sees(other)
-}
-
 func (h host) Status() directory.Status {
 	s := directory.Status{
-		Uptime: time.Since(h.started), CaughtUp: h.Ready(), Load: h.config.Load().Sane(),
+		Uptime: time.Since(h.started), CaughtUp: h.Ready(), Load: h.config.Load().With(h.ledger),
 		Digest: h.ledger.Digests().Sum(), Revoked: h.ledger.NumRevoked(), Tallies: h.tallies.list(time.Now()),
 	}
 	for _, p := range h.Peers() {

@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/testkit"
 )
 
@@ -76,19 +77,14 @@ func (r *rig) startExit(node *nodefile.Node, dir string) *exit {
 	}
 	e := &exit{node: node, dir: dir}
 	e.load.Store(new(directory.Load))
-	e.Member = testkit.Must(Start(Config{Node: node, StateDir: dir, Log: quiet, Load: func() directory.Load { return *e.load.Load() }}))
+	e.Member = testkit.Must(Start(Config{Node: node, StateDir: dir, Log: quiet, Shares: new(share.Registry), Load: func() directory.Load { return *e.load.Load() }}))
 	r.Cleanup(e.kill)
 	return e
 }
 
 // kill stops the exit without a word to the others.
 func (e *exit) kill() {
-	e.once.Do(func() {
-		e.stop()
-		e.tasks.Wait()
-		e.directory.Close()
-		testkit.Must(0, e.swim.list.Shutdown())
-	})
+	e.once.Do(func() { e.Close() })
 }
 
 // startFleet returns n new exits once all are ready and see each other.

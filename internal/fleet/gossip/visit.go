@@ -92,6 +92,9 @@ func (m *Member) updateContacts(contacts map[fleet.NodeID]*contact, peers []Peer
 func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 	peer, asked := client.Exit, time.Now()
 	reply, err := client.Hello(ctx, m.own())
+	if ctx.Err() == nil {
+		m.noteVisit(peer.ID, err == nil && !reply.Retired)
+	}
 	if err != nil {
 		return err
 	}
@@ -103,9 +106,6 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 		return err
 	}
 	m.catchUp.holds(asked, time.Now(), peer.ID, reply.CaughtUp)
-	if !m.swim.sees(peer.ID) || !reply.SeesYou {
-		return m.swim.join(peer)
-	}
 	return nil
 }
 

@@ -4,59 +4,120 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/statefile"
 )
 
-const diskVersion = 1
+const (
+	diskVersion = 1
+	// retryInterval is how often Saved tries a disk again that has failed.
+	retryInterval = time.Second
+	// The log is written afresh after this many appended records, which drops
+	// those that were superseded.
+	compactAfter = 1 << 14
+)
 
 type disk struct {
 	log    statefile.Log
 	logger *slog.Logger
 
-	mu     sync.Mutex
-	behind bool // a write failed, so the log lacks some records
+	// mu is held from a record's entry into memory until it is in the log or in unsaved.
+	mu       sync.Mutex
+	unsaved  []*fleet.Record
+	fault    error // why there are unsaved records
+	tried    time.Time
+	appended int
 }
 
 // Open returns the ledger that a node keeps in dir, with the records from its
 // node file added. A damaged file costs only the records that it can no longer
-// give, since the other nodes have them too.
+// give, since the other nodes have them too. A sound one opens on a full disk.
 func Open(dir string, id *fleet.Identity, records []*fleet.Record, logger *slog.Logger) (*Ledger, error) {
 	// Signatures are not checked again on reading, so the name keeps out the
 	// records of another network that once used this folder.
 	name := fmt.Sprintf("records-%x-%d.log", id.Authority[:6], id.ID)
-	log := statefile.Log{Path: filepath.Join(dir, name), Version: diskVersion}
-	l := New(id.Authority, records)
-	stored, err := ReadLog(log)
+	d := &disk{log: statefile.Log{Path: filepath.Join(dir, name), Version: diskVersion}, logger: logger}
+	stored, err := ReadLog(d.log)
+	sound := err == nil && len(stored) > 0
 	if errors.Is(err, statefile.ErrDamaged) {
 		logger.Warn("some stored records are lost, and will be fetched from the exits", "error", err)
 	} else if err != nil {
 		return nil, err
 	}
-	l.insert(stored)
-	// This also drops what has been superseded.
-	if err := log.Replace(LogEntries(l.all())...); err != nil {
-		return nil, err
+	l := New(id.Authority, stored)
+	fromFile := l.insert(records)
+	if err := d.log.Replace(LogEntries(l.all())...); err != nil {
+		if !sound {
+			return nil, err
+		}
+		logger.Warn("the state folder cannot be written; starting with the records that it holds", "error", err)
+		d.unsaved = fromFile
+		d.flush(l)
 	}
-	l.disk = &disk{log: log, logger: logger}
+	l.disk = d
 	return l, nil
 }
 
-// append does not fail: a revocation must take effect even on a full disk.
-func (d *disk) append(records []*fleet.Record, all func() []*fleet.Record) {
+// commit is insert for a ledger that may have a disk. It does not fail: a
+// revocation must take effect even on a full disk.
+func (l *Ledger) commit(records []*fleet.Record) []*fleet.Record {
+	d := l.disk
+	if d == nil || len(records) == 0 {
+		return l.insert(records)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var err error
-	if d.behind {
-		err = d.log.Replace(LogEntries(all())...)
-	} else {
-		err = d.log.Append(LogEntries(records)...)
+	added := l.insert(records)
+	// What waits for the disk never outgrows the ledger.
+	d.unsaved = slices.DeleteFunc(append(d.unsaved, added...), func(r *fleet.Record) bool { return l.get(r.Key()) != r })
+	d.flush(l)
+	if d.appended += len(added); d.appended > compactAfter {
+		d.appended = 0
+		_ = d.log.Replace(LogEntries(l.all())...) // if not, the log is only longer
 	}
-	if err != nil && !d.behind {
+	return added
+}
+
+func (d *disk) flush(l *Ledger) {
+	if len(d.unsaved) == 0 {
+		return
+	}
+	records := d.unsaved
+	if _, err := os.Stat(d.log.Path); err != nil {
+		records = l.all() // somebody made room by removing the log
+	}
+	err := d.log.Append(LogEntries(records)...)
+	switch {
+	case err != nil && d.fault == nil:
 		d.logger.Error("new records are held in memory only", "error", err)
+	case err == nil && d.fault != nil:
+		d.logger.Info("all records are on the disk again")
 	}
-	d.behind = err != nil
+	if d.fault, d.tried = err, time.Now(); err == nil {
+		d.unsaved = nil
+	}
+}
+
+// Saved returns nil if every record would outlive a crash. If some would not,
+// it first tries the disk again, so the ledger's owner calls it now and then.
+func (l *Ledger) Saved() error {
+	d := l.disk
+	if d == nil {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.tried) >= retryInterval {
+		d.flush(l)
+	}
+	if d.fault != nil {
+		return fmt.Errorf("%d record(s) are in memory only, and a restart would lose them: %w", len(d.unsaved), d.fault)
+	}
+	return nil
 }

@@ -70,11 +70,7 @@ func (l *Ledger) Add(signed ...[]byte) (added []*fleet.Record, err error) {
 		}
 		added = append(added, r)
 	}
-	added = l.insert(added)
-	if l.disk != nil && len(added) > 0 {
-		l.disk.append(added, l.all)
-	}
-	return added, err
+	return l.commit(added), err
 }
 
 func (l *Ledger) insert(records []*fleet.Record) (added []*fleet.Record) {

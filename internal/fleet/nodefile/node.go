@@ -18,9 +18,7 @@ type Grant struct {
 	Record      []byte   // the node's own signed record
 	Exits       [][]byte // the signed records of the other exits so far
 
-	// Exits only. All of a network's exits hold the same two.
-	GossipKey [32]byte
-	RosterKey [32]byte
+	RosterKey [32]byte // exits only; all of a network's hold the same
 }
 
 // A Node is a checked node file.
@@ -36,7 +34,6 @@ type Node struct {
 	// Exits are the other exits that existed then. It is empty for the first.
 	Exits []*fleet.Record
 
-	GossipKey [32]byte // exits only
 	RosterKey [32]byte // exits only
 
 	grant Grant
@@ -73,7 +70,7 @@ func fromGrant(g Grant) (*Node, error) {
 	}
 	n := &Node{
 		Identity: id, Settings: Defaults(role), Name: g.Name, Record: record,
-		GossipKey: g.GossipKey, RosterKey: g.RosterKey, grant: g,
+		RosterKey: g.RosterKey, grant: g,
 	}
 	for _, signed := range g.Exits {
 		// Whoever could change these could change the authority's key beside them.

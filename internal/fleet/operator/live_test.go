@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -173,4 +174,27 @@ func TestStatusShowsABurnedRelay(t *testing.T) {
 		})
 	})
 	d.Logf("\n%s", d.run("fleet", "status"))
+}
+
+func TestNoInviteToDeadRelays(t *testing.T) {
+	d, _ := newDesk(t, 2, 2)
+	d.run("user", "add", "--name", "ada")
+	invite := func(flags ...string) error {
+		_, err := d.bed.Operate(d.ctx, append([]string{"user", "invite", d.bed.Net, "--name", "ada"}, flags...)...)
+		return err
+	}
+	d.check(invite())
+	if err := invite("--name", "ada"); err == nil || !strings.Contains(err.Error(), "given 2 times") {
+		t.Errorf("with two names: %v", err)
+	}
+	for _, relay := range d.bed.Relays {
+		relay.Kill()
+	}
+	d.awaitStatus("no relay", func(s operator.Survey) bool {
+		return !slices.ContainsFunc(s.Relays, func(r operator.RelayState) bool { return r.Health != operator.HealthDown })
+	})
+	if err := invite(); err == nil || !strings.Contains(err.Error(), "no relay of this account works") {
+		t.Errorf("with no relay: %v", err)
+	}
+	d.check(invite("--offline"))
 }

@@ -64,8 +64,9 @@ func (o *Operator) askExits(ask func(i int, c *directory.Client) error) []error 
 
 // A Delivery is the outcome of Publish.
 type Delivery struct {
-	Reached int
-	Missed  map[string]error // by the exit's name
+	Reached int               // exits that have every record on their disks
+	Missed  map[string]error  // by the exit's name
+	Unsaved map[string]string // exits that obey the records but could not store them, and why
 	// Foreign counts records that the exits have and the folder lacks. They
 	// were signed from another copy of it.
 	Foreign int
@@ -82,11 +83,21 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 		foreign.Add(int64(len(added)))
 		return err
 	}
-	d := Delivery{Missed: map[string]error{}}
-	for i, err := range o.askExits(func(_ int, c *directory.Client) error { return c.Sync(ctx, o.ledger, add) }) {
-		if err != nil {
-			d.Missed[o.exits[i].Name] = err
-		} else {
+	statuses := make([]directory.Status, len(o.exits))
+	errs := o.askExits(func(i int, c *directory.Client) (err error) {
+		if err = c.Sync(ctx, o.ledger, add); err == nil {
+			statuses[i], err = c.Status(ctx)
+		}
+		return err
+	})
+	d := Delivery{Missed: map[string]error{}, Unsaved: map[string]string{}}
+	for i, err := range errs {
+		switch name, fault := o.exits[i].Name, statuses[i].Load.DiskFault; {
+		case err != nil:
+			d.Missed[name] = err
+		case fault != "":
+			d.Unsaved[name] = fault
+		default:
 			d.Reached++
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	HealthCatchingUp = "catching-up" // an exit that admits nobody yet
 	HealthDraining   = "draining"
 	HealthFull       = "full"
+	HealthDiskFault  = "disk-fault" // it serves, but a restart would lose records
 )
 
 // How a relay Looks to its clients.
@@ -114,9 +115,12 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 
 func nodeState(n *authority.Node, load directory.Load) NodeState {
 	s := NodeState{ID: n.ID, Name: n.Name, Addr: n.Addr, Health: HealthOK, Load: load}
-	if load.Draining || n.State == fleet.Draining {
+	switch {
+	case load.DiskFault != "":
+		s.Health = HealthDiskFault
+	case load.Draining || n.State == fleet.Draining:
 		s.Health = HealthDraining
-	} else if load.Fullness >= 1 {
+	case load.Fullness >= 1:
 		s.Health = HealthFull
 	}
 	return s

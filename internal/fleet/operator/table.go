@@ -40,8 +40,11 @@ func (s Survey) String() string {
 	return b.String()
 }
 
-// shareNotes are quoted, because the words are the node's and go to a terminal.
-func (n NodeState) shareNotes() (notes []string) {
+// ownNotes are quoted, because the words are the node's and go to a terminal.
+func (n NodeState) ownNotes() (notes []string) {
+	if n.Load.DiskFault != "" {
+		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, n.Load.DiskFault))
+	}
 	for _, r := range n.Load.Shares {
 		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, r))
 	}
@@ -56,13 +59,13 @@ func (s Survey) notes() (notes []string) {
 		} else if !e.InSync {
 			behind = append(behind, e.Name)
 		}
-		notes = append(notes, e.shareNotes()...)
+		notes = append(notes, e.ownNotes()...)
 		if len(e.CannotSee) > 0 {
 			notes = append(notes, fmt.Sprintf("%s cannot see %s", e.Name, strings.Join(e.CannotSee, ", ")))
 		}
 	}
 	for _, r := range s.Relays {
-		notes = append(notes, r.shareNotes()...)
+		notes = append(notes, r.ownNotes()...)
 		if r.Health != HealthDown && (r.Looks == LooksBurned || r.Looks == LooksFrozen) {
 			blocked = append(blocked, r.Name)
 		}

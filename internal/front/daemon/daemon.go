@@ -82,10 +82,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer c.Close()
 	router.Tunnel = front.Tunnel{Client: c}
-	withdraw, err := announce(config.StateDir, invite, Address{Proxy: reachable(listeners[0]), Password: config.Password})
-	if err != nil {
-		return err
-	}
+	withdraw := announce(config.StateDir, invite, Address{Proxy: reachable(listeners[0]), Password: config.Password}, config.Log)
 	defer withdraw()
 
 	ctx, cancel := context.WithCancel(ctx)

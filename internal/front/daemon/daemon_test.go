@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"io"
+	"log"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -49,8 +50,7 @@ func TestStateFolderRemembersTheInviteAndAddress(t *testing.T) {
 	wantError(t, err, "no invite")
 
 	address := Address{Proxy: "127.0.0.1:1", Password: "secret"}
-	withdraw, err := announce(dir, "larchway://CUT", address)
-	testkit.Check(t, err)
+	withdraw := announce(dir, "larchway://CUT", address, log.Default())
 	if found, err := Find(dir); found != address || err != nil {
 		t.Errorf("found %v, %v", found, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"path/filepath"
 
@@ -75,11 +76,25 @@ func chooseInvite(given, dir string) (string, error) {
 }
 
 // announce leaves in the state folder the invite, for the next run, and the
-// address, for other commands. The caller's client must hold the folder's lock.
-func announce(dir, invite string, address Address) (withdraw func(), err error) {
-	if err := statefile.Write(filepath.Join(dir, inviteFile), []byte(invite+"\n")); err != nil {
-		return nil, err
+// address, for other commands. A client runs without either, as on a full disk,
+// and says so. The caller's client must hold the folder's lock.
+func announce(dir, invite string, address Address, logger *log.Logger) (withdraw func()) {
+	if err := rememberInvite(dir, invite); err != nil {
+		logger.Printf("this invite is not remembered, so give it again next time: %v", err)
 	}
 	path := filepath.Join(dir, addressFile)
-	return func() { os.Remove(path) }, statefile.Save(path, addressVersion, address)
+	withdraw = func() { os.Remove(path) }
+	if err := statefile.Save(path, addressVersion, address); err != nil {
+		withdraw() // a killed client's, which may name another port
+		logger.Printf("other commands will need --proxy to find this client: %v", err)
+	}
+	return withdraw
+}
+
+func rememberInvite(dir, invite string) error {
+	path := filepath.Join(dir, inviteFile)
+	if saved, err := os.ReadFile(path); err == nil && string(saved) == invite+"\n" {
+		return nil
+	}
+	return statefile.Write(path, []byte(invite+"\n"))
 }

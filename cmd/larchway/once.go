@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/pflag"
+)
+
+// A countedValue is a flag's value that knows how often it was given.
+type countedValue struct {
+	pflag.Value
+	times int
+}
+
+func (v *countedValue) Set(text string) error {
+	v.times++
+	return v.Value.Set(text)
+}
+
+// onceEach returns a check that no flag with one value was repeated, of which
+// pflag would keep the last without a word.
+func onceEach(flags *pflag.FlagSet) func() error {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if _, list := f.Value.(pflag.SliceValue); !list && f.NoOptDefVal == "" {
+			f.Value = &countedValue{Value: f.Value}
+		}
+	})
+	return func() (err error) {
+		flags.Visit(func(f *pflag.Flag) {
+			if v, ok := f.Value.(*countedValue); ok && v.times > 1 {
+				err = fmt.Errorf("--%s is given %d times, but takes one value: run the command once for each", f.Name, v.times)
+			}
+		})
+		return err
+	}
+}

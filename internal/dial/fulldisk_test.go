@@ -1,0 +1,23 @@
+package dial
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/testkit"
+)
+
+func TestAFullDiskReleasesNoDial(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir)
+	testkit.Check(t, f.SaveGate([]time.Duration{}))
+	testkit.FullDisk(t)
+	if err := f.SaveGate(make([]time.Duration, Limit)); !errors.Is(err, ErrUnsaved) {
+		t.Errorf("saving: %v", err)
+	}
+	f.Close()
+	if g, _ := open(t, dir).LoadGate(0); g.Opens(0, 0) != Window {
+		t.Errorf("the next process may dial at %v", g.Opens(0, 0))
+	}
+}

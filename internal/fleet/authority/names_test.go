@@ -1,0 +1,64 @@
+package authority
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
+)
+
+func TestNamesFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "names")
+	read := func(text string) ([]string, error) {
+		testkit.Check(t, os.WriteFile(path, []byte(text), 0o600))
+		names, _, err := ReadNames(path)
+		return names, err
+	}
+	for _, text := range []string{
+		"\ufeff# staff\r\n ada \r\n\r\nBob Ray",
+		"name\nada\nBob Ray\n",
+		"User Name\rada\rBob\u00a0Ray\r",
+		"\"Email\",\n\"ada\",\n,\n\"Bob Ray\",\n",
+		"id;Name;team\n1;ada;x\n2;Bob Ray;y\n",
+		"ada,larchway://AAAA\nBob Ray,larchway://BBBB\n",
+	} {
+		if got, err := read(text); !slices.Equal(got, []string{"ada", "Bob Ray"}) {
+			t.Errorf("%q gives %q, %v", text, got, err)
+		}
+	}
+	for text, want := range map[string]string{
+		"ada\nbob,7\n":              "names:2: the line has several columns",
+		"Staff 2030\n\nname\nada\n": "names:3: \"name\" looks like a heading",
+		"email,phone\na@b.c,1\n":    "could each hold",
+		"name,team\n,x\n":           "nothing under",
+		"zo\xeb\n":                  "not UTF-8",
+		"name\n":                    "no names",
+	} {
+		_, err := read(text)
+		wantError(t, err, want)
+	}
+}
+
+func TestAccountNamesAsPeopleWriteThem(t *testing.T) {
+	a := newNetwork(t, 1)
+	for given, typed := range map[string]string{
+		"\u202a+15555550100\u202c": "+15555550100",
+		"@alice":                   "@alice",
+		"Alice  Smith ":            "Alice Smith",
+		"Zoe\u0308 O'Neil":         "Zoë O'Neil",
+	} {
+		invite := testkit.Must(a.AddUser(given, fleet.Account{}))
+		if u := testkit.Must(a.FindUsers(typed))[0]; u.ID != invite.Account.ID || u.Name != typed {
+			t.Errorf("%q is stored as %+v", given, u)
+		}
+		_, err := a.AddUser(typed, fleet.Account{})
+		wantError(t, err, "already an account")
+	}
+	for _, name := range []string{"", " ", "=1+1", "a,b", "+cmd|x", "#a", "a\x1b[2J"} {
+		_, err := a.AddUser(name, fleet.Account{})
+		wantError(t, err, "start with")
+	}
+}
