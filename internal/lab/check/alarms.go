@@ -35,6 +35,7 @@ func (c *client) checkAlarms(j *judge) {
 		}
 		alarms = append(alarms, e)
 	}
+	j.FalseAlarms += len(alarms)
 	byTime(alarms)
 	var recent []record
 	for _, e := range alarms {

@@ -117,7 +117,7 @@ func (k *Checker) Check() Report {
 		withBoth += min(len(c.events), len(c.flows), 1)
 	}
 
-	r := Report{Version: 1, Records: k.records, Clients: len(k.clients), Verdicts: j.verdicts()}
+	r := Report{Version: 1, Records: k.records, Clients: len(k.clients), Verdicts: j.verdicts(), Counts: j.Counts}
 	note := func(when bool, text string) {
 		if when {
 			r.Notes = append(r.Notes, text)

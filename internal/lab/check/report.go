@@ -62,10 +62,11 @@ func compareEvidence(a, b []record) int {
 type judge struct {
 	clauses map[string]*Verdict
 	each    func(clause string, violation Example) // may be nil
+	Counts
 }
 
 func newJudge(each func(string, Example)) *judge {
-	j := &judge{map[string]*Verdict{}, each}
+	j := &judge{clauses: map[string]*Verdict{}, each: each}
 	for _, c := range Clauses {
 		j.clauses[c.ID] = &Verdict{Clause: c}
 	}
@@ -119,12 +120,19 @@ type Report struct {
 	Clients  int       `json:"clients"`
 	Verdicts []Verdict `json:"verdicts"`
 	Notes    []string  `json:"notes,omitempty"`
+	Counts
+}
+
+// Counts are of things that break no clause by themselves, but that have a price.
+type Counts struct {
+	FalseAlarms int `json:"false_alarms"` // healthy quic carriers that were abandoned
 }
 
 // Add merges in the report on other clients of the same run.
 func (r *Report) Add(o Report) {
 	r.Records += o.Records
 	r.Clients += o.Clients
+	r.FalseAlarms += o.FalseAlarms
 	for _, from := range o.Verdicts {
 		i := slices.IndexFunc(r.Verdicts, func(v Verdict) bool { return v.ID == from.ID })
 		if i < 0 {

@@ -7,7 +7,10 @@ import (
 )
 
 // A call sends numbered datagrams to an echo.
-type call struct{ heard []bool }
+type call struct {
+	heard   []bool
+	onHeard func() // may be nil
+}
 
 var echoAddr = must(dest.New("echo"+streamDomain, 7)).Append(nil)
 
@@ -32,5 +35,7 @@ func (k *call) hear(c *client, p []byte) {
 	if k.heard[n] {
 		c.w.Broke("P1.datagrams: %s got number %d twice", c.name, n)
 	}
-	k.heard[n] = true
+	if k.heard[n] = true; k.onHeard != nil {
+		k.onHeard()
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -21,9 +22,9 @@ import (
 
 // A client is one subscriber's machine.
 type client struct {
+	machine
 	w        *world
 	name     string
-	addr     netip.Addr
 	account  fleet.AccountID
 	invite   *fleet.Invite
 	run      *clientRun // the latest, which may be dead
@@ -57,11 +58,12 @@ type clientRun struct {
 	timer exit.Timer
 	armed session.Time
 	busy  bool
+	buf   [carrier.MaxPayload]byte
 }
 
 func newClient(w *world, account fleet.AccountID, invite *fleet.Invite) *client {
 	addr := w.Subscriber()
-	return &client{w: w, name: addr.String(), addr: addr, account: account, invite: invite, servedSince: map[uint16]time.Duration{}}
+	return &client{w: w, name: addr.String(), machine: newMachine(addr), account: account, invite: invite, servedSince: map[uint16]time.Duration{}}
 }
 
 // start runs the client, perhaps with a state folder that it cannot read.
@@ -105,6 +107,10 @@ func (r *clientRun) die() {
 	for _, c := range r.wires {
 		c.close()
 	}
+	r.abortStreams()
+}
+
+func (r *clientRun) abortStreams() {
 	for len(r.open) > 0 {
 		r.open[0].App.Aborted = true
 		r.open[0].end()
@@ -118,7 +124,7 @@ func (r *clientRun) drive() {
 	}
 	r.busy = true
 	now := r.Now()
-	var buf [carrier.MaxPayload]byte
+	buf := &r.buf
 	r.act(now)
 	for again := true; again; again = r.act(now) {
 		for o, ok := r.pilot.PollMessage(now, buf[:]); ok; o, ok = r.pilot.PollMessage(now, buf[:]) {
@@ -189,7 +195,7 @@ func (r *clientRun) saveGate() { r.gate, r.gateAt = r.pilot.GateAges(r.Now()), r
 func (r *clientRun) dial(out pilot.Output) {
 	r.port++
 	c := &wire{client: r, relay: r.w.relayAt(out.Target.Addr), id: out.Carrier, key: middlebox.FlowKey{
-		Proto: middlebox.UDP, Client: netip.AddrPortFrom(r.addr, r.port), Relay: out.Target.Addr,
+		Proto: middlebox.UDP, Client: netip.AddrPortFrom(r.route, r.port), Relay: out.Target.Addr,
 	}}
 	if out.Target.Kind == carrier.TLS {
 		c.key.Proto = middlebox.TCP
@@ -199,5 +205,9 @@ func (r *clientRun) dial(out pilot.Output) {
 	}
 	r.saveGate()
 	r.pilot.HandleDialStarted(r.Now(), c.id)
+	if !r.route.IsValid() {
+		r.after(time.Millisecond, func() { c.end(syscall.ENETUNREACH) })
+		return
+	}
 	c.dial(out)
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"net/netip"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
@@ -189,27 +188,6 @@ func (c *client) sleep(d time.Duration) {
 		r.resume()
 		r.drive()
 	}, c.fault(history.Pause))
-}
-
-func (w *world) newAddress() netip.Addr {
-	w.moves++
-	return netip.AddrFrom4([4]byte{100, 64, byte(w.moves >> 8), byte(w.moves)})
-}
-
-// rebind has a NAT give the client another address, of which it is not told.
-func (c *client) rebind() {
-	c.censor("rebind", fmt.Sprint("to=", c.w.newAddress()), 0)
-}
-
-// move takes the client to another network, where its old sockets are of no use.
-func (c *client) move() {
-	r, to := c.run, c.w.newAddress()
-	if c.port == 0 {
-		return // the middlebox does not know it yet
-	}
-	c.censor("move", fmt.Sprint("to=", to), 0)
-	c.addr = to
-	r.after(c.w.between(0, roamEvery), r.noticeMove)
 }
 
 // censor has the middlebox do a fault to one client for d.

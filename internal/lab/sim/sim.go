@@ -61,6 +61,7 @@ type Result struct {
 	Digest           uint64
 	Simulated        time.Duration
 	Packets, Streams int
+	Flows, Penalties int // by the middlebox's count
 	Events           map[report.EventName]int
 	Faults           map[string]int
 	Report           check.Report
@@ -113,15 +114,23 @@ func Run(s Scenario, seed uint64, o Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	w.OnEvent = func(e middlebox.Event) {
-		if e.Event == middlebox.EventBurn && e.Until.IsZero() {
-			w.After(middlebox.ReviveAfter, func() { w.readdress(e.Relay) })
-		}
-		w.observe(e)
-	}
+	w.OnEvent = w.operate
 	w.trace("%s on %s: %d exits, %d clients", s.Name, plan.network, plan.exits, plan.clients)
-	w.play(s, plan)
+	w.guard(func() { w.play(s, plan) })
+	w.judge()
+	return w.result, nil
+}
 
+// operate is observe, and an operator who moves each relay that is burned for good.
+func (w *world) operate(e middlebox.Event) {
+	if e.Event == middlebox.EventBurn && e.Until.IsZero() {
+		w.After(middlebox.ReviveAfter, func() { w.readdress(e.Relay) })
+	}
+	w.observe(e)
+}
+
+// judge completes the result with the checker's verdicts.
+func (w *world) judge() {
 	w.result.Simulated, w.result.Streams = w.Now, len(w.streams)
 	w.result.Report, w.result.Broken = w.checker.Check(), w.Faults
 	for _, v := range w.result.Report.Verdicts {
@@ -132,15 +141,22 @@ func Run(s Scenario, seed uint64, o Options) (Result, error) {
 			w.result.Broken = append(w.result.Broken, fmt.Errorf("by %v: %s: %s", last.Time.Sub(model.Origin), v.ID, v.Example.What))
 		}
 	}
-	return w.result, nil
+	for _, err := range w.result.Broken {
+		w.trace("BROKEN %v", err)
+	}
 }
 
-func (w *world) play(s Scenario, p plan) {
+// guard makes a panic the run's failure, and not the whole sweep's.
+func (w *world) guard(run func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.Broke("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	run()
+}
+
+func (w *world) play(s Scenario, p plan) {
 	w.build(p)
 	s.script(w, p)
 	w.Run(p.length)
@@ -188,6 +204,12 @@ func (w *world) await(limit time.Duration, done func() bool) bool {
 }
 
 func (w *world) observe(e middlebox.Event) {
+	switch e.Event {
+	case middlebox.EventFlowStart:
+		w.result.Flows++
+	case middlebox.EventPenalty:
+		w.result.Penalties++
+	}
 	r := e.Record()
 	if r.Fault != nil {
 		w.trace("middlebox %s %s%s", e.Event, r.Fault.Target, e.Detail)

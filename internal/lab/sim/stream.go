@@ -26,8 +26,9 @@ type stream struct {
 	dest            *destination // nil until an exit connects it
 
 	confirmed uint64
-	closed    bool // the application has ended its half
-	over      bool // the client is done with it
+	closed    bool   // the application has ended its half
+	over      bool   // the client is done with it
+	onEnd     func() // may be nil
 
 	// owed is set while the application waits for bytes; it last got some at fed.
 	owed   bool
@@ -120,7 +121,9 @@ func (s *stream) end() {
 	if s.over {
 		return
 	}
-	s.over = true
+	if s.over = true; s.onEnd != nil {
+		s.onEnd()
+	}
 	s.feed()
 	s.client.open = slices.DeleteFunc(s.client.open, func(o *stream) bool { return o == s })
 	account := s.account(history.App, &s.App, s.closed)

@@ -60,8 +60,8 @@ type segment struct {
 
 func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
 
-// stranded reports whether the client has left the address that c is bound to.
-func (c *wire) stranded() bool { return c.key.Client.Addr() != c.client.addr }
+// stranded reports whether c is bound to an uplink that leads nowhere.
+func (c *wire) stranded() bool { return c.key.Client.Addr() != c.client.working }
 
 // dial repeats the handshake as a real carrier does, at most a second apart.
 func (c *wire) dial(out pilot.Output) {
