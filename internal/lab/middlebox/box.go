@@ -83,6 +83,13 @@ func (b *Box) Flows() []FlowStats {
 	return b.engine.Flows(time.Now())
 }
 
+// Treatment returns what a subscriber's provider does to a relay.
+func (b *Box) Treatment(subscriber netip.Addr, relay netip.AddrPort) Treatment {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.engine.Treatment(subscriber, relay)
+}
+
 // Tracks reports whether a flow is still known.
 func (b *Box) Tracks(key FlowKey) bool {
 	b.mu.Lock()

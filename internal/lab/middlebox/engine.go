@@ -134,16 +134,21 @@ func (e *Engine) censor(now time.Time, f *flow, p *Packet) Cause {
 		return CauseBlackout
 	case r != nil && now.Before(r.burned):
 		return CauseBurned
-	case p.Flow.Proto == UDP && e.policy.BlockUDP:
-		return CauseBlocked
 	case f == nil:
 		return CauseNoFlow
+	case e.blocks(f):
+		return CauseBlocked
 	case f.reset:
 		return CauseReset
 	case f.frozen.covers(now, p.Dir):
 		return CauseFrozen
 	}
 	return ""
+}
+
+// blocks reports whether the subscriber's provider lets nothing of f pass.
+func (e *Engine) blocks(f *flow) bool {
+	return f.relay.treated[f.sub.provider].Blocked || f.key.Proto == UDP && e.policy.blocksUDP(f.sub.provider)
 }
 
 // shape returns when the packet leaves the bottleneck, or why it never does.
@@ -203,7 +208,7 @@ func (e *Engine) arrival(now, out time.Time, f *flow, p *Packet) time.Time {
 // spend takes a packet from its flow's allowance, and freezes the flow if it
 // does not fit.
 func (e *Engine) spend(now time.Time, f *flow, p *Packet) {
-	if p.Payload == 0 || !f.relay.freezes {
+	if p.Payload == 0 || !f.relay.treated[f.sub.provider].Freezes {
 		return
 	}
 	f.bytesLeft -= int64(p.Payload)

@@ -128,7 +128,7 @@ func (e *Engine) stoppage(now time.Time, f *flow, d Dir) (cause string) {
 	switch {
 	case now.Before(f.relay.burned):
 		return string(CauseBurned)
-	case f.key.Proto == UDP && e.policy.BlockUDP:
+	case e.blocks(f):
 		return string(CauseBlocked)
 	case f.reset:
 		return string(CauseReset)

@@ -36,11 +36,17 @@ type Policy struct {
 	FreezeDirs    Dirs    // what stops; both directions always count
 
 	BurnEvery time.Duration // how often the busiest relay is burned; 0 is never
+	Block     float64       // the share of relays that nothing reaches
 	BlockUDP  bool
 	UDPIdle   time.Duration // a UDP flow is forgotten when its client is silent this long
 
 	DialLimit int           // new flows allowed a subscriber in any DialWindow
 	Penalty   time.Duration // after one more, its new flows are born frozen this long
+
+	// Providers is how many networks the subscribers are on. Each draws for itself
+	// which relays freeze and which are blocked.
+	Providers  int
+	ByProvider [MaxProviders]ProviderPolicy
 
 	// Relays holds what differs by relay. A key is "*" for all of them, a
 	// position in Config.Relays counting from 1, or an address and port.
@@ -73,7 +79,7 @@ const DialWindow = time.Minute
 const MaxMTU = 1500
 
 const (
-	baseSettings  = "queue=100ms,shared=1,police-burst=64KB,mtu=1500,reorder-delay=10ms,freeze-bytes=16KB-20KB,udp-idle=30s,dials=6"
+	baseSettings  = "queue=100ms,shared=1,providers=1,police-burst=64KB,mtu=1500,reorder-delay=10ms,freeze-bytes=16KB-20KB,udp-idle=30s,dials=6"
 	cleanSettings = "rate-down=20M,rate-up=5M,rtt=100ms"
 	lossySettings = cleanSettings + ",loss=30%"
 )
@@ -142,7 +148,17 @@ func (p *Policy) set(key, value string) error {
 	if rest, ok := strings.CutPrefix(key, "relay."); ok {
 		return p.setRelay(rest, value)
 	}
+	if rest, ok := strings.CutPrefix(key, "provider."); ok {
+		return p.setProvider(rest, value)
+	}
 	switch key {
+	case "providers":
+		if err := parseCount(&p.Providers, value, 1); err != nil || p.Providers <= MaxProviders {
+			return err
+		}
+		return fmt.Errorf("want at most %d", MaxProviders)
+	case "block":
+		return parseShare(&p.Block, value)
 	case "rate", "rate-up", "rate-down":
 		return setByDir(&p.Rate, key, value, parseRate)
 	case "police", "police-up", "police-down":

@@ -41,8 +41,10 @@ type subscriber struct {
 	public netip.Addr // the address that relays see
 	draw   float64    // in [0, 1); a fault on a share of subscribers hits those below it
 	link   *link
-	loss   [2]lossChain
-	flows  []*flow // those that the engine tracks, oldest first
+	// provider is that of its first address.
+	provider int
+	loss     [2]lossChain
+	flows    []*flow // those that the engine tracks, oldest first
 
 	blackout span
 	dark     bool        // the log has a blackout and not yet its end
@@ -53,11 +55,11 @@ type subscriber struct {
 
 type relay struct {
 	addr     netip.AddrPort
-	position int // in Config.Relays, counting from 1; 0 for any other destination
-	rank     float64
+	position int                   // in Config.Relays, counting from 1; 0 for any other destination
+	rank     [MaxProviders]float64 // in [0, 1), by provider
 
 	// From the policy.
-	freezes bool
+	treated [MaxProviders]Treatment
 	rtt     time.Duration
 	rate    float64
 
@@ -123,7 +125,7 @@ func (e *Engine) subscriber(now time.Time, addr netip.Addr) *subscriber {
 		e.newestLink = new(link)
 	}
 	e.newestLink.users++
-	s := &subscriber{id: addr, addr: addr, public: addr, draw: e.draw(addr.String()), link: e.newestLink}
+	s := &subscriber{id: addr, addr: addr, public: addr, draw: e.draw(addr.String()), link: e.newestLink, provider: e.policy.ProviderOf(addr)}
 	e.subscribers[addr] = s
 	e.subscriberList = append(e.subscriberList, s)
 	for _, b := range e.blackouts {
@@ -137,7 +139,10 @@ func (e *Engine) subscriber(now time.Time, addr netip.Addr) *subscriber {
 func (e *Engine) relay(addr netip.AddrPort) *relay {
 	r := e.relays[addr]
 	if r == nil {
-		r = &relay{addr: addr, rank: e.draw(addr.String())}
+		r = &relay{addr: addr}
+		for provider := range r.rank {
+			r.rank[provider] = draw(e.seed+uint64(provider), addr.String())
+		}
 		e.relays[addr] = r
 		e.relayList = append(e.relayList, r)
 		e.configure(r)
@@ -148,18 +153,32 @@ func (e *Engine) relay(addr netip.AddrPort) *relay {
 // addKnownRelays ranks the relays evenly over [0, 1) in a seeded order, so that
 // a share of them is an exact number, whatever their addresses.
 func (e *Engine) addKnownRelays(addrs []netip.AddrPort) {
-	for i, place := range e.rng.Perm(len(addrs)) {
-		r := e.relay(addrs[i])
-		r.position, r.rank = i+1, (float64(place)+0.5)/float64(len(addrs))
+	for provider := range MaxProviders {
+		rng := e.rng
+		if provider > 0 {
+			rng = rand.New(rand.NewPCG(e.seed, uint64(provider)))
+		}
+		for i, place := range rng.Perm(len(addrs)) {
+			r := e.relay(addrs[i])
+			r.position, r.rank[provider] = i+1, (float64(place)+0.5)/float64(len(addrs))
+		}
+	}
+	for _, r := range e.relayList {
 		e.configure(r)
 	}
 }
 
 func (e *Engine) configure(r *relay) {
-	r.freezes, r.rtt, r.rate = r.rank < e.policy.Freeze, 0, 0
+	r.rtt, r.rate = 0, 0
+	for provider, rank := range r.rank {
+		r.treated[provider] = e.policy.treat(provider, rank)
+	}
 	for _, name := range []string{"*", strconv.Itoa(r.position), r.addr.String()} {
 		p := e.policy.Relays[name]
-		r.freezes = *cmp.Or(p.Freeze, &r.freezes)
+		for provider := range r.treated {
+			t := &r.treated[provider]
+			t.Freezes = *cmp.Or(p.Freeze, &t.Freezes)
+		}
 		r.rtt = *cmp.Or(p.RTT, &r.rtt)
 		r.rate = *cmp.Or(p.Rate, &r.rate)
 	}

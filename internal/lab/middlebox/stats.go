@@ -42,7 +42,7 @@ type Stats struct {
 // RelayStats describes one destination.
 type RelayStats struct {
 	Addr    netip.AddrPort `json:"addr"`
-	Freezes bool           `json:"freezes"`
+	Freezes bool           `json:"freezes"` // for the first provider
 	Burned  bool           `json:"burned"`
 	Bytes   int64          `json:"bytes"`  // IP bytes delivered, both ways
 	Recent  int64          `json:"recent"` // the same, halved every second
@@ -76,7 +76,7 @@ func (e *Engine) Stats(now time.Time) Stats {
 		st.Traffic[d].Dropped = maps.Clone(e.traffic[d].Dropped)
 	}
 	for _, r := range e.relayList {
-		st.Relays = append(st.Relays, RelayStats{r.addr, r.freezes, now.Before(r.burned), r.bytes, r.recent})
+		st.Relays = append(st.Relays, RelayStats{r.addr, r.treated[0].Freezes, now.Before(r.burned), r.bytes, r.recent})
 	}
 	for _, s := range e.subscriberList {
 		s.stats.Addr = s.id

@@ -25,8 +25,9 @@ import (
 	"larchway.example/larchway/internal/metrics"
 )
 
-// farewell is how long the fleet outlives its clients, so that they can close.
-const farewell = 8 * time.Second
+// farewell is how long the fleet outlives its clients' stay, so that they can
+// finish and close.
+const farewell = overtime + 5*time.Second
 
 // A Machine is one host's part in a run.
 type Machine struct {

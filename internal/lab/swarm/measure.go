@@ -47,7 +47,8 @@ func (v *visit) measure(r *Result, stalls []window) {
 	p, totals := v.worker.plan, v.stats.Result()
 	r.addTotals(totals.Streams, totals.Call)
 	v.addToTimeline(r)
-	if v.stays(p.baseline()) {
+	v.countDials(r)
+	if v.stay.overlaps(p.calm()) {
 		v.addToGroup(&r.Baseline, p.calm(), stalls, func(trouble string) { v.worker.suspects.add("baseline: "+trouble, v.addr.String()) })
 	}
 	for step, f := range v.fates {
@@ -80,6 +81,9 @@ var slowReturn = map[Fate]load.Wait{
 	LostSome: load.Wait(time.Second), LostAll: load.Wait(30 * time.Second),
 	LostExit: load.Wait(5 * time.Second), CutOff: load.Wait(15 * time.Second), Relieved: load.Wait(15 * time.Second),
 }
+
+// slowFetch is the goal for the slowest fetch in a thousand.
+const slowFetch = load.Wait(2500 * time.Millisecond)
 
 // lookBack is how long before a fault a request may begin and still meet it.
 const lookBack = 500 * time.Millisecond
@@ -146,7 +150,9 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 			}
 			switch kind {
 			case load.Fetch:
-				g.Fetches.record(s.Wait)
+				if g.Fetches.record(s.Wait); s.Wait > slowFetch {
+					suspect("a slow fetch")
+				}
 			case load.Message:
 				g.Messages.record(s.Wait)
 			}

@@ -37,7 +37,7 @@ import (
 
 const (
 	// version is that of plans and of results.
-	version = 1
+	version = 2
 
 	planFile = "plan.json"
 	netDir   = "net"
@@ -138,6 +138,9 @@ func (o *Options) validate() error {
 	if err == nil && policy.BurnEvery > 0 {
 		err = errors.New("no worker knows the busiest relay of all: set burn-every=0 in the profile, and play the storm")
 	}
+	if err == nil && policy.Providers > 1 && slices.ContainsFunc(o.ClientHosts, func(a netip.Addr) bool { return !a.IsLoopback() }) {
+		err = errors.New("several providers need one machine, where relays can see which one a subscriber is on")
+	}
 	if err == nil && slices.Contains(o.Scenarios, "squeeze") && slices.Contains(policy.Rate[:], 0) {
 		err = errors.New("a squeeze needs a profile with a rate in each direction")
 	}
@@ -151,6 +154,8 @@ type Plan struct {
 	ID    uint32
 	Nodes []Node // the exits, then the relays
 	Steps []Step
+	// Providers is the profile's number of them.
+	Providers int
 	// Length is how long the clients stay, from the start of the ramp.
 	Length time.Duration
 	// Origins are the destinations. Each exit host serves all of them itself.
@@ -218,7 +223,8 @@ func newPlan(o Options) *Plan {
 		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
 	}
 	o.Workers = max(o.Workers, ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker))
-	p := &Plan{Options: o, ID: rand.Uint32()}
+	policy, _ := middlebox.Parse(o.Profile) // it has been validated
+	p := &Plan{Options: o, ID: rand.Uint32(), Providers: policy.Providers}
 	p.CallOrigin = netip.AddrPortFrom(o.ExitHosts[0], originPort)
 	for range destinations {
 		block[3]++

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/load"
@@ -20,6 +22,7 @@ type Result struct {
 	Machines int `json:"machines"`
 	Visits   int `json:"visits"` // sessions that came, and perhaps went
 
+	// Baseline has every session that was there at any time in it.
 	Baseline Group `json:"baseline"`
 	// Groups parts the sessions by what each step did to them.
 	Groups map[int]map[Fate]*Group `json:"groups"`
@@ -29,8 +32,11 @@ type Result struct {
 	Streams load.Streams `json:"streams"`
 	Call    load.Call    `json:"call"`
 	// MostDials is the most by one subscriber in any minute, as the middlebox counted.
-	MostDials int `json:"most_dials"`
-	Penalties int `json:"penalties"`
+	MostDials int   `json:"most_dials"`
+	Penalties int   `json:"penalties"`
+	Dials     Dials `json:"dials"`
+	// Working names the relays that some subscriber dialled and could use.
+	Working map[string]bool `json:"working"`
 
 	Traces   []*Trace      `json:"traces,omitempty"`
 	Checked  *check.Report `json:"checked,omitempty"`
@@ -88,7 +94,7 @@ type Bin struct {
 }
 
 func newResult() *Result {
-	return &Result{Version: version, Groups: map[int]map[Fate]*Group{}, Bins: map[int]*Bin{}}
+	return &Result{Version: version, Groups: map[int]map[Fate]*Group{}, Bins: map[int]*Bin{}, Working: map[string]bool{}}
 }
 
 // entry returns m[key], which it creates if need be.
@@ -128,6 +134,8 @@ func (r *Result) add(o *Result) {
 	r.addTotals(o.Streams, o.Call)
 	r.MostDials = max(r.MostDials, o.MostDials)
 	r.Penalties += o.Penalties
+	r.Dials.add(o.Dials)
+	maps.Copy(r.Working, o.Working)
 	r.Traces = append(r.Traces, o.Traces...)
 	r.Failures = append(r.Failures, o.Failures...)
 	if r.Checked == nil {
@@ -170,6 +178,17 @@ func (g *Group) add(o *Group) {
 	for id, n := range o.Exits {
 		tally(&g.Exits, id, n)
 	}
+}
+
+// fetches returns every fetch that began in a window, whoever made it.
+func (r *Result) fetches(w window) (all Histogram) {
+	for i, b := range r.Bins {
+		if w.covers(time.Duration(i) * sampleEvery) {
+			all.add(b.Fetches)
+			all.add(b.Affected)
+		}
+	}
+	return all
 }
 
 // traces returns those of one role.

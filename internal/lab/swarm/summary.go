@@ -55,6 +55,9 @@ func (s Summary) Table(out io.Writer) error {
 	fmt.Fprintf(w, "%d streams: %d broken, %d truncated, %d with a wrong byte. Calls %.1f%% on time up, %.1f%% down.\n",
 		s.Streams.Total, s.Streams.Broken, s.Streams.Truncated, s.Streams.Wrong, up, down)
 	fmt.Fprintf(w, "Most dials by one subscriber in any minute: %d. Penalties: %d.\n", s.MostDials, s.Penalties)
+	s.writeChoices(w)
+	fmt.Fprintf(w, "Every fetch (p50, p99, p99.9) while sessions arrive and settle: %s; from then on: %s.\n",
+		describe(s.fetches(window{0, p.baseline().from}), 50, 99, 99.9), describe(s.fetches(window{p.baseline().from, p.Length + sampleEvery}), 50, 99, 99.9))
 
 	fmt.Fprintf(w, "\n== %.0f s: baseline\n", p.baseline().from.Seconds())
 	s.writeGroups(w, map[Fate]*Group{Untouched: &s.Baseline})
@@ -73,11 +76,11 @@ func (s Summary) Table(out io.Writer) error {
 }
 
 func (s Summary) writeGroups(w io.Writer, groups map[Fate]*Group) {
-	fmt.Fprintln(w, "\tsessions\tworks again: p50, p99, max\tfetch: p50, p99\tmessage: p50, p99, max\tstalled 1 s\tfailed")
+	fmt.Fprintln(w, "\tsessions\tworks again: p50, p99, max\tfetch: p50, p99, p99.9\tmessage: p50, p99, max\tstalled 1 s\tfailed")
 	fates := slices.Sorted(maps.Keys(groups))
 	for _, fate := range fates {
 		g := groups[fate]
-		fetches := describe(g.Fetches, 50, 99)
+		fetches := describe(g.Fetches, 50, 99, 99.9)
 		if base, p99 := s.Baseline.Fetches.Percentile(99), g.Fetches.Percentile(99); g != &s.Baseline && min(base, p99) > 0 && max(base, p99) < load.Failed {
 			fetches += fmt.Sprintf(" %.2fx", float64(p99)/float64(base))
 		}

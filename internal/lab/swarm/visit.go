@@ -40,6 +40,7 @@ type event struct {
 	at     time.Duration
 	name   report.EventName
 	reason string
+	relay  string
 	exit   uint16
 }
 
@@ -63,7 +64,7 @@ func (v *visit) note(e client.Event) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Exit})
+	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Relay, e.Exit})
 }
 
 func (v *visit) live(ctx context.Context) {

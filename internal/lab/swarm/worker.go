@@ -148,6 +148,8 @@ func (p *Plan) address(worker, nth int) netip.Addr {
 			first += subscriberAddresses / p.allWorkers()
 		}
 	}
+	// Each provider has a /16, and subscribers go to each in turn.
+	first, nth = first+nth%p.Providers<<16, nth/p.Providers
 	var addr [4]byte
 	binary.BigEndian.PutUint32(addr[:], uint32((ceilDiv(first, shard.Count)+nth)*shard.Count+shard.Index))
 	return netip.AddrFrom4(addr)
@@ -203,11 +205,20 @@ func (w *worker) startMiddlebox() (err error) {
 		return err
 	}
 	for _, n := range w.plan.relays() {
-		if err := w.wire.Add(proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.hostOf(w.number)}); err != nil {
+		if err := w.wire.Add(w.route(n)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// route leads to a relay from the worker's host, or if there are several providers
+// from an address of the subscriber's own.
+func (w *worker) route(n Node) proxy.Route {
+	if w.plan.Providers > 1 {
+		return proxy.Route{Public: n.Public, Real: n.Listen, Pooled: true}
+	}
+	return proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.hostOf(w.number)}
 }
 
 func (w *worker) play(ctx context.Context, invites map[string]string) error {

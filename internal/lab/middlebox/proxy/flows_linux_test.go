@@ -24,7 +24,7 @@ func startProxy(t *testing.T, relays int) (*middlebox.Box, []Route) {
 	here := netip.MustParseAddr(fmt.Sprintf("127.100.%d.%d", os.Getpid()>>8&255, os.Getpid()&255))
 	var routes []Route
 	for i := range uint16(relays) {
-		routes = append(routes, Route{netip.AddrPortFrom(here, 4440+i), netip.AddrPortFrom(here, 4450+i), here})
+		routes = append(routes, Route{Public: netip.AddrPortFrom(here, 4440+i), Real: netip.AddrPortFrom(here, 4450+i), From: here})
 		if err := p.Add(routes[i]); err != nil {
 			t.Fatal(err)
 		}

@@ -30,6 +30,9 @@ type Route struct {
 	// From, if valid, is the source address towards the relay. With none, a relay
 	// on loopback sees the subscriber's own, and any other the system's choice.
 	From netip.Addr
+	// Pooled has a relay on loopback see the first address of the subscriber's /16,
+	// as behind a provider's NAT, whose flows then share sockets.
+	Pooled bool
 }
 
 // ParseRoutes reads routes written as PUBLIC=REAL.
@@ -144,6 +147,9 @@ func (p *Proxy) failed(err error) {
 // subscriber's own, which also gives each subscriber its own range of ports.
 func onward(subscriber netip.Addr, r Route) netip.AddrPort {
 	if !r.From.IsValid() && subscriber.IsLoopback() && r.Real.Addr().IsLoopback() && subscriber.Is4() == r.Real.Addr().Is4() {
+		if r.Pooled && subscriber.Is4() {
+			subscriber = netip.PrefixFrom(subscriber, 16).Masked().Addr().Next()
+		}
 		return netip.AddrPortFrom(subscriber, 0)
 	}
 	return netip.AddrPortFrom(r.From, 0)
