@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -87,12 +88,7 @@ func Start(cfg Config) (*Exit, error) {
 	if node.Memory < nodefile.MinMemory {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", nodefile.MinMemory>>20)
 	}
-	out := egress.New(egress.Config{
-		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
-		Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
-	})
-	x := newExit(cfg, Environment{Clock: systemClock{time.Now()}, Random: systemRandom{}, Egress: systemEgress{out}})
-	x.egress = out
+	x := newExit(cfg, Environment{Clock: systemClock{time.Now()}, Random: systemRandom{}})
 	if err := x.listen(); err != nil {
 		x.stop()
 		close(x.started)
@@ -141,6 +137,14 @@ func (x *Exit) listen() (err error) {
 	if err := os.MkdirAll(x.cfg.StateDir, 0o700); err != nil {
 		return err
 	}
+	x.egress = egress.New(egress.Config{
+		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
+		Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
+		Descriptors: int(x.memory.descriptorLimit), PortFile: filepath.Join(x.cfg.StateDir, "udp-ports"),
+		Watching: func(n int) { x.memory.watched.Add(int64(n)) },
+		Shares:   &x.shares, Log: x.log,
+	})
+	x.env.Egress = systemEgress{x.egress}
 	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load})
 	if err != nil {
 		return err
@@ -181,6 +185,9 @@ func (x *Exit) Close() {
 			x.mesh.Close()
 		}
 		x.sessions.eachLive(func(s *live) { s.teardown() })
+		if x.egress != nil {
+			x.egress.Close()
+		}
 		if x.fleet != nil {
 			x.fleet.Close()
 		}

@@ -86,6 +86,10 @@ func (s *live) closeIdleFlows() {
 
 // The rest implements egress.FlowOwner.
 
+func (f *flow) User() egress.User {
+	return egress.User{Account: f.session.account.ID, Since: f.session.opened}
+}
+
 func (f *flow) Reserve() bool {
 	ok := f.session.exit.memory.admitsSocket(int(f.session.sockets.Load()))
 	if ok {

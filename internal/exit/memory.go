@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session/budget"
 )
@@ -47,6 +48,8 @@ type memory struct {
 
 	floors      atomic.Int64
 	descriptors atomic.Int64
+	// watched counts the sockets of closed flows, which belong to no session.
+	watched atomic.Int64
 	// kernel is the part of floors and loans that is granted to socket buffers.
 	kernel atomic.Int64
 
@@ -70,7 +73,9 @@ func (m *memory) used() int64 { return m.floors.Load() + m.loans.Used() }
 // pressure is the share that is taken of floors or descriptors, whichever is
 // scarcer.
 func (m *memory) pressure() float64 {
-	return max(float64(m.floors.Load())/float64(m.floorLimit), float64(m.descriptors.Load())/float64(m.descriptorLimit))
+	watched := m.watched.Load()
+	floors, descriptors := m.floors.Load()+watched*egress.WatchCost, m.descriptors.Load()+watched
+	return max(float64(floors)/float64(m.floorLimit), float64(descriptors)/float64(m.descriptorLimit))
 }
 
 // admitsSocket reports whether a session with this many streams and flows may

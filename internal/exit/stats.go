@@ -130,6 +130,7 @@ func (x *Exit) report(r metrics.Report) {
 	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full, or that their clients stopped repeating while they waited.", s.hellosDropped.Load())
 	r.Counter("exit_protocol_violations_total", "Sessions dropped for breaking the protocol.", s.violations.Load())
 	r.Counter("exit_junk_packets_total", "Packets that were malformed, forged or repeated.", s.junk.Load())
+	r.Counter("exit_stray_datagrams_total", "Datagrams dropped because they were meant for an earlier flow on the same port.", x.egress.Strays())
 	const packets, payload = "Session packets.", "Bytes of streams and datagrams."
 	r.Counter("exit_packets_total", packets, s.packetsIn.Load(), "direction", "up")
 	r.Counter("exit_packets_total", packets, s.packetsOut.Load(), "direction", "down")

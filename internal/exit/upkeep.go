@@ -76,6 +76,7 @@ func (x *Exit) keepHouse() {
 	}
 	every(publishEvery, x.publish)
 	every(sweepEvery, x.sweep)
+	every(governEvery, x.egress.Tidy)
 	every(governEvery, func() {
 		x.stats.measureRate(x.now())
 		if x.cfg.OwnsProcess {

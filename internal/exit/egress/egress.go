@@ -9,6 +9,7 @@ package egress
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -20,10 +21,15 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/tcpsock"
 )
 
-const dialTimeout = 20 * time.Second
+const (
+	dialTimeout = 20 * time.Second
+	// usualPorts is the range of RFC 6335, for a system that does not tell its own.
+	usualPorts = 1 << 14
+)
 
 // Config is an exit's policy on destinations.
 type Config struct {
@@ -32,6 +38,15 @@ type Config struct {
 	Resolver  netip.AddrPort // zero means the system's
 	Source    netip.Addr     // to send from, where it can reach the destination
 	Public    netip.Addr     // the exit's address outside a NAT, which is refused too
+
+	// Descriptors is how many the exit may spend on destinations.
+	Descriptors int
+	// PortFile, if set, is where the UDP ports in use are noted for the next run.
+	PortFile string
+	// Watching, if set, is told when n more sockets of closed flows are kept open.
+	Watching func(n int)
+	Shares   *share.Registry
+	Log      *slog.Logger
 }
 
 // Egress is safe for concurrent use.
@@ -43,12 +58,21 @@ type Egress struct {
 	own      atomic.Pointer[ownAddrs]
 	exits    atomic.Pointer[[]netip.Addr]
 	maxSend  int // the kernel grants no larger send buffer
+	ports    *ports
+	strays   atomic.Uint64
 }
 
 // New returns an Egress with the given policy.
 func New(cfg Config) *Egress {
 	e := &Egress{cfg: cfg, resolver: net.DefaultResolver, dials: newSharedDials()}
 	e.maxSend = sendLimit()
+	if cfg.Watching == nil {
+		cfg.Watching = func(int) {}
+	}
+	// The rest is for connections, look-ups and the machine's other programs.
+	limit := min(cfg.Descriptors/3, ephemeralPorts()*3/4)
+	e.ports = newPorts(limit, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
+	cfg.Shares.Add(e.ports.quota)
 	if cfg.Resolver.IsValid() {
 		e.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, network, cfg.Resolver.String())
@@ -57,6 +81,15 @@ func New(cfg Config) *Egress {
 	e.dialer = net.Dialer{Timeout: dialTimeout, KeepAlive: time.Minute, Resolver: e.resolver, Control: e.control}
 	return e
 }
+
+// Tidy must be called every few seconds.
+func (e *Egress) Tidy() { e.ports.settle(time.Now()) }
+
+// Strays counts the datagrams that were dropped as meant for an earlier flow.
+func (e *Egress) Strays() uint64 { return e.strays.Load() }
+
+// Close comes after that of every flow.
+func (e *Egress) Close() { e.ports.close() }
 
 // control runs for each address that is really dialled, so a name that
 // resolves differently a second time gains nothing.

@@ -2,6 +2,7 @@ package egress
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"strconv"
@@ -40,14 +41,10 @@ func (s *socket) unpinReceive(n int) {
 // bindSource leaves the port to be chosen at connect. An ordinary bind would
 // reserve one for each connection, and a busy exit would run out of them.
 func bindSource(raw syscall.RawConn, from netip.Addr) error {
-	var sa unix.Sockaddr = &unix.SockaddrInet6{Addr: from.As16()}
-	if from.Is4() {
-		sa = &unix.SockaddrInet4{Addr: from.As4()}
-	}
 	if err := setOption(raw, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1); err != nil {
 		return err
 	}
-	return control(raw, func(fd int) error { return unix.Bind(fd, sa) })
+	return control(raw, func(fd int) error { return unix.Bind(fd, sockaddr(netip.AddrPortFrom(from, 0))) })
 }
 
 func setOption(raw syscall.RawConn, level, option, value int) error {
@@ -60,10 +57,48 @@ func control(raw syscall.RawConn, f func(fd int) error) error {
 	return errors.Join(cerr, err)
 }
 
-// waitDatagram blocks until a read would not, and needs no buffer to do so.
-func waitDatagram(raw syscall.RawConn) error {
-	return raw.Read(func(fd uintptr) bool {
+// ephemeralPorts returns how many ports the system hands out.
+func ephemeralPorts() int {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	var low, high int
+	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+		return usualPorts
+	}
+	return high - low + 1
+}
+
+// wait blocks until there is a datagram, and needs no buffer to do so.
+func (s *udpSocket) wait() error {
+	return s.raw.Read(func(fd uintptr) bool {
 		_, _, err := unix.Recvfrom(int(fd), nil, unix.MSG_PEEK)
 		return !errors.Is(err, unix.EAGAIN)
 	})
+}
+
+// receive takes a datagram if there is one.
+func (s *udpSocket) receive(buf []byte) (n int, from netip.AddrPort, ok bool) {
+	var sa unix.Sockaddr
+	_ = control(s.raw, func(fd int) (err error) {
+		n, sa, err = unix.Recvfrom(fd, buf, 0)
+		return err
+	})
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return n, netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port)), true
+	case *unix.SockaddrInet6:
+		return n, netip.AddrPortFrom(netip.AddrFrom16(sa.Addr), uint16(sa.Port)), true
+	}
+	return 0, from, false
+}
+
+// send drops the datagram if the buffer is full, as a full queue anywhere else would.
+func (s *udpSocket) send(p []byte, to netip.AddrPort) {
+	_ = control(s.raw, func(fd int) error { return unix.Sendto(fd, p, 0, sockaddr(to)) })
+}
+
+func sockaddr(a netip.AddrPort) unix.Sockaddr {
+	if a.Addr().Is4() {
+		return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+	}
+	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
 }

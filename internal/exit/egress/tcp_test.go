@@ -20,7 +20,7 @@ import (
 
 const patience = testkit.Patience
 
-var loopback = Config{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}}
+var loopback = Config{Descriptors: 900, Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}}
 
 type outcome struct {
 	Delivery

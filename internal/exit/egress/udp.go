@@ -1,9 +1,8 @@
 package egress
 
 import (
+	"bytes"
 	"context"
-	"errors"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -18,9 +17,16 @@ const (
 	// UDPCost is the memory that one socket of a flow takes.
 	UDPCost = UDPKernelCost + 8<<10
 
-	maxNames       = 32       // that a flow remembers
-	maxWaiting     = 16 << 10 // bytes that wait for look-ups, beyond one datagram
-	queueOverhead  = 64       // so that empty datagrams count too
+	// WatchCost is what the socket of a closed flow takes while it is watched.
+	WatchCost = 4 << 10
+
+	maxNames = 32 // that a flow remembers
+	// maxWaiting bytes wait for look-ups, beyond one datagram. A look-up is
+	// charged as a socket, which pays for them.
+	maxWaiting = UDPKernelCost - 16<<10
+	// portRetry is how long a flow that found no port does without one.
+	portRetry      = 100 * time.Millisecond
+	queueOverhead  = 64 // so that empty datagrams count too
 	nameLife       = time.Minute
 	failedNameLife = 2 * time.Second
 	lookupTimeout  = 5 * time.Second
@@ -29,6 +35,7 @@ const (
 
 // FlowOwner is a flow's session.
 type FlowOwner interface {
+	User() User
 	// Reserve is asked before each socket or look-up, from Send or from the
 	// flow's own goroutines, and must take no lock that a caller of Send holds.
 	Reserve() bool
@@ -41,18 +48,20 @@ type FlowOwner interface {
 
 // Flow is one UDP association. It keeps one source port for all destinations
 // of an address family, and takes replies from any address that it could send
-// to, which is what calls between peers need. Its methods do not wait.
+// to, which is what calls between peers need. A destination gets another port
+// only if its replies could not be told from somebody else's. Its methods do not wait.
 type Flow struct {
 	egress *Egress
 	owner  FlowOwner
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu      sync.Mutex
-	sockets map[netip.Addr]*net.UDPConn // by source address, which may be unspecified
-	names   []*name                     // oldest first
-	waiting int                         // bytes in the names' queues
-	used    time.Time
+	mu       sync.Mutex
+	mappings []*mapping // oldest first
+	retryAt  time.Time
+	names    []*name // oldest first
+	waiting  int     // bytes in the names' queues
+	used     time.Time
 }
 
 // A name is a destination that the client gave by name.
@@ -65,7 +74,7 @@ type name struct {
 
 // NewFlow returns a flow with no socket yet.
 func (e *Egress) NewFlow(owner FlowOwner) *Flow {
-	f := &Flow{egress: e, owner: owner, sockets: map[netip.Addr]*net.UDPConn{}, used: time.Now()}
+	f := &Flow{egress: e, owner: owner, used: time.Now()}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
 }
@@ -83,29 +92,29 @@ func (f *Flow) Close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.cancel()
-	for _, conn := range f.sockets {
-		conn.Close()
+	for _, m := range f.mappings {
+		f.egress.ports.retire(time.Now(), m.port, m.peers)
 		f.owner.Release()
 	}
-	clear(f.sockets)
+	f.mappings = nil
 }
 
-// Send sends one datagram, or drops it. It may keep p.
+// Send sends one datagram, or drops it. It does not keep p.
 func (f *Flow) Send(to dest.Addr, p []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.used = time.Now()
 	if to.Name == "" {
-		f.sendLocked(to.AddrPort(), p)
+		f.sendLocked(to.AddrPort(), to, p)
 		return
 	}
 	n := f.nameLocked(to)
 	switch {
 	case n == nil:
 	case !n.expires.IsZero():
-		f.sendLocked(n.addr, p)
+		f.sendLocked(n.addr, to, p)
 	case f.waiting < maxWaiting:
-		n.queue, f.waiting = append(n.queue, p), f.waiting+len(p)+queueOverhead
+		n.queue, f.waiting = append(n.queue, bytes.Clone(p)), f.waiting+len(p)+queueOverhead
 	}
 }
 
@@ -153,78 +162,79 @@ func (f *Flow) resolve(n *name) {
 	}
 	for _, p := range n.queue {
 		f.waiting -= len(p) + queueOverhead
-		f.sendLocked(n.addr, p)
+		f.sendLocked(n.addr, n.dest, p)
 	}
 	n.queue = nil
 }
 
-func (f *Flow) sendLocked(to netip.AddrPort, p []byte) {
+func (f *Flow) sendLocked(to netip.AddrPort, as dest.Addr, p []byte) {
 	if f.ctx.Err() != nil || !f.egress.Permits(to) {
 		return
 	}
-	if conn := f.socketLocked(to.Addr()); conn != nil {
-		// A full buffer drops the datagram, as a full queue anywhere else would.
-		_ = conn.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
-		_, _ = conn.WriteToUDPAddrPort(p, to)
+	if m := f.mappingLocked(to, as); m != nil {
+		m.sending(to, as)
+		m.send(p, to)
 	}
 }
 
-func (f *Flow) socketLocked(to netip.Addr) *net.UDPConn {
-	network, from := "udp6", netip.IPv6Unspecified()
-	if to.Is4() {
-		network, from = "udp4", netip.IPv4Unspecified()
-	}
-	if own := sourceFor(f.egress.cfg.Source, to); own.IsValid() {
-		from = own
-	}
-	if conn := f.sockets[from]; conn != nil {
-		return conn
-	}
-	if !f.owner.Reserve() {
-		return nil
-	}
-	conn, err := net.ListenUDP(network, &net.UDPAddr{IP: from.AsSlice()})
-	if err != nil {
-		f.owner.Release()
-		return nil
-	}
-	_ = conn.SetReadBuffer(UDPKernelCost / 2) // the default is of the same order
-	f.sockets[from] = conn
-	go f.receive(conn)
-	return conn
-}
-
-func (f *Flow) receive(conn *net.UDPConn) {
-	raw, err := conn.SyscallConn()
-	for !errors.Is(err, net.ErrClosed) && f.ctx.Err() == nil {
-		if err = waitDatagram(raw); err != nil {
-			continue
+func (f *Flow) mappingLocked(to netip.AddrPort, as dest.Addr) *mapping {
+	from := sourceFor(f.egress.cfg.Source, to.Addr())
+	if !from.IsValid() {
+		if from = netip.IPv6Unspecified(); to.Addr().Is4() {
+			from = netip.IPv4Unspecified()
 		}
+	}
+	for _, m := range f.mappings {
+		if m.local.Addr() == from && m.suits(to, as) {
+			return m
+		}
+	}
+	if f.used.Before(f.retryAt) || !f.owner.Reserve() {
+		return nil
+	}
+	p := f.egress.ports.open(time.Now(), f.owner.User(), from, setOf(to))
+	if p == nil {
+		f.owner.Release()
+		f.retryAt = f.used.Add(portRetry)
+		return nil
+	}
+	m := &mapping{port: p}
+	p.widen()
+	f.mappings = append(f.mappings, m)
+	go f.receive(m)
+	return m
+}
+
+func (f *Flow) receive(m *mapping) {
+	for f.ctx.Err() == nil && m.wait() == nil {
 		withBuffer(dest.MaxLen+maxDatagram, func(buf []byte) {
-			var (
-				n    int
-				from netip.AddrPort
-			)
-			if n, from, err = conn.ReadFromUDPAddrPort(buf[dest.MaxLen:]); err != nil || !f.egress.Permits(from) {
-				return
+			if reply := f.read(m, buf); reply != nil {
+				f.owner.Deliver(reply)
 			}
-			var scratch [dest.MaxLen]byte
-			source := f.sourceOf(dest.FromAddrPort(from)).Append(scratch[:0])
-			p := buf[dest.MaxLen-len(source) : dest.MaxLen+n]
-			copy(p, source)
-			f.owner.Deliver(p)
 		})
 	}
 }
 
-// sourceOf labels a reply with the name by which the client knows its sender.
-func (f *Flow) sourceOf(from dest.Addr) dest.Addr {
+// read returns a reply as Deliver takes it, or nil. It holds the lock, since the
+// port may be another flow's from the moment that this one closes.
+func (f *Flow) read(m *mapping, buf []byte) []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, n := range slices.Backward(f.names) {
-		if n.addr == from.AddrPort() {
-			return n.dest
-		}
+	if f.ctx.Err() != nil {
+		return nil
 	}
-	return from
+	n, from, ok := m.receive(buf[dest.MaxLen:])
+	if !ok || !f.egress.Permits(from) {
+		return nil
+	}
+	name, ok := m.source(from)
+	if !ok {
+		f.egress.strays.Add(1)
+		return nil
+	}
+	var scratch [dest.MaxLen]byte
+	source := name.Append(scratch[:0])
+	reply := buf[dest.MaxLen-len(source) : dest.MaxLen+n]
+	copy(reply, source)
+	return reply
 }

@@ -12,10 +12,12 @@ import (
 )
 
 type owner struct {
+	user    User
 	sockets atomic.Int32
 	replies chan []byte
 }
 
+func (o *owner) User() User       { return o.user }
 func (o *owner) Reserve() bool    { o.sockets.Add(1); return true }
 func (o *owner) Release()         { o.sockets.Add(-1) }
 func (o *owner) Deliver(p []byte) { o.replies <- bytes.Clone(p) }

@@ -1,0 +1,65 @@
+package egress
+
+import (
+	"net/netip"
+
+	"larchway.example/larchway/internal/dest"
+)
+
+// maxLabels is how many peers of a mapping can be known one by one.
+const maxLabels = 128
+
+// A mapping is a flow's use of one port. Each peer of the port has one name, the
+// one by which the client addressed it, so that no reply can get another's.
+type mapping struct {
+	*port
+	peers peerSet // sent to, or heard
+	// labels has the peers that were sent to by name, and the port's former peers
+	// that were sent to at all. One that is evicted is a stranger until the next send.
+	labels map[netip.AddrPort]dest.Addr
+}
+
+// suits reports whether the peer at addr may be sent to from this port, as name.
+func (m *mapping) suits(addr netip.AddrPort, name dest.Addr) bool {
+	if label, ok := m.labels[addr]; ok {
+		return label == name
+	}
+	peer := setOf(addr)
+	return !(m.unsettled && m.former.has(peer)) && (name.Name == "" || !m.peers.has(peer))
+}
+
+// sending comes before each datagram to a peer.
+func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
+	if _, ok := m.labels[addr]; ok {
+		return
+	}
+	peer := setOf(addr)
+	if m.peers.add(peer); name.Name == "" && !m.former.has(peer) {
+		return
+	}
+	if m.labels == nil {
+		m.labels = map[netip.AddrPort]dest.Addr{}
+	}
+	for evicted := range m.labels {
+		if len(m.labels) < maxLabels {
+			break
+		}
+		delete(m.labels, evicted)
+	}
+	m.labels[addr] = name
+}
+
+// source returns the name to give a datagram from addr, or false if it was meant
+// for an earlier flow.
+func (m *mapping) source(addr netip.AddrPort) (dest.Addr, bool) {
+	if label, ok := m.labels[addr]; ok {
+		return label, true
+	}
+	peer := setOf(addr)
+	if m.former.has(peer) {
+		m.unsettled = true
+		return dest.Addr{}, false
+	}
+	m.peers.add(peer)
+	return dest.FromAddrPort(addr), true
+}

@@ -1,0 +1,264 @@
+package egress
+
+import (
+	"container/list"
+	"net/netip"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/share"
+)
+
+// Nothing tells a peer that a flow has closed, so it may go on sending to the
+// flow's port for any length of time. Three rules keep those datagrams from
+// whoever has the port next.
+//
+//  1. A port remembers its former peers, and a flow gets nothing from one of
+//     them unless it has itself sent to that peer.
+//  2. A closed flow's port is watched until nothing has come for quietFor. It is
+//     then settled, and given back to the system.
+//  3. A flow may send to a former peer only from a settled port.
+//
+// When ports run short, a watched one goes to a flow with other peers, or back to
+// the session that had it. Failing both, the flow's datagram is dropped.
+
+const (
+	// quietFor outlasts the usual keep-alives, of 15 to 30 s.
+	quietFor = 35 * time.Second
+	// ownQuietFor stands in for it when a session takes back a port of its own.
+	ownQuietFor = time.Second
+
+	// bindTries ports are drawn for a flow, of which the first freshTries must be
+	// new to its peer. That also shuts out a peer that is silent for over quietFor.
+	bindTries, freshTries = 12, 4
+	// maxSearch bounds the work of looking for a watched port to take.
+	maxSearch = 256
+	// smallHolder is how many ports an account may have and still take another's.
+	smallHolder = 16
+)
+
+// A User is a session, as far as ports are concerned.
+type User struct {
+	Account fleet.AccountID
+	Since   time.Duration // tells the account's sessions apart
+}
+
+// A portID is a port's number, plus 1<<16 for IPv6.
+type portID uint32
+
+func idOf(local netip.AddrPort) portID {
+	if local.Addr().Is4() {
+		return portID(local.Port())
+	}
+	return 1<<16 + portID(local.Port())
+}
+
+// history is what is known of a port's past. The zero value is that of a new port.
+type history struct {
+	former peerSet
+	// unsettled says that a former peer may still be sending.
+	unsettled bool
+}
+
+// A port is a socket that is charged to an account.
+type port struct {
+	*udpSocket
+	history
+	user User
+
+	// These are for the time in which it is watched.
+	quietSince   time.Time
+	inAll, inOwn *list.Element
+}
+
+// ports hands out the UDP ports of flows. It is safe for concurrent use.
+type ports struct {
+	quota    *share.Quota[fleet.AccountID] // of those in use or watched
+	watching func(n int)                   // is told of changes in the number watched
+	file     *portFile
+	bind     func(netip.AddrPort) (*udpSocket, error)
+
+	mu        sync.Mutex
+	histories map[portID]history // of the ports that the system has
+	// Both are of *port, the longest quiet first.
+	watched   list.List
+	byAccount map[fleet.AccountID]*list.List
+}
+
+func newPorts(limit int, file *portFile, watching func(int)) *ports {
+	ps := &ports{
+		quota: share.NewQuota[fleet.AccountID]("udp_ports", int64(limit)), watching: watching, file: file, bind: bindUDP,
+		histories: map[portID]history{}, byAccount: map[fleet.AccountID]*list.List{},
+	}
+	for id := range file.marked() {
+		ps.histories[id] = history{former: everyPeer(), unsettled: true}
+	}
+	return ps
+}
+
+// open returns a port on the address from, which may be used to send to peer, or nil.
+func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) *port {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	var p *port
+	if ps.quota.Take(user.Account, 1) {
+		if p = ps.bindLocked(now, from, peer); p == nil {
+			ps.quota.Release(user.Account, 1)
+			ps.quota.Dropped(user.Account)
+		}
+	}
+	if p == nil {
+		if p = ps.reuseLocked(now, user, from, peer); p == nil {
+			return nil
+		}
+		ps.quota.Charge(user.Account, 1)
+	}
+	p.user = user
+	ps.file.mark(idOf(p.local), true)
+	return p
+}
+
+// bindLocked draws ports from the system until one suits.
+func (ps *ports) bindLocked(now time.Time, from netip.Addr, peer peerSet) *port {
+	for try := range bindTries {
+		socket, err := ps.bind(netip.AddrPortFrom(from, 0))
+		if err != nil {
+			return nil
+		}
+		p := &port{udpSocket: socket, history: ps.histories[idOf(socket.local)]}
+		switch {
+		case p.unsettled: // by an earlier run of the exit
+			ps.quota.Charge(p.user.Account, 1)
+			ps.watchLocked(now, p)
+		case try >= freshTries || !p.former.has(peer):
+			return p
+		default:
+			socket.close()
+		}
+	}
+	return nil
+}
+
+// reuseLocked takes a port from among those that are watched.
+func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, peer peerSet) *port {
+	lists := []*list.List{ps.byAccount[user.Account]}
+	if ps.quota.Held(user.Account) < smallHolder {
+		lists = append(lists, &ps.watched)
+	}
+	for _, l := range lists {
+		for _, p := range first(l, maxSearch) {
+			if p.local.Addr() != from {
+				continue
+			}
+			ps.listenLocked(now, p)
+			fresh := !p.former.has(peer)
+			if !fresh && (p.user != user || now.Sub(p.quietSince) < ownQuietFor) {
+				continue
+			}
+			ps.unwatchLocked(p)
+			ps.quota.Release(p.user.Account, 1)
+			return p
+		}
+	}
+	return nil
+}
+
+// first returns at most n ports from the front of l, which may be nil.
+func first(l *list.List, n int) (front []*port) {
+	if l != nil {
+		for e := l.Front(); e != nil && len(front) < n; e = e.Next() {
+			front = append(front, e.Value.(*port))
+		}
+	}
+	return front
+}
+
+// retire takes back the port of a closed flow, which had dealings with peers.
+func (ps *ports) retire(now time.Time, p *port, peers peerSet) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p.former.add(peers)
+	ps.watchLocked(now, p)
+}
+
+func (ps *ports) watchLocked(now time.Time, p *port) {
+	own := ps.byAccount[p.user.Account]
+	if own == nil {
+		own = list.New()
+		ps.byAccount[p.user.Account] = own
+	}
+	p.shrink()
+	p.unsettled, p.quietSince = true, now
+	p.inAll, p.inOwn = ps.watched.PushBack(p), own.PushBack(p)
+	ps.watching(1)
+}
+
+func (ps *ports) unwatchLocked(p *port) {
+	own := ps.byAccount[p.user.Account]
+	if own.Remove(p.inOwn); own.Len() == 0 {
+		delete(ps.byAccount, p.user.Account)
+	}
+	ps.watched.Remove(p.inAll)
+	ps.watching(-1)
+}
+
+// listenLocked throws away what has come to a watched port, and reports whether
+// anything had. Its senders become former peers.
+func (ps *ports) listenLocked(now time.Time, p *port) (heard bool) {
+	for from := range p.discard() {
+		p.former.add(setOf(from))
+		heard = true
+	}
+	if heard {
+		p.quietSince = now
+		ps.watched.MoveToBack(p.inAll)
+		ps.byAccount[p.user.Account].MoveToBack(p.inOwn)
+	}
+	return heard
+}
+
+// settle gives back the ports that have been quiet for long enough.
+func (ps *ports) settle(now time.Time) {
+	for ps.settleOne(now) {
+	}
+}
+
+// settleOne reports whether a port was due.
+func (ps *ports) settleOne(now time.Time) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.watched.Len() == 0 {
+		return false
+	}
+	p := ps.watched.Front().Value.(*port)
+	if now.Sub(p.quietSince) < quietFor {
+		return false
+	}
+	if ps.listenLocked(now, p) {
+		return true
+	}
+	if p.former.crowded() {
+		p.former = peerSet{} // or it would shut out the next flow's own peers
+	}
+	ps.histories[idOf(p.local)] = history{former: p.former}
+	ps.file.mark(idOf(p.local), false)
+	ps.dropLocked(p)
+	return true
+}
+
+func (ps *ports) dropLocked(p *port) {
+	ps.unwatchLocked(p)
+	ps.quota.Release(p.user.Account, 1)
+	p.close()
+}
+
+// close lets go of the watched ports. The file keeps them unsettled.
+func (ps *ports) close() {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range first(&ps.watched, ps.watched.Len()) {
+		ps.dropLocked(p)
+	}
+	ps.file.close()
+}

@@ -1,0 +1,217 @@
+package egress
+
+import (
+	"bytes"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
+)
+
+// A call is a flow that has sent one datagram to a peer.
+type call struct {
+	*Flow
+	*owner
+	port netip.AddrPort // as the peer saw it; zero if nothing was sent
+}
+
+func place(t *testing.T, e *Egress, account fleet.AccountID, peer *net.UDPConn) call {
+	t.Helper()
+	o := &owner{user: User{Account: account}, replies: make(chan []byte, 64)}
+	c := call{Flow: e.NewFlow(o), owner: o}
+	t.Cleanup(c.Close)
+	if c.Send(dest.FromAddrPort(udpAddr(peer)), nil); o.sockets.Load() > 0 {
+		c.port = hear(t, peer)
+	}
+	return c
+}
+
+func hear(t *testing.T, peer *net.UDPConn) netip.AddrPort {
+	t.Helper()
+	_, from, err := peer.ReadFromUDPAddrPort(make([]byte, 64))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return from
+}
+
+// expect has a peer send to the call, which must be the next thing that it gets.
+func (c call) expect(t *testing.T, peer *net.UDPConn) {
+	t.Helper()
+	testkit.Must(peer.WriteToUDPAddrPort([]byte("yours"), c.port))
+	select {
+	case got := <-c.replies:
+		if want := append(dest.FromAddrPort(udpAddr(peer)).Append(nil), "yours"...); !bytes.Equal(got, want) {
+			t.Fatalf("the flow got %q, want %q", got, want)
+		}
+	case <-time.After(patience):
+		t.Fatal("the flow got nothing")
+	}
+}
+
+func stray(peer *net.UDPConn, to netip.AddrPort) {
+	testkit.Must(peer.WriteToUDPAddrPort([]byte("for the earlier flow"), to))
+}
+
+func withPorts(t *testing.T, n int) *Egress {
+	cfg := loopback
+	cfg.Descriptors = 3 * n
+	e := New(cfg)
+	t.Cleanup(e.Close)
+	return e
+}
+
+// dealing makes the system offer a certain port whenever that is free.
+func dealing(e *Egress, port netip.AddrPort) {
+	e.ports.bind = func(any netip.AddrPort) (*udpSocket, error) {
+		if s, err := bindUDP(netip.AddrPortFrom(any.Addr(), port.Port())); err == nil {
+			return s, nil
+		}
+		return bindUDP(any)
+	}
+}
+
+func TestNoFlowGetsAnEarlierFlowsDatagrams(t *testing.T) {
+	e, talker := withPorts(t, 400), listenUDP(t)
+	var closed []netip.AddrPort
+	for account := range fleet.AccountID(200) {
+		c := place(t, e, account, talker)
+		closed = append(closed, c.port)
+		c.Close()
+	}
+	reused := 0
+	for i := range fleet.AccountID(1500) {
+		peer := listenUDP(t)
+		c := place(t, e, 1000+i, peer)
+		if slices.Contains(closed, c.port) {
+			reused++
+			stray(talker, c.port)
+		}
+		c.expect(t, peer)
+		c.Close()
+		peer.Close()
+	}
+	if reused == 0 || e.Strays() != uint64(reused) {
+		t.Errorf("%d flows had a talker's port, and %d datagrams were dropped", reused, e.Strays())
+	}
+}
+
+func TestPortIsKeptFromAPeerForAsLongAsItSends(t *testing.T) {
+	e, talker := withPorts(t, 1), listenUDP(t)
+	first := place(t, e, 1, talker)
+	first.Close()
+	dealing(e, first.port)
+	now := time.Now()
+	for range 100 {
+		stray(talker, first.port)
+		now = now.Add(quietFor)
+		e.ports.settle(now)
+		if c := place(t, e, 2, talker); c.port.IsValid() {
+			t.Fatalf("another account's flow to the same peer got port %v", c.port)
+		}
+	}
+	if r := e.ports.quota.Report(); r.Drops == 0 || r.Blamed != fleet.AccountID(1).String() {
+		t.Errorf("the refusals were reported as %v", r)
+	}
+	e.ports.settle(now.Add(quietFor))
+	c := place(t, e, 2, talker)
+	if c.port != first.port {
+		t.Fatalf("once the peer was quiet the flow got port %v, want %v", c.port, first.port)
+	}
+	c.expect(t, talker)
+}
+
+func TestReusedPortTakesStrangersButNoFormerPeer(t *testing.T) {
+	e, former, server, stranger := withPorts(t, 4), listenUDP(t), listenUDP(t), listenUDP(t)
+	first := place(t, e, 1, former)
+	first.Close()
+	e.ports.settle(time.Now().Add(quietFor))
+	dealing(e, first.port)
+
+	c := place(t, e, 2, server)
+	if c.port != first.port {
+		t.Fatalf("the flow got port %v, want %v", c.port, first.port)
+	}
+	stray(former, c.port)
+	c.expect(t, stranger)
+
+	// The former peer has shown that it still sends, so it needs another port.
+	c.Send(dest.FromAddrPort(udpAddr(former)), nil)
+	stray(former, first.port)
+	if c.port = hear(t, former); c.port == first.port {
+		t.Fatal("the flow took up with a former peer of its port")
+	}
+	c.expect(t, former)
+}
+
+func TestBusyAccountReusesItsOwnPorts(t *testing.T) {
+	e, server := withPorts(t, 8), listenUDP(t)
+	var own []netip.AddrPort
+	for c := place(t, e, 1, server); c.port.IsValid(); c = place(t, e, 1, server) {
+		own = append(own, c.port)
+		c.Close()
+	}
+	place(t, e, 2, server).expect(t, server)
+	p := e.ports.open(time.Now().Add(ownQuietFor), User{Account: 1}, netip.IPv4Unspecified(), setOf(udpAddr(server)))
+	if len(own) != 4 || p == nil || p.local.Port() != own[0].Port() {
+		t.Fatalf("the account had ports %v of 8, and then got %+v", own, p)
+	}
+	p.close()
+}
+
+func TestUnsettledPortsOutliveTheExit(t *testing.T) {
+	cfg, talker := loopback, listenUDP(t)
+	cfg.PortFile, cfg.Log = filepath.Join(t.TempDir(), "ports"), slog.New(slog.DiscardHandler)
+	e := New(cfg)
+	first := place(t, e, 1, talker)
+	first.Close()
+	e.Close()
+
+	e = New(cfg)
+	defer e.Close()
+	dealing(e, first.port)
+	if c := place(t, e, 2, talker); !c.port.IsValid() || c.port == first.port {
+		t.Errorf("after a restart a flow got port %v, and %v was in use before", c.port, first.port)
+	}
+}
+
+func TestPortFileOfVersion1(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ports")
+	if err := os.WriteFile(path, testkit.Must(os.ReadFile("testdata/ports-v1")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f := openPortFile(path, slog.New(slog.DiscardHandler))
+	defer f.close()
+	if got := slices.Collect(f.marked()); !slices.Equal(got, []portID{40001, 1<<16 + 50002}) {
+		t.Errorf("marked: %v", got)
+	}
+}
+
+func TestRepliesBearTheNameThatWasUsed(t *testing.T) {
+	cfg := loopback
+	cfg.Resolver = startResolver(t, resolveTo("127.0.0.1"))
+	o, server := &owner{replies: make(chan []byte, 1)}, listenUDP(t)
+	f := New(cfg).NewFlow(o)
+	defer f.Close()
+	port := udpAddr(server).Port()
+	names := []dest.Addr{{Name: "one.test", Port: port}, dest.FromAddrPort(udpAddr(server)), {Name: "two.test", Port: port}}
+	var sources []netip.AddrPort
+	for _, name := range names {
+		f.Send(name, nil)
+		sources = append(sources, hear(t, server))
+	}
+	for i, name := range names {
+		testkit.Must(server.WriteToUDPAddrPort(nil, sources[i]))
+		if got, _, _ := dest.Decode(<-o.replies); got != name {
+			t.Errorf("the reply to %v came from %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package egress
+
+import (
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/lab/netns"
+	"larchway.example/larchway/internal/testkit"
+)
+
+// Datagrams for a neighbour that does not answer stay in their socket's buffer.
+// Whoever calls Send serves other users too, and must not wait for room.
+func TestSendDoesNotWaitForDeadNeighbours(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a network namespace needs root")
+	}
+	ns := testkit.Must(netns.New())
+	defer netns.Close(ns)
+	for _, command := range []string{"link add near type veth peer name far", "address add 192.0.2.1/24 dev near", "link set near up", "link set far up"} {
+		if err := ns.IP("%s", command); err != nil {
+			t.Fatal(err)
+		}
+	}
+	o := new(owner)
+	f := New(Config{Descriptors: 30, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}).NewFlow(o)
+	defer f.Close()
+	start := time.Now()
+	err := ns.Do(func() error {
+		for i := range 2000 {
+			f.Send(dest.Addr{IP: netip.AddrFrom4([4]byte{192, 0, 2, byte(2 + i%200)}), Port: 9}, make([]byte, 1200))
+		}
+		return nil
+	})
+	// The kernel gives up on a neighbour after 3 s.
+	if took := time.Since(start); err != nil || o.sockets.Load() != 1 || took > 2*time.Second {
+		t.Errorf("sending from %d sockets took %v: %v", o.sockets.Load(), took, err)
+	}
+}
