@@ -33,8 +33,8 @@ import (
 const (
 	// DefaultMemoryLimit is Config.MemoryLimit when that is zero.
 	DefaultMemoryLimit = 20 << 20
-	// MaxStreams is how many streams may be open or waiting for their turn.
-	MaxStreams = 2048
+	// MaxStreams is how many streams may be open. A dial beyond that fails at once.
+	MaxStreams = session.MaxStreams
 
 	minMemoryLimit = 256 << 10
 )

@@ -342,7 +342,7 @@ func TestRefusedStreamsTakeNoFloors(t *testing.T) {
 		deaf.send(deaf.keys.Seal(nil, 1000+id, frames.Open{Stream: id}.Append(nil)))
 		eventually(t, "the refusal", func() bool { return x.stats.resets[session.ReasonUnreachable].Load() == id })
 	}
-	if taken := x.memory.floors.Load() - before; taken > 1<<20 {
+	if taken := x.memory.floors.Load() - before; taken > session.MaxStreams*2<<10 {
 		t.Errorf("streams that hold no bytes took %d of the floors", taken)
 	}
 }

@@ -349,3 +349,17 @@ func TestADestinationsBytesInAnOutageDoNotShortenAnIdleSessionsTime(t *testing.T
 		t.Errorf("it expires %v after its carriers were lost", p.Exit.Expiry()-lost)
 	}
 }
+
+func TestHundredsOfIdleStreamsDelayNoOther(t *testing.T) {
+	w := world(t, "clean", 1)
+	p := w.Connect(4)
+	for range 1500 {
+		p.Open().App.Send(5)
+	}
+	w.Run(2 * time.Second)
+	var waits model.Waits
+	p.Fetch(&waits)
+	if w.Run(time.Second); waits[0] > 300*time.Millisecond {
+		t.Errorf("a fetch took %v", waits[0])
+	}
+}

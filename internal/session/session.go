@@ -54,8 +54,9 @@ const (
 	MaxDestination = 300
 	// StreamFloor is what a stream may hold in each direction without borrowing.
 	StreamFloor = stream.Floor
-	// MaxStreams is how many streams may be open at once. More wait at the client.
-	MaxStreams = 512
+	// MaxStreams is how many streams may be open at once. More wait at the client
+	// until one ends, so its driver should refuse them.
+	MaxStreams = 2048
 	// ResumeWindow is how long a session with no carrier can always be resumed.
 	ResumeWindow = 300 * time.Second
 	// LongestAbsence is when one that was in use is refused. That must be within
