@@ -1,4 +1,4 @@
-// Package proxy serves SOCKS5 and HTTP proxy requests on one port.
+// Package proxy serves SOCKS and HTTP proxy requests on one port.
 package proxy
 
 import (
@@ -27,10 +27,12 @@ func Handler(network front.Network, password front.Password, local http.Handler)
 		switch b := first[0]; {
 		case b == socks.Version:
 			socksServer.Serve(ctx, c)
+		case b == socks.Version4:
+			socksServer.Serve4(ctx, c)
 		case 'A' <= b && b <= 'Z':
 			httpServer.Serve(ctx, c)
 		}
-		// Anything else, such as SOCKS4 or TLS, is reset at once: waiting for the
+		// Anything else, such as TLS, is reset at once: waiting for the
 		// end of a line that never comes would look like a hang.
 	}
 }

@@ -17,17 +17,18 @@ import (
 func TestOnePortServesAll(t *testing.T) {
 	port := ft.Serve(t, Handler(&ft.Network{}, "", http.NotFoundHandler()))
 	for send, want := range map[string]string{
-		"\x05\x01\x00":           "\x05\x00",
-		"GET / HTTP/1.1\r\n\r\n": "HTTP/1.1 404",
+		"\x05\x01\x00":                         "\x05\x00",
+		"\x04\x02\x00\x50\xc0\x00\x02\x01\x00": "\x00\x5b",
+		"GET / HTTP/1.1\r\n\r\n":               "HTTP/1.1 404",
 	} {
 		c := ft.Dial(t, port)
 		ft.Send(t, c, send)
 		ft.Expect(t, c, want)
 	}
 	c := ft.Dial(t, port)
-	ft.Send(t, c, "\x04\x01")
+	ft.Send(t, c, "\x16\x03")
 	if _, err := io.ReadAll(c); err == nil || os.IsTimeout(err) {
-		t.Fatalf("SOCKS4 ended in %v, want a reset", err)
+		t.Fatalf("TLS ended in %v, want a reset", err)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package socks speaks SOCKS5: CONNECT and UDP ASSOCIATE from RFC 1928, and
-// passwords from RFC 1929.
+// passwords from RFC 1929. It also takes CONNECT in SOCKS4 and 4a.
 package socks
 
 import (
@@ -65,27 +65,27 @@ func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 	_ = c.SetDeadline(time.Time{})
 	switch command {
 	case commandConnect:
-		s.connect(ctx, c, addr)
+		s.connect(ctx, c, reply5, addr)
 	case commandAssociate:
 		s.associate(ctx, c, addr)
 	default:
-		refuse(c, unknownCommand)
+		refuse(c, reply5, unknownCommand)
 	}
 }
 
 // connect reports success as soon as Dial returns, which for the tunnel is at
 // once. The application's first bytes then travel with the open, a round trip
 // sooner, and a destination that refuses shows as a reset.
-func (s *Server) connect(ctx context.Context, c *front.Conn, to dest.Addr) {
+func (s *Server) connect(ctx context.Context, c *front.Conn, reply replier, to dest.Addr) {
 	far, err := s.Network.Dial(ctx, to)
 	switch {
 	case errors.Is(err, front.ErrBlocked):
-		refuse(c, notAllowed)
+		refuse(c, reply, notAllowed)
 	case errors.Is(err, syscall.ECONNREFUSED):
-		refuse(c, connectionRefused)
+		refuse(c, reply, connectionRefused)
 	case err != nil:
-		refuse(c, hostUnreachable)
-	case reply(c, succeeded, unspecified) != nil:
+		refuse(c, reply, hostUnreachable)
+	case reply(c, succeeded) != nil:
 		_ = far.Abort()
 	default:
 		front.Splice(ctx, c, far)
@@ -103,14 +103,14 @@ func handshake(c io.ReadWriter, password front.Password) (command byte, addr des
 		return 0, addr, err
 	}
 	if head[0] != Version {
-		return 0, addr, errors.Join(errVersion, reply(c, generalFailure, unspecified))
+		return 0, addr, errors.Join(errVersion, reply5(c, generalFailure))
 	}
 	addr, err = dest.Read(c)
 	switch {
 	case errors.Is(err, dest.ErrType):
-		_ = reply(c, unknownAddress, unspecified)
+		_ = reply5(c, unknownAddress)
 	case errors.Is(err, dest.ErrName):
-		_ = reply(c, generalFailure, unspecified)
+		_ = reply5(c, generalFailure)
 	}
 	return head[1], addr, err
 }
@@ -171,12 +171,17 @@ func readCounted(r io.Reader) ([]byte, error) {
 	return b, err
 }
 
-func reply(w io.Writer, code byte, bound dest.Addr) error {
+// A replier sends a reply code in one version's format.
+type replier func(w io.Writer, code byte) error
+
+func reply5(w io.Writer, code byte) error { return replyBound(w, code, unspecified) }
+
+func replyBound(w io.Writer, code byte, bound dest.Addr) error {
 	_, err := w.Write(bound.Append([]byte{Version, code, 0}))
 	return err
 }
 
-func refuse(c *front.Conn, code byte) {
-	_ = reply(c, code, unspecified)
+func refuse(c *front.Conn, reply replier, code byte) {
+	_ = reply(c, code)
 	c.Dismiss()
 }

@@ -19,11 +19,14 @@ const datagramPrefix = 3
 // udpRelay is the application's side of one association.
 type udpRelay struct {
 	conn *net.UDPConn
+	// owner, if set, is the user of this machine who holds the control
+	// connection. Its address is every other user's too.
+	owner *uint32
 
 	mu sync.Mutex
 	// app is the only sender heard. Its address is that of the control
 	// connection, which is how the password covers UDP. Its port is zero until
-	// the request or the first well-formed datagram fixes it.
+	// the request or the owner's first well-formed datagram fixes it.
 	app netip.AddrPort
 	out []byte
 }
@@ -33,25 +36,34 @@ func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Ad
 	local := c.LocalAddr().(*net.TCPAddr)
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
 	if err != nil {
-		refuse(c, generalFailure)
+		refuse(c, reply5, generalFailure)
 		return
 	}
 	defer conn.Close()
 
-	peer := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	control := udpio.Unmap(c.RemoteAddr().(*net.TCPAddr).AddrPort())
+	peer := control.Addr()
 	r := &udpRelay{conn: conn, app: netip.AddrPortFrom(peer, 0)}
 	// An application that announces some other address is behind a NAT, or has
 	// put its destination there. Either way its port means nothing to us.
 	if announced.IP.IsUnspecified() || announced.IP == peer {
 		r.app = netip.AddrPortFrom(peer, announced.Port)
 	}
+	if sameMachine := peer.IsLoopback() || peer == local.AddrPort().Addr().Unmap(); sameMachine && r.app.Port() == 0 {
+		if uid, ok := tcpOwner(control, udpio.Unmap(local.AddrPort())); ok {
+			r.owner = &uid
+		} else if s.Password != "" { // whoever sent first would not need it
+			refuse(c, reply5, notAllowed)
+			return
+		}
+	}
 	far, err := s.Network.Associate(ctx, r.deliver)
 	if err != nil {
-		refuse(c, generalFailure)
+		refuse(c, reply5, generalFailure)
 		return
 	}
 	defer far.Close()
-	if reply(c, succeeded, dest.FromAddrPort(conn.LocalAddr().(*net.UDPAddr).AddrPort())) != nil {
+	if replyBound(c, succeeded, dest.FromAddrPort(conn.LocalAddr().(*net.UDPAddr).AddrPort())) != nil {
 		return
 	}
 
@@ -88,10 +100,18 @@ func (r *udpRelay) admit(from netip.AddrPort) bool {
 	from = udpio.Unmap(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.app.Port() == 0 && r.app.Addr() == from.Addr() {
+	if r.app.Port() == 0 && r.app.Addr() == from.Addr() && r.isOwners(from) {
 		r.app = from
 	}
 	return r.app == from
+}
+
+func (r *udpRelay) isOwners(from netip.AddrPort) bool {
+	if r.owner == nil {
+		return true
+	}
+	uid, ok := udpOwner(from)
+	return ok && uid == *r.owner
 }
 
 func (r *udpRelay) deliver(from dest.Addr, p []byte) {
