@@ -21,8 +21,8 @@ type Config struct {
 	// MTU must be the device's own, from 1280 to 65535. Its packets never reach
 	// a wire, so a large one is fastest.
 	MTU int
-	// DNS, if set, is a resolver to ask through the tunnel in place of any
-	// resolver that has a private address. Without it, queries to those are
+	// DNS, if set, is a resolver to ask through the tunnel in place of any but
+	// the well-known open ones, such as 1.1.1.1. Without it, those queries are
 	// answered on the spot with stand-in addresses from 240.0.0.0/5, and the
 	// exit looks up the names. So tell the system to use any private address.
 	DNS netip.AddrPort

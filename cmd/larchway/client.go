@@ -15,14 +15,14 @@ import (
 
 	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/front/routes"
-	"larchway.example/larchway/internal/front/rules"
 )
 
 // clientFlags holds the flags that need reading before they are a daemon.Config.
 type clientFlags struct {
 	daemon.Config
 	inviteFile, passwordFile, localAddr, dns string
-	forwards, direct, block, ruleFiles       []string
+	forwards                                 []string
+	ruleFlags                                ruleFlags
 }
 
 func init() {
@@ -63,12 +63,10 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
 	flags.StringVar(&f.EventsFile, "events", "", "append events to `FILE`, one JSON object a line")
 	flags.StringVar(&f.passwordFile, "password-file", "", passwordUsage)
 	flags.StringArrayVar(&f.forwards, "forward", nil, "join a local port to a destination, as `LOCAL=HOST:PORT` (repeatable)")
-	flags.StringSliceVar(&f.direct, "direct", nil, "reach this domain or address range, `PATTERN`, outside the tunnel (repeatable)")
-	flags.StringSliceVar(&f.block, "block", nil, "refuse this domain or address range, `PATTERN` (repeatable)")
-	flags.StringArrayVar(&f.ruleFiles, "rules", nil, "read lines such as \"direct bank.example\" from `FILE` (repeatable)")
+	f.ruleFlags.add(flags)
 	flags.BoolVar(&f.WholeDevice, "tun", false, "carry the whole device's traffic (Linux, as root)")
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
-	flags.StringVar(&f.dns, "dns", "", "with --tun, ask the resolver at `IP` through the tunnel in place of the local network's")
+	flags.StringVar(&f.dns, "dns", "", "with --tun, ask the resolver at `IP` through the tunnel in place of answering with stand-in addresses")
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	root.AddCommand(cmd)
 }
@@ -79,9 +77,11 @@ const (
 )
 
 func (f *clientFlags) run(ctx context.Context) error {
-	// Closing the terminal is a request to stop. Otherwise a client started over
-	// a remote login, which it breaks, would lock its user out for good.
-	if !signal.Ignored(syscall.SIGHUP) {
+	switch {
+	case f.WholeDevice:
+		// Nobody would be there to read that traffic now goes direct.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	case !signal.Ignored(syscall.SIGHUP):
 		var stop context.CancelFunc
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
@@ -115,7 +115,10 @@ func (f *clientFlags) read(args []string) (err error) {
 			return fmt.Errorf("--local-addr: %q is not an IP address", f.localAddr)
 		}
 	}
-	if err := errors.Join(f.readDNS(), f.readRules()); err != nil {
+	if err := f.readDNS(); err != nil {
+		return err
+	}
+	if f.Rules, err = f.ruleFlags.read(f.DNS.Addr()); err != nil {
 		return err
 	}
 	return f.readInvite(args)
@@ -152,22 +155,4 @@ func (f *clientFlags) readDNS() (err error) {
 		return fmt.Errorf("--dns: %q is not an IP address", f.dns)
 	}
 	return nil
-}
-
-// readRules adds rules from the weakest source to the strongest.
-func (f *clientFlags) readRules() error {
-	f.Rules = new(rules.Set)
-	if f.WholeDevice {
-		f.Rules.Local = daemon.LocalDomains
-	}
-	for _, path := range f.ruleFiles {
-		file, err := os.Open(path)
-		if err != nil {
-			return fmt.Errorf("--rules: %w", err)
-		}
-		if err := errors.Join(f.Rules.Read(file), file.Close()); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	return errors.Join(f.Rules.Add(rules.Direct, f.direct...), f.Rules.Add(rules.Block, f.block...))
 }

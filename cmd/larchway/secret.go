@@ -21,7 +21,7 @@ func readPassword(path string) (front.Password, error) {
 		if text, err = readSecret(path); err != nil {
 			return "", err
 		}
-		text = strings.TrimRight(text, "\r\n")
+		text = strings.TrimSpace(text)
 	}
 	if len(text) > 255 || strings.ContainsAny(text, "\r\n") {
 		return "", errors.New("the password must be one line of at most 255 bytes, as SOCKS5 requires")

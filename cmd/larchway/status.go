@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func init() {
-	var asJSON bool
+	var asJSON, relays bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show what the running client is doing",
@@ -21,16 +22,22 @@ The same, with a timeline, is at the proxy's address in a browser.`,
 	}
 	find := addClientFinder(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&relays, "relays", false, "show relays' addresses, which JSON always has; keep them to yourself")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		address, err := find()
 		if err != nil {
 			return err
 		}
-		st, err := status.Fetch(cmd.Context(), address.Proxy, address.Password)
+		st, err := address.Status(cmd.Context())
 		if err != nil {
 			return err
 		}
 		if !asJSON {
+			if !relays {
+				st = status.HideRelays(st)
+			} else if address.Password == "" && address.Key != "" {
+				defer fmt.Fprintf(cmd.OutOrStdout(), "\nIn a browser: http://%s/#%s\n", address.Proxy, address.Key)
+			}
 			return status.WriteText(cmd.OutOrStdout(), st)
 		}
 		out := json.NewEncoder(cmd.OutOrStdout())

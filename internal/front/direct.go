@@ -55,8 +55,8 @@ func (d Direct) Associate(ctx context.Context, receive Receiver) (Association, e
 	s := &directSocket{conn: pc.(*net.UDPConn), named: make(chan namedDatagram, directQueue), cancel: cancel}
 	_ = s.conn.SetReadBuffer(DatagramBuffer) // the system may allow less
 	go receiveAll(pc, func(from dest.Addr, p []byte) {
-		if s.knows(from.IP) {
-			receive(from, p)
+		if source, ok := s.sourceOf(from); ok {
+			receive(source, p)
 		}
 	})
 	go s.sendNamed(ctx, d.Resolver)
@@ -71,21 +71,25 @@ type directSocket struct {
 	cancel context.CancelFunc
 
 	mu    sync.Mutex
-	peers recent.Map[netip.Addr, struct{}]
+	peers recent.Map[netip.Addr, string] // the name, if any, by which each was last sent to
 }
 
-func (s *directSocket) write(p []byte, to netip.AddrPort) {
+func (s *directSocket) write(p []byte, name string, to netip.AddrPort) {
 	s.mu.Lock()
-	s.peers.Put(to.Addr(), struct{}{}, directPeers)
+	s.peers.Put(to.Addr(), name, directPeers)
 	s.mu.Unlock()
 	_, _ = s.conn.WriteToUDPAddrPort(p, to)
 }
 
-func (s *directSocket) knows(ip netip.Addr) bool {
+// sourceOf returns a sender as the application knows it, if it does.
+func (s *directSocket) sourceOf(from dest.Addr) (dest.Addr, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, ok := s.peers.Get(ip)
-	return ok
+	name, ok := s.peers.Get(from.IP)
+	if name != "" {
+		from = dest.Addr{Name: name, Port: from.Port}
+	}
+	return from, ok
 }
 
 type namedDatagram struct {
@@ -95,7 +99,7 @@ type namedDatagram struct {
 
 func (s *directSocket) Send(to dest.Addr, p []byte) {
 	if to.IP.IsValid() {
-		s.write(p, to.AddrPort())
+		s.write(p, "", to.AddrPort())
 		return
 	}
 	select {
@@ -121,7 +125,7 @@ func (s *directSocket) sendNamed(ctx context.Context, resolver *net.Resolver) {
 				}
 				name, ip = d.to.Name, ips[0].Unmap()
 			}
-			s.write(d.payload, netip.AddrPortFrom(ip, d.to.Port))
+			s.write(d.payload, name, netip.AddrPortFrom(ip, d.to.Port))
 		}
 	}
 }

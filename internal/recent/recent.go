@@ -2,6 +2,8 @@
 // memory, with no clock and no pointers to keep for each.
 package recent
 
+import "iter"
+
 // A Map forgets its oldest keys. The zero value is empty, and it is not safe for
 // concurrent use.
 type Map[K comparable, V any] struct {
@@ -24,6 +26,19 @@ func (m *Map[K, V]) Get(key K) (value V, ok bool) {
 		value, ok = m.older[key]
 	}
 	return value, ok
+}
+
+// All yields the entries, the older half first. A key that was put again may come twice.
+func (m *Map[K, V]) All() iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		for _, half := range []map[K]V{m.older, m.newer} {
+			for key, value := range half {
+				if !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Len returns the number of entries held. A key that was put again may count twice.

@@ -4,6 +4,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -57,6 +58,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	forwards := portsOf(listeners[1:])
+	if err := forwards.check(config.Forwards, config.Rules); err != nil {
+		return err
+	}
 
 	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, MemoryLimit: memoryLimit}
 	if config.EventsFile != "" {
@@ -67,14 +72,14 @@ func Run(ctx context.Context, config Config) (err error) {
 		defer events.file.Close()
 		clientConfig.OnEvent = events.add
 	}
-	router := &rules.Router{Rules: config.Rules, Direct: front.Direct{}}
+	router := &rules.Router{Rules: config.Rules, Direct: forwards.guard(front.Direct{})}
 	var whole *wholeDevice
 	if config.WholeDevice {
-		if whole, err = captureDevice(router, config.DNS); err != nil {
+		if whole, err = captureDevice(router, config); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, whole.close()) }()
-		clientConfig.Control = routes.Exempt
+		clientConfig.Control, router.Direct = routes.Exempt, forwards.guard(whole.direct())
 	}
 	c, err := client.New(clientConfig)
 	if err != nil {
@@ -82,14 +87,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer c.Close()
 	router.Tunnel = front.Tunnel{Client: c}
-	withdraw := announce(config.StateDir, invite, Address{Proxy: reachable(listeners[0]), Password: config.Password}, config.Log)
+	address := Address{Proxy: reachable(listeners[0]), Password: config.Password, Key: front.Password(rand.Text())}
+	withdraw := announce(config.StateDir, invite, address, config.Log)
 	defer withdraw()
 
 	ctx, cancel := context.WithCancel(ctx)
 	var fronts sync.WaitGroup
 	defer fronts.Wait()
 	defer cancel()
-	page := status.NewServer(c.Status, config.Password)
+	page := status.NewServer(c.Status, config.Password, address.Key)
 	fronts.Go(func() { front.Serve(ctx, listeners[0], proxy.Handler(router, config.Password, page)) })
 	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
 	for i, f := range config.Forwards {

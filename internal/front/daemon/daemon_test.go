@@ -74,7 +74,7 @@ func TestConnect(t *testing.T) {
 		ft.Send(t, feed, "request")
 		feed.Close()
 		var out output
-		a := Address{netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port).String(), password}
+		a := Address{Proxy: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port).String(), Password: password}
 		err = a.Connect(t.Context(), dest.Addr{Name: "origin.test", Port: ft.Serve(t, destination)}, in, &out)
 		return out.String(), err
 	}

@@ -1,11 +1,15 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 
 	"golang.zx2c4.com/wireguard/tun"
 
@@ -14,10 +18,6 @@ import (
 	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/front/rules"
 )
-
-// LocalDomains hold names that only the local network can resolve. In
-// whole-device mode they should be direct unless the user says otherwise.
-var LocalDomains = []string{"lan", "local", "home.arpa"}
 
 // UnblockCommand is what a user types to turn the kill switch off.
 const UnblockCommand = "sudo larchway kill-switch off"
@@ -31,9 +31,10 @@ type wholeDevice struct {
 	unblock bool
 }
 
-// captureDevice also makes the router's direct sockets avoid the device.
-func captureDevice(router *rules.Router, dns netip.AddrPort) (*wholeDevice, error) {
-	w := &wholeDevice{server: device.Server{Network: router, MTU: device.MTU, Rules: router.Rules, DNS: dns}, unblock: !routes.Blocked()}
+func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
+	w := &wholeDevice{unblock: !routes.Blocked(), server: device.Server{
+		Network: router, MTU: device.MTU, Rules: router.Rules, DNS: config.DNS, StandInFile: standInFile(config.StateDir),
+	}}
 	fd, err := routes.Capture(device.MTU)
 	if err == nil {
 		w.dev, err = device.Open(fd)
@@ -44,8 +45,26 @@ func captureDevice(router *rules.Router, dns netip.AddrPort) (*wholeDevice, erro
 		}
 		return nil, err
 	}
-	router.Direct = front.Direct{Control: routes.Exempt, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
 	return w, nil
+}
+
+// direct returns a network whose sockets avoid the device.
+func (w *wholeDevice) direct() front.Direct {
+	return front.Direct{Control: routes.Exempt, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
+}
+
+// standInFile returns a path for one state folder's stand-ins, in a folder that a
+// reboot empties, or "" if this user has none.
+func standInFile(stateDir string) string {
+	dir := cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/run/larchway")
+	if os.Geteuid() != 0 {
+		dir = cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), os.Getenv("XDG_RUNTIME_DIR"))
+	}
+	state, err := filepath.Abs(stateDir)
+	if err != nil || os.MkdirAll(dir, 0o700) != nil {
+		return ""
+	}
+	return filepath.Join(dir, fmt.Sprintf("larchway-names-%08x", crc32.ChecksumIEEE([]byte(state))))
 }
 
 // dialResolver reaches a resolver outside the tunnel, for a direct name. It

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,8 +10,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/status"
 	"larchway.example/larchway/internal/statefile"
 )
 
@@ -42,6 +46,13 @@ func StateDir(dir string) (string, error) {
 type Address struct {
 	Proxy    string         `json:"proxy"`
 	Password front.Password `json:"password,omitempty"`
+	// Key makes the status show relays' addresses where there is no password.
+	Key front.Password `json:"key,omitempty"`
+}
+
+// Status asks the client for its status.
+func (a Address) Status(ctx context.Context) (report.Status, error) {
+	return status.Fetch(ctx, a.Proxy, cmp.Or(a.Password, a.Key))
 }
 
 // Find returns the address of the client that runs in a state folder.

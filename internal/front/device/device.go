@@ -42,8 +42,11 @@ type Server struct {
 	// Rules, if set, are those that Network applies. The server needs them to
 	// keep the names that they mention from turning into addresses.
 	Rules *rules.Set
-	// DNS, if set, takes the queries that were meant for a local resolver.
+	// DNS, if set, takes the queries that would otherwise get stand-ins.
 	DNS netip.AddrPort
+	// StandInFile, if set, lets stand-ins outlast a restart. It lists the names
+	// that were looked up, so it belongs in memory and not on a disk.
+	StandInFile string
 
 	stack    *stack.Stack
 	names    standIns
@@ -63,6 +66,12 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 	defer dev.Close()
 	if s.MTU < minMTU || s.MTU > maxMTU {
 		return fmt.Errorf("the device's MTU is %d, and must be from %d to %d", s.MTU, minMTU, maxMTU)
+	}
+	if s.StandInFile != "" {
+		if err := s.names.keepIn(s.StandInFile); err != nil {
+			return err
+		}
+		defer s.names.close()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

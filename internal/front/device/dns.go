@@ -2,11 +2,10 @@ package device
 
 import (
 	"encoding/binary"
-	"hash/fnv"
 	"io"
 	"net/netip"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -14,27 +13,35 @@ import (
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/rules"
-	"larchway.example/larchway/internal/recent"
 )
 
-// A query to a public resolver crosses the tunnel like any other datagram. But
-// most devices ask their router, which the exit cannot reach and which must not
-// be asked directly. Unless Server.DNS names a replacement, those queries are
-// answered here with a stand-in: a reserved address that only means "this
-// name". Traffic to it is dialled by name, so the exit does the look-up, and no
-// round trip is spent. A name that a rule mentions always gets a stand-in,
-// since that is the only way to recognise its connections.
+// Most devices ask their router or their provider for names. Neither may be told
+// any, directly or through the tunnel, and a packet does not show whose a resolver
+// is. So only queries to the open resolvers cross the tunnel as they are. Unless
+// Server.DNS names a replacement, all others are answered here with a stand-in: a
+// reserved address that only means "this name". Traffic to it is dialled by name,
+// so the exit does the look-up, and no round trip is spent. A name that a rule
+// mentions always gets a stand-in, since only so can its connections be recognised.
 
 const (
 	dnsPort    = 53
 	standInTTL = 10 // seconds; short, since a stand-in is useless once we stop
-	maxNames   = 4096
 )
 
-var (
-	standInRange = netip.MustParsePrefix("240.0.0.0/5") // reserved, and routed nowhere
-	sharedRange  = netip.MustParsePrefix("100.64.0.0/10")
-)
+// openResolvers are Cloudflare's, Google's, Quad9's and OpenDNS's.
+var openResolvers = func() (list []netip.Prefix) {
+	for text := range strings.FieldsSeq(`1.1.1.0/30 1.0.0.0/30 2606:4700:4700::/112
+		8.8.8.8/32 8.8.4.4/32 2001:4860:4860::8800/120
+		9.9.9.8/29 149.112.112.0/24 2620:fe::/112
+		208.67.220.0/22 2620:119:35::35/128 2620:119:53::53/128`) {
+		list = append(list, netip.MustParsePrefix(text))
+	}
+	return list
+}()
+
+// localDomains have names that only the local network knows. They exist only for
+// a rule: any page can name one, and a router passes on what it cannot answer.
+var localDomains = []string{".lan", ".local", ".home.arpa"}
 
 // Resolver returns the resolver that applications last asked, if any has.
 func (s *Server) Resolver() (netip.AddrPort, bool) {
@@ -44,22 +51,27 @@ func (s *Server) Resolver() (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 
-func isLocalResolver(a netip.AddrPort) bool {
-	ip := a.Addr()
-	return a.Port() == dnsPort && (ip.IsPrivate() || ip.IsLinkLocalUnicast() || sharedRange.Contains(ip))
+// intercepts reports whether dst is a resolver that must not be asked.
+func (s *Server) intercepts(dst netip.AddrPort) bool {
+	open := slices.ContainsFunc(openResolvers, func(p netip.Prefix) bool { return p.Contains(dst.Addr()) })
+	return dst.Port() == dnsPort && dst != s.DNS && (!open || s.tunnelsOnlySome())
 }
 
+// tunnelsOnlySome reports whether an address with no rule would go direct. A name
+// that is to be tunnelled must then never turn into its real address.
+func (s *Server) tunnelsOnlySome() bool { return s.Rules != nil && s.Rules.Default != rules.Tunnel }
+
 // answersFor reports whether every query to dst is ours to answer.
-func (s *Server) answersFor(dst netip.AddrPort) bool { return !s.DNS.IsValid() && isLocalResolver(dst) }
+func (s *Server) answersFor(dst netip.AddrPort) bool { return !s.DNS.IsValid() && s.intercepts(dst) }
 
 // destination returns where traffic for dst really goes, if anywhere.
 func (s *Server) destination(dst netip.AddrPort) (dest.Addr, bool) {
-	switch {
-	case isLocalResolver(dst):
-		return dest.FromAddrPort(s.DNS), s.DNS.IsValid()
-	case standInRange.Contains(dst.Addr()):
+	if standInRange.Contains(dst.Addr()) {
 		name, ok := s.names.lookUp(dst.Addr())
 		return dest.Addr{Name: name, Port: dst.Port()}, ok
+	}
+	if s.intercepts(dst) {
+		return dest.FromAddrPort(s.DNS), s.DNS.IsValid()
 	}
 	return dest.FromAddrPort(dst), dst.Addr().IsGlobalUnicast()
 }
@@ -86,10 +98,13 @@ func (s *Server) answer(query []byte, always bool) []byte {
 		Header:    dnsmessage.Header{ID: head.ID, Response: true, RecursionDesired: head.RecursionDesired, RecursionAvailable: true},
 		Questions: []dnsmessage.Question{q},
 	}
+	isLocal := slices.ContainsFunc(localDomains, func(domain string) bool { return strings.HasSuffix(to.Name, domain) })
 	switch {
-	case action == rules.Tunnel && !always:
+	case action == rules.Block || isLocal && action == rules.Tunnel:
+		reply.RCode = dnsmessage.RCodeNameError
+	case action == rules.Tunnel && !always && !s.tunnelsOnlySome():
 		return nil
-	case action == rules.Block || to.Name == "":
+	case to.Name == "":
 		reply.RCode = dnsmessage.RCodeNameError
 	case q.Type == dnsmessage.TypeA:
 		reply.Answers = []dnsmessage.Resource{{
@@ -126,37 +141,4 @@ func (s *Server) serveDNS(c *conn) {
 		}
 		_, _ = c.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...))
 	}
-}
-
-// standIns remembers the names most recently used. An address is a hash of its
-// name and not a counter, so that one which an application kept over a restart
-// leads to the same name or to none, and not to some other site.
-type standIns struct {
-	mu    sync.Mutex
-	names recent.Map[netip.Addr, string]
-}
-
-func (t *standIns) assign(name string) netip.Addr {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	hash := fnv.New32a()
-	for {
-		hash.Write([]byte(name)) // again after a collision
-		b := standInRange.Addr().As4()
-		binary.BigEndian.PutUint32(b[:], binary.BigEndian.Uint32(b[:])|hash.Sum32()>>standInRange.Bits())
-		addr := netip.AddrFrom4(b)
-		if holder, taken := t.names.Get(addr); !taken || holder == name {
-			t.names.Put(addr, name, maxNames)
-			return addr
-		}
-	}
-}
-
-func (t *standIns) lookUp(addr netip.Addr) (name string, ok bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if name, ok = t.names.Get(addr); ok {
-		t.names.Put(addr, name, maxNames)
-	}
-	return name, ok
 }

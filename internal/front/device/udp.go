@@ -27,7 +27,7 @@ const (
 
 // flowKey names an application's socket. All that it sends shares one flow, and
 // so one port at the exit, as calls need in order to cross NATs. The exception
-// is a destination that we replace: replies must seem to come from the
+// is a resolver that we replace: replies must seem to come from the
 // original, so it gets a flow of its own, and posing is set.
 type flowKey struct{ src, posing netip.AddrPort }
 
@@ -60,7 +60,7 @@ func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload 
 		return
 	}
 	key := flowKey{src: src}
-	if to != dest.FromAddrPort(dst) {
+	if to.Name == "" && to != dest.FromAddrPort(dst) {
 		key.posing = dst
 	}
 	timeout := flowTimeout
@@ -95,10 +95,14 @@ func (s *Server) openFlowLocked(ctx context.Context, key flowKey, timeout time.D
 	f := &flow{key: key}
 	far, err := s.Network.Associate(ctx, func(from dest.Addr, p []byte) {
 		f.lastUsed.Store(now())
+		source := from.AddrPort()
 		if key.posing.IsValid() {
-			s.writeUDP(key.posing, key.src, p)
-		} else if from.IP.BitLen() == key.src.Addr().BitLen() {
-			s.writeUDP(from.AddrPort(), key.src, p)
+			source = key.posing
+		} else if from.Name != "" {
+			source = netip.AddrPortFrom(s.names.assign(from.Name), from.Port)
+		}
+		if source.Addr().BitLen() == key.src.Addr().BitLen() {
+			s.writeUDP(source, key.src, p)
 		}
 	})
 	if err != nil {

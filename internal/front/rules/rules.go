@@ -2,16 +2,12 @@
 package rules
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"golang.org/x/net/idna"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"larchway.example/larchway/internal/dest"
 )
@@ -19,14 +15,12 @@ import (
 // An Action says what happens to traffic.
 type Action uint8
 
-// Tunnel is the action when no rule matches.
+// Tunnel is the zero Action.
 const (
 	Tunnel Action = iota
 	Direct
 	Block
 )
-
-var actions = map[string]Action{"tunnel": Tunnel, "direct": Direct, "block": Block}
 
 // asBrowsersDo gives a name the one spelling in which programs ask for it,
 // however its accents, case and dots were typed.
@@ -35,12 +29,11 @@ var asBrowsersDo = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), i
 // Set holds rules. The most specific one that matches wins, whatever their
 // order. The zero value is empty. Reading is safe once all are added.
 type Set struct {
-	// Local domains' hosts, such as printer.lan, are direct unless a rule says
-	// otherwise. Deeper names are not: when a look-up of news.example fails or
-	// times out, resolvers try news.example.lan, which must not leave in the clear.
-	Local []string
+	// Default is the action when no rule matches.
+	Default Action
 
 	domains map[string]Action // lower case, no final dot
+	hosts   map[string]Action // likewise, but not what is under them
 	ranges  map[netip.Prefix]Action
 	lengths []int // the prefix lengths in ranges, ascending
 }
@@ -57,28 +50,39 @@ func (s *Set) Add(action Action, patterns ...string) error {
 }
 
 func (s *Set) add(action Action, pattern string) error {
-	if s.domains == nil {
-		s.domains, s.ranges = make(map[string]Action), make(map[netip.Prefix]Action)
-	}
 	prefix, err := netip.ParsePrefix(pattern)
 	if ip, ipErr := netip.ParseAddr(pattern); ipErr == nil {
 		prefix, err = ip.Prefix(ip.BitLen())
 	}
-	if err == nil {
-		s.addRange(action, prefix.Masked())
-		return nil
+	if err != nil {
+		return s.addDomain(action, pattern, false)
 	}
-	domain, err := asBrowsersDo.ToASCII(strings.TrimPrefix(strings.TrimPrefix(pattern, "*"), "."))
+	s.addRange(action, prefix.Masked())
+	return nil
+}
+
+func (s *Set) addDomain(action Action, pattern string, hostOnly bool) error {
+	domain, err := asBrowsersDo.ToASCII(strings.TrimPrefix(strings.TrimLeft(pattern, "*+"), "."))
 	if domain = canonical(domain); err != nil || !validDomain(domain) {
 		return fmt.Errorf("%q is not a domain, an IP address or a range such as 192.0.2.0/24", pattern)
 	}
-	s.domains[domain] = action
+	if s.domains == nil {
+		s.domains, s.hosts = make(map[string]Action), make(map[string]Action)
+	}
+	if delete(s.hosts, domain); hostOnly {
+		s.hosts[domain] = action
+	} else {
+		s.domains[domain] = action
+	}
 	return nil
 }
 
 func (s *Set) addRange(action Action, p netip.Prefix) {
 	if p.Addr().Is4In6() { // destinations never have this form
 		p = netip.PrefixFrom(p.Addr().Unmap(), p.Bits()-96)
+	}
+	if s.ranges == nil {
+		s.ranges = make(map[netip.Prefix]Action)
 	}
 	s.ranges[p] = action
 	if i, found := slices.BinarySearch(s.lengths, p.Bits()); !found {
@@ -95,29 +99,6 @@ func validDomain(domain string) bool {
 		!slices.Contains(strings.Split(domain, "."), "")
 }
 
-// Read adds the rules in r: an action and a pattern a line, with # for comments.
-func (s *Set) Read(r io.Reader) error {
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop))) // as Windows saves text
-	for n := 1; lines.Scan(); n++ {
-		if strings.Contains(strings.TrimRight(lines.Text(), "\r"), "\r") { // a comment would hide all that follows
-			return fmt.Errorf("line %d: it has a carriage return and no line feed; save the file with Unix or Windows line ends", n)
-		}
-		line, _, _ := strings.Cut(lines.Text(), "#")
-		words := strings.Fields(line)
-		if len(words) == 0 {
-			continue
-		}
-		action, ok := actions[words[0]]
-		if !ok || len(words) != 2 {
-			return fmt.Errorf("line %d: want direct, block or tunnel, and then one domain or range", n)
-		}
-		if err := s.Add(action, words[1]); err != nil {
-			return fmt.Errorf("line %d: %w", n, err)
-		}
-	}
-	return lines.Err()
-}
-
 // Match returns the action for a destination. A name is matched only against
 // domains: to try ranges it would have to be looked up, outside the tunnel.
 func (s *Set) Match(to dest.Addr) Action {
@@ -128,15 +109,15 @@ func (s *Set) Match(to dest.Addr) Action {
 				return action
 			}
 		}
-		return Tunnel
+		return s.Default
+	}
+	if action, ok := s.hosts[canonical(to.Name)]; ok {
+		return action
 	}
 	for name := canonical(to.Name); name != ""; _, name, _ = strings.Cut(name, ".") {
 		if action, ok := s.domains[name]; ok {
 			return action
 		}
 	}
-	if _, parent, _ := strings.Cut(canonical(to.Name), "."); slices.Contains(s.Local, parent) {
-		return Direct
-	}
-	return Tunnel
+	return s.Default
 }

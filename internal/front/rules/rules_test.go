@@ -15,7 +15,7 @@ const example = "\ufeff# a comment\r\n" + `
 tunnel news.bank.test
 direct *.bank.test   # and the domain itself
 block  ads.test
-direct рф
+DIRECT рф
 block  192.0.2.7
 direct 192.0.2.0/24
 direct 2001:db8::/48
@@ -91,22 +91,40 @@ func TestRouterUsesOnlyTheChosenNetwork(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(example, "a.bank.test")
 	f.Fuzz(func(t *testing.T, text, host string) {
+		_ = new(Set).ReadList(Block, strings.NewReader(text))
 		var s Set
 		to, err := dest.New(host, 1)
-		if s.Read(strings.NewReader(text)) == nil && err == nil && s.Match(to) == Direct && !strings.Contains(text, "direct") {
+		if s.Read(strings.NewReader(text)) == nil && err == nil && s.Match(to) == Direct && !strings.Contains(strings.ToLower(text), "direct") {
 			t.Fatal("left the tunnel with no direct rule")
 		}
 	})
 }
 
-func TestOnlyHostsOfLocalDomainsAreDirect(t *testing.T) {
-	s := &Set{Local: []string{"lan", "home.arpa"}}
-	testkit.Check(t, s.Add(Tunnel, "far.lan"))
-	for name, want := range map[string]Action{
-		"printer.lan": Direct, "NAS.home.arpa.": Direct, "far.lan": Tunnel, "news.example.lan": Tunnel,
+func TestPublishedListsLoadAsTheyAre(t *testing.T) {
+	for format, text := range map[string]string{
+		"plain":   "bank.test\n.gov.test\n192.0.2.0/24\n2001:db8::/32\n",
+		"hosts":   "127.0.0.1 localhost\n::1 ip6-localhost\n0.0.0.0 0.0.0.0\n0.0.0.0\tbank.test tax.gov.test\n",
+		"Adblock": "[Adblock Plus 2.0]\n! Title: banks\n||bank.test^\n||gov.test^\n",
+		"V2Ray":   "full:bank.test\ndomain:gov.test @local\n",
+		"Clash":   "payload:\n  - DOMAIN,bank.test\n  - '+.gov.test'\n  - IP-CIDR,192.0.2.0/24,no-resolve\n",
 	} {
-		if got := s.Match(dest.Addr{Name: name}); got != want {
-			t.Errorf("%s: got %v, want %v", name, got, want)
+		s := &Set{Default: Direct}
+		if err := s.ReadList(Tunnel, strings.NewReader(text)); err != nil {
+			t.Fatalf("%s: %v", format, err)
+		}
+		hostOnly := map[bool]Action{true: Direct, false: Tunnel}[format != "plain" && format != "Adblock"]
+		for name, want := range map[string]Action{"bank.test": Tunnel, "www.bank.test": hostOnly, "tax.gov.test": Tunnel, "other.test": Direct, "localhost": Direct} {
+			if got := s.Match(dest.Addr{Name: name}); got != want {
+				t.Errorf("%s: %s has action %d, want %d", format, name, got, want)
+			}
+		}
+	}
+}
+
+func TestAnEntryThatCannotBeObeyedNamesItsLine(t *testing.T) {
+	for _, line := range []string{"regexp:^a", "DOMAIN-KEYWORD,bank", "@@||a.test^", "a.test##.banner", "||a.test^$script", "a.test b.test", "192.0.2.1 192.0.2.9", "block a.test"} {
+		if err := new(Set).ReadList(Block, strings.NewReader("\n"+line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+			t.Errorf("%q: %v", line, err)
 		}
 	}
 }

@@ -40,6 +40,7 @@ func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Ad
 		return
 	}
 	defer conn.Close()
+	_ = conn.SetReadBuffer(front.DatagramBuffer)
 
 	control := udpio.Unmap(c.RemoteAddr().(*net.TCPAddr).AddrPort())
 	peer := control.Addr()

@@ -45,18 +45,21 @@ type sample struct {
 type Server struct {
 	current  func() report.Status
 	password front.Password
+	key      front.Password
 	mux      http.ServeMux
 
 	mu      sync.Mutex
 	samples []sample // oldest first
+	used    uint64   // bytes on all carriers so far, both ways
 }
 
 // NewServer returns a Server for the client whose Status method is current.
-func NewServer(current func() report.Status, password front.Password) *Server {
-	s := &Server{current: current, password: password}
+// With no password anybody may read it, but for relays' addresses, which take key.
+func NewServer(current func() report.Status, password, key front.Password) *Server {
+	s := &Server{current: current, password: password, key: key}
 	files, _ := fs.Sub(page, "page")
 	s.mux.Handle("GET /", http.FileServerFS(files))
-	s.mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, current()) })
+	s.mux.HandleFunc("GET "+Path, func(w http.ResponseWriter, r *http.Request) { writeJSON(w, s.statusFor(r)) })
 	s.mux.HandleFunc("GET /timeline.json", s.serveTimeline)
 	return s
 }
@@ -71,14 +74,39 @@ func (s *Server) Record(st report.Status) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var before map[uint32]uint64
+	if len(s.samples) > 0 {
+		before = s.samples[len(s.samples)-1].Carried
+	}
+	for _, c := range st.Carriers {
+		if was, open := before[c.ID]; open || c.State != report.Gone {
+			s.used += max(c.BytesSent+c.BytesReceived, was) - was
+		}
+	}
 	s.samples = append(s.samples[max(0, len(s.samples)+1-keptSamples):], point)
 }
 
-func (s *Server) serveTimeline(w http.ResponseWriter, _ *http.Request) {
+func (s *Server) serveTimeline(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
-	samples := slices.Clone(s.samples)
+	samples, used := slices.Clone(s.samples), s.used
 	s.mu.Unlock()
-	writeJSON(w, map[string]any{"status": s.current(), "samples": samples})
+	writeJSON(w, map[string]any{"status": s.statusFor(r), "samples": samples, "used": used})
+}
+
+func (s *Server) statusFor(r *http.Request) report.Status {
+	if _, guess, _ := r.BasicAuth(); s.password == "" && !s.key.Admits(guess) {
+		return HideRelays(s.current())
+	}
+	return s.current()
+}
+
+// HideRelays returns st without relays' addresses.
+func HideRelays(st report.Status) report.Status {
+	st.Carriers = slices.Clone(st.Carriers)
+	for i := range st.Carriers {
+		st.Carriers[i].Relay = ""
+	}
+	return st
 }
 
 func writeJSON(w http.ResponseWriter, v any) {

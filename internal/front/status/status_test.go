@@ -36,7 +36,7 @@ func requireAll(t *testing.T, text string, wanted ...string) {
 }
 
 func TestOtherSitesCannotReadIt(t *testing.T) {
-	s := NewServer(outage, "secret")
+	s := NewServer(outage, "secret", "key")
 	for _, tc := range []struct {
 		host, site, password string
 		want                 int
@@ -63,7 +63,7 @@ func TestOtherSitesCannotReadIt(t *testing.T) {
 }
 
 func TestFetchedStatusAsText(t *testing.T) {
-	server := httptest.NewServer(NewServer(outage, "secret"))
+	server := httptest.NewServer(NewServer(outage, "secret", "key"))
 	defer server.Close()
 	if _, err := Fetch(t.Context(), server.Listener.Addr().String(), ""); err == nil || !strings.Contains(err.Error(), "password") {
 		t.Errorf("with no password: %v", err)
@@ -75,8 +75,36 @@ func TestFetchedStatusAsText(t *testing.T) {
 	requireAll(t, text.String(), "no network: ", "(in 3m20s)", "1 of 6", "(in 9s)", "12.3 MB down", "standby none", "abandoned")
 }
 
+func TestRelaysAreShownOnlyForTheKey(t *testing.T) {
+	s := NewServer(outage, "", "key")
+	for _, guess := range []string{"", "wrong", "key"} {
+		for _, path := range []string{Path, "/timeline.json"} {
+			r, w := httptest.NewRequest(http.MethodGet, "http://127.0.0.1"+path, nil), httptest.NewRecorder()
+			r.SetBasicAuth("", guess)
+			s.ServeHTTP(w, r)
+			if w.Code != 200 || strings.Contains(w.Body.String(), "192.0.2.1") != (guess == "key") {
+				t.Errorf("%s with %q: status %d, %s", path, guess, w.Code, w.Body)
+			}
+		}
+	}
+}
+
+func TestDataUsedOutlastsItsCarriers(t *testing.T) {
+	s := NewServer(outage, "", "key")
+	for _, carriers := range [][]report.Carrier{
+		{{ID: 1, BytesSent: 10}},
+		{{ID: 1, BytesSent: 15, State: report.Gone}, {ID: 2, BytesReceived: 100}},
+		{{ID: 1, BytesSent: 15, State: report.Gone}, {ID: 2, BytesReceived: 200}},
+	} {
+		s.Record(report.Status{Carriers: carriers})
+	}
+	if s.used != 215 {
+		t.Errorf("%d bytes used, want 215", s.used)
+	}
+}
+
 func TestSamplesAreBounded(t *testing.T) {
-	s := NewServer(outage, "")
+	s := NewServer(outage, "", "key")
 	for n := range uint64(3 * keptSamples) {
 		s.Record(report.Status{BytesSent: n})
 	}
@@ -90,7 +118,7 @@ func TestPageInABrowser(t *testing.T) {
 	if err != nil {
 		t.Skip("needs chromium")
 	}
-	s := NewServer(outage, "")
+	s := NewServer(outage, "", "key")
 	s.Record(outage())
 	s.Record(outage())
 	server := httptest.NewServer(s)
@@ -99,7 +127,7 @@ func TestPageInABrowser(t *testing.T) {
 	args := []string{
 		"--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update",
 		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server",
-		"--user-data-dir=" + t.TempDir(), "--window-size=1100,800", "--virtual-time-budget=900", "--dump-dom", server.URL,
+		"--user-data-dir=" + t.TempDir(), "--window-size=1100,800", "--virtual-time-budget=900", "--dump-dom", server.URL + "/#key",
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
@@ -108,8 +136,11 @@ func TestPageInABrowser(t *testing.T) {
 	defer cancel()
 	dom, err := exec.CommandContext(ctx, chromium, args...).Output()
 	testkit.Check(t, err)
-	requireAll(t, string(dom), ">No network</h1>", "resume for 3:20 more", "Next dial in 0:09", "&lt;b&gt;nothing",
-		"192.0.2.1:443 quic", `<rect class="proven"`, `<rect class="abandoned"`, "1 of 6 used")
+	requireAll(t, string(dom), ">No network</h1>", "resume for 3:20 more", "Next try in 0:09", "&lt;b&gt;nothing",
+		"7 quic", `<rect class="proven"`, `<rect class="abandoned"`, "1 of 6 used")
+	if strings.Contains(string(dom), "192.0.2.1") {
+		t.Errorf("a relay's address is shown unasked:\n%s", dom)
+	}
 	if strings.Contains(string(dom), "NaN") {
 		t.Errorf("a coordinate is not a number:\n%s", dom)
 	}

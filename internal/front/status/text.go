@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,7 +65,7 @@ func WriteText(out io.Writer, st report.Status) error {
 	for _, c := range st.Carriers {
 		if c.State != report.Gone {
 			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d ms\t%.0f%%\t%s\t%s\n",
-				c.ID, c.Relay, c.Kind, c.State, c.RTT.Milliseconds(), 100*c.Loss, size(c.BytesReceived), size(c.BytesSent))
+				c.ID, cmp.Or(c.Relay, "hidden"), c.Kind, c.State, c.RTT.Milliseconds(), 100*c.Loss, size(c.BytesReceived), size(c.BytesSent))
 		}
 	}
 	return w.Flush()

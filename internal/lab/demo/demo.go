@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchway.example/larchway/internal/front/status"
+	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -143,7 +143,8 @@ func (d *demo) watch(ctx context.Context) error {
 		for ; told < len(events); told++ {
 			d.story.addSession(events[told])
 		}
-		if st, err := status.Fetch(ctx, d.client.Addr.String(), ""); err == nil {
+		address, _ := daemon.Find(d.client.StateDir) // until there is one, no status either
+		if st, err := address.Status(ctx); err == nil {
 			view.show(snapshot{time.Now(), st, d.bed.Box.Stats(), d.bed.Box.Flows(), d.user.Stats.Result()})
 		}
 		select {

@@ -194,6 +194,11 @@ func TestKilledClientLeavesTheDeviceBlocked(t *testing.T) {
 		t.Errorf("a failed start left the kill switch %q, %v", state, err)
 	}
 	start(t, c)
+	testkit.Check(t, c.Process.Signal(syscall.SIGHUP))
+	time.Sleep(time.Second) // long enough to stop, and lift the kill switch
+	if _, err := curl(t, c.Host, resolver, "http://site.test/"); err != nil {
+		t.Errorf("after the terminal closed: %v", err)
+	}
 	c.Kill()
 	requireBlocked("after a kill")
 	failToStart()

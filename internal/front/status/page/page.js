@@ -4,13 +4,13 @@
 const HEADLINES = {
   connecting: "Connecting",
   connected: "Connected",
-  limited: "Limited by freezing",
-  waiting_to_dial: "Waiting to dial",
+  limited: "Very slow: the network cuts every connection",
+  waiting_to_dial: "Waiting to reconnect",
   no_network: "No network",
-  no_exit: "No exit answers",
-  no_standby: "Connected, with no standby",
-  expired: "Session expired",
-  revoked: "Account revoked",
+  no_exit: "The service does not answer",
+  no_standby: "Connected; large uploads must wait",
+  expired: "Starting again after a long outage",
+  revoked: "This invite no longer works",
   closed: "Closed",
 };
 const LANE = 24; // the height of one carrier
@@ -85,7 +85,7 @@ function drawCarriers(status, samples, span) {
 
   carriers.forEach((c, row) => {
     const y = row * LANE + 2, height = LANE - 4, middle = y + height / 2;
-    draw(f.svg, "text", { class: "name", x: f.left - 8, y: middle, "text-anchor": "end" }, f.wide ? `${c.relay} ${c.kind}` : `${c.id} ${c.kind}`);
+    draw(f.svg, "text", { class: "name", x: f.left - 8, y: middle, "text-anchor": "end" }, `${(f.wide && byId("reveal").checked && c.relay) || c.id} ${c.kind}`);
     c.history.forEach((change, i) => {
       const start = Date.parse(change.time), end = i + 1 < c.history.length ? Date.parse(c.history[i + 1].time) : span.to;
       if (change.state === "closed" || end < span.from) return;
@@ -116,7 +116,7 @@ function deadlines(status, now) {
   const resume = Date.parse(status.resume_by) - now, dial = Date.parse(status.gate.next) - now;
   return [
     resume > 0 && `Open connections can resume for ${minutes(resume)} more.`,
-    dial > 0 && status.state !== "connected" && `Next dial in ${minutes(dial)}.`,
+    dial > 0 && status.state !== "connected" && `Next try in ${minutes(dial)}.`,
   ].filter(Boolean).join(" ");
 }
 
@@ -130,7 +130,14 @@ function showFigures(figures) {
   }));
 }
 
-function render(status, samples) {
+function showWarning(status) {
+  byId("warning").hidden = !byId("reveal").checked;
+  byId("warning").textContent = (status.carriers ?? []).some((c) => !c.relay)
+    ? "To see addresses here, open the link that “larchway status --relays” prints."
+    : "Do not share these addresses or a picture of them: a censor who sees them can block them.";
+}
+
+function render(status, samples, used) {
   const now = Date.parse(status.time);
   const first = Math.min(now - SPAN_MS.least, (samples[0]?.time ?? now) - 1e3);
   const span = { from: Math.max(first, now - SPAN_MS.most), to: now };
@@ -144,10 +151,11 @@ function render(status, samples) {
     "Down": scaled(down.at(-1)?.[1] ?? 0, "bit/s"),
     "Up": scaled(up.at(-1)?.[1] ?? 0, "bit/s"),
     "Round trip, loss": `${millis(status.rtt_ns)}, ${percent(status.loss)}`,
-    "Streams": status.streams,
-    "Dial budget": `${status.gate.recent?.length ?? 0} of ${status.gate.limit} used`,
-    "Exit, standby": `${status.exit ?? "none"}, ${status.standby ?? "none"}`,
+    "Data used": `${scaled(used, "B")} for ${scaled(status.bytes_sent + status.bytes_received, "B")} of yours`,
+    "Open connections": status.streams,
+    "Tries this minute": `${status.gate.recent?.length ?? 0} of ${status.gate.limit} used`,
   });
+  showWarning(status);
   drawCarriers(status, samples, span);
   drawSeries("rate", 90, span, highest(1e4, [...down, ...up]), (v) => scaled(v, "bit/s"), { down, up });
   drawSeries("loss", 56, span, highest(0.5, loss), percent, { loss });
@@ -159,12 +167,17 @@ async function refresh() {
   let timeline;
   try {
     // location.origin drops any password in the address, which fetch would refuse.
-    timeline = await (await fetch(`${location.origin}/timeline.json`, { signal: AbortSignal.timeout(3000) })).json();
+    timeline = await (await fetch(`${location.origin}/timeline.json`, { headers, signal: AbortSignal.timeout(3000) })).json();
   } catch {
     showHeader("gone", "The client is not running", "What is drawn below is the last that it reported.", "");
     return;
   }
-  render(timeline.status, (timeline.samples ?? []).map((s) => ({ ...s, time: Date.parse(s.time) })));
+  render(timeline.status, (timeline.samples ?? []).map((s) => ({ ...s, time: Date.parse(s.time) })), timeline.used);
 }
 
+// The link may carry the key for relays' addresses. It leaves the address bar, where a picture would show it.
+const headers = location.hash ? { Authorization: `Basic ${btoa(`:${location.hash.slice(1)}`)}` } : {};
+if (location.hash) history.replaceState(null, "", location.pathname);
+byId("proxy").textContent = location.host;
+byId("chrome").textContent = `--proxy-server=socks5://${location.host}`;
 refresh();

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// ruleFlags are the client's flags that say what is tunnelled.
+type ruleFlags struct {
+	files      []string
+	tunnelOnly bool
+	actions    []*actionFlags
+}
+
+type actionFlags struct {
+	action          rules.Action
+	name, usage     string
+	patterns, lists []string
+}
+
+func (f *ruleFlags) add(flags *pflag.FlagSet) {
+	f.actions = []*actionFlags{
+		{action: rules.Direct, name: "direct", usage: "reach outside the tunnel"},
+		{action: rules.Tunnel, name: "tunnel", usage: "reach through the tunnel"},
+		{action: rules.Block, name: "block", usage: "refuse"},
+	}
+	for _, a := range f.actions {
+		flags.StringSliceVar(&a.patterns, a.name, nil, a.usage+" this domain or address range, `PATTERN` (repeatable)")
+		flags.StringArrayVar(&a.lists, a.name+"-file", nil, a.usage+" every domain and range listed in `FILE` (repeatable)")
+	}
+	flags.StringArrayVar(&f.files, "rules", nil, "read lines such as \"direct bank.example\" from `FILE` (repeatable)")
+	flags.BoolVar(&f.tunnelOnly, "tunnel-only", false, "tunnel only what a tunnel rule names, and reach the rest directly")
+}
+
+// read adds rules from the weakest source to the strongest: published lists, the
+// user's own files, and flags. A valid resolver is always tunnelled.
+func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
+	set := new(rules.Set)
+	var errs []error
+	tunnels := len(f.files) > 0
+	for _, a := range f.actions {
+		tunnels = tunnels || a.action == rules.Tunnel && len(a.lists)+len(a.patterns) > 0
+		errs = append(errs, readEach(a.lists, func(r io.Reader) error { return set.ReadList(a.action, r) }))
+	}
+	errs = append(errs, readEach(f.files, set.Read))
+	for _, a := range f.actions {
+		if i := slices.IndexFunc(a.patterns, looksLikeFile); i >= 0 {
+			return nil, fmt.Errorf("--%s takes a domain or range, and %q looks like a file; use --%[1]s-file, or end a domain with a dot", a.name, a.patterns[i])
+		}
+		errs = append(errs, set.Add(a.action, a.patterns...))
+	}
+	if f.tunnelOnly {
+		if set.Default = rules.Direct; !tunnels {
+			return nil, errors.New("--tunnel-only would tunnel nothing; name sites with --tunnel, --tunnel-file or --rules")
+		}
+		if resolver.IsValid() {
+			errs = append(errs, set.Add(rules.Tunnel, resolver.String()))
+		}
+	}
+	return set, errors.Join(errs...)
+}
+
+func looksLikeFile(pattern string) bool {
+	info, err := os.Stat(pattern)
+	extensions := []string{".txt", ".lst", ".list", ".csv", ".conf", ".yaml", ".json"} // none is a top-level domain
+	return err == nil && info.Mode().IsRegular() || slices.Contains(extensions, strings.ToLower(filepath.Ext(pattern)))
+}
+
+func readEach(paths []string, read func(io.Reader) error) error {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(read(file), file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/testkit"
+)
+
+func TestSpacesAroundAPasswordAreNotPartOfIt(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testkit.Check(t, os.WriteFile("secret", []byte("\n two words \t\r\n"), 0o600))
+	equal(t, "password", testkit.Must(readPassword("secret")), "two words")
+}
+
+func TestRuleFlags(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testkit.Check(t, os.WriteFile("sites.ru", []byte("news.test\n"), 0o600))
+	read := func(args string) (*rules.Set, error) {
+		var f ruleFlags
+		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+		f.add(flags)
+		testkit.Check(t, flags.Parse(strings.Fields(args)))
+		return f.read(netip.Addr{})
+	}
+	for args, want := range map[string]string{
+		"--direct sites.ru": "use --direct-file", "--block missing.txt": "use --block-file",
+		"--rules sites.ru": "give a plain list to", "--tunnel-only": "would tunnel nothing",
+	} {
+		if _, err := read(args); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want an error with %q", args, err, want)
+		}
+	}
+	set := testkit.Must(read("--tunnel-only --tunnel-file sites.ru --block ads.news.test"))
+	for name, want := range map[string]rules.Action{"www.news.test": rules.Tunnel, "ads.news.test": rules.Block, "other.test": rules.Direct} {
+		equal(t, name, set.Match(dest.Addr{Name: name}), want)
+	}
+}
