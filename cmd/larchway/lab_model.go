@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -20,6 +22,7 @@ func init() {
 		paths, seeds int
 		first        uint64
 		length       time.Duration
+		pool         bool
 	)
 	cmd := &cobra.Command{
 		Use:   "model NETWORK...",
@@ -34,6 +37,7 @@ func init() {
 			}
 			results := make([]model.Result, len(networks)*seeds)
 			var runs errgroup.Group
+			runs.SetLimit(runtime.GOMAXPROCS(0))
 			for i := range results {
 				runs.Go(func() (err error) {
 					results[i], err = model.Measure(networks[i/seeds], job, paths, length, first+uint64(i%seeds))
@@ -43,13 +47,22 @@ func init() {
 			if err := runs.Wait(); err != nil {
 				return err
 			}
+			rows := seeds
+			if pool {
+				var pooled []model.Result
+				for runs := range slices.Chunk(results, seeds) {
+					pooled = append(pooled, model.Pool(runs))
+				}
+				results, rows = pooled, 1
+			}
 			out := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(out, "network\tfetch p50/p99 s\tpage p50/p95 s\tcall\tMbit/s\tstall s\tneighbour\twire\toffered")
+			fmt.Fprintln(out, "network\tfetch p50/p99/p99.9 s\tpage p50/p95 s\tcall\tMbit/s\tstall s\tneighbour\twire\toffered\tpackets/s up/down\trun")
 			for i, r := range results {
-				fmt.Fprintf(out, "%s\t%.3f/%.3f\t%.2f/%.2f\t%.1f%%\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", networks[i/seeds],
-					seconds(r.Fetches.Percentile(0.5)), seconds(r.Fetches.Percentile(0.99)),
+				fmt.Fprintf(out, "%s\t%.3f/%.3f/%.3f\t%.2f/%.2f\t%.2f%%\t%.2f\t%.2f\t%.2f\t%.3f\t%.2f\t%.0f/%.0f\t%.1f\n",
+					networks[i/rows],
+					seconds(r.Fetches.Percentile(0.5)), seconds(r.Fetches.Percentile(0.99)), seconds(r.Fetches.Percentile(0.999)),
 					seconds(r.Pages.Percentile(0.5)), seconds(r.Pages.Percentile(0.95)),
-					100*r.OnTime, r.Transfer, r.Stall.Seconds(), r.Neighbour, r.Wire, r.Offered)
+					100*r.OnTime, r.Transfer, r.Stall.Seconds(), r.Neighbour, r.Wire, r.Offered, r.Up, r.Down, r.Run)
 			}
 			return out.Flush()
 		},
@@ -59,6 +72,7 @@ func init() {
 	cmd.Flags().IntVar(&seeds, "seeds", 1, "runs on each network")
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the first run's seed")
 	cmd.Flags().DurationVar(&length, "for", 200*time.Second, "virtual length of a run")
+	cmd.Flags().BoolVar(&pool, "pool", false, "print one row for each network, over all its runs")
 	lab.AddCommand(cmd)
 }
 

@@ -89,6 +89,22 @@ func (p *Pair) Page(waits *Waits, page traffic.Page) {
 	})
 }
 
+// Video gets two seconds of 2 Mbit/s at a time on one stream, for d.
+func (p *Pair) Video(waits *Waits, d time.Duration) {
+	const length, size = 2 * time.Second, 500_000
+	w, end := p.w, p.w.Now+d
+	var segment func(*Conn)
+	segment = func(c *Conn) {
+		done, next := waits.start(w), w.Now+length
+		c.Ask(traffic.RequestSize, size, func() {
+			if done(); next < end {
+				w.After(next-w.Now, func() { segment(c) })
+			}
+		})
+	}
+	p.secure(segment)
+}
+
 // Every calls f at random times that are gap apart on average, for d.
 func (w *World) Every(gap, d time.Duration, f func()) {
 	for at := time.Duration(0); at < d; at += time.Duration(w.Random.ExpFloat64() * float64(gap)) {
@@ -116,8 +132,9 @@ func (p *Pair) Call(d time.Duration) *Call {
 			}
 			arrived[i]()
 		}
-		for at := time.Duration(0); at < d; at += traffic.PacketInterval {
-			w.After(at, func() {
+		phase := time.Duration(w.Random.Int64N(int64(traffic.PacketInterval)))
+		for at := phase; at < d; at += traffic.PacketInterval {
+			w.After(at+time.Duration(w.Random.Int64N(int64(timerSlop))), func() {
 				payload := make([]byte, traffic.PacketSize+7) // with an IPv4 address
 				binary.BigEndian.PutUint32(payload, uint32(len(arrived)))
 				arrived = append(arrived, call.Delays.start(w))

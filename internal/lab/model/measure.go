@@ -10,11 +10,14 @@ import (
 )
 
 // Jobs names what Measure can run.
-var Jobs = []string{"main", "main-upload", "big-pages", "browse", "download", "upload", "two-sessions", "beside-tcp", "after-tcp"}
+var Jobs = []string{
+	"main", "main-upload", "big-pages", "browse", "download", "upload", "two-sessions", "beside-tcp", "after-tcp",
+	"call", "video", "pages", "newcomer", "occasional",
+}
 
 // Result is what a job experienced. Rates are in Mbit/s.
 type Result struct {
-	Fetches, Pages Waits
+	Fetches, Pages Waits // a video's segments count as pages
 	OnTime         float64
 	Transfer       float64
 	Stall          time.Duration
@@ -22,9 +25,13 @@ type Result struct {
 	// Wire is the bytes sent for each byte of payload, and Offered the bytes
 	// sent downstream for each that the bottleneck passed.
 	Wire, Offered float64
+	// Up and Down are packets a second. Run is how many of those sent down
+	// leave together on one path, on average.
+	Up, Down, Run float64
 }
 
-// Measure runs a job for d on that many paths, after a warm-up of 3 s.
+// Measure runs a job for d on that many paths, after a warm-up of 3 s. A
+// newcomer has none.
 func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result, error) {
 	w, err := New(spec, seed)
 	if err != nil {
@@ -42,25 +49,41 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	}
 	p := w.Connect(paths)
 	p.Replace = true
-	if job != "browse" {
-		transfer = p.Transfer(job == "upload")
-	}
-	w.Run(3 * time.Second)
-
 	switch job {
-	case "main", "main-upload", "big-pages", "browse":
+	case "newcomer":
+	case "browse", "call", "video", "pages", "occasional":
+		w.Run(3 * time.Second)
+	default:
+		transfer = p.Transfer(job == "upload")
+		w.Run(3 * time.Second)
+	}
+
+	fetch, page := func() { p.Fetch(&r.Fetches) }, func() { p.Page(&r.Pages, traffic.SmallPage) }
+	switch job {
+	case "main", "main-upload", "browse":
 		if job == "main-upload" {
 			neighbour = &p.Transfer(true).Read
 		}
 		call = p.Call(d)
-		w.Every(200*time.Millisecond, d, func() { p.Fetch(&r.Fetches) })
-		if job != "big-pages" {
-			w.Every(time.Second, d, func() { p.Page(&r.Pages, traffic.SmallPage) })
-			break
-		}
+		w.Every(200*time.Millisecond, d, fetch)
+		w.Every(time.Second, d, page)
+	case "big-pages":
+		call = p.Call(d)
+		w.Every(200*time.Millisecond, d, fetch)
 		for at := time.Duration(0); at < d; at += 5 * time.Second {
 			w.After(at, func() { p.Page(&r.Pages, traffic.BigPage) })
 		}
+	case "call":
+		call = p.Call(d)
+	case "video":
+		p.Video(&r.Pages, d)
+	case "pages":
+		w.Every(5*time.Second, d, page)
+	case "newcomer":
+		w.Every(time.Second, d, fetch)
+	case "occasional":
+		w.Every(10*time.Second, d, fetch)
+		w.Every(20*time.Second, d, page)
 	case "two-sessions":
 		neighbour = &w.Connect(paths).Transfer(false).Read
 	case "beside-tcp":
@@ -70,7 +93,7 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 		return r, fmt.Errorf("unknown job %q: choose from %v", job, Jobs)
 	}
 
-	transferred, beside := transfer.Read, *neighbour
+	transferred, beside, before := transfer.Read, *neighbour, w.Stats()
 	transfer.Stall = 0
 	w.Run(d)
 	megabits := func(n uint64) float64 { return float64(n) * 8 / 1e6 / d.Seconds() }
@@ -79,8 +102,30 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	r.Wire = float64(stats.WireBytes()) / float64(p.Client.Stats().PayloadReceived+p.Exit.Stats().PayloadReceived+*neighbour)
 	down := stats.Traffic[middlebox.Down]
 	r.Offered = float64(down.Offered.Bytes) / float64(down.Passed().Bytes)
+	packets := func(dir middlebox.Dir) float64 {
+		return float64(stats.Traffic[dir].Offered.Packets-before.Traffic[dir].Offered.Packets) / d.Seconds()
+	}
+	r.Up, r.Down, r.Run = packets(middlebox.Up), packets(middlebox.Down), float64(p.Exit.packets)/float64(p.Exit.runs)
 
-	w.Run(min(d/4, 10*time.Second)) // for the last arrivals to finish
+	w.Run(min(max(d/4, 3*time.Second), 10*time.Second)) // for the last arrivals to finish
 	r.OnTime = call.OnTime(w.oneWay + traffic.Slack)
 	return r, errors.Join(w.Faults...)
+}
+
+// Pool returns the waits of all the runs, and the means of their other figures.
+func Pool(runs []Result) (all Result) {
+	n := float64(len(runs))
+	for _, r := range runs {
+		all.Fetches, all.Pages = append(all.Fetches, r.Fetches...), append(all.Pages, r.Pages...)
+		all.Stall += r.Stall / time.Duration(n)
+		all.OnTime += r.OnTime / n
+		all.Transfer += r.Transfer / n
+		all.Neighbour += r.Neighbour / n
+		all.Wire += r.Wire / n
+		all.Offered += r.Offered / n
+		all.Up += r.Up / n
+		all.Down += r.Down / n
+		all.Run += r.Run / n
+	}
+	return all
 }

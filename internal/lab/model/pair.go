@@ -50,6 +50,11 @@ type End struct {
 	busy    bool
 	paused  bool
 	backlog []func() // arrivals during the pause
+
+	// A run is full packets that leave at one instant on one path, and the one after them.
+	packets, runs int
+	last          session.Packet
+	lastAt        time.Duration
 }
 
 // Connect starts a session on that many paths.
@@ -156,6 +161,10 @@ func (e *End) carrier(id session.PathID) func(size int, arrive func()) {
 
 func (e *End) transmit(p session.Packet, packet []byte) {
 	w, peer := e.pair.w, e.peer
+	if e.packets++; p.Path != e.last.Path || e.last.Len < session.MaxPacket || w.Now != e.lastAt {
+		e.runs++
+	}
+	e.last, e.lastAt = p, w.Now
 	arrive := func() {
 		peer.join(p.Path)
 		if err := peer.HandlePacket(w.Now, p.Path, p.Number, packet); err != nil {
