@@ -40,7 +40,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	e.ledger.Lapse(now, uint64(account.ID), h)
 	e.expireIfDue(now)
 	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
-	w.IPv6 = true
+	w.IPv6 = x.env.Egress.HasIPv6()
 	switch w.Verdict {
 	case join.Answer:
 		_, linked := x.env.Mesh.Neighbour(h.Primary)

@@ -51,6 +51,7 @@ type Mesh interface {
 type Egress interface {
 	Connect(dest.Addr, egress.Tunnel) Connection
 	NewFlow(egress.FlowOwner) Association
+	HasIPv6() bool
 }
 
 // A Connection is as an [egress.TCP].
@@ -92,6 +93,7 @@ func (systemRandom) Uint64() uint64 { return rand.Uint64() }
 type systemEgress struct{ real *egress.Egress }
 
 func (e systemEgress) Connect(to dest.Addr, t egress.Tunnel) Connection { return e.real.Connect(to, t) }
+func (e systemEgress) HasIPv6() bool                                    { return e.real.HasIPv6() }
 func (e systemEgress) NewFlow(o egress.FlowOwner) Association           { return e.real.NewFlow(o) }
 
 type trunkOutbox struct {

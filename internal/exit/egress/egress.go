@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/reach"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/tcpsock"
@@ -51,20 +52,20 @@ type Config struct {
 
 // Egress is safe for concurrent use.
 type Egress struct {
-	cfg      Config
-	resolver *net.Resolver
-	dialer   net.Dialer
-	dials    *rate.Limiter // beyond each session's own
-	own      atomic.Pointer[ownAddrs]
-	exits    atomic.Pointer[[]netip.Addr]
-	maxSend  int // the kernel grants no larger send buffer
-	ports    *ports
-	strays   atomic.Uint64
+	cfg     Config
+	names   *reach.Names
+	dialer  net.Dialer
+	dials   *rate.Limiter // beyond each session's own
+	own     atomic.Pointer[ownAddrs]
+	exits   atomic.Pointer[[]netip.Addr]
+	maxSend int // the kernel grants no larger send buffer
+	ports   *ports
+	strays  atomic.Uint64
 }
 
 // New returns an Egress with the given policy.
 func New(cfg Config) *Egress {
-	e := &Egress{cfg: cfg, resolver: net.DefaultResolver, dials: newSharedDials()}
+	e := &Egress{cfg: cfg, names: reach.New(cfg.Resolver, cfg.Source), dials: newSharedDials()}
 	e.maxSend = sendLimit()
 	if cfg.Watching == nil {
 		cfg.Watching = func(int) {}
@@ -73,12 +74,7 @@ func New(cfg Config) *Egress {
 	limit := min(cfg.Descriptors/3, ephemeralPorts()*3/4)
 	e.ports = newPorts(limit, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
 	cfg.Shares.Add(e.ports.quota)
-	if cfg.Resolver.IsValid() {
-		e.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, cfg.Resolver.String())
-		}}
-	}
-	e.dialer = net.Dialer{Timeout: dialTimeout, KeepAlive: time.Minute, Resolver: e.resolver, Control: e.control}
+	e.dialer = net.Dialer{KeepAlive: time.Minute, Control: e.control}
 	return e
 }
 
@@ -107,12 +103,34 @@ func (e *Egress) control(_, address string, raw syscall.RawConn) error {
 	return nil
 }
 
+// dialTCP blocks until one of the destination's addresses has answered.
+func (e *Egress) dialTCP(ctx context.Context, to dest.Addr) (*net.TCPConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dial := func(ctx context.Context, addr netip.AddrPort) (*net.TCPConn, error) {
+		return e.dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, addr)
+	}
+	if to.Name == "" {
+		return dial(ctx, to.AddrPort())
+	}
+	return reach.Dial(ctx, e.names, to.Name, to.Port, dial)
+}
+
+// chooseUDP blocks until it has an address of to's name that may be sent to.
+func (e *Egress) chooseUDP(ctx context.Context, to dest.Addr) (netip.AddrPort, error) {
+	return e.names.Choose(ctx, to.Name, to.Port, func(addr netip.AddrPort) error {
+		if !e.Permits(addr) {
+			return errForbidden
+		}
+		return nil
+	})
+}
+
 func (e *Egress) dial(ctx context.Context, to dest.Addr) (*socket, error) {
-	c, err := e.dialer.DialContext(ctx, "tcp", to.String())
+	tcp, err := e.dialTCP(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	tcp := c.(*net.TCPConn)
 	conn := new(socket)
 	if conn.Conn, err = tcpsock.Wrap(tcp); err != nil {
 		return nil, err

@@ -81,12 +81,21 @@ type ownAddrs struct {
 }
 
 func (e *Egress) isOwn(ip netip.Addr) bool {
+	return ip == e.cfg.Public.Unmap() || ip == e.cfg.Source.Unmap() || slices.Contains(e.ownAddrs(), ip)
+}
+
+// HasIPv6 reports whether the machine has an address from which to reach IPv6 destinations.
+func (e *Egress) HasIPv6() bool {
+	return slices.ContainsFunc(e.ownAddrs(), func(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() })
+}
+
+func (e *Egress) ownAddrs() []netip.Addr {
 	own := e.own.Load()
 	if own == nil || time.Since(own.read) > 5*time.Second {
 		own = readOwnAddrs(own)
 		e.own.Store(own)
 	}
-	return ip == e.cfg.Public.Unmap() || ip == e.cfg.Source.Unmap() || slices.Contains(own.addrs, ip)
+	return own.addrs
 }
 
 // readOwnAddrs keeps the previous list if the system will not give a new one.

@@ -148,17 +148,14 @@ func (f *Flow) nameLocked(to dest.Addr) *name {
 func (f *Flow) resolve(n *name) {
 	ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
 	defer cancel()
-	ips, _ := f.egress.resolver.LookupNetIP(ctx, "ip", n.dest.Name) // UDP has no way to report an error
+	addr, err := f.egress.chooseUDP(ctx, n.dest) // UDP has no way to report an error
 	f.owner.Release()
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.expires = time.Now().Add(failedNameLife)
-	for _, ip := range ips {
-		if addr := netip.AddrPortFrom(ip.Unmap(), n.dest.Port); f.egress.Permits(addr) {
-			n.addr, n.expires = addr, time.Now().Add(nameLife)
-			break
-		}
+	if err == nil {
+		n.addr, n.expires = addr, time.Now().Add(nameLife)
 	}
 	for _, p := range n.queue {
 		f.waiting -= len(p) + queueOverhead

@@ -160,6 +160,9 @@ type echo struct {
 	closed bool
 }
 
+// HasIPv6 implements exit.Egress.
+func (r *exitRun) HasIPv6() bool { return true }
+
 // NewFlow implements exit.Egress.
 func (r *exitRun) NewFlow(owner egress.FlowOwner) exit.Association {
 	return &echo{exit: r, owner: owner}
