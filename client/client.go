@@ -143,6 +143,14 @@ func (c *Client) Status() Status {
 	return c.pilot.Status(now, time.Now())
 }
 
+// ExitReachesIPv6 reports whether the exit can connect to IPv6 addresses. It is
+// true until an exit has said.
+func (c *Client) ExitReachesIPv6() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pilot.ExitReachesIPv6()
+}
+
 // Wake tells the Client that the machine has changed networks, so that it need
 // not find out by silence. It notices sleep by itself.
 func (c *Client) Wake() {

@@ -29,12 +29,13 @@ type Status struct {
 	// session has no carrier.
 	ResumeBy time.Time `json:"resume_by,omitzero"`
 
-	Exit    uint16 `json:"exit,omitempty"`
-	Standby uint16 `json:"standby,omitempty"`
-	Epoch   uint64 `json:"epoch,omitempty"`
-	Idle    bool   `json:"idle"` // only keep-alives are sent
-	Streams int    `json:"streams"`
-	Relays  int    `json:"relays"` // how many the client knows
+	Exit     uint16 `json:"exit,omitempty"`
+	Standby  uint16 `json:"standby,omitempty"`
+	Epoch    uint64 `json:"epoch,omitempty"`
+	ExitIPv6 bool   `json:"exit_ipv6"` // the exit reaches IPv6 destinations, or has not said
+	Idle     bool   `json:"idle"`      // only keep-alives are sent
+	Streams  int    `json:"streams"`
+	Relays   int    `json:"relays"` // how many the client knows
 
 	BytesSent     uint64        `json:"bytes_sent"` // payload, over all sessions so far
 	BytesReceived uint64        `json:"bytes_received"`

@@ -41,9 +41,11 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	e.expireIfDue(now)
 	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
 	w.IPv6 = x.env.Egress.HasIPv6()
+	primary, linked := x.env.Mesh.Neighbour(h.Primary)
+	standby, _ := x.env.Mesh.Neighbour(h.Standby)
+	w.PrimaryGone, w.StandbyGone = primary.Gone, standby.Gone
 	switch w.Verdict {
 	case join.Answer:
-		_, linked := x.env.Mesh.Neighbour(h.Primary)
 		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, !x.hasCPU()
 	case join.Accepted:
 		if refusal, refused := x.refuse(e, h, account, overloaded); refused {

@@ -8,6 +8,7 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/failover"
 	"larchway.example/larchway/internal/session/health"
 )
 
@@ -95,7 +96,7 @@ func (p *Pilot) weighSilence(now Time, l *link) {
 	if l.judged || p.lull.began > 0 {
 		return
 	}
-	if p.troubled || l.hushed {
+	if p.sessions.Troubled() || l.hushed {
 		if l.mute(now) && !l.proven && p.patience(now, l) == 0 {
 			p.suspect(l)
 		}
@@ -104,8 +105,10 @@ func (p *Pilot) weighSilence(now Time, l *link) {
 	if !p.due(now, max(l.changed+p.patience(now, l), p.recovered+revivalGrace)) {
 		return
 	}
-	outlived := func(t *tunnel) bool { return t.heard > min(l.changed-health.MinGap, l.heard+2*health.MaxGap) }
-	if !slices.ContainsFunc(p.tunnels, outlived) {
+	outlived := func(t *failover.Session) bool {
+		return t.Heard() > min(l.changed-health.MinGap, l.heard+2*health.MaxGap)
+	}
+	if !slices.ContainsFunc(p.sessions.All(), outlived) {
 		// The exit has been as silent, and may be to blame.
 		if !p.inUse() {
 			p.probeAll(now)
@@ -248,7 +251,7 @@ func (p *Pilot) setThrifty(on bool) {
 		name = report.FreezeDetected
 	}
 	p.log(report.Event{Name: name})
-	for _, t := range p.tunnels {
-		t.core.SetThrifty(on)
+	for _, t := range p.sessions.All() {
+		t.Core.SetThrifty(on)
 	}
 }

@@ -66,10 +66,10 @@ func (p *Pilot) spent(now Time, l *link) bool {
 		return true
 	case !l.up():
 		return false
-	case !l.delivering() && p.cutOff():
+	case !l.delivering() && p.sessions.OtherRelays():
 		return now >= l.dialled+promptAnswer
 	case l.state == report.Abandoned:
-		return l.kind == carrier.QUIC && l.mute(now) && !l.scout && p.troubled && p.due(now, l.changed+p.patience(now, l))
+		return l.kind == carrier.QUIC && l.mute(now) && !l.scout && p.sessions.Troubled() && p.due(now, l.changed+p.patience(now, l))
 	case l.throttled():
 		return true
 	case l.kind == carrier.TLS && !l.relay.TLSOnly:

@@ -66,8 +66,8 @@ func (l *link) workedAt() Time {
 
 // recallPath keeps what the cores know of l. After a drain one of two may be idle.
 func (l *link) recallPath() {
-	for _, j := range l.joints {
-		status, _ := j.pathStatus()
+	for _, j := range l.joints() {
+		status, _ := j.Status()
 		l.worked = max(l.worked, status.Worked)
 	}
 }

@@ -21,7 +21,7 @@ func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
 	d.last, d.starting = now, true
 	d.wanted, d.luck = session.Never, p.rng.Float64()
 
-	l := &link{id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
+	l := &link{joins: p.joins, id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
 	if l.flow.sure, l.flow.first = now, !d.everUp && d.count == 1; !p.exposure.left {
 		l.flow.public = p.exposure.public
 	}

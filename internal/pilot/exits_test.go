@@ -110,8 +110,8 @@ func TestPrimaryRestarts(t *testing.T) {
 func TestBothExitsDie(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		cut := w.busy()
-		w.standby().Kill()
-		w.primary().Kill()
+		w.standby().Crash()
+		w.primary().Crash()
 		took := w.until(15*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
 		w.mustFetch(1000, 5*second)
 		if cut.reason() != "lost" {

@@ -24,13 +24,13 @@ func (l *link) Held() bool                 { return l.held }
 func (p *Pilot) Links() []*Link                   { return slices.Clone(p.links) }
 func (p *Pilot) Leader() *Link                    { return p.lull.leader }
 func (p *Pilot) Lulled() bool                     { return p.lull.on && p.lull.began <= 0 }
-func (p *Pilot) Sessions() int                    { return len(p.tunnels) }
-func (p *Pilot) Exits() (primary, standby uint16) { return p.lead().exit, p.lead().standby }
+func (p *Pilot) Sessions() int                    { return len(p.sessions.All()) }
+func (p *Pilot) Exits() (primary, standby uint16) { return p.sessions.Lead().Exits() }
 func (p *Pilot) Record() *dial.Record             { return &p.record }
 func (p *Pilot) Knows(addr netip.AddrPort) bool   { return p.dir.Listed(addr) }
 
 func (p *Pilot) CloseLink(now Time, l *Link) { p.close(now, l, "silent") }
-func (p *Pilot) DropJoint(now Time, l *Link) { p.dropJoint(now, l.joints[0]) }
+func (p *Pilot) DropJoint(now Time, l *Link) { p.joins.Drop(now, l.joints()[0]) }
 func (p *Pilot) Ping(now Time, l *Link)      { p.ping(now, l) }
-func (p *Pilot) TakeOver(now Time)           { p.takeOver(now, p.lead()) }
+func (p *Pilot) TakeOver(now Time)           { p.sessions.Lead().TakeOver(now) }
 func (p *Pilot) Hear(now Time, l *Link)      { p.hear(now, l) }

@@ -268,7 +268,7 @@ func (p *Pilot) explainSilence(now Time) {
 // what a silence or a new address has exposed, which another process could not clear.
 func (p *Pilot) GateAges(now Time) []time.Duration {
 	ages := p.gate.Ages(now)
-	silent := p.dialler.everUp && p.stranded(now) && p.stopped == ""
+	silent := p.dialler.everUp && p.stranded(now) && p.sessions.Stopped() == ""
 	lasting := func(f *flow) bool {
 		return silent || f.last > f.sure+staleFlow || f.public.IsValid() && f.public != p.exposure.public
 	}

@@ -43,6 +43,7 @@ const (
 func (p *Pilot) Wake(now Time) {
 	p.explainSilence(now)
 	p.hush(now)
+	p.sessions.Wake(now)
 	p.woke, p.dialler.burst, p.dialler.heartened, p.dialler.udpWorked = now, 0, false, false
 	p.dialler.tcpWorked, p.pace = false, pace{}
 	p.probeAll(now)
@@ -236,8 +237,8 @@ func (p *Pilot) unhush(now Time, public netip.Addr) {
 }
 
 func (p *Pilot) probeAll(now Time) {
-	for _, t := range p.tunnels {
-		t.core.Wake(now)
+	for _, t := range p.sessions.All() {
+		t.Core.Wake(now)
 	}
 }
 

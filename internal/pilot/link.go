@@ -10,6 +10,7 @@ import (
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/joiner"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -19,8 +20,6 @@ const (
 	muteAfter = 2100 * time.Millisecond
 	// askedPatience is how long a link may be silent after it has sent anything.
 	askedPatience = 2300 * time.Millisecond
-	// joinPatience is how long a join may stay unanswered while others deliver.
-	joinPatience = 2700 * time.Millisecond
 	// parkFor is how long an abandoned link is kept in the hope that it revives.
 	parkFor = 70 * time.Second
 	// parkBriefly replaces parkFor in an idle session, since probes wake the radio,
@@ -63,8 +62,7 @@ type link struct {
 	reborn   Time // when it set out as a flow that is surely new, until that is counted
 	scouted  Time // when it last stopped being one
 
-	joints   []*joint
-	nextSlot join.Slot
+	joins *joiner.Table
 
 	draining         bool
 	noExit           bool   // since it last delivered, the relay said that it cannot reach the exit
@@ -89,6 +87,18 @@ func (p *Pilot) link(id CarrierID) *link {
 // openLinks returns a copy of p.links, so that the caller can close some.
 func (p *Pilot) openLinks() []*link { return slices.Clone(p.links) }
 
+func (l *link) joints() []*joiner.Join { return l.joins.On(l.id) }
+
+// pathStatus returns the core's figures for l's newest path.
+func (l *link) pathStatus() (session.PathStatus, bool) {
+	for _, j := range slices.Backward(l.joints()) {
+		if status, ok := j.Status(); ok {
+			return status, true
+		}
+	}
+	return session.PathStatus{}, false
+}
+
 func (l *link) up() bool { return l.state != report.Dialling && l.state != report.Gone }
 
 func (l *link) delivering() bool { return l.state == report.Trial || l.state == report.Proven }
@@ -98,7 +108,7 @@ func (l *link) carried() uint64 { return l.bytesReceived + l.bytesSentWhenHeard 
 
 // hasPath reports whether some session could send through l.
 func (l *link) hasPath() bool {
-	return slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys != nil && j.state != session.Abandoned })
+	return slices.ContainsFunc(l.joints(), func(j *joiner.Join) bool { return j.Keys != nil && j.State != session.Abandoned })
 }
 
 // alive reports whether the relay can be reached through l, as far as is known.
@@ -123,7 +133,7 @@ func (l *link) vouchedForBy(m carrier.Message) bool {
 	if unasked := m.Type == carrier.Draining || m.Type == carrier.Data && kind == join.TypeData; !unasked {
 		return true
 	}
-	return slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys != nil })
+	return slices.ContainsFunc(l.joints(), func(j *joiner.Join) bool { return j.Keys != nil })
 }
 
 // hear notes that something authentic from the relay arrived on l.
@@ -150,8 +160,8 @@ func (p *Pilot) planLink(now Time, l *link) {
 	unsure := l.scout || l.hushed || l.checking
 	waits := l.held && !l.tried // nothing has been asked of it
 	// A path of an idle, draining session does not time a link for the one that it has yet to join.
-	joining := state == report.Joining || state != report.Abandoned && slices.ContainsFunc(l.joints, func(j *joint) bool { return j.keys == nil })
-	p.planPings(now, l, !waits && (p.troubled || unsure || returning || joining))
+	joining := state == report.Joining || state != report.Abandoned && slices.ContainsFunc(l.joints(), func(j *joiner.Join) bool { return j.Keys == nil })
+	p.planPings(now, l, !waits && (p.sessions.Troubled() || unsure || returning || joining))
 	if l.mute(now) || p.due(now, l.overdueAt(now)) {
 		state = report.Abandoned
 	}
@@ -166,10 +176,10 @@ func (p *Pilot) planLink(now Time, l *link) {
 	case l.state == report.Abandoned && !l.scout:
 		p.weighSilence(now, l)
 		park := parkFor
-		if l.judged && !p.troubled && (p.lead().core.Idle() || l.cutShort && l.kind == carrier.QUIC) {
+		if l.judged && !p.sessions.Troubled() && (p.sessions.Lead().Core.Idle() || l.cutShort && l.kind == carrier.QUIC) {
 			park = parkBriefly
 		}
-		if p.due(now, l.changed+park) && (!p.troubled || l.mute(now)) {
+		if p.due(now, l.changed+park) && (!p.sessions.Troubled() || l.mute(now)) {
 			p.close(now, l, "silent")
 		}
 	}
@@ -181,13 +191,13 @@ func (p *Pilot) pathState(now Time, l *link) report.CarrierState {
 	order := []report.CarrierState{report.Joining, report.Trial, report.Proven, report.Benched, report.Abandoned}
 	worst, unsure := 0, 0
 	overdue := false
-	for _, j := range l.joints {
-		sure := !j.tunnel.troubled
-		if j.keys == nil {
-			overdue = overdue || sure && p.due(now, j.overdueAt())
+	for _, j := range l.joints() {
+		sure := !j.Group.Troubled
+		if j.Keys == nil {
+			overdue = overdue || sure && p.due(now, j.OverdueAt())
 			continue
 		}
-		rank := slices.Index(order, pathStates[j.state])
+		rank := slices.Index(order, pathStates[j.State])
 		if sure {
 			worst = max(worst, rank)
 		} else {
@@ -229,7 +239,7 @@ func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
 	case was == report.Abandoned:
 		p.logLink(l, report.CarrierUp, "revived")
 		// If its relay answered meanwhile, or the exit was replaced, the silence was the exit's.
-		ownSilence := l.ponged < since-muteAfter/2 && p.lead().search == nil && p.lead().entered < since
+		ownSilence := l.ponged < since-muteAfter/2 && !p.sessions.Lead().Searching() && p.sessions.Lead().Entered() < since
 		if p.acquit(now, l); l.kind == carrier.QUIC && ownSilence {
 			p.noteSign(now, l)
 		}
@@ -254,9 +264,9 @@ func (p *Pilot) handleRelayDraining(now Time, l *link) {
 	}
 	l.draining = true
 	p.doubt(now, l.relay.Addr)
-	for _, j := range l.joints {
-		if j.keys != nil {
-			j.tunnel.core.RetirePath(now, j.path)
+	for _, j := range l.joints() {
+		if j.Keys != nil {
+			j.Group.Core.RetirePath(now, j.Path)
 		}
 	}
 }
@@ -277,9 +287,7 @@ func (p *Pilot) close(now Time, l *link, reason string) {
 		name = report.DialFailed
 	}
 	p.logLink(l, name, reason)
-	for len(l.joints) > 0 {
-		p.dropJoint(now, l.joints[0])
-	}
+	p.joins.Closed(now, l.id)
 	l.enter(now, report.Gone)
 	p.past.add(l, reason)
 	p.links = slices.DeleteFunc(p.links, func(o *link) bool { return o == l })

@@ -7,6 +7,7 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/failover"
 )
 
 // While the client sends nothing, as between keep-alives, it cannot tell what
@@ -37,7 +38,7 @@ type lull struct {
 
 // noticeLull holds all but one of the quic links if none has sent for a while.
 func (p *Pilot) noticeLull(now Time) {
-	if p.lull.on || p.troubled || now < p.lastSent+lullAfter {
+	if p.lull.on || p.sessions.Troubled() || now < p.lastSent+lullAfter {
 		return
 	}
 	if slices.ContainsFunc(p.links, func(l *link) bool { return l.hushed || l.scout || l.state == report.Joining }) {
@@ -72,9 +73,9 @@ func (p *Pilot) nextLeader(now Time) (best *link) {
 
 func (l *link) hold(held bool) {
 	l.held = held
-	for _, j := range l.joints {
-		if j.keys != nil {
-			j.tunnel.core.PausePath(j.path, held)
+	for _, j := range l.joints() {
+		if j.Keys != nil {
+			j.Group.Core.PausePath(j.Path, held)
 		}
 	}
 }
@@ -155,7 +156,7 @@ func (p *Pilot) turnEnds(now Time) Time {
 }
 
 func (p *Pilot) inUse() bool {
-	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return !t.core.Idle() })
+	return slices.ContainsFunc(p.sessions.All(), func(t *failover.Session) bool { return !t.Core.Idle() })
 }
 
 // endLull lets the held links go on, unless the NAT has forgotten them meanwhile.

@@ -48,7 +48,7 @@ func (a *allowance) answered() { *a -= allowance(answerWorth * questionCost) }
 func (a allowance) exhausted(now Time) bool { return Time(a) > now+questionBurst*questionCost }
 
 type pace struct {
-	pings, hellos allowance
+	pings allowance
 
 	quickest time.Duration // of all pongs on this network; 0 before the first
 	queue    time.Duration // how much longer the latest took
@@ -62,11 +62,10 @@ type pace struct {
 }
 
 func (p *Pilot) congested(now Time) bool {
-	if now < p.pace.congestedUntil || len(p.tunnels) == 0 {
+	if now < p.pace.congestedUntil || p.ended() {
 		return now < p.pace.congestedUntil
 	}
-	t := p.lead()
-	return t.core.Crowded() && (t.ease == 0 || !t.cutOff) // a slow exit has had its time
+	return p.sessions.Lead().Overloaded()
 }
 
 // notePong takes the round trip of a ping.
@@ -77,7 +76,7 @@ func (p *Pilot) notePong(now Time, on *link, took time.Duration) {
 	}
 	c.queue, c.measured = took-c.quickest, now
 	switch {
-	case c.queue >= lateBy && p.troubled:
+	case c.queue >= lateBy && p.sessions.Troubled():
 		c.congestedUntil = now + congestionMemory // this is the best that any carrier does
 	case c.queue >= lateBy:
 		p.noteSign(now, on)
@@ -111,20 +110,6 @@ func (p *Pilot) repeatAfter(now Time, wait time.Duration) time.Duration {
 // lossy reports whether questions are likely to need repeating. Until a session
 // has been through its first exchanges, nothing says that they will not.
 func (p *Pilot) lossy() bool {
-	t := p.lead()
-	return t.epoch == 0 || t.core.Stats().ExpectedLoss > 0.02
-}
-
-// ease returns the least gap between repeats of a question to t's exit, which is
-// zero unless that exit is slow.
-func (p *Pilot) ease(t *tunnel) time.Duration {
-	switch {
-	case t.search != nil || t.troubled && t.unreached || p.thrifty:
-		return 0
-	case t.troubled && t.ease > 0:
-		return t.ease
-	case t.core.Swamped():
-		return leastEase
-	}
-	return 0
+	t := p.sessions.Lead()
+	return !t.Started() || t.Core.Stats().ExpectedLoss > 0.02
 }

@@ -13,8 +13,8 @@
 //	}
 //	call p.HandleTimeout at p.NextTimeout()
 //
-// Inside, a link is a carrier as the pilot sees it, a tunnel is a session, and
-// a joint is a join between the two. Inputs only record what happened. One
+// Inside, a link is a carrier as the pilot sees it. Package failover keeps the
+// sessions, and package joiner their joins. Inputs only record what happened. One
 // function, plan, then compares what is with what should be, and acts.
 package pilot
 
@@ -30,6 +30,8 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/directory"
+	"larchway.example/larchway/internal/pilot/failover"
+	"larchway.example/larchway/internal/pilot/joiner"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 	"larchway.example/larchway/internal/session/ring"
@@ -42,7 +44,7 @@ type Time = session.Time
 const MaxCarriers = 4
 
 // A CarrierID names a carrier. IDs count dials from 1.
-type CarrierID uint32
+type CarrierID = joiner.CarrierID
 
 // Config is what a Pilot starts from.
 type Config struct {
@@ -87,7 +89,6 @@ type Output struct {
 // A Pilot steers one client.
 type Pilot struct {
 	rng    *rand.Rand
-	pool   *budget.Pool
 	dir    *directory.Directory
 	gate   dial.Gate
 	record dial.Record
@@ -95,11 +96,13 @@ type Pilot struct {
 	unreported bool // the record has changed since the exit was told of it
 	nextReport Time
 
-	links   []*link   // at most MaxCarriers, each through a different relay
-	tunnels []*tunnel // the last takes new streams; the others are draining
-	dialler dialler
-	blame   blame
-	pace    pace
+	links     []*link // at most MaxCarriers, each through a different relay
+	joins     *joiner.Table
+	sessions  *failover.Manager
+	announced epoch // whose exit knows what the client has of the directory
+	dialler   dialler
+	blame     blame
+	pace      pace
 
 	exposure   exposure
 	lull       lull
@@ -108,19 +111,11 @@ type Pilot struct {
 	lastSent   Time // on a quic link
 	heard      Time // from any relay
 
-	// troubled is set while some tunnel has no delivering path. Links are then
-	// pinged, to tell a silent relay from a silent exit.
-	troubled  bool
 	recovered Time // when the last long trouble ended
 	woke      Time // when Wake was last called
-	answers   answers
 	thrifty   bool // every connection freezes
 
-	stopped report.State // Revoked or Closed once nothing more is dialled
-	stopBy  Time         // when streams that are still finishing are cut
-	refusal string       // why exits last turned the account away
-	expired bool         // the last session expired, and no new one has started
-	past    past
+	past past
 
 	bytesReceived uint64 // of session packets, on all links
 
@@ -139,7 +134,6 @@ type addressed struct {
 func New(now Time, c Config) *Pilot {
 	p := &Pilot{
 		rng:    rand.New(rand.NewChaCha8(c.Seed)),
-		pool:   c.Pool,
 		dir:    directory.New(c.Invite, c.Memory.Saved),
 		gate:   c.Gate,
 		record: c.Memory.Record.Shifted(now),
@@ -150,15 +144,16 @@ func New(now Time, c Config) *Pilot {
 	p.dialler.wanted = session.Never
 	// A client that restarts within the minute may be doing so in an outage.
 	p.dialler.everUp = c.Gate.Free(now) < dial.Limit
-	p.addTunnel(now, p.dir.FirstChoices())
+	p.joins = joiner.NewTable(host{p})
+	p.sessions = failover.New(now, failover.Config{Host: host{p}, Directory: p.dir, Joins: p.joins, Pool: c.Pool, Random: p.rng})
 	return p
 }
 
 // HandleTimeout does what has fallen due.
 func (p *Pilot) HandleTimeout(now Time) {
-	for _, t := range p.tunnels {
-		if t.core.NextTimeout() <= now {
-			t.core.HandleTimeout(now)
+	for _, t := range p.sessions.All() {
+		if t.Core.NextTimeout() <= now {
+			t.Core.HandleTimeout(now)
 		}
 	}
 	p.dirty = p.dirty || p.wake <= now
@@ -167,8 +162,8 @@ func (p *Pilot) HandleTimeout(now Time) {
 // NextTimeout returns when HandleTimeout is next due, or session.Never.
 func (p *Pilot) NextTimeout() Time {
 	next := p.wake
-	for _, t := range p.tunnels {
-		next = min(next, t.core.NextTimeout())
+	for _, t := range p.sessions.All() {
+		next = min(next, t.Core.NextTimeout())
 	}
 	return next
 }
@@ -176,9 +171,7 @@ func (p *Pilot) NextTimeout() Time {
 // PollOutput returns the next thing for the driver to do.
 func (p *Pilot) PollOutput(now Time) (Output, bool) {
 	for p.outputs.Len() == 0 {
-		for i := 0; i < len(p.tunnels); i++ {
-			p.drainEvents(now, p.tunnels[i])
-		}
+		p.sessions.DrainEvents(now)
 		if !p.dirty {
 			break
 		}
@@ -222,23 +215,27 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 			return Outgoing{Carrier: m.link.id, message: m.Message}, true
 		}
 	}
-	for _, t := range p.tunnels {
+	for _, t := range p.sessions.All() {
 		for {
-			packet, ok := t.core.PollPacket(now, buf[join.HeaderSize:])
+			packet, ok := t.Core.PollPacket(now, buf[join.HeaderSize:])
 			if !ok {
 				break
 			}
-			j := t.jointOf(packet.Path)
-			if j == nil || !p.maySend(now, j.link) {
+			j := t.JoinOf(packet.Path)
+			if j == nil {
 				continue
 			}
-			if now >= p.exposure.nextCheck && !t.core.Idle() {
-				p.checkAddress(now, j.link)
+			l := p.link(j.Carrier)
+			if !p.maySend(now, l) {
+				continue
 			}
-			j.link.coreSent = now
-			j.link.bytesSent += uint64(packet.Len + join.Overhead)
-			m := carrier.Message{Type: carrier.Data, Exit: j.exit, Payload: buf[:join.HeaderSize+packet.Len]}
-			return Outgoing{j.link.id, m, j.keys, packet.Number}, true
+			if now >= p.exposure.nextCheck && !t.Core.Idle() {
+				p.checkAddress(now, l)
+			}
+			l.coreSent = now
+			l.bytesSent += uint64(packet.Len + join.Overhead)
+			m := carrier.Message{Type: carrier.Data, Exit: j.Exit, Payload: buf[:join.HeaderSize+packet.Len]}
+			return Outgoing{l.id, m, j.Keys, packet.Number}, true
 		}
 	}
 	return Outgoing{}, false
@@ -259,14 +256,16 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 		}
 		switch m.Type {
 		case carrier.Data:
-			p.handleJoinPacket(now, l, m.Exit, m.Payload)
+			if !p.joins.Handle(now, id, m.Exit, m.Payload) {
+				p.sessions.HandleStray(now, m.Exit, m.Payload)
+			}
 			continue
 		case carrier.Pong:
 			p.handlePong(now, l, m.Payload)
 		case carrier.Moved:
 			p.handleMoved(now, l, m.Payload)
 		case carrier.NoExit:
-			p.handleNoExit(now, l, m.Exit)
+			l.noExit = p.sessions.HandleNoExit(now, id, m.Exit) || l.noExit
 		case carrier.Exits:
 			p.handleExits(now, m.Payload)
 		case carrier.Draining:
@@ -280,16 +279,14 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 // it waits for, which leaves the earliest in p.wake.
 func (p *Pilot) plan(now Time) {
 	p.dirty, p.wake = false, session.Never
-	p.planTrouble(now)
+	p.reviewSessions(now)
 	for _, l := range p.openLinks() {
 		p.planLink(now, l)
 	}
 	p.planLull(now)
 	p.planHush(now)
-	for i := len(p.tunnels) - 1; i >= 0; i-- {
-		p.planTunnel(now, p.tunnels[i])
-	}
-	if p.stopped == "" {
+	p.planSessions(now)
+	if p.sessions.Stopped() == "" {
 		p.planDial(now)
 		p.planScout(now)
 		p.planExitsQuery(now)

@@ -83,7 +83,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 		return
 	}
 	next := l.nextPing
-	if l.confirmed && !l.scout && !l.checking && !p.wantsPongs() {
+	if l.confirmed && !l.scout && !l.checking && !p.sessions.NeedsPongs() {
 		// Something has just arrived, which is all that a pong would tell.
 		next = max(next, l.heard+sparsePing/2)
 	}
@@ -96,7 +96,7 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 		wait = sparsePing
 	case l == p.lull.leader && p.hurried(now):
 		wait = hurriedPing
-	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing && !p.takeoverAwaitsPongs():
+	case p.thrifty && l.confirmed && l.state == report.Joining && now < l.heard+sparsePing && !p.sessions.TakeoverAwaitsPongs():
 		wait = sparsePing // each one spends the allowance
 	case l.kind == carrier.TLS, !p.lossy() && len(p.links) > 2:
 		wait = 2 * densePing // few are lost, or TCP resends them
@@ -108,25 +108,11 @@ func (p *Pilot) planPings(now Time, l *link, watch bool) {
 func (p *Pilot) pingAgain(now Time, l *link, wait time.Duration) {
 	p.ping(now, l)
 	// A link that still delivers is a few pings from a false alarm, which costs more.
-	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty && !l.delivering() && !p.takeoverAwaitsPongs() {
+	if (p.pace.pings.exhausted(now) || now < p.pace.congestedUntil) && !p.thrifty && !l.delivering() && !p.sessions.TakeoverAwaitsPongs() {
 		wait = max(wait, sparsePing)
 	}
 	l.nextPing = now + p.repeatAfter(now, wait)
 	p.due(now, l.nextPing)
-}
-
-// wantsPongs reports whether some exit's silence has yet to be told from loss.
-func (p *Pilot) wantsPongs() bool {
-	return slices.ContainsFunc(p.tunnels, func(t *tunnel) bool {
-		r := p.answers.since(t.opened)
-		return t.troubled && t.search == nil && (r.pongs < leastPongs || r.time < waitIfStandbySaysDead)
-	})
-}
-
-// takeoverAwaitsPongs reports whether a few more pongs are all that a failover
-// lacks. Sparing them would save little, and a lone link would take over 10 s.
-func (p *Pilot) takeoverAwaitsPongs() bool {
-	return p.wantsPongs() && slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.troubled && t.testimony == standbySaysDead })
 }
 
 func (p *Pilot) ping(now Time, l *link) {
@@ -167,8 +153,7 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 	*sentAt, l.worked, l.checking = 0, max(l.worked, asked), false
 	p.pace.pings.answered()
 	p.exposure.nextCheck = max(p.exposure.nextCheck, asked+p.between(addressCheck*3/4, addressCheck))
-	p.matchPong(now, l)
-	p.answers.add(now)
+	p.sessions.HandlePong(now, l.id, l.state == report.Abandoned)
 	p.learnAddress(now, l, source, asked)
 	p.checkThrottle(now, l, now-asked)
 }
@@ -194,27 +179,3 @@ func (p *Pilot) checkThrottle(now Time, l *link, rtt time.Duration) {
 		l.slowSightings = 0
 	}
 }
-
-// answers measures how much relays have answered. Every patience with an exit
-// is counted in it and not in plain time, so an outage of the client's own
-// link can never use one up.
-type answers struct {
-	reading
-	last Time
-}
-
-// A reading is a count of pongs, and the time during which they kept coming.
-type reading struct {
-	pongs int
-	time  time.Duration
-}
-
-func (a *answers) add(now Time) {
-	a.pongs++
-	if gap := now - a.last; gap < muteAfter {
-		a.time += min(gap, sparsePing)
-	}
-	a.last = now
-}
-
-func (a *answers) since(r reading) reading { return reading{a.pongs - r.pongs, a.time - r.time} }

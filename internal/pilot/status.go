@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/failover"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -28,10 +29,9 @@ func (l *link) enter(now Time, state report.CarrierState) {
 	l.history = append(l.history, change{now, state})
 }
 
-// past is what Status remembers of closed links and tunnels.
+// past is what Status remembers of closed links.
 type past struct {
-	links          []closedLink
-	sent, received uint64
+	links []closedLink
 }
 
 type closedLink struct {
@@ -50,35 +50,17 @@ func (h *past) add(l *link, reason string) {
 func (p *Pilot) Status(now Time, wall time.Time) report.Status {
 	clock := func(t Time) time.Time { return wall.Add(t - now) }
 	s := report.Status{
-		Time:          wall,
-		Relays:        len(p.dir.Relays()),
-		BytesSent:     p.past.sent,
-		BytesReceived: p.past.received,
-		Gate:          report.Gate{Limit: dial.Limit, Recent: []time.Time{}},
-		Carriers:      []report.Carrier{},
+		Time:     wall,
+		Relays:   len(p.dir.Relays()),
+		Gate:     report.Gate{Limit: dial.Limit, Recent: []time.Time{}},
+		Carriers: []report.Carrier{},
 	}
 	s.State, s.Detail = p.state(now)
-	for _, t := range p.tunnels {
-		stats := t.core.Stats()
-		s.Streams += t.streams
-		s.BytesSent += stats.PayloadSent
-		s.BytesReceived += stats.PayloadReceived
-		if t.epoch == 0 {
-			continue
-		}
-		s.Exit, s.Standby, s.Epoch = t.exit, t.standby, uint64(t.epoch)
-		if t.standbyMissing {
-			s.Standby = 0
-		}
-		s.Idle, s.RTT, s.Loss = t.core.Idle(), stats.RTT, stats.Loss
-		if t.waiting {
-			s.ResumeBy = clock(t.heard + session.ResumeWindow)
-		}
-	}
+	p.sessions.Describe(&s, clock)
 	for _, age := range p.gate.Ages(now) {
 		s.Gate.Recent = append(s.Gate.Recent, wall.Add(-max(age, 0)))
 	}
-	if p.stopped == "" && p.dialler.next != session.Never {
+	if p.sessions.Stopped() == "" && p.dialler.next != session.Never {
 		s.Gate.Next = clock(p.dialler.next)
 	}
 	for _, l := range p.past.links {
@@ -104,35 +86,35 @@ func (l *link) describe(reason string, clock func(Time) time.Time) report.Carrie
 }
 
 func (p *Pilot) state(now Time) (report.State, string) {
-	switch p.stopped {
+	switch p.sessions.Stopped() {
 	case report.Closed:
 		return report.Closed, "The client has stopped."
 	case report.Revoked:
-		return report.Revoked, fmt.Sprintf("The account is no longer served (%s). Ask for a new invite.", p.refusal)
+		return report.Revoked, fmt.Sprintf("The account is no longer served (%s). Ask for a new invite.", p.sessions.Refusal())
 	}
-	t := p.lead()
-	serving := slices.ContainsFunc(p.tunnels, func(t *tunnel) bool { return t.epoch > 0 && !t.waiting })
+	t := p.sessions.Lead()
+	serving := slices.ContainsFunc(p.sessions.All(), func(t *failover.Session) bool { return t.Started() && !t.Waiting() })
 	dialling := slices.ContainsFunc(p.links, func(l *link) bool { return !l.up() })
-	late := t.waiting && now > t.heard+session.ResumeWindow+5*time.Second
+	late := t.Waiting() && now > t.Heard()+session.ResumeWindow+5*time.Second
 	switch stranded := p.stranded(now); {
-	case late || p.expired && !serving:
+	case late || p.sessions.Expired() && !serving:
 		return report.Expired, "The outage outlasted the session. A new one starts as soon as a relay answers."
 	case p.thrifty && p.dialler.burst < burstDials:
 		return report.Limited, "Every connection freezes after a few kilobytes, and only six may be opened a minute, so data trickles."
-	case serving && t.standbyMissing:
+	case serving && t.StandbyMissing():
 		return report.NoStandby, "Connected, but the exit has no standby. Browsing works; a long upload waits."
 	case serving:
 		if _, blocked := p.record.UDPBlocked(); blocked {
 			return report.Connected, "Connected over TCP, because this network blocks UDP."
 		}
 		return report.Connected, "Connected."
-	case stranded && (p.dialler.burst >= burstDials || t.waiting && (dialling || p.scout() != nil)):
+	case stranded && (p.dialler.burst >= burstDials || t.Waiting() && (dialling || p.scout() != nil)):
 		return report.NoNetwork, "No relay answers. The network is down, or the relays are blocked."
 	case stranded && !dialling:
 		return report.Waiting, "No carrier delivers, and the next dial must wait its turn."
-	case !stranded && p.refusal != "":
-		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.refusal)
-	case !stranded && (t.waiting || t.search != nil && t.search.rounds > 0):
+	case !stranded && p.sessions.Refusal() != "":
+		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
+	case !stranded && (t.Waiting() || t.TurnedAway()):
 		return report.NoExit, "Relays answer, but no exit does."
 	}
 	return report.Connecting, "Connecting."

@@ -122,13 +122,13 @@ func (p *Pilot) planDial(now Time) {
 // exitAnswers reports whether the exit has just been heard, and asks it if not.
 // An idle session would not know of its death, and a failover costs no dial.
 func (p *Pilot) exitAnswers(now Time) bool {
-	t := p.lead()
-	if now < t.heard+health.MinGap {
+	t := p.sessions.Lead()
+	if now < t.Heard()+health.MinGap {
 		return true
 	}
 	if d := &p.dialler; now >= d.probed+health.MaxGap {
 		d.probed = now
-		t.core.Probe(now)
+		t.Core.Probe(now)
 	}
 	p.due(now, now+densePing)
 	return false
@@ -225,9 +225,9 @@ func (p *Pilot) rescue(now Time) wish {
 // aimAtDeadline keeps dials for the last seconds of a waiting session. An
 // outage can end at any time, and those dials are after nearly all of them.
 func (p *Pilot) aimAtDeadline(now Time, w *wish) {
-	t, d := p.lead(), &p.dialler
-	end := t.deadline()
-	if t.epoch == 0 || !t.troubled || now < end-lastCall-dialCycle || now > end {
+	t, d := p.sessions.Lead(), &p.dialler
+	end := t.Deadline()
+	if !t.Started() || !t.Troubled || now < end-lastCall-dialCycle || now > end {
 		return
 	}
 	if now >= end-lastCall-dial.Gap {
@@ -280,16 +280,16 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 	switch {
 	case p.thrifty:
 		return w, kept == 0
-	case p.cutOff():
+	case p.sessions.OtherRelays():
 		w.urgent, w.reserve, w.notBefore = true, 1, d.last+promptAnswer
-		if p.lead().epoch == 0 {
+		if !p.sessions.Lead().Started() {
 			w.notBefore = d.last + spareWithin // more likely, every exit is down
 		}
-	case p.exitSilent(now):
+	case p.sessions.ExitSilent(now):
 		return w, false // a spare can wait, and a failover costs no dial
 	case kept == MaxCarriers:
 		// Now and then, give up one tls link to see whether UDP works again.
-		if !blocked || quicPending || p.lead().core.Idle() || !p.due(now, retryUDP) {
+		if !blocked || quicPending || p.sessions.Lead().Core.Idle() || !p.due(now, retryUDP) {
 			return w, false
 		}
 		w.kind, w.reserve, w.victim = carrier.QUIC, 3, p.leastValuable(now, (*link).up)
@@ -305,6 +305,6 @@ func (p *Pilot) spare(now Time) (wish, bool) {
 	case d.count >= MaxCarriers && (proven >= 2 || !p.record.Freezes()):
 		w.spread = spareWithin
 	}
-	w.leisurely = hopeful >= 2 && !p.troubled
+	w.leisurely = hopeful >= 2 && !p.sessions.Troubled()
 	return w, true
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -19,8 +20,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/join"
@@ -28,8 +31,10 @@ import (
 )
 
 const (
-	heartbeat     = 150 * time.Millisecond
-	redial        = 200 * time.Millisecond // to twice this
+	heartbeat = 150 * time.Millisecond
+	redial    = 200 * time.Millisecond // to twice this
+	// recheck lets a dying process close its port too, before that is tried.
+	recheck       = 20 * time.Millisecond
 	setupTimeout  = 3 * time.Second
 	maxHandshakes = 256
 )
@@ -54,11 +59,14 @@ type Status struct {
 	Capacity uint32 // the most it could have
 }
 
-// Neighbour is a live exit.
+// Neighbour is another exit. Unless it has a live link, only Gone is set.
 type Neighbour struct {
 	Status
 	ID   uint16
 	Card []byte
+	// Gone means that its port is closed. It has died, where one that is only
+	// silent may be paused or cut off.
+	Gone bool
 }
 
 // Mesh is safe for concurrent use.
@@ -73,6 +81,8 @@ type Mesh struct {
 	status atomic.Pointer[Status]
 	// view is replaced under mu and never modified.
 	view atomic.Pointer[view]
+
+	gone sync.Map // by id, whether an exit refused the last connection
 
 	mu      sync.Mutex
 	serial  uint64
@@ -121,11 +131,12 @@ func (m *Mesh) Changed() <-chan struct{} { return m.changed }
 // Peers returns the exits that have a live link. The caller must not modify it.
 func (m *Mesh) Peers() []standby.Peer { return m.view.Load().peers }
 
-// Neighbour returns a live exit's latest word.
+// Neighbour returns an exit's latest word, and whether it has a live link.
 func (m *Mesh) Neighbour(exit uint16) (Neighbour, bool) {
 	l := m.view.Load().links[exit]
 	if l == nil {
-		return Neighbour{}, false
+		gone, _ := m.gone.Load(exit)
+		return Neighbour{Gone: gone == true}, false
 	}
 	return Neighbour{Status: *l.status.Load(), ID: exit, Card: l.card}, true
 }
@@ -140,11 +151,12 @@ func (m *Mesh) Send(to uint16, msg *standby.Message) {
 	}
 }
 
-// SetExits names the network's exits, so that those with lower ids are dialled.
+// SetExits names the network's exits, so that those with lower ids are dialled
+// and the others watched.
 func (m *Mesh) SetExits(exits []*fleet.Exit) {
 	wanted := map[netip.AddrPort]uint16{}
 	for _, e := range exits {
-		if e.ID < m.cfg.Self.ID {
+		if e.ID != m.cfg.Self.ID {
 			wanted[e.Addr] = e.ID
 		}
 	}
@@ -165,19 +177,32 @@ func (m *Mesh) SetExits(exits []*fleet.Exit) {
 	}
 }
 
+// dial keeps a link to an exit with a lower id. To one with a higher id it
+// connects only while there is no link, to learn whether its port is open.
 func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 	d := directory.Dialer(m.cfg.Addr.Addr(), addr.Addr(), setupTimeout)
-	for {
-		if conn, err := d.DialContext(ctx, "tcp", addr.String()); err == nil {
-			if l, err := m.greet(ctx, tls.Client(&waitingConn{Conn: conn}, m.cfg.Identity.ClientTLS(exit))); err == nil {
-				m.serve(ctx, l)
+	for wait := time.Duration(0); ctxtime.Sleep(ctx, wait); {
+		began := time.Now()
+		if l := m.view.Load().links[exit]; l != nil {
+			select {
+			case <-ctx.Done():
+			case <-l.done:
+			}
+		} else {
+			conn, err := d.DialContext(ctx, "tcp", addr.String())
+			if m.gone.Store(exit, errors.Is(err, syscall.ECONNREFUSED)); err == nil {
+				m.connected(ctx, exit, conn)
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(redial + rand.N(redial)):
-		}
+		wait = max(recheck, redial+rand.N(redial)-time.Since(began))
+	}
+}
+
+func (m *Mesh) connected(ctx context.Context, exit uint16, conn net.Conn) {
+	if exit > m.cfg.Self.ID {
+		conn.Close()
+	} else if l, err := m.greet(ctx, tls.Client(&waitingConn{Conn: conn}, m.cfg.Identity.ClientTLS(exit))); err == nil {
+		m.serve(ctx, l)
 	}
 }
 
@@ -216,6 +241,7 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 		m.serial++
 		l.peer.Link, links[l.peer.ID] = m.serial, l
 	})
+	m.gone.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)
 	m.wg.Go(l.write)
 	err := m.read(l)

@@ -73,6 +73,21 @@ func TestMessagesAndStatusCrossALink(t *testing.T) {
 	a.awaitPeers(t, 0)
 }
 
+func TestEitherEndLearnsThatTheOthersPortHasClosed(t *testing.T) {
+	t.Parallel()
+	for dies := range 2 {
+		ends := []*node{start(t, 1, 1), start(t, 1, 2)}
+		ends[0].meet(2, ends[1].listener.Addr())
+		ends[1].meet(1, ends[0].listener.Addr())
+		ends[1-dies].awaitPeers(t, 1)
+		ends[dies].Close()
+		testkit.Eventually(t, "word of the death", func() bool {
+			n, _ := ends[1-dies].Neighbour(uint16(dies + 1))
+			return n.Gone
+		})
+	}
+}
+
 // A gate forwards TCP, except while it is locked.
 type gate struct {
 	io.Writer
@@ -106,6 +121,9 @@ func TestSilentLinkIsDroppedAndMadeAgain(t *testing.T) {
 	shut.Lock()
 	a.awaitPeers(t, 0)
 	b.awaitPeers(t, 0)
+	if n, _ := b.Neighbour(1); n.Gone {
+		t.Error("silence was taken for death")
+	}
 	shut.Unlock()
 	if a.awaitPeers(t, 1)[0].Link == before.Link {
 		t.Error("the new link has the old one's number, which hides the loss")

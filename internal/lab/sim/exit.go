@@ -35,9 +35,10 @@ type exitRun struct {
 	host   *exitNode
 	intake intake
 
-	readyAt  time.Duration
-	ignorant bool // it started with an empty disk, and has met no other exit
-	draining bool
+	readyAt    time.Duration
+	ignorant   bool // it started with an empty disk, and has met no other exit
+	draining   bool
+	poweredOff bool
 	// Relays have a trunk to it from trunksAt, and last heard it at silentSince
 	// if it is paused or dead.
 	trunksAt, silentSince time.Duration
@@ -63,7 +64,7 @@ func (r *exitRun) die(machine bool) {
 	if r.running() {
 		r.silentSince = r.w.Now
 	}
-	r.dead = true
+	r.dead, r.poweredOff = true, machine
 	for len(r.connections) > 0 {
 		r.connections[0].Cut()
 	}

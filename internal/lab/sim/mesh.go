@@ -137,6 +137,16 @@ func (m *meshEnds) end(exit uint16) *linkEnd {
 	return nil
 }
 
+// refusedBy reports whether an exit's kernel has had time to refuse a connection from r.
+func (r *exitRun) refusedBy(exit uint16) bool {
+	w, self := r.w, r.host.node.ID
+	if exit == 0 || int(exit) > len(w.exits) || w.cut(self, exit) || w.cut(exit, self) {
+		return false
+	}
+	other := w.exits[exit-1].run
+	return other.dead && !other.poweredOff && w.Now > other.silentSince+3*w.meshLag+20*time.Millisecond
+}
+
 // The rest implements exit.Mesh.
 
 func (m *meshEnds) SetStatus(s mesh.Status) { m.status = s }
@@ -150,10 +160,10 @@ func (m *meshEnds) Peers() (peers []standby.Peer) {
 	return peers
 }
 
-func (m *meshEnds) Neighbour(exit uint16) (mesh.Neighbour, bool) {
-	e := m.end(exit)
+func (r *exitRun) Neighbour(exit uint16) (mesh.Neighbour, bool) {
+	e := r.end(exit)
 	if e == nil {
-		return mesh.Neighbour{}, false
+		return mesh.Neighbour{Gone: r.refusedBy(exit)}, false
 	}
 	return mesh.Neighbour{Status: e.status, ID: exit, Card: e.far.owner.host.node.Certificate}, true
 }

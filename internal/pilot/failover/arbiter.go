@@ -1,9 +1,10 @@
-package pilot
+package failover
 
 import (
 	"time"
 
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/joiner"
 )
 
 // The client alone decides when its primary exit is to be replaced. A takeover
@@ -25,9 +26,12 @@ const (
 	// How long the primary is given, by what other exits say of it. If none
 	// answers, it is left only once relays cannot reach it or its standby.
 	waitIfStandbySaysDead = 700 * time.Millisecond
-	waitIfOthersSayDead   = 3 * time.Second
-	waitIfNobodyKnows     = 15 * time.Second
+	waitIfOthersSayGone   = 3 * time.Second
 	waitIfAlive           = 40 * time.Second
+
+	// waitIfLastHope is for a silent exit that may hold all that is left of the
+	// session. A pause looks like a loss of power, and only time tells them apart.
+	waitIfLastHope = 25 * time.Second
 
 	// How long before other relays are dialled, in case only these are cut off.
 	redialIfAlive       = 2500 * time.Millisecond
@@ -35,9 +39,8 @@ const (
 
 	// A primary that is only slow is given slowPatience before any of that, and is
 	// asked ever more rarely. With no user waiting, both are idleFactor times as long.
-	slowPatience           = 20 * time.Second
-	leastEase, longestEase = time.Second, 4 * time.Second
-	idleFactor             = 4
+	slowPatience = 20 * time.Second
+	idleFactor   = 4
 	// It is left only for a standby that answers this often. The primary is probed
 	// after each, so one that is no worse off would almost surely be heard first.
 	leastAnswers = 10
@@ -56,6 +59,7 @@ const (
 // An arbiter weighs one silence of the primary. The zero value has no evidence.
 type arbiter struct {
 	testimony   testimony
+	died        bool // the testimony is that its port is closed
 	fromStandby bool // the standby has answered, so other exits are not believed
 	unreached   bool // some relay has said that it cannot reach the primary
 	gone        bool // all keep saying so, and of the standby too
@@ -67,7 +71,7 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 	if a.fromStandby && !standby {
 		return
 	}
-	a.fromStandby = standby
+	a.fromStandby, a.died = standby, w.PrimaryGone
 	switch {
 	case w.Swamped && !a.unreached:
 		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
@@ -83,6 +87,9 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 	}
 }
 
+// telling reports whether relays have answered so much that loss cannot explain a silence.
+func (r reading) telling() bool { return r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead }
+
 // A ruling is what to do about the silence.
 type ruling struct {
 	askStandby, askOthers bool
@@ -95,17 +102,18 @@ type ruling struct {
 // rule decides, given how much relays have answered since the primary was last
 // heard, whether a user may be waiting, and whether the primary last said that it was swamped.
 func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
-	// Without enough pongs, loss could explain the silence.
-	telling := r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead
+	telling := r.telling()
 	if !a.unreached && (swamped || telling && a.testimony != standbySaysDead) {
 		return a.ruleSlow(r, inUse, swamped)
 	}
-	wait, redial := waitIfNobodyKnows, r.time >= redialIfNobodyKnows
+	wait, redial := waitIfLastHope, r.time >= redialIfNobodyKnows
 	switch a.testimony {
 	case standbySaysDead:
 		wait, redial = waitIfStandbySaysDead, false
 	case othersSayDead:
-		wait, redial = waitIfOthersSayDead, false
+		if redial = false; a.died {
+			wait = waitIfOthersSayGone
+		}
 	case saidAlive:
 		wait, redial = waitIfAlive, r.time >= redialIfAlive
 	}
@@ -122,14 +130,14 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 // clients are waiting too, and whatever they all do about it adds to its load.
 // Relays are not trusted, though, so in the end the client acts regardless.
 func (a *arbiter) ruleSlow(r reading, inUse, swamped bool) ruling {
-	patience, longest := slowPatience, longestEase
+	patience, longest := slowPatience, joiner.LongestEase
 	if !inUse {
 		patience, longest = idleFactor*patience, idleFactor*longest
 	}
 	redial := patience
 	if inUse && !swamped {
 		// It may be that these relays' packets do not reach it, which they cannot tell.
-		redial, longest = redialIfAlive, leastEase
+		redial, longest = redialIfAlive, joiner.LeastEase
 	}
 	better := a.willing >= leastAnswers || a.testimony == othersSayDead
 	return ruling{
@@ -137,6 +145,6 @@ func (a *arbiter) ruleSlow(r reading, inUse, swamped bool) ruling {
 		askOthers:      r.time >= patience+exitPatience && !a.fromStandby,
 		tryOtherRelays: r.time >= redial,
 		takeOver:       better && r.time >= patience+slowPatience,
-		ease:           min(max(r.time, leastEase), longest),
+		ease:           min(max(r.time, joiner.LeastEase), longest),
 	}
 }

@@ -1,0 +1,99 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/session"
+)
+
+// Both ends time a session's five minutes. The exit's clock frees its memory, but
+// can only guess when the last carrier was lost: packets may be held back on the
+// way, and it cannot know that an idle client has woken. The client does know. So
+// once its own clock has run out, every Hello says so, and is answered with the
+// expiry and the exact offsets.
+
+const (
+	// lapseAfter runs from noticing the loss, which takes under 3 s.
+	lapseAfter = session.ResumeWindow + 2*time.Second
+	// giveUpAfter ends a session for which no exit could be asked. It is well
+	// past the exit's own deadline, because the exit knows the exact offsets.
+	giveUpAfter = session.ResumeWindow + time.Minute
+	// wakeGrace is how long a client that slept through that tries to ask anyway.
+	wakeGrace = 20 * time.Second
+	// waitingAfter is when a silent exit is reported even though relays answer.
+	waitingAfter = 3 * time.Second
+	// freshFor is how long a round trip shows that the network works.
+	freshFor = 2 * time.Second
+)
+
+// An absence is a session's time with no carrier.
+type absence struct {
+	waiting  bool // session_waiting was logged, and session_resumed is owed
+	lost     Time // the five minutes run from then
+	welcomed Time // when a join was last accepted, which may have restarted the exit's clock
+	lapsed   bool // they are over
+	overdue  bool // its exit may never have had the session, and owes it no longer
+}
+
+// Waiting reports whether the session has been logged as waiting for a carrier or its exit.
+func (s *Session) Waiting() bool { return s.waiting }
+
+// Deadline is about when s can no longer resume. A Welcome does not put that
+// off, since the packet that must follow it may never arrive.
+func (s *Session) Deadline() Time {
+	return min(max(s.Core.Expiry(), s.entered+session.ResumeWindow), s.lapseAt())
+}
+
+func (s *Session) lapseAt() Time { return max(s.lost, s.welcomed) + lapseAfter }
+
+// lostAt dates the loss of s's last carrier, as late as the 305 s allow.
+func (s *Session) lostAt() Time {
+	const slack = session.LongestAbsence - lapseAfter
+	worked, lost := s.Core.Worked(), s.Changed
+	if paused := s.m.host.PausedSince(); paused > worked {
+		lost = min(lost, paused+slack) // the paths of paused carriers are the last to know
+	}
+	lost = max(lost, worked+slack, s.m.answers.ponged)
+	return min(lost, s.heard+session.KeepAlive)
+}
+
+func (s *Session) planLapse(now Time) {
+	if !s.waiting {
+		s.lost = s.lostAt()
+	}
+	if s.waiting && !s.lapsed && s.m.host.Due(now, s.lapseAt()) {
+		s.lapsed = true
+		s.DropAll(now)
+	}
+}
+
+// back reports whether the exit has shown that it hears s again. A Welcome is not
+// yet that, since the exit acts on the first packet after it. Nor are answers that
+// the network has been holding.
+func (s *Session) back(now Time) bool {
+	return s.welcomed >= s.Changed && s.Core.LastHeard() >= s.Changed || s.Core.Worked() >= min(s.Changed, now-freshFor)
+}
+
+// stranded reports whether no relay can be reached.
+func (m *Manager) stranded(now Time) bool {
+	return !slices.ContainsFunc(m.host.Carriers(now), func(c joiner.Carrier) bool { return c.Alive })
+}
+
+// planWaiting logs the start and the end of an absence.
+func (s *Session) planWaiting(now Time) {
+	waiting := s.epoch > 0 && s.Troubled && (s.waiting || s.m.stranded(now) || s.m.host.Due(now, s.Changed+waitingAfter))
+	waiting = waiting || s.waiting && !s.back(now)
+	if waiting == s.waiting || !s.m.host.Settled() {
+		return
+	}
+	name := report.SessionResumed
+	if waiting {
+		name = report.SessionWaiting
+	}
+	s.waiting = waiting
+	s.m.host.Replan()
+	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch)})
+}

@@ -1,0 +1,272 @@
+// Package failover decides which exit serves a client: it starts the session,
+// follows its standby, takes over when the primary is lost, and moves to a
+// second session when an exit drains. Package join has the rules that it keeps.
+//
+// It does no I/O, reads no clock, and is not safe for concurrent use. Inputs only
+// record what happened; [Manager.Review] and [Manager.Plan] then act.
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/directory"
+	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/budget"
+)
+
+// Time is a reading of the client's clock.
+type Time = session.Time
+
+// stopGrace is how long closed streams have to finish when the client stops.
+const stopGrace = 2 * time.Second
+
+// ErrRevoked is the error of a client whose account is finished.
+var ErrRevoked = errors.New("the account is no longer served")
+
+// Host is the rest of the client.
+type Host interface {
+	joiner.Network
+	// Settled reports whether nothing has called for a new plan since this one began.
+	Settled() bool
+	// PausedSince returns when carriers last began to take turns, or zero.
+	PausedSince() Time
+	// CheckCarriers asks for a round trip on every carrier, whose paths may not tell for long.
+	CheckCarriers(now Time)
+
+	// Welcomed tells of a round trip that began at j.Started.
+	Welcomed(now Time, j *joiner.Join, w *join.Welcome)
+	// Received tells of an authentic session packet.
+	Received(now Time, on joiner.CarrierID, size int)
+	// PathEnding is the last chance to read j.Status.
+	PathEnding(j *joiner.Join)
+	// HandleNote takes the notes that are not about the session's exits.
+	HandleNote(now Time, core *session.Session, kind session.NoteKind, body []byte)
+	// LearnCard keeps a signed exit card, and returns that exit.
+	LearnCard(signed []byte) (exit uint16, ok bool)
+
+	Log(report.Event)
+	// Traffic passes on an event about a stream or a flow.
+	Traffic(session.Event)
+}
+
+// Config is what a Manager starts from.
+type Config struct {
+	Host      Host
+	Directory *directory.Directory
+	Joins     *joiner.Table
+	Pool      *budget.Pool
+	Random    *rand.Rand // secret, since sessions' keys come from it
+}
+
+// A Manager holds a client's sessions: one as a rule, and more while exits drain.
+type Manager struct {
+	host  Host
+	dir   *directory.Directory
+	joins *joiner.Table
+	pool  *budget.Pool
+	rng   *rand.Rand
+
+	sessions  []*Session // the last takes new streams
+	abandoned abandoned
+	answers   answers
+	troubled  bool
+	woke      Time
+
+	stopped        report.State // Revoked or Closed once no session is started
+	stopBy         Time         // when streams that are still finishing are cut
+	refusal        string       // why exits last turned the account away
+	expired        bool         // the last session expired, and no new one has started
+	sent, received uint64       // the payload of sessions that are gone
+}
+
+// New returns a Manager that is about to start a session.
+func New(now Time, c Config) *Manager {
+	m := &Manager{host: c.Host, dir: c.Directory, joins: c.Joins, pool: c.Pool, rng: c.Random}
+	m.add(now, m.dir.FirstChoices(), false)
+	return m
+}
+
+func (m *Manager) add(now Time, first []uint16, thrifty bool) *Session {
+	s := &Session{m: m}
+	s.Group = m.joins.NewGroup(session.New(now, session.Config{Role: session.Client, Pool: m.pool, Seed: m.rng.Uint64()}), owner{s})
+	s.Core.SetThrifty(thrifty)
+	m.sessions = append(m.sessions, s)
+	s.begin(first)
+	return s
+}
+
+func (m *Manager) remove(now Time, s *Session) {
+	s.Detach(now)
+	s.Core.Fail(now, session.ReasonClosed)
+	s.drainEvents(now)
+	stats := s.Core.Stats()
+	m.sent += stats.PayloadSent
+	m.received += stats.PayloadReceived
+	s.Core.Close()
+	m.sessions = slices.DeleteFunc(m.sessions, func(o *Session) bool { return o == s })
+	m.host.Replan()
+}
+
+// All returns the sessions, oldest first. There is one until the client has stopped.
+func (m *Manager) All() []*Session { return m.sessions }
+
+// Lead returns the session that takes new streams.
+func (m *Manager) Lead() *Session { return m.sessions[len(m.sessions)-1] }
+
+func (m *Manager) any(is func(*Session) bool) bool { return slices.ContainsFunc(m.sessions, is) }
+
+// DrainEvents acts on the cores' events.
+func (m *Manager) DrainEvents(now Time) {
+	for i := 0; i < len(m.sessions); i++ {
+		m.sessions[i].drainEvents(now)
+	}
+}
+
+// Review notes which sessions deliver. It begins each plan.
+func (m *Manager) Review(now Time) {
+	was := m.troubled
+	m.troubled = false
+	for _, s := range m.sessions {
+		if is := !s.Core.Delivering() && s.leaveBy == 0; is != s.Troubled {
+			s.Troubled, s.Changed, s.missed = is, now, false
+			s.reopenCase(now)
+		}
+		m.troubled = m.troubled || s.Troubled
+	}
+	if m.troubled && !was {
+		m.answers.interrupt(now)
+	}
+}
+
+// Plan does what is due for each session.
+func (m *Manager) Plan(now Time) {
+	for _, s := range slices.Backward(m.sessions) {
+		s.plan(now)
+	}
+	m.abandoned.plan(now)
+}
+
+// Wake notes that the client has slept, or changed its network.
+func (m *Manager) Wake(now Time) { m.woke = now }
+
+// HandleStray takes a packet from an exit that belongs to no join.
+func (m *Manager) HandleStray(now Time, exit uint16, _ []byte) { m.abandoned.heard(now, m, exit) }
+
+// Troubled reports whether some session has no path that delivers.
+func (m *Manager) Troubled() bool { return m.troubled }
+
+// OtherRelays reports whether relays answer, but others should be tried to reach an exit.
+func (m *Manager) OtherRelays() bool { return m.any(func(s *Session) bool { return s.cutOff }) }
+
+// ExitSilent reports whether the exit is silent, and the relays may not be.
+// Carriers on trial that answer no ping have more likely frozen.
+func (m *Manager) ExitSilent(now Time) bool {
+	s := m.Lead()
+	sound := func(c joiner.Carrier) bool { return c.Validated && c.Alive }
+	return s.epoch > 0 && (s.search != nil || s.Troubled && (s.evidence().pongs > 0 || slices.ContainsFunc(m.host.Carriers(now), sound)))
+}
+
+// Open opens a stream to an encoded destination.
+func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
+	if err := m.Err(); err != nil {
+		return nil, err
+	}
+	s := m.Lead()
+	s.streams++
+	return s.Core.Open(now, destination), nil
+}
+
+// SendDatagram sends b on a flow, or drops it.
+func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
+	if err := m.Err(); err != nil {
+		return err
+	}
+	for _, s := range slices.Backward(m.sessions) {
+		if s.search == nil && s.leaveBy == 0 {
+			return s.Core.SendDatagram(now, flow, b)
+		}
+	}
+	return m.Lead().Core.SendDatagram(now, flow, b)
+}
+
+// Stop gives the streams a moment to finish, and then says goodbye to the exits.
+func (m *Manager) Stop(now Time) {
+	m.stopped, m.stopBy = report.Closed, now+stopGrace
+	m.host.Replan()
+}
+
+func (m *Manager) revoke(now Time, reason string) {
+	if m.stopped != "" {
+		return
+	}
+	m.stopped, m.stopBy, m.refusal = report.Revoked, now, reason
+	m.host.Replan()
+	m.host.Log(report.Event{Name: report.SessionRefused, Reason: reason})
+	for _, s := range m.sessions {
+		s.Core.Fail(now, session.ReasonRevoked)
+	}
+}
+
+// Stopped returns Revoked or Closed once the client is stopping, and else nothing.
+func (m *Manager) Stopped() report.State { return m.stopped }
+
+// Refusal returns why exits last turned the account away, until one accepts it.
+func (m *Manager) Refusal() string { return m.refusal }
+
+// Expired reports whether the last session expired, and no new one has started.
+func (m *Manager) Expired() bool { return m.expired }
+
+// Err says why no more traffic is taken, or is nil.
+func (m *Manager) Err() error {
+	switch m.stopped {
+	case report.Revoked:
+		return fmt.Errorf("%w: %s", ErrRevoked, m.refusal)
+	case report.Closed:
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// Describe fills in what a status says of the sessions.
+func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
+	status.BytesSent, status.BytesReceived, status.ExitIPv6 = m.sent, m.received, m.ExitReachesIPv6()
+	for _, s := range m.sessions {
+		stats := s.Core.Stats()
+		status.Streams += s.streams
+		status.BytesSent += stats.PayloadSent
+		status.BytesReceived += stats.PayloadReceived
+		if s.epoch == 0 {
+			continue
+		}
+		status.Exit, status.Standby, status.Epoch = s.exit, s.standby, uint64(s.epoch)
+		if s.standbyMissing {
+			status.Standby = 0
+		}
+		status.Idle, status.RTT, status.Loss = s.Core.Idle(), stats.RTT, stats.Loss
+		if s.waiting {
+			status.ResumeBy = clock(s.heard + session.ResumeWindow)
+		}
+	}
+}
+
+// ExitReachesIPv6 reports what the exit for new streams has said, or true until it has.
+func (m *Manager) ExitReachesIPv6() bool { return len(m.sessions) == 0 || !m.Lead().noIPv6 }
+
+// between draws a wait, so that nothing the client does has a fixed beat.
+func (m *Manager) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(m.rng.Int64N(int64(hi-lo)+1))
+}
+
+// retryWait spreads out the clients that were all told the same wait.
+func (m *Manager) retryWait(w join.Welcome) time.Duration {
+	wait := min(max(w.Wait, 100*time.Millisecond), 10*time.Second)
+	return m.between(wait, wait*5/4)
+}

@@ -1,0 +1,159 @@
+package failover
+
+import (
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/session"
+)
+
+// owner is a Session as its joins see it.
+type owner struct{ *Session }
+
+func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, bool) {
+	h := join.Hello{
+		Key: s.key, Token: s.m.dir.Token(), Proof: s.proof,
+		Epoch: s.epoch, Generation: s.generation, Primary: s.exit, Standby: s.standby, Ticket: s.ticket,
+		Lapsed: s.lapsed && intent != join.Ask, FirstStream: uint64(s.firstStream),
+	}
+	if s.search != nil {
+		h.FinalsFrom = s.search.candidate(exit).finalsFrom()
+	}
+	key, ok := s.m.dir.Key(exit)
+	return key, h, ok
+}
+
+func (s owner) PathEnding(j *joiner.Join) { s.m.host.PathEnding(j) }
+
+// KeysLost starts the evidence afresh, since no probe on those keys could have been answered.
+func (s owner) KeysLost() { s.opened = s.m.answers.reading }
+
+func (s owner) HandlePacket(now Time, p joiner.Packet) {
+	if s.heard = now; s.waiting {
+		s.m.host.Replan()
+	}
+	s.m.host.Received(now, p.Join.Carrier, len(p.Plain)+join.Overhead)
+	if err := s.Core.HandlePacket(now, p.Join.Path, p.Number, p.Plain); err != nil {
+		s.end(now, report.SessionLost, session.ReasonLost, nil, err.Error())
+	}
+}
+
+func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
+	s.m.host.Welcomed(now, j, &w)
+	switch {
+	case j.Intent == joiner.Inquiry:
+		s.handleInquiryAnswer(now, j, w)
+	case w.Verdict == join.Revoked:
+		s.m.revoke(now, w.Reason)
+	case s.search != nil:
+		s.handleSearchAnswer(now, j, w, keys)
+	case j.Intent == join.Ask:
+		s.handleTestimony(now, j, w)
+	default:
+		s.handleResumeAnswer(now, j, w, keys)
+	}
+}
+
+func (s *Session) handleResumeAnswer(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
+	if s.leaveBy != 0 && w.Verdict != join.Accepted {
+		s.leaveBy = now // the goodbye has arrived
+		return
+	}
+	switch w.Verdict {
+	case join.Accepted:
+		if s.heard = now; w.News && !s.Core.Delivering() {
+			s.Core.YieldToNotes(now, true)
+		}
+		s.addPath(now, j, keys)
+	case join.NotHere, join.Stale:
+		s.standbyGone = w.StandbyGone
+		s.TakeOver(now)
+	case join.Expired:
+		s.Detach(now)
+		s.beginSearch(join.Resume, s.exit)
+		s.handleSearchAnswer(now, j, w, keys)
+	case join.Refused:
+		s.m.refusal = w.Reason
+		s.end(now, report.SessionLost, session.ReasonRevoked, nil, w.Reason)
+	default:
+		s.heard, s.lost, s.notBefore = now, now, now+s.m.retryWait(w)
+	}
+}
+
+// drainEvents acts on the core's events, and passes on those about traffic.
+func (s *Session) drainEvents(now Time) {
+	m := s.m
+	for e, ok := s.Core.PollEvent(); ok; e, ok = s.Core.PollEvent() {
+		switch e.Kind {
+		case session.PathChanged:
+			if j := s.JoinOf(e.Path); j != nil {
+				j.State = e.State
+				m.host.Replan()
+			}
+		case session.PathClosed:
+			if j := s.JoinOf(e.Path); j != nil {
+				m.joins.Drop(now, j)
+			}
+		case session.NoteReceived:
+			if s.search == nil {
+				s.handleNote(now, e.Note, e.Data)
+			}
+		default:
+			m.host.Traffic(e)
+			if e.Kind == session.StreamDone {
+				if s.streams--; s.draining || m.stopped != "" {
+					m.host.Replan()
+				}
+			}
+		}
+	}
+}
+
+func (s *Session) handleNote(now Time, kind session.NoteKind, body []byte) {
+	s.m.host.Replan()
+	switch kind {
+	case join.NoteStandby:
+		if n, err := join.ParseStandby(body); err == nil {
+			s.handleStandby(now, n)
+		}
+	case join.NoteDrain:
+		if n, err := join.ParseDrain(body); err == nil && !s.draining && s.m.stopped == "" {
+			s.handleDrain(now, n)
+		}
+	case join.NoteRevoked:
+		s.m.revoke(now, string(body))
+	default:
+		s.m.host.HandleNote(now, s.Core, kind, body)
+	}
+}
+
+func (s *Session) handleStandby(now Time, n join.Standby) {
+	changed := false
+	if n.Generation > s.generation {
+		if exit, ok := s.m.host.LearnCard(n.Card); ok {
+			// The echo makes this generation count, so it is remembered first.
+			s.generation, s.standby, changed = n.Generation, exit, true
+			s.Core.SetNote(now, join.NoteEcho, join.Number(uint64(n.Generation)))
+		}
+	}
+	switch {
+	case n.Missing && !s.standbyMissing:
+		s.log(report.Event{Name: report.StandbyLost})
+	case !n.Missing && s.generation > 0 && (changed || s.standbyMissing):
+		s.log(report.Event{Name: report.StandbyChanged, Exit: s.standby})
+	}
+	s.standbyMissing = n.Missing
+}
+
+// handleDrain starts a second session for new streams, and lets s finish its own.
+func (s *Session) handleDrain(now Time, n join.Drain) {
+	host := s.m.host
+	host.Log(report.Event{Name: report.ExitDraining, Exit: s.exit})
+	var first []uint16
+	if exit, ok := host.LearnCard(n.Card); ok {
+		first = append(first, exit)
+	}
+	s.draining = true
+	host.CheckCarriers(now)                                           // or an idle s would vouch for one that ignores the new Hellos
+	s.m.add(now, first, host.Conditions(now).AllFreeze).exit = s.exit // so that it is asked last
+}

@@ -1,0 +1,257 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/session"
+)
+
+// Like the arbiter's, these waits are counted in answers from relays.
+const (
+	// nextExitAfter is how long one exit is asked alone.
+	nextExitAfter = time.Second
+	// exitPatience is how long a silent exit is asked at all.
+	exitPatience = 4 * time.Second
+	// searchLimit bounds a search for a copy of the session.
+	searchLimit = 20 * time.Second
+	// standbyPatience replaces both for a standby that relays can reach, and so is only slow.
+	standbyPatience = time.Minute
+	// maxAsked exits are asked at once, so a round takes bounded time and traffic.
+	maxAsked = 3
+	// maxRound bounds how many are asked in a round. Copies are at the best ranked.
+	maxRound = 12
+)
+
+// A search asks exits in turn to start a session, to take one over, or (with
+// intent Resume) for the rest of an expired one's offsets. An exit changes
+// nothing until it gets data, so several can be asked and the first to accept wins.
+type search struct {
+	intent  join.Intent
+	first   []uint16 // to be asked before the others, which go by rank
+	asked   []*candidate
+	began   reading
+	nextAt  time.Duration // when, in answers since began, another exit is added
+	pause   Time          // a new round waits until then
+	refused bool          // some exit refused the account in this round
+	heard   bool          // some exit answered in this round
+	reached bool          // some exit was silent though relays reached it
+	rounds  int
+}
+
+type candidate struct {
+	exit      uint16
+	giveUp    time.Duration // in answers since the search began
+	notBefore Time
+	done      bool
+	inquired  bool // it has told its version
+	// unreached is until when, in the same answers, a relay's word stands that it cannot reach the exit.
+	unreached time.Duration
+	finals    []session.Final // the pages so far
+}
+
+func (c *candidate) finalsFrom() uint64 {
+	if c == nil || len(c.finals) == 0 {
+		return 0
+	}
+	return uint64(c.finals[len(c.finals)-1].Stream) + 1
+}
+
+func (s *Session) beginSearch(intent join.Intent, first ...uint16) {
+	s.search = &search{intent: intent, first: first, began: s.m.answers.reading}
+	if intent == join.Resume {
+		s.search.asked = []*candidate{{exit: s.exit, giveUp: exitPatience}}
+	} else {
+		s.firstStream = s.Core.NextStream()
+	}
+	s.cutOff = false
+	s.m.host.Replan()
+}
+
+func (q *search) candidate(exit uint16) *candidate {
+	for _, c := range q.asked {
+		if c.exit == exit {
+			return c
+		}
+	}
+	return nil
+}
+
+// nextExit returns the best exit that this round has not asked.
+func (s *Session) nextExit() (uint16, bool) {
+	q := s.search
+	if q.intent == join.Resume || len(q.asked) >= maxRound {
+		return 0, false
+	}
+	order := slices.DeleteFunc(slices.Concat(q.first, s.m.dir.Ranked(s.id)), func(e uint16) bool { return e == s.exit })
+	if q.intent == join.Start && s.exit != 0 {
+		order = append(order, s.exit) // the exit just left comes last
+	}
+	for _, exit := range order {
+		if q.candidate(exit) == nil && !s.m.dir.IsRetired(exit) {
+			return exit, true
+		}
+	}
+	return 0, false
+}
+
+func (s *Session) planSearch(now Time) {
+	q := s.search
+	if !s.m.host.Due(now, q.pause) {
+		return
+	}
+	elapsed := s.m.answers.since(q.began).time
+	open, waiting := 0, false
+	for _, c := range q.asked {
+		slow := q.intent == join.Takeover && c.exit == s.standby && !c.done && s.standbyMayAnswer(c, elapsed)
+		if waiting = waiting || slow; !c.done && !slow && elapsed >= c.giveUp {
+			q.reached = q.reached || elapsed >= c.unreached
+			s.decline(now, c)
+		}
+		if !c.done {
+			open++
+		}
+	}
+	if open == 0 || open < maxAsked && elapsed >= q.nextAt {
+		exit, ok := s.nextExit()
+		if len(q.asked) > 0 || !ok {
+			s.m.dir.WantExits(now)
+		}
+		if ok {
+			q.asked = append(q.asked, &candidate{exit: exit, giveUp: elapsed + exitPatience})
+			q.nextAt = elapsed + nextExitAfter
+			open++
+		}
+	}
+	if _, querying := s.m.dir.NextQuery(); open == 0 && !querying || q.intent != join.Start && elapsed >= searchLimit && !waiting {
+		s.endRound(now)
+		return
+	}
+	for _, c := range q.asked {
+		if !c.done && s.m.host.Due(now, c.notBefore) {
+			s.Greet(now, c.exit, q.intent)
+			if q.intent == join.Start && !c.inquired && elapsed >= max(c.giveUp-exitPatience/2, c.unreached) {
+				s.Greet(now, c.exit, joiner.Inquiry)
+			}
+		}
+	}
+}
+
+// standbyMayAnswer reports whether a silent standby is worth waiting for: relays
+// reach it, or for all that anyone knows it is only paused.
+func (s *Session) standbyMayAnswer(c *candidate, elapsed time.Duration) bool {
+	return elapsed >= c.unreached && elapsed < standbyPatience || !s.standbyGone && s.evidence().time < waitIfLastHope
+}
+
+func (s *Session) decline(now Time, c *candidate) {
+	c.done = true
+	s.Drop(now, func(j *joiner.Join) bool { return j.Exit == c.exit })
+}
+
+// endRound follows a round in which no exit accepted.
+func (s *Session) endRound(now Time) {
+	q := s.search
+	switch q.intent {
+	case join.Resume:
+		s.end(now, report.SessionExpired, session.ReasonExpired, q.asked[0].finals, "")
+		return
+	case join.Takeover:
+		if !q.heard && q.reached {
+			// The exits are alive but starved. No new session could start either.
+			s.DropAll(now)
+			*q = search{intent: q.intent, first: q.first, began: s.m.answers.reading, rounds: q.rounds + 1}
+			s.m.host.Replan()
+			return
+		}
+		name, reason := report.SessionLost, session.ReasonLost
+		if s.overdue {
+			name, reason = report.SessionExpired, session.ReasonExpired
+		}
+		s.abandon(now)
+		s.end(now, name, reason, nil, "no exit holds a copy")
+		return
+	}
+	pause := 300 * time.Millisecond << min(q.rounds, 3)
+	if q.refused {
+		// Waiting would not help the user, who needs to see why.
+		s.m.host.Log(report.Event{Name: report.SessionRefused, Reason: s.m.refusal})
+		s.Core.Fail(now, session.ReasonRevoked)
+		pause *= 8
+	}
+	silent := slices.ContainsFunc(q.asked, func(c *candidate) bool { return c.giveUp <= s.m.answers.since(q.began).time })
+	s.cutOff = silent && !q.refused
+	*q = search{intent: join.Start, began: s.m.answers.reading, pause: now + s.m.between(pause/2, pause), rounds: q.rounds + 1}
+	s.m.host.Replan()
+}
+
+func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
+	q := s.search
+	c := q.candidate(j.Exit)
+	if c == nil || c.done || j.Intent != q.intent {
+		return
+	}
+	elapsed := s.m.answers.since(q.began).time
+	q.heard, s.standbyGone = true, s.standbyGone || w.StandbyGone
+	// The other links asked the same question, and it has been answered.
+	s.Drop(now, func(o *joiner.Join) bool { return o.Exit == c.exit })
+
+	switch w.Verdict {
+	case join.Accepted, join.Expired:
+		for _, f := range w.Finals {
+			c.finals = append(c.finals, session.Final{Stream: session.StreamID(f.Stream), Delivered: f.Delivered, Exact: f.Exact, End: f.End})
+		}
+		switch {
+		case w.More && q.intent != join.Start && len(c.finals) < maxFinals:
+			c.giveUp = elapsed + exitPatience
+		case w.Verdict == join.Expired && q.intent != join.Start:
+			s.end(now, report.SessionExpired, session.ReasonExpired, c.finals, "")
+		case w.Verdict == join.Accepted && q.intent != join.Resume:
+			s.enterEpoch(now, j, w, keys, c.finals)
+		default:
+			c.done = true
+		}
+	case join.RetryAfter:
+		wait := s.m.retryWait(w)
+		s.lost = now
+		c.notBefore, c.giveUp = now+wait, elapsed+wait+exitPatience
+		if q.intent == join.Start {
+			c.done = len(q.asked) >= maxAsked // leave room to ask the others
+			q.nextAt = 0
+		}
+	case join.Refused:
+		c.done, q.refused, s.m.refusal = true, true, w.Reason
+	default:
+		c.done = true
+		if exit, ok := s.m.host.LearnCard(w.Card); ok {
+			q.first = slices.Insert(q.first, 0, exit)
+		}
+	}
+}
+
+// maxFinals bounds what an exit can make the client hold.
+const maxFinals = 1 << 16
+
+// unreached takes a relay's word that it cannot reach an exit.
+func (q *search) unreached(m *Manager, exit uint16) {
+	if c := q.candidate(exit); c != nil {
+		c.unreached = m.answers.since(q.began).time + noExitLife
+		if c == q.asked[len(q.asked)-1] {
+			q.nextAt = 0
+		}
+	}
+}
+
+// handleInquiryAnswer explains an exit's silence, if it is of another version.
+func (s *Session) handleInquiryAnswer(now Time, j *joiner.Join, w join.Welcome) {
+	s.Drop(now, func(o *joiner.Join) bool { return o.Exit == j.Exit && o.Intent == joiner.Inquiry })
+	if q := s.search; q != nil && q.candidate(j.Exit) != nil {
+		c := q.candidate(j.Exit)
+		if c.inquired = true; w.Verdict == join.Refused {
+			q.refused, s.m.refusal = true, w.Reason
+			s.decline(now, c)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package failover
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/session"
+)
+
+// goodbyeWait is how long a goodbye is repeated.
+const goodbyeWait = time.Second
+
+// A Session is a session core, and whichever session and epoch it now serves.
+// It outlives them: streams that were never sent move on to the next.
+type Session struct {
+	*joiner.Group
+	m       *Manager
+	streams int // not yet done, the unsent included
+
+	key         *join.StaticKey
+	id          join.SessionID
+	proof       []byte
+	exit        uint16 // the primary
+	epoch       uint32 // 0 until an exit accepts the session
+	ticket      join.Ticket
+	firstStream session.StreamID
+	noIPv6      bool
+	// search is set while the session looks for an exit, and nil while one serves it.
+	search *search
+
+	generation     uint32
+	standby        uint16
+	standbyMissing bool
+
+	entered   Time // when this epoch began
+	heard     Time // the primary's last authentic word
+	notBefore Time // the primary asked for no Hello until then
+
+	missed bool // it has been in use since Changed, so a user may be waiting however idle it now looks
+	absence
+	silence
+
+	draining bool
+	leaveBy  Time // set once it has said goodbye
+}
+
+// Exits returns the primary and the standby, or zero for none.
+func (s *Session) Exits() (primary, standby uint16) { return s.exit, s.standby }
+
+// Started reports whether an exit has accepted the session.
+func (s *Session) Started() bool { return s.epoch > 0 }
+
+// Searching reports whether no exit serves the session just now.
+func (s *Session) Searching() bool { return s.search != nil }
+
+// TurnedAway reports whether a whole round of exits has been asked in vain.
+func (s *Session) TurnedAway() bool { return s.search != nil && s.search.rounds > 0 }
+
+// StandbyMissing reports whether the primary has said that it has no standby.
+func (s *Session) StandbyMissing() bool { return s.standbyMissing }
+
+// Entered returns when the present epoch began.
+func (s *Session) Entered() Time { return s.entered }
+
+// Heard returns the time of the primary's last authentic word.
+func (s *Session) Heard() Time { return s.heard }
+
+func (s *Session) log(e report.Event) {
+	e.Draining = s.draining
+	s.m.host.Log(e)
+}
+
+// begin looks for an exit to start a new session, trying first those named.
+func (s *Session) begin(first []uint16) {
+	secret := binary.LittleEndian.AppendUint64(nil, s.m.rng.Uint64())
+	s.key = join.NewKey(sha256.Sum256(binary.LittleEndian.AppendUint64(secret, s.m.rng.Uint64())))
+	s.id = s.key.Session()
+	s.proof = s.m.dir.Prove(s.id)
+	s.epoch, s.generation, s.ticket, s.absence = 0, 0, join.Ticket{}, absence{}
+	s.beginSearch(join.Start, first...)
+}
+
+// end resets the streams that were sent, and starts again.
+func (s *Session) end(now Time, name report.EventName, reason session.Reason, finals []session.Final, why string) {
+	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch), Reason: why})
+	s.m.expired = name == report.SessionExpired
+	s.Detach(now)
+	s.Core.Restart(now, reason, finals)
+	s.begin(nil)
+}
+
+// TakeOver leaves the primary for good, and looks for an exit with a copy.
+func (s *Session) TakeOver(now Time) {
+	s.overdue = now > s.Deadline() && s.Core.LastHeard() <= s.entered
+	s.Detach(now)
+	if s.generation == 0 {
+		s.beginSearch(join.Takeover) // a copy may exist that was not yet announced
+	} else {
+		s.beginSearch(join.Takeover, s.standby)
+	}
+}
+
+// enterEpoch makes j's exit the primary.
+func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys, finals []session.Final) {
+	s.DropAll(now)
+	name := report.SessionStarted
+	if s.search.intent == join.Takeover {
+		name = report.Failover
+		s.Core.Restart(now, session.ReasonFailover, finals)
+	}
+	s.search, s.exit, s.ticket, s.noIPv6 = nil, j.Exit, w.Ticket, !w.IPv6
+	s.epoch, s.entered = s.epoch+1, now
+	s.generation, s.standby, s.standbyMissing = 0, 0, false
+	s.heard, s.notBefore = now, 0
+	s.reopenCase(now)
+	s.m.refusal, s.m.expired = "", false
+
+	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch)})
+	s.Core.SetThrifty(s.m.host.Conditions(now).AllFreeze)
+	s.addPath(now, j, keys)
+}
+
+func (s *Session) addPath(now Time, j *joiner.Join, keys *join.Keys) {
+	s.welcomed, s.lapsed = now, false
+	s.AddPath(now, j, keys)
+}
+
+func (s *Session) plan(now Time) {
+	host := s.m.host
+	s.planLapse(now)
+	switch {
+	case s.planLeaving(now):
+		return
+	case s.epoch > 0 && s.Troubled && host.Due(now, max(s.heard+giveUpAfter, s.m.woke+wakeGrace)):
+		s.end(now, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")
+	case s.search != nil:
+		s.planSearch(now)
+	default:
+		if s.Troubled {
+			s.planSilence(now)
+		}
+		if s.search == nil && host.Due(now, s.notBefore) {
+			s.Greet(now, s.exit, join.Resume)
+		}
+	}
+	ease := s.currentEase(now)
+	s.Core.Ease(ease)
+	s.Repeat(now, joiner.Pace{Ease: ease, AllAsked: s.TurnedAway()})
+	s.planWaiting(now)
+}
+
+// planLeaving says goodbye once s has no more work, and reports whether s is leaving.
+func (s *Session) planLeaving(now Time) bool {
+	m := s.m
+	if s.leaveBy == 0 {
+		// Calls stay with a draining exit until the next one is ready for them.
+		done := m.stopped != "" || s.draining && (s.Troubled || m.Lead().search == nil)
+		cut := m.stopped != "" && (s.Troubled || m.host.Due(now, m.stopBy))
+		if !done || s.streams > 0 && !cut {
+			return false
+		}
+		s.Core.SetNote(now, join.NoteGoodbye, []byte{0})
+		if m.stopped == "" {
+			m.host.CheckCarriers(now) // s will be gone before it can tell that one froze
+		}
+		s.leaveBy = now + min(goodbyeWait, 50*time.Millisecond+5*s.Core.Stats().RTT)
+		if s.Troubled {
+			s.leaveBy = max(now, 1)
+		}
+	}
+	if m.host.Due(now, s.leaveBy) || s.Core.NoteDelivered(join.NoteGoodbye) {
+		m.remove(now, s)
+	}
+	return true
+}

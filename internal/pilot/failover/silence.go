@@ -1,0 +1,162 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/joiner"
+)
+
+// noExitLife is how long a relay's word stands that it cannot reach an exit.
+const noExitLife = 2100 * time.Millisecond
+
+// A silence is the state of the questions about one silence of the primary.
+type silence struct {
+	arbiter
+	of          Time    // the value of heard that it is about
+	opened      reading // the relays' answers when it began
+	nextAsk     Time
+	cutOff      bool          // these relays may be the trouble
+	ease        time.Duration // as last ruled
+	standbyGone bool          // some exit has said that the standby's process has died
+
+	unreachedOn []joiner.CarrierID // whose relays have said that they cannot reach the primary
+	// Until these times, some relay's word stands that it cannot reach that exit.
+	noPrimary, noStandby Time
+}
+
+func (s *Session) evidence() reading { return s.m.answers.since(s.opened) }
+
+func (s *Session) reopenCase(now Time) {
+	s.silence = silence{of: s.heard, opened: s.m.answers.reading}
+	s.Drop(now, func(j *joiner.Join) bool { return j.Intent == join.Ask })
+}
+
+func (s *Session) planSilence(now Time) {
+	if s.of != s.heard {
+		s.reopenCase(now)
+	}
+	s.gone = s.exitsGone(now)
+	s.missed = s.missed || !s.Core.Idle()
+	r := s.rule(s.evidence(), s.missed, s.Core.Swamped())
+	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver {
+		s.TakeOver(now)
+		return
+	}
+	if !r.askStandby || !s.m.host.Due(now, s.nextAsk) {
+		return
+	}
+	if s.generation > 0 {
+		s.Greet(now, s.standby, join.Ask)
+	}
+	if r.askOthers || s.generation == 0 {
+		s.m.dir.WantExits(now)
+		witnesses := s.witnesses()
+		s.Drop(now, func(j *joiner.Join) bool {
+			return j.Intent == join.Ask && j.Exit != s.standby && !slices.Contains(witnesses, j.Exit)
+		})
+		for _, exit := range witnesses {
+			s.Greet(now, exit, join.Ask)
+		}
+	}
+}
+
+func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome) {
+	if w.Verdict == join.Answer {
+		s.hear(s.generation > 0 && j.Exit == s.standby, w)
+		if s.standbyGone = w.StandbyGone; s.ease > 0 && s.willing > 0 {
+			s.Core.Probe(now)
+		}
+	}
+	s.Drop(now, func(o *joiner.Join) bool { return o.Intent == join.Ask && o.Exit == j.Exit })
+	s.nextAsk = now + s.m.host.RepeatAfter(now, joiner.AskEvery+min(s.evidence().time/4, time.Second))
+}
+
+// exitsGone reports whether no relay reaches the primary, and relays are saying
+// just now that they reach neither it nor the standby. A starved exit would be
+// heard by some of them, some of the time.
+func (s *Session) exitsGone(now Time) bool {
+	reaches := func(c joiner.Carrier) bool {
+		return c.Alive && c.Confirmed && !c.Paused && !slices.Contains(s.unreachedOn, c.ID)
+	}
+	return now < s.noPrimary && (s.generation == 0 || now < s.noStandby) && !slices.ContainsFunc(s.m.host.Carriers(now), reaches)
+}
+
+// witnesses returns the exits to ask beside the standby: the two best ranked,
+// and the next two whenever those have been silent for long.
+func (s *Session) witnesses() []uint16 {
+	const atOnce = 2
+	others := slices.DeleteFunc(s.m.dir.Ranked(s.id), func(e uint16) bool { return e == s.exit || e == s.standby })
+	if len(others) <= atOnce {
+		return others
+	}
+	first := atOnce * int(s.evidence().time/exitPatience) % len(others)
+	return []uint16{others[first], others[(first+1)%len(others)]}
+}
+
+// currentEase returns the least gap between repeats of a question to the
+// primary, which is zero unless that exit is slow.
+func (s *Session) currentEase(now Time) time.Duration {
+	slow := s.Troubled && s.ease > 0
+	switch {
+	case !slow && !s.Core.Swamped(), s.search != nil, s.Troubled && s.unreached, s.m.host.Conditions(now).AllFreeze:
+		return 0
+	case slow:
+		return s.ease
+	}
+	return joiner.LeastEase
+}
+
+// Overloaded reports whether the session is being slowed by its link or its exit, and should wait.
+func (s *Session) Overloaded() bool {
+	return s.Core.Crowded() && (s.ease == 0 || !s.cutOff) // a slow exit has had its time
+}
+
+// NeedsPongs reports whether some exit's silence has yet to be told from loss.
+func (m *Manager) NeedsPongs() bool {
+	return m.any(func(s *Session) bool { return s.Troubled && s.search == nil && !s.evidence().telling() })
+}
+
+// TakeoverAwaitsPongs reports whether a few more pongs are all that a failover
+// lacks. Sparing them would save little, and a lone carrier would take over 10 s.
+func (m *Manager) TakeoverAwaitsPongs() bool {
+	return m.NeedsPongs() && m.any(func(s *Session) bool { return s.Troubled && s.testimony == standbySaysDead })
+}
+
+// HandlePong takes a relay's answer to a ping. A primary that may be taken for
+// dead is probed once for each, as the arbiter assumes: a failed path, or an old
+// Hello, asks only once a second by itself.
+func (m *Manager) HandlePong(now Time, on joiner.CarrierID, failed bool) {
+	for _, s := range m.sessions {
+		if !s.Troubled || s.search != nil || s.ease != 0 {
+			continue
+		}
+		accused := s.testimony == standbySaysDead || s.testimony == othersSayDead
+		if accused || s.testimony == nobodyKnows && failed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
+			s.Core.Probe(now)
+			s.Hurry(now, on)
+		}
+	}
+	m.answers.add(now)
+}
+
+// HandleNoExit takes a relay's word that it cannot reach an exit, and reports
+// whether that is a session's primary. A relay is not trusted, so this only
+// brings forward what would happen anyway.
+func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (primary bool) {
+	for _, s := range m.sessions {
+		switch {
+		case s.search != nil:
+			s.search.unreached(m, exit)
+		case exit == s.exit:
+			primary, s.unreached, s.noPrimary = true, true, now+noExitLife
+			if !slices.Contains(s.unreachedOn, on) {
+				s.unreachedOn = append(s.unreachedOn, on)
+			}
+		case exit == s.standby:
+			s.noStandby = now + noExitLife
+		}
+	}
+	return primary
+}
