@@ -26,7 +26,7 @@ a hostile DHCP server could draw a site out by announcing a route to it; now onl
 
 Two details took thought. A clean stop lifts the block, so `systemctl restart` would open a gap: the block therefore
 has a unit of its own, which stops only when nothing needs it. And starting the client over ssh breaks that login, so a
-fatal SIGHUP would lock the user out of the server; it counts as a clean stop.
+fatal SIGHUP would lock the user out of the server; it counted as a clean stop (but see below).
 
 Under systemd 252 with systemd-resolved, in a container, a loop of requests by name, IPv4 and IPv6 ran through a SIGKILL,
 a restart of the unit and a restart of the resolver. A capture at the router showed no packet but the relay's.
@@ -52,6 +52,33 @@ The leak test passed with glibc asking a router. With a real systemd-resolved 25
 every name arrive from the subscriber's own address. It binds each query to the interface, and the kernel then skips
 routes through any other device. The client now registers a resolver on its own device with `resolvectl`, and refuses to
 start if that fails. In the same set-up the only name that left was the one with a direct rule.
+
+## Three decisions that were wrong
+
+**"A public resolver was chosen on purpose."** Many providers hand out a public address for theirs, and a router on IPv6 has a global
+one. We carried those queries through the tunnel and straight back to the provider, with every name in them. Where the resolver served
+only its customers, nothing resolved at all.
+
+| Mend | Against |
+|---|---|
+| Answer for the resolvers in `resolv.conf` | The file changes under us, and behind dnsmasq it says only 127.0.0.1. |
+| Answer every query | Takes MX, SRV and real addresses from those who did choose 1.1.1.1. |
+| Answer every query but those to four well-known open resolvers | A list to keep. Any other needs `--dns`. |
+
+We took the third: a mistake in that list costs a flag, where a mistake in the first costs the user's browsing history.
+
+**"`printer.lan` is harmless."** Hosts just under `.lan` were direct by default. But any page can name `secret-id.lan`, and the look-up then
+left from the user's own address. Asking only private resolvers is no mend, since routers pass on what they cannot answer. Such names now
+do not exist unless a rule names them. Multicast DNS never came through port 53, so `.local` printers work as before.
+
+**"Closing the terminal is a request to stop."** It lifted the kill switch and told nobody, the terminal being gone. We had chosen that to
+spare someone who starts the client over ssh from being locked out. A lock-out is visible and a reboot ends it; traffic in the clear is
+neither. With `--tun` the client now ignores SIGHUP and goes on.
+
+## Stand-ins across a restart
+
+A hash only made sure that a kept address led nowhere wrong. To lead somewhere, the names must be stored, and they are a browsing history.
+So they go under `/run`, not in the state folder: no program keeps an address over a reboot, and no disk keeps the list.
 
 ## Speed
 
