@@ -321,6 +321,7 @@ var doctored = []struct {
 	{"a lower bound called exact", p1Exact, func(s story) { s["first reset"].Event.UpExact = true }},
 	{"an exact offset called a lower bound", p1Exact, func(s story) { s["second app"].Stream.Wrote, s["second reset"].Event.UpExact = 900, false }},
 	{"a duplicate datagram", p1Datagrams, func(s story) { s["call"].Datagrams.Duplicates = 1 }},
+	{"somebody else's datagram", p1Datagrams, func(s story) { s["call"].Datagrams.Foreign = 1 }},
 
 	{"early expiry", p2Resumes, func(s story) {
 		s["long blackout"].Fault.Until, s["expired"].Time, s["restarted"].Time = at(1295), at(1299.9), at(1301)

@@ -25,7 +25,7 @@ var Clauses = []Clause{
 	{ID: p1Down, Text: "the stated download offset is exact"},
 	{ID: p1Up, Text: "confirmed <= stated upload offset <= what arrived"},
 	{ID: p1Exact, Text: "the upload offset is exact if it says so, and if nothing was in flight"},
-	{ID: p1Datagrams, Text: "a datagram arrives whole, and at most once"},
+	{ID: p1Datagrams, Text: "a datagram arrives whole, at most once, and only in its own flow"},
 
 	{ID: p2Resumes, Text: "a session is never refused within 300 s of losing its last carrier"},
 	{ID: p2Streams, Text: "streams go on for as long as their session does"},

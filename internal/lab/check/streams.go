@@ -80,4 +80,7 @@ func checkDatagrams(j *judge, r record) {
 	if d.Duplicates+d.Wrong > 0 {
 		j.fail(p1Datagrams, []record{r}, "%d datagrams came twice and %d were damaged", d.Duplicates, d.Wrong)
 	}
+	if d.Foreign > 0 {
+		j.fail(p1Datagrams, []record{r}, "%d datagrams were somebody else's, the last of them of flow %d", d.Foreign, d.ForeignID)
+	}
 }

@@ -95,6 +95,9 @@ type Datagrams struct {
 	OnTime     int64     `json:"on_time"`
 	Duplicates int64     `json:"duplicates,omitempty"`
 	Wrong      int64     `json:"wrong,omitempty"` // cut short, padded or altered
+	// Foreign are intact datagrams of other flows, the last of them of flow ForeignID.
+	Foreign   int64  `json:"foreign,omitempty"`
+	ForeignID uint64 `json:"foreign_id,omitempty,string"`
 }
 
 // An Event is a line of a client's event log, less its time.

@@ -61,7 +61,9 @@ func (u *User) call(ctx context.Context, d time.Duration, video bool) error {
 		l.ask(ctx, p)
 	}
 	l.hangUp()
-	u.History.Add(history.Record{Client: u.Name, Datagrams: l.down.Account(history.App, p.ID, start, p.Number)})
+	account := l.down.Account(history.App, p.ID, start, p.Number)
+	account.ForeignID = l.foreignID
+	u.History.Add(history.Record{Client: u.Name, Datagrams: account})
 	return context.Cause(ctx)
 }
 
@@ -76,9 +78,10 @@ type line struct {
 	final     chan struct{}             // closed when the origin's final figures have come
 
 	// These belong to listen while it runs.
-	gotFinal bool
-	down     traffic.Tally
-	up       traffic.Heard // the most that the origin has reported
+	gotFinal  bool
+	foreignID uint64 // of the last packet that was another call's
+	down      traffic.Tally
+	up        traffic.Heard // the most that the origin has reported
 }
 
 // dial replaces the line's socket, unless it fails.
@@ -116,8 +119,11 @@ func (l *line) listen() {
 		}
 		l.heard.Store(new(time.Now()))
 		up, down := l.up, l.down.Heard
-		if p, intact := traffic.DecodePacket(buf[:n], history.Dest); !intact || p.ID != l.id {
+		if p, intact := traffic.DecodePacket(buf[:n], history.Dest); !intact {
 			l.down.Wrong++
+		} else if p.ID != l.id {
+			l.down.Foreign++
+			l.foreignID = p.ID
 		} else {
 			l.up = traffic.Heard{
 				Received: max(up.Received, p.Heard.Received), OnTime: max(up.OnTime, p.Heard.OnTime),
@@ -137,7 +143,7 @@ func (l *line) listen() {
 func gain(from, to traffic.Heard) traffic.Heard {
 	return traffic.Heard{
 		Received: to.Received - from.Received, OnTime: to.OnTime - from.OnTime,
-		Duplicates: to.Duplicates - from.Duplicates, Wrong: to.Wrong - from.Wrong,
+		Duplicates: to.Duplicates - from.Duplicates, Wrong: to.Wrong - from.Wrong, Foreign: to.Foreign - from.Foreign,
 	}
 }
 

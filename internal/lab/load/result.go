@@ -99,6 +99,7 @@ type Call struct {
 	DownOnTime int64 `json:"down_on_time"`
 	Duplicates int64 `json:"duplicates"`
 	Wrong      int64 `json:"wrong"`
+	Foreign    int64 `json:"foreign"` // intact, but another call's
 }
 
 // OnTime returns the percentage of packets that were on time in each direction.
@@ -136,13 +137,13 @@ type Result struct {
 }
 
 // Corruption returns an error if the tunnel delivered what was not sent: a
-// wrong byte, a false end of stream, or a datagram twice.
+// wrong byte, a false end of stream, another's datagram, or one twice.
 func (r Result) Corruption() error {
-	if r.Streams.Wrong+r.Streams.Truncated+r.Call.Wrong+r.Call.Duplicates == 0 {
+	if r.Streams.Wrong+r.Streams.Truncated+r.Call.Wrong+r.Call.Foreign+r.Call.Duplicates == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d streams had a wrong byte, %d were cut short with a clean EOF, %d datagrams were damaged and %d came twice",
-		r.Streams.Wrong, r.Streams.Truncated, r.Call.Wrong, r.Call.Duplicates)
+	return fmt.Errorf("%d streams had a wrong byte, %d were cut short with a clean EOF, %d datagrams were damaged, %d were another call's and %d came twice",
+		r.Streams.Wrong, r.Streams.Truncated, r.Call.Wrong, r.Call.Foreign, r.Call.Duplicates)
 }
 
 // Err returns an error if there was corruption, a stream broke, a wait failed,
@@ -188,7 +189,8 @@ func (r Result) Table(out io.Writer) error {
 	bulk(Upload, r.Upload)
 	if r.Call.Packets > 0 {
 		up, down := r.Call.OnTime()
-		fmt.Fprintf(w, "call\t%.1f%% on time up, %.1f%% down; %d duplicated, %d damaged\n", up, down, r.Call.Duplicates, r.Call.Wrong)
+		fmt.Fprintf(w, "call\t%.1f%% on time up, %.1f%% down; %d duplicated, %d damaged, %d of other calls\n",
+			up, down, r.Call.Duplicates, r.Call.Wrong, r.Call.Foreign)
 	}
 	fmt.Fprintf(w, "streams\t%d in %.0f s: %d broken, %d truncated, %d with a wrong byte\n",
 		r.Streams.Total, r.Seconds, r.Streams.Broken, r.Streams.Truncated, r.Streams.Wrong)

@@ -112,6 +112,7 @@ func (s *Stats) addCall(packets int64, size int, up, down traffic.Heard) {
 	s.call.DownOnTime += int64(down.OnTime)
 	s.call.Duplicates += int64(up.Duplicates) + int64(down.Duplicates)
 	s.call.Wrong += int64(up.Wrong) + int64(down.Wrong)
+	s.call.Foreign += int64(down.Foreign)
 }
 
 // Samples returns every wait of one kind so far, in the order that they ended.

@@ -155,6 +155,7 @@ func (r *Result) addTotals(s load.Streams, c load.Call) {
 	r.Call.DownOnTime += c.DownOnTime
 	r.Call.Duplicates += c.Duplicates
 	r.Call.Wrong += c.Wrong
+	r.Call.Foreign += c.Foreign
 }
 
 func (b *Bin) add(o *Bin) {

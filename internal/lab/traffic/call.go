@@ -47,6 +47,9 @@ type Packet struct {
 // Heard counts the packets that one side of a call has received.
 type Heard struct {
 	Received, OnTime, Duplicates, Wrong uint32
+	// Foreign are intact packets of another call. Only the application can get
+	// one, since the origin sorts packets by their ID, so it is never sent.
+	Foreign uint32
 }
 
 const fillerStart = 48
@@ -101,7 +104,7 @@ func DecodePacket(b []byte, from history.Side) (p Packet, intact bool) {
 	p.Number, p.Count = be.Uint32(b[12:]), be.Uint32(b[16:])
 	p.Sent = time.Unix(0, int64(be.Uint64(b[20:])))
 	p.OneWay = time.Duration(be.Uint32(b[28:])) * time.Microsecond
-	p.Heard = Heard{be.Uint32(b[32:]), be.Uint32(b[36:]), be.Uint32(b[40:]), be.Uint32(b[44:])}
+	p.Heard = Heard{Received: be.Uint32(b[32:]), OnTime: be.Uint32(b[36:]), Duplicates: be.Uint32(b[40:]), Wrong: be.Uint32(b[44:])}
 	return p, p.Number <= p.Count && p.Count <= MaxPackets &&
 		patternOf(p.ID, from).mismatch(b[fillerStart:fillerEnd], int64(p.Number)*int64(p.Size())) < 0
 }
@@ -145,5 +148,6 @@ func (h Heard) Account(side history.Side, id uint64, start time.Time, sent uint3
 	return &history.Datagrams{
 		Side: side, ID: id, Start: start, Sent: int64(sent),
 		Received: int64(h.Received), OnTime: int64(h.OnTime), Duplicates: int64(h.Duplicates), Wrong: int64(h.Wrong),
+		Foreign: int64(h.Foreign),
 	}
 }

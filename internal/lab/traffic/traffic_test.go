@@ -31,7 +31,7 @@ func TestPatternFindsEveryWrongByteAtAnyAlignment(t *testing.T) {
 }
 
 func TestPacketDamageIsSeen(t *testing.T) {
-	p := Packet{ID: 5, Number: 3, Count: 9, Sent: time.Unix(7, 8), OneWay: time.Millisecond, Heard: Heard{1, 2, 3, 4}}
+	p := Packet{ID: 5, Number: 3, Count: 9, Sent: time.Unix(7, 8), OneWay: time.Millisecond, Heard: Heard{Received: 1, OnTime: 2, Duplicates: 3, Wrong: 4}}
 	b := p.Encode(history.App)
 	if got, intact := DecodePacket(b, history.App); !intact || got != p || len(b) != PacketSize {
 		t.Fatalf("decoded %+v, intact %v", got, intact)
