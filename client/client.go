@@ -25,6 +25,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/pilot/driver"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 	"larchway.example/larchway/internal/uptime"
@@ -77,9 +78,7 @@ type Client struct {
 	clock    uptime.Clock
 	pilot    *pilot.Pilot
 	timer    *time.Timer
-	armed    pilot.Time // when timer fires
-	finished bool       // done is closed
-	roamer   roamer
+	driver   *driver.Driver
 	crowd    crowd
 	links    []*link
 	conns    map[*Conn]struct{} // those whose streams have not ended
@@ -112,7 +111,6 @@ func New(config Config) (*Client, error) {
 		events: eventQueue{deliver: config.OnEvent},
 		done:   make(chan struct{}),
 		clock:  uptime.NewClock(),
-		armed:  session.Never,
 		conns:  make(map[*Conn]struct{}),
 		flows:  make(map[session.FlowID]*PacketConn),
 	}
@@ -130,6 +128,7 @@ func New(config Config) (*Client, error) {
 	c.mu.Lock()
 	now, _ := c.clock.Read()
 	c.pilot = pilot.New(now, start)
+	c.driver = driver.New(c.pilot, host{c})
 	c.timer = time.AfterFunc(time.Hour, c.onTimer)
 	c.unlock(now)
 	return c, nil
@@ -139,7 +138,7 @@ func New(config Config) (*Client, error) {
 func (c *Client) Status() Status {
 	now := c.lock()
 	defer c.unlock(now)
-	c.drive(now)
+	c.driver.Drive(now)
 	return c.pilot.Status(now, time.Now())
 }
 

@@ -212,7 +212,7 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 			return written, c.translate(err)
 		}
 		if n > 0 {
-			c.client.drive(now) // which may itself make room, so ask again
+			c.client.driver.Drive(now) // which may itself make room, so ask again
 			continue
 		}
 		now = c.writers.wait(c.client)

@@ -17,72 +17,21 @@ func (c *Client) lock() pilot.Time {
 func (c *Client) nowLocked() pilot.Time {
 	now, woke := c.clock.Read()
 	if woke {
-		c.pilot.Wake(now)
-		c.armed = session.Never // Go's timers stood still meanwhile
+		c.driver.Woke(now)
 	}
 	return now
 }
 
 // unlock does whatever the pilot now wants, and releases c.mu.
 func (c *Client) unlock(now pilot.Time) {
-	c.drive(now)
+	c.driver.Drive(now)
 	c.mu.Unlock()
 }
 
 func (c *Client) onTimer() {
 	now := c.lock()
 	defer c.unlock(now)
-	c.armed = session.Never
-	c.pilot.HandleTimeout(now)
-}
-
-// drive is the loop in the pilot's package comment.
-func (c *Client) drive(now pilot.Time) {
-	if c.finished {
-		return
-	}
-	for c.act(now); ; {
-		c.transmit(now)
-		if !c.act(now) {
-			break
-		}
-	}
-	if c.pilot.Done() {
-		c.finished = true
-		c.timer.Stop()
-		c.failFlowsLocked()
-		close(c.done)
-		return
-	}
-	c.watchAddressesLocked()
-	// A timer that fires early costs less than moving it for every packet.
-	if next := c.pilot.NextTimeout(); next < c.armed {
-		c.armed = next
-		c.timer.Reset(next - now)
-	}
-}
-
-// act carries out the pilot's outputs, and reports whether there were any.
-func (c *Client) act(now pilot.Time) (acted bool) {
-	for {
-		out, ok := c.pilot.PollOutput(now)
-		if !ok {
-			return acted
-		}
-		acted = true
-		switch out.Kind {
-		case pilot.Dial:
-			c.startDialLocked(out)
-		case pilot.Close:
-			c.closeLinkLocked(out.Carrier)
-		case pilot.SaveGate, pilot.SaveMemory:
-			c.saveSoonLocked(out.Kind)
-		case pilot.Log:
-			c.events.add(*out.Event)
-		case pilot.Traffic:
-			c.dispatchLocked(out.Session)
-		}
-	}
+	c.driver.Timeout(now)
 }
 
 func (c *Client) dispatchLocked(e session.Event) {

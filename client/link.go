@@ -38,9 +38,8 @@ func (l *link) dial(ctx context.Context, out pilot.Output) {
 	if c.store != nil {
 		c.logStateError(c.saveGate())
 	}
-	c.checkAddresses()
 	now := c.lock()
-	c.pilot.HandleDialStarted(now, l.id)
+	c.driver.DialStarted(now, l.id)
 	c.unlock(now)
 	if err := ctx.Err(); err != nil {
 		l.Ended(err)
