@@ -8,8 +8,13 @@ import (
 )
 
 // A client that spends that carrier on its backlog can be left with no relay at all.
+// The link's loss alone keeps the list from about one in 50.
 func TestNewRelaysArriveOnACarrierThatFreezes(t *testing.T) {
-	seeds(t, "lossy,rate-down=3M", func(t *testing.T, w *world) time.Duration {
+	t.Parallel()
+	const runs, mostLate = 20, 2
+	late := 0
+	for seed := range uint64(runs) {
+		w := newWorld(t, "lossy,rate-down=3M", seed)
 		w.Run(10 * second)
 		w.fetch(1 << 30)
 		w.Run(10 * second)
@@ -22,6 +27,11 @@ func TestNewRelaysArriveOnACarrierThatFreezes(t *testing.T) {
 			w.fetch(10_000)
 		}
 		w.until(2*time.Minute, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
-		return w.until(2*second, "new list", func() bool { return w.count(report.RelaysUpdated) > 0 })
-	})
+		if !w.RunUntil(2*second, func() bool { return w.count(report.RelaysUpdated) > 0 }) {
+			late++
+		}
+	}
+	if late > mostLate {
+		t.Errorf("the first carrier did not bring the new list in %d runs of %d", late, runs)
+	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"net/netip"
 	"slices"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/pilot/driver"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 )
@@ -46,19 +48,19 @@ type client struct {
 	servedSince map[uint16]time.Duration
 }
 
-// A clientRun drives a real pilot, as package client does.
+// A clientRun is a real pilot and its driver. It is the driver's Host, as package client is.
 type clientRun struct {
 	*process
 	*client
-	w     *world
-	pilot *pilot.Pilot
-	pool  *budget.Pool
-	wires []*wire
-	open  []*stream
-	timer exit.Timer
-	armed session.Time
-	busy  bool
-	buf   [carrier.MaxPayload]byte
+	w      *world
+	pilot  *pilot.Pilot
+	driver *driver.Driver
+	pool   *budget.Pool
+	wires  []*wire
+	open   []*stream
+	timer  exit.Timer
+	spins  bool // the timer was last set to a time that had come
+	buf    [carrier.MaxPayload]byte
 }
 
 func newClient(w *world, account fleet.AccountID, invite *fleet.Invite) *client {
@@ -69,7 +71,7 @@ func newClient(w *world, account fleet.AccountID, invite *fleet.Invite) *client 
 // start runs the client, perhaps with a state folder that it cannot read.
 func (c *client) start(unreadable bool) {
 	w := c.w
-	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20), armed: session.Never}
+	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20)}
 	config := pilot.Config{Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
 	if !unreadable {
 		config.Gate, config.Memory = dial.RestoreGate(r.Now(), c.gate, w.Now-c.gateAt), c.memory
@@ -77,10 +79,11 @@ func (c *client) start(unreadable bool) {
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.Random.Uint64())
 	r.pilot = pilot.New(r.Now(), config)
+	r.driver = driver.New(r.pilot, r)
 	r.timer = r.AfterFunc(session.Never, func() {
-		r.armed = session.Never
-		r.pilot.HandleTimeout(r.Now())
-		if r.drive(); r.armed <= r.Now() && !r.dead {
+		r.spins = false
+		r.driver.Timeout(r.Now())
+		if r.drive(); r.spins && !r.dead {
 			w.Broke("sim.timer: %s has a timer that spins", c.name)
 			r.die()
 		}
@@ -117,73 +120,64 @@ func (r *clientRun) abortStreams() {
 	}
 }
 
-// drive is the loop in the pilot's package comment.
 func (r *clientRun) drive() {
-	if r.busy || !r.running() {
-		return
+	if r.running() {
+		r.driver.Drive(r.Now())
 	}
-	r.busy = true
-	now := r.Now()
-	buf := &r.buf
-	r.act(now)
-	for again := true; again; again = r.act(now) {
-		for o, ok := r.pilot.PollMessage(now, buf[:]); ok; o, ok = r.pilot.PollMessage(now, buf[:]) {
-			id, m := o.Carrier, o.Seal()
-			m.Payload = bytes.Clone(m.Payload)
-			r.wires[r.wireAt(id)].send(m)
-		}
+}
+
+func (r *clientRun) Transmit(now pilot.Time) {
+	for o, ok := r.pilot.PollMessage(now, r.buf[:]); ok; o, ok = r.pilot.PollMessage(now, r.buf[:]) {
+		id, m := o.Carrier, o.Seal()
+		m.Payload = bytes.Clone(m.Payload)
+		r.wires[r.wireAt(id)].send(m)
 	}
-	r.busy = false
 	for _, s := range r.open {
 		s.checkConfirm()
 	}
-	if next := r.pilot.NextTimeout(); next < r.armed {
-		r.armed = next
-		r.timer.Reset(next - now)
+}
+
+func (r *clientRun) Close(id pilot.CarrierID) {
+	i := r.wireAt(id)
+	r.wires[i].close()
+	r.wires = slices.Delete(r.wires, i, i+1)
+}
+
+func (r *clientRun) Save(kind pilot.OutputKind) {
+	if kind == pilot.SaveGate {
+		r.saveGate()
+	} else {
+		r.memory, r.memoryAt = r.pilot.Memory(r.Now()), r.w.Now
 	}
 }
 
-func (r *clientRun) act(now session.Time) (acted bool) {
-	for out, ok := r.pilot.PollOutput(now); ok; out, ok = r.pilot.PollOutput(now) {
-		acted = true
-		switch out.Kind {
-		case pilot.Dial:
-			r.dial(out)
-		case pilot.Close:
-			i := r.wireAt(out.Carrier)
-			r.wires[i].close()
-			r.wires = slices.Delete(r.wires, i, i+1)
-		case pilot.SaveGate:
-			r.saveGate()
-		case pilot.SaveMemory:
-			r.memory, r.memoryAt = r.pilot.Memory(now), r.w.Now
-		case pilot.Log:
-			r.log(*out.Event)
-		case pilot.Traffic:
-			if e := out.Session; e.Kind == session.Datagram {
-				r.call.hear(r.client, e.Data)
-			} else if e.Stream != nil {
-				e.Stream.User.(*stream).handle(e.Kind)
+func (r *clientRun) Log(e report.Event) { r.log(e) }
+
+func (r *clientRun) Traffic(e session.Event) {
+	if e.Kind == session.Datagram {
+		r.call.hear(r.client, e.Data)
+	} else if e.Stream != nil {
+		e.Stream.User.(*stream).handle(e.Kind)
+	}
+}
+
+func (r *clientRun) SetTimer(d time.Duration) {
+	r.spins = d <= 0
+	r.timer.Reset(d)
+}
+
+func (r *clientRun) Stopped() { r.timer.Stop() }
+
+func (r *clientRun) Addresses() []netip.Addr { return r.uplinks }
+
+func (r *clientRun) Sockets() iter.Seq2[pilot.CarrierID, netip.Addr] {
+	return func(yield func(pilot.CarrierID, netip.Addr) bool) {
+		for _, c := range r.wires {
+			if c.up && !yield(c.id, c.key.Client.Addr()) {
+				return
 			}
 		}
 	}
-	return acted
-}
-
-// roamEvery is how often a client in trouble reads its machine's addresses.
-const roamEvery = time.Second
-
-func (r *clientRun) noticeMove() {
-	stale := slices.DeleteFunc(slices.Clone(r.wires), func(c *wire) bool { return !c.up || !c.stranded() })
-	if len(stale) > 0 && !r.pilot.Troubled() {
-		r.after(roamEvery, r.noticeMove)
-		return
-	}
-	for _, c := range stale {
-		r.pilot.HandleEnded(r.Now(), c.id, pilot.ErrAddressGone)
-	}
-	r.pilot.Wake(r.Now())
-	r.drive()
 }
 
 func (r *clientRun) wireAt(id pilot.CarrierID) int {
@@ -192,7 +186,7 @@ func (r *clientRun) wireAt(id pilot.CarrierID) int {
 
 func (r *clientRun) saveGate() { r.gate, r.gateAt = r.pilot.GateAges(r.Now()), r.w.Now }
 
-func (r *clientRun) dial(out pilot.Output) {
+func (r *clientRun) Dial(out pilot.Output) {
 	r.port++
 	c := &wire{client: r, relay: r.w.relayAt(out.Target.Addr), id: out.Carrier, key: middlebox.FlowKey{
 		Proto: middlebox.UDP, Client: netip.AddrPortFrom(r.route, r.port), Relay: out.Target.Addr,
@@ -204,7 +198,7 @@ func (r *clientRun) dial(out pilot.Output) {
 		r.w.Broke("carriers.four: %s has %d connections open", r.name, len(r.wires))
 	}
 	r.saveGate()
-	r.pilot.HandleDialStarted(r.Now(), c.id)
+	r.driver.DialStarted(r.Now(), c.id)
 	if !r.route.IsValid() {
 		r.after(time.Millisecond, func() { c.end(syscall.ENETUNREACH) })
 		return

@@ -183,7 +183,7 @@ func (c *client) sleep(d time.Duration) {
 	r.paused = true
 	c.w.hurt("client sleep", d, func() {
 		if d > 5*time.Second { // a shorter one goes unnoticed
-			r.pilot.Wake(r.Now())
+			r.driver.Woke(r.Now())
 		}
 		r.resume()
 		r.drive()

@@ -37,7 +37,6 @@ func (c *client) move() {
 	}
 	c.replaceWorking()
 	c.machine = newMachine(c.working)
-	c.run.after(c.w.between(0, roamEvery), c.run.noticeMove)
 }
 
 // switchUplink kills the uplink in use, which keeps its address, and adds one that works.

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/session"
 )
 
 // A Row is one line of the scorecard: a fault, and a use of the tunnel that it interrupts.
@@ -38,6 +39,7 @@ var (
 	moveGoals  = []Figure{{Stall, 90, NoGoal}, {Stall, 50, 2}}
 	stalls     = []Figure{{Stall, 90, NoGoal}, {Stall, 50, NoGoal}}
 	recoveries = []Figure{{Recovery, 90, NoGoal}, {Recovery, 50, NoGoal}}
+	expiries   = []Figure{{Expiries, Mean, NoGoal}, {Recovery, 90, NoGoal}}
 	tails      = []Figure{{Fetch, 99, NoGoal}, {Fetch, 99.9, NoGoal}}
 	newcomers  = append([]Figure{{Slow, Mean, 5}}, tails...)
 )
@@ -64,6 +66,8 @@ var Rows = []Row{
 	{"blackout", "the end of a blackout of 5 to 180 s", recoveries, "lossy", afterBlackout(func(*trial, time.Duration) {})},
 	{"blackout-nat", "the same, with a new address from a NAT during it", recoveries, "lossy", afterBlackout(func(t *trial, d time.Duration) { t.After(t.between(4*second, d), t.rebind) })},
 	{"blackout-nat-first", "the same, with the new address as it begins", recoveries, "lossy", afterBlackout(func(t *trial, _ time.Duration) { t.rebind() })},
+	{"deadline", "a blackout that ends 5 s before the session would expire", expiries, "hostile", untilDeadline},
+	{"deadline-tcp", "the same, with UDP blocked", expiries, "tcp-only", untilDeadline},
 	{"sleep", "the machine wakes from 10 to 200 s of sleep", recoveries, "lossy", afterSleep},
 
 	{"nat", "a NAT changes the address of carriers in use", moveGoals, "lossy", browse(settled, 30*second, func(t *trial) { t.rebind() })},
@@ -227,11 +231,22 @@ func afterBlackout(meanwhile func(*trial, time.Duration)) func(*trial) {
 		d := t.between(5*second, 180*second)
 		t.client.censor("blackout", "", d)
 		meanwhile(t, d)
-		stop := t.every(10*second, t.fetch)
-		t.Run(d)
-		stop()
-		t.resume()
+		t.waitOut(d)
 	}
+}
+
+func untilDeadline(t *trial) {
+	const d = session.ResumeWindow - 5*second
+	t.warm(anyAge)()
+	t.client.censor("blackout", "", d)
+	t.waitOut(d)
+}
+
+func (t *trial) waitOut(d time.Duration) {
+	stop := t.every(10*second, t.fetch)
+	t.Run(d)
+	stop()
+	t.resume()
 }
 
 // resume measures a user who comes back to the tunnel.

@@ -20,6 +20,7 @@ import (
 // A Stage is a network of four exits and one client, in which nothing happens
 // but what the caller does: there is no traffic, no fault ends by itself, and
 // no operator moves a burned relay. Wrong bytes and confirms are in its Faults.
+// Its Quirks start with SureTCP set.
 type Stage struct {
 	*model.World
 	*Quirks
@@ -45,6 +46,8 @@ func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage,
 	w.addRelays(w.Relays()[:relays])
 	w.addExits(p)
 	c := w.addClient([]int{0, 1, 2, 3})
+
+	c.quirks.SureTCP = true
 
 	s := &Stage{World: w.World, Quirks: &c.quirks, Invite: c.invite, w: w}
 	for _, x := range w.exits {

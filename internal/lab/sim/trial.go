@@ -36,10 +36,11 @@ const (
 	Alarms    Measure = "alarms"    // healthy carriers abandoned, in the whole run
 	Penalties Measure = "penalties" // for a seventh flow, in the whole run
 	Takeovers Measure = "takeovers" // in the whole run
+	Expiries  Measure = "expiries"  // likewise
 )
 
 // Measures lists them in the order in which they are shown.
-var Measures = []Measure{Fetch, Request, Slow, Stall, Recovery, CallGap, HalfRate, Failed, Dials, Probes, Packets, Data, Alarms, Penalties, Takeovers}
+var Measures = []Measure{Fetch, Request, Slow, Stall, Recovery, CallGap, HalfRate, Failed, Dials, Probes, Packets, Data, Alarms, Penalties, Takeovers, Expiries}
 
 // A Score is the outcome of one trial.
 type Score struct {
@@ -97,6 +98,7 @@ func (r Row) Try(seed uint64, drawn bool, o Options) (Score, error) {
 	t.add(Alarms, float64(w.result.Report.FalseAlarms))
 	t.add(Penalties, float64(w.result.Penalties))
 	t.add(Takeovers, float64(w.result.Events[report.Failover]))
+	t.add(Expiries, float64(w.result.Events[report.SessionExpired]))
 	return Score{t.samples, w.result.Broken}, nil
 }
 

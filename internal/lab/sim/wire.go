@@ -18,26 +18,23 @@ import (
 const (
 	// wrapping is what a carrier adds to a message.
 	wrapping = 28
-	// A handshake is one exchange of handshakePackets each way, as large in all as the real one.
+	// A quic handshake is one exchange of handshakePackets each way, as large in all as the real one.
 	handshakePackets = 3
 	handshakeSize    = 1110
 	leanSize         = 660
 	// joinSize stands for every Hello and Welcome, whose padding no seed controls.
 	joinSize = 250
-
-	// A tls carrier holds at most tcpQueue packets that the middlebox has refused.
-	tcpQueue = 64
-	tcpRetry = 250 * time.Millisecond
 )
 
 // Quirks are what may happen to a client's dials besides the middlebox.
 type Quirks struct {
 	Stalls  pilot.CarrierID // a dial that is answered, and gets no further
 	Proxied bool            // something nearer than the middlebox completes TCP's handshakes
+	// SureTCP spares TCP the link's random loss, for a story about dials that times no resend.
+	SureTCP bool
 }
 
-// A wire is one carrier. A tls one keeps its order, and loses nothing at random:
-// TCP's own resending is not modelled.
+// A wire is one carrier.
 type wire struct {
 	client *clientRun
 	relay  *relay // nil if there is none at that address
@@ -50,12 +47,7 @@ type wire struct {
 
 	unsealer   pilot.Unsealer
 	up, closed bool
-	stuck      [2][]segment // tls only, by direction
-}
-
-type segment struct {
-	middlebox.Packet
-	arrive func(source netip.Addr)
+	stream     [2]*tcp // tls only, by direction
 }
 
 func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
@@ -63,37 +55,50 @@ func (c *wire) tcp() bool { return c.key.Proto == middlebox.TCP }
 // stranded reports whether c is bound to an uplink that leads nowhere.
 func (c *wire) stranded() bool { return c.key.Client.Addr() != c.client.working }
 
-// dial repeats the handshake as a real carrier does, at most a second apart.
 func (c *wire) dial(out pilot.Output) {
+	if c.tcp() {
+		c.dialTLS(out)
+	} else {
+		c.dialQUIC(out)
+	}
+	c.client.after(carrier.DialTimeout, func() {
+		if !c.up {
+			c.end(context.DeadlineExceeded)
+		}
+	})
+}
+
+func (c *wire) answered() { c.toClient(func() { c.client.pilot.HandleAnswered(c.client.Now(), c.id) }) }
+
+func (c *wire) comeUp() {
+	if !c.up {
+		c.up = true
+		c.client.pilot.HandleUp(c.client.Now(), c.id)
+	}
+}
+
+// dialQUIC repeats the handshake as a real carrier does, at most a second apart.
+func (c *wire) dialQUIC(out pilot.Output) {
 	size, client := handshakeSize, c.client
 	if out.Lean {
 		size = leanSize
 	}
 	deadline := client.Now() + carrier.DialTimeout
-	begun := func() { client.pilot.HandleAnswered(client.Now(), c.id) }
-	if client.quirks.Proxied && c.tcp() {
-		client.after(time.Millisecond, func() { c.toClient(begun) })
-	}
 	answered := func(netip.Addr) {
-		c.toClient(func() {
-			if c.id == client.quirks.Stalls {
-				begun()
-			} else if !c.up {
-				c.up = true
-				client.pilot.HandleUp(client.Now(), c.id)
-			}
-		})
+		if c.id == client.quirks.Stalls {
+			c.answered()
+		} else {
+			c.toClient(c.comeUp)
+		}
 	}
 	attempt := func() {
 		for i := 0; i < handshakePackets && !c.up && !c.closed && client.Now() < deadline; i++ {
-			hello := c.packet(middlebox.Up, size)
-			hello.SYN = c.tcp()
 			client.w.offered.handshakes++
-			c.try(segment{hello, c.toRelay(func(source netip.Addr) {
+			c.try(c.packet(middlebox.Up, size), c.toRelay(func(source netip.Addr) {
 				if c.source = source; c.relay.accept(c) {
-					c.try(segment{c.packet(middlebox.Down, size), answered})
+					c.try(c.packet(middlebox.Down, size), answered)
 				}
-			})})
+			}))
 		}
 	}
 	attempt()
@@ -106,43 +111,36 @@ func (c *wire) dial(out pilot.Output) {
 	for at := first; at < carrier.DialTimeout; at += min(at, time.Second) {
 		client.after(at, attempt)
 	}
-	client.after(carrier.DialTimeout, func() {
-		if !c.up {
-			c.end(context.DeadlineExceeded)
-		}
-	})
 }
 
 func (c *wire) send(m carrier.Message) {
 	c.client.w.offered.add(m)
-	c.carry(segment{c.packet(middlebox.Up, sizeOf(m)), c.toRelay(func(source netip.Addr) { c.relay.receive(c, source, m) })})
+	c.carry(middlebox.Up, m, c.toRelay(func(source netip.Addr) { c.relay.receive(c, source, m) }))
 }
 
 func (c *wire) down(m carrier.Message) {
-	c.carry(segment{c.packet(middlebox.Down, sizeOf(m)), func(netip.Addr) {
+	c.carry(middlebox.Down, m, func(netip.Addr) {
 		c.toClient(func() {
 			c.unsealer.Unseal([]carrier.Message{m})
 			c.client.pilot.HandleUnsealed(c.client.Now(), c.id, &c.unsealer)
 		})
-	}})
+	})
 }
 
-// close is the client's. A quic carrier leaves unannounced.
+// close is the client's. A quic carrier leaves unannounced, and so does a dial that had no answer.
 func (c *wire) close() {
-	c.closed, c.stuck[middlebox.Up] = true, nil
-	if c.tcp() && c.up {
-		fin := c.packet(middlebox.Up, 0)
-		fin.FIN = true
-		c.try(segment{fin, c.toRelay(func(netip.Addr) { c.relay.drop(c) })})
+	if c.closed = true; c.stream[middlebox.Up] == nil {
+		return
+	}
+	if c.stream[middlebox.Up].stopped = true; c.up {
+		c.reset(middlebox.Up)
 	}
 }
 
 // hangUpDown is what a dying relay's kernel does.
 func (c *wire) hangUpDown() {
-	if c.stuck[middlebox.Down] = nil; c.tcp() && c.up {
-		rst := c.packet(middlebox.Down, 0)
-		rst.RST = true
-		c.try(segment{rst, func(netip.Addr) { c.end(io.EOF) }})
+	if c.tcp() {
+		c.reset(middlebox.Down)
 	}
 }
 
@@ -192,30 +190,19 @@ func sizeOf(m carrier.Message) int {
 }
 
 func (c *wire) packet(dir middlebox.Dir, size int) middlebox.Packet {
-	return middlebox.Packet{Flow: c.key, Dir: dir, Size: size + middlebox.UDPOverhead, Payload: size, Reliable: c.tcp()}
+	p := middlebox.Packet{Flow: c.key, Dir: dir, Size: size + middlebox.UDPOverhead, Payload: size}
+	if c.tcp() {
+		p.Size = min(size, maxSegment) + middlebox.TCPOverhead // one segment stands for a message's two
+		p.Reliable = c.client.quirks.SureTCP
+	}
+	return p
 }
 
-func (c *wire) carry(s segment) {
-	stuck := &c.stuck[s.Dir]
-	switch {
-	case !c.tcp():
-		c.try(s)
-	case len(*stuck) == 0:
-		*stuck = append(*stuck, s)
-		c.push(s.Dir, tcpRetry)
-	case len(*stuck) < tcpQueue:
-		*stuck = append(*stuck, s)
-	}
-}
-
-// push offers a tls carrier's queue until the middlebox has taken it all.
-func (c *wire) push(dir middlebox.Dir, wait time.Duration) {
-	stuck := &c.stuck[dir]
-	for len(*stuck) > 0 && c.try((*stuck)[0]) {
-		*stuck, wait = (*stuck)[1:], tcpRetry
-	}
-	if len(*stuck) > 0 && !c.closed {
-		c.client.w.After(wait, func() { c.push(dir, min(2*wait, time.Second)) })
+func (c *wire) carry(dir middlebox.Dir, m carrier.Message, arrive func(source netip.Addr)) {
+	if c.tcp() {
+		c.stream[dir].write(sizeOf(m), func() { arrive(c.source) })
+	} else {
+		c.try(c.packet(dir, sizeOf(m)), arrive)
 	}
 }
 
@@ -225,27 +212,26 @@ func (c *wire) frozen() bool {
 	return slices.ContainsFunc(c.client.w.Flows(), func(f middlebox.FlowStats) bool { return f.Client == c.key.Client && f.Frozen != "" })
 }
 
-// try reports whether the middlebox took the segment.
-func (c *wire) try(s segment) bool {
+// try offers a packet to the middlebox, and calls arrive if and when it gets through.
+func (c *wire) try(p middlebox.Packet, arrive func(source netip.Addr)) {
 	w := c.client.w
 	if c.stranded() {
-		return false
+		return
 	}
-	v := w.offer(s.Packet)
+	v := w.offer(p)
 	switch v.Action {
 	case middlebox.Deliver:
 		delay := v.At.Sub(w.Wall())
 		held := slices.ContainsFunc(c.client.holdsEnd, func(end time.Duration) bool { return w.Now < end && end <= w.Now+delay })
 		w.After(delay, func() {
 			if !held || !c.frozen() {
-				s.arrive(v.Source)
+				arrive(v.Source)
 			}
 		})
 	case middlebox.Reset:
 		w.After(0, func() {
-			c.end(io.ErrUnexpectedEOF)
-			c.toRelay(func(netip.Addr) { c.relay.drop(c) })(v.Source)
+			c.broken(middlebox.Up, io.ErrUnexpectedEOF)
+			c.broken(middlebox.Down, io.ErrUnexpectedEOF)
 		})
 	}
-	return v.Action == middlebox.Deliver
 }
