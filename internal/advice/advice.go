@@ -1,5 +1,13 @@
 // Package advice is what the fleet knows of its relays on each subscribers'
 // network, and how that reaches a client. It does no I/O and reads no clock.
+//
+//	client ─ Report ─▶ exit ─ Vote ─▶ the relay's Tally
+//	client ◀─ Advice ─ every exit's Board ◀─ Bulletin ─┘
+//
+// Each relay gathers the evidence about itself. It has a trunk to every exit, so
+// all reports meet there within a round trip, and it alone sees where a carrier
+// comes from and what it carries. Counts are of distinct accounts, in sketches
+// that cannot say whose.
 package advice
 
 import (
@@ -34,6 +42,19 @@ func (v Verdict) Bad() bool { return v >= Freezes }
 // Verdicts holds a Verdict for each carrier.Kind.
 type Verdicts [carrier.TLS + 1]Verdict
 
+// Usable reports whether some kind works, or nothing is known against the relay.
+func (v Verdicts) Usable() bool { return !v.best().Bad() }
+
+// best returns the best verdict that is not Unknown, if there is one.
+func (v Verdicts) best() (best Verdict) {
+	for _, kind := range v {
+		if best == Unknown || kind != Unknown && kind < best {
+			best = kind
+		}
+	}
+	return best
+}
+
 func (v Verdicts) pack() byte { return byte(v[carrier.QUIC] | v[carrier.TLS]<<2) }
 
 func unpack(b byte) Verdicts {
@@ -53,30 +74,29 @@ type Rating struct {
 
 // Advice rates an account's relays. It only orders dials, and a client's own
 // experience outranks it. The zero value knows nothing.
-//
-// Relays are named by a checksum of their address, so what is said of a relay
-// that has moved is not taken to be about its old address.
 type Advice []Entry
 
 // An Entry is one relay's Rating.
 type Entry struct {
-	tag uint32
+	At Tag
 	Rating
 }
 
-// Rate returns the Entry that gives the relay at addr this Rating.
-func Rate(addr netip.AddrPort, r Rating) Entry { return Entry{tagOf(addr), r} }
+// A Tag is a checksum of a relay's address. Everything said of a relay carries one,
+// so that nothing learned at its old address is held against a new one.
+type Tag uint32
 
-func tagOf(addr netip.AddrPort) uint32 {
+// TagOf returns the Tag of an address.
+func TagOf(addr netip.AddrPort) Tag {
 	ip := addr.Addr().As16()
-	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint16(ip[:], addr.Port()))
+	return Tag(crc32.ChecksumIEEE(binary.BigEndian.AppendUint16(ip[:], addr.Port())))
 }
 
 // For returns the Rating of the relay at addr: Unknown and EvenWeight if there is none.
 func (a Advice) For(addr netip.AddrPort) Rating {
 	if len(a) > 0 {
-		tag := tagOf(addr)
-		if i := slices.IndexFunc(a, func(e Entry) bool { return e.tag == tag }); i >= 0 {
+		tag := TagOf(addr)
+		if i := slices.IndexFunc(a, func(e Entry) bool { return e.At == tag }); i >= 0 {
 			return a[i].Rating
 		}
 	}
@@ -85,7 +105,19 @@ func (a Advice) For(addr netip.AddrPort) Rating {
 
 // SameVerdicts reports whether a and b differ in nothing but their weights.
 func (a Advice) SameVerdicts(b Advice) bool {
-	return slices.EqualFunc(a, b, func(x, y Entry) bool { return x.tag == y.tag && x.Kinds == y.Kinds })
+	return slices.EqualFunc(a, b, func(x, y Entry) bool { return x.At == y.At && x.Kinds == y.Kinds })
+}
+
+// SameWarnings reports whether a and b rate the same relays, and the same ones Bad.
+func (a Advice) SameWarnings(b Advice) bool {
+	return slices.EqualFunc(a, b, func(x, y Entry) bool {
+		return x.At == y.At && slices.EqualFunc(x.Kinds[:], y.Kinds[:], func(v, w Verdict) bool { return v.Bad() == w.Bad() })
+	})
+}
+
+// Informs reports whether a says more than no advice would.
+func (a Advice) Informs() bool {
+	return slices.ContainsFunc(a, func(e Entry) bool { return e.Rating != Rating{Weight: EvenWeight} })
 }
 
 // Advice travels as a series of
@@ -102,7 +134,7 @@ const (
 // Marshal encodes the first MaxEntries entries.
 func (a Advice) Marshal() (p []byte) {
 	for _, e := range a[:min(len(a), MaxEntries)] {
-		p = append(binary.BigEndian.AppendUint32(p, e.tag), e.Kinds.pack(), e.Weight)
+		p = append(binary.BigEndian.AppendUint32(p, uint32(e.At)), e.Kinds.pack(), e.Weight)
 	}
 	return p
 }
@@ -113,7 +145,7 @@ func Parse(p []byte) (a Advice, err error) {
 		return nil, ErrMalformed
 	}
 	for e := range slices.Chunk(p, entrySize) {
-		a = append(a, Entry{binary.BigEndian.Uint32(e), Rating{unpack(e[4]), max(e[5], 1)}})
+		a = append(a, Entry{Tag(binary.BigEndian.Uint32(e)), Rating{unpack(e[4]), max(e[5], 1)}})
 	}
 	return a, nil
 }

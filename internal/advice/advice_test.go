@@ -9,7 +9,7 @@ import (
 func TestAdviceIsAboutAnAddress(t *testing.T) {
 	at, movedFrom := netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("192.0.2.2:443")
 	want := Rating{Verdicts{Works, Blocked}, 9}
-	a, err := Parse(Advice{Rate(at, want)}.Marshal())
+	a, err := Parse(Advice{{TagOf(at), want}}.Marshal())
 	if err != nil || a.For(at) != want {
 		t.Errorf("got %v, %v; want %v", a.For(at), err, want)
 	}

@@ -34,3 +34,13 @@ func (n Network) Prefix() netip.Prefix {
 }
 
 func (n Network) String() string { return n.Prefix().String() }
+
+// MarshalText writes the label as its Prefix.
+func (n Network) MarshalText() ([]byte, error) { return n.Prefix().MarshalText() }
+
+// UnmarshalText undoes MarshalText.
+func (n *Network) UnmarshalText(text []byte) error {
+	prefix, err := netip.ParsePrefix(string(text))
+	*n = NetworkOf(prefix.Addr())
+	return err
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
@@ -31,6 +32,8 @@ type binding struct {
 	route  trunk.Route
 	slot   join.Slot
 	digest uint64 // of the Hello, to know a repeat
+	// network is the advice.Network that the relay says its carrier comes from.
+	network atomic.Uint32
 
 	// Guarded by the table's shard.
 	born     session.Time
@@ -52,6 +55,7 @@ type offer struct {
 	hello   join.Hello
 	account fleet.Account
 	ticket  join.Ticket
+	advice  advice.Advice // that its Welcome had
 }
 
 // bindingTable holds each carrier's bindings, oldest first. A slot has at most

@@ -22,6 +22,8 @@ type Environment struct {
 	Fleet  Fleet
 	Mesh   Mesh
 	Egress Egress
+	// Notify, if set, sends a notice to a relay, as a [trunk.Listener] does.
+	Notify func(to trunk.Route, notice []byte)
 }
 
 // The exit's time, which starts before it does.
@@ -34,9 +36,8 @@ type (
 type Fleet interface {
 	Ready() bool
 	Revoked(fleet.AccountID) bool
-	RelayList(fleet.Account) (list []byte, digest uint64)
+	Relays(fleet.Account) fleet.Ranking
 	RetiredExits(have []byte) []byte
-	Report(a fleet.Account, note []byte)
 }
 
 // Mesh is the links to the other exits, as a [mesh.Mesh] keeps them.

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -32,6 +31,7 @@ import (
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/statefile"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -60,6 +60,7 @@ type Exit struct {
 	bindings bindingTable
 	accounts accountTable
 	hellos   helloQueue
+	advisor  advisor
 	stats    stats
 	shares   share.Registry
 	batches  chan Outbox // those that nobody is filling or sending
@@ -103,6 +104,7 @@ func Start(cfg Config) (*Exit, error) {
 	}
 	x.wg.Go(x.watchPeers)
 	x.wg.Go(x.watchFleet)
+	x.wg.Go(x.followBoard)
 	x.keepHouse()
 	x.log.Info("exit started", "name", node.Name, "id", node.ID, "addr", node.BindAddr(), "metrics", x.metrics)
 	return x, nil
@@ -134,7 +136,7 @@ func ringers() int { return max(2, runtime.GOMAXPROCS(0)*5/8) }
 
 func (x *Exit) listen() (err error) {
 	node := x.node
-	if err := os.MkdirAll(x.cfg.StateDir, 0o700); err != nil {
+	if err := statefile.MakeDir(x.cfg.StateDir); err != nil {
 		return err
 	}
 	x.egress = egress.New(egress.Config{
@@ -145,7 +147,7 @@ func (x *Exit) listen() (err error) {
 		Shares:   &x.shares, Log: x.log,
 	})
 	x.env.Egress = systemEgress{x.egress}
-	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load})
+	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board, Shares: &x.shares})
 	if err != nil {
 		return err
 	}
@@ -158,14 +160,19 @@ func (x *Exit) listen() (err error) {
 		return err
 	}
 	x.env.Mesh = x.mesh
-	x.trunks, err = trunk.Listen(trunk.ListenConfig{Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired}, receiver{x})
+	x.trunks, err = trunk.Listen(trunk.ListenConfig{
+		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired,
+		Notice: x.onBulletin, Relabelled: x.onRelabelled,
+	}, receiver{x})
 	if err != nil {
 		return err
 	}
+	x.env.Notify = x.trunks.Notify
 	for range cap(x.batches) {
 		x.batches <- &trunkOutbox{listener: x.trunks}
 	}
-	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: x.Health, Shares: &x.shares}, x.report)
+	health := func() error { return errors.Join(x.Health(), x.fleet.Saved()) }
+	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: health, Shares: &x.shares}, x.report)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/trunk"
@@ -52,6 +53,7 @@ func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
 	if b == nil {
 		return
 	}
+	b.network.Store(p.Label)
 	select {
 	case x.hellos.unread <- unreadHello{b, bytes.Clone(p.Data)}:
 	default:
@@ -106,6 +108,11 @@ func (x *Exit) read(u unreadHello) {
 
 func (x *Exit) answer(h openedHello, overloaded bool) {
 	w, account := x.judge(h.request, overloaded)
+	var advised advice.Advice
+	if w.Verdict == join.Accepted {
+		advised = x.welcomeAdvice(h.binding, &h.request.Hello, account)
+		w.Advice = advised.Marshal()
+	}
 	packet, keys, err := h.request.Answer(w)
 	if err != nil {
 		x.bindings.remove(h.binding)
@@ -113,7 +120,7 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 	}
 	var o *offer
 	if keys != nil {
-		o = &offer{h.request.Hello, account, w.Ticket}
+		o = &offer{h.request.Hello, account, w.Ticket, advised}
 	}
 	x.stats.verdicts[w.Verdict].Add(1)
 	x.bindings.answered(x.now(), h.binding, packet, keys, o)

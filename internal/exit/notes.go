@@ -3,6 +3,7 @@ package exit
 import (
 	"time"
 
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -54,7 +55,7 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 		s.told.retired, s.told.retiredAnswered = body, false
 		s.noteRetired(now)
 	case join.NoteReports:
-		s.exit.env.Fleet.Report(s.account, body)
+		s.onReports(now, body)
 	}
 }
 
@@ -63,7 +64,10 @@ func (s *live) noteRelays(now session.Time) {
 	if !s.told.wantsRelays || s.told.revoked {
 		return
 	}
-	list, digest := s.exit.env.Fleet.RelayList(s.account)
+	// A client keeps the substitutes that it has, so that its list does not follow every change of advice.
+	ranking := s.exit.env.Fleet.Relays(s.account)
+	s.advised.listed = max(s.advised.listed, ranking.Held(s.told.relays), fleet.RelaysPerAccount)
+	list, digest := ranking.List(s.advised.listed)
 	if digest == s.told.relays {
 		return
 	}

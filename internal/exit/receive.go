@@ -125,6 +125,7 @@ func (x *Exit) takeUp(b *binding, packet []byte) bool {
 	s.paths = append(s.paths, b)
 	x.stats.joins.Add(1)
 	s.core.AddPath(now, b.path, kind, rtt, o.hello.Proven)
+	s.joined(now, b, o)
 	if s.handlePacket(now, b.path, number, plaintext) {
 		s.flush(now)
 	}

@@ -39,6 +39,7 @@ type live struct {
 	closeAt session.Time
 
 	told    notesSent
+	advised advised
 	leaving leaving
 }
 

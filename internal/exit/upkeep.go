@@ -62,6 +62,7 @@ func (x *Exit) watchFleet() {
 func (s *live) followFleet(now session.Time) {
 	s.checkAccount(now)
 	s.noteRelays(now)
+	s.noteAdvice(now)
 	s.noteRetired(now)
 }
 

@@ -160,14 +160,6 @@ func TestExitPagesListEveryExit(t *testing.T) {
 	}
 }
 
-func TestReportsRoundTrip(t *testing.T) {
-	want := []Report{{300, carrier.TLS, Froze}, {1, carrier.QUIC, Worked}}
-	future := Report{2, carrier.QUIC, NumOutcomes}
-	if got, err := ParseReports(MarshalReports(append(want, future))); err != nil || !slices.Equal(got, want) {
-		t.Errorf("got %v, %v", got, err)
-	}
-}
-
 // The fuzzer cannot forge signatures, so its input is also tried as a signed body.
 func FuzzParsers(f *testing.F) {
 	revocation := testkit.Must(signer.SignRecord(Record{Revoked: []AccountID{1, 2}}))
@@ -176,7 +168,6 @@ func FuzzParsers(f *testing.F) {
 		f.Add(AppendRecords(nil, []*Record{r}))
 	}
 	f.Add(AnswerExitsQuery(ExitsQuery(0), []Exit{*exitRecord(1).Exit}))
-	f.Add(MarshalReports([]Report{{Relay: 1}}))
 	f.Fuzz(func(t *testing.T, p []byte) {
 		if r, err := ParseRecord(p); err == nil && (r.Exit == nil && r.Relay == nil) == (r.Revoked == nil) {
 			t.Fatalf("a record with no single subject: %+v", r)
@@ -185,7 +176,6 @@ func FuzzParsers(f *testing.F) {
 		_, _ = network.VerifyCertificate(signer.sign(forCertificate, addBytes(p)), RoleExit)
 		_, _ = network.VerifyExitPage(p)
 		_, _ = network.UpdateRelays(nil, p)
-		_, _ = ParseReports(p)
 		AnswerExitsQuery(p, nil)
 	})
 }

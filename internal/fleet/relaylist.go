@@ -9,15 +9,52 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// RelayList returns what an exit tells an account of its relays: their signed
+// A Ranking is the relays that one account may be told of.
+type Ranking struct {
+	Ranked  []*Record // active, best first; those after RelaysPerAccount are substitutes
+	Retired []*Record
+}
+
+// Listed returns how many of so many ranked relays an account needs, given which
+// of them work on its network.
+func Listed(ranked int, works func(rank int) bool) (n int) {
+	for working := 0; n < ranked && (n < RelaysPerAccount || working < WorkingRelays); n++ {
+		if works(n) {
+			working++
+		}
+	}
+	return n
+}
+
+// List returns what an exit tells an account of its first n relays: their signed
 // records, each after a length of two bytes, and the DigestRelays that a client
 // has once it holds them.
-func (ro *Roster) RelayList(a Account) (list []byte, digest uint64) {
-	active, retired := ro.Relays(a)
-	for _, r := range active {
-		digest ^= r.Relay.digest()
+func (r Ranking) List(n int) (list []byte, digest uint64) {
+	active := r.Ranked[:min(n, len(r.Ranked))]
+	for _, record := range active {
+		digest ^= record.Relay.digest()
 	}
-	return AppendRecords(nil, append(active, retired...)), digest
+	retired := r.Retired[:min(len(r.Retired), maxListed-len(active))]
+	return AppendRecords(AppendRecords(nil, active), retired), digest
+}
+
+// Held returns how many of the ranked relays a client has whose list has this
+// digest, or zero if it has some other list.
+func (r Ranking) Held(digest uint64) int {
+	for i, record := range r.Ranked {
+		if digest ^= record.Relay.digest(); digest == 0 {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// maxListed bounds the records of a list, active and retired.
+const maxListed = 2 * RelaysPerAccount
+
+// RelayList returns an account's List with no substitutes.
+func (ro *Roster) RelayList(a Account) (list []byte, digest uint64) {
+	return ro.Rank(a).List(RelaysPerAccount)
 }
 
 // DigestRelays summarises a client's relays, in any order, so that an exit can
@@ -42,7 +79,7 @@ func (r *Relay) digest() uint64 {
 // the list stays while there is room. The result is never empty if have is not.
 func (k PublicKey) UpdateRelays(have []Relay, list []byte) ([]Relay, error) {
 	signed, err := SplitRecords(list)
-	if err != nil || len(signed) > 2*RelaysPerAccount {
+	if err != nil || len(signed) > maxListed {
 		return nil, fmt.Errorf("relay list: %w", errMalformed)
 	}
 	var next []Relay
@@ -63,6 +100,7 @@ func (k PublicKey) UpdateRelays(have []Relay, list []byte) ([]Relay, error) {
 			next = append(next, *r.Relay)
 		}
 	}
+	room := min(max(len(next), RelaysPerAccount), MaxRelays)
 	for _, old := range have {
 		if !listed[old.ID] {
 			next = append(next, old)
@@ -71,7 +109,7 @@ func (k PublicKey) UpdateRelays(have []Relay, list []byte) ([]Relay, error) {
 	if len(next) == 0 {
 		return slices.Clone(have), nil
 	}
-	return next[:min(len(next), RelaysPerAccount)], nil
+	return next[:min(len(next), room)], nil
 }
 
 // AppendRecords appends each signed record after a length of two bytes.

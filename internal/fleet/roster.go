@@ -11,6 +11,11 @@ import (
 const (
 	// RelaysPerAccount is how many active relays an account is told of.
 	RelaysPerAccount = 12
+	// If fewer than WorkingRelays of those work on its network, it is told of the
+	// next in rank until that many do. MaxRelays ends its ranking, and so is all that
+	// it can ever learn, whatever it claims and wherever it goes.
+	WorkingRelays = 6
+	MaxRelays     = 18
 	// ExitsPerInvite is how many exits an invite names.
 	ExitsPerInvite = 3
 )
@@ -62,18 +67,25 @@ func NewRoster(key [32]byte, records []*Record) *Roster {
 // retired ones that it would have had otherwise, so that it can forget them.
 // Neither list is longer than RelaysPerAccount.
 func (ro *Roster) Relays(a Account) (active, retired []*Record) {
+	r := ro.Rank(a)
+	return r.Ranked[:min(len(r.Ranked), RelaysPerAccount)], r.Retired
+}
+
+// Rank returns what Relays does, and the account's substitutes.
+func (ro *Roster) Rank(a Account) Ranking {
 	seed := ro.hash('a', uint64(a.ID))
-	chosen := best(ro.relays[a.Pool], seed, RelaysPerAccount)
+	chosen := best(ro.relays[a.Pool], seed, MaxRelays)
 	var threshold uint64
-	if len(chosen) == RelaysPerAccount {
-		threshold = chosen[len(chosen)-1].weight
+	if len(chosen) >= RelaysPerAccount {
+		threshold = chosen[RelaysPerAccount-1].weight
 	}
+	var retired []*Record
 	for _, c := range ro.retired[a.Pool] {
 		if len(retired) < RelaysPerAccount && score(seed, c.weight) >= threshold {
 			retired = append(retired, c.record)
 		}
 	}
-	return recordsOf(chosen), retired
+	return Ranking{recordsOf(chosen), retired}
 }
 
 // Exits returns the exits for an account's invite, so that first sessions

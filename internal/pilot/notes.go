@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	// reportEvery gathers the outcomes of a few dials into one note.
-	reportEvery = 4 * time.Second
+	// reportEvery gathers the outcomes of a few dials into one note. Neighbours
+	// who arrive in the same seconds are waiting for it.
+	reportEvery = time.Second
 	// reportAge is how long an outcome is news.
 	reportAge = 15 * time.Minute
 )
@@ -66,22 +68,22 @@ func (p *Pilot) planNotes(now Time) {
 	}
 	if p.unreported && p.due(now, p.nextReport) {
 		p.unreported, p.nextReport = false, now+reportEvery
-		t.Core.SetNote(now, join.NoteReports, fleet.MarshalReports(p.reports(now)))
+		t.Core.SetNote(now, join.NoteReports, advice.MarshalReports(p.reports(now)))
 	}
 }
 
-var reportedOutcomes = map[dial.Outcome]fleet.Outcome{
-	dial.Proven:      fleet.Worked,
-	dial.Unreachable: fleet.Unreachable,
-	dial.Froze:       fleet.Froze,
+var reportedOutcomes = map[dial.Outcome]advice.Outcome{
+	dial.Proven:      advice.Worked,
+	dial.Unreachable: advice.Unreachable,
+	dial.Froze:       advice.Froze,
 }
 
-func (p *Pilot) reports(now Time) (reports []fleet.Report) {
+func (p *Pilot) reports(now Time) (reports []advice.Report) {
 	for _, e := range p.record.Entries() {
 		i := slices.IndexFunc(p.dir.Relays(), func(r fleet.Relay) bool { return r.Addr == e.Addr })
 		open := slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == e.Addr })
 		if outcome, ok := reportedOutcomes[e.Outcome]; ok && i >= 0 && (open || now < e.At+reportAge) {
-			reports = append(reports, fleet.Report{Relay: p.dir.Relays()[i].ID, Kind: e.Kind, Outcome: outcome})
+			reports = append(reports, advice.Report{Relay: p.dir.Relays()[i].ID, At: advice.TagOf(e.Addr), Kind: e.Kind, Outcome: outcome})
 		}
 	}
 	return reports

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/trunk"
@@ -23,7 +24,8 @@ const (
 // A forwarder joins the relay's carriers to its trunks. It has no queue and no
 // goroutine: whichever goroutine read a batch sends it on.
 type forwarder struct {
-	trunks *trunk.Dialer
+	trunks   *trunk.Dialer
+	evidence *evidence
 	// server is nil until the carriers' listener, which needs the forwarder
 	// first, has been made. Nothing is sent to carriers before then.
 	server atomic.Pointer[carrier.Server]
@@ -84,6 +86,7 @@ func (f *forwarder) setExits(exits []fleet.Exit) error {
 // Accepted implements carrier.ServerHandler.
 func (f *forwarder) Accepted(id carrier.ID) {
 	f.accepted[id.Kind()].Add(1)
+	f.evidence.with(func(t *advice.Tally) { t.Accepted(id) })
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.carriers[id] = new(tenant)
@@ -91,6 +94,7 @@ func (f *forwarder) Accepted(id carrier.ID) {
 
 // Ended implements carrier.ServerHandler.
 func (f *forwarder) Ended(id carrier.ID) {
+	f.evidence.with(func(t *advice.Tally) { t.Ended(id) })
 	f.mu.Lock()
 	t := f.carriers[id]
 	delete(f.carriers, id)
@@ -110,6 +114,7 @@ func (f *forwarder) Received(batch []carrier.Envelope) {
 	}
 	f.noteExits(batch)
 	f.up.count(batch)
+	f.evidence.count(batch, (*advice.Tally).Received)
 
 	out := replyPool.Get().(*replies)
 	f.trunks.Forward(batch, func(e *carrier.Envelope) {
@@ -122,6 +127,7 @@ func (f *forwarder) Received(batch []carrier.Envelope) {
 			if source, ok := (*server).RemoteAddr(e.Carrier); ok {
 				out.pong(e, source)
 			}
+			f.relocate(*server, e.Carrier)
 		case carrier.ExitsQuery:
 			if !f.allowPage(e.Carrier) {
 				continue
@@ -170,6 +176,7 @@ func (f *forwarder) allowPage(id carrier.ID) bool {
 func (f *forwarder) send(batch []carrier.Envelope) {
 	if server := f.server.Load(); server != nil {
 		f.down.count(batch)
+		f.evidence.count(batch, (*advice.Tally).Sent)
 		(*server).Send(batch)
 	}
 }

@@ -86,10 +86,13 @@ func (r *Relay) start(stateDir string) (err error) {
 	f := &r.forwarder
 	f.carriers = map[carrier.ID]*tenant{}
 	f.exits.Store(new([]fleet.Exit))
+	f.evidence = r.newEvidence()
 	f.trunks, err = trunk.NewDialer(trunk.DialConfig{
 		Identity: r.node.Identity,
 		Source:   r.node.BindAddr().Addr(),
 		Received: f.send,
+		Label:    f.label,
+		Notice:   f.evidence.vote,
 		Changed:  r.trunkChanged,
 	})
 	if err != nil {
@@ -104,6 +107,8 @@ func (r *Relay) start(stateDir string) (err error) {
 	}
 	r.parts = append(r.parts, r.public)
 	f.server.Store(new(carrier.Server(r.public)))
+	f.evidence.publish(f.trunks)
+	r.parts = append(r.parts, f.evidence)
 
 	watcher, err := directory.Watch(directory.WatchConfig{
 		Node:     r.node,

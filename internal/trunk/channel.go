@@ -67,10 +67,10 @@ func (c *channel) open(datagram []byte) (records []byte, ok bool) {
 	return records, true
 }
 
-// signal sends a record that has no body, ahead of any backlog.
-func (c *channel) signal(k kind, carrier uint32) {
+// signal sends one record, ahead of any backlog.
+func (c *channel) signal(k kind, carrier uint32, body ...byte) {
 	batch := c.conn.Batch()
-	batch.Add(c.seal(batch.Buffer(), appendRecord(nil, record{kind: k, carrier: carrier})), c.addr)
+	batch.Add(c.seal(batch.Buffer(), appendRecord(nil, record{k, carrier, body})), c.addr)
 	_ = batch.Send() // every signal may be lost
 }
 

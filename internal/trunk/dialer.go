@@ -1,6 +1,7 @@
 package trunk
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -30,6 +31,11 @@ type DialConfig struct {
 	// Received gets the exits' packets as Data messages for their carriers. It
 	// must not keep the batch or its payloads, but may overwrite them.
 	Received func(batch []carrier.Envelope)
+	// Label, if set, describes a packet's carrier to the exit. It is asked for every
+	// packet, and returns zero if the exit need not be told.
+	Label func(*carrier.Envelope) uint32
+	// Notice, if set, gets what an exit's Notify sent. It must not keep the notice.
+	Notice func(exit uint16, about carrier.ID, notice []byte)
 	// Changed, if set, is told when a trunk comes up or dies.
 	Changed func(exit uint16, up bool)
 }
@@ -55,6 +61,9 @@ type Dialer struct {
 func NewDialer(cfg DialConfig) (*Dialer, error) {
 	if cfg.Source = cfg.Source.Unmap(); cfg.Source.IsUnspecified() {
 		cfg.Source = netip.Addr{}
+	}
+	if cfg.Label == nil {
+		cfg.Label = func(*carrier.Envelope) uint32 { return 0 }
 	}
 	d := &Dialer{
 		cfg:     cfg,
@@ -151,6 +160,9 @@ func (d *Dialer) Forward(batch []carrier.Envelope, down func(*carrier.Envelope))
 		}
 		if c := l.channel(); c != nil {
 			raise(&c.sent)
+			if label := d.cfg.Label(e); label != 0 {
+				out.add(c, record{kindLabel, uint32(e.Carrier), binary.BigEndian.AppendUint32(nil, label)})
+			}
 			out.add(c, record{kindData, uint32(e.Carrier), e.Payload})
 		}
 		if l == nil || !l.up.Load() {
@@ -237,6 +249,10 @@ func (r *dialReader) readSealed(c *channel, datagram []byte) bool {
 				Carrier: carrier.ID(rec.carrier),
 				Message: carrier.Message{Type: carrier.Data, Exit: c.peer, Payload: rec.body},
 			})
+		case kindNotice:
+			if r.cfg.Notice != nil {
+				r.cfg.Notice(c.peer, carrier.ID(rec.carrier), rec.body)
+			}
 		case kindBye:
 			r.dismissed(c)
 		}

@@ -2,6 +2,7 @@ package trunk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -23,6 +24,7 @@ type Route struct {
 type Packet struct {
 	Route Route
 	Data  []byte
+	Label uint32 // what DialConfig.Label gave it, unless that was lost
 }
 
 // A Handler receives what arrives at an exit. Calls come from several
@@ -41,6 +43,10 @@ type ListenConfig struct {
 	// Retired, if set, is asked at each handshake and once a second for each
 	// trunk. A retired relay is refused, and its trunk is cut.
 	Retired func(relay uint16) bool
+	// Notice and Relabelled, if set, get what a relay's Notify and Relabel sent, as
+	// a Handler would. Notice must not keep the notice.
+	Notice     func(relay uint16, notice []byte)
+	Relabelled func(route Route, label uint32)
 	// Readers is the most goroutines that read at once. Zero suits the machine.
 	Readers int
 }
@@ -164,8 +170,9 @@ func (b Batch) Send() { b.out.send() }
 // A listenReader serves one of the listener's sockets.
 type listenReader struct {
 	*Listener
-	conn    *udpio.Conn
-	packets []Packet // not yet delivered
+	conn     *udpio.Conn
+	packets  []Packet // not yet delivered
+	labelled Packet   // holds the label for the next packet, if that has its route
 }
 
 func (r *listenReader) read(batch []udpio.Packet) {
@@ -207,7 +214,23 @@ func (r *listenReader) readSealed(c *accepted, datagram []byte) bool {
 	for rec, rest, ok := cutRecord(records); ok; rec, rest, ok = cutRecord(rest) {
 		switch route := (Route{c.peer, rec.carrier}); rec.kind {
 		case kindData:
-			r.packets = append(r.packets, Packet{route, rec.body})
+			p := Packet{Route: route, Data: rec.body}
+			if r.labelled.Route == route {
+				p.Label, r.labelled = r.labelled.Label, Packet{}
+			}
+			r.packets = append(r.packets, p)
+		case kindLabel:
+			if len(rec.body) == 4 {
+				r.labelled = Packet{Route: route, Label: binary.BigEndian.Uint32(rec.body)}
+			}
+		case kindRelabel:
+			if len(rec.body) == 4 && r.cfg.Relabelled != nil {
+				r.cfg.Relabelled(route, binary.BigEndian.Uint32(rec.body))
+			}
+		case kindNotice:
+			if r.cfg.Notice != nil {
+				r.cfg.Notice(c.peer, rec.body)
+			}
 		case kindClosed:
 			r.deliver()
 			r.handler.Closed(route)

@@ -46,7 +46,7 @@ func startExit(t testing.TB, id uint16) *testExit {
 
 func (e *testExit) Received(batch []Packet) {
 	for _, p := range batch {
-		e.packets <- Packet{p.Route, bytes.Clone(p.Data)}
+		e.packets <- Packet{p.Route, bytes.Clone(p.Data), p.Label}
 	}
 }
 

@@ -58,11 +58,14 @@ func parsePrefix(datagram []byte) (typ byte, index uint32) {
 type kind uint8
 
 const (
-	kindData   kind = 1 + iota // a packet of that carrier, either way
-	kindClosed                 // to the exit: that carrier has ended
-	kindPing                   // to the exit
-	kindPong                   // to the relay
-	kindBye                    // to the relay: the exit is stopping
+	kindData    kind = 1 + iota // a packet of that carrier, either way
+	kindClosed                  // to the exit: that carrier has ended
+	kindPing                    // to the exit
+	kindPong                    // to the relay
+	kindBye                     // to the relay: the exit is stopping
+	kindNotice                  // either way: the body is for the node itself
+	kindLabel                   // to the exit: four bytes that describe the carrier of the next packet
+	kindRelabel                 // to the exit: the same, for a carrier that it knows
 )
 
 // A record is the unit inside a sealed datagram:

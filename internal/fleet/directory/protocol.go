@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/share"
@@ -118,14 +118,14 @@ type push struct {
 
 // Status is what one exit knows of itself and of the relays.
 type Status struct {
-	Uptime   time.Duration  `json:"uptime_ns"`
-	CaughtUp bool           `json:"caught_up"`
-	Load     Load           `json:"load"`
-	Digest   uint64         `json:"digest"`
-	Revoked  int            `json:"revoked"`
-	Sees     []fleet.NodeID `json:"sees"` // the other exits that answered its last visit
-	Relays   []RelaySeen    `json:"relays"`
-	Tallies  []Tally        `json:"tallies"`
+	Uptime     time.Duration      `json:"uptime_ns"`
+	CaughtUp   bool               `json:"caught_up"`
+	Load       Load               `json:"load"`
+	Digest     uint64             `json:"digest"`
+	Revoked    int                `json:"revoked"`
+	Sees       []fleet.NodeID     `json:"sees"` // the other exits that answered its last visit
+	Relays     []RelaySeen        `json:"relays"`
+	Conditions []advice.Condition `json:"conditions"`
 }
 
 // RelaySeen is a relay's last announcement to one exit.
@@ -133,14 +133,6 @@ type RelaySeen struct {
 	ID   fleet.NodeID  `json:"id"`
 	Age  time.Duration `json:"age_ns"`
 	Load Load          `json:"load"`
-}
-
-// A Tally estimates how many accounts lately reported each outcome for one
-// kind of carrier to one relay.
-type Tally struct {
-	Relay    fleet.NodeID           `json:"relay"`
-	Kind     carrier.Kind           `json:"kind"`
-	Accounts [fleet.NumOutcomes]int `json:"accounts"`
 }
 
 func signedOf(records []*fleet.Record) [][]byte {

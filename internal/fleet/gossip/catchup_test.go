@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -82,30 +81,4 @@ func TestCatchingUp(t *testing.T) {
 		s.now = s.now.Add(20 * time.Second)
 		s.after(silentPeerWait+tickInterval, true) // it is the last exit
 	})
-}
-
-func TestTalliesFollowTheLatestReportsAndFade(t *testing.T) {
-	var all tallies
-	now := time.Unix(1e9, 0)
-	report := func(accounts fleet.AccountID, outcome fleet.Outcome) {
-		for id := range accounts {
-			all.add(now, id, []fleet.Report{{Relay: 1, Kind: carrier.QUIC, Outcome: outcome}})
-		}
-	}
-	report(10, fleet.Worked)
-	now = now.Add(tallyWindow)
-	report(8, fleet.Unreachable)
-	for _, want := range [][fleet.NumOutcomes]int{{2, 8, 0}, {0, 8, 0}} {
-		if got := all.list(now); len(got) != 1 || got[0].Accounts != want {
-			t.Errorf("got %v, want %v", got, want)
-		}
-		now = now.Add(tallyWindow)
-	}
-	if got := all.list(now); len(got) != 0 {
-		t.Errorf("old reports remain: %v", got)
-	}
-	report(8, fleet.Unreachable)
-	if all.forget(1); len(all.list(now)) != 0 {
-		t.Error("reports on a relay's old address remain")
-	}
 }

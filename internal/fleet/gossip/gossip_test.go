@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -178,20 +179,27 @@ func TestSurvey(t *testing.T) {
 	r.add(fleet.RoleRelay)
 	r.publish()
 	exits[0].load.Store(&directory.Load{Sessions: 5})
-	note := fleet.MarshalReports([]fleet.Report{
-		{Relay: ids[0], Outcome: fleet.Worked},
-		{Relay: ids[1], Outcome: fleet.Unreachable},
-		{Relay: ids[2], Outcome: fleet.Froze},
-		{Relay: ids[3], Outcome: fleet.Unreachable}, {Relay: ids[3], Kind: carrier.TLS, Outcome: fleet.Worked},
-	})
-	for id := range fleet.AccountID(6) {
-		exits[id%2].Report(fleet.Account{ID: id}, note)
+	network := advice.NetworkOf(netip.MustParseAddr("198.51.100.1"))
+	blocked := advice.Finding{Network: network, Kinds: advice.Verdicts{advice.Blocked, advice.Unknown}}
+	for _, e := range exits[:2] {
+		for _, id := range ids {
+			e.config.Board.Post(id, new(advice.Bulletin))
+		}
+		e.config.Board.Post(ids[1], &advice.Bulletin{Changes: []advice.Finding{blocked}})
 	}
-	// Neither one insistent account nor the accounts of another pool outvote them.
-	lie := fleet.MarshalReports([]fleet.Report{{Relay: ids[0], Outcome: fleet.Unreachable}})
-	for id := range fleet.AccountID(100) {
-		exits[0].Report(fleet.Account{ID: 99}, lie)
-		exits[0].Report(fleet.Account{ID: id, Pool: "other"}, lie)
+	for voter := range advice.Voter(6) {
+		for _, report := range []advice.Report{
+			{Relay: ids[0], Outcome: advice.Worked},
+			{Relay: ids[1], Outcome: advice.Unreachable},
+			{Relay: ids[2], Outcome: advice.Froze},
+			{Relay: ids[3], Outcome: advice.Unreachable}, {Relay: ids[3], Kind: carrier.TLS, Outcome: advice.Worked},
+		} {
+			exits[voter%2].config.Board.Count(network, voter, report)
+		}
+	}
+	// One insistent account does not outvote them.
+	for range 100 {
+		exits[0].config.Board.Count(network, 99, advice.Report{Relay: ids[0], Outcome: advice.Unreachable})
 	}
 
 	var survey operator.Survey
@@ -203,6 +211,9 @@ func TestSurvey(t *testing.T) {
 		if got := survey.Relays[i]; got.Looks != want || (got.Load.Carriers == 7) != (i < 4) {
 			t.Errorf("relay %d is %+v, want it to look %s", i, got, want)
 		}
+	}
+	if want := "is blocked on 1: 198.51.0.0/16 (quic blocked, tls unknown)"; !strings.Contains(survey.String(), want) {
+		t.Errorf("the survey does not say %q:\n%s", want, survey)
 	}
 	if e := survey.Exits; e[0].Load.Sessions != 5 || !e[0].InSync || e[1].Health != "ok" || e[2].Health != "down" {
 		t.Errorf("survey:\n%s", survey)

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
@@ -35,6 +36,8 @@ type Config struct {
 	Log      *slog.Logger // nil means slog.Default
 	// Load is called when the operator asks, from any goroutine. It may call the Member.
 	Load func() directory.Load
+	// Board is what the exit knows of how relays fare, for the operator.
+	Board *advice.Board
 	// Shares, if set, gets the tables that callers share.
 	Shares *share.Registry
 }
@@ -52,7 +55,6 @@ type Member struct {
 	ledger    *ledger.Ledger
 	directory *directory.Server
 	catchUp   *catchUp
-	tallies   tallies
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -69,6 +71,7 @@ type Member struct {
 // Start opens the exit's directory port, and looks for its peers.
 func Start(config Config) (*Member, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Board = cmp.Or(config.Board, new(advice.Board))
 	node := config.Node
 	l, err := ledger.Open(config.StateDir, node.Identity, node.Records(), config.Log)
 	if err != nil {
@@ -136,26 +139,14 @@ func (m *Member) RelayList(a fleet.Account) (list []byte, digest uint64) {
 	return m.roster.Load().RelayList(a)
 }
 
+// Relays is as fleet.Roster's Rank.
+func (m *Member) Relays(a fleet.Account) fleet.Ranking { return m.roster.Load().Rank(a) }
+
 // RetiredExits is as fleet.Roster's.
 func (m *Member) RetiredExits(have []byte) []byte { return m.roster.Load().RetiredExits(have) }
 
-// Report counts a client's note on its relays. A malformed note is ignored, and
-// so is a report on a relay that is not the account's.
-func (m *Member) Report(a fleet.Account, note []byte) {
-	reports, _ := fleet.ParseReports(note)
-	own, _ := m.roster.Load().Relays(a)
-	m.tallies.add(time.Now(), a.ID, slices.DeleteFunc(reports, func(report fleet.Report) bool {
-		return !slices.ContainsFunc(own, func(r *fleet.Record) bool { return r.Relay.ID == report.Relay })
-	}))
-}
-
 func (m *Member) add(signed ...[]byte) error {
 	added, err := m.ledger.Add(signed...)
-	for _, r := range added {
-		if r.Relay != nil {
-			m.tallies.forget(r.Relay.ID)
-		}
-	}
 	if len(added) > 0 {
 		m.refresh(added)
 	}
@@ -208,7 +199,7 @@ func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
 func (h host) Status() directory.Status {
 	s := directory.Status{
 		Uptime: time.Since(h.started), CaughtUp: h.Ready(), Load: h.config.Load().With(h.ledger),
-		Digest: h.ledger.Digests().Sum(), Revoked: h.ledger.NumRevoked(), Tallies: h.tallies.list(time.Now()),
+		Digest: h.ledger.Digests().Sum(), Revoked: h.ledger.NumRevoked(), Conditions: h.config.Board.Conditions(),
 	}
 	for _, p := range h.Peers() {
 		if p.Alive {

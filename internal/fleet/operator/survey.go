@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -75,6 +76,7 @@ type RelayState struct {
 	Looks string   `json:"looks"`
 	QUIC  Accounts `json:"quic"`
 	TLS   Accounts `json:"tls"`
+	Where
 }
 
 // Accounts estimates how many accounts lately had each outcome with one kind of carrier.
@@ -158,21 +160,23 @@ func relayState(n *authority.Node, statuses []directory.Status) RelayState {
 				s.NodeState, age = nodeState(n, seen.Load), seen.Age
 			}
 		}
-		for _, tally := range status.Tallies {
-			if tally.Relay != n.ID {
-				continue
+		for _, c := range status.Conditions {
+			if c.Relay == n.ID {
+				s.add(c)
 			}
-			sum := &s.QUIC
-			if tally.Kind == carrier.TLS {
-				sum = &s.TLS
-			}
-			sum.Worked += tally.Accounts[fleet.Worked]
-			sum.Unreachable += tally.Accounts[fleet.Unreachable]
-			sum.Froze += tally.Accounts[fleet.Froze]
 		}
 	}
 	s.Looks = looks(s.QUIC, s.TLS)
 	return s
+}
+
+func (s *RelayState) add(c advice.Condition) {
+	for kind, sum := range []*Accounts{carrier.QUIC: &s.QUIC, carrier.TLS: &s.TLS} {
+		sum.Worked += c.Accounts[kind][advice.Worked]
+		sum.Unreachable += c.Accounts[kind][advice.Unreachable]
+		sum.Froze += c.Accounts[kind][advice.Froze]
+	}
+	s.Where.add(c)
 }
 
 // looks goes by the majority for each kind of carrier.

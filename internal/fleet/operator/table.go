@@ -65,7 +65,7 @@ func (s Survey) notes() (notes []string) {
 		}
 	}
 	for _, r := range s.Relays {
-		notes = append(notes, r.ownNotes()...)
+		notes = append(append(notes, r.ownNotes()...), r.Where.notes(r.Name)...)
 		if r.Health != HealthDown && (r.Looks == LooksBurned || r.Looks == LooksFrozen) {
 			blocked = append(blocked, r.Name)
 		}

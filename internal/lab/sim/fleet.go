@@ -20,13 +20,12 @@ const (
 
 // authority is the operator, whose records reach every exit at once.
 type authority struct {
-	signer    fleet.Signer
-	cards     []fleet.Exit
-	relayList []byte // signed; nil until a relay has moved
-	digest    uint64
-	moves     int
-	retired   []*fleet.Record // of exits
-	revoked   bool            // every account
+	signer  fleet.Signer
+	cards   []fleet.Exit
+	ranking fleet.Ranking // the same for every account
+	moves   int
+	retired []*fleet.Record // of exits
+	revoked bool            // every account
 }
 
 func (w *world) build(p plan) {
@@ -46,7 +45,14 @@ func (w *world) addRelays(addrs []netip.AddrPort) {
 		entry := fleet.Relay{ID: uint16(firstRelayID + i), Revision: 1, Addr: addr, Secret: carrier.Secret{1}, ServerName: "relay.example"}
 		w.relays = append(w.relays, &relay{Relay: entry, process: w.newProcess()})
 	}
-	w.digest = fleet.DigestRelays(w.relayEntries())
+	w.signRelays()
+}
+
+func (w *world) signRelays() {
+	w.ranking = fleet.Ranking{}
+	for _, r := range w.relayEntries() {
+		w.ranking.Ranked = append(w.ranking.Ranked, must(w.signer.SignRecord(fleet.Record{Revision: r.Revision, Relay: &r})))
+	}
 }
 
 func (w *world) addExits(p plan) {
@@ -105,11 +111,7 @@ func (w *world) readdress(old netip.AddrPort) {
 	if err := w.Fault(w.Stats().Follow(old, moved.Addr)); err != nil {
 		panic(err)
 	}
-	var records []*fleet.Record
-	for _, r := range w.relayEntries() {
-		records = append(records, must(w.signer.SignRecord(fleet.Record{Revision: r.Revision, Relay: &r})))
-	}
-	w.relayList, w.digest = fleet.AppendRecords(nil, records), fleet.DigestRelays(w.relayEntries())
+	w.signRelays()
 	w.publish()
 }
 
@@ -122,10 +124,9 @@ func (w *world) publish() {
 // The rest implements exit.Fleet. An exit keeps no session on disk, so an empty
 // one only means that it cannot admit anyone before it has met another exit.
 
-func (r *exitRun) Ready() bool                              { return r.w.Now >= r.readyAt && !r.ignorant }
-func (r *exitRun) Revoked(fleet.AccountID) bool             { return r.w.revoked }
-func (r *exitRun) RelayList(fleet.Account) ([]byte, uint64) { return r.w.relayList, r.w.digest }
-func (r *exitRun) Report(fleet.Account, []byte)             {}
+func (r *exitRun) Ready() bool                        { return r.w.Now >= r.readyAt && !r.ignorant }
+func (r *exitRun) Revoked(fleet.AccountID) bool       { return r.w.revoked }
+func (r *exitRun) Relays(fleet.Account) fleet.Ranking { return r.w.ranking }
 
 func (r *exitRun) RetiredExits(have []byte) []byte {
 	return fleet.NewRoster([32]byte{}, r.w.retired).RetiredExits(have)

@@ -1,0 +1,294 @@
+package advice
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/share"
+)
+
+const (
+	// MaxNetworks is how many networks a relay keeps evidence on.
+	MaxNetworks = 10_000
+
+	// ReviewEvery is how often a Tally is to be reviewed.
+	ReviewEvery = 250 * time.Millisecond
+	// bulletinEvery is the longest time between bulletins.
+	bulletinEvery = 2 * time.Second
+
+	// witnessBytes of messages, on top of a handshake, are more than a freeze allows.
+	witnessBytes = 20_000
+	// inFlight is how long what a client sent before a freeze may go on arriving.
+	inFlight = time.Second
+
+	// keepAlive is the longest that a carrier in use stays silent.
+	keepAlive = 35 * time.Second
+	// Silence counts once it is as long as telling carriers would take to speak by
+	// their keep-alives alone, and never before minSilence.
+	telling    = 6
+	minSilence = 3 * time.Second
+
+	// userMemory is how long a silent carrier still shows where the relay had users.
+	userMemory = 5 * time.Minute
+	// A relay is burned when it has lost the networks of one user in burnedShare.
+	burnedShare = 3
+	// untried is how long a new address has to be reached by anybody.
+	untried = time.Minute
+)
+
+// A Tally is one relay's evidence about itself, by subscribers' network. Exits
+// pass on what clients report, and the relay holds that against what it sees: no
+// success counts unless the bytes came, and no block while the network is heard.
+//
+// Times are since the relay took its address. A Tally is not safe for concurrent use.
+type Tally struct {
+	at       Tag
+	capacity int
+
+	carriers map[carrier.ID]*witness
+	networks map[Network]*evidence
+	places   *share.Table[exitID, Network]
+
+	findings []Finding // by network; none is wholly Unknown
+	changes  map[Network]Verdicts
+	nextPage Network
+	sent     time.Duration // the last bulletin
+	inUse    int
+	burned   bool
+}
+
+type exitID uint16
+
+func (e exitID) String() string { return fmt.Sprint("exit ", uint16(e)) }
+
+type evidence struct {
+	cells [len(Verdicts{})]cell
+	kinds Verdicts
+	users int // counted afresh in each review
+}
+
+// A witness is what the relay has seen of one carrier.
+type witness struct {
+	network Network
+	exit    uint16 // that named its voter; zero until one has
+	voter   Voter
+
+	bytes int // both ways, until it has outlived an allowance
+	// exchanged leaves out what exits sent, which may not have arrived.
+	exchanged int
+	spentAt   time.Duration // when a review first found witnessBytes
+	stirred   bool          // it has been heard since the last review
+	heardAt   time.Duration
+
+	outlived bool // it was heard after more than an allowance
+	claimed  bool // the client says so too
+	counted  bool // as a trial
+}
+
+// NewTally returns an empty Tally for the relay at an address, which may have so many carriers.
+func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
+	t := &Tally{
+		at: at, capacity: max(capacity, 1), sent: -bulletinEvery,
+		carriers: map[carrier.ID]*witness{}, networks: map[Network]*evidence{}, changes: map[Network]Verdicts{},
+		places: share.NewTable[exitID, Network]("networks with evidence", MaxNetworks),
+	}
+	shares.Add(t.places)
+	return t
+}
+
+// Accepted tells of a new carrier.
+func (t *Tally) Accepted(id carrier.ID) { t.carriers[id] = new(witness) }
+
+// Ended tells of a carrier's end.
+func (t *Tally) Ended(id carrier.ID) { delete(t.carriers, id) }
+
+// Locate tells where a carrier comes from, and reports whether that has changed.
+func (t *Tally) Locate(id carrier.ID, n Network) (changed bool) {
+	w := t.carriers[id]
+	if w == nil {
+		return false
+	}
+	changed, w.network = w.network != 0 && w.network != n, n
+	return changed
+}
+
+// Received counts bytes from a carrier, together with those of the relay's own answers.
+func (t *Tally) Received(id carrier.ID, bytes int) {
+	if w := t.carriers[id]; w != nil {
+		if w.stirred = true; !w.outlived {
+			w.bytes, w.exchanged = w.bytes+bytes, w.exchanged+bytes
+			w.outlived = w.exchanged >= witnessBytes
+		}
+	}
+}
+
+// Sent counts an exit's bytes to a carrier.
+func (t *Tally) Sent(id carrier.ID, bytes int) {
+	if w := t.carriers[id]; w != nil && !w.outlived {
+		w.bytes += bytes
+	}
+}
+
+// Vote counts an exit's Vote, which came with a carrier's id.
+func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
+	w := t.carriers[id]
+	if w != nil && v.Outcome == Joined && w.exit == 0 {
+		w.exit, w.voter, w.network = exit, v.Voter, cmp.Or(w.network, v.Network)
+	}
+	own := w != nil && w.exit != 0 && w.voter == v.Voter && w.network != 0 && id.Kind() == v.Kind
+	if v.Outcome == Worked && own {
+		w.claimed = true
+	}
+	if v.Outcome == Joined || v.Outcome == Worked || v.Network == 0 {
+		return
+	}
+	// A client that was told that the relay works has not tested its carrier, and
+	// cannot tell a freeze from a block. So the relay goes by what it saw.
+	c := t.cell(now, exit, v.Network, v.Kind)
+	if v.Outcome == Unreachable || c.outlived != (voters{}) {
+		c.complaints.add(v.Voter)
+		c.lostOne = c.lostOne || own && w.outlived
+	}
+	if own && w.network == v.Network && !w.counted && (!w.outlived || v.Outcome == Froze) && now >= c.blockedUntil {
+		w.counted = true // a carrier is one trial, whatever is said of it later
+		c.trial(w.voter, false)
+	}
+}
+
+func (t *Tally) cell(now time.Duration, exit uint16, n Network, kind carrier.Kind) *cell {
+	if victim, evicted := t.places.Add(exitID(exit), n); evicted {
+		t.forget(victim)
+	}
+	e := t.networks[n]
+	if e == nil {
+		e = new(evidence)
+		for i := range e.cells {
+			e.cells[i].trialsAged, e.cells[i].complaintsAged = now, now
+		}
+		t.networks[n] = e
+	}
+	return &e.cells[kind]
+}
+
+func (t *Tally) forget(n Network) {
+	t.find(n, Verdicts{})
+	t.places.Remove(n)
+	delete(t.networks, n)
+}
+
+func (t *Tally) find(n Network, kinds Verdicts) {
+	if e := t.networks[n]; e.kinds != kinds {
+		e.kinds, t.changes[n] = kinds, kinds
+		t.findings = setFinding(t.findings, Finding{n, kinds})
+	}
+}
+
+// Review brings the verdicts up to date, and returns a Bulletin if one is due.
+func (t *Tally) Review(now time.Duration) *Bulletin {
+	users, reached := t.reviewCarriers(now)
+	lost, blocked := 0, false
+	for n, e := range t.networks {
+		quic, tls := &e.cells[carrier.QUIC], &e.cells[carrier.TLS]
+		t.find(n, Verdicts{carrier.QUIC: quic.review(now), carrier.TLS: tls.review(now)})
+		// A network that lets either kind through has a rule about protocols, which no move mends.
+		open := func(kind carrier.Kind) bool { return e.kinds[kind] != Blocked && e.cells[kind].heard != sketch{} }
+		if slices.Contains(e.kinds[:], Blocked) && !open(carrier.QUIC) && !open(carrier.TLS) {
+			lost, blocked = lost+e.users, true
+		}
+		if quic.empty(now) && tls.empty(now) {
+			t.forget(n)
+		}
+		e.users, quic.holders, tls.holders, quic.heard, tls.heard = 0, 0, 0, sketch{}, sketch{}
+	}
+	t.burned = lost > 0 && burnedShare*lost >= users || blocked && !reached && now >= untried
+	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
+		return nil
+	}
+	t.sent = now
+	return t.bulletin()
+}
+
+// reviewCarriers counts each cell's holders and those it hears. It returns how many
+// carriers have lately been seen to work, and whether any has been heard at all.
+func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
+	t.inUse = 0
+	for id, w := range t.carriers {
+		if w.review(now); w.exit == 0 || now-w.heardAt > userMemory {
+			continue
+		}
+		if reached = true; w.outlived && w.claimed && !w.counted {
+			w.counted = true
+			t.cell(now, w.exit, w.network, id.Kind()).trial(w.voter, true)
+		}
+		e, inUse := t.networks[w.network], now-w.heardAt <= keepAlive
+		if inUse {
+			t.inUse++
+		}
+		if w.outlived {
+			users++
+		}
+		if e != nil && w.outlived {
+			e.users++
+		}
+		if e != nil && inUse {
+			e.cells[id.Kind()].holders++
+		}
+	}
+	for id, w := range t.carriers {
+		if e := t.networks[w.network]; e != nil && w.exit != 0 {
+			c := &e.cells[id.Kind()]
+			silence := max(keepAlive*telling/time.Duration(max(c.holders, telling)), minSilence)
+			if c.complaints.has(w.voter) {
+				silence = minSilence // its client has said why it is silent
+			}
+			if now-w.heardAt < silence {
+				c.heard.add(w.voter)
+			}
+		}
+	}
+	return users, reached
+}
+
+func (w *witness) review(now time.Duration) {
+	if w.spentAt == 0 && w.bytes >= witnessBytes {
+		w.spentAt = now
+	}
+	if w.stirred {
+		w.stirred, w.heardAt = false, now
+		w.outlived = w.outlived || w.spentAt > 0 && now >= w.spentAt+inFlight
+	}
+}
+
+// Burned reports whether, at the last review, the relay was blocked for enough of
+// its users to be worth a new address. Complaints come through other relays from
+// the same network, so an outage there or here raises none.
+func (t *Tally) Burned() bool { return t.burned }
+
+func (t *Tally) bulletin() *Bulletin {
+	b := &Bulletin{At: t.at, Load: uint16(min(t.inUse*math.MaxUint16/t.capacity, math.MaxUint16)), From: t.nextPage, To: math.MaxUint32}
+	var good, known int
+	for _, f := range t.findings {
+		if known++; slices.Contains(f.Kinds[:], Works) {
+			good++
+		}
+	}
+	b.Standing = uint8(math.MaxUint8 * (good + 1) / (known + 2)) // Laplace's rule of succession
+
+	for _, n := range slices.Sorted(maps.Keys(t.changes))[:min(len(t.changes), maxChanges)] {
+		b.Changes = append(b.Changes, Finding{n, t.changes[n]})
+		delete(t.changes, n)
+	}
+	first, _ := searchFindings(t.findings, b.From)
+	rest := t.findings[first:]
+	b.Page = slices.Clone(rest[:min(len(rest), maxFindings-len(b.Changes))])
+	if len(b.Page) < len(rest) {
+		b.To = b.Page[len(b.Page)-1].Network
+	}
+	t.nextPage = b.To + 1 // which wraps after the last page
+	return b
+}

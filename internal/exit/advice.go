@@ -1,0 +1,240 @@
+package exit
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/trunk"
+)
+
+const (
+	// newcomer is how long a session hears of every change in its advice. After that
+	// it has its carriers, and is woken only if a relay turns bad or good.
+	newcomer = time.Minute
+
+	// A client sends reports once a second at most. Each costs a ranking of all relays.
+	readEvery = 500 * time.Millisecond
+	readBurst = 8
+
+	// An account may complain of as many relays as it may dial, after a burst that
+	// covers the loss of all its carriers.
+	complaintEvery = 10 * time.Second
+	complaintBurst = 8
+	// complaintSlots is how many such allowances there are. Accounts that hash alike
+	// share one, so the exit keeps no list of who complained.
+	complaintSlots = 1 << 15
+)
+
+// advisor is the exit's part in what the fleet learns of its relays.
+type advisor struct {
+	board advice.Board
+	// complaints holds when each allowance will be whole again (the generic cell rate algorithm).
+	complaints [complaintSlots]atomic.Int64
+	ignored    atomic.Uint64 // complaints beyond an allowance
+}
+
+func (a *advisor) mayComplain(now session.Time, account fleet.AccountID) bool {
+	slot := &a.complaints[account%complaintSlots]
+	whole := max(now, session.Time(slot.Load())) + complaintEvery
+	if whole > now+complaintBurst*complaintEvery {
+		a.ignored.Add(1)
+		return false
+	}
+	slot.Store(int64(whole)) // a race between an account's sessions lets one more through
+	return true
+}
+
+// advised is what one session has been told of its relays, and has told of them.
+type advised struct {
+	last advice.Advice
+	// listed is how many of its ranked relays the client has or is being sent.
+	listed   int
+	tried    []trial
+	readsDue session.Time
+}
+
+// A trial is a session's latest carrier through one relay, and its last report on that relay.
+type trial struct {
+	route    trunk.Route
+	reported advice.Report
+}
+
+func (a *advised) trial(relay fleet.NodeID) *trial {
+	i := slices.IndexFunc(a.tried, func(t trial) bool { return t.route.Relay == relay })
+	if i < 0 {
+		a.tried = append(a.tried[max(0, len(a.tried)+1-fleet.MaxRelays):], trial{route: trunk.Route{Relay: relay}})
+		i = len(a.tried) - 1
+	}
+	return &a.tried[i]
+}
+
+func (x *Exit) onBulletin(relay uint16, notice []byte) {
+	if b, err := advice.ParseBulletin(notice); err == nil {
+		x.advisor.board.Post(relay, b)
+	} else {
+		x.stats.junk.Add(1)
+	}
+}
+
+// onRelabelled takes a relay's word that a carrier has come to another network.
+func (x *Exit) onRelabelled(route trunk.Route, label uint32) {
+	for _, b := range x.bindings.on(route) {
+		if s := b.live.Load(); s != nil && b.network.Swap(label) != label {
+			s.do(s.noteAdvice)
+		}
+	}
+}
+
+// network returns the one that most of some carriers come from, or on a tie the
+// first of those. So one relay cannot misplace a client that has others.
+func network(paths ...*binding) (best advice.Network) {
+	most := 0
+	for _, b := range paths {
+		label, n := b.network.Load(), 0
+		for _, other := range paths {
+			if other.network.Load() == label {
+				n++
+			}
+		}
+		if label != 0 && n > most {
+			best, most = advice.Network(label), n
+		}
+	}
+	return best
+}
+
+// advise rates the relays that an account is to know on a network: at least so
+// many of those ranked, and more if too few of them work.
+func (x *Exit) advise(ranked []*fleet.Record, n advice.Network, least int) advice.Advice {
+	subjects := make([]advice.Subject, len(ranked))
+	for i, r := range ranked {
+		subjects[i] = advice.Subject{Relay: r.Relay.ID, At: advice.TagOf(r.Relay.Addr)}
+	}
+	a := x.advisor.board.Advise(n, subjects)
+	listed := fleet.Listed(len(a), func(i int) bool { return a[i].Kinds.Usable() })
+	return a[:min(max(listed, least), len(a))]
+}
+
+// welcomeAdvice returns the advice for an accepted Hello that came by b.
+func (x *Exit) welcomeAdvice(b *binding, h *join.Hello, account fleet.Account) advice.Advice {
+	n, listed := network(b), 0
+	e := x.sessions.lock(h.Session)
+	if s := e.live; s != nil {
+		if listed = s.advised.listed; !h.Urgent {
+			n = network(append(slices.Clip(s.paths), b)...)
+		}
+	}
+	x.sessions.unlock(e)
+	if a := x.advise(x.env.Fleet.Relays(account).Ranked, n, listed); a.Informs() {
+		return a
+	}
+	return nil
+}
+
+// joined follows the first packet of a join.
+func (s *live) joined(now session.Time, b *binding, o *offer) {
+	if o.hello.Urgent {
+		// The other carriers are silent, perhaps because the client is somewhere else now.
+		for _, other := range s.paths {
+			other.network.Store(b.network.Load())
+		}
+	}
+	if o.advice != nil {
+		s.advised.last = o.advice
+	}
+	if t := s.advised.trial(b.route.Relay); t.route != b.route {
+		*t = trial{route: b.route}
+		s.vote(b.route, advice.Vote{Voter: s.voter(b.route.Relay), Outcome: advice.Joined, Network: network(s.paths...)})
+	}
+	s.noteAdvice(now)
+}
+
+// noteAdvice tells the client what has changed, and of substitutes if it needs them.
+func (s *live) noteAdvice(now session.Time) {
+	if s.told.revoked {
+		return
+	}
+	a := s.exit.advise(s.exit.env.Fleet.Relays(s.account).Ranked, network(s.paths...), s.advised.listed)
+	if len(a) > s.advised.listed {
+		s.advised.listed = len(a)
+		s.noteRelays(now)
+	}
+	last := s.advised.last
+	if last == nil && !a.Informs() {
+		return
+	}
+	if !a.SameWarnings(last) || now < s.opened+newcomer && !a.SameVerdicts(last) {
+		s.advised.last = a
+		s.core.SetNote(now, join.NoteAdvice, a.Marshal())
+	}
+}
+
+// onReports counts what is new in a client's reports, and passes it to the relays
+// concerned. Those that are not the account's, or have since moved, hear nothing.
+func (s *live) onReports(now session.Time, body []byte) {
+	if s.advised.readsDue = max(s.advised.readsDue, now-readBurst*readEvery); s.advised.readsDue > now {
+		return
+	}
+	s.advised.readsDue += readEvery
+	x := s.exit
+	reports, _ := advice.ParseReports(body)
+	own, n := x.env.Fleet.Relays(s.account).Ranked, network(s.paths...)
+	for _, r := range reports {
+		if !slices.ContainsFunc(own, func(o *fleet.Record) bool { return o.Relay.ID == r.Relay && advice.TagOf(o.Relay.Addr) == r.At }) {
+			continue
+		}
+		t := s.advised.trial(r.Relay)
+		if t.reported == r || r.Outcome != advice.Worked && !x.advisor.mayComplain(now, s.account.ID) {
+			continue
+		}
+		t.reported = r
+		v := advice.Vote{Voter: s.voter(r.Relay), Outcome: r.Outcome, Network: n, Kind: r.Kind}
+		x.advisor.board.Count(n, v.Voter, r)
+		s.vote(t.route, v)
+	}
+}
+
+func (s *live) vote(to trunk.Route, v advice.Vote) {
+	if notify := s.exit.env.Notify; notify != nil {
+		notify(to, v.Marshal())
+	}
+}
+
+// voter is the same at every exit, and unrelated from one relay or day to the next.
+func (s *live) voter(relay fleet.NodeID) advice.Voter {
+	const day = 24 * 60 * 60
+	in := binary.BigEndian.AppendUint64([]byte{'v'}, uint64(s.account.ID))
+	in = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(in, relay), uint64(time.Now().Unix()/day))
+	mac := hmac.New(sha256.New, s.exit.node.RosterKey[:])
+	mac.Write(in)
+	return advice.Voter(mac.Sum(nil)[0])
+}
+
+// followBoard brings the sessions' advice up to date as the relays' findings change.
+func (x *Exit) followBoard() {
+	for rest := time.Duration(0); ctxtime.Sleep(x.ctx, advice.TickEvery); rest -= advice.TickEvery {
+		if x.advisor.board.Tick(); rest > 0 {
+			continue
+		}
+		start, changes := time.Now(), x.advisor.board.TakeChanges()
+		if !changes.Empty() {
+			x.sessions.eachLive(func(s *live) {
+				if changes.Has(network(s.paths...)) {
+					now := x.now()
+					s.noteAdvice(now)
+					s.flush(now)
+				}
+			})
+		}
+		rest = 10 * time.Since(start) // so this takes a tenth of a core at most
+	}
+}
