@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 
@@ -12,13 +13,20 @@ import (
 type Client interface {
 	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
+	ExitReachesIPv6() bool
 }
 
 // Tunnel is the Network behind a client's session. Names go to the exit unresolved.
 type Tunnel struct{ Client Client }
 
-// Dial implements Network. It does not wait for the network.
+var errNoIPv6 = errors.New("the exit has no IPv6")
+
+// Dial implements Network. It does not wait for the network, so it refuses what is
+// sure to fail: a program falls back to IPv4 only if its connection does not open.
 func (t Tunnel) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
+	if to.IP.Is6() && !to.IP.IsLoopback() && !t.Client.ExitReachesIPv6() {
+		return nil, errNoIPv6
+	}
 	conn, err := t.Client.DialContext(ctx, "tcp", to.String())
 	if err != nil {
 		return nil, err
