@@ -33,7 +33,7 @@ $(archives): name = larchway-$(version)-$*
 $(archives): archive-%: completions
 	rm -rf dist/stage/$(name) dist/$(name).*
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) GOARM=7 $(build) -o dist/stage/$(name)/ ./cmd/larchway
-	cp -R $(manual) dist/stage/completions $(if $(filter linux-%,$*),packaging/systemd packaging/sysctl.conf) dist/stage/$(name)/
+	cp -R $(manual) dist/stage/completions packaging/recipes $(if $(filter linux-%,$*),packaging/systemd packaging/sysctl.conf) dist/stage/$(name)/
 	cd dist/stage && $(if $(filter windows-%,$*),zip -qr ../$(name).zip,tar -czf ../$(name).tar.gz) $(name)
 
 $(debs): deb-%: archive-linux-%

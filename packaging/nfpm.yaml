@@ -20,6 +20,7 @@ contents:
   - {src: "${STAGE}/completions/larchway.fish", dst: /usr/share/fish/vendor_completions.d/larchway.fish, expand: true}
   - {src: packaging/systemd/*.service, dst: /usr/lib/systemd/system/}
   - {src: packaging/sysctl.conf, dst: /usr/share/larchway/sysctl.conf}
+  - {src: packaging/recipes/*, dst: /usr/share/larchway/recipes/}
   - {src: LICENSE, dst: /usr/share/doc/larchway/copyright}
   - {src: README.md, dst: /usr/share/doc/larchway/README.md}
   - {src: docs, dst: /usr/share/doc/larchway/docs, type: tree}
