@@ -69,7 +69,39 @@ func (e exitID) String() string { return fmt.Sprint("exit ", uint16(e)) }
 type evidence struct {
 	cells [len(Verdicts{})]cell
 	kinds Verdicts
-	users int // counted afresh in each review
+	// users are the carriers lately seen to work, and gone those of them that have
+	// missed a keep-alive. Both are counted afresh in each review.
+	users, gone int
+}
+
+func (e *evidence) count(kind carrier.Kind, outlived, inUse bool) {
+	if outlived {
+		e.users++
+	}
+	if inUse {
+		e.cells[kind].holders++
+	} else if outlived {
+		e.gone++
+	}
+}
+
+// lost returns how many users a new address would bring back.
+func (e *evidence) lost() int {
+	if !slices.Contains(e.kinds[:], Blocked) {
+		return 0
+	}
+	lost := e.users
+	for kind, c := range &e.cells {
+		switch {
+		case c.heard == sketch{}:
+		case e.kinds[kind] != Blocked:
+			return 0 // the rule is about protocols, which no move mends
+		default:
+			// Either the censor spares its own accounts, or the complaints are false.
+			lost = e.gone
+		}
+	}
+	return lost
 }
 
 // A witness is what the relay has seen of one carrier.
@@ -195,15 +227,11 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 	for n, e := range t.networks {
 		quic, tls := &e.cells[carrier.QUIC], &e.cells[carrier.TLS]
 		t.find(n, Verdicts{carrier.QUIC: quic.review(now), carrier.TLS: tls.review(now)})
-		// A network that lets either kind through has a rule about protocols, which no move mends.
-		open := func(kind carrier.Kind) bool { return e.kinds[kind] != Blocked && e.cells[kind].heard != sketch{} }
-		if slices.Contains(e.kinds[:], Blocked) && !open(carrier.QUIC) && !open(carrier.TLS) {
-			lost, blocked = lost+e.users, true
-		}
+		lost, blocked = lost+e.lost(), blocked || slices.Contains(e.kinds[:], Blocked)
 		if quic.empty(now) && tls.empty(now) {
 			t.forget(n)
 		}
-		e.users, quic.holders, tls.holders, quic.heard, tls.heard = 0, 0, 0, sketch{}, sketch{}
+		e.users, e.gone, quic.holders, tls.holders, quic.heard, tls.heard = 0, 0, 0, 0, sketch{}, sketch{}
 	}
 	t.burned = lost > 0 && burnedShare*lost >= users || blocked && !reached && now >= untried
 	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
@@ -232,11 +260,8 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		if w.outlived {
 			users++
 		}
-		if e != nil && w.outlived {
-			e.users++
-		}
-		if e != nil && inUse {
-			e.cells[id.Kind()].holders++
+		if e != nil {
+			e.count(id.Kind(), w.outlived, inUse)
 		}
 	}
 	for id, w := range t.carriers {
