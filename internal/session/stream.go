@@ -70,6 +70,14 @@ func (st *Stream) Destination() []byte { return st.destination }
 // whether it has confirmed their end.
 func (st *Stream) Confirmed() (offset uint64, end bool) { return st.out.Confirmed() }
 
+// SetFloors sets what the stream may hold each way without borrowing, from 4 KiB
+// to StreamFloor. What it already holds above that is borrowed, whatever the budget says.
+func (st *Stream) SetFloors(send, receive int) {
+	st.out.SetFloor(send)
+	st.in.SetFloor(receive)
+	st.wakeWriter()
+}
+
 // Room returns how much the next Write is sure to take. While it is 0, the
 // driver must not read the stream's source.
 func (st *Stream) Room() int {

@@ -15,8 +15,8 @@ import (
 const (
 	pageSize = 4 << 10
 	// Floor is what each half may hold without borrowing, so that no stream
-	// ever waits for memory that another one holds.
-	Floor = 16 << 10
+	// ever waits for memory that another one holds. It can be lowered to MinFloor.
+	Floor, MinFloor = 16 << 10, pageSize
 )
 
 type page [pageSize]byte
@@ -34,19 +34,27 @@ var freePages = sync.Pool{New: func() any {
 // that it holds above the floor.
 type pages struct {
 	loan  *budget.Part
+	floor int
 	first uint64            // the page number of the queue's front
 	queue ring.Queue[*page] // nil where nothing was stored
 	count int               // of pages that are not nil
 }
 
 // borrowed returns the bytes charged to the loan.
-func (p *pages) borrowed() int { return max(0, p.count*pageSize-Floor) }
+func (p *pages) borrowed() int { return max(0, p.count*pageSize-p.floor) }
+
+// setFloor moves what is held between the floor and the loan.
+func (p *pages) setFloor(n int) {
+	before := p.borrowed()
+	p.floor = min(max(n, MinFloor), Floor)
+	p.loan.Charge(p.borrowed() - before)
+}
 
 // allowance returns how far past start the pages may reach. A stream takes
 // only three quarters of what its session could still lend it, which leaves some
 // for the next.
 func (p *pages) allowance(start uint64) int {
-	return Floor - int(start%pageSize) + max(0, p.loan.Headroom()+p.borrowed())/4*3
+	return p.floor - int(start%pageSize) + max(0, p.loan.Headroom()+p.borrowed())/4*3
 }
 
 // missing returns the bytes that storing from start to end would allocate.

@@ -27,8 +27,11 @@ type Receiver struct {
 
 // NewReceiver returns a receiver whose peer starts with the given credit.
 func NewReceiver(loan *budget.Part, credit uint64) Receiver {
-	return Receiver{pages: pages{loan: loan}, maxCredit: credit}
+	return Receiver{pages: pages{loan: loan, floor: Floor}, maxCredit: credit}
 }
+
+// SetFloor sets what it may hold without borrowing.
+func (r *Receiver) SetFloor(n int) { r.pages.setFloor(n) }
 
 // Contiguous returns the number of bytes that have arrived in order.
 func (r *Receiver) Contiguous() uint64 { return r.arrived.Prefix() }
@@ -53,7 +56,7 @@ func (r *Receiver) Store(offset uint64, b []byte, last bool) error {
 	}
 	have := r.Contiguous()
 	if start := max(offset, have); start < end {
-		if end > max(r.owed, r.read+Floor) && !r.affords(start, end) ||
+		if end > max(r.owed, r.read+uint64(r.pages.floor)) && !r.affords(start, end) ||
 			start > have && r.fragmented() {
 			return ErrNoRoom
 		}

@@ -24,8 +24,11 @@ type Sender struct {
 
 // NewSender returns a sender that may send credit bytes before it hears more.
 func NewSender(loan *budget.Part, credit uint64) Sender {
-	return Sender{pages: pages{loan: loan}, credit: credit}
+	return Sender{pages: pages{loan: loan, floor: Floor}, credit: credit}
 }
+
+// SetFloor sets what it may hold without borrowing.
+func (s *Sender) SetFloor(n int) { s.pages.setFloor(n) }
 
 // Written returns the number of bytes written.
 func (s *Sender) Written() uint64 { return s.written }
@@ -57,7 +60,7 @@ func (s *Sender) Room(maxUnsent, maxHeld int) int {
 		return 0
 	}
 	held := int(s.written - s.confirmed)
-	room := min(s.pages.allowance(s.confirmed), max(maxHeld, Floor)) - held
+	room := min(s.pages.allowance(s.confirmed), max(maxHeld, s.pages.floor)) - held
 	room = min(room, maxUnsent-int(s.written-s.sent))
 	return int(max(0, min(int64(room), int64(s.credit+Floor)-int64(s.written))))
 }

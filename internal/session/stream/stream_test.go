@@ -48,3 +48,16 @@ func TestFloorNeedsNoPool(t *testing.T) {
 		t.Errorf("room with no pool is %d", s.Room(1<<20, 1<<20))
 	}
 }
+
+func TestALoweredFloorIsBorrowedAndStillLetsBytesThrough(t *testing.T) {
+	pool := budget.NewPool(0)
+	s := NewSender(&budget.Part{Loan: pool.Open()}, 1<<20)
+	s.Write(make([]byte, Floor))
+	if s.SetFloor(MinFloor); pool.Used() != Floor-MinFloor {
+		t.Errorf("%d bytes are borrowed", pool.Used())
+	}
+	s.Take(0, Floor, make([]byte, Floor))
+	if err := s.Confirm(Floor); err != nil || pool.Used() != 0 || s.Room(1<<20, 1<<20) != MinFloor {
+		t.Errorf("once confirmed, %d bytes are borrowed and there is room for %d: %v", pool.Used(), s.Room(1<<20, 1<<20), err)
+	}
+}
