@@ -18,6 +18,8 @@ const (
 	// peer's timeout allows for it, since a packet takes longer still to send.
 	crawlReceiptGap = 80 * time.Millisecond
 	repeatGap       = 8 * time.Millisecond
+	// roomForReceipts is the least that is worth filling with them.
+	roomForReceipts = 64
 )
 
 // answers is when receipts are due. One packet carries those of all paths.
@@ -80,10 +82,17 @@ func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 	if owed != nil && owed.kind == Ordered && !s.due(owed.owedAt) && len(usable) > 0 {
 		owed = s.receiptPipe(usable)
 	}
-	if owed != nil && s.due(min(owed.owedAt, s.answer.due)) {
+	due, repeatAt := s.answer.due, s.answer.repeatAt
+	if ride := s.rideBy(); ride > 0 && s.answer.waiting < 4 {
+		due, repeatAt = max(due, ride), max(repeatAt, ride)
+		if s.callDue() && s.now < ride+maxReceiptDelay/4 {
+			due, repeatAt = Never, Never
+		}
+	}
+	if owed != nil && s.due(min(owed.owedAt, due)) {
 		return owed, false
 	}
-	if len(usable) > 0 && s.due(min(s.answer.due, s.answer.repeatAt, s.signals.lazyAt)) {
+	if len(usable) > 0 && s.due(min(due, repeatAt, s.signals.lazyAt)) {
 		return usable[s.random.IntN(len(usable))], false
 	}
 	return nil, false

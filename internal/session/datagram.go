@@ -38,6 +38,7 @@ type datagram struct {
 	bytes     []byte // nil once it is finished
 	deadline  Time
 	finished  bool
+	coded     bool     // a call's repair covers it, so it is not sent again
 	delivered span.Set // if it was split
 }
 
@@ -78,6 +79,7 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	queue, cost := &q.bulk, len(p)+datagramCost
 	if len(p) <= smallDatagram && *q.backlog(flow) == 0 {
 		queue = &q.sparse
+		s.call.written(now)
 	} else if q.waiting > max(s.roundBytes()/2, maxBurst) {
 		return nil
 	}
@@ -140,23 +142,33 @@ func (s *Session) addPieces(d *draft) {
 		if n < p.end-p.start && (len(p.bytes) <= smallDatagram || n < smallDatagram/2) {
 			break
 		}
-		d.bytes = wire.Datagram{
-			Flow: uint64(p.flow), Number: p.number, Size: uint64(len(p.bytes)), Offset: uint64(p.start), Bytes: p.bytes[p.start:][:n],
-		}.Append(d.bytes)
+		d.bytes = p.frame(p.start, p.start+n).Append(d.bytes)
 		d.carry(cargo{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
 		if p.start, q.waiting = p.start+n, q.waiting-n; p.start == p.end {
 			q.pop(q.first())
 		}
 	}
+	s.spendDatagramShare(len(d.bytes))
+}
+
+func (s *Session) spendDatagramShare(size int) {
 	if s.datagramsFirst() {
-		q.share.Spend(s.now, len(d.bytes), s.control.Rate()/2)
+		s.datagrams.share.Spend(s.now, size, s.control.Rate()/2)
 	}
 }
 
+func (g *datagram) frame(start, end int) wire.Datagram {
+	return wire.Datagram{Flow: uint64(g.flow), Number: g.number, Size: uint64(len(g.bytes)), Offset: uint64(start), Bytes: g.bytes[start:end]}
+}
+
 func (s *Session) pieceLost(p piece) {
-	if s.now >= p.deadline || s.Crowded() {
+	switch {
+	case p.finished:
+	case p.coded:
+		s.call.owed = max(s.call.owed, 1)
+	case s.now >= p.deadline || s.Crowded():
 		s.finishDatagram(p.datagram)
-	} else if !p.finished {
+	default:
 		s.datagrams.push(&s.datagrams.sparse, p)
 	}
 }

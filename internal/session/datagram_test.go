@@ -72,3 +72,12 @@ func TestASmallDatagramPassesAnotherFlowsBacklog(t *testing.T) {
 		t.Error("it had not arrived 10 ms after the one-way delay")
 	}
 }
+
+func TestACallNeedsFewPacketsBesideItsOwn(t *testing.T) {
+	for network, most := range map[string]float64{"clean": 110, "lossy": 150, "lossy,rtt=300ms": 150} {
+		r, err := model.Measure(network, "call", 4, time.Minute, 1)
+		if err != nil || r.OnTime < 0.99 || r.Up+r.Down > most {
+			t.Errorf("%s: %.2f%% on time in %.0f packets a second: %v", network, 100*r.OnTime, r.Up+r.Down, err)
+		}
+	}
+}

@@ -68,6 +68,9 @@ func (h *havoc) frame(b []byte, nested bool) []byte {
 		return wire.Symbol{Block: h.serial / 20, Index: h.Uint64N(8), Bytes: h.frame(nil, true)}.Append(b)
 	case n < 25:
 		return wire.Symbol{Block: 1 + h.serial/20, Count: 1, Bytes: h.frame(nil, true)}.Append(b)
+	case n < 26:
+		source := wire.Datagram{Number: h.near(h.serial), Size: uint64(len(junk)), Bytes: junk}.Append(nil)
+		return wire.Sliding{Newest: 64 + h.near(h.serial/8), Mask: h.Uint64N(2) << h.IntN(20), Bytes: source}.Append(b)
 	case n < 27:
 		return wire.Repaired{Newest: h.near(h.s.blocks.next), Mask: h.Uint64()}.Append(b)
 	}

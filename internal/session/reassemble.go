@@ -6,6 +6,7 @@ import (
 
 	"golang.zx2c4.com/wireguard/replay"
 
+	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/stream"
@@ -33,6 +34,9 @@ type datagramReceiver struct {
 	partial    map[uint64]*partialDatagram
 	order      ring.Queue[*partialDatagram] // oldest first, whole ones included
 	assembling int                          // memory of those
+
+	sliding *repair.SlidingDecoder // while the peer has a call
+	slidAt  Time
 
 	// Datagrams numbered below stale were overtaken a second or more ago, and
 	// come from a carrier that was held.
@@ -152,11 +156,15 @@ func (r *datagramReceiver) expire(s *Session, t Time) {
 	}
 }
 
-// tidy gives back what a burst left behind, and reports whether anything remains.
-func (r *datagramReceiver) tidy(s *Session) bool {
-	r.expire(s, s.now)
+// tidy gives back what is of no use by t, and reports whether anything remains.
+func (r *datagramReceiver) tidy(s *Session, t Time) bool {
+	r.expire(s, t)
+	if r.sliding != nil && t > r.slidAt+partialLife {
+		r.sliding = nil
+		s.loan.Charge(-repair.SlidingCost)
+	}
 	if r.order.Shrink(); r.order.Len() == 0 {
 		r.partial = nil
 	}
-	return r.order.Len() > 0
+	return r.order.Len() > 0 || r.sliding != nil
 }

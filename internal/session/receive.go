@@ -79,7 +79,7 @@ func (s *Session) handleFrames(frames []byte, a *arrival, inBlock bool) error {
 		switch t {
 		case wire.TypePing:
 			a.asks = true
-		case wire.TypeReceipt, wire.TypeRepaired, wire.TypeSource, wire.TypeRepair:
+		case wire.TypeReceipt, wire.TypeRepaired, wire.TypeSource, wire.TypeRepair, wire.TypeSliding:
 			if inBlock {
 				return errNested
 			}
@@ -113,6 +113,11 @@ func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 	case wire.TypeRepaired:
 		if f := r.Repaired(); r.Err() == nil {
 			s.handleRepaired(f)
+		}
+	case wire.TypeSliding:
+		if f := r.Sliding(); r.Err() == nil {
+			a.cargo = true
+			return s.handleSliding(f)
 		}
 	default:
 		if f := r.Symbol(); r.Err() == nil {

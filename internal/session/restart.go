@@ -19,7 +19,7 @@ func (s *Session) Detach(now Time) {
 		s.giveUp(s.blocks.pending[0])
 	}
 	s.decoder.Expire(Never)
-	s.incoming.expire(s, Never)
+	s.incoming.tidy(s, Never)
 	s.detached, s.paths, s.route = true, nil, router{rtt: s.route.rtt}
 }
 

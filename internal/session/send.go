@@ -125,7 +125,8 @@ func (s *Session) asksAlong(p *path) bool {
 type work uint8
 
 const (
-	workDatagram work = iota
+	workCall work = iota
+	workDatagram
 	workRepair
 	workSignal
 	workFiller
@@ -179,6 +180,8 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	p := s.onTrial()
 	switch {
 	case kind == workFiller:
+	case kind == workCall:
+		p = s.callPath(usable)
 	case usable[0].kind == Ordered:
 		p, protect = s.pickPipe(usable, kind, l, next)
 	default:
@@ -193,6 +196,8 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		s.route.trialDebt -= MaxPacket
 		s.addFiller(d)
 		return p
+	case kind == workCall:
+		s.addCall(d)
 	case kind == workRepair:
 		s.addRepair(d)
 	case protect:
@@ -200,7 +205,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	default:
 		s.addFrames(d, kind, l)
 	}
-	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0 || p == s.pipes.thin) && d.room() >= 64 {
+	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0 || p == s.pipes.thin) && d.room() >= roomForReceipts {
 		s.addReceipts(d, p)
 	}
 	s.charge(p, len(d.bytes))
@@ -221,6 +226,8 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 	datagrams := s.datagrams.len() > 0 && !s.yielding()
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0])
 	switch {
+	case (next == nil || s.datagramsFirst()) && s.callDue():
+		return workCall
 	case datagrams && (next == nil || s.datagramsFirst()):
 		return workDatagram
 	case s.repairDue() != nil:

@@ -103,6 +103,7 @@ type Session struct {
 	nextStream StreamID // client: the next id to give
 	unsent     ring.Queue[*Stream]
 	datagrams  datagramSender
+	call       caller
 
 	control        rate.Controller
 	measured       bool // control has started from a real round trip
@@ -152,6 +153,7 @@ func New(now Time, c Config) *Session {
 		now:        now,
 		nextStream: max(c.FirstStream, 1),
 		control:    rate.NewController(defaultRTT),
+		call:       caller{gap: 2 * maxCallGap},
 		activeAt:   now,
 		heardAt:    now,
 		tidyAt:     Never,
@@ -264,7 +266,8 @@ func (s *Session) tidy() {
 	s.unsent.Shrink()
 	s.datagrams.sparse.Shrink()
 	s.datagrams.bulk.Shrink()
-	if s.incoming.tidy(s) || s.datagrams.len() > 0 {
+	s.call.window.Shrink()
+	if calling := s.unreceiptedSources() != 0; s.incoming.tidy(s, s.now) || calling || s.datagrams.len() > 0 {
 		s.tidySoon()
 	}
 }

@@ -132,9 +132,8 @@ func (p *Pair) Call(d time.Duration) *Call {
 			}
 			arrived[i]()
 		}
-		phase := time.Duration(w.Random.Int64N(int64(traffic.PacketInterval)))
-		for at := phase; at < d; at += traffic.PacketInterval {
-			w.After(at+time.Duration(w.Random.Int64N(int64(timerSlop))), func() {
+		for at := e.CallPhase; at < d; at += traffic.PacketInterval {
+			w.After(at, func() {
 				payload := make([]byte, traffic.PacketSize+7) // with an IPv4 address
 				binary.BigEndian.PutUint32(payload, uint32(len(arrived)))
 				arrived = append(arrived, call.Delays.start(w))

@@ -74,6 +74,7 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 			w.After(at, func() { p.Page(&r.Pages, traffic.BigPage) })
 		}
 	case "call":
+		p.Exit.CallPhase = time.Duration(w.Random.Int64N(int64(traffic.PacketInterval)))
 		call = p.Call(d)
 	case "video":
 		p.Video(&r.Pages, d)

@@ -40,6 +40,8 @@ type End struct {
 	Pool *budget.Pool
 	// OnEvent, if set, sees every event.
 	OnEvent func(session.Event)
+	// CallPhase delays its side of a call.
+	CallPhase time.Duration
 
 	pair    *Pair
 	dir     middlebox.Dir

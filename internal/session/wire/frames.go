@@ -32,6 +32,7 @@ const (
 	TypePath                    // Path
 	TypeSource                  // Symbol: frames that a repair block covers
 	TypeRepair                  // Symbol: a combination of a block's sources
+	TypeSliding                 // Sliding
 )
 
 // Receipt says which packets of one path arrived.
@@ -190,6 +191,22 @@ func (f Symbol) Append(b []byte) []byte {
 		t = TypeRepair
 	}
 	return appendBytes(Append(b, t, f.Block, f.Index, f.Count), f.Bytes)
+}
+
+// Sliding is a symbol of a call's sliding-window code. A source is one Datagram frame.
+type Sliding struct {
+	Newest uint64 // the number of a source
+	Mask   uint64 // 0 if this is that source; else bit i says that the repair covers source Newest-i
+	Row    uint64 // chooses a repair's coefficients
+	Bytes  []byte
+}
+
+// SlidingHeaderSize is the most that a Sliding frame adds to its bytes.
+const SlidingHeaderSize = 1 + 6 + 5 + 2 + 2
+
+// Append adds the frame to b.
+func (f Sliding) Append(b []byte) []byte {
+	return appendBytes(Append(b, TypeSliding, f.Newest, f.Mask, f.Row), f.Bytes)
 }
 
 // Append adds a type and integer fields to b.

@@ -96,6 +96,9 @@ func (r *Reader) Path() Path { return Path{r.Integer(), r.Integer(), r.Integer()
 // Symbol reads a Symbol frame.
 func (r *Reader) Symbol() Symbol { return Symbol{r.Integer(), r.Integer(), r.Integer(), r.bytes()} }
 
+// Sliding reads a Sliding frame.
+func (r *Reader) Sliding() Sliding { return Sliding{r.Integer(), r.Integer(), r.Integer(), r.bytes()} }
+
 func (r *Reader) bits() uint64 {
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {

@@ -1,0 +1,198 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"math/bits"
+	"time"
+
+	"larchway.example/larchway/internal/session/repair"
+	"larchway.example/larchway/internal/session/ring"
+	"larchway.example/larchway/internal/session/wire"
+)
+
+// A call is any steady flow of small datagrams. Its next packet is never far
+// off, so repair and receipts wait for that and need no packets of their own.
+
+const (
+	// Datagrams make a call while their mean gap is in this range. Faster ones
+	// fill blocks, which need less repair.
+	minCallGap, maxCallGap = 5 * time.Millisecond, 70 * time.Millisecond
+	// callDeadline is how late a listener can still use a packet.
+	callDeadline = 150 * time.Millisecond
+	// callPause is the longest that repair and receipts wait for the next packet.
+	callPause = 27 * time.Millisecond
+)
+
+// caller is the sending half of a call.
+type caller struct {
+	gap       time.Duration // mean, between small datagrams
+	writtenAt Time
+
+	window   ring.Queue[callSource] // the latest sources; the last is numbered next-1
+	next     uint64
+	row      uint64  // of the next repair
+	owed     float64 // repairs
+	sourceAt Time
+	sentAt   Time // of the last packet
+}
+
+type callSource struct {
+	*datagram
+	symbol []byte
+}
+
+// written takes the time of each small datagram.
+func (c *caller) written(now Time) {
+	c.gap += (min(now-c.writtenAt, 2*maxCallGap) - c.gap) / 4
+	c.writtenAt = now
+}
+
+// calling reports whether a call's next datagram is expected.
+func (s *Session) calling() bool {
+	c := &s.call
+	return c.gap >= minCallGap && c.gap <= maxCallGap && s.now-c.writtenAt <= 2*c.gap && !s.turns.ordered
+}
+
+// rideBy returns until when receipts may wait for a call's next packet, or zero.
+func (s *Session) rideBy() Time {
+	if !s.calling() {
+		return 0
+	}
+	return s.call.sentAt + callPause
+}
+
+// callDue reports whether the next packet is a call's: a datagram, or repair
+// that has waited too long for one.
+func (s *Session) callDue() bool {
+	if s.turns.ordered || s.yielding() {
+		return false
+	}
+	if q := &s.datagrams.sparse; q.Len() > 0 && len(q.At(0).bytes) <= smallDatagram && s.calling() {
+		return true
+	}
+	c := &s.call
+	return s.now < c.sourceAt+callDeadline && s.blocks.on && s.unreceiptedSources() != 0 && s.due(c.sentAt+s.callRepairGap())
+}
+
+// callRepairGap returns how long repair waits for a packet to ride in. Where
+// packets are lost in bursts, seven are too few to count on, so more go between.
+func (s *Session) callRepairGap() time.Duration {
+	if burst := s.control.Loss.Burst(); burst > 1 {
+		return callPause / time.Duration(min(burst+1, 4))
+	}
+	return callPause
+}
+
+// unreceiptedSources returns those that a repair should cover, newest in the lowest bit.
+func (s *Session) unreceiptedSources() (mask uint64) {
+	w := &s.call.window
+	for w.Len() > 0 && (w.Len() > repair.Window*3/4 || w.At(0).finished || s.now >= w.At(0).deadline-s.rtt()) {
+		s.finishDatagram(w.Pop().datagram)
+	}
+	for i := range w.Len() {
+		if mask <<= 1; !w.At(i).finished {
+			mask |= 1
+		}
+	}
+	return mask
+}
+
+// callPath prefers a path that owes the peer a packet anyway.
+func (s *Session) callPath(usable []*path) *path {
+	best := s.pick(usable, true)
+	for _, p := range usable {
+		if best != nil && p.owedAt < best.owedAt && p.expected() <= best.expected()+10*time.Millisecond {
+			best = p
+		}
+	}
+	return best
+}
+
+// addCall fills the draft with repair of the sources before, and then the next one.
+func (s *Session) addCall(d *draft) {
+	c, q := &s.call, &s.datagrams
+	var next *datagram
+	if q.sparse.Len() > 0 && len(q.sparse.At(0).bytes) <= smallDatagram {
+		next = q.pop(&q.sparse).datagram
+		d.carry(cargo{datagram: next, end: uint64(len(next.bytes))})
+	}
+	if c.sentAt = s.now; !s.blocks.on {
+		d.bytes = next.frame(0, len(next.bytes)).Append(d.bytes)
+		s.spendDatagramShare(len(d.bytes))
+		return
+	}
+
+	mask, newest := s.unreceiptedSources(), c.next-1
+	var scratch [repair.MaxSliding]byte
+	var symbol []byte
+	if next != nil {
+		symbol = bytes.Clone(next.frame(0, len(next.bytes)).Append(scratch[:0]))
+		d.bytes = wire.Sliding{Newest: c.next, Bytes: symbol}.Append(d.bytes)
+	}
+	c.owed = min(c.owed+s.callRepairs(), float64(bits.OnesCount64(mask)))
+	if next == nil {
+		c.owed = max(c.owed, 1)
+	}
+	for ; c.owed >= 1; c.owed-- {
+		f := wire.Sliding{Newest: newest, Mask: mask, Row: c.row % repair.MaxRepairs, Bytes: s.callRepair(&scratch)}
+		if len(f.Bytes)+wire.SlidingHeaderSize+roomForReceipts > d.room() && len(d.bytes) > 0 {
+			break
+		}
+		d.bytes, d.asks = f.Append(d.bytes), true
+		c.row++
+	}
+	if next != nil {
+		next.coded, c.sourceAt = true, s.now
+		c.window.Push(callSource{next, symbol})
+		c.next++
+	}
+	s.spendDatagramShare(len(d.bytes))
+}
+
+// callRepairs returns how many repairs each packet should carry.
+func (s *Session) callRepairs() float64 {
+	n := repair.SlidingRate(s.control.Loss.Share())
+	// Like other repair, it keeps to its share of a slow link.
+	return min(n, repairShare*float64(s.control.Bytes(max(s.call.gap, minCallGap)))/(smallDatagram/2))
+}
+
+// callRepair computes the next repair of the unreceipted sources.
+func (s *Session) callRepair(out *[repair.MaxSliding]byte) []byte {
+	c, size := &s.call, 0
+	clear(out[:])
+	for i := range c.window.Len() {
+		if g := c.window.At(i); !g.finished {
+			repair.Combine(out[:], c.row, c.next-uint64(c.window.Len()-i), g.symbol)
+			size = max(size, len(g.symbol))
+		}
+	}
+	return out[:size]
+}
+
+// handleSliding takes a symbol of the peer's call.
+func (s *Session) handleSliding(f wire.Sliding) (err error) {
+	if f.Mask == 0 {
+		err = s.handleCallSource(f.Bytes)
+	}
+	r := &s.incoming
+	if r.sliding == nil && s.loan.Take(repair.SlidingCost) {
+		r.sliding = new(repair.SlidingDecoder)
+	}
+	if r.slidAt = s.now; r.sliding == nil || err != nil {
+		return err
+	}
+	bad := r.sliding.Add(f, func(source []byte) { err = cmp.Or(err, s.handleCallSource(source)) })
+	return cmp.Or(bad, err)
+}
+
+func (s *Session) handleCallSource(source []byte) error {
+	r := wire.NewReader(source)
+	if r.Next() != wire.TypeDatagram {
+		return errNested
+	}
+	if f := r.Datagram(); r.Err() == nil {
+		return s.handlePiece(f)
+	}
+	return r.Err()
+}
