@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/fleet"
@@ -91,10 +92,12 @@ func (n *network) start(t testing.TB) *Relay {
 // An echoExit sends back every packet that starts with echo, unchanged, and
 // notes the route of every other.
 type echoExit struct {
-	id       fleet.NodeID
-	listener func() *trunk.Listener
-	routes   chan trunk.Route
-	closed   chan trunk.Route
+	id        fleet.NodeID
+	listener  func() *trunk.Listener
+	routes    chan trunk.Route
+	closed    chan trunk.Route
+	labels    chan uint32
+	bulletins chan *advice.Bulletin
 }
 
 const echo = 'e'
@@ -103,12 +106,15 @@ func startExit(t testing.TB, node *nodefile.Node) *echoExit {
 	var l *trunk.Listener
 	ready := make(chan struct{})
 	e := &echoExit{
-		id:       node.ID,
-		listener: func() *trunk.Listener { <-ready; return l },
-		routes:   make(chan trunk.Route, 4096),
-		closed:   make(chan trunk.Route, 4096),
+		id:        node.ID,
+		listener:  func() *trunk.Listener { <-ready; return l },
+		routes:    make(chan trunk.Route, 4096),
+		closed:    make(chan trunk.Route, 4096),
+		labels:    make(chan uint32, 1),
+		bulletins: make(chan *advice.Bulletin, 1),
 	}
-	l = testkit.Must(trunk.Listen(trunk.ListenConfig{Addr: node.Addr().String(), Identity: node.Identity, Readers: 1}, e))
+	post := func(_ uint16, notice []byte) { offer(e.bulletins, testkit.Must(advice.ParseBulletin(notice))) }
+	l = testkit.Must(trunk.Listen(trunk.ListenConfig{Addr: node.Addr().String(), Identity: node.Identity, Readers: 1, Notice: post}, e))
 	close(ready)
 	t.Cleanup(func() { l.Close() })
 	return e
@@ -128,6 +134,7 @@ func (e *echoExit) Received(packets []trunk.Packet) {
 			b.Add(p.Route, p.Data)
 		} else {
 			offer(e.routes, p.Route)
+			offer(e.labels, p.Label)
 		}
 	}
 	b.Send()
