@@ -128,10 +128,26 @@ func (m *Monitor) Abandon(now time.Duration) {
 	m.in.ask(now, 1)
 }
 
+// Retry gives a path that is down a fresh time in which to answer.
+func (m *Monitor) Retry(now time.Duration) {
+	m.down, m.tries = Benched, 0
+	m.out, m.in = silence{1, now - AbandonWithin, now}, silence{1, now - AbandonWithin, now}
+	m.lastAsk, m.deadline = now, now+AbandonWithin
+}
+
+// Forgive forgets the questions that the path has yet to answer.
+func (m *Monitor) Forgive() { m.out, m.in, m.lastAsk = silence{}, silence{}, m.worked }
+
 // Asked notes a packet that the peer must answer.
 func (m *Monitor) Asked(now time.Duration, enough int) {
 	m.out.ask(now, enough)
 	m.in.ask(now, enough)
+	m.ask(now)
+}
+
+// AskedReceipt notes a packet that the peer must receipt, on any path.
+func (m *Monitor) AskedReceipt(now time.Duration, enough int) {
+	m.out.ask(now, enough)
 	m.ask(now)
 }
 

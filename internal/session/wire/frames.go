@@ -161,6 +161,7 @@ const (
 	PathAbandoned = iota
 	PathRetired
 	PathClosed
+	PathValidated
 )
 
 // Path tells the peer about one path, on another.

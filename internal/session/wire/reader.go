@@ -32,8 +32,11 @@ func (r *Reader) Next() Type {
 	return Type(r.take(1)[0])
 }
 
-// HintSwamped says that the sender is short of CPU. Other bits of a hint are ignored.
-const HintSwamped = 1
+// The bits of a hint. Others are ignored.
+const (
+	HintSwamped = 1 << iota // the sender is short of CPU
+	HintBacklog             // it has more to send than its rate allows
+)
 
 // Hint returns the byte that follows the padding which Next has just returned, or zero.
 func (r *Reader) Hint() byte {
