@@ -39,16 +39,3 @@ func (s Seed) Pin() carrier.Pin {
 	info, _ := x509.MarshalPKIXPublicKey(s.Key().Public()) // P-256 always encodes
 	return carrier.PinOf(info)
 }
-
-// Name returns a made-up host name of at most 16 bytes, for a relay that has no
-// real one. Nothing ever looks it up.
-func (s Seed) Name() string {
-	const consonants, vowels = "bcdfghklmnprstvz", "aeiou"
-	r := rand.New(s.Stream("name"))
-	name := []byte([]string{"", "", "", "www.", "cdn.", "app.", "api."}[r.IntN(7)])
-	for i := range 6 + r.IntN(3) {
-		letters := []string{consonants, vowels}[i%2]
-		name = append(name, letters[r.IntN(len(letters))])
-	}
-	return string(name) + []string{".com", ".com", ".net", ".org", ".io", ".co", ".dev"}[r.IntN(7)]
-}
