@@ -55,7 +55,8 @@ func fleetSyncCommand() *cobra.Command {
 		Short: "Give the running exits every record in the folder",
 		Long: `Give the running exits every node record and revocation that they lack. Commands
 that change something do this themselves. Run it after --offline, after they could
-reach no exit, or after every exit has lost its disk.`,
+reach no exit, or after every exit has lost its disk. It also notes in the folder
+where relays have moved by themselves.`,
 		Example: "  larchway fleet sync mynet",
 	}, publish)
 }
@@ -64,6 +65,22 @@ reach no exit, or after every exit has lost its disk.`,
 func leaveFolder(a *authority.Authority) (*operator.Operator, error) {
 	o, err := operator.New(a)
 	return o, errors.Join(err, a.Close())
+}
+
+// followMoves asks the exits where the relays are now, if any can move by
+// itself and the command was not given --offline.
+func followMoves(cmd *cobra.Command, a *authority.Authority) error {
+	if offline, _ := cmd.Flags().GetBool("offline"); offline || !a.RelaysMayMove() {
+		return nil
+	}
+	o, err := operator.New(a)
+	if err != nil {
+		return err
+	}
+	if o.Survey(cmd.Context()).Answered == 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so a relay that has moved by itself keeps its old address here.")
+	}
+	return a.FollowMoves(o.Moves())
 }
 
 // publishing completes a command that changes the folder and then tells the exits.
@@ -92,10 +109,12 @@ func publish(cmd *cobra.Command, a *authority.Authority) error {
 	if d.Foreign > 0 {
 		fmt.Fprintf(w, "Warning: the exits hold %d record(s) that this folder lacks, so it is not the latest copy.\n"+
 			"It cannot change the nodes that it lacks, and will not give out their ids.\n", d.Foreign)
+	}
+	if d.Foreign > 0 || len(o.Moves()) > 0 {
 		if a, err = authority.Open(cmd.Flags().Arg(0)); err != nil {
 			return err
 		}
-		if err := errors.Join(a.Reserve(d.LastID), a.Close()); err != nil {
+		if err := errors.Join(a.Reserve(d.LastID), a.FollowMoves(o.Moves()), a.Close()); err != nil {
 			return err
 		}
 	}

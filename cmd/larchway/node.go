@@ -46,7 +46,7 @@ the server and start it there; it introduces itself to the running network.
 
 Add the exits first, two at least, since a relay's file says where they are.`,
 		Example: `  larchway node add mynet --role exit  --name e1 --addr 192.0.2.1:7000 --zone ams --out e1.toml
-  larchway node add mynet --role relay --name r1 --addr 192.0.2.3:443 --out r1.toml
+  larchway node add mynet --role relay --name r1 --addr 192.0.2.3:443 --spare 198.51.100.3:443
   larchway node add mynet --role relay --name r2 --addr 192.0.2.4:443 \
       --server-name www.example.org --acme --site-dir /var/www/html`,
 	}
@@ -72,6 +72,9 @@ Add the exits first, two at least, since a relay's file says where they are.`,
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. On the server: larchway %s --config %[1]s --state DIR\n", out, role)
+		for _, weakness := range spec.Weaknesses() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Weak spot:", weakness)
+		}
 		return nil
 	})
 }

@@ -19,17 +19,27 @@ func nodeSetCommand() *cobra.Command {
 		Long: `Change a node, write its file again, and tell the running exits, which tell the
 clients. The node keeps its id and keys. Edits in the file at --out are kept.
 
-A change of zone, pool or fingerprint is complete at once. For anything else, copy
-the new file to the node and restart that node.`,
+A running relay takes up a new secret, name or address of its own machine at once,
+and a change of zone, pool or fingerprint needs nothing of the node. For anything
+else, and whenever a relay has spares or a hook, copy the new file to the node and
+restart it. --spare and --move-within replace the lists that it had.`,
 		Example: `  larchway node set mynet --name r1 --addr 192.0.2.77:443
   larchway node set mynet --name r1 --server-name cdn.example.org --fingerprint firefox
+  larchway node set mynet --name r1 --new-secret
   larchway node set mynet --name e1 --zone fra`,
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the node to change")
 	cmd.Flags().StringVar(&out, "out", "", "where to write the node's `file` (default NAME.toml)")
+	cmd.Flags().Bool("new-secret", false, "relay: change its secret, and its generated name and certificate; only accounts in service learn them")
 	addNodeFlags(cmd.Flags())
 	requireFlags(cmd, "name")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		// Signing the folder's address again would call a relay that has moved back to it.
+		if node, err := a.Node(name); err == nil && node.MayMove() {
+			if err := followMoves(cmd, a); err != nil {
+				return err
+			}
+		}
 		node, err := a.Node(name)
 		if err != nil {
 			return err
@@ -37,16 +47,20 @@ the new file to the node and restart that node.`,
 		out = cmp.Or(out, name+".toml")
 		// Any other file there is left to ChangeNode, which knows what it may replace.
 		edited, _ := nodefile.Load(out, node.Role)
-		_, err = a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
+		file, err := a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
 			if edited != nil && edited.Authority == a.PublicKey() && edited.ID == node.ID {
 				spec.Settings = &edited.Settings
 			}
 			return applyNodeFlags(cmd.Flags(), spec)
 		})
-		if err == nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s.\n", out)
+		if err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s.\n", out)
+		if len(file.Delegations) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s cannot move by itself until it is restarted with that file.\n", name)
+		}
+		return nil
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"strings"
 
@@ -27,6 +28,8 @@ func addNodeFlags(f *pflag.FlagSet) {
 	f.String("fingerprint", "chrome", "relay: the browser whose hello tls carriers imitate: chrome, firefox, safari, edge or ios")
 	f.Uint8("padding", uint8(carrier.DefaultPadding), "relay: the most random bytes added to a short message")
 	f.String("pin-cert", "", "relay: PEM `file` of its own certificate, for clients to pin if no public issuer signed it")
+	f.StringSlice("spare", nil, "relay: another `ip:port` of its machine, to move to when it is burned; may be repeated")
+	f.StringSlice("move-within", nil, "relay: a `range` in which the addresses from its move-hook lie; may be repeated")
 
 	exit, relay := settingFlags(fleet.RoleExit), settingFlags(fleet.RoleRelay)
 	for _, pair := range [][2]*pflag.FlagSet{{exit, relay}, {relay, exit}} {
@@ -72,12 +75,37 @@ func applyNodeFlag(f *pflag.FlagSet, flag *pflag.Flag, spec *authority.NodeSpec)
 		var n uint8
 		n, err = f.GetUint8(flag.Name)
 		spec.Padding = new(carrier.Padding(n))
+	case "spare":
+		spec.Spares, err = parseEach(flag, nodefile.ParseAddr)
+	case "move-within":
+		spec.MoveWithin, err = parseEach(flag, parseRange)
+	case "new-secret":
+		spec.NewSecret, err = f.GetBool(flag.Name)
 	case "pin-cert":
 		spec.Pin, err = pinOfFile(text)
 	default:
 		err = applySetting(flag, spec)
 	}
 	return err
+}
+
+func parseEach[T any](flag *pflag.Flag, parse func(string) (T, error)) (values []T, err error) {
+	for _, text := range flag.Value.(pflag.SliceValue).GetSlice() {
+		value, err := parse(strings.TrimSpace(text))
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+func parseRange(text string) (netip.Prefix, error) {
+	prefix, err := netip.ParsePrefix(text)
+	if err != nil {
+		return prefix, fmt.Errorf("%q is not a range such as 203.0.113.0/24", text)
+	}
+	return prefix.Masked(), nil
 }
 
 func applySetting(flag *pflag.Flag, spec *authority.NodeSpec) error {

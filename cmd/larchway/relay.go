@@ -16,7 +16,8 @@ func init() {
 		Short: "Run a relay: a web site that also forwards clients' packets to exits",
 		Long: `Run a relay. It serves an ordinary web site on one TCP and UDP port, and
 forwards the packets of clients who know its secret to the network's exits.
-It may start before the exits do.
+It may start before the exits do. When it is burned, it moves by itself to a
+spare address from its file, or to one that its move-hook provides.
 
 On SIGTERM or Ctrl-C it refuses new carriers, asks clients to move to other
 relays, and stops when they have or when the drain time is over. A second
@@ -27,11 +28,6 @@ The flags after --state override the settings in the file.`,
 	}
 	settings := []string{"listen", "metrics", "drain-time", "max-carriers"}
 	root.AddCommand(nodeCommand(cmd, fleet.RoleRelay, settings, func(node *nodefile.Node, stateDir string, log *slog.Logger) error {
-		r, err := relay.Start(relay.Config{Node: node, StateDir: stateDir, Log: log})
-		if err != nil {
-			return err
-		}
-		r.Run(cmd.Context())
-		return nil
+		return relay.Serve(cmd.Context(), relay.Config{Node: node, StateDir: stateDir, Log: log})
 	}))
 }

@@ -34,8 +34,11 @@ link has the account, and knows the addresses of its relays.`,
 	name := cmd.Flags().String("name", "", "your name for the account; no node ever sees it")
 	requireFlags(cmd, "name")
 	terms, show := termsFlags(cmd), inviteFlags(cmd)
-	return withAuthority(cmd, func(_ *cobra.Command, a *authority.Authority) error {
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms()
+		if err == nil {
+			err = followMoves(cmd, a)
+		}
 		if err != nil {
 			return err
 		}
@@ -43,6 +46,7 @@ link has the account, and knows the addresses of its relays.`,
 		if err != nil {
 			return err
 		}
+		defer enrolNewAccounts(cmd, a)
 		return show(invite)
 	})
 }
@@ -62,6 +66,9 @@ It asks the exits how those relays are, and prints no link if none of them works
 	offline := cmd.Flags().Bool("offline", false, "print the link without asking the exits whether its relays work")
 	show := inviteFlags(cmd)
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		if err := followMoves(cmd, a); err != nil {
+			return err
+		}
 		invite, err := a.Invite(*name)
 		if err == nil && !*offline {
 			err = vetInvite(cmd, a, invite)
@@ -125,6 +132,7 @@ func termsFlags(cmd *cobra.Command) func() (fleet.Account, error) {
 	expires := f.String("expires", "", "when it ends: after 90d or 12h, or on a date such as 2030-12-31 (00:00 UTC)")
 	rate := f.String("rate", "", "most payload a second, such as 500kbit or 20mbit")
 	sessions := f.Uint16("max-sessions", 0, "most sessions at once on any one exit")
+	f.Bool("offline", false, "neither ask the exits where relays have moved, nor tell them of the account for the mirrors")
 	return func() (fleet.Account, error) {
 		expiry, expiryErr := authority.ParseExpiry(*expires, time.Now())
 		kbit, rateErr := authority.ParseRate(*rate)

@@ -41,6 +41,9 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	terms := termsFlags(cmd)
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms()
+		if err == nil {
+			err = followMoves(cmd, a)
+		}
 		if err != nil {
 			return err
 		}
@@ -48,7 +51,11 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 		if err != nil {
 			return err
 		}
-		return issueToFile(cmd, a, names, account, *out)
+		if err := issueToFile(cmd, a, names, account, *out); err != nil {
+			return err
+		}
+		enrolNewAccounts(cmd, a)
+		return nil
 	})
 }
 

@@ -24,7 +24,7 @@ import (
 const (
 	InviteScheme = "larchway://"
 
-	inviteFormat  = 2 // format 1 has no key
+	inviteFormat  = 2 // format 1 has no key, no mirrors, and one revision for all relays
 	inviteHeadLen = 3
 	maxPastedLen  = 64 << 10
 )
@@ -45,6 +45,9 @@ type Invite struct {
 	Account   Account       // what Token says
 	Exits     []Certificate // a few exits to try first
 	Relays    []Relay
+
+	Mirrors   []Mirror  // where to fetch its relays when all are blocked
+	MirrorKey MirrorKey // zero without Mirrors
 }
 
 // format keeps an old link's text as it was, since a client knows its saved state by that.
@@ -69,12 +72,17 @@ func (inv *Invite) String() string {
 			b.AddUint16(e.ID)
 			b.AddBytes(e.Key[:])
 		}
-		var revision uint64
+		var latest uint64
 		for _, r := range inv.Relays {
-			revision = max(revision, r.Revision)
+			latest = max(latest, r.Revision)
 		}
-		b.AddUint64(revision)
+		if b.AddUint64(latest); inv.format() > 1 {
+			inv.addMirrors(b)
+		}
 		for i := range inv.Relays {
+			if inv.format() > 1 {
+				b.AddBytes(binary.AppendUvarint(nil, latest-inv.Relays[i].Revision))
+			}
 			inv.Relays[i].add(b)
 		}
 	})
@@ -172,11 +180,18 @@ func (inv *Invite) read(format byte, s cryptobyte.String) bool {
 		inv.Exits = append(inv.Exits, e)
 	}
 	var revision uint64
-	if !s.ReadUint64(&revision) {
+	if !s.ReadUint64(&revision) || format > 1 && !inv.readMirrors(&s) {
 		return false
 	}
 	for !s.Empty() {
 		r := Relay{Revision: revision}
+		if format > 1 {
+			age, size := binary.Uvarint(s)
+			if size <= 0 || age > revision {
+				return false
+			}
+			r.Revision, s = revision-age, s[size:]
+		}
 		if !r.read(&s) || r.validate() != nil {
 			return false
 		}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// MaxRevokedPerRecord bounds the accounts that one record revokes.
+// MaxRevokedPerRecord bounds the accounts that one record revokes or enrols.
 const MaxRevokedPerRecord = 4096
 
 // A State is what the operator wants of a node.
@@ -50,17 +50,22 @@ func DirectoryAddr(addr netip.AddrPort) netip.AddrPort {
 }
 
 // A Record is the authority's word on one exit, one relay, or some revoked
-// accounts. Of the records with one Key, the highest Revision holds, but see
+// or enrolled accounts. Of the records with one Key, the highest Revision holds, but see
 // Supersedes. A signed record is shared and must not be changed.
 type Record struct {
 	Revision uint64
 	State    State  // of the exit or relay
-	Pool     string // of the relay
+	Pool     string // of the relay, or of those enrolled
 
 	// Exactly one of these is set.
-	Exit    *Exit
-	Relay   *Relay
-	Revoked []AccountID
+	Exit     *Exit
+	Relay    *Relay
+	Revoked  []AccountID
+	Enrolled Enrolment
+
+	// Moves is zero unless the relay signed this itself; see move.go.
+	Moves      uint16
+	delegation *Delegation
 
 	Signed []byte // the whole record as it travels
 }
@@ -79,16 +84,19 @@ const (
 	KindExit RecordKind = iota + 1
 	KindRelay
 	KindRevocation
+	KindEnrolment
 )
 
-// Key returns what r is about. Nothing supersedes a revocation, so its
-// revision serves as its id.
+// Key returns what r is about. Nothing supersedes a revocation or an
+// enrolment, so its revision serves as its id.
 func (r *Record) Key() RecordKey {
 	switch {
 	case r.Exit != nil:
 		return RecordKey{KindExit, uint64(r.Exit.ID)}
 	case r.Relay != nil:
 		return RecordKey{KindRelay, uint64(r.Relay.ID)}
+	case r.Enrolled != nil:
+		return RecordKey{KindEnrolment, r.Revision}
 	}
 	return RecordKey{KindRevocation, r.Revision}
 }
@@ -99,6 +107,10 @@ func (r *Record) Key() RecordKey {
 func (r *Record) Supersedes(old *Record) bool {
 	if old != nil && (r.State == Retired) != (old.State == Retired) {
 		return r.State == Retired
+	}
+	if old != nil && r.Revision == old.Revision {
+		// A relay could sign two moves of one number, and all must choose the same.
+		return bytes.Compare(r.Signed, old.Signed) > 0
 	}
 	return old == nil || r.Revision > old.Revision
 }
@@ -112,8 +124,10 @@ func (r *Record) validate() error {
 		return errors.Join(checkAddr(r.Exit.Addr), checkLabel("zone", r.Exit.Zone))
 	case r.Relay != nil:
 		return errors.Join(r.Relay.validate(), checkLabel("pool", r.Pool))
+	case r.Enrolled != nil && len(r.Enrolled) <= MaxRevokedPerRecord*enrolledSize:
+		return checkLabel("pool", r.Pool)
 	case len(r.Revoked) == 0 || len(r.Revoked) > MaxRevokedPerRecord:
-		return fmt.Errorf("a record revokes from 1 to %d accounts", MaxRevokedPerRecord)
+		return fmt.Errorf("a record names from 1 to %d accounts", MaxRevokedPerRecord)
 	}
 	return nil
 }
@@ -136,6 +150,9 @@ func (s Signer) SignRecord(r Record) (*Record, error) {
 		case KindRelay:
 			r.Relay.add(b)
 			addShort(b, r.Pool)
+		case KindEnrolment:
+			addShort(b, r.Pool)
+			b.AddBytes(r.Enrolled)
 		case KindRevocation:
 			for _, id := range r.Revoked {
 				b.AddUint64(uint64(id))
@@ -146,6 +163,9 @@ func (s Signer) SignRecord(r Record) (*Record, error) {
 
 // VerifyRecord checks and decodes a record. It does not keep signed.
 func (k PublicKey) VerifyRecord(signed []byte) (*Record, error) {
+	if len(signed) > 1 && RecordKind(signed[1]) == kindMove {
+		return k.verifyMove(signed)
+	}
 	if _, err := k.open(forRecord, signed); err != nil {
 		return nil, err
 	}
@@ -160,15 +180,23 @@ func ParseRecord(signed []byte) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	var kind RecordKind
-	if !body.ReadUint8((*uint8)(&kind)) || !body.ReadUint64(&r.Revision) || !body.ReadUint8((*uint8)(&r.State)) ||
-		r.State > Retired || !r.readSubject(kind, &body) || !body.Empty() {
+	if !r.read(&body) || !body.Empty() {
 		return nil, forRecord.wrap(errMalformed)
 	}
 	return r, nil
 }
 
-func (r *Record) readSubject(kind RecordKind, s *cryptobyte.String) bool {
+func (r *Record) read(s *cryptobyte.String) bool {
+	var kind RecordKind
+	if !s.ReadUint8((*uint8)(&kind)) {
+		return false
+	}
+	if kind == kindMove {
+		return r.readMove(s)
+	}
+	if !s.ReadUint64(&r.Revision) || !s.ReadUint8((*uint8)(&r.State)) || r.State > Retired {
+		return false
+	}
 	switch kind {
 	case KindExit:
 		r.Exit = new(Exit)
@@ -176,6 +204,8 @@ func (r *Record) readSubject(kind RecordKind, s *cryptobyte.String) bool {
 	case KindRelay:
 		r.Relay = &Relay{Revision: r.Revision}
 		return r.Relay.read(s) && readShort(s, &r.Pool)
+	case KindEnrolment:
+		return readShort(s, &r.Pool) && !s.Empty() && len(*s)%enrolledSize == 0 && s.ReadBytes((*[]byte)(&r.Enrolled), len(*s))
 	case KindRevocation:
 		for id := uint64(0); s.ReadUint64(&id); {
 			r.Revoked = append(r.Revoked, AccountID(id))

@@ -19,8 +19,8 @@ const (
 // A Relay is what a client needs to dial one relay.
 type Relay struct {
 	ID NodeID
-	// Revision is that of the record that this entry came from. An invite keeps
-	// only the latest revision among its entries, and gives it to them all.
+	// Revision is that of the record that this entry came from. An invite of
+	// format 1 keeps only the latest among its entries, and gives it to them all.
 	Revision uint64
 
 	Addr        netip.AddrPort // for both TCP and UDP

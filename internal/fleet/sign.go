@@ -5,6 +5,7 @@
 //     certificate is its card: all that a client needs to join it.
 //   - A token describes an Account, and names the key that proves it.
 //   - A Record is the current word on one exit or relay, or a revocation.
+//   - A Delegation lets a relay sign its own record when it has to move.
 //   - An Invite is a token with enough relays and exits to get online.
 //
 // Clients import this package, so it holds no server code. Beneath it,

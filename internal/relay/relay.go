@@ -40,6 +40,8 @@ type Config struct {
 	StateDir string
 	// Log hears of the relay and its trunks, never of clients. It may be nil.
 	Log *slog.Logger
+
+	mover *mover // nil unless Serve started the relay
 }
 
 // A Relay is a running relay.
@@ -51,6 +53,7 @@ type Relay struct {
 	meter     meter
 	shares    share.Registry
 	draining  atomic.Bool
+	mover     *mover
 
 	retired chan struct{} // closed when the operator retires this relay
 	retire  func()
@@ -62,7 +65,7 @@ type Relay struct {
 // Start returns once the relay is accepting carriers. It does not wait for an
 // exit, since nodes start in any order.
 func Start(cfg Config) (*Relay, error) {
-	r := &Relay{node: cfg.Node, log: cfg.Log, retired: make(chan struct{})}
+	r := &Relay{node: cfg.Node, log: cfg.Log, mover: cfg.mover, retired: make(chan struct{})}
 	if r.log == nil {
 		r.log = slog.New(slog.DiscardHandler)
 	}
@@ -114,7 +117,7 @@ func (r *Relay) start(stateDir string) (err error) {
 		Node:     r.node,
 		StateDir: stateDir,
 		Log:      r.log,
-		Load:     r.load,
+		Load:     func() directory.Load { return r.mover.describe(r.load()) },
 		OnExits:  r.exitsChanged,
 		OnRecord: r.recordChanged,
 	})
@@ -186,8 +189,8 @@ func (r *Relay) recordChanged(record *fleet.Record) {
 		r.retire()
 		return
 	}
-	if old, now := r.node.Record.Relay, record.Relay; old.Addr != now.Addr || old.Secret != now.Secret || old.Pin != now.Pin {
-		r.log.Warn("clients now expect another address, secret or certificate; restart this relay with its new file", "addr", now.Addr)
+	if r.mover != nil {
+		r.mover.heard.Store(record)
 	}
 }
 

@@ -56,6 +56,9 @@ func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name
 			u.ID = randomAccountID()
 			invites[i], entries[i] = a.invite(roster, u.Account), u.entry()
 		})
+		if err := a.enrolInvited(invites); err != nil {
+			return err
+		}
 		if err := a.log(accountsFile).Append(entries...); err != nil {
 			return err
 		}
@@ -97,6 +100,9 @@ func (a *Authority) invite(roster *fleet.Roster, account fleet.Account) *fleet.I
 	inv := &fleet.Invite{
 		Authority: a.PublicKey(), Token: a.signer.SignToken(account), Key: a.signer.AccountKey(account.ID), Account: account,
 		Relays: make([]fleet.Relay, len(relays)),
+	}
+	if len(a.mirrors) > 0 {
+		inv.Mirrors, inv.MirrorKey = a.mirrors, fleet.MirrorKeyOf(a.mirrorKey(), account.ID)
 	}
 	for i, r := range relays {
 		inv.Relays[i] = *r.Relay

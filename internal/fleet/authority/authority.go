@@ -28,6 +28,8 @@ const (
 	reservedFile    = "reserved.json"
 	accountsFile    = "accounts.log"
 	revocationsFile = "revocations.log"
+	mirrorsFile     = "mirrors.json"
+	enrolmentsFile  = "enrolments.log"
 )
 
 // An Authority is an open folder. It holds the folder's lock until Close, so
@@ -41,6 +43,7 @@ type Authority struct {
 	nodes        []*Node      // in order of id
 	lastID       fleet.NodeID // the highest that was given out or reserved
 	lastRevision uint64
+	mirrors      []fleet.Mirror
 }
 
 // Init creates a network in dir and opens it. It never replaces an authority.
@@ -76,6 +79,9 @@ func Open(dir string) (*Authority, error) {
 	if err = statefile.Load(filepath.Join(dir, reservedFile), folderVersion, &a.lastID); err == nil || errors.Is(err, os.ErrNotExist) {
 		err = a.log(nodesFile).Read(a.loadNode)
 	}
+	if err == nil {
+		err = a.loadMirrors()
+	}
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
@@ -104,7 +110,7 @@ func (a *Authority) log(name string) statefile.Log {
 // sign gives r the next revision. Revisions follow the clock, so a folder
 // restored from a backup still outranks what was signed after the backup.
 func (a *Authority) sign(r fleet.Record) (*fleet.Record, error) {
-	a.lastRevision = max(a.lastRevision+1, uint64(time.Now().UnixNano()))
+	a.lastRevision = max(a.lastRevision+fleet.RevisionStep, uint64(time.Now().UnixNano()))
 	r.Revision = a.lastRevision
 	return a.signer.SignRecord(r)
 }

@@ -32,6 +32,12 @@ type NodeSpec struct {
 	Fingerprint carrier.Fingerprint
 	Padding     *carrier.Padding // nil means carrier.DefaultPadding
 	Pin         carrier.Pin      // of the relay's own certificate; zero verifies it in the ordinary way
+	// Spares and MoveWithin are where the relay may move by itself: to each spare in
+	// turn, and then to what its hook gives in those ranges.
+	Spares     []netip.AddrPort `json:",omitempty"`
+	MoveWithin []netip.Prefix   `json:",omitempty"`
+	// NewSecret asks for a new secret, and so for a new generated name and certificate.
+	NewSecret bool `json:"-"`
 
 	Settings *nodefile.Settings // nil means nodefile.Defaults
 }
@@ -46,6 +52,8 @@ type Node struct {
 
 	Signed []byte // Record, for the log
 	Seed   []byte // the node's keys derive from it
+
+	keepName bool // Record's server name is a generated one
 }
 
 func (a *Authority) loadNode(entry []byte) error {
@@ -129,7 +137,7 @@ func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.Sta
 	if err := edit(&n.NodeSpec, &n.State); err != nil {
 		return nil, err
 	}
-	n.Role = old.Role
+	n.Role, n.keepName = old.Role, old.ServerName == ""
 	if n.State == fleet.Draining && n.Role != fleet.RoleExit {
 		return nil, fmt.Errorf("%s is a relay: it drains when it gets SIGTERM, and leaves for good with \"larchway node retire\"", name)
 	}
@@ -192,14 +200,21 @@ func (a *Authority) checkNode(n *Node) error {
 	switch {
 	case n.Role != fleet.RoleExit && n.Role != fleet.RoleRelay:
 		return errors.New("a node's role is exit or relay")
-	case n.Role == fleet.RoleExit && (n.Pool != "" || n.ServerName != "" || n.Fingerprint != 0 || n.Padding != nil || n.Pin != carrier.Pin{}):
-		return errors.New("pool, server name, fingerprint, padding and pin are for relays")
+	case n.Role == fleet.RoleExit && (n.Pool != "" || n.ServerName != "" || n.Fingerprint != 0 || n.Padding != nil || n.Pin != carrier.Pin{} ||
+		n.MayMove() || n.NewSecret):
+		return errors.New("pool, server name, fingerprint, padding, pin, secret and spares are for relays")
 	case n.Role == fleet.RoleRelay && n.Zone != "":
 		return errors.New("zones are for exits; relays go in pools")
 	case n.Settings.OwnCertificate() && n.ServerName == "":
 		return errors.New("a relay with a certificate of its own needs the server name that it is for")
 	case !n.Settings.OwnCertificate() && n.Pin != carrier.Pin{}:
 		return errors.New("a pin is for a relay with a certificate of its own; a generated one is always pinned")
+	}
+	if n.State == fleet.Retired {
+		return nil // wherever a seized relay has moved, it can be retired
+	}
+	if err := a.checkSpares(n); err != nil {
+		return err
 	}
 	first, last := n.ports()
 	for _, other := range a.nodes {
@@ -211,7 +226,8 @@ func (a *Authority) checkNode(n *Node) error {
 		}
 		// One CDN address can front many relays, told apart by their names.
 		shared := n.Settings.BehindProxy && other.Settings.BehindProxy && n.ServerName != other.ServerName
-		if from, to := other.ports(); other.Addr.Addr() == n.Addr.Addr() && first <= to && from <= last && !shared {
+		// Where a relay has moved by itself is only its own word.
+		if from, to := other.ports(); other.Record.Moves == 0 && other.Addr.Addr() == n.Addr.Addr() && first <= to && from <= last && !shared {
 			return fmt.Errorf("address %s clashes with %s %q at %s (an exit also uses the two ports after its own)",
 				n.Addr, other.Role, other.Name, other.Addr)
 		}
@@ -237,10 +253,17 @@ func (a *Authority) grant(n *Node) (*nodefile.Node, error) {
 	if n.Role == fleet.RoleExit {
 		record.Exit = &fleet.Exit{ID: n.ID, Card: credentials.Certificate, Addr: n.Addr, Zone: n.Zone}
 		g.RosterKey = a.rosterKey()
+		if n.Settings.MirrorDir != "" {
+			g.MirrorKey = a.mirrorKey()
+		}
 	} else {
 		record.Relay = n.relay()
 	}
 	if n.Record, err = a.sign(record); err != nil {
+		return nil, err
+	}
+	n.NewSecret, n.keepName = false, false
+	if g.Delegations, err = a.delegate(n); err != nil {
 		return nil, err
 	}
 	n.Signed, g.Record = n.Record.Signed, n.Record.Signed
@@ -252,13 +275,20 @@ func (a *Authority) grant(n *Node) (*nodefile.Node, error) {
 	return nodefile.New(g, *n.Settings)
 }
 
-// relay returns n's entry for clients. The generated key never changes, so
-// invites that pin it outlive a change of name or address.
+// relay returns n's entry for clients. The secret and the generated key change
+// only when asked, so invites outlive a change of name or address.
 func (n *Node) relay() *fleet.Relay {
-	cover := nodefile.CoverSeed([32]byte(n.Seed))
-	secret := fleet.DeriveKey([32]byte(n.Seed), "relay secret")
+	secret, name := nodefile.FirstSecret([32]byte(n.Seed)), n.ServerName
+	if n.NewSecret {
+		secret = nodefile.NewSecret()
+	} else if n.Record != nil {
+		if secret = n.Record.Relay.Secret; n.keepName {
+			name = cmp.Or(name, n.Record.Relay.ServerName)
+		}
+	}
+	cover := nodefile.CoverSeed([32]byte(n.Seed), secret)
 	r := &fleet.Relay{
-		ID: n.ID, Addr: n.Addr, Secret: carrier.Secret(secret[:]), Pin: n.Pin, ServerName: n.ServerName,
+		ID: n.ID, Addr: n.Addr, Secret: secret, Pin: n.Pin, ServerName: name,
 		Fingerprint: n.Fingerprint, Padding: carrier.DefaultPadding, TLSOnly: n.Settings.BehindProxy,
 	}
 	if r.ServerName == "" {

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -68,7 +69,7 @@ func (a *Authority) Revoke(ids ...fleet.AccountID) (int, error) {
 
 // Revoked returns the set of revoked accounts.
 func (a *Authority) Revoked() (map[fleet.AccountID]bool, error) {
-	records, err := a.revocations()
+	records, err := a.readRecords(revocationsFile)
 	revoked := map[fleet.AccountID]bool{}
 	for _, r := range records {
 		for _, id := range r.Revoked {
@@ -79,14 +80,15 @@ func (a *Authority) Revoked() (map[fleet.AccountID]bool, error) {
 }
 
 // Records returns all that exits should know: each node's latest record, and
-// every revocation.
+// every revocation and enrolment.
 func (a *Authority) Records() ([]*fleet.Record, error) {
-	revocations, err := a.revocations()
-	return append(a.nodeRecords(), revocations...), err
+	revocations, err := a.readRecords(revocationsFile)
+	enrolments, enrolErr := a.readRecords(enrolmentsFile)
+	return slices.Concat(a.nodeRecords(), revocations, enrolments), errors.Join(err, enrolErr)
 }
 
-func (a *Authority) revocations() ([]*fleet.Record, error) {
-	records, err := ledger.ReadLog(a.log(revocationsFile))
+func (a *Authority) readRecords(name string) ([]*fleet.Record, error) {
+	records, err := ledger.ReadLog(a.log(name))
 	for _, r := range records {
 		a.lastRevision = max(a.lastRevision, r.Revision)
 	}

@@ -46,6 +46,10 @@ type Load struct {
 	MemoryBytes   int64   `json:"memory_bytes"`
 	Fullness      float64 `json:"fullness"` // of its tightest limit, from 0 to 1
 	Draining      bool    `json:"draining"`
+	// Spares is how many spare addresses a relay has left. Stuck says why one
+	// that is burned does not move.
+	Spares int    `json:"spares,omitempty"`
+	Stuck  string `json:"stuck,omitempty"`
 	// DiskFault says why the node's latest records are not on its disk.
 	DiskFault string `json:"disk_fault,omitempty"`
 	// Shares are the shared tables that are filling up or have dropped anything.
@@ -61,7 +65,7 @@ func (l Load) Sane() Load {
 		l.Fullness = 0
 	}
 	const maxShares, maxText = 32, 256
-	l.DiskFault = l.DiskFault[:min(len(l.DiskFault), maxText)]
+	l.DiskFault, l.Stuck = l.DiskFault[:min(len(l.DiskFault), maxText)], l.Stuck[:min(len(l.Stuck), maxText)]
 	l.Shares = slices.Clone(l.Shares[:min(len(l.Shares), maxShares)])
 	l.Shares = slices.DeleteFunc(l.Shares, func(r share.Report) bool { return len(r.String()) > maxText })
 	return l
@@ -126,6 +130,15 @@ type Status struct {
 	Sees       []fleet.NodeID     `json:"sees"` // the other exits that answered its last visit
 	Relays     []RelaySeen        `json:"relays"`
 	Conditions []advice.Condition `json:"conditions"`
+	Moves      []Move             `json:"moves,omitempty"`
+	// MirrorFault says why the exit could not write its mirror-dir.
+	MirrorFault string `json:"mirror_fault,omitempty"`
+}
+
+// A Move is the record of a relay that has moved by itself.
+type Move struct {
+	Record []byte        `json:"record"`
+	Age    time.Duration `json:"age_ns"` // zero if it came before the exit started
 }
 
 // RelaySeen is a relay's last announcement to one exit.

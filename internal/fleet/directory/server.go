@@ -26,17 +26,18 @@ type Host interface {
 	Add(signed ...[]byte) error
 	// Ready reports whether the exit has caught up.
 	Ready() bool
-	// Status leaves Relays to the server.
+	// Status leaves Relays and Moves to the server.
 	Status() Status
 }
 
 // A Server is one exit's directory.
 type Server struct {
-	host    Host
-	ledger  *ledger.Ledger
-	callers callers
-	http    *http.Server
-	done    chan struct{}
+	host       Host
+	ledger     *ledger.Ledger
+	callers    callers
+	earlyMoves *share.Quota[member] // only counts them
+	http       *http.Server
+	done       chan struct{}
 
 	mu     sync.Mutex
 	relays map[fleet.NodeID]sighting
@@ -54,6 +55,8 @@ func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host
 		return nil, fmt.Errorf("directory: %w", err)
 	}
 	s := &Server{host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
+	s.earlyMoves = share.NewQuota[member]("moves of relays", 1)
+	shares.Add(s.earlyMoves)
 	mux := http.NewServeMux()
 	route(s, mux, pathAnnounce, s.announce, fleet.RoleRelay)
 	route(s, mux, pathHello, s.hello, fleet.RoleExit)
@@ -133,7 +136,7 @@ func (s *Server) meet(caller fleet.NodeID, signed ...[]byte) (*fleet.Record, err
 }
 
 func (s *Server) announce(relay fleet.NodeID, in *announcement) (announceReply, error) {
-	own, err := s.meet(relay, in.Records...)
+	own, err := s.meet(relay, s.vet(relay, in.Records)...)
 	if err != nil {
 		return announceReply{}, err
 	}
@@ -193,6 +196,7 @@ func (s *Server) push(caller fleet.NodeID, in *push) (struct{}, error) {
 
 func (s *Server) status(fleet.NodeID, *struct{}) (Status, error) {
 	status := s.host.Status()
+	status.Moves = s.moves()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, seen := range s.relays {

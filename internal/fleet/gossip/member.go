@@ -25,6 +25,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/mirror"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/share"
 )
@@ -55,6 +56,7 @@ type Member struct {
 	ledger    *ledger.Ledger
 	directory *directory.Server
 	catchUp   *catchUp
+	mirror    *mirror.Writer
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -81,6 +83,7 @@ func Start(config Config) (*Member, error) {
 		config: config, started: time.Now(), ledger: l,
 		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
+	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
 	m.peers.Store(new(m.listPeers()))
@@ -91,6 +94,9 @@ func Start(config Config) (*Member, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.tasks.Go(func() { m.visitPeers(ctx) })
+	if node.MirrorDir != "" {
+		m.tasks.Go(func() { m.mirror.Run(ctx) })
+	}
 	m.tasks.Go(func() {
 		for ctxtime.Sleep(ctx, time.Second) {
 			_ = l.Saved() // tries a full disk again
@@ -200,6 +206,9 @@ func (h host) Status() directory.Status {
 	s := directory.Status{
 		Uptime: time.Since(h.started), CaughtUp: h.Ready(), Load: h.config.Load().With(h.ledger),
 		Digest: h.ledger.Digests().Sum(), Revoked: h.ledger.NumRevoked(), Conditions: h.config.Board.Conditions(),
+	}
+	if err := h.mirror.Fault(); err != nil {
+		s.MirrorFault = err.Error()
 	}
 	for _, p := range h.Peers() {
 		if p.Alive {

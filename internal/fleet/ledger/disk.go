@@ -35,14 +35,24 @@ type disk struct {
 	appended int
 }
 
+func logOf(dir string, id *fleet.Identity) statefile.Log {
+	// Signatures are not checked again on reading, so the name keeps out the
+	// records of another network that once used this folder.
+	name := fmt.Sprintf("records-%x-%d.log", id.Authority[:6], id.ID)
+	return statefile.Log{Path: filepath.Join(dir, name), Version: diskVersion}
+}
+
+// Own returns the node's own record as dir has it, or nil. It writes nothing.
+func Own(dir string, id *fleet.Identity) *fleet.Record {
+	stored, _ := ReadLog(logOf(dir, id)) // Open reports a fault
+	return New(id.Authority, stored).Node(id.ID)
+}
+
 // Open returns the ledger that a node keeps in dir, with the records from its
 // node file added. A damaged file costs only the records that it can no longer
 // give, since the other nodes have them too. A sound one opens on a full disk.
 func Open(dir string, id *fleet.Identity, records []*fleet.Record, logger *slog.Logger) (*Ledger, error) {
-	// Signatures are not checked again on reading, so the name keeps out the
-	// records of another network that once used this folder.
-	name := fmt.Sprintf("records-%x-%d.log", id.Authority[:6], id.ID)
-	d := &disk{log: statefile.Log{Path: filepath.Join(dir, name), Version: diskVersion}, logger: logger}
+	d := &disk{log: logOf(dir, id), logger: logger}
 	stored, err := ReadLog(d.log)
 	sound := err == nil && len(stored) > 0
 	if errors.Is(err, statefile.ErrDamaged) {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
 )
@@ -40,12 +41,14 @@ type Ledger struct {
 	buckets [Buckets]map[fleet.RecordKey]*fleet.Record
 	digests Digests                        // of buckets
 	nodes   map[fleet.NodeID]*fleet.Record // the exits and relays in buckets
+	arrived map[fleet.NodeID]time.Time     // when Add last took in each relay's record
 	revoked map[fleet.AccountID]struct{}   // every account that a record in buckets revokes
 }
 
 // New returns a ledger in memory that holds records, which the caller vouches for.
 func New(authority fleet.PublicKey, records []*fleet.Record) *Ledger {
 	l := &Ledger{authority: authority, nodes: map[fleet.NodeID]*fleet.Record{}, revoked: map[fleet.AccountID]struct{}{}}
+	l.arrived = map[fleet.NodeID]time.Time{}
 	for i := range l.buckets {
 		l.buckets[i] = map[fleet.RecordKey]*fleet.Record{}
 	}
@@ -70,7 +73,22 @@ func (l *Ledger) Add(signed ...[]byte) (added []*fleet.Record, err error) {
 		}
 		added = append(added, r)
 	}
-	return l.commit(added), err
+	added = l.commit(added)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range added {
+		if r.Relay != nil {
+			l.arrived[r.Relay.ID] = time.Now()
+		}
+	}
+	return added, err
+}
+
+// Arrived returns when Add last took in a record of a relay, or zero.
+func (l *Ledger) Arrived(relay fleet.NodeID) time.Time {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.arrived[relay]
 }
 
 func (l *Ledger) insert(records []*fleet.Record) (added []*fleet.Record) {
@@ -97,7 +115,7 @@ func (l *Ledger) insertOne(r *fleet.Record) bool {
 	l.digests[b] ^= Digest(r)
 	l.buckets[b][key] = r
 	// An id has two keys if a restored folder gave it out again, in the other role.
-	if id := fleet.NodeID(key.ID); key.Kind != fleet.KindRevocation && r.Supersedes(l.nodes[id]) {
+	if id := fleet.NodeID(key.ID); (r.Exit != nil || r.Relay != nil) && r.Supersedes(l.nodes[id]) {
 		l.nodes[id] = r
 	}
 	for _, id := range r.Revoked {
@@ -174,6 +192,11 @@ func (l *Ledger) NumRevoked() int {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return len(l.revoked)
+}
+
+// Enrolments returns the records of enrolled accounts, in no order.
+func (l *Ledger) Enrolments() []*fleet.Record {
+	return slices.DeleteFunc(l.all(), func(r *fleet.Record) bool { return r.Enrolled == nil })
 }
 
 // Digests returns the summary of each bucket.

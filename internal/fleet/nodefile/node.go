@@ -6,8 +6,8 @@ package nodefile
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
-	"larchway.example/larchway/internal/cover/identity"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -18,7 +18,11 @@ type Grant struct {
 	Record      []byte   // the node's own signed record
 	Exits       [][]byte // the signed records of the other exits so far
 
+	// Delegations say where a relay may move: its spare addresses in order, and then its hook's ranges.
+	Delegations [][]byte `json:",omitempty"`
+
 	RosterKey [32]byte // exits only; all of a network's hold the same
+	MirrorKey [32]byte `json:",omitzero"` // only for an exit that writes the mirrors' files
 }
 
 // A Node is a checked node file.
@@ -33,8 +37,11 @@ type Node struct {
 	Record *fleet.Record
 	// Exits are the other exits that existed then. It is empty for the first.
 	Exits []*fleet.Record
+	// Delegations are as a Grant's.
+	Delegations []*fleet.Delegation
 
 	RosterKey [32]byte // exits only
+	MirrorKey [32]byte // as a Grant's
 
 	grant Grant
 }
@@ -70,7 +77,7 @@ func fromGrant(g Grant) (*Node, error) {
 	}
 	n := &Node{
 		Identity: id, Settings: Defaults(role), Name: g.Name, Record: record,
-		RosterKey: g.RosterKey, grant: g,
+		RosterKey: g.RosterKey, MirrorKey: g.MirrorKey, grant: g,
 	}
 	for _, signed := range g.Exits {
 		// Whoever could change these could change the authority's key beside them.
@@ -80,19 +87,26 @@ func fromGrant(g Grant) (*Node, error) {
 		}
 		n.Exits = append(n.Exits, r)
 	}
+	for _, signed := range g.Delegations {
+		d, err := fleet.ParseDelegation(signed)
+		if err != nil {
+			return nil, err
+		}
+		n.Delegations = append(n.Delegations, d)
+	}
 	return n, nil
 }
 
 func (n *Node) check() error {
 	ownCertificate := n.Record.Relay != nil && n.Record.Relay.Pin != n.CoverSeed().Pin()
+	if n.MirrorDir != "" && n.MirrorKey == [32]byte{} {
+		return conflict("mirror-dir", `the exit needs a key for that: set it with "larchway node set"`)
+	}
+	if n.MoveHook != "" && !slices.ContainsFunc(n.Delegations, func(d *fleet.Delegation) bool { return !d.Range.IsSingleIP() }) {
+		return conflict("move-hook", `it needs the ranges of its addresses: give them with --move-within to "larchway node add" or "node set"`)
+	}
 	return n.Settings.check(n.Record, ownCertificate)
 }
-
-// CoverSeed returns the seed of a relay's generated site and certificate.
-func (n *Node) CoverSeed() identity.Seed { return CoverSeed(n.grant.Credentials.Seed) }
-
-// CoverSeed derives a relay's cover from the seed of its credentials.
-func CoverSeed(nodeSeed [32]byte) identity.Seed { return fleet.DeriveKey(nodeSeed, "cover") }
 
 // Records returns every record in the node's file.
 func (n *Node) Records() []*fleet.Record { return append([]*fleet.Record{n.Record}, n.Exits...) }

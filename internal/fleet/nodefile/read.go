@@ -140,7 +140,7 @@ func decodeGrant(v any) (*Node, error) {
 func whyUnknown(key string, flags *pflag.FlagSet) string {
 	spelled := strings.ToLower(strings.ReplaceAll(key, "_", "-"))
 	switch spelled {
-	case "addr", "zone", "pool", "server-name", "fingerprint", "padding":
+	case "addr", "zone", "pool", "server-name", "fingerprint", "padding", "spare", "spares", "move-within":
 		return `unknown key; the authority signs this, so change it with "larchway node set"`
 	}
 	if flags.Lookup(spelled) != nil {

@@ -26,6 +26,8 @@ type Settings struct {
 	AllowSMTP   bool
 	Resolver    netip.AddrPort // zero means the system's
 	StartAlone  bool
+	MirrorDir   string
+	MirrorEvery time.Duration
 
 	// For a relay.
 	MaxCarriers int
@@ -38,7 +40,12 @@ type Settings struct {
 	ACMEServer  string // "" means Let's Encrypt
 	ACMERoots   string // a PEM file; "" means the system's
 	BehindProxy bool
+	MoveHook    string // a program
+	MovesPerDay int    // 0 means DefaultMovesPerDay
 }
+
+// DefaultMovesPerDay bounds what a censor can make the operator spend on addresses.
+const DefaultMovesPerDay = 48
 
 // Defaults returns the settings of a node whose file names none.
 func Defaults(role fleet.Role) Settings {
@@ -64,6 +71,8 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 		f.BoolVar(&s.AllowSMTP, "allow-smtp", s.AllowSMTP, "let clients reach port 25")
 		f.Var(addrValue(&s.Resolver), "resolver", "DNS server for destinations' names, such as 192.0.2.53:53, if not the system's")
 		f.BoolVar(&s.StartAlone, "start-alone", s.StartAlone, "admit clients without catching up from another exit, at the risk of missing a revocation")
+		f.StringVar(&s.MirrorDir, "mirror-dir", s.MirrorDir, "folder in which to keep each account's file, for you to copy to the mirrors")
+		f.Var(durationValue(&s.MirrorEvery), "mirror-every", "least time between two writings of mirror-dir; they also rest four times as long as they take")
 		return f
 	}
 	f.Var(countValue(&s.MaxCarriers, 1), "max-carriers", "refuse new carriers beyond this many")
@@ -76,6 +85,8 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 	f.Var(urlValue(&s.ACMEServer), "acme-server", "ACME directory URL, if not Let's Encrypt's")
 	f.StringVar(&s.ACMERoots, "acme-roots", s.ACMERoots, "PEM roots to trust for acme-server, if not the system's")
 	f.BoolVar(&s.BehindProxy, "behind-proxy", s.BehindProxy, "a reverse proxy or CDN ends TLS at the public address; serve plain HTTP on listen")
+	f.StringVar(&s.MoveHook, "move-hook", s.MoveHook, "program that gets a burned relay a new address and prints it, once the spares are used")
+	f.Var(countValue(&s.MovesPerDay, 0), "moves-per-day", fmt.Sprintf("most moves in a day, of which a quarter may come at once; 0 means %d", DefaultMovesPerDay))
 	return f
 }
 

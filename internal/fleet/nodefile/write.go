@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"net/netip"
 	"slices"
 
 	"github.com/spf13/pflag"
@@ -32,6 +33,13 @@ func (n *Node) Marshal() []byte {
 	fmt.Fprintf(&b, "#   addr         %s\n", n.Addr())
 	if relay := n.Record.Relay; relay != nil {
 		fmt.Fprintf(&b, "#   server-name  %s\n#   pool         %q\n", relay.ServerName, n.Record.Pool)
+		for _, d := range n.Delegations {
+			if d.Range.IsSingleIP() {
+				fmt.Fprintf(&b, "#   spare        %s\n", netip.AddrPortFrom(d.Range.Addr(), d.Port))
+			} else {
+				fmt.Fprintf(&b, "#   move-within  %s\n", d.Range)
+			}
+		}
 	} else {
 		fmt.Fprintf(&b, "#   zone         %q\n", n.Record.Exit.Zone)
 	}

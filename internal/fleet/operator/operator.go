@@ -80,7 +80,11 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 	var foreign atomic.Int64
 	add := func(signed ...[]byte) error {
 		added, err := o.ledger.Add(signed...)
-		foreign.Add(int64(len(added)))
+		for _, r := range added {
+			if r.Moves == 0 {
+				foreign.Add(1)
+			}
+		}
 		return err
 	}
 	statuses := make([]directory.Status, len(o.exits))

@@ -67,6 +67,7 @@ type ExitState struct {
 	CannotSee     []string `json:"cannot_see,omitempty"` // exits that answer the operator but not it
 	InSync        bool     `json:"in_sync"`              // its records are the folder's
 	Revoked       int      `json:"revoked_accounts"`
+	MirrorFault   string   `json:"mirror_fault,omitempty"`
 }
 
 // RelayState is one relay.
@@ -77,6 +78,9 @@ type RelayState struct {
 	QUIC  Accounts `json:"quic"`
 	TLS   Accounts `json:"tls"`
 	Where
+	// Moves counts those since the operator last changed the relay. Addr is where the last led.
+	Moves           int     `json:"moves"`
+	MovedSecondsAgo float64 `json:"moved_seconds_ago,omitempty"`
 }
 
 // Accounts estimates how many accounts lately had each outcome with one kind of carrier.
@@ -95,6 +99,7 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 		statuses[i], err = c.Status(ctx)
 		return err
 	})
+	ages := o.learnMoves(statuses)
 	s := Survey{Version: surveyVersion, Time: time.Now().UTC(), Exits: []ExitState{}, Relays: []RelayState{}}
 	for i := range o.exits {
 		s.Exits = append(s.Exits, o.exitState(i, statuses[i], errs))
@@ -107,6 +112,9 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 			continue
 		}
 		relay := relayState(n, statuses)
+		if r := o.ledger.Node(n.ID); r.Moves > 0 {
+			relay.Addr, relay.Moves, relay.MovedSecondsAgo = r.Relay.Addr, int(r.Moves), ages[string(r.Signed)].Seconds()
+		}
 		if s.Answered == 0 {
 			relay.Health = HealthUnknown
 		}
@@ -139,6 +147,7 @@ func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitS
 		s.Health = HealthCatchingUp
 	}
 	s.UptimeSeconds, s.Revoked = int64(status.Uptime.Seconds()), status.Revoked
+	s.MirrorFault = status.MirrorFault
 	s.InSync = status.Digest == o.ledger.Digests().Sum()
 	for j, other := range o.exits {
 		if j != i && errs[j] == nil && !slices.Contains(status.Sees, other.ID) {

@@ -60,6 +60,9 @@ func (s Survey) notes() (notes []string) {
 			behind = append(behind, e.Name)
 		}
 		notes = append(notes, e.ownNotes()...)
+		if e.MirrorFault != "" {
+			notes = append(notes, fmt.Sprintf("%s cannot write the mirror's files: %q", e.Name, e.MirrorFault))
+		}
 		if len(e.CannotSee) > 0 {
 			notes = append(notes, fmt.Sprintf("%s cannot see %s", e.Name, strings.Join(e.CannotSee, ", ")))
 		}
@@ -70,6 +73,7 @@ func (s Survey) notes() (notes []string) {
 			blocked = append(blocked, r.Name)
 		}
 	}
+	notes = append(notes, s.moveNotes()...)
 	if len(behind) > 0 {
 		notes = append(notes, `Records differ from the folder's, until "larchway fleet sync": `+strings.Join(behind, ", "))
 	}

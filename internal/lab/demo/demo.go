@@ -21,6 +21,7 @@ import (
 
 const (
 	usualProxy  = "127.0.0.1:1080"
+	spares      = 3 // of each relay; after those, the operator steps in
 	refresh     = 500 * time.Millisecond
 	loadSitting = time.Hour // an endless demo starts its call and download afresh this often
 )
@@ -43,14 +44,20 @@ func Run(ctx context.Context, c Config) error {
 	bed, err := testbed.Start(ctx, testbed.Config{
 		NetworkConfig: c.Network,
 		Exits:         3,
+		Spares:        spares,
+		OnMove: func(r *testbed.Node) {
+			story.add(line{time.Now(), relay, r.Name + " finds that it is burned, and moves to a spare address with a new name and secret"})
+		},
 		// The user's own servers, which the user could reach anyway.
 		ExitFlags: []string{"--allow-dest", "127.0.0.0/8", "--allow-dest", "::1/128"},
 	})
 	if err != nil {
 		return unlessInterrupted(ctx, err)
 	}
-	for _, relay := range bed.Relays {
-		story.name(relay.Addr, relay.Name)
+	for _, r := range bed.Relays {
+		for _, addr := range append([]netip.AddrPort{r.Addr}, r.Spares...) {
+			story.name(addr, r.Name)
+		}
 	}
 	client, err := startClient(ctx, bed, c.Listen)
 	if err != nil {

@@ -19,6 +19,7 @@ type actor string
 const (
 	censor   actor = "censor"
 	session  actor = "session"
+	relay    actor = "relay"
 	operator actor = "operator"
 )
 

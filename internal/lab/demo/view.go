@@ -138,11 +138,11 @@ func (v *view) census(s snapshot) string {
 	for _, r := range s.box.Relays {
 		if r.Burned {
 			burned++
-		} else if r.Freezes {
+		} else if r.Freezes && r.Bytes > 0 {
 			freezing++
 		}
 	}
-	return fmt.Sprintf("%d relays freeze, %d burned; at most %d new connections in any minute", freezing, burned, s.box.MostDials)
+	return fmt.Sprintf("%d addresses have frozen, %d burned; at most %d new connections in any minute", freezing, burned, s.box.MostDials)
 }
 
 // carriers sets what the session believes of each carrier beside the truth.

@@ -19,6 +19,10 @@ type Config struct {
 	NetworkConfig
 	Binary string // the larchway to run; this very program if empty
 	Exits  int    // 2 if zero
+	// Spares is how many addresses each relay has to move to. They freeze
+	// connections if its first does. OnMove, if set, hears from FollowMoves.
+	Spares int
+	OnMove func(*Node)
 	// ExitFlags and RelayFlags are added to each "larchway node add".
 	ExitFlags, RelayFlags []string
 	Env                   []string // added to each node's environment
@@ -138,7 +142,18 @@ func (b *Bed) defineRelay(ctx context.Context, s Site) (*Node, error) {
 	n := b.newNode("relay", s.Host)
 	n.Addr = s.Public
 	b.Relays = append(b.Relays, n)
-	return n, b.define(ctx, n, append(s.listenFlag(), b.config.RelayFlags...))
+	flags := s.listenFlag()
+	for range b.config.Spares {
+		spare, err := b.wiring.spare(s)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := b.Box.Fault(b.Box.Stats().Follow(s.Public, spare)); err != nil {
+			return nil, err
+		}
+		n.Spares, flags = append(n.Spares, spare), append(flags, "--spare", spare.String())
+	}
+	return n, b.define(ctx, n, append(flags, b.config.RelayFlags...))
 }
 
 func (s Site) listenFlag() []string {

@@ -48,6 +48,15 @@ func (l *loopback) publish(s *Site) error {
 	return l.proxy.Add(proxy.Route{Public: s.Public, Real: s.Listen})
 }
 
+func (l *loopback) spare(s Site) (netip.AddrPort, error) {
+	other := &Host{network: s.network}
+	if err := l.connect(other, relayZone, 0); err != nil {
+		return netip.AddrPort{}, err
+	}
+	public := other.Endpoint(0)
+	return public, l.proxy.Add(proxy.Route{Public: public, Real: s.Listen})
+}
+
 func (l *loopback) destinations() []netip.Prefix {
 	return []netip.Prefix{netip.PrefixFrom(l.origin, 32)}
 }

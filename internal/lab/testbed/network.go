@@ -106,6 +106,8 @@ type wiring interface {
 	attach(*middlebox.Box) error
 	// publish makes s.Public reachable through the middlebox, and sets s.Listen.
 	publish(s *Site) error
+	// spare returns another public address that leads to a site.
+	spare(s Site) (netip.AddrPort, error)
 	// destinations covers the origin's addresses.
 	destinations() []netip.Prefix
 	close() error

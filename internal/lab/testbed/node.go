@@ -23,8 +23,9 @@ type Node struct {
 	ID       uint16 // a server's node id
 	Role     string // the command that it runs: exit, relay or client
 	Host     *Host
-	Addr     netip.AddrPort // a server's public address, or a client's proxy
-	File     string         // a server's node file, or a client's invite
+	Addr     netip.AddrPort   // a server's public address, or a client's proxy
+	Spares   []netip.AddrPort // those that a relay began with
+	File     string           // a server's node file, or a client's invite
 	StateDir string
 
 	// These may be changed before a Start.

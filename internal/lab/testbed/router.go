@@ -37,6 +37,7 @@ type router struct {
 	namespaces []*netns.Namespace
 	attachment *tun.Attachment // nil if direct
 	detour     *detour         // made when first needed
+	spares     int             // addresses given out
 	cut        map[path]bool
 }
 
@@ -127,6 +128,13 @@ func (r *router) attach(box *middlebox.Box) error {
 func (*router) publish(s *Site) error {
 	s.Listen = s.Public
 	return nil
+}
+
+func (r *router) spare(s Site) (netip.AddrPort, error) {
+	r.spares++
+	addr := netip.AddrFrom4([4]byte{198, 18, byte(128 + r.spares%100), byte(1 + r.spares/100)})
+	return netip.AddrPortFrom(addr, s.Public.Port()),
+		errors.Join(s.ns.IP("address add %s dev eth0", addr), r.ns.IP("route add %s dev %s", addr, s.link()))
 }
 
 func (*router) destinations() []netip.Prefix {

@@ -1,0 +1,102 @@
+// Package mirror writes the static files from which a client whose relays are
+// all blocked learns where they are now. The operator copies the folder to any
+// web server, which need not be trusted; fleet.MirrorKey has the format.
+package mirror
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+const (
+	pollEvery = 500 * time.Millisecond
+	// A round is followed by a rest this many times as long, which holds the writer
+	// to a fifth of a core and of the disk, whatever the number of accounts.
+	restFactor = 4
+)
+
+// A Writer keeps one exit's mirror-dir up to date.
+type Writer struct {
+	Node   *nodefile.Node
+	Ledger *ledger.Ledger
+	Ready  func() bool // whether Ledger has caught up
+	Log    *slog.Logger
+
+	fault atomic.Pointer[error]
+}
+
+// Fault returns why the last round failed, or nil.
+func (w *Writer) Fault() error {
+	if err := w.fault.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Run writes a round whenever the records have changed, until ctx ends.
+func (w *Writer) Run(ctx context.Context) {
+	var written uint64
+	for rest := time.Duration(0); ctxtime.Sleep(ctx, max(rest, pollEvery)); {
+		digest, began := w.Ledger.Digests().Sum(), time.Now()
+		if rest = 0; digest == written || !w.Ready() {
+			continue
+		}
+		files, err := w.round(ctx)
+		if rest = max(w.Node.MirrorEvery, restFactor*time.Since(began)); err == nil {
+			written = digest
+			w.Log.Info("wrote the mirror's files", "files", files, "took", time.Since(began).Round(time.Millisecond))
+		} else if ctx.Err() == nil {
+			w.Log.Error("cannot write the mirror's files", "error", err)
+		}
+		w.fault.Store(&err)
+	}
+}
+
+// round writes every file afresh. If only those that changed were written, a
+// mirror would see which accounts share a relay, and which are revoked.
+func (w *Writer) round(ctx context.Context) (files int, err error) {
+	nodes, now := w.Ledger.Nodes(), time.Now()
+	roster, asOf := fleet.NewRoster(w.Node.RosterKey, nodes), fleet.AsOf(nodes)
+	enrolments := w.Ledger.Enrolments()
+	rand.Shuffle(len(enrolments), func(i, j int) { enrolments[i], enrolments[j] = enrolments[j], enrolments[i] })
+	for _, r := range enrolments {
+		for a := range r.Accounts() {
+			var list []byte
+			if !a.Expired(now) && !w.Ledger.Revoked(a.ID) {
+				list, _ = roster.RelayList(a)
+			}
+			key := fleet.MirrorKeyOf(w.Node.MirrorKey, a.ID)
+			if err := publish(filepath.Join(w.Node.MirrorDir, key.Path()), key.Seal(asOf, list)); err != nil {
+				return files, err
+			}
+			if files++; ctx.Err() != nil {
+				return files, ctx.Err()
+			}
+		}
+	}
+	return files, nil
+}
+
+// publish replaces a public file in one step. It does not wait for the disk,
+// since an exit that starts writes them all again.
+func publish(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	draft := filepath.Join(dir, ".draft")
+	if err := os.WriteFile(draft, data, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
+}

@@ -1,0 +1,107 @@
+package nodefile
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/fleet"
+)
+
+// FirstSecret returns the secret with which the relay of this seed begins.
+func FirstSecret(nodeSeed [32]byte) carrier.Secret {
+	key := fleet.DeriveKey(nodeSeed, "relay secret")
+	return carrier.Secret(key[:])
+}
+
+// NewSecret returns a secret for a relay that must not be known by its old one.
+func NewSecret() (secret carrier.Secret) {
+	rand.Read(secret[:])
+	return secret
+}
+
+// CoverSeed derives a relay's generated name, site and certificate. They change
+// with its secret, so its record alone tells a relay what to look like.
+func CoverSeed(nodeSeed [32]byte, secret carrier.Secret) identity.Seed {
+	if secret == FirstSecret(nodeSeed) {
+		return fleet.DeriveKey(nodeSeed, "cover")
+	}
+	return fleet.DeriveKey(nodeSeed, fmt.Sprintf("cover %x", secret[:]))
+}
+
+// CoverSeed returns the seed of a relay's generated site and certificate.
+func (n *Node) CoverSeed() identity.Seed {
+	return CoverSeed(n.grant.Credentials.Seed, n.Record.Relay.Secret)
+}
+
+// At returns the relay as a later record of it has it, if its settings allow.
+func (n *Node) At(record *fleet.Record) (*Node, error) {
+	moved := *n
+	moved.Record = record
+	return &moved, moved.check()
+}
+
+// ErrDelegationVoid marks a relay whose record the authority has signed again since its file.
+var ErrDelegationVoid = errors.New(`its file is older than its record: restart it with the file that "larchway node set" wrote`)
+
+// MayMove returns nil if the relay's delegations hold.
+func (n *Node) MayMove() error {
+	switch {
+	case len(n.Delegations) == 0:
+		return errors.New("it has no spare address and no hook")
+	case n.Delegations[0].Revision != n.Record.Revision-uint64(n.Record.Moves):
+		return ErrDelegationVoid
+	case n.Record.Moves == math.MaxUint16:
+		return errors.New(`it has made all the moves that one file allows: "larchway node set" writes another`)
+	}
+	return nil
+}
+
+// Spares returns the spare addresses that the relay has yet to use. They are
+// taken in order and before any from the hook, so its address says which those are.
+func (n *Node) Spares() (spares []netip.AddrPort) {
+	for _, d := range n.Delegations {
+		if d.Range.IsSingleIP() {
+			spares = append(spares, netip.AddrPortFrom(d.Range.Addr(), d.Port))
+		}
+	}
+	if n.Record.Moves > 0 {
+		return SparesAfter(spares, n.Addr())
+	}
+	return spares
+}
+
+// SparesAfter returns those of a relay's spares that are left once it has moved to addr.
+func SparesAfter(spares []netip.AddrPort, addr netip.AddrPort) []netip.AddrPort {
+	if i := slices.Index(spares, addr); i >= 0 {
+		return spares[i+1:]
+	}
+	return nil
+}
+
+// Move signs the relay's move to addr, and returns the relay as it is there: with
+// a new secret and, unless it has a certificate of its own, a new name and key.
+func (n *Node) Move(addr netip.AddrPort) (*Node, error) {
+	if err := n.MayMove(); err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(n.Delegations, func(d *fleet.Delegation) bool { return d.Covers(addr) })
+	if i < 0 || addr == n.Addr() {
+		return nil, fmt.Errorf("%s is not a new address within the ranges of --move-within", addr)
+	}
+	seed, entry := n.grant.Credentials.Seed, *n.Record.Relay
+	entry.Addr, entry.Secret = addr, NewSecret()
+	if cover := CoverSeed(seed, entry.Secret); !n.OwnCertificate() {
+		entry.ServerName, entry.Pin = cover.Name(), cover.Pin()
+	}
+	record, err := fleet.MoveSigner(seed).SignMove(n.Delegations[i], n.Record.Moves+1, entry)
+	if err != nil {
+		return nil, err
+	}
+	return n.At(record)
+}

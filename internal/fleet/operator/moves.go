@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+)
+
+// Moves returns the records of the relays that have moved by themselves, as far
+// as the last Survey or Publish found.
+func (o *Operator) Moves() []*fleet.Record {
+	return slices.DeleteFunc(o.ledger.Nodes(), func(r *fleet.Record) bool { return r.Moves == 0 })
+}
+
+// learnMoves returns, by signed record, how long ago each move reached the first exit.
+func (o *Operator) learnMoves(statuses []directory.Status) map[string]time.Duration {
+	ages := map[string]time.Duration{}
+	for _, status := range statuses {
+		for _, m := range status.Moves {
+			_, _ = o.ledger.Add(m.Record) // a forged one is left out
+			ages[string(m.Record)] = max(ages[string(m.Record)], m.Age)
+		}
+	}
+	return ages
+}
+
+func (s Survey) moveNotes() (notes []string) {
+	for _, r := range s.Relays {
+		if r.Moves > 0 {
+			when := ""
+			if r.MovedSecondsAgo > 0 {
+				when = fmt.Sprintf(" %s ago", time.Duration(r.MovedSecondsAgo)*time.Second)
+			}
+			notes = append(notes, fmt.Sprintf("%s moved to %s%s (move %d; %d spare(s) left)", r.Name, r.Addr, when, r.Moves, r.Load.Spares))
+		}
+		if r.Load.Stuck != "" {
+			notes = append(notes, fmt.Sprintf("%s is burned and stays where it is: %q", r.Name, r.Load.Stuck))
+		}
+	}
+	return notes
+}

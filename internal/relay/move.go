@@ -1,0 +1,200 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+const (
+	watchEvery = 250 * time.Millisecond
+	// farewell is how long the users who can still reach the old address are told to leave it.
+	farewell = time.Second
+)
+
+// A mover keeps a Relay running wherever its record says, and signs a new record
+// when it is burned. Each change is a restart within the process, so a move and
+// a restart after one take the same path.
+type mover struct {
+	cfg    Config // cfg.Node has the latest record that could be served
+	relay  *Relay
+	pace   pace
+	burned func(*Relay) bool
+
+	heard  atomic.Pointer[fleet.Record] // the relay's latest, from the exits
+	failed *fleet.Record                // the latest that could not be served
+
+	spares atomic.Int64
+	stuck  atomic.Pointer[string]
+}
+
+// Serve runs a relay as Run does. It also follows the operator's changes to its
+// record, and moves to a new address when it is burned.
+func Serve(ctx context.Context, cfg Config) error { return newMover(cfg).serve(ctx) }
+
+func newMover(cfg Config) *mover {
+	m := &mover{cfg: cfg, burned: (*Relay).Burned, pace: newPace(cmp.Or(cfg.Node.MovesPerDay, nodefile.DefaultMovesPerDay))}
+	m.cfg.Log, m.cfg.mover = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), m
+	m.stuck.Store(new(string))
+	return m
+}
+
+func (m *mover) serve(ctx context.Context) error {
+	if stored := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity); stored != nil && stored.State != fleet.Retired {
+		m.follow(stored)
+	}
+	for tick := time.Tick(watchEvery); ; {
+		// There is none at first, or if a change failed after the old one had closed.
+		if m.relay == nil {
+			if err := m.start(m.cfg.Node); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-tick:
+			m.follow(m.heard.Load())
+			m.moveIfBurned(ctx)
+			continue
+		case <-ctx.Done():
+		case <-m.relay.retired:
+		}
+		m.relay.Run(ctx)
+		return nil
+	}
+}
+
+// start replaces the running relay, if there is one.
+func (m *mover) start(node *nodefile.Node) (err error) {
+	if old := m.relay; old != nil {
+		if err := checkLocal(node.BindAddr().Addr()); err != nil {
+			return err
+		}
+		old.public.StopAccepting()
+		old.forwarder.drain(farewell)
+		old.Close()
+	}
+	cfg := m.cfg
+	cfg.Node = node
+	if m.relay, err = Start(cfg); err == nil {
+		m.cfg.Node = node
+		m.spares.Store(int64(len(node.Spares())))
+	}
+	return err
+}
+
+func checkLocal(ip netip.Addr) error {
+	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err != nil {
+		return explainBind(err)
+	}
+	return probe.Close()
+}
+
+// follow serves a record that is news: the operator's, or a move that the relay made before it restarted.
+func (m *mover) follow(record *fleet.Record) {
+	old := m.cfg.Node.Record
+	if record == nil || !record.Supersedes(old) || !record.Supersedes(m.failed) {
+		return
+	}
+	was := *old.Relay
+	was.Revision, was.Fingerprint = record.Revision, record.Relay.Fingerprint // these matter only to clients
+	node, err := m.cfg.Node.At(record)
+	switch {
+	case err != nil:
+	case was == *record.Relay:
+		m.cfg.Node = node
+	default:
+		err = m.start(node)
+	}
+	if err != nil {
+		m.failed = record
+		m.cfg.Log.Warn("clients now expect what this relay cannot serve; start it with its new file", "addr", record.Relay.Addr, "error", err)
+	}
+}
+
+func (m *mover) moveIfBurned(ctx context.Context) {
+	why := ""
+	if m.relay != nil && m.burned(m.relay) {
+		if err := m.move(ctx); err != nil {
+			why = err.Error()
+		}
+	}
+	if old := m.stuck.Swap(&why); why != "" && why != *old {
+		m.cfg.Log.Warn("this relay is burned, and stays where it is", "reason", why)
+	}
+}
+
+func (m *mover) move(ctx context.Context) error {
+	from := m.cfg.Node
+	switch heard := m.heard.Load(); {
+	case from.MayMove() != nil:
+		return from.MayMove()
+	case heard != nil && heard.Moves == 0 && heard.Supersedes(from.Record):
+		return nodefile.ErrDelegationVoid
+	case len(from.Spares()) == 0 && from.MoveHook == "":
+		return errors.New("it has used all of its spare addresses")
+	}
+	if err := m.pace.allow(time.Now(), m.relay.served()); err != nil {
+		return err
+	}
+	err := m.tryAddresses(ctx, from)
+	m.pace.tried(time.Now(), err)
+	return err
+}
+
+func (m *mover) tryAddresses(ctx context.Context, from *nodefile.Node) (err error) {
+	for _, spare := range from.Spares() {
+		if err = m.moveTo(from, spare); err == nil {
+			return nil
+		}
+		m.cfg.Log.Warn("a spare address cannot be used", "addr", spare, "error", err)
+	}
+	if from.MoveHook == "" {
+		return fmt.Errorf("no spare address can be used: %w", err)
+	}
+	addr, err := runHook(ctx, from)
+	if err != nil {
+		return err
+	}
+	return m.moveTo(from, addr)
+}
+
+func (m *mover) moveTo(from *nodefile.Node, addr netip.AddrPort) error {
+	node, err := from.Move(addr)
+	if err == nil {
+		err = m.start(node)
+	}
+	if err == nil {
+		m.cfg.Log.Warn("this relay was burned, and has moved", "from", from.Addr(), "to", addr, "spares", len(node.Spares()))
+	}
+	return err
+}
+
+// served reports whether any client has reached the relay at its present address.
+func (r *Relay) served() bool {
+	for kind := range r.forwarder.accepted {
+		if r.forwarder.accepted[kind].Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// describe adds to the relay's load what the operator should know of its moves.
+func (m *mover) describe(load directory.Load) directory.Load {
+	if m != nil {
+		load.Spares, load.Stuck = int(m.spares.Load()), *m.stuck.Load()
+	}
+	return load
+}

@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/endpoint"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
+)
+
+type deaf struct{}
+
+func (deaf) Received([]carrier.Message) {}
+func (deaf) Ended(error)                {}
+
+func accepts(ctx context.Context, entry *fleet.Relay) bool {
+	c, err := endpoint.Dial(ctx, entry.Target(carrier.TLS), carrier.Options{}, deaf{})
+	return err == nil && c.Close() == nil
+}
+
+func TestMovesUseSparesAndThenTheHook(t *testing.T) {
+	dir, block := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(60), rand.N(256))
+	at := func(host string) netip.AddrPort { return netip.MustParseAddrPort(block + host + ":17443") }
+	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
+	defer a.Close()
+	_, exit := holdExit(t)
+	testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "e", Addr: exit}, ""))
+	settings := nodefile.Defaults(fleet.RoleRelay)
+	settings.MoveHook = filepath.Join(dir, "hook")
+	hook := func(script string) {
+		testkit.Check(t, os.WriteFile(settings.MoveHook, []byte("#!/bin/sh\n"+script), 0o700))
+	}
+	taken := testkit.Must(net.Listen("tcp", at("2").String()))
+	defer taken.Close()
+	node := testkit.Must(a.AddNode(authority.NodeSpec{
+		Role: fleet.RoleRelay, Name: "r", Addr: at("1"), Settings: &settings,
+		Spares: []netip.AddrPort{at("2"), at("3")}, MoveWithin: []netip.Prefix{netip.MustParsePrefix(block + "128/25")},
+	}, ""))
+	cfg := Config{Node: node, StateDir: filepath.Join(dir, "state")}
+	m := newMover(cfg)
+	m.burned = func(*Relay) bool { return true }
+	testkit.Check(t, m.start(node))
+	defer func() { m.relay.Close() }()
+	burn := func(want netip.AddrPort, stuck string) {
+		t.Helper()
+		was := *m.cfg.Node.Record.Relay
+		m.pace = newPace(48)
+		m.moveIfBurned(t.Context())
+		now := m.cfg.Node.Record.Relay
+		if why := *m.stuck.Load(); now.Addr != want || !strings.Contains(why, stuck) || !accepts(t.Context(), now) {
+			t.Fatalf("it is at %s, and says %q", now.Addr, why)
+		}
+		if stuck == "" && (now.Secret == was.Secret || now.Pin == was.Pin || now.ServerName == was.ServerName || accepts(t.Context(), &was)) {
+			t.Fatalf("%+v has something of %+v", now, was)
+		}
+	}
+	burn(at("3"), "")
+	hook("echo out of quota >&2; exit 1")
+	burn(at("3"), "out of quota")
+	hook("echo " + block + "4")
+	burn(at("3"), "within the ranges")
+	hook(`echo working; [ "$LARCHWAY_OLD_IP" = ` + block + `3 ] && echo ` + block + "200")
+	burn(at("200"), "")
+
+	// No exit has heard of any of this, so a restart has only the disk to go by.
+	m.relay.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	node.DrainTime = time.Millisecond
+	go func() { ended <- Serve(ctx, cfg) }()
+	testkit.Eventually(t, "it serves at its last address", func() bool { return accepts(ctx, m.cfg.Node.Record.Relay) })
+	stop()
+	testkit.Check(t, <-ended)
+}
