@@ -73,3 +73,27 @@ func TestSmallHoldersAreNotNamed(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 }
+
+func TestAGroupGainsNothingByInventingHolders(t *testing.T) {
+	table := NewNested[string, int, int]("hellos", 10)
+	table.Add("honest", 1, -1)
+	table.Add("honest", 1, -2)
+	table.Add("honest", 2, -3)
+	for i := range 100 {
+		if victim, _ := table.Add("liar", i, i); victim < 0 {
+			t.Fatalf("the honest group lost %d", victim)
+		}
+	}
+	if r := table.Report(); r.Largest != "liar" || r.Drops != 93 {
+		t.Errorf("got %+v", r)
+	}
+	var turns []int
+	for i := 0; table.Used() > 0; i++ {
+		if v, _ := table.Pop(); v < 0 {
+			turns = append(turns, i, v)
+		}
+	}
+	if want := []int{0, -1, 2, -3, 4, -2}; !slices.Equal(turns, want) || len(table.groups)+len(table.groupOf) > 0 {
+		t.Errorf("turns and values %v, want %v", turns, want)
+	}
+}
