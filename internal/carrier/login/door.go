@@ -5,11 +5,13 @@ import (
 	"encoding/base64"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"sync"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/recent"
 	"larchway.example/larchway/internal/seal"
+	"larchway.example/larchway/internal/share"
 )
 
 // remembered is how many of the latest cookies are sure to be refused a second
@@ -18,12 +20,17 @@ const remembered = 1 << 17
 
 // A Door admits a relay's carriers of both kinds, and numbers them. It is safe
 // for concurrent use.
+//
+// Thousands of subscribers may share an address, so none has a limit of its own.
+// But once the relay is full, the address with most carriers makes way for others.
 type Door struct {
 	secret carrier.Secret
 	cookie string
 
 	mu      sync.Mutex
 	limit   int
+	evict   func(carrier.ID)
+	places  *share.Table[netip.Prefix, carrier.ID]
 	refused uint64
 	seen    recent.Map[nonce, struct{}]
 	inside  map[carrier.ID]struct{}
@@ -36,10 +43,21 @@ func NewDoor(secret carrier.Secret, limit int) *Door {
 		secret: secret,
 		cookie: cookieName(secret),
 		limit:  limit,
+		places: share.NewTable[netip.Prefix, carrier.ID]("carriers", limit),
 		inside: map[carrier.ID]struct{}{},
 		count:  rand.Uint32(),
 	}
 }
+
+// OnEvict sets what ends a carrier that must make way. Until then none does.
+func (d *Door) OnEvict(disconnect func(carrier.ID)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.evict = disconnect
+}
+
+// Report implements share.Reporter.
+func (d *Door) Report() share.Report { return d.places.Report() }
 
 // Admit reports whether r opens a carrier, and returns the carrier's ID and key.
 // It leaves r untouched, for the site to answer if not. The caller must call
@@ -47,7 +65,8 @@ func NewDoor(secret carrier.Secret, limit int) *Door {
 func (d *Door) Admit(r *http.Request, kind carrier.Kind) (id carrier.ID, key seal.Secret, ok bool) {
 	n, ok := d.verify(r, kind)
 	if ok {
-		id, ok = d.enter(n, kind)
+		from, _ := netip.ParseAddrPort(r.RemoteAddr)
+		id, ok = d.enter(n, kind, share.Source(from.Addr()))
 	}
 	if !ok {
 		return 0, key, false
@@ -60,6 +79,7 @@ func (d *Door) Leave(id carrier.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.inside, id)
+	d.places.Remove(id)
 }
 
 // Shut refuses all new carriers from now on.
@@ -90,7 +110,7 @@ func (d *Door) verify(r *http.Request, kind carrier.Kind) (n nonce, ok bool) {
 	return n, hmac.Equal(value[len(n):][:tagSize], want[:tagSize])
 }
 
-func (d *Door) enter(n nonce, kind carrier.Kind) (carrier.ID, bool) {
+func (d *Door) enter(n nonce, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if _, repeat := d.seen.Get(n); repeat {
@@ -98,14 +118,32 @@ func (d *Door) enter(n nonce, kind carrier.Kind) (carrier.ID, bool) {
 		return 0, false
 	}
 	d.seen.Put(n, struct{}{}, remembered)
-	for len(d.inside) < d.limit {
+	if !d.hasRoomLocked(from) {
+		d.refused++
+		return 0, false
+	}
+	for {
 		d.count++
 		id := carrier.ID(d.count<<1) | carrier.ID(kind)
 		if _, taken := d.inside[id]; !taken {
 			d.inside[id] = struct{}{}
+			if victim, evicted := d.places.Add(from, id); evicted {
+				go d.evict(victim) // which calls Leave
+			}
 			return id, true
 		}
 	}
-	d.refused++
-	return 0, false
+}
+
+// hasRoomLocked never has one address make way for another that would then hold as many.
+func (d *Door) hasRoomLocked(from netip.Prefix) bool {
+	if d.limit == 0 || d.places.Used() < int64(d.limit) {
+		return d.limit > 0
+	}
+	largest, held := d.places.Largest()
+	if d.evict == nil || held <= d.places.Held(from)+1 {
+		d.places.Dropped(largest)
+		return false
+	}
+	return true
 }

@@ -49,15 +49,39 @@ func TestLeavingMakesRoom(t *testing.T) {
 	}
 }
 
+func TestOneAddressCannotKeepOthersOut(t *testing.T) {
+	door, evicted := NewDoor(relay.Secret, 4), make(chan carrier.ID, 4)
+	door.OnEvict(func(id carrier.ID) { evicted <- id })
+	admit := func(from string) (carrier.ID, bool) {
+		r := request(relay)
+		r.RemoteAddr = from
+		id, _, ok := door.Admit(r, carrier.TLS)
+		return id, ok
+	}
+	var held []carrier.ID
+	for id, ok := admit("192.0.2.66:1"); ok; id, ok = admit("192.0.2.66:2") {
+		held = append(held, id)
+	}
+	for i, from := range []string{"192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"} {
+		if _, ok := admit(from); !ok || <-evicted != held[i] {
+			t.Fatalf("%s did not take the place of the hog's oldest", from)
+		}
+		door.Leave(held[i])
+	}
+	if _, ok := admit("192.0.2.4:1"); ok || len(held) != 4 {
+		t.Errorf("an address's only carrier made way, or the hog had %d of 4", len(held))
+	}
+}
+
 func TestMemoryOfCookiesIsBounded(t *testing.T) {
 	door := NewDoor(relay.Secret, 1)
 	numbered := func(i int) nonce { return nonce{byte(i), byte(i >> 8), byte(i >> 16)} }
 	const total = 2*remembered + 1
 	for i := range total {
-		id, _ := door.enter(numbered(i), carrier.TLS)
+		id, _ := door.enter(numbered(i), carrier.TLS, netip.Prefix{})
 		door.Leave(id)
 	}
-	if _, ok := door.enter(numbered(total-remembered), carrier.TLS); ok {
+	if _, ok := door.enter(numbered(total-remembered), carrier.TLS, netip.Prefix{}); ok {
 		t.Error("forgot a cookie too soon")
 	}
 	if n := door.seen.Len(); n > 2*remembered {
