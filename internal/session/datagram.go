@@ -38,6 +38,7 @@ type datagram struct {
 	bytes     []byte // nil once it is finished
 	deadline  Time
 	finished  bool
+	sent      bool     // in part at least
 	coded     bool     // a call's repair covers it, so it is not sent again
 	delivered span.Set // if it was split
 }
@@ -127,6 +128,23 @@ func (s *Session) dropStaleDatagrams() {
 	}
 }
 
+// dropSentDatagrams keeps the next exit from delivering what the last one may have.
+func (s *Session) dropSentDatagrams() {
+	q := &s.datagrams
+	for _, queue := range []*ring.Queue[piece]{&q.sparse, &q.bulk} {
+		for range queue.Len() {
+			if p := q.pop(queue); p.sent {
+				s.finishDatagram(p.datagram)
+			} else {
+				q.push(queue, p)
+			}
+		}
+	}
+	for s.call.window.Len() > 0 {
+		s.finishDatagram(s.call.window.Pop().datagram)
+	}
+}
+
 // datagramsFirst reports whether the next datagram goes ahead of streams.
 func (s *Session) datagramsFirst() bool {
 	return s.datagrams.share.Ready(s.now + 50*time.Millisecond)
@@ -143,6 +161,7 @@ func (s *Session) addPieces(d *draft) {
 			break
 		}
 		d.bytes = p.frame(p.start, p.start+n).Append(d.bytes)
+		p.sent = true
 		d.carry(cargo{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
 		if p.start, q.waiting = p.start+n, q.waiting-n; p.start == p.end {
 			q.pop(q.first())

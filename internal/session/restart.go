@@ -1,5 +1,7 @@
 package session
 
+import "larchway.example/larchway/internal/session/ring"
+
 // Final is what an exit knows of a stream whose epoch is over.
 type Final struct {
 	Stream    StreamID
@@ -18,15 +20,37 @@ func (s *Session) Detach(now Time) {
 	for len(s.blocks.pending) > 0 {
 		s.giveUp(s.blocks.pending[0])
 	}
+	s.dropSentDatagrams()
 	s.decoder.Expire(Never)
 	s.incoming.tidy(s, Never)
 	s.detached, s.paths, s.route = true, nil, router{rtt: s.route.rtt}
 }
 
+// Recall takes the streams from an id upwards out of a detached epoch, and makes
+// them unsent again. The caller must know that none has reached its destination,
+// or ever will. They get new ids after Restart.
+func (s *Session) Recall(from StreamID) {
+	later := s.unsent
+	s.unsent = ring.Queue[*Stream]{}
+	for _, st := range s.sortedStreams() {
+		if confirmed, end := st.Confirmed(); st.id < from || st.cut != nil || confirmed > 0 || end || st.in.Contiguous() > 0 {
+			continue
+		}
+		delete(s.streams, st.id)
+		st.in.Discard()
+		st.out.Rewind(initialCredit)
+		st.unopen()
+		s.unsent.Push(st)
+	}
+	for later.Len() > 0 {
+		s.unsent.Push(later.Pop())
+	}
+}
+
 // Restart makes the client ready for a fresh session at an exit, made with
 // NextStream as its FirstStream.
 //
-// Nothing is ever reopened, since a request could then arrive twice. Every
+// Nothing is reopened but by Recall, since a request could then arrive twice. Every
 // unfinished stream that was sent is reset, stating the larger of its confirmed
 // offset and its Final's. Unsent streams and datagram flows carry on. Notes are
 // forgotten.

@@ -48,16 +48,17 @@ type Stream struct {
 }
 
 func (s *Session) newStream() *Stream {
-	st := &Stream{
-		s:         s,
-		out:       stream.NewSender(&s.sending, initialCredit),
-		in:        stream.NewReceiver(&s.receiving, initialCredit),
-		wantsData: true,
-		pressedAt: -Never / 2,
-	}
+	st := &Stream{s: s, out: stream.NewSender(&s.sending, initialCredit), wantsData: true, pressedAt: -Never / 2}
+	st.unopen()
+	return st
+}
+
+// unopen leaves all but the bytes written as they are before the open is sent.
+func (st *Stream) unopen() {
+	s := st.s
+	st.id, st.place, st.in = 0, place{}, stream.NewReceiver(&s.receiving, initialCredit)
 	st.openSignal = signal{kind: openSignal, stream: st}
 	st.window = window{signal: signal{kind: windowSignal, stream: st}, size: s.firstWindow(), offered: initialCredit}
-	return st
 }
 
 // ID returns the stream's id, which is 0 until its open has been sent.

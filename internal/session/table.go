@@ -26,6 +26,7 @@ const earlyCost = StreamFloor + 1<<10
 // streamLimit is the credit on the number of streams.
 type streamLimit struct {
 	offered StreamID // the client may open ids below it
+	held    bool     // the client opens none for now
 	// The rest is the exit's.
 	limit     StreamID
 	highest   StreamID
@@ -81,11 +82,14 @@ func (s *Session) Open(now Time, destination []byte) *Stream {
 // NextStream returns the id that the next stream to be sent will get.
 func (s *Session) NextStream() StreamID { return s.nextStream }
 
+// HoldNew keeps new streams unsent, so that they survive Restart, which ends the hold.
+func (s *Session) HoldNew(held bool) { s.streamLimit.held = held }
+
 func (s *Session) canOpen() bool {
 	for s.unsent.Len() > 0 && (*s.unsent.At(0)).forgotten {
 		s.unsent.Pop()
 	}
-	return s.unsent.Len() > 0 && s.nextStream < s.streamLimit.offered
+	return s.unsent.Len() > 0 && s.nextStream < s.streamLimit.offered && !s.streamLimit.held
 }
 
 func (s *Session) openNext() {

@@ -126,6 +126,11 @@ func (s *Sender) Confirm(offset uint64) error {
 	return nil
 }
 
+// Rewind makes every byte unsent again, for a new peer. None may have been confirmed.
+func (s *Sender) Rewind(credit uint64) {
+	s.sent, s.credit, s.receipted, s.lost = 0, credit, span.Set{}, span.Set{}
+}
+
 // SetCredit allows bytes below offset to be sent. Credit may shrink.
 func (s *Sender) SetCredit(offset uint64) { s.credit = offset }
 
