@@ -27,7 +27,8 @@ func init() {
 				return err
 			}
 			out := cmd.OutOrStdout()
-			fmt.Fprintf(out, "%d states, %d steps, %d deep; %d takeovers followed a confirm\n", r.States, r.Steps, r.Depth, r.Takeovers)
+			fmt.Fprintf(out, "%d states, %d steps, %d deep; %d takeovers followed a confirm, %d sent a request again\n",
+				r.States, r.Steps, r.Depth, r.Takeovers, r.Resends)
 			for i, step := range r.Trail {
 				fmt.Fprintf(out, "%3d. %s\n", i+1, step)
 			}
@@ -44,6 +45,7 @@ func init() {
 	flags.IntVar(&limits.Changes, "changes", 1, "changes of standby")
 	flags.IntVar(&limits.Bytes, "bytes", 1, "bytes that reach destinations")
 	flags.IntVar(&limits.Expiries, "expiries", 0, "sessions that a primary expires")
+	flags.IntVar(&limits.Pledges, "pledges", 0, "pledges, under which a request may be sent again after a takeover")
 	flags.StringVar(&flaw, "flaw", "", fmt.Sprint("break a rule on purpose: one of ", explore.Flaws))
 	lab.AddCommand(cmd)
 }

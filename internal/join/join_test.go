@@ -198,6 +198,9 @@ func FuzzMessages(f *testing.F) {
 		if n, err := ParseDrain(p); err == nil && !bytes.Equal(n.Marshal(), p) {
 			t.Errorf("Drain %+v changed", n)
 		}
+		if n, err := ParsePledge(p); err == nil && testkit.Must(ParsePledge(n.Marshal())) != n {
+			t.Errorf("Pledge %+v changed", n)
+		}
 		_, _ = parseWelcome(p)
 		_, _ = ParseNumber(p)
 		_, _ = Receive(key, p)

@@ -29,6 +29,9 @@ const (
 	NoteHaveRetired = 16 // client to exit: the retired exits that it knows, in the fleet's encoding
 	NoteRetired     = 17 // exit to client: the signed records of some others
 	NoteAdvice      = 18 // exit to client: a newer Welcome.Advice
+
+	NotePledge   = 24 // exit to client: a Pledge
+	NoteReleased = 25 // client to exit: a Number, the Serial of the release that it knows
 )
 
 // maxNote is the session core's limit on a note's body.
@@ -138,4 +141,28 @@ func (a *RelayAssembler) Add(kind int, body []byte) []byte {
 		list = append(list, chunk...)
 	}
 	return list
+}
+
+// A Pledge is the primary's word that it will pass no stream from From upwards to
+// its destination until the standby has a record of that. If Made is false it asks
+// to be released from the last, and the client answers with NoteReleased.
+type Pledge struct {
+	Serial uint32 // counts up from 1 in each epoch
+	Made   bool
+	From   uint64
+}
+
+// Marshal returns the note's body.
+func (n Pledge) Marshal() []byte {
+	return binary.AppendUvarint(append(binary.BigEndian.AppendUint32(nil, n.Serial), packFlags(n.Made)), n.From)
+}
+
+// ParsePledge reads a NotePledge.
+func ParsePledge(p []byte) (n Pledge, err error) {
+	var flags uint8
+	if s := cryptobyte.String(p); !s.ReadUint32(&n.Serial) || !s.ReadUint8(&flags) || !readUvarint(&s, &n.From) {
+		return Pledge{}, ErrMalformed
+	}
+	unpackFlags(flags, &n.Made)
+	return n, nil
 }

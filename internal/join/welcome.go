@@ -56,6 +56,10 @@ type Welcome struct {
 	Swamped      bool // it is short of CPU
 	News         bool // a list of relays has been waiting for the client
 
+	// Untouched is, for a takeover, the first stream that the primary cannot have
+	// started if it was under a Pledge. It is zero if the exit cannot say.
+	Untouched uint64
+
 	// Finals are in rising order of stream. The exit may list any number; those
 	// that do not fit in the packet are left out, and More is set.
 	Finals []Final
@@ -64,7 +68,7 @@ type Welcome struct {
 
 // marshal encodes w in at most room bytes.
 func (w *Welcome) marshal(room int) ([]byte, error) {
-	const fixed = 3 + 16 + 4 + 4*2
+	const fixed = 3 + 16 + 4 + 8 + 4*2
 	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice)
 	if room < maxFinal {
 		return nil, errors.New("join: card and reason too long for a Welcome")
@@ -82,6 +86,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	b.AddUint64(w.Ticket.Boot)
 	b.AddUint64(w.Ticket.Issued)
 	addDuration(&b, w.Wait)
+	b.AddUint64(w.Untouched)
 	addField(&b, w.Card)
 	addField(&b, []byte(w.Reason))
 	addField(&b, page)
@@ -100,7 +105,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 		return w, err
 	}
 	ok := s.ReadUint8((*uint8)(&w.Verdict)) && s.ReadUint8(&flags) &&
-		s.ReadUint64(&w.Ticket.Boot) && s.ReadUint64(&w.Ticket.Issued) && readDuration(&s, &w.Wait) &&
+		s.ReadUint64(&w.Ticket.Boot) && s.ReadUint64(&w.Ticket.Issued) && readDuration(&s, &w.Wait) && s.ReadUint64(&w.Untouched) &&
 		readField(&s, &w.Card) && readField(&s, &reason) && readField(&s, &page) && readField(&s, &w.Advice)
 	if !ok || w.Verdict > Answer {
 		return Welcome{}, ErrMalformed

@@ -1,13 +1,15 @@
 package standby
 
+import "larchway.example/larchway/internal/join"
+
 // Handle takes a message from another exit, and returns the reply if there is
-// one. It does not keep m. A Primary may learn from it that the client has
+// one. It may keep m.Routes. A Primary may learn from it that the client has
 // taken over elsewhere; its role then changes, and the caller must abort the
 // session's streams.
 func (l *Ledger) Handle(now Time, self Self, from uint16, m *Message) (reply Message, ok bool) {
 	switch m.Kind {
 	case Ack, Refill:
-		l.answered(from, m)
+		l.answered(now, from, m)
 		return reply, false
 	case Fence:
 		l.supersede(now, m.Epoch)
@@ -23,8 +25,8 @@ func (l *Ledger) Handle(now Time, self Self, from uint16, m *Message) (reply Mes
 		return reply, false
 	case m.Epoch < latest:
 		return Message{Kind: Fence, Session: l.session, Epoch: latest}, true
-	case m.Epoch == l.epoch && (l.role != Copy || m.Generation < l.generation):
-		return reply, false // overtaken by an End, or by a later generation
+	case m.Epoch == l.epoch && (l.role != Copy || m.Generation < l.generation || from != l.source):
+		return reply, false // overtaken by an End or a later generation, or not this epoch's primary
 	}
 
 	reply = Message{Kind: Ack, Session: l.session, Epoch: m.Epoch, Generation: m.Generation, Sequence: m.Sequence}
@@ -38,7 +40,7 @@ func (l *Ledger) Handle(now Time, self Self, from uint16, m *Message) (reply Mes
 		return reply, true // a repeat
 	case m.Kind == Full:
 		l.replace(from, m)
-	case current && m.Sequence == l.sequence+1:
+	case current && m.Sequence == l.sequence+1 && !l.sealed:
 		l.streams.raiseAll(m.Streams)
 		for _, stream := range m.Gone {
 			l.streams.remove(stream)
@@ -47,11 +49,24 @@ func (l *Ledger) Handle(now Time, self Self, from uint16, m *Message) (reply Mes
 		reply.Kind = Refill
 		return reply, true
 	}
-	l.sequence, l.expiry = m.Sequence, now+m.Remaining+clockSlack
+	l.started = m.Started
+	l.sequence, l.expiry, l.routes = m.Sequence, now+min(m.Remaining, longestLife)+clockSlack, m.Routes
 	return reply, true
 }
 
 func (l *Ledger) replace(from uint16, m *Message) {
 	*l = Ledger{session: l.session, account: m.Account, role: Copy, epoch: m.Epoch, generation: m.Generation, source: from}
 	l.streams.raiseAll(m.Streams)
+}
+
+// Source returns the primary that feeds a copy, if the ledger is one that has not expired.
+func (l *Ledger) Source(now Time) (exit uint16, ok bool) {
+	return l.source, l.role == Copy && !l.expired(now)
+}
+
+// Warn sends a copy's client notice that the primary is lost, on each route.
+func (l *Ledger) Warn(send func(Route, []byte)) {
+	for _, r := range l.routes {
+		send(r, join.Notice(l.session, l.epoch, l.generation))
+	}
 }

@@ -17,7 +17,9 @@
 //     older than the client's.
 //   - An exit that knows of a later epoch refuses everything from an earlier
 //     one, deletions included.
-//   - An epoch opens at most once, so no request is ever made twice.
+//   - An epoch opens at most once, and a stream is sent in a second only if it
+//     cannot have been started in the first (see pledge.go). So no request is ever
+//     made twice.
 package standby
 
 import (
@@ -37,6 +39,9 @@ const (
 	// MinKeep is the least time for which an ended session must be remembered:
 	// until no ticket can open it again.
 	MinKeep = ticketLife + time.Second
+
+	// longestLife is more than any session has left, idle or told to wait.
+	longestLife = 6 * time.Minute
 
 	// The standby hears of a session's clock only when it has moved by
 	// clockStep, and adds clockSlack so as never to expire it early.
@@ -88,7 +93,12 @@ type Ledger struct {
 	sequence uint64
 	source   uint16 // the primary that feeds a Copy
 
+	// started is above the id of every stream that the primary has started, or is about to.
+	started uint64
+	sealed  bool // a Copy takes no more of its generation
+
 	streams table
+	routes  []Route // replaced whole, never changed
 	// expiry is when the session lapses, or when a Tombstone's epoch ended.
 	expiry Time
 	// held postpones expiry for a client that was told to come back later.
@@ -105,6 +115,9 @@ func (l *Ledger) Role() Role { return l.role }
 
 // Epoch returns the latest epoch of which this exit knows anything.
 func (l *Ledger) Epoch() uint32 { return l.epoch }
+
+// Streams counts the streams of which the ledger knows.
+func (l *Ledger) Streams() int { return len(l.streams) }
 
 // Expiry returns when the session lapses unless the client is heard.
 func (l *Ledger) Expiry() Time { return max(l.expiry, l.held) }
@@ -145,7 +158,7 @@ func (l *Ledger) expired(now Time) bool {
 }
 
 func (l *Ledger) bury(now Time, cause Cause) {
-	l.role, l.cause, l.feed = Tombstone, cause, nil
+	l.role, l.cause, l.feed, l.routes = Tombstone, cause, nil, nil
 	l.expiry, l.held = now, 0
 	if cause != Expired {
 		l.streams = nil

@@ -22,6 +22,15 @@ const (
 	Fence              // Epoch has opened; all before it are void
 )
 
+// A Route is a way to the client: one of its carriers, at one relay.
+type Route struct {
+	Relay   uint16
+	Carrier uint32
+}
+
+// MaxRoutes is as many paths as a session has.
+const MaxRoutes = 8
+
 // Message is what one exit tells another about a session. No payload is ever
 // copied, only how far each upload has got.
 type Message struct {
@@ -39,6 +48,8 @@ type Message struct {
 	// Remaining is the time left until expiry. It is relative, so the exits'
 	// clocks need not agree.
 	Remaining time.Duration
+	Started   uint64  // above every stream that the primary may have started
+	Routes    []Route // all that the session has
 	Streams   []join.Final
 	Gone      []uint64
 }
@@ -55,6 +66,12 @@ func (m *Message) Append(dst []byte) []byte {
 	b.AddUint64(m.Sequence)
 	b.AddUint64(m.Boot)
 	b.AddUint32(uint32(m.Remaining.Milliseconds()))
+	b.AddUint64(m.Started)
+	b.AddUint8(uint8(len(m.Routes)))
+	for _, r := range m.Routes {
+		b.AddUint16(r.Relay)
+		b.AddUint32(r.Carrier)
+	}
 	b.AddUint32(uint32(len(m.Gone)))
 	for _, stream := range m.Gone {
 		b.AddUint64(stream)
@@ -66,6 +83,9 @@ func (m *Message) Append(dst []byte) []byte {
 	return dst
 }
 
+// maxStreams is several times what one record of a session can name.
+const maxStreams = 1 << 15
+
 var errMalformed = errors.New("standby: malformed message")
 
 // ParseMessage decodes one whole message. It does not keep p.
@@ -74,7 +94,8 @@ func ParseMessage(p []byte) (m Message, err error) {
 	s := cryptobyte.String(p)
 	ok := s.ReadUint8((*uint8)(&m.Kind)) && s.ReadUint8((*uint8)(&m.Cause)) && s.CopyBytes(m.Session[:]) &&
 		s.ReadUint64(&m.Account) && s.ReadUint32(&m.Epoch) && s.ReadUint32(&m.Generation) &&
-		s.ReadUint64(&m.Sequence) && s.ReadUint64(&m.Boot) && s.ReadUint32(&remaining) && s.ReadUint32(&gone)
+		s.ReadUint64(&m.Sequence) && s.ReadUint64(&m.Boot) && s.ReadUint32(&remaining) &&
+		s.ReadUint64(&m.Started) && readRoutes(&s, &m.Routes) && s.ReadUint32(&gone)
 	if !ok || m.Kind > Fence || m.Cause > Superseded || m.Epoch == 0 || uint64(gone)*8 > uint64(len(s)) {
 		return Message{}, errMalformed
 	}
@@ -84,8 +105,19 @@ func ParseMessage(p []byte) (m Message, err error) {
 		s.ReadUint64(&stream)
 		m.Gone = append(m.Gone, stream)
 	}
-	if m.Streams, err = join.ParseFinals(s); err != nil {
+	if m.Streams, err = join.ParseFinals(s); err != nil || len(m.Streams)+len(m.Gone) > maxStreams {
 		return Message{}, errMalformed
 	}
 	return m, nil
+}
+
+func readRoutes(s *cryptobyte.String, out *[]Route) bool {
+	var n uint8
+	ok := s.ReadUint8(&n) && n <= MaxRoutes
+	for ; ok && n > 0; n-- {
+		var r Route
+		ok = s.ReadUint16(&r.Relay) && s.ReadUint32(&r.Carrier)
+		*out = append(*out, r)
+	}
+	return ok
 }

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/join"
 )
@@ -27,6 +28,10 @@ type feed struct {
 	// waiting is set while record Ledger.sequence is unacknowledged.
 	waiting    bool
 	sentExpiry Time
+	sentAt     Time
+	roundTrip  time.Duration
+	pledge     pledge
+	moved      bool // the routes have changed since the last record
 
 	// An offset moves from changed to sent to safe, and out through Confirmable.
 	changed, sent, safe table
@@ -98,6 +103,7 @@ func (s Self) class(p Peer) int {
 func (l *Ledger) beginGeneration(standby Peer) {
 	f := l.feed
 	f.standby, f.waiting = standby, false
+	l.Release()
 	f.changed, f.sent, f.safe, f.gone = nil, nil, nil, nil
 	if standby.Link != 0 {
 		l.generation, l.sequence = l.generation+1, 0
@@ -108,6 +114,14 @@ func (l *Ledger) beginGeneration(standby Peer) {
 func (l *Ledger) Heard(expiry Time) {
 	if l.feed != nil {
 		l.expiry = expiry
+	}
+}
+
+// SetRoutes notes the ways to the client, so that the standby can warn it. It
+// does not keep routes.
+func (l *Ledger) SetRoutes(routes []Route) {
+	if routes = routes[max(len(routes)-MaxRoutes, 0):]; l.feed != nil && !slices.Equal(routes, l.routes) {
+		l.routes, l.feed.moved = slices.Clone(routes), true
 	}
 }
 
@@ -145,7 +159,7 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 		return 0, m, false
 	}
 	clockMoved := (l.Expiry() - f.sentExpiry).Abs() >= clockStep
-	if l.sequence > 0 && len(f.changed) == 0 && len(f.gone) == 0 && !clockMoved {
+	if l.sequence > 0 && len(f.changed) == 0 && len(f.gone) == 0 && !clockMoved && !f.moved && !l.startDue() {
 		return 0, m, false
 	}
 	l.sequence++
@@ -156,6 +170,8 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	}
 	m.Boot, m.Remaining = f.standby.Boot, max(l.Expiry()-now, 0)
 	f.sent, f.changed, f.gone = slices.Clone(m.Streams), nil, nil
+	m.Routes, f.moved = l.routes, false
+	m.Started, f.pledge.sent, f.sentAt = l.started, l.started, now
 	f.waiting, f.sentExpiry = true, l.Expiry()
 	return f.standby.ID, m, true
 }
@@ -165,7 +181,7 @@ func (l *Ledger) message(kind Kind) Message {
 }
 
 // answered takes the standby's reply to the record in flight.
-func (l *Ledger) answered(from uint16, m *Message) {
+func (l *Ledger) answered(now Time, from uint16, m *Message) {
 	f := l.feed
 	if f == nil || !f.waiting || from != f.standby.ID ||
 		m.Epoch != l.epoch || m.Generation != l.generation || m.Sequence != l.sequence {
@@ -177,6 +193,7 @@ func (l *Ledger) answered(from uint16, m *Message) {
 	}
 	f.safe.raiseAll(f.sent)
 	f.sent, f.waiting = nil, false
+	f.pledge.safe, f.roundTrip = f.pledge.sent, now-f.sentAt
 	f.announced, f.announcedAt = l.generation, from
 }
 

@@ -107,6 +107,6 @@ func (l *Ledger) Commit(now Time, self Self, account uint64, h *join.Hello, tick
 		f.deposed = Peer{ID: l.source}
 		f.fencing = true
 	}
-	*l = Ledger{session: l.session, account: account, role: Primary, epoch: h.JoinEpoch(), expiry: now + ticketLife, feed: f}
+	*l = Ledger{session: l.session, account: account, role: Primary, epoch: h.JoinEpoch(), expiry: now + ticketLife, started: h.FirstStream, feed: f}
 	return Opened
 }

@@ -23,6 +23,9 @@ type Limits struct {
 	Changes   int // a primary loses its link to its standby, and chooses again
 	Bytes     int // of the uploads, one an epoch, each acknowledged by its destination in turn
 	Expiries  int
+	// Pledges is how many a primary may make. With any, the search follows one more
+	// request, which the client sends again after each takeover that lets it.
+	Pledges int
 }
 
 // A Flaw breaks one rule, to show that the search would notice.
@@ -38,8 +41,17 @@ const (
 	RepeatStart       Flaw = "repeat-start"        // the client rejoins with Start, not with its ticket
 )
 
+// The flaws of sending a request again.
+const (
+	StartBeforeRecord Flaw = "start-before-record" // the primary starts a stream in spite of its pledge
+	NoSeal            Flaw = "no-seal"             // the standby takes records after it has offered a takeover
+	ReleaseBeforeEcho Flaw = "release-before-echo" // the primary is free as soon as it asks
+	NoPledge          Flaw = "no-pledge"           // the client takes the standby's word without one
+	AnyStream         Flaw = "any-stream"          // a pledge covers the streams before it too
+)
+
 // Flaws lists them all.
-var Flaws = []Flaw{ConfirmBeforeCopy, ConfirmBeforeEcho, AnyGeneration, AnyBoot, RepeatStart}
+var Flaws = []Flaw{ConfirmBeforeCopy, ConfirmBeforeEcho, AnyGeneration, AnyBoot, RepeatStart, StartBeforeRecord, NoSeal, ReleaseBeforeEcho, NoPledge, AnyStream}
 
 // Result is what a search found.
 type Result struct {
@@ -47,6 +59,8 @@ type Result struct {
 	// Takeovers counts the steps in which a takeover stated an offset after a
 	// confirm, without which the search would have proved nothing.
 	Takeovers int
+	// Resends counts the steps in which the client sent the request again.
+	Resends int
 	// Broken is empty if every rule held. Otherwise Trail is a shortest way to break it.
 	Broken string
 	Trail  []string
@@ -68,7 +82,7 @@ func Search(ctx context.Context, limits Limits, flaw Flaw) (Result, error) {
 	if flaw != Sound && !slices.Contains(Flaws, flaw) {
 		return Result{}, fmt.Errorf("no flaw is called %q, only %v", flaw, Flaws)
 	}
-	if limits.Takeovers > maxTakeovers || max(limits.Crashes, limits.Changes, limits.Bytes, limits.Expiries) > 100 {
+	if limits.Takeovers > maxTakeovers || max(limits.Crashes, limits.Changes, limits.Bytes, limits.Expiries, limits.Pledges) > 100 {
 		return Result{}, fmt.Errorf("a case may have at most %d takeovers, and 100 of anything else", maxTakeovers)
 	}
 	x := &search{limits: limits, flaw: flaw, tables: newTables(), effects: map[cause]effect{}}

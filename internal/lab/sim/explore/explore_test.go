@@ -17,6 +17,14 @@ func TestEveryInterleavingKeepsTheRules(t *testing.T) {
 	}
 }
 
+func TestNoInterleavingMakesARequestTwice(t *testing.T) {
+	t.Parallel()
+	r, err := Search(t.Context(), Limits{Takeovers: 1, Changes: 1, Pledges: 1}, Sound)
+	if err != nil || r.Broken != "" || r.Resends == 0 {
+		t.Fatalf("%v %s, after %q; %d resends", err, r.Broken, r.Trail, r.Resends)
+	}
+}
+
 func TestEachFlawIsFound(t *testing.T) {
 	t.Parallel()
 	for _, flaw := range Flaws {
@@ -26,6 +34,8 @@ func TestEachFlawIsFound(t *testing.T) {
 			limits.Crashes, limits.Changes = 1, 0
 		case RepeatStart:
 			limits.Crashes, want = 1, rules[twice]
+		case StartBeforeRecord, NoSeal, ReleaseBeforeEcho, NoPledge, AnyStream:
+			limits, want = Limits{Takeovers: 1, Pledges: 1}, rules[twice]
 		}
 		if r, err := Search(t.Context(), limits, flaw); err != nil || r.Broken != want || len(r.Trail) == 0 {
 			t.Errorf("%s: found %q (%v) after %q, want %q", flaw, r.Broken, err, r.Trail, want)

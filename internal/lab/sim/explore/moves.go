@@ -26,6 +26,7 @@ type effect struct {
 	ledger    ledgerID
 	sent      []messageID
 	opened    bool
+	started   bool
 	confirmed uint8
 }
 
@@ -50,6 +51,13 @@ func (x *search) act(s *state, st step, count uint8, input func(l *standby.Ledge
 				l.Echo(a.Generation)
 			}
 		}
+		if p := l.Pledged(); p.Serial > 0 && (p != before.Pledged() || l.Epoch() != before.Epoch()) {
+			post(message{kind: word, epoch: uint8(l.Epoch()), pledge: p})
+			if x.flaw == ReleaseBeforeEcho {
+				l.EchoRelease(p.Serial)
+			}
+		}
+		e.started = st.action == start && (l.Start(request) || x.flaw == StartBeforeRecord)
 		for _, f := range l.Confirmable() {
 			e.confirmed = uint8(f.Delivered)
 		}
@@ -65,6 +73,12 @@ func (x *search) act(s *state, st step, count uint8, input func(l *standby.Ledge
 			s.broken = twice
 		}
 		s.requested[epoch], s.links[exit] = true, 0
+	}
+	if e.started {
+		if s.performed {
+			s.broken = twice
+		}
+		s.performed, s.sentIn[epoch] = true, false
 	}
 	s.confirm(epoch, e.confirmed)
 }
@@ -86,6 +100,10 @@ func (x *search) deliver(s *state, id messageID) {
 		x.toPrimary(s, message{kind: echo, generation: m.generation})
 		return
 	}
+	if m.kind == word {
+		x.hearPledge(s, m.pledge)
+		return
+	}
 	x.act(s, step{action: deliver, exit: m.to, message: id}, 0, func(l *standby.Ledger, send func(uint16, standby.Message)) {
 		switch me := self(s, m.to); m.kind {
 		case record:
@@ -97,8 +115,12 @@ func (x *search) deliver(s *state, id messageID) {
 				send(uint16(m.from), reply)
 			}
 		case open:
-			if l.Commit(now, me, account, &join.Hello{Intent: join.Resume, Epoch: uint32(m.epoch)}, m.ticket) == standby.Opened {
+			if l.Commit(now, me, account, &join.Hello{Intent: join.Resume, Epoch: uint32(m.epoch), FirstStream: request}, m.ticket) == standby.Opened {
 				l.Heard(now + 5*time.Minute)
+			}
+		case released:
+			if l.Epoch() == uint32(m.epoch) {
+				l.EchoRelease(m.pledge.Serial)
 			}
 		case echo:
 			if l.Epoch() == uint32(m.epoch) { // or the join's keys have gone with its epoch
@@ -115,6 +137,8 @@ func (x *search) spent(s *state, m *message) bool {
 		return false
 	case announce:
 		return s.seeking || s.gone || m.epoch != s.epoch || m.generation <= s.generation
+	case word:
+		return s.seeking || s.gone || m.epoch != s.epoch || m.pledge.Serial <= uint32(s.serial)
 	default:
 		return m.boot != s.boots[m.to]
 	}
@@ -192,6 +216,7 @@ func (x *search) greet(s *state, exit uint8) {
 		s.gone = true
 	case w.Verdict == join.Accepted && s.seeking:
 		x.checkStated(s, w)
+		x.seal(s, exit, h)
 		s.epoch++
 		s.seeking, s.generation, s.standby, s.confirmed = false, 0, 0, 0
 		x.join(s, exit, w)

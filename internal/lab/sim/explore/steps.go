@@ -32,6 +32,15 @@ type state struct {
 	requested [maxTakeovers + 2]bool
 	received  [maxTakeovers + 2]uint8
 
+	// The request that may be sent again. Its stream's id is always 1.
+	sentIn    [maxTakeovers + 2]bool // by epoch, until that epoch starts it
+	owed      bool                   // the client has sent it in its present epoch
+	performed bool                   // it has reached its destination
+	serial    uint8                  // of the client's latest word on the pledge
+	pledged   bool
+	from      uint8
+
+	pledges                                      uint8
 	bytes, crashes, takeovers, changes, expiries uint8
 	broken                                       rule
 }
@@ -63,6 +72,9 @@ const (
 	expire
 	leave
 	greet
+	pledge
+	release
+	start
 )
 
 // A step is what led from one state to the next.
@@ -84,6 +96,12 @@ func (x *search) name(s step) string {
 		return fmt.Sprintf("exit %d expires the session", s.exit)
 	case leave:
 		return "the client leaves its epoch"
+	case pledge:
+		return fmt.Sprintf("exit %d makes a pledge", s.exit)
+	case release:
+		return fmt.Sprintf("exit %d asks to be released", s.exit)
+	case start:
+		return fmt.Sprintf("exit %d tries to start the request", s.exit)
 	case greet:
 		return fmt.Sprintf("the client joins exit %d", s.exit)
 	}
@@ -94,6 +112,10 @@ func (x *search) name(s step) string {
 			m.to, m.from, name, m.standby.Epoch, m.standby.Generation, m.standby.Sequence)
 	case open:
 		return fmt.Sprintf("exit %d gets a packet of epoch %d", m.to, m.epoch)
+	case word:
+		return fmt.Sprintf("the client hears %+v", m.pledge)
+	case released:
+		return fmt.Sprintf("exit %d gets the echo of release %d", m.to, m.pledge.Serial)
 	case echo:
 		return fmt.Sprintf("exit %d gets the echo of generation %d", m.to, m.generation)
 	default:
@@ -103,7 +125,8 @@ func (x *search) name(s step) string {
 
 // initial has a client that exit 0 has just accepted. Any exit would do.
 func (x *search) initial() state {
-	s := state{epoch: 1}
+	s := state{epoch: 1, owed: x.limits.Pledges > 0}
+	s.sentIn[1] = s.owed
 	for i := range s.ledgers {
 		s.ledgers[i] = ledgerID(x.ledgers.add(standby.NewLedger(join.SessionID{})))
 	}
@@ -138,6 +161,9 @@ func (x *search) steps(s state, visit func(step, state)) {
 		}
 		if primary && int(s.expiries) < x.limits.Expiries {
 			try(step{action: expire, exit: e}, func(s *state) { x.expire(s, e) })
+		}
+		if primary && x.limits.Pledges > 0 {
+			x.pledgeSteps(&s, e, try)
 		}
 		if !s.gone && s.seeking != (e == s.primary) {
 			try(step{action: greet, exit: e}, func(s *state) { x.greet(s, e) })

@@ -30,6 +30,8 @@ const (
 	open                 // to an exit: a join's first packet, which holds the epoch's request
 	echo                 // to an exit
 	announce             // to the client
+	word                 // to the client: a pledge, or its release
+	released             // to an exit
 )
 
 // A message is anything in the network. Exits are numbered from 0.
@@ -39,6 +41,7 @@ type message struct {
 	boot              uint8 // of the exit that holds the join's keys
 	epoch, generation uint8
 	standby           standby.Message
+	pledge            join.Pledge
 	ticket            join.Ticket
 }
 
