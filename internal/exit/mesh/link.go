@@ -62,7 +62,13 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn) (_ *link, err error) {
 	}
 	theirs, ok := parseGreeting(body)
 	_, id := fleet.PeerOf(conn.ConnectionState())
-	if kind != frameGreeting || !ok || id == m.cfg.Self.ID || m.cfg.Retired(id) {
+	if kind == frameGreeting && len(body) > 0 && body[0] != version {
+		m.warnOfVersion.Do(func() {
+			m.cfg.Log.Warn("cannot link to an exit that runs another release; upgrade both", "exit", id, "its_version", body[0], "version", version)
+		})
+	}
+	card, _ := m.cfg.Identity.Authority.VerifyCertificate(theirs.card, fleet.RoleExit)
+	if kind != frameGreeting || !ok || card.ID != id || id == m.cfg.Self.ID || m.cfg.Retired(id) {
 		return nil, errors.New("unacceptable greeting")
 	}
 	l.peer, l.card = standby.Peer{ID: id, Zone: theirs.zone, Boot: theirs.boot}, theirs.card

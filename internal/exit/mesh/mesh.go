@@ -23,10 +23,13 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 )
 
@@ -45,6 +48,7 @@ type Config struct {
 	Addr     netip.AddrPort
 	Self     standby.Self
 	Log      *slog.Logger
+	Shares   *share.Registry // may be nil
 	// Retired is asked of each peer at every heartbeat.
 	Retired func(exit uint16) bool
 	// Received gets each link's messages in order. It must not keep m.
@@ -82,10 +86,13 @@ type Mesh struct {
 	// view is replaced under mu and never modified.
 	view atomic.Pointer[view]
 
-	gone sync.Map // by id, whether an exit refused the last connection
+	handshakes    *share.Table[netip.Prefix, net.Conn]
+	warnOfVersion rate.Sometimes
+	gone          sync.Map // by id, whether an exit refused the last connection
 
 	mu      sync.Mutex
 	serial  uint64
+	zones   map[uint16]string // as the authority signed them
 	dialled map[netip.AddrPort]dialler
 }
 
@@ -106,6 +113,9 @@ func Listen(cfg Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for other exits: %w", err)
 	}
 	m := &Mesh{cfg: cfg, listener: listener, changed: make(chan struct{}, 1), dialled: map[netip.AddrPort]dialler{}}
+	m.handshakes = share.NewTable[netip.Prefix, net.Conn]("handshakes with exits", maxHandshakes)
+	cfg.Shares.Add(m.handshakes)
+	m.warnOfVersion.Interval = time.Minute
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.status.Store(new(Status))
 	m.view.Store(&view{links: map[uint16]*link{}})
@@ -154,14 +164,16 @@ func (m *Mesh) Send(to uint16, msg *standby.Message) {
 // SetExits names the network's exits, so that those with lower ids are dialled
 // and the others watched.
 func (m *Mesh) SetExits(exits []*fleet.Exit) {
-	wanted := map[netip.AddrPort]uint16{}
+	wanted, zones := map[netip.AddrPort]uint16{}, map[uint16]string{}
 	for _, e := range exits {
+		zones[e.ID] = e.Zone
 		if e.ID != m.cfg.Self.ID {
 			wanted[e.Addr] = e.ID
 		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.zones = zones
 	for addr, d := range m.dialled {
 		if wanted[addr] != d.exit {
 			d.stop()
@@ -208,22 +220,19 @@ func (m *Mesh) connected(ctx context.Context, exit uint16, conn net.Conn) {
 
 func (m *Mesh) accept() {
 	config := m.cfg.Identity.ServerTLS(fleet.RoleExit)
-	handshakes := make(chan struct{}, maxHandshakes)
 	for m.ctx.Err() == nil {
 		conn, err := m.listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // closed, or out of descriptors
 			continue
 		}
-		select {
-		case handshakes <- struct{}{}:
-		default:
-			conn.Close()
-			continue
+		from := share.Source(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+		if victim, evicted := m.handshakes.Add(from, conn); evicted {
+			victim.Close()
 		}
 		m.wg.Go(func() {
 			l, err := m.greet(m.ctx, tls.Server(&waitingConn{Conn: conn}, config))
-			<-handshakes
+			m.handshakes.Remove(conn)
 			if err == nil {
 				m.serve(m.ctx, l)
 			}
@@ -266,6 +275,9 @@ func (m *Mesh) update(change func(map[uint16]*link)) {
 	change(v.links)
 	for _, l := range v.links {
 		p := l.peer
+		if zone, ok := m.zones[p.ID]; ok {
+			p.Zone = zone // or a made-up one would draw every copy
+		}
 		p.Draining = l.status.Load().Draining
 		v.peers = append(v.peers, p)
 	}

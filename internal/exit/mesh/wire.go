@@ -20,7 +20,7 @@ const (
 )
 
 const (
-	version     = 1
+	version     = 2
 	frameHeader = 1 + 4
 	maxFrame    = 1 << 20
 )
