@@ -32,6 +32,7 @@ func (p host) Conditions(now Time) joiner.Conditions {
 }
 
 func (p host) Send(on CarrierID, m carrier.Message) { p.send(p.link(on), m) }
+func (p host) Ping(now Time, on CarrierID)          { p.ping(now, p.link(on)) }
 func (p host) Due(now, at Time) bool                { return p.due(now, at) }
 func (p host) Replan()                              { p.dirty = true }
 func (p host) Settled() bool                        { return !p.dirty }

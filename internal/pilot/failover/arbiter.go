@@ -22,12 +22,21 @@ const (
 	// many pongs before a word from it would be near one in ten thousand. It must
 	// coincide with a break between the exits to do any harm.
 	leastPongs = 14
+	// leastPongsIfDied will do if its port is closed too. Only a firewall that
+	// refuses connections between the exits could then make the verdict wrong.
+	leastPongsIfDied = 6
 
 	// How long the primary is given, by what other exits say of it. If none
 	// answers, it is left only once relays cannot reach it or its standby.
-	waitIfStandbySaysDead = 700 * time.Millisecond
+	waitIfStandbySaysDead = 400 * time.Millisecond
 	waitIfOthersSayGone   = 3 * time.Second
 	waitIfAlive           = 40 * time.Second
+	// One that is alive, but that no relay reaches, is left once leastNewRelays
+	// more have been dialled in vain, or if they cannot be, after waitIfUnreachable.
+	waitIfUnreachable = 10 * time.Second
+	leastNewRelays    = 2
+	// tellingTime is how long a silence lasts before the primary counts as slow.
+	tellingTime = 700 * time.Millisecond
 
 	// waitIfLastHope is for a silent exit that may hold all that is left of the
 	// session. A pause looks like a loss of power, and only time tells them apart.
@@ -62,7 +71,10 @@ type arbiter struct {
 	died        bool // the testimony is that its port is closed
 	fromStandby bool // the standby has answered, so other exits are not believed
 	unreached   bool // some relay has said that it cannot reach the primary
-	gone        bool // all keep saying so, and of the standby too
+	unreachable bool // all keep saying so
+	gone        bool // and of the standby too
+	newRelays   int  // of those, how many were dialled during the silence
+	warned      bool // the standby has sent notice that it has lost the primary
 	willing     int  // how many answers in a row have come from a standby with CPU to spare
 }
 
@@ -88,7 +100,7 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 }
 
 // telling reports whether relays have answered so much that loss cannot explain a silence.
-func (r reading) telling() bool { return r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead }
+func (r reading) telling() bool { return r.pongs >= leastPongs && r.time >= tellingTime }
 
 // A ruling is what to do about the silence.
 type ruling struct {
@@ -102,24 +114,33 @@ type ruling struct {
 // rule decides, given how much relays have answered since the primary was last
 // heard, whether a user may be waiting, and whether the primary last said that it was swamped.
 func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
+	if a.testimony == standbySaysDead && (a.unreached || !swamped || a.died) {
+		convinced := r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead || a.died && r.pongs >= leastPongsIfDied
+		return ruling{askStandby: true, takeOver: convinced}
+	}
 	telling := r.telling()
-	if !a.unreached && (swamped || telling && a.testimony != standbySaysDead) {
-		return a.ruleSlow(r, inUse, swamped)
+	if !a.unreached && (swamped || telling) {
+		slow := a.ruleSlow(r, inUse, swamped)
+		slow.askStandby = slow.askStandby || a.warned && !a.fromStandby
+		return slow
 	}
 	wait, redial := waitIfLastHope, r.time >= redialIfNobodyKnows
 	switch a.testimony {
-	case standbySaysDead:
-		wait, redial = waitIfStandbySaysDead, false
 	case othersSayDead:
 		if redial = false; a.died {
 			wait = waitIfOthersSayGone
 		}
 	case saidAlive:
 		wait, redial = waitIfAlive, r.time >= redialIfAlive
+		if a.unreachable && a.fromStandby {
+			if wait = waitIfUnreachable; a.newRelays >= leastNewRelays {
+				wait = redialIfAlive
+			}
+		}
 	}
 	ask := inUse || a.unreached
 	return ruling{
-		askStandby:     ask && r.time >= askAfter,
+		askStandby:     ask && r.time >= askAfter || a.warned,
 		askOthers:      r.time >= witnessAfter && !a.fromStandby,
 		tryOtherRelays: redial,
 		takeOver:       (a.testimony != nobodyKnows || a.gone) && r.time >= wait && telling,

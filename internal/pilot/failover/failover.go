@@ -41,6 +41,9 @@ type Host interface {
 	// CheckCarriers asks for a round trip on every carrier, whose paths may not tell for long.
 	CheckCarriers(now Time)
 
+	// Ping asks a relay for a pong at once.
+	Ping(now Time, on joiner.CarrierID)
+
 	// Welcomed tells of a round trip that began at j.Started.
 	Welcomed(now Time, j *joiner.Join, w *join.Welcome)
 	// Received tells of an authentic session packet.
@@ -135,7 +138,8 @@ func (m *Manager) Review(now Time) {
 	was := m.troubled
 	m.troubled = false
 	for _, s := range m.sessions {
-		if is := !s.Core.Delivering() && s.leaveBy == 0; is != s.Troubled {
+		s.reviewNotice(now)
+		if is := (!s.Core.Delivering() || s.accused(now)) && s.leaveBy == 0; is != s.Troubled {
 			s.Troubled, s.Changed, s.missed = is, now, false
 			s.reopenCase(now)
 		}
@@ -158,7 +162,12 @@ func (m *Manager) Plan(now Time) {
 func (m *Manager) Wake(now Time) { m.woke = now }
 
 // HandleStray takes a packet from an exit that belongs to no join.
-func (m *Manager) HandleStray(now Time, exit uint16, _ []byte) { m.abandoned.heard(now, m, exit) }
+func (m *Manager) HandleStray(now Time, exit uint16, packet []byte) {
+	m.abandoned.heard(now, m, exit)
+	for _, s := range m.sessions {
+		s.handleNotice(now, exit, packet)
+	}
+}
 
 // Troubled reports whether some session has no path that delivers.
 func (m *Manager) Troubled() bool { return m.troubled }
@@ -181,6 +190,7 @@ func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
 	}
 	s := m.Lead()
 	s.streams++
+	s.use(now)
 	return s.Core.Open(now, destination), nil
 }
 
@@ -191,6 +201,7 @@ func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 	}
 	for _, s := range slices.Backward(m.sessions) {
 		if s.search == nil && s.leaveBy == 0 {
+			s.use(now)
 			return s.Core.SendDatagram(now, flow, b)
 		}
 	}

@@ -16,6 +16,9 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 		Epoch: s.epoch, Generation: s.generation, Primary: s.exit, Standby: s.standby, Ticket: s.ticket,
 		Lapsed: s.lapsed && intent != join.Ask, FirstStream: uint64(s.firstStream),
 	}
+	if intent == join.Ask {
+		h.FirstStream = uint64(s.Core.NextStream()) // the answer may be an offer of the next epoch
+	}
 	if s.search != nil {
 		h.FinalsFrom = s.search.candidate(exit).finalsFrom()
 	}
@@ -29,7 +32,7 @@ func (s owner) PathEnding(j *joiner.Join) { s.m.host.PathEnding(j) }
 func (s owner) KeysLost() { s.opened = s.m.answers.reading }
 
 func (s owner) HandlePacket(now Time, p joiner.Packet) {
-	if s.heard = now; s.waiting {
+	if s.heard = now; s.waiting || s.notice.at > 0 {
 		s.m.host.Replan()
 	}
 	s.m.host.Received(now, p.Join.Carrier, len(p.Plain)+join.Overhead)
@@ -48,7 +51,7 @@ func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	case s.search != nil:
 		s.handleSearchAnswer(now, j, w, keys)
 	case j.Intent == join.Ask:
-		s.handleTestimony(now, j, w)
+		s.handleTestimony(now, j, w, keys)
 	default:
 		s.handleResumeAnswer(now, j, w, keys)
 	}
@@ -115,6 +118,12 @@ func (s *Session) handleNote(now Time, kind session.NoteKind, body []byte) {
 	case join.NoteStandby:
 		if n, err := join.ParseStandby(body); err == nil {
 			s.handleStandby(now, n)
+		}
+	case join.NotePledge:
+		if n, err := join.ParsePledge(body); err == nil && n.Serial > s.pledge.Serial {
+			if s.pledge = n; !n.Made {
+				s.Core.SetNote(now, join.NoteReleased, join.Number(uint64(n.Serial)))
+			}
 		}
 	case join.NoteDrain:
 		if n, err := join.ParseDrain(body); err == nil && !s.draining && s.m.stopped == "" {

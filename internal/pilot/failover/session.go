@@ -35,6 +35,7 @@ type Session struct {
 	generation     uint32
 	standby        uint16
 	standbyMissing bool
+	pledge         join.Pledge
 
 	entered   Time // when this epoch began
 	heard     Time // the primary's last authentic word
@@ -43,6 +44,7 @@ type Session struct {
 	missed bool // it has been in use since Changed, so a user may be waiting however idle it now looks
 	absence
 	silence
+	notice notice
 
 	draining bool
 	leaveBy  Time // set once it has said goodbye
@@ -80,7 +82,7 @@ func (s *Session) begin(first []uint16) {
 	s.key = join.NewKey(sha256.Sum256(binary.LittleEndian.AppendUint64(secret, s.m.rng.Uint64())))
 	s.id = s.key.Session()
 	s.proof = s.m.dir.Prove(s.id)
-	s.epoch, s.generation, s.ticket, s.absence = 0, 0, join.Ticket{}, absence{}
+	s.epoch, s.generation, s.ticket, s.absence, s.notice = 0, 0, join.Ticket{}, absence{}, notice{}
 	s.beginSearch(join.Start, first...)
 }
 
@@ -99,8 +101,13 @@ func (s *Session) TakeOver(now Time) {
 	s.Detach(now)
 	if s.generation == 0 {
 		s.beginSearch(join.Takeover) // a copy may exist that was not yet announced
-	} else {
-		s.beginSearch(join.Takeover, s.standby)
+		return
+	}
+	s.beginSearch(join.Takeover, s.standby)
+	if o := s.offer; o.join != nil && s.of == s.heard && now < o.join.Started+offerLife && o.join.FirstStream == s.firstStream {
+		s.search.asked = []*candidate{{exit: s.standby}}
+		o.join.Intent = join.Takeover
+		s.handleSearchAnswer(now, o.join, o.welcome, o.keys)
 	}
 }
 
@@ -110,12 +117,15 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	name := report.SessionStarted
 	if s.search.intent == join.Takeover {
 		name = report.Failover
+		if s.pledge.Made && w.Untouched > 0 {
+			s.Core.Recall(session.StreamID(max(s.pledge.From, w.Untouched)))
+		}
 		s.Core.Restart(now, session.ReasonFailover, finals)
 	}
 	s.search, s.exit, s.ticket, s.noIPv6 = nil, j.Exit, w.Ticket, !w.IPv6
 	s.epoch, s.entered = s.epoch+1, now
-	s.generation, s.standby, s.standbyMissing = 0, 0, false
-	s.heard, s.notBefore = now, 0
+	s.generation, s.standby, s.standbyMissing, s.pledge = 0, 0, false, join.Pledge{}
+	s.heard, s.notBefore, s.notice = now, 0, notice{}
 	s.reopenCase(now)
 	s.m.refusal, s.m.expired = "", false
 
@@ -149,7 +159,7 @@ func (s *Session) plan(now Time) {
 	}
 	ease := s.currentEase(now)
 	s.Core.Ease(ease)
-	s.Repeat(now, joiner.Pace{Ease: ease, AllAsked: s.TurnedAway()})
+	s.Repeat(now, joiner.Pace{Ease: ease, Racing: s.racing(now), AllAsked: s.TurnedAway()})
 	s.planWaiting(now)
 }
 

@@ -21,15 +21,38 @@ type silence struct {
 	ease        time.Duration // as last ruled
 	standbyGone bool          // some exit has said that the standby's process has died
 
+	offer offer
+	// outrun is when a round trip to the primary should have ended, had it begun
+	// with the ping whose pong completed the evidence. It is zero until then.
+	outrun      Time
+	lastCarrier joiner.CarrierID // the newest when the silence began
+
 	unreachedOn []joiner.CarrierID // whose relays have said that they cannot reach the primary
 	// Until these times, some relay's word stands that it cannot reach that exit.
 	noPrimary, noStandby Time
+}
+
+// offerLife is well within the time for which an exit keeps an offer.
+const offerLife = 5 * time.Second
+
+// An offer is the standby's acceptance of a question as a takeover.
+type offer struct {
+	join    *joiner.Join // nil if there is none
+	welcome join.Welcome
+	keys    *join.Keys
 }
 
 func (s *Session) evidence() reading { return s.m.answers.since(s.opened) }
 
 func (s *Session) reopenCase(now Time) {
 	s.silence = silence{of: s.heard, opened: s.m.answers.reading}
+	for _, c := range s.m.host.Carriers(now) {
+		s.lastCarrier = max(s.lastCarrier, c.ID)
+	}
+	s.dropQuestions(now)
+}
+
+func (s *Session) dropQuestions(now Time) {
 	s.Drop(now, func(j *joiner.Join) bool { return j.Intent == join.Ask })
 }
 
@@ -37,10 +60,12 @@ func (s *Session) planSilence(now Time) {
 	if s.of != s.heard {
 		s.reopenCase(now)
 	}
-	s.gone = s.exitsGone(now)
+	s.warned = s.accused(now)
+	s.weighRelays(now)
+	s.planRace(now)
 	s.missed = s.missed || !s.Core.Idle()
 	r := s.rule(s.evidence(), s.missed, s.Core.Swamped())
-	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver {
+	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver && s.hadItsChance(now) {
 		s.TakeOver(now)
 		return
 	}
@@ -62,8 +87,14 @@ func (s *Session) planSilence(now Time) {
 	}
 }
 
-func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome) {
-	if w.Verdict == join.Answer {
+func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
+	if j.Exit == s.standby {
+		s.offer = offer{}
+		if keys != nil {
+			s.offer = offer{j, w, keys}
+		}
+	}
+	if w.Verdict == join.Answer || w.Verdict == join.Accepted {
 		s.hear(s.generation > 0 && j.Exit == s.standby, w)
 		if s.standbyGone = w.StandbyGone; s.ease > 0 && s.willing > 0 {
 			s.Core.Probe(now)
@@ -73,14 +104,36 @@ func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome) {
 	s.nextAsk = now + s.m.host.RepeatAfter(now, joiner.AskEvery+min(s.evidence().time/4, time.Second))
 }
 
-// exitsGone reports whether no relay reaches the primary, and relays are saying
-// just now that they reach neither it nor the standby. A starved exit would be
-// heard by some of them, some of the time.
-func (s *Session) exitsGone(now Time) bool {
+// weighRelays sums up what relays say of the exits. It takes all of them to call
+// the primary unreachable, since a starved exit is heard by some, some of the time.
+func (s *Session) weighRelays(now Time) {
 	reaches := func(c joiner.Carrier) bool {
 		return c.Alive && c.Confirmed && !c.Paused && !slices.Contains(s.unreachedOn, c.ID)
 	}
-	return now < s.noPrimary && (s.generation == 0 || now < s.noStandby) && !slices.ContainsFunc(s.m.host.Carriers(now), reaches)
+	s.unreachable = now < s.noPrimary && !slices.ContainsFunc(s.m.host.Carriers(now), reaches)
+	s.gone = s.unreachable && (s.generation == 0 || now < s.noStandby)
+	s.newRelays = 0
+	for _, id := range s.unreachedOn {
+		if id > s.lastCarrier {
+			s.newRelays++
+		}
+	}
+}
+
+// hadItsChance reports whether the primary has had the time to answer the
+// probes that went with the evidence. It is further away than the relays are.
+func (s *Session) hadItsChance(now Time) bool {
+	if s.outrun == 0 {
+		rtt := s.Core.Stats().RTT
+		nearest := rtt
+		for _, c := range s.m.host.Carriers(now) {
+			if c.RTT > 0 {
+				nearest = min(nearest, c.RTT)
+			}
+		}
+		s.outrun = now + min(rtt-nearest, time.Second)
+	}
+	return s.m.host.Due(now, s.outrun)
 }
 
 // witnesses returns the exits to ask beside the standby: the two best ranked,

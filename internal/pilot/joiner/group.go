@@ -137,7 +137,7 @@ func (g *Group) begin(now Time, c Carrier, exit uint16, intent join.Intent) {
 	}
 	g.lastPath++
 	s, slot := g.table.freeSlot(c.ID)
-	j := &Join{Group: g, Carrier: c.ID, Exit: exit, Intent: intent, Path: g.lastPath, Started: now, slot: slot}
+	j := &Join{Group: g, Carrier: c.ID, Exit: exit, Intent: intent, Path: g.lastPath, Started: now, FirstStream: session.StreamID(h.FirstStream), slot: slot}
 	h.Intent, h.Path, h.Ordered, h.Urgent = intent, uint32(j.Path), c.Kind == carrier.TLS, g.Troubled
 	var err error
 	if intent == Inquiry {
@@ -155,7 +155,7 @@ func (g *Group) AddPath(now Time, j *Join, keys *join.Keys) {
 	net := g.table.net
 	carriers, s := net.Carriers(now), g.table.slotsOf(j.Carrier)
 	i := slices.IndexFunc(carriers, func(c Carrier) bool { return c.ID == j.Carrier })
-	if i < 0 || s == nil {
+	if i < 0 || s == nil || slices.ContainsFunc(s.joins, func(o *Join) bool { return o.slot == j.slot }) {
 		return
 	}
 	c := carriers[i]

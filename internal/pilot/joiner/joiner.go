@@ -64,14 +64,15 @@ type Network interface {
 
 // A Join is first a handshake and then, if the exit accepts it, a path of a core.
 type Join struct {
-	Group   *Group
-	Carrier CarrierID
-	Exit    uint16
-	Intent  join.Intent
-	Path    session.PathID
-	Started Time
-	Keys    *join.Keys        // nil until it is a path
-	State   session.PathState // as the core last reported
+	Group       *Group
+	Carrier     CarrierID
+	Exit        uint16
+	Intent      join.Intent
+	Path        session.PathID
+	Started     Time
+	FirstStream session.StreamID  // as its Hello said
+	Keys        *join.Keys        // nil until it is a path
+	State       session.PathState // as the core last reported
 
 	slot      join.Slot
 	hello     *join.Initiator // nil once answered

@@ -10,8 +10,11 @@ import (
 const (
 	// helloCopies gets a join through 30% loss each way at the first try seven times in eight.
 	helloCopies = 3
-	denseHello  = 135 * time.Millisecond
-	sparseHello = time.Second
+	// A question that a user waits for is sent racingHellos times, racingHello apart.
+	// Copies that came together would find the exit busy with the first, and get one answer.
+	racingHellos, racingHello = 6, 30 * time.Millisecond
+	denseHello                = 135 * time.Millisecond
+	sparseHello               = time.Second
 	// longHello is when Hellos thin out even on a carrier that answers pings.
 	longHello = 8 * time.Second
 	// patience is how long a join may stay unanswered while others deliver.
@@ -62,6 +65,7 @@ func (j *Join) mayBeUnlucky(now Time, c Carrier) bool {
 // A Pace says how far the exits should be spared.
 type Pace struct {
 	Ease     time.Duration // the least gap between questions to an exit that is slow, or zero
+	Racing   bool          // a user waits for the answer to a question
 	AllAsked bool          // the exits are down or full, and every client is asking
 }
 
@@ -114,6 +118,8 @@ func (j *Join) schedule(now Time, c Carrier, net Conditions, pace Pace) (copies 
 	}
 	copies, wait = 1, denseHello
 	switch first, spent := j.hellos == 0, g.table.budget.exhausted(now); {
+	case pace.Racing && j.Intent == join.Ask && j.hellos < racingHellos && c.Kind == carrier.QUIC && !spent:
+		wait = racingHello
 	case !first && (g.Troubled || spent) && j.mayBeUnlucky(now, c) && net.Lossy:
 		j.heeded++
 		wait, ease = max(wait, c.RTT*7/4), 0
