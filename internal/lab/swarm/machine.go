@@ -202,7 +202,13 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { r.Traces = m.observe(ctx); return nil })
 	for i, s := range m.plan.Steps {
-		if s.Kind == KillExit && slices.Contains(m.plan.ExitHosts, m.host) {
+		if s.Kind == Abuse && m.host == m.plan.ExitHosts[0] {
+			tasks.Go(func() (err error) {
+				r.Shares, err = m.abuse(ctx, s)
+				return err
+			})
+		}
+		if s.stopsExit() && slices.Contains(m.plan.ExitHosts, m.host) {
 			tasks.Go(func() error { return m.kill(ctx, i) })
 		}
 		for _, n := range m.plan.starved(s) {
@@ -249,12 +255,26 @@ func (m *Machine) kill(ctx context.Context, step int) error {
 	if !m.has(n) || !m.clock.sleepUntil(ctx, s.At) {
 		return nil
 	}
+	if s.Kind == PauseExit {
+		return m.pause(ctx, n, s.At+s.For)
+	}
 	p := m.release(n.Name)
 	p.Kill()
 	if !p.expected || !m.clock.sleepUntil(ctx, s.At+s.For) {
 		return nil
 	}
 	return m.startNode(n)
+}
+
+func (m *Machine) pause(ctx context.Context, n Node, until time.Duration) error {
+	m.mu.Lock()
+	p := m.processes[n.Name]
+	m.mu.Unlock()
+	if err := runFor(p, 0); err != nil {
+		return err
+	}
+	m.clock.sleepUntil(ctx, until)
+	return resume(p)
 }
 
 func (m *Machine) restart(ctx context.Context, t turn) error {

@@ -99,7 +99,7 @@ func (b *noticeBoard) keep(ctx context.Context) error {
 }
 
 func (s Step) hasVictims() bool {
-	return s.Kind == BurnRandom || s.Kind == BurnBusiest || s.Kind == KillExit
+	return s.Kind == BurnRandom || s.Kind == BurnBusiest || s.stopsExit()
 }
 
 func (b *noticeBoard) survey(ctx context.Context) (exits, relays []operator.NodeState) {
@@ -133,7 +133,7 @@ func (b *noticeBoard) choose(ctx context.Context, step int) (names []string) {
 	exits, nodes := b.survey(ctx)
 	n := shareOf(len(nodes), burnShare)
 	kind := b.plan.Steps[step].Kind
-	if kind == KillExit {
+	if b.plan.Steps[step].stopsExit() {
 		nodes, n = exits, 1
 	}
 	if kind == BurnRandom {

@@ -38,6 +38,9 @@ type Result struct {
 	// Working names the relays that some subscriber dialled and could use.
 	Working map[string]bool `json:"working"`
 
+	// Shares is what the exits said of their shared tables under abuse.
+	Shares []string `json:"shares,omitempty"`
+
 	Traces   []*Trace      `json:"traces,omitempty"`
 	Checked  *check.Report `json:"checked,omitempty"`
 	Failures []string      `json:"failures,omitempty"` // of the run itself
@@ -136,6 +139,7 @@ func (r *Result) add(o *Result) {
 	r.Penalties += o.Penalties
 	r.Dials.add(o.Dials)
 	maps.Copy(r.Working, o.Working)
+	r.Shares = append(r.Shares, o.Shares...)
 	r.Traces = append(r.Traces, o.Traces...)
 	r.Failures = append(r.Failures, o.Failures...)
 	if r.Checked == nil {

@@ -31,6 +31,8 @@ const (
 	BurnRandom  StepKind = "burn random relays"
 	BurnBusiest StepKind = "burn the busiest relays"
 	KillExit    StepKind = "kill the busiest exit"
+	PauseExit   StepKind = "pause the busiest exit"
+	Abuse       StepKind = "let two accounts, a relay and a stranger take all they can"
 	Blackout    StepKind = "black out"
 	// Vanish is a blackout of sessions that are all downloading.
 	Vanish        StepKind = "black out downloads"
@@ -70,6 +72,12 @@ var scenarios = map[string]scenario{
 				p.watched(KillExit, second+min(killDelay, p.Watch/2)),
 			}
 		}},
+	"kill": {"kill the busiest exit, and nothing else",
+		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(KillExit, at)} }},
+	"pause": {"pause the busiest exit, which to others is like a loss of power",
+		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(PauseExit, at)} }},
+	"abuse": {"accounts replay Hellos and hoard streams, a relay invents carriers, and a stranger holds every port",
+		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(Abuse, at)} }},
 	"blackout": {"cut off 60% of the subscribers for 280 s", outage(Blackout, 0.6, 280*time.Second)},
 	"vanish":   {"ten of every eleven sessions download, and are cut off for 290 s", outage(Vanish, vanishShare, 290*time.Second)},
 	"expire":   {"the same for 320 s, so that they expire", outage(Vanish, vanishShare, 320*time.Second)},
@@ -177,6 +185,9 @@ func (p *Plan) cutsOff(s Step, subscriber netip.Addr) bool {
 }
 
 func (s Step) window() window { return window{s.At, s.Until} }
+
+// stopsExit reports whether s kills or pauses one.
+func (s Step) stopsExit() bool { return s.Kind == KillExit || s.Kind == PauseExit }
 
 // dark reports whether s is a blackout of either kind.
 func (s Step) dark() bool { return s.Kind == Blackout || s.Kind == Vanish }

@@ -79,7 +79,7 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return Untouched
 	}
 	status := v.client.Status()
-	if s.Kind == KillExit {
+	if s.stopsExit() {
 		if status.Exit == v.worker.plan.id(victims[0]) {
 			return LostExit
 		}
@@ -119,6 +119,8 @@ func (w *worker) inflict(ctx context.Context, s Step, victims []Node) (err error
 		err = w.scaleRates(squeezeShare)
 	case Relieve:
 		err = w.scaleRates(1)
+	case PauseExit:
+		w.recordAbsence(history.Pause, victims[0], window{s.At, s.At + s.For})
 	case KillExit:
 		w.recordAbsence(history.Kill, victims[0], window{s.At, s.At + s.For})
 	}

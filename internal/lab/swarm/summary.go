@@ -67,6 +67,9 @@ func (s Summary) Table(out io.Writer) error {
 		fmt.Fprintf(w, "\n== %.0f s: %v\n", step.At.Seconds(), step)
 		s.writeGroups(w, s.Groups[i])
 		s.writeNodes(w, step.window())
+		if step.Kind == Abuse {
+			fmt.Fprintln(w, strings.Join(s.Shares, "\n"))
+		}
 	}
 	fmt.Fprintln(w)
 	if err := w.Flush(); err != nil || s.Checked == nil {
