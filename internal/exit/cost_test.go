@@ -86,8 +86,7 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 	x.stop()
 	x.wg.Wait()
 	x.sessions.eachLive(func(s *live) {
-		x.bell.Stop(&s.alarm)
-		s.armed, s.bulk = 0, false
+		x.loop.Stop(&s.task)
 		fallIdle(x.now(), clients[s.id], s.core)
 	})
 	clear(clients)

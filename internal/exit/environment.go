@@ -2,13 +2,12 @@ package exit
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/trunk"
@@ -28,8 +27,8 @@ type Environment struct {
 
 // The exit's time, which starts before it does.
 type (
-	Clock = alarm.Clock
-	Timer = alarm.Timer
+	Clock = loop.Clock
+	Timer = loop.Timer
 )
 
 // Fleet is the operator's records, as a gossip member has them.
@@ -57,6 +56,7 @@ type Egress interface {
 
 // A Connection is as an [egress.TCP].
 type Connection interface {
+	Serve(now session.Time) (next session.Time)
 	Readable()
 	Writable()
 	Abort(session.Reason) bool
@@ -65,8 +65,8 @@ type Connection interface {
 
 // An Association is as an [egress.Flow].
 type Association interface {
-	Send(to dest.Addr, p []byte)
-	LastUsed() time.Time
+	Serve(now session.Time) (next session.Time)
+	Send(now session.Time, to dest.Addr, p []byte)
 	Close()
 }
 
@@ -80,11 +80,6 @@ type Outbox interface {
 	AddPlain(to trunk.Route, keys trunk.Sealer, number uint64, plaintext []byte)
 	Send()
 }
-
-type systemClock struct{ origin time.Time }
-
-func (c systemClock) Now() session.Time                       { return time.Since(c.origin) }
-func (systemClock) AfterFunc(d time.Duration, f func()) Timer { return time.AfterFunc(d, f) }
 
 // systemRandom has no state of its own, so a Rand made of it may be shared.
 type systemRandom struct{}

@@ -2,11 +2,12 @@
 // each client, connects its streams and flows to their destinations, and keeps
 // copies for other exits.
 //
-// It has no goroutine for a session or a carrier. Whichever goroutine brings a
-// session some input (a trunk reader, its alarm, a destination's socket, a link
-// to another exit) takes the session's one mutex, and sends what results.
+// It has no goroutine for a session, a carrier or a stream. A [loop.Loop] reads
+// the trunks and gives each session that has work a turn, in which it serves its
+// sockets and sends (turn.go). Whoever brings a session input, be it the loop or a
+// link to another exit, takes the session's one mutex and asks for such a turn.
 //
-// Locks are taken in this order: a binding's or a turnstile, an entry's, then any other.
+// Locks are taken in this order: a binding's, an entry's, then any other.
 package exit
 
 import (
@@ -19,14 +20,13 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/share"
@@ -54,7 +54,7 @@ type Exit struct {
 	env    Environment
 	random *rand.Rand
 
-	bell     *alarm.Bell
+	loop     *loop.Loop
 	memory   *memory
 	sessions sessionTable
 	bindings bindingTable
@@ -63,7 +63,8 @@ type Exit struct {
 	advisor  advisor
 	stats    stats
 	shares   share.Registry
-	batches  chan Outbox // those that nobody is filling or sending
+	senders  []sender    // by worker
+	spares   chan Outbox // for packets outside a turn
 
 	// Packets may come before all of these are set, and wait for started.
 	egress  *egress.Egress
@@ -89,7 +90,11 @@ func Start(cfg Config) (*Exit, error) {
 	if node.Memory < nodefile.MinMemory {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", nodefile.MinMemory>>20)
 	}
-	x := newExit(cfg, Environment{Clock: systemClock{time.Now()}, Random: systemRandom{}})
+	x := newExit(cfg, Environment{Clock: loop.SystemClock(), Random: systemRandom{}}, runtime.GOMAXPROCS(0))
+	var err error
+	if x.loop, err = loop.Start(x.loopConfig()); err != nil {
+		return nil, err
+	}
 	if err := x.listen(); err != nil {
 		x.stop()
 		close(x.started)
@@ -110,7 +115,7 @@ func Start(cfg Config) (*Exit, error) {
 	return x, nil
 }
 
-func newExit(cfg Config, env Environment) *Exit {
+func newExit(cfg Config, env Environment, workers int) *Exit {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
@@ -119,10 +124,9 @@ func newExit(cfg Config, env Environment) *Exit {
 		cfg: cfg, node: node, log: cfg.Log, env: env, random: random,
 		self:    standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: random.Uint64() | 1},
 		key:     join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
-		bell:    alarm.New(env.Clock, ringers()),
 		memory:  newMemory(node.Memory),
 		hellos:  newHelloQueue(),
-		batches: make(chan Outbox, 2*runtime.GOMAXPROCS(0)),
+		senders: make([]sender, workers), spares: make(chan Outbox, workers),
 		started: make(chan struct{}), retired: make(chan struct{}),
 	}
 	x.sessions.memory = x.memory
@@ -130,9 +134,9 @@ func newExit(cfg Config, env Environment) *Exit {
 	return x
 }
 
-// ringers leaves some cores to the trunks and the destinations, so that a
-// request is still read at once when downloads could use them all.
-func ringers() int { return max(2, runtime.GOMAXPROCS(0)*5/8) }
+func (x *Exit) loopConfig() loop.Config {
+	return loop.Config{Clock: x.env.Clock, Workers: len(x.senders), Tick: tick, Flush: x.flushSender}
+}
 
 func (x *Exit) listen() (err error) {
 	node := x.node
@@ -142,7 +146,7 @@ func (x *Exit) listen() (err error) {
 	x.egress = egress.New(egress.Config{
 		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
 		Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
-		Descriptors: int(x.memory.descriptorLimit), PortFile: filepath.Join(x.cfg.StateDir, "udp-ports"),
+		Sockets: x.loop.Sockets(), Descriptors: int(x.memory.descriptorLimit), PortFile: filepath.Join(x.cfg.StateDir, "udp-ports"),
 		Watching: func(n int) { x.memory.watched.Add(int64(n)) },
 		Shares:   &x.shares, Log: x.log,
 	})
@@ -162,14 +166,15 @@ func (x *Exit) listen() (err error) {
 	x.env.Mesh = x.mesh
 	x.trunks, err = trunk.Listen(trunk.ListenConfig{
 		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired,
-		Notice: x.onBulletin, Relabelled: x.onRelabelled,
+		Notice: x.onBulletin, Relabelled: x.onRelabelled, Loop: x.loop,
 	}, receiver{x})
 	if err != nil {
 		return err
 	}
 	x.env.Notify = x.trunks.Notify
-	for range cap(x.batches) {
-		x.batches <- &trunkOutbox{listener: x.trunks}
+	for i := range x.senders {
+		x.senders[i].out = &trunkOutbox{listener: x.trunks}
+		x.spares <- &trunkOutbox{listener: x.trunks}
 	}
 	health := func() error { return errors.Join(x.Health(), x.fleet.Saved()) }
 	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: health, Shares: &x.shares}, x.report)
@@ -192,6 +197,7 @@ func (x *Exit) Close() {
 			x.mesh.Close()
 		}
 		x.sessions.eachLive(func(s *live) { s.teardown() })
+		x.loop.Close()
 		if x.egress != nil {
 			x.egress.Close()
 		}

@@ -13,10 +13,10 @@ import (
 
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	frames "larchway.example/larchway/internal/session/wire"
 )
@@ -247,20 +247,18 @@ func TestSessionLimits(t *testing.T) {
 	r.wire(x).greet(first.hello, join.Accepted)
 }
 
-// strain has a crowd of x's alarms ring late until the test ends.
+// strain gives x's loop more work than it can do, until the test ends.
 func strain(t *testing.T, x *Exit) {
-	alarms := make([]alarm.Alarm, 500)
-	for i := range alarms {
-		alarms[i].Ring = func() {}
-	}
-	go func() {
-		for ctxtime.Sleep(t.Context(), 5*time.Millisecond) {
-			past := x.now() - 50*time.Millisecond
-			for i := range alarms {
-				x.bell.Set(&alarms[i], past, past, false)
+	for range 20 * len(x.senders) {
+		task := new(loop.Task)
+		task.Run = func(loop.Turn) (session.Time, loop.Class) {
+			if !ctxtime.Sleep(t.Context(), time.Millisecond) {
+				return session.Never, loop.Urgent
 			}
+			return 0, loop.Urgent
 		}
-	}()
+		x.loop.Wake(task, loop.Urgent)
+	}
 	eventually(t, "the strain to show", x.strained)
 }
 

@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"cmp"
 	"time"
 
 	"larchway.example/larchway/internal/dest"
@@ -21,11 +22,14 @@ const (
 // A flow ties one of the client's UDP associations to its sockets.
 type flow struct {
 	Association
-	session *live
-	id      session.FlowID
+	socket
+	id session.FlowID
+	// usedAt is when the client last sent on it. Replies do not count, or a
+	// stranger could keep it open.
+	usedAt session.Time
 }
 
-func (s *live) onDatagram(id session.FlowID, p []byte) {
+func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 	to, payload, err := dest.Decode(p)
 	if err != nil || s.told.revoked {
 		return
@@ -37,14 +41,15 @@ func (s *live) onDatagram(id session.FlowID, p []byte) {
 		}
 	}
 	s.exit.stats.bytesUp.Add(uint64(len(payload)))
-	f.Send(to, payload)
+	f.usedAt = now
+	f.Send(now, to, payload)
 }
 
 func (s *live) openFlow(id session.FlowID) *flow {
 	if len(s.flows) >= maxFlows {
 		var stalest *flow
 		for _, f := range s.flows {
-			if stalest == nil || f.LastUsed().Before(stalest.LastUsed()) {
+			if stalest == nil || cmp.Or(cmp.Compare(f.usedAt, stalest.usedAt), cmp.Compare(f.id, stalest.id)) < 0 {
 				stalest = f
 			}
 		}
@@ -53,7 +58,8 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	if !s.exit.memory.admitsSocket(len(s.flows)) {
 		return nil
 	}
-	f := &flow{session: s, id: id}
+	f := &flow{socket: socket{session: s, due: session.Never}, id: id}
+	f.serve = f.serveUDP
 	if f.Association = s.exit.env.Egress.NewFlow(f); s.flows == nil {
 		s.flows = map[session.FlowID]*flow{}
 	}
@@ -69,6 +75,8 @@ func (s *live) closeFlow(id session.FlowID) {
 		return
 	}
 	f.Close()
+	f.Association = nil
+	f.Repay(f.borrowed)
 	if delete(s.flows, id); len(s.flows) == 0 {
 		s.flows = nil
 	}
@@ -76,9 +84,16 @@ func (s *live) closeFlow(id session.FlowID) {
 	s.exit.stats.flows.Add(-1)
 }
 
-func (s *live) closeIdleFlows() {
+func (f *flow) serveUDP(now session.Time) session.Time {
+	if f.Association == nil {
+		return session.Never
+	}
+	return f.Serve(now)
+}
+
+func (s *live) closeIdleFlows(now session.Time) {
 	for id, f := range s.flows {
-		if time.Since(f.LastUsed()) > flowIdle {
+		if now-f.usedAt > flowIdle {
 			s.closeFlow(id)
 		}
 	}
@@ -106,7 +121,7 @@ func (f *flow) charge(n int32) {
 }
 
 func (f *flow) Deliver(p []byte) {
-	f.session.do(func(now session.Time) {
+	f.session.within(func(now session.Time) {
 		if f.session.core.SendDatagram(now, f.id, p) == nil {
 			f.session.exit.stats.bytesDown.Add(uint64(len(p)))
 		}

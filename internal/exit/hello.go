@@ -80,7 +80,7 @@ func (x *Exit) answerHellos() {
 		case h := <-deferred:
 			x.answer(h, x.now()-h.opened > maxDeferral)
 		}
-		if x.bell.Rest() > 0 {
+		if x.loop.Rest() > 0 {
 			runtime.Gosched() // sessions that are running are waiting for the core too
 		}
 	}

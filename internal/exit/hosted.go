@@ -3,6 +3,7 @@ package exit
 import (
 	"time"
 
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/trunk"
@@ -15,9 +16,11 @@ type Hosted struct{ x *Exit }
 
 // Host starts an exit in env, which sends its packets to out.
 func Host(cfg Config, env Environment, out Outbox) Hosted {
-	h := Hosted{newExit(cfg, env)}
+	h := Hosted{newExit(cfg, env, 1)}
+	h.x.loop = loop.Host(h.x.loopConfig())
 	h.x.sessions.ordered = true
-	h.x.batches <- out
+	h.x.senders[0].out = out
+	h.x.spares <- out
 	close(h.x.started)
 	h.every(publishEvery, h.x.publish)
 	h.every(sweepEvery, h.x.sweep)
@@ -39,6 +42,7 @@ func (h Hosted) Self() standby.Self { return h.x.self }
 
 // Received is as a trunk.Handler's.
 func (h Hosted) Received(batch []trunk.Packet) {
+	defer h.x.loop.RunReady()
 	receiver{h.x}.Received(batch)
 	for q := h.x.hellos; len(q.unread) > 0; {
 		h.x.read(<-q.unread)

@@ -14,8 +14,8 @@ import (
 // a pool that only slows its borrowers down. What is left is for the collector
 // to work in, and for the process itself.
 const (
-	floorShare = 0.70
-	loanShare  = 0.18
+	floorShare = 0.76
+	loanShare  = 0.16
 	// fixedCost covers the program, the trunks' sockets and the queue of Hellos.
 	fixedCost = 64 << 20
 
@@ -29,6 +29,8 @@ const (
 // As floors run out, those who ask for most are refused first. Each of these is
 // the pressure at which one kind of request stops being granted.
 const (
+	narrowPressure      = 0.50 // for an idle stream to stay wide
+	widePressure        = 0.65 // for a stream to widen without a loan
 	manySocketsPressure = 0.70 // from a session that has manySockets
 	newSessionPressure  = 0.90
 	someSocketsPressure = 0.96 // from a session that has someSockets
@@ -89,6 +91,14 @@ func (m *memory) admitsSocket(has int) bool {
 	default:
 		return p < fullPressure
 	}
+}
+
+// widens reports whether the floors pay for one of a session's streams to be wide.
+func (m *memory) widens(has int) bool {
+	if has >= manySockets {
+		return m.pressure() < narrowPressure
+	}
+	return m.pressure() < widePressure
 }
 
 // chargeSockets accounts for n more sockets, or fewer if n is negative.

@@ -13,8 +13,7 @@ import (
 // receiver takes what the trunks deliver.
 type receiver struct{ *Exit }
 
-// Received handles each run of packets for one join under one lock, and so
-// answers it with one receipt.
+// Received handles each run of packets for one join under one lock.
 func (x receiver) Received(batch []trunk.Packet) {
 	if <-x.started; x.ctx.Err() != nil {
 		return
@@ -159,21 +158,9 @@ func (x *Exit) commit(now session.Time, e *entry, o *offer) *live {
 
 // send sends one packet that belongs to no session.
 func (x *Exit) send(to trunk.Route, packet []byte) {
-	batch := x.beginBatch()
-	batch.Add(to, packet)
-	x.sendBatch(batch)
-}
-
-// beginBatch waits for one of a few turns. A batch holds nearly half a megabyte
-// of buffers, and on an overloaded machine thousands of sessions would each be
-// part-way through one. The caller must take no lock before sendBatch.
-func (x *Exit) beginBatch() Outbox {
-	batch := <-x.batches
-	batch.Begin()
-	return batch
-}
-
-func (x *Exit) sendBatch(batch Outbox) {
-	batch.Send()
-	x.batches <- batch
+	out := <-x.spares
+	out.Begin()
+	out.Add(to, packet)
+	out.Send()
+	x.spares <- out
 }

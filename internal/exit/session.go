@@ -2,12 +2,11 @@ package exit
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
-	"larchway.example/larchway/internal/exit/alarm"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 )
@@ -24,17 +23,15 @@ type live struct {
 	paths   []*binding
 	streams map[session.StreamID]*stream
 	flows   map[session.FlowID]*flow
-	// sockets counts TCP and UDP sockets. Flows change it without the mutex.
+	// sockets counts TCP and UDP sockets. Look-ups change it without the mutex.
 	sockets atomic.Int32
 	dials   egress.Dials
 
-	// turnstile is held by a stream's goroutine around the mutex. A trunk's reader,
-	// which serves everybody, then never queues behind hundreds of them.
-	turnstile sync.Mutex
-
-	alarm alarm.Alarm
-	armed session.Time // when it rings, or Never
-	bulk  bool         // it may ring late
+	task      loop.Task
+	turnAt    session.Time // of the turn that is running, or zero
+	timeout   session.Time // the core's next
+	woken     wokenSockets
+	socketsAt session.Time // no socket is due before
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
@@ -47,13 +44,13 @@ type live struct {
 func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
 	s := &live{
-		entry: e, exit: x, account: o.account, opened: now, armed: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
+		entry: e, exit: x, account: o.account, opened: now, socketsAt: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
 		}),
 	}
-	s.alarm.Ring = s.onAlarm
+	s.task.Run = s.run
 	e.live = s
 	x.accounts.add(s)
 	x.memory.floors.Add(sessionCost)
@@ -68,7 +65,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 
 func (s *live) over() bool { return s.live != s }
 
-// do runs f under the session's mutex and then sends what results. It reports
+// do runs f under the session's mutex and has what results sent. It reports
 // false, and does nothing, if the session is over.
 func (s *live) do(f func(now session.Time)) bool {
 	s.mu.Lock()
@@ -82,17 +79,8 @@ func (s *live) do(f func(now session.Time)) bool {
 	return true
 }
 
-// peek is do for an f that only reads.
-func (s *live) peek(f func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.over() {
-		f()
-	}
-}
-
 // expireIfDue runs before any input, because after a pause the input may come
-// before the alarm rings.
+// before the timer.
 func (e *entry) expireIfDue(now session.Time) {
 	switch s := e.live; {
 	case s == nil:
@@ -103,14 +91,6 @@ func (e *entry) expireIfDue(now session.Time) {
 	}
 }
 
-func (s *live) onAlarm() {
-	s.do(func(now session.Time) {
-		s.noteWait(now)
-		s.armed = session.Never
-		s.core.HandleTimeout(now)
-	})
-}
-
 // handlePacket reports whether the session goes on.
 func (s *live) handlePacket(now session.Time, path session.PathID, number uint64, p []byte) bool {
 	if err := s.core.HandlePacket(now, path, number, p); err != nil {
@@ -119,29 +99,6 @@ func (s *live) handlePacket(now session.Time, path session.PathID, number uint64
 		s.end(now, standby.Closed)
 	}
 	return !s.over()
-}
-
-// flush follows every input.
-func (s *live) flush(now session.Time) {
-	if s.over() {
-		return
-	}
-	s.followDeparture(now)
-	s.followStrain(now)
-	s.handleEvents(now)
-	if s.inLine(now) {
-		return
-	}
-	for again := true; again; again = s.handleEvents(now) {
-		s.replicate(now)
-		s.transmit(now)
-	}
-	// An alarm that rings early costs less than moving it for every packet.
-	next, bulk := min(s.core.NextTimeout(), s.ledger.Expiry(), s.closeAt, s.leaving.next), s.core.OnlyBulk()
-	if next < s.armed || s.bulk && !bulk {
-		s.armed, s.bulk = next, bulk
-		s.exit.bell.Set(&s.alarm, now, next, bulk)
-	}
 }
 
 // handleEvents reports whether there were any.
@@ -158,7 +115,7 @@ func (s *live) handleEvents(now session.Time) (some bool) {
 				st.handle(now, e.Kind)
 			}
 		case session.Datagram:
-			s.onDatagram(e.Flow, e.Data)
+			s.onDatagram(now, e.Flow, e.Data)
 		case session.FlowClosed:
 			s.closeFlow(e.Flow)
 		case session.NoteReceived:
@@ -166,35 +123,6 @@ func (s *live) handleEvents(now session.Time) (some bool) {
 		}
 	}
 	return some
-}
-
-var packetBuffers = sync.Pool{New: func() any { return new([session.MaxPacket]byte) }}
-
-// transmit sends before the mutex is released, so packets leave in the order
-// of their numbers and are not taken for lost.
-func (s *live) transmit(now session.Time) {
-	buf := packetBuffers.Get().(*[session.MaxPacket]byte)
-	defer packetBuffers.Put(buf)
-	var (
-		batch Outbox
-		n     uint64
-	)
-	plaintext := buf[:]
-	for p, ok := s.core.PollPacket(now, plaintext); ok; p, ok = s.core.PollPacket(now, plaintext) {
-		b := s.binding(p.Path)
-		if b == nil {
-			continue
-		}
-		if n++; n == 1 {
-			batch = s.exit.beginBatch()
-		}
-		batch.AddPlain(b.route, b.keys, p.Number, plaintext[:p.Len])
-		plaintext = batch.Buffer()
-	}
-	if n > 0 {
-		s.exit.sendBatch(batch)
-		s.exit.stats.packetsOut.Add(n)
-	}
 }
 
 func (s *live) binding(path session.PathID) *binding {
@@ -240,7 +168,7 @@ func (s *live) teardown() {
 	for len(s.paths) > 0 {
 		s.dropPath(s.paths[0].path)
 	}
-	s.exit.bell.Stop(&s.alarm)
+	s.exit.loop.Stop(&s.task)
 	s.core.Close()
 	s.live = nil
 	s.exit.accounts.remove(s)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -13,7 +14,7 @@ import (
 // tells them to wait.
 
 const (
-	// strainedRest takes about half a second of late alarms to reach.
+	// strainedRest takes about half a second of late turns to reach.
 	strainedRest = 20 * time.Millisecond
 	// turnLateness is more than the longest that a receipt is put off on purpose.
 	turnLateness = 25 * time.Millisecond
@@ -33,7 +34,7 @@ const (
 type swamp struct{ to, nextShed atomic.Int64 }
 
 // strained reports that the cores have been behind for longer than a hiccup.
-func (x *Exit) strained() bool { return x.bell.Rest() >= strainedRest }
+func (x *Exit) strained() bool { return x.loop.Rest() >= strainedRest }
 
 // hasCPU reports whether other exits should send sessions here. If none has, each
 // keeps its own. A swamped exit may catch up for a moment, which does not count.
@@ -45,17 +46,10 @@ func (x *Exit) hasCPU() bool {
 // swamped reports that resting bulk is not enough, and even urgent work has to wait.
 func (x *Exit) swamped(now session.Time) bool { return int64(now) < x.swamp.to.Load() }
 
-// inLine reports whether the session's alarm is long overdue, so that it has a
-// place in the queue. It then takes input, which is cheap, and answers all of it
-// in its turn.
-func (s *live) inLine(now session.Time) bool {
-	return s.armed < now-turnLateness && (!s.bulk || s.core.OnlyBulk())
-}
-
 // noteWait begins the session's turn.
-func (s *live) noteWait(now session.Time) {
+func (s *live) noteWait(now session.Time, t loop.Turn) {
 	x := s.exit
-	if s.bulk || !s.inLine(now) || !x.strained() {
+	if t.Class == loop.Bulk || t.Waited <= turnLateness || !x.strained() {
 		return
 	}
 	if x.swamp.to.Swap(int64(now+swampedMemory)) <= int64(now) {
@@ -81,7 +75,7 @@ func (s *live) shed(now session.Time) {
 // followStrain has the session do less while the exit is short of CPU. What a
 // swamped exit misses was dropped at its own socket, so copies would not help.
 func (s *live) followStrain(now session.Time) {
-	s.core.RestBulk(s.exit.bell.Rest())
+	s.core.RestBulk(s.exit.loop.Rest())
 	var ease time.Duration
 	if s.exit.swamped(now) {
 		ease = swampedEase

@@ -14,8 +14,13 @@ import (
 )
 
 const (
-	// streamCost is what the core may hold for a stream before it borrows.
-	streamCost = 2 * session.StreamFloor
+	// narrowSend and narrowReceive are what the core may hold for a narrow stream
+	// before it borrows. A wide one has session.StreamFloor each way.
+	narrowSend, narrowReceive = 4 << 10, 8 << 10
+	// streamCost is a stream's part of the floors beside its socket, and
+	// wideCost what it adds while that is wide.
+	streamCost = narrowSend + narrowReceive + 1<<10
+	wideCost   = 2*session.StreamFloor - narrowSend - narrowReceive + egress.WideCost
 	// refusedCost is for a stream that is reset at once, and so never holds a
 	// byte. It passes no admission, so at streamCost it could use up the floors.
 	refusedCost = 1 << 10
@@ -23,17 +28,26 @@ const (
 
 var errStreamOver = errors.New("the stream is over")
 
+// A width says who pays for a stream's wideCost.
+type width uint8
+
+const (
+	narrow width = iota // nobody
+	byFloors
+	byLoan
+)
+
 // A stream ties one of the core's streams to its destination. The session's
 // mutex guards it.
 type stream struct {
-	session *live
-	core    *session.Stream
-	cost    int64 // of the floors
+	socket
+	core *session.Stream
+	cost int64 // of the floors
 
 	// tcp is nil once the socket is closed and its last word is recorded.
-	tcp      Connection
-	last     egress.Delivery
-	borrowed int // for kernel buffers
+	tcp   Connection
+	last  egress.Delivery
+	width width
 
 	written uint64       // to the core
 	movedAt session.Time // of the last byte either way
@@ -42,7 +56,8 @@ type stream struct {
 
 func (s *live) openStream(now session.Time, core *session.Stream) {
 	x := s.exit
-	st := &stream{session: s, core: core, cost: refusedCost}
+	st := &stream{socket: socket{session: s, due: session.Never}, core: core, cost: refusedCost}
+	st.serve = st.serveTCP
 	if core.User = st; s.streams == nil {
 		s.streams = map[session.StreamID]*stream{}
 	}
@@ -62,6 +77,7 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		st.reset(now, session.ReasonBusy, nothing)
 	default:
 		st.cost = streamCost
+		core.SetFloors(narrowSend, narrowReceive)
 		s.sockets.Add(1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
 		x.stats.streams.Add(1)
@@ -85,16 +101,27 @@ func (st *stream) handle(now session.Time, event session.EventKind) {
 	case st.tcp == nil:
 	case event == session.StreamReadable:
 		st.tcp.Readable()
+		st.Wake()
 	case event == session.StreamWritable:
 		st.tcp.Writable()
+		st.wake(st.session.class())
 	}
+}
+
+func (st *stream) serveTCP(now session.Time) session.Time {
+	if st.tcp == nil {
+		return session.Never
+	}
+	return st.tcp.Serve(now)
 }
 
 // abort resets the destination, and then the client's end.
 func (st *stream) abort(now session.Time, reason session.Reason) {
 	if st.tcp == nil {
 		st.core.Reset(now, reason, st.last.Bytes, st.last.Exact)
-	} else if !st.tcp.Abort(reason) {
+	} else if st.tcp.Abort(reason) {
+		st.Wake()
+	} else {
 		st.reset(now, reason, st.tcp.Cut()) // it was ending anyway, perhaps cleanly
 	}
 }
@@ -121,23 +148,16 @@ func (st *stream) closeSocket() {
 	s := st.session
 	st.tcp.Cut()
 	st.tcp = nil
-	st.repay(st.borrowed)
+	st.Repay(st.borrowed)
 	s.sockets.Add(-1)
 	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
 	s.exit.stats.streams.Add(-1)
 }
 
-func (st *stream) repay(n int) {
-	if n > 0 {
-		st.borrowed -= n
-		st.session.core.Repay(n)
-		st.session.exit.memory.kernel.Add(-int64(n))
-	}
-}
-
 func (st *stream) free() {
 	s := st.session
 	st.closeSocket()
+	st.unwiden()
 	st.core.User = nil
 	if delete(s.streams, st.core.ID()); len(s.streams) == 0 {
 		s.streams = nil // a map never shrinks
@@ -158,13 +178,11 @@ func (st *stream) paused(now session.Time) bool {
 	return !st.asked && st.core.Readable() == 0 && confirmed >= st.written && now-st.movedAt >= pauseLength
 }
 
-// The rest implements egress.Tunnel, for the socket's goroutines.
+// The rest implements egress.Tunnel.
 
 // do runs f unless the socket's last word has already been recorded.
 func (st *stream) do(f func(now session.Time)) {
-	st.session.turnstile.Lock()
-	defer st.session.turnstile.Unlock()
-	st.session.do(func(now session.Time) {
+	st.session.within(func(now session.Time) {
 		if st.tcp != nil {
 			f(now)
 		}
@@ -193,12 +211,7 @@ func (st *stream) Write(p []byte) error {
 
 func (st *stream) CloseWrite() { st.do(st.core.CloseWrite) }
 
-func (st *stream) Buffered() (n int) {
-	st.session.turnstile.Lock()
-	defer st.session.turnstile.Unlock()
-	st.session.peek(func() { n = st.core.Readable() })
-	return n
-}
+func (st *stream) Buffered() int { return st.core.Readable() }
 
 func (st *stream) Read(p []byte) (n int, err error) {
 	err = errStreamOver
@@ -211,17 +224,47 @@ func (st *stream) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-func (st *stream) Borrow(n int) (ok bool) {
-	st.do(func(session.Time) {
-		if ok = st.session.core.Borrow(n); ok {
-			st.borrowed += n
-			st.session.exit.memory.kernel.Add(int64(n))
-		}
-	})
-	return ok
+// Widen charges the floors while they are ample, and after that the session's loan.
+func (st *stream) Widen() bool {
+	s, m := st.session, st.session.exit.memory
+	switch {
+	case m.widens(len(s.streams)):
+		st.width = byFloors
+		m.floors.Add(wideCost)
+	case s.core.Borrow(wideCost):
+		st.width = byLoan
+	default:
+		return false
+	}
+	m.kernel.Add(egress.WideKernelCost)
+	st.core.SetFloors(session.StreamFloor, session.StreamFloor)
+	return true
 }
 
-func (st *stream) Repay(n int) { st.do(func(session.Time) { st.repay(n) }) }
+// Narrow lets an idle stream stay wide while nobody is short.
+func (st *stream) Narrow() bool {
+	confirmed, _ := st.core.Confirmed()
+	if confirmed < st.written || st.width == byFloors && st.session.exit.memory.pressure() < narrowPressure {
+		return false
+	}
+	st.core.SetFloors(narrowSend, narrowReceive)
+	st.unwiden()
+	return true
+}
+
+func (st *stream) unwiden() {
+	m := st.session.exit.memory
+	switch st.width {
+	case narrow:
+		return
+	case byFloors:
+		m.floors.Add(-wideCost)
+	case byLoan:
+		st.session.core.Repay(wideCost)
+	}
+	m.kernel.Add(-egress.WideKernelCost)
+	st.width = narrow
+}
 
 func (st *stream) Progress(d egress.Delivery) { st.do(func(session.Time) { st.record(d) }) }
 

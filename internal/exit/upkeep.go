@@ -36,6 +36,9 @@ func (x *Exit) watchFleet() {
 		var addrs []netip.Addr
 		for _, p := range x.fleet.Peers() {
 			exits, addrs = append(exits, &p.Exit), append(addrs, p.Addr.Addr())
+			if p.Addr.Addr() == x.node.Addr().Addr() && p.ID != x.node.ID {
+				x.egress.ShareAddress(x.node.ID, p.ID)
+			}
 		}
 		x.egress.SetExits(addrs)
 		x.mesh.SetExits(exits)
@@ -105,7 +108,7 @@ func (x *Exit) sweep() {
 		now := x.now()
 		switch s := e.live; {
 		case s != nil:
-			s.closeIdleFlows()
+			s.closeIdleFlows(now)
 			if s.checkAccount(now); s.told.revoked {
 				s.flush(now)
 			}

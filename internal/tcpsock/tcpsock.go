@@ -23,14 +23,25 @@ import (
 // ErrReset is returned in place of an EOF that no FIN caused.
 var ErrReset = errors.New("connection reset by peer")
 
-// Conn is a TCP connection that ends in RST unless Close is called. One
-// goroutine may read, one may write, and any may call the other methods.
-type Conn struct {
-	// Conn is embedded as an interface to hide ReadFrom and WriteTo, through
-	// which io.Copy would bypass the counters.
-	net.Conn
-	tcp *net.TCPConn
-	raw syscall.RawConn
+// A Socket is as a [net.TCPConn], though its calls need not block.
+type Socket interface {
+	io.ReadWriteCloser
+	CloseWrite() error
+	SetLinger(sec int) error
+	SetReadBuffer(n int) error
+	SetWriteBuffer(n int) error
+}
+
+// A Controller lends a socket's descriptor, as a [syscall.RawConn] does.
+type Controller interface {
+	Control(f func(fd uintptr)) error
+}
+
+// A Stream is a TCP connection that ends in RST unless Close is called. It is
+// as safe for concurrent use as its Socket.
+type Stream struct {
+	tcp     Socket
+	control Controller
 
 	ackedAtStart uint64 // the kernel counts the SYN of a dialled socket
 	read         atomic.Uint64
@@ -39,27 +50,49 @@ type Conn struct {
 	writeFailed  atomic.Bool
 }
 
-// Wrap takes over tcp, which must not have been read or written yet.
+// NewStream takes over tcp, which must not have been read or written yet.
 // On error tcp is closed.
-func Wrap(tcp *net.TCPConn) (*Conn, error) {
-	c := &Conn{Conn: tcp, tcp: tcp}
-	if err := c.init(); err != nil {
+func NewStream(tcp Socket, control Controller) (*Stream, error) {
+	c := &Stream{tcp: tcp, control: control}
+	k, err := c.kernelState()
+	if err = errors.Join(err, tcp.SetLinger(0)); err != nil {
 		tcp.Close()
 		return nil, err
 	}
+	c.ackedAtStart = k.acked
 	return c, nil
 }
 
-func (c *Conn) init() (err error) {
-	if c.raw, err = c.tcp.SyscallConn(); err != nil {
-		return err
+// Conn is a Stream whose calls block. One goroutine may read, one may write, and
+// any may call the other methods.
+type Conn struct {
+	*Stream
+	addressed
+	raw syscall.RawConn
+}
+
+// addressed is the rest of a [net.Conn]. It lacks ReadFrom and WriteTo, through
+// which io.Copy would bypass the counters.
+type addressed interface {
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+	SetDeadline(time.Time) error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// Wrap is NewStream for a connection of the standard library's.
+func Wrap(tcp *net.TCPConn) (*Conn, error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		tcp.Close()
+		return nil, err
 	}
-	if err := c.tcp.SetLinger(0); err != nil {
-		return err
+	stream, err := NewStream(tcp, raw)
+	if err != nil {
+		return nil, err
 	}
-	k, err := c.kernelState()
-	c.ackedAtStart = k.acked
-	return err
+	return &Conn{stream, tcp, raw}, nil
 }
 
 // state is the kernel's view of a connection. Both counts include a FIN.
@@ -69,7 +102,7 @@ type state struct {
 }
 
 // Read returns io.EOF only if the peer sent a FIN.
-func (c *Conn) Read(p []byte) (int, error) {
+func (c *Stream) Read(p []byte) (int, error) {
 	n, err := c.tcp.Read(p)
 	read := c.read.Add(uint64(n))
 	if errors.Is(err, io.EOF) {
@@ -80,8 +113,8 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Write implements net.Conn.
-func (c *Conn) Write(p []byte) (int, error) {
+// Write implements io.Writer.
+func (c *Stream) Write(p []byte) (int, error) {
 	n, err := c.tcp.Write(p)
 	c.written.Add(uint64(n))
 	if errors.Is(err, syscall.ECONNRESET) {
@@ -91,10 +124,10 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 // Written returns how many bytes finished calls to Write gave to the kernel.
-func (c *Conn) Written() uint64 { return c.written.Load() }
+func (c *Stream) Written() uint64 { return c.written.Load() }
 
 // CloseWrite sends a FIN after the queued bytes. No Write may be in progress.
-func (c *Conn) CloseWrite() error {
+func (c *Stream) CloseWrite() error {
 	c.writeClosed.Store(true)
 	return c.tcp.CloseWrite()
 }
@@ -108,7 +141,7 @@ type Progress struct {
 
 // Progress asks the kernel. It goes on working after the peer has reset the
 // connection, and fails only after Close or Abort.
-func (c *Conn) Progress() (Progress, error) {
+func (c *Stream) Progress() (Progress, error) {
 	k, err := c.kernelState()
 	if err != nil {
 		return Progress{}, err
@@ -141,16 +174,16 @@ func (c *Conn) Drain(ctx context.Context) Progress {
 }
 
 // Abort closes the connection with a RST at once. Queued bytes are lost.
-func (c *Conn) Abort() error { return c.tcp.Close() }
+func (c *Stream) Abort() error { return c.tcp.Close() }
 
 // Close ends the connection cleanly: the kernel sends what is queued, then a FIN.
-func (c *Conn) Close() error {
+func (c *Stream) Close() error {
 	return errors.Join(c.tcp.SetLinger(-1), c.tcp.Close())
 }
 
 // SetReadBuffer fixes the kernel's receive buffer, which stops it growing by
 // itself. Linux reserves twice n, and caps n at net.core.rmem_max.
-func (c *Conn) SetReadBuffer(n int) error { return c.tcp.SetReadBuffer(n) }
+func (c *Stream) SetReadBuffer(n int) error { return c.tcp.SetReadBuffer(n) }
 
 // SetWriteBuffer is SetReadBuffer for sending; the cap is net.core.wmem_max.
-func (c *Conn) SetWriteBuffer(n int) error { return c.tcp.SetWriteBuffer(n) }
+func (c *Stream) SetWriteBuffer(n int) error { return c.tcp.SetWriteBuffer(n) }

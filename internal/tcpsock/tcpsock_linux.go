@@ -10,8 +10,8 @@ import (
 // Exact reports whether Progress comes from the peer's acknowledgements.
 const Exact = true
 
-func (c *Conn) kernelState() (k state, err error) {
-	if cerr := c.raw.Control(func(fd uintptr) { k, err = stateOf(fd) }); cerr != nil {
+func (c *Stream) kernelState() (k state, err error) {
+	if cerr := c.control.Control(func(fd uintptr) { k, err = stateOf(fd) }); cerr != nil {
 		return state{}, cerr
 	}
 	return k, err

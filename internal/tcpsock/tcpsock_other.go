@@ -11,7 +11,7 @@ import (
 // On this system a byte counts as acknowledged once the kernel has taken it.
 const Exact = false
 
-func (c *Conn) kernelState() (state, error) {
+func (c *Stream) kernelState() (state, error) {
 	k := state{acked: c.Written(), closed: c.writeFailed.Load()}
 	if c.writeClosed.Load() && !k.closed {
 		k.acked++

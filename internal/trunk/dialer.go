@@ -11,6 +11,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -36,6 +37,8 @@ type DialConfig struct {
 	Label func(*carrier.Envelope) uint32
 	// Notice, if set, gets what an exit's Notify sent. It must not keep the notice.
 	Notice func(exit uint16, about carrier.ID, notice []byte)
+	// Loop, if set, reads the sockets, and so calls Received and Notice.
+	Loop *loop.Loop
 	// Changed, if set, is told when a trunk comes up or dies.
 	Changed func(exit uint16, up bool)
 }
@@ -88,6 +91,9 @@ func (d *Dialer) socketLocked(source netip.Addr) (*udpio.Conn, error) {
 		addr = netip.AddrPortFrom(source, 0).String()
 	}
 	conn, err := udpio.Listen(addr)
+	if err == nil {
+		err = udpio.Join(d.cfg.Loop, conn)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open a socket for trunks: %w", err)
 	}
@@ -148,7 +154,7 @@ func (d *Dialer) Up(exit uint16) bool {
 // It calls down for those whose trunk is not up. They are still sent while
 // there are keys, so that a false alarm loses nothing.
 func (d *Dialer) Forward(batch []carrier.Envelope, down func(*carrier.Envelope)) {
-	links, out := *d.links.Load(), newOutbox()
+	links, out := *d.links.Load(), newOutbox(d.cfg.Loop)
 	var l *link // the latest used, which is usually the next too
 	for i := range batch {
 		e := &batch[i]

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -47,6 +48,8 @@ type ListenConfig struct {
 	// a Handler would. Notice must not keep the notice.
 	Notice     func(relay uint16, notice []byte)
 	Relabelled func(route Route, label uint32)
+	// Loop, if set, reads the sockets, and so makes the calls above and the Handler's.
+	Loop *loop.Loop
 	// Readers is the most goroutines that read at once. Zero suits the machine.
 	Readers int
 }
@@ -81,6 +84,9 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 		cfg.Retired = func(uint16) bool { return false }
 	}
 	conns, err := udpio.ListenGroup(cfg.Addr, cfg.Readers)
+	if err == nil {
+		err = udpio.Join(cfg.Loop, conns...)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("listen for trunks: %w", err)
 	}
@@ -129,7 +135,7 @@ type Batch struct {
 }
 
 // Batch starts a batch, which must end soon with Send.
-func (l *Listener) Batch() Batch { return Batch{*l.current.Load(), newOutbox()} }
+func (l *Listener) Batch() Batch { return Batch{*l.current.Load(), newOutbox(l.cfg.Loop)} }
 
 // Add copies a packet into the batch. It drops the packet and returns false if
 // the relay has no trunk, or the packet is longer than MaxPacket.

@@ -18,7 +18,7 @@ func (l *Listener) Notify(to Route, notice []byte) {
 
 // Notify sends a notice of at most MaxPacket bytes to every exit.
 func (d *Dialer) Notify(notice []byte) {
-	out := newOutbox()
+	out := newOutbox(d.cfg.Loop)
 	for _, l := range *d.links.Load() {
 		if c := l.channel(); c != nil {
 			out.add(c, record{kind: kindNotice, body: notice})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -22,6 +23,9 @@ type outbox struct {
 	sheet *sheet // nil until a slot is needed
 	used  int    // sheet.slots[:used] belong to lanes
 	lanes []lane // at most one for each channel
+
+	// crowded says that the cores have other work, so no pump is worth waking.
+	crowded bool
 
 	scratch [udpio.MaxDatagram]byte
 }
@@ -70,7 +74,12 @@ func (s *sheet) release() {
 	}
 }
 
-func newOutbox() *outbox { return outboxes.Get().(*outbox) }
+// newOutbox borrows an outbox for a node whose loop may be nil.
+func newOutbox(l *loop.Loop) *outbox {
+	o := outboxes.Get().(*outbox)
+	o.crowded = l != nil && l.Crowded()
+	return o
+}
 
 // add queues a record whose body is no longer than MaxPacket.
 func (o *outbox) add(c *channel, r record) {
@@ -143,7 +152,7 @@ func (o *outbox) flush() {
 	if o.sheet == nil {
 		return
 	}
-	for lanes := slices.DeleteFunc(o.lanes, lane.handOver); len(lanes) > 0; {
+	for lanes := slices.DeleteFunc(o.lanes, o.handOver); len(lanes) > 0; {
 		conn := lanes[0].channel.conn
 		batch := conn.Batch()
 		for ; len(lanes) > 0 && lanes[0].channel.conn == conn; lanes = lanes[1:] {
@@ -157,8 +166,8 @@ func (o *outbox) flush() {
 }
 
 // handOver reports whether the channel's pump has taken the lane.
-func (l lane) handOver() bool {
-	if !l.channel.pump.Wants(l.length) {
+func (o *outbox) handOver(l lane) bool {
+	if pump := l.channel.pump; !pump.Wants(l.length) || o.crowded && !pump.Wants(0) {
 		return false
 	}
 	l.sheet.hold()

@@ -65,7 +65,7 @@ func (in *inbox) unpack(n int) []Packet {
 			size = int(binary.NativeEndian.Uint32(e.cmsg.data[:]))
 		}
 		if size > 0 && size <= MaxDatagram && m.Flags&unix.MSG_TRUNC == 0 {
-			for from := e.addr(); len(data) > 0; {
+			for from := e.name.Get(); len(data) > 0; {
 				k := min(size, len(data))
 				in.packets = append(in.packets, Packet{From: from, Data: data[:k:k]})
 				data = data[k:]
@@ -76,64 +76,79 @@ func (in *inbox) unpack(n int) []Packet {
 	return in.packets
 }
 
-func (c *Conn) serve(handle func([]Packet)) error {
-	var (
-		in    *inbox // nil while a client waits
-		n     int
-		errno unix.Errno
-		queue backlog
-	)
-	if c.server {
-		in = newInbox(serverSlots)
+// A reader takes batches from one socket.
+type reader struct {
+	server bool
+	in     *inbox // nil while a client waits
+	queue  backlog
+
+	// The outcome of the last read.
+	packets []Packet
+	more    bool // it may have left some waiting
+	errno   unix.Errno
+}
+
+// read reports whether the socket had anything to say.
+func (r *reader) read(fd uintptr) bool {
+	if r.in == nil && r.server {
+		r.in = newInbox(serverSlots)
+	} else if r.in == nil {
+		r.in = inboxes.Get().(*inbox)
 	}
-	release := func() {
-		if !c.server {
-			inboxes.Put(in)
-			in = nil
-		}
+	var n int
+	if n, r.errno = mmsg(unix.SYS_RECVMMSG, fd, r.in.msgs); r.errno != 0 {
+		n = 0
 	}
-	receive := func(fd uintptr) (done bool) {
-		if in == nil {
-			in = inboxes.Get().(*inbox)
-		}
-		if n, errno = mmsg(unix.SYS_RECVMMSG, fd, in.msgs); errno != 0 {
-			release()
-		}
-		if errno == unix.EAGAIN || errno == 0 && n < serverSlots {
-			resizeBuffer(fd, queue.caughtUp())
-		}
-		return errno != unix.EAGAIN
+	r.packets, r.more = r.in.unpack(n), n == serverSlots || r.errno != 0 && r.errno != unix.EAGAIN
+	if n == serverSlots {
+		resizeBuffer(fd, r.queue.behind(time.Now(), r.packets))
+	} else if !r.more {
+		resizeBuffer(fd, r.queue.caughtUp())
 	}
-	for {
-		if err := c.sys.raw.Read(receive); err != nil {
-			return err
-		}
-		switch errno {
-		case 0:
-			packets := in.unpack(n)
-			if n == serverSlots {
-				c.fallBehind(&queue, packets)
-			}
-			if len(packets) > 0 {
-				handle(packets)
-			}
-			release()
-		case unix.EBADF, unix.EFAULT, unix.EINVAL, unix.ENOSYS, unix.ENOTSOCK, unix.EPERM:
-			return os.NewSyscallError("recvmmsg", errno)
-		default:
-			// An ICMP message, or memory was short for a moment.
-		}
+	if r.errno == unix.EAGAIN {
+		r.release()
+	}
+	return r.errno != unix.EAGAIN
+}
+
+func (r *reader) release() {
+	if !r.server {
+		inboxes.Put(r.in)
+		r.in = nil
 	}
 }
 
-// fallBehind follows a server's read that left datagrams waiting. Such a reader
-// never blocks, so it makes way for whoever has to act on what it has read.
-func (c *Conn) fallBehind(queue *backlog, packets []Packet) {
-	if size := queue.behind(time.Now(), packets); size > 0 {
-		_ = c.sys.raw.Control(func(fd uintptr) { resizeBuffer(fd, size) }) // the next read finds it closed
+// deliver passes on what was read, and returns an error if reading can never work.
+func (r *reader) deliver(handle func([]Packet)) error {
+	if len(r.packets) > 0 {
+		handle(r.packets)
 	}
-	if queue.reads%readsInTurn == 0 {
-		runtime.Gosched()
+	r.release()
+	switch r.errno {
+	case unix.EBADF, unix.EFAULT, unix.EINVAL, unix.ENOSYS, unix.ENOTSOCK, unix.EPERM:
+		return os.NewSyscallError("recvmmsg", r.errno)
+	default: // none, or an ICMP message, or memory was short for a moment
+		return nil
+	}
+}
+
+func (c *Conn) serve(handle func([]Packet)) error {
+	if c.sys.member != nil {
+		return c.sys.member.serve(handle)
+	}
+	r := &reader{server: c.server}
+	for read := r.read; ; {
+		if err := c.sys.raw.Read(read); err != nil {
+			return err
+		}
+		if err := r.deliver(handle); err != nil {
+			return err
+		}
+		// A reader that is behind never blocks, so it makes way for whoever has
+		// to act on what it has read.
+		if r.more && r.queue.reads%readsInTurn == 0 {
+			runtime.Gosched()
+		}
 	}
 }
 

@@ -1,22 +1,22 @@
 package udpio
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
-	"net/netip"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/poll"
 )
 
 type sysConn struct {
-	raw  syscall.RawConn
-	ipv6 bool        // the socket's family, whatever its peers' is
-	gso  atomic.Bool // cleared for good when a device refuses it
+	raw    syscall.RawConn
+	ipv6   bool        // the socket's family, whatever its peers' is
+	gso    atomic.Bool // cleared for good when a device refuses it
+	member *member     // nil unless a loop reads the socket
 }
 
 func (c *Conn) init() (err error) {
@@ -84,7 +84,7 @@ func mmsg(trap, fd uintptr, msgs []mmsghdr) (int, unix.Errno) {
 // An envelope is the memory that one mmsghdr points to, apart from the data.
 type envelope struct {
 	iov  unix.Iovec
-	name unix.RawSockaddrInet6 // or the shorter IPv4 form
+	name poll.Sockaddr
 	cmsg struct {
 		unix.Cmsghdr
 		data [8]byte
@@ -103,45 +103,4 @@ func (e *envelope) attach(m *mmsghdr, data []byte) {
 		Iovlen:  1,
 		Control: (*byte)(unsafe.Pointer(&e.cmsg)),
 	}
-}
-
-func (e *envelope) name4() *unix.RawSockaddrInet4 {
-	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&e.name))
-}
-
-// port is in network byte order, and at the same offset in both families.
-func (e *envelope) port() []byte { return (*[2]byte)(unsafe.Pointer(&e.name.Port))[:] }
-
-func (e *envelope) addr() netip.AddrPort {
-	ip := netip.AddrFrom4(e.name4().Addr)
-	if e.name.Family == unix.AF_INET6 {
-		ip = netip.AddrFrom16(e.name.Addr).Unmap()
-		if e.name.Scope_id != 0 {
-			ip = ip.WithZone(strconv.FormatUint(uint64(e.name.Scope_id), 10))
-		}
-	}
-	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(e.port()))
-}
-
-func (e *envelope) setAddr(to netip.AddrPort, ipv6 bool) {
-	if ip := to.Addr().Unmap(); ip.Is4() && !ipv6 {
-		*e.name4() = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
-	} else {
-		e.name = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: ip.As16(), Scope_id: scope(ip.Zone())}
-	}
-	binary.BigEndian.PutUint16(e.port(), to.Port())
-}
-
-// scope turns an IPv6 zone into an interface index, or 0 if it names none.
-func scope(zone string) uint32 {
-	if zone == "" {
-		return 0
-	}
-	if n, err := strconv.ParseUint(zone, 10, 32); err == nil {
-		return uint32(n)
-	}
-	if ifi, err := net.InterfaceByName(zone); err == nil {
-		return uint32(ifi.Index)
-	}
-	return 0
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"larchway.example/larchway/internal/loop"
 )
 
 type (
@@ -15,6 +17,10 @@ type (
 )
 
 func (c *Conn) init() error { return nil }
+
+func (*Conn) join(*loop.Loop) error { return nil }
+
+func (c *Conn) close() error { return c.udp.Close() }
 
 func (c *Conn) sibling() (*Conn, error) { return nil, errors.ErrUnsupported }
 

@@ -15,6 +15,8 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+
+	"larchway.example/larchway/internal/loop"
 )
 
 // MaxDatagram is the largest payload that this package sends or delivers.
@@ -39,6 +41,7 @@ type Packet struct {
 // together, and the plain read calls cannot part them.
 type Conn struct {
 	udp     *net.UDPConn
+	local   netip.AddrPort
 	server  bool
 	dropped atomic.Uint64
 	sys     sysConn
@@ -49,7 +52,7 @@ type Conn struct {
 func Wrap(udp *net.UDPConn) (*Conn, error) { return wrap(udp, false) }
 
 func wrap(udp *net.UDPConn, server bool) (*Conn, error) {
-	c := &Conn{udp: udp, server: server}
+	c := &Conn{udp: udp, local: Unmap(udp.LocalAddr().(*net.UDPAddr).AddrPort()), server: server}
 	size := clientBuffer
 	if server {
 		size = serverBuffer
@@ -95,10 +98,24 @@ func ListenGroup(addr string, n int) ([]*Conn, error) {
 	return group, nil
 }
 
-// LocalAddr returns the address that the socket is bound to.
-func (c *Conn) LocalAddr() netip.AddrPort {
-	return Unmap(c.udp.LocalAddr().(*net.UDPAddr).AddrPort())
+// Join has servers' sockets read by a loop, unless that is nil or the system does
+// not allow it. Serve's handler then runs as an input task, and must not block.
+// Join must come before any other use, and Serve must have returned before the
+// loop is closed. On error the sockets are closed.
+func Join(l *loop.Loop, conns ...*Conn) (err error) {
+	for i := 0; i < len(conns) && l != nil && err == nil; i++ {
+		err = conns[i].join(l)
+	}
+	if err != nil {
+		for _, c := range conns {
+			c.Close()
+		}
+	}
+	return err
 }
+
+// LocalAddr returns the address that the socket is bound to.
+func (c *Conn) LocalAddr() netip.AddrPort { return c.local }
 
 // Serve passes each batch of arriving datagrams to handle, which may modify
 // them but must not keep them. It returns nil once the socket is closed.
@@ -122,7 +139,7 @@ func (c *Conn) WriteTo(p []byte, to netip.AddrPort) error {
 func (c *Conn) Dropped() uint64 { return c.dropped.Load() }
 
 // Close closes the socket and ends Serve.
-func (c *Conn) Close() error { return c.udp.Close() }
+func (c *Conn) Close() error { return c.close() }
 
 // Unmap rewrites an IPv4-mapped IPv6 address as IPv4, so that equal addresses
 // compare equal.

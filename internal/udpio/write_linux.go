@@ -78,7 +78,7 @@ func (b *Batch) prepare(runs []run) []mmsghdr {
 		r, e, m := &runs[i], &b.sys.envelopes[i], &b.sys.msgs[i]
 		e.attach(m, b.buf[r.start:r.end])
 		if r.to.IsValid() {
-			e.setAddr(r.to, b.conn.sys.ipv6)
+			e.name.Set(r.to, b.conn.sys.ipv6)
 		} else {
 			m.Name, m.Namelen = nil, 0
 		}

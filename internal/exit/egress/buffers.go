@@ -1,19 +1,30 @@
 package egress
 
-import "time"
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session"
+)
 
 // Sizes of a socket's kernel buffers, as the kernel counts them: twice what is
-// asked for.
+// asked for. A connection is wide, with the usual sizes or more, unless the exit is
+// short of memory. Then one that is idle is made narrow, and so is a new one that
+// cannot be paid for. A narrow connection works, slowly, and widens when it can.
 const (
-	receiveFloor = 128 << 10 // Linux's default
-	sendFloor    = 16 << 10
-	maxBuffer    = 8 << 20
+	usualReceive  = 128 << 10 // Linux's default
+	usualSend     = 16 << 10
+	narrowReceive = 16 << 10 // about a first flight of ten segments
+	narrowSend    = 4608     // Linux's least
+	maxBuffer     = 8 << 20
 
-	// TCPKernelCost is the part of TCPCost that lies outside the process.
-	TCPKernelCost = receiveFloor + sendFloor
-	// TCPCost is the memory that a connection takes before it borrows any: both
-	// floors, one write in progress, and its goroutines.
-	TCPCost = TCPKernelCost + sendFloor/2 + 8<<10
+	// TCPKernelCost is the part of TCPCost that lies outside the process: both
+	// buffers, and the socket itself.
+	TCPKernelCost = narrowReceive + narrowSend + 2560
+	// TCPCost is the memory that a narrow connection takes, with a write in progress.
+	TCPCost = TCPKernelCost + narrowSend/2 + 512
+	// WideKernelCost and WideCost are what a wide one adds before it borrows any.
+	WideKernelCost = usualReceive - narrowReceive + usualSend - narrowSend
+	WideCost       = WideKernelCost + (usualSend-narrowSend)/2
 )
 
 const (
@@ -24,32 +35,105 @@ const (
 	shrinkAfter = 5 * time.Second
 )
 
+// buffers holds a connection's kernel buffers to what is paid for.
+type buffers struct {
+	tcp     *TCP
+	wide    bool
+	send    sendBuffer
+	receive receiveBuffer
+	// When bytes last moved either way, and when they last came.
+	usedAt, readAt session.Time
+	tidyAt         session.Time
+}
+
+func (b *buffers) start(now session.Time, t *TCP) {
+	*b = buffers{
+		tcp: t, wide: t.tunnel.Widen(), usedAt: now, tidyAt: now + shrinkAfter,
+		send:    sendBuffer{lender: t.tunnel, sock: t.sock, max: t.egress.maxSend},
+		receive: receiveBuffer{lender: t.tunnel, sock: t.sock},
+	}
+	if b.wide {
+		b.send.resize(usualSend)
+	} else {
+		b.narrow()
+	}
+}
+
+func (b *buffers) narrow() {
+	b.wide, b.tidyAt = false, session.Never
+	b.send.resize(narrowSend)
+	b.receive.pin(narrowReceive)
+}
+
+// use comes before bytes move.
+func (b *buffers) use(now session.Time) {
+	if b.usedAt = now; !b.wide && b.tcp.tunnel.Widen() {
+		b.wide, b.tidyAt = true, now+shrinkAfter
+		b.send.resize(usualSend)
+		b.receive.pin(usualReceive)
+		b.receive.review(0)
+	}
+}
+
+func (b *buffers) reviewReceive(n int) {
+	if b.readAt = b.usedAt; b.wide {
+		b.receive.review(n)
+	}
+}
+
+func (b *buffers) wrote(now session.Time, n int, queued uint64) {
+	if b.wide {
+		b.send.wrote(now, n, queued)
+	}
+}
+
+// tidy gives back what idle buffers hold, and returns when to look again.
+func (b *buffers) tidy(now session.Time) (next session.Time) {
+	if now < b.tidyAt {
+		return b.tidyAt
+	}
+	t := b.tcp
+	sent := t.up.pollAt == 0 && len(t.up.pending) == 0
+	if sent && now-b.send.since >= shrinkAfter {
+		b.send.shrink()
+	}
+	received := !t.sock.polled.Readable() || t.sock.polled.Empty()
+	if received && now-b.readAt >= shrinkAfter {
+		b.receive.idle()
+		t.down.stalled = false // the next bytes must have the buffer reviewed
+	}
+	if b.tidyAt = now + shrinkAfter/2; sent && received && now-b.usedAt >= shrinkAfter && t.tunnel.Narrow() {
+		b.narrow()
+	}
+	return b.tidyAt
+}
+
 // A sendBuffer is sized by us, because the kernel would grow it to megabytes
 // that no budget knows of. It doubles, by a loan, when it is what holds the
 // stream back and a whole buffer's worth moves within a round trip.
 type sendBuffer struct {
-	tunnel Tunnel
+	lender Lender
 	sock   *socket
-	size   int // at least sendFloor; the rest is borrowed
+	size   int // what is above usualSend is borrowed
 	max    int
 
-	since time.Time
+	since session.Time
 	moved int  // bytes since then
 	full  bool // it was full at some time since then
 }
 
-func (b *sendBuffer) grown() bool { return b.size > sendFloor }
+func (b *sendBuffer) grown() bool { return b.size > usualSend }
 
 // wrote notes that n bytes were written, and how many are unacknowledged.
-func (b *sendBuffer) wrote(now time.Time, n int, queued uint64) {
-	if now.Sub(b.since) > longRoundTrip {
+func (b *sendBuffer) wrote(now session.Time, n int, queued uint64) {
+	if now-b.since > longRoundTrip {
 		b.since, b.moved, b.full = now, 0, false
 	}
 	b.moved, b.full = b.moved+n, b.full || queued >= uint64(b.size/2)
 	if !b.full || b.moved < b.size/2 || b.size >= b.max {
 		return
 	}
-	if more := min(b.size, b.max-b.size); b.tunnel.Borrow(more) {
+	if more := min(b.size, b.max-b.size); b.lender.Borrow(more) {
 		b.resize(b.size + more)
 	}
 	b.since, b.moved, b.full = now, 0, false
@@ -57,8 +141,8 @@ func (b *sendBuffer) wrote(now time.Time, n int, queued uint64) {
 
 func (b *sendBuffer) shrink() {
 	if b.grown() {
-		b.tunnel.Repay(b.size - sendFloor)
-		b.resize(sendFloor)
+		b.lender.Repay(b.size - usualSend)
+		b.resize(usualSend)
 	}
 }
 
@@ -77,20 +161,20 @@ func (b *sendBuffer) resize(n int) {
 // the destination backs off by minutes, and nothing that a receiver can send
 // makes it try sooner. The kernel stretches a buffer that is not pinned instead.
 type receiveBuffer struct {
-	tunnel Tunnel
+	lender Lender
 	sock   *socket
 
-	borrowed int // on top of receiveFloor
+	borrowed int // on top of usualReceive
 	// promised is the most that is left of the window that a pinned buffer advertised, or zero.
 	promised int
 }
 
-func (b *receiveBuffer) charged() int { return receiveFloor + b.borrowed }
+func (b *receiveBuffer) charged() int { return usualReceive + b.borrowed }
 
 // review follows each read of n bytes, and a wait for a grant.
 func (b *receiveBuffer) review(n int) {
 	if b.promised > 0 {
-		if b.promised = max(b.promised-n, receiveFloor); b.promised == receiveFloor || b.borrow(b.promised) {
+		if b.promised = max(b.promised-n, usualReceive); b.promised == usualReceive || b.borrow(b.promised) {
 			b.sock.unpinReceive(b.promised)
 			b.promised = 0
 		}
@@ -104,10 +188,10 @@ func (b *receiveBuffer) review(n int) {
 
 // borrow reports whether a buffer of that size is paid for.
 func (b *receiveBuffer) borrow(size int) bool {
-	if size > b.charged() && !b.tunnel.Borrow(size-b.charged()) {
+	if size > b.charged() && !b.lender.Borrow(size-b.charged()) {
 		return false
 	}
-	b.borrowed = size - receiveFloor
+	b.borrowed = size - usualReceive
 	return true
 }
 
@@ -117,8 +201,12 @@ func (b *receiveBuffer) idle() {
 	if b.borrowed == 0 {
 		return
 	}
-	b.promised = b.charged()
-	b.tunnel.Repay(b.borrowed)
+	b.lender.Repay(b.borrowed)
+	b.pin(usualReceive)
 	b.borrowed = 0
-	_ = b.sock.SetReadBuffer(receiveFloor / 2) // if it is closed, the next read says so
+}
+
+func (b *receiveBuffer) pin(size int) {
+	b.promised = max(b.promised, b.charged())
+	_ = b.sock.SetReadBuffer(size / 2) // if it is closed, the next read says so
 }

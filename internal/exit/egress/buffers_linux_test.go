@@ -2,12 +2,12 @@ package egress
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"larchway.example/larchway/internal/tcpsock"
 	"larchway.example/larchway/internal/testkit"
 )
 
@@ -17,7 +17,7 @@ func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
 	t.Parallel()
 	const fast = 4 << 20
 	var tunnels []*fakeTunnel
-	var destinations []*socket
+	var destinations []syscall.RawConn
 	l, resume := listenTCP(t), make(chan struct{})
 	for range 8 {
 		tunnels = append(tunnels, connect(t, New(loopback), tcpAddr(l), fast))
@@ -26,7 +26,7 @@ func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		destinations = append(destinations, &socket{raw: raw})
+		destinations = append(destinations, raw)
 		go func() {
 			_, _ = c.Write(make([]byte, fast))
 			<-resume
@@ -41,7 +41,7 @@ func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
 	for i, d := range destinations {
 		testkit.Eventually(t, fmt.Sprint("all that destination ", i, " sent to be acknowledged"), func() bool {
 			var info *unix.TCPInfo
-			err := control(d.raw, func(fd int) (err error) {
+			err := control(d, func(fd int) (err error) {
 				info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 				return err
 			})
@@ -58,7 +58,8 @@ func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
 	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 2*maxBuffer); err != nil {
 		t.Skip("only root can make such a buffer at will:", err)
 	}
-	b := &receiveBuffer{tunnel: &fakeTunnel{t: t}, sock: &socket{testkit.Must(tcpsock.Wrap(c)), raw}}
+	b := &receiveBuffer{lender: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, func() {}))}
+	defer b.sock.Close()
 	if b.review(1); b.charged() != maxBuffer || b.sock.receiveSize() > maxBuffer {
 		t.Errorf("%d bytes are charged, for a buffer of %d", b.charged(), b.sock.receiveSize())
 	}

@@ -3,9 +3,9 @@ package egress
 import (
 	"errors"
 	"io"
-	"os"
 	"time"
 
+	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/tcpsock"
 )
@@ -17,94 +17,58 @@ const brokenGrace = 10 * time.Second
 // stalledAfter is how long without a grant makes a stream stalled.
 const stalledAfter = 500 * time.Millisecond
 
-// download moves the destination's bytes into the tunnel, and reports how the
-// connection ended. It is the last to know, so that a reply which came before
-// a reset is not lost.
-func (t *TCP) download(conn *socket) {
-	b := &receiveBuffer{tunnel: t.tunnel, sock: conn}
-	var err error
-	for err == nil {
-		if err = awaitData(conn, b); err == nil {
-			err = t.forward(conn, b)
-		}
-	}
-	if !errors.Is(err, io.EOF) {
-		t.fail(session.ReasonDestinationReset)
-		return
-	}
-	b.idle()
-	t.mu.Lock()
-	t.sawEOF = true
-	t.mu.Unlock()
-	t.tunnel.CloseWrite()
-
-	if errors.Is(conn.WaitClosed(), errors.ErrUnsupported) {
-		select {
-		case <-t.broken:
-		case <-t.ctx.Done():
-		}
-	}
-	if _, ok := t.decide(); !ok {
-		return
-	}
-	if d := t.Cut(); d.End {
-		t.tunnel.Finished(d)
-	} else {
-		t.tunnel.Reset(session.ReasonDestinationReset, d)
-	}
+// downloader is the state of the bytes from the destination.
+type downloader struct {
+	stalled  bool         // the tunnel had no room, and has not said Writable since
+	reviewAt session.Time // of the buffer, if it is still stalled then
+	sawEOF   bool
 }
 
-// awaitData comes before asking for room, so an idle stream holds no grant.
-func awaitData(conn *socket, b *receiveBuffer) error {
-	if b.borrowed == 0 {
-		return conn.WaitReadable()
+// download moves the destination's bytes into the tunnel, one read at a time.
+// It asks for room only when there are some, so an idle stream holds no grant.
+func (t *TCP) download(now session.Time) (next session.Time, err error) {
+	d := &t.down
+	if d.sawEOF || !t.sock.polled.Readable() {
+		return session.Never, nil
 	}
-	_ = conn.SetReadDeadline(time.Now().Add(shrinkAfter)) // if it is closed, the wait says so
-	err := conn.WaitReadable()
-	_ = conn.SetReadDeadline(time.Time{})
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		b.idle()
-		return conn.WaitReadable()
+	if !d.stalled {
+		t.buffers.use(now)
+		if room := t.tunnel.Room(); room > 0 {
+			return session.Never, t.forward(room)
+		}
+		d.stalled, d.reviewAt = true, now+stalledAfter
+		t.buffers.reviewReceive(0)
 	}
-	return err
+	if now >= d.reviewAt {
+		t.buffers.reviewReceive(0)
+		d.reviewAt = session.Never
+	}
+	if t.up.brokenAt == 0 {
+		return d.reviewAt, nil
+	} else if now >= t.up.brokenAt+brokenGrace {
+		return session.Never, tcpsock.ErrReset
+	}
+	return min(d.reviewAt, t.up.brokenAt+brokenGrace), nil
 }
 
-// forward waits for a grant, and reads once.
-func (t *TCP) forward(conn *socket, b *receiveBuffer) (err error) {
-	room := t.tunnel.Room()
-	if room == 0 {
-		if room, err = t.awaitRoom(b); err != nil {
-			return err
-		}
-	}
+func (t *TCP) forward(room int) (err error) {
 	var n int
-	withBuffer(min(room, b.charged()/2), func(buf []byte) {
-		if n, err = conn.Read(buf); n > 0 {
+	withBuffer(min(room, t.buffers.receive.charged()/2), func(buf []byte) {
+		if n, err = t.sock.Read(buf); n > 0 {
 			err = t.tunnel.Write(buf[:n])
 		}
 	})
-	b.review(n)
-	return err
-}
-
-func (t *TCP) awaitRoom(b *receiveBuffer) (int, error) {
-	broken, stalled := t.broken, time.NewTimer(stalledAfter)
-	defer stalled.Stop()
-	var giveUp <-chan time.Time
-	for {
-		select {
-		case <-t.writable:
-			if room := t.tunnel.Room(); room > 0 {
-				return room, nil
-			}
-		case <-stalled.C:
-			b.review(0)
-		case <-broken:
-			broken, giveUp = nil, time.After(brokenGrace)
-		case <-giveUp:
-			return 0, tcpsock.ErrReset
-		case <-t.ctx.Done():
-			return 0, t.ctx.Err()
+	switch {
+	case errors.Is(err, io.EOF):
+		t.down.sawEOF = true
+		t.buffers.receive.idle()
+		t.tunnel.CloseWrite()
+	case err == nil:
+		if t.buffers.reviewReceive(n); t.sock.polled.Readable() {
+			t.tunnel.Wake()
 		}
+	case !errors.Is(err, poll.ErrWouldBlock):
+		return err
 	}
+	return nil
 }

@@ -3,7 +3,7 @@
 // It resolves names, refuses addresses that a stranger must not reach from
 // inside the exit's network, and moves bytes between sockets and the tunnel.
 // Nothing is read from a destination without a grant from the tunnel, and an
-// idle connection holds no buffer.
+// idle connection holds no buffer. Only dials and look-ups have goroutines.
 package egress
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/exit/reach"
+	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/tcpsock"
@@ -40,6 +41,8 @@ type Config struct {
 	Source    netip.Addr     // to send from, where it can reach the destination
 	Public    netip.Addr     // the exit's address outside a NAT, which is refused too
 
+	// Sockets is polled by whoever calls the Serve methods.
+	Sockets *poll.Set
 	// Descriptors is how many the exit may spend on destinations.
 	Descriptors int
 	// PortFile, if set, is where the UDP ports in use are noted for the next run.
@@ -72,7 +75,7 @@ func New(cfg Config) *Egress {
 	}
 	// The rest is for connections, look-ups and the machine's other programs.
 	limit := min(cfg.Descriptors/3, ephemeralPorts()*3/4)
-	e.ports = newPorts(limit, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
+	e.ports = newPorts(limit, e.bindUDP, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
 	cfg.Shares.Add(e.ports.quota)
 	e.dialer = net.Dialer{KeepAlive: time.Minute, Control: e.control}
 	return e
@@ -108,7 +111,12 @@ func (e *Egress) dialTCP(ctx context.Context, to dest.Addr) (*net.TCPConn, error
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := func(ctx context.Context, addr netip.AddrPort) (*net.TCPConn, error) {
-		return e.dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, addr)
+		// DialTCP would bind again, to any address, after control has chosen one.
+		conn, err := e.dialer.DialContext(ctx, "tcp", addr.String())
+		if err != nil {
+			return nil, err
+		}
+		return conn.(*net.TCPConn), nil
 	}
 	if to.Name == "" {
 		return dial(ctx, to.AddrPort())
@@ -124,30 +132,6 @@ func (e *Egress) chooseUDP(ctx context.Context, to dest.Addr) (netip.AddrPort, e
 		}
 		return nil
 	})
-}
-
-func (e *Egress) dial(ctx context.Context, to dest.Addr) (*socket, error) {
-	tcp, err := e.dialTCP(ctx, to)
-	if err != nil {
-		return nil, err
-	}
-	conn := new(socket)
-	if conn.Conn, err = tcpsock.Wrap(tcp); err != nil {
-		return nil, err
-	}
-	if conn.raw, err = tcp.SyscallConn(); err != nil {
-		return nil, errors.Join(err, conn.Abort())
-	}
-	if err := conn.SetWriteBuffer(sendFloor / 2); err != nil {
-		return nil, errors.Join(err, conn.Abort())
-	}
-	return conn, nil
-}
-
-// A socket is a connection to a destination.
-type socket struct {
-	*tcpsock.Conn
-	raw syscall.RawConn
 }
 
 // sourceFor returns own if a socket bound to it can reach to, and otherwise the
@@ -189,7 +173,7 @@ type bufferPool struct {
 	free sync.Pool
 }
 
-var bufferPools = [...]bufferPool{{size: 2 << 10}, {size: 16 << 10}, {size: 64 << 10}, {size: 256 << 10}}
+var bufferPools = [...]bufferPool{{size: 2 << 10}, {size: 16 << 10}, {size: 68 << 10}, {size: 256 << 10}}
 
 // withBuffer lends use a buffer of n bytes, or the largest there is.
 func withBuffer(n int, use func([]byte)) {

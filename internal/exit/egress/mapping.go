@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/session"
 )
 
 // maxLabels is how many peers of a mapping can be known one by one.
@@ -17,6 +18,8 @@ type mapping struct {
 	// labels has the peers that were sent to by name, and the port's former peers
 	// that were sent to at all. One that is evicted is a stranger until the next send.
 	labels map[netip.AddrPort]dest.Addr
+	// roomyTo is until when the socket has borrowed room for bursts, or zero.
+	roomyTo session.Time
 }
 
 // suits reports whether the peer at addr may be sent to from this port, as name.

@@ -66,12 +66,12 @@ func TestNamesDoNotReachACanary(t *testing.T) {
 			t.Errorf("%s: %+v", ip, got)
 		}
 
-		f := e.NewFlow(new(owner))
+		f := newFlow(e, new(owner))
 		f.Send(dest.FromAddrPort(udpAddr(udpCanary)), []byte("forbidden"))
 		f.Send(dest.Addr{Name: "canary.test", Port: udpAddr(udpCanary).Port()}, []byte("forbidden"))
 		testkit.Eventually(t, "the look-up", func() bool {
-			f.mu.Lock()
-			defer f.mu.Unlock()
+			f.turn.Lock()
+			defer f.turn.Unlock()
 			return f.waiting == 0
 		})
 		f.Close()
@@ -96,6 +96,7 @@ func TestSecondLookUpIsCheckedToo(t *testing.T) {
 	ip.Store("127.0.0.1")
 	e := New(Config{
 		Allow:    []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")},
+		Sockets:  testLoop.Sockets(),
 		Resolver: startResolver(t, func(dnsmessage.Type) netip.Addr { return netip.MustParseAddr(ip.Load().(string)) }),
 	})
 	to := dest.Addr{Name: "rebind.test", Port: port}

@@ -71,7 +71,10 @@ func (f *portFile) mark(id portID, unsettled bool) {
 	if f.bits[id/8] &^= 1 << (id % 8); unsettled {
 		f.bits[id/8] |= 1 << (id % 8)
 	}
-	signal(f.changed)
+	select {
+	case f.changed <- struct{}{}:
+	default:
+	}
 }
 
 // marked lists the unsettled ports. It is for use before the first mark.

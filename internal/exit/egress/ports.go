@@ -2,7 +2,9 @@ package egress
 
 import (
 	"container/list"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +21,9 @@ import (
 //  2. A closed flow's port is watched until nothing has come for quietFor. It is
 //     then settled, and given back to the system.
 //  3. A flow may send to a former peer only from a settled port.
+//
+// Exits that share an address divide its ports among them, since none knows the
+// others' peers.
 //
 // When ports run short, a watched one goes to a flow with other peers, or back to
 // the session that had it. Failing both, the flow's datagram is dropped.
@@ -79,16 +84,18 @@ type ports struct {
 	file     *portFile
 	bind     func(netip.AddrPort) (*udpSocket, error)
 
-	mu        sync.Mutex
-	histories map[portID]history // of the ports that the system has
+	mu         sync.Mutex
+	self       uint16
+	neighbours []uint16           // every other exit that has had this one's address
+	histories  map[portID]history // of the ports that the system has
 	// Both are of *port, the longest quiet first.
 	watched   list.List
 	byAccount map[fleet.AccountID]*list.List
 }
 
-func newPorts(limit int, file *portFile, watching func(int)) *ports {
+func newPorts(limit int, bind func(netip.AddrPort) (*udpSocket, error), file *portFile, watching func(int)) *ports {
 	ps := &ports{
-		quota: share.NewQuota[fleet.AccountID]("udp_ports", int64(limit)), watching: watching, file: file, bind: bindUDP,
+		quota: share.NewQuota[fleet.AccountID]("udp_ports", int64(limit)), watching: watching, file: file, bind: bind,
 		histories: map[portID]history{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
 	for id := range file.marked() {
@@ -121,13 +128,15 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) *
 
 // bindLocked draws ports from the system until one suits.
 func (ps *ports) bindLocked(now time.Time, from netip.Addr, peer peerSet) *port {
-	for try := range bindTries {
+	for try, draws := 0, bindTries*(1+2*len(ps.neighbours)); draws > 0; draws-- {
 		socket, err := ps.bind(netip.AddrPortFrom(from, 0))
 		if err != nil {
 			return nil
 		}
 		p := &port{udpSocket: socket, history: ps.histories[idOf(socket.local)]}
 		switch {
+		case !ps.ownsLocked(socket.local.Port()):
+			socket.close()
 		case p.unsettled: // by an earlier run of the exit
 			ps.quota.Charge(p.user.Account, 1)
 			ps.watchLocked(now, p)
@@ -135,9 +144,27 @@ func (ps *ports) bindLocked(now time.Time, from netip.Addr, peer peerSet) *port 
 			return p
 		default:
 			socket.close()
+			try++
 		}
 	}
 	return nil
+}
+
+// ShareAddress says that this exit, self, has its address in common with another.
+func (e *Egress) ShareAddress(self, other uint16) {
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.self = self; !slices.Contains(ps.neighbours, other) {
+		ps.neighbours = append(ps.neighbours, other)
+	}
+}
+
+// ownsLocked gives each port to the exit that draws the highest lot for it, so
+// that a new exit takes ports from the others but moves none between them.
+func (ps *ports) ownsLocked(port uint16) bool {
+	lot := func(exit uint16) uint64 { return rand.NewPCG(uint64(exit), uint64(port)).Uint64() }
+	return !slices.ContainsFunc(ps.neighbours, func(other uint16) bool { return lot(other) > lot(ps.self) })
 }
 
 // reuseLocked takes a port from among those that are watched.

@@ -18,15 +18,14 @@ import (
 
 // A call is a flow that has sent one datagram to a peer.
 type call struct {
-	*Flow
-	*owner
+	drivenFlow
 	port netip.AddrPort // as the peer saw it; zero if nothing was sent
 }
 
 func place(t *testing.T, e *Egress, account fleet.AccountID, peer *net.UDPConn) call {
 	t.Helper()
 	o := &owner{user: User{Account: account}, replies: make(chan []byte, 64)}
-	c := call{Flow: e.NewFlow(o), owner: o}
+	c := call{drivenFlow: newFlow(e, o)}
 	t.Cleanup(c.Close)
 	if c.Send(dest.FromAddrPort(udpAddr(peer)), nil); o.sockets.Load() > 0 {
 		c.port = hear(t, peer)
@@ -72,10 +71,10 @@ func withPorts(t *testing.T, n int) *Egress {
 // dealing makes the system offer a certain port whenever that is free.
 func dealing(e *Egress, port netip.AddrPort) {
 	e.ports.bind = func(any netip.AddrPort) (*udpSocket, error) {
-		if s, err := bindUDP(netip.AddrPortFrom(any.Addr(), port.Port())); err == nil {
+		if s, err := e.bindUDP(netip.AddrPortFrom(any.Addr(), port.Port())); err == nil {
 			return s, nil
 		}
-		return bindUDP(any)
+		return e.bindUDP(any)
 	}
 }
 
@@ -183,6 +182,30 @@ func TestUnsettledPortsOutliveTheExit(t *testing.T) {
 	}
 }
 
+func TestExitsOnOneAddressNeverUseEachOthersPorts(t *testing.T) {
+	const exits, peer = 3, 9
+	used := map[uint16]uint16{}
+	for self := range uint16(exits) {
+		e := withPorts(t, 10_000)
+		for other := range uint16(exits) {
+			if other != self {
+				e.ShareAddress(self, other)
+			}
+		}
+		for range 500 {
+			p := e.ports.open(time.Now(), User{}, netip.MustParseAddr("127.0.0.1"), setOf(netip.AddrPortFrom(netip.IPv4Unspecified(), peer)))
+			if p == nil {
+				t.Fatal("no port")
+			}
+			if by, ok := used[p.local.Port()]; ok && by != self {
+				t.Fatalf("exits %d and %d both had port %d", by, self, p.local.Port())
+			}
+			used[p.local.Port()] = self
+			p.close() // as a crash would
+		}
+	}
+}
+
 func TestPortFileOfVersion1(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ports")
 	if err := os.WriteFile(path, testkit.Must(os.ReadFile("testdata/ports-v1")), 0o600); err != nil {
@@ -199,7 +222,7 @@ func TestRepliesBearTheNameThatWasUsed(t *testing.T) {
 	cfg := loopback
 	cfg.Resolver = startResolver(t, resolveTo("127.0.0.1"))
 	o, server := &owner{replies: make(chan []byte, 1)}, listenUDP(t)
-	f := New(cfg).NewFlow(o)
+	f := newFlow(New(cfg), o)
 	defer f.Close()
 	port := udpAddr(server).Port()
 	names := []dest.Addr{{Name: "one.test", Port: port}, dest.FromAddrPort(udpAddr(server)), {Name: "two.test", Port: port}}

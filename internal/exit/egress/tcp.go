@@ -2,10 +2,12 @@ package egress
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/tcpsock"
 )
@@ -21,10 +23,18 @@ type Delivery struct {
 	End   bool   // the FIN was acknowledged too
 }
 
-// Tunnel is a stream as its TCP sees it. No method may block for long. They are
-// called from the TCP's own goroutines, never from its methods, and may still
-// be called after Cut.
+// A Lender pays for kernel buffers beyond a socket's fixed charge. Whatever is
+// outstanding when the socket closes is void.
+type Lender interface {
+	Borrow(n int) bool
+	Repay(n int)
+}
+
+// Tunnel is a stream as its TCP sees it. Wake and Dials may be called at any
+// time, from any goroutine. The rest are called only from Serve.
 type Tunnel interface {
+	// Wake asks for a call to Serve.
+	Wake()
 	// Dials returns what all the streams of a session share.
 	Dials() *Dials
 
@@ -40,10 +50,11 @@ type Tunnel interface {
 	// Readable.
 	Read(p []byte) (int, error)
 
-	// Borrow and Repay account for kernel buffers beyond TCPCost. Whatever is
-	// outstanding when the socket closes is void.
-	Borrow(n int) bool
-	Repay(n int)
+	// Widen asks for WideCost on top of TCPCost, which pays for buffers of the usual
+	// size. Narrow offers it back. Each reports whether that was done.
+	Widen() bool
+	Narrow() bool
+	Lender
 
 	// Progress reports what may be confirmed.
 	Progress(Delivery)
@@ -53,132 +64,187 @@ type Tunnel interface {
 	Reset(session.Reason, Delivery)
 }
 
-// TCP is one stream's connection to its destination. Its methods do not wait
-// for the network or call the Tunnel, so they may be called under its lock.
+// A socket is a connection to a destination.
+type socket struct {
+	*tcpsock.Stream
+	polled *poll.TCP
+}
+
+// TCP is one stream's connection to its destination. It is for one goroutine at
+// a time, never waits, and moves bytes only in Serve.
 type TCP struct {
 	egress *Egress
 	tunnel Tunnel
+	dial   *dial   // nil once it is over
+	sock   *socket // nil until connected, and again once closed
+	last   Delivery
 
-	// ctx ends once the connection's fate is decided; whoever ends it reports.
-	ctx    context.Context
+	down    downloader
+	up      uploader
+	buffers buffers
+
+	// Once ending is set no more bytes move, and the reset comes by abortAt.
+	ending  bool
+	reason  session.Reason
+	abortAt session.Time
+}
+
+// A dial is the part of a connection that waits, on a goroutine of its own.
+type dial struct {
 	cancel context.CancelFunc
 
-	writable, readable chan struct{}
-	broken             chan struct{} // closed when the upload fails
-
 	mu        sync.Mutex
-	conn      *socket // nil until connected, and again once closed
-	uploading bool    // the upload goroutine is running, or has ended for good
-	writing   bool    // a Write is in progress, so Written is not final
-	sawEOF    bool
-	last      Delivery // final once conn is closed
+	sock      *socket
+	err       error
+	abandoned bool
 }
 
-// Connect starts to dial to, and then to move bytes both ways.
+// Connect starts to dial to.
 func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
-	t := &TCP{
-		egress: e, tunnel: tunnel, last: Delivery{Exact: true},
-		writable: make(chan struct{}, 1), readable: make(chan struct{}, 1), broken: make(chan struct{}),
-	}
-	t.ctx, t.cancel = context.WithCancel(context.Background())
-	go t.connect(to)
-	return t
+	ctx, cancel := context.WithCancel(context.Background())
+	d := &dial{cancel: cancel}
+	go func() {
+		sock, err := e.connect(ctx, to, tunnel)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.sock, d.err = sock, err; !d.abandoned {
+			tunnel.Wake()
+		} else if err == nil {
+			_ = sock.Abort()
+		}
+	}()
+	return &TCP{egress: e, tunnel: tunnel, dial: d, last: Delivery{Exact: true}, abortAt: session.Never}
 }
 
-func (t *TCP) connect(to dest.Addr) {
-	if t.tunnel.Dials().await(t.ctx, t.egress.dials) != nil {
-		return // whoever ended it reports
+func (e *Egress) connect(ctx context.Context, to dest.Addr, tunnel Tunnel) (*socket, error) {
+	if err := tunnel.Dials().await(ctx, e.dials); err != nil {
+		return nil, err
 	}
-	conn, err := t.egress.dial(t.ctx, to)
+	conn, err := e.dialTCP(ctx, to)
 	if err != nil {
-		t.fail(reasonFor(err))
-		return
+		return nil, err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ctx.Err() != nil {
-		_ = conn.Abort()
-		return
-	}
-	t.conn, t.uploading = conn, true
-	// A fresh goroutine does not inherit the stack that the dial grew.
-	go t.download(conn)
-	go t.upload(conn)
+	return e.adopt(conn, tunnel.Wake)
 }
 
-// Writable says that the tunnel may have room again.
-func (t *TCP) Writable() { signal(t.writable) }
-
-// Readable says that the tunnel has bytes, or an end, for the destination.
-func (t *TCP) Readable() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.conn != nil && !t.uploading {
-		t.uploading = true
-		go t.upload(t.conn)
-	} else {
-		signal(t.readable)
+func (e *Egress) adopt(conn *net.TCPConn, wake func()) (*socket, error) {
+	polled, err := e.cfg.Sockets.AdoptTCP(conn, wake)
+	if err != nil {
+		return nil, err
 	}
+	stream, err := tcpsock.NewStream(polled, polled)
+	return &socket{stream, polled}, err
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
+// finishDial takes the dial's outcome, if it has one. If not and giveUp is set, it never will.
+func (t *TCP) finishDial(giveUp bool) error {
+	d := t.dial
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.abandoned = giveUp; d.sock == nil && d.err == nil && !giveUp {
+		return nil
+	}
+	d.cancel()
+	if t.dial = nil; d.err == nil {
+		t.sock = d.sock
+	}
+	return d.err
+}
+
+// Writable says that the tunnel may have room again. Serve must follow.
+func (t *TCP) Writable() { t.down.stalled = false }
+
+// Readable says that the tunnel has bytes, or an end, for the destination. Serve must follow.
+func (t *TCP) Readable() { t.up.drained = false }
+
+// Serve moves what bytes it can, and returns when it must be called again if
+// there has been no Wake by then.
+func (t *TCP) Serve(now session.Time) (next session.Time) {
+	if t.dial != nil {
+		if err := t.finishDial(t.ending); err != nil && !t.ending {
+			t.tunnel.Reset(reasonFor(err), t.Cut())
+			return session.Never
+		}
+		if t.sock != nil {
+			t.buffers.start(now, t)
+		}
+	}
+	if t.ending {
+		return t.drain(now)
+	}
+	if t.sock == nil {
+		return session.Never
+	}
+	next = t.upload(now)
+	// The download is the last to know of a failure, so that a reply which came
+	// before a reset is not lost.
+	again, err := t.download(now)
+	switch {
+	case err != nil:
+		t.tunnel.Reset(session.ReasonDestinationReset, t.Cut())
+	case t.down.sawEOF && t.over():
+		if d := t.Cut(); d.End {
+			t.tunnel.Finished(d)
+		} else {
+			t.tunnel.Reset(session.ReasonDestinationReset, d)
+		}
 	default:
+		return min(next, again, t.buffers.tidy(now))
 	}
+	return session.Never
+}
+
+// over reports whether a connection that has had its FIN is closed both ways.
+func (t *TCP) over() bool {
+	if t.up.brokenAt != 0 || t.up.reported.End {
+		return true
+	}
+	if !t.sock.polled.Ended() {
+		return false
+	}
+	p, err := t.sock.Progress()
+	return err != nil || p.Closed
 }
 
 // Abort resets the destination once it has what was already written, or after
-// a short grace, and then calls the Tunnel's Reset. It reports false, and does
-// nothing, if the connection was already ending.
+// a short grace, and then calls the Tunnel's Reset. Serve must follow. It reports
+// false, and does nothing, if the connection was already ending.
 func (t *TCP) Abort(reason session.Reason) bool {
-	conn, ok := t.decide()
-	if !ok {
+	if t.ending {
 		return false
 	}
-	go func() {
-		if conn != nil {
-			ctx, cancel := context.WithTimeout(context.Background(), abortGrace)
-			defer cancel()
-			conn.Drain(ctx)
-		}
-		t.tunnel.Reset(reason, t.Cut())
-	}()
+	t.ending, t.reason = true, reason
 	return true
 }
 
+func (t *TCP) drain(now session.Time) session.Time {
+	if t.sock != nil {
+		t.abortAt = min(t.abortAt, now+abortGrace)
+		if p, err := t.sock.Progress(); err == nil && !p.Closed && p.Acked < t.sock.Written() && now < t.abortAt {
+			waited := now - (t.abortAt - abortGrace)
+			return min(now+max(waited, minPoll), t.abortAt)
+		}
+	}
+	t.tunnel.Reset(t.reason, t.Cut())
+	return session.Never
+}
+
 // Cut closes the connection now, with a RST unless it had already ended cleanly
-// both ways, and returns the last word on the upload.
+// both ways, and returns the last word on the upload. Serve must not follow.
 func (t *TCP) Cut() Delivery {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.cancel()
-	if t.conn == nil {
+	if t.ending = true; t.dial != nil {
+		_ = t.finishDial(true) // nothing was sent either way
+	}
+	if t.sock == nil {
 		return t.last
 	}
-	p, err := t.conn.Progress()
-	exact := err == nil && tcpsock.Exact && !t.writing && p.Acked == t.conn.Written()
-	t.last = Delivery{Bytes: p.Acked, Exact: exact, End: p.End}
-	if p.End && t.sawEOF {
-		_ = t.conn.Close()
+	p, err := t.sock.Progress()
+	t.last = Delivery{Bytes: p.Acked, Exact: err == nil && tcpsock.Exact && p.Acked == t.sock.Written(), End: p.End}
+	if p.End && t.down.sawEOF {
+		_ = t.sock.Close()
 	} else {
-		_ = t.conn.Abort()
+		_ = t.sock.Abort()
 	}
-	t.conn = nil
+	t.sock = nil
 	return t.last
-}
-
-// decide reports whether the caller is the first to end the connection.
-func (t *TCP) decide() (*socket, bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	first := t.ctx.Err() == nil
-	t.cancel()
-	return t.conn, first
-}
-
-func (t *TCP) fail(reason session.Reason) {
-	if _, ok := t.decide(); ok {
-		t.tunnel.Reset(reason, t.Cut())
-	}
 }

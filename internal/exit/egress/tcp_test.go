@@ -20,7 +20,7 @@ import (
 
 const patience = testkit.Patience
 
-var loopback = Config{Descriptors: 900, Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}}
+var loopback = Config{Sockets: testLoop.Sockets(), Descriptors: 900, Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}}
 
 type outcome struct {
 	Delivery
@@ -30,6 +30,7 @@ type outcome struct {
 
 // fakeTunnel is a stream whose grants the test controls.
 type fakeTunnel struct {
+	driver
 	t     *testing.T
 	tcp   *TCP
 	done  chan outcome
@@ -38,17 +39,38 @@ type fakeTunnel struct {
 	mu             sync.Mutex
 	room, borrowed int
 	poor           bool // it is lent nothing
+	short, wide    bool // it must be narrow; it is not
 	up, down       bytes.Buffer
 	upEnd, downEnd bool
 	progress       Delivery
 }
 
 func connect(t *testing.T, e *Egress, to dest.Addr, room int) *fakeTunnel {
-	f := &fakeTunnel{t: t, room: room, done: make(chan outcome, 1)}
-	f.tcp = e.Connect(to, f)
-	t.Cleanup(func() { f.tcp.Cut() })
+	return (&fakeTunnel{t: t, room: room}).connect(e, to)
+}
+
+func (f *fakeTunnel) connect(e *Egress, to dest.Addr) *fakeTunnel {
+	f.done = make(chan outcome, 1)
+	f.drive(func() func(session.Time) session.Time {
+		f.tcp = e.Connect(to, f)
+		return f.tcp.Serve
+	})
+	f.t.Cleanup(func() { f.cut() })
 	return f
 }
+
+func (f *fakeTunnel) cut() (d Delivery) {
+	f.between(func() { f.serve, d = nil, f.tcp.Cut() })
+	return d
+}
+
+func (f *fakeTunnel) receiveSize() (n int) {
+	f.between(func() { n = f.tcp.sock.receiveSize() })
+	return n
+}
+
+func (f *fakeTunnel) Widen() (ok bool)  { f.with(func() { ok = !f.short; f.wide = ok }); return ok }
+func (f *fakeTunnel) Narrow() (ok bool) { f.with(func() { ok = f.short; f.wide = !ok }); return ok }
 
 func (f *fakeTunnel) with(do func()) {
 	f.mu.Lock()
@@ -62,7 +84,12 @@ func (f *fakeTunnel) CloseWrite()         { f.with(func() { f.downEnd = true }) 
 func (f *fakeTunnel) Buffered() (n int)   { f.with(func() { n = f.up.Len() }); return n }
 func (f *fakeTunnel) Repay(n int)         { f.with(func() { f.borrowed -= n }) }
 func (f *fakeTunnel) Progress(d Delivery) { f.with(func() { f.progress = d }) }
-func (f *fakeTunnel) Finished(d Delivery) { f.done <- outcome{Delivery: d, clean: true} }
+func (f *fakeTunnel) Finished(d Delivery) { f.end(outcome{Delivery: d, clean: true}) }
+
+func (f *fakeTunnel) end(o outcome) {
+	f.serve = nil
+	f.done <- o
+}
 
 func (f *fakeTunnel) Borrow(n int) (ok bool) {
 	f.with(func() {
@@ -74,7 +101,7 @@ func (f *fakeTunnel) Borrow(n int) (ok bool) {
 }
 
 func (f *fakeTunnel) Reset(reason session.Reason, d Delivery) {
-	f.done <- outcome{Delivery: d, reason: reason}
+	f.end(outcome{Delivery: d, reason: reason})
 }
 
 func (f *fakeTunnel) Write(p []byte) error {
@@ -98,7 +125,7 @@ func (f *fakeTunnel) Read(p []byte) (n int, err error) {
 
 func (f *fakeTunnel) send(p []byte, end bool) {
 	f.with(func() { f.up.Write(p); f.upEnd = end })
-	f.tcp.Readable()
+	f.between(f.tcp.Readable)
 }
 
 func (f *fakeTunnel) await(what string, done func() bool) {
@@ -187,7 +214,7 @@ func TestNoGrantNoRead(t *testing.T) {
 	go func() { _, _ = c.Write(data) }()
 	f.await("the grant to be used", func() bool { return f.room == 0 })
 	f.with(func() { f.room = len(data) })
-	f.tcp.Writable()
+	f.between(f.tcp.Writable)
 	f.await("the rest", func() bool { return bytes.Equal(f.down.Bytes(), data) })
 	f.await("an idle stream to repay", func() bool { return f.borrowed == 0 })
 }
@@ -196,15 +223,40 @@ func TestReceiveBufferStaysWithinItsCharge(t *testing.T) {
 	f, c := pair(t, 0)
 	go func() { _, _ = c.Write(make([]byte, 128<<20)) }()
 	f.with(func() { f.poor, f.room = true, 32<<20 })
-	f.tcp.Writable()
+	f.between(f.tcp.Writable)
 	f.await("a fast phase", func() bool { return f.room == 0 })
-	f.tcp.mu.Lock()
-	sock := f.tcp.conn
-	f.tcp.mu.Unlock()
 	time.Sleep(2 * stalledAfter)
 	// The kernel may stretch an eased buffer by a packet or two.
-	if size := sock.receiveSize(); size > 2*receiveFloor {
+	if size := f.receiveSize(); size > 2*usualReceive {
 		t.Errorf("the buffer is %d bytes", size)
+	}
+}
+
+func TestIdleConnectionNarrowsAndWidensAgain(t *testing.T) {
+	f, c := pair(t, 1<<30)
+	f.await("the connection", func() bool { return f.wide })
+	f.with(func() { f.short = true })
+	f.await("it to narrow", func() bool { return !f.wide })
+	if size := f.receiveSize(); size != narrowReceive {
+		t.Errorf("a narrow buffer is %d bytes", size)
+	}
+	exchange := func(n int) {
+		data := noise(n)
+		f.with(f.down.Reset)
+		f.send(data, false)
+		if _, err := io.CopyN(c, c, int64(n)); err != nil {
+			t.Fatal(err)
+		}
+		f.await("the echo", func() bool { return bytes.Equal(f.down.Bytes(), data) })
+	}
+	exchange(40 << 10)
+	if size := f.receiveSize(); size != narrowReceive {
+		t.Errorf("a buffer that nobody pays for is %d bytes", size)
+	}
+	f.with(func() { f.short = false })
+	exchange(4 << 20)
+	if size := f.receiveSize(); size < usualReceive {
+		t.Errorf("a wide buffer is %d bytes", size)
 	}
 }
 
@@ -217,7 +269,7 @@ func TestReplyBeforeAResetIsDelivered(t *testing.T) {
 	c.Close()
 	f.send([]byte("more"), false) // the writer may take the error first
 	f.with(func() { f.room = 100 })
-	f.tcp.Writable()
+	f.between(f.tcp.Writable)
 	got := f.outcome()
 	if got.clean || got.reason != session.ReasonDestinationReset || got.Bytes != 7 || f.downEnd || f.down.String() != "no" {
 		t.Errorf("outcome %+v, FIN %v, reply %q", got, f.downEnd, f.down.String())
@@ -228,7 +280,7 @@ func TestAbortOfASettledStreamIsExact(t *testing.T) {
 	f, c := pair(t, 1)
 	f.send(noise(5000), false)
 	f.await("the acknowledgement", func() bool { return f.progress.Bytes == 5000 })
-	f.tcp.Abort(session.ReasonAborted)
+	f.between(func() { f.tcp.Abort(session.ReasonAborted) })
 	if got := f.outcome(); got.Delivery != (Delivery{Bytes: 5000, Exact: true}) {
 		t.Errorf("outcome = %+v", got)
 	}
@@ -241,7 +293,7 @@ func TestCutOfAStalledUploadStatesALowerBound(t *testing.T) {
 	f, c := pair(t, 1)
 	f.send(noise(64<<20), true)
 	f.await("some progress", func() bool { return f.progress.Bytes > 0 })
-	d := f.tcp.Cut()
+	d := f.cut()
 	got, err := io.Copy(io.Discard, c)
 	var confirmed uint64
 	f.with(func() { confirmed = f.progress.Bytes })

@@ -5,20 +5,24 @@ import (
 	"context"
 	"net/netip"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/session"
 )
 
 const (
 	// UDPKernelCost is a socket's receive buffer, as the kernel counts it.
 	UDPKernelCost = 128 << 10
 	// UDPCost is the memory that one socket of a flow takes.
-	UDPCost = UDPKernelCost + 8<<10
-
+	UDPCost = UDPKernelCost + 4<<10
 	// WatchCost is what the socket of a closed flow takes while it is watched.
 	WatchCost = 4 << 10
+	// Datagrams of largeDatagram or more come in bursts. While a socket carries
+	// them it borrows burstRoom, which makes the most that Linux allows by default.
+	largeDatagram = 1000
+	burstRoom     = 288 << 10
 
 	maxNames = 32 // that a flow remembers
 	// maxWaiting bytes wait for look-ups, beyond one datagram. A look-up is
@@ -31,16 +35,20 @@ const (
 	failedNameLife = 2 * time.Second
 	lookupTimeout  = 5 * time.Second
 	maxDatagram    = 65535
+	// readsInTurn is the most datagrams that one Serve takes from a socket.
+	readsInTurn = 64
 )
 
-// FlowOwner is a flow's session.
+// FlowOwner is a flow's session. Wake and Release may be called at any time, from
+// any goroutine. The rest are called only from the flow's methods.
 type FlowOwner interface {
+	// Wake asks for a call to Serve.
+	Wake()
 	User() User
-	// Reserve is asked before each socket or look-up, from Send or from the
-	// flow's own goroutines, and must take no lock that a caller of Send holds.
+	// Reserve is asked before each socket or look-up, and Release undoes it.
 	Reserve() bool
-	// Release undoes one Reserve, under the same rule.
 	Release()
+	Lender
 	// Deliver takes a reply: the source's encoding, then the payload. It must
 	// not keep p.
 	Deliver(p []byte)
@@ -49,48 +57,37 @@ type FlowOwner interface {
 // Flow is one UDP association. It keeps one source port for all destinations
 // of an address family, and takes replies from any address that it could send
 // to, which is what calls between peers need. A destination gets another port
-// only if its replies could not be told from somebody else's. Its methods do not wait.
+// only if its replies could not be told from somebody else's. It is for one
+// goroutine at a time, and never waits.
 type Flow struct {
 	egress *Egress
 	owner  FlowOwner
-	ctx    context.Context
+	ctx    context.Context // of its look-ups
 	cancel context.CancelFunc
 
-	mu       sync.Mutex
 	mappings []*mapping // oldest first
-	retryAt  time.Time
+	retryAt  session.Time
 	names    []*name // oldest first
 	waiting  int     // bytes in the names' queues
-	used     time.Time
 }
 
 // A name is a destination that the client gave by name.
 type name struct {
 	dest    dest.Addr
-	addr    netip.AddrPort // zero if the look-up is running, or failed
-	expires time.Time      // zero while the look-up is running
+	answer  atomic.Pointer[netip.AddrPort] // nil while the look-up runs; zero if it failed
+	expires session.Time                   // zero until the flow has seen the answer
 	queue   [][]byte
 }
 
 // NewFlow returns a flow with no socket yet.
 func (e *Egress) NewFlow(owner FlowOwner) *Flow {
-	f := &Flow{egress: e, owner: owner, used: time.Now()}
+	f := &Flow{egress: e, owner: owner}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
 }
 
-// LastUsed returns when the client last sent on the flow. Replies do not
-// count, or a stranger could keep it open.
-func (f *Flow) LastUsed() time.Time {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.used
-}
-
-// Close releases the flow's sockets.
+// Close releases the flow's sockets. No other call may follow.
 func (f *Flow) Close() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.cancel()
 	for _, m := range f.mappings {
 		f.egress.ports.retire(time.Now(), m.port, m.peers)
@@ -100,38 +97,38 @@ func (f *Flow) Close() {
 }
 
 // Send sends one datagram, or drops it. It does not keep p.
-func (f *Flow) Send(to dest.Addr, p []byte) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.used = time.Now()
+func (f *Flow) Send(now session.Time, to dest.Addr, p []byte) {
 	if to.Name == "" {
-		f.sendLocked(to.AddrPort(), to, p)
+		f.send(now, to.AddrPort(), to, p)
 		return
 	}
-	n := f.nameLocked(to)
+	n := f.name(now, to)
 	switch {
 	case n == nil:
-	case !n.expires.IsZero():
-		f.sendLocked(n.addr, to, p)
+	case n.expires != 0:
+		f.send(now, *n.answer.Load(), to, p)
 	case f.waiting < maxWaiting:
 		n.queue, f.waiting = append(n.queue, bytes.Clone(p)), f.waiting+len(p)+queueOverhead
 	}
 }
 
-// nameLocked finds or starts the look-up of to. It returns nil if too many run.
-func (f *Flow) nameLocked(to dest.Addr) *name {
+// name finds or starts the look-up of to. It returns nil if too many run.
+func (f *Flow) name(now session.Time, to dest.Addr) *name {
 	if i := slices.IndexFunc(f.names, func(n *name) bool { return n.dest == to }); i >= 0 {
 		n := f.names[i]
-		if n.expires.IsZero() || f.used.Before(n.expires) {
-			if n.addr.IsValid() {
-				n.expires = f.used.Add(nameLife) // a conversation must not change servers midway
+		if n.expires == 0 {
+			return n
+		}
+		if now < n.expires {
+			if n.answer.Load().IsValid() {
+				n.expires = now + nameLife // a conversation must not change servers midway
 			}
 			return n
 		}
 		f.names = slices.Delete(f.names, i, i+1)
 	}
 	if len(f.names) == maxNames {
-		if f.names[0].expires.IsZero() {
+		if f.names[0].expires == 0 {
 			return nil
 		}
 		f.names = slices.Delete(f.names, 0, 1)
@@ -148,33 +145,67 @@ func (f *Flow) nameLocked(to dest.Addr) *name {
 func (f *Flow) resolve(n *name) {
 	ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
 	defer cancel()
-	addr, err := f.egress.chooseUDP(ctx, n.dest) // UDP has no way to report an error
+	addr, _ := f.egress.chooseUDP(ctx, n.dest) // UDP has no way to report an error
+	n.answer.Store(&addr)
 	f.owner.Release()
-
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	n.expires = time.Now().Add(failedNameLife)
-	if err == nil {
-		n.addr, n.expires = addr, time.Now().Add(nameLife)
-	}
-	for _, p := range n.queue {
-		f.waiting -= len(p) + queueOverhead
-		f.sendLocked(n.addr, n.dest, p)
-	}
-	n.queue = nil
+	f.owner.Wake()
 }
 
-func (f *Flow) sendLocked(to netip.AddrPort, as dest.Addr, p []byte) {
-	if f.ctx.Err() != nil || !f.egress.Permits(to) {
+// Serve sends what waited for a look-up, and delivers replies. It returns when it
+// must be called again if there has been no Wake by then.
+func (f *Flow) Serve(now session.Time) (next session.Time) {
+	for _, n := range f.names {
+		if addr := n.answer.Load(); n.expires == 0 && addr != nil {
+			if n.expires = now + failedNameLife; addr.IsValid() {
+				n.expires = now + nameLife
+			}
+			for _, p := range n.queue {
+				f.waiting -= len(p) + queueOverhead
+				f.send(now, *addr, n.dest, p)
+			}
+			n.queue = nil
+		}
+	}
+	next = session.Never
+	for _, m := range f.mappings {
+		if m.Readable() {
+			withBuffer(dest.MaxLen+maxDatagram, func(buf []byte) { f.receive(now, m, buf) })
+		}
+		if m.roomyTo > now {
+			next = min(next, m.roomyTo)
+		} else if m.roomyTo != 0 {
+			m.roomyTo = 0
+			m.resize(UDPKernelCost)
+			f.owner.Repay(burstRoom)
+		}
+	}
+	return next
+}
+
+func (f *Flow) send(now session.Time, to netip.AddrPort, as dest.Addr, p []byte) {
+	if !f.egress.Permits(to) {
 		return
 	}
-	if m := f.mappingLocked(to, as); m != nil {
+	if m := f.mappingFor(now, to, as); m != nil {
 		m.sending(to, as)
-		m.send(p, to)
+		f.carried(now, m, len(p))
+		m.WriteTo(p, to)
 	}
 }
 
-func (f *Flow) mappingLocked(to netip.AddrPort, as dest.Addr) *mapping {
+// carried makes room for a burst, after a datagram of n bytes either way.
+func (f *Flow) carried(now session.Time, m *mapping, n int) {
+	if n < largeDatagram || m.roomyTo == 0 && !f.owner.Borrow(burstRoom) {
+		return
+	}
+	if m.roomyTo == 0 {
+		m.resize(UDPKernelCost + burstRoom)
+		f.owner.Wake() // for the timer
+	}
+	m.roomyTo = now + shrinkAfter
+}
+
+func (f *Flow) mappingFor(now session.Time, to netip.AddrPort, as dest.Addr) *mapping {
 	from := sourceFor(f.egress.cfg.Source, to.Addr())
 	if !from.IsValid() {
 		if from = netip.IPv6Unspecified(); to.Addr().Is4() {
@@ -186,52 +217,42 @@ func (f *Flow) mappingLocked(to netip.AddrPort, as dest.Addr) *mapping {
 			return m
 		}
 	}
-	if f.used.Before(f.retryAt) || !f.owner.Reserve() {
+	if now < f.retryAt || !f.owner.Reserve() {
 		return nil
 	}
 	p := f.egress.ports.open(time.Now(), f.owner.User(), from, setOf(to))
 	if p == nil {
 		f.owner.Release()
-		f.retryAt = f.used.Add(portRetry)
+		f.retryAt = now + portRetry
 		return nil
 	}
+	p.resize(UDPKernelCost)
+	p.Notify(f.owner.Wake)
+	f.owner.Wake() // for what came before that
 	m := &mapping{port: p}
-	p.widen()
 	f.mappings = append(f.mappings, m)
-	go f.receive(m)
 	return m
 }
 
-func (f *Flow) receive(m *mapping) {
-	for f.ctx.Err() == nil && m.wait() == nil {
-		withBuffer(dest.MaxLen+maxDatagram, func(buf []byte) {
-			if reply := f.read(m, buf); reply != nil {
-				f.owner.Deliver(reply)
-			}
-		})
+func (f *Flow) receive(now session.Time, m *mapping, buf []byte) {
+	for range readsInTurn {
+		n, from, err := m.ReadFrom(buf[dest.MaxLen:])
+		if err != nil && !m.Readable() {
+			return
+		} else if err != nil || !f.egress.Permits(from) {
+			continue
+		}
+		name, ok := m.source(from)
+		if !ok {
+			f.egress.strays.Add(1)
+			continue
+		}
+		f.carried(now, m, n)
+		var scratch [dest.MaxLen]byte
+		source := name.Append(scratch[:0])
+		reply := buf[dest.MaxLen-len(source) : dest.MaxLen+n]
+		copy(reply, source)
+		f.owner.Deliver(reply)
 	}
-}
-
-// read returns a reply as Deliver takes it, or nil. It holds the lock, since the
-// port may be another flow's from the moment that this one closes.
-func (f *Flow) read(m *mapping, buf []byte) []byte {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.ctx.Err() != nil {
-		return nil
-	}
-	n, from, ok := m.receive(buf[dest.MaxLen:])
-	if !ok || !f.egress.Permits(from) {
-		return nil
-	}
-	name, ok := m.source(from)
-	if !ok {
-		f.egress.strays.Add(1)
-		return nil
-	}
-	var scratch [dest.MaxLen]byte
-	source := name.Append(scratch[:0])
-	reply := buf[dest.MaxLen-len(source) : dest.MaxLen+n]
-	copy(reply, source)
-	return reply
+	f.owner.Wake()
 }

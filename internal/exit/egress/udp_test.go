@@ -12,6 +12,7 @@ import (
 )
 
 type owner struct {
+	driver
 	user    User
 	sockets atomic.Int32
 	replies chan []byte
@@ -19,6 +20,8 @@ type owner struct {
 
 func (o *owner) User() User       { return o.user }
 func (o *owner) Reserve() bool    { o.sockets.Add(1); return true }
+func (*owner) Borrow(int) bool    { return true }
+func (*owner) Repay(int)          {}
 func (o *owner) Release()         { o.sockets.Add(-1) }
 func (o *owner) Deliver(p []byte) { o.replies <- bytes.Clone(p) }
 
@@ -38,7 +41,7 @@ func TestFlowServesManyDestinationsFromOnePort(t *testing.T) {
 	cfg := loopback
 	cfg.Resolver = startResolver(t, resolveTo("127.0.0.1"))
 	o := &owner{replies: make(chan []byte, 1)}
-	f := New(cfg).NewFlow(o)
+	f := newFlow(New(cfg), o)
 	byAddr, byName := listenUDP(t), listenUDP(t)
 	sources := map[netip.AddrPort]bool{}
 	buf := make([]byte, maxDatagram)
@@ -68,22 +71,23 @@ func TestUnansweredLookUpsDelayNobodyElse(t *testing.T) {
 	silent := listenUDP(t)
 	cfg := loopback
 	cfg.Resolver = udpAddr(silent)
-	e, hog := New(cfg), new(owner)
+	e := New(cfg)
 	for range 10 {
-		f := e.NewFlow(hog)
+		hog := new(owner)
+		f := newFlow(e, hog)
 		defer f.Close()
 		for i := range maxNames {
 			f.Send(dest.Addr{Name: "silent.test", Port: uint16(1000 + i)}, nil)
 		}
+		if hog.sockets.Load() == 0 {
+			t.Error("the look-ups are charged to nobody")
+		}
 	}
-	if hog.sockets.Load() == 0 {
-		t.Error("the look-ups are charged to nobody")
-	}
-	f := e.NewFlow(new(owner))
+	f := newFlow(e, new(owner))
 	defer f.Close()
 	f.Send(dest.Addr{Name: "other.test", Port: 1000}, nil)
-	if f.mu.Lock(); len(f.names) == 0 {
+	if f.turn.Lock(); len(f.names) == 0 {
 		t.Error("another session's look-up was refused")
 	}
-	f.mu.Unlock()
+	f.turn.Unlock()
 }

@@ -1,24 +1,24 @@
 package egress
 
 import (
+	"errors"
 	"iter"
 	"net"
 	"net/netip"
-	"syscall"
-	"time"
+
+	"larchway.example/larchway/internal/poll"
 )
 
 // maxQueued is more datagrams than a socket holds.
 const maxQueued = 1024
 
-// A udpSocket never waits to send.
+// A udpSocket is bound to a port.
 type udpSocket struct {
-	conn  *net.UDPConn
-	raw   syscall.RawConn
+	*poll.UDP
 	local netip.AddrPort
 }
 
-func bindUDP(local netip.AddrPort) (*udpSocket, error) {
+func (e *Egress) bindUDP(local netip.AddrPort) (*udpSocket, error) {
 	network := "udp6"
 	if local.Addr().Is4() {
 		network = "udp4"
@@ -27,35 +27,30 @@ func bindUDP(local netip.AddrPort) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return &udpSocket{conn, raw, netip.AddrPortFrom(local.Addr(), uint16(conn.LocalAddr().(*net.UDPAddr).Port))}, nil
+	local = netip.AddrPortFrom(local.Addr(), uint16(conn.LocalAddr().(*net.UDPAddr).Port))
+	polled, err := e.cfg.Sockets.AdoptUDP(conn)
+	return &udpSocket{polled, local}, err
 }
 
-// widen readies the socket for a flow.
-func (s *udpSocket) widen() {
-	_ = s.conn.SetReadDeadline(time.Time{})
-	_ = s.conn.SetReadBuffer(UDPKernelCost / 2) // the default is of the same order
-}
+// resize takes a size as the kernel counts it. It fails only on a closed socket.
+func (s *udpSocket) resize(n int) { _ = s.SetReadBuffer(n / 2) }
 
-// shrink stops the flow's reader, and leaves room for a datagram or two.
+// shrink leaves room for a datagram or two, and has nobody told of them.
 func (s *udpSocket) shrink() {
-	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
-	_ = s.conn.SetReadBuffer(1)
+	s.Notify(func() {})
+	s.resize(0)
 }
 
 // discard empties the socket, and lists the senders. It gives up on a flood.
 func (s *udpSocket) discard() iter.Seq[netip.AddrPort] {
 	return func(yield func(netip.AddrPort) bool) {
 		for range maxQueued {
-			if _, from, ok := s.receive(nil); !ok || !yield(from) {
+			_, from, err := s.ReadFrom(nil)
+			if errors.Is(err, poll.ErrWouldBlock) || err == nil && !yield(from) {
 				return
 			}
 		}
 	}
 }
 
-func (s *udpSocket) close() { s.conn.Close() }
+func (s *udpSocket) close() { _ = s.Close() }

@@ -1,11 +1,13 @@
 package egress
 
 import (
+	"bytes"
 	"errors"
 	"io"
-	"os"
 	"time"
 
+	"larchway.example/larchway/internal/poll"
+	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/tcpsock"
 )
 
@@ -14,149 +16,104 @@ import (
 const (
 	minPoll = 2 * time.Millisecond
 	maxPoll = 500 * time.Millisecond
-	// stalledWrite is how often a blocked Write stops to report progress.
-	stalledWrite = 50 * time.Millisecond
 )
 
-// An uploader moves the tunnel's bytes to the destination. It runs only while
-// there are bytes to write or unacknowledged.
+// uploader is the state of the bytes for the destination.
 type uploader struct {
-	*TCP
-	sock   *socket
-	buffer sendBuffer
+	drained bool   // the tunnel had no more, and has not said Readable since
+	pending []byte // read from the tunnel, and waiting for room in the socket
+	sentEnd bool
 
 	reported Delivery
-	polled   time.Time
-	sentEnd  bool
+	pollAt   session.Time // zero while all that was written is acknowledged
+	wait     time.Duration
+	brokenAt session.Time // when it failed, or zero
 }
 
-func (t *TCP) upload(conn *socket) {
-	u := uploader{TCP: t, sock: conn, buffer: sendBuffer{tunnel: t.tunnel, sock: conn, size: sendFloor, max: t.egress.maxSend}}
-	if err := u.run(); err != nil {
-		close(t.broken) // uploading stays set, so this happens once
+// upload moves the tunnel's bytes to the destination, and reports their progress.
+func (t *TCP) upload(now session.Time) (next session.Time) {
+	u := &t.up
+	if u.brokenAt != 0 {
+		return session.Never
 	}
-}
-
-func (u *uploader) run() error {
-	timer := time.NewTimer(maxPoll)
-	defer timer.Stop()
-	for wait := minPoll; ; {
-		wrote, err := u.copy()
-		if err != nil {
-			return err
-		}
-		before := u.reported
-		if err := u.poll(); err != nil {
-			return err
-		}
-		if wait = min(wait+wait/2, maxPoll); wrote || u.reported != before {
-			wait = minPoll
-		}
-		settled := u.reported.Bytes == u.sock.Written() && u.reported.End == u.sentEnd
-		switch {
-		case settled && u.sentEnd:
-			u.buffer.shrink()
-			return nil
-		case settled && u.buffer.grown():
-			wait = shrinkAfter
-		case settled && u.rest():
-			return nil
-		}
-		timer.Reset(wait)
-		select {
-		case <-u.readable:
-		case <-timer.C:
-			if settled {
-				u.buffer.shrink()
-			}
-		case <-u.ctx.Done():
-			return u.ctx.Err()
+	written, sentEnd := t.sock.Written(), u.sentEnd
+	err := t.copyUp(now)
+	if t.sock.Written() != written || u.sentEnd != sentEnd {
+		if u.wait = minPoll; u.pollAt == 0 || u.pollAt > now+minPoll {
+			u.pollAt = now + minPoll
 		}
 	}
+	if err == nil && u.pollAt != 0 && now >= u.pollAt {
+		err = t.pollAcks(now)
+	}
+	if err != nil {
+		u.brokenAt, u.pollAt, u.pending = now, 0, nil
+	}
+	if u.pollAt == 0 {
+		return session.Never
+	}
+	return u.pollAt
 }
 
-// rest reports whether the goroutine may end, leaving Readable to start another.
-func (u *uploader) rest() bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.uploading = len(u.readable) > 0
-	return !u.uploading
-}
-
-// copy writes all that the tunnel has.
-func (u *uploader) copy() (wrote bool, err error) {
-	for more := !u.sentEnd; more && err == nil; {
+// copyUp makes one write.
+func (t *TCP) copyUp(now session.Time) (err error) {
+	u := &t.up
+	switch {
+	case len(u.pending) > 0:
+		u.pending, err = t.write(now, u.pending)
+	case u.drained || u.sentEnd:
+		return nil
+	default:
+		buffered := t.tunnel.Buffered()
+		if buffered > 0 {
+			t.buffers.use(now)
+		}
 		// Reading gives the client credit, so what we hold beside a blocked
 		// socket must stay in proportion to what we have been granted.
-		withBuffer(min(max(u.tunnel.Buffered(), 1), u.buffer.size/2), func(buf []byte) {
+		withBuffer(min(max(buffered, 1), t.buffers.send.size/2), func(buf []byte) {
 			var n int
-			n, err = u.tunnel.Read(buf)
-			if more = n > 0; more {
-				wrote = true
-				if werr := u.write(buf[:n]); werr != nil {
-					err = werr
-				}
+			if n, err = t.tunnel.Read(buf); n > 0 {
+				buf, err = t.write(now, buf[:n])
+				u.pending = bytes.Clone(buf)
 			}
+			u.drained = n == 0
 		})
 	}
 	if errors.Is(err, io.EOF) {
 		u.sentEnd = true
-		return true, u.guarded(u.sock.CloseWrite)
+		return t.sock.CloseWrite()
 	}
-	return wrote, err
-}
-
-func (u *uploader) write(p []byte) error {
-	for len(p) > 0 {
-		start := time.Now()
-		var n int
-		err := u.guarded(func() (err error) {
-			if err = u.sock.SetWriteDeadline(start.Add(stalledWrite)); err == nil {
-				n, err = u.sock.Write(p)
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-		p = p[n:]
-		now := time.Now()
-		u.buffer.wrote(now, n, u.sock.Written()-u.reported.Bytes)
-		if now.Sub(u.polled) >= minPoll {
-			if err := u.poll(); err != nil {
-				return err
-			}
-		}
+	if len(u.pending) == 0 && !u.drained {
+		t.tunnel.Wake()
 	}
-	return nil
-}
-
-// guarded writes to the socket unless its fate is decided, so that no byte or
-// FIN follows the offset that a reset states as exact.
-func (u *uploader) guarded(write func() error) error {
-	u.mu.Lock()
-	err := u.ctx.Err()
-	u.writing = err == nil
-	u.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	err = write()
-	u.mu.Lock()
-	u.writing = false
-	u.mu.Unlock()
 	return err
 }
 
-func (u *uploader) poll() error {
-	p, err := u.sock.Progress()
+// write returns what the socket had no room for, or nil.
+func (t *TCP) write(now session.Time, p []byte) (rest []byte, err error) {
+	n, err := t.sock.Write(p)
+	if n > 0 {
+		t.buffers.wrote(now, n, t.sock.Written()-t.up.reported.Bytes)
+	}
+	if errors.Is(err, poll.ErrWouldBlock) {
+		return p[n:], nil
+	}
+	return nil, err
+}
+
+func (t *TCP) pollAcks(now session.Time) error {
+	u := &t.up
+	p, err := t.sock.Progress()
 	if err != nil {
 		return err
 	}
-	u.polled = time.Now()
+	u.wait = min(u.wait+u.wait/2, maxPoll)
 	if d := (Delivery{Bytes: p.Acked, Exact: p.End && tcpsock.Exact, End: p.End}); d != u.reported {
-		u.reported = d
-		u.tunnel.Progress(d)
+		u.reported, u.wait = d, minPoll
+		t.tunnel.Progress(d)
+	}
+	if u.pollAt = now + u.wait; p.Acked == t.sock.Written() && p.End == u.sentEnd {
+		u.pollAt = 0
 	}
 	if p.Closed && !p.End {
 		return tcpsock.ErrReset

@@ -43,7 +43,9 @@ func (r *exitRun) Connect(to dest.Addr, tunnel egress.Tunnel) exit.Connection {
 	}
 	s.dest = d
 	r.after(d.rtt, func() {
-		d.connected = !d.ending
+		if d.connected = !d.ending; d.connected {
+			tunnel.Widen()
+		}
 		s.Origin.Attach(d, d.acknowledgeSoon)
 		s.Origin.Pump()
 	})
@@ -120,6 +122,8 @@ func (d *destination) Read(_ session.Time, p []byte) (int, error) {
 
 // These implement exit.Connection, and so must not call the tunnel.
 
+func (*destination) Serve(session.Time) session.Time { return session.Never }
+
 func (d *destination) Writable() { d.Readable() }
 
 func (d *destination) Readable() {
@@ -168,7 +172,7 @@ func (r *exitRun) NewFlow(owner egress.FlowOwner) exit.Association {
 	return &echo{exit: r, owner: owner}
 }
 
-func (e *echo) Send(to dest.Addr, p []byte) {
+func (e *echo) Send(_ session.Time, to dest.Addr, p []byte) {
 	reply := append(to.Append(nil), p...)
 	e.exit.after(10*time.Millisecond, func() {
 		if !e.closed {
@@ -177,6 +181,5 @@ func (e *echo) Send(to dest.Addr, p []byte) {
 	})
 }
 
-// LastUsed is on the system's clock, so a simulated flow is never idle.
-func (e *echo) LastUsed() time.Time { return time.Now() }
-func (e *echo) Close()              { e.closed = true }
+func (*echo) Serve(session.Time) session.Time { return session.Never }
+func (e *echo) Close()                        { e.closed = true }

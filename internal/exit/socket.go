@@ -1,0 +1,127 @@
+package exit
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/session"
+)
+
+// A socket is a stream or flow, as its session's turns see it.
+type socket struct {
+	session *live
+	serve   func(now session.Time) (next session.Time)
+	woken   atomic.Bool
+
+	// The session's mutex guards these.
+	due      session.Time
+	borrowed int // for the kernel's buffers
+}
+
+// Wake implements egress.Tunnel and egress.FlowOwner.
+func (k *socket) Wake() { k.wake(loop.Urgent) }
+
+func (k *socket) wake(class loop.Class) {
+	if s := k.session; !k.woken.Swap(true) && s.woken.add(k) {
+		s.exit.loop.Wake(&s.task, class)
+	}
+}
+
+// wokenSockets are those of a session that wait to be served. Anybody may add one.
+type wokenSockets struct {
+	mu      sync.Mutex
+	queue   []*socket
+	serving bool // a turn is looking at the queue
+}
+
+// add reports whether the session needs a turn for k.
+func (w *wokenSockets) add(k *socket) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.queue = append(w.queue, k)
+	return !w.serving
+}
+
+// take fills batch from the front of the queue.
+func (w *wokenSockets) take(batch []*socket) []*socket {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.serving = true
+	n := copy(batch, w.queue)
+	w.queue = slices.Delete(w.queue, 0, n)
+	return batch[:n]
+}
+
+func (w *wokenSockets) any() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.queue) > 0
+}
+
+// rest ends a turn, and reports whether sockets are left for the next.
+func (w *wokenSockets) rest() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.serving = false; len(w.queue) == 0 && cap(w.queue) > socketsInRound {
+		w.queue = nil
+	}
+	return len(w.queue) > 0
+}
+
+func (s *live) serveSockets(now session.Time) {
+	var batch [socketsInRound]*socket
+	for _, k := range s.woken.take(batch[:]) {
+		k.woken.Store(false)
+		k.due = k.serve(now)
+		s.socketsAt = min(s.socketsAt, k.due)
+	}
+}
+
+// wakeDueSockets goes by a map's order, which does not show in the simulator,
+// whose sockets set no timers.
+func (s *live) wakeDueSockets(now session.Time) {
+	s.socketsAt = session.Never
+	s.woken.take(nil)
+	look := func(k *socket) {
+		if k.due <= now {
+			k.due = session.Never
+			k.Wake()
+		}
+		s.socketsAt = min(s.socketsAt, k.due)
+	}
+	for _, st := range s.streams {
+		look(&st.socket)
+	}
+	for _, f := range s.flows {
+		look(&f.socket)
+	}
+}
+
+// within runs f for a socket. That is during the session's turn, but a hosted
+// exit's destinations may call at any time.
+func (s *live) within(f func(now session.Time)) {
+	if s.turnAt != 0 {
+		f(s.turnAt)
+	} else {
+		s.do(f)
+	}
+}
+
+// Borrow implements egress.Lender.
+func (k *socket) Borrow(n int) bool {
+	if !k.session.core.Borrow(n) {
+		return false
+	}
+	k.borrowed += n
+	k.session.exit.memory.kernel.Add(int64(n))
+	return true
+}
+
+// Repay implements egress.Lender.
+func (k *socket) Repay(n int) {
+	k.borrowed -= n
+	k.session.core.Repay(n)
+	k.session.exit.memory.kernel.Add(-int64(n))
+}

@@ -1,0 +1,113 @@
+package exit
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/session"
+)
+
+const (
+	// tick is how long a busy exit gathers work before it does it.
+	tick = time.Millisecond
+	// A session's turn serves at most socketsInRound sockets in each of its rounds.
+	// With more to do it goes to the back of the queue.
+	roundsInTurn   = 3
+	socketsInRound = 32
+)
+
+// flush follows every input. It acts on the core's events, and leaves the
+// sending to the session's turn, so that one answer covers all that came meanwhile.
+func (s *live) flush(now session.Time) {
+	if s.over() {
+		return
+	}
+	s.handleEvents(now)
+	if !s.over() {
+		s.exit.loop.Wake(&s.task, s.class())
+	}
+}
+
+// class says whether anybody waits for the session's next turn.
+func (s *live) class() loop.Class {
+	if s.core.OnlyBulk() {
+		return loop.Bulk
+	}
+	return loop.Urgent
+}
+
+// run is the session's turn.
+func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	x := s.exit
+	now := x.now()
+	if s.expireIfDue(now); s.over() {
+		return session.Never, loop.Bulk
+	}
+	s.turnAt = now
+	defer func() { s.turnAt = 0 }()
+	x.loop.Saw(uint32(s.opened))
+	s.noteWait(now, t)
+	s.followDeparture(now)
+	s.followStrain(now)
+	if now >= s.timeout {
+		s.core.HandleTimeout(now)
+	}
+	if now >= s.socketsAt {
+		s.wakeDueSockets(now)
+	}
+	s.handleEvents(now)
+	for round, more := 0, true; more && !s.over(); round++ {
+		if round < roundsInTurn {
+			s.serveSockets(now)
+			s.handleEvents(now)
+		}
+		s.replicate(now)
+		s.transmit(now, &x.senders[t.Worker])
+		more = s.handleEvents(now) || round+1 < roundsInTurn && s.woken.any()
+	}
+	if s.over() {
+		return session.Never, loop.Bulk
+	}
+	if s.woken.rest() {
+		x.loop.Wake(&s.task, s.class())
+	}
+	s.timeout = s.core.NextTimeout()
+	return min(s.timeout, s.socketsAt, s.ledger.Expiry(), s.closeAt, s.leaving.next), s.class()
+}
+
+// A sender is one worker's outbox. It holds nearly half a megabyte of buffers
+// from the first packet of a batch of turns until the flush.
+type sender struct {
+	out     Outbox
+	begun   bool
+	packets uint64
+}
+
+func (s *live) transmit(now session.Time, to *sender) {
+	if !to.begun {
+		to.out.Begin()
+		to.begun = true
+	}
+	for {
+		plaintext := to.out.Buffer()
+		p, ok := s.core.PollPacket(now, plaintext)
+		if !ok {
+			return
+		}
+		if b := s.binding(p.Path); b != nil {
+			to.out.AddPlain(b.route, b.keys, p.Number, plaintext[:p.Len])
+			to.packets++
+		}
+	}
+}
+
+// flushSender follows each of a worker's batches of turns.
+func (x *Exit) flushSender(worker int) {
+	if to := &x.senders[worker]; to.begun {
+		to.out.Send()
+		x.stats.packetsOut.Add(to.packets)
+		to.begun, to.packets = false, 0
+	}
+}

@@ -1,0 +1,234 @@
+// Package loop runs a server's sockets and timers to completion, on as few
+// goroutines as the load needs.
+//
+// Waking a thread costs as much as sealing and sending a dozen packets. So a loop
+// that serves a crowd sleeps through arrivals, and looks at its sockets and timers
+// once a tick. Input is read first, then each task that has work runs once, and
+// what they send leaves together. A second worker joins in when tasks have to wait,
+// and leaves when there are none. With only a few parties it waits for no tick.
+package loop
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/poll"
+)
+
+// A Clock is monotonic.
+type Clock interface {
+	Now() Time
+	AfterFunc(time.Duration, func()) Timer
+}
+
+// A Timer is as a [time.Timer].
+type Timer interface {
+	Reset(time.Duration) bool
+	Stop() bool
+}
+
+// SystemClock returns the system's clock, counted from now.
+func SystemClock() Clock { return systemClock{time.Now()} }
+
+type systemClock struct{ origin time.Time }
+
+func (c systemClock) Now() Time                               { return time.Since(c.origin) }
+func (systemClock) AfterFunc(d time.Duration, f func()) Timer { return time.AfterFunc(d, f) }
+
+// Config sets up a Loop.
+type Config struct {
+	Clock   Clock
+	Workers int // the most that run at once
+	// Tick is the longest that a crowded loop lets input and timers wait.
+	Tick time.Duration
+	// Flush, if set, follows a worker's batch of turns. None of those tasks runs
+	// again before it returns, so what each sends stays in order.
+	Flush func(worker int)
+}
+
+// A Loop runs tasks. It is safe for concurrent use.
+type Loop struct {
+	clock   Clock
+	tick    time.Duration
+	flush   func(worker int)
+	sockets *poll.Set // nil if the loop is hosted
+	host    host
+	crowd   crowd
+	workers sync.WaitGroup
+
+	mu       sync.Mutex
+	schedule schedule
+	pollAt   Time // of a crowded loop's next tick
+	polling  bool
+	closed   bool
+	// Each worker is busy, or parked, or the one that sleeps until there is work.
+	busy     int
+	parked   sync.Cond
+	idle     int  // how many are parked
+	sleeping bool // one sleeps
+	wakesAt  Time // by itself
+	summoned bool // one has been called, and has yet to come
+}
+
+func newLoop(cfg Config) *Loop {
+	l := &Loop{clock: cfg.Clock, tick: cfg.Tick, flush: cfg.Flush}
+	l.parked.L = &l.mu
+	return l
+}
+
+// Start returns a running loop.
+func Start(cfg Config) (*Loop, error) {
+	l := newLoop(cfg)
+	var err error
+	if l.sockets, err = poll.NewSet(); err != nil {
+		return nil, err
+	}
+	l.busy = cfg.Workers
+	for worker := range cfg.Workers {
+		l.workers.Go(func() { l.work(worker) })
+	}
+	return l, nil
+}
+
+// Sockets returns the set that the loop polls.
+func (l *Loop) Sockets() *poll.Set { return l.sockets }
+
+// Close returns after the last turn. It may be called only once.
+func (l *Loop) Close() {
+	l.mu.Lock()
+	l.closed = true
+	l.parked.Broadcast()
+	l.mu.Unlock()
+	if l.sockets != nil {
+		l.sockets.Kick()
+		l.workers.Wait()
+		l.sockets.Close()
+	}
+}
+
+// Wake has t run soon, in the given class or a more pressing one. If it is
+// running, it will run again.
+func (l *Loop) Wake(t *Task, class Class) {
+	now := l.clock.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.busy == 0 && l.Crowded() {
+		now = max(now, l.pollAt) // waiting for the tick is no sign of a backlog
+	}
+	l.schedule.wake(now, t, class)
+	switch {
+	case l.busy > 0 || l.closed:
+	case l.sockets == nil:
+		l.host.arm(now, now)
+	case !l.Crowded():
+		l.summonLocked()
+	}
+}
+
+// Stop ends t for good, though a turn that has begun goes on.
+func (l *Loop) Stop(t *Task) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.schedule.stop(t)
+}
+
+func (l *Loop) work(worker int) {
+	batch := make([]outing, 0, maxBatch)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for !l.closed {
+		l.pollLocked()
+		now, size := l.clock.Now(), 1
+		if l.Crowded() {
+			size = maxBatch
+		}
+		if batch = l.schedule.take(now, batch[:0], size); len(batch) == 0 {
+			l.restLocked(now)
+			continue
+		}
+		if l.schedule.oldest() < now-l.tick/2 {
+			l.summonLocked()
+		}
+		l.runLocked(worker, now, batch)
+	}
+}
+
+// pollLocked wakes the tasks whose sockets are ready or whose time has come.
+func (l *Loop) pollLocked() {
+	now := l.clock.Now()
+	if l.polling || l.Crowded() && now < l.pollAt {
+		return
+	}
+	l.polling, l.pollAt = true, now-now%l.tick+l.tick
+	l.mu.Unlock()
+	l.sockets.Poll()
+	l.mu.Lock()
+	l.polling = false
+	l.crowd.review(now, l.tick)
+	l.schedule.wheel.expire(now, func(t *Task) {
+		// Waiting for the tick is no sign of a backlog.
+		t.due = min(t.due+l.tick, now)
+		l.schedule.enqueue(t)
+	})
+}
+
+func (l *Loop) runLocked(worker int, start Time, batch []outing) {
+	l.mu.Unlock()
+	for i := range batch {
+		o := &batch[i]
+		o.turn.Worker = worker
+		o.nextAt, o.nextClass = o.Run(o.turn)
+	}
+	if l.flush != nil {
+		l.flush(worker)
+	}
+	late, now := batch[0].turn.Waited > l.tick, l.clock.Now()
+	l.mu.Lock()
+	l.schedule.finish(start, now, batch)
+	if late && l.idle == 0 && l.sockets != nil {
+		// Every core is taken, and the process's other goroutines need one too.
+		l.mu.Unlock()
+		runtime.Gosched()
+		l.mu.Lock()
+	}
+}
+
+// summonLocked calls one more worker, if there is one.
+func (l *Loop) summonLocked() {
+	switch {
+	case l.summoned:
+	case l.sleeping:
+		l.summoned = true
+		l.sockets.Kick()
+	case l.idle > 0:
+		l.summoned = true
+		l.parked.Signal()
+	}
+}
+
+// restLocked is for a worker that has found nothing to do.
+func (l *Loop) restLocked(now Time) {
+	crowded, next := l.Crowded(), l.pollAt
+	if !crowded {
+		next = l.schedule.wheel.next()
+	}
+	l.busy--
+	// While another worker polls, sockets that are ready would not let this one sleep.
+	if l.sleeping || l.polling {
+		if l.sleeping && next < l.wakesAt {
+			l.summonLocked()
+		}
+		l.idle++
+		l.parked.Wait()
+		l.idle--
+	} else {
+		l.sleeping, l.wakesAt = true, next
+		l.mu.Unlock()
+		l.sockets.Wait(next-now, !crowded)
+		l.mu.Lock()
+		l.sleeping = false
+	}
+	l.busy++
+	l.summoned = false
+}

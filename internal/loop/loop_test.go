@@ -1,0 +1,270 @@
+package loop
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/testkit"
+)
+
+const tick = time.Millisecond
+
+// A manualClock has one timer, and jumps to it.
+type manualClock struct {
+	now, due Time
+	ring     func()
+}
+
+func (c *manualClock) Now() Time { return c.now }
+
+func (c *manualClock) AfterFunc(_ time.Duration, f func()) Timer {
+	c.due, c.ring = Never, f
+	return c
+}
+
+func (c *manualClock) Reset(d time.Duration) bool { c.due = c.now + d; return true }
+func (c *manualClock) Stop() bool                 { c.due = Never; return true }
+
+func (c *manualClock) runUntil(end Time) {
+	for c.due <= end {
+		c.now, c.due = max(c.now, c.due), Never
+		c.ring()
+	}
+	c.now = end
+}
+
+func hosted() (*Loop, *manualClock) {
+	c := new(manualClock)
+	return Host(Config{Clock: c, Tick: tick}), c
+}
+
+func start(t *testing.T, cfg Config) *Loop {
+	cfg.Clock, cfg.Tick = SystemClock(), tick
+	l := testkit.Must(Start(cfg))
+	t.Cleanup(l.Close)
+	return l
+}
+
+func TestTimersRingOnceAndOnTime(t *testing.T) {
+	const timers, span = 2000, 5 * slots * slotWidth
+	l, c := hosted()
+	rng := rand.New(rand.NewPCG(1, 2))
+	want, got, tasks := make([]Time, timers), make([][]Time, timers), make([]Task, timers)
+	for i := range tasks {
+		tasks[i].Run = func(Turn) (Time, Class) {
+			if c.now == 0 {
+				want[i] = Time(1 + rng.Int64N(int64(span)))
+				return want[i], Urgent + Class(i%2)
+			}
+			got[i] = append(got[i], c.now)
+			return Never, Urgent
+		}
+		for range 2 { // the second time replaces the first
+			l.Wake(&tasks[i], Urgent)
+			l.RunReady()
+		}
+		if i%5 == 0 {
+			l.Stop(&tasks[i])
+		}
+	}
+	c.runUntil(2 * span)
+	for i := range tasks {
+		if i%5 == 0 && got[i] != nil || i%5 != 0 && !slices.Equal(got[i], want[i:i+1]) {
+			t.Fatalf("timer %d, for %v, rang at %v", i, want[i], got[i])
+		}
+	}
+}
+
+func TestNoTimerIsLostInAPause(t *testing.T) {
+	l, c := hosted()
+	rung := 0
+	for i := range 100 {
+		l.Wake(&Task{Run: func(Turn) (Time, Class) {
+			if c.now == 0 {
+				return Time(i+1) * 97 * time.Millisecond, Urgent
+			}
+			rung++
+			return Never, Urgent
+		}}, Urgent)
+	}
+	l.RunReady()
+	c.now = time.Hour
+	if c.ring(); rung != 100 {
+		t.Errorf("%d of 100 rang", rung)
+	}
+}
+
+func TestBulkGivesWayButDoesNotStarve(t *testing.T) {
+	const each = 2 * bulkTurn
+	l, _ := hosted()
+	var order []Class
+	for _, class := range []Class{Bulk, Urgent, Input} {
+		for range each {
+			l.Wake(&Task{Run: func(t Turn) (Time, Class) { order = append(order, t.Class); return Never, Bulk }}, class)
+		}
+	}
+	l.RunReady()
+	rest := order[each:]
+	if len(rest) != 2*each || slices.Contains(rest, Input) || slices.Index(rest, Bulk) >= bulkTurn || slices.Contains(rest[each+3:], Urgent) {
+		t.Errorf("the classes ran in the order %v", order)
+	}
+}
+
+func TestAFloodOfInputGetsHalfOfTheTime(t *testing.T) {
+	l, _ := hosted()
+	s := &l.schedule
+	var (
+		tasks [classes]Task
+		spent [classes]time.Duration
+	)
+	cost := [classes]time.Duration{Input: 400 * time.Microsecond, Urgent: 10 * time.Microsecond}
+	for now := Time(0); now < time.Second; {
+		s.wake(now, &tasks[Input], Input)
+		s.wake(now, &tasks[Urgent], Urgent)
+		batch := s.take(now, nil, 1)
+		class := batch[0].turn.Class
+		batch[0].nextAt = Never
+		s.finish(now, now+cost[class], batch)
+		now, spent[class] = now+cost[class], spent[class]+cost[class]
+	}
+	if (spent[Input] - spent[Urgent]).Abs() > 2*inputLead {
+		t.Errorf("the time was shared out as %v", spent)
+	}
+}
+
+func TestSlowTasksBringHelpUpToTheLimit(t *testing.T) {
+	const limit, tasks = 3, 30
+	l := start(t, Config{Workers: limit})
+	var (
+		mu                  sync.Mutex
+		running, most, done int
+	)
+	count := func(n int) {
+		mu.Lock()
+		defer mu.Unlock()
+		running += n
+		most, done = max(most, running), done+max(-n, 0)
+	}
+	for range tasks {
+		l.Wake(&Task{Run: func(Turn) (Time, Class) { count(1); time.Sleep(20 * tick); count(-1); return Never, Urgent }}, Urgent)
+	}
+	testkit.Eventually(t, "every task to run", func() bool { mu.Lock(); defer mu.Unlock(); return done == tasks })
+	if most != limit {
+		t.Errorf("at most %d ran at once", most)
+	}
+}
+
+// Each task is woken again once it has run, so one lost wake-up stops the test.
+func TestWakesAreNeverLostAndTurnsNeverOverlap(t *testing.T) {
+	const workers, parties, rounds = 4, 40, 300
+	var unflushed [workers][]*atomic.Bool
+	l := start(t, Config{Workers: workers, Flush: func(worker int) {
+		for _, busy := range unflushed[worker] {
+			busy.Store(false)
+		}
+		unflushed[worker] = unflushed[worker][:0]
+	}})
+	var (
+		wakers  sync.WaitGroup
+		crowded atomic.Bool
+	)
+	for party := range uint32(parties) {
+		busy, ran := new(atomic.Bool), make(chan struct{}, 1)
+		task := &Task{Run: func(turn Turn) (Time, Class) {
+			if busy.Swap(true) {
+				t.Error("a task ran again before its flush")
+			}
+			unflushed[turn.Worker] = append(unflushed[turn.Worker], busy)
+			if l.Saw(party); l.Crowded() {
+				crowded.Store(true)
+			}
+			ran <- struct{}{}
+			return Never, Urgent
+		}}
+		wakers.Go(func() {
+			for i := 0; i < rounds || !crowded.Load(); i++ {
+				l.Wake(task, Urgent+Class(i%2))
+				select {
+				case <-ran:
+				case <-time.After(testkit.Patience):
+					t.Error("a task was woken and did not run")
+					return
+				}
+			}
+		})
+	}
+	wakers.Wait()
+}
+
+func TestSocketWakesAnIdleLoop(t *testing.T) {
+	l := testkit.Must(Start(Config{Clock: SystemClock(), Workers: 2, Tick: tick}))
+	conn := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	self := conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	socket := testkit.Must(l.Sockets().AdoptUDP(conn))
+	defer socket.Close()
+	defer l.Close()
+	got := make(chan byte, 1)
+	task := &Task{Run: func(Turn) (Time, Class) {
+		var n [1]byte
+		for _, _, err := socket.ReadFrom(n[:]); err == nil; _, _, err = socket.ReadFrom(n[:]) {
+			got <- n[0]
+		}
+		return Never, Input
+	}}
+	socket.Notify(func() { l.Wake(task, Input) })
+	sender := testkit.Must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(self)))
+	defer sender.Close()
+	// A loop that was deaf would still look four times a second.
+	deadline := time.After(testkit.Patience)
+	for i := range 2000 {
+		testkit.Must(sender.Write([]byte{byte(i)}))
+		select {
+		case <-got:
+		case <-deadline:
+			t.Fatalf("only %d datagrams were read", i)
+		}
+	}
+}
+
+func TestATurnAllocatesNothing(t *testing.T) {
+	l, c := hosted()
+	task := &Task{Run: func(Turn) (Time, Class) { return c.now + tick, Bulk }}
+	if n := testing.AllocsPerRun(100, func() {
+		l.Wake(task, Urgent)
+		c.runUntil(c.now + 2*tick)
+	}); n > 0 {
+		t.Errorf("%v allocations", n)
+	}
+}
+
+func TestBulkRestsOnlyWhileManyTurnsAreLate(t *testing.T) {
+	l, _ := hosted()
+	now := Time(0)
+	for _, c := range []struct {
+		what       string
+		perReview  int
+		class      Class
+		late, want time.Duration
+	}{
+		{"a busy exit", 10 * manyTurns, Urgent, tick, 0},
+		{"a few sessions on a slow machine", manyTurns / 2, Urgent, 2 * lateAfter[Urgent], 0},
+		{"a short queue of bulk", 10 * manyTurns, Bulk, 2 * lateAfter[Urgent], 0},
+		{"a long one", 10 * manyTurns, Bulk, 2 * lateAfter[Bulk], maxRest},
+		{"recovery", 10 * manyTurns, Urgent, tick, 0},
+		{"overload", 10 * manyTurns, Urgent, 2 * lateAfter[Urgent], maxRest},
+		{"recovery", 10 * manyTurns, Urgent, tick, 0},
+		{"starvation", 2, Urgent, 2 * reviewEvery, maxRest},
+	} {
+		for end := now + 2*time.Second; now < end; now += reviewEvery / Time(c.perReview) {
+			l.schedule.strain.note(now, c.late, c.class)
+		}
+		if got := l.Rest(); got != c.want {
+			t.Errorf("%s: bulk rests for %v, want %v", c.what, got, c.want)
+		}
+	}
+}
