@@ -63,6 +63,11 @@ func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
 	if err := m.startServers(); err != nil {
 		return nil, err
 	}
+	if mirror, err := m.serveMirror(); err != nil {
+		return nil, err
+	} else if mirror != nil {
+		defer mirror.Close()
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	if m.host == m.plan.Hosts()[0] {
 		board, err := openNoticeBoard(m.plan, filepath.Join(m.Dir, netDir))
@@ -81,6 +86,12 @@ func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
 }
 
 func (m *Machine) prepare() (err error) {
+	// Processes run in Dir.
+	for _, path := range []*string{&m.PlanDir, &m.Dir, &m.Binary} {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
 	if m.plan, err = LoadPlan(m.PlanDir); err != nil {
 		return err
 	}
@@ -165,6 +176,7 @@ func (m *Machine) spawn(name, role string, args ...string) (*process, error) {
 	if cores := map[string]int{roleExit: p.ExitCores, roleRelay: p.RelayCores, roleWorker: p.WorkerCores}[role]; cores > 0 {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 	}
+	cmd.Dir = m.Dir
 	started, err := testbed.Spawn(m.Dir, name, cmd)
 	if err != nil {
 		return nil, err

@@ -48,6 +48,7 @@ func (v *visit) measure(r *Result, stalls []window) {
 	r.addTotals(totals.Streams, totals.Call)
 	v.addToTimeline(r)
 	v.countDials(r)
+	v.measureSiege(r, stalls)
 	if v.stay.overlaps(p.calm()) {
 		v.addToGroup(&r.Baseline, p.calm(), stalls, func(trouble string) { v.worker.suspects.add("baseline: "+trouble, v.addr.String()) })
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
 )
@@ -36,6 +37,9 @@ type notices struct {
 	Start time.Time `json:"start,omitzero"`
 	// Victims holds the names of the nodes that a step hits, by its index.
 	Victims map[int][]string `json:"victims"`
+	// Burns are those of a siege's latest Round.
+	Round time.Duration `json:"round"`
+	Burns []Burn        `json:"burns"`
 }
 
 // A noticeBoard serves notices, and takes no input. It learns what it posts as
@@ -44,6 +48,7 @@ type noticeBoard struct {
 	plan     *Plan
 	operator *operator.Operator
 	server   http.Server
+	informed map[fleet.NodeID]bool
 
 	mu     sync.Mutex
 	posted notices
@@ -58,6 +63,9 @@ func openNoticeBoard(p *Plan, netDir string) (*noticeBoard, error) {
 	}
 	defer a.Close()
 	b := &noticeBoard{plan: p, posted: notices{Plan: p.ID, Victims: map[int][]string{}}}
+	if b.informed, err = p.informed(a); err != nil {
+		return nil, err
+	}
 	if b.operator, err = operator.New(a); err != nil {
 		return nil, err
 	}
@@ -87,6 +95,9 @@ func (b *noticeBoard) keep(ctx context.Context) error {
 	b.posted.Start = c.start
 	b.mu.Unlock()
 	for i, s := range b.plan.Steps {
+		if s.Kind == Besiege {
+			b.besiege(ctx, c, s)
+		}
 		if !s.hasVictims() || !c.sleepUntil(ctx, s.At-choiceLead) {
 			continue
 		}

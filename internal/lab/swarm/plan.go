@@ -86,6 +86,8 @@ type Options struct {
 	// CPUShare is the share of the time for which a starved exit runs.
 	CPUShare float64
 
+	Siege SiegeOptions
+
 	// DownloadKbit limits the accounts whose downloads vanish; 0 is no limit.
 	DownloadKbit uint32
 
@@ -105,6 +107,7 @@ func Defaults() Options {
 		Ramp:    20 * time.Second, Settle: 40 * time.Second, Quiet: 30 * time.Second, Watch: time.Minute,
 		Together: 0.05, CPUShare: 0.01, DownloadKbit: 400, ExitMemory: nodefile.Defaults(fleet.RoleExit).Memory, DrainTime: 10 * time.Second,
 		RelayCores: 1, WorkerCores: 4,
+		Siege: SiegeOptions{For: 30 * time.Minute, Every: 40 * time.Second, Addresses: 8},
 	}
 }
 
@@ -133,6 +136,9 @@ func (o *Options) validate() error {
 		return errors.New("the share restarted together is above 0 and at most 1")
 	case !(o.CPUShare >= 0 && o.CPUShare <= 1):
 		return errors.New("the share of the CPU is from 0 to 1")
+	}
+	if err := o.Siege.validate(); err != nil {
+		return err
 	}
 	policy, err := middlebox.Parse(o.Profile)
 	if err == nil && policy.BurnEvery > 0 {
@@ -202,6 +208,9 @@ func Prepare(dir string, o Options) (*Plan, error) {
 			return nil, err
 		}
 	}
+	if err := p.nameMirror(a); err != nil {
+		return nil, err
+	}
 	return p, statefile.Save(filepath.Join(dir, planFile), version, p)
 }
 
@@ -255,12 +264,15 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 		s.Listen = n.Listen
 	} else {
 		s.Memory = p.ExitMemory
+		if _, ok := p.mirror(); ok && n == p.exits()[0] {
+			s.MirrorDir = mirrorDir
+		}
 		if int(p.id(n)) > p.Exits-p.Spares {
 			s.MaxSessions = 1 // the least there is
 		}
 		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked(), netip.PrefixFrom(p.CallOrigin.Addr(), 32)}
 	}
-	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Settings: &s}
+	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Spares: p.spareAddresses(n), Settings: &s}
 }
 
 func (n Node) file(dir string) string { return filepath.Join(dir, nodesDir, n.Name+".toml") }

@@ -39,7 +39,8 @@ type Result struct {
 	Working map[string]bool `json:"working"`
 
 	// Shares is what the exits said of their shared tables under abuse.
-	Shares []string `json:"shares,omitempty"`
+	Shares []string    `json:"shares,omitempty"`
+	Siege  SiegeResult `json:"siege,omitzero"`
 
 	Traces   []*Trace      `json:"traces,omitempty"`
 	Checked  *check.Report `json:"checked,omitempty"`
@@ -138,6 +139,7 @@ func (r *Result) add(o *Result) {
 	r.MostDials = max(r.MostDials, o.MostDials)
 	r.Penalties += o.Penalties
 	r.Dials.add(o.Dials)
+	r.Siege.add(o.Siege)
 	maps.Copy(r.Working, o.Working)
 	r.Shares = append(r.Shares, o.Shares...)
 	r.Traces = append(r.Traces, o.Traces...)

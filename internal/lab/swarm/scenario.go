@@ -78,6 +78,7 @@ var scenarios = map[string]scenario{
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(PauseExit, at)} }},
 	"abuse": {"accounts replay Hellos and hoard streams, a relay invents carriers, and a stranger holds every port",
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(Abuse, at)} }},
+	"siege":    {"burn the busiest 2% of the relays for good, round after round, with nobody operating the fleet", (*Plan).siege},
 	"blackout": {"cut off 60% of the subscribers for 280 s", outage(Blackout, 0.6, 280*time.Second)},
 	"vanish":   {"ten of every eleven sessions download, and are cut off for 290 s", outage(Vanish, vanishShare, 290*time.Second)},
 	"expire":   {"the same for 320 s, so that they expire", outage(Vanish, vanishShare, 320*time.Second)},

@@ -29,6 +29,9 @@ const (
 // playStep does the worker's part of a step, and sorts its sessions by their fates.
 func (w *worker) playStep(ctx context.Context, step int) (err error) {
 	s := w.plan.Steps[step]
+	if s.Kind == Besiege {
+		return w.endure(ctx, s)
+	}
 	var victims []Node
 	if s.hasVictims() {
 		if victims, err = w.plan.awaitVictims(ctx, w.clock, step); err != nil {

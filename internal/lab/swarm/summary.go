@@ -66,6 +66,7 @@ func (s Summary) Table(out io.Writer) error {
 	for i, step := range p.Steps {
 		fmt.Fprintf(w, "\n== %.0f s: %v\n", step.At.Seconds(), step)
 		s.writeGroups(w, s.Groups[i])
+		s.writeSiege(w, step)
 		s.writeNodes(w, step.window())
 		if step.Kind == Abuse {
 			fmt.Fprintln(w, strings.Join(s.Shares, "\n"))

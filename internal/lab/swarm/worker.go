@@ -45,7 +45,7 @@ type worker struct {
 	box      *middlebox.Box
 	wire     *proxy.Proxy
 	history  *history.Writer
-	result   *Result  // only watchLag touches it until the clients have left
+	result   *Result  // only watchLag and endure touch it until the clients have left
 	suspects suspects // filled once they have
 
 	latecomers atomic.Int64
@@ -92,6 +92,9 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 		return err
 	}
 
+	if err := w.enrol(ctx, filepath.Join(dir, netDir)); err != nil {
+		return err
+	}
 	playErr := w.play(ctx, invites)
 	w.box.Close()
 	if err := w.history.Close(); err != nil {
@@ -209,7 +212,7 @@ func (w *worker) startMiddlebox() (err error) {
 			return err
 		}
 	}
-	return nil
+	return w.routeSpares()
 }
 
 // route leads to a relay from the worker's host, or if there are several providers

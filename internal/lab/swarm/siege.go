@@ -1,0 +1,249 @@
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
+)
+
+// Besiege is a censor that burns addresses for good, round after round, while
+// nobody operates the fleet.
+const (
+	Besiege  StepKind = "besiege"
+	Besieged Fate     = "besieged"
+)
+
+const (
+	siegeShare = 0.02
+	// maxAddresses is what fits in the last byte of the spares' addresses.
+	maxAddresses = 100
+	// backWithin is the goal for a burned relay.
+	backWithin = 30 * time.Second
+)
+
+// SiegeOptions shape the siege.
+type SiegeOptions struct {
+	For, Every time.Duration
+	// Addresses is how many spare ones each relay has.
+	Addresses int
+	// Informers is how many accounts tell the censor every address that they learn.
+	// They are never cut off themselves, and the censor acts at its next round.
+	Informers int
+	// Mirror gives the network a mirror, at an address that freezes connections.
+	Mirror bool
+}
+
+func (o SiegeOptions) validate() error {
+	if o.Every < choiceLead || o.For < o.Every || o.Addresses < 0 || o.Addresses > maxAddresses || o.Informers < 0 {
+		return fmt.Errorf("a siege has rounds of %v or more, one at least, and from 0 to %d spare addresses a relay", choiceLead, maxAddresses)
+	}
+	return nil
+}
+
+// A Burn is the censor's blocking of one address.
+type Burn struct {
+	Relay string
+	Addr  netip.AddrPort
+	At    time.Duration
+}
+
+// A SiegeResult is what a Result holds of a siege.
+type SiegeResult struct {
+	Burns []Burn `json:"burns"` // as the first worker saw them
+	// Reached has when a client first had a carrier to each address.
+	Reached map[netip.AddrPort]time.Duration `json:"reached"`
+}
+
+func (r *SiegeResult) reach(addr netip.AddrPort, at time.Duration) {
+	if r.Reached == nil {
+		r.Reached = map[netip.AddrPort]time.Duration{}
+	}
+	r.Reached[addr] = min(at, cmp.Or(r.Reached[addr], at))
+}
+
+func (r *SiegeResult) add(o SiegeResult) {
+	r.Burns = append(r.Burns, o.Burns...)
+	for addr, at := range o.Reached {
+		r.reach(addr, at)
+	}
+}
+
+func (p *Plan) siege(at time.Duration) []Step {
+	return []Step{{Kind: Besiege, At: at, Until: at + p.Siege.For}}
+}
+
+func (p *Plan) besieged() bool { return slices.Contains(p.Scenarios, "siege") }
+
+// rounds returns when the censor acts.
+func (p *Plan) rounds(s Step) (rounds []time.Duration) {
+	for at := s.At; at+p.Siege.Every <= s.Until; at += p.Siege.Every {
+		rounds = append(rounds, at)
+	}
+	return rounds
+}
+
+// spareAddresses returns a relay's, each in another subnet. No first address ends in an even byte.
+func (p *Plan) spareAddresses(n Node) (spares []netip.AddrPort) {
+	for k := 1; k <= p.Siege.Addresses && n.Role == roleRelay && p.besieged(); k++ {
+		ip := n.Public.Addr().As4()
+		ip[1], ip[3] = 64+(ip[1]+byte(k))%32, byte(2*k)
+		spares = append(spares, netip.AddrPortFrom(netip.AddrFrom4(ip), n.Public.Port()))
+	}
+	return spares
+}
+
+// informed returns the relays of which the informers know.
+func (p *Plan) informed(a *authority.Authority) (map[fleet.NodeID]bool, error) {
+	known := map[fleet.NodeID]bool{}
+	if !p.besieged() || p.Siege.Informers == 0 {
+		return known, nil
+	}
+	names := make([]string, p.Siege.Informers)
+	for i := range names {
+		names[i] = fmt.Sprint("informer", i)
+	}
+	return known, a.AddUsers(names, fleet.Account{}, func(_ string, invite *fleet.Invite) error {
+		for _, r := range invite.Relays {
+			known[r.ID] = true
+		}
+		return nil
+	})
+}
+
+// besiege posts the burns of each round: the busiest of the addresses that
+// still work, and all that the informers know.
+func (b *noticeBoard) besiege(ctx context.Context, c clock, s Step) {
+	burned := map[netip.AddrPort]bool{}
+	for _, at := range b.plan.rounds(s) {
+		if !c.sleepUntil(ctx, at-choiceLead) {
+			return
+		}
+		_, relays := b.survey(ctx)
+		busiest := shareOf(len(relays), siegeShare)
+		relays = slices.DeleteFunc(relays, func(n operator.NodeState) bool { return burned[n.Addr] })
+		slices.SortFunc(relays, func(x, y operator.NodeState) int { return cmp.Compare(y.Load.Carriers, x.Load.Carriers) })
+		var burns []Burn
+		for i, n := range relays {
+			if i < busiest || b.informed[n.ID] {
+				burned[n.Addr], burns = true, append(burns, Burn{n.Name, n.Addr, at})
+			}
+		}
+		b.mu.Lock()
+		b.posted.Round, b.posted.Burns = at, burns
+		b.mu.Unlock()
+	}
+}
+
+// routeSpares leads each spare address to its relay. It freezes connections if
+// the first does, since it is on the same machine.
+func (w *worker) routeSpares() error {
+	var settings []string
+	for _, n := range w.plan.relays() {
+		freezes, route := w.box.Treatment(w.firstAddress(0), n.Public).Freezes, w.route(n)
+		for _, route.Public = range w.plan.spareAddresses(n) {
+			settings = append(settings, fmt.Sprintf("relay.%v.freeze=%t", route.Public, freezes))
+			if err := w.wire.Add(route); err != nil {
+				return err
+			}
+		}
+	}
+	if mirror, ok := w.plan.mirror(); ok {
+		settings = append(settings, fmt.Sprintf("relay.%v.freeze=true", mirror.Public))
+		if err := w.wire.Add(w.route(mirror)); err != nil {
+			return err
+		}
+	}
+	if settings == nil {
+		return nil
+	}
+	_, err := w.box.Fault("set " + strings.Join(settings, " "))
+	return err
+}
+
+// endure applies the censor's rounds to this worker's middlebox.
+func (w *worker) endure(ctx context.Context, s Step) error {
+	for _, at := range w.plan.rounds(s) {
+		w.clock.sleepUntil(ctx, at-choiceLead/2)
+		n, err := w.plan.awaitNotice(ctx, readyTimeout, func(n notices) bool { return n.Round >= at })
+		if !w.clock.sleepUntil(ctx, at) {
+			return nil
+		}
+		for _, burn := range n.Burns {
+			_, failed := w.box.Apply(middlebox.Fault{Kind: middlebox.FaultBurn, Relay: burn.Addr.String()})
+			err = errors.Join(err, failed)
+		}
+		if err != nil {
+			return err
+		}
+		if w.number == 0 {
+			w.result.Siege.Burns = append(w.result.Siege.Burns, n.Burns...)
+		}
+	}
+	return nil
+}
+
+// measureSiege counts every visit that met the siege, those that began in it too.
+func (v *visit) measureSiege(r *Result, stalls []window) {
+	for step, s := range v.worker.plan.Steps {
+		if s.Kind != Besiege || !v.stay.overlaps(s.window()) {
+			continue
+		}
+		v.addToGroup(r.group(step, Besieged), s.window(), stalls, func(trouble string) { v.worker.suspects.add("siege: "+trouble, v.addr.String()) })
+		for _, e := range v.events {
+			if addr, err := netip.ParseAddrPort(e.relay); err == nil && e.name == report.CarrierUp {
+				r.Siege.reach(addr, e.at)
+			}
+		}
+	}
+}
+
+// back returns how long after a burn a client reached the relay's next address.
+func (s Summary) back(b Burn) (wait load.Wait, hadSpare bool) {
+	n := s.Plan.Nodes[slices.IndexFunc(s.Plan.Nodes, func(n Node) bool { return n.Name == b.Relay })]
+	spares := s.Plan.spareAddresses(n)
+	left := spares[slices.Index(spares, b.Addr)+1:]
+	for _, addr := range left {
+		if at, ok := s.Siege.Reached[addr]; ok {
+			return load.Wait(at - b.At), true
+		}
+	}
+	return load.Failed, len(left) > 0
+}
+
+func (s Summary) writeSiege(w io.Writer, step Step) {
+	if step.Kind != Besiege {
+		return
+	}
+	var back Histogram
+	var spent, late int
+	for _, b := range s.Siege.Burns {
+		wait, hadSpare := s.back(b)
+		if !hadSpare {
+			spent++
+			continue
+		}
+		if back.record(wait); wait > load.Wait(backWithin) {
+			late++
+		}
+	}
+	fmt.Fprintf(w, "%d addresses were burned, %d of them a relay's last. The others' relays served a client again after (p50, p99, max): %s; %d took over %v.\n",
+		len(s.Siege.Burns), spent, describe(back, 50, 99, 100), late, backWithin)
+	third := (step.Until - step.At) / 3
+	for from := step.At; from+third <= step.Until; from += third {
+		fmt.Fprintf(w, "Every fetch (p50, p99, p99.9) from %.0f s to %.0f s: %s.\n",
+			from.Seconds(), (from + third).Seconds(), describe(s.fetches(window{from, from + third}), 50, 99, 99.9))
+	}
+}
