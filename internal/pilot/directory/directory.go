@@ -5,8 +5,6 @@ package directory
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"net/netip"
 	"slices"
 
@@ -28,6 +26,8 @@ type Saved struct {
 	Relays  []fleet.Relay       `json:"relays"`
 	Exits   []fleet.Certificate `json:"exits"`
 	Retired []fleet.NodeID      `json:"retired_exits,omitempty"`
+	// Newest is the highest revision seen. No older list is taken from a mirror.
+	Newest uint64 `json:"newest,omitempty"`
 	// Advice guides the first dial of the next run, whose Welcome replaces it.
 	Advice []byte `json:"advice,omitempty"`
 }
@@ -38,6 +38,12 @@ type Directory struct {
 	token     []byte
 	key       *fleet.AccountKey
 	invite    string // its hash
+	account   fleet.AccountID
+
+	mirrors   []fleet.Mirror
+	mirrorKey fleet.MirrorKey
+	fetches   int    // from mirrors, which take turns
+	newest    uint64 // as in Saved
 
 	relays  []fleet.Relay       // never empty; replaced whole, never changed
 	exits   []fleet.Certificate // the invite's come first
@@ -51,18 +57,10 @@ type Directory struct {
 
 // New returns what an invite says, brought up to date by an earlier run.
 func New(invite *fleet.Invite, saved Saved) *Directory {
-	hash := sha256.Sum256([]byte(invite.String()))
-	d := &Directory{
-		authority: invite.Authority,
-		token:     invite.Token,
-		key:       invite.Key,
-		invite:    hex.EncodeToString(hash[:16]),
-		relays:    invite.Relays,
-		exits:     slices.Clone(invite.Exits),
-		invited:   len(invite.Exits),
-	}
+	d := &Directory{relays: invite.Relays}
+	d.adopt(invite)
 	if saved.Invite == d.invite && len(saved.Relays) > 0 {
-		d.relays, d.retired = saved.Relays, saved.Retired
+		d.relays, d.retired, d.newest = saved.Relays, saved.Retired, max(d.newest, saved.Newest)
 		for _, card := range saved.Exits {
 			d.add(card)
 		}
@@ -73,7 +71,7 @@ func New(invite *fleet.Invite, saved Saved) *Directory {
 
 // Save returns a snapshot, which shares nothing that the Directory changes.
 func (d *Directory) Save() Saved {
-	return Saved{Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Advice: d.advice.Marshal()}
+	return Saved{Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Newest: d.newest, Advice: d.advice.Marshal()}
 }
 
 // Token returns the signed account.
@@ -105,7 +103,11 @@ func (d *Directory) LearnRelayPage(kind int, body []byte) (complete, changed boo
 // LearnRelays takes a list of signed records, and reports whether it changed anything.
 func (d *Directory) LearnRelays(list []byte) bool {
 	relays, err := d.authority.UpdateRelays(d.relays, list)
-	if err != nil || fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
+	if err != nil {
+		return false
+	}
+	d.noteRevisions(list)
+	if fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
 		return false
 	}
 	d.relays = relays

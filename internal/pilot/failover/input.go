@@ -12,7 +12,7 @@ type owner struct{ *Session }
 
 func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, bool) {
 	h := join.Hello{
-		Key: s.key, Token: s.m.dir.Token(), Proof: s.proof,
+		Key: s.key, Token: s.token, Proof: s.proof,
 		Epoch: s.epoch, Generation: s.generation, Primary: s.exit, Standby: s.standby, Ticket: s.ticket,
 		Lapsed: s.lapsed && intent != join.Ask, FirstStream: uint64(s.firstStream),
 	}
@@ -47,7 +47,7 @@ func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	case j.Intent == joiner.Inquiry:
 		s.handleInquiryAnswer(now, j, w)
 	case w.Verdict == join.Revoked:
-		s.m.revoke(now, w.Reason)
+		s.revoke(now, w.Reason)
 	case s.search != nil:
 		s.handleSearchAnswer(now, j, w, keys)
 	case j.Intent == join.Ask:
@@ -130,9 +130,11 @@ func (s *Session) handleNote(now Time, kind session.NoteKind, body []byte) {
 			s.handleDrain(now, n)
 		}
 	case join.NoteRevoked:
-		s.m.revoke(now, string(body))
+		s.revoke(now, string(body))
 	default:
-		s.m.host.HandleNote(now, s.Core, kind, body)
+		if !s.superseded() { // or it would be told of another account's relays
+			s.m.host.HandleNote(now, s.Core, kind, body)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/joiner"
 	"larchway.example/larchway/internal/session"
@@ -23,6 +24,8 @@ type Session struct {
 
 	key         *join.StaticKey
 	id          join.SessionID
+	account     fleet.AccountID
+	token       []byte
 	proof       []byte
 	exit        uint16 // the primary
 	epoch       uint32 // 0 until an exit accepts the session
@@ -81,7 +84,7 @@ func (s *Session) begin(first []uint16) {
 	secret := binary.LittleEndian.AppendUint64(nil, s.m.rng.Uint64())
 	s.key = join.NewKey(sha256.Sum256(binary.LittleEndian.AppendUint64(secret, s.m.rng.Uint64())))
 	s.id = s.key.Session()
-	s.proof = s.m.dir.Prove(s.id)
+	s.account, s.token, s.proof = s.m.dir.Account(), s.m.dir.Token(), s.m.dir.Prove(s.id)
 	s.epoch, s.generation, s.ticket, s.absence, s.notice = 0, 0, join.Ticket{}, absence{}, notice{}
 	s.beginSearch(join.Start, first...)
 }

@@ -1,0 +1,73 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/front"
+)
+
+const (
+	invitePath = "/invite"
+	maxInvite  = 64 << 10
+)
+
+// takeInvites puts before page a way to give the client a new link. It asks for
+// the key in the state folder, since others may know the proxy's password.
+func takeInvites(page http.Handler, key front.Password, dir string, set func(link string) error) http.Handler {
+	var oneAtATime sync.Mutex
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut || r.URL.Path != invitePath {
+			page.ServeHTTP(w, r)
+			return
+		}
+		if _, guess, _ := r.BasicAuth(); !key.Admits(guess) {
+			http.Error(w, "this needs the key in the client's state folder", http.StatusForbidden)
+			return
+		}
+		link, err := io.ReadAll(io.LimitReader(r.Body, maxInvite))
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
+		if err == nil {
+			err = set(string(link))
+		}
+		if err != nil {
+			http.Error(w, "the client keeps its old link: "+err.Error()+"; to change it all the same, start the client again with the new one", http.StatusConflict)
+		} else if err := rememberInvite(dir, string(link)); err != nil {
+			http.Error(w, "the client uses the link, but will need it again at its next start: "+err.Error(), http.StatusInsufficientStorage)
+		}
+	})
+}
+
+// SendInvite gives the client the link in text.
+func (a Address) SendInvite(ctx context.Context, text string) error {
+	invite, err := fleet.ParseInvite(text)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+a.Proxy+invitePath, strings.NewReader(invite.String()))
+	if err != nil {
+		return err
+	}
+	req.SetBasicAuth("", string(a.Key))
+	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	if err != nil {
+		return fmt.Errorf("no client answers on %s: %w", a.Proxy, err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		return nil
+	}
+	why, _ := io.ReadAll(io.LimitReader(resp.Body, 512))
+	return errors.New(strings.Trim(strconv.Quote(strings.TrimSpace(string(why))), `"`))
+}

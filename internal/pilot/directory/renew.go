@@ -1,0 +1,84 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+// The two ways to learn of relays without a tunnel: a new link, and a mirror.
+
+// ErrOtherNetwork marks a link that a running client cannot take.
+var ErrOtherNetwork = errors.New("the link is to another network, to which no stream can move")
+
+// adopt takes all of an invite but its relays.
+func (d *Directory) adopt(invite *fleet.Invite) {
+	hash := sha256.Sum256([]byte(invite.String()))
+	d.invite, d.authority, d.account = hex.EncodeToString(hash[:16]), invite.Authority, invite.Account.ID
+	d.token, d.key, d.mirrors, d.mirrorKey = invite.Token, invite.Key, invite.Mirrors, invite.MirrorKey
+	known := d.exits
+	d.exits, d.invited = slices.Clone(invite.Exits), len(invite.Exits)
+	for _, card := range known {
+		d.add(card)
+	}
+	for _, r := range invite.Relays {
+		d.newest = max(d.newest, r.Revision)
+	}
+}
+
+// Account returns the id of the account that Token stands for.
+func (d *Directory) Account() fleet.AccountID { return d.account }
+
+// Renew takes another link to the same network. The link may be older than what
+// the client knows, so known relays stay until an exit sends the account's list.
+func (d *Directory) Renew(invite *fleet.Invite) error {
+	if invite.Authority != d.authority {
+		return ErrOtherNetwork
+	}
+	relays := slices.Clone(invite.Relays)
+	for _, old := range d.relays {
+		if i := slices.IndexFunc(relays, func(r fleet.Relay) bool { return r.ID == old.ID }); i < 0 {
+			relays = append(relays, old)
+		} else if old.Revision >= relays[i].Revision {
+			relays[i] = old
+		}
+	}
+	d.relays = relays[:min(len(relays), fleet.MaxRelays)]
+	d.adopt(invite)
+	return nil
+}
+
+// HasMirror reports whether the invite names one.
+func (d *Directory) HasMirror() bool { return len(d.mirrors) > 0 }
+
+// NextMirror returns the mirror whose turn it is, and the path of the account's file in it.
+func (d *Directory) NextMirror() (m fleet.Mirror, path string) {
+	d.fetches++
+	return d.mirrors[(d.fetches-1)%len(d.mirrors)], d.mirrorKey.Path()
+}
+
+// LearnMirror takes a mirror's file, and reports whether it changed anything.
+func (d *Directory) LearnMirror(file []byte) (changed bool, err error) {
+	asOf, list, err := d.mirrorKey.Open(file)
+	if err != nil {
+		return false, err
+	}
+	// An old list could bring back a relay that has since been seized and retired.
+	if asOf < d.newest {
+		return false, errors.New("the mirror's file is older than what the client knows")
+	}
+	return d.LearnRelays(list), nil
+}
+
+// noteRevisions takes a list that has been verified.
+func (d *Directory) noteRevisions(list []byte) {
+	signed, _ := fleet.SplitRecords(list)
+	for _, s := range signed {
+		if r, err := fleet.ParseRecord(s); err == nil {
+			d.newest = max(d.newest, r.Revision)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package directory
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
+)
+
+var authority = fleet.NewSigner([32]byte{9})
+
+func relayAt(id fleet.NodeID, step uint64, state fleet.State) *fleet.Record {
+	return testkit.Must(authority.SignRecord(fleet.Record{Revision: step * fleet.RevisionStep, State: state, Relay: &fleet.Relay{
+		ID: id, Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(step)}), 443), ServerName: "example.org",
+	}}))
+}
+
+func inviteTo(records ...*fleet.Record) *fleet.Invite {
+	invite := &fleet.Invite{Authority: authority.Public(), MirrorKey: fleet.MirrorKey{1}}
+	for _, r := range records {
+		invite.Relays = append(invite.Relays, *r.Relay)
+	}
+	return invite
+}
+
+func TestAMirrorCanNeitherForgeNorRollBack(t *testing.T) {
+	seized, other := relayAt(1, 1, fleet.Active), relayAt(2, 2, fleet.Active)
+	invite := inviteTo(seized, other)
+	file := func(key fleet.MirrorKey, records ...*fleet.Record) []byte {
+		return key.Seal(fleet.AsOf(records), fleet.AppendRecords(nil, records))
+	}
+	d := New(invite, Saved{})
+	d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{other, relayAt(1, 3, fleet.Retired)}))
+	d = New(invite, d.Save())
+
+	moved := relayAt(2, 4, fleet.Active)
+	forged := testkit.Must(fleet.NewSigner([32]byte{8}).SignRecord(*moved))
+	for what, bad := range map[string][]byte{
+		"an old file":       file(invite.MirrorKey, seized, other),
+		"somebody else's":   file(fleet.MirrorKey{2}, moved),
+		"a writer's record": file(invite.MirrorKey, forged),
+		"an empty list":     invite.MirrorKey.Seal(1<<60, nil),
+		"nothing":           nil,
+	} {
+		if changed, _ := d.LearnMirror(bad); changed {
+			t.Errorf("%s leaves %+v", what, d.Relays())
+		}
+	}
+	if !testkit.Must(d.LearnMirror(file(invite.MirrorKey, moved))) || !d.Listed(moved.Relay.Addr) {
+		t.Errorf("a good file leaves %+v", d.Relays())
+	}
+}
+
+func TestANewLinkAddsWhatIsNewer(t *testing.T) {
+	kept, newer, added := relayAt(1, 5, fleet.Active), relayAt(2, 6, fleet.Active), relayAt(3, 7, fleet.Active)
+	d := New(inviteTo(kept, relayAt(2, 2, fleet.Active)), Saved{})
+	link := inviteTo(relayAt(1, 1, fleet.Active), newer, added)
+	testkit.Check(t, d.Renew(link))
+	if got := New(link, d.Save()).Relays(); fleet.DigestRelays(got) != fleet.DigestRelays(inviteTo(kept, newer, added).Relays) {
+		t.Errorf("after a restart the relays are %+v", got)
+	}
+	link.Authority[0]++
+	if err := d.Renew(link); !errors.Is(err, ErrOtherNetwork) {
+		t.Errorf("another network's link: %v", err)
+	}
+}
