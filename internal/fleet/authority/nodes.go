@@ -65,6 +65,11 @@ func (a *Authority) loadNode(entry []byte) error {
 	if err != nil || n.ID == 0 || int(n.ID) > int(a.lastID)+1 || len(n.Seed) != 32 || n.Settings == nil {
 		return statefile.ErrDamaged
 	}
+	// A setting that is newer than the entry has its default, as in a node's file.
+	*n.Settings = nodefile.Defaults(n.Role)
+	if err := json.Unmarshal(entry, n); err != nil {
+		return statefile.ErrDamaged
+	}
 	a.remember(n)
 	return nil
 }

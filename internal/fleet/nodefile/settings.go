@@ -26,6 +26,10 @@ type Settings struct {
 	AllowSMTP   bool
 	Resolver    netip.AddrPort // zero means the system's
 	StartAlone  bool
+	// StandbyWait is the longest round trip to a standby that new connections wait for.
+	// A fetch pays that round trip, and survives the exit's death until it has been passed on.
+	// Raise it where exits are far apart and often die; see journal/requests-that-outlive-an-exit.md.
+	StandbyWait time.Duration
 	MirrorDir   string
 	MirrorEvery time.Duration
 
@@ -50,7 +54,7 @@ const DefaultMovesPerDay = 48
 // Defaults returns the settings of a node whose file names none.
 func Defaults(role fleet.Role) Settings {
 	if role == fleet.RoleExit {
-		return Settings{Metrics: "auto", DrainTime: time.Minute, Memory: 2 << 30}
+		return Settings{Metrics: "auto", DrainTime: time.Minute, Memory: 2 << 30, StandbyWait: 10 * time.Millisecond}
 	}
 	return Settings{Metrics: "auto", DrainTime: 10 * time.Second, MaxCarriers: 20000}
 }
@@ -70,6 +74,7 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 		f.Var((*prefixList)(&s.AllowDest), "allow-dest", "private or special address ranges that clients may reach, such as 10.1.0.0/16")
 		f.BoolVar(&s.AllowSMTP, "allow-smtp", s.AllowSMTP, "let clients reach port 25")
 		f.Var(addrValue(&s.Resolver), "resolver", "DNS server for destinations' names, such as 192.0.2.53:53, if not the system's")
+		f.Var(durationValue(&s.StandbyWait), "standby-wait", "if the standby answers within this, a new connection waits for it, so that a request not yet passed on survives this exit; 0s is never")
 		f.BoolVar(&s.StartAlone, "start-alone", s.StartAlone, "admit clients without catching up from another exit, at the risk of missing a revocation")
 		f.StringVar(&s.MirrorDir, "mirror-dir", s.MirrorDir, "folder in which to keep each account's file, for you to copy to the mirrors")
 		f.Var(durationValue(&s.MirrorEvery), "mirror-every", "least time between two writings of mirror-dir; they also rest four times as long as they take")
