@@ -1,61 +1,133 @@
 package exit
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 )
 
-// abandonedAfter is longer than an idle client goes between keep-alives.
-const abandonedAfter = 35 * time.Second
+const (
+	// abandonedAfter is longer than an idle client goes between keep-alives.
+	abandonedAfter = 35 * time.Second
+	// defaultSessions is the limit at one exit of an account that names none. Bandwidth,
+	// loans and turns on a core go by session, so this bounds what it can take of them.
+	defaultSessions = 32
+	// startGap is how often an account may start a session for each that it may
+	// have. An ended one is remembered for minutes, here and at its standby.
+	startGap = 30 * time.Second
+	// startBurst may start at once, beyond twice the account's limit.
+	startBurst = 30
+)
 
-// accountTable holds this exit's sessions of the accounts that have a limit.
+// A holder is an account as the operator reads of it.
+type holder fleet.AccountID
+
+func (h holder) String() string { return "account " + fleet.AccountID(h).String() }
+
+// accountTable holds what each account has of this exit, in all its sessions.
 type accountTable struct {
-	mu       sync.Mutex
-	sessions map[fleet.AccountID][]*live
+	// These two only count. The limits are the memory's, and the accounts' own.
+	sessions, sockets *share.Quota[holder]
+	starts            share.Rates[holder]
+
+	mu   sync.Mutex
+	uses map[holder]*accountUse
 }
 
+type accountUse struct {
+	sessions []*live // guarded by the table's mutex
+	dials    egress.Dials
+}
+
+func (t *accountTable) init(x *Exit) {
+	t.sessions = share.NewQuota[holder]("sessions", x.capacity())
+	t.sockets = share.NewQuota[holder]("sockets", x.memory.socketLimit())
+	t.uses = map[holder]*accountUse{}
+	x.shares.Add(t.sessions, t.sockets)
+}
+
+func sessionLimit(a fleet.Account) int { return int(cmp.Or(a.MaxSessions, defaultSessions)) }
+
+func (s *live) holder() holder { return holder(s.account.ID) }
+
 func (t *accountTable) add(s *live) {
-	if s.account.MaxSessions == 0 {
-		return
-	}
+	t.sessions.Charge(s.holder(), 1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.sessions == nil {
-		t.sessions = map[fleet.AccountID][]*live{}
+	if s.use = t.uses[s.holder()]; s.use == nil {
+		s.use = new(accountUse)
+		t.uses[s.holder()] = s.use
 	}
-	t.sessions[s.account.ID] = append(t.sessions[s.account.ID], s)
+	s.use.sessions = append(s.use.sessions, s)
 }
 
 func (t *accountTable) remove(s *live) {
+	t.sessions.Release(s.holder(), 1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	id := s.account.ID
-	if rest := slices.DeleteFunc(t.sessions[id], func(other *live) bool { return other == s }); len(rest) > 0 {
-		t.sessions[id] = rest
-	} else {
-		delete(t.sessions, id)
+	if s.use.sessions = slices.DeleteFunc(s.use.sessions, func(other *live) bool { return other == s }); len(s.use.sessions) == 0 {
+		delete(t.uses, s.holder())
 	}
 }
 
 func (t *accountTable) of(id fleet.AccountID) []*live {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.Clone(t.sessions[id])
+	if use := t.uses[holder(id)]; use != nil {
+		return slices.Clone(use.sessions)
+	}
+	return nil
 }
 
 func (t *accountTable) full(a fleet.Account) bool {
-	return a.MaxSessions > 0 && len(t.of(a.ID)) >= int(a.MaxSessions)
+	return t.sessions.Held(holder(a.ID)) >= int64(sessionLimit(a))
 }
+
+// greedy reports whether an account has more sessions than the exit has room left for.
+func (t *accountTable) greedy(a fleet.Account, capacity int64) bool {
+	held := t.sessions.Held(holder(a.ID))
+	return held > 1 && held >= capacity-t.sessions.Used()
+}
+
+// mayStart spends one of the account's starts.
+func (t *accountTable) mayStart(now session.Time, a fleet.Account) bool {
+	limit := max(sessionLimit(a), defaultSessions/4)
+	ok := t.starts.Allow(now, holder(a.ID), startGap/time.Duration(limit), 2*limit+startBurst)
+	if !ok {
+		t.sessions.Dropped(holder(a.ID))
+	}
+	return ok
+}
+
+// admitsSocket reports whether the session may have one more stream or flow,
+// when it has so many of that kind.
+func (s *live) admitsSocket(has int) bool {
+	sockets := s.exit.accounts.sockets
+	ok := s.exit.memory.admitsSocket(max(has, int(sockets.Held(s.holder()))))
+	if !ok {
+		largest, _ := sockets.Largest()
+		sockets.Dropped(largest)
+	}
+	return ok
+}
+
+// countSockets notes n more sockets of the session, or fewer if n is negative.
+func (s *live) countSockets(n int64) { s.exit.accounts.sockets.Charge(s.holder(), n) }
 
 // evictAbandoned makes room under an account's limit by expiring sessions whose
 // clients have gone quiet. Otherwise a client that crashed would be shut out by
 // its own old session for five minutes.
 func (x *Exit) evictAbandoned(a fleet.Account) {
+	if !x.accounts.full(a) {
+		return
+	}
 	for _, s := range x.accounts.of(a.ID) {
 		s.do(func(now session.Time) {
 			if x.accounts.full(a) && now-s.core.LastHeard() > abandonedAfter {

@@ -2,11 +2,13 @@ package exit
 
 import (
 	"fmt"
+	"hash/maphash"
 	"time"
 
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 )
 
@@ -23,14 +25,14 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 		return join.Welcome{Verdict: join.Answer}, fleet.Account{}
 	}
 	h := &r.Hello
-	account, err := x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)
+	account, err := x.verify(h)
 	if err != nil {
 		return join.Welcome{Verdict: join.Refused, Reason: "the account is not one of this network's"}, account
 	}
 	if w, barred := x.barred(account); barred {
 		return w, account
 	}
-	if h.Intent == join.Start {
+	if h.Intent == join.Start || h.Intent == join.Takeover {
 		x.evictAbandoned(account)
 	}
 
@@ -47,6 +49,9 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, !x.hasCPU()
+		if w.HasCopy && !w.PrimaryAlive && h.Standby == x.self.ID {
+			x.offerTakeover(now, e, h, account, &w)
+		}
 	case join.Accepted:
 		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
 			w = refusal
@@ -62,7 +67,34 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 			w.News = e.live.makeWayForRelays(now)
 		}
 	}
+	if w.Verdict == join.Accepted && h.Intent == join.Takeover {
+		w.Untouched = e.ledger.Seal(h)
+	}
 	return w, account
+}
+
+// verify returns a Hello's account. Its two signatures are a third of the cost
+// of a join, so a session that has shown them once need not have them checked again.
+func (x *Exit) verify(h *join.Hello) (fleet.Account, error) {
+	e := x.sessions.lock(h.Session)
+	s, known := e.live, e.live != nil && e.live.credential == credentialOf(h)
+	if x.sessions.unlock(e); known {
+		return s.account, nil
+	}
+	return x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)
+}
+
+func credentialOf(h *join.Hello) uint64 { return maphash.Bytes(hashSeed, h.Token) }
+
+// offerTakeover accepts a question as the takeover that it will most likely lead
+// to, which saves the client a round trip. Like any offer, it may be left unused.
+func (x *Exit) offerTakeover(now session.Time, e *entry, ask *join.Hello, account fleet.Account, w *join.Welcome) {
+	h := *ask
+	h.Intent = join.Takeover
+	offer := e.ledger.Judge(now, x.self, uint64(account.ID), &h)
+	if _, refused := x.refuse(e, &h, account, false); offer.Verdict == join.Accepted && !refused {
+		*ask, w.Verdict, w.Ticket, w.Finals = h, offer.Verdict, offer.Ticket, offer.Finals
+	}
 }
 
 // barred reports whether an account has been revoked or has run out.
@@ -91,19 +123,24 @@ func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded
 			return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "the exit is starting"}, true
 		}
 		return x.retryAfter(200 * time.Millisecond), true
+	case e.live == nil && x.accounts.full(account):
+		x.accounts.sessions.Dropped(holder(account.ID))
+		return join.Welcome{Verdict: join.Refused, Reason: fmt.Sprintf("the account is at its limit of %d sessions", sessionLimit(account))}, true
 	case !e.isNew(h):
 		return x.retryAfter(time.Second), x.memory.pressure() >= fullPressure
 	case h.Intent != join.Start:
-		return join.Welcome{Verdict: join.NotHere}, !x.hasRoom(account)
-	case x.accounts.full(account):
-		return join.Welcome{Verdict: join.Refused, Reason: fmt.Sprintf("the account is at its limit of %d sessions", account.MaxSessions)}, true
+		return join.Welcome{Verdict: join.NotHere}, x.memory.pressure() >= someSocketsPressure
 	}
 	other, ok := x.otherExit()
 	if err := x.Health(); err != nil {
 		return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: err.Error()}, true
 	}
+	if x.accounts.greedy(account, x.capacity()) {
+		x.accounts.sessions.Dropped(holder(account.ID))
+		return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "the account has its share of this exit"}, true
+	}
 	// Some are let in regardless, since the client may be unable to reach the other.
-	shed := ok && (x.strained() || x.busierThan(other)) && x.random.IntN(8) > 0
+	shed := ok && (x.strained() && x.random.IntN(8) > 0 || x.busierThan(other) && x.believes())
 	return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "another exit is less busy"}, shed
 }
 
@@ -113,10 +150,16 @@ func (e *entry) isNew(h *join.Hello) bool {
 	return e.ledger.Opens(h) && role != standby.Primary && role != standby.Copy
 }
 
-// hasRoom applies the hard limits on a new session. They are checked again when
-// an offer is taken up, or a client could gather offers first and use them all.
-func (x *Exit) hasRoom(account fleet.Account) bool {
-	return !x.accounts.full(account) && x.memory.pressure() < someSocketsPressure
+// hasRoom applies the hard limits again when an offer is taken up, or a client
+// could gather offers first and use them all.
+func (x *Exit) hasRoom(now session.Time, e *entry, o *offer) bool {
+	switch {
+	case e.live != nil || !e.ledger.Opens(&o.hello):
+		return true
+	case x.accounts.full(o.account):
+		return false
+	}
+	return !e.isNew(&o.hello) || x.memory.pressure() < someSocketsPressure && x.accounts.mayStart(now, o.account)
 }
 
 // otherExit returns the emptier of two random exits that admit sessions. Always
@@ -142,6 +185,14 @@ func (x *Exit) otherExit() (best mesh.Neighbour, ok bool) {
 func (x *Exit) busierThan(other mesh.Neighbour) bool {
 	ours := mesh.Status{Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity())}
 	return fullness(ours, 0) > 1.2*fullness(other.Status, 50)
+}
+
+// believes reports whether to act on another exit's word that it is emptier. Nothing
+// checks that word, so it may draw one even share of this exit's new sessions at most.
+// An exit is one of otherExit's two candidates in 2 draws of as many as there are peers.
+func (x *Exit) believes() bool {
+	peers := len(x.env.Mesh.Peers())
+	return x.random.IntN(2*(peers+1)) < max(peers, 2)
 }
 
 // fullness is how full an exit would be with more sessions.

@@ -1,10 +1,19 @@
 package exit
 
 import (
+	"io"
+	"net"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/trunk"
 )
 
 func TestWhatAnExitLearnsFromAHelloAdmitsNobody(t *testing.T) {
@@ -25,4 +34,124 @@ func TestWhatAnExitLearnsFromAHelloAdmitsNobody(t *testing.T) {
 	r.wire(r.exits[1]).greet(seen, join.Refused)
 
 	r.wire(r.exits[0]).greet(p.hello, join.Accepted)
+}
+
+// reportOn returns the report on one of x's shared tables.
+func reportOn(x *Exit, table string) share.Report {
+	reports := x.shares.Reports()
+	return reports[slices.IndexFunc(reports, func(r share.Report) bool { return r.Table == table })]
+}
+
+func TestOneAccountsHellosKeepNobodyOut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{MaxSessions: 1})
+	hog := holder(invite.Account.ID)
+	early := r.offer(x, r.account(fleet.Account{}))
+
+	// As many answered Hellos as the table holds, and then a flood of new ones.
+	for i := range uint32(maxPending) {
+		b, _, _ := x.bindings.hello(x.now(), trunk.Packet{Route: trunk.Route{Relay: 3, Carrier: 1000 + i}}, 0)
+		x.bindings.answered(x.now(), b, hog, []byte{1}, nil, nil)
+	}
+	w := r.wire(x)
+	w.greet(startHello(invite), join.Accepted)
+	eventually(t, "the flood to be cut", func() bool {
+		w.slot++
+		w.send(must(join.Initiate(x.key.Public, w.slot, startHello(invite))).Packet())
+		return reportOn(x, "hello queue").Drops > 0
+	})
+
+	early.until("a standby", func() bool { return early.notes[join.NoteStandby] != nil })
+	r.play(x, r.account(fleet.Account{}))
+	for _, table := range []string{"pending joins", "hello queue"} {
+		if got := reportOn(x, table); !strings.Contains(got.Blamed, hog.String()) {
+			t.Errorf("%v, want %v blamed", got, hog)
+		}
+	}
+}
+
+func TestTakeoversKeepToAnAccountsLimit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	invite := r.account(fleet.Account{MaxSessions: 1})
+	h := r.play(r.exits[0], invite).hello
+	h.Intent = join.Takeover
+	early := r.wire(r.exits[1])
+	_, keys := early.greet(h, join.Accepted)
+	r.play(r.exits[1], invite)
+	r.wire(r.exits[1]).greet(h, join.Refused)
+	early.exchange(keys.Seal(nil, 0, nil), join.TypeUnknown)
+}
+
+func TestAnAccountsSessionsShareOneAllowanceOfSockets(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(s *nodefile.Settings) { s.Memory = nodefile.MinMemory })
+	x, greedy := r.exits[0], r.account(fleet.Account{})
+	to := r.serve(func(c *net.TCPConn) { _, _ = io.Copy(io.Discard, c) })
+	fill := func(p *player, streams int) (refused int) {
+		p.echo()
+		for range streams {
+			st := p.open(to, "x")
+			if p.until("an answer", func() bool { return confirmed(st) == 1 || st.Err() != nil }); st.Err() != nil {
+				return 1
+			}
+		}
+		return 0
+	}
+	refused := 0
+	for range 24 {
+		refused += fill(r.play(x, greedy), manySockets)
+	}
+	if refused == 0 || fill(r.play(x, r.account(fleet.Account{})), manySockets+8) > 0 {
+		t.Errorf("the account was refused %d times, and a bystander at pressure %.2f", refused, x.memory.pressure())
+	}
+	if got := reportOn(x, "sockets"); got.Blamed != holder(greedy.Account.ID).String() {
+		t.Error(got)
+	}
+}
+
+func TestAnAccountWithNoLimitHasTheDefaultOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	invite := r.account(fleet.Account{})
+	for range defaultSessions {
+		r.play(r.exits[0], invite)
+	}
+	r.wire(r.exits[0]).greet(startHello(invite), join.Refused)
+}
+
+func TestPlantedCopiesAreFewAndShortLived(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(s *nodefile.Settings) { s.Memory = nodefile.MinMemory })
+	x := r.exits[0]
+	for i := range 100_000 {
+		id := join.SessionID{byte(i), byte(i >> 8), byte(i >> 16)}
+		x.fromPeer(99, &standby.Message{Session: id, Epoch: 1, Generation: 1, Sequence: 1, Boot: x.self.Boot, Remaining: 49 * 24 * time.Hour})
+	}
+	x.sessions.each(func(e *entry) {
+		if left := e.ledger.Expiry() - x.now(); left > 7*time.Minute {
+			t.Fatalf("a copy has %v left", left)
+		}
+	})
+	if got := reportOn(x, "standby copies"); x.memory.pressure() > copyShare || got.Blamed != "exit 99" {
+		t.Errorf("pressure %.2f; %v", x.memory.pressure(), got)
+	}
+	r.play(r.exits[1], r.account(fleet.Account{})) // whose copy x takes
+}
+
+func TestAClaimToBeEmptyDrawsOnlyAShareOfNewSessions(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, request := r.exits[0], &join.Request{Hello: startHello(r.account(fleet.Account{}))}
+	x.stats.sessions.Add(1000)
+	sentOn := 0
+	for range 400 {
+		if w, _ := x.judge(request, false); w.Verdict == join.Elsewhere {
+			sentOn++
+		}
+	}
+	if sentOn < 100 || sentOn > 300 {
+		t.Errorf("%d of 400 were sent on, want about half", sentOn)
+	}
 }

@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -22,7 +24,7 @@ const (
 	// A client repeats a Hello at least this often, for as long as it wants an answer.
 	repeatWithin = 2500 * time.Millisecond
 
-	maxPending           = 1 << 15
+	maxPending           = 1 << 14
 	maxPendingPerCarrier = 6
 )
 
@@ -41,6 +43,7 @@ type binding struct {
 	welcome  []byte       // nil until answered, and again once committed
 	keys     *join.Keys
 	pending  bool
+	origin   origin // as far as is known
 
 	// While live is nil, mu guards offer and the use of keys. After that the
 	// session's mutex guards the keys, and path does not change.
@@ -58,17 +61,46 @@ type offer struct {
 	advice  advice.Advice // that its Welcome had
 }
 
+// A relay is one as the operator reads of it.
+type relay uint16
+
+func (r relay) String() string { return fmt.Sprint("relay ", uint16(r)) }
+
+// An origin is who a Hello counts against at its relay: the account that was last
+// seen on its carrier, or until there is one, the network that it comes from.
+type origin struct {
+	read    bool   // a Hello of this carrier has been
+	account holder // zero if that one had no valid account
+	network uint32
+}
+
+func (s origin) String() string {
+	switch {
+	case !s.read:
+		return "new carriers"
+	case s.account == 0:
+		return "carriers with no account"
+	}
+	return s.account.String()
+}
+
 // bindingTable holds each carrier's bindings, oldest first. A slot has at most
 // one that is pending and one that is not.
 type bindingTable struct {
-	routes  sharded[trunk.Route, []*binding]
-	pending atomic.Int64
+	routes sharded[trunk.Route, []*binding]
+	// answers are the pending bindings that have been answered. The others are in the helloQueue.
+	answers *share.Nested[relay, origin, *binding]
+}
+
+func newBindingTable() *bindingTable {
+	return &bindingTable{answers: share.NewNested[relay, origin, *binding]("pending joins", maxPending)}
 }
 
 // hello returns a new binding for a Hello not seen before. For a repeat it
 // returns the answer, if that is ready.
-func (t *bindingTable) hello(now session.Time, route trunk.Route, slot join.Slot, packet []byte) (fresh *binding, welcome []byte) {
-	digest := maphash.Bytes(hashSeed, packet)
+func (t *bindingTable) hello(now session.Time, p trunk.Packet, slot join.Slot) (fresh *binding, from origin, welcome []byte) {
+	route, digest := p.Route, maphash.Bytes(hashSeed, p.Data)
+	from.network = p.Label
 	s := t.routes.lock(route)
 	defer s.Unlock()
 	var (
@@ -76,10 +108,13 @@ func (t *bindingTable) hello(now session.Time, route trunk.Route, slot join.Slot
 		waiting []*binding
 	)
 	for _, b := range s.m[route] {
+		if b.origin.read && (!from.read || b.origin.account != 0) {
+			from = b.origin
+		}
 		switch {
 		case b.digest == digest:
 			b.repeated = now
-			return nil, b.welcome
+			return nil, from, b.welcome
 		case b.pending && b.slot == slot:
 			victim = b
 		case b.pending:
@@ -93,13 +128,9 @@ func (t *bindingTable) hello(now session.Time, route trunk.Route, slot join.Slot
 	if victim != nil {
 		t.removeLocked(s, victim)
 	}
-	if t.pending.Load() >= maxPending {
-		return nil, nil
-	}
-	t.pending.Add(1)
-	fresh = &binding{route: route, slot: slot, digest: digest, born: now, repeated: now, pending: true}
+	fresh = &binding{route: route, slot: slot, digest: digest, born: now, repeated: now, pending: true, origin: from}
 	s.m[route] = append(s.m[route], fresh)
-	return fresh, nil
+	return fresh, from, nil
 }
 
 // wanted reports whether the client may still be waiting for b's answer. If
@@ -113,11 +144,36 @@ func (t *bindingTable) wanted(now session.Time, b *binding) bool {
 	return b.pending
 }
 
-// answered stores a Hello's answer. Keys and offer are nil unless it was accepted.
-func (t *bindingTable) answered(now session.Time, b *binding, welcome []byte, keys *join.Keys, o *offer) {
+// answered stores a Hello's answer. Keys and offer are nil unless it was
+// accepted, and the answer is empty if there is none to give.
+func (t *bindingTable) answered(now session.Time, b *binding, account holder, welcome []byte, keys *join.Keys, o *offer) {
+	var victim *binding
+	s := t.routes.lock(b.route)
+	b.born, b.welcome, b.keys, b.offer, b.origin = now, welcome, keys, o, origin{read: true, account: account}
+	if b.pending {
+		victim, _ = t.answers.Add(relay(b.route.Relay), b.origin, b)
+	}
+	if s.Unlock(); victim != nil {
+		t.evict(victim)
+	}
+}
+
+// ignore leaves b unanswered. Another copy of its Hello starts afresh.
+func (t *bindingTable) ignore(now session.Time, b *binding) {
+	s := t.routes.lock(b.route)
+	b.digest = 0
+	account := b.origin.account
+	s.Unlock()
+	t.answered(now, b, account, []byte{}, nil, nil)
+}
+
+// evict removes b, unless it has been taken up meanwhile.
+func (t *bindingTable) evict(b *binding) {
 	s := t.routes.lock(b.route)
 	defer s.Unlock()
-	b.born, b.welcome, b.keys, b.offer = now, welcome, keys, o
+	if b.pending {
+		t.removeLocked(s, b)
+	}
 }
 
 // find returns the bindings whose keys might open a Data packet.
@@ -144,7 +200,7 @@ func (t *bindingTable) commit(b *binding) bool {
 		return false
 	}
 	b.pending, b.welcome = false, nil
-	t.pending.Add(-1)
+	t.answers.Remove(b)
 	return true
 }
 
@@ -157,7 +213,7 @@ func (t *bindingTable) remove(b *binding) {
 func (t *bindingTable) removeLocked(s *shard[trunk.Route, []*binding], b *binding) {
 	if b.pending {
 		b.pending = false
-		t.pending.Add(-1)
+		t.answers.Remove(b)
 	}
 	if s.m[b.route] = slices.DeleteFunc(s.m[b.route], func(other *binding) bool { return other == b }); len(s.m[b.route]) == 0 {
 		delete(s.m, b.route)
@@ -179,7 +235,7 @@ func (t *bindingTable) expire(now session.Time) {
 		var old []*binding
 		for _, bindings := range s.m {
 			for _, b := range bindings {
-				if age := now - b.born; b.pending && b.welcome != nil && (age > offerLife || age > answerLife && b.keys == nil) {
+				if age := now - b.born; b.pending && (age > offerLife || age > answerLife && b.keys == nil) && (b.welcome != nil || now-b.repeated > offerLife) {
 					old = append(old, b)
 				}
 			}

@@ -8,12 +8,15 @@ import (
 )
 
 func TestAHelloWaitsForAsLongAsItIsRepeated(t *testing.T) {
-	var table bindingTable
-	repeated, _ := table.hello(0, trunk.Route{Carrier: 1}, 0, []byte("a"))
-	forgotten, _ := table.hello(0, trunk.Route{Carrier: 2}, 0, []byte("b"))
+	table := newBindingTable()
+	hello := func(now time.Duration, carrier uint32) *binding {
+		b, _, _ := table.hello(now, trunk.Packet{Route: trunk.Route{Carrier: carrier}, Data: []byte{byte(carrier)}}, 0)
+		return b
+	}
+	repeated, forgotten := hello(0, 1), hello(0, 2)
 	now := time.Duration(0)
 	for ; now < time.Minute; now += time.Second {
-		if again, _ := table.hello(now, trunk.Route{Carrier: 1}, 0, []byte("a")); again != nil {
+		if hello(now, 1) != nil {
 			t.Fatalf("a repeat was queued again after %v", now)
 		}
 		table.expire(now)
@@ -21,7 +24,7 @@ func TestAHelloWaitsForAsLongAsItIsRepeated(t *testing.T) {
 	if !table.wanted(now, repeated) || table.wanted(now, forgotten) {
 		t.Error("exactly the Hello that is still repeated should be answered")
 	}
-	if again, _ := table.hello(now, trunk.Route{Carrier: 2}, 0, []byte("b")); again == nil {
+	if hello(now, 2) == nil {
 		t.Error("a late copy of a dropped Hello was not queued")
 	}
 }

@@ -43,7 +43,7 @@ func TestIdleSessionFitsItsCharge(t *testing.T) {
 	const sessions = 100
 	r := newRig(t, nil)
 	r.exits[1].setDraining(true) // so that none is sent there
-	x, invite := r.exits[0], r.account(fleet.Account{})
+	x, invite := r.exits[0], r.account(fleet.Account{MaxSessions: 10_000})
 	to := r.serve(func(c *net.TCPConn) {
 		_, _ = io.Copy(io.Discard, c)
 		_, _ = c.Write(make([]byte, 10<<10))
@@ -104,7 +104,7 @@ func TestEndedSessionsLeaveNoHeap(t *testing.T) {
 	const rounds, sessions = 4, 50
 	r := newRig(t, nil)
 	r.exits[1].setDraining(true)
-	x, invite := r.exits[0], r.account(fleet.Account{})
+	x, invite := r.exits[0], r.account(fleet.Account{MaxSessions: 10_000})
 	to := r.serve(func(c *net.TCPConn) {
 		_, _ = c.Write(make([]byte, 20<<10))
 		_, _ = io.Copy(io.Discard, c)

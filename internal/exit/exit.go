@@ -57,9 +57,9 @@ type Exit struct {
 	loop     *loop.Loop
 	memory   *memory
 	sessions sessionTable
-	bindings bindingTable
+	bindings *bindingTable
 	accounts accountTable
-	hellos   helloQueue
+	hellos   *helloQueue
 	advisor  advisor
 	stats    stats
 	shares   share.Registry
@@ -122,14 +122,16 @@ func newExit(cfg Config, env Environment, workers int) *Exit {
 	node, random := cfg.Node, rand.New(env.Random)
 	x := &Exit{
 		cfg: cfg, node: node, log: cfg.Log, env: env, random: random,
-		self:    standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: random.Uint64() | 1},
-		key:     join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
-		memory:  newMemory(node.Memory),
-		hellos:  newHelloQueue(),
+		self:   standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: random.Uint64() | 1},
+		key:    join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
+		memory: newMemory(node.Memory),
+		hellos: newHelloQueue(), bindings: newBindingTable(),
 		senders: make([]sender, workers), spares: make(chan Outbox, workers),
 		started: make(chan struct{}), retired: make(chan struct{}),
 	}
-	x.sessions.memory = x.memory
+	x.sessions.memory, x.sessions.copies = x.memory, newCopyQuota(x.memory)
+	x.accounts.init(x)
+	x.shares.Add(x.sessions.copies, x.bindings.answers, x.hellos.unread)
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	return x
 }
@@ -158,7 +160,7 @@ func (x *Exit) listen() (err error) {
 	x.env.Fleet = x.fleet
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
-		Retired: x.fleet.Retired, Received: x.fromPeer,
+		Retired: x.fleet.Retired, Received: x.fromPeer, Shares: &x.shares,
 	})
 	if err != nil {
 		return err

@@ -92,8 +92,10 @@ func TestNothingIsConfirmedBeforeTheStandbyCounts(t *testing.T) {
 	if confirmed(st) != 0 {
 		t.Fatal("confirmed before the echo")
 	}
-	p.echo()
-	p.until("the confirm", func() bool { return confirmed(st) == 4 })
+	p.until("the confirm", func() bool {
+		p.echo() // an offer seals the copy, so there may be new generations
+		return confirmed(st) == 4
+	})
 
 	r.exits[1].Close()
 	p.until("word of the loss", func() bool { return must(join.ParseStandby(p.notes[join.NoteStandby])).Missing })
@@ -355,8 +357,8 @@ func TestOverloadDelaysOnlyThoseWithACarrier(t *testing.T) {
 	x.stop()
 	x.wg.Wait()
 	x.hellos.deferred = nil
-	for range busyBacklog + 1 {
-		x.hellos.unread <- unreadHello{}
+	for i := range 2 * busyBacklog {
+		x.hellos.unread.Add(relay(i), origin{}, new(unreadHello))
 	}
 	for urgent, want := range map[bool]join.Verdict{true: join.Accepted, false: join.RetryAfter} {
 		p.hello.Urgent = urgent

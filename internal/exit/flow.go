@@ -55,7 +55,7 @@ func (s *live) openFlow(id session.FlowID) *flow {
 		}
 		s.closeFlow(stalest.id)
 	}
-	if !s.exit.memory.admitsSocket(len(s.flows)) {
+	if !s.admitsSocket(len(s.flows)) {
 		return nil
 	}
 	f := &flow{socket: socket{session: s, due: session.Never}, id: id}
@@ -106,7 +106,7 @@ func (f *flow) User() egress.User {
 }
 
 func (f *flow) Reserve() bool {
-	ok := f.session.exit.memory.admitsSocket(int(f.session.sockets.Load()))
+	ok := f.session.admitsSocket(0)
 	if ok {
 		f.charge(1)
 	}
@@ -116,7 +116,7 @@ func (f *flow) Reserve() bool {
 func (f *flow) Release() { f.charge(-1) }
 
 func (f *flow) charge(n int32) {
-	f.session.sockets.Add(n)
+	f.session.countSockets(int64(n))
 	f.session.exit.memory.chargeSockets(int64(n), egress.UDPCost, egress.UDPKernelCost)
 }
 

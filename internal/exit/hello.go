@@ -8,6 +8,7 @@ import (
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -18,13 +19,25 @@ const (
 	busyBacklog = 128
 	// maxDeferral is how long it gives way before it is told to come back.
 	maxDeferral = 2 * time.Second
+
+	// One origin gets a handshake every helloGap through each relay, after a burst
+	// that lets all of an account's sessions fail over at once.
+	helloGap, helloBurst = 50 * time.Millisecond, 200
 )
 
-// helloQueue keeps a storm of joins off the goroutines that carry data. A Hello
-// that finds it full is dropped, and the client's next copy tries again.
+// helloQueue keeps a storm of joins off the goroutines that carry data. Relays
+// take turns in it, and so do the origins at each. If a Hello is dropped, the
+// client's next copy tries again.
 type helloQueue struct {
-	unread   chan unreadHello
+	unread   *share.Nested[relay, origin, *unreadHello]
+	ready    chan struct{} // holds a value for each that is unread, at least
 	deferred chan openedHello
+	rates    share.Rates[relayedOrigin]
+}
+
+type relayedOrigin struct {
+	relay
+	origin
 }
 
 type unreadHello struct {
@@ -38,45 +51,60 @@ type openedHello struct {
 	opened  session.Time
 }
 
-func newHelloQueue() helloQueue {
-	return helloQueue{make(chan unreadHello, maxUnread), make(chan openedHello, maxDeferred)}
+func newHelloQueue() *helloQueue {
+	return &helloQueue{
+		unread: share.NewNested[relay, origin, *unreadHello]("hello queue", maxUnread),
+		ready:  make(chan struct{}, maxUnread), deferred: make(chan openedHello, maxDeferred),
+	}
+}
+
+// busy reports a backlog that is not of one relay's making.
+func (q *helloQueue) busy() bool {
+	_, largest := q.unread.Largest()
+	return q.unread.Used()-largest > busyBacklog
 }
 
 // helloWorkers leaves half of the cores to the sessions already running.
 func helloWorkers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
 func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
-	b, welcome := x.bindings.hello(x.now(), p.Route, slot, p.Data)
-	if welcome != nil {
+	q, via, now := x.hellos, relay(p.Route.Relay), x.now()
+	b, from, welcome := x.bindings.hello(now, p, slot)
+	if len(welcome) > 0 {
 		x.send(p.Route, welcome)
 	}
 	if b == nil {
 		return
 	}
-	b.network.Store(p.Label)
-	select {
-	case x.hellos.unread <- unreadHello{b, bytes.Clone(p.Data)}:
-	default:
-		x.bindings.remove(b)
+	if from.read && !q.rates.Allow(now, relayedOrigin{via, from}, helloGap, helloBurst) {
+		// The binding stays a while, so that its carrier does not pass for a new one.
+		x.bindings.ignore(now, b)
+		q.unread.Dropped(via, from)
 		x.stats.hellosDropped.Add(1)
+		return
+	}
+	b.network.Store(p.Label)
+	if victim, evicted := q.unread.Add(via, from, &unreadHello{b, bytes.Clone(p.Data)}); evicted {
+		x.bindings.evict(victim.binding)
+		x.stats.hellosDropped.Add(1)
+	}
+	select {
+	case q.ready <- struct{}{}:
+	default:
 	}
 }
 
 func (x *Exit) answerHellos() {
 	for {
 		deferred := x.hellos.deferred
-		if len(x.hellos.unread) > busyBacklog {
+		if x.hellos.busy() {
 			deferred = nil
 		}
 		select {
 		case <-x.ctx.Done():
 			return
-		case h := <-x.hellos.unread:
-			if x.bindings.wanted(x.now(), h.binding) {
-				x.read(h)
-			} else {
-				x.stats.hellosDropped.Add(1)
-			}
+		case <-x.hellos.ready:
+			x.readNext()
 		case h := <-deferred:
 			x.answer(h, x.now()-h.opened > maxDeferral)
 		}
@@ -86,16 +114,26 @@ func (x *Exit) answerHellos() {
 	}
 }
 
-// read opens a Hello, which is about a quarter of the work of answering it.
+func (x *Exit) readNext() {
+	switch h, ok := x.hellos.unread.Pop(); {
+	case !ok:
+	case x.bindings.wanted(x.now(), h.binding):
+		x.read(*h)
+	default:
+		x.stats.hellosDropped.Add(1)
+	}
+}
+
+// read opens a Hello, which is about a third of the work of answering it.
 func (x *Exit) read(u unreadHello) {
 	request, err := join.Receive(&x.key, u.packet)
 	if err != nil {
-		x.bindings.remove(u.binding)
+		x.bindings.answered(x.now(), u.binding, 0, []byte{}, nil, nil)
 		x.stats.junk.Add(1)
 		return
 	}
 	h := openedHello{u.binding, request, x.now()}
-	if request.Hello.Urgent || len(x.hellos.unread) <= busyBacklog {
+	if request.Hello.Urgent || !x.hellos.busy() {
 		x.answer(h, false)
 		return
 	}
@@ -123,7 +161,7 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 		o = &offer{h.request.Hello, account, w.Ticket, advised}
 	}
 	x.stats.verdicts[w.Verdict].Add(1)
-	x.bindings.answered(x.now(), h.binding, packet, keys, o)
+	x.bindings.answered(x.now(), h.binding, holder(account.ID), packet, keys, o)
 	x.send(h.binding.route, packet)
 }
 

@@ -44,8 +44,9 @@ func (h Hosted) Self() standby.Self { return h.x.self }
 func (h Hosted) Received(batch []trunk.Packet) {
 	defer h.x.loop.RunReady()
 	receiver{h.x}.Received(batch)
-	for q := h.x.hellos; len(q.unread) > 0; {
-		h.x.read(<-q.unread)
+	for q := h.x.hellos; len(q.ready) > 0; {
+		<-q.ready
+		h.x.readNext()
 		if len(q.deferred) > 0 {
 			h.x.answer(<-q.deferred, false)
 		}

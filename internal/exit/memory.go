@@ -31,10 +31,10 @@ const (
 const (
 	narrowPressure      = 0.50 // for an idle stream to stay wide
 	widePressure        = 0.65 // for a stream to widen without a loan
-	manySocketsPressure = 0.70 // from a session that has manySockets
+	manySocketsPressure = 0.70 // from an account that has manySockets
 	newSessionPressure  = 0.90
-	someSocketsPressure = 0.96 // from a session that has someSockets
-	fullPressure        = 1.00 // takeovers, and a session's first sockets
+	someSocketsPressure = 0.96 // from an account that has someSockets
+	fullPressure        = 1.00 // takeovers, and an account's first sockets
 
 	manySockets = 32
 	someSockets = 4
@@ -80,12 +80,18 @@ func (m *memory) pressure() float64 {
 	return max(float64(floors)/float64(m.floorLimit), float64(descriptors)/float64(m.descriptorLimit))
 }
 
-// admitsSocket reports whether a session with this many streams and flows may
+// socketLimit is how many streams there would be room for, if there were nothing else.
+func (m *memory) socketLimit() int64 {
+	return min(m.descriptorLimit, m.floorLimit/(streamCost+egress.TCPCost))
+}
+
+// admitsSocket reports whether an account with this many streams and flows may
 // have one more.
 func (m *memory) admitsSocket(has int) bool {
 	switch p := m.pressure(); {
 	case has >= manySockets:
-		return p < manySocketsPressure
+		// It leaves half as much as it takes, for the next that needs many.
+		return p+float64(has)/float64(2*m.socketLimit()) < manySocketsPressure
 	case has >= someSockets:
 		return p < someSocketsPressure
 	default:

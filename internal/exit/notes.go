@@ -41,6 +41,10 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 		if n, err := join.ParseNumber(body); err == nil {
 			s.ledger.Echo(uint32(n))
 		}
+	case join.NoteReleased:
+		if n, err := join.ParseNumber(body); err == nil {
+			s.ledger.EchoRelease(uint32(n))
+		}
 	case join.NoteGoodbye:
 		s.closeAt = min(s.closeAt, now+goodbyeLinger)
 	case join.NoteHaveRelays:

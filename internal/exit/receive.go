@@ -135,7 +135,7 @@ func (x *Exit) takeUp(b *binding, packet []byte) bool {
 // no longer stands.
 func (x *Exit) commit(now session.Time, e *entry, o *offer) *live {
 	e.expireIfDue(now)
-	if x.env.Fleet.Revoked(o.account.ID) || e.isNew(&o.hello) && !x.hasRoom(o.account) {
+	if x.env.Fleet.Revoked(o.account.ID) || !x.hasRoom(now, e, o) {
 		return nil
 	}
 	isNew := e.isNew(&o.hello)

@@ -9,6 +9,12 @@ import (
 // This is the only place where the exit confirms anything.
 func (s *live) replicate(now session.Time) {
 	s.ledger.Heard(s.core.Expiry())
+	routes := make([]standby.Route, 0, standby.MaxRoutes)
+	for _, b := range s.paths {
+		routes = append(routes, standby.Route{Relay: b.route.Relay, Carrier: b.route.Carrier})
+	}
+	s.ledger.SetRoutes(routes)
+	s.startStreams(now)
 	for to, m, ok := s.ledger.Poll(now); ok; to, m, ok = s.ledger.Poll(now) {
 		s.exit.sendToPeer(to, m)
 	}
@@ -27,10 +33,14 @@ func (x *Exit) sendToPeer(to uint16, m standby.Message) { x.env.Mesh.Send(to, &m
 func (x *Exit) fromPeer(from uint16, m *standby.Message) {
 	e := x.sessions.lock(m.Session)
 	defer x.sessions.unlock(e)
+	if !x.sessions.admitRecord(e, peer(from), m) {
+		return
+	}
 	now := x.now()
 	if reply, ok := e.ledger.Handle(now, x.self, from, m); ok {
 		x.sendToPeer(from, reply)
 	}
+	e.orphaned = e.orphaned && m.Kind != standby.Full
 	switch s := e.live; {
 	case s == nil:
 	case e.ledger.Role() == standby.Primary:
@@ -54,6 +64,7 @@ func (x *Exit) watchPeers() {
 }
 
 func (x *Exit) chooseStandbys() {
+	x.warnOrphans()
 	x.update(func(s *live, _ session.Time) { s.ledger.Choose(x.self, x.env.Mesh.Peers()) })
 }
 

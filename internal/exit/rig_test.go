@@ -272,6 +272,9 @@ func (p *player) until(what string, done func() bool) {
 			if e.Kind == session.NoteReceived {
 				p.notes[e.Note] = e.Data
 			}
+			if n, err := join.ParsePledge(e.Data); err == nil && e.Note == join.NotePledge && !n.Made {
+				p.core.SetNote(now, join.NoteReleased, join.Number(uint64(n.Serial)))
+			}
 		}
 	}
 }

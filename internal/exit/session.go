@@ -2,9 +2,7 @@ package exit
 
 import (
 	"slices"
-	"sync/atomic"
 
-	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
@@ -15,17 +13,16 @@ import (
 // mutex guards it. It is over once its entry no longer points to it.
 type live struct {
 	*entry
-	exit    *Exit
-	account fleet.Account
-	core    *session.Session
-	opened  session.Time
+	exit       *Exit
+	account    fleet.Account
+	use        *accountUse
+	credential uint64 // of the token that account is from
+	core       *session.Session
+	opened     session.Time
 
 	paths   []*binding
 	streams map[session.StreamID]*stream
 	flows   map[session.FlowID]*flow
-	// sockets counts TCP and UDP sockets. Look-ups change it without the mutex.
-	sockets atomic.Int32
-	dials   egress.Dials
 
 	task      loop.Task
 	turnAt    session.Time // of the turn that is running, or zero
@@ -35,6 +32,7 @@ type live struct {
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
+	starts  starts
 	told    notesSent
 	advised advised
 	leaving leaving
@@ -50,8 +48,10 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,
 		}),
 	}
+	s.credential = credentialOf(&o.hello)
 	s.task.Run = s.run
 	e.live = s
+	x.sessions.discharge(e)
 	x.accounts.add(s)
 	x.memory.floors.Add(sessionCost)
 	x.stats.sessions.Add(1)

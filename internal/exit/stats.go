@@ -103,7 +103,7 @@ func (x *Exit) report(r metrics.Report) {
 		swamped = 1
 	}
 	r.Gauge("exit_swamped", "1 while even urgent work waits for CPU, and clients are told to slow down.", swamped)
-	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(len(x.hellos.unread)+len(x.hellos.deferred)))
+	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(int(x.hellos.unread.Used())+len(x.hellos.deferred)))
 
 	r.Gauge("exit_memory_budget_bytes", "The memory budget.", float64(m.total))
 	r.Gauge("exit_memory_floor_bytes", "Memory granted to sessions, streams and flows for existing.", float64(m.floors.Load()))
@@ -127,7 +127,7 @@ func (x *Exit) report(r metrics.Report) {
 	}
 	r.Counter("exit_sessions_shed_total", "Sessions asked to move for want of CPU.", s.shed.Load())
 	r.Counter("exit_streams_opened_total", "Streams that clients opened.", s.streamsOpened.Load())
-	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full, or that their clients stopped repeating while they waited.", s.hellosDropped.Load())
+	r.Counter("exit_hellos_dropped_total", "Hellos that found the queue full, came too fast, or that their clients stopped repeating while they waited.", s.hellosDropped.Load())
 	r.Counter("exit_protocol_violations_total", "Sessions dropped for breaking the protocol.", s.violations.Load())
 	r.Counter("exit_junk_packets_total", "Packets that were malformed, forged or repeated.", s.junk.Load())
 	r.Counter("exit_stray_datagrams_total", "Datagrams dropped because they were meant for an earlier flow on the same port.", x.egress.Strays())

@@ -73,15 +73,15 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		st.reset(now, session.ReasonRevoked, nothing)
 	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
-	case !x.memory.admitsSocket(max(len(s.streams)-1, int(s.sockets.Load()))):
+	case !s.admitsSocket(len(s.streams) - 1):
 		st.reset(now, session.ReasonBusy, nothing)
 	default:
 		st.cost = streamCost
 		core.SetFloors(narrowSend, narrowReceive)
-		s.sockets.Add(1)
+		s.countSockets(1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
 		x.stats.streams.Add(1)
-		st.tcp = x.env.Egress.Connect(to, st)
+		s.start(now, st, to)
 	}
 	x.memory.floors.Add(st.cost)
 }
@@ -149,7 +149,7 @@ func (st *stream) closeSocket() {
 	st.tcp.Cut()
 	st.tcp = nil
 	st.Repay(st.borrowed)
-	s.sockets.Add(-1)
+	s.countSockets(-1)
 	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
 	s.exit.stats.streams.Add(-1)
 }
@@ -189,7 +189,7 @@ func (st *stream) do(f func(now session.Time)) {
 	})
 }
 
-func (st *stream) Dials() *egress.Dials { return &st.session.dials }
+func (st *stream) Dials() *egress.Dials { return &st.session.use.dials }
 
 func (st *stream) Room() (n int) {
 	st.do(func(session.Time) { n = st.core.Room() })

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 )
 
@@ -45,11 +46,15 @@ type entry struct {
 	ledger  standby.Ledger
 	live    *live // set while the ledger's role is Primary
 	removed bool
+	// orphaned is set in a copy whose client has been told that the primary is lost.
+	orphaned bool
+	charge   copyCharge
 }
 
 type sessionTable struct {
 	entries sharded[join.SessionID, *entry]
 	memory  *memory
+	copies  *share.Quota[peer]
 	ordered bool // each goes by id, so that a simulation repeats
 }
 
@@ -84,6 +89,7 @@ func (t *sessionTable) removeLocked(e *entry) {
 	defer s.Unlock()
 	delete(s.m, e.id)
 	e.removed = true
+	t.discharge(e)
 	t.memory.floors.Add(-ledgerCost)
 }
 

@@ -74,7 +74,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 		x.loop.Wake(&s.task, s.class())
 	}
 	s.timeout = s.core.NextTimeout()
-	return min(s.timeout, s.socketsAt, s.ledger.Expiry(), s.closeAt, s.leaving.next), s.class()
+	return min(s.timeout, s.socketsAt, s.ledger.Expiry(), s.closeAt, s.leaving.next, s.startsDue()), s.class()
 }
 
 // A sender is one worker's outbox. It holds nearly half a megabyte of buffers

@@ -100,6 +100,8 @@ func (x *Exit) publish() {
 // sweep does the chores that are not worth a timer each.
 func (x *Exit) sweep() {
 	x.bindings.expire(x.now())
+	x.hellos.rates.Sweep(x.now())
+	x.accounts.starts.Sweep(x.now())
 	keep := keepExpired
 	if float64(x.census().ended*ledgerCost) > ledgerShare*float64(x.memory.floorLimit) {
 		keep = standby.MinKeep

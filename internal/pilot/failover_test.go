@@ -56,3 +56,60 @@ func TestAPrimaryThatWakesTooLateLetsGoOfItsDestinations(t *testing.T) {
 		return w.until(15*second, "its connections to close", func() bool { return old.Connections() == 0 })
 	})
 }
+
+func TestACrashCostsUnderASecond(t *testing.T) {
+	for name, idle := range map[string]time.Duration{"busy": 0, "idle": 40 * second} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				w.settle().mustFetch(1000, 2*second)
+				w.Run(idle)
+				w.primary().Crash()
+				return w.mustFetch(10_000, second) // sent to the dead exit, and then again
+			})
+		})
+	}
+}
+
+func TestARequestSentToAPausedExitSucceedsAtItsStandby(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.settle()
+		old := w.primary()
+		old.Pause(5 * second)
+		took := w.mustFetch(10_000, 2500*time.Millisecond)
+		// It wakes to find the request in its socket, and may not pass it on.
+		w.RunUntil(10*second, func() bool { return old.Connections() > 0 })
+		if old.Connections() > 0 {
+			t.Error("the old primary made the request too")
+		}
+		return took
+	})
+}
+
+func TestAPausedStandbyHoldsUpARequestOnlyBriefly(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().standby().Pause(5 * second)
+		return w.mustFetch(1000, 400*time.Millisecond)
+	})
+}
+
+func TestANoticeOfALivePrimaryChangesNothing(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.primary().Isolate()
+		took := w.slowest(w.browse(5 * second))
+		if w.expect(report.Failover, 0); f.done() {
+			t.Errorf("stream: %v", f.err())
+		}
+		return took
+	})
+}
+
+func TestAPrimaryThatNoRelayReachesIsLeft(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		for _, r := range w.Invite.Relays {
+			w.primary().CutOff(r.Addr)
+		}
+		return w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	})
+}

@@ -107,7 +107,7 @@ func (s *Session) TakeOver(now Time) {
 		return
 	}
 	s.beginSearch(join.Takeover, s.standby)
-	if o := s.offer; o.join != nil && s.of == s.heard && now < o.join.Started+offerLife && o.join.FirstStream == s.firstStream {
+	if o := s.offer; s.offerStands(now) {
 		s.search.asked = []*candidate{{exit: s.standby}}
 		o.join.Intent = join.Takeover
 		s.handleSearchAnswer(now, o.join, o.welcome, o.keys)

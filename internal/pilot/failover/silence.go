@@ -42,6 +42,13 @@ type offer struct {
 	keys    *join.Keys
 }
 
+// offerStands reports whether a Takeover sent now would say the same as the question did.
+func (s *Session) offerStands(now Time) bool {
+	j := s.offer.join
+	return j != nil && now < j.Started+offerLife && s.of == s.heard && j.FirstStream == s.firstStream &&
+		!s.lapsed && !s.m.dir.IsRetired(j.Exit)
+}
+
 func (s *Session) evidence() reading { return s.m.answers.since(s.opened) }
 
 func (s *Session) reopenCase(now Time) {
@@ -72,7 +79,7 @@ func (s *Session) planSilence(now Time) {
 	if !r.askStandby || !s.m.host.Due(now, s.nextAsk) {
 		return
 	}
-	if s.generation > 0 {
+	if s.generation > 0 && !s.m.dir.IsRetired(s.standby) {
 		s.Greet(now, s.standby, join.Ask)
 	}
 	if r.askOthers || s.generation == 0 {

@@ -1,0 +1,85 @@
+package exit
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+// While its standby is near, a session is under a pledge (see package standby):
+// each new stream waits for one round trip to the standby before it connects, and
+// those that have not by the time this exit dies are sent again by the client.
+
+const (
+	// A standby that is lateFactor times slower than the setting allows, and
+	// lateSlack more, may be lost. The session then does without, for pledgeRest at least.
+	lateFactor = 2
+	lateSlack  = 20 * time.Millisecond
+	pledgeRest = 5 * time.Second
+)
+
+type starts struct {
+	waiting   []*stream // oldest first
+	told      join.Pledge
+	notBefore session.Time // of the next pledge
+}
+
+// unstarted is the connection of a stream that waits for the standby.
+type unstarted struct {
+	to     dest.Addr
+	lateAt session.Time
+}
+
+func (*unstarted) Readable()                       {}
+func (*unstarted) Writable()                       {}
+func (*unstarted) Serve(session.Time) session.Time { return session.Never }
+func (*unstarted) Abort(session.Reason) bool       { return false }
+func (*unstarted) Cut() egress.Delivery            { return egress.Delivery{Exact: true} }
+
+// start connects a new stream, now or once the ledger allows.
+func (s *live) start(now session.Time, st *stream, to dest.Addr) {
+	if s.ledger.Start(uint64(st.core.ID())) {
+		st.tcp = s.exit.env.Egress.Connect(to, st)
+		return
+	}
+	st.tcp = &unstarted{to, now + lateFactor*s.exit.node.StandbyWait + lateSlack}
+	s.starts.waiting = append(s.starts.waiting, st)
+}
+
+// startStreams connects those that may go on, and makes or ends the pledge.
+func (s *live) startStreams(now session.Time) {
+	q, longest := &s.starts, s.exit.node.StandbyWait
+	q.waiting = slices.DeleteFunc(q.waiting, func(st *stream) bool {
+		u, waits := st.tcp.(*unstarted)
+		if waits && s.ledger.Start(uint64(st.core.ID())) {
+			st.tcp, waits = s.exit.env.Egress.Connect(u.to, st), false
+			st.handle(now, session.StreamReadable)
+		}
+		return !waits
+	})
+	switch {
+	case now >= s.startsDue():
+		s.ledger.Release()
+		q.notBefore = now + pledgeRest
+	case longest > 0 && now >= q.notBefore && s.ledger.RoundTrip() <= longest:
+		s.ledger.Pledge()
+	}
+	if p := s.ledger.Pledged(); p != q.told {
+		q.told = p
+		s.core.SetNote(now, join.NotePledge, p.Marshal())
+	}
+}
+
+// startsDue returns when the standby is late for the stream that has waited longest.
+func (s *live) startsDue() session.Time {
+	for _, st := range s.starts.waiting {
+		if u, waits := st.tcp.(*unstarted); waits && s.ledger.Pledged().Made {
+			return u.lateAt
+		}
+	}
+	return session.Never
+}
