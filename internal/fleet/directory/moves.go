@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -11,7 +12,8 @@ import (
 const MoveGap = 15 * time.Second
 
 // vet returns those of a relay's records that it may bring: the exits', and one
-// of its own unless that is a move that comes too soon. It will bring that again.
+// of its own, unless that is a move that comes too soon or to another relay's
+// address, whose name it would spoil with clients. It will bring that again.
 func (s *Server) vet(relay fleet.NodeID, signed [][]byte) (allowed [][]byte) {
 	own, hasOwn := s.ledger.Node(relay), false
 	settling := own != nil && own.Moves > 0 && time.Since(s.ledger.Arrived(relay)) < MoveGap
@@ -20,8 +22,8 @@ func (s *Server) vet(relay fleet.NodeID, signed [][]byte) (allowed [][]byte) {
 		case err != nil || r.Exit != nil:
 		case r.Relay == nil || r.Relay.ID != relay || hasOwn:
 			continue
-		case settling && r.Moves > 0 && r.Supersedes(own):
-			s.earlyMoves.Dropped(member{fleet.RoleRelay, relay})
+		case r.Moves > 0 && r.Supersedes(own) && (settling || s.taken(r.Relay)):
+			s.refusedMoves.Dropped(member{fleet.RoleRelay, relay})
 			continue
 		default:
 			hasOwn = true
@@ -29,6 +31,12 @@ func (s *Server) vet(relay fleet.NodeID, signed [][]byte) (allowed [][]byte) {
 		allowed = append(allowed, one)
 	}
 	return allowed
+}
+
+func (s *Server) taken(to *fleet.Relay) bool {
+	return slices.ContainsFunc(s.ledger.Nodes(), func(r *fleet.Record) bool {
+		return r.Relay != nil && r.State != fleet.Retired && r.Relay.ID != to.ID && r.Relay.Addr == to.Addr
+	})
 }
 
 func (s *Server) moves() (moves []Move) {

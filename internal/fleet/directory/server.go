@@ -32,12 +32,12 @@ type Host interface {
 
 // A Server is one exit's directory.
 type Server struct {
-	host       Host
-	ledger     *ledger.Ledger
-	callers    callers
-	earlyMoves *share.Quota[member] // only counts them
-	http       *http.Server
-	done       chan struct{}
+	host         Host
+	ledger       *ledger.Ledger
+	callers      callers
+	refusedMoves *share.Quota[member] // only counts them
+	http         *http.Server
+	done         chan struct{}
 
 	mu     sync.Mutex
 	relays map[fleet.NodeID]sighting
@@ -55,8 +55,8 @@ func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host
 		return nil, fmt.Errorf("directory: %w", err)
 	}
 	s := &Server{host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
-	s.earlyMoves = share.NewQuota[member]("moves of relays", 1)
-	shares.Add(s.earlyMoves)
+	s.refusedMoves = share.NewQuota[member]("moves of relays", 1)
+	shares.Add(s.refusedMoves)
 	mux := http.NewServeMux()
 	route(s, mux, pathAnnounce, s.announce, fleet.RoleRelay)
 	route(s, mux, pathHello, s.hello, fleet.RoleExit)

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -23,6 +24,33 @@ func (r *rig) addMovingRelay(spares int) *nodefile.Node {
 	return testkit.Must(r.AddNode(spec, ""))
 }
 
+func (r *rig) awaitRefusal(exits []*exit, relay *nodefile.Node) {
+	r.await("an exit refuses the move", func() bool {
+		return slices.ContainsFunc(exits, func(e *exit) bool {
+			return slices.ContainsFunc(e.config.Shares.Reports(), func(r share.Report) bool { return r.Blamed == fmt.Sprint("relay ", relay.ID) })
+		})
+	})
+}
+
+func TestARelayCannotMoveToAnothersAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	victim, settings := r.add(fleet.RoleRelay), nodefile.Defaults(fleet.RoleRelay)
+	settings.MoveHook = "hook"
+	seized := testkit.Must(r.AddNode(authority.NodeSpec{
+		Role: fleet.RoleRelay, Name: "seized", Addr: r.nextAddr(), Settings: &settings, MoveWithin: []netip.Prefix{testkit.Must(r.last.Prefix(16))},
+	}, ""))
+	r.publish()
+	r.startRelay(testkit.Must(seized.Move(victim.Addr())))
+	r.awaitRefusal(exits, seized)
+	for _, e := range exits {
+		if e.ledger.Node(seized.ID).Moves > 0 {
+			t.Error("an exit took the move")
+		}
+	}
+}
+
 func TestMovesReachExitsAndTheFolderButNotTooOften(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
@@ -33,10 +61,7 @@ func TestMovesReachExitsAndTheFolderButNotTooOften(t *testing.T) {
 	r.startRelay(first)
 	r.awaitAll(exits, "all know of the move", func(e *exit) bool { return e.ledger.Node(node.ID) != nil })
 	r.startRelay(testkit.Must(first.Move(spares[1])))
-	r.await("the next is put off", func() bool {
-		return slices.ContainsFunc(slices.Concat(exits[0].config.Shares.Reports(), exits[1].config.Shares.Reports()),
-			func(r share.Report) bool { return r.Drops > 0 && r.Blamed == "relay 3" })
-	})
+	r.awaitRefusal(exits, node)
 
 	o := testkit.Must(operator.New(r.Authority))
 	if d := o.Publish(t.Context()); d.Foreign != 0 {
