@@ -53,10 +53,15 @@ func (c *client) checkAlarms(j *judge) {
 func (c *client) closedUnrevived(abandoned record) (record, bool) {
 	for _, r := range between(c.events, abandoned.Time, never) {
 		if e := r.Event; e.Relay == abandoned.Event.Relay && (e.Name == evUp || e.Name == evClosed) {
-			return r, e.Name == evClosed && e.Reason != "closed" && e.Reason != "revoked" // or else the client stopped
+			return r, e.Name == evClosed && !stops(e)
 		}
 	}
 	return record{}, false
+}
+
+// stops reports whether a carrier was closed because the client will dial no more.
+func stops(e *history.Event) bool {
+	return e.Name == evClosed && (e.Reason == "closed" || e.Reason == "revoked")
 }
 
 // untouched reports whether nothing that a history shows can have silenced k in that time.

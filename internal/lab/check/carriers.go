@@ -132,9 +132,11 @@ func (c *client) delivering(from, to time.Time) (carrier, bool) {
 
 // relayHit reports whether k's relay was down in that time, or cut off from the primary.
 func (c *client) relayHit(k carrier, from, to time.Time) bool {
-	relay := k.by.Event.Relay
-	return slices.ContainsFunc(c.relays, func(s span) bool { return s.by.Fault.Target == relay && s.overlaps(from, to) }) ||
-		c.primaryHit(from, to, func(f *history.Fault) bool { return f.Relay == relay })
+	return c.relayDown(k, from, to) || c.primaryHit(from, to, func(f *history.Fault) bool { return f.Relay == k.by.Event.Relay })
+}
+
+func (c *client) relayDown(k carrier, from, to time.Time) bool {
+	return slices.ContainsFunc(c.relays, func(s span) bool { return s.by.Fault.Target == k.by.Event.Relay && s.overlaps(from, to) })
 }
 
 // waitsForExit reports whether an exit's fault explains why a stream stood still.

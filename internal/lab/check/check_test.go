@@ -184,6 +184,40 @@ func (s story) dial(t float64, n int) {
 	s.carrier(t+0.3, n, evUp)
 }
 
+// tries adds dials that get no answer.
+func (s story) tries(times ...float64) {
+	for _, t := range times {
+		s.flow(fmt.Sprint("try ", t), t, 1000+len(s), history.FlowOpen)
+	}
+}
+
+// natChange has a NAT forget some flows that are no carrier's, and each reappear at its time.
+func (s story) natChange(change float64, reappear ...float64) {
+	for i, t := range reappear {
+		s.flow(fmt.Sprint("moved ", i), change-0.001, 100+i, history.FlowClose)
+		s[fmt.Sprint("moved ", i)].Flow.Cause = "rebind"
+		s.flow(fmt.Sprint("reappears ", i), t, 100+i, history.FlowOpen)
+	}
+}
+
+// allAbandoned has the client give up its four carriers, which then revive.
+func (s story) allAbandoned(from, to float64) {
+	for _, n := range []int{1, 5, 6, 7} {
+		s.event(fmt.Sprint("all abandoned ", n), from, history.Event{Name: evAbandoned, Relay: relay(n), Kind: "quic"})
+		s.event(fmt.Sprint("all revived ", n), to, history.Event{Name: evUp, Relay: relay(n), Kind: "quic"})
+	}
+}
+
+// drain has a stream that began at the given time reset at 260 s, for that reason,
+// after its client was told to leave an exit that is stopping.
+func (s story) drain(began float64, reason string) {
+	s.fault("stop", 240, 262, history.Fault{Kind: history.Stop, Role: "exit", Target: "e3", Exits: []uint16{3}})
+	s.event("draining", 241, history.Event{Name: evDraining, Exit: 3})
+	s.event("second session", 241.2, history.Event{Name: evStarted, Exit: 4})
+	s.stream("third", "fetch", began, 260, history.Reset)
+	s.event("third reset", 260, history.Event{Name: evReset, Reason: reason, DownDelivered: 5000})
+}
+
 func (s story) fault(name string, from, to float64, f history.Fault) {
 	f.Until = at(to)
 	s[name] = &record{Time: at(from), Fault: &f}
@@ -242,12 +276,14 @@ func honest() story {
 		s.carrier(303, n, evAbandoned)
 	}
 	s.say("short wait", 303, evWaiting)
+	s.tries(304.5, 334.5, 364.5, 394.5, 424.5, 454.5, 484.5, 514.5)
 	s.dial(595.2, 8)
 	s.say("resumed", 596, evResumed)
 
 	s.fault("long blackout", 1000, 1320, history.Fault{Kind: history.Blackout})
 	s.carrier(1003, 8, evAbandoned)
 	s.say("long wait", 1003, evWaiting)
+	s.tries(1004, 1030, 1060, 1090, 1120, 1150, 1180, 1210)
 	s.dial(1321, 9)
 	s.say("expired", 1322, evExpired)
 	s.event("second reset", 1322, history.Event{Name: evReset, UpConfirmed: 900, UpDelivered: 900, UpExact: true, DownDelivered: 5000})
@@ -257,6 +293,7 @@ func honest() story {
 	s.flow("idle freeze", 1400, 9, history.FlowFreeze)
 	s.flow("idle packet", 1420, 9, history.FlowSent)
 	s.carrier(1423, 9, evAbandoned)
+	s.tries(1424, 1449, 1474)
 	s.dial(1500, 10)
 	s.flow("rebind", 1510, 10, history.FlowClose)
 	s["rebind"].Flow.Cause = "rebind"
@@ -297,7 +334,7 @@ func (r Report) String() string {
 }
 
 func TestAnHonestRunExercisesEveryClause(t *testing.T) {
-	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "rebound", "carriers") != nil {
+	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "carriers") != nil {
 		t.Error(r)
 	}
 }
@@ -332,13 +369,22 @@ var doctored = []struct {
 		s["long blackout"].Fault.Until, s["expired"].Time, s["restarted"].Time = at(1295), at(1299.9), at(1301)
 		s["second app"].Stream.Stalls[1].To = at(1300)
 	}},
-	{"a session lost for no reason", p2Resumes, func(s story) { delete(s, "kill"); s["failover"].Event.Name = evLost }},
+	{"a session lost for no reason", p2Resumes, func(s story) {
+		maps.DeleteFunc(s, func(_ string, r *record) bool { return r.Fault != nil && slices.Contains(r.Fault.Exits, 1) })
+		s["failover"].Event.Name = evLost
+	}},
 	{"a session lost by an exit that crashed before it had it", p2Resumes, func(s story) { s.lostAfterSleep(1600) }},
 	{"a resume that resets a stream", p2Streams, func(s story) {
 		s.stream("third", "fetch", 299, 596, history.Reset)
 		s.event("third reset", 596, history.Event{Name: evReset, DownDelivered: 5000})
 	}},
 	{"a reset for no reason, while another exit is down", p2Streams, func(s story) { s["cut dest"].Stream.ReadEnd = history.Reset }},
+	{"a reset in a drain, for another reason", p2Streams, func(s story) { s.drain(230, "busy") }},
+	{"a reset by an exit that drains and is not stopping", p2Streams, func(s story) { s.drain(230, "drained"); delete(s, "stop") }},
+	{"a reset of the new session's stream as the old one ends", p2Streams, func(s story) {
+		s.drain(250, "lost")
+		s.event("old", 260, history.Event{Name: evLost, Exit: 3, Draining: true})
+	}},
 	{"late expiry", p2Expires, func(s story) { s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606) }},
 	{"late expiry, though a carrier came in time", p2Expires, func(s story) { s.answerLate(7) }},
 	{"late expiry, though a carrier came in time to a relay that could not reach the exit", p2Expires, func(s story) {
@@ -408,22 +454,33 @@ var doctored = []struct {
 		s["freeze down1"].Flow.Dir = ""
 		s.flow("release", 103.1, 1, history.FlowThaw)
 	}},
+	{"a 4 s abandonment by a client whose clock was stepped", p4Abandon, func(s story) {
+		s.fault("step", 2, 2, history.Fault{Kind: history.ClockStep, Role: "client"})
+		s["carrier_abandoned 2"].Time = at(9)
+	}},
 	{"no abandonment", p4Abandon, func(s story) { delete(s, "carrier_abandoned 9") }},
 
 	{"a seventh dial", p5Six, func(s story) { s["open 7"].Time = at(59.999) }},
-	{"a dial that is the seventh beside a NAT's new flow", p5Six, func(s story) {
-		for i := range 5 {
-			s.flow(fmt.Sprint("try ", i), 1530+float64(i), 11+i, history.FlowOpen)
-		}
-	}},
-	{"a NAT's new flow that is the seventh", p5Rebound, func(s story) {
-		for i := range 5 {
-			s.flow(fmt.Sprint("try ", i), 1501+float64(i), 11+i, history.FlowOpen)
-		}
-	}},
 	{"dials under 1 s apart", p5Apart, func(s story) { s["open 4"].Time = at(2.999) }},
-	{"a dial just after a NAT's new flow", p5Rebound, func(s story) { s.dial(1520.5, 11) }},
-	{"a dial just after an old flow that the client knew to be new", p5Apart, func(s story) { s["rebound"].Time = at(1541); s.dial(1541.5, 11) }},
+	{"a dial that is the seventh beside an excused flow", p5Six, func(s story) { s.tries(1530, 1531, 1532, 1533, 1534) }},
+	{"a dial just after a change's second excused flow", p5Apart, func(s story) { s.natChange(200, 200, 200.5); s.tries(201.1) }},
+	{"a dial just after an old flow that came too late for an excuse", p5Apart, func(s story) { s["rebound"].Time = at(1540.1); s.tries(1540.5) }},
+	{"an old flow that is the seventh, with no change recorded", p5Six, func(s story) {
+		s["rebind"].Flow.Cause = "idle"
+		s.tries(1501, 1502, 1503, 1504, 1505)
+	}},
+	{"two old flows at once, 30 s after the change", p5Apart, func(s story) { s.natChange(200, 230.1, 230.2) }},
+	{"two old flows at once, after the last carrier was abandoned", p5Apart, func(s story) { s.natChange(302, 306, 306.5) }},
+	{"two old flows at once, after a change in an outage that has ended", p5Apart, func(s story) { s.natChange(594, 597, 597.5) }},
+	{"a fifth old flow at once", p5Apart, func(s story) { s.natChange(200, 200, 200, 200, 200, 200.1) }},
+	{"a second old flow at once in an idle session", p5Apart, func(s story) { s.natChange(1600, 1601, 1601.5) }},
+	{"a seventh dial after an outage, beside flows excused before it", p5Six, func(s story) {
+		s.natChange(200, 200, 200, 200, 200)
+		s.allAbandoned(203, 210)
+		s.tries(204, 206, 211)
+	}},
+	{"a seventh dial in an outage, with no help from excused flows", p5Six, func(s story) { s.tries(306, 308, 310, 312, 314, 316) }},
+
 	{"a healthy carrier abandoned again and again", carriersHealthy, func(s story) { s.falseAlarms(200, 220, 240) }},
 	{"a healthy carrier replaced", carriersKept, story.replace},
 	{"a healthy carrier replaced, long after its relay was paused", carriersKept, func(s story) {
@@ -499,7 +556,10 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.lostWithThirdExit()
 			s.fault("last blackout", 1640, 1730, history.Fault{Kind: history.Blackout})
 		},
-		"two false alarms that cost nothing": func(s story) { s.falseAlarms(200, 203, 240) },
+		"a reset at the end of a drain":                         func(s story) { s.drain(230, "drained") },
+		"four old flows at once, and a dial in the same second": func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
+		"three dials in an outage, beside four excused flows":   func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
+		"two false alarms that cost nothing":                    func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {
 			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})
 			s.replace()
@@ -533,6 +593,23 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		if r := s.check(t); r.Err() != nil {
 			t.Errorf("%s:\n%v", name, r)
 		}
+	}
+}
+
+func TestExcusesAndPenaltiesAreReported(t *testing.T) {
+	s := honest()
+	s.natChange(200, 200, 200.1, 202)
+	s["penalty"] = &record{Time: at(202), Client: "u1", Fault: &history.Fault{Kind: middlebox.EventPenalty}}
+	if r := s.check(t); r.Err() != nil || r.Counts != (Counts{Excused: 4, Forgiven: 1, Penalties: 1}) {
+		t.Error(r)
+	}
+}
+
+func TestAFailoverThatMayDialIsNoCase(t *testing.T) {
+	s := honest()
+	s.falseAlarms(100)
+	if r := s.check(t); !slices.Contains(r.with(NotExercised), p3NoDial) {
+		t.Error(r)
 	}
 }
 

@@ -109,9 +109,12 @@ func (k *Checker) Check() Report {
 
 	shared := faultsOf(k.faults)
 	var withEvents, withFlows, withBoth int
+	steps := func(r record) bool { return r.Fault.Kind == history.ClockStep }
+	stepped := slices.ContainsFunc(k.faults, steps)
 	for _, name := range slices.Sorted(maps.Keys(k.clients)) {
 		c := newClient(*k.clients[name], shared, k.dests)
 		c.check(j)
+		stepped = stepped || slices.ContainsFunc(c.records.faults, steps)
 		withEvents += min(len(c.events), 1)
 		withFlows += min(len(c.flows), 1)
 		withBoth += min(len(c.events), len(c.flows), 1)
@@ -127,19 +130,22 @@ func (k *Checker) Check() Report {
 	note(withEvents == 0, "no client's event log was given")
 	note(withFlows == 0, "no middlebox's log was given")
 	note(withFlows > 0 && withBoth < withEvents, "some clients with events have no flows: name each client by its subscriber's address")
+	note(stepped, "a client's clock was stepped: its events are judged by their times, which must have been corrected")
 	return r
 }
 
 func (c *client) check(j *judge) {
 	c.checkStreams(j)
-	c.checkResets(j)
+	c.checkUnbroken(j, c.checkResets(j))
 	c.checkDials(j)
-	if !c.clockStepped {
-		c.checkSessions(j)
-		c.checkUnbroken(j)
-		c.checkFailovers(j)
-		c.checkCarriers(j)
-		c.checkAlarms(j)
+	c.checkSessions(j)
+	c.checkFailovers(j)
+	c.checkCarriers(j)
+	c.checkAlarms(j)
+	for _, r := range c.records.faults {
+		if r.Fault.Kind == history.Penalty {
+			j.Penalties++
+		}
 	}
 }
 

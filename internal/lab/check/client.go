@@ -58,13 +58,12 @@ func byTime(list []record) {
 
 // faults are the faults that the rules care about, from start to end.
 type faults struct {
-	blackouts    []span
-	exits        []span // an exit was killed, paused or cut off
-	relays       []span // a relay was
-	crashes      []span // the client was
-	throttles    []span
-	changes      []span // of the network's loss, delay or rate, and the time to adapt
-	clockStepped bool
+	blackouts []span
+	exits     []span // an exit was killed, paused or cut off
+	relays    []span // a relay was
+	crashes   []span // the client was
+	throttles []span
+	changes   []span // of the network's loss, delay or rate, and the time to adapt
 }
 
 func faultsOf(list []record) (f faults) {
@@ -72,8 +71,7 @@ func faultsOf(list []record) (f faults) {
 	for _, r := range list {
 		var spans *[]span
 		switch {
-		case r.Fault.Kind == history.ClockStep:
-			f.clockStepped = true
+		case r.Fault.Kind == history.ClockStep: // which harms no process
 			continue
 		case r.Fault.Kind == history.Blackout:
 			spans = &f.blackouts
@@ -120,6 +118,9 @@ type client struct {
 	dests    map[uint64]record
 	busy     []span // when the session was certainly not idle; sorted and disjoint
 	carriers []carrier
+	openings []opening
+	// disconnections run from giving up the last carrier to the next carrier_up.
+	disconnections []span
 	// oldEvents are those of draining sessions, which are kept out of events.
 	oldEvents           []record
 	kills               []span // the crashes that were not pauses
@@ -130,13 +131,12 @@ type client struct {
 func newClient(recs records, shared faults, dests map[uint64]record) *client {
 	own := faultsOf(recs.faults)
 	c := &client{records: recs, dests: dests, faults: faults{
-		blackouts:    join(own.blackouts, shared.blackouts),
-		exits:        join(own.exits, shared.exits),
-		relays:       shared.relays,
-		crashes:      join(own.crashes, shared.crashes),
-		throttles:    join(own.throttles, shared.throttles),
-		changes:      join(own.changes, shared.changes),
-		clockStepped: own.clockStepped || shared.clockStepped,
+		blackouts: join(own.blackouts, shared.blackouts),
+		exits:     join(own.exits, shared.exits),
+		relays:    shared.relays,
+		crashes:   join(own.crashes, shared.crashes),
+		throttles: join(own.throttles, shared.throttles),
+		changes:   join(own.changes, shared.changes),
 	}}
 	byTime(c.flows)
 	for _, list := range [][]record{c.streams, c.calls, c.events} {
@@ -155,7 +155,7 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 	c.kills = slices.DeleteFunc(slices.Clone(c.crashes), func(s span) bool { return s.by.Fault.Kind == history.Pause })
 	c.primaries, c.standbys = c.findTerms()
 	c.busy = c.busySpans()
-	c.carriers = c.findCarriers()
+	c.carriers, c.openings, c.disconnections = c.findCarriers(), c.findOpenings(), c.findDisconnections()
 	return c
 }
 

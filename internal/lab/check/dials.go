@@ -1,70 +1,149 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
 )
 
-// checkDials goes by the middlebox's count alone, not by the client's word, and
-// every flow counts. An excess is the client's if the flow that makes it is one
-// that the client chose to open. If it is an old flow that a NAT gave a new
-// address, or a dial in the second after one, no client could have seen it
-// coming. That is still a violation, but of a clause of its own, so that it
-// cannot hide the others.
-func (c *client) checkDials(j *judge) {
+// An opening is a flow's first packet, as the middlebox counted it.
+type opening struct {
+	record
+	dial bool // from a new socket; otherwise an old flow has reappeared
+	// change is when a NAT made the middlebox forget that old flow, if one did.
+	change time.Time
+}
+
+func (c *client) findOpenings() (list []opening) {
 	type key struct{ proto, src, dst string }
-	var all, own []record
-	moved := map[key]time.Time{}
+	last := map[key]record{} // each flow's latest opening or close
 	for _, r := range c.flows {
 		k := key{r.Flow.Proto, r.Flow.Src, r.Flow.Dst}
-		if r.Flow.What == history.FlowClose && r.Flow.Cause == "rebind" {
-			moved[k] = r.Time
+		if r.Flow.What == history.FlowOpen {
+			before, seen := last[k]
+			o := opening{record: r, dial: !seen || before.Flow.Cause == "closed"}
+			if seen && before.Flow.Cause == "rebind" {
+				o.change = before.Time
+			}
+			list = append(list, o)
 		}
-		if r.Flow.What != history.FlowOpen {
+		if r.Flow.What == history.FlowOpen || r.Flow.What == history.FlowClose {
+			last[k] = r
+		}
+	}
+	return list
+}
+
+// findDisconnections returns each time from the event with which the client gave
+// up its last carrier to its next carrier_up, or to its death.
+func (c *client) findDisconnections() (list []span) {
+	type key struct{ relay, kind string }
+	up := map[key]bool{}
+	end := func(t time.Time) {
+		if n := len(list); n > 0 {
+			list[n-1].to = earlier(list[n-1].to, t)
+		}
+	}
+	changes := slices.Clone(c.events)
+	for _, kill := range c.kills {
+		changes = append(changes, record{Time: kill.from})
+	}
+	byTime(changes)
+	for _, r := range changes {
+		e := r.Event
+		if e == nil || stops(e) {
+			clear(up)
+			end(r.Time)
 			continue
 		}
-		all = append(all, r)
-		// Later than that, the client knew that the flow might be forgotten. A TCP
-		// flow comes back only as the repeated SYN of a dial that was under way.
-		unseen := r.Time.Sub(moved[k]) < natMemory
-		if delete(moved, k); unseen {
-			j.count(p5Rebound, 1)
-			checkWindow(j, p5Rebound, all)
-			checkGap(j, p5Rebound, all)
-			continue
+		switch k := (key{e.Relay, e.Kind}); {
+		case e.Name == evUp:
+			up[k] = true
+			end(r.Time)
+		case up[k] && (e.Name == evAbandoned || e.Name == evClosed):
+			if delete(up, k); len(up) == 0 {
+				list = append(list, span{r.Time, never, r})
+			}
 		}
-		own = append(own, r)
-		checkWindow(j, p5Six, all)
-		if checkGap(j, p5Apart, own) && len(all) > len(own) {
-			checkGap(j, p5Rebound, all)
+	}
+	return list
+}
+
+// checkDials goes by the middlebox's count alone, not by the client's word.
+// Every flow counts, and is judged unless the rule for moved flows excuses it.
+func (c *client) checkDials(j *judge) {
+	var all, own []record // with and without the excused ones
+	excused := map[int64]int{}
+	var firstExcused time.Time // of the latest change that excused any
+	for _, o := range c.openings {
+		all = append(all, o.record)
+		if change := o.change.UnixNano(); c.excuses(o, excused[change]) {
+			if excused[change]++; excused[change] == 1 {
+				firstExcused = o.Time
+			}
+			j.Excused++
+		} else {
+			own = append(own, o.record)
+			_, cutOff := overlapping(c.disconnections, o.Time, o.Time)
+			counted := all
+			if cutOff || o.dial && o.Time.Sub(firstExcused) <= dialGap {
+				counted = own
+			}
+			if !checkLimits(j, counted) {
+				continue
+			}
+		}
+		if tooSoon(all) || tooMany(all) {
+			j.Forgiven++
 		}
 	}
 }
 
-// checkGap reports whether the last of some flows came long enough after the one before.
-func checkGap(j *judge, clause string, flows []record) bool {
-	n := len(flows)
-	if n < 2 {
-		return true
+// excuses reports whether no client could have kept an old flow from looking new,
+// given how many the same change has excused already.
+func (c *client) excuses(o opening, already int) bool {
+	most := carrierLimit
+	if c.surelyIdle(o.Time) {
+		most = 1
 	}
-	j.count(clause, 1)
-	gap := flows[n-1].Time.Sub(flows[n-2].Time)
-	if gap < dialGap {
-		j.fail(clause, flows[n-2:], "two new connections were %v apart", gap)
-	}
-	return gap >= dialGap
+	_, abandoned := overlapping(c.disconnections, o.change, o.Time)
+	return !o.change.IsZero() && o.Time.Sub(o.change) <= natMemory && !abandoned && already < most
 }
 
-// checkWindow judges whether the last of some flows was one too many.
-func checkWindow(j *judge, clause string, flows []record) {
+// surelyIdle reports whether the client had been running for idleBy with no stream
+// or call open. A history with none at all does not say.
+func (c *client) surelyIdle(t time.Time) bool {
+	from := t.Add(-idleBy)
+	return len(c.streams)+len(c.calls) > 0 && c.openings[0].Time.Before(from) && !c.killed(from, t) &&
+		!slices.ContainsFunc(between(c.streams, from, never), func(r record) bool { return !r.Stream.Start.After(t) }) &&
+		!slices.ContainsFunc(between(c.calls, from, never), func(r record) bool { return !r.Datagrams.Start.After(t) })
+}
+
+// checkLimits reports whether the last of some flows kept both.
+func checkLimits(j *judge, flows []record) bool {
 	n := len(flows)
-	if n <= dialLimit {
-		return
+	took := func(flows []record) time.Duration { return flows[len(flows)-1].Time.Sub(flows[0].Time) }
+	if n > 1 {
+		j.count(p5Apart, 1)
 	}
-	j.count(clause, 1)
-	seven := flows[n-dialLimit-1:]
-	if took := flows[n-1].Time.Sub(seven[0].Time); took < dialWindow {
-		j.fail(clause, seven, "%d new connections in %v", len(seven), took)
+	if tooSoon(flows) {
+		j.fail(p5Apart, flows[n-2:], "two new connections were %v apart", took(flows[n-2:]))
 	}
+	if n > dialLimit {
+		j.count(p5Six, 1)
+	}
+	if tooMany(flows) {
+		seven := flows[n-dialLimit-1:]
+		j.fail(p5Six, seven, "%d new connections in %v", len(seven), took(seven))
+	}
+	return !tooSoon(flows) && !tooMany(flows)
+}
+
+func tooSoon(flows []record) bool { return within(flows, 2, dialGap) }
+func tooMany(flows []record) bool { return within(flows, dialLimit+1, dialWindow) }
+
+// within reports whether the last n flows came in under d.
+func within(flows []record, n int, d time.Duration) bool {
+	return len(flows) >= n && flows[len(flows)-1].Time.Sub(flows[len(flows)-n].Time) < d
 }

@@ -246,16 +246,16 @@ func (c *client) checkFailoverDials(j *judge, old term, failover record) {
 	if _, ok := c.delivering(fault.from, failover.Time); ok && c.busyThrough(fault.from, failover.Time) {
 		j.measure(p3Standby, "slowest failover of a busy session", failover.Time.Sub(fault.from))
 	}
+	if unsettled || blackedOut || c.crashed(quietFrom, failover.Time) {
+		return // no dial would be held against it, so it is no case
+	}
 	dial, dialled := c.firstEvent(fault.from, failover.Time, evDial)
 	if dialled && c.addsSpare(fault.from, dial) {
 		if dial, dialled = c.firstEvent(dial.Time.Add(time.Nanosecond), failover.Time, evDial); !dialled {
 			return // this failover shows nothing either way
 		}
 	}
-	switch {
-	case !dialled:
-		j.count(p3NoDial, 1)
-	case !unsettled && !blackedOut && !c.crashed(quietFrom, failover.Time):
+	if j.count(p3NoDial, 1); dialled {
 		j.fail(p3NoDial, []record{fault.by, dial, failover}, "the client dialled during a failover, with all its carriers intact")
 	}
 }

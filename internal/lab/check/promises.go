@@ -48,7 +48,6 @@ var Clauses = []Clause{
 
 	{ID: p5Six, Text: "at most 6 new connections in any 60 s"},
 	{ID: p5Apart, Text: "new connections are at least 1 s apart"},
-	{ID: p5Rebound, Text: "both hold even counting the flows that a NAT gave a new address"},
 
 	{ID: carriersFour, Text: "a session has at most four carriers at once"},
 	{ID: carriersHealthy, Text: "a healthy carrier is seldom abandoned"},
@@ -82,7 +81,6 @@ const (
 	p4Abandon   = "P4.abandon"
 	p5Six       = "P5.six"
 	p5Apart     = "P5.apart"
-	p5Rebound   = "rebound.P5"
 
 	carriersFour    = "carriers.four"
 	carriersHealthy = "carriers.healthy"
@@ -109,6 +107,8 @@ const (
 	stallLimit = 5 * time.Second
 	// takeoverLimit is time to give up on a paused primary, and then that again.
 	takeoverLimit = 2 * stallLimit
+	// idleBy is when a session with no traffic is surely idle. Until idleAfter it surely is not.
+	idleBy = 13 * time.Second
 	// signalTime is how long after its record a kill or a pause may take hold.
 	signalTime = 100 * time.Millisecond
 	// uploadFloor is how much of an upload goes out with nothing confirmed.

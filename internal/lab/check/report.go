@@ -120,19 +120,32 @@ type Report struct {
 	Clients  int       `json:"clients"`
 	Verdicts []Verdict `json:"verdicts"`
 	Notes    []string  `json:"notes,omitempty"`
-	Counts
+	Counts   Counts    `json:"counts"`
 }
 
 // Counts are of things that break no clause by themselves, but that have a price.
 type Counts struct {
-	FalseAlarms int `json:"false_alarms"` // healthy quic carriers that were abandoned
+	FalseAlarms int `json:"false_alarms"`  // healthy quic carriers that were abandoned
+	Excused     int `json:"excused_flows"` // old flows that a NAT made look new
+	// Forgiven flows were a seventh, or within a second of another, and passed only by the rule for those.
+	Forgiven  int `json:"forgiven_flows"`
+	Penalties int `json:"penalties"` // that the middlebox imposed
+}
+
+// Add adds other counts to c.
+func (c *Counts) Add(o Counts) {
+	*c = Counts{c.FalseAlarms + o.FalseAlarms, c.Excused + o.Excused, c.Forgiven + o.Forgiven, c.Penalties + o.Penalties}
+}
+
+func (c Counts) String() string {
+	return fmt.Sprintf("%d moved flows excused, %d flows over the limit for that reason, %d penalties, %d false alarms", c.Excused, c.Forgiven, c.Penalties, c.FalseAlarms)
 }
 
 // Add merges in the report on other clients of the same run.
 func (r *Report) Add(o Report) {
 	r.Records += o.Records
 	r.Clients += o.Clients
-	r.FalseAlarms += o.FalseAlarms
+	r.Counts.Add(o.Counts)
 	for _, from := range o.Verdicts {
 		i := slices.IndexFunc(r.Verdicts, func(v Verdict) bool { return v.ID == from.ID })
 		if i < 0 {
@@ -196,6 +209,7 @@ func (r Report) Table(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", v.ID, v.Outcome, v.Cases, text)
 	}
+	fmt.Fprintf(w, "\n%v.", r.Counts)
 	for _, note := range r.Notes {
 		fmt.Fprintf(w, "\nNote: %s.", note)
 	}

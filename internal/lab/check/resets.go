@@ -14,9 +14,10 @@ import (
 // A stream and its stream_reset share no id. Where both name the application's
 // address, that pairs them. Otherwise the client is given the benefit of the
 // doubt: it passes if there is any one-to-one pairing under which all is true.
-func (c *client) checkResets(j *judge) {
+// It returns that pairing.
+func (c *client) checkResets(j *judge) map[*history.Stream]*history.Event {
 	if len(c.events) == 0 {
-		return
+		return nil
 	}
 	m := matcher{c: c, bySource: map[string][]record{}, taken: map[*history.Event]record{}}
 	for _, r := range c.events {
@@ -41,7 +42,7 @@ func (c *client) checkResets(j *judge) {
 	for _, app := range c.streams {
 		// A stream that has ended for its application may be reset much later, when
 		// another has its port. So only a port that was used once names a stream.
-		if own := m.bySource[app.Stream.Source]; app.Stream.Source != "" && uses[app.Stream.Source] == 1 && len(own) == 1 && !c.clockStepped {
+		if own := m.bySource[app.Stream.Source]; app.Stream.Source != "" && uses[app.Stream.Source] == 1 && len(own) == 1 {
 			c.checkCopied(j, app, own[0])
 		}
 		if app.Stream.ReadEnd != history.Reset || c.killed(app.Stream.Start, app.Time) {
@@ -55,8 +56,10 @@ func (c *client) checkResets(j *judge) {
 	for _, app := range unmatched {
 		m.blame(j, app)
 	}
+	pairs := map[*history.Stream]*history.Event{}
 	for _, r := range m.all {
-		if _, ok := m.taken[r.Event]; ok {
+		if app, ok := m.taken[r.Event]; ok {
+			pairs[app.Stream] = r.Event
 			j.count(p1Down, 1)
 			if r.Event.UpExact {
 				j.count(p1Exact, 1)
@@ -66,6 +69,7 @@ func (c *client) checkResets(j *judge) {
 			}
 		}
 	}
+	return pairs
 }
 
 // atFailover chooses a clause by whether an exit's death caused the reset.
@@ -119,9 +123,6 @@ func (m *matcher) candidates(app record) []record {
 		if list = m.bySource[source]; list == nil {
 			list = m.bySource[""]
 		}
-	}
-	if m.c.clockStepped {
-		return list
 	}
 	return between(list, app.Stream.Start.Add(-notice), app.Time.Add(notice))
 }

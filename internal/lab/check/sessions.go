@@ -166,7 +166,7 @@ func (c *client) countResumedStreams(j *judge, o outage) {
 
 // checkUnbroken requires a cause for every reset of a stream that had reached its
 // destination. No fault of a carrier, a relay or a standby is one.
-func (c *client) checkUnbroken(j *judge) {
+func (c *client) checkUnbroken(j *judge, resets map[*history.Stream]*history.Event) {
 	if len(c.events) == 0 {
 		return
 	}
@@ -176,12 +176,41 @@ func (c *client) checkUnbroken(j *judge) {
 			continue
 		}
 		from, to := app.Stream.Start, app.Time.Add(notice)
-		ended := c.anySession(from, to, evFailover, evExpired, evLost, evRefused, evDraining)
-		_, replaced := c.firstEvent(dest.Stream.Start, to, evStarted) // with no word of why: P2.expires
-		if !ended && !replaced && !c.killed(from, app.Time) {
+		_, ended := c.firstEvent(from, to, sessionEnds...)
+		if !ended && !c.replaced(dest.Stream.Start, to) && !c.drained(app, resets[app.Stream]) && !c.killed(from, app.Time) {
 			j.fail(p2Streams, []record{app, dest}, "a stream was reset, though neither end cut it and its session went on")
 		}
 	}
+}
+
+// sessionEnds are the events that reset all of a session's streams.
+var sessionEnds = []string{evFailover, evExpired, evLost, evRefused}
+
+// replaced reports whether a session began in that time with no word of why, which breaks P2.expires.
+// The one that follows exit_draining takes no stream from the old.
+func (c *client) replaced(from, to time.Time) bool {
+	return slices.ContainsFunc(between(c.events, from, to), func(r record) bool {
+		if r.Event.Name != evStarted {
+			return false
+		}
+		before, _ := c.lastEvent(r.Time.Add(-time.Nanosecond), evStarted, evDraining)
+		return before.Event == nil || before.Event.Name != evDraining
+	})
+}
+
+// drained reports whether a stream stayed with a draining exit, and then that session
+// ended, or the exit reset it because it was really stopping. Its reset may be nil.
+func (c *client) drained(app record, reset *history.Event) bool {
+	to := app.Time.Add(notice)
+	drain, ok := c.firstEvent(app.Stream.Start, to, evDraining)
+	if !ok {
+		return false
+	}
+	ends := func(r record) bool { return slices.Contains(sessionEnds, r.Event.Name) }
+	exit := termBefore(c.primaries, drain.Time)
+	exit.to = never
+	return slices.ContainsFunc(between(c.oldEvents, drain.Time, to), ends) ||
+		reset != nil && reset.Reason == "drained" && len(c.hit([]term{exit}, app.Stream.Start, to, ofProcess)) > 0
 }
 
 // expiryOf returns when app's own session expired, given when the newest did. One on

@@ -184,9 +184,10 @@ const (
 	Pause     = "pause"
 	Partition = "partition"
 	PowerLoss = "power_loss"
-	Stop      = "stop" // a node is asked to drain and end
-	Wipe      = "wipe" // a stopped node's state folder is emptied or replaced
-	// ClockStep is a jump of a client's clock, after which the times in its
-	// event log cannot be compared with any others.
+	Stop      = "stop"    // a node is asked to drain and end
+	Wipe      = "wipe"    // a stopped node's state folder is emptied or replaced
+	Penalty   = "penalty" // the middlebox freezes the client's new flows, having counted too many
+	// ClockStep is a jump of a client's clock. It excuses nothing, so whoever steps
+	// a clock must give that client's events their true times.
 	ClockStep = "clock_step"
 )

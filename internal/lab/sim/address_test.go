@@ -28,8 +28,8 @@ func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 				w.schedule(d-second, c.rebind)
 			}
 			for _, light := range []habit{idle, {}} {
-				if sum := sweep(t, anyTime(network, []habit{light, steady, light}, blackout), 12, Options{}); sum.Rebound > 0 {
-					t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
+				if sum := sweep(t, anyTime(network, []habit{light, steady, light}, blackout), 12, Options{}); sum.Counts.Forgiven > 0 {
+					t.Error(sum.Counts)
 				}
 			}
 		})
@@ -80,8 +80,8 @@ func TestANewClientInABlackoutShowsOneFlowAtATime(t *testing.T) {
 		w.censor("blackout", "", 15*second)
 		w.schedule(warmUp+w.between(0, 12*second), w.clients[0].rebind)
 	}
-	if sum := sweep(t, s, 30, Options{}); sum.Rebound > 0 {
-		t.Errorf("%s was broken in %d runs", reboundClause, sum.Rebound)
+	if sum := sweep(t, s, 30, Options{}); sum.Counts.Forgiven > 0 {
+		t.Error(sum.Counts)
 	}
 }
 

@@ -35,8 +35,6 @@ const (
 	finishLimit = 5 * time.Minute
 	// releaseLimit is how long exits may hold the sessions of clients that have gone.
 	releaseLimit = session.ResumeWindow + 45*time.Second
-
-	reboundClause = "rebound.P5"
 )
 
 // Options change how a scenario is run. The zero value changes nothing.
@@ -53,15 +51,12 @@ type Options struct {
 type Result struct {
 	// Broken lists the promises that were not kept.
 	Broken []error
-	// Rebound is set if the dial limit was passed, but only by flows to which a
-	// NAT gave a new address. No client can prevent that, so it is kept apart.
-	Rebound bool
 	// Digest covers every packet's time and size, so two runs agree on it only
 	// if they went the same way.
 	Digest           uint64
 	Simulated        time.Duration
 	Packets, Streams int
-	Flows, Penalties int // by the middlebox's count
+	Flows            int // by the middlebox's count
 	Events           map[report.EventName]int
 	Faults           map[string]int
 	Report           check.Report
@@ -134,9 +129,7 @@ func (w *world) judge() {
 	w.result.Simulated, w.result.Streams = w.Now, len(w.streams)
 	w.result.Report, w.result.Broken = w.checker.Check(), w.Faults
 	for _, v := range w.result.Report.Verdicts {
-		if v.ID == reboundClause {
-			w.result.Rebound = v.Outcome == check.Broken
-		} else if v.Outcome == check.Broken {
+		if v.Outcome == check.Broken {
 			last := slices.MaxFunc(v.Example.Records, func(a, b history.Record) int { return a.Time.Compare(b.Time) })
 			w.result.Broken = append(w.result.Broken, fmt.Errorf("by %v: %s: %s", last.Time.Sub(model.Origin), v.ID, v.Example.What))
 		}
@@ -204,11 +197,8 @@ func (w *world) await(limit time.Duration, done func() bool) bool {
 }
 
 func (w *world) observe(e middlebox.Event) {
-	switch e.Event {
-	case middlebox.EventFlowStart:
+	if e.Event == middlebox.EventFlowStart {
 		w.result.Flows++
-	case middlebox.EventPenalty:
-		w.result.Penalties++
 	}
 	r := e.Record()
 	if r.Fault != nil {

@@ -20,7 +20,7 @@ import (
 // A Summary adds up many runs of one scenario.
 type Summary struct {
 	Runs, Packets, Streams int
-	Rebound                int // runs in which Result.Rebound was set
+	Counts                 check.Counts
 	Simulated              time.Duration
 	Events                 map[report.EventName]int
 	Faults                 map[string]int
@@ -59,9 +59,7 @@ func Sweep(ctx context.Context, s Scenario, first uint64, count, workers int, o 
 
 func (s *Summary) add(seed uint64, r Result) {
 	s.Runs++
-	if r.Rebound {
-		s.Rebound++
-	}
+	s.Counts.Add(r.Report.Counts)
 	s.Packets += r.Packets
 	s.Streams += r.Streams
 	s.Simulated += r.Simulated
@@ -85,9 +83,7 @@ func (s *Summary) add(seed uint64, r Result) {
 func (s Summary) Print(out io.Writer) {
 	fmt.Fprintf(out, "%d seeds, %d failed; %.1f hours, %d packets, %d streams\n", s.Runs, len(s.Failures), s.Simulated.Hours(), s.Packets, s.Streams)
 	fmt.Fprintf(out, "  faults: %s\n  events: %s\n  judged: %s\n", tally(s.Faults), tally(s.Events), tally(s.Cases))
-	if s.Rebound > 0 {
-		fmt.Fprintf(out, "  in %d runs, flows that a NAT gave a new address broke the dial limit (%s)\n", s.Rebound, reboundClause)
-	}
+	fmt.Fprintf(out, "  %v\n", s.Counts)
 }
 
 func tally[K ~string](counts map[K]int) string {

@@ -34,13 +34,14 @@ const (
 	Packets   Measure = "packets/s" // all that the client sent, the session's own probes included
 	Data      Measure = "MB/hour"   // IP bytes, both ways
 	Alarms    Measure = "alarms"    // healthy carriers abandoned, in the whole run
+	Excused   Measure = "excused"   // flows that a NAT made look new
 	Penalties Measure = "penalties" // for a seventh flow, in the whole run
 	Takeovers Measure = "takeovers" // in the whole run
 	Expiries  Measure = "expiries"  // likewise
 )
 
 // Measures lists them in the order in which they are shown.
-var Measures = []Measure{Fetch, Request, Slow, Stall, Recovery, CallGap, HalfRate, Failed, Dials, Probes, Packets, Data, Alarms, Penalties, Takeovers, Expiries}
+var Measures = []Measure{Fetch, Request, Slow, Stall, Recovery, CallGap, HalfRate, Failed, Dials, Probes, Packets, Data, Alarms, Excused, Penalties, Takeovers, Expiries}
 
 // A Score is the outcome of one trial.
 type Score struct {
@@ -95,8 +96,10 @@ func (r Row) Try(seed uint64, drawn bool, o Options) (Score, error) {
 		r.play(t)
 	})
 	w.judge()
-	t.add(Alarms, float64(w.result.Report.FalseAlarms))
-	t.add(Penalties, float64(w.result.Penalties))
+	counts := w.result.Report.Counts
+	t.add(Alarms, float64(counts.FalseAlarms))
+	t.add(Excused, float64(counts.Excused))
+	t.add(Penalties, float64(counts.Penalties))
 	t.add(Takeovers, float64(w.result.Events[report.Failover]))
 	t.add(Expiries, float64(w.result.Events[report.SessionExpired]))
 	return Score{t.samples, w.result.Broken}, nil
