@@ -139,6 +139,29 @@ func (c *client) relayDown(k carrier, from, to time.Time) bool {
 	return slices.ContainsFunc(c.relays, func(s span) bool { return s.by.Fault.Target == k.by.Event.Relay && s.overlaps(from, to) })
 }
 
+// passes reports whether k's flow, or one that took its place, was open both ways to a relay that knew it.
+func (c *client) passes(k carrier, t time.Time) bool {
+	first := k.flow[0]
+	var latest []record
+	for _, r := range between(c.flows, first.Time, t) {
+		if f := r.Flow; f.Src == first.Flow.Src && f.Dst == first.Flow.Dst && f.Proto == first.Flow.Proto {
+			if f.What == history.FlowOpen {
+				latest = nil
+			}
+			latest = append(latest, r)
+		}
+	}
+	if len(latest) == 0 || latest[len(latest)-1].Flow.What == history.FlowClose {
+		return false
+	}
+	_, frozen := overlapping(freezesOf(latest), t, t)
+	_, dark := overlapping(c.blackouts, t, t)
+	return !frozen && !dark && !slices.ContainsFunc(c.relays, func(s span) bool {
+		// A relay that has restarted knows the carrier no more.
+		return s.by.Fault.Target == first.Flow.Dst && (s.covers(t) && s.by.Fault.Kind == history.Pause || s.isCrash() && s.overlaps(first.Time, t))
+	})
+}
+
 // waitsForExit reports whether an exit's fault explains why a stream stood still.
 func (c *client) waitsForExit(app record, from, to time.Time) bool {
 	return c.primaryHit(from, to, func(f *history.Fault) bool { return ofProcess(f) && f.Kind != history.Stop }) ||
@@ -167,6 +190,7 @@ func (c *client) checkCarriers(j *judge) {
 		if load.Kind(app.Stream.Kind) != load.HalfClose { // its origin waits on purpose
 			for _, stall := range app.Stream.Stalls {
 				c.checkStall(j, app, stall)
+				c.checkReach(j, app, stall)
 			}
 		}
 	}

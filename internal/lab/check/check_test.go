@@ -255,6 +255,12 @@ func honest() story {
 		s.dial(t+10, i+5)
 	}
 
+	// Its relays cannot reach the primary for a while.
+	for _, n := range []int{1, 4, 5, 6} {
+		s.fault(fmt.Sprint("unreachable ", n), 31, 49, history.Fault{Kind: history.Partition, Exits: []uint16{1}, Relay: relay(n)})
+	}
+	s.stream("waiting", "fetch", 32, 49, history.FIN, stall(32, 47))
+
 	// The standby is paused while a stream lives and is cut.
 	s.fault("pause", 70, 80, history.Fault{Kind: history.Pause, Role: "exit", Target: "e2", Exits: []uint16{2}})
 	s.stream("cut", "cut", 71, 72, history.Reset)
@@ -371,6 +377,7 @@ var doctored = []struct {
 	}},
 	{"a session lost for no reason", p2Resumes, func(s story) {
 		maps.DeleteFunc(s, func(_ string, r *record) bool { return r.Fault != nil && slices.Contains(r.Fault.Exits, 1) })
+		delete(s, "waiting app")
 		s["failover"].Event.Name = evLost
 	}},
 	{"a session lost by an exit that crashed before it had it", p2Resumes, func(s story) { s.lostAfterSleep(1600) }},
@@ -437,6 +444,7 @@ var doctored = []struct {
 	{"a loss beside a standby that restarted long before", p3Standby, func(s story) { s.lostAfterStandbyFault(history.Kill, 1650) }},
 	{"a loss beside a standby that was paused after the crash, and woke in time", p3Standby, func(s story) { s.lostAfterStandbyFault(history.Pause, 1705) }},
 	{"a loss beside a dead exit that was not the standby", p3Standby, story.lostWithThirdExit},
+	{"a long wait for a primary that no relay reaches", p3Reach, func(s story) { s["waiting app"].Stream.Stalls[0].To = at(47.1) }},
 	{"a dial to fail over", p3NoDial, func(s story) { s.carrier(132, 11, evDial) }},
 	{"a repeated request", p3Once, func(s story) { again := *s["first dest"]; again.Time = at(134); s["again"] = &again }},
 

@@ -40,6 +40,7 @@ var Clauses = []Clause{
 	{ID: p3Stated, Text: "at a failover, the stated offset <= what the destination received"},
 	{ID: p3Standby, Text: "the session goes on at the standby"},
 	{ID: p3Needed, Text: "no session fails over from a healthy exit"},
+	{ID: p3Reach, Text: "no stream waits long for a live primary that its relays cannot reach"},
 	{ID: p3NoDial, Text: "a failover costs no dial"},
 	{ID: p3Once, Text: "no request reaches a destination twice"},
 
@@ -75,6 +76,7 @@ const (
 	p3Confirm   = "P3.confirm"
 	p3Stated    = "P3.stated"
 	p3Standby   = "P3.standby"
+	p3Reach     = "P3.reach"
 	p3NoDial    = "P3.no-dial"
 	p3Once      = "P3.once"
 	p4Progress  = "P4.progress"
@@ -107,6 +109,8 @@ const (
 	stallLimit = 5 * time.Second
 	// takeoverLimit is time to give up on a paused primary, and then that again.
 	takeoverLimit = 2 * stallLimit
+	// reachLimit is takeoverLimit, and time to try other relays first.
+	reachLimit = takeoverLimit + stallLimit
 	// idleBy is when a session with no traffic is surely idle. Until idleAfter it surely is not.
 	idleBy = 13 * time.Second
 	// signalTime is how long after its record a kill or a pause may take hold.
