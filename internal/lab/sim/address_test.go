@@ -94,11 +94,10 @@ func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
 			t.Parallel()
 			sum := sweep(t, anyTime(c.network, []habit{steady}, func(w *world, k *client) {
 				const d = session.ResumeWindow - 5*second
-				k.quirks.SureTCP = true // the scorecard's deadline-tcp has the rate without this
 				if k.censor("blackout", "", d); c.moves {
 					w.schedule(w.between(5*second, d-time.Minute), k.move)
 				}
-			}), 8, Options{})
+			}), 8, Options{SureTCP: true}) // the scorecard's deadline-tcp has the rate without that
 			if n := sum.Events[report.SessionExpired]; n > 0 {
 				t.Errorf("%d of %d sessions expired", n, sum.Runs)
 			}

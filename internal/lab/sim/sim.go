@@ -42,6 +42,7 @@ type Options struct {
 	Network string        // in place of the scenario's
 	Length  time.Duration // likewise
 	Clients int           // likewise
+	SureTCP bool          // see Quirks
 	Trace   io.Writer     // gets every fault and event
 	Packets bool          // and every packet
 	History *history.Writer

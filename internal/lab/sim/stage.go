@@ -38,7 +38,7 @@ type Stage struct {
 // NewStage returns a stage whose client has just started. Trace is as in [Options].
 func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage, error) {
 	p := plan{network: network, exits: 4, zones: 1, meshLag: time.Millisecond, drainTime: time.Minute}
-	w, err := newWorld(p, seed, Options{Trace: trace})
+	w, err := newWorld(p, seed, Options{Trace: trace, SureTCP: true})
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +46,6 @@ func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage,
 	w.addRelays(w.Relays()[:relays])
 	w.addExits(p)
 	c := w.addClient([]int{0, 1, 2, 3})
-
-	c.quirks.SureTCP = true
 
 	s := &Stage{World: w.World, Quirks: &c.quirks, Invite: c.invite, w: w}
 	for _, x := range w.exits {

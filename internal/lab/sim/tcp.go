@@ -60,12 +60,14 @@ type tcp struct {
 }
 
 type tcpSegment struct {
-	size        int
-	deliver     func() // nil for a chase
-	queued      time.Duration
-	sentAt      time.Duration // most recently
-	arrivedAt   time.Duration // zero until it has
-	lost, acked bool
+	size      int
+	deliver   func() // nil for a chase
+	queued    time.Duration
+	sentAt    time.Duration // most recently
+	arrivedAt time.Duration // zero until it has
+	// arrivalSentAt is when the copy was sent that arrived first.
+	arrivalSentAt time.Duration
+	lost, acked   bool
 }
 
 // write sends a message, and calls deliver when it and all before it have arrived.
@@ -127,9 +129,12 @@ func (t *tcp) transmit(s *tcpSegment) {
 	t.data(s.size, func() {
 		arrivedAt := t.w.Now
 		if s.arrivedAt == 0 {
-			s.arrivedAt = arrivedAt
+			s.arrivedAt, s.arrivalSentAt = arrivedAt, sentAt
 		}
-		t.ack(func() { t.acknowledged(sentAt, arrivedAt) })
+		t.ack(func() {
+			t.measure(t.w.Now - sentAt)
+			t.acknowledged(arrivedAt)
+		})
 		for len(t.waiting) > 0 && t.waiting[0].arrivedAt > 0 {
 			first := t.waiting[0]
 			if t.waiting = t.waiting[1:]; first.deliver != nil {
@@ -139,19 +144,20 @@ func (t *tcp) transmit(s *tcpSegment) {
 	})
 }
 
-// acknowledged takes the answer to a segment sent at sentAt, which covers all that had arrived by asOf.
-func (t *tcp) acknowledged(sentAt, asOf time.Duration) {
+// acknowledged takes word of all that had arrived by asOf. A segment the other way brings that too.
+func (t *tcp) acknowledged(asOf time.Duration) {
 	if t.stopped {
 		return
 	}
-	t.measure(t.w.Now - sentAt)
+	var newest time.Duration
 	for _, s := range t.sent {
-		switch {
-		case s.acked:
-		case s.arrivedAt > 0 && s.arrivedAt <= asOf:
-			s.acked = true
+		if !s.acked && s.arrivedAt > 0 && s.arrivedAt <= asOf {
+			s.acked, newest = true, max(newest, s.arrivalSentAt)
 			t.delivered++
-		case s.sentAt < sentAt:
+		}
+	}
+	for _, s := range t.sent {
+		if !s.acked && s.sentAt < newest {
 			s.lost, t.lossy = true, true
 		}
 	}

@@ -85,8 +85,14 @@ func (c *wire) newTCP(dir middlebox.Dir) *tcp {
 		})
 	}
 	return &tcp{
-		w:        c.client.w,
-		data:     func(size int, arrive func()) { send(dir, size, arrive) },
+		w: c.client.w,
+		data: func(size int, arrive func()) {
+			sentAt := c.client.w.Now
+			send(dir, size, func() {
+				c.stream[1-dir].acknowledged(sentAt)
+				arrive()
+			})
+		},
 		ack:      func(arrive func()) { send(1-dir, 0, arrive) },
 		timedOut: func() { c.broken(dir, syscall.ETIMEDOUT) },
 	}
