@@ -5,6 +5,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -87,16 +88,17 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 	return files, nil
 }
 
-// publish replaces a public file in one step. It does not wait for the disk,
-// since an exit that starts writes them all again.
+// publish overwrites a public file where it lies, which is far cheaper than a rename.
+// A copy made at that very instant would fail its seal, and be replaced in the next
+// round. Nothing waits for the disk, since an exit that starts writes them all again.
 func publish(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	draft := filepath.Join(dir, ".draft")
-	if err := os.WriteFile(draft, data, 0o644); err != nil {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
 		return err
 	}
-	return os.Rename(draft, path)
+	_, err = f.Write(data)
+	return errors.Join(err, f.Close())
 }

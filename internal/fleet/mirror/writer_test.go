@@ -1,0 +1,51 @@
+package mirror
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
+)
+
+func newWriter(t testing.TB, relays, accounts int) *Writer {
+	signer := fleet.NewSigner([32]byte{1})
+	enrolled := make([]fleet.Account, accounts)
+	for i := range enrolled {
+		enrolled[i].ID = fleet.AccountID(i)
+	}
+	records := []*fleet.Record{testkit.Must(signer.SignRecord(fleet.Record{Enrolled: fleet.Enrol(enrolled)}))}
+	for i := range relays {
+		records = append(records, testkit.Must(signer.SignRecord(fleet.Record{Relay: &fleet.Relay{
+			ID: fleet.NodeID(i + 1), Addr: netip.MustParseAddrPort(fmt.Sprint("192.0.2.1:", i+1)), ServerName: "example.org",
+		}})))
+	}
+	return &Writer{Node: &nodefile.Node{Settings: nodefile.Settings{MirrorDir: t.TempDir()}}, Ledger: ledger.New(signer.Public(), records)}
+}
+
+// Files that stayed as they were would tell a mirror whose relays had not moved.
+func TestEveryFileChangesInEveryRound(t *testing.T) {
+	w, seen := newWriter(t, 20, 10), map[string]bool{}
+	for range 2 {
+		testkit.Must(w.round(t.Context()))
+		for _, path := range testkit.Must(filepath.Glob(filepath.Join(w.Node.MirrorDir, "*", "*"))) {
+			seen[string(testkit.Must(os.ReadFile(path)))] = true
+		}
+	}
+	if len(seen) != 20 {
+		t.Errorf("%d different files in two rounds of ten", len(seen))
+	}
+}
+
+func BenchmarkRound(b *testing.B) {
+	w, files := newWriter(b, 400, fleet.MaxRevokedPerRecord), 0
+	for b.Loop() {
+		files += testkit.Must(w.round(b.Context()))
+	}
+	b.ReportMetric(float64(files)/b.Elapsed().Seconds(), "files/s")
+}
