@@ -32,5 +32,5 @@ first start" was no use, since the same file is used after a disk is lost.
 **Measured**, with 60 exits and 400 relays in one process: 300,000 revocations reach every exit in
 2.7 s and a single one in 1.0 s, against a limit of 60 s. An empty exit catches up in 0.3 s.
 
-**Left open.** The gossip key and the key that assigns relays are the same on all exits and cannot be
-changed, so a seized exit keeps them.
+**Left open.** The key that assigns relays is the same on all exits and cannot be changed, so a seized exit
+keeps it. memberlist and its key [have since gone](one-key-less.md).

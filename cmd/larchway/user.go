@@ -58,7 +58,8 @@ func userInviteCommand() *cobra.Command {
 		Long: `Print a fresh invite to an existing account, for someone who has lost theirs or
 can no longer reach any relay in it. Earlier links to the account stay valid.
 
-It asks the exits how those relays are, and prints no link if none of them works.`,
+It asks the exits how those relays are, adds up to six substitutes if too few work,
+and prints no link if none does.`,
 		Example: "  larchway user invite mynet --name ada --qr",
 	}
 	name := cmd.Flags().String("name", "", "the account")
@@ -80,13 +81,15 @@ It asks the exits how those relays are, and prints no link if none of them works
 	})
 }
 
-// vetInvite warns of the relays in an invite that do not work, and fails if none does.
+// vetInvite adds substitutes for the relays in an invite that do not work, warns of
+// those, and fails if none works.
 func vetInvite(cmd *cobra.Command, a *authority.Authority, invite *fleet.Invite) error {
 	o, err := leaveFolder(a)
 	if err != nil {
 		return err
 	}
 	survey := o.Survey(cmd.Context())
+	a.AddSubstitutes(invite, func(r fleet.Relay) bool { return survey.Failing([]fleet.Relay{r}) == nil })
 	switch failing := survey.Failing(invite.Relays); {
 	case survey.Answered == 0:
 		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether this link's relays work.")

@@ -95,6 +95,15 @@ func (a *Authority) Invite(name string) (*fleet.Invite, error) {
 	return a.invite(roster, account), nil
 }
 
+// AddSubstitutes gives an invite the account's next relays in rank, as an exit
+// would, if too few of its own work.
+func (a *Authority) AddSubstitutes(invite *fleet.Invite, works func(fleet.Relay) bool) {
+	ranked := fleet.NewRoster(a.rosterKey(), a.nodeRecords()).Rank(invite.Account).Ranked
+	for _, r := range ranked[len(invite.Relays):fleet.Listed(len(ranked), func(rank int) bool { return works(*ranked[rank].Relay) })] {
+		invite.Relays = append(invite.Relays, *r.Relay)
+	}
+}
+
 func (a *Authority) invite(roster *fleet.Roster, account fleet.Account) *fleet.Invite {
 	relays, _ := roster.Relays(account)
 	inv := &fleet.Invite{

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -143,6 +144,10 @@ func TestLifeOfAnAccount(t *testing.T) {
 	}
 	if again := testkit.Must(a.Invite("zoë@example.org")); again.String() != issued.String() {
 		t.Error("the invite changed")
+	}
+	rescued := testkit.Must(a.Invite("zoë@example.org"))
+	if a.AddSubstitutes(rescued, func(r fleet.Relay) bool { return !slices.Contains(issued.Relays, r) }); len(rescued.Relays) != 14 {
+		t.Errorf("with all twelve burned the link has %d relays", len(rescued.Relays))
 	}
 	wantError(t, a.AddUsers([]string{"bob", "zoë@example.org"}, terms, nil), "already an account")
 	wantError(t, a.AddUsers([]string{"bob", "bob"}, terms, nil), "twice")
