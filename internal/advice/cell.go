@@ -18,10 +18,12 @@ const (
 	longWindow  = 3 * time.Hour
 	fewTrials   = 8
 
-	// A block is believed for blockMemory after its last complaints. While it is,
-	// complaints last only blockedWindow, so that a few carriers can disprove it.
-	blockMemory   = 10 * time.Minute
-	blockedWindow = 4 * time.Second
+	// A block is believed for blockMemory after its last complaints, and complaints
+	// too few to decide anything are kept as long.
+	blockMemory = 10 * time.Minute
+	// Others last one or two briefWindows: enough for the carriers of a fresh block to
+	// count as silent, and so little that a few can show that an old one has ended.
+	briefWindow = minSilence + time.Second
 )
 
 // A cell is the evidence on one kind of carrier from one network.
@@ -57,16 +59,18 @@ func (c *cell) trial(v Voter, outlived bool) {
 
 // review returns the verdict, once holders and heard have been counted.
 func (c *cell) review(now time.Duration) Verdict {
-	c.age(now)
-	switch complaints, heard := c.complaints.count(), c.heard.count(); {
-	case heard > 0 && successWeight*heard >= complaints:
-		c.complaints, c.blockedUntil, c.lostOne = voters{}, 0, false
+	complaints, heard := c.complaints.count(), c.heard.count()
+	refuted := heard > 0 && successWeight*heard >= complaints
+	switch {
+	case refuted:
+		c.blockedUntil = 0
 	case complaints >= minComplaints || complaints > 0 && c.lostOne:
 		if now >= c.blockedUntil && c.outlived != (voters{}) {
 			c.froze, c.streak = voters{}, 0 // untested carriers that the block killed looked frozen
 		}
 		c.blockedUntil = now + blockMemory
 	}
+	c.age(now, refuted || now < c.blockedUntil)
 	switch outlived, froze := c.outlived.count(), c.froze.count(); {
 	case now < c.blockedUntil:
 		return Blocked
@@ -78,7 +82,7 @@ func (c *cell) review(now time.Duration) Verdict {
 	return Unknown
 }
 
-func (c *cell) age(now time.Duration) {
+func (c *cell) age(now time.Duration, decided bool) {
 	age := now - c.trialsAged
 	if age >= longWindow || age >= shortWindow && c.outlived.present.count()+c.froze.present.count() >= fewTrials {
 		c.outlived.age()
@@ -86,12 +90,12 @@ func (c *cell) age(now time.Duration) {
 		c.trialsAged = now
 	}
 	window := blockMemory
-	if now < c.blockedUntil {
-		window = blockedWindow
+	if decided {
+		window = briefWindow
 	}
 	if now-c.complaintsAged >= window {
 		c.complaints.age()
-		c.complaintsAged = now
+		c.complaintsAged, c.lostOne = now, c.lostOne && c.complaints != voters{}
 	}
 }
 

@@ -104,15 +104,16 @@ func (c *crowd) complain(n Network, kind carrier.Kind, accounts int) {
 	}
 }
 
-// block cuts holders off. A third are busy, and notice within 3 s.
+// block cuts holders off. A third are busy, and notice before their silence counts.
 func (c *crowd) block(holders []*holder, o Outcome) {
 	for _, h := range holders {
 		h.cutOff = true
 	}
-	c.pass(3 * time.Second)
+	c.pass(minSilence / 2)
 	for i := 0; i < len(holders); i += 3 {
 		c.say(holders[i], o)
 	}
+	c.pass(minSilence / 2)
 }
 
 func (c *crowd) verdicts(n Network) Verdicts {

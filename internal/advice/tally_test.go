@@ -133,6 +133,7 @@ func TestALoneClientsBurnIsFound(t *testing.T) {
 	c := newCrowd(t)
 	holders := c.succeed(here, carrier.QUIC, 1)
 	c.pass(10 * time.Second)
+	c.tally.Received(holders[0].id, 40)
 	c.block(holders, Unreachable)
 	c.pass(ReviewEvery)
 	c.want(here, Blocked, true)
