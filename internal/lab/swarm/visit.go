@@ -68,7 +68,11 @@ func (v *visit) note(e client.Event) {
 }
 
 func (v *visit) live(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, v.worker.clock.date(v.stay.to))
+	leave := v.stay.to
+	if leave == v.worker.plan.Length {
+		leave += overtime // or the last fetches would measure thousands of clients closing at once
+	}
+	ctx, cancel := context.WithDeadline(ctx, v.worker.clock.date(leave))
 	defer cancel()
 	v.startHabits(ctx)
 	<-ctx.Done()
