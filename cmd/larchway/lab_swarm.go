@@ -76,6 +76,8 @@ func swarmFlags(cmd *cobra.Command) *swarm.Options {
 	f.DurationVar(&o.Traffic.FetchGap, "fetch-gap", o.Traffic.FetchGap, "mean time between the fetches of one who browses; 0 for none")
 	f.DurationVar(&o.Traffic.ChatGap, "chat-gap", o.Traffic.ChatGap, "mean time between messages on the stream that each session holds; 0 for no stream")
 	f.DurationVar(&o.Traffic.Visit, "visit", o.Traffic.Visit, "mean time until a session leaves and another comes; 0 for never")
+	f.Float64Var(&o.Liars, "liars", 0, "`share` of all accounts, added to the sessions, that report the opposite of the truth about relays")
+	f.BoolVar(&o.SparedLiars, "spared-liars", false, "the censor spares the liars' connections, so they can show successes on relays that freeze")
 	f.DurationVar(&o.Ramp, "ramp", o.Ramp, "time over which the sessions arrive")
 	f.DurationVar(&o.Settle, "settle", o.Settle, "time from the ramp's end to the baseline")
 	f.DurationVar(&o.Quiet, "quiet", o.Quiet, "length of the baseline")

@@ -117,16 +117,21 @@ func (a *abuse) enlist(dir string) error {
 
 func startHellos(invite *fleet.Invite, exitKey [32]byte) (hellos [][]byte, err error) {
 	for slot := range join.Slot(join.Slots) {
-		var seed [32]byte
-		rand.Read(seed[:])
-		key := join.NewKey(seed)
-		i, err := join.Initiate(exitKey, slot, join.Hello{Key: key, Token: invite.Token, Proof: invite.Key.Prove(key.Session()), Urgent: true})
+		i, err := startHello(invite, exitKey, slot)
 		if err != nil {
 			return nil, err
 		}
 		hellos = append(hellos, i.Packet())
 	}
 	return hellos, nil
+}
+
+// startHello begins the handshake of a new session.
+func startHello(invite *fleet.Invite, exitKey [32]byte, slot join.Slot) (*join.Initiator, error) {
+	var seed [32]byte
+	rand.Read(seed[:])
+	key := join.NewKey(seed)
+	return join.Initiate(exitKey, slot, join.Hello{Key: key, Token: invite.Token, Proof: invite.Key.Prove(key.Session()), Urgent: true, FirstStream: 1})
 }
 
 // repeat calls do with 0, 1, 2 and so on, so many times a second, until ctx ends.

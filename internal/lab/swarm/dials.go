@@ -55,6 +55,9 @@ func (s Summary) writeChoices(w io.Writer) {
 	percent := func(n int) float64 { return 100 * float64(n) / float64(max(d.Later, 1)) }
 	fmt.Fprintf(w, "Of %d dials after a client's first, %.1f%% went to a relay that freezes on its network, and %.1f%% to one that is blocked there.\n",
 		d.Later, percent(d.Freeze), percent(d.Blocked))
+	if s.Plan.Liars > 0 {
+		fmt.Fprintf(w, "%.0f%% of the accounts lied about their relays, %d times.\n", 100*s.Plan.Liars, s.Lies)
+	}
 
 	working := slices.DeleteFunc(s.traces(roleRelay), func(t *Trace) bool { return !s.Working[t.Name] })
 	busiest := func(figure func(*Trace) float64) float64 {

@@ -17,6 +17,7 @@ func (w *worker) measure(path string) (*Result, error) {
 	}
 	r, box := w.result, w.box.Stats()
 	r.Visits, r.MostDials = len(w.visits), box.MostDials
+	r.Lies = int(w.lies.Load())
 	for _, s := range box.Subscribers {
 		r.Penalties += s.Penalties
 	}

@@ -72,6 +72,11 @@ type Options struct {
 	Profile   string   // each subscriber's network, as middlebox.Parse takes it
 	Traffic   Traffic
 	Seed      uint64
+	// Liars is the share of all accounts that are added to lie about their relays.
+	// SparedLiars has the censor spare their connections, so that they can show
+	// successes on relays that freeze.
+	Liars       float64
+	SparedLiars bool
 
 	// Sessions arrive evenly during Ramp, then have Settle to find their
 	// carriers. Nothing happens during Quiet, which gives the baseline.
@@ -134,6 +139,8 @@ func (o *Options) validate() error {
 		return errors.New("the scale of traffic is from 0 to 100")
 	case !(o.Together > 0 && o.Together <= 1):
 		return errors.New("the share restarted together is above 0 and at most 1")
+	case !(o.Liars >= 0 && o.Liars <= 0.5):
+		return errors.New("the share of accounts that lie is from 0 to 0.5")
 	case !(o.CPUShare >= 0 && o.CPUShare <= 1):
 		return errors.New("the share of the CPU is from 0 to 1")
 	}

@@ -35,6 +35,7 @@ type Result struct {
 	MostDials int   `json:"most_dials"`
 	Penalties int   `json:"penalties"`
 	Dials     Dials `json:"dials"`
+	Lies      int   `json:"lies"`
 	// Working names the relays that some subscriber dialled and could use.
 	Working map[string]bool `json:"working"`
 
@@ -139,6 +140,7 @@ func (r *Result) add(o *Result) {
 	r.MostDials = max(r.MostDials, o.MostDials)
 	r.Penalties += o.Penalties
 	r.Dials.add(o.Dials)
+	r.Lies += o.Lies
 	r.Siege.add(o.Siege)
 	maps.Copy(r.Working, o.Working)
 	r.Shares = append(r.Shares, o.Shares...)

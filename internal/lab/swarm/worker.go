@@ -49,6 +49,8 @@ type worker struct {
 	suspects suspects // filled once they have
 
 	latecomers atomic.Int64
+	liars      []*liar
+	lies       atomic.Int64 // that reached an exit
 
 	mu     sync.Mutex
 	visits []*visit // every one so far
@@ -69,6 +71,9 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	}
 	invites, err := w.issueInvites(filepath.Join(dir, netDir))
 	if err != nil {
+		return err
+	}
+	if w.liars, err = w.enlistLiars(filepath.Join(dir, netDir)); err != nil {
 		return err
 	}
 	path := filepath.Join(dir, workerName(number))
@@ -231,6 +236,9 @@ func (w *worker) play(ctx context.Context, invites map[string]string) error {
 	}
 	for i := range w.plan.Steps {
 		tasks.Go(func() error { return w.playStep(ctx, i) })
+	}
+	for _, l := range w.liars {
+		tasks.Go(func() error { l.live(ctx); return nil })
 	}
 	w.watchLag(ctx)
 	return errors.Join(tasks.Wait(), ctx.Err())
