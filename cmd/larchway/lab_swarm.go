@@ -17,7 +17,7 @@ import (
 
 func init() {
 	cmd := swarmCommand()
-	cmd.AddCommand(swarmPlanCommand(), swarmRunCommand(), swarmReportCommand(), swarmWorkerCommand())
+	cmd.AddCommand(swarmPlanCommand(), swarmRunCommand(), swarmReportCommand(), swarmWorkerCommand(), swarmAbuserCommand())
 	lab.AddCommand(cmd)
 }
 
@@ -199,6 +199,16 @@ func reportSwarm(out io.Writer, s swarm.Summary, figure string) error {
 		err = errors.Join(err, s.Plot(figure))
 	}
 	return errors.Join(err, s.Err())
+}
+
+func swarmAbuserCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "abuser PLAN DIR",
+		Short:  "Misbehave towards the plan's own fleet; \"run\" starts this",
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE:   func(cmd *cobra.Command, args []string) error { return swarm.Misbehave(cmd.Context(), args[0], args[1]) },
+	}
 }
 
 func swarmWorkerCommand() *cobra.Command {

@@ -3,11 +3,14 @@ package swarm
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +36,9 @@ const (
 	idleAtExit       = 400 // connections to each of its TCP ports
 	idleAtRelay      = 50
 
-	abuseTick = 10 * time.Millisecond
+	abuseTick  = 10 * time.Millisecond
+	roleAbuser = "abuser"
+	sharesFile = "shares.txt"
 )
 
 // An abuse is two accounts, a relay and a stranger that take all they can of the
@@ -48,20 +53,56 @@ type abuse struct {
 	tasks           sync.WaitGroup
 }
 
-// abuse plays a step, and returns what the nodes said of their shared tables near its end.
-func (m *Machine) abuse(ctx context.Context, s Step) (reports []string, err error) {
-	a := &abuse{plan: m.plan, hellos: map[uint16][][]byte{}}
+// abuse runs the abuser, whose thousands of descriptors need a process of their own.
+func (m *Machine) abuse(ctx context.Context, s Step, r *Result) error {
 	m.clock.sleepUntil(ctx, s.At-choiceLead)
-	if err := a.enlist(filepath.Join(m.Dir, netDir)); err != nil {
+	p, err := m.spawn(roleAbuser, roleAbuser, "lab", "swarm", roleAbuser, m.PlanDir, m.Dir)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-p.Done():
+	case <-ctx.Done():
+	}
+	m.release(roleAbuser)
+	text, err := os.ReadFile(filepath.Join(m.Dir, sharesFile))
+	r.Shares = strings.Split(string(text), "\n")
+	return err
+}
+
+// Misbehave is the whole life of the abuser's process, which a Machine starts. It
+// writes down what the exits say of their shared tables near the end of the step.
+func Misbehave(ctx context.Context, planDir, dir string) error {
+	plan, err := LoadPlan(planDir)
+	if err != nil {
+		return err
+	}
+	c, err := plan.awaitStart(ctx)
+	if err != nil {
+		return err
+	}
+	s, ok := plan.find(Abuse)
+	if !ok {
+		return errors.New("the plan has no abuse in it")
+	}
+	reports, err := (&abuse{plan: plan, hellos: map[uint16][][]byte{}}).play(ctx, c, s, dir)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, sharesFile), []byte(strings.Join(reports, "\n")), 0o600)
+}
+
+func (a *abuse) play(ctx context.Context, c clock, s Step, dir string) (reports []string, err error) {
+	if err := a.enlist(filepath.Join(dir, netDir)); err != nil {
 		return nil, err
 	}
-	sink, err := net.Listen("tcp", netip.AddrPortFrom(m.plan.CallOrigin.Addr(), 0).String())
+	sink, err := net.Listen("tcp", netip.AddrPortFrom(a.plan.CallOrigin.Addr(), 0).String())
 	if err != nil {
 		return nil, err
 	}
 	go serveEndlessly(sink)
-	m.clock.sleepUntil(ctx, s.At)
-	ctx, cancel := context.WithDeadline(ctx, m.clock.date(s.Until))
+	c.sleepUntil(ctx, s.At)
+	ctx, cancel := context.WithDeadline(ctx, c.date(s.Until))
 	defer a.tasks.Wait()
 	defer sink.Close()
 	defer cancel()
@@ -72,9 +113,12 @@ func (m *Machine) abuse(ctx context.Context, s Step) (reports []string, err erro
 	if err := a.inventCarriers(ctx); err != nil {
 		return nil, err
 	}
-	m.clock.sleepUntil(ctx, s.Until-min(choiceLead, s.For/2))
+	c.sleepUntil(ctx, s.Until-min(choiceLead, s.For/2))
 	survey := a.operator.Survey(ctx)
 	for _, e := range survey.Exits {
+		if e.Error != "" {
+			reports = append(reports, e.Name+" did not answer: "+e.Error)
+		}
 		for _, r := range e.Load.Shares {
 			reports = append(reports, fmt.Sprintf("%s %v", e.Name, r))
 		}
@@ -195,7 +239,14 @@ type zeros struct{}
 func (zeros) Read(p []byte) (int, error) { return len(p), nil }
 
 func serveEndlessly(l net.Listener) {
-	for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+	for {
+		conn, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(abuseTick) // out of descriptors
+			continue
+		}
 		go func() {
 			defer conn.Close()
 			_ = conn.(*net.TCPConn).SetWriteBuffer(16 << 10) // or thousands of them would exhaust the machine
@@ -243,10 +294,14 @@ func (a *abuse) knock(ctx context.Context) {
 
 // holdIdle keeps so many connections open, and replaces each that is closed, a second later.
 func (a *abuse) holdIdle(ctx context.Context, to netip.AddrPort, n int) {
+	var d net.Dialer
+	if to.Addr().IsLoopback() {
+		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 66)} // or it would pass for the fleet's own machine
+	}
 	for range n {
 		a.tasks.Go(func() {
 			for ok := true; ok; ok = ctxtime.Sleep(ctx, time.Second) {
-				if conn, err := new(net.Dialer).DialContext(ctx, "tcp", to.String()); err == nil {
+				if conn, err := d.DialContext(ctx, "tcp", to.String()); err == nil {
 					stop := context.AfterFunc(ctx, func() { conn.Close() })
 					_, _ = io.Copy(io.Discard, conn)
 					stop()

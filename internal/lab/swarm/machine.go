@@ -215,10 +215,7 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 	tasks.Go(func() error { r.Traces = m.observe(ctx); return nil })
 	for i, s := range m.plan.Steps {
 		if s.Kind == Abuse && m.host == m.plan.ExitHosts[0] {
-			tasks.Go(func() (err error) {
-				r.Shares, err = m.abuse(ctx, s)
-				return err
-			})
+			tasks.Go(func() error { return m.abuse(ctx, s, r) })
 		}
 		if s.stopsExit() && slices.Contains(m.plan.ExitHosts, m.host) {
 			tasks.Go(func() error { return m.kill(ctx, i) })
