@@ -1,0 +1,268 @@
+package usertcp
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/share"
+)
+
+// A program connects to the helper, and sends a version byte with its TCP socket.
+// It gets a reply, and from then on each message, either way, is one segment.
+
+const (
+	version   = 1
+	maxPacket = 1 << 16
+	// Each adopted connection lengthens a list that the kernel walks for every
+	// TCP packet. One user gets half of these.
+	maxAdopted = 2048
+)
+
+// helperAddr is abstract, so each network namespace has its own.
+var helperAddr = &net.UnixAddr{Net: "unixpacket", Name: "@larchway-tcp-helper"}
+
+type reply struct {
+	State state
+	Busy  bool
+	Error string
+}
+
+// Serve is the helper. It runs until ctx ends, and its connections end with the process.
+func Serve(ctx context.Context, config Config) error {
+	if err := checkPrivilege(); err != nil {
+		return fmt.Errorf("the TCP helper must be root, with CAP_NET_RAW and CAP_NET_ADMIN: %w", err)
+	}
+	ln, err := net.ListenUnix(helperAddr.Net, helperAddr)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { ln.Close() })
+	config.Log.Info("TCP helper started")
+	users := share.NewQuota[uint32]("connections", maxAdopted)
+	for {
+		c, err := ln.AcceptUnix()
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			config.Log.Warn("accept failed", "error", err)
+			time.Sleep(time.Second)
+			continue
+		}
+		if user, err := peerUser(c); err != nil || !users.Take(user, 1) {
+			c.Close()
+		} else {
+			go func() {
+				defer users.Release(user, 1)
+				defer c.Close()
+				help(c, config)
+			}()
+		}
+	}
+}
+
+func checkPrivilege() error {
+	if os.Geteuid() != 0 {
+		return syscall.EPERM
+	}
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 0)
+}
+
+func peerUser(c *net.UnixConn) (user uint32, err error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var peer *unix.Ucred
+	if closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) }); closed != nil || err != nil {
+		return 0, errors.Join(closed, err)
+	}
+	return peer.Uid, nil
+}
+
+// help serves one connection until its owner hangs up.
+func help(c *net.UnixConn, config Config) {
+	fd, err := receiveSocket(c)
+	if err != nil {
+		_ = json.NewEncoder(c).Encode(reply{Error: err.Error()})
+		return
+	}
+	s, file, err := claim(fd)
+	if err != nil {
+		unix.Close(fd)
+		_ = json.NewEncoder(c).Encode(reply{Busy: errors.Is(err, ErrBusy), Error: err.Error()})
+		return
+	}
+	defer bury(fd)
+	defer file.Close()
+	if s.Double = config.Double; json.NewEncoder(c).Encode(reply{State: s}) != nil {
+		return
+	}
+	owner, network := newPacketSocket(c), newPacketSocket(file)
+	go func() {
+		for !errors.Is(network.read(owner.write), net.ErrClosed) { // any other is an ICMP error's echo
+		}
+	}()
+	ports := binary.BigEndian.AppendUint32(nil, uint32(s.Local.Port())<<16|uint32(s.Remote.Port()))
+	send := func(segment []byte) {
+		if bytes.HasPrefix(segment, ports) { // the owner may speak only for its own connection
+			network.write(segment)
+		}
+	}
+	for owner.read(send) == nil {
+	}
+}
+
+func receiveSocket(c *net.UnixConn) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(claimWait))
+	defer func() { _ = c.SetReadDeadline(time.Time{}) }()
+	request, control := make([]byte, 1), make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := c.ReadMsgUnix(request, control)
+	var fds []int
+	if messages, _ := unix.ParseSocketControlMessage(control[:max(n, 0)]); len(messages) > 0 {
+		fds, _ = unix.ParseUnixRights(&messages[0])
+	}
+	if err == nil && len(fds) == 1 && request[0] == version {
+		return fds[0], nil
+	}
+	for _, fd := range fds {
+		unix.Close(fd)
+	}
+	return 0, errors.New("the TCP helper is of another version: restart it")
+}
+
+// dialHelper believes only root, since anyone can take the helper's address.
+func dialHelper() (*net.UnixConn, error) {
+	c, err := net.DialUnix(helperAddr.Net, nil, helperAddr)
+	if err != nil {
+		return nil, ErrNoHelper
+	}
+	if user, err := peerUser(c); err != nil || user != 0 {
+		c.Close()
+		return nil, ErrNoHelper
+	}
+	return c, nil
+}
+
+// HelperRuns reports whether Adopt has a helper to ask.
+func HelperRuns() bool {
+	c, err := dialHelper()
+	if err == nil {
+		c.Close()
+	}
+	return err == nil
+}
+
+// Adopt has the helper take socket's connection from the kernel, which it can
+// once a segment has arrived and all that was written is acknowledged. Meanwhile
+// nobody may write to socket, and a read may fail with EPERM and be tried again.
+// The peer may send window bytes beyond a hole.
+func Adopt(socket *net.TCPConn, window int) (*Conn, error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	helper, err := dialHelper()
+	if err != nil {
+		return nil, err
+	}
+	s, err := ask(helper, raw)
+	if err != nil {
+		helper.Close()
+		return nil, err
+	}
+	unread := func() (all []byte) {
+		for tcp := newPacketSocket(socket); tcp.poll(func(b []byte) { all = append(all, b...) }); {
+		}
+		socket.Close()
+		return all
+	}
+	return newConn(s, newPacketSocket(helper), unread, window), nil
+}
+
+func ask(helper *net.UnixConn, socket syscall.RawConn) (s state, err error) {
+	_ = helper.SetDeadline(time.Now().Add(5 * claimWait))
+	defer func() { _ = helper.SetDeadline(time.Time{}) }()
+	closed := socket.Control(func(fd uintptr) { _, _, err = helper.WriteMsgUnix([]byte{version}, unix.UnixRights(int(fd)), nil) })
+	var r reply
+	if err = errors.Join(closed, err); err == nil {
+		err = newPacketSocket(helper).read(func(text []byte) { _ = json.Unmarshal(text, &r) })
+	}
+	switch {
+	case r.Busy:
+		return s, ErrBusy
+	case err != nil || r.State.MSS <= 0:
+		return s, fmt.Errorf("the TCP helper refused: %w", errors.Join(err, errors.New(r.Error)))
+	}
+	return r.State, nil
+}
+
+// A packetSocket borrows a buffer only while it has a packet, and never waits to write.
+type packetSocket struct {
+	io.Closer
+	raw syscall.RawConn
+}
+
+var packets = sync.Pool{New: func() any { return new([maxPacket]byte) }}
+
+func newPacketSocket(c interface {
+	io.Closer
+	syscall.Conn
+},
+) packetSocket {
+	raw, _ := c.SyscallConn() // it fails only for nil
+	return packetSocket{c, raw}
+}
+
+func (p packetSocket) read(f func([]byte)) (err error) {
+	var buf *[maxPacket]byte
+	var n int
+	closed := p.raw.Read(func(fd uintptr) bool {
+		buf = packets.Get().(*[maxPacket]byte)
+		if n, err = unix.Read(int(fd), buf[:]); errors.Is(err, unix.EAGAIN) {
+			packets.Put(buf)
+			return false
+		}
+		return true
+	})
+	if closed != nil {
+		return net.ErrClosed
+	}
+	defer packets.Put(buf)
+	if n <= 0 {
+		return cmp.Or(err, errors.New("the TCP helper stopped"))
+	}
+	f(buf[:n])
+	return nil
+}
+
+// poll is read without the wait, and reports whether there was anything.
+func (p packetSocket) poll(f func([]byte)) bool {
+	buf, n := packets.Get().(*[maxPacket]byte), 0
+	defer packets.Put(buf)
+	if _ = p.raw.Control(func(fd uintptr) { n, _ = unix.Read(int(fd), buf[:]) }); n > 0 {
+		f(buf[:n])
+	}
+	return n > 0
+}
+
+func (p packetSocket) write(b []byte) {
+	_ = p.raw.Control(func(fd uintptr) { _, _ = unix.Write(int(fd), b) })
+}

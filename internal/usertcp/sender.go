@@ -1,0 +1,270 @@
+package usertcp
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/ring"
+)
+
+const (
+	// So many segments may run ahead of the rate.
+	burst = 16
+	// With fewer segments in flight, a connection is carrying no bulk.
+	thin = 48
+	// peerAckDelay is how long a peer may sit on an acknowledgement.
+	peerAckDelay = 40 * time.Millisecond
+	// maxProbeGap is the longest that a silent peer goes unasked.
+	maxProbeGap = 2 * time.Second
+)
+
+// A flight is a segment that is not known to have arrived.
+type flight struct {
+	run
+	sentAt    time.Duration
+	serial    uint64 // of its latest transmission
+	resent    bool
+	overtaken bool // it was resent because a later one arrived
+	arrived   bool
+}
+
+// A sender finds losses by time, as RACK does (RFC 8985). It has no congestion
+// window: its owner sets the rate, and when the peer falls silent it only probes.
+type sender struct {
+	base  uint32
+	scale uint8
+	mss   int
+
+	// buffer holds the bytes from acked on. acked <= next <= written, but for the FIN.
+	buffer      []byte
+	acked, next int64
+	edgeOfPeer  int64
+	closing     bool
+
+	flights   []*flight           // by offset
+	byTime    ring.Queue[*flight] // in the order of sending; some have arrived
+	serial    uint64
+	newest    uint64 // the latest transmission that arrived
+	newestRTT time.Duration
+
+	// A lost or delayed acknowledgement makes a sample long, and nothing makes
+	// one short. So smoothed follows the short ones.
+	smoothed time.Duration
+	margin   time.Duration // before a probe; it grows while most probes prove needless
+	reorder  time.Duration
+	info     Info
+	sampled  bool // info.RTT is newer than the last snapshot
+
+	double    bool
+	again     *flight // is to be sent once more
+	rate      float64
+	pacer     rate.Pacer
+	probedAt  time.Duration
+	busySince time.Duration
+	sendAt    time.Duration // when nextSegment, having said no, may say yes
+}
+
+func newSender(s state) sender {
+	return sender{
+		base: s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
+		double: s.Double, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT, MSS: s.MSS},
+		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
+	}
+}
+
+func (s *sender) written() int64 { return s.acked + int64(len(s.buffer)) }
+func (s *sender) unsent() int    { return int(max(s.written()-s.next, 0)) }
+
+// finished reports that the peer has acknowledged the FIN.
+func (s *sender) finished() bool { return s.closing && s.next > s.written() && len(s.flights) == 0 }
+
+func (s *sender) snapshot() Info {
+	s.info.Segments, s.info.Unsent, s.sampled = len(s.flights), s.unsent(), false
+	return s.info
+}
+
+func (s *sender) acknowledged(now time.Duration, ack int64, in *segment) {
+	if ack < s.acked {
+		return
+	}
+	s.edgeOfPeer = ack + int64(in.window)<<s.scale
+	newest := s.remove(now, run{s.acked, ack}, nil)
+	for _, block := range in.sacks {
+		newest = s.remove(now, run{unwrap(uint32(block.Start), s.base, ack), unwrap(uint32(block.End), s.base, ack)}, newest)
+	}
+	data := min(ack, s.written())
+	if s.buffer, s.acked = s.buffer[data-s.acked:], data; len(s.buffer) == 0 {
+		s.buffer = nil
+	}
+	if len(s.flights) > 0 && s.flights[0].start < ack {
+		s.info.Bytes -= int(ack - s.flights[0].start)
+		s.flights[0].start = ack
+	}
+	if ack < s.next && (len(s.flights) == 0 || s.flights[0].start > ack) {
+		s.renege(now, ack)
+	}
+	if newest != nil && newest.serial > s.newest {
+		s.newest, s.newestRTT = newest.serial, now-newest.sentAt
+		if !newest.resent {
+			s.measure(s.newestRTT)
+		}
+	}
+}
+
+// remove takes out the flights within x, and returns whichever of them and newest was sent last.
+func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
+	first, _ := slices.BinarySearchFunc(s.flights, x.start, func(f *flight, offset int64) int { return cmp.Compare(f.start, offset) })
+	last := first
+	for ; last < len(s.flights) && s.flights[last].end <= x.end; last++ {
+		f := s.flights[last]
+		f.arrived = true
+		s.info.Delivered, s.info.Bytes = s.info.Delivered+1, s.info.Bytes-int(f.end-f.start)
+		if f.resent && now-f.sentAt < s.info.MinRTT*3/4 {
+			// It is the first copy that arrived.
+			if s.info.Lost--; f.overtaken {
+				s.reorder = min(s.reorder+s.info.MinRTT/32, s.smoothed/2)
+			} else {
+				s.margin = min(s.margin+s.smoothed/64, s.smoothed/2+peerAckDelay)
+			}
+			continue
+		}
+		if f.resent && !f.overtaken {
+			s.margin = max(s.margin-s.smoothed/48, s.smoothed/16, time.Millisecond)
+		}
+		if newest == nil || f.serial > newest.serial {
+			newest = f
+		}
+	}
+	s.flights = slices.Delete(s.flights, first, last)
+	return newest
+}
+
+// renege sends again what the peer reported, and has since thrown away.
+func (s *sender) renege(now time.Duration, from int64) {
+	to := s.next
+	if len(s.flights) > 0 {
+		to = s.flights[0].start
+	}
+	s.info.Bytes += int(to - from)
+	var again []*flight
+	for ; from < to; from += int64(s.mss) {
+		f := &flight{run: run{from, min(from+int64(s.mss), to)}, sentAt: now - s.timeout(), resent: true}
+		again = append(again, f)
+		s.byTime.Push(f)
+	}
+	s.flights = append(again, s.flights...)
+}
+
+func (s *sender) measure(rtt time.Duration) {
+	if rtt < s.smoothed {
+		s.smoothed -= (s.smoothed - rtt) / 4
+	} else {
+		s.smoothed += min(rtt-s.smoothed, s.smoothed/2) / 16
+	}
+	if !s.sampled || rtt < s.info.RTT {
+		s.info.RTT, s.sampled = rtt, true
+	}
+	s.info.MinRTT = min(s.info.MinRTT, rtt)
+}
+
+// timeout is how long a segment goes unanswered before it is resent as a probe.
+func (s *sender) timeout() time.Duration { return s.smoothed + s.margin }
+
+// probeAt spaces the segments that no acknowledgement has asked for, more widely as a silence lasts.
+func (s *sender) probeAt(heardAt time.Duration) time.Duration {
+	silence := s.probedAt - max(heardAt, s.busySince)
+	gap := max(s.smoothed/8, (silence-2*s.smoothed)/4)
+	return s.probedAt + min(gap, maxProbeGap)
+}
+
+// due reports whether t has come, and otherwise sees to a wake-up.
+func (s *sender) due(now, t time.Duration) bool {
+	if t > now {
+		s.sendAt = min(s.sendAt, t)
+	}
+	return t <= now
+}
+
+// nextSegment returns what to send now: resends first.
+func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []byte, fin, ok bool) {
+	s.sendAt = never
+	for s.byTime.Len() > 0 && (*s.byTime.At(0)).arrived {
+		s.byTime.Pop()
+	}
+	lead := min(time.Duration(burst*float64(s.mss)/s.rate*float64(time.Second)), s.smoothed)
+	if s.byTime.Len() == 0 && s.unsent() == 0 && !s.closing {
+		s.byTime.Shrink()
+		return 0, nil, false, false
+	} else if !s.pacer.Ready(now + lead) {
+		s.sendAt = s.pacer.Wake(now+lead) - lead
+		return 0, nil, false, false
+	}
+	f := s.again
+	if s.again = nil; f != nil && !f.arrived {
+		return s.transmit(now, f)
+	}
+	if f = s.nextLost(now, heardAt); s.double && len(s.flights) < thin {
+		s.again = f
+	}
+	if f == nil {
+		f = s.nextNew(now, heardAt)
+	}
+	if f == nil {
+		if len(s.flights) == 0 && s.unsent() > 0 && s.due(now, max(s.probeAt(heardAt), s.probedAt+s.timeout())) {
+			s.probedAt = now
+			return s.acked - 1, nil, false, true // asks for the window
+		}
+		return 0, nil, false, false
+	}
+	s.serial++
+	f.sentAt, f.serial = now, s.serial
+	s.byTime.Push(f)
+	return s.transmit(now, f)
+}
+
+func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []byte, fin, ok bool) {
+	const headers = 52
+	s.pacer.Spend(now, int(f.end-f.start)+headers, s.rate)
+	return f.start, s.buffer[f.start-s.acked : min(f.end, s.written())-s.acked], f.end > s.written(), true
+}
+
+func (s *sender) nextLost(now, heardAt time.Duration) *flight {
+	if s.byTime.Len() == 0 {
+		return nil
+	}
+	f := *s.byTime.At(0)
+	if f.overtaken = f.serial < s.newest; f.overtaken {
+		if !s.due(now, f.sentAt+s.newestRTT+max(s.reorder, s.info.MinRTT/32)) {
+			return nil
+		}
+		s.reorder -= s.reorder / 16
+	} else if s.due(now, max(f.sentAt+s.timeout(), s.probeAt(heardAt))) {
+		s.probedAt = now
+	} else {
+		return nil
+	}
+	f.resent = true
+	s.info.Lost++
+	return s.byTime.Pop()
+}
+
+func (s *sender) nextNew(now, heardAt time.Duration) *flight {
+	size := min(int64(min(s.unsent(), s.mss)), s.edgeOfPeer-s.next)
+	if s.closing && s.next == s.written() {
+		size = 1
+	}
+	// New bytes would tell nothing that the probes do not.
+	silent := len(s.flights) >= burst && now-max(heardAt, s.busySince) > 2*s.timeout()
+	if size <= 0 || silent {
+		return nil
+	}
+	if len(s.flights) == 0 {
+		s.busySince = now
+	}
+	f := &flight{run: run{s.next, s.next + size}}
+	s.info.Bytes += int(size)
+	s.next, s.flights = f.end, append(s.flights, f)
+	return f
+}

@@ -1,0 +1,130 @@
+// Package usertcp goes on with an established TCP connection in user space.
+//
+// The kernel's TCP has two traits that cost seconds on a lossy link. It holds
+// back every byte behind a lost segment, and after a timeout it sends one
+// segment at a time. A [Conn] hands over bytes as they arrive, with their
+// offset, and sends at the rate that its owner sets. To the peer and to the
+// path it is still TCP: every byte is resent until it is acknowledged, and
+// none is acknowledged that did not arrive.
+//
+// Taking a connection from the kernel needs privilege. That lives in a helper
+// process ([Serve]), which hands out the segments of one connection to whoever
+// owns its socket ([Adopt]), and parses nothing that comes from the network.
+//
+// journal/tcp-in-user-space.md has the alternatives, and what a censor can see.
+package usertcp
+
+import (
+	"errors"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+// never is the time of a timer that is not set.
+const never = time.Duration(1<<63 - 1)
+
+// giveUpAfter is how long the peer may leave our bytes unanswered.
+const giveUpAfter = 90 * time.Second
+
+// state is what the kernel knew of a connection that had nothing unacknowledged.
+type state struct {
+	Local, Remote      netip.AddrPort
+	SendNext, RecvNext uint32 // sequence numbers
+	SendWindow         uint32 // bytes
+	RecvWindow         uint32
+	SendScale          uint8
+	RecvScale          uint8
+	Timestamps         bool
+	Timestamp          uint32 // milliseconds
+	MSS                int    // less the timestamp option
+	RTT, MinRTT        time.Duration
+	Double             bool // as in Config
+}
+
+// Info is a snapshot of the sending side. Counts run from the adoption.
+type Info struct {
+	RTT             time.Duration // the least since the last snapshot that had a sample
+	MinRTT          time.Duration
+	MSS             int
+	Segments, Bytes int    // that are not known to have arrived
+	Delivered, Lost uint32 // segments
+	Unsent          int    // bytes
+}
+
+// A machine is one end of a connection, without I/O or clock. Offsets count
+// from the adoption, and the FIN takes up one.
+type machine struct {
+	state
+	sender
+	receiver
+	recent  uint32 // the peer's timestamp, to be echoed
+	heard   bool   // nothing is sent before, since there is no timestamp to echo
+	heardAt time.Duration
+	err     error
+}
+
+func newMachine(s state, window int) *machine {
+	return &machine{state: s, sender: newSender(s), receiver: newReceiver(s, window)}
+}
+
+// unwrap returns the offset nearest to near that a sequence number can stand for.
+func unwrap(seq, base uint32, near int64) int64 {
+	return near + int64(int32(seq-base-uint32(near)))
+}
+
+// handle takes a segment, and passes on each byte that it has not seen before.
+func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int64, data []byte)) {
+	offset, ack := unwrap(s.seq, m.RecvNext, m.expected), unwrap(s.ack, m.SendNext, m.acked)
+	switch {
+	case s.reset && offset == m.expected:
+		m.err = syscall.ECONNRESET
+		return
+	case s.reset && (offset < m.expected || offset > m.edge):
+		return
+	case s.reset, offset > m.edge, offset < m.expected-maxWindow, ack > m.next, ack < m.acked-maxWindow:
+		m.challenge(now) // RFC 5961
+		return
+	}
+	if !m.heard || offset <= m.lastAck && int32(s.timestamp-m.recent) > 0 {
+		m.recent = s.timestamp
+	}
+	m.heard, m.heardAt = true, now
+	m.acknowledged(now, ack, s)
+	m.arrived(now, offset, s, deliver)
+}
+
+// poll fills s with the next segment to send, and reports false if none is due.
+func (m *machine) poll(now time.Duration, s *segment) bool {
+	if m.next > m.acked && now-max(m.heardAt, m.busySince) > giveUpAfter {
+		m.err = errors.Join(m.err, syscall.ETIMEDOUT)
+	}
+	if !m.heard || m.err != nil {
+		return false
+	}
+	offset, data, fin, ok := m.nextSegment(now, m.heardAt)
+	if !ok && now < m.ackAt {
+		return false
+	} else if !ok {
+		offset = m.next
+	}
+	m.fill(now, s, offset)
+	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.MSS || offset+int64(len(data)) == m.written())
+	m.addAck(s, m.MSS-len(data))
+	return true
+}
+
+func (m *machine) fill(now time.Duration, s *segment, offset int64) {
+	*s = segment{
+		seq: m.SendNext + uint32(offset), ack: m.RecvNext + uint32(m.expected), sacks: s.sacks[:0],
+		timestamp: m.Timestamp + uint32(now.Milliseconds()), echo: m.recent,
+	}
+}
+
+// deadline returns when poll may next have something. It is valid once poll has said no.
+func (m *machine) deadline() time.Duration {
+	if !m.heard || m.err != nil {
+		return never
+	}
+	return min(m.ackAt, m.sendAt)
+}

@@ -1,0 +1,208 @@
+package usertcp
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/seqnum"
+)
+
+const oneWay = 50 * time.Millisecond
+
+// An end is a machine with what it has delivered.
+type end struct {
+	*machine
+	got      []byte
+	count    int // bytes delivered
+	early    int // of those, behind a hole
+	segments int // sent
+}
+
+// A wire joins two ends, in steps of a millisecond.
+type wire struct {
+	now    time.Duration
+	ends   [2]*end
+	loss   float64
+	jitter time.Duration
+	random *rand.Rand
+	flying map[time.Duration][2][][]byte
+}
+
+func newWire(seed uint64, loss float64) *wire {
+	w := &wire{loss: loss, random: rand.New(rand.NewPCG(seed, 0)), flying: map[time.Duration][2][][]byte{}}
+	addrs := [2]netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:1"), netip.MustParseAddrPort("[2001:db8::2]:2")}
+	seqs := [2]uint32{1<<32 - 70_000, 1<<31 - 70_000} // both soon wrap
+	for i := range w.ends {
+		m := newMachine(state{
+			Local: addrs[i], Remote: addrs[1-i], SendNext: seqs[i], RecvNext: seqs[1-i], SendWindow: 64 << 10, RecvWindow: 64 << 10,
+			SendScale: 7, RecvScale: 7, Timestamps: true, MSS: 1428, RTT: 2 * oneWay, MinRTT: 2 * oneWay,
+		}, maxWindow)
+		m.heard, m.rate = true, 1e6
+		w.ends[i] = &end{machine: m}
+	}
+	return w
+}
+
+func (e *end) deliver(offset int64, data []byte) {
+	if offset > e.expected {
+		e.early += len(data)
+	}
+	e.got = append(e.got, make([]byte, max(int(offset)+len(data)-len(e.got), 0))...)
+	e.count += copy(e.got[offset:], data)
+}
+
+func (w *wire) run(d time.Duration) {
+	for stop := w.now + d; w.now < stop; w.now += time.Millisecond {
+		for i, e := range w.ends {
+			for _, packet := range w.flying[w.now][i] {
+				if s, ok := e.parse(packet); ok {
+					e.handle(w.now, &s, e.deliver)
+					w.flush(i)
+				}
+			}
+			// As a Conn does: when told to, or after a write.
+			if w.now >= e.deadline() || w.now == stop-d {
+				w.flush(i)
+			}
+		}
+		delete(w.flying, w.now)
+	}
+}
+
+func (w *wire) flush(from int) {
+	var s segment
+	for e := w.ends[from]; e.poll(w.now, &s); e.segments++ {
+		if w.random.Float64() >= w.loss {
+			at := w.now + oneWay + time.Duration(w.random.Int64N(int64(w.jitter)+1)).Truncate(time.Millisecond)
+			both := w.flying[at]
+			both[1-from] = append(both[1-from], e.encode(make([]byte, 1500), &s))
+			w.flying[at] = both
+		}
+	}
+}
+
+func (w *wire) write(from, n int) []byte {
+	data := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{byte(w.random.Uint32())}).Read(data)
+	w.ends[from].buffer = append(w.ends[from].buffer, data...)
+	return data
+}
+
+func TestEveryByteArrivesOnceAndThenTheEnd(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newWire(seed, []float64{0, 0.03, 0.3, 0.45}[seed%4])
+		w.jitter = time.Duration(seed/4) * 10 * time.Millisecond
+		sent := [2][]byte{w.write(0, 2e6), w.write(1, 300e3)}
+		w.ends[0].closing, w.ends[1].closing = true, true
+		w.run(12 * time.Second)
+		for i, e := range w.ends {
+			if want := sent[1-i]; !bytes.Equal(e.got, want) || e.count != len(want) || !errors.Is(e.ended(), io.EOF) || !e.finished() {
+				t.Errorf("seed %d: end %d got %d bytes of %d; ended: %v; finished: %t", seed, i, e.count, len(want), e.ended(), e.finished())
+			}
+			if e.snapshot().Bytes != 0 {
+				t.Errorf("seed %d: %+v are left in flight", seed, e.snapshot())
+			}
+		}
+		needed := 2e6 / 1428 / (1 - w.loss)
+		if w.jitter == 0 && float64(w.ends[0].segments) > 1.1*needed+300e3/1428 {
+			t.Errorf("seed %d: %d segments were sent where %.0f were needed", seed, w.ends[0].segments, needed)
+		}
+		if w.loss > 0.1 && w.ends[1].early < 1e6 {
+			t.Errorf("seed %d: only %d bytes were handed over behind a hole", seed, w.ends[1].early)
+		}
+	}
+}
+
+func TestASilentPeerIsOnlyProbedAndThenGetsTheFullRate(t *testing.T) {
+	w := newWire(1, 0)
+	sender, receiver := w.ends[0], w.ends[1]
+	w.write(0, 4e6)
+	w.run(time.Second)
+	w.loss = 1
+	w.run(time.Second)
+	before := sender.segments
+	if w.run(30 * time.Second); sender.segments-before > 30 {
+		t.Errorf("%d segments were sent into 30 s of silence", sender.segments-before)
+	}
+	w.loss, before = 0, receiver.count
+	if w.run(maxProbeGap + time.Second); receiver.count-before < 500e3 {
+		t.Errorf("only %d bytes came after the silence", receiver.count-before)
+	}
+	w.loss = 1
+	w.write(0, 1)
+	if w.run(giveUpAfter + 5*time.Second); !errors.Is(sender.err, syscall.ETIMEDOUT) {
+		t.Errorf("the sender's error is %v", sender.err)
+	}
+}
+
+// A kernel forgets what it held behind a hole when its connection is adopted.
+func TestWhatThePeerForgetsIsSentAgain(t *testing.T) {
+	w := newWire(2, 0.3)
+	sent := w.write(0, 1e6)
+	w.run(700 * time.Millisecond)
+	r := w.ends[1]
+	if len(r.runs) == 0 {
+		t.Fatal("there is no hole")
+	}
+	r.runs, r.latest, r.got = nil, [3]int64{}, r.got[:r.expected]
+	if w.run(8 * time.Second); !bytes.Equal(r.got, sent) {
+		t.Errorf("the stream stopped at %d", r.expected)
+	}
+}
+
+func TestAClosedWindowIsAskedAbout(t *testing.T) {
+	w := newWire(3, 0)
+	w.ends[0].edgeOfPeer = 0 // and the update was lost
+	sent := w.write(0, 5000)
+	if w.run(2 * time.Second); !bytes.Equal(w.ends[1].got, sent) {
+		t.Errorf("%d bytes arrived", w.ends[1].count)
+	}
+}
+
+func TestOnlyAnExactResetEndsTheConnection(t *testing.T) {
+	for _, off := range []uint32{0, 1, 1 << 30, 1<<32 - 1} {
+		e := newWire(1, 0).ends[0]
+		e.handle(0, &segment{reset: true, seq: e.RecvNext + off}, e.deliver)
+		if errors.Is(e.err, syscall.ECONNRESET) != (off == 0) {
+			t.Errorf("a reset %d bytes ahead: %v", off, e.err)
+		}
+	}
+}
+
+func TestADamagedSegmentIsDropped(t *testing.T) {
+	e := newWire(1, 0).ends[0]
+	packet := e.encode(make([]byte, 100), &segment{data: []byte("text")})
+	packet[len(packet)-1]++
+	if _, ok := e.parse(packet); ok {
+		t.Error("it was accepted")
+	}
+}
+
+func FuzzHostilePeer(f *testing.F) {
+	f.Add([]byte{0, 1, 0, 3, 9, 2, 5, 0, 0, 0, 200, 1, 3, 3, 1, 4, 7, 128, 255, 255, 0})
+	f.Fuzz(func(t *testing.T, script []byte) {
+		w := newWire(1, 1)
+		e := w.ends[0]
+		w.write(0, 20e3)
+		for step := range slices.Chunk(script[:len(script)/7*7], 7) {
+			w.run(time.Duration(step[0]) * time.Millisecond)
+			at := func(base uint32, b byte) uint32 { return base + uint32(int32(int8(b))*357) }
+			e.closing = e.closing || step[6]&4 != 0
+			e.handle(w.now, &segment{
+				seq: at(e.RecvNext, step[1]), ack: at(e.SendNext, step[2]) + uint32(step[6]>>6), window: uint16(step[3]), fin: step[6]&1 != 0, data: make([]byte, step[3]),
+				sacks: []header.SACKBlock{{Start: seqnum.Value(at(e.SendNext, step[4])), End: seqnum.Value(at(e.SendNext, step[5]))}},
+			}, e.deliver)
+			if w.flush(0); e.count > len(e.got) || e.info.Bytes < 0 {
+				t.Fatalf("%d bytes were delivered within %d, and %d are in flight", e.count, len(e.got), e.info.Bytes)
+			}
+		}
+	})
+}
