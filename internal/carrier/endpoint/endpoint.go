@@ -95,13 +95,15 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	s := &Server{
 		addr: udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
 		door: door,
-		tls:  tls.NewServer(door, config.Padding, h),
+		tls:  tls.NewServer(door, config.Padding, h, config.Site.Shares),
 	}
 	var transport *quicgo.Transport
 	if udp != nil {
 		s.quic = quic.Serve(udp, door, config.Padding, h)
 		transport = s.quic.Transport()
 	}
+	door.OnEvict(s.Disconnect)
+	config.Site.Shares.Add(door)
 	if s.web, err = site.Serve(tls.Listener(tcp), transport, s.takeOver); err != nil {
 		s.closeCarriers()
 		return nil, err

@@ -13,6 +13,7 @@ const (
 	maxChases                             = 60
 	// With headers a chase is about so many bytes, and they take at most this share of the pace.
 	chaseSize, chaseShare = 100, 0.05
+	minChasePace          = 4e3
 	// A censor may freeze a connection after about this many bytes, both ways
 	// together. But a new connection also has the smallest window, and may be the
 	// only one. So until then an eager end spends a few short chases, and no other any.
@@ -51,10 +52,10 @@ func (r reading) young() bool { return r.acked+r.received < freezeAllowance }
 func (s *stream) restLocked() {
 	s.writing = false
 	g := &s.governor
-	if s.raw == nil || !g.engaged && !g.last.young() {
+	if !s.socket.inKernel() || !g.lossy && !g.last.young() {
 		return
 	}
-	if !g.engaged {
+	if !g.lossy {
 		s.chases = maxChases // it is only watched, for its first loss
 	}
 	round := max(g.roundTrip(), g.last.rtt) // or they would feed a queue
@@ -67,7 +68,7 @@ func (s *stream) restLocked() {
 	case s.chases == 0:
 		gap *= 2 // a chase can be lost too, and a call's next packet does as well
 	}
-	gap = max(gap, time.Duration(chaseSize/(chaseShare*max(g.pace, minPace))*float64(time.Second)))
+	gap = max(gap, time.Duration(chaseSize/(chaseShare*max(g.pace, minChasePace))*float64(time.Second)))
 	gap += rand.N(gap/2) - gap/4
 	if s.timer == nil {
 		s.timer = time.AfterFunc(gap, s.chase)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -20,7 +21,6 @@ import (
 // A conn is the client's end of a carrier.
 type conn struct {
 	stream
-	meter  carrier.Meter
 	closed atomic.Bool
 }
 
@@ -28,20 +28,22 @@ type conn struct {
 func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Handler) (carrier.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, carrier.DialTimeout)
 	defer cancel()
-	socket, err := connect(ctx, t.Addr, o)
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	tcp, err := connect(ctx, t.Addr, o)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{stream: stream{socket: socket, padding: t.Padding}}
-	c.raw, _ = socket.SyscallConn()
+	c := &conn{stream: stream{socket: newSocket(tcp, clientWindow), padding: t.Padding}}
 	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
-	keep := context.AfterFunc(ctx, func() { socket.Close() })
-	c.ws, err = upgrade(meteredConn{socket, &c.meter}, t, o)
-	if !keep() {
+	keep := context.AfterFunc(ctx, func() { tcp.Close() })
+	settle := narrowPaths.watch(c.socket.raw, abort)
+	c.framing, err = upgrade(c.socket, t, o)
+	if settle(err == nil); !keep() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
-		socket.Close()
+		tcp.Close()
 		return nil, err
 	}
 	go func() { h.Ended(c.explain(c.read(h.Received))) }()
@@ -52,7 +54,10 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.
 	dialer := o.Dialer("tcp")
 	dialer.Control = func(network, address string, raw syscall.RawConn) error {
 		tune(raw)
-		limitSegments(raw)
+		// A lean handshake has no full segment, and so would not find a narrow path.
+		if o.Lean || narrowPaths.suspected() {
+			limitSegments(raw)
+		}
 		if o.Control == nil {
 			return nil
 		}
@@ -72,22 +77,32 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.
 }
 
 // upgrade makes the TLS and WebSocket handshakes. Closing socket interrupts it.
-func upgrade(socket net.Conn, t carrier.Target, o carrier.Options) (*websocket.Conn, error) {
-	secure, err := handshake(socket, t, o)
+func upgrade(socket *socket, t carrier.Target, o carrier.Options) (framing, error) {
+	exact := &recordReader{Conn: socket}
+	secure, err := handshake(exact, t, o)
 	if err != nil {
 		return nil, err
 	}
+	state := secure.ConnectionState()
+	keys, direct := exportKeys(state.ExportKeyingMaterial)
 	dialer := websocket.Dialer{
 		NetDialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil },
 		ReadBufferSize:    readBuffer,
 		WriteBufferSize:   maxBundle,
 		WriteBufferPool:   &writeBuffers,
 	}
+	if direct {
+		dialer.Subprotocols = []string{keys.name()}
+	}
 	header, _ := login.Header(t)
 	ws, response, err := dialer.Dial("wss://"+login.Host(t)+"/", header)
 	switch {
+	case err == nil && direct && ws.Subprotocol() == keys.name():
+		socket.adoptions = clientAdoptions
+		return newRecords(socket, keys, up, down), nil
 	case !errors.Is(err, websocket.ErrBadHandshake):
-		return ws, err
+		exact.greedy = true
+		return webSocket{ws}, err
 	case response.StatusCode >= http.StatusInternalServerError:
 		// Most likely a reverse proxy that cannot reach the relay.
 		return nil, fmt.Errorf("the server answered with status %d", response.StatusCode)
@@ -101,7 +116,7 @@ func (c *conn) explain(err error) error {
 	switch {
 	case c.closed.Load():
 		return net.ErrClosed
-	case errors.As(err, &closeFrame):
+	case errors.As(err, &closeFrame), errors.Is(err, io.EOF):
 		return carrier.ErrClosedByRelay
 	case errors.Is(err, net.ErrClosed):
 		return errors.New("the connection to the relay broke while sending")
@@ -110,7 +125,7 @@ func (c *conn) explain(err error) error {
 }
 
 func (c *conn) Send(msgs []carrier.Message) { c.send(msgs) }
-func (c *conn) Traffic() carrier.Traffic    { return c.meter.Traffic() }
+func (c *conn) Traffic() carrier.Traffic    { return c.socket.meter.Traffic() }
 func (c *conn) LocalAddr() netip.AddrPort   { return addrPort(c.socket.LocalAddr()) }
 
 func (c *conn) Close() error {
@@ -120,22 +135,3 @@ func (c *conn) Close() error {
 }
 
 func addrPort(a net.Addr) netip.AddrPort { return udpio.Unmap(a.(*net.TCPAddr).AddrPort()) }
-
-type meteredConn struct {
-	net.Conn
-	meter *carrier.Meter
-}
-
-func (c meteredConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	if n > 0 {
-		c.meter.Received(n)
-	}
-	return n, err
-}
-
-func (c meteredConn) Write(b []byte) (int, error) {
-	n, err := c.Conn.Write(b)
-	c.meter.Sent(n)
-	return n, err
-}

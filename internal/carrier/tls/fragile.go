@@ -57,7 +57,7 @@ func (g *governor) backedUp(now time.Duration) bool {
 // for no limit. BBR keeps its old rate through a timeout, and would send the
 // small window in one burst.
 func (g *governor) spread() float64 {
-	if !g.engaged || !g.fragile() {
+	if !g.lossy || !g.fragile() {
 		return 0
 	}
 	gain := spreadGain
@@ -70,7 +70,7 @@ func (g *governor) spread() float64 {
 // patience returns the least that the kernel's timer should wait beyond a round
 // trip. A fragile connection has little window to lose, and tries sooner.
 func (g *governor) patience() time.Duration {
-	if !g.engaged || !g.fragile() {
+	if !g.lossy || !g.fragile() {
 		return usualPatience
 	}
 	return min(max(g.roundTrip()*4/5, leastPatience), usualPatience)

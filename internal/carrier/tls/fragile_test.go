@@ -14,7 +14,7 @@ const (
 
 // timedOut returns a governor whose connection is coming back from a timeout, with that window.
 func timedOut(now time.Duration, window int) governor {
-	g := governor{engaged: true, pace: 1e6}
+	g := governor{lossy: true, window: 1e5}
 	g.observe(now, reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: window, timedOut: true})
 	return g
 }
@@ -41,7 +41,7 @@ func TestAfterATimeoutTheWindowOutlastsAFade(t *testing.T) {
 }
 
 func TestWhatGoesStaleBehindATimeoutIsDropped(t *testing.T) {
-	var s stream // with no connection to write to
+	s := stream{socket: new(socket)} // with no connection to write to
 	s.governor = timedOut(clock(), 1)
 	s.governor.last.unsent, s.governor.taken = testSegment, 2
 	b := &bundle{data: appendMessage(nil, carrier.Message{Type: carrier.Ping}, 0), started: time.Now().Add(testRTT - stalled)}

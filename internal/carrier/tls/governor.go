@@ -9,43 +9,27 @@ import (
 )
 
 const (
-	// A connection is governed from the first share of loss down to the second.
-	engageLoss, releaseLoss = 0.04, 0.015
-	lossMemory              = 400 // segments
-	// maxLoss is the most that is ever put down to the link and not to us.
-	maxLoss = 0.55
+	readingsPerRound = 8
+	// A link is lossy from the first share of loss down to the second.
+	lossyAbove, lossyUntil = 0.02, 0.01
 
-	readingsPerRound           = 8
-	minGain, waryGain, maxGain = 0.01, 0.03, 0.25 // a round
-	// One late acknowledgement lifts the kernel's average round trip for a few
-	// rounds, on a connection with little traffic.
-	lastingQueue = 5 // rounds
-	// A delay that outlasts this many cuts is a new route, or another's queue.
-	vainCuts, maxForeign = 5, 300 * time.Millisecond
-	routeMemory          = time.Minute
-	// A policer adds to the loss of every round. Chance and fades do not, and each
-	// cut for them would make the next more likely, by leaving fewer samples.
-	// So a connection waits for so many, unless it is fast and the link loses little.
-	lastingLoss = 5 // rounds
-
-	minPace       = 4e3 // bytes a second
-	startSegments = 32  // a round trip
+	// The window, in segments: at first, and at least.
+	firstWindow, minWindow = 32, 0.5
 	// So many may run ahead of the pace, so that a short flight leaves at once.
-	creditSegments = 16
+	creditSegments = 24
+	// Within the window, writes go a little faster than the pace. Beyond it they
+	// trickle on, since only a later segment shows TCP that one was lost.
+	paceGain, overdraftGain = 1.15, 0.4
+	maxDebt                 = time.Second
+	// The queue is kept at so long and so many segments. A slower connection
+	// thus bears more of it, and where two share a link the faster yields.
+	targetQueue, targetSegments = 8 * time.Millisecond, 1.25
+	// While no queue shows, the window grows by this much a round.
+	minGain, waryGain, maxGain, firstGain = 0.01, 0.03, 0.25, 0.75
 
-	drainShare = 0.6 // of the pace, after a cut
-
-	// About every dipEvery, a dip in the pace shows what the link loses when we
-	// are not the cause. It is deep because a session's other carriers, at other
-	// relays, go on loading the same link.
-	dipShare    = 0.35
-	dipEvery    = 3 * time.Second
-	dipSegments = 100
-	dipRounds   = 10 // at most
-
-	// A round counts towards the background as so many segments.
-	leastRound, mostRound = 15, 50
-	maxScatter            = 9
+	// A delay that outlasts so many rounds of yielding is a new route, or another's queue.
+	vainRounds, maxForeign = 6, 300 * time.Millisecond
+	routeMemory            = time.Minute
 )
 
 // A reading is what the kernel says of a connection. Counts run from its start.
@@ -55,51 +39,46 @@ type reading struct {
 	segment         int           // the largest, in bytes
 	window          int           // of congestion, in segments
 	outstanding     int           // segments that were sent and are not known to have arrived
+	inFlight        int           // their bytes
 	delivered, lost uint32        // segments
 	written, acked  uint64        // bytes
 	received        uint64        // bytes
 	unsent          int           // bytes
 	recovering      bool          // from any loss
 	timedOut        bool          // and not yet recovered
+	disordered      bool          // many of the peer's segments have come after a hole
 	timeouts        int           // in a row, for the oldest segment
 }
 
-// A governor decides how fast to write to a connection that loses packets for
-// reasons other than congestion.
+// A governor is a connection's congestion control. It steers by delay, as FAST
+// TCP does, so that a download leaves the link's queue short for the session's
+// other carriers. Loss slows it only if sending less loses less.
 //
-// BBR sends about what it last saw delivered, so above 20% loss it spirals
-// down to a trickle. But in its start-up phase it sends nearly three times
-// that, and it stays there for as long as the application is what holds it
-// back. So on a lossy link the governor becomes the congestion control: it
-// paces the writes, slows when the round trip shows a queue or when sending
-// less loses less, and the kernel only resends.
+// In the kernel it works on top of BBR, which above 20% loss would spiral down
+// to a trickle. BBR's start-up phase sends nearly three times what it last saw
+// delivered, and lasts for as long as the application is what holds it back.
 //
-// The zero value leaves the connection alone.
+// The zero value holds nothing back until it has had a reading.
 type governor struct {
-	engaged  bool
-	pace     float64       // bytes a second, resends included
-	tooMuch  float64       // the pace that last proved too much
-	waryTo   time.Duration // growth is slow for a while after a cut for loss
-	queuesTo time.Duration // for a while after a queue, the link is taken for no policer
-	pacer    rate.Pacer
+	window  float64 // bytes a round trip, resends included
+	pace    float64 // bytes a second: the window over the latest round trip
+	tooMuch float64 // the window that last met a queue or a policer; 0 before that
+	pacer   rate.Pacer
+	lossy   bool
+
+	readAt time.Duration
+	last   reading
+	least  rate.Floor // round trip; the kernel forgets it in undoBackoff
+	round  tally
+
+	foreign  time.Duration // the part of the delay that is no queue of ours
+	yielding struct {      // to a queue, for so many rounds since it was that long
+		rounds int
+		queue  time.Duration
+		window float64
+	}
+	lossMeter
 	footing
-
-	readAt  time.Duration
-	last    reading
-	least   rate.Floor // round trip; the kernel forgets it in undoBackoff
-	round   tally
-	queued  int // rounds in a row with a queue
-	cuts    int // in a row that left the queue at about cutFor, with no overflow
-	cutFor  time.Duration
-	foreign time.Duration // the part of the delay that is no queue of ours
-
-	loss, background rate.Mean
-	worse            int           // rounds in a row that lost more than the background
-	scatter          rate.Mean     // the variance of the background, over what independent loss would give
-	slowTo, steadyAt time.Duration // rounds that began before steadyAt decide nothing
-	dipAt            time.Duration // when the next dip begins, or this one began
-	dipping          bool
-	dipped           float64 // segments measured in this dip
 }
 
 // A tally is what happened in one round trip.
@@ -113,13 +92,13 @@ type tally struct {
 
 // wait returns how long the next write must wait.
 func (g *governor) wait(now time.Duration) time.Duration {
-	if !g.engaged {
+	if g.pace == 0 {
 		return 0
 	}
-	if g.backedUp(now) {
+	if g.lossy && g.backedUp(now) {
 		return max(g.readAt+g.roundTrip()/readingsPerRound-now, time.Millisecond)
 	}
-	ahead := now + min(time.Duration(creditSegments*float64(g.last.segment)/g.pace*float64(time.Second)), g.roundTrip())
+	ahead := now + min(g.sendTime(creditSegments), g.roundTrip())
 	if g.pacer.Ready(ahead) {
 		return 0
 	}
@@ -127,15 +106,34 @@ func (g *governor) wait(now time.Duration) time.Duration {
 	return g.pacer.Wake(ahead) - ahead
 }
 
-// record returns how many bytes to write at once: a TLS record is of no use
-// until all of it has arrived.
-func (g *governor) record() int {
+func (g *governor) sendTime(segments float64) time.Duration {
+	return time.Duration(segments * float64(g.last.segment) / g.pace * float64(time.Second))
+}
+
+// batch returns how many bytes to write at once.
+func (g *governor) batch() int {
+	switch {
+	case g.pace == 0:
+		return maxBundle
+	case !g.lossy:
+		return max(4*g.last.segment, int(g.pace/250))
+	}
 	return max(g.last.segment-recordOverhead, min(int(g.pace/400), g.last.window/16*g.last.segment))
+}
+
+// record returns how long a record may be. It is of no use until all of it has arrived.
+func (g *governor) record() int {
+	if g.lossy {
+		return g.last.segment - recordOverhead
+	}
+	return maxBundle
 }
 
 // wrote accounts for a write of n bytes.
 func (g *governor) wrote(now time.Duration, n int) {
-	if g.spend(now, n); g.engaged {
+	if g.pace > 0 {
+		g.spend(now, n)
+		g.last.inFlight += n
 		g.taken, g.wroteAt = g.taken+(n+g.last.segment-1)/g.last.segment, now
 	}
 }
@@ -143,28 +141,40 @@ func (g *governor) wrote(now time.Duration, n int) {
 // spend accounts for n bytes written or resent.
 func (g *governor) spend(now time.Duration, n int) {
 	g.round.spent += n
-	switch {
-	case !g.engaged:
-	case g.dipping:
-		g.pacer.Spend(now, n, dipShare*g.pace)
-	case now < g.slowTo:
-		g.pacer.Spend(now, n, drainShare*g.pace)
-	default:
-		g.pacer.Spend(now, n, g.pace)
+	gain := paceGain
+	if g.policed {
+		gain = 1 // there is no queue to take a burst
+	} else if float64(g.last.inFlight+g.last.unsent) >= g.limit() {
+		gain = overdraftGain
 	}
+	g.pacer.Spend(now, n, gain*g.pace)
+	g.pacer.Forgive(now, maxDebt)
+}
+
+// limit returns how many bytes may be in flight.
+func (g *governor) limit() float64 {
+	if g.dipping {
+		return dipShare * g.window
+	}
+	return g.window
 }
 
 func (g *governor) roundTrip() time.Duration {
 	return max(g.last.minRTT+g.foreign, 20*time.Millisecond)
 }
 
-// dipGap is the mean time between dips. On a long path they would otherwise
-// take most of the time.
-func (g *governor) dipGap() time.Duration { return max(dipEvery, 3*dipRounds*g.roundTrip()) }
+// queue returns the part of a round trip that was spent in a queue of ours.
+func (g *governor) queue(rtt time.Duration) time.Duration { return max(rtt-g.last.minRTT-g.foreign, 0) }
 
 // due reports whether it is time for another reading.
 func (g *governor) due(now time.Duration) bool {
 	return now-g.readAt >= g.roundTrip()/readingsPerRound
+}
+
+// moved notes that the connection has left the kernel, and its counts start afresh.
+func (g *governor) moved(now time.Duration) {
+	g.footing, g.round = footing{}, tally{since: now}
+	g.last.delivered, g.last.lost = 0, 0
 }
 
 // observe takes a reading.
@@ -178,151 +188,85 @@ func (g *governor) observe(now time.Duration, r reading) {
 	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
 	t.lost += float64(lost)
 	t.delivered += float64(r.delivered - g.last.delivered)
-	if lost > 0 && now-g.readAt < g.roundTrip()/2 {
+	g.watchRuns(now, lost, int(r.delivered-g.last.delivered))
+	if lost > 0 && g.pace > 0 && now-g.readAt < g.roundTrip()/2 {
 		g.spend(now, lost*r.segment)
 	}
 	g.readAt, g.last = now, r
+	if g.window == 0 {
+		g.window, t.since = firstWindow*float64(r.segment), now
+	}
 	if now-t.since >= g.roundTrip()/2 {
 		t.rtt = min(cmp.Or(t.rtt, r.rtt), r.rtt)
 	}
-	if now-t.since < g.roundTrip() {
-		return
+	if now-t.since >= g.roundTrip()+g.queue(t.rtt)/2 {
+		if t.lost = max(t.lost, 0); t.lost+t.delivered > 0 {
+			g.endRound(now, *t)
+		}
+		*t = tally{since: now}
 	}
-	if t.lost = max(t.lost, 0); t.lost+t.delivered > 0 {
-		g.endRound(now, *t)
-	}
-	*t = tally{since: now}
+	g.pace = g.limit() / (g.roundTrip() + g.queue(r.rtt)).Seconds()
 }
 
 func (g *governor) endRound(now time.Duration, t tally) {
-	sent, took := t.lost+t.delivered, (now - t.since).Seconds()
-	passed := sent * float64(g.last.segment) / took
 	g.foreign = min(g.foreign, t.rtt-g.last.minRTT)
-	if g.dipping {
-		// Losses come to light more than a round trip late.
-		if t.since-g.dipAt > g.roundTrip()*3/2 {
-			g.sampleBackground(t)
-			g.dipped += sent
-		}
-		if g.dipped >= dipSegments || now-g.dipAt > dipRounds*g.roundTrip() {
-			// The low bits of the time are as good a jitter as any.
-			g.dipping, g.dipAt, g.steadyAt = false, now+g.dipGap()/2+now*997%g.dipGap(), now+g.roundTrip()
-		}
+	used := float64(t.spent) / (g.pace * (now - t.since).Seconds())
+	segments := g.window / float64(g.last.segment)
+	// Too little to cause loss, or no more than anyone starts with.
+	light := !t.held && used < 1.0/3 || g.tooMuch == 0 && segments <= firstWindow
+	if !g.count(now, t, g.roundTrip(), light) {
 		return
 	}
-	if t.since < g.steadyAt {
-		return
-	}
-	g.loss.Add(t.lost/sent, sent, lossMemory)
-	if g.worse++; t.lost <= g.background.Value*sent {
-		g.worse = 0
-	}
-	switch {
-	case !g.engaged && g.loss.Value > engageLoss:
-		g.engaged, g.tooMuch, g.dipAt = true, math.Inf(1), now+g.dipGap()/2
-		g.pace = max(passed*(1-g.loss.Value), g.startPace())
-		g.background = rate.Mean{Value: g.loss.Value, Weight: min(g.loss.Weight, dipSegments/4)}
-	case !g.engaged:
-	case g.loss.Value < releaseLoss && !t.held:
-		g.engaged = false
-	default:
-		if passed < g.pace/3 && !t.held {
-			g.sampleBackground(t)
-		}
-		g.adjust(now, t, passed, t.held && float64(t.spent) > 0.8*g.pace*took)
-	}
-}
+	g.lossy = g.loss.Value > lossyAbove || g.lossy && g.loss.Value > lossyUntil
 
-// sampleBackground takes a round in which we sent too little to cause loss.
-func (g *governor) sampleBackground(t tally) {
-	sent := t.lost + t.delivered
-	if p := g.background.Value; releaseLoss < p && p < 1 {
-		off := t.lost - p*sent
-		g.scatter.Add(off*off/(sent*p*(1-p)), 1, 50)
-	}
-	// One round can miss every fade, however many segments it has.
-	g.background.Add(t.lost/sent, min(max(sent, leastRound), mostRound), lossMemory/2)
-}
-
-// doubt returns how far above the background the loss may stray by chance.
-func (g *governor) doubt(background float64) float64 {
-	runs := 0.0
-	if g.fragile() {
-		// Only then: the others' overload of a policer scatters our losses too.
-		runs = min(max(g.scatter.Value, 1), maxScatter) - 1
-	}
-	// Outside a dip, a fade takes more segments.
-	variance := (1+runs/dipShare)/g.loss.Weight + (1+runs)/g.background.Weight
-	return max(2*math.Sqrt(background*(1-background)*variance), 0.03)
-}
-
-// adjust sets the pace after a round. passed is the rate at which the link
-// delivered or lost our bytes, and full says that the writer used all its pace.
-func (g *governor) adjust(now time.Duration, t tally, passed float64, full bool) {
-	// A slower connection bears more queue, so where two share a link the faster yields.
-	queue, tolerance := t.rtt-g.last.minRTT-g.foreign, max(g.last.minRTT/10, 8*time.Millisecond)
-	tolerance += time.Duration(float64(3*tolerance) * min(g.startPace()/g.pace, 1))
-	// On a slow link a segment takes long to send, and its acknowledgement waits for the next.
-	tolerance += time.Duration(0.75 * float64(g.last.segment) / g.pace * float64(time.Second))
-	if g.queued++; queue <= tolerance {
-		g.queued, g.cuts = 0, 0
-	}
-	background := min(g.background.Value, maxLoss)
-	doubt, calm := g.doubt(background), 0.02
-	if now < g.queuesTo {
-		doubt, calm = 2*doubt, doubt
-	} else if now < g.waryTo {
-		calm = 0
-	}
+	full, queue := t.held && used > 0.7, g.queue(t.rtt)
 	// A slow link is overrun long before the pace is reached, and then each resend waits in its queue.
-	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/2
-	switch {
-	case !full && g.last.unsent == 0 && !flooding || g.last.timedOut:
-		// A writer with little to say neither learns nor harms.
-	case g.cuts >= vainCuts && g.foreign+queue <= maxForeign:
-		g.foreign += queue
-	case queue > tolerance:
-		if full && g.pace > g.startPace() || (full || flooding) && queue > g.last.minRTT || g.queued >= lastingQueue {
-			g.cut(now, max(passed, g.pace*max(0.7-queue.Seconds()/(10*g.roundTrip().Seconds()), 0.2)), min(time.Duration(float64(queue)*2/(1-drainShare)), 10*g.roundTrip()))
-			if g.cuts++; (queue-g.cutFor).Abs() > queue/4 || g.loss.Value > background+doubt {
-				g.cuts, g.cutFor = 0, queue
-			}
-			g.queuesTo = now + 2*g.dipGap()
-			g.dipAt = g.queuesTo
-		}
-	case !full:
-	case g.loss.Value > background+doubt && (g.worse >= lastingLoss || background < 2*engageLoss && !g.fragile() && g.pace > g.startPace()/4):
-		// By more than our own excess, since others may be adding to it.
-		g.cut(now, g.pace*max(math.Pow((1-g.loss.Value)/(1-background), 1.5), 0.5), 0)
-		if g.background.Weight < dipSegments || now < g.waryTo {
-			g.dipAt = now // the background may be what is wrong
-		}
-		g.loss, g.waryTo = rate.Mean{Value: background, Weight: dipSegments / 2}, now+4*g.dipGap()
-	case now >= g.dipAt:
-		g.dipping, g.dipAt, g.dipped = true, now, 0
-	case queue >= tolerance/2:
+	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/3
+	if !full && !flooding || g.last.timedOut {
+		return // a writer with little to say neither learns nor harms
+	}
+	target := targetQueue + g.sendTime(targetSegments)
+	if queue > target*3/4 {
+		g.sawQueue(now, g.roundTrip())
+	}
+	switch share := g.judge(now, g.roundTrip(), segments < firstWindow/4); {
+	case share < 1:
+		g.tooMuch = g.window * share
+		g.window = 0.95 * g.tooMuch
+	case queue > target/3:
+		g.follow(queue, target)
 	// A slow connection has too few samples to trust its background, or it might stay slow for good.
-	case g.loss.Value < background+calm, g.worse == 0 && now >= g.waryTo && g.pace < g.startPace():
-		g.pace *= 1 + g.gain(now)
+	case g.mayGrow(now), g.worse == 0 && !g.wary(now) && segments < firstWindow:
+		g.yielding.rounds = 0
+		g.window *= 1 + g.gain(now)
 	}
+	g.window = max(g.window, minWindow*float64(g.last.segment))
 }
 
-// gain is gentle near the pace that was too much, and greater away from it.
+// follow moves the window half way to the one that would keep the queue at target.
+func (g *governor) follow(queue, target time.Duration) {
+	y := &g.yielding
+	if y.rounds++; queue < 2*target || (queue-y.queue).Abs() > queue/3 || g.overflowing() {
+		y.rounds, y.queue, y.window = 0, queue, g.window
+	}
+	if y.rounds >= vainRounds && g.foreign+queue <= maxForeign {
+		g.foreign, g.window, y.rounds = g.foreign+queue, y.window, 0
+		return
+	}
+	g.tooMuch = g.window * g.roundTrip().Seconds() / (g.roundTrip() + queue).Seconds()
+	g.window += (g.tooMuch*(1+target.Seconds()/g.roundTrip().Seconds()) - g.window) / 2
+}
+
+// gain is gentle near the window that was too much, and greater away from it.
 func (g *governor) gain(now time.Duration) float64 {
-	most := maxGain
-	if now < g.waryTo {
-		most = waryGain
+	distance := math.Abs(math.Log(g.window / g.tooMuch))
+	switch {
+	case g.tooMuch == 0:
+		return firstGain
+	case g.wary(now):
+		return min(max(distance/3, minGain), waryGain)
+	case g.policed:
+		return min(max(distance/3, minGain), maxGain)
 	}
-	return min(max(math.Abs(math.Log(g.pace/g.tooMuch))/3, minGain), most)
-}
-
-// cut goes on from just under what the link seems to take, after draining.
-func (g *governor) cut(now time.Duration, capacity float64, drain time.Duration) {
-	g.tooMuch = min(capacity, g.pace)
-	g.pace, g.queued = max(0.95*g.tooMuch, minPace), 0
-	g.slowTo, g.steadyAt = now+drain, now+drain+g.roundTrip()/2
-}
-
-func (g *governor) startPace() float64 {
-	return startSegments * float64(g.last.segment) / max(g.last.minRTT, 50*time.Millisecond).Seconds()
+	return min(2*waryGain+distance/2, maxGain)
 }

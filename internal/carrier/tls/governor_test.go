@@ -12,6 +12,7 @@ type link struct {
 	rate, buffer float64 // bytes a second, and bytes; with no buffer it is a policer
 	loss         float64
 	fade         time.Duration // the mean length of a run of losses; 0 for independent ones
+	jitter       time.Duration // the most that is added to a round trip at random
 	detour       time.Duration // added to the round trip after 20 s
 }
 
@@ -36,6 +37,7 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 	wait := func() time.Duration { return time.Duration(backlog / l.rate * float64(time.Second)) }
 	send := func(now time.Duration, s *sender) {
 		took := rtt + wait().Round(step)
+		took += time.Duration(random.Int64N(int64(l.jitter) + 1)).Round(step)
 		if now > 20*time.Second {
 			took += l.detour
 		}
@@ -57,7 +59,7 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 	}
 	for now := step; now < 2*half; now += step {
 		if len(senders) < n && now%time.Second == step {
-			senders = append(senders, &sender{kernel: reading{rtt: rtt, minRTT: rtt, segment: segment}, fates: map[time.Duration][]time.Duration{}})
+			senders = append(senders, &sender{kernel: reading{rtt: rtt, minRTT: rtt, segment: segment, window: 1 << 20}, fates: map[time.Duration][]time.Duration{}})
 		}
 		if l.fade > 0 {
 			change := float64(step) / float64(l.fade)
@@ -76,18 +78,20 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 					send(now, s)
 				} else {
 					s.kernel.delivered++
+					s.kernel.outstanding--
+					s.kernel.inFlight -= segment
+					s.kernel.deviation += ((took - s.kernel.rtt).Abs() - s.kernel.deviation) / 4
 					s.kernel.rtt += (took - s.kernel.rtt) / 8
 				}
 			}
 			delete(s.fates, now)
-			// Real connections time out about four times a minute on such a link.
-			s.kernel.timedOut = l.fade > 0 && now%(15*time.Second) < rtt
 			if s.due(now) {
 				s.observe(now, s.kernel)
 			}
-			// Left alone, the kernel sends too much.
-			for s.engaged && s.wait(now) == 0 || !s.engaged && float64(s.round.spent) < 1.2*l.rate*(now-s.round.since).Seconds() {
-				s.spend(now, segment)
+			for s.pace > 0 && s.wait(now) == 0 {
+				s.wrote(now, segment)
+				s.kernel.outstanding++
+				s.kernel.inFlight += segment
 				send(now, s)
 			}
 		}
@@ -120,14 +124,12 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 	}
 }
 
-func TestGovernorLeavesACleanLinkAlone(t *testing.T) {
-	var g governor
-	r := reading{rtt: time.Millisecond, minRTT: time.Millisecond, segment: 1400}
-	for now := time.Second; now < time.Minute; now += time.Second {
-		r.delivered, r.lost = r.delivered+1000, r.lost+10
-		g.spend(now, 1<<20)
-		if g.observe(now, r); g.wait(now) > 0 {
-			t.Fatalf("a write was held back at %v", now)
+func TestGovernorKeepsACleanLinkFullAndItsQueueShort(t *testing.T) {
+	for _, l := range []link{{rate: 2.5e6, buffer: 250e3}, {rate: 2.5e6, buffer: 250e3, jitter: 40 * time.Millisecond}} {
+		for _, n := range []int{1, 4} {
+			if offered, passed, queue := l.run(n, 1); passed < 0.95 || offered > 1.01*passed || queue > 20*time.Millisecond {
+				t.Errorf("%+v, %d connections: offered %.2f, passed %.2f, queue %v", l, n, offered, passed, queue)
+			}
 		}
 	}
 }
@@ -144,7 +146,7 @@ func TestGovernorDoesNotTakeFadesForAPolicer(t *testing.T) {
 
 func TestGovernorTellsAQueueFromLostAcknowledgements(t *testing.T) {
 	for deviation, slows := range map[time.Duration]bool{testRTT / 20: true, testRTT * 3 / 4: false} {
-		g := governor{engaged: true, pace: 1e5, tooMuch: 1e6}
+		g := governor{window: 1e4, tooMuch: 1e5}
 		r := reading{rtt: testRTT * 7 / 4, deviation: deviation, minRTT: testRTT, segment: testSegment, window: 10, unsent: testSegment}
 		for now := time.Second; now < 2*time.Second; now += testRTT {
 			r.delivered, r.lost = r.delivered+7, r.lost+3
@@ -158,7 +160,7 @@ func TestGovernorTellsAQueueFromLostAcknowledgements(t *testing.T) {
 
 func TestGovernorSlowsForALinkThatOneFlightOverruns(t *testing.T) {
 	const capacity = 32e3
-	g := governor{engaged: true, pace: 12 * capacity, tooMuch: 1e6}
+	g := governor{}
 	r := reading{rtt: 10 * testRTT, minRTT: testRTT, segment: testSegment, window: 30, outstanding: 30}
 	for now := time.Second; now < 4*time.Second; now += testRTT {
 		r.delivered, r.lost = r.delivered+2, r.lost+1
@@ -170,7 +172,8 @@ func TestGovernorSlowsForALinkThatOneFlightOverruns(t *testing.T) {
 }
 
 func TestGovernorSpeedsUpThoughItsBackgroundIsTooLow(t *testing.T) {
-	g := governor{engaged: true, pace: 24e3, tooMuch: 25e3, dipAt: time.Hour}
+	g := governor{window: 2400, tooMuch: 2500, pace: 24e3}
+	g.last.segment, g.dipAt = testSegment, time.Hour
 	g.background.Add(0.03, lossMemory, lossMemory)
 	g.loss.Add(0.1, lossMemory, lossMemory)
 	r := reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: 100}

@@ -18,7 +18,7 @@ var hellos = map[carrier.Fingerprint]utls.ClientHelloID{
 	carrier.IOS:     utls.HelloIOS_Auto,
 }
 
-func handshake(socket net.Conn, t carrier.Target, o carrier.Options) (net.Conn, error) {
+func handshake(socket net.Conn, t carrier.Target, o carrier.Options) (*utls.UConn, error) {
 	spec, err := helloSpec(t.Fingerprint, o.Lean)
 	if err != nil {
 		return nil, err
@@ -52,6 +52,8 @@ func helloSpec(f carrier.Fingerprint, lean bool) (utls.ClientHelloSpec, error) {
 	dropped := func(group utls.CurveID) bool { return lean && group == utls.X25519MLKEM768 }
 	for _, e := range spec.Extensions {
 		switch e := e.(type) {
+		case *utls.RenegotiationInfoExtension:
+			e.Renegotiation = utls.RenegotiateNever // it is sent all the same, and keys can be exported
 		case *utls.ALPNExtension:
 			e.AlpnProtocols = []string{"http/1.1"}
 		case *utls.SupportedCurvesExtension:

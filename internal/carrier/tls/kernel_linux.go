@@ -1,6 +1,7 @@
 package tls
 
 import (
+	"cmp"
 	"math"
 	"syscall"
 	"time"
@@ -40,6 +41,24 @@ func tune(raw syscall.RawConn) {
 // ones with no ICMP. It must come before the handshake, which tells the peer.
 func limitSegments(raw syscall.RawConn) {
 	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegment) })
+}
+
+func tcpInfo(raw syscall.RawConn) (info *unix.TCPInfo) {
+	_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	return cmp.Or(info, new(unix.TCPInfo))
+}
+
+// losesFullSegments reports that a handshake's first segment, in either
+// direction, keeps getting lost although the short one after it arrived.
+func losesFullSegments(raw syscall.RawConn) bool {
+	i := tcpInfo(raw)
+	return i.Bytes_acked <= 1 && i.Sacked > 0 && i.Total_retrans >= 3 || i.Bytes_received == 0 && i.Rcv_ooopack > 0 && i.Last_data_sent > 1500+4*i.Rtt/1000
+}
+
+// settled reports that the peer has acknowledged all that it had the time to.
+func settled(raw syscall.RawConn) bool {
+	i := tcpInfo(raw)
+	return i.Retransmits == 0 && i.Notsent_bytes == 0
 }
 
 func setCongestion(fd uintptr, name string) error {
@@ -96,6 +115,7 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 			segment:     int(i.Snd_mss),
 			window:      int(i.Snd_cwnd),
 			outstanding: int(i.Unacked) - int(i.Sacked),
+			inFlight:    int((max(i.Bytes_sent-i.Bytes_retrans, i.Bytes_acked) - i.Bytes_acked) * uint64(i.Unacked-i.Sacked) / uint64(max(i.Unacked, 1))),
 			delivered:   i.Delivered,
 			lost:        i.Data_segs_out - i.Delivered - inFlight, // one resend can stand for many small ones
 			acked:       i.Bytes_acked,
@@ -104,6 +124,7 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 			written:     i.Bytes_sent - i.Bytes_retrans + uint64(i.Notsent_bytes),
 			recovering:  i.Ca_state >= caRecovery,
 			timedOut:    i.Ca_state == caLoss,
+			disordered:  i.Rcv_ooopack >= 2 && i.Rcv_ooopack > i.Data_segs_in/10,
 		}
 	})
 	return r, ok

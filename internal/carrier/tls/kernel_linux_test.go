@@ -34,11 +34,6 @@ func connected(t *testing.T) (c *net.TCPConn, raw, peer syscall.RawConn) {
 	return c, raw, peer
 }
 
-func tcpInfo(raw syscall.RawConn) (info *unix.TCPInfo) {
-	_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	return info
-}
-
 func TestTimeoutsInARowDoNotGrowLonger(t *testing.T) {
 	_, trial, _ := connected(t)
 	if undoBackoff(trial); tcpInfo(trial).Min_rtt != math.MaxUint32 {
@@ -55,7 +50,7 @@ func TestTimeoutsInARowDoNotGrowLonger(t *testing.T) {
 	if _, err := c.Write(make([]byte, 100)); err != nil {
 		t.Fatal(err)
 	}
-	s := stream{writer: writer{raw: raw}}
+	s := stream{socket: newSocket(c, 0)}
 	s.mu.Lock()
 	s.restLocked() // nothing more is written, and the connection has never lost
 	s.mu.Unlock()

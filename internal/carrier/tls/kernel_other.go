@@ -17,5 +17,9 @@ func undoBackoff(syscall.RawConn)                  {}
 func inspect(syscall.RawConn) (reading, bool)      { return reading{}, false }
 func restartBBR(syscall.RawConn, bool) bool        { return false }
 
-// limitSegments is left to the relay, whose limit binds both ends.
-func limitSegments(syscall.RawConn) {}
+func settled(syscall.RawConn) bool { return true }
+
+// These find a narrow path by themselves.
+
+func limitSegments(syscall.RawConn)          {}
+func losesFullSegments(syscall.RawConn) bool { return false }

@@ -13,6 +13,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
+	"larchway.example/larchway/internal/share"
 )
 
 var upgrader = websocket.Upgrader{
@@ -24,12 +25,13 @@ var upgrader = websocket.Upgrader{
 
 // A Server is the relay's end of all tls carriers. It gets them from a web server.
 type Server struct {
-	door    *login.Door
-	padding carrier.Padding
-	handler carrier.ServerHandler
-	idle    time.Duration
-	readers sync.WaitGroup
-	dropped atomic.Uint64
+	door      *login.Door
+	padding   carrier.Padding
+	handler   carrier.ServerHandler
+	idle      time.Duration
+	readers   sync.WaitGroup
+	dropped   atomic.Uint64
+	adoptions *share.Quota[netip.Prefix]
 
 	mu      sync.RWMutex
 	streams map[carrier.ID]*stream
@@ -39,18 +41,15 @@ type Server struct {
 var _ carrier.Server = (*Server)(nil)
 
 // NewServer returns a server with no carriers.
-func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandler) *Server {
-	return &Server{door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, streams: map[carrier.ID]*stream{}}
+func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandler, shares *share.Registry) *Server {
+	adoptions := newAdoptions()
+	shares.Add(adoptions)
+	return &Server{adoptions: adoptions, door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, streams: map[carrier.ID]*stream{}}
 }
 
 // Listener tunes the connections that ln accepts for a lossy link. It cannot
 // wait to see which are carriers, since the handshake needs that the most.
-func Listener(ln *net.TCPListener) net.Listener {
-	if raw, err := ln.SyscallConn(); err == nil {
-		limitSegments(raw)
-	}
-	return tunedListener{ln}
-}
+func Listener(ln *net.TCPListener) net.Listener { return tunedListener{ln} }
 
 type tunedListener struct{ *net.TCPListener }
 
@@ -75,19 +74,27 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if !ok {
 		return false
 	}
-	ws, err := upgrader.Upgrade(w, r, nil)
+	keys, direct := offeredKeys(r)
+	var accept http.Header
+	if direct {
+		accept = http.Header{"Sec-Websocket-Protocol": {keys.name()}}
+	}
+	ws, err := upgrader.Upgrade(w, r, accept)
 	if err != nil { // and the upgrader has answered
 		s.door.Leave(id)
 		return true
 	}
-	socket := ws.NetConn()
-	if secure, ok := socket.(*tls.Conn); ok { // behind a proxy it is not
-		socket = secure.NetConn()
+	conn := ws.NetConn()
+	if secure, ok := conn.(*tls.Conn); ok { // behind a proxy it is not
+		conn = secure.NetConn()
 	}
-	c := &stream{ws: ws, socket: socket, padding: s.padding}
-	if tcp, ok := socket.(*net.TCPConn); ok {
+	if tcp, ok := conn.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
-		c.raw, _ = tcp.SyscallConn()
+	}
+	socket := newSocket(conn, relayWindow)
+	c := &stream{framing: webSocket{ws}, socket: socket, padding: s.padding}
+	if direct {
+		c.framing, socket.adoptions = newRecords(socket, keys, down, up), s.adoptions
 	}
 
 	s.mu.Lock()
@@ -105,11 +112,11 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 
 func (s *Server) serve(id carrier.ID, c *stream) {
 	s.handler.Accepted(id)
-	stayAlive := func() { _ = c.socket.SetReadDeadline(time.Now().Add(s.idle)) }
-	stayAlive()
+	idle := time.AfterFunc(s.idle, func() { c.socket.Close() })
+	defer idle.Stop()
 	var batch []carrier.Envelope
 	_ = c.read(func(msgs []carrier.Message) {
-		stayAlive()
+		idle.Reset(s.idle)
 		batch = batch[:0]
 		for _, m := range msgs {
 			batch = append(batch, carrier.Envelope{Carrier: id, Message: m})

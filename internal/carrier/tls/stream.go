@@ -1,21 +1,18 @@
 // Package tls is the carrier for networks that block UDP: a WebSocket over TLS,
 // opened with a browser's hello and a cookie from package login.
 //
-// Each binary WebSocket message is a bundle of carrier messages, each after its
-// length in two bytes, and fits one TLS record.
+// What travels is bundles of carrier messages, each after its length in two bytes.
+// Through a proxy, a bundle is a binary WebSocket message. With none between them,
+// the two ends go on in records of their own, which can be opened out of order.
 package tls
 
 import (
 	"encoding/binary"
 	"errors"
-	"io"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/gorilla/websocket"
 
 	"larchway.example/larchway/internal/carrier"
 )
@@ -33,9 +30,6 @@ const (
 	stalled               = 1500 * time.Millisecond
 	// Beyond ownQueue, all streams together get sharedQueue bundles, or 64 MiB.
 	ownQueue, sharedQueue = 16, 4096
-
-	// readBuffer is small because every idle carrier holds one; bundles bypass it.
-	readBuffer = 256
 )
 
 var errMalformed = errors.New("malformed bundle on a tls carrier")
@@ -58,13 +52,20 @@ func (b *bundle) release() {
 var (
 	bundles       = sync.Pool{New: func() any { return &bundle{data: make([]byte, 0, maxBundle+1)} }}
 	sharedBundles atomic.Int32
-	writeBuffers  sync.Pool // for package websocket
 )
 
-// A stream carries messages over a WebSocket, at either end.
+// A framing puts bundles on a connection.
+type framing interface {
+	// write sends whole messages, in bundles of about size bytes if it can.
+	write(messages []byte, size int) error
+	// read passes on each bundle, which take must not keep, until either fails.
+	read(take func(bundle []byte) error) error
+}
+
+// A stream carries messages, at either end.
 type stream struct {
-	ws      *websocket.Conn
-	socket  net.Conn // beneath TLS, so that closing it never waits
+	framing framing
+	socket  *socket // beneath TLS, so that closing it never waits
 	padding carrier.Padding
 
 	mu      sync.Mutex
@@ -146,45 +147,17 @@ func (s *stream) discard() {
 // read delivers each bundle's messages until the stream fails, and then closes it.
 func (s *stream) read(deliver func([]carrier.Message)) error {
 	defer s.socket.Close()
-	s.ws.SetReadLimit(maxBundle)
 	var msgs []carrier.Message
-	for {
-		_, r, err := s.ws.NextReader()
-		if err != nil {
-			return err
-		}
-		b := bundles.Get().(*bundle)
-		if err = b.fill(r); err == nil {
-			msgs, err = parseBundle(msgs[:0], b.data)
-		}
-		if err == nil && len(msgs) > 0 {
+	return s.framing.read(func(bundle []byte) (err error) {
+		if msgs, err = parseBundle(msgs[:0], bundle); len(msgs) > 0 {
 			s.carried(msgs[0], time.Now())
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
 		} else {
 			s.eager.Store(true) // only a chase holds nothing
 		}
-		bundles.Put(b)
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// fill reads a whole WebSocket message, which the read limit keeps shorter than
-// the buffer.
-func (b *bundle) fill(r io.Reader) error {
-	b.data = b.data[:0]
-	for len(b.data) < cap(b.data) {
-		n, err := r.Read(b.data[len(b.data):cap(b.data)])
-		b.data = b.data[:len(b.data)+n]
-		if err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	return errMalformed
+		return err
+	})
 }
 
 func appendMessage(dst []byte, m carrier.Message, pad int) []byte {

@@ -89,7 +89,7 @@ func TestServerEndsSilentAndGarbledCarriers(t *testing.T) {
 	for name, bundle := range map[string][]byte{"silent": nil, "garbled": {9}, "too long": make([]byte, maxBundle+1)} {
 		t.Run(name, func(t *testing.T) {
 			ended := make(endings, 1)
-			s := NewServer(login.NewDoor(carrier.Secret{}, 1), 0, ended)
+			s := NewServer(login.NewDoor(carrier.Secret{}, 1), 0, ended, nil)
 			if bundle == nil {
 				s.idle = time.Millisecond
 			}

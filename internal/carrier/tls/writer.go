@@ -3,10 +3,7 @@ package tls
 import (
 	"encoding/binary"
 	"math"
-	"syscall"
 	"time"
-
-	"github.com/gorilla/websocket"
 )
 
 const (
@@ -14,6 +11,8 @@ const (
 	recordOverhead = 8 + 22
 	// Ten seconds after it starts, BBR shuts its window to measure the round trip.
 	restartEvery = 8 * time.Second
+	// In user space there is no congestion window. Only the pace holds, which resends may pass a little.
+	unlimitedWindow, resendHeadroom = 64, 1.25
 )
 
 var origin = time.Now()
@@ -24,7 +23,6 @@ func clock() time.Duration { return time.Since(origin) }
 // A writer is what a stream needs to write well to a lossy link. It belongs to
 // the writing goroutine while there is one, and otherwise to the stream's lock.
 type writer struct {
-	raw         syscall.RawConn // nil leaves the connection to the kernel
 	governor    governor
 	restartedAt time.Duration
 	limit       float64 // the kernel's rate, as last set
@@ -40,6 +38,11 @@ func (s *stream) write() {
 			s.discard()
 			return
 		}
+		// Just after a write, since the helper needs to see an answer.
+		if g := &s.governor; (g.lossy || g.last.disordered) && s.socket.leaveKernel() {
+			g.moved(clock())
+			s.observe(clock())
+		}
 	}
 }
 
@@ -48,14 +51,14 @@ func (s *stream) write() {
 // from a timeout does not spend its small window on it.
 func (s *stream) writeBundle(b *bundle) error {
 	g, data := &s.governor, b.data
-	if g.engaged && len(data) > g.last.segment {
+	if g.lossy && s.socket.inKernel() && len(data) > g.last.segment {
 		// Or each record would end in a runt, as easily lost as a full segment.
-		cork(s.raw, 1)
-		defer cork(s.raw, 0)
+		cork(s.socket.raw, 1)
+		defer cork(s.socket.raw, 0)
 	}
 	for len(data) > 0 {
-		now, n := clock(), len(data)
-		if s.raw != nil && g.due(now) {
+		now := clock()
+		if s.socket.raw != nil && g.due(now) {
 			s.observe(now)
 		}
 		if wait := g.wait(now); wait > 0 {
@@ -65,10 +68,8 @@ func (s *stream) writeBundle(b *bundle) error {
 			time.Sleep(wait)
 			continue
 		}
-		if g.engaged {
-			n = wholeMessages(data, g.record())
-		}
-		if err := s.ws.WriteMessage(websocket.BinaryMessage, data[:n]); err != nil {
+		n := wholeMessages(data, g.batch())
+		if err := s.framing.write(data[:n], g.record()); err != nil {
 			return err
 		}
 		g.wrote(now, n)
@@ -81,27 +82,36 @@ func (s *stream) writeBundle(b *bundle) error {
 // kernel has none, as for a closed socket.
 func (s *stream) observe(now time.Duration) bool {
 	g := &s.governor
-	r, ok := inspect(s.raw)
+	if own := s.socket.own.Load(); own != nil {
+		i := own.Info()
+		g.observe(now, reading{
+			rtt: i.RTT, minRTT: i.MinRTT, segment: i.MSS, window: unlimitedWindow,
+			outstanding: i.Segments, inFlight: i.Bytes, delivered: i.Delivered, lost: i.Lost, unsent: i.Unsent,
+		})
+		own.SetRate(resendHeadroom * g.pace)
+		return true
+	}
+	r, ok := inspect(s.socket.raw)
 	if !ok {
-		g.readAt, g.engaged = now, false
+		g.readAt, g.pace = now, 0
 		return false
 	}
 	if 0 < r.timeouts && r.timeouts <= promptTimeouts && (r.timeouts != g.last.timeouts || r.acked != g.last.acked) {
-		undoBackoff(s.raw)
+		undoBackoff(s.socket.raw)
 	}
 	patience := g.patience()
 	if g.observe(now, r); g.patience() != patience {
-		limitPatience(s.raw, g.patience())
+		limitPatience(s.socket.raw, g.patience())
 	}
 	// A restart during recovery costs the window, so a calm moment is taken early.
 	age := now - s.restartedAt
 	overdue := age > restartEvery || age > restartEvery/2 && !r.recovering
-	if g.engaged && !r.timedOut && restartBBR(s.raw, overdue) {
+	if !r.timedOut && restartBBR(s.socket.raw, overdue) {
 		s.restartedAt = now
 	}
 	if limit := g.spread(); math.Abs(limit-s.limit) > s.limit/8 {
 		s.limit = limit
-		limitRate(s.raw, limit)
+		limitRate(s.socket.raw, limit)
 	}
 	return true
 }

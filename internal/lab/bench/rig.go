@@ -2,6 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os/exec"
 	"time"
 
 	"larchway.example/larchway/internal/lab/load"
@@ -37,13 +40,32 @@ func (t Tunnel) setUp(ctx context.Context, c testbed.NetworkConfig, s Scenario) 
 	for _, n := range bed.Exits {
 		r.ends = append(r.ends, n.Process)
 	}
+	// help starts a TCP helper. A build that has none does without.
+	help := func(n *testbed.Node, processes *[]*testbed.Process) error {
+		p, err := n.Host.Spawn(n.Name+".helper", exec.Command(n.Binary, "tcp-helper", fmt.Sprint("--double-resends=", t.helpers == doubling)))
+		if err == nil {
+			*processes = append(*processes, p)
+		}
+		return err
+	}
+	overTCP := c.Policy.BlockUDP
 	for _, n := range bed.Relays {
 		r.relays = append(r.relays, n.Process)
+		if overTCP && t.helpers != nowhere {
+			if err := help(n, &r.relays); err != nil {
+				return nil, errors.Join(err, bed.Close())
+			}
+		}
 	}
 	r.launch = func(ctx context.Context) (*client, error) {
 		c, err := bed.DefineClient(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if overTCP && t.helpers == atBothEnds {
+			if err := help(c.Node, &r.ends); err != nil {
+				return nil, err
+			}
 		}
 		launched := time.Now()
 		if err := c.Start(); err != nil {

@@ -17,13 +17,27 @@ import (
 
 // A Tunnel is a contestant: a build of Larchway, or another program.
 type Tunnel struct {
-	Name   string
-	binary string // of a Larchway; empty for this very program
-	peer   *peer  // nil for a Larchway
+	Name    string
+	binary  string // of a Larchway; empty for this very program
+	peer    *peer  // nil for a Larchway
+	helpers privilege
 }
 
 // Self is the name of this very program as a contestant.
 const Self = "larchway"
+
+// privilege says where a Larchway has a TCP helper when UDP is blocked.
+type privilege int
+
+const (
+	atRelays privilege = iota // as the packages set it up
+	doubling                  // at relays, with --double-resends
+	nowhere
+	atBothEnds
+)
+
+// privileges are suffixes of a Larchway's name.
+var privileges = map[string]privilege{"": atRelays, "double": doubling, "unprivileged": nowhere, "privileged": atBothEnds}
 
 //go:embed peers/*.toml
 var builtIn embed.FS
@@ -35,12 +49,16 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.+-]*$`)
 var ErrMissing = errors.New("not on PATH")
 
 // FindTunnel takes Self, a built-in peer's name, a peer's FILE.toml, or
-// NAME=PATH for another build of Larchway.
+// NAME=PATH for another build of Larchway. A Larchway's name may end in
+// +privileged, +unprivileged or +double.
 func FindTunnel(word string) (t Tunnel, err error) {
 	name, binary, isBuild := strings.Cut(word, "=")
+	base, suffix, _ := strings.Cut(name, "+")
+	helpers, known := privileges[suffix]
+	t.helpers = helpers
 	switch {
-	case word == Self:
-		return Tunnel{Name: Self}, nil
+	case base == Self && known && !isBuild:
+		t.Name = name
 	case isBuild:
 		t.Name = name
 		t.binary, err = findProgram(binary)

@@ -1,0 +1,181 @@
+package tls
+
+import (
+	"math"
+	"time"
+
+	"larchway.example/larchway/internal/session/rate"
+)
+
+const (
+	lossMemory = 400 // segments
+	// maxLoss is the most that is ever put down to the link and not to us.
+	maxLoss    = 0.55
+	leastDoubt = 0.03
+	// A policer adds to the loss of every round. Chance and fades do not, and each
+	// cut for them would make the next more likely, by leaving fewer samples.
+	// So a connection waits for so many, unless the link loses little.
+	lastingLoss, littleLoss = 5, 0.08
+
+	// About every dipEvery, a dip in the pace shows what the link loses when we
+	// are not the cause. It is deep because a session's other carriers, at other
+	// relays, go on loading the same link. Where a queue shows there is no policer
+	// to find, and rare dips only let the round trip be measured bare.
+	dipShare               = 0.35
+	dipEvery, rareDipEvery = 3 * time.Second, 30 * time.Second
+	dipSegments            = 100
+	dipRounds              = 10 // at most
+
+	fadeTime, fadeRun, fadeChance = 40 * time.Millisecond, 8, 1e-7
+	fadesFor                      = 10 * time.Second
+	maxFadeLoss                   = 0.47 // beyond it, runs of losses are taken for overload
+	maxScatter                    = 9
+
+	// One round can miss every fade, however many segments it has.
+	leastRound, mostRound = 15, 50
+)
+
+// A lossMeter tells the loss that a sender causes, at a policer or a short
+// buffer, from the background that the link has anyway.
+type lossMeter struct {
+	loss, background rate.Mean
+	lasting          rate.Mean // loss, over many fades
+	run              int       // segments lost since a reading last showed one delivered
+	deliveredAt      time.Duration
+	scatter          rate.Mean // the variance of the background, over what independent loss would give
+	worse            int       // rounds in a row that lost more than the background
+	doubt            float64   // how far above the background the loss may stray by chance
+
+	policed  bool          // loss, and not a queue, is what last limited the sender
+	waryTo   time.Duration // growth is slow for a while after a cut
+	queuesTo time.Duration // for a while after a queue, the link is taken for no policer
+	fadesTo  time.Duration // nor after a fade, whose losses say less than their number
+	steadyAt time.Duration // rounds that began before decide nothing
+
+	dipping bool
+	dipAt   time.Duration // when the next dip begins, or this one began
+	dipEnd  time.Duration // of the last
+	dipped  float64       // segments measured in this one
+}
+
+// dipGap is the mean time between dips. On a long path they would otherwise
+// take most of the time.
+func dipGap(rtt time.Duration) time.Duration { return max(dipEvery, 3*dipRounds*rtt) }
+
+func (m *lossMeter) wary(now time.Duration) bool { return now < m.waryTo }
+
+// watchRuns takes the segments that were lost and delivered between two readings.
+// A fade is a run of losses that lasts, and is too long for chance. A policer
+// always lets some through.
+func (m *lossMeter) watchRuns(now time.Duration, lost, delivered int) {
+	if m.run += max(lost, 0); delivered == 0 {
+		return
+	}
+	if now-m.deliveredAt >= fadeTime && m.run >= fadeRun && math.Pow(m.loss.Value, float64(m.run)) < fadeChance {
+		// A cut just before was probably for a fade too.
+		m.fadesTo, m.waryTo = now+fadesFor, min(m.waryTo, now+fadesFor/4)
+	}
+	m.run, m.deliveredAt = 0, now
+}
+
+// count takes a round, and reports whether it is one to act on.
+func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light bool) bool {
+	sent := t.lost + t.delivered
+	if m.dipping {
+		// Losses come to light more than a round trip late.
+		if t.since-m.dipAt > rtt*3/2 {
+			m.sampleBackground(t)
+			m.dipped += sent
+		}
+		if m.dipped >= dipSegments || now-m.dipAt > dipRounds*rtt {
+			// The low bits of the time are as good a jitter as any.
+			m.dipping, m.dipAt = false, now+dipGap(rtt)/2+now*997%dipGap(rtt)
+			m.dipEnd, m.steadyAt = now, now+rtt
+		}
+		return false
+	}
+	if t.since < m.steadyAt {
+		return false
+	}
+	m.loss.Add(t.lost/sent, sent, lossMemory)
+	m.lasting.Add(t.lost/sent, sent, 8*lossMemory)
+	if m.worse++; t.lost <= m.background.Value*sent {
+		m.worse = 0
+	}
+	if light {
+		m.sampleBackground(t)
+	}
+	return true
+}
+
+func (m *lossMeter) sampleBackground(t tally) {
+	sent := t.lost + t.delivered
+	if p := m.background.Value; lossyUntil < p && p < 1 {
+		off := t.lost - p*sent
+		m.scatter.Add(off*off/(sent*p*(1-p)), 1, 50)
+	}
+	m.background.Add(t.lost/sent, min(max(sent, leastRound), mostRound), lossMemory/2)
+}
+
+func (m *lossMeter) sawQueue(now, rtt time.Duration) {
+	m.queuesTo, m.policed = now+2*dipGap(rtt), false
+	if m.dipEnd == 0 {
+		m.dipEnd = now
+	}
+	m.dipAt = max(m.dipAt, min(m.queuesTo, m.dipEnd+rareDipEvery))
+}
+
+func (m *lossMeter) overflowing() bool {
+	return m.loss.Value > min(m.background.Value, maxLoss)+m.doubt
+}
+
+// judge returns the share of its rate that a sender at its limit may keep, and
+// begins a dip if one is due. slow says that a round has few segments.
+func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
+	background := min(m.background.Value, maxLoss)
+	fading, runs := now < m.fadesTo && m.lasting.Value < maxFadeLoss, 0.0
+	if fading {
+		// Only then: the others' overload of a policer scatters our losses too.
+		runs = min(max(m.scatter.Value, 1), maxScatter) - 1
+	}
+	// Outside a dip, a fade takes more segments.
+	variance := (1+runs/dipShare)/m.loss.Weight + (1+runs)/max(m.background.Weight, 1)
+	m.doubt = max(2*math.Sqrt(background*(1-background)*variance), leastDoubt)
+	switch {
+	case now < m.queuesTo:
+		m.doubt *= 2
+	case m.policed && !fading:
+		m.doubt *= 0.7 // a policer that was found once needs less proof
+	}
+	if m.dipAt == 0 {
+		m.dipAt = now + dipGap(rtt)/2
+	}
+	share = 1
+	if m.overflowing() && (m.worse >= lastingLoss || background < littleLoss && !slow && !fading) {
+		if m.background.Weight < dipSegments || m.wary(now) {
+			m.dipAt = now // the background may be what is wrong
+		}
+		if m.background.Weight < dipSegments/2 {
+			m.dipping, m.dipped = true, 0
+			return 1
+		}
+		// By more than our own excess, since others may be adding to it.
+		share = max(math.Pow((1-m.loss.Value)/(1-background), 1.5), 0.5)
+		m.loss, m.policed = rate.Mean{Value: background, Weight: dipSegments / 2}, true
+		m.waryTo, m.steadyAt = now+4*dipGap(rtt), now+rtt/2
+	} else if now >= m.dipAt {
+		m.dipping, m.dipAt, m.dipped = true, now, 0
+	}
+	return share
+}
+
+// mayGrow reports that the loss is no higher than the background, for all that can be told.
+func (m *lossMeter) mayGrow(now time.Duration) bool {
+	background, calm := min(m.background.Value, maxLoss), m.doubt
+	if m.wary(now) {
+		calm = 0
+	} else if m.policed {
+		calm = 0.02
+	}
+	return !m.dipping && m.loss.Value <= background+calm
+}

@@ -1,0 +1,53 @@
+package tls
+
+import (
+	"io"
+	"sync"
+
+	"github.com/gorilla/websocket"
+)
+
+// readBuffer is small because every idle carrier holds one; bundles bypass it.
+const readBuffer = 256
+
+var writeBuffers sync.Pool // for package websocket
+
+// webSocket is the framing that any proxy passes.
+type webSocket struct{ *websocket.Conn }
+
+func (w webSocket) write(messages []byte, _ int) error {
+	return w.WriteMessage(websocket.BinaryMessage, messages)
+}
+
+func (w webSocket) read(take func([]byte) error) error {
+	w.SetReadLimit(maxBundle)
+	for {
+		_, r, err := w.NextReader()
+		if err != nil {
+			return err
+		}
+		b := bundles.Get().(*bundle)
+		if err = b.fill(r); err == nil {
+			err = take(b.data)
+		}
+		if bundles.Put(b); err != nil {
+			return err
+		}
+	}
+}
+
+// fill reads a whole WebSocket message, which the read limit keeps shorter than
+// the buffer.
+func (b *bundle) fill(r io.Reader) error {
+	b.data = b.data[:0]
+	for len(b.data) < cap(b.data) {
+		n, err := r.Read(b.data[len(b.data):cap(b.data)])
+		b.data = b.data[:len(b.data)+n]
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return errMalformed
+}
