@@ -145,7 +145,7 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 func (s *Session) markReceipted(p *path, e *sentPacket) {
 	if e.missing && e.fate == presumedLost && !p.stale(e) {
 		// It was overtaken, not lost. Wait longer for the next.
-		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
+		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.maxReorder())
 	}
 	p.health.Receipted(int(e.size), e.At, s.now)
 	if p.kind == Ordered {

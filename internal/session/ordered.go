@@ -32,8 +32,9 @@ type pipe struct {
 	stall     time.Duration
 	stalledAt Time
 	// back is how long receipts wait on the way back. That is no queue of ours.
-	back    time.Duration
-	movedAt Time // of the last receipt
+	back     time.Duration
+	movedAt  Time // of the last receipt
+	reorders bool // the peer reads it out of order
 
 	// The path carries bulk until bulkTo is receipted, and is clogged until
 	// cloggedTo is: what it holds has been given to others.
@@ -42,13 +43,24 @@ type pipe struct {
 
 // pipes is what a session's Ordered paths share.
 type pipes struct {
-	reservedTo Time
-	lossyTo    Time
-	strainedTo Time  // a while after one was clogged
-	thin       *path // or nil
-	calm       int   // packets receipted since the last stall
-	alone      bool  // only one is usable
-	rescuer    rescuer
+	reservedTo    Time
+	lossyTo       Time
+	thin          *path     // or nil
+	calm          int       // packets receipted since the last stall
+	overtaken     rate.Mean // of the packets on paths that reorder
+	datagramBytes float64
+	datagramAt    Time
+	alone         bool // only one is usable
+	rescuer       rescuer
+}
+
+// maxReorder is the longest that an overtaken packet is waited for. An Ordered
+// path that is read out of order brings it all the same, after a few tries.
+func (p *path) maxReorder() time.Duration {
+	if p.kind == Ordered {
+		return 6 * p.delay.Least()
+	}
+	return p.delay.Smoothed
 }
 
 // lossy reports whether Ordered paths stall. A new session assumes so.
@@ -109,18 +121,18 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 		span += min(p.pipe.back, maxPipeAge/5)
 	}
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
-	if s.pipes.calm++; e.At < p.downAt {
+	if s.pipes.calm++; e.At < p.downAt || e.missing {
 		s.noteStall() // one so long that the path was benched, and measured nothing
 	}
 	p.pipe.movedAt = s.now
+	if p.pipe.reorders = p.pipe.reorders || e.missing; p.pipe.reorders {
+		s.pipes.overtaken.Count(e.missing, calmPackets)
+	}
 }
 
-// receiptPipe returns the path for receipts: the thin one, or else the one that
-// heard last, which under bulk is the one that carries it.
+// receiptPipe returns the path for receipts: the one that heard last, which under
+// bulk is the one that carries it.
 func (s *Session) receiptPipe(usable []*path) *path {
-	if slices.Contains(usable, s.pipes.thin) {
-		return s.pipes.thin
-	}
 	return slices.MaxFunc(usable, func(a, b *path) int { return cmp.Compare(a.heardAt, b.heardAt) })
 }
 

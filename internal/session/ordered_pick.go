@@ -2,28 +2,34 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/repair"
 )
 
-// An Ordered path loses nothing, but each segment that its TCP loses holds up
-// all that follows. Under bulk there is always such a hole. So while short
-// flights are about, bulk keeps to one path, and each flight is coded across
-// the others so that the first of them to deliver is enough.
+// Bulk on an Ordered path waits in its carrier's queue, and unless the peer reads
+// out of order, behind every lost segment too. So while anything interactive is
+// about, each kind of traffic keeps to paths of its own:
+//
+//	oldest path    bulk
+//	the others     short flights and datagrams, with redundancy
+//	newest of 3+   datagrams alone, while they flow
 
 const (
-	// Each packet of a short flight keeps paths free of bulk for a while longer.
+	// Each interactive packet keeps the paths apart for a while longer.
 	reserveEach, reserveMost = 200 * time.Millisecond, 15 * time.Second
-	// lastPipeBulk is all the bulk that a path takes while its siblings are clogged.
+	// lastPipeBulk is all the bulk that a path takes while its siblings are stalled.
 	lastPipeBulk = 24 * MaxPacket
 	// A path whose oldest packet is this late may have timed out.
 	latePipe = 600 * time.Millisecond
-	// Larger blocks of datagrams are bulk, and get no copies.
-	maxCopiedDatagrams = 6
-	// With more short flights waiting, copies would only lengthen the line.
+	// With more short flights waiting, redundancy would only lengthen the line.
 	maxCopiedBacklog = 16
+	// Datagrams get up to so many copies, as long as those take no more than so many
+	// bytes a second. That suits a voice. A video's copies would fill the link, and
+	// cause the very stalls that they are meant to hide.
+	maxCopies, copyRate = 3, 40e3
 )
 
 // passBlockedTurn returns the stream to serve in place of next. Bulk whose paths
@@ -71,7 +77,7 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 		return cmp.Or(cmp.Compare(b.symbolsOn(x), b.symbolsOn(y)), cmp.Compare(s.held(x), s.held(y)))
 	})
 	p.pipe.window.Sent(p.inflight)
-	return p, l <= shortLane && len(express) > 1 && s.copying()
+	return p, l <= shortLane && (len(express) > 1 || p.pipe.reorders) && s.copying()
 }
 
 // symbolsOn counts the symbols of b, which may be nil, that were sent on p.
@@ -87,32 +93,22 @@ func (b *block) symbolsOn(p *path) (n int) {
 	return n
 }
 
-// copying reports whether short flights go on several paths at once.
+// copying reports whether interactive traffic gets redundancy.
 func (s *Session) copying() bool {
 	return !s.thrifty && (s.lossy() || s.now-s.heardAt > unsureAfter)
 }
 
 // bulkPipe returns the path for the next packet of bulk. Both ends take the
 // oldest that has not proved slow, so that its receipts come back on it too.
-// Transfers that are not long yet take the next, if a third is left free.
 func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	// Short flights overdraw the windows, and must not shut out the turns of others.
 	urgent := next.class() == 0 || s.turns.first() > 0
 	var list [maxPaths]*path
-	open := list[:0]
-	for _, p := range usable {
-		if !p.clogged() && p != s.pipes.thin {
-			open = append(open, p)
-		}
-	}
+	open := slices.DeleteFunc(append(list[:0], usable...), (*path).clogged)
 	switch {
 	case s.now >= s.pipes.reservedTo:
 	case len(open) > 1:
-		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) })
-		if next.class() < bulkClass && len(open) > 2 && s.fits(open[1], urgent) {
-			return open[1]
-		}
-		open = open[:1]
+		open = append(open[:0], slices.MinFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) }))
 	case len(open) == 1 && len(usable) > 1 && open[0].inflight > lastPipeBulk:
 		return nil
 	}
@@ -131,29 +127,32 @@ func (p *path) bulkRank() uint64 {
 	return uint64(p.id)
 }
 
-// expressPipes fills list with the paths that an urgent packet may take: those
+// expressPipes fills list with the paths that an interactive packet may take: those
 // without bulk, and the promptest with bulk if none of them is on time. One on
 // trial may freeze, so it is only ever one of several.
 func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
-	open := func(p *path) bool { return !p.clogged() && s.fits(p, true) && s.thinRoom(p, l) > 0 }
+	open := func(p *path) bool { return !p.clogged() && s.fits(p, true) }
 	var spare *path
-	onTime := false
 	for _, p := range usable {
 		switch {
 		case !open(p):
 		case !p.carriesBulk():
-			list, onTime = append(list, p), onTime || s.held(p) < p.pipe.least+latePipe
+			list = append(list, p)
 		case spare == nil || s.held(p) < s.held(spare):
 			spare = p
 		}
 	}
+	if n := len(list); n > 1 && len(usable) > 2 && l != datagramLane && !list[n-1].pipe.reorders && s.now-s.datagrams.lastAt < callLinger {
+		list = list[:n-1] // each packet on it would risk a hole
+	}
+	onTime := slices.ContainsFunc(list, func(p *path) bool { return s.held(p) < p.pipe.least+latePipe })
 	if spare != nil && (len(list) == 0 || !onTime && s.copying()) {
 		list = append(list, spare)
 	}
 	if len(list) == 0 && !s.thrifty {
-		// Paths can all look clogged because their receipts are late.
+		// Paths can all look stalled because their receipts are late.
 		for _, p := range usable {
-			if p.inflight < thriftyWindow || p == s.pipes.thin && p.inflight < thinWindow {
+			if p.inflight < thriftyWindow {
 				list = append(list, p)
 			}
 		}
@@ -169,14 +168,38 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 	return list
 }
 
-// pipeRepairs returns how many repairs give each express path a whole block's worth.
+// pipeRepairs returns how many repairs a block gets. Paths that are read out of
+// order lose packets one by one, for all that a waiting reader can tell. Any other
+// is late with a whole block at once, so each needs a whole block's worth.
 func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
-	if b.lane == datagramLane && b.sources > maxCopiedDatagrams || s.turns.classes[0].Len() > maxCopiedBacklog {
+	var list [maxPaths]*path
+	express := s.expressPipes(usable, list[:0], b.lane)
+	if slices.ContainsFunc(express, func(p *path) bool { return p.pipe.reorders && p.health.Proven() }) {
+		n = repair.Count(b.sources, s.pipes.overtaken.Value, 1, orderedRisk)
+	} else {
+		for _, p := range express {
+			n += max(b.sources-b.symbolsOn(p), 0)
+		}
+	}
+	if b.lane == datagramLane {
+		n = min(n, b.sources*int(min(copyRate/s.pipes.datagramRate(s.now, b), maxCopies)))
+	}
+	if s.turns.classes[0].Len() > maxCopiedBacklog {
 		return 0
 	}
-	var list [maxPaths]*path
-	for _, p := range s.expressPipes(usable, list[:0], b.lane) {
-		n += min(b.sources-b.symbolsOn(p), s.thinRoom(p, b.lane))
-	}
 	return min(n, repair.MaxRepairs)
+}
+
+// orderedRisk is higher than the lanes' own, since the carrier resends too.
+const orderedRisk = 0.02
+
+// datagramRate counts a block of datagrams, and returns their recent bytes a second.
+func (l *pipes) datagramRate(now Time, b *block) float64 {
+	const memory = 250 * time.Millisecond
+	l.datagramBytes *= math.Exp(-float64(now-l.datagramAt) / float64(memory))
+	for _, c := range b.cargo {
+		l.datagramBytes += float64(c.end-c.start) + overhead
+	}
+	l.datagramAt = now
+	return l.datagramBytes / memory.Seconds()
 }
