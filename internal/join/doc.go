@@ -18,7 +18,8 @@
 // So no exit, whatever it has served or been asked, can join a session elsewhere.
 //
 // A Hello changes nothing at the exit, but for putting off an expiry that is
-// less than a second away. The exit acts on an [Accepted] Hello when
+// less than a second away, and sealing a copy that it asks to take over.
+// The exit acts on an [Accepted] Hello when
 // the join's first Data packet arrives, so a replay is harmless and the
 // client may drop any Welcome that it no longer wants.
 //
@@ -61,13 +62,17 @@
 // killed peer at once and a paused one after [Silence]. A repeated Hello gets
 // the cached answer, so each new question needs a new Hello.
 //
+// A standby that loses the primary sends the client a [Notice] unasked, and
+// answers Ask as it would Takeover. The client may use that offer or drop it.
+//
 // To take over, the client detaches from its epoch for good and sends
 // [Takeover] with that epoch and the newest generation it echoed: first to the
 // standby, then to the other exits by falling [Score]. An exit with a copy no
 // older than that answers Accepted, with a new Ticket and what it knows of each
 // stream. If More is set, the client drops that join and asks again with
-// FinalsFrom one past the last stream listed. It then resets its streams, adds
-// one to its epoch, and goes on as after Start. An exit with no such copy says
+// FinalsFrom one past the last stream listed. It then resets its streams, but for
+// those that a [Pledge] lets it send again, adds one to its epoch, and goes on
+// as after Start. An exit with no such copy says
 // NotHere. When every exit has said so or stayed silent, the session is lost,
 // and the client starts another under a new id. It asks again, though, if none
 // has answered and relays still reach one.

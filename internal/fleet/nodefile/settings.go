@@ -54,7 +54,7 @@ const DefaultMovesPerDay = 48
 // Defaults returns the settings of a node whose file names none.
 func Defaults(role fleet.Role) Settings {
 	if role == fleet.RoleExit {
-		return Settings{Metrics: "auto", DrainTime: time.Minute, Memory: 2 << 30, StandbyWait: 10 * time.Millisecond}
+		return Settings{Metrics: "auto", DrainTime: time.Minute, Memory: 2 << 30, StandbyWait: 15 * time.Millisecond}
 	}
 	return Settings{Metrics: "auto", DrainTime: 10 * time.Second, MaxCarriers: 20000}
 }
