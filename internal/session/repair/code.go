@@ -54,36 +54,6 @@ func free(symbols []*symbol) {
 	}
 }
 
-// Encoder makes one block's repair symbols. The zero value is an empty block.
-type Encoder struct {
-	sources []*symbol
-	size    int // of the longest source; shorter ones count as padded with zeros
-}
-
-// Add appends a source to the block.
-func (e *Encoder) Add(source []byte) {
-	e.sources = append(e.sources, newSymbol(len(e.sources), source))
-	e.size = max(e.size, len(source))
-}
-
-// Repair computes the repair symbol of that index into out, and returns it.
-func (e *Encoder) Repair(index int, out []byte) []byte {
-	out = out[:e.size]
-	clear(out)
-	for _, s := range e.sources {
-		field.GalMulSliceXor(coefficient(index, s.index), s.bytes(), out)
-	}
-	return out
-}
-
-// Release frees the sources, and returns how many there were.
-func (e *Encoder) Release() int {
-	n := len(e.sources)
-	free(e.sources)
-	e.sources = nil
-	return n
-}
-
 // solve turns each repair into one of the missing sources. There are as many
 // repairs as missing sources, all of one size, and no source is longer.
 func solve(sources, repairs []*symbol, missing []int) {

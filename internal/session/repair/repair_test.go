@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"larchway.example/larchway/internal/session/budget"
@@ -29,7 +30,7 @@ func TestAnyKSymbolsRebuildABlock(t *testing.T) {
 			missing[string(source)] = true
 		}
 		for _, i := range random.Perm(MaxRepairs)[:k] {
-			symbols = append(symbols, wire.Symbol{Block: id, Index: uint64(i), Count: uint64(k), Bytes: encoder.Repair(i, make([]byte, MaxSymbol))})
+			symbols = append(symbols, wire.Symbol{Block: id, Index: uint64(i), Count: uint64(k), Bytes: bytes.Clone(encoder.Repair(i, make([]byte, MaxSymbol)))})
 		}
 		random.Shuffle(len(symbols), func(i, j int) { symbols[i], symbols[j] = symbols[j], symbols[i] })
 
@@ -79,5 +80,25 @@ func TestCountMeetsItsRiskWithNoneToSpare(t *testing.T) {
 	}
 	if r := Count(10, 0, 1, risk); r != 0 {
 		t.Errorf("a clean link pays %d repairs", r)
+	}
+}
+
+func BenchmarkRepair(b *testing.B) {
+	for _, k := range []int{9, 32, 64} {
+		b.Run(strconv.Itoa(k), func(b *testing.B) {
+			repairs, symbol := Count(k, 0.3, 1, 0.05), bytes.Repeat([]byte{7}, 1171)
+			out := make([]byte, MaxSymbol)
+			for b.Loop() {
+				var e Encoder
+				for range k {
+					e.Add(symbol)
+				}
+				for i := range repairs {
+					e.Repair(i, out)
+				}
+				e.Release()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*repairs), "ns/repair")
+		})
 	}
 }
