@@ -1,11 +1,11 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/receipt"
-	"larchway.example/larchway/internal/session/repair"
 )
 
 const (
@@ -17,27 +17,50 @@ const (
 	// At a crawl that spaces them by more than maxReceiptDelay, up to this. The
 	// peer's timeout allows for it, since a packet takes longer still to send.
 	crawlReceiptGap = 80 * time.Millisecond
-	repeatGap       = 8 * time.Millisecond
+	repeatGap       = 12 * time.Millisecond
 	// roomForReceipts is the least that is worth filling with them.
 	roomForReceipts = 64
 )
 
 // answers is when receipts are due. One packet carries those of all paths.
 type answers struct {
-	due      Time
-	waiting  int  // packets that asked since the last receipt
-	matters  bool // one of them had cargo, so a lost receipt costs a resend
+	due     Time
+	waiting int  // packets that asked since the last receipt
+	matters bool // one of them had cargo, so a lost receipt costs a resend
+	// flight counts the packets that asked since the last pause, up to askedAt.
+	flight   int
+	askedAt  Time
 	repeats  int
+	expected int // repeats, at the latest loss; the peer is taken to make as many
 	sentAt   Time
 	repeatAt Time
 	// repairedTo is how long receipts are preceded by the decoder's report.
 	repairedTo Time
 }
 
+// perRound returns how many receipts a round trip should have. A sender needs
+// more while it may be looking for the link's rate.
+func (a *answers) perRound() time.Duration {
+	const youngFlight = 100
+	if a.flight < youngFlight {
+		return 12
+	}
+	return 5
+}
+
+// answeredHere reports whether a packet from that end needs an answer on its own
+// path, beside a receipt on any. Only the client must know that a path works both ways.
+func answeredHere(from Role, p *path, ping bool) bool {
+	return ping || from == Client || p.kind == Ordered
+}
+
 // asked notes that a packet on p needs an answer.
-func (s *Session) asked(p *path, hadCargo bool) {
+func (s *Session) asked(p *path, hadCargo, ping bool) {
 	a := &s.answer
-	a.waiting++
+	if a.waiting++; s.now > a.askedAt+s.rtt() {
+		a.flight = 0
+	}
+	a.askedAt, a.flight = s.now, a.flight+1
 	a.matters = a.matters || hadCargo
 	p.news = receipt.Repeats / 2
 	// On a slow uplink, receipts must leave room for something else.
@@ -49,19 +72,22 @@ func (s *Session) asked(p *path, hadCargo bool) {
 	if p.kind == Ordered {
 		owed = pipeQuiet
 	}
-	p.owedAt = min(p.owedAt, s.now+owed)
+	if answeredHere(Client+Exit-s.config.Role, p, ping) {
+		p.owedAt = min(p.owedAt, s.now+owed)
+	}
 
 	delay := maxReceiptDelay
 	switch {
 	case a.waiting >= receiptEvery:
 		delay = 0
 	case a.waiting >= 4 || s.rtt() < maxReceiptDelay:
-		delay = min(max(s.rtt()/16, spacing), maxReceiptDelay)
+		delay = min(max(s.rtt()/a.perRound(), spacing), maxReceiptDelay)
 	}
 	if hadCargo && p.kind == Unordered && spacing > maxReceiptDelay {
 		delay = max(delay, a.sentAt+spacing-s.now)
 	}
 	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))
+	a.repeatAt = Never
 }
 
 // answerPath returns the path that needs a packet now, with or without cargo.
@@ -93,9 +119,18 @@ func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 		return owed, false
 	}
 	if len(usable) > 0 && s.due(min(due, repeatAt, s.signals.lazyAt)) {
-		return usable[s.random.IntN(len(usable))], false
+		return s.receiptPath(usable), false
 	}
 	return nil, false
+}
+
+// receiptPath returns the path for an answer that may take any. The one that
+// heard last is surest to work, but a repeat should not share the first's fate.
+func (s *Session) receiptPath(usable []*path) *path {
+	if s.answer.waiting == 0 {
+		return usable[s.random.IntN(len(usable))]
+	}
+	return slices.MaxFunc(usable, func(a, b *path) int { return cmp.Compare(a.heardAt, b.heardAt) })
 }
 
 // due reports whether t has come, and otherwise sees to it that the session
@@ -141,13 +176,13 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	}
 	if a.matters && via.kind == Unordered && !s.tooSlowForCopies() {
 		// Receipts are lost too, and after a flight's last there is no next.
-		a.repeats = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
+		a.repeats = a.expected
 	} else if a.repeats > 0 {
 		a.repeats--
 	}
 	a.due, a.waiting, a.matters, a.repeatAt, a.sentAt = Never, 0, false, Never, s.now
 	if a.repeats > 0 {
-		a.repeatAt = s.now + repeatGap + s.jitter(repeatGap/2)
+		a.repeatAt = s.now + repeatGap + s.jitter(repeatGap/3)
 	}
 }
 

@@ -98,7 +98,11 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	if d.asks {
 		p.inflight += size
 		p.askedAt = s.now
-		p.health.Asked(s.now, s.route.questions().ToBench)
+		if enough := s.route.questions().ToBench; answeredHere(s.config.Role, p, d.pings) {
+			p.health.Asked(s.now, enough)
+		} else {
+			p.health.AskedReceipt(s.now, enough)
+		}
 	}
 	p.sent.Push(e)
 	p.next++
@@ -151,6 +155,7 @@ func (s *Session) markReceipted(p *path, e *sentPacket) {
 	if p.kind == Ordered {
 		s.pipeDelivered(p, e)
 	} else {
+		s.route.throughAt = max(s.route.throughAt, e.At)
 		s.control.Arrived(s.now, e.Stamp, int(e.size))
 	}
 	s.delivered(e.first)
@@ -192,7 +197,7 @@ func (s *Session) presumeAllLost(p *path) {
 }
 
 // lossAt returns when the oldest packet in flight will be presumed lost.
-func (p *path) lossAt() Time {
+func (s *Session) lossAt(p *path) Time {
 	if p.judged == p.sent.Len() {
 		return Never
 	}
@@ -204,7 +209,15 @@ func (p *path) lossAt() Time {
 		// A later packet has been receipted.
 		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
 	}
-	return e.At + p.timeout()
+	overdue := e.At + p.timeout()
+	if p.kind == Ordered {
+		return overdue
+	}
+	if s.route.throughAt >= overdue-maxReceiptDelay-s.rtt() {
+		// A much later one has, on another path, and receipts speak of all paths at once.
+		return overdue - maxReceiptDelay
+	}
+	return overdue + time.Duration(s.answer.expected)*repeatGap // it may be the receipt that is lost
 }
 
 // settle presumes lost what is overdue, and then drops from the ledger the
@@ -215,7 +228,7 @@ func (s *Session) settle(p *path) {
 		if e.fate != inFlight {
 			continue
 		}
-		if e.asks && s.now < p.lossAt() {
+		if e.asks && s.now < s.lossAt(p) {
 			break
 		}
 		if e.asks && p.kind == Ordered {

@@ -5,6 +5,8 @@ import (
 
 	"larchway.example/larchway/internal/session/health"
 	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/receipt"
+	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -106,7 +108,7 @@ func (s *Session) telling(p *path, e *sentPacket) bool {
 
 func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time.Duration) {
 	queue := p.delay.Queue
-	p.delay.Add(s.now, rtt, e.At, f.Arrival)
+	p.delay.Add(s.now, rtt, e.Stamp, f.Arrival)
 	p.reorder -= p.reorder / 1024
 
 	least := p.delay.Least()
@@ -128,11 +130,13 @@ func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time
 				}
 			}
 			s.reviewShare(p)
+			s.route.run.queue += (max(p.delay.Queue-p.delay.Noise, 0) - s.route.run.queue) / 16
 		}
 	} else {
 		s.measurePipe(p, rtt, p.delay.Queue-queue)
 	}
 	if e.Sequence%16 == 0 || s.route.measured.ToBench == 0 {
+		s.answer.expected = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
 		s.route.measured = health.QuestionsAt(s.control.Loss.Share(), s.route.missed.Value)
 	}
 }

@@ -104,7 +104,7 @@ func (st *Stream) lane() lane {
 	next, again := st.out.Next()
 	stuck := again && next.Start == st.out.Reached() && st.s.now-st.movedAt > st.s.rtt()*3/2
 	switch {
-	case stuck || st.place.flight+float64(backlog) <= classLimits[0]:
+	case stuck || st.short():
 		return shortLane
 	case !st.s.blocks.on:
 		return noLane
@@ -237,19 +237,27 @@ func (s *Session) releaseSources(b *block) {
 	s.blocks.repairing = slices.DeleteFunc(s.blocks.repairing, func(o *block) bool { return o == b })
 }
 
-// repairDue returns a block whose next repair should leave now, or nil.
-func (s *Session) repairDue() *block {
+// repairDue returns the most urgent block whose next repair should leave now, or nil.
+func (s *Session) repairDue() (due *block) {
 	for _, b := range s.blocks.repairing {
-		if s.due(b.repairAt) {
-			return b
+		if s.due(b.repairAt) && (due == nil || due.lane == flightLane && b.lane != flightLane) {
+			due = b
 		}
 	}
-	return nil
+	return due
+}
+
+// repairNext reports whether a repair goes next. Signals and short flights
+// pass those of long flights.
+func (s *Session) repairNext(next *Stream, signals bool) bool {
+	b := s.repairDue()
+	return b != nil && (b.lane != flightLane || (next == nil || s.turns.classes[0].Len() == 0) && !signals)
 }
 
 func (s *Session) addRepair(d *draft) {
 	b := s.repairDue()
-	var out [maxSymbol]byte
+	out := symbolDrafts.Get().(*[maxSymbol]byte)
+	defer symbolDrafts.Put(out)
 	f := wire.Symbol{Block: b.id, Index: uint64(b.repairsSent), Count: uint64(b.sources)}
 	f.Bytes = b.encoder.Repair(b.repairsSent, out[:])
 	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true

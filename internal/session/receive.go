@@ -52,7 +52,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 		p.arrived.Add(now, number)
 	}
 	if (a.asks || a.cargo) && !p.closed && p.arrived.Next() > 0 {
-		s.asked(p, a.cargo)
+		s.asked(p, a.cargo, a.asks)
 		p.probed = p.probed || a.asks && s.config.Role == Exit
 	}
 	s.heardIdle = now-s.activeAt >= idleAfter-expiryMargin

@@ -8,14 +8,6 @@ import (
 	"larchway.example/larchway/internal/session/rate"
 )
 
-// Bulk stays on one path for a run. Every run wakes a thread at the exit, the
-// relay and the client, which costs as much as dozens of packets.
-const (
-	// A run is all that leaves in one instant, up to longestRun of sending and maxRun.
-	longestRun = 3 * time.Millisecond
-	maxRun     = 232 * MaxPacket
-)
-
 const (
 	// Below crawl, in bytes a second, filler would take many seconds to prove a
 	// path that may be the way round a throttle. So it takes data on trial.
@@ -32,10 +24,10 @@ type router struct {
 	measured   health.Questions
 	missed     rate.Mean // of the peer's packets
 
-	pass    float64 // virtual time of the stride scheduler
-	current *path   // keeps bulk for run more bytes, so that packets leave in batches
-	run     int
-	runAt   Time // when it last took some
+	pass float64 // virtual time of the stride scheduler
+	run  run
+	// throughAt is when the latest packet was sent that is known to have arrived on an Unordered path.
+	throughAt Time
 
 	forgetAt  Time // the controller is not restarted again before
 	trialDebt int  // bytes of filler owed to paths on trial
@@ -54,7 +46,11 @@ func (r *router) questions() health.Questions {
 // share is a path's part of the traffic. It falls while the path does worse
 // than its siblings, which no session-wide controller can see.
 type share struct {
-	weight    float64 // from minWeight to 1
+	weight float64 // from minWeight to 1
+	// bias keeps a download from being split evenly, which would tie its flows
+	// together for an observer. It is drawn anew at biasTo.
+	bias      float64
+	biasTo    Time
 	pass      float64
 	reviewAt  Time
 	queue     time.Duration // the least of the last round
@@ -191,34 +187,28 @@ func (s *Session) usable(list []*path) []*path {
 	return list
 }
 
-// pick returns the path for the next packet, or nil if none may take it now.
+// pick returns the Unordered path for the next packet, or nil if none may take it now.
 // Urgent packets take turns among the quickest paths, so that one path's death
-// costs a block only a few symbols. Bulk is striped over them all.
+// costs a block only a few symbols. Runs of bulk take turns among them all.
 func (s *Session) pick(paths []*path, urgent bool) *path {
 	if len(paths) == 0 {
 		return nil
 	}
-	r := &s.route
-	if r.run > 0 && !urgent && r.runAt == s.now && slices.Contains(paths, r.current) && s.fits(r.current, false) {
-		return r.current
+	if !s.fits(paths[0], urgent) {
+		return nil // they share one window
 	}
 	quickest := Never
 	for _, p := range paths {
-		if s.fits(p, urgent) {
-			quickest = min(quickest, p.expected())
-		}
+		quickest = min(quickest, p.expected())
 	}
 	var best *path
 	for _, p := range paths {
-		if !s.fits(p, urgent) || urgent && p.expected() > quickest+max(quickest/8, 10*time.Millisecond) {
+		if urgent && p.expected() > quickest+max(quickest/8, 10*time.Millisecond) {
 			continue
 		}
 		if best == nil || p.share.pass < best.share.pass {
 			best = p
 		}
-	}
-	if best != nil && !urgent {
-		r.current, r.run = best, min(s.control.Bytes(longestRun), maxRun)
 	}
 	return best
 }
@@ -252,12 +242,14 @@ func (s *Session) fits(p *path, urgent bool) bool {
 }
 
 // charge counts a packet of payload against p's turn and the account's limit.
-func (s *Session) charge(p *path, size int) {
+func (s *Session) charge(p *path, size int) { s.chargeBiased(p, size, 1) }
+
+// chargeBiased is charge for traffic of which p should get bias times its share.
+func (s *Session) chargeBiased(p *path, size int, bias float64) {
 	r := &s.route
 	// A path that sat out does not get to catch up.
-	r.pass = max(p.share.pass, r.pass-float64(4*max(r.run, MaxPacket)))
-	p.share.pass = r.pass + float64(size)/p.share.weight
-	r.run -= size
+	r.pass = max(p.share.pass, r.pass-float64(4*max(s.control.Bytes(r.run.ahead), r.run.left, MaxPacket)))
+	p.share.pass = r.pass + float64(size)/(p.share.weight*bias)
 	if s.config.RateLimit > 0 {
 		s.output.Spend(s.now, size, float64(s.config.RateLimit))
 	}

@@ -45,13 +45,18 @@ type place struct {
 }
 
 func (st *Stream) class() int {
+	q := &st.s.turns
 	for class, limit := range classLimits {
-		if st.place.flight < limit {
+		// A flight that is known to be long need not hold up the short ones first.
+		if st.place.flight < limit && (class > 0 || q.ordered || q.crawling || st.short()) {
 			return class
 		}
 	}
 	return bulkClass
 }
+
+// short reports whether the flight, as far as it is written, ends within the first class.
+func (st *Stream) short() bool { return st.place.flight+float64(st.out.Backlog()) <= classLimits[0] }
 
 // add queues a stream that may have something to send.
 func (q *schedule) add(st *Stream) {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/wire"
@@ -21,6 +22,7 @@ type draft struct {
 	bytes  []byte
 	limit  int
 	asks   bool
+	pings  bool
 	filler bool
 	block  *block
 	first  cargo
@@ -43,7 +45,7 @@ func (d *draft) pad(n int) { d.bytes = append(d.bytes, make([]byte, min(n, d.roo
 
 func (d *draft) ping() {
 	d.bytes = wire.Append(d.bytes, wire.TypePing)
-	d.asks = true
+	d.asks, d.pings = true, true
 }
 
 // PollPacket writes the next packet to send to buf, which holds at least
@@ -68,24 +70,6 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 		p.owedAt = Never
 	}
 	return Packet{Path: p.id, Number: s.record(p, &d), Len: len(d.bytes)}, true
-}
-
-// continueRun adds bulk to the run that the last packet began, at the same
-// instant and on the same path. A fast session thus weighs its choices once a
-// batch, not once a packet.
-func (s *Session) continueRun(d *draft) *path {
-	r := &s.route
-	if r.run <= 0 || r.runAt != s.now || s.standing(r.current) == standingNone {
-		return nil
-	}
-	next := s.turns.peek()
-	if next == nil || next.lane() != noLane || !s.paced(r.current) {
-		return nil
-	}
-	s.turns.served(next, next.addData(d))
-	s.addFrames(d, workStream, noLane)
-	s.charge(r.current, len(d.bytes))
-	return r.current
 }
 
 // draftAnswer makes a packet of receipts, probes and lazy signals. These are
@@ -177,17 +161,21 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		l = next.lane()
 	}
 	protect := l != noLane && s.blocks.on
-	p := s.onTrial()
+	var p *path
+	ahead, bulk := s.urgentAhead(), false
 	switch {
 	case kind == workFiller:
+		p, ahead = s.onTrial(), 0
 	case kind == workCall:
 		p = s.callPath(usable)
 	case usable[0].kind == Ordered:
 		p, protect = s.pickPipe(usable, kind, l, next)
+	case s.urgent(kind, l):
+		p = s.pick(usable, true)
 	default:
-		p = s.pick(usable, kind == workRepair || l <= shortLane || protect)
+		p, bulk = s.pickBulk(usable), true
 	}
-	if p == nil || !s.paced(p) {
+	if p == nil || !bulk && !s.pacedAhead(p, ahead) {
 		return nil
 	}
 
@@ -208,11 +196,26 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0 || p == s.pipes.thin) && d.room() >= roomForReceipts {
 		s.addReceipts(d, p)
 	}
-	s.charge(p, len(d.bytes))
-	if l == noLane && kind == workStream && p == s.route.current && p.kind == Unordered {
-		s.route.runAt = s.now
+	if bulk {
+		s.chargeRun(d)
+		return p
 	}
+	if kind == workCall || kind == workStream && next.class() == 0 && len(s.streams) > 1 {
+		s.route.run.urgentAt = s.now
+	}
+	s.charge(p, len(d.bytes))
 	return p
+}
+
+// urgent reports whether somebody is waiting for the next packet, or for one behind it.
+func (s *Session) urgent(kind work, l lane) bool {
+	switch kind {
+	case workDatagram:
+		return s.datagrams.sparse.Len() > 0 || s.turns.classes[0].Len() > 0
+	case workRepair:
+		return s.repairDue().lane != flightLane
+	}
+	return l == shortLane || s.turns.classes[0].Len() > 0
 }
 
 func (s *Session) addFiller(d *draft) {
@@ -230,7 +233,7 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 		return workCall
 	case datagrams && (next == nil || s.datagramsFirst()):
 		return workDatagram
-	case s.repairDue() != nil:
+	case s.repairNext(next, signals):
 		return workRepair
 	case signals:
 		return workSignal
@@ -265,14 +268,17 @@ func (s *Session) allowed(p *path) bool {
 }
 
 // paced reports whether the pacers do too.
-func (s *Session) paced(p *path) bool {
+func (s *Session) paced(p *path) bool { return s.pacedAhead(p, 0) }
+
+// pacedAhead is paced for a packet that may go so far ahead of the controller's pacer.
+func (s *Session) pacedAhead(p *path, ahead time.Duration) bool {
 	if !s.allowed(p) {
 		return false
 	}
 	if p.kind == Ordered {
 		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
 	}
-	ok, wake := s.control.Ready(s.now)
+	ok, wake := s.control.Ready(s.now, ahead)
 	return ok || s.due(wake)
 }
 

@@ -171,7 +171,7 @@ func New(now Time, c Config) *Session {
 
 func (s *Session) startEpoch() {
 	s.epoch = epoch{
-		answer:      answers{due: Never, repeatAt: Never},
+		answer:      answers{expected: 2, due: Never, repeatAt: Never},
 		streams:     map[StreamID]*Stream{},
 		streamLimit: newStreamLimit(s.nextStream),
 		signals:     signals{lazyAt: Never},
@@ -225,7 +225,7 @@ func (s *Session) NextTimeout() Time {
 	}
 	for _, p := range s.paths {
 		if !p.closed {
-			t = min(t, p.lossAt(), p.health.Deadline(s.timing(p)))
+			t = min(t, s.lossAt(p), p.health.Deadline(s.timing(p)))
 		}
 	}
 	return t

@@ -30,6 +30,9 @@ const (
 	// Answers do not wait for the pacer, and at a crawl can outrun it for good.
 	maxDebt = 500 * time.Millisecond
 
+	// maxLead is more than a sender goes ahead of the pacer by choice, once it knows the link.
+	maxLead = 20 * time.Millisecond
+
 	// minRound keeps decisions from following scheduler noise on short paths.
 	minRound = 5 * time.Millisecond
 
@@ -53,12 +56,25 @@ type Stamp struct {
 	Sequence uint32
 	paced    bool // the pacer was what held the sender back
 	small    bool
+	lead     uint16 // in leadUnits
 }
+
+const leadUnit = 16 * time.Microsecond
+
+// Lead returns how far ahead of the pacer the packet left. It may have queued for
+// that long behind its own sender's burst, on a link that keeps up with the rate.
+func (s Stamp) Lead() time.Duration { return time.Duration(s.lead) * leadUnit }
 
 // point is the packet that met the least queue in a short interval.
 type point struct {
 	Stamp
 	queue time.Duration
+	// Bytes that were known by then to have arrived, and to be missing.
+	arrived, missed uint64
+}
+
+func (c *Controller) point(s Stamp, queue time.Duration) point {
+	return point{s, queue, c.overrun.arrived, c.overrun.missed}
 }
 
 // growth is a rate and how fast it is rising.
@@ -102,11 +118,12 @@ type Controller struct {
 	overrun overrun
 	step    step
 	brake   brake
+	burst   burstLimit
 }
 
 // NewController returns a controller for a path with about that round trip.
 func NewController(rtt time.Duration) Controller {
-	c := Controller{growth: growth{starting: true, gain: 1}, cutAt: math.MinInt64 / 2}
+	c := Controller{growth: growth{starting: true, gain: 1}, cutAt: math.MinInt64 / 2, burst: burstLimit{length: firstBurst}}
 	c.Start(rtt)
 	return c
 }
@@ -152,19 +169,30 @@ func (c *Controller) Tolerance() time.Duration {
 	return max(min(max(scaled, 3*time.Millisecond), maxTolerance)+2*c.noise, transmit(1.5*packet, c.rate))
 }
 
-// Ready reports whether the pacer lets a packet leave now, and if not, when to
+// Time returns how long n bytes take to send.
+func (c *Controller) Time(n int) time.Duration { return transmit(float64(n), c.rate) }
+
+// Within reports whether a packet that left now would be at most so far ahead of its time.
+func (c *Controller) Within(now, ahead time.Duration) bool {
+	return c.pacer.Ready(now) || !c.Braking() && c.pacer.Ready(now+ahead)
+}
+
+// Ready reports whether the pacer lets such a packet leave, and if not, when to
 // ask again. Call it only with a packet to send.
-func (c *Controller) Ready(now time.Duration) (ok bool, wake time.Duration) {
-	if now < c.sleepTo {
-		return false, c.sleepTo
+func (c *Controller) Ready(now, ahead time.Duration) (ok bool, wake time.Duration) {
+	if c.Braking() {
+		ahead = 0
 	}
-	if c.pacer.Ready(now) {
+	if now+ahead < c.sleepTo {
+		return false, c.sleepTo - ahead
+	}
+	if c.pacer.Ready(now + ahead) {
 		return true, now
 	}
 	// Waking early, as every arrival would have it, breaks up the batch.
-	c.sleepTo = c.pacer.Wake(now)
-	c.pacedTo = c.sleepTo + slack
-	return false, c.sleepTo
+	c.sleepTo = c.pacer.Wake(now + ahead)
+	c.pacedTo = c.sleepTo - ahead + slack
+	return false, c.sleepTo - ahead
 }
 
 // Sent accounts for a packet of size bytes on the wire, which may ask for a receipt.
@@ -176,6 +204,7 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool) Stamp {
 	if asks {
 		c.brake.asked(now, c.total)
 	}
+	lead := uint16(min(c.pacer.Debt(now), maxLead) / leadUnit)
 	if c.Braking() {
 		c.pacer.Spend(now, size, min(rate, brakeRate))
 	} else {
@@ -184,13 +213,16 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool) Stamp {
 	c.pacer.Forgive(now, maxDebt)
 	c.total += uint64(size)
 	c.sequence++
-	return Stamp{At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: now <= c.pacedTo && !c.Braking(), small: size < packet/2}
+	return Stamp{
+		At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: (now <= c.pacedTo || lead > 0) && !c.Braking(), small: size < packet/2, lead: lead,
+	}
 }
 
 // Delayed takes the delay that a packet met, as measured by its path's meter.
 // least is the least round trip of the paths in use. It reports whether the
 // route has changed, so that every meter needs a new base.
 func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Duration) (rerouted bool) {
+	s.At += d.Excused
 	c.round = max(least, minRound)
 	c.rtt = max(d.Smoothed, minRound)
 	// Our own batches account for the first millisecond.
@@ -202,7 +234,7 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 		c.since = s.At
 	}
 	if c.samples == 0 || d.Queue <= c.best.queue {
-		c.best = point{s, d.Queue}
+		c.best = c.point(s, d.Queue)
 	}
 	if c.samples++; c.samples >= 4 && s.At-c.since >= c.round/10 {
 		c.samples = 0
@@ -261,12 +293,15 @@ func (c *Controller) judge(now time.Duration) {
 	}
 	capacity := c.passed(tolerance / 4)
 	least := 0.5
+	paused := paused(c.points[1], p)
 	switch {
+	case p.paced && paused && c.points[1].queue <= tolerance:
+		return // the next point will tell
 	case !p.paced && float64(c.total-p.total) < 8*packet:
 		return // too little is in flight for the queue to be ours
 	case !p.paced && p.queue < c.points[len(c.points)/2].queue+tolerance/2:
 		return // a queue that a light load is not raising would not fall for a cut
-	case !p.paced:
+	case !p.paced || paused:
 		least = 0.8
 	case c.starting:
 		least = 0.1
@@ -327,7 +362,7 @@ func (c *Controller) fall(now time.Duration, newest point, capacity float64) {
 func (c *Controller) passed(busy time.Duration) float64 {
 	newest, oldest := c.points[0], c.points[1]
 	for _, p := range c.points[2:] {
-		if p.queue < busy || p.At < c.drainTo || newest.At-p.At > c.round {
+		if p.queue < busy || p.At < c.drainTo || newest.At-p.At > c.round || paused(p, oldest) {
 			break
 		}
 		oldest = p
@@ -336,7 +371,25 @@ func (c *Controller) passed(busy time.Duration) float64 {
 	if took <= 0 || newest.total <= oldest.total {
 		return c.rate
 	}
-	return float64(newest.total-oldest.total) / took.Seconds()
+	return float64(newest.total-oldest.total) / took.Seconds() * c.admitted(oldest, newest)
+}
+
+// admitted returns the share of the bytes between two points that the queue had
+// room for. Only loss that chance cannot explain counts against it.
+func (c *Controller) admitted(from, to point) float64 {
+	missed, usual := float64(to.missed-from.missed), c.policer.usual()
+	sent := missed + float64(to.arrived-from.arrived)
+	if sent < 4*packet {
+		return 1
+	}
+	chance := 2 * math.Sqrt(max(usual, 0.02)*(1-usual)*max(c.policer.burst, 1)*packet/sent)
+	return min((1-missed/sent+chance)/(1-usual), 1)
+}
+
+// paused reports whether the sender let the link run dry between two points.
+// Across such a pause the link only seems to have passed little.
+func paused(from, to point) bool {
+	return to.At-from.At > 2*transmit(float64(to.total-min(to.total, from.total)), float64(to.rate))+from.queue
 }
 
 func (c *Controller) settle(rate float64) {

@@ -9,6 +9,8 @@ const (
 	// A dip runs at this share of the rate that seems to pass: deep while the
 	// background is in doubt, shallow once dips agree on it.
 	deepDip, shallowDip = 0.6, 0.85
+	// dipEvidence is by how many standard errors a dip must lose less, for a limit to be believed.
+	dipEvidence = 2.2
 	// A limit that took long to find is believed for longer.
 	longCeiling = 15 * time.Second
 )
@@ -51,7 +53,7 @@ func (c *Controller) endDip(now time.Duration) {
 	// No limit passes more for being offered less, so then it was a brief outage.
 	outage := p.agreed && c.rate >= slowRate && low.delivered() > 1.2*p.high.delivered()
 	switch {
-	case !p.deeper && (outage || p.above(p.high.loss, p.background) < 1.5 && low.loss.Value < maxBackground):
+	case !p.deeper && (outage || p.above(p.high.loss, p.background) < dipEvidence && low.loss.Value < maxBackground):
 		c.growth = p.before
 	case !p.agreed && low.loss.Value > 0.05 && passing < 1.2*c.rate && c.rate > minRate:
 		// The dip delivered as much as before, so it was over the limit too.

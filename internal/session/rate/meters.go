@@ -33,7 +33,8 @@ func (f *Floor) Value() time.Duration { return min(f.current, f.previous) }
 type Delay struct {
 	Smoothed time.Duration // round trip
 	Variance time.Duration // its mean deviation
-	Queue    time.Duration // the latest one-way delay, above the least
+	Queue    time.Duration // the latest one-way delay, above the least and less Excused
+	Excused  time.Duration // the part of it that the sender's own burst explains
 	Noise    time.Duration // the mean step between one-way samples
 
 	least  Floor         // round trip
@@ -53,14 +54,12 @@ func (d *Delay) Least() time.Duration {
 	return d.least.Value()
 }
 
-// Add takes one packet's round trip, when it left, and when it arrived in
+// Add takes one packet's round trip, how it left, and when it arrived in
 // microseconds on the peer's clock.
-func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
-	raw := arrival - uint32(sent.Microseconds())
+func (d *Delay) Add(now, rtt time.Duration, sent Stamp, arrival uint32) {
+	raw, before := arrival-uint32(sent.At.Microseconds()), d.oneWay-d.Excused
 	if d.least.set {
-		step := time.Duration(int32(raw-d.raw)) * time.Microsecond
-		d.oneWay += step
-		d.Noise += (min(step.Abs(), 2*d.Noise+time.Millisecond) - d.Noise) / 16
+		d.oneWay += time.Duration(int32(raw-d.raw)) * time.Microsecond
 		d.Variance += ((rtt - d.Smoothed).Abs() - d.Variance) / 8
 		d.Smoothed += (rtt - d.Smoothed) / 8
 	} else {
@@ -69,10 +68,12 @@ func (d *Delay) Add(now, rtt, sent time.Duration, arrival uint32) {
 	d.raw = raw
 	d.least.Add(now, rtt, max(leastWindow, 12*d.Least()))
 	d.base.Add(now, d.oneWay, baseWindow)
-	d.Queue = d.oneWay - d.base.Value()
+	d.Excused = min(sent.Lead(), d.oneWay-d.base.Value())
+	d.Queue = d.oneWay - d.Excused - d.base.Value()
+	d.Noise += (min((d.oneWay-d.Excused-before).Abs(), 2*d.Noise+time.Millisecond) - d.Noise) / 16
 }
 
-// QueueOf returns what Add would make of Queue, and changes nothing.
+// QueueOf returns the whole of a packet's delay above the least, and changes nothing.
 func (d *Delay) QueueOf(sent time.Duration, arrival uint32) time.Duration {
 	if !d.base.set {
 		return 0

@@ -34,7 +34,7 @@ type overrun struct {
 	// Packets sent before cutAt were lost by our own doing.
 	cutAt time.Duration
 
-	queued  mark // the first of a stretch of packets that all met a queue
+	queued  point // the first of a stretch of packets that all met a queue
 	samples int
 	fullTo  time.Duration // until then, a long and level queue is taken to be full
 
@@ -53,12 +53,6 @@ type yield struct {
 	count         int    // packets that arrived
 	latest        uint64 // the total at the latest of those
 	longest       int    // bytes sent between two of them
-}
-
-// mark is a packet that arrived, and how much had arrived and gone missing by then.
-type mark struct {
-	point
-	arrived, missed uint64
 }
 
 // Missed takes each packet that a later one on its path has overtaken.
@@ -118,13 +112,13 @@ func (c *Controller) flooding(sent uint64) bool {
 // come out of that queue than went in. Unlike Delayed it may be told of packets
 // that sat through an outage: those arrive faster than they left.
 func (c *Controller) Queued(now time.Duration, s Stamp, queue time.Duration) {
-	o, p := &c.overrun, point{s, queue}
+	o, p := &c.overrun, c.point(s, queue)
 	if queue < LongQueue && (queue < 3*c.Tolerance() || p.At < o.cutAt) {
 		o.samples = 0
 		return
 	}
 	if o.samples++; o.samples == 1 {
-		o.queued = mark{p, o.arrived, o.missed}
+		o.queued = p
 	}
 	sending := p.At - o.queued.At
 	arriving := sending + p.queue - o.queued.queue

@@ -115,10 +115,15 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 	p.losses.Count(lost, 1000)
 	p.streaks.Count(streak == 1, 1000)
 	p.measureBurst(c.Loss.Burst())
+	c.judgeBurst(now, s, lost)
 	if streak == 1 {
 		p.streakFrom = s.At
 	}
 	switch {
+	case s.At < c.drainTo && p.phase == dipping && s.At > p.high.first.At && streak < outageStreak/2:
+		// The sample was picked for its bad luck. What was then on its way was not.
+		p.high.add(s, lost)
+		return
 	case s.At < c.drainTo, s.At < p.outageTo:
 		return
 	case s.small && s.paced && c.rate < referenceRate/4:
