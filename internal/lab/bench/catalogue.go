@@ -19,9 +19,9 @@ var (
 	download = load.Mix{Downloads: 1}
 	video    = load.Mix{VideoCalls: 1}
 
-	mainFigures     = []figure{fetchP50, fetchP99, fetchFailed, pageP50, pageP95, pageFailed, callUp, callDown, downRate, downStall, wire, dials, broken}
+	mainFigures     = []figure{fetchP50, fetchP99, fetchP999, fetchFailed, pageP50, pageP95, pageFailed, callUp, callDown, downRate, downStall, wire, dials, broken}
 	downloadFigures = []figure{downRate, downCeiling, downStall, wire, dials, broken}
-	fetchFigures    = []figure{fetchP50, fetchP99, fetchFailed, dials, broken}
+	fetchFigures    = []figure{fetchP50, fetchP99, fetchP999, fetchFailed, dials, broken}
 	callFigures     = []figure{callUp, callDown, wire, dials}
 	policerFigures  = []figure{excess, downRate, broken}
 	shareFigures    = []figure{share, downRate, rivalRate, broken}

@@ -20,19 +20,20 @@ type figure struct {
 	measure func(*Trial) float64
 	kind    load.Kind
 	pick    func(load.Waits) float64
-	tail    bool // it is a 99th percentile
+	enough  int // samples; a percentile of fewer is marked
 }
 
-func waitFigures(kind load.Kind) (p50, p95, p99, failed figure) {
+func waitFigures(kind load.Kind) (p50, p95, p99, p999, failed figure) {
 	of := func(suffix string, pick func(load.Waits) float64) figure {
 		return figure{name: string(kind) + suffix, kind: kind, pick: pick}
 	}
 	p50 = of(" p50, ms", func(w load.Waits) float64 { return w.P50.Milliseconds() })
 	p95 = of(" p95, ms", func(w load.Waits) float64 { return w.P95.Milliseconds() })
 	p99 = of(" p99, ms", func(w load.Waits) float64 { return w.P99.Milliseconds() })
+	p999 = of(" p99.9, ms", func(w load.Waits) float64 { return w.P999.Milliseconds() })
 	failed = of(" failures, %", func(w load.Waits) float64 { return 100 * ratio(w.Failed, w.Count) })
-	p99.tail, failed.decimals = true, 1
-	return p50, p95, p99, failed
+	p99.enough, p999.enough, failed.decimals = load.EnoughForP99, 10*load.EnoughForP99, 1
+	return p50, p95, p99, p999, failed
 }
 
 func measured(name string, decimals int, measure func(*Trial) float64) figure {
@@ -53,9 +54,9 @@ func (t *Trial) ofCeiling(bytes int64, d middlebox.Dir) float64 {
 func (t *Trial) payload() int64 { return t.Load.UpBytes + t.Load.DownBytes }
 
 var (
-	fetchP50, _, fetchP99, fetchFailed = waitFigures(load.Fetch)
-	pageP50, pageP95, _, pageFailed    = waitFigures(load.Page)
-	bigPageP50, _, bigPageP99, _       = waitFigures(load.BigPage)
+	fetchP50, _, fetchP99, fetchP999, fetchFailed = waitFigures(load.Fetch)
+	pageP50, pageP95, _, _, pageFailed            = waitFigures(load.Page)
+	bigPageP50, _, bigPageP99, _, _               = waitFigures(load.BigPage)
 
 	callUp   = measured("call on time up, %", 1, func(t *Trial) float64 { up, _ := t.Load.Call.OnTime(); return up })
 	callDown = measured("call on time down, %", 1, func(t *Trial) float64 { _, down := t.Load.Call.OnTime(); return down })
@@ -120,7 +121,7 @@ func (f figure) over(trials []*Trial) (value, spread string) {
 	value = f.format((each[(n-1)/2] + each[n/2]) / 2)
 	if f.pick != nil {
 		pooled := load.Summarize(samples(trials, f.kind))
-		if value = f.format(f.pick(pooled)); f.tail && pooled.Count < load.EnoughForP99 {
+		if value = f.format(f.pick(pooled)); pooled.Count < f.enough {
 			value += "*"
 		}
 	}

@@ -86,7 +86,7 @@ func (r *Report) Markdown() string {
 	}
 
 	out.WriteString("Waits are over all seeds' samples, and other figures are medians; brackets give the range over seeds.\n")
-	fmt.Fprintf(&out, "A star marks a p99 from fewer than %d samples. The machine has %d cores; timers were %v late at p99.\n", load.EnoughForP99, r.Cores, r.Lag)
+	fmt.Fprintf(&out, "A star marks a p99 from fewer than %d samples, or a p99.9 from fewer than ten times that. The machine has %d cores; timers were %v late at p99.\n", load.EnoughForP99, r.Cores, r.Lag)
 	if r.Lag > maxLag {
 		out.WriteString("\nThe machine was too busy, and the waits are inflated. Stop other work, or lower --parallel.\n")
 	}

@@ -65,6 +65,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	d := &demo{Config: c, bed: bed, client: client, user: client.User(), story: story, began: time.Now()}
 	d.user.OneWay = c.Network.Policy.RTT / 2
+	d.user.Overtime = 3 * time.Second // for the fetches that are under way at Ctrl-C
 	if err := errors.Join(d.play(ctx), bed.Close()); err != nil {
 		return err
 	}

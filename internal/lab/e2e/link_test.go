@@ -39,6 +39,7 @@ func setOut(t *testing.T, profile string, minutes bool) outing {
 // play runs a mix in the background, and returns a function that ends it.
 func (o outing) play(mix load.Mix) (stop func()) {
 	ctx, cancel := context.WithCancel(o.Context())
+	o.user.Overtime = load.DefaultTimeout
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchway.example/larchway/internal/lab/history"
@@ -230,7 +231,7 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 		samples = append(samples, Sample{Wait: Wait(98-i) * Wait(time.Millisecond)})
 	}
 	got := Summarize(append(samples, Sample{Wait: Failed}, Sample{Wait: Failed}))
-	want := Waits{Count: 100, Failed: 2, P50: Wait(50 * time.Millisecond), P95: Wait(95 * time.Millisecond), P99: Failed, Max: Failed}
+	want := Waits{Count: 100, Failed: 2, P50: Wait(50 * time.Millisecond), P95: Wait(95 * time.Millisecond), P99: Failed, P999: Failed, Max: Failed}
 	text, _ := json.Marshal(got)
 	var back Waits
 	if err := json.Unmarshal(text, &back); err != nil || got != want || back != want || !strings.Contains(string(text), `"p99_ms":null`) {
@@ -250,4 +251,26 @@ func TestArrivalsAreSeededAndAtTheirRate(t *testing.T) {
 	if !reflect.DeepEqual(a, times(1)) || a[0].Equal(times(2)[0]) || math.Abs(float64(a[len(a)-1].Unix())-2000) > 60 {
 		t.Errorf("10,000 arrivals took %d s, or do not follow their seed", a[len(a)-1].Unix())
 	}
+}
+
+func TestAWaitThatIsCutShortHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := &User{Stats: new(Stats), Overtime: 5 * time.Second, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		for kind, do := range map[Kind]func(context.Context){
+			Fetch:   func(ctx context.Context) { _ = u.Fetch(ctx) },
+			Segment: func(ctx context.Context) { u.Video(ctx, 1000) },
+		} {
+			start := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			do(ctx)
+			do(ctx) // too late to begin
+			cancel()
+			if w := u.Stats.Result().Waits[kind]; w.Count != 1 || w.P999 != Failed || time.Since(start) != 6*time.Second {
+				t.Errorf("%s: %+v after %v", kind, w, time.Since(start))
+			}
+		}
+	})
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -49,12 +50,14 @@ func (m Mix) Validate() error {
 	return nil
 }
 
+var errArrivalsOver = errors.New("the run is over")
+
 // Run plays the mix for d, and returns when what arrived in that time has
 // finished or failed. The seed fixes the arrival times and the pages' shapes.
 func (u *User) Run(ctx context.Context, m Mix, d time.Duration, seed uint64) {
 	start := time.Now()
 	u.Stats.beginRun(start)
-	window, cancel := context.WithDeadline(ctx, start.Add(d))
+	window, cancel := context.WithDeadlineCause(ctx, start.Add(d), errArrivalsOver)
 	defer cancel()
 
 	// Errors are dropped here because the Stats has them.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"text/tabwriter"
 	"time"
+
+	"larchway.example/larchway/internal/lab/dist"
 )
 
 // A Wait is how long a user waited. In JSON it is milliseconds, or null if Failed.
@@ -61,6 +63,7 @@ type Waits struct {
 	P50    Wait `json:"p50_ms"`
 	P95    Wait `json:"p95_ms"`
 	P99    Wait `json:"p99_ms"`
+	P999   Wait `json:"p99.9_ms"`
 	Max    Wait `json:"max_ms"`
 }
 
@@ -69,18 +72,14 @@ const EnoughForP99 = 1000
 
 // Summarize sums up samples, of which there may be none.
 func Summarize(samples []Sample) Waits {
-	n := len(samples)
-	if n == 0 {
-		return Waits{}
-	}
-	waits := make([]Wait, n)
+	waits, failed := make([]Wait, len(samples)), 0
 	for i, s := range samples {
-		waits[i] = s.Wait
+		if waits[i] = s.Wait; s.Wait == Failed {
+			failed++
+		}
 	}
-	slices.Sort(waits)
-	finished, _ := slices.BinarySearch(waits, Failed)
-	percentile := func(p int) Wait { return waits[(n*p+99)/100-1] }
-	return Waits{Count: n, Failed: n - finished, P50: percentile(50), P95: percentile(95), P99: percentile(99), Max: waits[n-1]}
+	at := dist.Of(waits).Percentile
+	return Waits{Count: len(waits), Failed: failed, P50: at(50), P95: at(95), P99: at(99), P999: at(99.9), Max: at(100)}
 }
 
 // Bulk sums up the downloads or the uploads.
@@ -169,14 +168,14 @@ func (r Result) Err() error {
 func (r Result) Table(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if len(r.Waits) > 0 {
-		fmt.Fprintln(w, "\tcount\tfailed\tp50\tp95\tp99\tmax")
+		fmt.Fprintln(w, "\tcount\tfailed\tp50\tp95\tp99\tp99.9\tmax")
 		note := ""
 		for _, kind := range slices.Sorted(maps.Keys(r.Waits)) {
 			k, mark := r.Waits[kind], ""
 			if k.Count < EnoughForP99 {
 				mark, note = "*", fmt.Sprintf("* from fewer than %d samples\n", EnoughForP99)
 			}
-			fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%v\t%v%s\t%v\n", kind, k.Count, k.Failed, k.P50, k.P95, k.P99, mark, k.Max)
+			fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%v\t%v%s\t%v\t%v\n", kind, k.Count, k.Failed, k.P50, k.P95, k.P99, mark, k.P999, k.Max)
 		}
 		fmt.Fprintln(w, note)
 	}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/traffic"
 )
@@ -21,7 +22,8 @@ import (
 const DefaultTimeout = 30 * time.Second
 
 // A User is one subscriber's applications. Its methods may run concurrently.
-// An activity that its context cuts short is not counted as a failure.
+// Every wait that began is counted, and one that is cut short has failed: leaving
+// it out would leave out just the slowest.
 type User struct {
 	Dial   Dialer
 	Origin string // the origin's host and port
@@ -36,6 +38,8 @@ type User struct {
 	OneWay time.Duration
 	// Timeout replaces DefaultTimeout if it is not zero.
 	Timeout time.Duration
+	// Overtime is how long a fetch, page or message may go on after its context has ended.
+	Overtime time.Duration
 	// Redial, if not zero, is the silence after which a call opens a new socket.
 	// Some tunnels tie a socket to one server for good.
 	Redial time.Duration
@@ -50,16 +54,38 @@ var errTimeout = errors.New("timed out")
 // timed runs one activity under the time-out, with extra time allowed, and
 // records how long the user waited since start.
 func (u *User) timed(ctx context.Context, kind Kind, start time.Time, extra time.Duration, do func(context.Context) (done time.Time, err error)) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	ctx, stop := u.outlast(ctx)
+	defer stop()
 	limited, cancel := context.WithDeadlineCause(ctx, start.Add(cmp.Or(u.Timeout, DefaultTimeout)+extra), errTimeout)
 	defer cancel()
 	done, err := do(limited)
-	switch {
-	case !done.IsZero():
-		u.Stats.addWait(kind, start, Wait(done.Sub(start)))
-	case ctx.Err() == nil:
+	if done.IsZero() {
 		u.Stats.addWait(kind, start, Failed)
+	} else {
+		u.Stats.addWait(kind, start, Wait(done.Sub(start)))
 	}
 	return err
+}
+
+// outlast returns a context that ends Overtime after ctx does. At the planned end of a Run it
+// gives a whole Timeout.
+func (u *User) outlast(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		overtime := u.Overtime
+		if errors.Is(context.Cause(ctx), errArrivalsOver) {
+			overtime = cmp.Or(u.Timeout, DefaultTimeout)
+		}
+		ctxtime.Sleep(longer, overtime)
+		cancel(context.Cause(ctx))
+	})
+	return longer, func() {
+		stop()
+		cancel(context.Cause(ctx))
+	}
 }
 
 // A conn is an open stream to the origin.

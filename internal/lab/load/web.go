@@ -168,8 +168,9 @@ func (u *User) Video(ctx context.Context, bitsPerSecond int64) {
 // due. There is no time-out: such a connection should outlast an outage.
 func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func() time.Time) {
 	for due := next(); ctx.Err() == nil; {
-		var unsent bool
-		err := u.secure(ctx, kind, func(c conn) error {
+		var unsent, over bool
+		longer, stop := u.outlast(ctx)
+		err := u.secure(longer, kind, func(c conn) error {
 			for ; ctxtime.SleepUntil(ctx, due); due = next() {
 				before := c.Written()
 				if err := c.turn(t, nil); err != nil {
@@ -178,9 +179,12 @@ func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func(
 				}
 				u.Stats.addWait(kind, due, Wait(time.Since(due)))
 			}
+			over = true
+			stop()
 			return context.Cause(ctx)
 		})
-		if err != nil && (!unsent || !u.Reopen) && ctxtime.SleepUntil(ctx, due) {
+		stop()
+		if err != nil && !over && (!unsent || !u.Reopen) && (ctxtime.SleepUntil(ctx, due) || time.Now().After(due)) {
 			u.Stats.addWait(kind, due, Failed)
 			due = next()
 		}

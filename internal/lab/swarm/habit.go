@@ -64,7 +64,7 @@ func (v *visit) startHabits(ctx context.Context) {
 	habit := rng.Float64()
 	// Where few sessions are spared they all fetch, or there would be no 99th percentile.
 	if gap := p.Traffic.FetchGap; gap > 0 && (habit < browsing || fewSpared) {
-		v.repeat(ctx, rng, weight/gap.Seconds(), func(u *load.User, _ uint64) { v.fetch(ctx, u) })
+		v.repeat(ctx, rng, weight/gap.Seconds(), func(u *load.User, _ uint64) { _ = u.Fetch(ctx) })
 	}
 	switch {
 	case habit < browsing:
@@ -87,16 +87,6 @@ func (v *visit) startHabits(ctx context.Context) {
 			}
 		})
 	}
-}
-
-// overtime is how long a visitor who is leaving waits for its fetches.
-const overtime = 5 * time.Second
-
-// fetch outlasts the visit if it must, and fails if it outlasts the overtime too.
-// Dropping it instead would leave out just the slowest.
-func (v *visit) fetch(ctx context.Context, u *load.User) {
-	u.Timeout = min(load.DefaultTimeout, v.stay.to+overtime-v.worker.clock.now())
-	_ = u.Fetch(context.WithoutCancel(ctx))
 }
 
 // anyUser picks a destination by Zipf's law.

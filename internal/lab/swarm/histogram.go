@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/lab/dist"
 	"larchway.example/larchway/internal/lab/load"
 )
 
@@ -52,7 +53,7 @@ func (h Histogram) Count() int {
 // Percentile goes by nearest rank and rounds up. A failure is the longest wait
 // of all. With no waits it returns zero.
 func (h Histogram) Percentile(p float64) load.Wait {
-	rank := int(math.Ceil(float64(h.Count()) * p / 100))
+	rank := dist.Rank(h.Count(), p)
 	if rank == 0 {
 		return 0
 	}

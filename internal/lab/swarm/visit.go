@@ -14,6 +14,8 @@ import (
 
 const (
 	minVisit = 10 * time.Second
+	// overtime is how long a visitor who is leaving waits for what it has asked for.
+	overtime = 5 * time.Second
 	// clientMemory is less than a client's default, so that thousands fit in a
 	// process. It still covers the clean profile's rate.
 	clientMemory = 2 << 20
@@ -101,6 +103,6 @@ func (v *visit) cutAt(s Step) time.Duration {
 func (v *visit) user(origin netip.AddrPort) *load.User {
 	return &load.User{
 		Dial: load.Through(v.client), Origin: origin.String(), Stats: &v.stats,
-		Name: v.addr.String(), History: v.worker.history, OneWay: v.worker.policy.RTT / 2, Reopen: true,
+		Name: v.addr.String(), History: v.worker.history, OneWay: v.worker.policy.RTT / 2, Reopen: true, Overtime: overtime,
 	}
 }
