@@ -567,7 +567,12 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a reset at the end of a drain":                         func(s story) { s.drain(230, "drained") },
 		"four old flows at once, and a dial in the same second": func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
 		"three dials in an outage, beside four excused flows":   func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
-		"two false alarms that cost nothing":                    func(s story) { s.falseAlarms(200, 203, 240) },
+		"a dial that moves just as it ends an outage": func(s story) {
+			s.flow("moved", 595.4, 8, history.FlowClose)
+			s["moved"].Flow.Cause = "rebind"
+			s.flow("reappears", 595.5, 8, history.FlowOpen)
+		},
+		"two false alarms that cost nothing": func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {
 			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})
 			s.replace()

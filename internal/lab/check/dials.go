@@ -107,7 +107,14 @@ func (c *client) excuses(o opening, already int) bool {
 	if c.surelyIdle(o.Time) {
 		most = 1
 	}
-	_, abandoned := overlapping(c.disconnections, o.change, o.Time)
+	// Of a change in an outage, only the dial that was just then ending it can know nothing.
+	since := o.change
+	if up, ok := c.firstEvent(o.change, o.Time, evUp); ok && up.Event.Relay == o.Flow.Dst {
+		if s, ok := overlapping(c.disconnections, o.change, o.change); ok && s.to.Equal(up.Time) {
+			since = up.Time.Add(time.Nanosecond)
+		}
+	}
+	_, abandoned := overlapping(c.disconnections, since, later(since, o.Time))
 	return !o.change.IsZero() && o.Time.Sub(o.change) <= natMemory && !abandoned && already < most
 }
 
