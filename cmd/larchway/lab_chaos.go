@@ -3,18 +3,21 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/lab/chaos"
+	"larchway.example/larchway/internal/lab/schedule"
+	"larchway.example/larchway/internal/lab/sim"
 )
 
 func init() {
 	var (
-		config   chaos.Config
-		required []string
-		onlyPlan bool
+		config                    chaos.Config
+		required                  []string
+		onlyPlan, simulate, trace bool
 	)
 	cmd := &cobra.Command{
 		Use:   "chaos",
@@ -31,12 +34,14 @@ is broken, a node crashes, or a client does not work again afterwards.
   partitions  between exits, and between relays and an exit; one way or both
   clients     kills, pauses and restarts
   clocks      steps of a client's wall clock; the machine's is never touched
-  nat         a NAT changes the address of working flows. Only on request, since
-              the censor then sees up to four at once and no client can prevent it
+  nat         a NAT changes the address of working flows
 
 It needs root on Linux, and about 20 MB a client. For clocks it builds the clients
 anew, so it needs Go and must be run within the source. Sessions expire only in a
-run of more than six minutes.`,
+run of more than six minutes.
+
+With --simulate, the same faults and load run on the simulator's virtual clock.
+That needs no root, and repeats exactly.`,
 		Example: `  sudo larchway lab chaos --clients 500 --for 15m --seed 7 --keep out
   larchway lab chaos --seed 7 --faults exits,partitions --plan`,
 		Args: cobra.NoArgs,
@@ -48,22 +53,30 @@ run of more than six minutes.`,
 	f.IntVar(&config.Clients, "clients", 50, "number of clients")
 	f.IntVar(&config.Exits, "exits", 6, "number of exits")
 	f.IntVar(&config.Relays, "relays", 16, "number of relays")
-	f.StringSliceVar(&config.Faults, "faults", chaos.Classes[:len(chaos.Classes)-1], "the `classes` of fault")
+	f.StringSliceVar(&config.Faults, "faults", schedule.Classes, "the `classes` of fault")
 	f.Float64Var(&config.Pace, "pace", 1, "multiplies the rate of every fault")
 	f.StringVar(&config.Dir, "keep", "", "keep the logs, the events and the history in this new `folder`")
 	f.StringSliceVar(&required, "require", nil, "also fail unless the run exercised these `promises` or clauses")
 	f.BoolVar(&onlyPlan, "plan", false, "print the faults, and run nothing")
+	f.BoolVar(&simulate, "simulate", false, "run in the simulator, and not with real processes")
+	f.BoolVar(&trace, "trace", false, "with --simulate, print every fault and event")
+	cmd.MarkFlagsMutuallyExclusive("simulate", "keep")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := errors.Join(parse(), config.Validate()); err != nil {
+		if err := errors.Join(parse(), config.Schedule().Validate()); err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
 		if onlyPlan {
-			for _, step := range config.Plan() {
+			for _, step := range config.Schedule().Plan() {
 				fmt.Fprintln(out, step)
 			}
 			return nil
+		}
+		if simulate {
+			return replay(out, config, trace, required)
+		} else if trace {
+			return errors.New("--trace needs --simulate")
 		}
 		config.Log = cmd.ErrOrStderr()
 		result, err := chaos.Run(cmd.Context(), config)
@@ -74,4 +87,19 @@ run of more than six minutes.`,
 		return errors.Join(err, result.Table(out), result.Err(required...))
 	}
 	lab.AddCommand(cmd)
+}
+
+func replay(out io.Writer, c chaos.Config, trace bool, required []string) error {
+	var o sim.Options
+	if trace {
+		o.Trace = out
+	}
+	result, err := sim.Replay(c.Schedule(), c.Policy.Name, o)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(result.Report.Table(out), result.Err()); err != nil {
+		return err
+	}
+	return result.Report.Err(required...)
 }

@@ -22,6 +22,7 @@ import (
 
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/testbed"
 )
 
@@ -34,27 +35,14 @@ type Config struct {
 	testbed.Config
 	Clients int
 	For     time.Duration
-	Faults  []string  // some of Classes
+	Faults  []string  // some of schedule.Classes
 	Pace    float64   // multiplies the rate of every fault
 	Log     io.Writer // hears of progress, and of each fault that hits more than one client
 }
 
-// Validate returns an error if a run cannot be made of c.
-func (c Config) Validate() error {
-	for _, class := range c.Faults {
-		if !slices.Contains(Classes, class) {
-			return fmt.Errorf("there are no faults of %q; choose from %s", class, strings.Join(Classes, ", "))
-		}
-	}
-	switch {
-	case c.Clients < 1 || c.Clients > 5000 || c.Exits < 2 || c.Relays < 1:
-		return errors.New("a run needs 1 to 5,000 clients, two exits or more, and a relay")
-	case c.For <= 0 || c.For > 24*time.Hour:
-		return errors.New("a run must last for some time, and a day at most")
-	case !(c.Pace >= 0.01 && c.Pace <= 100):
-		return errors.New("the pace must be from 0.01 to 100")
-	}
-	return nil
+// Schedule returns what decides the run's faults and load.
+func (c Config) Schedule() schedule.Config {
+	return schedule.Config{Seed: c.Seed, Clients: c.Clients, Exits: c.Exits, Relays: c.Relays, For: c.For, Faults: c.Faults, Pace: c.Pace}
 }
 
 // A Result is what a run showed.
@@ -80,7 +68,7 @@ type run struct {
 // Run plays the plan and judges the history. An error beside a result means that
 // a node crashed or a client never worked again; broken promises are in the result.
 func Run(ctx context.Context, c Config) (*Result, error) {
-	if err := c.Validate(); err != nil {
+	if err := c.Schedule().Validate(); err != nil {
 		return nil, err
 	}
 	temp, err := os.MkdirTemp("", "larchway-chaos-")
@@ -99,7 +87,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 		}
 	}
 	c.Crowded = true
-	c.ExitFlags = append([]string{"--drain-time", "15s"}, c.ExitFlags...)
+	c.ExitFlags = append([]string{"--drain-time", schedule.DrainTime.String()}, c.ExitFlags...)
 	r := &run{Config: c, targets: map[string]*target{}, lastNAT: netip.MustParseAddr("198.19.128.0")}
 	if r.bed, err = testbed.Start(ctx, c.Config); err != nil {
 		return nil, err
@@ -166,12 +154,12 @@ func (r *run) play(ctx context.Context, result *Result) error {
 	}
 	users.Go(func() { result.Lag = probe.watch(loading, r.Log) })
 	for i, c := range r.bed.Clients {
-		users.Go(func() { Play(loading, c.User(), gapOf(i), r.Seed<<20+uint64(i)) })
+		users.Go(func() { play(loading, c.User(), r.Schedule().User(i)) })
 	}
 
 	start := time.Now()
 	faults, going := errgroup.WithContext(ctx)
-	for _, s := range r.Plan() {
+	for _, s := range r.Schedule().Plan() {
 		if !ctxtime.Sleep(going, time.Until(start.Add(s.At))) {
 			break
 		}

@@ -9,6 +9,7 @@ import (
 
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/testbed"
 )
 
@@ -23,29 +24,29 @@ type target struct {
 }
 
 // do carries a step out, and returns when it is over.
-func (r *run) do(ctx context.Context, s Step) error {
+func (r *run) do(ctx context.Context, s schedule.Step) error {
 	t := r.targets[s.Node]
 	switch s.Action {
-	case actFlows:
+	case schedule.Flows:
 		return r.aim(s, t)
-	case actWeather:
+	case schedule.Weather:
 		if _, err := r.bed.Box.Fault("set " + s.Arg); err != nil {
 			return err
 		}
 		ctxtime.Sleep(ctx, s.For)
 		_, err := r.bed.Box.Fault("set " + r.Policy.Usual())
 		return err
-	case actRebind, actMove:
+	case schedule.Rebind, schedule.Move:
 		if s.For > 0 {
-			if err := r.aim(Step{Arg: "blackout", For: s.For}, t); err != nil {
+			if err := r.aim(schedule.Step{Arg: "blackout", For: s.For}, t); err != nil {
 				return err
 			}
 			ctxtime.Sleep(ctx, s.For-time.Second)
 		}
 		return r.readdress(s, t)
-	case actCut:
+	case schedule.Cut:
 		return r.cut(ctx, s, t)
-	case actClock:
+	case schedule.Clock:
 		wrong, err := time.ParseDuration(s.Arg)
 		if err != nil {
 			return err
@@ -54,7 +55,7 @@ func (r *run) do(ctx context.Context, s Step) error {
 	}
 	t.busy.Lock()
 	defer t.busy.Unlock()
-	if s.Action == actPause {
+	if s.Action == schedule.Pause {
 		err := t.Pause()
 		ctxtime.Sleep(ctx, s.For)
 		return errors.Join(err, t.Resume())
@@ -62,7 +63,7 @@ func (r *run) do(ctx context.Context, s Step) error {
 	return t.restart(ctx, s)
 }
 
-func (r *run) aim(s Step, t *target) error {
+func (r *run) aim(s schedule.Step, t *target) error {
 	text := s.Arg + " relay=" + t.Addr.String()
 	if t.Role == "client" {
 		text = s.Arg + " subscriber=" + t.subscriber.String()
@@ -74,10 +75,10 @@ func (r *run) aim(s Step, t *target) error {
 	return err
 }
 
-func (r *run) readdress(s Step, t *target) error {
+func (r *run) readdress(s schedule.Step, t *target) error {
 	r.addresses.Lock()
 	defer r.addresses.Unlock()
-	if s.Action == actMove {
+	if s.Action == schedule.Move {
 		return r.bed.Move(t.Host)
 	}
 	r.lastNAT = r.lastNAT.Next()
@@ -85,7 +86,7 @@ func (r *run) readdress(s Step, t *target) error {
 	return err
 }
 
-func (r *run) cut(ctx context.Context, s Step, t *target) (err error) {
+func (r *run) cut(ctx context.Context, s schedule.Step, t *target) (err error) {
 	r.routes.Lock()
 	defer r.routes.Unlock()
 	for _, name := range s.Peers {
@@ -101,11 +102,11 @@ func (r *run) cut(ctx context.Context, s Step, t *target) (err error) {
 	return errors.Join(err, r.bed.Heal())
 }
 
-func (t *target) restart(ctx context.Context, s Step) (err error) {
+func (t *target) restart(ctx context.Context, s schedule.Step) (err error) {
 	if err := t.Crashed(); err != nil {
 		return err
 	}
-	if s.Action == actKill {
+	if s.Action == schedule.Kill {
 		t.Kill()
 	} else if err := t.Stop(ctx); err != nil {
 		return err

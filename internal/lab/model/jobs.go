@@ -2,10 +2,10 @@ package model
 
 import (
 	"encoding/binary"
-	"math"
-	"slices"
+	"math/rand/v2"
 	"time"
 
+	"larchway.example/larchway/internal/lab/dist"
 	"larchway.example/larchway/internal/lab/traffic"
 	"larchway.example/larchway/internal/session"
 )
@@ -16,10 +16,7 @@ type Waits []time.Duration
 
 // Percentile returns the wait that the share p of them did not exceed.
 func (w Waits) Percentile(p float64) time.Duration {
-	if len(w) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(w))[int(math.Ceil(p*float64(len(w))))-1]
+	return dist.Of(w).Percentile(100 * p)
 }
 
 // start adds a wait, and returns the function that ends it.
@@ -49,44 +46,50 @@ func (c *Conn) Ask(request, reply uint64, done func()) {
 	c.App.Send(request)
 }
 
-// secure opens a stream and makes a TLS-like round trip on it.
-func (p *Pair) secure(then func(*Conn)) {
-	c := p.Open()
-	c.Ask(traffic.HelloSize, traffic.CertificateSize, func() { then(c) })
-}
+// secure makes a TLS-like round trip.
+func (c *Conn) secure(then func()) { c.Ask(traffic.HelloSize, traffic.CertificateSize, then) }
 
-// Fetch gets 10 KB on a new stream, and adds the time taken to waits.
-func (p *Pair) Fetch(waits *Waits) {
-	done := waits.start(p.w)
-	p.secure(func(c *Conn) {
-		c.Ask(traffic.RequestSize, traffic.FetchSize, func() {
-			done()
-			c.App.CloseWrite()
-		})
+// get asks for the last reply of a stream.
+func (c *Conn) get(size uint64, done func()) {
+	c.Ask(traffic.RequestSize, size, func() {
+		done()
+		c.App.CloseWrite()
 	})
 }
 
+// Fetch gets 10 KB on a new stream.
+func (c *Conn) Fetch(done func()) { c.secure(func() { c.get(traffic.FetchSize, done) }) }
+
 // Page gets a document, and then one object on each of several streams.
-func (p *Pair) Page(waits *Waits, page traffic.Page) {
-	done, sizes, streams := waits.start(p.w), page.Objects(p.w.Random), page.Connections
+func Page(open func() *Conn, page traffic.Page, random *rand.Rand, done func()) {
+	sizes, streams := page.Objects(random), page.Connections
 	object := func(c *Conn) {
 		size := 1 + uint64(sizes[0]) // Ask needs a reply
 		sizes = sizes[1:]
-		c.Ask(traffic.RequestSize, size, func() {
+		c.get(size, func() {
 			if streams--; streams == 0 {
 				done()
 			}
-			c.App.CloseWrite()
 		})
 	}
-	p.secure(func(c *Conn) {
-		c.Ask(traffic.RequestSize, uint64(page.Document), func() {
+	first := open()
+	first.secure(func() {
+		first.Ask(traffic.RequestSize, uint64(page.Document), func() {
 			for range streams - 1 {
-				p.secure(object)
+				c := open()
+				c.secure(func() { object(c) })
 			}
-			object(c)
+			object(first)
 		})
 	})
+}
+
+// Fetch makes one, and adds the time taken to waits.
+func (p *Pair) Fetch(waits *Waits) { p.Open().Fetch(waits.start(p.w)) }
+
+// Page likewise.
+func (p *Pair) Page(waits *Waits, page traffic.Page) {
+	Page(p.Open, page, p.w.Random, waits.start(p.w))
 }
 
 // Video gets two seconds of 2 Mbit/s at a time on one stream, for d.
@@ -102,7 +105,8 @@ func (p *Pair) Video(waits *Waits, d time.Duration) {
 			}
 		})
 	}
-	p.secure(segment)
+	c := p.Open()
+	c.secure(func() { segment(c) })
 }
 
 // Every calls f at random times that are gap apart on average, for d.

@@ -34,7 +34,7 @@ type World struct {
 	relays      []netip.AddrPort
 	oneWay      time.Duration
 	agenda      agenda.Agenda[func()]
-	subscribers byte
+	subscribers int
 	noise       []byte // stream contents are windows on this
 	scratch     [16 << 10]byte
 }
@@ -113,7 +113,7 @@ func (w *World) Broke(format string, args ...any) {
 // Subscriber returns a new client's address.
 func (w *World) Subscriber() netip.Addr {
 	w.subscribers++
-	return netip.AddrFrom4([4]byte{198, 18, 0, w.subscribers})
+	return netip.AddrFrom4([4]byte{198, 18, 2 * byte(w.subscribers>>8), byte(w.subscribers)}) // relays have 198.18.1
 }
 
 // send offers a UDP payload of that size to the middlebox, and calls arrive if

@@ -22,7 +22,7 @@ const (
 type authority struct {
 	signer  fleet.Signer
 	cards   []fleet.Exit
-	ranking fleet.Ranking // the same for every account
+	ranking fleet.Ranking // of all relays; see relaysOf
 	moves   int
 	retired []*fleet.Record // of exits
 	revoked bool            // every account
@@ -55,6 +55,16 @@ func (w *world) signRelays() {
 	}
 }
 
+// relaysOf gives accounts different relays, if there are more than each is told of.
+func (w *world) relaysOf(a fleet.Account) fleet.Ranking {
+	ranking := w.ranking
+	if all := ranking.Ranked; len(all) > fleet.RelaysPerAccount {
+		first := int(a.ID) % len(all)
+		ranking.Ranked = slices.Concat(all[first:], all[:first])
+	}
+	return ranking
+}
+
 func (w *world) addExits(p plan) {
 	for i := range p.exits {
 		id := uint16(i + 1)
@@ -75,7 +85,10 @@ func (w *world) addExits(p plan) {
 // addClient gives it an invite that names the first few of those exits.
 func (w *world) addClient(exits []int) *client {
 	account := fleet.Account{ID: fleet.AccountID(len(w.clients) + 1)}
-	invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Key: w.signer.AccountKey(account.ID), Relays: w.relayEntries()}
+	invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Key: w.signer.AccountKey(account.ID)}
+	for _, r := range w.relaysOf(account).Ranked[:min(len(w.relays), fleet.RelaysPerAccount)] {
+		invite.Relays = append(invite.Relays, *r.Relay)
+	}
 	for _, i := range exits[:min(len(exits), fleet.ExitsPerInvite)] {
 		invite.Exits = append(invite.Exits, w.exits[i].certificate)
 	}
@@ -124,9 +137,9 @@ func (w *world) publish() {
 // The rest implements exit.Fleet. An exit keeps no session on disk, so an empty
 // one only means that it cannot admit anyone before it has met another exit.
 
-func (r *exitRun) Ready() bool                        { return r.w.Now >= r.readyAt && !r.ignorant }
-func (r *exitRun) Revoked(fleet.AccountID) bool       { return r.w.revoked }
-func (r *exitRun) Relays(fleet.Account) fleet.Ranking { return r.w.ranking }
+func (r *exitRun) Ready() bool                          { return r.w.Now >= r.readyAt && !r.ignorant }
+func (r *exitRun) Revoked(fleet.AccountID) bool         { return r.w.revoked }
+func (r *exitRun) Relays(a fleet.Account) fleet.Ranking { return r.w.relaysOf(a) }
 
 func (r *exitRun) RetiredExits(have []byte) []byte {
 	return fleet.NewRoster([32]byte{}, r.w.retired).RetiredExits(have)

@@ -153,7 +153,12 @@ func (w *world) guard(run func()) {
 func (w *world) play(s Scenario, p plan) {
 	w.build(p)
 	s.script(w, p)
-	w.Run(p.length)
+	w.outlast(p.length)
+}
+
+// outlast runs for d, and on until every fault is over and all work has finished.
+func (w *world) outlast(d time.Duration) {
+	w.Run(d)
 	for w.Now < w.calmAt {
 		w.Run(w.calmAt - w.Now)
 	}
@@ -238,6 +243,10 @@ func (w *world) offer(p middlebox.Packet) middlebox.Verdict {
 
 func (w *world) between(lo, hi time.Duration) time.Duration {
 	return lo + time.Duration(w.Random.Int64N(int64(hi-lo)+1))
+}
+
+func (w *world) exponential(mean time.Duration) time.Duration {
+	return time.Duration(w.Random.ExpFloat64() * float64(mean))
 }
 
 func (w *world) oneIn(n int) bool { return w.Random.IntN(n) == 0 }

@@ -84,6 +84,9 @@ func (s *stream) Read(_ session.Time, p []byte) (int, error) {
 	return n, err
 }
 
+// await starts a wait for a reply.
+func (s *stream) await() { s.owed, s.fed = true, s.w.Wall() }
+
 func (s *stream) feed() {
 	now := s.w.Wall()
 	if s.owed && now.Sub(s.fed) >= history.StallFloor {

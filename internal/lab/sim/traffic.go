@@ -25,7 +25,7 @@ const trickle load.Kind = "trickle"
 func (c *client) work(h habit) {
 	w := c.w
 	if h.fetchEvery > 0 {
-		c.repeat(func() time.Duration { return time.Duration(w.Random.ExpFloat64() * float64(h.fetchEvery)) }, func() {
+		c.repeat(func() time.Duration { return w.exponential(h.fetchEvery) }, func() {
 			// In an outage a user soon stops asking for more.
 			if len(c.run.open) < 12 {
 				c.run.fetch(h.unsteady)

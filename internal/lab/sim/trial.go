@@ -164,7 +164,7 @@ func (t *trial) end(d time.Duration) {
 
 // every calls f at once and then at random, gap apart on average, until it is stopped.
 func (t *trial) every(gap time.Duration, f func()) (stop func()) {
-	return t.paced(func() time.Duration { return time.Duration(t.Random.ExpFloat64() * float64(gap)) }, f)
+	return t.paced(func() time.Duration { return t.exponential(gap) }, f)
 }
 
 func (t *trial) paced(gap func() time.Duration, f func()) (stop func()) {
@@ -187,7 +187,7 @@ func fixed(d time.Duration) func() time.Duration { return func() time.Duration {
 
 // timed counts a wait on s as infinite until the function that it returns is called.
 func (t *trial) timed(m Measure, s *stream) (done func()) {
-	s.owed, s.fed = true, t.Wall()
+	s.await()
 	if t.Now < t.began {
 		return func() { s.owed = false }
 	}
@@ -205,35 +205,27 @@ func (t *trial) timed(m Measure, s *stream) (done func()) {
 	}
 }
 
-// ask makes the exchanges in turn on a new stream. Each is a request's size and its reply's.
-func (t *trial) ask(m Measure, exchanges ...[2]uint64) {
-	s, err := t.run.connect(load.Fetch)
-	if err != nil {
+// open starts a stream, and a wait for it. One that the client refuses has failed.
+func (t *trial) open(m Measure, use func(s *stream, done func())) {
+	if s, err := t.run.connect(load.Fetch); err != nil {
 		t.add(m, math.Inf(1))
-		return
+	} else {
+		use(s, t.timed(m, s))
 	}
-	done := t.timed(m, s)
-	var next func()
-	next = func() {
-		if len(exchanges) == 0 {
-			done()
-			s.App.CloseWrite()
-			return
-		}
-		e := exchanges[0]
-		exchanges = exchanges[1:]
-		s.Ask(e[0], e[1], next)
-	}
-	next()
 }
 
 const messageSize = 100
 
-func (t *trial) fetch() {
-	t.ask(Fetch, [2]uint64{traffic.HelloSize, traffic.CertificateSize}, [2]uint64{traffic.RequestSize, traffic.FetchSize})
-}
+func (t *trial) fetch() { t.open(Fetch, (*stream).Fetch) }
 
-func (t *trial) request() { t.ask(Request, [2]uint64{messageSize, messageSize}) }
+func (t *trial) request() {
+	t.open(Request, func(s *stream, done func()) {
+		s.Ask(messageSize, messageSize, func() {
+			done()
+			s.App.CloseWrite()
+		})
+	})
+}
 
 // chat exchanges a message every gap on one connection.
 func (t *trial) chat(gap time.Duration) {

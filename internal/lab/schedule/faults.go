@@ -1,7 +1,11 @@
-package chaos
+// Package schedule draws, from one seed, the faults of a chaos run and what its
+// users do. Package chaos plays a schedule with real processes, and package sim on
+// a virtual clock, where it repeats exactly.
+package schedule
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,20 +15,50 @@ import (
 	"larchway.example/larchway/internal/lab/middlebox"
 )
 
+// Config is all that decides a schedule.
+type Config struct {
+	Seed                   uint64
+	Clients, Exits, Relays int
+	For                    time.Duration
+	Faults                 []string // some of Classes
+	Pace                   float64  // multiplies the rate of every fault
+}
+
+// DrainTime is what an exit that is stopped gives its streams.
+const DrainTime = 15 * time.Second
+
+// Validate returns an error if a run cannot be made of c.
+func (c Config) Validate() error {
+	for _, class := range c.Faults {
+		if !slices.Contains(Classes, class) {
+			return fmt.Errorf("there are no faults of %q; choose from %s", class, strings.Join(Classes, ", "))
+		}
+	}
+	switch {
+	case c.Clients < 1 || c.Clients > 5000 || c.Exits < 2 || c.Relays < 1:
+		return errors.New("a run needs 1 to 5,000 clients, two exits or more, and a relay")
+	case c.For <= 0 || c.For > 24*time.Hour:
+		return errors.New("a run must last for some time, and a day at most")
+	case !(c.Pace >= 0.01 && c.Pace <= 100):
+		return errors.New("the pace must be from 0.01 to 100")
+	}
+	return nil
+}
+
 // Classes names the families of fault, in the order in which they are drawn.
 var Classes = []string{"flows", "weather", "relays", "exits", "partitions", "clients", "clocks", "nat"}
 
 // The actions of a Step.
 const (
-	actKill    = "kill"    // Arg is the state folder that it restarts with: same, empty or old
-	actStop    = "stop"    // SIGTERM, and a restart once it has drained
-	actPause   = "pause"   // SIGSTOP, then SIGCONT
-	actFlows   = "fault"   // Arg is a middlebox fault, aimed at the node if there is one
-	actWeather = "weather" // Arg is settings of the middlebox
-	actRebind  = "rebind"  // with For, at the end of a blackout of that length
-	actMove    = "move"
-	actCut     = "cut"   // Arg is the direction in which Node loses Peers: to, from or both
-	actClock   = "clock" // Arg is how wrong the client's clock is from now on
+	Kill    = "kill"    // Arg is the state folder that it restarts with: same, empty or old
+	Stop    = "stop"    // SIGTERM, and a restart once it has drained
+	Pause   = "pause"   // SIGSTOP, then SIGCONT
+	Flows   = "fault"   // Arg is a middlebox fault, aimed at the node if there is one
+	Weather = "weather" // Arg is settings of the middlebox
+	Rebind  = "rebind"  // with For, at the end of a blackout of that length
+	Move    = "move"
+	Cut     = "cut"   // Arg is the direction in which Node loses Peers: to, from or both
+	Clock   = "clock" // Arg is how wrong the client's clock is from now on
 )
 
 // A Step is one fault. Nodes go by the testbed's names: e1, r1, u1.
@@ -107,7 +141,7 @@ func (p *planner) node(prefix string, n int) string {
 }
 
 func (p *planner) flows() (Step, string) {
-	s := Step{Action: actFlows, Node: p.node("u", p.Clients)}
+	s := Step{Action: Flows, Node: p.node("u", p.Clients)}
 	which, dir := pick(p, " flow=busiest", " flow=busiest", " proto=udp", ""), pick(p, " dir=up", " dir=down", "")
 	switch n := p.IntN(40); {
 	case n < 8:
@@ -129,11 +163,11 @@ func (p *planner) flows() (Step, string) {
 	case n < 34:
 		s.Arg = "clear"
 	case n < 36:
-		s.Action, s.For = actRebind, p.seconds(8, 120)
+		s.Action, s.For = Rebind, p.seconds(8, 120)
 	default:
-		s.Action = actMove
+		s.Action = Move
 	}
-	if strings.HasPrefix(s.Arg, "blackout") || s.Action == actRebind || s.Arg == "clear" {
+	if strings.HasPrefix(s.Arg, "blackout") || s.Action == Rebind || s.Arg == "clear" {
 		return s, s.Node // so that an outage lasts as long as was drawn
 	}
 	return s, ""
@@ -141,16 +175,16 @@ func (p *planner) flows() (Step, string) {
 
 // nat changes the address of working flows, which no client can see coming.
 func (p *planner) nat() (Step, string) {
-	return Step{Action: actRebind, Node: p.node("u", p.Clients)}, ""
+	return Step{Action: Rebind, Node: p.node("u", p.Clients)}, ""
 }
 
 func (p *planner) weather() (Step, string) {
-	return Step{Action: actWeather, For: p.seconds(5, 45), Arg: pick(p, middlebox.Weathers...)}, "weather"
+	return Step{Action: Weather, For: p.seconds(5, 45), Arg: pick(p, middlebox.Weathers...)}, "weather"
 }
 
 func (p *planner) process(prefix string, n int, longest float64) Step {
-	s := Step{Action: pick(p, actKill, actKill, actKill, actPause, actPause, actStop), Node: p.node(prefix, n), For: p.seconds(0.2, longest)}
-	if s.Action == actKill {
+	s := Step{Action: pick(p, Kill, Kill, Kill, Pause, Pause, Stop), Node: p.node(prefix, n), For: p.seconds(0.2, longest)}
+	if s.Action == Kill {
 		s.Arg = pick(p, "same", "same", "empty", "old")
 	}
 	return s
@@ -159,7 +193,7 @@ func (p *planner) process(prefix string, n int, longest float64) Step {
 func (p *planner) relay() (Step, string) {
 	s := p.process("r", p.Relays, 40)
 	if p.IntN(3) == 0 {
-		s.Action, s.Arg = actFlows, "burn"
+		s.Action, s.Arg = Flows, "burn"
 	}
 	return s, s.Node
 }
@@ -172,7 +206,7 @@ func (p *planner) exit() (Step, string) {
 func (p *planner) client() (Step, string) {
 	s := p.process("u", p.Clients, 60)
 	switch {
-	case s.Action == actPause && p.IntN(6) == 0:
+	case s.Action == Pause && p.IntN(6) == 0:
 		s.For = p.seconds(280, 350)
 	case s.Arg == "empty" || s.Arg == "old":
 		// Its count of dials goes with the folder, so the limit can hold only
@@ -183,7 +217,7 @@ func (p *planner) client() (Step, string) {
 }
 
 func (p *planner) partition() (Step, string) {
-	s := Step{Action: actCut, Node: p.node("e", p.Exits), For: p.seconds(2, 40), Arg: pick(p, "to", "from", "both")}
+	s := Step{Action: Cut, Node: p.node("e", p.Exits), For: p.seconds(2, 40), Arg: pick(p, "to", "from", "both")}
 	prefix, n := "e", p.Exits
 	if p.IntN(2) == 0 {
 		prefix, n = "r", p.Relays
@@ -198,7 +232,7 @@ func (p *planner) partition() (Step, string) {
 }
 
 func (p *planner) clock() (Step, string) {
-	s := Step{Action: actClock, Node: p.node("u", p.Clients), For: 2 * time.Second}
+	s := Step{Action: Clock, Node: p.node("u", p.Clients), For: 2 * time.Second}
 	s.Arg = pick(p, "", "-") + pick(p, "0s", "45s", "70s", "6m", "25h", "175200h")
 	return s, s.Node
 }

@@ -1,4 +1,4 @@
-package chaos
+package schedule
 
 import (
 	"fmt"
@@ -22,7 +22,7 @@ func TestASeedDecidesThePlan(t *testing.T) {
 	if !reflect.DeepEqual(plan, anHour(1, Classes...).Plan()) || reflect.DeepEqual(plan, anHour(2, Classes...).Plan()) {
 		t.Error("the plan does not follow the seed")
 	}
-	cuts := slices.DeleteFunc(plan, func(s Step) bool { return s.Action != actCut })
+	cuts := slices.DeleteFunc(plan, func(s Step) bool { return s.Action != Cut })
 	if !reflect.DeepEqual(cuts, anHour(1, "partitions").Plan()) {
 		t.Error("leaving the other faults out changed the partitions")
 	}
