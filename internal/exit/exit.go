@@ -160,7 +160,7 @@ func (x *Exit) listen() (err error) {
 	x.env.Fleet = x.fleet
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
-		Retired: x.fleet.Retired, Received: x.fromPeer, Shares: &x.shares,
+		Retired: x.fleet.Retired, Received: x.fromPeer, Busy: x.loop.Crowded, Shares: &x.shares,
 	})
 	if err != nil {
 		return err
@@ -173,6 +173,7 @@ func (x *Exit) listen() (err error) {
 	if err != nil {
 		return err
 	}
+	x.shares.Add(x.trunks)
 	x.env.Notify = x.trunks.Notify
 	for i := range x.senders {
 		x.senders[i].out = &trunkOutbox{listener: x.trunks}

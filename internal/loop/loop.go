@@ -95,7 +95,7 @@ func Start(cfg Config) (*Loop, error) {
 func (l *Loop) Sockets() *poll.Set { return l.sockets }
 
 // Close returns after the last turn. It may be called only once.
-func (l *Loop) Close() {
+func (l *Loop) Close() error {
 	l.mu.Lock()
 	l.closed = true
 	l.parked.Broadcast()
@@ -105,6 +105,7 @@ func (l *Loop) Close() {
 		l.workers.Wait()
 		l.sockets.Close()
 	}
+	return nil
 }
 
 // Wake has t run soon, in the given class or a more pressing one. If it is

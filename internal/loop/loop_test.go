@@ -46,7 +46,7 @@ func hosted() (*Loop, *manualClock) {
 func start(t *testing.T, cfg Config) *Loop {
 	cfg.Clock, cfg.Tick = SystemClock(), tick
 	l := testkit.Must(Start(cfg))
-	t.Cleanup(l.Close)
+	t.Cleanup(func() { l.Close() })
 	return l
 }
 

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -21,9 +23,13 @@ const (
 	pageBurst      = 50
 )
 
+// tick is how long a busy relay lets packets gather before it reads them.
+const tick = time.Millisecond
+
 // A forwarder joins the relay's carriers to its trunks. It has no queue and no
 // goroutine: whichever goroutine read a batch sends it on.
 type forwarder struct {
+	loop     *loop.Loop
 	trunks   *trunk.Dialer
 	evidence *evidence
 	// server is nil until the carriers' listener, which needs the forwarder
@@ -114,6 +120,7 @@ func (f *forwarder) Received(batch []carrier.Envelope) {
 	}
 	f.noteExits(batch)
 	f.up.count(batch)
+	f.saw(batch)
 	f.evidence.count(batch, (*advice.Tally).Received)
 
 	out := replyPool.Get().(*replies)
@@ -141,6 +148,16 @@ func (f *forwarder) Received(batch []carrier.Envelope) {
 		(*server).Send(out.batch)
 	}
 	out.release()
+}
+
+// saw tells the loop whom it serves. Packets of tls carriers come on goroutines of
+// their own, but their replies do not.
+func (f *forwarder) saw(batch []carrier.Envelope) {
+	for i := range batch {
+		if i == 0 || batch[i].Carrier != batch[i-1].Carrier {
+			f.loop.Saw(uint32(batch[i].Carrier))
+		}
+	}
 }
 
 func (f *forwarder) noteExits(batch []carrier.Envelope) {
@@ -176,6 +193,7 @@ func (f *forwarder) allowPage(id carrier.ID) bool {
 func (f *forwarder) send(batch []carrier.Envelope) {
 	if server := f.server.Load(); server != nil {
 		f.down.count(batch)
+		f.saw(batch)
 		f.evidence.count(batch, (*advice.Tally).Sent)
 		(*server).Send(batch)
 	}

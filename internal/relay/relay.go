@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/statefile"
@@ -90,7 +92,12 @@ func (r *Relay) start(stateDir string) (err error) {
 	f.carriers = map[carrier.ID]*tenant{}
 	f.exits.Store(new([]fleet.Exit))
 	f.evidence = r.newEvidence()
+	if f.loop, err = loop.Start(loop.Config{Clock: loop.SystemClock(), Workers: runtime.GOMAXPROCS(0), Tick: tick}); err != nil {
+		return err
+	}
+	r.parts = append(r.parts, f.loop)
 	f.trunks, err = trunk.NewDialer(trunk.DialConfig{
+		Loop:     f.loop,
 		Identity: r.node.Identity,
 		Source:   r.node.BindAddr().Addr(),
 		Received: f.send,
@@ -139,6 +146,7 @@ func (r *Relay) start(stateDir string) (err error) {
 func (r *Relay) publicConfig(stateDir string) endpoint.Config {
 	n, entry := r.node, r.node.Record.Relay
 	return endpoint.Config{
+		Loop:        r.forwarder.loop,
 		Addr:        n.BindAddr(),
 		Public:      n.Addr(),
 		Secret:      entry.Secret,

@@ -52,7 +52,11 @@ func (l *Listener) admit() {
 	defer ticker.Stop()
 	for {
 		select {
-		case h := <-l.hellos:
+		case <-l.hellos.Ready():
+			h, ok := l.hellos.Pop()
+			if !ok {
+				continue
+			}
 			if welcome := l.welcome(h); welcome != nil {
 				_ = h.conn.WriteTo(welcome, h.from) // the relay will ask again
 			} else {
@@ -68,7 +72,7 @@ func (l *Listener) admit() {
 
 // welcome returns the answer to h, or nil to refuse it. Only this goroutine
 // changes l.channels, so it reads them without the lock.
-func (l *Listener) welcome(h hello) []byte {
+func (l *Listener) welcome(h *hello) []byte {
 	for _, c := range l.channels {
 		if c.addr == h.from && bytes.Equal(c.hello, h.data) {
 			return c.welcome

@@ -11,6 +11,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -59,7 +60,7 @@ type Listener struct {
 	cfg     ListenConfig
 	handler Handler
 	conns   []*udpio.Conn
-	hellos  chan hello
+	hellos  share.Queue[netip.Prefix, *hello] // by source
 	counts  counters
 
 	done      chan struct{}
@@ -94,7 +95,7 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 		cfg:      cfg,
 		handler:  handler,
 		conns:    conns,
-		hellos:   make(chan hello, helloQueue),
+		hellos:   share.NewQueue[netip.Prefix, *hello]("trunk_hellos", helloQueue),
 		done:     make(chan struct{}),
 		channels: map[uint32]*accepted{},
 	}
@@ -109,6 +110,9 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 
 // Addr returns the address that the listener is bound to.
 func (l *Listener) Addr() netip.AddrPort { return l.conns[0].LocalAddr() }
+
+// Report describes the queue of handshakes, which strangers share with relays.
+func (l *Listener) Report() share.Report { return l.hellos.Report() }
 
 // Stats returns the counts so far.
 func (l *Listener) Stats() Stats { return l.counts.stats(len(*l.current.Load()), l.conns) }
@@ -186,9 +190,7 @@ func (r *listenReader) read(batch []udpio.Packet) {
 	for _, p := range batch {
 		switch typ, index := parsePrefix(p.Data); typ {
 		case typeHello:
-			select {
-			case r.hellos <- hello{r.conn, p.From, bytes.Clone(p.Data)}:
-			default:
+			if _, evicted := r.hellos.Add(share.Source(p.From.Addr()), &hello{r.conn, p.From, bytes.Clone(p.Data)}); evicted {
 				r.counts.refused.Add(1)
 			}
 		case typeSealed:

@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/carrier/quic"
 	"larchway.example/larchway/internal/carrier/tls"
 	"larchway.example/larchway/internal/cover"
+	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	MaxCarriers int
 	// With Site.BehindProxy, only tls carriers are served.
 	Site cover.Config
+	// Loop, if set, reads the UDP sockets.
+	Loop *loop.Loop
 }
 
 // A Server is a web site on one address that also accepts carriers.
@@ -87,6 +90,11 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		return nil, err
 	}
 	tcp, udp, err := bind(config.Addr, config.udpHost(), !config.Site.BehindProxy)
+	if err == nil {
+		if err = udpio.Join(config.Loop, udp...); err != nil {
+			tcp.Close()
+		}
+	}
 	if err != nil {
 		site.Close()
 		return nil, err
@@ -100,6 +108,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	var transport *quicgo.Transport
 	if udp != nil {
 		s.quic = quic.Serve(udp, door, config.Padding, h)
+		config.Site.Shares.Add(s.quic.Shares()...)
 		transport = s.quic.Transport()
 	}
 	door.OnEvict(s.Disconnect)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -24,11 +26,18 @@ const (
 type lobby struct {
 	mu     sync.Mutex
 	guests map[netip.AddrPort]guest
-	// recent is a ring of the latest packets that were left to the stack. A
-	// client's first messages travel with its request, so they are here by the
-	// time that the request has been read.
-	recent [recentPackets]udpio.Packet
-	oldest int
+	// recent has the latest packets that were left to the stack, and early has the
+	// same by sender, oldest first. A client's first messages travel with its
+	// request, so they are here by the time that the request has been read.
+	recent *share.Table[netip.Prefix, *udpio.Packet]
+	early  map[netip.AddrPort][]*udpio.Packet
+}
+
+func newLobby() *lobby {
+	return &lobby{
+		guests: map[netip.AddrPort]guest{}, early: map[netip.AddrPort][]*udpio.Packet{},
+		recent: share.NewTable[netip.Prefix, *udpio.Packet]("quic_early_packets", recentPackets),
+	}
 }
 
 type guest struct {
@@ -42,11 +51,11 @@ func (l *lobby) enter(addr netip.AddrPort, p *peer, now time.Time) []udpio.Packe
 	defer l.mu.Unlock()
 	l.guests[addr] = guest{p, now}
 	var early []udpio.Packet
-	for i := range l.recent {
-		if packet := l.recent[(l.oldest+i)%len(l.recent)]; packet.From == addr {
-			early = append(early, udpio.Packet{From: addr, Data: bytes.Clone(packet.Data)})
-		}
+	for _, packet := range l.early[addr] {
+		l.recent.Remove(packet)
+		early = append(early, *packet)
 	}
+	delete(l.early, addr)
 	return early
 }
 
@@ -63,9 +72,13 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 		delete(l.guests, packet.From)
 	}
 	if isShortHeader(packet.Data) && len(packet.Data) <= carrier.MaxDatagram {
-		slot := &l.recent[l.oldest]
-		slot.From, slot.Data = packet.From, append(slot.Data[:0], packet.Data...)
-		l.oldest = (l.oldest + 1) % len(l.recent)
+		kept := &udpio.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}
+		l.early[kept.From] = append(l.early[kept.From], kept)
+		if old, evicted := l.recent.Add(share.Source(kept.From.Addr()), kept); evicted {
+			if l.early[old.From] = slices.Delete(l.early[old.From], 0, 1); len(l.early[old.From]) == 0 {
+				delete(l.early, old.From)
+			}
+		}
 	}
 	return nil
 }

@@ -4,10 +4,10 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/share"
 )
 
 // A packet from a new address is authentic, but its source may be forged, to aim
@@ -16,22 +16,39 @@ import (
 // the client at once that a censor has just seen a new flow.
 
 const (
-	// rationSize packets between sweeps are about 20 Mbit/s.
+	// rationSize packets between sweeps are about 20 Mbit/s, of which one source gets half.
 	rationSize = 4000
 	// The gap between tokens doubles after each tokenRun of them, to about a second.
 	tokenRun, mostDoublings = 16, 6
 )
 
 // A ration counts the packets for unproven addresses. A relay has only one,
-// since a forger can open any number of carriers.
-type ration struct{ spent atomic.Int64 }
+// since a forger can open any number of carriers. It is shared out by the
+// address at which each carrier began, which its handshake proved.
+type ration struct{ *share.Quota[netip.Prefix] }
 
-// allows reports whether m can go to p's present address.
-func (r *ration) allows(p *peer, m carrier.Message) bool {
-	return p.move.Load() == nil || m.Type == carrier.Moved || r.spent.Add(1) <= rationSize
+func newRation() ration {
+	return ration{share.NewQuota[netip.Prefix]("quic_moved_packets", rationSize)}
 }
 
-func (r *ration) renew() { r.spent.Store(0) }
+// allows reports whether m can go to p's present address.
+func (r ration) allows(p *peer, m carrier.Message) bool {
+	if p.move.Load() == nil || m.Type == carrier.Moved {
+		return true
+	}
+	ok := r.Take(p.origin, 1)
+	if ok {
+		p.rationed.Add(1)
+	}
+	return ok
+}
+
+// renew forgets what p has had.
+func (r ration) renew(p *peer) {
+	if n := p.rationed.Swap(0); n > 0 {
+		r.Release(p.origin, n)
+	}
+}
 
 // A move is a change of address that the client has yet to confirm.
 type move struct {

@@ -8,12 +8,16 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/seal"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
 )
 
 // A peer is the relay's end of one carrier. It has no goroutine and no timer.
 type peer struct {
-	id carrier.ID
+	id     carrier.ID
+	origin netip.Prefix
+	// rationed counts the packets that it has had of the ration.
+	rationed atomic.Int64
 	// addr is the source of the newest authentic packet.
 	addr atomic.Pointer[netip.AddrPort]
 	// move is nil unless addr is unproven.
@@ -37,6 +41,7 @@ type peer struct {
 func newPeer(id carrier.ID, key seal.Secret, padding carrier.Padding, addr netip.AddrPort, now time.Time) *peer {
 	p := &peer{
 		id:      id,
+		origin:  share.Source(addr.Addr()),
 		in:      newUnpacker(key, towardsRelay),
 		out:     newPacker(key, towardsClient, padding),
 		expires: now.Add(lobbyTime), // until it is first heard
@@ -65,7 +70,7 @@ func (p *peer) open(packet udpio.Packet, reply func(*peer, carrier.Message)) (ca
 	return m, true
 }
 
-func (p *peer) add(batch *udpio.Batch, m carrier.Message, r *ration) {
+func (p *peer) add(batch *udpio.Batch, m carrier.Message, r ration) {
 	to := *p.addr.Load() // first, since a move is stored before its address
 	if !r.allows(p, m) {
 		return

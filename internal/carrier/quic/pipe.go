@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -17,7 +18,7 @@ import (
 type pipe struct {
 	local  netip.AddrPort
 	write  func(packet []byte, to netip.AddrPort)
-	queue  chan udpio.Packet
+	queue  share.Queue[netip.Prefix, *udpio.Packet] // by source
 	closed chan struct{}
 	once   sync.Once
 }
@@ -25,23 +26,25 @@ type pipe struct {
 var _ net.PacketConn = (*pipe)(nil)
 
 func newPipe(local netip.AddrPort, depth int, write func([]byte, netip.AddrPort)) *pipe {
-	return &pipe{local: local, write: write, queue: make(chan udpio.Packet, depth), closed: make(chan struct{})}
+	return &pipe{local: local, write: write, queue: share.NewQueue[netip.Prefix, *udpio.Packet]("quic_packets", depth), closed: make(chan struct{})}
 }
 
-// deliver passes a copy of the packet to the stack, unless the stack is behind.
+// deliver passes a copy of the packet to the stack. If that is behind, the source
+// with the most waiting loses one.
 func (p *pipe) deliver(packet udpio.Packet) {
-	select {
-	case p.queue <- udpio.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}:
-	default:
-	}
+	p.queue.Add(share.Source(packet.From.Addr()), &udpio.Packet{From: packet.From, Data: bytes.Clone(packet.Data)})
 }
 
 func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
-	select {
-	case packet := <-p.queue:
-		return copy(b, packet.Data), net.UDPAddrFromAddrPort(packet.From), nil
-	case <-p.closed:
-		return 0, nil, net.ErrClosed
+	for {
+		select {
+		case <-p.queue.Ready():
+			if packet, ok := p.queue.Pop(); ok {
+				return copy(b, packet.Data), net.UDPAddrFromAddrPort(packet.From), nil
+			}
+		case <-p.closed:
+			return 0, nil, net.ErrClosed
+		}
 	}
 }
 

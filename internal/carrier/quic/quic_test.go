@@ -71,7 +71,7 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 	var ended endings
 	s := &Server{
 		door: login.NewDoor(carrier.Secret{}, 2), handler: &ended,
-		lobby: lobby{guests: map[netip.AddrPort]guest{}},
+		lobby: newLobby(),
 		byID:  map[carrier.ID]*peer{}, byConnID: map[connID]*peer{},
 	}
 	start := time.Now()
@@ -108,7 +108,7 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 }
 
 func TestUnprovenAddressesShareOneRation(t *testing.T) {
-	var r ration
+	r := newRation()
 	var peers [2]*peer
 	var token []byte
 	there := netip.MustParseAddrPort("192.0.2.2:1")
@@ -129,15 +129,43 @@ func TestUnprovenAddressesShareOneRation(t *testing.T) {
 			t.Errorf("%d packets passed, want %d", n, want)
 		}
 	}
-	expect(peers[0], rationSize)
+	expect(peers[0], rationSize/2)
 	expect(peers[1], 0)
+	other := newPeer(4, seal.Secret{}, 0, netip.MustParseAddrPort("192.0.2.9:1"), time.Now())
+	other.follow(there, carrier.Message{Type: carrier.Ping})
+	expect(other, rationSize/4) // it began at another address
 	for _, p := range peers {
 		p.follow(there, carrier.Message{Type: carrier.Moved, Payload: token})
 	}
 	expect(peers[0], 0) // that was not its token
 	expect(peers[1], 2*rationSize)
-	r.renew()
-	expect(peers[0], rationSize)
+	r.renew(peers[0])
+	r.renew(other)
+	expect(peers[0], rationSize/2)
+}
+
+func TestAFloodCostsOtherSourcesNoPacket(t *testing.T) {
+	l, p := newLobby(), newPipe(netip.AddrPort{}, stackQueue, nil)
+	honest := udpio.Packet{From: netip.MustParseAddrPort("192.0.2.1:1"), Data: []byte("@an early message")}
+	for i := range 3 * stackQueue {
+		packet := udpio.Packet{From: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.2"), uint16(i)), Data: []byte("@some junk")}
+		if i == stackQueue {
+			packet = honest
+		}
+		l.claim(packet)
+		p.deliver(packet)
+	}
+	if early := l.enter(honest.From, nil, time.Now()); len(early) != 1 || len(l.early) >= recentPackets {
+		t.Errorf("%d early packets were kept, beside those of %d other senders", len(early), len(l.early))
+	}
+	var read []netip.AddrPort
+	for range 2 {
+		_, from, _ := p.ReadFrom(nil)
+		read = append(read, addrPort(from))
+	}
+	if !slices.Contains(read, honest.From) {
+		t.Errorf("the stack first heard from %v", read)
+	}
 }
 
 func TestAHandshakeThatSleptThroughItsTimeSendsNothing(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/cover"
+	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
 )
 
@@ -33,7 +34,7 @@ type Server struct {
 	padding carrier.Padding
 	handler carrier.ServerHandler
 	pipe    *pipe
-	lobby   lobby
+	lobby   *lobby
 	ration  ration
 	closed  chan struct{}
 	busy    sync.WaitGroup // all that may call the handler
@@ -51,7 +52,8 @@ var _ carrier.Server = (*Server)(nil)
 func Serve(sockets []*udpio.Conn, door *login.Door, padding carrier.Padding, h carrier.ServerHandler) *Server {
 	s := &Server{
 		sockets: sockets, door: door, padding: padding, handler: h,
-		lobby:    lobby{guests: map[netip.AddrPort]guest{}},
+		lobby:    newLobby(),
+		ration:   newRation(),
 		closed:   make(chan struct{}),
 		byID:     map[carrier.ID]*peer{},
 		byConnID: map[connID]*peer{},
@@ -70,6 +72,10 @@ func Serve(sockets []*udpio.Conn, door *login.Door, padding carrier.Padding, h c
 	s.busy.Go(s.sweepUntilClosed)
 	return s
 }
+
+// Shares lists what clients and strangers can run short of. The latest packets
+// are left out, since their table is always full.
+func (s *Server) Shares() []share.Reporter { return []share.Reporter{s.pipe.queue, s.ration} }
 
 // Transport returns the transport on which the web server must serve HTTP/3.
 func (s *Server) Transport() *quicgo.Transport {
@@ -192,7 +198,7 @@ func (s *Server) Send(envelopes []carrier.Envelope) {
 		if batch == nil {
 			batch = s.batch(p.id)
 		}
-		p.add(batch, e.Message, &s.ration)
+		p.add(batch, e.Message, s.ration)
 	}
 	if batch != nil {
 		_ = batch.Send() // a carrier may lose any packet
@@ -202,7 +208,7 @@ func (s *Server) Send(envelopes []carrier.Envelope) {
 func (s *Server) signal(p *peer, m carrier.Message) {
 	batch := s.batch(p.id)
 	for range signalCopies {
-		p.add(batch, m, &s.ration)
+		p.add(batch, m, s.ration)
 	}
 	_ = batch.Send()
 }
@@ -253,6 +259,7 @@ func (s *Server) removeIf(doomed func(*peer) bool) (removed []*peer) {
 }
 
 func (s *Server) ended(p *peer) {
+	s.ration.renew(p)
 	s.handler.Ended(p.id)
 	s.door.Leave(p.id)
 }
@@ -273,9 +280,8 @@ func (s *Server) sweepUntilClosed() {
 // sweep ends silent carriers, without a word: their flows are long forgotten.
 func (s *Server) sweep(now time.Time) {
 	s.lobby.expire(now)
-	s.ration.renew()
 	for _, p := range s.removeIf(func(p *peer) bool {
-		if p.heard.Swap(false) {
+		if s.ration.renew(p); p.heard.Swap(false) {
 			p.expires = now.Add(carrier.IdleTimeout)
 		}
 		return now.After(p.expires)

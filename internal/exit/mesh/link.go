@@ -18,6 +18,9 @@ const (
 	// maxBacklog is far above what a live peer lets build up, since a session
 	// has one record in flight at a time.
 	maxBacklog = 16 << 20
+	// writeGap delays confirms, for which no request waits. Each write wakes a
+	// thread at both ends.
+	writeGap = 3 * time.Millisecond
 	// keptBuffer is the largest buffer that outlives the burst that needed it.
 	keptBuffer = 64 << 10
 )
@@ -103,8 +106,9 @@ func (l *link) send(kind frameKind, body func([]byte) []byte) {
 	}
 }
 
-// write batches without a timer: what is queued during one write makes the next.
-func (l *link) write() {
+// write sends in one piece what was queued during the last write, or while the
+// exit is busy, during the pause that follows it.
+func (l *link) write(busy func() bool) {
 	var batch []byte
 	for {
 		select {
@@ -117,6 +121,9 @@ func (l *link) write() {
 		l.mu.Unlock()
 		if _, err := l.conn.Write(batch); err != nil {
 			l.close()
+		}
+		if busy != nil && busy() {
+			time.Sleep(writeGap)
 		}
 	}
 }

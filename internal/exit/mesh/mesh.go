@@ -53,6 +53,8 @@ type Config struct {
 	Retired func(exit uint16) bool
 	// Received gets each link's messages in order. It must not keep m.
 	Received func(from uint16, m *standby.Message)
+	// Busy, if set, says when fewer writes are worth a few milliseconds of delay.
+	Busy func() bool
 }
 
 // Status is what an exit tells the others at every heartbeat.
@@ -252,7 +254,7 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	})
 	m.gone.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)
-	m.wg.Go(l.write)
+	m.wg.Go(func() { l.write(m.cfg.Busy) })
 	err := m.read(l)
 	l.close()
 	m.update(func(links map[uint16]*link) {
