@@ -134,7 +134,7 @@ func (b *noticeBoard) besiege(ctx context.Context, c clock, s Step) {
 		_, relays := b.survey(ctx)
 		busiest := shareOf(len(relays), siegeShare)
 		relays = slices.DeleteFunc(relays, func(n operator.NodeState) bool { return burned[n.Addr] })
-		slices.SortFunc(relays, func(x, y operator.NodeState) int { return cmp.Compare(y.Load.Carriers, x.Load.Carriers) })
+		slices.SortFunc(relays, func(x, y operator.NodeState) int { return cmp.Compare(y.Load.BitsPerSecond, x.Load.BitsPerSecond) })
 		var burns []Burn
 		for i, n := range relays {
 			if i < busiest || b.informed[n.ID] {
