@@ -163,7 +163,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 			if !s.addReceipt(d, p) {
 				return // still due, and the next packet has less news to tell
 			}
-		case (resuming || via == s.pipes.thin) && p.arrived.Next() > 0 && s.now-p.heardAt <= closedLinger:
+		case resuming && p.arrived.Next() > 0 && s.now-p.heardAt <= closedLinger:
 			quiet = append(quiet, p)
 		}
 	}

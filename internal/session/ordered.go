@@ -45,13 +45,11 @@ type pipe struct {
 type pipes struct {
 	reservedTo    Time
 	lossyTo       Time
-	thin          *path     // or nil
 	calm          int       // packets receipted since the last stall
 	overtaken     rate.Mean // of the packets on paths that reorder
 	datagramBytes float64
 	datagramAt    Time
 	alone         bool // only one is usable
-	rescuer       rescuer
 }
 
 // maxReorder is the longest that an overtaken packet is waited for. An Ordered
@@ -72,11 +70,10 @@ func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
 func (p *path) clogged() bool     { return p.receipted < p.pipe.cloggedTo }
 
 // clog notes that p has held its oldest packet for too long. On a lone path
-// even a rescue waits behind all that it holds, so there the window must shrink,
+// even a reinjection waits behind all that it holds, so there the window must shrink,
 // unless a few resends in a row explain the wait.
 func (s *Session) clog(p *path) {
-	var list [maxPaths]*path
-	if !p.clogged() && s.held(p) > unluckyRounds*s.crowd.bare.Value() && len(s.livePipes(list[:0])) == 1 {
+	if !p.clogged() && s.held(p) > unluckyRounds*s.crowd.bare.Value() && s.pipes.alone {
 		p.pipe.window.Cut(s.crowd.bare.Value())
 	}
 	p.pipe.cloggedTo = p.oldest() + uint64(p.judged) + 1

@@ -125,25 +125,24 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	if yielding && s.config.Role == Client {
 		return nil
 	}
-	if len(usable) == 0 || usable[0].kind == Ordered && !yielding {
-		if p := s.draftRescue(d); p != nil || len(usable) == 0 {
-			return p
-		}
-		if p := s.hurried(); p != nil && s.paced(p) {
-			s.addFiller(d)
-			return p
-		}
+	if len(usable) == 0 {
+		return s.draftReinjection(d, usable, s.turns.peek() != nil)
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
 	s.turns.crawling = s.control.Rate() < crawl || s.control.Braking()
 	next := s.turns.peek()
 	if yielding {
 		next = nil
-	} else if s.turns.ordered && !s.thrifty {
-		next = s.passBlockedTurn(usable, next)
-	} else if !s.thrifty {
-		if p := s.draftNudge(d, usable, next != nil); p != nil {
+	} else if s.turns.ordered || !s.thrifty {
+		if p := s.draftReinjection(d, usable, next != nil); p != nil {
 			return p
+		}
+		if p := s.hurried(); p != nil && s.paced(p) {
+			s.addFiller(d)
+			return p
+		}
+		if s.turns.ordered && !s.thrifty {
+			next = s.passBlockedTurn(usable, s.turns.peek())
 		}
 	}
 	s.closeBlocks(usable, next)
@@ -193,7 +192,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	default:
 		s.addFrames(d, kind, l)
 	}
-	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0 || p == s.pipes.thin) && d.room() >= roomForReceipts {
+	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0) && d.room() >= roomForReceipts {
 		s.addReceipts(d, p)
 	}
 	if bulk {

@@ -123,12 +123,12 @@ type Session struct {
 // epoch is the state that both ends share a view of. The client starts a new
 // one when it turns to an exit that has none.
 type epoch struct {
-	detached bool
-	paths    []*path
-	route    router
-	pipes    pipes
-	answer   answers
-	nudges   nudger
+	detached     bool
+	paths        []*path
+	route        router
+	pipes        pipes
+	answer       answers
+	reinjections reinjector
 
 	streams     map[StreamID]*Stream
 	closed      span.Set // exit: ids that a late frame must not open again

@@ -6,9 +6,6 @@ import (
 	"larchway.example/larchway/internal/session/wire"
 )
 
-// A stream that stands still has the bytes that its peer needs next sent out of
-// turn: by nudge.go on Unordered paths, and by ordered_rescue.go on the others.
-
 // standstill is how far a stream had got when it was last seen to move.
 type standstill struct {
 	reached uint64

@@ -36,8 +36,8 @@ type Stream struct {
 	movedAt   Time // when the peer last got its next byte
 	pressedAt Time // when it last was
 
-	standstill standstill
-	nudgedAt   Time
+	standstill   standstill
+	reinjectedAt Time
 
 	in        stream.Receiver
 	wantsData bool // the reader is waiting

@@ -81,7 +81,7 @@ func TestOrderedPathThatIsBenchedIsNotFilledAgain(t *testing.T) {
 	}
 }
 
-// A rescue on a lone path waits behind all that the path holds.
+// A reinjection on a lone path waits behind all that the path holds.
 func TestOrderedLonePathThatWasSlowGetsLessForAWhile(t *testing.T) {
 	w := world(t, "clean", 1)
 	p := w.ConnectBy(session.Ordered, 1)
