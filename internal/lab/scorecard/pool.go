@@ -23,6 +23,8 @@ func (v Value) String() string {
 		return "never"
 	case v >= 100 || v == Value(int(v)):
 		return strconv.Itoa(int(v))
+	case v < 0.1:
+		return strconv.FormatFloat(float64(v), 'g', 1, 64)
 	case v >= 10:
 		return strconv.FormatFloat(float64(v), 'f', 1, 64)
 	}
