@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
 )
 
 func TestAPausedPrimaryOutlastsItsStandbysRestart(t *testing.T) {
@@ -111,5 +112,28 @@ func TestAPrimaryThatNoRelayReachesIsLeft(t *testing.T) {
 			w.primary().CutOff(r.Addr)
 		}
 		return w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	})
+}
+
+func TestOneRelaysWordEndsNoPatienceWithASlowExit(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f, liar := w.busy(), w.Pilot.Links()[0].ID()
+		for _, x := range w.Exits {
+			x.Starve(time.Hour, 0)
+		}
+		for range 300 {
+			for _, x := range w.Exits {
+				w.Inject(liar, carrier.Message{Type: carrier.NoExit, Exit: x.ID()})
+			}
+			w.Run(second / 5)
+		}
+		for _, x := range w.Exits {
+			x.Starve(0, 0)
+		}
+		took := w.mustFetch(1000, 10*second)
+		if w.expect(report.Failover, 0); f.done() {
+			t.Errorf("stream: %v", f.err())
+		}
+		return took
 	})
 }

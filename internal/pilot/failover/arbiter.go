@@ -70,7 +70,8 @@ type arbiter struct {
 	testimony   testimony
 	died        bool // the testimony is that its port is closed
 	fromStandby bool // the standby has answered, so other exits are not believed
-	unreached   bool // some relay has said that it cannot reach the primary
+	doubted     bool // some relay has said that it cannot reach the primary
+	unreached   bool // two have, or the only one
 	unreachable bool // all keep saying so
 	gone        bool // and of the standby too
 	newRelays   int  // of those, how many were dialled during the silence
@@ -138,7 +139,7 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 			}
 		}
 	}
-	ask := inUse || a.unreached
+	ask := inUse || a.doubted
 	return ruling{
 		askStandby:     ask && r.time >= askAfter || a.warned,
 		askOthers:      r.time >= witnessAfter && !a.fromStandby,

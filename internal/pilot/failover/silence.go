@@ -118,6 +118,7 @@ func (s *Session) weighRelays(now Time) {
 		return c.Alive && c.Confirmed && !c.Paused && !slices.Contains(s.unreachedOn, c.ID)
 	}
 	s.unreachable = now < s.noPrimary && !slices.ContainsFunc(s.m.host.Carriers(now), reaches)
+	s.unreached = s.unreached || s.unreachable || len(s.unreachedOn) > 1
 	s.gone = s.unreachable && (s.generation == 0 || now < s.noStandby)
 	s.newRelays = 0
 	for _, id := range s.unreachedOn {
@@ -210,7 +211,7 @@ func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (prim
 		case s.search != nil:
 			s.search.unreached(m, exit)
 		case exit == s.exit:
-			primary, s.unreached, s.noPrimary = true, true, now+noExitLife
+			primary, s.doubted, s.noPrimary = true, true, now+noExitLife
 			if !slices.Contains(s.unreachedOn, on) {
 				s.unreachedOn = append(s.unreachedOn, on)
 			}
