@@ -3,6 +3,7 @@ package exit
 import (
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/metrics"
@@ -58,6 +59,8 @@ type memory struct {
 	// For govern only.
 	peak      int64 // of used, since memory was last returned
 	gcPercent int
+	allocated int64 // since the start
+	garbage   int64 // the mean made between two calls
 }
 
 func newMemory(total int64) *memory {
@@ -118,7 +121,10 @@ func (m *memory) chargeSockets(n, cost, inKernel int64) {
 // back after a flood, which Go would otherwise take minutes to do.
 func (m *memory) govern() {
 	debug.SetMemoryLimit(m.total - fixedCost/4 - m.total/20 - m.kernel.Load())
-	if p := gcPercent(metrics.LiveHeap()); p != m.gcPercent {
+	allocated := metrics.Allocated()
+	m.garbage += (allocated - m.allocated - m.garbage) / 4
+	m.allocated = allocated
+	if p := gcPercent(metrics.LiveHeap(), m.garbage); p != m.gcPercent {
 		m.gcPercent = p
 		debug.SetGCPercent(p)
 	}
@@ -130,13 +136,17 @@ func (m *memory) govern() {
 	}
 }
 
-// Go lets a heap double between collections. An exit makes little garbage, so it
-// can afford to collect once there is this share of it, or minGarbage if more.
+// Go lets a heap double between collections. An idle exit makes little garbage, so
+// it collects once there is this share of it, or minGarbage if more. A busy one
+// waits for collectEvery's worth, up to Go's limit, since each collection also
+// empties the pools of buffers and so makes more.
 const (
 	garbagePercent = 12
 	minGarbage     = 16 << 20
+	collectEvery   = 10 * time.Second
 )
 
-func gcPercent(live int64) int {
-	return int(min(max(100*minGarbage/max(live, 1), garbagePercent), 100))
+func gcPercent(live, garbage int64) int {
+	allowed := max(minGarbage, garbage*int64(collectEvery/governEvery))
+	return int(min(max(100*allowed/max(live, 1), garbagePercent), 100))
 }

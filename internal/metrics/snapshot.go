@@ -66,8 +66,13 @@ func scrape(snapshots []Snapshot) []byte {
 }
 
 // LiveHeap returns the size of what the last collection left.
-func LiveHeap() int64 {
-	sample := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func LiveHeap() int64 { return readRuntime("/gc/heap/live:bytes") }
+
+// Allocated returns the bytes that the process has ever allocated on the heap.
+func Allocated() int64 { return readRuntime("/gc/heap/allocs:bytes") }
+
+func readRuntime(name string) int64 {
+	sample := []runtimemetrics.Sample{{Name: name}}
 	runtimemetrics.Read(sample)
 	return int64(sample[0].Value.Uint64())
 }
