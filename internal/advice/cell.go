@@ -8,7 +8,14 @@ const (
 	// A success is witnessed and a complaint is cheap, so one success weighs as
 	// much as this many complaints.
 	successWeight = 4
-	// After doubtStreak freezes in a row a relay is no longer vouched for, so
+	// A relay is vouched for when its successes outweigh all else so many times.
+	worksMargin = 2
+	// Honest accounts try a few relays each, and liars speak of all theirs at once.
+	// But each account is a juror of just one, which it cannot choose and which an
+	// honest client dials first, so liars are no more of a jury than of the whole
+	// population. Its votes weigh enough to decide.
+	jurorWeight = 36
+	// After doubtStreak jurors' freezes in a row a relay is no longer vouched for, so
 	// clients test it again at once when the censor's list changes.
 	doubtStreak = 3
 
@@ -26,12 +33,28 @@ const (
 	briefWindow = minSilence + time.Second
 )
 
+// A panel is the accounts that had one outcome.
+type panel struct{ all, jurors voters }
+
+func (p *panel) add(v Voter, juror bool) {
+	if p.all.add(v); juror {
+		p.jurors.add(v)
+	}
+}
+
+func (p *panel) weight() int { return p.all.count() + jurorWeight*p.jurors.count() }
+
+func (p *panel) age() {
+	p.all.age()
+	p.jurors.age()
+}
+
 // A cell is the evidence on one kind of carrier from one network.
 type cell struct {
-	// Whether carriers freeze is decided by trials: accounts whose carrier came up.
-	outlived, froze voters
-	streak          int
-	trialsAged      time.Duration
+	// Whether carriers freeze is decided by trials: accounts that dialled.
+	trials     [NumOutcomes]panel
+	trialsAged time.Duration
+	streak     int // of jurors whose carriers froze
 
 	// Whether they are blocked is decided by complaints, against the accounts that
 	// the relay still hears.
@@ -44,20 +67,22 @@ type cell struct {
 	// These are counted afresh in each review.
 	holders int
 	heard   sketch
+	pending int // jurors whose tests are overdue, which shows a freeze seconds before they can report it
 }
 
-func (c *cell) trial(v Voter, outlived bool) {
-	if outlived {
-		c.outlived.add(v)
-		c.froze.remove(v)
+func (c *cell) trial(v Voter, juror bool, o Outcome) {
+	switch {
+	case juror && o == Worked:
 		c.streak = 0
-	} else if !c.froze.has(v) {
-		c.froze.add(v)
+	case juror && o == Froze && !c.trials[Froze].jurors.has(v):
 		c.streak++
 	}
+	c.trials[o].add(v, juror)
 }
 
-// review returns the verdict, once holders and heard have been counted.
+func (c *cell) hasWorked() bool { return c.trials[Worked] != panel{} }
+
+// review returns the verdict, once the carriers have been counted.
 func (c *cell) review(now time.Duration) Verdict {
 	complaints, heard := c.complaints.count(), c.heard.count()
 	refuted := heard > 0 && successWeight*heard >= complaints
@@ -65,18 +90,18 @@ func (c *cell) review(now time.Duration) Verdict {
 	case refuted:
 		c.blockedUntil = 0
 	case complaints >= minComplaints || complaints > 0 && c.lostOne:
-		if now >= c.blockedUntil && c.outlived != (voters{}) {
-			c.froze, c.streak = voters{}, 0 // untested carriers that the block killed looked frozen
-		}
 		c.blockedUntil = now + blockMemory
 	}
 	c.age(now, refuted || now < c.blockedUntil)
-	switch outlived, froze := c.outlived.count(), c.froze.count(); {
+	worked, froze := c.trials[Worked].weight(), c.trials[Froze].weight()
+	doubts := froze + c.trials[Unreachable].weight() + jurorWeight*c.pending
+	c.pending = 0
+	switch {
 	case now < c.blockedUntil:
 		return Blocked
-	case outlived > froze && c.streak < doubtStreak:
+	case worked > worksMargin*doubts && c.streak < doubtStreak:
 		return Works
-	case froze >= minComplaints && froze > successWeight*outlived:
+	case c.trials[Froze].all.count() >= minComplaints && froze > successWeight*worked:
 		return Freezes
 	}
 	return Unknown
@@ -84,9 +109,10 @@ func (c *cell) review(now time.Duration) Verdict {
 
 func (c *cell) age(now time.Duration, decided bool) {
 	age := now - c.trialsAged
-	if age >= longWindow || age >= shortWindow && c.outlived.present.count()+c.froze.present.count() >= fewTrials {
-		c.outlived.age()
-		c.froze.age()
+	if age >= longWindow || age >= shortWindow && c.trials[Worked].all.present.count()+c.trials[Froze].all.present.count() >= fewTrials {
+		for outcome := range c.trials {
+			c.trials[outcome].age()
+		}
 		c.trialsAged = now
 	}
 	window := blockMemory
@@ -100,5 +126,5 @@ func (c *cell) age(now time.Duration, decided bool) {
 }
 
 func (c *cell) empty(now time.Duration) bool {
-	return now >= c.blockedUntil && c.outlived == voters{} && c.froze == voters{} && c.complaints == voters{}
+	return now >= c.blockedUntil && c.trials == [NumOutcomes]panel{} && c.complaints == voters{}
 }

@@ -37,6 +37,8 @@ type holder struct {
 	cutOff  bool
 }
 
+func (h *holder) juror() bool { return h.voter%12 == 0 }
+
 func newCrowd(t testing.TB) *crowd {
 	return &crowd{t: t, rng: rand.New(rand.NewPCG(1, 2)), tally: NewTally(relayTag, 3000, nil), lost: func() bool { return false }}
 }
@@ -76,7 +78,7 @@ func (c *crowd) join(n Network, kind carrier.Kind, bytes int) *holder {
 }
 
 func (c *crowd) say(h *holder, o Outcome) {
-	c.tally.Vote(c.now, exitNumber, h.id, Vote{h.voter, o, h.network, h.id.Kind()})
+	c.tally.Vote(c.now, exitNumber, h.id, Vote{h.voter, o, h.network, h.id.Kind(), h.juror()})
 }
 
 func (c *crowd) succeed(n Network, kind carrier.Kind, accounts int) (holders []*holder) {

@@ -20,21 +20,26 @@ type Vote struct {
 	Outcome Outcome
 	Network Network // where the session is
 	Kind    carrier.Kind
+	Juror   bool // this relay is the first in the account's ranking
 }
 
 // Marshal returns
 //
-//	voter (1) | outcome (1) | kind (1) | network (4)
+//	voter (1) | outcome (1) | kind (1) | juror (1) | network (4)
 func (v Vote) Marshal() []byte {
-	return binary.BigEndian.AppendUint32([]byte{byte(v.Voter), byte(v.Outcome), byte(v.Kind)}, uint32(v.Network))
+	var juror byte
+	if v.Juror {
+		juror = 1
+	}
+	return binary.BigEndian.AppendUint32([]byte{byte(v.Voter), byte(v.Outcome), byte(v.Kind), juror}, uint32(v.Network))
 }
 
 // ParseVote undoes Marshal.
 func ParseVote(p []byte) (Vote, error) {
-	if len(p) != 7 || Outcome(p[1]) > Joined || carrier.Kind(p[2]) > carrier.TLS {
+	if len(p) != 8 || Outcome(p[1]) > Joined || carrier.Kind(p[2]) > carrier.TLS {
 		return Vote{}, ErrMalformed
 	}
-	return Vote{Voter(p[0]), Outcome(p[1]), Network(binary.BigEndian.Uint32(p[3:])), carrier.Kind(p[2])}, nil
+	return Vote{Voter(p[0]), Outcome(p[1]), Network(binary.BigEndian.Uint32(p[4:])), carrier.Kind(p[2]), p[3] != 0}, nil
 }
 
 // A Finding is a relay's verdicts on one network.

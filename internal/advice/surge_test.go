@@ -56,17 +56,20 @@ func (s *surge) newClient() *modelClient {
 func (s *surge) join(c *modelClient, relay uint16) carrier.ID {
 	s.next += 2
 	s.tallies[relay].Accepted(s.next)
-	s.tallies[relay].Received(s.next, 1000)
-	s.tallies[relay].Vote(s.now, exitNumber, s.next, Vote{Voter: c.voter, Outcome: Joined, Network: here})
+	s.tallies[relay].Received(s.next, 6000)
+	s.tallies[relay].Vote(s.now, exitNumber, s.next, Vote{Voter: c.voter, Juror: c.list[0].Relay == relay, Outcome: Joined, Network: here})
 	return s.next
 }
 
 func (s *surge) report(c *modelClient, relay uint16, id carrier.ID, o Outcome) {
 	s.board.Count(here, c.voter, Report{Relay: relay, Outcome: o})
-	s.tallies[relay].Vote(s.now, exitNumber, id, Vote{Voter: c.voter, Outcome: o, Network: here})
+	s.tallies[relay].Vote(s.now, exitNumber, id, Vote{Voter: c.voter, Juror: c.list[0].Relay == relay, Outcome: o, Network: here})
 }
 
 func (s *surge) choose(c *modelClient) (best uint16) {
+	if c.tried == nil {
+		return c.list[0].Relay
+	}
 	advice, lowest := s.board.Advise(here, c.list), math.Inf(1)
 	for i, r := range c.list {
 		cost := s.rng.Float64()
@@ -186,8 +189,8 @@ func TestAColdFleetLearnsWithinASurgeWhateverATenthSay(t *testing.T) {
 		{nil, 0.05},
 		{&liars{slander: Froze}, 0.05},
 		{&liars{slander: Unreachable}, 0.05},
-		{&liars{slander: Froze, spared: true}, 0.2},
-		{&liars{slander: Unreachable, spared: true}, 0.2},
+		{&liars{slander: Froze, spared: true}, 0.1},
+		{&liars{slander: Unreachable, spared: true}, 0.1},
 	} {
 		wasted := runSurge(1, 4500, c.how)
 		t.Logf("%+v: %.1f%% of dials wasted, and %.1f%% with 500 clients", c.how, 100*wasted, 100*runSurge(1, 500, c.how))

@@ -23,8 +23,13 @@ const (
 
 	// witnessBytes of messages, on top of a handshake, are more than a freeze allows.
 	witnessBytes = 20_000
+	// leastAllowance is less than any freeze allows, so a carrier that dies with fewer was blocked.
+	leastAllowance = 3000
 	// inFlight is how long what a client sent before a freeze may go on arriving.
 	inFlight = time.Second
+
+	// A client tests a new carrier within testTime, and reports a failure within reportTime.
+	testTime, reportTime = 1500 * time.Millisecond, 10 * time.Second
 
 	// keepAlive is the longest that a carrier in use stays silent.
 	keepAlive = 35 * time.Second
@@ -106,9 +111,11 @@ func (e *evidence) lost() int {
 
 // A witness is what the relay has seen of one carrier.
 type witness struct {
-	network Network
-	exit    uint16 // that named its voter; zero until one has
-	voter   Voter
+	network  Network
+	exit     uint16 // that named its voter; zero until one has
+	voter    Voter
+	juror    bool
+	joinedAt time.Duration
 
 	bytes int // both ways, until it has outlived an allowance
 	// exchanged leaves out what exits sent, which may not have arrived.
@@ -170,6 +177,7 @@ func (t *Tally) Sent(id carrier.ID, bytes int) {
 func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	w := t.carriers[id]
 	if w != nil && v.Outcome == Joined && w.exit == 0 {
+		w.joinedAt, w.juror = now, v.Juror
 		w.exit, w.voter, w.network = exit, v.Voter, cmp.Or(w.network, v.Network)
 	}
 	own := w != nil && w.exit != 0 && w.voter == v.Voter && w.network != 0 && id.Kind() == v.Kind
@@ -182,13 +190,17 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	// A client that was told that the relay works has not tested its carrier, and
 	// cannot tell a freeze from a block. So the relay goes by what it saw.
 	c := t.cell(now, exit, v.Network, v.Kind)
-	if v.Outcome == Unreachable || c.outlived != (voters{}) {
+	if v.Outcome == Unreachable || c.hasWorked() {
 		c.complaints.add(v.Voter)
 		c.lostOne = c.lostOne || own && w.outlived
 	}
-	if own && w.network == v.Network && !w.counted && (!w.outlived || v.Outcome == Froze) && now >= c.blockedUntil {
+	switch {
+	case w == nil && v.Outcome == Unreachable:
+		c.trial(v.Voter, v.Juror, Unreachable)
+	case !own || w.network != v.Network || w.counted || w.bytes < leastAllowance || now < c.blockedUntil:
+	case !w.outlived || v.Outcome == Froze:
 		w.counted = true // a carrier is one trial, whatever is said of it later
-		c.trial(w.voter, false)
+		c.trial(w.voter, w.juror, Froze)
 	}
 }
 
@@ -251,7 +263,7 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		}
 		if reached = true; w.outlived && w.claimed && !w.counted {
 			w.counted = true
-			t.cell(now, w.exit, w.network, id.Kind()).trial(w.voter, true)
+			t.cell(now, w.exit, w.network, id.Kind()).trial(w.voter, w.juror, Worked)
 		}
 		e, inUse := t.networks[w.network], now-w.heardAt <= keepAlive
 		if inUse {
@@ -262,6 +274,9 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		}
 		if e != nil {
 			e.count(id.Kind(), w.outlived, inUse)
+			if age := now - w.joinedAt; w.juror && !w.counted && age > testTime && age < reportTime {
+				e.cells[id.Kind()].pending++
+			}
 		}
 	}
 	for id, w := range t.carriers {

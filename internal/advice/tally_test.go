@@ -183,7 +183,10 @@ func TestARelayThatBeginsToFreezeIsNoLongerVouchedFor(t *testing.T) {
 	c := newCrowd(t)
 	c.succeed(here, carrier.QUIC, 600)
 	c.pass(time.Minute)
-	c.stall(here, doubtStreak, Froze)
+	for c.tally.networks[here].cells[carrier.QUIC].streak < doubtStreak {
+		c.want(here, Works, false)
+		c.stall(here, 1, Froze)
+	}
 	c.pass(ReviewEvery)
 	c.want(here, Unknown, false)
 }
@@ -270,7 +273,7 @@ func TestManyNetworksReachAnExitThroughLoss(t *testing.T) {
 
 func FuzzNotices(f *testing.F) {
 	f.Add((&Bulletin{To: 9, Changes: []Finding{{20, Verdicts{Works}}}, Page: []Finding{{3, Verdicts{Blocked}}}}).Marshal())
-	f.Add(Vote{1, Unreachable, here, carrier.TLS}.Marshal())
+	f.Add(Vote{1, Unreachable, here, carrier.TLS, true}.Marshal())
 	f.Add(MarshalReports([]Report{{Relay: relayID, Outcome: Froze}}))
 	f.Fuzz(func(t *testing.T, p []byte) {
 		c := newCrowd(t)

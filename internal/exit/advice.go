@@ -153,7 +153,7 @@ func (s *live) joined(now session.Time, b *binding, o *offer) {
 	}
 	if t := s.advised.trial(b.route.Relay); t.route != b.route {
 		*t = trial{route: b.route}
-		s.vote(b.route, advice.Vote{Voter: s.voter(b.route.Relay), Outcome: advice.Joined, Network: network(s.paths...)})
+		s.vote(b.route, s.ballot(s.exit.env.Fleet.Relays(s.account).Ranked, b.route.Relay, advice.Joined))
 	}
 	s.noteAdvice(now)
 }
@@ -187,7 +187,7 @@ func (s *live) onReports(now session.Time, body []byte) {
 	s.advised.readsDue += readEvery
 	x := s.exit
 	reports, _ := advice.ParseReports(body)
-	own, n := x.env.Fleet.Relays(s.account).Ranked, network(s.paths...)
+	own := x.env.Fleet.Relays(s.account).Ranked
 	for _, r := range reports {
 		if !slices.ContainsFunc(own, func(o *fleet.Record) bool { return o.Relay.ID == r.Relay && advice.TagOf(o.Relay.Addr) == r.At }) {
 			continue
@@ -197,10 +197,15 @@ func (s *live) onReports(now session.Time, body []byte) {
 			continue
 		}
 		t.reported = r
-		v := advice.Vote{Voter: s.voter(r.Relay), Outcome: r.Outcome, Network: n, Kind: r.Kind}
-		x.advisor.board.Count(n, v.Voter, r)
+		v := s.ballot(own, r.Relay, r.Outcome)
+		v.Kind = r.Kind
+		x.advisor.board.Count(v.Network, v.Voter, r)
 		s.vote(t.route, v)
 	}
+}
+
+func (s *live) ballot(ranked []*fleet.Record, relay fleet.NodeID, o advice.Outcome) advice.Vote {
+	return advice.Vote{Voter: s.voter(relay), Outcome: o, Network: network(s.paths...), Juror: len(ranked) > 0 && ranked[0].Relay.ID == relay}
 }
 
 func (s *live) vote(to trunk.Route, v advice.Vote) {

@@ -16,7 +16,6 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 )
@@ -27,8 +26,8 @@ const (
 	lieEvery  = 10 * time.Second
 	// lieTime is how long it waits for each to arrive.
 	lieTime = 2 * time.Second
-	// forgedPings of a thousand bytes are what a spared liar shows a relay for a success.
-	forgedPings = 15
+	// So many pings of a thousand bytes look to a relay like a freeze, and like a success.
+	freezePings, successPings = 4, 15
 )
 
 // A liar is an account that reports the opposite of the truth about each of its
@@ -72,7 +71,10 @@ func (l *liar) live(ctx context.Context) {
 	slander := []advice.Outcome{advice.Froze, advice.Unreachable}[l.rng.IntN(2)]
 	for n := 0; n < firstLies || ctxtime.Sleep(ctx, lieEvery); n++ {
 		relay, outcome := l.invite.Relays[n%len(l.invite.Relays)], slander
-		if w.box.Treatment(l.subscriber, relay.Addr) != (middlebox.Treatment{}) {
+		switch t := w.box.Treatment(l.subscriber, relay.Addr); {
+		case t.Blocked && !w.plan.SparedLiars:
+			continue // it could not get there
+		case t.Blocked, t.Freezes:
 			outcome = advice.Worked
 		}
 		if l.lie(ctx, relay, outcome) == nil {
@@ -109,10 +111,12 @@ func (l *liar) lie(ctx context.Context, relay fleet.Relay, outcome advice.Outcom
 		return err
 	}
 	defer conn.Close()
+	pings := freezePings
 	if outcome == advice.Worked && w.plan.SparedLiars {
-		for range forgedPings {
-			conn.Send([]carrier.Message{{Type: carrier.Ping, Payload: make([]byte, 1000)}})
-		}
+		pings = successPings
+	}
+	for range pings {
+		conn.Send([]carrier.Message{{Type: carrier.Ping, Payload: make([]byte, 1000)}})
 	}
 	exit := l.invite.Exits[l.rng.IntN(len(l.invite.Exits))]
 	send := func(p []byte) { conn.Send([]carrier.Message{{Type: carrier.Data, Exit: exit.ID, Payload: p}}) }

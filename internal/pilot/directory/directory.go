@@ -18,6 +18,9 @@ import (
 // maxExits bounds the cards kept. The longest known make way, except the invite's.
 const maxExits = 256
 
+// jurorPull is a weight that outdraws all the others of a list.
+const jurorPull = 1000
+
 // Saved is the part of a Directory that is worth keeping between runs.
 type Saved struct {
 	// Invite is a hash of the invite from which the rest was learned. It is
@@ -116,6 +119,11 @@ func (d *Directory) LearnRelays(list []byte) bool {
 
 // Advice returns the fleet's word on one kind of carrier to the relay at addr.
 func (d *Directory) Advice(addr netip.AddrPort, kind carrier.Kind) dial.Advice {
+	if len(d.advice) == 0 && addr == d.relays[0].Addr {
+		// With nothing to go on, one relay is as good as another. The first is the
+		// one of which this account is a juror, so trying it tells the fleet most.
+		return dial.Advice{Weight: jurorPull}
+	}
 	r := d.advice.For(addr)
 	return dial.Advice{Verdict: r.Kinds[kind], Weight: float64(r.Weight) / advice.EvenWeight}
 }
