@@ -64,10 +64,18 @@ type cell struct {
 	// lostOne says that a complaint came from a carrier that had been seen to work.
 	lostOne bool
 
-	// These are counted afresh in each review.
-	holders int
-	heard   sketch
-	pending int // jurors whose tests are overdue, which shows a freeze seconds before they can report it
+	// contrasts are those complaints that came by the same kind of carrier through another
+	// relay. If most did, singledOut says that the block is of this address and not of the kind.
+	contrasts  voters
+	singledOut bool
+
+	census census
+}
+
+func (c *cell) complain(v Vote) {
+	if c.complaints.add(v.Voter); v.Contrast {
+		c.contrasts.add(v.Voter)
+	}
 }
 
 func (c *cell) trial(v Voter, juror bool, o Outcome) {
@@ -84,18 +92,17 @@ func (c *cell) hasWorked() bool { return c.trials[Worked] != panel{} }
 
 // review returns the verdict, once the carriers have been counted.
 func (c *cell) review(now time.Duration) Verdict {
-	complaints, heard := c.complaints.count(), c.heard.count()
+	complaints, heard := c.complaints.count(), c.census.heard.count()
 	refuted := heard > 0 && successWeight*heard >= complaints
 	switch {
 	case refuted:
-		c.blockedUntil = 0
+		c.blockedUntil, c.singledOut = 0, false
 	case complaints >= minComplaints || complaints > 0 && c.lostOne:
-		c.blockedUntil = now + blockMemory
+		c.blockedUntil, c.singledOut = now+blockMemory, 2*c.contrasts.count() > complaints
 	}
 	c.age(now, refuted || now < c.blockedUntil)
 	worked, froze := c.trials[Worked].weight(), c.trials[Froze].weight()
-	doubts := froze + c.trials[Unreachable].weight() + jurorWeight*c.pending
-	c.pending = 0
+	doubts := froze + c.trials[Unreachable].weight() + jurorWeight*c.census.pending
 	switch {
 	case now < c.blockedUntil:
 		return Blocked
@@ -121,6 +128,7 @@ func (c *cell) age(now time.Duration, decided bool) {
 	}
 	if now-c.complaintsAged >= window {
 		c.complaints.age()
+		c.contrasts.age()
 		c.complaintsAged, c.lostOne = now, c.lostOne && c.complaints != voters{}
 	}
 }

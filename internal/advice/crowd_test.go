@@ -25,6 +25,7 @@ type crowd struct {
 
 	next    carrier.ID
 	holders []*holder
+	noUDP   bool
 	lost    func() bool // whether the next bulletin is
 }
 
@@ -78,7 +79,7 @@ func (c *crowd) join(n Network, kind carrier.Kind, bytes int) *holder {
 }
 
 func (c *crowd) say(h *holder, o Outcome) {
-	c.tally.Vote(c.now, exitNumber, h.id, Vote{h.voter, o, h.network, h.id.Kind(), h.juror()})
+	c.tally.Vote(c.now, exitNumber, h.id, Vote{h.voter, o, h.network, h.id.Kind(), h.juror(), !c.noUDP})
 }
 
 func (c *crowd) succeed(n Network, kind carrier.Kind, accounts int) (holders []*holder) {

@@ -16,22 +16,26 @@ const Joined = NumOutcomes
 // A Vote is an exit's word to a relay of what a client reported. It comes with a
 // carrier's id: that of the session's latest through this relay, if it had one.
 type Vote struct {
-	Voter   Voter
-	Outcome Outcome
-	Network Network // where the session is
-	Kind    carrier.Kind
-	Juror   bool // this relay is the first in the account's ranking
+	Voter    Voter
+	Outcome  Outcome
+	Network  Network // where the session is
+	Kind     carrier.Kind
+	Juror    bool // this relay is the first in the account's ranking
+	Contrast bool // the session has just been heard by this kind of carrier, through another relay
 }
 
 // Marshal returns
 //
-//	voter (1) | outcome (1) | kind (1) | juror (1) | network (4)
+//	voter (1) | outcome (1) | kind (1) | flags (1: juror, 2: contrast) | network (4)
 func (v Vote) Marshal() []byte {
-	var juror byte
+	var flags byte
 	if v.Juror {
-		juror = 1
+		flags |= 1
 	}
-	return binary.BigEndian.AppendUint32([]byte{byte(v.Voter), byte(v.Outcome), byte(v.Kind), juror}, uint32(v.Network))
+	if v.Contrast {
+		flags |= 2
+	}
+	return binary.BigEndian.AppendUint32([]byte{byte(v.Voter), byte(v.Outcome), byte(v.Kind), flags}, uint32(v.Network))
 }
 
 // ParseVote undoes Marshal.
@@ -39,7 +43,7 @@ func ParseVote(p []byte) (Vote, error) {
 	if len(p) != 8 || Outcome(p[1]) > Joined || carrier.Kind(p[2]) > carrier.TLS {
 		return Vote{}, ErrMalformed
 	}
-	return Vote{Voter(p[0]), Outcome(p[1]), Network(binary.BigEndian.Uint32(p[4:])), carrier.Kind(p[2]), p[3] != 0}, nil
+	return Vote{Voter(p[0]), Outcome(p[1]), Network(binary.BigEndian.Uint32(p[4:])), carrier.Kind(p[2]), p[3]&1 != 0, p[3]&2 != 0}, nil
 }
 
 // A Finding is a relay's verdicts on one network.

@@ -21,18 +21,6 @@ const (
 	// bulletinEvery is the longest time between bulletins.
 	bulletinEvery = 2 * time.Second
 
-	// witnessBytes of messages, on top of a handshake, are more than a freeze allows.
-	witnessBytes = 20_000
-	// leastAllowance is less than any freeze allows, so a carrier that dies with fewer was blocked.
-	leastAllowance = 3000
-	// inFlight is how long what a client sent before a freeze may go on arriving.
-	inFlight = time.Second
-
-	// A client tests a new carrier within testTime, and reports a failure within reportTime.
-	testTime, reportTime = 1500 * time.Millisecond, 10 * time.Second
-
-	// keepAlive is the longest that a carrier in use stays silent.
-	keepAlive = 35 * time.Second
 	// Silence counts once it is as long as telling carriers would take to speak by
 	// their keep-alives alone, and never before minSilence.
 	telling    = 6
@@ -74,59 +62,6 @@ func (e exitID) String() string { return fmt.Sprint("exit ", uint16(e)) }
 type evidence struct {
 	cells [len(Verdicts{})]cell
 	kinds Verdicts
-	// users are the carriers lately seen to work, and gone those of them that have
-	// missed a keep-alive. Both are counted afresh in each review.
-	users, gone int
-}
-
-func (e *evidence) count(kind carrier.Kind, outlived, inUse bool) {
-	if outlived {
-		e.users++
-	}
-	if inUse {
-		e.cells[kind].holders++
-	} else if outlived {
-		e.gone++
-	}
-}
-
-// lost returns how many users a new address would bring back.
-func (e *evidence) lost() int {
-	if !slices.Contains(e.kinds[:], Blocked) {
-		return 0
-	}
-	lost := e.users
-	for kind, c := range &e.cells {
-		switch {
-		case c.heard == sketch{}:
-		case e.kinds[kind] != Blocked:
-			return 0 // the rule is about protocols, which no move mends
-		default:
-			// Either the censor spares its own accounts, or the complaints are false.
-			lost = e.gone
-		}
-	}
-	return lost
-}
-
-// A witness is what the relay has seen of one carrier.
-type witness struct {
-	network  Network
-	exit     uint16 // that named its voter; zero until one has
-	voter    Voter
-	juror    bool
-	joinedAt time.Duration
-
-	bytes int // both ways, until it has outlived an allowance
-	// exchanged leaves out what exits sent, which may not have arrived.
-	exchanged int
-	spentAt   time.Duration // when a review first found witnessBytes
-	stirred   bool          // it has been heard since the last review
-	heardAt   time.Duration
-
-	outlived bool // it was heard after more than an allowance
-	claimed  bool // the client says so too
-	counted  bool // as a trial
 }
 
 // NewTally returns an empty Tally for the relay at an address, which may have so many carriers.
@@ -191,7 +126,7 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	// cannot tell a freeze from a block. So the relay goes by what it saw.
 	c := t.cell(now, exit, v.Network, v.Kind)
 	if v.Outcome == Unreachable || c.hasWorked() {
-		c.complaints.add(v.Voter)
+		c.complain(v)
 		c.lostOne = c.lostOne || own && w.outlived
 	}
 	switch {
@@ -235,17 +170,21 @@ func (t *Tally) find(n Network, kinds Verdicts) {
 // Review brings the verdicts up to date, and returns a Bulletin if one is due.
 func (t *Tally) Review(now time.Duration) *Bulletin {
 	users, reached := t.reviewCarriers(now)
-	lost, blocked := 0, false
+	lost, singledOut := 0, false
 	for n, e := range t.networks {
-		quic, tls := &e.cells[carrier.QUIC], &e.cells[carrier.TLS]
-		t.find(n, Verdicts{carrier.QUIC: quic.review(now), carrier.TLS: tls.review(now)})
-		lost, blocked = lost+e.lost(), blocked || slices.Contains(e.kinds[:], Blocked)
-		if quic.empty(now) && tls.empty(now) {
+		var kinds Verdicts
+		for kind := range e.cells {
+			c := &e.cells[kind]
+			if kinds[kind] = c.review(now); kinds[kind] == Blocked && c.singledOut {
+				lost, singledOut = lost+c.census.lost(), true
+			}
+			c.census = census{}
+		}
+		if t.find(n, kinds); e.cells[carrier.QUIC].empty(now) && e.cells[carrier.TLS].empty(now) {
 			t.forget(n)
 		}
-		e.users, e.gone, quic.holders, tls.holders, quic.heard, tls.heard = 0, 0, 0, 0, sketch{}, sketch{}
 	}
-	t.burned = lost > 0 && burnedShare*lost >= users || blocked && !reached && now >= untried
+	t.burned = lost > 0 && burnedShare*lost >= users || singledOut && !reached && now >= untried
 	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
 		return nil
 	}
@@ -265,48 +204,35 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 			w.counted = true
 			t.cell(now, w.exit, w.network, id.Kind()).trial(w.voter, w.juror, Worked)
 		}
-		e, inUse := t.networks[w.network], now-w.heardAt <= keepAlive
-		if inUse {
+		if w.inUse(now) {
 			t.inUse++
 		}
 		if w.outlived {
 			users++
 		}
-		if e != nil {
-			e.count(id.Kind(), w.outlived, inUse)
-			if age := now - w.joinedAt; w.juror && !w.counted && age > testTime && age < reportTime {
-				e.cells[id.Kind()].pending++
-			}
+		if e := t.networks[w.network]; e != nil {
+			e.cells[id.Kind()].census.count(now, w)
 		}
 	}
 	for id, w := range t.carriers {
 		if e := t.networks[w.network]; e != nil && w.exit != 0 {
 			c := &e.cells[id.Kind()]
-			silence := max(keepAlive*telling/time.Duration(max(c.holders, telling)), minSilence)
+			silence := max(keepAlive*telling/time.Duration(max(c.census.holders, telling)), minSilence)
 			if c.complaints.has(w.voter) {
 				silence = minSilence // its client has said why it is silent
 			}
 			if now-w.heardAt < silence {
-				c.heard.add(w.voter)
+				c.census.heard.add(w.voter)
 			}
 		}
 	}
 	return users, reached
 }
 
-func (w *witness) review(now time.Duration) {
-	if w.spentAt == 0 && w.bytes >= witnessBytes {
-		w.spentAt = now
-	}
-	if w.stirred {
-		w.stirred, w.heardAt = false, now
-		w.outlived = w.outlived || w.spentAt > 0 && now >= w.spentAt+inFlight
-	}
-}
-
 // Burned reports whether, at the last review, the relay was blocked for enough of
-// its users to be worth a new address. Complaints come through other relays from
-// the same network, so an outage there or here raises none.
+// its users to be worth a new address. Only complaints that came through another
+// relay, by the same kind of carrier and from the same network, can show that. So
+// an outage there or here does not, and nor does a block of all UDP.
 func (t *Tally) Burned() bool { return t.burned }
 
 func (t *Tally) bulletin() *Bulletin {

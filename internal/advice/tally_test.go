@@ -102,6 +102,7 @@ func TestABurnIsFoundInSecondsAndSoIsItsEnd(t *testing.T) {
 		for range 400 {
 			holders = append(holders, c.join(here, carrier.QUIC, 500)) // vouched for, and so never tested
 		}
+		holders = append(holders, c.succeed(here, carrier.TLS, 1)...) // which is idle, and proves nothing
 		c.pass(time.Minute)
 		c.block(holders, says)
 		c.pass(time.Second)
@@ -148,8 +149,8 @@ func TestWhatIsNoBurn(t *testing.T) {
 		},
 		"a seized exit's votes": func(c *crowd, _ []*holder) { c.complain(here, carrier.QUIC, 5000) },
 		"a block of UDP": func(c *crowd, holders []*holder) {
+			c.noUDP = true
 			c.block(holders, Unreachable)
-			c.succeed(here, carrier.TLS, 20)
 		},
 		"a block by one small provider": func(c *crowd, _ []*holder) {
 			few := c.succeed(there, carrier.QUIC, 50)
@@ -273,7 +274,7 @@ func TestManyNetworksReachAnExitThroughLoss(t *testing.T) {
 
 func FuzzNotices(f *testing.F) {
 	f.Add((&Bulletin{To: 9, Changes: []Finding{{20, Verdicts{Works}}}, Page: []Finding{{3, Verdicts{Blocked}}}}).Marshal())
-	f.Add(Vote{1, Unreachable, here, carrier.TLS, true}.Marshal())
+	f.Add(Vote{1, Unreachable, here, carrier.TLS, true, true}.Marshal())
 	f.Add(MarshalReports([]Report{{Relay: relayID, Outcome: Froze}}))
 	f.Fuzz(func(t *testing.T, p []byte) {
 		c := newCrowd(t)

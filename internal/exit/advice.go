@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
@@ -198,10 +199,23 @@ func (s *live) onReports(now session.Time, body []byte) {
 		}
 		t.reported = r
 		v := s.ballot(own, r.Relay, r.Outcome)
-		v.Kind = r.Kind
+		v.Kind, v.Contrast = r.Kind, s.heardBeside(now, r)
 		x.advisor.board.Count(v.Network, v.Voter, r)
 		s.vote(t.route, v)
 	}
+}
+
+// heardBeside reports whether the client has just been heard by the kind of carrier
+// that r is about, through another relay.
+func (s *live) heardBeside(now session.Time, r advice.Report) bool {
+	const just = time.Second // no carrier is given up sooner
+	for _, path := range s.core.Paths() {
+		b := s.binding(path.ID)
+		if b != nil && b.route.Relay != r.Relay && carrier.ID(b.route.Carrier).Kind() == r.Kind && now-path.LastHeard < just {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *live) ballot(ranked []*fleet.Record, relay fleet.NodeID, o advice.Outcome) advice.Vote {

@@ -1,0 +1,82 @@
+package advice
+
+import "time"
+
+const (
+	// witnessBytes of messages, on top of a handshake, are more than a freeze allows.
+	witnessBytes = 20_000
+	// leastAllowance is less than any freeze allows, so a carrier that dies with fewer was blocked.
+	leastAllowance = 3000
+	// inFlight is how long what a client sent before a freeze may go on arriving.
+	inFlight = time.Second
+
+	// A client tests a new carrier within testTime, and reports a failure within reportTime.
+	testTime, reportTime = 1500 * time.Millisecond, 10 * time.Second
+
+	// keepAlive is the longest that a carrier in use stays silent.
+	keepAlive = 35 * time.Second
+)
+
+// A witness is what the relay has seen of one carrier.
+type witness struct {
+	network  Network
+	exit     uint16 // that named its voter; zero until one has
+	voter    Voter
+	juror    bool
+	joinedAt time.Duration
+
+	bytes int // both ways, until it has outlived an allowance
+	// exchanged leaves out what exits sent, which may not have arrived.
+	exchanged int
+	spentAt   time.Duration // when a review first found witnessBytes
+	stirred   bool          // it has been heard since the last review
+	heardAt   time.Duration
+
+	outlived bool // it was heard after more than an allowance
+	claimed  bool // the client says so too
+	counted  bool // as a trial
+}
+
+func (w *witness) inUse(now time.Duration) bool { return now-w.heardAt <= keepAlive }
+
+func (w *witness) review(now time.Duration) {
+	if w.spentAt == 0 && w.bytes >= witnessBytes {
+		w.spentAt = now
+	}
+	if w.stirred {
+		w.stirred, w.heardAt = false, now
+		w.outlived = w.outlived || w.spentAt > 0 && now >= w.spentAt+inFlight
+	}
+}
+
+// A census counts the carriers of one cell, afresh in each review.
+type census struct {
+	holders int    // in use
+	heard   sketch // the accounts whose silence does not count yet
+	// users have lately been seen to work, and gone are those that have since missed a keep-alive.
+	users, gone int
+	// pending are jurors whose tests are overdue, which shows a freeze seconds before they can report it.
+	pending int
+}
+
+func (c *census) count(now time.Duration, w *witness) {
+	if w.outlived {
+		c.users++
+	}
+	if w.inUse(now) {
+		c.holders++
+	} else if w.outlived {
+		c.gone++
+	}
+	if age := now - w.joinedAt; w.juror && !w.counted && age > testTime && age < reportTime {
+		c.pending++
+	}
+}
+
+// lost returns how many users a block has cost.
+func (c *census) lost() int {
+	if c.heard != (sketch{}) {
+		return c.gone // either the censor spares its own accounts, or the complaints are false
+	}
+	return c.users
+}
