@@ -26,6 +26,7 @@ const (
 	SessionExpired EventName = "session_expired" // the exit refused a resume as too late
 	SessionLost    EventName = "session_lost"    // no exit holds the session
 	SessionRefused EventName = "session_refused" // an exit turned the account away
+	AccountWarning EventName = "account_warning" // it will soon expire or reach its quota
 	Failover       EventName = "failover"        // the standby took the session over
 	ExitDraining   EventName = "exit_draining"   // new streams go to another exit
 	StandbyChanged EventName = "standby_changed" // Exit now holds the copy

@@ -25,6 +25,8 @@ type Status struct {
 	Time   time.Time `json:"time"`
 	State  State     `json:"state"`
 	Detail string    `json:"detail"` // State in one sentence, for a person
+	// Warning says that the account will soon expire or reach its quota.
+	Warning string `json:"warning,omitempty"`
 	// ResumeBy is when waiting streams are due to expire; zero unless the
 	// session has no carrier.
 	ResumeBy time.Time `json:"resume_by,omitzero"`

@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	root.AddCommand(newGroup("fleet", "Look at a running network, and bring it up to date", fleetStatusCommand(), fleetSyncCommand()))
+	root.AddCommand(newGroup("fleet", "Look at a running network, and bring it up to date", fleetStatusCommand(), fleetSyncCommand(), fleetMonitorCommand()))
 }
 
 func fleetStatusCommand() *cobra.Command {
@@ -26,13 +26,14 @@ func fleetStatusCommand() *cobra.Command {
 said of those relays in the last 5 to 10 minutes. A relay looks "burned" if most
 of them cannot reach it, and "frozen" if their connections come up and then stop.
 
-The exit status is 1 if no exit answers.`,
+NET may also be a file from "larchway fleet monitor". The exit status is 1 if no exit answers.`,
 		Example: `  larchway fleet status mynet
   larchway fleet status mynet --json | jq -r '.relays[] | select(.looks == "burned") | .name'`,
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		o, err := leaveFolder(a)
+	cmd.Args = netArg
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		o, err := openObserver(cmd, args[0])
 		if err != nil {
 			return err
 		}
@@ -46,7 +47,8 @@ The exit status is 1 if no exit answers.`,
 			return errors.New("no exit answers")
 		}
 		return err
-	})
+	}
+	return cmd
 }
 
 func fleetSyncCommand() *cobra.Command {

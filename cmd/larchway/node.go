@@ -6,6 +6,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -14,7 +15,7 @@ import (
 
 func init() {
 	root.AddCommand(newGroup("node", "Add, change and retire a network's exits and relays",
-		nodeAddCommand(), nodeListCommand(), nodeSetCommand(), nodeDrainCommand(), nodeRetireCommand()))
+		nodeAddCommand(), nodeBulkCommand(), nodeListCommand(), nodeUsersCommand(), nodeSetCommand(), nodeDrainCommand(), nodeRetireCommand()))
 }
 
 func nodeListCommand() *cobra.Command {
@@ -59,12 +60,8 @@ Add the exits first, two at least, since a relay's file says where they are.`,
 		cobra.FixedCompletions([]string{"exit", "relay"}, cobra.ShellCompDirectiveNoFileComp)))
 
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		spec := authority.NodeSpec{Name: name, Role: map[string]fleet.Role{"exit": fleet.RoleExit, "relay": fleet.RoleRelay}[role]}
-		if spec.Role == 0 {
-			return fmt.Errorf("--role: %q is neither exit nor relay", role)
-		}
-		spec.Settings = new(nodefile.Defaults(spec.Role))
-		if err := applyNodeFlags(cmd.Flags(), &spec); err != nil {
+		spec, err := newNodeSpec(cmd.Flags(), name, role)
+		if err != nil {
 			return err
 		}
 		out = cmp.Or(out, name+".toml")
@@ -77,4 +74,14 @@ Add the exits first, two at least, since a relay's file says where they are.`,
 		}
 		return nil
 	})
+}
+
+func newNodeSpec(flags *pflag.FlagSet, name, role string) (authority.NodeSpec, error) {
+	spec := authority.NodeSpec{Name: name, Role: map[string]fleet.Role{"exit": fleet.RoleExit, "relay": fleet.RoleRelay}[role]}
+	if spec.Role == 0 {
+		return spec, fmt.Errorf("the role %q is neither exit nor relay", role)
+	}
+	spec.Settings = new(nodefile.Defaults(spec.Role))
+	err := applyNodeFlags(flags, &spec)
+	return spec, err
 }

@@ -3,8 +3,8 @@ package main
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,8 +17,9 @@ import (
 )
 
 func init() {
-	root.AddCommand(newGroup("user", "Issue and revoke a network's accounts",
-		userAddCommand(), userBulkCommand(), userInviteCommand(), userListCommand(), userRevokeCommand()))
+	root.AddCommand(newGroup("user", "Issue, change and revoke a network's accounts",
+		userAddCommand(), userBulkCommand(), userInviteCommand(), userReinviteCommand(), userListCommand(),
+		userUsageCommand(), userRelaysCommand(), userSetCommand(), userRevokeCommand()))
 }
 
 func userAddCommand() *cobra.Command {
@@ -33,12 +34,9 @@ link has the account, and knows the addresses of its relays.`,
 	}
 	name := cmd.Flags().String("name", "", "your name for the account; no node ever sees it")
 	requireFlags(cmd, "name")
-	terms, show := termsFlags(cmd), inviteFlags(cmd)
+	terms, show := issueFlags(cmd), inviteFlags(cmd)
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		account, err := terms()
-		if err == nil {
-			err = followMoves(cmd, a)
-		}
+		account, err := terms(a)
 		if err != nil {
 			return err
 		}
@@ -64,42 +62,27 @@ and prints no link if none does.`,
 	}
 	name := cmd.Flags().String("name", "", "the account")
 	requireFlags(cmd, "name")
-	offline := cmd.Flags().Bool("offline", false, "print the link without asking the exits whether its relays work")
+	cmd.Flags().Bool("offline", false, "print the link without asking the exits whether its relays work")
 	show := inviteFlags(cmd)
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		if err := followMoves(cmd, a); err != nil {
-			return err
-		}
-		invite, err := a.Invite(*name)
-		if err == nil && !*offline {
-			err = vetInvite(cmd, a, invite)
-		}
+		users, err := a.FindUsers(*name)
 		if err != nil {
 			return err
 		}
-		return show(invite)
+		failing, err := failingRelays(cmd, a)
+		if err != nil {
+			return err
+		}
+		return a.Reinvite(users, failing.works, func(_ string, invite *fleet.Invite) error {
+			switch bad := failing.among(invite); {
+			case len(bad) == len(invite.Relays):
+				return fmt.Errorf("no relay of this account works: %s. %s", strings.Join(bad, ", "), deadLinkAdvice)
+			case len(bad) > 0:
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d of this link's %d relays do not work: %s.\n", len(bad), len(invite.Relays), strings.Join(bad, ", "))
+			}
+			return show(invite)
+		})
 	})
-}
-
-// vetInvite adds substitutes for the relays in an invite that do not work, warns of
-// those, and fails if none works.
-func vetInvite(cmd *cobra.Command, a *authority.Authority, invite *fleet.Invite) error {
-	o, err := leaveFolder(a)
-	if err != nil {
-		return err
-	}
-	survey := o.Survey(cmd.Context())
-	a.AddSubstitutes(invite, func(r fleet.Relay) bool { return survey.Failing([]fleet.Relay{r}) == nil })
-	switch failing := survey.Failing(invite.Relays); {
-	case survey.Answered == 0:
-		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether this link's relays work.")
-	case len(failing) == len(invite.Relays):
-		return fmt.Errorf("no relay of this account works: %s. Start them, move one with \"larchway node set --addr\", "+
-			"or retire some so that others take their place; --offline prints the link regardless", strings.Join(failing, ", "))
-	case len(failing) > 0:
-		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d of this link's %d relays do not work: %s.\n", len(failing), len(invite.Relays), strings.Join(failing, ", "))
-	}
-	return nil
 }
 
 // inviteFlags adds the flags for QR codes, and returns what prints an invite.
@@ -128,24 +111,6 @@ func inviteFlags(cmd *cobra.Command) func(*fleet.Invite) error {
 	}
 }
 
-// termsFlags adds the flags for an account's limits, and returns what reads them.
-func termsFlags(cmd *cobra.Command) func() (fleet.Account, error) {
-	f := cmd.Flags()
-	pool := f.String("pool", "", "the pool of relays that the account learns of")
-	expires := f.String("expires", "", "when it ends: after 90d or 12h, or on a date such as 2030-12-31 (00:00 UTC)")
-	rate := f.String("rate", "", "most payload a second, such as 500kbit or 20mbit")
-	sessions := f.Uint16("max-sessions", 0, "most sessions at once on any one exit")
-	f.Bool("offline", false, "neither ask the exits where relays have moved, nor tell them of the account for the mirrors")
-	return func() (fleet.Account, error) {
-		expiry, expiryErr := authority.ParseExpiry(*expires, time.Now())
-		kbit, rateErr := authority.ParseRate(*rate)
-		if !expiry.IsZero() { // 6m is minutes, which someone who meant months must see
-			fmt.Fprintf(cmd.ErrOrStderr(), "Expires at %s.\n", expiry.UTC().Format("2006-01-02 15:04 MST"))
-		}
-		return fleet.Account{Pool: *pool, Expires: expiry, RateKbit: kbit, MaxSessions: *sessions}, errors.Join(expiryErr, rateErr)
-	}
-}
-
 func userListCommand() *cobra.Command {
 	return withAuthority(&cobra.Command{
 		Use:     "list NET",
@@ -157,7 +122,7 @@ func userListCommand() *cobra.Command {
 			return err
 		}
 		w, now := bufio.NewWriter(cmd.OutOrStdout()), time.Now()
-		fmt.Fprintln(w, "NAME\tID\tSTATE\tPOOL\tEXPIRES\tKBIT/S\tSESSIONS")
+		fmt.Fprintln(w, "NAME\tID\tSTATE\tPOOL\tEXPIRES\tKBIT/S\tSESSIONS\tQUOTA-MB")
 		for u, err := range a.Users() {
 			if err != nil {
 				return err
@@ -171,14 +136,14 @@ func userListCommand() *cobra.Command {
 			if !u.Expires.IsZero() {
 				expires = u.Expires.Format(time.RFC3339)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", u.Name, u.ID, state, cmp.Or(u.Pool, "-"), expires,
-				limitText(int(u.RateKbit)), limitText(int(u.MaxSessions)))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", u.Name, u.ID, state, cmp.Or(u.Pool, "-"), expires,
+				limitText(uint64(u.RateKbit)), limitText(uint64(u.MaxSessions)), limitText(uint64(u.QuotaMB)))
 		}
 		return w.Flush()
 	})
 }
 
-func limitText(limit int) string {
+func limitText(limit uint64) string {
 	if limit == 0 {
 		return "-"
 	}
@@ -196,13 +161,12 @@ The names can then be given to new accounts.`,
   larchway user revoke mynet --names-file leavers.txt
   larchway user revoke mynet --invite-file leaked.txt`,
 	}
-	names := cmd.Flags().StringSlice("name", nil, "an account; may be repeated")
-	namesFile := cmd.Flags().String("names-file", "", "a `file` of names, one a line")
+	chosen := accountFlags(cmd)
 	inviteFile := cmd.Flags().String("invite-file", "", "a `file` with an invite, whoever it was issued to")
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		ids, err := accountsToRevoke(cmd, a, *names, *namesFile, *inviteFile)
+		ids, err := accountsToRevoke(cmd, a, chosen, *inviteFile)
 		if err != nil {
 			return err
 		}
@@ -214,28 +178,25 @@ The names can then be given to new accounts.`,
 	})
 }
 
-func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, names []string, namesFile, inviteFile string) (ids []fleet.AccountID, err error) {
-	if inviteFile != "" {
-		id, err := accountOfInvite(a, inviteFile)
-		return []fleet.AccountID{id}, err
+// accountsToRevoke says whose an invite was.
+func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*authority.Authority) ([]authority.User, error), inviteFile string) ([]fleet.AccountID, error) {
+	if inviteFile == "" {
+		users, err := chosen(a)
+		return idsOf(users), err
 	}
-	if namesFile != "" {
-		var heading string
-		if names, heading, err = readNames(cmd, namesFile); err != nil {
-			return nil, err
+	id, err := accountOfInvite(a, inviteFile)
+	if err != nil {
+		return nil, err
+	}
+	owner := "an account that this copy of the folder lacks"
+	for u, err := range a.Users() {
+		if err == nil && u.ID == id { // a damaged log must not stand in the way
+			owner = strconv.Quote(u.Name)
+			break
 		}
-		if _, err := a.FindUsers(heading); err == nil {
-			return nil, fmt.Errorf("%s: %q could be a heading or the account of that name: remove the line, and if it is the account give it with --name", namesFile, heading)
-		}
 	}
-	if len(names) == 0 {
-		return nil, errors.New("no account is named")
-	}
-	users, err := a.FindUsers(names...)
-	for _, u := range users {
-		ids = append(ids, u.ID)
-	}
-	return ids, err
+	fmt.Fprintf(cmd.ErrOrStderr(), "The invite was issued to %s.\n", owner)
+	return []fleet.AccountID{id}, nil
 }
 
 func accountOfInvite(a *authority.Authority, path string) (fleet.AccountID, error) {

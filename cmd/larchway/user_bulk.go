@@ -38,12 +38,9 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsOneRequired("count", "names-file")
 	cmd.MarkFlagsMutuallyExclusive("count", "names-file")
-	terms := termsFlags(cmd)
+	terms := issueFlags(cmd)
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		account, err := terms()
-		if err == nil {
-			err = followMoves(cmd, a)
-		}
+		account, err := terms(a)
 		if err != nil {
 			return err
 		}
@@ -51,7 +48,7 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 		if err != nil {
 			return err
 		}
-		if err := issueToFile(cmd, a, names, account, *out); err != nil {
+		if err := writeInvites(cmd, *out, len(names), func(each inviteSink) error { return a.AddUsers(names, account, each) }); err != nil {
 			return err
 		}
 		enrolNewAccounts(cmd, a)
@@ -87,17 +84,20 @@ func readNames(cmd *cobra.Command, path string) (names []string, heading string,
 	return names, heading, nil
 }
 
-func issueToFile(cmd *cobra.Command, a *authority.Authority, names []string, terms fleet.Account, path string) error {
+type inviteSink = func(name string, invite *fleet.Invite) error
+
+// writeInvites creates a CSV file of the invites that issue gives, which are about so many.
+func writeInvites(cmd *cobra.Command, path string, many int, issue func(inviteSink) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	bar := progressbar.DefaultSilent(int64(len(names)))
+	bar := progressbar.DefaultSilent(int64(many))
 	if term.IsTerminal(int(os.Stderr.Fd())) {
-		bar = progressbar.Default(int64(len(names)), "Issuing")
+		bar = progressbar.Default(int64(many), "Issuing")
 	}
 	w, started, issued := bufio.NewWriterSize(file, 1<<20), time.Now(), 0
-	err = a.AddUsers(names, terms, func(name string, invite *fleet.Invite) error {
+	err = issue(func(name string, invite *fleet.Invite) error {
 		issued++
 		_, err := fmt.Fprintf(w, "%s,%s\n", name, invite)
 		return errors.Join(err, bar.Add(1), cmd.Context().Err())
@@ -107,7 +107,7 @@ func issueToFile(cmd *cobra.Command, a *authority.Authority, names []string, ter
 	case err != nil && issued == 0:
 		return errors.Join(err, os.Remove(path))
 	case err != nil:
-		return fmt.Errorf("stopped after %d of %d accounts: %w", issued, len(names), err)
+		return fmt.Errorf("stopped after %d of %d accounts: %w", issued, many, err)
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d invites to %s in %s.\n", issued, path, time.Since(started).Round(time.Millisecond))
 	return nil

@@ -77,11 +77,13 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 // of a join, so a session that has shown them once need not have them checked again.
 func (x *Exit) verify(h *join.Hello) (fleet.Account, error) {
 	e := x.sessions.lock(h.Session)
-	s, known := e.live, e.live != nil && e.live.credential == credentialOf(h)
-	if x.sessions.unlock(e); known {
-		return s.account, nil
+	if s := e.live; s != nil && s.credential == credentialOf(h) {
+		defer x.sessions.unlock(e)
+		return x.env.Fleet.Terms(s.account), nil
 	}
-	return x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)
+	x.sessions.unlock(e)
+	account, err := x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)
+	return x.env.Fleet.Terms(account), err
 }
 
 func credentialOf(h *join.Hello) uint64 { return maphash.Bytes(hashSeed, h.Token) }
@@ -95,17 +97,6 @@ func (x *Exit) offerTakeover(now session.Time, e *entry, ask *join.Hello, accoun
 	if _, refused := x.refuse(e, &h, account, false); offer.Verdict == join.Accepted && !refused {
 		*ask, w.Verdict, w.Ticket, w.Finals = h, offer.Verdict, offer.Ticket, offer.Finals
 	}
-}
-
-// barred reports whether an account has been revoked or has run out.
-func (x *Exit) barred(account fleet.Account) (join.Welcome, bool) {
-	switch {
-	case x.env.Fleet.Revoked(account.ID):
-		return join.Welcome{Verdict: join.Revoked, Reason: "the account has been revoked"}, true
-	case account.Expired(time.Now()):
-		return join.Welcome{Verdict: join.Refused, Reason: "the account expired on " + account.Expires.UTC().Format(time.DateOnly)}, true
-	}
-	return join.Welcome{}, false
 }
 
 // refuse gives the exit's own reasons for not accepting a Hello that is in

@@ -7,6 +7,7 @@ import (
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -35,6 +36,8 @@ type (
 type Fleet interface {
 	Ready() bool
 	Revoked(fleet.AccountID) bool
+	Terms(fleet.Account) fleet.Account
+	Usage() *usage.Meter
 	Relays(fleet.Account) fleet.Ranking
 	RetiredExits(have []byte) []byte
 }

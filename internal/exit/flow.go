@@ -40,7 +40,7 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 			return
 		}
 	}
-	s.exit.stats.bytesUp.Add(uint64(len(payload)))
+	s.countUp(len(payload))
 	f.usedAt = now
 	f.Send(now, to, payload)
 }
@@ -123,7 +123,7 @@ func (f *flow) charge(n int32) {
 func (f *flow) Deliver(p []byte) {
 	f.session.within(func(now session.Time) {
 		if f.session.core.SendDatagram(now, f.id, p) == nil {
-			f.session.exit.stats.bytesDown.Add(uint64(len(p)))
+			f.session.countDown(len(p))
 		}
 	})
 }

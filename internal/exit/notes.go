@@ -23,6 +23,7 @@ type notesSent struct {
 	standby standby.Announcement
 	card    []byte // of that standby
 	revoked bool
+	warning string
 	leave   bool // it has been asked to start a session elsewhere
 
 	// relays is the digest of the list that the client has or has been sent.
@@ -124,20 +125,4 @@ func (s *live) noteStandby(now session.Time) {
 	}
 	s.told.standby = a
 	s.core.SetNote(now, join.NoteStandby, join.Standby{Generation: a.Generation, Card: s.told.card, Missing: a.Missing}.Marshal())
-}
-
-// checkAccount ends the session if its account has been revoked or has run out.
-func (s *live) checkAccount(now session.Time) {
-	w, barred := s.exit.barred(s.account)
-	if !barred || s.told.revoked {
-		return
-	}
-	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
-	s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
-	for _, st := range s.sortedStreams() {
-		st.abort(now, session.ReasonRevoked)
-	}
-	for id := range s.flows {
-		s.closeFlow(id)
-	}
 }

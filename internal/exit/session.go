@@ -19,6 +19,7 @@ type live struct {
 	credential uint64 // of the token that account is from
 	core       *session.Session
 	opened     session.Time
+	uncounted  uint64 // payload that the account's meter has yet to hear of
 
 	paths   []*binding
 	streams map[session.StreamID]*stream
@@ -53,6 +54,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	e.live = s
 	x.sessions.discharge(e)
 	x.accounts.add(s)
+	s.meter(1)
 	x.memory.floors.Add(sessionCost)
 	x.stats.sessions.Add(1)
 	if e.ledger.Epoch() == 1 {
@@ -172,6 +174,7 @@ func (s *live) teardown() {
 	s.core.Close()
 	s.live = nil
 	s.exit.accounts.remove(s)
+	s.meter(-1)
 	s.exit.memory.floors.Add(-sessionCost)
 	s.exit.stats.sessions.Add(-1)
 }

@@ -204,7 +204,7 @@ func (st *stream) Write(p []byte) error {
 			err = io.ErrShortWrite // the grant was broken; a reset is better than a gap
 		}
 		st.written, st.movedAt, st.asked = st.written+uint64(n), now, false
-		st.session.exit.stats.bytesDown.Add(uint64(n))
+		st.session.countDown(n)
 	})
 	return err
 }
@@ -220,7 +220,7 @@ func (st *stream) Read(p []byte) (n int, err error) {
 			st.movedAt, st.asked = now, true
 		}
 	})
-	st.session.exit.stats.bytesUp.Add(uint64(n))
+	st.session.countUp(n)
 	return n, err
 }
 

@@ -27,6 +27,26 @@ type Account struct {
 	Expires     time.Time // in whole seconds
 	RateKbit    uint32    // kbit/s of payload
 	MaxSessions uint16
+	QuotaMB     uint32 // payload in a calendar month, in units of 1,000,000 bytes
+}
+
+// Quota returns QuotaMB in bytes.
+func (a Account) Quota() uint64 { return uint64(a.QuotaMB) * 1e6 }
+
+func (a Account) addTerms(b *cryptobyte.Builder) {
+	b.AddUint32(uint32(max(a.Expires.Unix(), 0)))
+	b.AddUint32(a.RateKbit)
+	b.AddUint16(a.MaxSessions)
+	addShort(b, a.Pool)
+}
+
+func (a *Account) readTerms(s *cryptobyte.String) bool {
+	var expires uint32
+	ok := s.ReadUint32(&expires) && s.ReadUint32(&a.RateKbit) && s.ReadUint16(&a.MaxSessions) && readShort(s, &a.Pool)
+	if expires != 0 {
+		a.Expires = time.Unix(int64(expires), 0).UTC()
+	}
+	return ok
 }
 
 // Expired reports whether the account has run out. Only an exit's clock counts.
@@ -66,17 +86,13 @@ func (k *AccountKey) Prove(session [16]byte) []byte {
 
 // SignToken returns the token of a valid account.
 func (s Signer) SignToken(a Account) []byte {
-	var expires uint32
-	if !a.Expires.IsZero() {
-		expires = uint32(a.Expires.Unix())
-	}
 	return s.sign(forToken, func(b *cryptobyte.Builder) {
 		b.AddUint64(uint64(a.ID))
-		b.AddUint32(expires)
-		b.AddUint32(a.RateKbit)
-		b.AddUint16(a.MaxSessions)
-		addShort(b, a.Pool)
+		a.addTerms(b)
 		b.AddBytes(ed25519.NewKeyFromSeed(s.AccountKey(a.ID)[:]).Public().(ed25519.PublicKey))
+		if a.QuotaMB != 0 {
+			b.AddUint32(a.QuotaMB)
+		}
 	})
 }
 
@@ -103,13 +119,10 @@ func (k PublicKey) openToken(token []byte) (Account, ed25519.PublicKey, error) {
 		return Account{}, nil, err
 	}
 	var a Account
-	var expires uint32
-	if !body.ReadUint64((*uint64)(&a.ID)) || !body.ReadUint32(&expires) || !body.ReadUint32(&a.RateKbit) ||
-		!body.ReadUint16(&a.MaxSessions) || !readShort(&body, &a.Pool) || !body.Empty() && len(body) != ed25519.PublicKeySize {
+	var key []byte
+	if !body.ReadUint64((*uint64)(&a.ID)) || !a.readTerms(&body) || !body.Empty() && !body.ReadBytes(&key, ed25519.PublicKeySize) ||
+		!body.Empty() && !body.ReadUint32(&a.QuotaMB) || !body.Empty() {
 		return Account{}, nil, forToken.wrap(errMalformed)
 	}
-	if expires != 0 {
-		a.Expires = time.Unix(int64(expires), 0).UTC()
-	}
-	return a, ed25519.PublicKey(body), nil
+	return a, key, nil
 }

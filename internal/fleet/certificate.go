@@ -13,11 +13,12 @@ type NodeID = uint16
 // A Role is what a certificate entitles its holder to do.
 type Role uint8
 
-// The roles. An operator has only a TLS certificate.
+// The roles. An operator or a monitor has only a TLS certificate.
 const (
 	RoleExit Role = iota + 1
 	RoleRelay
 	RoleOperator
+	RoleMonitor
 )
 
 func (r Role) String() string {
@@ -28,6 +29,8 @@ func (r Role) String() string {
 		return "relay"
 	case RoleOperator:
 		return "operator"
+	case RoleMonitor:
+		return "monitor"
 	}
 	return fmt.Sprintf("role %d", uint8(r))
 }

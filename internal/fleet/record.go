@@ -10,7 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// MaxRevokedPerRecord bounds the accounts that one record revokes or enrols.
+// MaxRevokedPerRecord bounds the accounts that one record revokes, enrols or amends.
 const MaxRevokedPerRecord = 4096
 
 // A State is what the operator wants of a node.
@@ -49,8 +49,8 @@ func DirectoryAddr(addr netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Addr(), addr.Port()+2)
 }
 
-// A Record is the authority's word on one exit, one relay, or some revoked
-// or enrolled accounts. Of the records with one Key, the highest Revision holds, but see
+// A Record is the authority's word on one exit, one relay, or some revoked, enrolled
+// or amended accounts. Of the records with one Key, the highest Revision holds, but see
 // Supersedes. A signed record is shared and must not be changed.
 type Record struct {
 	Revision uint64
@@ -62,6 +62,7 @@ type Record struct {
 	Relay    *Relay
 	Revoked  []AccountID
 	Enrolled Enrolment
+	Amended  *Amendment
 
 	// Moves is zero unless the relay signed this itself; see move.go.
 	Moves      uint16
@@ -85,10 +86,11 @@ const (
 	KindRelay
 	KindRevocation
 	KindEnrolment
+	KindAmendment
 )
 
-// Key returns what r is about. Nothing supersedes a revocation or an
-// enrolment, so its revision serves as its id.
+// Key returns what r is about. Nothing supersedes a record of
+// accounts, so its revision serves as its id.
 func (r *Record) Key() RecordKey {
 	switch {
 	case r.Exit != nil:
@@ -97,6 +99,8 @@ func (r *Record) Key() RecordKey {
 		return RecordKey{KindRelay, uint64(r.Relay.ID)}
 	case r.Enrolled != nil:
 		return RecordKey{KindEnrolment, r.Revision}
+	case r.Amended != nil:
+		return RecordKey{KindAmendment, r.Revision}
 	}
 	return RecordKey{KindRevocation, r.Revision}
 }
@@ -126,6 +130,8 @@ func (r *Record) validate() error {
 		return errors.Join(r.Relay.validate(), checkLabel("pool", r.Pool))
 	case r.Enrolled != nil && len(r.Enrolled) <= MaxRevokedPerRecord*enrolledSize:
 		return checkLabel("pool", r.Pool)
+	case r.Amended != nil && len(r.Amended.Accounts) <= MaxRevokedPerRecord:
+		return r.Amended.Terms.Validate()
 	case len(r.Revoked) == 0 || len(r.Revoked) > MaxRevokedPerRecord:
 		return fmt.Errorf("a record names from 1 to %d accounts", MaxRevokedPerRecord)
 	}
@@ -154,9 +160,9 @@ func (s Signer) SignRecord(r Record) (*Record, error) {
 			addShort(b, r.Pool)
 			b.AddBytes(r.Enrolled)
 		case KindRevocation:
-			for _, id := range r.Revoked {
-				b.AddUint64(uint64(id))
-			}
+			addAccounts(b, r.Revoked)
+		case KindAmendment:
+			r.Amended.add(b)
 		}
 	}))
 }
@@ -207,10 +213,10 @@ func (r *Record) read(s *cryptobyte.String) bool {
 	case KindEnrolment:
 		return readShort(s, &r.Pool) && !s.Empty() && len(*s)%enrolledSize == 0 && s.ReadBytes((*[]byte)(&r.Enrolled), len(*s))
 	case KindRevocation:
-		for id := uint64(0); s.ReadUint64(&id); {
-			r.Revoked = append(r.Revoked, AccountID(id))
-		}
-		return len(r.Revoked) > 0
+		return readAccounts(s, &r.Revoked)
+	case KindAmendment:
+		r.Amended = new(Amendment)
+		return r.Amended.read(s)
 	}
 	return false
 }

@@ -41,7 +41,7 @@ func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Inv
 // before its invite is seen, so every invite in the world can be revoked.
 func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name string, invite *fleet.Invite) error) error {
 	names = cleanNames(names)
-	roster := fleet.NewRoster(a.rosterKey(), a.nodeRecords())
+	roster := a.Roster()
 	if err := errors.Join(terms.Validate(), checkServed(roster, terms), a.checkNewNames(names)); err != nil {
 		return err
 	}
@@ -72,36 +72,56 @@ func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name
 }
 
 // Invite returns a fresh invite to an existing account, with today's relays.
-func (a *Authority) Invite(name string) (*fleet.Invite, error) {
+func (a *Authority) Invite(name string) (invite *fleet.Invite, err error) {
 	users, err := a.FindUsers(name)
 	if err != nil {
 		return nil, err
 	}
-	revoked, err := a.Revoked()
-	if err != nil {
-		return nil, err
-	}
-	account := users[0].Account
-	if revoked[account.ID] {
-		return nil, fmt.Errorf("the account %q is revoked; \"larchway user add\" issues a new one", name)
-	}
-	if account.Expired(time.Now()) {
-		return nil, fmt.Errorf("the account %q has expired; \"larchway user add\" issues a new one", name)
-	}
-	roster := fleet.NewRoster(a.rosterKey(), a.nodeRecords())
-	if err := checkServed(roster, account); err != nil {
-		return nil, err
-	}
-	return a.invite(roster, account), nil
+	err = a.Reinvite(users, func(fleet.Relay) bool { return true }, func(_ string, inv *fleet.Invite) error {
+		invite = inv
+		return nil
+	})
+	return invite, err
 }
 
-// AddSubstitutes gives an invite the account's next relays in rank, as an exit
-// would, if too few of its own work.
-func (a *Authority) AddSubstitutes(invite *fleet.Invite, works func(fleet.Relay) bool) {
-	ranked := fleet.NewRoster(a.rosterKey(), a.nodeRecords()).Rank(invite.Account).Ranked
-	for _, r := range ranked[len(invite.Relays):fleet.Listed(len(ranked), func(rank int) bool { return works(*ranked[rank].Relay) })] {
-		invite.Relays = append(invite.Relays, *r.Relay)
+// Reinvite calls each with a fresh invite for every user, in order, unless one is
+// out of service. If too few of an invite's relays work it gets the account's next
+// in rank, as an exit would give them. works is called from many goroutines.
+func (a *Authority) Reinvite(users []User, works func(fleet.Relay) bool, each func(name string, invite *fleet.Invite) error) error {
+	revoked, err := a.Revoked()
+	if err != nil {
+		return err
 	}
+	roster, served := a.Roster(), map[string]bool{}
+	for _, u := range users {
+		switch {
+		case revoked[u.ID]:
+			return fmt.Errorf("the account %q is revoked; \"larchway user add\" issues a new one", u.Name)
+		case u.Expired(time.Now()):
+			return fmt.Errorf("the account %q has expired; \"larchway user set --expires\" renews it", u.Name)
+		case !served[u.Pool]:
+			if err := checkServed(roster, u.Account); err != nil {
+				return err
+			}
+			served[u.Pool] = true
+		}
+	}
+	for batch := range slices.Chunk(users, issueBatch) {
+		invites := make([]*fleet.Invite, len(batch))
+		inParallel(len(batch), func(i int) {
+			invites[i] = a.invite(roster, batch[i].Account)
+			ranked := roster.Rank(batch[i].Account).Ranked
+			for _, r := range ranked[len(invites[i].Relays):fleet.Listed(len(ranked), func(rank int) bool { return works(*ranked[rank].Relay) })] {
+				invites[i].Relays = append(invites[i].Relays, *r.Relay)
+			}
+		})
+		for i, invite := range invites {
+			if err := each(batch[i].Name, invite); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (a *Authority) invite(roster *fleet.Roster, account fleet.Account) *fleet.Invite {
@@ -163,12 +183,20 @@ func (a *Authority) checkNewNames(names []string) error {
 	return nil
 }
 
-// Users yields every account ever issued, oldest first, or an error and no more.
+// Users yields every account ever issued, oldest first and on its present terms, or an error and no more.
 func (a *Authority) Users() iter.Seq2[User, error] {
 	return func(yield func(User, error) bool) {
 		stop := errors.New("stop")
-		err := a.log(accountsFile).Read(func(entry []byte) error {
+		amended, err := a.amendments()
+		if err != nil {
+			yield(User{}, err)
+			return
+		}
+		err = a.log(accountsFile).Read(func(entry []byte) error {
 			u, err := parseUser(entry)
+			if m := amended[u.ID]; m != nil {
+				u.Account = m.For(u.ID)
+			}
 			if err == nil && !yield(u, nil) {
 				return stop
 			}
@@ -180,27 +208,32 @@ func (a *Authority) Users() iter.Seq2[User, error] {
 	}
 }
 
-// entry returns u's line in the log: id, expiry, rate, sessions, name and pool,
-// between tabs. JSON would take several seconds to read for a million accounts.
+// entry returns u's line in the log: id, expiry, rate, sessions, name, pool and any
+// quota, between tabs. JSON would take several seconds to read for a million accounts.
 func (u User) entry() []byte {
 	var expires int64
 	if !u.Expires.IsZero() {
 		expires = u.Expires.Unix()
 	}
-	return fmt.Appendf(nil, "%s\t%d\t%d\t%d\t%s\t%s", u.ID, expires, u.RateKbit, u.MaxSessions, u.Name, u.Pool)
+	entry := fmt.Appendf(nil, "%s\t%d\t%d\t%d\t%s\t%s", u.ID, expires, u.RateKbit, u.MaxSessions, u.Name, u.Pool)
+	if u.QuotaMB != 0 {
+		entry = fmt.Appendf(entry, "\t%d", u.QuotaMB)
+	}
+	return entry
 }
 
 func parseUser(entry []byte) (User, error) {
-	fields := strings.Split(string(entry), "\t")
-	if len(fields) != 6 {
+	fields := strings.Split(string(entry)+"\t0", "\t") // in case there is no quota
+	if len(fields) != 7 && len(fields) != 8 {
 		return User{}, statefile.ErrDamaged
 	}
 	id, idErr := strconv.ParseUint(fields[0], 16, 64)
 	expires, expiresErr := strconv.ParseUint(fields[1], 10, 32)
 	rate, rateErr := strconv.ParseUint(fields[2], 10, 32)
 	sessions, sessionsErr := strconv.ParseUint(fields[3], 10, 16)
-	u := User{fields[4], fleet.Account{ID: fleet.AccountID(id), Pool: fields[5], RateKbit: uint32(rate), MaxSessions: uint16(sessions)}}
-	if errors.Join(idErr, expiresErr, rateErr, sessionsErr, u.Validate()) != nil {
+	quota, quotaErr := strconv.ParseUint(fields[6], 10, 32)
+	u := User{fields[4], fleet.Account{ID: fleet.AccountID(id), Pool: fields[5], RateKbit: uint32(rate), MaxSessions: uint16(sessions), QuotaMB: uint32(quota)}}
+	if errors.Join(idErr, expiresErr, rateErr, sessionsErr, quotaErr, u.Validate()) != nil {
 		return User{}, statefile.ErrDamaged
 	}
 	if expires != 0 {

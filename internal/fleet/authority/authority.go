@@ -28,6 +28,7 @@ const (
 	reservedFile    = "reserved.json"
 	accountsFile    = "accounts.log"
 	revocationsFile = "revocations.log"
+	amendmentsFile  = "amendments.log"
 	mirrorsFile     = "mirrors.json"
 	enrolmentsFile  = "enrolments.log"
 )

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/testkit"
 )
@@ -137,7 +138,7 @@ func TestAMovedRelayKeepsItsKeysAndARetiredOneItsID(t *testing.T) {
 
 func TestLifeOfAnAccount(t *testing.T) {
 	a := newNetwork(t, 14)
-	terms := fleet.Account{Expires: time.Now().Add(time.Hour), RateKbit: 5000, MaxSessions: 2}
+	terms := fleet.Account{Expires: time.Now().Add(time.Hour), RateKbit: 5000, MaxSessions: 2, QuotaMB: 9}
 	issued := testkit.Must(a.AddUser("zoë@example.org", terms))
 	if got := testkit.Must(fleet.ParseInvite(issued.String())); got.Account != issued.Account || len(got.Relays) != fleet.RelaysPerAccount {
 		t.Errorf("the link holds %+v and %d relays", got.Account, len(got.Relays))
@@ -145,9 +146,21 @@ func TestLifeOfAnAccount(t *testing.T) {
 	if again := testkit.Must(a.Invite("zoë@example.org")); again.String() != issued.String() {
 		t.Error("the invite changed")
 	}
-	rescued := testkit.Must(a.Invite("zoë@example.org"))
-	if a.AddSubstitutes(rescued, func(r fleet.Relay) bool { return !slices.Contains(issued.Relays, r) }); len(rescued.Relays) != 14 {
+	var rescued *fleet.Invite
+	users := testkit.Must(a.FindUsers("zoë@example.org"))
+	testkit.Check(t, a.Reinvite(users, func(r fleet.Relay) bool { return !slices.Contains(issued.Relays, r) }, func(_ string, inv *fleet.Invite) error {
+		rescued = inv
+		return nil
+	}))
+	if len(rescued.Relays) != 14 {
 		t.Errorf("with all twelve burned the link has %d relays", len(rescued.Relays))
+	}
+	wantError(t, a.Amend(users, func(terms *fleet.Account) { terms.Pool = "none" }), "no relay")
+	testkit.Check(t, a.Amend(users, func(terms *fleet.Account) { terms.Expires = time.Time{} }))
+	renewed := fleet.Account{ID: issued.Account.ID, RateKbit: 5000, MaxSessions: 2, QuotaMB: 9}
+	inFolder, atExits := testkit.Must(a.FindUsers("zoë@example.org"))[0].Account, ledger.New(a.PublicKey(), testkit.Must(a.Records())).Terms(issued.Account)
+	if inFolder != renewed || atExits != renewed {
+		t.Errorf("once renewed, the folder has %+v and the exits %+v", inFolder, atExits)
 	}
 	wantError(t, a.AddUsers([]string{"bob", "zoë@example.org"}, terms, nil), "already an account")
 	wantError(t, a.AddUsers([]string{"bob", "bob"}, terms, nil), "twice")

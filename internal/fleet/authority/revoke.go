@@ -80,11 +80,12 @@ func (a *Authority) Revoked() (map[fleet.AccountID]bool, error) {
 }
 
 // Records returns all that exits should know: each node's latest record, and
-// every revocation and enrolment.
+// every revocation, enrolment and amendment.
 func (a *Authority) Records() ([]*fleet.Record, error) {
 	revocations, err := a.readRecords(revocationsFile)
 	enrolments, enrolErr := a.readRecords(enrolmentsFile)
-	return slices.Concat(a.nodeRecords(), revocations, enrolments), errors.Join(err, enrolErr)
+	amendments, amendErr := a.readRecords(amendmentsFile)
+	return slices.Concat(a.nodeRecords(), revocations, enrolments, amendments), errors.Join(err, enrolErr, amendErr)
 }
 
 func (a *Authority) readRecords(name string) ([]*fleet.Record, error) {

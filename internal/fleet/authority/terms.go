@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 )
 
 // ParseExpiry reads a time from now ("90d", "12h"), a date, which means its
@@ -29,6 +31,18 @@ func ParseExpiry(text string, now time.Time) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("expiry %q: it is not in the future", text)
 	}
 	return at, nil
+}
+
+// ParseQuota reads a size such as "50GB" into megabytes. Empty text is no limit.
+func ParseQuota(text string) (uint32, error) {
+	if text == "" {
+		return 0, nil
+	}
+	n, err := humanize.ParseBytes(text)
+	if err != nil || strings.Contains(text, ",") || n < 1e6 || n/1e6 > math.MaxUint32 { // 1,5GB would be read as 15
+		return 0, fmt.Errorf("quota %q: write it as 500MB, 50GB or 1.5TB", text)
+	}
+	return uint32(n / 1e6), nil
 }
 
 // A rate must say "bit": 20MB and 20Mb differ eightfold.

@@ -5,7 +5,9 @@
 //	POST /v1/hello     exit            compare ledgers
 //	POST /v1/pull      exit, operator  fetch the records of buckets that differ
 //	POST /v1/push      exit, operator  hand over records
-//	POST /v1/status    operator        health, load, and clients' reports on relays
+//	POST /v1/usage     exit, operator  accounts' bytes, sessions and last use
+//	POST /v1/status    operator, monitor  health, load, and clients' reports on relays
+//	POST /v1/list      monitor         the nodes, with no secret
 //
 // A relay is told of exits and of itself, and of nothing else. A retired node
 // is told only that it is retired.
@@ -26,6 +28,8 @@ const (
 	pathHello    = "/v1/hello"
 	pathPull     = "/v1/pull"
 	pathPush     = "/v1/push"
+	pathUsage    = "/v1/usage"
+	pathList     = "/v1/list"
 	pathStatus   = "/v1/status"
 
 	// pageSize is where a pull or a push is cut, at the end of a bucket, so
@@ -146,12 +150,4 @@ type RelaySeen struct {
 	ID   fleet.NodeID  `json:"id"`
 	Age  time.Duration `json:"age_ns"`
 	Load Load          `json:"load"`
-}
-
-func signedOf(records []*fleet.Record) [][]byte {
-	signed := make([][]byte, len(records))
-	for i, r := range records {
-		signed[i] = r.Signed
-	}
-	return signed
 }

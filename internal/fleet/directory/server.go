@@ -15,6 +15,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/share"
 )
 
@@ -28,6 +29,7 @@ type Host interface {
 	Ready() bool
 	// Status leaves Relays and Moves to the server.
 	Status() Status
+	Usage() *usage.Meter
 }
 
 // A Server is one exit's directory.
@@ -62,7 +64,9 @@ func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host
 	route(s, mux, pathHello, s.hello, fleet.RoleExit)
 	route(s, mux, pathPull, s.pull, fleet.RoleExit, fleet.RoleOperator)
 	route(s, mux, pathPush, s.push, fleet.RoleExit, fleet.RoleOperator)
-	route(s, mux, pathStatus, s.status, fleet.RoleOperator)
+	route(s, mux, pathStatus, s.status, fleet.RoleOperator, fleet.RoleMonitor)
+	route(s, mux, pathUsage, s.usage, fleet.RoleExit, fleet.RoleOperator)
+	route(s, mux, pathList, s.list, fleet.RoleMonitor)
 	s.http = &http.Server{
 		Handler:           mux,
 		ConnContext:       s.callers.accepted,
@@ -74,7 +78,7 @@ func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host
 		MaxHeaderBytes:    4 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug), // port scans
 	}
-	config := id.ServerTLS(fleet.RoleExit, fleet.RoleRelay, fleet.RoleOperator)
+	config := id.ServerTLS(fleet.RoleExit, fleet.RoleRelay, fleet.RoleOperator, fleet.RoleMonitor)
 	go func() {
 		defer close(s.done)
 		_ = s.http.Serve(tls.NewListener(listener, config)) // until Close
@@ -90,7 +94,7 @@ func (s *Server) Close() error {
 }
 
 // route serves one call to callers in the given roles.
-func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(caller fleet.NodeID, in *In) (Out, error), roles ...fleet.Role) {
+func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(caller member, in *In) (Out, error), roles ...fleet.Role) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		role, caller := fleet.PeerOf(*r.TLS)
 		if !slices.Contains(roles, role) {
@@ -98,6 +102,12 @@ func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(
 			return
 		}
 		retired, limit := s.ledger.Retired(caller), int64(maxBody)
+		if role == fleet.RoleMonitor { // its number is no node's
+			if retired, limit = false, maxGreeting; s.ledger.Revoked(fleet.AccountID(caller)) {
+				http.Error(w, "this monitor has been revoked", http.StatusForbidden)
+				return
+			}
+		}
 		if retired || !s.callers.admit(r, member{role, caller}) {
 			w.Header().Set("Connection", "close")
 		}
@@ -108,7 +118,7 @@ func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(
 		var out Out
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&in)
 		if err == nil {
-			out, err = handle(caller, &in)
+			out, err = handle(member{role, caller}, &in)
 		}
 		switch {
 		case errors.Is(err, errRetired):
@@ -135,7 +145,8 @@ func (s *Server) meet(caller fleet.NodeID, signed ...[]byte) (*fleet.Record, err
 	return own, nil
 }
 
-func (s *Server) announce(relay fleet.NodeID, in *announcement) (announceReply, error) {
+func (s *Server) announce(caller member, in *announcement) (announceReply, error) {
+	relay := caller.id
 	own, err := s.meet(relay, s.vet(relay, in.Records)...)
 	if err != nil {
 		return announceReply{}, err
@@ -150,13 +161,13 @@ func (s *Server) announce(relay fleet.NodeID, in *announcement) (announceReply, 
 	}
 	out := announceReply{Digest: ledger.Digest(records...), CaughtUp: caughtUp}
 	if out.Digest != in.Seen {
-		out.Records = signedOf(records)
+		out.Records = ledger.Signed(records)
 	}
 	return out, nil
 }
 
-func (s *Server) hello(exit fleet.NodeID, in *hello) (HelloReply, error) {
-	own, err := s.meet(exit, in.Record)
+func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
+	own, err := s.meet(exit.id, in.Record)
 	if err != nil {
 		return HelloReply{}, err
 	}
@@ -168,8 +179,8 @@ func (s *Server) hello(exit fleet.NodeID, in *hello) (HelloReply, error) {
 	return out, nil
 }
 
-func (s *Server) pull(caller fleet.NodeID, in *pull) (pullReply, error) {
-	if s.ledger.Retired(caller) {
+func (s *Server) pull(caller member, in *pull) (pullReply, error) {
+	if s.ledger.Retired(caller.id) {
 		return pullReply{}, errRetired
 	}
 	out := pullReply{Next: max(in.From, 0)}
@@ -187,16 +198,18 @@ func (s *Server) pull(caller fleet.NodeID, in *pull) (pullReply, error) {
 	return out, nil
 }
 
-func (s *Server) push(caller fleet.NodeID, in *push) (struct{}, error) {
-	if s.ledger.Retired(caller) {
+func (s *Server) push(caller member, in *push) (struct{}, error) {
+	if s.ledger.Retired(caller.id) {
 		return struct{}{}, errRetired
 	}
 	return struct{}{}, s.host.Add(in.Records...)
 }
 
-func (s *Server) status(fleet.NodeID, *struct{}) (Status, error) {
+func (s *Server) status(caller member, _ *struct{}) (Status, error) {
 	status := s.host.Status()
-	status.Moves = s.moves()
+	if caller.role == fleet.RoleOperator { // their records hold secrets
+		status.Moves = s.moves()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, seen := range s.relays {

@@ -99,7 +99,7 @@ func (w *Watcher) stayWith(ctx context.Context, exit fleet.Exit) (answered bool,
 	node := w.config.Node
 	client := NewClient(node.Identity, node.BindAddr().Addr(), exit)
 	defer client.Close()
-	in := announcement{Records: signedOf(w.ledger.Nodes())}
+	in := announcement{Records: ledger.Signed(w.ledger.Nodes())}
 	for range callsPerExit {
 		in.Load = w.config.Load().With(w.ledger)
 		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)

@@ -27,6 +27,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/mirror"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/share"
 )
 
@@ -57,6 +58,7 @@ type Member struct {
 	directory *directory.Server
 	catchUp   *catchUp
 	mirror    *mirror.Writer
+	usage     usage.Meter
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -84,6 +86,7 @@ func Start(config Config) (*Member, error) {
 		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
 	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
+	m.loadUsage()
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
 	m.peers.Store(new(m.listPeers()))
@@ -94,6 +97,7 @@ func Start(config Config) (*Member, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.tasks.Go(func() { m.visitPeers(ctx) })
+	m.tasks.Go(func() { m.keepUsage(ctx) })
 	if node.MirrorDir != "" {
 		m.tasks.Go(func() { m.mirror.Run(ctx) })
 	}
@@ -137,6 +141,9 @@ func (m *Member) own() *fleet.Record { return m.ledger.Node(m.config.Node.ID) }
 // Revoked reports whether an account is revoked.
 func (m *Member) Revoked(id fleet.AccountID) bool { return m.ledger.Revoked(id) }
 
+// Terms is as ledger.Ledger's.
+func (m *Member) Terms(a fleet.Account) fleet.Account { return m.ledger.Terms(a) }
+
 // Retired reports whether an exit or relay is known to be retired.
 func (m *Member) Retired(id fleet.NodeID) bool { return m.ledger.Retired(id) }
 
@@ -165,6 +172,11 @@ func (m *Member) refresh(added []*fleet.Record) {
 	defer m.mu.Unlock()
 	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Relay != nil || r.State == fleet.Retired }) {
 		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
+	}
+	for _, r := range added {
+		if r.Exit != nil && r.State == fleet.Retired {
+			m.usage.Disregard(r.Exit.ID)
+		}
 	}
 	m.peers.Store(new(m.listPeers()))
 	close(m.changed)

@@ -106,7 +106,7 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 		return err
 	}
 	m.catchUp.holds(asked, time.Now(), peer.ID, reply.CaughtUp)
-	return nil
+	return m.askUsage(ctx, client)
 }
 
 // even exchanges records with one peer at a time, so that an exit with an

@@ -39,16 +39,17 @@ type Ledger struct {
 
 	mu      sync.RWMutex
 	buckets [Buckets]map[fleet.RecordKey]*fleet.Record
-	digests Digests                        // of buckets
-	nodes   map[fleet.NodeID]*fleet.Record // the exits and relays in buckets
-	arrived map[fleet.NodeID]time.Time     // when Add last took in each relay's record
-	revoked map[fleet.AccountID]struct{}   // every account that a record in buckets revokes
+	digests Digests                           // of buckets
+	nodes   map[fleet.NodeID]*fleet.Record    // the exits and relays in buckets
+	arrived map[fleet.NodeID]time.Time        // when Add last took in each relay's record
+	revoked map[fleet.AccountID]struct{}      // every account that a record in buckets revokes
+	amended map[fleet.AccountID]*fleet.Record // each account's latest amendment
 }
 
 // New returns a ledger in memory that holds records, which the caller vouches for.
 func New(authority fleet.PublicKey, records []*fleet.Record) *Ledger {
 	l := &Ledger{authority: authority, nodes: map[fleet.NodeID]*fleet.Record{}, revoked: map[fleet.AccountID]struct{}{}}
-	l.arrived = map[fleet.NodeID]time.Time{}
+	l.arrived, l.amended = map[fleet.NodeID]time.Time{}, map[fleet.AccountID]*fleet.Record{}
 	for i := range l.buckets {
 		l.buckets[i] = map[fleet.RecordKey]*fleet.Record{}
 	}
@@ -121,6 +122,13 @@ func (l *Ledger) insertOne(r *fleet.Record) bool {
 	for _, id := range r.Revoked {
 		l.revoked[id] = struct{}{}
 	}
+	if r.Amended != nil {
+		for _, id := range r.Amended.Accounts {
+			if r.Supersedes(l.amended[id]) {
+				l.amended[id] = r
+			}
+		}
+	}
 	return true
 }
 
@@ -185,6 +193,16 @@ func (l *Ledger) Revoked(id fleet.AccountID) bool {
 	defer l.mu.RUnlock()
 	_, revoked := l.revoked[id]
 	return revoked
+}
+
+// Terms returns an account as last amended, given its token's terms.
+func (l *Ledger) Terms(a fleet.Account) fleet.Account {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if r := l.amended[a.ID]; r != nil {
+		return r.Amended.For(a.ID)
+	}
+	return a
 }
 
 // NumRevoked returns how many accounts are revoked.

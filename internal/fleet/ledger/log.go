@@ -7,6 +7,15 @@ import (
 	"larchway.example/larchway/internal/statefile"
 )
 
+// Signed returns records as they travel.
+func Signed(records []*fleet.Record) [][]byte {
+	signed := make([][]byte, len(records))
+	for i, r := range records {
+		signed[i] = r.Signed
+	}
+	return signed
+}
+
 // LogEntries returns records as entries of a statefile.Log.
 func LogEntries(records []*fleet.Record) [][]byte {
 	entries := make([][]byte, len(records))

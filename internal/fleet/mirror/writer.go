@@ -73,7 +73,7 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 	for _, r := range enrolments {
 		for a := range r.Accounts() {
 			var list []byte
-			if !a.Expired(now) && !w.Ledger.Revoked(a.ID) {
+			if a = w.Ledger.Terms(a); !a.Expired(now) && !w.Ledger.Revoked(a.ID) {
 				list, _ = roster.RelayList(a)
 			}
 			key := fleet.MirrorKeyOf(w.Node.MirrorKey, a.ID)

@@ -22,6 +22,7 @@ type Operator struct {
 	ledger   *ledger.Ledger
 	nodes    []*authority.Node // those in service, by id
 	exits    []*authority.Node // the exits among them
+	agreed   uint64            // for a monitor, the digest of the records that most exits hold
 }
 
 // New reads a's present state.
@@ -35,7 +36,13 @@ func New(a *authority.Authority) (*Operator, error) {
 		return nil, err
 	}
 	o := &Operator{identity: identity, ledger: ledger.New(a.PublicKey(), records)}
-	for _, n := range a.Nodes() {
+	o.setNodes(a.Nodes())
+	return o, nil
+}
+
+func (o *Operator) setNodes(nodes []*authority.Node) {
+	o.nodes, o.exits = nil, nil
+	for _, n := range nodes {
 		if n.State == fleet.Retired {
 			continue
 		}
@@ -44,7 +51,6 @@ func New(a *authority.Authority) (*Operator, error) {
 			o.exits = append(o.exits, n)
 		}
 	}
-	return o, nil
 }
 
 // askExits calls ask for all exits at once, with each one's index in o.exits.

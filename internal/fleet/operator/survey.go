@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -112,7 +113,7 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 			continue
 		}
 		relay := relayState(n, statuses)
-		if r := o.ledger.Node(n.ID); r.Moves > 0 {
+		if r := o.ledger.Node(n.ID); r != nil && r.Moves > 0 {
 			relay.Addr, relay.Moves, relay.MovedSecondsAgo = r.Relay.Addr, int(r.Moves), ages[string(r.Signed)].Seconds()
 		}
 		if s.Answered == 0 {
@@ -148,7 +149,7 @@ func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitS
 	}
 	s.UptimeSeconds, s.Revoked = int64(status.Uptime.Seconds()), status.Revoked
 	s.MirrorFault = status.MirrorFault
-	s.InSync = status.Digest == o.ledger.Digests().Sum()
+	s.InSync = status.Digest == cmp.Or(o.agreed, o.ledger.Digests().Sum())
 	for j, other := range o.exits {
 		if j != i && errs[j] == nil && !slices.Contains(status.Sees, other.ID) {
 			s.CannotSee = append(s.CannotSee, other.Name)
@@ -160,7 +161,7 @@ func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitS
 // relayState takes the relay's latest announcement to any exit, and adds up
 // the exits' tallies: a session reports to one exit only.
 func relayState(n *authority.Node, statuses []directory.Status) RelayState {
-	s := RelayState{NodeState: nodeState(n, directory.Load{}), Pool: n.Pool}
+	s := RelayState{NodeState: nodeState(n, directory.Load{}), Pool: n.Pool, Moves: int(n.Record.Moves)}
 	s.Health = HealthDown
 	age := relaySilence
 	for _, status := range statuses {

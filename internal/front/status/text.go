@@ -51,6 +51,9 @@ func Headline(st report.Status) string {
 func WriteText(out io.Writer, st report.Status) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\n\n", Headline(st))
+	if st.Warning != "" {
+		fmt.Fprintf(w, "warning\t%s\n", st.Warning)
+	}
 	if st.ResumeBy.After(st.Time) {
 		fmt.Fprintf(w, "resume\t%s\n", deadline(st.Time, st.ResumeBy, "streams wait until"))
 	}

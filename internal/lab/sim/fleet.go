@@ -10,6 +10,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/usage"
 )
 
 const (
@@ -138,6 +139,8 @@ func (w *world) publish() {
 // one only means that it cannot admit anyone before it has met another exit.
 
 func (r *exitRun) Ready() bool                          { return r.w.Now >= r.readyAt && !r.ignorant }
+func (r *exitRun) Terms(a fleet.Account) fleet.Account  { return a }
+func (r *exitRun) Usage() *usage.Meter                  { return new(usage.Meter) } // no simulated account has a quota
 func (r *exitRun) Revoked(fleet.AccountID) bool         { return r.w.revoked }
 func (r *exitRun) Relays(a fleet.Account) fleet.Ranking { return r.w.relaysOf(a) }
 

@@ -1,6 +1,9 @@
 package failover
 
 import (
+	"strings"
+	"unicode"
+
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/joiner"
@@ -130,12 +133,21 @@ func (s *Session) handleNote(now Time, kind session.NoteKind, body []byte) {
 			s.handleDrain(now, n)
 		}
 	case join.NoteRevoked:
-		s.revoke(now, string(body))
+		s.revoke(now, printable(body))
+	case join.NoteWarning:
+		if s.warning = printable(body); s.warning != "" {
+			s.log(report.Event{Name: report.AccountWarning, Reason: s.warning})
+		}
 	default:
 		if !s.superseded() { // or it would be told of another account's relays
 			s.m.host.HandleNote(now, s.Core, kind, body)
 		}
 	}
+}
+
+// printable keeps an exit's text from steering the user's terminal.
+func printable(text []byte) string {
+	return strings.Join(strings.FieldsFunc(string(text), func(r rune) bool { return !unicode.IsPrint(r) }), " ")
 }
 
 func (s *Session) handleStandby(now Time, n join.Standby) {

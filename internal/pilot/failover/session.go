@@ -32,6 +32,7 @@ type Session struct {
 	ticket      join.Ticket
 	firstStream session.StreamID
 	noIPv6      bool
+	warning     string // the exit's, that the account will soon run out
 	// search is set while the session looks for an exit, and nil while one serves it.
 	search *search
 

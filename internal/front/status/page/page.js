@@ -115,6 +115,7 @@ function showHeader(state, headline, detail, deadline) {
 function deadlines(status, now) {
   const resume = Date.parse(status.resume_by) - now, dial = Date.parse(status.gate.next) - now;
   return [
+    status.warning,
     resume > 0 && `Open connections can resume for ${minutes(resume)} more.`,
     dial > 0 && status.state !== "connected" && `Next try in ${minutes(dial)}.`,
   ].filter(Boolean).join(" ");

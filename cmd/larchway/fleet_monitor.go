@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/statefile"
+)
+
+func fleetMonitorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "monitor NET --out FILE",
+		Short: `Write a read-only credential for "fleet status"`,
+		Long: `Write a file that "fleet status" takes in place of the network's folder, so that the
+folder can stay offline. It can change nothing and opens no relay, but it does show
+every node's address. Nodes that are added later appear under their numbers.`,
+		Example: `  larchway fleet monitor mynet --out monitor.json
+  larchway fleet status monitor.json
+  larchway fleet monitor mynet --revoke 40213`,
+	}
+	out := cmd.Flags().String("out", "", "the `file` to create")
+	revoke := cmd.Flags().Uint16("revoke", 0, "end the credential with this `number`, and tell the exits")
+	cmd.MarkFlagsOneRequired("out", "revoke")
+	cmd.MarkFlagsMutuallyExclusive("out", "revoke")
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		if *out == "" {
+			if _, err := a.Revoke(fleet.AccountID(*revoke)); err != nil {
+				return err
+			}
+			return publish(cmd, a)
+		}
+		if _, err := os.Lstat(*out); err == nil {
+			return fmt.Errorf("%s exists already", *out)
+		}
+		m, err := a.NewMonitor()
+		if err == nil {
+			err = statefile.Save(*out, authority.MonitorVersion, m)
+		}
+		if err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. Its number, for --revoke, is %d.\n", *out, m.ID)
+		}
+		return err
+	})
+}
+
+// openObserver opens a network's folder or a monitor's file.
+func openObserver(cmd *cobra.Command, path string) (*operator.Operator, error) {
+	if info, err := os.Stat(path); err != nil || info.IsDir() {
+		a, err := authority.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		return leaveFolder(a)
+	}
+	var m authority.Monitor
+	err := statefile.Load(path, authority.MonitorVersion, &m)
+	if err != nil {
+		return nil, fmt.Errorf("want a network's folder, or a file from \"larchway fleet monitor\": %w", err)
+	}
+	return operator.Watch(cmd.Context(), m)
+}

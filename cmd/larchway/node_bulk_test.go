@@ -1,0 +1,58 @@
+package main
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/testkit"
+)
+
+const nodeList = "\ufeff# name, role, address\r\nr1 relay 203.0.113.1:443 --spare 203.0.113.2:443\r\n\r\ne1\tEXIT\t192.0.2.1:7000 --zone ams\r\ne2 exit [2001:db8::2]:7000\r\n"
+
+func addFromList(t *testing.T, list string) error {
+	testkit.Check(t, os.WriteFile("nodes.txt", []byte(list), 0o600))
+	cmd := nodeBulkCommand()
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	cmd.SetArgs(strings.Fields("net --list nodes.txt --out servers --operator-from 198.51.100.0/24"))
+	return cmd.Execute()
+}
+
+func TestNodesFromAList(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
+	testkit.Check(t, addFromList(t, nodeList))
+	for line, want := range map[string]string{"r2 relay": "line 6: want a name", "r2 relay 203.0.113.9:443 --colour red": "unknown flag", "e1 exit 192.0.2.9:7000": "already the exit"} {
+		if err := addFromList(t, nodeList+line); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", line, err, want)
+		}
+	}
+	testkit.Check(t, addFromList(t, nodeList+"r2 relay 203.0.113.9:443"))
+	equal(t, "zone", testkit.Must(nodefile.Load("servers/e1.toml", fleet.RoleExit)).Record.Exit.Zone, "ams")
+	if rules := string(testkit.Must(os.ReadFile("servers/e1.nft"))); !strings.Contains(rules, "udp dport 7000 ip saddr { 203.0.113.1/32, 203.0.113.2/32, 203.0.113.9/32 } accept") {
+		t.Errorf("the exit's firewall:\n%s", rules)
+	}
+	if _, err := exec.LookPath("nft"); err == nil && os.Geteuid() == 0 {
+		if out, err := exec.Command("unshare", "-n", "sh", "-ec", "for n in e1 e1 e2 r1; do nft -f servers/$n.nft; done").CombinedOutput(); err != nil {
+			t.Errorf("nft: %v: %s", err, out)
+		}
+	}
+
+	// This ssh only notes what it was asked to do, and with what.
+	testkit.Check(t, os.WriteFile("ssh", []byte("#!/bin/sh\necho \"$*\" >>log\n[ \"$1\" = -n ] || cat >>log\n"), 0o700))
+	deploy := exec.Command("sh", "servers/deploy.sh", os.DevNull, "e1")
+	deploy.Env = append(os.Environ(), "PATH="+testkit.Must(filepath.Abs("."))+":"+os.Getenv("PATH"))
+	testkit.Check(t, deploy.Run())
+	log := string(testkit.Must(os.ReadFile("log")))
+	if !strings.Contains(log, "cat >/etc/larchway/e1.toml\n"+string(testkit.Must(os.ReadFile("servers/e1.toml")))) ||
+		!strings.Contains(log, "enable --now larchway-exit@e1") || strings.Count(log, "root@") != strings.Count(log, "root@192.0.2.1 ") {
+		t.Errorf("the script did:\n%s", log)
+	}
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/operator"
+)
+
+const deadLinkAdvice = `Start them, move one with "larchway node set --addr", or retire some so that others take their place; --offline gives links regardless`
+
+func userReinviteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reinvite NET --names-file FILE --out FILE",
+		Short: "Write fresh invites for many accounts to a CSV file",
+		Long: `Do as "user invite" does for many accounts, and write a name, a comma and a link on each
+line. An account none of whose relays works is left out, and the exit status is then 1.`,
+		Example: `  larchway node users mynet --name r1 > names.txt
+  larchway user reinvite mynet --names-file names.txt --out invites.csv`,
+	}
+	chosen := accountFlags(cmd)
+	all := cmd.Flags().Bool("all", false, "every account in service")
+	out := cmd.Flags().String("out", "", "the CSV `file` to create")
+	cmd.Flags().Bool("offline", false, "write the links without asking the exits whether their relays work")
+	requireFlags(cmd, "out")
+	cmd.MarkFlagsOneRequired("name", "names-file", "all")
+	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "all")
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		setIf(*all, &chosen, (*authority.Authority).UsersInService)
+		users, err := chosen(a)
+		if err != nil {
+			return err
+		}
+		failing, err := failingRelays(cmd, a)
+		if err != nil {
+			return err
+		}
+		var left []string
+		err = writeInvites(cmd, *out, len(users), func(each inviteSink) error {
+			return a.Reinvite(users, failing.works, func(name string, invite *fleet.Invite) error {
+				if len(failing.among(invite)) == len(invite.Relays) {
+					left = append(left, name)
+					return nil
+				}
+				return each(name, invite)
+			})
+		})
+		if err == nil && len(left) > 0 {
+			return fmt.Errorf("%d account(s) are left out, %q first, since none of their relays works. %s", len(left), left[0], deadLinkAdvice)
+		}
+		return err
+	})
+}
+
+// faults says of each relay that is of no use to most clients what is wrong with it.
+type faults map[fleet.NodeID]string
+
+func (f faults) works(r fleet.Relay) bool { return f[r.ID] == "" }
+
+func (f faults) among(invite *fleet.Invite) (found []string) {
+	for _, r := range invite.Relays {
+		if !f.works(r) {
+			found = append(found, f[r.ID])
+		}
+	}
+	return found
+}
+
+// failingRelays asks the exits how and where the relays are, unless the command was given --offline.
+func failingRelays(cmd *cobra.Command, a *authority.Authority) (faults, error) {
+	if offline, _ := cmd.Flags().GetBool("offline"); offline {
+		return nil, nil
+	}
+	o, err := operator.New(a)
+	if err != nil {
+		return nil, err
+	}
+	survey := o.Survey(cmd.Context())
+	if survey.Answered == 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether the relays work, or have moved.")
+	}
+	return survey.Failing(), a.FollowMoves(o.Moves())
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/operator"
+)
+
+// fewAccounts are asked for by id. For more, the exits' whole tables cost less.
+const fewAccounts = 10_000
+
+func userUsageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "usage NET",
+		Short: "Show accounts' bytes, live sessions and last use",
+		Long: `Ask the exits what each account in service has used, or only those named. Bytes are
+payload, both ways together; the month is the calendar's, in UTC. The last use is known
+to the hour. No destination is recorded anywhere. There are tabs between the columns.`,
+		Example: "  larchway user usage mynet --name ada\n  larchway user usage mynet | sort -t$'\\t' -k3 -nr | head",
+	}
+	chosen := accountFlags(cmd)
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		if !cmd.Flags().Changed("name") && !cmd.Flags().Changed("names-file") {
+			chosen = (*authority.Authority).UsersInService
+		}
+		users, err := chosen(a)
+		if err != nil {
+			return err
+		}
+		o, err := leaveFolder(a)
+		if err != nil {
+			return err
+		}
+		return printUsage(cmd, o, users)
+	})
+}
+
+func printUsage(cmd *cobra.Command, o *operator.Operator, users []authority.User) error {
+	var ids []fleet.AccountID
+	if len(users) <= fewAccounts {
+		ids = idsOf(users)
+	}
+	sums, missed := o.Usage(cmd.Context(), ids...)
+	for _, name := range slices.Sorted(maps.Keys(missed)) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the use at %s is left out: %v\n", name, missed[name])
+	}
+	if len(missed) == o.NumExits() {
+		return errors.New("no exit answers")
+	}
+	w := bufio.NewWriter(cmd.OutOrStdout())
+	fmt.Fprintln(w, "NAME\tSESSIONS\tMONTH-BYTES\tQUOTA-BYTES\tTOTAL-BYTES\tLAST-USE")
+	for _, u := range users {
+		e, used := sums[u.ID]
+		last := "-"
+		if used {
+			last = e.LastUse().Format(time.RFC3339)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%s\n", u.Name, e.Sessions, e.Month, limitText(u.Quota()), e.Total, last)
+	}
+	return w.Flush()
+}
+
+func idsOf(users []authority.User) (ids []fleet.AccountID) {
+	for _, u := range users {
+		ids = append(ids, u.ID)
+	}
+	return ids
+}
+
+func userRelaysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "relays NET --name NAME",
+		Short:   "List an account's relays, and the substitutes that it may have been given",
+		Example: "  larchway user relays mynet --name ada",
+	}
+	name := cmd.Flags().String("name", "", "the account")
+	requireFlags(cmd, "name")
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		users, err := a.FindUsers(*name)
+		if err != nil {
+			return err
+		}
+		nodes, t := a.Nodes(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(t, "NAME\tADDRESS\tKNOWN")
+		for rank, r := range a.Roster().Rank(users[0].Account).Ranked {
+			known := "always"
+			if rank >= fleet.RelaysPerAccount {
+				known = "as a substitute"
+			}
+			n := nodes[slices.IndexFunc(nodes, func(n *authority.Node) bool { return n.Record == r })]
+			fmt.Fprintf(t, "%s\t%s\t%s\n", n.Name, n.Addr, known)
+		}
+		return t.Flush()
+	})
+}
+
+func nodeUsersCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "users NET --name NAME",
+		Short: "List the accounts in service that are told of a relay",
+		Long: `List the accounts in service that are told of a relay, one name a line, as --names-file
+takes them. An account that had the relay before others were added may still know of it.`,
+		Example: "  larchway node users mynet --name r1 > names.txt",
+	}
+	name := cmd.Flags().String("name", "", "the relay")
+	substitutes := cmd.Flags().Bool("substitutes", false, "also those that may have been given it as a substitute")
+	requireFlags(cmd, "name")
+	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		n, err := a.Node(*name)
+		if err != nil {
+			return err
+		}
+		if n.Role != fleet.RoleRelay {
+			return fmt.Errorf("%s is an exit, and any account may use any exit", n.Name)
+		}
+		first := fleet.RelaysPerAccount
+		setIf(*substitutes, &first, fleet.MaxRelays)
+		users, err := a.UsersOf(n, first)
+		w := bufio.NewWriter(cmd.OutOrStdout())
+		for _, u := range users {
+			fmt.Fprintln(w, u.Name)
+		}
+		return errors.Join(err, w.Flush())
+	})
+}

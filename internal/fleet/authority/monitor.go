@@ -1,0 +1,37 @@
+package authority
+
+import (
+	"encoding/binary"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+// MonitorVersion is that of a Monitor's file.
+const MonitorVersion = 1
+
+// A Monitor may ask exits how the fleet is. It can change nothing, and learns no
+// relay's secret. Revoking its id, as if that were an account's, ends it.
+type Monitor struct {
+	ID          fleet.NodeID
+	Credentials fleet.Credentials
+	Exits       [][]byte                // signed records; it learns of later ones from these
+	Names       map[fleet.NodeID]string // of the nodes, which only the folder knows
+}
+
+// NewMonitor issues a Monitor.
+func (a *Authority) NewMonitor() (m Monitor, err error) {
+	revoked, err := a.Revoked()
+	if err != nil {
+		return m, err
+	}
+	for m.ID == 0 || revoked[fleet.AccountID(m.ID)] {
+		m.ID = binary.BigEndian.Uint16(new(randomSeed())[:])
+	}
+	m.Exits, m.Names = ledger.Signed(a.ExitRecords()), map[fleet.NodeID]string{}
+	for _, n := range a.nodes {
+		m.Names[n.ID] = n.Name
+	}
+	m.Credentials, err = a.signer.Issue(fleet.RoleMonitor, m.ID, randomSeed())
+	return m, err
+}

@@ -1,0 +1,35 @@
+package directory
+
+import (
+	"context"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/usage"
+)
+
+// A usageQuery asks about some accounts, or else for one part of the whole table.
+type usageQuery struct {
+	Accounts []fleet.AccountID `json:"accounts,omitempty"`
+	Part     uint              `json:"part"`
+}
+
+func (s *Server) usage(caller member, in *usageQuery) (usage.Packed, error) {
+	switch {
+	case s.ledger.Retired(caller.id):
+		return nil, errRetired
+	case in.Accounts == nil && caller.role == fleet.RoleOperator:
+		return s.host.Usage().Part(time.Now(), in.Part), nil
+	}
+	return s.host.Usage().Select(time.Now(), in.Accounts), nil
+}
+
+// UsageOf asks what some accounts have used at the exit.
+func (c *Client) UsageOf(ctx context.Context, ids []fleet.AccountID) (usage.Packed, error) {
+	return call[usage.Packed](ctx, c, pageTimeout, pathUsage, usageQuery{Accounts: ids})
+}
+
+// UsagePart asks for one of usage.Parts of all accounts' use at the exit.
+func (c *Client) UsagePart(ctx context.Context, part uint) (usage.Packed, error) {
+	return call[usage.Packed](ctx, c, pageTimeout, pathUsage, usageQuery{Part: part})
+}

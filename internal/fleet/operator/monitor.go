@@ -1,0 +1,60 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+// Watch returns an Operator that can only Survey. It has no folder, so it takes the
+// list of nodes on which most exits agree.
+func Watch(ctx context.Context, m authority.Monitor) (*Operator, error) {
+	identity, err := m.Credentials.Identity(fleet.RoleMonitor)
+	if err != nil {
+		return nil, err
+	}
+	o := &Operator{identity: identity, ledger: ledger.New(identity.Authority, nil)}
+	if err := o.follow(m, directory.Listing{Exits: m.Exits}); err != nil {
+		return nil, err
+	}
+	listings, votes := make([]directory.Listing, len(o.exits)), map[uint64]int{}
+	o.askExits(func(i int, c *directory.Client) (err error) {
+		listings[i], err = c.List(ctx)
+		return err
+	})
+	listings = slices.DeleteFunc(listings, func(l directory.Listing) bool { return l.Exits == nil })
+	if len(listings) == 0 {
+		return o, nil // the survey will say why
+	}
+	for _, l := range listings {
+		votes[l.Digest]++
+	}
+	return o, o.follow(m, slices.MaxFunc(listings, func(a, b directory.Listing) int { return cmp.Compare(votes[a.Digest], votes[b.Digest]) }))
+}
+
+// follow makes a listing the operator's view of the fleet.
+func (o *Operator) follow(m authority.Monitor, l directory.Listing) error {
+	if _, err := o.ledger.Add(l.Exits...); err != nil {
+		return err
+	}
+	var nodes []*authority.Node
+	add := func(id fleet.NodeID, r *fleet.Record, spec authority.NodeSpec) {
+		spec.Name = cmp.Or(m.Names[id], fmt.Sprintf("%s-%d", spec.Role, id))
+		nodes = append(nodes, &authority.Node{NodeSpec: spec, ID: id, State: r.State, Record: r})
+	}
+	for _, r := range o.ledger.ExitRecords() {
+		add(r.Exit.ID, r, authority.NodeSpec{Role: fleet.RoleExit, Addr: r.Exit.Addr, Zone: r.Exit.Zone})
+	}
+	for _, r := range l.Relays {
+		add(r.ID, &fleet.Record{Moves: r.Moves}, authority.NodeSpec{Role: fleet.RoleRelay, Addr: r.Addr, Pool: r.Pool})
+	}
+	o.setNodes(nodes)
+	o.agreed = l.Digest
+	return nil
+}

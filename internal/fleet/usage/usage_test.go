@@ -1,0 +1,56 @@
+package usage
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/testkit"
+)
+
+var (
+	january = time.Date(2030, 1, 31, 23, 40, 0, 0, time.UTC)
+	ada     = fleet.Account{ID: 7, QuotaMB: 1}
+)
+
+func TestAQuotaCountsEveryExitForOneMonth(t *testing.T) {
+	var here, there Meter
+	there.Count(january, ada, 300, 0)
+	there.Count(january, fleet.Account{ID: 8}, 900, 0)
+	here.Count(january, ada, 20, 1)
+	for range 2 {
+		here.Hear(january, 2, there.Select(january, append(here.Watched(), 8)))
+	}
+	if used, unasked := here.Used(january, 7), here.Used(january, 8); used != 320 || unasked != 0 {
+		t.Errorf("used %d, and %d for an account that is not watched", used, unasked)
+	}
+	february := january.Add(time.Hour)
+	if used := here.Used(february, 7); used != 0 {
+		t.Errorf("the next month starts at %d", used)
+	}
+	if here.Disregard(2); here.Used(january, 7) != 20 {
+		t.Error("a retired exit's word still counts")
+	}
+	if here.Count(february, ada, 5, -1); here.Used(february, 7) != 5 || here.Watched() != nil {
+		t.Errorf("used %d, watching %v", here.Used(february, 7), here.Watched())
+	}
+}
+
+func TestTheStoredFormat(t *testing.T) {
+	const frozen = `{"version":1,"data":"AAAAAAAAAAcAAAAAAAAAFAAAAAAAAAAUAAgJbwAB"}` + "\n"
+	path := filepath.Join(t.TempDir(), "usage.json")
+	var before, after Meter
+	before.Count(january, ada, 20, 1)
+	testkit.Check(t, before.Save(january, path))
+	if got := string(testkit.Must(os.ReadFile(path))); got != frozen {
+		t.Errorf("wrote %s", got)
+	}
+	testkit.Check(t, after.Load(path))
+	got := slices.Collect(after.Part(january, 7).Entries)
+	if len(got) != 1 || got[0].Month != 20 || got[0].Sessions != 0 || !got[0].LastUse().Equal(january.Truncate(time.Hour)) {
+		t.Errorf("read %+v", got)
+	}
+}
