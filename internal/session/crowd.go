@@ -34,6 +34,7 @@ type crowd struct {
 	queuedTo  Time
 	ease      time.Duration // see Session.Ease
 	swampedTo Time
+	backlogTo Time // the exit has more to send than it may
 
 	// The session's total payload when the last two spans began.
 	turnAt        Time
@@ -52,8 +53,13 @@ func (s *Session) measureCrowd(p *path) {
 			quickest = min(quickest, o.lastTrip)
 		}
 	}
-	if c.queue = max(quickest-c.bare.Value()-2*p.delay.Noise, 0); c.queue > crowdedQueue {
-		c.queuedTo = s.now + queueMemory
+	s.NoteQueue(s.now, max(quickest-c.bare.Value()-2*p.delay.Noise, 0))
+}
+
+// NoteQueue takes how long even the quickest path has waited, beyond jitter.
+func (s *Session) NoteQueue(now Time, queue time.Duration) {
+	if s.crowd.queue = queue; queue > crowdedQueue {
+		s.crowd.queuedTo = now + queueMemory
 	}
 }
 
@@ -75,15 +81,28 @@ func (s *Session) Ease(gap time.Duration) { s.crowd.ease = gap }
 // Silence does not undo that.
 func (s *Session) Swamped() bool { return s.heardAt < s.crowd.swampedTo }
 
+// Backlogged reports whether either end has had more to send of late than the link takes.
+func (s *Session) Backlogged() bool { return s.now < s.crowd.backlogTo || s.turns.peek() != nil }
+
 func (s *Session) addHint(d *draft) {
-	if s.config.Role == Exit && s.crowd.ease > 0 && d.room() >= 2 {
-		d.bytes = append(wire.Append(d.bytes, wire.TypePadding), wire.HintSwamped)
+	var hint byte
+	if s.crowd.ease > 0 {
+		hint |= wire.HintSwamped
+	}
+	if s.turns.peek() != nil {
+		hint |= wire.HintBacklog
+	}
+	if s.config.Role == Exit && hint != 0 && d.room() >= 2 {
+		d.bytes = append(wire.Append(d.bytes, wire.TypePadding), hint)
 	}
 }
 
 func (s *Session) takeHint(hint byte) {
 	if s.config.Role == Client && hint&wire.HintSwamped != 0 {
 		s.crowd.swampedTo = s.now + swampedMemory
+	}
+	if s.config.Role == Client && hint&wire.HintBacklog != 0 {
+		s.crowd.backlogTo = s.now + swampedMemory
 	}
 }
 

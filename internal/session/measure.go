@@ -13,9 +13,6 @@ import (
 // trip is a path's latest round trip. Unlike its estimates, this follows stale packets too.
 type trip struct {
 	lastTrip time.Duration
-	// slowSince is when round trips became those of a SlowRoute, or 0. It lasts until
-	// one is short: false alarms on the way down would keep a crowd's queue full.
-	slowSince Time
 	// Receipts of stale packets have been coming from lateSince, or Never, to lateAt.
 	lateSince, lateAt Time
 }
@@ -32,11 +29,7 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 		return
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
-	if p.lastTrip = rtt; rtt < health.MaxGap {
-		p.slowSince = 0
-	} else if rtt >= health.SlowRoute && p.slowSince == 0 {
-		p.slowSince = s.now
-	}
+	p.lastTrip = rtt
 	if s.measureCrowd(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
@@ -66,30 +59,6 @@ func (s *Session) departure(via *path, f *wire.Receipt) Time {
 		return s.now // at any rate after all that is known to have arrived
 	}
 	return s.now - s.crowd.bare.Value() - (took - in.least.Value())
-}
-
-// slowFor is longer than a sender takes to drain a queue of its own making. With
-// sharedSlowFor it need only tell a queue from a single late answer.
-const slowFor, sharedSlowFor = 15 * time.Second, 3 * time.Second
-
-// patient reports whether p's late answers are all there is. Until its route has
-// been slow for a while they may as well have been held back, from before a freeze,
-// and so can revive it but not keep it from being abandoned.
-func (s *Session) patient(p *path) bool {
-	if p.lastTrip < health.MaxGap {
-		return false
-	}
-	shared := s.Crowded()
-	for _, o := range s.paths {
-		if o != p && !o.closed {
-			if o.health.Delivering() && o.lastTrip < health.MaxGap {
-				return false
-			}
-			shared = shared || o.slowSince > 0
-		}
-	}
-	lasted := s.now - p.slowSince
-	return p.reported == Abandoned || p.slowSince > 0 && (lasted > slowFor || lasted > sharedSlowFor && shared)
 }
 
 // telling reports whether e's delay is that of the path as it is. What sat

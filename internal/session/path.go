@@ -94,6 +94,7 @@ type PathStatus struct {
 	Throttled bool // delivers far less than its siblings
 	RTT       time.Duration
 	Loss      float64
+	Awaiting  bool // it owes an answer
 	LastHeard Time
 	Worked    Time // when it is last known to have worked both ways
 
@@ -130,6 +131,9 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 	if proven {
 		p.health.Prove()
 		p.reported = Proven
+		if s.config.Role == Client {
+			s.raise(&p.verdict)
+		}
 	}
 	s.paths = append(s.paths, p)
 	s.reviewPaths()
@@ -168,13 +172,6 @@ func (s *Session) RetirePath(now Time, id PathID) {
 	}
 }
 
-// PausePath stops all sending on a path, or lets it go on. The peer is not told.
-func (s *Session) PausePath(id PathID, paused bool) {
-	if p := s.path(id); p != nil {
-		p.paused = paused
-	}
-}
-
 func (s *Session) closePath(p *path) {
 	p.closed, p.owedAt = true, Never
 	s.presumeAllLost(p)
@@ -192,6 +189,8 @@ func (p *path) verdictFrame() wire.Path {
 		f.Verdict = wire.PathClosed
 	case p.retired:
 		f.Verdict = wire.PathRetired
+	case p.health.Proven() && p.health.State() != Abandoned:
+		f.Verdict = wire.PathValidated
 	}
 	return f
 }
@@ -208,6 +207,8 @@ func (s *Session) handlePathVerdict(f wire.Path) {
 		}
 	case wire.PathRetired:
 		p.retired = true
+	case wire.PathValidated:
+		p.health.Prove()
 	case wire.PathClosed:
 		s.closePath(p)
 		s.events.Push(Event{Kind: PathClosed, Path: p.id})
@@ -257,7 +258,7 @@ func (s *Session) Paths() []PathStatus {
 		}
 		list = append(list, PathStatus{
 			ID: p.id, Kind: p.kind, State: p.reported, Proven: p.health.Proven(), Throttled: p.share.throttled(s.now),
-			RTT: p.delay.Smoothed, Loss: p.loss.Value, LastHeard: p.heardAt, Worked: p.health.Worked(),
+			RTT: p.delay.Smoothed, Loss: p.loss.Value, Awaiting: p.health.Awaiting() || p.receipted == 0, LastHeard: p.heardAt, Worked: p.health.Worked(),
 			BytesSent: p.bytesSent, BytesReceived: p.bytesReceived,
 		})
 	}
@@ -297,6 +298,7 @@ func (p *path) timeout() time.Duration {
 
 func (s *Session) timing(p *path) health.Timing {
 	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
+	t.Slack = 2 * max(p.lastTrip-health.MinGap/2, 0)
 	if p.kind == Unordered && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.
 		t.Timeout = max(t.Timeout, min(p.lastTrip*5/4, maxLateness))

@@ -6,21 +6,27 @@ import (
 	"larchway.example/larchway/internal/session/health"
 )
 
+// The client asks a path for an answer when it owes one, when it is new, and as
+// a heartbeat: one question for the whole session, on each path in turn. To watch
+// a quiet path more closely is its driver's job, which can ask the relay.
+
 const (
-	// idleAfter is how long after the last stream byte or datagram the client
-	// stops relying on its carriers. A session counts as idle after 10 s; the
-	// client probes a little longer, so that the exit hears from it as such.
-	idleAfter = 10*time.Second + expiryMargin
+	// IdleAfter is how long after the last stream byte or datagram nothing relies on the carriers.
+	IdleAfter = 10 * time.Second
+	// The heartbeat goes on a little longer, so that the exit hears from the session as an idle one.
+	idleAfter = IdleAfter + expiryMargin
 	// It goes on until it has asked this long after that byte.
 	watchFor = idleAfter - health.MinGap
-	// Keep-alives stay under the 30 s after which a NAT may forget a flow.
-	keepAliveMin, keepAliveMax = 23 * time.Second, KeepAlive
-	// expiryMargin covers the gap between probes and the way to the exit.
+	// Heartbeats are busyBeat apart for busyFor after that byte, and then quietBeat.
+	busyBeat, quietBeat, busyFor = 600 * time.Millisecond, 2 * time.Second, 500 * time.Millisecond
+	// An idle session's heartbeats stay under the 30 s after which a NAT may forget a flow.
+	keepAliveMin, keepAliveMax = 25 * time.Second, KeepAlive
+	// expiryMargin covers the gap between heartbeats and the way to the exit.
 	expiryMargin = 2 * time.Second
 
 	// parkedProbes is the gap between questions on an abandoned path.
 	parkedProbes = time.Second
-	// A parked path is probed during an idle session's keep-alive round for this long.
+	// An idle session asks such a path only for this long after its driver has said to.
 	roundLength = 2 * time.Second
 )
 
@@ -31,20 +37,19 @@ var cleanQuestions = time.Duration(health.QuestionsAt(0, 0).ToBench)
 // client only keeps its carriers alive.
 func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
 
-// Wake makes the client leave idleness and probe every path now, as it should
-// after sleep or a change of network.
-func (s *Session) Wake(now Time) {
-	s.activeAt = now
-	s.Probe(now)
-}
+// LastActive returns when the last stream byte or datagram passed.
+func (s *Session) LastActive() Time { return s.activeAt }
 
-// Probe is Wake for one round, after which an idle client is still idle.
+// Probe has the client ask every path now.
 func (s *Session) Probe(now Time) {
-	s.now = now
+	s.now, s.roundAt = now, now
 	for _, p := range s.paths {
 		p.probeAt, p.askedAt = now, now-keepAliveMax
 	}
 }
+
+// Heartbeat brings the next one forward to now.
+func (s *Session) Heartbeat(now Time) { s.keepAliveAt = now }
 
 // LastHeard returns when the last packet arrived.
 func (s *Session) LastHeard() Time { return s.heardAt }
@@ -78,7 +83,7 @@ func (s *Session) probeAt(p *path) Time {
 			// carrier at no cost to the client's dials.
 			return Never
 		case s.Idle() && s.Delivering() && s.now-s.roundAt > roundLength:
-			return s.keepAliveAt
+			return Never
 		}
 		return p.probeAt
 	}
@@ -112,21 +117,45 @@ func (s *Session) questionAt(p *path) Time {
 		return p.probeAt // the relay may have dropped the last of what it held
 	case s.config.Role != Client:
 		return Never
-	case p.askedAt+health.MinGap < s.roundAt:
+	case p.askedAt < s.roundAt:
 		return s.roundAt
-	case s.watching(p) || p.receipted == 0:
-		if p.kind == Unordered && s.Crowded() {
-			return p.askedAt + s.routineGap(p)
-		}
+	case p.receipted == 0:
 		return p.health.NextAsk(s.routineGap(p))
 	case p.health.Awaiting():
 		// What ended the silence was the answer to an earlier question.
 		return p.askedAt + max(p.timeout(), health.MinGap)
 	}
-	return s.keepAliveAt
+	return s.heartbeatAt(p)
 }
 
-// routineGap returns how long a path that is relied on may go unasked.
+// heartbeatAt returns when the next heartbeat is due, if it is p's turn.
+func (s *Session) heartbeatAt(p *path) Time {
+	last, turn := p.askedAt, true
+	for _, o := range s.paths {
+		if !o.closed && o.health.Delivering() {
+			last, turn = max(last, o.askedAt), turn && (o.paused || o.askedAt >= p.askedAt)
+		}
+	}
+	at, gap := Never, quietBeat
+	switch {
+	case s.heardAt < s.activeAt+busyFor && last > s.heardAt && p.askedAt <= s.heardAt && !s.Crowded():
+		// Traffic has stopped short, so the other paths need not wait for this one's verdict.
+		at, gap = s.heardAt+busyBeat+2*p.timeout(), busyBeat
+	case last < s.activeAt+busyFor && !s.Crowded():
+		gap = busyBeat
+	case last >= s.activeAt+watchFor:
+		gap = keepAliveMax - 2*health.MinGap
+	}
+	switch {
+	case !turn:
+		return at
+	case s.keepAliveAt > last:
+		return s.keepAliveAt
+	}
+	return min(at, last+gap-last.Abs()*997%(busyBeat/4))
+}
+
+// routineGap returns how long a path that has yet to answer may go unasked.
 func (s *Session) routineGap(p *path) time.Duration {
 	gap := health.MaxGap
 	if p.kind == Ordered {
@@ -162,7 +191,7 @@ func (s *Session) retryAt(p *path) Time {
 		return max(overdue, p.probeAt)
 	}
 	at, lastCall := overdue, p.health.LastCall(t)
-	if s.activeAt < overdue-2*t.Timeout {
+	if max(s.activeAt+busyBeat, s.roundAt) < overdue-2*t.Timeout {
 		at = max(at, min(p.askedAt+t.Timeout, lastCall))
 	}
 	if !s.thrifty && p.receipted > 0 {
@@ -171,20 +200,6 @@ func (s *Session) retryAt(p *path) Time {
 		at = min(at, max(lastCall, p.askedAt+p.health.RetryGap(p.askedAt, t))+s.crowd.queue/3)
 	}
 	return max(at, p.probeAt)
-}
-
-// keepAlive starts a round of probes on all paths at once when one is due, so
-// that a phone's radio wakes once for them all.
-func (s *Session) keepAlive() {
-	if s.Idle() && s.now < s.keepAliveAt {
-		return
-	}
-	if s.Idle() {
-		s.roundAt = s.now
-	}
-	if s.keepAliveAt < s.now+keepAliveMin-time.Second {
-		s.keepAliveAt = s.now + keepAliveMin + s.jitter(keepAliveMax-keepAliveMin-2*health.MinGap)
-	}
 }
 
 func (s *Session) probed(p *path) {
@@ -197,8 +212,6 @@ func (s *Session) probed(p *path) {
 		}
 	case p.kind == Ordered:
 		gap = health.MinGap // the carrier resends the first
-	case !p.health.Silent() && s.watching(p):
-		s.roundAt = s.now // the others go along, and share its wake-ups
 	}
 	p.probeAt = s.now + gap*3/4 + s.jitter(gap/2)
 }

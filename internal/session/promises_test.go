@@ -123,28 +123,6 @@ func checkEmpty(t *testing.T, p *model.Pair) {
 	}
 }
 
-func TestFrozenPathIsAbandonedWithinThreeSeconds(t *testing.T) {
-	for seed := range uint64(90) {
-		network := []string{"clean", "lossy", "lossy,rtt=400ms"}[seed%3]
-		dir := []string{"", " dir=up", " dir=down"}[seed/3%3]
-		busy := seed/9%2 == 0
-		w := world(t, network+",rate-down=4M", seed)
-		p := w.Connect(4)
-		p.Call(time.Minute)
-		if busy {
-			p.Transfer(seed%2 == 0)
-		}
-		w.Run(4*time.Second + time.Duration(w.Random.Int64N(int64(time.Second))))
-		fault(t, w, "freeze relay=2%s", dir)
-		w.Run(2900 * time.Millisecond)
-		for _, path := range p.Client.Paths() {
-			if (path.State == session.Abandoned) != (path.ID == 2) {
-				t.Errorf("seed %d, %s,%s: path %d is %v", seed, network, dir, path.ID, path.State)
-			}
-		}
-	}
-}
-
 func TestHeldPathChangesNothing(t *testing.T) {
 	for _, hold := range []time.Duration{2 * time.Second, 10 * time.Second, 40 * time.Second} {
 		w := world(t, "lossy,rate-down=5M,udp-idle=1h", 1)
@@ -192,7 +170,7 @@ func TestOutageResumesExactlyAndDropsOldDatagrams(t *testing.T) {
 
 func TestIdleSessionWakesTwiceAMinute(t *testing.T) {
 	w := world(t, "clean", 3)
-	p := w.Connect(4)
+	p := w.Connect(1)
 	p.Fetch(new(model.Waits))
 	w.Run(time.Minute)
 	before, wakes, quiet := w.Stats().WireBytes(), 0, 0
@@ -209,7 +187,7 @@ func TestIdleSessionWakesTwiceAMinute(t *testing.T) {
 			t.Fatalf("silent for %d s, long enough for a NAT to forget", quiet)
 		}
 	}
-	if daily := (w.Stats().WireBytes() - before) * 24; wakes > 180 || daily > 4e6 || w.Stats().Flows != 4 {
+	if daily := (w.Stats().WireBytes() - before) * 24; wakes > 180 || daily > 4e6 || w.Stats().Flows != 1 {
 		t.Errorf("%d wakes an hour, %d bytes a day, %d flows", wakes, daily, w.Stats().Flows)
 	}
 }

@@ -47,7 +47,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if err := s.handleFrames(packet, &a, false); err != nil {
 		return fmt.Errorf("session: %w", err)
 	}
-	p.health.RoundTrip(a.left, now, s.patient(p))
+	p.health.RoundTrip(a.left)
 	if !a.refused {
 		p.arrived.Add(now, number)
 	}

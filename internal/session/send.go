@@ -52,9 +52,6 @@ func (d *draft) ping() {
 // MaxPacket bytes. It reports false if there is nothing to send yet.
 func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	s.now, s.wakeAt = now, Never
-	if s.config.Role == Client {
-		s.keepAlive()
-	}
 	d := draft{bytes: buf[:0], limit: MaxPacket}
 	p := s.continueRun(&d)
 	if p == nil {

@@ -114,8 +114,8 @@ type Session struct {
 	activeAt    Time // of the last stream byte or datagram
 	heardAt     Time
 	heardIdle   bool // it was idle then; what this end does later cannot wake a client that is cut off
-	keepAliveAt Time // client: the next round of probes, when idle
-	roundAt     Time // and the last
+	keepAliveAt Time // client: when its driver last asked for a heartbeat
+	roundAt     Time // and for a probe of every path
 	tidyAt      Time
 	wakeAt      Time // when PollPacket, having said no, may say yes
 }

@@ -3,12 +3,8 @@ package health
 import "time"
 
 const (
-	// AbandonWithin runs from the freeze. It leaves a margin, for late timers,
-	// under the 3 s that are promised.
+	// AbandonWithin runs from the last round trip.
 	AbandonWithin = 2700 * time.Millisecond
-	// SlowRoute is a round trip that could hardly meet that limit. Such a route is
-	// slow and not frozen for as long as answers keep coming.
-	SlowRoute = 2 * time.Second
 	// minPatience is how long any question is given.
 	minPatience = AbandonWithin - MaxGap
 	// rested is a pause in questions so long that nobody relied on the path.
@@ -41,24 +37,16 @@ func (c *clock) ask(now time.Duration) {
 }
 
 // RoundTrip notes that a packet has come in which left the peer no sooner than
-// sent. It follows any receipts in that packet. With patient set, the path is
-// given time for another however long this one took.
-func (m *Monitor) RoundTrip(sent, now time.Duration, patient bool) {
-	began := min(m.through, sent)
-	if began <= m.worked {
-		return
+// sent. It follows any receipts in that packet.
+func (m *Monitor) RoundTrip(sent time.Duration) {
+	if began := min(m.through, sent); began > m.worked {
+		m.worked, m.tries, m.deadline = began, 0, max(m.deadline, began+AbandonWithin)
 	}
-	m.worked, m.tries, m.deadline = began, 0, max(m.deadline, began+AbandonWithin)
-	if patient {
-		m.allow(now)
-	}
-	m.recover(now)
 }
 
-// recover puts a path that owes no answer back in use. Late answers, such as a
-// censor lets go, do not revive one that would soon be abandoned again.
-func (m *Monitor) recover(now time.Duration) {
-	if !m.Silent() && (m.down != Abandoned || m.Passive || m.deadline-now > AbandonWithin-SlowRoute) {
+// recover puts a path that owes no answer back in use.
+func (m *Monitor) recover() {
+	if !m.Silent() {
 		m.down = Trial
 	}
 }

@@ -81,6 +81,7 @@ type Timing struct {
 	RTT     time.Duration // the least of late
 	Bare    time.Duration // with no queue
 	Timeout time.Duration // by when an answer is overdue
+	Slack   time.Duration // what a long round trip adds to the time before a path is abandoned
 	Questions
 }
 
@@ -165,7 +166,7 @@ func (m *Monitor) Silent() bool { return m.out.asked+m.in.asked > 0 }
 
 func (m *Monitor) answered(s *silence, size int, now time.Duration) {
 	s.asked = 0
-	m.recover(now)
+	m.recover()
 	if !m.proven {
 		m.bytes, m.packets = m.bytes+size, m.packets+1
 		m.proven = m.bytes >= provenBytes && m.packets >= provenPackets
@@ -247,7 +248,7 @@ func (m *Monitor) abandonAt(t Timing) time.Duration {
 	case m.Passive:
 		return m.earliest(func(s *silence) time.Duration { return s.since + max(AbandonWithin-MinGap-t.RTT, minPatience) })
 	case m.Awaiting():
-		return m.deadline
+		return m.deadline + t.Slack
 	}
 	return never
 }
