@@ -1,0 +1,69 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+)
+
+// wellKnown is the prefix of RFC 6052, which most NAT64s use.
+var wellKnown = netip.MustParsePrefix("64:ff9b::/96")
+
+// A DNS64 answers for this name with these addresses inside its prefix (RFC 7050).
+const probeName = "ipv4only.arpa."
+
+var probeAddrs = []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
+
+// synthesize returns the address that stands for an IPv4 one behind a NAT64.
+func synthesize(prefix netip.Prefix, addr netip.Addr) netip.Addr {
+	if !prefix.IsValid() {
+		prefix = wellKnown
+	}
+	b, at := prefix.Masked().Addr().As16(), prefix.Bits()/8
+	for _, octet := range addr.As4() {
+		if at == 8 { // reserved
+			at++
+		}
+		b[at] = octet
+		at++
+	}
+	return netip.AddrFrom16(b)
+}
+
+func prefixOf(answer netip.Addr) (netip.Prefix, bool) {
+	for _, bits := range []int{96, 64, 56, 48, 40, 32} {
+		prefix, _ := answer.Prefix(bits)
+		for _, addr := range probeAddrs {
+			if answer.Is6() && !answer.Is4In6() && synthesize(prefix, addr) == answer {
+				return prefix, true
+			}
+		}
+	}
+	return netip.Prefix{}, false
+}
+
+// LookUpPrefix asks the system's name server for the NAT64 prefix. It opens one
+// flow at most, and closes it when ctx ends.
+func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
+	var dialled atomic.Bool
+	resolver := net.Resolver{PreferGo: true, Dial: func(_ context.Context, network, address string) (net.Conn, error) {
+		if dialled.Load() {
+			return nil, errors.New("one name server has been asked")
+		}
+		conn, err := (&net.Dialer{Control: f.Control}).DialContext(ctx, network, address)
+		if err == nil {
+			dialled.Store(true)
+			context.AfterFunc(ctx, func() { conn.Close() })
+		}
+		return conn, err
+	}}
+	answers, err := resolver.LookupNetIP(ctx, "ip6", probeName)
+	for _, answer := range answers {
+		if prefix, ok := prefixOf(answer); ok {
+			return prefix, nil
+		}
+	}
+	return netip.Prefix{}, errors.Join(errors.New("no NAT64 prefix"), err)
+}

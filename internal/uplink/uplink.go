@@ -1,0 +1,116 @@
+// Package uplink finds out how this machine can reach an address, without
+// sending a packet: by its default route, by another interface, or through a NAT64.
+package uplink
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"larchway.example/larchway/internal/dial"
+)
+
+// Control is called on a socket before it is used, as in [net.Dialer].
+type Control = func(network, address string, c syscall.RawConn) error
+
+// discardPort is what a socket is connected to that will send nothing.
+const discardPort = 9
+
+// A Finder finds routes for sockets that are made with its settings.
+type Finder struct {
+	Control   Control
+	LocalAddr netip.Addr // if valid, the only source
+	// Prefix is the network's NAT64 prefix, if that has been looked up.
+	Prefix netip.Prefix
+}
+
+// Routes returns the ways to each address, the default first. It leaves out those
+// of which the system will not tell. guessed says that some go through a NAT64
+// whose prefix is assumed to be the well-known one.
+func (f *Finder) Routes(addrs []netip.Addr) (routes map[netip.Addr][]dial.Route, guessed bool) {
+	routes = make(map[netip.Addr][]dial.Route)
+	if f.LocalAddr.IsValid() {
+		for _, addr := range addrs {
+			if !f.LocalAddr.IsUnspecified() && addr.Is4() != f.LocalAddr.Unmap().Is4() {
+				routes[addr] = nil
+			}
+		}
+		return routes, false
+	}
+	reached, others := false, otherUplinks()
+	for _, addr := range addrs {
+		source, err := f.source(addr)
+		if err == nil {
+			reached, routes[addr] = true, append([]dial.Route{{Source: source}}, besides(others, source, addr)...)
+		} else if noRoute(err) {
+			routes[addr] = nil
+		}
+	}
+	if reached && !f.Prefix.IsValid() {
+		return routes, false
+	}
+	for _, addr := range addrs {
+		if ways, known := routes[addr]; known && ways == nil && addr.Is4() {
+			via := synthesize(f.Prefix, addr)
+			if source, err := f.source(via); err == nil {
+				routes[addr], guessed = []dial.Route{{Source: source, Via: via}}, !f.Prefix.IsValid()
+			}
+		}
+	}
+	return routes, guessed
+}
+
+// besides returns the other uplinks, if source is the first's. Otherwise addr is
+// reached by a route of its own or through a VPN, which is not to be bypassed.
+func besides(uplinks []dial.Route, source, addr netip.Addr) []dial.Route {
+	if len(uplinks) < 2 || uplinks[0].Source != source || !addr.Is4() {
+		return nil
+	}
+	return uplinks[1:]
+}
+
+// Unreachable reports whether the machine is known to have no route to addr.
+func (f *Finder) Unreachable(addr netip.Addr) bool {
+	if f.LocalAddr.IsValid() {
+		return false
+	}
+	_, err := f.source(addr)
+	return noRoute(err)
+}
+
+// source returns the address that the system would send to addr from. To connect
+// a UDP socket sends nothing.
+func (f *Finder) source(addr netip.Addr) (netip.Addr, error) {
+	conn, err := (&net.Dialer{Control: f.Control}).Dial("udp", netip.AddrPortFrom(addr, discardPort).String())
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), nil
+}
+
+func noRoute(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	const wsaNetUnreachable, wsaHostUnreachable = 10051, 10065
+	switch errno {
+	case syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT, wsaNetUnreachable, wsaHostUnreachable:
+		return true
+	}
+	return false
+}
+
+// ControlFor returns the Control of a socket that takes that route.
+func (f *Finder) ControlFor(r dial.Route) Control {
+	if r.Device == "" {
+		return f.Control
+	}
+	return func(network, address string, c syscall.RawConn) error {
+		if f.Control != nil {
+			if err := f.Control(network, address, c); err != nil {
+				return err
+			}
+		}
+		return bindToDevice(c, r.Device)
+	}
+}
