@@ -28,6 +28,7 @@ import (
 	"larchway.example/larchway/internal/pilot/driver"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
+	"larchway.example/larchway/internal/uplink"
 	"larchway.example/larchway/internal/uptime"
 )
 
@@ -54,7 +55,9 @@ type Config struct {
 	// may call any method of the Client but Close.
 	OnEvent func(Event)
 	// Control is called on each socket before it is used, as in [net.Dialer].
-	// A VPN uses it to keep the tunnel's own traffic out of the tunnel.
+	// A VPN uses it to keep the tunnel's own traffic out of the tunnel. Those
+	// for port 9 only ask the system for a route, and send nothing. It must not
+	// call the Client.
 	Control func(network, address string, c syscall.RawConn) error
 	// LocalAddr, if valid, is the source address of every connection.
 	LocalAddr netip.Addr
@@ -79,6 +82,7 @@ type Client struct {
 	pilot    *pilot.Pilot
 	timer    *time.Timer
 	driver   *driver.Driver
+	uplinks  uplink.Finder
 	crowd    crowd
 	links    []*link
 	conns    map[*Conn]struct{} // those whose streams have not ended
@@ -106,13 +110,14 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("the memory limit is %d bytes, but must be at least %d", config.MemoryLimit, minMemoryLimit)
 	}
 	c := &Client{
-		config: config,
-		pool:   budget.NewPool(config.MemoryLimit),
-		events: eventQueue{deliver: config.OnEvent},
-		done:   make(chan struct{}),
-		clock:  uptime.NewClock(),
-		conns:  make(map[*Conn]struct{}),
-		flows:  make(map[session.FlowID]*PacketConn),
+		config:  config,
+		pool:    budget.NewPool(config.MemoryLimit),
+		events:  eventQueue{deliver: config.OnEvent},
+		done:    make(chan struct{}),
+		uplinks: uplink.Finder{Control: config.Control, LocalAddr: config.LocalAddr},
+		clock:   uptime.NewClock(),
+		conns:   make(map[*Conn]struct{}),
+		flows:   make(map[session.FlowID]*PacketConn),
 	}
 	start := pilot.Config{Invite: invite, Pool: c.pool}
 	rand.Read(start.Seed[:])

@@ -185,8 +185,10 @@ func TestDatagrams(t *testing.T) {
 
 // blocked counts dials, and lets none out.
 func blocked(dials *atomic.Int32) func(string, string, syscall.RawConn) error {
-	return func(string, string, syscall.RawConn) error {
-		dials.Add(1)
+	return func(_, address string, _ syscall.RawConn) error {
+		if !strings.HasSuffix(address, ":9") { // which only asks the system for a route
+			dials.Add(1)
+		}
 		return errors.New("blocked")
 	}
 }

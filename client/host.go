@@ -1,11 +1,11 @@
 package client
 
 import (
-	"iter"
-	"net"
 	"net/netip"
+	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 )
@@ -27,27 +27,10 @@ func (h host) Stopped() {
 	close(h.c.done)
 }
 
-// Addresses returns nothing where the system will not tell, as on Android.
-// There the app calls Wake.
-func (h host) Addresses() (list []netip.Addr) {
-	if h.c.config.LocalAddr.IsValid() {
-		return nil
+func (h host) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
+	routes, guessed := h.c.uplinks.Routes(relays)
+	if len(routes) > 0 && !slices.ContainsFunc(relays, func(a netip.Addr) bool { return len(routes[a]) > 0 && routes[a][0].Via.IsValid() }) {
+		h.c.uplinks.Prefix = netip.Prefix{} // it was another network's
 	}
-	addrs, _ := net.InterfaceAddrs()
-	for _, addr := range addrs {
-		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
-			list = append(list, prefix.Addr().Unmap())
-		}
-	}
-	return list
-}
-
-func (h host) Sockets() iter.Seq2[pilot.CarrierID, netip.Addr] {
-	return func(yield func(pilot.CarrierID, netip.Addr) bool) {
-		for _, l := range h.c.links {
-			if l.conn != nil && !yield(l.id, l.conn.LocalAddr().Addr().Unmap()) {
-				return
-			}
-		}
-	}
+	return routes, guessed
 }

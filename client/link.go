@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
+	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/pump"
+	"larchway.example/larchway/internal/uplink"
 )
 
 // A link is a real carrier, or the dial for one. It is in Client.links until
@@ -27,27 +30,57 @@ func (c *Client) startDialLocked(out pilot.Output) {
 	ctx, cancel := context.WithTimeout(context.Background(), carrier.DialTimeout)
 	l := &link{client: c, id: out.Carrier, cancel: cancel, pump: pump.New[lane](pumpQueue)}
 	c.links = append(c.links, l)
+	uplinks := c.uplinks
 	c.busy.Go(func() {
 		defer cancel()
-		l.dial(ctx, out)
+		if out.Kind == pilot.FindPrefix {
+			l.findPrefix(ctx, &uplinks)
+		} else {
+			l.dial(ctx, &uplinks, out)
+		}
 	})
 }
 
-func (l *link) dial(ctx context.Context, out pilot.Output) {
+// start saves the gate, and reports whether the first packet may leave.
+func (l *link) start(ctx context.Context) bool {
 	c := l.client
 	if c.store != nil {
 		c.logStateError(c.saveGate())
 	}
 	now := c.lock()
-	c.driver.DialStarted(now, l.id)
+	c.pilot.HandleDialStarted(now, l.id)
 	c.unlock(now)
-	if err := ctx.Err(); err != nil {
-		l.Ended(err)
+	if ctx.Err() != nil {
+		l.Ended(ctx.Err())
+	}
+	return ctx.Err() == nil
+}
+
+func (l *link) findPrefix(ctx context.Context, uplinks *uplink.Finder) {
+	if !l.start(ctx) {
+		return
+	}
+	prefix, err := uplinks.LookUpPrefix(ctx)
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.uplinks.Prefix = prefix
+	l.client.pilot.HandleErrand(now, l.id, err == nil)
+}
+
+func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Output) {
+	c, target := l.client, *out.Target
+	if via := out.Route.Via; via.IsValid() {
+		target.ServerName, target.Addr = login.ServerName(target), netip.AddrPortFrom(via, target.Addr.Port())
+	}
+	if uplinks.Unreachable(target.Addr.Addr()) {
+		l.Ended(pilot.ErrNoRoute)
+	}
+	if !l.start(ctx) {
 		return
 	}
 
-	conn, err := endpoint.Dial(ctx, *out.Target, carrier.Options{
-		Control:   c.config.Control,
+	conn, err := endpoint.Dial(ctx, target, carrier.Options{
+		Control:   uplinks.ControlFor(out.Route),
 		LocalAddr: c.config.LocalAddr,
 		Answered:  l.answered,
 		Lean:      out.Lean,
@@ -58,7 +91,7 @@ func (l *link) dial(ctx context.Context, out pilot.Output) {
 		l.Ended(err)
 		return
 	}
-	now = c.lock()
+	now := c.lock()
 	defer c.unlock(now)
 	if !slices.Contains(c.links, l) {
 		conn.Close()

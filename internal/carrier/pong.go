@@ -1,6 +1,7 @@
 package carrier
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 )
@@ -14,15 +15,36 @@ const MaxPing = MaxPayload - 1 - 18
 // AppendPong appends the payload of the Pong that answers ping, which the relay
 // saw come from source:
 //
-//	address length (1) | address and port | the ping's payload
+//	address length (1) | address and port | the ping's payload | a probe's filler
 func AppendPong(dst, ping []byte, source netip.AddrPort) []byte {
 	source = netip.AddrPortFrom(source.Addr().Unmap().WithZone(""), source.Port())
 	dst = append(dst, byte(source.Addr().BitLen()/8+2))
 	dst, _ = source.AppendBinary(dst) // never fails
-	return append(dst, ping...)
+	dst = append(dst, ping...)
+	if len(ping) == probeSize {
+		dst = append(dst, make([]byte, min(int(binary.BigEndian.Uint16(ping[4:])), MaxPing-probeSize))...)
+	}
+	return dst
 }
 
-// ParsePong undoes AppendPong. The ping points into payload.
+const probeSize = 6
+
+// AppendProbe appends the payload of a Ping whose Pong ends in so many zeros:
+//
+//	stamp (4) | filler (2)
+func AppendProbe(dst []byte, stamp uint32, filler int) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(dst, stamp), uint16(filler))
+}
+
+// ParseProbe returns the stamp of a probe, or of a Pong's echo of one.
+func ParseProbe(ping []byte) (stamp uint32, ok bool) {
+	if len(ping) < probeSize {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(ping), true
+}
+
+// ParsePong undoes AppendPong. The ping, with any filler, points into payload.
 func ParsePong(payload []byte) (ping []byte, source netip.AddrPort, ok bool) {
 	if len(payload) == 0 {
 		return nil, source, false

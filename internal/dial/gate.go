@@ -59,17 +59,14 @@ func (g *Gate) Opens(now Time, reserve int) Time {
 	return at
 }
 
-// OpensBeside is Opens with no reserve, if flows with those dates count as well.
-func (g *Gate) OpensBeside(now Time, dates []Time) Time {
+// With returns a copy of the gate in which flows with those dates count as well.
+func (g *Gate) With(dates []Time) Gate {
 	worst := Gate{dials: slices.Clone(g.dials), quiet: g.quiet}
 	for _, date := range dates {
 		worst.insert(counted{date: date})
 	}
-	return worst.Opens(now, 0)
+	return worst
 }
-
-// Quiet returns when the gap after the latest flow ends.
-func (g *Gate) Quiet() Time { return g.quiet }
 
 // Refills returns when the oldest dial leaves the window, or now if there is none.
 func (g *Gate) Refills(now Time) Time {
@@ -98,6 +95,13 @@ func (g *Gate) Started(now Time) { g.quiet = max(g.quiet, now+Gap) }
 func (g *Gate) Settle(now Time, p Pass) {
 	if g.remove(p) {
 		g.Charge(now)
+	}
+}
+
+// SettleAlone is Settle for a flow that the next need not keep a gap from.
+func (g *Gate) SettleAlone(now Time, p Pass) {
+	if g.remove(p) {
+		g.insert(counted{date: now})
 	}
 }
 

@@ -58,8 +58,8 @@ type Entry struct {
 	Strikes int            `json:"strikes,omitempty"` // failures in a row
 }
 
-// rested returns when a relay that failed is worth a dial that could wait.
-func (e *Entry) rested() Time {
+// Rested returns when a relay that failed is worth a dial that could wait.
+func (e *Entry) Rested() Time {
 	switch e.Outcome {
 	case Proven:
 		return e.At
@@ -103,7 +103,7 @@ func (r *Record) Locate(public netip.Addr) {
 // Note records an outcome on the present network.
 func (r *Record) Note(now Time, addr netip.AddrPort, kind carrier.Kind, outcome Outcome) {
 	e := Entry{Addr: addr, Kind: kind, Outcome: outcome, At: now}
-	old := r.lookup(now, addr)
+	old := r.Lookup(now, addr)
 	if outcome != Proven {
 		if e.Strikes = 1; old != nil {
 			e.Strikes += old.Strikes
@@ -119,7 +119,8 @@ func (r *Record) Note(now Time, addr netip.AddrPort, kind carrier.Kind, outcome 
 	n.Relays = append(n.Relays, e)
 }
 
-func (r *Record) lookup(now Time, addr netip.AddrPort) *Entry {
+// Lookup returns the latest outcome at a relay on the present network, or nil.
+func (r *Record) Lookup(now Time, addr netip.AddrPort) *Entry {
 	entries := r.here().Relays
 	for i := range entries {
 		if entries[i].Addr == addr && now-entries[i].At < memory {
@@ -147,6 +148,9 @@ func (r *Record) NoteUDP(now Time, answered bool) {
 		n.UDPMisses, n.UDPMissed = n.UDPMisses+1, now
 	}
 }
+
+// UDPMisses counts the quic dials in a row that went unanswered while TCP worked.
+func (r *Record) UDPMisses() int { return r.here().UDPMisses }
 
 // UDPBlocked reports whether this network seems to block UDP, and if so when
 // it is worth a dial to look again.

@@ -1,9 +1,7 @@
 package dial
 
 import (
-	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,48 +10,6 @@ import (
 
 func relay(subnet, host byte) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, subnet, host}), 443)
-}
-
-// order returns the relays as Choose would pick them, one after another.
-func order(r *Record, now Time, need Need, addrs ...netip.AddrPort) (picked []netip.AddrPort) {
-	var candidates []Candidate
-	for _, addr := range addrs {
-		candidates = append(candidates, Candidate{Addr: addr})
-	}
-	rng := rand.New(rand.NewPCG(1, 1))
-	for {
-		i, _ := r.Choose(now, candidates, need, rng)
-		if i < 0 {
-			return picked
-		}
-		picked = append(picked, candidates[i].Addr)
-		candidates = slices.Delete(candidates, i, i+1)
-	}
-}
-
-func TestChoose(t *testing.T) {
-	good, unknown, near, froze, burned := relay(1, 1), relay(2, 1), relay(9, 1), relay(3, 1), relay(4, 1)
-	all := []netip.AddrPort{burned, froze, near, unknown, good}
-	var r Record
-	r.Note(0, good, carrier.QUIC, Proven)
-	r.Note(0, froze, carrier.QUIC, Froze)
-	r.Note(0, burned, carrier.QUIC, Unreachable)
-
-	for _, c := range []struct {
-		now    Time
-		urgent bool
-		want   []netip.AddrPort
-	}{
-		{time.Minute, false, []netip.AddrPort{good, unknown, near}},
-		{time.Minute, true, []netip.AddrPort{good, unknown, near, froze, burned}},
-		{3 * time.Minute, false, []netip.AddrPort{good, unknown, near, burned}},
-		{time.Hour, false, []netip.AddrPort{good, unknown, near, burned, froze}},
-	} {
-		need := Need{Urgent: c.urgent, InUse: []netip.AddrPort{relay(9, 2)}}
-		if got := order(&r, c.now, need, all...); !slices.Equal(got, c.want) {
-			t.Errorf("at %v, urgent %v: %v", c.now, c.urgent, got)
-		}
-	}
 }
 
 func TestRecordIsPerNetwork(t *testing.T) {

@@ -309,10 +309,11 @@ func TestUDPBlocked(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
 		took := w.mustFetch(10_000, 4*second)
 		w.fetch(endless)
-		w.until(20*second, "four tls carriers", func() bool {
-			return len(w.Pilot.Links()) == pilot.MaxCarriers && !slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.State() == report.Dialling })
-		})
-		w.Run(time.Minute)
+		w.until(20*second, "three tls carriers", func() bool { return w.delivering() == pilot.MaxCarriers-1 })
+		if w.Run(20 * second); len(w.Dials) >= dial.Limit {
+			t.Error("the start left no dial in reserve")
+		}
+		w.until(45*second, "four tls carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
 		dials := len(w.Dials)
 		w.fault("hold flow=busiest for=6s")
 		w.Run(30 * second)
@@ -340,7 +341,7 @@ func TestFewRelaysWithUDPBlocked(t *testing.T) {
 		for seed := range uint64(10) {
 			w := newWorldOf(t, "tcp-only", seed, relays)
 			w.mustFetch(10_000, 8*second)
-			w.until(30*second, "carrier to each relay", func() bool { return w.delivering() == relays })
+			w.until(30*second, "carrier to each relay", func() bool { return w.delivering() == min(relays, pilot.MaxCarriers-1) })
 		}
 	}
 }
@@ -428,19 +429,15 @@ func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
 	})
 }
 
-// The next carrier cannot speak within a second of the first, since both may be new flows.
-func TestAnIdleSessionsRequestWaitsOneGapForABurnedCarrier(t *testing.T) {
+func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
 	for i := range pilot.MaxCarriers {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 				w.settle().lull()
 				dials := len(w.Dials)
-				burned, limit := w.Pilot.Links()[i], 700*time.Millisecond
-				if burned == w.Pilot.Leader() {
-					limit = dial.Gap + 350*time.Millisecond
-				}
+				burned := w.Pilot.Links()[i]
 				w.fault("burn relay=" + burned.Addr().String())
-				took := w.mustFetch(1000, limit)
+				took := w.mustFetch(1000, 700*time.Millisecond)
 				w.Run(time.Minute)
 				if w.expect(report.CarrierAbandoned, 1); len(w.Dials) != dials+1 {
 					t.Errorf("%d dials", len(w.Dials)-dials)
@@ -501,8 +498,8 @@ func TestCarriersKeptFreeOfBulkAreNotReplaced(t *testing.T) {
 	w.fetch(1 << 30)
 	w.until(90*second, "four tls carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
 	dials := len(w.Dials)
-	w.browse(100 * second)
-	if n := len(w.Dials) - dials; n > 1 { // one looks whether UDP works again
+	w.browse(60 * second) // until it looks whether UDP works again
+	if n := len(w.Dials) - dials; n > 0 {
 		t.Errorf("%d dials while every carrier was sound", n)
 	}
 }

@@ -19,7 +19,7 @@ func TestAPingThatIsASessionsLastPacketStartsTheThreeSeconds(t *testing.T) {
 			sent = w.Sent()
 			w.Run(second)
 		}
-		l := w.Pilot.Links()[0]
+		l := w.Pilot.Leader()
 		w.fault(fmt.Sprint("burn relay=", l.Addr()))
 		w.Pilot.Ping(w.Clock(), l)
 		w.Drive()

@@ -1,134 +1,178 @@
 package pilot
 
 import (
-	"context"
-	"errors"
-	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
-	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/pilot/dialer"
+	"larchway.example/larchway/internal/pilot/pool"
+	"larchway.example/larchway/internal/session/health"
 )
 
-func (p *Pilot) startDial(now Time, relay fleet.Relay, w wish, pass dial.Pass) {
-	d := &p.dialler
-	d.count++
-	d.burst++
-	d.last, d.starting = now, true
-	d.wanted, d.luck = session.Never, p.rng.Float64()
+// ErrNoRoute ends a dial of which no packet has left the machine. It costs nothing.
+var ErrNoRoute = pool.ErrNoRoute
 
-	l := &link{joins: p.joins, id: d.count, relay: relay, kind: w.kind, lean: p.thrifty, pass: pass, dialled: now}
-	if l.flow.sure, l.flow.first = now, !d.everUp && d.count == 1; !p.exposure.left {
-		l.flow.public = p.exposure.public
+func (p *Pilot) situation(now Time) *dialer.Situation {
+	return &dialer.Situation{Now: now, Pool: p.pool, History: p.history, Directory: p.dir, Routes: p.routes, Needs: p.needs}
+}
+
+func (p *Pilot) planDial(now Time) {
+	lead, was := p.sessions.Lead(), p.next
+	n := &p.needs
+	n.ExitSilent, n.OtherRelays, n.NoSession, n.Deadline = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started(), 0
+	if lead.Started() && lead.Troubled {
+		n.Deadline = lead.Deadline()
 	}
-	l.enter(now, report.Dialling)
-	p.links = append(p.links, l)
-	p.outputs.Push(Output{Kind: Dial, Carrier: l.id, Target: new(relay.Target(w.kind)), Lean: l.lean, Patient: w.patient})
-	p.dirty = true
+	plan := dialer.Next(p.situation(now))
+	p.history.Planned(now, &plan)
+	// The pool gives a parked flow the time that the dials leave.
+	p.next, p.dirty = plan, p.dirty || p.pool.Outage() && plan.At > was.At
+	if plan.Alone && plan.Wanted && p.due(now, plan.At-dial.Gap) {
+		plan.At = max(plan.At, p.pool.Yield(now, plan.At <= now))
+	}
+	if !p.due(now, plan.At) || !plan.Wanted || p.starting || p.dirty || plan.Leisurely && !p.allIsWell(now) {
+		return
+	}
+	if plan.Victim != nil {
+		p.pool.Close(now, plan.Victim, "replaced")
+	}
+	c := p.pool.Add(now, plan.Dial)
+	if c == nil {
+		return // giving up a dial has restarted the gap, and plan comes back
+	}
+	l := &link{Carrier: c, errand: plan.Errand}
+	l.record(now)
+	p.links, p.starting, p.dirty = append(p.links, l), true, true
+	p.reviewAdvice(now)
+	p.history.Dialled(now, &plan, p.pool.Congested, p.rng.Uint64())
+	p.speed.dialled(l)
+
+	out := Output{Kind: [...]OutputKind{Dial, dialer.FetchRelays: Mirror, dialer.FindPrefix: FindPrefix}[plan.Errand], Carrier: c.ID}
+	if plan.Errand == dialer.NoErrand {
+		out.Target, out.Route, out.Lean, out.Patient = new(c.Relay.Target(c.Kind)), c.Route, c.Lean, c.Patient
+	}
+	p.outputs.Push(out)
+}
+
+// allIsWell reports whether the exit and a relay have just answered, and asks them
+// if not. An idle session would not know of an outage, of a new address, or of its
+// exit's death, and a failover costs no dial.
+func (p *Pilot) allIsWell(now Time) bool {
+	lead := p.sessions.Lead()
+	heard, verified := now < lead.Heard()+health.MinGap, p.pool.Verified(now)
+	if !heard && now > p.roundAt+health.MinGap {
+		p.roundAt = now
+		lead.Core.Heartbeat(now)
+	}
+	if i := slices.IndexFunc(p.links, func(l *link) bool { return speaks(l.Carrier) }); !verified && i >= 0 {
+		p.links[i].Check(now)
+	}
+	if !heard || !verified {
+		p.due(now, now+health.DenseGap/2)
+	}
+	return heard && verified
 }
 
 // HandleDialStarted says that the gate is saved, and the dial's first packet
 // is about to leave. It must follow every Dial output, even a cancelled one.
 func (p *Pilot) HandleDialStarted(now Time, id CarrierID) {
-	p.dialler.starting, p.dirty = false, true
-	const keyShare = 250 * time.Millisecond // what making the hello can take on a busy machine
-	p.gate.Started(now + keyShare)
+	p.starting, p.dirty = false, true
 	if l := p.link(id); l != nil {
+		p.pool.Started(now, l.Carrier)
 		p.logLink(l, report.Dial, "")
 	}
 }
 
 // HandleAnswered says that a dial has had its first sign of the relay.
 func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
-	l := p.link(id)
-	if l == nil || l.answered {
-		return
+	if l := p.link(id); l != nil && !l.Answered {
+		p.pool.Answer(now, l.Carrier)
+		p.history.Answered(now, l.Carrier)
+		p.dirty = true
 	}
-	l.answered, l.judged, l.flow.last = true, false, now
-	if now > l.dialled+time.Second && !l.flow.first {
-		// It was repeated, and an outage may have ended on a new address. That doubt must outlast l's own.
-		p.exposure.closed = append(p.exposure.closed, l.flow)
-		l.flow = flow{sure: now, last: now}
-	}
-	p.gate.Settle(now, l.pass)
-	l.pass = 0
-	p.outputs.Push(Output{Kind: SaveGate})
-	if l.kind == carrier.QUIC {
-		p.record.NoteUDP(now, true)
-		p.dialler.udpWorked = true
-	} else {
-		if p.dialler.ignoredOnlyUDP() {
-			p.record.NoteUDP(now, false)
-		}
-		p.dialler.tcpWorked = true
-	}
-	// One answer says that this is no outage, however its handshake ends. More
-	// that lead nowhere come from something nearer, such as a transparent proxy.
-	if d := &p.dialler; !d.heartened {
-		d.burst, d.heartened = min(d.burst, 1), true
-	}
-	p.weighAnswer(now, l)
-	p.dirty = true
-}
-
-// ignoredOnlyUDP reports, as a new client gets its first answer over TCP, whether
-// a quic dial has been given up. Later, an outage is the likelier cause of that.
-func (d *dialler) ignoredOnlyUDP() bool {
-	ignored := func(o doubt) bool { return o.ignored && o.kind == carrier.QUIC }
-	return !d.everUp && !d.tcpWorked && !d.udpWorked && slices.ContainsFunc(slices.Collect(maps.Values(d.doubts)), ignored)
 }
 
 // HandleUp says that a dial has succeeded.
 func (p *Pilot) HandleUp(now Time, id CarrierID) {
 	p.HandleAnswered(now, id)
-	l := p.link(id)
-	if l == nil || l.up() {
-		return
+	if l := p.link(id); l != nil && !l.Up() {
+		p.pool.Up(now, l.Carrier)
 	}
-	l.enter(now, report.Joining)
-	p.heard = now
-	l.heard, l.sent, l.worked, l.checking = now, now, now, true
-	p.dialler.burst, p.dialler.heartened, p.dialler.everUp = 0, false, true
-	p.logLink(l, report.CarrierUp, "")
-	p.dirty = true
 }
 
 // HandleEnded says that a dial has failed, or that a carrier has ended.
 func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
-	l := p.link(id)
-	if l == nil {
-		return
+	if l := p.link(id); l != nil {
+		p.pool.Ended(now, l.Carrier, err)
 	}
-	switch {
-	case errors.Is(err, ErrAddressGone):
-		p.explainSilence(now)
-		l.judged, p.exposure.left = true, true
-	case l.judged || l.draining:
-	case l.answered && !l.up() && errors.Is(err, context.DeadlineExceeded) && l.kind == carrier.QUIC:
-		p.suspect(l) // a handshake that meets loss can use up a whole allowance
-	case errors.Is(err, carrier.ErrRefused), errors.Is(err, carrier.ErrCertificate), p.deliversBesides(l):
-		l.judged = true
-		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Unreachable)
-	default:
-		p.doubt(now, l.relay.Addr)
-	}
-	reason := err.Error()
-	if errors.Is(err, context.DeadlineExceeded) {
-		reason = l.timeoutReason()
-	}
-	if l.up() && l.state != report.Abandoned {
-		p.logLink(l, report.CarrierAbandoned, reason)
-	}
-	p.close(now, l, reason)
 }
 
-func (l *link) timeoutReason() string {
-	if l.answered {
-		return "the handshake stalled"
+// HandleErrand says that a FindPrefix is over, and whether anything answered.
+func (p *Pilot) HandleErrand(now Time, id CarrierID, answered bool) {
+	if l := p.link(id); l != nil {
+		if answered {
+			p.pool.Answer(now, l.Carrier)
+		}
+		p.pool.Close(now, l.Carrier, "no answer")
 	}
-	return "no answer"
 }
+
+// HandleMirror takes the list of relays that a Mirror output fetched, or nil.
+func (p *Pilot) HandleMirror(now Time, id CarrierID, list []byte) {
+	if p.HandleErrand(now, id, list != nil); list != nil && p.dir.LearnRelays(list) {
+		p.log(report.Event{Name: report.RelaysUpdated})
+		p.directoryChanged()
+		p.history.NewRelays()
+	}
+}
+
+// Relays returns the addresses to which the Pilot may want a route.
+func (p *Pilot) Relays() (addrs []netip.Addr) {
+	for _, r := range p.dir.Relays() {
+		addrs = append(addrs, r.Addr.Addr())
+	}
+	for _, l := range p.links {
+		if l.errand == dialer.NoErrand {
+			addrs = append(addrs, l.Relay.Addr.Addr())
+		}
+	}
+	return addrs
+}
+
+// Unsettled reports whether the machine's routes are worth watching, since a
+// carrier has gone quiet, none works, or a dial is near.
+func (p *Pilot) Unsettled() bool {
+	return p.routes == nil || p.sessions.Troubled() || p.next.Wanted && p.next.At-time.Second < p.now || !p.pool.Any(speaks) || p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
+}
+
+// SetRoutes says how the machine reaches each relay, the default route first. With
+// guessed, their NAT64 prefix has yet to be looked up. The Pilot keeps the map.
+func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed bool) {
+	changed := false
+	for addr, ways := range routes {
+		old, known := p.routes[addr]
+		changed = changed || known && len(ways) > 0 && (len(old) == 0 || old[0] != ways[0])
+	}
+	p.routes, p.needs.Prefix, p.dirty = routes, guessed, true
+	// Until another takes its place, a route that has gone may come back.
+	gone := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool {
+		ways := routes[l.Relay.Addr.Addr()]
+		return len(ways) == 0 || !l.Route.Source.IsValid() || slices.Contains(ways, l.Route)
+	})
+	// A system also moves on from addresses that still work.
+	if slices.ContainsFunc(gone, func(l *link) bool { return l.State != pool.Active }) {
+		for _, l := range gone {
+			p.pool.Ended(now, l.Carrier, pool.ErrRouteGone)
+		}
+		changed = true
+	}
+	if changed {
+		p.history.NewNetwork()
+	}
+}
+
+// GateAges returns the gate's saved form; see dial.RestoreGate.
+func (p *Pilot) GateAges(now Time) []time.Duration { return p.pool.Ages(now) }

@@ -17,7 +17,7 @@ type Memory struct {
 
 // Memory returns a snapshot, which shares nothing that the Pilot changes.
 func (p *Pilot) Memory(now Time) Memory {
-	return Memory{Saved: p.dir.Save(), Record: p.record.Shifted(-now)}
+	return Memory{Saved: p.dir.Save(), Record: p.history.Record.Shifted(-now)}
 }
 
 // learnCard keeps a signed exit card, and returns that exit.
@@ -29,9 +29,10 @@ func (p *Pilot) learnCard(signed []byte) (uint16, bool) {
 	return exit, err == nil
 }
 
-func (p *Pilot) learnAdvice(body []byte) {
+func (p *Pilot) learnAdvice(now Time, body []byte) {
 	if p.dir.LearnAdvice(body) {
 		p.dirty = true
+		p.reviewAdvice(now)
 		p.outputs.Push(Output{Kind: SaveMemory})
 	}
 }
@@ -40,7 +41,7 @@ func (p *Pilot) planExitsQuery(now Time) {
 	if at, active := p.dir.NextQuery(); !active || !p.due(now, at) {
 		return
 	}
-	alive := slices.DeleteFunc(p.openLinks(), func(l *link) bool { return !p.alive(now, l) })
+	alive := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool { return !l.Alive() || l.Held })
 	next := now + p.repeatAfter(now, directory.QueryEvery)
 	payload, i := p.dir.Query(now, next, len(alive))
 	if payload == nil {

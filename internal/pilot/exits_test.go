@@ -396,6 +396,7 @@ func TestASecondSessionsHelloStartsAFrozenCarriersThreeSeconds(t *testing.T) {
 		w.fault("freeze relay=" + l.Addr().String())
 		w.primary().Drain()
 		w.until(5*second, "the drain", func() bool { return w.count(report.ExitDraining) == 1 })
+		w.until(5*second, "its turn", func() bool { return !l.Held() })
 		return w.until(2900*time.Millisecond, "abandonment", func() bool { return l.State() == report.Abandoned })
 	})
 }

@@ -7,30 +7,46 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/pool"
 )
 
 // The tests run on the simulator, which imports this package, so they stand
 // outside it. This is what they may see and do besides.
 
-type Link = link
+// A Link is an open carrier.
+type Link struct{ l *link }
 
-func (l *link) ID() CarrierID              { return l.id }
-func (l *link) Addr() netip.AddrPort       { return l.relay.Addr }
-func (l *link) Kind() carrier.Kind         { return l.kind }
-func (l *link) State() report.CarrierState { return l.state }
-func (l *link) Delivering() bool           { return l.delivering() }
-func (l *link) Held() bool                 { return l.held }
+func (l *Link) ID() CarrierID              { return l.l.ID }
+func (l *Link) Addr() netip.AddrPort       { return l.l.Relay.Addr }
+func (l *Link) Kind() carrier.Kind         { return l.l.Kind }
+func (l *Link) State() report.CarrierState { return l.l.shown() }
+func (l *Link) Delivering() bool           { return l.l.State == pool.Active }
+func (l *Link) Held() bool                 { return l.l.Held }
 
-func (p *Pilot) Links() []*Link                   { return slices.Clone(p.links) }
-func (p *Pilot) Leader() *Link                    { return p.lull.leader }
-func (p *Pilot) Lulled() bool                     { return p.lull.on && p.lull.began <= 0 }
+func (p *Pilot) Links() (links []*Link) {
+	for _, l := range p.links {
+		links = append(links, &Link{l})
+	}
+	return links
+}
+
+// Leader returns the carrier that may send in an idle session.
+func (p *Pilot) Leader() *Link {
+	return &Link{p.links[slices.IndexFunc(p.links, func(l *link) bool { return !l.Held })]}
+}
+
+// Lulled reports whether the session is idle, and has sent nothing for a while.
+func (p *Pilot) Lulled() bool {
+	return !p.pool.InUse && !slices.ContainsFunc(p.links, func(l *link) bool { return p.now < l.Heard+pauseAfter*5/2 })
+}
+
 func (p *Pilot) Sessions() int                    { return len(p.sessions.All()) }
 func (p *Pilot) Exits() (primary, standby uint16) { return p.sessions.Lead().Exits() }
-func (p *Pilot) Record() *dial.Record             { return &p.record }
+func (p *Pilot) Record() *dial.Record             { return &p.history.Record }
 func (p *Pilot) Knows(addr netip.AddrPort) bool   { return p.dir.Listed(addr) }
 
-func (p *Pilot) CloseLink(now Time, l *Link) { p.close(now, l, "silent") }
-func (p *Pilot) DropJoint(now Time, l *Link) { p.joins.Drop(now, l.joints()[0]) }
-func (p *Pilot) Ping(now Time, l *Link)      { p.ping(now, l) }
+func (p *Pilot) CloseLink(now Time, l *Link) { p.pool.Close(now, l.l.Carrier, "silent") }
+func (p *Pilot) DropJoint(now Time, l *Link) { p.joins.Drop(now, p.joins.On(l.l.ID)[0]) }
+func (p *Pilot) Ping(now Time, l *Link)      { p.pool.Ping(now, l.l.Carrier); p.dirty = true }
 func (p *Pilot) TakeOver(now Time)           { p.sessions.Lead().TakeOver(now) }
-func (p *Pilot) Hear(now Time, l *Link)      { p.hear(now, l) }
+func (p *Pilot) Hear(now Time, l *Link)      { p.hear(now, l.l, 0) }

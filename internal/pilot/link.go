@@ -1,300 +1,360 @@
 package pilot
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
-	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/pilot/dialer"
+	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 )
 
+// Why a carrier is replaced although its relay answers.
 const (
-	// muteAfter is how long a link may ignore dense pings. They begin a few
-	// tenths of a second after a freeze, so this keeps within the promised 3 s.
-	muteAfter = 2100 * time.Millisecond
-	// askedPatience is how long a link may be silent after it has sent anything.
-	askedPatience = 2300 * time.Millisecond
-	// parkFor is how long an abandoned link is kept in the hope that it revives.
-	parkFor = 70 * time.Second
-	// parkBriefly replaces parkFor in an idle session, since probes wake the radio,
-	// and for a link that froze on trial, whose flow would only be exposed.
-	parkBriefly = 5 * time.Second
+	unfitDraining  = "relay draining"
+	unfitCutOff    = "cut off from the exit"
+	unfitThrottled = "throttled"
 )
 
-// A link is one carrier, from its dial to its close.
+const (
+	// A relay is cut off from the exit once it has answered so many pings, for so
+	// long, while the exit answered only through others.
+	cutOffPongs, cutOffAfter = 4, 4 * time.Second
+	// A carrier that returns after rejoinAfter joins afresh. That takes no longer than
+	// a probe, and a Welcome says what has become of the session and of the relays.
+	rejoinAfter = 20 * time.Second
+	// briefUse replaces session.IdleAfter to save data.
+	briefUse = 1500 * time.Millisecond
+)
+
+// A link is one of the pool's carriers, with what the sessions make of it.
 type link struct {
-	id    CarrierID
-	relay fleet.Relay
-	kind  carrier.Kind
-	lean  bool // dialled while everything froze
+	*pool.Carrier
+	errand  dialer.Errand
+	history []change
+	path    session.PathStatus // of its newest join
 
-	state    report.CarrierState
-	changed  Time // when it entered that state
-	history  []change
-	proven   bool // it was once in state Proven
-	cutShort bool // see Pilot.cutShort
-	judged   bool // its present failure has been weighed; see blame.go
+	// silentPongs have come since silentAt, while its paths were down and others were not.
+	silentPongs int
+	silentAt    Time
+	share       share
 
-	// pass is unsettled while the censor may yet see this flow for the first time.
-	pass     dial.Pass
-	dialled  Time
-	answered bool // its dial has had a first sign of the relay
-
-	confirmed   bool // a message has arrived, so the relay has accepted it
-	heard, sent Time
-	unanswered  Time           // when it first sent after it was last heard
-	source      netip.AddrPort // the client's address, as the relay last saw it
-	clock
-	pinger
-	flow   flow
-	held   bool // it waits for the end of a lull; see lull.go
-	tried  bool // it has had a turn since the lull or the hush began
-	hushed bool // it must send nothing; see hush.go
-	scout  bool // it sends, or is about to, through a total silence
-	// oldUntil is how long a scout is surely the flow that it was before the silence.
-	oldUntil Time
-	reborn   Time // when it set out as a flow that is surely new, until that is counted
-	scouted  Time // when it last stopped being one
-
-	joins *joiner.Table
-
-	draining         bool
-	noExit           bool   // since it last delivered, the relay said that it cannot reach the exit
-	markOwn, markAll uint64 // its own and the Pilot's bytesReceived at the last check
-	marked           Time   // when that was
-	slowSightings    int
-	slowSeen         Time
-
-	bytesSent, bytesReceived uint64
-	bytesSentWhenHeard       uint64 // what was sent since may never have arrived
+	bytesSent, bytesReceived uint64 // of session packets
 }
 
 func (p *Pilot) link(id CarrierID) *link {
 	for _, l := range p.links {
-		if l.id == id {
+		if l.ID == id {
 			return l
 		}
 	}
 	return nil
 }
 
-// openLinks returns a copy of p.links, so that the caller can close some.
-func (p *Pilot) openLinks() []*link { return slices.Clone(p.links) }
+// paused reports whether sessions must leave l alone. Pings tell whether a quic
+// carrier is back, but TCP may be about to deliver what it holds.
+func (l *link) paused() bool { return l.Held || l.State == pool.Failed && l.Kind == carrier.QUIC }
 
-func (l *link) joints() []*joiner.Join { return l.joins.On(l.id) }
+// retired reports whether l should be used only while no other delivers.
+func (l *link) retired() bool { return l.Unfit == unfitDraining || l.Unfit == unfitThrottled }
 
-// pathStatus returns the core's figures for l's newest path.
-func (l *link) pathStatus() (session.PathStatus, bool) {
-	for _, j := range slices.Backward(l.joints()) {
-		if status, ok := j.Status(); ok {
-			return status, true
+// idleAt returns when the user stops relying on the carriers.
+func (p *Pilot) idleAt() (at Time) {
+	after := session.IdleAfter
+	if p.saveData {
+		after = briefUse
+	}
+	at = p.started
+	for _, s := range p.sessions.All() {
+		if stats := s.Core.Stats(); s.Streams() > 0 || s.Core.NextStream() > 1 || stats.PayloadSent > 0 { // or else a drain has just made it
+			at = max(at, s.Core.LastActive())
 		}
 	}
-	return session.PathStatus{}, false
+	return at + after
 }
 
-func (l *link) up() bool { return l.state != report.Dialling && l.state != report.Gone }
-
-func (l *link) delivering() bool { return l.state == report.Trial || l.state == report.Proven }
-
-// carried counts the bytes of session packets that are known to have passed.
-func (l *link) carried() uint64 { return l.bytesReceived + l.bytesSentWhenHeard }
-
-// hasPath reports whether some session could send through l.
-func (l *link) hasPath() bool {
-	return slices.ContainsFunc(l.joints(), func(j *joiner.Join) bool { return j.Keys != nil && j.State != session.Abandoned })
+// planCarriers tells the pool what the sessions know, and the sessions what the pool decides.
+func (p *Pilot) planCarriers(now Time) {
+	for _, l := range p.links {
+		p.readPaths(now, l)
+	}
+	conditions := pool.Conditions{
+		InUse: !p.due(now, p.idleAt()), AllFreeze: p.history.AllFreeze(), SaveData: p.saveData,
+		ExitSilent: p.sessions.Troubled(), WantPongs: p.sessions.NeedsPongs(), NextDial: pool.Never,
+	}
+	if !p.ended() {
+		lead := p.sessions.Lead()
+		conditions.InUse = conditions.InUse || lead.Troubled && lead.Streams() > 0 // they may be waiting
+		conditions.Congested = lead.Overloaded()
+		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
+	}
+	if p.next.Wanted {
+		conditions.NextDial = p.next.At
+	}
+	p.wake = min(p.wake, p.pool.Tick(now, conditions))
+	for _, l := range slices.Clone(p.links) {
+		p.tellPaths(now, l)
+		if l.record(now); l.Unfit == unfitDraining && p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Active && c.Unfit == "" }) {
+			p.pool.Close(now, l.Carrier, l.Unfit)
+		}
+	}
 }
 
-// alive reports whether the relay can be reached through l, as far as is known.
-// While the exit is silent, an abandoned link that answers pings is still alive.
-func (p *Pilot) alive(now Time, l *link) bool {
-	if !l.up() || l.hushed || l.scout {
-		return false
+// readPaths sums up l's joins. A session in trouble counts only if no other can
+// tell, as the fault may be its exit's.
+func (p *Pilot) readPaths(now Time, l *link) {
+	was, lost := l.Path, false
+	l.Path, l.Busy = pool.NoPath, false
+	for _, j := range p.joins.On(l.ID) {
+		status, joined := j.Status()
+		down := status.State == session.Benched || status.State == session.Abandoned
+		switch {
+		case !joined:
+		case !down && l.Path == pool.NoPath, down && (l.Path == pool.NoPath || !j.Group.Troubled):
+			l.Path = [...]pool.Path{pool.Delivers, pool.Silent}[status.State/session.Benched]
+		case !down && !lost:
+			l.Path = pool.Delivers
+		}
+		if joined {
+			l.path = status
+			p.pool.RoundTrip(now, l.Carrier, status.Worked)
+		}
+		overdue := status.State == session.Abandoned || !joined && now > j.OverdueAt()
+		lost = lost || (down || overdue) && !j.Group.Troubled
+		// While an exit is silent each carrier tries once, and then one does for all.
+		l.Busy = l.Busy || !overdue && (!joined || (status.Awaiting || down) && !j.Group.Troubled) ||
+			j.Group.Troubled && (l.Ponged() < j.Group.Changed || !l.Held && status.State == session.Benched)
 	}
-	return l.state != report.Abandoned || l.watched && !l.mute(now)
-}
-
-// stranded reports whether no relay can be reached.
-func (p *Pilot) stranded(now Time) bool {
-	return !slices.ContainsFunc(p.links, func(l *link) bool { return p.alive(now, l) })
-}
-
-// vouchedForBy reports whether m is a sign that l works. What comes unasked is
-// none once its joins are dropped: it goes on coming when only the upward half
-// is frozen, and no core is left to notice that.
-func (l *link) vouchedForBy(m carrier.Message) bool {
-	kind, _, _ := join.Peek(m.Payload)
-	if unasked := m.Type == carrier.Draining || m.Type == carrier.Data && kind == join.TypeData; !unasked {
-		return true
-	}
-	return slices.ContainsFunc(l.joints(), func(j *joiner.Join) bool { return j.Keys != nil })
-}
-
-// hear notes that something authentic from the relay arrived on l.
-func (p *Pilot) hear(now Time, l *link) {
-	if (l.hushed || l.held) && !l.tried && now < l.heard+natMemory && now > p.woke+staleAfterWake {
-		p.unhush(now, l.flow.public) // its old address still works
-	}
-	if !l.hushed {
-		p.heard, l.heard, l.bytesSentWhenHeard = now, now, l.bytesSent
-		l.tried = l.tried && (l.scout || p.lull.on)
-	}
-	p.dirty = p.dirty || !l.confirmed || l.held || l.state == report.Abandoned
-	l.confirmed = true
-}
-
-func (p *Pilot) planLink(now Time, l *link) {
-	if l.state == report.Dialling {
-		p.weighDial(now, l)
-		return
-	}
-	p.followUp(now, l)
-	state := p.pathState(now, l)
-	returning := l.state == report.Abandoned && l.scouted > l.changed && !l.judged
-	unsure := l.scout || l.hushed || l.checking
-	waits := l.held && !l.tried // nothing has been asked of it
-	// A path of an idle, draining session does not time a link for the one that it has yet to join.
-	joining := state == report.Joining || state != report.Abandoned && slices.ContainsFunc(l.joints(), func(j *joiner.Join) bool { return j.Keys == nil })
-	p.planPings(now, l, !waits && (p.sessions.Troubled() || unsure || returning || joining))
-	if l.mute(now) || p.due(now, l.overdueAt(now)) {
-		state = report.Abandoned
-	}
-	// A link stays abandoned until it shows a sign of life.
-	if l.state != report.Abandoned || state != report.Benched && l.heard > l.changed {
-		p.setState(now, l, state)
-	}
-
 	switch {
-	case l.draining && p.deliversBesides(l):
-		p.close(now, l, "relay draining")
-	case l.state == report.Abandoned && !l.scout:
-		p.weighSilence(now, l)
-		park := parkFor
-		if l.judged && !p.sessions.Troubled() && (p.sessions.Lead().Core.Idle() || l.cutShort && l.kind == carrier.QUIC) {
-			park = parkBriefly
+	case !lost:
+		if l.silentPongs, l.silentAt = 0, now; l.Unfit == unfitCutOff && l.Path == pool.Delivers {
+			l.Unfit = ""
 		}
-		if p.due(now, l.changed+park) && (!p.sessions.Troubled() || l.mute(now)) {
-			p.close(now, l, "silent")
+	case l.silentPongs >= cutOffPongs && l.Unfit == "" && now > l.silentAt+cutOffAfter*time.Duration(1+4*l.Kind) && !p.pool.Congested:
+		p.retire(now, l, unfitCutOff)
+	}
+	// Whether the relay or the exit is to blame shows in who else answers.
+	if l.Path == pool.Silent && was == pool.Delivers && l.Alive() && !p.pool.Congested {
+		if l.Check(now); p.pool.InUse && !p.sessions.Troubled() && now > p.sessions.Lead().Heard()+2*l.path.RTT {
+			p.probeAll(now)
 		}
 	}
 }
 
-// pathState sums up what the session cores think of l. A tunnel in trouble
-// counts only if no other can tell, as the fault may be its exit's.
-func (p *Pilot) pathState(now Time, l *link) report.CarrierState {
-	order := []report.CarrierState{report.Joining, report.Trial, report.Proven, report.Benched, report.Abandoned}
-	worst, unsure := 0, 0
-	overdue := false
-	for _, j := range l.joints() {
-		sure := !j.Group.Troubled
+// tellPaths gives l's status to the sessions that have a path through it.
+func (p *Pilot) tellPaths(now Time, l *link) {
+	for _, j := range p.joins.On(l.ID) {
 		if j.Keys == nil {
-			overdue = overdue || sure && p.due(now, j.OverdueAt())
 			continue
 		}
-		rank := slices.Index(order, pathStates[j.State])
-		if sure {
-			worst = max(worst, rank)
-		} else {
-			unsure = max(unsure, rank)
+		core := j.Group.Core
+		core.PausePath(now, j.Path, l.paused())
+		if l.Trusted() {
+			core.ProvePath(now, j.Path)
+		}
+		// A carrier that waits for its turn would hide from a session that its exit is silent.
+		hides := l.Held && p.pool.Any(func(c *pool.Carrier) bool {
+			return !c.Held && c.Alive() && c.Path == pool.Silent && c.Ponged() > max(c.Changed, core.LastHeard()) && !p.pool.Any(speaks)
+		})
+		if j.State != session.Abandoned && (hides || l.paused() && !l.Alive()) {
+			core.AbandonPath(now, j.Path)
+			p.dirty = true
 		}
 	}
-	switch {
-	case worst > 0:
-		return order[worst]
-	case overdue:
-		return report.Abandoned
-	}
-	return order[unsure]
 }
 
-var pathStates = map[session.PathState]report.CarrierState{
-	session.Trial:     report.Trial,
-	session.Proven:    report.Proven,
-	session.Benched:   report.Benched,
-	session.Abandoned: report.Abandoned,
-}
+func speaks(c *pool.Carrier) bool { return !c.Held && c.State == pool.Active }
 
-func (p *Pilot) setState(now Time, l *link, state report.CarrierState) {
-	was, since := l.state, l.changed
-	if state == was {
-		return
-	}
-	silent := func(s report.CarrierState) bool { return s == report.Benched || s == report.Abandoned }
-	if !silent(was) || !silent(state) {
-		l.cutShort = silent(state) && p.cutShort(now, l)
-	}
-	l.enter(now, state)
-	p.weighCuts()
-	p.dirty = true
-	switch {
-	case state == report.Abandoned:
-		l.checking = false
-		p.logLink(l, report.CarrierAbandoned, "")
-	case was == report.Abandoned:
-		p.logLink(l, report.CarrierUp, "revived")
-		// If its relay answered meanwhile, or the exit was replaced, the silence was the exit's.
-		ownSilence := l.ponged < since-muteAfter/2 && !p.sessions.Lead().Searching() && p.sessions.Lead().Entered() < since
-		if p.acquit(now, l); l.kind == carrier.QUIC && ownSilence {
-			p.noteSign(now, l)
-		}
-	}
-	if l.delivering() {
-		l.noExit = false
-	}
-	if state == report.Proven && !l.proven {
-		l.proven = true
-		p.logLink(l, report.CarrierProven, "")
-		p.noteOutcome(now, l.relay.Addr, l.kind, dial.Proven)
-	}
-}
-
-func (p *Pilot) deliversBesides(l *link) bool {
-	return slices.ContainsFunc(p.links, func(o *link) bool { return o != l && o.delivering() && !o.draining })
-}
-
-func (p *Pilot) handleRelayDraining(now Time, l *link) {
-	if l.draining {
-		return
-	}
-	l.draining = true
-	p.doubt(now, l.relay.Addr)
-	for _, j := range l.joints() {
-		if j.Keys != nil {
+// retire has l replaced although its relay answers.
+func (p *Pilot) retire(now Time, l *link, why string) {
+	l.Unfit, p.dirty = why, true
+	for _, j := range p.joins.On(l.ID) {
+		if j.Keys != nil && l.retired() {
 			j.Group.Core.RetirePath(now, j.Path)
 		}
 	}
 }
 
-// close forgets l and has the driver close it.
-func (p *Pilot) close(now Time, l *link, reason string) {
-	p.weighClose(now, l)
-	if l.unansweredDial() {
-		l.flow.last = now
+// handleMessages takes what an Unsealer left as it was.
+func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
+	l := p.link(id)
+	for _, m := range msgs {
+		if l == nil || !l.Up() {
+			return
+		}
+		if m.Type == carrier.Pong {
+			p.hear(now, l, len(m.Payload))
+		} else {
+			p.hear(now, l, 0)
+		}
+		switch m.Type {
+		case carrier.Data:
+			if !p.joins.Handle(now, id, m.Exit, m.Payload) {
+				p.sessions.HandleStray(now, m.Exit, m.Payload)
+			}
+			continue
+		case carrier.Pong:
+			p.handlePong(now, l, m.Payload)
+		case carrier.Moved:
+			p.pool.Moved(now, l.Carrier, m.Payload)
+		case carrier.NoExit:
+			p.sessions.HandleNoExit(now, id, m.Exit)
+		case carrier.Exits:
+			p.handleExits(now, m.Payload)
+		case carrier.Draining:
+			if l.Unfit != unfitDraining {
+				p.retire(now, l, unfitDraining)
+			}
+		}
+		p.dirty = true
 	}
-	if l.flow.froze = l.seemsFrozen(); !l.paidScout() {
-		p.exposure.closed = append(p.exposure.closed, l.flow)
-		p.outputs.Push(Output{Kind: SaveGate})
+}
+
+func (p *Pilot) hear(now Time, l *link, size int) {
+	p.dirty = p.pool.Heard(now, l.Carrier, size) || p.dirty
+}
+
+func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
+	source := l.Source()
+	if !p.pool.Pong(now, l.Carrier, payload) || !l.Up() || p.ended() {
+		return
 	}
-	p.gate.Settle(now, l.pass)
-	name := report.CarrierClosed
-	if l.state == report.Dialling {
-		name = report.DialFailed
+	l.silentPongs++
+	// The client is where all its relays say that it is.
+	public := l.Source().Addr()
+	elsewhere := func(c *pool.Carrier) bool {
+		return c.Alive() && c.Source().IsValid() && !c.Relay.TLSOnly && c.Source().Addr() != public
 	}
-	p.logLink(l, name, reason)
-	p.joins.Closed(now, l.id)
-	l.enter(now, report.Gone)
-	p.past.add(l, reason)
+	if source != l.Source() && !l.Relay.TLSOnly && !p.pool.Any(elsewhere) {
+		p.history.Record.Locate(public)
+	}
+	p.sessions.HandlePong(now, l.ID, l.path.State == session.Abandoned)
+	for _, s := range p.sessions.All() {
+		if l.Kind == carrier.QUIC {
+			s.Core.NoteQueue(now, p.pool.Queue(now))
+		}
+		// An idle session's heartbeat goes with the keep-alives, so that a radio wakes once for all.
+		if !p.pool.InUse && now > s.Heard()+session.KeepAlive/2 && now > p.roundAt+session.KeepAlive/2 {
+			s.Core.Heartbeat(now)
+			defer func() { p.roundAt = now }()
+		}
+	}
+}
+
+func (p *Pilot) maySend(now Time, l *link) bool {
+	allowed, tick := p.pool.Sent(now, l.Carrier)
+	p.dirty = p.dirty || tick
+	if tick {
+		p.wake = now
+	}
+	return allowed
+}
+
+func (p *Pilot) send(l *link, m carrier.Message) {
+	if p.maySend(p.now, l) {
+		owner{p}.Send(l.Carrier, m)
+	}
+}
+
+// repeatAfter returns how long to wait before repeating a question, given the
+// wait that loss alone would call for. Its answer may still be in a queue.
+func (p *Pilot) repeatAfter(now Time, wait time.Duration) time.Duration {
+	wait = max(wait, min(p.pool.Queue(now)/2, 2*time.Second))
+	return wait*7/8 + time.Duration(p.rng.Int64N(int64(wait/4)+1))
+}
+
+// owner is the Pilot as package pool sees it.
+type owner struct{ *Pilot }
+
+func (p owner) Send(c *pool.Carrier, m carrier.Message) {
+	p.messages.Push(Outgoing{Carrier: c.ID, message: m})
+}
+
+func (p owner) Counted() { p.outputs.Push(Output{Kind: SaveGate}) }
+
+func (p owner) Changed(now Time, c *pool.Carrier, from pool.State) {
+	l := p.link(c.ID)
+	was := l.history[len(l.history)-1]
+	l.record(now)
+	p.history.Changed(now, c, from, p.pool.Congested)
+	switch p.dirty = true; {
+	case c.State == pool.Closed:
+		p.remove(now, l, from)
+	case c.State == pool.Failed:
+		p.logLink(l, report.CarrierAbandoned, c.Reason)
+		for _, j := range p.joins.On(c.ID) {
+			j.Group.Core.AbandonPath(now, j.Path)
+		}
+	case from == pool.Failed:
+		p.logLink(l, report.CarrierUp, "revived")
+		if now > was.at+rejoinAfter {
+			for _, j := range slices.Clone(p.joins.On(c.ID)) {
+				p.joins.Drop(now, j)
+			}
+		}
+	case from == pool.Dialing:
+		p.logLink(l, report.CarrierUp, "")
+	}
+}
+
+func (p *Pilot) remove(now Time, l *link, from pool.State) {
+	if from != pool.Dialing {
+		p.logLink(l, report.CarrierClosed, l.Reason)
+	} else if l.errand == dialer.NoErrand || !l.Answered {
+		p.logLink(l, report.DialFailed, l.Reason)
+	}
+	if l.Unfit != "" && l.Unfit != unfitDraining && !l.Judged {
+		owner{p}.Judged(now, l.Carrier, dial.Unhelpful)
+	}
+	p.joins.Closed(now, l.ID)
 	p.links = slices.DeleteFunc(p.links, func(o *link) bool { return o == l })
-	p.outputs.Push(Output{Kind: Close, Carrier: l.id})
-	p.dirty = true
+	p.closed = append(p.closed[max(len(p.closed)+1-maxPast, 0):], l)
+	for range p.messages.Len() {
+		if m := p.messages.Pop(); m.Carrier != l.ID {
+			p.messages.Push(m)
+		}
+	}
+	p.outputs.Push(Output{Kind: Close, Carrier: l.ID})
+}
+
+func (p owner) Judged(now Time, c *pool.Carrier, outcome dial.Outcome) {
+	if !c.Relay.Addr.IsValid() {
+		return
+	}
+	if l := p.link(c.ID); outcome == dial.Proven && l.Alive() {
+		p.logLink(l, report.CarrierProven, "")
+	}
+	allFroze := p.history.AllFreeze()
+	p.history.Judged(now, p.pool, c, outcome)
+	p.outputs.Push(Output{Kind: SaveMemory})
+	p.unreported, p.dirty = true, true
+	if all := p.history.AllFreeze(); all != allFroze {
+		p.log(report.Event{Name: map[bool]report.EventName{true: report.FreezeDetected, false: report.FreezeEnded}[all]})
+		for _, s := range p.sessions.All() {
+			s.Core.SetThrifty(all)
+		}
+	}
+}
+
+// reviewAdvice takes new word of the relays that carriers go through.
+func (p *Pilot) reviewAdvice(now Time) {
+	for _, l := range p.links {
+		expected := p.situation(now).Expect(l.Relay.Addr, l.Kind)
+		if expected == advice.Blocked && l.Expected != expected && l.Alive() {
+			l.Check(now)
+		}
+		l.Expected, l.Vouched = expected, p.situation(now).Vouched(l.Relay.Addr, l.Kind)
+	}
 }
 
 func (p *Pilot) logLink(l *link, name report.EventName, reason string) {
-	p.log(report.Event{Name: name, Carrier: uint32(l.id), Relay: l.relay.Addr.String(), Kind: l.kind.String(), Reason: reason})
+	e := report.Event{Name: name, Carrier: uint32(l.ID), Relay: l.Relay.Addr.String(), Kind: l.Kind.String(), Reason: reason}
+	if l.errand != dialer.NoErrand {
+		e.Relay, e.Kind = "", [...]string{dialer.FetchRelays: "mirror", dialer.FindPrefix: "dns"}[l.errand]
+	}
+	p.log(e)
 }

@@ -34,7 +34,7 @@ func (p *Pilot) handleNote(now Time, core *session.Session, kind session.NoteKin
 			p.directoryChanged()
 		}
 	case join.NoteAdvice:
-		p.learnAdvice(body)
+		p.learnAdvice(now, body)
 	default:
 		complete, changed := p.dir.LearnRelayPage(int(kind), body)
 		if complete {
@@ -79,9 +79,9 @@ var reportedOutcomes = map[dial.Outcome]advice.Outcome{
 }
 
 func (p *Pilot) reports(now Time) (reports []advice.Report) {
-	for _, e := range p.record.Entries() {
+	for _, e := range p.history.Record.Entries() {
 		i := slices.IndexFunc(p.dir.Relays(), func(r fleet.Relay) bool { return r.Addr == e.Addr })
-		open := slices.ContainsFunc(p.links, func(l *link) bool { return l.relay.Addr == e.Addr })
+		open := slices.ContainsFunc(p.links, func(l *link) bool { return l.Relay.Addr == e.Addr })
 		if outcome, ok := reportedOutcomes[e.Outcome]; ok && i >= 0 && (open || now < e.At+reportAge) {
 			reports = append(reports, advice.Report{Relay: p.dir.Relays()[i].ID, At: advice.TagOf(e.Addr), Kind: e.Kind, Outcome: outcome})
 		}

@@ -13,15 +13,15 @@
 //	}
 //	call p.HandleTimeout at p.NextTimeout()
 //
-// Inside, a link is a carrier as the pilot sees it. Package failover keeps the
-// sessions, and package joiner their joins. Inputs only record what happened. One
+// Package pool keeps the carriers, and package dialer says what to dial. Package
+// failover keeps the sessions, joiner their joins, and directory what is known of
+// the fleet. This package joins them up. Inputs only record what happened. One
 // function, plan, then compares what is with what should be, and acts.
 package pilot
 
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -29,9 +29,11 @@ import (
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/dialer"
 	"larchway.example/larchway/internal/pilot/directory"
 	"larchway.example/larchway/internal/pilot/failover"
 	"larchway.example/larchway/internal/pilot/joiner"
+	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 	"larchway.example/larchway/internal/session/ring"
@@ -41,7 +43,7 @@ import (
 type Time = session.Time
 
 // MaxCarriers is how many carriers are open at once, parked ones and dials included.
-const MaxCarriers = 4
+const MaxCarriers = pool.Size
 
 // A CarrierID names a carrier. IDs count dials from 1.
 type CarrierID = joiner.CarrierID
@@ -54,6 +56,10 @@ type Config struct {
 	Pool   *budget.Pool
 	// Seed must be secret and random outside tests, since session ids come from it.
 	Seed [32]byte
+	// Mirror says that the driver can carry out a Mirror output.
+	Mirror bool
+	// SaveData has the client stop watching its carriers soon after each use.
+	SaveData bool
 }
 
 // An OutputKind says what the driver must do with an Output.
@@ -73,6 +79,10 @@ const (
 	Log
 	// Traffic: Session is an event about a stream or a flow.
 	Traffic
+	// Mirror: as for Dial, but fetch the account's relays. Report to HandleMirror.
+	Mirror
+	// FindPrefix: as for Dial, but look up the NAT64 prefix. Report to HandleErrand.
+	FindPrefix
 )
 
 // An Output is a request from the Pilot to its driver.
@@ -80,6 +90,7 @@ type Output struct {
 	Kind    OutputKind
 	Carrier CarrierID
 	Target  *carrier.Target
+	Route   dial.Route
 	Lean    bool // Dial: keep the handshake small
 	Patient bool // Dial: repeat nothing for the first second, unless it is answered
 	Event   *report.Event
@@ -88,69 +99,77 @@ type Output struct {
 
 // A Pilot steers one client.
 type Pilot struct {
-	rng    *rand.Rand
-	dir    *directory.Directory
-	gate   dial.Gate
-	record dial.Record
+	rng      *rand.Rand
+	dir      *directory.Directory
+	pool     *pool.Pool
+	links    []*link // one for each of the pool's carriers
+	closed   []*link // the last few, for Status
+	joins    *joiner.Table
+	sessions *failover.Manager
+
+	history *dialer.History
+	needs   dialer.Needs
+	routes  map[netip.Addr][]dial.Route
+	next    dialer.Plan
+	// starting is set while a dial's first packet has yet to leave.
+	starting bool
+	speed    speed
+
+	started  Time
+	saveData bool
+	roundAt  Time // when an idle session last asked its exit
 
 	unreported bool // the record has changed since the exit was told of it
 	nextReport Time
+	announced  epoch // whose exit knows what the client has of the directory
 
-	links     []*link // at most MaxCarriers, each through a different relay
-	joins     *joiner.Table
-	sessions  *failover.Manager
-	announced epoch // whose exit knows what the client has of the directory
-	dialler   dialler
-	blame     blame
-	pace      pace
-
-	exposure   exposure
-	lull       lull
-	turnsBegan Time // in the latest lull that had any
-	hushedAt   Time // when quic links were last hushed
-	lastSent   Time // on a quic link
-	heard      Time // from any relay
-
-	recovered Time // when the last long trouble ended
-	woke      Time // when Wake was last called
-	thrifty   bool // every connection freezes
-
-	past past
-
-	bytesReceived uint64 // of session packets, on all links
-
+	now      Time // of the latest input
 	dirty    bool // plan must run
 	wake     Time // when it must run even so
 	outputs  ring.Queue[Output]
-	messages ring.Queue[addressed]
-}
-
-type addressed struct {
-	link *link
-	carrier.Message
+	messages ring.Queue[Outgoing]
 }
 
 // New returns a Pilot that is about to dial.
 func New(now Time, c Config) *Pilot {
 	p := &Pilot{
-		rng:    rand.New(rand.NewChaCha8(c.Seed)),
-		dir:    directory.New(c.Invite, c.Memory.Saved),
-		gate:   c.Gate,
-		record: c.Memory.Record.Shifted(now),
-		heard:  now - dial.Window,
-		dirty:  true,
+		rng: rand.New(rand.NewChaCha8(c.Seed)), dir: directory.New(c.Invite, c.Memory.Saved),
+		needs: dialer.Needs{Mirror: c.Mirror}, started: now, saveData: c.SaveData, dirty: true, wake: session.Never,
 	}
-	p.dialler.doubts = make(map[netip.AddrPort]doubt)
-	p.dialler.wanted = session.Never
-	// A client that restarts within the minute may be doing so in an outage.
-	p.dialler.everUp = c.Gate.Free(now) < dial.Limit
+	p.pool = pool.New(now, c.Gate, owner{p}, p.rng)
+	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())
 	p.joins = joiner.NewTable(host{p})
 	p.sessions = failover.New(now, failover.Config{Host: host{p}, Directory: p.dir, Joins: p.joins, Pool: c.Pool, Random: p.rng})
 	return p
 }
 
+// Wake tells the Pilot that the machine has slept, or may have changed networks.
+func (p *Pilot) Wake(now Time) {
+	p.history.NewNetwork()
+	p.resume(now)
+}
+
+// pauseAfter is how late the Pilot may be run before it takes itself to have been paused.
+const pauseAfter = time.Second
+
+// notice precedes whatever could mistake a pause of the process for a silence of the network.
+func (p *Pilot) notice(now Time) {
+	if p.now = now; now-pauseAfter > p.wake {
+		p.pool.Gate.Started(now) // a packet that was in hand may be a new flow now
+		p.resume(now)
+	}
+}
+
+func (p *Pilot) resume(now Time) {
+	p.pool.Paused(now)
+	p.sessions.Wake(now)
+	p.probeAll(now)
+	p.dirty, p.wake = true, session.Never
+}
+
 // HandleTimeout does what has fallen due.
 func (p *Pilot) HandleTimeout(now Time) {
+	p.notice(now)
 	for _, t := range p.sessions.All() {
 		if t.Core.NextTimeout() <= now {
 			t.Core.HandleTimeout(now)
@@ -170,9 +189,9 @@ func (p *Pilot) NextTimeout() Time {
 
 // PollOutput returns the next thing for the driver to do.
 func (p *Pilot) PollOutput(now Time) (Output, bool) {
-	for p.outputs.Len() == 0 {
+	for p.notice(now); p.outputs.Len() == 0; {
 		p.sessions.DrainEvents(now)
-		if !p.dirty {
+		if !p.dirty && (p.pool.InUse || now >= p.idleAt()) {
 			break
 		}
 		p.plan(now)
@@ -206,14 +225,8 @@ func (o *Outgoing) Seal() carrier.Message {
 // PollMessage returns the next message to send. Its payload is in buf, which
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
 func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
-	p.noticeLull(now)
-	p.noticeUse(now)
-	for p.messages.Len() > 0 {
-		m := p.messages.Pop()
-		if p.maySend(now, m.link) {
-			p.told(now, m.link)
-			return Outgoing{Carrier: m.link.id, message: m.Message}, true
-		}
+	if p.messages.Len() > 0 {
+		return p.messages.Pop(), true
 	}
 	for _, t := range p.sessions.All() {
 		for {
@@ -225,70 +238,25 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 			if j == nil {
 				continue
 			}
-			l := p.link(j.Carrier)
-			if !p.maySend(now, l) {
-				continue
+			if l := p.link(j.Carrier); p.maySend(now, l) {
+				l.bytesSent += uint64(packet.Len + join.Overhead)
+				m := carrier.Message{Type: carrier.Data, Exit: j.Exit, Payload: buf[:join.HeaderSize+packet.Len]}
+				return Outgoing{l.ID, m, j.Keys, packet.Number}, true
 			}
-			if now >= p.exposure.nextCheck && !t.Core.Idle() {
-				p.checkAddress(now, l)
-			}
-			l.coreSent = now
-			l.bytesSent += uint64(packet.Len + join.Overhead)
-			m := carrier.Message{Type: carrier.Data, Exit: j.Exit, Payload: buf[:join.HeaderSize+packet.Len]}
-			return Outgoing{l.id, m, j.Keys, packet.Number}, true
 		}
 	}
 	return Outgoing{}, false
-}
-
-// handleMessages takes what an Unsealer left as it was.
-func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
-	l := p.link(id)
-	if l == nil || l.state == report.Dialling {
-		return
-	}
-	if slices.ContainsFunc(msgs, l.vouchedForBy) {
-		p.hear(now, l)
-	}
-	for _, m := range msgs {
-		if l.state == report.Gone {
-			return
-		}
-		switch m.Type {
-		case carrier.Data:
-			if !p.joins.Handle(now, id, m.Exit, m.Payload) {
-				p.sessions.HandleStray(now, m.Exit, m.Payload)
-			}
-			continue
-		case carrier.Pong:
-			p.handlePong(now, l, m.Payload)
-		case carrier.Moved:
-			p.handleMoved(now, l, m.Payload)
-		case carrier.NoExit:
-			l.noExit = p.sessions.HandleNoExit(now, id, m.Exit) || l.noExit
-		case carrier.Exits:
-			p.handleExits(now, m.Payload)
-		case carrier.Draining:
-			p.handleRelayDraining(now, l)
-		}
-		p.dirty = true
-	}
 }
 
 // plan brings everything up to date. Each step asks due about the times that
 // it waits for, which leaves the earliest in p.wake.
 func (p *Pilot) plan(now Time) {
 	p.dirty, p.wake = false, session.Never
-	p.reviewSessions(now)
-	for _, l := range p.openLinks() {
-		p.planLink(now, l)
-	}
-	p.planLull(now)
-	p.planHush(now)
-	p.planSessions(now)
-	if p.sessions.Stopped() == "" {
+	p.sessions.Review(now)
+	p.planCarriers(now)
+	if p.planSessions(now); p.sessions.Stopped() == "" {
+		p.planSpeed(now)
 		p.planDial(now)
-		p.planScout(now)
 		p.planExitsQuery(now)
 	}
 }
@@ -299,15 +267,6 @@ func (p *Pilot) due(now, at Time) bool {
 		p.wake = min(p.wake, at)
 	}
 	return at <= now
-}
-
-// between draws a wait, so that nothing the client does has a fixed beat.
-func (p *Pilot) between(lo, hi time.Duration) time.Duration {
-	return lo + time.Duration(p.rng.Int64N(int64(hi-lo)+1))
-}
-
-func (p *Pilot) send(l *link, m carrier.Message) {
-	p.messages.Push(addressed{l, m})
 }
 
 func (p *Pilot) log(e report.Event) {

@@ -16,5 +16,7 @@ func (p *Pilot) SetInvite(now Time, invite *fleet.Invite) error {
 	p.sessions.FollowAccount(now)
 	p.log(report.Event{Name: report.RelaysUpdated, Reason: "new link"})
 	p.directoryChanged()
+	p.history.NewRelays()
+	p.dirty = true
 	return nil
 }

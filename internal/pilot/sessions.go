@@ -13,30 +13,30 @@ import (
 // host is the Pilot as packages failover and joiner see it.
 type host struct{ *Pilot }
 
-func (p host) Carriers(now Time) []joiner.Carrier {
+func (p host) Carriers(Time) []joiner.Carrier {
 	carriers := make([]joiner.Carrier, 0, len(p.links))
 	for _, l := range p.links {
-		if l.up() {
+		if l.Up() {
 			carriers = append(carriers, joiner.Carrier{
-				ID: l.id, Kind: l.kind, Heard: l.heard, RTT: l.rtt,
-				Confirmed: l.confirmed, Alive: p.alive(now, l), Failed: l.state == report.Abandoned || l.mute(now),
-				Validated: l.proven, Paused: l.hushed || l.held, Barred: l.hushed, Draining: l.draining,
+				ID: l.ID, Kind: l.Kind, Heard: l.Heard, RTT: l.RTT(),
+				Confirmed: l.Confirmed, Alive: l.Alive(), Failed: !l.Alive(), Validated: l.Trusted(),
+				Paused: l.paused(), Barred: !l.Alive(), Draining: l.retired(),
 			})
 		}
 	}
 	return carriers
 }
 
-func (p host) Conditions(now Time) joiner.Conditions {
-	return joiner.Conditions{Lossy: p.lossy(), Congested: p.congested(now), AllFreeze: p.thrifty}
+func (p host) Conditions(Time) joiner.Conditions {
+	return joiner.Conditions{Lossy: p.pool.Lossy(), Congested: p.pool.Congested, AllFreeze: p.history.AllFreeze()}
 }
 
 func (p host) Send(on CarrierID, m carrier.Message) { p.send(p.link(on), m) }
-func (p host) Ping(now Time, on CarrierID)          { p.ping(now, p.link(on)) }
+func (p host) Ping(now Time, on CarrierID)          { p.pool.Ping(now, p.link(on).Carrier) }
 func (p host) Due(now, at Time) bool                { return p.due(now, at) }
 func (p host) Replan()                              { p.dirty = true }
 func (p host) Settled() bool                        { return !p.dirty }
-func (p host) PausedSince() Time                    { return p.turnsBegan }
+func (p host) PausedSince() Time                    { return p.pool.SilentSince() }
 func (p host) CheckCarriers(now Time)               { p.probeAll(now) }
 func (p host) Log(e report.Event)                   { p.log(e) }
 func (p host) Traffic(e session.Event)              { p.outputs.Push(Output{Kind: Traffic, Session: e}) }
@@ -50,24 +50,18 @@ func (p host) HandleNote(now Time, core *session.Session, kind session.NoteKind,
 	p.handleNote(now, core, kind, body)
 }
 
-func (p host) Welcomed(_ Time, j *joiner.Join, w *join.Welcome) {
-	l := p.link(j.Carrier)
-	l.worked = max(l.worked, j.Started)
-	p.learnAdvice(w.Advice)
+func (p host) Welcomed(now Time, j *joiner.Join, w *join.Welcome) {
+	p.pool.RoundTrip(now, p.link(j.Carrier).Carrier, j.Started)
+	p.learnAdvice(now, w.Advice)
 }
 
 func (p host) Received(now Time, on CarrierID, size int) {
 	l := p.link(on)
-	p.hear(now, l)
+	p.hear(now, l, size)
 	l.bytesReceived += uint64(size)
-	p.bytesReceived += uint64(size)
 }
 
-func (p host) PathEnding(j *joiner.Join) {
-	l := p.link(j.Carrier)
-	status, _ := j.Status()
-	l.worked = max(l.worked, status.Worked)
-}
+func (p host) PathEnding(*joiner.Join) {}
 
 // An Unsealer decrypts one carrier's packets outside the lock that guards the Pilot.
 type Unsealer = joiner.Unsealer
@@ -75,15 +69,15 @@ type Unsealer = joiner.Unsealer
 // HandleUnsealed takes what arrived on a carrier and was last given to u.Unseal.
 // It may overwrite the payloads, and does not keep them.
 func (p *Pilot) HandleUnsealed(now Time, id CarrierID, u *Unsealer) {
+	p.notice(now)
 	p.handleMessages(now, id, u.Rest())
 	p.joins.Deliver(now, id, u)
 }
 
-// reviewSessions begins a plan.
-func (p *Pilot) reviewSessions(now Time) {
-	was := p.sessions.Troubled()
-	if p.sessions.Review(now); was && !p.sessions.Troubled() && !p.ended() && p.sessions.Lead().Waiting() {
-		p.recovered = now
+// probeAll asks the exits on every path.
+func (p *Pilot) probeAll(now Time) {
+	for _, s := range p.sessions.All() {
+		s.Core.Probe(now)
 	}
 }
 
@@ -93,8 +87,8 @@ func (p *Pilot) planSessions(now Time) {
 		p.planNotes(now)
 		return
 	}
-	for _, l := range p.openLinks() {
-		p.close(now, l, string(p.sessions.Stopped()))
+	for len(p.links) > 0 {
+		p.pool.Close(now, p.links[0].Carrier, string(p.sessions.Stopped()))
 	}
 }
 

@@ -1,13 +1,16 @@
 package pilot
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/dialer"
 	"larchway.example/larchway/internal/pilot/failover"
+	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -21,29 +24,26 @@ type change struct {
 	state report.CarrierState
 }
 
-func (l *link) enter(now Time, state report.CarrierState) {
-	l.state, l.changed = state, now
+// shown returns the word for l's state that users know.
+func (l *link) shown() report.CarrierState {
+	if l.State == pool.Active && l.Trusted() {
+		return report.Proven
+	}
+	return [...]report.CarrierState{
+		pool.Dialing: report.Dialling, pool.Joining: report.Joining, pool.Active: report.Trial,
+		pool.Suspect: report.Benched, pool.Failed: report.Abandoned, pool.Closed: report.Gone,
+	}[l.State]
+}
+
+// record adds l's state to its history, if that has changed.
+func (l *link) record(now Time) {
+	if n := len(l.history); n > 0 && l.history[n-1].state == l.shown() {
+		return
+	}
 	if len(l.history) == maxHistory {
 		l.history = slices.Delete(l.history, 1, 2) // the dial stays
 	}
-	l.history = append(l.history, change{now, state})
-}
-
-// past is what Status remembers of closed links.
-type past struct {
-	links []closedLink
-}
-
-type closedLink struct {
-	*link
-	reason string
-}
-
-func (h *past) add(l *link, reason string) {
-	if len(h.links) == maxPast {
-		h.links = slices.Delete(h.links, 0, 1)
-	}
-	h.links = append(h.links, closedLink{l, reason})
+	l.history = append(l.history, change{now, l.shown()})
 }
 
 // Status describes the client. The wall clock shows wall at now.
@@ -57,26 +57,24 @@ func (p *Pilot) Status(now Time, wall time.Time) report.Status {
 	}
 	s.State, s.Detail = p.state(now)
 	p.sessions.Describe(&s, clock)
-	for _, age := range p.gate.Ages(now) {
+	for _, age := range p.pool.Ages(now) {
 		s.Gate.Recent = append(s.Gate.Recent, wall.Add(-max(age, 0)))
 	}
-	if p.sessions.Stopped() == "" && p.dialler.next != session.Never {
-		s.Gate.Next = clock(p.dialler.next)
+	if p.sessions.Stopped() == "" && p.next.Wanted && p.next.At != pool.Never {
+		s.Gate.Next = clock(p.next.At)
 	}
-	for _, l := range p.past.links {
-		s.Carriers = append(s.Carriers, l.describe(l.reason, clock))
-	}
-	for _, l := range p.links {
-		s.Carriers = append(s.Carriers, l.describe("", clock))
+	for _, l := range slices.Concat(p.closed, p.links) {
+		if l.errand == dialer.NoErrand {
+			s.Carriers = append(s.Carriers, l.describe(clock))
+		}
 	}
 	return s
 }
 
-func (l *link) describe(reason string, clock func(Time) time.Time) report.Carrier {
-	path, _ := l.pathStatus()
+func (l *link) describe(clock func(Time) time.Time) report.Carrier {
 	c := report.Carrier{
-		ID: uint32(l.id), Relay: l.relay.Addr.String(), Kind: l.kind.String(), State: l.state, Reason: reason,
-		Throttled: path.Throttled, RTT: path.RTT, Loss: path.Loss,
+		ID: uint32(l.ID), Relay: l.Relay.Addr.String(), Kind: l.Kind.String(), State: l.shown(), Reason: l.Reason,
+		Throttled: l.path.Throttled || l.Unfit == unfitThrottled, RTT: cmp.Or(l.path.RTT, l.RTT()), Loss: l.path.Loss,
 		BytesSent: l.bytesSent, BytesReceived: l.bytesReceived,
 	}
 	for _, h := range l.history {
@@ -94,28 +92,53 @@ func (p *Pilot) state(now Time) (report.State, string) {
 	}
 	t := p.sessions.Lead()
 	serving := slices.ContainsFunc(p.sessions.All(), func(t *failover.Session) bool { return t.Started() && !t.Waiting() })
-	dialling := slices.ContainsFunc(p.links, func(l *link) bool { return !l.up() })
 	late := t.Waiting() && now > t.Heard()+session.ResumeWindow+5*time.Second
-	switch stranded := p.stranded(now); {
+	switch answering := p.pool.Any((*pool.Carrier).Alive); {
 	case late || p.sessions.Expired() && !serving:
 		return report.Expired, "The outage outlasted the session. A new one starts as soon as a relay answers."
-	case p.thrifty && p.dialler.burst < burstDials:
+	case p.next.NoRoute && !answering:
+		return report.NoNetwork, "This machine has no route to any relay. Nothing is dialled until it has one."
+	case p.history.AllFreeze() && p.history.Attempts() < 3:
 		return report.Limited, "Every connection freezes after a few kilobytes, and only six may be opened a minute, so data trickles."
+	case !answering:
+		return p.silentState(now)
 	case serving && t.StandbyMissing():
 		return report.NoStandby, "Connected, but the exit has no standby. Browsing works; a long upload waits."
 	case serving:
-		if _, blocked := p.record.UDPBlocked(); blocked {
-			return report.Connected, "Connected over TCP, because this network blocks UDP."
-		}
-		return report.Connected, "Connected."
-	case stranded && (p.dialler.burst >= burstDials || t.Waiting() && (dialling || p.scout() != nil)):
-		return report.NoNetwork, "No relay answers. The network is down, or the relays are blocked."
-	case stranded && !dialling:
-		return report.Waiting, "No carrier delivers, and the next dial must wait its turn."
-	case !stranded && p.sessions.Refusal() != "":
+		return report.Connected, p.connected()
+	case p.sessions.Refusal() != "":
 		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
-	case !stranded && (t.Waiting() || t.TurnedAway()):
+	case t.Waiting() || t.TurnedAway():
 		return report.NoExit, "Relays answer, but no exit does."
 	}
 	return report.Connecting, "Connecting."
+}
+
+func (p *Pilot) connected() string {
+	if p.pool.Any(func(c *pool.Carrier) bool { return c.Alive() && c.Route.Device != "" }) {
+		return "Connected through another interface, because the default route leads nowhere."
+	}
+	if _, blocked := p.history.Record.UDPBlocked(); blocked {
+		return "Connected over TCP, because this network blocks or slows UDP."
+	}
+	return "Connected."
+}
+
+// silentState says what a client is waiting for that no relay answers.
+func (p *Pilot) silentState(now Time) (report.State, string) {
+	const silent = "No relay answers. The network is down, or the relays are blocked."
+	dialling := p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Dialing })
+	next := ""
+	if p.next.Wanted && p.next.At != pool.Never && !dialling {
+		next = fmt.Sprintf(" The next dial is in %v.", max(p.next.At-now, time.Second).Round(time.Second))
+	}
+	switch {
+	case !p.pool.Outage() && p.history.Attempts() < 3 && dialling:
+		return report.Connecting, "Connecting."
+	case dialling || p.pool.Probing():
+		return report.NoNetwork, silent + next
+	case p.history.Attempts() > 0:
+		return report.NoNetwork, "No relay has answered, and only six connections may be opened a minute." + next
+	}
+	return report.Waiting, "No carrier delivers, and only six connections may be opened a minute." + next
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
@@ -26,10 +25,7 @@ type world struct {
 // seeds runs a story in a few worlds, or in PILOT_SEEDS of them. A story may
 // return a time, and then the spread of those is logged.
 func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Duration) {
-	n := 3
-	if more, err := strconv.Atoi(os.Getenv("PILOT_SEEDS")); err == nil {
-		n = more
-	}
+	n := seedCount(3)
 	t.Parallel()
 	var times []time.Duration
 	for seed := range uint64(n) {
@@ -38,6 +34,18 @@ func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Dur
 	if slices.Sort(times); len(times) > 0 && times[len(times)-1] > 0 {
 		t.Logf("median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
 	}
+}
+
+// seedCount returns PILOT_SEEDS, or else n.
+func seedCount(n int) int {
+	if more, err := strconv.Atoi(os.Getenv("PILOT_SEEDS")); err == nil {
+		return more
+	}
+	return n
+}
+
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.Random.Int64N(int64(hi-lo)))
 }
 
 func newWorld(t *testing.T, profile string, seed uint64) *world {
@@ -52,12 +60,7 @@ func newWorldOf(t *testing.T, profile string, seed uint64, relays int) *world {
 	}
 	w := &world{stage, t}
 	t.Cleanup(func() {
-		for i := dial.Limit; i < len(w.Dials); i++ {
-			if w.Dials[i]-w.Dials[i-dial.Limit] < time.Minute {
-				t.Errorf("seven new flows in a minute: %v", w.Dials[i-dial.Limit:i+1])
-			}
-		}
-		for _, err := range w.Faults {
+		for _, err := range slices.Concat(w.Faults, w.Broken("P5.")) {
 			t.Error(err)
 		}
 		if t.Failed() {

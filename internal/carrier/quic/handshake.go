@@ -161,6 +161,8 @@ func (h *handshake) repeatHello(ctx context.Context) {
 		quiet := maxQuiet
 		if h.options.Patient && h.rtt == 0 && time.Since(h.began) < 2*patientQuiet {
 			quiet /= 5 // for the repeats that it left out
+		} else if h.rtt == 0 && time.Since(h.began) < maxQuiet+stackDelay {
+			quiet /= 3 // a new client soon gives up on UDP
 		}
 		if wait = jitter(quiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
 			wait = maxQuiet / 16
@@ -293,6 +295,9 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	if needed := h.needed(datagram); len(needed) > 0 {
 		h.lastSent = time.Now()
 		h.conn.write(needed)
+		if h.options.Patient && !h.options.Lean && h.rtt == 0 && time.Since(h.began) <= stackDelay {
+			h.conn.write(needed) // in place of the repeats that it leaves out
+		}
 	}
 	if h.rtt == 0 && len(h.hello) < helloDatagrams && (!h.options.Lean || h.hello == nil) { // a lean one fills one
 		h.hello = append(h.hello, bytes.Clone(datagram))

@@ -3,10 +3,8 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -168,16 +166,21 @@ func (r *clientRun) SetTimer(d time.Duration) {
 
 func (r *clientRun) Stopped() { r.timer.Stop() }
 
-func (r *clientRun) Addresses() []netip.Addr { return r.uplinks }
-
-func (r *clientRun) Sockets() iter.Seq2[pilot.CarrierID, netip.Addr] {
-	return func(yield func(pilot.CarrierID, netip.Addr) bool) {
-		for _, c := range r.wires {
-			if c.up && !yield(c.id, c.key.Client.Addr()) {
-				return
-			}
+func (r *clientRun) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
+	var ways []dial.Route
+	if r.route.IsValid() {
+		ways = append(ways, dial.Route{Source: r.route})
+	}
+	for _, addr := range r.uplinks {
+		if addr != r.route {
+			ways = append(ways, dial.Route{Source: addr, Device: addr.String()})
 		}
 	}
+	routes := map[netip.Addr][]dial.Route{}
+	for _, relay := range relays {
+		routes[relay] = ways
+	}
+	return routes, false
 }
 
 func (r *clientRun) wireAt(id pilot.CarrierID) int {
@@ -187,9 +190,13 @@ func (r *clientRun) wireAt(id pilot.CarrierID) int {
 func (r *clientRun) saveGate() { r.gate, r.gateAt = r.pilot.GateAges(r.Now()), r.w.Now }
 
 func (r *clientRun) Dial(out pilot.Output) {
+	source := r.route
+	if out.Route.Device != "" {
+		source = out.Route.Source
+	}
 	r.port++
 	c := &wire{client: r, relay: r.w.relayAt(out.Target.Addr), id: out.Carrier, key: middlebox.FlowKey{
-		Proto: middlebox.UDP, Client: netip.AddrPortFrom(r.route, r.port), Relay: out.Target.Addr,
+		Proto: middlebox.UDP, Client: netip.AddrPortFrom(source, r.port), Relay: out.Target.Addr,
 	}}
 	if out.Target.Kind == carrier.TLS {
 		c.key.Proto = middlebox.TCP
@@ -198,9 +205,9 @@ func (r *clientRun) Dial(out pilot.Output) {
 		r.w.Broke("carriers.four: %s has %d connections open", r.name, len(r.wires))
 	}
 	r.saveGate()
-	r.driver.DialStarted(r.Now(), c.id)
+	r.pilot.HandleDialStarted(r.Now(), c.id)
 	if !r.route.IsValid() {
-		r.after(time.Millisecond, func() { c.end(syscall.ENETUNREACH) })
+		r.after(time.Millisecond, func() { c.end(pilot.ErrNoRoute) })
 		return
 	}
 	c.dial(out)

@@ -26,7 +26,8 @@ type demand struct {
 	troubled                          int     // clients with no delivering carrier at the end
 }
 
-func (d demand) control() float64 { return d.handshakes + d.pings + d.hellos }
+func (d demand) joining() float64 { return d.handshakes + d.hellos }
+func (d demand) packets() float64 { return d.joining() + d.pings + d.others }
 
 func (d demand) String() string {
 	return fmt.Sprintf("%5.1f session + %4.1f ping + %4.1f Hello + %4.1f handshake packets/s, %5.1f kbit/s, %.1f dials/min, %d in trouble",
@@ -78,10 +79,10 @@ func TestOverloadDoesNotFeedItself(t *testing.T) {
 				}
 				r := run(t, crowd, 1, Options{Clients: crowdSize})
 				t.Logf("\nhealthy  %v\nsqueezed %v\nafter    %v", healthy, squeezed, after)
-				if n := squeezed.control(); n > 8 {
-					t.Errorf("%.1f pings, Hellos and handshake packets a second under saturation", n)
+				if squeezed.joining() > 4 || squeezed.packets() > healthy.packets()+7 {
+					t.Error("the crowd added to its own overload")
 				}
-				if after.troubled > 0 || after.control() > healthy.control()+1 {
+				if after.troubled > 0 || after.joining() > 1 || after.bits > 1.5*healthy.bits {
 					t.Error("the crowd did not recover")
 				}
 				for _, err := range r.Broken {

@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/lab/check"
+	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/model"
@@ -186,3 +190,15 @@ func (e Exit) CutOff(addr netip.AddrPort) {
 
 // Answer makes verdict its answer to every request for a session; nil ends that.
 func (e Exit) Answer(verdict *join.Welcome) { e.x.verdict = verdict }
+
+// Broken returns the checker's findings so far, in the clauses whose ids begin so.
+func (s *Stage) Broken(prefix string) (broken []error) {
+	// Its streams may never end, and so leave no record. This stands for them.
+	s.w.checker.Add(history.Record{Time: s.Wall(), Client: s.client.name, Datagrams: &history.Datagrams{Start: model.Origin}})
+	for _, v := range s.w.checker.Check().Verdicts {
+		if v.Outcome == check.Broken && strings.HasPrefix(v.ID, prefix) {
+			broken = append(broken, fmt.Errorf("%s: %s", v.ID, v.Example.What))
+		}
+	}
+	return broken
+}

@@ -46,10 +46,11 @@ func (w *world) burden(d time.Duration) (b burden) {
 	return b
 }
 
-// For a minute and a half, the exits can read only a share of what a mostly idle
-// crowd sends when all is well. Then they get half as much again as it needs.
+// For a minute and a half, the exits can read only a share of what is planned for
+// a mostly idle crowd. Then they get half as much again as that.
 func TestStarvedExitsLoseNoSession(t *testing.T) {
 	const socket = 400 * time.Millisecond // as package udpio keeps it on Linux
+	const planned = 0.6                   // packets a second for each client
 	for _, c := range []struct {
 		maxWait time.Duration
 		share   float64
@@ -61,7 +62,7 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 				Name: "starved", networks: []string{"clean"}, habits: []habit{{fetchEvery: 2 * minute}}, clients: 1,
 				script: func(w *world, _ plan) {
 					allow := func(share float64) {
-						rate := share * healthy.packets() * float64(len(w.clients)) / float64(len(w.exits))
+						rate := share * planned * float64(len(w.clients)) / float64(len(w.exits))
 						for _, x := range w.exits {
 							Exit{x}.Starve(time.Duration(float64(second)/rate), c.maxWait)
 						}
@@ -78,7 +79,7 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 			}
 			r := run(t, crowd, 1, Options{Clients: 100})
 			t.Logf("\nhealthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
-			if n := starved.packets() / healthy.packets(); n > 6 {
+			if n := starved.packets() / planned; n > 6 || healthy.packets() > planned {
 				t.Errorf("the crowd sent %.0f times its usual packets", n)
 			}
 			if c.maxWait == socket && after.troubled > 5 {

@@ -91,15 +91,22 @@ func (c *wire) dialQUIC(out pilot.Output) {
 			c.toClient(c.comeUp)
 		}
 	}
+	packets := handshakePackets
 	attempt := func() {
-		for i := 0; i < handshakePackets && !c.up && !c.closed && client.Now() < deadline; i++ {
+		sent, answers := packets, 0
+		packets = handshakePackets
+		for i := 0; i < sent && !c.up && !c.closed && client.Now() < deadline; i++ {
 			client.w.offered.handshakes++
 			c.try(c.packet(middlebox.Up, size), c.toRelay(func(source netip.Addr) {
-				if c.source = source; c.relay.accept(c) {
+				if c.source = source; c.relay.accept(c) && answers < handshakePackets {
+					answers++
 					c.try(c.packet(middlebox.Down, size), answered)
 				}
 			}))
 		}
+	}
+	if out.Patient && !out.Lean {
+		packets += 2 // its first hello goes twice, and is answered once
 	}
 	attempt()
 	first := 300 * time.Millisecond

@@ -1,21 +1,21 @@
 // Package driver runs a pilot on a machine: it carries out the pilot's outputs,
-// keeps its timer, and watches the machine's addresses. It does no I/O itself,
+// keeps its timer, and watches the machine's routes. It does no I/O itself,
 // so package client and the simulator run the same code, each with its own [Host].
 package driver
 
 import (
-	"iter"
 	"net/netip"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 )
 
 // A Host is the machine under a Driver. None of its methods may block.
 type Host interface {
-	// Dial saves the gate, calls [Driver.DialStarted], and dials.
+	// Dial saves the gate, calls the pilot's HandleDialStarted, and dials. It also takes errands.
 	Dial(pilot.Output)
 	// Close closes a carrier, or cancels its dial.
 	Close(pilot.CarrierID)
@@ -30,10 +30,8 @@ type Host interface {
 	// Stopped is called once, when the pilot is done.
 	Stopped()
 
-	// Addresses returns the machine's, or nothing if a change of them is not to be noticed.
-	Addresses() []netip.Addr
-	// Sockets yields the local address of each carrier that is up.
-	Sockets() iter.Seq2[pilot.CarrierID, netip.Addr]
+	// Routes returns what [pilot.Pilot.SetRoutes] takes.
+	Routes(relays []netip.Addr) (routes map[netip.Addr][]dial.Route, guessed bool)
 }
 
 // A Driver is not safe for concurrent use.
@@ -43,12 +41,12 @@ type Driver struct {
 	armed   pilot.Time // when the host's timer fires
 	driving bool
 	stopped bool
-	watch   addressWatch
+	watch   routeWatch
 }
 
 // New returns a Driver that does nothing until Drive is called.
 func New(p *pilot.Pilot, h Host) *Driver {
-	return &Driver{pilot: p, host: h, armed: session.Never, watch: addressWatch{next: session.Never}}
+	return &Driver{pilot: p, host: h, armed: session.Never, watch: routeWatch{since: session.Never}}
 }
 
 // Drive does whatever the pilot now wants. It must follow every input to the
@@ -58,19 +56,22 @@ func (d *Driver) Drive(now pilot.Time) {
 		return
 	}
 	d.driving = true
+	d.watchRoutes(now)
 	d.act(now)
 	for again := true; again; again = d.act(now) {
 		d.host.Transmit(now)
 	}
-	d.driving = false
+	if d.driving = false; d.watchRoutes(now) {
+		d.Drive(now)
+		return
+	}
 	if d.pilot.Done() {
 		d.stopped = true
 		d.host.Stopped()
 		return
 	}
-	d.planWatch(now)
 	// A timer that fires early costs less than moving it for every packet.
-	if next := min(d.pilot.NextTimeout(), d.watch.next); next < d.armed {
+	if next := min(d.pilot.NextTimeout(), d.watch.timeout()); next < d.armed {
 		d.armed = next
 		d.host.SetTimer(next - now)
 	}
@@ -85,7 +86,7 @@ func (d *Driver) act(now pilot.Time) (acted bool) {
 		}
 		acted = true
 		switch out.Kind {
-		case pilot.Dial:
+		case pilot.Dial, pilot.Mirror, pilot.FindPrefix:
 			d.host.Dial(out)
 		case pilot.Close:
 			d.host.Close(out.Carrier)
@@ -102,24 +103,12 @@ func (d *Driver) act(now pilot.Time) (acted bool) {
 // Timeout says that the Host's timer has fired.
 func (d *Driver) Timeout(now pilot.Time) {
 	d.armed = session.Never
-	if d.watch.next <= now {
-		d.checkAddresses(now)
-		d.watch.next = session.Never
-	}
 	d.pilot.HandleTimeout(now)
 }
 
 // Woke says that the machine has slept, and its timers with it.
 func (d *Driver) Woke(now pilot.Time) {
 	d.armed = session.Never
+	d.watch.next = now
 	d.pilot.Wake(now)
-}
-
-// DialStarted says that a dial's first packet is about to leave.
-func (d *Driver) DialStarted(now pilot.Time, id pilot.CarrierID) {
-	// A change that was noticed only after the new carrier came up would silence that one with the old.
-	if d.watch.next != session.Never {
-		d.checkAddresses(now)
-	}
-	d.pilot.HandleDialStarted(now, id)
 }

@@ -1,13 +1,12 @@
 package driver
 
 import (
-	"iter"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
@@ -16,12 +15,12 @@ import (
 
 // A recorder is a machine on which no dial is answered.
 type recorder struct {
-	dials []pilot.CarrierID
-	calls []string
+	dials  []pilot.CarrierID
+	routes []dial.Route
 }
 
 func (r *recorder) Dial(out pilot.Output) { r.dials = append(r.dials, out.Carrier) }
-func (r *recorder) Log(e report.Event)    { r.calls = append(r.calls, string(e.Name)) }
+func (*recorder) Log(report.Event)        {}
 func (*recorder) Close(pilot.CarrierID)   {}
 func (*recorder) Transmit(pilot.Time)     {}
 func (*recorder) Save(pilot.OutputKind)   {}
@@ -29,26 +28,28 @@ func (*recorder) Traffic(session.Event)   {}
 func (*recorder) SetTimer(time.Duration)  {}
 func (*recorder) Stopped()                {}
 
-func (r *recorder) Addresses() []netip.Addr {
-	r.calls = append(r.calls, "addresses")
-	return nil
+func (r *recorder) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
+	return map[netip.Addr][]dial.Route{relays[0]: r.routes}, false
 }
 
-func (*recorder) Sockets() iter.Seq2[pilot.CarrierID, netip.Addr] {
-	return func(func(pilot.CarrierID, netip.Addr) bool) {}
-}
-
-func TestADialInAnOutageFollowsALookAtTheAddresses(t *testing.T) {
+func TestNothingIsDialledUntilThereIsARoute(t *testing.T) {
 	invite := &fleet.Invite{
 		Relays: []fleet.Relay{{ID: 2, Addr: netip.MustParseAddrPort("192.0.2.1:443")}},
 		Exits:  []fleet.Certificate{{Role: fleet.RoleExit, ID: 1}},
 	}
 	var machine recorder
 	d := New(pilot.New(time.Second, pilot.Config{Invite: invite, Pool: budget.NewPool(1 << 20)}), &machine)
-	if d.Drive(time.Second); len(machine.dials) != 1 {
-		t.Fatalf("dials: %v", machine.dials)
+	now := time.Second
+	for d.Drive(now); now < time.Minute; now += watchOften {
+		d.Timeout(now)
+		d.Drive(now)
 	}
-	if d.DialStarted(time.Second, machine.dials[0]); !slices.Contains(machine.calls, "addresses") {
-		t.Errorf("the dial came first: %v", machine.calls)
+	if len(machine.dials) > 0 {
+		t.Fatalf("dials with no route: %v", machine.dials)
+	}
+	machine.routes = []dial.Route{{}}
+	d.Timeout(now + watchSeldom)
+	if d.Drive(now + watchSeldom); len(machine.dials) != 1 {
+		t.Errorf("dials a second after the route: %v", machine.dials)
 	}
 }

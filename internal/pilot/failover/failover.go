@@ -208,6 +208,9 @@ func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 	return m.Lead().Core.SendDatagram(now, flow, b)
 }
 
+// Streams counts those of s that are not yet done.
+func (s *Session) Streams() int { return s.streams }
+
 // Stop gives the streams a moment to finish, and then says goodbye to the exits.
 func (m *Manager) Stop(now Time) {
 	m.stopped, m.stopBy = report.Closed, now+stopGrace

@@ -176,7 +176,7 @@ func (g *Group) AddPath(now Time, j *Join, keys *join.Keys) {
 		rtt = min(rtt, c.RTT)
 	}
 	g.Core.AddPath(now, j.Path, kind, rtt, c.Validated)
-	g.Core.PausePath(j.Path, c.Paused && !c.Barred)
+	g.Core.PausePath(now, j.Path, c.Paused)
 	if c.Draining {
 		g.Core.RetirePath(now, j.Path)
 	}

@@ -1,0 +1,175 @@
+// Package dialer decides what a client dials, and when.
+//
+// [Next] is a pure function of the pool, the budget, the client's [History] and
+// the fleet's advice. It finds the client's [Mode], and a table says how freely
+// each mode spends. spare.go and rescue.go say when, and choose.go says where.
+package dialer
+
+import (
+	"net/netip"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pilot/pool"
+)
+
+// Time is a reading of a monotonic clock that also runs during sleep.
+type Time = pool.Time
+
+// A Mode is how badly a client needs a dial.
+type Mode uint8
+
+// The modes.
+const (
+	Start     Mode = iota // it has made at most one dial, and has no carrier yet
+	Steady                // two carriers or more are likely to last
+	Degraded              // fewer are, but some relay answers
+	Outage                // none does
+	AllFreeze             // every carrier freezes, so it uses one at a time
+)
+
+// modes says how many dials each leaves in the gate, and over how long a crowd
+// that has lost a relay spreads its dials.
+var modes = [...]struct {
+	reserve int
+	spread  time.Duration
+}{
+	Start:     {0, 0},
+	Steady:    {2, 20 * time.Second},
+	Degraded:  {1, 500 * time.Millisecond},
+	Outage:    {0, 100 * time.Millisecond},
+	AllFreeze: {0, 100 * time.Millisecond},
+}
+
+// A Directory knows the account's relays.
+type Directory interface {
+	Relays() []fleet.Relay
+	Listed(netip.AddrPort) bool
+	Advice(netip.AddrPort, carrier.Kind) dial.Advice
+}
+
+// A Situation is all that a decision rests on. [Next] changes none of it.
+type Situation struct {
+	Now       Time
+	Pool      *pool.Pool
+	History   *History
+	Directory Directory
+	// Routes holds the ways to each relay, the default first. A relay that is
+	// missing from it is left to the system.
+	Routes map[netip.Addr][]dial.Route
+	Needs
+}
+
+// Needs are what the rest of the client asks for.
+type Needs struct {
+	// ExitSilent says that a failover may be under way, which needs no dial.
+	ExitSilent bool
+	// OtherRelays says that these relays answer, but may be cut off from the exit.
+	OtherRelays bool
+	// NoSession says that no exit has accepted one.
+	NoSession bool
+	// Deadline is when a waiting session expires, or zero.
+	Deadline Time
+	// Compare asks for one new carrier of kind Kind, to see whether it is quicker.
+	Compare bool
+	Kind    carrier.Kind
+	// Mirror says that the account's relays can be fetched from elsewhere, and
+	// Prefix that the network's NAT64 prefix is only a guess.
+	Mirror, Prefix bool
+}
+
+// An Errand is a dial that goes to no relay.
+type Errand uint8
+
+// The errands.
+const (
+	NoErrand Errand = iota
+	FetchRelays
+	FindPrefix
+)
+
+// A Plan is the next dial.
+type Plan struct {
+	Mode Mode
+	// Wanted says that the client would like a dial, and NoRoute that none can leave the machine.
+	Wanted, NoRoute bool
+	// At is when to ask again, or pool.Never. The rest is set only if that is now.
+	At Time
+
+	Dial   pool.Dial
+	Errand Errand
+	Victim *pool.Carrier // to be closed first
+	// Leisurely says that it can wait for word from the exit, and for a look at the client's address.
+	Leisurely bool
+	// Alone says that no other flow may have sent in the second before it.
+	Alone bool
+}
+
+// A want is a Plan before the gate and the relays are consulted.
+type want struct {
+	Plan
+	reserve   int
+	notBefore Time
+	promised  Time // when it is due, if the censor has counted under five
+	spread    time.Duration
+	uplink    int  // which of a relay's routes
+	urgent    bool // any relay will do
+	blocked   bool // the relays in use may be
+	lastCall  bool // the session is about to expire
+}
+
+// Next returns the next dial.
+func Next(s *Situation) Plan {
+	w, wanted := s.want()
+	if w.At = pool.Never; !wanted || w.Victim == nil && len(s.Pool.Carriers) == pool.Size {
+		if w.notBefore > s.Now {
+			w.At = w.notBefore
+		}
+		return w.Plan
+	}
+	if len(s.Pool.Carriers) < pool.Size {
+		w.Victim = nil
+	}
+	if w.Wanted, w.NoRoute = true, !s.routed(); w.NoRoute {
+		return w.Plan
+	}
+	h, budget := s.History, s.Pool.Budget(s.Now)
+	since := min(h.wanted, s.Now)
+	opens := max(budget.Opens(since, 0), s.Pool.Gate.Opens(since, w.reserve))
+	if w.Mode == Outage {
+		// A dial that is promised waits for no second doubt, which takes two coincidences to come true.
+		opens = min(opens, max(w.promised, s.Pool.Gate.Opens(since, 1)))
+	}
+	w.At = max(w.notBefore, opens)
+	if h.count > 0 {
+		// No fixed beat shows, even when the gate is what a client waits for.
+		const jitter = 80 * time.Millisecond
+		w.At = max(w.At, since+h.share(w.spread), opens+h.share(jitter))
+	}
+	if w.At <= s.Now && w.Errand == NoErrand {
+		s.choose(&w)
+	}
+	return w.Plan
+}
+
+func (s *Situation) want() (want, bool) {
+	switch {
+	case s.Pool.Any((*pool.Carrier).Alive):
+		return s.spare()
+	case s.History.allFreeze && s.History.attempts == 0:
+		return s.trickle(), true
+	case !s.Pool.Outage() && s.History.count < 2:
+		return s.start(), true
+	}
+	return s.rescue(), true
+}
+
+// in returns what the mode allows.
+func in(m Mode, kind carrier.Kind) want {
+	return want{
+		Plan:    Plan{Mode: m, Dial: pool.Dial{Kind: kind, Patience: carrier.DialTimeout}},
+		reserve: modes[m].reserve, spread: modes[m].spread, urgent: m != Steady && m != Degraded,
+	}
+}

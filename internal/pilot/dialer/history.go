@@ -1,0 +1,203 @@
+package dialer
+
+import (
+	"maps"
+	"net/netip"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/pool"
+)
+
+const (
+	// freezeStreak carriers that freeze in a row, with none that lasts, mean that all do.
+	freezeStreak = 5
+	// A demerit lasts through an outage, and for a little while after.
+	demeritLife, demeritAfter = 10 * time.Minute, 2 * time.Minute
+	// defaultRest is how long a default route that led nowhere is left alone.
+	defaultRest = 3 * time.Minute
+)
+
+// A History is what a client's dials have taught it.
+type History struct {
+	// Record is the part that outlives the process.
+	Record dial.Record
+
+	count     int  // dials
+	attempts  int  // since a carrier last came up
+	last      Time // when the last began
+	lost      Time // when a carrier last failed
+	revived   Time // when one last came back from behind a queue
+	firstKind carrier.Kind
+	lastRelay netip.AddrPort
+	errand    Time   // when the last errand began, or zero
+	wanted    Time   // since when a dial has been wanted, or pool.Never
+	luck      uint64 // drawn anew for each dial
+
+	everUp        bool
+	heartened     bool          // a dial has been answered since a carrier last came up
+	everCongested bool          // the last dial was made behind a queue
+	answered      [2]bool       // by kind: the last dial on this network that told anything was answered
+	explained     bool          // the last carrier ended in a way that an outage would not cause
+	rtt, delay    time.Duration // of the last carrier to fail
+
+	device       string // the interface that works while the default route does not
+	defaultRetry Time
+
+	// A demerit is a silence that was not held against the relay, because the
+	// client's own link may have been down. It only sends the relay down the queue.
+	demerit map[netip.AddrPort]demerit
+
+	freezes    int // in a row
+	lastFreeze Time
+	allFreeze  bool
+	yield      [2]struct{ bytes, weight float64 } // by kind, of recent lean carriers
+}
+
+type demerit struct {
+	count int
+	until Time
+}
+
+// NewHistory returns the history of a client that is about to dial.
+func NewHistory(record dial.Record, luck uint64) *History {
+	return &History{Record: record, revived: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]demerit{}}
+}
+
+// AllFreeze reports whether every carrier seems to freeze.
+func (h *History) AllFreeze() bool { return h.allFreeze }
+
+// Attempts counts the dials since a carrier last came up.
+func (h *History) Attempts() int { return h.attempts }
+
+// share returns this dial's random part of d.
+func (h *History) share(d time.Duration) time.Duration { return d * time.Duration(h.luck>>54) >> 10 }
+
+// Planned takes what [Next] returned.
+func (h *History) Planned(now Time, p *Plan) {
+	if h.wanted = min(h.wanted, now); !p.Wanted {
+		h.wanted = pool.Never
+	}
+}
+
+// Dialled takes a plan that was carried out.
+func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
+	h.count, h.attempts, h.last, h.wanted, h.luck = h.count+1, h.attempts+1, now, pool.Never, luck
+	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
+	if h.count == 1 {
+		h.firstKind = p.Dial.Kind
+	}
+	if p.Errand != NoErrand {
+		h.errand = now
+	} else if p.Dial.Route.Device == "" {
+		h.defaultRetry = now + defaultRest
+	}
+}
+
+// Answered takes the first sign of c's relay.
+func (h *History) Answered(now Time, c *pool.Carrier) {
+	if c.Kind == carrier.QUIC {
+		h.Record.NoteUDP(now, true)
+	} else if h.count == 2 && h.answered == [2]bool{} && h.firstKind == carrier.QUIC {
+		h.Record.NoteUDP(now, false) // a new client's first dial was ignored
+	}
+	h.answered[c.Kind] = true
+	// One answer says that this is no outage, however its handshake ends. More that
+	// lead nowhere come from something nearer, such as a transparent proxy.
+	if !h.heartened {
+		h.attempts, h.heartened = min(h.attempts, 1), true
+	}
+}
+
+// Changed takes a carrier's new state.
+func (h *History) Changed(now Time, c *pool.Carrier, from pool.State, congested bool) {
+	switch {
+	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
+		h.attempts, h.everUp, h.heartened = 0, true, false
+		if delete(h.demerit, c.Relay.Addr); from == pool.Dialing {
+			h.device = c.Route.Device
+		} else if congested {
+			h.revived = now
+		}
+	case c.State == pool.Failed:
+		h.lost, h.rtt, h.delay, h.explained = now, c.RTT(), c.Delay(), c.Reason != "" || !c.Trusted()
+	case c.State == pool.Closed && c.Relay.Addr.IsValid():
+		if !c.Judged && (from == pool.Dialing || from == pool.Failed) || c.Unfit != "" {
+			h.Avoid(now, c.Relay.Addr)
+		}
+		if c.Lean && from != pool.Dialing {
+			for kind := range h.yield {
+				h.yield[kind].bytes *= 0.9
+				h.yield[kind].weight *= 0.9
+			}
+			h.yield[c.Kind].bytes += float64(c.Carried())
+			h.yield[c.Kind].weight++
+		}
+	}
+}
+
+// Avoid gives a relay a demerit.
+func (h *History) Avoid(now Time, addr netip.AddrPort) {
+	maps.DeleteFunc(h.demerit, func(_ netip.AddrPort, d demerit) bool { return d.until <= now })
+	h.demerit[addr] = demerit{h.demerit[addr].count + 1, now + demeritLife}
+}
+
+func (h *History) demerits(now Time, addr netip.AddrPort) int {
+	if d := h.demerit[addr]; d.until > now {
+		return d.count
+	}
+	return 0
+}
+
+// Judged takes the outcome of c, which is or was in p.
+func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.Outcome) {
+	if c.Unanswered() && !p.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Route.Device == c.Route.Device }) {
+		return // the fault may be its uplink's
+	}
+	h.Record.Note(now, c.Relay.Addr, c.Kind, outcome)
+	switch outcome {
+	case dial.Proven:
+		h.freezes, h.allFreeze = 0, false
+		for addr, d := range h.demerit {
+			h.demerit[addr] = demerit{1, min(d.until, now+demeritAfter)} // any outage is over
+		}
+	case dial.Froze:
+		if p.Congested || p.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Trusted() }) {
+			return
+		}
+		if now > h.lastFreeze+demeritAfter {
+			h.freezes = 0
+		}
+		h.freezes, h.lastFreeze = h.freezes+1, now
+		h.allFreeze = h.allFreeze || h.freezes >= freezeStreak
+	case dial.Unreachable:
+		if c.Kind == carrier.QUIC && c.Unanswered() && !p.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Kind == carrier.QUIC }) {
+			h.Record.NoteUDP(now, false)
+			h.answered[carrier.QUIC] = false
+		}
+	}
+}
+
+// NewNetwork says that the machine may be on another network, so that a dial is worth making at once.
+func (h *History) NewNetwork() {
+	h.attempts, h.answered, h.explained, h.device, h.errand = 0, [2]bool{}, true, "", 0
+}
+
+// NewRelays says that the list of relays has changed, to the same effect.
+func (h *History) NewRelays() { h.attempts = 0 }
+
+// richerKind is the kind whose recent carriers brought more before they froze.
+// Handshakes differ in size, and censors in what they count. A kind that has not
+// been tried lately gets a turn.
+func (h *History) richerKind() carrier.Kind {
+	const lately = 0.35
+	quic, tls := h.yield[carrier.QUIC], h.yield[carrier.TLS]
+	if _, blocked := h.Record.UDPBlocked(); blocked || h.answered[carrier.TLS] && !h.answered[carrier.QUIC] {
+		return carrier.TLS
+	}
+	if quic.weight > lately && (tls.weight <= lately || tls.bytes/tls.weight > quic.bytes/quic.weight) {
+		return carrier.TLS
+	}
+	return carrier.QUIC
+}

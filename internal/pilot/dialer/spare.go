@@ -1,0 +1,179 @@
+package dialer
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/pilot/pool"
+)
+
+const (
+	// otherRelayEvery is the pace of dials in search of a relay that reaches the exit.
+	otherRelayEvery = 3 * time.Second
+	// longQueue is a delay that only a full link or a throttle adds.
+	longQueue = 600 * time.Millisecond
+	// congestedWait is between dials beside a lone carrier behind a queue, which may be its own.
+	congestedWait = 30 * time.Second
+)
+
+// A census counts the carriers that are not to be replaced.
+type census struct {
+	kept    int
+	hopeful int // likely to deliver
+	heard   int // of late, failed or not
+	trusted int // of those, not expected to freeze
+	// quicWorks is set if a relay answers over UDP, and quicTried counts the dials that may yet show that.
+	quicWorks bool
+	quicTried int
+}
+
+func (s *Situation) census() (n census) {
+	for _, c := range s.Pool.Carriers {
+		if c.Up() && (c.Alive() || s.Now < c.Heard+congestedWait) {
+			n.heard++
+		}
+		if c.Kind == carrier.QUIC && c.Unanswered() {
+			n.quicTried++
+		} else if c.Kind == carrier.QUIC && c.State != pool.Failed && c.Unfit == "" {
+			n.quicWorks = true
+		}
+	}
+	for _, c := range s.Pool.Carriers {
+		if s.spent(c) {
+			continue
+		}
+		// Where UDP works, a tls carrier is too slow at heavy loss to count as a spare.
+		if n.kept++; c.State != pool.Failed && (c.Kind == carrier.QUIC) == n.quicWorks {
+			if n.hopeful++; c.Trusted() {
+				n.trusted++
+			}
+		}
+	}
+	return n
+}
+
+// spare plans a dial for when some relay answers.
+func (s *Situation) spare() (want, bool) {
+	h, n := s.History, s.census()
+	mode := Steady
+	if n.hopeful < 2 {
+		mode = Degraded
+	}
+	w := in(mode, s.spareKind(n))
+	w.Victim, w.urgent, w.Leisurely = s.leastValuable(s.spent), n.hopeful == 0, mode == Steady && n.trusted > 0
+	w.uplink, _ = s.uplink(0)
+	freezes := s.freezes()
+
+	switch {
+	case h.allFreeze:
+		w = s.trickle()
+		return w, n.kept == 0
+	case s.OtherRelays:
+		w.urgent, w.Leisurely, w.reserve, w.spread, w.notBefore = true, false, 1, 0, h.last+otherRelayEvery
+		if s.NoSession {
+			w.notBefore = h.last + modes[Steady].spread // more likely, every exit is down
+		}
+		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && c.Path != pool.Delivers })
+	case s.ExitSilent:
+		return w, false
+	case s.Pool.Congested && (n.heard >= 2 || s.Now < h.last+congestedWait && h.everCongested):
+		w.notBefore = s.Now + otherRelayEvery // a new carrier would share the queue
+		return w, false
+	case s.Compare:
+		w.Dial.Kind, w.reserve, w.spread, w.urgent = s.Kind, 0, 0, true
+		w.Victim = s.leastValuable((*pool.Carrier).Up)
+	case n.kept == pool.Size:
+		return s.lookAgain(w, n)
+	case mode == Degraded && (freezes || n.hopeful == 0 || w.Dial.Kind == carrier.TLS || s.Pool.Queue(s.Now) > longQueue):
+		// A dial may freeze, and a lone carrier stall, so a spare is worth more than a reserve.
+		w.reserve, w.spread = 0, 0
+	case !n.quicWorks:
+		w.reserve, w.spread = 1, 0 // each tls carrier adds its share of the rate
+	case h.count < pool.Size || freezes && n.trusted < 2:
+		w.spread = 0
+	}
+	return w, true
+}
+
+// spareKind is quic, unless that has been tried enough. A lone tls carrier
+// stalls for seconds at heavy loss, so a second comes before another try of UDP.
+func (s *Situation) spareKind(n census) carrier.Kind {
+	retry, blocked := s.History.Record.UDPBlocked()
+	switch {
+	case n.quicWorks && !blocked, n.quicWorks && s.trustedQUIC():
+		return carrier.QUIC
+	case blocked && retry <= s.Now && n.quicTried == 0 && n.hopeful >= 2:
+		return carrier.QUIC
+	case blocked, !s.advised(carrier.QUIC), n.quicTried > 0, n.hopeful == 1 && !s.History.answered[carrier.QUIC]:
+		return carrier.TLS
+	}
+	return carrier.QUIC
+}
+
+// lookAgain gives up one carrier of a full set, now and then, to see whether UDP
+// or the machine's default route works again.
+func (s *Situation) lookAgain(w want, n census) (want, bool) {
+	retry, blocked := s.History.Record.UDPBlocked()
+	if s.History.device != "" {
+		retry, blocked, w.uplink = s.History.defaultRetry, true, 0
+	} else {
+		w.Dial.Kind = carrier.QUIC
+	}
+	if !blocked || n.quicWorks && s.History.device == "" || !s.Pool.InUse || s.Pool.Any((*pool.Carrier).Unanswered) {
+		return w, false
+	}
+	w.notBefore, w.reserve, w.Victim = retry, 3, s.leastValuable((*pool.Carrier).Up)
+	return w, s.Now >= retry
+}
+
+// freezes reports whether this network is known to freeze some connections.
+func (s *Situation) freezes() bool {
+	for _, r := range s.Directory.Relays() {
+		if s.Directory.Advice(r.Addr, carrier.QUIC).Verdict == advice.Freezes {
+			return true
+		}
+	}
+	return s.History.Record.Freezes()
+}
+
+func (s *Situation) trustedQUIC() bool {
+	return s.Pool.Any(func(c *pool.Carrier) bool {
+		return c.Kind == carrier.QUIC && c.Alive() && c.Trusted() && c.Unfit == ""
+	})
+}
+
+// spent reports whether c should be replaced, given that some relay answers.
+func (s *Situation) spent(c *pool.Carrier) bool {
+	switch {
+	case c.Judged || c.Unfit != "":
+		return true
+	case c.State == pool.Dialing:
+		return c.Answered && s.Now > c.Dialled+longDial && c.Kind == carrier.QUIC
+	case c.Expected == advice.Freezes && !c.Validated && !s.History.allFreeze:
+		return true
+	case c.Route.Device != "" && s.History.device == "":
+		return true
+	case c.Kind == carrier.TLS && !c.Relay.TLSOnly && s.trustedQUIC():
+		return true
+	}
+	return !s.Directory.Listed(c.Relay.Addr)
+}
+
+// leastValuable picks among the eligible carriers the one to close first.
+func (s *Situation) leastValuable(eligible func(*pool.Carrier) bool) (worst *pool.Carrier) {
+	value := func(c *pool.Carrier) (v int) {
+		for _, good := range []bool{c.Alive(), c.Probing(), !c.Judged && c.Unfit == "", c.Trusted()} {
+			if v *= 2; good {
+				v++
+			}
+		}
+		return v
+	}
+	for _, c := range s.Pool.Carriers {
+		if eligible(c) && (worst == nil || value(c) < value(worst) || value(c) == value(worst) && c.Heard < worst.Heard) {
+			worst = c
+		}
+	}
+	return worst
+}

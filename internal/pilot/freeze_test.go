@@ -1,0 +1,70 @@
+package pilot_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+)
+
+// A use keeps a session awake in its own way.
+var uses = map[string]func(*world){
+	"quiet": func(w *world) {
+		for at := time.Duration(0); at < time.Minute; at += 8 * second {
+			w.After(at, func() { w.fetch(100) })
+		}
+	},
+	"trickle":  func(w *world) { w.fetch(endless) },
+	"download": func(w *world) { w.fetch(1 << 30) },
+}
+
+// Each of these can make a frozen carrier seem to answer for a while.
+var freezes = map[string]func(w *world, relay string){
+	"both ways": func(w *world, relay string) { w.fault("freeze " + relay) },
+	"upward":    func(w *world, relay string) { w.fault("freeze dir=up " + relay) },
+	"downward":  func(w *world, relay string) { w.fault("freeze dir=down " + relay) },
+	"turning downward": func(w *world, relay string) {
+		turn := w.between(100*time.Millisecond, 2*second)
+		w.fault(fmt.Sprint("blackout dir=up for=", turn+10*time.Millisecond))
+		w.After(turn, func() { w.fault("freeze dir=down " + relay) })
+	},
+	"while older answers are held back": func(w *world, relay string) {
+		w.fault(fmt.Sprint("hold dir=down for=", w.between(1500*time.Millisecond, 2600*time.Millisecond)))
+		w.fault("freeze dir=up " + relay)
+	},
+	"while the exit's answers wait": func(w *world, relay string) {
+		w.fault("blackout dir=down for=2s")
+		w.fault("freeze dir=up " + relay)
+	},
+	"after a throttle": func(w *world, relay string) {
+		dir := []string{" dir=up", " dir=down"}[w.Random.IntN(2)]
+		w.fault("throttle rate=128k " + relay + dir)
+		w.Run(w.between(10*time.Millisecond, 3*second))
+		w.fault("freeze " + relay + dir)
+	},
+	"after a rise in delay": func(w *world, relay string) {
+		w.fault("set rtt=300ms jitter=40ms")
+		w.Run(w.between(second, 2*second))
+		w.fault("freeze dir=up " + relay)
+	},
+}
+
+func TestEveryKindOfFreezeIsNoticedWithinThreeSeconds(t *testing.T) {
+	networks := []string{"clean", "lossy", "lossy,rtt=20ms", "lossy,rtt=600ms", "clean,rtt=900ms", "clean,loss=10%,jitter=100ms", "clean,block-udp=true"}
+	for kind, freeze := range freezes {
+		for name, use := range uses {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(len(networks) * seedCount(2)) {
+					w := newWorld(t, networks[seed%uint64(len(networks))]+",rate-down=2M", seed)
+					use(w)
+					w.Run(w.between(12*second, 20*second))
+					l := w.Pilot.Links()[0]
+					freeze(w, fmt.Sprint("relay=", l.Addr()))
+					w.until(2800*time.Millisecond, "abandonment", func() bool { return l.State() == report.Abandoned || l.State() == report.Gone })
+				}
+			})
+		}
+	}
+}

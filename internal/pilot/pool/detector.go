@@ -1,0 +1,271 @@
+package pool
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// A carrier fails when no round trip has begun on it for failAfter. Only a round
+// trip puts its clock back, and only to when it began: no freeze, in either
+// direction, can be older than that. Pongs, Welcomes and receipts all count.
+//
+// Loss alone must almost never do that, so enough pings must fit in the time. They
+// need not be spread out. The cheapest schedule asks seldom, repeats once for
+// each timeout, and goes dense only at a last call.
+
+const (
+	// failAfter leaves a margin, for late timers, under the promised 3 s.
+	failAfter = 2700 * time.Millisecond
+	// outageAfter replaces it when every carrier falls silent at once. Together
+	// they have had far more pings than one needs, and a user is waiting.
+	outageAfter = 1600 * time.Millisecond
+	// slowRoute is a round trip that could hardly meet failAfter, and quickRoute one that easily does.
+	slowRoute, quickRoute = 1900 * time.Millisecond, 1200 * time.Millisecond
+	// leastPatience is what a carrier on a slow route is given after each pong.
+	leastPatience = 1500 * time.Millisecond
+
+	// A carrier that is relied on is pinged this often, by how long its retries may take.
+	minGap, maxGap = 400 * time.Millisecond, 1450 * time.Millisecond
+	// Retries are this far apart: if someone waits, at the last call, and at the least.
+	denseGap, lastGap, leastGap = 90 * time.Millisecond, 45 * time.Millisecond, 30 * time.Millisecond
+	// sparseGap is between the pings of a failed carrier.
+	sparseGap = time.Second
+
+	// The accepted chances that loss alone makes a carrier suspect, and fails it.
+	suspectRisk, failRisk = 0.002, 1e-6
+)
+
+// A detector is a carrier's failure detector.
+type detector struct {
+	since  Time // its time runs from then
+	worked Time // when its latest round trip began
+	sent   Time // its latest packet of any kind
+
+	pinged  Time          // its latest ping
+	ponged  Time          // the latest ping that was answered
+	checkBy Time          // a pong is wanted soon, for a ping sent since then
+	misses  int           // pings since the latest pong
+	ignored int           // pings since it failed, while other carriers worked
+	luck    time.Duration // a second, less the jitter of its next ping
+
+	heardSince Time // packets have kept coming since then
+	slowSince  Time // round trips have been those of a slow route since then, or 0
+	delay
+}
+
+// awaiting reports whether c has sent something that no pong has followed.
+func (d *detector) awaiting() bool { return d.sent > d.ponged }
+
+// rely starts the time of a carrier on which nothing has relied.
+func (d *detector) rely(now Time) {
+	if !d.awaiting() {
+		d.since, d.checkBy = now, now
+	}
+}
+
+func (d *detector) restart(now Time) { d.since, d.checkBy, d.misses = now, now, 0 }
+
+func (c *Carrier) failsAt(inUse bool) Time {
+	if !inUse && !c.awaiting() {
+		return Never
+	}
+	return c.since + failAfter
+}
+
+// Check has c pinged now, and until it answers.
+func (c *Carrier) Check(now Time) {
+	if c.checkBy <= c.ponged {
+		c.checkBy = now
+	}
+}
+
+// Ponged returns when the latest ping was sent that c's relay has answered.
+func (c *Carrier) Ponged() Time { return c.ponged }
+
+// RoundTrip says that a packet which left on c at began has arrived, and that
+// another has come back on it since.
+func (p *Pool) RoundTrip(now Time, c *Carrier, began Time) {
+	if began <= c.worked {
+		return
+	}
+	c.worked, c.since, p.worked = began, max(c.since, began), max(p.worked, began)
+	// Late answers that come all at once were held back, and say nothing of the present.
+	fresh := now-began < slowRoute && began > p.resumed
+	if c.State == Failed && (fresh || p.keepsComing(now, c)) {
+		c.since, c.parked = now, false
+		p.acquit(now, c)
+		p.enter(now, c, Suspect)
+	}
+}
+
+// burstGap is a pause that ends a run of arrivals, and burstSpan the longest
+// that packets take to arrive when the network lets go of them all at once.
+const burstGap, burstSpan = 3 * time.Second, 250 * time.Millisecond
+
+// keepsComing reports whether c's way down is open now.
+func (p *Pool) keepsComing(now Time, c *Carrier) bool {
+	return now < c.Heard+burstSpan && c.Heard > max(c.heardSince, c.Changed, p.resumed+burstSpan)+burstSpan
+}
+
+// Pong takes the payload of a Pong, and reports whether it was a valid one.
+func (p *Pool) Pong(now Time, c *Carrier, payload []byte) bool {
+	echo, source, ok := carrier.ParsePong(payload)
+	stamp, isProbe := carrier.ParseProbe(echo)
+	asked := c.pinged - time.Duration(c.stamp(c.pinged)-stamp)*time.Millisecond
+	if !ok || !isProbe || c.pinged == 0 || asked < c.Dialled {
+		return false
+	}
+	if c.Kind == carrier.QUIC && !p.Congested && c.State != Failed && now-asked < 2*c.timeout() && c.Delay() < c.least+minGap/4 {
+		p.loss.add(c.misses)
+	}
+	c.misses, c.filling = 0, max(c.filling-1, 0)
+	if asked > c.ponged {
+		c.ponged = asked
+		p.measure(now, c, asked)
+		p.learnAddress(now, c, source, asked)
+	}
+	p.RoundTrip(now, c, asked)
+	return true
+}
+
+// A ping says when it left, by its own carrier's age. A time of day would be the
+// same at every relay, and so link the carriers.
+func (c *Carrier) stamp(at Time) uint32 { return uint32((at - c.Dialled) / time.Millisecond) }
+
+// Source returns the client's address as c's relay last saw it.
+func (c *Carrier) Source() netip.AddrPort { return c.source }
+
+// Ping pings c now, unless it is held.
+func (p *Pool) Ping(now Time, c *Carrier) { p.ping(now, c, 0) }
+
+// Fill is Ping, for a pong of a full packet. It returns about how large that is.
+func (p *Pool) Fill(now Time, c *Carrier) int {
+	size := fillerSize - p.random.IntN(fillerSize/8)
+	p.ping(now, c, size)
+	return size
+}
+
+func (p *Pool) ping(now Time, c *Carrier, filler int) {
+	if allowed, _ := p.Sent(now, c); allowed {
+		c.pinged, c.misses, c.luck = now, c.misses+1, p.jitter(time.Second)
+		p.owner.Send(c, carrier.Message{Type: carrier.Ping, Payload: carrier.AppendProbe(nil, c.stamp(now), filler)})
+	}
+}
+
+// probe pings c if that is due.
+func (p *Pool) probe(now Time, c *Carrier) {
+	gap, wanted := p.pingGap(now, c)
+	if !wanted {
+		return
+	}
+	if p.due(now, c.pinged+gap*(c.luck/time.Millisecond)/1000) {
+		if p.Ping(now, c); c.State == Failed && p.othersWork(now, c) {
+			c.ignored++
+		}
+		gap, _ = p.pingGap(now, c)
+		p.due(now, c.pinged+gap*(c.luck/time.Millisecond)/1000)
+		p.due(now, c.failsAt(p.InUse))
+	}
+}
+
+// pingGap returns how long after c's last ping the next is due.
+func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
+	timeout, checking := c.timeout(), c.checkBy > c.ponged
+	switch {
+	case c.State == Failed && c.Kind == carrier.QUIC && c.ignored < p.tries() && !p.Congested && p.othersWork(now, c):
+		return 2 * denseGap, true // its retrial
+	case c.State == Failed && p.outage && now < c.Heard+sparseGap && !p.Congested:
+		return 2 * denseGap, true
+	case c.State == Failed && p.outage && p.InUse && !p.Congested && c.Kind == carrier.QUIC:
+		return minGap, true
+	case c.State == Failed:
+		return sparseGap, true
+	case !p.InUse && !c.awaiting() && !checking && !p.WantPongs && p.ExitSilent:
+		return 2 * minGap, true
+	case !p.InUse && !c.awaiting() && !checking && !p.WantPongs:
+		return 0, false
+	case c.misses == 0 && (c.checkBy > c.pinged || !p.InUse && c.sent > c.pinged):
+		return 0, true
+	case c.Kind == carrier.TLS && p.WantPongs:
+		return 2 * denseGap, true
+	case c.Kind == carrier.TLS && (c.misses > 0 || c.Heard > c.measured+timeout):
+		return minGap, true // behind other traffic, TCP's stalls need all the patience there is
+	case c.Kind == carrier.TLS:
+		return maxGap * 3 / 4, true
+	}
+
+	// Each retry of a crowd waits for its answer, but more go where more are lost.
+	if gap = p.routineGap(c); p.ExitSilent {
+		gap = min(gap, 2*minGap)
+	}
+	if p.Congested && !p.WantPongs {
+		if c.misses > 0 || checking {
+			gap = min(gap, max(denseGap, time.Duration(float64(timeout)*(1-p.loss.rate())*(1-p.loss.rate()))))
+		}
+		return max(gap, min(c.Delay()/3, 2*minGap)), true
+	}
+	switch {
+	case p.WantPongs || checking && !p.AllFreeze && p.Lossy():
+		gap = denseGap
+	case checking || c.misses > 0 && c.worked < c.pinged || !p.InUse:
+		if !p.Lossy() {
+			timeout <<= min(max(c.misses-1, 0), 4) // here a queue is the likelier cause
+		}
+		gap = min(gap, timeout)
+	}
+	// Dense retries begin in time for enough of them to be answered.
+	if last := c.failsAt(p.InUse) - c.least; p.due(now, last-p.retrySpan()) && now < last {
+		gap = min(gap, max(p.retrySpan()/time.Duration(p.tries()), leastGap))
+	}
+	return gap, true
+}
+
+// routineGap leaves time before the last call to wait for an answer, or at heavy loss for two.
+func (p *Pool) routineGap(c *Carrier) time.Duration {
+	wait := time.Duration(min(1+2*p.loss.rate(), 2) * float64(c.least*5/4))
+	return min(max(failAfter-p.retrySpan()-c.least-wait, minGap), maxGap)
+}
+
+// tries returns how many pings must go unanswered before a carrier fails. Loss
+// can rise faster than it is measured, so a clean link is not trusted far.
+func (p *Pool) tries() int { return triesFor(failRisk, max(p.loss.rate(), 0.35)) }
+
+// retrySpan returns how long they take. Those that the measured loss calls for
+// are spread out, since it comes in fades.
+func (p *Pool) retrySpan() time.Duration {
+	return max(time.Duration(triesFor(failRisk, p.loss.rate()))*lastGap, time.Duration(p.tries())*leastGap)
+}
+
+func triesFor(risk, loss float64) int { return int(math.Ceil(math.Log(risk) / math.Log(loss))) }
+
+// overdue reports whether c has ignored more pings than loss is likely to explain.
+func (p *Pool) overdue(c *Carrier) bool {
+	onTheWay := int(c.timeout() / denseGap)
+	return c.worked < c.pinged-c.timeout() && c.misses-c.filling > triesFor(suspectRisk, p.loss.rate())+onTheWay
+}
+
+// detectOutage fails all carriers together, and early, if a dial could follow.
+func (p *Pool) detectOutage(now Time) {
+	if !p.InUse || p.unheard == 0 || p.Congested || p.AllFreeze || p.Gate.Free(now) < 2 {
+		return
+	}
+	misses, slowest := 0, time.Duration(0)
+	for _, c := range p.Carriers {
+		if c.Alive() {
+			if c.Kind == carrier.TLS || !c.Confirmed {
+				return
+			}
+			misses, slowest = misses+c.misses, max(slowest, c.timeout())
+		}
+	}
+	if p.due(now, p.unheard+outageAfter+slowest) && misses > 3*p.tries()/2 {
+		for _, c := range p.Carriers {
+			if c.Alive() {
+				p.fail(now, c)
+			}
+		}
+	}
+}

@@ -1,0 +1,185 @@
+// Package pool keeps a client's carriers: it probes them, decides when one has
+// failed and whose fault that is, and says which may send.
+//
+//	Dialing → Joining → Active ⇄ Suspect → Failed → Closed
+//	                       ↑──────────────────┘ a fresh round trip
+//
+// A carrier's liveness is a matter between the client and the relay. It outlives
+// joins, drains and takeovers, and an exit's silence does not touch it.
+//
+// A [Pool] does no I/O and reads no clock. Inputs only record what happened, and
+// [Pool.Tick] acts on it. To follow a carrier, read carrier.go (its states),
+// detector.go (its probes), validate.go, verdict.go (whose fault), and then
+// address.go and turns.go (what a NAT can make of it).
+package pool
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+)
+
+// Time is a reading of a monotonic clock that also runs during sleep.
+type Time = dial.Time
+
+// Never is the time of a timer that is not set.
+const Never Time = math.MaxInt64
+
+// Size is how many carriers are open at once, failed ones and dials included.
+const Size = 4
+
+// congestionMemory is how long a queue is believed in while nothing arrives.
+const congestionMemory = 40 * time.Second
+
+// An Owner is told what a Pool decides. It must not call Tick or Close meanwhile.
+type Owner interface {
+	// Send sends a message of the Pool's own.
+	Send(c *Carrier, m carrier.Message)
+	// Changed follows each change of c.State. On Closed, the socket must be closed.
+	Changed(now Time, c *Carrier, from State)
+	// Judged gives the outcome of a carrier at its relay.
+	Judged(now Time, c *Carrier, outcome dial.Outcome)
+	// Counted says that the gate should be saved.
+	Counted()
+}
+
+// Conditions are what a Pool is told of the rest of the client at each Tick.
+type Conditions struct {
+	// InUse is set while a user relies on the carriers. All are then watched, and
+	// otherwise only kept alive.
+	InUse bool
+	// Congested says that a queue delays every carrier, and more probes would add to it.
+	Congested bool
+	// AllFreeze says that every carrier freezes, so that each byte counts.
+	AllFreeze bool
+	// SaveData leaves spares to be validated by the traffic itself.
+	SaveData bool
+	// ExitSilent asks for steady pings, in which patience with an exit is counted,
+	// and WantPongs for dense ones, to tell its silence from loss.
+	ExitSilent, WantPongs bool
+	// NextDial is when the next dial is planned, or Never.
+	NextDial Time
+}
+
+// A Pool is a client's carriers.
+type Pool struct {
+	// Carriers are the open ones, each through a different relay.
+	Carriers []*Carrier
+	// Gate counts the dials, and the flows that became new ones for certain.
+	Gate dial.Gate
+
+	owner  Owner
+	random *rand.Rand
+	Conditions
+	bare    time.Duration // some carrier's round trip, from before any queue
+	loss    lossRate
+	address address
+	turns   turns
+
+	lastID         ID
+	outage         bool // the last carrier has failed, and no other has come up
+	began          Time // that outage
+	lastDial       Time
+	worked         Time       // when the latest round trip began, on any carrier
+	heard          Time       // from any relay
+	unheard        Time       // the first packet sent since then
+	resumed        Time       // when the process last woke from a pause
+	lastUnanswered Time       // when a dial was last given up
+	suspects       []*Carrier // closed, and waiting for a witness; see verdict.go
+	wake           Time
+}
+
+// New returns an empty pool.
+func New(now Time, gate dial.Gate, owner Owner, random *rand.Rand) *Pool {
+	// A client that restarts within the minute may be doing so in an outage.
+	restarted := gate.Free(now) < dial.Limit
+	return &Pool{Gate: gate, owner: owner, random: random, outage: restarted, heard: now - dial.Window, resumed: now - dial.Window}
+}
+
+// Tick does what has fallen due, and returns when it must run again. It must also
+// follow every input but [Pool.Sent] and [Pool.Heard], which say when it must.
+func (p *Pool) Tick(now Time, c Conditions) Time {
+	if p.wake = Never; c.InUse && !p.InUse {
+		for _, c := range p.Carriers {
+			c.rely(now)
+		}
+	}
+	// Nothing is measured in an outage, so what was true before it stands for a while.
+	c.Congested = c.Congested || p.Congested && p.outage && !p.due(now, p.heard+congestionMemory)
+	p.Conditions = c
+	p.detectOutage(now)
+	for _, c := range slices.Clone(p.Carriers) {
+		p.update(now, c)
+		if p.judge(now, c); c.Judged && c.State == Failed {
+			p.judge(now, c)
+		}
+	}
+	p.takeTurns(now)
+	for _, c := range p.Carriers {
+		if c.Up() && !c.Held {
+			p.validate(now, c)
+			p.probe(now, c)
+		}
+	}
+	return p.wake
+}
+
+// Paused says that the process has not run for a while, so that no silence
+// meanwhile means anything, and what arrives next may be old.
+func (p *Pool) Paused(now Time) {
+	p.resumed, p.unheard = now, 0
+	var first *Carrier
+	for _, c := range p.Carriers {
+		if c.restart(now); c.Alive() && c.Kind == carrier.QUIC && !c.parked && (first == nil || c.promises(first)) {
+			first = c
+		}
+	}
+	// The address may well have changed, so one flow goes ahead to see.
+	for _, c := range p.Carriers {
+		if c != first && c.Up() && c.Kind == carrier.QUIC && now > c.sent+failAfter {
+			c.parked, c.Held = true, true
+		}
+	}
+	if first != nil {
+		p.turns.speaker = first
+	}
+}
+
+// Find returns the open carrier with that id, or nil.
+func (p *Pool) Find(id ID) *Carrier {
+	for _, c := range p.Carriers {
+		if c.ID == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// Any reports whether some open carrier matches.
+func (p *Pool) Any(match func(*Carrier) bool) bool { return slices.ContainsFunc(p.Carriers, match) }
+
+// Outage reports whether the last carrier has failed, and no other has come up.
+func (p *Pool) Outage() bool { return p.outage }
+
+// LastHeard returns when a relay last sent anything.
+func (p *Pool) LastHeard() Time { return p.heard }
+
+// due reports whether the time has come, and if not has Tick run again then.
+func (p *Pool) due(now, at Time) bool {
+	if at > now {
+		p.wake = min(p.wake, at)
+	}
+	return at <= now
+}
+
+// jitter shortens d by up to a sixth, so that nothing has a fixed beat.
+func (p *Pool) jitter(d time.Duration) time.Duration {
+	return d - time.Duration(p.random.Int64N(int64(d/6)+1))
+}
+
+// SilentSince returns when the first packet left that no relay's word has followed, or zero.
+func (p *Pool) SilentSince() Time { return p.unheard }

@@ -1,0 +1,244 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+)
+
+// A session in use sends on all its carriers, and a NAT may move them all. At any
+// other time only one UDP flow sends, so that a change of address shows one new
+// flow and not four:
+//
+//   - In an idle session the carriers take turns, each as soon as the last one's
+//     pong has shown the address unchanged.
+//   - In an outage all are parked. One goes on probing, in the time that the dials leave.
+//
+// A flow for whose address nothing vouches must pass the gate to send, as a dial does.
+
+const (
+	// natTimeout is how long a flow may send nothing and still be the same flow.
+	natTimeout = 29500 * time.Millisecond
+	// keepAlive leaves time for one carrier to fail before the others are forgotten.
+	keepAlive = 24500 * time.Millisecond
+	// underWay is the age up to which a dial serves as the first of an outage.
+	underWay = 1300 * time.Millisecond
+	// mostKnocks bounds what a parked flow sends without the gate's leave.
+	mostKnocks = 5
+	// longestTurn ends the turn of a carrier that is never done.
+	longestTurn = 1500 * time.Millisecond
+	// parkedLife ends before the relay forgets the carrier.
+	parkedLife = carrier.IdleTimeout - 10*time.Second
+	// rebornPings go at once on a flow that is surely new, as it then waits like a patient dial.
+	rebornPings = 5
+)
+
+type turns struct {
+	speaker *Carrier      // in an idle session, the one that may send
+	began   Time          // its turn
+	early   time.Duration // how much before keepAlive the next round begins
+}
+
+// forgotten reports whether a NAT may have dropped c. Hearing does not keep a
+// flow, since what arrives may have waited out a pause.
+func (c *Carrier) forgotten(now Time) bool { return c.Kind == carrier.QUIC && now >= c.sent+natTimeout }
+
+// leftBehind reports whether a relay has seen the client on another address than c's, and none since on that.
+func (p *Pool) leftBehind(c *Carrier) bool {
+	return c.sure < p.address.changed && c.public != p.address.public
+}
+
+func (p *Pool) beginOutage(now Time) {
+	p.outage, p.began = true, now
+	for _, c := range p.Carriers {
+		if c.Up() && c.Kind == carrier.QUIC {
+			c.parked, c.Held = true, true
+		} else if c.State == Dialing && now < c.Dialled+underWay {
+			c.unexcused = true
+		} else if c.Unanswered() {
+			c.Patience = 0
+		}
+	}
+	p.owner.Counted()
+}
+
+// takeTurns decides which carriers are held.
+func (p *Pool) takeTurns(now Time) {
+	kept := p.keepParked(now)
+	if !p.outage && !p.InUse {
+		p.remind(now)
+		p.passTurn(now)
+	}
+	if kept != nil && kept.parked {
+		p.resume(now, kept)
+	}
+	for _, c := range p.Carriers {
+		// No carrier is left owing an answer that it was not asked for.
+		unfinished := c.Alive() && c.awaiting() || c.State == Failed && !c.Judged && p.othersWork(now, c)
+		waits := !p.InUse && !p.outage && c != p.turns.speaker && !unfinished
+		c.Held = c.Kind == carrier.QUIC && c.Up() && (c.parked || waits || c.Heard < c.reborn && !p.due(now, c.reborn+dial.Gap))
+	}
+}
+
+// keepParked closes the flows that a NAT has forgotten. If no carrier can speak it
+// keeps the most promising, and returns it.
+func (p *Pool) keepParked(now Time) (kept *Carrier) {
+	for _, c := range p.Carriers {
+		if c.Up() && c.Kind == carrier.QUIC && (p.due(now, c.sent+natTimeout) || c.State == Failed && p.leftBehind(c)) {
+			c.parked = true
+		}
+	}
+	if !p.Any(func(c *Carrier) bool { return c.Alive() && !c.parked }) {
+		for _, c := range p.Carriers {
+			hopeful := c.Up() && c.Kind == carrier.QUIC && (c.Heard > c.Changed || !c.Judged && c.Unfit == "" && !p.cutShort(c))
+			if hopeful && !p.due(now, c.Heard+parkedLife) && (kept == nil || c.promises(kept)) {
+				kept = c
+			}
+		}
+	}
+	for _, c := range slices.Clone(p.Carriers) {
+		if c.Up() && c != kept && (c.forgotten(now) || c.parked && p.leftBehind(c) && !p.outage) {
+			p.Close(now, c, "forgotten")
+		}
+	}
+	return kept
+}
+
+func (c *Carrier) promises(more *Carrier) bool {
+	switch {
+	case c.parked != more.parked:
+		return !c.parked
+	case c.Alive() != more.Alive():
+		return c.Alive()
+	case c.Heard > c.Changed != (more.Heard > more.Changed):
+		return c.Heard > c.Changed
+	case c.sent > c.Changed != (more.sent > more.Changed):
+		return c.sent > c.Changed // it is counted already
+	case c.Trusted() != more.Trusted():
+		return c.Trusted()
+	}
+	return c.Heard > more.Heard
+}
+
+// resume lets a parked carrier probe.
+func (p *Pool) resume(now Time, c *Carrier) {
+	dialling := p.Any(func(o *Carrier) bool { return o.State == Dialing })
+	affords := !p.outage || p.Affords(now, false, len(p.exposed(now, c, exposure.counts))+1)
+	if !affords {
+		p.due(now, now+sparseGap)
+	}
+	if dialling || !affords || p.NextDial < now+dial.Gap+minGap || !p.due(now, p.admitsAt(now, c)) {
+		p.knock(now, c)
+		return
+	}
+	if c.parked, c.Held = false, false; c.forgotten(now) {
+		p.setAside(now, c)
+		p.Gate.Charge(now)
+		p.owner.Counted()
+		c.sent, c.sure, c.reborn = now, now, now
+		c.restart(now)
+		for range rebornPings {
+			p.Ping(now, c)
+		}
+	}
+}
+
+// knock pings a parked carrier just as something comes through its NAT, which must
+// then still know the flow.
+func (p *Pool) knock(now Time, c *Carrier) {
+	if c.Heard != now || now < c.pinged+burstSpan || c.knocks == mostKnocks || c.forgotten(now) || !p.keepsComing(now, c) {
+		return
+	}
+	p.setAside(now, c)
+	c.knocks, c.Held = c.knocks+1, false
+	for range rebornPings {
+		p.Ping(now, c)
+	}
+	c.sure = now
+}
+
+// admitsAt returns when c may send although that may begin a new flow.
+func (p *Pool) admitsAt(now Time, c *Carrier) Time {
+	g := p.budget(now, c)
+	return max(g.Opens(now, 0), p.quietAt(now, c))
+}
+
+// quietAt returns when every flow but c that may be a new one has been silent for a dial's gap.
+func (p *Pool) quietAt(now Time, c *Carrier) (at Time) {
+	for _, date := range p.exposed(now, c, func(e exposure) bool { return (e.unexcused || !p.outage) && !e.answered }) {
+		at = max(at, date+dial.Gap)
+	}
+	return at
+}
+
+// Yield silences the flows that are sending while no relay answers, for the sake of
+// a dial. With dials, it gives those up too. It returns when the dial may follow.
+func (p *Pool) Yield(now Time, dials bool) Time {
+	for _, c := range slices.Clone(p.Carriers) {
+		switch {
+		case c.Unanswered() && dials:
+			p.Close(now, c, c.timeoutReason())
+		case c.Up() && c.Kind == carrier.QUIC:
+			c.parked, c.Held = true, true
+		}
+	}
+	return max(now, p.quietAt(now, nil))
+}
+
+// remind has every carrier pinged before a NAT forgets any. They go together, so
+// that a phone's radio wakes once for them all.
+func (p *Pool) remind(now Time) {
+	t := &p.turns
+	stale := func(c *Carrier) bool {
+		return c.Alive() && c.checkBy <= c.ponged && p.due(now, c.sent+keepAlive-t.early)
+	}
+	if p.Any(stale) {
+		t.early = keepAlive - p.jitter(keepAlive)
+		for _, c := range p.Carriers {
+			c.Check(now)
+		}
+	}
+}
+
+// passTurn chooses the carrier that may send in an idle session.
+func (p *Pool) passTurn(now Time) {
+	t := &p.turns
+	if s := t.speaker; s != nil && s.State != Dialing && !s.Alive() {
+		t.speaker = nil
+	}
+	wants := func(c *Carrier) bool { return c.checkBy > c.ponged || c.Busy || p.validating(c) }
+	var next *Carrier
+	for _, c := range p.Carriers {
+		waits := c.Alive() && c != t.speaker && c.Kind == carrier.QUIC && !c.parked
+		if waits && (wants(c) || c.Heard > c.measured || t.speaker == nil) && (next == nil || c.sent < next.sent) {
+			next = c
+		}
+	}
+	switch s := t.speaker; {
+	case next == nil:
+		return
+	case s == nil || s.Up() && (s.Kind == carrier.TLS || !s.awaiting() && !wants(s)):
+	case !p.due(now, t.began+longestTurn):
+		return
+	case s.State == Dialing:
+		// It is given up in its own time, and meanwhile counts as exposed.
+	case s.measured != now:
+		s.Check(now)
+		return
+	}
+	silent := p.exposed(now, next, func(e exposure) bool { return now > e.sure+freshPing && e.public == next.public })
+	if vouched := next.sure >= p.address.changed && len(silent) == 0; vouched || p.due(now, p.admitsAt(now, next)) {
+		t.speaker, t.began = next, now
+		next.Check(now)
+	}
+}
+
+// Probing reports whether c has been let send since it failed.
+func (c *Carrier) Probing() bool {
+	return c.State == Failed && c.Kind == carrier.QUIC && c.unexcused && c.last > c.sure
+}
+
+// Probing reports whether some parked flow has sent in this outage, so that the budget counts it.
+func (p *Pool) Probing() bool { return p.Any((*Carrier).Probing) }

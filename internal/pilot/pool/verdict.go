@@ -1,0 +1,146 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+)
+
+// A failure is held against a relay only if something else worked at the time,
+// since the client's own link may have been down. And no carrier is closed for a
+// silence in which nobody asked: a failed one first has a retrial, a second round
+// of pings while others answer.
+
+const (
+	// promptAnswer is how soon a dial is answered if the link was up when it began.
+	promptAnswer = 2500 * time.Millisecond
+	// A failed carrier is kept in the hope that it revives: briefly if its pings
+	// would be all that wakes a radio.
+	keepFailed, keepBriefly = 70 * time.Second, 5 * time.Second
+	// CongestedSilence is how long a congested network may deliver nothing.
+	CongestedSilence = 12 * time.Second
+)
+
+// othersWork reports whether some other carrier has just shown that the network is up.
+func (p *Pool) othersWork(now Time, c *Carrier) bool {
+	return p.Any(func(o *Carrier) bool {
+		recent := now < o.worked+2*maxGap || !p.InUse && !o.awaiting()
+		return o != c && o.Alive() && o.worked > max(c.worked, c.Dialled) && recent
+	})
+}
+
+// judge decides whose fault c's silence is, and closes it when there is no more hope.
+func (p *Pool) judge(now Time, c *Carrier) {
+	switch {
+	case c.State == Dialing:
+		p.judgeDial(now, c)
+	case c.State != Failed:
+	case c.Judged:
+		keep := keepFailed
+		if !c.Validated && c.Kind == carrier.QUIC {
+			keep = 0 // it would only be exposed
+		} else if !p.InUse {
+			keep = keepBriefly
+		}
+		if (!p.outage || keep == 0) && p.due(now, c.Changed+keep) {
+			p.Close(now, c, "silent")
+		}
+	case !p.othersWork(now, c):
+	case p.cutShort(c) && c.Kind == carrier.QUIC:
+		p.blame(now, c, dial.Froze)
+	case (c.ignored >= p.tries() || c.Kind == carrier.TLS) && p.due(now, c.Changed+p.patience(c)):
+		if c.Validated || c.bytes < leastAllowance && c.Heard > c.Dialled+carrier.DialTimeout {
+			p.blame(now, c, dial.Unreachable)
+		} else {
+			p.blame(now, c, dial.Froze)
+		}
+	}
+}
+
+// patience is how long a failed carrier may yet be healthy. At heavy loss TCP
+// falls silent for seconds, several times a minute.
+func (p *Pool) patience(c *Carrier) time.Duration {
+	switch {
+	case c.Kind == carrier.QUIC && p.Congested:
+		return CongestedSilence
+	case c.Kind == carrier.QUIC:
+		return failAfter
+	case c.filled > c.Heard-failAfter && !c.Validated:
+		return 2 * failAfter
+	case c.Trusted():
+		return time.Minute
+	}
+	return 20 * time.Second
+}
+
+// cutShort reports whether c stopped as a frozen carrier does: while it was being
+// validated, or young, by itself and after as much as censors allow.
+func (p *Pool) cutShort(c *Carrier) bool {
+	if c.Validated || p.Congested || !c.Confirmed && !p.AllFreeze {
+		return false
+	}
+	together := func(o *Carrier) bool { return o != c && o.State == Failed && (o.Heard-c.Heard).Abs() < maxGap }
+	if p.Any(func(o *Carrier) bool { return o.Validated && together(o) }) {
+		return false
+	}
+	return p.AllFreeze || c.filled > c.Heard-minGap || c.bytes >= leastAllowance && c.Heard < c.Dialled+dial.Window && !p.Any(together)
+}
+
+// judgeDial gives up a dial that has had its time, which is less if other relays answer.
+func (p *Pool) judgeDial(now Time, c *Carrier) {
+	if c.Answered {
+		return
+	}
+	patience := promptAnswer
+	if c.Kind == carrier.TLS {
+		patience = 3 * promptAnswer // TCP repeats its first packet only once a second
+	}
+	if !p.Congested && p.due(now, c.Dialled+patience) && p.othersWork(now, c) {
+		p.blame(now, c, dial.Unreachable)
+	}
+	if c.Judged || p.due(now, c.Dialled+c.Patience) {
+		p.Close(now, c, c.timeoutReason())
+	}
+}
+
+// judgeClosed remembers a carrier that seems to have frozen, with nothing to compare it with.
+func (p *Pool) judgeClosed(now Time, c *Carrier) {
+	stalled := c.State == Dialing && c.Answered && c.Kind == carrier.QUIC // loss can make a handshake use up an allowance
+	if !c.Judged && (stalled || c.State == Failed && p.cutShort(c)) {
+		p.suspects = append(p.suspects[max(len(p.suspects)-Size, 0):], c)
+	}
+}
+
+// witness takes a dial's first answer. If it was prompt, the network was up when
+// the carriers before it were cut short.
+func (p *Pool) witness(now Time, by *Carrier) {
+	suspects := slices.Concat(p.suspects, p.Carriers)
+	p.suspects = nil
+	if now > by.Dialled+promptAnswer {
+		return
+	}
+	for _, c := range suspects {
+		// Every dial since it stopped has been answered.
+		unbroken := p.lastUnanswered < c.Heard
+		if !c.Judged && unbroken && (c.State == Closed || c.State == Failed && p.cutShort(c)) {
+			p.blame(now, c, dial.Froze)
+		}
+	}
+}
+
+func (p *Pool) blame(now Time, c *Carrier, outcome dial.Outcome) {
+	if !c.Judged {
+		c.Judged = true
+		p.owner.Judged(now, c, outcome)
+	}
+}
+
+// acquit clears the name of a carrier that has revived.
+func (p *Pool) acquit(now Time, c *Carrier) {
+	if c.Judged && c.Validated {
+		p.owner.Judged(now, c, dial.Proven)
+	}
+	c.Judged = false
+}

@@ -1,0 +1,206 @@
+package pilot
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/pilot/pool"
+	"larchway.example/larchway/internal/session"
+)
+
+// A network may slow the flows that are open, or all of UDP, and leave a new flow
+// alone. From inside, that looks like a link that has become slow, and only a dial
+// could prove otherwise. So when the rate collapses under a backlog, the client
+// first loads one carrier with large pongs. A slow link gives that carrier nearly
+// all of its rate, and a queue. If it does not, a new carrier is dialled and loaded
+// too, and if that is much quicker the old ones are retired.
+
+const (
+	sampleEvery = time.Second
+	// The rate has collapsed once it has been under a collapse-th of its peak for slowSamples.
+	collapse, slowSamples = 6, 3
+	peakMemory            = 10 * time.Minute
+	// A load asks for loadFactor times the rate that is left, for loadFor.
+	loadFactor, loadFor = 3, 1300 * time.Millisecond
+	// leastLoad, in bytes a second, is enough packets to count.
+	leastLoad = 20 << 10
+	// linkQueue is the least delay that a full link adds.
+	linkQueue = 25 * time.Millisecond
+	// compareWithin bounds the wait for a new carrier.
+	compareWithin = 70 * time.Second
+)
+
+type speed struct {
+	sampled Time
+	bytes   uint64
+	rate    float64 // bytes a second, over the last few samples
+	peak    float64
+	peakAt  Time
+	slow    int // samples in a row
+
+	load      load
+	comparing Time // since when, or zero
+	fresh     *link
+}
+
+// A load measures what one carrier can bring.
+type load struct {
+	on          *link
+	began, next Time
+	from        Time // its first answers are back by then
+	received    uint64
+	delay       time.Duration // the longest seen
+}
+
+func (s *speed) dialled(l *link) {
+	if s.comparing != 0 && s.fresh == nil {
+		s.fresh = l
+	}
+}
+
+func (p *Pilot) planSpeed(now Time) {
+	s := &p.speed
+	switch {
+	case s.load.on != nil:
+		p.planLoad(now)
+	case s.comparing == 0:
+		if p.pool.InUse && now >= s.sampled+sampleEvery {
+			p.sampleSpeed(now)
+		}
+	case now > s.comparing+compareWithin || !p.pool.InUse:
+		s.comparing, s.slow = 0, 0
+	case s.fresh == nil:
+	case s.fresh.State == pool.Active:
+		p.beginLoad(now, s.fresh)
+	case s.fresh.State >= pool.Failed:
+		p.compareNext(now)
+	}
+	p.needs.Compare = s.comparing != 0 && s.fresh == nil
+}
+
+func (p *Pilot) sampleSpeed(now Time) {
+	s, lead := &p.speed, p.sessions.Lead()
+	var total uint64
+	for _, l := range p.links {
+		l.share.sample(l.bytesReceived)
+		total += l.share.latest
+	}
+	rate := float64(total) / (now - s.sampled).Seconds()
+	if s.sampled, s.rate = now, (s.rate+rate)/2; s.rate > s.peak || now > s.peakAt+peakMemory {
+		s.peak, s.peakAt = s.rate, now
+	}
+	p.retireStarved(now, total)
+	if s.slow++; rate*collapse > s.peak || !lead.Core.Backlogged() || lead.Troubled || lead.Core.Swamped() || p.pool.AllFreeze {
+		s.slow = 0
+	}
+	if s.slow == 1 {
+		s.rate = rate
+	}
+	if s.slow >= slowSamples {
+		usable := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool { return !l.Alive() || l.retired() })
+		if len(usable) > 0 {
+			p.beginLoad(now, slices.MinFunc(usable, func(a, b *link) int { return int(a.share.recent) - int(b.share.recent) }))
+		}
+	}
+}
+
+func (p *Pilot) beginLoad(now Time, l *link) {
+	p.speed.load = load{on: l, began: now, next: now}
+	p.planLoad(now)
+}
+
+func (p *Pilot) planLoad(now Time) {
+	s := &p.speed
+	d, l, rate := &s.load, s.load.on, max(s.rate, leastLoad)
+	if d.from == 0 && p.due(now, d.began+2*l.RTT()) {
+		d.from, d.received = now, l.Received
+	}
+	d.delay = max(d.delay, l.Delay())
+	if l.Up() && (d.from == 0 || !p.due(now, d.from+loadFor)) {
+		for p.due(now, d.next) {
+			size := float64(p.pool.Fill(now, l.Carrier))
+			if l.Kind == carrier.QUIC {
+				size *= 1 - p.pool.Loss()
+			}
+			d.next += time.Duration(size / (loadFactor * rate) * float64(time.Second))
+		}
+		return
+	}
+	share, queued := float64(l.Received-d.received)/loadFor.Seconds()/rate, d.delay > linkQueue
+	s.load, s.slow, p.dirty = load{}, 0, true
+	switch lone := !p.pool.Any(func(c *pool.Carrier) bool { return c != l.Carrier && c.Alive() }); {
+	case s.comparing == 0 && share > loadFactor*2/3:
+		// The carriers can bring more, so the sender is what holds the rate down.
+	case s.comparing == 0 && share > 0.55 && queued && !lone:
+		s.peak = s.rate // the link has become slow
+	case s.comparing == 0:
+		s.comparing, s.fresh, p.needs.Kind = now, nil, l.Kind
+		if share > 0.55 && !lone {
+			p.needs.Kind = carrier.TLS // a limit that all share, and no queue: a policer, perhaps of UDP
+		}
+	case share > 1.5:
+		p.adopt(now, l)
+	default:
+		p.compareNext(now)
+	}
+}
+
+// compareNext follows a new carrier that was no quicker.
+func (p *Pilot) compareNext(now Time) {
+	s := &p.speed
+	if s.fresh = nil; p.needs.Kind == carrier.QUIC {
+		s.comparing, p.needs.Kind = now, carrier.TLS
+	} else {
+		s.comparing, s.peak = 0, s.rate
+	}
+}
+
+// adopt retires the carriers that were open before a quicker one.
+func (p *Pilot) adopt(now Time, fresh *link) {
+	for _, l := range p.links {
+		if l != fresh && l.Up() {
+			if p.retire(now, l, unfitThrottled); l.Kind == carrier.QUIC && fresh.Kind == carrier.TLS {
+				p.history.Record.NoteUDP(now, false)
+			}
+		}
+	}
+	p.speed = speed{sampled: now}
+}
+
+const (
+	// A carrier is starved if it brought less than one starvedShare-th of at least starvedSample bytes.
+	starvedShare, starvedSample = 5 * MaxCarriers, 96 << 10
+	// starvedSamples of them, with few others between, mean that it alone is throttled.
+	starvedSamples = 9
+)
+
+// A share is one carrier's part of what arrives.
+type share struct {
+	mark, latest uint64
+	recent       uint64 // over the last few samples, since bulk moves in runs
+	starved      int
+}
+
+func (h *share) sample(received uint64) {
+	h.latest, h.mark = received-h.mark, received
+	h.recent = (2*h.recent + h.latest) / 3
+}
+
+// retireStarved replaces a carrier that is far slower than the others. The exit
+// moves a download off it by itself, which shows here as a small share.
+func (p *Pilot) retireStarved(now Time, total uint64) {
+	for _, l := range p.links {
+		peers := !p.pool.Any(func(c *pool.Carrier) bool { return c.Kind != l.Kind && c.State == pool.Active })
+		starved := l.path.State == session.Proven && peers && total > starvedSample && l.share.recent < total/starvedShare
+		// A tls carrier may be kept free of bulk on purpose, and is then late only by its resends.
+		if starved && (l.Kind == carrier.QUIC || l.Delay() > time.Second+8*l.RTT()) || l.path.Throttled {
+			l.share.starved++
+		} else if total > starvedSample {
+			l.share.starved = max(l.share.starved-1, 0)
+		}
+		if l.share.starved >= starvedSamples && l.Unfit == "" {
+			p.retire(now, l, unfitThrottled)
+		}
+	}
+}
