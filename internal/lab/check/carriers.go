@@ -15,6 +15,8 @@ type carrier struct {
 	ended   record // the event that ended it, if one did
 	flow    []record
 	freezes []span // blackouts included; sorted by their start
+	// socketClosed may be later than to, since an abandoned carrier stays open.
+	socketClosed time.Time
 }
 
 var protoOf = map[string]string{"quic": "udp", "tls": "tcp"}
@@ -47,7 +49,16 @@ func (c *client) findCarriers() (list []carrier) {
 
 // newCarrier takes the carrier's flow to be the newest to its relay.
 func (c *client) newCarrier(up record, flows []record) carrier {
-	k := carrier{span: span{up.Time, never, up}}
+	k := carrier{span: span{up.Time, never, up}, socketClosed: never}
+	for _, r := range between(c.events, up.Time, never) {
+		if e := r.Event; e.Name == evClosed && e.Relay == up.Event.Relay && e.Kind == up.Event.Kind && r.Time.After(up.Time) {
+			k.socketClosed = r.Time
+			break
+		}
+	}
+	if kill, ok := overlapping(c.kills, up.Time, k.socketClosed); ok {
+		k.socketClosed = kill.from
+	}
 	var opened record
 	for _, r := range between(flows, time.Time{}, up.Time) {
 		if r.Flow.What == history.FlowOpen {

@@ -340,7 +340,7 @@ func (r Report) String() string {
 }
 
 func TestAnHonestRunExercisesEveryClause(t *testing.T) {
-	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "carriers") != nil {
+	if r := honest().check(t); r.Err("P1", "P2", "P3", "P4", "P5", "recovery", "carriers") != nil {
 		t.Error(r)
 	}
 }
@@ -489,6 +489,23 @@ var doctored = []struct {
 	}},
 	{"a seventh dial in an outage, with no help from excused flows", p5Six, func(s story) { s.tries(306, 308, 310, 312, 314, 316) }},
 
+	{"a first dial that comes late", recoveryFirst, func(s story) { s["try 304.5"].Time = at(304.501) }},
+	{"an old flow in place of a first dial", recoveryFirst, func(s story) {
+		delete(s, "try 304.5")
+		s.natChange(303.5, 304)
+		s.tries(305.5)
+	}},
+	{"no first dial, with four flows counted", recoveryFirst, func(s story) { s["try 304.5"].Time = at(306); s.tries(240, 242, 244, 246) }},
+	{"a long pause between dials", recoverySteady, func(s story) { s["try 364.5"].Time = at(364.6) }},
+	{"dials saved too early", recoverySteady, func(s story) { delete(s, "try 514.5") }},
+	{"no dial after expiry is due", recoverySteady, func(s story) {
+		s.fault("last blackout", 1600, 2000, history.Fault{Kind: history.Blackout})
+		s.event("last", 1603, history.Event{Name: evAbandoned, Relay: relay(10), Kind: "quic"})
+		s.tries(1604, 1630, 1660, 1690, 1720, 1750, 1780, 1810)
+		s.say("still there", 1940, "relays_updated")
+	}},
+	{"a new client that stops dialling", recoverySteady, func(s story) { s.tries(-40) }},
+
 	{"a healthy carrier abandoned again and again", carriersHealthy, func(s story) { s.falseAlarms(200, 220, 240) }},
 	{"a healthy carrier replaced", carriersKept, story.replace},
 	{"a healthy carrier replaced, long after its relay was paused", carriersKept, func(s story) {
@@ -564,7 +581,13 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.lostWithThirdExit()
 			s.fault("last blackout", 1640, 1730, history.Fault{Kind: history.Blackout})
 		},
-		"a reset at the end of a drain":                         func(s story) { s.drain(230, "drained") },
+		"a reset at the end of a drain":                                   func(s story) { s.drain(230, "drained") },
+		"a dial that was made just before the last carrier was abandoned": func(s story) { s["try 304.5"].Time = at(301.5); s.tries(320) },
+		"no first dial, with five flows counted":                          func(s story) { s["try 304.5"].Time = at(306); s.tries(240, 242, 244, 246, 248) },
+		"no dial while relays answer and the exit does not": func(s story) {
+			s.fault("exit pause", 200, 240, history.Fault{Kind: history.Pause, Role: "exit", Target: "e3", Exits: []uint16{3}})
+			s.allAbandoned(203, 240)
+		},
 		"four old flows at once, and a dial in the same second": func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
 		"three dials in an outage, beside four excused flows":   func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
 		"a dial that moves just as it ends an outage": func(s story) {

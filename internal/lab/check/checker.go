@@ -138,6 +138,7 @@ func (c *client) check(j *judge) {
 	c.checkStreams(j)
 	c.checkUnbroken(j, c.checkResets(j))
 	c.checkDials(j)
+	c.checkRecovery(j)
 	c.checkSessions(j)
 	c.checkFailovers(j)
 	c.checkCarriers(j)

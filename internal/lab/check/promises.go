@@ -50,6 +50,9 @@ var Clauses = []Clause{
 	{ID: p5Six, Text: "at most 6 new connections in any 60 s"},
 	{ID: p5Apart, Text: "new connections are at least 1 s apart"},
 
+	{ID: recoveryFirst, Text: "with room, a client dials within 1.5 s of abandoning its last carrier"},
+	{ID: recoverySteady, Text: "with room and no carrier, it never goes 30 s without a dial"},
+
 	{ID: carriersFour, Text: "a session has at most four carriers at once"},
 	{ID: carriersHealthy, Text: "a healthy carrier is seldom abandoned"},
 	{ID: carriersKept, Text: "no false alarm costs a carrier, and so a dial"},
@@ -84,6 +87,9 @@ const (
 	p5Six       = "P5.six"
 	p5Apart     = "P5.apart"
 
+	recoveryFirst  = "recovery.first"
+	recoverySteady = "recovery.steady"
+
 	carriersFour    = "carriers.four"
 	carriersHealthy = "carriers.healthy"
 	carriersKept    = "carriers.kept"
@@ -101,6 +107,12 @@ const (
 	dialWindow   = time.Minute
 	dialGap      = time.Second
 	carrierLimit = 4
+
+	// A client has room with under roomLimit flows in the last roomWindow.
+	roomLimit, roomWindow = 5, 70 * time.Second
+	redialLimit           = 1500 * time.Millisecond
+	dialPause             = 30 * time.Second
+	savingTime            = 80 * time.Second
 )
 
 // Where a promise gives no number, the checker chooses one.

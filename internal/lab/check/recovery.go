@@ -1,0 +1,138 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// checkRecovery requires a client that no relay answers to spend the dials that it has.
+func (c *client) checkRecovery(j *judge) {
+	if len(c.events) == 0 || len(c.openings) == 0 {
+		return
+	}
+	for _, s := range c.disconnections {
+		c.checkFirstDial(j, s)
+		c.checkLaterDials(j, s)
+		c.measureWait(j, s)
+	}
+	// A client that has just started has no carrier either.
+	starts := []time.Time{{}}
+	for _, kill := range c.kills {
+		starts = append(starts, kill.from)
+	}
+	for _, start := range starts {
+		if i := slices.IndexFunc(c.openings, func(o opening) bool { return o.Time.After(start) }); i >= 0 {
+			s := span{c.openings[i].Time, never, c.openings[i].record}
+			if up, ok := c.firstEvent(start, never, evUp); ok {
+				s.to = up.Time
+			}
+			if kill, ok := overlapping(c.kills, s.from, s.to); ok {
+				s.to = kill.from
+			}
+			c.checkLaterDials(j, s)
+		}
+	}
+}
+
+func (c *client) checkFirstDial(j *judge, s span) {
+	by := s.from.Add(redialLimit)
+	if !c.hasRoom(s.from) || c.mayAnswer(s.from, by) || c.savesDials(s, s.from, by) {
+		return
+	}
+	if c.dialled(s.from.Add(-redialLimit), by) {
+		j.count(recoveryFirst, 1)
+	} else if c.waitedThrough(s, s.from, by) {
+		j.fail(recoveryFirst, []record{s.by}, "the client had room, and made no dial within %v of giving up its last carrier", redialLimit)
+	}
+}
+
+// checkLaterDials looks for dialPause with room and no dial. Such a stretch starts
+// with the wait, at a dial, as a flow leaves the count, or when dials are saved no longer.
+func (c *client) checkLaterDials(j *judge, s span) {
+	starts := []time.Time{s.from, s.from.Add(expiryLimit + time.Nanosecond)}
+	for _, o := range c.openingsBetween(s.from.Add(-roomWindow), s.to) {
+		starts = append(starts, o.Time, o.Time.Add(roomWindow))
+	}
+	slices.SortFunc(starts, time.Time.Compare)
+	for _, from := range slices.CompactFunc(starts, time.Time.Equal) {
+		to := from.Add(dialPause)
+		if from.Before(s.from) || !c.waitedThrough(s, from, to) || !c.hasRoom(from) || c.mayAnswer(from, to) || c.savesDials(s, from, to) {
+			continue
+		}
+		fills := func(o opening) bool { return !c.hasRoom(o.Time) }
+		if c.dialled(from.Add(time.Nanosecond), to) {
+			j.count(recoverySteady, 1)
+		} else if !slices.ContainsFunc(c.openingsBetween(from, to), fills) {
+			j.fail(recoverySteady, []record{s.by}, "the client had room and no carrier, and made no dial for %v from %s", dialPause, clock(from))
+			return
+		}
+	}
+}
+
+// measureWait times a disconnection from the freeze that caused it. One in a blackout says nothing of the client.
+func (c *client) measureWait(j *judge, s span) {
+	to := earlier(s.to, c.lastSeen)
+	if _, dark := overlapping(c.blackouts, s.from, to); dark || c.crashed(s.from, to) {
+		return
+	}
+	for _, k := range c.carriers {
+		if freeze, ok := overlapping(k.freezes, s.from, s.from); ok && k.ended.Event == s.by.Event {
+			j.measure(recoveryFirst, "longest wait from a fault to a carrier, blackouts apart", to.Sub(freeze.from))
+		}
+	}
+}
+
+// waitedThrough reports whether the client ran, with no carrier, for all of that part of s.
+func (c *client) waitedThrough(s span, from, to time.Time) bool {
+	return to.Before(s.to) && to.Before(c.lastSeen) && !c.crashed(from, to)
+}
+
+func (c *client) openingsBetween(from, to time.Time) []opening {
+	at := func(o opening, t time.Time) int { return o.Time.Compare(t) }
+	i, _ := slices.BinarySearchFunc(c.openings, from, at)
+	n, _ := slices.BinarySearchFunc(c.openings[i:], to.Add(time.Nanosecond), at)
+	return c.openings[i : i+n]
+}
+
+func (c *client) hasRoom(t time.Time) bool {
+	return len(c.openingsBetween(t.Add(-roomWindow+time.Nanosecond), t)) < roomLimit
+}
+
+func (c *client) dialled(from, to time.Time) bool {
+	return slices.ContainsFunc(c.openingsBetween(from, to), func(o opening) bool { return o.dial })
+}
+
+// savesDials reports whether any of that time can be within savingTime of the session's expiry.
+// That is counted from when its last carrier fell silent, which was before the client said so.
+func (c *client) savesDials(s span, from, to time.Time) bool {
+	before := func(noticed time.Time) bool {
+		lost := noticed.Add(-abandonLimit)
+		if !c.busyThrough(lost, noticed) {
+			lost = lost.Add(-keepAlive)
+		}
+		return span{from: lost.Add(resumeWindow - savingTime), to: noticed.Add(expiryLimit)}.overlaps(from, to)
+	}
+	// A carrier that came and went may not have reached the exit.
+	waiting, ok := c.lastEvent(to, evWaiting, evResumed, evStarted, evFailover, evExpired, evLost)
+	return s.by.Event != nil && before(s.from) || ok && waiting.Event.Name == evWaiting && before(waiting.Time)
+}
+
+// mayAnswer reports whether, at some moment of that time, the client had a socket that
+// a relay could answer: one whose carrier was given up for its exit's silence, or for a queue.
+func (c *client) mayAnswer(from, to time.Time) bool {
+	return slices.ContainsFunc(c.carriers, func(k carrier) bool {
+		if k.flow == nil || k.from.After(to) || k.socketClosed.Before(from) {
+			return false
+		}
+		moments := []time.Time{later(from, k.from)}
+		for _, r := range between(c.flows, from, to) {
+			moments = append(moments, r.Time)
+		}
+		for _, s := range c.relays {
+			moments = append(moments, s.to.Add(time.Nanosecond))
+		}
+		return slices.ContainsFunc(moments, func(t time.Time) bool {
+			return span{from: later(from, k.from), to: to}.covers(t) && t.Before(k.socketClosed) && c.passes(k, t)
+		})
+	})
+}
