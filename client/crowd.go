@@ -50,6 +50,8 @@ func (c *crowd) poolSize(limit int64, open int) int64 {
 
 func (c *Conn) countLocked(now pilot.Time) {
 	if client := c.client; client.crowd.add(now, &c.period) {
-		client.pool.Resize(client.crowd.poolSize(client.config.MemoryLimit, len(client.conns)))
+		limit, open := client.config.MemoryLimit, len(client.conns)
+		client.pool.Resize(client.crowd.poolSize(min(limit, DefaultMemoryLimit), open))
+		client.pool.Stretch(client.crowd.poolSize(limit, open))
 	}
 }

@@ -155,3 +155,24 @@ func TestABlinkIsNotTakenForAPolicer(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryFollowsTheLink(t *testing.T) {
+	t.Parallel()
+	const small = 20 << 20
+	run := func(network string) (mbit float64, pool int64) {
+		w := world(t, network, 1)
+		p := w.Connect(4)
+		p.Client.Pool.Stretch(256 << 20)
+		download := p.Transfer(false)
+		w.Run(8 * time.Second)
+		before := download.Read
+		w.Run(4 * time.Second)
+		return float64(download.Read-before) * 8 / 4e6, p.Client.Pool.Size()
+	}
+	if _, pool := run("lossy"); pool != small {
+		t.Errorf("on a link of 20 Mbit/s the pool grew to %d bytes", pool)
+	}
+	if mbit, pool := run("lossy,rate-down=200M,rate-up=50M,rtt=400ms,loss=10%"); mbit < 0.6*180 {
+		t.Errorf("a long, fast link carried %.0f Mbit/s, with a pool of %d bytes", mbit, pool)
+	}
+}

@@ -120,7 +120,10 @@ func (st *Stream) lane() lane {
 // limits the stream. Repair then costs nothing, and frees the window sooner.
 func (st *Stream) windowBound() bool {
 	span, binding := st.out.Span()
-	return binding && span > 2*initialWindow && span < 2*uint64(st.s.roundBytes())
+	if binding {
+		st.boundTo = st.s.now + 2*st.s.rtt() // new credit lifts it until the writer has caught up
+	}
+	return st.s.now < st.boundTo && span > 2*initialWindow && span < 2*uint64(st.s.roundBytes())
 }
 
 // symbolDrafts spares an allocation for each source, and idle sessions a buffer each.

@@ -98,6 +98,7 @@ type Session struct {
 	events             ring.Queue[Event]
 	stats              Stats
 	crowd              crowd
+	demand             demand
 
 	epoch
 	nextStream StreamID // client: the next id to give
@@ -241,6 +242,7 @@ func (s *Session) HandleTimeout(now Time) {
 		}
 	}
 	s.reviewPaths()
+	s.reviewDemand()
 	s.decoder.Expire(now)
 	s.resumeReaders()
 	if now >= s.tidyAt {

@@ -35,6 +35,7 @@ type Stream struct {
 	wantsRoom bool // the writer is waiting
 	movedAt   Time // when the peer last got its next byte
 	pressedAt Time // when it last was
+	boundTo   Time // see windowBound
 
 	standstill   standstill
 	reinjectedAt Time

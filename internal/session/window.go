@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"time"
 
 	"larchway.example/larchway/internal/session/wire"
@@ -28,6 +29,26 @@ type window struct {
 
 	roundEnd Time
 	arrived  int // bytes in this round
+}
+
+// demand follows the payload that the link carries in a round trip.
+type demand struct {
+	at       Time
+	total    uint64 // by then
+	perRound float64
+}
+
+// reviewDemand tells the pool how much memory the link can use.
+func (s *Session) reviewDemand() {
+	const period, halfLife = 200 * time.Millisecond, 3 * time.Second
+	d, total := &s.demand, s.stats.PayloadSent+s.stats.PayloadReceived
+	took := s.now - d.at
+	if took < max(period, s.rtt()) {
+		return
+	}
+	perRound := float64(total-d.total) * s.rtt().Seconds() / took.Seconds()
+	*d = demand{s.now, total, max(perRound, d.perRound*math.Exp2(-took.Seconds()/halfLife.Seconds()))}
+	s.loan.Want(int(min(windowRounds*d.perRound, maxWindow)))
 }
 
 // firstWindow lets a typical web object through without a pause, unless so many

@@ -9,8 +9,9 @@ import (
 
 // These keep the process small. docs/use.md has the measured sizes.
 const (
-	// memoryLimit is the client's; its one session can use about half.
-	memoryLimit = 20 << 20
+	// DefaultBuffer is the most that streams buffer, in MiB. They take over 20 only
+	// while a link is both fast and long or lossy, and its one session can use about half.
+	DefaultBuffer = 256
 	// runtimeLimit is for all that Go's runtime holds. With the resident part of
 	// the program's file it makes 50 MB.
 	runtimeLimit = 25 << 20

@@ -49,6 +49,7 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	}
 	p := w.Connect(paths)
 	p.Replace = true
+	p.Client.Pool.Stretch(256 << 20) // as the client command does
 	switch job {
 	case "newcomer":
 	case "browse", "call", "video", "pages", "occasional":

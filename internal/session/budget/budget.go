@@ -21,7 +21,10 @@ const (
 // Pool is the memory that all sessions of a process borrow from. It is safe
 // for concurrent use.
 type Pool struct {
-	size  atomic.Int64
+	size atomic.Int64
+	// It stretches beyond size, up to ceiling, by what its loans want.
+	ceiling, wanted atomic.Int64
+
 	used  atomic.Int64
 	loans atomic.Int64
 }
@@ -36,8 +39,11 @@ func NewPool(bytes int64) *Pool {
 // Resize changes the pool's size. Loans beyond it stand, and nothing more is lent.
 func (p *Pool) Resize(bytes int64) { p.size.Store(bytes) }
 
+// Stretch lets the pool grow to ceiling while a fast or long link needs it to.
+func (p *Pool) Stretch(ceiling int64) { p.ceiling.Store(ceiling) }
+
 // Size returns the pool's size in bytes.
-func (p *Pool) Size() int64 { return p.size.Load() }
+func (p *Pool) Size() int64 { return max(p.size.Load(), min(p.wanted.Load(), p.ceiling.Load())) }
 
 // Used returns the bytes now lent.
 func (p *Pool) Used() int64 { return p.used.Load() }
@@ -52,7 +58,17 @@ func (p *Pool) Open() *Loan {
 type Loan struct {
 	pool   *Pool
 	held   int
+	wants  int64
 	closed bool
+}
+
+// Want says how much one of the session's streams could use. A stream can have
+// a quarter of a pool.
+func (l *Loan) Want(bytes int) {
+	if n := 4 * int64(bytes); n != l.wants && !l.closed {
+		l.pool.wanted.Add(n - l.wants)
+		l.wants = n
+	}
 }
 
 // Held returns the bytes now borrowed.
@@ -96,6 +112,7 @@ func (l *Loan) Close() {
 		return
 	}
 	l.Charge(-l.held)
+	l.Want(0)
 	l.closed = true
 	l.pool.loans.Add(-1)
 }

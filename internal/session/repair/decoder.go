@@ -15,7 +15,7 @@ const (
 	// long since resent what it lacks.
 	patience = time.Second
 	// maxStored bounds the symbols held, over all blocks.
-	maxStored = 4 * MaxSources
+	maxStored = 16 * MaxSources
 	// history is how many blocks back the masks reach.
 	history = 64
 )
