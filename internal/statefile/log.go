@@ -3,6 +3,8 @@ package statefile
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -114,7 +116,9 @@ func appendLines(dst []byte, entries [][]byte) ([]byte, error) {
 }
 
 func appendChecksum(dst, entry []byte) []byte {
-	return fmt.Appendf(dst, "%08x ", crc32.ChecksumIEEE(entry))
+	var sum [4]byte
+	binary.BigEndian.PutUint32(sum[:], crc32.ChecksumIEEE(entry))
+	return append(hex.AppendEncode(dst, sum[:]), ' ')
 }
 
 func endOfLastLine(f *os.File) (int64, error) {

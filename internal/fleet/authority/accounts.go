@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -48,24 +47,55 @@ func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name
 	if !terms.Expires.IsZero() {
 		terms.Expires = terms.Expires.Truncate(time.Second).UTC()
 	}
-	for batch := range slices.Chunk(names, issueBatch) {
-		invites := make([]*fleet.Invite, len(batch))
+	users := make([]User, len(names))
+	for i, name := range names {
+		users[i] = User{name, terms}
+		users[i].ID = randomAccountID()
+	}
+	for batch, invites := range signAhead(users, func(u User) *fleet.Invite { return a.invite(roster, u.Account) }) {
 		entries := make([][]byte, len(batch))
-		inParallel(len(batch), func(i int) {
-			u := User{batch[i], terms}
-			u.ID = randomAccountID()
-			invites[i], entries[i] = a.invite(roster, u.Account), u.entry()
-		})
+		for i, u := range batch {
+			entries[i] = u.entry()
+		}
 		if err := a.enrolInvited(invites); err != nil {
 			return err
 		}
 		if err := a.log(accountsFile).Append(entries...); err != nil {
 			return err
 		}
-		for i, invite := range invites {
-			if err := each(batch[i], invite); err != nil {
-				return err
+		if err := deliver(batch, invites, each); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// signAhead yields batches of users with their invites. All cores sign the next
+// batch while the caller stores this one.
+func signAhead(users []User, invite func(User) *fleet.Invite) iter.Seq2[[]User, []*fleet.Invite] {
+	start := func(first int) (wait func() []*fleet.Invite) {
+		batch := users[min(first, len(users)):min(first+issueBatch, len(users))]
+		invites := make([]*fleet.Invite, len(batch))
+		var signing sync.WaitGroup
+		signing.Go(func() { inParallel(len(batch), func(i int) { invites[i] = invite(batch[i]) }) })
+		return func() []*fleet.Invite { signing.Wait(); return invites }
+	}
+	return func(yield func([]User, []*fleet.Invite) bool) {
+		next := start(0)
+		defer func() { next() }()
+		for first := 0; first < len(users); first += issueBatch {
+			invites := next()
+			if next = start(first + issueBatch); !yield(users[first:first+len(invites)], invites) {
+				return
 			}
+		}
+	}
+}
+
+func deliver(users []User, invites []*fleet.Invite, each func(name string, invite *fleet.Invite) error) error {
+	for i, invite := range invites {
+		if err := each(users[i].Name, invite); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -106,19 +136,16 @@ func (a *Authority) Reinvite(users []User, works func(fleet.Relay) bool, each fu
 			served[u.Pool] = true
 		}
 	}
-	for batch := range slices.Chunk(users, issueBatch) {
-		invites := make([]*fleet.Invite, len(batch))
-		inParallel(len(batch), func(i int) {
-			invites[i] = a.invite(roster, batch[i].Account)
-			ranked := roster.Rank(batch[i].Account).Ranked
-			for _, r := range ranked[len(invites[i].Relays):fleet.Listed(len(ranked), func(rank int) bool { return works(*ranked[rank].Relay) })] {
-				invites[i].Relays = append(invites[i].Relays, *r.Relay)
-			}
-		})
-		for i, invite := range invites {
-			if err := each(batch[i].Name, invite); err != nil {
-				return err
-			}
+	withSubstitutes := func(u User) *fleet.Invite {
+		invite, ranked := a.invite(roster, u.Account), roster.Rank(u.Account).Ranked
+		for _, r := range ranked[len(invite.Relays):fleet.Listed(len(ranked), func(rank int) bool { return works(*ranked[rank].Relay) })] {
+			invite.Relays = append(invite.Relays, *r.Relay)
+		}
+		return invite
+	}
+	for batch, invites := range signAhead(users, withSubstitutes) {
+		if err := deliver(batch, invites, each); err != nil {
+			return err
 		}
 	}
 	return nil
