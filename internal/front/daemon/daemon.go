@@ -138,13 +138,16 @@ func listenAll(config Config) ([]*net.TCPListener, error) {
 func watch(ctx context.Context, c *client.Client, page *status.Server, logger *log.Logger) {
 	tick := time.NewTicker(status.SampleEvery)
 	defer tick.Stop()
-	for last := report.Connecting; ; {
+	for last := (report.Status{State: report.Connecting}); ; {
 		st := c.Status()
 		page.Record(st)
-		if st.State != last {
-			last = st.State
+		if st.State != last.State {
 			logger.Print(status.Headline(st))
 		}
+		if st.Warning != last.Warning && st.Warning != "" {
+			logger.Print(st.Warning)
+		}
+		last = st
 		select {
 		case <-ctx.Done():
 			return
