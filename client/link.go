@@ -33,9 +33,12 @@ func (c *Client) startDialLocked(out pilot.Output) {
 	uplinks := c.uplinks
 	c.busy.Go(func() {
 		defer cancel()
-		if out.Kind == pilot.FindPrefix {
+		switch out.Kind {
+		case pilot.FindPrefix:
 			l.findPrefix(ctx, &uplinks)
-		} else {
+		case pilot.Mirror:
+			l.fetchMirror(ctx, &uplinks, out)
+		default:
 			l.dial(ctx, &uplinks, out)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot/dialer"
 	"larchway.example/larchway/internal/pilot/pool"
@@ -22,6 +23,7 @@ func (p *Pilot) situation(now Time) *dialer.Situation {
 func (p *Pilot) planDial(now Time) {
 	lead, was := p.sessions.Lead(), p.next
 	n := &p.needs
+	n.Mirror = p.dir.HasMirror()
 	n.ExitSilent, n.OtherRelays, n.NoSession, n.Deadline = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started(), 0
 	if lead.Started() && lead.Troubled {
 		n.Deadline = lead.Deadline()
@@ -53,6 +55,9 @@ func (p *Pilot) planDial(now Time) {
 	out := Output{Kind: [...]OutputKind{Dial, dialer.FetchRelays: Mirror, dialer.FindPrefix: FindPrefix}[plan.Errand], Carrier: c.ID}
 	if plan.Errand == dialer.NoErrand {
 		out.Target, out.Route, out.Lean, out.Patient = new(c.Relay.Target(c.Kind)), c.Route, c.Lean, c.Patient
+	} else if plan.Errand == dialer.FetchRelays {
+		m, path := p.dir.NextMirror()
+		out.Target, out.URL = &carrier.Target{Addr: m.Addr, Kind: carrier.TLS, Pin: m.Pin}, m.URL+path
 	}
 	p.outputs.Push(out)
 }
@@ -117,15 +122,6 @@ func (p *Pilot) HandleErrand(now Time, id CarrierID, answered bool) {
 			p.pool.Answer(now, l.Carrier)
 		}
 		p.pool.Close(now, l.Carrier, "no answer")
-	}
-}
-
-// HandleMirror takes the list of relays that a Mirror output fetched, or nil.
-func (p *Pilot) HandleMirror(now Time, id CarrierID, list []byte) {
-	if p.HandleErrand(now, id, list != nil); list != nil && p.dir.LearnRelays(list) {
-		p.log(report.Event{Name: report.RelaysUpdated})
-		p.directoryChanged()
-		p.history.NewRelays()
 	}
 }
 

@@ -56,8 +56,6 @@ type Config struct {
 	Pool   *budget.Pool
 	// Seed must be secret and random outside tests, since session ids come from it.
 	Seed [32]byte
-	// Mirror says that the driver can carry out a Mirror output.
-	Mirror bool
 	// SaveData has the client stop watching its carriers soon after each use.
 	SaveData bool
 }
@@ -79,7 +77,7 @@ const (
 	Log
 	// Traffic: Session is an event about a stream or a flow.
 	Traffic
-	// Mirror: as for Dial, but fetch the account's relays. Report to HandleMirror.
+	// Mirror: as for Dial, but fetch URL from Target. Report to HandleMirror.
 	Mirror
 	// FindPrefix: as for Dial, but look up the NAT64 prefix. Report to HandleErrand.
 	FindPrefix
@@ -91,6 +89,7 @@ type Output struct {
 	Carrier CarrierID
 	Target  *carrier.Target
 	Route   dial.Route
+	URL     string
 	Lean    bool // Dial: keep the handshake small
 	Patient bool // Dial: repeat nothing for the first second, unless it is answered
 	Event   *report.Event
@@ -134,7 +133,7 @@ type Pilot struct {
 func New(now Time, c Config) *Pilot {
 	p := &Pilot{
 		rng: rand.New(rand.NewChaCha8(c.Seed)), dir: directory.New(c.Invite, c.Memory.Saved),
-		needs: dialer.Needs{Mirror: c.Mirror}, started: now, saveData: c.SaveData, dirty: true, wake: session.Never,
+		started: now, saveData: c.SaveData, dirty: true, wake: session.Never,
 	}
 	p.pool = pool.New(now, c.Gate, owner{p}, p.rng)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())

@@ -1,0 +1,48 @@
+package tls
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// maxHead bounds what a server that nobody trusts may send before a file.
+const maxHead = 16 << 10
+
+// Get fetches at most limit bytes from an ordinary web server at t.Addr, with a
+// carrier's hello. It makes one new flow, looks up no name and follows no redirect.
+func Get(ctx context.Context, t carrier.Target, o carrier.Options, url string, limit int64) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("User-Agent", "Mozilla/5.0")
+	t.ServerName = request.URL.Hostname()
+	socket, err := connect(ctx, t.Addr, o)
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	secure, err := handshake(socket, t, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := request.Write(secure); err != nil {
+		return nil, err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(secure, maxHead+limit)), request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	defer socket.Close() // first, or closing the body would wait for the rest of it
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the server answered with status %d", response.StatusCode)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, limit))
+}
