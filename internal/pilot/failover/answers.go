@@ -24,11 +24,16 @@ type reading struct {
 }
 
 func (a *answers) add(now Time) {
-	a.pongs++
+	a.pongs, a.ponged = a.pongs+1, now
+	a.extend(now)
+}
+
+// extend takes any other answer from a relay, which counts only for its time.
+func (a *answers) extend(now Time) {
 	if gap := now - a.last; gap < outageGap {
 		a.time += min(gap, longestStep)
 	}
-	a.last, a.ponged = now, now
+	a.last = now
 }
 
 // interrupt makes the next pong prove no stretch of time.

@@ -22,9 +22,10 @@ const (
 	// many pongs before a word from it would be near one in ten thousand. It must
 	// coincide with a break between the exits to do any harm.
 	leastPongs = 14
-	// leastPongsIfDied will do if its port is closed too. Only a firewall that
+	// leastPongsIfDied, over waitIfDied, will do if its port is closed too. Only a firewall that
 	// refuses connections between the exits could then make the verdict wrong.
-	leastPongsIfDied = 6
+	leastPongsIfDied = 10
+	waitIfDied       = 150 * time.Millisecond
 
 	// How long the primary is given, by what other exits say of it. If none
 	// answers, it is left only once relays cannot reach it or its standby.
@@ -103,6 +104,9 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 // telling reports whether relays have answered so much that loss cannot explain a silence.
 func (r reading) telling() bool { return r.pongs >= leastPongs && r.time >= tellingTime }
 
+// convincing reports whether they have answered enough to bear out the standby's word.
+func (r reading) convincing() bool { return r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead }
+
 // A ruling is what to do about the silence.
 type ruling struct {
 	askStandby, askOthers bool
@@ -116,8 +120,7 @@ type ruling struct {
 // heard, whether a user may be waiting, and whether the primary last said that it was swamped.
 func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 	if a.testimony == standbySaysDead && (a.unreached || !swamped || a.died) {
-		convinced := r.pongs >= leastPongs && r.time >= waitIfStandbySaysDead || a.died && r.pongs >= leastPongsIfDied
-		return ruling{askStandby: true, takeOver: convinced}
+		return ruling{askStandby: true, takeOver: r.convincing() || a.died && r.pongs >= leastPongsIfDied && r.time >= waitIfDied}
 	}
 	telling := r.telling()
 	if !a.unreached && (swamped || telling) {

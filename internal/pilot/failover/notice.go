@@ -70,7 +70,7 @@ func (s *Session) racing(now Time) bool {
 
 func (s *Session) planRace(now Time) {
 	host := s.m.host
-	if !s.racing(now) || s.evidence().pongs >= leastPongs || !host.Due(now, s.notice.nextRound) {
+	if !s.racing(now) || s.evidence().convincing() || !host.Due(now, s.notice.nextRound) {
 		return
 	}
 	s.Core.Probe(now)

@@ -206,6 +206,7 @@ func (m *Manager) HandlePong(now Time, on joiner.CarrierID, failed bool) {
 // whether that is a session's primary. A relay is not trusted, so this only
 // brings forward what would happen anyway.
 func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (primary bool) {
+	m.answers.extend(now) // a carrier that is heard so often may not be pinged
 	for _, s := range m.sessions {
 		switch {
 		case s.search != nil:
