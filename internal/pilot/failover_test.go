@@ -137,3 +137,11 @@ func TestOneRelaysWordEndsNoPatienceWithASlowExit(t *testing.T) {
 		return took
 	})
 }
+
+func TestAPrimaryThatSendsButHearsNothingIsLeft(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.primary().Deafen()
+		return w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	})
+}

@@ -8,5 +8,8 @@ func (e Exit) Crash() { e.x.run.die(false) }
 // Pause stops its process for d.
 func (e Exit) Pause(d time.Duration) { e.x.pause(d) }
 
+// Deafen stops all that relays send it, and nothing that it sends them.
+func (e Exit) Deafen() { e.x.partFromRelays(e.x.w.relays, inward, time.Hour) }
+
 // Connections counts its open connections to destinations.
 func (e Exit) Connections() int { return len(e.x.run.connections) }

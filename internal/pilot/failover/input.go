@@ -61,7 +61,7 @@ func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *joi
 }
 
 func (s *Session) handleResumeAnswer(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
-	if s.leaveBy != 0 && w.Verdict != join.Accepted {
+	if s.answered = now; s.leaveBy != 0 && w.Verdict != join.Accepted {
 		s.leaveBy = now // the goodbye has arrived
 		return
 	}

@@ -43,6 +43,7 @@ type Session struct {
 
 	entered   Time // when this epoch began
 	heard     Time // the primary's last authentic word
+	answered  Time // its last answer to a Hello
 	notBefore Time // the primary asked for no Hello until then
 
 	missed bool // it has been in use since Changed, so a user may be waiting however idle it now looks

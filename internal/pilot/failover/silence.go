@@ -11,6 +11,9 @@ import (
 // noExitLife is how long a relay's word stands that it cannot reach an exit.
 const noExitLife = 2100 * time.Millisecond
 
+// deafAfter is longer than an answer waits behind what the exit sent before it.
+const deafAfter = 2 * time.Second
+
 // A silence is the state of the questions about one silence of the primary.
 type silence struct {
 	arbiter
@@ -63,9 +66,21 @@ func (s *Session) dropQuestions(now Time) {
 	s.Drop(now, func(j *joiner.Join) bool { return j.Intent == join.Ask })
 }
 
+// weighWord follows a packet from a primary that still does not deliver. That
+// starts the case afresh, unless it has long sent without answering: then only the
+// way to it may be cut, and what relays have said of that must stand.
+func (s *Session) weighWord(now Time) {
+	lastAnswer := max(s.Changed, s.answered, s.Core.Worked())
+	if s.heard < lastAnswer+deafAfter || !s.unreached || s.testimony > saidAlive {
+		s.reopenCase(now)
+		return
+	}
+	s.of = s.heard
+}
+
 func (s *Session) planSilence(now Time) {
 	if s.of != s.heard {
-		s.reopenCase(now)
+		s.weighWord(now)
 	}
 	s.warned = s.accused(now)
 	s.weighRelays(now)
