@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -38,7 +37,6 @@ const (
 
 	abuseTick  = 10 * time.Millisecond
 	roleAbuser = "abuser"
-	sharesFile = "shares.txt"
 )
 
 // An abuse is two accounts, a relay and a stranger that take all they can of the
@@ -48,30 +46,49 @@ type abuse struct {
 	limited, greedy *fleet.Invite
 	relay           *nodefile.Node
 	exits           []trunk.Exit
-	operator        *operator.Operator
 	hellos          map[uint16][][]byte // by exit: one for each slot, signed by the limited account
 	tasks           sync.WaitGroup
 }
 
 // abuse runs the abuser, whose thousands of descriptors need a process of their own.
+// Near the end it asks the exits about their shared tables, as an operator would.
 func (m *Machine) abuse(ctx context.Context, s Step, r *Result) error {
 	m.clock.sleepUntil(ctx, s.At-choiceLead)
+	op, err := openOperator(filepath.Join(m.Dir, netDir))
+	if err != nil {
+		return err
+	}
 	p, err := m.spawn(roleAbuser, roleAbuser, "lab", "swarm", roleAbuser, m.PlanDir, m.Dir)
 	if err != nil {
 		return err
+	}
+	m.clock.sleepUntil(ctx, s.Until-min(choiceLead, s.For/2))
+	for _, e := range op.Survey(ctx).Exits {
+		if e.Error != "" {
+			r.Shares = append(r.Shares, e.Name+" did not answer: "+e.Error)
+		}
+		for _, report := range e.Load.Shares {
+			r.Shares = append(r.Shares, fmt.Sprintf("%s %v", e.Name, report))
+		}
 	}
 	select {
 	case <-p.Done():
 	case <-ctx.Done():
 	}
-	m.release(roleAbuser)
-	text, err := os.ReadFile(filepath.Join(m.Dir, sharesFile))
-	r.Shares = strings.Split(string(text), "\n")
-	return err
+	r.Shares = append(r.Shares, strings.TrimSpace(string(m.release(roleAbuser).Tail())))
+	return nil
 }
 
-// Misbehave is the whole life of the abuser's process, which a Machine starts. It
-// writes down what the exits say of their shared tables near the end of the step.
+func openOperator(dir string) (*operator.Operator, error) {
+	a, err := authority.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	return operator.New(a)
+}
+
+// Misbehave is the whole life of the abuser's process, which a Machine starts.
 func Misbehave(ctx context.Context, planDir, dir string) error {
 	plan, err := LoadPlan(planDir)
 	if err != nil {
@@ -85,20 +102,16 @@ func Misbehave(ctx context.Context, planDir, dir string) error {
 	if !ok {
 		return errors.New("the plan has no abuse in it")
 	}
-	reports, err := (&abuse{plan: plan, hellos: map[uint16][][]byte{}}).play(ctx, c, s, dir)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, sharesFile), []byte(strings.Join(reports, "\n")), 0o600)
+	return (&abuse{plan: plan, hellos: map[uint16][][]byte{}}).play(ctx, c, s, dir)
 }
 
-func (a *abuse) play(ctx context.Context, c clock, s Step, dir string) (reports []string, err error) {
+func (a *abuse) play(ctx context.Context, c clock, s Step, dir string) error {
 	if err := a.enlist(filepath.Join(dir, netDir)); err != nil {
-		return nil, err
+		return err
 	}
 	sink, err := net.Listen("tcp", netip.AddrPortFrom(a.plan.CallOrigin.Addr(), 0).String())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	go serveEndlessly(sink)
 	c.sleepUntil(ctx, s.At)
@@ -111,20 +124,11 @@ func (a *abuse) play(ctx context.Context, c clock, s Step, dir string) (reports 
 	a.hoard(ctx, sink.Addr().String())
 	a.knock(ctx)
 	if err := a.inventCarriers(ctx); err != nil {
-		return nil, err
-	}
-	c.sleepUntil(ctx, s.Until-min(choiceLead, s.For/2))
-	survey := a.operator.Survey(ctx)
-	for _, e := range survey.Exits {
-		if e.Error != "" {
-			reports = append(reports, e.Name+" did not answer: "+e.Error)
-		}
-		for _, r := range e.Load.Shares {
-			reports = append(reports, fmt.Sprintf("%s %v", e.Name, r))
-		}
+		return err
 	}
 	<-ctx.Done()
-	return append(reports, fmt.Sprintf("The limited account is %v, the greedy one %v, and the relay %d.", a.limited.Account.ID, a.greedy.Account.ID, a.relay.ID)), nil
+	_, err = fmt.Printf("The limited account is %v, the greedy one %v, and the relay %d.\n", a.limited.Account.ID, a.greedy.Account.ID, a.relay.ID)
+	return err
 }
 
 func (a *abuse) enlist(dir string) error {
@@ -144,9 +148,6 @@ func (a *abuse) enlist(dir string) error {
 			r := &invite.Relays[i]
 			r.Addr, r.Revision = a.plan.Nodes[r.ID-1].Listen, r.Revision+1
 		}
-	}
-	if a.operator, err = operator.New(auth); err != nil {
-		return err
 	}
 	for _, n := range auth.Nodes()[:a.plan.Exits] {
 		a.exits = append(a.exits, trunk.Exit{ID: n.ID, Addr: n.Addr, Key: n.Record.Exit.Key})
