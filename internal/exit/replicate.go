@@ -26,6 +26,15 @@ func (s *live) replicate(now session.Time) {
 	}
 }
 
+// rebalance follows each sweep, and moves one misplaced copy in three, since each move wakes its client.
+func (s *live) rebalance() bool {
+	move := s.ledger.Misplaced() && s.exit.hasCPU() && s.exit.random.IntN(3) == 0
+	if move {
+		s.ledger.Rebalance()
+	}
+	return move
+}
+
 // sendToPeer takes m by value, so that only a message that is sent is allocated.
 func (x *Exit) sendToPeer(to uint16, m standby.Message) { x.env.Mesh.Send(to, &m) }
 

@@ -111,7 +111,7 @@ func (x *Exit) sweep() {
 		switch s := e.live; {
 		case s != nil:
 			s.closeIdleFlows(now)
-			if s.checkAccount(now) {
+			if moved := s.rebalance(); s.checkAccount(now) || moved {
 				s.flush(now)
 			}
 		case e.ledger.Forgettable(now, keep):

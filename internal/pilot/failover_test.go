@@ -145,3 +145,13 @@ func TestAPrimaryThatSendsButHearsNothingIsLeft(t *testing.T) {
 		return w.until(15*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 	})
 }
+
+func TestARestartedStandbyGetsItsCopyBack(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		first := w.settle().standby()
+		first.Crash()
+		w.until(5*second, "another standby", func() bool { return w.standby() != first })
+		first.Restart()
+		return w.until(2*time.Minute, "the first again", func() bool { return w.standby() == first })
+	})
+}

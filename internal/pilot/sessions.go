@@ -61,8 +61,6 @@ func (p host) Received(now Time, on CarrierID, size int) {
 	l.bytesReceived += uint64(size)
 }
 
-func (p host) PathEnding(*joiner.Join) {}
-
 // An Unsealer decrypts one carrier's packets outside the lock that guards the Pilot.
 type Unsealer = joiner.Unsealer
 

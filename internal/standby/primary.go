@@ -25,6 +25,8 @@ type feed struct {
 	// if there is none.
 	standby Peer
 	chosen  bool // Choose has been called
+	// better would be chosen if there were no standby. Its Link is zero if it is the standby.
+	better Peer
 	// waiting is set while record Ledger.sequence is unacknowledged.
 	waiting    bool
 	sentExpiry Time
@@ -83,7 +85,22 @@ func (l *Ledger) Choose(self Self, peers []Peer) {
 	if current.Link == 0 || self.class(best) > self.class(current) {
 		l.beginGeneration(best)
 	}
+	if f.better = best; best.ID == f.standby.ID {
+		f.better = Peer{}
+	}
 }
+
+// Rebalance moves the copy to the exit that ranks highest, if that is another.
+// Otherwise an exit that restarts would never hold its share again.
+func (l *Ledger) Rebalance() {
+	if f := l.feed; f != nil && f.better.Link != 0 {
+		l.beginGeneration(f.better)
+		f.better = Peer{}
+	}
+}
+
+// Misplaced reports whether Rebalance would do anything.
+func (l *Ledger) Misplaced() bool { return l.feed != nil && l.feed.better.Link != 0 }
 
 // class orders standbys before their scores do. No standby at all is class 0.
 func (s Self) class(p Peer) int {

@@ -69,4 +69,3 @@ func (a *abandoned) HandleWelcome(now Time, _ *joiner.Join, _ join.Welcome, _ *j
 
 func (*abandoned) HandlePacket(Time, joiner.Packet) {}
 func (*abandoned) KeysLost()                        {}
-func (*abandoned) PathEnding(*joiner.Join)          {}

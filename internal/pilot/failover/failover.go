@@ -48,8 +48,6 @@ type Host interface {
 	Welcomed(now Time, j *joiner.Join, w *join.Welcome)
 	// Received tells of an authentic session packet.
 	Received(now Time, on joiner.CarrierID, size int)
-	// PathEnding is the last chance to read j.Status.
-	PathEnding(j *joiner.Join)
 	// HandleNote takes the notes that are not about the session's exits.
 	HandleNote(now Time, core *session.Session, kind session.NoteKind, body []byte)
 	// LearnCard keeps a signed exit card, and returns that exit.

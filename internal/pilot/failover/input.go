@@ -29,8 +29,6 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 	return key, h, ok
 }
 
-func (s owner) PathEnding(j *joiner.Join) { s.m.host.PathEnding(j) }
-
 // KeysLost starts the evidence afresh, since no probe on those keys could have been answered.
 func (s owner) KeysLost() { s.opened = s.m.answers.reading }
 

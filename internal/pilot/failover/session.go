@@ -12,8 +12,13 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
-// goodbyeWait is how long a goodbye is repeated.
-const goodbyeWait = time.Second
+const (
+	// goodbyeWait is how long a goodbye is repeated.
+	goodbyeWait = time.Second
+	// sparesAfter spreads the joins that follow a takeover. They would treble the
+	// standby's handshakes just when the dead exit's other clients wait for their first.
+	sparesAfter = 3 * time.Second
+)
 
 // A Session is a session core, and whichever session and epoch it now serves.
 // It outlives them: streams that were never sent move on to the next.
@@ -44,6 +49,7 @@ type Session struct {
 	entered   Time // when this epoch began
 	heard     Time // the primary's last authentic word
 	answered  Time // its last answer to a Hello
+	sparesAt  Time // until then, one carrier that delivers is enough
 	notBefore Time // the primary asked for no Hello until then
 
 	missed bool // it has been in use since Changed, so a user may be waiting however idle it now looks
@@ -122,6 +128,7 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	name := report.SessionStarted
 	if s.search.intent == join.Takeover {
 		name = report.Failover
+		s.sparesAt = now + s.m.between(sparesAfter/4, sparesAfter)
 		if s.pledge.Made && w.Untouched > 0 {
 			s.Core.Recall(session.StreamID(max(s.pledge.From, w.Untouched)))
 		}
@@ -158,7 +165,7 @@ func (s *Session) plan(now Time) {
 		if s.Troubled {
 			s.planSilence(now)
 		}
-		if s.search == nil && host.Due(now, s.notBefore) {
+		if s.search == nil && host.Due(now, s.notBefore) && (s.Troubled || host.Due(now, s.sparesAt)) {
 			s.Greet(now, s.exit, join.Resume)
 		}
 	}

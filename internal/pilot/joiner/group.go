@@ -29,8 +29,6 @@ type Owner interface {
 	HandlePacket(now Time, p Packet)
 	// KeysLost follows an exit's hint that it no longer knows a path.
 	KeysLost()
-	// PathEnding comes just before j leaves the core.
-	PathEnding(j *Join)
 }
 
 // A Group is the joins of one session core.
@@ -86,9 +84,6 @@ func (g *Group) DropAll(now Time) { g.Drop(now, func(*Join) bool { return true }
 
 // Detach ends all of g's joins, and the core's epoch with them.
 func (g *Group) Detach(now Time) {
-	for _, j := range g.paths {
-		g.owner.PathEnding(j)
-	}
 	g.paths = nil
 	g.Core.Detach(now)
 	g.DropAll(now)

@@ -151,7 +151,6 @@ func (t *Table) Drop(now Time, j *Join) {
 		s.joins = slices.DeleteFunc(s.joins, is)
 	}
 	if g := j.Group; slices.Contains(g.paths, j) {
-		g.owner.PathEnding(j)
 		g.paths = slices.DeleteFunc(g.paths, is)
 		g.Core.RemovePath(now, j.Path)
 	}
