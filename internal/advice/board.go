@@ -200,13 +200,9 @@ func (p *posting) verdicts(n Network) Verdicts {
 		return Verdicts{Blocked, Blocked}
 	}
 	kinds := p.claim(n)
-	freezes := slices.Contains(kinds[:], Freezes)
 	for kind, v := range kinds {
-		switch {
-		case v == Works && p.doubted:
+		if v == Works && p.doubted {
 			kinds[kind] = Unknown // so clients test it, and their successes lift the doubt
-		case v == Unknown && freezes:
-			kinds[kind] = Freezes // a censor's list holds addresses, not protocols
 		}
 	}
 	return kinds

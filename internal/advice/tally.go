@@ -64,6 +64,25 @@ type evidence struct {
 	kinds Verdicts
 }
 
+// review returns the verdicts, whether the network blocks this address in
+// particular, and how many users that has cost.
+func (e *evidence) review(now time.Duration) (kinds Verdicts, lost int, singledOut bool) {
+	for kind := range e.cells {
+		c := &e.cells[kind]
+		if kinds[kind] = c.review(now); kinds[kind] == Blocked && c.singledOut {
+			lost, singledOut = lost+c.census.lost(), true
+		}
+		c.census = census{}
+	}
+	// A censor's lists hold addresses, so a kind that few have tried fares as the other does.
+	for kind, v := range kinds {
+		if other := kinds[1-kind]; v == Unknown && (other == Freezes || other == Blocked && singledOut) {
+			kinds[kind] = other
+		}
+	}
+	return kinds, lost, singledOut
+}
+
 // NewTally returns an empty Tally for the relay at an address, which may have so many carriers.
 func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	t := &Tally{
@@ -172,14 +191,8 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 	users, reached := t.reviewCarriers(now)
 	lost, singledOut := 0, false
 	for n, e := range t.networks {
-		var kinds Verdicts
-		for kind := range e.cells {
-			c := &e.cells[kind]
-			if kinds[kind] = c.review(now); kinds[kind] == Blocked && c.singledOut {
-				lost, singledOut = lost+c.census.lost(), true
-			}
-			c.census = census{}
-		}
+		kinds, lostHere, singledOutHere := e.review(now)
+		lost, singledOut = lost+lostHere, singledOut || singledOutHere
 		if t.find(n, kinds); e.cells[carrier.QUIC].empty(now) && e.cells[carrier.TLS].empty(now) {
 			t.forget(n)
 		}

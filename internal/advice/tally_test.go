@@ -175,7 +175,9 @@ func TestAnAddressThatNobodyEverReachesIsBurned(t *testing.T) {
 	c := newCrowd(t)
 	c.complain(here, carrier.QUIC, 5)
 	c.pass(untried / 2)
-	c.want(here, Blocked, false)
+	if c.want(here, Blocked, false); c.verdicts(here)[carrier.TLS] != Blocked {
+		t.Error("the other kind is not taken to be blocked too")
+	}
 	c.pass(untried / 2)
 	c.want(here, Blocked, true)
 }

@@ -197,7 +197,9 @@ func (s *live) onReports(now session.Time, body []byte) {
 		if t.reported == r || r.Outcome != advice.Worked && !x.advisor.mayComplain(now, s.account.ID) {
 			continue
 		}
-		t.reported = r
+		if t.reported = r; r.Outcome == advice.Froze && t.route.Carrier == 0 {
+			r.Outcome = advice.Unreachable // it was stopped in the handshake
+		}
 		v := s.ballot(own, r.Relay, r.Outcome)
 		v.Kind, v.Contrast = r.Kind, s.heardBeside(now, r)
 		x.advisor.board.Count(v.Network, v.Voter, r)
