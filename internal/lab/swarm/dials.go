@@ -10,24 +10,39 @@ import (
 	"larchway.example/larchway/internal/lab/middlebox"
 )
 
-// Dials counts those after each client's first, which nothing can inform, by what
-// the subscriber's provider does to the relay. A burn is not counted as a block.
+// Dials counts those after each client's first, by what the subscriber's provider
+// does to the relay. A burn is not counted as a block.
 type Dials struct {
-	Later   int `json:"later"`
+	// Blind ones were made before any exit had answered, so nothing could inform them.
+	Blind   DialCount `json:"blind"`
+	Advised DialCount `json:"advised"`
+}
+
+// A DialCount is some dials, and those of them that were wasted.
+type DialCount struct {
+	All     int `json:"all"`
 	Freeze  int `json:"freeze"`
 	Blocked int `json:"blocked"`
 }
 
-func (d *Dials) add(o Dials) {
-	d.Later += o.Later
-	d.Freeze += o.Freeze
-	d.Blocked += o.Blocked
+func (d *Dials) add(o Dials) { d.Blind, d.Advised = d.Blind.plus(o.Blind), d.Advised.plus(o.Advised) }
+
+func (d DialCount) plus(o DialCount) DialCount {
+	return DialCount{d.All + o.All, d.Freeze + o.Freeze, d.Blocked + o.Blocked}
+}
+
+func (d DialCount) String() string {
+	percent := func(n int) float64 { return 100 * float64(n) / float64(max(d.All, 1)) }
+	return fmt.Sprintf("%.1f%% and %.1f%% of %d", percent(d.Freeze), percent(d.Blocked), d.All)
 }
 
 // countDials also notes which relays work for this subscriber.
 func (v *visit) countDials(r *Result) {
-	first := true
+	first, count := true, &r.Dials.Blind
 	for _, e := range v.events {
+		if e.name == report.SessionStarted {
+			count = &r.Dials.Advised
+		}
 		relay, err := netip.ParseAddrPort(e.relay)
 		if e.name != report.Dial || err != nil {
 			continue
@@ -40,21 +55,19 @@ func (v *visit) countDials(r *Result) {
 			first = false
 			continue
 		}
-		r.Dials.Later++
+		count.All++
 		if t.Blocked {
-			r.Dials.Blocked++
+			count.Blocked++
 		} else if t.Freezes {
-			r.Dials.Freeze++
+			count.Freeze++
 		}
 	}
 }
 
 // writeChoices tells how well the clients chose their relays.
 func (s Summary) writeChoices(w io.Writer) {
-	d := s.Dials
-	percent := func(n int) float64 { return 100 * float64(n) / float64(max(d.Later, 1)) }
-	fmt.Fprintf(w, "Of %d dials after a client's first, %.1f%% went to a relay that freezes on its network, and %.1f%% to one that is blocked there.\n",
-		d.Later, percent(d.Freeze), percent(d.Blocked))
+	fmt.Fprintf(w, "Dials to relays that freeze, and that are blocked: %v after a client's first; %v after its session began.\n",
+		s.Dials.Blind.plus(s.Dials.Advised), s.Dials.Advised)
 	if s.Plan.Liars > 0 {
 		fmt.Fprintf(w, "%.0f%% of the accounts lied about their relays, %d times.\n", 100*s.Plan.Liars, s.Lies)
 	}
