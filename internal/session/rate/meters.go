@@ -1,6 +1,9 @@
 package rate
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // How long a least delay is believed, at least. The round trip sizes windows,
 // so it follows a queue that stays. The one-way delay must outlast one, and
@@ -111,6 +114,11 @@ const (
 	priorPackets = 32
 	priorLoss    = 0.3
 
+	// Loss up to rareLoss can hide from a few hundred packets. Under rareFloor it is no matter.
+	rareLoss, rareFloor = 0.03, 0.002
+
+	lossMargin = 11
+
 	groupSize = 16
 )
 
@@ -118,6 +126,7 @@ const (
 // is ready to use.
 type Loss struct {
 	mean Mean
+	rare Mean // the same over ten times as many, which small losses need to show
 	// Burstiness is how much the loss in groups of consecutive packets varies,
 	// against what independent loss would give.
 	groups             [16]group
@@ -138,6 +147,16 @@ func (l *Loss) Share() float64 {
 	return doubt*priorLoss + (1-doubt)*l.mean.Value
 }
 
+// Bound returns the share of packets to size repair for. A fetch's slowest 1% are
+// mostly those whose session has underestimated it, so it errs high while packets are few.
+func (l *Loss) Bound() float64 {
+	n, share := l.mean.Weight, l.Share()
+	unseen := max(2/(l.rare.Weight+priorPackets)-rareFloor, 0)
+	share = max(share, min(l.rare.Value+unseen, rareLoss))
+	// The margin falls as 1/n, which is how the doubt adds to a block's own variance.
+	return share + lossMargin*math.Sqrt(share*(1-share))*n/(n+10)/(n+16)*min(share/rareLoss, 1)
+}
+
 // Burst returns how many packets tend to share one fate, at least 1.
 func (l *Loss) Burst() float64 {
 	// The constant keeps a handful of losses from looking like a pattern.
@@ -151,6 +170,7 @@ func (l *Loss) Burst() float64 {
 // Count takes the fate of the packet with that place in the order of sending.
 func (l *Loss) Count(sequence uint32, lost bool) {
 	l.mean.Count(lost, 400)
+	l.rare.Count(lost, 4000)
 	id := sequence / groupSize
 	g := &l.groups[id%uint32(len(l.groups))]
 	if g.id != id {

@@ -23,6 +23,8 @@ const (
 	yieldSpan, yieldBytes = time.Second, 64 * packet
 	// Behind a long queue, this much of the usual yield is too little.
 	fullYield = 0.6
+	// The rate stops growing at this much of the usual yield.
+	floodYield = 0.75
 	// So many stretches in a row with so small a yield are no fade.
 	poorYield, poorStretches = 0.4, 3
 	// unevenGap times the mean gap between arrivals is more than chance makes.
@@ -105,7 +107,7 @@ func (c *Controller) flooding(sent uint64) bool {
 	o.missing.Weight = memory
 	o.missing.Add(1-float64(o.arrived-o.counted)/float64(sent), weight, memory)
 	o.counted = o.arrived
-	return 1-o.missing.Value < 1/overrunFactor
+	return 1-o.missing.Value < max(1/overrunFactor, floodYield*(1-c.policer.usual()))
 }
 
 // Queued takes the queue that a packet met, and cuts the rate if far less has

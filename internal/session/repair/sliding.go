@@ -25,7 +25,7 @@ const (
 // within the next seven packets. It is a line fitted to simulations.
 func SlidingRate(loss float64) float64 {
 	loss = min(loss, maxLoss)
-	return 0.2 + 5.2*loss/(1-loss)
+	return min(40*loss, 0.2) + 5.2*loss/(1-loss)
 }
 
 func slidingCoefficient(row, source uint64) byte {
