@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"cmp"
 	"math/bits"
 	"time"
@@ -29,17 +28,12 @@ type caller struct {
 	gap       time.Duration // mean, between small datagrams
 	writtenAt Time
 
-	window   ring.Queue[callSource] // the latest sources; the last is numbered next-1
+	window   ring.Queue[*datagram] // the latest sources; the last is numbered next-1
 	next     uint64
 	row      uint64  // of the next repair
 	owed     float64 // repairs
 	sourceAt Time
 	sentAt   Time // of the last packet
-}
-
-type callSource struct {
-	*datagram
-	symbol []byte
 }
 
 // written takes the time of each small datagram.
@@ -87,11 +81,11 @@ func (s *Session) callRepairGap() time.Duration {
 // unreceiptedSources returns those that a repair should cover, newest in the lowest bit.
 func (s *Session) unreceiptedSources() (mask uint64) {
 	w := &s.call.window
-	for w.Len() > 0 && (w.Len() > repair.Window*3/4 || w.At(0).finished || s.now >= w.At(0).deadline-s.rtt()) {
-		s.finishDatagram(w.Pop().datagram)
+	for w.Len() > 0 && (w.Len() > repair.Window*3/4 || (*w.At(0)).finished || s.now >= (*w.At(0)).deadline-s.rtt()) {
+		s.finishDatagram(w.Pop())
 	}
 	for i := range w.Len() {
-		if mask <<= 1; !w.At(i).finished {
+		if mask <<= 1; !(*w.At(i)).finished {
 			mask |= 1
 		}
 	}
@@ -119,24 +113,23 @@ func (s *Session) addCall(d *draft) {
 		d.carry(cargo{datagram: next, end: uint64(len(next.bytes))})
 	}
 	if c.sentAt = s.now; !s.blocks.on {
-		d.bytes = next.frame(0, len(next.bytes)).Append(d.bytes)
+		d.bytes = append(d.bytes, next.whole...)
 		s.spendDatagramShare(len(d.bytes))
 		return
 	}
 
 	mask, newest := s.unreceiptedSources(), c.next-1
-	var scratch [repair.MaxSliding]byte
-	var symbol []byte
+	scratch := symbolDrafts.Get().(*[maxSymbol]byte)
+	defer symbolDrafts.Put(scratch)
 	if next != nil {
-		symbol = bytes.Clone(next.frame(0, len(next.bytes)).Append(scratch[:0]))
-		d.bytes = wire.Sliding{Newest: c.next, Bytes: symbol}.Append(d.bytes)
+		d.bytes = wire.Sliding{Newest: c.next, Bytes: next.whole}.Append(d.bytes)
 	}
 	c.owed = min(c.owed+s.callRepairs(), float64(bits.OnesCount64(mask)))
 	if next == nil {
 		c.owed = max(c.owed, 1)
 	}
 	for ; c.owed >= 1; c.owed-- {
-		f := wire.Sliding{Newest: newest, Mask: mask, Row: c.row % repair.MaxRepairs, Bytes: s.callRepair(&scratch)}
+		f := wire.Sliding{Newest: newest, Mask: mask, Row: c.row % repair.MaxRepairs, Bytes: s.callRepair(scratch[:repair.MaxSliding])}
 		if len(f.Bytes)+wire.SlidingHeaderSize+roomForReceipts > d.room() && len(d.bytes) > 0 {
 			break
 		}
@@ -145,7 +138,7 @@ func (s *Session) addCall(d *draft) {
 	}
 	if next != nil {
 		next.coded, c.sourceAt = true, s.now
-		c.window.Push(callSource{next, symbol})
+		c.window.Push(next)
 		c.next++
 	}
 	s.spendDatagramShare(len(d.bytes))
@@ -153,19 +146,19 @@ func (s *Session) addCall(d *draft) {
 
 // callRepairs returns how many repairs each packet should carry.
 func (s *Session) callRepairs() float64 {
-	n := repair.SlidingRate(s.control.Loss.Share())
+	n := repair.SlidingRate(s.control.Loss.Bound())
 	// Like other repair, it keeps to its share of a slow link.
 	return min(n, repairShare*float64(s.control.Bytes(max(s.call.gap, minCallGap)))/(smallDatagram/2))
 }
 
 // callRepair computes the next repair of the unreceipted sources.
-func (s *Session) callRepair(out *[repair.MaxSliding]byte) []byte {
+func (s *Session) callRepair(out []byte) []byte {
 	c, size := &s.call, 0
-	clear(out[:])
+	clear(out)
 	for i := range c.window.Len() {
-		if g := c.window.At(i); !g.finished {
-			repair.Combine(out[:], c.row, c.next-uint64(c.window.Len()-i), g.symbol)
-			size = max(size, len(g.symbol))
+		if g := *c.window.At(i); !g.finished {
+			repair.Combine(out, c.row, c.next-uint64(c.window.Len()-i), g.whole)
+			size = max(size, len(g.whole))
 		}
 	}
 	return out[:size]

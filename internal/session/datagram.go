@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"errors"
 	"time"
 
@@ -33,14 +32,15 @@ const (
 
 // datagram is one that is being sent.
 type datagram struct {
-	flow      FlowID
-	number    uint64
-	bytes     []byte // nil once it is finished
-	deadline  Time
-	finished  bool
-	sent      bool     // in part at least
-	coded     bool     // a call's repair covers it, so it is not sent again
-	delivered span.Set // if it was split
+	flow   FlowID
+	number uint64
+	// whole is its frame, which ends with bytes. Both are nil once it is finished.
+	whole, bytes []byte
+	deadline     Time
+	finished     bool
+	sent         bool     // in part at least
+	coded        bool     // a call's repair covers it, so it is not sent again
+	delivered    span.Set // if it was split
 }
 
 // piece is a range of a datagram that waits to be sent.
@@ -81,6 +81,7 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	if len(p) <= smallDatagram && *q.backlog(flow) == 0 {
 		queue = &q.sparse
 		s.call.written(now)
+		s.settleAll()
 	} else if q.waiting > max(s.roundBytes()/2, maxBurst) {
 		return nil
 	}
@@ -90,7 +91,10 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	q.held += cost
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
-	q.push(queue, piece{&datagram{flow: flow, number: q.next, bytes: bytes.Clone(p), deadline: now + datagramLife + s.rtt()}, 0, len(p)})
+	g := &datagram{flow: flow, number: q.next, bytes: p, deadline: now + datagramLife + s.rtt()}
+	g.whole = g.frame(0, len(p)).Append(make([]byte, 0, wire.DatagramHeaderSize(uint64(flow), q.next)+len(p)+1))
+	g.bytes = g.whole[len(g.whole)-len(p):]
+	q.push(queue, piece{g, 0, len(p)})
 	q.next++
 	return nil
 }
@@ -141,7 +145,7 @@ func (s *Session) dropSentDatagrams() {
 		}
 	}
 	for s.call.window.Len() > 0 {
-		s.finishDatagram(s.call.window.Pop().datagram)
+		s.finishDatagram(s.call.window.Pop())
 	}
 }
 
@@ -208,7 +212,7 @@ func (s *Session) finishDatagram(g *datagram) {
 	cost := len(g.bytes) + datagramCost
 	s.datagrams.held -= cost
 	s.loan.Charge(-cost)
-	g.finished, g.bytes = true, nil
+	g.finished, g.whole, g.bytes = true, nil, nil
 }
 
 // CloseFlow tells the exit that the client is done with a flow.

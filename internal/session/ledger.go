@@ -220,6 +220,14 @@ func (s *Session) lossAt(p *path) Time {
 	return overdue + time.Duration(s.answer.expected)*repeatGap // it may be the receipt that is lost
 }
 
+func (s *Session) settleAll() {
+	for _, p := range s.paths {
+		if !p.closed {
+			s.settle(p)
+		}
+	}
+}
+
 // settle presumes lost what is overdue, and then drops from the ledger the
 // packets whose fate is certain enough to count.
 func (s *Session) settle(p *path) {

@@ -233,7 +233,7 @@ func TestStreamsBeyondTheLimitWait(t *testing.T) {
 	if waits.Percentile(1) == session.Never {
 		t.Error("a fetch never finished")
 	}
-	w.Run(2 * time.Second) // a block that needed no repair is kept for a second
+	w.Run(4 * time.Second) // for the sessions to drop the blocks that needed no repair
 	checkEmpty(t, p)
 }
 

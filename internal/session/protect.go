@@ -16,6 +16,10 @@ const (
 	repairShare = 0.3
 	repairBurst = time.Second
 
+	// Short flights get repair from leastLoss on, since a fetch has over a dozen
+	// packets and one in a hundred may not wait. Long ones get it from leastLongLoss.
+	leastLoss, leastLongLoss = 0.0005, 0.005
+
 	// callLinger gathers a few packets of a call into one block, which needs
 	// far fewer repairs than one block each.
 	callLinger = 50 * time.Millisecond
@@ -60,8 +64,20 @@ type block struct {
 	pipes            []PathID      // for each symbol that was sent on an Ordered path
 
 	// Until its outcome is known, the cargo of lost sources is not resent.
-	pending     bool
-	cargo, held []cargo
+	pending bool
+	*blockCargo
+}
+
+// blockCargo is what a pending block's sources carry, and those of them that are lost.
+type blockCargo struct{ cargo, held []cargo }
+
+var freeBlockCargo = sync.Pool{New: func() any { return new(blockCargo) }}
+
+func (c *blockCargo) free() {
+	clear(c.cargo)
+	clear(c.held)
+	c.cargo, c.held = c.cargo[:0], c.held[:0]
+	freeBlockCargo.Put(c)
 }
 
 // protector holds the blocks whose outcome is not known yet.
@@ -92,7 +108,7 @@ func (s *Session) protecting(usable []*path) bool {
 	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:
 		return true
 	}
-	return s.control.Loss.Share() > 0.005
+	return s.control.Loss.Bound() > leastLoss
 }
 
 // lane returns how the stream's next bytes are protected. In the middle of a
@@ -106,14 +122,24 @@ func (st *Stream) lane() lane {
 	switch {
 	case stuck || st.short():
 		return shortLane
-	case !st.s.blocks.on:
+	case !st.s.blocks.on || !st.s.turns.ordered && st.s.control.Loss.Share() < leastLongLoss:
 		return noLane
 	case st.windowBound():
 		return flightLane
-	case backlog == 0 || !st.pressed() && backlog*rivals <= st.s.control.Bytes(st.s.rtt()):
+	case backlog == 0 || !st.pressed() && backlog*rivals <= st.tail():
 		return flightLane
 	}
 	return noLane
+}
+
+// tail returns how much of the flight's end needs repair: a round trip's worth.
+// In a long flight that time is also filled by resends from before, and by the repair itself.
+func (st *Stream) tail() int {
+	round := st.s.control.Bytes(st.s.rtt())
+	if st.place.flight < classLimits[1] {
+		return round
+	}
+	return int(float64(round) * min(max(1.15-2.4*st.s.control.Loss.Share(), 0.25), 1))
 }
 
 // windowBound reports that the peer's memory, and not the link or its reader,
@@ -137,7 +163,7 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 		if l == datagramLane {
 			life = callLinger
 		}
-		b = &block{id: s.blocks.next, lane: l, latest: s.now + life, pending: true}
+		b = &block{id: s.blocks.next, lane: l, latest: s.now + life, pending: true, blockCargo: freeBlockCargo.Get().(*blockCargo)}
 		s.blocks.next++
 		s.blocks.open[l], s.blocks.pending = b, append(s.blocks.pending, b)
 	}
@@ -182,7 +208,11 @@ func (s *Session) closeBlocks(usable []*path, next *Stream) {
 func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := &s.control.Loss
 	if usable[0].kind == Unordered {
-		b.repairs = repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), s.risk(b.lane))
+		share := loss.Bound()
+		if b.lane == flightLane {
+			share = loss.Share() // its failure is no rarity anyway
+		}
+		b.repairs = repair.Count(b.sources, share, b.outlast(loss.Burst()), s.risk(b.lane))
 	} else {
 		b.repairs = s.pipeRepairs(b, usable)
 	}
@@ -299,11 +329,11 @@ func (s *Session) reviewBlock(b *block) {
 }
 
 func (s *Session) giveUp(b *block) {
-	held := b.held
-	s.endBlock(b)
-	for _, c := range held {
+	carried := s.endBlock(b)
+	for _, c := range carried.held {
 		s.lost(c)
 	}
+	carried.free()
 }
 
 func (s *Session) handleRepaired(f wire.Repaired) {
@@ -313,17 +343,19 @@ func (s *Session) handleRepaired(f wire.Repaired) {
 			i++
 			continue
 		}
-		cargo := b.cargo
-		s.endBlock(b)
-		for _, c := range cargo {
+		carried := s.endBlock(b)
+		for _, c := range carried.cargo {
 			s.delivered(c)
 		}
+		carried.free()
 	}
 }
 
-func (s *Session) endBlock(b *block) {
+func (s *Session) endBlock(b *block) *blockCargo {
 	s.seal(b)
 	s.releaseSources(b)
-	b.pending, b.cargo, b.held = false, nil, nil
+	carried := b.blockCargo
+	b.pending, b.blockCargo = false, nil
 	s.blocks.pending = slices.DeleteFunc(s.blocks.pending, func(o *block) bool { return o == b })
+	return carried
 }

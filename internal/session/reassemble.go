@@ -163,8 +163,8 @@ func (r *datagramReceiver) tidy(s *Session, t Time) bool {
 		r.sliding = nil
 		s.loan.Charge(-repair.SlidingCost)
 	}
-	if r.order.Shrink(); r.order.Len() == 0 {
+	if r.order.Len() == 0 {
 		r.partial = nil
 	}
-	return r.order.Len() > 0 || r.sliding != nil
+	return r.order.Shrink() || r.order.Len() > 0 || r.sliding != nil
 }

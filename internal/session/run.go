@@ -16,8 +16,6 @@ const (
 	sharedRun = 3 * time.Millisecond
 	// urgentMemory is how long after one urgent flight another is expected.
 	urgentMemory = time.Second
-	// urgentPackets are a short reply and its repair at heavy loss.
-	urgentPackets = 24
 	// runPackets are as many as the kernel segments in one call.
 	runPackets = 50
 	// A fast session's run also makes up for a late timer, within these.
@@ -33,6 +31,7 @@ type run struct {
 	path  *path
 	at    Time
 	ahead time.Duration // of the pacer
+	next  Time          // when the one after it is due, if bulk is waiting
 	left  int           // bytes
 
 	urgentAt Time
@@ -52,7 +51,11 @@ func (s *Session) pickBulk(usable []*path) *path {
 		return s.continued()
 	}
 	p := s.pick(usable, false)
-	if p == nil || !s.paced(p) {
+	if p == nil {
+		return nil
+	}
+	if !s.paced(p) {
+		r.next = min(s.wakeAt, r.at+r.ahead+lateRun)
 		return nil
 	}
 	if h := &p.share; s.now >= h.biasTo {
@@ -105,8 +108,9 @@ func (s *Session) chargeRun(d *draft) {
 	s.chargeBiased(r.path, len(d.bytes), r.path.share.bias)
 }
 
-// urgentAhead returns how far ahead of the pacer an urgent packet may go.
+// urgentAhead returns how far ahead of the pacer an urgent packet may go: as far as the last run did.
+// Any further, and a shallow buffer would drop a short flight's repair.
 func (s *Session) urgentAhead() time.Duration {
 	r := &s.route.run
-	return max(r.at+r.ahead-s.now, 0) + min(s.control.Burst()*2/3, s.control.Time(urgentPackets*MaxPacket))
+	return max(r.at+r.ahead-s.now, 0)
 }

@@ -26,6 +26,7 @@ package session
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/budget"
@@ -220,13 +221,19 @@ func (s *Session) Stats() Stats {
 // NextTimeout returns when HandleTimeout is next due. It is valid once
 // PollPacket has said no.
 func (s *Session) NextTimeout() Time {
-	t := min(s.wakeAt, s.tidyAt, s.decoder.Expiry())
+	t := min(s.wakeAt, s.tidyAt)
+	// A loss is worth no wake-up of its own when the next run or a call's next packet is near.
+	sendsAt := max(s.route.run.next, s.rideBy())
 	if len(s.waitingRead) > 0 {
 		t = min(t, s.intake.Wake(s.now))
 	}
 	for _, p := range s.paths {
-		if !p.closed {
-			t = min(t, s.lossAt(p), p.health.Deadline(s.timing(p)))
+		if p.closed {
+			continue
+		}
+		t = min(t, max(s.lossAt(p), sendsAt))
+		if p.health.Silent() || p.health.Awaiting() {
+			t = min(t, p.health.Deadline(s.timing(p)))
 		}
 	}
 	return t
@@ -243,7 +250,6 @@ func (s *Session) HandleTimeout(now Time) {
 	}
 	s.reviewPaths()
 	s.reviewDemand()
-	s.decoder.Expire(now)
 	s.resumeReaders()
 	if now >= s.tidyAt {
 		s.tidy()
@@ -259,17 +265,18 @@ func (s *Session) tidy() {
 	s.tidyAt = Never
 	s.dropStaleDatagrams()
 	s.forgetClosedPaths()
-	for _, p := range s.paths {
-		if p.sent.Shrink(); p.sent.Len() > 2 {
-			s.tidySoon() // they are forgotten by age, and no packet may come to ask again
-		}
+	s.decoder.Expire(s.now)
+	again := []bool{
+		s.decoder.Expiry() != Never, s.incoming.tidy(s, s.now), s.datagrams.len() > 0, s.unreceiptedSources() != 0,
+		s.events.Shrink(), s.unsent.Shrink(), s.datagrams.sparse.Shrink(), s.datagrams.bulk.Shrink(), s.call.window.Shrink(),
 	}
-	s.events.Shrink()
-	s.unsent.Shrink()
-	s.datagrams.sparse.Shrink()
-	s.datagrams.bulk.Shrink()
-	s.call.window.Shrink()
-	if calling := s.unreceiptedSources() != 0; s.incoming.tidy(s, s.now) || calling || s.datagrams.len() > 0 {
+	if slices.Contains(again, true) {
 		s.tidySoon()
+	}
+	for _, p := range s.paths {
+		// Packets are forgotten by age, and none may come to ask again.
+		if p.sent.Shrink() || p.sent.Len() > 2 {
+			s.tidySoon()
+		}
 	}
 }

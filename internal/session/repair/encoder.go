@@ -13,7 +13,7 @@ const (
 	groupSize = 8
 	// Blocks are padded with empty sources to a multiple of sourceStep, so that
 	// few coders are needed, and symbols to what vector instructions take whole.
-	sourceStep, byteStep = 4, 64
+	sourceStep, byteStep = 8, 64
 	paddedSymbol         = (MaxSymbol + byteStep - 1) / byteStep * byteStep
 )
 

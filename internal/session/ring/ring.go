@@ -6,6 +6,7 @@ type Queue[T any] struct {
 	slots []T // its length is zero or a power of two
 	head  int
 	n     int
+	peak  int // of n, since the last Shrink
 }
 
 // Len returns the number of elements.
@@ -21,6 +22,7 @@ func (q *Queue[T]) Push(v T) {
 		q.resize(max(2, 2*q.n))
 	}
 	q.n++
+	q.peak = max(q.peak, q.n)
 	*q.At(q.n - 1) = v
 }
 
@@ -34,15 +36,18 @@ func (q *Queue[T]) Pop() T {
 	return v
 }
 
-// Shrink gives back the memory that a busy spell left behind.
-func (q *Queue[T]) Shrink() {
+// Shrink gives back the memory that was not needed since the last call. It
+// reports whether another would give back more, if nothing is pushed meanwhile.
+func (q *Queue[T]) Shrink() (again bool) {
 	size := len(q.slots)
-	for size > 2 && size >= 2*q.n {
+	for size > 2 && size >= 2*q.peak {
 		size /= 2
 	}
 	if size < len(q.slots) {
 		q.resize(size)
 	}
+	q.peak = q.n
+	return size > 2 && size >= 2*q.n
 }
 
 func (q *Queue[T]) resize(size int) {

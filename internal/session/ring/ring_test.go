@@ -20,7 +20,8 @@ func TestQueueKeepsOrderAsItGrowsAndShrinks(t *testing.T) {
 			}
 			popped++
 		}
-		q.Shrink()
+		for q.Shrink() {
+		}
 		if q.Len() != pushed-popped || len(q.slots) > max(2, 2*q.Len()) {
 			t.Fatalf("%d elements in %d slots, want %d", q.Len(), len(q.slots), pushed-popped)
 		}
