@@ -133,6 +133,11 @@ func (c *cell) age(now time.Duration, decided bool) {
 	}
 }
 
+// disputed reports whether the verdict depends on who is heard.
+func (c *cell) disputed(now time.Duration) bool {
+	return now < c.blockedUntil || c.complaints != voters{}
+}
+
 func (c *cell) empty(now time.Duration) bool {
-	return now >= c.blockedUntil && c.trials == [NumOutcomes]panel{} && c.complaints == voters{}
+	return !c.disputed(now) && c.trials == [NumOutcomes]panel{}
 }

@@ -18,6 +18,8 @@ const (
 
 	// ReviewEvery is how often a Tally is to be reviewed.
 	ReviewEvery = 250 * time.Millisecond
+	// roundStep networks a review go round MaxNetworks in 40 s, which is enough to age them.
+	roundStep = 64
 	// bulletinEvery is the longest time between bulletins.
 	bulletinEvery = 2 * time.Second
 
@@ -46,6 +48,10 @@ type Tally struct {
 	carriers map[carrier.ID]*witness
 	networks map[Network]*evidence
 	places   *share.Table[exitID, Network]
+	// Packets wait for a review, so it looks only at the networks that are active, and
+	// at the next few of a round through them all.
+	active map[Network]*evidence
+	round  []Network
 
 	findings []Finding // by network; none is wholly Unknown
 	changes  map[Network]Verdicts
@@ -62,6 +68,7 @@ func (e exitID) String() string { return fmt.Sprint("exit ", uint16(e)) }
 type evidence struct {
 	cells [len(Verdicts{})]cell
 	kinds Verdicts
+	voted time.Duration // the last time
 }
 
 // review returns the verdicts, whether the network blocks this address in
@@ -87,8 +94,9 @@ func (e *evidence) review(now time.Duration) (kinds Verdicts, lost int, singledO
 func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	t := &Tally{
 		at: at, capacity: max(capacity, 1), sent: -bulletinEvery,
-		carriers: map[carrier.ID]*witness{}, networks: map[Network]*evidence{}, changes: map[Network]Verdicts{},
-		places: share.NewTable[exitID, Network]("networks with evidence", MaxNetworks),
+		carriers: map[carrier.ID]*witness{}, networks: map[Network]*evidence{}, active: map[Network]*evidence{},
+		changes: map[Network]Verdicts{},
+		places:  share.NewTable[exitID, Network]("networks with evidence", MaxNetworks),
 	}
 	shares.Add(t.places)
 	return t
@@ -170,6 +178,7 @@ func (t *Tally) cell(now time.Duration, exit uint16, n Network, kind carrier.Kin
 		}
 		t.networks[n] = e
 	}
+	t.active[n], e.voted = e, now
 	return &e.cells[kind]
 }
 
@@ -177,6 +186,7 @@ func (t *Tally) forget(n Network) {
 	t.find(n, Verdicts{})
 	t.places.Remove(n)
 	delete(t.networks, n)
+	delete(t.active, n)
 }
 
 func (t *Tally) find(n Network, kinds Verdicts) {
@@ -188,13 +198,16 @@ func (t *Tally) find(n Network, kinds Verdicts) {
 
 // Review brings the verdicts up to date, and returns a Bulletin if one is due.
 func (t *Tally) Review(now time.Duration) *Bulletin {
+	t.advanceRound()
 	users, reached := t.reviewCarriers(now)
 	lost, singledOut := 0, false
-	for n, e := range t.networks {
+	for n, e := range t.active {
 		kinds, lostHere, singledOutHere := e.review(now)
 		lost, singledOut = lost+lostHere, singledOut || singledOutHere
 		if t.find(n, kinds); e.cells[carrier.QUIC].empty(now) && e.cells[carrier.TLS].empty(now) {
 			t.forget(n)
+		} else if now > e.voted+reportTime && !e.cells[carrier.QUIC].disputed(now) && !e.cells[carrier.TLS].disputed(now) {
+			delete(t.active, n)
 		}
 	}
 	t.burned = lost > 0 && burnedShare*lost >= users || singledOut && !reached && now >= untried
@@ -203,6 +216,19 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 	}
 	t.sent = now
 	return t.bulletin()
+}
+
+func (t *Tally) advanceRound() {
+	if len(t.round) == 0 {
+		t.round = slices.Collect(maps.Keys(t.networks))
+	}
+	step := min(len(t.round), roundStep)
+	for _, n := range t.round[:step] {
+		if e := t.networks[n]; e != nil {
+			t.active[n] = e
+		}
+	}
+	t.round = t.round[step:]
 }
 
 // reviewCarriers counts each cell's holders and those it hears. It returns how many
@@ -223,12 +249,12 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		if w.outlived {
 			users++
 		}
-		if e := t.networks[w.network]; e != nil {
+		if e := t.active[w.network]; e != nil {
 			e.cells[id.Kind()].census.count(now, w)
 		}
 	}
 	for id, w := range t.carriers {
-		if e := t.networks[w.network]; e != nil && w.exit != 0 {
+		if e := t.active[w.network]; e != nil && w.exit != 0 {
 			c := &e.cells[id.Kind()]
 			silence := max(keepAlive*telling/time.Duration(max(c.census.holders, telling)), minSilence)
 			if c.complaints.has(w.voter) {
