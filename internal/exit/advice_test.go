@@ -66,11 +66,11 @@ func TestAnAccountGetsSubstitutesButNeverMoreThanEighteenRelays(t *testing.T) {
 	a.find(a.ranked()[:8], 1, advice.Blocked)
 	a.await(fleet.RelaysPerAccount+2, advice.Blocked)
 
-	// It has every relay that it learns blocked, on one network after another.
+	// It has all that it knows blocked but the last, on one network after another.
 	known := map[fleet.NodeID]bool{}
 	for n := range advice.Network(4) {
 		verdict := advice.Freezes + advice.Verdict(n%2)
-		a.find(a.ranked(), 2+n, verdict)
+		a.find(a.ranked()[:fleet.MaxRelays-1], 2+n, verdict)
 		a.moveTo(2 + n)
 		a.await(fleet.MaxRelays, verdict)
 		for _, r := range a.relays {

@@ -16,11 +16,12 @@ type Ranking struct {
 }
 
 // Listed returns how many of so many ranked relays an account needs, given which
-// of them work on its network.
-func Listed(ranked int, works func(rank int) bool) (n int) {
-	for working := 0; n < ranked && (n < RelaysPerAccount || working < WorkingRelays); n++ {
-		if works(n) {
-			working++
+// of them work on its network. A list is never lengthened by one that does not.
+func Listed(ranked int, works func(rank int) bool) int {
+	n := min(ranked, RelaysPerAccount)
+	for rank, working := 0, 0; rank < ranked && working < WorkingRelays; rank++ {
+		if works(rank) {
+			n, working = max(n, rank+1), working+1
 		}
 	}
 	return n

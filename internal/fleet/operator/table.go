@@ -68,7 +68,7 @@ func (s Survey) notes() (notes []string) {
 		}
 	}
 	for _, r := range s.Relays {
-		notes = append(append(notes, r.ownNotes()...), r.Where.notes(r.Name)...)
+		notes = append(append(notes, r.ownNotes()...), r.notes(r.Name)...)
 		if r.Health != HealthDown && (r.Looks == LooksBurned || r.Looks == LooksFrozen) {
 			blocked = append(blocked, r.Name)
 		}
