@@ -50,7 +50,7 @@ func TestOneAccountsHellosKeepNobodyOut(t *testing.T) {
 	early := r.offer(x, r.account(fleet.Account{}))
 
 	// As many answered Hellos as the table holds, and then a flood of new ones.
-	for i := range uint32(maxPending) {
+	for i := range uint32(reportOn(x, "pending joins").Limit) {
 		b, _, _ := x.bindings.hello(x.now(), trunk.Packet{Route: trunk.Route{Relay: 3, Carrier: 1000 + i}}, 0)
 		x.bindings.answered(x.now(), b, hog, []byte{1}, nil, nil)
 	}

@@ -24,8 +24,9 @@ const (
 	// A client repeats a Hello at least this often, for as long as it wants an answer.
 	repeatWithin = 2500 * time.Millisecond
 
-	maxPending           = 1 << 14
-	maxPendingPerCarrier = 6
+	// An answer that waits may hold pendingCost, and all of them a pendingShare-th of the budget.
+	pendingCost, pendingShare = 6 << 10, 32
+	maxPendingPerCarrier      = 6
 )
 
 // A binding is the exit's side of one join. It is pending from its Hello until
@@ -92,8 +93,8 @@ type bindingTable struct {
 	answers *share.Nested[relay, origin, *binding]
 }
 
-func newBindingTable() *bindingTable {
-	return &bindingTable{answers: share.NewNested[relay, origin, *binding]("pending joins", maxPending)}
+func newBindingTable(budget int64) *bindingTable {
+	return &bindingTable{answers: share.NewNested[relay, origin, *binding]("pending joins", int(budget/pendingShare/pendingCost))}
 }
 
 // hello returns a new binding for a Hello not seen before. For a repeat it

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAHelloWaitsForAsLongAsItIsRepeated(t *testing.T) {
-	table := newBindingTable()
+	table := newBindingTable(1 << 30)
 	hello := func(now time.Duration, carrier uint32) *binding {
 		b, _, _ := table.hello(now, trunk.Packet{Route: trunk.Route{Carrier: carrier}, Data: []byte{byte(carrier)}}, 0)
 		return b

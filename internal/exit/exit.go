@@ -125,7 +125,7 @@ func newExit(cfg Config, env Environment, workers int) *Exit {
 		self:   standby.Self{ID: node.ID, Zone: node.Record.Exit.Zone, Boot: random.Uint64() | 1},
 		key:    join.StaticKey{Private: [32]byte(node.NoiseKey.Bytes()), Public: [32]byte(node.NoiseKey.PublicKey().Bytes())},
 		memory: newMemory(node.Memory),
-		hellos: newHelloQueue(), bindings: newBindingTable(),
+		hellos: newHelloQueue(), bindings: newBindingTable(node.Memory),
 		senders: make([]sender, workers), spares: make(chan Outbox, workers),
 		started: make(chan struct{}), retired: make(chan struct{}),
 	}
