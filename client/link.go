@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
@@ -66,7 +67,9 @@ func (l *link) findPrefix(ctx context.Context, uplinks *uplink.Finder) {
 	prefix, err := uplinks.LookUpPrefix(ctx)
 	now := l.client.lock()
 	defer l.client.unlock(now)
-	l.client.uplinks.Prefix = prefix
+	if l.client.uplinks.Prefix = prefix; err == nil && !prefix.IsValid() {
+		l.client.uplinks.NoPrefix = time.Now()
+	}
 	l.client.pilot.HandleErrand(now, l.id, err == nil)
 }
 

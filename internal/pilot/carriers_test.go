@@ -57,8 +57,8 @@ func TestHostile(t *testing.T) {
 func TestRelaysThatFreezeOneAfterAnotherAreAllBlamed(t *testing.T) {
 	seeds(t, "clean,freeze=100%", func(t *testing.T, w *world) time.Duration {
 		w.fetch(1 << 20)
-		w.until(15*second, "a fourth dial's answer", func() bool { return w.count(report.CarrierUp) == 4 })
-		if n := len(w.Pilot.Record().Entries()); n < 2 {
+		w.until(15*second, "a sixth dial's answer", func() bool { return w.count(report.CarrierUp) == 6 })
+		if n := len(w.Pilot.Record().Entries()); n < 3 {
 			t.Errorf("%d relays were blamed", n)
 		}
 		return 0

@@ -24,7 +24,8 @@ func (p *Pilot) planDial(now Time) {
 	lead, was := p.sessions.Lead(), p.next
 	n := &p.needs
 	n.Mirror = p.dir.HasMirror()
-	n.ExitSilent, n.OtherRelays, n.NoSession, n.Deadline = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started(), 0
+	n.Wait, n.OtherRelays, n.NoSession, n.Deadline = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started(), 0
+	n.Wait = n.Wait || p.speed.fresh != nil && p.speed.comparing != 0
 	if lead.Started() && lead.Troubled {
 		n.Deadline = lead.Deadline()
 	}

@@ -215,6 +215,7 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 }
 
 func (p *Pilot) hear(now Time, l *link, size int) {
+	p.speed.bytes += uint64(size)
 	p.dirty = p.pool.Heard(now, l.Carrier, size) || p.dirty
 }
 

@@ -33,7 +33,7 @@ const (
 
 type speed struct {
 	sampled Time
-	bytes   uint64
+	bytes   uint64  // that all carriers have brought
 	rate    float64 // bytes a second, over the last few samples
 	peak    float64
 	peakAt  Time
@@ -46,11 +46,11 @@ type speed struct {
 
 // A load measures what one carrier can bring.
 type load struct {
-	on          *link
-	began, next Time
-	from        Time // its first answers are back by then
-	received    uint64
-	delay       time.Duration // the longest seen
+	on            *link
+	began, next   Time
+	from          Time // its first answers are back by then
+	received, all uint64
+	delay         time.Duration // the longest seen
 }
 
 func (s *speed) dialled(l *link) {
@@ -71,7 +71,7 @@ func (p *Pilot) planSpeed(now Time) {
 	case now > s.comparing+compareWithin || !p.pool.InUse:
 		s.comparing, s.slow = 0, 0
 	case s.fresh == nil:
-	case s.fresh.State == pool.Active:
+	case s.fresh.State == pool.Active && s.fresh.Ponged() > 0:
 		p.beginLoad(now, s.fresh)
 	case s.fresh.State >= pool.Failed:
 		p.compareNext(now)
@@ -92,7 +92,7 @@ func (p *Pilot) sampleSpeed(now Time) {
 	}
 	p.retireStarved(now, total)
 	if s.slow++; rate*collapse > s.peak || !lead.Core.Backlogged() || lead.Troubled || lead.Core.Swamped() || p.pool.AllFreeze {
-		s.slow = 0
+		s.slow = min(s.slow, 0)
 	}
 	if s.slow == 1 {
 		s.rate = rate
@@ -113,8 +113,8 @@ func (p *Pilot) beginLoad(now Time, l *link) {
 func (p *Pilot) planLoad(now Time) {
 	s := &p.speed
 	d, l, rate := &s.load, s.load.on, max(s.rate, leastLoad)
-	if d.from == 0 && p.due(now, d.began+2*l.RTT()) {
-		d.from, d.received = now, l.Received
+	if d.from == 0 && p.due(now, d.began+2*l.RTT()+time.Duration(l.Kind)*loadFor) { // TCP starts slowly
+		d.from, d.received, d.all = now, l.Received, s.bytes
 	}
 	d.delay = max(d.delay, l.Delay())
 	if l.Up() && (d.from == 0 || !p.due(now, d.from+loadFor)) {
@@ -127,17 +127,20 @@ func (p *Pilot) planLoad(now Time) {
 		}
 		return
 	}
-	share, queued := float64(l.Received-d.received)/loadFor.Seconds()/rate, d.delay > linkQueue
+	// What l and all carriers brought, as multiples of the rate before.
+	share, all := float64(l.Received-d.received)/loadFor.Seconds()/rate, float64(s.bytes-d.all)/loadFor.Seconds()/rate
+	queued, lone := d.delay > linkQueue, !p.pool.Any(func(c *pool.Carrier) bool { return c != l.Carrier && c.Alive() })
 	s.load, s.slow, p.dirty = load{}, 0, true
-	switch lone := !p.pool.Any(func(c *pool.Carrier) bool { return c != l.Carrier && c.Alive() }); {
+	switch shared := share > 0.7 && share > 0.7*all && !lone; {
 	case s.comparing == 0 && share > loadFactor*2/3:
-		// The carriers can bring more, so the sender is what holds the rate down.
-	case s.comparing == 0 && share > 0.55 && queued && !lone:
+		s.slow = -4 * slowSamples // the carriers can bring more, so the sender is holding back
+	case s.comparing == 0 && all < 0.6 && share > 0.7*all:
+		s.slow = slowSamples - 1 // the session was at a standstill, so this says nothing
+	case s.comparing == 0 && shared && queued:
 		s.peak = s.rate // the link has become slow
 	case s.comparing == 0:
-		s.comparing, s.fresh, p.needs.Kind = now, nil, l.Kind
-		if share > 0.55 && !lone {
-			p.needs.Kind = carrier.TLS // a limit that all share, and no queue: a policer, perhaps of UDP
+		if s.comparing, s.fresh, p.needs.Kind = now, nil, l.Kind; shared {
+			p.needs.Kind = carrier.TLS // a limit with no queue: a policer, perhaps of UDP
 		}
 	case share > 1.5:
 		p.adopt(now, l)
@@ -165,7 +168,7 @@ func (p *Pilot) adopt(now Time, fresh *link) {
 			}
 		}
 	}
-	p.speed = speed{sampled: now}
+	p.speed = speed{sampled: now, bytes: p.speed.bytes}
 }
 
 const (

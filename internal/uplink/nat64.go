@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 )
 
 // wellKnown is the prefix of RFC 6052, which most NAT64s use.
@@ -15,6 +16,28 @@ var wellKnown = netip.MustParsePrefix("64:ff9b::/96")
 const probeName = "ipv4only.arpa."
 
 var probeAddrs = []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
+
+// noPrefixFor is how long a network is believed to have no NAT64.
+const noPrefixFor = 2 * time.Minute
+
+// awaitsIPv4 reports whether an interface has addresses of both versions, so that
+// its IPv4 route is more likely late than missing.
+func awaitsIPv4() bool {
+	devices, _ := net.Interfaces()
+	for _, device := range devices {
+		var v4, v6 bool
+		addrs, _ := device.Addrs()
+		for _, addr := range addrs {
+			if prefix, _ := netip.ParsePrefix(addr.String()); prefix.Addr().IsGlobalUnicast() {
+				v4, v6 = v4 || prefix.Addr().Is4(), v6 || prefix.Addr().Is6() && !prefix.Addr().IsPrivate()
+			}
+		}
+		if v4 && v6 {
+			return true
+		}
+	}
+	return false
+}
 
 // synthesize returns the address that stands for an IPv4 one behind a NAT64.
 func synthesize(prefix netip.Prefix, addr netip.Addr) netip.Addr {
@@ -44,8 +67,8 @@ func prefixOf(answer netip.Addr) (netip.Prefix, bool) {
 	return netip.Prefix{}, false
 }
 
-// LookUpPrefix asks the system's name server for the NAT64 prefix. It opens one
-// flow at most, and closes it when ctx ends.
+// LookUpPrefix asks the system's name server for the NAT64 prefix. It returns the
+// zero Prefix if that knows of none. It opens one flow at most, and closes it when ctx ends.
 func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
 	var dialled atomic.Bool
 	resolver := net.Resolver{PreferGo: true, Dial: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -65,5 +88,8 @@ func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
 			return prefix, nil
 		}
 	}
-	return netip.Prefix{}, errors.Join(errors.New("no NAT64 prefix"), err)
+	if denied, ok := errors.AsType[*net.DNSError](err); ok && denied.IsNotFound {
+		err = nil
+	}
+	return netip.Prefix{}, err
 }

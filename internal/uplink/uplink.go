@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"larchway.example/larchway/internal/dial"
 )
@@ -23,6 +24,8 @@ type Finder struct {
 	LocalAddr netip.Addr // if valid, the only source
 	// Prefix is the network's NAT64 prefix, if that has been looked up.
 	Prefix netip.Prefix
+	// NoPrefix is when the name server last said that there is none.
+	NoPrefix time.Time
 }
 
 // Routes returns the ways to each address, the default first. It leaves out those
@@ -47,7 +50,7 @@ func (f *Finder) Routes(addrs []netip.Addr) (routes map[netip.Addr][]dial.Route,
 			routes[addr] = nil
 		}
 	}
-	if reached && !f.Prefix.IsValid() {
+	if !f.Prefix.IsValid() && (reached || time.Since(f.NoPrefix) < noPrefixFor || awaitsIPv4()) {
 		return routes, false
 	}
 	for _, addr := range addrs {

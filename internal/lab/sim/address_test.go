@@ -28,7 +28,9 @@ func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 				w.schedule(d-second, c.rebind)
 			}
 			for _, light := range []habit{idle, {}} {
-				if sum := sweep(t, anyTime(network, []habit{light, steady, light}, blackout), 12, Options{}); sum.Counts.Forgiven > 0 && light == (habit{}) {
+				s := anyTime(network, []habit{light, steady, light}, blackout)
+				s.length = 3 * minute // its end brings every user back
+				if sum := sweep(t, s, 12, Options{}); sum.Counts.Forgiven > 0 && light == (habit{}) {
 					t.Error(sum.Counts)
 				}
 			}

@@ -199,9 +199,11 @@ func (s *Situation) likeliestKind() carrier.Kind {
 
 // advised reports whether the fleet holds out any hope for that kind.
 func (s *Situation) advised(kind carrier.Kind) bool {
-	return slices.ContainsFunc(s.Directory.Relays(), func(r fleet.Relay) bool {
-		return s.Directory.Advice(r.Addr, kind).Verdict != advice.Blocked
-	})
+	var rated [advice.Blocked + 1]int
+	for _, r := range s.Directory.Relays() {
+		rated[s.Directory.Advice(r.Addr, kind).Verdict]++
+	}
+	return rated[advice.Works]+rated[advice.Freezes] > 0 || rated[advice.Blocked] < min(3, len(s.Directory.Relays()))
 }
 
 var systemsChoice = []dial.Route{{}}

@@ -64,8 +64,8 @@ type Situation struct {
 
 // Needs are what the rest of the client asks for.
 type Needs struct {
-	// ExitSilent says that a failover may be under way, which needs no dial.
-	ExitSilent bool
+	// Wait puts spares off: a failover or a comparison is under way, and needs no dial.
+	Wait bool
 	// OtherRelays says that these relays answer, but may be cut off from the exit.
 	OtherRelays bool
 	// NoSession says that no exit has accepted one.
@@ -145,7 +145,7 @@ func Next(s *Situation) Plan {
 	w.At = max(w.notBefore, opens)
 	if h.count > 0 {
 		// No fixed beat shows, even when the gate is what a client waits for.
-		const jitter = 80 * time.Millisecond
+		const jitter = 50 * time.Millisecond
 		w.At = max(w.At, since+h.share(w.spread), opens+h.share(jitter))
 	}
 	if w.At <= s.Now && w.Errand == NoErrand {

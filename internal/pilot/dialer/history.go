@@ -25,17 +25,19 @@ type History struct {
 	Record dial.Record
 
 	count     int  // dials
-	attempts  int  // since a carrier last came up
+	fruitless int  // since a carrier last came up
+	attempts  int  // likewise, but fewer once one is answered or the network changes
 	last      Time // when the last began
 	lost      Time // when a carrier last failed
+	returned  Time // when one last came back
 	revived   Time // when one last came back from behind a queue
-	firstKind carrier.Kind
 	lastRelay netip.AddrPort
 	errand    Time   // when the last errand began, or zero
 	wanted    Time   // since when a dial has been wanted, or pool.Never
 	luck      uint64 // drawn anew for each dial
 
 	everUp        bool
+	ignored       int           // of those, quic dials with no answer
 	heartened     bool          // a dial has been answered since a carrier last came up
 	everCongested bool          // the last dial was made behind a queue
 	answered      [2]bool       // by kind: the last dial on this network that told anything was answered
@@ -62,7 +64,7 @@ type demerit struct {
 
 // NewHistory returns the history of a client that is about to dial.
 func NewHistory(record dial.Record, luck uint64) *History {
-	return &History{Record: record, revived: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]demerit{}}
+	return &History{Record: record, returned: -dial.Window, revived: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]demerit{}}
 }
 
 // AllFreeze reports whether every carrier seems to freeze.
@@ -84,10 +86,8 @@ func (h *History) Planned(now Time, p *Plan) {
 // Dialled takes a plan that was carried out.
 func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	h.count, h.attempts, h.last, h.wanted, h.luck = h.count+1, h.attempts+1, now, pool.Never, luck
+	h.fruitless++
 	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
-	if h.count == 1 {
-		h.firstKind = p.Dial.Kind
-	}
 	if p.Errand != NoErrand {
 		h.errand = now
 	} else if p.Dial.Route.Device == "" {
@@ -99,10 +99,12 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 func (h *History) Answered(now Time, c *pool.Carrier) {
 	if c.Kind == carrier.QUIC {
 		h.Record.NoteUDP(now, true)
-	} else if h.count == 2 && h.answered == [2]bool{} && h.firstKind == carrier.QUIC {
+	} else if h.count == 2 && h.answered == [2]bool{} && h.ignored > 0 {
 		h.Record.NoteUDP(now, false) // a new client's first dial was ignored
 	}
-	h.answered[c.Kind] = true
+	if h.answered[c.Kind] = true; c.Kind == carrier.TLS && h.attempts >= quickDials && h.ignored > 0 {
+		h.answered[carrier.QUIC] = false
+	}
 	// One answer says that this is no outage, however its handshake ends. More that
 	// lead nowhere come from something nearer, such as a transparent proxy.
 	if !h.heartened {
@@ -114,15 +116,18 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 func (h *History) Changed(now Time, c *pool.Carrier, from pool.State, congested bool) {
 	switch {
 	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
-		h.attempts, h.everUp, h.heartened = 0, true, false
+		h.fruitless, h.attempts, h.ignored, h.everUp, h.heartened = 0, 0, 0, true, false
 		if delete(h.demerit, c.Relay.Addr); from == pool.Dialing {
 			h.device = c.Route.Device
-		} else if congested {
+		} else if h.returned = now; congested {
 			h.revived = now
 		}
 	case c.State == pool.Failed:
 		h.lost, h.rtt, h.delay, h.explained = now, c.RTT(), c.Delay(), c.Reason != "" || !c.Trusted()
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
+		if c.Kind == carrier.QUIC && !c.Answered {
+			h.ignored++
+		}
 		if !c.Judged && (from == pool.Dialing || from == pool.Failed) || c.Unfit != "" {
 			h.Avoid(now, c.Relay.Addr)
 		}
@@ -185,7 +190,7 @@ func (h *History) NewNetwork() {
 }
 
 // NewRelays says that the list of relays has changed, to the same effect.
-func (h *History) NewRelays() { h.attempts = 0 }
+func (h *History) NewRelays() { h.attempts, h.fruitless = 0, 0 }
 
 // richerKind is the kind whose recent carriers brought more before they froze.
 // Handshakes differ in size, and censors in what they count. A kind that has not

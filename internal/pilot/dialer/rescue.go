@@ -22,7 +22,7 @@ const (
 	// firstDial is how long a new client waits for UDP.
 	firstDial = 1550 * time.Millisecond
 	// leastWait is between the dials that are spread.
-	leastWait = 14 * time.Second
+	leastWait = 16 * time.Second
 	// lastDials are made in the lastCall before a waiting session expires.
 	lastDials = 3
 	lastCall  = 9500 * time.Millisecond
@@ -64,21 +64,21 @@ func (s *Situation) trickle() want {
 func (s *Situation) rescue() want {
 	h, now, budget := s.History, s.Now, s.Pool.Budget(s.Now)
 	w := in(Outage, s.likeliestKind())
+	owed := h.last < h.lost-answerWithin
 	w.Alone, w.Dial.Patient, w.Dial.Lean = true, true, h.allFreeze
-	w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() || now > c.Dialled+answerWithin })
+	w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() || now > c.Dialled+longDial || owed && !c.Answered })
 	w.blocked = h.everUp && h.attempts >= 2
 
-	// While neither kind is known to work they alternate. Otherwise every third dial tries the other.
+	// The kinds alternate, but one that is known to work gets the first two.
 	uplink, n := s.uplink(h.attempts)
 	quick, known := quickDials, h.answered != [2]bool{}
-	if w.uplink = uplink; known && n%3 == 2 && !h.heartened || !known && n%2 == 1 {
+	if w.uplink = uplink; known && n > 0 && n%2 == 0 || !known && n%2 == 1 {
 		w.Dial.Kind = other(w.Dial.Kind)
 	}
 	if !known {
 		quick++
 	}
 
-	owed := h.last < h.lost-answerWithin
 	// The dials go as early as they can without putting off the one that must follow.
 	due, exposed := s.Pool.DialDue(), s.Pool.Exposed(now)
 	if w.promised = due; owed {
@@ -90,6 +90,10 @@ func (s *Situation) rescue() want {
 		w.notBefore = min(due, max(budget.Refills(now), h.last+leastWait))
 	case h.attempts >= quick || h.attempts > 0 && s.Pool.Congested:
 		w.notBefore = min(due, h.last+max((budget.Refills(now)-h.last)/time.Duration(max(free, 1)+1), leastWait))
+	}
+	// Half of single shots fail over TCP at heavy loss, so a longer one is worth a wait.
+	if w.Dial.Kind == carrier.TLS && h.attempts >= quick && !owed && !s.Pool.Affords(now, true, max(exposed, s.parked()+1)) {
+		w.notBefore = max(w.notBefore, min(due, budget.Refills(now)))
 	}
 	// While something arrives, a parked flow is the better bet.
 	if !owed || s.Pool.Congested {
@@ -107,9 +111,10 @@ func (s *Situation) rescue() want {
 		switch {
 		case owed:
 		case c.Unanswered():
-			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, shortDial+longDial*time.Duration(c.Kind)/2))
+			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, longDial))
 		case c.State == pool.Dialing:
-			w.notBefore = max(w.notBefore, c.Dialled+shortDial) // the network is up, and this may yet finish
+			// The network is up, and this may yet finish. Over TCP the next can go beside it.
+			w.notBefore = max(w.notBefore, c.Dialled+[...]time.Duration{carrier.QUIC: longDial, carrier.TLS: shortDial}[c.Kind])
 		}
 	}
 	return w
@@ -171,7 +176,7 @@ func (s *Situation) addErrand(w *want) {
 	case w.lastCall || h.errand != 0 && s.Now < h.errand+dial.Window:
 	case s.Prefix && h.attempts > 0:
 		w.Errand, w.Dial = FindPrefix, pool.Dial{Kind: carrier.QUIC, Patience: shortDial}
-	case s.Mirror && h.attempts >= quickDials:
+	case s.Mirror && h.fruitless >= quickDials:
 		w.Errand, w.Dial = FetchRelays, pool.Dial{Kind: carrier.TLS, Patience: carrier.DialTimeout}
 	}
 }

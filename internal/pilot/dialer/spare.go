@@ -44,7 +44,9 @@ func (s *Situation) census() (n census) {
 			continue
 		}
 		// Where UDP works, a tls carrier is too slow at heavy loss to count as a spare.
-		if n.kept++; c.State != pool.Failed && (c.Kind == carrier.QUIC) == n.quicWorks {
+		// Where carriers have been failing and returning, one is given its retrial.
+		alive := c.State != pool.Failed && !c.Stalled(s.Now) || c.Kind == carrier.QUIC && c.Trusted() && s.Now < s.History.returned+congestedWait
+		if n.kept++; alive && (c.Kind == carrier.QUIC) == n.quicWorks {
 			if n.hopeful++; c.Trusted() {
 				n.trusted++
 			}
@@ -61,9 +63,12 @@ func (s *Situation) spare() (want, bool) {
 		mode = Degraded
 	}
 	w := in(mode, s.spareKind(n))
-	w.Victim, w.urgent, w.Leisurely = s.leastValuable(s.spent), n.hopeful == 0, mode == Steady && n.trusted > 0
+	w.Victim, w.urgent, w.Leisurely = s.leastValuable(s.spent), n.hopeful == 0, mode == Steady && n.trusted > 0 || !s.Pool.InUse
 	w.uplink, _ = s.uplink(0)
 	freezes := s.freezes()
+	if s.Pool.Congested {
+		w.Dial.Patient, w.Dial.Patience = true, longDial
+	}
 
 	switch {
 	case h.allFreeze:
@@ -75,11 +80,13 @@ func (s *Situation) spare() (want, bool) {
 			w.notBefore = h.last + modes[Steady].spread // more likely, every exit is down
 		}
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && c.Path != pool.Delivers })
-	case s.ExitSilent:
+	case s.Wait:
 		return w, false
 	case s.Pool.Congested && (n.heard >= 2 || s.Now < h.last+congestedWait && h.everCongested):
 		w.notBefore = s.Now + otherRelayEvery // a new carrier would share the queue
 		return w, false
+	case s.Pool.Congested && h.everCongested:
+		w.spread = 4 * congestedWait // or a crowd would dial in step
 	case s.Compare:
 		w.Dial.Kind, w.reserve, w.spread, w.urgent = s.Kind, 0, 0, true
 		w.Victim = s.leastValuable((*pool.Carrier).Up)
@@ -163,7 +170,7 @@ func (s *Situation) spent(c *pool.Carrier) bool {
 // leastValuable picks among the eligible carriers the one to close first.
 func (s *Situation) leastValuable(eligible func(*pool.Carrier) bool) (worst *pool.Carrier) {
 	value := func(c *pool.Carrier) (v int) {
-		for _, good := range []bool{c.Alive(), c.Probing(), !c.Judged && c.Unfit == "", c.Trusted()} {
+		for _, good := range []bool{c.Alive() || c.State == pool.Dialing && c.Answered, c.Probing(), !c.Judged && c.Unfit == "", c.Trusted()} {
 			if v *= 2; good {
 				v++
 			}

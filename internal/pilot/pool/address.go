@@ -41,7 +41,6 @@ type exposure struct {
 	// unexcused is set once it has sent in an outage, or while idle. The flows that were
 	// in use until then hold back no dial of that outage: there may be four, and the client needs those dials.
 	unexcused bool
-	answered  bool // it is a handshake that its relay has answered, so this is no outage
 }
 
 // A flow is a carrier as a NAT sees it.
@@ -75,7 +74,6 @@ func (c *Carrier) lastPacket(now Time) Time {
 // exposedBy returns c's exposure. A patient dial's first packets are the dial itself.
 func (c *Carrier) exposedBy(now Time) exposure {
 	e := c.exposure
-	e.answered = c.Answered && c.State == Dialing
 	if !c.Unanswered() || !c.Patient || now >= c.Dialled+patientFor {
 		e.last = c.lastPacket(now)
 	}
@@ -95,7 +93,8 @@ func (p *Pool) setAside(now Time, c *Carrier) {
 func (p *Pool) exposed(now Time, besides *Carrier, match func(exposure) bool) (dates []Time) {
 	flows := slices.Clone(p.address.past)
 	for _, c := range p.Carriers {
-		if c != besides {
+		// Had a NAT moved a carrier that has just frozen, it would have thawed and said so.
+		if frozen := c.Alive() && !c.Validated && c.bytes >= leastAllowance && now < c.Dialled+staleFlow; c != besides && !frozen {
 			flows = append(flows, c.exposedBy(now))
 		}
 	}
@@ -123,9 +122,7 @@ func (p *Pool) Budget(now Time) dial.Gate { return p.budget(now, nil) }
 func (p *Pool) budget(now Time, besides *Carrier) dial.Gate {
 	g := p.Gate.With(p.exposed(now, besides, func(e exposure) bool { return now > e.sure+freshPing && (e.unexcused || !p.outage) }))
 	for _, c := range p.Carriers {
-		if c.Unanswered() {
-			g.Started(c.Dialled + helloTime)
-		}
+		g.Started(c.began())
 	}
 	return g
 }

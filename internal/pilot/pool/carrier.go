@@ -87,7 +87,8 @@ type Carrier struct {
 	Vouched  bool           // it needs no validation
 	Unfit    string         // why it should be replaced although its relay answers
 
-	pass dial.Pass
+	pass       dial.Pass
+	answeredAt Time
 	detector
 	validation
 	flow
@@ -127,6 +128,14 @@ func (p *Pool) Started(now Time, c *Carrier) {
 	c.Dialled, c.sure = now, now
 }
 
+// began returns the latest that the packet can have left which began c's flow.
+func (c *Carrier) began() Time {
+	if c.Answered {
+		return max(c.Dialled, c.answeredAt-c.least*7/8)
+	}
+	return c.Dialled + helloTime
+}
+
 // Answer says that c's dial has had its first sign of the relay.
 func (p *Pool) Answer(now Time, c *Carrier) {
 	if c.Answered {
@@ -136,7 +145,8 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 		p.setAside(now, c) // it was repeated, perhaps from two addresses
 	}
 	c.Answered, c.Judged, c.sure, c.last = true, false, now, now
-	p.Gate.Settle(now, c.pass)
+	c.answeredAt = now
+	p.Gate.SettleAlone(now, c.pass)
 	p.owner.Counted()
 	p.witness(now, c)
 }
@@ -173,7 +183,12 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 	}
 	p.Close(now, c, reason)
 	if p.outage && p.began == now && !errors.Is(err, context.DeadlineExceeded) {
-		p.Yield(now, true) // a reset is how TCP learns of a new address
+		// A reset is how TCP learns of a new address, and a quic dial would repeat at once.
+		for _, o := range p.Carriers {
+			if o.Unanswered() && o.Kind == carrier.QUIC && o.Dialled < now {
+				o.Patience = 0
+			}
+		}
 	}
 }
 
@@ -187,8 +202,9 @@ func (c *Carrier) timeoutReason() string {
 // Close forgets c, and has the owner close it.
 func (p *Pool) Close(now Time, c *Carrier, reason string) {
 	p.judgeClosed(now, c)
-	p.setAside(now, c)
-	if c.Unanswered() {
+	if p.setAside(now, c); c.Answered {
+		p.Gate.Started(c.began())
+	} else {
 		if c.ID == 1 && !p.outage {
 			p.Gate.SettleAlone(c.lastPacket(now), c.pass) // a new client's user is waiting for the other kind
 		} else {

@@ -46,6 +46,7 @@ type detector struct {
 
 	pinged  Time          // its latest ping
 	ponged  Time          // the latest ping that was answered
+	first   Time          // it is not pinged before
 	checkBy Time          // a pong is wanted soon, for a ping sent since then
 	misses  int           // pings since the latest pong
 	ignored int           // pings since it failed, while other carriers worked
@@ -59,10 +60,10 @@ type detector struct {
 // awaiting reports whether c has sent something that no pong has followed.
 func (d *detector) awaiting() bool { return d.sent > d.ponged }
 
-// rely starts the time of a carrier on which nothing has relied.
-func (d *detector) rely(now Time) {
+// rely starts the time of a carrier on which nothing has relied, and has it pinged at first.
+func (d *detector) rely(now, first Time) {
 	if !d.awaiting() {
-		d.since, d.checkBy = now, now
+		d.since, d.checkBy, d.first = now, now, first
 	}
 }
 
@@ -158,7 +159,7 @@ func (p *Pool) ping(now Time, c *Carrier, filler int) {
 // probe pings c if that is due.
 func (p *Pool) probe(now Time, c *Carrier) {
 	gap, wanted := p.pingGap(now, c)
-	if !wanted {
+	if !wanted || !p.due(now, c.first) {
 		return
 	}
 	if p.due(now, c.pinged+gap*(c.luck/time.Millisecond)/1000) {

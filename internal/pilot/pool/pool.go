@@ -105,7 +105,7 @@ func New(now Time, gate dial.Gate, owner Owner, random *rand.Rand) *Pool {
 func (p *Pool) Tick(now Time, c Conditions) Time {
 	if p.wake = Never; c.InUse && !p.InUse {
 		for _, c := range p.Carriers {
-			c.rely(now)
+			c.rely(now, now+time.Duration(p.random.Int64N(int64(minGap/2)))) // pings that go together would link the flows
 		}
 	}
 	// Nothing is measured in an outage, so what was true before it stands for a while.

@@ -167,7 +167,7 @@ func (p *Pool) admitsAt(now Time, c *Carrier) Time {
 
 // quietAt returns when every flow but c that may be a new one has been silent for a dial's gap.
 func (p *Pool) quietAt(now Time, c *Carrier) (at Time) {
-	for _, date := range p.exposed(now, c, func(e exposure) bool { return (e.unexcused || !p.outage) && !e.answered }) {
+	for _, date := range p.exposed(now, c, func(e exposure) bool { return e.unexcused || !p.outage }) {
 		at = max(at, date+dial.Gap)
 	}
 	return at
@@ -178,7 +178,7 @@ func (p *Pool) quietAt(now Time, c *Carrier) (at Time) {
 func (p *Pool) Yield(now Time, dials bool) Time {
 	for _, c := range slices.Clone(p.Carriers) {
 		switch {
-		case c.Unanswered() && dials:
+		case dials && (c.Unanswered() || c.State == Dialing && c.Kind == carrier.QUIC):
 			p.Close(now, c, c.timeoutReason())
 		case c.Up() && c.Kind == carrier.QUIC:
 			c.parked, c.Held = true, true

@@ -30,6 +30,11 @@ type validation struct {
 // Carried returns how much c has brought, up to what validates it.
 func (v *validation) Carried() int { return v.bytes }
 
+// Stalled reports whether c has most likely frozen in its validation, though it has yet to fail.
+func (c *Carrier) Stalled(now Time) bool {
+	return !c.Validated && c.filled > c.Heard && c.misses > fillerWindow/2 && now > c.Heard+minGap+2*c.timeout()
+}
+
 // countPassed reports whether that packet has validated c.
 func (p *Pool) countPassed(now Time, c *Carrier, size int) bool {
 	c.bytes, c.packets = c.bytes+size, c.packets+1

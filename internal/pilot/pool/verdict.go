@@ -27,7 +27,7 @@ const (
 func (p *Pool) othersWork(now Time, c *Carrier) bool {
 	return p.Any(func(o *Carrier) bool {
 		recent := now < o.worked+2*maxGap || !p.InUse && !o.awaiting()
-		return o != c && o.Alive() && o.worked > max(c.worked, c.Dialled) && recent
+		return o != c && o.Alive() && o.worked > max(c.since, c.Dialled) && recent
 	})
 }
 
