@@ -143,7 +143,7 @@ func (m *memory) govern() {
 const (
 	garbagePercent = 12
 	minGarbage     = 16 << 20
-	collectEvery   = 10 * time.Second
+	collectEvery   = 5 * time.Second
 )
 
 func gcPercent(live, garbage int64) int {

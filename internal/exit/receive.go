@@ -74,6 +74,7 @@ func (x *Exit) onData(run []trunk.Packet, slot join.Slot) {
 		return
 	}
 	s.do(func(now session.Time) {
+		s.prefetch()
 		for _, p := range run {
 			plaintext, number, err := committed.keys.Open(p.Data[min(len(p.Data), join.HeaderSize):][:0], p.Data)
 			if err != nil {

@@ -16,6 +16,9 @@ import (
 	"larchway.example/larchway/internal/poll"
 )
 
+// helpAfter is how long a task waits before one more worker joins in.
+const helpAfter = time.Millisecond
+
 // A Clock is monotonic.
 type Clock interface {
 	Now() Time
@@ -148,7 +151,7 @@ func (l *Loop) work(worker int) {
 			l.restLocked(now)
 			continue
 		}
-		if l.schedule.oldest() < now-l.tick/2 {
+		if l.schedule.oldest() < now-helpAfter {
 			l.summonLocked()
 		}
 		l.runLocked(worker, now, batch)
@@ -184,7 +187,7 @@ func (l *Loop) runLocked(worker int, start Time, batch []outing) {
 	if l.flush != nil {
 		l.flush(worker)
 	}
-	late, now := batch[0].turn.Waited > l.tick, l.clock.Now()
+	late, now := batch[0].turn.Waited > helpAfter, l.clock.Now()
 	l.mu.Lock()
 	l.schedule.finish(start, now, batch)
 	if late && l.idle == 0 && l.sockets != nil {

@@ -22,13 +22,20 @@ type Set struct {
 	gate      *os.File
 	gateFD    int
 	gateConn  syscall.RawConn
-	opened    func(fd uintptr) bool // made once, because a closure allocates
+	step      func(fd uintptr) bool // made once, because a closure allocates
 	timer     int
-	listening bool
+	wait      wait // the one in progress
+	listening bool // the gate may be woken by the first instance
 	kicked    atomic.Bool
 
 	mu      sync.Mutex
 	watches []*Watch // by descriptor
+}
+
+// A wait is what Wait was asked for.
+type wait struct {
+	limit             time.Duration
+	forSockets, begun bool
 }
 
 // NewSet returns an empty set.
@@ -48,10 +55,7 @@ func NewSet() (*Set, error) {
 		s.Close()
 		return nil, os.NewSyscallError("epoll", err)
 	}
-	s.opened = func(fd uintptr) bool {
-		var events [2]unix.EpollEvent
-		return len(readEvents(int(fd), events[:])) > 0
-	}
+	s.step = s.waitStep
 	return s, nil
 }
 
@@ -99,20 +103,37 @@ func (s *Set) Wait(d time.Duration, forSockets bool) {
 	if s.kicked.Swap(false) || d <= 0 {
 		return
 	}
+	s.wait = wait{limit: d, forSockets: forSockets}
+	_ = s.gateConn.Read(s.step) // an error is a Kick
+	s.kicked.Store(false)
+}
+
+// waitStep is called once the runtime is listening, and again when it has heard
+// something. It reports whether the wait is over.
+func (s *Set) waitStep(gate uintptr) bool {
+	w := &s.wait
+	if w.begun {
+		if w.forSockets {
+			// The sockets wake the gate once only, but that counts only when it is read.
+			var events [2]unix.EpollEvent
+			readEvents(int(gate), events[:])
+		}
+		return true
+	}
+	w.begun = true
 	var when unix.ItimerSpec // zero stops the timer
-	if d < Forever/2 {
-		when.Value = unix.NsecToTimespec(int64(d))
+	if w.limit < Forever/2 {
+		when.Value = unix.NsecToTimespec(int64(w.limit))
 	}
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
-	if forSockets || s.listening {
+	if w.forSockets || s.listening {
 		event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
-		if s.listening = forSockets; forSockets {
+		if s.listening = w.forSockets; w.forSockets {
 			event.Events |= unix.EPOLLIN
 		}
-		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(s.gateFD), unix.EPOLL_CTL_MOD, uintptr(s.epoll), uintptr(unsafe.Pointer(&event)), 0, 0)
+		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, gate, unix.EPOLL_CTL_MOD, uintptr(s.epoll), uintptr(unsafe.Pointer(&event)), 0, 0)
 	}
-	_ = s.gateConn.Read(s.opened) // an error is a Kick
-	s.kicked.Store(false)
+	return false
 }
 
 // Kick ends the Wait that is in progress, or else the next.

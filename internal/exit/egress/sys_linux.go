@@ -26,10 +26,7 @@ func sendLimit() int {
 
 // receiveSize returns the receive buffer's size, or 0 if the socket is closed.
 func (s *socket) receiveSize() (n int) {
-	_ = control(s.polled, func(fd int) (err error) {
-		n, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
-		return err
-	})
+	_ = s.polled.Control(func(fd uintptr) { n, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
 	return n
 }
 
