@@ -121,7 +121,7 @@ func (s *Server) serveTLS() error {
 	s.visitors.limitHandshakes(s.transport)
 	listener, err := s.transport.ListenEarly(http3.ConfigureTLSConfig(tlsConfig), &quicgo.Config{
 		HandshakeIdleTimeout:    carrier.DialTimeout,
-		InitialPacketSize:       1200,
+		InitialPacketSize:       carrier.MaxDatagram,
 		DisablePathMTUDiscovery: true,
 
 		InitialStreamReceiveWindow:     maxUnread,

@@ -259,6 +259,24 @@ func TestCurlSeesOnlyTheSite(t *testing.T) {
 	}
 }
 
+// browse has Chromium show a page, with site.example at addr and no other name known.
+func browse(chromium string, addr netip.AddrPort, flagsAndPage ...string) string {
+	// Not t.TempDir: the browser's children may write to it a moment longer.
+	profile := testkit.Must(os.MkdirTemp("", "chromium"))
+	defer os.RemoveAll(profile)
+	key := sha256.Sum256(testkit.Must(x509.MarshalPKIXPublicKey(seed.Key().Public())))
+	args := []string{
+		"--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--user-data-dir=" + profile,
+		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--dump-dom",
+		"--host-resolver-rules=MAP site.example " + addr.String() + ", MAP * ~NOTFOUND",
+		"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(key[:]),
+	}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox")
+	}
+	return output(chromium, append(args, flagsAndPage...)...)
+}
+
 func TestChromiumSeesOnlyTheSite(t *testing.T) {
 	chromium, dir := program(t, "chromium"), t.TempDir()
 	page := `<script>document.title = "came by " + performance.getEntriesByType("navigation")[0].nextHopProtocol</script>`
@@ -266,23 +284,9 @@ func TestChromiumSeesOnlyTheSite(t *testing.T) {
 		t.Fatal(err)
 	}
 	w := startTwins(t, cover.Config{Dir: dir})
-	key := sha256.Sum256(testkit.Must(x509.MarshalPKIXPublicKey(seed.Key().Public())))
 	for protocol, flag := range map[string]string{"h2": "--disable-quic", "h3": "--origin-to-force-quic-on=*"} {
 		w.compare(t, "<title>came by "+protocol, func(addr netip.AddrPort) string {
-			// Not t.TempDir: the browser's children may write to it a moment longer.
-			profile := testkit.Must(os.MkdirTemp("", "chromium"))
-			defer os.RemoveAll(profile)
-			args := []string{
-				"--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--user-data-dir=" + profile,
-				"--disable-background-networking", "--disable-component-update", "--disable-sync", flag,
-				"--host-resolver-rules=MAP site.example " + addr.String() + ", MAP * ~NOTFOUND",
-				"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(key[:]),
-				"--dump-dom", "https://site.example/",
-			}
-			if os.Geteuid() == 0 {
-				args = append(args, "--no-sandbox")
-			}
-			return output(chromium, args...)
+			return browse(chromium, addr, flag, "https://site.example/")
 		})
 	}
 }

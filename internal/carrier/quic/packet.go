@@ -99,6 +99,10 @@ func (p *packer) pack(buf, id []byte, m carrier.Message) []byte {
 	header := append(append(buf[:0], shortFlags), id...)
 	header = binary.BigEndian.AppendUint32(header, uint32(p.next))
 	text := carrier.AppendMessage(header[len(header):], m, p.padding.For(len(m.Payload)))
+	if len(text) == carrier.MaxMessage {
+		// Full packets are as long as the site's, with a connection ID or without.
+		text = append(text, filler[:connIDSize-len(id)]...)
+	}
 	sealed := p.sealer.Seal(text[:0], p.next, header, text)
 	p.next++
 	p.masker.toggle(header, sealed)
@@ -127,6 +131,6 @@ func (u *unpacker) unpack(packet []byte, idSize int) (m carrier.Message, newest,
 	if err != nil {
 		return m, false, false
 	}
-	m, ok = carrier.ParseMessage(text)
+	m, ok = carrier.ParseMessage(text[:min(len(text), carrier.MaxMessage)])
 	return m, number+1 == u.opener.Next(), ok
 }
