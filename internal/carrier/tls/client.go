@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/gorilla/websocket"
 
@@ -17,6 +18,9 @@ import (
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/udpio"
 )
+
+// With no loss, a dial takes less than so many round trips and so much time.
+const handshakeRounds, handshakeWork = 4, 150 * time.Millisecond
 
 // A conn is the client's end of a carrier.
 type conn struct {
@@ -30,6 +34,7 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
+	began := time.Now()
 	tcp, err := connect(ctx, t.Addr, o)
 	if err != nil {
 		return nil, err
@@ -45,6 +50,9 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	if err != nil {
 		tcp.Close()
 		return nil, err
+	}
+	if r, ok := inspect(c.socket.raw); ok {
+		c.socket.slowStart = time.Since(began) > handshakeRounds*r.minRTT+handshakeWork
 	}
 	go func() { h.Ended(c.explain(c.read(h.Received))) }()
 	return c, nil

@@ -15,6 +15,8 @@ const (
 
 	// The window, in segments: at first, and at least.
 	firstWindow, minWindow = 32, 0.5
+	// A writer that has been held back for about so many rounds is sending bulk.
+	bulkRounds = 8
 	// So many may run ahead of the pace, so that a short flight leaves at once.
 	creditSegments = 24
 	// Within the window, writes go a little faster than the pace. Beyond it they
@@ -23,13 +25,15 @@ const (
 	maxDebt                 = time.Second
 	// The queue is kept at so long and so many segments. A slower connection
 	// thus bears more of it, and where two share a link the faster yields.
-	targetQueue, targetSegments = 8 * time.Millisecond, 1.25
+	targetQueue, targetSegments = 8 * time.Millisecond, 1
 	// While no queue shows, the window grows by this much a round.
 	minGain, waryGain, maxGain, firstGain = 0.01, 0.03, 0.25, 0.75
 
-	// A delay that outlasts so many rounds of yielding is a new route, or another's queue.
-	vainRounds, maxForeign = 6, 300 * time.Millisecond
-	routeMemory            = time.Minute
+	// No more delay than this is put down to others.
+	maxForeign = 300 * time.Millisecond
+	// A session's other carriers may each keep as much of a queue as this one.
+	siblings    = 3
+	routeMemory = time.Minute
 )
 
 // A reading is what the kernel says of a connection. Counts run from its start.
@@ -46,7 +50,7 @@ type reading struct {
 	unsent          int           // bytes
 	recovering      bool          // from any loss
 	timedOut        bool          // and not yet recovered
-	disordered      bool          // many of the peer's segments have come after a hole
+	troubled        bool          // many segments were resent, or came after a hole
 	timeouts        int           // in a row, for the oldest segment
 }
 
@@ -65,18 +69,20 @@ type governor struct {
 	tooMuch float64 // the window that last met a queue or a policer; 0 before that
 	pacer   rate.Pacer
 	lossy   bool
+	busy    int // rises in rounds in which the window held the writer back, and falls in others
+	calm    int // rounds of growth since the last queue
 
 	readAt time.Duration
 	last   reading
 	least  rate.Floor // round trip; the kernel forgets it in undoBackoff
 	round  tally
 
-	foreign  time.Duration // the part of the delay that is no queue of ours
-	yielding struct {      // to a queue, for so many rounds since it was that long
-		rounds int
-		queue  time.Duration
-		window float64
-	}
+	// foreign is the delay that stays when we send little: jitter, a new route or
+	// another's queue. noise is how much the delay moves from round to round.
+	foreign, noise        time.Duration
+	lastExcess, beforeDip time.Duration
+	dipWindow             float64 // the greatest since the last dip
+	light                 int     // rounds in a row
 	lossMeter
 	footing
 }
@@ -209,58 +215,82 @@ func (g *governor) observe(now time.Duration, r reading) {
 }
 
 func (g *governor) endRound(now time.Duration, t tally) {
-	g.foreign = min(g.foreign, t.rtt-g.last.minRTT)
 	used := float64(t.spent) / (g.pace * (now - t.since).Seconds())
 	segments := g.window / float64(g.last.segment)
-	// Too little to cause loss, or no more than anyone starts with.
-	light := !t.held && used < 1.0/3 || g.tooMuch == 0 && segments <= firstWindow
-	if !g.count(now, t, g.roundTrip(), light) {
+	// Too little to cause loss, or no more than anyone starts with. Losses come to light a round late.
+	if g.light++; (t.held || used > 1.0/3) && (g.tooMuch > 0 || segments > firstWindow) {
+		g.light = 0
+	}
+	g.watchDelay(t.rtt-g.last.minRTT, g.inDip(t, g.roundTrip()))
+	if !g.count(now, t, g.roundTrip(), g.light > 1) {
 		return
 	}
 	g.lossy = g.loss.Value > lossyAbove || g.lossy && g.loss.Value > lossyUntil
 
-	full, queue := t.held && used > 0.7, g.queue(t.rtt)
+	full, queue := t.held && used > 0.5, g.queue(t.rtt)
+	if g.busy = max(g.busy-1, 0); full {
+		g.busy = min(g.busy+2, 2*bulkRounds)
+	}
+	// A burst of short flights must not be slowed for what a long transfer needs to know.
+	bulk := g.busy >= bulkRounds
 	// A slow link is overrun long before the pace is reached, and then each resend waits in its queue.
 	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/3
-	if !full && !flooding || g.last.timedOut {
+	if !full && !flooding && (!t.held || now < g.fadesTo) || g.last.timedOut {
 		return // a writer with little to say neither learns nor harms
 	}
-	target := targetQueue + g.sendTime(targetSegments)
+	target := max(targetQueue, targetQueue*3/4+g.sendTime(targetSegments)-g.foreign) + min(g.jitter(), g.foreign/2)
 	if queue > target*3/4 {
-		g.sawQueue(now, g.roundTrip())
+		g.sawQueue(now, g.roundTrip(), g.foreign > targetQueue/2)
 	}
-	switch share := g.judge(now, g.roundTrip(), segments < firstWindow/4); {
+	if g.dipWindow = max(g.dipWindow, g.window); g.window < g.dipWindow/2 && queue > target && !flooding {
+		g.dipAt = now // we may be yielding in vain
+	}
+	switch share := g.judge(now, g.roundTrip(), segments < firstWindow/4, bulk); {
 	case share < 1:
 		g.tooMuch = g.window * share
 		g.window = 0.95 * g.tooMuch
+	case !full && !flooding:
+	case queue > target && !bulk && !flooding && segments < 2*firstWindow:
 	case queue > target/3:
-		g.follow(queue, target)
+		g.calm = 0
+		// Half way to the window that would keep the queue at target.
+		g.tooMuch = g.window * g.roundTrip().Seconds() / (g.roundTrip() + queue).Seconds()
+		g.window += (g.tooMuch*(1+target.Seconds()/g.roundTrip().Seconds()) - g.window) / 2
 	// A slow connection has too few samples to trust its background, or it might stay slow for good.
-	case g.mayGrow(now), g.worse == 0 && !g.wary(now) && segments < firstWindow:
-		g.yielding.rounds = 0
+	case g.mayGrow(now, g.tooMuch == 0 && segments < 4*firstWindow), g.worse == 0 && !g.wary(now) && segments < firstWindow:
+		g.calm++
 		g.window *= 1 + g.gain(now)
 	}
 	g.window = max(g.window, minWindow*float64(g.last.segment))
 }
 
-// follow moves the window half way to the one that would keep the queue at target.
-func (g *governor) follow(queue, target time.Duration) {
-	y := &g.yielding
-	if y.rounds++; queue < 2*target || (queue-y.queue).Abs() > queue/3 || g.overflowing() {
-		y.rounds, y.queue, y.window = 0, queue, g.window
+// watchDelay takes a round's delay above the least.
+func (g *governor) watchDelay(excess time.Duration, inDip bool) {
+	g.noise += ((excess - g.lastExcess).Abs() - g.noise) / 8
+	if g.lastExcess = excess; !g.dipping {
+		g.beforeDip += (excess - g.beforeDip) / 2
 	}
-	if y.rounds >= vainRounds && g.foreign+queue <= maxForeign {
-		g.foreign, g.window, y.rounds = g.foreign+queue, y.window, 0
-		return
+	switch {
+	case inDip:
+		// If the dip took more than our own queue away, others like us have one
+		// too. Bearing theirs would make them bear more, and so on.
+		excess -= 3 * max(g.beforeDip-excess-2*targetQueue-g.jitter(), 0)
+		if excess < g.sendTime(siblings*dipShare*targetSegments) && g.jitter() < excess/4 {
+			excess = 0
+		}
+		g.foreign, g.dipWindow = g.foreign+(excess-g.foreign)/2, 0
+	case g.light > 1 && excess < g.last.minRTT && !g.dipping, excess < g.foreign:
+		g.foreign += (excess - g.foreign) / 8
 	}
-	g.tooMuch = g.window * g.roundTrip().Seconds() / (g.roundTrip() + queue).Seconds()
-	g.window += (g.tooMuch*(1+target.Seconds()/g.roundTrip().Seconds()) - g.window) / 2
+	g.foreign = min(max(g.foreign, 0), maxForeign)
 }
 
 // gain is gentle near the window that was too much, and greater away from it.
 func (g *governor) gain(now time.Duration) float64 {
 	distance := math.Abs(math.Log(g.window / g.tooMuch))
 	switch {
+	case g.tooMuch == 0 && g.lossy && g.window > 3*firstWindow*float64(g.last.segment):
+		return maxGain // loss would hide a policer for a while
 	case g.tooMuch == 0:
 		return firstGain
 	case g.wary(now):
@@ -268,5 +298,8 @@ func (g *governor) gain(now time.Duration) float64 {
 	case g.policed:
 		return min(max(distance/3, minGain), maxGain)
 	}
-	return min(2*waryGain+distance/2, maxGain)
+	return min(1.5*waryGain*float64(g.calm), maxGain)
 }
+
+// jitter is how far the delay moves by itself, and not by whole segments in a queue.
+func (g *governor) jitter() time.Duration { return 2 * max(g.noise-min(g.sendTime(0.5), g.noise/2), 0) }

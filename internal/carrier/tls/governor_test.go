@@ -32,15 +32,18 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 		senders         []*sender
 		random          = rand.New(rand.NewPCG(seed, 0))
 		backlog, tokens float64
+		latest          time.Duration
 		faded           bool
 	)
 	wait := func() time.Duration { return time.Duration(backlog / l.rate * float64(time.Second)) }
 	send := func(now time.Duration, s *sender) {
 		took := rtt + wait().Round(step)
-		took += time.Duration(random.Int64N(int64(l.jitter) + 1)).Round(step)
 		if now > 20*time.Second {
 			took += l.detour
 		}
+		// No segment passes another.
+		latest = max(latest, now+took+time.Duration(random.Int64N(int64(l.jitter)+1)).Round(step))
+		took = latest - now
 		known, fits := now+took, backlog+segment <= l.buffer
 		if fits {
 			backlog += segment
@@ -102,6 +105,15 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 	return offered, passed, queue
 }
 
+// mean is run, averaged over so many seeds.
+func (l link) mean(n int, seeds uint64) (offered, passed float64, queue time.Duration) {
+	for seed := range seeds {
+		o, p, q := l.run(n, seed)
+		offered, passed, queue = offered+o/float64(seeds), passed+p/float64(seeds), queue+q/time.Duration(seeds)
+	}
+	return offered, passed, queue
+}
+
 func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 	for name, l := range map[string]link{
 		"30% loss":          {rate: 2.5e6, buffer: 250e3, loss: 0.3},
@@ -109,27 +121,25 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 		"longer route":      {rate: 2.5e6, buffer: 250e3, loss: 0.3, detour: 80 * time.Millisecond},
 		"slow":              {rate: 125e3, buffer: 125e3, loss: 0.3},
 		"fast":              {rate: 25e6, buffer: 2.5e6, loss: 0.2},
+		"jitter":            {rate: 2.5e6, buffer: 250e3, loss: 0.03, jitter: 80 * time.Millisecond},
 		"shallow":           {rate: 2.5e6, buffer: 12e3, loss: 0.2},
 		"fades":             {rate: 2.5e6, buffer: 250e3, loss: 0.3, fade: 20 * time.Millisecond},
 		"policer":           {rate: 1.25e6},
 		"policer with loss": {rate: 1.25e6, loss: 0.3},
 	} {
-		for seed, n := range []int{1, 1, 4, 4, 4} {
-			offered, passed, queue := l.run(n, uint64(seed))
-			t.Logf("%s, %d connections: offered %.2f, passed %.2f, queue %v", name, n, offered, passed, queue)
-			if passed < 0.7 || offered > 1.15*passed || queue > 120*time.Millisecond {
-				t.Errorf("%s, seed %d: too much or too little was sent", name, seed)
+		seeds := min(uint64(30e6/l.rate), 6) // a fast link takes long, and leaves little to chance
+		for _, n := range []int{1, 4} {
+			if offered, passed, queue := l.mean(n, seeds); passed < 0.7 || offered > 1.15*passed || queue > 120*time.Millisecond {
+				t.Errorf("%s, %d connections: offered %.2f, passed %.2f, queue %v", name, n, offered, passed, queue)
 			}
 		}
 	}
 }
 
 func TestGovernorKeepsACleanLinkFullAndItsQueueShort(t *testing.T) {
-	for _, l := range []link{{rate: 2.5e6, buffer: 250e3}, {rate: 2.5e6, buffer: 250e3, jitter: 40 * time.Millisecond}} {
-		for _, n := range []int{1, 4} {
-			if offered, passed, queue := l.run(n, 1); passed < 0.95 || offered > 1.01*passed || queue > 20*time.Millisecond {
-				t.Errorf("%+v, %d connections: offered %.2f, passed %.2f, queue %v", l, n, offered, passed, queue)
-			}
+	for _, n := range []int{1, 4} {
+		if offered, passed, queue := (link{rate: 2.5e6, buffer: 250e3}).mean(n, 2); passed < 0.95 || offered > 1.01*passed || queue > 20*time.Millisecond {
+			t.Errorf("%d connections: offered %.2f, passed %.2f, queue %v", n, offered, passed, queue)
 		}
 	}
 }

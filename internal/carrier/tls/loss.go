@@ -20,10 +20,11 @@ const (
 	// About every dipEvery, a dip in the pace shows what the link loses when we
 	// are not the cause. It is deep because a session's other carriers, at other
 	// relays, go on loading the same link. Where a queue shows there is no policer
-	// to find, and rare dips only let the round trip be measured bare.
+	// to find, and rare, short dips only show how much of the delay is ours.
 	dipShare               = 0.35
-	dipEvery, rareDipEvery = 3 * time.Second, 30 * time.Second
+	dipEvery, rareDipEvery = 3 * time.Second, 12 * time.Second
 	dipSegments            = 100
+	shortDipRounds         = 4
 	dipRounds              = 10 // at most
 
 	fadeTime, fadeRun, fadeChance = 40 * time.Millisecond, 8, 1e-7
@@ -78,16 +79,20 @@ func (m *lossMeter) watchRuns(now time.Duration, lost, delivered int) {
 	m.run, m.deliveredAt = 0, now
 }
 
+// inDip reports a round that shows the effect of a dip, which comes more than a round trip late.
+func (m *lossMeter) inDip(t tally, rtt time.Duration) bool {
+	return m.dipping && t.since-m.dipAt > rtt*3/2
+}
+
 // count takes a round, and reports whether it is one to act on.
 func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light bool) bool {
 	sent := t.lost + t.delivered
 	if m.dipping {
-		// Losses come to light more than a round trip late.
-		if t.since-m.dipAt > rtt*3/2 {
-			m.sampleBackground(t)
+		if m.inDip(t, rtt) {
+			m.sampleBackground(t, leastRound)
 			m.dipped += sent
 		}
-		if m.dipped >= dipSegments || now-m.dipAt > dipRounds*rtt {
+		if m.dipped >= dipSegments || now-m.dipAt > dipRounds*rtt || now < m.queuesTo && now-m.dipAt > shortDipRounds*rtt {
 			// The low bits of the time are as good a jitter as any.
 			m.dipping, m.dipAt = false, now+dipGap(rtt)/2+now*997%dipGap(rtt)
 			m.dipEnd, m.steadyAt = now, now+rtt
@@ -103,26 +108,26 @@ func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light b
 		m.worse = 0
 	}
 	if light {
-		m.sampleBackground(t)
+		m.sampleBackground(t, 0)
 	}
 	return true
 }
 
-func (m *lossMeter) sampleBackground(t tally) {
+func (m *lossMeter) sampleBackground(t tally, least float64) {
 	sent := t.lost + t.delivered
 	if p := m.background.Value; lossyUntil < p && p < 1 {
 		off := t.lost - p*sent
 		m.scatter.Add(off*off/(sent*p*(1-p)), 1, 50)
 	}
-	m.background.Add(t.lost/sent, min(max(sent, leastRound), mostRound), lossMemory/2)
+	m.background.Add(t.lost/sent, min(max(sent, least), mostRound), lossMemory/2)
 }
 
-func (m *lossMeter) sawQueue(now, rtt time.Duration) {
+// sawQueue puts off the next dip, unless the last one left some delay.
+func (m *lossMeter) sawQueue(now, rtt time.Duration, doubtful bool) {
 	m.queuesTo, m.policed = now+2*dipGap(rtt), false
-	if m.dipEnd == 0 {
-		m.dipEnd = now
+	if m.dipEnd > 0 && !doubtful {
+		m.dipAt = max(m.dipAt, m.dipEnd+rareDipEvery)
 	}
-	m.dipAt = max(m.dipAt, min(m.queuesTo, m.dipEnd+rareDipEvery))
 }
 
 func (m *lossMeter) overflowing() bool {
@@ -130,8 +135,8 @@ func (m *lossMeter) overflowing() bool {
 }
 
 // judge returns the share of its rate that a sender at its limit may keep, and
-// begins a dip if one is due. slow says that a round has few segments.
-func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
+// begins a dip if one is due and it is sending bulk. slow says that a round has few segments.
+func (m *lossMeter) judge(now, rtt time.Duration, slow, bulk bool) (share float64) {
 	background := min(m.background.Value, maxLoss)
 	fading, runs := now < m.fadesTo && m.lasting.Value < maxFadeLoss, 0.0
 	if fading {
@@ -152,10 +157,10 @@ func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
 	}
 	share = 1
 	if m.overflowing() && (m.worse >= lastingLoss || background < littleLoss && !slow && !fading) {
-		if m.background.Weight < dipSegments || m.wary(now) {
+		if m.dipEnd == 0 || m.wary(now) {
 			m.dipAt = now // the background may be what is wrong
 		}
-		if m.background.Weight < dipSegments/2 {
+		if m.dipEnd == 0 {
 			m.dipping, m.dipped = true, 0
 			return 1
 		}
@@ -163,18 +168,18 @@ func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
 		share = max(math.Pow((1-m.loss.Value)/(1-background), 1.5), 0.5)
 		m.loss, m.policed = rate.Mean{Value: background, Weight: dipSegments / 2}, true
 		m.waryTo, m.steadyAt = now+4*dipGap(rtt), now+rtt/2
-	} else if now >= m.dipAt {
+	} else if now >= m.dipAt && bulk {
 		m.dipping, m.dipAt, m.dipped = true, now, 0
 	}
 	return share
 }
 
 // mayGrow reports that the loss is no higher than the background, for all that can be told.
-func (m *lossMeter) mayGrow(now time.Duration) bool {
+func (m *lossMeter) mayGrow(now time.Duration, starting bool) bool {
 	background, calm := min(m.background.Value, maxLoss), m.doubt
 	if m.wary(now) {
 		calm = 0
-	} else if m.policed {
+	} else if now > max(m.queuesTo, m.fadesTo) && !starting {
 		calm = 0.02
 	}
 	return !m.dipping && m.loss.Value <= background+calm

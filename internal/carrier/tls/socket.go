@@ -44,6 +44,7 @@ type socket struct {
 	adoptions *share.Quota[netip.Prefix] // nil if it cannot move
 	window    int
 	askAt     time.Duration
+	slowStart bool // the handshake took long enough to have lost something
 
 	mu     sync.Mutex
 	closed bool

@@ -39,7 +39,7 @@ func (s *stream) write() {
 			return
 		}
 		// Just after a write, since the helper needs to see an answer.
-		if g := &s.governor; (g.lossy || g.last.disordered) && s.socket.leaveKernel() {
+		if g := &s.governor; (g.lossy || g.last.troubled || s.socket.slowStart) && s.socket.leaveKernel() {
 			g.moved(clock())
 			s.observe(clock())
 		}

@@ -1,0 +1,97 @@
+package usertcp_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os/exec"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/lab/testbed/bedtest"
+	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/usertcp"
+)
+
+func TestMain(m *testing.M) { bedtest.Main(m) }
+
+// adopt takes c from the kernel of a host, with a helper that it starts there.
+func adopt(t *testing.T, h *testbed.Host, c net.Conn) (own *usertcp.Conn) {
+	if err := h.Namespace().Do(func() error { _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20); return err }); !errors.Is(err, usertcp.ErrNoHelper) {
+		t.Fatalf("with no helper: %v", err)
+	}
+	testkit.Must(h.Spawn("helper", exec.Command(bedtest.Binary(t), "tcp-helper")))
+	testkit.Eventually(t, "the connection is adopted", func() bool {
+		return h.Namespace().Do(func() (err error) { own, err = usertcp.Adopt(c.(*net.TCPConn), 1<<20); return err }) == nil
+	})
+	own.SetRate(1e6)
+	return own
+}
+
+// The kernel's end sends all the while, and then sends back what it gets.
+func TestAnAdoptedConnectionGoesOnWithAKernel(t *testing.T) {
+	for name, c := range map[string]struct {
+		profile string
+		ipv6    bool
+	}{"lossy": {"open,rtt=10ms,loss=5%", false}, "IPv6": {"open", true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := bedtest.Network(t, c.profile, testbed.NetworkConfig{Relays: 1})
+			host, site := testkit.Must(n.AddSubscriber()), n.Sites[0]
+			listen, public := site.Listen, site.Public
+			if c.ipv6 {
+				if host = site.Host; host.Namespace().IP("addr add 2001:db8::1/128 dev lo") != nil {
+					t.Skip("needs IPv6")
+				}
+				listen, public = netip.MustParseAddrPort("[2001:db8::1]:443"), netip.MustParseAddrPort("[2001:db8::1]:443")
+			}
+			ln := testkit.Must(site.Host.Listen("tcp", listen.String()))
+			defer ln.Close()
+			kernel := testkit.Must(host.Dial(t.Context(), "tcp", public.String()))
+			defer kernel.Close()
+			data := make([]byte, 200e3)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+			accepted, adopted, ended := make(chan net.Conn, 1), make(chan struct{}), make(chan error, 1)
+			go func() { accepted <- testkit.Must(ln.Accept()) }()
+			var first int // bytes that it sends before the echo
+			go func() {
+				for ; ; first += 100 {
+					select {
+					case <-adopted:
+						_, err := io.Copy(kernel, struct{ io.Reader }{kernel})
+						ended <- errors.Join(err, kernel.Close())
+						return
+					case <-time.After(5 * time.Millisecond):
+						_, _ = kernel.Write(make([]byte, 100))
+					}
+				}
+			}()
+			own := adopt(t, site.Host, testkit.Receive(t, accepted))
+			close(adopted)
+			go func() { _, _ = own.Write(data) }()
+
+			var got []byte
+			count, early, errDone := 0, 0, errors.New("done")
+			err := own.Receive(0, func(offset int64, piece []byte) error {
+				if int(offset) > count {
+					early++
+				}
+				got = append(got, make([]byte, max(int(offset)+len(piece)-len(got), 0))...)
+				if count += copy(got[offset:], piece); count == len(got) && bytes.HasSuffix(got, data) {
+					return errDone
+				}
+				return nil
+			})
+			if end := testkit.Receive(t, ended); !errors.Is(err, errDone) || end != nil || count != first+len(data) {
+				t.Errorf("%d bytes came of %d: %v; the kernel's end saw %v", count, first+len(data), err, end)
+			}
+			if early == 0 && !c.ipv6 {
+				t.Error("nothing was handed over behind a hole")
+			}
+		})
+	}
+}
