@@ -47,6 +47,7 @@ type pipes struct {
 	lossyTo       Time
 	calm          int       // packets receipted since the last stall
 	overtaken     rate.Mean // of the packets on paths that reorder
+	late          rate.Mean // of those with datagrams, too late for a call
 	datagramBytes float64
 	datagramAt    Time
 	alone         bool // only one is usable
@@ -105,14 +106,23 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 	}
 }
 
-// span is how long a window must last, for the path to stay busy through a stall.
-func (l *pipe) span() time.Duration {
-	stalls := min(2*l.stall+min(l.stall, 3*l.least/2), maxPipeAge/3)
-	return 5*l.least/2 + stalls + 10*time.Millisecond
+// span is how long p's window must last, for the path to stay busy through a stall.
+// Whatever it has to spare is a queue at the carrier, in front of all that is urgent.
+func (s *Session) span(p *path) time.Duration {
+	l := &p.pipe
+	span := 3*l.least/2 + 10*time.Millisecond
+	if s.now >= s.pipes.reservedTo {
+		span += l.least // nobody minds, and the window grows faster
+	}
+	if l.reorders {
+		late := min(s.pipes.overtaken.Value, 0.5)
+		return span + time.Duration(2*late/(1-late)*float64(l.least))
+	}
+	return span + min(2*l.stall+min(l.stall, 3*l.least/2), max(maxPipeAge/3, 5*l.least))
 }
 
 func (s *Session) pipeDelivered(p *path, e *sentPacket) {
-	span := p.pipe.span()
+	span := s.span(p)
 	if s.pipes.alone {
 		// Beside other paths, a queue this long would be sent twice.
 		span += min(p.pipe.back, maxPipeAge/5)
@@ -122,6 +132,9 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 		s.noteStall() // one so long that the path was benched, and measured nothing
 	}
 	p.pipe.movedAt = s.now
+	if e.block != nil && e.block.lane == datagramLane {
+		s.pipes.late.Count(s.now-e.At > p.pipe.least+callDeadline+maxReceiptDelay, calmPackets)
+	}
 	if p.pipe.reorders = p.pipe.reorders || e.missing; p.pipe.reorders {
 		s.pipes.overtaken.Count(e.missing, calmPackets)
 	}
@@ -130,6 +143,9 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 // receiptPipe returns the path for receipts: the one that heard last, which under
 // bulk is the one that carries it.
 func (s *Session) receiptPipe(usable []*path) *path {
+	if n := len(usable); s.callNeedsPath(usable) && !usable[n-1].pipe.reorders {
+		usable = usable[:n-1]
+	}
 	return slices.MaxFunc(usable, func(a, b *path) int { return cmp.Compare(a.heardAt, b.heardAt) })
 }
 

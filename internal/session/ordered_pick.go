@@ -15,7 +15,7 @@ import (
 //
 //	oldest path    bulk
 //	the others     short flights and datagrams, with redundancy
-//	newest of 3+   datagrams alone, while they flow
+//	newest of 4    datagrams alone, if they are often late
 
 const (
 	// Each interactive packet keeps the paths apart for a while longer.
@@ -29,6 +29,7 @@ const (
 	// Datagrams get up to so many copies, as long as those take no more than so many
 	// bytes a second. That suits a voice. A video's copies would fill the link, and
 	// cause the very stalls that they are meant to hide.
+	oftenLate           = 0.1
 	maxCopies, copyRate = 3, 40e3
 )
 
@@ -131,7 +132,9 @@ func (p *path) bulkRank() uint64 {
 // without bulk, and the promptest with bulk if none of them is on time. One on
 // trial may freeze, so it is only ever one of several.
 func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
-	open := func(p *path) bool { return !p.clogged() && s.fits(p, true) }
+	open := func(p *path) bool {
+		return !p.clogged() && (s.fits(p, true) || l <= shortLane && p.inflight < p.pipe.window.Urgent())
+	}
 	var spare *path
 	for _, p := range usable {
 		switch {
@@ -142,8 +145,8 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 			spare = p
 		}
 	}
-	if n := len(list); n > 1 && len(usable) > 2 && l != datagramLane && !list[n-1].pipe.reorders && s.now-s.datagrams.lastAt < callLinger {
-		list = list[:n-1] // each packet on it would risk a hole
+	if n := len(list); n > 1 && l != datagramLane && !list[n-1].pipe.reorders && s.callNeedsPath(usable) {
+		list = list[:n-1]
 	}
 	onTime := slices.ContainsFunc(list, func(p *path) bool { return s.held(p) < p.pipe.least+latePipe })
 	if spare != nil && (len(list) == 0 || !onTime && s.copying()) {
@@ -166,6 +169,13 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 		}
 	}
 	return list
+}
+
+// callNeedsPath reports that datagrams are flowing and often late, and that there
+// is a path to spare for them. Any other packet on it would risk a hole.
+func (s *Session) callNeedsPath(usable []*path) bool {
+	return len(usable) > 3 && s.now-s.datagrams.lastAt < callLinger &&
+		(s.pipes.late.Value > oftenLate || s.pipes.late.Weight < calmPackets/2)
 }
 
 // pipeRepairs returns how many repairs a block gets. Paths that are read out of
@@ -191,7 +201,7 @@ func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
 }
 
 // orderedRisk is higher than the lanes' own, since the carrier resends too.
-const orderedRisk = 0.02
+const orderedRisk = 0.01
 
 // datagramRate counts a block of datagrams, and returns their recent bytes a second.
 func (l *pipes) datagramRate(now Time, b *block) float64 {

@@ -40,6 +40,15 @@ type Window struct {
 // Bytes returns the window.
 func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 
+// Urgent returns how much may be in flight when something is urgent. While the
+// window is still growing, it says little about the path.
+func (w *Window) Urgent() int {
+	if w.cut || w.Bytes() < firstWindow {
+		return w.Bytes()
+	}
+	return w.Bytes() + 2*firstWindow
+}
+
 // Small reports that the window is too small to build much of a queue.
 func (w *Window) Small() bool { return w.Bytes() <= 3*minWindow/2 }
 
