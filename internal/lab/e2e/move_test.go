@@ -34,22 +34,20 @@ func TestABurnedRelayMovesByItself(t *testing.T) {
 	finish := watch(ctx, t, client)
 	relay := bed.Relay(must(client.AwaitEvent(ctx, report.CarrierProven, 2)).Relay)
 	spare := relay.Spares[0].String()
-
-	// An outage tells nothing of any relay.
-	must(bed.Box.Fault("blackout for=5s"))
-	must(client.AwaitEvent(ctx, report.SessionResumed, 1))
-	testkit.Check(t, client.User().Fetch(ctx))
-	time.Sleep(6 * time.Second)
-	if status := string(must(bed.Operate(ctx, "fleet", "status", bed.Net))); strings.Contains(status, "moved") {
-		t.Fatalf("after an outage:\n%s", status)
-	}
+	time.Sleep(3 * time.Second) // a relay takes a carrier that dies sooner for frozen
 
 	burned := time.Now()
 	must(bed.Box.Fault("burn relay=" + relay.Addr.String()))
 	awaitCarrier(ctx, t, client, spare)
 	t.Logf("the client was on the new address after %v", time.Since(burned))
+
+	// An outage tells nothing of any relay.
+	must(bed.Box.Fault("blackout for=5s"))
+	must(client.AwaitEvent(ctx, report.SessionResumed, 1))
+	time.Sleep(6 * time.Second)
 	finish()
-	if status := string(must(bed.Operate(ctx, "fleet", "status", bed.Net))); !strings.Contains(status, relay.Name+" moved to "+spare) {
+	if status := string(must(bed.Operate(ctx, "fleet", "status", bed.Net))); !strings.Contains(status, relay.Name+" moved to "+spare) ||
+		strings.Count(status, "moved to") > 1 || strings.Contains(status, "is burned") {
 		t.Errorf("the status is:\n%s", status)
 	}
 
