@@ -21,10 +21,15 @@ func AppendPong(dst, ping []byte, source netip.AddrPort) []byte {
 	dst = append(dst, byte(source.Addr().BitLen()/8+2))
 	dst, _ = source.AppendBinary(dst) // never fails
 	dst = append(dst, ping...)
-	if len(ping) == probeSize {
-		dst = append(dst, make([]byte, min(int(binary.BigEndian.Uint16(ping[4:])), MaxPing-probeSize))...)
+	return append(dst, make([]byte, Filler(ping))...)
+}
+
+// Filler returns how many zeros a ping asks for at the end of its Pong.
+func Filler(ping []byte) int {
+	if len(ping) != probeSize {
+		return 0
 	}
-	return dst
+	return min(int(binary.BigEndian.Uint16(ping[4:])), MaxPing-probeSize)
 }
 
 const probeSize = 6
