@@ -77,7 +77,7 @@ func readNodeList(a *authority.Authority, path string) (specs []authority.NodeSp
 	if err != nil {
 		return nil, err
 	}
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {

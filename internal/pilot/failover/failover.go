@@ -259,6 +259,7 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 			continue
 		}
 		status.Exit, status.Standby, status.Epoch = s.exit, s.standby, uint64(s.epoch)
+		status.Warning = s.warning
 		if s.standbyMissing {
 			status.Standby = 0
 		}
