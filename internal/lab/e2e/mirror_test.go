@@ -41,17 +41,17 @@ func TestAClientWithNoRelayLeftComesBackByTheMirror(t *testing.T) {
 	must(bed.Operate(ctx, "mirror", "add", bed.Net, "--url", fmt.Sprintf("https://mirror.test:%d/files", site.Public.Port()),
 		"--ip", site.Public.Addr().String(), "--pin-cert", cert))
 
-	client := must(bed.AddClient(ctx))
-	finish := watch(ctx, t, client)
-	burned := time.Now()
+	client := must(bed.DefineClient(ctx))
 	must(bed.Box.Fault("burn relay=" + bed.Relays[0].Addr.String()))
 	must(bed.AddRelay(ctx))
-	must(client.AwaitEvent(ctx, report.SessionResumed, 1))
-	finish()
+	started := time.Now()
+	testkit.Check(t, client.Start())
+	must(client.AwaitEvent(ctx, report.SessionStarted, 1))
+	testkit.Check(t, client.User().Fetch(ctx))
 	stats := bed.Box.Stats()
 	for _, r := range stats.Relays {
 		if r.Addr == site.Public {
-			t.Logf("back after %v; the mirror's flow had %d bytes", time.Since(burned), r.Bytes)
+			t.Logf("online after %v; the mirror's flow had %d bytes", time.Since(started), r.Bytes)
 		}
 	}
 	if requests.Load() != 1 || stats.MostDials > 6 {
