@@ -119,6 +119,7 @@ type Controller struct {
 	step    step
 	brake   brake
 	burst   burstLimit
+	depth   depth
 }
 
 // NewController returns a controller for a path with about that round trip.
@@ -165,6 +166,9 @@ func (c *Controller) Window() int {
 func (c *Controller) Tolerance() time.Duration {
 	const atReference = 10 * time.Millisecond
 	scaled := time.Duration(float64(atReference) * math.Sqrt(referenceRate/c.rate))
+	if c.depth.queue > 0 {
+		scaled = min(scaled, c.depth.queue/3)
+	}
 	// On a slow link, a packet's own length passes for a queue.
 	return max(min(max(scaled, 3*time.Millisecond), maxTolerance)+2*c.noise, transmit(1.5*packet, c.rate))
 }
@@ -240,7 +244,7 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 		c.samples = 0
 		copy(c.points[1:], c.points[:])
 		c.points[0] = c.best
-		if c.rerouted(now) {
+		if c.measureDepth(now); c.rerouted(now) {
 			return true
 		}
 		c.judge(now)
@@ -255,7 +259,12 @@ func (c *Controller) grow(s Stamp, queue time.Duration) {
 	if s.total <= c.grownTo {
 		return
 	}
-	rounds := min(float64(s.total-c.grownTo)/(c.rate*c.round.Seconds()), 0.5)
+	round := c.rate * c.round.Seconds()
+	if queue > c.Tolerance()/2 && !c.starting {
+		// On a short, slow link the next verdict is several round trips away.
+		round = max(round, 24*packet)
+	}
+	rounds := min(float64(s.total-c.grownTo)/round, 0.5)
 	flooding := c.flooding(s.total - c.grownTo)
 	c.grownTo = s.total
 	// A slow sender's samples are few, so it does not wait for them to be judged.
