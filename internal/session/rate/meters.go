@@ -2,6 +2,7 @@ package rate
 
 import (
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -131,11 +132,13 @@ type Loss struct {
 	// against what independent loss would give.
 	groups             [16]group
 	observed, expected Mean
+	// A light sender fills few groups. It goes by the loss among packets that follow a lost one.
+	again Mean
 }
 
 type group struct {
 	id         uint32
-	seen, lost uint8
+	seen, lost uint16 // a bit for each packet
 }
 
 // Measured returns the share of packets lost lately.
@@ -162,7 +165,13 @@ func (l *Loss) Burst() float64 {
 	// The constant keeps a handful of losses from looking like a pattern.
 	burst := (l.observed.Value + 0.1) / (l.expected.Value + 0.1)
 	if burst < 1.4 || l.expected.Weight < 8 {
-		return 1
+		burst = 1
+	}
+	if p, n := l.mean.Value, l.again.Weight; n >= 4 && p < maxBackground {
+		// Only what chance cannot explain counts.
+		if excess := (l.again.Value - p - 2.5*math.Sqrt(max(p*(1-p), 0.1)/n)) / (1 - p); excess > 0.17 {
+			burst = max(burst, (1+excess)/(1-excess))
+		}
 	}
 	return min(burst, 8)
 }
@@ -176,12 +185,19 @@ func (l *Loss) Count(sequence uint32, lost bool) {
 	if g.id != id {
 		*g = group{id: id}
 	}
-	if g.seen++; lost {
-		g.lost++
+	bit := uint16(1) << (sequence % groupSize)
+	if g.seen |= bit; lost {
+		g.lost |= bit
 	}
-	if g.seen == groupSize {
+	if g.lost&(bit>>1) != 0 {
+		l.again.Count(lost, 200)
+	}
+	if lost && g.seen&(bit<<1) != 0 {
+		l.again.Count(g.lost&(bit<<1) != 0, 200)
+	}
+	if g.seen == 1<<groupSize-1 {
 		p := l.mean.Value
-		off := float64(g.lost) - groupSize*p
+		off := float64(bits.OnesCount16(g.lost)) - groupSize*p
 		l.observed.Add(off*off, 1, 100)
 		l.expected.Add(groupSize*p*(1-p), 1, 100)
 	}
