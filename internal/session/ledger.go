@@ -151,6 +151,7 @@ func (s *Session) markReceipted(p *path, e *sentPacket) {
 		// It was overtaken, not lost. Wait longer for the next.
 		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.maxReorder())
 	}
+	p.receiptedAt = s.now
 	p.health.Receipted(int(e.size), e.At, s.now)
 	if p.kind == Ordered {
 		s.pipeDelivered(p, e)

@@ -176,3 +176,20 @@ func TestMemoryFollowsTheLink(t *testing.T) {
 		t.Errorf("a long, fast link carried %.0f Mbit/s, with a pool of %d bytes", mbit, pool)
 	}
 }
+
+func TestAFetchAfterAPauseSurvivesADeadPath(t *testing.T) {
+	t.Parallel()
+	for _, network := range []string{"clean", "lossy"} {
+		var fetches model.Waits
+		for seed := range uint64(60) {
+			r, err := model.Measure(network, "lost-path", 4, 40*time.Second, seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			fetches = append(fetches, r.Fetches...)
+		}
+		if p90 := fetches.Percentile(0.9); p90 > 290*time.Millisecond {
+			t.Errorf("%s: one fetch in ten took %v, which is a round trip too many", network, p90)
+		}
+	}
+}

@@ -58,17 +58,18 @@ type path struct {
 
 	// Sending. sent holds the numbers from next-sent.Len() up to next, and
 	// those before index judged are no longer in flight.
-	sent      ring.Queue[sentPacket]
-	next      uint64
-	judged    int
-	skipAt    uint64 // the next number to leave out
-	inflight  int    // bytes
-	receipted uint64 // one more than the largest number receipted
-	reorder   time.Duration
-	downAt    Time // when it was last seen benched; older packets measure nothing
-	askedAt   Time // when it last carried a packet that needs an answer
-	probeAt   Time // the earliest time for another probe
-	delay     rate.Delay
+	sent        ring.Queue[sentPacket]
+	next        uint64
+	judged      int
+	skipAt      uint64 // the next number to leave out
+	inflight    int    // bytes
+	receipted   uint64 // one more than the largest number receipted
+	receiptedAt Time   // when a packet last was
+	reorder     time.Duration
+	downAt      Time // when it was last seen benched; older packets measure nothing
+	askedAt     Time // when it last carried a packet that needs an answer
+	probeAt     Time // the earliest time for another probe
+	delay       rate.Delay
 	trip
 	loss   rate.Mean
 	streak int // packets lost in a row

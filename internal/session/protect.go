@@ -105,7 +105,7 @@ func (s *Session) protecting(usable []*path) bool {
 		return false
 	case s.Crowded():
 		return s.control.Loss.Share() > 0.1
-	case len(usable) > 1 && s.now-s.heardAt > unsureAfter:
+	case s.unsure(usable):
 		return true
 	}
 	return s.control.Loss.Bound() > leastLoss
@@ -208,11 +208,7 @@ func (s *Session) closeBlocks(usable []*path, next *Stream) {
 func (s *Session) closeBlock(b *block, usable []*path) {
 	loss := &s.control.Loss
 	if usable[0].kind == Unordered {
-		share := loss.Bound()
-		if b.lane == flightLane {
-			share = loss.Share() // its failure is no rarity anyway
-		}
-		b.repairs = repair.Count(b.sources, share, b.outlast(loss.Burst()), s.risk(b.lane))
+		b.repairs = s.repairCount(b, usable)
 	} else {
 		b.repairs = s.pipeRepairs(b, usable)
 	}
@@ -236,6 +232,19 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 		s.releaseSources(b)
 	}
 	s.reviewBlock(b)
+}
+
+// repairCount returns how many repairs a block needs on Unordered paths.
+func (s *Session) repairCount(b *block, usable []*path) int {
+	loss := &s.control.Loss
+	if b.lane == flightLane {
+		return repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), s.risk(b.lane))
+	}
+	n := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), s.risk(b.lane))
+	if others := len(usable) - 1; s.unsure(usable) && !s.Crowded() {
+		n += (b.sources + n + others - 1) / others // any one path may be dead
+	}
+	return min(n, repair.MaxRepairs)
 }
 
 // risk returns the lane's accepted risk. It rises towards certainty while repair

@@ -11,7 +11,8 @@ import (
 const (
 	// Below crawl, in bytes a second, filler would take many seconds to prove a
 	// path that may be the way round a throttle. So it takes data on trial.
-	crawl = 40e3
+	crawl   = 40e3
+	sureFor = 200 * time.Millisecond
 	// shunFor outlasts a long queue, which empties as soon as the path is left.
 	shunFor = 10 * time.Second
 )
@@ -197,6 +198,10 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 	if !s.fits(paths[0], urgent) {
 		return nil // they share one window
 	}
+	var list [maxPaths]*path
+	if urgent {
+		paths = s.surest(paths, list[:0])
+	}
 	quickest := Never
 	for _, p := range paths {
 		quickest = min(quickest, p.expected())
@@ -211,6 +216,29 @@ func (s *Session) pick(paths []*path, urgent bool) *path {
 		}
 	}
 	return best
+}
+
+// surest returns those of the paths that have worked of late, or all if none has.
+func (s *Session) surest(paths, list []*path) []*path {
+	for _, p := range paths {
+		if s.sure(p) {
+			list = append(list, p)
+		}
+	}
+	if len(list) == 0 {
+		return paths
+	}
+	return list
+}
+
+// unsure reports that there is a choice of paths, and none is sure.
+func (s *Session) unsure(usable []*path) bool {
+	return len(usable) > 1 && !slices.ContainsFunc(usable, s.sure)
+}
+
+// sure reports whether p has worked too recently to have died unnoticed.
+func (s *Session) sure(p *path) bool {
+	return s.now < max(p.heardAt, p.receiptedAt)+min(sureFor+2*s.rtt(), unsureAfter)
 }
 
 // expected is the round trip that a packet should count on.

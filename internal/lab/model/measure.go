@@ -12,7 +12,7 @@ import (
 // Jobs names what Measure can run.
 var Jobs = []string{
 	"main", "main-upload", "big-pages", "browse", "download", "upload", "two-sessions", "beside-tcp", "after-tcp",
-	"call", "video", "pages", "newcomer", "occasional",
+	"call", "video", "pages", "newcomer", "occasional", "lost-path",
 }
 
 // Result is what a job experienced. Rates are in Mbit/s.
@@ -52,7 +52,7 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	p.Client.Pool.Stretch(256 << 20) // as the client command does
 	switch job {
 	case "newcomer":
-	case "browse", "call", "video", "pages", "occasional":
+	case "browse", "call", "video", "pages", "occasional", "lost-path":
 		w.Run(3 * time.Second)
 	default:
 		transfer = p.Transfer(job == "upload")
@@ -86,6 +86,15 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	case "occasional":
 		w.Every(10*time.Second, d, fetch)
 		w.Every(20*time.Second, d, page)
+	case "lost-path":
+		// A page, a pause of any length, and a fetch just after a path has died.
+		page()
+		w.After(time.Second+time.Duration(w.Random.Int64N(int64(d))), func() {
+			if err := w.Fault(fmt.Sprintf("freeze relay=%d", 1+w.Random.IntN(paths))); err != nil {
+				w.Broke("%w", err)
+			}
+			fetch()
+		})
 	case "two-sessions":
 		neighbour = &w.Connect(paths).Transfer(false).Read
 	case "beside-tcp":
