@@ -23,6 +23,9 @@ const (
 	// One origin gets a handshake every helloGap through each relay, after a burst
 	// that lets all of an account's sessions fail over at once.
 	helloGap, helloBurst = 50 * time.Millisecond, 200
+	// A relay can invent origins, so handshakes that lead to no join have a rate for
+	// each relay too. Beyond it they wait, still in fair order, and the core stays free.
+	wasteGap, wasteBurst = 5 * time.Millisecond, 2048
 )
 
 // helloQueue keeps a storm of joins off the goroutines that carry data. Relays
@@ -30,9 +33,10 @@ const (
 // client's next copy tries again.
 type helloQueue struct {
 	unread   *share.Nested[relay, origin, *unreadHello]
-	ready    chan struct{} // holds a value for each that is unread, at least
+	ready    chan struct{} // holds a value for each that is unread, unless it had to wait
 	deferred chan openedHello
 	rates    share.Rates[relayedOrigin]
+	waste    share.Rates[relay]
 }
 
 type relayedOrigin struct {
@@ -63,6 +67,9 @@ func (q *helloQueue) busy() bool {
 	_, largest := q.unread.Largest()
 	return q.unread.Used()-largest > busyBacklog
 }
+
+// refund follows a Hello that cost nothing, or led to a join.
+func (q *helloQueue) refund(b *binding) { q.waste.Refund(relay(b.route.Relay), wasteGap) }
 
 // helloWorkers leaves half of the cores to the sessions already running.
 func helloWorkers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
@@ -95,6 +102,8 @@ func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
 }
 
 func (x *Exit) answerHellos() {
+	retry := time.NewTimer(0)
+	defer retry.Stop()
 	for {
 		deferred := x.hellos.deferred
 		if x.hellos.busy() {
@@ -104,24 +113,39 @@ func (x *Exit) answerHellos() {
 		case <-x.ctx.Done():
 			return
 		case <-x.hellos.ready:
-			x.readNext()
+		case <-retry.C:
 		case h := <-deferred:
 			x.answer(h, x.now()-h.opened > maxDeferral)
 		}
-		if x.loop.Rest() > 0 {
-			runtime.Gosched() // sessions that are running are waiting for the core too
+		for x.readNext() && len(x.hellos.ready) == 0 && x.ctx.Err() == nil {
+			x.yield()
+		}
+		if x.yield(); x.hellos.unread.Used() > 0 {
+			retry.Reset(wasteGap)
 		}
 	}
 }
 
-func (x *Exit) readNext() {
-	switch h, ok := x.hellos.unread.Pop(); {
+// yield lets running sessions have the core first, if they are waiting for it.
+func (x *Exit) yield() {
+	if x.loop.Rest() > 0 {
+		runtime.Gosched()
+	}
+}
+
+// readNext reports whether some Hello could have its turn.
+func (x *Exit) readNext() bool {
+	q, now := x.hellos, x.now()
+	h, ok := q.unread.Pop(func(r relay) bool { return q.waste.Allow(now, r, wasteGap, wasteBurst) })
+	switch {
 	case !ok:
-	case x.bindings.wanted(x.now(), h.binding):
+	case x.bindings.wanted(now, h.binding):
 		x.read(*h)
 	default:
+		q.refund(h.binding)
 		x.stats.hellosDropped.Add(1)
 	}
+	return ok
 }
 
 // read opens a Hello, which is about a third of the work of answering it.

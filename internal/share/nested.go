@@ -59,11 +59,14 @@ func (n *Nested[G, H, V]) Remove(v V) bool {
 	return n.removeLocked(v)
 }
 
-// Pop takes out the next value of the group whose turn it is.
-func (n *Nested[G, H, V]) Pop() (v V, ok bool) {
+// Pop takes out the next value of the first group in line that may have its turn.
+func (n *Nested[G, H, V]) Pop(may func(G) bool) (v V, ok bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	next := n.turns.Front()
+	for next != nil && !may(next.Value.(*group[G, H, V]).id) {
+		next = next.Next()
+	}
 	if next == nil {
 		return v, false
 	}

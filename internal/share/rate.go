@@ -28,6 +28,15 @@ func (r *Rates[H]) Allow(now time.Duration, id H, gap time.Duration, burst int) 
 	return true
 }
 
+// Refund gives back a token.
+func (r *Rates[H]) Refund(id H, gap time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if at, ok := r.fullAt[id]; ok {
+		r.fullAt[id] = at - gap
+	}
+}
+
 // Sweep forgets the buckets that are full.
 func (r *Rates[H]) Sweep(now time.Duration) {
 	r.mu.Lock()

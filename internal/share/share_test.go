@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestTableEvictsFromTheLargestHolder(t *testing.T) {
@@ -87,13 +88,34 @@ func TestAGroupGainsNothingByInventingHolders(t *testing.T) {
 	if r := table.Report(); r.Largest != "liar" || r.Drops != 93 {
 		t.Errorf("got %+v", r)
 	}
+	if _, ok := table.Pop(func(string) bool { return false }); ok {
+		t.Error("a group had its turn that may not")
+	}
 	var turns []int
 	for i := 0; table.Used() > 0; i++ {
-		if v, _ := table.Pop(); v < 0 {
+		if v, _ := table.Pop(func(string) bool { return true }); v < 0 {
 			turns = append(turns, i, v)
 		}
 	}
 	if want := []int{0, -1, 2, -3, 4, -2}; !slices.Equal(turns, want) || len(table.groups)+len(table.groupOf) > 0 {
 		t.Errorf("turns and values %v, want %v", turns, want)
+	}
+}
+
+func TestRatesRefillAndForget(t *testing.T) {
+	var rates Rates[string]
+	take := func(now time.Duration) (n int) {
+		for rates.Allow(now, "ann", time.Second, 3) {
+			n++
+		}
+		return n
+	}
+	burst, later := take(0), take(2*time.Second)
+	rates.Refund("ann", time.Second)
+	if refunded := take(2 * time.Second); burst != 3 || later != 2 || refunded != 1 {
+		t.Errorf("took %d, %d and %d; want 3, 2 and 1", burst, later, refunded)
+	}
+	if rates.Sweep(5 * time.Second); len(rates.fullAt) > 0 {
+		t.Error("a full bucket is remembered")
 	}
 }
