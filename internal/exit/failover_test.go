@@ -51,6 +51,7 @@ func startTrial(t *testing.T, attach testbed.Attachment, exits int, mix load.Mix
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	r := &trial{T: t, ctx: ctx, bed: bed, client: client, user: client.User()}
+	r.user.Overtime = load.DefaultTimeout // for the requests that are under way at the end
 	r.await(report.StandbyChanged, 1)
 	r.await(report.CarrierUp, 4)
 
@@ -164,6 +165,15 @@ func (r *trial) recovers(harm func(), goal time.Duration) {
 	}
 }
 
+// failsOver is recovers, with no dial. The checker cannot tell that of a client so young.
+func (r *trial) failsOver(harm func(), goal time.Duration) {
+	r.Helper()
+	dials := len(r.events(report.Dial))
+	if r.recovers(harm, goal); len(r.events(report.Dial)) > dials {
+		r.Error("the failover cost a dial")
+	}
+}
+
 // verdict ends the trial. It fails unless the client logged just so many
 // failovers and lost sessions, and the promises held.
 func (r *trial) verdict(failovers, lost int, exercised ...string) {
@@ -191,12 +201,12 @@ func (r *trial) nothingBroke() {
 	}
 }
 
-var takeover = []string{"P1.reset", "P1.stated", "P1.down", "P3.confirm", "P3.stated", "P3.standby", "P3.no-dial"}
+var takeover = []string{"P1.reset", "P1.stated", "P1.down", "P3.confirm", "P3.stated", "P3.standby"}
 
 func TestKillPrimary(t *testing.T) {
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old := r.standby()
-	r.recovers(r.primary().Kill, 3*time.Second)
+	r.failsOver(r.primary().Kill, 3*time.Second)
 	r.awaitStandbyOtherThan(old)
 	r.uploads()
 	r.verdict(1, 0, takeover...)
@@ -219,7 +229,7 @@ func TestKillStandbyThenPrimary(t *testing.T) {
 	old := r.standby()
 	old.Kill()
 	r.awaitStandbyOtherThan(old)
-	r.recovers(r.primary().Kill, 3*time.Second)
+	r.failsOver(r.primary().Kill, 3*time.Second)
 	r.verdict(1, 0, takeover...)
 }
 
@@ -227,10 +237,10 @@ func TestKillPrimaryThenItsSuccessor(t *testing.T) {
 	needLong(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old := r.standby()
-	r.recovers(r.primary().Kill, 3*time.Second)
+	r.failsOver(r.primary().Kill, 3*time.Second)
 	r.awaitStandbyOtherThan(old)
 	r.uploads()
-	r.recovers(r.primary().Kill, 3*time.Second)
+	r.failsOver(r.primary().Kill, 3*time.Second)
 	r.verdict(2, 0, takeover...)
 }
 
@@ -251,7 +261,7 @@ func TestPausePrimary(t *testing.T) {
 	needLong(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old, wake := r.primary(), time.After(20*time.Second)
-	r.recovers(func() { r.must(old.Pause()) }, 5*time.Second)
+	r.failsOver(func() { r.must(old.Pause()) }, 5*time.Second)
 	<-wake
 	r.must(old.Resume())
 	r.until("the old primary to drop the session", func() bool {
@@ -287,7 +297,7 @@ func TestPrimaryReturnsWithAnEmptyDisk(t *testing.T) {
 	r.until("the old primary to stand by", func() bool { return r.standby() == old })
 	r.uploads()
 	r.must(old.Ready(r.ctx))
-	r.recovers(r.primary().Kill, 3*time.Second)
+	r.failsOver(r.primary().Kill, 3*time.Second)
 	r.verdict(2, 0, takeover...)
 }
 
