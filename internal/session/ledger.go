@@ -147,9 +147,9 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 }
 
 func (s *Session) markReceipted(p *path, e *sentPacket) {
-	if e.missing && e.fate == presumedLost && !p.stale(e) {
+	if e.missing && e.fate == presumedLost && !p.stale(e) && p.kind == Unordered {
 		// It was overtaken, not lost. Wait longer for the next.
-		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.maxReorder())
+		p.reorder = min(max(p.reorder, (s.now-e.At-p.delay.Least())*5/4), p.delay.Smoothed)
 	}
 	p.receiptedAt = s.now
 	p.health.Receipted(int(e.size), e.At, s.now)
@@ -204,8 +204,8 @@ func (s *Session) lossAt(p *path) Time {
 	}
 	e := p.sent.At(p.judged)
 	switch {
-	case p.kind == Ordered && !e.missing:
-		return p.pipeLossAt(e.At)
+	case p.kind == Ordered:
+		return p.pipeLossAt(e)
 	case p.oldest()+uint64(p.judged) < p.receipted:
 		// A later packet has been receipted.
 		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
@@ -241,7 +241,7 @@ func (s *Session) settle(p *path) {
 			break
 		}
 		if e.asks && p.kind == Ordered {
-			s.clog(p)
+			s.lag(p, e)
 		}
 		s.presumeLost(p, e)
 	}

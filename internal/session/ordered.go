@@ -18,6 +18,8 @@ const (
 	maxPipeAge = 2500 * time.Millisecond
 	// A segment that is lost a few times in a row holds a path up for so many round trips.
 	unluckyRounds = 10
+	// A packet that was overtaken is waited for so long, since its carrier is resending it.
+	resendRounds = 6
 	// Each packet on a path risks a hole, so it waits this long for an answer on
 	// the same path. Its receipt does not wait, since any path takes that.
 	pipeQuiet = 150 * time.Millisecond
@@ -36,9 +38,9 @@ type pipe struct {
 	movedAt  Time // of the last receipt
 	reorders bool // the peer reads it out of order
 
-	// The path carries bulk until bulkTo is receipted, and is clogged until
-	// cloggedTo is: what it holds has been given to others.
-	bulkTo, cloggedTo uint64
+	// The path carries bulk until bulkTo is receipted, and is lagging until
+	// laggingTo is: what it holds has been given to others.
+	bulkTo, laggingTo uint64
 }
 
 // pipes is what a session's Ordered paths share.
@@ -53,31 +55,27 @@ type pipes struct {
 	alone         bool // only one is usable
 }
 
-// maxReorder is the longest that an overtaken packet is waited for. An Ordered
-// path that is read out of order brings it all the same, after a few tries.
-func (p *path) maxReorder() time.Duration {
-	if p.kind == Ordered {
-		return 6 * p.delay.Least()
-	}
-	return p.delay.Smoothed
-}
-
 // lossy reports whether Ordered paths stall. A new session assumes so.
 func (s *Session) lossy() bool { return s.pipes.calm < calmPackets || s.now < s.pipes.lossyTo }
 
 func (s *Session) noteStall() { s.pipes.calm, s.pipes.lossyTo = 0, s.now+calmTime }
 
 func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
-func (p *path) clogged() bool     { return p.receipted < p.pipe.cloggedTo }
+func (p *path) clogged() bool     { return p.receipted < p.pipe.laggingTo }
 
-// clog notes that p has held its oldest packet for too long. On a lone path
+// lag notes that p has held its oldest packet, e, for too long. On a lone path
 // even a reinjection waits behind all that it holds, so there the window must shrink,
 // unless a few resends in a row explain the wait.
-func (s *Session) clog(p *path) {
-	if !p.clogged() && s.held(p) > unluckyRounds*s.crowd.bare.Value() && s.pipes.alone {
-		p.pipe.window.Cut(s.crowd.bare.Value())
+func (s *Session) lag(p *path, e *sentPacket) {
+	if e.missing && p.pipe.reorders {
+		return // it holds nothing else up
 	}
-	p.pipe.cloggedTo = p.oldest() + uint64(p.judged) + 1
+	rtt := cmp.Or(p.pipe.least, p.delay.Least())
+	other := func(o *path) bool { return o != p && s.standing(o) != standingNone }
+	if !p.clogged() && s.held(p) > unluckyRounds*rtt && !slices.ContainsFunc(s.paths, other) {
+		p.pipe.window.Cut(rtt)
+	}
+	p.pipe.laggingTo = p.oldest() + uint64(p.judged) + 1
 }
 
 // held returns how long p has had its oldest packet in flight.
@@ -86,6 +84,14 @@ func (s *Session) held(p *path) time.Duration {
 		return 0
 	}
 	return s.now - p.sent.At(p.judged).At
+}
+
+// behind is held, but counts what was given to other paths too.
+func (s *Session) behind(p *path) time.Duration {
+	if p.clogged() {
+		return maxPipeAge + s.now - p.pipe.movedAt
+	}
+	return s.held(p)
 }
 
 // measurePipe takes a round trip, and the step in the one-way delay that came with it.
@@ -154,9 +160,12 @@ func (p *path) pipeTimeout(t time.Duration) time.Duration {
 	return min(max(t, p.pipe.least+2*p.pipe.stall)+pipeQuiet, max(maxOrderedTimeout, 2*p.pipe.least))
 }
 
-// pipeLossAt returns when to stop waiting for a packet sent at that time. It
-// will come, but if the path has stopped or crawls, another is quicker.
-func (p *path) pipeLossAt(sent Time) Time {
+// pipeLossAt returns when to stop waiting for a packet. It will come, unless the
+// relay dropped it, but if the path has stopped or crawls, another is quicker.
+func (p *path) pipeLossAt(e *sentPacket) Time {
+	if e.missing {
+		return e.At + resendRounds*p.delay.Least()
+	}
 	patience := max(p.timeout(), time.Second, p.pipe.least+2*p.pipe.stall)
-	return min(max(sent, p.pipe.movedAt)+patience, sent+max(maxPipeAge, 5*patience/3))
+	return min(max(e.At, p.pipe.movedAt)+patience, e.At+max(maxPipeAge, 5*patience/3))
 }

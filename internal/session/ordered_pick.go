@@ -20,7 +20,7 @@ import (
 const (
 	// Each interactive packet keeps the paths apart for a while longer.
 	reserveEach, reserveMost = 200 * time.Millisecond, 15 * time.Second
-	// lastPipeBulk is all the bulk that a path takes while its siblings are stalled.
+	// lastPipeBulk is all the bulk that a path takes while its siblings lag.
 	lastPipeBulk = 24 * MaxPacket
 	// A path whose oldest packet is this late may have timed out.
 	latePipe = 600 * time.Millisecond
@@ -153,7 +153,7 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 		list = append(list, spare)
 	}
 	if len(list) == 0 && !s.thrifty {
-		// Paths can all look stalled because their receipts are late.
+		// Paths can all seem to lag because their receipts are late.
 		for _, p := range usable {
 			if p.inflight < thriftyWindow {
 				list = append(list, p)

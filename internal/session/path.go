@@ -234,7 +234,7 @@ func (s *Session) reviewPaths() {
 			continue
 		}
 		if state >= Benched && p.kind == Unordered {
-			s.presumeAllLost(p) // an Ordered path still holds them, and is clogged in its own time
+			s.presumeAllLost(p) // an Ordered path still holds them, and lags in its own time
 		}
 		if state == Abandoned && s.config.Role == Client {
 			s.raiseLazily(&p.verdict)

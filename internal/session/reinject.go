@@ -78,7 +78,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 	// Every other round goes to the paths in turn, however poor they seem.
 	p := paths[n.rounds/2%len(paths)]
 	if n.rounds%2 == 0 && p.kind == Ordered {
-		p = slices.MinFunc(paths, func(a, b *path) int { return cmp.Compare(s.held(a), s.held(b)) })
+		p = slices.MinFunc(paths, func(a, b *path) int { return cmp.Compare(s.behind(a), s.behind(b)) })
 	} else if n.rounds%2 == 0 {
 		p = slices.MinFunc(usable, func(a, b *path) int { return cmp.Compare(a.lastTrip, b.lastTrip) })
 	}
@@ -142,7 +142,7 @@ func (st *Stream) patience() time.Duration {
 	case queued && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
 		return reinjectQueuedAfter
 	}
-	return max(reinjectAfter, 2*s.crowd.bare.Value())
+	return max(reinjectAfter, 2*cmp.Or(s.crowd.bare.Value(), min(s.rtt(), reinjectAfter)))
 }
 
 func (st *Stream) reinjectSize() int {
