@@ -9,7 +9,9 @@ import (
 	"time"
 	"weak"
 
+	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
@@ -143,3 +145,12 @@ func TestEndedSessionsLeaveNoHeap(t *testing.T) {
 }
 
 func reachable[T any](p weak.Pointer[T]) bool { return p.Value() != nil }
+
+func TestDefaultBudgetHolds20000SessionsWithAStream(t *testing.T) {
+	m := newMemory(nodefile.Defaults(fleet.RoleExit).Memory)
+	// Each has its own ledger, and the exit holds as many copies for others.
+	m.floors.Add(20_000 * (sessionCost + 2*ledgerCost + streamCost + egress.TCPCost))
+	if p := m.pressure(); p >= newSessionPressure {
+		t.Errorf("the pressure is %.3f", p)
+	}
+}

@@ -13,7 +13,7 @@ import (
 const (
 	usualReceive  = 128 << 10 // Linux's default
 	usualSend     = 16 << 10
-	narrowReceive = 16 << 10 // about a first flight of ten segments
+	narrowReceive = 12 << 10 // a message, or the start of a reply
 	narrowSend    = 4608     // Linux's least
 	maxBuffer     = 8 << 20
 

@@ -39,6 +39,9 @@ const (
 	bindTries, freshTries = 12, 4
 	// maxSearch bounds the work of looking for a watched port to take.
 	maxSearch = 256
+	// An account may ask for a port every openGap, and for openBurst at once. Each
+	// takes several system calls from a loop that serves others too.
+	openGap, openBurst = time.Millisecond, 1024
 	// smallHolder is how many ports an account may have and still take another's.
 	smallHolder = 16
 )
@@ -82,6 +85,8 @@ type ports struct {
 	quota    *share.Quota[fleet.AccountID] // of those in use or watched
 	watching func(n int)                   // is told of changes in the number watched
 	file     *portFile
+	began    time.Time
+	opens    share.Rates[fleet.AccountID]
 	bind     func(netip.AddrPort) (*udpSocket, error)
 
 	mu         sync.Mutex
@@ -95,7 +100,7 @@ type ports struct {
 
 func newPorts(limit int, bind func(netip.AddrPort) (*udpSocket, error), file *portFile, watching func(int)) *ports {
 	ps := &ports{
-		quota: share.NewQuota[fleet.AccountID]("udp_ports", int64(limit)), watching: watching, file: file, bind: bind,
+		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, file: file, began: time.Now(), bind: bind,
 		histories: map[portID]history{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
 	for id := range file.marked() {
@@ -106,6 +111,10 @@ func newPorts(limit int, bind func(netip.AddrPort) (*udpSocket, error), file *po
 
 // open returns a port on the address from, which may be used to send to peer, or nil.
 func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) *port {
+	if !ps.opens.Allow(now.Sub(ps.began), user.Account, openGap, openBurst) {
+		ps.quota.Dropped(user.Account)
+		return nil
+	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	var p *port
@@ -173,14 +182,12 @@ func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, peer pee
 	if ps.quota.Held(user.Account) < smallHolder {
 		lists = append(lists, &ps.watched)
 	}
+	suits := func(p *port) bool {
+		return p.local.Addr() == from && (!p.former.has(peer) || p.user == user && now.Sub(p.quietSince) >= ownQuietFor)
+	}
 	for _, l := range lists {
 		for _, p := range first(l, maxSearch) {
-			if p.local.Addr() != from {
-				continue
-			}
-			ps.listenLocked(now, p)
-			fresh := !p.former.has(peer)
-			if !fresh && (p.user != user || now.Sub(p.quietSince) < ownQuietFor) {
+			if !suits(p) || ps.listenLocked(now, p) && !suits(p) {
 				continue
 			}
 			ps.unwatchLocked(p)
@@ -247,6 +254,7 @@ func (ps *ports) listenLocked(now time.Time, p *port) (heard bool) {
 
 // settle gives back the ports that have been quiet for long enough.
 func (ps *ports) settle(now time.Time) {
+	ps.opens.Sweep(now.Sub(ps.began))
 	for ps.settleOne(now) {
 	}
 }

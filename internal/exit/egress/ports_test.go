@@ -166,6 +166,24 @@ func TestBusyAccountReusesItsOwnPorts(t *testing.T) {
 	p.close()
 }
 
+func TestAnAccountOpensPortsAtALimitedRate(t *testing.T) {
+	e, now, opened := withPorts(t, 4), time.Now(), 0
+	open := func(account fleet.AccountID) bool {
+		peer := setOf(netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(opened)))
+		p := e.ports.open(now, User{Account: account}, netip.IPv4Unspecified(), peer)
+		if p != nil {
+			e.ports.retire(now, p, peerSet{})
+		}
+		return p != nil
+	}
+	for opened <= openBurst && open(1) {
+		opened++
+	}
+	if opened != openBurst || !open(2) {
+		t.Errorf("an account opened %d ports at once, or shut out another", opened)
+	}
+}
+
 func TestUnsettledPortsOutliveTheExit(t *testing.T) {
 	cfg, talker := loopback, listenUDP(t)
 	cfg.PortFile, cfg.Log = filepath.Join(t.TempDir(), "ports"), slog.New(slog.DiscardHandler)
