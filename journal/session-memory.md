@@ -47,3 +47,14 @@ When the window is the limit the link has room to spare, so such a stream gets
 repair throughout, and holes no longer hold the window. In the model, with the
 client's 20 MiB pool, that took 500 Mbit/s at 30% loss from 113 to 155 Mbit/s, and
 200 Mbit/s at 400 ms and 10% loss from 30 to 56.
+
+## Memory that follows the link
+
+With real processes those were 37% and 24% of the ceiling. The model's origin writes in no time, so its stream was always
+seen to be held by its window; a real one is not, each time new credit comes, and lost its repair. That state now lasts
+two round trips. Stronger repair with it was measured at 66% and 50%, and a fixed pool of 160 MiB at 77% and 76%.
+
+A fixed large pool would let a few hundred unread streams fill it on any link. So the pool stays at 20 MiB, and stretches
+to 48 times the payload of a round trip: twelve for a window, of which a stream gets a quarter. The limit is the embedding
+program's, 20 MiB unless it says otherwise, and 256 MiB in the command. `larchway lab bench sweep-rate-500 sweep-far-fast`
+then gave 76% and 72% (two runs each, on 8 cores).
