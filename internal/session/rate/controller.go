@@ -287,7 +287,7 @@ func (c *Controller) judge(now time.Duration) {
 	if p.At > c.cutAt && p.queue < tolerance && c.drainTo > now+maxDrain*c.round {
 		c.drainTo = now // after a fall, the queue's length was a guess
 	}
-	if c.collapsed(now) || p.At < c.drainTo {
+	if p.At < c.drainTo {
 		return
 	}
 	if c.contest.on && c.policer.phase != dipping {
@@ -327,30 +327,6 @@ func (c *Controller) judge(now time.Duration) {
 	c.drainTo, c.drain, c.policer.ceiling = now+drain, drainShare, 0
 	c.settle(resumeShare * capacity)
 	c.policer.enter(listening)
-}
-
-// collapsed follows a link whose rate has fallen far below ours, and reports
-// whether it has. One jump in delay may be a hiccup or a new route, so an
-// ordinary cut is bounded. A delay that keeps climbing can be believed.
-func (c *Controller) collapsed(now time.Duration) bool {
-	const steps = 3
-	newest, oldest := c.points[0], c.points[steps]
-	rise := newest.queue - oldest.queue
-	if rise < 4*c.Tolerance() || newest.total <= oldest.total {
-		return false
-	}
-	for i := range steps {
-		if c.points[i].queue-c.points[i+1].queue < rise/(2*steps) {
-			return false
-		}
-	}
-	took := newest.At - oldest.At + rise
-	capacity := max(float64(newest.total-oldest.total)/took.Seconds(), minRate)
-	if capacity > 0.7*c.rate || rise < (newest.At-oldest.At)/2 {
-		return false
-	}
-	c.fall(now, newest, capacity)
-	return true
 }
 
 // fall cuts the rate to a capacity, however far below that is.
