@@ -61,6 +61,11 @@ type Config struct {
 	Control func(network, address string, c syscall.RawConn) error
 	// LocalAddr, if valid, is the source address of every connection.
 	LocalAddr netip.Addr
+	// SaveData leaves a trickle, such as a chat, to one carrier with no repair, and
+	// watches no other. That costs a fifth of the data. It is off by default because
+	// a message then waits up to a second at heavy loss, and a frozen carrier is not
+	// noticed within 3 s. Turn it on where data is dear; see journal/probing.md.
+	SaveData bool
 	// MemoryLimit bounds, in bytes, what streams buffer beyond 16 KiB each way.
 	// When dozens are busy at once they get less of it, down to a quarter.
 	MemoryLimit int64
@@ -119,7 +124,7 @@ func New(config Config) (*Client, error) {
 		conns:   make(map[*Conn]struct{}),
 		flows:   make(map[session.FlowID]*PacketConn),
 	}
-	start := pilot.Config{Invite: invite, Pool: c.pool}
+	start := pilot.Config{SaveData: config.SaveData, Invite: invite, Pool: c.pool}
 	rand.Read(start.Seed[:])
 	if config.StateDir != "" {
 		if err := c.openStore(&start); err != nil {

@@ -68,6 +68,7 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, ask the resolver at `IP` through the tunnel in place of answering with stand-in addresses")
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
+	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
 	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
 	root.AddCommand(cmd)
 }

@@ -142,7 +142,7 @@ func (p *Pilot) Relays() (addrs []netip.Addr) {
 // Unsettled reports whether the machine's routes are worth watching, since a
 // carrier has gone quiet, none works, or a dial is near.
 func (p *Pilot) Unsettled() bool {
-	return p.routes == nil || p.sessions.Troubled() || p.next.Wanted && p.next.At-time.Second < p.now || !p.pool.Any(speaks) || p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
+	return p.routes == nil || p.sessions.Troubled() || p.next.Wanted && p.next.At-time.Second < p.now || !p.pool.Any((*pool.Carrier).Alive) || p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
 }
 
 // SetRoutes says how the machine reaches each relay, the default route first. With

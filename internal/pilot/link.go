@@ -27,8 +27,6 @@ const (
 	// A carrier that returns after rejoinAfter joins afresh. That takes no longer than
 	// a probe, and a Welcome says what has become of the session and of the relays.
 	rejoinAfter = 20 * time.Second
-	// briefUse replaces session.IdleAfter to save data.
-	briefUse = 1500 * time.Millisecond
 )
 
 // A link is one of the pool's carriers, with what the sessions make of it.
@@ -62,33 +60,21 @@ func (l *link) paused() bool { return l.Held || l.State == pool.Failed && l.Kind
 // retired reports whether l should be used only while no other delivers.
 func (l *link) retired() bool { return l.Unfit == unfitDraining || l.Unfit == unfitThrottled }
 
-// idleAt returns when the user stops relying on the carriers.
-func (p *Pilot) idleAt() (at Time) {
-	after := session.IdleAfter
-	if p.saveData {
-		after = briefUse
-	}
-	at = p.started
-	for _, s := range p.sessions.All() {
-		if stats := s.Core.Stats(); s.Streams() > 0 || s.Core.NextStream() > 1 || stats.PayloadSent > 0 { // or else a drain has just made it
-			at = max(at, s.Core.LastActive())
-		}
-	}
-	return at + after
-}
-
 // planCarriers tells the pool what the sessions know, and the sessions what the pool decides.
 func (p *Pilot) planCarriers(now Time) {
 	for _, l := range p.links {
 		p.readPaths(now, l)
 	}
+	if p.activity.saveData {
+		p.planSaving(now)
+	}
 	conditions := pool.Conditions{
-		InUse: !p.due(now, p.idleAt()), AllFreeze: p.history.AllFreeze(), SaveData: p.saveData,
+		InUse: !p.due(now, p.idleAt()), AllFreeze: p.history.AllFreeze(), SaveData: p.activity.saveData,
 		ExitSilent: p.sessions.Troubled(), WantPongs: p.sessions.NeedsPongs(), NextDial: pool.Never,
 	}
 	if !p.ended() {
 		lead := p.sessions.Lead()
-		conditions.InUse = conditions.InUse || lead.Troubled && lead.Streams() > 0 // they may be waiting
+		conditions.InUse = conditions.InUse || lead.Troubled && lead.Core.Awaited()
 		conditions.Congested = lead.Overloaded()
 		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
 	}
@@ -168,6 +154,12 @@ func (p *Pilot) tellPaths(now Time, l *link) {
 }
 
 func speaks(c *pool.Carrier) bool { return !c.Held && c.State == pool.Active }
+
+func (p *Pilot) dropJoins(now Time, l *link) {
+	for _, j := range slices.Clone(p.joins.On(l.ID)) {
+		p.joins.Drop(now, j)
+	}
+}
 
 // retire has l replaced although its relay answers.
 func (p *Pilot) retire(now Time, l *link, why string) {
@@ -249,9 +241,6 @@ func (p *Pilot) handlePong(now Time, l *link, payload []byte) {
 func (p *Pilot) maySend(now Time, l *link) bool {
 	allowed, tick := p.pool.Sent(now, l.Carrier)
 	p.dirty = p.dirty || tick
-	if tick {
-		p.wake = now
-	}
 	return allowed
 }
 
@@ -293,9 +282,7 @@ func (p owner) Changed(now Time, c *pool.Carrier, from pool.State) {
 	case from == pool.Failed:
 		p.logLink(l, report.CarrierUp, "revived")
 		if now > was.at+rejoinAfter {
-			for _, j := range slices.Clone(p.joins.On(c.ID)) {
-				p.joins.Drop(now, j)
-			}
+			p.dropJoins(now, l)
 		}
 	case from == pool.Dialing:
 		p.logLink(l, report.CarrierUp, "")

@@ -9,7 +9,7 @@
 //	for {
 //		for out, ok := p.PollOutput(now); ok; out, ok = p.PollOutput(now) { act on out }
 //		for o, ok := p.PollMessage(now, buf); ok; ... { send o.Seal() on o.Carrier }
-//		if no message was sent, and no output is pending: break
+//		if no output is pending, and p.Planned() is false: break
 //	}
 //	call p.HandleTimeout at p.NextTimeout()
 //
@@ -56,7 +56,7 @@ type Config struct {
 	Pool   *budget.Pool
 	// Seed must be secret and random outside tests, since session ids come from it.
 	Seed [32]byte
-	// SaveData has the client stop watching its carriers soon after each use.
+	// SaveData has the client leave a trickle of traffic to one carrier, and not watch the others.
 	SaveData bool
 }
 
@@ -114,8 +114,7 @@ type Pilot struct {
 	starting bool
 	speed    speed
 
-	started  Time
-	saveData bool
+	activity activity
 	roundAt  Time // when an idle session last asked its exit
 
 	unreported bool // the record has changed since the exit was told of it
@@ -124,6 +123,7 @@ type Pilot struct {
 
 	now      Time // of the latest input
 	dirty    bool // plan must run
+	planned  bool // it has, since messages were last polled
 	wake     Time // when it must run even so
 	outputs  ring.Queue[Output]
 	messages ring.Queue[Outgoing]
@@ -133,7 +133,7 @@ type Pilot struct {
 func New(now Time, c Config) *Pilot {
 	p := &Pilot{
 		rng: rand.New(rand.NewChaCha8(c.Seed)), dir: directory.New(c.Invite, c.Memory.Saved),
-		started: now, saveData: c.SaveData, dirty: true, wake: session.Never,
+		activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,
 	}
 	p.pool = pool.New(now, c.Gate, owner{p}, p.rng)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())
@@ -201,6 +201,9 @@ func (p *Pilot) PollOutput(now Time) (Output, bool) {
 	return p.outputs.Pop(), true
 }
 
+// Planned reports whether PollOutput may have left PollMessage something new to send.
+func (p *Pilot) Planned() bool { return p.planned }
+
 // An Outgoing is a message that may still have to be encrypted. That is a large
 // part of an upload's work, and this lets the driver do it outside the lock that
 // guards the Pilot.
@@ -224,7 +227,7 @@ func (o *Outgoing) Seal() carrier.Message {
 // PollMessage returns the next message to send. Its payload is in buf, which
 // must hold carrier.MaxPayload bytes, or in memory that the Pilot never changes.
 func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
-	if p.messages.Len() > 0 {
+	if p.planned = false; p.messages.Len() > 0 {
 		return p.messages.Pop(), true
 	}
 	for _, t := range p.sessions.All() {
@@ -250,7 +253,7 @@ func (p *Pilot) PollMessage(now Time, buf []byte) (Outgoing, bool) {
 // plan brings everything up to date. Each step asks due about the times that
 // it waits for, which leaves the earliest in p.wake.
 func (p *Pilot) plan(now Time) {
-	p.dirty, p.wake = false, session.Never
+	p.dirty, p.planned, p.wake = false, true, session.Never
 	p.sessions.Review(now)
 	p.planCarriers(now)
 	if p.planSessions(now); p.sessions.Stopped() == "" {

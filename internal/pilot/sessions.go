@@ -10,6 +10,10 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
+// tlsTail is how long after a join a tls carrier may go on sending by itself,
+// which starts the three seconds as any packet does.
+const tlsTail = 9 * time.Second
+
 // host is the Pilot as packages failover and joiner see it.
 type host struct{ *Pilot }
 
@@ -20,7 +24,7 @@ func (p host) Carriers(Time) []joiner.Carrier {
 			carriers = append(carriers, joiner.Carrier{
 				ID: l.ID, Kind: l.Kind, Heard: l.Heard, RTT: l.RTT(),
 				Confirmed: l.Confirmed, Alive: l.Alive(), Failed: !l.Alive(), Validated: l.Trusted(),
-				Paused: l.paused(), Barred: !l.Alive(), Draining: l.retired(),
+				Paused: l.paused(), Barred: !l.Alive() || p.activity.home != nil && p.activity.home != l, Draining: l.retired(),
 			})
 		}
 	}
@@ -51,7 +55,10 @@ func (p host) HandleNote(now Time, core *session.Session, kind session.NoteKind,
 }
 
 func (p host) Welcomed(now Time, j *joiner.Join, w *join.Welcome) {
-	p.pool.RoundTrip(now, p.link(j.Carrier).Carrier, j.Started)
+	l := p.link(j.Carrier)
+	if p.pool.RoundTrip(now, l.Carrier, j.Started); l.Kind == carrier.TLS {
+		l.Watch(now + tlsTail)
+	}
 	p.learnAdvice(now, w.Advice)
 }
 

@@ -65,11 +65,17 @@ func (s *Session) NoteQueue(now Time, queue time.Duration) {
 
 // Crowded reports whether loss is more likely caused by a crowd than cured by copies.
 func (s *Session) Crowded() bool {
+	trickles := s.trickles()
+	return s.crowd.ease > 0 || s.now < s.crowd.queuedTo && trickles
+}
+
+// trickles reports whether the session has carried almost nothing of late.
+func (s *Session) trickles() bool {
 	c, total := &s.crowd, s.stats.PayloadSent+s.stats.PayloadReceived
 	if s.now >= c.turnAt {
 		c.start, c.latest, c.turnAt = c.latest, total, s.now+trickleSpan
 	}
-	return c.ease > 0 || s.now < c.queuedTo && total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
+	return total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
 }
 
 // Ease tells the session of a crowd that it cannot see, or with zero that there

@@ -13,8 +13,13 @@ import (
 // are the drivers' to define.
 type NoteKind uint8
 
-// thriftNote is the core's own: one byte, 1 while every carrier freezes.
+// thriftNote is the core's own: one byte, of the bits below.
 const thriftNote NoteKind = 63
+
+const (
+	allFreezeBit = 1 << iota // every carrier freezes
+	saveDataBit              // the client's heartbeat stops with its traffic
+)
 
 // longestYield is time for a few lost notes to be sent again.
 const longestYield = 1200 * time.Millisecond
@@ -81,10 +86,22 @@ func (s *Session) SetThrifty(on bool) {
 	s.sendThrift()
 }
 
+// SaveData has the client send only an idle session's heartbeats, and the exit expect
+// no more. Neither then spends repair on a trickle.
+func (s *Session) SaveData() {
+	if !s.saving {
+		s.saving = true
+		s.sendThrift()
+	}
+}
+
 func (s *Session) sendThrift() {
 	value := []byte{0}
 	if s.thrifty {
-		value[0] = 1
+		value[0] |= allFreezeBit
+	}
+	if s.saving {
+		value[0] |= saveDataBit
 	}
 	s.SetNote(s.now, thriftNote, value)
 }
@@ -99,7 +116,7 @@ func (s *Session) handleNote(f wire.Note) error {
 	}
 	n.received = f.Version
 	if n.kind == thriftNote {
-		s.thrifty = bytes.Equal(f.Bytes, []byte{1})
+		s.thrifty, s.saving = len(f.Bytes) > 0 && f.Bytes[0]&allFreezeBit != 0, len(f.Bytes) > 0 && f.Bytes[0]&saveDataBit != 0
 	} else {
 		s.events.Push(Event{Kind: NoteReceived, Note: n.kind, Data: bytes.Clone(f.Bytes)})
 	}

@@ -18,7 +18,7 @@ const (
 	// It goes on until it has asked this long after that byte.
 	watchFor = idleAfter - health.MinGap
 	// Heartbeats are busyBeat apart for busyFor after that byte, and then quietBeat.
-	busyBeat, quietBeat, busyFor = 600 * time.Millisecond, 2 * time.Second, 500 * time.Millisecond
+	busyBeat, quietBeat, busyFor = 600 * time.Millisecond, 2400 * time.Millisecond, 500 * time.Millisecond
 	// An idle session's heartbeats stay under the 30 s after which a NAT may forget a flow.
 	keepAliveMin, keepAliveMax = 25 * time.Second, KeepAlive
 	// expiryMargin covers the gap between heartbeats and the way to the exit.
@@ -39,6 +39,16 @@ func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
 
 // LastActive returns when the last stream byte or datagram passed.
 func (s *Session) LastActive() Time { return s.activeAt }
+
+// Awaited reports whether some stream has yet to bring all that its peer sends.
+func (s *Session) Awaited() bool {
+	for _, st := range s.streams {
+		if !st.in.Whole() && st.cut == nil {
+			return true
+		}
+	}
+	return s.unsent.Len() > 0
+}
 
 // Probe has the client ask every path now.
 func (s *Session) Probe(now Time) {
@@ -138,6 +148,8 @@ func (s *Session) heartbeatAt(p *path) Time {
 	}
 	at, gap := Never, quietBeat
 	switch {
+	case s.saving:
+		gap = keepAliveMax - 2*health.MinGap
 	case s.heardAt < s.activeAt+busyFor && last > s.heardAt && p.askedAt <= s.heardAt && !s.Crowded():
 		// Traffic has stopped short, so the other paths need not wait for this one's verdict.
 		at, gap = s.heardAt+busyBeat+2*p.timeout(), busyBeat

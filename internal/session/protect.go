@@ -97,7 +97,7 @@ func (s *Session) tooSlowForCopies() bool { return s.control.Rate() < crawl/2 }
 // protecting reports whether repair is worth sending on these paths now.
 func (s *Session) protecting(usable []*path) bool {
 	switch {
-	case s.thrifty:
+	case s.thrifty, s.saving && s.trickles():
 		return false
 	case usable[0].kind == Ordered:
 		return true // pickPipe decides

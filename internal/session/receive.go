@@ -55,7 +55,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 		s.asked(p, a.cargo, a.asks)
 		p.probed = p.probed || a.asks && s.config.Role == Exit
 	}
-	s.heardIdle = now-s.activeAt >= idleAfter-expiryMargin
+	s.heardIdle = s.saving || now-s.activeAt >= idleAfter-expiryMargin
 	s.reviewPaths()
 	s.tidySoon()
 	return nil

@@ -65,7 +65,7 @@ func (s *Session) Restart(now Time, reason Reason, finals []Final) {
 	}
 	s.startEpoch()
 	s.crowd.swampedTo = 0
-	if s.thrifty {
+	if s.thrifty || s.saving {
 		s.sendThrift()
 	}
 }

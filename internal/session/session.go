@@ -112,6 +112,7 @@ type Session struct {
 	output, intake rate.Pacer
 	yieldTo        Time // see YieldToNotes
 	thrifty        bool
+	saving         bool // see SaveData
 
 	activeAt    Time // of the last stream byte or datagram
 	heardAt     Time

@@ -28,6 +28,7 @@ type Config struct {
 	StateDir   string
 	EventsFile string // empty for none
 	LocalAddr  netip.Addr
+	SaveData   bool
 	Buffer     uint16 // client.Config.MemoryLimit, in MiB
 
 	Listen   string
@@ -64,7 +65,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 
-	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, MemoryLimit: int64(config.Buffer) << 20}
+	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, MemoryLimit: int64(config.Buffer) << 20}
 	if config.EventsFile != "" {
 		events, err := openEventLog(config.EventsFile, config.Log)
 		if err != nil {

@@ -94,6 +94,9 @@ func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
 			t.Parallel()
 			sum := sweep(t, anyTime(c.network, []habit{steady}, func(w *world, k *client) {
 				const d = session.ResumeWindow - 5*second
+				if k.run.pilot.Troubled() {
+					return // it would be cut off for longer than that
+				}
 				if k.censor("blackout", "", d); c.moves {
 					w.schedule(w.between(5*second, d-time.Minute), k.move)
 				}

@@ -70,7 +70,7 @@ func newClient(w *world, account fleet.AccountID, invite *fleet.Invite) *client 
 func (c *client) start(unreadable bool) {
 	w := c.w
 	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20)}
-	config := pilot.Config{Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
+	config := pilot.Config{SaveData: c.quirks.SaveData, Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
 	if !unreadable {
 		config.Gate, config.Memory = dial.RestoreGate(r.Now(), c.gate, w.Now-c.gateAt), c.memory
 		config.Memory.Record = c.memory.Record.Shifted(c.memoryAt - w.Now)

@@ -82,6 +82,10 @@ var Rows = []Row{
 	{"throttled-udp", "all UDP flows are, new ones too", []Figure{{HalfRate, 90, 20}, {HalfRate, 50, 20}}, "lossy", throttled(true)},
 	{"slow-link", "the whole link slows to between 300 kbit/s and 1 Mbit/s", []Figure{{Dials, Mean, 0}}, "lossy", slowLink},
 	{"chat", "a message of 100 bytes every 10 s", []Figure{{Data, Mean, 5}, {Request, 99, NoGoal}}, "lossy", chatting},
+	{"chat-saver", "the same, with the data saver on", []Figure{{Data, Mean, 1}, {Request, 99, NoGoal}}, "lossy", func(t *trial) {
+		t.quirks.SaveData = true
+		chatting(t)
+	}},
 
 	{"exit-kill", "the primary is killed", exitGoals(1), "lossy", exitFails(killExit(history.Kill))},
 	{"exit-power", "it loses power", exitGoals(2.5), "lossy", exitFails(killExit(history.PowerLoss))},

@@ -202,3 +202,9 @@ func (s *Stage) Broken(prefix string) (broken []error) {
 	}
 	return broken
 }
+
+// Move takes the client's machine to another network.
+func (s *Stage) Move() { s.client.move() }
+
+// Unplug takes away its routes.
+func (s *Stage) Unplug() { s.client.unplug() }

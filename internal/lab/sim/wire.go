@@ -28,8 +28,9 @@ const (
 
 // Quirks are what may happen to a client's dials besides the middlebox.
 type Quirks struct {
-	Stalls  pilot.CarrierID // a dial that is answered, and gets no further
-	Proxied bool            // something nearer than the middlebox completes TCP's handshakes
+	Stalls   pilot.CarrierID // a dial that is answered, and gets no further
+	Proxied  bool            // something nearer than the middlebox completes TCP's handshakes
+	SaveData bool            // the client is set to
 	// SureTCP spares TCP the link's random loss, for a story about dials that times no resend.
 	SureTCP bool
 }

@@ -141,7 +141,7 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 			ready = min(ready, rested)
 			continue
 		}
-		demerits := float64(h.demerits(s.Now, r.Addr))
+		demerits := h.demerits(s.Now, r.Addr)
 		if r.TLSOnly && kind == carrier.QUIC {
 			if w.Victim != nil && w.Victim.Alive() && w.Victim.Unfit == "" && !w.urgent {
 				continue // no better than the carrier that it would replace

@@ -13,8 +13,8 @@ import (
 const (
 	// freezeStreak carriers that freeze in a row, with none that lasts, mean that all do.
 	freezeStreak = 5
-	// A demerit lasts through an outage, and for a little while after.
-	demeritLife, demeritAfter = 10 * time.Minute, 2 * time.Minute
+	// One demerit is forgotten in each demeritLife.
+	demeritLife = 2 * time.Minute
 	// defaultRest is how long a default route that led nowhere is left alone.
 	defaultRest = 3 * time.Minute
 )
@@ -49,7 +49,8 @@ type History struct {
 
 	// A demerit is a silence that was not held against the relay, because the
 	// client's own link may have been down. It only sends the relay down the queue.
-	demerit map[netip.AddrPort]demerit
+	// This says when a relay's last one is forgotten.
+	demerit map[netip.AddrPort]Time
 
 	freezes    int // in a row
 	lastFreeze Time
@@ -57,14 +58,9 @@ type History struct {
 	yield      [2]struct{ bytes, weight float64 } // by kind, of recent lean carriers
 }
 
-type demerit struct {
-	count int
-	until Time
-}
-
 // NewHistory returns the history of a client that is about to dial.
 func NewHistory(record dial.Record, luck uint64) *History {
-	return &History{Record: record, returned: -dial.Window, revived: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]demerit{}}
+	return &History{Record: record, returned: -dial.Window, revived: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]Time{}}
 }
 
 // AllFreeze reports whether every carrier seems to freeze.
@@ -144,13 +140,13 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State, congested 
 
 // Avoid gives a relay a demerit.
 func (h *History) Avoid(now Time, addr netip.AddrPort) {
-	maps.DeleteFunc(h.demerit, func(_ netip.AddrPort, d demerit) bool { return d.until <= now })
-	h.demerit[addr] = demerit{h.demerit[addr].count + 1, now + demeritLife}
+	maps.DeleteFunc(h.demerit, func(_ netip.AddrPort, until Time) bool { return until <= now })
+	h.demerit[addr] = max(h.demerit[addr], now) + demeritLife
 }
 
-func (h *History) demerits(now Time, addr netip.AddrPort) int {
-	if d := h.demerit[addr]; d.until > now {
-		return d.count
+func (h *History) demerits(now Time, addr netip.AddrPort) float64 {
+	if until := h.demerit[addr]; until > now {
+		return 0.75 + float64(until-now)/float64(demeritLife)
 	}
 	return 0
 }
@@ -164,14 +160,14 @@ func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.O
 	switch outcome {
 	case dial.Proven:
 		h.freezes, h.allFreeze = 0, false
-		for addr, d := range h.demerit {
-			h.demerit[addr] = demerit{1, min(d.until, now+demeritAfter)} // any outage is over
+		for addr, until := range h.demerit {
+			h.demerit[addr] = min(until, now+demeritLife) // any outage is over
 		}
 	case dial.Froze:
 		if p.Congested || p.Any(func(o *pool.Carrier) bool { return o.Alive() && o.Trusted() }) {
 			return
 		}
-		if now > h.lastFreeze+demeritAfter {
+		if now > h.lastFreeze+2*dial.Window {
 			h.freezes = 0
 		}
 		h.freezes, h.lastFreeze = h.freezes+1, now

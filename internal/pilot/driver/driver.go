@@ -58,7 +58,7 @@ func (d *Driver) Drive(now pilot.Time) {
 	d.driving = true
 	d.watchRoutes(now)
 	d.act(now)
-	for again := true; again; again = d.act(now) {
+	for again := true; again; again = d.act(now) || d.pilot.Planned() {
 		d.host.Transmit(now)
 	}
 	if d.driving = false; d.watchRoutes(now) {

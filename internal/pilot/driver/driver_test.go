@@ -16,17 +16,18 @@ import (
 // A recorder is a machine on which no dial is answered.
 type recorder struct {
 	dials  []pilot.CarrierID
+	pilot  *pilot.Pilot
 	routes []dial.Route
 }
 
-func (r *recorder) Dial(out pilot.Output) { r.dials = append(r.dials, out.Carrier) }
-func (*recorder) Log(report.Event)        {}
-func (*recorder) Close(pilot.CarrierID)   {}
-func (*recorder) Transmit(pilot.Time)     {}
-func (*recorder) Save(pilot.OutputKind)   {}
-func (*recorder) Traffic(session.Event)   {}
-func (*recorder) SetTimer(time.Duration)  {}
-func (*recorder) Stopped()                {}
+func (r *recorder) Dial(out pilot.Output)   { r.dials = append(r.dials, out.Carrier) }
+func (*recorder) Log(report.Event)          {}
+func (*recorder) Close(pilot.CarrierID)     {}
+func (r *recorder) Transmit(now pilot.Time) { r.pilot.PollMessage(now, nil) }
+func (*recorder) Save(pilot.OutputKind)     {}
+func (*recorder) Traffic(session.Event)     {}
+func (*recorder) SetTimer(time.Duration)    {}
+func (*recorder) Stopped()                  {}
 
 func (r *recorder) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
 	return map[netip.Addr][]dial.Route{relays[0]: r.routes}, false
@@ -38,7 +39,8 @@ func TestNothingIsDialledUntilThereIsARoute(t *testing.T) {
 		Exits:  []fleet.Certificate{{Role: fleet.RoleExit, ID: 1}},
 	}
 	var machine recorder
-	d := New(pilot.New(time.Second, pilot.Config{Invite: invite, Pool: budget.NewPool(1 << 20)}), &machine)
+	machine.pilot = pilot.New(time.Second, pilot.Config{Invite: invite, Pool: budget.NewPool(1 << 20)})
+	d := New(machine.pilot, &machine)
 	now := time.Second
 	for d.Drive(now); now < time.Minute; now += watchOften {
 		d.Timeout(now)

@@ -41,17 +41,21 @@ type exposure struct {
 	// unexcused is set once it has sent in an outage, or while idle. The flows that were
 	// in use until then hold back no dial of that outage: there may be four, and the client needs those dials.
 	unexcused bool
+	// forgiven marks a new client's first two dials. No pong can clear them, and to
+	// count them twice would cost every newcomer a carrier where UDP is blocked.
+	forgiven bool
 }
 
 // A flow is a carrier as a NAT sees it.
 type flow struct {
 	exposure
-	source  netip.AddrPort // as its relay last saw it
-	moves   int            // since movedAt, which is under a window ago
-	movedAt Time
-	parked  bool // it may be a new flow that nothing would excuse; see turns.go
-	knocks  int  // how often it has answered, while parked, what came through the NAT
-	reborn  Time // when it last set out as a flow that is surely new
+	source            netip.AddrPort // as its relay last saw it
+	moves             int            // since movedAt, which is under a window ago
+	movedAt, lastMove Time
+	parked            bool // it may be a new flow that nothing would excuse; see turns.go
+	knocks            int  // how often it has answered, while parked, what came through the NAT
+	finishing         bool // it is held, but for the pings that it still owes
+	reborn            Time // when it last set out as a flow that is surely new
 }
 
 type address struct {
@@ -161,7 +165,7 @@ func (p *Pool) Verified(now Time) bool {
 // silence or a new address has exposed, which another process could not clear.
 func (p *Pool) Ages(now Time) []time.Duration {
 	g := p.Gate.With(p.exposed(now, nil, func(e exposure) bool {
-		return p.outage && e.unexcused || e.last > e.sure+staleFlow || e.public.IsValid() && e.public != p.address.public
+		return e.unexcused && (p.outage || now > e.sure+freshPing) || e.last > e.sure+staleFlow || e.public.IsValid() && e.public != p.address.public
 	}))
 	return g.Ages(now)
 }
@@ -172,7 +176,7 @@ func (p *Pool) Moved(now Time, c *Carrier, payload []byte) {
 	if !ok || c.Kind != carrier.QUIC {
 		return
 	}
-	if source != c.source {
+	if source != c.source || c.moves == 0 { // a first pong may have come from the new address
 		p.move(now, c, source)
 	}
 	if allowed, _ := p.Sent(now, c); allowed {
@@ -198,7 +202,7 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 	}
 	c.source, p.address.public = source, public
 	vouch := func(e *exposure) bool {
-		same := e.public == public || !e.public.IsValid() && e.last > asked-staleFlow
+		same := e.public == public || !e.public.IsValid() && (e.forgiven && e.last > asked-staleFlow || e.sure >= c.answeredAt)
 		if same {
 			e.public, e.sure = public, max(e.sure, asked)
 		}
@@ -221,8 +225,12 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 		c.moves, c.movedAt = 0, now
 	}
 	// A NAT that moves one flow again and again, and no other, is less likely than a lie.
-	steady := func(o *Carrier) bool { return o != c && o.Alive() && o.moves == 0 && o.ponged > c.movedAt }
-	if c.moves++; c.moves > 1 && p.Any(steady) {
+	first, last := c.movedAt, c.lastMove
+	steady := func(o *Carrier) bool {
+		between := o.answeredAt < first && first < o.ponged || o.answeredAt < last && last < o.ponged
+		return o != c && o.Alive() && between && (o.lastMove == 0 || o.lastMove < first-natTimeout)
+	}
+	if c.moves, c.lastMove = c.moves+1, now; c.moves > 1 && p.Any(steady) {
 		c.sure = now
 		p.blame(now, c, dial.Unhelpful)
 		p.Ended(now, c, errMoves)

@@ -84,6 +84,7 @@ type Carrier struct {
 	Path     Path
 	Busy     bool           // a session has something to send through it, or awaits an answer
 	Expected advice.Verdict // of its relay, from history and the fleet
+	Home     bool           // it carries a trickle, and waits for no turn
 	Vouched  bool           // it needs no validation
 	Unfit    string         // why it should be replaced although its relay answers
 
@@ -114,7 +115,7 @@ func (p *Pool) Add(now Time, d Dial) *Carrier {
 	}
 	p.lastID, p.lastDial = p.lastID+1, now
 	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, pass: pass}
-	c.exposure = exposure{public: p.address.public, sure: now, unexcused: p.outage}
+	c.exposure = exposure{public: p.address.public, sure: now, unexcused: p.outage, forgiven: !p.outage && c.ID <= 2}
 	p.Carriers = append(p.Carriers, c)
 	p.turns.speaker, p.turns.began = c, now
 	return c
@@ -154,7 +155,7 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 // Up says that c's dial has succeeded.
 func (p *Pool) Up(now Time, c *Carrier) {
 	p.Answer(now, c)
-	c.Heard, p.heard, p.unheard, c.sent = now, now, 0, now
+	c.Heard, p.heard, p.unheard, c.sent, c.watched = now, now, 0, now, now
 	if c.restart(now); c.Kind == carrier.QUIC {
 		c.last = now
 	}
@@ -265,8 +266,8 @@ func (p *Pool) Sent(now Time, c *Carrier) (allowed, tick bool) {
 		c.Held = true
 		return false, true
 	}
-	if !p.InUse && !c.awaiting() {
-		c.since, tick = now, true
+	if p.InUse || !p.SaveData {
+		tick = p.watch(now, c)
 	}
 	if p.unheard == 0 {
 		p.unheard = now
@@ -275,6 +276,15 @@ func (p *Pool) Sent(now Time, c *Carrier) (allowed, tick bool) {
 		c.last, c.unexcused = now, c.unexcused || p.outage || !p.InUse
 	}
 	return true, tick
+}
+
+// watch starts c's time with a packet, if nothing else has, and reports whether it did.
+func (p *Pool) watch(now Time, c *Carrier) (started bool) {
+	if started = !p.InUse && !c.awaiting(); started && now >= c.watchTo {
+		c.since = now
+	}
+	c.watched = now
+	return started
 }
 
 // Heard takes an authentic packet from c's relay, and reports whether Tick must follow.

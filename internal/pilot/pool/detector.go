@@ -19,8 +19,8 @@ import (
 const (
 	// failAfter leaves a margin, for late timers, under the promised 3 s.
 	failAfter = 2700 * time.Millisecond
-	// outageAfter replaces it when every carrier falls silent at once. Together
-	// they have had far more pings than one needs, and a user is waiting.
+	// outageAfter replaces it when every carrier falls silent at once. Their
+	// last call then comes sooner, since a user is waiting for nothing.
 	outageAfter = 1600 * time.Millisecond
 	// slowRoute is a round trip that could hardly meet failAfter, and quickRoute one that easily does.
 	slowRoute, quickRoute = 1900 * time.Millisecond, 1200 * time.Millisecond
@@ -40,13 +40,15 @@ const (
 
 // A detector is a carrier's failure detector.
 type detector struct {
-	since  Time // its time runs from then
-	worked Time // when its latest round trip began
-	sent   Time // its latest packet of any kind
+	since   Time // its time runs from then
+	worked  Time // when its latest round trip began
+	watched Time // its latest packet that must be followed by a pong
+	sent    Time // its latest packet of any kind
 
 	pinged  Time          // its latest ping
 	ponged  Time          // the latest ping that was answered
 	first   Time          // it is not pinged before
+	watchTo Time          // it is pinged steadily until then, in use or not
 	checkBy Time          // a pong is wanted soon, for a ping sent since then
 	misses  int           // pings since the latest pong
 	ignored int           // pings since it failed, while other carriers worked
@@ -58,7 +60,7 @@ type detector struct {
 }
 
 // awaiting reports whether c has sent something that no pong has followed.
-func (d *detector) awaiting() bool { return d.sent > d.ponged }
+func (d *detector) awaiting() bool { return d.watched > d.ponged }
 
 // rely starts the time of a carrier on which nothing has relied, and has it pinged at first.
 func (d *detector) rely(now, first Time) {
@@ -82,6 +84,9 @@ func (c *Carrier) Check(now Time) {
 		c.checkBy = now
 	}
 }
+
+// Watch has c pinged steadily for a while, even in an idle session.
+func (c *Carrier) Watch(until Time) { c.watchTo = until }
 
 // Ponged returns when the latest ping was sent that c's relay has answered.
 func (c *Carrier) Ponged() Time { return c.ponged }
@@ -151,6 +156,7 @@ func (p *Pool) Fill(now Time, c *Carrier) int {
 
 func (p *Pool) ping(now Time, c *Carrier, filler int) {
 	if allowed, _ := p.Sent(now, c); allowed {
+		p.watch(now, c)
 		c.pinged, c.misses, c.luck = now, c.misses+1, p.jitter(time.Second)
 		p.owner.Send(c, carrier.Message{Type: carrier.Ping, Payload: carrier.AppendProbe(nil, c.stamp(now), filler)})
 	}
@@ -163,7 +169,10 @@ func (p *Pool) probe(now Time, c *Carrier) {
 		return
 	}
 	if p.due(now, c.pinged+gap*(c.luck/time.Millisecond)/1000) {
-		if p.Ping(now, c); c.State == Failed && p.othersWork(now, c) {
+		held := c.Held
+		c.Held = false // one that is finishing sends its pings, and nothing else
+		p.Ping(now, c)
+		if c.Held = held || c.Held; c.State == Failed && p.othersWork(now, c) {
 			c.ignored++
 		}
 		gap, _ = p.pingGap(now, c)
@@ -175,6 +184,7 @@ func (p *Pool) probe(now Time, c *Carrier) {
 // pingGap returns how long after c's last ping the next is due.
 func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	timeout, checking := c.timeout(), c.checkBy > c.ponged
+	wantPongs, exitSilent := p.WantPongs && !c.Held, p.ExitSilent && !c.Held
 	switch {
 	case c.State == Failed && c.Kind == carrier.QUIC && c.ignored < p.tries() && !p.Congested && p.othersWork(now, c):
 		return 2 * denseGap, true // its retrial
@@ -184,13 +194,13 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		return minGap, true
 	case c.State == Failed:
 		return sparseGap, true
-	case !p.InUse && !c.awaiting() && !checking && !p.WantPongs && p.ExitSilent:
+	case !p.InUse && !c.awaiting() && !checking && !wantPongs && (exitSilent || now < c.watchTo):
 		return 2 * minGap, true
-	case !p.InUse && !c.awaiting() && !checking && !p.WantPongs:
+	case !p.InUse && !c.awaiting() && !checking && !wantPongs:
 		return 0, false
-	case c.misses == 0 && (c.checkBy > c.pinged || !p.InUse && c.sent > c.pinged):
+	case c.misses == 0 && (c.checkBy > c.pinged || !p.InUse && c.watched > c.pinged):
 		return 0, true
-	case c.Kind == carrier.TLS && p.WantPongs:
+	case c.Kind == carrier.TLS && wantPongs:
 		return 2 * denseGap, true
 	case c.Kind == carrier.TLS && (c.misses > 0 || c.Heard > c.measured+timeout):
 		return minGap, true // behind other traffic, TCP's stalls need all the patience there is
@@ -199,17 +209,17 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	}
 
 	// Each retry of a crowd waits for its answer, but more go where more are lost.
-	if gap = p.routineGap(c); p.ExitSilent {
+	if gap = p.routineGap(c); exitSilent {
 		gap = min(gap, 2*minGap)
 	}
-	if p.Congested && !p.WantPongs {
+	if p.Congested && !wantPongs {
 		if c.misses > 0 || checking {
 			gap = min(gap, max(denseGap, time.Duration(float64(timeout)*(1-p.loss.rate())*(1-p.loss.rate()))))
 		}
 		return max(gap, min(c.Delay()/3, 2*minGap)), true
 	}
 	switch {
-	case p.WantPongs || checking && !p.AllFreeze && p.Lossy():
+	case wantPongs || checking && !p.AllFreeze && p.Lossy():
 		gap = denseGap
 	case checking || c.misses > 0 && c.worked < c.pinged || !p.InUse:
 		if !p.Lossy() {
@@ -218,7 +228,7 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		gap = min(gap, timeout)
 	}
 	// Dense retries begin in time for enough of them to be answered.
-	if last := c.failsAt(p.InUse) - c.least; p.due(now, last-p.retrySpan()) && now < last {
+	if last := min(c.failsAt(p.InUse), p.outageAt(now)-denseGap) - c.least; p.due(now, last-p.retrySpan()) && now < c.failsAt(p.InUse)-c.least {
 		gap = min(gap, max(p.retrySpan()/time.Duration(p.tries()), leastGap))
 	}
 	return gap, true
@@ -248,21 +258,28 @@ func (p *Pool) overdue(c *Carrier) bool {
 	return c.worked < c.pinged-c.timeout() && c.misses-c.filling > triesFor(suspectRisk, p.loss.rate())+onTheWay
 }
 
-// detectOutage fails all carriers together, and early, if a dial could follow.
-func (p *Pool) detectOutage(now Time) {
+// outageAt returns when all carriers fail together unless one is heard. That is
+// sooner than each would alone, if a user is waiting and a dial could follow.
+func (p *Pool) outageAt(now Time) Time {
 	if !p.InUse || p.unheard == 0 || p.Congested || p.AllFreeze || p.Gate.Free(now) < 2 {
-		return
+		return Never
 	}
-	misses, slowest := 0, time.Duration(0)
+	var slowest time.Duration
 	for _, c := range p.Carriers {
 		if c.Alive() {
 			if c.Kind == carrier.TLS || !c.Confirmed {
-				return
+				return Never
 			}
-			misses, slowest = misses+c.misses, max(slowest, c.timeout())
+			slowest = max(slowest, c.timeout())
 		}
 	}
-	if p.due(now, p.unheard+outageAfter+slowest) && misses > 3*p.tries()/2 {
+	return p.unheard + outageAfter + slowest
+}
+
+// detectOutage needs as many unanswered pings from each carrier as its own failure would.
+func (p *Pool) detectOutage(now Time) {
+	unasked := func(c *Carrier) bool { return c.Alive() && c.misses < p.tries()+int(c.least/lastGap) }
+	if p.due(now, p.outageAt(now)) && !p.Any(unasked) {
 		for _, c := range p.Carriers {
 			if c.Alive() {
 				p.fail(now, c)

@@ -56,7 +56,8 @@ type Conditions struct {
 	Congested bool
 	// AllFreeze says that every carrier freezes, so that each byte counts.
 	AllFreeze bool
-	// SaveData leaves spares to be validated by the traffic itself.
+	// SaveData leaves spares to be validated by the traffic itself, and an idle
+	// session's packets to be followed up by the session.
 	SaveData bool
 	// ExitSilent asks for steady pings, in which patience with an exit is counted,
 	// and WantPongs for dense ones, to tell its silence from loss.
@@ -122,6 +123,8 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 	for _, c := range p.Carriers {
 		if c.Up() && !c.Held {
 			p.validate(now, c)
+		}
+		if c.Up() && (!c.Held || c.finishing) {
 			p.probe(now, c)
 		}
 	}

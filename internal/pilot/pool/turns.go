@@ -75,10 +75,11 @@ func (p *Pool) takeTurns(now Time) {
 		p.resume(now, kept)
 	}
 	for _, c := range p.Carriers {
+		quiet := c.parked || c.Heard < c.reborn && !p.due(now, c.reborn+dial.Gap)
+		waits := !p.InUse && !p.outage && c != p.turns.speaker && !c.Home
+		c.Held = c.Kind == carrier.QUIC && c.Up() && (quiet || waits)
 		// No carrier is left owing an answer that it was not asked for.
-		unfinished := c.Alive() && c.awaiting() || c.State == Failed && !c.Judged && p.othersWork(now, c)
-		waits := !p.InUse && !p.outage && c != p.turns.speaker && !unfinished
-		c.Held = c.Kind == carrier.QUIC && c.Up() && (c.parked || waits || c.Heard < c.reborn && !p.due(now, c.reborn+dial.Gap))
+		c.finishing = c.Held && !quiet && (c.Alive() && c.awaiting() || c.State == Failed && !c.Judged && p.othersWork(now, c))
 	}
 }
 
@@ -192,7 +193,7 @@ func (p *Pool) Yield(now Time, dials bool) Time {
 func (p *Pool) remind(now Time) {
 	t := &p.turns
 	stale := func(c *Carrier) bool {
-		return c.Alive() && c.checkBy <= c.ponged && p.due(now, c.sent+keepAlive-t.early)
+		return c.Alive() && c.checkBy <= c.ponged && p.due(now, c.watched+keepAlive-t.early)
 	}
 	if p.Any(stale) {
 		t.early = keepAlive - p.jitter(keepAlive)
@@ -212,7 +213,7 @@ func (p *Pool) passTurn(now Time) {
 	var next *Carrier
 	for _, c := range p.Carriers {
 		waits := c.Alive() && c != t.speaker && c.Kind == carrier.QUIC && !c.parked
-		if waits && (wants(c) || c.Heard > c.measured || t.speaker == nil) && (next == nil || c.sent < next.sent) {
+		if waits && (wants(c) || c.Heard > c.measured && !p.SaveData || t.speaker == nil) && (next == nil || c.sent < next.sent) {
 			next = c
 		}
 	}
@@ -231,7 +232,9 @@ func (p *Pool) passTurn(now Time) {
 	silent := p.exposed(now, next, func(e exposure) bool { return now > e.sure+freshPing && e.public == next.public })
 	if vouched := next.sure >= p.address.changed && len(silent) == 0; vouched || p.due(now, p.admitsAt(now, next)) {
 		t.speaker, t.began = next, now
-		next.Check(now)
+		if next.Check(now); !vouched {
+			p.owner.Counted()
+		}
 	}
 }
 

@@ -1,0 +1,69 @@
+package pilot
+
+import (
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/pilot/pool"
+	"larchway.example/larchway/internal/session"
+)
+
+// A client that saves data leaves a trickle to one carrier, as an idle one does.
+// It relies on them all for briefUse after more than that, or after that one has
+// gone quiet.
+const (
+	briefUse     = 3 * time.Second
+	trickleBytes = 4 << 10 // in a briefUse
+)
+
+// activity is what decides whether a user relies on the carriers.
+type activity struct {
+	since Time // the start, or when data saving was last suspended
+
+	saveData bool
+	payload  uint64 // of all sessions, at countedAt
+	home     *link  // the only one that is joined, while it does
+	counted  Time
+}
+
+// idleAt returns when the user stops relying on the carriers.
+func (p *Pilot) idleAt() Time {
+	at := p.activity.since
+	if p.activity.saveData {
+		return at + briefUse
+	}
+	for _, s := range p.sessions.All() {
+		if stats := s.Core.Stats(); s.Core.NextStream() > 1 || stats.PayloadSent > 0 || s.Core.Awaited() { // or else a drain has just made it
+			at = max(at, s.Core.LastActive())
+		}
+	}
+	return at + session.IdleAfter
+}
+
+func (p *Pilot) planSaving(now Time) {
+	a, active := &p.activity, false
+	var payload uint64
+	for _, s := range p.sessions.All() {
+		s.Core.SaveData()
+		stats := s.Core.Stats()
+		payload, active = payload+stats.PayloadSent+stats.PayloadReceived, active || now < s.Core.LastActive()+briefUse
+	}
+	quiet := p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
+	if payload > a.payload+trickleBytes || active && quiet {
+		a.since, a.payload, a.counted = now, payload, now
+	} else if now > a.counted+briefUse {
+		a.payload, a.counted = payload, now
+	}
+
+	// The exit would answer on every path, and each would then want a turn.
+	if now < p.idleAt() || p.sessions.Troubled() || a.home != nil && a.home.State != pool.Active {
+		a.home = nil
+	} else if i := slices.IndexFunc(p.links, func(l *link) bool { return l.State == pool.Active }); a.home == nil && i >= 0 {
+		a.home = p.links[i]
+	}
+	for _, l := range p.links {
+		if l.Home = l == a.home; a.home != nil && !l.Home {
+			p.dropJoins(now, l)
+		}
+	}
+}

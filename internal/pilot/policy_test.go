@@ -1,0 +1,141 @@
+package pilot_test
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/lab/sim"
+	"larchway.example/larchway/internal/pilot"
+)
+
+// A policy is right if it is right often enough. Each case takes a row of the
+// scorecard, and says in what share of its runs the worst sample may pass a limit.
+func TestPolicies(t *testing.T) {
+	for _, c := range []struct {
+		row     string
+		measure sim.Measure
+		limit   float64
+		seeds   int
+		misses  float64
+	}{
+		{"blocked", sim.Stall, 4, 16, 0.15},
+		{"blocked-early", sim.Stall, 4, 16, 0.15},
+		{"held-blocked", sim.Stall, 4.5, 8, 0.15},
+		{"blocked-8", sim.Stall, 10, 16, 0.35},
+		{"blocked-idle", sim.Request, 0.7, 24, 0.05},
+		{"delay-spike", sim.Dials, 0, 16, 0.15},
+		{"route", sim.Stall, 3, 12, 0.1},
+		{"dead-uplink", sim.Stall, 5, 12, 0.2},
+		{"late-route", sim.Recovery, 3, 12, 0.1},
+		{"tcp-reset", sim.Stall, 12, 16, 0.25},
+		{"throttled", sim.HalfRate, 20, 4, 0.25},
+		{"slow-link", sim.Dials, 0, 4, 0.25},
+		{"chat", sim.Data, 5.5, 4, 0},
+		{"chat-saver", sim.Data, 1.5, 4, 0},
+	} {
+		t.Run(c.row, func(t *testing.T) {
+			t.Parallel()
+			row := sim.Rows[slices.IndexFunc(sim.Rows, func(r sim.Row) bool { return r.Name == c.row })]
+			var missed []float64
+			seeds := seedCount(c.seeds)
+			for seed := range uint64(seeds) {
+				score, err := row.Try(seed+1, false, sim.Options{})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if worst := slices.Max(score.Samples[c.measure]); worst > c.limit {
+					missed = append(missed, worst)
+				}
+			}
+			if float64(len(missed)) > c.misses*float64(seeds) {
+				t.Errorf("%s was over %v in %d runs of %d: %.2f", c.measure, c.limit, len(missed), seeds, missed)
+			}
+		})
+	}
+}
+
+func TestAnIdleNewcomerFindsTheRelaysThatFreezeBeforeItsUserDoes(t *testing.T) {
+	t.Parallel()
+	const runs, mostSlow = 30, 1
+	slow := 0
+	for seed := range uint64(runs) {
+		w := newWorld(t, "hostile,burn-every=0", seed)
+		w.Run(20 * second)
+		if w.slowest(w.browse(3*second)) > second {
+			slow++
+		}
+	}
+	if slow > mostSlow {
+		t.Errorf("%d of %d met a freeze", slow, runs)
+	}
+}
+
+func TestARelayThatNamesNewAddressesCostsOnlyItsCarrier(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		liar := w.Pilot.Links()[0]
+		for i := range 200 {
+			lie := netip.AddrPortFrom(netip.AddrFrom4([4]byte{100, byte(64 + i%64), 0, byte(i)}), 443)
+			w.Inject(liar.ID(), carrier.Message{Type: carrier.Moved, Payload: carrier.AppendPong(nil, nil, lie)})
+			w.Run(50 * time.Millisecond)
+		}
+		if n := len(w.status().Gate.Recent); n > 3 || liar.State() != report.Gone || len(w.Pilot.Record().Networks) != 1 {
+			t.Errorf("the gate counts %d dials, the carrier is %s, and the record has %d networks", n, liar.State(), len(w.Pilot.Record().Networks))
+		}
+		for _, l := range w.Pilot.Links() {
+			w.fault("burn relay=" + l.Addr().String())
+		}
+		return w.mustFetch(1000, 4*second)
+	})
+}
+
+func TestAClientRemembersThatUDPIsBlocked(t *testing.T) {
+	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.Run(70 * second)
+		w.Restart()
+		from := len(w.Events)
+		w.until(10*second, "four carriers", func() bool { return w.delivering() == pilot.MaxCarriers })
+		if slices.ContainsFunc(w.Events[from:], func(e report.Event) bool { return e.Kind == "quic" }) {
+			t.Error("it tried UDP first")
+		}
+		return 0
+	})
+}
+
+func TestThreeChangesOfNetworkAreEachFollowedAtOnce(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) (took time.Duration) {
+		w.busy()
+		for range 3 {
+			w.Move()
+			took = w.mustFetch(1000, 2*second)
+			w.Run(7 * second)
+		}
+		return took
+	})
+}
+
+func TestTheStatusSaysWhatTheClientWaitsFor(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	says := func(state report.State, words string) {
+		t.Helper()
+		if s := w.status(); s.State != state || !strings.Contains(s.Detail, words) {
+			t.Errorf("at %v: %s (%s)", w.Now, s.State, s.Detail)
+		}
+	}
+	w.fetch(endless)
+	w.Run(10 * second)
+	w.fault("blackout")
+	w.until(5*second, "dial", func() bool { return w.count(report.Dial) == 5 })
+	says(report.NoNetwork, "No relay answers")
+	w.Run(10 * second)
+	says(report.NoNetwork, "six connections may be opened a minute. The next dial is in")
+	w.Unplug()
+	w.Run(time.Minute)
+	says(report.NoNetwork, "no route")
+	w.expect(report.Dial, 6)
+}
