@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot"
@@ -20,14 +21,16 @@ type recorder struct {
 	routes []dial.Route
 }
 
-func (r *recorder) Dial(out pilot.Output)   { r.dials = append(r.dials, out.Carrier) }
-func (*recorder) Log(report.Event)          {}
-func (*recorder) Close(pilot.CarrierID)     {}
-func (r *recorder) Transmit(now pilot.Time) { r.pilot.PollMessage(now, nil) }
-func (*recorder) Save(pilot.OutputKind)     {}
-func (*recorder) Traffic(session.Event)     {}
-func (*recorder) SetTimer(time.Duration)    {}
-func (*recorder) Stopped()                  {}
+func (r *recorder) Dial(out pilot.Output) { r.dials = append(r.dials, out.Carrier) }
+func (*recorder) Log(report.Event)        {}
+func (*recorder) Close(pilot.CarrierID)   {}
+func (r *recorder) Transmit(now pilot.Time) {
+	r.pilot.PollMessage(now, make([]byte, carrier.MaxPayload))
+}
+func (*recorder) Save(pilot.OutputKind)  {}
+func (*recorder) Traffic(session.Event)  {}
+func (*recorder) SetTimer(time.Duration) {}
+func (*recorder) Stopped()               {}
 
 func (r *recorder) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
 	return map[netip.Addr][]dial.Route{relays[0]: r.routes}, false
