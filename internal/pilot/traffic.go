@@ -20,11 +20,7 @@ func (p *Pilot) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 }
 
 // CloseFlow frees a flow's socket at the exit.
-func (p *Pilot) CloseFlow(now Time, flow session.FlowID) {
-	for _, s := range p.sessions.All() {
-		s.Core.CloseFlow(now, flow)
-	}
-}
+func (p *Pilot) CloseFlow(now Time, flow session.FlowID) { p.sessions.CloseFlow(now, flow) }
 
 // Troubled reports whether some session has no carrier that delivers.
 func (p *Pilot) Troubled() bool { return p.sessions.Troubled() }

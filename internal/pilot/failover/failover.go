@@ -192,20 +192,6 @@ func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
 	return s.Core.Open(now, destination), nil
 }
 
-// SendDatagram sends b on a flow, or drops it.
-func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
-	if err := m.Err(); err != nil {
-		return err
-	}
-	for _, s := range slices.Backward(m.sessions) {
-		if s.search == nil && s.leaveBy == 0 {
-			s.use(now)
-			return s.Core.SendDatagram(now, flow, b)
-		}
-	}
-	return m.Lead().Core.SendDatagram(now, flow, b)
-}
-
 // Streams counts those of s that are not yet done.
 func (s *Session) Streams() int { return s.streams }
 

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 
@@ -127,7 +128,7 @@ func (s *Session) handleNote(now Time, kind session.NoteKind, body []byte) {
 			}
 		}
 	case join.NoteDrain:
-		if n, err := join.ParseDrain(body); err == nil && !s.draining && s.m.stopped == "" {
+		if n, err := join.ParseDrain(body); err == nil && s.m.stopped == "" {
 			s.handleDrain(now, n)
 		}
 	case join.NoteRevoked:
@@ -169,12 +170,19 @@ func (s *Session) handleStandby(now Time, n join.Standby) {
 // handleDrain starts a second session for new streams, and lets s finish its own.
 func (s *Session) handleDrain(now Time, n join.Drain) {
 	host := s.m.host
-	host.Log(report.Event{Name: report.ExitDraining, Exit: s.exit})
 	var first []uint16
 	if exit, ok := host.LearnCard(n.Card); ok {
 		first = append(first, exit)
 	}
+	left := s.exit
+	if s.flows.keptIn = (join.Ticket{}); slices.Contains(first, s.exit) {
+		s.flows.keptIn, left = s.ticket, 0
+	}
+	if host.Replan(); s.draining {
+		return
+	}
+	host.Log(report.Event{Name: report.ExitDraining, Exit: s.exit})
 	s.draining = true
-	host.CheckCarriers(now)                                           // or an idle s would vouch for one that ignores the new Hellos
-	s.m.add(now, first, host.Conditions(now).AllFreeze).exit = s.exit // so that it is asked last
+	host.CheckCarriers(now)                                         // or an idle s would vouch for one that ignores the new Hellos
+	s.m.add(now, first, host.Conditions(now).AllFreeze).exit = left // so that it is asked last
 }

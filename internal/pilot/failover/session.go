@@ -58,6 +58,7 @@ type Session struct {
 	notice notice
 
 	draining bool
+	flows    flows
 	leaveBy  Time // set once it has said goodbye
 }
 
@@ -182,7 +183,7 @@ func (s *Session) planLeaving(now Time) bool {
 		// Calls stay with a draining exit until the next one is ready for them.
 		done := m.stopped != "" || s.draining && (s.Troubled || m.Lead().search == nil)
 		cut := m.stopped != "" && (s.Troubled || m.host.Due(now, m.stopBy))
-		if !done || s.streams > 0 && !cut {
+		if !done || s.streams > 0 && !cut || s.holdsFlows(now) {
 			return false
 		}
 		s.Core.SetNote(now, join.NoteGoodbye, []byte{0})

@@ -1,0 +1,75 @@
+package failover
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+// flowIdle is how long an exit keeps a flow on which nothing is sent.
+const flowIdle = session.ResumeWindow + 30*time.Second
+
+// flows lets a draining session keep its UDP flows, and so their ports, when its
+// exit is only being upgraded. Such an exit names itself as the one to go to.
+type flows struct {
+	sentAt map[session.FlowID]Time
+	// keptIn is the epoch in which they stay, if any.
+	keptIn join.Ticket
+}
+
+func (s *Session) keepsFlows() bool {
+	return s.flows.keptIn == s.ticket && s.search == nil && s.m.stopped == ""
+}
+
+// holdsFlows reports whether s must stay for the sake of its flows.
+func (s *Session) holdsFlows(now Time) bool {
+	maps.DeleteFunc(s.flows.sentAt, func(_ session.FlowID, at Time) bool {
+		return !s.keepsFlows() || s.m.host.Due(now, at+flowIdle)
+	})
+	return len(s.flows.sentAt) > 0
+}
+
+// carrierOf returns the session that is to send a flow's next datagram.
+func (m *Manager) carrierOf(flow session.FlowID) *Session {
+	for _, s := range m.sessions {
+		if _, has := s.flows.sentAt[flow]; has && s.keepsFlows() {
+			return s
+		}
+	}
+	for _, s := range slices.Backward(m.sessions) {
+		if s.search == nil && s.leaveBy == 0 {
+			return s
+		}
+	}
+	return nil
+}
+
+// SendDatagram sends b on a flow, or drops it.
+func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
+	if err := m.Err(); err != nil {
+		return err
+	}
+	s := m.carrierOf(flow)
+	if s == nil {
+		return m.Lead().Core.SendDatagram(now, flow, b)
+	}
+	if s.flows.sentAt == nil {
+		s.flows.sentAt = map[session.FlowID]Time{}
+	}
+	s.flows.sentAt[flow] = now
+	s.use(now)
+	return s.Core.SendDatagram(now, flow, b)
+}
+
+// CloseFlow frees a flow's socket at the exit.
+func (m *Manager) CloseFlow(now Time, flow session.FlowID) {
+	for _, s := range m.sessions {
+		s.Core.CloseFlow(now, flow)
+		if delete(s.flows.sentAt, flow); s.draining {
+			m.host.Replan()
+		}
+	}
+}
