@@ -1,13 +1,14 @@
 package main
 
 import (
-	"log/slog"
+	"context"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/exit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 func init() {
@@ -20,18 +21,18 @@ own port and the two after it, and may start before the other nodes do.
 
 On SIGTERM or Ctrl-C it sends new sessions and new streams to other exits, and
 stops when the open streams have finished or the drain time is over. A second
-signal stops it at once.
+signal stops it at once. To change the program, see "larchway upgrade".
 
 The flags after --state override the settings in the file.`,
 		Example: "  larchway exit --config e1.toml --state /var/lib/larchway/e1",
 	}
 	settings := []string{"listen", "metrics", "drain-time", "memory", "max-sessions", "resolver", "start-alone"}
-	root.AddCommand(nodeCommand(cmd, fleet.RoleExit, settings, func(node *nodefile.Node, stateDir string, log *slog.Logger) error {
-		x, err := exit.Start(exit.Config{Node: node, StateDir: stateDir, Log: log, OwnsProcess: true})
+	root.AddCommand(nodeCommand(cmd, fleet.RoleExit, settings, func(ctx context.Context, node *nodefile.Node, c upgrade.Config, p *upgrade.Process) error {
+		x, err := exit.Start(exit.Config{Node: node, StateDir: c.StateDir, Log: c.Log, Process: p, OwnsProcess: true})
 		if err != nil {
 			return err
 		}
-		x.Run(cmd.Context())
+		x.Run(ctx)
 		return nil
 	}))
 }

@@ -1,13 +1,14 @@
 package main
 
 import (
-	"log/slog"
+	"context"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/relay"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 func init() {
@@ -21,13 +22,13 @@ spare address from its file, or to one that its move-hook provides.
 
 On SIGTERM or Ctrl-C it refuses new carriers, asks clients to move to other
 relays, and stops when they have or when the drain time is over. A second
-signal stops it at once.
+signal stops it at once. To change the program, see "larchway upgrade".
 
 The flags after --state override the settings in the file.`,
 		Example: "  larchway relay --config r1.toml --state /var/lib/larchway/r1",
 	}
 	settings := []string{"listen", "metrics", "drain-time", "max-carriers"}
-	root.AddCommand(nodeCommand(cmd, fleet.RoleRelay, settings, func(node *nodefile.Node, stateDir string, log *slog.Logger) error {
-		return relay.Serve(cmd.Context(), relay.Config{Node: node, StateDir: stateDir, Log: log})
+	root.AddCommand(nodeCommand(cmd, fleet.RoleRelay, settings, func(ctx context.Context, node *nodefile.Node, c upgrade.Config, p *upgrade.Process) error {
+		return relay.Serve(ctx, relay.Config{Node: node, StateDir: c.StateDir, Log: c.Log, Process: p})
 	}))
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,12 +10,13 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // nodeCommand completes cmd as the command that runs a node in some role. It
 // adds --config, --state, and a flag for each of the named settings, which
 // overrides the node's file.
-func nodeCommand(cmd *cobra.Command, role fleet.Role, settings []string, run func(node *nodefile.Node, stateDir string, log *slog.Logger) error) *cobra.Command {
+func nodeCommand(cmd *cobra.Command, role fleet.Role, settings []string, run func(context.Context, *nodefile.Node, upgrade.Config, *upgrade.Process) error) *cobra.Command {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	config := flags.String("config", "", "the `file` that \"larchway node add\" wrote for this node")
@@ -27,19 +29,22 @@ func nodeCommand(cmd *cobra.Command, role fleet.Role, settings []string, run fun
 		if *config == "" || *stateDir == "" {
 			return errors.New("both --config and --state are required")
 		}
-		node, err := nodefile.Load(*config, role)
-		if err != nil {
-			return err
-		}
-		own := node.Flags(role)
-		for _, name := range settings {
-			if flag := flags.Lookup(name); flag.Changed {
-				if err := own.Set(name, flag.Value.String()); err != nil {
-					return fmt.Errorf("--%s: %w", name, err)
+		c := upgrade.Config{StateDir: *stateDir, Release: release(), Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		return upgrade.Run(cmd.Context(), c, func(ctx context.Context, p *upgrade.Process) error {
+			node, err := nodefile.Load(*config, role)
+			if err != nil {
+				return err
+			}
+			own := node.Flags(role)
+			for _, name := range settings {
+				if flag := flags.Lookup(name); flag.Changed {
+					if err := own.Set(name, flag.Value.String()); err != nil {
+						return fmt.Errorf("--%s: %w", name, err)
+					}
 				}
 			}
-		}
-		return run(node, *stateDir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			return run(ctx, node, c, p)
+		})
 	}
 	return cmd
 }

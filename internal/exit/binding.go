@@ -91,6 +91,8 @@ type bindingTable struct {
 	routes sharded[trunk.Route, []*binding]
 	// answers are the pending bindings that have been answered. The others are in the helloQueue.
 	answers *share.Nested[relay, origin, *binding]
+	// changed, if set, is told whether a slot has keys, when that may have changed.
+	changed func(route trunk.Route, slot join.Slot, keyed bool)
 }
 
 func newBindingTable(budget int64) *bindingTable {
@@ -153,6 +155,7 @@ func (t *bindingTable) answered(now session.Time, b *binding, account holder, we
 	b.born, b.welcome, b.keys, b.offer, b.origin = now, welcome, keys, o, origin{read: true, account: account}
 	if b.pending {
 		victim, _ = t.answers.Add(relay(b.route.Relay), b.origin, b)
+		t.noteLocked(s, b)
 	}
 	if s.Unlock(); victim != nil {
 		t.evict(victim)
@@ -218,6 +221,29 @@ func (t *bindingTable) removeLocked(s *shard[trunk.Route, []*binding], b *bindin
 	}
 	if s.m[b.route] = slices.DeleteFunc(s.m[b.route], func(other *binding) bool { return other == b }); len(s.m[b.route]) == 0 {
 		delete(s.m, b.route)
+	}
+	t.noteLocked(s, b)
+}
+
+func (t *bindingTable) noteLocked(s *shard[trunk.Route, []*binding], b *binding) {
+	if b.keys != nil && t.changed != nil {
+		t.changed(b.route, b.slot, slices.ContainsFunc(s.m[b.route], func(other *binding) bool { return other.slot == b.slot && other.keys != nil }))
+	}
+}
+
+// eachKeyed visits the bindings that have keys, with the table locked.
+func (t *bindingTable) eachKeyed(visit func(*binding)) {
+	for i := range t.routes {
+		s := &t.routes[i]
+		s.Lock()
+		for _, bindings := range s.m {
+			for _, b := range bindings {
+				if b.keys != nil {
+					visit(b)
+				}
+			}
+		}
+		s.Unlock()
 	}
 }
 

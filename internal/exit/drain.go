@@ -145,5 +145,5 @@ func (d *drain) step() (wait time.Duration, over bool) {
 	}
 	moved := d.stats.sessions.Load() == 0 || now-d.lastBusy > moveTime
 	handedOver := c.copies == 0 || now-d.start > handOverTime
-	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver
+	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver && d.family.count.Load() == 0
 }

@@ -33,6 +33,7 @@ import (
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/statefile"
 	"larchway.example/larchway/internal/trunk"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // Config is what an exit needs to start.
@@ -42,6 +43,8 @@ type Config struct {
 	Log      *slog.Logger // nil discards
 	// OwnsProcess lets the exit set Go's memory limit from its budget.
 	OwnsProcess bool
+	// Process, if set, lets the exit be upgraded in place.
+	Process *upgrade.Process
 }
 
 // Exit is a running exit.
@@ -61,6 +64,7 @@ type Exit struct {
 	accounts accountTable
 	hellos   *helloQueue
 	advisor  advisor
+	family   family
 	stats    stats
 	shares   share.Registry
 	senders  []sender    // by worker
@@ -102,6 +106,21 @@ func Start(cfg Config) (*Exit, error) {
 		return nil, err
 	}
 	close(x.started)
+	if cfg.Process.Succeeds() {
+		x.mesh.Prepare(x.otherExits())
+	} else {
+		x.serve()
+	}
+	if err := cfg.Process.Serve(upgradable{x}); err != nil {
+		x.Close()
+		return nil, err
+	}
+	x.log.Info("exit started", "name", node.Name, "id", node.ID, "addr", node.BindAddr(), "metrics", x.metrics)
+	return x, nil
+}
+
+// serve starts the exit's own goroutines.
+func (x *Exit) serve() {
 	x.publish()
 	x.mesh.Start()
 	for range helloWorkers() {
@@ -111,8 +130,6 @@ func Start(cfg Config) (*Exit, error) {
 	x.wg.Go(x.watchFleet)
 	x.wg.Go(x.followBoard)
 	x.keepHouse()
-	x.log.Info("exit started", "name", node.Name, "id", node.ID, "addr", node.BindAddr(), "metrics", x.metrics)
-	return x, nil
 }
 
 func newExit(cfg Config, env Environment, workers int) *Exit {
@@ -131,6 +148,7 @@ func newExit(cfg Config, env Environment, workers int) *Exit {
 	}
 	x.sessions.memory, x.sessions.copies = x.memory, newCopyQuota(x.memory)
 	x.accounts.init(x)
+	x.bindings.changed = x.wayChanged
 	x.shares.Add(x.sessions.copies, x.bindings.answers, x.hellos.unread)
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	return x
@@ -141,7 +159,7 @@ func (x *Exit) loopConfig() loop.Config {
 }
 
 func (x *Exit) listen() (err error) {
-	node := x.node
+	node, sockets := x.node, x.cfg.Process.Sockets()
 	if err := statefile.MakeDir(x.cfg.StateDir); err != nil {
 		return err
 	}
@@ -153,34 +171,34 @@ func (x *Exit) listen() (err error) {
 		Shares:   &x.shares, Log: x.log,
 	})
 	x.env.Egress = systemEgress{x.egress}
-	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board, Shares: &x.shares})
+	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board, Shares: &x.shares, Sockets: sockets})
 	if err != nil {
 		return err
 	}
 	x.env.Fleet = x.fleet
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
-		Retired: x.fleet.Retired, Received: x.fromPeer, Busy: x.loop.Crowded, Shares: &x.shares,
+		Retired: x.fleet.Retired, Received: x.fromMesh, Busy: x.loop.Crowded, Shares: &x.shares, Sockets: sockets,
 	})
 	if err != nil {
 		return err
 	}
-	x.env.Mesh = x.mesh
+	x.env.Mesh = familyMesh{x.mesh, &x.family}
 	x.trunks, err = trunk.Listen(trunk.ListenConfig{
 		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired,
-		Notice: x.onBulletin, Relabelled: x.onRelabelled, Loop: x.loop,
+		Notice: x.bulletinFromTrunk, Relabelled: x.labelFromTrunk, Loop: x.loop, Sockets: sockets,
 	}, receiver{x})
 	if err != nil {
 		return err
 	}
 	x.shares.Add(x.trunks)
-	x.env.Notify = x.trunks.Notify
+	x.env.Notify = x.notify
 	for i := range x.senders {
-		x.senders[i].out = &trunkOutbox{listener: x.trunks}
-		x.spares <- &trunkOutbox{listener: x.trunks}
+		x.senders[i].out = x.newOutbox()
+		x.spares <- x.newOutbox()
 	}
 	health := func() error { return errors.Join(x.Health(), x.fleet.Saved()) }
-	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: health, Shares: &x.shares}, x.report)
+	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: health, Shares: &x.shares, Process: x.cfg.Process}, x.report)
 	return err
 }
 
@@ -200,6 +218,7 @@ func (x *Exit) Close() {
 			x.mesh.Close()
 		}
 		x.sessions.eachLive(func(s *live) { s.teardown() })
+		x.reportAllToHead()
 		x.loop.Close()
 		if x.egress != nil {
 			x.egress.Close()
@@ -215,6 +234,9 @@ func (x *Exit) Run(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-x.retired:
+	case <-x.ctx.Done(): // an older process has finished
+		x.Close()
+		return
 	}
 	x.Drain()
 }

@@ -156,6 +156,10 @@ func (x *Exit) read(u unreadHello) {
 		x.stats.junk.Add(1)
 		return
 	}
+	if x.family.passHello(u, request.Hello.Session) {
+		x.bindings.remove(u.binding)
+		return
+	}
 	h := openedHello{u.binding, request, x.now()}
 	if request.Hello.Urgent || !x.hellos.busy() {
 		x.answer(h, false)
@@ -169,6 +173,12 @@ func (x *Exit) read(u unreadHello) {
 }
 
 func (x *Exit) answer(h openedHello, overloaded bool) {
+	x.family.answering.RLock()
+	defer x.family.answering.RUnlock()
+	if x.family.disowns(h.request.Hello.Session) {
+		x.bindings.remove(h.binding) // the head answers its next copy
+		return
+	}
 	w, account := x.judge(h.request, overloaded)
 	var advised advice.Advice
 	if w.Verdict == join.Accepted {

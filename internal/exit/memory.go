@@ -47,6 +47,7 @@ type memory struct {
 	total           int64
 	floorLimit      int64
 	descriptorLimit int64
+	loanLimit       int64
 	loans           *budget.Pool
 
 	floors      atomic.Int64
@@ -55,6 +56,9 @@ type memory struct {
 	watched atomic.Int64
 	// kernel is the part of floors and loans that is granted to socket buffers.
 	kernel atomic.Int64
+
+	// others is what the exit's other processes hold. Their floors count as ours.
+	others struct{ floors, loans atomic.Int64 }
 
 	// For govern only.
 	peak      int64 // of used, since memory was last returned
@@ -69,11 +73,32 @@ func newMemory(total int64) *memory {
 		total:           total,
 		floorLimit:      int64(usable * floorShare),
 		descriptorLimit: descriptors - min(spareDescriptors, descriptors/4),
+		loanLimit:       int64(usable * loanShare),
 		loans:           budget.NewPool(int64(usable * loanShare)),
 	}
 }
 
-func (m *memory) used() int64 { return m.floors.Load() + m.loans.Used() }
+func (m *memory) used() int64 { return m.floors.Load() + m.loans.Used() + m.others.loans.Load() }
+
+// A holding is one process's part of the budget.
+type holding struct {
+	Floors int64 `json:"floors"`
+	Loans  int64 `json:"loans"`
+}
+
+func (h holding) plus(o holding) holding { return holding{h.Floors + o.Floors, h.Loans + o.Loans} }
+
+func (m *memory) own() holding {
+	return holding{m.floors.Load() - m.others.floors.Load(), m.loans.Used()}
+}
+
+// share makes room for what the exit's other processes hold. This one can always
+// lend a little, which has those that hold all the loans give some back.
+func (m *memory) share(others holding) {
+	m.floors.Add(others.Floors - m.others.floors.Swap(others.Floors))
+	m.others.loans.Store(others.Loans)
+	m.loans.Resize(max(m.loanLimit-others.Loans, m.loanLimit/8))
+}
 
 // pressure is the share that is taken of floors or descriptors, whichever is
 // scarcer.
@@ -120,7 +145,7 @@ func (m *memory) chargeSockets(n, cost, inKernel int64) {
 // govern gives Go whatever the kernel has not been promised, and hands memory
 // back after a flood, which Go would otherwise take minutes to do.
 func (m *memory) govern() {
-	debug.SetMemoryLimit(m.total - fixedCost/4 - m.total/20 - m.kernel.Load())
+	debug.SetMemoryLimit(m.total - fixedCost/4 - m.total/20 - m.kernel.Load() - m.others.floors.Load() - m.others.loans.Load())
 	allocated := metrics.Allocated()
 	m.garbage += (allocated - m.allocated - m.garbage) / 4
 	m.allocated = allocated

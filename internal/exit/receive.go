@@ -38,6 +38,7 @@ func (x receiver) Received(batch []trunk.Packet) {
 // Closed moves a carrier's data to the session's other carriers without
 // waiting for it to be missed.
 func (x receiver) Closed(route trunk.Route) {
+	x.family.tellAll(kindClosed, trunk.Packet{Route: route})
 	for _, b := range x.bindings.on(route) {
 		x.unbind(b)
 	}
@@ -66,7 +67,9 @@ func (x *Exit) onData(run []trunk.Packet, slot join.Slot) {
 	}
 	if committed == nil {
 		// An offer may be to a late copy of a Hello that an earlier run accepted.
-		x.send(route, join.Unknown(slot))
+		if !x.family.passData(way{route, slot}, run) {
+			x.send(route, join.Unknown(slot))
+		}
 		return
 	}
 	s := committed.live.Load()

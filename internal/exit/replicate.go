@@ -68,6 +68,9 @@ func (x *Exit) watchPeers() {
 			return
 		case <-x.mesh.Changed():
 		}
+		for _, o := range x.family.list() {
+			o.tell()
+		}
 		x.chooseStandbys()
 	}
 }

@@ -77,10 +77,13 @@ func (x *Exit) census() (c census) {
 
 // load is the exit's line in the fleet's status.
 func (x *Exit) load() directory.Load {
-	sessions := x.stats.sessions.Load()
+	olders := x.family.total()
+	sessions := x.stats.sessions.Load() + olders.Sessions
+	release, older := x.cfg.Process.Releases()
 	return directory.Load{
+		Release: release, Older: older,
 		Sessions: int(sessions), Carriers: int(x.stats.joins.Load()),
-		BitsPerSecond: x.stats.bitsPerSecond.Load(), MemoryBytes: x.memory.used(),
+		BitsPerSecond: x.stats.bitsPerSecond.Load() + olders.Bits, MemoryBytes: x.memory.used(),
 		Fullness: min(1, max(x.memory.pressure()/newSessionPressure, float64(sessions)/float64(x.capacity()))),
 		Draining: x.draining(), Shares: x.shares.Notable(),
 	}
@@ -89,6 +92,7 @@ func (x *Exit) load() directory.Load {
 func (x *Exit) report(r metrics.Report) {
 	s, m, c := &x.stats, x.memory, x.census()
 	r.Gauge("exit_sessions", "Sessions of which this exit is the primary.", float64(s.sessions.Load()))
+	r.Gauge("exit_older_sessions", "Sessions that are still in older processes, after an upgrade.", float64(x.family.total().Sessions))
 	r.Gauge("exit_sessions_waiting", "Sessions with no delivering carrier.", float64(c.waiting))
 	r.Gauge("exit_sessions_unprotected", "Sessions with no standby, in which nothing is being confirmed.", float64(c.unprotected))
 	r.Gauge("exit_standby_copies", "Sessions for which this exit holds a copy.", float64(c.copies))

@@ -32,16 +32,15 @@ func (x *Exit) watchFleet() {
 	})
 	for {
 		changed := x.fleet.Changed()
-		var exits []*fleet.Exit
 		var addrs []netip.Addr
 		for _, p := range x.fleet.Peers() {
-			exits, addrs = append(exits, &p.Exit), append(addrs, p.Addr.Addr())
+			addrs = append(addrs, p.Addr.Addr())
 			if p.Addr.Addr() == x.node.Addr().Addr() && p.ID != x.node.ID {
 				x.egress.ShareAddress(x.node.ID, p.ID)
 			}
 		}
 		x.egress.SetExits(addrs)
-		x.mesh.SetExits(exits)
+		x.mesh.SetExits(x.otherExits())
 		if state := x.fleet.State(); state == fleet.Retired {
 			retire()
 		} else {
@@ -60,6 +59,13 @@ func (x *Exit) watchFleet() {
 		case <-changed:
 		}
 	}
+}
+
+func (x *Exit) otherExits() (exits []*fleet.Exit) {
+	for _, p := range x.fleet.Peers() {
+		exits = append(exits, &p.Exit)
+	}
+	return exits
 }
 
 func (s *live) followFleet(now session.Time) {

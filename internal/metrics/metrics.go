@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // AddrFile is the file in a node's state folder that holds the address of its
@@ -39,6 +40,8 @@ type Config struct {
 	Health func() error
 	// Shares, if set, lists what the node's users share.
 	Shares *share.Registry
+	// Process, if set, keeps the address open through upgrades.
+	Process *upgrade.Process
 }
 
 // A Server answers on one address until it is closed.
@@ -62,7 +65,10 @@ func Serve(cfg Config, snapshots ...Snapshot) (*Server, error) {
 		recordAddr(cfg.StateDir, s.addr)
 	}
 
-	snapshots = append(snapshots, shared(cfg.Shares))
+	snapshots = append(snapshots, shared(cfg.Shares), func(out Report) {
+		_, older := cfg.Process.Releases()
+		out.Gauge("older_processes", "Processes that are finishing their work after an upgrade. The other metrics leave them out.", float64(len(older)))
+	})
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
@@ -108,17 +114,18 @@ func shared(registry *share.Registry) Snapshot {
 }
 
 func listen(cfg Config) (net.Listener, error) {
+	open := cfg.Process.Sockets().Listen
 	if cfg.Addr != "" && cfg.Addr != "auto" {
-		return net.Listen("tcp", cfg.Addr)
+		return open(cfg.Addr)
 	}
 	if cfg.StateDir != "" {
 		if last, err := ReadAddr(cfg.StateDir); err == nil && last.Addr().IsLoopback() {
-			if ln, err := net.Listen("tcp", last.String()); err == nil {
+			if ln, err := open(last.String()); err == nil {
 				return ln, nil
 			}
 		}
 	}
-	return net.Listen("tcp", "127.0.0.1:0")
+	return open("127.0.0.1:0")
 }
 
 // recordAddr leaves the right address in the AddrFile or, on a full disk, perhaps

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,11 @@ type mover struct {
 
 	spares atomic.Int64
 	stuck  atomic.Pointer[string]
+
+	// changing is held while the relay may be replaced, be it by a move or an upgrade.
+	changing sync.Mutex
+	current  atomic.Pointer[Relay] // relay, for other goroutines
+	yielded  chan struct{}         // closed when this process has become an older one
 }
 
 // Serve runs a relay as Run does. It also follows the operator's changes to its
@@ -47,6 +53,7 @@ func newMover(cfg Config) *mover {
 	m := &mover{cfg: cfg, burned: (*Relay).Burned, pace: newPace(cmp.Or(cfg.Node.MovesPerDay, nodefile.DefaultMovesPerDay))}
 	m.cfg.Log, m.cfg.mover = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), m
 	m.stuck.Store(new(string))
+	m.yielded = make(chan struct{})
 	return m
 }
 
@@ -54,24 +61,51 @@ func (m *mover) serve(ctx context.Context) error {
 	if stored := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity); stored != nil && stored.State != fleet.Retired {
 		m.follow(stored)
 	}
+	if err := m.ensureRunning(); err != nil {
+		return err
+	}
+	if err := m.cfg.Process.Serve(upgradable{m}); err != nil {
+		m.relay.Close()
+		return err
+	}
 	for tick := time.Tick(watchEvery); ; {
-		// There is none at first, or if a change failed after the old one had closed.
-		if m.relay == nil {
-			if err := m.start(m.cfg.Node); err != nil {
-				return err
-			}
-		}
 		select {
 		case <-tick:
-			m.follow(m.heard.Load())
-			m.moveIfBurned(ctx)
+			if err := m.review(ctx); err != nil {
+				return err
+			}
 			continue
+		case <-m.yielded:
+			m.relay.finish(ctx)
+			return nil
 		case <-ctx.Done():
 		case <-m.relay.retired:
 		}
 		m.relay.Run(ctx)
 		return nil
 	}
+}
+
+func (m *mover) review(ctx context.Context) error {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	select {
+	case <-m.yielded:
+		return nil
+	default:
+	}
+	m.follow(m.heard.Load())
+	m.moveIfBurned(ctx)
+	return m.ensureRunning()
+}
+
+// ensureRunning starts a relay if there is none: at first, or if a change failed
+// after the old one had closed.
+func (m *mover) ensureRunning() error {
+	if m.relay != nil {
+		return nil
+	}
+	return m.start(m.cfg.Node)
 }
 
 // start replaces the running relay, if there is one.
@@ -88,6 +122,7 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 	cfg.Node = node
 	if m.relay, err = Start(cfg); err == nil {
 		m.cfg.Node = node
+		m.current.Store(m.relay)
 		m.spares.Store(int64(len(node.Spares())))
 	}
 	return err

@@ -32,6 +32,7 @@ import (
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/statefile"
 	"larchway.example/larchway/internal/trunk"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // Config is what a relay is started with.
@@ -42,6 +43,8 @@ type Config struct {
 	StateDir string
 	// Log hears of the relay and its trunks, never of clients. It may be nil.
 	Log *slog.Logger
+	// Process, if set, lets a relay that Serve runs be upgraded in place.
+	Process *upgrade.Process
 
 	mover *mover // nil unless Serve started the relay
 }
@@ -56,18 +59,27 @@ type Relay struct {
 	shares    share.Registry
 	draining  atomic.Bool
 	mover     *mover
+	process   *upgrade.Process
+	watcher   *directory.Watcher
+	monitor   *metrics.Server
+
+	exitsMu  sync.Mutex
+	exits    []fleet.Exit
+	dialling bool
 
 	retired chan struct{} // closed when the operator retires this relay
 	retire  func()
 
-	parts []io.Closer // in the order of their start
-	stop  func()
+	parts  []io.Closer // in the order of their start
+	stop   func()
+	closed chan struct{}
 }
 
 // Start returns once the relay is accepting carriers. It does not wait for an
 // exit, since nodes start in any order.
 func Start(cfg Config) (*Relay, error) {
-	r := &Relay{node: cfg.Node, log: cfg.Log, mover: cfg.mover, retired: make(chan struct{})}
+	r := &Relay{node: cfg.Node, log: cfg.Log, mover: cfg.mover, retired: make(chan struct{}), closed: make(chan struct{})}
+	r.process, r.dialling = cfg.Process, !cfg.Process.Succeeds()
 	if r.log == nil {
 		r.log = slog.New(slog.DiscardHandler)
 	}
@@ -76,6 +88,7 @@ func Start(cfg Config) (*Relay, error) {
 		for _, part := range slices.Backward(r.parts) {
 			part.Close()
 		}
+		close(r.closed)
 	})
 	if err := r.start(cfg.StateDir); err != nil {
 		r.Close()
@@ -104,6 +117,7 @@ func (r *Relay) start(stateDir string) (err error) {
 		Label:    f.label,
 		Notice:   f.evidence.vote,
 		Changed:  r.trunkChanged,
+		Sockets:  r.process.Sockets(),
 	})
 	if err != nil {
 		return explainBind(err)
@@ -120,7 +134,7 @@ func (r *Relay) start(stateDir string) (err error) {
 	f.evidence.publish(f.trunks)
 	r.parts = append(r.parts, f.evidence)
 
-	watcher, err := directory.Watch(directory.WatchConfig{
+	r.watcher, err = directory.Watch(directory.WatchConfig{
 		Node:     r.node,
 		StateDir: stateDir,
 		Log:      r.log,
@@ -131,15 +145,15 @@ func (r *Relay) start(stateDir string) (err error) {
 	if err != nil {
 		return err
 	}
-	r.parts = append(r.parts, watcher)
+	r.parts = append(r.parts, r.watcher)
 
-	health := func() error { return errors.Join(r.Health(), watcher.Saved()) }
-	monitor, err := metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: health, Shares: &r.shares}, r.report)
+	health := func() error { return errors.Join(r.Health(), r.watcher.Saved()) }
+	r.monitor, err = metrics.Serve(metrics.Config{Addr: r.node.Metrics, StateDir: stateDir, Health: health, Shares: &r.shares, Process: r.process}, r.report)
 	if err != nil {
 		return err
 	}
-	r.parts = append(r.parts, monitor)
-	r.log.Info("relay started", "name", r.node.Name, "addr", r.Addr(), "metrics", monitor)
+	r.parts = append(r.parts, r.monitor)
+	r.log.Info("relay started", "name", r.node.Name, "addr", r.Addr(), "metrics", r.monitor)
 	return nil
 }
 
@@ -147,6 +161,7 @@ func (r *Relay) publicConfig(stateDir string) endpoint.Config {
 	n, entry := r.node, r.node.Record.Relay
 	return endpoint.Config{
 		Loop:        r.forwarder.loop,
+		Sockets:     r.process.Sockets(),
 		Addr:        n.BindAddr(),
 		Public:      n.Addr(),
 		Secret:      entry.Secret,
@@ -186,7 +201,15 @@ func explainBind(err error) error {
 }
 
 func (r *Relay) exitsChanged(exits []fleet.Exit) {
-	if err := r.forwarder.setExits(exits); err != nil {
+	r.exitsMu.Lock()
+	defer r.exitsMu.Unlock()
+	if r.exits = exits; r.dialling {
+		r.useExitsLocked()
+	}
+}
+
+func (r *Relay) useExitsLocked() {
+	if err := r.forwarder.setExits(r.exits); err != nil {
 		r.log.Error("cannot use the new list of exits", "error", err)
 	}
 }

@@ -27,7 +27,9 @@ func (r *Relay) Health() error {
 func (r *Relay) load() directory.Load {
 	f := &r.forwarder
 	carriers := len(f.open())
+	release, older := r.process.Releases()
 	return directory.Load{
+		Release: release, Older: older,
 		Carriers:      carriers,
 		BitsPerSecond: r.meter.read(time.Now(), f.up.bytes.Load()+f.down.bytes.Load()),
 		Fullness:      float64(carriers) / float64(r.node.MaxCarriers),

@@ -94,6 +94,7 @@ type Opener struct {
 	key, other key
 	// next is one more than the highest number opened.
 	next   uint64
+	floor  uint64 // numbers below it were another process's to open
 	nonce  [12]byte
 	window replay.Filter
 }
@@ -119,7 +120,7 @@ func (o *Opener) Open(dst []byte, truncated uint32, header, ciphertext []byte) (
 	if err != nil {
 		return nil, 0, ErrForged
 	}
-	if !o.window.ValidateCounter(number, math.MaxUint64) {
+	if number < o.floor || !o.window.ValidateCounter(number, math.MaxUint64) {
 		return nil, 0, ErrReplayed
 	}
 	if !o.key.serves(phase) {

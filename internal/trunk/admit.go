@@ -62,6 +62,8 @@ func (l *Listener) admit() {
 			} else {
 				l.counts.refused.Add(1)
 			}
+		case job := <-l.jobs:
+			job()
 		case <-ticker.C:
 			l.sweep()
 		case <-l.done:

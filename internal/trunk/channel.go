@@ -29,9 +29,10 @@ type channel struct {
 
 	pump *pump.Pump[lane]
 
-	sealMu sync.Mutex
-	sealer *seal.Sealer
-	number uint64 // of the next datagram
+	sealMu  sync.Mutex
+	sealer  *seal.Sealer
+	number  uint64 // of the next datagram
+	yielded bool   // the numbers are now another process's
 
 	openMu sync.Mutex
 	opener *seal.Opener
@@ -44,10 +45,13 @@ func raise(flag *atomic.Bool) {
 	}
 }
 
-// seal builds a datagram in buf, which is empty.
+// seal builds a datagram in buf, which is empty. It returns nil once the channel is yielded.
 func (c *channel) seal(buf, records []byte) []byte {
 	c.sealMu.Lock()
 	defer c.sealMu.Unlock()
+	if c.yielded {
+		return nil
+	}
 	number := c.number
 	c.number++
 	header := binary.BigEndian.AppendUint32(appendPrefix(buf, typeSealed, c.remoteIndex), uint32(number))
@@ -67,10 +71,17 @@ func (c *channel) open(datagram []byte) (records []byte, ok bool) {
 	return records, true
 }
 
+// add seals records in buf, which is the batch's Buffer.
+func (c *channel) add(batch *udpio.Batch, buf, records []byte) {
+	if datagram := c.seal(buf, records); datagram != nil {
+		batch.Add(datagram, c.addr)
+	}
+}
+
 // signal sends one record, ahead of any backlog.
 func (c *channel) signal(k kind, carrier uint32, body ...byte) {
 	batch := c.conn.Batch()
-	batch.Add(c.seal(batch.Buffer(), appendRecord(nil, record{k, carrier, body})), c.addr)
+	c.add(batch, batch.Buffer(), appendRecord(nil, record{k, carrier, body}))
 	_ = batch.Send() // every signal may be lost
 }
 

@@ -13,6 +13,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
 // An Exit is where a trunk leads. The caller vouches that the authority signed it.
@@ -41,6 +42,7 @@ type DialConfig struct {
 	Loop *loop.Loop
 	// Changed, if set, is told when a trunk comes up or dies.
 	Changed func(exit uint16, up bool)
+	Sockets *sockets.Set // may be nil
 }
 
 // A Dialer is a relay's end of all its trunks. It is safe for concurrent use.
@@ -90,13 +92,14 @@ func (d *Dialer) socketLocked(source netip.Addr) (*udpio.Conn, error) {
 	if source.IsValid() {
 		addr = netip.AddrPortFrom(source, 0).String()
 	}
-	conn, err := udpio.Listen(addr)
+	conns, err := d.cfg.Sockets.ListenUDP(addr, 1)
 	if err == nil {
-		err = udpio.Join(d.cfg.Loop, conn)
+		err = udpio.Join(d.cfg.Loop, conns...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open a socket for trunks: %w", err)
 	}
+	conn := conns[0]
 	d.sockets[source] = conn
 	r := &dialReader{Dialer: d}
 	d.wg.Go(func() { serve(conn, r.read) })

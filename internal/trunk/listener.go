@@ -13,6 +13,7 @@ import (
 	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
 // A Route names one carrier at one relay. It stays the same when the trunk is
@@ -53,6 +54,7 @@ type ListenConfig struct {
 	Loop *loop.Loop
 	// Readers is the most goroutines that read at once. Zero suits the machine.
 	Readers int
+	Sockets *sockets.Set // may be nil
 }
 
 // A Listener is an exit's end of all its trunks. It is safe for concurrent use.
@@ -62,6 +64,7 @@ type Listener struct {
 	conns   []*udpio.Conn
 	hellos  share.Queue[netip.Prefix, *hello] // by source
 	counts  counters
+	jobs    chan func() // for the goroutine that admits
 
 	done      chan struct{}
 	closeOnce sync.Once
@@ -84,7 +87,7 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 	if cfg.Retired == nil {
 		cfg.Retired = func(uint16) bool { return false }
 	}
-	conns, err := udpio.ListenGroup(cfg.Addr, cfg.Readers)
+	conns, err := cfg.Sockets.ListenUDP(cfg.Addr, cfg.Readers)
 	if err == nil {
 		err = udpio.Join(cfg.Loop, conns...)
 	}
@@ -96,6 +99,7 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 		handler:  handler,
 		conns:    conns,
 		hellos:   share.NewQueue[netip.Prefix, *hello]("trunk_hellos", helloQueue),
+		jobs:     make(chan func()),
 		done:     make(chan struct{}),
 		channels: map[uint32]*accepted{},
 	}

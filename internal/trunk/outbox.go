@@ -192,7 +192,7 @@ func (l lane) sealInto(batch *udpio.Batch) {
 			records = s.late.appendRecord(buf[headerSize:headerSize], s.records)
 			s.late = lateSeal{} // a pooled sheet must not keep keys alive
 		}
-		batch.Add(c.seal(buf, records), c.addr)
+		c.add(batch, buf, records)
 	}
 }
 

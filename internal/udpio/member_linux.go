@@ -36,7 +36,7 @@ func (c *Conn) join(l *loop.Loop) error {
 	m := &member{loop: l, file: os.NewFile(uintptr(fd), "udp"), ended: make(chan error, 2), reader: reader{server: true}}
 	read := func(fd uintptr) { m.reader.read(fd) }
 	m.task.Run = func(loop.Turn) (loop.Time, loop.Class) {
-		m.turn(func() error { return c.sys.raw.Control(read) })
+		m.turn(&c.sys.paused, func() error { return c.sys.raw.Control(read) })
 		return loop.Never, loop.Input
 	}
 	if c.sys.raw, err = m.file.SyscallConn(); err == nil && blocking == nil {
@@ -58,10 +58,10 @@ func (c *Conn) join(l *loop.Loop) error {
 
 func (m *member) wake() { m.loop.Wake(&m.task, loop.Input) }
 
-func (m *member) turn(read func() error) {
+func (m *member) turn(paused *bool, read func() error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.handle == nil {
+	if m.handle == nil || *paused {
 		return
 	}
 	for range readsInTurn {

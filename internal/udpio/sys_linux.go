@@ -17,6 +17,7 @@ type sysConn struct {
 	ipv6   bool        // the socket's family, whatever its peers' is
 	gso    atomic.Bool // cleared for good when a device refuses it
 	member *member     // nil unless a loop reads the socket
+	paused bool        // guarded by the member's mutex, once there is one
 }
 
 func (c *Conn) init() (err error) {

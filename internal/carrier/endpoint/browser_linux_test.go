@@ -31,7 +31,7 @@ type sighting struct {
 
 // watchTCP passes one connection on to a server, and reports it when the client has ended it.
 func watchTCP(t *testing.T, server netip.AddrPort) (netip.AddrPort, chan sighting) {
-	ln, _, err := bind(loopback, loopback.Addr(), false)
+	ln, _, err := bind(nil, loopback, loopback.Addr(), false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"time"
 
 	quicgo "github.com/apernet/quic-go"
 
@@ -20,6 +21,7 @@ import (
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
 // Dial opens a carrier. It makes exactly one new flow, looks up no name, and
@@ -63,7 +65,8 @@ type Config struct {
 	// With Site.BehindProxy, only tls carriers are served.
 	Site cover.Config
 	// Loop, if set, reads the UDP sockets.
-	Loop *loop.Loop
+	Loop    *loop.Loop
+	Sockets *sockets.Set // may be nil
 }
 
 // A Server is a web site on one address that also accepts carriers.
@@ -73,6 +76,10 @@ type Server struct {
 	web  *cover.Server
 	tls  *tls.Server
 	quic *quic.Server // nil behind a proxy
+
+	junction *junction
+	guests   guests
+	yielded  time.Time // when this process became an older one
 }
 
 var _ carrier.Server = (*Server)(nil)
@@ -89,7 +96,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp, udp, err := bind(config.Addr, config.udpHost(), !config.Site.BehindProxy)
+	tcp, udp, err := bind(config.Sockets, config.Addr, config.udpHost(), !config.Site.BehindProxy)
 	if err == nil {
 		if err = udpio.Join(config.Loop, udp...); err != nil {
 			tcp.Close()
@@ -100,20 +107,23 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		return nil, err
 	}
 	door := login.NewDoor(config.Secret, config.MaxCarriers)
+	j := &junction{relay: h, open: map[carrier.ID]bool{}}
 	s := &Server{
-		addr: udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
-		door: door,
-		tls:  tls.NewServer(door, config.Padding, h, config.Site.Shares),
+		junction: j,
+		guests:   guests{carriers: map[carrier.ID]guest{}, callers: map[netip.AddrPort]*host{}},
+		addr:     udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
+		door:     door,
+		tls:      tls.NewServer(door, config.Padding, j, config.Site.Shares),
 	}
 	var transport *quicgo.Transport
 	if udp != nil {
-		s.quic = quic.Serve(udp, door, config.Padding, h)
+		s.quic = quic.Serve(udp, door, config.Padding, j)
 		config.Site.Shares.Add(s.quic.Shares()...)
 		transport = s.quic.Transport()
 	}
 	door.OnEvict(s.Disconnect)
 	config.Site.Shares.Add(door)
-	if s.web, err = site.Serve(tls.Listener(tcp), transport, s.takeOver); err != nil {
+	if s.web, err = site.Serve(config.Sockets.Hold(tls.Listener(tcp)), transport, s.takeOver); err != nil {
 		s.closeCarriers()
 		return nil, err
 	}
@@ -147,24 +157,22 @@ func isLocal(ip netip.Addr) bool {
 }
 
 // bind opens a port for TCP, and if asked the same one at udpHost for UDP.
-func bind(addr netip.AddrPort, udpHost netip.Addr, withUDP bool) (*net.TCPListener, []*udpio.Conn, error) {
+func bind(set *sockets.Set, addr netip.AddrPort, udpHost netip.Addr, withUDP bool) (*net.TCPListener, []*udpio.Conn, error) {
 	if !addr.IsValid() {
 		return nil, nil, errors.New("the relay has no address to listen on")
 	}
-	var lc net.ListenConfig
-	lc.SetMultipathTCP(false) // its sockets refuse the tls carrier's options
 	for tries := 1; ; tries++ {
-		tcp, err := lc.Listen(context.Background(), "tcp", addr.String())
+		tcp, err := set.ListenTCP(addr.String())
 		if err != nil {
 			return nil, nil, err
 		}
 		if !withUDP {
-			return tcp.(*net.TCPListener), nil, nil
+			return tcp, nil, nil
 		}
 		port := tcp.Addr().(*net.TCPAddr).AddrPort().Port()
-		udp, err := udpio.ListenGroup(netip.AddrPortFrom(udpHost, port).String(), min(runtime.GOMAXPROCS(0), maxReaders))
+		udp, err := set.ListenUDP(netip.AddrPortFrom(udpHost, port).String(), min(runtime.GOMAXPROCS(0), maxReaders))
 		if err == nil {
-			return tcp.(*net.TCPListener), udp, nil
+			return tcp, udp, nil
 		}
 		tcp.Close()
 		// A port that was free for TCP need not be for UDP.
@@ -183,6 +191,7 @@ func (s *Server) Send(batch []carrier.Envelope) {
 		s.quic.Send(batch)
 	}
 	s.tls.Send(batch)
+	s.guests.send(batch)
 }
 
 // owner returns the server that has the carrier, if any has.
@@ -194,10 +203,21 @@ func (s *Server) owner(id carrier.ID) carrier.Server {
 }
 
 // RemoteAddr implements carrier.Server.
-func (s *Server) RemoteAddr(id carrier.ID) (netip.AddrPort, bool) { return s.owner(id).RemoteAddr(id) }
+func (s *Server) RemoteAddr(id carrier.ID) (netip.AddrPort, bool) {
+	if g, ok := s.guests.find(id); ok {
+		return g.addr, true
+	}
+	return s.owner(id).RemoteAddr(id)
+}
 
 // Disconnect implements carrier.Server.
-func (s *Server) Disconnect(id carrier.ID) { s.owner(id).Disconnect(id) }
+func (s *Server) Disconnect(id carrier.ID) {
+	if g, ok := s.guests.find(id); ok {
+		g.host.link.SendJSON(kindDisconnect, id)
+		return
+	}
+	s.owner(id).Disconnect(id)
+}
 
 // StopAccepting shows new clients only the site. Open carriers go on.
 func (s *Server) StopAccepting() { s.door.Shut() }
@@ -217,6 +237,7 @@ func (s *Server) Stats() Stats { return Stats{s.door.Refused(), s.tls.Dropped()}
 // Close implements carrier.Server.
 func (s *Server) Close() error {
 	s.web.Close()
+	s.guests.close()
 	s.closeCarriers()
 	return nil
 }

@@ -135,7 +135,7 @@ func TestHandshakesAreSmall(t *testing.T) {
 
 func TestDialOfSilentServerEndsWithItsContext(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind carrier.Kind) {
-		tcp, udp, err := bind(loopback, loopback.Addr(), true)
+		tcp, udp, err := bind(nil, loopback, loopback.Addr(), true)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -126,12 +126,23 @@ func (d *Door) enter(n nonce, kind carrier.Kind, from netip.Prefix) (carrier.ID,
 		d.count++
 		id := carrier.ID(d.count<<1) | carrier.ID(kind)
 		if _, taken := d.inside[id]; !taken {
-			d.inside[id] = struct{}{}
-			if victim, evicted := d.places.Add(from, id); evicted {
-				go d.evict(victim) // which calls Leave
-			}
+			d.placeLocked(id, from)
 			return id, true
 		}
+	}
+}
+
+// Inherit gives a place to a carrier that another process admitted.
+func (d *Door) Inherit(id carrier.ID, from netip.Addr) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.placeLocked(id, share.Source(from))
+}
+
+func (d *Door) placeLocked(id carrier.ID, from netip.Prefix) {
+	d.inside[id] = struct{}{}
+	if victim, evicted := d.places.Add(from, id); evicted {
+		go d.evict(victim) // which calls Leave
 	}
 }
 

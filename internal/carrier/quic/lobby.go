@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/recent"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/udpio"
 )
@@ -31,6 +32,8 @@ type lobby struct {
 	// request, so they are here by the time that the request has been read.
 	recent *share.Table[netip.Prefix, *udpio.Packet]
 	early  map[netip.AddrPort][]*udpio.Packet
+	// callers has when the stack last heard from each address.
+	callers recent.Map[netip.AddrPort, time.Time]
 }
 
 func newLobby() *lobby {
@@ -71,6 +74,7 @@ func (l *lobby) claim(packet udpio.Packet) *peer {
 		// Another socket has been given the same port.
 		delete(l.guests, packet.From)
 	}
+	l.callers.Put(packet.From, time.Now(), keptCallers)
 	if isShortHeader(packet.Data) && len(packet.Data) <= carrier.MaxDatagram {
 		kept := &udpio.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}
 		l.early[kept.From] = append(l.early[kept.From], kept)

@@ -56,13 +56,18 @@ type move struct {
 	sent  int // times
 }
 
+func newMove() *move {
+	mv := new(move)
+	rand.Read(mv.token[:])
+	return mv
+}
+
 // follow takes the newest packet so far, and returns any message that it calls for.
 // It needs p.inMu.
 func (p *peer) follow(from netip.AddrPort, m carrier.Message) (notice carrier.Message, ok bool) {
 	mv := p.move.Load()
 	if *p.addr.Load() != from {
-		mv = &move{}
-		rand.Read(mv.token[:])
+		mv = newMove()
 		p.move.Store(mv)
 		p.addr.Store(new(from))
 	}

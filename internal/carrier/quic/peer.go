@@ -15,6 +15,7 @@ import (
 // A peer is the relay's end of one carrier. It has no goroutine and no timer.
 type peer struct {
 	id     carrier.ID
+	key    seal.Secret
 	origin netip.Prefix
 	// rationed counts the packets that it has had of the ration.
 	rationed atomic.Int64
@@ -29,8 +30,9 @@ type peer struct {
 	in   unpacker
 	told time.Time // of a move
 
-	outMu sync.Mutex
-	out   packer
+	outMu   sync.Mutex
+	out     packer
+	yielded bool // its numbers are now another process's
 
 	// Guarded by Server.mu.
 	connID  connID
@@ -41,6 +43,7 @@ type peer struct {
 func newPeer(id carrier.ID, key seal.Secret, padding carrier.Padding, addr netip.AddrPort, now time.Time) *peer {
 	p := &peer{
 		id:      id,
+		key:     key,
 		origin:  share.Source(addr.Addr()),
 		in:      newUnpacker(key, towardsRelay),
 		out:     newPacker(key, towardsClient, padding),
@@ -76,6 +79,10 @@ func (p *peer) add(batch *udpio.Batch, m carrier.Message, r ration) {
 		return
 	}
 	p.outMu.Lock()
+	if p.yielded {
+		p.outMu.Unlock()
+		return
+	}
 	packet := p.out.pack(batch.Buffer(), nil, m)
 	p.outMu.Unlock()
 	batch.Add(packet, to)

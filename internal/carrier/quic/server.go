@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	quicgo "github.com/apernet/quic-go"
@@ -38,6 +39,7 @@ type Server struct {
 	ration  ration
 	closed  chan struct{}
 	busy    sync.WaitGroup // all that may call the handler
+	divert  atomic.Pointer[func(udpio.Packet) bool]
 
 	mu sync.RWMutex
 	// byConnID holds exactly the peers of byID that are bound.
@@ -132,6 +134,9 @@ func (s *Server) receive(packets []udpio.Packet, batch []carrier.Envelope) []car
 		}
 		from := p
 		if from == nil {
+			if s.diverted(packet) {
+				continue
+			}
 			if from = s.lobby.claim(packet); from == nil {
 				s.pipe.deliver(packet)
 				continue

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 )
 
 const portFileHeader = "larchway ports 1\n"
@@ -19,6 +20,7 @@ type portFile struct {
 	changed chan struct{}
 	done    chan struct{}
 	writer  sync.WaitGroup
+	yielded atomic.Bool // the file is now another process's
 
 	mu   sync.Mutex
 	bits [2 << 16 / 8]byte
@@ -53,6 +55,9 @@ func openPortFile(path string, log *slog.Logger) *portFile {
 
 // write overwrites the file in place, which needs no free space.
 func (f *portFile) write(path string) error {
+	if f.yielded.Load() {
+		return nil
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err

@@ -44,7 +44,16 @@ type link struct {
 
 // greet completes the TLS handshake and exchanges greetings. On error it
 // closes conn.
-func (m *Mesh) greet(ctx context.Context, conn *tls.Conn) (_ *link, err error) {
+func (m *Mesh) greet(ctx context.Context, conn *tls.Conn) (*link, error) {
+	return m.hear(ctx, conn, appendFrame(nil, frameGreeting, m.greeting().append))
+}
+
+func (m *Mesh) greeting() *greeting {
+	return &greeting{boot: m.cfg.Self.Boot, zone: m.cfg.Self.Zone, card: m.cfg.Identity.Certificate, status: *m.status.Load()}
+}
+
+// hear is greet with what to say first, which may be nothing.
+func (m *Mesh) hear(ctx context.Context, conn *tls.Conn, ours []byte) (_ *link, err error) {
 	l := &link{conn: conn, in: bufio.NewReader(conn), wake: make(chan struct{}, 1), done: make(chan struct{})}
 	defer context.AfterFunc(ctx, l.close)()
 	defer func() {
@@ -55,8 +64,7 @@ func (m *Mesh) greet(ctx context.Context, conn *tls.Conn) (_ *link, err error) {
 	if err := conn.SetDeadline(time.Now().Add(setupTimeout)); err != nil {
 		return nil, err
 	}
-	ours := greeting{boot: m.cfg.Self.Boot, zone: m.cfg.Self.Zone, card: m.cfg.Identity.Certificate, status: *m.status.Load()}
-	if _, err := conn.Write(appendFrame(nil, frameGreeting, ours.append)); err != nil {
+	if _, err := conn.Write(ours); err != nil {
 		return nil, err
 	}
 	kind, body, err := readFrame(l.in, nil)

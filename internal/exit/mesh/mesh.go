@@ -31,6 +31,7 @@ import (
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
 const (
@@ -49,6 +50,7 @@ type Config struct {
 	Self     standby.Self
 	Log      *slog.Logger
 	Shares   *share.Registry // may be nil
+	Sockets  *sockets.Set    // may be nil
 	// Retired is asked of each peer at every heartbeat.
 	Retired func(exit uint16) bool
 	// Received gets each link's messages in order. It must not keep m.
@@ -91,11 +93,13 @@ type Mesh struct {
 	handshakes    *share.Table[netip.Prefix, net.Conn]
 	warnOfVersion rate.Sometimes
 	gone          sync.Map // by id, whether an exit refused the last connection
+	yielded       atomic.Bool
 
-	mu      sync.Mutex
-	serial  uint64
-	zones   map[uint16]string // as the authority signed them
-	dialled map[netip.AddrPort]dialler
+	mu       sync.Mutex
+	serial   uint64 // begins at random, so that an exit's processes number no link alike
+	prepared []*link
+	zones    map[uint16]string // as the authority signed them
+	dialled  map[netip.AddrPort]dialler
 }
 
 type view struct {
@@ -110,14 +114,14 @@ type dialler struct {
 
 // Listen binds cfg.Addr. Nothing is accepted or dialled before Start.
 func Listen(cfg Config) (*Mesh, error) {
-	listener, err := net.Listen("tcp", cfg.Addr.String())
+	listener, err := cfg.Sockets.Listen(cfg.Addr.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen for other exits: %w", err)
 	}
 	m := &Mesh{cfg: cfg, listener: listener, changed: make(chan struct{}, 1), dialled: map[netip.AddrPort]dialler{}}
 	m.handshakes = share.NewTable[netip.Prefix, net.Conn]("handshakes with exits", maxHandshakes)
 	cfg.Shares.Add(m.handshakes)
-	m.warnOfVersion.Interval = time.Minute
+	m.warnOfVersion.Interval, m.serial = time.Minute, rand.Uint64()>>1
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.status.Store(new(Status))
 	m.view.Store(&view{links: map[uint16]*link{}})
@@ -126,6 +130,7 @@ func Listen(cfg Config) (*Mesh, error) {
 
 // Start begins to accept links.
 func (m *Mesh) Start() {
+	m.startPrepared()
 	m.wg.Go(m.accept)
 	m.wg.Go(m.beat)
 }
@@ -183,7 +188,7 @@ func (m *Mesh) SetExits(exits []*fleet.Exit) {
 		}
 	}
 	for addr, exit := range wanted {
-		if _, ok := m.dialled[addr]; !ok && m.ctx.Err() == nil {
+		if _, ok := m.dialled[addr]; !ok && m.ctx.Err() == nil && !m.yielded.Load() {
 			ctx, stop := context.WithCancel(m.ctx)
 			m.dialled[addr] = dialler{exit, stop}
 			m.wg.Go(func() { m.dial(ctx, exit, addr) })
@@ -195,7 +200,7 @@ func (m *Mesh) SetExits(exits []*fleet.Exit) {
 // connects only while there is no link, to learn whether its port is open.
 func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 	d := directory.Dialer(m.cfg.Addr.Addr(), addr.Addr(), setupTimeout)
-	for wait := time.Duration(0); ctxtime.Sleep(ctx, wait); {
+	for wait := time.Duration(0); ctxtime.Sleep(ctx, wait) && !m.yielded.Load(); {
 		began := time.Now()
 		if l := m.view.Load().links[exit]; l != nil {
 			select {
@@ -213,16 +218,17 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 }
 
 func (m *Mesh) connected(ctx context.Context, exit uint16, conn net.Conn) {
-	if exit > m.cfg.Self.ID {
+	if exit > m.cfg.Self.ID || m.yielded.Load() {
 		conn.Close()
 	} else if l, err := m.greet(ctx, tls.Client(&waitingConn{Conn: conn}, m.cfg.Identity.ClientTLS(exit))); err == nil {
+		m.publish(l)
 		m.serve(ctx, l)
 	}
 }
 
 func (m *Mesh) accept() {
 	config := m.cfg.Identity.ServerTLS(fleet.RoleExit)
-	for m.ctx.Err() == nil {
+	for m.ctx.Err() == nil && !m.yielded.Load() {
 		conn, err := m.listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // closed, or out of descriptors
@@ -236,15 +242,15 @@ func (m *Mesh) accept() {
 			l, err := m.greet(m.ctx, tls.Server(&waitingConn{Conn: conn}, config))
 			m.handshakes.Remove(conn)
 			if err == nil {
+				m.publish(l)
 				m.serve(m.ctx, l)
 			}
 		})
 	}
 }
 
-// serve publishes a link, and reads it until it ends.
-func (m *Mesh) serve(ctx context.Context, l *link) {
-	defer context.AfterFunc(ctx, l.close)()
+// publish puts a link in the place of any other to the same exit.
+func (m *Mesh) publish(l *link) {
 	m.update(func(links map[uint16]*link) {
 		if old := links[l.peer.ID]; old != nil {
 			old.close()
@@ -254,6 +260,11 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	})
 	m.gone.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)
+}
+
+// serve reads a published link until it ends.
+func (m *Mesh) serve(ctx context.Context, l *link) {
+	defer context.AfterFunc(ctx, l.close)()
 	m.wg.Go(func() { l.write(m.cfg.Busy) })
 	err := m.read(l)
 	l.close()
@@ -265,7 +276,7 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	if l.silent.Load() >= silentBeats {
 		err = fmt.Errorf("silent for %v", join.Silence)
 	}
-	if ctx.Err() == nil {
+	if _, replaced := m.Neighbour(l.peer.ID); ctx.Err() == nil && !replaced && !m.yielded.Load() {
 		m.cfg.Log.Warn("lost the link to exit", "exit", l.peer.ID, "cause", err)
 	}
 }

@@ -15,6 +15,7 @@ package directory
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"larchway.example/larchway/internal/advice"
@@ -50,6 +51,10 @@ type Load struct {
 	MemoryBytes   int64   `json:"memory_bytes"`
 	Fullness      float64 `json:"fullness"` // of its tightest limit, from 0 to 1
 	Draining      bool    `json:"draining"`
+	// Release is the node's version. Older has that of each process that is
+	// still finishing its work after an upgrade.
+	Release string   `json:"release,omitempty"`
+	Older   []string `json:"older,omitempty"`
 	// Spares is how many spare addresses a relay has left. Stuck says why one
 	// that is burned does not move.
 	Spares int    `json:"spares,omitempty"`
@@ -70,6 +75,13 @@ func (l Load) Sane() Load {
 	}
 	const maxShares, maxText = 32, 256
 	l.DiskFault, l.Stuck = l.DiskFault[:min(len(l.DiskFault), maxText)], l.Stuck[:min(len(l.Stuck), maxText)]
+	const maxOlder, maxRelease = 16, 64
+	unfit := func(release string) bool {
+		return len(release) > maxRelease || strings.ContainsFunc(release, func(r rune) bool { return r <= ' ' || r > '~' })
+	}
+	if l.Older = slices.DeleteFunc(slices.Clone(l.Older[:min(len(l.Older), maxOlder)]), unfit); unfit(l.Release) {
+		l.Release = ""
+	}
 	l.Shares = slices.Clone(l.Shares[:min(len(l.Shares), maxShares)])
 	l.Shares = slices.DeleteFunc(l.Shares, func(r share.Report) bool { return len(r.String()) > maxText })
 	return l

@@ -1,14 +1,13 @@
 package directory
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -50,12 +49,8 @@ type sighting struct {
 	load Load
 }
 
-// Listen serves the directory on addr until Close.
-func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host, shares *share.Registry) (*Server, error) {
-	listener, err := net.Listen("tcp", addr.String())
-	if err != nil {
-		return nil, fmt.Errorf("directory: %w", err)
-	}
+// Serve serves the directory until Close.
+func Serve(listener net.Listener, id *fleet.Identity, l *ledger.Ledger, host Host, shares *share.Registry) *Server {
 	s := &Server{host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
 	s.refusedMoves = share.NewQuota[member]("moves of relays", 1)
 	shares.Add(s.refusedMoves)
@@ -83,7 +78,12 @@ func Listen(addr netip.AddrPort, id *fleet.Identity, l *ledger.Ledger, host Host
 		defer close(s.done)
 		_ = s.http.Serve(tls.NewListener(listener, config)) // until Close
 	}()
-	return s, nil
+	return s
+}
+
+// Shutdown lets the calls under way end, and takes no others. It does not wait.
+func (s *Server) Shutdown() {
+	go func() { _ = s.http.Shutdown(context.Background()) }()
 }
 
 // Close stops the server and drops its connections.

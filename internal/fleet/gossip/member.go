@@ -14,6 +14,7 @@ package gossip
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -29,6 +30,7 @@ import (
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
 // Config is what an exit gives to Start.
@@ -41,7 +43,8 @@ type Config struct {
 	// Board is what the exit knows of how relays fare, for the operator.
 	Board *advice.Board
 	// Shares, if set, gets the tables that callers share.
-	Shares *share.Registry
+	Shares  *share.Registry
+	Sockets *sockets.Set // may be nil
 }
 
 // A Peer is another exit that is not retired.
@@ -59,6 +62,8 @@ type Member struct {
 	catchUp   *catchUp
 	mirror    *mirror.Writer
 	usage     usage.Meter
+	saving    sync.Mutex // held while usage is stored
+	yielded   atomic.Bool
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -90,10 +95,11 @@ func Start(config Config) (*Member, error) {
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
 	m.peers.Store(new(m.listPeers()))
-	m.directory, err = directory.Listen(fleet.DirectoryAddr(node.BindAddr()), node.Identity, l, host{m}, config.Shares)
+	listener, err := config.Sockets.Listen(fleet.DirectoryAddr(node.BindAddr()).String())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("directory: %w", err)
 	}
+	m.directory = directory.Serve(listener, node.Identity, l, host{m}, config.Shares)
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.tasks.Go(func() { m.visitPeers(ctx) })
@@ -118,7 +124,7 @@ func (m *Member) Close() error {
 
 // Ready reports whether the exit may admit an account now: it has caught up,
 // and if it has since been paused, it has caught up again.
-func (m *Member) Ready() bool { return m.catchUp.ready(time.Now()) }
+func (m *Member) Ready() bool { return m.yielded.Load() || m.catchUp.ready(time.Now()) }
 
 // Saved is as ledger.Ledger's.
 func (m *Member) Saved() error { return m.ledger.Saved() }

@@ -27,10 +27,17 @@ func (m *Member) loadUsage() {
 // keepUsage stores the meter now and then, and when ctx ends.
 func (m *Member) keepUsage(ctx context.Context) {
 	for running := true; running; {
-		running = ctxtime.Sleep(ctx, saveUsageEvery)
-		if err := m.usage.Save(time.Now(), m.usagePath()); err != nil {
-			m.config.Log.Warn("cannot store the accounts' use", "error", err)
+		if running = ctxtime.Sleep(ctx, saveUsageEvery); !m.yielded.Load() {
+			m.saveUsage()
 		}
+	}
+}
+
+func (m *Member) saveUsage() {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	if err := m.usage.Save(time.Now(), m.usagePath()); err != nil {
+		m.config.Log.Warn("cannot store the accounts' use", "error", err)
 	}
 }
 

@@ -33,6 +33,7 @@ type disk struct {
 	fault    error // why there are unsaved records
 	tried    time.Time
 	appended int
+	lent     bool
 }
 
 func logOf(dir string, id *fleet.Identity) statefile.Log {
@@ -87,7 +88,7 @@ func (l *Ledger) commit(records []*fleet.Record) []*fleet.Record {
 	// What waits for the disk never outgrows the ledger.
 	d.unsaved = slices.DeleteFunc(append(d.unsaved, added...), func(r *fleet.Record) bool { return l.get(r.Key()) != r })
 	d.flush(l)
-	if d.appended += len(added); d.appended > compactAfter {
+	if d.appended += len(added); d.appended > compactAfter && !d.lent {
 		d.appended = 0
 		_ = d.log.Replace(LogEntries(l.all())...) // if not, the log is only longer
 	}
@@ -96,6 +97,10 @@ func (l *Ledger) commit(records []*fleet.Record) []*fleet.Record {
 
 func (d *disk) flush(l *Ledger) {
 	if len(d.unsaved) == 0 {
+		return
+	}
+	if d.lent {
+		d.fault = errLent
 		return
 	}
 	records := d.unsaved

@@ -4,6 +4,7 @@
 package usage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -45,7 +46,7 @@ func (e Entry) at(now time.Time) Entry {
 
 // Plus adds another exit's entry for the same account.
 func (e Entry) Plus(other Entry) Entry {
-	return Entry{other.Account, e.Month + other.Month, e.Total + other.Total, max(e.hour, other.hour), e.Sessions + other.Sessions}
+	return Entry{cmp.Or(e.Account, other.Account), e.Month + other.Month, e.Total + other.Total, max(e.hour, other.hour), e.Sessions + other.Sessions}
 }
 
 func monthOf(t time.Time) int { return t.UTC().Year()*12 + int(t.UTC().Month()) }
@@ -82,6 +83,9 @@ type Meter struct {
 	elsewhere map[fleet.AccountID]map[fleet.NodeID]uint64
 	month     int                      // of elsewhere
 	watched   map[fleet.AccountID]bool // those that have a quota and a session here
+	// These two are nil until the table is another process's.
+	diverted map[fleet.AccountID]Entry
+	told     map[fleet.AccountID]uint64
 }
 
 func (m *Meter) getLocked(id fleet.AccountID) (Entry, bool) {
@@ -100,22 +104,38 @@ func (m *Meter) putLocked(e Entry) {
 func (m *Meter) Count(now time.Time, a fleet.Account, bytes uint64, sessions int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	old, _ := m.getLocked(a.ID)
-	e := old.at(now).Plus(Entry{a.ID, bytes, bytes, uint32(now.Unix() / 3600), uint16(sessions)})
-	m.putLocked(e)
-	m.unsaved = m.unsaved || e != old
+	m.countLocked(now, Entry{a.ID, bytes, bytes, uint32(now.Unix() / 3600), uint16(sessions)})
+	e, _ := m.getLocked(a.ID)
 	if m.watched == nil {
 		m.watched = map[fleet.AccountID]bool{}
 	}
-	if m.watched[a.ID] = true; a.QuotaMB == 0 || e.Sessions == 0 {
+	if m.watched[a.ID] = true; a.QuotaMB == 0 || e.Sessions+m.diverted[a.ID].Sessions == 0 {
 		delete(m.watched, a.ID)
 	}
+}
+
+func (m *Meter) countLocked(now time.Time, more Entry) {
+	if m.diverted != nil {
+		m.diverted[more.Account] = more.Plus(m.diverted[more.Account])
+	} else {
+		m.addLocked(now, more)
+	}
+}
+
+func (m *Meter) addLocked(now time.Time, more Entry) {
+	old, _ := m.getLocked(more.Account)
+	e := more.Plus(old.at(now))
+	m.putLocked(e)
+	m.unsaved = m.unsaved || e != old
 }
 
 // Used returns an account's bytes this month, here and as far as is known elsewhere.
 func (m *Meter) Used(now time.Time, id fleet.AccountID) uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if used, ok := m.told[id]; ok {
+		return used
+	}
 	e, _ := m.getLocked(id)
 	used := e.at(now).Month
 	if m.month == monthOf(now) {

@@ -1,0 +1,190 @@
+package endpoint
+
+import (
+	"maps"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/quic"
+	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/upgrade"
+)
+
+// guests are the carriers and the handshakes that older processes hold.
+type guests struct {
+	hosts atomic.Int32 // while there are none, the lock is not taken
+
+	mu       sync.RWMutex
+	carriers map[carrier.ID]guest
+	callers  map[netip.AddrPort]*host
+}
+
+type guest struct {
+	host *host
+	addr netip.AddrPort
+}
+
+// A host is an older process, as the head serves it.
+type host struct {
+	server *Server
+	link   *upgrade.Link
+}
+
+// Lead takes on an older process's carriers as if they were this server's.
+func (s *Server) Lead(older *upgrade.Link) upgrade.Older {
+	if s.guests.hosts.Add(1); s.quic != nil {
+		s.quic.Divert(s.guests.divert)
+	}
+	return &host{s, older}
+}
+
+func (h *host) Handle(kind upgrade.Kind, body []byte) error {
+	switch kind {
+	case kindMessages:
+		batch, err := parseEnvelopes(body)
+		h.server.junction.Received(batch)
+		return err
+	case kindAccepted:
+		return upgrade.Decode(body, h.accept)
+	case kindEnded:
+		return upgrade.Decode(body, h.end)
+	case kindCarriers:
+		return upgrade.Decode(body, h.inherit)
+	case kindCallers:
+		return upgrade.Decode(body, h.claim)
+	}
+	return nil
+}
+
+func (h *host) accept(a arrival) {
+	s := h.server
+	if _, known := s.guests.find(a.ID); known {
+		return
+	}
+	s.guests.mu.Lock()
+	s.guests.carriers[a.ID] = guest{h, a.Addr}
+	s.guests.mu.Unlock()
+	s.door.Inherit(a.ID, a.Addr.Addr())
+	s.junction.relay.Accepted(a.ID)
+}
+
+// forget reports whether h had the carrier.
+func (h *host) forget(id carrier.ID) bool {
+	g := &h.server.guests
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	had := g.carriers[id].host == h
+	if had {
+		delete(g.carriers, id)
+	}
+	return had
+}
+
+func (h *host) end(id carrier.ID) {
+	if h.forget(id) {
+		h.server.junction.relay.Ended(id)
+		h.server.door.Leave(id)
+	}
+}
+
+func (h *host) inherit(carriers []quic.Carrier) {
+	s := h.server
+	for _, c := range carriers {
+		if s.quic == nil {
+			return // the relay is now behind a proxy
+		}
+		if !h.forget(c.ID) {
+			s.door.Inherit(c.ID, c.Addr.Addr())
+		}
+		s.junction.Accepted(c.ID)
+		s.quic.Inherit(c)
+	}
+}
+
+// claim has the datagrams of some addresses passed on, for as long as a handshake can take.
+func (h *host) claim(callers []netip.AddrPort) {
+	g := &h.server.guests
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, addr := range callers {
+		g.callers[addr] = h
+	}
+	time.AfterFunc(quic.HandshakeTime, h.releaseCallers)
+}
+
+func (h *host) releaseCallers() {
+	g := &h.server.guests
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.callers, func(_ netip.AddrPort, other *host) bool { return other == h })
+}
+
+func (h *host) Ended(moved bool) {
+	g := &h.server.guests
+	h.releaseCallers()
+	g.mu.RLock()
+	all := maps.Clone(g.carriers)
+	g.mu.RUnlock()
+	for id := range all {
+		if moved {
+			h.forget(id)
+		} else {
+			h.end(id)
+		}
+	}
+	g.hosts.Add(-1)
+}
+
+func (g *guests) find(id carrier.ID) (c guest, ok bool) {
+	if g.hosts.Load() == 0 {
+		return c, false
+	}
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	c, ok = g.carriers[id]
+	return c, ok
+}
+
+// send passes on those of the messages that are for guests.
+func (g *guests) send(batch []carrier.Envelope) {
+	if g.hosts.Load() == 0 {
+		return
+	}
+	frames := map[*host][]byte{}
+	g.mu.RLock()
+	for _, e := range batch {
+		if c, ok := g.carriers[e.Carrier]; ok && e.Sendable() {
+			frames[c.host] = appendEnvelope(frames[c.host], e)
+		}
+	}
+	g.mu.RUnlock()
+	for h, frame := range frames {
+		h.link.Offer(kindMessages, frame)
+	}
+}
+
+func (g *guests) divert(p udpio.Packet) bool {
+	g.mu.RLock()
+	h := g.callers[p.From]
+	g.mu.RUnlock()
+	if h != nil {
+		h.link.Offer(kindDatagram, appendDatagram(nil, p))
+	}
+	return h != nil
+}
+
+// close cuts the older processes off, which ends them and their carriers.
+func (g *guests) close() {
+	hosts := map[*host]bool{}
+	g.mu.RLock()
+	for _, c := range g.carriers {
+		hosts[c.host] = true
+	}
+	g.mu.RUnlock()
+	for h := range hosts {
+		h.link.Close()
+	}
+}

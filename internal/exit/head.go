@@ -1,0 +1,271 @@
+package exit
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/trunk"
+	"larchway.example/larchway/internal/upgrade"
+)
+
+// olders is what the head knows of the processes behind it.
+type olders struct {
+	count atomic.Int32 // while it is zero, the lock is not taken
+
+	mu     sync.RWMutex
+	all    map[*older]olderReport
+	owners map[join.SessionID]owner
+	ways   map[way]*older
+}
+
+type owner struct {
+	*older
+	claim
+}
+
+// A way is where one join's packets arrive.
+type way struct {
+	route trunk.Route
+	slot  join.Slot
+}
+
+// An older is one of those processes.
+type older struct {
+	x    *Exit
+	link *upgrade.Link
+}
+
+func (x upgradable) Lead(l *upgrade.Link) upgrade.Older {
+	t, o := &x.family.olders, &older{x.Exit, l}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.all == nil {
+		t.all, t.owners, t.ways = map[*older]olderReport{}, map[join.SessionID]owner{}, map[way]*older{}
+	}
+	t.all[o] = olderReport{}
+	t.count.Add(1)
+	return o
+}
+
+func (o *older) Handle(kind upgrade.Kind, body []byte) error {
+	x := o.x
+	switch kind {
+	case kindPackets:
+		out := x.trunks.Batch()
+		defer out.Send()
+		return eachPacket(body, func(p trunk.Packet) { out.Add(p.Route, p.Data) })
+	case kindNotices:
+		return eachPacket(body, func(p trunk.Packet) { x.notify(p.Route, p.Data) })
+	case kindPeer:
+		return parsePeerFrame(body, x.env.Mesh.Send)
+	case kindEstate:
+		return upgrade.Decode(body, x.inherit)
+	case kindClaims:
+		return upgrade.Decode(body, o.claim)
+	case kindBequest:
+		return parsePeerFrame(body, x.inheritLedger)
+	case kindReleased:
+		if len(body) != len(join.SessionID{}) {
+			return errMalformed
+		}
+		o.release(join.SessionID(body))
+	case kindWay:
+		return eachPacket(body, o.noteWay)
+	case kindPorts:
+		x.egress.Inherit(body)
+	case kindReport:
+		return upgrade.Decode(body, o.hear)
+	}
+	return x.handleRecords(o.link, kind, body)
+}
+
+// inherit is a successor's first act as the head.
+func (x *Exit) inherit(e estate) {
+	if x.trunks.Inherit(e.Trunks); e.Ready {
+		x.fleet.Inherit()
+	}
+	x.serve()
+}
+
+func (x *Exit) inheritLedger(from uint16, m *standby.Message) {
+	e := x.sessions.lock(m.Session)
+	defer x.sessions.unlock(e)
+	if m.Boot = x.self.Boot; e.live == nil && (m.Kind == standby.End || x.sessions.admitRecord(e, peer(from), m)) {
+		e.ledger.Handle(x.now(), x.self, from, m)
+	}
+}
+
+func (o *older) claim(claims []claim) {
+	t := &o.x.family.olders
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range claims {
+		t.owners[c.Session] = owner{o, c}
+		o.countSession(c, 1)
+	}
+}
+
+func (o *older) countSession(c claim, n int) {
+	o.x.fleet.Usage().Count(time.Now(), fleet.Account{ID: c.Account, QuotaMB: c.QuotaMB}, 0, n)
+}
+
+func (o *older) release(id join.SessionID) {
+	t := &o.x.family.olders
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o.releaseLocked(id)
+}
+
+func (o *older) releaseLocked(id join.SessionID) {
+	if owners := o.x.family.owners; owners[id].older == o {
+		o.countSession(owners[id].claim, -1)
+		delete(owners, id)
+	}
+}
+
+func (o *older) noteWay(p trunk.Packet) {
+	if len(p.Data) < 2 {
+		return
+	}
+	t, w := &o.x.family.olders, way{p.Route, join.Slot(p.Data[0])}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.Data[1] == 1 {
+		t.ways[w] = o
+	} else if t.ways[w] == o {
+		delete(t.ways, w)
+	}
+}
+
+func (o *older) hear(r olderReport) {
+	x, t := o.x, &o.x.family.olders
+	x.fleet.Usage().Add(time.Now(), r.Usage)
+	t.mu.Lock()
+	t.all[o] = r
+	t.mu.Unlock()
+	x.memory.share(t.total().Memory)
+	o.link.SendJSON(kindDigests, x.fleet.Digests())
+	o.tell()
+}
+
+// tell sends what an older process cannot see for itself.
+func (o *older) tell() {
+	x, t := o.x, &o.x.family.olders
+	r := headReport{Memory: x.memory.own(), Used: map[fleet.AccountID]uint64{}}
+	t.mu.Lock() // so that views of the mesh arrive in order
+	defer t.mu.Unlock()
+	for other, theirs := range t.all {
+		if other != o {
+			r.Memory = r.Memory.plus(theirs.Memory)
+		}
+	}
+	for _, c := range t.owners {
+		if c.QuotaMB > 0 && c.older == o {
+			r.Used[c.Account] = x.fleet.Usage().Used(time.Now(), c.Account)
+		}
+	}
+	r.Mesh = x.viewMesh()
+	o.link.SendJSON(kindNews, r)
+}
+
+func (o *older) Ended(bool) {
+	t := &o.x.family.olders
+	t.mu.Lock()
+	for id := range t.owners {
+		o.releaseLocked(id)
+	}
+	maps.DeleteFunc(t.ways, func(_ way, other *older) bool { return other == o })
+	delete(t.all, o)
+	t.count.Add(-1)
+	t.mu.Unlock()
+	o.x.memory.share(t.total().Memory)
+}
+
+// total adds up what the older processes last reported.
+func (t *olders) total() (sum olderReport) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, r := range t.all {
+		sum.Memory, sum.Sessions, sum.Bits = sum.Memory.plus(r.Memory), sum.Sessions+r.Sessions, sum.Bits+r.Bits
+	}
+	return sum
+}
+
+func (t *olders) list() (all []*older) {
+	if t.count.Load() == 0 {
+		return nil
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for o := range t.all {
+		all = append(all, o)
+	}
+	return all
+}
+
+// tellAll passes on to every older process what a relay has said.
+func (t *olders) tellAll(kind upgrade.Kind, p trunk.Packet) {
+	for _, o := range t.list() {
+		o.link.Offer(kind, appendPackets(nil, p))
+	}
+}
+
+func (x *Exit) bulletinFromTrunk(relay uint16, notice []byte) {
+	x.family.tellAll(kindNotices, trunk.Packet{Route: trunk.Route{Relay: relay}, Data: notice})
+	x.onBulletin(relay, notice)
+}
+
+func (x *Exit) labelFromTrunk(route trunk.Route, label uint32) {
+	x.family.tellAll(kindRelabel, trunk.Packet{Route: route, Label: label})
+	x.onRelabelled(route, label)
+}
+
+// owner returns the older process that has a session, or nil.
+func (t *olders) owner(id join.SessionID) *older {
+	if t.count.Load() == 0 {
+		return nil
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.owners[id].older
+}
+
+// passHello reports whether a Hello is for an older process, which then gets it.
+func (t *olders) passHello(u unreadHello, id join.SessionID) bool {
+	o := t.owner(id)
+	if o != nil {
+		o.link.Offer(kindPackets, appendPackets(nil, trunk.Packet{Route: u.binding.route, Label: u.binding.network.Load(), Data: u.packet}))
+	}
+	return o != nil
+}
+
+// passData is passHello for a run of one join's packets.
+func (t *olders) passData(w way, run []trunk.Packet) bool {
+	if t.count.Load() == 0 {
+		return false
+	}
+	t.mu.RLock()
+	o := t.ways[w]
+	t.mu.RUnlock()
+	if o != nil {
+		o.link.Offer(kindPackets, appendPackets(nil, run...))
+	}
+	return o != nil
+}
+
+// fromMesh takes a message on one of this process's own links. Records are for
+// the head, and the answers to them for whoever has the session.
+func (x *Exit) fromMesh(from uint16, m *standby.Message) {
+	if m.Kind <= standby.End && x.family.head.Load() != nil {
+		return
+	}
+	if o := x.family.owner(m.Session); o != nil && m.Kind > standby.End {
+		o.link.Send(kindPeer, peerFrame(from, m))
+	}
+	x.fromPeer(from, m)
+}

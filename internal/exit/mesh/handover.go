@@ -1,0 +1,61 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+)
+
+// A link cannot move to another process. But an exit puts a new link in the place
+// of the old as soon as it reads the greeting, so a successor makes all its links
+// ahead, short of that. No peer ever sees the exit as lost.
+
+const (
+	// prepareTime leaves a second of the peers' setupTimeout for taking over.
+	prepareTime = setupTimeout - time.Second
+	// YieldTime is how long old links are kept for peers to replace them.
+	YieldTime = 2 * time.Second
+)
+
+// Prepare connects to all the other exits. Start then takes over their links.
+func (m *Mesh) Prepare(exits []*fleet.Exit) {
+	ctx, cancel := context.WithTimeout(m.ctx, prepareTime)
+	defer cancel()
+	var all sync.WaitGroup
+	m.zones = map[uint16]string{}
+	for _, e := range exits {
+		m.zones[e.ID] = e.Zone
+		all.Go(func() {
+			d := directory.Dialer(m.cfg.Addr.Addr(), e.Addr.Addr(), prepareTime)
+			conn, err := d.DialContext(ctx, "tcp", e.Addr.String())
+			if err != nil {
+				return
+			}
+			if l, err := m.hear(ctx, tls.Client(&waitingConn{Conn: conn}, m.cfg.Identity.ClientTLS(e.ID)), nil); err == nil {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.prepared = append(m.prepared, l)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func (m *Mesh) startPrepared() {
+	for _, l := range m.prepared {
+		l.send(frameGreeting, m.greeting().append)
+		m.publish(l)
+		m.wg.Go(func() { m.serve(m.ctx, l) })
+	}
+	m.prepared = nil
+}
+
+// Yield makes no more links, and closes the Mesh when a successor's have replaced them.
+func (m *Mesh) Yield() {
+	m.yielded.Store(true)
+	time.AfterFunc(YieldTime, m.Close)
+}

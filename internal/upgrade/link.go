@@ -1,0 +1,148 @@
+package upgrade
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Kind says what a frame is for. Unknown kinds are skipped. Those below
+// FirstKind are this package's own.
+type Kind uint8
+
+// FirstKind is the least that a Node may use.
+const FirstKind Kind = 32
+
+const (
+	frameHeader = 1 + 4 // the kind, and the length of the body
+	maxFrame    = 64 << 20
+	// packetBacklog is a tenth of a second of an exit's traffic. Packets that
+	// would wait behind more are better lost.
+	packetBacklog = 12 << 20
+	// maxBacklog is reached only if the other process has stopped reading.
+	maxBacklog = 256 << 20
+	keptBuffer = 1 << 20
+	// closeWait is how long the last frames have to be taken.
+	closeWait = 2 * time.Second
+)
+
+// A Link carries frames, in order, between two processes of one node. Sending
+// never waits, and is safe for concurrent use.
+type Link struct {
+	conn    net.Conn
+	in      *bufio.Reader
+	body    []byte
+	wake    chan struct{}
+	written chan struct{} // closed when the writer has ended
+
+	mu      sync.Mutex
+	out     []byte
+	closing bool
+}
+
+func newLink(conn net.Conn) *Link {
+	l := &Link{conn: conn, in: bufio.NewReaderSize(conn, 256<<10), wake: make(chan struct{}, 1), written: make(chan struct{})}
+	go l.write()
+	return l
+}
+
+// Send queues a frame. It does not keep body.
+func (l *Link) Send(kind Kind, body []byte) {
+	if !l.queue(kind, body, maxBacklog) {
+		l.conn.Close()
+	}
+}
+
+// SendJSON is Send for a value that JSON can hold.
+func (l *Link) SendJSON(kind Kind, v any) {
+	body, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	l.Send(kind, body)
+}
+
+// Offer is Send for packets, which are dropped if the other process is behind.
+func (l *Link) Offer(kind Kind, body []byte) { l.queue(kind, body, packetBacklog) }
+
+// queue reports false if the backlog is beyond limit.
+func (l *Link) queue(kind Kind, body []byte, limit int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.out) > limit {
+		return false
+	}
+	if !l.closing {
+		l.out = append(binary.BigEndian.AppendUint32(append(l.out, byte(kind)), uint32(len(body))), body...)
+		l.wakeWriter()
+	}
+	return true
+}
+
+func (l *Link) wakeWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Link) write() {
+	defer close(l.written)
+	defer l.conn.Close()
+	var batch []byte
+	for closing := false; !closing; {
+		<-l.wake
+		if cap(batch) > keptBuffer {
+			batch = nil
+		}
+		l.mu.Lock()
+		batch, l.out, closing = l.out, batch[:0], l.closing
+		l.mu.Unlock()
+		// After an error the reader still gets what the other process wrote before it went.
+		_, _ = l.conn.Write(batch)
+	}
+}
+
+// Close ends the link once what is queued has been sent.
+func (l *Link) Close() {
+	l.mu.Lock()
+	l.closing = true
+	l.mu.Unlock()
+	_ = l.conn.SetWriteDeadline(time.Now().Add(closeWait))
+	l.wakeWriter()
+	<-l.written
+}
+
+// read returns the next frame, whose body lasts until the next call.
+func (l *Link) read() (Kind, []byte, error) {
+	var header [frameHeader]byte
+	if _, err := io.ReadFull(l.in, header[:]); err != nil {
+		return 0, nil, err
+	}
+	n := binary.BigEndian.Uint32(header[1:])
+	if n > maxFrame {
+		return 0, nil, fmt.Errorf("a frame of %d bytes", n)
+	}
+	if cap(l.body) > keptBuffer {
+		l.body = nil
+	}
+	l.body = slices.Grow(l.body[:0], int(n))[:n]
+	_, err := io.ReadFull(l.in, l.body)
+	return Kind(header[0]), l.body, err
+}
+
+// Decode passes a JSON body to take.
+func Decode[T any](body []byte, take func(T)) error {
+	var v T
+	if err := json.Unmarshal(body, &v); err != nil {
+		return err
+	}
+	take(v)
+	return nil
+}

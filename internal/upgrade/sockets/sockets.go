@@ -1,0 +1,198 @@
+// Package sockets opens a node's listening sockets in such a way that another
+// process can take them over. They are the same sockets in both, so whatever
+// arrives during the change waits in the kernel.
+package sockets
+
+import (
+	"context"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"larchway.example/larchway/internal/udpio"
+)
+
+// A Set is one process's sockets. A nil one only opens them. It is safe for concurrent use.
+type Set struct {
+	released chan struct{} // closed once this process is the one that reads
+
+	mu        sync.Mutex
+	inherited []File // not yet asked for
+	open      []socket
+}
+
+// A File is a socket on its way between processes.
+type File struct {
+	// Names are the address that was asked for and the one that was bound.
+	Names []string
+	*os.File
+}
+
+type socket struct {
+	names []string
+	syscall.Conn
+}
+
+// New returns the Set of a process that has no predecessor.
+func New() *Set {
+	s := Inherit(nil)
+	s.Release()
+	return s
+}
+
+// Inherit returns a Set that prefers files to new sockets, and on which nothing
+// is read or accepted until Release.
+func Inherit(files []File) *Set { return &Set{inherited: files, released: make(chan struct{})} }
+
+// take removes and returns the inherited sockets of a name.
+func (s *Set) take(name string) (files []File) {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inherited = slices.DeleteFunc(s.inherited, func(f File) bool {
+		named := slices.Contains(f.Names, name)
+		if named {
+			files = append(files, f)
+		}
+		return named
+	})
+	return files
+}
+
+func (s *Set) add(c syscall.Conn, names ...string) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open = append(slices.DeleteFunc(s.open, socket.closed), socket{names, c})
+	if udp, ok := c.(*udpio.Conn); ok {
+		select {
+		case <-s.released:
+		default:
+			udp.Pause(true)
+		}
+	}
+}
+
+func (s socket) control(f func(fd uintptr)) error {
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Control(f)
+}
+
+func (s socket) closed() bool { return s.control(func(uintptr) {}) != nil }
+
+// ListenUDP is as udpio.ListenGroup. The sockets must be read by a loop.
+func (s *Set) ListenUDP(addr string, n int) (conns []*udpio.Conn, err error) {
+	for _, f := range s.take("udp " + addr) {
+		conn, err := udpio.FromFile(f.File)
+		if f.Close(); err != nil {
+			return nil, err
+		}
+		conns = append(conns, conn)
+	}
+	if conns == nil {
+		conns, err = udpio.ListenGroup(addr, n)
+	}
+	for _, c := range conns {
+		s.add(c, "udp "+addr)
+	}
+	return conns, err
+}
+
+// ListenTCP returns a listener that must be passed through Hold before it is used.
+func (s *Set) ListenTCP(addr string) (*net.TCPListener, error) {
+	var (
+		ln  net.Listener
+		err error
+	)
+	if files := s.take("tcp " + addr); files != nil {
+		ln, err = net.FileListener(files[0].File)
+		files[0].Close()
+	} else {
+		var lc net.ListenConfig
+		lc.SetMultipathTCP(false) // its sockets refuse the tls carrier's options
+		ln, err = lc.Listen(context.Background(), "tcp", addr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	tcp := ln.(*net.TCPListener)
+	s.add(tcp, "tcp "+addr, "tcp "+tcp.Addr().String())
+	return tcp, nil
+}
+
+// Listen is ListenTCP and Hold.
+func (s *Set) Listen(addr string) (net.Listener, error) {
+	ln, err := s.ListenTCP(addr)
+	if err != nil {
+		return nil, err
+	}
+	return s.Hold(ln), nil
+}
+
+// Hold returns a listener that accepts nothing until Release.
+func (s *Set) Hold(ln net.Listener) net.Listener {
+	if s == nil {
+		return ln
+	}
+	closed := make(chan struct{})
+	return &heldListener{ln, s.released, closed, sync.OnceFunc(func() { close(closed) })}
+}
+
+type heldListener struct {
+	net.Listener
+	released, closed <-chan struct{}
+	close            func()
+}
+
+func (l *heldListener) Accept() (net.Conn, error) {
+	select {
+	case <-l.released:
+	case <-l.closed:
+	}
+	return l.Listener.Accept()
+}
+
+func (l *heldListener) Close() error {
+	defer l.close()
+	return l.Listener.Close()
+}
+
+// Release begins to read and accept, and closes what was inherited in vain.
+func (s *Set) Release() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.released)
+	for _, o := range s.open {
+		if udp, ok := o.Conn.(*udpio.Conn); ok {
+			udp.Pause(false)
+		}
+	}
+	for _, f := range s.inherited {
+		f.Close()
+	}
+	s.inherited = nil
+}
+
+// Yield leaves all that arrives from now on to the process that has the same
+// sockets. Those for UDP can still send.
+func (s *Set) Yield() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.open {
+		switch c := o.Conn.(type) {
+		case *udpio.Conn:
+			c.Pause(true)
+		case *net.TCPListener:
+			c.Close()
+		}
+	}
+}
