@@ -65,23 +65,54 @@ restart it. --spare and --move-within replace the lists that it had.`,
 }
 
 func nodeDrainCommand() *cobra.Command {
-	var cancel bool
+	var cancel, wait bool
 	cmd := &cobra.Command{
 		Use:   "drain NET --name NAME",
 		Short: "Move sessions off an exit, and keep new ones away",
 		Long: `Tell an exit to take no new sessions and to move its clients elsewhere. It keeps
 running, and stays drained across restarts until --cancel. To restart a node,
-SIGTERM is enough: it drains before it stops.`,
-		Example: `  larchway node drain mynet --name e1
+SIGTERM is enough: it drains before it stops.
+
+With --wait the command returns when the exit has no session left, so that its
+machine can be taken away. Open streams have no deadline, and a client that is
+cut off holds its session for five minutes.`,
+		Example: `  larchway node drain mynet --name e1 --wait
   larchway node drain mynet --name e1 --cancel`,
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "put the exit back in service")
-	return stateCommand(cmd, func() fleet.State {
+	cmd.Flags().BoolVar(&wait, "wait", false, "return only when the exit has no session left")
+	cmd.PostRunE = func(cmd *cobra.Command, args []string) error {
+		if !wait {
+			return nil
+		}
+		return awaitDrained(cmd, args[0])
+	}
+	stateCommand(cmd, func() fleet.State {
 		if cancel {
 			return fleet.Active
 		}
 		return fleet.Draining
 	})
+	cmd.MarkFlagsMutuallyExclusive("wait", "cancel")
+	cmd.MarkFlagsMutuallyExclusive("wait", "offline")
+	return cmd
+}
+
+func awaitDrained(cmd *cobra.Command, dir string) error {
+	a, err := authority.Open(dir)
+	if err != nil {
+		return err
+	}
+	o, err := leaveFolder(a)
+	if err != nil {
+		return err
+	}
+	name, w := cmd.Flag("name").Value.String(), cmd.ErrOrStderr()
+	err = o.AwaitDrained(cmd.Context(), name, func(sessions int) { fmt.Fprintf(w, "%s still has %d session(s).\n", name, sessions) })
+	if err == nil {
+		fmt.Fprintf(w, "%s has no session left.\n", name)
+	}
+	return err
 }
 
 func nodeRetireCommand() *cobra.Command {

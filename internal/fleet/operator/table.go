@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,23 +16,23 @@ import (
 func (s Survey) String() string {
 	var b bytes.Buffer
 	t := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(t, "EXIT\tADDRESS\tZONE\tHEALTH\tSESSIONS\tMBIT/S\tMEMORY\tFULL\tUPTIME")
+	fmt.Fprintln(t, "EXIT\tADDRESS\tZONE\tHEALTH\tSESSIONS\tMBIT/S\tMEMORY\tFULL\tUPTIME\tVERSION")
 	for _, e := range s.Exits {
 		load := "-\t-\t-\t-\t-"
 		if e.Health != HealthDown {
 			load = fmt.Sprintf("%d\t%.1f\t%s\t%.0f%%\t%s", e.Load.Sessions, float64(e.Load.BitsPerSecond)/1e6,
 				humanize.IBytes(uint64(max(e.Load.MemoryBytes, 0))), 100*e.Load.Fullness, time.Duration(e.UptimeSeconds)*time.Second)
 		}
-		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\n", e.Name, e.Addr, cmp.Or(e.Zone, "-"), e.Health, load)
+		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\n", e.Name, e.Addr, cmp.Or(e.Zone, "-"), e.Health, load, e.release())
 	}
-	fmt.Fprintln(t, "\nRELAY\tADDRESS\tPOOL\tHEALTH\tCARRIERS\tMBIT/S\tFULL\tTO CLIENTS\tWORKED\tUNREACHABLE\tFROZE")
+	fmt.Fprintln(t, "\nRELAY\tADDRESS\tPOOL\tHEALTH\tCARRIERS\tMBIT/S\tFULL\tTO CLIENTS\tWORKED\tUNREACHABLE\tFROZE\tVERSION")
 	for _, r := range s.Relays {
 		load := "-\t-\t-"
 		if r.Health != HealthDown && r.Health != HealthUnknown {
 			load = fmt.Sprintf("%d\t%.1f\t%.0f%%", r.Load.Carriers, float64(r.Load.BitsPerSecond)/1e6, 100*r.Load.Fullness)
 		}
-		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", r.Name, r.Addr, cmp.Or(r.Pool, "-"), r.Health, load, r.Looks,
-			r.QUIC.Worked+r.TLS.Worked, r.QUIC.Unreachable+r.TLS.Unreachable, r.QUIC.Froze+r.TLS.Froze)
+		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\n", r.Name, r.Addr, cmp.Or(r.Pool, "-"), r.Health, load, r.Looks,
+			r.QUIC.Worked+r.TLS.Worked, r.QUIC.Unreachable+r.TLS.Unreachable, r.QUIC.Froze+r.TLS.Froze, r.release())
 	}
 	_ = t.Flush() // a bytes.Buffer takes everything
 	if notes := s.notes(); len(notes) > 0 {
@@ -40,10 +41,15 @@ func (s Survey) String() string {
 	return b.String()
 }
 
+func (n NodeState) release() string { return cmp.Or(n.Load.Sane().Release, "-") }
+
 // ownNotes are quoted, because the words are the node's and go to a terminal.
 func (n NodeState) ownNotes() (notes []string) {
 	if n.Load.DiskFault != "" {
 		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, n.Load.DiskFault))
+	}
+	if older := n.Load.Older; len(older) > 0 {
+		notes = append(notes, fmt.Sprintf("%s has %d older process(es) still at work, of versions %q", n.Name, len(older), slices.Sorted(slices.Values(older))))
 	}
 	for _, r := range n.Load.Shares {
 		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, r))
