@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/testbed"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // A target is a node that faults can hit.
@@ -55,6 +57,9 @@ func (r *run) do(ctx context.Context, s schedule.Step) error {
 	}
 	t.busy.Lock()
 	defer t.busy.Unlock()
+	if s.Action == schedule.Upgrade {
+		return t.upgrade(ctx)
+	}
 	if s.Action == schedule.Pause {
 		err := t.Pause()
 		ctxtime.Sleep(ctx, s.For)
@@ -100,6 +105,15 @@ func (r *run) cut(ctx context.Context, s schedule.Step, t *target) (err error) {
 	}
 	ctxtime.Sleep(ctx, s.For)
 	return errors.Join(err, r.bed.Heal())
+}
+
+// upgrade leaves alone a node that has as many older processes as it may.
+func (t *target) upgrade(ctx context.Context) error {
+	err := t.Upgrade(ctx, t.Binary)
+	if err != nil && (ctx.Err() != nil || strings.Contains(err.Error(), upgrade.ErrTooMany.Error())) {
+		return nil
+	}
+	return err
 }
 
 func (t *target) restart(ctx context.Context, s schedule.Step) (err error) {

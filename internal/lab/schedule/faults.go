@@ -46,13 +46,14 @@ func (c Config) Validate() error {
 }
 
 // Classes names the families of fault, in the order in which they are drawn.
-var Classes = []string{"flows", "weather", "relays", "exits", "partitions", "clients", "clocks", "nat"}
+var Classes = []string{"flows", "weather", "relays", "exits", "partitions", "clients", "clocks", "nat", "upgrades"}
 
 // The actions of a Step.
 const (
 	Kill    = "kill"    // Arg is the state folder that it restarts with: same, empty or old
 	Stop    = "stop"    // SIGTERM, and a restart once it has drained
 	Pause   = "pause"   // SIGSTOP, then SIGCONT
+	Upgrade = "upgrade" // in place, which the simulator leaves out
 	Flows   = "fault"   // Arg is a middlebox fault, aimed at the node if there is one
 	Weather = "weather" // Arg is settings of the middlebox
 	Rebind  = "rebind"  // with For, at the end of a blackout of that length
@@ -111,6 +112,7 @@ func (p *planner) draw(class string) (steps []Step) {
 		"partitions": {60 * time.Second, p.partition},
 		"clients":    {15 * time.Minute / each, p.client},
 		"nat":        {30 * time.Minute / each, p.nat},
+		"upgrades":   {10 * time.Second, p.upgrade},
 		"clocks":     {15 * time.Minute / each, p.clock},
 	}[class]
 	for at := time.Duration(0); ; {
@@ -201,6 +203,10 @@ func (p *planner) relay() (Step, string) {
 func (p *planner) exit() (Step, string) {
 	s := p.process("e", p.Exits, 40)
 	return s, s.Node
+}
+
+func (p *planner) upgrade() (Step, string) {
+	return Step{Action: Upgrade, Node: pick(p, p.node("e", p.Exits), p.node("r", p.Relays))}, ""
 }
 
 func (p *planner) client() (Step, string) {

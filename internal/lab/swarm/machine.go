@@ -217,6 +217,9 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 		if s.Kind == Abuse && m.host == m.plan.ExitHosts[0] {
 			tasks.Go(func() error { return m.abuse(ctx, s, r) })
 		}
+		if s.Kind == Upgrade {
+			tasks.Go(func() error { return m.upgrade(ctx, s) })
+		}
 		if s.stopsExit() && slices.Contains(m.plan.ExitHosts, m.host) {
 			tasks.Go(func() error { return m.kill(ctx, i) })
 		}

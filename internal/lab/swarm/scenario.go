@@ -92,6 +92,7 @@ var scenarios = map[string]scenario{
 		func(p *Plan, at time.Duration) []Step { return p.starvation(at, p.Exits) }},
 	"straggle": {"the same for one exit",
 		func(p *Plan, at time.Duration) []Step { return p.starvation(at, 1) }},
+	"upgrade": {"upgrade every node in place, in turn and twice over", (*Plan).upgrade},
 	"rolling": {"drain and restart every exit in turn, then every relay",
 		func(p *Plan, at time.Duration) []Step {
 			exits := p.rolling(RestartExits, at, p.Exits)

@@ -72,6 +72,8 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return BesideHogs
 	case s.Kind == RestartExits || s.Kind == RestartRelays:
 		return Restarting
+	case s.Kind == Upgrade:
+		return Upgraded
 	case s.Kind == Squeeze:
 		return Squeezed
 	case s.Kind == Relieve, s.Kind == Feed:

@@ -166,7 +166,7 @@ func (n *Node) Snapshot() (restore func() error, err error) {
 		return nil, err
 	}
 	restore = func() error { return errors.Join(n.Wipe(), os.CopyFS(n.StateDir, os.DirFS(backup))) }
-	return restore, os.CopyFS(backup, os.DirFS(n.StateDir))
+	return restore, os.CopyFS(backup, withoutSockets{os.DirFS(n.StateDir)})
 }
 
 // Crashed returns an error, with the end of its log, if the node ended unasked.

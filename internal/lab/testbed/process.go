@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +19,8 @@ type Process struct {
 	name string
 	cmd  *exec.Cmd
 	done chan struct{}
+	// succeeded is set once its group may have other processes of the same node.
+	succeeded atomic.Bool
 }
 
 // Spawn starts cmd in the background, appending its output to NAME.log in the
@@ -72,7 +75,7 @@ func (p *Process) Signal(s os.Signal) error { return p.cmd.Process.Signal(s) }
 
 // Kill ends the process as a crash would, and waits until it is gone.
 func (p *Process) Kill() {
-	_ = p.cmd.Process.Kill() // it may have ended already
+	_ = p.SignalAll(os.Kill) // it may have ended already
 	<-p.done
 }
 

@@ -3,6 +3,7 @@
 package testbed
 
 import (
+	"os"
 	"os/exec"
 	"syscall"
 )
@@ -10,5 +11,13 @@ import (
 // detach keeps a Ctrl-C from reaching cmd, so that its owner decides how it ends.
 func detach(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} }
 
-func (p *Process) pause() error  { return p.Signal(syscall.SIGSTOP) }
-func (p *Process) resume() error { return p.Signal(syscall.SIGCONT) }
+// SignalAll is Signal for the process and any that an upgrade has started.
+func (p *Process) SignalAll(s os.Signal) error {
+	if p.succeeded.Load() && p.State() == nil {
+		return syscall.Kill(-p.PID, s.(syscall.Signal))
+	}
+	return p.Signal(s)
+}
+
+func (p *Process) pause() error  { return p.SignalAll(syscall.SIGSTOP) }
+func (p *Process) resume() error { return p.SignalAll(syscall.SIGCONT) }

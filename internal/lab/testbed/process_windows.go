@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"syscall"
 )
@@ -15,3 +16,6 @@ var errNoPause = errors.New("processes cannot be paused on Windows")
 
 func (*Process) pause() error  { return errNoPause }
 func (*Process) resume() error { return errNoPause }
+
+// SignalAll is Signal here, where no node is upgraded.
+func (p *Process) SignalAll(s os.Signal) error { return p.Signal(s) }
