@@ -108,9 +108,10 @@ func TestPortIsKeptFromAPeerForAsLongAsItSends(t *testing.T) {
 	first := place(t, e, 1, talker)
 	first.Close()
 	dealing(e, first.port)
-	now := time.Now()
+	now, watched := time.Now(), e.ports.watched.Front().Value.(*port)
 	for range 100 {
 		stray(talker, first.port)
+		testkit.Eventually(t, "the datagram to arrive", watched.Readable)
 		now = now.Add(quietFor)
 		e.ports.settle(now)
 		if c := place(t, e, 2, talker); c.port.IsValid() {
