@@ -94,9 +94,9 @@ func (s *Session) unreceiptedSources() (mask uint64) {
 
 // callPath prefers a path that owes the peer a packet anyway.
 func (s *Session) callPath(usable []*path) *path {
-	best := s.pick(usable, true)
+	best := s.pick(usable, urgent)
 	for _, p := range usable {
-		if best != nil && p.owedAt < best.owedAt && p.expected() <= best.expected()+10*time.Millisecond {
+		if best != nil && p.owedAt < best.owedAt && p.suits(urgent, usable) {
 			best = p
 		}
 	}

@@ -193,3 +193,13 @@ func TestAFetchAfterAPauseSurvivesADeadPath(t *testing.T) {
 		}
 	}
 }
+
+func TestUnlikeOrSlowRelaysCostTheMainJobLittle(t *testing.T) {
+	t.Parallel()
+	for _, relays := range []string{"relay.*.rate=5M", "relay.1.rtt=300ms,relay.2.rtt=200ms,relay.3.rtt=50ms"} {
+		r := measure(t, "lossy,"+relays, "main")
+		if page := r.Pages.Percentile(0.5); r.Transfer < 7 || page > time.Second {
+			t.Errorf("%s: a download of %.1f Mbit/s, and pages took %v", relays, r.Transfer, page)
+		}
+	}
+}

@@ -80,8 +80,11 @@ func (s *Session) reviewShare(p *path) {
 
 	var excess time.Duration
 	losing, heaviest := false, 0.0
+	sibling := func(o *path) bool {
+		return o != p && !o.closed && o.kind == p.kind && s.standing(o) == s.standing(p) && s.now-o.share.reviewAt <= 4*s.rtt()
+	}
 	for _, o := range s.paths {
-		if o == p || o.closed || o.kind != p.kind || s.standing(o) != s.standing(p) || s.now-o.share.reviewAt > 4*s.rtt() {
+		if !sibling(o) {
 			continue
 		}
 		heaviest = max(heaviest, o.share.weight)
@@ -99,11 +102,21 @@ func (s *Session) reviewShare(p *path) {
 	case excess > s.control.Tolerance()/3:
 		// Enough to drain its queue in a few rounds, and no more: the others
 		// must take what it gives up.
+		s.route.run.noteNarrow(s.now, s.rtt())
 		h.weight *= 1 - min(excess.Seconds()/(5*s.rtt().Seconds()), 0.25)
 	default:
 		h.weight *= 1.02
 	}
-	h.weight = min(max(h.weight, minWeight), 1)
+	h.weight = max(h.weight, minWeight)
+	// Only their ratios split the traffic, but a low weight also marks a poor path.
+	if top := max(heaviest, h.weight); top < 1 {
+		for _, o := range s.paths {
+			if sibling(o) || o == p {
+				o.share.weight /= top
+			}
+		}
+	}
+	h.weight = min(h.weight, 1)
 }
 
 // A path's standing. Only the best that any path has is given data.
@@ -188,34 +201,42 @@ func (s *Session) usable(list []*path) []*path {
 	return list
 }
 
-// pick returns the Unordered path for the next packet, or nil if none may take it now.
-// Urgent packets take turns among the quickest paths, so that one path's death
-// costs a block only a few symbols. Runs of bulk take turns among them all.
-func (s *Session) pick(paths []*path, urgent bool) *path {
-	if len(paths) == 0 {
-		return nil
-	}
-	if !s.fits(paths[0], urgent) {
+// A haste is how soon a packet is wanted.
+type haste uint8
+
+const (
+	unhurried haste = iota // the middle of a transfer, which any path may take
+	// Part of a page, or a tail. It keeps to the shortest routes, but does not
+	// flee a queue: it is heavy enough to take that along.
+	awaited
+	urgent // a short flight or a call
+)
+
+// pick returns the Unordered path for the next packet, or nil if none may take
+// it now. Paths take turns, so that one's death costs a block only a few symbols.
+func (s *Session) pick(paths []*path, h haste) *path {
+	if !s.fits(paths[0], h > unhurried) {
 		return nil // they share one window
 	}
 	var list [maxPaths]*path
-	if urgent {
+	if h == urgent {
 		paths = s.surest(paths, list[:0])
-	}
-	quickest := Never
-	for _, p := range paths {
-		quickest = min(quickest, p.expected())
 	}
 	var best *path
 	for _, p := range paths {
-		if urgent && p.expected() > quickest+max(quickest/8, 10*time.Millisecond) {
-			continue
-		}
-		if best == nil || p.share.pass < best.share.pass {
+		if (best == nil || p.share.pass < best.share.pass) && p.suits(h, paths) {
 			best = p
 		}
 	}
 	return best
+}
+
+// suits reports whether p is about as quick as any of the paths, for such a packet.
+func (p *path) suits(h haste, paths []*path) bool {
+	return h == unhurried || !slices.ContainsFunc(paths, func(o *path) bool {
+		quickest := o.expected(h)
+		return p.expected(h) > quickest+max(quickest/8, 10*time.Millisecond)
+	})
 }
 
 // surest returns those of the paths that have worked of late, or all if none has.
@@ -242,11 +263,15 @@ func (s *Session) sure(p *path) bool {
 }
 
 // expected is the round trip that a packet should count on.
-func (p *path) expected() time.Duration {
-	if p.share.weight < 0.25 {
-		return 2*p.delay.Smoothed + 20*time.Millisecond
+func (p *path) expected(h haste) time.Duration {
+	rtt := p.delay.Smoothed
+	if h == awaited {
+		rtt = p.delay.Least()
 	}
-	return p.delay.Smoothed
+	if p.share.weight < 0.25 {
+		return 2*rtt + 20*time.Millisecond
+	}
+	return rtt
 }
 
 // fits reports whether the windows let one more packet onto p. Urgent packets
@@ -259,7 +284,8 @@ func (s *Session) fits(p *path, urgent bool) bool {
 		inflight, window = 0, s.control.Window()
 		for _, o := range s.paths {
 			if o.kind == Unordered {
-				inflight += o.inflight
+				// The window is for the quickest path. A longer one holds more for the same rate.
+				inflight += int(float64(o.inflight) * min(s.rtt().Seconds()/o.delay.Least().Seconds(), 1))
 			}
 		}
 	}

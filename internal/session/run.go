@@ -22,6 +22,7 @@ const (
 	lateRun, maxRun = 3 * time.Millisecond, 232 * MaxPacket
 	// A path takes from minBias to all of its share of bulk, for up to biasLife.
 	minBias, biasLife = 0.3, 2 * time.Minute
+	narrowFor         = 30 * time.Second
 	// runPadding is the most that a packet is padded by, to be as long as the rest.
 	runPadding = 48
 )
@@ -34,8 +35,19 @@ type run struct {
 	next  Time          // when the one after it is due, if bulk is waiting
 	left  int           // bytes
 
+	// narrowAt is when a path last showed a queue of its own. If that recurs,
+	// the relays are the bottleneck, and bulk is striped finely and evenly until narrowTo.
+	narrowAt, narrowTo Time
+
 	urgentAt Time
 	queue    time.Duration // mean, beyond what runs explain
+}
+
+func (r *run) noteNarrow(now Time, rtt time.Duration) {
+	if r.narrowAt > 0 && now-r.narrowAt < 5*rtt {
+		r.narrowTo = now + narrowFor
+	}
+	r.narrowAt = now
 }
 
 // running reports whether bulk can join a run now.
@@ -45,12 +57,12 @@ func (s *Session) running() bool {
 }
 
 // pickBulk returns the path for a packet of bulk, or nil if it must wait.
-func (s *Session) pickBulk(usable []*path) *path {
+func (s *Session) pickBulk(usable []*path, h haste) *path {
 	r := &s.route.run
-	if s.running() && slices.Contains(usable, r.path) {
-		return s.continued()
+	if s.running() && slices.Contains(usable, r.path) && r.path.suits(h, usable) {
+		return s.continued(h)
 	}
-	p := s.pick(usable, false)
+	p := s.pick(usable, h)
 	if p == nil {
 		return nil
 	}
@@ -67,14 +79,17 @@ func (s *Session) pickBulk(usable []*path) *path {
 	}
 	// A queue may be one relay's, which is slower than the link and holds a run for longer.
 	longest -= time.Duration(float64(longest) * min(r.queue.Seconds()/s.control.Tolerance().Seconds(), 1))
+	if s.now < r.narrowTo {
+		longest, p.share.bias = 0, 1
+	}
 	r.path, r.at, r.ahead = p, s.now, longest/3+s.jitter(longest*2/3+1)
 	r.left = min(s.control.Bytes(r.ahead+lateRun), maxRun)
 	return p
 }
 
 // continued returns the run's path, if the window and the account's limit allow.
-func (s *Session) continued() *path {
-	if p := s.route.run.path; s.fits(p, false) && s.allowed(p) {
+func (s *Session) continued(h haste) *path {
+	if p := s.route.run.path; s.fits(p, h > unhurried) && s.allowed(p) {
 		return p
 	}
 	return nil
@@ -87,10 +102,10 @@ func (s *Session) continueRun(d *draft) *path {
 		return nil
 	}
 	next := s.turns.peek()
-	if next == nil || next.lane() != noLane {
+	if next == nil || next.lane() != noLane || next.class() <= 1 {
 		return nil
 	}
-	p := s.continued()
+	p := s.continued(unhurried)
 	if p != nil {
 		s.turns.served(next, next.addData(d))
 		s.addFrames(d, workStream, noLane)

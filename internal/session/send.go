@@ -158,7 +158,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	}
 	protect := l != noLane && s.blocks.on
 	var p *path
-	ahead, bulk := s.urgentAhead(), false
+	h, ahead, bulk := s.haste(kind, l, next), s.urgentAhead(), false
 	switch {
 	case kind == workFiller:
 		p, ahead = s.onTrial(), 0
@@ -166,10 +166,10 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		p = s.callPath(usable)
 	case usable[0].kind == Ordered:
 		p, protect = s.pickPipe(usable, kind, l, next)
-	case s.urgent(kind, l):
-		p = s.pick(usable, true)
+	case h == urgent:
+		p = s.pick(usable, h)
 	default:
-		p, bulk = s.pickBulk(usable), true
+		p, bulk = s.pickBulk(usable, h), true
 	}
 	if p == nil || !bulk && !s.pacedAhead(p, ahead) {
 		return nil
@@ -203,15 +203,17 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	return p
 }
 
-// urgent reports whether somebody is waiting for the next packet, or for one behind it.
-func (s *Session) urgent(kind work, l lane) bool {
-	switch kind {
-	case workDatagram:
-		return s.datagrams.sparse.Len() > 0 || s.turns.classes[0].Len() > 0
-	case workRepair:
-		return s.repairDue().lane != flightLane
+// haste returns how soon the next packet is wanted, or one that waits behind it.
+func (s *Session) haste(kind work, l lane, next *Stream) haste {
+	switch {
+	case kind == workRepair && s.repairDue().lane == flightLane:
+		return awaited
+	case kind == workRepair, l == shortLane, s.turns.classes[0].Len() > 0, kind == workDatagram && s.datagrams.sparse.Len() > 0:
+		return urgent
+	case l != noLane && s.blocks.on, kind == workStream && next.class() <= 1:
+		return awaited
 	}
-	return l == shortLane || s.turns.classes[0].Len() > 0
+	return unhurried
 }
 
 func (s *Session) addFiller(d *draft) {
