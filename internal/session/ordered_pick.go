@@ -185,7 +185,13 @@ func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
 	var list [maxPaths]*path
 	express := s.expressPipes(usable, list[:0], b.lane)
 	if slices.ContainsFunc(express, func(p *path) bool { return p.pipe.reorders && p.health.Proven() }) {
-		n = repair.Count(b.sources, s.pipes.overtaken.Value, 1, orderedRisk)
+		// The carrier resends repairs too, and a stream that is unlucky waits only a round trip.
+		late := s.pipes.overtaken.Value
+		risk := max(late/10, risks[b.lane])
+		if b.lane == datagramLane {
+			risk = risks[b.lane]
+		}
+		n = repair.Count(b.sources, late, 1, risk)
 	} else {
 		for _, p := range express {
 			n += max(b.sources-b.symbolsOn(p), 0)
@@ -199,9 +205,6 @@ func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
 	}
 	return min(n, repair.MaxRepairs)
 }
-
-// orderedRisk is higher than the lanes' own, since the carrier resends too.
-const orderedRisk = 0.01
 
 // datagramRate counts a block of datagrams, and returns their recent bytes a second.
 func (l *pipes) datagramRate(now Time, b *block) float64 {

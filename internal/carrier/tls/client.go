@@ -22,9 +22,11 @@ import (
 // With no loss, a dial takes less than so many round trips and so much time.
 const handshakeRounds, handshakeWork = 4, 150 * time.Millisecond
 
+var clientPools = newPools(nil)
+
 // A conn is the client's end of a carrier.
 type conn struct {
-	stream
+	*stream
 	closed atomic.Bool
 }
 
@@ -39,11 +41,11 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{stream: stream{socket: newSocket(tcp, clientWindow), padding: t.Padding}}
+	c := &conn{stream: newStream(newSocket(tcp, clientWindow), t.Padding, clientPools)}
 	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
-	c.framing, err = upgrade(c.socket, t, o)
+	err = c.upgrade(t, o)
 	if settle(err == nil); !keep() {
 		err = context.Cause(ctx)
 	}
@@ -84,12 +86,12 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.
 	return socket, nil
 }
 
-// upgrade makes the TLS and WebSocket handshakes. Closing socket interrupts it.
-func upgrade(socket *socket, t carrier.Target, o carrier.Options) (framing, error) {
-	exact := &recordReader{Conn: socket}
+// upgrade makes the TLS and WebSocket handshakes. Closing the socket interrupts it.
+func (c *conn) upgrade(t carrier.Target, o carrier.Options) error {
+	exact := &recordReader{Conn: c.socket}
 	secure, err := handshake(exact, t, o)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	state := secure.ConnectionState()
 	keys, direct := exportKeys(state.ExportKeyingMaterial)
@@ -106,16 +108,16 @@ func upgrade(socket *socket, t carrier.Target, o carrier.Options) (framing, erro
 	ws, response, err := dialer.Dial("wss://"+login.Host(t)+"/", header)
 	switch {
 	case err == nil && direct && ws.Subprotocol() == keys.name():
-		socket.adoptions = clientAdoptions
-		return newRecords(socket, keys, up, down), nil
+		c.goDirect(keys, up, down)
+		return nil
 	case !errors.Is(err, websocket.ErrBadHandshake):
-		exact.greedy = true
-		return webSocket{ws}, err
+		c.framing, exact.greedy = webSocket{ws}, true
+		return err
 	case response.StatusCode >= http.StatusInternalServerError:
 		// Most likely a reverse proxy that cannot reach the relay.
-		return nil, fmt.Errorf("the server answered with status %d", response.StatusCode)
+		return fmt.Errorf("the server answered with status %d", response.StatusCode)
 	}
-	return nil, carrier.ErrRefused
+	return carrier.ErrRefused
 }
 
 // explain turns the reader's error into the handler's.

@@ -17,8 +17,8 @@ const (
 	firstWindow, minWindow = 32, 0.5
 	// A writer that has been held back for about so many rounds is sending bulk.
 	bulkRounds = 8
-	// So many may run ahead of the pace, so that a short flight leaves at once.
-	creditSegments = 24
+	// So many of a long transfer's may run ahead of the pace.
+	creditSegments = 16
 	// Within the window, writes go a little faster than the pace. Beyond it they
 	// trickle on, since only a later segment shows TCP that one was lost.
 	paceGain, overdraftGain = 1.15, 0.4
@@ -84,7 +84,7 @@ type governor struct {
 	dipWindow             float64 // the greatest since the last dip
 	light                 int     // rounds in a row
 	lossMeter
-	footing
+	caution
 }
 
 // A tally is what happened in one round trip.
@@ -104,13 +104,20 @@ func (g *governor) wait(now time.Duration) time.Duration {
 	if g.lossy && g.backedUp(now) {
 		return max(g.readAt+g.roundTrip()/readingsPerRound-now, time.Millisecond)
 	}
-	ahead := now + min(g.sendTime(creditSegments), g.roundTrip())
+	ahead := now + g.roundTrip() // a burst of short flights leaves at once
+	if g.bulk() || g.policed {
+		ahead = now + min(g.sendTime(creditSegments), g.roundTrip())
+	}
+	ahead = min(ahead, now+g.sendTime(2*firstWindow))
 	if g.pacer.Ready(ahead) {
 		return 0
 	}
 	g.round.held = true
 	return g.pacer.Wake(ahead) - ahead
 }
+
+// bulk reports that the window has held the writer back for long.
+func (g *governor) bulk() bool { return g.busy >= bulkRounds }
 
 func (g *governor) sendTime(segments float64) time.Duration {
 	return time.Duration(segments * float64(g.last.segment) / g.pace * float64(time.Second))
@@ -179,7 +186,7 @@ func (g *governor) due(now time.Duration) bool {
 
 // moved notes that the connection has left the kernel, and its counts start afresh.
 func (g *governor) moved(now time.Duration) {
-	g.footing, g.round = footing{}, tally{since: now}
+	g.caution, g.round = caution{}, tally{since: now}
 	g.last.delivered, g.last.lost = 0, 0
 }
 
@@ -189,14 +196,14 @@ func (g *governor) observe(now time.Duration, r reading) {
 	r.minRTT = g.least.Value()
 	// Lost acknowledgements lift the mean, and its deviation more. A queue lifts only the mean.
 	r.rtt = max(r.rtt-r.deviation, r.minRTT)
-	g.footing.observe(now, r)
+	g.caution.observe(now, r)
 	t := &g.round
 	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
 	t.lost += float64(lost)
 	t.delivered += float64(r.delivered - g.last.delivered)
 	g.watchRuns(now, lost, int(r.delivered-g.last.delivered))
 	if lost > 0 && g.pace > 0 && now-g.readAt < g.roundTrip()/2 {
-		g.spend(now, lost*r.segment)
+		g.spend(now, lost*min(cmp.Or(r.inFlight/max(r.outstanding, 1), r.segment), r.segment))
 	}
 	g.readAt, g.last = now, r
 	if g.window == 0 {
@@ -232,9 +239,9 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		g.busy = min(g.busy+2, 2*bulkRounds)
 	}
 	// A burst of short flights must not be slowed for what a long transfer needs to know.
-	bulk := g.busy >= bulkRounds
+	bulk := g.bulk()
 	// A slow link is overrun long before the pace is reached, and then each resend waits in its queue.
-	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/3
+	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/2
 	if !full && !flooding && (!t.held || now < g.fadesTo) || g.last.timedOut {
 		return // a writer with little to say neither learns nor harms
 	}

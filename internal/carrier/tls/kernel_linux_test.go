@@ -52,7 +52,7 @@ func TestTimeoutsInARowDoNotGrowLonger(t *testing.T) {
 	}
 	s := stream{socket: newSocket(c, 0)}
 	s.mu.Lock()
-	s.restLocked() // nothing more is written, and the connection has never lost
+	s.idleLocked() // nothing more is written, and the connection has never lost
 	s.mu.Unlock()
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if i := tcpInfo(raw); i.Retransmits >= 3 && i.Rto < 2*first {

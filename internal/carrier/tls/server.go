@@ -25,13 +25,13 @@ var upgrader = websocket.Upgrader{
 
 // A Server is the relay's end of all tls carriers. It gets them from a web server.
 type Server struct {
-	door      *login.Door
-	padding   carrier.Padding
-	handler   carrier.ServerHandler
-	idle      time.Duration
-	readers   sync.WaitGroup
-	dropped   atomic.Uint64
-	adoptions *share.Quota[netip.Prefix]
+	door    *login.Door
+	padding carrier.Padding
+	handler carrier.ServerHandler
+	idle    time.Duration
+	readers sync.WaitGroup
+	dropped atomic.Uint64
+	pools   pools
 
 	mu      sync.RWMutex
 	streams map[carrier.ID]*stream
@@ -42,9 +42,7 @@ var _ carrier.Server = (*Server)(nil)
 
 // NewServer returns a server with no carriers.
 func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandler, shares *share.Registry) *Server {
-	adoptions := newAdoptions()
-	shares.Add(adoptions)
-	return &Server{adoptions: adoptions, door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, streams: map[carrier.ID]*stream{}}
+	return &Server{pools: newPools(shares), door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, streams: map[carrier.ID]*stream{}}
 }
 
 // Listener tunes the connections that ln accepts for a lossy link. It cannot
@@ -91,16 +89,15 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlive(false) // it would wake a phone's radio
 	}
-	socket := newSocket(conn, relayWindow)
-	c := &stream{framing: webSocket{ws}, socket: socket, padding: s.padding}
-	if direct {
-		c.framing, socket.adoptions = newRecords(socket, keys, down, up), s.adoptions
+	c := newStream(newSocket(conn, relayWindow), s.padding, s.pools)
+	if c.framing = (webSocket{ws}); direct {
+		c.goDirect(keys, down, up)
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closing {
-		socket.Close()
+		c.socket.Close()
 		s.door.Leave(id)
 		return true
 	}

@@ -26,12 +26,6 @@ const (
 	closeWait = time.Second
 )
 
-func newAdoptions() *share.Quota[netip.Prefix] {
-	return share.NewQuota[netip.Prefix]("user_space_tcp", maxAdopted)
-}
-
-var clientAdoptions = newAdoptions()
-
 // A socket is a carrier's TCP connection. It begins in the kernel, and moves to
 // user space if the link loses packets and a helper runs.
 type socket struct {

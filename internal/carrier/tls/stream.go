@@ -9,12 +9,13 @@ package tls
 import (
 	"encoding/binary"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/share"
 )
 
 const (
@@ -38,21 +39,21 @@ var errMalformed = errors.New("malformed bundle on a tls carrier")
 type bundle struct {
 	data    []byte
 	started time.Time
-	shared  bool // counted in sharedBundles
+	shared  bool // charged to the pool of all streams
 }
 
-func (b *bundle) release() {
-	if b.shared {
-		sharedBundles.Add(-1)
-	}
-	b.shared = false
-	bundles.Put(b)
+var bundles = sync.Pool{New: func() any { return &bundle{data: make([]byte, 0, maxBundle+1)} }}
+
+// pools is what the carriers of a relay, or of a client, share among their peers' addresses.
+type pools struct {
+	bundles, adoptions *share.Quota[netip.Prefix]
 }
 
-var (
-	bundles       = sync.Pool{New: func() any { return &bundle{data: make([]byte, 0, maxBundle+1)} }}
-	sharedBundles atomic.Int32
-)
+func newPools(registry *share.Registry) pools {
+	p := pools{share.NewQuota[netip.Prefix]("tls_send_queues", sharedQueue), share.NewQuota[netip.Prefix]("user_space_tcp", maxAdopted)}
+	registry.Add(p.bundles, p.adoptions)
+	return p
+}
 
 // A framing puts bundles on a connection.
 type framing interface {
@@ -67,13 +68,24 @@ type stream struct {
 	framing framing
 	socket  *socket // beneath TLS, so that closing it never waits
 	padding carrier.Padding
+	pools   pools
+	peer    netip.Prefix
 
 	mu      sync.Mutex
 	queue   []*bundle // not empty only while a goroutine is writing
 	writing bool
 	broken  bool // a write has failed
 	writer
-	chaser
+	tailProber
+}
+
+func newStream(s *socket, padding carrier.Padding, p pools) *stream {
+	return &stream{socket: s, padding: padding, pools: p, peer: s.source()}
+}
+
+// goDirect has the stream use records of its own, with the keys of these directions.
+func (s *stream) goDirect(k keys, out, in string) {
+	s.framing, s.socket.adoptions = newRecords(s.socket, k, out, in), s.pools.adoptions
 }
 
 // send queues the messages that there is room for.
@@ -91,7 +103,7 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 	if !m.Sendable() || !s.pushLocked(m, now) {
 		return false
 	}
-	s.chases = 0
+	s.probes = 0
 	s.carried(m, now)
 	return true
 }
@@ -106,8 +118,7 @@ func (s *stream) pushLocked(m carrier.Message, now time.Time) bool {
 		if n >= longQueue || n >= shortQueue && now.Sub(s.queue[0].started) > stalled {
 			return false
 		}
-		if n >= ownQueue && sharedBundles.Add(1) > sharedQueue {
-			sharedBundles.Add(-1)
+		if n >= ownQueue && !s.pools.bundles.Take(s.peer, 1) {
 			return false
 		}
 		b := bundles.Get().(*bundle)
@@ -123,11 +134,18 @@ func (s *stream) pushLocked(m carrier.Message, now time.Time) bool {
 	return true
 }
 
+func (s *stream) release(b *bundle) {
+	if b.shared {
+		s.pools.bundles.Release(s.peer, 1)
+	}
+	bundles.Put(b)
+}
+
 func (s *stream) dequeue() *bundle {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) == 0 {
-		s.restLocked()
+		s.idleLocked()
 		return nil
 	}
 	b := s.queue[0]
@@ -139,7 +157,7 @@ func (s *stream) discard() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, b := range s.queue {
-		b.release()
+		s.release(b)
 	}
 	s.queue, s.broken = nil, true
 }
@@ -154,7 +172,7 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
 		} else {
-			s.eager.Store(true) // only a chase holds nothing
+			s.eager.Store(true) // only a tail loss probe holds nothing
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func FuzzBundle(f *testing.F) {
 func TestQueueTakesABurstButStaysShortWhenStalled(t *testing.T) {
 	full := carrier.Message{Type: carrier.Data, Payload: make([]byte, carrier.MaxPayload)}
 	for gap, want := range map[time.Duration]int{0: longQueue, stalled / 5: shortQueue} {
-		s := stream{writing: true} // and stuck
+		s := stream{writing: true, pools: newPools(nil)} // and stuck
 		for now := time.Now(); s.enqueueLocked(full, now); now = now.Add(gap) {
 		}
 		if len(s.queue) != want {
@@ -59,22 +60,23 @@ func TestQueueTakesABurstButStaysShortWhenStalled(t *testing.T) {
 	}
 }
 
-func TestStuckQueuesShareOneBudget(t *testing.T) {
+func TestOneAddressCannotTakeAllTheQueues(t *testing.T) {
 	full := carrier.Message{Type: carrier.Data, Payload: make([]byte, carrier.MaxPayload)}
-	streams, total, now := make([]stream, 50), 0, time.Now()
+	streams, pools, total, now := make([]stream, 51), newPools(nil), 0, time.Now()
+	streams[50].peer = netip.MustParsePrefix("192.0.2.1/32")
 	for i := range streams {
 		s := &streams[i]
-		for s.writing = true; s.enqueueLocked(full, now); {
+		for s.writing, s.pools = true, pools; s.enqueueLocked(full, now); {
 		}
 		total += len(s.queue)
 	}
-	if want := sharedQueue + len(streams)*ownQueue; total != want {
-		t.Errorf("%d bundles are queued, want %d", total, want)
+	if want := sharedQueue/2 + 50*ownQueue + longQueue; total != want || len(streams[50].queue) != longQueue {
+		t.Errorf("%d bundles are queued, want %d; the other address has %d", total, want, len(streams[50].queue))
 	}
 	for i := range streams {
 		streams[i].discard()
 	}
-	if n := sharedBundles.Load(); n != 0 {
+	if n := pools.bundles.Used(); n != 0 {
 		t.Errorf("%d bundles were never given back", n)
 	}
 }

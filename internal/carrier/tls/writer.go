@@ -32,7 +32,7 @@ type writer struct {
 func (s *stream) write() {
 	for b := s.dequeue(); b != nil; b = s.dequeue() {
 		err := s.writeBundle(b)
-		b.release()
+		s.release(b)
 		if err != nil {
 			s.socket.Close()
 			s.discard()

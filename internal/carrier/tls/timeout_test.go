@@ -34,7 +34,7 @@ func TestAfterATimeoutTheWindowOutlastsAFade(t *testing.T) {
 		if sent := float64(window*testSegment) / g.spread(); sent < 0.75*testRTT.Seconds() || sent > testRTT.Seconds() {
 			t.Errorf("the kernel may send a window of %d in %.3f s", window, sent)
 		}
-		if g.observe(now+fragileFor, reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: window}); g.spread() != 0 {
+		if g.observe(now+cautiousFor, reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: window}); g.spread() != 0 {
 			t.Error("the kernel's rate is limited long after the timeout")
 		}
 	}
@@ -50,11 +50,11 @@ func TestWhatGoesStaleBehindATimeoutIsDropped(t *testing.T) {
 	}
 }
 
-func TestAFlightIsChasedUntilItIsAcknowledged(t *testing.T) {
+func TestAFlightIsProbedUntilItIsAcknowledged(t *testing.T) {
 	for name, c := range map[string]struct {
 		reading
 		quiet  time.Duration // since the last message that was more than a probe
-		chased bool
+		probed bool
 	}{
 		"in flight":        {reading{written: 90e3, acked: 80e3}, 0, true},
 		"acknowledged":     {reading{written: 90e3, acked: 90e3}, 0, false},
@@ -65,27 +65,27 @@ func TestAFlightIsChasedUntilItIsAcknowledged(t *testing.T) {
 		s := stream{writing: true} // and stuck
 		s.carried(carrier.Message{Payload: make([]byte, 400)}, time.Now().Add(-c.quiet))
 		s.carried(carrier.Message{Payload: make([]byte, 100)}, time.Now())
-		s.chaseLocked(c.reading)
-		if chased := len(s.queue) > 0; chased != c.chased {
-			t.Errorf("%s: chased is %t", name, chased)
-		} else if chased {
+		s.probeTailLocked(c.reading)
+		if probed := len(s.queue) > 0; probed != c.probed {
+			t.Errorf("%s: probed is %t", name, probed)
+		} else if probed {
 			if msgs, err := parseBundle(nil, s.queue[0].data); err != nil || len(msgs) > 0 {
-				t.Errorf("%s: the peer reads a chase as %v, %v", name, msgs, err)
+				t.Errorf("%s: the peer reads a tail loss probe as %v, %v", name, msgs, err)
 			}
 		}
 		s.discard()
 	}
 }
 
-func TestAnEagerEndSpendsLittleOfAFreezeAllowanceOnChases(t *testing.T) {
+func TestAnEagerEndSpendsLittleOfAFreezeAllowanceOnProbes(t *testing.T) {
 	s := stream{writing: true} // and stuck
 	defer s.discard()
 	s.eager.Store(true)
 	s.carried(carrier.Message{Payload: make([]byte, 400)}, time.Now())
 	for range 1000 {
-		s.chaseLocked(reading{written: 3e3, acked: 2e3, received: 2e3})
+		s.probeTailLocked(reading{written: 3e3, acked: 2e3, received: 2e3})
 	}
 	if len(s.queue) != 1 || len(s.queue[0].data)+s.early*recordOverhead > freezeAllowance/6 {
-		t.Errorf("%d chases in %d bundles", s.early, len(s.queue))
+		t.Errorf("%d tail loss probes in %d bundles", s.early, len(s.queue))
 	}
 }
