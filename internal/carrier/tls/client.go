@@ -19,8 +19,17 @@ import (
 	"larchway.example/larchway/internal/udpio"
 )
 
-// With no loss, a dial takes less than so many round trips and so much time.
-const handshakeRounds, handshakeWork = 4, 150 * time.Millisecond
+const (
+	// With no loss, TCP's and TLS's handshakes take less than so many round trips and so much time.
+	handshakeRounds, handshakeWork = 3, 100 * time.Millisecond
+	// lossyProtocol is offered beside the keys' name by a client that expects loss. Both ends
+	// then leave the kernel at once, while the pause that this takes holds nothing up.
+	lossyProtocol = "l"
+	lossyFor      = 10 * time.Minute
+)
+
+// expectLossTo is a while after any of this process's carriers was last seen to be lossy.
+var expectLossTo atomic.Int64
 
 var clientPools = newPools(nil)
 
@@ -45,16 +54,13 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
-	err = c.upgrade(t, o)
+	err = c.upgrade(t, o, began)
 	if settle(err == nil); !keep() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
 		tcp.Close()
 		return nil, err
-	}
-	if r, ok := inspect(c.socket.raw); ok {
-		c.socket.slowStart = time.Since(began) > handshakeRounds*r.minRTT+handshakeWork
 	}
 	go func() { h.Ended(c.explain(c.read(h.Received))) }()
 	return c, nil
@@ -87,7 +93,7 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.
 }
 
 // upgrade makes the TLS and WebSocket handshakes. Closing the socket interrupts it.
-func (c *conn) upgrade(t carrier.Target, o carrier.Options) error {
+func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) error {
 	exact := &recordReader{Conn: c.socket}
 	secure, err := handshake(exact, t, o)
 	if err != nil {
@@ -101,7 +107,11 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options) error {
 		WriteBufferSize:   maxBundle,
 		WriteBufferPool:   &writeBuffers,
 	}
-	if direct {
+	r, known := inspect(c.socket.raw)
+	c.socket.expectsLoss = clock() < time.Duration(expectLossTo.Load()) || known && time.Since(began) > handshakeRounds*r.minRTT+handshakeWork
+	if direct && c.socket.expectsLoss {
+		dialer.Subprotocols = []string{keys.name(), lossyProtocol}
+	} else if direct {
 		dialer.Subprotocols = []string{keys.name()}
 	}
 	header, _ := login.Header(t)

@@ -124,7 +124,7 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 			written:     i.Bytes_sent - i.Bytes_retrans + uint64(i.Notsent_bytes),
 			recovering:  i.Ca_state >= caRecovery,
 			timedOut:    i.Ca_state == caLoss,
-			troubled:    10*(i.Total_retrans+i.Rcv_ooopack) >= i.Data_segs_out+i.Data_segs_in,
+			troubled:    20*(i.Total_retrans+i.Rcv_ooopack) >= i.Data_segs_out+i.Data_segs_in,
 		}
 	})
 	return r, ok

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,6 +93,7 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	c := newStream(newSocket(conn, relayWindow), s.padding, s.pools)
 	if c.framing = (webSocket{ws}); direct {
 		c.goDirect(keys, down, up)
+		c.socket.expectsLoss = slices.Contains(websocket.Subprotocols(r), lossyProtocol)
 	}
 
 	s.mu.Lock()

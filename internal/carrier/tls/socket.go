@@ -35,10 +35,10 @@ type socket struct {
 	own   atomic.Pointer[usertcp.Conn]
 
 	// These are the writer's.
-	adoptions *share.Quota[netip.Prefix] // nil if it cannot move
-	window    int
-	askAt     time.Duration
-	slowStart bool // the handshake took long enough to have lost something
+	adoptions   *share.Quota[netip.Prefix] // nil if it cannot move
+	window      int
+	askAt       time.Duration
+	expectsLoss bool // before it has seen any
 
 	mu     sync.Mutex
 	closed bool

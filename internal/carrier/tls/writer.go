@@ -38,8 +38,13 @@ func (s *stream) write() {
 			s.discard()
 			return
 		}
+		g := &s.governor
+		lossy := g.lossy || g.last.troubled
+		if lossy && s.pools == clientPools {
+			expectLossTo.Store(int64(clock() + lossyFor))
+		}
 		// Just after a write, since the helper needs to see an answer.
-		if g := &s.governor; (g.lossy || g.last.troubled || s.socket.slowStart) && s.socket.leaveKernel() {
+		if (lossy || s.socket.expectsLoss) && s.socket.leaveKernel() {
 			g.moved(clock())
 			s.observe(clock())
 		}
