@@ -186,7 +186,7 @@ func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
 	if err := m.Err(); err != nil {
 		return nil, err
 	}
-	s := m.Lead()
+	s := m.opener()
 	s.streams++
 	s.use(now)
 	return s.Core.Open(now, destination), nil

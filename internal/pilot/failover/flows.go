@@ -32,6 +32,17 @@ func (s *Session) holdsFlows(now Time) bool {
 	return len(s.flows.sentAt) > 0
 }
 
+// opener returns the session for a new stream. While one that keeps its flows can
+// serve it, it does not wait for the next to start.
+func (m *Manager) opener() *Session {
+	if n := len(m.sessions); n > 1 && !m.Lead().Started() {
+		if s := m.sessions[n-2]; s.keepsFlows() && s.leaveBy == 0 && !s.Troubled {
+			return s
+		}
+	}
+	return m.Lead()
+}
+
 // carrierOf returns the session that is to send a flow's next datagram.
 func (m *Manager) carrierOf(flow session.FlowID) *Session {
 	for _, s := range m.sessions {
