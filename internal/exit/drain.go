@@ -132,7 +132,8 @@ func (x *Exit) beginDrain() *drain {
 // step reports whether the exit may close, or else when to ask again.
 func (d *drain) step() (wait time.Duration, over bool) {
 	c, now := d.census(), d.now()
-	if c.busy > 0 {
+	older := int(d.family.count.Load()) // they drain too, and can reach nobody without this process
+	if c.busy += older; c.busy > 0 {
 		d.lastBusy = max(d.lastBusy, now)
 		if now >= d.start+d.grace && !d.warned {
 			d.warned = true
@@ -145,5 +146,5 @@ func (d *drain) step() (wait time.Duration, over bool) {
 	}
 	moved := d.stats.sessions.Load() == 0 || now-d.lastBusy > moveTime
 	handedOver := c.copies == 0 || now-d.start > handOverTime
-	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver && d.family.count.Load() == 0
+	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver && older == 0
 }

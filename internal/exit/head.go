@@ -48,7 +48,7 @@ func (x upgradable) Lead(l *upgrade.Link) upgrade.Older {
 		t.all, t.owners, t.ways = map[*older]olderReport{}, map[join.SessionID]owner{}, map[way]*older{}
 	}
 	t.all[o] = olderReport{}
-	t.count.Add(1)
+	t.count.Store(int32(len(t.all)))
 	return o
 }
 
@@ -146,7 +146,9 @@ func (o *older) hear(r olderReport) {
 	x, t := o.x, &o.x.family.olders
 	x.fleet.Usage().Add(time.Now(), r.Usage)
 	t.mu.Lock()
-	t.all[o] = r
+	if _, ok := t.all[o]; ok {
+		t.all[o] = r
+	}
 	t.mu.Unlock()
 	x.memory.share(t.total().Memory)
 	o.link.SendJSON(kindDigests, x.fleet.Digests())
@@ -173,7 +175,12 @@ func (o *older) tell() {
 	o.link.SendJSON(kindNews, r)
 }
 
-func (o *older) Ended(bool) {
+// Ended keeps the claims of one that has moved until Yield, or a Hello that is
+// still in the queue would be told that its session is not here.
+func (o *older) Ended(moved bool) {
+	if moved {
+		return
+	}
 	t := &o.x.family.olders
 	t.mu.Lock()
 	for id := range t.owners {
@@ -181,9 +188,19 @@ func (o *older) Ended(bool) {
 	}
 	maps.DeleteFunc(t.ways, func(_ way, other *older) bool { return other == o })
 	delete(t.all, o)
-	t.count.Add(-1)
+	t.count.Store(int32(len(t.all)))
 	t.mu.Unlock()
 	o.x.memory.share(t.total().Memory)
+}
+
+// forget is for a process that is no longer the head.
+func (t *olders) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	clear(t.all)
+	clear(t.owners)
+	clear(t.ways)
+	t.count.Store(0)
 }
 
 // total adds up what the older processes last reported.

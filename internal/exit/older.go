@@ -16,7 +16,7 @@ import (
 )
 
 // An older process asks each client to open its new streams in a new session at the
-// same exit. A request made just then waits for a handshake, so it picks a quiet moment.
+// same exit. That one knows nothing of the link yet, so it picks a quiet moment.
 const (
 	quietToMove = 2 * time.Second
 	// After moveAnyway it stops waiting for one.
@@ -34,6 +34,7 @@ func (x upgradable) Yield(to *upgrade.Link) {
 	f.head.Store(to)
 	f.claims = x.sessionsAtWork()
 	f.answering.Unlock()
+	f.forget()
 	x.bequeath(standby.Copy)
 	x.wg.Go(x.finish)
 }

@@ -20,10 +20,7 @@ func (p *Process) takeOver() error {
 	}
 	p.predecessor = nil
 	told := make(chan int, maxOlder+1)
-	go func() {
-		p.lead(l, string(release), told)
-		told <- -1
-	}()
+	go p.lead(l, string(release), told)
 	others := <-told
 	if others < 0 {
 		return errors.New("the running process ended as it handed over")
@@ -69,9 +66,18 @@ func (p *Process) accept(told chan<- int) {
 	}
 }
 
-// lead serves an older process until it ends, or turns to a new head.
+// lead serves an older process until it ends, or turns to a new head. If told has
+// room it gets one value: what the process's kindTold said, or -1 if it ended first.
 func (p *Process) lead(l *Link, release string, told chan<- int) {
-	e := &elder{release: release, gone: make(chan struct{})}
+	tell := func(others int) {
+		select {
+		case told <- others:
+		default:
+		}
+		told = nil
+	}
+	defer tell(-1)
+	e, moved := &elder{release, make(chan bool, 1)}, false
 	p.mu.Lock()
 	p.older[l] = e
 	node := p.node
@@ -85,15 +91,13 @@ func (p *Process) lead(l *Link, release string, told chan<- int) {
 	h := node.Lead(l)
 	kind, body, err := l.read()
 	for ; err == nil; kind, body, err = l.read() {
-		if kind >= FirstKind {
+		switch {
+		case kind >= FirstKind:
 			err = h.Handle(kind, body)
-		} else if kind == kindTold {
-			err = Decode(body, func(others int) {
-				select {
-				case told <- others:
-				default:
-				}
-			})
+		case kind == kindTold:
+			err = Decode(body, tell)
+		case kind == kindMoved:
+			moved = true
 		}
 		if err != nil {
 			p.cfg.Log.Error("cannot understand an older process", "release", release, "error", fmt.Errorf("frame %d: %w", kind, err))
@@ -102,29 +106,30 @@ func (p *Process) lead(l *Link, release string, told chan<- int) {
 	}
 	p.mu.Lock()
 	delete(p.older, l)
-	moved := e.moved
 	p.mu.Unlock()
 	h.Ended(moved)
-	close(e.gone)
+	e.moved <- moved
 	l.Close()
 }
 
-// dismissOlder sends the older processes to the successor, and returns how many have gone.
+// dismissOlder sends the older processes to the successor, and returns how many it is to expect.
 func (p *Process) dismissOlder() (n int) {
 	p.mu.Lock()
-	var waits []chan struct{}
+	var waits []chan bool
 	for l, e := range p.older {
 		l.Send(kindRejoin, nil)
-		waits, e.moved = append(waits, e.gone), true
+		waits = append(waits, e.moved)
 	}
 	p.mu.Unlock()
 	limit := time.After(olderWait)
-	for _, gone := range waits {
+	for i, wait := range waits {
 		select {
-		case <-gone:
-			n++
+		case moved := <-wait:
+			if moved {
+				n++
+			}
 		case <-limit:
-			return len(waits)
+			return n + len(waits) - i
 		}
 	}
 	return n
@@ -175,6 +180,7 @@ func (p *Process) rejoin(old *Link) (*Link, Handler, error) {
 	p.head.Send(kindFollow, []byte(p.cfg.Release))
 	h := p.node.Follow(p.head)
 	p.head.SendJSON(kindTold, 0)
+	old.Send(kindMoved, nil)
 	old.Close()
 	return p.head, h, nil
 }

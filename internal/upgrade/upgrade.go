@@ -44,14 +44,16 @@ const (
 	kindTold                    // it has said all that the head needs to begin: how many more will follow
 	kindServing                 // successor to its predecessor
 	kindRejoin                  // head to older: there is a new head
+	kindMoved                   // older to the old head, last: it has told the new one
 	kindFinish                  // head to older: drain
 )
 
 const (
 	// startLimit is how long a successor may take to be ready.
 	startLimit = time.Minute
-	// olderWait is how long the node's sockets may go unread for the sake of an older process.
-	olderWait = 250 * time.Millisecond
+	// The sockets go unread while the older processes change heads. One that is
+	// starved or stopped gets this long from each, since without it its streams would be reset.
+	olderWait = time.Second
 	// maxOlder bounds the processes behind the head.
 	maxOlder = 8
 )
@@ -114,8 +116,7 @@ type Process struct {
 
 type elder struct {
 	release string
-	moved   bool
-	gone    chan struct{}
+	moved   chan bool // says, when the link has ended, whether it went to a new head
 }
 
 // Run runs a node, whose context also ends when the head or the operator wants

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	quicgo "github.com/apernet/quic-go"
@@ -71,15 +72,16 @@ type Config struct {
 
 // A Server is a web site on one address that also accepts carriers.
 type Server struct {
-	addr netip.AddrPort
-	door *login.Door
-	web  *cover.Server
-	tls  *tls.Server
-	quic *quic.Server // nil behind a proxy
+	addr     netip.AddrPort
+	door     *login.Door
+	closeWeb func()
+	tls      *tls.Server
+	quic     *quic.Server // nil behind a proxy
 
 	junction *junction
 	guests   guests
 	yielded  time.Time // when this process became an older one
+	yielding sync.Mutex
 }
 
 var _ carrier.Server = (*Server)(nil)
@@ -123,10 +125,12 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	}
 	door.OnEvict(s.Disconnect)
 	config.Site.Shares.Add(door)
-	if s.web, err = site.Serve(config.Sockets.Hold(tls.Listener(tcp)), transport, s.takeOver); err != nil {
+	web, err := site.Serve(config.Sockets.Hold(tls.Listener(tcp)), transport, s.takeOver)
+	if err != nil {
 		s.closeCarriers()
 		return nil, err
 	}
+	s.closeWeb = sync.OnceFunc(web.Close)
 	return s, nil
 }
 
@@ -236,7 +240,7 @@ func (s *Server) Stats() Stats { return Stats{s.door.Refused(), s.tls.Dropped()}
 
 // Close implements carrier.Server.
 func (s *Server) Close() error {
-	s.web.Close()
+	s.closeWeb()
 	s.guests.close()
 	s.closeCarriers()
 	return nil

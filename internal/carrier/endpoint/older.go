@@ -99,17 +99,10 @@ func (s *Server) Follow(head *upgrade.Link) upgrade.Handler {
 	j.mu.Unlock()
 	if first {
 		s.yielded = time.Now()
+		go s.finishHandshakes()
 	}
-	if s.quic != nil && time.Since(s.yielded) < quic.HandshakeTime {
-		s.yieldCarriers()
+	if s.yieldCarriers(); s.quic != nil && time.Since(s.yielded) < quic.HandshakeTime {
 		head.SendJSON(kindCallers, s.quic.Callers())
-	}
-	if s.quic != nil && first {
-		go func() {
-			for ; time.Since(s.yielded) < 2*quic.HandshakeTime; time.Sleep(yieldEvery) {
-				s.yieldCarriers()
-			}
-		}()
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -119,7 +112,21 @@ func (s *Server) Follow(head *upgrade.Link) upgrade.Handler {
 	return s.fromHead
 }
 
+// finishHandshakes then closes the site, which would go on renewing its certificate.
+func (s *Server) finishHandshakes() {
+	for time.Since(s.yielded) < quic.HandshakeTime+yieldEvery {
+		time.Sleep(yieldEvery)
+		s.yieldCarriers()
+	}
+	s.closeWeb()
+}
+
 func (s *Server) yieldCarriers() {
+	if s.quic == nil {
+		return
+	}
+	s.yielding.Lock() // so that a new head has them all before it reads
+	defer s.yielding.Unlock()
 	s.quic.Yield(func(carriers []quic.Carrier) { s.junction.head.Load().SendJSON(kindCarriers, carriers) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -300,4 +301,38 @@ func TestAnOlderProcessKeepsThePromises(t *testing.T) {
 		testkit.Check(t, o.client.Stop(t.Context()))
 		testkit.Check(t, <-waited)
 	})
+}
+
+func TestCarriersOnTheHelpersTCPOutliveAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bed, client := bedtest.Start(t, "tcp-only,loss=10%", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 2, Seed: 1}})
+	o := outing{t, bed, client, client.User()}
+	for _, n := range append(slices.Clone(bed.Relays), client.Node) {
+		must(n.Host.Spawn(n.Name+".helper", exec.Command(n.Binary, "tcp-helper")))
+	}
+	o.works(40 * time.Second)
+	stop := o.play(load.Mix{Fetches: 5, Downloads: 1, Uploads: 1})
+	for _, n := range bed.Relays {
+		testkit.Eventually(t, "the relay has taken a carrier from the kernel", func() bool {
+			return regexp.MustCompile(`shared_used\{table="user_space_tcp"\} [1-9]`).Match(must(n.Get(t.Context(), "/metrics")))
+		})
+	}
+	lost := len(must(client.Events(report.CarrierAbandoned)))
+	for _, n := range slices.Concat(servers(bed), servers(bed)) {
+		testkit.Check(t, n.Upgrade(t.Context(), n.Binary))
+	}
+	time.Sleep(4 * time.Second) // a carrier that had died would be given up by now
+	o.works(20 * time.Second)
+	stop()
+	if events := must(client.Events(report.CarrierAbandoned))[lost:]; len(events) > 0 {
+		t.Errorf("carriers were lost: %+v", events)
+	}
+
+	// Told to finish, the older process has its client dial the newest.
+	for _, n := range bed.Relays {
+		testkit.Check(t, n.Process.Upgrade(t.Context(), n.Binary, "--state", n.StateDir, "--finish"))
+	}
+	awaitNoOlder(t, bed)
+	o.works(90 * time.Second)
+	testkit.Check(t, o.judge("P1.whole").Err())
 }

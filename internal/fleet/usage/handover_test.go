@@ -1,0 +1,29 @@
+package usage
+
+import (
+	"path/filepath"
+	"testing"
+
+	"larchway.example/larchway/internal/testkit"
+)
+
+func TestAnUpgradeCountsEveryByteOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "usage.json")
+	var old, successor Meter
+	old.Count(january, ada, 1, 1)
+	old.Divert()
+	old.Count(january, ada, 20, 0)
+	old.Resume(january) // the first attempt failed
+
+	old.Divert()
+	old.Count(january, ada, 300, 0)
+	testkit.Check(t, old.Save(january, path))
+	testkit.Check(t, successor.Load(path))
+	for range 2 {
+		old.Count(january, ada, 2000, 0)
+		successor.Add(january, old.TakeDiverted())
+	}
+	if used := successor.Used(january, ada.ID); used != 4321 {
+		t.Errorf("used %d", used)
+	}
+}

@@ -1,0 +1,51 @@
+package standby
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/join"
+)
+
+// upgrade replaces an exit's process with one that gets its ledger.
+func (w *world) upgrade(exit uint16) {
+	from, m, ok := w.exits[exit].Bequest(w.now)
+	if w.restart(exit); ok {
+		m.Boot = w.self[exit].Boot
+		w.deliver(envelope{from, exit, m})
+		w.flight = nil
+	}
+}
+
+func TestACopyOutlivesUpgradesAndGainsNoTime(t *testing.T) {
+	w := protected(t)
+	expiry := w.exits[1].Expiry()
+	for range 3 {
+		w.now += time.Minute
+		w.upgrade(1)
+	}
+	if got := w.expect(1, takeover(1, 1), join.Accepted).Finals; !slices.Equal(got, []join.Final{upTo(100)}) || w.exits[1].Expiry() != expiry {
+		t.Errorf("the copy has %v, and expires %v later", got, w.exits[1].Expiry()-expiry)
+	}
+
+	// What was meant for the old process confirms nothing.
+	w.exits[0].Progress(upTo(200))
+	w.settle()
+	w.confirms(0)
+
+	w.now = expiry
+	for range 2 { // the second is of a tombstone
+		w.upgrade(1)
+		if got := w.expect(1, takeover(1, 1), join.Expired).Finals; !slices.Equal(got, []join.Final{upTo(100)}) {
+			t.Errorf("the expired copy has %v", got)
+		}
+	}
+}
+
+func TestAnEndedEpochDoesNotOpenAgainAfterAnUpgrade(t *testing.T) {
+	w := protected(t)
+	w.exits[0].End(w.now, Closed)
+	w.upgrade(0)
+	w.expect(0, join.Hello{Intent: join.Start}, join.NotHere)
+}
