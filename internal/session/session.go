@@ -232,7 +232,7 @@ func (s *Session) NextTimeout() Time {
 		if p.closed {
 			continue
 		}
-		t = min(t, max(s.lossAt(p), sendsAt))
+		t = min(t, max(s.lossAt(p), sendsAt, s.now+time.Millisecond))
 		if p.health.Silent() || p.health.Awaiting() {
 			t = min(t, p.health.Deadline(s.timing(p)))
 		}

@@ -27,7 +27,7 @@ const (
 	patientFor = time.Second
 	// staleFlow is longer than loss alone leaves a flow in use without a pong.
 	staleFlow = 5 * time.Second
-	// mostMoves of one carrier are charged in a window.
+	// mostMoves of one carrier are charged in a window, unless another moves as often.
 	mostMoves = 2
 )
 
@@ -236,7 +236,8 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 		p.Ended(now, c, errMoves)
 		return
 	}
-	if paid := c.reborn > 0 && now < c.reborn+2*patientFor; c.moves <= mostMoves && !paid {
+	seconds := func(o *Carrier) bool { return o != c && o.moves > 1 && now < o.lastMove+dial.Window }
+	if paid := c.reborn > 0 && now < c.reborn+2*patientFor; (c.moves <= mostMoves || p.Any(seconds)) && !paid {
 		p.Gate.Charge(now)
 		p.owner.Counted()
 	}

@@ -229,7 +229,8 @@ func (p *Pool) passTurn(now Time) {
 		s.Check(now)
 		return
 	}
-	silent := p.exposed(now, next, func(e exposure) bool { return now > e.sure+freshPing && e.public == next.public })
+	cut := t.speaker != nil && t.speaker.measured == now // its last packets are on the way
+	silent := p.exposed(now, next, func(e exposure) bool { return (!cut || now > e.sure+freshPing) && e.public == next.public })
 	if vouched := next.sure >= p.address.changed && len(silent) == 0; vouched || p.due(now, p.admitsAt(now, next)) {
 		t.speaker, t.began = next, now
 		if next.Check(now); !vouched {
