@@ -113,8 +113,6 @@ func (p *Process) startSuccessor(binary string) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- child.Wait() }()
 	ctx, cancel := context.WithTimeoutCause(p.ctx, startLimit, fmt.Errorf("it was not ready within %v", startLimit))
 	defer cancel()
 	waiting := context.AfterFunc(ctx, l.Close)
@@ -128,11 +126,13 @@ func (p *Process) startSuccessor(binary string) (*Link, error) {
 	case string(body) != want:
 		err = fmt.Errorf("the node is %s, and its file now says %s; that needs a restart", want, body)
 	default:
+		go func() { _ = child.Wait() }() // or it would stay a zombie
 		return l, nil
 	}
 	_ = child.Process.Kill() // it may have ended already
 	l.Close()
-	if <-ended; err == nil {
+	_ = child.Wait() // its state has the result
+	if err == nil {
 		err = fmt.Errorf("it ended (%v); see the node's log", child.ProcessState)
 	}
 	return nil, err
