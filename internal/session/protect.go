@@ -45,7 +45,7 @@ const (
 
 // risks is, by lane, the accepted chance that a block cannot be rebuilt. Its
 // streams then wait a round trip, which a call has no time for.
-var risks = [noLane]float64{0.003, 0.002, 0.05}
+var risks = [noLane]float64{0.003, 0.0007, 0.05}
 
 // block is the sender's view of a repair block.
 type block struct {
