@@ -112,3 +112,32 @@ buffer, as on a phone, that news took seconds, the buffer filled, the failed dra
 passed for a TCP neighbour, and the download stalled for 7 s. A delay that climbs over
 three intervals in a row is now believed at once and without a bound. The rate is then
 right within 0.4 s.
+
+## Each detector switched off
+
+The controller had grown a detector for each failure met. We switched them off in turn, and ran downloads on 60 random
+networks and eight hard ones, and the fault tests with eight times their seeds. With all on, none of those tests failed.
+
+| Off | What it cost |
+|---|---|
+| The brake | 80 stalled streams in 160 runs with a throttled only path |
+| Competing with TCP | The share beside TCP fell under a quarter |
+| Telling a longer route from a queue | A download of 8.5 Mbit/s for 11.2; slow pages in four runs |
+| Packets that arrive further apart than they left | 57 stalled streams in those 160 runs |
+| Cutting to what arrives | Offered 10.7 times what a policer passed on a short route, for 2.2 |
+| No growth while little arrives | 14.8 times |
+| The policer's test | 1.88 times on a policer of 5 Mbit/s, for 1.09 |
+| A shallow buffer's depth; counting its drops | 1% more offered, over all 60 networks, for each |
+| A delay that keeps climbing | Nothing. In five further drops of the rate, at most 10% of the fetch p99 in two. |
+
+The last was deleted (90daf6e): the checks on what arrives, which came later, cover it.
+
+Sparser receipts made three old errors common enough to trace.
+
+- **The link was measured across a pause.** A video's second segment met a queue, the point before it was from the first,
+  and the rate fell to a tenth. Such a pair is no longer used. Segments' p95 went from 0.83 to 0.54 s.
+- **A full queue seemed to pass all that it was offered**, so cuts drained nothing, which passed for a TCP neighbour.
+  Loss beyond chance between two points now counts against the rate measured.
+- **False policers.** The sample that confirms an alarm is still picked for its bad luck. Packets that were on their way
+  meanwhile now join it, and a dip must do better by 2.2 standard errors, not 1.5. On `lossy` at 8 Mbit/s and 300 ms, the
+  slowest 5% of starts went from 2.35 Mbit/s to 2.69 with the first and 3.41 with both.
