@@ -179,8 +179,12 @@ func freeze(fd int, s *state) (err error) {
 	return nil
 }
 
-// bury closes a frozen socket without the FIN or reset that it would send.
+// bury ends a frozen socket without the FIN or reset that it would send. Its
+// owner may have kept a copy, which must not be left in repair mode.
 func bury(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, repairOn)
+	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	_, _, _ = unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, repairOffSilently)
 	unix.Close(fd)
 }

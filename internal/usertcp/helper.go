@@ -3,6 +3,7 @@ package usertcp
 import (
 	"errors"
 	"log/slog"
+	"slices"
 )
 
 // Config is the helper's.
@@ -13,7 +14,15 @@ type Config struct {
 	// find: turn it on where the loss is the link's and no censor's.
 	// See journal/tcp-in-user-space.md.
 	Double bool
-	Log    *slog.Logger
+	// Users may use the helper, besides root and systemd's dynamic users. They must
+	// be trusted not to tamper with a socket while the helper works on it.
+	Users []uint32
+	Log   *slog.Logger
+}
+
+func (c Config) serves(user uint32) bool {
+	const firstDynamic, lastDynamic = 61184, 65519
+	return user == 0 || firstDynamic <= user && user <= lastDynamic || slices.Contains(c.Users, user)
 }
 
 // Errors of Adopt, after which the connection is still the kernel's.

@@ -61,7 +61,7 @@ func Serve(ctx context.Context, config Config) error {
 			time.Sleep(time.Second)
 			continue
 		}
-		if user, err := peerUser(c); err != nil || !users.Take(user, 1) {
+		if user, err := peerUser(c); err != nil || !config.serves(user) || !users.Take(user, 1) {
 			c.Close()
 		} else {
 			go func() {
@@ -159,15 +159,6 @@ func dialHelper() (*net.UnixConn, error) {
 		return nil, ErrNoHelper
 	}
 	return c, nil
-}
-
-// HelperRuns reports whether Adopt has a helper to ask.
-func HelperRuns() bool {
-	c, err := dialHelper()
-	if err == nil {
-		c.Close()
-	}
-	return err == nil
 }
 
 // Adopt has the helper take socket's connection from the kernel, which it can

@@ -13,6 +13,3 @@ func Serve(context.Context, Config) error { return errors.New("the TCP helper ne
 
 // Adopt needs Linux.
 func Adopt(*net.TCPConn, int) (*Conn, error) { return nil, ErrNoHelper }
-
-// HelperRuns reports false.
-func HelperRuns() bool { return false }

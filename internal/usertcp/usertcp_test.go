@@ -206,3 +206,11 @@ func FuzzHostilePeer(f *testing.F) {
 		}
 	})
 }
+
+func TestTheHelperServesOnlyThoseItIsToldTo(t *testing.T) {
+	for user, served := range map[uint32]bool{0: true, 62000: true, 1001: true, 1000: false, 65534: false} {
+		if (Config{Users: []uint32{1001}}).serves(user) != served {
+			t.Errorf("user %d is served: %t", user, !served)
+		}
+	}
+}

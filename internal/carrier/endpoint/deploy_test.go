@@ -10,7 +10,10 @@ import (
 	"math/big"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -230,4 +233,18 @@ func TestCertificateIsRenewed(t *testing.T) {
 	ca.site.ACMECheck = time.Hour
 	startRelay(t, func(c *Config) { c.Addr, c.Site = ca.public, ca.site })
 	ca.awaitCertificate(t, second)
+}
+
+// A CDN speaks TLS to both ends, which then share no keys and must keep to the WebSocket.
+func TestCarrierThroughAProxyThatSpeaksTLSToTheRelay(t *testing.T) {
+	relay := startRelay(t)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: relay.Addr().String()})
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	cdn := httptest.NewTLSServer(proxy)
+	defer cdn.Close()
+	to := target(cdn.Listener.Addr().(*net.TCPAddr).AddrPort(), carrier.TLS)
+	to.Pin = carrier.PinOf(cdn.Certificate().RawSubjectPublicKeyInfo)
+	c := dial(t, to, carrier.Options{})
+	defer c.Close()
+	c.echo(t, strings.Repeat("x", carrier.MaxPayload))
 }
