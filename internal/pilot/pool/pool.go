@@ -89,6 +89,8 @@ type Pool struct {
 	heard          Time       // from any relay
 	unheard        Time       // the first packet sent since then
 	resumed        Time       // when the process last woke from a pause
+	overrun        Time       // when a queue last kept every carrier failed
+	convalescent   bool       // that was lately, and a crowd's filler would bring it back
 	lastUnanswered Time       // when a dial was last given up
 	suspects       []*Carrier // closed, and waiting for a witness; see verdict.go
 	wake           Time
@@ -111,7 +113,10 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 	}
 	// Nothing is measured in an outage, so what was true before it stands for a while.
 	c.Congested = c.Congested || p.Congested && p.outage && !p.due(now, p.heard+congestionMemory)
-	p.Conditions = c
+	if p.Conditions = c; c.Congested && p.outage {
+		p.overrun = now
+	}
+	p.convalescent = p.overrun > 0 && now < p.overrun+convalescence
 	p.detectOutage(now)
 	for _, c := range slices.Clone(p.Carriers) {
 		p.update(now, c)

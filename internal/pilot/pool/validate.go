@@ -45,10 +45,13 @@ func (p *Pool) countPassed(now Time, c *Carrier, size int) bool {
 	return c.Validated
 }
 
+// convalescence is how long a link that was overrun is spared the filler.
+const convalescence = 2 * time.Minute
+
 // validating reports whether c is owed filler. The allowance of a client's only
 // carrier is left to its user, and the first Welcome may make the filler needless.
 func (p *Pool) validating(c *Carrier) bool {
-	if c.Validated || c.Vouched || !c.Alive() || c.Path == NoPath || c.Unfit != "" || p.AllFreeze || p.SaveData || p.Congested {
+	if c.Validated || c.Vouched || !c.Alive() || c.Path == NoPath || c.Unfit != "" || p.AllFreeze || p.SaveData || p.Congested || p.convalescent {
 		return false
 	}
 	return p.Any(func(o *Carrier) bool { return o != c && o.Alive() && (o.Trusted() || !c.Expected.Bad()) })
