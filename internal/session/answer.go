@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/session/receipt"
+	"larchway.example/larchway/internal/session/repair"
 )
 
 const (
@@ -31,12 +32,15 @@ type answers struct {
 	flight   int
 	askedAt  Time
 	repeats  int
-	expected int // repeats, at the latest loss; the peer is taken to make as many
 	sentAt   Time
 	repeatAt Time
+	// How often each end repeats a flight's last receipt, for the loss on its way.
+	ownRepeats, peerRepeats int
 	// repairedTo is how long receipts are preceded by the decoder's report.
 	repairedTo Time
 }
+
+func repeatsAt(loss float64) int { return min(repair.Count(1, loss, 1, 0.04), receipt.Repeats/2-1) }
 
 // perRound returns how many receipts a round trip should have. A sender needs
 // more while it may be looking for the link's rate.
@@ -176,7 +180,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	}
 	if a.matters && via.kind == Unordered && !s.tooSlowForCopies() {
 		// Receipts are lost too, and after a flight's last there is no next.
-		a.repeats = a.expected
+		a.repeats = a.ownRepeats
 	} else if a.repeats > 0 {
 		a.repeats--
 	}

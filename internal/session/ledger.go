@@ -218,7 +218,11 @@ func (s *Session) lossAt(p *path) Time {
 		// A much later one has, on another path, and receipts speak of all paths at once.
 		return overdue - maxReceiptDelay
 	}
-	return overdue + time.Duration(s.answer.expected)*repeatGap // it may be the receipt that is lost
+	// It may be the receipts that are lost. While runs go on, the next will tell.
+	if s.route.run.at > e.At+s.rtt()/2 {
+		return overdue + time.Duration(s.answer.peerRepeats)*2*maxReceiptDelay
+	}
+	return overdue + time.Duration(s.answer.peerRepeats)*repeatGap
 }
 
 func (s *Session) settleAll() {

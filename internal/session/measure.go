@@ -5,8 +5,6 @@ import (
 
 	"larchway.example/larchway/internal/session/health"
 	"larchway.example/larchway/internal/session/rate"
-	"larchway.example/larchway/internal/session/receipt"
-	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/wire"
 )
 
@@ -105,7 +103,7 @@ func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time
 		s.measurePipe(p, rtt, p.delay.Queue-queue)
 	}
 	if e.Sequence%16 == 0 || s.route.measured.ToBench == 0 {
-		s.answer.expected = min(repair.Count(1, s.control.Loss.Share(), 1, 0.04), receipt.Repeats/2-1)
+		s.answer.ownRepeats, s.answer.peerRepeats = repeatsAt(s.control.Loss.Share()), repeatsAt(s.route.missed.Value)
 		s.route.measured = health.QuestionsAt(s.control.Loss.Share(), s.route.missed.Value)
 	}
 }

@@ -172,7 +172,7 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 	frames := symbolDrafts.Get().(*[maxSymbol]byte)
 	defer symbolDrafts.Put(frames)
 	packet := d.bytes
-	d.bytes, d.limit = frames[:0], maxSymbol
+	d.bytes, d.limit = frames[:0], b.symbolSize(kind, next)
 	s.addFrames(d, kind, l)
 	b.encoder.Add(d.bytes)
 	s.loan.Charge(repair.SymbolCost)
@@ -187,6 +187,21 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 		b.closeAt = b.latest
 	}
 	b.cargo = append(append(b.cargo, d.first), d.more...)
+}
+
+// symbolSize returns how long the block's next source may be. Every repair is as
+// long as the longest, so a short flight is cut into equal parts.
+func (b *block) symbolSize(kind work, next *Stream) int {
+	if b.lane != shortLane || kind != workStream || b.encoder.Size() == maxSymbol || next.s.turns.ordered {
+		return maxSymbol
+	}
+	const header = 16
+	backlog := next.out.Backlog()
+	parts := (backlog + maxSymbol - header - 1) / (maxSymbol - header)
+	if _, again := next.out.Next(); again || parts < 2 {
+		return maxSymbol
+	}
+	return max((backlog+parts-1)/parts+header, b.encoder.Size())
 }
 
 // closeBlocks closes the open blocks that are full or whose flight has ended.

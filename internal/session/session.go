@@ -174,7 +174,7 @@ func New(now Time, c Config) *Session {
 
 func (s *Session) startEpoch() {
 	s.epoch = epoch{
-		answer:      answers{expected: 2, due: Never, repeatAt: Never},
+		answer:      answers{ownRepeats: 2, peerRepeats: 2, due: Never, repeatAt: Never},
 		streams:     map[StreamID]*Stream{},
 		streamLimit: newStreamLimit(s.nextStream),
 		signals:     signals{lazyAt: Never},

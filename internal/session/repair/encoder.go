@@ -73,6 +73,9 @@ func (e *Encoder) Add(b []byte) {
 	e.sources, e.size = append(e.sources, s), max(e.size, len(b))
 }
 
+// Size returns the length of each repair, so far.
+func (e *Encoder) Size() int { return e.size }
+
 // Repair returns the repair symbol of that index, in out or else valid until the
 // next call. No source may be added afterwards.
 func (e *Encoder) Repair(index int, out []byte) []byte {
