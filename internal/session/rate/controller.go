@@ -154,7 +154,7 @@ func (c *Controller) Bytes(d time.Duration) int { return int(min(c.rate*d.Second
 // Window returns how many bytes may be in flight. It binds only when receipts
 // stall or the link's rate falls suddenly.
 func (c *Controller) Window() int {
-	span := c.round*3/2 + 2*c.Tolerance() + min(c.round/4, 30*time.Millisecond) // and a receipt or two
+	span := c.round*3/2 + 2*c.Tolerance() + min(c.round/2, 60*time.Millisecond) // and a few receipts
 	if c.contest.on {
 		span = c.rtt * 3 / 2
 	}
