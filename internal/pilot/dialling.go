@@ -54,9 +54,10 @@ func (p *Pilot) planDial(now Time) {
 	p.speed.dialled(l)
 
 	out := Output{Kind: [...]OutputKind{Dial, dialer.FetchRelays: Mirror, dialer.FindPrefix: FindPrefix}[plan.Errand], Carrier: c.ID}
-	if plan.Errand == dialer.NoErrand {
+	switch plan.Errand {
+	case dialer.NoErrand:
 		out.Target, out.Route, out.Lean, out.Patient = new(c.Relay.Target(c.Kind)), c.Route, c.Lean, c.Patient
-	} else if plan.Errand == dialer.FetchRelays {
+	case dialer.FetchRelays:
 		m, path := p.dir.NextMirror()
 		out.Target, out.URL = &carrier.Target{Addr: m.Addr, Kind: carrier.TLS, Pin: m.Pin}, m.URL+path
 	}

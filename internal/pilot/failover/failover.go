@@ -192,9 +192,6 @@ func (m *Manager) Open(now Time, destination []byte) (*session.Stream, error) {
 	return s.Core.Open(now, destination), nil
 }
 
-// Streams counts those of s that are not yet done.
-func (s *Session) Streams() int { return s.streams }
-
 // Stop gives the streams a moment to finish, and then says goodbye to the exits.
 func (m *Manager) Stop(now Time) {
 	m.stopped, m.stopBy = report.Closed, now+stopGrace
