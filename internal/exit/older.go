@@ -21,6 +21,8 @@ const (
 	quietToMove = 2 * time.Second
 	// After moveAnyway it stops waiting for one.
 	moveAnyway = 10 * time.Minute
+	// Nothing is gained by haste, and a move costs four handshakes. This is 5,000 in four minutes.
+	movesAtOnce = 10
 )
 
 func (x upgradable) Yield(to *upgrade.Link) {
@@ -120,7 +122,7 @@ func (x *Exit) finish() {
 		if !ctxtime.Sleep(x.ctx, tellEvery) {
 			return
 		}
-		x.moveClients(x.now() > began+moveAnyway)
+		x.moveClients(began)
 		left = x.release()
 		if now := x.egress.Unsettled(); !bytes.Equal(now, ports) {
 			ports = now
@@ -131,11 +133,14 @@ func (x *Exit) finish() {
 	go x.Close()
 }
 
-func (x *Exit) moveClients(anyway bool) {
-	most := int(tellEvery / moveGap)
+// moveClients leaves alone a session that holds only what it had at the upgrade.
+// It could not end, and its client would keep a second alive for nothing.
+func (x *Exit) moveClients(upgraded session.Time) {
+	most := movesAtOnce
 	x.sessions.eachLive(func(s *live) {
 		now := x.now()
-		if most > 0 && !s.told.leave && (anyway || now > max(s.core.LastActive(), s.opened)+quietToMove) {
+		quiet := now > min(max(s.core.LastActive(), s.opened)+quietToMove, upgraded+moveAnyway)
+		if most > 0 && !s.told.leave && quiet && (len(s.streams)+len(s.flows) == 0 || s.lastOpen > upgraded) {
 			most--
 			s.told.leave = true
 			s.core.SetNote(now, join.NoteDrain, join.Drain{Within: session.Never, Card: x.node.Certificate}.Marshal())

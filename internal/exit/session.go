@@ -19,7 +19,8 @@ type live struct {
 	credential uint64 // of the token that account is from
 	core       *session.Session
 	opened     session.Time
-	uncounted  uint64 // payload that the account's meter has yet to hear of
+	lastOpen   session.Time // of a stream
+	uncounted  uint64       // payload that the account's meter has yet to hear of
 
 	paths   []*binding
 	streams map[session.StreamID]*stream

@@ -24,12 +24,13 @@ func (s *Session) keepsFlows() bool {
 	return s.flows.keptIn == s.ticket && s.search == nil && s.m.stopped == ""
 }
 
-// holdsFlows reports whether s must stay for the sake of its flows.
-func (s *Session) holdsFlows(now Time) bool {
+// lingers reports whether s must stay for the sake of its flows, or of its user's
+// last activity: the next session begins idle, and would not watch the carriers.
+func (s *Session) lingers(now Time) bool {
 	maps.DeleteFunc(s.flows.sentAt, func(_ session.FlowID, at Time) bool {
 		return !s.keepsFlows() || s.m.host.Due(now, at+flowIdle)
 	})
-	return len(s.flows.sentAt) > 0
+	return len(s.flows.sentAt) > 0 || s.keepsFlows() && !s.m.host.Due(now, s.Core.LastActive()+session.IdleAfter)
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can

@@ -183,7 +183,7 @@ func (s *Session) planLeaving(now Time) bool {
 		// Calls stay with a draining exit until the next one is ready for them.
 		done := m.stopped != "" || s.draining && (s.Troubled || m.Lead().search == nil)
 		cut := m.stopped != "" && (s.Troubled || m.host.Due(now, m.stopBy))
-		if !done || s.streams > 0 && !cut || s.holdsFlows(now) {
+		if !done || s.streams > 0 && !cut || s.lingers(now) {
 			return false
 		}
 		s.Core.SetNote(now, join.NoteGoodbye, []byte{0})
