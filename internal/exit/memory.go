@@ -128,11 +128,14 @@ func (m *memory) admitsSocket(has int) bool {
 }
 
 // widens reports whether the floors pay for one of a session's streams to be wide.
+// That cannot be taken back through an outage, so it leaves room for every
+// session to open one more.
 func (m *memory) widens(has int) bool {
+	p := m.pressure() + float64(m.loans.Borrowers()*(streamCost+egress.TCPCost))/float64(m.floorLimit)
 	if has >= manySockets {
-		return m.pressure() < narrowPressure
+		return p < narrowPressure
 	}
-	return m.pressure() < widePressure
+	return p < widePressure
 }
 
 // chargeSockets accounts for n more sockets, or fewer if n is negative.

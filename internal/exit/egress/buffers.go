@@ -46,39 +46,32 @@ type buffers struct {
 	tidyAt         session.Time
 }
 
+// start follows the dial, for which wide was chosen.
 func (b *buffers) start(now session.Time, t *TCP) {
-	*b = buffers{
-		tcp: t, wide: t.tunnel.Widen(), usedAt: now, tidyAt: now + shrinkAfter,
-		send:    sendBuffer{lender: t.tunnel, sock: t.sock, max: t.egress.maxSend},
-		receive: receiveBuffer{lender: t.tunnel, sock: t.sock},
+	b.tcp, b.usedAt, b.tidyAt = t, now, now+shrinkAfter
+	b.send = sendBuffer{lender: t.tunnel, sock: t.sock, max: t.egress.maxSend}
+	b.receive = receiveBuffer{lender: t.tunnel, sock: t.sock, floor: narrowReceive}
+	if !b.wide {
+		b.send.resize(narrowSend)
+		return
 	}
-	if b.wide {
-		b.send.resize(usualSend)
-	} else {
-		b.narrow()
-	}
-}
-
-func (b *buffers) narrow() {
-	b.wide, b.tidyAt = false, session.Never
-	b.send.resize(narrowSend)
-	b.receive.pin(narrowReceive)
+	b.send.resize(usualSend)
+	b.receive.floor = usualReceive
 }
 
 // use comes before bytes move.
 func (b *buffers) use(now session.Time) {
-	if b.usedAt = now; !b.wide && b.tcp.tunnel.Widen() {
-		b.wide, b.tidyAt = true, now+shrinkAfter
+	b.usedAt, b.tidyAt = now, min(b.tidyAt, now+shrinkAfter)
+	if !b.wide && b.tcp.tunnel.Widen() {
+		b.wide = true
 		b.send.resize(usualSend)
-		b.receive.pin(usualReceive)
-		b.receive.review(0)
+		b.receive.widen()
 	}
 }
 
 func (b *buffers) reviewReceive(n int) {
-	if b.readAt = b.usedAt; b.wide {
-		b.receive.review(n)
-	}
+	b.readAt = b.usedAt
+	b.receive.review(n)
 }
 
 func (b *buffers) wrote(now session.Time, n int, queued uint64) {
@@ -102,8 +95,17 @@ func (b *buffers) tidy(now session.Time) (next session.Time) {
 		b.receive.idle()
 		t.down.stalled = false // the next bytes must have the buffer reviewed
 	}
-	if b.tidyAt = now + shrinkAfter/2; sent && received && now-b.usedAt >= shrinkAfter && t.tunnel.Narrow() {
-		b.narrow()
+	b.tidyAt = now + shrinkAfter/2
+	if !sent || !received || now-b.usedAt < shrinkAfter {
+		return b.tidyAt
+	}
+	if b.wide && t.tunnel.Narrow() {
+		b.wide = false
+		b.send.resize(narrowSend)
+		b.receive.pin(narrowReceive)
+	}
+	if !b.wide {
+		b.tidyAt = session.Never
 	}
 	return b.tidyAt
 }
@@ -164,17 +166,18 @@ type receiveBuffer struct {
 	lender Lender
 	sock   *socket
 
-	borrowed int // on top of usualReceive
+	floor    int
+	borrowed int // on top of that
 	// promised is the most that is left of the window that a pinned buffer advertised, or zero.
 	promised int
 }
 
-func (b *receiveBuffer) charged() int { return usualReceive + b.borrowed }
+func (b *receiveBuffer) charged() int { return b.floor + b.borrowed }
 
 // review follows each read of n bytes, and a wait for a grant.
 func (b *receiveBuffer) review(n int) {
 	if b.promised > 0 {
-		if b.promised = max(b.promised-n, usualReceive); b.promised == usualReceive || b.borrow(b.promised) {
+		if b.promised = max(b.promised-n, b.floor); b.promised == b.floor || b.borrow(b.promised) {
 			b.sock.unpinReceive(b.promised)
 			b.promised = 0
 		}
@@ -191,22 +194,37 @@ func (b *receiveBuffer) borrow(size int) bool {
 	if size > b.charged() && !b.lender.Borrow(size-b.charged()) {
 		return false
 	}
-	b.borrowed = size - usualReceive
+	b.borrowed = size - b.floor
 	return true
 }
 
-// idle gives back the loan of an empty buffer. It is pinned meanwhile, since
-// the large window that it advertised cannot be taken back.
+// idle gives back the loan of an empty buffer.
 func (b *receiveBuffer) idle() {
-	if b.borrowed == 0 {
-		return
+	if b.borrowed > 0 {
+		b.pin(b.floor)
 	}
-	b.lender.Repay(b.borrowed)
-	b.pin(usualReceive)
-	b.borrowed = 0
 }
 
-func (b *receiveBuffer) pin(size int) {
+// pin makes an empty buffer as small as a new floor. It stays pinned for a while,
+// since the large window that it advertised cannot be taken back.
+func (b *receiveBuffer) pin(floor int) {
 	b.promised = max(b.promised, b.charged())
-	_ = b.sock.SetReadBuffer(size / 2) // if it is closed, the next read says so
+	b.lender.Repay(b.borrowed)
+	b.floor, b.borrowed = floor, 0
+	_ = b.sock.SetReadBuffer(floor / 2) // if it is closed, the next read says so
+}
+
+// widen raises a narrow buffer's floor.
+func (b *receiveBuffer) widen() {
+	size := max(b.charged(), usualReceive)
+	b.lender.Repay(b.borrowed - (size - usualReceive))
+	b.floor, b.borrowed = usualReceive, size-usualReceive
+	if b.promised > size {
+		_ = b.sock.SetReadBuffer(size / 2) // as in pin
+		b.review(0)
+		return
+	}
+	b.promised = 0
+	b.sock.unpinReceive(size)
+	b.sock.openWindow(size / 2)
 }

@@ -15,12 +15,17 @@ import (
 // lasts. One that only faces a closed window goes on as soon as that opens.
 func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
 	t.Parallel()
-	const fast = 4 << 20
+	t.Run("after a fast phase", func(t *testing.T) { testStalledDownload(t, 4<<20, false) })
+	t.Run("with no memory to spare", func(t *testing.T) { testStalledDownload(t, 100<<10, true) })
+}
+
+func testStalledDownload(t *testing.T, fast int, short bool) {
+	t.Parallel()
 	var tunnels []*fakeTunnel
 	var destinations []syscall.RawConn
 	l, resume := listenTCP(t), make(chan struct{})
 	for range 8 {
-		tunnels = append(tunnels, connect(t, New(loopback), tcpAddr(l), fast))
+		tunnels = append(tunnels, (&fakeTunnel{t: t, room: fast, short: short, poor: short}).connect(New(loopback), tcpAddr(l)))
 		c := accept(t, l)
 		raw, err := c.SyscallConn()
 		if err != nil {
@@ -50,6 +55,27 @@ func TestAStalledDownloadDropsNothingThatItsWindowInvited(t *testing.T) {
 	}
 }
 
+func TestAConnectionThatBeganNarrowGetsAWideWindow(t *testing.T) {
+	l := listenTCP(t)
+	f := (&fakeTunnel{t: t, room: 1 << 30, short: true, poor: true}).connect(New(loopback), tcpAddr(l))
+	c := accept(t, l)
+	windowAfter := func(n int) (window uint32) {
+		f.with(f.down.Reset)
+		testkit.Must(c.Write(make([]byte, n)))
+		f.await("the bytes", func() bool { return f.down.Len() == n })
+		_ = testkit.Must(c.SyscallConn()).Control(func(fd uintptr) {
+			window = testkit.Must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)).Snd_wnd
+		})
+		return window
+	}
+	if w := windowAfter(100); w > narrowReceive {
+		t.Errorf("a narrow connection offered %d bytes", w)
+	}
+	f.with(func() { f.short, f.poor = false, false })
+	// Without scaling, which is fixed by the handshake, a window stays below this.
+	testkit.Eventually(t, "a large window", func() bool { return windowAfter(4<<20) > 1<<16 })
+}
+
 func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
 	l := listenTCP(t)
 	connect(t, New(loopback), tcpAddr(l), 0)
@@ -58,7 +84,7 @@ func TestABufferThatLeapsPastItsLimitIsKeptAtTheLimit(t *testing.T) {
 	if err := setOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 2*maxBuffer); err != nil {
 		t.Skip("only root can make such a buffer at will:", err)
 	}
-	b := &receiveBuffer{lender: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, func() {}))}
+	b := &receiveBuffer{floor: usualReceive, lender: &fakeTunnel{t: t}, sock: testkit.Must(New(loopback).adopt(c, func() {}))}
 	defer b.sock.Close()
 	if b.review(1); b.charged() != maxBuffer || b.sock.receiveSize() > maxBuffer {
 		t.Errorf("%d bytes are charged, for a buffer of %d", b.charged(), b.sock.receiveSize())

@@ -57,7 +57,6 @@ type Config struct {
 type Egress struct {
 	cfg     Config
 	names   *reach.Names
-	dialer  net.Dialer
 	dials   *rate.Limiter // beyond each session's own
 	own     atomic.Pointer[ownAddrs]
 	exits   atomic.Pointer[[]netip.Addr]
@@ -77,7 +76,6 @@ func New(cfg Config) *Egress {
 	limit := min(cfg.Descriptors/3, ephemeralPorts()*3/4)
 	e.ports = newPorts(limit, e.bindUDP, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
 	cfg.Shares.Add(e.ports.quota)
-	e.dialer = net.Dialer{KeepAlive: time.Minute, Control: e.control}
 	return e
 }
 
@@ -92,7 +90,7 @@ func (e *Egress) Close() { e.ports.close() }
 
 // control runs for each address that is really dialled, so a name that
 // resolves differently a second time gains nothing.
-func (e *Egress) control(_, address string, raw syscall.RawConn) error {
+func (e *Egress) control(address string, raw syscall.RawConn) error {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil || !e.Permits(to) {
 		return errForbidden
@@ -107,12 +105,18 @@ func (e *Egress) control(_, address string, raw syscall.RawConn) error {
 }
 
 // dialTCP blocks until one of the destination's addresses has answered.
-func (e *Egress) dialTCP(ctx context.Context, to dest.Addr) (*net.TCPConn, error) {
+func (e *Egress) dialTCP(ctx context.Context, to dest.Addr, wide bool) (*net.TCPConn, error) {
+	dialer := net.Dialer{KeepAlive: time.Minute, Control: func(_, address string, raw syscall.RawConn) error {
+		if !wide {
+			unpinReceive(raw, narrowReceive) // so that the first window promises no more
+		}
+		return e.control(address, raw)
+	}}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := func(ctx context.Context, addr netip.AddrPort) (*net.TCPConn, error) {
 		// DialTCP would bind again, to any address, after control has chosen one.
-		conn, err := e.dialer.DialContext(ctx, "tcp", addr.String())
+		conn, err := dialer.DialContext(ctx, "tcp", addr.String())
 		if err != nil {
 			return nil, err
 		}

@@ -30,11 +30,19 @@ func (s *socket) receiveSize() (n int) {
 	return n
 }
 
+func (s *socket) unpinReceive(n int) { unpinReceive(s.polled, n) }
+
 // unpinReceive sets the receive buffer's size and hands it back to the kernel.
 // Before Linux 5.14 it stays pinned at that size.
-func (s *socket) unpinReceive(n int) {
-	_ = s.SetReadBuffer(n / 2)
-	_ = setOption(s.polled, unix.SOL_SOCKET, unix.SO_BUF_LOCK, unix.SOCK_SNDBUF_LOCK)
+func unpinReceive(raw tcpsock.Controller, n int) {
+	_ = setOption(raw, unix.SOL_SOCKET, unix.SO_RCVBUF, n/2)
+	_ = setOption(raw, unix.SOL_SOCKET, unix.SO_BUF_LOCK, unix.SOCK_SNDBUF_LOCK)
+}
+
+// openWindow lets the window reach n bytes. The kernel keeps it to what suited
+// the buffer when it last chose that buffer's size itself.
+func (s *socket) openWindow(n int) {
+	_ = setOption(s.polled, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, n)
 }
 
 // bindSource leaves the port to be chosen at connect. An ordinary bind would

@@ -10,8 +10,10 @@ import (
 func sendLimit() int { return maxBuffer }
 
 // On this system the receive buffer is left to the kernel, and never seen to grow.
-func (*socket) receiveSize() int { return 0 }
-func (*socket) unpinReceive(int) {}
+func (*socket) receiveSize() int        { return 0 }
+func (*socket) unpinReceive(int)        {}
+func (*socket) openWindow(int)          {}
+func unpinReceive(syscall.RawConn, int) {}
 
 // bindSource leaves the source address to the system.
 func bindSource(syscall.RawConn, netip.Addr) error { return nil }

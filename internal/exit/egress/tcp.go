@@ -31,7 +31,7 @@ type Lender interface {
 }
 
 // Tunnel is a stream as its TCP sees it. Wake and Dials may be called at any
-// time, from any goroutine. The rest are called only from Serve.
+// time, from any goroutine. The rest are called only from Connect and Serve.
 type Tunnel interface {
 	// Wake asks for a call to Serve.
 	Wake()
@@ -102,9 +102,9 @@ type dial struct {
 // Connect starts to dial to.
 func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
 	ctx, cancel := context.WithCancel(context.Background())
-	d := &dial{cancel: cancel}
+	d, wide := &dial{cancel: cancel}, tunnel.Widen()
 	go func() {
-		sock, err := e.connect(ctx, to, tunnel)
+		sock, err := e.connect(ctx, to, tunnel, wide)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if d.sock, d.err = sock, err; !d.abandoned {
@@ -113,14 +113,14 @@ func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
 			_ = sock.Abort()
 		}
 	}()
-	return &TCP{egress: e, tunnel: tunnel, dial: d, last: Delivery{Exact: true}, abortAt: session.Never}
+	return &TCP{egress: e, tunnel: tunnel, dial: d, buffers: buffers{wide: wide}, last: Delivery{Exact: true}, abortAt: session.Never}
 }
 
-func (e *Egress) connect(ctx context.Context, to dest.Addr, tunnel Tunnel) (*socket, error) {
+func (e *Egress) connect(ctx context.Context, to dest.Addr, tunnel Tunnel, wide bool) (*socket, error) {
 	if err := tunnel.Dials().await(ctx, e.dials); err != nil {
 		return nil, err
 	}
-	conn, err := e.dialTCP(ctx, to)
+	conn, err := e.dialTCP(ctx, to, wide)
 	if err != nil {
 		return nil, err
 	}

@@ -235,7 +235,7 @@ func TestReceiveBufferStaysWithinItsCharge(t *testing.T) {
 func TestIdleConnectionNarrowsAndWidensAgain(t *testing.T) {
 	f, c := pair(t, 1<<30)
 	f.await("the connection", func() bool { return f.wide })
-	f.with(func() { f.short = true })
+	f.with(func() { f.short, f.poor = true, true })
 	f.await("it to narrow", func() bool { return !f.wide })
 	if size := f.receiveSize(); size != narrowReceive {
 		t.Errorf("a narrow buffer is %d bytes", size)
@@ -250,7 +250,7 @@ func TestIdleConnectionNarrowsAndWidensAgain(t *testing.T) {
 		f.await("the echo", func() bool { return bytes.Equal(f.down.Bytes(), data) })
 	}
 	exchange(40 << 10)
-	if size := f.receiveSize(); size != narrowReceive {
+	if size := f.receiveSize(); size > usualReceive/2 {
 		t.Errorf("a buffer that nobody pays for is %d bytes", size)
 	}
 	f.with(func() { f.short = false })

@@ -48,6 +48,9 @@ func (p *Pool) Size() int64 { return max(p.size.Load(), min(p.wanted.Load(), p.c
 // Used returns the bytes now lent.
 func (p *Pool) Used() int64 { return p.used.Load() }
 
+// Borrowers returns how many loans are open.
+func (p *Pool) Borrowers() int64 { return p.loans.Load() }
+
 // Open starts one session's loan.
 func (p *Pool) Open() *Loan {
 	p.loans.Add(1)
