@@ -26,6 +26,8 @@ const (
 	// flightLinger waits for the rest of a reply that is written in pieces.
 	flightLinger = time.Millisecond
 
+	// deadPathRisk is the risk that short flights accept when a path has died unnoticed.
+	deadPathRisk = 0.02
 	// unsureAfter is how long the peer may be silent before any path may be dead.
 	unsureAfter = 2 * time.Second
 	maxSymbol   = MaxPacket - wire.SymbolHeaderSize
@@ -257,7 +259,9 @@ func (s *Session) repairCount(b *block, usable []*path) int {
 	}
 	n := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), s.risk(b.lane))
 	if others := len(usable) - 1; s.unsure(usable) && !s.Crowded() {
-		n += (b.sources + n + others - 1) / others // any one path may be dead
+		// Any one path may be dead. That is rare, so it needs less certainty.
+		live := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), max(deadPathRisk, s.risk(b.lane)))
+		n = max(n, live+(b.sources+live+others-1)/others)
 	}
 	return min(n, repair.MaxRepairs)
 }
