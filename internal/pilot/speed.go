@@ -91,7 +91,7 @@ func (p *Pilot) sampleSpeed(now Time) {
 		s.peak, s.peakAt = s.rate, now
 	}
 	p.retireStarved(now, total)
-	if s.slow++; rate*collapse > s.peak || !lead.Core.Backlogged() || lead.Troubled || lead.Core.Swamped() || p.pool.AllFreeze {
+	if s.slow++; rate*collapse > s.peak || !lead.Core.Backlogged() || lead.Troubled || lead.Core.ExitOverloaded() || p.pool.AllFreeze {
 		s.slow = min(s.slow, 0)
 	}
 	if s.slow == 1 {

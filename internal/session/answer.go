@@ -27,7 +27,7 @@ const (
 type answers struct {
 	due     Time
 	waiting int  // packets that asked since the last receipt
-	matters bool // one of them had cargo, so a lost receipt costs a resend
+	matters bool // one of them had content, so a lost receipt costs a resend
 	// flight counts the packets that asked since the last pause, up to askedAt.
 	flight   int
 	askedAt  Time
@@ -59,18 +59,18 @@ func answeredHere(from Role, p *path, ping bool) bool {
 }
 
 // asked notes that a packet on p needs an answer.
-func (s *Session) asked(p *path, hadCargo, ping bool) {
+func (s *Session) asked(p *path, hadContent, ping bool) {
 	a := &s.answer
 	if a.waiting++; s.now > a.askedAt+s.rtt() {
 		a.flight = 0
 	}
 	a.askedAt, a.flight = s.now, a.flight+1
-	a.matters = a.matters || hadCargo
+	a.matters = a.matters || hadContent
 	p.news = receipt.Repeats / 2
 	// On a slow uplink, receipts must leave room for something else.
 	spacing := min(time.Duration(receiptCost/s.control.Rate()*float64(time.Second)), crawlReceiptGap)
 	owed := maxReceiptDelay + 5*time.Millisecond
-	if hadCargo {
+	if hadContent {
 		owed = max(owed, 4*spacing)
 	}
 	if p.kind == Ordered {
@@ -87,14 +87,14 @@ func (s *Session) asked(p *path, hadCargo, ping bool) {
 	case a.waiting >= 4 || s.rtt() < maxReceiptDelay:
 		delay = min(max(s.rtt()/a.perRound(), spacing), maxReceiptDelay)
 	}
-	if hadCargo && p.kind == Unordered && spacing > maxReceiptDelay {
+	if hadContent && p.kind == Unordered && spacing > maxReceiptDelay {
 		delay = max(delay, a.sentAt+spacing-s.now)
 	}
 	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))
 	a.repeatAt = Never
 }
 
-// answerPath returns the path that needs a packet now, with or without cargo.
+// answerPath returns the path that needs a packet now, with or without content.
 // If there is none, it leaves in wakeAt when there will be.
 func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 	var owed *path // for longest
@@ -102,7 +102,7 @@ func (s *Session) answerPath(usable []*path) (p *path, probe bool) {
 		if p.closed || p.paused {
 			continue
 		}
-		if s.due(s.eased(p, s.probeAt(p))) {
+		if s.due(s.backedOff(p, s.probeAt(p))) {
 			return p, true
 		}
 		if p.owedAt != Never && (owed == nil || p.owedAt < owed.owedAt) {
@@ -158,7 +158,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	}
 	// After an outage, the peer's first news must include the dead paths'
 	// last packets, or it spends the new path on sending them again.
-	resuming := via.receipted == 0 && s.thrifty || !via.health.Delivering() && !s.Delivering()
+	resuming := via.receipted == 0 && s.allFreeze || !via.health.Delivering() && !s.Delivering()
 	var list [maxPaths]*path
 	quiet := list[:0]
 	for _, p := range s.paths {
@@ -175,7 +175,7 @@ func (s *Session) addReceipts(d *draft, via *path) {
 	for _, p := range quiet {
 		s.addReceipt(d, p)
 	}
-	if s.standing(via) == standingShunned && !slices.Contains(s.usable(list[:0]), via) {
+	if s.standing(via) == standingAvoided && !slices.Contains(s.usable(list[:0]), via) {
 		return // they are still due, on a quicker path
 	}
 	if a.matters && via.kind == Unordered && !s.tooSlowForCopies() {

@@ -110,7 +110,7 @@ func (s *Session) addCall(d *draft) {
 	if q.sparse.Len() > 0 && len(q.sparse.At(0).bytes) <= smallDatagram {
 		next = q.pop(&q.sparse).datagram
 		next.sent = true
-		d.carry(cargo{datagram: next, end: uint64(len(next.bytes))})
+		d.carry(content{datagram: next, end: uint64(len(next.bytes))})
 	}
 	if c.sentAt = s.now; !s.blocks.on {
 		d.bytes = append(d.bytes, next.whole...)

@@ -166,7 +166,7 @@ func (s *Session) addPieces(d *draft) {
 		}
 		d.bytes = p.frame(p.start, p.start+n).Append(d.bytes)
 		p.sent = true
-		d.carry(cargo{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
+		d.carry(content{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
 		if p.start, q.waiting = p.start+n, q.waiting-n; p.start == p.end {
 			q.pop(q.first())
 		}
@@ -189,7 +189,7 @@ func (s *Session) pieceLost(p piece) {
 	case p.finished:
 	case p.coded:
 		s.call.owed = max(s.call.owed, 1)
-	case s.now >= p.deadline || s.Crowded():
+	case s.now >= p.deadline || s.Congested():
 		s.finishDatagram(p.datagram)
 	default:
 		s.datagrams.push(&s.datagrams.sparse, p)

@@ -59,7 +59,7 @@ func (h *havoc) frame(b []byte, nested bool) []byte {
 		count := 1 + h.Uint64N(3)
 		return wire.Datagram{Flow: h.near(3), Number: 2 + h.near(h.serial), Offset: h.Uint64N(count) * uint64(len(junk)), Size: count * uint64(len(junk)), Bytes: junk}.Append(b)
 	case n < 20:
-		return wire.Note{Kind: uint64(thriftNote), Version: h.serial, Bytes: []byte{byte(h.IntN(5))}}.Append(b)
+		return wire.Note{Kind: uint64(allFreezeNote), Version: h.serial, Bytes: []byte{byte(h.IntN(5))}}.Append(b)
 	case n < 21:
 		return wire.Path{Path: h.Uint64N(uint64(h.paths) + 30), Verdict: h.Uint64N(3), Number: h.near(h.serial)}.Append(b)
 	case nested || len(h.s.paths) == 0:

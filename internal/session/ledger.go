@@ -19,7 +19,7 @@ const (
 	// A packet that no receipt ever spoke of is forgotten after this long.
 	// That bounds the ledger of a silent path.
 	forgetAfter = 30 * time.Second
-	// One that asked for nothing has no cargo, and most never get a receipt.
+	// One that asked for nothing has no content, and most never get a receipt.
 	forgetAnswerAfter = 2 * time.Second
 	maxForgotten      = 4096
 	pathLossMemory    = 64
@@ -30,7 +30,7 @@ type fate uint8
 
 const (
 	inFlight     fate = iota
-	presumedLost      // its cargo was given up on, but a late receipt still counts
+	presumedLost      // its content was given up on, but a late receipt still counts
 	receipted
 	skipped // the number was left out, to catch false receipts
 )
@@ -44,20 +44,20 @@ type sentPacket struct {
 	filler  bool
 	missing bool // a receipt has spoken of it, and said no
 	block   *block
-	first   cargo
-	more    []cargo
+	first   content
+	more    []content
 }
 
-// cargo is something in a packet that must be sent again if it is lost: a range
+// content is something in a packet that must be sent again if it is lost: a range
 // of a stream, a version of a signal, or a piece of a datagram.
-type cargo struct {
+type content struct {
 	stream     *Stream
 	signal     *signal
 	datagram   *datagram
 	start, end uint64 // a signal's version is in start
 }
 
-func (s *Session) delivered(c cargo) {
+func (s *Session) delivered(c content) {
 	switch {
 	case c.stream != nil:
 		c.stream.receipted(c.start, c.end)
@@ -68,7 +68,7 @@ func (s *Session) delivered(c cargo) {
 	}
 }
 
-func (s *Session) lost(c cargo) {
+func (s *Session) lost(c content) {
 	switch {
 	case c.stream != nil:
 		c.stream.lost(c.start, c.end)
@@ -164,7 +164,7 @@ func (s *Session) markReceipted(p *path, e *sentPacket) {
 		s.delivered(c)
 	}
 	s.resolve(p, e, receipted)
-	e.block, e.first, e.more = nil, cargo{}, nil
+	e.block, e.first, e.more = nil, content{}, nil
 }
 
 func (s *Session) presumeLost(p *path, e *sentPacket) {
@@ -256,7 +256,7 @@ func (s *Session) settle(p *path) {
 		if e.fate != receipted && (!passed || age < p.delay.Smoothed*5/4+p.reorder) && remembered && p.judged < maxForgotten {
 			return
 		}
-		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered && !s.Crowded() {
+		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered && !s.Congested() {
 			p.loss.Count(lost, pathLossMemory)
 			if p.streak++; !lost {
 				p.streak = 0

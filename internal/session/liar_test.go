@@ -134,11 +134,11 @@ func TestStreamsThatAreNeverOpenedAreCharged(t *testing.T) {
 
 func TestReceiptsThatOverflowAPacketDoNotLoop(t *testing.T) {
 	v := newVictim()
-	thrift := wire.Note{Kind: uint64(thriftNote), Version: 1, Bytes: []byte{1}}.Append(nil)
+	note := wire.Note{Kind: uint64(allFreezeNote), Version: 1, Bytes: []byte{1}}.Append(nil)
 	for id := PathID(1); id <= maxPaths; id++ {
 		v.AddPath(0, id, Ordered, 0, true)
 		// The gap makes the longest bitmap.
-		if err := errors.Join(v.HandlePacket(0, id, 0, thrift), v.HandlePacket(0, id, 2000, thrift)); err != nil {
+		if err := errors.Join(v.HandlePacket(0, id, 0, note), v.HandlePacket(0, id, 2000, note)); err != nil {
 			t.Fatal(err)
 		}
 	}

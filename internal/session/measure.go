@@ -28,10 +28,10 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
 	p.lastTrip = rtt
-	if s.measureCrowd(p); s.telling(p, e) {
+	if s.measureCongestion(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
-	if p.kind == Unordered && !p.closed && !s.shunned(p) {
+	if p.kind == Unordered && !p.closed && !s.avoided(p) {
 		s.control.Queued(s.now, e.Stamp, p.delay.QueueOf(e.At, f.Arrival))
 	}
 }
@@ -56,7 +56,7 @@ func (s *Session) departure(via *path, f *wire.Receipt) Time {
 	if PathID(f.Path) == via.id && f.Largest+1 >= via.receipted {
 		return s.now // at any rate after all that is known to have arrived
 	}
-	return s.now - s.crowd.bare.Value() - (took - in.least.Value())
+	return s.now - s.congestion.bare.Value() - (took - in.least.Value())
 }
 
 // telling reports whether e's delay is that of the path as it is. What sat
@@ -90,7 +90,7 @@ func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time
 			s.measured = true
 			s.control.Start(rtt)
 		}
-		if !s.shunned(p) {
+		if !s.avoided(p) {
 			if s.control.Delayed(s.now, e.Stamp, &p.delay, least) {
 				for _, o := range s.paths {
 					o.delay.Rebase()

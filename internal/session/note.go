@@ -13,8 +13,8 @@ import (
 // are the drivers' to define.
 type NoteKind uint8
 
-// thriftNote is the core's own: one byte, of the bits below.
-const thriftNote NoteKind = 63
+// allFreezeNote is the core's own: one byte, of the bits below.
+const allFreezeNote NoteKind = 63
 
 const (
 	allFreezeBit = 1 << iota // every carrier freezes
@@ -79,11 +79,11 @@ func (s *Session) yielding() bool {
 // SetThrifty tells both ends that every carrier freezes after a few kilobytes,
 // so that they spend none on repair or filler.
 func (s *Session) SetThrifty(on bool) {
-	if on == s.thrifty {
+	if on == s.allFreeze {
 		return
 	}
-	s.thrifty = on
-	s.sendThrift()
+	s.allFreeze = on
+	s.sendAllFreeze()
 }
 
 // SaveData has the client send only an idle session's heartbeats, and the exit expect
@@ -91,23 +91,23 @@ func (s *Session) SetThrifty(on bool) {
 func (s *Session) SaveData() {
 	if !s.saving {
 		s.saving = true
-		s.sendThrift()
+		s.sendAllFreeze()
 	}
 }
 
-func (s *Session) sendThrift() {
+func (s *Session) sendAllFreeze() {
 	value := []byte{0}
-	if s.thrifty {
+	if s.allFreeze {
 		value[0] |= allFreezeBit
 	}
 	if s.saving {
 		value[0] |= saveDataBit
 	}
-	s.SetNote(s.now, thriftNote, value)
+	s.SetNote(s.now, allFreezeNote, value)
 }
 
 func (s *Session) handleNote(f wire.Note) error {
-	if f.Kind > uint64(thriftNote) || len(f.Bytes) > MaxNote {
+	if f.Kind > uint64(allFreezeNote) || len(f.Bytes) > MaxNote {
 		return errBadNote
 	}
 	n := s.note(NoteKind(f.Kind))
@@ -115,8 +115,8 @@ func (s *Session) handleNote(f wire.Note) error {
 		return nil
 	}
 	n.received = f.Version
-	if n.kind == thriftNote {
-		s.thrifty, s.saving = len(f.Bytes) > 0 && f.Bytes[0]&allFreezeBit != 0, len(f.Bytes) > 0 && f.Bytes[0]&saveDataBit != 0
+	if n.kind == allFreezeNote {
+		s.allFreeze, s.saving = len(f.Bytes) > 0 && f.Bytes[0]&allFreezeBit != 0, len(f.Bytes) > 0 && f.Bytes[0]&saveDataBit != 0
 	} else {
 		s.events.Push(Event{Kind: NoteReceived, Note: n.kind, Data: bytes.Clone(f.Bytes)})
 	}

@@ -61,7 +61,7 @@ func (s *Session) lossy() bool { return s.pipes.calm < calmPackets || s.now < s.
 func (s *Session) noteStall() { s.pipes.calm, s.pipes.lossyTo = 0, s.now+calmTime }
 
 func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
-func (p *path) clogged() bool     { return p.receipted < p.pipe.laggingTo }
+func (p *path) lagging() bool     { return p.receipted < p.pipe.laggingTo }
 
 // lag notes that p has held its oldest packet, e, for too long. On a lone path
 // even a reinjection waits behind all that it holds, so there the window must shrink,
@@ -72,7 +72,7 @@ func (s *Session) lag(p *path, e *sentPacket) {
 	}
 	rtt := cmp.Or(p.pipe.least, p.delay.Least())
 	other := func(o *path) bool { return o != p && s.standing(o) != standingNone }
-	if !p.clogged() && s.held(p) > unluckyRounds*rtt && !slices.ContainsFunc(s.paths, other) {
+	if !p.lagging() && s.held(p) > unluckyRounds*rtt && !slices.ContainsFunc(s.paths, other) {
 		p.pipe.window.Cut(rtt)
 	}
 	p.pipe.laggingTo = p.oldest() + uint64(p.judged) + 1
@@ -88,7 +88,7 @@ func (s *Session) held(p *path) time.Duration {
 
 // behind is held, but counts what was given to other paths too.
 func (s *Session) behind(p *path) time.Duration {
-	if p.clogged() {
+	if p.lagging() {
 		return maxPipeAge + s.now - p.pipe.movedAt
 	}
 	return s.held(p)

@@ -96,7 +96,7 @@ func (b *block) symbolsOn(p *path) (n int) {
 
 // copying reports whether interactive traffic gets redundancy.
 func (s *Session) copying() bool {
-	return !s.thrifty && (s.lossy() || s.now-s.heardAt > unsureAfter)
+	return !s.allFreeze && (s.lossy() || s.now-s.heardAt > unsureAfter)
 }
 
 // bulkPipe returns the path for the next packet of bulk. Both ends take the
@@ -105,7 +105,7 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	// Short flights overdraw the windows, and must not shut out the turns of others.
 	urgent := next.class() == 0 || s.turns.first() > 0
 	var list [maxPaths]*path
-	open := slices.DeleteFunc(append(list[:0], usable...), (*path).clogged)
+	open := slices.DeleteFunc(append(list[:0], usable...), (*path).lagging)
 	switch {
 	case s.now >= s.pipes.reservedTo:
 	case len(open) > 1:
@@ -133,7 +133,7 @@ func (p *path) bulkRank() uint64 {
 // trial may freeze, so it is only ever one of several.
 func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 	open := func(p *path) bool {
-		return !p.clogged() && (s.fits(p, true) || l <= shortLane && p.inflight < p.pipe.window.Urgent())
+		return !p.lagging() && (s.fits(p, true) || l <= shortLane && p.inflight < p.pipe.window.Urgent())
 	}
 	var spare *path
 	for _, p := range usable {
@@ -152,10 +152,10 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 	if spare != nil && (len(list) == 0 || !onTime && s.copying()) {
 		list = append(list, spare)
 	}
-	if len(list) == 0 && !s.thrifty {
+	if len(list) == 0 && !s.allFreeze {
 		// Paths can all seem to lag because their receipts are late.
 		for _, p := range usable {
-			if p.inflight < thriftyWindow {
+			if p.inflight < allowanceWindow {
 				list = append(list, p)
 			}
 		}
@@ -210,7 +210,7 @@ func (s *Session) pipeRepairs(b *block, usable []*path) (n int) {
 func (l *pipes) datagramRate(now Time, b *block) float64 {
 	const memory = 250 * time.Millisecond
 	l.datagramBytes *= math.Exp(-float64(now-l.datagramAt) / float64(memory))
-	for _, c := range b.cargo {
+	for _, c := range b.content {
 		l.datagramBytes += float64(c.end-c.start) + overhead
 	}
 	l.datagramAt = now

@@ -298,7 +298,7 @@ func (p *path) timeout() time.Duration {
 }
 
 func (s *Session) timing(p *path) health.Timing {
-	t := health.Timing{RTT: p.delay.Least(), Bare: s.crowd.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
+	t := health.Timing{RTT: p.delay.Least(), Bare: s.congestion.bare.Value(), Timeout: p.timeout(), Questions: s.route.questions()}
 	t.Slack = 2 * max(p.lastTrip-health.MinGap/2, 0)
 	if p.kind == Unordered && p.lastTrip > t.Timeout {
 		// Otherwise a path that has slowed is benched before each answer, and never measured.

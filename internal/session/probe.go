@@ -123,7 +123,7 @@ func (s *Session) questionAt(p *path) Time {
 	switch {
 	case p.health.Silent():
 		return s.retryAt(p)
-	case p.clogged():
+	case p.lagging():
 		return p.probeAt // the relay may have dropped the last of what it held
 	case s.config.Role != Client:
 		return Never
@@ -150,10 +150,10 @@ func (s *Session) heartbeatAt(p *path) Time {
 	switch {
 	case s.saving:
 		gap = keepAliveMax - 2*health.MinGap
-	case s.heardAt < s.activeAt+busyFor && last > s.heardAt && p.askedAt <= s.heardAt && !s.Crowded():
+	case s.heardAt < s.activeAt+busyFor && last > s.heardAt && p.askedAt <= s.heardAt && !s.Congested():
 		// Traffic has stopped short, so the other paths need not wait for this one's verdict.
 		at, gap = s.heardAt+busyBeat+2*p.timeout(), busyBeat
-	case last < s.activeAt+busyFor && !s.Crowded():
+	case last < s.activeAt+busyFor && !s.Congested():
 		gap = busyBeat
 	case last >= s.activeAt+watchFor:
 		gap = keepAliveMax - 2*health.MinGap
@@ -172,7 +172,7 @@ func (s *Session) routineGap(p *path) time.Duration {
 	gap := health.MaxGap
 	if p.kind == Ordered {
 		gap = health.MinGap // TCP's stalls need all the patience there is
-	} else if !s.Crowded() {
+	} else if !s.Congested() {
 		// Behind a long queue, answers must follow each other within what is left.
 		gap = min(s.timing(p).Gap(), max((health.AbandonWithin-p.lastTrip)/2, 2*health.DenseGap))
 	}
@@ -187,16 +187,16 @@ func (s *Session) watching(p *path) bool { return p.askedAt < s.activeAt+watchFo
 //
 // Retries are dense when something may be waiting for them. Otherwise each gets
 // the time to be answered, for as long as the 3 s allow. Most sessions are
-// quiet, so that keeps a crowd from multiplying the load on a saturated link.
+// quiet, and must not multiply the load on a saturated link.
 func (s *Session) retryAt(p *path) Time {
 	client := s.config.Role == Client
-	if p.receipted == 0 && client && p.next < 3 && !s.thrifty {
+	if p.receipted == 0 && client && p.next < 3 && !s.allFreeze {
 		return p.askedAt + maxReceiptDelay // the exit cannot use the join until it hears
 	}
 	t := s.timing(p)
 	overdue := p.health.Overdue(t)
 	switch {
-	case s.Crowded():
+	case s.Congested():
 		// One retry for each timeout on a link that was clean, and more by its usual loss.
 		return max(overdue, p.probeAt, p.askedAt+t.Timeout*cleanQuestions/time.Duration(t.ToBench))
 	case !client || p.kind == Ordered:
@@ -206,10 +206,10 @@ func (s *Session) retryAt(p *path) Time {
 	if max(s.activeAt+busyBeat, s.roundAt) < overdue-2*t.Timeout {
 		at = max(at, min(p.askedAt+t.Timeout, lastCall))
 	}
-	if !s.thrifty && p.receipted > 0 {
+	if !s.allFreeze && p.receipted > 0 {
 		// A long round trip leaves no time to wait for an answer. As far as a
 		// queue is the reason, asking more adds to it.
-		at = min(at, max(lastCall, p.askedAt+p.health.RetryGap(p.askedAt, t))+s.crowd.queue/3)
+		at = min(at, max(lastCall, p.askedAt+p.health.RetryGap(p.askedAt, t))+s.congestion.queue/3)
 	}
 	return max(at, p.probeAt)
 }
@@ -219,8 +219,8 @@ func (s *Session) probed(p *path) {
 	switch {
 	case p.health.State() == Abandoned:
 		gap = parkedProbes
-		if s.Crowded() {
-			gap = max(gap, min(s.crowd.queue, 3*gap))
+		if s.Congested() {
+			gap = max(gap, min(s.congestion.queue, 3*gap))
 		}
 	case p.kind == Ordered:
 		gap = health.MinGap // the carrier resends the first

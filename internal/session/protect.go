@@ -65,21 +65,21 @@ type block struct {
 	resolved, lost   int           // of the symbols sent
 	pipes            []PathID      // for each symbol that was sent on an Ordered path
 
-	// Until its outcome is known, the cargo of lost sources is not resent.
+	// Until its outcome is known, the content of lost sources is not resent.
 	pending bool
-	*blockCargo
+	*blockContent
 }
 
-// blockCargo is what a pending block's sources carry, and those of them that are lost.
-type blockCargo struct{ cargo, held []cargo }
+// blockContent is what a pending block's sources carry, and those of them that are lost.
+type blockContent struct{ content, held []content }
 
-var freeBlockCargo = sync.Pool{New: func() any { return new(blockCargo) }}
+var freeBlockContent = sync.Pool{New: func() any { return new(blockContent) }}
 
-func (c *blockCargo) free() {
-	clear(c.cargo)
+func (c *blockContent) free() {
+	clear(c.content)
 	clear(c.held)
-	c.cargo, c.held = c.cargo[:0], c.held[:0]
-	freeBlockCargo.Put(c)
+	c.content, c.held = c.content[:0], c.held[:0]
+	freeBlockContent.Put(c)
 }
 
 // protector holds the blocks whose outcome is not known yet.
@@ -99,13 +99,13 @@ func (s *Session) tooSlowForCopies() bool { return s.control.Rate() < crawl/2 }
 // protecting reports whether repair is worth sending on these paths now.
 func (s *Session) protecting(usable []*path) bool {
 	switch {
-	case s.thrifty, s.saving && s.trickles():
+	case s.allFreeze, s.saving && s.trickles():
 		return false
 	case usable[0].kind == Ordered:
 		return true // pickPipe decides
 	case s.tooSlowForCopies():
 		return false
-	case s.Crowded():
+	case s.Congested():
 		return s.control.Loss.Share() > 0.1
 	case s.unsure(usable):
 		return true
@@ -165,7 +165,7 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 		if l == datagramLane {
 			life = callLinger
 		}
-		b = &block{id: s.blocks.next, lane: l, latest: s.now + life, pending: true, blockCargo: freeBlockCargo.Get().(*blockCargo)}
+		b = &block{id: s.blocks.next, lane: l, latest: s.now + life, pending: true, blockContent: freeBlockContent.Get().(*blockContent)}
 		s.blocks.next++
 		s.blocks.open[l], s.blocks.pending = b, append(s.blocks.pending, b)
 	}
@@ -188,7 +188,7 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 		kind == workStream && (next.sendable() || next.class() == bulkClass) {
 		b.closeAt = b.latest
 	}
-	b.cargo = append(append(b.cargo, d.first), d.more...)
+	b.content = append(append(b.content, d.first), d.more...)
 }
 
 // symbolSize returns how long the block's next source may be. Every repair is as
@@ -258,7 +258,7 @@ func (s *Session) repairCount(b *block, usable []*path) int {
 		return repair.Count(b.sources, loss.Share(), b.outlast(loss.Burst()), s.risk(b.lane))
 	}
 	n := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), s.risk(b.lane))
-	if others := len(usable) - 1; s.unsure(usable) && !s.Crowded() {
+	if others := len(usable) - 1; s.unsure(usable) && !s.Congested() {
 		// Any one path may be dead. That is rare, so it needs less certainty.
 		live := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), max(deadPathRisk, s.risk(b.lane)))
 		n = max(n, live+(b.sources+live+others-1)/others)
@@ -329,7 +329,7 @@ func (s *Session) addRepair(d *draft) {
 	}
 }
 
-// holds keeps a lost packet's cargo back if its block may yet be rebuilt.
+// holds keeps a lost packet's content back if its block may yet be rebuilt.
 func (b *block) holds(e *sentPacket) bool {
 	if b == nil || !b.pending {
 		return false
@@ -372,18 +372,18 @@ func (s *Session) handleRepaired(f wire.Repaired) {
 			continue
 		}
 		carried := s.endBlock(b)
-		for _, c := range carried.cargo {
+		for _, c := range carried.content {
 			s.delivered(c)
 		}
 		carried.free()
 	}
 }
 
-func (s *Session) endBlock(b *block) *blockCargo {
+func (s *Session) endBlock(b *block) *blockContent {
 	s.seal(b)
 	s.releaseSources(b)
-	carried := b.blockCargo
-	b.pending, b.blockCargo = false, nil
+	carried := b.blockContent
+	b.pending, b.blockContent = false, nil
 	s.blocks.pending = slices.DeleteFunc(s.blocks.pending, func(o *block) bool { return o == b })
 	return carried
 }

@@ -16,11 +16,11 @@ var (
 
 // arrival is what handling one packet's frames found.
 type arrival struct {
-	via         *path
-	asks, cargo bool
-	receipts    int
-	left        Time // the earliest that it can have left the peer; only a receipt tells
-	refused     bool // a frame found no room, so the packet gets no receipt
+	via           *path
+	asks, content bool
+	receipts      int
+	left          Time // the earliest that it can have left the peer; only a receipt tells
+	refused       bool // a frame found no room, so the packet gets no receipt
 }
 
 // rateLife is a silence so long that the link which set the rate may be gone.
@@ -37,8 +37,8 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	}
 	p.health.Heard(len(packet), now)
 	s.countMissed(p, number)
-	if now > s.heardAt+rateLife && !s.thrifty {
-		s.control.Forget(now, s.crowd.bare.Value())
+	if now > s.heardAt+rateLife && !s.allFreeze {
+		s.control.Forget(now, s.congestion.bare.Value())
 	}
 	p.heardAt, s.heardAt = now, now
 	p.bytesReceived += uint64(len(packet))
@@ -51,8 +51,8 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	if !a.refused {
 		p.arrived.Add(now, number)
 	}
-	if (a.asks || a.cargo) && !p.closed && p.arrived.Next() > 0 {
-		s.asked(p, a.cargo, a.asks)
+	if (a.asks || a.content) && !p.closed && p.arrived.Next() > 0 {
+		s.asked(p, a.content, a.asks)
 		p.probed = p.probed || a.asks && s.config.Role == Exit
 	}
 	s.heardIdle = s.saving || now-s.activeAt >= idleAfter-expiryMargin
@@ -65,7 +65,7 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 // gap is an outage, and counts as a short one.
 func (s *Session) countMissed(p *path, number uint64) {
 	const longestGap, memory = 8, 200
-	if next := p.arrived.Next(); p.kind == Unordered && number >= next && !s.Crowded() {
+	if next := p.arrived.Next(); p.kind == Unordered && number >= next && !s.Congested() {
 		gap := float64(min(number-next, longestGap))
 		s.route.missed.Add(gap/(gap+1), gap+1, memory)
 	}
@@ -85,8 +85,8 @@ func (s *Session) handleFrames(frames []byte, a *arrival, inBlock bool) error {
 			}
 			err = s.handleOuter(t, &r, a)
 		default:
-			a.cargo = true
-			err = s.handleCargo(t, &r)
+			a.content = true
+			err = s.handleContent(t, &r)
 		}
 		if errors.Is(err, stream.ErrNoRoom) {
 			a.refused, err = true, nil
@@ -116,12 +116,12 @@ func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 		}
 	case wire.TypeSliding:
 		if f := r.Sliding(); r.Err() == nil {
-			a.cargo = true
+			a.content = true
 			return s.handleSliding(f)
 		}
 	default:
 		if f := r.Symbol(); r.Err() == nil {
-			a.cargo = true
+			a.content = true
 			return s.handleSymbol(f, a)
 		}
 	}
@@ -148,7 +148,7 @@ func (s *Session) handleSymbol(f wire.Symbol, a *arrival) error {
 	return errors.Join(err, broken)
 }
 
-func (s *Session) handleCargo(t wire.Type, r *wire.Reader) error {
+func (s *Session) handleContent(t wire.Type, r *wire.Reader) error {
 	switch t {
 	case wire.TypeData, wire.TypeDataEnd:
 		if f := r.Data(t); r.Err() == nil {

@@ -17,8 +17,8 @@ const (
 	// reinjectAfter is longer than bytes stay on their way on a link that keeps up,
 	// however lossy. A reply that only waits for its turn is given longer.
 	reinjectAfter, reinjectQueuedAfter = 800 * time.Millisecond, 1800 * time.Millisecond
-	// A round comes this often, and in a crowd as rarely as the second.
-	reinjectEvery, reinjectCrowdEvery = 300 * time.Millisecond, time.Second
+	// A round comes this often, and under congestion as rarely as the second.
+	reinjectEvery, reinjectCongestedEvery = 300 * time.Millisecond, time.Second
 	// It takes a sixth of the rate, or this many bytes.
 	minReinjection = 700
 	reinjectSize   = 100
@@ -86,7 +86,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 		return nil
 	}
 	// On a lone path that keeps order, a second copy could only arrive after the first.
-	again := !s.thrifty && (p.kind == Unordered || p.pipe.reorders || len(paths) > 1)
+	again := !s.allFreeze && (p.kind == Unordered || p.pipe.reorders || len(paths) > 1)
 	for len(n.queue) > 0 {
 		st, before := n.queue[0], len(d.bytes)
 		if before > 0 && st.reinjectSize()+signalSize+st.openSignal.maxSize() > d.room() {
@@ -126,8 +126,8 @@ func (s *Session) planReinjections(open bool) {
 	slices.SortFunc(n.queue, func(a, b *Stream) int {
 		return cmp.Or(cmp.Compare(a.reinjectedAt, b.reinjectedAt), cmp.Compare(a.id, b.id))
 	})
-	if n.rounds++; again && s.Crowded() {
-		n.lookAt = s.now + min(max(s.crowd.queue/2, reinjectEvery), reinjectCrowdEvery)
+	if n.rounds++; again && s.Congested() {
+		n.lookAt = s.now + min(max(s.congestion.queue/2, reinjectEvery), reinjectCongestedEvery)
 	} else if again {
 		n.lookAt = s.now + reinjectEvery
 	}
@@ -142,7 +142,7 @@ func (st *Stream) patience() time.Duration {
 	case queued && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
 		return reinjectQueuedAfter
 	}
-	return max(reinjectAfter, 2*cmp.Or(s.crowd.bare.Value(), min(s.rtt(), reinjectAfter)))
+	return max(reinjectAfter, 2*cmp.Or(s.congestion.bare.Value(), min(s.rtt(), reinjectAfter)))
 }
 
 func (st *Stream) reinjectSize() int {
@@ -156,7 +156,7 @@ func (st *Stream) reinjectSize() int {
 // usually follows the payload and yields to short flights, so Ordered paths that
 // are slow and backed up would put off the proof of the path that relieves them.
 func (s *Session) hurried() *path {
-	if !s.turns.ordered || s.now >= s.reinjections.hurryTo || s.thrifty {
+	if !s.turns.ordered || s.now >= s.reinjections.hurryTo || s.allFreeze {
 		return nil
 	}
 	for _, p := range s.paths {

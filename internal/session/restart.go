@@ -64,9 +64,9 @@ func (s *Session) Restart(now Time, reason Reason, finals []Final) {
 		st.end(reason, known[st.id])
 	}
 	s.startEpoch()
-	s.crowd.swampedTo = 0
-	if s.thrifty || s.saving {
-		s.sendThrift()
+	s.congestion.overloadedTo = 0
+	if s.allFreeze || s.saving {
+		s.sendAllFreeze()
 	}
 }
 

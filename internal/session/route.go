@@ -13,8 +13,8 @@ const (
 	// path that may be the way round a throttle. So it takes data on trial.
 	crawl   = 40e3
 	sureFor = 200 * time.Millisecond
-	// shunFor outlasts a long queue, which empties as soon as the path is left.
-	shunFor = 10 * time.Second
+	// avoidFor outlasts a long queue, which empties as soon as the path is left.
+	avoidFor = 10 * time.Second
 )
 
 // router is what the choice of path remembers.
@@ -57,7 +57,7 @@ type share struct {
 	queue     time.Duration // the least of the last round
 	seen      time.Duration // the least of this one
 	poorAt    Time          // since when weight has been below poorWeight
-	shunnedTo Time
+	avoidedTo Time
 }
 
 const (
@@ -126,7 +126,7 @@ const (
 	standingTrial
 	standingTrialOrdered
 	standingRetired
-	standingShunned
+	standingAvoided
 	standingOverdue // added to the above
 	standingNone    = 2 * standingOverdue
 )
@@ -136,8 +136,8 @@ func (s *Session) standing(p *path) int {
 	switch {
 	case p.closed || p.paused || !p.health.Delivering():
 		return standingNone
-	case s.shunned(p):
-		standing = standingShunned
+	case s.avoided(p):
+		standing = standingAvoided
 	case p.retired:
 		standing = standingRetired
 	case !p.health.Proven() && (p.kind == Ordered || s.control.Rate() > crawl):
@@ -151,37 +151,37 @@ func (s *Session) overdue(p *path) bool {
 	return s.now >= p.health.Overdue(health.Timing{Timeout: p.timeout()})
 }
 
-// reviewQueue shuns p if it answers from behind a queue so much longer than a
+// reviewQueue avoids p if it answers from behind a queue so much longer than a
 // sibling's that even a path on trial is the better bet.
 func (s *Session) reviewQueue(p *path) {
 	long := p.kind == Unordered && p.delay.Queue >= rate.LongQueue
-	if !long && !s.shunned(p) {
+	if !long && !s.avoided(p) {
 		return
 	}
-	short := func(o *path) bool { return s.standing(o) < standingShunned && o.delay.Queue < rate.LongQueue }
+	short := func(o *path) bool { return s.standing(o) < standingAvoided && o.delay.Queue < rate.LongQueue }
 	quicker := func(o *path) bool {
 		return o.kind == Unordered && o.receipted > 0 && short(o) && !s.overdue(o) &&
 			3*(o.delay.Least()+o.delay.Queue) < p.delay.Least()+p.delay.Queue
 	}
 	switch {
-	case s.shunned(p) && !slices.ContainsFunc(s.paths, short):
-		p.share.shunnedTo, p.share.weight = 0, 1 // the others are no better
+	case s.avoided(p) && !slices.ContainsFunc(s.paths, short):
+		p.share.avoidedTo, p.share.weight = 0, 1 // the others are no better
 	case !long || !slices.ContainsFunc(s.paths, quicker):
-	case s.shunned(p):
-		p.share.shunnedTo = s.now + shunFor
+	case s.avoided(p):
+		p.share.avoidedTo = s.now + avoidFor
 	default:
 		s.presumeAllLost(p) // its own timeout has grown with its queue
-		p.share.shunnedTo, p.share.weight = s.now+shunFor, minWeight
+		p.share.avoidedTo, p.share.weight = s.now+avoidFor, minWeight
 		// What the controller learned there is not true of the link. But if that
 		// seems so again and again, every path is throttled.
 		if s.now >= s.route.forgetAt {
-			s.control.Forget(s.now, s.crowd.bare.Value())
+			s.control.Forget(s.now, s.congestion.bare.Value())
 		}
-		s.route.forgetAt = s.now + shunFor
+		s.route.forgetAt = s.now + avoidFor
 	}
 }
 
-func (s *Session) shunned(p *path) bool { return s.now < p.share.shunnedTo }
+func (s *Session) avoided(p *path) bool { return s.now < p.share.avoidedTo }
 
 // usable fills list with the paths of the best standing.
 func (s *Session) usable(list []*path) []*path {
@@ -307,7 +307,7 @@ func (s *Session) chargeBiased(p *path, size int, bias float64) {
 	if s.config.RateLimit > 0 {
 		s.output.Spend(s.now, size, float64(s.config.RateLimit))
 	}
-	if p.health.Proven() && !s.thrifty {
+	if p.health.Proven() && !s.allFreeze {
 		r.trialDebt = min(r.trialDebt+size/2, 2*MaxPacket)
 	}
 }

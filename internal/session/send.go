@@ -25,14 +25,14 @@ type draft struct {
 	pings  bool
 	filler bool
 	block  *block
-	first  cargo
-	more   []cargo
+	first  content
+	more   []content
 }
 
 func (d *draft) room() int { return d.limit - len(d.bytes) }
 
-func (d *draft) carry(c cargo) {
-	if d.first == (cargo{}) {
+func (d *draft) carry(c content) {
+	if d.first == (content{}) {
 		d.first = c
 	} else {
 		d.more = append(d.more, c)
@@ -96,10 +96,10 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 // asksAlong reports whether an answer on p should be a question too.
 func (s *Session) asksAlong(p *path) bool {
 	if !p.health.Delivering() {
-		return !s.Crowded() || s.now >= p.probeAt
+		return !s.Congested() || s.now >= p.probeAt
 	}
 	// Beside a long queue, a path that was never measured may be a way round it.
-	return p.receipted == 0 && !p.health.Silent() && s.crowd.queue > rate.LongQueue
+	return p.receipted == 0 && !p.health.Silent() && s.congestion.queue > rate.LongQueue
 }
 
 // work is a kind of payload, most urgent first.
@@ -130,7 +130,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 	next := s.turns.peek()
 	if yielding {
 		next = nil
-	} else if s.turns.ordered || !s.thrifty {
+	} else if s.turns.ordered || !s.allFreeze {
 		if p := s.draftReinjection(d, usable, next != nil); p != nil {
 			return p
 		}
@@ -138,7 +138,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 			s.addFiller(d)
 			return p
 		}
-		if s.turns.ordered && !s.thrifty {
+		if s.turns.ordered && !s.allFreeze {
 			next = s.passBlockedTurn(usable, s.turns.peek())
 		}
 	}
@@ -243,15 +243,15 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 	return workNone
 }
 
-// thriftyWindow keeps TCP from spending a whole freeze allowance on segments
+// allowanceWindow keeps TCP from spending a whole freeze allowance on segments
 // behind a lost one, which the peer then never gets to read.
-const thriftyWindow = 3 * MaxPacket
+const allowanceWindow = 3 * MaxPacket
 
 // lifeline reports whether p is a client's only way back after an outage, and
 // may freeze. The client speaks first, and an upload would spend the whole
 // allowance before the exit could say anything, even where new relays are.
 func (s *Session) lifeline(p *path) bool {
-	if s.config.Role != Client || p.health.Proven() || !s.thrifty && len(s.paths) == 1 && s.route.rtt == 0 {
+	if s.config.Role != Client || p.health.Proven() || !s.allFreeze && len(s.paths) == 1 && s.route.rtt == 0 {
 		return false
 	}
 	return !slices.ContainsFunc(s.paths, func(o *path) bool { return !o.closed && o.receipted > 0 && o.health.Delivering() })
@@ -262,7 +262,7 @@ func (s *Session) allowed(p *path) bool {
 	if !s.output.Ready(s.now) {
 		return s.due(s.output.Wake(s.now))
 	}
-	return p.receipted > 0 || p.inflight < thriftyWindow || !s.lifeline(p) // a receipt will make room
+	return p.receipted > 0 || p.inflight < allowanceWindow || !s.lifeline(p) // a receipt will make room
 }
 
 // paced reports whether the pacers do too.
@@ -274,7 +274,7 @@ func (s *Session) pacedAhead(p *path, ahead time.Duration) bool {
 		return false
 	}
 	if p.kind == Ordered {
-		return !s.thrifty || p.inflight < thriftyWindow // a receipt will make room
+		return !s.allFreeze || p.inflight < allowanceWindow // a receipt will make room
 	}
 	ok, wake := s.control.Ready(s.now, ahead)
 	return ok || s.due(wake)

@@ -98,7 +98,7 @@ type Session struct {
 	now                Time // of the latest call
 	events             ring.Queue[Event]
 	stats              Stats
-	crowd              crowd
+	congestion         congestion
 	demand             demand
 
 	epoch
@@ -111,7 +111,7 @@ type Session struct {
 	measured       bool // control has started from a real round trip
 	output, intake rate.Pacer
 	yieldTo        Time // see YieldToNotes
-	thrifty        bool
+	allFreeze      bool
 	saving         bool // see SaveData
 
 	activeAt    Time // of the last stream byte or datagram

@@ -110,7 +110,7 @@ func (s *Session) addSignals(d *draft, q *ring.Queue[*signal]) {
 		g := q.Pop()
 		g.queued = false
 		d.bytes = s.appendSignal(d.bytes, g)
-		d.carry(cargo{signal: g, start: g.version})
+		d.carry(content{signal: g, start: g.version})
 	}
 }
 

@@ -56,7 +56,7 @@ func (st *Stream) addNeeded(d *draft, size int, again bool) {
 	data := st.needsTurn()
 	if g := &st.openSignal; st.opening() && (data || again) {
 		d.bytes = st.s.appendSignal(d.bytes, g)
-		d.carry(cargo{signal: g, start: g.version})
+		d.carry(content{signal: g, start: g.version})
 	}
 	if data {
 		limit := d.limit

@@ -272,7 +272,7 @@ func (st *Stream) addData(d *draft) int {
 	at := len(d.bytes)
 	d.bytes = d.bytes[:at+n]
 	st.out.Take(next.Start, end, d.bytes[at:])
-	d.carry(cargo{stream: st, start: next.Start, end: end})
+	d.carry(content{stream: st, start: next.Start, end: end})
 
 	st.s.activeAt = st.s.now
 	if again {

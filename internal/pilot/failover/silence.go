@@ -86,7 +86,7 @@ func (s *Session) planSilence(now Time) {
 	s.weighRelays(now)
 	s.planRace(now)
 	s.missed = s.missed || !s.Core.Idle()
-	r := s.rule(s.evidence(), s.missed, s.Core.Swamped())
+	r := s.rule(s.evidence(), s.missed, s.Core.ExitOverloaded())
 	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver && s.hadItsChance(now) {
 		s.TakeOver(now)
 		return
@@ -176,7 +176,7 @@ func (s *Session) witnesses() []uint16 {
 func (s *Session) currentEase(now Time) time.Duration {
 	slow := s.Troubled && s.ease > 0
 	switch {
-	case !slow && !s.Core.Swamped(), s.search != nil, s.Troubled && s.unreached, s.m.host.Conditions(now).AllFreeze:
+	case !slow && !s.Core.ExitOverloaded(), s.search != nil, s.Troubled && s.unreached, s.m.host.Conditions(now).AllFreeze:
 		return 0
 	case slow:
 		return s.ease
@@ -186,7 +186,7 @@ func (s *Session) currentEase(now Time) time.Duration {
 
 // Overloaded reports whether the session is being slowed by its link or its exit, and should wait.
 func (s *Session) Overloaded() bool {
-	return s.Core.Crowded() && (s.ease == 0 || !s.cutOff) // a slow exit has had its time
+	return s.Core.Congested() && (s.ease == 0 || !s.cutOff) // a slow exit has had its time
 }
 
 // NeedsPongs reports whether some exit's silence has yet to be told from loss.

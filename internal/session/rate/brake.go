@@ -59,4 +59,4 @@ func (b *brake) behind(now time.Duration) bool {
 }
 
 // Braking reports whether receipts are so far behind that the sender crawls.
-func (c *Controller) Braking() bool { return c.brake.on && !c.contest.on }
+func (c *Controller) Braking() bool { return c.brake.on && !c.competition.on }

@@ -113,13 +113,13 @@ type Controller struct {
 	samples int
 	points  [8]point // the latest intervals, newest first
 
-	policer policer
-	contest contest
-	overrun overrun
-	step    step
-	brake   brake
-	burst   burstLimit
-	depth   depth
+	policer     policer
+	competition competition
+	overrun     overrun
+	step        step
+	brake       brake
+	burst       burstLimit
+	depth       depth
 }
 
 // NewController returns a controller for a path with about that round trip.
@@ -142,7 +142,7 @@ func (c *Controller) Forget(now, rtt time.Duration) {
 		return
 	}
 	c.growth, c.round, c.drainTo, c.sleepTo = fresh.growth, fresh.round, now, now
-	c.pacer, c.contest, c.policer, c.points = Pacer{}, contest{}, policer{}, fresh.points
+	c.pacer, c.competition, c.policer, c.points = Pacer{}, competition{}, policer{}, fresh.points
 }
 
 // Rate returns the sending rate in bytes a second.
@@ -155,7 +155,7 @@ func (c *Controller) Bytes(d time.Duration) int { return int(min(c.rate*d.Second
 // stall or the link's rate falls suddenly.
 func (c *Controller) Window() int {
 	span := c.round*3/2 + 2*c.Tolerance() + min(c.round/2, 60*time.Millisecond) // and a few receipts
-	if c.contest.on {
+	if c.competition.on {
 		span = c.rtt * 3 / 2
 	}
 	return c.Bytes(span) + 16*packet
@@ -271,7 +271,7 @@ func (c *Controller) grow(s Stamp, queue time.Duration) {
 	if flooding || c.rate < 2*slowRate && queue > c.Tolerance() {
 		return
 	}
-	if !s.paced || s.At < max(c.cutAt, c.drainTo-2*c.round) || c.policer.phase != listening && !c.starting || c.contest.on {
+	if !s.paced || s.At < max(c.cutAt, c.drainTo-2*c.round) || c.policer.phase != listening && !c.starting || c.competition.on {
 		return
 	}
 	c.rate = min(c.rate*(1+c.gain*rounds), maxRate)
@@ -283,14 +283,14 @@ func (c *Controller) grow(s Stamp, queue time.Duration) {
 // judge reacts to the newest point.
 func (c *Controller) judge(now time.Duration) {
 	p, tolerance := c.points[0], c.Tolerance()
-	c.contest.lowest = min(c.contest.lowest, p.queue)
+	c.competition.lowest = min(c.competition.lowest, p.queue)
 	if p.At > c.cutAt && p.queue < tolerance && c.drainTo > now+maxDrain*c.round {
 		c.drainTo = now // after a fall, the queue's length was a guess
 	}
 	if p.At < c.drainTo {
 		return
 	}
-	if c.contest.on && c.policer.phase != dipping {
+	if c.competition.on && c.policer.phase != dipping {
 		c.compete(now, p)
 		return
 	}
@@ -321,7 +321,7 @@ func (c *Controller) judge(now time.Duration) {
 	excess := p.queue + max(0, transmit(float64(c.total-p.total), capacity)-(now-p.At))
 	drain := min(time.Duration(float64(excess)/(1-drainShare)), maxDrain*c.round)
 	c.cutAt = now
-	if c.contested(now, p.queue, time.Duration(float64(drain)*(1-drainShare))-(excess-p.queue)) {
+	if c.mustCompete(now, p.queue, time.Duration(float64(drain)*(1-drainShare))-(excess-p.queue)) {
 		return
 	}
 	c.drainTo, c.drain, c.policer.ceiling = now+drain, drainShare, 0
@@ -337,7 +337,7 @@ func (c *Controller) fall(now time.Duration, newest point, capacity float64) {
 		c.drain = deepDrain
 	}
 	c.drainTo, c.cutAt = now+time.Duration(float64(queued)/(1-c.drain)), now
-	c.contest = contest{}
+	c.competition = competition{}
 	c.settle(resumeShare * capacity)
 	c.policer.enter(listening)
 }

@@ -92,7 +92,7 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 		o.poor = 0
 	}
 	if o.poor >= poorStretches || even && busy && share < 1/overrunFactor || full && y.longest < sent/2 && share < fullYield*(1-c.policer.usual()) {
-		o.cutAt, o.poor, c.contest = now, 0, contest{}
+		o.cutAt, o.poor, c.competition = now, 0, competition{}
 		c.distrust(now, sample{loss: Mean{1 - share, float64(sent) / packet}, pace: Mean{Value: took / float64(sent)}})
 	}
 	*y = yield{from: s.At, latest: y.latest}

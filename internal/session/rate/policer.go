@@ -128,9 +128,9 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		return
 	case s.small && s.paced && c.rate < referenceRate/4:
 		return // it slips through where a limit in bytes drops the rest
-	case c.contest.on && p.clean():
+	case c.competition.on && p.clean():
 		if lost {
-			c.contestLost(now, s)
+			c.lostCompeting(now, s)
 		}
 		return
 	case p.background.Weight < firstPackets:

@@ -27,7 +27,7 @@ func (c *Controller) rerouted(now time.Duration) bool {
 	case s.jumped && p.At > s.at+2*(c.round+s.height):
 		c.settle(max(c.rate, s.before/2))
 		c.gain, c.calm = c.maxGain(), calmRounds
-		c.drainTo, c.contest, c.points, *s = now, contest{}, [8]point{}, step{}
+		c.drainTo, c.competition, c.points, *s = now, competition{}, [8]point{}, step{}
 		return true
 	}
 	return false

@@ -34,8 +34,8 @@ func (r *Reader) Next() Type {
 
 // The bits of a hint. Others are ignored.
 const (
-	HintSwamped = 1 << iota // the sender is short of CPU
-	HintBacklog             // it has more to send than its rate allows
+	HintOverloaded = 1 << iota // the sender is short of CPU
+	HintBacklog                // it has more to send than its rate allows
 )
 
 // Hint returns the byte that follows the padding which Next has just returned, or zero.

@@ -5,19 +5,19 @@ import "time"
 const (
 	// failedDrains in a row show a neighbour that keeps the queue full.
 	failedDrains = 3
-	// A contest is broken off this often, to see whether the neighbour has gone.
-	contestLength = 5 * time.Second
-	// contestCut is what a loss leaves of the window. It is milder than TCP's,
+	// A competition is broken off this often, to see whether the neighbour has gone.
+	competitionLength = 5 * time.Second
+	// competitionCut is what a loss leaves of the window. It is milder than TCP's,
 	// to make up for the drains.
-	contestCut = 0.88
+	competitionCut = 0.88
 )
 
-// contest is how the controller holds its own against TCP.
+// competition is how the controller holds its own against TCP.
 //
 // A sender that backs off for delay starves beside one that backs off only for
 // loss. When draining does not empty the queue, the queue is not ours to keep
 // short, so the controller keeps a window as TCP does until it empties.
-type contest struct {
+type competition struct {
 	fails         int
 	before        float64       // the rate before the first drain that failed
 	lowest, hoped time.Duration // the queue since the last cut, and what draining alone would reach
@@ -28,12 +28,12 @@ type contest struct {
 	lostAt time.Duration
 }
 
-// contested is told of each cut, and reports whether to hold on instead.
-func (c *Controller) contested(now time.Duration, queue, drained time.Duration) bool {
-	k := &c.contest
-	// TCP's own back-off can empty the queue for a moment, so a recent contest
+// mustCompete is told of each cut, and reports whether to hold on instead.
+func (c *Controller) mustCompete(now time.Duration, queue, drained time.Duration) bool {
+	k := &c.competition
+	// TCP's own back-off can empty the queue for a moment, so a recent competition
 	// is taken up again quickly, and where it left off.
-	recent := k.until > 0 && now < k.until+2*contestLength
+	recent := k.until > 0 && now < k.until+2*competitionLength
 	if k.fails++; k.lowest <= max(k.hoped, c.empty()) {
 		k.fails = 0
 	}
@@ -46,7 +46,7 @@ func (c *Controller) contested(now time.Duration, queue, drained time.Duration) 
 			// Half is fair to one newcomer, and a longer route deserves no less.
 			k.window = k.before / 2 * (c.round + queue).Seconds()
 		}
-		k.fails, k.until = -1, now+max(contestLength, 20*c.rtt)
+		k.fails, k.until = -1, now+max(competitionLength, 20*c.rtt)
 	}
 	return k.on
 }
@@ -56,9 +56,9 @@ func (c *Controller) empty() time.Duration {
 	return 8*time.Millisecond + 2*c.noise
 }
 
-// compete takes the newest point during a contest.
+// compete takes the newest point during a competition.
 func (c *Controller) compete(now time.Duration, p point) {
-	k := &c.contest
+	k := &c.competition
 	if p.paced {
 		// Faster than CUBIC regains a cut, since BBR never makes one.
 		perRound := max(2*packet, max(32*packet, k.window/15)*c.rtt.Seconds())
@@ -70,8 +70,8 @@ func (c *Controller) compete(now time.Duration, p point) {
 	}
 }
 
-func (c *Controller) contestLost(now time.Duration, s Stamp) {
-	if k := &c.contest; s.At > k.lostAt {
-		k.window, k.lostAt = max(k.window*contestCut, 4*packet), now
+func (c *Controller) lostCompeting(now time.Duration, s Stamp) {
+	if k := &c.competition; s.At > k.lostAt {
+		k.window, k.lostAt = max(k.window*competitionCut, 4*packet), now
 	}
 }

@@ -9,44 +9,44 @@ import (
 
 // Repair, repeated receipts and dense probes all answer loss with more packets.
 // Under load the controller keeps those within the link's rate. A session that
-// only trickles never meets its controller, so a crowd of them behind one full
+// only trickles never meets its controller, and many such behind one full
 // queue would answer its drops by filling it further. Such a session therefore
 // takes loss that comes with a queue for congestion: it goes on sizing its
 // redundancy by the loss that it saw before, and waits for each answer.
 
 const (
-	// crowdedQueue is more than a radio's wake-up usually adds.
-	crowdedQueue = 100 * time.Millisecond
+	// congestedQueue is more than a radio's wake-up usually adds.
+	congestedQueue = 100 * time.Millisecond
 	// A full queue dips whenever a few of its senders pause.
 	queueMemory = 8 * time.Second
 	// A delay that lasts for one or two of these is taken for a new route.
 	bareMemory = 2 * time.Minute
-	// The exit's word that it is swamped stands until it is heard this much later without it.
-	swampedMemory = 3 * time.Second
+	// The exit's word that it is overloaded stands until it is heard this much later without it.
+	overloadedMemory = 3 * time.Second
 	// A session trickles while it carries under trickleBytes in a trickleSpan.
 	trickleBytes, trickleSpan = 8 << 10, 10 * time.Second
 )
 
-// crowd is what a session knows of the queue that all its paths share.
-type crowd struct {
-	bare      rate.Floor    // the round trip with no queue
-	queue     time.Duration // by how much even the quickest path exceeds that, beyond jitter
-	queuedTo  Time
-	ease      time.Duration // see Session.Ease
-	swampedTo Time
-	backlogTo Time // the exit has more to send than it may
+// congestion is what a session knows of the queue that all its paths share.
+type congestion struct {
+	bare         rate.Floor    // the round trip with no queue
+	queue        time.Duration // by how much even the quickest path exceeds that, beyond jitter
+	queuedTo     Time
+	backoff      time.Duration // see Session.Ease
+	overloadedTo Time
+	backlogTo    Time // the exit has more to send than it may
 
 	// The session's total payload when the last two spans began.
 	turnAt        Time
 	start, latest uint64
 }
 
-// measureCrowd takes p's latest round trip.
-func (s *Session) measureCrowd(p *path) {
+// measureCongestion takes p's latest round trip.
+func (s *Session) measureCongestion(p *path) {
 	if p.kind != Unordered {
 		return
 	}
-	c, quickest := &s.crowd, p.lastTrip
+	c, quickest := &s.congestion, p.lastTrip
 	c.bare.Add(s.now, p.lastTrip, bareMemory)
 	for _, o := range s.paths {
 		if o.kind == Unordered && o.lastTrip > 0 && s.standing(o) != standingNone {
@@ -58,42 +58,42 @@ func (s *Session) measureCrowd(p *path) {
 
 // NoteQueue takes how long even the quickest path has waited, beyond jitter.
 func (s *Session) NoteQueue(now Time, queue time.Duration) {
-	if s.crowd.queue = queue; queue > crowdedQueue {
-		s.crowd.queuedTo = now + queueMemory
+	if s.congestion.queue = queue; queue > congestedQueue {
+		s.congestion.queuedTo = now + queueMemory
 	}
 }
 
-// Crowded reports whether loss is more likely caused by a crowd than cured by copies.
-func (s *Session) Crowded() bool {
+// Congested reports whether loss is more likely caused by congestion than cured by copies.
+func (s *Session) Congested() bool {
 	trickles := s.trickles()
-	return s.crowd.ease > 0 || s.now < s.crowd.queuedTo && trickles
+	return s.congestion.backoff > 0 || s.now < s.congestion.queuedTo && trickles
 }
 
 // trickles reports whether the session has carried almost nothing of late.
 func (s *Session) trickles() bool {
-	c, total := &s.crowd, s.stats.PayloadSent+s.stats.PayloadReceived
+	c, total := &s.congestion, s.stats.PayloadSent+s.stats.PayloadReceived
 	if s.now >= c.turnAt {
 		c.start, c.latest, c.turnAt = c.latest, total, s.now+trickleSpan
 	}
 	return total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
 }
 
-// Ease tells the session of a crowd that it cannot see, or with zero that there
+// Ease tells the session of congestion that it cannot see, or with zero that there
 // is none. A path that owes an answer is then asked again only after about gap.
 // It is still abandoned on time. An exit's end passes the word on to its client.
-func (s *Session) Ease(gap time.Duration) { s.crowd.ease = gap }
+func (s *Session) Ease(gap time.Duration) { s.congestion.backoff = gap }
 
-// Swamped reports whether the exit has said of late that it is short of CPU.
+// ExitOverloaded reports whether the exit has said of late that it is short of CPU.
 // Silence does not undo that.
-func (s *Session) Swamped() bool { return s.heardAt < s.crowd.swampedTo }
+func (s *Session) ExitOverloaded() bool { return s.heardAt < s.congestion.overloadedTo }
 
 // Backlogged reports whether either end has had more to send of late than the link takes.
-func (s *Session) Backlogged() bool { return s.now < s.crowd.backlogTo || s.turns.peek() != nil }
+func (s *Session) Backlogged() bool { return s.now < s.congestion.backlogTo || s.turns.peek() != nil }
 
 func (s *Session) addHint(d *draft) {
 	var hint byte
-	if s.crowd.ease > 0 {
-		hint |= wire.HintSwamped
+	if s.congestion.backoff > 0 {
+		hint |= wire.HintOverloaded
 	}
 	if s.turns.peek() != nil {
 		hint |= wire.HintBacklog
@@ -104,17 +104,17 @@ func (s *Session) addHint(d *draft) {
 }
 
 func (s *Session) takeHint(hint byte) {
-	if s.config.Role == Client && hint&wire.HintSwamped != 0 {
-		s.crowd.swampedTo = s.now + swampedMemory
+	if s.config.Role == Client && hint&wire.HintOverloaded != 0 {
+		s.congestion.overloadedTo = s.now + overloadedMemory
 	}
 	if s.config.Role == Client && hint&wire.HintBacklog != 0 {
-		s.crowd.backlogTo = s.now + swampedMemory
+		s.congestion.backlogTo = s.now + overloadedMemory
 	}
 }
 
-// eased puts off a probe of p that would be due at the given time.
-func (s *Session) eased(p *path, at Time) Time {
-	gap := s.crowd.ease
+// backedOff puts off a probe of p that would be due at the given time.
+func (s *Session) backedOff(p *path, at Time) Time {
+	gap := s.congestion.backoff
 	if gap == 0 || !p.health.Silent() {
 		return at
 	}
