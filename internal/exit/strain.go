@@ -80,7 +80,7 @@ func (s *live) followStrain(now session.Time) {
 	if s.exit.swamped(now) {
 		ease = swampedEase
 	}
-	s.core.Ease(ease)
+	s.core.BackOff(ease)
 }
 
 // straggling reports whether most other exits admit sessions. Where many are short

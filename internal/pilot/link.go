@@ -323,7 +323,7 @@ func (p owner) Judged(now Time, c *pool.Carrier, outcome dial.Outcome) {
 	if all := p.history.AllFreeze(); all != allFroze {
 		p.log(report.Event{Name: map[bool]report.EventName{true: report.FreezeDetected, false: report.FreezeEnded}[all]})
 		for _, s := range p.sessions.All() {
-			s.Core.SetThrifty(all)
+			s.Core.SetAllFreeze(all)
 		}
 	}
 }

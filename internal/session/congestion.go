@@ -32,7 +32,7 @@ type congestion struct {
 	bare         rate.Floor    // the round trip with no queue
 	queue        time.Duration // by how much even the quickest path exceeds that, beyond jitter
 	queuedTo     Time
-	backoff      time.Duration // see Session.Ease
+	backoff      time.Duration // see Session.BackOff
 	overloadedTo Time
 	backlogTo    Time // the exit has more to send than it may
 
@@ -78,10 +78,10 @@ func (s *Session) trickles() bool {
 	return total-c.start < 2*trickleBytes && total-c.latest < trickleBytes
 }
 
-// Ease tells the session of congestion that it cannot see, or with zero that there
+// BackOff tells the session of congestion that it cannot see, or with zero that there
 // is none. A path that owes an answer is then asked again only after about gap.
 // It is still abandoned on time. An exit's end passes the word on to its client.
-func (s *Session) Ease(gap time.Duration) { s.congestion.backoff = gap }
+func (s *Session) BackOff(gap time.Duration) { s.congestion.backoff = gap }
 
 // ExitOverloaded reports whether the exit has said of late that it is short of CPU.
 // Silence does not undo that.

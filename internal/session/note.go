@@ -76,9 +76,9 @@ func (s *Session) yielding() bool {
 	return s.now < s.yieldTo && (s.config.Role == Client || slices.ContainsFunc(s.notes, unsettled)) && !s.due(s.yieldTo)
 }
 
-// SetThrifty tells both ends that every carrier freezes after a few kilobytes,
+// SetAllFreeze tells both ends that every carrier freezes after a few kilobytes,
 // so that they spend none on repair or filler.
-func (s *Session) SetThrifty(on bool) {
+func (s *Session) SetAllFreeze(on bool) {
 	if on == s.allFreeze {
 		return
 	}

@@ -55,7 +55,7 @@ func TestOrderedStreamsMoveWhileEveryBusyPathIsStopped(t *testing.T) {
 func TestOrderedAllFreezeStreamsAllMove(t *testing.T) {
 	w := world(t, "lossy,loss=10%,rtt=300ms", 1)
 	p := w.ConnectBy(session.Ordered, 1)
-	p.Client.SetThrifty(true)
+	p.Client.SetAllFreeze(true)
 	w.Run(2 * time.Second)
 	var longest time.Duration
 	for range 10 {

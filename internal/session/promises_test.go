@@ -269,7 +269,7 @@ func TestUploadLeavesSomeOfAFreezeAllowanceToTheExit(t *testing.T) {
 	for seed := range uint64(5) {
 		w := world(t, "clean", seed)
 		p := w.Connect(1)
-		p.Client.SetThrifty(seed%2 == 0)
+		p.Client.SetAllFreeze(seed%2 == 0)
 		p.Transfer(true)
 		w.Run(2 * time.Second)
 		fault(t, w, "burn relay=1")

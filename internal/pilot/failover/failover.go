@@ -98,7 +98,7 @@ func New(now Time, c Config) *Manager {
 func (m *Manager) add(now Time, first []uint16, thrifty bool) *Session {
 	s := &Session{m: m}
 	s.Group = m.joins.NewGroup(session.New(now, session.Config{Role: session.Client, Pool: m.pool, Seed: m.rng.Uint64()}), owner{s})
-	s.Core.SetThrifty(thrifty)
+	s.Core.SetAllFreeze(thrifty)
 	m.sessions = append(m.sessions, s)
 	s.begin(first)
 	return s

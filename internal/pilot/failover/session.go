@@ -143,7 +143,7 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	s.m.refusal, s.m.expired = "", false
 
 	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch)})
-	s.Core.SetThrifty(s.m.host.Conditions(now).AllFreeze)
+	s.Core.SetAllFreeze(s.m.host.Conditions(now).AllFreeze)
 	s.addPath(now, j, keys)
 }
 
@@ -171,7 +171,7 @@ func (s *Session) plan(now Time) {
 		}
 	}
 	ease := s.currentEase(now)
-	s.Core.Ease(ease)
+	s.Core.BackOff(ease)
 	s.Repeat(now, joiner.Pace{Ease: ease, Racing: s.racing(now), AllAsked: s.TurnedAway()})
 	s.planWaiting(now)
 }
