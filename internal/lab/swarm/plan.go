@@ -46,7 +46,9 @@ const (
 	// clientsPerWorker keeps a worker within 20,000 descriptors. A client has
 	// four sockets, and the proxy has two more for each that is TCP.
 	clientsPerWorker = 1700
-	destinations     = 16
+	// easyClients leave a worker of four cores half idle, at the design's traffic.
+	easyClients  = 750
+	destinations = 16
 
 	maxSessions, maxExits, maxRelays, maxWorkers = 1_000_000, 500, 4000, 1000
 
@@ -65,7 +67,8 @@ type Options struct {
 	// Each kind of process is spread evenly over its hosts. A host may be in
 	// several lists, and one that is named twice gets twice the share. With none at all, everything runs on this machine.
 	ExitHosts, RelayHosts, ClientHosts []netip.Addr
-	// Workers is the number for each entry of ClientHosts. Zero is as few as will do.
+	// Workers is the number for each entry of ClientHosts. Zero is as few as will do,
+	// or on a lone machine as many as it has cores for.
 	Workers int
 
 	Scenarios []string // in the order that they are played
@@ -237,6 +240,10 @@ func newPlan(o Options) *Plan {
 	if len(o.ExitHosts) == 0 {
 		here := []netip.Addr{netip.AddrFrom4(block)}
 		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
+		if o.Workers == 0 && o.WorkerCores > 0 {
+			// A worker that is nearly busy turns any burst into waits of its own making.
+			o.Workers = min(ceilDiv(o.Sessions, easyClients), runtime.NumCPU()/(o.WorkerCores+1))
+		}
 	}
 	o.Workers = max(o.Workers, ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker))
 	policy, _ := middlebox.Parse(o.Profile) // it has been validated
