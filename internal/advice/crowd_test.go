@@ -25,6 +25,7 @@ type crowd struct {
 
 	next    carrier.ID
 	holders []*holder
+	dialled Tag
 	noUDP   bool
 	lost    func() bool // whether the next bulletin is
 }
@@ -41,7 +42,7 @@ type holder struct {
 func (h *holder) juror() bool { return h.voter%12 == 0 }
 
 func newCrowd(t testing.TB) *crowd {
-	return &crowd{t: t, rng: rand.New(rand.NewPCG(1, 2)), tally: NewTally(relayTag, 3000, nil), lost: func() bool { return false }}
+	return &crowd{t: t, dialled: relayTag, rng: rand.New(rand.NewPCG(1, 2)), tally: NewTally(relayTag, 3000, nil), lost: func() bool { return false }}
 }
 
 func (c *crowd) pass(d time.Duration) {
@@ -79,7 +80,7 @@ func (c *crowd) join(n Network, kind carrier.Kind, bytes int) *holder {
 }
 
 func (c *crowd) say(h *holder, o Outcome) {
-	c.tally.Vote(c.now, exitNumber, h.id, Vote{h.voter, o, h.network, h.id.Kind(), h.juror(), !c.noUDP})
+	c.tally.Vote(c.now, exitNumber, h.id, Vote{h.voter, o, h.network, h.id.Kind(), h.juror(), !c.noUDP, c.dialled})
 }
 
 func (c *crowd) succeed(n Network, kind carrier.Kind, accounts int) (holders []*holder) {

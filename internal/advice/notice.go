@@ -22,11 +22,12 @@ type Vote struct {
 	Kind     carrier.Kind
 	Juror    bool // this relay is the first in the account's ranking
 	Contrast bool // the session has just been heard by this kind of carrier, through another relay
+	At       Tag  // of the address that a report is about
 }
 
 // Marshal returns
 //
-//	voter (1) | outcome (1) | kind (1) | flags (1: juror, 2: contrast) | network (4)
+//	voter (1) | outcome (1) | kind (1) | flags (1: juror, 2: contrast) | network (4) | tag (4)
 func (v Vote) Marshal() []byte {
 	var flags byte
 	if v.Juror {
@@ -35,15 +36,19 @@ func (v Vote) Marshal() []byte {
 	if v.Contrast {
 		flags |= 2
 	}
-	return binary.BigEndian.AppendUint32([]byte{byte(v.Voter), byte(v.Outcome), byte(v.Kind), flags}, uint32(v.Network))
+	p := binary.BigEndian.AppendUint32([]byte{byte(v.Voter), byte(v.Outcome), byte(v.Kind), flags}, uint32(v.Network))
+	return binary.BigEndian.AppendUint32(p, uint32(v.At))
 }
 
 // ParseVote undoes Marshal.
 func ParseVote(p []byte) (Vote, error) {
-	if len(p) != 8 || Outcome(p[1]) > Joined || carrier.Kind(p[2]) > carrier.TLS {
+	if len(p) != 12 || Outcome(p[1]) > Joined || carrier.Kind(p[2]) > carrier.TLS {
 		return Vote{}, ErrMalformed
 	}
-	return Vote{Voter(p[0]), Outcome(p[1]), Network(binary.BigEndian.Uint32(p[4:])), carrier.Kind(p[2]), p[3]&1 != 0, p[3]&2 != 0}, nil
+	return Vote{
+		Voter: Voter(p[0]), Outcome: Outcome(p[1]), Kind: carrier.Kind(p[2]), Juror: p[3]&1 != 0, Contrast: p[3]&2 != 0,
+		Network: Network(binary.BigEndian.Uint32(p[4:])), At: Tag(binary.BigEndian.Uint32(p[8:])),
+	}, nil
 }
 
 // A Finding is a relay's verdicts on one network.

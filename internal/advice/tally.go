@@ -128,7 +128,7 @@ func (t *Tally) Received(id carrier.ID, bytes int) {
 	}
 }
 
-// Sent counts an exit's bytes to a carrier.
+// Sent counts other bytes to a carrier, which prove nothing until it is heard after them.
 func (t *Tally) Sent(id carrier.ID, bytes int) {
 	if w := t.carriers[id]; w != nil && !w.outlived {
 		w.bytes += bytes
@@ -146,8 +146,8 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	if v.Outcome == Worked && own {
 		w.claimed = true
 	}
-	if v.Outcome == Joined || v.Outcome == Worked || v.Network == 0 {
-		return
+	if v.Outcome == Joined || v.Outcome == Worked || v.Network == 0 || v.At != t.at {
+		return // an exit may not know yet that the relay has moved
 	}
 	// A client that was told that the relay works has not tested its carrier, and
 	// cannot tell a freeze from a block. So the relay goes by what it saw.

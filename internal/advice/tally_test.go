@@ -182,6 +182,14 @@ func TestAnAddressThatNobodyEverReachesIsBurned(t *testing.T) {
 	c.want(here, Blocked, true)
 }
 
+func TestComplaintsOfAnOldAddressAreIgnored(t *testing.T) {
+	c := newCrowd(t)
+	c.dialled++
+	c.complain(here, carrier.QUIC, 50)
+	c.pass(2 * untried)
+	c.want(here, Unknown, false)
+}
+
 func TestARelayThatBeginsToFreezeIsNoLongerVouchedFor(t *testing.T) {
 	c := newCrowd(t)
 	c.succeed(here, carrier.QUIC, 600)
@@ -276,7 +284,7 @@ func TestManyNetworksReachAnExitThroughLoss(t *testing.T) {
 
 func FuzzNotices(f *testing.F) {
 	f.Add((&Bulletin{To: 9, Changes: []Finding{{20, Verdicts{Works}}}, Page: []Finding{{3, Verdicts{Blocked}}}}).Marshal())
-	f.Add(Vote{1, Unreachable, here, carrier.TLS, true, true}.Marshal())
+	f.Add(Vote{1, Unreachable, here, carrier.TLS, true, true, relayTag}.Marshal())
 	f.Add(MarshalReports([]Report{{Relay: relayID, Outcome: Froze}}))
 	f.Fuzz(func(t *testing.T, p []byte) {
 		c := newCrowd(t)

@@ -8,7 +8,7 @@ const (
 	// leastAllowance is less than any freeze allows, so a carrier that dies with fewer was blocked.
 	leastAllowance = 3000
 	// inFlight is how long what a client sent before a freeze may go on arriving.
-	inFlight = time.Second
+	inFlight = 2 * ReviewEvery
 
 	// A client tests a new carrier within testTime, and reports a failure within reportTime.
 	testTime, reportTime = 1500 * time.Millisecond, 10 * time.Second

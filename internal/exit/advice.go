@@ -22,6 +22,11 @@ const (
 	// it has its carriers, and is woken only if a relay turns bad or good.
 	newcomer = time.Minute
 
+	// One burn is news to most sessions, just as its users are all redialling. So the
+	// notes, and the lists that may go with them, leave in batches.
+	adviceBatch = 10
+	adviceGap   = 20 * time.Millisecond
+
 	// A client sends reports once a second at most. Each costs a ranking of all relays.
 	readEvery = 500 * time.Millisecond
 	readBurst = 8
@@ -159,23 +164,27 @@ func (s *live) joined(now session.Time, b *binding, o *offer) {
 	s.noteAdvice(now)
 }
 
+// newAdvice returns the session's advice if it has changed enough to be sent.
+func (s *live) newAdvice(now session.Time) advice.Advice {
+	a, last := s.exit.advise(s.exit.env.Fleet.Relays(s.account).Ranked, network(s.paths...), s.advised.listed), s.advised.last
+	switch {
+	case s.told.revoked, last == nil && !a.Informs():
+		return nil
+	case a.SameVerdicts(last), a.SameWarnings(last) && now >= s.opened+newcomer:
+		return nil
+	}
+	return a
+}
+
 // noteAdvice tells the client what has changed, and of substitutes if it needs them.
 func (s *live) noteAdvice(now session.Time) {
-	if s.told.revoked {
-		return
-	}
-	a := s.exit.advise(s.exit.env.Fleet.Relays(s.account).Ranked, network(s.paths...), s.advised.listed)
-	if len(a) > s.advised.listed {
-		s.advised.listed = len(a)
-		s.noteRelays(now)
-	}
-	last := s.advised.last
-	if last == nil && !a.Informs() {
-		return
-	}
-	if !a.SameWarnings(last) || now < s.opened+newcomer && !a.SameVerdicts(last) {
+	if a := s.newAdvice(now); a != nil {
 		s.advised.last = a
 		s.core.SetNote(now, join.NoteAdvice, a.Marshal())
+	}
+	if rated := len(s.advised.last); rated > s.advised.listed {
+		s.advised.listed = rated
+		s.noteRelays(now)
 	}
 }
 
@@ -201,7 +210,7 @@ func (s *live) onReports(now session.Time, body []byte) {
 			r.Outcome = advice.Unreachable // it was stopped in the handshake
 		}
 		v := s.ballot(own, r.Relay, r.Outcome)
-		v.Kind, v.Contrast = r.Kind, s.heardBeside(now, r)
+		v.At, v.Kind, v.Contrast = r.At, r.Kind, s.heardBeside(now, r)
 		x.advisor.board.Count(v.Network, v.Voter, r)
 		s.vote(t.route, v)
 	}
@@ -242,20 +251,26 @@ func (s *live) voter(relay fleet.NodeID) advice.Voter {
 
 // followBoard brings the sessions' advice up to date as the relays' findings change.
 func (x *Exit) followBoard() {
-	for rest := time.Duration(0); ctxtime.Sleep(x.ctx, advice.TickEvery); rest -= advice.TickEvery {
-		if x.advisor.board.Tick(); rest > 0 {
+	for rest := time.Duration(0); ctxtime.Sleep(x.ctx, max(rest, advice.ReviewEvery)); {
+		changes := x.advisor.board.TakeChanges()
+		if rest = 0; changes.Empty() {
 			continue
 		}
-		start, changes := time.Now(), x.advisor.board.TakeChanges()
-		if !changes.Empty() {
-			x.sessions.eachLive(func(s *live) {
-				if changes.Has(network(s.paths...)) {
-					now := x.now()
-					s.noteAdvice(now)
-					s.flush(now)
-				}
-			})
+		start := time.Now()
+		var stale []*live
+		x.sessions.eachLive(func(s *live) {
+			if changes.Has(network(s.paths...)) && s.newAdvice(x.now()) != nil {
+				stale = append(stale, s)
+			}
+		})
+		rest = 10 * time.Since(start) // so the search takes a tenth of a core at most
+		for batch := range slices.Chunk(stale, adviceBatch) {
+			for _, s := range batch {
+				s.do(s.noteAdvice)
+			}
+			if rest -= adviceGap; !ctxtime.Sleep(x.ctx, adviceGap) {
+				return
+			}
 		}
-		rest = 10 * time.Since(start) // so this takes a tenth of a core at most
 	}
 }

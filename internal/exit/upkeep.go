@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
@@ -86,6 +87,7 @@ func (x *Exit) keepHouse() {
 	}
 	every(publishEvery, x.publish)
 	every(sweepEvery, x.sweep)
+	every(advice.TickEvery, x.advisor.board.Tick)
 	every(governEvery, x.egress.Tidy)
 	every(governEvery, func() {
 		x.stats.measureRate(x.now())

@@ -86,7 +86,8 @@ func (e *evidence) count(batch []carrier.Envelope, add func(*advice.Tally, carri
 	for i := range batch {
 		m := &batch[i]
 		if bytes += len(m.Payload); m.Type == carrier.Ping {
-			bytes += len(m.Payload) + carrier.Filler(m.Payload) // its Pong
+			bytes += len(m.Payload)                            // its Pong
+			e.tally.Sent(m.Carrier, carrier.Filler(m.Payload)) // which costs the client nothing to ask for
 		}
 		if i == len(batch)-1 || batch[i+1].Carrier != m.Carrier {
 			add(e.tally, m.Carrier, bytes)

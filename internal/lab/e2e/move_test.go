@@ -34,6 +34,7 @@ func TestABurnedRelayMovesByItself(t *testing.T) {
 	finish := watch(ctx, t, client)
 	relay := bed.Relay(must(client.AwaitEvent(ctx, report.CarrierProven, 2)).Relay)
 	spare := relay.Spares[0].String()
+	time.Sleep(3 * time.Second) // a relay takes a carrier that dies sooner for frozen
 
 	burned := time.Now()
 	must(bed.Box.Fault("burn relay=" + relay.Addr.String()))
