@@ -131,3 +131,28 @@ list is three packets. The client's 150 waiting requests spent the allowance a r
 
 Limiting what the exit has in flight made it worse: the list then took two round trips. What works is for the Welcome to say that a list is waiting, and for both ends
 to hold their streams back until it has arrived. The first carrier now brings it in 194 of 200 runs, where it did in 64. No other resume is delayed.
+
+## The promise is changed
+
+Since no client can keep the limit for flows that a NAT moves, the promise now excuses them, narrowly. A flow is excused if the NAT changed the
+address, and it reappears within 30 s and before the client gives up its last carrier: at most four for each change, or one in an idle session.
+Excused flows still count against later dials, except a dial within a second of the first of them, and the dials of an outage. In return the client
+promises to recover: with room, it dials within 1.5 s of losing its last carrier, and then every 30 s.
+
+That removed the price in the first table of this page. The flows that were in use no longer hold back an outage's dials, and a blocking in the
+first minute costs 2.2 s and not 30. An idle client's request goes out on all carriers again, and its test's limit is back at 0.7 s.
+
+The new price is paid where a censor punishes a seventh flow and the address really has changed (200 seeds, penalties of two minutes):
+
+| | Before | Now |
+|---|---|---|
+| The address changes in the first minute on `hostile`: penalties a run | 1.3 | 1.9 |
+| ... stall, p90 | 148 s | 178 s |
+| It changes just as a blackout begins: penalties a run | 1.1 | 4.7 |
+| ... first fetch after the blackout, p90 | 48 s | 128 s |
+
+The moved flows bring the first penalty in either design. Now the dials that the client has promised each renew it.
+
+Still one flow sends at a time in an idle session and in an outage, since nothing excuses four there. The limit itself is broken in about 3 of
+1,000 runs of `censor` and `chaos`, which change the address every two minutes or so. Those that we read needed two changes in one outage, or a
+change during a new client's first two dials. We could count those two twice, at the cost of a carrier for every new client where UDP is blocked.

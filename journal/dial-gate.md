@@ -75,3 +75,27 @@ unanswered dial, hours at 45% loss that ended locked out fell from 5 of 16 to 1.
 
 Of 1,600 new clients on `hostile`, 80 stall for about 20 s at the first burn, where 101 did. Chance alone accounts for 64:
 six draws hold at most one good relay. We know no cure but knowledge of which relays freeze, which an invite does not carry.
+
+## Single shots
+
+An unanswered dial that repeats itself counts twice if a NAT moves it meanwhile, and the scout held a place as well. That is why a client
+had two dials for the first minute of an outage, and so often waited with a gate that looked half empty.
+
+A *single shot* is a dial that is given up after 0.95 s, before its first repeat, and so cannot count twice. Its first flight is sent twice,
+to survive loss. An outage begins with three, and later dials are longer only if the gate can afford the doubt and still open within 30 s.
+The scout is now just one of the old flows, which probes in the time that the dials leave.
+
+The price falls on TCP, which cannot double its first packet: at 30% loss each way, half of its single shots fail. When UDP is blocked under a
+client in its first minute, two quic shots empty the gate, and the tls shots that follow are far apart. Making two of every three later shots tls
+(200 seeds) did not cure that, and cost as much elsewhere, so the kinds still alternate:
+
+| p90 | Alternating (shipped) | Two of three tls |
+|---|---|---|
+| UDP is blocked: stall | 75 s | 67 s |
+| 8 of 12 relays are blocked: fetch | 13 s | 16 s |
+| After a blackout: first fetch | 4.6 s | 5.7 s |
+
+## A reserve where UDP is blocked
+
+A first start on such a network spent two dials on UDP and four on TCP, so a reset of all flows in that minute cost a median of 32 s. The
+client now stops at three tls carriers until the gate refills, and the same reset costs 4.1 s. It also remembers the network, and begins with TCP next time.

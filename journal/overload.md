@@ -43,3 +43,23 @@ then put off the one dial that would have found it a spare before the first burn
 
 *Any return of a carrier* seemed another. All four return after a takeover, so a second takeover within half a minute
 found the client "congested", pinging slowly, and took up to 7 s. A return now counts only if the relay was silent too.
+
+## One diagnosis
+
+The pilot had its own signs of congestion and its two buckets, and the session had others, so the two could disagree. The buckets are gone. The pool
+tells the session the queue that its pongs have met, and the session's `Crowded` is the one verdict. Under it, pings wait for their answers, no carrier is
+validated, and dials are put off and spread.
+
+[Validation](validation.md) then opened a new loop. A crowd that had lost its carriers dialled new ones as the queue drained, and each asked for
+34 KB, which for forty clients is a minute of that link. We first suspected the pings. With 3 s of queue, over six seeds:
+
+| 30 to 60 s after the link returns | Runs with clients still in trouble | Offered, as a share of the healthy need |
+|---|---|---|
+| Validate when the queue is gone | 2, with 4 and 26 of 40 | 0.70 to 0.95 |
+| Not for two minutes after a queue has failed every carrier (shipped) | 0 | 0.64 to 0.69 |
+
+Retries in a crowd were a timeout apart, shortened by the square of the share that arrives. Shortening them by that share alone took a lossy crowd's pings
+from 12.5 a second to 8.4, against 6 when healthy.
+
+With a short queue on a clean link, the crowd works again but offers 1.1 to 1.5 times its healthy need, about all that the link has. We have not found why.
+It is not spare carriers, nor a loss estimate left high by the squeeze, in the pool or in the session: we changed each, and nothing moved.

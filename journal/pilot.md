@@ -41,3 +41,31 @@ watches the number of carriers for ten minutes.
 Ten pongs are evidence only if the primary was asked about as often. After a long blackout it was not: one carrier spoke,
 pinged ten times a second, while its abandoned path was probed once. With the exits parted, 19 of 720 blackouts of 40 s ended
 in a false takeover. Each pong now brings a probe, or a repeat of the Hello, and none does.
+
+## A pool and a dialer
+
+The sections above describe the first design, whose carrier half we then replaced. Nothing in it owned the question "does this
+carrier work?". The session judged paths, the pilot judged relays, and a hush, a lull and an allowance each silenced carriers for
+reasons of their own. Between those verdicts a client sat with dials in hand, and in one set of six bugs, three came from other fixes.
+
+Now `pool` has one state machine for a carrier, and one failure detector, fed by every round trip: pongs, Welcomes and receipts.
+`dialer.Next` is a pure function of the pool, the budget, the client's history and the fleet's advice. The session is told what the
+pool decides. Each step was judged by `larchway lab scorecard`, since three seeds and a median had hidden the tail.
+
+| On `lossy`, 200 seeds | First design | Now | Goal |
+|---|---|---|---|
+| All relays in use are blocked: stall, median and p90 | 4.0, 4.4 s | 2.2, 2.6 s | 2.5, 4 s |
+| The same, in the client's first minute | 30, 48 s | 2.2, 2.5 s | 2.5, 4 s |
+| 8 of 12 are blocked: a fetch's p90 | 52 s | 13 s | 8 s |
+| 10 of 12 | 96 s | 70 s | |
+| Idle, one carrier blocked: a request's p99 | 1.56 s | 0.29 s | 0.7 s |
+| With UDP blocked, all flows are reset in the first minute: stall, median and p90 | 32, 50 s | 4.1, 7.9 s | |
+| UDP is blocked under a running client: the same | 18, 52 s | 20, 75 s | |
+| After a blackout: first fetch, median and p90 | 1.3, 3.5 s | 1.4, 4.6 s | |
+
+The last two rows are worse; [the dial gate](dial-gate.md#single-shots) says why.
+
+We expected the result to be clearly smaller, and it is not: about 3,500 lines against 2,600. Validation, routes, throttled flows, the
+fleet's advice and the data saver are new, and the detector has come over from the session. But we also misjudged what made the first
+design large. Counting flows that a NAT may have moved, and letting one flow speak at a time, take 500 lines in either design, because
+the promise asks for them. What we gained is that each decision has one place, and that the dialer can be tested with no network.

@@ -106,3 +106,25 @@ be 30 ms apart. A clean link also waits for one answer before the last call, not
 A session in a crowd has no last call, so the walk into a basement still raises false alarms. 9a266f1 gave it one. Over six changes from clean to
 400 ms and 30% loss, they fell from about 380 to 22. But a crowd squeezed to 0.7 of its need then offered 10.7 kbit/s each, not 6.9. A
 congested client waits 12 s before it replaces a carrier, so these alarms should cost no dial, and we removed it again.
+
+## Pings in place of probes
+
+The sections above describe a session that asked its exit on every path. Those packets crossed the trunk and woke the exit, and their
+silence could not say whose fault it was. The same schedule now runs in the pool, with pings that the relay answers. The session keeps one
+heartbeat, on each path in turn.
+
+A message of 100 bytes every 10 s, on `lossy`, costs 5.3 MB an hour where it cost 8.2; on `clean` it costs 2.5. The goal was 5. Such a
+session never falls idle, so nearly all of that is the watch on four carriers that the three seconds demand.
+
+## The data saver
+
+`--save-data` gives that watch up for a trickle. It is off by default, since a frozen spare is then not noticed within 3 s.
+
+| The same chat, 30 seeds | MB an hour |
+|---|---|
+| Fall idle after 1.5 s, and change nothing else | 3.4 |
+| Keep a trickle on one carrier, with no heartbeat after it | 1.8 |
+| Also spend no repair on it (shipped) | 1.2 |
+
+We had expected the first row to be enough. But each message woke all four carriers, since the exit answers on every path and each
+then wants its turn. The last row's price is a request's p99: 0.92 s against 0.11. The goal of 1 MB is missed.

@@ -57,3 +57,15 @@ With that bug put back, five minutes on `lossy` break each over 20 times. Their 
 | a scout closed just after it had brought the session back | Its turn ended for a dial before its first pong. |
 | a new carrier replaced after 2.1 s, under bursts of loss | Most likely the relay still lacked the handshake's last flight. Such a carrier now has the whole 2.75 s. |
 | a carrier closed 0.1 s after a false alarm, beside three that worked | A spare's dial was due, and needed its place. It is now parked for 3 s first. |
+
+## The clock moves to the carrier
+
+The client's one clock now belongs to the carrier and not to the session's path, and the relay's pongs put it back as receipts do.
+An exit that is paused or dead therefore no longer has healthy carriers abandoned. The slow route's exception moved with it.
+
+Three seconds are a limit for one carrier, and too long when all fall silent together under a user who waits. They are then given up
+together after about 1.75 s, if the gate has two dials free. That took the median stall after a mass blocking under 2.5 s. Our first version
+went by the time alone, and gave up carriers that had hardly been asked. Each must now have ignored as many pings as its own failure would take.
+
+A failed carrier is not closed at once either. It has a retrial, a second round of pings while others answer. A round trip that is
+seconds long for a moment, as a session falls idle, now costs 0.03 dials.

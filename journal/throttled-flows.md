@@ -1,0 +1,26 @@
+# Throttled flows, or a slow link
+
+## The problem
+
+A network may slow the flows that are open, or all of UDP, and leave new flows alone. The client never recovered from that: its carriers answered, and none was
+slower than the others. A dial would show the difference, but links often do become slow, and dials are scarce.
+
+## Asking without a dial
+
+When the rate has stayed under a sixth of its peak for 3 s with a backlog, the client loads one carrier with large pongs, at three times the rate that is left.
+
+| What is slow | That carrier brings, as a share of the session's rate | Queue |
+|---|---|---|
+| Each flow | 0.2 to 0.6 | |
+| The link | 1 or more | about 110 ms |
+
+A whole share with no queue is taken for a policer of UDP. Unless the link is to blame, the client dials one carrier and loads it too, first quic and then tls. If that
+brings half as much again as all the old ones, they are retired. The client cannot see a download's backlog, so the exit sets a bit to say that it has one.
+
+| On `lossy`, 200 seeds | Before | Now | Goal |
+|---|---|---|---|
+| Open flows slowed to 128 kbit/s: until half the rate is back, median and p90 | never | 13.5, 23 s | 20 s |
+| All UDP flows, new ones too | never | 25, 32 s | 20 s |
+| The link slows to between 0.3 and 1 Mbit/s: dials a run | 0.36 | 0.04 | 0 |
+
+Slowed UDP misses the goal. A quic carrier is compared first, and then TCP must get through its handshake and its slow start at 30% loss.
