@@ -245,7 +245,7 @@ func (st *stream) Widen() bool {
 // Narrow lets an idle stream stay wide while nobody is short.
 func (st *stream) Narrow() bool {
 	confirmed, _ := st.core.Confirmed()
-	if confirmed < st.written || st.width == byFloors && st.session.exit.memory.pressure() < narrowPressure {
+	if confirmed < st.written || st.width == byFloors && st.session.exit.memory.widens(manySockets) {
 		return false
 	}
 	st.core.SetFloors(narrowSend, narrowReceive)

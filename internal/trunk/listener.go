@@ -98,7 +98,7 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 		cfg:      cfg,
 		handler:  handler,
 		conns:    conns,
-		hellos:   share.NewQueue[netip.Prefix, *hello]("trunk_hellos", helloQueue),
+		hellos:   share.NewQueue[netip.Prefix, *hello]("trunk handshakes", helloQueue),
 		jobs:     make(chan func()),
 		done:     make(chan struct{}),
 		channels: map[uint32]*accepted{},

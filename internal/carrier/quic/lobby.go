@@ -39,7 +39,7 @@ type lobby struct {
 func newLobby() *lobby {
 	return &lobby{
 		guests: map[netip.AddrPort]guest{}, early: map[netip.AddrPort][]*udpio.Packet{},
-		recent: share.NewTable[netip.Prefix, *udpio.Packet]("quic_early_packets", recentPackets),
+		recent: share.NewTable[netip.Prefix, *udpio.Packet]("early packets", recentPackets),
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 type ration struct{ *share.Quota[netip.Prefix] }
 
 func newRation() ration {
-	return ration{share.NewQuota[netip.Prefix]("quic_moved_packets", rationSize)}
+	return ration{share.NewQuota[netip.Prefix]("packets to unproven addresses", rationSize)}
 }
 
 // allows reports whether m can go to p's present address.

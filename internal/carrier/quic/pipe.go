@@ -26,7 +26,7 @@ type pipe struct {
 var _ net.PacketConn = (*pipe)(nil)
 
 func newPipe(local netip.AddrPort, depth int, write func([]byte, netip.AddrPort)) *pipe {
-	return &pipe{local: local, write: write, queue: share.NewQueue[netip.Prefix, *udpio.Packet]("quic_packets", depth), closed: make(chan struct{})}
+	return &pipe{local: local, write: write, queue: share.NewQueue[netip.Prefix, *udpio.Packet]("packets for the QUIC stack", depth), closed: make(chan struct{})}
 }
 
 // deliver passes a copy of the packet to the stack. If that is behind, the source
