@@ -134,6 +134,7 @@ func (s *Session) addCall(d *draft) {
 			break
 		}
 		d.bytes, d.asks = f.Append(d.bytes), true
+		s.blocks.budget.Spend(s.now, len(f.Bytes), repairShare*s.control.Rate())
 		c.row++
 	}
 	if next != nil {

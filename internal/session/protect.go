@@ -26,6 +26,8 @@ const (
 	// flightLinger waits for the rest of a reply that is written in pieces.
 	flightLinger = time.Millisecond
 
+	// strainedRisk is the least that a link with little room to spare is asked for.
+	strainedRisk = 0.005
 	// deadPathRisk is the risk that short flights accept when a path has died unnoticed.
 	deadPathRisk = 0.02
 	// unsureAfter is how long the peer may be silent before any path may be dead.
@@ -270,8 +272,12 @@ func (s *Session) repairCount(b *block, usable []*path) int {
 // takes more than its share of the link, since the queue that it would build
 // costs more than the resends that it saves.
 func (s *Session) risk(l lane) float64 {
-	over := max(s.blocks.budget.Debt(s.now)-repairBurst, 0)
-	return math.Pow(risks[l], max(1-over.Seconds()/repairBurst.Seconds(), 0))
+	debt := s.blocks.budget.Debt(s.now)
+	risk := risks[l]
+	if debt > repairBurst/5 {
+		risk = max(risk, strainedRisk)
+	}
+	return math.Pow(risk, max(1-max(debt-repairBurst, 0).Seconds()/repairBurst.Seconds(), 0))
 }
 
 // outlast returns how long a burst the block's repairs are sized for. Beyond a
