@@ -133,8 +133,9 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 			c.lostCompeting(now, s)
 		}
 		return
-	case p.background.Weight < firstPackets:
-		p.background.Count(lost, firstPackets)
+	case p.background.Weight < firstPackets, p.background.Weight < youngPackets && p.phase == listening && !s.paced:
+		// Later it takes only stretches that raised no alarm, which would drag a young estimate low.
+		p.background.Count(lost, youngPackets)
 		return
 	}
 
