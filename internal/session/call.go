@@ -17,6 +17,8 @@ const (
 	// Datagrams make a call while their mean gap is in this range. Faster ones
 	// fill blocks, which need less repair.
 	minCallGap, maxCallGap = 5 * time.Millisecond, 70 * time.Millisecond
+	// callShare is the part of the rate that a call's repair may take.
+	callShare = 0.2
 	// callDeadline is how late a listener can still use a packet.
 	callDeadline = 150 * time.Millisecond
 	// callPause is the longest that repair and receipts wait for the next packet.
@@ -149,7 +151,7 @@ func (s *Session) addCall(d *draft) {
 func (s *Session) callRepairs() float64 {
 	n := repair.SlidingRate(s.control.Loss.Bound())
 	// Like other repair, it keeps to its share of a slow link.
-	return min(n, repairShare*float64(s.control.Bytes(max(s.call.gap, minCallGap)))/(smallDatagram/2))
+	return min(n, callShare*float64(s.control.Bytes(max(s.call.gap, minCallGap)))/(smallDatagram/2))
 }
 
 // callRepair computes the next repair of the unreceipted sources.

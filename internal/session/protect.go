@@ -28,6 +28,8 @@ const (
 
 	// strainedRisk is the least that a link with little room to spare is asked for.
 	strainedRisk = 0.005
+	// backloggedRisk is the most that a short flight gives up for those behind it.
+	backloggedRisk = 0.3
 	// deadPathRisk is the risk that short flights accept when a path has died unnoticed.
 	deadPathRisk = 0.02
 	// unsureAfter is how long the peer may be silent before any path may be dead.
@@ -264,6 +266,11 @@ func (s *Session) repairCount(b *block, usable []*path) int {
 		// Any one path may be dead. That is rare, so it needs less certainty.
 		live := repair.Count(b.sources, loss.Bound(), b.outlast(loss.Burst()), max(deadPathRisk, s.risk(b.lane)))
 		n = max(n, live+(b.sources+live+others-1)/others)
+	}
+	if s.turns.classes[0].Len()+s.signals.urgent.Len()+s.unsent.Len() > 0 {
+		// Other short flights wait meanwhile, and on a slow link for longer than a resend takes.
+		brief := s.control.Bytes(s.rtt()/4) / (b.encoder.Size() + overhead)
+		n = min(n, max(brief, repair.Count(b.sources, loss.Share(), 1, backloggedRisk)))
 	}
 	return min(n, repair.MaxRepairs)
 }
