@@ -67,6 +67,8 @@ type Config struct {
 	// noticed within 3 s. Turn it on where data is dear; see journal/probing.md.
 	SaveData bool
 	// MemoryLimit bounds, in bytes, what streams buffer beyond 16 KiB each way.
+	// They use more than the default only while the link is fast and long enough to
+	// need it: 256 MiB serves 500 Mbit/s at heavy loss. The default suits a phone.
 	// When dozens are busy at once they get less of it, down to a quarter.
 	MemoryLimit int64
 }

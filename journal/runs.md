@@ -40,9 +40,12 @@ A video's packets leave 5.7 at a time where it was 1.2, and a download's 7.5 whe
   209 ms. But over 60 random networks the p99's geometric mean rose from 441 to 483 ms, and on two of them fetches never
   ended. Even 8 ms of allowance, worth 7 ms on `lossy`, cost 16% over 40 random networks. Neither was kept (7d2ba0e has the second).
 - **Fewer receipts meant more resends**, since a lost receipt now looked like a lost packet. A packet is lost when a much
-  later one has arrived on any path. Otherwise the timeout allows for the receipt's repeats.
-- **Relays slower than the link** hold a run for longer than is excused. Runs shrink with the queue, but four relays of
-  5 Mbit/s still carry 11.9 where they carried 12.7.
+  later one has arrived on any path. Otherwise the timeout allows for the receipts that the way back loses.
+- **Relays slower than the link** hold a run for longer than is excused. Runs shrink with the queue, but that was not enough: over
+  four relays of 5 Mbit/s the main job's p99 doubled. Once paths show queues of their own, runs and uneven shares now stop for
+  30 s. With either left on it was 314 or 350 ms, and with both off 284, as before.
+- **Routes of unlike length.** Later receipts filled the window with what the longest route held, and the download fell from 8.2
+  to 6.7 Mbit/s. Each path's bytes now count by the shortest round trip over its own, and the window covers a few lost receipts.
 
 ## An even split
 

@@ -38,3 +38,14 @@ The price is highest where the link is already full: over 40 random networks, ma
   0.73 on the shortest. But judged by the smoothed round trip, with four relays of 5 Mbit/s, they moved in a herd from one
   queue to the next and took over 10 s at p95. They go by the least round trip. That trace also showed all four weights sinking
   together, below the level at which a path's loss is counted, so that the estimate stuck at 57%.
+
+## A slow uplink
+
+More certainty had a price that the named networks hid. With 1 Mbit/s up, the main job's p99 went from 0.8 s to 2.6, since
+requests and their copies filled the link. A call's repair now counts against the budget, and the risk is 0.5% once that is
+in debt: 1.8 s, and 1.3 over more seeds. A trace then showed the background loss at 12% on a link that lost 30%. Only stretches that raised no alarm
+were counted into it, and the sender dipped for a policer. Counting all of a light sender's packets gave 0.9 to 1.0 s.
+
+With 700 kbit/s up and 40 ms, the job is more than the link carries. Giving less repair to a flight that others wait behind,
+and a fifth of the rate at most to a call, took the p99 from 7.0 to 4.4 s. It was 2.5 before any of this, and that loss stands.
+Thinning all repair sooner made it 20.
