@@ -102,13 +102,15 @@ func (c *cell) review(now time.Duration) Verdict {
 	}
 	c.age(now, refuted || now < c.blockedUntil)
 	worked, froze := c.trials[Worked].weight(), c.trials[Froze].weight()
-	doubts := froze + c.trials[Unreachable].weight() + jurorWeight*c.census.pending
+	doubts := froze + c.trials[Unreachable].weight() + jurorWeight*c.census.overdue.count()
+	// A lie is told at once, while an honest test takes time. So complaints must outweigh the tests under way too.
+	hopes := successWeight*worked + jurorWeight*c.census.testing.count()
 	switch {
 	case now < c.blockedUntil:
 		return Blocked
 	case worked > worksMargin*doubts && c.streak < doubtStreak:
 		return Works
-	case c.trials[Froze].all.count() >= minComplaints && froze > successWeight*worked:
+	case c.trials[Froze].all.count() >= minComplaints && froze > hopes:
 		return Freezes
 	}
 	return Unknown

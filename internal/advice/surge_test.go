@@ -118,7 +118,7 @@ func (s *surge) dial(c *modelClient) {
 	s.after(500*time.Millisecond, func() {
 		id := s.join(c, relay)
 		if c.advised = true; s.truth[relay] == Works {
-			s.after(time.Second, func() { learn(id, Worked) })
+			s.after(time.Second+time.Duration(s.rng.Int64N(2e9)), func() { learn(id, Worked) })
 		} else {
 			s.after(3*time.Second, func() { learn(id, Froze) })
 		}

@@ -11,7 +11,7 @@ const (
 	inFlight = 2 * ReviewEvery
 
 	// A client tests a new carrier within testTime, and reports a failure within reportTime.
-	testTime, reportTime = 1500 * time.Millisecond, 10 * time.Second
+	testTime, reportTime = 2500 * time.Millisecond, 10 * time.Second
 
 	// keepAlive is the longest that a carrier in use stays silent.
 	keepAlive = 35 * time.Second
@@ -55,8 +55,9 @@ type census struct {
 	heard   sketch // the accounts whose silence does not count yet
 	// users have lately been seen to work, and gone are those that have since missed a keep-alive.
 	users, gone int
-	// pending are jurors whose tests are overdue, which shows a freeze seconds before they can report it.
-	pending int
+	// testing are jurors whose carriers are too new to have passed. Those that are
+	// overdue show a freeze seconds before they can report it.
+	testing, overdue sketch
 }
 
 func (c *census) count(now time.Duration, w *witness) {
@@ -68,8 +69,12 @@ func (c *census) count(now time.Duration, w *witness) {
 	} else if w.outlived {
 		c.gone++
 	}
-	if age := now - w.joinedAt; w.juror && !w.counted && age > testTime && age < reportTime {
-		c.pending++
+	switch age := now - w.joinedAt; {
+	case !w.juror || w.counted:
+	case age <= testTime:
+		c.testing.add(w.voter)
+	case age < reportTime:
+		c.overdue.add(w.voter)
 	}
 }
 
