@@ -23,11 +23,13 @@ const (
 // A flight is a segment that is not known to have arrived.
 type flight struct {
 	run
-	sentAt    time.Duration
-	serial    uint64 // of its latest transmission
-	resent    bool
-	overtaken bool // it was resent because a later one arrived
-	arrived   bool
+	sentAt      time.Duration
+	serial      uint64 // of its latest transmission
+	firstAt     time.Duration
+	firstSerial uint64
+	resent      bool
+	overtaken   bool // it was resent because a later one arrived
+	arrived     bool
 }
 
 // A sender finds losses by time, as RACK does (RFC 8985). It has no congestion
@@ -61,6 +63,7 @@ type sender struct {
 	again     *flight // is to be sent once more
 	rate      float64
 	pacer     rate.Pacer
+	movedAt   time.Duration // when a segment was last known to have arrived
 	probedAt  time.Duration
 	busySince time.Duration
 	sendAt    time.Duration // when nextSegment, having said no, may say yes
@@ -119,18 +122,23 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	last := first
 	for ; last < len(s.flights) && s.flights[last].end <= x.end; last++ {
 		f := s.flights[last]
-		f.arrived = true
+		f.arrived, s.movedAt = true, now
 		s.info.Delivered, s.info.Bytes = s.info.Delivered+1, s.info.Bytes-int(f.end-f.start)
 		if f.resent && now-f.sentAt < s.info.MinRTT*3/4 {
 			// It is the first copy that arrived.
 			if s.info.Lost--; f.overtaken {
 				s.reorder = min(s.reorder+s.info.MinRTT/32, s.smoothed/2)
 			} else {
-				s.margin = min(s.margin+s.smoothed/64, s.smoothed/2+peerAckDelay)
+				s.margin = max(s.margin, min(s.margin+s.smoothed/64, s.usualMargin()))
 			}
 			continue
 		}
-		if f.resent && !f.overtaken {
+		if f.resent && !f.overtaken && f.serial > s.newest+burst/2 && f.firstSerial > s.newest {
+			// All that went between its two copies is unanswered, so a long queue is
+			// likelier than their loss. New segments will tell, as in F-RTO (RFC 5682).
+			f.serial, f.sentAt, f.resent = f.firstSerial, f.firstAt, false
+			s.margin = min(max(s.margin, now-f.sentAt-s.smoothed), maxProbeGap)
+		} else if f.resent && !f.overtaken {
 			s.margin = max(s.margin-s.smoothed/48, s.smoothed/16, time.Millisecond)
 		}
 		if newest == nil || f.serial > newest.serial {
@@ -163,11 +171,17 @@ func (s *sender) measure(rtt time.Duration) {
 	} else {
 		s.smoothed += min(rtt-s.smoothed, s.smoothed/2) / 16
 	}
+	if s.margin > s.usualMargin() {
+		s.margin = max(s.margin/2, rtt-s.smoothed, s.smoothed/4)
+	}
 	if !s.sampled || rtt < s.info.RTT {
 		s.info.RTT, s.sampled = rtt, true
 	}
 	s.info.MinRTT = min(s.info.MinRTT, rtt)
 }
+
+// usualMargin is the most that jitter and delayed acknowledgements call for.
+func (s *sender) usualMargin() time.Duration { return s.smoothed/2 + peerAckDelay }
 
 // timeout is how long a segment goes unanswered before it is resent as a probe.
 func (s *sender) timeout() time.Duration { return s.smoothed + s.margin }
@@ -175,7 +189,7 @@ func (s *sender) timeout() time.Duration { return s.smoothed + s.margin }
 // probeAt spaces the segments that no acknowledgement has asked for, more widely as a silence lasts.
 func (s *sender) probeAt(heardAt time.Duration) time.Duration {
 	silence := s.probedAt - max(heardAt, s.busySince)
-	gap := max(s.smoothed/8, (silence-2*s.smoothed)/4)
+	gap := max(s.timeout()/8, (silence-2*s.smoothed)/4)
 	return s.probedAt + min(gap, maxProbeGap)
 }
 
@@ -219,7 +233,9 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 		return 0, nil, false, false
 	}
 	s.serial++
-	f.sentAt, f.serial = now, s.serial
+	if f.sentAt, f.serial = now, s.serial; !f.resent {
+		f.firstAt, f.firstSerial = now, s.serial
+	}
 	s.byTime.Push(f)
 	return s.transmit(now, f)
 }
@@ -240,7 +256,7 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 			return nil
 		}
 		s.reorder -= s.reorder / 16
-	} else if s.due(now, max(f.sentAt+s.timeout(), s.probeAt(heardAt))) {
+	} else if s.due(now, max(f.sentAt+s.timeout(), s.movedAt+s.margin-s.smoothed/4, s.probeAt(heardAt))) {
 		s.probedAt = now
 	} else {
 		return nil

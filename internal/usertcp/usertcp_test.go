@@ -32,6 +32,8 @@ type wire struct {
 	ends   [2]*end
 	loss   float64
 	jitter time.Duration
+	rate   float64 // of the first end's link, in bytes a second, or 0; its queue has no end
+	free   time.Duration
 	random *rand.Rand
 	flying map[time.Duration][2][][]byte
 }
@@ -80,8 +82,13 @@ func (w *wire) run(d time.Duration) {
 func (w *wire) flush(from int) {
 	var s segment
 	for e := w.ends[from]; e.poll(w.now, &s); e.segments++ {
+		left := w.now
+		if from == 0 && w.rate > 0 {
+			w.free = max(w.free, w.now) + time.Duration(float64(len(s.data)+52)/w.rate*float64(time.Second))
+			left = w.free.Truncate(time.Millisecond)
+		}
 		if w.random.Float64() >= w.loss {
-			at := w.now + oneWay + time.Duration(w.random.Int64N(int64(w.jitter)+1)).Truncate(time.Millisecond)
+			at := left + oneWay + time.Duration(w.random.Int64N(int64(w.jitter)+1)).Truncate(time.Millisecond)
 			both := w.flying[at]
 			both[1-from] = append(both[1-from], e.encode(make([]byte, 1500), &s))
 			w.flying[at] = both
@@ -140,6 +147,18 @@ func TestASilentPeerIsOnlyProbedAndThenGetsTheFullRate(t *testing.T) {
 	w.write(0, 1)
 	if w.run(giveUpAfter + 5*time.Second); !errors.Is(sender.err, syscall.ETIMEDOUT) {
 		t.Errorf("the sender's error is %v", sender.err)
+	}
+}
+
+func TestALongQueueIsNotTakenForLoss(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWire(seed, 0.1)
+		w.rate = []float64{32e3, 125e3}[seed%2]
+		sent := w.write(0, 60*1428)
+		w.run(20 * time.Second)
+		if e := w.ends[0]; !bytes.Equal(w.ends[1].got, sent) || e.segments > 110 {
+			t.Errorf("seed %d: %d segments were sent for 60, and %d bytes arrived", seed, e.segments, w.ends[1].count)
+		}
 	}
 }
 
