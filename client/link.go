@@ -89,6 +89,7 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 		Control:   uplinks.ControlFor(out.Route),
 		LocalAddr: c.config.LocalAddr,
 		Answered:  l.answered,
+		Worked:    l.worked,
 		Lean:      out.Lean,
 		Patient:   out.Patient,
 		Early:     true,
@@ -111,6 +112,12 @@ func (l *link) answered() {
 	now := l.client.lock()
 	defer l.client.unlock(now)
 	l.client.pilot.HandleAnswered(now, l.id)
+}
+
+func (l *link) worked(ago time.Duration) {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleWorked(now, l.id, now-ago)
 }
 
 // Received implements carrier.Handler.

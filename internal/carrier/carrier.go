@@ -94,6 +94,9 @@ type Options struct {
 	// Answered is called at most once, from any goroutine and before Dial
 	// returns, at the first sign of the peer.
 	Answered func()
+	// Worked may be called, from any goroutine, when a tls carrier's TCP has made a
+	// round trip that began at most so long ago, though messages may be held up.
+	Worked func(ago time.Duration)
 	// Lean leaves the post-quantum key share out of the hello, and pads nothing
 	// that the client sends. That saves over 2 KB where flows freeze after a few,
 	// but the hello is no longer a current browser's.

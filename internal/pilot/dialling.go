@@ -117,6 +117,13 @@ func (p *Pilot) HandleEnded(now Time, id CarrierID, err error) {
 	}
 }
 
+// HandleWorked says that a round trip began on a carrier at that time, beneath its messages.
+func (p *Pilot) HandleWorked(now Time, id CarrierID, began Time) {
+	if l := p.link(id); l != nil && l.Up() {
+		p.pool.RoundTrip(now, l.Carrier, began)
+	}
+}
+
 // HandleErrand says that a FindPrefix is over, and whether anything answered.
 func (p *Pilot) HandleErrand(now Time, id CarrierID, answered bool) {
 	if l := p.link(id); l != nil {

@@ -51,6 +51,7 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 		return nil, err
 	}
 	c := &conn{stream: newStream(newSocket(tcp, clientWindow), t.Padding, clientPools)}
+	c.governor.seed = clientSeed
 	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
@@ -119,6 +120,7 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) err
 	switch {
 	case err == nil && direct && ws.Subprotocol() == keys.name():
 		c.goDirect(keys, up, down)
+		c.worked = o.Worked
 		return nil
 	case !errors.Is(err, websocket.ErrBadHandshake):
 		c.framing, exact.greedy = webSocket{ws}, true

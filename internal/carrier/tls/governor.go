@@ -45,6 +45,7 @@ type reading struct {
 	outstanding     int           // segments that were sent and are not known to have arrived
 	inFlight        int           // their bytes
 	delivered, lost uint32        // segments
+	arrived         uint32        // the peer's segments with data, in any order
 	written, acked  uint64        // bytes
 	received        uint64        // bytes
 	unsent          int           // bytes
@@ -218,6 +219,11 @@ func (g *governor) observe(now time.Duration, r reading) {
 		}
 		*t = tally{since: now}
 	}
+	if g.bulk() || g.policed && g.busy > 0 {
+		// A queue is ours if the last dip took it away, and we have not yielded much since.
+		queues := now < g.queuesTo
+		g.dipIfDue(now, g.roundTrip(), queues, queues && g.foreign < targetQueue/2 && g.window > g.dipWindow/2)
+	}
 	g.pace = g.limit() / (g.roundTrip() + g.queue(r.rtt)).Seconds()
 }
 
@@ -225,7 +231,7 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	used := float64(t.spent) / (g.pace * (now - t.since).Seconds())
 	segments := g.window / float64(g.last.segment)
 	// Too little to cause loss, or no more than anyone starts with. Losses come to light a round late.
-	if g.light++; (t.held || used > 1.0/3) && (g.tooMuch > 0 || segments > firstWindow) {
+	if g.light++; (t.held || used > 1.0/3 || g.busy > 0 || float64(g.last.inFlight) > g.window/3) && (g.tooMuch > 0 || segments > 2*firstWindow) {
 		g.light = 0
 	}
 	g.watchDelay(t.rtt-g.last.minRTT, g.inDip(t, g.roundTrip()))
@@ -235,7 +241,7 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	g.lossy = g.loss.Value > lossyAbove || g.lossy && g.loss.Value > lossyUntil
 
 	full, queue := t.held && used > 0.5, g.queue(t.rtt)
-	if g.busy = max(g.busy-1, 0); full {
+	if g.busy = max(g.busy-1, 0); full || t.held && used > 1.0/3 && segments > 2*firstWindow {
 		g.busy = min(g.busy+2, 2*bulkRounds)
 	}
 	// A burst of short flights must not be slowed for what a long transfer needs to know.
@@ -247,12 +253,12 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	}
 	target := max(targetQueue, targetQueue*3/4+g.sendTime(targetSegments)-g.foreign) + min(g.jitter(), g.foreign/2)
 	if queue > target*3/4 {
-		g.sawQueue(now, g.roundTrip(), g.foreign > targetQueue/2)
+		g.sawQueue(now, g.roundTrip())
 	}
-	if g.dipWindow = max(g.dipWindow, g.window); g.window < g.dipWindow/2 && queue > target && !flooding {
-		g.dipAt = now // we may be yielding in vain
+	if g.dipWindow = max(g.dipWindow, g.window); queue > target && bulk && !flooding && (g.window < g.dipWindow/2 || g.dipTo == 0) {
+		g.dip(now, shortDipRounds*(g.roundTrip()+queue)) // we may be yielding in vain
 	}
-	switch share := g.judge(now, g.roundTrip(), segments < firstWindow/4, bulk); {
+	switch share := g.judge(now, g.roundTrip(), segments < firstWindow/4); {
 	case share < 1:
 		g.tooMuch = g.window * share
 		g.window = 0.95 * g.tooMuch

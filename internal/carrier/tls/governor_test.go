@@ -62,7 +62,7 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 	}
 	for now := step; now < 2*half; now += step {
 		if len(senders) < n && now%time.Second == step {
-			senders = append(senders, &sender{kernel: reading{rtt: rtt, minRTT: rtt, segment: segment, window: 1 << 20}, fates: map[time.Duration][]time.Duration{}})
+			senders = append(senders, &sender{governor: governor{lossMeter: lossMeter{dipSchedule: dipSchedule{seed: seed}}}, kernel: reading{rtt: rtt, minRTT: rtt, segment: segment, window: 1 << 20}, fates: map[time.Duration][]time.Duration{}})
 		}
 		if l.fade > 0 {
 			change := float64(step) / float64(l.fade)

@@ -118,6 +118,7 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 			inFlight:    int((max(i.Bytes_sent-i.Bytes_retrans, i.Bytes_acked) - i.Bytes_acked) * uint64(i.Unacked-i.Sacked) / uint64(max(i.Unacked, 1))),
 			delivered:   i.Delivered,
 			lost:        i.Data_segs_out - i.Delivered - inFlight, // one resend can stand for many small ones
+			arrived:     i.Data_segs_in,
 			acked:       i.Bytes_acked,
 			received:    i.Bytes_received,
 			unsent:      int(i.Notsent_bytes),

@@ -11,21 +11,12 @@ const (
 	lossMemory = 400 // segments
 	// maxLoss is the most that is ever put down to the link and not to us.
 	maxLoss    = 0.55
+	leastShare = 0.4 // that a cut leaves
 	leastDoubt = 0.03
 	// A policer adds to the loss of every round. Chance and fades do not, and each
 	// cut for them would make the next more likely, by leaving fewer samples.
 	// So a connection waits for so many, unless the link loses little.
 	lastingLoss, littleLoss = 5, 0.08
-
-	// About every dipEvery, a dip in the pace shows what the link loses when we
-	// are not the cause. It is deep because a session's other carriers, at other
-	// relays, go on loading the same link. Where a queue shows there is no policer
-	// to find, and rare, short dips only show how much of the delay is ours.
-	dipShare               = 0.35
-	dipEvery, rareDipEvery = 3 * time.Second, 12 * time.Second
-	dipSegments            = 100
-	shortDipRounds         = 4
-	dipRounds              = 10 // at most
 
 	fadeTime, fadeRun, fadeChance = 40 * time.Millisecond, 8, 1e-7
 	fadesFor                      = 10 * time.Second
@@ -53,15 +44,8 @@ type lossMeter struct {
 	fadesTo  time.Duration // nor after a fade, whose losses say less than their number
 	steadyAt time.Duration // rounds that began before decide nothing
 
-	dipping bool
-	dipAt   time.Duration // when the next dip begins, or this one began
-	dipEnd  time.Duration // of the last
-	dipped  float64       // segments measured in this one
+	dipSchedule
 }
-
-// dipGap is the mean time between dips. On a long path they would otherwise
-// take most of the time.
-func dipGap(rtt time.Duration) time.Duration { return max(dipEvery, 3*dipRounds*rtt) }
 
 func (m *lossMeter) wary(now time.Duration) bool { return now < m.waryTo }
 
@@ -79,23 +63,15 @@ func (m *lossMeter) watchRuns(now time.Duration, lost, delivered int) {
 	m.run, m.deliveredAt = 0, now
 }
 
-// inDip reports a round that shows the effect of a dip, which comes more than a round trip late.
-func (m *lossMeter) inDip(t tally, rtt time.Duration) bool {
-	return m.dipping && t.since-m.dipAt > rtt*3/2
-}
-
 // count takes a round, and reports whether it is one to act on.
 func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light bool) bool {
 	sent := t.lost + t.delivered
 	if m.dipping {
 		if m.inDip(t, rtt) {
 			m.sampleBackground(t, leastRound)
-			m.dipped += sent
 		}
-		if m.dipped >= dipSegments || now-m.dipAt > dipRounds*rtt || now < m.queuesTo && now-m.dipAt > shortDipRounds*rtt {
-			// The low bits of the time are as good a jitter as any.
-			m.dipping, m.dipAt = false, now+dipGap(rtt)/2+now*997%dipGap(rtt)
-			m.dipEnd, m.steadyAt = now, now+rtt
+		if now >= m.dipTo-rtt/2 {
+			m.dipping, m.steadyAt = false, now+rtt
 		}
 		return false
 	}
@@ -104,7 +80,7 @@ func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light b
 	}
 	m.loss.Add(t.lost/sent, sent, lossMemory)
 	m.lasting.Add(t.lost/sent, sent, 8*lossMemory)
-	if m.worse++; t.lost <= m.background.Value*sent {
+	if m.worse++; t.lost <= min(m.background.Value, maxLoss)*sent {
 		m.worse = 0
 	}
 	if light {
@@ -122,21 +98,17 @@ func (m *lossMeter) sampleBackground(t tally, least float64) {
 	m.background.Add(t.lost/sent, min(max(sent, least), mostRound), lossMemory/2)
 }
 
-// sawQueue puts off the next dip, unless the last one left some delay.
-func (m *lossMeter) sawQueue(now, rtt time.Duration, doubtful bool) {
+func (m *lossMeter) sawQueue(now, rtt time.Duration) {
 	m.queuesTo, m.policed = now+2*dipGap(rtt), false
-	if m.dipEnd > 0 && !doubtful {
-		m.dipAt = max(m.dipAt, m.dipEnd+rareDipEvery)
-	}
 }
 
 func (m *lossMeter) overflowing() bool {
 	return m.loss.Value > min(m.background.Value, maxLoss)+m.doubt
 }
 
-// judge returns the share of its rate that a sender at its limit may keep, and
-// begins a dip if one is due and it is sending bulk. slow says that a round has few segments.
-func (m *lossMeter) judge(now, rtt time.Duration, slow, bulk bool) (share float64) {
+// judge returns the share of its rate that a sender at its limit may keep.
+// slow says that a round has few segments.
+func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
 	background := min(m.background.Value, maxLoss)
 	fading, runs := now < m.fadesTo && m.lasting.Value < maxFadeLoss, 0.0
 	if fading {
@@ -146,31 +118,22 @@ func (m *lossMeter) judge(now, rtt time.Duration, slow, bulk bool) (share float6
 	// Outside a dip, a fade takes more segments.
 	variance := (1+runs/dipShare)/m.loss.Weight + (1+runs)/max(m.background.Weight, 1)
 	m.doubt = max(2*math.Sqrt(background*(1-background)*variance), leastDoubt)
-	switch {
+	switch p := (background + m.loss.Value) / 2; {
+	case !m.hasDipped():
+		// A few segments can all be lucky.
+		m.doubt = max(min(3*math.Sqrt(p*(1-p)*variance), maxLoss-background), leastDoubt)
 	case now < m.queuesTo:
 		m.doubt *= 2
 	case m.policed && !fading:
 		m.doubt *= 0.7 // a policer that was found once needs less proof
 	}
-	if m.dipAt == 0 {
-		m.dipAt = now + dipGap(rtt)/2
+	if !m.overflowing() || m.worse < lastingLoss && m.lasting.Value < maxLoss && (background >= littleLoss || slow || fading) {
+		return 1
 	}
-	share = 1
-	if m.overflowing() && (m.worse >= lastingLoss || background < littleLoss && !slow && !fading) {
-		if m.dipEnd == 0 || m.wary(now) {
-			m.dipAt = now // the background may be what is wrong
-		}
-		if m.dipEnd == 0 {
-			m.dipping, m.dipped = true, 0
-			return 1
-		}
-		// By more than our own excess, since others may be adding to it.
-		share = max(math.Pow((1-m.loss.Value)/(1-background), 1.5), 0.5)
-		m.loss, m.policed = rate.Mean{Value: background, Weight: dipSegments / 2}, true
-		m.waryTo, m.steadyAt = now+4*dipGap(rtt), now+rtt/2
-	} else if now >= m.dipAt && bulk {
-		m.dipping, m.dipAt, m.dipped = true, now, 0
-	}
+	// By more than our own excess, since others may be adding to it.
+	share = max(math.Pow((1-m.loss.Value)/(1-background), 1.5), leastShare)
+	m.loss, m.policed = rate.Mean{Value: background, Weight: mostRound}, true
+	m.waryTo, m.steadyAt = now+4*dipGap(rtt), now+rtt
 	return share
 }
 

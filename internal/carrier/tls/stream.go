@@ -77,10 +77,13 @@ type stream struct {
 	broken  bool // a write has failed
 	writer
 	tailProber
+	voucher
 }
 
 func newStream(s *socket, padding carrier.Padding, p pools) *stream {
-	return &stream{socket: s, padding: padding, pools: p, peer: s.source()}
+	c := &stream{socket: s, padding: padding, pools: p, peer: s.source()}
+	c.governor.seed, c.governor.epoch = seedOf(c.peer), time.Duration(time.Now().UnixNano())-clock()
+	return c
 }
 
 // goDirect has the stream use records of its own, with the keys of these directions.
@@ -167,6 +170,7 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 	defer s.socket.Close()
 	var msgs []carrier.Message
 	return s.framing.read(func(bundle []byte) (err error) {
+		s.voucher.readAt.Store(int64(clock()))
 		if msgs, err = parseBundle(msgs[:0], bundle); len(msgs) > 0 {
 			s.carried(msgs[0], time.Now())
 			deliver(msgs)

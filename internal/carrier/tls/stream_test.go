@@ -115,3 +115,28 @@ func TestServerEndsSilentAndGarbledCarriers(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyATCPThatMovesBothWaysIsVouchedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		step reading
+		last bool // vouched for still, after 10 s
+	}{
+		"moving":          {reading{delivered: 1, arrived: 1, acked: 1}, true},
+		"frozen upwards":  {reading{arrived: 1}, false},
+		"only acks":       {reading{delivered: 1, acked: 1}, false},
+		"an endless hole": {reading{delivered: 1, arrived: 1}, false},
+	} {
+		var r reading
+		vouched := false
+		v := voucher{worked: func(time.Duration) { vouched = true }}
+		for at := time.Second; at < 10*time.Second; at += time.Second {
+			r.delivered, r.arrived, r.acked = r.delivered+c.step.delivered, r.arrived+c.step.arrived, r.acked+c.step.acked
+			vouched = false
+			v.readAt.Store(int64(at - 4*time.Second))
+			v.vouch(at, r)
+		}
+		if vouched != c.last {
+			t.Errorf("%s: vouched for is %t", name, vouched)
+		}
+	}
+}
