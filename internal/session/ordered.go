@@ -117,19 +117,23 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 func (s *Session) span(p *path) time.Duration {
 	l := &p.pipe
 	span := 3*l.least/2 + 10*time.Millisecond
+	most := min(6*l.least, maxOrderedTimeout) // for stalls
 	if s.now >= s.pipes.reservedTo {
 		span += l.least // nobody minds, and the window grows faster
+	}
+	if s.now >= s.pipes.reservedTo || !s.pipes.alone {
+		most = max(most, maxPipeAge/3)
 	}
 	if l.reorders {
 		late := min(s.pipes.overtaken.Value, 0.5)
 		return span + time.Duration(2*late/(1-late)*float64(l.least))
 	}
-	return span + min(2*l.stall+min(l.stall, 3*l.least/2), max(maxPipeAge/3, 5*l.least))
+	return span + min(2*l.stall+min(l.stall, 3*l.least/2), most)
 }
 
 func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 	span := s.span(p)
-	if s.pipes.alone {
+	if s.pipes.alone && s.now >= s.pipes.reservedTo {
 		// Beside other paths, a queue this long would be sent twice.
 		span += min(p.pipe.back, maxPipeAge/5)
 	}

@@ -103,13 +103,19 @@ func (s *Session) copying() bool {
 // oldest that has not proved slow, so that its receipts come back on it too.
 func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	// Short flights overdraw the windows, and must not shut out the turns of others.
-	urgent := next.class() == 0 || s.turns.first() > 0
+	urgent := next.class() == 0 || s.turns.first() > 0 && !s.pipes.alone
 	var list [maxPaths]*path
 	open := slices.DeleteFunc(append(list[:0], usable...), (*path).lagging)
 	switch {
 	case s.now >= s.pipes.reservedTo:
 	case len(open) > 1:
-		open = append(open[:0], slices.MinFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) }))
+		slices.SortFunc(open, func(a, b *path) int { return cmp.Compare(a.bulkRank(), b.bulkRank()) })
+		// A kernel's TCP may not keep up with the pages on one path.
+		if len(open) > 2 && next.class() < bulkClass && s.turns.classes[1].Len() > maxCopiedBacklog {
+			open = open[:2]
+		} else {
+			open = open[:1]
+		}
 	case len(open) == 1 && len(usable) > 1 && open[0].inflight > lastPipeBulk:
 		return nil
 	}
