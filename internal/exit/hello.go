@@ -71,8 +71,8 @@ func (q *helloQueue) busy() bool {
 // refund follows a Hello that cost nothing, or led to a join.
 func (q *helloQueue) refund(b *binding) { q.waste.Refund(relay(b.route.Relay), wasteGap) }
 
-// helloWorkers leaves half of the cores to the sessions already running.
-func helloWorkers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+// helloWorkers leaves about half of the cores to the sessions already running.
+func helloWorkers() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
 
 func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
 	q, via, now := x.hellos, relay(p.Route.Relay), x.now()

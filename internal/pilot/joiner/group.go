@@ -91,7 +91,8 @@ func (g *Group) Detach(now Time) {
 
 // Greet sees to it that every carrier has a handshake with this intent under way
 // to the exit, or a path that it can use. A question needs only one answer, and
-// each handshake costs the exit a key exchange, so it begins on two carriers.
+// each handshake costs the exit a key exchange, so it begins on the carrier
+// that was heard last, and takes one more whenever that has been slow.
 func (g *Group) Greet(now Time, exit uint16, intent join.Intent) {
 	carriers, question := g.table.net.Carriers(now), intent == join.Ask || intent == Inquiry
 	if question {
@@ -122,7 +123,7 @@ func (g *Group) mayAskAgain(now Time, asked []*Join) bool {
 	for _, j := range asked {
 		last = max(last, j.Started)
 	}
-	return len(asked) < 2 || g.table.net.Due(now, last+AskEvery)
+	return len(asked) == 0 || g.table.net.Due(now, last+AskEvery)
 }
 
 func (g *Group) begin(now Time, c Carrier, exit uint16, intent join.Intent) {
