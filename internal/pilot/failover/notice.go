@@ -12,7 +12,8 @@ import (
 // trip to the primary ends the matter.
 
 const (
-	raceGap    = 25 * time.Millisecond
+	// raceGap is the gap between rounds for each carrier, so few carriers take little longer than four.
+	raceGap    = 6 * time.Millisecond
 	raceLength = time.Second
 	// idleSpread keeps idle sessions, which are most, out of the way of those whose users wait.
 	idleSpread = 4 * time.Second
@@ -74,11 +75,14 @@ func (s *Session) planRace(now Time) {
 		return
 	}
 	s.Core.Probe(now)
+	var gap time.Duration
 	for _, c := range host.Carriers(now) {
 		if c.Alive && !c.Paused {
 			host.Ping(now, c.ID)
+			gap += raceGap
 		}
 	}
-	s.notice.nextRound = now + s.m.between(raceGap*3/4, raceGap*5/4)
+	gap = max(gap, 2*raceGap)
+	s.notice.nextRound = now + s.m.between(gap*3/4, gap*5/4)
 	host.Due(now, s.notice.nextRound)
 }
