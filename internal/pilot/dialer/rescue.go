@@ -96,11 +96,13 @@ func (s *Situation) rescue() want {
 		w.notBefore = max(w.notBefore, min(due, budget.Refills(now)))
 	}
 	// While something arrives, a parked flow is the better bet.
-	if !owed || s.Pool.Congested {
+	if !owed {
 		w.notBefore = max(w.notBefore, min(s.Pool.LastHeard()+answerWithin, max(due, h.lost+answerWithin)))
 	}
 	// Behind a full queue carriers fail and return by turns, and each handshake adds to it.
-	if s.Pool.Congested && (h.delay > longQueue || h.everCongested && now < h.last+dial.Window || now < h.revived+dial.Window) {
+	// The first dial is promised all the same, since the queue may be a throttle's.
+	again := h.everCongested && now < h.last+dial.Window
+	if s.Pool.Congested && (again || !owed && (h.delay > longQueue || now < h.revived+dial.Window)) {
 		w.notBefore = max(w.notBefore, s.Pool.LastHeard()+2*pool.CongestedSilence, due)
 	}
 	w.Dial.Patience = s.patience(&w, exposed)
