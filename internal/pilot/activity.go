@@ -18,7 +18,7 @@ const (
 
 // activity is what decides whether a user relies on the carriers.
 type activity struct {
-	since Time // the start, or when data saving was last suspended
+	since Time // the start, the last byte of any session, or when data saving was last suspended
 
 	saveData bool
 	payload  uint64 // of all sessions, at countedAt
@@ -28,16 +28,16 @@ type activity struct {
 
 // idleAt returns when the user stops relying on the carriers.
 func (p *Pilot) idleAt() Time {
-	at := p.activity.since
-	if p.activity.saveData {
-		return at + briefUse
+	a := &p.activity
+	if a.saveData {
+		return a.since + briefUse
 	}
 	for _, s := range p.sessions.All() {
 		if stats := s.Core.Stats(); s.Core.NextStream() > 1 || stats.PayloadSent > 0 || s.Core.Awaited() { // or else a drain has just made it
-			at = max(at, s.Core.LastActive())
+			a.since = max(a.since, s.Core.LastActive())
 		}
 	}
-	return at + session.IdleAfter
+	return a.since + session.IdleAfter
 }
 
 func (p *Pilot) planSaving(now Time) {

@@ -27,6 +27,8 @@ const (
 	leastLoad = 20 << 10
 	// linkQueue is the least delay that a full link adds.
 	linkQueue = 25 * time.Millisecond
+	// fullQueue is a delay at which the load of an old carrier pauses, since more would only push a user's bytes out.
+	fullQueue = 400 * time.Millisecond
 	// compareWithin bounds the wait for a new carrier.
 	compareWithin = 70 * time.Second
 )
@@ -97,11 +99,15 @@ func (p *Pilot) sampleSpeed(now Time) {
 	if s.slow == 1 {
 		s.rate = rate
 	}
-	if s.slow >= slowSamples {
-		usable := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool { return !l.Alive() || l.retired() })
-		if len(usable) > 0 {
-			p.beginLoad(now, slices.MinFunc(usable, func(a, b *link) int { return int(a.share.recent) - int(b.share.recent) }))
-		}
+	if s.slow < slowSamples {
+		return
+	}
+	switch usable := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool { return !l.Alive() || l.retired() }); {
+	case len(usable) == 1 && usable[0].Delay() > linkQueue:
+		// A lone carrier has the whole rate anyway, and a load would only starve its streams.
+		s.comparing, s.fresh, s.slow, p.needs.Kind, p.dirty = now, nil, 0, usable[0].Kind, true
+	case len(usable) > 0:
+		p.beginLoad(now, slices.MinFunc(usable, func(a, b *link) int { return int(a.share.recent) - int(b.share.recent) }))
 	}
 }
 
@@ -119,6 +125,10 @@ func (p *Pilot) planLoad(now Time) {
 	d.delay = max(d.delay, l.Delay())
 	if l.Up() && (d.from == 0 || !p.due(now, d.from+loadFor)) {
 		for p.due(now, d.next) {
+			if s.comparing == 0 && now > max(l.Ponged(), d.began)+2*l.RTT()+fullQueue {
+				d.next = now + fullQueue/8
+				continue
+			}
 			size := float64(p.pool.Fill(now, l.Carrier))
 			if l.Kind == carrier.QUIC {
 				size *= 1 - p.pool.Loss()
@@ -134,7 +144,7 @@ func (p *Pilot) planLoad(now Time) {
 	switch shared := share > 0.7 && share > 0.7*all && !lone; {
 	case s.comparing == 0 && share > loadFactor*2/3:
 		s.slow = -4 * slowSamples // the carriers can bring more, so the sender is holding back
-	case s.comparing == 0 && all < 0.6 && share > 0.7*all:
+	case s.comparing == 0 && all*rate < 0.6*s.rate && share > 0.7*all:
 		s.slow = slowSamples - 1 // the session was at a standstill, so this says nothing
 	case s.comparing == 0 && shared && queued:
 		s.peak = s.rate // the link has become slow
