@@ -61,5 +61,14 @@ validated, and dials are put off and spread.
 Retries in a crowd were a timeout apart, shortened by the square of the share that arrives. Shortening them by that share alone took a lossy crowd's pings
 from 12.5 a second to 8.4, against 6 when healthy.
 
-With a short queue on a clean link, the crowd works again but offers 1.1 to 1.5 times its healthy need, about all that the link has. We have not found why.
-It is not spare carriers, nor a loss estimate left high by the squeeze, in the pool or in the session: we changed each, and nothing moved.
+With 250 ms of queue the crowd worked again, but went on offering more than the link had. We blamed spare carriers, and then a loss estimate left high by
+the squeeze, and changing either moved nothing. The queue dipped for longer than the 8 s for which it was remembered, and each dip let its drops count as loss.
+
+| Offered afterwards, as a share of the healthy need; the link has 1.25 (six runs each) | clean | lossy |
+|---|---|---|
+| A queue of 100 ms is remembered for 8 s | 0.77 to 1.44 | 1.25 to 1.54 |
+| One of 60 ms | 0.70 to 1.28 | 1.16 to 1.40 |
+| No repair under a queue, even on a lossy link | 0.77 to 1.43 | 0.71 to 1.04 |
+| It is remembered for 25 s | 0.74 to 1.16 | 1.05 to 1.19 |
+
+One late answer should not put off validation for 25 s, so the memory grows from 8 s to that as the queue lasts.

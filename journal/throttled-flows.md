@@ -23,4 +23,8 @@ brings half as much again as all the old ones, they are retired. The client cann
 | All UDP flows, new ones too | never | 25, 32 s | 20 s |
 | The link slows to between 0.3 and 1 Mbit/s: dials a run | 0.36 | 0.04 | 0 |
 
+The load is itself a burden. On a lone carrier throttled to 64 kbit/s, our first version filled the queue, took the result for a standstill, and loaded again every 1.5 s.
+Streams starved for over 5 s in about 1.5% of runs of `weather`, and we first put that down to the session's scheduling. A lone carrier with a queue is now compared without a load,
+and a load pauses at 400 ms of queue. That halved those stalls. Pausing the new carrier's load too left over a tenth of clients on slowed UDP for good, since TCP at heavy loss stalls as long.
+
 Slowed UDP misses the goal. A quic carrier is compared first, and then TCP must get through its handshake and its slow start at 30% loss.

@@ -18,7 +18,8 @@ const (
 	// congestedQueue is more than a radio's wake-up usually adds.
 	congestedQueue = 100 * time.Millisecond
 	// A full queue dips whenever a few of its senders pause.
-	queueMemory = 8 * time.Second
+	// One that has lasted is remembered for longer, or its drops would count as loss in each dip.
+	queueMemory, longQueueMemory = 8 * time.Second, 25 * time.Second
 	// A delay that lasts for one or two of these is taken for a new route.
 	bareMemory = 2 * time.Minute
 	// The exit's word that it is overloaded stands until it is heard this much later without it.
@@ -31,6 +32,7 @@ const (
 type congestion struct {
 	bare         rate.Floor    // the round trip with no queue
 	queue        time.Duration // by how much even the quickest path exceeds that, beyond jitter
+	queuedFrom   Time
 	queuedTo     Time
 	backoff      time.Duration // see Session.BackOff
 	overloadedTo Time
@@ -58,9 +60,14 @@ func (s *Session) measureCongestion(p *path) {
 
 // NoteQueue takes how long even the quickest path has waited, beyond jitter.
 func (s *Session) NoteQueue(now Time, queue time.Duration) {
-	if s.congestion.queue = queue; queue > congestedQueue {
-		s.congestion.queuedTo = now + queueMemory
+	c := &s.congestion
+	if c.queue = queue; queue <= congestedQueue {
+		return
 	}
+	if c.queuedTo == 0 || now > c.queuedTo+queueMemory {
+		c.queuedFrom = now
+	}
+	c.queuedTo = now + min(queueMemory+now-c.queuedFrom, longQueueMemory)
 }
 
 // Congested reports whether loss is more likely caused by congestion than cured by copies.
