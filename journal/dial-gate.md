@@ -95,6 +95,14 @@ client in its first minute, two quic shots empty the gate, and the tls shots tha
 | 8 of 12 relays are blocked: fetch | 13 s | 16 s |
 | After a blackout: first fetch | 4.6 s | 5.7 s |
 
+A fourth quick dial would meet the goal for a mass blocking, but leaves the old flow no place from which to probe. Blackouts are far more common, so we kept three:
+
+| p90, 200 seeds, a later build | Three (shipped) | Four |
+|---|---|---|
+| 8 of 12 relays are blocked: fetch | 9.2 s | 2.6 s |
+| After a blackout: first fetch | 3.5 s | 12.6 s |
+| The same, with a new address | 4.8 s | 23 s |
+
 ## A reserve where UDP is blocked
 
 A first start on such a network spent two dials on UDP and four on TCP, so a reset of all flows in that minute cost a median of 32 s. The

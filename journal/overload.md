@@ -47,7 +47,7 @@ found the client "congested", pinging slowly, and took up to 7 s. A return now c
 ## One diagnosis
 
 The pilot had its own signs of congestion and its two buckets, and the session had others, so the two could disagree. The buckets are gone. The pool
-tells the session the queue that its pongs have met, and the session's `Crowded` is the one verdict. Under it, pings wait for their answers, no carrier is
+tells the session the queue that its pongs have met, and the session's `Congested` is the one verdict. Under it, pings wait for their answers, no carrier is
 validated, and dials are put off and spread.
 
 [Validation](validation.md) then opened a new loop. A crowd that had lost its carriers dialled new ones as the queue drained, and each asked for

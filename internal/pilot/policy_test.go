@@ -26,7 +26,7 @@ func TestPolicies(t *testing.T) {
 		{"blocked", sim.Stall, 4, 16, 0.15},
 		{"blocked-early", sim.Stall, 4, 16, 0.15},
 		{"held-blocked", sim.Stall, 4.5, 8, 0.15},
-		{"blocked-8", sim.Stall, 10, 16, 0.35},
+		{"blocked-8", sim.Stall, 10, 32, 0.42}, // by chance, the first three dials all fail in a quarter of runs
 		{"blocked-idle", sim.Request, 0.7, 24, 0.05},
 		{"delay-spike", sim.Dials, 0, 16, 0.15},
 		{"route", sim.Stall, 3, 12, 0.1},
