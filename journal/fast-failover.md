@@ -57,4 +57,4 @@ would hide that; we left it, as it takes two faults at once.
 
 - **That a primary which sends but never answers is deaf, and can be left early.** A starved one looks just the same, and lost streams that would have survived. It now takes
   relays' word too. A real relay gives none while it hears the exit, so a partition of that one direction can still cost 40 s.
-- **That a question already under way would do.** After a notice it often came back with a cached "alive", and the pause's p99 was 2.45 s, not 1.94.
+- **That a question already under way would do.** Until a notice replaced it with a fresh one, the p99 after a pause was 2.45 s, not 1.94.
