@@ -248,7 +248,7 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	bulk := g.bulk()
 	// A slow link is overrun long before the pace is reached, and then each resend waits in its queue.
 	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/2
-	if !full && !flooding && (!t.held || now < g.fadesTo) || g.last.timedOut {
+	if !full && !flooding && (!t.held && g.busy == 0 || g.fading(now)) || g.last.timedOut {
 		return // a writer with little to say neither learns nor harms
 	}
 	target := max(targetQueue, targetQueue*3/4+g.sendTime(targetSegments)-g.foreign) + min(g.jitter(), g.foreign/2)
@@ -270,6 +270,7 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		g.tooMuch = g.window * g.roundTrip().Seconds() / (g.roundTrip() + queue).Seconds()
 		g.window += (g.tooMuch*(1+target.Seconds()/g.roundTrip().Seconds()) - g.window) / 2
 	// A slow connection has too few samples to trust its background, or it might stay slow for good.
+	case t.lost > maxFadeLoss*(t.lost+t.delivered) && g.dipTo == 0: // too early to call that the link's own
 	case g.mayGrow(now, g.tooMuch == 0 && segments < 4*firstWindow), g.worse == 0 && !g.wary(now) && segments < firstWindow:
 		g.calm++
 		g.window *= 1 + g.gain(now)

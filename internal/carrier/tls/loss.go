@@ -11,7 +11,8 @@ const (
 	lossMemory = 400 // segments
 	// maxLoss is the most that is ever put down to the link and not to us.
 	maxLoss    = 0.55
-	leastShare = 0.4 // that a cut leaves
+	leastShare = 0.4  // that a cut leaves
+	firstCalm  = 0.12 // how far above a background that no dip has measured the loss may be, for growth
 	leastDoubt = 0.03
 	// A policer adds to the loss of every round. Chance and fades do not, and each
 	// cut for them would make the next more likely, by leaving fewer samples.
@@ -48,6 +49,10 @@ type lossMeter struct {
 }
 
 func (m *lossMeter) wary(now time.Duration) bool { return now < m.waryTo }
+
+func (m *lossMeter) fading(now time.Duration) bool {
+	return now < m.fadesTo && m.lasting.Value < maxFadeLoss
+}
 
 // watchRuns takes the segments that were lost and delivered between two readings.
 // A fade is a run of losses that lasts, and is too long for chance. A policer
@@ -110,7 +115,7 @@ func (m *lossMeter) overflowing() bool {
 // slow says that a round has few segments.
 func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
 	background := min(m.background.Value, maxLoss)
-	fading, runs := now < m.fadesTo && m.lasting.Value < maxFadeLoss, 0.0
+	fading, runs := m.fading(now), 0.0
 	if fading {
 		// Only then: the others' overload of a policer scatters our losses too.
 		runs = min(max(m.scatter.Value, 1), maxScatter) - 1
@@ -144,6 +149,9 @@ func (m *lossMeter) mayGrow(now time.Duration, starting bool) bool {
 		calm = 0
 	} else if now > max(m.queuesTo, m.fadesTo) && !starting {
 		calm = 0.02
+	}
+	if !m.hasDipped() {
+		calm = min(calm, firstCalm)
 	}
 	return !m.dipping && m.loss.Value <= background+calm
 }
