@@ -36,12 +36,13 @@ type way struct {
 
 // An older is one of those processes.
 type older struct {
-	x    *Exit
-	link *upgrade.Link
+	x       *Exit
+	link    *upgrade.Link
+	packets inboxes
 }
 
 func (x upgradable) Lead(l *upgrade.Link) upgrade.Older {
-	t, o := &x.family.olders, &older{x.Exit, l}
+	t, o := &x.family.olders, &older{x.Exit, l, x.newInboxes(x.sendOn)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.all == nil {
@@ -56,9 +57,7 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 	x := o.x
 	switch kind {
 	case kindPackets:
-		out := x.trunks.Batch()
-		defer out.Send()
-		return eachPacket(body, func(p trunk.Packet) { out.Add(p.Route, p.Data) })
+		return eachPacket(body, o.packets.add)
 	case kindNotices:
 		return eachPacket(body, func(p trunk.Packet) { x.notify(p.Route, p.Data) })
 	case kindPeer:
@@ -82,6 +81,15 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 		return upgrade.Decode(body, o.hear)
 	}
 	return x.handleRecords(o.link, kind, body)
+}
+
+// sendOn sends an older process's packets to their relays.
+func (x *Exit) sendOn(packets []trunk.Packet) {
+	out := x.trunks.Batch()
+	for _, p := range packets {
+		out.Add(p.Route, p.Data)
+	}
+	out.Send()
 }
 
 // inherit is a successor's first act as the head.

@@ -79,7 +79,7 @@ func (x upgradable) Follow(head *upgrade.Link) upgrade.Handler {
 	head.SendJSON(kindClaims, slices.Collect(maps.Values(f.claims)))
 	x.bindings.eachKeyed(func(b *binding) { x.wayChanged(b.route, b.slot, true) })
 	x.reportAllToHead()
-	return fromHead{x.Exit, head}.handle
+	return fromHead{x.Exit, head, x.newInboxes(receiver{x.Exit}.Received)}.handle
 }
 
 // disowns reports whether a session is some other process's. It needs family.answering.
@@ -167,16 +167,14 @@ func (x *Exit) release() (left int) {
 
 type fromHead struct {
 	*Exit
-	link *upgrade.Link
+	link    *upgrade.Link
+	packets inboxes
 }
 
 func (x fromHead) handle(kind upgrade.Kind, body []byte) error {
 	switch kind {
 	case kindPackets:
-		var batch []trunk.Packet
-		err := eachPacket(body, func(p trunk.Packet) { batch = append(batch, p) })
-		receiver{x.Exit}.Received(batch)
-		return err
+		return eachPacket(body, x.packets.add)
 	case kindClosed:
 		return eachPacket(body, func(p trunk.Packet) { receiver{x.Exit}.Closed(p.Route) })
 	case kindRelabel:

@@ -22,9 +22,8 @@ const FirstKind Kind = 32
 const (
 	frameHeader = 1 + 4 // the kind, and the length of the body
 	maxFrame    = 64 << 20
-	// packetBacklog is a tenth of a second of an exit's traffic. Packets that
-	// would wait behind more are better lost.
-	packetBacklog = 12 << 20
+	// packetBacklog is as a socket's buffer. Packets that would wait behind more are better lost.
+	packetBacklog = 4 << 20
 	// maxBacklog is reached only if the other process has stopped reading.
 	maxBacklog = 256 << 20
 	keptBuffer = 1 << 20
