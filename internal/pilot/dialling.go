@@ -36,7 +36,7 @@ func (p *Pilot) planDial(now Time) {
 	if plan.Alone && plan.Wanted && p.due(now, plan.At-dial.Gap) {
 		plan.At = max(plan.At, p.pool.Yield(now, plan.At <= now))
 	}
-	if !p.due(now, plan.At) || !plan.Wanted || p.starting || p.dirty || plan.Leisurely && !p.allIsWell(now) {
+	if !p.due(now, plan.At) || !plan.Wanted || p.starting || p.dirty || plan.Leisurely && p.pool.CanAsk() && !p.allIsWell(now) {
 		return
 	}
 	if plan.Victim != nil {

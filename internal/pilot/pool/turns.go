@@ -83,6 +83,11 @@ func (p *Pool) takeTurns(now Time) {
 	}
 }
 
+// CanAsk reports whether some live carrier may send without the gate's leave.
+func (p *Pool) CanAsk() bool {
+	return p.Any(func(c *Carrier) bool { return c.Alive() && !c.parked })
+}
+
 // keepParked closes the flows that a NAT has forgotten. If no carrier can speak it
 // keeps the most promising, and returns it.
 func (p *Pool) keepParked(now Time) (kept *Carrier) {
@@ -91,7 +96,7 @@ func (p *Pool) keepParked(now Time) (kept *Carrier) {
 			c.parked = true
 		}
 	}
-	if !p.Any(func(c *Carrier) bool { return c.Alive() && !c.parked }) {
+	if !p.CanAsk() {
 		for _, c := range p.Carriers {
 			hopeful := c.Up() && c.Kind == carrier.QUIC && (c.Heard > c.Changed || !c.Judged && c.Unfit == "" && !p.cutShort(c))
 			if hopeful && !p.due(now, c.Heard+parkedLife) && (kept == nil || c.promises(kept)) {
