@@ -29,6 +29,7 @@ const (
 type pipe struct {
 	window rate.Window
 	least  time.Duration // round trip; under loss, too rare to be forgotten
+	first  time.Duration // round trip, from before any queue
 	// stall is the longest recent wait for a resend, seen as a step up in the
 	// one-way delay. It fades.
 	stall     time.Duration
@@ -42,6 +43,9 @@ type pipe struct {
 	// laggingTo is: what it holds has been given to others.
 	bulkTo, laggingTo uint64
 }
+
+// bare returns the round trip with no queue.
+func (l *pipe) bare() time.Duration { return min(l.first, l.least) }
 
 // pipes is what a session's Ordered paths share.
 type pipes struct {
@@ -70,7 +74,7 @@ func (s *Session) lag(p *path, e *sentPacket) {
 	if e.missing && p.pipe.reorders {
 		return // it holds nothing else up
 	}
-	rtt := cmp.Or(p.pipe.least, p.delay.Least())
+	rtt := cmp.Or(p.pipe.bare(), p.delay.Least())
 	other := func(o *path) bool { return o != p && s.standing(o) != standingNone }
 	if !p.lagging() && s.held(p) > unluckyRounds*rtt && !slices.ContainsFunc(s.paths, other) {
 		p.pipe.window.Cut(rtt)
@@ -97,7 +101,7 @@ func (s *Session) behind(p *path) time.Duration {
 // measurePipe takes a round trip, and the step in the one-way delay that came with it.
 func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 	l := &p.pipe
-	if l.least == 0 || rtt < l.least {
+	if l.first = cmp.Or(l.first, rtt); l.least == 0 || rtt < l.least {
 		l.least = rtt
 	} else if l.window.Small() {
 		l.least = max(l.least, p.delay.Least()) // the delay is not of our making
@@ -136,6 +140,9 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 	if s.pipes.alone && s.now >= s.pipes.reservedTo {
 		// Beside other paths, a queue this long would be sent twice.
 		span += min(p.pipe.back, maxPipeAge/5)
+	} else if s.pipes.alone {
+		// A slow link's own queue can pass for a long route, and all that is urgent waits in it.
+		span = min(span, max(8*p.pipe.bare(), maxPipeAge/3))
 	}
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
 	if s.pipes.calm++; e.At < p.downAt || e.missing {

@@ -39,9 +39,7 @@ func (s *stream) write() {
 			return
 		}
 		g := &s.governor
-		if g.lossy {
-			s.vouch(g.readAt, g.last)
-		}
+		s.vouch(g.readAt, g.last)
 		lossy := g.lossy || g.last.troubled
 		if lossy && s.pools == clientPools {
 			expectLossTo.Store(int64(clock() + lossyFor))
