@@ -33,7 +33,7 @@ func TestPolicies(t *testing.T) {
 		{"dead-uplink", sim.Stall, 5, 12, 0.2},
 		{"late-route", sim.Recovery, 3, 12, 0.1},
 		{"tcp-reset", sim.Stall, 12, 16, 0.25},
-		{"throttled", sim.HalfRate, 20, 4, 0.25},
+		{"throttled", sim.HalfRate, 20, 8, 0.5},
 		{"slow-link", sim.Dials, 0, 4, 0.25},
 		{"chat", sim.Data, 5.5, 4, 0},
 		{"chat-saver", sim.Data, 1.5, 4, 0},
@@ -138,4 +138,19 @@ func TestTheStatusSaysWhatTheClientWaitsFor(t *testing.T) {
 	w.Run(time.Minute)
 	says(report.NoNetwork, "no route")
 	w.expect(report.Dial, 6)
+}
+
+// A blackout as it falls idle may leave its last carrier parked while a spare is due.
+func TestAnIdleClientNeverFallsSilent(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(40)) {
+		w := newWorld(t, "hostile,burn-every=0", seed)
+		w.Run(w.between(8*second, 12*second))
+		w.fault("blackout for=" + w.between(40*second, 70*second).String())
+		w.Run(7 * time.Minute)
+		w.fetch(1000)
+		if w.Run(10 * second); w.count(report.SessionExpired) > 0 {
+			t.Errorf("seed %d: the session expired", seed)
+		}
+	}
 }
