@@ -153,6 +153,6 @@ The new price is paid where a censor punishes a seventh flow and the address rea
 
 The moved flows bring the first penalty in either design. Now the dials that the client has promised each renew it.
 
-Still one flow sends at a time in an idle session and in an outage, since nothing excuses four there. The limit itself is broken in about 3 of
+Still one flow sends at a time in an idle session and in an outage, since nothing excuses four there. The limit itself is broken in about 4 of
 1,000 runs of `censor` and `chaos`, which change the address every two minutes or so. Those that we read needed two changes in one outage, or a
 change during a new client's first two dials. We could count those two twice, at the cost of a carrier for every new client where UDP is blocked.

@@ -69,3 +69,7 @@ We expected the result to be clearly smaller, and it is not: about 3,500 lines a
 fleet's advice and the data saver are new, and the detector has come over from the session. But we also misjudged what made the first
 design large. Counting flows that a NAT may have moved, and letting one flow speak at a time, take 500 lines in either design, because
 the promise asks for them. What we gained is that each decision has one place, and that the dialer can be tested with no network.
+
+The worst bug of the new design was a wait in a circle. A spare's dial waited for a carrier to confirm the address, while the last carrier, parked, waited
+for that dial. An idle client then sent nothing until its session expired. It showed in 3 of 879 visits to a besieged fleet but only 1 or 2 of 12,000 seeds, whose
+users soon send something. A test of a client that stays idle finds it in about one run of seven. A dial now waits only if some carrier can be asked.
