@@ -59,6 +59,10 @@ loss that time is mostly filled by resends and by the repair itself, so 0.43 of 
 1.70 and its segments were no slower. A shorter tail still (0.26) gained nothing. Pages got 5% slower for no gain, so flights
 under 128 KiB keep the whole.
 
+Weighted as in the swarm, the model's jobs now come to about 1.80 where they were 1.89, and the aim was 1.75. A swarm's relays
+forwarded 21% fewer packets, but the same bytes, which we have not explained. What is left to take is the repair of a segment's
+tail, and that would cost each segment a round trip.
+
 ## Encoding
 
 Eight repairs at a time, through the library's matrix code, cost 0.38, 0.55 and 0.73 µs each in blocks of 9, 32 and 64.

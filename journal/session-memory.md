@@ -57,4 +57,4 @@ two round trips. Stronger repair with it was measured at 66% and 50%, and a fixe
 A fixed large pool would let a few hundred unread streams fill it on any link. So the pool stays at 20 MiB, and stretches
 to 48 times the payload of a round trip: twelve for a window, of which a stream gets a quarter. The limit is the embedding
 program's, 20 MiB unless it says otherwise, and 256 MiB in the command. `larchway lab bench sweep-rate-500 sweep-far-fast`
-then gave 76% and 72% (two runs each, on 8 cores).
+then gave 76% and 72% (two runs each, on 8 cores), and with a window that covers lost receipts 83% and 75% (three, on 16).
