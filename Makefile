@@ -9,7 +9,7 @@ NFPM    ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 version  := $(strip $(VERSION))
 build    := CGO_ENABLED=0 go build -trimpath -ldflags '-s -w -X main.version=$(version)'
-manual   := $(wildcard README.md LICENSE docs)
+manual   := $(wildcard README.md CHANGELOG.md LICENSE docs)
 archives := $(TARGETS:%=archive-%)
 debs     := $(patsubst linux-%,deb-%,$(filter linux-%,$(TARGETS)))
 
@@ -33,7 +33,7 @@ $(archives): name = larchway-$(version)-$*
 $(archives): archive-%: completions
 	rm -rf dist/stage/$(name) dist/$(name).*
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) GOARM=7 $(build) -o dist/stage/$(name)/ ./cmd/larchway
-	cp -R $(manual) dist/stage/completions packaging/recipes $(if $(filter linux-%,$*),packaging/systemd packaging/sysctl.conf) dist/stage/$(name)/
+	cp -R $(manual) dist/stage/completions packaging/recipes $(if $(filter linux-%,$*),packaging/systemd packaging/sysctl.conf packaging/move-hook.sample) dist/stage/$(name)/
 	cd dist/stage && $(if $(filter windows-%,$*),zip -qr ../$(name).zip,tar -czf ../$(name).tar.gz) $(name)
 
 $(debs): deb-%: archive-linux-%

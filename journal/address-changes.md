@@ -37,7 +37,7 @@ Applied everywhere, the rule was ruinous, and each ruin became an exception.
 | A new client's first dials race | With UDP blocked and TCP slow, it had no session for 69 s. |
 
 In those cases a change of address would be a coincidence, so the flows are not counted. The simulator makes coincidences
-on purpose, with a change about every two minutes among its other faults, and [finds these](../docs/lab.md#the-simulator).
+on purpose, with a change about every two minutes among its other faults, and [finds these](figures-of-d55d350.md#the-simulator).
 
 Our first test for "froze" asked for 4 KB carried. It passed in simulation and failed with real processes, where a
 handshake at 30% loss can use the whole allowance. A carrier that dies in its first 10 s now qualifies too.

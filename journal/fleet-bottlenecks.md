@@ -1,6 +1,6 @@
 # Bottlenecks at scale, in the order that we met them
 
-The present figures are in [docs/fleet.md](../docs/fleet.md). Most of what follows was the lab's fault, and each
+The present figures are in [the figures of d55d350](figures-of-d55d350.md). Most of what follows was the lab's fault, and each
 such fault first looked like a broken promise.
 
 ## 1. The harness needed no coordinator

@@ -1,7 +1,7 @@
 # An exit that is starved of CPU
 
 An exit with too little CPU lost most of its sessions, and sometimes stayed down after the CPU returned.
-[docs/fleet.md](../docs/fleet.md#starved-exits) has the method and the figures before and after.
+[the figures of d55d350](figures-of-d55d350.md#starved-exits) has the method and the figures before and after.
 
 ## What fed the overload
 

@@ -1,7 +1,7 @@
 # With UDP blocked: govern the kernel's TCP, or replace it
 
 All figures are from `larchway lab bench`, at 20 Mbit/s and a 100 ms round trip, on a machine whose load was between 30 and 250. Those without
-a range are single runs of 30 to 60 s, and differ by a fifth or more from run to run. The current figures are in [the manual](../docs/udp-blocked.md).
+a range are single runs of 30 to 60 s, and differ by a fifth or more from run to run. The current figures are in [the figures of d55d350](figures-of-d55d350.md).
 
 ## The problem
 

@@ -281,7 +281,7 @@ These were left:
 
 ## The check of 41ce6e5
 
-[The manual](../docs/promises.md#the-evidence) has the counts. Chaos 15001 to 15006 passed five runs of six; in 15005, `u191` stalled for 5.4 s on a new,
+[the figures of d55d350](figures-of-d55d350.md#the-evidence) has the counts. Chaos 15001 to 15006 passed five runs of six; in 15005, `u191` stalled for 5.4 s on a new,
 lone tls carrier. Six machines and mixed builds broke nothing. Of 12,016 simulator runs, 16 broke `P5.six` and 8 `P4.progress`. Two cases were new:
 
 - `censor` 15001862 made a seventh dial after a single change of address, which came while packets were held on the way down.
@@ -293,7 +293,7 @@ the six machines, or the 7,500 seeds with faults at exits. Three older excuses w
 
 ## The check of c949198
 
-[The manual](../docs/promises.md#the-evidence) has the simulator's counts. Chaos 16001 to 16006 passed three runs of six: 16003 broke `rebound.P5` (`u1`, `u53`, `u74`), and 16004
+[the figures of d55d350](figures-of-d55d350.md#the-evidence) has the simulator's counts. Chaos 16001 to 16006 passed three runs of six: 16003 broke `rebound.P5` (`u1`, `u53`, `u74`), and 16004
 (`u426`) and 16006 (`u72`) broke `carriers.kept`. Six machines kept all five promises, but failed on false alarms. Of 12,016 simulator runs, 20 broke `P5.six`,
 11 `P4.progress` and 2 `carriers.kept`. `TestMainJobOnHostile` failed its one run with a stall of 23 s. Nothing was run again for a better result.
 
@@ -315,7 +315,7 @@ Three things are left unexplained: the bursts of false alarms after a rise in de
 
 ## The check of cb0cc77
 
-The runs with real processes were repeated after a fix to the exit's receive buffers, once each. [The manual](../docs/promises.md#the-evidence) has the counts.
+The runs with real processes were repeated after a fix to the exit's receive buffers, once each. [the figures of d55d350](figures-of-d55d350.md#the-evidence) has the counts.
 Chaos 17001 to 17006 passed three runs of six, which makes 11 of 18 over three hours. 17001 broke `P4.progress` (`u12`) and `carriers.kept` (`u497`), 17003 broke
 `carriers.kept` for 11 clients, and 17004 broke `P4.abandon` (`u333`) and `carriers.kept` (`u181`). Nine of those 13 carriers were closed as silent. The two that were
 traced, 17003's `u262` and `u181`, look like 16004's `u426`: abandoned 13 to 14 s after the last fetch, and closed 12 s later.

@@ -21,7 +21,9 @@ contents:
   - {src: packaging/systemd/*.service, dst: /usr/lib/systemd/system/}
   - {src: packaging/sysctl.conf, dst: /usr/share/larchway/sysctl.conf}
   - {src: packaging/recipes/*, dst: /usr/share/larchway/recipes/}
+  - {src: packaging/move-hook.sample, dst: /usr/share/larchway/move-hook.sample}
   - {src: LICENSE, dst: /usr/share/doc/larchway/copyright}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/larchway/CHANGELOG.md}
   - {src: README.md, dst: /usr/share/doc/larchway/README.md}
   - {src: docs, dst: /usr/share/doc/larchway/docs, type: tree}
   - {dst: /etc/larchway, type: dir, file_info: {mode: 0700}}

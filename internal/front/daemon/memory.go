@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 )
 
-// These keep the process small. docs/use.md has the measured sizes.
+// These keep the process small. journal/client-memory.md has the measurements.
 const (
 	// DefaultBuffer is the most that streams buffer, in MiB. They take over 20 only
 	// while a link is both fast and long or lossy, and its one session can use about half.

@@ -2,7 +2,7 @@
 // any other SOCKS5 tunnel, under the same load on the same networks.
 //
 // Each trial has a testbed of its own, with the packet-level middlebox, so the
-// package needs root on Linux. docs/bench.md gives the method.
+// package needs root on Linux. README.md gives the method.
 package bench
 
 import (

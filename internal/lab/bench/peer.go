@@ -24,7 +24,7 @@ import (
 )
 
 // A peer says how to run another tunnel. Its commands and files may name
-// settings. docs/bench.md describes the file that it is read from.
+// settings. README.md describes the file that it is read from.
 type peer struct {
 	Name       string            `toml:"name"`
 	Server     []string          `toml:"server"`

@@ -4,7 +4,7 @@
 //
 // A history is a file of JSON lines: a header that names the version, then one
 // Record a line, in no particular order. The histories of several processes
-// may simply be concatenated. docs/history.md describes the format.
+// may simply be concatenated. Package check's README describes the format.
 package history
 
 import "time"

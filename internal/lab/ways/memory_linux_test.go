@@ -12,7 +12,7 @@ import (
 	"larchway.example/larchway/internal/testkit"
 )
 
-// BenchmarkMemory makes the table in docs/use.md. Run it with -benchtime 1x.
+// BenchmarkMemory measures the client's peak size under several loads. Run it with -benchtime 1x.
 func BenchmarkMemory(b *testing.B) {
 	const short = 8 * time.Second
 	for _, row := range []struct {

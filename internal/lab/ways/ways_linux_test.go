@@ -171,7 +171,7 @@ func TestEveryWayCarriesEveryActivity(t *testing.T) {
 	}
 }
 
-// BenchmarkWays makes the table in docs/use.md. Run it with -benchtime 1x.
+// BenchmarkWays times fetches and transfers through each way in. Run it with -benchtime 1x.
 func BenchmarkWays(b *testing.B) {
 	for _, network := range []struct {
 		profile        string
