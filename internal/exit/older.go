@@ -79,7 +79,7 @@ func (x upgradable) Follow(head *upgrade.Link) upgrade.Handler {
 	head.SendJSON(kindClaims, slices.Collect(maps.Values(f.claims)))
 	x.bindings.eachKeyed(func(b *binding) { x.wayChanged(b.route, b.slot, true) })
 	x.reportAllToHead()
-	return fromHead{x.Exit, head, x.newInboxes(receiver{x.Exit}.Received)}.handle
+	return fromHead{x.Exit, head, x.newInboxes(receiver(x).Received)}.handle
 }
 
 // disowns reports whether a session is some other process's. It needs family.answering.

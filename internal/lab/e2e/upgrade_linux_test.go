@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -112,29 +113,43 @@ type login struct {
 	ssh *exec.Cmd
 }
 
-// logIn returns nil if the machine has no ssh server.
-func (o outing) logIn() *login {
-	sshd, err := exec.LookPath("/usr/sbin/sshd")
-	command := []string{sshd}
-	if os.Geteuid() == 0 && err == nil {
+// sshCommands returns a server for one connection on its standard input, and a client
+// that lacks only its port and command. It fails if this user cannot log in directly.
+func sshCommands(t *testing.T) (server, client []string, err error) {
+	dir := t.TempDir()
+	key, script := filepath.Join(dir, "key"), filepath.Join(dir, "sshd")
+	text := fmt.Sprintf("/usr/sbin/sshd -i -f none -h %[1]s -o AuthorizedKeysFile=%[1]s.pub -o StrictModes=no", key)
+	if server = []string{"sh", script}; os.Geteuid() == 0 {
 		// As root it wants a folder that the machine may lack, so it gets a /run of its own.
-		command = []string{"unshare", "-m", "sh", "-c", `mount -t tmpfs none /run && mkdir -m 755 /run/sshd && exec "$0" "$@"`, sshd}
-		err = exec.Command("unshare", "-m", "true").Run()
+		server, text = append([]string{"unshare", "-m"}, server...), "mount -t tmpfs none /run && mkdir -m 755 /run/sshd && "+text
 	}
+	self, err := user.Current()
 	if err != nil {
-		o.Log("without an ssh login, since sshd cannot run here")
+		return nil, nil, err
+	}
+	client = []string{"-F", "none", "-T", "-i", key, "-o", "BatchMode=yes", "-o", "StrictHostKeyChecking=no", "-o", "UserKnownHostsFile=" + key + ".hosts", self.Username + "@127.0.0.1"}
+	return server, client, errors.Join(
+		os.WriteFile(script, []byte(text), 0o600),
+		exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key).Run(),
+		exec.Command("ssh", slices.Concat([]string{"-o", "ProxyCommand=" + strings.Join(server, " ")}, client, []string{"true"})...).Run(),
+	)
+}
+
+// logIn returns nil if this user cannot log in over ssh even without the tunnel.
+func (o outing) logIn() *login {
+	sshd, ssh, err := sshCommands(o.T)
+	if err != nil {
+		o.Log("without an ssh login:", err)
 		return nil
 	}
-	key := filepath.Join(o.TempDir(), "key")
-	testkit.Check(o, exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key).Run())
 	far := must(o.bed.OriginHost.Listen("tcp", o.bed.OriginHost.Endpoint(0).String()))
 	defer far.Close()
 	tunnelled := must(o.user.Dial(o.Context(), "tcp", far.Addr().String()))
 	near := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer near.Close()
 
-	l := &login{outing: o, ssh: exec.CommandContext(o.Context(), "ssh", "-F", "none", "-T", "-i", key, "-o", "BatchMode=yes", "-o", "StrictHostKeyChecking=no",
-		"-o", "UserKnownHostsFile="+key+".hosts", "-p", fmt.Sprint(near.Addr().(*net.TCPAddr).Port), must(user.Current()).Username+"@127.0.0.1", "sh")}
+	port := fmt.Sprint(near.Addr().(*net.TCPAddr).Port)
+	l := &login{outing: o, ssh: exec.CommandContext(o.Context(), "ssh", slices.Concat([]string{"-p", port}, ssh, []string{"sh"})...)}
 	l.in, l.out = must(l.ssh.StdinPipe()), bufio.NewReader(must(l.ssh.StdoutPipe()))
 	testkit.Check(o, l.ssh.Start())
 	local := must(near.Accept())
@@ -145,8 +160,7 @@ func (o outing) logIn() *login {
 	defer conn.Close()
 	socket := must(conn.(*net.TCPConn).File())
 	defer socket.Close()
-	command = append(command, "-i", "-f", "none", "-h", key, "-o", "AuthorizedKeysFile="+key+".pub", "-o", "StrictModes=no")
-	server := exec.CommandContext(o.Context(), command[0], command[1:]...)
+	server := exec.CommandContext(o.Context(), sshd[0], sshd[1:]...)
 	server.Stdin, server.Stdout = socket, socket
 	testkit.Check(o, server.Start())
 	go func() { _ = server.Wait() }()
