@@ -41,8 +41,6 @@ func dipSlots(rtt time.Duration) int64 { return 1 << bits.Len(uint(4*dipRounds*r
 
 func dipGap(rtt time.Duration) time.Duration { return dipSlot * time.Duration(dipSlots(rtt)) }
 
-func (d *dipSchedule) hasDipped() bool { return d.dipTo > 0 && !d.dipping }
-
 // dipIfDue begins a dip if its time has just come.
 func (d *dipSchedule) dipIfDue(now, rtt time.Duration, short, rare bool) {
 	slot, every := int64((now+d.epoch)/dipSlot), dipSlots(rtt)

@@ -46,6 +46,7 @@ type lossMeter struct {
 	steadyAt time.Duration // rounds that began before decide nothing
 
 	dipSchedule
+	dipped bool // a dip has measured the background
 }
 
 func (m *lossMeter) wary(now time.Duration) bool { return now < m.waryTo }
@@ -73,6 +74,10 @@ func (m *lossMeter) count(now time.Duration, t tally, rtt time.Duration, light b
 	sent := t.lost + t.delivered
 	if m.dipping {
 		if m.inDip(t, rtt) {
+			if !m.dipped {
+				// What was measured before may have been the siblings' excess.
+				m.dipped, m.background.Weight = true, min(m.background.Weight, leastRound)
+			}
 			m.sampleBackground(t, leastRound)
 		}
 		if now >= m.dipTo-rtt/2 {
@@ -124,7 +129,7 @@ func (m *lossMeter) judge(now, rtt time.Duration, slow bool) (share float64) {
 	variance := (1+runs/dipShare)/m.loss.Weight + (1+runs)/max(m.background.Weight, 1)
 	m.doubt = max(2*math.Sqrt(background*(1-background)*variance), leastDoubt)
 	switch p := (background + m.loss.Value) / 2; {
-	case !m.hasDipped():
+	case !m.dipped:
 		// A few segments can all be lucky.
 		m.doubt = max(min(3*math.Sqrt(p*(1-p)*variance), maxLoss-background), leastDoubt)
 	case now < m.queuesTo:
@@ -150,7 +155,7 @@ func (m *lossMeter) mayGrow(now time.Duration, starting bool) bool {
 	} else if now > max(m.queuesTo, m.fadesTo) && !starting {
 		calm = 0.02
 	}
-	if !m.hasDipped() {
+	if !m.dipped {
 		calm = min(calm, firstCalm)
 	}
 	return !m.dipping && m.loss.Value <= background+calm

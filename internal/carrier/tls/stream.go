@@ -170,7 +170,7 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 	defer s.socket.Close()
 	var msgs []carrier.Message
 	return s.framing.read(func(bundle []byte) (err error) {
-		s.voucher.readAt.Store(int64(clock()))
+		s.readAt.Store(int64(clock()))
 		if msgs, err = parseBundle(msgs[:0], bundle); len(msgs) > 0 {
 			s.carried(msgs[0], time.Now())
 			deliver(msgs)
