@@ -8,7 +8,7 @@ slowest 1%. Their neighbours knew the answer seconds earlier.
 
 The swarm dropped any fetch that was unfinished when its visit ended, and its baseline left out sessions that came
 or went. Both removed just the slowest. Now a fetch gets 5 s past its visit and is otherwise a failure. The old
-product under the mended measure is the first row of the table below. Two faults of the lab then showed:
+product under the mended measure is the first row of the last table. Two faults of the lab then showed:
 
 - The fetches of the last half second measured 4,500 clients closing at once (p99 851 ms with them, 362 without).
   The last visitors now stay until those have ended.
@@ -68,6 +68,12 @@ the mean of five runs with 300.
 | and a juror's overdue test is a doubt | 2.0 / 2.3 | 2.6 / 4.0 | 2.4 / 3.6 | 5.9 / 17 | 4.3 / 16 |
 | and "works" needs two to one (chosen) | 2.0 / 2.3 | 2.7 / 4.3 | 2.4 / 3.9 | 5.4 / 14 | 4.2 / 13 |
 
+That model's tests took 1 s, and real ones take 1 to 3. In a real swarm of 3,000, a tenth lying still raised the
+waste after a session began from 1.1% to 7.4%, nearly all in the first 5 s: lies arrive at once, so good relays looked
+worse than untried ones. Calling a test overdue at 2.5 s and not 1.5 s, and counting jurors who are still testing in a
+relay's favour, made it 2.0%, and 6.0% with spared liars. In those four runs p99 was 240 to 266 ms and no fetch failed.
+The rules with no jury are in 7d382de, and the first jury in 55bd228.
+
 The plan had also been to skip validating a relay that the fleet vouches for. Then a false "works" meets no honest
 evidence until a user's request freezes. A client now uses such a carrier at once and validates it anyway, unless
 nothing on its list is doubtful.
@@ -119,3 +125,34 @@ freeze: among those that work the old product had 1.4 to 1.5 times.
 A lone client gets its own reports back and no more. One account condemns nothing, so its advice is "unknown" or
 what it has seen for itself, and its dials are those of a client with no advice.
 
+## The surge
+
+    larchway lab swarm storm --sessions 4500 --relays 40 --exits 3 --exit-cores 3 --traffic 1.15 --fetch-gap 5s \
+        --ramp 20s --settle 30s --quiet 16s --watch 40s --profile hostile,burn-every=0,penalty=2m --seed 21
+
+Each cell has seeds 21, 22 and 23, on a virtual machine of 32 AMD EPYC cores. The waits are of the baseline, from 50 to
+66 s, with about 2,000 fetches. The first two rows had no storm after it, and the first three had three workers.
+
+| Build | Fetch p99, ms | p99.9, ms | Failed | Dials after the first to a relay that freezes, % |
+|---|---|---|---|---|
+| d55d350 | 16,181; 433; 10,238 | failed in each | 17, 9, 18 | 50, 49, 51 |
+| its dialer, ordered by advice | 362, 523, 373 | 1,868; 1,625; 1,028 | none | 3.1, 4.4, 3.6 |
+| the new dialer | 1,759 (a contended host), 255, 296 | 18,974; 1,345; 538 | none | 8.8, 4.9, 4.9 |
+| with all that is above | 260, 250, 253 | 3,326; 794; 399 | none | 2.3, 2.2, 2.2 |
+
+In the last row, sessions that kept a carrier through a burn worked again in 331 to 577 ms at p99, and the 18 that lost
+all in 3.5 s at most. Calls were 99.6% on time over the whole run. The busiest working relay had 1.16 to 1.31 times the mean.
+
+In the third row, sessions that a burn had not touched had a p99 of 0.6 to 2.7 s after it, and in the last 0.25 to 0.38 s.
+Three changes of this work lie between, among many others, and were not measured apart: more workers; notes that leave
+in batches, where a burn had woken nearly every session at once and sent a third of them a new list; and clients
+checking the signatures of only those relays that are news.
+
+**Who is left in the tail.** Every baseline fetch over a second that we traced was made in a client's first two seconds.
+Its first dial cannot be advised, meets a freeze half of the time, and the second may not leave for a second more. So over
+the first 50 s, when everybody is new, p99 is still 1.7 to 1.8 s (d55d350: 9 to 25 s), and two or three unlucky newcomers
+decide p99.9. Two thirds of the wasted dials are likewise made before any exit has answered.
+
+With the four providers above, one run of 3,000 sessions had a p99 of 255 ms and no failure. Its busiest relay had 2.14
+times the mean traffic with 1.42 times the carriers. Some relays there work for one provider and some for all, a client
+that takes four of its six good ones has little choice, and no weight can tell which newcomer will be a heavy user.
