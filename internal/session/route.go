@@ -284,8 +284,7 @@ func (s *Session) fits(p *path, urgent bool) bool {
 		inflight, window = 0, s.control.Window()
 		for _, o := range s.paths {
 			if o.kind == Unordered {
-				// The window is for the quickest path. A longer one holds more for the same rate.
-				inflight += int(float64(o.inflight) * min(s.rtt().Seconds()/o.delay.Least().Seconds(), 1))
+				inflight += s.windowUse(o)
 			}
 		}
 	}
@@ -293,6 +292,16 @@ func (s *Session) fits(p *path, urgent bool) bool {
 		window += window / 2
 	}
 	return inflight < window
+}
+
+// windowUse returns how much of the window p takes. That is for the quickest
+// path, and a longer route holds more at the same rate. A queue earns no such allowance.
+func (s *Session) windowUse(p *path) int {
+	route := p.delay.Least() - p.delay.Queue
+	if route <= s.rtt() || p.delay.Queue >= rate.LongQueue {
+		return p.inflight
+	}
+	return int(float64(p.inflight) * s.rtt().Seconds() / route.Seconds())
 }
 
 // charge counts a packet of payload against p's turn and the account's limit.
