@@ -192,6 +192,15 @@ func (b *Bed) Close() (err error) {
 		err = errors.Join(err, n.Crashed())
 		n.stopped = true // so that a second Close does not take our own kill for a crash
 	}
+	if b.Box != nil {
+		b.Box.Close() // so that the log does not show the teardown
+	}
+	// A client that outlived its exit would record a failover.
+	for _, c := range b.Clients {
+		if c.Process != nil {
+			c.Process.Kill()
+		}
+	}
 	err = errors.Join(err, b.Network.Close())
 	if bad := b.Origin.Counts().Err(); bad != nil {
 		err = errors.Join(err, fmt.Errorf("at the origin: %w", bad))
