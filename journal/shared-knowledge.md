@@ -143,7 +143,10 @@ Each cell has seeds 21, 22 and 23, on a virtual machine of 32 AMD EPYC cores. Th
 In the last row, sessions that kept a carrier through a burn worked again in 331 to 577 ms at p99, and the 18 that lost
 all in 3.5 s at most. Calls were 99.6% on time over the whole run. The busiest working relay had 1.16 to 1.31 times the mean.
 
-In the third row, sessions that a burn had not touched had a p99 of 0.6 to 2.7 s after it, and in the last 0.25 to 0.38 s.
+Settled for 150 s, one run of 3,000 sessions at `--traffic 0.6` on 16 cores of a busy machine had a p99 of 282 ms and a
+p99.9 of 403 ms. Through its burns those that kept a carrier worked again in 351 and 403 ms at p99.
+
+In the third row's two calm runs, sessions that a burn had not touched had a p99 of 0.6 to 2.7 s after it, and in the last 0.25 to 0.38 s.
 Three changes of this work lie between, among many others, and were not measured apart: more workers; notes that leave
 in batches, where a burn had woken nearly every session at once and sent a third of them a new list; and clients
 checking the signatures of only those relays that are news.
