@@ -124,6 +124,7 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) err
 		return nil
 	case !errors.Is(err, websocket.ErrBadHandshake):
 		c.framing, exact.greedy = webSocket{ws}, true
+		c.socket.keepSegmentsSmall()
 		return err
 	case response.StatusCode >= http.StatusInternalServerError:
 		// Most likely a reverse proxy that cannot reach the relay.

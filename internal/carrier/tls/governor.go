@@ -129,7 +129,7 @@ func (g *governor) batch() int {
 	switch {
 	case g.pace == 0:
 		return maxBundle
-	case !g.lossy:
+	case !g.lossy, g.last.segment < safeSegment4: // or each full record would end in a runt
 		return max(4*g.last.segment, int(g.pace/250))
 	}
 	return max(g.last.segment-recordOverhead, min(int(g.pace/400), g.last.window/16*g.last.segment))

@@ -127,10 +127,11 @@ func TestGovernorFillsALossyLinkAndNoMore(t *testing.T) {
 		"policer":           {rate: 1.25e6},
 		"policer with loss": {rate: 1.25e6, loss: 0.3},
 	} {
-		seeds := min(uint64(30e6/l.rate), 6) // a fast link takes long, and leaves little to chance
-		for _, n := range []int{1, 4} {
-			if offered, passed, queue := l.mean(n, seeds); passed < 0.7 || offered > 1.15*passed || queue > 120*time.Millisecond {
-				t.Errorf("%s, %d connections: offered %.2f, passed %.2f, queue %v", name, n, offered, passed, queue)
+		for seed, n := range []int{1, 1, 4, 4, 4} {
+			offered, passed, queue := l.run(n, uint64(seed))
+			t.Logf("%s, %d connections: offered %.2f, passed %.2f, queue %v", name, n, offered, passed, queue)
+			if passed < 0.7 || offered > 1.15*passed || queue > 120*time.Millisecond {
+				t.Errorf("%s, seed %d: too much or too little was sent", name, seed)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package tls
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"syscall"
 	"time"
@@ -65,9 +66,24 @@ func setCongestion(fd uintptr, name string) error {
 	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
 
-// cork, with 1, holds back segments that are not full, until it is called with 0.
-func cork(raw syscall.RawConn, on int) {
-	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, on) })
+// writePiece writes b. With last, the kernel adds nothing to its segment, even when it resends it.
+func writePiece(s *socket, b []byte, last bool) (n int, err error) {
+	if !last {
+		return s.Conn.Write(b)
+	}
+	closed := s.raw.Write(func(fd uintptr) bool {
+		for n < len(b) && (err == nil || errors.Is(err, unix.EINTR)) {
+			var sent int
+			sent, err = unix.SendmsgN(int(fd), b[n:], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
+			n += max(sent, 0)
+		}
+		if errors.Is(err, unix.EAGAIN) {
+			err = nil
+			return false
+		}
+		return true
+	})
+	return n, cmp.Or(closed, err)
 }
 
 // limitRate has the kernel space its segments, resent ones too, to so many bytes

@@ -10,7 +10,6 @@ import (
 // Other systems have none of Linux's options, so their TCP is left as it is.
 
 func tune(syscall.RawConn)                         {}
-func cork(syscall.RawConn, int)                    {}
 func limitRate(syscall.RawConn, float64)           {}
 func limitPatience(syscall.RawConn, time.Duration) {}
 func undoBackoff(syscall.RawConn)                  {}
@@ -23,3 +22,5 @@ func settled(syscall.RawConn) bool { return true }
 
 func limitSegments(syscall.RawConn)          {}
 func losesFullSegments(syscall.RawConn) bool { return false }
+
+func writePiece(s *socket, b []byte, _ bool) (int, error) { return s.Conn.Write(b) }

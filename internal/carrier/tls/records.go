@@ -16,6 +16,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/seal"
 )
 
@@ -36,6 +37,10 @@ const (
 
 // recordStart begins every TLS 1.3 record after the handshake.
 var recordStart = []byte{23, 3, 3}
+
+// bare is the associated data of a record with one full message, which goes
+// without its length so as to fit one segment of a 1280-byte IPv4 path.
+var bare = []byte{1}
 
 var errBadRecord = errors.New("bad record on a tls carrier")
 
@@ -117,9 +122,13 @@ type recordSealer struct {
 func (s *recordSealer) append(dst, messages []byte, size int) []byte {
 	for len(messages) > 0 {
 		n, start := wholeMessages(messages, size), len(dst)
-		dst = binary.BigEndian.AppendUint16(append(dst, recordStart...), uint16(n+seal.Overhead))
+		bundle, label := messages[:n], []byte(nil)
+		if n == lengthSize+carrier.MaxMessage && wholeMessages(bundle, 0) == n {
+			bundle, label = bundle[lengthSize:], bare
+		}
+		dst = binary.BigEndian.AppendUint16(append(dst, recordStart...), uint16(len(bundle)+seal.Overhead))
 		aead, nonce := s.at(s.offset)
-		dst = aead.Seal(dst, nonce, messages[:n], nil)
+		dst = aead.Seal(dst, nonce, bundle, label)
 		s.offset, messages = s.offset+int64(len(dst)-start), messages[n:]
 	}
 	return dst
@@ -166,6 +175,16 @@ func (o *recordOpener) add(offset int64, data []byte, take func([]byte) error) e
 	return err
 }
 
+func (o *recordOpener) unseal(buf []byte, offset int64, sealed []byte) ([]byte, error) {
+	aead, nonce := o.at(offset)
+	if len(sealed) == carrier.MaxMessage+seal.Overhead {
+		if bundle, err := aead.Open(binary.BigEndian.AppendUint16(buf, carrier.MaxMessage), nonce, sealed, bare); err == nil {
+			return bundle, nil
+		}
+	}
+	return aead.Open(buf, nonce, sealed, nil)
+}
+
 // open finds the whole records in f, and appends to left what is before and after them.
 func (o *recordOpener) open(f fragment, left []fragment, take func([]byte) error) ([]fragment, error) {
 	buf := scratch.Get().(*[2 * maxBundle]byte)
@@ -182,8 +201,7 @@ func (o *recordOpener) open(f fragment, left []fragment, take func([]byte) error
 		if sized := end-at <= recordHeader+maxSealed; sized && end > len(f.data) && aligned && at == done {
 			break
 		} else if sized && end <= len(f.data) {
-			aead, nonce := o.at(f.offset + int64(at))
-			if bundle, err = aead.Open(buf[:0], nonce, f.data[at+recordHeader:end], nil); err != nil {
+			if bundle, err = o.unseal(buf[:0], f.offset+int64(at), f.data[at+recordHeader:end]); err != nil {
 				o.falseStarts++
 			}
 		}

@@ -17,6 +17,9 @@ func sealed(random *rand.Rand, n int) (stream []byte, ends []int) {
 	var s recordSealer
 	for i := range n {
 		m := carrier.Message{Type: carrier.Data, Exit: uint16(i), Payload: make([]byte, random.IntN(carrier.MaxPayload))}
+		if i%4 == 3 {
+			m.Payload = make([]byte, carrier.MaxPayload-i/4%2*lengthSize) // both make records of one length
+		}
 		stream = s.append(stream, appendMessage(nil, m, 0), 0)
 		ends = append(ends, len(stream))
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	// The peer of an adopted connection may send so far beyond a hole.
 	relayWindow, clientWindow = 1 << 20, 4 << 20
+	// What a 1280-byte packet leaves, with timestamps.
+	safeSegment4, safeSegment6 = 1228, 1208
 	// maxAdopted is what the helper gives one user.
 	maxAdopted = 1024
 	// The helper is asked again after so long, if the connection was busy and if it was not.
@@ -35,10 +37,14 @@ type socket struct {
 	own   atomic.Pointer[usertcp.Conn]
 
 	// These are the writer's.
-	adoptions   *share.Quota[netip.Prefix] // nil if it cannot move
-	window      int
-	askAt       time.Duration
-	expectsLoss bool // before it has seen any
+	adoptions *share.Quota[netip.Prefix] // nil if it cannot move
+	window    int
+	// After the handshake no segment is longer than segment. open is the length of one
+	// that later writes may add to, as they do while coalesce is set.
+	segment, open int
+	coalesce      atomic.Bool
+	askAt         time.Duration
+	expectsLoss   bool // before it has seen any
 
 	mu     sync.Mutex
 	closed bool
@@ -51,6 +57,30 @@ func newSocket(c net.Conn, window int) *socket {
 		s.raw, _ = tcp.SyscallConn()
 	}
 	return s
+}
+
+// keepSegmentsSmall makes all later segments fit a 1280-byte path. One that
+// narrows without a word would otherwise stop every carrier for good.
+func (s *socket) keepSegmentsSmall() {
+	if s.raw == nil {
+		return
+	}
+	if s.segment = safeSegment6; addrPort(s.RemoteAddr()).Addr().Is4() {
+		s.segment = safeSegment4
+	}
+}
+
+func (s *socket) writeSegments(b []byte) (n int, err error) {
+	for n < len(b) && err == nil {
+		piece := b[n:min(len(b), n+s.segment-s.open)]
+		if s.open += len(piece); s.open == s.segment || !s.coalesce.Load() {
+			s.open = 0
+		}
+		var wrote int
+		wrote, err = writePiece(s, piece, s.open == 0)
+		n += wrote
+	}
+	return n, err
 }
 
 func (s *socket) inKernel() bool { return s != nil && s.raw != nil && s.own.Load() == nil }
@@ -67,7 +97,7 @@ func (s *socket) leaveKernel() bool {
 	if !s.adoptions.Take(s.source(), 1) {
 		return false
 	}
-	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window)
+	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.segment)
 	if errors.Is(err, usertcp.ErrBusy) {
 		s.askAt = clock() + retryBusy
 	}
@@ -138,6 +168,8 @@ func (s *socket) Read(b []byte) (int, error) {
 func (s *socket) Write(b []byte) (n int, err error) {
 	if own := s.own.Load(); own != nil {
 		n, err = own.Write(b)
+	} else if s.segment > 0 {
+		n, err = s.writeSegments(b)
 	} else {
 		n, err = s.Conn.Write(b)
 	}

@@ -88,6 +88,7 @@ func newStream(s *socket, padding carrier.Padding, p pools) *stream {
 
 // goDirect has the stream use records of its own, with the keys of these directions.
 func (s *stream) goDirect(k keys, out, in string) {
+	s.socket.keepSegmentsSmall()
 	s.framing, s.socket.adoptions = newRecords(s.socket, k, out, in), s.pools.adoptions
 }
 

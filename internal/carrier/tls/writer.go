@@ -1,6 +1,7 @@
 package tls
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -57,11 +58,6 @@ func (s *stream) write() {
 // from a timeout does not spend its small window on it.
 func (s *stream) writeBundle(b *bundle) error {
 	g, data := &s.governor, b.data
-	if g.lossy && s.socket.inKernel() && len(data) > g.last.segment {
-		// Or each record would end in a runt, as easily lost as a full segment.
-		cork(s.socket.raw, 1)
-		defer cork(s.socket.raw, 0)
-	}
 	for len(data) > 0 {
 		now := clock()
 		if s.socket.raw != nil && g.due(now) {
@@ -74,6 +70,8 @@ func (s *stream) writeBundle(b *bundle) error {
 			time.Sleep(wait)
 			continue
 		}
+		// A kernel with a small window must be able to put small writes together.
+		s.socket.coalesce.Store(g.lossy && (g.last.unsent > 0 || g.cautious()))
 		n := wholeMessages(data, g.batch())
 		if err := s.framing.write(data[:n], g.record()); err != nil {
 			return err
@@ -102,6 +100,7 @@ func (s *stream) observe(now time.Duration) bool {
 		g.readAt, g.pace = now, 0
 		return false
 	}
+	r.segment = min(r.segment, cmp.Or(s.socket.segment, r.segment))
 	if 0 < r.timeouts && r.timeouts <= promptTimeouts && (r.timeouts != g.last.timeouts || r.acked != g.last.acked) {
 		undoBackoff(s.socket.raw)
 	}

@@ -48,14 +48,9 @@ func TestLargePacketsVanish(t *testing.T) {
 			o.await(report.CarrierProven, 2, time.Minute)
 			must(o.bed.Box.Fault("set mtu=1280"))
 			time.Sleep(6 * time.Second)
-			if kind == "tls" {
-				// The kernel cannot cut a segment that it has sent, so this takes new dials.
-				o.works(80 * time.Second)
-			} else {
-				o.works(20 * time.Second)
-				o.never(report.SessionWaiting)
-			}
+			o.works(20 * time.Second)
 			stop()
+			o.never(report.SessionWaiting)
 			o.check(o.judge("P1.whole").Err())
 		})
 	}
