@@ -1,0 +1,159 @@
+# With UDP blocked: read out of order, and send from user space
+
+This replaces the design in [UDP blocked](udp-blocked.md) and [TCP timeouts](tcp-timeouts.md). Figures are from `larchway lab bench` on the main job, at
+20 Mbit/s and a 100 ms round trip, unless they say otherwise. Those with no count of runs are from three to seven runs of 30 to 100 s on a shared machine.
+
+## The problem
+
+Blocking UDP took the main job's fetch p99 from 0.28 s to 3.5 s at 30% loss, and some ten mechanisms had grown around that. A video call at 3% loss was
+56% on time upwards, and sent 4.0 bytes for each of payload.
+
+## The limit for TCP that delivers in order
+
+Suppose that every lost segment is resent 110 ms later, for ever, with no window and no queue. A flight is whole when it and all before it have arrived.
+These are from 1,500 to 20,000 draws of that. A path for short flights carries 15 segments a round trip, one for a call 5, and one with bulk 140.
+
+| Fetch p50 and p99, ms | 3% loss | 10% | 30% |
+|---|---|---|---|
+| One path with the bulk on it; only the way down in order | 406, 594 | 569, 833 | 1,078, 1,571 |
+| One path free of bulk; both ways in order | 320, 577 | 555, 899 | 1,200, 1,860 |
+| A copy on each of two such paths | 225, 408 | 430, 643 | 965, 1,354 |
+| The same, with the way up read out of order | 210, 364 | 342, 503 | 613, 892 |
+| The same on three | 210, 320 | 320, 430 | 562, 804 |
+
+| A call on time | 3% | 10% | 30% |
+|---|---|---|---|
+| A path of its own | 99.7% | 95% | 56% |
+| Two of its own | 100% | 99.8% | 81% |
+| Two that also carry the short flights | 100% | 98.7% | 38% |
+
+So the kernel was a factor of 2.6 from the limit at 30%, and the limit is itself three times what UDP gives. The first gap is the sender's: its window and its timer.
+The second is the receiver's. And with four carriers, a call that is 70% on time in order at 30% loss leaves the fetches one path.
+
+## The contenders
+
+| Design | Needs | Outcome |
+|---|---|---|
+| The kernel at both ends, governed | nothing | Kept, as what runs with no helper and behind a CDN |
+| The relay's end in user space | a helper at the relay | **Chosen.** The packaged relay starts one. |
+| Both ends in user space | one at the client too | **Chosen** where there is one, as with the packaged `--tun` |
+| The same, sending each resend twice | `tcp-helper --double-resends` | Kept behind that switch |
+| A packet socket that only reads, beside the kernel's sender | `CAP_NET_RAW` | Not built. It is a part of the above, and leaves the window and the timer, which are the larger gap. |
+| Congestion control in BPF | `CAP_BPF`, for the whole machine | Not built. The timer stays, and so does the order. |
+| Acknowledging holes, so that nothing is resent | a helper at the receiver | Not built. It would be as fast as UDP, but whoever drops a segment then sees it acknowledged. |
+
+Ten seeds of 120 s each, ten at once on an 8-core machine whose timers were 2 to 27 ms late at p99. Brackets give the range over seeds. All are from 49ac5a6 or
+the commits just after it, before [segments were capped again](#segment-size). VLESS is sing-box's.
+
+    sudo larchway lab bench tcp-only --seeds 10 --tunnel larchway+unprivileged,larchway,larchway+double,larchway+privileged,vless
+
+| 30% loss | d55d350 | No helper | At the relay | And doubling | At both ends | VLESS |
+|---|---|---|---|---|---|---|
+| Fetch p50, ms | 1,746 | 1,310 | 793 | 671 | 270 | 4,793 |
+| Fetch p99, ms | 3,203 | 3,213 (1,837 to 5,087) | 1,332 (1,160 to 1,667) | 1,188 | 807 (448 to 1,310) | 12% fail |
+| Pages that fail | 6% | 2.8% | none | none | none | 45% |
+| Call on time, up and down | 70%, 30% | 59%, 31% | 99.5%, 32% | 99%, 55% | 99.9%, 97.3% | 54%, 54% |
+| Download, Mbit/s | 4.0 | 5.3 | 6.6 | 4.8 | 6.8 | 0.2 |
+
+Doubling was measured on the busiest machine. An earlier build on a quieter one had 76% of the call on time, and 6.2 Mbit/s.
+
+| Other networks | At the relay | At both ends | VLESS, five seeds |
+|---|---|---|---|
+| No loss: fetch p99; download | 297 ms; 14.6 Mbit/s | | 3,883 ms; 15.6 |
+| 3%: fetch p99 | 496 (470 to 555) | 363 (339 to 431) | 4,398 |
+| 10%: fetch p99; call down | 714 (698 to 737); 92% | 464 (443 to 494); 99.8% | 7,106; 73% |
+| 30% and 300 ms: pages that fail | 5.6% (0 to 51) | none | |
+| 30% in bursts of 50 ms: pages that fail | none | none | |
+| `tcp-video`, 60 s: on time up and down; bytes a byte | 99.7%, 99.3%; 1.28 | | 96%, 97%; 1.14 |
+
+## Reading out of order
+
+A TLS 1.3 record's nonce is its place in the sequence, and a reader behind a hole does not know how many records the hole has. Minion tries numbers until one opens,
+which a peer can make costly. So after the upgrade both ends seal records of the same shape whose nonce is their offset, with keys from the TLS exporter. Through a proxy the two
+exporters differ, and the WebSocket stays. The TCP hands each byte over once and keeps none; the record layer keeps only the ends of records that a hole has cut.
+
+The session is not told. It sees a packet arrive after a later one, and from then on sizes repair for that path as for UDP, in place of whole copies. At first that hardly worked on quiet paths:
+the ledger forgot an overtaken packet after 1.25 round trips, and TCP's resend takes two.
+
+## The helper
+
+It takes a TCP socket over a Unix one, makes it deaf, reads its numbers with `TCP_REPAIR`, and opens a raw socket for that one connection. From then on it copies segments both ways, and checks only
+that those going out have the connection's ports. A stranger's packets match no filter, and nothing is taken over before a cookie is accepted. Handing the raw socket itself to the relay would save
+two copies and survive a restart of the helper, but its holder can forge any packet. The helper serves only root and system users, since a socket's owner could meddle during the moment of repair mode.
+
+A connection moves only when it has shown loss, so a clean link has the kernel's speed and the kernel's fingerprint. The kernel cannot be told to stop resending, so writes pause until all
+are acknowledged: about 0.7 s under bulk. That made the slowest fetches follow each new carrier. A client that has seen loss now says so in its upgrade, and both ends move before there is traffic.
+With a helper at both ends that took the p99 from 557 to 409 ms at 3% loss and from 549 to 414 at 10% (four runs each).
+
+### What a censor can see
+
+| Of a connection in user space | Against the governed kernel |
+|---|---|
+| Sequence numbers, timestamps, window scale and the layout of options go on as they were | the same |
+| It does not slow for loss | the same |
+| It resends after about 1.1 round trips, where Linux's timer waits 200 ms more | new; needs the flow's round trip |
+| It sends no small empty records after a flight | one tell fewer |
+| Over IPv4, its IP identification jumps once. It reports no duplicates (D-SACK), and stops using ECN. | new; needs state for each flow |
+| With `--double-resends`, a segment twice in a row | new; one comparison |
+
+The last is why that switch is off, although only it brings an unprivileged client's call near 70%. An operator who fears the others masks the helper's unit.
+
+## The governor
+
+It now steers every tls connection, since BBR's queue was what made fetches slow on a clean link. A model of a link, which is its test, gave these.
+
+| Design | Link used, one connection and four | Mean queue, ms |
+|---|---|---|
+| A rate: the window over the latest round trip | 96%, 94% | 24, 44 |
+| The same, slowed to 40% while a window is in flight (chosen) | 99%, 100% | 11, 18 |
+
+The first is the second with a round trip more of delay in its loop, and it oscillates. The model then missed these faults that the bench found.
+
+| Seen | Cause | Now |
+|---|---|---|
+| With `jitter=40ms`, a download of 0.2 Mbit/s | The model let segments overtake, so some were always quick. In order, all are late, and that passed for a queue. | Delay that stays during a dip is not ours: 8.7 Mbit/s. What a dip takes away beyond our own queue is a sibling's, and is not borne, or four carriers raise each other's (462 ms at 1 Mbit/s, against 96). |
+| Twice too much into a lossy policer | Receipts come in bursts, so the writer was seldom held back for a whole round, and loss was judged only then | It is judged whenever the writer was held: 102% too much became 17% |
+| A new carrier fell to 35 KB/s | Its first ten segments were lucky, and all later loss was put down to a policer | No cut before a dip has measured the link |
+| 75% too much into a policer, once only bulk dipped | Each of four carriers took the others' excess for the link's own loss. That is a stable state. | They dip together, by the time of day and the client's address: about 25%. This was once rejected because a censor can work the times out, but it sees the dips anyway. |
+| Fetches of a second in mid-run | A carrier for short flights began its dip just when a burst of them filled it | Only bulk dips |
+
+Fades and policers both lose packets in runs, and a sender in user space has no timeouts to tell them by. The scatter of the loss alone let four connections send 2.4 times a shallow link's rate, and so did the length of
+runs alone. With no allowance for fades, a lone connection used as little as 18% of its link. A fade is now a run that lasts 40 ms and is too long for chance, on a link that loses under 47%.
+
+The sender in user space had a fault of the same kind. Behind a slow link it probed each segment before the answer could come, and took that answer for the probe's, so 60 segments cost 900.
+An answer that would mean that all between the two copies was lost is now put down to the first, as in F-RTO, and they cost under 90.
+
+## A lone carrier
+
+At 300 ms, pongs wait behind holes for over 2.7 s. The client gave its only carrier up, dialled again, and ran out of dials. TCP knows better: it sees segments arrive and its own acknowledged. So the carrier
+vouches for such round trips, for up to 6 s behind one hole. With that and less bulk queued, failed fetches in `tcp-lone,rtt=300ms` went from 48% to none, and the download from 0.3 to 3.7 Mbit/s (five and four runs).
+
+## The session
+
+| Mechanism | Now |
+|---|---|
+| Rescues, beside nudges | One reinjection for both kinds of path |
+| The thin path, its window and its 20 s of strain | Gone. A call gets the newest of four paths if it is often late. With three, that took the fetch p50 from about 800 to 940 ms for a call that stayed unusable. |
+| A second path for middling transfers | Only while over 16 of them wait. One connection in user space fills the link (10.4 Mbit/s at 30% loss, against 4.3 in the kernel). With no such rule, 11% of pages failed without a helper. |
+| Copies of datagrams on every path | At most 40 KB/s of them. A voice gets up to three, and a video none: one resend is in time at 3% loss. |
+| A window of 2.5 round trips | 1.5 while anything short is about. That took the p99 on a clean link from about 590 to 300 ms. |
+| Clogging | Kept as *lagging*. Its cut of a lone path's window compared the wait with a round trip that only quic paths measure, so any loss took the window to 2 KB. |
+| Chases, and the care after a timeout | Kept as tail loss probes and caution, for connections that stay in the kernel: every phone's way up, and any relay with no helper |
+
+## Segment size
+
+Every SYN announced 1,220 bytes, to get through paths that drop larger packets with no ICMP, and a scan could find relays by it. Linux cannot shrink the segments of an open connection without privilege.
+So both ends announce the usual size, and the handshake fills its segments as a browser's does. A client whose handshake loses only its full segments announces 1,220 for half an hour: a narrow path costs one dial, and 5 s to the first stream.
+
+With full segments after the handshake too (1a9e4a7), a path that narrowed stopped every carrier until new dials. So each later write is cut to fit 1,280 bytes, and marked with `MSG_EOR`. That costs a system call
+a segment, and a censor that keeps statistics can see that a carrier never fills one. A record of one full message leaves its length out, or it would be two bytes too long.
+
+## What is left
+
+- In order, a call at 30% loss stays unusable, and at 10% is 92% on time. A client has only three carriers in its first minute, so the call has none to itself then.
+- With a helper at both ends, the slowest fetches are those of the first seconds, when one carrier has everything and its window is small.
+- Behind a policer, four carriers send 15 to 40% too much over a minute, where d55d350 sent 8 to 56% (median 9 without loss, and 19 with). Most of it is in the first 15 s, while carriers join a link that
+  is already full; after that it is about 5% without loss. Bulk on one carrier alone would cure it (3% in the model), if the session could tell when one is enough.
+- A stream can still wait over 5 s on a lone carrier: 5 to 7 s when it is overloaded at 256 kbit/s, 30 s at 64 kbit/s, and 5 to 15 s with no helper at 30% loss in bursts or at 300 ms. Cutting the window whenever a packet
+  took twice its span did not cure the first. With four carriers one run in ten at 300 ms had a wait of 5.1 s.
+- Timers that are 20 ms late look like jitter, and cost up to a third of a download.
