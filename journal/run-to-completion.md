@@ -65,8 +65,10 @@ Old and new ran alternately, three times each. "New" has the session's cheaper p
 | One download on an open link, Gbit/s, two runs | 3.89, 3.91 | 4.18, 4.55 | no less |
 | One upload | 2.27, 3.44 | 3.18, 3.76 | no less |
 
-**The tail at 1 Gbit/s is not settled.** In the first two new runs thousands of carriers were dialled again, calls were 85 to 93% on time, and streams
-stood still for 5 or 6 s. The cause was not found.
+In the first two new runs at 1 Gbit/s thousands of carriers were dialled again, calls were 85 to 93% on time, and streams stood still for 5 or 6 s.
+The lab then ran its clients in fewer processes, and other swarms showed the same when those were nearly full. With today's default, four more runs
+of the new product had a fetch p99 of 263 to 274 ms, calls over 99.3% on time, and 26 s a GB on a busier host. So the lab is the likely cause, but that is not proved.
+Those runs logged the loop's slow turns: when all 5,000 sessions leave at once, input waits up to 115 ms.
 
 At light load wake-ups still rule, and the gain is smaller. These are 500 sessions and 76 Mbit/s on 8 cores, one run each:
 
