@@ -18,7 +18,8 @@ func init() {
 		Long: `Lay a network over machines whose own is short of packets a second. Run it as
 root on each, with that machine's IPv4 address and the same port. The addresses
 must be in one /16. The machine at a.b.c.d is then also 198.19.c.d, and a plan
-names it so. Nothing is authenticated, so the network must be your own.`,
+names it so. It takes 240.0.c.d to 240.15.c.d too, one for each provider of a
+swarm. Nothing is authenticated, so the network must be your own.`,
 		Example: "  larchway lab bundle 10.0.0.1:6002 --size 8900",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

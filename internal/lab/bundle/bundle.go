@@ -3,7 +3,8 @@
 // for each machine for a few milliseconds, and sends them as one datagram.
 //
 // A machine at a.b.c.d has the address 198.19.c.d here, in the range that is
-// set aside for benchmarks. Nothing is encrypted or authenticated.
+// set aside for benchmarks. It also has an [Alias] in each of several other
+// networks. Nothing is encrypted or authenticated.
 package bundle
 
 import (
@@ -31,6 +32,18 @@ const (
 
 var overlay = netip.MustParsePrefix("198.19.0.0/16")
 
+// Aliases is how many further addresses each machine has.
+const Aliases = 16
+
+// Alias returns the nth further address of a machine, 240.n.c.d, from which it
+// seems to be on another network. It fails if host is not on the overlay.
+func Alias(host netip.Addr, n int) (netip.Addr, bool) {
+	if !overlay.Contains(host) || n < 0 || n >= Aliases {
+		return netip.Addr{}, false
+	}
+	return translate(host, netip.AddrFrom4([4]byte{240, byte(n)})), true
+}
+
 // translate returns the address in network's /16 that ends as host does.
 func translate(host, network netip.Addr) netip.Addr {
 	h, n := host.As4(), network.As4()
@@ -50,7 +63,10 @@ func packets(bundle []byte) iter.Seq[[]byte] {
 	}
 }
 
-func destination(packet []byte) netip.Addr { return netip.AddrFrom4([4]byte(packet[16:])) }
+// destination returns the machine that a packet is for, by its address on the overlay.
+func destination(packet []byte) netip.Addr {
+	return translate(netip.AddrFrom4([4]byte(packet[16:])), overlay.Addr())
+}
 
 // A packer sorts packets into bundles.
 type packer struct {

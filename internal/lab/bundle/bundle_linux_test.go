@@ -59,7 +59,9 @@ func TestAStreamCrossesTheOverlay(t *testing.T) {
 		}
 	}()
 	var conn net.Conn
-	dial := func() (err error) { conn, err = net.Dial("tcp", "198.19.2.2:80"); return err }
+	alias, _ := Alias(netip.MustParseAddr("198.19.2.1"), Aliases-1)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: alias.AsSlice()}}
+	dial := func() (err error) { conn, err = dialer.Dial("tcp", "198.19.2.2:80"); return err }
 	for ends[0].Do(dial) != nil && !t.Failed() { // until both devices are up
 		time.Sleep(10 * time.Millisecond)
 	}

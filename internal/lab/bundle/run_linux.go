@@ -103,8 +103,14 @@ func openDevice(self netip.Addr) (int, error) {
 	}
 	link, err := netlink.LinkByName(device)
 	if err == nil {
-		addr := &netlink.Addr{IPNet: &net.IPNet{IP: self.AsSlice(), Mask: net.CIDRMask(overlay.Bits(), 32)}}
-		err = errors.Join(netlink.LinkSetTxQLen(link, deviceQueue), netlink.AddrAdd(link, addr), netlink.LinkSetUp(link))
+		add := func(a netip.Addr) error {
+			return netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: a.AsSlice(), Mask: net.CIDRMask(overlay.Bits(), 32)}})
+		}
+		for n := range Aliases {
+			alias, _ := Alias(self, n)
+			err = errors.Join(err, add(alias))
+		}
+		err = errors.Join(err, add(self), netlink.LinkSetTxQLen(link, deviceQueue), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return 0, errors.Join(fmt.Errorf("set up %s: %w", device, err), dev.Close())

@@ -109,7 +109,7 @@ func (a *abuse) play(ctx context.Context, c clock, s Step, dir string) error {
 	if err := a.enlist(filepath.Join(dir, netDir)); err != nil {
 		return err
 	}
-	sink, err := net.Listen("tcp", netip.AddrPortFrom(a.plan.CallOrigin.Addr(), 0).String())
+	sink, err := net.Listen("tcp", netip.AddrPortFrom(a.plan.ExitHosts[0], 0).String())
 	if err != nil {
 		return err
 	}

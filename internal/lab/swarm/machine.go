@@ -122,13 +122,16 @@ func findHost(hosts []netip.Addr) (netip.Addr, error) {
 func (m *Machine) originHistory() string { return filepath.Join(m.Dir, "origin"+historySuffix) }
 
 func (m *Machine) startServers() (err error) {
+	var addrs []netip.AddrPort
 	if slices.Contains(m.plan.ExitHosts, m.host) {
+		addrs = slices.Clone(m.plan.Origins)
+	}
+	if slices.Contains(m.plan.ClientHosts, m.host) {
+		addrs = append(addrs, callOrigin(m.host))
+	}
+	if len(addrs) > 0 {
 		if m.history, err = history.Create(m.originHistory()); err != nil {
 			return err
-		}
-		addrs := m.plan.Origins
-		if m.plan.CallOrigin.Addr() == m.host {
-			addrs = append(slices.Clip(addrs), m.plan.CallOrigin)
 		}
 		for _, addr := range addrs {
 			o, err := m.startOrigin(addr)

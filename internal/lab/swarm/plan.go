@@ -31,6 +31,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/lab/bundle"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/statefile"
 )
@@ -154,13 +155,18 @@ func (o *Options) validate() error {
 	if err == nil && policy.BurnEvery > 0 {
 		err = errors.New("no worker knows the busiest relay of all: set burn-every=0 in the profile, and play the storm")
 	}
-	if err == nil && policy.Providers > 1 && slices.ContainsFunc(o.ClientHosts, func(a netip.Addr) bool { return !a.IsLoopback() }) {
-		err = errors.New("several providers need one machine, where relays can see which one a subscriber is on")
+	if err == nil && policy.Providers > 1 && slices.ContainsFunc(o.ClientHosts, hasOneNetwork) {
+		err = errors.New(`several providers need one machine or "lab bundle", where relays can see which one a subscriber is on`)
 	}
 	if err == nil && slices.Contains(o.Scenarios, "squeeze") && slices.Contains(policy.Rate[:], 0) {
 		err = errors.New("a squeeze needs a profile with a rate in each direction")
 	}
 	return err
+}
+
+func hasOneNetwork(host netip.Addr) bool {
+	_, bundled := bundle.Alias(host, 0)
+	return !bundled && !host.IsLoopback()
 }
 
 // A Plan is all that the machines of one run agree on.
@@ -176,8 +182,12 @@ type Plan struct {
 	Length time.Duration
 	// Origins are the destinations. Each exit host serves all of them itself.
 	Origins []netip.AddrPort
-	// CallOrigin is on one host only, since a call outlives a change of exit.
-	CallOrigin netip.AddrPort
+}
+
+// callOrigin answers the calls of a host's clients. It is not the exits' to
+// serve, since a call outlives a change of exit.
+func callOrigin(clientHost netip.Addr) netip.AddrPort {
+	return netip.AddrPortFrom(clientHost, originPort)
 }
 
 // A Node is an exit or a relay.
@@ -248,7 +258,6 @@ func newPlan(o Options) *Plan {
 	o.Workers = max(o.Workers, ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker))
 	policy, _ := middlebox.Parse(o.Profile) // it has been validated
 	p := &Plan{Options: o, ID: rand.Uint32(), Providers: policy.Providers}
-	p.CallOrigin = netip.AddrPortFrom(o.ExitHosts[0], originPort)
 	for range destinations {
 		block[3]++
 		p.Origins = append(p.Origins, netip.AddrPortFrom(netip.AddrFrom4(block), originPort))
@@ -284,7 +293,10 @@ func (p *Plan) spec(n Node) authority.NodeSpec {
 		if int(p.id(n)) > p.Exits-p.Spares {
 			s.MaxSessions = 1 // the least there is
 		}
-		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked(), netip.PrefixFrom(p.CallOrigin.Addr(), 32)}
+		s.AllowDest = []netip.Prefix{netip.PrefixFrom(p.Origins[0].Addr(), 24).Masked()}
+		for _, host := range p.Hosts() {
+			s.AllowDest = append(s.AllowDest, netip.PrefixFrom(host, 32))
+		}
 	}
 	return authority.NodeSpec{Role: role, Name: n.Name, Addr: n.Public, Spares: p.spareAddresses(n), Settings: &s}
 }

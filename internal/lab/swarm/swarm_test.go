@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -12,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 )
 
@@ -124,6 +127,35 @@ func TestSubscribersAreUniqueAndSteeredToTheirWorker(t *testing.T) {
 	}
 	if seats != o.Sessions {
 		t.Errorf("%d seats for %d sessions", seats, o.Sessions)
+	}
+}
+
+func TestRelaysSeeOneNetworkForEachProviderOnAllMachines(t *testing.T) {
+	needLinux(t)
+	o := Defaults()
+	o.Profile, o.ExitHosts, o.RelayHosts, o.ClientHosts = "clean,providers=3", hosts(1), hosts(1), hosts(1, 2)
+	if o.validate() == nil {
+		t.Error("several providers were allowed on machines with one address each")
+	}
+	o.ClientHosts = []netip.Addr{netip.MustParseAddr("198.19.0.1"), netip.MustParseAddr("198.19.0.2")}
+	policy, err := middlebox.Parse(o.Profile)
+	if err := errors.Join(err, o.validate()); err != nil {
+		t.Fatal(err)
+	}
+	p, providers := newPlan(o), map[advice.Network]int{}
+	for number := range p.allWorkers() {
+		w := &worker{plan: p, number: number, policy: policy}
+		for _, seat := range w.seats() {
+			addr := w.firstAddress(seat)
+			network, provider := advice.NetworkOf(w.pool(addr)), policy.ProviderOf(addr)
+			if other, ok := providers[network]; ok && other != provider {
+				t.Fatalf("providers %d and %d share %v", other, provider, network)
+			}
+			providers[network] = provider
+		}
+	}
+	if len(providers) != 3 {
+		t.Errorf("relays see the networks %v", providers)
 	}
 }
 

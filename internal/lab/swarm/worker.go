@@ -19,6 +19,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/lab/bundle"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -153,7 +154,7 @@ func (p *Plan) address(worker, nth int) netip.Addr {
 	shard, first := p.shard(worker), firstSubscriber
 	for other := range p.allWorkers() {
 		if p.hostOf(other).Less(p.hostOf(worker)) {
-			first += subscriberAddresses / p.allWorkers()
+			first += (subscriberAddresses - (p.Providers-1)<<16) / p.allWorkers()
 		}
 	}
 	// Each provider has a /16, and subscribers go to each in turn.
@@ -221,12 +222,22 @@ func (w *worker) startMiddlebox() (err error) {
 }
 
 // route leads to a relay from the worker's host, or if there are several providers
-// from an address of the subscriber's own.
+// from an address of the subscriber's provider.
 func (w *worker) route(n Node) proxy.Route {
 	if w.plan.Providers > 1 {
-		return proxy.Route{Public: n.Public, Real: n.Listen, Pooled: true}
+		return proxy.Route{Public: n.Public, Real: n.Listen, Pool: w.pool}
 	}
-	return proxy.Route{Public: n.Public, Real: n.Listen, From: w.plan.hostOf(w.number)}
+	return proxy.Route{Public: n.Public, Real: n.Listen, From: w.host()}
+}
+
+func (w *worker) host() netip.Addr { return w.plan.hostOf(w.number) }
+
+// pool returns the address at which relays see a subscriber, in a /16 that is its provider's alone.
+func (w *worker) pool(subscriber netip.Addr) netip.Addr {
+	if alias, ok := bundle.Alias(w.host(), w.policy.ProviderOf(subscriber)); ok {
+		return alias
+	}
+	return netip.PrefixFrom(subscriber, 16).Masked().Addr().Next()
 }
 
 func (w *worker) play(ctx context.Context, invites map[string]string) error {

@@ -30,9 +30,9 @@ type Route struct {
 	// From, if valid, is the source address towards the relay. With none, a relay
 	// on loopback sees the subscriber's own, and any other the system's choice.
 	From netip.Addr
-	// Pooled has a relay on loopback see the first address of the subscriber's /16,
-	// as behind a provider's NAT, whose flows then share sockets.
-	Pooled bool
+	// Pool, if set, chooses the source for each subscriber instead, as a provider's
+	// NAT does. Flows from one source share sockets.
+	Pool func(subscriber netip.Addr) netip.Addr
 }
 
 // ParseRoutes reads routes written as PUBLIC=REAL.
@@ -146,10 +146,10 @@ func (p *Proxy) failed(err error) {
 // onward returns the address to forward from. On loopback that can be the
 // subscriber's own, which also gives each subscriber its own range of ports.
 func onward(subscriber netip.Addr, r Route) netip.AddrPort {
+	if r.Pool != nil {
+		return netip.AddrPortFrom(r.Pool(subscriber), 0)
+	}
 	if !r.From.IsValid() && subscriber.IsLoopback() && r.Real.Addr().IsLoopback() && subscriber.Is4() == r.Real.Addr().Is4() {
-		if r.Pooled && subscriber.Is4() {
-			subscriber = netip.PrefixFrom(subscriber, 16).Masked().Addr().Next()
-		}
 		return netip.AddrPortFrom(subscriber, 0)
 	}
 	return netip.AddrPortFrom(r.From, 0)
