@@ -95,6 +95,7 @@ type records struct {
 
 func newRecords(s *socket, k keys, out, in string) *records {
 	r := &records{socket: s}
+	r.opener.reach = 2 * int64(s.window) // the kernel may have offered more before the move
 	r.sealer.secret, r.opener.secret = seal.Derive(k, out), seal.Derive(k, in)
 	return r
 }
@@ -140,6 +141,8 @@ type recordOpener struct {
 	recordKey
 	fragments   []fragment // in order, and not touching
 	falseStarts int
+	reach       int64 // how far beyond a hole the peer can send
+	got, end    int64 // the number of bytes that have come, and the offset after the highest
 }
 
 type fragment struct {
@@ -172,6 +175,9 @@ func (o *recordOpener) add(offset int64, data []byte, take func([]byte) error) e
 		}
 	}
 	o.fragments = slices.Replace(o.fragments, first, last, left...)
+	if o.got, o.end = o.got+int64(len(data)), max(o.end, f.end()); err == nil && o.stranded() {
+		return errBadRecord
+	}
 	return err
 }
 
@@ -183,6 +189,16 @@ func (o *recordOpener) unseal(buf []byte, offset int64, sealed []byte) ([]byte, 
 		}
 	}
 	return aead.Open(buf, nonce, sealed, nil)
+}
+
+// stranded reports whether the first fragment has no hole beside it, and so can
+// never become a record. A peer could otherwise leave any amount between good ones.
+func (o *recordOpener) stranded() bool {
+	if len(o.fragments) == 0 {
+		return false
+	}
+	behind := o.end - o.fragments[0].end()
+	return behind > o.reach || behind > 0 && o.got == o.end
 }
 
 // open finds the whole records in f, and appends to left what is before and after them.

@@ -37,7 +37,7 @@ func TestARecordOpensAsSoonAsItIsWhole(t *testing.T) {
 		}
 		random.Shuffle(len(pieces), func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] })
 
-		var o recordOpener
+		o := recordOpener{reach: int64(len(stream))}
 		arrived, opened := make([]bool, len(stream)), make([]int, len(ends))
 		for _, p := range pieces {
 			lent := bytes.Clone(p.data)
@@ -80,6 +80,57 @@ func TestWhatIsNoRecordEndsTheCarrier(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestBytesBetweenRecordsAreNotKept(t *testing.T) {
+	const reach = 1 << 16
+	for name, tc := range map[string]struct{ hole, most int64 }{"in order": {0, 3000}, "behind a hole": {1, reach + 3000}} {
+		var s recordSealer
+		o, ping := recordOpener{reach: reach}, appendMessage(nil, carrier.Message{Type: carrier.Ping}, 0)
+		s.offset = tc.hole
+		var err error
+		for filler := 0; err == nil && s.offset <= tc.most; filler = 1000 {
+			at := s.offset
+			s.offset += int64(filler)
+			err = o.add(at, s.append(make([]byte, filler), ping, 0), func([]byte) error { return nil })
+		}
+		if !errors.Is(err, errBadRecord) {
+			t.Errorf("%s: %d fragments are kept, and the error is %v", name, len(o.fragments), err)
+		}
+	}
+}
+
+// FuzzRecords changes a stream at one place, and delivers its halves in either order.
+func FuzzRecords(f *testing.F) {
+	stream, ends := sealed(rand.New(rand.NewPCG(1, 0)), 4)
+	f.Add([]byte{}, uint16(0), uint16(700), true)
+	f.Add([]byte{23, 3, 3, 0, 20}, uint16(ends[0]), uint16(9), false)
+	f.Fuzz(func(t *testing.T, patch []byte, at, cut uint16, swap bool) {
+		changed, middle := bytes.Clone(stream), int(cut)%len(stream)
+		copy(changed[int(at)%len(stream):], patch)
+		halves := []fragment{{0, changed[:middle]}, {int64(middle), changed[middle:]}}
+		if swap {
+			slices.Reverse(halves)
+		}
+		o, opened := recordOpener{reach: relayWindow}, map[int]bool{}
+		for _, half := range halves {
+			err := o.add(half.offset, half.data, func(bundle []byte) error {
+				msgs, err := parseBundle(nil, bundle)
+				i := int(msgs[0].Exit)
+				if start := append([]int{0}, ends...)[i]; opened[i] || !bytes.Equal(changed[start:ends[i]], stream[start:ends[i]]) {
+					t.Fatalf("record %d opened twice, or though it was changed", i)
+				}
+				opened[i] = true
+				return err
+			})
+			if err != nil {
+				break
+			}
+		}
+		if bytes.Equal(changed, stream) && len(opened) != len(ends) {
+			t.Fatalf("%d of %d records opened", len(opened), len(ends))
+		}
+	})
 }
 
 type readerConn struct {
