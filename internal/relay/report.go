@@ -2,12 +2,15 @@ package relay
 
 import (
 	"errors"
+	"net/netip"
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/share"
 )
 
 // Health returns nil if a client that dialled now could reach an exit.
@@ -34,8 +37,21 @@ func (r *Relay) load() directory.Load {
 		BitsPerSecond: r.meter.read(time.Now(), f.up.bytes.Load()+f.down.bytes.Load()),
 		Fullness:      float64(carriers) / float64(r.node.MaxCarriers),
 		Draining:      r.draining.Load(),
-		Shares:        r.shares.Notable(),
+		Shares:        withoutAddresses(r.shares.Notable()),
 	}
+}
+
+// withoutAddresses names a subscriber by network alone, which is all that an exit
+// may learn. The relay's own /healthz has the address.
+func withoutAddresses(reports []share.Report) []share.Report {
+	for i := range reports {
+		for _, holder := range []*string{&reports[i].Largest, &reports[i].Blamed} {
+			if source, err := netip.ParsePrefix(*holder); err == nil {
+				*holder = advice.NetworkOf(source.Addr()).String()
+			}
+		}
+	}
+	return reports
 }
 
 // A meter turns a running total of bytes into bits a second, over the time
