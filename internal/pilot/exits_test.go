@@ -3,6 +3,7 @@ package pilot_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -264,6 +265,17 @@ func TestRefusalFailsWaitingStreams(t *testing.T) {
 	w.expectState(report.NoExit)
 	w.Exits[0].Answer(nil)
 	w.mustFetch(1000, 5*second)
+}
+
+func TestARefusalCannotSteerTheTerminal(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	for _, x := range w.Exits {
+		x.Answer(&join.Welcome{Verdict: join.Refused, Reason: "no\x1b[2J\nroom"})
+	}
+	w.until(5*second, "refusal", w.fetch(1000).done)
+	if detail := w.status().Detail; !strings.Contains(detail, "no [2J room") {
+		t.Errorf("the status says %q", detail)
+	}
 }
 
 func TestRevoked(t *testing.T) {

@@ -44,6 +44,7 @@ func (s owner) HandlePacket(now Time, p joiner.Packet) {
 }
 
 func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
+	w.Reason = printable([]byte(w.Reason))
 	s.m.host.Welcomed(now, j, &w)
 	switch {
 	case j.Intent == joiner.Inquiry:
