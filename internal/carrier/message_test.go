@@ -26,12 +26,13 @@ func FuzzMessage(f *testing.F) {
 func FuzzPong(f *testing.F) {
 	f.Add([]byte("ping"))
 	f.Add([]byte{6, 1, 2, 3, 4, 0, 80})
+	f.Add(AppendProbe(nil, 1, 0xffff))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		ParsePong(b)
 		for _, s := range []string{"192.0.2.1:5", "[2001:db8::1]:443"} {
 			want := netip.MustParseAddrPort(s)
 			ping, source, ok := ParsePong(AppendPong(nil, b, want))
-			if !ok || source != want || !bytes.Equal(ping, b) {
+			if !ok || source != want || !bytes.Equal(ping, append(bytes.Clone(b), make([]byte, Filler(b))...)) {
 				t.Fatalf("got %q from %v, %v", ping, source, ok)
 			}
 		}

@@ -163,14 +163,18 @@ func TestExitPagesListEveryExit(t *testing.T) {
 // The fuzzer cannot forge signatures, so its input is also tried as a signed body.
 func FuzzParsers(f *testing.F) {
 	revocation := testkit.Must(signer.SignRecord(Record{Revoked: []AccountID{1, 2}}))
-	for _, r := range []*Record{exitRecord(1), relayRecord(2, 1, Active), revocation} {
+	amendment := testkit.Must(signer.SignRecord(Record{Amended: &Amendment{Accounts: []AccountID{1}}}))
+	for _, r := range []*Record{exitRecord(1), relayRecord(2, 1, Active), revocation, amendment} {
 		f.Add(r.Signed)
 		f.Add(AppendRecords(nil, []*Record{r}))
 	}
 	f.Add(AnswerExitsQuery(ExitsQuery(0), []Exit{*exitRecord(1).Exit}))
 	f.Fuzz(func(t *testing.T, p []byte) {
-		if r, err := ParseRecord(p); err == nil && (r.Exit == nil && r.Relay == nil) == (r.Revoked == nil) {
-			t.Fatalf("a record with no single subject: %+v", r)
+		if r, err := ParseRecord(p); err == nil {
+			subjects := []bool{r.Exit != nil, r.Relay != nil, r.Revoked != nil, r.Enrolled != nil, r.Amended != nil}
+			if len(slices.DeleteFunc(subjects, func(set bool) bool { return !set })) != 1 {
+				t.Fatalf("a record with no single subject: %+v", r)
+			}
 		}
 		_, _ = network.VerifyToken(signer.sign(forToken, addBytes(p)))
 		_, _ = network.VerifyCertificate(signer.sign(forCertificate, addBytes(p)), RoleExit)

@@ -54,3 +54,14 @@ func TestTheStoredFormat(t *testing.T) {
 		t.Errorf("read %+v", got)
 	}
 }
+
+func FuzzAnswer(f *testing.F) {
+	f.Add([]byte(Packed{}.with(Entry{Account: ada.ID, Month: 1<<64 - 1, hour: uint32(january.Unix() / 3600)})))
+	f.Fuzz(func(t *testing.T, answer []byte) {
+		var m Meter
+		m.Count(january, ada, 5, 1)
+		if m.Hear(january, 2, answer); m.Used(january, ada.ID) < 5 {
+			t.Error("another exit's answer lowered the count")
+		}
+	})
+}
