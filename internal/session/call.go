@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/wire"
@@ -32,8 +33,9 @@ type caller struct {
 
 	window   ring.Queue[*datagram] // the latest sources; the last is numbered next-1
 	next     uint64
-	row      uint64  // of the next repair
-	owed     float64 // repairs
+	row      uint64     // of the next repair
+	owed     float64    // repairs
+	budget   rate.Pacer // for repair, and the packets that carry nothing else
 	sourceAt Time
 	sentAt   Time // of the last packet
 }
@@ -68,7 +70,11 @@ func (s *Session) callDue() bool {
 		return true
 	}
 	c := &s.call
-	return s.now < c.sourceAt+callDeadline && s.blocks.on && s.unreceiptedSources() != 0 && s.due(c.sentAt+s.callRepairGap())
+	if s.now >= c.sourceAt+callDeadline || !s.blocks.on || s.unreceiptedSources() == 0 {
+		return false
+	}
+	// A packet of repair alone is the dearest kind. It takes only what the rest leaves of the budget.
+	return s.turns.classes[0].Len() == 0 && s.due(max(c.sentAt+s.callRepairGap(), s.now+c.budget.Debt(s.now)-callPause*3/2))
 }
 
 // callRepairGap returns how long repair waits for a packet to ride in. Where
@@ -126,17 +132,18 @@ func (s *Session) addCall(d *draft) {
 	if next != nil {
 		d.bytes = wire.Sliding{Newest: c.next, Bytes: next.whole}.Append(d.bytes)
 	}
-	c.owed = min(c.owed+s.callRepairs(), float64(bits.OnesCount64(mask)))
+	c.owed = min(c.owed+repair.SlidingRate(s.control.Loss.Bound()), float64(bits.OnesCount64(mask)))
 	if next == nil {
 		c.owed = max(c.owed, 1)
+		s.spendCallRepair(overhead)
 	}
-	for ; c.owed >= 1; c.owed-- {
+	for ; c.owed >= 1 && (len(d.bytes) == 0 || c.budget.Debt(s.now) <= callDeadline); c.owed-- {
 		f := wire.Sliding{Newest: newest, Mask: mask, Row: c.row % repair.MaxRepairs, Bytes: s.callRepair(scratch[:repair.MaxSliding])}
 		if len(f.Bytes)+wire.SlidingHeaderSize+roomForReceipts > d.room() && len(d.bytes) > 0 {
 			break
 		}
 		d.bytes, d.asks = f.Append(d.bytes), true
-		s.blocks.budget.Spend(s.now, len(f.Bytes), repairShare*s.control.Rate())
+		s.spendCallRepair(len(f.Bytes) + wire.SlidingHeaderSize)
 		c.row++
 	}
 	if next != nil {
@@ -147,11 +154,10 @@ func (s *Session) addCall(d *draft) {
 	s.spendDatagramShare(len(d.bytes))
 }
 
-// callRepairs returns how many repairs each packet should carry.
-func (s *Session) callRepairs() float64 {
-	n := repair.SlidingRate(s.control.Loss.Bound())
-	// Like other repair, it keeps to its share of a slow link.
-	return min(n, callShare*float64(s.control.Bytes(max(s.call.gap, minCallGap)))/(smallDatagram/2))
+// spendCallRepair counts bytes against the call's share of the link, and that of all repair.
+func (s *Session) spendCallRepair(size int) {
+	s.call.budget.Spend(s.now, size, callShare*s.control.Rate())
+	s.blocks.budget.Spend(s.now, size, repairShare*s.control.Rate())
 }
 
 // callRepair computes the next repair of the unreceipted sources.
