@@ -66,6 +66,8 @@ Doubling was measured on the busiest machine. An earlier build on a quieter one 
 | 30% in bursts of 50 ms: pages that fail | none | none | |
 | `tcp-video`, 60 s: on time up and down; bytes a byte | 99.7%, 99.3%; 1.28 | | 96%, 97%; 1.14 |
 
+With the cap (81f89ac), on a quiet machine: at the relay, a p99 of 1,283 ms and 7.0 Mbit/s at 30% loss, and 303 ms and 14.4 Mbit/s with none (five seeds each); at both ends, 711 ms, 7.2 Mbit/s and 98% of the call (four).
+
 ## Reading out of order
 
 A TLS 1.3 record's nonce is its place in the sequence, and a reader behind a hole does not know how many records the hole has. Minion tries numbers until one opens,
@@ -146,13 +148,13 @@ Every SYN announced 1,220 bytes, to get through paths that drop larger packets w
 So both ends announce the usual size, and the handshake fills its segments as a browser's does. A client whose handshake loses only its full segments announces 1,220 for half an hour: a narrow path costs one dial, and 5 s to the first stream.
 
 With full segments after the handshake too (1a9e4a7), a path that narrowed stopped every carrier until new dials. So each later write is cut to fit 1,280 bytes, and marked with `MSG_EOR`. That costs a system call
-a segment, and a censor that keeps statistics can see that a carrier never fills one. A record of one full message leaves its length out, or it would be two bytes too long.
+a segment: in bursts on loopback a relay echoes 76,000 messages for a second of processor time, against d55d350's 284,000 (one run each). And a censor that keeps statistics can see that a carrier never fills one. A record of one full message leaves its length out, or it would be two bytes too long.
 
 ## What is left
 
 - In order, a call at 30% loss stays unusable, and at 10% is 92% on time. A client has only three carriers in its first minute, so the call has none to itself then.
 - With a helper at both ends, the slowest fetches are those of the first seconds, when one carrier has everything and its window is small.
-- Behind a policer, four carriers send 15 to 40% too much over a minute, where d55d350 sent 8 to 56% (median 9 without loss, and 19 with). Most of it is in the first 15 s, while carriers join a link that
+- Behind a policer, four carriers send 15 to 40% too much over a minute, where d55d350 sent 8 to 56% (median 9 without loss, and 19 with). With a helper at both ends it is 7% and 19% over 100 s. Most of it is in the first 15 s, while carriers join a link that
   is already full; after that it is about 5% without loss. Bulk on one carrier alone would cure it (3% in the model), if the session could tell when one is enough.
 - A stream can still wait over 5 s on a lone carrier: 5 to 7 s when it is overloaded at 256 kbit/s, 30 s at 64 kbit/s, and 5 to 15 s with no helper at 30% loss in bursts or at 300 ms. Cutting the window whenever a packet
   took twice its span did not cure the first. With four carriers one run in ten at 300 ms had a wait of 5.1 s.
