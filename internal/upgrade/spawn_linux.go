@@ -151,6 +151,10 @@ func atControl(stateDir string, f func(path string) error) error {
 
 func listen(stateDir string) (ln *net.UnixListener, err error) {
 	err = atControl(stateDir, func(path string) error {
+		if other, err := net.Dial("unix", path); err == nil {
+			other.Close()
+			return errors.New("another node is running with this state folder; give each its own")
+		}
 		os.Remove(path) // an earlier run's
 		// Bind gives the file the socket's own mode, so it is never open to others.
 		private := func(_, _ string, c syscall.RawConn) (err error) {
