@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,6 +110,17 @@ type demo struct {
 	user   *load.User
 	story  *story
 	began  time.Time
+	first  load.Stats // of the fetch that waits for the session to start
+}
+
+// startUp makes one fetch by itself. The traffic begins after it, so that a short
+// demo's percentiles are not those of its first handshake.
+func (d *demo) startUp(ctx context.Context) {
+	user := *d.user
+	user.Stats, user.Overtime = &d.first, 0
+	if user.FetchSince(ctx, d.began) == nil {
+		d.story.add(line{time.Now(), "user", "has a first reply, and starts a download, pages and a call"})
+	}
 }
 
 // play returns when the load is over.
@@ -118,8 +130,9 @@ func (d *demo) play(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		defer stop()
+		d.startUp(ctx)
 		if d.For > 0 {
-			d.user.Run(ctx, load.MainJob, d.For, d.Network.Seed)
+			d.user.Run(ctx, load.MainJob, max(d.For-time.Since(d.began), min(d.For, time.Second)), d.Network.Seed)
 			return nil
 		}
 		for seed := d.Network.Seed; ctx.Err() == nil; seed++ {
@@ -164,18 +177,18 @@ func (d *demo) watch(ctx context.Context) error {
 }
 
 func (d *demo) conclude(interrupted bool) error {
-	result := d.user.Stats.Result()
-	fmt.Fprintln(d.Out)
+	first, result := d.first.Result(), d.user.Stats.Result()
+	fmt.Fprintf(d.Out, "\nStart-up, to the end of a first fetch: %v. After that:\n\n", first.Waits[load.Fetch].Max)
 	if err := result.Table(d.Out); err != nil {
 		return err
 	}
 	fmt.Fprintf(d.Out, "\nThe middlebox saw:\n%v\n\n", d.bed.Box.Stats())
-	err := result.Err()
+	err := cmp.Or(first.Err(), result.Err())
 	if err == nil {
 		fmt.Fprintf(d.Out, "Every byte checked out: %s in %d streams, and none broke.\n", size(result.UpBytes+result.DownBytes), result.Streams.Total)
 	}
 	if interrupted {
-		return result.Corruption()
+		return cmp.Or(first.Corruption(), result.Corruption())
 	}
 	return err
 }

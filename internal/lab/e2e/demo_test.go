@@ -20,7 +20,7 @@ import (
 func TestDemoChecksEveryByte(t *testing.T) {
 	t.Parallel()
 	out, err := exec.CommandContext(t.Context(), bedtest.Binary(t), "demo", "--for", "10s", "--listen", "127.0.0.1:0").CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "Every byte checked out") {
+	if err != nil || !strings.Contains(string(out), "Every byte checked out") || !strings.Contains(string(out), "Start-up, to") {
 		t.Errorf("%v:\n%s", err, out)
 	}
 }
