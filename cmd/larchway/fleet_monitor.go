@@ -32,6 +32,7 @@ every node's address. Nodes that are added later appear under their numbers.`,
 			if _, err := a.Revoke(fleet.AccountID(*revoke)); err != nil {
 				return err
 			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Revoked number %d. The folder keeps no list of monitors, so check that against the ID in the monitor's file.\n", *revoke)
 			return publish(cmd, a)
 		}
 		if _, err := os.Lstat(*out); err == nil {

@@ -69,7 +69,7 @@ Add the exits first, two at least, since a relay's file says where they are.`,
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. On the server: larchway %s --config %[1]s --state DIR\n", out, role)
-		for _, weakness := range spec.Weaknesses() {
+		for _, weakness := range a.Weaknesses(spec) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Weak spot:", weakness)
 		}
 		return nil

@@ -51,7 +51,7 @@ this and the script again: the exits' firewalls must learn of the newcomers.`,
 			if _, err := a.AddNode(spec, filepath.Join(*out, spec.Name+".toml")); err != nil {
 				return fmt.Errorf("%s: %w; %d node(s) were added, so mend the list and run this again", spec.Name, err, i)
 			}
-			for _, weakness := range spec.Weaknesses() {
+			for _, weakness := range a.Weaknesses(spec) {
 				if !weak[weakness] {
 					weak[weakness] = true
 					fmt.Fprintf(cmd.ErrOrStderr(), "Weak spot, first in %s: %s\n", spec.Name, weakness)
@@ -77,6 +77,7 @@ func readNodeList(a *authority.Authority, path string) (specs []authority.NodeSp
 	if err != nil {
 		return nil, err
 	}
+	listed := map[string]int{} // the line of each name
 	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
@@ -88,11 +89,14 @@ func readNodeList(a *authority.Authority, path string) (specs []authority.NodeSp
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s: line %d: %w", path, i+1, err)
+		case listed[spec.Name] != 0:
+			return nil, fmt.Errorf("%s: line %d: %s is on line %d too", path, i+1, spec.Name, listed[spec.Name])
 		case unknown != nil:
 			specs = append(specs, spec)
 		case old.Role != spec.Role || old.Addr != spec.Addr && old.Record.Moves == 0:
 			return nil, fmt.Errorf("%s: line %d: %s is already the %s at %s; \"larchway node set\" changes a node", path, i+1, old.Name, old.Role, old.Addr)
 		}
+		listed[spec.Name] = i + 1
 	}
 	slices.SortStableFunc(specs, func(a, b authority.NodeSpec) int { return cmp.Compare(a.Role, b.Role) })
 	return specs, nil

@@ -25,14 +25,29 @@ func addFromList(t *testing.T, list string) error {
 	return cmd.Execute()
 }
 
+func TestARelayOnAnExitsAddressIsAWeakSpot(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
+	testkit.Check(t, addFromList(t, nodeList))
+	a := testkit.Must(authority.Open("net"))
+	defer a.Close()
+	for line, want := range map[string]bool{"r2 relay 192.0.2.1:443": true, "e3 exit 203.0.113.1:7000": true, "r2 relay 203.0.113.1:8443": false} {
+		found := a.Weaknesses(testkit.Must(parseNodeLine(strings.Fields(line))))
+		equal(t, line, strings.Contains(strings.Join(found, "\n"), "share its IP address"), want)
+	}
+}
+
 func TestNodesFromAList(t *testing.T) {
 	t.Chdir(t.TempDir())
 	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
 	testkit.Check(t, addFromList(t, nodeList))
-	for line, want := range map[string]string{"r2 relay": "line 6: want a name", "r2 relay 203.0.113.9:443 --colour red": "unknown flag", "e1 exit 192.0.2.9:7000": "already the exit"} {
+	for line, want := range map[string]string{"r2 relay": "line 6: want a name", "r2 relay 203.0.113.9:443 --colour red": "unknown flag", "e1 exit 192.0.2.1:7000": "line 6: e1 is on line 4 too"} {
 		if err := addFromList(t, nodeList+line); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", line, err, want)
 		}
+	}
+	if err := addFromList(t, "e1 exit 192.0.2.9:7000"); err == nil || !strings.Contains(err.Error(), "already the exit") {
+		t.Errorf("a new address for e1: got %v", err)
 	}
 	testkit.Check(t, addFromList(t, nodeList+"r2 relay 203.0.113.9:443"))
 	equal(t, "zone", testkit.Must(nodefile.Load("servers/e1.toml", fleet.RoleExit)).Record.Exit.Zone, "ams")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -59,9 +60,17 @@ restart it. --spare and --move-within replace the lists that it had.`,
 		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s.\n", out)
 		if len(file.Delegations) > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s cannot move by itself until it is restarted with that file.\n", name)
+		} else if setsFileOnly(cmd.Flags(), node.Role) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Copy it to %s and restart the node, which reads its settings from there.\n", name)
 		}
 		return nil
 	})
+}
+
+// setsFileOnly reports whether a flag changes a setting that no record carries to the node.
+func setsFileOnly(flags *pflag.FlagSet, role fleet.Role) (found bool) {
+	settingFlags(role).VisitAll(func(f *pflag.Flag) { found = found || flags.Changed(f.Name) })
+	return found
 }
 
 func nodeDrainCommand() *cobra.Command {

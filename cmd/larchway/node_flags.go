@@ -21,7 +21,7 @@ import (
 // the authority signs, and the settings of both roles.
 func addNodeFlags(f *pflag.FlagSet) {
 	f.SortFlags = false
-	f.String("addr", "", "public `ip:port`; a relay uses it for TCP and UDP, and an exit also uses the next two ports")
+	f.String("addr", "", "public `ip:port`; a relay uses it for TCP and UDP, and an exit also uses the TCP port two above it")
 	f.String("zone", "", "exit: where it runs; a session's standby goes in another zone if it can")
 	f.String("pool", "", "relay: only accounts in this pool learn of it")
 	f.String("server-name", "", "relay: the name that clients send in their TLS hello (default: a random one)")

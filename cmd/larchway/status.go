@@ -60,7 +60,11 @@ func addClientFinder(cmd *cobra.Command) func() (daemon.Address, error) {
 			if err != nil {
 				return daemon.Address{}, err
 			}
-			return daemon.Find(dir)
+			address, err := daemon.Find(dir)
+			if err != nil {
+				err = fmt.Errorf("%w (--proxy reaches another user's client)", err)
+			}
+			return address, err
 		}
 		addr, err := daemon.ParseLocal(*proxy)
 		if err != nil {

@@ -61,6 +61,9 @@ func Init(dir string) (*Authority, error) {
 
 // Open opens the network in dir, waiting while another process has it open.
 func Open(dir string) (*Authority, error) {
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return nil, fmt.Errorf("%s is a file, and this needs the network's folder", dir)
+	}
 	keyPath := filepath.Join(dir, keyFile)
 	var text string
 	if err := statefile.Load(keyPath, folderVersion, &text); errors.Is(err, os.ErrNotExist) {

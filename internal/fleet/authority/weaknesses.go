@@ -2,14 +2,20 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 
 	"larchway.example/larchway/internal/fleet"
 )
 
-// Weaknesses says how a censor could cheaply find or finish a relay, and what would help.
-func (s *NodeSpec) Weaknesses() (found []string) {
+// Weaknesses says how a censor could cheaply find or finish a node of this network, and what would help.
+func (a *Authority) Weaknesses(s NodeSpec) (found []string) {
+	if slices.ContainsFunc(a.nodes, func(n *Node) bool {
+		return n.State != fleet.Retired && n.Role != s.Role && n.Addr.Addr() == s.Addr.Addr()
+	}) {
+		found = append(found, "a relay and an exit share its IP address, so the relay's users learn where the exit is. Give each its own.")
+	}
 	if s.Role != fleet.RoleRelay {
-		return nil
+		return found
 	}
 	switch {
 	case s.Settings.OwnCertificate():

@@ -60,7 +60,7 @@ func Find(dir string) (Address, error) {
 	var a Address
 	err := statefile.Load(filepath.Join(dir, addressFile), addressVersion, &a)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("no client is running with the state folder %s; start one, or give its --state or --proxy", dir)
+		err = fmt.Errorf("no client is running with the state folder %s; start one, or give its --state", dir)
 	}
 	return a, err
 }
