@@ -5,7 +5,7 @@ allowance. The aims were a median under 0.9 s at 30% loss each way, and 11 KB le
 0.9 / 1.9 / 4.6 s (p50 / p90 / p99) to its first echo, and 11.8 KB.
 
 All times below are for a 100 ms round trip and 1,000 dials. Those in this first table come from a dropping proxy on
-loopback; the ones in `docs/wire-carriers.md` come from the packet-level middlebox, and agree. Bytes are those that got through.
+loopback; the ones in the last come from the packet-level middlebox, and agree. Bytes are those that got through.
 
 | quic carrier at 30% loss | First echo, p50 / p90 / p99 | KB, p50 / p90 / p99 |
 |---|---|---|
@@ -39,3 +39,18 @@ round trip, but the WebSocket standard forbids it and a CDN need not pass it.
 post-quantum share. The first is too long for a 1280-byte IPv6 path, and the second is not lean. We could have forked the
 library or re-encrypted its Initials with less padding, but a resent Initial need not have any to remove. Those two
 cases use the library's plain hello, and the manual says so.
+
+**Where it ended,** on a busy 32-core AMD EPYC, with the default certificate. *Lean* is the hello without the post-quantum share.
+Seconds from the start of a dial, through the packet-level middlebox with a 100 ms round trip, over 1,000 dials. The echo
+is a message sent every 100 ms until one comes back. A quic dial returns once the relay is verified, and a tls dial after the upgrade.
+
+    sudo go test ./internal/carrier/endpoint -run '^$' -bench Dial -benchtime 1000x
+
+| Carrier | Dial, no loss | First echo, no loss | Dial at 30% loss each way, p50 / p90 / p99 | First echo, likewise | Handshake bytes, both ways, no loss |
+|---|---|---|---|---|---|
+| quic | 0.11 | 0.21 | 0.42 / 1.2 / 4.7 | 0.67 / 1.5 / 5.1 | 6,700 |
+| quic, lean | 0.10 | 0.21 | 0.30 / 1.1 / 3.1 | 0.50 / 1.3 / 3.4 | 2,900 |
+| tls | 0.31 | 0.41 | 2.0 / 5.6 / 9.0 | 2.6 / 6.1 / 12 | 4,000 |
+| tls, lean | 0.31 | 0.41 | 1.7 / 4.6 / 7.8 | 2.2 / 5.4 / 8.6 | 1,700 |
+
+The bytes are UDP or TCP payload, from `go test -v -run HandshakesAreSmall`.

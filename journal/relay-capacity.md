@@ -1,7 +1,6 @@
 # Fitting a relay into one core and 256 MiB
 
-The goal was 3,000 carriers and 500 Mbit/s. `BenchmarkDownload` runs a real relay process against real carriers, and
-docs/relay.md has its present figures.
+The goal was 3,000 carriers and 500 Mbit/s. `BenchmarkDownload` runs a real relay process against real carriers.
 
 ## No queues
 
@@ -37,3 +36,15 @@ The first plan was to wait until the carriers had closed. But a quic client leav
 would have run to its limit. The relay waits for 3 s without data instead. In a run with five relays, a download, pages
 and a call, the client closed its carrier within 2 ms of the first notice, the relay stopped 3.1 s later, and none of
 113 streams broke.
+
+## Each kind of carrier, at the first release
+
+On a busy 32-core AMD EPYC. The cost to a relay that is held to one core and only echoes, on loopback. An echo is one 1,150-byte message in and out,
+and the rates are the medians of three runs, for a second of processor time.
+
+    go test ./internal/carrier/endpoint -run '^$' -bench Relay -benchtime 1x
+
+| Carrier | Heap and stack, idle | Goroutines | Echoes, 16 carriers in bursts of 16 | Echoes, 500 carriers one at a time |
+|---|---|---|---|---|
+| quic | 4.3 KB | 0 | 318,000 | 71,000 |
+| tls | 13 KB | 1 | 195,000 | 28,000 |
