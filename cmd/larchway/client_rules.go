@@ -47,9 +47,7 @@ func (f *ruleFlags) add(flags *pflag.FlagSet) {
 func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 	set := new(rules.Set)
 	var errs []error
-	tunnels := len(f.files) > 0
 	for _, a := range f.actions {
-		tunnels = tunnels || a.action == rules.Tunnel && len(a.lists)+len(a.patterns) > 0
 		errs = append(errs, readEach(a.lists, func(r io.Reader) error { return set.ReadList(a.action, r) }))
 	}
 	errs = append(errs, readEach(f.files, set.Read))
@@ -59,9 +57,10 @@ func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 		}
 		errs = append(errs, set.Add(a.action, a.patterns...))
 	}
-	if f.tunnelOnly {
-		if set.Default = rules.Direct; !tunnels {
-			return nil, errors.New("--tunnel-only would tunnel nothing; name sites with --tunnel, --tunnel-file or --rules")
+	if f.tunnelOnly && errors.Join(errs...) == nil {
+		// A list whose download failed is empty, and would send everything past the tunnel.
+		if set.Default = rules.Direct; !set.Has(rules.Tunnel) {
+			return nil, errors.New("--tunnel-only would tunnel nothing; name sites with --tunnel, or in a --tunnel-file or --rules file")
 		}
 		if resolver.IsValid() {
 			errs = append(errs, set.Add(rules.Tunnel, resolver.String()))

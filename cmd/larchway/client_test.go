@@ -32,6 +32,7 @@ func TestRuleFlags(t *testing.T) {
 	for args, want := range map[string]string{
 		"--direct sites.ru": "use --direct-file", "--block missing.txt": "use --block-file",
 		"--rules sites.ru": "give a plain list to", "--tunnel-only": "would tunnel nothing",
+		"--tunnel-only --tunnel-file " + os.DevNull: "would tunnel nothing", "--tunnel-only --tunnel-file missing.txt": "missing.txt",
 	} {
 		if _, err := read(args); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", args, err, want)

@@ -3,6 +3,7 @@ package rules
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -97,6 +98,12 @@ func validDomain(domain string) bool {
 	return strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == "" &&
 		strings.Trim(domain, "0123456789.") != "" &&
 		!slices.Contains(strings.Split(domain, "."), "")
+}
+
+// Has reports whether any rule has this action.
+func (s *Set) Has(action Action) bool {
+	return slices.Contains(slices.Concat(slices.Collect(maps.Values(s.domains)),
+		slices.Collect(maps.Values(s.hosts)), slices.Collect(maps.Values(s.ranges))), action)
 }
 
 // Match returns the action for a destination. A name is matched only against
