@@ -3,20 +3,26 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. Figures are from the
 time of the decision; [the manual](../README.md#manual) has today's.
 
-| The session | |
+| The whole | |
 |---|---|
 | [Starting decisions](starting-decisions.md) | What experiments settled before there was any code |
 | [The baseline](baseline.md) | The first whole version, and its figures |
+| [The first release's figures](figures-of-d55d350.md) | What later entries compare with |
+
+| The session | |
+|---|---|
 | [Four carriers or one](four-carriers-or-one.md) | What spares buy over one carrier that resumes |
 | [Repair](repair.md) | Sending repair ahead of loss, and how much |
+| [The slowest fetches](the-slowest-fetches.md) | Which users' repair failed, and why |
+| [Calls](calls.md) | Repair and receipts inside a call's own packets |
+| [Datagram bursts](datagram-bursts.md) | Why large datagrams vanished on a link with no loss |
 | [Rate control](rate-control.md) | Finding the link's rate when loss means nothing |
+| [Runs](runs.md) | Sending bulk in batches without delaying short flights |
 | [Slow links](slow-links.md) | Throttles, slow policers and longer routes |
 | [Standing streams](standing-streams.md) | Keeping every stream moving behind a throttle |
 | [Probing](probing.md) | How often to ask a quiet carrier, and crowds behind one queue |
 | [Three seconds](three-seconds.md) | One clock for a frozen carrier, and how much margin |
 | [Session memory](session-memory.md) | Lending memory that may be held for five minutes |
-| [UDP blocked](udp-blocked.md) | Governing the kernel's TCP under heavy loss |
-| [TCP timeouts](tcp-timeouts.md) | Keeping streams moving when losses come in bursts |
 | [Open link](open-link.md) | Top speed and CPU when nothing is in the way |
 
 | The client | |
@@ -24,6 +30,9 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [The pilot](pilot.md) | One planner with no I/O for dials, joins and failover |
 | [The dial gate](dial-gate.md) | Counting connections as the censor does |
 | [Address changes](address-changes.md) | Keeping the limit when a NAT moves flows unseen |
+| [Routes](routes.md) | Spending no dial that cannot leave the machine |
+| [Validation](validation.md) | Meeting a freeze before the user does |
+| [Throttled flows](throttled-flows.md) | Telling them from a slow link |
 | [Overload](overload.md) | Keeping pings and dials from feeding a saturated link |
 | [All freeze](all-freeze.md) | Getting payload out of six frozen connections a minute |
 | [Cut streams at the proxy](cut-streams-at-the-proxy.md) | Making a cut look like a cut to the application |
@@ -35,25 +44,51 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Takeover or datagrams](takeover-or-datagrams.md) | Why the quic carrier leaves QUIC after the handshake |
 | [Handshakes under loss](handshakes-under-loss.md) | Making a dial short and small |
 | [Login without a clock](login-without-a-clock.md) | Telling a client from a prober |
+| [TCP in user space](tcp-in-user-space.md) | Reading out of order, and sending without the kernel's backoff |
+| [UDP blocked](udp-blocked.md) | The design that this replaced: governing the kernel's TCP |
+| [TCP timeouts](tcp-timeouts.md) | How that design coped with bursts of loss |
+| [The site's memory](site-memory.md) | What a stranger can hold at a relay |
 | [Relay capacity](relay-capacity.md) | Fitting a relay into one core and 256 MiB |
 | [Trunks](trunk.md) | Who watches a trunk, and what a handshake may change |
 
-| Exits and the fleet | |
+| Failover | |
 |---|---|
 | [What an acknowledgement waits for](what-an-acknowledgement-waits-for.md) | Where a byte must be before it is confirmed |
 | [Client as arbiter](client-as-arbiter.md) | Why the client decides who its primary is |
+| [Fast failover](fast-failover.md) | Taking over in under a second |
+| [Requests that outlive an exit](requests-that-outlive-an-exit.md) | Resending only what never reached a destination |
+| [Session keys](session-keys.md) | Why no exit can join another's session |
 | [Five minutes](five-minutes.md) | Whose clock ends a session |
-| [Kernel buffers](kernel-buffers.md) | Holding destinations' sockets to a budget |
-| [Starved exits](starved-exits.md) | Why an exit short of CPU lost its sessions, and how it keeps them |
+| [Upgrades](upgrades.md) | Replacing a node's program with no reset |
+
+| Exits | |
+|---|---|
 | [Exit capacity](exit-capacity.md) | A gigabit for 5,000 sessions, and what gives way under overload |
+| [Run to completion](run-to-completion.md) | Loops in place of goroutines, at exits and relays |
+| [Starved exits](starved-exits.md) | Why an exit short of CPU lost its sessions, and how it keeps them |
+| [Kernel buffers](kernel-buffers.md) | Holding destinations' sockets to a budget |
+| [Narrow streams](narrow-streams.md) | Charging an idle stream for less memory |
+| [Fair shares](fair-shares.md) | Tables that no one holder can fill |
+| [UDP ports](udp-ports.md) | Keeping a closed flow's datagrams from the next user |
+| [Names at the exit](names-at-the-exit.md) | Caching answers and racing addresses |
+
+| The fleet | |
+|---|---|
 | [Invite format](invite-format.md) | Twelve whole relays in one link |
+| [Account terms](account-terms.md) | Quotas, renewals and a monitor with no central service |
 | [Relay assignment](relay-assignment.md) | Which relays an account learns of |
-| [Spreading records](spreading-records.md) | Records by visits, liveness by gossip |
+| [Shared knowledge](shared-knowledge.md) | Learning which relays work, in spite of liars |
+| [Relays that move](relays-that-move.md) | Leaving a burned address with the authority offline |
+| [Mirrors](mirror.md) | Finding relays through a server that nobody trusts |
+| [Spreading records](spreading-records.md) | Why records travel by visits |
+| [One key less](one-key-less.md) | Dropping the gossip key, and waiting for exits' disks |
 
 | The lab | |
 |---|---|
 | [The middlebox](middlebox.md) | How it is built, and what it counts |
 | [The simulator](simulator.md) | Running the real exit on a virtual clock, and what that found |
+| [The scorecard](scorecard.md) | Judging the client by distributions |
+| [Moved flows](moved-flows.md) | What the checker excuses |
 | [Bottlenecks at scale](fleet-bottlenecks.md) | What up to 300,000 sessions showed, in the lab and in the product |
 | [What chaos found](what-chaos-found.md) | Bugs that needed two faults at once |
 | [A lab that keeps up](a-lab-that-keeps-up.md) | Why 500 clients queued for 30 s beside idle cores |
