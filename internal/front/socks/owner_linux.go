@@ -1,39 +1,42 @@
 package socks
 
 import (
+	"encoding/binary"
 	"net/netip"
 
-	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
 // tcpOwner returns the user whose socket on this machine joins from to to.
 func tcpOwner(from, to netip.AddrPort) (uid uint32, ok bool) {
-	return soleOwner(netlink.SocketDiagTCP, func(local, remote netip.AddrPort) bool { return local == from && remote == to })
+	return owner(unix.IPPROTO_TCP, from, to)
 }
 
-// udpOwner returns the user whose socket on this machine sends from an address.
-func udpOwner(from netip.AddrPort) (uid uint32, ok bool) {
-	return soleOwner(netlink.SocketDiagUDP, func(local, _ netip.AddrPort) bool {
-		return local.Port() == from.Port() && (local.Addr().IsUnspecified() || local.Addr() == from.Addr())
-	})
+// udpOwner returns the user whose socket on this machine, at from, hears what to sends it.
+func udpOwner(from, to netip.AddrPort) (uid uint32, ok bool) {
+	return owner(unix.IPPROTO_UDP, to, from) // for UDP the kernel takes them as a packet's
 }
 
-// soleOwner fails if no socket matches, or if several users' do.
-func soleOwner(list func(family uint8) ([]*netlink.Socket, error), matches func(local, remote netip.AddrPort) bool) (uid uint32, ok bool) {
-	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		sockets, _ := list(family) // the kernel may lack IPv6
-		for _, s := range sockets {
-			local, _ := netip.AddrFromSlice(s.ID.Source)
-			remote, _ := netip.AddrFromSlice(s.ID.Destination)
-			if !matches(netip.AddrPortFrom(local.Unmap(), s.ID.SourcePort), netip.AddrPortFrom(remote.Unmap(), s.ID.DestinationPort)) {
-				continue
-			}
-			if ok && s.UID != uid {
-				return 0, false
-			}
-			uid, ok = s.UID, true
-		}
+// owner asks sock_diag(7) for one socket. Package netlink would list them all,
+// which takes milliseconds on a busy machine.
+func owner(protocol uint8, source, destination netip.AddrPort) (uid uint32, ok bool) {
+	const requestSize, uidOffset = 56, 64 // of inet_diag_req_v2, and in inet_diag_msg
+	query := make([]byte, requestSize)
+	if query[0], query[1] = unix.AF_INET6, protocol; source.Addr().Is4() {
+		query[0] = unix.AF_INET
 	}
-	return uid, ok
+	binary.BigEndian.PutUint16(query[8:], source.Port())
+	binary.BigEndian.PutUint16(query[10:], destination.Port())
+	copy(query[12:], source.Addr().AsSlice())
+	copy(query[28:], destination.Addr().AsSlice())
+	binary.NativeEndian.PutUint64(query[48:], ^uint64(0)) // any cookie
+
+	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
+	request.AddRawData(query)
+	replies, err := request.Execute(unix.NETLINK_SOCK_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	if err != nil || len(replies) != 1 || len(replies[0]) < uidOffset+4 {
+		return 0, false
+	}
+	return binary.NativeEndian.Uint32(replies[0][uidOffset:]), true
 }

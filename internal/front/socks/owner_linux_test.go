@@ -2,6 +2,7 @@ package socks
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"testing"
@@ -30,4 +31,19 @@ func TestAnotherUserCannotClaimAnAssociation(t *testing.T) {
 
 	ft.Send(t, other, datagram(t, "192.0.2.1", echo, "other"))
 	roundTrip(t, dialUDP(t, relay), datagram(t, "192.0.2.1", echo, "owner"))
+}
+
+func TestEveryKindOfSocketHasAnOwner(t *testing.T) {
+	for _, tc := range []struct{ network, bind, host string }{{"udp4", "127.0.0.1:0", "127.0.0.1"}, {"udp", ":0", "127.0.0.1"}, {"udp6", ":0", "::1"}} {
+		conn, err := net.ListenPacket(tc.network, tc.bind)
+		if err != nil {
+			continue // the machine may lack IPv6
+		}
+		host := netip.MustParseAddr(tc.host)
+		from, to := netip.AddrPortFrom(host, conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()), netip.AddrPortFrom(host, 9)
+		if uid, ok := udpOwner(from, to); !ok || int(uid) != os.Geteuid() {
+			t.Errorf("%v: user %d, %v", tc, uid, ok)
+		}
+		conn.Close()
+	}
 }

@@ -8,4 +8,4 @@ import "net/netip"
 
 func tcpOwner(_, _ netip.AddrPort) (uid uint32, ok bool) { return 0, false }
 
-func udpOwner(netip.AddrPort) (uid uint32, ok bool) { return 0, false }
+func udpOwner(_, _ netip.AddrPort) (uid uint32, ok bool) { return 0, false }

@@ -111,7 +111,7 @@ func (r *udpRelay) isOwners(from netip.AddrPort) bool {
 	if r.owner == nil {
 		return true
 	}
-	uid, ok := udpOwner(from)
+	uid, ok := udpOwner(from, udpio.Unmap(r.conn.LocalAddr().(*net.UDPAddr).AddrPort()))
 	return ok && uid == *r.owner
 }
 
