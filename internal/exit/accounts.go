@@ -62,7 +62,7 @@ func (t *accountTable) add(s *live) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s.use = t.uses[s.holder()]; s.use == nil {
-		s.use = new(accountUse)
+		s.use = &accountUse{dials: egress.Dials{Account: s.account.ID}}
 		t.uses[s.holder()] = s.use
 	}
 	s.use.sessions = append(s.use.sessions, s)

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"larchway.example/larchway/internal/fleet"
 )
 
 const (
@@ -16,10 +18,12 @@ const (
 	sharedBurst, sharedPerSecond = 100, 1000
 )
 
-// Dials paces one session's connections. Without it, a few sessions that each
+// Dials paces one account's connections. Without it, a few sessions that each
 // open hundreds at once put seconds of work ahead of everybody else's request.
 // The zero value is ready to use.
 type Dials struct {
+	Account fleet.AccountID
+
 	once sync.Once
 	own  *rate.Limiter
 	// turn lets one of the session's dials at a time queue at the shared limiter,

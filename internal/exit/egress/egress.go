@@ -21,10 +21,12 @@ import (
 
 	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/exit/reach"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/udpio"
 )
 
 const (
@@ -55,14 +57,15 @@ type Config struct {
 
 // Egress is safe for concurrent use.
 type Egress struct {
-	cfg     Config
-	names   *reach.Names
-	dials   *rate.Limiter // beyond each session's own
-	own     atomic.Pointer[ownAddrs]
-	exits   atomic.Pointer[[]netip.Addr]
-	maxSend int // the kernel grants no larger send buffer
-	ports   *ports
-	strays  atomic.Uint64
+	cfg      Config
+	names    *reach.Names
+	dials    *rate.Limiter // beyond each session's own
+	own      atomic.Pointer[ownAddrs]
+	exits    atomic.Pointer[[]netip.Addr]
+	maxSend  int // the kernel grants no larger send buffer
+	ports    *ports
+	tcpPorts *tcpPorts
+	strays   atomic.Uint64
 }
 
 // New returns an Egress with the given policy.
@@ -75,7 +78,8 @@ func New(cfg Config) *Egress {
 	// The rest is for connections, look-ups and the machine's other programs.
 	limit := min(cfg.Descriptors/3, ephemeralPorts()*3/4)
 	e.ports = newPorts(limit, e.bindUDP, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
-	cfg.Shares.Add(e.ports.quota)
+	e.tcpPorts = newTCPPorts(ephemeralPorts() / 4)
+	cfg.Shares.Add(e.ports.quota, e.tcpPorts.extra)
 	return e
 }
 
@@ -105,7 +109,7 @@ func (e *Egress) control(address string, raw syscall.RawConn) error {
 }
 
 // dialTCP blocks until one of the destination's addresses has answered.
-func (e *Egress) dialTCP(ctx context.Context, to dest.Addr, wide bool) (*net.TCPConn, error) {
+func (e *Egress) dialTCP(ctx context.Context, account fleet.AccountID, to dest.Addr, wide bool) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAlive: time.Minute, Control: func(_, address string, raw syscall.RawConn) error {
 		if !wide {
 			unpinReceive(raw, narrowReceive) // so that the first window promises no more
@@ -115,6 +119,11 @@ func (e *Egress) dialTCP(ctx context.Context, to dest.Addr, wide bool) (*net.TCP
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := func(ctx context.Context, addr netip.AddrPort) (*net.TCPConn, error) {
+		claim := portClaim{account, udpio.Unmap(addr)}
+		if !e.tcpPorts.take(claim) {
+			return nil, errNoPort
+		}
+		defer e.tcpPorts.release(claim) // the one that is kept is counted again
 		// DialTCP would bind again, to any address, after control has chosen one.
 		conn, err := dialer.DialContext(ctx, "tcp", addr.String())
 		if err != nil {
@@ -165,7 +174,7 @@ func reasonFor(err error) session.Reason {
 		return session.ReasonRefused
 	case errors.Is(err, syscall.ECONNRESET):
 		return session.ReasonDestinationReset
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.EADDRNOTAVAIL):
+	case errors.Is(err, errNoPort), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.EADDRNOTAVAIL):
 		return session.ReasonBusy
 	}
 	return session.ReasonUnreachable

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/udpio"
 )
 
 // abortGrace is how long an aborted stream's queued bytes may take to reach
@@ -68,6 +70,8 @@ type Tunnel interface {
 type socket struct {
 	*tcpsock.Stream
 	polled *poll.TCP
+	// release gives its port back, once it is closed.
+	release func()
 }
 
 // TCP is one stream's connection to its destination. It is for one goroutine at
@@ -111,6 +115,7 @@ func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
 			tunnel.Wake()
 		} else if err == nil {
 			_ = sock.Abort()
+			sock.release()
 		}
 	}()
 	return &TCP{egress: e, tunnel: tunnel, dial: d, buffers: buffers{wide: wide}, last: Delivery{Exact: true}, abortAt: session.Never}
@@ -120,20 +125,26 @@ func (e *Egress) connect(ctx context.Context, to dest.Addr, tunnel Tunnel, wide 
 	if err := tunnel.Dials().await(ctx, e.dials); err != nil {
 		return nil, err
 	}
-	conn, err := e.dialTCP(ctx, to, wide)
+	account := tunnel.Dials().Account
+	conn, err := e.dialTCP(ctx, account, to, wide)
 	if err != nil {
 		return nil, err
 	}
-	return e.adopt(conn, tunnel.Wake)
+	return e.adopt(conn, account, tunnel.Wake)
 }
 
-func (e *Egress) adopt(conn *net.TCPConn, wake func()) (*socket, error) {
+func (e *Egress) adopt(conn *net.TCPConn, account fleet.AccountID, wake func()) (*socket, error) {
+	claim := portClaim{account, udpio.Unmap(conn.RemoteAddr().(*net.TCPAddr).AddrPort())}
 	polled, err := e.cfg.Sockets.AdoptTCP(conn, wake)
 	if err != nil {
 		return nil, err
 	}
 	stream, err := tcpsock.NewStream(polled, polled)
-	return &socket{stream, polled}, err
+	if err != nil {
+		return nil, err
+	}
+	e.tcpPorts.charge(claim)
+	return &socket{stream, polled, func() { e.tcpPorts.release(claim) }}, nil
 }
 
 // finishDial takes the dial's outcome, if it has one. If not and giveUp is set, it never will.
@@ -245,6 +256,7 @@ func (t *TCP) Cut() Delivery {
 	} else {
 		_ = t.sock.Abort()
 	}
+	t.sock.release()
 	t.sock = nil
 	return t.last
 }
