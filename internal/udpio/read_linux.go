@@ -51,7 +51,7 @@ func (in *inbox) slot(i int) []byte { return in.buf[i*slotBytes:][:slotBytes] }
 func (in *inbox) arm(i int) {
 	e, m := &in.envelopes[i], &in.msgs[i]
 	e.attach(m, in.slot(i))
-	m.SetControllen(int(unsafe.Sizeof(e.cmsg)))
+	m.SetControllen(len(e.controls()))
 }
 
 // unpack splits the first n slots into datagrams and arms them again.
@@ -60,20 +60,32 @@ func (in *inbox) unpack(n int) []Packet {
 	for i := range n {
 		e, m := &in.envelopes[i], &in.msgs[i]
 		data := in.slot(i)[:min(m.n, slotBytes)]
-		size := len(data)
-		if m.Controllen > 0 && e.cmsg.Level == unix.SOL_UDP && e.cmsg.Type == unix.UDP_GRO {
-			size = int(binary.NativeEndian.Uint32(e.cmsg.data[:]))
-		}
+		size, arrived := parseControls(e.controls()[:m.Controllen], len(data))
 		if size > 0 && size <= MaxDatagram && m.Flags&unix.MSG_TRUNC == 0 {
 			for from := e.name.Get(); len(data) > 0; {
 				k := min(size, len(data))
-				in.packets = append(in.packets, Packet{From: from, Data: data[:k:k]})
+				in.packets = append(in.packets, Packet{From: from, Data: data[:k:k], Arrived: arrived})
 				data = data[k:]
 			}
 		}
 		in.arm(i)
 	}
 	return in.packets
+}
+
+// parseControls returns the size of each datagram among whole bytes, and their time if it is given.
+func parseControls(controls []byte, whole int) (size int, arrived int64) {
+	for size = whole; len(controls) >= unix.CmsgLen(0); {
+		h, data, rest, err := unix.ParseOneSocketControlMessage(controls)
+		switch controls = rest; {
+		case err != nil:
+		case h.Level == unix.SOL_UDP && h.Type == unix.UDP_GRO:
+			size = int(binary.NativeEndian.Uint32(data))
+		case h.Level == unix.SOL_SOCKET && h.Type == unix.SCM_TIMESTAMPNS:
+			arrived = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
+		}
+	}
+	return size, arrived
 }
 
 // A reader takes batches from one socket.

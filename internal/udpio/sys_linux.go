@@ -44,6 +44,11 @@ func (c *Conn) init() (err error) {
 	})
 }
 
+// StampArrivals has packets say when they came, on systems that can tell.
+func (c *Conn) StampArrivals() error {
+	return control(c.sys.raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
+}
+
 // sibling opens another socket on c's address. The first of a group allows
 // sharing only after it is bound, so a second process that is given the same
 // address fails, where it would otherwise take half of the traffic.
@@ -90,6 +95,12 @@ type envelope struct {
 		unix.Cmsghdr
 		data [8]byte
 	}
+	_ [32]byte // room for a second one
+}
+
+// controls returns all of e's room for control messages.
+func (e *envelope) controls() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&e.cmsg)), unsafe.Sizeof(*e)-unsafe.Offsetof(e.cmsg))
 }
 
 // attach points m at e and data, with an address of any family and no control

@@ -20,6 +20,9 @@ func (c *Conn) init() error { return nil }
 
 func (*Conn) join(*loop.Loop) error { return nil }
 
+// StampArrivals does nothing on this system.
+func (c *Conn) StampArrivals() error { return nil }
+
 func (c *Conn) close() error { return c.udp.Close() }
 
 func (c *Conn) sibling() (*Conn, error) { return nil, errors.ErrUnsupported }

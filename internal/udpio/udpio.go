@@ -34,6 +34,8 @@ const (
 type Packet struct {
 	From netip.AddrPort
 	Data []byte
+	// Arrived is when the kernel took it, in Unix nanoseconds. It is zero without StampArrivals.
+	Arrived int64
 }
 
 // A Conn is a UDP socket. Any number of goroutines may send on it at once.

@@ -17,7 +17,7 @@ func collect(t *testing.T, conns ...*Conn) <-chan Packet {
 		go func() {
 			done <- c.Serve(func(batch []Packet) {
 				for _, p := range batch {
-					got <- Packet{p.From, bytes.Clone(p.Data)}
+					got <- Packet{From: p.From, Data: bytes.Clone(p.Data)}
 				}
 			})
 		}()

@@ -19,7 +19,7 @@ func (e *Engine) track(now time.Time, p *Packet) *flow {
 		if !opens {
 			return nil
 		}
-		f = e.open(now, p.Flow)
+		f = e.open(now, p.Flow, p.Arrived)
 	}
 	if p.Dir == Up {
 		f.heard = now
@@ -36,7 +36,7 @@ func (e *Engine) track(now time.Time, p *Packet) *flow {
 	return f
 }
 
-func (e *Engine) open(now time.Time, key FlowKey) *flow {
+func (e *Engine) open(now time.Time, key FlowKey, arrived time.Time) *flow {
 	e.flowCount++
 	f := &flow{
 		id:          e.flowCount,
@@ -48,8 +48,12 @@ func (e *Engine) open(now time.Time, key FlowKey) *flow {
 		packetsLeft: e.allowance(e.policy.FreezePackets),
 	}
 	e.flows[key], f.sub.flows = f, append(f.sub.flows, f)
-	e.emit(now, f.event(EventFlowStart))
-	e.countDial(now, f.sub)
+	// It may be a flow that has just ended, and must not begin again before that.
+	if !arrived.After(f.sub.ended) || arrived.After(now) {
+		arrived = now
+	}
+	e.emit(arrived, f.event(EventFlowStart))
+	e.countDial(arrived, f.sub)
 	if now.Before(f.sub.punished) {
 		f.freeze(Both, forever, "penalty")
 	}
@@ -69,6 +73,7 @@ func (e *Engine) countDial(now time.Time, s *subscriber) {
 		s.dials = s.dials[1:]
 	}
 	s.dials = append(s.dials, now)
+	slices.SortFunc(s.dials, time.Time.Compare)
 	s.stats.Flows++
 	s.stats.MostDials = max(s.stats.MostDials, len(s.dials))
 	if len(s.dials) > e.policy.DialLimit && e.policy.Penalty > 0 {
@@ -90,7 +95,7 @@ func (e *Engine) idle(now time.Time, f *flow) bool {
 
 func (e *Engine) end(now time.Time, f *flow, cause string) {
 	if !f.ended {
-		f.ended = true
+		f.ended, f.sub.ended = true, now
 		ev := f.event(EventFlowEnd)
 		ev.Cause = cause
 		e.emit(now, ev)

@@ -92,6 +92,9 @@ type Packet struct {
 	// exempt from loss, reordering and the MTU. If it is dropped all the same,
 	// the caller offers it again later, as TCP would.
 	Reliable bool
+	// Arrived, if set, is when a packet came that then lay in a socket. A flow is
+	// dated by that, or a busy middlebox would see dials closer than they were.
+	Arrived time.Time
 }
 
 // Action is what to do with a packet.

@@ -49,6 +49,7 @@ type subscriber struct {
 	blackout span
 	dark     bool        // the log has a blackout and not yet its end
 	punished time.Time   // flows that start before this are born frozen
+	ended    time.Time   // when one of its flows last did
 	dials    []time.Time // when its flows of the last DialWindow started, oldest first
 	stats    SubscriberStats
 }

@@ -58,7 +58,7 @@ func (p *Proxy) forwardTCP(client *net.TCPConn, r Route) {
 	defer f.box.Handle(middlebox.Packet{Flow: f.key, Size: middlebox.TCPOverhead, RST: true, Reliable: true})
 	keepClient := f.resetOnCancel(client)
 
-	v, ok := f.offer(middlebox.Packet{Dir: middlebox.Up, SYN: true})
+	v, ok := f.offer(middlebox.Packet{Dir: middlebox.Up, SYN: true, Arrived: connectedAt(client)})
 	if !ok || !ctxtime.Sleep(f.ctx, time.Until(v.At)) || f.givenUp() {
 		return
 	}

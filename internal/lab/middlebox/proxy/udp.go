@@ -65,6 +65,9 @@ func (p *Proxy) serveUDP(conn *net.UDPConn, r Route) (err error) {
 		return err
 	}
 	context.AfterFunc(p.ctx, func() { u.public.Close() })
+	if err := u.public.StampArrivals(); err != nil {
+		return err
+	}
 	p.serve(u.public, u.fromClient)
 	return nil
 }
@@ -85,12 +88,16 @@ func (u *udpRoute) key(client netip.AddrPort) middlebox.FlowKey {
 	return middlebox.FlowKey{Proto: middlebox.UDP, Client: client, Relay: u.Public}
 }
 
-func (u *udpRoute) judge(client netip.AddrPort, dir middlebox.Dir, payload int) middlebox.Verdict {
-	return u.box.Handle(middlebox.Packet{Flow: u.key(client), Dir: dir, Size: payload + middlebox.UDPOverhead, Payload: payload})
+func (u *udpRoute) judge(client netip.AddrPort, dir middlebox.Dir, packet udpio.Packet) middlebox.Verdict {
+	p := middlebox.Packet{Flow: u.key(client), Dir: dir, Size: len(packet.Data) + middlebox.UDPOverhead, Payload: len(packet.Data)}
+	if packet.Arrived != 0 {
+		p.Arrived = time.Unix(0, packet.Arrived)
+	}
+	return u.box.Handle(p)
 }
 
 func (u *udpRoute) fromClient(packet udpio.Packet) {
-	v := u.judge(packet.From, middlebox.Up, len(packet.Data))
+	v := u.judge(packet.From, middlebox.Up, packet)
 	if v.Action != middlebox.Deliver {
 		return
 	}
@@ -108,7 +115,7 @@ func (p *Proxy) fromRelay(to *port, packet udpio.Packet) {
 	if f == nil {
 		return
 	}
-	if v := f.route.judge(f.client, middlebox.Down, len(packet.Data)); v.Action == middlebox.Deliver {
+	if v := f.route.judge(f.client, middlebox.Down, packet); v.Action == middlebox.Deliver {
 		f.route.courier.add(v.At, packet.Data, f.route.public, f.client)
 	}
 }
