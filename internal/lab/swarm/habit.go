@@ -38,6 +38,11 @@ const (
 	transferSize = 1_500_000
 	// maxWeight is how much busier than the mean the busiest users are.
 	maxWeight = 8
+	// A watcher's weight stops sooner, and its videos begin evenly, so that at the
+	// design's traffic five play at most. Seven need more than a lossy link carries.
+	maxWatching = 4
+	// watchingScale gives what that takes from the busiest to all. Weights that stop at w have a mean of 1-1/4w.
+	watchingScale = (1 - 0.25/maxWeight) / (1 - 0.25/maxWatching)
 )
 
 // startHabits starts whatever the visitor does until ctx ends. Errors are
@@ -70,7 +75,8 @@ func (v *visit) startHabits(ctx context.Context) {
 	case habit < browsing:
 		v.repeat(ctx, rng, rate, func(u *load.User, seed uint64) { _ = u.Page(ctx, load.SmallLayout, seed) })
 	case habit < browsing+watching:
-		v.repeat(ctx, rng, rate, func(u *load.User, _ uint64) {
+		rate *= min(weight, maxWatching) / weight * watchingScale
+		v.repeatAt(ctx, rng, rate, evenGaps(), func(u *load.User, _ uint64) {
 			// It ends between two segments, so that none is cut short.
 			clip, cancel := context.WithTimeout(ctx, bout-time.Second)
 			defer cancel()
@@ -97,13 +103,30 @@ func (v *visit) anyUser(rng *rand.Rand) *load.User {
 
 // repeat starts do at random times, whether or not the last has finished.
 func (v *visit) repeat(ctx context.Context, seeds *rand.Rand, perSecond float64, do func(u *load.User, seed uint64)) {
+	v.repeatAt(ctx, seeds, perSecond, (*rand.Rand).ExpFloat64, do)
+}
+
+// evenGaps returns gaps of 1, after a first that is a random part of that.
+func evenGaps() func(*rand.Rand) float64 {
+	begun := false
+	return func(rng *rand.Rand) float64 {
+		if begun {
+			return 1
+		}
+		begun = true
+		return rng.Float64()
+	}
+}
+
+// repeatAt is repeat with gaps of the caller's, whose mean is 1.
+func (v *visit) repeatAt(ctx context.Context, seeds *rand.Rand, perSecond float64, gap func(*rand.Rand) float64, do func(u *load.User, seed uint64)) {
 	if perSecond == 0 {
 		return
 	}
 	rng := rand.New(rand.NewPCG(seeds.Uint64(), 0))
 	v.tasks.Go(func() {
 		for due := v.stay.from.Seconds(); ; {
-			due += rng.ExpFloat64() / perSecond
+			due += gap(rng) / perSecond
 			if due >= v.stay.to.Seconds() || !v.worker.clock.sleepUntil(ctx, time.Duration(due*float64(time.Second))) {
 				return
 			}
