@@ -165,7 +165,7 @@ func (m *Machine) startOrigin(addr netip.AddrPort) (*origin.Server, error) {
 	return origin.Serve(tcp, udp, m.history), nil
 }
 
-func (m *Machine) has(n Node) bool { return n.Listen.Addr() == m.host }
+func (m *Machine) has(n Node) bool { return n.Listen.Addr() == m.host || len(m.plan.Hosts()) == 1 }
 
 func (m *Machine) startNode(n Node) error {
 	_, err := m.spawn(n.Name, n.Role, n.Role, "--config", n.file(m.PlanDir), "--state", stateDir(m.Dir, n.Name))

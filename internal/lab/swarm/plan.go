@@ -247,7 +247,8 @@ func LoadPlan(dir string) (*Plan, error) {
 // on one machine keep out of each other's way.
 func newPlan(o Options) *Plan {
 	block := [4]byte{127, byte(96 + rand.N(32)), byte(rand.N(256)), 1}
-	if len(o.ExitHosts) == 0 {
+	alone := len(o.ExitHosts) == 0
+	if alone {
 		here := []netip.Addr{netip.AddrFrom4(block)}
 		o.ExitHosts, o.RelayHosts, o.ClientHosts = here, here, here
 		if o.Workers == 0 && o.WorkerCores > 0 {
@@ -264,6 +265,10 @@ func newPlan(o Options) *Plan {
 	}
 	for i := range o.Exits {
 		at := netip.AddrPortFrom(o.ExitHosts[i%len(o.ExitHosts)], uint16(firstExitPort+3*i))
+		if alone {
+			// Each has an address to itself, as on a machine of its own, or they would share its source ports.
+			at = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, block[1] + 32, block[2], byte(1 + i%254)}), at.Port())
+		}
 		p.Nodes = append(p.Nodes, Node{fmt.Sprint("e", i+1), roleExit, at, at})
 	}
 	port := uint16(firstPublicPort + rand.N(publicPorts))
