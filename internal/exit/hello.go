@@ -118,18 +118,12 @@ func (x *Exit) answerHellos() {
 			x.answer(h, x.now()-h.opened > maxDeferral)
 		}
 		for x.readNext() && len(x.hellos.ready) == 0 && x.ctx.Err() == nil {
-			x.yield()
+			runtime.Gosched()
 		}
-		if x.yield(); x.hellos.unread.Used() > 0 {
+		// A request passes through several goroutines, and each could wait 10 ms for this one's core.
+		if runtime.Gosched(); x.hellos.unread.Used() > 0 {
 			retry.Reset(wasteGap)
 		}
-	}
-}
-
-// yield lets running sessions have the core first, if they are waiting for it.
-func (x *Exit) yield() {
-	if x.loop.Rest() > 0 {
-		runtime.Gosched()
 	}
 }
 

@@ -26,11 +26,12 @@ type live struct {
 	streams map[session.StreamID]*stream
 	flows   map[session.FlowID]*flow
 
-	task      loop.Task
-	turnAt    session.Time // of the turn that is running, or zero
-	timeout   session.Time // the core's next
-	woken     wokenSockets
-	socketsAt session.Time // no socket is due before
+	task        loop.Task
+	turnAt      session.Time // of the turn that is running, or zero
+	timeout     session.Time // the core's next
+	woken       wokenSockets
+	socketsAt   session.Time // no socket is due before
+	socketsRest session.Time // their timers are not looked at before then
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 

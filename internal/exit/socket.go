@@ -4,10 +4,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 )
+
+// lookGap, for each of a session's sockets, is the least time between two looks at
+// all their timers. Thousands that fall due one by one would otherwise fill a core.
+const lookGap = 10 * time.Microsecond
 
 // A socket is a stream or flow, as its session's turns see it.
 type socket struct {
@@ -97,7 +102,11 @@ func (s *live) wakeDueSockets(now session.Time) {
 	for _, f := range s.flows {
 		look(&f.socket)
 	}
+	s.socketsRest = now + time.Duration(len(s.streams)+len(s.flows))*lookGap
 }
+
+// socketsDue returns when wakeDueSockets is next wanted.
+func (s *live) socketsDue() session.Time { return max(s.socketsAt, s.socketsRest) }
 
 // within runs f for a socket. That is during the session's turn, but a hosted
 // exit's destinations may call at any time.

@@ -57,7 +57,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 	if now >= s.timeout {
 		s.core.HandleTimeout(now)
 	}
-	if now >= s.socketsAt {
+	if now >= s.socketsDue() {
 		s.wakeDueSockets(now)
 	}
 	s.handleEvents(now)
@@ -77,7 +77,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 		x.loop.Wake(&s.task, s.class())
 	}
 	s.timeout = s.core.NextTimeout()
-	return min(s.timeout, s.socketsAt, s.ledger.Expiry(), s.closeAt, s.leaving.next, s.startsDue()), s.class()
+	return min(s.timeout, s.socketsDue(), s.ledger.Expiry(), s.closeAt, s.leaving.next, s.startsDue()), s.class()
 }
 
 // prefetch saves a tenth of a busy exit's time in its turns.
