@@ -50,10 +50,11 @@ type Server struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu     sync.Mutex
-	counts Counts
-	calls  map[uint64]*call
-	seen   recent.Map[uint64, struct{}] // streams' ids; the history has them all
+	mu      sync.Mutex
+	counts  Counts
+	refused error // the last failure to accept
+	calls   map[uint64]*call
+	seen    recent.Map[uint64, struct{}] // streams' ids; the history has them all
 }
 
 const remembered = 1 << 20
@@ -114,10 +115,22 @@ func (s *Server) acceptStreams() {
 		conn, err := s.tcp.Accept()
 		if err == nil {
 			s.running.Go(func() { s.serveStream(conn) })
-		} else if !ctxtime.Sleep(s.ctx, 10*time.Millisecond) { // out of descriptors, most likely
+			continue
+		}
+		if !ctxtime.Sleep(s.ctx, 10*time.Millisecond) {
 			return
 		}
+		s.mu.Lock()
+		s.refused = fmt.Errorf("the origin kept connections waiting, which is not the tunnel's doing: %w", err)
+		s.mu.Unlock()
 	}
+}
+
+// Refused returns an error if connections ever had to wait, most likely for want of descriptors.
+func (s *Server) Refused() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.refused
 }
 
 func (s *Server) serveStream(conn net.Conn) {

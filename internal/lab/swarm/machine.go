@@ -359,7 +359,7 @@ func (m *Machine) collect(r *Result) error {
 	errs := m.failures()
 	m.stop()
 	for _, o := range m.origins {
-		errs = append(errs, o.Counts().Err())
+		errs = append(errs, o.Counts().Err(), o.Refused())
 	}
 	if err := m.history.Close(); err != nil {
 		return err
