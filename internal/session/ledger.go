@@ -97,7 +97,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	}
 	if d.asks {
 		p.inflight += size
-		p.askedAt = s.now
+		p.askedAt, p.probeWanted = s.now, false
 		if enough := s.route.questions().ToBench; answeredHere(s.config.Role, p, d.pings) {
 			p.health.Asked(s.now, enough)
 		} else {

@@ -69,6 +69,7 @@ type path struct {
 	downAt      Time // when it was last seen benched; older packets measure nothing
 	askedAt     Time // when it last carried a packet that needs an answer
 	probeAt     Time // the earliest time for another probe
+	probeWanted bool // Probe has been called since it was last asked
 	delay       rate.Delay
 	trip
 	loss   rate.Mean

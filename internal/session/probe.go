@@ -54,7 +54,7 @@ func (s *Session) Awaited() bool {
 func (s *Session) Probe(now Time) {
 	s.now, s.roundAt = now, now
 	for _, p := range s.paths {
-		p.probeAt, p.askedAt = now, now-keepAliveMax
+		p.probeAt, p.askedAt, p.probeWanted = now, now-keepAliveMax, true
 	}
 }
 
@@ -121,6 +121,8 @@ func (s *Session) insistAt(p *path) Time {
 // questionAt returns when a path that is not abandoned is next due a question.
 func (s *Session) questionAt(p *path) Time {
 	switch {
+	case p.probeWanted && p.kind != Ordered && !s.Congested():
+		return p.probeAt // a takeover counts on these, even while earlier ones are on the way
 	case p.health.Silent():
 		return s.retryAt(p)
 	case p.lagging():
