@@ -16,9 +16,14 @@ const (
 	trickleBytes = 4 << 10 // in a briefUse
 )
 
+// resumption is how long streams may take to move once their session has a path again.
+const resumption = 5 * time.Second
+
 // activity is what decides whether a user relies on the carriers.
 type activity struct {
 	since Time // the start, the last byte of any session, or when data saving was last suspended
+	// waitsUntil is when streams that waited out a fault have had time to move again.
+	waitsUntil Time
 
 	saveData bool
 	payload  uint64 // of all sessions, at countedAt
@@ -38,6 +43,15 @@ func (p *Pilot) idleAt() Time {
 		}
 	}
 	return a.since + session.IdleAfter
+}
+
+// userWaits reports whether a stream is waiting out a fault. No byte moves meanwhile,
+// nor in the first round trips after it, so those do not count towards idleness.
+func (p *Pilot) userWaits(now Time) bool {
+	if lead := p.sessions.Lead(); lead.Troubled && lead.Core.Awaited() {
+		p.activity.waitsUntil = now + resumption
+	}
+	return !p.due(now, p.activity.waitsUntil)
 }
 
 func (p *Pilot) planSaving(now Time) {

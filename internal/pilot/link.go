@@ -74,7 +74,7 @@ func (p *Pilot) planCarriers(now Time) {
 	}
 	if !p.ended() {
 		lead := p.sessions.Lead()
-		conditions.InUse = conditions.InUse || lead.Troubled && lead.Core.Awaited()
+		conditions.InUse = p.userWaits(now) || conditions.InUse
 		conditions.Congested = lead.Overloaded()
 		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
 	}

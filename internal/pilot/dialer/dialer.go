@@ -138,7 +138,7 @@ func Next(s *Situation) Plan {
 	h, budget := s.History, s.Pool.Budget(s.Now)
 	since := min(h.wanted, s.Now)
 	opens := max(budget.Opens(since, 0), s.Pool.Gate.Opens(since, w.reserve))
-	if w.Mode == Outage {
+	if w.Mode == Outage || w.Mode == AllFreeze && s.Pool.Outage() {
 		// A dial that is promised waits for no second doubt, which takes two coincidences to come true.
 		opens = min(opens, max(w.promised, s.Pool.Gate.Opens(since, 1)))
 	}

@@ -17,6 +17,8 @@ const (
 	demeritLife = 2 * time.Minute
 	// defaultRest is how long a default route that led nowhere is left alone.
 	defaultRest = 3 * time.Minute
+	// Dials are promised to a client that has made under roomDials in the last roomWindow.
+	roomDials, roomWindow = 5, 70 * time.Second
 )
 
 // A History is what a client's dials have taught it.
@@ -35,6 +37,8 @@ type History struct {
 	errand    Time   // when the last errand began, or zero
 	wanted    Time   // since when a dial has been wanted, or pool.Never
 	luck      uint64 // drawn anew for each dial
+
+	recent [roomDials]Time // when the last few began, by count
 
 	everUp        bool
 	ignored       int           // of those, quic dials with no answer
@@ -69,6 +73,11 @@ func (h *History) AllFreeze() bool { return h.allFreeze }
 // Attempts counts the dials since a carrier last came up.
 func (h *History) Attempts() int { return h.attempts }
 
+// hadRoom reports whether a censor may have counted so few flows at that time, with no dial since, that one was promised.
+func (h *History) hadRoom(at Time) bool {
+	return h.count < roomDials || at >= h.recent[(h.count+1)%roomDials]+roomWindow-dial.Gap
+}
+
 // share returns this dial's random part of d.
 func (h *History) share(d time.Duration) time.Duration { return d * time.Duration(h.luck>>54) >> 10 }
 
@@ -82,6 +91,7 @@ func (h *History) Planned(now Time, p *Plan) {
 // Dialled takes a plan that was carried out.
 func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	h.count, h.attempts, h.last, h.wanted, h.luck = h.count+1, h.attempts+1, now, pool.Never, luck
+	h.recent[h.count%roomDials] = now
 	h.fruitless++
 	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
 	if p.Errand != NoErrand {

@@ -18,7 +18,7 @@ import (
 const (
 	quickDials = 3
 	// How long an unanswered dial lasts. TCP repeats its first packet only once a second.
-	singleShot, shortDial, longDial = 950 * time.Millisecond, 2400 * time.Millisecond, 4400 * time.Millisecond
+	singleShot, shortDial, longDial = pool.SingleShot, 2400 * time.Millisecond, 4400 * time.Millisecond
 	// firstDial is how long a new client waits for UDP.
 	firstDial = 1550 * time.Millisecond
 	// leastWait is between the dials that are spread.
@@ -55,7 +55,7 @@ func (s *Situation) trickle() want {
 	w := in(AllFreeze, h.richerKind())
 	w.Victim, w.Dial.Lean, w.Dial.Patience = s.leastValuable(anyCarrier), true, longDial
 	w.uplink, _ = s.uplink(0)
-	if free := budget.Free(s.Now); free <= dial.Limit-quickDials {
+	if free := budget.Free(s.Now); free <= dial.Limit-quickDials && !h.hadRoom(h.lost) {
 		w.notBefore = h.last + min((budget.Refills(s.Now)-h.last)/time.Duration(free+1), dial.Window/dial.Limit)
 	}
 	return w
@@ -101,9 +101,15 @@ func (s *Situation) rescue() want {
 	}
 	// Behind a full queue carriers fail and return by turns, and each handshake adds to it.
 	// The first dial is promised all the same, since the queue may be a throttle's.
-	again := h.everCongested && now < h.last+dial.Window
-	if s.Pool.Congested && (again || !owed && (h.delay > longQueue || now < h.revived+dial.Window)) {
-		w.notBefore = max(w.notBefore, s.Pool.LastHeard()+2*pool.CongestedSilence, due)
+	// After another such dial, the carriers get a second in which to return.
+	switch again := h.everCongested && now < h.last+dial.Window; {
+	case !s.Pool.Congested:
+	case owed && again && h.hadRoom(h.lost):
+		w.notBefore = max(w.notBefore, h.lost+dial.Gap)
+	case owed && again:
+		w.notBefore = max(w.notBefore, h.lost+2*pool.CongestedSilence, due)
+	case !owed && (again || h.delay > longQueue || now < h.revived+dial.Window):
+		w.notBefore = max(w.notBefore, due)
 	}
 	w.Dial.Patience = s.patience(&w, exposed)
 	s.aimAtDeadline(&w, &budget)
@@ -127,8 +133,8 @@ func (s *Situation) patience(w *want, exposed int) time.Duration {
 	h := s.History
 	slow := s.Pool.Congested || h.rtt > singleShot*2/3
 	switch {
-	case h.attempts == 0 && s.Pool.Gate.Free(s.Now) <= 2 && h.explained:
-		// It is among the last that the client has, and the network is most likely up.
+	case h.attempts == 0 && s.Pool.Gate.Free(s.Now) <= 2 && h.explained && (w.Dial.Kind == carrier.TLS || h.rtt > singleShot*2/3):
+		// It is among the last that the client has, the network is most likely up, and a single shot would often miss.
 	case !s.Pool.Affords(s.Now, true, max(exposed, s.parked()+1)):
 		return singleShot
 	case w.Dial.Kind == carrier.QUIC && s.parked() > 0 && !slow:

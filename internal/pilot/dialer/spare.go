@@ -100,6 +100,10 @@ func (s *Situation) spare() (want, bool) {
 	case h.count < pool.Size || freezes && n.trusted < 2:
 		w.spread = 0
 	}
+	// If it goes unanswered it may count twice, and an idle carrier then needs a place to speak again.
+	if !s.Pool.InUse && s.Pool.CanAsk() && n.quicWorks {
+		w.reserve = max(w.reserve, 2)
+	}
 	return w, true
 }
 

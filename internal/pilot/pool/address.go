@@ -132,7 +132,8 @@ func (p *Pool) budget(now Time, besides *Carrier) dial.Gate {
 }
 
 // dialEvery is how often a client with no carrier must dial, while the censor has counted under five.
-const dialEvery = 29600 * time.Millisecond
+// It leaves a second, under the promised 30, for late timers and for saving the gate.
+const dialEvery = 29 * time.Second
 
 // DialDue returns when that is next.
 func (p *Pool) DialDue() Time { return p.lastDial + dialEvery }
@@ -254,7 +255,7 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 // never vouched for. To suspect the NAT as well would halve the dials whenever a
 // phone leaves the house. It explains no silence that was there before.
 func (p *Pool) explainSilence(now Time, c *Carrier) {
-	if now < c.sure+staleFlow || c.Unanswered() {
+	if c.Alive() && now < c.sure+staleFlow || c.Unanswered() {
 		c.sure = now
 	}
 }

@@ -132,7 +132,8 @@ func (p *Pool) Started(now Time, c *Carrier) {
 // began returns the latest that the packet can have left which began c's flow.
 func (c *Carrier) began() Time {
 	if c.Answered {
-		return max(c.Dialled, c.answeredAt-c.least*7/8)
+		// A handshake can be answered sooner than any ping, as by a proxy on the way.
+		return max(min(c.Dialled+helloTime, c.answeredAt), c.answeredAt-c.least*7/8)
 	}
 	return c.Dialled + helloTime
 }
@@ -142,8 +143,8 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 	if c.Answered {
 		return
 	}
-	if now > c.Dialled+patientFor {
-		p.setAside(now, c) // it was repeated, perhaps from two addresses
+	if now > c.Dialled+patientFor || c.Kind == carrier.QUIC && !c.Patient {
+		p.setAside(now, c) // it may have been repeated, perhaps from two addresses
 	}
 	c.Answered, c.Judged, c.sure, c.last = true, false, now, now
 	c.answeredAt = now
@@ -229,7 +230,7 @@ func (p *Pool) enter(now Time, c *Carrier, state State) {
 	case c.Alive() && (from == Dialing || from == Failed):
 		p.outage, c.unexcused, c.knocks = false, false, 0
 	case from != Dialing && from != Failed && !p.Any((*Carrier).Alive):
-		p.beginOutage(now)
+		p.beginOutage(now, c)
 	}
 	p.owner.Changed(now, c, from)
 }

@@ -71,9 +71,11 @@ func (d *detector) rely(now, first Time) {
 
 func (d *detector) restart(now Time) { d.since, d.checkBy, d.misses = now, now, 0 }
 
+// failsAt is never Never. A carrier that owes no answer must still make a round trip
+// before a NAT would forget it, so one that gets no turn to try is not relied on for long.
 func (c *Carrier) failsAt(inUse bool) Time {
 	if !inUse && !c.awaiting() {
-		return Never
+		return c.since + natTimeout + failAfter
 	}
 	return c.since + failAfter
 }
@@ -186,7 +188,7 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	timeout, checking := c.timeout(), c.checkBy > c.ponged
 	wantPongs, exitSilent := p.WantPongs && !c.Held, p.ExitSilent && !c.Held
 	switch {
-	case c.State == Failed && c.Kind == carrier.QUIC && c.ignored < p.tries() && !p.Congested && p.othersWork(now, c):
+	case c.State == Failed && c.Kind == carrier.QUIC && (c.ignored < p.tries() || now < c.Changed+failAfter) && !p.Congested && p.othersWork(now, c):
 		return 2 * denseGap, true // its retrial
 	case c.State == Failed && p.outage && now < c.Heard+sparseGap && !p.Congested:
 		return 2 * denseGap, true

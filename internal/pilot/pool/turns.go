@@ -25,7 +25,7 @@ const (
 	keepAlive = 24500 * time.Millisecond
 	// underWay is the age up to which a dial serves as the first of an outage.
 	underWay = 1300 * time.Millisecond
-	// mostKnocks bounds what a parked flow sends without the gate's leave.
+	// mostKnocks bounds what a parked flow sends while it must leave the time to dials.
 	mostKnocks = 5
 	// longestTurn ends the turn of a carrier that is never done.
 	longestTurn = 1500 * time.Millisecond
@@ -50,13 +50,16 @@ func (p *Pool) leftBehind(c *Carrier) bool {
 	return c.sure < p.address.changed && c.public != p.address.public
 }
 
-func (p *Pool) beginOutage(now Time) {
+func (p *Pool) beginOutage(now Time, last *Carrier) {
 	p.outage, p.began = true, now
 	for _, c := range p.Carriers {
 		if c.Up() && c.Kind == carrier.QUIC {
 			c.parked, c.Held = true, true
 		} else if c.State == Dialing && now < c.Dialled+underWay {
-			c.unexcused = true
+			// Nothing would excuse a repeat of which a NAT made a seventh flow. After a reset, one is soon answered.
+			if c.unexcused = true; p.room(now, c) == 0 && last.Reason == "" {
+				c.Patience = min(c.Patience, SingleShot)
+			}
 		} else if c.Unanswered() {
 			c.Patience = 0
 		}
@@ -79,7 +82,7 @@ func (p *Pool) takeTurns(now Time) {
 		waits := !p.InUse && !p.outage && c != p.turns.speaker && !c.Home
 		c.Held = c.Kind == carrier.QUIC && c.Up() && (quiet || waits)
 		// No carrier is left owing an answer that it was not asked for.
-		c.finishing = c.Held && !quiet && (c.Alive() && c.awaiting() || c.State == Failed && !c.Judged && p.othersWork(now, c))
+		c.finishing = c.Held && !quiet && c.Alive() && c.awaiting()
 	}
 }
 
@@ -131,7 +134,12 @@ func (c *Carrier) promises(more *Carrier) bool {
 // resume lets a parked carrier probe.
 func (p *Pool) resume(now Time, c *Carrier) {
 	dialling := p.Any(func(o *Carrier) bool { return o.State == Dialing })
-	affords := !p.outage || p.Affords(now, false, len(p.exposed(now, c, exposure.counts))+1)
+	places := 1
+	if c.forgotten(now) {
+		places++ // it is a new flow for certain, and may then be moved
+	}
+	// An outage can be long enough for a second change of address.
+	affords := !p.outage || p.Affords(now, false, len(p.exposed(now, c, exposure.counts))+places) && p.Gate.Free(now) > 1
 	if !affords {
 		p.due(now, now+sparseGap)
 	}
@@ -151,18 +159,29 @@ func (p *Pool) resume(now Time, c *Carrier) {
 	}
 }
 
-// knock pings a parked carrier just as something comes through its NAT, which must
-// then still know the flow.
+// knock pings a parked carrier just as something comes through its NAT, which most
+// likely still knows the flow. But that packet may have been long on its way.
 func (p *Pool) knock(now Time, c *Carrier) {
 	if c.Heard != now || now < c.pinged+burstSpan || c.knocks == mostKnocks || c.forgotten(now) || !p.keepsComing(now, c) {
 		return
 	}
-	p.setAside(now, c)
+	if !p.InUse && p.room(now, c) == 0 {
+		return // only a waiting user is worth that risk
+	}
+	promised := p.lastDial < p.began-underWay || now > p.DialDue()-dial.Gap
+	if p.outage && promised && p.NextDial < now+dial.Gap+minGap {
+		return // the dial would have to keep its gap
+	}
 	c.knocks, c.Held = c.knocks+1, false
 	for range rebornPings {
 		p.Ping(now, c)
 	}
-	c.sure = now
+}
+
+// room returns how many more flows fit in the window, if c has not become a new one.
+func (p *Pool) room(now Time, c *Carrier) int {
+	g := p.budget(now, c)
+	return g.Free(now)
 }
 
 // admitsAt returns when c may send although that may begin a new flow.
@@ -211,37 +230,60 @@ func (p *Pool) remind(now Time) {
 // passTurn chooses the carrier that may send in an idle session.
 func (p *Pool) passTurn(now Time) {
 	t := &p.turns
-	if s := t.speaker; s != nil && s.State != Dialing && !s.Alive() {
+	if s := t.speaker; s != nil && s.State != Dialing && !s.Alive() && !p.owedRetrial(now, s) {
 		t.speaker = nil
 	}
-	wants := func(c *Carrier) bool { return c.checkBy > c.ponged || c.Busy || p.validating(c) }
-	var next *Carrier
-	for _, c := range p.Carriers {
-		waits := c.Alive() && c != t.speaker && c.Kind == carrier.QUIC && !c.parked
-		if waits && (wants(c) || c.Heard > c.measured && !p.SaveData || t.speaker == nil) && (next == nil || c.sent < next.sent) {
-			next = c
-		}
-	}
+	next := p.nextSpeaker(now)
 	switch s := t.speaker; {
 	case next == nil:
 		return
-	case s == nil || s.Up() && (s.Kind == carrier.TLS || !s.awaiting() && !wants(s)):
+	case s == nil || s.Up() && s.Kind == carrier.TLS || s.Alive() && !s.awaiting() && !p.wantsTurn(s):
 	case !p.due(now, t.began+longestTurn):
 		return
 	case s.State == Dialing:
 		// It is given up in its own time, and meanwhile counts as exposed.
-	case s.measured != now:
-		s.Check(now)
-		return
+	default:
+		t.speaker = nil
 	}
-	cut := t.speaker != nil && t.speaker.measured == now // its last packets are on the way
-	silent := p.exposed(now, next, func(e exposure) bool { return (!cut || now > e.sure+freshPing) && e.public == next.public })
+	if p.Any(func(c *Carrier) bool {
+		return c != next && c.Kind == carrier.QUIC && c.Alive() && c.awaiting() && !c.parked
+	}) {
+		return // it has pings to finish
+	}
+	silent := p.exposed(now, next, func(e exposure) bool { return e.public == next.public })
 	if vouched := next.sure >= p.address.changed && len(silent) == 0; vouched || p.due(now, p.admitsAt(now, next)) {
 		t.speaker, t.began = next, now
 		if next.Check(now); !vouched {
-			p.owner.Counted()
+			p.admit(now, next)
 		}
 	}
+}
+
+func (p *Pool) wantsTurn(c *Carrier) bool { return c.checkBy > c.ponged || c.Busy || p.validating(c) }
+
+// nextSpeaker returns the live carrier that has waited longest for a turn, or else one that is owed a retrial.
+func (p *Pool) nextSpeaker(now Time) (next *Carrier) {
+	speaker := p.turns.speaker
+	for _, c := range p.Carriers {
+		waits := c.Alive() && c != speaker && c.Kind == carrier.QUIC && !c.parked
+		if waits && (p.wantsTurn(c) || c.Heard > c.measured && !p.SaveData || speaker == nil) && (next == nil || c.sent < next.sent) {
+			next = c
+		}
+	}
+	for _, c := range p.Carriers {
+		// If it stays silent, the turn after it will need a place in the gate too.
+		if next == nil && speaker != nil && speaker.Alive() && p.owedRetrial(now, c) && p.room(now, c) > 1 {
+			next = c
+		}
+	}
+	return next
+}
+
+// admit counts c as a flow that may be new from now on. A dial keeps its gap from it, and so does the next process.
+func (p *Pool) admit(now Time, c *Carrier) {
+	c.last, c.unexcused = now, true
+	p.Gate.Started(now)
+	p.owner.Counted()
 }
 
 // Probing reports whether c has been let send since it failed.

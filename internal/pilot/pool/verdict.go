@@ -19,6 +19,8 @@ const (
 	// A failed carrier is kept in the hope that it revives: briefly if its pings
 	// would be all that wakes a radio.
 	keepFailed, keepBriefly = 70 * time.Second, 5 * time.Second
+	// SingleShot is the patience of a dial that is given up before its first repeat.
+	SingleShot = 950 * time.Millisecond
 	// CongestedSilence is how long a congested network may deliver nothing.
 	CongestedSilence = 12 * time.Second
 )
@@ -29,6 +31,11 @@ func (p *Pool) othersWork(now Time, c *Carrier) bool {
 		recent := now < o.worked+2*maxGap || !p.InUse && !o.awaiting()
 		return o != c && o.Alive() && o.worked > max(c.since, c.Dialled) && recent
 	})
+}
+
+// owedRetrial reports whether c has failed, and has yet to ignore enough pings while others answer.
+func (p *Pool) owedRetrial(now Time, c *Carrier) bool {
+	return c.State == Failed && c.Kind == carrier.QUIC && !c.Judged && !c.parked && c.ignored < p.tries() && p.othersWork(now, c)
 }
 
 // judge decides whose fault c's silence is, and closes it when there is no more hope.
