@@ -46,6 +46,7 @@ A dial in an outage whose address changes between two of its own packets can sti
 | Before | Now |
 |---|---|
 | Nothing failed while a client had no carrier. | `recovery.first` and `recovery.steady`. With d55d350's policy, about a third of all simulated runs broke them. |
+| Recovery was timed only from the abandonment of the last carrier, so a client that kept one and never used it passed. 4 of 2,000 runs of `outage` were silent like that, one for 78 s. | In a blackout the 30 s run in any case, after a keep-alive and 3 s in which to notice. |
 | A client waited 40 s for a primary that no relay could reach, and no clause counted it. | `P3.reach` allows 15 s: the 10 s of a takeover, and time to try other relays. |
 | A step of the clock skipped most of a client's checks. | It skips none. Chaos already gave events their true times, and any other recorder must. Correcting them in the checker fails for a step backward, where one reading fits two moments. |
 | Any drain excused any reset near it. | The stream began before `exit_draining`, and either the old session ended, or the reset says `drained` and that exit was really stopping. |

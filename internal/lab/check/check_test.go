@@ -504,6 +504,10 @@ var doctored = []struct {
 		s.tries(1604, 1630, 1660, 1690, 1720, 1750, 1780, 1810)
 		s.say("still there", 1940, "relays_updated")
 	}},
+	{"an idle client that never notices a blackout", recoverySteady, func(s story) {
+		s.fault("last blackout", 1600, 1660, history.Fault{Kind: history.Blackout})
+		s.say("still there", 1670, "relays_updated")
+	}},
 	{"a new client that stops dialling", recoverySteady, func(s story) { s.tries(-40) }},
 
 	{"a healthy carrier abandoned again and again", carriersHealthy, func(s story) { s.falseAlarms(200, 220, 240) }},
@@ -580,6 +584,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a loss when a standby dies that the client had not heard of": func(s story) {
 			s.lostWithThirdExit()
 			s.fault("last blackout", 1640, 1730, history.Fault{Kind: history.Blackout})
+			s.tries(1670, 1695, 1720)
 		},
 		"a reset at the end of a drain":                                   func(s story) { s.drain(230, "drained") },
 		"a dial that was made just before the last carrier was abandoned": func(s story) { s["try 304.5"].Time = at(301.5); s.tries(320) },
@@ -616,6 +621,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		},
 		"an idle session resuming after 320 s": func(s story) {
 			s.fault("idle blackout", 1600, 1920, history.Fault{Kind: history.Blackout})
+			s.tries(1630, 1660, 1690, 1720, 1750, 1780, 1810, 1840, 1870, 1900)
 			s.say("idle resume", 1921, evResumed)
 		},
 		"resets that fit only one way round": func(s story) {

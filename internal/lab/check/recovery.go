@@ -15,6 +15,16 @@ func (c *client) checkRecovery(j *judge) {
 		c.checkLaterDials(j, s)
 		c.measureWait(j, s)
 	}
+	// No relay answers in a blackout, whatever the client believes. An idle one needs a keep-alive to find that out.
+	for _, b := range c.blackouts {
+		s := span{b.from.Add(keepAlive + abandonLimit), b.to, b.by}
+		if known, ok := overlapping(c.disconnections, s.from, s.to); ok {
+			s.to = earlier(s.to, known.from)
+		}
+		if c.openings[0].Time.Before(b.from) {
+			c.checkLaterDials(j, s)
+		}
+	}
 	// A client that has just started has no carrier either.
 	starts := []time.Time{{}}
 	for _, kill := range c.kills {
