@@ -98,7 +98,7 @@ type protector struct {
 
 // tooSlowForCopies reports that a repair, or a repeated receipt, would take about
 // as long to send as a resend to be asked for.
-func (s *Session) tooSlowForCopies() bool { return s.control.Rate() < crawl/2 }
+func (s *Session) tooSlowForCopies() bool { return s.control.Pace(s.now) < crawl/2 }
 
 // protecting reports whether repair is worth sending on these paths now.
 func (s *Session) protecting(usable []*path) bool {

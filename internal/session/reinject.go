@@ -21,7 +21,14 @@ const (
 	reinjectEvery, reinjectCongestedEvery = 300 * time.Millisecond, time.Second
 	// It takes a sixth of the rate, or this many bytes.
 	minReinjection = 700
-	reinjectSize   = 100
+	// Two full queues leave a request and its reply one second for all their
+	// tries. So on a strained link these begin sooner, and come in smaller, closer rounds.
+	strainedAfter, strainedEvery, minStrainedReinjection = 400 * time.Millisecond, 150 * time.Millisecond, 500
+	// A stream's first bytes get this many with no wait at all.
+	openingTries = 3
+	// strainedQueue is how much longer than bare the round trip is on such a link.
+	strainedQueue = 300 * time.Millisecond
+	reinjectSize  = 100
 	// TCP at heavy loss can be silent for this long and still be worth a try.
 	pipeSilence = 6 * time.Second
 	// hurryFor lasts from one standstill of a stream to its next.
@@ -94,6 +101,7 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 		}
 		st.addNeeded(d, st.reinjectSize(), again)
 		st.reinjectedAt = s.now
+		st.standstill.tries++
 		if n.queue, n.budget = n.queue[1:], n.budget-(len(d.bytes)-before); n.budget <= 0 {
 			n.queue = nil
 		}
@@ -114,7 +122,11 @@ func (s *Session) planReinjections(open bool) {
 	for open && s.canOpen() && s.now-(*s.unsent.At(0)).standstill.since >= reinjectEvery/3 {
 		s.openNext()
 	}
-	n.lookAt, n.queue, n.budget = 0, nil, max(s.control.Bytes(reinjectEvery)/6, minReinjection)
+	every, least := reinjectEvery, minReinjection
+	if s.strained() {
+		every, least = strainedEvery, minStrainedReinjection
+	}
+	n.lookAt, n.queue, n.budget = 0, nil, max(int(s.control.Pace(s.now)*every.Seconds())/6, least)
 	again := s.canOpen() || pending(&s.signals.urgent)
 	for _, st := range s.streams {
 		stood, sending := st.stoodStill()
@@ -129,16 +141,24 @@ func (s *Session) planReinjections(open bool) {
 	if n.rounds++; again && s.Congested() {
 		n.lookAt = s.now + min(max(s.congestion.queue/2, reinjectEvery), reinjectCongestedEvery)
 	} else if again {
-		n.lookAt = s.now + reinjectEvery
+		n.lookAt = s.now + every
 	}
+}
+
+// strained reports a link so slow or so backed up that a resend may come too late.
+// Under congestion, more tries would only add to the cause.
+func (s *Session) strained() bool {
+	return !s.turns.ordered && (s.turns.crawling || s.rtt() > s.congestion.bare.Value()+strainedQueue) && !s.Congested()
 }
 
 // patience returns how long the stream may stand still before a reinjection.
 func (st *Stream) patience() time.Duration {
 	s, queued := st.s, st.needsTurn() && st.reinjectedAt < st.standstill.since
-	switch {
-	case queued && s.turns.crawling && st.out.Reached() == 0:
+	switch strained := s.strained(); {
+	case st.out.Reached() == 0 && (queued && s.turns.crawling || strained && st.standstill.tries < openingTries):
 		return 0 // a request and its reply share one wait
+	case strained:
+		return strainedAfter
 	case queued && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
 		return reinjectQueuedAfter
 	}

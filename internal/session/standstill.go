@@ -10,6 +10,7 @@ import (
 type standstill struct {
 	reached uint64
 	since   Time // zero while it has nothing on the way
+	tries   int  // reinjections since then
 }
 
 // waiting reports whether the peer would take bytes that it has not receipted.

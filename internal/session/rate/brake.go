@@ -42,6 +42,7 @@ func (c *Controller) caughtUp(now time.Duration, s Stamp) {
 	b.through, b.throughAt, b.usual = s, now, usual
 	if b.on && !b.behind(now) {
 		b.on, c.pacer, c.sleepTo = false, Pacer{}, now
+		c.ease = ease{from: now, to: now + easeFor, credit: firstCredit}
 	}
 }
 

@@ -118,6 +118,7 @@ type Controller struct {
 	overrun     overrun
 	step        step
 	brake       brake
+	ease        ease
 	burst       burstLimit
 	depth       depth
 }
@@ -178,13 +179,13 @@ func (c *Controller) Time(n int) time.Duration { return transmit(float64(n), c.r
 
 // Within reports whether a packet that left now would be at most so far ahead of its time.
 func (c *Controller) Within(now, ahead time.Duration) bool {
-	return c.pacer.Ready(now) || !c.Braking() && c.pacer.Ready(now+ahead)
+	return c.pacer.Ready(now) || !c.held(now) && c.pacer.Ready(now+ahead)
 }
 
 // Ready reports whether the pacer lets such a packet leave, and if not, when to
 // ask again. Call it only with a packet to send.
 func (c *Controller) Ready(now, ahead time.Duration) (ok bool, wake time.Duration) {
-	if c.Braking() {
+	if c.held(now) {
 		ahead = 0
 	}
 	if now+ahead < c.sleepTo {
@@ -209,7 +210,7 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool) Stamp {
 		c.brake.asked(now, c.total)
 	}
 	lead := uint16(min(c.pacer.Debt(now), maxLead) / leadUnit)
-	if c.Braking() {
+	if c.ease.credit = max(c.ease.credit-size, -packet); c.held(now) {
 		c.pacer.Spend(now, size, min(rate, brakeRate))
 	} else {
 		c.pacer.Spend(now, size, rate)

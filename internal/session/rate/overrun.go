@@ -69,6 +69,7 @@ func (c *Controller) Missed(s Stamp, size int) {
 func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 	o, y := &c.overrun, &c.overrun.yield
 	c.caughtUp(now, s)
+	c.earn(now, s, size)
 	if o.arrived += uint64(size); s.At < o.cutAt {
 		*y = yield{from: o.cutAt}
 	}
@@ -115,6 +116,7 @@ func (c *Controller) flooding(sent uint64) bool {
 // that sat through an outage: those arrive faster than they left.
 func (c *Controller) Queued(now time.Duration, s Stamp, queue time.Duration) {
 	o, p := &c.overrun, c.point(s, queue)
+	c.ease.queued = queue > LongQueue/2
 	if queue < LongQueue && (queue < 3*c.Tolerance() || p.At < o.cutAt) {
 		o.samples = 0
 		return

@@ -1,0 +1,56 @@
+package rate
+
+import "time"
+
+// A rate that was learned before a brake may be a hundred times what passes now.
+// Going straight back to it would refill a throttle's queue before the first
+// receipt came. So for a while the sender may send only what receipts earn it.
+
+const (
+	// firstCredit takes the slowest throttle a second.
+	firstCredit = 6 * packet
+	// A byte that arrives earns easeGain more, which is twice as many a round trip at 30% loss.
+	easeGain = 3
+	// easeFor bounds it where a neighbour or a longer route keeps the delay up.
+	easeFor = 10 * time.Second
+)
+
+type ease struct {
+	from, to time.Duration
+	credit   int  // bytes
+	earned   int  // of those, with no queue in sight
+	queued   bool // the latest packet met a queue
+}
+
+// earn takes each packet that is receipted.
+func (c *Controller) earn(now time.Duration, s Stamp, size int) {
+	e := &c.ease
+	if now >= e.to || s.At < e.from {
+		return
+	}
+	held := c.held(now)
+	if e.queued {
+		e.credit += size
+	} else {
+		e.credit, e.earned = e.credit+easeGain*size, e.earned+easeGain*size
+	}
+	if e.earned > c.Bytes(c.round) {
+		e.to = now
+	}
+	if held && !c.held(now) {
+		c.pacer, c.sleepTo = Pacer{}, now
+	}
+}
+
+// held reports whether the sender crawls, whatever its rate.
+func (c *Controller) held(now time.Duration) bool {
+	return c.Braking() || now < c.ease.to && c.ease.credit <= 0 && !c.competition.on
+}
+
+// Pace returns the rate at which the sender may go just now.
+func (c *Controller) Pace(now time.Duration) float64 {
+	if c.held(now) {
+		return min(c.rate, brakeRate)
+	}
+	return c.rate
+}
