@@ -63,6 +63,8 @@ type share struct {
 const (
 	minWeight, poorWeight = 1.0 / 64, 1.0 / 6
 	throttledAfter        = 10 * time.Second
+	// One good sample makes up for at most this many rounds without any.
+	maxRegainRounds = 10
 )
 
 func (h *share) throttled(now Time) bool {
@@ -75,7 +77,10 @@ func (s *Session) reviewShare(p *path) {
 	if h.seen = min(h.seen, p.delay.Queue); s.now < h.reviewAt {
 		return
 	}
-	h.reviewAt = s.now + max(s.rtt(), 20*time.Millisecond)
+	round := max(s.rtt(), 20*time.Millisecond)
+	// A path with little weight has few samples, and would take minutes to win it back by those.
+	rounds := min(1+(s.now-h.reviewAt)/round, maxRegainRounds)
+	h.reviewAt = s.now + round
 	h.queue, h.seen = h.seen, p.delay.Queue
 
 	var excess time.Duration
@@ -105,7 +110,7 @@ func (s *Session) reviewShare(p *path) {
 		s.route.run.noteNarrow(s.now, s.rtt())
 		h.weight *= 1 - min(excess.Seconds()/(5*s.rtt().Seconds()), 0.25)
 	default:
-		h.weight *= 1.02
+		h.weight *= 1 + 0.02*float64(rounds)
 	}
 	h.weight = max(h.weight, minWeight)
 	// Only their ratios split the traffic, but a low weight also marks a poor path.
