@@ -60,3 +60,10 @@ stand-in addresses need the name. So a second name for the same address and port
 
 A send waited up to 10 ms for room, on a goroutine that read other users' packets too. Datagrams for a neighbour that does not answer
 fill a socket for 3 s. Sends now drop instead, and since [the loop](run-to-completion.md) no call on a destination's socket can wait.
+
+## A late reply doubled the watch
+
+A watched port was read only when its 35 s were up. A reply that had been under way as the flow closed was then taken for news, and the port
+stayed for 70 s. The test of ten thousand aborted flows showed some 40 such descriptors, but at first only now and then: the proxy was listing every
+socket on the machine to find an association's owner, which slowed that test fourfold and hid the race. With that mended it failed three times of three. Ports are now
+also read a second or two after they close.

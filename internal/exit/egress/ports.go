@@ -96,6 +96,8 @@ type ports struct {
 	// Both are of *port, the longest quiet first.
 	watched   list.List
 	byAccount map[fleet.AccountID]*list.List
+	// justClosed holds the ports first watched in this round of settle, and in the last.
+	justClosed [2][]*port
 }
 
 func newPorts(limit int, bind func(netip.AddrPort) (*udpSocket, error), file *portFile, watching func(int)) *ports {
@@ -214,6 +216,7 @@ func (ps *ports) retire(now time.Time, p *port, peers peerSet) {
 	defer ps.mu.Unlock()
 	p.former.add(peers)
 	ps.watchLocked(now, p)
+	ps.justClosed[0] = append(ps.justClosed[0], p)
 }
 
 func (ps *ports) watchLocked(now time.Time, p *port) {
@@ -234,6 +237,7 @@ func (ps *ports) unwatchLocked(p *port) {
 		delete(ps.byAccount, p.user.Account)
 	}
 	ps.watched.Remove(p.inAll)
+	p.inAll, p.inOwn = nil, nil
 	ps.watching(-1)
 }
 
@@ -255,7 +259,24 @@ func (ps *ports) listenLocked(now time.Time, p *port) (heard bool) {
 // settle gives back the ports that have been quiet for long enough.
 func (ps *ports) settle(now time.Time) {
 	ps.opens.Sweep(now.Sub(ps.began))
+	ps.hearLastReplies(now)
 	for ps.settleOne(now) {
+	}
+}
+
+// hearLastReplies takes in what was under way when flows closed. Left until a port
+// is due, that would pass for news, and keep the port for twice as long.
+func (ps *ports) hearLastReplies(now time.Time) {
+	ps.mu.Lock()
+	closed := ps.justClosed[1]
+	ps.justClosed = [2][]*port{nil, ps.justClosed[0]}
+	ps.mu.Unlock()
+	for _, p := range closed {
+		ps.mu.Lock() // for each, since loops that open ports wait on it
+		if p.inAll != nil {
+			ps.listenLocked(now, p)
+		}
+		ps.mu.Unlock()
 	}
 }
 
