@@ -22,6 +22,9 @@ type Config struct {
 	// Relays are the destinations known in advance. Exactly Policy.Freeze of
 	// them freeze; any other destination does so with that probability.
 	Relays []netip.AddrPort
+	// Spares gives further addresses of those relays, each with the relay's first.
+	// A provider freezes or blocks them as it does the first, but burns each apart.
+	Spares map[netip.AddrPort]netip.AddrPort
 	// Log, if set, is given every event. It must not call the engine.
 	Log func(Event)
 }
@@ -71,7 +74,7 @@ func New(c Config) *Engine {
 	for d := range e.traffic {
 		e.traffic[d].Dropped = make(map[Cause]Count)
 	}
-	e.addKnownRelays(c.Relays)
+	e.addKnownRelays(c.Relays, c.Spares)
 	return e
 }
 

@@ -41,3 +41,25 @@ func TestEachProviderHasRulesOfItsOwn(t *testing.T) {
 		t.Error("a rule for a provider that does not exist was accepted")
 	}
 }
+
+func TestEachProviderTreatsASpareAddressAsItDoesTheFirst(t *testing.T) {
+	policy, err := Parse("open,freeze=50%,providers=3,provider.2.block=25%")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := Config{Policy: policy, Seed: 1, Spares: map[netip.AddrPort]netip.AddrPort{}}
+	for i := range byte(20) {
+		first := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, i}), 443)
+		c.Relays = append(c.Relays, first)
+		c.Spares[netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, i}), 443)] = first
+	}
+	e := New(c)
+	for provider := range byte(3) {
+		subscriber := netip.AddrFrom4([4]byte{10, provider, 0, 1})
+		for spare, first := range c.Spares {
+			if got, want := e.Treatment(subscriber, spare), e.Treatment(subscriber, first); got != want {
+				t.Errorf("provider %d: %v gets %+v, and %v gets %+v", provider+1, spare, got, first, want)
+			}
+		}
+	}
+}

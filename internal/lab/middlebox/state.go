@@ -3,6 +3,7 @@ package middlebox
 import (
 	"cmp"
 	"hash/fnv"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -153,7 +154,7 @@ func (e *Engine) relay(addr netip.AddrPort) *relay {
 
 // addKnownRelays ranks the relays evenly over [0, 1) in a seeded order, so that
 // a share of them is an exact number, whatever their addresses.
-func (e *Engine) addKnownRelays(addrs []netip.AddrPort) {
+func (e *Engine) addKnownRelays(addrs []netip.AddrPort, spares map[netip.AddrPort]netip.AddrPort) {
 	for provider := range MaxProviders {
 		rng := e.rng
 		if provider > 0 {
@@ -163,6 +164,9 @@ func (e *Engine) addKnownRelays(addrs []netip.AddrPort) {
 			r := e.relay(addrs[i])
 			r.position, r.rank[provider] = i+1, (float64(place)+0.5)/float64(len(addrs))
 		}
+	}
+	for _, spare := range slices.SortedFunc(maps.Keys(spares), netip.AddrPort.Compare) {
+		e.relay(spare).rank = e.relay(spares[spare]).rank
 	}
 	for _, r := range e.relayList {
 		e.configure(r)

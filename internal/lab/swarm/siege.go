@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -147,30 +146,22 @@ func (b *noticeBoard) besiege(ctx context.Context, c clock, s Step) {
 	}
 }
 
-// routeSpares leads each spare address to its relay. It freezes connections if
-// the first does, since it is on the same machine.
+// routeSpares leads each spare address to its relay, and the mirror's to the mirror.
 func (w *worker) routeSpares() error {
-	var settings []string
 	for _, n := range w.plan.relays() {
-		freezes, route := w.box.Treatment(w.firstAddress(0), n.Public).Freezes, w.route(n)
+		route := w.route(n)
 		for _, route.Public = range w.plan.spareAddresses(n) {
-			settings = append(settings, fmt.Sprintf("relay.%v.freeze=%t", route.Public, freezes))
 			if err := w.wire.Add(route); err != nil {
 				return err
 			}
 		}
 	}
-	if mirror, ok := w.plan.mirror(); ok {
-		settings = append(settings, fmt.Sprintf("relay.%v.freeze=true", mirror.Public))
-		if err := w.wire.Add(w.route(mirror)); err != nil {
-			return err
-		}
-	}
-	if settings == nil {
+	mirror, ok := w.plan.mirror()
+	if !ok {
 		return nil
 	}
-	_, err := w.box.Fault("set " + strings.Join(settings, " "))
-	return err
+	_, err := w.box.Fault(fmt.Sprintf("set relay.%v.freeze=true", mirror.Public))
+	return errors.Join(err, w.wire.Add(w.route(mirror)))
 }
 
 // endure applies the censor's rounds to this worker's middlebox.

@@ -205,8 +205,12 @@ func (w *worker) startMiddlebox() (err error) {
 		return err
 	}
 	config := middlebox.Config{Policy: w.policy, Seed: w.plan.Seed, Log: func(e middlebox.Event) { w.history.Add(e.Record()) }}
+	config.Spares = map[netip.AddrPort]netip.AddrPort{}
 	for _, n := range w.plan.relays() {
 		config.Relays = append(config.Relays, n.Public)
+		for _, spare := range w.plan.spareAddresses(n) {
+			config.Spares[spare] = n.Public
+		}
 	}
 	w.box = middlebox.Start(config)
 	w.wire = proxy.New(w.box, w.plan.shard(w.number))
