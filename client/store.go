@@ -78,10 +78,10 @@ func (c *Client) saveGate() error {
 	c.store.writing.Lock()
 	defer c.store.writing.Unlock()
 	now := c.lock()
-	ages := c.pilot.GateAges(now)
+	ages, doubts := c.pilot.GateAges(now), c.pilot.GateDoubts(now)
 	c.store.gateDue = false
 	c.unlock(now)
-	return c.store.SaveGate(ages)
+	return c.store.SaveGate(ages, doubts...)
 }
 
 func (c *Client) saveMemory() error {

@@ -34,6 +34,8 @@ type Folder struct {
 type stamped struct {
 	Uptime time.Duration `json:"uptime"`
 	Data   any           `json:"data"`
+	// Doubts are for the gate alone, and repeat some of its data; see RestoreGate.
+	Doubts []time.Duration `json:"doubts,omitempty"`
 }
 
 // OpenFolder creates dir if need be, and locks it.
@@ -58,14 +60,18 @@ func (f *Folder) Close() error { return f.lock.Close() }
 
 // Save replaces the named file with v, and returns once it is on the disk.
 func (f *Folder) Save(name string, v any) error {
-	return statefile.Save(filepath.Join(f.dir, name), fileVersion, stamped{uptime.Now(), v})
+	return statefile.Save(filepath.Join(f.dir, name), fileVersion, stamped{Uptime: uptime.Now(), Data: v})
 }
 
 // Load reads the named file into v, and returns at least how long ago it was saved.
 func (f *Folder) Load(name string, v any) (elapsed time.Duration, err error) {
-	s := stamped{Uptime: -1, Data: v}
+	return f.load(name, &stamped{Data: v})
+}
+
+func (f *Folder) load(name string, s *stamped) (elapsed time.Duration, err error) {
+	s.Uptime = -1
 	path := filepath.Join(f.dir, name)
-	if err := statefile.Load(path, fileVersion, &s); err != nil {
+	if err := statefile.Load(path, fileVersion, s); err != nil {
 		return 0, err
 	}
 	if s.Uptime < 0 {
@@ -81,10 +87,10 @@ var ErrUnsaved = errors.New("the count of dials is not saved, so after a restart
 // SaveGate saves a gate's Ages, on a full disk in the room of the old count. If
 // that fails too it removes the old count, so that the next process assumes the
 // worst instead of believing it.
-func (f *Folder) SaveGate(ages []time.Duration) error {
-	path := filepath.Join(f.dir, gateFile)
-	err := f.Save(gateFile, ages)
-	if err == nil || statefile.Overwrite(path, fileVersion, stamped{uptime.Now(), ages}) == nil {
+func (f *Folder) SaveGate(ages []time.Duration, doubts ...time.Duration) error {
+	path, s := filepath.Join(f.dir, gateFile), stamped{uptime.Now(), ages, doubts}
+	err := statefile.Save(path, fileVersion, s)
+	if err == nil || statefile.Overwrite(path, fileVersion, s) == nil {
 		return nil
 	}
 	if gone := os.Remove(path); gone != nil && !errors.Is(gone, fs.ErrNotExist) {
@@ -97,10 +103,11 @@ func (f *Folder) SaveGate(ages []time.Duration) error {
 // why the count was lost and the gate is therefore shut for a minute.
 func (f *Folder) LoadGate(now Time) (Gate, error) {
 	var ages []time.Duration
-	elapsed, err := f.Load(gateFile, &ages)
+	s := stamped{Data: &ages}
+	elapsed, err := f.load(gateFile, &s)
 	switch {
 	case err == nil && ages != nil:
-		return RestoreGate(now, ages, elapsed), nil
+		return RestoreGate(now, ages, elapsed, s.Doubts...), nil
 	case err == nil:
 		err = fmt.Errorf("%s: %w", gateFile, statefile.ErrDamaged)
 	case errors.Is(err, fs.ErrNotExist) && !f.used:

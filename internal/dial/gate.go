@@ -42,6 +42,8 @@ type Gate struct {
 type counted struct {
 	pass Pass // zero once the date is final
 	date Time
+	// doubt marks a flow of an earlier process that only a NAT can have made a new one.
+	doubt bool
 }
 
 // Free returns how many more dials fit in the window.
@@ -83,7 +85,7 @@ func (g *Gate) Take(now, deadline Time) (Pass, bool) {
 		return 0, false
 	}
 	g.last++
-	g.add(now, counted{g.last, deadline})
+	g.add(now, counted{pass: g.last, date: deadline})
 	return g.last, true
 }
 
@@ -123,14 +125,31 @@ func (g *Gate) Ages(now Time) []time.Duration {
 }
 
 // RestoreGate rebuilds the gate of an earlier process from its Ages, which were
-// taken at least elapsed ago.
-func RestoreGate(now Time, ages []time.Duration, elapsed time.Duration) Gate {
+// taken at least elapsed ago. The doubts are those of the ages that may be no flows at all.
+func RestoreGate(now Time, ages []time.Duration, elapsed time.Duration, doubts ...time.Duration) Gate {
 	var g Gate
+	doubts = slices.Clone(doubts)
 	for _, age := range ages {
+		i := slices.Index(doubts, age)
+		if i >= 0 {
+			doubts = slices.Delete(doubts, i, i+1)
+		}
 		// That process is gone, so even its unsettled dials have ended by now.
-		g.Charge(now - min(max(age+elapsed, 0), Window))
+		date := now - min(max(age+elapsed, 0), Window)
+		g.add(date, counted{date: date, doubt: i >= 0})
 	}
 	return g
+}
+
+// TakeDoubts removes the doubts that were restored, and returns their dates. The caller must now count them.
+func (g *Gate) TakeDoubts() (dates []Time) {
+	g.dials = slices.DeleteFunc(slices.Clone(g.dials), func(d counted) bool {
+		if d.doubt {
+			dates = append(dates, d.date)
+		}
+		return d.doubt
+	})
+	return dates
 }
 
 // SpentGate is the safe guess when an earlier process left no usable count:

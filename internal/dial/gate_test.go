@@ -148,3 +148,19 @@ func TestGapLeavesTimeForAHandshakeToBeMade(t *testing.T) {
 		t.Errorf("the next flow may follow a late first packet by %v", next-making)
 	}
 }
+
+func TestDoubtsAreCountedUntilTheyAreTaken(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir)
+	if err := f.SaveGate([]time.Duration{20 * time.Second, 20 * time.Second, time.Second}, 20*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	f.Close()
+	g, err := open(t, dir).LoadGate(0)
+	if err != nil || g.Free(0) != Limit-3 {
+		t.Fatalf("%d dials are free: %v", g.Free(0), err)
+	}
+	if doubts := g.TakeDoubts(); len(doubts) != 1 || doubts[0] > -20*time.Second || g.Free(0) != Limit-2 {
+		t.Errorf("the doubts are %v, and %d dials are free", doubts, g.Free(0))
+	}
+}

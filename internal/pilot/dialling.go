@@ -181,3 +181,6 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 
 // GateAges returns the gate's saved form; see dial.RestoreGate.
 func (p *Pilot) GateAges(now Time) []time.Duration { return p.pool.Ages(now) }
+
+// GateDoubts returns those of GateAges that only a NAT can have made flows of.
+func (p *Pilot) GateDoubts(now Time) []time.Duration { return p.pool.Doubts(now) }

@@ -69,7 +69,7 @@ const (
 	Dial OutputKind = iota
 	// Close: close the carrier, or cancel its dial. Later input for it is ignored.
 	Close
-	// SaveGate: save GateAges soon.
+	// SaveGate: save GateAges and GateDoubts soon.
 	SaveGate
 	// SaveMemory: save Memory at leisure.
 	SaveMemory

@@ -35,7 +35,7 @@ type client struct {
 	onEvent  func(report.Event) // may be nil
 
 	// What its state folder holds, and when each was saved.
-	gate             []time.Duration
+	gate, doubts     []time.Duration
 	memory           pilot.Memory
 	gateAt, memoryAt time.Duration
 
@@ -72,7 +72,7 @@ func (c *client) start(unreadable bool) {
 	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20)}
 	config := pilot.Config{SaveData: c.quirks.SaveData, Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
 	if !unreadable {
-		config.Gate, config.Memory = dial.RestoreGate(r.Now(), c.gate, w.Now-c.gateAt), c.memory
+		config.Gate, config.Memory = dial.RestoreGate(r.Now(), c.gate, w.Now-c.gateAt, c.doubts...), c.memory
 		config.Memory.Record = c.memory.Record.Shifted(c.memoryAt - w.Now)
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.Random.Uint64())
@@ -187,7 +187,9 @@ func (r *clientRun) wireAt(id pilot.CarrierID) int {
 	return slices.IndexFunc(r.wires, func(c *wire) bool { return c.id == id })
 }
 
-func (r *clientRun) saveGate() { r.gate, r.gateAt = r.pilot.GateAges(r.Now()), r.w.Now }
+func (r *clientRun) saveGate() {
+	r.gate, r.doubts, r.gateAt = r.pilot.GateAges(r.Now()), r.pilot.GateDoubts(r.Now()), r.w.Now
+}
 
 func (r *clientRun) Dial(out pilot.Output) {
 	source := r.route

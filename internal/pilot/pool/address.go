@@ -165,10 +165,20 @@ func (p *Pool) Verified(now Time) bool {
 // Ages returns the gate's saved form; see dial.RestoreGate. It includes what a
 // silence or a new address has exposed, which another process could not clear.
 func (p *Pool) Ages(now Time) []time.Duration {
-	g := p.Gate.With(p.exposed(now, nil, func(e exposure) bool {
-		return e.unexcused && (p.outage || now > e.sure+freshPing) || e.last > e.sure+staleFlow || e.public.IsValid() && e.public != p.address.public
-	}))
+	g := p.Gate.With(p.unclear(now))
 	return g.Ages(now)
+}
+
+// Doubts returns those of Ages that are only exposed.
+func (p *Pool) Doubts(now Time) []time.Duration {
+	g := new(dial.Gate).With(p.unclear(now))
+	return g.Ages(now)
+}
+
+func (p *Pool) unclear(now Time) []Time {
+	return p.exposed(now, nil, func(e exposure) bool {
+		return e.unexcused && (p.outage || now > e.sure+freshPing) || e.last > e.sure+staleFlow || e.public.IsValid() && e.public != p.address.public
+	})
 }
 
 // Moved takes a relay's word that c has a new address, which comes sooner than a pong's.

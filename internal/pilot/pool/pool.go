@@ -100,7 +100,11 @@ type Pool struct {
 func New(now Time, gate dial.Gate, owner Owner, random *rand.Rand) *Pool {
 	// A client that restarts within the minute may be doing so in an outage.
 	restarted := gate.Free(now) < dial.Limit
-	return &Pool{Gate: gate, owner: owner, random: random, outage: restarted, heard: now - dial.Window, resumed: now - dial.Window}
+	p := &Pool{Gate: gate, owner: owner, random: random, outage: restarted, heard: now - dial.Window, resumed: now - dial.Window}
+	for _, date := range p.Gate.TakeDoubts() {
+		p.address.past = append(p.address.past, exposure{sure: date - dial.Window, last: date, unexcused: true})
+	}
+	return p
 }
 
 // Tick does what has fallen due, and returns when it must run again. It must also
