@@ -137,6 +137,9 @@ func Next(s *Situation) Plan {
 	}
 	h, budget := s.History, s.Pool.Budget(s.Now)
 	since := min(h.wanted, s.Now)
+	if w.Mode == Outage {
+		since = max(since, h.lost) // a crowd is spread from then, even if it has long wanted spares
+	}
 	opens := max(budget.Opens(since, 0), s.Pool.Gate.Opens(since, w.reserve))
 	if w.Mode == Outage || w.Mode == AllFreeze && s.Pool.Outage() {
 		// A dial that is promised waits for no second doubt, which takes two coincidences to come true.

@@ -216,7 +216,7 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	}
 	if p.Congested && !wantPongs {
 		if c.misses > 0 || checking {
-			gap = min(gap, max(2*denseGap, time.Duration(float64(timeout)*(1-p.loss.rate()))))
+			gap = min(gap, max(2*denseGap, time.Duration(float64(timeout)*(1-p.loss.rate()/2))))
 		}
 		return max(gap, min(c.Delay()/3, 2*minGap)), true
 	}

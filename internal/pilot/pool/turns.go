@@ -140,6 +140,11 @@ func (p *Pool) resume(now Time, c *Carrier) {
 	}
 	// An outage can be long enough for a second change of address.
 	affords := !p.outage || p.Affords(now, false, len(p.exposed(now, c, exposure.counts))+places) && p.Gate.Free(now) > 1
+	if p.outage && c.forgotten(now) {
+		// Only a dial may overlook the flows that were in use as the outage began.
+		all := p.Gate.With(p.exposed(now, nil, func(exposure) bool { return true }))
+		affords = affords && all.Free(now) > 0
+	}
 	if !affords {
 		p.due(now, now+sparseGap)
 	}
