@@ -82,7 +82,11 @@ func TestANewClientInABlackoutShowsOneFlowAtATime(t *testing.T) {
 		w.censor("blackout", "", 15*second)
 		w.schedule(warmUp+w.between(0, 12*second), w.clients[0].rebind)
 	}
-	sweep(t, s, 30, Options{})
+	for seed := range uint64(30) {
+		if r := run(t, s, seed+1, Options{}); r.Err() != nil || r.Report.Counts.Excused > 1 {
+			t.Errorf("seed %d: %d flows moved; %v", seed+1, r.Report.Counts.Excused, r.Err())
+		}
+	}
 }
 
 func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
@@ -94,9 +98,6 @@ func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
 			t.Parallel()
 			sum := sweep(t, anyTime(c.network, []habit{steady}, func(w *world, k *client) {
 				const d = session.ResumeWindow - 5*second
-				if k.run.pilot.Troubled() {
-					return // it would be cut off for longer than that
-				}
 				if k.censor("blackout", "", d); c.moves {
 					w.schedule(w.between(5*second, d-time.Minute), k.move)
 				}

@@ -27,7 +27,8 @@ type demand struct {
 }
 
 func (d demand) joining() float64 { return d.handshakes + d.hellos }
-func (d demand) packets() float64 { return d.joining() + d.pings + d.others }
+func (d demand) control() float64 { return d.joining() + d.pings }
+func (d demand) packets() float64 { return d.control() + d.others }
 
 func (d demand) String() string {
 	return fmt.Sprintf("%5.1f session + %4.1f ping + %4.1f Hello + %4.1f handshake packets/s, %5.1f kbit/s, %.1f dials/min, %d in trouble",
@@ -79,10 +80,13 @@ func TestOverloadDoesNotFeedItself(t *testing.T) {
 				}
 				r := run(t, crowd, 1, Options{Clients: crowdSize})
 				t.Logf("\nhealthy  %v\nsqueezed %v\nafter    %v", healthy, squeezed, after)
+				if n := squeezed.control(); n > 8 {
+					t.Errorf("%.1f pings, Hellos and handshake packets a second under saturation", n)
+				}
 				if squeezed.joining() > 4 || squeezed.packets() > healthy.packets()+7 {
 					t.Error("the crowd added to its own overload")
 				}
-				if after.troubled > 0 || after.joining() > 1 || after.bits > 1.5*healthy.bits {
+				if after.troubled > 0 || after.control() > healthy.control()+1 || after.joining() > 1 || after.bits > 1.5*healthy.bits {
 					t.Error("the crowd did not recover")
 				}
 				for _, err := range r.Broken {

@@ -154,3 +154,13 @@ func TestASpareThatOutlivesItsSessionIsAbandonedInTime(t *testing.T) {
 		}
 	}
 }
+
+// Each of these once left a carrier that nothing probed.
+func TestRunsThatFellSilent(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{94000171, 95000354} {
+		if err := run(t, must(Find("outage")), seed, Options{}).Err(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
