@@ -156,3 +156,29 @@ The moved flows bring the first penalty in either design. Now the dials that the
 Still one flow sends at a time in an idle session and in an outage, since nothing excuses four there. The limit itself is broken in about 4 of
 1,000 runs of `censor` and `chaos`, which change the address every two minutes or so. Those that we read needed two changes in one outage, or a
 change during a new client's first two dials. We could count those two twice, at the cost of a carrier for every new client where UDP is blocked.
+
+## Reading the runs that still broke it
+
+We had put the last failures down to coincidence. Read one by one, most were flows that sent without being counted.
+
+| Seen | Cause, and what changed |
+|---|---|
+| An idle session showed two moved flows within a second. | A carrier whose turn was cut finished its pings beside the next, and a failed one had its retrial beside both. Now a turn ends before the next begins, and a retrial is a turn. |
+| A seventh dial, a minute after a change. | A dial that was answered within a second was taken not to have repeated. A quic dial repeats after 0.3 s. |
+| A spare's dial, the sixth of its minute, repeated for 10 s into an outage. | It now ends before its first repeat, unless a reset began the outage. Without that exception `tcp-reset`'s p90 went from 8 s to 44. |
+| A parked flow that answered the exit's packets was moved. | Those pings were not counted. |
+| A restarted client had room and did not dial. | Its saved gate held flows that might have moved as if they had. `gate.json` now says which those are. |
+| Two changes in one outage moved the probing flow twice. | See below. |
+
+A flow that probes unanswered can be moved any number of times, so only a client that never probes is safe. We tried three rules (200 seeds):
+
+| A probing flow needs | First fetch after a blackout, median and p90 | `blocked-10`, fetch p90 | P5 broken, in 32 simulated chaos runs of 100 clients |
+|---|---|---|---|
+| One free place | 1.2, 3.5 s | 70 s | 15 |
+| Two, which dials must leave it | 2.0, 19 s | 72 s | 7 |
+| Two, but dials may take them (kept) | 1.5, 5.3 s | 60 s | 8 |
+
+With a full gate, a parked flow still answers the exit's packets if a user is waiting. A change in that one round trip is then a seventh flow. When we
+forbade it, a new client that met a blackout of 6 s waited out its first minute.
+
+Of 9,600 runs of `censor`, `chaos` and `outage`, 21 broke P5, and now about 4 do.

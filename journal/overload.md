@@ -72,3 +72,6 @@ the squeeze, and changing either moved nothing. The queue dipped for longer than
 | It is remembered for 25 s | 0.74 to 1.16 | 1.05 to 1.19 |
 
 One late answer should not put off validation for 25 s, so the memory grows from 8 s to that as the queue lasts.
+
+Pings took over the work of the session's probes, and a lossy crowd then sent 8.4 to 8.8 a second each under saturation. Retries behind a queue now
+allow for half the measured loss and not all of it, which makes that 7.3 to 7.5. A dial that Recovery promises waits one second for the queue, and no longer 24.

@@ -73,3 +73,10 @@ the promise asks for them. What we gained is that each decision has one place, a
 The worst bug of the new design was a wait in a circle. A spare's dial waited for a carrier to confirm the address, while the last carrier, parked, waited
 for that dial. An idle client then sent nothing until its session expired. It showed in 3 of 879 visits to a besieged fleet but only 1 or 2 of 12,000 seeds, whose
 users soon send something. A test of a client that stays idle finds it in about one run of seven. A dial now waits only if some carrier can be asked.
+
+That fixed one circle, and there were more: a dial took the gate's last place, and the only live carrier needed a place to speak. So the pool now has a rule
+that no order of events can get round. Every live carrier has a time at which it fails, 32 s after its last round trip if nothing sets an earlier one. Then it
+is an outage, and the dials are promised. A session also stays in use for 5 s after a fault that its streams have waited out.
+
+New timings exposed a false takeover. The arbiter counts pongs on the understanding that the primary is probed as often, but a path that awaited an answer
+ignored `Probe` until its timeout. At a round trip of 300 ms, fourteen pongs convicted an exit that had been asked once.
