@@ -2,7 +2,6 @@ package tls
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"syscall"
 	"time"
@@ -64,26 +63,6 @@ func settled(raw syscall.RawConn) bool {
 
 func setCongestion(fd uintptr, name string) error {
 	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
-}
-
-// writePiece writes b. With last, the kernel adds nothing to its segment, even when it resends it.
-func writePiece(s *socket, b []byte, last bool) (n int, err error) {
-	if !last {
-		return s.Conn.Write(b)
-	}
-	closed := s.raw.Write(func(fd uintptr) bool {
-		for n < len(b) && (err == nil || errors.Is(err, unix.EINTR)) {
-			var sent int
-			sent, err = unix.SendmsgN(int(fd), b[n:], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
-			n += max(sent, 0)
-		}
-		if errors.Is(err, unix.EAGAIN) {
-			err = nil
-			return false
-		}
-		return true
-	})
-	return n, cmp.Or(closed, err)
 }
 
 // limitRate has the kernel space its segments, resent ones too, to so many bytes

@@ -23,4 +23,4 @@ func settled(syscall.RawConn) bool { return true }
 func limitSegments(syscall.RawConn)          {}
 func losesFullSegments(syscall.RawConn) bool { return false }
 
-func writePiece(s *socket, b []byte, _ bool) (int, error) { return s.Conn.Write(b) }
+func writePieces(s *socket, b []byte, _ int) (int, error) { return s.Conn.Write(b) }

@@ -70,17 +70,22 @@ func (s *socket) keepSegmentsSmall() {
 	}
 }
 
+// writeSegments writes b in pieces that the kernel may not put together.
 func (s *socket) writeSegments(b []byte) (n int, err error) {
-	for n < len(b) && err == nil {
-		piece := b[n:min(len(b), n+s.segment-s.open)]
-		if s.open += len(piece); s.open == s.segment || !s.coalesce.Load() {
-			s.open = 0
-		}
-		var wrote int
-		wrote, err = writePiece(s, piece, s.open == 0)
-		n += wrote
+	first, whole := s.segment-s.open, len(b)
+	if s.open = (s.open + len(b)) % s.segment; s.coalesce.Load() {
+		whole = max(len(b)-s.open, 0)
+	} else {
+		s.open = 0
 	}
-	return n, err
+	if whole > 0 {
+		n, err = writePieces(s, b[:whole], first)
+	}
+	if err != nil || n == len(b) {
+		return n, err
+	}
+	rest, err := s.Conn.Write(b[n:])
+	return n + rest, err
 }
 
 func (s *socket) inKernel() bool { return s != nil && s.raw != nil && s.own.Load() == nil }
