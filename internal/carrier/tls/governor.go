@@ -26,6 +26,9 @@ const (
 	// The queue is kept at so long and so many segments. A slower connection
 	// thus bears more of it, and where two share a link the faster yields.
 	targetQueue, targetSegments = 8 * time.Millisecond, 1
+	// A late timer or lost acknowledgements pass for a queue, so only one that lasts
+	// for so many rounds shows that a policer is gone.
+	lastingQueue = 4
 	// While no queue shows, the window grows by this much a round.
 	minGain, waryGain, maxGain, firstGain = 0.01, 0.03, 0.25, 0.75
 
@@ -71,6 +74,7 @@ type governor struct {
 	pacer   rate.Pacer
 	lossy   bool
 	busy    int // rises in rounds in which the window held the writer back, and falls in others
+	queued  int // rounds in a row with a queue
 	calm    int // rounds of growth since the last queue
 
 	readAt time.Duration
@@ -202,7 +206,7 @@ func (g *governor) observe(now time.Duration, r reading) {
 	lost := int(int32(r.lost - g.last.lost)) // it falls when the kernel was wrong
 	t.lost += float64(lost)
 	t.delivered += float64(r.delivered - g.last.delivered)
-	g.watchRuns(now, lost, int(r.delivered-g.last.delivered))
+	g.watchRuns(now, now-g.readAt, lost, int(r.delivered-g.last.delivered))
 	if lost > 0 && g.pace > 0 && now-g.readAt < g.roundTrip()/2 {
 		g.spend(now, lost*min(cmp.Or(r.inFlight/max(r.outstanding, 1), r.segment), r.segment))
 	}
@@ -248,11 +252,15 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	bulk := g.bulk()
 	// A slow link is overrun long before the pace is reached, and then each resend waits in its queue.
 	flooding := queue > g.last.minRTT && g.last.outstanding >= creditSegments/2
-	if !full && !flooding && (!t.held && g.busy == 0 || g.fading(now)) || g.last.timedOut {
+	// A window that has outgrown the session's never holds the writer back, but can still overrun a policer.
+	idle := !t.held && g.busy == 0 && (g.light > 0 || segments <= 2*firstWindow)
+	if !full && !flooding && (idle || g.fading(now)) || g.last.timedOut {
 		return // a writer with little to say neither learns nor harms
 	}
 	target := max(targetQueue, targetQueue*3/4+g.sendTime(targetSegments)-g.foreign) + min(g.jitter(), g.foreign/2)
-	if queue > target*3/4 {
+	if g.queued++; queue <= target*3/4 {
+		g.queued = 0
+	} else if !g.policed || g.queued >= lastingQueue {
 		g.sawQueue(now, g.roundTrip())
 	}
 	if g.dipWindow = max(g.dipWindow, g.window); queue > target && bulk && !flooding && (g.window < g.dipWindow/2 || g.dipTo == 0) {

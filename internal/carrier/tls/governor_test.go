@@ -13,6 +13,7 @@ type link struct {
 	loss         float64
 	fade         time.Duration // the mean length of a run of losses; 0 for independent ones
 	jitter       time.Duration // the most that is added to a round trip at random
+	late         time.Duration // the mean of an error in the round trip, drawn afresh each round
 	detour       time.Duration // added to the round trip after 20 s
 }
 
@@ -32,7 +33,7 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 		senders         []*sender
 		random          = rand.New(rand.NewPCG(seed, 0))
 		backlog, tokens float64
-		latest          time.Duration
+		latest, late    time.Duration
 		faded           bool
 	)
 	wait := func() time.Duration { return time.Duration(backlog / l.rate * float64(time.Second)) }
@@ -71,6 +72,9 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 			}
 			faded = faded != (random.Float64() < change)
 		}
+		if l.late > 0 && now%rtt == 0 {
+			late = time.Duration(random.ExpFloat64() * float64(l.late))
+		}
 		backlog = max(backlog-l.rate*step.Seconds(), 0)
 		tokens = min(tokens+l.rate*step.Seconds(), l.rate/20)
 		for _, i := range random.Perm(len(senders)) {
@@ -89,7 +93,9 @@ func (l link) run(n int, seed uint64) (offered, passed float64, queue time.Durat
 			}
 			delete(s.fates, now)
 			if s.due(now) {
-				s.observe(now, s.kernel)
+				r := s.kernel
+				r.rtt += late
+				s.observe(now, r)
 			}
 			for s.pace > 0 && s.wait(now) == 0 {
 				s.wrote(now, segment)
@@ -141,6 +147,21 @@ func TestGovernorKeepsACleanLinkFullAndItsQueueShort(t *testing.T) {
 	for _, n := range []int{1, 4} {
 		if offered, passed, queue := (link{rate: 2.5e6, buffer: 250e3}).mean(n, 2); passed < 0.95 || offered > 1.01*passed || queue > 20*time.Millisecond {
 			t.Errorf("%d connections: offered %.2f, passed %.2f, queue %v", n, offered, passed, queue)
+		}
+	}
+}
+
+func TestGovernorDoesNotForgetAPolicerForALateRound(t *testing.T) {
+	if offered, passed, _ := (link{rate: 1.25e6, loss: 0.3, late: 3 * time.Millisecond}).mean(3, 4); passed < 0.7 || offered > 1.12*passed {
+		t.Errorf("offered %.2f, passed %.2f", offered, passed)
+	}
+}
+
+func TestLossesBetweenDistantReadingsAreNoFade(t *testing.T) {
+	for delivered, fade := range map[int]bool{60: false, 2: true} {
+		var m lossMeter
+		if m.watchRuns(testRTT, testRTT, 50, delivered); m.fading(testRTT) != fade {
+			t.Errorf("50 lost and %d delivered: fading is %t", delivered, !fade)
 		}
 	}
 }

@@ -55,12 +55,15 @@ func (m *lossMeter) fading(now time.Duration) bool {
 	return now < m.fadesTo && m.lasting.Value < maxFadeLoss
 }
 
-// watchRuns takes the segments that were lost and delivered between two readings.
+// watchRuns takes the segments that were lost and delivered between two readings, gap apart.
 // A fade is a run of losses that lasts, and is too long for chance. A policer
 // always lets some through.
-func (m *lossMeter) watchRuns(now time.Duration, lost, delivered int) {
+func (m *lossMeter) watchRuns(now, gap time.Duration, lost, delivered int) {
 	if m.run += max(lost, 0); delivered == 0 {
 		return
+	}
+	if gap >= fadeTime {
+		m.run -= delivered // nobody watched, and they may have come between the losses
 	}
 	if now-m.deliveredAt >= fadeTime && m.run >= fadeRun && math.Pow(m.loss.Value, float64(m.run)) < fadeChance {
 		// A cut just before was probably for a fade too.
