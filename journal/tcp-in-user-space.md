@@ -83,6 +83,8 @@ It takes a TCP socket over a Unix one, makes it deaf, reads its numbers with `TC
 that those going out have the connection's ports. A stranger's packets match no filter, and nothing is taken over before a cookie is accepted. Handing the raw socket itself to the relay would save
 two copies and survive a restart of the helper, but its holder can forge any packet. The helper serves only root and system users, since a socket's owner could meddle during the moment of repair mode.
 
+The packaged unit ran under systemd 252 with the relay's and the exit's, at 10% loss. The relay's unit started it, it took the relay's carrier, and a download of 6 MB arrived whole, as did another after it was restarted.
+
 A connection moves only when it has shown loss, so a clean link has the kernel's speed and the kernel's fingerprint. The kernel cannot be told to stop resending, so writes pause until all
 are acknowledged: about 0.7 s under bulk. That made the slowest fetches follow each new carrier. A client that has seen loss now says so in its upgrade, and both ends move before there is traffic.
 With a helper at both ends that took the p99 from 557 to 409 ms at 3% loss and from 549 to 414 at 10% (four runs each).
@@ -125,6 +127,38 @@ runs alone. With no allowance for fades, a lone connection used as little as 18%
 The sender in user space had a fault of the same kind. Behind a slow link it probed each segment before the answer could come, and took that answer for the probe's, so 60 segments cost 900.
 An answer that would mean that all between the two copies was lost is now put down to the first, as in F-RTO, and they cost under 90.
 
+### Too much into a policer
+
+Three carriers sent more into a policer than d55d350 had, and the more so the busier the machine. A trace of each round showed windows of two to three times the link that lost half for seconds with no cut.
+
+| Cause | Now |
+|---|---|
+| One round 6 ms late passed for a queue. The carrier then forgot the policer, bore twice the loss and grew fast. | Once a policer is found, only a queue of four rounds undoes that |
+| A window that had outgrown the session's never held the writer back, so its loss was not judged | It is judged unless the window is small or little of it is used |
+| An idle writer takes no readings, so scattered losses came as one run and could pass for a fade | What such a reading shows delivered is taken off the run |
+
+The model had no late rounds, and so had missed it. With 3 ms of lateness and 30% loss it sends 23% too much over its first minute (24 seeds), and these were tried there. The last two fixes above were in all, and change nothing in the model, whose writers are never idle.
+
+| Change | Too much | Outcome |
+|---|---|---|
+| Four rounds of queue, once policed | 9% | Chosen |
+| Four rounds of queue, always | 9% | No better on the bench (12% and 13%, three seeds), and it touches every link |
+| No doubling of the doubt just after a cut | 16% | Less than the above, and little on top of it |
+| Forgetting the background when a dip is far below it | 20% | Too little |
+| Cutting from the part of the window that was used | 21% | Under fades and over a shallow queue, too little of the link is used |
+| No growth after a bad round; slower growth when policed; no background from light rounds | 21 to 24% | Nothing |
+
+The bench's `tcp-policer` and `tcp-lossy-policer` gave these, with the builds side by side and timers 3 ms late at p99. Each cell has the median of seeds 1 to 3, that of seeds 4 to 7, and the range of all. The design was chosen on the first three.
+
+| Sent beyond what passed, % | Before | After | d55d350 |
+|---|---|---|---|
+| No loss | 11.8, 12.5 (8.6 to 13.9) | 6.4, 10.8 (6.1 to 11.8) | 7.6, 8.3 (7.3 to 10.3) |
+| 30% loss | 19.0, 14.0 (7.5 to 30.2) | 11.8, 10.9 (9.0 to 19.6) | 15.8, 8.7 (6.8 to 20.3) |
+
+With timers 7 ms late, the build before sent 18% and 28% too much. The download is 7.8 Mbit/s without loss and 4.6 to 5.0 with it, about as before.
+With no policer, medians stayed about the same in `tcp-only`, `tcp-download`, `tcp-bursts`, `tcp-clean`, `tcp-congestion` and `tcp-two` (three seeds each). But one `tcp-download` had 5.6 Mbit/s where others had 9 to 10.7, and one
+`tcp-only` a fetch p50 of 1.6 s. Neither is explained. On a busier machine, 15 more downloads and 8 more runs of `tcp-only` were no worse than the build before. A cut by chance is now remembered for longer, so look there first.
+
 ## A lone carrier
 
 At 300 ms, pongs wait behind holes for over 2.7 s. The client gave its only carrier up, dialled again, and ran out of dials. TCP knows better: it sees segments arrive and its own acknowledged. So the carrier
@@ -147,15 +181,29 @@ vouches for such round trips, for up to 6 s behind one hole. With that and less 
 Every SYN announced 1,220 bytes, to get through paths that drop larger packets with no ICMP, and a scan could find relays by it. Linux cannot shrink the segments of an open connection without privilege.
 So both ends announce the usual size, and the handshake fills its segments as a browser's does. A client whose handshake loses only its full segments announces 1,220 for half an hour: a narrow path costs one dial, and 5 s to the first stream.
 
-With full segments after the handshake too (1a9e4a7), a path that narrowed stopped every carrier until new dials. So each later write is cut to fit 1,280 bytes, and marked with `MSG_EOR`. That costs a system call
-a segment: in bursts on loopback a relay echoes 76,000 messages for a second of processor time, against d55d350's 284,000 (one run each). And a censor that keeps statistics can see that a carrier never fills one. A record of one full message leaves its length out, or it would be two bytes too long.
+With full segments after the handshake too (1a9e4a7), a path that narrowed stopped every carrier until new dials. So each later write is cut to fit 1,280 bytes, and marked with `MSG_EOR`. That costs a pass through the kernel for
+each segment: in bursts on loopback a relay echoes 76,000 messages for a second of processor time, against d55d350's 284,000 (one run each). And a censor that keeps statistics can see that a carrier never fills one. A record of one full message leaves its length out, or it would be two bytes too long.
+
+The system calls were the smaller part of that cost. With one `sendmmsg` for a bundle, a third of the relay's time is still in `tcp_write_xmit` and below, since pieces get no segmentation offload.
+
+| `BenchmarkRelayEcho/tls/16x16` | Thousands of echoes a processor second | Outcome |
+|---|---|---|
+| A call for each segment | 83, 83, 89 | |
+| `sendmmsg`, each piece with `MSG_EOR` | 90, 92, 97 | Chosen. Single messages (`500x1`) cost the same. |
+| The same, with `MSG_MORE` on all but the last | 33, against 70 in that run | Worse |
+| `TCP_MAXSEG` on the open connection | | The kernel accepts it, and keeps its size |
+| Full segments, with `tcp_mtu_probing=1` at both ends | Not measured | A path that narrows stalls the session for 3.4 s, and `TestLargePacketsVanish` fails |
+| d55d350 | 278, 301, 314 | Its SYN gives it away |
+
+Offload needs the kernel's own segment size to fall after the handshake, and we found no way to that without privilege. The helper might do it, by rebuilding the socket with `TCP_REPAIR`. That is not built.
 
 ## What is left
 
 - In order, a call at 30% loss stays unusable, and at 10% is 92% on time. A client has only three carriers in its first minute, so the call has none to itself then.
 - With a helper at both ends, the slowest fetches are those of the first seconds, when one carrier has everything and its window is small.
-- Behind a policer, four carriers send 15 to 40% too much over a minute, where d55d350 sent 8 to 56% (median 9 without loss, and 19 with). With a helper at both ends it is 7% and 19% over 100 s. Most of it is in the first 15 s, while carriers join a link that
-  is already full; after that it is about 5% without loss. Bulk on one carrier alone would cure it (3% in the model), if the session could tell when one is enough.
+- A relay's tls bulk costs three times the processor time of d55d350's.
+- Behind a policer, a download sends about 11% too much in its first minute. A carrier that joins a full link still takes its siblings' excess for the link's own loss, until it has dipped.
+  Bulk on one carrier alone would cure it (3% in the model), if the session could tell when one is enough.
 - A stream can still wait over 5 s on a lone carrier: 5 to 7 s when it is overloaded at 256 kbit/s, 30 s at 64 kbit/s, and 5 to 15 s with no helper at 30% loss in bursts or at 300 ms. Cutting the window whenever a packet
   took twice its span did not cure the first. With four carriers one run in ten at 300 ms had a wait of 5.1 s.
 - Timers that are 20 ms late look like jitter, and cost up to a third of a download.
