@@ -18,6 +18,19 @@ func measure(t *testing.T, network, job string) model.Result {
 	return r
 }
 
+func pooled(t *testing.T, network, job string, seeds uint64) model.Result {
+	t.Helper()
+	var runs []model.Result
+	for seed := range seeds {
+		r, err := model.Measure(network, job, 4, 40*time.Second, seed+1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		runs = append(runs, r)
+	}
+	return model.Pool(runs)
+}
+
 func TestSenderBacksOffForALimit(t *testing.T) {
 	t.Parallel()
 	for _, network := range []string{
@@ -38,6 +51,22 @@ func TestNeighboursKeepAQuarter(t *testing.T) {
 		if share := r.Transfer / (r.Transfer + r.Neighbour); share < 0.25 || share > 0.75 {
 			t.Errorf("%s: the session took %.0f%%", job, 100*share)
 		}
+	}
+}
+
+func TestAShallowBufferIsNotLeftToTCP(t *testing.T) {
+	t.Parallel()
+	runs := pooled(t, "clean,shared=2,queue=30ms", "beside-tcp", 4)
+	if share := runs.Transfer / (runs.Transfer + runs.Neighbour); share < 0.37 || share > 0.65 {
+		t.Errorf("the session took %.0f%%", 100*share)
+	}
+}
+
+func TestACallLeavesASlowUplinkToFetches(t *testing.T) {
+	t.Parallel()
+	runs := pooled(t, "lossy,rate-up=700k,rtt=40ms", "main", 4)
+	if median := runs.Fetches.Percentile(0.5); median > 330*time.Millisecond || runs.OnTime < 0.96 {
+		t.Errorf("the median fetch took %v, and %.1f%% of the call was on time", median, 100*runs.OnTime)
 	}
 }
 

@@ -51,9 +51,14 @@ func (c *Controller) mustCompete(now time.Duration, queue, drained time.Duration
 	return k.on
 }
 
-// empty returns the queue delay that is as good as none.
+// empty returns the queue delay that is as good as none. It must stay well under
+// the tolerance, or every drain would seem to work and no competition begin.
 func (c *Controller) empty() time.Duration {
-	return 8*time.Millisecond + 2*c.noise
+	empty := 8 * time.Millisecond
+	if c.depth.queue > 0 {
+		empty = min(empty, c.depth.queue/6)
+	}
+	return empty + 2*c.noise
 }
 
 // compete takes the newest point during a competition.
