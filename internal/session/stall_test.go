@@ -30,6 +30,29 @@ func TestEveryStreamMovesWhenTheOnlyPathIsThrottled(t *testing.T) {
 	}
 }
 
+// A request and its reply each wait in a full queue, and may each be lost.
+func TestANewStreamIsAnsweredAsTheOnlyPathIsThrottled(t *testing.T) {
+	t.Parallel()
+	var waits model.Waits
+	for seed := range uint64(30) {
+		w := world(t, "lossy,rate-down=4M,rate-up=2M", seed)
+		p := w.Connect(1)
+		p.Transfer(false)
+		p.Transfer(true)
+		w.Run(3 * time.Second)
+		fault(t, w, "throttle relay=1 rate=64k")
+		w.Every(500*time.Millisecond, 3*time.Second, func() {
+			i, began := len(waits), w.Now
+			waits = append(waits, session.Never)
+			p.Open().Ask(400, 1, func() { waits[i] = w.Now - began })
+		})
+		w.Run(15 * time.Second)
+	}
+	if most, all := waits.Percentile(0.9), waits.Percentile(1); most > 3800*time.Millisecond || all > 5*time.Second {
+		t.Errorf("nine in ten had their first byte within %v, and all within %v", most, all)
+	}
+}
+
 func TestADownloadMovesOnASlowLossyLinkWithADeepQueue(t *testing.T) {
 	t.Parallel()
 	for _, network := range []string{"lossy,rate-down=256k,queue=1s", "lossy,rate-down=144k,queue=1s,rtt=20ms"} {
