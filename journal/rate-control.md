@@ -141,3 +141,9 @@ Sparser receipts made three old errors common enough to trace.
 - **False policers.** The sample that confirms an alarm is still picked for its bad luck. Packets that were on their way
   meanwhile now join it, and a dip must do better by 2.2 standard errors, not 1.5. On `lossy` at 8 Mbit/s and 300 ms, the
   slowest 5% of starts went from 2.35 Mbit/s to 2.69 with the first and 3.41 with both.
+
+## A shallow buffer beside TCP
+
+With 30 ms of queue our share had fallen from 46% to 30%. The tolerance, a third of the buffer's depth, had come down to the 8 ms that count as
+an empty queue, so every drain seemed to work and no competition began. Ignoring the depth gave 61%. Empty is now a sixth of the depth at most,
+which gives 47% (a tenth gave 53%). A lone session on four shallow networks did not change.

@@ -96,3 +96,9 @@ This throttles two carriers in turn, among the scenario's other faults, under a 
 It broke P4 in about 50 runs before these changes, in more half way through them, and in 16 after. Most are stalls of 5 to 13 s that
 begin as the throttle's 2 s queue fills in both directions. Judging a long queue's losses three times sooner did not help.
 [Nudges and a brake](standing-streams.md) later took that to none, and the last row of the table above to 2.3 s.
+
+## A healthy path that stayed starved
+
+A path regained 2% of its weight for each sample, and one with little weight has few samples. On a slow link it stayed starved until the client
+replaced it as throttled. It now regains 2% for each round trip since its last sample, up to ten. Needless dials in the scorecard's
+`slow-link` fell from 0.16 to 0.05 a run over 64 seeds, and `throttled` did not move.

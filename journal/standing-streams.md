@@ -91,3 +91,31 @@ a rate that was learned before an outage, or that started afresh on leaving a sh
 A third client came back from five minutes without a link, and its uploads crawled for 5 s. That one may well have been the rate: nothing ever
 forgot it. In the model, after 64 kbit/s and a blackout, a link of 5 Mbit/s carried 3 to 178 KB in its first 2 s. A silence longer than a keep-alive now
 lifts the rate to a new session's, and all 300 KB arrive. Where the link is still slow that costs one overshoot, as a new session's start does.
+
+## Trying sooner, and easing out of the brake
+
+Later `weather` stalled 16 of 800 seeds. We first blamed what senders put into the throttle, and limiting that did little.
+Printing each standing stream's tries showed the larger cause: streams stood for 1.5 to 2.4 s with no more than two reinjections
+(the nudges above). Their patience was that of a healthy link, and two full queues leave a request and its reply one second for all tries.
+
+Runs of 300 with a stall over 3.5 s, in `weather --for 20s --profile 'lossy,rate=4M; 6s: throttle rate=64k for=20s'`:
+
+| On a link at a crawl, or with 300 ms of queue | Runs |
+|---|---|
+| before | 67 |
+| three tries at once for a stream's first bytes, others after 0.4 s, 1,100 bytes a round, no repair while braking | 29 |
+| and after a brake, sending only what receipts earn | 18 |
+| and rounds of 900 bytes every 150 ms | 5 (13 without the easing) |
+| the same with 500 bytes (kept) | 7 |
+
+Unchanged, `weather` now stalls 5 of those 800 seeds, four on quic carriers, for up to 11.6 s. The main job did not move.
+The price is paid on slow links that are overloaded: 2 to 5% more bytes on two of three, and at 256 kbit/s with 30% loss an occasional
+fetch's p99 went from 18 to 24 s.
+
+What did not help:
+
+- A smaller budget for reinjections while braking, alone: 40 runs of 400 stalled over 4 s, for 32.
+- Easing without the earlier tries: 33. Easing on a change of path too, with sparser receipts while braking: no gain.
+- **The same haste on tls carriers**, from a round trip of 0.7 s. With UDP blocked and no loss, stalls over 4 s fell from 18 to 4 in 300 runs.
+  But TCP at 30% loss has such round trips anyway, and the p90 stall of `tcp-reset` rose from 7.8 to 11.1 s. From 1.2 s it was 11 runs
+  and 9.9 s. It needs a measure of a tls path's queue that leaves out resends.

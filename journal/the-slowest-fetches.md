@@ -47,5 +47,18 @@ in debt: 1.8 s, and 1.3 over more seeds. A trace then showed the background loss
 were counted into it, and the sender dipped for a policer. Counting all of a light sender's packets gave 0.9 to 1.0 s.
 
 With 700 kbit/s up and 40 ms, the job is more than the link carries. Giving less repair to a flight that others wait behind,
-and a fifth of the rate at most to a call, took the p99 from 7.0 to 4.4 s. It was 2.5 before any of this, and that loss stands.
+and a fifth of the rate at most to a call, took the p99 from 7.0 to 4.4 s. It was 2.5 before any of this.
 Thinning all repair sooner made it 20.
+
+Counting bytes by kind then showed the call taking 65 of the link's 87 KB/s. A full link's drops look like bursts, bursts call for
+packets of repair alone, and those were outside the call's fifth. They now count against it, and are not sent while a short flight waits.
+Fetch p50 / p99 in seconds, over 12 seeds of 40 s:
+
+| Uplink, on `lossy` | Before | After, with the changes to [reinjection](standing-streams.md) |
+|---|---|---|
+| 1 Mbit/s | 0.27 / 0.79 | 0.26 / 0.65 |
+| 700 kbit/s | 0.38 / 1.8 | 0.34 / 2.1 |
+| 700 kbit/s, 40 ms | 0.46 / 4.4 | 0.25 / 2.3 |
+
+At 700 kbit/s the p99 is set by a run or two: it was 1.1 s over the first eight seeds. A share of 0.16 or 0.12 cost the call
+up to 1.5 points and gave no steady gain. Leaving the call out of the budget for all repair made the median fetch two thirds slower or more.
