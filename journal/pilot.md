@@ -80,3 +80,8 @@ is an outage, and the dials are promised. A session also stays in use for 5 s af
 
 New timings exposed a false takeover. The arbiter counts pongs on the understanding that the primary is probed as often, but a path that awaited an answer
 ignored `Probe` until its timeout. At a round trip of 300 ms, fourteen pongs convicted an exit that had been asked once.
+
+One case is left. If a carrier fails in an idle session whose gate is full, the others may not speak for up to 32 s, and the exit's 300 s run meanwhile. A blackout of 293 s
+that began then lost a session, once in 2,400 simulated clients' ten minutes. Letting them speak would risk a seventh flow instead.
+
+Some runs at 30% loss and 300 ms stall on a lone tls carrier after an outage. We tried dialling quic sooner when TCP had been silent too. That left 5 such runs of 7,200, against 6, so we dropped it.
