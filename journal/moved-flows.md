@@ -30,14 +30,14 @@ policy, under 1% of 4,000 simulated runs now break P5. The ones that we read had
 | Words | Reading | Why |
 |---|---|---|
 | A dial | The first packet from a new socket, at the middlebox | It needs no word from the client, and a ping on a forgotten flow is none. |
-| Before it abandons its last carrier | No time without a carrier lies between the change and the flow's return | Otherwise a change in a long outage would excuse four flows once it ended. The dial that ends the outage is excused, since it can know nothing. |
-| Idle | No stream or call open for 13 s, in a process older than that | A history cannot show more. An open but silent stream therefore gets four. |
+| Before it abandons its last carrier | No time without a carrier lies between the change and the flow's return | Otherwise a change in a long outage would excuse four flows once it ended. Nor is the dial that ends the outage excused. |
+| Idle | For 13 s no call, and no stream but a chat between its messages, in a process older than that | A session is idle after 10 s, and its last packets may need 3 s more. Other streams record no silences, so an origin that holds back its reply still gives four. |
 | The exception within 1 s | For dials only | For old flows it would undo the limit of one in an idle session. |
-| The exception without a carrier | For any flow | The client cannot know that flows moved as the silence began. |
-| Within 1.5 s of abandoning | Before or after | A dial made on suspicion is better than one made later. |
+| The exception without a carrier | For any flow, which is looser than the wording | That says a dial. Read so, the client fails `outage --seed 92000571`, where it pings a forgotten flow as the seventh. It is not yet mended. |
+| Within 1.5 s of abandoning | Up to 1.5 s before or after | A dial made on suspicion is better than one made later. |
 | Never 30 s without a dial | With room all through those 30 s; also before a first carrier | The other reading demands a dial at the instant that room appears, by a count that the client cannot see. |
 | While no relay answers | No open socket had a flow that passed both ways to a running relay | A silent exit or a full queue is no reason to dial. |
-| The 80 s before expiry | From 217 s after the last carrier was abandoned (192 s if it may have been idle) until 305 s | The carrier fell silent before the client said so. |
+| The 80 s before expiry | A dial may be saved if it falls due in 80 s that end 300 or 305 s after the last carrier was abandoned, as P2 allows either. One that was saved is due when that time ends | If a brief carrier may not have reached the exit, or the client slept, the earlier loss may date the expiry instead, but one date must account for the whole wait. |
 
 A dial in an outage whose address changes between two of its own packets can still break `P5.apart`. No wording excuses that, and it takes a change within a second of a dial.
 
@@ -49,5 +49,6 @@ A dial in an outage whose address changes between two of its own packets can sti
 | Recovery was timed only from the abandonment of the last carrier, so a client that kept one and never used it passed. 4 of 2,000 runs of `outage` were silent like that, one for 78 s. | In a blackout the 30 s run in any case, after a keep-alive and 3 s in which to notice. |
 | A client waited 40 s for a primary that no relay could reach, and no clause counted it. | `P3.reach` allows 15 s: the 10 s of a takeover, and time to try other relays. |
 | A step of the clock skipped most of a client's checks. | It skips none. Chaos already gave events their true times, and any other recorder must. Correcting them in the checker fails for a step backward, where one reading fits two moments. |
+| Our first reading let dials be saved for up to 113 s, excused the dial that ends an outage, and took a silent chat for a session in use. | The table above. A review against the wording found all three. |
 | Any drain excused any reset near it. | The stream began before `exit_draining`, and either the old session ended, or the reset says `drained` and that exit was really stopping. |
 | `P3.no-dial` counted failovers in which a dial would have been excused. | They are no case, so short runs now say `not exercised`. |

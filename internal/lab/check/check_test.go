@@ -200,6 +200,13 @@ func (s story) natChange(change float64, reappear ...float64) {
 	}
 }
 
+// silentChat has two old flows reappear at 1601 s, while the only stream has been silent since the given time.
+func (s story) silentChat(since float64) {
+	s.stream("chat", "message", 1580, 1620, history.FIN)
+	s["chat app"].Stream.Silences = []history.Span{stall(since, 1619)}
+	s.natChange(1600, 1601, 1601)
+}
+
 // allAbandoned has the client give up its four carriers, which then revive.
 func (s story) allAbandoned(from, to float64) {
 	for _, n := range []int{1, 5, 6, 7} {
@@ -289,7 +296,7 @@ func honest() story {
 	s.fault("long blackout", 1000, 1320, history.Fault{Kind: history.Blackout})
 	s.carrier(1003, 8, evAbandoned)
 	s.say("long wait", 1003, evWaiting)
-	s.tries(1004, 1030, 1060, 1090, 1120, 1150, 1180, 1210)
+	s.tries(1004, 1030, 1060, 1090, 1120, 1150, 1180, 1210, 1308)
 	s.dial(1321, 9)
 	s.say("expired", 1322, evExpired)
 	s.event("second reset", 1322, history.Event{Name: evReset, UpConfirmed: 900, UpDelivered: 900, UpExact: true, DownDelivered: 5000})
@@ -489,6 +496,16 @@ var doctored = []struct {
 	}},
 	{"a seventh dial in an outage, with no help from excused flows", p5Six, func(s story) { s.tries(306, 308, 310, 312, 314, 316) }},
 
+	{"a dial that moves just as it ends an outage", p5Apart, func(s story) {
+		s.flow("moved", 595.4, 8, history.FlowClose)
+		s["moved"].Flow.Cause = "rebind"
+		s.flow("reappears", 595.5, 8, history.FlowOpen)
+	}},
+	{"a second old flow at once, beside an open but silent stream", p5Apart, func(s story) { s.silentChat(1588) }},
+
+	{"a first dial that comes too early", recoveryFirst, func(s story) { s["try 304.5"].Time = at(301.499); s.tries(320) }},
+	{"dials saved past expiry", recoverySteady, func(s story) { s["try 1308"].Time = at(1308.1) }},
+	{"dials saved 81 s before expiry", recoverySteady, func(s story) { s["try 514.5"].Time = at(492) }},
 	{"a first dial that comes late", recoveryFirst, func(s story) { s["try 304.5"].Time = at(304.501) }},
 	{"an old flow in place of a first dial", recoveryFirst, func(s story) {
 		delete(s, "try 304.5")
@@ -593,14 +610,11 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.fault("exit pause", 200, 240, history.Fault{Kind: history.Pause, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s.allAbandoned(203, 240)
 		},
-		"four old flows at once, and a dial in the same second": func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
-		"three dials in an outage, beside four excused flows":   func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
-		"a dial that moves just as it ends an outage": func(s story) {
-			s.flow("moved", 595.4, 8, history.FlowClose)
-			s["moved"].Flow.Cause = "rebind"
-			s.flow("reappears", 595.5, 8, history.FlowOpen)
-		},
-		"two false alarms that cost nothing": func(s story) { s.falseAlarms(200, 203, 240) },
+		"four old flows at once, and a dial in the same second":              func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
+		"three dials in an outage, beside four excused flows":                func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
+		"two old flows at once, beside a stream that has just fallen silent": func(s story) { s.silentChat(1589) },
+		"dials saved 80 s before expiry":                                     func(s story) { s["try 514.5"].Time = at(493) },
+		"two false alarms that cost nothing":                                 func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {
 			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})
 			s.replace()

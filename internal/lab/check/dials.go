@@ -107,23 +107,21 @@ func (c *client) excuses(o opening, already int) bool {
 	if c.surelyIdle(o.Time) {
 		most = 1
 	}
-	// Of a change in an outage, only the dial that was just then ending it can know nothing.
-	since := o.change
-	if up, ok := c.firstEvent(o.change, o.Time, evUp); ok && up.Event.Relay == o.Flow.Dst {
-		if s, ok := overlapping(c.disconnections, o.change, o.change); ok && s.to.Equal(up.Time) {
-			since = up.Time.Add(time.Nanosecond)
-		}
-	}
-	_, abandoned := overlapping(c.disconnections, since, later(since, o.Time))
+	_, abandoned := overlapping(c.disconnections, o.change, o.Time)
 	return !o.change.IsZero() && o.Time.Sub(o.change) <= natMemory && !abandoned && already < most
 }
 
-// surelyIdle reports whether the client had been running for idleBy with no stream
-// or call open. A history with none at all does not say.
+// surelyIdle reports whether the client had been running for idleBy with no call, and
+// no stream but silent ones. A history with none at all does not say.
 func (c *client) surelyIdle(t time.Time) bool {
 	from := t.Add(-idleBy)
+	active := func(r record) bool {
+		return !r.Stream.Start.After(t) && !slices.ContainsFunc(r.Stream.Silences, func(s history.Span) bool {
+			return !s.From.After(from) && !s.To.Before(t)
+		})
+	}
 	return len(c.streams)+len(c.calls) > 0 && c.openings[0].Time.Before(from) && !c.killed(from, t) &&
-		!slices.ContainsFunc(between(c.streams, from, never), func(r record) bool { return !r.Stream.Start.After(t) }) &&
+		!slices.ContainsFunc(between(c.streams, from, never), active) &&
 		!slices.ContainsFunc(between(c.calls, from, never), func(r record) bool { return !r.Datagrams.Start.After(t) })
 }
 

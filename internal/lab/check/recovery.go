@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"larchway.example/larchway/internal/lab/history"
 )
 
 // checkRecovery requires a client that no relay answers to spend the dials that it has.
@@ -46,7 +48,7 @@ func (c *client) checkRecovery(j *judge) {
 
 func (c *client) checkFirstDial(j *judge, s span) {
 	by := s.from.Add(redialLimit)
-	if !c.hasRoom(s.from) || c.mayAnswer(s.from, by) || c.savesDials(s, s.from, by) {
+	if !c.hasRoom(s.from) || c.mayAnswer(s.from, by) || slices.ContainsFunc(c.expiries(s), func(e time.Time) bool { return savesDials(e, by) }) {
 		return
 	}
 	if c.dialled(s.from.Add(-redialLimit), by) {
@@ -56,27 +58,40 @@ func (c *client) checkFirstDial(j *judge, s span) {
 	}
 }
 
-// checkLaterDials looks for dialPause with room and no dial. Such a stretch starts
-// with the wait, at a dial, as a flow leaves the count, or when dials are saved no longer.
+// checkLaterDials fails a wait unless one date of expiry accounts for all its pauses.
 func (c *client) checkLaterDials(j *judge, s span) {
-	starts := []time.Time{s.from, s.from.Add(expiryLimit + time.Nanosecond)}
+	var pause time.Time
+	for _, expiry := range c.expiries(s) {
+		var kept int
+		if pause, kept = c.findPause(s, expiry); pause.IsZero() {
+			j.count(recoverySteady, kept)
+			return
+		}
+	}
+	j.fail(recoverySteady, []record{s.by}, "the client had room and no carrier, and made no dial for %v from %s", dialPause, clock(pause))
+}
+
+// findPause looks for dialPause with room and no dial, and counts the stretches that had one.
+// A stretch starts with the wait, at a dial, as a flow leaves the count, or so as to end just after expiry.
+func (c *client) findPause(s span, expiry time.Time) (pause time.Time, kept int) {
+	starts := []time.Time{s.from, expiry.Add(-dialPause + time.Nanosecond)}
 	for _, o := range c.openingsBetween(s.from.Add(-roomWindow), s.to) {
 		starts = append(starts, o.Time, o.Time.Add(roomWindow))
 	}
 	slices.SortFunc(starts, time.Time.Compare)
 	for _, from := range slices.CompactFunc(starts, time.Time.Equal) {
 		to := from.Add(dialPause)
-		if from.Before(s.from) || !c.waitedThrough(s, from, to) || !c.hasRoom(from) || c.mayAnswer(from, to) || c.savesDials(s, from, to) {
+		if from.Before(s.from) || !c.waitedThrough(s, from, to) || !c.hasRoom(from) || c.mayAnswer(from, to) || savesDials(expiry, to) {
 			continue
 		}
 		fills := func(o opening) bool { return !c.hasRoom(o.Time) }
 		if c.dialled(from.Add(time.Nanosecond), to) {
-			j.count(recoverySteady, 1)
+			kept++
 		} else if !slices.ContainsFunc(c.openingsBetween(from, to), fills) {
-			j.fail(recoverySteady, []record{s.by}, "the client had room and no carrier, and made no dial for %v from %s", dialPause, clock(from))
-			return
+			return from, kept
 		}
 	}
+	return time.Time{}, kept
 }
 
 // measureWait times a disconnection from the freeze that caused it. One in a blackout says nothing of the client.
@@ -112,19 +127,28 @@ func (c *client) dialled(from, to time.Time) bool {
 	return slices.ContainsFunc(c.openingsBetween(from, to), func(o opening) bool { return o.dial })
 }
 
-// savesDials reports whether any of that time can be within savingTime of the session's expiry.
-// That is counted from when its last carrier fell silent, which was before the client said so.
-func (c *client) savesDials(s span, from, to time.Time) bool {
-	before := func(noticed time.Time) bool {
-		lost := noticed.Add(-abandonLimit)
-		if !c.busyThrough(lost, noticed) {
-			lost = lost.Add(-keepAlive)
-		}
-		return span{from: lost.Add(resumeWindow - savingTime), to: noticed.Add(expiryLimit)}.overlaps(from, to)
+// savesDials reports whether a dial that is due then may be kept back.
+func savesDials(expiry, due time.Time) bool {
+	return span{from: expiry.Add(-savingTime), to: expiry}.covers(due)
+}
+
+// expiries returns the earliest and latest dates that P2 allows for an expiry in
+// that wait. With no session to expire there is only the zero time.
+func (c *client) expiries(s span) []time.Time {
+	list := []time.Time{{}}
+	lost := func(t time.Time) { list = append(list, t.Add(resumeWindow), t.Add(expiryLimit)) }
+	if s.by.Event != nil {
+		lost(s.from)
 	}
 	// A carrier that came and went may not have reached the exit.
-	waiting, ok := c.lastEvent(to, evWaiting, evResumed, evStarted, evFailover, evExpired, evLost)
-	return s.by.Event != nil && before(s.from) || ok && waiting.Event.Name == evWaiting && before(waiting.Time)
+	if last, ok := c.lastEvent(s.from, evWaiting, evResumed, evStarted, evFailover, evExpired, evLost); ok && last.Event.Name == evWaiting {
+		lost(last.Time)
+	}
+	// A client that slept lost its carriers before it could say so.
+	if sleep, ok := overlapping(c.crashes, s.from.Add(-abandonLimit), s.from); ok && sleep.by.Fault.Kind == history.Pause {
+		lost(sleep.from)
+	}
+	return list
 }
 
 // mayAnswer reports whether, at some moment of that time, the client had a socket that

@@ -70,7 +70,10 @@ type Stream struct {
 	// Stalls are the times, StallFloor or longer, for which the application
 	// was owed bytes and received none.
 	Stalls []Span `json:"stalls,omitempty"`
-	Error  string `json:"error,omitempty"`
+	// Silences are the times, StallFloor or longer, for which a chat had nothing
+	// to send and waited for nothing.
+	Silences []Span `json:"silences,omitempty"`
+	Error    string `json:"error,omitempty"`
 }
 
 // StallFloor is the shortest wait that a Stream records as a stall.

@@ -171,7 +171,13 @@ func (u *User) repeat(ctx context.Context, kind Kind, t traffic.Turn, next func(
 		var unsent, over bool
 		longer, stop := u.outlast(ctx)
 		err := u.secure(longer, kind, func(c conn) error {
-			for ; ctxtime.SleepUntil(ctx, due); due = next() {
+			rest := func() bool {
+				if kind == Message {
+					defer c.Rested(time.Now())
+				}
+				return ctxtime.SleepUntil(ctx, due)
+			}
+			for ; rest(); due = next() {
 				before := c.Written()
 				if err := c.turn(t, nil); err != nil {
 					unsent = c.Written() == before

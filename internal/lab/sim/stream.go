@@ -31,10 +31,11 @@ type stream struct {
 	onEnd     func() // may be nil
 
 	// owed is set while the application waits for bytes; it last got some at fed.
-	owed   bool
-	fed    time.Time
-	stalls []history.Span
-	used   time.Time // when it last read, wrote or closed
+	owed     bool
+	fed      time.Time
+	stalls   []history.Span
+	silences []history.Span
+	used     time.Time // when it last read, wrote or closed
 }
 
 // connect starts a stream, which leaves with the next use of its App.
@@ -85,9 +86,20 @@ func (s *stream) Read(_ session.Time, p []byte) (int, error) {
 }
 
 // await starts a wait for a reply.
-func (s *stream) await() { s.owed, s.fed = true, s.w.Wall() }
+func (s *stream) await() {
+	s.endSilence()
+	s.owed, s.fed = true, s.w.Wall()
+}
+
+// endSilence records the time since a chat's last reply.
+func (s *stream) endSilence() {
+	if now := s.w.Wall(); s.kind == load.Message && !s.owed && now.Sub(s.fed) >= history.StallFloor {
+		s.silences = append(s.silences, history.Span{From: s.fed, To: now})
+	}
+}
 
 func (s *stream) feed() {
+	s.endSilence()
 	now := s.w.Wall()
 	if s.owed && now.Sub(s.fed) >= history.StallFloor {
 		s.stalls = append(s.stalls, history.Span{From: s.fed, To: now})
@@ -131,6 +143,7 @@ func (s *stream) end() {
 	s.client.open = slices.DeleteFunc(s.client.open, func(o *stream) bool { return o == s })
 	account := s.account(history.App, &s.App, s.closed)
 	account.Kind, account.Source, account.Stalls = string(s.kind), strconv.Itoa(s.number), s.stalls
+	account.Silences = s.silences
 	r := history.Record{Client: s.client.name, Stream: account}
 	if s.closed && s.App.EOF && s.Err() == nil {
 		r.Time = s.used // an application does not wait for the confirm

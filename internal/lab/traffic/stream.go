@@ -47,6 +47,14 @@ func Accept(conn net.Conn) *Stream {
 // ID returns the stream's id, or zero if it is not known yet.
 func (s *Stream) ID() uint64 { return s.rec.ID }
 
+// Rested records that the application has had nothing to send or wait for since
+// then. It belongs to the reader.
+func (s *Stream) Rested(since time.Time) {
+	if now := time.Now(); now.Sub(since) >= history.StallFloor {
+		s.rec.Silences = append(s.rec.Silences, history.Span{From: since, To: now})
+	}
+}
+
 // Written returns the number of bytes written. No write may be in progress.
 func (s *Stream) Written() int64 { return s.rec.Wrote }
 
