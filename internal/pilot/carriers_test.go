@@ -429,6 +429,18 @@ func TestIdleWakesTheRadioThreeTimesAMinute(t *testing.T) {
 	})
 }
 
+func TestAnIdleSessionOnFourCarriersKeepsItsDailyBudget(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.settle().Run(time.Minute)
+		before := w.Stats().WireBytes()
+		w.Run(time.Hour)
+		if daily := (w.Stats().WireBytes() - before) * 24; daily > 4e6 || len(w.Dials) != pilot.MaxCarriers {
+			t.Errorf("%d bytes a day, %d flows", daily, len(w.Dials))
+		}
+		return 0
+	})
+}
+
 func TestAnIdleSessionsRequestDoesNotWaitForABurnedCarrier(t *testing.T) {
 	for i := range pilot.MaxCarriers {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {

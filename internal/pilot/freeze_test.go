@@ -2,10 +2,13 @@ package pilot_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/middlebox"
+	"larchway.example/larchway/internal/pilot"
 )
 
 // A use keeps a session awake in its own way.
@@ -56,15 +59,87 @@ func TestEveryKindOfFreezeIsNoticedWithinThreeSeconds(t *testing.T) {
 		for name, use := range uses {
 			t.Run(kind+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				for seed := range uint64(len(networks) * seedCount(2)) {
+				for seed := range uint64(len(networks) * seedCount(4)) {
 					w := newWorld(t, networks[seed%uint64(len(networks))]+",rate-down=2M", seed)
 					use(w)
 					w.Run(w.between(12*second, 20*second))
 					l := w.Pilot.Links()[0]
 					freeze(w, fmt.Sprint("relay=", l.Addr()))
-					w.until(2800*time.Millisecond, "abandonment", func() bool { return l.State() == report.Abandoned || l.State() == report.Gone })
+					w.until(2800*time.Millisecond, "abandonment", func() bool { return givenUp(l) })
 				}
 			})
 		}
+	}
+}
+
+func givenUp(l *pilot.Link) bool { return l.State() == report.Abandoned || l.State() == report.Gone }
+
+// firstSent runs for at most limit, until the client sends on a frozen carrier. It returns that one, or nil.
+func (w *world) firstSent(limit time.Duration) (l *pilot.Link) {
+	observe, links := w.OnEvent, w.Pilot.Links()
+	defer func() { w.OnEvent = observe }()
+	w.OnEvent = func(e middlebox.Event) {
+		observe(e)
+		i := slices.IndexFunc(links, func(l *pilot.Link) bool { return l.Addr() == e.Relay })
+		if l == nil && i >= 0 && e.Event == middlebox.EventFlowSent {
+			l = links[i]
+		}
+	}
+	w.RunUntil(limit, func() bool { return l != nil })
+	return l
+}
+
+func TestOldReceiptsReviveAFrozenCarrierOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(10)) {
+		w := newWorld(t, "clean", seed)
+		uses["quiet"](w)
+		w.Run(17 * second)
+		links := w.Pilot.Links()
+		w.fault("hold dir=down for=6s")
+		w.Run(3 * second)
+		w.fault("freeze dir=up")
+		w.Run(3*second + 2*second)
+		for _, l := range links {
+			if !givenUp(l) {
+				t.Errorf("seed %d: carrier %d is %v", seed, l.ID(), l.State())
+			}
+		}
+	}
+}
+
+func TestAnIdleSessionsThreeSecondsRunFromAReceiptToo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(10)) {
+		w := newWorld(t, "clean", seed)
+		w.mustFetch(10_000, 3*second)
+		w.Run(15 * second)
+		w.fault("freeze dir=up")
+		w.standby().Crash() // of which the exit sends news
+		l := w.firstSent(second)
+		if l == nil {
+			t.Fatal("no receipt")
+		}
+		w.until(2900*time.Millisecond, "abandonment", func() bool { return givenUp(l) })
+	}
+}
+
+func TestAnEarlierAnswerDoesNotVouchForASessionsLastQuestion(t *testing.T) {
+	t.Parallel()
+	asked := 0
+	for seed := range uint64(seedCount(400)) {
+		w := newWorld(t, "lossy,rtt=300ms", seed)
+		w.Run(5 * second)
+		w.mustFetch(100, 20*second)
+		w.Run(w.between(9*second, 12*second))
+		l := w.Pilot.Links()[0]
+		w.fault(fmt.Sprint("freeze dir=down relay=", l.Addr()))
+		if w.firstSent(2*second) != nil {
+			asked++
+			w.until(2950*time.Millisecond, "abandonment", func() bool { return givenUp(l) })
+		}
+	}
+	if asked == 0 {
+		t.Error("nothing was tested")
 	}
 }

@@ -11,7 +11,7 @@ import (
 // The link's loss alone keeps the list from about one in 50.
 func TestNewRelaysArriveOnACarrierThatFreezes(t *testing.T) {
 	t.Parallel()
-	const runs, mostLate = 20, 2
+	const runs, sure, mostLate = 20, 3, 2
 	late := 0
 	for seed := range uint64(runs) {
 		w := newWorld(t, "lossy,rate-down=3M", seed)
@@ -28,7 +28,9 @@ func TestNewRelaysArriveOnACarrierThatFreezes(t *testing.T) {
 		}
 		w.until(2*time.Minute, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
 		if !w.RunUntil(2*second, func() bool { return w.count(report.RelaysUpdated) > 0 }) {
-			late++
+			if late++; seed < sure {
+				t.Errorf("seed %d: the first carrier did not bring the new list", seed)
+			}
 		}
 	}
 	if late > mostLate {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -19,11 +20,16 @@ type recorder struct {
 	dials  []pilot.CarrierID
 	pilot  *pilot.Pilot
 	routes []dial.Route
+	// lookedAt is when the routes were last read, and stale how long before a dial that was at most.
+	now, lookedAt, stale time.Duration
 }
 
-func (r *recorder) Dial(out pilot.Output) { r.dials = append(r.dials, out.Carrier) }
-func (*recorder) Log(report.Event)        {}
-func (*recorder) Close(pilot.CarrierID)   {}
+func (r *recorder) Dial(out pilot.Output) {
+	r.dials, r.stale = append(r.dials, out.Carrier), max(r.stale, r.now-r.lookedAt)
+}
+
+func (*recorder) Log(report.Event)      {}
+func (*recorder) Close(pilot.CarrierID) {}
 func (r *recorder) Transmit(now pilot.Time) {
 	r.pilot.PollMessage(now, make([]byte, carrier.MaxPayload))
 }
@@ -33,17 +39,39 @@ func (*recorder) SetTimer(time.Duration) {}
 func (*recorder) Stopped()               {}
 
 func (r *recorder) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
+	r.lookedAt = r.now
 	return map[netip.Addr][]dial.Route{relays[0]: r.routes}, false
 }
 
-func TestNothingIsDialledUntilThereIsARoute(t *testing.T) {
+func newRecorder() (*recorder, *Driver) {
 	invite := &fleet.Invite{
 		Relays: []fleet.Relay{{ID: 2, Addr: netip.MustParseAddrPort("192.0.2.1:443")}},
 		Exits:  []fleet.Certificate{{Role: fleet.RoleExit, ID: 1}},
 	}
-	var machine recorder
+	machine := new(recorder)
 	machine.pilot = pilot.New(time.Second, pilot.Config{Invite: invite, Pool: budget.NewPool(1 << 20)})
-	d := New(machine.pilot, &machine)
+	return machine, New(machine.pilot, machine)
+}
+
+func TestADialInAnOutageFollowsALookAtTheAddresses(t *testing.T) {
+	machine, d := newRecorder()
+	machine.routes = []dial.Route{{}}
+	for machine.now = time.Second; machine.now < 5*time.Minute; machine.now += 10 * time.Millisecond {
+		before := len(machine.dials)
+		d.Timeout(machine.now)
+		d.Drive(machine.now)
+		for _, id := range machine.dials[before:] {
+			machine.pilot.HandleDialStarted(machine.now, id)
+			machine.pilot.HandleEnded(machine.now, id, os.ErrDeadlineExceeded)
+		}
+	}
+	if len(machine.dials) < 10 || machine.stale > watchSeldom {
+		t.Errorf("%d dials, by routes up to %v old", len(machine.dials), machine.stale)
+	}
+}
+
+func TestNothingIsDialledUntilThereIsARoute(t *testing.T) {
+	machine, d := newRecorder()
 	now := time.Second
 	for d.Drive(now); now < time.Minute; now += watchOften {
 		d.Timeout(now)
