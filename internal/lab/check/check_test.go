@@ -501,6 +501,7 @@ var doctored = []struct {
 		s["moved"].Flow.Cause = "rebind"
 		s.flow("reappears", 595.5, 8, history.FlowOpen)
 	}},
+	{"an old flow in an outage, just after an excused one", p5Apart, func(s story) { s.natChange(302, 302.5, 303.2) }},
 	{"a second old flow at once, beside an open but silent stream", p5Apart, func(s story) { s.silentChat(1588) }},
 
 	{"a first dial that comes too early", recoveryFirst, func(s story) { s["try 304.5"].Time = at(301.499); s.tries(320) }},

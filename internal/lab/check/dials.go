@@ -87,7 +87,7 @@ func (c *client) checkDials(j *judge) {
 			own = append(own, o.record)
 			_, cutOff := overlapping(c.disconnections, o.Time, o.Time)
 			counted := all
-			if cutOff || o.dial && o.Time.Sub(firstExcused) <= dialGap {
+			if o.dial && (cutOff || o.Time.Sub(firstExcused) <= dialGap) {
 				counted = own
 			}
 			if !checkLimits(j, counted) {
