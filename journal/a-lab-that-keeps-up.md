@@ -48,3 +48,17 @@ test easier. The burst is also the only moment at which every session is awake t
 
 The price of what we did is a millisecond of jitter, and that relays and nine clients in ten run on one thread, where
 fewer races can show. Exits keep two. Only `lab chaos` asks for any of this but the single reader.
+
+## Faults of the lab that passed for the product's
+
+- **Requests that failed with no fault** were video segments. The busiest watchers played up to nine videos at once, 18 Mbit/s on a link that carries 14.
+  Now five are due at most, with the same mean. Some failures were the product's, though: sessions with one video ran under 2 Mbit/s after delays in their first
+  seconds. In the model, 1 or 2 in 100 do so for about 10 s after a second of jitter on `lossy`. A young estimate of the loss is 20% where the truth is 30, a dip
+  happens to agree, and the rate controller believes in a policer. That is not mended.
+- **Dials under a second apart.** The socket proxy dated a flow when it got round to reading it, over UDP as well as TCP. It now takes the kernel's time of arrival.
+  A client whose first packet leaves over 50 ms late could still shorten the gap, and the lab will now show only that.
+- **Exits on one machine shared their source ports.** Each now has an address.
+- **The origin ran out of descriptors** under three exits' hogs, where a process may have 20,000. That now fails the run and says so; use `--spares 1` there.
+
+`carriers.kept` is the product's, about once in 8,000 carriers at 30% loss. The two cases that we traced were quic carriers, not yet proven and about 10 s old,
+that fell silent and were closed at once, with no retrial.

@@ -44,3 +44,44 @@ queue alone would let one of them keep the handshake workers busy. New carriers 
 
 Nothing checks an exit's word that it is empty. It drew seven of eight new sessions from each exit that asked it. It now draws one even share at most, so
 a liar doubles its part, and an honest new exit fills at twice the usual rate. Its zone is taken from the authority's record, since a made-up one drew every copy.
+
+## Source ports
+
+With narrow streams, `lab swarm hogs` had its exits spend 12 to 14 cores in the kernel, half of a profile in `__inet_hash_connect`. Linux tries every even port
+before an odd one, so a connect takes 20 µs until 14,116 are open to one address and port, and then 3 ms. At 28,232 that site is closed to everybody.
+
+| Option | Verdict |
+|---|---|
+| `IP_LOCAL_PORT_RANGE`, which ends the preference for even ports | No better with 26,000 open, and it does nothing about running out. |
+| Count by the name that the client gave | Any number of names can lead to one address. |
+| **Count by account and address. Beyond 32, take from one quota of a quarter of the range** | Kept, as "TCP ports". One account can have about 3,500 to one site. |
+
+    larchway lab swarm hogs --sessions 900 --workers 3 --relays 10 --spares 1 --fetch-gap 1s --ramp 5s --settle 5s --quiet 10s --watch 20s
+
+| One run each, on 16 cores; 1,900 fetches of others | p50, ms | p99, ms | Failed |
+|---|---|---|---|
+| Before | 1,124 | failed | 488 |
+| With the quota, and an address for each of the lab's exits | 222 | 903 | 0 |
+| The first release, whose exits shared an address | 216 | 851 | 0 |
+
+The two changes were not measured apart with two exits. With three that shared an address the quota alone was not enough: each has its own, so two that are full
+pass the half together. Many accounts with 32 each can too. Widen the range for that.
+
+## What is left of `abuse`
+
+The others' fetch p99 should stay within 1.2 times its baseline, and does not. The slow fetches are those of the first three seconds; after that the median is
+up by about 5 ms. These are 1,500 sessions on 16 cores that other work also used, one run each:
+
+| | Cores an exit | p99 against the baseline | Failed requests |
+|---|---|---|---|
+| Before the quota of ports | 2 | 1.55 | 6 |
+| With it, and the lab mended | 2 | 1.55 | 0 |
+| Handshakes always yield, and sockets' timers are looked at less often | 2 | 2.42 | 0 |
+| The same, with only the Hellos and the stranger, for 8 s | 2 | 0.99 | 0 |
+| The same, with only the hoarded streams, for 8 s | 2 | 1.60 | 0 |
+| All of it, with the abuser moved to other, busy cores | 3 | 1.27 | 0 |
+| The abuser back, and a fifth of the shared rate of dials (not kept) | 3 | 2.31 | 0 |
+
+So the cause is the start of the hoarding, though a profile blames handshakes, which take 42% of the exit's time then. The third row's changes remove work that
+the profile showed, but gained nothing that these runs could measure. The abuser takes four of the 16 cores in those seconds, so how much is the
+exit's doing is not known. That needs a machine for the abuser alone.

@@ -109,6 +109,5 @@ packets it is sent.
 No session was lost. Beyond twice the capacity, pages and calls fill the core by themselves, and single streams stood still for 5 to 10 s, which
 breaks `P4.progress`.
 
-In `lab swarm hogs` (600 sessions, on one machine of 8 cores with the origin) the others' fetch p99 was 2.2, 3.7 and 5.0 s, and 1.7 s in one run of the old product.
-The machine was busy touching fresh memory, and in one run the origin's queue of connections overflowed. But narrow streams are cheap, so the hogs got 14,000 where they had
-got 9,000, and that may be part of it.
+In `lab swarm hogs` the others' fetch p99 was at first 2.2 to 5.0 s, against 1.7 s for the old product. We blamed the machine, wrongly: narrow streams let the hogs
+[use up the source ports](fair-shares.md#source-ports).
