@@ -181,4 +181,4 @@ A flow that probes unanswered can be moved any number of times, so only a client
 With a full gate, a parked flow still answers the exit's packets if a user is waiting. A change in that one round trip is then a seventh flow. When we
 forbade it, a new client that met a blackout of 6 s waited out its first minute.
 
-Of 9,600 runs of `censor`, `chaos` and `outage`, 21 broke P5, and now about 4 do.
+Of 9,600 runs of `censor`, `chaos` and `outage`, 22 broke P5, and now 4 do.
