@@ -87,7 +87,7 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 	}
 	a.fromStandby, a.died = standby, w.PrimaryGone
 	switch {
-	case w.Swamped && !a.unreached:
+	case w.Swamped && !a.unreached && !w.PrimaryGone:
 		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
 	case w.PrimaryAlive:
 		a.testimony = saidAlive

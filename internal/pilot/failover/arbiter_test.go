@@ -1,0 +1,17 @@
+package failover
+
+import (
+	"testing"
+
+	"larchway.example/larchway/internal/join"
+)
+
+func TestAStandbyShortOfCPUIsBelievedOnlyOfAClosedPort(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		var a arbiter
+		a.hear(true, join.Welcome{HasCopy: true, Swamped: true, PrimaryGone: gone})
+		if got := a.rule(reading{leastPongs, waitIfStandbySaysDead}, true, false); got.takeOver != gone {
+			t.Errorf("with the primary's port closed %t, the ruling is %+v", gone, got)
+		}
+	}
+}
