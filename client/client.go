@@ -28,8 +28,8 @@ import (
 	"larchway.example/larchway/internal/pilot/driver"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
-	"larchway.example/larchway/internal/uplink"
-	"larchway.example/larchway/internal/uptime"
+	"larchway.example/larchway/internal/sys/uplink"
+	"larchway.example/larchway/internal/sys/uptime"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func start(t testing.TB, config client.Config) *client.Client {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 )

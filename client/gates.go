@@ -7,7 +7,7 @@ import (
 
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot"
-	"larchway.example/larchway/internal/uptime"
+	"larchway.example/larchway/internal/sys/uptime"
 )
 
 // closedGates stands in for the state folder of Clients that have none, so that

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/pump"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/pilot"
-	"larchway.example/larchway/internal/pump"
-	"larchway.example/larchway/internal/uplink"
+	"larchway.example/larchway/internal/sys/uplink"
 )
 
 // A link is a real carrier, or the dial for one. It is in Client.links until

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/exit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/relay"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // TestMain runs two exits and two relays on loopback, and puts an invite where

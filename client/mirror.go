@@ -8,7 +8,7 @@ import (
 	"larchway.example/larchway/internal/carrier/tls"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot"
-	"larchway.example/larchway/internal/uplink"
+	"larchway.example/larchway/internal/sys/uplink"
 )
 
 // fetchMirror spends the link's dial on the account's file at a mirror.

@@ -7,7 +7,7 @@ import (
 	"net"
 	"os"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/session"
 )
 

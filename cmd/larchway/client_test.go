@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/rules"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestSpacesAroundAPasswordAreNotPartOfIt(t *testing.T) {

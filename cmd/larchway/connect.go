@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 func init() {

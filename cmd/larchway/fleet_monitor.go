@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
-	"larchway.example/larchway/internal/statefile"
 )
 
 func fleetMonitorCommand() *cobra.Command {

@@ -15,6 +15,8 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/metrics"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
@@ -22,9 +24,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/front/daemon"
-	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/pilot"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // These tests open what the first version stored; see testdata/README.md.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/pilot/directory"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestFrozenMovesAndMirrors(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/testkit"
 )
 
 const nodeList = "\ufeff# name, role, address\r\nr1 relay 203.0.113.1:443 --spare 203.0.113.2:443\r\n\r\ne1\tEXIT\t192.0.2.1:7000 --zone ams\r\ne2 exit [2001:db8::2]:7000\r\n"

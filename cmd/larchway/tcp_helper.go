@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchway.example/larchway/internal/usertcp"
+	"larchway.example/larchway/internal/sys/usertcp"
 )
 
 func init() {

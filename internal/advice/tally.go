@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/share"
 )
 
 const (

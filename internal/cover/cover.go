@@ -11,8 +11,8 @@ import (
 	"net/http"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/cover/identity"
-	"larchway.example/larchway/internal/share"
 )
 
 // Config describes a site. Only Seed is required.

@@ -16,9 +16,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover/identity"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func visit(t *testing.T, config Config, path string) *httptest.ResponseRecorder {

@@ -9,7 +9,7 @@ import (
 
 	quicgo "github.com/apernet/quic-go"
 
-	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/base/share"
 )
 
 // These bound the memory that strangers can take: about 70 KB for a connection,

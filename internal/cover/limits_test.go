@@ -15,8 +15,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/cover/identity"
-	"larchway.example/larchway/internal/testkit"
 )
 
 const bigFile = 32 << 20

@@ -10,8 +10,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"larchway.example/larchway/internal/statefile"
-	"larchway.example/larchway/internal/uptime"
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/sys/uptime"
 )
 
 const (

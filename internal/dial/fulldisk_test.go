@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestAFullDiskReleasesNoDial(t *testing.T) {

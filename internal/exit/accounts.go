@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 )
 

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/trunk"
 )

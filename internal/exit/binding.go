@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/trunk"
 )
 

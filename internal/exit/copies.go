@@ -3,7 +3,7 @@ package exit
 import (
 	"fmt"
 
-	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/standby"
 )
 

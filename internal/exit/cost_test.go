@@ -9,11 +9,11 @@ import (
 	"time"
 	"weak"
 
+	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
 )
 

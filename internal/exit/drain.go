@@ -3,7 +3,7 @@ package exit
 import (
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )

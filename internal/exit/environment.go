@@ -3,14 +3,14 @@ package exit
 import (
 	"math/rand/v2"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/usage"
-	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/trunk"
 )
 

@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	frames "larchway.example/larchway/internal/session/wire"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 // sink is a destination that reports how each connection ended.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/trunk"
 )
 

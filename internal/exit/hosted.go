@@ -3,9 +3,9 @@ package exit
 import (
 	"time"
 
-	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/trunk"
 )
 

@@ -3,7 +3,7 @@ package exit
 import (
 	"sync"
 
-	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/trunk"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/exit/egress"
-	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session/budget"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/dest"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 // live is one epoch of a session of which this exit is the primary. Its entry's

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 // lookGap, for each of a session's sockets, is the least time between two looks at

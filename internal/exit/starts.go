@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"

@@ -3,9 +3,9 @@ package exit
 import (
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/metrics"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 )

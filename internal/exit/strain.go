@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/loop"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 // An exit that is short of CPU answers late, and to a client a late answer is a

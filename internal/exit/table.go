@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 )
 

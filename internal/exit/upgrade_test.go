@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/standby"
-	"larchway.example/larchway/internal/testkit"
 	"larchway.example/larchway/internal/trunk"
 )
 

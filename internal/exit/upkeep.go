@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"

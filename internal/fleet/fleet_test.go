@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/testkit"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"unicode/utf16"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func sampleInvite() *Invite {

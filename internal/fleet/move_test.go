@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 type moveRig struct {

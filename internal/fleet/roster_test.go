@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func relayRecords(n NodeID) (records []*Record) {

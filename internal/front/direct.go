@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/recent"
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/recent"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"net"
 	"testing"
 
-	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestADirectSocketHearsNoStranger(t *testing.T) {

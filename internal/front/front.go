@@ -11,7 +11,7 @@ import (
 	"errors"
 	"net"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // MaxDatagram is the largest UDP payload carried. A longer one is dropped, never

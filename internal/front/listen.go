@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/client"
-	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // MaxConns bounds the connections that one listener serves at once. Further

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 const (

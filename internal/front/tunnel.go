@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // A Client is the part of *client.Client that fronts use.

@@ -6,8 +6,8 @@ import (
 	"net"
 	"testing"
 
-	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // fourOnly is a client whose exit has no IPv6.

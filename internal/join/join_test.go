@@ -11,7 +11,7 @@ import (
 
 	"github.com/flynn/noise"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func newStatic(t testing.TB) *StaticKey {

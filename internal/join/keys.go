@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"larchway.example/larchway/internal/seal"
+	"larchway.example/larchway/internal/base/seal"
 )
 
 const (

@@ -17,11 +17,11 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/testkit"
 	"larchway.example/larchway/internal/trunk"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/trunk"
 )

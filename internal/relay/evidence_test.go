@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestExitsLearnWhatTheRelayWitnessed(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/trunk"
 )
 

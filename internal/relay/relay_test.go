@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/metrics"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/metrics"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestForwardsBetweenEveryCarrierAndExit(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/metrics"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet/directory"
-	"larchway.example/larchway/internal/metrics"
-	"larchway.example/larchway/internal/share"
 )
 
 // Health returns nil if a client that dialled now could reach an exit.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/base/share"
 )
 
 func TestExitsAreNotToldASubscribersAddress(t *testing.T) {

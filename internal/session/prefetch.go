@@ -1,6 +1,6 @@
 package session
 
-import "larchway.example/larchway/internal/prefetch"
+import "larchway.example/larchway/internal/sys/prefetch"
 
 // Prefetch changes nothing. It speeds up the calls that follow, in a process
 // that has served other sessions since the last.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

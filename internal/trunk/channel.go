@@ -8,9 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"larchway.example/larchway/internal/pump"
-	"larchway.example/larchway/internal/seal"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/base/pump"
+	"larchway.example/larchway/internal/base/seal"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A channel is the outcome of one handshake: a key for each direction, and

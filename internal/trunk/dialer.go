@@ -11,8 +11,8 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/loop"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/loop"
+	"larchway.example/larchway/internal/sys/udpio"
 	"larchway.example/larchway/internal/upgrade/sockets"
 )
 

@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"larchway.example/larchway/internal/pump"
-	"larchway.example/larchway/internal/seal"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/base/pump"
+	"larchway.example/larchway/internal/base/seal"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A Channel is one end of a trunk, on its way to the process that has taken over

@@ -3,7 +3,7 @@ package trunk
 import (
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestAYieldedChannelRepeatsNoNumberAndTakesNoReplay(t *testing.T) {

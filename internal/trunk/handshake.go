@@ -7,9 +7,9 @@ import (
 
 	"github.com/flynn/noise"
 
+	"larchway.example/larchway/internal/base/pump"
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/pump"
-	"larchway.example/larchway/internal/seal"
 )
 
 // A Welcome is the shorter, so an exit cannot be used to amplify.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A link is a relay's trunk to one exit, through all its channels.

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/loop"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/loop"
+	"larchway.example/larchway/internal/sys/udpio"
 	"larchway.example/larchway/internal/upgrade/sockets"
 )
 

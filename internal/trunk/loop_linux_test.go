@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/loop"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 // An echoExit answers each packet with a run of full ones.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"larchway.example/larchway/internal/loop"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/loop"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

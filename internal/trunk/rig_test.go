@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/testkit"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

@@ -3,8 +3,8 @@ package trunk
 import (
 	"sync/atomic"
 
-	"larchway.example/larchway/internal/metrics"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/base/metrics"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // Stats are the counts of either end.

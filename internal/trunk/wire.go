@@ -12,8 +12,8 @@ package trunk
 import (
 	"encoding/binary"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
 )
 
 // Every datagram starts with a type, whose high four bits are the version,

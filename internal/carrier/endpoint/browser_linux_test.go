@@ -16,9 +16,9 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/sys/unix"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // A sighting is what someone on the path sees of a TCP connection.

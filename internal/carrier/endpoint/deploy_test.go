@@ -23,10 +23,10 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/cover/identity"
-	"larchway.example/larchway/internal/testkit"
 )
 
 const realName = "site.example"

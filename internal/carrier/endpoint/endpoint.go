@@ -20,8 +20,8 @@ import (
 	"larchway.example/larchway/internal/carrier/quic"
 	"larchway.example/larchway/internal/carrier/tls"
 	"larchway.example/larchway/internal/cover"
-	"larchway.example/larchway/internal/loop"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/loop"
+	"larchway.example/larchway/internal/sys/udpio"
 	"larchway.example/larchway/internal/upgrade/sockets"
 )
 

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/cover/identity"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // patience bounds every wait for something that must happen.

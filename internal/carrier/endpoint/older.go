@@ -10,7 +10,7 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/quic"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 	"larchway.example/larchway/internal/upgrade"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 func FuzzUpgradeFrames(f *testing.F) {

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestEarlyMessageTravelsWithTheRequest(t *testing.T) {

@@ -25,10 +25,10 @@ import (
 	quicgo "github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/cover"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // twins are a relay, and the same site on ordinary sockets with no tunnel.

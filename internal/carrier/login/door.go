@@ -8,10 +8,10 @@ import (
 	"net/netip"
 	"sync"
 
+	"larchway.example/larchway/internal/base/recent"
+	"larchway.example/larchway/internal/base/seal"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/recent"
-	"larchway.example/larchway/internal/seal"
-	"larchway.example/larchway/internal/share"
 )
 
 // remembered is how many of the latest cookies are sure to be refused a second

@@ -14,8 +14,8 @@ import (
 	"strconv"
 	"strings"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
 )
 
 // The cookie's value is the unpadded URL-safe base64 of

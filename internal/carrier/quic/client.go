@@ -11,8 +11,8 @@ import (
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
-	"larchway.example/larchway/internal/udpio"
-	"larchway.example/larchway/internal/uptime"
+	"larchway.example/larchway/internal/sys/udpio"
+	"larchway.example/larchway/internal/sys/uptime"
 )
 
 // A conn is the client's end of a carrier.

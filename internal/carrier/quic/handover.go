@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // HandshakeTime is how long after its last packet a handshake may still become a carrier.

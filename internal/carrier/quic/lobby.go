@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/recent"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/recent"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/share"
 )
 
 // A packet from a new address is authentic, but its source may be forged, to aim

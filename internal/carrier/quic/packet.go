@@ -16,8 +16,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
 )
 
 const (

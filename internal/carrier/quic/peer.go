@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/base/seal"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A peer is the relay's end of one carrier. It has no goroutine and no timer.

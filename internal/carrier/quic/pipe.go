@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/base/share"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A pipe is the socket that the QUIC stack sees. The real socket stays with the

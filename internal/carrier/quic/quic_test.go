@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
-	"larchway.example/larchway/internal/seal"
-	"larchway.example/larchway/internal/udpio"
-	"larchway.example/larchway/internal/uptime"
+	"larchway.example/larchway/internal/sys/udpio"
+	"larchway.example/larchway/internal/sys/uptime"
 )
 
 func FuzzPacket(f *testing.F) {

@@ -12,11 +12,11 @@ import (
 	quicgo "github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/cover"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

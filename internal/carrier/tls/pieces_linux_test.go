@@ -7,7 +7,7 @@ import (
 	"net"
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // The send buffer is small, so that calls stop part of the way.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
 )
 
 // A TLS record's nonce is its place in the sequence, which a reader behind a hole

@@ -12,9 +12,9 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/login"
-	"larchway.example/larchway/internal/share"
 )
 
 var upgrader = websocket.Upgrader{

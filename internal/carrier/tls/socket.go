@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/usertcp"
+	"larchway.example/larchway/internal/sys/usertcp"
 )
 
 const (

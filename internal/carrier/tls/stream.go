@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/share"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"crypto/x509"
 	"math/rand/v2"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/carrier"
-	"larchway.example/larchway/internal/seal"
 )
 
 // A Seed is random, and known only to one relay and its operator.

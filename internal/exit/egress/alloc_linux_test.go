@@ -5,9 +5,9 @@ package egress
 import (
 	"testing"
 
-	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/poll"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/sys/poll"
 )
 
 // These count the whole process, so they are not parallel. The race detector empties pools.

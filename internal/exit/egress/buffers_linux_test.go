@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // A destination with bytes unacknowledged backs off for as long as the stall

@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/sys/poll"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // brokenGrace is how long what a destination sent before its reset may wait

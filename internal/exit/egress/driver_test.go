@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
-	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 var (

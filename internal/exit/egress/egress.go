@@ -19,14 +19,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/exit/reach"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/tcpsock"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/poll"
+	"larchway.example/larchway/internal/sys/tcpsock"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

@@ -3,7 +3,7 @@ package egress
 import (
 	"net/netip"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/session"
 )
 

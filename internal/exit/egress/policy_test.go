@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // This test only asks the policy; it sends nothing.

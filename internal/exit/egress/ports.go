@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/share"
 )
 
 // Nothing tells a peer that a flow has closed, so it may go on sending to the

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // A call is a flow that has sent one datagram to a peer.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // sendLimit returns the most that a socket's send buffer can be made to hold.

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/tcpsock"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/poll"
+	"larchway.example/larchway/internal/sys/tcpsock"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // abortGrace is how long an aborted stream's queued bytes may take to reach

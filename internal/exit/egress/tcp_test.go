@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/tcpsock"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 const patience = testkit.Patience

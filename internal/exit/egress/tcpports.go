@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"sync"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/share"
 )
 
 // ownPorts is how many connections to one destination an account has without asking.

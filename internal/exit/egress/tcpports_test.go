@@ -3,9 +3,9 @@ package egress
 import (
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestAnAccountLeavesPortsToADestination(t *testing.T) {

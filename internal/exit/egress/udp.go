@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/session"
 )
 

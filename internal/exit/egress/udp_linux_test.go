@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/netns"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // Datagrams for a neighbour that does not answer stay in their socket's buffer.

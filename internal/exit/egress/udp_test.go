@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 type owner struct {

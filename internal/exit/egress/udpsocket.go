@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/netip"
 
-	"larchway.example/larchway/internal/poll"
+	"larchway.example/larchway/internal/sys/poll"
 )
 
 // maxQueued is more datagrams than a socket holds.

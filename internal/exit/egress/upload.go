@@ -6,9 +6,9 @@ import (
 	"io"
 	"time"
 
-	"larchway.example/larchway/internal/poll"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/sys/poll"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // The kernel does not signal acknowledgements, so they are polled for: often

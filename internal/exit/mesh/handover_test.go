@@ -4,9 +4,9 @@ import (
 	"net"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/standby"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestASuccessorReplacesLinksOnlyWhenItStartsAndLeavesNoGap(t *testing.T) {

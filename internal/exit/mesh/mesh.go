@@ -25,11 +25,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/upgrade/sockets"
 )

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/standby"
-	"larchway.example/larchway/internal/testkit"
 )
 
 type node struct {

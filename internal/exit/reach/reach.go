@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/recent"
+	"larchway.example/larchway/internal/base/recent"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // serve answers from a zone, and never answers a query for a "silent" name's missing family.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/miekg/dns"
 
-	"larchway.example/larchway/internal/recent"
+	"larchway.example/larchway/internal/base/recent"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/statefile"
 )
 
 // issueBatch is how many accounts share one write to the disk.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/statefile"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func spec(role fleet.Role, name, addr string) NodeSpec {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
-	"larchway.example/larchway/internal/statefile"
 )
 
 func (a *Authority) mirrorKey() [32]byte { return fleet.DeriveKey(a.seed, "mirror") }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestNamesFiles(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/statefile"
 )
 
 // A NodeSpec is what the operator chooses about a node.

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"net/netip"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/share"
 )
 
 const (

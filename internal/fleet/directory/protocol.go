@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
-	"larchway.example/larchway/internal/share"
 )
 
 const (

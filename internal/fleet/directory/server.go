@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/usage"
-	"larchway.example/larchway/internal/share"
 )
 
 var errRetired = errors.New("this node has been retired")

@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/share"
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
@@ -21,9 +24,6 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/statefile"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // The first exit's file names no other, so it can only wait to be found.

@@ -22,14 +22,14 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/mirror"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/usage"
-	"larchway.example/larchway/internal/share"
 	"larchway.example/larchway/internal/upgrade/sockets"
 )
 

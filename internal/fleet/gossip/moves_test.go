@@ -8,12 +8,12 @@ import (
 	"slices"
 	"testing"
 
+	"larchway.example/larchway/internal/base/share"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func (r *rig) addMovingRelay(spares int) *nodefile.Node {

@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/share"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
-	"larchway.example/larchway/internal/share"
-	"larchway.example/larchway/internal/testkit"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/usage"
 )

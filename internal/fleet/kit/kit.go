@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
-	"larchway.example/larchway/internal/statefile"
 )
 
 // Script is the name of the script that Write leaves.

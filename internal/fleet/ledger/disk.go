@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/statefile"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"os"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/testkit"
 )
 
 var signer = fleet.NewSigner([32]byte{1})

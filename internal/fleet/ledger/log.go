@@ -3,8 +3,8 @@ package ledger
 import (
 	"encoding/base64"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/statefile"
 )
 
 // Signed returns records as they travel.

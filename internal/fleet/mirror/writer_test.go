@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func newWriter(t testing.TB, relays, accounts int) *Writer {

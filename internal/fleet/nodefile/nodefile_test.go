@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func sampleNodes(t testing.TB) (exit, relay *nodefile.Node) {

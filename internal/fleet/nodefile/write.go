@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"larchway.example/larchway/internal/statefile"
+	"larchway.example/larchway/internal/base/statefile"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"
-	"larchway.example/larchway/internal/statefile"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // usage returns an account's live sessions and bytes this month.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 )
 
 // AwaitDrained returns once an exit says that it is draining and has no session.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestMain(m *testing.M) { bedtest.Main(m) }

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestAnUpgradeCountsEveryByteOnce(t *testing.T) {

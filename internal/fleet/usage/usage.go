@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/statefile"
 )
 
 // Parts is how many pieces the whole table is fetched in.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/testkit"
 )
 
 var (

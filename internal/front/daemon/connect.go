@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 )
 

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/proxy"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func wantError(t *testing.T, err error, words string) {

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // A Forward joins every connection on a local port to one destination.

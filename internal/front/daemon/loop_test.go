@@ -5,11 +5,11 @@ import (
 	"net/netip"
 	"testing"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/rules"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestAForwardNeverDialsItself(t *testing.T) {

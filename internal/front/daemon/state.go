@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/status"
-	"larchway.example/larchway/internal/statefile"
 )
 
 // Environment variables for secrets, which other users could see in arguments.

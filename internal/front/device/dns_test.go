@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/rules"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func (h host) ask(t *testing.T, resolver, name string) (reply dnsmessage.Message) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"larchway.example/larchway/internal/recent"
+	"larchway.example/larchway/internal/base/recent"
 )
 
 const (

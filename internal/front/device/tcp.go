@@ -13,7 +13,7 @@ import (
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/front"
-	"larchway.example/larchway/internal/tcpsock"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // serveTCP answers a SYN. It dials first, so that a blocked destination is

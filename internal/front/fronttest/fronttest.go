@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // Timeout bounds every wait, so that a hang fails the test.

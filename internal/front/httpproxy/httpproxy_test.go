@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func start(t *testing.T, password front.Password) uint16 {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestOnePortServesAll(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // isolate runs the calling test again in a new network namespace, and returns

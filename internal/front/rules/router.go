@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 )
 

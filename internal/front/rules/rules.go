@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/net/idna"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // An Action says what happens to traffic.

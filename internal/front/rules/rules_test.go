@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 const example = "\ufeff# a comment\r\n" + `

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestAnotherUserCannotClaimAnAssociation(t *testing.T) {

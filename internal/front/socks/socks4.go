@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 )
 

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 const (

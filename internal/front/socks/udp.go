@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"sync"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A datagram starts with two reserved bytes and a fragment number; an address follows.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func outage() report.Status {

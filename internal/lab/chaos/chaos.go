@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/testbed"

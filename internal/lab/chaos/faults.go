@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/testbed"

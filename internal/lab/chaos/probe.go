@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/testbed"
 )
 

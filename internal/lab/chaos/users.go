@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/schedule"
 )

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // awaitCarrier waits until the client has had a carrier to addr.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // watch keeps one stream busy until the function that it returns is called,

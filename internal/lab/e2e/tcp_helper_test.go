@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestStreamsAreWholeWithTCPHelpersAndWhenOneDies(t *testing.T) {

@@ -20,11 +20,11 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet/operator"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func servers(bed *testbed.Bed) []*testbed.Node { return slices.Concat(bed.Exits, bed.Relays) }

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 )
 
 // A Mix is what one user does at once.

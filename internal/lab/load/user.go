@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/traffic"
 )

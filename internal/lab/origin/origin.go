@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/traffic"
-	"larchway.example/larchway/internal/recent"
 )
 
 // Counts is what an origin has seen so far.

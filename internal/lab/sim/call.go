@@ -3,7 +3,7 @@ package sim
 import (
 	"encoding/binary"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 )
 
 // A call sends numbered datagrams to an echo.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/exit"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/lab/history"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/dest"
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/model"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 )
 
 // A clock tells the time since a run's start.

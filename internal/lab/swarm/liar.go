@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
-	"larchway.example/larchway/internal/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/join"

@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/origin"
 	"larchway.example/larchway/internal/lab/testbed"
-	"larchway.example/larchway/internal/metrics"
 )
 
 // farewell is how long the fleet outlives its clients' stay, so that they can

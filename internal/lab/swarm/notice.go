@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/operator"

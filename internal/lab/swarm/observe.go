@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/metrics"
+	"larchway.example/larchway/internal/base/metrics"
 )
 
 // sampleEvery is the period of traces, and the width of a timeline's bins.

@@ -28,12 +28,12 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/lab/bundle"
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/statefile"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 func TestSiege(t *testing.T) {

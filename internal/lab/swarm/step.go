@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"

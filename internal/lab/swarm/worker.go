@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/lab/bundle"
@@ -24,7 +25,6 @@ import (
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/proxy"
-	"larchway.example/larchway/internal/metrics"
 )
 
 // Subscribers have the addresses from 127.1.0.0 up to the relays'.

@@ -17,10 +17,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // A rig is one subscriber and one server.

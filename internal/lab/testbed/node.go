@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/lab/history"
-	"larchway.example/larchway/internal/metrics"
 )
 
 // A Node is an exit, a relay or a client, through any number of restarts.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // BenchmarkMemory measures the client's peak size under several loads. Run it with -benchtime 1x.

@@ -22,11 +22,11 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 var outage = flag.Duration("outage", 4*time.Second, "how long the link is gone under an ssh login")

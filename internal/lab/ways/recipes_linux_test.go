@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 // follow starts a program beside a new client. Its last argument is a shipped recipe.

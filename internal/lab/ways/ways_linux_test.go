@@ -14,11 +14,11 @@ import (
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/client/tun"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
 )
 
 const (

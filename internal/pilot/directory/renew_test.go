@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/testkit"
 )
 
 var authority = fleet.NewSigner([32]byte{9})

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // A Set is one process's sockets. A nil one only opens them. It is safe for concurrent use.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/testkit"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 func TestALateProxyDatesFlowsByTheirArrival(t *testing.T) {

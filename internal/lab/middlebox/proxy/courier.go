@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox/delay"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // maxLate bounds the queue of a coarse proxy that cannot keep up. Without it

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // Caveat is for every user interface that offers this attachment.

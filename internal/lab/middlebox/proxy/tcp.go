@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
 )
 

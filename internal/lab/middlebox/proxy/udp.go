@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/ctxtime"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/lab/middlebox"
-	"larchway.example/larchway/internal/udpio"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (

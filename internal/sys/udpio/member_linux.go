@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larchway.example/larchway/internal/loop"
-	"larchway.example/larchway/internal/poll"
+	"larchway.example/larchway/internal/sys/loop"
+	"larchway.example/larchway/internal/sys/poll"
 )
 
 // A member is a socket that a loop reads.

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/base/share"
 )
 
 // A program connects to the helper, and sends a version byte with its TCP socket.

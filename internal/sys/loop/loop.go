@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/poll"
+	"larchway.example/larchway/internal/sys/poll"
 )
 
 // helpAfter is how long a task waits before one more worker joins in.

@@ -16,7 +16,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 // MaxDatagram is the largest payload that this package sends or delivers.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
-	"larchway.example/larchway/internal/testkit"
-	"larchway.example/larchway/internal/usertcp"
+	"larchway.example/larchway/internal/sys/usertcp"
 )
 
 func TestMain(m *testing.M) { bedtest.Main(m) }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 const tick = time.Millisecond

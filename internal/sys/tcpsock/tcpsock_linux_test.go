@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // pair returns a dialled Conn and the plain socket at its other end.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larchway.example/larchway/internal/poll"
+	"larchway.example/larchway/internal/sys/poll"
 )
 
 type sysConn struct {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchway.example/larchway/internal/testkit"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestSaveAndLoad(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 	"strings"
 	"time"
 
-	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/upgrade"
 )
 

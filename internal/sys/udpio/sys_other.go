@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/loop"
+	"larchway.example/larchway/internal/sys/loop"
 )
 
 type (

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"larchway.example/larchway/internal/share"
+	"larchway.example/larchway/internal/base/share"
 )
 
 func get(t *testing.T, s *Server, path string) (int, string) {
