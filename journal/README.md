@@ -90,6 +90,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [The scorecard](scorecard.md) | Judging the client by distributions |
 | [Moved flows](moved-flows.md) | What the checker excuses |
 | [Bottlenecks at scale](fleet-bottlenecks.md) | What up to 300,000 sessions showed, in the lab and in the product |
+| [The fleet on a hostile network](the-fleet-on-hostile.md) | 60,000 and 300,000 sessions against the goals, and what they missed |
 | [What chaos found](what-chaos-found.md) | Bugs that needed two faults at once |
 | [A lab that keeps up](a-lab-that-keeps-up.md) | Why 500 clients queued for 30 s beside idle cores |
 | [Testing unlinkability](testing-unlinkability.md) | Showing that no bytes link a session's carriers |

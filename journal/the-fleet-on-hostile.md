@@ -1,0 +1,124 @@
+# The fleet on a hostile network
+
+The full size had run once, on clean links at 0.005 of the design's traffic. These runs put it behind 30% loss, freezes and four
+providers. **No byte was wrong, nobody passed six dials in a minute, and nothing collapsed. Most goals for waits were missed, and
+the checker found P2 and P4 broken in both large runs.** Each size ran once, and neither had the
+last fixes to the client. A later run of 6,000 sessions broke neither clause.
+
+## Method
+
+    P=hostile,burn-every=0,penalty=2m,providers=4,provider.2.block=20%,provider.3.block-udp=true,provider.4.freeze=70%
+    larchway lab swarm plan A storm pause siege --seed 31 --sessions 60000 --relays 80 --exits 12 --profile $P \
+        --traffic 1.15 --fetch-gap 5s --ramp 20s --settle 30s --quiet 20s --watch 40s --siege-for 10m \
+        --workers 1 --worker-cores 2 --relay-cores 2 --exit-cores 6
+    larchway lab swarm plan B storm blackout --seed 32 --sessions 300000 --relays 400 --exits 60 --profile $P \
+        --traffic 0.115 --fetch-gap 50s --ramp 80s --settle 20s --quiet 16s --watch 38s --stagger 20s \
+        --workers 1 --worker-cores 2 --exit-cores 2
+
+| | A | B |
+|---|---|---|
+| Commit | 38bd408 | 9775b54 |
+| Virtual machines of 8 EPYC cores | 90; each exit had its own | 130; all shared with clients |
+| Mentions of a clients' host | 3 | 3 or 4 |
+| `lab bundle --size 59000 --tick` | 5 ms | 8 ms, and 1 ms of timer slack |
+| Payload | 12.9 Gbit/s | 6.9 Gbit/s |
+| Machines busy in the baseline: mean, most | 60%, 76% | 61%, 87% |
+| Workers' timers late at p99, in the worst 2 s of baseline and faults | 20 ms | 23 ms |
+| Round trip between two machines: p50, p99 | 21, about 60 ms | 28, about 80 ms |
+
+Both had transparent huge pages. The round trips are from a UDP echo between random machines, ten a second from each, which lost
+about 0.1% at most. A fetch makes four of them, **so the lab adds about 85 or 110 ms to the median**, and more to the tail. Nothing is subtracted below.
+
+- This network is harder than the one that the goals were set on: for two providers only 30% of the relays work, and a third has no UDP.
+- The middlebox is a socket proxy, so that third's TCP loses no segments.
+- A pause stands for the loss of power, since the swarm cannot lose a machine's own record. No power was cut.
+- Other tenants took 30% of one exit's CPU in A, and 10% or more of twenty machines' in B. That exit asked 1,660 sessions to move within four minutes.
+- B's blackout ends over 20 s, where the first release's ended over 2 s.
+- On several machines the checker lacks the destinations' records, so `P1.whole`, `P1.reset` and `P3.once` were not exercised.
+
+## Figures
+
+*Works again* is for a request made at the fault; after the blackout it runs from the end to the resume.
+
+| | Goal | A: 60,000 | B: 300,000 |
+|---|---|---|---|
+| Arriving and settling: fetch p99; failed | 300 ms; none | **2.8 s; 70 of 68,750** | **2.9 s; 48 of 52,175** |
+| The same, p99.9 | 2.5 s | **failed** | **27 s** |
+| Settled: fetch p50, p99 | | 344, 478 ms | 362, 677 ms |
+| Settled: p99.9; failed | 2.5 s | **12 s**; 12 of 34,072 | **3.6 s**; 6 of 13,477 |
+| Dials to relays that freeze, after a client's first | under 5% | **16.5%**, with the siege's fault below | **39%**, most of them in the blackout |
+| Busiest working relay against the mean | 2 | 1.79 | **2.13** |
+| Calls on time | 99.5% | **98.5%** | 67%, counting those cut off |
+| Two burns, kept a carrier: sessions | | 16,300; 27,855 | 91,406; 139,511 |
+| Works again, p99 | 1.3 s | 1.29; 1.28 s | 1.25; **1.35 s** |
+| Two burns, lost every carrier: sessions | | 63; 188 | 758; 5,016 |
+| Works again, p50 | | 2.9; 3.2 s | 3.5; 3.6 s |
+| Works again, p99 | 10 s | 9.8 s; **5 not in 40 s** | **9 and 101 not in 38 s** |
+| Untouched by the burns: p99 against settled | | 3.24; 1.35 | 1.03; 1.03 |
+| An exit killed 10 s after the second: sessions | | 5,106 | 9,520 |
+| Works again: p50, p99 | p99 1 s | **2.5, 5.5 s** | **2.1, 12.4 s** |
+| Their fetches that failed | | 58 of 6,664 | 17 of 1,057 |
+| The others' p99 against settled | 1.2 | 1.10 | 0.99 |
+| An exit paused, 5,588 sessions: p50, p99 | p99 2.5 s | 2.2, **2.8 s**; one session lost | |
+| The others' p99 against settled | 1.2 | 1.04 | |
+| 148,421 cut off for 280 s: resumed p50, p99 | p99 15 s | | 1.4, **36 s**; 271 expired, 1 lost |
+| The others' p99; expired | | | 538 ms; 4 |
+| An exit's CPU, s a GB | 16 | **20**, or 2.7 cores at 1.07 Gbit/s | 51, at 115 Mbit/s |
+| A relay's | 12 | **16**, at 247 Mbit/s | 47, at 28 Mbit/s |
+| Most memory: exit, relay | | 886, 165 MiB | 646, 137 MiB |
+
+In A the first burn coincided with the worst of the starved exit, and machines were added to the network during the last third of the siege. From A, 300,000 sessions at the design's traffic would take
+about 160 cores of exits and 205 of relays. That is extrapolated.
+
+### The siege
+
+A's siege had a fault of the lab's. Each worker froze a relay's new address, for all providers, if the old one froze for its own first
+subscriber. So one address worked on some machines and froze on others, within one provider, and no advice could be right. Commit 10c0581
+mends that. C is A's plan at that commit, with 6,000 sessions on 11 machines, `--watch 20s` and `--quiet 12s`.
+
+| | Goal | A, with that fault | C |
+|---|---|---|---|
+| 30 burned relays serve again: p50, longest | 30 s | 5.0, 7.2 s | 6.0, 6.5 s |
+| Fetch p99 by thirds | last within 1.2 of first | 613, 601, 704 ms | 770, 664, 566 ms |
+| Fetches that failed, by thirds | | 552, 665, 1,456 of 1.05 million | 23, 44, 34 of 96,000 |
+| Sessions lost or expired | none | **3** | none |
+| Streams reset, other than by their users | none | **3** | **2**, one in a failover |
+| Longest stall of a stream | | 240 s | **391 s**, not traced |
+
+C has f1e9ac4 too, and exits a tenth as full, so it is no clean comparison. Its other figures: surge p99 2.6 s with no failure; settled p50 and p99 of 299
+and 351 ms, with 16 ms between machines; 10% of dials to relays that freeze; calls 97% on time. At p99, sessions worked again 1.06 and 2.04 s after the burns, 0.92 s
+after the kill and 2.3 s after the pause. The pause took the others' p99 to 2.4 times; six exits shared each machine.
+
+## The checker
+
+Counts are violations. A has 9.7 million records, B 37.9 million and C 0.9 million. Every other clause that was exercised held, `P1.prefix`,
+`P1.datagrams`, `P3.confirm`, `P3.needed` and `P5.six` among them.
+
+| Clause | A | B | C | What the traces show |
+|---|---|---|---|---|
+| `P2.resumes` | 3 | 51 | 0 | In A's three and one of five read in B, an idle client held a carrier in silence for five minutes. f1e9ac4 came later, and is for that. The other four of B expired as the blackout ended |
+| `P4.progress` | 168 | 1,148 | 0 | Of 14 read in A, 12 were sessions that waited 5 to 15 s beside an untouched carrier, and then resumed on it with no dial. **The cause was not found.** At A's rate C would have had about 15, so a later change may have cured it |
+| `P4.abandon` | 0 | 22 | 0 | Not traced. The example took 3.16 s |
+| `P5.apart` | 82 | 869 | 0 | In 54 traced in A and 191 in B the client had dialled over 1 s apart, so the proxy read the first dial late. 18 more of B's were at the run's end, with one dial logged, and are unexplained |
+| `P3.no-dial` | 21 | 15 | 0 | Not traced. The kill came while the burn's carriers were being replaced |
+| `recovery.first`, `.steady` | 77, 1 | 490, 21 | 0, 0 | Not traced |
+| `carriers.healthy`, `.kept` | 116, 22 | 898, 1,077 | 0, 4 | Not traced |
+
+## What the runs found
+
+- **A kill is slow in a large, busy fleet.** In C the median was 0.53 s, so it is the load and not the number of exits. In A the standbys knew within 0.1 s,
+  yet none of one machine's 56 sessions moved before 1.5 s, just after relays had noticed. We first blamed lost notices, but idle sessions
+  acted on theirs. A client ignored the word of a standby that had been short of CPU in the last 20 s, even that the port was closed. 9bdb63e
+  ends that. It fits the timing, but we did not record which exits said so, and **the fix has not run at scale**.
+- **Without UDP the return from a blackout is slow.** 740 of 772 slow sessions sampled were on that provider, and 718 of those had made
+  no dial for over 30 s before the one that succeeded.
+- **A storm and then a blackout expire sessions.** Of 215 expiries traced, 152 had been waiting since before the blackout, all on the two providers
+  where 30% of the relays work.
+- **Those providers have 82% of A's failed fetches** outside the exits' faults. The clients that we read dialled one freezing relay after another.
+- **Sessions were uneven in B**, from 1,309 to 10,032 an exit. The fullest gained 5,900 in the last 20 s of the ramp, when machines were busiest. Probably
+  few exits then called themselves open, and the others all sent newcomers to those.
+
+## What the lab needed
+
+Relays tell providers apart by source address, so `lab bundle` now gives each machine one in each of sixteen networks. Calls are answered
+on their clients' machine, since one origin would have taken about 100,000 datagrams a second.
