@@ -139,6 +139,9 @@ func TestFrozenClientState(t *testing.T) {
 }
 
 func TestFrozenClientStartsOnAFullDisk(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
 	thaw(t)
 	var said strings.Builder
 	ctx, stop := context.WithCancel(t.Context())

@@ -9,6 +9,9 @@ import (
 )
 
 func TestAFullDiskReleasesNoDial(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
 	dir := t.TempDir()
 	f := open(t, dir)
 	testkit.Check(t, f.SaveGate([]time.Duration{}))

@@ -8,7 +8,8 @@ import (
 )
 
 // FullDisk makes every write to a file fail, in the whole process, until free is
-// called. A test that uses it must not be parallel.
+// called. A test that uses it must begin with RanApart, or "go test" may fail to
+// write its own log of the files that were opened.
 func FullDisk(t testing.TB) (free func()) {
 	var before syscall.Rlimit
 	Check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &before))

@@ -302,6 +302,9 @@ func TestIdleStrangersKeepNobodyOut(t *testing.T) {
 }
 
 func TestARevocationOnFullDisksIsNotReportedAsDelivered(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
 	r := newRig(t)
 	exits := r.startFleet(2)
 	testkit.Must(r.Revoke(7))
