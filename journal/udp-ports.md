@@ -67,3 +67,10 @@ A watched port was read only when its 35 s were up. A reply that had been under 
 stayed for 70 s. The test of ten thousand aborted flows showed some 40 such descriptors, but at first only now and then: the proxy was listing every
 socket on the machine to find an association's owner, which slowed that test fourfold and hid the race. With that mended it failed three times of three. Ports are now
 also read a second or two after they close.
+
+## A power cut that was too short
+
+The file of ports was not synced, on the guess that a machine which loses power stays away for longer than any peer goes on sending. The independent
+check cut the power of every exit and had them back in 5 s. Ten seconds later one user received 3 late replies meant for another. The file is now synced
+within 0.1 s of a change. Syncing before a port's first datagram would close that last gap, but would put a disk in the way of every call and look-up.
+An exit that comes back at once with an old or empty disk has the same gap, for 35 s; refusing UDP for that long after every start was judged worse.

@@ -2,20 +2,28 @@ package egress
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/base/statefile"
 )
 
-const portFileHeader = "larchway ports 1\n"
+const (
+	portFileHeader = "larchway ports 1\n"
+	syncDelay      = 100 * time.Millisecond // so that a busy exit syncs ten times a second
+)
 
 // A portFile tells the exit's next run which ports were unsettled, since their
 // peers outlive a crash. After the header it has a bit for each portID, the least
 // significant first, and nothing that says who the peers were. It is written in
-// the background and not synced: a power cut keeps the peers waiting for longer
-// than the kernel keeps the write.
+// the background, and synced within syncDelay, since a virtual machine can be back
+// from a power cut in seconds.
 type portFile struct {
 	changed chan struct{}
 	done    chan struct{}
@@ -37,13 +45,19 @@ func openPortFile(path string, log *slog.Logger) *portFile {
 		copy(f.bits[:], bits)
 	}
 	f.writer.Go(func() {
+		var syncAt <-chan time.Time // nil while the disk has everything
 		for failed, last := false, false; !last; {
 			select {
 			case <-f.changed:
+				if syncAt == nil {
+					syncAt = time.After(syncDelay)
+				}
+			case <-syncAt:
+				syncAt = nil
 			case <-f.done:
-				last = true
+				syncAt, last = nil, true
 			}
-			err := f.write(path)
+			err := f.write(path, syncAt == nil)
 			if err != nil && !failed {
 				log.Warn("cannot record the UDP ports in use", "error", err)
 			}
@@ -54,7 +68,7 @@ func openPortFile(path string, log *slog.Logger) *portFile {
 }
 
 // write overwrites the file in place, which needs no free space.
-func (f *portFile) write(path string) error {
+func (f *portFile) write(path string, durably bool) error {
 	if f.yielded.Load() {
 		return nil
 	}
@@ -66,8 +80,10 @@ func (f *portFile) write(path string) error {
 	f.mu.Lock()
 	content := append([]byte(portFileHeader), f.bits[:]...)
 	f.mu.Unlock()
-	_, err = file.Write(content)
-	return err
+	if _, err = file.Write(content); err != nil || !durably {
+		return err
+	}
+	return errors.Join(file.Sync(), statefile.SyncDir(filepath.Dir(path)))
 }
 
 func (f *portFile) mark(id portID, unsettled bool) {
