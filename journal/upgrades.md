@@ -101,3 +101,14 @@ head and a stop behaved as described.
   found that in a chaos run. The old session now stays until it is idle too.
 - In a second upgrade the old head forgot its older processes' claims while Hellos were still in its queue. A Resume would
   have been told "not here", which a client rightly takes as final. This was found by rereading, and no test has met it.
+
+## A claim that hid a copy
+
+Records go to the head, and Hellos to whoever claims the session. So an older process that never heard that its client had
+left went on claiming an epoch that was over. If the new primary then chose this exit as its standby, the head held a good copy,
+and the older process told the takeover "not here". In a single process the copy itself ends the earlier epoch. Now the head
+sends the claimant a Fence with its copy's epoch, whichever of copy and claim comes first. That can only end an epoch, never open one.
+
+This was found by reading, after a chaos run (seed 97002) lost one session in 634 failovers. Its standby had been paused for 31 s and
+told to upgrade meanwhile, which fits, but the run's records do not prove that this was the cause. Two gaps remain. The claim is released up
+to 500 ms after the Fence. And an unused offer keeps a claim for some 30 s, with a copy that a later generation at the head does not refresh.

@@ -111,10 +111,24 @@ func (x *Exit) inheritLedger(from uint16, m *standby.Message) {
 func (o *older) claim(claims []claim) {
 	t := &o.x.family.olders
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	for _, c := range claims {
 		t.owners[c.Session] = owner{o, c}
 		o.countSession(c, 1)
+	}
+	t.mu.Unlock()
+	for _, c := range claims {
+		o.fence(c.Session)
+	}
+}
+
+// fence tells an older process the epoch of the head's copy of a session that it claims.
+// If it still serves an earlier one it must let go, or it would get the Hellos that
+// ask for the copy, and answer that there is none.
+func (o *older) fence(id join.SessionID) {
+	e := o.x.sessions.lock(id)
+	defer o.x.sessions.unlock(e)
+	if source, ok := e.ledger.Source(o.x.now()); ok {
+		o.link.Send(kindPeer, peerFrame(source, &standby.Message{Kind: standby.Fence, Session: id, Epoch: e.ledger.Epoch()}))
 	}
 }
 
@@ -289,8 +303,12 @@ func (x *Exit) fromMesh(from uint16, m *standby.Message) {
 	if m.Kind <= standby.End && x.family.head.Load() != nil {
 		return
 	}
-	if o := x.family.owner(m.Session); o != nil && m.Kind > standby.End {
-		o.link.Send(kindPeer, peerFrame(from, m))
-	}
 	x.fromPeer(from, m)
+	switch o := x.family.owner(m.Session); {
+	case o == nil:
+	case m.Kind > standby.End:
+		o.link.Send(kindPeer, peerFrame(from, m))
+	case m.Kind == standby.Full:
+		o.fence(m.Session)
+	}
 }

@@ -2,11 +2,17 @@ package exit
 
 import (
 	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/trunk"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 func TestWhatAnEarlierReleaseSaysInAnUpgradeIsRead(t *testing.T) {
@@ -18,6 +24,72 @@ func TestWhatAnEarlierReleaseSaysInAnUpgradeIsRead(t *testing.T) {
 	}](t, "testdata/upgrade-1.json")
 	if v.Claim.Session[15] != 15 || v.Head.Used[7] != 5 || v.Head.Mesh.Neighbours[2].Capacity != 2 {
 		t.Errorf("read %+v", v)
+	}
+}
+
+// linkTo returns a link whose frames go to handle.
+func linkTo(t *testing.T, handle upgrade.Handler) *upgrade.Link {
+	near, far := net.Pipe()
+	l, done := upgrade.NewLink(near), make(chan struct{})
+	t.Cleanup(func() {
+		l.Close()
+		<-done
+	})
+	go func() {
+		defer close(done)
+		for header := make([]byte, 5); ; {
+			if _, err := io.ReadFull(far, header); err != nil {
+				return
+			}
+			body := make([]byte, binary.BigEndian.Uint32(header[1:]))
+			if _, err := io.ReadFull(far, body); err != nil {
+				return
+			}
+			if err := handle(upgrade.Kind(header[0]), body); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	return l
+}
+
+// The client has left an older process for a third exit, whose Fence was lost, and
+// which then makes the head its standby. The rig's exits play the two processes.
+func TestAnOlderProcessGivesUpASessionOfWhichTheHeadHasALaterCopy(t *testing.T) {
+	for name, claimFirst := range map[string]bool{"claim first": true, "copy first": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			old, head := r.exits[0], r.exits[1]
+			h := r.play(old, r.account(fleet.Account{})).hello
+			c := old.sessionsAtWork()[h.Session]
+			o := upgradable{head}.Lead(linkTo(t, func(kind upgrade.Kind, body []byte) error {
+				if kind != kindPeer {
+					return nil
+				}
+				return fromHead{Exit: old}.handle(kind, body)
+			})).(*older)
+
+			if claimFirst {
+				o.claim([]claim{c})
+			}
+			head.fromMesh(3, &standby.Message{
+				Kind: standby.Full, Session: h.Session, Account: uint64(c.Account),
+				Epoch: 2, Generation: 1, Sequence: 1, Boot: head.self.Boot, Remaining: 2 * patience,
+			})
+			if !claimFirst {
+				o.claim([]claim{c})
+			}
+			eventually(t, "the older process to give up its epoch", func() bool { return len(old.sessionsAtWork()) == 0 })
+
+			// What it leaves behind does not harm the copy.
+			e := old.sessions.lock(h.Session)
+			from, m, _ := e.ledger.Bequest(old.now())
+			old.sessions.unlock(e)
+			head.inheritLedger(from, &m)
+			o.release(h.Session)
+			h.Intent, h.Epoch, h.Generation = join.Takeover, 2, 1
+			r.wire(head).greet(h, join.Accepted)
+		})
 	}
 }
 

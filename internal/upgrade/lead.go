@@ -54,7 +54,7 @@ func (p *Process) accept(told chan<- int) {
 			continue
 		}
 		go func() {
-			l := newLink(conn)
+			l := NewLink(conn)
 			defer l.Close()
 			switch kind, body, _ := l.read(); kind {
 			case kindFollow:
@@ -176,7 +176,7 @@ func (p *Process) rejoin(old *Link) (*Link, Handler, error) {
 	if err != nil || p.node == nil {
 		return nil, nil, cmp.Or(err, net.ErrClosed)
 	}
-	p.head = newLink(conn)
+	p.head = NewLink(conn)
 	p.head.Send(kindFollow, []byte(p.cfg.Release))
 	h := p.node.Follow(p.head)
 	p.head.SendJSON(kindTold, 0)

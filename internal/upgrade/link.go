@@ -45,7 +45,8 @@ type Link struct {
 	closing bool
 }
 
-func newLink(conn net.Conn) *Link {
+// NewLink makes a link of conn, and closes that when the link ends.
+func NewLink(conn net.Conn) *Link {
 	l := &Link{conn: conn, in: bufio.NewReaderSize(conn, 256<<10), wake: make(chan struct{}, 1), written: make(chan struct{})}
 	go l.write()
 	return l

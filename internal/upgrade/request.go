@@ -32,7 +32,7 @@ func Ask(ctx context.Context, stateDir string, r Request) (result Result, err er
 	if err != nil {
 		return result, err
 	}
-	l := newLink(conn)
+	l := NewLink(conn)
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Close)()
 	l.SendJSON(kindRequest, r)

@@ -135,7 +135,7 @@ func linkOn(f *os.File) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLink(conn), nil
+	return NewLink(conn), nil
 }
 
 // atControl calls f with a path to the control socket. A socket's path can have
