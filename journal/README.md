@@ -7,6 +7,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [Starting decisions](starting-decisions.md) | What experiments settled before there was any code |
 | [The baseline](baseline.md) | The first whole version, and its figures |
+| [The second release](the-second-release.md) | Its figures beside the first, and what the checks left untraced |
 | [The first release's figures](figures-of-d55d350.md) | What later entries compare with |
 
 | The session | |

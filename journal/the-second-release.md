@@ -1,0 +1,47 @@
+# The second release against the first
+
+Commit 0c2b00c against d55d350, alternately. Two fixes followed it, d702b26 and d3e3ed7, and neither is on a packet's path.
+
+## The fleet
+
+The command is in [the manual](../docs/figures.md#the-fleet); seeds 31, 32 and 33, on 32 cores.
+
+| | d55d350 | 0c2b00c |
+|---|---|---|
+| Fetch p99 from 50 to 66 s, ms | 473, 433, 407 | 255, 258, 253 |
+| Fetch p50, ms | 224, 222, 222 | 231, 231, 231 |
+| Failed in that time | 1, 1, 3 | none |
+| Calls on time, % | 96.9, 95.7, 97.9 | 99.5 |
+| First burn, kept a carrier: works again, p99, s | 2.49, 12.9, 1.91 | 0.33, 0.34, 0.33 |
+| Lost every carrier | 3, 7 and 4 did not recover | 4.5 s at most |
+| Exit killed: works again, p99, s | 3.82, failed, 8.65 | 0.84, 0.83, 1.00 |
+| Its failed fetches | 27, 35, 42 | 5, 4, 2 |
+
+Each ran its own lab, so this is not one measure. The old lab leaves out unfinished fetches and newcomers; with those counted, d55d350's p99 was 16.2, 0.43 and 10.2 s
+on other seeds ([shared knowledge](shared-knowledge.md)). The new lab has twice the workers, and lets a user play five videos at most.
+
+The window of the headline begins half a minute after the last arrival. While everybody is new the p99 is 1.6 to 1.9 s, since a first dial cannot be advised.
+
+## One user
+
+Three seeds a value, on 8 cores.
+
+| | `baseline` | d55d350 | 0c2b00c |
+|---|---|---|---|
+| `lossy`: fetch p99, ms | 290, 290 | 298, 320 | 286, 254 |
+| Page p95, ms | 1,207, 1,178 | 1,303, 1,285 | 1,468, 1,259 |
+| Download, Mbit/s | 8.55, 8.37 | 8.62, 8.30 | 8.68, 8.21 |
+| Call on time downwards, % | 99.8, 99.9 | 99.8, 99.9 | 99.7, 99.8 |
+| `hostile`: fetch p99; p99.9 from too few samples, ms | | 280; 371 | 263; 509 |
+| `clean`: fetch p99, ms | | 244 | 244 |
+
+A lucky lone client was near the floor already, and is little changed. The worst single runs were a page p95 of 2,118 ms and a download of 7.28 Mbit/s.
+`all-freeze` fell from 0.76 to 0.67 KB/s and broke `P4.progress` in seeds 101 and 102, on a machine whose timers were late. That is not traced.
+
+## The independent checks
+
+The first, at 49ac5a6 and 9e12f68, found a client that fell silent with a carrier in hand, and several tests that had been loosened. The second, at 0c2b00c,
+had 12,000 seeds from 97000001, chaos seeds 97001 to 97003, and a client and judge of its own on four machines. It found [a datagram that reached another user after a
+power cut](udp-ports.md#a-power-cut-that-was-too-short), and [a session lost as its standby was upgraded](upgrades.md). [The manual](../docs/figures.md#the-promises) has the counts.
+
+Not traced: `P3.reach` in chaos 97001; `P2.streams`, `P4.abandon` and `P5.apart` in 97002; `censor` 97001639, 97002055 and 97002119; `chaos` 97001588 and 97002275; `weather` 97000713.
