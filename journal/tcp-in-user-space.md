@@ -207,3 +207,9 @@ Offload needs the kernel's own segment size to fall after the handshake, and we 
 - A stream can still wait over 5 s on a lone carrier: 5 to 7 s when it is overloaded at 256 kbit/s, 30 s at 64 kbit/s, and 5 to 15 s with no helper at 30% loss in bursts or at 300 ms. Cutting the window whenever a packet
   took twice its span did not cure the first. With four carriers one run in ten at 300 ms had a wait of 5.1 s.
 - Timers that are 20 ms late look like jitter, and cost up to a third of a download.
+
+## Room for SACK
+
+Pieces of 1,228 bytes fit a 1280-byte path only with no option but the timestamp. With traffic both ways the kernel adds SACK blocks, and shortens
+its own segments for them but not our pieces. `TestLargePacketsVanish` failed 5 times of 16 in mid-transfer, and none of 24 once pieces were 28 bytes shorter.
+A lone full record now takes two segments while the kernel has the connection. The figures above are from before that.

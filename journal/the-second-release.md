@@ -1,6 +1,6 @@
 # The second release against the first
 
-Commit 0c2b00c against d55d350, alternately. Two fixes followed it, d702b26 and d3e3ed7, and neither is on a packet's path.
+Commit 0c2b00c against d55d350, alternately. Three fixes followed it: d702b26, d3e3ed7, and shorter segments for tls carriers.
 
 ## The fleet
 

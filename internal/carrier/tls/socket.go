@@ -20,6 +20,8 @@ const (
 	relayWindow, clientWindow = 1 << 20, 4 << 20
 	// What a 1280-byte packet leaves, with timestamps.
 	safeSegment4, safeSegment6 = 1228, 1208
+	// The kernel adds up to this many bytes of SACK to a piece, and does not shorten it.
+	sackRoom = 28
 	// maxAdopted is what the helper gives one user.
 	maxAdopted = 1024
 	// The helper is asked again after so long, if the connection was busy and if it was not.
@@ -68,6 +70,7 @@ func (s *socket) keepSegmentsSmall() {
 	if s.segment = safeSegment6; addrPort(s.RemoteAddr()).Addr().Is4() {
 		s.segment = safeSegment4
 	}
+	s.segment -= sackRoom
 }
 
 // writeSegments writes b in pieces that the kernel may not put together.
@@ -102,7 +105,7 @@ func (s *socket) leaveKernel() bool {
 	if !s.adoptions.Take(s.source(), 1) {
 		return false
 	}
-	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.segment)
+	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.segment+sackRoom)
 	if errors.Is(err, usertcp.ErrBusy) {
 		s.askAt = clock() + retryBusy
 	}
