@@ -4,13 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/lab/chaos"
+	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/schedule"
 	"larchway.example/larchway/internal/lab/sim"
+	"larchway.example/larchway/internal/lab/testbed"
 )
 
 func init() {
@@ -60,7 +64,6 @@ That needs no root, and repeats exactly.`,
 	f.BoolVar(&onlyPlan, "plan", false, "print the faults, and run nothing")
 	f.BoolVar(&simulate, "simulate", false, "run in the simulator, and not with real processes")
 	f.BoolVar(&trace, "trace", false, "with --simulate, print every fault and event")
-	cmd.MarkFlagsMutuallyExclusive("simulate", "keep")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := errors.Join(parse(), config.Schedule().Validate()); err != nil {
@@ -89,8 +92,17 @@ That needs no root, and repeats exactly.`,
 	lab.AddCommand(cmd)
 }
 
-func replay(out io.Writer, c chaos.Config, trace bool, required []string) error {
+func replay(out io.Writer, c chaos.Config, trace bool, required []string) (err error) {
 	var o sim.Options
+	if c.Dir != "" {
+		if err := os.Mkdir(c.Dir, 0o700); err != nil {
+			return err
+		}
+		if o.History, err = history.Create(filepath.Join(c.Dir, testbed.HistoryFile)); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, o.History.Close()) }()
+	}
 	if trace {
 		o.Trace = out
 	}
