@@ -118,6 +118,7 @@ each. The machines' clocks must agree within 0.1 s.`,
 		&options.RelayHosts:  cmd.Flags().StringSlice("relay-hosts", nil, "IPv4 `addresses` of the machines for relays"),
 		&options.ClientHosts: cmd.Flags().StringSlice("client-hosts", nil, "IPv4 `addresses` of the machines for clients"),
 	}
+	cmd.Flags().TextVar(&options.OriginHost, "origin-host", netip.Addr{}, "IPv4 `address` of one machine for all origins, in place of each exit's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for list, texts := range hosts {
 			for _, text := range *texts {
@@ -132,6 +133,7 @@ each. The machines' clocks must agree within 0.1 s.`,
 		plan, err := swarm.Prepare(args[0], *options)
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "The run takes %v on %d machines once the fleet is up.\n", plan.Length, len(plan.Hosts()))
+			fmt.Fprint(cmd.OutOrStdout(), plan.OutsideFaults())
 		}
 		return err
 	}

@@ -83,7 +83,7 @@ func (v *visit) startHabits(ctx context.Context) {
 			u.Video(clip, videoRate)
 		})
 	case habit < browsing+watching+calling:
-		v.repeat(ctx, rng, rate, func(*load.User, uint64) { _ = v.user(callOrigin(v.worker.host())).Call(ctx, bout) })
+		v.repeat(ctx, rng, rate, func(*load.User, uint64) { v.call(ctx) })
 	case habit < browsing+watching+calling+moving:
 		v.repeat(ctx, rng, rate, func(u *load.User, seed uint64) {
 			if seed%4 == 0 {

@@ -69,6 +69,9 @@ func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
 		defer mirror.Close()
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
+	if err := m.serveEchoes(ctx); err != nil {
+		return nil, err
+	}
 	if m.host == m.plan.Hosts()[0] {
 		board, err := openNoticeBoard(m.plan, filepath.Join(m.Dir, netDir))
 		if err != nil {
@@ -123,7 +126,7 @@ func (m *Machine) originHistory() string { return filepath.Join(m.Dir, "origin"+
 
 func (m *Machine) startServers() (err error) {
 	var addrs []netip.AddrPort
-	if slices.Contains(m.plan.ExitHosts, m.host) {
+	if o := m.plan.OriginHost; o == m.host || !o.IsValid() && slices.Contains(m.plan.ExitHosts, m.host) {
 		addrs = slices.Clone(m.plan.Origins)
 	}
 	if slices.Contains(m.plan.ClientHosts, m.host) {

@@ -7,6 +7,7 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
+	"larchway.example/larchway/internal/pilot"
 )
 
 // measure sums up the worker's visits, which have all ended.
@@ -148,6 +149,7 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 			}
 			if s.Wait == load.Failed {
 				g.Failed++
+				tally(&g.Events, "failed:"+string(kind), 1)
 				suspect("a request failed")
 			}
 			switch kind {
@@ -160,14 +162,14 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 			}
 		}
 	}
-	var longest time.Duration
-	for _, s := range stalls {
-		if w.covers(s.from) {
-			longest = max(longest, s.to-s.from)
-		}
+	before := g.Stalls.Count()
+	if recordLongest(&g.Stalls, stalls, w); g.Stalls.Count() > before {
+		suspect("a stall")
 	}
-	if longest > 0 {
-		g.Stalls.record(load.Wait(longest))
+	recordLongest(&g.Gaps, v.gaps, w)
+	if n := v.redials(w); n > 0 {
+		g.Redials += n
+		suspect("a redial")
 	}
 	for _, e := range v.events {
 		if name, ok := e.counted(); ok && w.covers(e.at) {
@@ -177,6 +179,26 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 			}
 		}
 	}
+}
+
+// redials returns the visit's part of Group.Redials.
+func (v *visit) redials(w window) (n int) {
+	up, settled := map[uint32]bool{}, false
+	for _, e := range v.events {
+		settled = settled || e.at >= w.from && len(up) >= pilot.MaxCarriers
+		switch e.name {
+		case report.CarrierUp:
+			up[e.carrier] = true
+		case report.CarrierAbandoned, report.CarrierClosed:
+			settled = settled || e.at >= w.from && up[e.carrier]
+			delete(up, e.carrier)
+		case report.Dial:
+			if settled && w.covers(e.at) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // counted returns the name under which a group counts the event, if it does.

@@ -55,6 +55,7 @@ const (
 
 	// Every port is below 16384, out of the way of those that systems choose.
 	noticePort, originPort        = 6000, 6001
+	echoPort, firstOriginPort     = 6002, 6010
 	firstExitPort, firstRelayPort = 7000, 9000
 	firstPublicPort, publicPorts  = 13000, 3000
 )
@@ -68,6 +69,9 @@ type Options struct {
 	// Each kind of process is spread evenly over its hosts. A host may be in
 	// several lists, and one that is named twice gets twice the share. With none at all, everything runs on this machine.
 	ExitHosts, RelayHosts, ClientHosts []netip.Addr
+	// OriginHost, if set, serves all the destinations but those of calls. They then
+	// outlive an exit's machine, and one history has all that reached them.
+	OriginHost netip.Addr `json:",omitzero"`
 	// Workers is the number for each entry of ClientHosts. Zero is as few as will do,
 	// or on a lone machine as many as it has cores for.
 	Workers int
@@ -133,7 +137,7 @@ func (o *Options) validate() error {
 		return errors.New("at least one exit must not be a spare")
 	case o.Workers < 0 || o.Workers > maxWorkers:
 		return fmt.Errorf("a host has at most %d workers", maxWorkers)
-	case slices.Min(hosts) == 0 && slices.Max(hosts) > 0:
+	case slices.Min(hosts) == 0 && (slices.Max(hosts) > 0 || o.OriginHost.IsValid()):
 		return errors.New("name hosts for all of exits, relays and clients, or for none")
 	case slices.ContainsFunc(slices.Concat(o.ExitHosts, o.RelayHosts, o.ClientHosts), func(a netip.Addr) bool { return !a.Is4() }):
 		return errors.New("hosts must have IPv4 addresses")
@@ -180,7 +184,7 @@ type Plan struct {
 	Providers int
 	// Length is how long the clients stay, from the start of the ramp.
 	Length time.Duration
-	// Origins are the destinations. Each exit host serves all of them itself.
+	// Origins are the destinations. With no OriginHost, each exit host serves all of them itself.
 	Origins []netip.AddrPort
 }
 
@@ -259,9 +263,13 @@ func newPlan(o Options) *Plan {
 	o.Workers = max(o.Workers, ceilDiv(o.Sessions, len(o.ClientHosts)*clientsPerWorker))
 	policy, _ := middlebox.Parse(o.Profile) // it has been validated
 	p := &Plan{Options: o, ID: rand.Uint32(), Providers: policy.Providers}
-	for range destinations {
+	for i := range uint16(destinations) {
 		block[3]++
-		p.Origins = append(p.Origins, netip.AddrPortFrom(netip.AddrFrom4(block), originPort))
+		at := netip.AddrPortFrom(netip.AddrFrom4(block), originPort)
+		if o.OriginHost.IsValid() {
+			at = netip.AddrPortFrom(o.OriginHost, firstOriginPort+i)
+		}
+		p.Origins = append(p.Origins, at)
 	}
 	for i := range o.Exits {
 		at := netip.AddrPortFrom(o.ExitHosts[i%len(o.ExitHosts)], uint16(firstExitPort+3*i))
@@ -317,8 +325,8 @@ func (p *Plan) relays() []Node { return p.Nodes[p.Exits:] }
 // Hosts returns every machine once. The first is the one that posts notices.
 func (p *Plan) Hosts() []netip.Addr {
 	var hosts []netip.Addr
-	for _, h := range slices.Concat(p.ClientHosts, p.RelayHosts, p.ExitHosts) {
-		if !slices.Contains(hosts, h) {
+	for _, h := range slices.Concat(p.ClientHosts, p.RelayHosts, p.ExitHosts, []netip.Addr{p.OriginHost}) {
+		if h.IsValid() && !slices.Contains(hosts, h) {
 			hosts = append(hosts, h)
 		}
 	}

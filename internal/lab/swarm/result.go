@@ -77,6 +77,11 @@ type Group struct {
 	// Stalls has each session's longest wait for bytes that it was owed, if that
 	// was a second or more.
 	Stalls Histogram `json:"stalls"`
+	// Gaps has each session's longest silence in a call, if that was leastGap or more.
+	Gaps Histogram `json:"gaps"`
+	// Redials counts the dials of clients that had a full set of carriers, or lost
+	// one, in that time. The others are still filling up, whatever else happens.
+	Redials int `json:"redials"`
 	// Failed counts requests of any kind that failed or timed out.
 	Failed int `json:"failed"`
 	// Events counts some of the clients' events; a reset's name has its reason.
@@ -181,6 +186,8 @@ func (g *Group) add(o *Group) {
 	g.Fetches.add(o.Fetches)
 	g.Messages.add(o.Messages)
 	g.Stalls.add(o.Stalls)
+	g.Gaps.add(o.Gaps)
+	g.Redials += o.Redials
 	for name, n := range o.Events {
 		tally(&g.Events, name, n)
 	}

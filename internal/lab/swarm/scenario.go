@@ -76,6 +76,8 @@ var scenarios = map[string]scenario{
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(KillExit, at)} }},
 	"pause": {"pause the busiest exit, which to others is like a loss of power",
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(PauseExit, at)} }},
+	"power":     {"wait for the last exit's machine to lose power, which is yours to bring about", outside(PowerLoss)},
+	"partition": {"the same, for its being cut off from the relays' and clients' machines, one way or both", outside(Partition)},
 	"abuse": {"accounts replay Hellos and hoard streams, a relay invents carriers, and a stranger holds every port",
 		func(p *Plan, at time.Duration) []Step { return []Step{p.watched(Abuse, at)} }},
 	"siege":    {"burn the busiest 2% of the relays for good, round after round, with nobody operating the fleet", (*Plan).siege},
@@ -170,7 +172,7 @@ func (p *Plan) schedule() error {
 	if _, ok := p.find(Vanish); ok {
 		p.Traffic.Visit = 0 // the downloads are to last, and their accounts are chosen beforehand
 	}
-	return nil
+	return p.checkOutsideVictims()
 }
 
 // find returns the first step of a kind.

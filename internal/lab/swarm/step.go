@@ -38,6 +38,15 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 			return err
 		}
 	}
+	ctx, cancel := context.WithDeadline(ctx, w.clock.date(s.Until-censusLead))
+	defer cancel()
+	var pings *pinger
+	if s.fromOutside() && w.clock.sleepUntil(ctx, s.At-choiceLead) {
+		victims = []Node{w.plan.outsideVictim(step)}
+		if pings, err = w.ping(ctx, victims[0].Listen.Addr()); err != nil {
+			return err
+		}
+	}
 	if !w.clock.sleepUntil(ctx, s.At-censusLead) {
 		return nil
 	}
@@ -46,18 +55,20 @@ func (w *worker) playStep(ctx context.Context, step int) (err error) {
 		fates[v] = v.foresee(s, victims)
 		v.setFate(step, fate{Fate: fates[v]})
 	}
-	w.clock.sleepUntil(ctx, s.At)
-	err = w.inflict(ctx, s, victims)
-
-	ctx, cancel := context.WithDeadline(ctx, w.clock.date(s.Until-censusLead))
-	defer cancel()
-	var probes sync.WaitGroup
-	for v, f := range fates {
-		if f == LostAll || (f == LostExit || f == LostSome || f == Relieved) && v.seed%probeEvery == 0 {
-			probes.Go(func() { v.setFate(step, fate{f, true, v.probe(ctx, s.At)}) })
+	probe := func(ctx context.Context, since time.Duration) {
+		var probes sync.WaitGroup
+		for v, f := range fates {
+			if f == LostAll || (f == LostExit || f == LostSome || f == Relieved) && v.seed%probeEvery == 0 {
+				probes.Go(func() { v.setFate(step, fate{f, true, v.probe(ctx, since)}) })
+			}
 		}
+		probes.Wait()
 	}
-	probes.Wait()
+	if w.clock.sleepUntil(ctx, s.At); pings != nil {
+		return w.witness(ctx, s, victims[0], pings, probe)
+	}
+	err = w.inflict(ctx, s, victims)
+	probe(ctx, s.At)
 	return err
 }
 
@@ -84,7 +95,7 @@ func (v *visit) foresee(s Step, victims []Node) Fate {
 		return Untouched
 	}
 	status := v.client.Status()
-	if s.stopsExit() {
+	if s.stopsExit() || s.fromOutside() {
 		if status.Exit == v.worker.plan.id(victims[0]) {
 			return LostExit
 		}

@@ -26,7 +26,7 @@ func Summarize(p *Plan, results ...*Result) Summary {
 	for _, r := range results {
 		s.add(r)
 	}
-	if hosts := len(p.Hosts()); s.Machines != hosts {
+	if hosts := len(p.Hosts()); s.Machines > hosts || s.Machines < hosts-p.mostLost() {
 		s.Failures = append(s.Failures, fmt.Sprintf("the plan has %d machines, and there are results from %d", hosts, s.Machines))
 	}
 	return s
@@ -80,7 +80,7 @@ func (s Summary) Table(out io.Writer) error {
 }
 
 func (s Summary) writeGroups(w io.Writer, groups map[Fate]*Group) {
-	fmt.Fprintln(w, "\tsessions\tworks again: p50, p99, max\tfetch: p50, p99, p99.9\tmessage: p50, p99, max\tstalled 1 s\tfailed")
+	fmt.Fprintln(w, "\tsessions\tworks again: p50, p99, max\tfetch: p50, p99, p99.9\tmessage: p50, p99, max\tstalled 1 s\tcall gaps: p50, p99, max\tfailed\tredials")
 	fates := slices.Sorted(maps.Keys(groups))
 	for _, fate := range fates {
 		g := groups[fate]
@@ -92,8 +92,8 @@ func (s Summary) writeGroups(w io.Writer, groups map[Fate]*Group) {
 		if g.Stalls.Count() > 0 {
 			stalled += fmt.Sprint(", up to ", g.Stalls.Percentile(100))
 		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%d\n", fate, g.Sessions,
-			describe(g.Back, 50, 99, 100), fetches, describe(g.Messages, 50, 99, 100), stalled, g.Failed)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", fate, g.Sessions,
+			describe(g.Back, 50, 99, 100), fetches, describe(g.Messages, 50, 99, 100), stalled, describe(g.Gaps, 50, 99, 100), g.Failed, g.Redials)
 	}
 	for _, fate := range fates {
 		g := groups[fate]

@@ -34,16 +34,18 @@ type visit struct {
 
 	mu     sync.Mutex
 	events []event
+	gaps   []window     // in its calls
 	fates  map[int]fate // by step; only for steps that the visit lasts through
 }
 
 // An event is what is kept in memory of a client's.
 type event struct {
-	at     time.Duration
-	name   report.EventName
-	reason string
-	relay  string
-	exit   uint16
+	at      time.Duration
+	name    report.EventName
+	reason  string
+	relay   string
+	carrier uint32
+	exit    uint16
 }
 
 // A fate is what one step did to one visit.
@@ -66,7 +68,7 @@ func (v *visit) note(e client.Event) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Relay, e.Exit})
+	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Relay, e.Carrier, e.Exit})
 }
 
 func (v *visit) live(ctx context.Context) {
