@@ -129,6 +129,7 @@ func (x *Exit) serve() {
 	x.wg.Go(x.watchPeers)
 	x.wg.Go(x.watchFleet)
 	x.wg.Go(x.followBoard)
+	x.wg.Go(func() { x.egress.KeepPorts(x.ctx, x.fleet) })
 	x.keepHouse()
 }
 
@@ -166,12 +167,16 @@ func (x *Exit) listen() (err error) {
 	x.egress = egress.New(egress.Config{
 		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
 		Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
-		Sockets: x.loop.Sockets(), Descriptors: int(x.memory.descriptorLimit), PortFile: filepath.Join(x.cfg.StateDir, "udp-ports"),
+		Sockets: x.loop.Sockets(), Descriptors: int(x.memory.descriptorLimit),
+		PortFile: filepath.Join(x.cfg.StateDir, "udp-ports"), Secret: x.key.Private,
 		Watching: func(n int) { x.memory.watched.Add(int64(n)) },
 		Shares:   &x.shares, Log: x.log,
 	})
 	x.env.Egress = systemEgress{x.egress}
-	x.fleet, err = gossip.Start(gossip.Config{Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board, Shares: &x.shares, Sockets: sockets})
+	x.fleet, err = gossip.Start(gossip.Config{
+		Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board,
+		Shares: &x.shares, Sockets: sockets, Returned: x.egress.RecallPorts,
+	})
 	if err != nil {
 		return err
 	}
@@ -218,7 +223,7 @@ func (x *Exit) Close() {
 			x.mesh.Close()
 		}
 		x.sessions.eachLive(func(s *live) { s.teardown() })
-		x.reportAllToHead()
+		x.reportToHead()
 		x.loop.Close()
 		if x.egress != nil {
 			x.egress.Close()

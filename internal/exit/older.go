@@ -1,7 +1,6 @@
 package exit
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -78,7 +77,7 @@ func (x upgradable) Follow(head *upgrade.Link) upgrade.Handler {
 	f.head.Store(head)
 	head.SendJSON(kindClaims, slices.Collect(maps.Values(f.claims)))
 	x.bindings.eachKeyed(func(b *binding) { x.wayChanged(b.route, b.slot, true) })
-	x.reportAllToHead()
+	x.reportToHead()
 	return fromHead{x.Exit, head, x.newInboxes(receiver(x).Received)}.handle
 }
 
@@ -101,33 +100,24 @@ func (x *Exit) wayChanged(route trunk.Route, slot join.Slot, keyed bool) {
 
 func (x *Exit) reportToHead() {
 	head := x.family.head.Load()
+	if head == nil {
+		return
+	}
+	head.Send(kindPorts, x.egress.Unsettled())
 	head.SendJSON(kindDigests, x.fleet.Digests())
 	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted()})
-}
-
-// reportAllToHead is an older process's first word to a head, and its last.
-func (x *Exit) reportAllToHead() {
-	if head := x.family.head.Load(); head != nil {
-		head.Send(kindPorts, x.egress.Unsettled())
-		x.reportToHead()
-	}
 }
 
 // finish moves an older process's clients on, and closes it when the last has gone.
 func (x *Exit) finish() {
 	x.metrics.Close()
 	began := x.now()
-	var ports []byte
 	for left := 1; left > 0 || x.now() < began+mesh.YieldTime; {
 		if !ctxtime.Sleep(x.ctx, tellEvery) {
 			return
 		}
 		x.moveClients(began)
 		left = x.release()
-		if now := x.egress.Unsettled(); !bytes.Equal(now, ports) {
-			ports = now
-			x.family.head.Load().Send(kindPorts, ports)
-		}
 		x.reportToHead()
 	}
 	go x.Close()

@@ -29,7 +29,7 @@ func unlooped(t *testing.T) *Egress {
 	cfg := loopback
 	cfg.Sockets = testkit.Must(poll.NewSet())
 	t.Cleanup(cfg.Sockets.Close)
-	return New(cfg)
+	return start(t, New(cfg), new(keeper))
 }
 
 func TestDownloadAllocatesNothing(t *testing.T) {

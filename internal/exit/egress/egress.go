@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/exit/reach"
 	"larchway.example/larchway/internal/fleet"
@@ -31,9 +32,10 @@ import (
 
 const (
 	dialTimeout = 20 * time.Second
-	// usualPorts is the range of RFC 6335, for a system that does not tell its own.
-	usualPorts = 1 << 14
 )
+
+// usualPorts is the range of RFC 6335, for a system that does not tell its own.
+var usualPorts = portRange{49152, 65535}
 
 // Config is an exit's policy on destinations.
 type Config struct {
@@ -47,8 +49,10 @@ type Config struct {
 	Sockets *poll.Set
 	// Descriptors is how many the exit may spend on destinations.
 	Descriptors int
-	// PortFile, if set, is where the UDP ports in use are noted for the next run.
+	// PortFile is where KeepPorts records the UDP ports for the next run. Secret,
+	// which must be the same in each, keeps their order from everybody else.
 	PortFile string
+	Secret   seal.Secret
 	// Watching, if set, is told when n more sockets of closed flows are kept open.
 	Watching func(n int)
 	Shares   *share.Registry
@@ -68,7 +72,7 @@ type Egress struct {
 	strays   atomic.Uint64
 }
 
-// New returns an Egress with the given policy.
+// New returns an Egress with the given policy. Its flows get no port until KeepPorts runs.
 func New(cfg Config) *Egress {
 	e := &Egress{cfg: cfg, names: reach.New(cfg.Resolver, cfg.Source), dials: newSharedDials()}
 	e.maxSend = sendLimit()
@@ -76,9 +80,9 @@ func New(cfg Config) *Egress {
 		cfg.Watching = func(int) {}
 	}
 	// The rest is for connections, look-ups and the machine's other programs.
-	limit := min(cfg.Descriptors/3, ephemeralPorts()*3/4)
-	e.ports = newPorts(limit, e.bindUDP, openPortFile(cfg.PortFile, cfg.Log), cfg.Watching)
-	e.tcpPorts = newTCPPorts(ephemeralPorts() / 4)
+	ephemeral := ephemeralPorts()
+	e.ports = newPorts(min(cfg.Descriptors/3, ephemeral.size()*3/4), ephemeral, cfg.Secret, e.bindUDP, cfg.Watching)
+	e.tcpPorts = newTCPPorts(ephemeral.size() / 4)
 	cfg.Shares.Add(e.ports.quota, e.tcpPorts.extra)
 	return e
 }

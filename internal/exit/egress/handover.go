@@ -1,28 +1,33 @@
 package egress
 
-// Two processes of one exit cannot bind the same port at once. What remains is
-// that the newer must know of ports that the older leaves unsettled.
+// An older process keeps the ports that it has reserved, and reserves no more. It
+// goes on telling the head which those are, so that the head never hands one out.
 
-// Yield leaves the file of ports to a successor.
-func (e *Egress) Yield() { e.ports.file.yielded.Store(true) }
+// Yield leaves the record of ports to a successor.
+func (e *Egress) Yield() {
+	ps := e.ports
+	ps.writing.Lock()
+	defer ps.writing.Unlock()
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.yielded = true
+}
 
-// Unsettled returns the ports that are in use or watched, in the file's form.
+// Unsettled returns the ports that are reserved, in use or watched.
 func (e *Egress) Unsettled() []byte {
-	f := e.ports.file
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return append([]byte(nil), f.bits[:]...)
+	e.ports.mu.Lock()
+	defer e.ports.mu.Unlock()
+	return new(e.ports.queue.taken())[:]
 }
 
 // Inherit treats an older process's Unsettled ports as those of an earlier run.
+// An earlier release sends two such sets, one for each IP version.
 func (e *Egress) Inherit(unsettled []byte) {
-	var theirs portFile
-	copy(theirs.bits[:], unsettled)
-	ps := e.ports
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	for id := range theirs.marked() {
-		ps.histories[id] = history{former: everyPeer(), unsettled: true}
-		ps.file.mark(id, true)
+	var theirs portSet
+	for i, b := range unsettled {
+		theirs[i%len(theirs)] |= b
 	}
+	e.ports.mu.Lock()
+	defer e.ports.mu.Unlock()
+	e.ports.queue.doubt(theirs.has)
 }

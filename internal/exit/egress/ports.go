@@ -2,25 +2,32 @@ package egress
 
 import (
 	"container/list"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 )
 
 // Nothing tells a peer that a flow has closed, so it may go on sending to the
-// flow's port for any length of time. Three rules keep those datagrams from
+// flow's port for any length of time. Five rules keep those datagrams from
 // whoever has the port next.
 //
 //  1. A port remembers its former peers, and a flow gets nothing from one of
 //     them unless it has itself sent to that peer.
 //  2. A closed flow's port is watched until nothing has come for quietFor. It is
-//     then settled, and given back to the system.
+//     then settled, and idle.
 //  3. A flow may send to a former peer only from a settled port.
+//  4. Idle ports are used in turn, the longest idle first, and by preference for a
+//     peer that is new to them (portqueue.go).
+//  5. Nothing is sent from a port until this exit's disk and the other exits have
+//     a record that it is not idle (portrecord.go).
 //
 // Exits that share an address divide its ports among them, since none knows the
 // others' peers.
@@ -34,9 +41,13 @@ const (
 	// ownQuietFor stands in for it when a session takes back a port of its own.
 	ownQuietFor = time.Second
 
-	// bindTries ports are drawn for a flow, of which the first freshTries must be
-	// new to its peer. That also shuts out a peer that is silent for over quietFor.
-	bindTries, freshTries = 12, 4
+	// bindTries bounds the ports that are tried for a flow, since other programs have some.
+	bindTries = 12
+	// An account may take an idle port every freshGap, after freshBurst. Beyond that
+	// it reuses its own, so it cannot hurry the others' ports round.
+	freshGap, freshBurst = time.Second, 4096
+	// suspectsAtOnce are put under watch at each call of settle.
+	suspectsAtOnce = 32
 	// maxSearch bounds the work of looking for a watched port to take.
 	maxSearch = 256
 	// An account may ask for a port every openGap, and for openBurst at once. Each
@@ -50,16 +61,6 @@ const (
 type User struct {
 	Account fleet.AccountID
 	Since   time.Duration // tells the account's sessions apart
-}
-
-// A portID is a port's number, plus 1<<16 for IPv6.
-type portID uint32
-
-func idOf(local netip.AddrPort) portID {
-	if local.Addr().Is4() {
-		return portID(local.Port())
-	}
-	return 1<<16 + portID(local.Port())
 }
 
 // history is what is known of a port's past. The zero value is that of a new port.
@@ -82,17 +83,18 @@ type port struct {
 
 // ports hands out the UDP ports of flows. It is safe for concurrent use.
 type ports struct {
-	quota    *share.Quota[fleet.AccountID] // of those in use or watched
-	watching func(n int)                   // is told of changes in the number watched
-	file     *portFile
-	began    time.Time
-	opens    share.Rates[fleet.AccountID]
-	bind     func(netip.AddrPort) (*udpSocket, error)
+	quota        *share.Quota[fleet.AccountID] // of those in use or watched
+	watching     func(n int)                   // is told of changes in the number watched
+	began        time.Time
+	opens, fresh share.Rates[fleet.AccountID]
+	bind         func(netip.AddrPort) (*udpSocket, error)
 
-	mu         sync.Mutex
+	mu sync.Mutex
+	*recorder
+	queue      portQueue
 	self       uint16
 	neighbours []uint16           // every other exit that has had this one's address
-	histories  map[portID]history // of the ports that the system has
+	former     map[uint16]peerSet // of the ports in the queue
 	// Both are of *port, the longest quiet first.
 	watched   list.List
 	byAccount map[fleet.AccountID]*list.List
@@ -100,63 +102,71 @@ type ports struct {
 	justClosed [2][]*port
 }
 
-func newPorts(limit int, bind func(netip.AddrPort) (*udpSocket, error), file *portFile, watching func(int)) *ports {
-	ps := &ports{
-		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, file: file, began: time.Now(), bind: bind,
-		histories: map[portID]history{}, byAccount: map[fleet.AccountID]*list.List{},
+func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPort) (*udpSocket, error), watching func(int)) *ports {
+	return &ports{
+		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, began: time.Now(), bind: bind,
+		recorder: newRecorder(secret), queue: newPortQueue(r, seal.Derive(secret, "order of ports")),
+		former: map[uint16]peerSet{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
-	for id := range file.marked() {
-		ps.histories[id] = history{former: everyPeer(), unsettled: true}
-	}
-	return ps
 }
 
 // open returns a port on the address from, which may be used to send to peer, or nil.
-func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) *port {
+// In that case, coming says that there will be one as soon as a record is stored.
+func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) (p *port, coming bool) {
 	if !ps.opens.Allow(now.Sub(ps.began), user.Account, openGap, openBurst) {
 		ps.quota.Dropped(user.Account)
-		return nil
+		return nil, false
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	var p *port
-	if ps.quota.Take(user.Account, 1) {
-		if p = ps.bindLocked(now, from, peer); p == nil {
-			ps.quota.Release(user.Account, 1)
-			ps.quota.Dropped(user.Account)
-		}
+	p = ps.freshLocked(now, user.Account, from, peer)
+	if p == nil && ps.comingLocked() {
+		return nil, true
+	} else if p == nil {
+		p = ps.reuseLocked(now, user, from, peer)
 	}
-	if p == nil {
-		if p = ps.reuseLocked(now, user, from, peer); p == nil {
-			return nil
-		}
-		ps.quota.Charge(user.Account, 1)
+	if p != nil {
+		p.user = user
 	}
-	p.user = user
-	ps.file.mark(idOf(p.local), true)
-	return p
+	return p, false
 }
 
-// bindLocked draws ports from the system until one suits.
-func (ps *ports) bindLocked(now time.Time, from netip.Addr, peer peerSet) *port {
-	for try, draws := 0, bindTries*(1+2*len(ps.neighbours)); draws > 0; draws-- {
-		socket, err := ps.bind(netip.AddrPortFrom(from, 0))
-		if err != nil {
-			return nil
-		}
-		p := &port{udpSocket: socket, history: ps.histories[idOf(socket.local)]}
-		switch {
-		case !ps.ownsLocked(socket.local.Port()):
-			socket.close()
-		case p.unsettled: // by an earlier run of the exit
-			ps.quota.Charge(p.user.Account, 1)
-			ps.watchLocked(now, p)
-		case try >= freshTries || !p.former.has(peer):
+// freshLocked gives an account a settled port, if it is within its share.
+func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, peer peerSet) *port {
+	if ps.comingLocked() || !ps.quota.Take(account, 1) {
+		return nil
+	}
+	if ps.fresh.Allow(now.Sub(ps.began), account, freshGap, freshBurst) {
+		if p := ps.bindLocked(from, peer); p != nil {
 			return p
-		default:
-			socket.close()
-			try++
 		}
+		ps.fresh.Refund(account, freshGap)
+	}
+	ps.quota.Release(account, 1)
+	ps.quota.Dropped(account)
+	return nil
+}
+
+// bindLocked opens the next reserved port that is to be had.
+func (ps *ports) bindLocked(from netip.Addr, peer peerSet) *port {
+	defer ps.topUpLocked()
+	q := &ps.queue
+	for tries := bindTries; tries > 0 && len(q.reserved) > 0; {
+		number := q.take(func(p uint16) bool { return new(ps.former[p]).has(peer) })
+		if !ps.ownsLocked(number) {
+			q.idle = append(q.idle, number)
+			continue
+		}
+		socket, err := ps.bind(netip.AddrPortFrom(from, number))
+		if err == nil {
+			return &port{udpSocket: socket, history: history{former: ps.former[number]}}
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) { // then no other port would do better
+			q.reserved = append(q.reserved, number)
+			break
+		}
+		q.idle = append(q.idle, number)
+		tries--
 	}
 	return nil
 }
@@ -194,6 +204,7 @@ func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, peer pee
 			}
 			ps.unwatchLocked(p)
 			ps.quota.Release(p.user.Account, 1)
+			ps.quota.Charge(user.Account, 1)
 			return p
 		}
 	}
@@ -259,8 +270,35 @@ func (ps *ports) listenLocked(now time.Time, p *port) (heard bool) {
 // settle gives back the ports that have been quiet for long enough.
 func (ps *ports) settle(now time.Time) {
 	ps.opens.Sweep(now.Sub(ps.began))
+	ps.fresh.Sweep(now.Sub(ps.began))
 	ps.hearLastReplies(now)
 	for ps.settleOne(now) {
+	}
+	for range suspectsAtOnce {
+		ps.watchSuspect(now)
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.topUpLocked()
+}
+
+// watchSuspect starts to listen to a port of an earlier run, if those are many. It
+// is charged to no account, and takes only what the flows leave.
+func (ps *ports) watchSuspect(now time.Time) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	q, use := &ps.queue, ps.quota.Report()
+	if len(q.suspect) <= q.size()/suspectsInRange || use.Used > use.Limit/2 || ps.yielded {
+		return
+	}
+	number := q.suspect[0]
+	if q.suspect = q.suspect[1:]; !ps.ownsLocked(number) {
+		q.idle = append(q.idle, number)
+	} else if socket, err := ps.bind(netip.AddrPortFrom(netip.Addr{}, number)); err != nil {
+		q.suspect = append(q.suspect, number)
+	} else {
+		ps.quota.Charge(0, 1)
+		ps.watchLocked(now, &port{udpSocket: socket, history: history{former: everyPeer()}})
 	}
 }
 
@@ -297,8 +335,8 @@ func (ps *ports) settleOne(now time.Time) bool {
 	if p.former.crowded() {
 		p.former = peerSet{} // or it would shut out the next flow's own peers
 	}
-	ps.histories[idOf(p.local)] = history{former: p.former}
-	ps.file.mark(idOf(p.local), false)
+	ps.former[p.local.Port()] = p.former
+	ps.queue.idle = append(ps.queue.idle, p.local.Port())
 	ps.dropLocked(p)
 	return true
 }
@@ -309,12 +347,11 @@ func (ps *ports) dropLocked(p *port) {
 	p.close()
 }
 
-// close lets go of the watched ports. The file keeps them unsettled.
+// close lets go of the watched ports. The record does not have them as idle.
 func (ps *ports) close() {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range first(&ps.watched, ps.watched.Len()) {
 		ps.dropLocked(p)
 	}
-	ps.file.close()
 }

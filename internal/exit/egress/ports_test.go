@@ -2,11 +2,8 @@ package egress
 
 import (
 	"bytes"
-	"log/slog"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -63,19 +60,14 @@ func stray(peer *net.UDPConn, to netip.AddrPort) {
 func withPorts(t *testing.T, n int) *Egress {
 	cfg := loopback
 	cfg.Descriptors = 3 * n
-	e := New(cfg)
-	t.Cleanup(e.Close)
-	return e
+	return start(t, New(cfg), new(keeper))
 }
 
-// dealing makes the system offer a certain port whenever that is free.
+// dealing makes a certain port the only one that is reserved.
 func dealing(e *Egress, port netip.AddrPort) {
-	e.ports.bind = func(any netip.AddrPort) (*udpSocket, error) {
-		if s, err := e.bindUDP(netip.AddrPortFrom(any.Addr(), port.Port())); err == nil {
-			return s, nil
-		}
-		return e.bindUDP(any)
-	}
+	e.ports.mu.Lock()
+	defer e.ports.mu.Unlock()
+	e.ports.queue.reserved, e.ports.queue.idle = []uint16{port.Port()}, nil
 }
 
 func TestNoFlowGetsAnEarlierFlowsDatagrams(t *testing.T) {
@@ -107,7 +99,6 @@ func TestPortIsKeptFromAPeerForAsLongAsItSends(t *testing.T) {
 	e, talker := withPorts(t, 1), listenUDP(t)
 	first := place(t, e, 1, talker)
 	first.Close()
-	dealing(e, first.port)
 	now, watched := time.Now(), e.ports.watched.Front().Value.(*port)
 	for range 100 {
 		stray(talker, first.port)
@@ -122,6 +113,7 @@ func TestPortIsKeptFromAPeerForAsLongAsItSends(t *testing.T) {
 		t.Errorf("the refusals were reported as %v", r)
 	}
 	e.ports.settle(now.Add(quietFor))
+	dealing(e, first.port)
 	c := place(t, e, 2, talker)
 	if c.port != first.port {
 		t.Fatalf("once the peer was quiet the flow got port %v, want %v", c.port, first.port)
@@ -134,9 +126,11 @@ func TestReusedPortTakesStrangersButNoFormerPeer(t *testing.T) {
 	first := place(t, e, 1, former)
 	first.Close()
 	e.ports.settle(time.Now().Add(quietFor))
+	reserved := slices.Clone(e.ports.queue.reserved)
 	dealing(e, first.port)
 
 	c := place(t, e, 2, server)
+	e.ports.queue.reserved = reserved
 	if c.port != first.port {
 		t.Fatalf("the flow got port %v, want %v", c.port, first.port)
 	}
@@ -160,7 +154,7 @@ func TestBusyAccountReusesItsOwnPorts(t *testing.T) {
 		c.Close()
 	}
 	place(t, e, 2, server).expect(t, server)
-	p := e.ports.open(time.Now().Add(ownQuietFor), User{Account: 1}, netip.IPv4Unspecified(), setOf(udpAddr(server)))
+	p, _ := e.ports.open(time.Now().Add(ownQuietFor), User{Account: 1}, netip.IPv4Unspecified(), setOf(udpAddr(server)))
 	if len(own) != 4 || p == nil || p.local.Port() != own[0].Port() {
 		t.Fatalf("the account had ports %v of 8, and then got %+v", own, p)
 	}
@@ -171,7 +165,7 @@ func TestAnAccountOpensPortsAtALimitedRate(t *testing.T) {
 	e, now, opened := withPorts(t, 4), time.Now(), 0
 	open := func(account fleet.AccountID) bool {
 		peer := setOf(netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(opened)))
-		p := e.ports.open(now, User{Account: account}, netip.IPv4Unspecified(), peer)
+		p, _ := e.ports.open(now, User{Account: account}, netip.IPv4Unspecified(), peer)
 		if p != nil {
 			e.ports.retire(now, p, peerSet{})
 		}
@@ -182,22 +176,6 @@ func TestAnAccountOpensPortsAtALimitedRate(t *testing.T) {
 	}
 	if opened != openBurst || !open(2) {
 		t.Errorf("an account opened %d ports at once, or shut out another", opened)
-	}
-}
-
-func TestUnsettledPortsOutliveTheExit(t *testing.T) {
-	cfg, talker := loopback, listenUDP(t)
-	cfg.PortFile, cfg.Log = filepath.Join(t.TempDir(), "ports"), slog.New(slog.DiscardHandler)
-	e := New(cfg)
-	first := place(t, e, 1, talker)
-	first.Close()
-	e.Close()
-
-	e = New(cfg)
-	defer e.Close()
-	dealing(e, first.port)
-	if c := place(t, e, 2, talker); !c.port.IsValid() || c.port == first.port {
-		t.Errorf("after a restart a flow got port %v, and %v was in use before", c.port, first.port)
 	}
 }
 
@@ -212,10 +190,7 @@ func TestExitsOnOneAddressNeverUseEachOthersPorts(t *testing.T) {
 			}
 		}
 		for range 500 {
-			p := e.ports.open(time.Now(), User{}, netip.MustParseAddr("127.0.0.1"), setOf(netip.AddrPortFrom(netip.IPv4Unspecified(), peer)))
-			if p == nil {
-				t.Fatal("no port")
-			}
+			p := openPort(t, e, time.Now(), 0, peer)
 			if by, ok := used[p.local.Port()]; ok && by != self {
 				t.Fatalf("exits %d and %d both had port %d", by, self, p.local.Port())
 			}
@@ -225,23 +200,11 @@ func TestExitsOnOneAddressNeverUseEachOthersPorts(t *testing.T) {
 	}
 }
 
-func TestPortFileOfVersion1(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "ports")
-	if err := os.WriteFile(path, testkit.Must(os.ReadFile("testdata/ports-v1")), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	f := openPortFile(path, slog.New(slog.DiscardHandler))
-	defer f.close()
-	if got := slices.Collect(f.marked()); !slices.Equal(got, []portID{40001, 1<<16 + 50002}) {
-		t.Errorf("marked: %v", got)
-	}
-}
-
 func TestRepliesBearTheNameThatWasUsed(t *testing.T) {
 	cfg := loopback
 	cfg.Resolver = startResolver(t, resolveTo("127.0.0.1"))
 	o, server := &owner{replies: make(chan []byte, 1)}, listenUDP(t)
-	f := newFlow(New(cfg), o)
+	f := newFlow(start(t, New(cfg), new(keeper)), o)
 	defer f.Close()
 	port := udpAddr(server).Port()
 	names := []dest.Addr{{Name: "one.test", Port: port}, dest.FromAddrPort(udpAddr(server)), {Name: "two.test", Port: port}}

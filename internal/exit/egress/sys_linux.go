@@ -68,12 +68,11 @@ func control(raw tcpsock.Controller, f func(fd int) error) error {
 	return errors.Join(cerr, err)
 }
 
-// ephemeralPorts returns how many ports the system hands out.
-func ephemeralPorts() int {
+// ephemeralPorts returns the ports that the system hands out.
+func ephemeralPorts() (r portRange) {
 	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
-	var low, high int
-	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+	if _, err := fmt.Sscan(string(text), &r.low, &r.high); err != nil {
 		return usualPorts
 	}
-	return high - low + 1
+	return r
 }

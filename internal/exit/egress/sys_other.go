@@ -18,4 +18,4 @@ func unpinReceive(syscall.RawConn, int) {}
 // bindSource leaves the source address to the system.
 func bindSource(syscall.RawConn, netip.Addr) error { return nil }
 
-func ephemeralPorts() int { return usualPorts }
+func ephemeralPorts() portRange { return usualPorts }

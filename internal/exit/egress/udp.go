@@ -29,12 +29,14 @@ const (
 	// charged as a socket, which pays for them.
 	maxWaiting = UDPKernelCost - 16<<10
 	// portRetry is how long a flow that found no port does without one.
-	portRetry      = 100 * time.Millisecond
-	queueOverhead  = 64 // so that empty datagrams count too
-	nameLife       = time.Minute
-	failedNameLife = 2 * time.Second
-	lookupTimeout  = 5 * time.Second
-	maxDatagram    = 65535
+	portRetry = 100 * time.Millisecond
+	// While ports are being reserved, maxHeld bytes wait for one, for holdFor at most.
+	maxHeld, holdFor = 8 << 10, 3 * time.Second
+	queueOverhead    = 64 // so that empty datagrams count too
+	nameLife         = time.Minute
+	failedNameLife   = 2 * time.Second
+	lookupTimeout    = 5 * time.Second
+	maxDatagram      = 65535
 	// readsInTurn is the most datagrams that one Serve takes from a socket.
 	readsInTurn = 64
 )
@@ -67,8 +69,19 @@ type Flow struct {
 
 	mappings []*mapping // oldest first
 	retryAt  session.Time
-	names    []*name // oldest first
-	waiting  int     // bytes in the names' queues
+	awaiting bool       // the port that it lacks is being reserved
+	names    []*name    // oldest first
+	waiting  int        // bytes in the names' queues
+	held     []datagram // for want of a port
+	heldSize int
+}
+
+// A datagram is the arguments of send.
+type datagram struct {
+	since session.Time
+	to    netip.AddrPort
+	as    dest.Addr
+	p     []byte
 }
 
 // A name is a destination that the client gave by name.
@@ -166,7 +179,7 @@ func (f *Flow) Serve(now session.Time) (next session.Time) {
 			n.queue = nil
 		}
 	}
-	next = session.Never
+	next = f.sendHeld(now)
 	for _, m := range f.mappings {
 		if m.Readable() {
 			withBuffer(dest.MaxLen+maxDatagram, func(buf []byte) { f.receive(now, m, buf) })
@@ -183,14 +196,34 @@ func (f *Flow) Serve(now session.Time) (next session.Time) {
 }
 
 func (f *Flow) send(now session.Time, to netip.AddrPort, as dest.Addr, p []byte) {
-	if !f.egress.Permits(to) {
-		return
+	if f.egress.Permits(to) && !f.write(now, to, as, p) && f.awaiting && f.heldSize < maxHeld {
+		f.held, f.heldSize = append(f.held, datagram{now, to, as, bytes.Clone(p)}), f.heldSize+len(p)+queueOverhead
+		f.owner.Wake() // for the timer
 	}
-	if m := f.mappingFor(now, to, as); m != nil {
+}
+
+// write reports whether the flow has a port for the datagram.
+func (f *Flow) write(now session.Time, to netip.AddrPort, as dest.Addr, p []byte) bool {
+	m := f.mappingFor(now, to, as)
+	if m != nil {
 		m.sending(to, as)
 		f.carried(now, m, len(p))
 		m.WriteTo(p, to)
 	}
+	return m != nil
+}
+
+// sendHeld returns when it must be called again.
+func (f *Flow) sendHeld(now session.Time) session.Time {
+	for ; len(f.held) > 0; f.held = f.held[1:] {
+		d := f.held[0]
+		if now < d.since+holdFor && !f.write(now, d.to, d.as, d.p) {
+			return now + portRetry
+		}
+		f.heldSize -= len(d.p) + queueOverhead
+	}
+	f.held = nil
+	return session.Never
 }
 
 // carried makes room for a burst, after a datagram of n bytes either way.
@@ -220,8 +253,8 @@ func (f *Flow) mappingFor(now session.Time, to netip.AddrPort, as dest.Addr) *ma
 	if now < f.retryAt || !f.owner.Reserve() {
 		return nil
 	}
-	p := f.egress.ports.open(time.Now(), f.owner.User(), from, setOf(to))
-	if p == nil {
+	p, coming := f.egress.ports.open(time.Now(), f.owner.User(), from, setOf(to))
+	if f.awaiting = coming; p == nil {
 		f.owner.Release()
 		f.retryAt = now + portRetry
 		return nil

@@ -25,7 +25,7 @@ func TestSendDoesNotWaitForDeadNeighbours(t *testing.T) {
 		}
 	}
 	o := new(owner)
-	f := newFlow(New(Config{Sockets: testLoop.Sockets(), Descriptors: 30, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}), o)
+	f := newFlow(start(t, New(Config{Sockets: testLoop.Sockets(), Descriptors: 30, Allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}), new(keeper)), o)
 	defer f.Close()
 	start := time.Now()
 	err := ns.Do(func() error {

@@ -41,7 +41,7 @@ func TestFlowServesManyDestinationsFromOnePort(t *testing.T) {
 	cfg := loopback
 	cfg.Resolver = startResolver(t, resolveTo("127.0.0.1"))
 	o := &owner{replies: make(chan []byte, 1)}
-	f := newFlow(New(cfg), o)
+	f := newFlow(start(t, New(cfg), new(keeper)), o)
 	byAddr, byName := listenUDP(t), listenUDP(t)
 	sources := map[netip.AddrPort]bool{}
 	buf := make([]byte, maxDatagram)

@@ -18,16 +18,18 @@ type udpSocket struct {
 	local netip.AddrPort
 }
 
+// bindUDP listens on every address of both IP versions if local names none.
 func (e *Egress) bindUDP(local netip.AddrPort) (*udpSocket, error) {
-	network := "udp6"
+	network := "udp"
 	if local.Addr().Is4() {
 		network = "udp4"
+	} else if local.Addr().Is6() {
+		network = "udp6"
 	}
 	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(local))
 	if err != nil {
 		return nil, err
 	}
-	local = netip.AddrPortFrom(local.Addr(), uint16(conn.LocalAddr().(*net.UDPAddr).Port))
 	polled, err := e.cfg.Sockets.AdoptUDP(conn)
 	return &udpSocket{polled, local}, err
 }

@@ -3,6 +3,7 @@
 //
 //	POST /v1/announce  relay           tell its record and load, learn the exits
 //	POST /v1/hello     exit            compare ledgers
+//	POST /v1/deposit   exit            leave its record of ports, and get the last one back
 //	POST /v1/pull      exit, operator  fetch the records of buckets that differ
 //	POST /v1/push      exit, operator  hand over records
 //	POST /v1/usage     exit, operator  accounts' bytes, sessions and last use
@@ -27,6 +28,7 @@ import (
 const (
 	pathAnnounce = "/v1/announce"
 	pathHello    = "/v1/hello"
+	pathDeposit  = "/v1/deposit"
 	pathPull     = "/v1/pull"
 	pathPush     = "/v1/push"
 	pathUsage    = "/v1/usage"
@@ -119,6 +121,8 @@ type HelloReply struct {
 	Retired  bool   `json:"retired"` // the caller is; the fields below are empty
 	CaughtUp bool   `json:"caught_up"`
 	Digest   uint64 `json:"digest"` // of its ledger, taken after CaughtUp
+	// Deposit is the serial of the caller's. An exit of an earlier release keeps none.
+	Deposit *uint64 `json:"deposit"`
 }
 
 type pull struct {

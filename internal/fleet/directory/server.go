@@ -29,6 +29,7 @@ type Host interface {
 	// Status leaves Relays and Moves to the server.
 	Status() Status
 	Usage() *usage.Meter
+	Deposits() *Deposits
 }
 
 // A Server is one exit's directory.
@@ -57,6 +58,7 @@ func Serve(listener net.Listener, id *fleet.Identity, l *ledger.Ledger, host Hos
 	mux := http.NewServeMux()
 	route(s, mux, pathAnnounce, s.announce, fleet.RoleRelay)
 	route(s, mux, pathHello, s.hello, fleet.RoleExit)
+	route(s, mux, pathDeposit, s.deposit, fleet.RoleExit)
 	route(s, mux, pathPull, s.pull, fleet.RoleExit, fleet.RoleOperator)
 	route(s, mux, pathPush, s.push, fleet.RoleExit, fleet.RoleOperator)
 	route(s, mux, pathStatus, s.status, fleet.RoleOperator, fleet.RoleMonitor)
@@ -175,6 +177,7 @@ func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
 	if !out.Retired {
 		out.CaughtUp = s.host.Ready()
 		out.Digest = s.ledger.Digests().Sum()
+		out.Deposit = new(s.host.Deposits().serial(exit.id))
 	}
 	return out, nil
 }

@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type Config struct {
 	// Shares, if set, gets the tables that callers share.
 	Shares  *share.Registry
 	Sockets *sockets.Set // may be nil
+	// Returned, if set, gets the deposits of this exit that others hand back.
+	Returned func(deposit []byte)
 }
 
 // A Peer is another exit that is not retired.
@@ -64,6 +67,10 @@ type Member struct {
 	usage     usage.Meter
 	saving    sync.Mutex // held while usage is stored
 	yielded   atomic.Bool
+
+	deposits directory.Deposits // the other exits'
+	deposit  atomic.Pointer[directory.Deposit]
+	silent   sync.Map // has the id of each exit that did not answer the last call about one
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -91,6 +98,7 @@ func Start(config Config) (*Member, error) {
 		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
 	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
+	m.deposits.Dir = filepath.Join(config.StateDir, "deposits")
 	m.loadUsage()
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
@@ -219,6 +227,8 @@ func (m *Member) listPeers() (peers []Peer) {
 type host struct{ *Member }
 
 func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
+
+func (h host) Deposits() *directory.Deposits { return &h.deposits }
 
 func (h host) Status() directory.Status {
 	s := directory.Status{

@@ -68,6 +68,8 @@ type exit struct {
 	dir  string
 	load atomic.Pointer[directory.Load]
 	once sync.Once
+
+	returned chan []byte // its deposits
 }
 
 // startExit gives the exit an empty disk if dir is "".
@@ -75,9 +77,12 @@ func (r *rig) startExit(node *nodefile.Node, dir string) *exit {
 	if dir == "" {
 		dir = r.TempDir()
 	}
-	e := &exit{node: node, dir: dir}
+	e := &exit{node: node, dir: dir, returned: make(chan []byte, 64)}
 	e.load.Store(new(directory.Load))
-	e.Member = testkit.Must(Start(Config{Node: node, StateDir: dir, Log: quiet, Shares: new(share.Registry), Load: func() directory.Load { return *e.load.Load() }}))
+	e.Member = testkit.Must(Start(Config{
+		Node: node, StateDir: dir, Log: quiet, Shares: new(share.Registry),
+		Load: func() directory.Load { return *e.load.Load() }, Returned: func(d []byte) { e.returned <- d },
+	}))
 	r.Cleanup(e.kill)
 	return e
 }

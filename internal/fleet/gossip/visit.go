@@ -106,6 +106,7 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 		return err
 	}
 	m.catchUp.holds(asked, time.Now(), peer.ID, reply.CaughtUp)
+	m.renewDeposit(ctx, client, reply.Deposit)
 	return m.askUsage(ctx, client)
 }
 

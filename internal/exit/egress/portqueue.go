@@ -1,0 +1,129 @@
+package egress
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// A reservation takes this part of the range, and the next is made when half of
+	// it is left. More would cost more at a crash, and less would be written more often.
+	blocksInRange = 16
+	minBlock      = 32
+	// Suspects are left alone while they are under this part of the range.
+	suspectsInRange = 4
+	// maxChoice ports are looked at for one that is new to a flow's peer.
+	maxChoice = 64
+	// driftPeriod is how long skipAhead takes to go round the range.
+	driftPeriod = 30 * time.Minute
+)
+
+// A portRange is the ports from low to high.
+type portRange struct{ low, high uint16 }
+
+func (r portRange) size() int            { return int(r.high-r.low) + 1 }
+func (r portRange) has(port uint16) bool { return r.low <= port && port <= r.high }
+
+// A portSet has a bit for each port, the least significant first.
+type portSet [1 << 16 / 8]byte
+
+func (s *portSet) add(ports ...uint16) {
+	for _, p := range ports {
+		s[p/8] |= 1 << (p % 8)
+	}
+}
+
+func (s *portSet) has(port uint16) bool { return s[port/8]>>(port%8)&1 != 0 }
+
+// A portQueue has the ports of the range on which the exit holds no socket. They
+// go round: idle, pending, reserved, with a flow, watched, and idle again. Each
+// list has the longest unused first.
+type portQueue struct {
+	portRange
+	idle []uint16
+	// pending are left out of the record that is being stored. Once it is, they
+	// are reserved, and only those may be sent from.
+	pending, reserved []uint16
+	// suspect may have peers of an earlier run, and must be watched to become idle.
+	suspect []uint16
+}
+
+// newPortQueue starts with an order that is the same for each run of an exit, and
+// that no stranger can guess.
+func newPortQueue(r portRange, secret [32]byte) portQueue {
+	q := portQueue{portRange: r}
+	for _, i := range rand.New(rand.NewChaCha8(secret)).Perm(r.size()) {
+		q.idle = append(q.idle, r.low+uint16(i))
+	}
+	return q
+}
+
+func (q *portQueue) block() int { return max(q.size()/blocksInRange, minBlock) }
+
+// short reports whether a reservation is due.
+func (q *portQueue) short() bool { return len(q.reserved) <= q.block()/2 && len(q.idle) > 0 }
+
+func (q *portQueue) beginReserving() {
+	n := min(q.block()-len(q.pending), len(q.idle))
+	q.pending, q.idle = append(q.pending, q.idle[:n]...), q.idle[n:]
+}
+
+func (q *portQueue) finishReserving() { q.reserved, q.pending = append(q.reserved, q.pending...), nil }
+
+// take returns the first reserved port that is not known, or else the very first.
+func (q *portQueue) take(known func(port uint16) bool) uint16 {
+	choice := q.reserved[:min(len(q.reserved), maxChoice)]
+	i := max(0, slices.IndexFunc(choice, func(p uint16) bool { return !known(p) }))
+	port := choice[i]
+	copy(choice[1:], choice[:i])
+	q.reserved = q.reserved[1:]
+	return port
+}
+
+// doubt makes suspects of the ports that are in use elsewhere, or may have been.
+func (q *portQueue) doubt(used func(port uint16) bool) {
+	for _, list := range []*[]uint16{&q.idle, &q.pending, &q.reserved} {
+		*list = slices.DeleteFunc(*list, func(p uint16) bool {
+			if !used(p) {
+				return false
+			}
+			q.suspect = append(q.suspect, p)
+			return true
+		})
+	}
+}
+
+// resume takes up the order of an earlier run.
+func (q *portQueue) resume(r *portRecord) {
+	q.doubt(r.used())
+	rank := make([]int32, 1<<16) // zero for a port that was outside the range
+	for i, p := range r.idle {
+		rank[p] = int32(i + 1)
+	}
+	slices.SortStableFunc(q.idle, func(a, b uint16) int { return cmp.Compare(rank[a], rank[b]) })
+}
+
+// skipAhead moves the start of the first n idle ports on with the clock. If every
+// copy of the latest record is lost, a run that started from the same older one
+// has used the very ports that come next; this one then starts beyond them.
+func (q *portQueue) skipAhead(n int, elapsed time.Duration) {
+	if n > 0 && elapsed > 0 {
+		skip := int(elapsed / (driftPeriod / time.Duration(q.size())) % time.Duration(n))
+		copy(q.idle, slices.Concat(q.idle[skip:n], q.idle[:skip]))
+	}
+}
+
+// taken returns the ports that this process uses, watches or may yet use.
+func (q *portQueue) taken() (s portSet) {
+	var free portSet
+	free.add(q.idle...)
+	free.add(q.suspect...)
+	for i := range q.size() {
+		if p := q.low + uint16(i); !free.has(p) {
+			s.add(p)
+		}
+	}
+	return s
+}

@@ -1,0 +1,195 @@
+package egress
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/seal"
+	"larchway.example/larchway/internal/base/statefile"
+)
+
+const (
+	portFileHeader = "larchway ports 2\n"
+	// A file of version 1 has a portSet of those in use for each IP version.
+	portFileHeader1 = "larchway ports 1\n"
+	serialLen       = 8
+	storeRetry      = time.Second
+)
+
+// A portRecord tells the exit's next run which ports were idle, and in which order.
+// Any other may have been in use. It says nothing of who the peers were.
+type portRecord struct {
+	// serial is the time of its making in Unix nanoseconds, or more than any before it.
+	serial uint64
+	portRange
+	idle []uint16
+}
+
+func (r *portRecord) used() func(port uint16) bool {
+	var idle portSet
+	idle.add(r.idle...)
+	return func(p uint16) bool { return r.has(p) && !idle.has(p) }
+}
+
+// seal returns the serial in the clear and then the rest, which other exits can
+// neither read nor change.
+func (r *portRecord) seal(key cipher.AEAD) []byte {
+	serial := binary.BigEndian.AppendUint64(nil, r.serial)
+	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, r.idle))
+	return append(serial, key.Seal(nil, nil, plain, serial)...)
+}
+
+func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
+	if len(sealed) < serialLen {
+		return nil, false
+	}
+	plain, err := key.Open(nil, nil, sealed[serialLen:], sealed[:serialLen])
+	ports := make([]uint16, len(plain)/2)
+	if err != nil || len(ports) < 2 {
+		return nil, false
+	}
+	_, _ = binary.Decode(plain, binary.BigEndian, ports) // it has the length
+	return &portRecord{binary.BigEndian.Uint64(sealed), portRange{ports[0], ports[1]}, ports[2:]}, true
+}
+
+// Keepers are the other exits, each of which keeps this one's latest record of ports.
+// They hand back what they had by a call to RecallPorts.
+type Keepers interface {
+	// Withdraw returns once all have been asked.
+	Withdraw(ctx context.Context)
+	// Deposit reports whether any has stored the record.
+	Deposit(ctx context.Context, sealed []byte) bool
+}
+
+// A recorder is the state of KeepPorts. The mutex of ports guards it, but for writing.
+type recorder struct {
+	key  cipher.AEAD
+	wake chan struct{}
+
+	recalled    *portRecord // the latest of an earlier run
+	first, last uint64      // the serials of this run; zero until it has one
+	failing     bool        // the last could be stored nowhere
+
+	writing sync.Mutex // held while the file is written
+	yielded bool       // guarded by both: the file is now another process's
+}
+
+func newRecorder(secret seal.Secret) *recorder {
+	key := seal.Derive(secret, "record of ports")
+	block, _ := aes.NewCipher(key[:]) // neither can fail with such a key
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return &recorder{key: aead, wake: make(chan struct{}, 1)}
+}
+
+func (r *recorder) ask() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// RecallPorts takes a record of this exit's from wherever it was kept. The latest
+// counts, so an old or empty disk does no harm.
+func (e *Egress) RecallPorts(sealed []byte) {
+	ps := e.ports
+	r, ok := openPortRecord(ps.key, sealed)
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if !ok || ps.recalled != nil && r.serial <= ps.recalled.serial || ps.first <= r.serial && r.serial <= ps.last {
+		return
+	}
+	if ps.recalled = r; ps.last != 0 { // from a keeper that was silent at the start
+		ps.queue.doubt(r.used())
+		ps.last = max(ps.last, r.serial)
+		ps.ask()
+	}
+}
+
+// KeepPorts reserves UDP ports ahead of their use, until ctx ends.
+func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
+	file, _ := os.ReadFile(e.cfg.PortFile) // a first run has none
+	if sealed, ok := bytes.CutPrefix(file, []byte(portFileHeader)); ok {
+		e.RecallPorts(sealed)
+	} else if used, ok := bytes.CutPrefix(file, []byte(portFileHeader1)); ok {
+		e.Inherit(used)
+	}
+	keepers.Withdraw(ctx)
+	ps := e.ports
+	for ctx.Err() == nil {
+		sealed := ps.beginRecord(time.Now()).seal(ps.key)
+		err := ps.write(e.cfg.PortFile, sealed)
+		stored := keepers.Deposit(ctx, sealed) || err == nil
+		if ps.finishRecord(stored) {
+			e.cfg.Log.Warn("new UDP flows will get no port until this disk, or another exit, can record them", "error", err)
+		}
+		if !stored {
+			ctxtime.Sleep(ctx, storeRetry)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-ps.wake:
+		}
+	}
+}
+
+func (ps *ports) beginRecord(now time.Time) *portRecord {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	q := &ps.queue
+	if r := ps.recalled; ps.first == 0 && r != nil {
+		q.resume(r)
+		q.skipAhead(len(q.idle)/2, now.Sub(time.Unix(0, int64(r.serial))))
+		ps.last = r.serial
+	} else if ps.first == 0 {
+		q.skipAhead(len(q.idle), now.Sub(time.Unix(0, 0)))
+	}
+	if ps.last = max(ps.last+1, uint64(now.UnixNano())); ps.first == 0 {
+		ps.first = ps.last
+	}
+	if q.short() {
+		q.beginReserving()
+	}
+	return &portRecord{ps.last, q.portRange, slices.Clone(q.idle)}
+}
+
+func (r *recorder) write(path string, sealed []byte) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if r.yielded {
+		return nil
+	}
+	return statefile.Write(path, append([]byte(portFileHeader), sealed...))
+}
+
+// finishRecord reports whether this is the first of a series of failures.
+func (ps *ports) finishRecord(stored bool) (news bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if stored && !ps.yielded {
+		ps.queue.finishReserving()
+	}
+	ps.topUpLocked()
+	news, ps.failing = !stored && !ps.failing, !stored
+	return news
+}
+
+func (ps *ports) topUpLocked() {
+	if ps.queue.short() && len(ps.queue.pending) == 0 && !ps.yielded {
+		ps.ask()
+	}
+}
+
+// comingLocked reports whether a flow that has found no port need only wait for a record.
+func (ps *ports) comingLocked() bool {
+	q := &ps.queue
+	return len(q.reserved) == 0 && len(q.idle)+len(q.pending) > 0 && !ps.failing && !ps.yielded
+}

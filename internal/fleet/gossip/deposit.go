@@ -1,0 +1,74 @@
+package gossip
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/fleet/directory"
+)
+
+// depositWait is how long a silent exit holds up a withdrawal or a deposit. The
+// next visit that it answers makes up for either.
+const depositWait = 1500 * time.Millisecond
+
+// Withdraw waits until the member has caught up, and so knows every exit. It then
+// asks them all for this one's deposit, and passes each to Config.Returned. To ask
+// one would not do, since that one may have been away for the last deposit.
+func (m *Member) Withdraw(ctx context.Context) {
+	for !m.Ready() && ctxtime.Sleep(ctx, tickInterval/8) {
+	}
+	m.depositWithAll(ctx, nil)
+}
+
+// Deposit leaves a directory.Deposit with every exit that answers, now or later.
+// It reports whether any has stored it.
+func (m *Member) Deposit(ctx context.Context, d []byte) bool {
+	if m.yielded.Load() {
+		return false
+	}
+	m.deposit.Store(new(directory.Deposit(d)))
+	return m.depositWithAll(ctx, d)
+}
+
+func (m *Member) depositWithAll(ctx context.Context, d directory.Deposit) bool {
+	ctx, cancel := context.WithTimeout(ctx, depositWait)
+	defer cancel()
+	var calls sync.WaitGroup
+	var stored atomic.Bool
+	for _, p := range m.Peers() {
+		if _, silent := m.silent.Load(p.ID); silent && !p.Alive {
+			continue
+		}
+		calls.Go(func() {
+			client := directory.NewClient(m.config.Node.Identity, m.config.Node.BindAddr().Addr(), p.Exit)
+			defer client.Close()
+			if m.depositWith(ctx, client, d) {
+				stored.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return stored.Load()
+}
+
+func (m *Member) depositWith(ctx context.Context, client *directory.Client, d directory.Deposit) (stored bool) {
+	receipt, err := client.Deposit(ctx, d)
+	if err != nil {
+		m.silent.Store(client.Exit.ID, true)
+		return false
+	}
+	if m.silent.Delete(client.Exit.ID); len(receipt.Previous) > 0 && m.config.Returned != nil {
+		m.config.Returned(receipt.Previous)
+	}
+	return receipt.Stored
+}
+
+// renewDeposit follows a visit, in which the peer has said which deposit it has.
+func (m *Member) renewDeposit(ctx context.Context, client *directory.Client, theirs *uint64) {
+	if d := m.deposit.Load(); d != nil && theirs != nil && *theirs != d.Serial() {
+		m.depositWith(ctx, client, *d)
+	}
+}
