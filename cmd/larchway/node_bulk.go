@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/kit"
@@ -73,30 +74,37 @@ func writeKit(cmd *cobra.Command, a *authority.Authority, dir string, operators 
 
 // readNodeList returns the listed nodes that the network lacks, exits first.
 func readNodeList(a *authority.Authority, path string) (specs []authority.NodeSpec, err error) {
-	text, err := readSecret(path)
+	file, err := openInput(path)
 	if err != nil {
 		return nil, err
 	}
+	defer file.Close()
 	listed := map[string]int{} // the line of each name
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+	err = textfile.EachLine(file, func(n int, line string) error {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {
-			continue
+			return nil
 		}
 		spec, err := parseNodeLine(words)
 		old, unknown := a.Node(spec.Name)
 		switch {
 		case err != nil:
-			return nil, fmt.Errorf("%s: line %d: %w", path, i+1, err)
+			return err
 		case listed[spec.Name] != 0:
-			return nil, fmt.Errorf("%s: line %d: %s is on line %d too", path, i+1, spec.Name, listed[spec.Name])
+			return fmt.Errorf("%s is on line %d too", spec.Name, listed[spec.Name])
 		case unknown != nil:
 			specs = append(specs, spec)
 		case old.Role != spec.Role || old.Addr != spec.Addr && old.Record.Moves == 0:
-			return nil, fmt.Errorf("%s: line %d: %s is already the %s at %s; \"larchway node set\" changes a node", path, i+1, old.Name, old.Role, old.Addr)
+			return fmt.Errorf("%s is already the %s at %s; \"larchway node set\" changes a node", old.Name, old.Role, old.Addr)
 		}
-		listed[spec.Name] = i + 1
+		listed[spec.Name] = n
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if len(listed) == 0 {
+		return nil, fmt.Errorf("%s lists no nodes", path)
 	}
 	slices.SortStableFunc(specs, func(a, b authority.NodeSpec) int { return cmp.Compare(a.Role, b.Role) })
 	return specs, nil

@@ -3,13 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/daemon"
 )
@@ -32,18 +29,24 @@ func readPassword(path string) (front.Password, error) {
 // readSecret reads a short file, or standard input for "-". An empty one is an
 // error, so that it never passes for "none given".
 func readSecret(path string) (string, error) {
-	file := os.Stdin
-	if path != "-" {
-		var err error
-		if file, err = os.Open(path); err != nil {
-			return "", err
-		}
-		defer file.Close()
+	file, err := openInput(path)
+	if err != nil {
+		return "", err
 	}
-	// Windows adds a byte-order mark, or saves as UTF-16.
-	b, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 1<<20))
-	if err == nil && strings.TrimSpace(string(b)) == "" {
-		err = fmt.Errorf("%s is empty", file.Name())
+	defer file.Close()
+	text, err := textfile.ReadAll(file, 1)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", file.Name(), err)
+	} else if strings.TrimSpace(text) == "" {
+		return "", fmt.Errorf("%s is empty", file.Name())
 	}
-	return string(b), err
+	return text, nil
+}
+
+// openInput opens a file, or standard input for "-".
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
 }

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -12,10 +11,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	encoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -84,15 +82,7 @@ func ReadNames(path string) (names []string, heading string, err error) {
 	}
 	defer f.Close()
 	var list nameList
-	lines := bufio.NewScanner(transform.NewReader(f, encoding.BOMOverride(encoding.UTF8.NewDecoder())))
-	for n := 1; lines.Scan(); n++ {
-		for line := range strings.SplitSeq(lines.Text(), "\r") { // a Mac spreadsheet's line ending
-			if err := list.add(line); err != nil {
-				return nil, "", fmt.Errorf("%s:%d: %w", path, n, err)
-			}
-		}
-	}
-	if err := lines.Err(); err != nil {
+	if err := textfile.EachLine(f, func(_ int, line string) error { return list.add(line) }); err != nil {
 		return nil, "", fmt.Errorf("%s: %w", path, err)
 	}
 	if len(list.names) == 0 {

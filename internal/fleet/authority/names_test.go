@@ -30,8 +30,8 @@ func TestNamesFiles(t *testing.T) {
 		}
 	}
 	for text, want := range map[string]string{
-		"ada\nbob,7\n":              "names:2: the line has several columns",
-		"Staff 2030\n\nname\nada\n": "names:3: \"name\" looks like a heading",
+		"ada\nbob,7\n":              "names: line 2: the line has several columns",
+		"Staff 2030\n\nname\nada\n": "names: line 3: \"name\" looks like a heading",
 		"email,phone\na@b.c,1\n":    "could each hold",
 		"name,team\n,x\n":           "nothing under",
 		"zo\xeb\n":                  "not UTF-8",

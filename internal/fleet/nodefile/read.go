@@ -8,21 +8,19 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"os"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 	"github.com/spf13/pflag"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 )
 
 // maxFileSize leaves room for the records of some 10,000 exits.
-const maxFileSize = 4 << 20
+const maxFileMiB = 4
 
 // AnyRole lets Load accept the file of an exit or of a relay.
 const AnyRole fleet.Role = 0
@@ -34,16 +32,11 @@ func Load(path string, role fleet.Role) (*Node, error) {
 		return nil, err
 	}
 	defer f.Close()
-	// Editors on Windows add a byte-order mark, or save as UTF-16.
-	text := transform.NewReader(f, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
-	data, err := io.ReadAll(io.LimitReader(text, maxFileSize+1))
+	text, err := textfile.ReadAll(f, maxFileMiB)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: not a node file: %w", path, err)
 	}
-	if len(data) > maxFileSize {
-		return nil, fmt.Errorf("%s: not a node file: it is larger than %d MiB", path, maxFileSize>>20)
-	}
-	n, err := Parse(path, data)
+	n, err := Parse(path, []byte(text))
 	if err == nil && role != AnyRole && n.Role != role {
 		return nil, fmt.Errorf("%s is the file of %s %q: run it with \"larchway %[2]s\"", path, n.Role, n.Name)
 	}

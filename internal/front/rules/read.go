@@ -1,15 +1,12 @@
 package rules
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"net/netip"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"larchway.example/larchway/internal/base/textfile"
 )
 
 var actions = map[string]Action{"tunnel": Tunnel, "direct": Direct, "block": Block}
@@ -80,21 +77,14 @@ func (s *Set) addHosts(action Action, ip netip.Addr, names []string) error {
 
 // eachLine calls use with each line that has more than a comment.
 func eachLine(r io.Reader, use func(line string) error) error {
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop))) // as Windows saves text
-	for n := 1; lines.Scan(); n++ {
-		if strings.Contains(strings.TrimRight(lines.Text(), "\r"), "\r") { // a comment would hide all that follows
-			return fmt.Errorf("line %d: it has a carriage return and no line feed; save the file with Unix or Windows line ends", n)
-		}
-		line, rest, _ := strings.Cut(lines.Text(), "#")
+	return textfile.EachLine(r, func(_ int, line string) error {
+		line, rest, _ := strings.Cut(line, "#")
 		if strings.HasPrefix(rest, "#") && line != "" && strings.TrimSpace(line) == line {
-			return fmt.Errorf("line %d: it hides part of a page, which only a browser can do; use a list of domains", n)
+			return errors.New("it hides part of a page, which only a browser can do; use a list of domains")
 		}
 		if line = strings.TrimSpace(line); line == "" {
-			continue
+			return nil
 		}
-		if err := use(line); err != nil {
-			return fmt.Errorf("line %d: %w", n, err)
-		}
-	}
-	return lines.Err()
+		return use(line)
+	})
 }

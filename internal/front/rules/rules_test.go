@@ -55,10 +55,17 @@ func TestADomainMayBeTypedInAnyForm(t *testing.T) {
 }
 
 func TestBadRuleNamesItsLine(t *testing.T) {
-	for _, line := range []string{"allow a.test", "direct", "direct a b", "direct 192.0.2.0/33", "direct 192.0.2", "block https://a.test", "block a..test", "block *", "# old Mac\rblock a.test"} {
+	for _, line := range []string{"allow a.test", "direct", "direct a b", "direct 192.0.2.0/33", "direct 192.0.2", "block https://a.test", "block a..test", "block *"} {
 		if err := new(Set).Read(strings.NewReader("\n" + line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
 			t.Errorf("%q: %v", line, err)
 		}
+	}
+}
+
+func TestACommentEndsAtACarriageReturn(t *testing.T) {
+	var s Set
+	if err := s.Read(strings.NewReader("# old Mac\rblock a.test")); err != nil || !s.Has(Block) {
+		t.Errorf("the rule after it was not read: %v", err)
 	}
 }
 
