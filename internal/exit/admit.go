@@ -130,9 +130,14 @@ func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded
 		x.accounts.sessions.Dropped(holder(account.ID))
 		return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "the account has its share of this exit"}, true
 	}
-	// Some are let in regardless, since the client may be unable to reach the other.
-	shed := ok && (x.strained() && x.random.IntN(8) > 0 || x.busierThan(other) && x.believes())
-	return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "another exit is less busy"}, shed
+	return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "another exit is less busy"}, ok && x.defersTo(other)
+}
+
+// defersTo decides whether a new session for which there is room goes to another exit.
+// Some are let in regardless, since the client may be unable to reach the other.
+// Where most exits are short of CPU each keeps its own, or the rest would be flooded.
+func (x *Exit) defersTo(other mesh.Neighbour) bool {
+	return x.strained() && x.straggling() && x.random.IntN(8) > 0 || x.busierThan(other) && x.believes()
 }
 
 // isNew reports whether h would open a session that the exit has no duty to serve.

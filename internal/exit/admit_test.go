@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/share"
+	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
@@ -153,5 +154,42 @@ func TestAClaimToBeEmptyDrawsOnlyAShareOfNewSessions(t *testing.T) {
 	}
 	if sentOn < 100 || sentOn > 300 {
 		t.Errorf("%d of 400 were sent on, want about half", sentOn)
+	}
+}
+
+// A crowd is a mesh of ten other exits, of which the first few are open.
+type crowd struct {
+	Mesh
+	open uint16
+}
+
+func (crowd) Peers() (peers []standby.Peer) {
+	for id := range uint16(10) {
+		peers = append(peers, standby.Peer{ID: id})
+	}
+	return peers
+}
+
+func (c crowd) Neighbour(id uint16) (mesh.Neighbour, bool) {
+	return mesh.Neighbour{ID: id, Status: mesh.Status{Open: id < c.open, Capacity: 10_000}}, true
+}
+
+func TestStrainedExitsDoNotFloodTheFewThatAreOpen(t *testing.T) {
+	t.Parallel()
+	busy := newRig(t, nil).exits[0]
+	strain(t, busy)
+	for open := uint16(1); open <= 10; open++ {
+		x := &Exit{loop: busy.loop, random: busy.random, node: busy.node, memory: busy.memory}
+		x.env.Mesh = crowd{open: open}
+		sentOn := 0
+		for range 1000 {
+			if other, ok := x.otherExit(); ok && x.defersTo(other) {
+				sentOn++
+			}
+		}
+		// Every exit that is not open does the same.
+		if extra := sentOn * int(11-open) / int(open); extra > 1000 || open == 10 && sentOn < 500 {
+			t.Errorf("with %d open, %d of 1000 were sent on, and each open exit gets %d beside its own 1000", open, sentOn, extra)
+		}
 	}
 }
