@@ -29,7 +29,8 @@ swarm. Nothing is authenticated, so the network must be your own.`,
 			return bundle.Run(cmd.Context(), config)
 		},
 	}
-	cmd.Flags().DurationVar(&config.Tick, "tick", 5*time.Millisecond, "how long a packet may wait at each end")
+	cmd.Flags().DurationVar(&config.Tick, "tick", 5*time.Millisecond, "how long a packet may wait for its bundle to leave")
+	cmd.Flags().DurationVar(&config.Rest, "rest", time.Millisecond, "how long a bundle may wait to be unpacked")
 	cmd.Flags().IntVar(&config.Size, "size", 8900, "most `bytes` in a bundle; keep it within the network's MTU")
 	lab.AddCommand(cmd)
 }

@@ -18,16 +18,20 @@ import (
 type Config struct {
 	// Addr is where this machine takes bundles. The others are in its /16.
 	Addr netip.AddrPort
-	// Tick is how long a packet may wait, at each of the two ends.
-	Tick time.Duration
+	// Tick is how long a packet may wait for its bundle to leave, and Rest how
+	// long a bundle may wait to be unpacked. Each costs CPU as it gets shorter.
+	Tick, Rest time.Duration
 	// Size bounds a bundle, which must fit the machines' MTU.
 	Size int
 }
 
 const (
-	mtu        = 1500
-	maxSize    = 65000
-	headerSize = 20 // IPv4's
+	mtu     = 1500
+	maxSize = 65000
+	// Each packet has a virtio header before IPv4's. It lets the kernel's runs of
+	// segments cross whole, and their checksums go uncomputed.
+	virtioSize = 10
+	headerSize = virtioSize + 20
 )
 
 var overlay = netip.MustParsePrefix("198.19.0.0/16")
@@ -53,8 +57,8 @@ func translate(host, network netip.Addr) netip.Addr {
 // packets yields the IPv4 packets that lie end to end in a bundle.
 func packets(bundle []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for len(bundle) >= headerSize && bundle[0]>>4 == 4 {
-			n := int(binary.BigEndian.Uint16(bundle[2:]))
+		for len(bundle) >= headerSize && bundle[virtioSize]>>4 == 4 {
+			n := virtioSize + int(binary.BigEndian.Uint16(bundle[virtioSize+2:]))
 			if n < headerSize || n > len(bundle) || !yield(bundle[:n]) {
 				return
 			}
@@ -65,7 +69,7 @@ func packets(bundle []byte) iter.Seq[[]byte] {
 
 // destination returns the machine that a packet is for, by its address on the overlay.
 func destination(packet []byte) netip.Addr {
-	return translate(netip.AddrFrom4([4]byte(packet[16:])), overlay.Addr())
+	return translate(netip.AddrFrom4([4]byte(packet[virtioSize+16:])), overlay.Addr())
 }
 
 // A packer sorts packets into bundles.

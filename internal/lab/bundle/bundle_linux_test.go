@@ -42,7 +42,9 @@ func TestAStreamCrossesTheOverlay(t *testing.T) {
 		must(end.IP("addr add %v/24 dev wire", addr))
 		must(end.IP("link set wire up"))
 		running.Go(func() {
-			if err := end.Do(func() error { return Run(ctx, Config{netip.AddrPortFrom(addr, 6002), time.Millisecond, 8000}) }); err != nil {
+			if err := end.Do(func() error {
+				return Run(ctx, Config{netip.AddrPortFrom(addr, 6002), time.Millisecond, time.Millisecond, 8000})
+			}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -75,7 +77,7 @@ func TestAStreamCrossesTheOverlay(t *testing.T) {
 }
 
 func FuzzPackets(f *testing.F) {
-	f.Add(append([]byte{0x45, 0, 0, 20}, make([]byte, 30)...))
+	f.Add(append([]byte{virtioSize: 0x45, 0, 0, 20}, make([]byte, 30)...))
 	f.Fuzz(func(t *testing.T, bundle []byte) {
 		var joined []byte
 		for packet := range packets(bundle) {

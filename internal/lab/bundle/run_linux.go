@@ -23,12 +23,13 @@ const (
 	socketBuffer = 32 << 20
 	// mostAtOnce bounds a turn's work, so that a flood cannot hold back a flush.
 	mostAtOnce = 4096
+	minSize    = virtioSize + mtu
 )
 
 // Run carries this machine's packets until ctx ends. It needs root.
 func Run(ctx context.Context, c Config) error {
-	if !c.Addr.Addr().Is4() || c.Tick <= 0 || c.Size < mtu || c.Size > maxSize {
-		return fmt.Errorf("want an IPv4 address, a tick above 0, and a size from %d to %d", mtu, maxSize)
+	if !c.Addr.Addr().Is4() || min(c.Tick, c.Rest) <= 0 || c.Size < minSize || c.Size > maxSize {
+		return fmt.Errorf("want an IPv4 address, a tick and a rest above 0, and a size from %d to %d", minSize, maxSize)
 	}
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(c.Addr))
 	if err != nil {
@@ -43,7 +44,7 @@ func Run(ctx context.Context, c Config) error {
 		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, option, socketBuffer) // a smaller one only loses more
 	}
 	self := translate(c.Addr.Addr(), overlay.Addr())
-	dev, err := openDevice(self)
+	dev, err := openDevice(self, c.Size)
 	if err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func Run(ctx context.Context, c Config) error {
 	}}
 	var sending sync.WaitGroup
 	sending.Go(func() { poll(ctx, dev, c.Tick, out.add, out.flush) })
-	poll(ctx, socket, c.Tick, func(packet []byte) {
+	poll(ctx, socket, c.Rest, func(packet []byte) {
 		if destination(packet) == self {
 			_, _ = unix.Write(dev, packet)
 		}
@@ -96,8 +97,8 @@ func detach(f interface {
 	return fd, errors.Join(closed, err)
 }
 
-func openDevice(self netip.Addr) (int, error) {
-	dev, err := tun.Open(device)
+func openDevice(self netip.Addr, size int) (int, error) {
+	dev, err := tun.OpenOffloaded(device)
 	if err != nil {
 		return 0, err
 	}
@@ -110,7 +111,7 @@ func openDevice(self netip.Addr) (int, error) {
 			alias, _ := Alias(self, n)
 			err = errors.Join(err, add(alias))
 		}
-		err = errors.Join(err, add(self), netlink.LinkSetTxQLen(link, deviceQueue), netlink.LinkSetUp(link))
+		err = errors.Join(err, add(self), netlink.LinkSetTxQLen(link, deviceQueue), netlink.LinkSetGSOMaxSegs(link, size/minSize), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return 0, errors.Join(fmt.Errorf("set up %s: %w", device, err), dev.Close())
