@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -23,15 +24,35 @@ func (s suspects) add(trouble, client string) {
 	}
 }
 
-// judge gives histories to the checker.
-func (s suspects) judge(histories ...string) (*check.Report, error) {
-	checker := check.Checker{OnViolation: func(clause string, e check.Example) {
+// judge gives the checker the worker's history, and the destinations' side of it.
+func (w *worker) judge(ctx context.Context, path string) error {
+	suspect := func(clause string, e check.Example) {
 		if i := slices.IndexFunc(e.Records, func(r history.Record) bool { return r.Client != "" }); i >= 0 {
-			s.add(clause, e.Records[i].Client)
+			w.suspects.add(clause, e.Records[i].Client)
 		}
-	}}
-	err := checker.AddFiles(histories...)
-	return new(checker.Check()), err
+	}
+	// The checker takes a stream that no destination recorded to have reached none,
+	// unless it has no such records at all. So the unwitnessed are judged apart.
+	whole, oneSided := &check.Checker{OnViolation: suspect}, &check.Checker{OnViolation: suspect}
+	unwitnessed := w.unwitnessed()
+	if err := w.fetchAccounts(ctx, whole.Add); err != nil {
+		w.result.Failures = append(w.result.Failures, fmt.Sprintf("%s: %v", workerName(w.number), err))
+		whole = oneSided
+	}
+	err := readHistory(path, func(r history.Record) {
+		if unwitnessed[r.Client] {
+			oneSided.Add(r)
+			return
+		}
+		if whole.Add(r); r.Client == "" && whole != oneSided {
+			oneSided.Add(r)
+		}
+	})
+	w.result.Checked, w.result.Unwitnessed = new(whole.Check()), len(unwitnessed)
+	if len(unwitnessed) > 0 && whole != oneSided {
+		w.result.Checked.Add(oneSided.Check())
+	}
+	return err
 }
 
 // excerpt copies the suspects' part of a worker's history, and the faults, to a

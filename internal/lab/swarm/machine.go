@@ -19,15 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchway.example/larchway/internal/base/metrics"
-	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/origin"
 	"larchway.example/larchway/internal/lab/testbed"
 )
-
-// farewell is how long the fleet outlives its clients' stay, so that they can
-// finish and close.
-const farewell = overtime + 5*time.Second
 
 // A Machine is one host's part in a run.
 type Machine struct {
@@ -68,6 +63,7 @@ func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
 	} else if mirror != nil {
 		defer mirror.Close()
 	}
+	outer := ctx
 	tasks, ctx := errgroup.WithContext(ctx)
 	if err := m.serveEchoes(ctx); err != nil {
 		return nil, err
@@ -85,7 +81,8 @@ func (m *Machine) Run(ctx context.Context) (r *Result, err error) {
 	if err := tasks.Wait(); err != nil {
 		return nil, errors.Join(append(m.failures(), err)...)
 	}
-	return r, m.collect(r)
+	m.collect(r, m.finish(outer))
+	return r, outer.Err()
 }
 
 func (m *Machine) prepare() (err error) {
@@ -126,7 +123,7 @@ func (m *Machine) originHistory() string { return filepath.Join(m.Dir, "origin"+
 
 func (m *Machine) startServers() (err error) {
 	var addrs []netip.AddrPort
-	if o := m.plan.OriginHost; o == m.host || !o.IsValid() && slices.Contains(m.plan.ExitHosts, m.host) {
+	if m.plan.servesOrigins(m.host) {
 		addrs = slices.Clone(m.plan.Origins)
 	}
 	if slices.Contains(m.plan.ClientHosts, m.host) {
@@ -241,17 +238,32 @@ func (m *Machine) play(ctx context.Context, r *Result) (err error) {
 		}
 	}
 	tasks.Go(func() error {
-		m.clock.sleepUntil(ctx, m.plan.Length+farewell)
-		for _, number := range m.workers() {
-			p := m.release(workerName(number))
-			select {
-			case <-p.Done():
-			case <-ctx.Done():
-			}
-		}
+		m.clock.sleepUntil(ctx, m.plan.end())
 		return ctx.Err()
 	})
 	return tasks.Wait()
+}
+
+// finish stops the fleet, gives the workers the destinations' records, and waits for their verdicts.
+func (m *Machine) finish(ctx context.Context) (errs []error) {
+	errs = m.failures()
+	for _, p := range m.processes {
+		if p.role != roleWorker {
+			p.Kill()
+		}
+	}
+	for _, o := range m.origins {
+		o.Close()
+		errs = append(errs, o.Counts().Err(), o.Refused())
+	}
+	errs = append(errs, m.history.Close(), m.handOver(ctx))
+	for _, number := range m.workers() {
+		select {
+		case <-m.processes[workerName(number)].Done():
+		case <-ctx.Done():
+		}
+	}
+	return errs
 }
 
 // release returns a process whose end is no failure from now on, unless it has
@@ -357,31 +369,15 @@ func (m *Machine) stop() {
 	}
 }
 
-// collect adds the workers' results and the checker's verdicts to r.
-func (m *Machine) collect(r *Result) error {
-	errs := m.failures()
-	m.stop()
-	for _, o := range m.origins {
-		errs = append(errs, o.Counts().Err(), o.Refused())
-	}
-	if err := m.history.Close(); err != nil {
-		return err
-	}
-	var histories []string
+// collect adds the workers' results to r.
+func (m *Machine) collect(r *Result, errs []error) {
 	for _, number := range m.workers() {
-		path := filepath.Join(m.Dir, workerName(number))
-		part, err := ReadResult(path + resultSuffix)
-		if errs = append(errs, err); err == nil {
+		name := workerName(number)
+		if part, err := ReadResult(filepath.Join(m.Dir, name+resultSuffix)); err != nil {
+			errs = append(errs, fmt.Errorf("%w:\n%s", err, m.processes[name].Tail()))
+		} else {
 			r.add(part)
-			histories = append(histories, path+historySuffix)
 		}
-	}
-	// The destinations' accounts are of use only if they are all here. Otherwise
-	// each worker has judged its own clients.
-	if len(m.plan.Hosts()) == 1 {
-		var checker check.Checker
-		errs = append(errs, checker.AddFiles(append(histories, m.originHistory())...))
-		r.Checked = new(checker.Check())
 	}
 	for _, err := range errs {
 		if err != nil {
@@ -389,5 +385,4 @@ func (m *Machine) collect(r *Result) error {
 		}
 	}
 	r.Machines = 1
-	return nil
 }

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // measure sums up the worker's visits, which have all ended.
-func (w *worker) measure(path string) (*Result, error) {
+func (w *worker) measure(ctx context.Context, path string) (*Result, error) {
 	stalls, err := w.readStalls(path + historySuffix)
 	if err != nil {
 		return nil, err
@@ -25,11 +26,8 @@ func (w *worker) measure(path string) (*Result, error) {
 	for _, v := range w.visits {
 		v.measure(r, stalls[v.addr.String()])
 	}
-	// A lone machine has the destinations' accounts too, and judges them all at once.
-	if len(w.plan.Hosts()) > 1 {
-		if r.Checked, err = w.suspects.judge(path + historySuffix); err != nil {
-			return nil, err
-		}
+	if err := w.judge(ctx, path+historySuffix); err != nil {
+		return nil, err
 	}
 	return r, w.suspects.excerpt(path)
 }

@@ -56,6 +56,7 @@ const (
 	// Every port is below 16384, out of the way of those that systems choose.
 	noticePort, originPort        = 6000, 6001
 	echoPort, firstOriginPort     = 6002, 6010
+	accountsPort                  = 6003
 	firstExitPort, firstRelayPort = 7000, 9000
 	firstPublicPort, publicPorts  = 13000, 3000
 )

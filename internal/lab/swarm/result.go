@@ -43,6 +43,9 @@ type Result struct {
 	Shares []string    `json:"shares,omitempty"`
 	Siege  SiegeResult `json:"siege,omitzero"`
 
+	// Unwitnessed counts the visits that were judged without their destinations' records.
+	Unwitnessed int `json:"unwitnessed,omitempty"`
+
 	Traces   []*Trace      `json:"traces,omitempty"`
 	Checked  *check.Report `json:"checked,omitempty"`
 	Failures []string      `json:"failures,omitempty"` // of the run itself
@@ -146,6 +149,7 @@ func (r *Result) add(o *Result) {
 	r.Penalties += o.Penalties
 	r.Dials.add(o.Dials)
 	r.Lies += o.Lies
+	r.Unwitnessed += o.Unwitnessed
 	r.Siege.add(o.Siege)
 	maps.Copy(r.Working, o.Working)
 	r.Shares = append(r.Shares, o.Shares...)

@@ -73,6 +73,9 @@ func (s Summary) Table(out io.Writer) error {
 		}
 	}
 	fmt.Fprintln(w)
+	if s.Unwitnessed > 0 {
+		fmt.Fprintf(w, "%d visits are judged without their destinations' records, which were lost with an exit's machine.\n", s.Unwitnessed)
+	}
 	if err := w.Flush(); err != nil || s.Checked == nil {
 		return err
 	}

@@ -16,10 +16,17 @@ const (
 	minVisit = 10 * time.Second
 	// overtime is how long a visitor who is leaving waits for what it has asked for.
 	overtime = 5 * time.Second
+	// leaveGap is the time between two of a worker's last visitors' leaving.
+	leaveGap = 4 * time.Millisecond
 	// clientMemory is less than a client's default, so that thousands fit in a
 	// process. It still covers the clean profile's rate.
 	clientMemory = 2 << 20
 )
+
+// end is when the last visitor has finished and closed.
+func (p *Plan) end() time.Duration {
+	return p.Length + 2*overtime + time.Duration(p.Sessions/p.allWorkers())*leaveGap + time.Second
+}
 
 // A visit is one subscriber's stay, with one client.
 type visit struct {
@@ -74,7 +81,8 @@ func (v *visit) note(e client.Event) {
 func (v *visit) live(ctx context.Context) {
 	leave := v.stay.to
 	if leave == v.worker.plan.Length {
-		leave += overtime // or the last fetches would measure thousands of clients closing at once
+		// The last fetches must not measure thousands of clients closing, nor must all close at once.
+		leave += overtime + time.Duration(v.seat/v.worker.plan.allWorkers())*leaveGap
 	}
 	ctx, cancel := context.WithDeadline(ctx, v.worker.clock.date(leave))
 	defer cancel()

@@ -25,6 +25,7 @@ import (
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/proxy"
+	"larchway.example/larchway/internal/lab/traffic"
 )
 
 // Subscribers have the addresses from 127.1.0.0 up to the relays'.
@@ -70,6 +71,7 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	if number < 0 || number >= w.plan.allWorkers() {
 		return fmt.Errorf("the plan has no worker %d", number)
 	}
+	traffic.TakeShare(number, w.plan.allWorkers())
 	invites, err := w.issueInvites(filepath.Join(dir, netDir))
 	if err != nil {
 		return err
@@ -106,12 +108,12 @@ func Work(ctx context.Context, planDir, dir string, number int) (err error) {
 	if err := w.history.Close(); err != nil {
 		return err
 	}
-	r, err := w.measure(path)
+	// Until their clients have left, the other workers need the CPU, and this shard of the proxy.
+	w.clock.sleepUntil(ctx, w.plan.end())
+	r, err := w.measure(ctx, path)
 	if err != nil {
 		return err
 	}
-	// The other shards of the proxy need this one until their clients have left.
-	w.clock.sleepUntil(ctx, w.plan.Length+farewell)
 	if err := errors.Join(playErr, w.wire.Close()); err != nil {
 		r.Failures = append(r.Failures, fmt.Sprintf("%s: %v", workerName(number), err))
 	}

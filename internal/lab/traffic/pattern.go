@@ -20,7 +20,16 @@ const version = 1
 // NewID returns the id of a new stream or call. It is deliberately not seeded:
 // an origin that sees an id twice must be able to call that a repeat, even when
 // two runs share a seed.
-func NewID() uint64 { return rand.Uint64() | 1 }
+func NewID() uint64 { return (rand.Uint64N(1<<63/idShares)*idShares+idShare)<<1 | 1 }
+
+var idShare, idShares uint64 = 0, 1
+
+// TakeShare confines this process to one of some shares of the ids, so that
+// [ShareOf] tells whose a stream was. It must come before any NewID.
+func TakeShare(share, of int) { idShare, idShares = uint64(share), uint64(of) }
+
+// ShareOf returns which of that many shares an id is in.
+func ShareOf(id uint64, of int) int { return int(id >> 1 % uint64(of)) }
 
 // A pattern is an endless string of bytes that can be read at any offset: the
 // output of SplitMix64, which is fast enough not to limit a 10 Gbit/s test.
