@@ -27,6 +27,8 @@ const (
 	// An answer that waits may hold pendingCost, and all of them a pendingShare-th of the budget.
 	pendingCost, pendingShare = 6 << 10, 32
 	maxPendingPerCarrier      = 6
+	// maxWelcomes are sent at once, one for each copy of a Hello that came before its answer.
+	maxWelcomes = 3
 )
 
 // A binding is the exit's side of one join. It is pending from its Hello until
@@ -41,7 +43,8 @@ type binding struct {
 	// Guarded by the table's shard.
 	born     session.Time
 	repeated session.Time // when its Hello last came
-	welcome  []byte       // nil until answered, and again once committed
+	repeats  int
+	welcome  []byte // nil until answered, and again once committed
 	keys     *join.Keys
 	pending  bool
 	origin   origin // as far as is known
@@ -116,7 +119,7 @@ func (t *bindingTable) hello(now session.Time, p trunk.Packet, slot join.Slot) (
 		}
 		switch {
 		case b.digest == digest:
-			b.repeated = now
+			b.repeated, b.repeats = now, b.repeats+1
 			return nil, from, b.welcome
 		case b.pending && b.slot == slot:
 			victim = b
@@ -149,9 +152,10 @@ func (t *bindingTable) wanted(now session.Time, b *binding) bool {
 
 // answered stores a Hello's answer. Keys and offer are nil unless it was
 // accepted, and the answer is empty if there is none to give.
-func (t *bindingTable) answered(now session.Time, b *binding, account holder, welcome []byte, keys *join.Keys, o *offer) {
+func (t *bindingTable) answered(now session.Time, b *binding, account holder, welcome []byte, keys *join.Keys, o *offer) (copies int) {
 	var victim *binding
 	s := t.routes.lock(b.route)
+	copies = min(1+b.repeats, maxWelcomes)
 	b.born, b.welcome, b.keys, b.offer, b.origin = now, welcome, keys, o, origin{read: true, account: account}
 	if b.pending {
 		victim, _ = t.answers.Add(relay(b.route.Relay), b.origin, b)
@@ -160,6 +164,7 @@ func (t *bindingTable) answered(now session.Time, b *binding, account holder, we
 	if s.Unlock(); victim != nil {
 		t.evict(victim)
 	}
+	return copies
 }
 
 // ignore leaves b unanswered. Another copy of its Hello starts afresh.

@@ -189,8 +189,9 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 		o = &offer{h.request.Hello, account, w.Ticket, advised}
 	}
 	x.stats.verdicts[w.Verdict].Add(1)
-	x.bindings.answered(x.now(), h.binding, holder(account.ID), packet, keys, o)
-	x.send(h.binding.route, packet)
+	for range x.bindings.answered(x.now(), h.binding, holder(account.ID), packet, keys, o) {
+		x.send(h.binding.route, packet)
+	}
 }
 
 // retryAfter spreads the return of those who were turned away together.
