@@ -89,9 +89,11 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 		Control:   uplinks.ControlFor(out.Route),
 		LocalAddr: c.config.LocalAddr,
 		Answered:  l.answered,
+		Began:     l.began,
 		Worked:    l.worked,
 		Lean:      out.Lean,
 		Patient:   out.Patient,
+		Lossy:     out.Lossy,
 		Early:     true,
 	}, l)
 	if err != nil {
@@ -112,6 +114,13 @@ func (l *link) answered() {
 	now := l.client.lock()
 	defer l.client.unlock(now)
 	l.client.pilot.HandleAnswered(now, l.id)
+}
+
+func (l *link) began(ago time.Duration) {
+	left := time.Now().Add(-ago)
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleBegan(l.id, now-time.Since(left))
 }
 
 func (l *link) worked(ago time.Duration) {

@@ -94,6 +94,9 @@ type Options struct {
 	// Answered is called at most once, from any goroutine and before Dial
 	// returns, at the first sign of the peer.
 	Answered func()
+	// Began may be called just before that, if the peer has answered a packet that
+	// left at least so long ago.
+	Began func(ago time.Duration)
 	// Worked may be called, from any goroutine, when a tls carrier's TCP has made a
 	// round trip that began at most so long ago, though messages may be held up.
 	Worked func(ago time.Duration)
@@ -105,6 +108,9 @@ type Options struct {
 	// answered, as TCP does. If a NAT changes the address meanwhile, the repeat
 	// is a new flow to a censor, and should not follow the first so closely.
 	Patient bool
+	// Lossy says that the link is known to lose packets, so a quic dial sends copies
+	// from the start. Otherwise it does so once it has lost one itself.
+	Lossy bool
 	// Early lets a quic dial return a round trip sooner: once the relay has
 	// proved who it is, and before it has accepted the secret. Messages sent at
 	// once then travel with the request. A refusal or a time-out that would have

@@ -16,6 +16,9 @@ import (
 // ErrNoRoute ends a dial of which no packet has left the machine. It costs nothing.
 var ErrNoRoute = pool.ErrNoRoute
 
+// copiesFrom is the loss at which one handshake in three would need a repeat.
+const copiesFrom = 0.1
+
 func (p *Pilot) situation(now Time) *dialer.Situation {
 	return &dialer.Situation{Now: now, Pool: p.pool, History: p.history, Directory: p.dir, Routes: p.routes, Needs: p.needs}
 }
@@ -57,6 +60,7 @@ func (p *Pilot) planDial(now Time) {
 	switch plan.Errand {
 	case dialer.NoErrand:
 		out.Target, out.Route, out.Lean, out.Patient = new(c.Relay.Target(c.Kind)), c.Route, c.Lean, c.Patient
+		out.Lossy = lead.Core.Stats().Loss > copiesFrom && !p.pool.Congested
 	case dialer.FetchRelays:
 		m, path := p.dir.NextMirror()
 		out.Target, out.URL = &carrier.Target{Addr: m.Addr, Kind: carrier.TLS, Pin: m.Pin}, m.URL+path
@@ -90,6 +94,13 @@ func (p *Pilot) HandleDialStarted(now Time, id CarrierID) {
 	if l := p.link(id); l != nil {
 		p.pool.Started(now, l.Carrier)
 		p.logLink(l, report.Dial, "")
+	}
+}
+
+// HandleBegan says that the packet which a dial's relay is about to answer had left by then.
+func (p *Pilot) HandleBegan(id CarrierID, by Time) {
+	if l := p.link(id); l != nil && !l.Answered {
+		l.BeganBy = by
 	}
 }
 

@@ -92,6 +92,7 @@ type Output struct {
 	URL     string
 	Lean    bool // Dial: keep the handshake small
 	Patient bool // Dial: repeat nothing for the first second, unless it is answered
+	Lossy   bool // Dial: the link loses packets, and has room for copies
 	Event   *report.Event
 	Session session.Event
 }

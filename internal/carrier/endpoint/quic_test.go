@@ -212,3 +212,31 @@ func TestWildcardListenerAnswersFromThePublicAddress(t *testing.T) {
 	startRelay(t, func(c *Config) { c.Addr, c.Public = netip.AddrPortFrom(netip.IPv4Unspecified(), public.Port()), public })
 	dial(t, target(public, carrier.QUIC), carrier.Options{}).echo(t, "hello")
 }
+
+// The stack's own resend has a new packet number, so only a nack draws the same bytes twice.
+func TestOnlyAClientWithTheSecretDrawsRepeatsOfALostHandshake(t *testing.T) {
+	relay := startRelay(t)
+	for _, stranger := range []bool{false, true} {
+		var lost []byte
+		p := newPath(t, relay.Addr(), 5*time.Millisecond, func(up bool, packet []byte) bool {
+			first := !up && lost == nil && len(packet) >= 1200
+			if first {
+				lost = packet
+			}
+			return first
+		})
+		to := p.target()
+		if stranger {
+			to.Secret[0]++
+		}
+		if _, err := tryDial(t, to, carrier.Options{}); stranger != errors.Is(err, carrier.ErrRefused) {
+			t.Errorf("stranger %v: %v", stranger, err)
+		}
+		p.with(func() {
+			others := slices.DeleteFunc(slices.Clone(p.down), func(d []byte) bool { return bytes.Equal(d, lost) })
+			if sent := len(p.down) - len(others); stranger != (sent == 1) {
+				t.Errorf("stranger %v: the lost datagram was sent %d times", stranger, sent)
+			}
+		})
+	}
+}

@@ -32,7 +32,7 @@ type Door struct {
 	evict   func(carrier.ID)
 	places  *share.Table[netip.Prefix, carrier.ID]
 	refused uint64
-	seen    recent.Map[nonce, struct{}]
+	seen    recent.Map[Nonce, struct{}]
 	inside  map[carrier.ID]struct{}
 	count   uint32
 }
@@ -74,6 +74,9 @@ func (d *Door) Admit(r *http.Request, kind carrier.Kind) (id carrier.ID, key sea
 	return id, keyedHash(d.secret, purposeKey, kind, n), true
 }
 
+// NackKey returns the key that [NackKey] gave a client with that nonce.
+func (d *Door) NackKey(n Nonce) seal.Secret { return keyedHash(d.secret, purposeNack, carrier.QUIC, n) }
+
 // Leave frees the place of a carrier that has ended.
 func (d *Door) Leave(id carrier.ID) {
 	d.mu.Lock()
@@ -96,7 +99,7 @@ func (d *Door) Refused() uint64 {
 	return d.refused
 }
 
-func (d *Door) verify(r *http.Request, kind carrier.Kind) (n nonce, ok bool) {
+func (d *Door) verify(r *http.Request, kind carrier.Kind) (n Nonce, ok bool) {
 	cookie, err := r.Cookie(d.cookie)
 	if err != nil {
 		return n, false
@@ -105,12 +108,12 @@ func (d *Door) verify(r *http.Request, kind carrier.Kind) (n nonce, ok bool) {
 	if err != nil || len(value) < len(n)+tagSize {
 		return n, false
 	}
-	n = nonce(value)
+	n = Nonce(value)
 	want := keyedHash(d.secret, purposeTag, kind, n)
 	return n, hmac.Equal(value[len(n):][:tagSize], want[:tagSize])
 }
 
-func (d *Door) enter(n nonce, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
+func (d *Door) enter(n Nonce, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if _, repeat := d.seen.Get(n); repeat {

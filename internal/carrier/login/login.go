@@ -29,16 +29,18 @@ const (
 	maxFiller = 64
 )
 
-type nonce [16]byte
+// A Nonce is random, and names one key.
+type Nonce [16]byte
 
 // What a keyed hash is for.
 const (
 	purposeName byte = iota
 	purposeTag
 	purposeKey
+	purposeNack
 )
 
-func keyedHash(secret carrier.Secret, purpose byte, kind carrier.Kind, n nonce) [sha256.Size]byte {
+func keyedHash(secret carrier.Secret, purpose byte, kind carrier.Kind, n Nonce) [sha256.Size]byte {
 	h := hmac.New(sha256.New, secret[:])
 	h.Write([]byte{version, purpose, byte(kind)})
 	h.Write(n[:])
@@ -48,21 +50,27 @@ func keyedHash(secret carrier.Secret, purpose byte, kind carrier.Kind, n nonce) 
 // cookieName differs between relays, since a reverse proxy can see it.
 func cookieName(secret carrier.Secret) string {
 	names := [...]string{"sid", "session", "id", "token", "auth", "sess", "uid", "s"}
-	return names[int(keyedHash(secret, purposeName, 0, nonce{})[0])%len(names)]
+	return names[int(keyedHash(secret, purposeName, 0, Nonce{})[0])%len(names)]
 }
 
 // Header returns the headers of a request that opens one carrier to t, and the
 // key that the relay will hold for that carrier if it accepts.
 func Header(t carrier.Target) (http.Header, seal.Secret) {
-	value := make([]byte, len(nonce{})+tagSize+mathrand.IntN(maxFiller+1))
+	value := make([]byte, len(Nonce{})+tagSize+mathrand.IntN(maxFiller+1))
 	rand.Read(value)
-	n := nonce(value)
+	n := Nonce(value)
 	tag := keyedHash(t.Secret, purposeTag, t.Kind, n)
 	copy(value[len(n):], tag[:tagSize])
 	return http.Header{
 		"Cookie":     {cookieName(t.Secret) + "=" + base64.RawURLEncoding.EncodeToString(value)},
 		"User-Agent": {"Mozilla/5.0"},
 	}, keyedHash(t.Secret, purposeKey, t.Kind, n)
+}
+
+// NackKey returns a new key for one message to t that cannot wait for the login.
+func NackKey(t carrier.Target) (n Nonce, key seal.Secret) {
+	rand.Read(n[:])
+	return n, keyedHash(t.Secret, purposeNack, carrier.QUIC, n)
 }
 
 // ServerName is the name that t's certificate is for.

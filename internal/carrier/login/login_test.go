@@ -75,7 +75,7 @@ func TestOneAddressCannotKeepOthersOut(t *testing.T) {
 
 func TestMemoryOfCookiesIsBounded(t *testing.T) {
 	door := NewDoor(relay.Secret, 1)
-	numbered := func(i int) nonce { return nonce{byte(i), byte(i >> 8), byte(i >> 16)} }
+	numbered := func(i int) Nonce { return Nonce{byte(i), byte(i >> 8), byte(i >> 16)} }
 	const total = 2*remembered + 1
 	for i := range total {
 		id, _ := door.enter(numbered(i), carrier.TLS, netip.Prefix{})

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,8 +31,8 @@ const (
 	// were. A link that loses nothing never sees a repeat.
 	minRepeatGap = 40 * time.Millisecond
 	maxRepeatGap = 400 * time.Millisecond
-	// lastFlightBytes is room for both, and for the stream that HTTP/3 opens first.
-	lastFlightBytes = 2 * carrier.MaxDatagram
+	// leastRequest is less than a packet with the cookie, and more than any other that is sent with it.
+	leastRequest = 80
 
 	// maxQuiet is about the longest wait between hellos. The stack's own waits
 	// are 0.2, 0.4, 0.8, 1.6 and 3.2 s.
@@ -40,6 +41,11 @@ const (
 	patientQuiet = 1050 * time.Millisecond
 	// helloDatagrams is how many a hello with the post-quantum share fills.
 	helloDatagrams = 2
+
+	// leastNackDelay is how long the rest of a flight may take to follow its first datagram, at the least.
+	leastNackDelay = 20 * time.Millisecond
+	// usualRTT stands for a round trip that a repeat has made uncertain.
+	usualRTT = 100 * time.Millisecond
 
 	// stackDelay is how long the QUIC stack gets to send what it was given.
 	stackDelay = 10 * time.Millisecond
@@ -72,13 +78,17 @@ type handshake struct {
 	hello    [][]byte      // the stack's first datagrams; nil once the relay is verified
 	rtt      time.Duration // a rough one, from the first answer; zero before it
 	id       connID        // the relay's, as the stack last used it
-	// flight is what the stack has sent since it verified the relay.
-	flight      [][]byte
-	flightBytes int
-	verified    bool
-	rejected    error // why the relay was not verified
-	holding     bool
-	held        [][]byte // the relay's short-header packets, while holding
+	lossy    bool          // the link is known to lose packets
+	// arrived has the parts of the relay's flight, and nackTimer asks for the others.
+	arrived   []mark
+	nackTimer *time.Timer
+	nacks     int
+	// finished has the stack's Handshake packets since it verified the relay, up to its request.
+	finished, request []byte
+	verified          bool
+	rejected          error // why the relay was not verified
+	holding           bool
+	held              [][]byte // the relay's short-header packets, while holding
 }
 
 func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
@@ -89,6 +99,7 @@ func newHandshake(c *conn, t carrier.Target, o carrier.Options) *handshake {
 		confirmed: make(chan struct{}),
 		sentID:    make(chan struct{}, 1),
 		sentShort: make(chan struct{}, 1),
+		lossy:     o.Lossy,
 		holding:   imitatesChrome(t, o),
 	}
 	h.pipe = newPipe(c.LocalAddr(), 32, h.send)
@@ -151,26 +162,28 @@ func (h *handshake) run(header http.Header) error {
 // dial begun in an outage notices its end, even if only half of the hello gets
 // through at first.
 func (h *handshake) repeatHello(ctx context.Context) {
-	for wait := patientQuiet; ; {
+	for wait := maxQuiet / 4; ; {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
 			return
 		}
 		h.mu.Lock()
+		if h.hello == nil { // it has yet to begin, or is over
+			h.mu.Unlock()
+			continue
+		}
 		quiet := maxQuiet
 		if h.options.Patient && h.rtt == 0 && time.Since(h.began) < 2*patientQuiet {
 			quiet /= 5 // for the repeats that it left out
 		} else if h.rtt == 0 && time.Since(h.began) < maxQuiet+stackDelay {
-			quiet /= 3 // a new client soon gives up on UDP
+			quiet /= 5 // a new client soon gives up on UDP
 		}
 		if wait = jitter(quiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
 			wait = maxQuiet / 16
 		} else if wait <= 0 {
-			for _, datagram := range h.hello {
-				h.conn.write(datagram)
-			}
-			h.lastSent, wait = time.Now(), quiet*3/4
+			h.writeHello()
+			wait = quiet * 3 / 4
 		}
 		h.mu.Unlock()
 	}
@@ -258,14 +271,65 @@ func (h *handshake) adoptFlow(ctx context.Context) (time.Duration, error) {
 	return min(max(rtt, minRepeatGap), maxRepeatGap), nil
 }
 
-func (h *handshake) repeat() {
+// copies returns how many times a repeat is sent.
+func (h *handshake) copies() int {
+	if h.options.Lean {
+		return 1
+	}
+	return repeatCopies
+}
+
+// nack asks the relay for the rest of its flight, until that has come.
+func (h *handshake) nack(id connID) {
 	h.mu.Lock()
-	flight := h.flight
-	h.mu.Unlock()
-	for _, datagram := range flight {
+	defer h.mu.Unlock()
+	if h.hello == nil || h.nacks >= maxNacks || h.conn.alive.Err() != nil {
+		return
+	}
+	h.lossy = true
+	for range h.copies() {
+		nonce, key := login.NackKey(h.target)
+		h.conn.write(newNack(id, nonce, key, h.arrived))
+		h.nacks++
+	}
+	if len(h.arrived) == 0 { // the relay may lack part of the hello
+		for range h.copies() {
+			h.writeHello()
+		}
+	}
+	h.nackTimer.Reset(jitter(h.rtt/4) + h.rtt + leastNackDelay)
+}
+
+func (h *handshake) writeHello() {
+	for _, datagram := range h.hello {
 		h.conn.write(datagram)
 	}
+	h.lastSent = time.Now()
+}
+
+func (h *handshake) repeat() {
+	h.mu.Lock()
+	h.lossy = true
+	h.writeLastFlight()
+	h.mu.Unlock()
 	h.knock()
+}
+
+// writeLastFlight sends the Finished and the request again, in one datagram if
+// they name the same connection ID.
+func (h *handshake) writeLastFlight() {
+	flight := [][]byte{h.finished, h.request}
+	first, _ := relayConnID(h.finished)
+	if second, _ := relayConnID(h.request); first == second {
+		flight = [][]byte{slices.Concat(flight...)}
+	}
+	for range h.copies() {
+		for _, datagram := range flight {
+			if len(datagram) > 0 {
+				h.conn.write(datagram)
+			}
+		}
+	}
 }
 
 func (h *handshake) knock() {
@@ -295,8 +359,8 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	if needed := h.needed(datagram); len(needed) > 0 {
 		h.lastSent = time.Now()
 		h.conn.write(needed)
-		if h.options.Patient && !h.options.Lean && h.rtt == 0 && time.Since(h.began) <= stackDelay {
-			h.conn.write(needed) // in place of the repeats that it leaves out
+		if since := time.Since(h.began); !h.options.Lean && h.rtt == 0 && (h.options.Patient && since <= stackDelay || h.lossy && since < maxQuiet/4) {
+			h.conn.write(needed) // a patient dial's stands for the repeats that it leaves out
 		}
 	}
 	if h.rtt == 0 && len(h.hello) < helloDatagrams && (!h.options.Lean || h.hello == nil) { // a lean one fills one
@@ -306,10 +370,15 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 		h.id = id
 		notify(h.sentID)
 	}
-	if h.verified && h.flightBytes < lastFlightBytes {
-		h.flightBytes += len(datagram)
-		if rest := withoutInitial(datagram); len(rest) > 0 {
-			h.flight = append(h.flight, bytes.Clone(rest))
+	if h.verified && h.request == nil {
+		long, short := cutShort(withoutInitial(datagram))
+		if len(h.finished)+len(long) < carrier.MaxDatagram/2 {
+			h.finished = append(h.finished, long...)
+		}
+		if len(short) >= leastRequest {
+			if h.request = bytes.Clone(short); h.lossy && !h.options.Lean {
+				h.writeLastFlight()
+			}
 		}
 	}
 	if isShortHeader(datagram) {
@@ -320,8 +389,9 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 // needed returns the part of a datagram that is worth sending. An Initial packet
 // is padded to a fifteenth of a freeze allowance, so a lean dial leaves out those
 // that only acknowledge, and the second of the two with which the stack probes.
+// Where packets are lost, nacks do the work of those that follow the relay's hello.
 func (h *handshake) needed(datagram []byte) []byte {
-	if h.options.Lean && (h.verified || time.Since(h.lastSent) < stackDelay) {
+	if h.options.Lean && (h.verified || time.Since(h.lastSent) < stackDelay) || h.lossy && (h.verified || len(h.arrived) > 0) {
 		return withoutInitial(datagram)
 	}
 	return datagram
@@ -337,9 +407,11 @@ func notify(c chan<- struct{}) {
 // receive takes a datagram for the stack.
 func (h *handshake) receive(datagram []byte) {
 	h.mu.Lock()
+	sinceHello := time.Since(h.lastSent)
 	if h.rtt == 0 {
-		h.rtt = max(time.Since(h.lastSent), 1)
+		h.rtt = max(sinceHello, min(time.Since(h.began), usualRTT), 1)
 	}
+	h.awaitRest(datagram)
 	if h.holding {
 		var short []byte
 		if datagram, short = cutShort(datagram); len(short) > 0 && len(h.held) < maxHeld {
@@ -347,10 +419,33 @@ func (h *handshake) receive(datagram []byte) {
 		}
 	}
 	h.mu.Unlock()
-	if h.options.Answered != nil {
-		h.answered.Do(h.options.Answered)
-	}
+	h.answered.Do(func() {
+		if h.options.Began != nil {
+			h.options.Began(sinceHello)
+		}
+		if h.options.Answered != nil {
+			h.options.Answered()
+		}
+	})
 	h.deliver(datagram)
+}
+
+// awaitRest takes a datagram that may be part of the relay's flight.
+func (h *handshake) awaitRest(datagram []byte) {
+	id, ok := sourceConnID(datagram)
+	if !ok || h.hello == nil || slices.Contains(h.arrived, markOf(datagram)) {
+		return
+	}
+	if !onlyAcknowledges(datagram) && len(h.arrived) < maxFlight {
+		h.arrived = append(h.arrived, markOf(datagram))
+	} else if h.nackTimer != nil {
+		return
+	}
+	if wait := max(h.rtt/5, leastNackDelay); h.nackTimer == nil {
+		h.nackTimer = time.AfterFunc(wait, func() { h.nack(id) })
+	} else {
+		h.nackTimer.Reset(wait)
+	}
 }
 
 func (h *handshake) release() {

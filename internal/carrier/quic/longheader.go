@@ -9,6 +9,9 @@ const (
 	initialType    = 0xc0
 	handshakeType  = 0xe0
 	destIDLengthAt = 5
+	quicVersion    = 1
+	// paddedInitial is the least that a datagram holds if its Initial packet does more than acknowledge.
+	paddedInitial = 1200
 )
 
 func isInitial(datagram []byte) bool {
@@ -30,6 +33,21 @@ func relayConnID(datagram []byte) (connID, bool) {
 		return connID(datagram[destIDLengthAt+1:]), true
 	}
 	return connID{}, false
+}
+
+// sourceConnID returns the relay's connection ID from one of its own datagrams,
+// if that is to a client with none.
+func sourceConnID(datagram []byte) (connID, bool) {
+	const at = destIDLengthAt + 2
+	if len(datagram) < at+connIDSize || datagram[0]&longHeaderBit == 0 || datagram[at-2] != 0 || datagram[at-1] != connIDSize {
+		return connID{}, false
+	}
+	return connID(datagram[at:]), true
+}
+
+// onlyAcknowledges reports whether a relay's datagram has no part of its hello.
+func onlyAcknowledges(datagram []byte) bool {
+	return isInitial(datagram) && len(datagram) < paddedInitial
 }
 
 // withoutInitial returns the packets that follow a datagram's Initial packet,

@@ -71,8 +71,8 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 	var ended endings
 	s := &Server{
 		door: login.NewDoor(carrier.Secret{}, 2), handler: &ended,
-		lobby: newLobby(),
-		byID:  map[carrier.ID]*peer{}, byConnID: map[connID]*peer{},
+		lobby: newLobby(), flights: newFlights(),
+		byID: map[carrier.ID]*peer{}, byConnID: map[connID]*peer{},
 	}
 	start := time.Now()
 	const used, unused = 2, 4
@@ -170,7 +170,7 @@ func TestAFloodCostsOtherSourcesNoPacket(t *testing.T) {
 
 func TestAHandshakeThatSleptThroughItsTimeSendsNothing(t *testing.T) {
 	c := &conn{dialEnds: uptime.Now() - time.Second} // with no socket, sending would panic
-	h := &handshake{conn: c, flight: [][]byte{{1}}}
+	h := &handshake{conn: c, finished: []byte{1}}
 	if h.repeat(); c.Traffic() != (carrier.Traffic{}) {
 		t.Errorf("it sent %+v", c.Traffic())
 	}

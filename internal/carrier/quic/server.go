@@ -36,6 +36,7 @@ type Server struct {
 	handler carrier.ServerHandler
 	pipe    *pipe
 	lobby   *lobby
+	flights *flights
 	ration  ration
 	closed  chan struct{}
 	busy    sync.WaitGroup // all that may call the handler
@@ -55,6 +56,7 @@ func Serve(sockets []*udpio.Conn, door *login.Door, padding carrier.Padding, h c
 	s := &Server{
 		sockets: sockets, door: door, padding: padding, handler: h,
 		lobby:    newLobby(),
+		flights:  newFlights(),
 		ration:   newRation(),
 		closed:   make(chan struct{}),
 		byID:     map[carrier.ID]*peer{},
@@ -62,7 +64,7 @@ func Serve(sockets []*udpio.Conn, door *login.Door, padding carrier.Padding, h c
 	}
 	s.pipe = newPipe(sockets[0].LocalAddr(), stackQueue, func(packet []byte, to netip.AddrPort) {
 		if !s.lobby.muted(to) {
-			_ = sockets[0].WriteTo(packet, to)
+			s.write(packet, to, s.flights.keep(time.Now(), packet, to))
 		}
 	})
 	for _, socket := range sockets {
@@ -77,7 +79,9 @@ func Serve(sockets []*udpio.Conn, door *login.Door, padding carrier.Padding, h c
 
 // Shares lists what clients and strangers can run short of. The latest packets
 // are left out, since their table is always full.
-func (s *Server) Shares() []share.Reporter { return []share.Reporter{s.pipe.queue, s.ration} }
+func (s *Server) Shares() []share.Reporter {
+	return []share.Reporter{s.pipe.queue, s.ration, s.flights.shares}
+}
 
 // Transport returns the transport on which the web server must serve HTTP/3.
 func (s *Server) Transport() *quicgo.Transport {
@@ -138,7 +142,7 @@ func (s *Server) receive(packets []udpio.Packet, batch []carrier.Envelope) []car
 				continue
 			}
 			if from = s.lobby.claim(packet); from == nil {
-				s.pipe.deliver(packet)
+				s.toStack(packet)
 				continue
 			}
 		}
@@ -157,6 +161,24 @@ func (s *Server) receive(packets []udpio.Packet, batch []carrier.Envelope) []car
 		s.handler.Received(batch)
 	}
 	return batch
+}
+
+// toStack passes a packet on to the QUIC stack, unless it is a nack.
+func (s *Server) toStack(packet udpio.Packet) {
+	missing, nack := s.flights.missing(s.door, packet)
+	if !nack {
+		s.pipe.deliver(packet)
+	}
+	for _, datagram := range missing {
+		s.write(datagram, packet.From, repeatCopies)
+	}
+}
+
+// write sends one of the QUIC stack's datagrams.
+func (s *Server) write(datagram []byte, to netip.AddrPort, copies int) {
+	for range copies {
+		_ = s.sockets[0].WriteTo(datagram, to)
+	}
 }
 
 func (s *Server) bound(id connID) *peer {
@@ -285,6 +307,7 @@ func (s *Server) sweepUntilClosed() {
 // sweep ends silent carriers, without a word: their flows are long forgotten.
 func (s *Server) sweep(now time.Time) {
 	s.lobby.expire(now)
+	s.flights.expire(now, s.lobby.muted)
 	for _, p := range s.removeIf(func(p *peer) bool {
 		if s.ration.renew(p); p.heard.Swap(false) {
 			p.expires = now.Add(carrier.IdleTimeout)

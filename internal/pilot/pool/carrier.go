@@ -85,6 +85,7 @@ type Carrier struct {
 	Busy     bool           // a session has something to send through it, or awaits an answer
 	Expected advice.Verdict // of its relay, from history and the fleet
 	Home     bool           // it carries a trickle, and waits for no turn
+	BeganBy  Time           // the packet that its relay first answered had left, if the driver can tell
 	Vouched  bool           // it needs no validation
 	Unfit    string         // why it should be replaced although its relay answers
 
@@ -131,6 +132,9 @@ func (p *Pool) Started(now Time, c *Carrier) {
 
 // began returns the latest that the packet can have left which began c's flow.
 func (c *Carrier) began() Time {
+	if c.Answered && c.BeganBy > 0 {
+		return min(c.BeganBy, max(c.Dialled+helloTime, c.answeredAt-c.least*7/8))
+	}
 	if c.Answered {
 		// A handshake can be answered sooner than any ping, as by a proxy on the way.
 		return max(min(c.Dialled+helloTime, c.answeredAt), c.answeredAt-c.least*7/8)
