@@ -225,6 +225,14 @@ func (s *Session) lossAt(p *path) Time {
 	return overdue + time.Duration(s.answer.peerRepeats)*repeatGap
 }
 
+// overtakenFor returns how long after it left a packet that was overtaken may still be receipted.
+func (p *path) overtakenFor() time.Duration {
+	if p.kind == Ordered {
+		return resendRounds * p.delay.Least()
+	}
+	return p.delay.Smoothed*5/4 + p.reorder
+}
+
 func (s *Session) settleAll() {
 	for _, p := range s.paths {
 		if !p.closed {
@@ -253,7 +261,7 @@ func (s *Session) settle(p *path) {
 		e := p.sent.At(0)
 		age, passed := s.now-e.At, p.oldest() < p.receipted
 		remembered := age < forgetAnswerAfter || e.asks && age < forgetAfter
-		if e.fate != receipted && (!passed || age < p.delay.Smoothed*5/4+p.reorder) && remembered && p.judged < maxForgotten {
+		if e.fate != receipted && (!passed || age < p.overtakenFor()) && remembered && p.judged < maxForgotten {
 			return
 		}
 		if lost := e.fate == presumedLost; (e.fate == receipted || lost && e.missing) && e.At >= p.downAt && p.kind == Unordered && !s.Congested() {

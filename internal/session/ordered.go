@@ -174,8 +174,11 @@ func (p *path) pipeTimeout(t time.Duration) time.Duration {
 // pipeLossAt returns when to stop waiting for a packet. It will come, unless the
 // relay dropped it, but if the path has stopped or crawls, another is quicker.
 func (p *path) pipeLossAt(e *sentPacket) Time {
-	if e.missing {
-		return e.At + resendRounds*p.delay.Least()
+	switch {
+	case e.missing && p.pipe.reorders:
+		return e.At + min(p.overtakenFor(), maxPipeAge)
+	case e.missing:
+		return e.At // its carrier's queue dropped it
 	}
 	patience := max(p.timeout(), time.Second, p.pipe.least+2*p.pipe.stall)
 	return min(max(e.At, p.pipe.movedAt)+patience, e.At+max(maxPipeAge, 5*patience/3))

@@ -76,6 +76,9 @@ func (s *Session) lazyDelay() time.Duration {
 }
 
 func (s *Session) signalDelivered(g *signal, version uint64) {
+	if g.kind == windowSignal && version > g.delivered {
+		g.stream.window.unheardSince = s.now
+	}
 	g.delivered = max(g.delivered, version)
 	if g.stream != nil {
 		g.stream.review()
@@ -109,9 +112,13 @@ func (s *Session) addSignals(d *draft, q *ring.Queue[*signal]) {
 	for pending(q) && (*q.At(0)).maxSize() <= d.room() {
 		g := q.Pop()
 		g.queued = false
-		d.bytes = s.appendSignal(d.bytes, g)
-		d.carry(content{signal: g, start: g.version})
+		s.addSignal(d, g)
 	}
+}
+
+func (s *Session) addSignal(d *draft, g *signal) {
+	d.bytes = s.appendSignal(d.bytes, g)
+	d.carry(content{signal: g, start: g.version})
 }
 
 // signalSize bounds a signal's frame, apart from a destination or a note's value.

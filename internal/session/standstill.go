@@ -11,6 +11,8 @@ type standstill struct {
 	reached uint64
 	since   Time // zero while it has nothing on the way
 	tries   int  // reinjections since then
+	// What the latest round of reinjections is to carry, and whether on every path.
+	bytes, confirm, everywhere bool
 }
 
 // waiting reports whether the peer would take bytes that it has not receipted.
@@ -21,18 +23,47 @@ func (st *Stream) waiting() bool {
 // opening reports whether the exit may not have heard of the stream.
 func (st *Stream) opening() bool { return !st.forgotten && !st.openSignal.settled() }
 
-// stoodStill returns for how long the stream has been seen not to move, and
-// whether it has anything on the way.
-func (st *Stream) stoodStill() (time.Duration, bool) {
-	w, now := &st.standstill, st.s.now
-	switch {
-	case !st.waiting() && !st.opening():
+// confirming reports whether the peer may not know which bytes the stream needs next.
+func (st *Stream) confirming() bool {
+	return !st.forgotten && st.cut == nil && !st.in.Whole() && !st.window.signal.settled()
+}
+
+// reviewStandstill decides what the stream needs reinjected, and reports whether
+// it has anything on the way.
+func (st *Stream) reviewStandstill() bool {
+	s, w := st.s, &st.standstill
+	sending, confirming := st.waiting() || st.opening(), st.confirming()
+	if !sending {
 		w.since = 0
-		return 0, false
-	case w.since == 0 || w.reached != st.out.Reached():
-		*w = standstill{reached: st.out.Reached(), since: now}
+	} else if w.since == 0 || w.reached != st.out.Reached() {
+		*w = standstill{reached: st.out.Reached(), since: s.now}
 	}
-	return now - w.since, true
+	// It stopped at some time before the look that first saw it.
+	w.bytes = sending && s.now-w.since+reinjectEvery/2 >= st.patience()
+	unheard := s.now - st.window.unheardSince
+	w.confirm = confirming && unheard >= s.patience() && !s.Congested()
+	w.everywhere = !s.Congested() && (w.bytes && w.tries > 0 && s.now-w.since >= everywhereAfter || w.confirm && unheard >= everywhereAfter)
+	return sending || confirming
+}
+
+// patience returns how long the stream's bytes may stand still.
+func (st *Stream) patience() time.Duration {
+	s, queued := st.s, st.needsTurn() && st.standstill.tries == 0
+	switch strained := s.strained(); {
+	case st.out.Reached() == 0 && (queued && s.turns.crawling || strained && st.standstill.tries < openingTries):
+		return 0 // a request and its reply share one wait
+	case queued && !strained && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
+		return reinjectQueuedAfter
+	}
+	return s.patience()
+}
+
+// tried notes that the stream is part of this round.
+func (st *Stream) tried() {
+	if st.reinjectedAt = st.s.now; st.standstill.bytes {
+		st.standstill.tries++
+		st.s.reinjections.hurryTo = st.s.now + hurryFor
+	}
 }
 
 // needsTurn reports whether the bytes that the peer needs next are not in flight.
@@ -44,20 +75,45 @@ func (st *Stream) needsTurn() bool {
 	return next.Start == st.out.Reached()
 }
 
-// addNeeded adds up to size of the bytes that the peer needs next, unless the
-// stream has moved. again says to do so even if they are in flight.
-func (st *Stream) addNeeded(d *draft, size int, again bool) {
-	if st.out.Reached() != st.standstill.reached {
+// headSize returns how many bytes a reinjection holds.
+func (st *Stream) headSize() int {
+	if rest := st.out.Unreached(); st.s.config.Role == Client && rest < MaxPacket {
+		return int(rest) // only a whole request is answered
+	}
+	return reinjectSize
+}
+
+// neededSize returns about how much addNeeded adds.
+func (st *Stream) neededSize() (n int) {
+	const header = 12
+	if st.standstill.confirm {
+		n += header
+	}
+	if st.standstill.bytes {
+		if n += header + st.headSize(); st.opening() {
+			n += header + len(st.destination)
+		}
+	}
+	return n
+}
+
+// addNeeded adds what the round is to carry for the stream, unless that has arrived since.
+func (st *Stream) addNeeded(d *draft) {
+	s, w := st.s, &st.standstill
+	if w.confirm && st.confirming() {
+		s.addSignal(d, &st.window.signal)
+	}
+	if !w.bytes || st.out.Reached() != w.reached {
 		return
 	}
-	if again && st.waiting() {
+	size := st.headSize()
+	if st.waiting() && !s.allFreeze {
 		st.out.Repeat(uint64(size))
-		st.s.turns.add(st) // in case they do not all fit
+		s.turns.add(st) // in case they do not all fit
 	}
 	data := st.needsTurn()
-	if g := &st.openSignal; st.opening() && (data || again) {
-		d.bytes = st.s.appendSignal(d.bytes, g)
-		d.carry(content{signal: g, start: g.version})
+	if st.opening() && (data || !s.allFreeze) {
+		s.addSignal(d, &st.openSignal)
 	}
 	if data {
 		limit := d.limit

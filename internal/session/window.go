@@ -26,6 +26,7 @@ type window struct {
 
 	offered, told uint64 // the credit and the confirm last sent
 	heard         uint64 // the version of the peer's last
+	unheardSince  Time   // the peer has had no newer version of ours since then, though there is one
 
 	roundEnd Time
 	arrived  int // bytes in this round
@@ -100,6 +101,9 @@ func (st *Stream) reviewCredit() {
 
 func (st *Stream) raiseWindow(pressing bool) {
 	s := st.s
+	if st.window.signal.settled() {
+		st.window.unheardSince = s.now
+	}
 	s.raiseLazily(&st.window.signal)
 	if pressing {
 		s.signals.lazyAt = min(s.signals.lazyAt, s.now+s.lazyDelay()/4)
@@ -136,10 +140,11 @@ func (st *Stream) offer() uint64 {
 
 func (st *Stream) windowFrame() wire.Window {
 	w := &st.window
-	// A resend may state another credit, so each frame is a version of its own.
-	w.signal.version++
+	if before := w.offered; st.offer() != before {
+		w.signal.version++ // a resend may state another credit
+	}
 	w.told = w.confirmed
-	return wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: st.offer()}
+	return wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: w.offered}
 }
 
 func (s *Session) handleWindow(f wire.Window) error {
