@@ -29,6 +29,7 @@ type flight struct {
 	firstSerial uint64
 	resent      bool
 	overtaken   bool // it was resent because a later one arrived
+	covered     bool // another's resend has carried it too
 	arrived     bool
 }
 
@@ -126,7 +127,9 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 		s.info.Delivered, s.info.Bytes = s.info.Delivered+1, s.info.Bytes-int(f.end-f.start)
 		if f.resent && now-f.sentAt < s.info.MinRTT*3/4 {
 			// It is the first copy that arrived.
-			if s.info.Lost--; f.overtaken {
+			if f.covered {
+				continue
+			} else if s.info.Lost--; f.overtaken {
 				s.reorder = min(s.reorder+s.info.MinRTT/32, s.smoothed/2)
 			} else {
 				s.margin = max(s.margin, min(s.margin+s.smoothed/64, s.usualMargin()))
@@ -242,8 +245,26 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 
 func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []byte, fin, ok bool) {
 	const headers = 52
-	s.pacer.Spend(now, int(f.end-f.start)+headers, s.rate)
-	return f.start, s.buffer[f.start-s.acked : min(f.end, s.written())-s.acked], f.end > s.written(), true
+	x := f.run
+	if f.resent && len(s.flights) < thin {
+		x = s.collapse(f)
+	}
+	s.pacer.Spend(now, int(x.end-x.start)+headers, s.rate)
+	return x.start, s.buffer[x.start-s.acked : min(x.end, s.written())-s.acked], x.end > s.written(), true
+}
+
+// collapse returns what a resend of f carries: the small segments after it too, as
+// far as they fit, like Linux's tcp_retrans_collapse. A peer that reads in order
+// then has several tries at each hole for no more packets.
+func (s *sender) collapse(f *flight) run {
+	x := f.run
+	for _, g := range s.flights[slices.Index(s.flights, f)+1:] {
+		if g.end-x.start > int64(s.mss) {
+			break
+		}
+		x.end, g.covered = g.end, true
+	}
+	return x
 }
 
 func (s *sender) nextLost(now, heardAt time.Duration) *flight {

@@ -162,6 +162,23 @@ func TestALongQueueIsNotTakenForLoss(t *testing.T) {
 	}
 }
 
+// Without collapsing, under 60% would be.
+func TestACallIsOnTimeInOrder(t *testing.T) {
+	const packets, size, gap, deadline = 2000, 230, 20 * time.Millisecond, oneWay + 150*time.Millisecond
+	w, onTime := newWire(1, 0.3), 0
+	var sent []byte
+	for range packets {
+		sent = append(sent, w.write(0, size)...)
+		w.write(1, size)
+		if w.run(gap); w.ends[1].expected > int64(len(sent))-int64(deadline/gap)*size {
+			onTime++
+		}
+	}
+	if w.run(5 * time.Second); onTime < packets*8/10 || !bytes.Equal(w.ends[1].got, sent) {
+		t.Errorf("%d of %d packets were on time, and %d of %d bytes arrived", onTime, packets, w.ends[1].count, len(sent))
+	}
+}
+
 // A kernel forgets what it held behind a hole when its connection is adopted.
 func TestWhatThePeerForgetsIsSentAgain(t *testing.T) {
 	w := newWire(2, 0.3)
