@@ -23,6 +23,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/pilot/driver"
@@ -81,6 +82,8 @@ type Client struct {
 	events eventQueue
 	busy   sync.WaitGroup // dials and saves
 	done   chan struct{}  // closed when the pilot has stopped
+
+	siblings carrier.Siblings
 
 	// mu guards all that follows, and every Conn and PacketConn. Take it with
 	// lock and release it with unlock, which between them drive the pilot.

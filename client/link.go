@@ -91,6 +91,7 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 		Answered:  l.answered,
 		Began:     l.began,
 		Worked:    l.worked,
+		Siblings:  &c.siblings,
 		Lean:      out.Lean,
 		Patient:   out.Patient,
 		Lossy:     out.Lossy,

@@ -100,6 +100,8 @@ type Options struct {
 	// Worked may be called, from any goroutine, when a tls carrier's TCP has made a
 	// round trip that began at most so long ago, though messages may be held up.
 	Worked func(ago time.Duration)
+	// Siblings is the same for all of a client's dials, or nil.
+	Siblings *Siblings
 	// Lean leaves the post-quantum key share out of the hello, and pads nothing
 	// that the client sends. That saves over 2 KB where flows freeze after a few,
 	// but the hello is no longer a current browser's.

@@ -76,10 +76,15 @@ func (c *bouncer) Received(msgs []carrier.Message) {
 	(*c.conn.Load()).Send(msgs)
 }
 
+// connect opens n carriers, four to a client.
 func (p relayProcess) connect(b *testing.B, kind carrier.Kind, n int) []bouncer {
 	clients := make([]bouncer, n)
+	var o carrier.Options
 	for i := range clients {
-		conn := testkit.Must(Dial(b.Context(), target(p.addr, kind), carrier.Options{}, &clients[i]))
+		if i%4 == 0 {
+			o.Siblings = new(carrier.Siblings)
+		}
+		conn := testkit.Must(Dial(b.Context(), target(p.addr, kind), o, &clients[i]))
 		clients[i].conn.Store(&conn)
 		b.Cleanup(func() { conn.Close() })
 	}

@@ -51,7 +51,7 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 		return nil, err
 	}
 	c := &conn{stream: newStream(newSocket(tcp, clientWindow), t.Padding, clientPools)}
-	c.governor.seed = clientSeed
+	c.governor.seed, c.siblings = clientSeed, o.Siblings
 	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
@@ -63,7 +63,11 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 		tcp.Close()
 		return nil, err
 	}
-	go func() { h.Ended(c.explain(c.read(h.Received))) }()
+	go func() {
+		err := c.read(h.Received)
+		o.Siblings.Leave(&c.socket.fill)
+		h.Ended(c.explain(err))
+	}()
 	return c, nil
 }
 
@@ -124,7 +128,7 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) err
 		return nil
 	case !errors.Is(err, websocket.ErrBadHandshake):
 		c.framing, exact.greedy = webSocket{ws}, true
-		c.socket.keepSegmentsSmall()
+		c.socket.endHandshake()
 		return err
 	case response.StatusCode >= http.StatusInternalServerError:
 		// Most likely a reverse proxy that cannot reach the relay.

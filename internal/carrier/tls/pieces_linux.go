@@ -23,7 +23,7 @@ type pieceList struct {
 
 var pieceLists = sync.Pool{New: func() any { return new(pieceList) }}
 
-// writePieces writes b as a piece of first bytes and then pieces of s.segment. The
+// writePieces writes b as a piece of first bytes and then pieces of s.piece. The
 // kernel adds nothing to the segment that ends a piece, even when it resends it.
 func writePieces(s *socket, b []byte, first int) (n int, err error) {
 	list := pieceLists.Get().(*pieceList)
@@ -31,8 +31,8 @@ func writePieces(s *socket, b []byte, first int) (n int, err error) {
 	closed := s.raw.Write(func(fd uintptr) bool {
 		for n < len(b) {
 			// A full buffer can stop a call in the middle of a piece.
-			next := s.segment - (n+s.segment-first)%s.segment
-			switch sent, errno := list.send(fd, b[n:], next, s.segment); errno {
+			next := s.piece - (n+s.piece-first)%s.piece
+			switch sent, errno := list.send(fd, b[n:], next, s.piece); errno {
 			case 0, unix.EINTR:
 				n += sent
 			case unix.EAGAIN:

@@ -20,7 +20,7 @@ func TestPiecesArriveWholeAndInSmallSegments(t *testing.T) {
 	defer peer.Close()
 	testkit.Check(t, c.SetWriteBuffer(8<<10))
 	s := newSocket(c, 0)
-	s.keepSegmentsSmall()
+	s.endHandshake()
 
 	sent, random := make([]byte, 1<<20), rand.New(rand.NewPCG(1, 0))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
@@ -31,7 +31,7 @@ func TestPiecesArriveWholeAndInSmallSegments(t *testing.T) {
 	}()
 	for rest := sent; len(rest) > 0; {
 		size := min(1+random.IntN(2*maxBundle>>random.IntN(8)), len(rest))
-		s.coalesce.Store(random.IntN(2) == 0)
+		s.coalesce = random.IntN(2) == 0
 		if n, err := s.Write(rest[:size]); n != size || err != nil {
 			t.Fatalf("wrote %d of %d bytes: %v", n, size, err)
 		}

@@ -18,10 +18,6 @@ import (
 const (
 	// The peer of an adopted connection may send so far beyond a hole.
 	relayWindow, clientWindow = 1 << 20, 4 << 20
-	// What a 1280-byte packet leaves, with timestamps.
-	safeSegment4, safeSegment6 = 1228, 1208
-	// The kernel adds up to this many bytes of SACK to a piece, and does not shorten it.
-	sackRoom = 28
 	// maxAdopted is what the helper gives one user.
 	maxAdopted = 1024
 	// The helper is asked again after so long, if the connection was busy and if it was not.
@@ -37,16 +33,13 @@ type socket struct {
 	raw   syscall.RawConn // nil if the system gives none
 	meter carrier.Meter
 	own   atomic.Pointer[usertcp.Conn]
+	cutter
 
 	// These are the writer's.
-	adoptions *share.Quota[netip.Prefix] // nil if it cannot move
-	window    int
-	// After the handshake no segment is longer than segment. open is the length of one
-	// that later writes may add to, as they do while coalesce is set.
-	segment, open int
-	coalesce      atomic.Bool
-	askAt         time.Duration
-	expectsLoss   bool // before it has seen any
+	adoptions   *share.Quota[netip.Prefix] // nil if it cannot move
+	window      int
+	askAt       time.Duration
+	expectsLoss bool // before it has seen any
 
 	mu     sync.Mutex
 	closed bool
@@ -59,36 +52,6 @@ func newSocket(c net.Conn, window int) *socket {
 		s.raw, _ = tcp.SyscallConn()
 	}
 	return s
-}
-
-// keepSegmentsSmall makes all later segments fit a 1280-byte path. One that
-// narrows without a word would otherwise stop every carrier for good.
-func (s *socket) keepSegmentsSmall() {
-	if s.raw == nil {
-		return
-	}
-	if s.segment = safeSegment6; addrPort(s.RemoteAddr()).Addr().Is4() {
-		s.segment = safeSegment4
-	}
-	s.segment -= sackRoom
-}
-
-// writeSegments writes b in pieces that the kernel may not put together.
-func (s *socket) writeSegments(b []byte) (n int, err error) {
-	first, whole := s.segment-s.open, len(b)
-	if s.open = (s.open + len(b)) % s.segment; s.coalesce.Load() {
-		whole = max(len(b)-s.open, 0)
-	} else {
-		s.open = 0
-	}
-	if whole > 0 {
-		n, err = writePieces(s, b[:whole], first)
-	}
-	if err != nil || n == len(b) {
-		return n, err
-	}
-	rest, err := s.Conn.Write(b[n:])
-	return n + rest, err
 }
 
 func (s *socket) inKernel() bool { return s != nil && s.raw != nil && s.own.Load() == nil }
@@ -105,7 +68,7 @@ func (s *socket) leaveKernel() bool {
 	if !s.adoptions.Take(s.source(), 1) {
 		return false
 	}
-	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.segment+sackRoom)
+	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.safeSegment())
 	if errors.Is(err, usertcp.ErrBusy) {
 		s.askAt = clock() + retryBusy
 	}
@@ -176,13 +139,22 @@ func (s *socket) Read(b []byte) (int, error) {
 func (s *socket) Write(b []byte) (n int, err error) {
 	if own := s.own.Load(); own != nil {
 		n, err = own.Write(b)
-	} else if s.segment > 0 {
-		n, err = s.writeSegments(b)
+	} else if s.cutting() {
+		n, err = s.writeCut(b)
 	} else {
 		n, err = s.Conn.Write(b)
 	}
 	s.meter.Sent(n)
 	return n, err
+}
+
+// whileOpen calls f unless the socket is closed, and keeps it from closing meanwhile.
+func (s *socket) whileOpen(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		f()
+	}
 }
 
 // Close ends a connection that works with a FIN, as a browser would. One that

@@ -78,6 +78,7 @@ type stream struct {
 	writer
 	tailProber
 	voucher
+	sibling
 }
 
 func newStream(s *socket, padding carrier.Padding, p pools) *stream {
@@ -88,7 +89,7 @@ func newStream(s *socket, padding carrier.Padding, p pools) *stream {
 
 // goDirect has the stream use records of its own, with the keys of these directions.
 func (s *stream) goDirect(k keys, out, in string) {
-	s.socket.keepSegmentsSmall()
+	s.socket.endHandshake()
 	s.framing, s.socket.adoptions = newRecords(s.socket, k, out, in), s.pools.adoptions
 }
 
@@ -172,12 +173,12 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 	var msgs []carrier.Message
 	return s.framing.read(func(bundle []byte) (err error) {
 		s.readAt.Store(int64(clock()))
-		if msgs, err = parseBundle(msgs[:0], bundle); len(msgs) > 0 {
+		if msgs, err = parseBundle(msgs[:0], bundle, s.obey); len(msgs) > 0 {
 			s.carried(msgs[0], time.Now())
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
 		} else {
-			s.eager.Store(true) // only a tail loss probe holds nothing
+			s.eager.Store(true) // a tail loss probe, unless it is too late to matter
 		}
 		return err
 	})
@@ -190,8 +191,8 @@ func appendMessage(dst []byte, m carrier.Message, pad int) []byte {
 	return dst
 }
 
-// parseBundle appends the bundle's messages to msgs, leaving out Control ones.
-func parseBundle(msgs []carrier.Message, data []byte) ([]carrier.Message, error) {
+// parseBundle appends the bundle's messages to msgs, and gives Control ones to control.
+func parseBundle(msgs []carrier.Message, data []byte, control func(carrier.Message)) ([]carrier.Message, error) {
 	for len(data) > 0 {
 		if len(data) < lengthSize {
 			return nil, errMalformed
@@ -204,7 +205,9 @@ func parseBundle(msgs []carrier.Message, data []byte) ([]carrier.Message, error)
 		if !ok {
 			return nil, errMalformed
 		}
-		if m.Type != carrier.Control {
+		if m.Type == carrier.Control {
+			control(m)
+		} else {
 			msgs = append(msgs, m)
 		}
 		data = data[end:]

@@ -1,7 +1,6 @@
 package tls
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -32,7 +31,10 @@ type writer struct {
 // write drains the queue. After a failure the reader reports the end.
 func (s *stream) write() {
 	for b := s.dequeue(); b != nil; b = s.dequeue() {
-		err := s.writeBundle(b)
+		err := s.orderSegments()
+		if err == nil {
+			err = s.writeBundle(b)
+		}
 		s.release(b)
 		if err != nil {
 			s.socket.Close()
@@ -71,7 +73,7 @@ func (s *stream) writeBundle(b *bundle) error {
 			continue
 		}
 		// A kernel with a small window must be able to put small writes together.
-		s.socket.coalesce.Store(g.lossy && (g.last.unsent > 0 || g.cautious()))
+		s.socket.coalesce = g.lossy && (g.last.unsent > 0 || g.cautious())
 		n := wholeMessages(data, g.batch())
 		if err := s.framing.write(data[:n], g.record()); err != nil {
 			return err
@@ -100,7 +102,9 @@ func (s *stream) observe(now time.Duration) bool {
 		g.readAt, g.pace = now, 0
 		return false
 	}
-	r.segment = min(r.segment, cmp.Or(s.socket.segment, r.segment))
+	if s.socket.cutting() {
+		r.segment = min(r.segment, s.socket.piece)
+	}
 	if 0 < r.timeouts && r.timeouts <= promptTimeouts && (r.timeouts != g.last.timeouts || r.acked != g.last.acked) {
 		undoBackoff(s.socket.raw)
 	}

@@ -1,0 +1,99 @@
+package tls
+
+import (
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// After the handshake a connection keeps its segments small enough for a 1280-byte
+// path, until its client lets it fill them: see carrier.Siblings. Linux cannot
+// shrink the segments of an open connection, so small ones are written one by one.
+
+const (
+	// What a 1280-byte packet leaves, with timestamps.
+	safeSegment4, safeSegment6 = 1228, 1208
+	// The kernel adds up to this many bytes of SACK to a piece, and does not shorten it.
+	sackRoom = 28
+
+	// The client's orders, in the exit field of a Control message.
+	orderSmall, orderFull = 1, 2
+)
+
+// A cutter cuts a socket's writes into pieces. Only fill is not the writer's.
+type cutter struct {
+	fill atomic.Bool
+	// piece is the longest, or 0 if they are never cut. open is the length of one
+	// that later writes may add to, as they do while coalesce is set.
+	piece, open int
+	coalesce    bool
+}
+
+// safeSegment returns the most that a segment of ours can hold on a 1280-byte path.
+func (s *socket) safeSegment() int {
+	if addrPort(s.RemoteAddr()).Addr().Is4() {
+		return safeSegment4
+	}
+	return safeSegment6
+}
+
+// endHandshake has later writes cut, for as long as fill is not set.
+func (s *socket) endHandshake() {
+	if s.raw != nil {
+		s.piece = s.safeSegment() - sackRoom
+	}
+}
+
+func (c *cutter) cutting() bool { return c.piece > 0 && !c.fill.Load() }
+
+// writeCut writes b in pieces that the kernel may not put together.
+func (s *socket) writeCut(b []byte) (n int, err error) {
+	first, whole := s.piece-s.open, len(b)
+	if s.open = (s.open + len(b)) % s.piece; s.coalesce {
+		whole = max(len(b)-s.open, 0)
+	} else {
+		s.open = 0
+	}
+	if whole > 0 {
+		n, err = writePieces(s, b[:whole], first)
+	}
+	if err != nil || n == len(b) {
+		return n, err
+	}
+	rest, err := s.Conn.Write(b[n:])
+	return n + rest, err
+}
+
+// A sibling is a client's carrier among the others. It is the writer's.
+type sibling struct {
+	siblings *carrier.Siblings // nil at a relay
+	joined   bool
+	ordered  bool // the relay to fill its segments
+}
+
+// orderSegments tells the relay of a change. A carrier that may yet freeze
+// cannot stand in for the others, and does not join them; nor does any on a narrow path.
+func (s *stream) orderSegments() error {
+	if s.siblings == nil {
+		return nil
+	}
+	if t := s.socket.meter.Traffic(); !s.joined && t.BytesSent+t.BytesReceived > freezeAllowance && !narrowPaths.suspected() {
+		s.joined = true
+		s.socket.whileOpen(func() { s.siblings.Join(&s.socket.fill) })
+	}
+	if s.socket.fill.Load() == s.ordered {
+		return nil
+	}
+	order := carrier.Message{Type: carrier.Control, Exit: orderSmall}
+	if s.ordered = !s.ordered; s.ordered {
+		order.Exit = orderFull
+	}
+	return s.framing.write(appendMessage(nil, order, 0), maxBundle)
+}
+
+// obey takes a Control message. A relay's word does not count: it could stop the last carrier.
+func (s *stream) obey(m carrier.Message) {
+	if s.pools != clientPools && (m.Exit == orderSmall || m.Exit == orderFull) {
+		s.socket.fill.Store(m.Exit == orderFull)
+	}
+}
