@@ -66,3 +66,18 @@ so that no blocked copy holds a buffer, saved nothing and was not kept.
 
 The goal is still missed by the heaviest loads; docs/use.md has the figures. What remains is the program's file, and two
 goroutines with 8 KB of stack for each stream.
+
+## Large rule lists
+
+The soft limit has a cost that only a large list showed. With 1.5 million names and 300,000 ranges in maps of strings, the collector ran after every 3 MiB of
+garbage and read all of them each time. The client took nine times the processor for the same traffic. The rules now have keys with no pointers: half of a name's
+SHA-256, and a range's bytes. Plain lower-case names also skip the IDNA mapping, which was over a quarter of the time to read a list.
+
+| `open`, 100 fetches and 5 pages a second for 10 s; three runs | Strings | Digests | No list |
+|---|---|---|---|
+| Processor to start, s | 4.2 to 4.9 | 2.5 to 2.9 | 0.06 |
+| Processor for the traffic, s | 36 to 40 | 4.4 to 4.8 | 4.3 |
+| Fetch p99, ms | 11 to 13 | 6.9 to 7.7 | 6.8 |
+| Resident, MB | 170 | 90 | 34 |
+
+More room for garbage would have cut the processor too, at the price of yet more memory; we did not try it.

@@ -2,6 +2,7 @@
 package rules
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -33,10 +34,36 @@ type Set struct {
 	// Default is the action when no rule matches.
 	Default Action
 
-	domains map[string]Action // lower case, no final dot
-	hosts   map[string]Action // likewise, but not what is under them
-	ranges  map[netip.Prefix]Action
+	// Published lists have millions of entries. These keys take under half of the room
+	// that names would, and the collector need not read them (journal/client-memory.md).
+	domains map[digest]domainRule
+	ranges  map[rangeKey]Action
 	lengths []int // the prefix lengths in ranges, ascending
+}
+
+// A digest stands for a name in lower case with no final dot.
+type digest [16]byte
+
+func digestOf(name string) digest {
+	var room [dest.MaxLen]byte
+	sum := sha256.Sum256(append(room[:0], name...))
+	return digest(sum[:])
+}
+
+// A domainRule is for the name itself, and if isSuffix for those under it too.
+type domainRule struct {
+	self, under Action
+	isSuffix    bool
+}
+
+type rangeKey struct {
+	addr [16]byte
+	bits uint8
+	is4  bool
+}
+
+func keyOf(p netip.Prefix) rangeKey {
+	return rangeKey{p.Addr().As16(), uint8(p.Bits()), p.Addr().Is4()}
 }
 
 // Add adds a rule for each pattern: an IP address, a range such as 192.0.2.0/24,
@@ -63,19 +90,29 @@ func (s *Set) add(action Action, pattern string) error {
 }
 
 func (s *Set) addDomain(action Action, pattern string, hostOnly bool) error {
-	domain, err := asBrowsersDo.ToASCII(strings.TrimPrefix(strings.TrimLeft(pattern, "*+"), "."))
-	if domain = canonical(domain); err != nil || !validDomain(domain) {
+	domain, ok := parseDomain(strings.TrimPrefix(strings.TrimLeft(pattern, "*+"), "."))
+	if !ok {
 		return fmt.Errorf("%q is not a domain, an IP address or a range such as 192.0.2.0/24", pattern)
 	}
 	if s.domains == nil {
-		s.domains, s.hosts = make(map[string]Action), make(map[string]Action)
+		s.domains = make(map[digest]domainRule)
 	}
-	if delete(s.hosts, domain); hostOnly {
-		s.hosts[domain] = action
-	} else {
-		s.domains[domain] = action
+	key, rule := digestOf(domain), domainRule{action, action, true}
+	if hostOnly {
+		rule = s.domains[key]
+		rule.self = action
 	}
+	s.domains[key] = rule
 	return nil
+}
+
+func parseDomain(text string) (domain string, ok bool) {
+	if validDomain(text) && !strings.Contains(text, "xn--") { // as nearly every line of a list is
+		return text, true
+	}
+	domain, err := asBrowsersDo.ToASCII(text)
+	domain = canonical(domain)
+	return domain, err == nil && validDomain(domain)
 }
 
 func (s *Set) addRange(action Action, p netip.Prefix) {
@@ -83,9 +120,9 @@ func (s *Set) addRange(action Action, p netip.Prefix) {
 		p = netip.PrefixFrom(p.Addr().Unmap(), p.Bits()-96)
 	}
 	if s.ranges == nil {
-		s.ranges = make(map[netip.Prefix]Action)
+		s.ranges = make(map[rangeKey]Action)
 	}
-	s.ranges[p] = action
+	s.ranges[keyOf(p)] = action
 	if i, found := slices.BinarySearch(s.lengths, p.Bits()); !found {
 		s.lengths = slices.Insert(s.lengths, i, p.Bits())
 	}
@@ -97,13 +134,17 @@ func canonical(name string) string { return strings.ToLower(strings.TrimSuffix(n
 func validDomain(domain string) bool {
 	return strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == "" &&
 		strings.Trim(domain, "0123456789.") != "" &&
-		!slices.Contains(strings.Split(domain, "."), "")
+		domain[0] != '.' && !strings.HasSuffix(domain, ".") && !strings.Contains(domain, "..")
 }
 
 // Has reports whether any rule has this action.
 func (s *Set) Has(action Action) bool {
-	return slices.Contains(slices.Concat(slices.Collect(maps.Values(s.domains)),
-		slices.Collect(maps.Values(s.hosts)), slices.Collect(maps.Values(s.ranges))), action)
+	for _, rule := range s.domains {
+		if rule.self == action || rule.isSuffix && rule.under == action {
+			return true
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(s.ranges)), action)
 }
 
 // Match returns the action for a destination. A name is matched only against
@@ -111,19 +152,21 @@ func (s *Set) Has(action Action) bool {
 func (s *Set) Match(to dest.Addr) Action {
 	if to.IP.IsValid() {
 		for _, bits := range slices.Backward(s.lengths) {
-			prefix, _ := to.IP.Prefix(bits) // a length of the other family gives a prefix that is in no rule
-			if action, ok := s.ranges[prefix]; ok {
+			prefix, err := to.IP.Prefix(bits) // which may be a length of the other family
+			if action, ok := s.ranges[keyOf(prefix)]; ok && err == nil {
 				return action
 			}
 		}
 		return s.Default
 	}
-	if action, ok := s.hosts[canonical(to.Name)]; ok {
-		return action
+	name := canonical(to.Name)
+	if rule, ok := s.domains[digestOf(name)]; ok {
+		return rule.self
 	}
-	for name := canonical(to.Name); name != ""; _, name, _ = strings.Cut(name, ".") {
-		if action, ok := s.domains[name]; ok {
-			return action
+	for name != "" {
+		_, name, _ = strings.Cut(name, ".")
+		if rule := s.domains[digestOf(name)]; rule.isSuffix {
+			return rule.under
 		}
 	}
 	return s.Default

@@ -2,6 +2,8 @@ package rules
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -142,6 +144,20 @@ func TestFileSavedOnWindows(t *testing.T) {
 		var s Set
 		if err := s.Read(strings.NewReader(saved)); err != nil || s.Match(dest.Addr{Name: "ads.test"}) != Block {
 			t.Errorf("%q does not block: %v", saved, err)
+		}
+	}
+}
+
+// BenchmarkALargeList reads as many names as the largest published lists have.
+func BenchmarkALargeList(b *testing.B) {
+	const entries = 1_500_000
+	var text strings.Builder
+	for rng := rand.New(rand.NewPCG(1, 0)); text.Len() < entries*32; {
+		fmt.Fprintf(&text, "0.0.0.0 n%09x.%08x.net\n", rng.Uint64N(1<<36), rng.Uint32())
+	}
+	for b.Loop() {
+		if err := new(Set).ReadList(Block, strings.NewReader(text.String())); err != nil {
+			b.Fatal(err)
 		}
 	}
 }
