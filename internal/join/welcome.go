@@ -51,6 +51,7 @@ type Welcome struct {
 	PrimaryAlive bool // the exit has heard Hello.Primary within Silence
 	PrimaryGone  bool // that exit's port is closed, so it has died and is not merely silent
 	StandbyGone  bool // the same of Hello.Standby
+	BothDark     bool // the machines of both answer nothing, where a paused exit's would
 	IPv6         bool // this exit reaches IPv6 destinations
 	HasCopy      bool // it would answer a Takeover with Accepted or Expired
 	Swamped      bool // it is short of CPU
@@ -68,7 +69,7 @@ type Welcome struct {
 
 // marshal encodes w in at most room bytes.
 func (w *Welcome) marshal(room int) ([]byte, error) {
-	const fixed = 3 + 16 + 4 + 8 + 4*2
+	const fixed = 3 + 16 + 4 + 8 + 4*2 + 1
 	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice)
 	if room < maxFinal {
 		return nil, errors.New("join: card and reason too long for a Welcome")
@@ -91,6 +92,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	addField(&b, []byte(w.Reason))
 	addField(&b, page)
 	addField(&b, w.Advice)
+	b.AddUint8(packFlags(w.BothDark))
 	return b.Bytes()
 }
 
@@ -111,6 +113,9 @@ func parseWelcome(p []byte) (Welcome, error) {
 		return Welcome{}, ErrMalformed
 	}
 	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
+	if s.ReadUint8(&flags) { // an earlier release has padding here, which is zero, or nothing
+		unpackFlags(flags, &w.BothDark)
+	}
 	w.Reason = string(reason)
 	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {
 		return Welcome{}, ErrMalformed

@@ -35,12 +35,30 @@ func TestAPausedStandbyOutlastsItsPrimarysRestart(t *testing.T) {
 	})
 }
 
+func TestExitsThatArePausedTogetherCostNoDial(t *testing.T) {
+	for name, standbyFor := range map[string]time.Duration{"standby first": 8 * second, "both at once": 20 * second} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				w.busy()
+				dials := w.count(report.Dial)
+				w.primary().Pause(20 * second)
+				w.standby().Pause(standbyFor)
+				w.Run(20 * second)
+				took := w.mustFetch(1000, 10*second)
+				w.expect(report.SessionLost, 0)
+				w.expect(report.Dial, dials)
+				return took
+			})
+		})
+	}
+}
+
 func TestBothExitsLosePower(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
 		w.standby().Kill()
 		w.primary().Kill()
-		took := w.until(35*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+		took := w.until(15*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
 		w.mustFetch(1000, 5*second)
 		return took
 	})

@@ -42,7 +42,8 @@ type accepted struct {
 
 	// Only admit's goroutine uses these.
 	hello, welcome []byte
-	silence        int // in seconds
+	silence        int    // in seconds
+	swept          uint64 // sealed, at the last sweep
 }
 
 // admit does the handshakes and expires channels. It is one goroutine, so a
@@ -151,11 +152,22 @@ func (l *Listener) sweep() {
 		limit := spareSeconds
 		if (*l.current.Load())[c.peer] == c {
 			limit = currentSeconds
+			l.tellUnheard(c)
 		}
 		if c.silence > limit || l.cfg.Retired(c.peer) {
 			l.drop(c)
 		}
 	}
+}
+
+// tellUnheard is for a path that has failed towards the exit only. The relay would
+// go on taking the exit's packets for answers, and its clients would think the
+// exit slow. One that is behind says nothing, since it may really be.
+func (l *Listener) tellUnheard(c *accepted) {
+	if behind := l.cfg.Loop != nil && l.cfg.Loop.Rest() > 0; c.silence > 0 && c.sealed() > c.swept && !behind {
+		c.signal(kindUnheard, 0)
+	}
+	c.swept = c.sealed()
 }
 
 func (l *Listener) drop(c *accepted) {

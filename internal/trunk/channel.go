@@ -26,6 +26,9 @@ type channel struct {
 	// The data path raises these flags and the timer lowers them, so that no
 	// packet has to read the clock.
 	sent, heard atomic.Bool
+	// unheard is set at a relay from the exit's kindUnheard until its next kindPong.
+	// Meanwhile what the exit sends does not show that the trunk works.
+	unheard atomic.Bool
 
 	pump *pump.Pump[lane]
 
@@ -56,6 +59,13 @@ func (c *channel) seal(buf, records []byte) []byte {
 	c.number++
 	header := binary.BigEndian.AppendUint32(appendPrefix(buf, typeSealed, c.remoteIndex), uint32(number))
 	return c.sealer.Seal(header, number, header, records)
+}
+
+// sealed counts the datagrams that have been sent.
+func (c *channel) sealed() uint64 {
+	c.sealMu.Lock()
+	defer c.sealMu.Unlock()
+	return c.number
 }
 
 // open decrypts in place a datagram that parsePrefix accepted.

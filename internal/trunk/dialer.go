@@ -262,6 +262,8 @@ func (r *dialReader) readSealed(c *channel, datagram []byte) bool {
 			if r.cfg.Notice != nil {
 				r.cfg.Notice(c.peer, carrier.ID(rec.carrier), rec.body)
 			}
+		case kindUnheard, kindPong:
+			c.unheard.Store(rec.kind == kindUnheard)
 		case kindBye:
 			r.dismissed(c)
 		}

@@ -63,7 +63,12 @@ func (d *Dialer) maintain() {
 
 func (d *Dialer) stepLocked(l *link) {
 	c := l.current.Load()
-	ping, hello := l.watch.step(c != nil && c.sent.Swap(false), c != nil && c.heard.Swap(false))
+	var sent, heard bool
+	if c != nil {
+		unheard := c.unheard.Load()
+		sent, heard = c.sent.Swap(false) || unheard, c.heard.Swap(false) && !unheard
+	}
+	ping, hello := l.watch.step(sent, heard)
 	if c != nil && !l.watch.keyed {
 		d.rotateLocked(l, nil)
 	}

@@ -117,6 +117,7 @@ type tap struct {
 	relay, exit     netip.AddrPort
 	exits           map[netip.AddrPort]bool
 	toExit, toRelay [][]byte
+	oneWay          atomic.Bool // it passes nothing to the exit
 }
 
 func startTap(t *testing.T) *tap {
@@ -132,7 +133,7 @@ func startTap(t *testing.T) *tap {
 				_ = p.WriteTo(d.Data, p.relay)
 			case !p.exits[d.From]:
 				p.relay, p.toExit = d.From, append(p.toExit, bytes.Clone(d.Data))
-				if p.exit.IsValid() {
+				if p.exit.IsValid() && !p.oneWay.Load() {
 					_ = p.WriteTo(d.Data, p.exit)
 				}
 			}

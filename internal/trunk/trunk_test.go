@@ -102,6 +102,24 @@ func TestExitStartsLateCrashesAndReturns(t *testing.T) {
 	testkit.Eventually(t, "the goodbye arrives", func() bool { return (*r.links.Load())[exitID].channel() == nil })
 }
 
+func TestATrunkThatWorksOnlyFromTheExitIsDown(t *testing.T) {
+	t.Parallel()
+	r, p, e := startTapped(t)
+	is := func(up bool) func() bool {
+		return func() bool {
+			b := e.Batch()
+			b.Add(Route{relayID, 5}, []byte("down"))
+			b.Send()
+			testkit.Receive(t, r.messages)
+			return r.send("up") == up
+		}
+	}
+	p.oneWay.Store(true)
+	testkit.Eventually(t, "the trunk is found dead", is(false))
+	p.oneWay.Store(false)
+	testkit.Eventually(t, "it is back", is(true))
+}
+
 func TestRoutesSurviveNewKeys(t *testing.T) {
 	t.Parallel()
 	r, _, e := startTapped(t)

@@ -6,7 +6,7 @@
 // resends, and never waits for the network: the session repairs loss end to end.
 //
 // The relay does all the watching and all the reconnecting. An exit only
-// answers. docs/wire-trunk.md describes the conversation.
+// answers, and says when it does not hear. docs/wire-trunk.md describes the conversation.
 package trunk
 
 import (
@@ -66,6 +66,7 @@ const (
 	kindNotice                  // either way: the body is for the node itself
 	kindLabel                   // to the exit: four bytes that describe the carrier of the next packet
 	kindRelabel                 // to the exit: the same, for a carrier that it knows
+	kindUnheard                 // to the relay: the exit sends, and has had nothing from it for a second
 )
 
 // A record is the unit inside a sealed datagram:

@@ -67,7 +67,7 @@ type Status struct {
 	Capacity uint32 // the most it could have
 }
 
-// Neighbour is another exit. Unless it has a live link, only Gone is set.
+// Neighbour is another exit. Unless it has a live link, only Gone or Dark is set.
 type Neighbour struct {
 	Status
 	ID   uint16
@@ -75,6 +75,8 @@ type Neighbour struct {
 	// Gone means that its port is closed. It has died, where one that is only
 	// silent may be paused or cut off.
 	Gone bool
+	// Dark means that its machine answers nothing: it is off, or cut off.
+	Dark bool
 }
 
 // Mesh is safe for concurrent use.
@@ -92,7 +94,7 @@ type Mesh struct {
 
 	handshakes    *share.Table[netip.Prefix, net.Conn]
 	warnOfVersion rate.Sometimes
-	gone          sync.Map // by id, whether an exit refused the last connection
+	absent        sync.Map // by id, a Neighbour as the last attempt to connect found it
 	yielded       atomic.Bool
 
 	mu       sync.Mutex
@@ -152,8 +154,9 @@ func (m *Mesh) Peers() []standby.Peer { return m.view.Load().peers }
 func (m *Mesh) Neighbour(exit uint16) (Neighbour, bool) {
 	l := m.view.Load().links[exit]
 	if l == nil {
-		gone, _ := m.gone.Load(exit)
-		return Neighbour{Gone: gone == true}, false
+		found, _ := m.absent.Load(exit)
+		n, _ := found.(Neighbour)
+		return n, false
 	}
 	return Neighbour{Status: *l.status.Load(), ID: exit, Card: l.card}, true
 }
@@ -209,12 +212,17 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			}
 		} else {
 			conn, err := d.DialContext(ctx, "tcp", addr.String())
-			if m.gone.Store(exit, errors.Is(err, syscall.ECONNREFUSED)); err == nil {
+			if m.absent.Store(exit, Neighbour{Gone: errors.Is(err, syscall.ECONNREFUSED), Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}
 		wait = max(recheck, redial+rand.N(redial)-time.Since(began))
 	}
+}
+
+func unanswered(err error) bool {
+	var timeout net.Error
+	return errors.As(err, &timeout) && timeout.Timeout() || errors.Is(err, syscall.EHOSTUNREACH)
 }
 
 func (m *Mesh) connected(ctx context.Context, exit uint16, conn net.Conn) {
@@ -258,7 +266,7 @@ func (m *Mesh) publish(l *link) {
 		m.serial++
 		l.peer.Link, links[l.peer.ID] = m.serial, l
 	})
-	m.gone.Delete(l.peer.ID)
+	m.absent.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)
 }
 

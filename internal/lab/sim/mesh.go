@@ -147,6 +147,17 @@ func (r *exitRun) refusedBy(exit uint16) bool {
 	return other.dead && !other.poweredOff && w.Now > other.silentSince+3*w.meshLag+20*time.Millisecond
 }
 
+// unansweredBy reports whether a connection from r has had time to go unanswered.
+func (r *exitRun) unansweredBy(exit uint16) bool {
+	const timeout = 3 * time.Second
+	w, self := r.w, r.host.node.ID
+	if exit == 0 || int(exit) > len(w.exits) {
+		return false
+	}
+	other := w.exits[exit-1].run
+	return w.cut(self, exit) || w.cut(exit, self) || other.poweredOff && w.Now > other.silentSince+join.Silence+timeout
+}
+
 // The rest implements exit.Mesh.
 
 func (m *meshEnds) SetStatus(s mesh.Status) { m.status = s }
@@ -163,7 +174,7 @@ func (m *meshEnds) Peers() (peers []standby.Peer) {
 func (r *exitRun) Neighbour(exit uint16) (mesh.Neighbour, bool) {
 	e := r.end(exit)
 	if e == nil {
-		return mesh.Neighbour{Gone: r.refusedBy(exit)}, false
+		return mesh.Neighbour{Gone: r.refusedBy(exit), Dark: r.unansweredBy(exit)}, false
 	}
 	return mesh.Neighbour{Status: e.status, ID: exit, Card: e.far.owner.host.node.Certificate}, true
 }

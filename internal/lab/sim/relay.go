@@ -14,6 +14,8 @@ const (
 	trunkLag = 3 * time.Millisecond
 	// trunkSilence is how long a relay takes to call a trunk dead.
 	trunkSilence = time.Second
+	// unheardSilence is the longest that it takes while it still hears the exit.
+	unheardSilence = 3 * time.Second
 )
 
 // A relay forwards and answers as package relay does.
@@ -72,8 +74,8 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 
 func (r *relay) trunkDead(x *exitRun) bool {
 	w, id := r.w, x.host.node.ID
-	cut := w.cut(r.ID, id) || w.cut(id, r.ID)
-	return w.Now < x.trunksAt || cut && w.Now > r.cutAt+trunkSilence || !x.running() && w.Now > x.silentSince+trunkSilence
+	cut := w.cut(id, r.ID) && w.Now > r.cutAt+trunkSilence || w.cut(r.ID, id) && w.Now > r.cutAt+unheardSilence
+	return w.Now < x.trunksAt || cut || !x.running() && w.Now > x.silentSince+trunkSilence
 }
 
 func (r *relay) forward(x *exitRun, arrive func()) {

@@ -36,12 +36,22 @@ const (
 	// more have been dialled in vain, or if they cannot be, after waitIfUnreachable.
 	waitIfUnreachable = 10 * time.Second
 	leastNewRelays    = 2
+	// Up to mostDeafness in which it sent, but answered nothing, counts towards that.
+	mostDeafness = 4 * time.Second
 	// tellingTime is how long a silence lasts before the primary counts as slow.
 	tellingTime = 700 * time.Millisecond
 
 	// waitIfLastHope is for a silent exit that may hold all that is left of the
 	// session. A pause looks like a loss of power, and only time tells them apart.
 	waitIfLastHope = 25 * time.Second
+	// waitIfBothDark will do if neither its machine nor the standby's answers anybody.
+	// A paused process leaves a kernel that does.
+	waitIfBothDark = 10 * time.Second
+
+	// An exit calls a silent one alive for join.Silence of its own running time, so
+	// after a pause of both it does so at first. Its word counts once it has stood
+	// for vouchAfter, with no gap of vouchGap between answers.
+	vouchAfter, vouchGap = join.Silence + 200*time.Millisecond, 2 * time.Second
 
 	// How long before other relays are dialled, in case only these are cut off.
 	redialIfAlive       = 2500 * time.Millisecond
@@ -68,29 +78,36 @@ const (
 
 // An arbiter weighs one silence of the primary. The zero value has no evidence.
 type arbiter struct {
-	testimony   testimony
-	died        bool // the testimony is that its port is closed
-	fromStandby bool // the standby has answered, so other exits are not believed
-	doubted     bool // some relay has said that it cannot reach the primary
-	unreached   bool // two have, or the only one
-	unreachable bool // all keep saying so
-	gone        bool // and of the standby too
-	newRelays   int  // of those, how many were dialled during the silence
-	warned      bool // the standby has sent notice that it has lost the primary
-	willing     int  // how many answers in a row have come from a standby with CPU to spare
+	testimony testimony
+	died      bool          // the testimony is that its port is closed
+	dark      bool          // or that neither its machine nor the standby's answers
+	deafFor   time.Duration // before this silence it sent for so long, and answered nothing
+	// It has been said alive from aliveFrom to aliveTo, in the relays' answers.
+	aliveFrom, aliveTo time.Duration
+	fromStandby        bool // the standby has answered, so other exits are not believed
+	doubted            bool // some relay has said that it cannot reach the primary
+	unreached          bool // two have, or the only one
+	unreachable        bool // all keep saying so
+	gone               bool // and of the standby too
+	newRelays          int  // of those, how many were dialled during the silence
+	warned             bool // the standby has sent notice that it has lost the primary
+	willing            int  // how many answers in a row have come from a standby with CPU to spare
 }
 
 // hear takes an exit's answer to the question whether the primary is alive.
-func (a *arbiter) hear(standby bool, w join.Welcome) {
+func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	if a.fromStandby && !standby {
 		return
 	}
-	a.fromStandby, a.died = standby, w.PrimaryGone
+	a.fromStandby, a.died, a.dark = standby, w.PrimaryGone, w.BothDark
 	switch {
 	case w.Swamped && !a.unreached && !w.PrimaryGone:
 		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
 	case w.PrimaryAlive:
-		a.testimony = saidAlive
+		if a.testimony != saidAlive || r.time >= a.aliveTo+vouchGap {
+			a.aliveFrom = r.time
+		}
+		a.testimony, a.aliveTo = saidAlive, r.time
 	case w.HasCopy:
 		a.testimony = standbySaysDead
 	default:
@@ -100,6 +117,9 @@ func (a *arbiter) hear(standby bool, w join.Welcome) {
 		a.willing = 0
 	}
 }
+
+// vouched reports whether the primary has been called alive for so long that it is.
+func (a *arbiter) vouched() bool { return a.aliveTo-a.aliveFrom >= vouchAfter }
 
 // telling reports whether relays have answered so much that loss cannot explain a silence.
 func (r reading) telling() bool { return r.pongs >= leastPongs && r.time >= tellingTime }
@@ -128,16 +148,18 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 		slow.askStandby = slow.askStandby || a.warned && !a.fromStandby
 		return slow
 	}
-	wait, redial := waitIfLastHope, r.time >= redialIfNobodyKnows
+	wait, redial := waitIfLastHope, r.time >= redialIfNobodyKnows && !a.warned
 	switch a.testimony {
 	case othersSayDead:
 		if redial = false; a.died {
 			wait = waitIfOthersSayGone
+		} else if a.dark && a.gone {
+			wait = waitIfBothDark
 		}
 	case saidAlive:
-		wait, redial = waitIfAlive, r.time >= redialIfAlive
-		if a.unreachable && a.fromStandby {
-			if wait = waitIfUnreachable; a.newRelays >= leastNewRelays {
+		wait, redial = waitIfAlive, r.time >= redialIfAlive && (a.vouched() || r.time >= a.aliveTo+redialIfNobodyKnows)
+		if a.unreachable && a.fromStandby && a.vouched() {
+			if wait = waitIfUnreachable - min(a.deafFor, mostDeafness); a.newRelays >= leastNewRelays {
 				wait = redialIfAlive
 			}
 		}
@@ -160,8 +182,8 @@ func (a *arbiter) ruleSlow(r reading, inUse, swamped bool) ruling {
 		patience, longest = idleFactor*patience, idleFactor*longest
 	}
 	redial := patience
-	if inUse && !swamped {
-		// It may be that these relays' packets do not reach it, which they cannot tell.
+	if inUse && !swamped && !a.warned {
+		// It may be that these relays' packets do not reach it, and that they do not say so.
 		redial, longest = redialIfAlive, joiner.LeastEase
 	}
 	better := a.willing >= leastAnswers || a.testimony == othersSayDead

@@ -178,7 +178,7 @@ func (m *Manager) OtherRelays() bool { return m.any(func(s *Session) bool { retu
 func (m *Manager) ExitSilent(now Time) bool {
 	s := m.Lead()
 	sound := func(c joiner.Carrier) bool { return c.Validated && c.Alive }
-	return s.epoch > 0 && (s.search != nil || s.Troubled && (s.evidence().pongs > 0 || slices.ContainsFunc(m.host.Carriers(now), sound)))
+	return s.epoch > 0 && (s.search != nil || s.notice.at > 0 || s.Troubled && (s.evidence().pongs > 0 || slices.ContainsFunc(m.host.Carriers(now), sound)))
 }
 
 // Open opens a stream to an encoded destination.

@@ -121,7 +121,11 @@ func (s *Session) planSearch(now Time) {
 			s.m.dir.WantExits(now)
 		}
 		if ok {
-			q.asked = append(q.asked, &candidate{exit: exit, giveUp: elapsed + exitPatience})
+			c := &candidate{exit: exit, giveUp: elapsed + exitPatience}
+			if q.intent == join.Takeover && exit == s.standby && s.dark {
+				c.giveUp = elapsed + nextExitAfter // it has been asked all along
+			}
+			q.asked = append(q.asked, c)
 			q.nextAt = elapsed + nextExitAfter
 			open++
 		}
@@ -143,7 +147,7 @@ func (s *Session) planSearch(now Time) {
 // standbyMayAnswer reports whether a silent standby is worth waiting for: relays
 // reach it, or for all that anyone knows it is only paused.
 func (s *Session) standbyMayAnswer(c *candidate, elapsed time.Duration) bool {
-	return elapsed >= c.unreached && elapsed < standbyPatience || !s.standbyGone && s.evidence().time < waitIfLastHope
+	return elapsed >= c.unreached && elapsed < standbyPatience || !s.standbyGone && !s.dark && s.evidence().time < waitIfLastHope
 }
 
 func (s *Session) decline(now Time, c *candidate) {

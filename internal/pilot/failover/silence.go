@@ -73,6 +73,7 @@ func (s *Session) weighWord(now Time) {
 	lastAnswer := max(s.Changed, s.answered, s.Core.Worked())
 	if s.heard < lastAnswer+deafAfter || !s.unreached || s.testimony > saidAlive {
 		s.reopenCase(now)
+		s.deafFor = max(s.heard-lastAnswer, 0)
 		return
 	}
 	s.of = s.heard
@@ -117,7 +118,7 @@ func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome, keys
 		}
 	}
 	if w.Verdict == join.Answer || w.Verdict == join.Accepted {
-		s.hear(s.generation > 0 && j.Exit == s.standby, w)
+		s.hear(s.evidence(), s.generation > 0 && j.Exit == s.standby, w)
 		if s.standbyGone = w.StandbyGone; s.ease > 0 && s.willing > 0 {
 			s.Core.Probe(now)
 		}
