@@ -2,6 +2,7 @@ package exit
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,15 @@ import (
 
 // olders is what the head knows of the processes behind it.
 type olders struct {
-	count atomic.Int32 // while it is zero, the lock is not taken
+	count  atomic.Int32 // while it is zero, and none is awaited, the lock is not taken
+	awaits atomic.Bool
 
 	mu     sync.RWMutex
 	all    map[*older]olderReport
 	owners map[join.SessionID]owner
 	ways   map[way]*older
+	// awaited are claimed by processes that have yet to turn to this head.
+	awaited map[join.SessionID]bool
 }
 
 type owner struct {
@@ -66,6 +70,10 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 		return upgrade.Decode(body, x.inherit)
 	case kindClaims:
 		return upgrade.Decode(body, o.claim)
+	case kindAwaited:
+		return x.await(body)
+	case kindForebears:
+		return upgrade.Decode(body, x.inheritForebears)
 	case kindBequest:
 		return parsePeerFrame(body, x.inheritLedger)
 	case kindReleased:
@@ -101,6 +109,7 @@ func (x *Exit) inherit(e estate) {
 }
 
 func (x *Exit) inheritLedger(from uint16, m *standby.Message) {
+	defer x.family.arrived(m.Session)
 	e := x.sessions.lock(m.Session)
 	defer x.sessions.unlock(e)
 	if m.Boot = x.self.Boot; e.live == nil && (m.Kind == standby.End || x.sessions.admitRecord(e, peer(from), m)) {
@@ -113,22 +122,12 @@ func (o *older) claim(claims []claim) {
 	t.mu.Lock()
 	for _, c := range claims {
 		t.owners[c.Session] = owner{o, c}
+		delete(t.awaited, c.Session)
 		o.countSession(c, 1)
 	}
 	t.mu.Unlock()
 	for _, c := range claims {
 		o.fence(c.Session)
-	}
-}
-
-// fence tells an older process the epoch of the head's copy of a session that it claims.
-// If it still serves an earlier one it must let go, or it would get the Hellos that
-// ask for the copy, and answer that there is none.
-func (o *older) fence(id join.SessionID) {
-	e := o.x.sessions.lock(id)
-	defer o.x.sessions.unlock(e)
-	if source, ok := e.ledger.Source(o.x.now()); ok {
-		o.link.Send(kindPeer, peerFrame(source, &standby.Message{Kind: standby.Fence, Session: id, Epoch: e.ledger.Epoch()}))
 	}
 }
 
@@ -205,7 +204,10 @@ func (o *older) Ended(moved bool) {
 	}
 	t := &o.x.family.olders
 	t.mu.Lock()
-	for id := range t.owners {
+	for id, owner := range t.owners {
+		if owner.older == o {
+			o.x.family.forebears.Store(nil) // it has taken their ledgers with it
+		}
 		o.releaseLocked(id)
 	}
 	maps.DeleteFunc(t.ways, func(_ way, other *older) bool { return other == o })
@@ -215,14 +217,18 @@ func (o *older) Ended(moved bool) {
 	o.x.memory.share(t.total().Memory)
 }
 
-// forget is for a process that is no longer the head.
-func (t *olders) forget() {
+// forget is for a process that is no longer the head. It returns the sessions of the others.
+func (t *olders) forget() (ids []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(t.awaited)), maps.Keys(t.owners)) {
+		ids = append(ids, id[:]...)
+	}
 	clear(t.all)
 	clear(t.owners)
 	clear(t.ways)
 	t.count.Store(0)
+	return ids
 }
 
 // total adds up what the older processes last reported.
@@ -264,26 +270,7 @@ func (x *Exit) labelFromTrunk(route trunk.Route, label uint32) {
 	x.onRelabelled(route, label)
 }
 
-// owner returns the older process that has a session, or nil.
-func (t *olders) owner(id join.SessionID) *older {
-	if t.count.Load() == 0 {
-		return nil
-	}
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.owners[id].older
-}
-
-// passHello reports whether a Hello is for an older process, which then gets it.
-func (t *olders) passHello(u unreadHello, id join.SessionID) bool {
-	o := t.owner(id)
-	if o != nil {
-		o.link.Offer(kindPackets, appendPackets(nil, trunk.Packet{Route: u.binding.route, Label: u.binding.network.Load(), Data: u.packet}))
-	}
-	return o != nil
-}
-
-// passData is passHello for a run of one join's packets.
+// passData reports whether a run of one join's packets is for an older process, which then gets it.
 func (t *olders) passData(w way, run []trunk.Packet) bool {
 	if t.count.Load() == 0 {
 		return false
@@ -304,7 +291,7 @@ func (x *Exit) fromMesh(from uint16, m *standby.Message) {
 		return
 	}
 	x.fromPeer(from, m)
-	switch o := x.family.owner(m.Session); {
+	switch o, _ := x.family.owner(m.Session); {
 	case o == nil:
 	case m.Kind > standby.End:
 		o.link.Send(kindPeer, peerFrame(from, m))

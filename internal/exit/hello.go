@@ -150,7 +150,7 @@ func (x *Exit) read(u unreadHello) {
 		x.stats.junk.Add(1)
 		return
 	}
-	if x.family.passHello(u, request.Hello.Session) {
+	if x.passHello(u, &request.Hello) {
 		x.bindings.remove(u.binding)
 		return
 	}

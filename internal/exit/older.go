@@ -35,12 +35,15 @@ func (x upgradable) Yield(to *upgrade.Link) {
 	f.head.Store(to)
 	f.claims = x.sessionsAtWork()
 	f.answering.Unlock()
-	f.forget()
-	x.bequeath(standby.Copy)
+	others := f.forget()
+	x.bequeath()
+	to.Send(kindAwaited, others)
+	to.SendJSON(kindForebears, x.lineage())
 	x.wg.Go(x.finish)
 }
 
 // sessionsAtWork returns those that are live, or that a client may yet open.
+// It needs family.answering.
 func (x *Exit) sessionsAtWork() map[join.SessionID]claim {
 	claims := map[join.SessionID]claim{}
 	// Offers come first, since one may be taken up meanwhile.
@@ -48,7 +51,10 @@ func (x *Exit) sessionsAtWork() map[join.SessionID]claim {
 	x.bindings.eachKeyed(func(b *binding) { joins = append(joins, b) })
 	for _, b := range joins {
 		b.mu.Lock()
-		if o := b.offer; o != nil {
+		if o := b.offer; o != nil && x.family.outdated[o.hello.Session] {
+			b.offer = nil // if the client has taken it, the head will honour its ticket
+			x.bindings.remove(b)
+		} else if o != nil {
 			claims[o.hello.Session] = claim{o.hello.Session, o.account.ID, o.account.QuotaMB}
 		}
 		b.mu.Unlock()
@@ -57,10 +63,10 @@ func (x *Exit) sessionsAtWork() map[join.SessionID]claim {
 	return claims
 }
 
-// bequeath gives the head the unclaimed ledgers that have a role.
-func (x *Exit) bequeath(roles ...standby.Role) {
+// bequeath gives the head the unclaimed ledgers.
+func (x *Exit) bequeath() {
 	x.sessions.each(func(e *entry) {
-		if _, claimed := x.family.claims[e.id]; claimed || !slices.Contains(roles, e.ledger.Role()) {
+		if _, claimed := x.family.claims[e.id]; claimed || e.ledger.Role() == standby.Blank || e.live != nil {
 			return
 		}
 		if from, m, ok := e.ledger.Bequest(x.now()); ok {
@@ -145,8 +151,8 @@ func (x *Exit) release() (left int) {
 	f.answering.Lock()
 	defer f.answering.Unlock()
 	before := f.claims
-	f.claims = x.sessionsAtWork()
-	x.bequeath(standby.Copy, standby.Tombstone)
+	f.claims, f.outdated = x.sessionsAtWork(), nil
+	x.bequeath()
 	for id := range before {
 		if f.disowns(id) {
 			f.head.Load().Send(kindReleased, id[:])
@@ -172,7 +178,7 @@ func (x fromHead) handle(kind upgrade.Kind, body []byte) error {
 	case kindNotices:
 		return eachPacket(body, func(p trunk.Packet) { x.onBulletin(p.Route.Relay, p.Data) })
 	case kindPeer:
-		return parsePeerFrame(body, x.fromPeer)
+		return parsePeerFrame(body, x.fromPeerThroughHead)
 	case kindNews:
 		return upgrade.Decode(body, x.hearHead)
 	}

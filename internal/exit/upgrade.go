@@ -22,25 +22,28 @@ import (
 // exits, the standby copies and the state folder. Live sessions stay in the old
 // one with their sockets, and it reaches the world through the new. Each session
 // id belongs to exactly one process: an older one's claims only ever shrink, and
-// all other ids are the head's. So no epoch can open twice.
+// all other ids are the head's. So no epoch can open twice. claims.go sees to it that
+// no process denies a session which another could serve.
 //
 // older.go is an older process's side and head.go the head's. This is what they say.
 const (
-	kindPackets  = upgrade.FirstKind + iota // either way: join packets
-	kindNotices                             // either way: the trunks' notices, in the same form
-	kindPeer                                // either way: an exit's id (2), and a standby.Message to or from it
-	kindDigests                             // either way: of the sender's ledger
-	kindRecords                             // either way: those that may be missing there
-	kindEstate                              // to a successor, first: an estate
-	kindClaims                              // to the head: sessions that are the sender's
-	kindBequest                             // to the head: as kindPeer, for a session that no longer is
-	kindReleased                            // to the head: a claim's id
-	kindWay                                 // to the head: as a packet, whose data is a slot and 1 if it has keys there
-	kindReport                              // to the head: an olderReport
-	kindPorts                               // to the head: the unsettled UDP ports
-	kindClosed                              // from the head: as packets, carriers that have ended
-	kindRelabel                             // from the head: as packets, new labels
-	kindNews                                // from the head: a headReport
+	kindPackets   = upgrade.FirstKind + iota // either way: join packets
+	kindNotices                              // either way: the trunks' notices, in the same form
+	kindPeer                                 // either way: an exit's id (2), and a standby.Message to or from it
+	kindDigests                              // either way: of the sender's ledger
+	kindRecords                              // either way: those that may be missing there
+	kindEstate                               // to a successor, first: an estate
+	kindClaims                               // to the head: sessions that are the sender's
+	kindBequest                              // to the head: as kindPeer, for a session that no longer is
+	kindReleased                             // to the head: a claim's id
+	kindWay                                  // to the head: as a packet, whose data is a slot and 1 if it has keys there
+	kindReport                               // to the head: an olderReport
+	kindPorts                                // to the head: the unsettled UDP ports
+	kindClosed                               // from the head: as packets, carriers that have ended
+	kindRelabel                              // from the head: as packets, new labels
+	kindNews                                 // from the head: a headReport
+	kindAwaited                              // to a successor: the ids (16 each) that the sender's older processes will claim
+	kindForebears                            // to a successor, after the bequests: standby.Forebears, the sender too, as if its clock read zero
 )
 
 // tellEvery is how often the processes compare records, memory and accounts' use.
@@ -75,9 +78,11 @@ type family struct {
 	olders
 	// head is set once this process is an older one.
 	head atomic.Pointer[upgrade.Link]
-	// answering is read-locked while a Hello is answered, and guards claims.
+	// answering is read-locked while a Hello is answered, and guards claims and outdated.
 	answering sync.RWMutex
 	claims    map[join.SessionID]claim
+	outdated  map[join.SessionID]bool // claims of which another process knows more
+	forebears atomic.Pointer[[]standby.Forebear]
 	mesh      atomic.Pointer[meshView] // the head's
 }
 

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
-	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/standby"
 	"larchway.example/larchway/internal/trunk"
 	"larchway.example/larchway/internal/upgrade"
@@ -51,46 +49,6 @@ func linkTo(t *testing.T, handle upgrade.Handler) *upgrade.Link {
 		}
 	}()
 	return l
-}
-
-// The client has left an older process for a third exit, whose Fence was lost, and
-// which then makes the head its standby. The rig's exits play the two processes.
-func TestAnOlderProcessGivesUpASessionOfWhichTheHeadHasALaterCopy(t *testing.T) {
-	for name, claimFirst := range map[string]bool{"claim first": true, "copy first": false} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, nil)
-			old, head := r.exits[0], r.exits[1]
-			h := r.play(old, r.account(fleet.Account{})).hello
-			c := old.sessionsAtWork()[h.Session]
-			o := upgradable{head}.Lead(linkTo(t, func(kind upgrade.Kind, body []byte) error {
-				if kind != kindPeer {
-					return nil
-				}
-				return fromHead{Exit: old}.handle(kind, body)
-			})).(*older)
-
-			if claimFirst {
-				o.claim([]claim{c})
-			}
-			head.fromMesh(3, &standby.Message{
-				Kind: standby.Full, Session: h.Session, Account: uint64(c.Account),
-				Epoch: 2, Generation: 1, Sequence: 1, Boot: head.self.Boot, Remaining: 2 * patience,
-			})
-			if !claimFirst {
-				o.claim([]claim{c})
-			}
-			eventually(t, "the older process to give up its epoch", func() bool { return len(old.sessionsAtWork()) == 0 })
-
-			// What it leaves behind does not harm the copy.
-			e := old.sessions.lock(h.Session)
-			from, m, _ := e.ledger.Bequest(old.now())
-			old.sessions.unlock(e)
-			head.inheritLedger(from, &m)
-			o.release(h.Session)
-			h.Intent, h.Epoch, h.Generation = join.Takeover, 2, 1
-			r.wire(head).greet(h, join.Accepted)
-		})
-	}
 }
 
 func FuzzUpgradeFrames(f *testing.F) {

@@ -54,6 +54,15 @@ type Self struct {
 	ID   uint16
 	Zone string
 	Boot uint64 // random and not zero, for each run of the process
+	// Forebears are the processes that this one has succeeded in upgrades. It holds
+	// every ledger of theirs for which it is asked, and so can honour their tickets.
+	Forebears []Forebear
+}
+
+// A Forebear is an earlier process of an exit.
+type Forebear struct {
+	Boot  uint64 `json:"boot"`
+	Ahead Time   `json:"ahead"` // its clock, less this process's
 }
 
 // Role is what an exit is to a session.

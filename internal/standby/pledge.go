@@ -80,7 +80,7 @@ func (l *Ledger) RoundTrip() time.Duration {
 // a primary under a pledge cannot have started and never will, or zero if this
 // exit cannot say. The primary, if it lives, has to begin a new generation.
 func (l *Ledger) Seal(h *join.Hello) (untouched uint64) {
-	if l.role != Copy || !l.covers(h) {
+	if l.role != Copy || !l.Covers(h) {
 		return 0
 	}
 	l.sealed = true

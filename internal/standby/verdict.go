@@ -1,6 +1,10 @@
 package standby
 
-import "larchway.example/larchway/internal/join"
+import (
+	"slices"
+
+	"larchway.example/larchway/internal/join"
+)
 
 // Lapse makes an epoch expire now if a Hello says that it has run out. The exit knows
 // only when it last heard the client, which a network that holds packets back, or
@@ -24,7 +28,7 @@ func (l *Ledger) Judge(now Time, self Self, account uint64, h *join.Hello) join.
 	w := join.Welcome{Verdict: l.verdict(now, self, h)}
 	switch w.Verdict {
 	case join.Answer:
-		w.HasCopy = l.covers(h)
+		w.HasCopy = l.Covers(h)
 	case join.Expired:
 		w.Finals = l.streams.from(h.FinalsFrom)
 	case join.Accepted:
@@ -53,7 +57,7 @@ func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
 	// From here on, the Hello asks to open an epoch.
 	case h.Intent == join.Start, h.Intent == join.Resume && self.honours(now, h.Ticket):
 		return join.Accepted
-	case h.Intent == join.Resume, !l.covers(h):
+	case h.Intent == join.Resume, !l.Covers(h):
 		return join.NotHere
 	case l.expired(now):
 		return join.Expired
@@ -62,16 +66,21 @@ func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
 	}
 }
 
-// covers reports whether the ledger is no older than the client's last standby.
-func (l *Ledger) covers(h *join.Hello) bool {
+// Covers reports whether the ledger is no older than the client's last standby.
+func (l *Ledger) Covers(h *join.Hello) bool {
 	usable := l.role == Primary || l.role == Copy || l.role == Tombstone && l.cause == Expired
 	return usable && l.epoch == h.Epoch && l.generation >= h.Generation
 }
 
-// honours reports whether this process issued t so recently that it would
-// still remember the epoch, had it ever opened.
+// honours reports whether this process or a forebear issued t so recently that
+// it would still remember the epoch, had it ever opened.
 func (s Self) honours(now Time, t join.Ticket) bool {
-	return t.Boot == s.Boot && t.Issued <= uint64(now) && now-Time(t.Issued) <= ticketLife
+	if i := slices.IndexFunc(s.Forebears, func(f Forebear) bool { return f.Boot == t.Boot }); i >= 0 {
+		now += s.Forebears[i].Ahead
+	} else if t.Boot != s.Boot {
+		return false
+	}
+	return t.Issued <= uint64(now) && now-Time(t.Issued) <= ticketLife
 }
 
 // Opens reports whether committing h would open an epoch, not join one.
