@@ -41,11 +41,11 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	now := x.now()
 	e.ledger.Lapse(now, uint64(account.ID), h)
 	e.expireIfDue(now)
-	w := e.ledger.Judge(now, x.self, uint64(account.ID), h)
+	w := e.ledger.Judge(now, x.withForebears(), uint64(account.ID), h)
 	w.IPv6 = x.env.Egress.HasIPv6()
 	primary, linked := x.env.Mesh.Neighbour(h.Primary)
 	standby, _ := x.env.Mesh.Neighbour(h.Standby)
-	w.PrimaryGone, w.StandbyGone = primary.Gone, standby.Gone
+	w.PrimaryGone, w.StandbyGone, w.BothDark = primary.Gone, standby.Gone, primary.Dark && standby.Dark
 	switch w.Verdict {
 	case join.Answer:
 		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, !x.hasCPU()
