@@ -15,7 +15,7 @@ func (m *Manager) FollowAccount(now Time) {
 		lead.Detach(now)
 		lead.begin(m.dir.FirstChoices())
 	default:
-		lead.draining = true
+		lead.draining, lead.former = true, true
 		m.host.CheckCarriers(now)
 		m.add(now, m.dir.FirstChoices(), m.host.Conditions(now).AllFreeze)
 	}

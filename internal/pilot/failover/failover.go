@@ -143,6 +143,7 @@ func (m *Manager) Review(now Time) {
 		}
 		m.troubled = m.troubled || s.Troubled
 	}
+	m.logDrains()
 	if m.troubled && !was {
 		m.answers.interrupt(now)
 	}

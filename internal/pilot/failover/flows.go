@@ -37,7 +37,7 @@ func (s *Session) lingers(now Time) bool {
 // serve it, it does not wait for the next to start.
 func (m *Manager) opener() *Session {
 	if n := len(m.sessions); n > 1 && !m.Lead().Started() {
-		if s := m.sessions[n-2]; s.keepsFlows() && s.leaveBy == 0 && !s.Troubled {
+		if s := m.sessions[n-2]; s.keepsFlows() && !s.former && s.leaveBy == 0 && !s.Troubled {
 			return s
 		}
 	}

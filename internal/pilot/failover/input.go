@@ -182,8 +182,19 @@ func (s *Session) handleDrain(now Time, n join.Drain) {
 	if host.Replan(); s.draining {
 		return
 	}
-	host.Log(report.Event{Name: report.ExitDraining, Exit: s.exit})
 	s.draining = true
 	host.CheckCarriers(now)                                         // or an idle s would vouch for one that ignores the new Hellos
 	s.m.add(now, first, host.Conditions(now).AllFreeze).exit = left // so that it is asked last
+	s.m.logDrains()
+}
+
+// logDrains logs each once its session has taken its last new stream, which in an
+// upgrade is only when the next has started.
+func (m *Manager) logDrains() {
+	for _, s := range m.sessions {
+		if s.draining && !s.former && s != m.opener() {
+			s.log(report.Event{Name: report.ExitDraining, Exit: s.exit})
+			s.former = true
+		}
+	}
 }

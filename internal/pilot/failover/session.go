@@ -58,6 +58,7 @@ type Session struct {
 	notice notice
 
 	draining bool
+	former   bool // it drains, and the log is about a later session
 	flows    flows
 	leaveBy  Time // set once it has said goodbye
 }
@@ -84,7 +85,7 @@ func (s *Session) Entered() Time { return s.entered }
 func (s *Session) Heard() Time { return s.heard }
 
 func (s *Session) log(e report.Event) {
-	e.Draining = s.draining
+	e.Draining = s.former
 	s.m.host.Log(e)
 }
 
@@ -142,6 +143,7 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	s.reopenCase(now)
 	s.m.refusal, s.m.expired = "", false
 
+	s.m.logDrains()
 	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch)})
 	s.Core.SetAllFreeze(s.m.host.Conditions(now).AllFreeze)
 	s.addPath(now, j, keys)
