@@ -88,6 +88,7 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 	conn, err := endpoint.Dial(ctx, target, carrier.Options{
 		Control:   uplinks.ControlFor(out.Route),
 		LocalAddr: c.config.LocalAddr,
+		Sent:      l.sent,
 		Answered:  l.answered,
 		Began:     l.began,
 		Worked:    l.worked,
@@ -109,6 +110,12 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 	}
 	l.conn = conn
 	c.pilot.HandleUp(now, l.id)
+}
+
+func (l *link) sent() {
+	now := l.client.lock()
+	defer l.client.unlock(now)
+	l.client.pilot.HandleSent(now)
 }
 
 func (l *link) answered() {

@@ -91,6 +91,8 @@ type Options struct {
 	Control func(network, address string, c syscall.RawConn) error
 	// LocalAddr, if valid, is the source address.
 	LocalAddr netip.Addr
+	// Sent is called at most once, from any goroutine, as the first packet leaves.
+	Sent func()
 	// Answered is called at most once, from any goroutine and before Dial
 	// returns, at the first sign of the peer.
 	Answered func()

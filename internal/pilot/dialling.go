@@ -104,6 +104,10 @@ func (p *Pilot) HandleBegan(id CarrierID, by Time) {
 	}
 }
 
+// HandleSent says that a dial's first packet has left. On a busy machine that can
+// be long after its start, and the next dial keeps its distance from the packet.
+func (p *Pilot) HandleSent(now Time) { p.pool.Gate.Started(now) }
+
 // HandleAnswered says that a dial has had its first sign of the relay.
 func (p *Pilot) HandleAnswered(now Time, id CarrierID) {
 	if l := p.link(id); l != nil && !l.Answered {

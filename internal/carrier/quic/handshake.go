@@ -65,6 +65,7 @@ type handshake struct {
 	options  carrier.Options
 	pipe     *pipe
 	answered sync.Once
+	first    sync.Once // packet
 
 	requested chan struct{} // closed once the conn can send
 	welcomed  chan struct{} // closed once the relay has taken over
@@ -351,6 +352,9 @@ func (h *handshake) holdsBack() bool {
 
 // send takes a datagram from the stack.
 func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
+	if h.options.Sent != nil {
+		defer h.first.Do(h.options.Sent)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.holdsBack() {

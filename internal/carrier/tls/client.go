@@ -79,6 +79,9 @@ func connect(ctx context.Context, addr netip.AddrPort, o carrier.Options) (*net.
 		if o.Lean || narrowPaths.suspected() {
 			limitSegments(raw)
 		}
+		if o.Sent != nil {
+			defer o.Sent()
+		}
 		if o.Control == nil {
 			return nil
 		}

@@ -86,3 +86,22 @@ func TestNothingIsDialledUntilThereIsARoute(t *testing.T) {
 		t.Errorf("dials a second after the route: %v", machine.dials)
 	}
 }
+
+func TestADialKeepsItsDistanceFromAFirstPacketThatLeftLate(t *testing.T) {
+	machine, d := newRecorder()
+	machine.routes = []dial.Route{{}}
+	machine.now = time.Second
+	d.Drive(machine.now)
+	machine.pilot.HandleDialStarted(machine.now, machine.dials[0])
+	sent := machine.now + 900*time.Millisecond
+	for len(machine.dials) < 2 && machine.now < time.Minute {
+		if machine.now += 10 * time.Millisecond; machine.now == sent {
+			machine.pilot.HandleSent(sent)
+		}
+		d.Timeout(machine.now)
+		d.Drive(machine.now)
+	}
+	if gap := machine.now - sent; gap < time.Second || gap > 2*time.Second {
+		t.Errorf("the second dial came %v after the first one's packet", gap)
+	}
+}
