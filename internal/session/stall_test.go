@@ -171,3 +171,22 @@ func TestARateFromBeforeALongOutageIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+// Jitter ends the start early, when little is known of the loss. A false
+// policer then held the rate at a fifth of the link's for ten seconds.
+func TestAnUnsteadyStartIsNotTakenForAPolicer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		w := world(t, "lossy", seed)
+		p := w.Connect(4)
+		var segments model.Waits
+		p.Video(&segments, time.Minute)
+		w.Run(300 * time.Millisecond)
+		fault(t, w, "set %s", choose(w, "jitter=30ms", "rtt=600ms"))
+		w.Run(time.Second)
+		fault(t, w, "set rtt=100ms jitter=0s")
+		if !w.RunUntil(10*time.Second, func() bool { return len(segments) > 3 }) || segments[2] > 1500*time.Millisecond {
+			t.Errorf("seed %d: the segments took %v", seed, segments)
+		}
+	}
+}

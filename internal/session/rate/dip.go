@@ -11,6 +11,9 @@ const (
 	deepDip, shallowDip = 0.6, 0.85
 	// dipEvidence is by how many standard errors a dip must lose less, for a limit to be believed.
 	dipEvidence = 2.2
+	// A session makes so many tests that chance passes one now and then. So growth slows only
+	// for a limit that is this sure, or within a factor of sameLimit of the one before.
+	sureEvidence, sameLimit = 4, 1.25
 	// A limit that took long to find is believed for longer.
 	longCeiling = 15 * time.Second
 )
@@ -61,9 +64,12 @@ func (c *Controller) endDip(now time.Duration) {
 		c.dip(now, passing)
 		return
 	default:
+		again := now < p.ceilingTo+longCeiling && passing > p.ceiling/sameLimit && passing < p.ceiling*sameLimit
 		p.ceiling, p.ceilingTo = passing, now+max(80*c.round, 4*time.Second)
 		if p.deeper || passing < 2*slowRate {
 			p.ceilingTo = max(p.ceilingTo, now+longCeiling)
+		} else if !again && p.above(p.high.loss, low.loss) < sureEvidence {
+			p.ceilingTo = now // a real limit is soon met again, and by more
 		}
 		c.settle(min(resumeShare*passing, p.before.rate))
 	}

@@ -208,14 +208,19 @@ func (c *Controller) listen(now time.Duration, s Stamp, lost bool) {
 	if queues {
 		alarm += 4
 	}
+	// At other times a slow climb past a policer would pass for background.
+	innocent, memory := queues || !s.paced, max(2000, 50*perRound)
 	switch seen := p.sample.loss; {
 	case p.evidence > alarm && p.evidence > alarm+math.Log1p(perRound/10): // most packets are spared the logarithm
-		p.high = p.sample
+		if p.high = p.sample; innocent {
+			// With only the quiet stretches, an estimate that is too low would stay so.
+			p.background.Add(seen.Value, seen.Weight, memory)
+			p.high.loss = Mean{}
+		}
 		p.enter(confirming)
 	case p.evidence <= 0:
-		// Otherwise a slow climb past a policer would pass for background.
-		if queues || !s.paced || p.background.Weight < youngPackets {
-			p.background.Add(seen.Value, seen.Weight, max(2000, 50*perRound))
+		if innocent || p.background.Weight < youngPackets {
+			p.background.Add(seen.Value, seen.Weight, memory)
 		}
 		p.enter(listening)
 	}
