@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/share"
@@ -24,6 +25,9 @@ const (
 	startGap = 30 * time.Second
 	// startBurst may start at once, beyond twice the account's limit.
 	startBurst = 30
+	// An account may open as many streams at once as one session may have, and then
+	// one every openGap for each four cores. That is twice as fast as they are dialled.
+	openGap, openBurst = 500 * time.Microsecond, session.MaxStreams + 256
 )
 
 // A holder is an account as the operator reads of it.
@@ -44,6 +48,8 @@ type accountTable struct {
 type accountUse struct {
 	sessions []*live // guarded by the table's mutex
 	dials    egress.Dials
+	// opensPaid is the session.Time at which the streams opened so far are within the rate.
+	opensPaid atomic.Int64
 }
 
 func (t *accountTable) init(x *Exit) {
@@ -116,6 +122,28 @@ func (s *live) admitsSocket(has int) bool {
 		sockets.Dropped(largest)
 	}
 	return ok
+}
+
+func (x *Exit) openGap() time.Duration { return openGap / time.Duration(max(1, len(x.senders)/4)) }
+
+// countOpen charges the account for a stream, be it served or refused.
+func (s *live) countOpen(now session.Time) {
+	paid := &s.use.opensPaid
+	if was := paid.Load(); was < int64(now) {
+		paid.CompareAndSwap(was, int64(now))
+	}
+	paid.Add(int64(s.exit.openGap()))
+}
+
+// policed reports whether the session's next packet must be dropped unread, since
+// its account opens streams too fast. Even to refuse one takes memory and a packet,
+// and an account's sessions may ask for 65,536 at once. The client sends it again.
+func (s *live) policed(now session.Time) bool {
+	over := session.Time(s.use.opensPaid.Load()) > now+openBurst*s.exit.openGap()
+	if over {
+		s.exit.accounts.sockets.Dropped(s.holder())
+	}
+	return over
 }
 
 // countSockets notes n more sockets of the session, or fewer if n is negative.

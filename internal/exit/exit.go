@@ -95,6 +95,7 @@ func Start(cfg Config) (*Exit, error) {
 		return nil, fmt.Errorf("an exit needs a memory budget of at least %d MiB", nodefile.MinMemory>>20)
 	}
 	x := newExit(cfg, Environment{Clock: loop.SystemClock(), Random: systemRandom{}}, runtime.GOMAXPROCS(0))
+	growDescriptors(x.memory.socketLimit())
 	var err error
 	if x.loop, err = loop.Start(x.loopConfig()); err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func (x *Exit) onData(run []trunk.Packet, slot join.Slot) {
 		return
 	}
 	s := committed.live.Load()
-	if s == nil || len(run) == 0 {
+	if s == nil || len(run) == 0 || s.policed(x.now()) {
 		return
 	}
 	s.do(func(now session.Time) {

@@ -56,6 +56,7 @@ type stream struct {
 
 func (s *live) openStream(now session.Time, core *session.Stream) {
 	s.lastOpen = now
+	s.countOpen(now)
 	x := s.exit
 	st := &stream{socket: socket{session: s, due: session.Never}, core: core, cost: refusedCost}
 	st.serve = st.serveTCP
