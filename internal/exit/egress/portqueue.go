@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 )
 
 const (
@@ -16,8 +15,6 @@ const (
 	suspectsInRange = 4
 	// maxChoice ports are looked at for one that is new to a flow's peer.
 	maxChoice = 64
-	// driftPeriod is how long skipAhead takes to go round the range.
-	driftPeriod = 30 * time.Minute
 )
 
 // A portRange is the ports from low to high.
@@ -50,11 +47,10 @@ type portQueue struct {
 	suspect []uint16
 }
 
-// newPortQueue starts with an order that is the same for each run of an exit, and
-// that no stranger can guess.
-func newPortQueue(r portRange, secret [32]byte) portQueue {
+// newPortQueue starts with an order that no stranger can guess.
+func newPortQueue(r portRange) portQueue {
 	q := portQueue{portRange: r}
-	for _, i := range rand.New(rand.NewChaCha8(secret)).Perm(r.size()) {
+	for _, i := range rand.Perm(r.size()) {
 		q.idle = append(q.idle, r.low+uint16(i))
 	}
 	return q
@@ -103,16 +99,8 @@ func (q *portQueue) resume(r *portRecord) {
 		rank[p] = int32(i + 1)
 	}
 	slices.SortStableFunc(q.idle, func(a, b uint16) int { return cmp.Compare(rank[a], rank[b]) })
-}
-
-// skipAhead moves the start of the first n idle ports on with the clock. If every
-// copy of the latest record is lost, a run that started from the same older one
-// has used the very ports that come next; this one then starts beyond them.
-func (q *portQueue) skipAhead(n int, elapsed time.Duration) {
-	if n > 0 && elapsed > 0 {
-		skip := int(elapsed / (driftPeriod / time.Duration(q.size())) % time.Duration(n))
-		copy(q.idle, slices.Concat(q.idle[skip:n], q.idle[:skip]))
-	}
+	// Were a later record lost with all trace of it, its ports would be these very first.
+	rand.Shuffle(len(q.idle)/2, func(i, j int) { q.idle[i], q.idle[j] = q.idle[j], q.idle[i] })
 }
 
 // taken returns the ports that this process uses, watches or may yet use.

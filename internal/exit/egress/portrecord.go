@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -63,8 +64,9 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 // Keepers are the other exits, each of which keeps this one's latest record of ports.
 // They hand back what they had by a call to RecallPorts.
 type Keepers interface {
-	// Withdraw returns once all have been asked.
-	Withdraw(ctx context.Context)
+	// Withdraw asks them all. It returns the latest serial that is known to have
+	// been deposited, though that record may be lost.
+	Withdraw(ctx context.Context) (latest uint64)
 	// Deposit reports whether any has stored the record.
 	Deposit(ctx context.Context, sealed []byte) bool
 }
@@ -121,8 +123,10 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 	} else if used, ok := bytes.CutPrefix(file, []byte(portFileHeader1)); ok {
 		e.Inherit(used)
 	}
-	keepers.Withdraw(ctx)
 	ps := e.ports
+	if lost := ps.resume(keepers.Withdraw(ctx)); lost {
+		e.cfg.Log.Warn("the record of UDP ports is lost, so new flows must wait until some are quiet", "at_least", quietFor)
+	}
 	for ctx.Err() == nil {
 		sealed := ps.beginRecord(time.Now()).seal(ps.key)
 		err := ps.write(e.cfg.PortFile, sealed)
@@ -141,20 +145,27 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 	}
 }
 
+// resume takes up the record that has been recalled, and reports whether there was a later one.
+func (ps *ports) resume(latest uint64) (lost bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if r := ps.recalled; r != nil {
+		ps.queue.resume(r)
+		ps.last = r.serial
+	}
+	if lost = latest > ps.last; lost {
+		ps.queue.doubt(ps.queue.has)
+	}
+	ps.last = max(ps.last, min(latest, math.MaxInt64), uint64(time.Now().UnixNano()))
+	ps.first = ps.last + 1
+	return lost
+}
+
 func (ps *ports) beginRecord(now time.Time) *portRecord {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	q := &ps.queue
-	if r := ps.recalled; ps.first == 0 && r != nil {
-		q.resume(r)
-		q.skipAhead(len(q.idle)/2, now.Sub(time.Unix(0, int64(r.serial))))
-		ps.last = r.serial
-	} else if ps.first == 0 {
-		q.skipAhead(len(q.idle), now.Sub(time.Unix(0, 0)))
-	}
-	if ps.last = max(ps.last+1, uint64(now.UnixNano())); ps.first == 0 {
-		ps.first = ps.last
-	}
+	ps.last = max(ps.last+1, uint64(now.UnixNano()))
 	if q.short() {
 		q.beginReserving()
 	}

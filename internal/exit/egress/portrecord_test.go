@@ -20,16 +20,18 @@ import (
 type keeper struct {
 	sync.Mutex
 	deposit []byte
+	latest  uint64
 	away    bool
 	recall  func([]byte)
 }
 
-func (k *keeper) Withdraw(context.Context) {
+func (k *keeper) Withdraw(context.Context) uint64 {
 	k.Lock()
 	defer k.Unlock()
 	if !k.away {
 		k.recall(k.deposit)
 	}
+	return k.latest
 }
 
 func (k *keeper) Deposit(_ context.Context, sealed []byte) bool {
@@ -144,10 +146,11 @@ func TestNoPortOfAnEarlierRunIsUsedUnheard(t *testing.T) {
 	}
 }
 
-func TestSuspectsReturnOnceTheyAreQuiet(t *testing.T) {
+func TestWithItsRecordLostAnExitWatchesEachPortFirst(t *testing.T) {
 	e, now := narrow(8, ""), time.Now()
-	e.ports.queue.doubt(func(uint16) bool { return true })
-	keep(t, e, new(keeper))
+	if start(t, e, &keeper{latest: 1}); place(t, e, 1, listenUDP(t)).port.IsValid() {
+		t.Fatal("a flow got a port that nobody has listened to")
+	}
 	e.ports.settle(now)
 	talked, quiet := e.ports.watched.Front().Value.(*port), e.ports.watched.Len()-1
 	stray(listenUDP(t), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), talked.local.Port()))
@@ -246,7 +249,7 @@ func TestEveryVersionOfThePortFile(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "ports")
 		testkit.Must(0, os.WriteFile(file, testkit.Must(os.ReadFile(filepath.Join("testdata", name))), 0o600))
 		e := narrow(1, file)
-		e.ports.queue = newPortQueue(portRange{40000, 50999}, e.cfg.Secret)
+		e.ports.queue = newPortQueue(portRange{40000, 50999})
 		if got := start(t, e, new(keeper)).ports.queue.suspect; !slices.Equal(slices.Sorted(slices.Values(got)), []uint16{40001, 50002}) {
 			t.Errorf("%s: the suspects are %v", name, got)
 		}

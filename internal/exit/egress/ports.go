@@ -47,7 +47,7 @@ const (
 	// it reuses its own, so it cannot hurry the others' ports round.
 	freshGap, freshBurst = time.Second, 4096
 	// suspectsAtOnce are put under watch at each call of settle.
-	suspectsAtOnce = 32
+	suspectsAtOnce = 64
 	// maxSearch bounds the work of looking for a watched port to take.
 	maxSearch = 256
 	// An account may ask for a port every openGap, and for openBurst at once. Each
@@ -105,7 +105,7 @@ type ports struct {
 func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPort) (*udpSocket, error), watching func(int)) *ports {
 	return &ports{
 		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, began: time.Now(), bind: bind,
-		recorder: newRecorder(secret), queue: newPortQueue(r, seal.Derive(secret, "order of ports")),
+		recorder: newRecorder(secret), queue: newPortQueue(r),
 		former: map[uint16]peerSet{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
 }

@@ -31,6 +31,7 @@ func (d Deposit) Serial() uint64 {
 // Deposits keeps the latest deposit of each other exit, as a file in a folder.
 type Deposits struct {
 	Dir string
+	Witness
 
 	shelves sync.Map // of *shelf, by fleet.NodeID
 }
@@ -61,6 +62,7 @@ func (ds *Deposits) serial(exit fleet.NodeID) uint64 {
 	if s.serial == 0 {
 		s.read()
 	}
+	ds.Note(exit, s.serial, false)
 	return s.serial
 }
 
@@ -81,6 +83,7 @@ func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
 	previous := shelf.read()
 	if d.Serial() > shelf.serial && statefile.Write(shelf.path, *d) == nil {
 		shelf.serial = d.Serial()
+		s.host.Deposits().Note(exit.id, shelf.serial, false)
 	}
 	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial}, nil
 }

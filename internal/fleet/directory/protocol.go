@@ -100,15 +100,17 @@ func (l Load) With(records *ledger.Ledger) Load {
 type announcement struct {
 	// Records are the relay's own and, when it first calls an exit, those of
 	// the exits that it knows: an exit with an empty disk may know of none.
-	Records [][]byte `json:"records"`
-	Seen    uint64   `json:"seen"` // the Digest of the last reply from this exit
-	Load    Load     `json:"load"`
+	Records   [][]byte  `json:"records"`
+	Seen      uint64    `json:"seen"` // the Digest of the last reply from this exit
+	Load      Load      `json:"load"`
+	Testimony testimony `json:"testimony,omitempty"` // from the last reply of any exit
 }
 
 type announceReply struct {
-	Records  [][]byte `json:"records"` // the relay's own and the exits', unless Seen is Digest
-	Digest   uint64   `json:"digest"`
-	CaughtUp bool     `json:"caught_up"`
+	Testimony testimony `json:"testimony,omitempty"`
+	Records   [][]byte  `json:"records"` // the relay's own and the exits', unless Seen is Digest
+	Digest    uint64    `json:"digest"`
+	CaughtUp  bool      `json:"caught_up"`
 }
 
 type hello struct {
@@ -123,6 +125,9 @@ type HelloReply struct {
 	Digest   uint64 `json:"digest"` // of its ledger, taken after CaughtUp
 	// Deposit is the serial of the caller's. An exit of an earlier release keeps none.
 	Deposit *uint64 `json:"deposit"`
+	// These are what its Witness says of the caller.
+	Witnessed uint64 `json:"witnessed"`
+	Informed  bool   `json:"informed"`
 }
 
 type pull struct {

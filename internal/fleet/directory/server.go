@@ -162,6 +162,9 @@ func (s *Server) announce(caller member, in *announcement) (announceReply, error
 		s.mu.Unlock()
 	}
 	out := announceReply{Digest: ledger.Digest(records...), CaughtUp: caughtUp}
+	if own.State != fleet.Retired {
+		out.Testimony = s.host.Deposits().exchange(in.Testimony)
+	}
 	if out.Digest != in.Seen {
 		out.Records = ledger.Signed(records)
 	}
@@ -178,6 +181,7 @@ func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
 		out.CaughtUp = s.host.Ready()
 		out.Digest = s.ledger.Digests().Sum()
 		out.Deposit = new(s.host.Deposits().serial(exit.id))
+		out.Witnessed, out.Informed = s.host.Deposits().Latest(exit.id)
 	}
 	return out, nil
 }

@@ -44,6 +44,8 @@ type Watcher struct {
 	ledger *ledger.Ledger
 	stop   context.CancelFunc
 	done   chan struct{}
+
+	testimony testimony // run's alone
 }
 
 // Watch starts from the exits in the relay's file and state folder, and keeps
@@ -101,7 +103,7 @@ func (w *Watcher) stayWith(ctx context.Context, exit fleet.Exit) (answered bool,
 	defer client.Close()
 	in := announcement{Records: ledger.Signed(w.ledger.Nodes())}
 	for range callsPerExit {
-		in.Load = w.config.Load().With(w.ledger)
+		in.Load, in.Testimony = w.config.Load().With(w.ledger), w.testimony
 		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
 		if err == nil {
 			err = w.learn(out.Records)
@@ -109,7 +111,7 @@ func (w *Watcher) stayWith(ctx context.Context, exit fleet.Exit) (answered bool,
 		if err != nil {
 			return answered, err
 		}
-		answered = true
+		answered, w.testimony = true, out.Testimony
 		in.Seen, in.Records = out.Digest, [][]byte{w.ledger.Node(node.ID).Signed}
 		if !sleep(ctx, AnnounceInterval) || !out.CaughtUp || w.ledger.Retired(exit.ID) {
 			break

@@ -14,13 +14,23 @@ import (
 // next visit that it answers makes up for either.
 const depositWait = 1500 * time.Millisecond
 
+// witnessWait is how long after the start any running relay will have called some exit.
+const witnessWait = directory.AnnounceInterval * 3 / 2
+
 // Withdraw waits until the member has caught up, and so knows every exit. It then
 // asks them all for this one's deposit, and passes each to Config.Returned. To ask
 // one would not do, since that one may have been away for the last deposit.
-func (m *Member) Withdraw(ctx context.Context) {
-	for !m.Ready() && ctxtime.Sleep(ctx, tickInterval/8) {
+// It returns the latest serial of which any exit or relay knows.
+func (m *Member) Withdraw(ctx context.Context) (latest uint64) {
+	informed := func() (ok bool) {
+		latest, ok = m.deposits.Latest(m.config.Node.ID)
+		return ok || time.Since(m.started) > witnessWait
+	}
+	for !(informed() && m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}
 	m.depositWithAll(ctx, nil)
+	informed()
+	return latest
 }
 
 // Deposit leaves a directory.Deposit with every exit that answers, now or later.
@@ -30,6 +40,7 @@ func (m *Member) Deposit(ctx context.Context, d []byte) bool {
 		return false
 	}
 	m.deposit.Store(new(directory.Deposit(d)))
+	m.deposits.Note(m.config.Node.ID, directory.Deposit(d).Serial(), false)
 	return m.depositWithAll(ctx, d)
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"larchway.example/larchway/internal/fleet"
 )
 
 func numbered(serial uint64) []byte {
@@ -43,4 +45,28 @@ func TestAnExitWithAnEmptyDiskGetsItsLatestDepositBack(t *testing.T) {
 		kept, _ := os.ReadFile(filepath.Join(away.dir, "deposits", strconv.Itoa(int(owner.node.ID))))
 		return bytes.Equal(kept, numbered(4))
 	})
+}
+
+func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) {
+	r := newRig(t)
+	exits := r.startFleet(2)
+	for _, e := range exits {
+		e.Deposit(t.Context(), numbered(uint64(100+e.node.ID)))
+	}
+	relay := r.add(fleet.RoleRelay)
+	r.startRelay(relay)
+	for _, e := range exits {
+		r.await("the relay's call", func() bool { _, informed := e.deposits.Latest(0); return informed })
+	}
+	for _, e := range exits {
+		e.kill()
+	}
+	for i, e := range exits {
+		exits[i] = r.startExit(e.node, "")
+	}
+	for _, e := range exits {
+		if got := e.Withdraw(t.Context()); got != uint64(100+e.node.ID) {
+			t.Errorf("exit %d learned of serial %d", e.node.ID, got)
+		}
+	}
 }

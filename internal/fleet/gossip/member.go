@@ -99,6 +99,7 @@ func Start(config Config) (*Member, error) {
 	}
 	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
 	m.deposits.Dir = filepath.Join(config.StateDir, "deposits")
+	m.deposits.Key = fleet.DeriveKey(node.RosterKey, "testimony")
 	m.loadUsage()
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
