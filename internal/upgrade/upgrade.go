@@ -129,6 +129,12 @@ func Run(ctx context.Context, cfg Config, run func(context.Context, *Process) er
 	defer context.AfterFunc(ctx, p.lifeline.askToStop)()
 	defer context.AfterFunc(p.ctx, p.finishOlder)()
 	err := p.inherit()
+	if err == nil && p.predecessor == nil {
+		var unlock func() error
+		if unlock, err = lockFolder(ctx, cfg.StateDir); err == nil {
+			defer unlock()
+		}
+	}
 	if err == nil {
 		err = run(p.ctx, p)
 	}

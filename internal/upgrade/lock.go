@@ -1,0 +1,32 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"larchway.example/larchway/internal/base/statefile"
+)
+
+// lockWait outlasts a process that has been killed and is not yet gone.
+const lockWait = time.Second
+
+// lockFolder keeps any other node out of the state folder. A node's first process
+// holds the lock, since that one stays until the last has ended.
+func lockFolder(ctx context.Context, dir string) (unlock func() error, err error) {
+	if err := statefile.MakeDir(dir); err != nil {
+		return nil, fmt.Errorf("create the state folder: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockWait)
+	defer cancel()
+	lock := flock.New(filepath.Join(dir, "lock"))
+	// A disk that is too full for the lock's file must not keep a node from starting.
+	if _, err := lock.TryLockContext(ctx, lockWait/50); errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("another node or client is running with the state folder %s; give each its own", dir)
+	}
+	return lock.Close, nil
+}

@@ -1,0 +1,19 @@
+package upgrade
+
+import (
+	"context"
+	"strings"
+	"testing"
+)
+
+func TestASecondNodeCannotStartInAStateFolder(t *testing.T) {
+	cfg, starts := Config{StateDir: t.TempDir()}, 0
+	node := func(context.Context, *Process) error { starts++; return nil }
+	err := Run(t.Context(), cfg, func(ctx context.Context, _ *Process) error { return Run(ctx, cfg, node) })
+	if starts != 0 || err == nil || !strings.Contains(err.Error(), cfg.StateDir) {
+		t.Fatalf("beside a running node, %d started, with error %v", starts, err)
+	}
+	if err := Run(t.Context(), cfg, node); starts != 1 || err != nil {
+		t.Errorf("after it had ended, %d started, with error %v", starts, err)
+	}
+}
