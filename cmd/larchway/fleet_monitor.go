@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,14 +26,20 @@ every node's address. Nodes that are added later appear under their numbers.`,
 	}
 	out := cmd.Flags().String("out", "", "the `file` to create")
 	revoke := cmd.Flags().Uint16("revoke", 0, "end the credential with this `number`, and tell the exits")
+	unlisted := cmd.Flags().Bool("unlisted", false, "revoke a number that the folder does not know, as after a restore from a backup")
 	cmd.MarkFlagsOneRequired("out", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("out", "revoke")
 	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		if *out == "" {
+			if issued, err := a.Monitors(); err != nil {
+				return err
+			} else if !*unlisted && !slices.Contains(issued, *revoke) {
+				return fmt.Errorf("no monitor has the number %d, so nothing was revoked; the folder knows of %v. If that is the ID in a monitor's file, add --unlisted", *revoke, issued)
+			}
 			if _, err := a.Revoke(fleet.AccountID(*revoke)); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Revoked number %d. The folder keeps no list of monitors, so check that against the ID in the monitor's file.\n", *revoke)
+			fmt.Fprintf(cmd.ErrOrStderr(), "Revoked monitor %d.\n", *revoke)
 			return publish(cmd, a)
 		}
 		if _, err := os.Lstat(*out); err == nil {

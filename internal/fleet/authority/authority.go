@@ -30,6 +30,7 @@ const (
 	revocationsFile = "revocations.log"
 	amendmentsFile  = "amendments.log"
 	mirrorsFile     = "mirrors.json"
+	monitorsFile    = "monitors.json"
 	enrolmentsFile  = "enrolments.log"
 )
 

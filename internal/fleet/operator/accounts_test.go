@@ -101,6 +101,9 @@ func TestAMonitorSeesLaterNodesUntilItIsRevoked(t *testing.T) {
 	}
 	var m authority.Monitor
 	d.check(statefile.Load(file, authority.MonitorVersion, &m))
+	if _, err := d.bed.Operate(d.ctx, "fleet", "monitor", d.bed.Net, "--revoke", strconv.Itoa(int(m.ID^1))); err == nil {
+		t.Error("a mistyped number was reported as revoked")
+	}
 	d.run("fleet", "monitor", "--revoke", strconv.Itoa(int(m.ID)))
 	if out, err := d.bed.Operate(d.ctx, "fleet", "status", file); err == nil {
 		t.Errorf("a revoked monitor sees\n%s", out)
