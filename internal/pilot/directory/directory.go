@@ -4,6 +4,7 @@
 package directory
 
 import (
+	"bytes"
 	"cmp"
 	"net/netip"
 	"slices"
@@ -23,12 +24,14 @@ const jurorPull = 1000
 
 // Saved is the part of a Directory that is worth keeping between runs.
 type Saved struct {
-	// Invite is a hash of the invite from which the rest was learned. It is
-	// ignored with any other.
-	Invite  string              `json:"invite"`
-	Relays  []fleet.Relay       `json:"relays"`
-	Exits   []fleet.Certificate `json:"exits"`
-	Retired []fleet.NodeID      `json:"retired_exits,omitempty"`
+	// Invite is a hash of the invite from which the rest was learned. With any
+	// other, all that counts is which nodes are retired, if it is to the same Network.
+	Invite        string              `json:"invite"`
+	Relays        []fleet.Relay       `json:"relays"`
+	Exits         []fleet.Certificate `json:"exits"`
+	Retired       []fleet.NodeID      `json:"retired_exits,omitempty"`
+	Network       []byte              `json:"network,omitempty"`
+	RetiredRelays []fleet.NodeID      `json:"retired_relays,omitempty"`
 	// Newest is the highest revision seen. No older list is taken from a mirror.
 	Newest uint64 `json:"newest,omitempty"`
 	// Advice guides the first dial of the next run, whose Welcome replaces it.
@@ -53,6 +56,8 @@ type Directory struct {
 	invited int
 	retired []fleet.NodeID // exits never to be asked, in rising order; replaced whole
 	advice  advice.Advice
+	// retiredRelays may have been seized, so no link or list brings one back. It only grows.
+	retiredRelays []fleet.NodeID
 
 	pages join.RelayAssembler
 	query exitsQuery
@@ -62,6 +67,14 @@ type Directory struct {
 func New(invite *fleet.Invite, saved Saved) *Directory {
 	d := &Directory{relays: invite.Relays}
 	d.adopt(invite)
+	if bytes.Equal(saved.Network, d.authority[:]) {
+		d.retired, d.retiredRelays = saved.Retired, saved.RetiredRelays
+		if relays := d.unretired(invite.Relays); len(relays) > 0 {
+			d.relays = relays
+		} else if len(saved.Relays) > 0 {
+			d.relays = saved.Relays
+		}
+	}
 	if saved.Invite == d.invite && len(saved.Relays) > 0 {
 		d.relays, d.retired, d.newest = saved.Relays, saved.Retired, max(d.newest, saved.Newest)
 		for _, card := range saved.Exits {
@@ -74,7 +87,10 @@ func New(invite *fleet.Invite, saved Saved) *Directory {
 
 // Save returns a snapshot, which shares nothing that the Directory changes.
 func (d *Directory) Save() Saved {
-	return Saved{Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Newest: d.newest, Advice: d.advice.Marshal()}
+	return Saved{
+		Network: bytes.Clone(d.authority[:]), RetiredRelays: slices.Clone(d.retiredRelays),
+		Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Newest: d.newest, Advice: d.advice.Marshal(),
+	}
 }
 
 // Token returns the signed account.
@@ -109,9 +125,9 @@ func (d *Directory) LearnRelays(list []byte) bool {
 	if err != nil {
 		return false
 	}
-	d.noteRevisions(list)
-	if fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
-		return false
+	news := d.noteRecords(list)
+	if relays = d.unretired(relays); len(relays) == 0 || fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
+		return news
 	}
 	d.relays = relays
 	return true

@@ -38,7 +38,7 @@ func (d *Directory) Renew(invite *fleet.Invite) error {
 	if invite.Authority != d.authority {
 		return ErrOtherNetwork
 	}
-	relays := slices.Clone(invite.Relays)
+	relays := d.unretired(invite.Relays)
 	for _, old := range d.relays {
 		if i := slices.IndexFunc(relays, func(r fleet.Relay) bool { return r.ID == old.ID }); i < 0 {
 			relays = append(relays, old)
@@ -73,12 +73,23 @@ func (d *Directory) LearnMirror(file []byte) (changed bool, err error) {
 	return d.LearnRelays(list), nil
 }
 
-// noteRevisions takes a list that has been verified.
-func (d *Directory) noteRevisions(list []byte) {
+// noteRecords takes a list that has been verified, and reports whether it retires a relay.
+func (d *Directory) noteRecords(list []byte) (retires bool) {
 	signed, _ := fleet.SplitRecords(list)
 	for _, s := range signed {
-		if r, err := fleet.ParseRecord(s); err == nil {
-			d.newest = max(d.newest, r.Revision)
+		r, err := fleet.ParseRecord(s)
+		if err != nil {
+			continue
+		}
+		d.newest = max(d.newest, r.Revision)
+		if r.State == fleet.Retired && !slices.Contains(d.retiredRelays, r.Relay.ID) {
+			d.retiredRelays, retires = append(d.retiredRelays, r.Relay.ID), true
 		}
 	}
+	return retires
+}
+
+// unretired returns a copy of relays without those that are known to be retired.
+func (d *Directory) unretired(relays []fleet.Relay) []fleet.Relay {
+	return slices.DeleteFunc(slices.Clone(relays), func(r fleet.Relay) bool { return slices.Contains(d.retiredRelays, r.ID) })
 }

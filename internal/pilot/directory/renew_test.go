@@ -66,3 +66,18 @@ func TestANewLinkAddsWhatIsNewer(t *testing.T) {
 		t.Errorf("another network's link: %v", err)
 	}
 }
+
+func TestAnOldLinkBringsNoRetiredRelayBack(t *testing.T) {
+	seized, other, third := relayAt(1, 1, fleet.Active), relayAt(2, 2, fleet.Active), relayAt(3, 3, fleet.Active)
+	d := New(inviteTo(seized, other), Saved{})
+	d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{other, relayAt(1, 4, fleet.Retired)}))
+	old := inviteTo(seized, third)
+	restarted := New(old, d.Save())
+	testkit.Check(t, d.Renew(old))
+	d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{seized, third})) // from an exit that is behind
+	for how, d := range map[string]*Directory{"pasted": d, "given at a start": restarted} {
+		if d.Listed(seized.Relay.Addr) || !d.Listed(third.Relay.Addr) {
+			t.Errorf("an old link that was %s leaves %+v", how, d.Relays())
+		}
+	}
+}
