@@ -341,9 +341,28 @@ func TestRefusedStreamsTakeNoFloors(t *testing.T) {
 	for id := uint64(1); id <= session.MaxStreams; id++ {
 		deaf.send(deaf.keys.Seal(nil, 1000+id, frames.Open{Stream: id}.Append(nil)))
 		eventually(t, "the refusal", func() bool { return x.stats.resets[session.ReasonUnreachable].Load() == id })
+		// That is 1 MiB for every 512.
+		if taken := x.memory.floors.Load() - before; id%512 == 0 && taken > int64(id/512)<<20 {
+			t.Errorf("%d streams that hold no bytes took %d of the floors", id, taken)
+		}
 	}
-	if taken := x.memory.floors.Load() - before; taken > session.MaxStreams*2<<10 {
-		t.Errorf("streams that hold no bytes took %d of the floors", taken)
+}
+
+func TestAnAccountThatOpensStreamsTooFastIsNotHeard(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, greedy := r.exits[0], r.account(fleet.Account{})
+	p, other := r.play(x, greedy), r.play(x, r.account(fleet.Account{}))
+	s := x.accounts.of(greedy.Account.ID)[0]
+	for range time.Minute / x.openGap() {
+		s.countOpen(x.now())
+	}
+	p.send(p.keys.Seal(nil, 1000, frames.Open{Stream: 1}.Append(nil)))
+	eventually(t, "the account to be blamed", func() bool { return x.accounts.sockets.Report().Blamed == s.holder().String() })
+	other.send(other.keys.Seal(nil, 1000, frames.Open{Stream: 1}.Append(nil)))
+	eventually(t, "the other account's stream", func() bool { return x.stats.streamsOpened.Load() > 0 })
+	if s.do(func(session.Time) {}); s.lastOpen != 0 {
+		t.Error("the stream was opened all the same")
 	}
 }
 
