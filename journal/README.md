@@ -38,6 +38,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [All freeze](all-freeze.md) | Getting payload out of six frozen connections a minute |
 | [Cut streams at the proxy](cut-streams-at-the-proxy.md) | Making a cut look like a cut to the application |
 | [Whole-device mode](whole-device-mode.md) | Routes and names behind a TUN device |
+| [HTTP/3 in the tunnel](http3-in-the-tunnel.md) | Why browsers are turned to TCP |
 | [Client memory](client-memory.md) | What fills the process, and how it shrank |
 
 | Carriers and relays | |

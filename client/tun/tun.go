@@ -26,6 +26,10 @@ type Config struct {
 	// answered on the spot with stand-in addresses from 240.0.0.0/5, and the
 	// exit looks up the names. So tell the system to use any private address.
 	DNS netip.AddrPort
+	// HTTP3 lets browsers use QUIC, which is many times slower through the tunnel
+	// than TCP. Without it, the first flight to UDP port 443 is refused. Set it for
+	// a program that has only QUIC and gives up at that.
+	HTTP3 bool
 }
 
 // Serve carries TCP and UDP, over IPv4 and IPv6, between the TUN device fd and
@@ -36,6 +40,6 @@ func Serve(ctx context.Context, c *client.Client, fd int, config Config) error {
 	if err != nil {
 		return fmt.Errorf("descriptor %d: %w", fd, err)
 	}
-	server := device.Server{Network: front.Tunnel{Client: c}, MTU: config.MTU, DNS: config.DNS}
+	server := device.Server{Network: front.Tunnel{Client: c}, MTU: config.MTU, DNS: config.DNS, HTTP3: config.HTTP3}
 	return server.Serve(ctx, dev)
 }

@@ -67,6 +67,7 @@ The invite comes from LINK ("-" for standard input), from --invite-file or from
 	flags.BoolVar(&f.WholeDevice, "tun", false, "carry the whole device's traffic (Linux, as root)")
 	flags.BoolVar(&f.StayBlocked, "keep-kill-switch", false, "with --tun, leave the machine offline after a clean stop too")
 	flags.StringVar(&f.dns, "dns", "", "with --tun, ask the resolver at `IP` through the tunnel in place of answering with stand-in addresses")
+	flags.BoolVar(&f.HTTP3, "http3", false, "with --tun, let browsers use HTTP/3, which is much slower through the tunnel than TCP")
 	flags.StringVar(&f.localAddr, "local-addr", "", "dial relays from this `IP` address")
 	flags.BoolVar(&f.SaveData, "save-data", false, "use less data for chats and other trickles, which then wait longer on a lossy link")
 	flags.Uint16Var(&f.Buffer, "buffer", daemon.DefaultBuffer, "let streams buffer up to this many `MiB` on a fast link; 20 suits a small device")
@@ -98,6 +99,9 @@ func (f *clientFlags) run(ctx context.Context) error {
 func (f *clientFlags) read(args []string) (err error) {
 	if f.StayBlocked && !f.WholeDevice {
 		return errors.New("--keep-kill-switch needs --tun")
+	}
+	if f.HTTP3 && !f.WholeDevice {
+		return errors.New("--http3 needs --tun; the proxy carries all UDP as it is")
 	}
 	if f.StateDir, err = daemon.StateDir(f.StateDir); err != nil {
 		return err

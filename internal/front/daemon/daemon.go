@@ -39,6 +39,7 @@ type Config struct {
 	WholeDevice bool
 	StayBlocked bool           // leave the kill switch on after a clean stop too
 	DNS         netip.AddrPort // see device.Server
+	HTTP3       bool           // likewise
 
 	Log *log.Logger
 }

@@ -33,7 +33,7 @@ type wholeDevice struct {
 
 func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
 	w := &wholeDevice{unblock: !routes.Blocked(), server: device.Server{
-		Network: router, MTU: device.MTU, Rules: router.Rules, DNS: config.DNS, StandInFile: standInFile(config.StateDir),
+		Network: router, MTU: device.MTU, Rules: router.Rules, DNS: config.DNS, HTTP3: config.HTTP3, StandInFile: standInFile(config.StateDir),
 	}}
 	fd, err := routes.Capture(device.MTU)
 	if err == nil {

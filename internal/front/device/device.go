@@ -21,6 +21,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 
+	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/rules"
 )
@@ -47,6 +48,11 @@ type Server struct {
 	// StandInFile, if set, lets stand-ins outlast a restart. It lists the names
 	// that were looked up, so it belongs in memory and not on a disk.
 	StandInFile string
+	// HTTP3 carries QUIC to port 443 from its first packet. It is off by default
+	// because browsers then prefer it, and on a lossy link download at a fortieth
+	// of their rate over TCP. Turn it on for a program that has only QUIC and gives
+	// up when refused. See journal/http3-in-the-tunnel.md.
+	HTTP3 bool
 
 	stack    *stack.Stack
 	names    standIns
@@ -58,6 +64,7 @@ type Server struct {
 	stopped  bool
 	handlers sync.WaitGroup // added to only under mu, while not stopped
 	flows    map[flowKey]*flow
+	refused  recent.Map[socketPair, time.Time]
 }
 
 // Serve runs until ctx ends, when it returns nil, or the device fails. Either
@@ -116,8 +123,7 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, forwarder.HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
 		src, dst := endpoints(id)
-		s.serveUDP(ctx, src, dst, pkt.Data().AsRange().ToSlice())
-		return true
+		return s.serveUDP(ctx, src, dst, pkt.Data().AsRange().ToSlice())
 	})
 
 	if err := s.stack.CreateNIC(nic, link); err != nil {

@@ -47,17 +47,21 @@ var origin = time.Now()
 
 func now() int64 { return int64(time.Since(origin)) }
 
-func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload []byte) {
+// serveUDP returns false to have the stack answer that the port is closed.
+func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload []byte) bool {
 	if dst.Port() == dnsPort {
 		s.resolver.Store(&dst)
 		if answer := s.answer(payload, s.answersFor(dst)); answer != nil {
 			s.writeUDP(dst, src, answer)
-			return
+			return true
 		}
 	}
 	to, ok := s.destination(dst)
 	if !ok || len(payload) > front.MaxDatagram {
-		return
+		return true
+	}
+	if s.refusesQUIC(socketPair{src, dst}, to, payload) {
+		return false
 	}
 	key := flowKey{src: src}
 	if to.Name == "" && to != dest.FromAddrPort(dst) {
@@ -70,6 +74,7 @@ func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload 
 	if f := s.useFlow(ctx, key, timeout); f != nil {
 		f.far.Send(to, payload)
 	}
+	return true
 }
 
 // useFlow returns the flow for key, opening it if need be, or nil.

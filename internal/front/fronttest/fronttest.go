@@ -22,6 +22,9 @@ const Timeout = testkit.Patience
 // Network sends everything to the same port on loopback, and remembers what it
 // was asked for. Replies seem to come from the address last sent to on that port.
 type Network struct {
+	// HTTPS, if set, is the loopback port that stands in for 443.
+	HTTPS uint16
+
 	mu    sync.Mutex
 	asked map[uint16]dest.Addr
 }
@@ -39,8 +42,12 @@ func (n *Network) redirect(to dest.Addr) dest.Addr {
 	if n.asked == nil {
 		n.asked = make(map[uint16]dest.Addr)
 	}
-	n.asked[to.Port] = to
-	return dest.Addr{IP: netip.MustParseAddr("127.0.0.1"), Port: to.Port}
+	port := to.Port
+	if port == 443 && n.HTTPS != 0 {
+		port = n.HTTPS
+	}
+	n.asked[port] = to
+	return dest.Addr{IP: netip.MustParseAddr("127.0.0.1"), Port: port}
 }
 
 // Dial implements front.Network.
