@@ -382,7 +382,7 @@ func TestOverloadDelaysOnlyThoseWithACarrier(t *testing.T) {
 	for urgent, want := range map[bool]join.Verdict{true: join.Accepted, false: join.RetryAfter} {
 		p.hello.Urgent = urgent
 		i, b := must(join.Initiate(x.key.Public, 0, p.hello)), new(binding)
-		x.read(unreadHello{b, i.Packet()})
+		x.read(unreadHello{binding: b, packet: i.Packet()})
 		if w, _, err := i.Finish(b.welcome); err != nil || w.Verdict != want {
 			t.Errorf("urgent %v: %v, %v", urgent, w.Verdict, err)
 		}

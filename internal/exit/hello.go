@@ -26,6 +26,11 @@ const (
 	// A relay can invent origins, so handshakes that lead to no join have a rate for
 	// each relay too. Beyond it they wait, still in fair order, and the core stays free.
 	wasteGap, wasteBurst = 5 * time.Millisecond, 2048
+
+	// A worker that only yields its core gets it straight back, and Go meanwhile neither
+	// polls sockets there nor takes over goroutines that wait behind the loop. So it
+	// sleeps for a moment after each stint, which is longer in a true storm of joins.
+	stint, stormStint, breather = time.Millisecond, 10 * time.Millisecond, 50 * time.Microsecond
 )
 
 // helloQueue keeps a storm of joins off the goroutines that carry data. Relays
@@ -37,6 +42,13 @@ type helloQueue struct {
 	deferred chan openedHello
 	rates    share.Rates[relayedOrigin]
 	waste    share.Rates[relay]
+	// unjoined has the same rate as rates, for Hellos on any carrier that lead to no join.
+	unjoined share.Rates[relayedToken]
+}
+
+type relayedToken struct {
+	relay
+	credential uint64
 }
 
 type relayedOrigin struct {
@@ -46,6 +58,7 @@ type relayedOrigin struct {
 
 type unreadHello struct {
 	binding *binding
+	from    origin
 	packet  []byte
 }
 
@@ -71,6 +84,12 @@ func (q *helloQueue) busy() bool {
 // refund follows a Hello that cost nothing, or led to a join.
 func (q *helloQueue) refund(b *binding) { q.waste.Refund(relay(b.route.Relay), wasteGap) }
 
+// joined follows a Hello that led to a join.
+func (q *helloQueue) joined(b *binding, h *join.Hello) {
+	q.refund(b)
+	q.unjoined.Refund(relayedToken{relay(b.route.Relay), credentialOf(h)}, helloGap)
+}
+
 // helloWorkers leaves about half of the cores to the sessions already running.
 func helloWorkers() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
 
@@ -91,7 +110,7 @@ func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
 		return
 	}
 	b.network.Store(p.Label)
-	if victim, evicted := q.unread.Add(via, from, &unreadHello{b, bytes.Clone(p.Data)}); evicted {
+	if victim, evicted := q.unread.Add(via, from, &unreadHello{b, from, bytes.Clone(p.Data)}); evicted {
 		x.bindings.evict(victim.binding)
 		x.stats.hellosDropped.Add(1)
 	}
@@ -104,6 +123,15 @@ func (x *Exit) onHello(p trunk.Packet, slot join.Slot) {
 func (x *Exit) answerHellos() {
 	retry := time.NewTimer(0)
 	defer retry.Stop()
+	var worked time.Duration
+	breathe := func(since time.Time) {
+		if worked += time.Since(since); worked >= stormStint || worked >= stint && !x.hellos.busy() {
+			worked = 0
+			time.Sleep(breather)
+		} else {
+			runtime.Gosched()
+		}
+	}
 	for {
 		deferred := x.hellos.deferred
 		if x.hellos.busy() {
@@ -117,11 +145,12 @@ func (x *Exit) answerHellos() {
 		case h := <-deferred:
 			x.answer(h, x.now()-h.opened > maxDeferral)
 		}
-		for x.readNext() && len(x.hellos.ready) == 0 && x.ctx.Err() == nil {
-			runtime.Gosched()
+		for more := true; more; {
+			began := time.Now()
+			more = x.readNext() && len(x.hellos.ready) == 0 && x.ctx.Err() == nil
+			breathe(began)
 		}
-		// A request passes through several goroutines, and each could wait 10 ms for this one's core.
-		if runtime.Gosched(); x.hellos.unread.Used() > 0 {
+		if x.hellos.unread.Used() > 0 {
 			retry.Reset(wasteGap)
 		}
 	}
@@ -154,7 +183,13 @@ func (x *Exit) read(u unreadHello) {
 		x.bindings.remove(u.binding)
 		return
 	}
-	h := openedHello{u.binding, request, x.now()}
+	h, via := openedHello{u.binding, request, x.now()}, relay(u.binding.route.Relay)
+	if !request.Inquiry && !x.hellos.unjoined.Allow(h.opened, relayedToken{via, credentialOf(&request.Hello)}, helloGap, helloBurst) {
+		x.bindings.ignore(h.opened, u.binding)
+		x.hellos.unread.Dropped(via, u.from)
+		x.stats.hellosDropped.Add(1)
+		return
+	}
 	if request.Hello.Urgent || !x.hellos.busy() {
 		x.answer(h, false)
 		return

@@ -125,7 +125,7 @@ func (x *Exit) takeUp(b *binding, packet []byte) bool {
 		rtt = 0 // it measures repeats, not the path
 	}
 	b.live.Store(s)
-	x.hellos.refund(b)
+	x.hellos.joined(b, &o.hello)
 	s.paths = append(s.paths, b)
 	x.stats.joins.Add(1)
 	s.core.AddPath(now, b.path, kind, rtt, o.hello.Proven)

@@ -110,6 +110,7 @@ func (x *Exit) sweep() {
 	x.bindings.expire(x.now())
 	x.hellos.rates.Sweep(x.now())
 	x.hellos.waste.Sweep(x.now())
+	x.hellos.unjoined.Sweep(x.now())
 	x.accounts.starts.Sweep(x.now())
 	keep := keepExpired
 	if float64(x.census().ended*ledgerCost) > ledgerShare*float64(x.memory.floorLimit) {
