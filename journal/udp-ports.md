@@ -36,20 +36,13 @@ many flows, and calls were 58 to 69% on time. That is the intended price: a lost
 | Accept only from addresses that the flow has sent to | Breaks peers that learn the port from STUN and send first. And it does nothing when both flows talk to one server, which was the swarm's case. |
 | Keep the socket until it is quiet, and no more | One peer that never stops holds a port for ever, and enough of them hold all. |
 | Remember each port's former peers, and no more | A popular server is soon a former peer of every port, and only listening can tell that it has stopped. |
-| The last two together (kept) | Each covers the other's gap. |
+| The last two together (kept, with the turns below) | Each covers the other's gap. |
 
 Former peers are a Bloom filter of 64 bytes a port. It errs only by shutting out a stranger, never by forgetting. It names nobody,
-and is not stored: the file that outlives a crash has one bit a port, and the next run listens to those ports before it uses them.
+and is not stored.
 
 Ports are charged to an account from opening until they are quiet. We first meant to charge only the watched ones, and to drop the oldest when
 there were too many. Under steady overload that drops every one just before its time, and soon no port can reach the popular server.
-
-## What is left
-
-- A peer that is silent for over 35 s and then sends again can reach a flow that has itself sent to that very address and port.
-  That takes four draws in a row of ports that have all known the peer. No NAT can tell such a datagram from a reply.
-- A session that has used up its account's ports takes back its own after one quiet second, so it may get its own earlier flow's datagram.
-- Closed flows to one server can come at the number of ports over 35 s: about 600 a second with Linux's default range.
 
 ## Two names for one address
 
@@ -71,6 +64,48 @@ also read a second or two after they close.
 ## A power cut that was too short
 
 The file of ports was not synced, on the guess that a machine which loses power stays away for longer than any peer goes on sending. The independent
-check cut the power of every exit and had them back in 5 s. Ten seconds later one user received 3 late replies meant for another. The file is now synced
-within 0.1 s of a change. Syncing before a port's first datagram would close that last gap, but would put a disk in the way of every call and look-up.
-An exit that comes back at once with an old or empty disk has the same gap, for 35 s; refusing UDP for that long after every start was judged worse.
+check cut the power of every exit and had them back in 5 s. Ten seconds later one user received 3 late replies meant for another. The file was then synced
+within 0.1 s of a change. That still left a gap.
+The same went for an exit that came back with an old or empty disk, and for a peer that was silent for over 35 s. All three were left as caveats at first.
+
+## Ports that take turns, and a record that outlives the disk
+
+The system drew ports at random, so a settled one could be next, and nothing could be written ahead of a draw. The exit now chooses for itself. Idle ports stand in
+one queue. A sixteenth of the range is reserved at a time, and the record is simply the list of those still idle: any other may be in use. It is stored before a
+reserved port is sent from, and stays true until the next, which is made when half of the block is left. So no call waits for a disk, and an ordinary exit writes 56 KB every few minutes.
+
+| Against an old or empty disk | Verdict |
+|---|---|
+| Watch every port for 35 s after each start | No UDP for that long on a new network, and after every crash. A disk cannot tell that it is old. |
+| Keep some ports for the first 35 s alone | A second crash soon after meets them again, and the order of the queue is lost. |
+| Derive the next port from the clock | Built, as a fall-back. See the table: it is worse than chance when the range is narrow. |
+| **Leave the record, sealed, with the other exits** | Kept. An exit has to hear from them before it admits anybody anyway. It asks all, since one may have been away. |
+| **Have relays carry the records' serials** | Kept. It is what tells a network that has lost every disk from a new one, and only the first must watch before it sends. |
+
+One server has 100 flows from one user. Then the exit is killed and restarted, another user opens 100 flows to that server, and it sends to the old ports. Real
+processes in namespaces, one run each; 400 ports, or 1,000 where all exits are hit. The figure is the new flows that got a datagram of an old one.
+
+| The disk comes back | Before | Record with other exits, and the clock | And serials with relays, no clock |
+|---|---|---|---|
+| as it was | 0 | 0 | 0 |
+| old | 24 | 0 | 0 |
+| empty | 21 | 0 | 0 |
+| old, at every exit | 10 | 37 | 0; no flow gets a port for 35 s |
+| empty, at every exit | 6 | 98 | 0; likewise |
+| the same, and the server sends only after 39 s | | | 13 |
+
+The clock's order began where the lost run had begun, since six seconds moved it by three ports. The last row is what is left when the order itself is lost.
+
+A first datagram waits up to 3 s for the first record, so a new network loses none. If neither the disk nor any exit can store one, flows get no port.
+
+Ports that an earlier run had are suspects. They are watched, 64 more a second, only once they are over a quarter of the range, which spares an ordinary restart some thousand sockets.
+
+## What is left
+
+- A port comes round after `ports / new flows a second`: with 28,232, 3.9 hours at two a second, 47 minutes at ten. Suspects can take a quarter of that, and a
+  restart shuffles the older half of the queue, which leaves three eighths at worst. Of the next 64 ports a flow gets one that is new to its peer if there is any, so
+  only the pairs of popular servers meet even then. A peer that is silent for the whole round, and then sends, cannot be told from one that replies.
+- One account could have turned the queue in two minutes. After 4,096 it gets one idle port a second, and otherwise reuses its own, so it takes seven hours.
+- A session that has used up its account's ports takes back its own after one quiet second, so it may get its own earlier flow's datagram.
+- Closed flows to one server can come at the number of ports over 35 s: about 600 a second with Linux's default range.
+- If all exits lose their disks while all relays restart, nobody is left who knows.

@@ -31,6 +31,11 @@ func TestInviteAsPeoplePasteIt(t *testing.T) {
 	if len(link) > 1690 {
 		t.Errorf("the link has %d characters", len(link))
 	}
+	// The rest is the account's key, its public half in the token, and the relays' revisions.
+	keyless := *want
+	if keyless.Key, keyless.Token = nil, want.Token[:len(want.Token)-32]; len(keyless.String()) > 1580 {
+		t.Errorf("with no key the link has %d characters", len(keyless.String()))
+	}
 	wrap := func(between string) string { return regexp.MustCompile(`.{72}`).ReplaceAllString(link, "${0}"+between) }
 	powerShell := testkit.Must(binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune("\ufeff"+link+"\r\n"))))
 	for name, text := range map[string]string{
