@@ -109,6 +109,22 @@ func (p *Pair) Video(waits *Waits, d time.Duration) {
 	c.secure(func() { segment(c) })
 }
 
+// Chain makes requests on one stream for d, each a little after the last is answered,
+// as a browser does over HTTP/2 when one reply names the next. Replies are from 1 to 16 KB.
+func (p *Pair) Chain(waits *Waits, d time.Duration) {
+	w, c, end := p.w, p.Open(), p.w.Now+d
+	var ask func()
+	ask = func() {
+		done := waits.start(w)
+		c.Ask(traffic.RequestSize, 1000+w.Random.Uint64N(15_000), func() {
+			if done(); w.Now < end {
+				w.After(time.Duration(w.Random.ExpFloat64()*float64(10*time.Millisecond)), ask)
+			}
+		})
+	}
+	c.secure(ask)
+}
+
 // Every calls f at random times that are gap apart on average, for d.
 func (w *World) Every(gap, d time.Duration, f func()) {
 	for at := time.Duration(0); at < d; at += time.Duration(w.Random.ExpFloat64() * float64(gap)) {

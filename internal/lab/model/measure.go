@@ -12,7 +12,7 @@ import (
 // Jobs names what Measure can run.
 var Jobs = []string{
 	"main", "main-upload", "big-pages", "browse", "download", "upload", "two-sessions", "beside-tcp", "after-tcp",
-	"call", "video", "pages", "newcomer", "occasional", "lost-path",
+	"call", "video", "pages", "newcomer", "occasional", "lost-path", "chain", "busy-chain",
 }
 
 // Result is what a job experienced. Rates are in Mbit/s.
@@ -52,7 +52,7 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 	p.Client.Pool.Stretch(256 << 20) // as the client command does
 	switch job {
 	case "newcomer":
-	case "browse", "call", "video", "pages", "occasional", "lost-path":
+	case "browse", "call", "video", "pages", "occasional", "lost-path", "chain":
 		w.Run(3 * time.Second)
 	default:
 		transfer = p.Transfer(job == "upload")
@@ -81,6 +81,8 @@ func Measure(spec, job string, paths int, d time.Duration, seed uint64) (Result,
 		p.Video(&r.Pages, d)
 	case "pages":
 		w.Every(5*time.Second, d, page)
+	case "chain", "busy-chain":
+		p.Chain(&r.Fetches, d)
 	case "newcomer":
 		w.Every(time.Second, d, fetch)
 	case "occasional":
