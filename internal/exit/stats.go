@@ -101,7 +101,7 @@ func (x *Exit) report(r metrics.Report) {
 	r.Gauge("exit_streams", "Open connections to destinations.", float64(s.streams.Load()))
 	r.Gauge("exit_flows", "Open UDP flows.", float64(s.flows.Load()))
 	r.Gauge("exit_peers", "Other exits with a live link.", float64(len(x.mesh.Peers())))
-	r.Gauge("exit_bulk_rest_seconds", "The pause imposed on downloads between turns, for want of CPU.", x.loop.Rest().Seconds())
+	r.Gauge("exit_bulk_rest_seconds", "How long downloads wait for each turn, for want of CPU.", x.loop.SpareWait().Seconds())
 	var swamped float64
 	if x.swamped(x.now()) {
 		swamped = 1

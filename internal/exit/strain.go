@@ -14,8 +14,8 @@ import (
 // tells them to wait.
 
 const (
-	// strainedRest takes about half a second of late turns to reach.
-	strainedRest = 20 * time.Millisecond
+	// strainedAfter is longer than a hiccup.
+	strainedAfter = 500 * time.Millisecond
 	// turnLateness is more than the longest that a receipt is put off on purpose.
 	turnLateness = 25 * time.Millisecond
 	// swampedMemory outlasts the gaps between a starved process's turns on a core.
@@ -34,7 +34,7 @@ const (
 type swamp struct{ to, nextShed atomic.Int64 }
 
 // strained reports that the cores have been behind for longer than a hiccup.
-func (x *Exit) strained() bool { return x.loop.Rest() >= strainedRest }
+func (x *Exit) strained() bool { return x.loop.Strain() >= strainedAfter }
 
 // hasCPU reports whether other exits should send sessions here. If none has, each
 // keeps its own. A swamped exit may catch up for a moment, which does not count.
@@ -43,13 +43,13 @@ func (x *Exit) hasCPU() bool {
 	return !x.strained() && (to == 0 || x.now() > to+settleIn)
 }
 
-// swamped reports that resting bulk is not enough, and even urgent work has to wait.
+// swamped reports that rationing bulk is not enough, and even urgent work has to wait.
 func (x *Exit) swamped(now session.Time) bool { return int64(now) < x.swamp.to.Load() }
 
 // noteWait begins the session's turn.
 func (s *live) noteWait(now session.Time, t loop.Turn) {
 	x := s.exit
-	if t.Class == loop.Bulk || t.Waited <= turnLateness || !x.strained() {
+	if t.Class != loop.Urgent || t.Waited <= turnLateness || !x.strained() {
 		return
 	}
 	if x.swamp.to.Swap(int64(now+swampedMemory)) <= int64(now) {
@@ -74,8 +74,8 @@ func (s *live) shed(now session.Time) {
 
 // followStrain has the session do less while the exit is short of CPU. What a
 // swamped exit misses was dropped at its own socket, so copies would not help.
-func (s *live) followStrain(now session.Time) {
-	s.core.RestBulk(s.exit.loop.Rest())
+func (s *live) followStrain(now session.Time, t loop.Turn) {
+	s.core.Ration(s.exit.loop.Strain() > 0, t.Class == loop.Spare)
 	var ease time.Duration
 	if s.exit.swamped(now) {
 		ease = swampedEase

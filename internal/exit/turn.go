@@ -53,7 +53,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 	x.loop.Saw(uint32(s.opened))
 	s.noteWait(now, t)
 	s.followDeparture(now)
-	s.followStrain(now)
+	s.followStrain(now, t)
 	if now >= s.timeout {
 		s.core.HandleTimeout(now)
 	}
@@ -75,6 +75,9 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 	}
 	if s.woken.rest() {
 		x.loop.Wake(&s.task, s.class())
+	}
+	if s.core.RationSpent() {
+		x.loop.AskSpare(&s.task)
 	}
 	s.timeout = s.core.NextTimeout()
 	return min(s.timeout, s.socketsDue(), s.ledger.Expiry(), s.closeAt, s.leaving.next, s.startsDue()), s.class()

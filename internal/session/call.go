@@ -138,7 +138,7 @@ func (s *Session) addCall(d *draft) {
 		s.spendCallRepair(overhead)
 	}
 	for ; c.owed >= 1 && (len(d.bytes) == 0 || c.budget.Debt(s.now) <= callDeadline); c.owed-- {
-		f := wire.Sliding{Newest: newest, Mask: mask, Row: c.row % repair.MaxRepairs, Bytes: s.callRepair(scratch[:repair.MaxSliding])}
+		f := wire.Sliding{Newest: newest, Mask: mask, Row: c.row % repair.MaxRepairs, Bytes: s.callRepair(scratch[:repair.Padded(repair.MaxSliding)])}
 		if len(f.Bytes)+wire.SlidingHeaderSize+roomForReceipts > d.room() && len(d.bytes) > 0 {
 			break
 		}
@@ -166,7 +166,7 @@ func (s *Session) callRepair(out []byte) []byte {
 	clear(out)
 	for i := range c.window.Len() {
 		if g := *c.window.At(i); !g.finished {
-			repair.Combine(out, c.row, c.next-uint64(c.window.Len()-i), g.whole)
+			repair.Combine(out, c.row, c.next-uint64(c.window.Len()-i), g.whole[:repair.Padded(len(g.whole))])
 			size = max(size, len(g.whole))
 		}
 	}

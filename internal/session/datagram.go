@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/session/rate"
+	"larchway.example/larchway/internal/session/repair"
 	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/wire"
@@ -28,6 +29,8 @@ const (
 	// smallDatagram is more than a packet of speech, a game's update or a look-up.
 	// These are never split between packets.
 	smallDatagram = 360
+	// A driver that runs late hands over up to callBunch of a call's datagrams at once.
+	callBunch = 4
 )
 
 // datagram is one that is being sent.
@@ -35,6 +38,7 @@ type datagram struct {
 	flow   FlowID
 	number uint64
 	// whole is its frame, which ends with bytes. Both are nil once it is finished.
+	// Zeros follow it, up to a length that repair takes whole.
 	whole, bytes []byte
 	deadline     Time
 	finished     bool
@@ -78,11 +82,11 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	q := &s.datagrams
 	q.gap, q.lastAt = now-q.lastAt, now
 	queue, cost := &q.bulk, len(p)+datagramCost
-	if len(p) <= smallDatagram && *q.backlog(flow) == 0 {
+	if waiting := *q.backlog(flow); len(p) <= smallDatagram && (waiting == 0 || waiting < callBunch && q.bulk.Len() == 0) {
 		queue = &q.sparse
 		s.call.written(now)
 		s.settleAll()
-	} else if q.waiting > max(s.roundBytes()/2, maxBurst) {
+	} else if q.waiting > max(s.roundBytes()/2, maxBurst) || !s.turns.ration.admit(now, len(p)) {
 		return nil
 	}
 	if q.held+cost > datagramFloor && cost > s.loan.Headroom() {
@@ -92,7 +96,7 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
 	g := &datagram{flow: flow, number: q.next, bytes: p, deadline: now + datagramLife + s.rtt()}
-	g.whole = g.frame(0, len(p)).Append(make([]byte, 0, wire.DatagramHeaderSize(uint64(flow), q.next)+len(p)+1))
+	g.whole = g.frame(0, len(p)).Append(make([]byte, 0, repair.Padded(wire.DatagramHeaderSize(uint64(flow), q.next)+len(p)+1)))
 	g.bytes = g.whole[len(g.whole)-len(p):]
 	q.push(queue, piece{g, 0, len(p)})
 	q.next++

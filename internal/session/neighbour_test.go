@@ -129,27 +129,55 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
-func TestRestingBulkHoldsUpNoFetch(t *testing.T) {
+func TestRationsHoldUpNoFetchAndStopNoStream(t *testing.T) {
 	t.Parallel()
 	w := world(t, "clean", 1)
 	p := w.Connect(4)
 	download := p.Transfer(false)
 	w.Run(3 * time.Second)
-	p.Exit.RestBulk(time.Second)
+	p.Exit.Ration(true, false)
 	w.Run(500 * time.Millisecond)
-	before := download.Read
 	var waits model.Waits
 	p.Fetch(&waits)
-	if w.Run(400 * time.Millisecond); waits[0] > 300*time.Millisecond {
-		t.Errorf("during a rest, a fetch took %v", waits[0])
+	if w.Run(400 * time.Millisecond); !p.Exit.RationSpent() || waits[0] > 300*time.Millisecond {
+		t.Errorf("with the ration spent, a fetch took %v", waits[0])
 	}
-	w.Run(3 * time.Second)
-	if moved := download.Read - before; moved < 3*session.MaxPacket || moved > 100<<10 {
-		t.Errorf("in three turns the download moved %d bytes", moved)
+	moves := func(d time.Duration) int {
+		before := download.Read
+		w.Run(d)
+		return int(download.Read - before)
 	}
-	p.Exit.RestBulk(0)
-	if w.Run(3 * time.Second); download.Read < before+1<<20 {
-		t.Errorf("afterwards the download moved %d bytes", download.Read-before)
+	for range 3 {
+		if moved := moves(3 * time.Second); moved == 0 || moved > 30<<10 {
+			t.Errorf("with no ration the download moved %d bytes", moved)
+		}
+	}
+	p.Exit.Ration(true, true)
+	if moved := moves(time.Second); moved < 50<<10 || moved > 130<<10 {
+		t.Errorf("one ration moved %d bytes", moved)
+	}
+	p.Exit.Ration(false, false)
+	if moved := moves(3 * time.Second); moved < 1<<20 {
+		t.Errorf("afterwards the download moved %d bytes", moved)
+	}
+}
+
+func TestRationsBoundLargeDatagramsAndSpareACall(t *testing.T) {
+	t.Parallel()
+	w := world(t, "clean", 1)
+	p := w.Connect(4)
+	w.Run(time.Second)
+	p.Exit.Ration(true, false)
+	taken := func(size int) int {
+		before := p.Exit.Stats().PayloadSent
+		for range 400 {
+			_ = p.Exit.SendDatagram(w.Now, 1, make([]byte, size))
+			w.Run(10 * time.Millisecond)
+		}
+		return int(p.Exit.Stats().PayloadSent-before) / size
+	}
+	if large, small := taken(1100), taken(160); large < 200 || large > 300 || small != 400 {
+		t.Errorf("of 400 each, it took %d large datagrams and %d small", large, small)
 	}
 }
 

@@ -32,8 +32,7 @@ type schedule struct {
 	turn     int
 	ordered  bool // the paths in use are Ordered
 	crawling bool
-	rest     time.Duration // see RestBulk
-	servedAt Time
+	ration   ration
 }
 
 // place is a stream's standing in the schedule.
@@ -80,16 +79,6 @@ func (s *Session) OnlyBulk() bool {
 	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.len() == 0
 }
 
-// RestBulk has long transfers pause for d after each instant in which they send,
-// unless something short is to go too. It is how a driver sheds load.
-func (s *Session) RestBulk(d time.Duration) { s.turns.rest = d }
-
-// resting reports whether RestBulk holds the streams back just now.
-func (s *Session) resting() bool {
-	q := &s.turns
-	return q.rest > 0 && q.servedAt != s.now && s.OnlyBulk() && !s.due(q.servedAt+q.rest)
-}
-
 // rivals reports whether more than one stream is waiting.
 func (q *schedule) rivals() bool {
 	n := 0
@@ -126,7 +115,9 @@ func (q *schedule) peek() *Stream {
 // served ends the turn of the stream from peek, which sent n new bytes.
 func (q *schedule) served(st *Stream, n int) {
 	p := &st.place
-	q.turn++
+	if q.turn++; p.class > 0 {
+		q.ration.spend(st.s.now)
+	}
 	p.flight, p.sentAt = min(p.flight+float64(n), 4*classLimits[bulkClass-1]), st.s.now
 	if class := st.class(); class > 0 || q.crawling {
 		q.classes[p.class].Pop()

@@ -237,7 +237,7 @@ func (s *Session) nextWork(usable []*path, next *Stream) work {
 		return workSignal
 	case (next == nil || next.class() > 0) && s.onTrial() != nil:
 		return workFiller
-	case next != nil && !s.resting():
+	case next != nil && !s.awaitsRation():
 		return workStream
 	}
 	return workNone
@@ -287,7 +287,6 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 		s.addPieces(d)
 		return
 	}
-	s.turns.servedAt = s.now
 	if kind == workSignal {
 		for n := 0; s.canOpen() && (n == 0 || s.turns.crawling && n < MaxPacket/crawlPiece); n++ {
 			s.openNext()

@@ -164,7 +164,7 @@ func (l *Listener) sweep() {
 // go on taking the exit's packets for answers, and its clients would think the
 // exit slow. One that is behind says nothing, since it may really be.
 func (l *Listener) tellUnheard(c *accepted) {
-	if behind := l.cfg.Loop != nil && l.cfg.Loop.Rest() > 0; c.silence > 0 && c.sealed() > c.swept && !behind {
+	if behind := l.cfg.Loop != nil && l.cfg.Loop.Strain() > 0; c.silence > 0 && c.sealed() > c.swept && !behind {
 		c.signal(kindUnheard, 0)
 	}
 	c.swept = c.sealed()

@@ -37,14 +37,18 @@ func Combine(repair []byte, row, number uint64, source []byte) {
 	field.GalMulSliceXor(slidingCoefficient(row, number), source, repair)
 }
 
+// Padded returns the length up to which zeros make a symbol quickest to combine.
+// The library takes what is left over byte by byte, through a table that is seldom in the cache.
+func Padded(n int) int { return roundUp(n, byteStep) }
+
 // equation is a sum of sources: a coefficient for each place in the window, and then its value.
 type equation struct {
-	terms [Window + MaxSliding]byte
+	terms [(Window + MaxSliding + byteStep - 1) / byteStep * byteStep]byte
 	size  int // of the value; beyond it all is zero
 }
 
 func (e *equation) add(factor byte, o *equation) {
-	field.GalMulSliceXor(factor, o.terms[:Window+o.size], e.terms[:])
+	field.GalMulSliceXor(factor, o.terms[:Padded(Window+o.size)], e.terms[:])
 	e.size = max(e.size, o.size)
 }
 

@@ -130,6 +130,15 @@ func (l *Loop) Wake(t *Task, class Class) {
 	}
 }
 
+// AskSpare is for t's own turn. It puts t in line for a turn of the class Spare,
+// beside any others that it has meanwhile.
+func (l *Loop) AskSpare(t *Task) {
+	now := l.clock.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.schedule.askSpare(now, t)
+}
+
 // Stop ends t for good, though a turn that has begun goes on.
 func (l *Loop) Stop(t *Task) {
 	l.mu.Lock()

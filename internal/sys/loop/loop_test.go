@@ -99,19 +99,66 @@ func TestNoTimerIsLostInAPause(t *testing.T) {
 	}
 }
 
-func TestBulkGivesWayButDoesNotStarve(t *testing.T) {
-	const each = 2 * bulkTurn
-	l, _ := hosted()
+func TestInputGoesFirstAndUrgentBeforeBulk(t *testing.T) {
+	l, c := hosted()
 	var order []Class
 	for _, class := range []Class{Bulk, Urgent, Input} {
-		for range each {
+		for range 16 {
 			l.Wake(&Task{Run: func(t Turn) (Time, Class) { order = append(order, t.Class); return Never, Bulk }}, class)
 		}
 	}
-	l.RunReady()
-	rest := order[each:]
-	if len(rest) != 2*each || slices.Contains(rest, Input) || slices.Index(rest, Bulk) >= bulkTurn || slices.Contains(rest[each+3:], Urgent) {
+	c.now += tick
+	if l.RunReady(); len(order) != 48 || !slices.IsSorted(order) {
 		t.Errorf("the classes ran in the order %v", order)
+	}
+}
+
+func TestEveryClassWaitsByItsPatience(t *testing.T) {
+	var (
+		s      schedule
+		waited [classes]time.Duration
+	)
+	again := func(now Time, t *Task, class Class) {
+		if class == Spare {
+			s.askSpare(now, t)
+		} else {
+			s.wake(now, t, class)
+		}
+	}
+	for i := range 300 {
+		again(Time(i), new(Task), Urgent+Class(i%3))
+	}
+	const cost = 10 * time.Microsecond
+	for now := cost; now < time.Second; now += cost {
+		batch := s.take(now, nil, 1)
+		task, turn := batch[0].Task, batch[0].turn
+		batch[0].nextAt, waited[turn.Class] = Never, turn.Waited
+		s.finish(now, now+cost, batch)
+		again(now+cost, task, turn.Class)
+	}
+	for class := Bulk; class < classes; class++ {
+		if want := waited[Urgent] * patience[class]; want == 0 || (waited[class]-want).Abs() > want/4 {
+			t.Errorf("the classes waited %v", waited)
+		}
+	}
+}
+
+func TestASpareTurnComesOnceBesideOthers(t *testing.T) {
+	l, c := hosted()
+	var turns []Class
+	task, gone := new(Task), &Task{Run: func(Turn) (Time, Class) { panic("a stopped task ran") }}
+	task.Run = func(turn Turn) (Time, Class) {
+		if turns = append(turns, turn.Class); len(turns) < 3 {
+			l.AskSpare(task)
+			l.Wake(task, Urgent)
+		}
+		return Never, Urgent
+	}
+	l.AskSpare(gone)
+	l.Stop(gone)
+	l.Wake(task, Urgent)
+	if c.runUntil(time.Second); !slices.Equal(turns, []Class{Urgent, Urgent, Urgent, Spare}) {
+		t.Errorf("its turns were %v", turns)
 	}
 }
 
@@ -242,7 +289,7 @@ func TestATurnAllocatesNothing(t *testing.T) {
 	}
 }
 
-func TestBulkRestsOnlyWhileManyTurnsAreLate(t *testing.T) {
+func TestStrainLastsOnlyWhileManyTurnsAreLate(t *testing.T) {
 	l, _ := hosted()
 	now := Time(0)
 	for _, c := range []struct {
@@ -254,17 +301,19 @@ func TestBulkRestsOnlyWhileManyTurnsAreLate(t *testing.T) {
 		{"a busy exit", 10 * manyTurns, Urgent, tick, 0},
 		{"a few sessions on a slow machine", manyTurns / 2, Urgent, 2 * lateAfter[Urgent], 0},
 		{"a short queue of bulk", 10 * manyTurns, Bulk, 2 * lateAfter[Urgent], 0},
-		{"a long one", 10 * manyTurns, Bulk, 2 * lateAfter[Bulk], maxRest},
+		{"a long one", 10 * manyTurns, Bulk, 2 * lateAfter[Bulk], maxStrain},
 		{"recovery", 10 * manyTurns, Urgent, tick, 0},
-		{"overload", 10 * manyTurns, Urgent, 2 * lateAfter[Urgent], maxRest},
+		{"overload", 10 * manyTurns, Urgent, 2 * lateAfter[Urgent], maxStrain},
 		{"recovery", 10 * manyTurns, Urgent, tick, 0},
-		{"starvation", 2, Urgent, 2 * reviewEvery, maxRest},
+		{"work that is put off", 1, Spare, 2 * lateAfter[Spare], maxStrain},
+		{"recovery", 10 * manyTurns, Spare, tick, 0},
+		{"starvation", 2, Urgent, 2 * reviewEvery, maxStrain},
 	} {
 		for end := now + 2*time.Second; now < end; now += reviewEvery / Time(c.perReview) {
 			l.schedule.strain.note(now, c.late, c.class)
 		}
-		if got := l.Rest(); got != c.want {
-			t.Errorf("%s: bulk rests for %v, want %v", c.what, got, c.want)
+		if got := l.Strain(); got != c.want {
+			t.Errorf("%s: the strain is %v, want %v", c.what, got, c.want)
 		}
 	}
 }

@@ -1,24 +1,37 @@
 package loop
 
-import "time"
+import (
+	"time"
+
+	"larchway.example/larchway/internal/session/ring"
+)
 
 const (
 	// maxBatch tasks share one flush, which delays the first of them by their work.
 	maxBatch = 32
-	// One turn in bulkTurn goes to bulk if any waits, so that it never starves.
-	bulkTurn = 8
 	// inputLead is how much longer than the other tasks input may run while they
 	// wait. A flood thus gets half of the time, and what was read is answered.
 	inputLead = time.Millisecond
 )
 
+// patience is how many times longer than urgent tasks each class waits. The next
+// turn goes to the longest wait over that (Kleinrock's delay-dependent priority),
+// so no class starves, and none is served later than the load makes necessary.
+var patience = [classes]time.Duration{Urgent: 1, Bulk: 3, Spare: 32}
+
 // A schedule decides which tasks run next. It has no lock and no clock.
 type schedule struct {
 	wheel  wheel
-	queues [classes]list
+	queues [Spare]list
+	spare  ring.Queue[request]
 	strain strain
-	turn   uint
 	lead   time.Duration // of input over the rest
+}
+
+// A request for a spare turn keeps its place through the task's other turns.
+type request struct {
+	task  *Task
+	since Time
 }
 
 // An outing is a task that has been taken to run.
@@ -57,6 +70,13 @@ func (s *schedule) wake(now Time, t *Task, class Class) {
 	}
 }
 
+func (s *schedule) askSpare(now Time, t *Task) {
+	if !t.asked {
+		t.asked = true
+		s.spare.Push(request{t, now})
+	}
+}
+
 func (s *schedule) stop(t *Task) {
 	t.unlist()
 	t.state = stopped
@@ -70,36 +90,60 @@ func (s *schedule) oldest() Time {
 			since = min(since, t.due)
 		}
 	}
+	if s.spare.Len() > 0 {
+		since = min(since, s.spare.At(0).since)
+	}
 	return since
 }
 
 // take appends to batch one input task, or at most n others.
 func (s *schedule) take(now Time, batch []outing, n int) []outing {
-	input, urgent, bulk := &s.queues[Input], &s.queues[Urgent], &s.queues[Bulk]
-	if urgent.first == nil && bulk.first == nil {
+	if _, class := s.next(now); class == Input {
 		s.lead = 0
 	}
-	if input.first != nil && s.lead < inputLead {
-		return append(batch, s.begin(now, input.first))
+	if t := s.queues[Input].first; t != nil && s.lead < inputLead {
+		return append(batch, begin(t, Turn{Class: Input, Waited: now - t.due}))
 	}
 	for len(batch) < n {
-		t := urgent.first
-		if s.turn++; t == nil || s.turn%bulkTurn == 0 && bulk.first != nil {
-			t = bulk.first
-		}
-		if t == nil {
+		r, class := s.next(now)
+		if class == Input {
 			break
 		}
-		s.strain.note(now, now-t.due, t.class)
-		batch = append(batch, s.begin(now, t))
+		if class == Spare {
+			s.spare.Pop().task.asked = false
+		}
+		s.strain.note(now, now-r.since, class)
+		batch = append(batch, begin(r.task, Turn{Class: class, Waited: now - r.since}))
 	}
 	return batch
 }
 
-func (s *schedule) begin(now Time, t *Task) outing {
+// next returns whose turn it is among the classes after Input, or that class if none waits.
+func (s *schedule) next(now Time) (best request, class Class) {
+	consider := func(r request, c Class) {
+		if class == Input || (now-r.since)*patience[class] > (now-best.since)*patience[c] {
+			best, class = r, c
+		}
+	}
+	for c := Urgent; c < Spare; c++ {
+		if t := s.queues[c].first; t != nil {
+			consider(request{t, t.due}, c)
+		}
+	}
+	for s.spare.Len() > 0 && s.spare.At(0).task.state == stopped {
+		s.spare.Pop()
+	}
+	// If the first is running, its worker will be back for it.
+	if s.spare.Len() > 0 && s.spare.At(0).task.state <= queued {
+		consider(*s.spare.At(0), Spare)
+	}
+	return best, class
+}
+
+func begin(t *Task, turn Turn) outing {
 	t.unlist()
 	t.state = running
-	return outing{Task: t, turn: Turn{Class: t.class, Waited: now - t.due}}
+	return outing{Task: t, turn: turn}
 }
 
 // finish takes back a batch that ran from start to now.

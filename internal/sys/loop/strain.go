@@ -12,23 +12,22 @@ const (
 	manyTurns   = 64
 	reviewEvery = 50 * time.Millisecond
 
-	// Below minRest a pacer makes up for a rest, so it sheds nothing.
-	minRest, maxRest = 3 * time.Millisecond, 100 * time.Millisecond
+	// Strain grows by each review that finds the process behind, up to maxStrain,
+	// and falls by relief at each other.
+	maxStrain, relief = time.Second, reviewEvery * 3 / 5
 )
 
-// lateAfter is, by class, a wait that no idle core explains. Bulk may queue for
-// a while, since that keeps every core at work and delays nothing else.
-var lateAfter = [classes]time.Duration{Urgent: 4 * time.Millisecond, Bulk: 20 * time.Millisecond}
+// lateAfter is, by class, a wait that no idle core explains.
+var lateAfter = [classes]time.Duration{Urgent: 4 * time.Millisecond, Bulk: 12 * time.Millisecond, Spare: 20 * time.Millisecond}
 
-// strain finds how long bulk must rest for the process to keep up. Making it
-// wait is not enough, since its sessions have receipts and probes to send too.
+// strain finds out whether the process keeps up.
 type strain struct {
-	rest atomic.Int64
+	level, spareWait atomic.Int64
 
 	// The Loop's mutex guards these.
 	reviewAt    Time
 	turns, late int
-	latest      time.Duration
+	latest      [classes]time.Duration // the longest waits
 }
 
 func (s *strain) note(now Time, waited time.Duration, class Class) {
@@ -36,23 +35,28 @@ func (s *strain) note(now Time, waited time.Duration, class Class) {
 		s.review(now)
 	}
 	if s.turns++; waited > lateAfter[class] {
-		s.late, s.latest = s.late+1, max(s.latest, waited)
+		s.late, s.latest[class] = s.late+1, max(s.latest[class], waited)
 	}
 }
 
 func (s *strain) review(now Time) {
-	rest := time.Duration(s.rest.Load())
-	// A few late turns are a hiccup of the machine's, which no rest would cure.
-	// A process that is badly starved has only a few, but very late.
-	if (s.turns >= manyTurns || s.latest > reviewEvery) && s.late > s.turns/lateShare {
-		rest = min(max(rest+rest/4, minRest), maxRest)
-	} else if rest -= rest / 8; rest < minRest || now-s.reviewAt > time.Second {
-		rest = 0
+	level := time.Duration(s.level.Load())
+	// A few late turns are a hiccup of the machine's. A process that is badly
+	// starved has only a few, but very late. One that puts work off has none.
+	many := s.turns >= manyTurns || max(s.latest[Urgent], s.latest[Bulk]) > reviewEvery
+	if many && s.late > s.turns/lateShare || s.latest[Spare] > 0 {
+		level = min(level+reviewEvery, maxStrain)
+	} else if level = max(level-relief, 0); now-s.reviewAt > time.Second {
+		level = 0
 	}
-	s.rest.Store(int64(rest))
-	s.reviewAt, s.turns, s.late, s.latest = now+reviewEvery, 0, 0, 0
+	s.level.Store(int64(level))
+	s.spareWait.Store(int64(s.latest[Spare]))
+	s.reviewAt, s.turns, s.late, s.latest = now+reviewEvery, 0, 0, [classes]time.Duration{}
 }
 
-// Rest returns how long bulk should pause after each turn. It is zero unless
-// tasks have been running late.
-func (l *Loop) Rest() time.Duration { return time.Duration(l.schedule.strain.rest.Load()) }
+// Strain returns for about how long the process has been behind, up to a second.
+// While that is not zero, work that can wait belongs in spare turns.
+func (l *Loop) Strain() time.Duration { return time.Duration(l.schedule.strain.level.Load()) }
+
+// SpareWait returns how long spare turns have waited of late, or zero if hardly at all.
+func (l *Loop) SpareWait() time.Duration { return time.Duration(l.schedule.strain.spareWait.Load()) }

@@ -20,8 +20,9 @@ const (
 	// those answers all its input at once.
 	Input Class = iota
 	Urgent
-	// Bulk waits for the rest, but gets a turn now and then.
 	Bulk
+	// Spare turns are for work that can be put off for seconds. See [Loop.AskSpare].
+	Spare
 	classes
 )
 
@@ -41,6 +42,7 @@ type Task struct {
 
 	// The Loop's mutex guards the rest.
 	state      state
+	asked      bool // for a spare turn
 	class      Class
 	due        Time
 	list       *list // a queue, or a slot of the wheel
