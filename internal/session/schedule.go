@@ -66,6 +66,9 @@ func (q *schedule) add(st *Stream) {
 	// Waiting for credit is no pause in a flight.
 	if rested := st.s.now - p.sentAt; rested > 0 && !st.pressed() {
 		p.flight *= math.Exp2(-rested.Seconds() / flightHalfLife.Seconds())
+		if rested > st.s.rtt()*3/4 { // long enough to have been asked anew
+			p.flight = 0
+		}
 		p.sentAt = st.s.now
 	}
 	p.queued, p.class = true, st.class()
