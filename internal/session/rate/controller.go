@@ -39,6 +39,7 @@ const (
 	// Growth a round trip: gentle near the rate that last built a queue, and
 	// faster for each round that builds none.
 	fastGain   = 0.25
+	freeGain   = 0.7 // once the rate has left the last limit far behind
 	gainStep   = 1.8
 	calmRounds = 5
 
@@ -82,6 +83,7 @@ type growth struct {
 	rate     float64 // bytes a second
 	gain     float64 // a round
 	calm     float64 // rounds since the last sign of a queue
+	settled  float64 // the rate after the last cut
 	starting bool    // doubling every round, until the first sign of congestion
 }
 
@@ -231,7 +233,10 @@ func (c *Controller) Delayed(now time.Duration, s Stamp, d *Delay, least time.Du
 	c.round = max(least, minRound)
 	c.rtt = max(d.Smoothed, minRound)
 	// Our own batches account for the first millisecond.
-	c.noise += (max(2*d.Noise-time.Millisecond, 0) - c.noise) / 8
+	noise := max(2*d.Noise-time.Millisecond, 0)
+	if c.noise += (noise - c.noise) / 8; c.starting {
+		c.noise = max(c.noise, noise/2)
+	}
 	c.grow(s, d.Queue)
 
 	// The least of a few samples ignores jitter, and a queue at one relay only.
@@ -379,7 +384,7 @@ func paused(from, to point) bool {
 }
 
 func (c *Controller) settle(rate float64) {
-	c.rate, c.starting = max(rate, minRate), false
+	c.rate, c.settled, c.starting = max(rate, minRate), rate, false
 	c.gain, c.calm = min(c.minGain(), c.maxGain()), 0
 }
 

@@ -83,6 +83,9 @@ func (c *Controller) maxGain() float64 {
 	p := &c.policer
 	switch {
 	case c.rate > 1.6*p.ceiling || c.points[0].At > p.ceilingTo:
+		if c.rate > 1.6*c.settled {
+			return freeGain
+		}
 		return fastGain
 	case c.rate < slowRate:
 		return 0.02 // overshooting costs little there, and a throttle may have ended

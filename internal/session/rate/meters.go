@@ -11,6 +11,9 @@ import (
 // gives way only to a new route or a drifting clock.
 const leastWindow, baseWindow = 2 * time.Second, 15 * time.Second
 
+// Noise is the mean of noiseMemory steps. Until it has that many, one may count for firstNoise.
+const noiseMemory, firstNoise = 16, 30 * time.Millisecond
+
 // Floor is the least sample of the last one or two windows.
 type Floor struct {
 	current, previous time.Duration
@@ -41,10 +44,11 @@ type Delay struct {
 	Excused  time.Duration // the part of it that the sender's own burst explains
 	Noise    time.Duration // the mean step between one-way samples
 
-	least  Floor         // round trip
-	base   Floor         // one way; includes the offset between the two clocks
-	oneWay time.Duration // the latest sample, unwrapped
-	raw    uint32        // the same as it came
+	least   Floor         // round trip
+	base    Floor         // one way; includes the offset between the two clocks
+	oneWay  time.Duration // the latest sample, unwrapped
+	raw     uint32        // the same as it came
+	samples int32         // up to noiseMemory
 }
 
 // NewDelay returns a meter that assumes the given round trip until it has a sample.
@@ -74,7 +78,12 @@ func (d *Delay) Add(now, rtt time.Duration, sent Stamp, arrival uint32) {
 	d.base.Add(now, d.oneWay, baseWindow)
 	d.Excused = min(sent.Lead(), d.oneWay-d.base.Value())
 	d.Queue = d.oneWay - d.Excused - d.base.Value()
-	d.Noise += (min((d.oneWay-d.Excused-before).Abs(), 2*d.Noise+time.Millisecond) - d.Noise) / 16
+	step, most := d.oneWay-d.Excused-before, 2*d.Noise+time.Millisecond
+	if d.samples = min(d.samples+1, noiseMemory); d.samples < noiseMemory && step < 0 {
+		// Jitter must be known before it can end the start. A growing queue takes no step down.
+		most = max(most, firstNoise)
+	}
+	d.Noise += (min(step.Abs(), most) - d.Noise) / time.Duration(d.samples)
 }
 
 // QueueOf returns the whole of a packet's delay above the least, and changes nothing.
