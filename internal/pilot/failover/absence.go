@@ -23,6 +23,8 @@ const (
 	giveUpAfter = session.ResumeWindow + time.Minute
 	// wakeGrace is how long a client that slept through that tries to ask anyway.
 	wakeGrace = 20 * time.Second
+	// siblingGrace is how long it tries once another of its sessions has expired, and the user has been told.
+	siblingGrace = 15 * time.Second
 	// waitingAfter is when a silent exit is reported even though relays answer.
 	waitingAfter = 3 * time.Second
 	// freshFor is how long a round trip shows that the network works.
@@ -48,6 +50,15 @@ func (s *Session) Deadline() Time {
 }
 
 func (s *Session) lapseAt() Time { return max(s.lost, s.welcomed) + lapseAfter }
+
+// giveUpAt returns when s ends with no word from an exit.
+func (s *Session) giveUpAt() Time {
+	at := max(s.heard+giveUpAfter, s.m.woke+wakeGrace)
+	if s.lapsed && s.m.expiredAt >= s.lost+session.ResumeWindow {
+		at = min(at, s.m.expiredAt+siblingGrace)
+	}
+	return at
+}
 
 // lostAt dates the loss of s's last carrier, as late as the 305 s allow.
 func (s *Session) lostAt() Time {

@@ -85,6 +85,7 @@ type Manager struct {
 	stopBy         Time         // when streams that are still finishing are cut
 	refusal        string       // why exits last turned the account away
 	expired        bool         // the last session expired, and no new one has started
+	expiredAt      Time         // when one last did
 	sent, received uint64       // the payload of sessions that are gone
 }
 

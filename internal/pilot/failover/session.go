@@ -102,7 +102,9 @@ func (s *Session) begin(first []uint16) {
 // end resets the streams that were sent, and starts again.
 func (s *Session) end(now Time, name report.EventName, reason session.Reason, finals []session.Final, why string) {
 	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch), Reason: why})
-	s.m.expired = name == report.SessionExpired
+	if s.m.expired = name == report.SessionExpired; s.m.expired {
+		s.m.expiredAt = now
+	}
 	s.Detach(now)
 	s.Core.Restart(now, reason, finals)
 	s.begin(nil)
@@ -160,7 +162,7 @@ func (s *Session) plan(now Time) {
 	switch {
 	case s.planLeaving(now):
 		return
-	case s.epoch > 0 && s.Troubled && host.Due(now, max(s.heard+giveUpAfter, s.m.woke+wakeGrace)):
+	case s.epoch > 0 && s.Troubled && host.Due(now, s.giveUpAt()):
 		s.end(now, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")
 	case s.search != nil:
 		s.planSearch(now)
