@@ -64,7 +64,7 @@ func TestAnOlderProcessNeverHidesTheHeadsCopy(t *testing.T) {
 
 			// What it leaves behind does not harm the copy.
 			e := old.sessions.lock(h.Session)
-			from, m, ok := e.ledger.Bequest(old.now())
+			from, m, ok := e.ledger.Bequest(old.now(), old.self)
 			if old.sessions.unlock(e); ok {
 				head.inheritLedger(from, &m)
 			}

@@ -43,10 +43,11 @@ type older struct {
 	x       *Exit
 	link    *upgrade.Link
 	packets inboxes
+	yields  bool // it was the head, and has yet to hand all over
 }
 
 func (x upgradable) Lead(l *upgrade.Link) upgrade.Older {
-	t, o := &x.family.olders, &older{x.Exit, l, x.newInboxes(x.sendOn)}
+	t, o := &x.family.olders, &older{x: x.Exit, link: l, packets: x.newInboxes(x.sendOn)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.all == nil {
@@ -67,8 +68,14 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 	case kindPeer:
 		return parsePeerFrame(body, x.env.Mesh.Send)
 	case kindEstate:
+		o.yields = true
 		return upgrade.Decode(body, x.inherit)
 	case kindClaims:
+		if o.yields {
+			// Its bequests have come, so the copies are here before their primaries' next records.
+			o.yields = false
+			defer x.serve()
+		}
 		return upgrade.Decode(body, o.claim)
 	case kindAwaited:
 		return x.await(body)
@@ -105,15 +112,14 @@ func (x *Exit) inherit(e estate) {
 	if x.trunks.Inherit(e.Trunks); e.Ready {
 		x.fleet.Inherit()
 	}
-	x.serve()
 }
 
 func (x *Exit) inheritLedger(from uint16, m *standby.Message) {
 	defer x.family.arrived(m.Session)
 	e := x.sessions.lock(m.Session)
 	defer x.sessions.unlock(e)
-	if m.Boot = x.self.Boot; e.live == nil && (m.Kind == standby.End || x.sessions.admitRecord(e, peer(from), m)) {
-		e.ledger.Handle(x.now(), x.self, from, m)
+	if e.live == nil && (m.Kind == standby.End || x.sessions.admitRecord(e, peer(from), m)) {
+		e.ledger.Inherit(x.now(), x.self, from, *m)
 	}
 }
 

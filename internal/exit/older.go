@@ -69,7 +69,7 @@ func (x *Exit) bequeath() {
 		if _, claimed := x.family.claims[e.id]; claimed || e.ledger.Role() == standby.Blank || e.live != nil {
 			return
 		}
-		if from, m, ok := e.ledger.Bequest(x.now()); ok {
+		if from, m, ok := e.ledger.Bequest(x.now(), x.self); ok {
 			x.family.head.Load().Send(kindBequest, peerFrame(from, &m))
 		}
 		x.sessions.removeLocked(e)

@@ -10,11 +10,36 @@ import (
 
 // upgrade replaces an exit's process with one that gets its ledger.
 func (w *world) upgrade(exit uint16) {
-	from, m, ok := w.exits[exit].Bequest(w.now)
+	from, m, ok := w.exits[exit].Bequest(w.now, w.self[exit])
 	if w.restart(exit); ok {
-		m.Boot = w.self[exit].Boot
-		w.deliver(envelope{from, exit, m})
-		w.flight = nil
+		w.exits[exit].Inherit(w.now, w.self[exit], from, m)
+	}
+}
+
+func TestAGenerationOutlivesAnUpgradeButNotARestartOrASeal(t *testing.T) {
+	for name, c := range map[string]struct {
+		befall     func(*world)
+		generation uint32
+	}{
+		"upgrade": {func(w *world) { w.upgrade(1) }, 1},
+		"restart": {func(w *world) { w.restart(1) }, 2},
+		"seal":    {func(w *world) { w.exits[1].Seal(new(takeover(1, 1))); w.upgrade(1) }, 2},
+	} {
+		for _, inFlight := range []bool{false, true} {
+			w, want := protected(t), upTo(100)
+			if inFlight {
+				want = upTo(200)
+				w.exits[0].Progress(want)
+				w.poll()
+			}
+			c.befall(w)
+			w.choose(0, 2, 1)
+			w.settle()
+			got := w.expect(1, takeover(1, c.generation), join.Accepted).Finals
+			if a := w.exits[0].Announcement(); a.Generation != c.generation || !slices.Equal(got, []join.Final{want}) {
+				t.Errorf("%s, with a record in flight %t: generation %d has %v", name, inFlight, a.Generation, got)
+			}
+		}
 	}
 }
 

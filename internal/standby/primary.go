@@ -29,11 +29,13 @@ type feed struct {
 	better Peer
 	// waiting is set while record Ledger.sequence is unacknowledged.
 	waiting    bool
+	record     *Message // that one, if it is a Delta
+	repeat     bool     // it may have been lost
 	sentExpiry Time
 	sentAt     Time
 	roundTrip  time.Duration
 	pledge     pledge
-	moved      bool // the routes have changed since the last record
+	due        bool // a record is, though no stream has changed
 
 	// An offset moves from changed to sent to safe, and out through Confirmable.
 	changed, sent, safe table
@@ -73,7 +75,7 @@ func (l *Ledger) Choose(self Self, peers []Peer) {
 		if f.fencing && p.ID == f.deposed.ID && p.Link != f.deposed.Link {
 			f.deposed, f.fenceDue = p, true
 		}
-		if p.ID == f.standby.ID && p.Boot == f.standby.Boot && p.Link == f.standby.Link {
+		if p.ID == f.standby.ID && f.standby.Link != 0 {
 			current = p
 		}
 		if c := self.class(p); c >= self.class(best) {
@@ -84,10 +86,25 @@ func (l *Ledger) Choose(self Self, peers []Peer) {
 	}
 	if current.Link == 0 || self.class(best) > self.class(current) {
 		l.beginGeneration(best)
+	} else if current.Link != f.standby.Link || current.Boot != f.standby.Boot {
+		l.relink(current)
 	}
 	if f.better = best; best.ID == f.standby.ID {
 		f.better = Peer{}
 	}
+}
+
+// relink goes on over a new link to the standby, as follows an upgrade of either
+// exit. A new generation would wake the client, and hold up its next request. Only
+// a Delta is sent, so a process that lacks the copy cannot mistake it for one, and
+// asks for a Refill.
+func (l *Ledger) relink(standby Peer) {
+	f := l.feed
+	if f.announced != l.generation {
+		l.beginGeneration(standby)
+		return
+	}
+	f.standby, f.repeat, f.due = standby, f.waiting, true
 }
 
 // Rebalance moves the copy to the exit that ranks highest, if that is another.
@@ -119,7 +136,7 @@ func (s Self) class(p Peer) int {
 // no longer counts. It is not told: the client may yet take over there.
 func (l *Ledger) beginGeneration(standby Peer) {
 	f := l.feed
-	f.standby, f.waiting = standby, false
+	f.standby, f.waiting, f.record, f.repeat = standby, false, nil, false
 	l.Release()
 	f.changed, f.sent, f.safe, f.gone = nil, nil, nil, nil
 	if standby.Link != 0 {
@@ -138,7 +155,7 @@ func (l *Ledger) Heard(expiry Time) {
 // does not keep routes.
 func (l *Ledger) SetRoutes(routes []Route) {
 	if routes = routes[max(len(routes)-MaxRoutes, 0):]; l.feed != nil && !slices.Equal(routes, l.routes) {
-		l.routes, l.feed.moved = slices.Clone(routes), true
+		l.routes, l.feed.due = slices.Clone(routes), true
 	}
 }
 
@@ -172,11 +189,16 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 		f.fenceDue = false
 		return f.deposed.ID, l.message(Fence), true
 	}
+	if f.repeat {
+		m, f.repeat = *f.record, false
+		m.Boot = f.standby.Boot
+		return f.standby.ID, m, true
+	}
 	if f.standby.Link == 0 || f.waiting {
 		return 0, m, false
 	}
 	clockMoved := (l.Expiry() - f.sentExpiry).Abs() >= clockStep
-	if l.sequence > 0 && len(f.changed) == 0 && len(f.gone) == 0 && !clockMoved && !f.moved && !l.startDue() {
+	if l.sequence > 0 && len(f.changed) == 0 && len(f.gone) == 0 && !clockMoved && !f.due && !l.startDue() {
 		return 0, m, false
 	}
 	l.sequence++
@@ -187,9 +209,12 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	}
 	m.Boot, m.Remaining = f.standby.Boot, max(l.Expiry()-now, 0)
 	f.sent, f.changed, f.gone = slices.Clone(m.Streams), nil, nil
-	m.Routes, f.moved = l.routes, false
+	m.Routes, f.due = l.routes, false
 	m.Started, f.pledge.sent, f.sentAt = l.started, l.started, now
 	f.waiting, f.sentExpiry = true, l.Expiry()
+	if m.Kind == Delta {
+		f.record = new(m)
+	}
 	return f.standby.ID, m, true
 }
 
@@ -209,7 +234,7 @@ func (l *Ledger) answered(now Time, from uint16, m *Message) {
 		return
 	}
 	f.safe.raiseAll(f.sent)
-	f.sent, f.waiting = nil, false
+	f.sent, f.waiting, f.record, f.repeat = nil, false, nil, false
 	f.pledge.safe, f.roundTrip = f.pledge.sent, now-f.sentAt
 	f.announced, f.announcedAt = l.generation, from
 }

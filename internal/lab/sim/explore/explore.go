@@ -18,7 +18,7 @@ import (
 
 // Limits bound a case. Each counts steps in one run.
 type Limits struct {
-	Crashes   int // an exit restarts with nothing
+	Crashes   int // an exit restarts with nothing, or a standby is upgraded with its copy
 	Takeovers int
 	Changes   int // a primary loses its link to its standby, and chooses again
 	Bytes     int // of the uploads, one an epoch, each acknowledged by its destination in turn

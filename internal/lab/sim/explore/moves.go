@@ -156,6 +156,14 @@ func (x *search) crash(s *state, exit uint8) {
 	s.crashes++
 }
 
+func (x *search) upgrade(s *state, exit uint8) {
+	from, m, _ := x.ledgers.values[s.ledgers[exit]].Bequest(now, self(s, exit))
+	x.crash(s, exit)
+	l := standby.NewLedger(m.Session)
+	l.Inherit(now, self(s, exit), from, m)
+	s.ledgers[exit] = ledgerID(x.ledgers.add(l))
+}
+
 // choose gives the primary new links to both other exits, and makes it prefer one.
 func (x *search) choose(s *state, exit, preferred uint8) {
 	if s.links[exit]++; s.links[exit] > 1 {

@@ -67,6 +67,7 @@ type action uint8
 const (
 	deliver action = iota
 	crash
+	upgrade
 	choose
 	progress
 	expire
@@ -88,6 +89,8 @@ func (x *search) name(s step) string {
 	switch s.action {
 	case crash:
 		return fmt.Sprintf("exit %d crashes and restarts", s.exit)
+	case upgrade:
+		return fmt.Sprintf("exit %d is upgraded", s.exit)
 	case choose:
 		return fmt.Sprintf("exit %d turns to exit %d as its standby", s.exit, s.other)
 	case progress:
@@ -150,6 +153,9 @@ func (x *search) steps(s state, visit func(step, state)) {
 		primary := x.ledgers.values[s.ledgers[e]].Role() == standby.Primary
 		if int(s.crashes) < x.limits.Crashes {
 			try(step{action: crash, exit: e}, func(s *state) { x.crash(s, e) })
+			if x.ledgers.values[s.ledgers[e]].Role() == standby.Copy {
+				try(step{action: upgrade, exit: e}, func(s *state) { x.upgrade(s, e) })
+			}
 		}
 		for other := range uint8(exits) {
 			if primary && other != e && (s.links[e] == 0 || int(s.changes) < x.limits.Changes) {
