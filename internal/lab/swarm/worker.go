@@ -36,7 +36,7 @@ const deliveryTick = 2 * time.Millisecond
 
 // A worker collects garbage seldom while it is small. Every dial leaves some,
 // and each collection visits thousands of clients that have not changed.
-const workerGCPercent, workerMemory = 500, 2 << 30
+const workerGCPercent, workerMemory = 200, 2 << 30
 
 // A worker is one process full of clients, and the middlebox that they are behind.
 type worker struct {
