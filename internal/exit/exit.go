@@ -78,9 +78,10 @@ type Exit struct {
 	metrics *metrics.Server
 	started chan struct{}
 
-	swamp     swamp
-	departure atomic.Pointer[departure] // nil unless the exit is draining
-	retired   chan struct{}
+	peerWatches sync.Map // of *peerWatch, by exit
+	swamp       swamp
+	departure   atomic.Pointer[departure] // nil unless the exit is draining
+	retired     chan struct{}
 
 	ctx       context.Context
 	stop      context.CancelFunc

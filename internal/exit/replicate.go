@@ -46,6 +46,7 @@ func (x *Exit) fromPeer(from uint16, m *standby.Message) {
 		return
 	}
 	now := x.now()
+	x.watchOf(from).heard.Store(int64(now))
 	if reply, ok := e.ledger.Handle(now, x.self, from, m); ok {
 		x.sendToPeer(from, reply)
 	}

@@ -2,6 +2,7 @@ package exit
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -20,6 +21,8 @@ const (
 	lateFactor = 2
 	lateSlack  = 20 * time.Millisecond
 	pledgeRest = 5 * time.Second
+	// idleDoubt is longer than the pause of an upgrade, or than one resend on the link.
+	idleDoubt = 250 * time.Millisecond
 )
 
 type starts struct {
@@ -63,14 +66,54 @@ func (s *live) startStreams(now session.Time) {
 	})
 	switch {
 	case now >= s.startsDue():
-		s.ledger.Release()
-		q.notBefore = now + pledgeRest
+		s.doubtStandby(now)
+		s.release(now)
 	case longest > 0 && now >= q.notBefore && s.ledger.RoundTrip() <= longest:
 		s.ledger.Pledge()
 	}
 	if p := s.ledger.Pledged(); p != q.told {
 		q.told = p
 		s.core.SetNote(now, join.NotePledge, p.Marshal())
+	}
+}
+
+func (s *live) release(now session.Time) {
+	s.ledger.Release()
+	s.starts.notBefore = now + pledgeRest
+}
+
+// peerWatch is what the sessions share of one standby. Its fields are session.Times.
+type peerWatch struct{ heard, doubted atomic.Int64 }
+
+func (x *Exit) watchOf(exit uint16) *peerWatch {
+	w, ok := x.peerWatches.Load(exit)
+	if !ok {
+		w, _ = x.peerWatches.LoadOrStore(exit, new(peerWatch))
+	}
+	return w.(*peerWatch)
+}
+
+// doubtStandby follows one stream's wait. If the standby has answered no session
+// meanwhile, the others ask to be released too, before a request of theirs has to
+// wait for that. It wakes the idle ones only if the silence goes on.
+func (s *live) doubtStandby(now session.Time) {
+	x := s.exit
+	id, ok := s.ledger.Standby()
+	w := x.watchOf(id)
+	heard := w.heard.Load()
+	if !ok || session.Time(heard) > now-lateSlack-x.node.StandbyWait || x.strained() || w.doubted.Swap(heard) == heard {
+		return
+	}
+	for _, after := range []time.Duration{0, idleDoubt} {
+		x.env.Clock.AfterFunc(after, func() {
+			x.sessions.eachLive(func(s *live) {
+				if other, _ := s.ledger.Standby(); other == id && w.heard.Load() == heard && s.ledger.Pledged().Made && (after > 0 || !s.core.Idle()) {
+					now := x.now()
+					s.release(now)
+					s.flush(now)
+				}
+			})
+		})
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Silence is how long an exit goes without hearing a peer before it counts
 // that peer as dead.
-const Silence = 1500 * time.Millisecond
+const Silence = 1200 * time.Millisecond
 
 // Verdict is the exit's answer to a Hello.
 type Verdict uint8

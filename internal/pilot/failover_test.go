@@ -111,6 +111,23 @@ func TestAPausedStandbyHoldsUpARequestOnlyBriefly(t *testing.T) {
 	})
 }
 
+func TestAMovingCopyHoldsUpNoRequest(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		first := w.settle().standby()
+		usual := w.mustFetch(1000, second)
+		first.Crash()
+		w.until(5*second, "another standby", func() bool { return w.standby() != first })
+		first.Restart()
+		for end := w.Now + 2*time.Minute; w.standby() != first && w.Now < end; {
+			w.mustFetch(1000, usual+20*time.Millisecond)
+		}
+		if w.standby() != first {
+			t.Error("the copy did not move back")
+		}
+		return 0
+	})
+}
+
 func TestANoticeOfALivePrimaryChangesNothing(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		f := w.busy()

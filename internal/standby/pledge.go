@@ -25,7 +25,7 @@ type pledge struct {
 
 // Pledge makes one, if the client knows of a standby and has released the last.
 func (l *Ledger) Pledge() {
-	if l.Protected() && !l.feed.pledge.binding {
+	if l.Protected() && !l.feed.pledge.binding && !l.feed.moving {
 		p := &l.feed.pledge
 		p.Pledge = join.Pledge{Serial: p.Serial + 1, Made: true, From: l.started}
 		p.generation, p.binding = l.generation, true

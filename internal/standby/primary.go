@@ -27,6 +27,7 @@ type feed struct {
 	chosen  bool // Choose has been called
 	// better would be chosen if there were no standby. Its Link is zero if it is the standby.
 	better Peer
+	moving bool // to that one
 	// waiting is set while record Ledger.sequence is unacknowledged.
 	waiting    bool
 	record     *Message // that one, if it is a Delta
@@ -108,12 +109,31 @@ func (l *Ledger) relink(standby Peer) {
 }
 
 // Rebalance moves the copy to the exit that ranks highest, if that is another.
-// Otherwise an exit that restarts would never hold its share again.
+// Otherwise an exit that restarts would never hold its share again. There is no
+// hurry, so it first has the pledge released, and no stream waits for that.
 func (l *Ledger) Rebalance() {
-	if f := l.feed; f != nil && f.better.Link != 0 {
-		l.beginGeneration(f.better)
-		f.better = Peer{}
+	if l.Misplaced() {
+		l.Release()
+		l.feed.moving = true
 	}
+}
+
+// move ends what Rebalance began, once it may.
+func (l *Ledger) move() {
+	if f := l.feed; f.moving && !f.pledge.binding {
+		if f.moving = false; l.Misplaced() {
+			l.beginGeneration(f.better)
+			f.better = Peer{}
+		}
+	}
+}
+
+// Standby returns the exit that holds the copy, or is being sent it.
+func (l *Ledger) Standby() (exit uint16, ok bool) {
+	if l.feed == nil {
+		return 0, false
+	}
+	return l.feed.standby.ID, l.feed.standby.Link != 0
 }
 
 // Misplaced reports whether Rebalance would do anything.
@@ -185,7 +205,7 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	if f == nil {
 		return 0, m, false
 	}
-	if f.fenceDue {
+	if l.move(); f.fenceDue {
 		f.fenceDue = false
 		return f.deposed.ID, l.message(Fence), true
 	}
