@@ -47,6 +47,8 @@ The attachments tun and direct need root on Linux; direct has no middlebox.
 	f.StringVar(&config.Binary, "binary", "", "the larchway `program` that the nodes run (default: this one)")
 	f.StringVar(&config.Dir, "keep", "", "keep the logs, the events and the history in this new `folder`")
 	f.StringArrayVar(&clientFlags, "client-flag", nil, "a further argument for the client; may be repeated")
+	originRTT := f.Duration("origin-rtt", 0, "the round trip between the exits and the origin")
+	relayRTT := f.Duration("relay-rtt", 0, "the round trip between the exits and the last relay; the others' are spread evenly below it")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := parse(); err != nil {
@@ -69,6 +71,9 @@ The attachments tun and direct need root on Linux; direct has no middlebox.
 		bed, err := testbed.Start(cmd.Context(), config)
 		if err != nil {
 			return err
+		}
+		if err := bed.Spread(*relayRTT, *originRTT); err != nil {
+			return errors.Join(err, bed.Close())
 		}
 		client, err := bed.AddClient(cmd.Context(), clientFlags...)
 		if err == nil {

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"sync"
@@ -98,6 +99,24 @@ func (n *Network) Delay(a, b *Host, rtt time.Duration) error {
 	for _, p := range []path{{a, b}, {b, a}} {
 		if _, known := r.detour.delays.Swap([2]netip.Addr{p.from.Addr, p.to.Addr}, rtt/2); !known {
 			err = errors.Join(err, r.ns.IP("rule add "+detourRule, p.from.link(), p.to.Addr))
+		}
+	}
+	return err
+}
+
+// Spread puts the origin that round trip from every exit, and the relays at even steps up to theirs.
+func (b *Bed) Spread(relays, origin time.Duration) (err error) {
+	if relays < 0 || origin < 0 {
+		return errors.New("a round trip cannot be negative")
+	}
+	for _, exit := range b.Exits {
+		if origin > 0 {
+			err = cmp.Or(err, b.Delay(exit.Host, b.OriginHost, origin))
+		}
+		for i, relay := range b.Relays {
+			if relays > 0 {
+				err = cmp.Or(err, b.Delay(exit.Host, relay.Host, relays*time.Duration(i+1)/time.Duration(len(b.Relays))))
+			}
 		}
 	}
 	return err
