@@ -84,6 +84,8 @@ func Scenarios() []Scenario {
 				mix: load.Mix{Fetches: 5, Downloads: 1}, duration: long, peers: vless, figures: append([]figure{downRate}, fetchFigures...)},
 			Scenario{Name: "tcp-video", About: "a video call, at 3% loss", Network: "tcp-only,loss=3%", mix: video, duration: short, peers: vless, figures: callFigures},
 			Scenario{Name: "tcp-light", About: "a fetch a second", Network: "tcp-only", mix: load.Mix{Fetches: 1}, duration: long, peers: vless, figures: fetchFigures},
+			Scenario{Name: "tcp-heartbeat", About: "100 bytes each way every 10 s", Network: "tcp-only", mix: load.Mix{Heartbeats: 1},
+				duration: 5 * time.Minute, peers: vless, figures: []figure{hourly, messageP50, messageP95, dials, broken}},
 			Scenario{Name: "tcp-download", About: "a download alone", Network: "tcp-only", mix: download, duration: long, peers: vless, figures: downloadFigures},
 			Scenario{Name: "tcp-one-relay", About: "the same through one relay", Network: "tcp-only", relays: 1, mix: download, duration: long, figures: downloadFigures},
 			Scenario{Name: "tcp-lone", About: "a fetch a second, a page every 10 s and a download, through one relay", Network: "tcp-only", relays: 1,

@@ -57,6 +57,7 @@ var (
 	fetchP50, _, fetchP99, fetchP999, fetchFailed = waitFigures(load.Fetch)
 	pageP50, pageP95, _, _, pageFailed            = waitFigures(load.Page)
 	bigPageP50, _, bigPageP99, _, _               = waitFigures(load.BigPage)
+	messageP50, messageP95, _, _, _               = waitFigures(load.Message)
 
 	callUp   = measured("call on time up, %", 1, func(t *Trial) float64 { up, _ := t.Load.Call.OnTime(); return up })
 	callDown = measured("call on time down, %", 1, func(t *Trial) float64 { _, down := t.Load.Call.OnTime(); return down })
@@ -78,6 +79,7 @@ var (
 	upStall   = measured("longest stall, ms", 0, func(t *Trial) float64 { return t.Load.Upload.LongestStall.Milliseconds() })
 
 	wire   = measured("wire / payload", 2, func(t *Trial) float64 { return ratio(t.Offered[0]+t.Offered[1], t.payload()) })
+	hourly = measured("sent, MB an hour", 1, func(t *Trial) float64 { return ratio(float64(t.Offered[0]+t.Offered[1])*3600, t.Load.Seconds*1e6) })
 	excess = measured("sent beyond what passed, %", 1, func(t *Trial) float64 {
 		return 100*ratio(t.Offered[middlebox.Down], t.Passed[middlebox.Down]) - 100
 	})

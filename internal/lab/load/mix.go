@@ -26,6 +26,7 @@ type Mix struct {
 	VideoCalls                int // of 1.2 Mbit/s each way
 	Videos                    int // of 2 Mbit/s
 	Chats                     int // with a message every 20 s or so
+	Heartbeats                int // with one of 100 bytes every 10 s
 }
 
 // MainJob is one person's browsing with a call and a download beside it.
@@ -39,7 +40,7 @@ func (m Mix) Validate() error {
 			return fmt.Errorf("%v arrivals a second is not between 1/%d and %[2]d", rate, most)
 		}
 	}
-	for _, n := range []int{m.Calls, m.VideoCalls, m.Downloads, m.Uploads, m.Videos, m.Chats} {
+	for _, n := range []int{m.Calls, m.VideoCalls, m.Downloads, m.Uploads, m.Videos, m.Chats, m.Heartbeats} {
 		if n < 0 || n > most {
 			return fmt.Errorf("%d activities at once is not between 0 and %d", n, most)
 		}
@@ -100,6 +101,9 @@ func (u *User) Run(ctx context.Context, m Mix, d time.Duration, seed uint64) {
 	for range m.Chats {
 		seed := seeds.Uint64()
 		running.Go(func() { u.Chat(window, 20*time.Second, seed) })
+	}
+	for range m.Heartbeats {
+		running.Go(func() { u.heartbeat(window) })
 	}
 	<-window.Done()
 	u.Stats.endRun(time.Now())

@@ -153,6 +153,10 @@ func (u *User) Chat(ctx context.Context, gap time.Duration, seed uint64) {
 	u.repeat(ctx, Message, message, poisson(time.Now(), gap, seed))
 }
 
+func (u *User) heartbeat(ctx context.Context) {
+	u.repeat(ctx, Message, traffic.Turn{Up: 100 - traffic.HeaderSize, Down: 100}, evenly(time.Now(), 10*time.Second, 0))
+}
+
 // segmentLength is how much video a player asks for at once.
 const segmentLength = 4 * time.Second
 
