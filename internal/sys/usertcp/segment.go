@@ -74,7 +74,7 @@ func (st *state) parse(packet []byte) (s segment, ok bool) {
 	s = segment{
 		seq: h.SequenceNumber(), ack: h.AckNumber(), window: h.WindowSize(), data: h.Payload(),
 		fin: flags.Contains(header.TCPFlagFin), reset: flags.Contains(header.TCPFlagRst),
-		timestamp: options.TSVal, sacks: options.SACKBlocks,
+		timestamp: options.TSVal, echo: options.TSEcr, sacks: options.SACKBlocks,
 	}
 	return s, s.reset || flags&(header.TCPFlagAck|header.TCPFlagSyn) == header.TCPFlagAck
 }

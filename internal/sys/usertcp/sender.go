@@ -14,8 +14,14 @@ const (
 	burst = 16
 	// With fewer segments in flight, a connection is carrying no bulk.
 	thin = 48
+	// With fewer bytes it carries only a keep-alive or a receipt.
+	idleBytes = 128
+	// Each byte that arrives pays for resending so many. Without that, a link that is
+	// slower than the rate would fill with resends.
+	resendShare = 2.5
 	// peerAckDelay is how long a peer may sit on an acknowledgement.
-	peerAckDelay = 40 * time.Millisecond
+	peerAckDelay           = 40 * time.Millisecond
+	longQueue, queueMemory = 150 * time.Millisecond, 10 * time.Second
 	// maxProbeGap is the longest that a silent peer goes unasked.
 	maxProbeGap = 2 * time.Second
 )
@@ -29,8 +35,13 @@ type flight struct {
 	firstSerial uint64
 	resent      bool
 	overtaken   bool // it was resent because a later one arrived
-	covered     bool // another's resend has carried it too
+	covered     bool // it was repeated with no sign of its loss
 	arrived     bool
+}
+
+type transmission struct {
+	*flight
+	number uint64 // the flight's serial at the time
 }
 
 // A sender finds losses by time, as RACK does (RFC 8985). It has no congestion
@@ -46,8 +57,8 @@ type sender struct {
 	edgeOfPeer  int64
 	closing     bool
 
-	flights   []*flight           // by offset
-	byTime    ring.Queue[*flight] // in the order of sending; some have arrived
+	flights   []*flight                // by offset
+	byTime    ring.Queue[transmission] // in the order of sending; some have arrived, or been sent again
 	serial    uint64
 	newest    uint64 // the latest transmission that arrived
 	newestRTT time.Duration
@@ -57,15 +68,21 @@ type sender struct {
 	smoothed time.Duration
 	margin   time.Duration // before a probe; it grows while most probes prove needless
 	reorder  time.Duration
-	info     Info
-	sampled  bool // info.RTT is newer than the last snapshot
+	// samples are the latest round trips, resends' included. All are long only behind a queue.
+	samples [3]time.Duration
+	// For a while after a long queue, probes wait for the peak of late: each needless one would add to it.
+	peak, queuedTo time.Duration
+	info           Info
+	sampled        bool // info.RTT is newer than the last snapshot
 
+	credit    int // bytes that may be resent
 	double    bool
 	again     *flight // is to be sent once more
 	rate      float64
 	pacer     rate.Pacer
 	movedAt   time.Duration // when a segment was last known to have arrived
 	probedAt  time.Duration
+	resentAt  time.Duration
 	busySince time.Duration
 	sendAt    time.Duration // when nextSegment, having said no, may say yes
 }
@@ -73,7 +90,7 @@ type sender struct {
 func newSender(s state) sender {
 	return sender{
 		base: s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
-		double: s.Double, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT, MSS: s.MSS},
+		double: s.Double, credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT, MSS: s.MSS},
 		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
 	}
 }
@@ -85,6 +102,9 @@ func (s *sender) unsent() int    { return int(max(s.written()-s.next, 0)) }
 func (s *sender) finished() bool { return s.closing && s.next > s.written() && len(s.flights) == 0 }
 
 func (s *sender) snapshot() Info {
+	if !s.sampled {
+		s.info.RTT = s.least()
+	}
 	s.info.Segments, s.info.Unsent, s.sampled = len(s.flights), s.unsent(), false
 	return s.info
 }
@@ -112,7 +132,7 @@ func (s *sender) acknowledged(now time.Duration, ack int64, in *segment) {
 	if newest != nil && newest.serial > s.newest {
 		s.newest, s.newestRTT = newest.serial, now-newest.sentAt
 		if !newest.resent {
-			s.measure(s.newestRTT)
+			s.measure(now, s.newestRTT)
 		}
 	}
 }
@@ -124,8 +144,9 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	for ; last < len(s.flights) && s.flights[last].end <= x.end; last++ {
 		f := s.flights[last]
 		f.arrived, s.movedAt = true, now
+		s.credit = min(s.credit+int(resendShare*float64(f.end-f.start)), s.info.Bytes+burst*s.mss)
 		s.info.Delivered, s.info.Bytes = s.info.Delivered+1, s.info.Bytes-int(f.end-f.start)
-		if f.resent && now-f.sentAt < s.info.MinRTT*3/4 {
+		if f.resent && now-f.sentAt < s.least()*3/4 {
 			// It is the first copy that arrived.
 			if f.covered {
 				continue
@@ -163,19 +184,33 @@ func (s *sender) renege(now time.Duration, from int64) {
 	for ; from < to; from += int64(s.mss) {
 		f := &flight{run: run{from, min(from+int64(s.mss), to)}, sentAt: now - s.timeout(), resent: true}
 		again = append(again, f)
-		s.byTime.Push(f)
+		s.byTime.Push(transmission{f, 0})
 	}
 	s.flights = append(again, s.flights...)
 }
 
-func (s *sender) measure(rtt time.Duration) {
+func (s *sender) sample(now, rtt time.Duration) {
+	s.samples = [...]time.Duration{s.samples[1], s.samples[2], min(rtt, 4*maxProbeGap)}
+	if s.least() > s.info.MinRTT+longQueue {
+		s.queuedTo = now + queueMemory
+	}
+	if s.peak = max(s.peak-s.peak/16, s.samples[2]); now > s.queuedTo {
+		s.peak = 0
+	}
+	if s.margin > s.usualMargin() {
+		s.margin = min(max(s.margin/2, rtt-s.smoothed, s.smoothed/4), maxProbeGap)
+	}
+}
+
+// least returns how long a round trip takes now, at the least.
+func (s *sender) least() time.Duration { return max(slices.Min(s.samples[:]), s.info.MinRTT) }
+
+func (s *sender) measure(now, rtt time.Duration) {
+	s.sample(now, rtt)
 	if rtt < s.smoothed {
 		s.smoothed -= (s.smoothed - rtt) / 4
 	} else {
 		s.smoothed += min(rtt-s.smoothed, s.smoothed/2) / 16
-	}
-	if s.margin > s.usualMargin() {
-		s.margin = max(s.margin/2, rtt-s.smoothed, s.smoothed/4)
 	}
 	if !s.sampled || rtt < s.info.RTT {
 		s.info.RTT, s.sampled = rtt, true
@@ -187,7 +222,16 @@ func (s *sender) measure(rtt time.Duration) {
 func (s *sender) usualMargin() time.Duration { return s.smoothed/2 + peerAckDelay }
 
 // timeout is how long a segment goes unanswered before it is resent as a probe.
-func (s *sender) timeout() time.Duration { return s.smoothed + s.margin }
+func (s *sender) timeout() time.Duration {
+	margin := s.margin
+	switch {
+	case s.info.Bytes < idleBytes:
+		margin = max(margin, s.smoothed)
+	case len(s.flights) < thin && margin <= s.usualMargin():
+		margin = min(margin, s.smoothed/12) // somebody is waiting, and a needless probe costs little
+	}
+	return max(s.smoothed+margin, s.least()*9/8, s.peak*9/8)
+}
 
 // probeAt spaces the segments that no acknowledgement has asked for, more widely as a silence lasts.
 func (s *sender) probeAt(heardAt time.Duration) time.Duration {
@@ -207,7 +251,7 @@ func (s *sender) due(now, t time.Duration) bool {
 // nextSegment returns what to send now: resends first.
 func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []byte, fin, ok bool) {
 	s.sendAt = never
-	for s.byTime.Len() > 0 && (*s.byTime.At(0)).arrived {
+	for s.byTime.Len() > 0 && (s.byTime.At(0).arrived || s.byTime.At(0).number != s.byTime.At(0).serial) {
 		s.byTime.Pop()
 	}
 	lead := min(time.Duration(burst*float64(s.mss)/s.rate*float64(time.Second)), s.smoothed)
@@ -239,7 +283,7 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 	if f.sentAt, f.serial = now, s.serial; !f.resent {
 		f.firstAt, f.firstSerial = now, s.serial
 	}
-	s.byTime.Push(f)
+	s.byTime.Push(transmission{f, f.serial})
 	return s.transmit(now, f)
 }
 
@@ -248,6 +292,9 @@ func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []by
 	x := f.run
 	if f.resent && len(s.flights) < thin {
 		x = s.collapse(f)
+	}
+	if f.resent {
+		s.credit, s.resentAt = max(s.credit-int(x.end-x.start), 0), now
 	}
 	s.pacer.Spend(now, int(x.end-x.start)+headers, s.rate)
 	return x.start, s.buffer[x.start-s.acked : min(x.end, s.written())-s.acked], x.end > s.written(), true
@@ -259,7 +306,7 @@ func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []by
 func (s *sender) collapse(f *flight) run {
 	x := f.run
 	for _, g := range s.flights[slices.Index(s.flights, f)+1:] {
-		if g.end-x.start > int64(s.mss) {
+		if g.end-x.start > int64(s.mss) || int(g.end-x.start)+s.mss > s.credit {
 			break
 		}
 		x.end, g.covered = g.end, true
@@ -267,16 +314,33 @@ func (s *sender) collapse(f *flight) run {
 	return x
 }
 
+// trickling reports a steady flow of small segments, as of a call, on a link with
+// no long queue. One resend covers a round trip of it, and is too late if it waits
+// for a delayed acknowledgement.
+func (s *sender) trickling() bool {
+	n := len(s.flights)
+	return 3 <= n && n < burst && s.info.Bytes <= n*s.mss/3 && s.credit >= 2*s.mss && max(s.smoothed, s.least(), s.peak) < s.info.MinRTT*3/2
+}
+
 func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 	if s.byTime.Len() == 0 {
 		return nil
 	}
-	f := *s.byTime.At(0)
+	f := s.byTime.At(0).flight
+	if first := s.flights[0]; first.serial < s.newest && now >= s.lostAt(first) {
+		f = first // a peer that reads in order waits for this one
+	}
+	if s.credit < int(f.end-f.start) && !s.due(now, s.resentAt+s.timeout()) {
+		return nil
+	}
 	if f.overtaken = f.serial < s.newest; f.overtaken {
-		if !s.due(now, f.sentAt+s.newestRTT+max(s.reorder, s.info.MinRTT/32)) {
+		if !s.due(now, s.lostAt(f)) {
 			return nil
 		}
 		s.reorder -= s.reorder / 16
+	} else if s.trickling() && s.due(now, max(f.sentAt+s.info.MinRTT*9/8, s.probedAt+s.info.MinRTT/3, s.probeAt(heardAt))) {
+		s.probedAt, f.resent, f.covered = now, true, true
+		return f
 	} else if s.due(now, max(f.sentAt+s.timeout(), s.movedAt+s.margin-s.smoothed/4, s.probeAt(heardAt))) {
 		s.probedAt = now
 	} else {
@@ -284,7 +348,12 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 	}
 	f.resent = true
 	s.info.Lost++
-	return s.byTime.Pop()
+	return f
+}
+
+// lostAt returns when a flight that was overtaken can no longer be merely late.
+func (s *sender) lostAt(f *flight) time.Duration {
+	return f.sentAt + s.newestRTT + max(s.reorder, s.info.MinRTT/32)
 }
 
 func (s *sender) nextNew(now, heardAt time.Duration) *flight {
@@ -294,7 +363,9 @@ func (s *sender) nextNew(now, heardAt time.Duration) *flight {
 	}
 	// New bytes would tell nothing that the probes do not.
 	silent := len(s.flights) >= burst && now-max(heardAt, s.busySince) > 2*s.timeout()
-	if size <= 0 || silent {
+	// Nor may they take the place of a resend that waits for credit.
+	owing := s.credit < s.mss && s.byTime.Len() > 0 && s.byTime.At(0).serial < s.newest
+	if size <= 0 || silent || owing {
 		return nil
 	}
 	if len(s.flights) == 0 {

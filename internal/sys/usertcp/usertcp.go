@@ -44,7 +44,7 @@ type state struct {
 
 // Info is a snapshot of the sending side. Counts run from the adoption.
 type Info struct {
-	RTT             time.Duration // the least since the last snapshot that had a sample
+	RTT             time.Duration // the least since the last snapshot, or of late
 	MinRTT          time.Duration
 	MSS             int
 	Segments, Bytes int    // that are not known to have arrived
@@ -59,13 +59,14 @@ type machine struct {
 	sender
 	receiver
 	recent  uint32 // the peer's timestamp, to be echoed
+	echoed  uint32 // the latest of ours that has come back
 	heard   bool   // nothing is sent before, since there is no timestamp to echo
 	heardAt time.Duration
 	err     error
 }
 
 func newMachine(s state, window int) *machine {
-	return &machine{state: s, sender: newSender(s), receiver: newReceiver(s, window)}
+	return &machine{state: s, echoed: s.Timestamp, sender: newSender(s), receiver: newReceiver(s, window)}
 }
 
 // unwrap returns the offset nearest to near that a sequence number can stand for.
@@ -90,6 +91,11 @@ func (m *machine) handle(now time.Duration, s *segment, deliver func(offset int6
 		m.recent = s.timestamp
 	}
 	m.heard, m.heardAt = true, now
+	if age := int32(m.clock(now) - s.echo); m.Timestamps && int32(s.echo-m.echoed) > 0 && age >= 0 {
+		if m.echoed = s.echo; ack > m.acked { // RFC 7323, section 4.1
+			m.sample(now, time.Duration(age)*time.Millisecond)
+		}
+	}
 	m.acknowledged(now, ack, s)
 	m.arrived(now, offset, s, deliver)
 }
@@ -114,10 +120,12 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 	return true
 }
 
+func (m *machine) clock(now time.Duration) uint32 { return m.Timestamp + uint32(now.Milliseconds()) }
+
 func (m *machine) fill(now time.Duration, s *segment, offset int64) {
 	*s = segment{
 		seq: m.SendNext + uint32(offset), ack: m.RecvNext + uint32(m.expected), sacks: s.sacks[:0],
-		timestamp: m.Timestamp + uint32(now.Milliseconds()), echo: m.recent,
+		timestamp: m.clock(now), echo: m.recent,
 	}
 }
 

@@ -32,7 +32,8 @@ type wire struct {
 	ends   [2]*end
 	loss   float64
 	jitter time.Duration
-	rate   float64 // of the first end's link, in bytes a second, or 0; its queue has no end
+	rate   float64       // of the first end's link, in bytes a second, or 0
+	queue  time.Duration // of that link, or 0 for an endless one
 	free   time.Duration
 	random *rand.Rand
 	flying map[time.Duration][2][][]byte
@@ -83,7 +84,9 @@ func (w *wire) flush(from int) {
 	var s segment
 	for e := w.ends[from]; e.poll(w.now, &s); e.segments++ {
 		left := w.now
-		if from == 0 && w.rate > 0 {
+		if from == 0 && w.queue > 0 && w.free-w.now > w.queue {
+			continue
+		} else if from == 0 && w.rate > 0 {
 			w.free = max(w.free, w.now) + time.Duration(float64(len(s.data)+52)/w.rate*float64(time.Second))
 			left = w.free.Truncate(time.Millisecond)
 		}
@@ -158,6 +161,20 @@ func TestALongQueueIsNotTakenForLoss(t *testing.T) {
 		w.run(20 * time.Second)
 		if e := w.ends[0]; !bytes.Equal(w.ends[1].got, sent) || e.segments > 110 {
 			t.Errorf("seed %d: %d segments were sent for 60, and %d bytes arrived", seed, e.segments, w.ends[1].count)
+		}
+	}
+}
+
+func TestResendsDoNotFillASlowLink(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWire(seed, 0.1)
+		w.rate, w.queue = 8e3, []time.Duration{100 * time.Millisecond, 2 * time.Second}[seed%2]
+		for range 10 {
+			w.write(0, 10e3)
+			w.run(2 * time.Second)
+		}
+		if got, sent := w.ends[1].expected, w.ends[0].segments; got < 70e3 || sent > 350 {
+			t.Errorf("seed %d: %d bytes arrived of 100,000, for %d segments", seed, got, sent)
 		}
 	}
 }
