@@ -311,7 +311,7 @@ func (g *governor) watchDelay(excess time.Duration, inDip bool) {
 func (g *governor) gain(now time.Duration) float64 {
 	distance := math.Abs(math.Log(g.window / g.tooMuch))
 	switch {
-	case g.tooMuch == 0 && g.lossy && g.window > 3*firstWindow*float64(g.last.segment):
+	case g.tooMuch == 0 && g.lossy && g.window > 2.5*firstWindow*float64(g.last.segment):
 		return maxGain // loss would hide a policer for a while
 	case g.tooMuch == 0:
 		return firstGain

@@ -13,6 +13,7 @@ const (
 	maxProbes                              = 60
 	// With headers a tail loss probe is about so many bytes, and they take at most this share of the pace.
 	probeSize, probeShare = 100, 0.05
+	slowQueue             = 100 * time.Millisecond
 	minProbePace          = 4e3
 	// A censor may freeze a connection after about this many bytes, both ways
 	// together. But a new connection also has the smallest window, and may be the
@@ -60,11 +61,13 @@ func (s *stream) idleLocked() {
 	if !g.lossy {
 		s.probes = maxProbes // it is only watched, for its first loss
 	}
-	round := max(g.roundTrip(), g.last.rtt) // or they would feed a queue
+	round := max(g.roundTrip(), g.last.rtt)
 	gap := round / probesPerRound
 	switch {
 	case s.probes >= maxProbes:
 		gap = g.roundTrip()
+	case g.last.rtt > g.last.minRTT+max(g.last.minRTT, slowQueue):
+		gap = round // or they would feed it
 	case g.cautious():
 		gap = round / timedOutProbesPerRound
 	case s.probes == 0:
