@@ -68,7 +68,11 @@ func (s *Session) asked(p *path, hadContent, ping bool) {
 	a.matters = a.matters || hadContent
 	p.news = receipt.Repeats / 2
 	// On a slow uplink, receipts must leave room for something else.
-	spacing := min(time.Duration(receiptCost/s.control.Rate()*float64(time.Second)), crawlReceiptGap)
+	rate := s.control.Rate()
+	if s.turns.ordered {
+		rate = s.pace()
+	}
+	spacing := min(time.Duration(receiptCost/rate*float64(time.Second)), crawlReceiptGap)
 	owed := maxReceiptDelay + 5*time.Millisecond
 	if hadContent {
 		owed = max(owed, 4*spacing)
@@ -87,7 +91,7 @@ func (s *Session) asked(p *path, hadContent, ping bool) {
 	case a.waiting >= 4 || s.rtt() < maxReceiptDelay:
 		delay = min(max(s.rtt()/a.perRound(), spacing), maxReceiptDelay)
 	}
-	if hadContent && p.kind == Unordered && spacing > maxReceiptDelay {
+	if hadContent && spacing > maxReceiptDelay {
 		delay = max(delay, a.sentAt+spacing-s.now)
 	}
 	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))

@@ -92,7 +92,7 @@ func (s *Session) record(p *path, d *draft) uint64 {
 	e := sentPacket{Stamp: rate.Stamp{At: s.now}, size: uint16(size), asks: d.asks, filler: d.filler, block: d.block, first: d.first, more: d.more}
 	if p.kind == Unordered {
 		e.Stamp = s.control.Sent(s.now, size, d.asks)
-	} else if d.block != nil {
+	} else if e.Stamp = s.pipeSent(p); d.block != nil {
 		d.block.pipes = append(d.block.pipes, p.id)
 	}
 	if d.asks {
@@ -253,7 +253,7 @@ func (s *Session) settle(p *path) {
 			break
 		}
 		if e.asks && p.kind == Ordered {
-			s.lag(p, e)
+			p.lag(e)
 		}
 		s.presumeLost(p, e)
 	}

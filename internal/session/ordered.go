@@ -16,8 +16,9 @@ const (
 	maxOrderedTimeout = 1500 * time.Millisecond
 	// What a path has held for this long is sent on another too.
 	maxPipeAge = 2500 * time.Millisecond
-	// A segment that is lost a few times in a row holds a path up for so many round trips.
-	unluckyRounds = 10
+	// A path may hold what it delivers in so many round trips, within these bounds.
+	// A request and its reply each wait that long, and a stream has 5 s for both.
+	heldRounds, minHeld, maxHeld = 7, time.Second, 2 * time.Second
 	// A packet that was overtaken is waited for so long, since its carrier is resending it.
 	resendRounds = 6
 	// Each packet on a path risks a hole, so it waits this long for an answer on
@@ -28,6 +29,7 @@ const (
 // pipe is what only an Ordered path has.
 type pipe struct {
 	window rate.Window
+	limit  rate.Limit
 	least  time.Duration // round trip; under loss, too rare to be forgotten
 	first  time.Duration // round trip, from before any queue
 	// stall is the longest recent wait for a resend, seen as a step up in the
@@ -36,8 +38,9 @@ type pipe struct {
 	stalledAt Time
 	// back is how long receipts wait on the way back. That is no queue of ours.
 	back     time.Duration
-	movedAt  Time // of the last receipt
-	reorders bool // the peer reads it out of order
+	movedAt  Time      // of the last receipt
+	late     rate.Mean // of its packets, too late for a call
+	reorders bool      // the peer reads it out of order
 
 	// The path carries bulk until bulkTo is receipted, and is lagging until
 	// laggingTo is: what it holds has been given to others.
@@ -47,13 +50,15 @@ type pipe struct {
 // bare returns the round trip with no queue.
 func (l *pipe) bare() time.Duration { return min(l.first, l.least) }
 
+// room returns how much may be in flight.
+func (l *pipe) room() int { return min(l.window.Bytes(), l.limit.Bytes()) }
+
 // pipes is what a session's Ordered paths share.
 type pipes struct {
 	reservedTo    Time
 	lossyTo       Time
 	calm          int       // packets receipted since the last stall
 	overtaken     rate.Mean // of the packets on paths that reorder
-	late          rate.Mean // of those with datagrams, too late for a call
 	datagramBytes float64
 	datagramAt    Time
 	alone         bool // only one is usable
@@ -67,17 +72,10 @@ func (s *Session) noteStall() { s.pipes.calm, s.pipes.lossyTo = 0, s.now+calmTim
 func (p *path) carriesBulk() bool { return p.receipted < p.pipe.bulkTo }
 func (p *path) lagging() bool     { return p.receipted < p.pipe.laggingTo }
 
-// lag notes that p has held its oldest packet, e, for too long. On a lone path
-// even a reinjection waits behind all that it holds, so there the window must shrink,
-// unless a few resends in a row explain the wait.
-func (s *Session) lag(p *path, e *sentPacket) {
+// lag notes that p has held its oldest packet, e, for too long.
+func (p *path) lag(e *sentPacket) {
 	if e.missing && p.pipe.reorders {
 		return // it holds nothing else up
-	}
-	rtt := cmp.Or(p.pipe.bare(), p.delay.Least())
-	other := func(o *path) bool { return o != p && s.standing(o) != standingNone }
-	if !p.lagging() && s.held(p) > unluckyRounds*rtt && !slices.ContainsFunc(s.paths, other) {
-		p.pipe.window.Cut(rtt)
 	}
 	p.pipe.laggingTo = p.oldest() + uint64(p.judged) + 1
 }
@@ -135,6 +133,49 @@ func (s *Session) span(p *path) time.Duration {
 	return span + min(2*l.stall+min(l.stall, 3*l.least/2), most)
 }
 
+// budget returns how long a packet may take on p, there and back.
+func (s *Session) budget(p *path) time.Duration {
+	budget := min(max(heldRounds*p.pipe.bare(), minHeld), maxHeld)
+	if !s.pipes.alone {
+		budget += budget / 2 // the others are a way round it
+	}
+	return max(budget, 2*p.pipe.bare())
+}
+
+// lonePipeCrawls reports that a copy could only follow the first, on a link with no room for it.
+func (s *Session) lonePipeCrawls() bool {
+	n := 0
+	for _, p := range s.paths {
+		if !p.closed {
+			n++
+		}
+	}
+	return n == 1 && s.turns.ordered && s.turns.crawling
+}
+
+// pace returns the bytes a second that the paths in use are known to take.
+func (s *Session) pace() (pace float64) {
+	if !s.turns.ordered {
+		return s.control.Pace(s.now)
+	}
+	for _, p := range s.paths {
+		if p.kind == Ordered && !p.closed {
+			pace += float64(p.pipe.limit.Bytes()) / s.budget(p).Seconds()
+		}
+	}
+	return pace
+}
+
+// pipeSent returns the stamp of a packet that leaves on p.
+func (s *Session) pipeSent(p *path) rate.Stamp {
+	if p.next == 0 {
+		for _, o := range s.paths {
+			p.pipe.limit.Follow(&o.pipe.limit)
+		}
+	}
+	return p.pipe.limit.Sent(s.now, p.inflight == 0 && !p.lagging())
+}
+
 func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 	span := s.span(p)
 	if s.pipes.alone && s.now >= s.pipes.reservedTo {
@@ -145,12 +186,13 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 		span = min(span, max(8*p.pipe.bare(), maxPipeAge/3))
 	}
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
+	p.pipe.limit.Delivered(s.now, e.Stamp, int(e.size), p.pipe.window.Bytes(), p.pipe.bare(), s.budget(p))
 	if s.pipes.calm++; e.At < p.downAt || e.missing {
 		s.noteStall() // one so long that the path was benched, and measured nothing
 	}
 	p.pipe.movedAt = s.now
-	if e.block != nil && e.block.lane == datagramLane {
-		s.pipes.late.Count(s.now-e.At > p.pipe.least+callDeadline+maxReceiptDelay, calmPackets)
+	if e.asks {
+		p.pipe.late.Count(s.now-e.At > p.pipe.least+callDeadline+maxReceiptDelay, calmPackets)
 	}
 	if p.pipe.reorders = p.pipe.reorders || e.missing; p.pipe.reorders {
 		s.pipes.overtaken.Count(e.missing, calmPackets)
@@ -160,8 +202,8 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 // receiptPipe returns the path for receipts: the one that heard last, which under
 // bulk is the one that carries it.
 func (s *Session) receiptPipe(usable []*path) *path {
-	if n := len(usable); s.callNeedsPath(usable) && !usable[n-1].pipe.reorders {
-		usable = usable[:n-1]
+	if s.callPipe(usable) != nil {
+		usable = usable[:len(usable)-1]
 	}
 	return slices.MaxFunc(usable, func(a, b *path) int { return cmp.Compare(a.heardAt, b.heardAt) })
 }

@@ -15,7 +15,7 @@ import (
 //
 //	oldest path    bulk
 //	the others     short flights and datagrams, with redundancy
-//	newest of 4    datagrams alone, if they are often late
+//	newest of 3+   datagrams alone, if the others are often late
 
 const (
 	// Each interactive packet keeps the paths apart for a while longer.
@@ -61,6 +61,9 @@ func (s *Session) pickPipe(usable []*path, kind work, l lane, next *Stream) (p *
 	}
 	if kind == workDatagram || kind == workStream && next.class() == 0 && len(s.streams) > 1 {
 		s.pipes.reservedTo = min(max(s.pipes.reservedTo, s.now)+reserveEach, s.now+reserveMost)
+	}
+	if p = s.callPipe(usable); kind == workDatagram && s.datagrams.sparse.Len() > 0 && p != nil && s.prompt(p) {
+		return p, false // copies would only make holes for short flights
 	}
 	var b *block
 	if kind == workRepair {
@@ -139,7 +142,7 @@ func (p *path) bulkRank() uint64 {
 // trial may freeze, so it is only ever one of several.
 func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 	open := func(p *path) bool {
-		return !p.lagging() && (s.fits(p, true) || l <= shortLane && p.inflight < p.pipe.window.Urgent())
+		return !p.lagging() && (s.fits(p, true) || l <= shortLane && p.inflight < min(p.pipe.window.Urgent(), p.pipe.limit.Bytes()))
 	}
 	var spare *path
 	for _, p := range usable {
@@ -151,7 +154,7 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 			spare = p
 		}
 	}
-	if n := len(list); n > 1 && l != datagramLane && !list[n-1].pipe.reorders && s.callNeedsPath(usable) {
+	if n := len(list); n > 1 && l != datagramLane && list[n-1] == s.callPipe(usable) {
 		list = list[:n-1]
 	}
 	onTime := slices.ContainsFunc(list, func(p *path) bool { return s.held(p) < p.pipe.least+latePipe })
@@ -177,11 +180,24 @@ func (s *Session) expressPipes(usable, list []*path, l lane) []*path {
 	return list
 }
 
-// callNeedsPath reports that datagrams are flowing and often late, and that there
-// is a path to spare for them. Any other packet on it would risk a hole.
-func (s *Session) callNeedsPath(usable []*path) bool {
-	return len(usable) > 3 && s.now-s.datagrams.lastAt < callLinger &&
-		(s.pipes.late.Value > oftenLate || s.pipes.late.Weight < calmPackets/2)
+// callPipe returns the path that is kept for datagrams, or nil. There is one while
+// they flow, the path for short flights is often late, and bulk has a third. Any
+// other packet on it would risk a hole.
+func (s *Session) callPipe(usable []*path) *path {
+	n := len(usable)
+	if n < 3 || s.now-s.datagrams.lastAt >= callLinger || usable[n-1].pipe.reorders {
+		return nil
+	}
+	if late := usable[n-2].pipe.late; late.Value <= oftenLate && late.Weight >= calmPackets/2 {
+		return nil
+	}
+	return usable[n-1]
+}
+
+// prompt reports whether p alone is enough for a call.
+func (s *Session) prompt(p *path) bool {
+	late := p.pipe.late
+	return late.Value < oftenLate && late.Weight >= calmPackets/2 && !p.lagging() && s.held(p) < p.pipe.least+2*callDeadline && s.fits(p, true)
 }
 
 // pipeRepairs returns how many repairs a block gets. Paths that are read out of

@@ -123,7 +123,7 @@ func (s *Session) planReinjections(usable []*path) {
 		n.quickest, n.paths = s.quickest(usable), slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool { return !s.worthTrying(p) })
 	}
 	// A path may be throttled by itself, so each gets the least whatever the others take.
-	budget, bytes, copies := int(s.control.Pace(s.now)*every.Seconds())/6, 0, 0
+	budget, bytes, copies := int(s.pace()*every.Seconds())/6, 0, 0
 	for i, st := range n.streams {
 		if bytes >= least && bytes+copies >= budget {
 			n.streams = n.streams[:i]

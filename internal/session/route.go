@@ -284,7 +284,7 @@ func (p *path) expected(h haste) time.Duration {
 func (s *Session) fits(p *path, urgent bool) bool {
 	inflight, window := p.inflight, 0
 	if p.kind == Ordered {
-		window = p.pipe.window.Bytes()
+		window = p.pipe.room()
 	} else {
 		inflight, window = 0, s.control.Window()
 		for _, o := range s.paths {

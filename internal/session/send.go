@@ -126,7 +126,7 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return s.draftReinjection(d, usable, s.turns.peek() != nil)
 	}
 	s.blocks.on, s.turns.ordered = s.protecting(usable), usable[0].kind == Ordered
-	s.turns.crawling = s.control.Pace(s.now) < crawl
+	s.turns.crawling = s.pace() < crawl
 	next := s.turns.peek()
 	if yielding {
 		next = nil

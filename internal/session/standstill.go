@@ -42,6 +42,9 @@ func (st *Stream) reviewStandstill() bool {
 	w.bytes = sending && s.now-w.since+reinjectEvery/2 >= st.patience()
 	unheard := s.now - st.window.unheardSince
 	w.confirm = confirming && unheard >= s.patience() && !s.Congested()
+	if s.lonePipeCrawls() {
+		w.bytes, w.confirm = w.bytes && st.needsTurn(), false
+	}
 	w.everywhere = !s.Congested() && (w.bytes && w.tries > 0 && s.now-w.since >= everywhereAfter || w.confirm && unheard >= everywhereAfter)
 	return sending || confirming
 }

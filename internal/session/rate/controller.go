@@ -54,6 +54,7 @@ type Stamp struct {
 	At       time.Duration
 	total    uint64 // bytes sent up to and including it
 	rate     float32
+	spread   float32 // for a Limit: the seconds over which those ahead of it left
 	Sequence uint32
 	paced    bool // the pacer was what held the sender back
 	small    bool

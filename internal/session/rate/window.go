@@ -10,9 +10,6 @@ const (
 	minWindow   = 16 * packet
 	firstWindow = 64 * packet
 	maxWindow   = 16 << 20
-	// After a cut the window grows so much a round, or to what is delivered in
-	// cutSpan. More would overrun a slow link again.
-	cutGrowth, cutSpan = 1.2, 500 * time.Millisecond
 )
 
 // Window bounds the bytes in flight on a path whose carrier resends and has
@@ -26,10 +23,6 @@ type Window struct {
 	bytes   int
 	settled bool // it has been too large once, and now moves by half steps
 
-	cut   bool // and not yet back at its first size
-	floor int  // of the last cut
-
-	firstSent time.Duration // of the packets delivered in the round
 	since     time.Duration // the start of the round
 	delivered int
 	long      bool // the last round took longer than the window should last
@@ -43,7 +36,7 @@ func (w *Window) Bytes() int { return cmp.Or(w.bytes, firstWindow) }
 // Urgent returns how much may be in flight when something is urgent. While the
 // window is still growing, it says little about the path.
 func (w *Window) Urgent() int {
-	if w.cut || w.Bytes() < firstWindow {
+	if w.Bytes() < firstWindow {
 		return w.Bytes()
 	}
 	return w.Bytes() + 2*firstWindow
@@ -51,14 +44,6 @@ func (w *Window) Urgent() int {
 
 // Small reports that the window is too small to build much of a queue.
 func (w *Window) Small() bool { return w.Bytes() <= 3*minWindow/2 }
-
-// Cut shrinks the window at once, since the carrier has held bytes for too long.
-// On a long route resends are the likelier reason, and a small window is costly.
-func (w *Window) Cut(rtt time.Duration) {
-	rounds := max(rtt.Seconds()/0.1, 1)
-	w.floor = min(int(2*packet*rounds*rounds), minWindow)
-	w.bytes, w.cut = max(w.Bytes()/3, w.floor), true
-}
 
 // Sent notes how many bytes are now in flight.
 func (w *Window) Sent(inflight int) {
@@ -69,17 +54,10 @@ func (w *Window) Sent(inflight int) {
 // Delivered counts a packet that was sent at that time as receipted. The window
 // follows what the path delivers in span.
 func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration) {
-	if w.delivered == 0 {
-		w.firstSent = sent
-	}
 	w.delivered += size
 	took := now - w.since
 	if sent < w.since || took < minRound {
 		return
-	}
-	if w.cut {
-		// What a slow carrier held comes all at once, and is no sign of speed.
-		took = max(took, sent-w.firstSent)
 	}
 	// A sender with little to say learns nothing about the path.
 	if w.filled {
@@ -96,14 +74,7 @@ func (w *Window) Delivered(now, sent time.Duration, size int, span time.Duration
 			w.settled = w.settled || have > 2*firstWindow
 			want = (have + want) / 2
 		}
-		w.long = long
-		least := minWindow
-		if w.cut {
-			sure := float64(w.delivered) * cutSpan.Seconds() / took.Seconds()
-			want, least = min(want, max(have*cutGrowth, sure)), min(w.bytes+w.floor/8, minWindow)
-		}
-		w.bytes = max(int(want), least)
-		w.cut = w.cut && w.bytes < firstWindow
+		w.long, w.bytes = long, max(int(want), minWindow)
 	}
 	w.since, w.delivered, w.filled, w.drained = now, 0, false, false
 }
