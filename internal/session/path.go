@@ -137,8 +137,27 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 			s.raise(&p.verdict)
 		}
 	}
+	if kind == Unordered {
+		s.relieveSilentPaths(rtt)
+	}
 	s.paths = append(s.paths, p)
 	s.reviewPaths()
+}
+
+// relieveSilentPaths follows a join with that round trip. If it was prompt while
+// every other path is overdue, those have most likely frozen, and what they hold
+// need not wait for their timeouts.
+func (s *Session) relieveSilentPaths(rtt time.Duration) {
+	s.control.Joined(s.now, rtt)
+	answers := func(p *path) bool { return s.standing(p) != standingNone && !s.overdue(p) }
+	if s.Congested() || slices.ContainsFunc(s.paths, answers) {
+		return
+	}
+	for _, p := range s.paths {
+		if p.kind == Unordered && rtt < p.timeout() {
+			s.presumeAllLost(p)
+		}
+	}
 }
 
 func (s *Session) evictPath() {

@@ -41,8 +41,7 @@ func (c *Controller) caughtUp(now time.Duration, s Stamp) {
 	}
 	b.through, b.throughAt, b.usual = s, now, usual
 	if b.on && !b.behind(now) {
-		b.on, c.pacer, c.sleepTo = false, Pacer{}, now
-		c.ease = ease{from: now, to: now + easeFor, credit: firstCredit}
+		c.release(now, firstCredit)
 	}
 }
 
@@ -57,6 +56,24 @@ func (b *brake) asked(now time.Duration, total uint64) {
 
 func (b *brake) behind(now time.Duration) bool {
 	return now-max(b.through.At, b.since) > b.usual+brakeLag
+}
+
+// Joined takes the round trip of a new path's handshake. If that was prompt, and
+// nothing has been receipted for long, the old paths are dead and not behind a
+// queue. The new one then gets what a new session would, without waiting for a receipt.
+func (c *Controller) Joined(now, rtt time.Duration) {
+	b := &c.brake
+	if b.through.total == 0 || now-b.throughAt < brakeLag || rtt > b.usual+brakeLag/2 {
+		return
+	}
+	if b.since = now; b.on {
+		c.release(now, startPackets*packet)
+	}
+}
+
+func (c *Controller) release(now time.Duration, credit int) {
+	c.brake.on, c.pacer, c.sleepTo = false, Pacer{}, now
+	c.ease = ease{from: now, to: now + easeFor, credit: credit}
 }
 
 // Braking reports whether receipts are so far behind that the sender crawls.
