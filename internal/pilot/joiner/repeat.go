@@ -62,6 +62,9 @@ func (j *Join) mayBeUnlucky(now Time, c Carrier) bool {
 	return j.heeded < tries && j.Intent != join.Ask && c.Kind == carrier.QUIC && now < c.Heard+lately
 }
 
+// stalled reports whether g has no path that has worked of late, so that all hangs on a new one.
+func (g *Group) stalled(now Time) bool { return len(g.paths) == 0 || now > g.Core.Worked()+lately }
+
 // A Pace says how far the exits should be spared.
 type Pace struct {
 	Ease     time.Duration // the least gap between questions to an exit that is slow, or zero
@@ -120,6 +123,8 @@ func (j *Join) schedule(now Time, c Carrier, net Conditions, pace Pace) (copies 
 	switch first, spent := j.hellos == 0, g.table.budget.exhausted(now); {
 	case pace.Racing && j.Intent == join.Ask && j.hellos < racingHellos && c.Kind == carrier.QUIC && !spent:
 		wait = racingHello
+	case j.hellos == 1 && j.Intent != join.Ask && c.Kind == carrier.QUIC && net.Lossy && !net.Congested && !net.AllFreeze && !spent && ease == 0 && g.stalled(now):
+		copies = helloCopies
 	case !first && (g.Troubled || spent) && j.mayBeUnlucky(now, c) && net.Lossy:
 		j.heeded++
 		wait, ease = max(wait, c.RTT*7/4), 0
