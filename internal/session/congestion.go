@@ -17,6 +17,9 @@ import (
 const (
 	// congestedQueue is more than a radio's wake-up usually adds.
 	congestedQueue = 100 * time.Millisecond
+	// It is over only below drainedQueue. If those of a crowd that see a little less
+	// went back to their copies, they would keep the queue full for all.
+	drainedQueue = congestedQueue / 4
 	// A full queue dips whenever a few of its senders pause.
 	// One that has lasted is remembered for longer, or its drops would count as loss in each dip.
 	queueMemory, longQueueMemory = 8 * time.Second, 25 * time.Second
@@ -61,7 +64,7 @@ func (s *Session) measureCongestion(p *path) {
 // NoteQueue takes how long even the quickest path has waited, beyond jitter.
 func (s *Session) NoteQueue(now Time, queue time.Duration) {
 	c := &s.congestion
-	if c.queue = queue; queue <= congestedQueue {
+	if c.queue = queue; queue <= congestedQueue && (now >= c.queuedTo || queue <= drainedQueue) {
 		return
 	}
 	if c.queuedTo == 0 || now > c.queuedTo+queueMemory {
