@@ -85,7 +85,9 @@ func (c *wire) dialQUIC(out pilot.Output) {
 		size = leanSize
 	}
 	deadline := client.Now() + carrier.DialTimeout
+	var attempted time.Duration
 	answered := func(netip.Addr) {
+		c.toClient(func() { client.pilot.HandleBegan(c.id, attempted) })
 		if c.id == client.quirks.Stalls {
 			c.answered()
 		} else {
@@ -98,6 +100,7 @@ func (c *wire) dialQUIC(out pilot.Output) {
 		packets = handshakePackets
 		for i := 0; i < sent && !c.up && !c.closed && client.Now() < deadline; i++ {
 			client.w.offered.handshakes++
+			attempted = client.Now()
 			c.try(c.packet(middlebox.Up, size), c.toRelay(func(source netip.Addr) {
 				if c.source = source; c.relay.accept(c) && answers < handshakePackets {
 					answers++
