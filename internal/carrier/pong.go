@@ -32,18 +32,21 @@ func Filler(ping []byte) int {
 	return min(int(binary.BigEndian.Uint16(ping[4:])), MaxPing-probeSize)
 }
 
-const probeSize = 6
+const stampSize, probeSize = 4, 6
 
 // AppendProbe appends the payload of a Ping whose Pong ends in so many zeros:
 //
-//	stamp (4) | filler (2)
+//	stamp (4) | filler (2, unless it is zero)
 func AppendProbe(dst []byte, stamp uint32, filler int) []byte {
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(dst, stamp), uint16(filler))
+	if dst = binary.BigEndian.AppendUint32(dst, stamp); filler == 0 {
+		return dst
+	}
+	return binary.BigEndian.AppendUint16(dst, uint16(filler))
 }
 
 // ParseProbe returns the stamp of a probe, or of a Pong's echo of one.
 func ParseProbe(ping []byte) (stamp uint32, ok bool) {
-	if len(ping) < probeSize {
+	if len(ping) < stampSize {
 		return 0, false
 	}
 	return binary.BigEndian.Uint32(ping), true

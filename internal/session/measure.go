@@ -106,4 +106,7 @@ func (s *Session) measureDelay(p *path, e *sentPacket, f *wire.Receipt, rtt time
 		s.answer.ownRepeats, s.answer.peerRepeats = repeatsAt(s.control.Loss.Share()), repeatsAt(s.route.missed.Value)
 		s.route.measured = health.QuestionsAt(s.control.Loss.Share(), s.route.missed.Value)
 	}
+	if s.saving && s.trickles() {
+		s.answer.ownRepeats, s.answer.peerRepeats = 0, 0 // a resend now and then costs less
+	}
 }
