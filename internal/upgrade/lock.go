@@ -17,7 +17,7 @@ const lockWait = time.Second
 
 // lockFolder keeps any other node out of the state folder. A node's first process
 // holds the lock, since that one stays until the last has ended.
-func lockFolder(ctx context.Context, dir string) (unlock func() error, err error) {
+func lockFolder(ctx context.Context, dir string) (unlock func(), err error) {
 	if err := statefile.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("create the state folder: %w", err)
 	}
@@ -28,5 +28,5 @@ func lockFolder(ctx context.Context, dir string) (unlock func() error, err error
 	if _, err := lock.TryLockContext(ctx, lockWait/50); errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("another node or client is running with the state folder %s; give each its own", dir)
 	}
-	return lock.Close, nil
+	return func() { lock.Close() }, nil
 }

@@ -130,7 +130,7 @@ func Run(ctx context.Context, cfg Config, run func(context.Context, *Process) er
 	defer context.AfterFunc(p.ctx, p.finishOlder)()
 	err := p.inherit()
 	if err == nil && p.predecessor == nil {
-		var unlock func() error
+		var unlock func()
 		if unlock, err = lockFolder(ctx, cfg.StateDir); err == nil {
 			defer unlock()
 		}

@@ -92,6 +92,7 @@ type ports struct {
 	mu sync.Mutex
 	*recorder
 	queue      portQueue
+	withheld   portSet
 	self       uint16
 	neighbours []uint16           // every other exit that has had this one's address
 	former     map[uint16]peerSet // of the ports in the queue
@@ -105,7 +106,7 @@ type ports struct {
 func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPort) (*udpSocket, error), watching func(int)) *ports {
 	return &ports{
 		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, began: time.Now(), bind: bind,
-		recorder: newRecorder(secret), queue: newPortQueue(r),
+		recorder: newRecorder(secret), queue: newPortQueue(r), withheld: withheldPorts(),
 		former: map[uint16]peerSet{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
 }
@@ -185,7 +186,7 @@ func (e *Egress) ShareAddress(self, other uint16) {
 // that a new exit takes ports from the others but moves none between them.
 func (ps *ports) ownsLocked(port uint16) bool {
 	lot := func(exit uint16) uint64 { return rand.NewPCG(uint64(exit), uint64(port)).Uint64() }
-	return !slices.ContainsFunc(ps.neighbours, func(other uint16) bool { return lot(other) > lot(ps.self) })
+	return !ps.withheld.has(port) && !slices.ContainsFunc(ps.neighbours, func(other uint16) bool { return lot(other) > lot(ps.self) })
 }
 
 // reuseLocked takes a port from among those that are watched.

@@ -76,3 +76,21 @@ func ephemeralPorts() (r portRange) {
 	}
 	return r
 }
+
+// withheldPorts returns those that the system keeps for other programs.
+func withheldPorts() portSet {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_reserved_ports")
+	return parsePorts(string(text))
+}
+
+// parsePorts reads a list such as "8080,9000-9010".
+func parsePorts(list string) (s portSet) {
+	for item := range strings.SplitSeq(list, ",") {
+		var low, high uint16
+		n, _ := fmt.Sscanf(item, "%d-%d", &low, &high)
+		for p := int(low); n > 0 && p <= int(max(low, high)); p++ {
+			s.add(uint16(p))
+		}
+	}
+	return s
+}

@@ -19,3 +19,4 @@ func unpinReceive(syscall.RawConn, int) {}
 func bindSource(syscall.RawConn, netip.Addr) error { return nil }
 
 func ephemeralPorts() portRange { return usualPorts }
+func withheldPorts() portSet    { return portSet{} }

@@ -39,3 +39,12 @@ func TestSendDoesNotWaitForDeadNeighbours(t *testing.T) {
 		t.Errorf("sending from %d sockets took %v: %v", o.sockets.Load(), took, err)
 	}
 }
+
+func TestPortsThatTheSystemWithholdsAreNotUsed(t *testing.T) {
+	e := narrow(8, "")
+	e.ports.withheld = parsePorts("80,61100-61105,61107\n")
+	p := openPort(t, start(t, e, new(keeper)), time.Now(), 1, 9)
+	if p.close(); p.local.Port() != 61106 {
+		t.Errorf("the flow got %v", p.local)
+	}
+}

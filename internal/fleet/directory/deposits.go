@@ -38,9 +38,10 @@ type Deposits struct {
 
 // A shelf is one exit's, so that none waits for another's write.
 type shelf struct {
-	mu     sync.Mutex
-	path   string
-	serial uint64 // of the file, once that has been read
+	mu      sync.Mutex
+	path    string
+	serial  uint64  // of the latest, once the file has been read
+	unsaved Deposit // the latest, if the disk was full
 }
 
 func (ds *Deposits) lock(exit fleet.NodeID) *shelf {
@@ -51,6 +52,9 @@ func (ds *Deposits) lock(exit fleet.NodeID) *shelf {
 }
 
 func (s *shelf) read() Deposit {
+	if s.unsaved != nil {
+		return s.unsaved
+	}
 	d, _ := os.ReadFile(s.path) // there may be none
 	s.serial = Deposit(d).Serial()
 	return d
@@ -69,7 +73,7 @@ func (ds *Deposits) serial(exit fleet.NodeID) uint64 {
 // A Receipt answers a deposit.
 type Receipt struct {
 	Previous Deposit `json:"previous"`
-	Stored   bool    `json:"stored"` // the new one is on the disk
+	Stored   bool    `json:"stored"` // the new one is kept
 }
 
 func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
@@ -81,8 +85,11 @@ func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
 	shelf := s.host.Deposits().lock(exit.id)
 	defer shelf.mu.Unlock()
 	previous := shelf.read()
-	if d.Serial() > shelf.serial && statefile.Write(shelf.path, *d) == nil {
-		shelf.serial = d.Serial()
+	if d.Serial() > shelf.serial {
+		// Memory will do on a full disk. Should that be lost too, the Witness tells.
+		if shelf.serial, shelf.unsaved = d.Serial(), nil; statefile.Write(shelf.path, *d) != nil {
+			shelf.unsaved = *d
+		}
 		s.host.Deposits().Note(exit.id, shelf.serial, false)
 	}
 	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial}, nil

@@ -26,7 +26,7 @@ func (m *Member) Withdraw(ctx context.Context) (latest uint64) {
 		latest, ok = m.deposits.Latest(m.config.Node.ID)
 		return ok || time.Since(m.started) > witnessWait
 	}
-	for !(informed() && m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
+	for (!informed() || !m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}
 	m.depositWithAll(ctx, nil)
 	informed()

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -68,5 +69,16 @@ func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) 
 		if got := e.Withdraw(t.Context()); got != uint64(100+e.node.ID) {
 			t.Errorf("exit %d learned of serial %d", e.node.ID, got)
 		}
+	}
+}
+
+func TestAnExitThatCannotWriteStillKeepsADeposit(t *testing.T) {
+	exits := newRig(t).startFleet(2)
+	testkit.Check(t, os.WriteFile(filepath.Join(exits[1].dir, "deposits"), nil, 0o600))
+	if !exits[0].Deposit(t.Context(), numbered(1)) || !exits[0].Deposit(t.Context(), numbered(2)) {
+		t.Fatal("a deposit was refused")
+	}
+	if got := <-exits[0].returned; !bytes.Equal(got, numbered(1)) {
+		t.Errorf("the exit got back %q", got)
 	}
 }
