@@ -67,9 +67,9 @@ before an odd one, so a connect takes 20 µs until 14,116 are open to one addres
 The two changes were not measured apart with two exits. With three that shared an address the quota alone was not enough: each has its own, so two that are full
 pass the half together. Many accounts with 32 each can too. Widen the range for that.
 
-## What is left of `abuse`
+## The first seconds of `abuse`
 
-The others' fetch p99 should stay within 1.2 times its baseline, and does not. The slow fetches are those of the first three seconds; after that the median is
+The others' fetch p99 should stay within 1.2 times its baseline, and did not. The slow fetches were those of the first three seconds; after that the median is
 up by about 5 ms. These are 1,500 sessions on 16 cores that other work also used, one run each:
 
 | | Cores an exit | p99 against the baseline | Failed requests |
@@ -83,5 +83,41 @@ up by about 5 ms. These are 1,500 sessions on 16 cores that other work also used
 | The abuser back, and a fifth of the shared rate of dials (not kept) | 3 | 2.31 | 0 |
 
 So the cause is the start of the hoarding, though a profile blames handshakes, which take 42% of the exit's time then. The third row's changes remove work that
-the profile showed, but gained nothing that these runs could measure. The abuser takes four of the 16 cores in those seconds, so how much is the
-exit's doing is not known. That needs a machine for the abuser alone.
+the profile showed, but gained nothing that these runs could measure. We suspected the abuser's own use of the cores.
+
+A control settled that, and an execution trace showed what the profile could not. These are 1,000 sessions on 12 cores, two an exit, one run for each figure:
+
+| | The abuser on other cores | On the same |
+|---|---|---|
+| No abuse at all | | 0.99 |
+| All but the hoarding | 1.04 | |
+| All of it | 2.28, 1.32 | 2.70 |
+| Opens policed, and the table of descriptors grown at the start | 1.22, 1.20 | 1.35 |
+| And handshake workers that sleep, with a rate for Hellos that lead to no join | 1.21, 1.15 | 1.16 |
+
+So it was the exit's doing, in four ways. The two changes in each row were not measured apart.
+
+- **Opens cost even when refused.** An account's sessions asked for 49,000 streams in a second. Their memory, goroutines and resets, with four collections, filled both cores. The
+  limit on dials came too late for that. An account over twice the rate of dials now has its packets dropped unread, as any policer would, and sends them again.
+- **Linux doubles a process's table of descriptors** under an RCU grace period. Each of four doublings held every thread that opened a socket for 20 ms, and Go's cores with them.
+- **`runtime.Gosched` gave nothing away.** The handshake worker was the only goroutine in the global queue, so it got its core back at once. Go polls sockets and steals work only when it finds
+  none, so the loop's second worker, and dials, waited 15 to 25 ms beside it. It now sleeps after each millisecond, or after ten in a real storm of joins.
+- **New carriers had no account's rate.** A relay could replay one account's Hello 2,048 times at full cost. The rate now applies once a Hello is opened, and is refunded by a join.
+
+    larchway lab swarm abuse --seed 41 --sessions 1500 --workers 3 --relays 20 --exits 3 --exit-cores 2 --traffic 1.15 \
+        --fetch-gap 2s --ramp 8s --settle 12s --quiet 10s --watch 16s --profile hostile,burn-every=0,penalty=2m
+
+| 32 idle cores; seeds 41, 42, 43 | p99 against the baseline | p99, ms | Failed requests | An exit's peak, of 2,048 MiB |
+|---|---|---|---|---|
+| 9fcb6a9 | 1.93, 1.80, 1.56 | 483, 437, 407 | 0, 1, 0 | 760 |
+| bec2d26 | 1.03, 1.08, 1.03 | 263, 263, 268 | 0, 0, 0 | 762 |
+
+## An exit that is seized and not yet retired
+
+It can still end a session whose id it knows, by claiming a later epoch. This is not mended. Three cures were weighed:
+
+| | Verdict |
+|---|---|
+| A primary obeys only exits that it has made its standby | The liar tells the standby, which passes it on. |
+| The client reveals a hash's preimage when it leaves an epoch | An exit that has never seen the session cannot check it, so copies can be planted wherever the next standby may be. |
+| Each Hello has the account's signature on the session, the epoch and the exit; records and fences carry it | Sound, but for invites of format 1. It changes the Hello and the messages between exits, and was not built. |

@@ -108,4 +108,4 @@ Ports that an earlier run had are suspects. They are watched, 64 more a second, 
 - One account could have turned the queue in two minutes. After 4,096 it gets one idle port a second, and otherwise reuses its own, so it takes seven hours.
 - A session that has used up its account's ports takes back its own after one quiet second, so it may get its own earlier flow's datagram.
 - Closed flows to one server can come at the number of ports over 35 s: about 600 a second with Linux's default range.
-- If all exits lose their disks while all relays restart, nobody is left who knows.
+- If all exits lose their disks, or have full ones and restart, while all relays restart too, nobody is left who knows.
