@@ -49,6 +49,8 @@ type speed struct {
 // A load measures what one carrier can bring.
 type load struct {
 	on            *link
+	rate          float64 // of which it asks for loadFactor times
+	starved       bool    // it is of a carrier that has had no share, while the rate is good
 	began, next   Time
 	from          Time // its first answers are back by then
 	received, all uint64
@@ -99,7 +101,7 @@ func (p *Pilot) sampleSpeed(now Time) {
 	if s.slow == 1 {
 		s.rate = rate
 	}
-	if s.slow < slowSamples {
+	if s.slow < slowSamples || s.load.on != nil {
 		return
 	}
 	switch usable := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool { return !l.Alive() || l.retired() }); {
@@ -112,13 +114,13 @@ func (p *Pilot) sampleSpeed(now Time) {
 }
 
 func (p *Pilot) beginLoad(now Time, l *link) {
-	p.speed.load = load{on: l, began: now, next: now}
+	p.speed.load = load{on: l, began: now, next: now, rate: max(p.speed.rate, leastLoad)}
 	p.planLoad(now)
 }
 
 func (p *Pilot) planLoad(now Time) {
 	s := &p.speed
-	d, l, rate := &s.load, s.load.on, max(s.rate, leastLoad)
+	d, l, rate := &s.load, s.load.on, s.load.rate
 	if d.from == 0 && p.due(now, d.began+2*l.RTT()+time.Duration(l.Kind)*loadFor) { // TCP starts slowly
 		d.from, d.received, d.all = now, l.Received, s.bytes
 	}
@@ -140,8 +142,13 @@ func (p *Pilot) planLoad(now Time) {
 	// What l and all carriers brought, as multiples of the rate before.
 	share, all := float64(l.Received-d.received)/loadFor.Seconds()/rate, float64(s.bytes-d.all)/loadFor.Seconds()/rate
 	queued, lone := d.delay > linkQueue, !p.pool.Any(func(c *pool.Carrier) bool { return c != l.Carrier && c.Alive() })
+	starved := d.starved
 	s.load, s.slow, p.dirty = load{}, 0, true
 	switch shared := share > 0.7 && share > 0.7*all && !lone; {
+	case starved && share < 1:
+		p.retire(now, l, unfitThrottled)
+	case starved:
+		l.share.starved, l.share.soundTo = 0, now+soundFor
 	case s.comparing == 0 && share > loadFactor*2/3:
 		s.slow = -4 * slowSamples // the carriers can bring more, so the sender is holding back
 	case s.comparing == 0 && all*rate < 0.6*s.rate && share > 0.7*all:
@@ -186,6 +193,8 @@ const (
 	starvedShare, starvedSample = 5 * MaxCarriers, 96 << 10
 	// starvedSamples of them, with few others between, mean that it alone is throttled.
 	starvedSamples = 9
+	// Or that the exit prefers the others. So a quic carrier is loaded first, and if it bears that, not again for soundFor.
+	soundFor = 5 * time.Minute
 )
 
 // A share is one carrier's part of what arrives.
@@ -193,6 +202,7 @@ type share struct {
 	mark, latest uint64
 	recent       uint64 // over the last few samples, since bulk moves in runs
 	starved      int
+	soundTo      Time
 }
 
 func (h *share) sample(received uint64) {
@@ -212,8 +222,13 @@ func (p *Pilot) retireStarved(now Time, total uint64) {
 		} else if total > starvedSample {
 			l.share.starved = max(l.share.starved-1, 0)
 		}
-		if l.share.starved >= starvedSamples && l.Unfit == "" {
+		switch {
+		case l.share.starved < starvedSamples || l.Unfit != "":
+		case l.Kind != carrier.QUIC || l.path.Throttled:
 			p.retire(now, l, unfitThrottled)
+		case now >= l.share.soundTo && p.speed.load.on == nil:
+			p.speed.load = load{on: l, began: now, next: now, rate: max(p.speed.rate/starvedShare, leastLoad), starved: true}
+			p.planLoad(now)
 		}
 	}
 }
