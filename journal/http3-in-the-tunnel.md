@@ -13,7 +13,7 @@ timed Chromium 156 against a quic-go server at the origin: 100 requests of 10 KB
 A bare quic-go client agreed: 4.2 and 0.34 Mbit/s, 0.75 at 5% loss, and 0.27 over tls carriers at 3%. The browser never falls back by itself, since QUIC works.
 
 An application's TCP ends in the client, and sees none of the link. QUIC runs from end to end. The session resends a lost datagram, but it then arrives behind later ones, and
-QUIC calls a packet lost once three have passed it. On `clean` nothing is lost at all, so there the likely cause is that four paths overtake each other. We did not trace that.
+QUIC calls a packet lost once three have passed it. On `clean` nothing is lost at all, but four paths overtake each other; see [below](#one-path-where-nothing-is-lost).
 
 ## Options
 
@@ -28,4 +28,17 @@ QUIC calls a packet lost once three have passed it. On `clean` nothing is lost a
 With the last, Chromium made every request over HTTP/2, which is the second row above. quic-go ignores ICMP, and its new connections took 428 ms in place of 223 on `clean`.
 A program that has only QUIC and believes ICMP needs `--http3`.
 
-A SOCKS association has no way to refuse one destination, and browsers do not use it, so it is unchanged. So are other protocols over UDP that slow down for reordering.
+A SOCKS association has no way to refuse one destination, and browsers do not use it, so it is unchanged.
+
+## One path where nothing is lost
+
+VPNs, torrents and programs that have only QUIC still run over UDP. Below 0.5% loss, datagrams now keep to one path until they pause for two round trips, or it fails: flowlet switching.
+A quic-go download, in Mbit/s, one run a cell:
+
+| | `clean` | with relays up to 9 ms apart | 100 Mbit/s at 30 ms |
+|---|---|---|---|
+| Paths take turns | 4.9 | 1.5 | 8.0 |
+| **Flowlets** | **17.3** | **17.1** | **83** |
+
+The price is paid when that path freezes. In the model, of 4,000 datagrams sent while three paths froze in turn, 49 were lost, and none before. Calls keep their own choice of path.
+On a lossy link such programs are as slow as ever.

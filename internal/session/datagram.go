@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/rate"
@@ -68,6 +69,9 @@ type datagramSender struct {
 	// share gives datagrams the first call on half of the rate. Beyond that
 	// they wait for streams, so that a download over UDP cannot starve them.
 	share rate.Pacer
+
+	flowlet   *path // that datagrams last took on a link with no loss
+	flowletAt Time
 }
 
 // SendDatagram sends p on a flow. It is delivered whole, at most once, or not
@@ -156,6 +160,20 @@ func (s *Session) dropSentDatagrams() {
 // datagramsFirst reports whether the next datagram goes ahead of streams.
 func (s *Session) datagramsFirst() bool {
 	return s.datagrams.share.Ready(s.now + 50*time.Millisecond)
+}
+
+// flowletPath keeps datagrams to one path until they pause. Paths overtake each
+// other, and the protocols that run over UDP take that for loss and slow down. Where
+// packets are lost their repairs come late anyway, so there paths take turns.
+func (s *Session) flowletPath(usable []*path, h haste) *path {
+	q := &s.datagrams
+	if s.now-q.flowletAt > 2*s.rtt() || !slices.Contains(usable, q.flowlet) || q.flowlet.share.weight < poorWeight {
+		q.flowlet = s.pick(usable, urgent)
+	}
+	if q.flowletAt = s.now; q.flowlet == nil || !s.fits(q.flowlet, h > unhurried) {
+		return nil
+	}
+	return q.flowlet
 }
 
 // addPieces fills the draft with datagrams. Large ones are cut to fit, so that

@@ -3,6 +3,7 @@ package session_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,5 +80,44 @@ func TestACallNeedsFewPacketsBesideItsOwn(t *testing.T) {
 		if err != nil || r.OnTime < 0.99 || r.Up+r.Down > most {
 			t.Errorf("%s: %.2f%% on time in %.0f packets a second: %v", network, 100*r.OnTime, r.Up+r.Down, err)
 		}
+	}
+}
+
+func TestDatagramsKeepTheirOrderOnALinkWithNoLossAndOutliveTheirPath(t *testing.T) {
+	const count, gap = 4000, time.Millisecond
+	w := world(t, "clean,relay.1.rtt=2ms,relay.2.rtt=5ms,relay.3.rtt=8ms", 1)
+	p := w.Connect(4)
+	var latest, arrived, overtaken uint32
+	p.Client.OnEvent = func(e session.Event) {
+		if e.Kind == session.Datagram {
+			number := binary.BigEndian.Uint32(e.Data)
+			if arrived++; number < latest {
+				overtaken++
+			}
+			latest = max(latest, number)
+		}
+	}
+	send := func() {
+		latest, arrived, overtaken = 0, 0, 0
+		for number := range uint32(count) {
+			_ = p.Exit.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint32(nil, number), make([]byte, 1300)...))
+			p.Exit.Flush()
+			w.Run(gap)
+		}
+		w.Run(time.Second)
+	}
+	send() // which proves the paths
+	if send(); arrived != count || overtaken > 0 {
+		t.Errorf("%d of %d arrived, and %d were overtaken", arrived, count, overtaken)
+	}
+	for i, relay := range []int{4, 1, 2} { // the quickest that is left
+		w.After(time.Duration(i+1)*time.Second, func() {
+			if err := w.Fault(fmt.Sprint("freeze relay=", relay)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if send(); arrived < count*97/100 {
+		t.Errorf("%d of %d arrived while three paths froze", arrived, count)
 	}
 }

@@ -166,6 +166,8 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		p = s.callPath(usable)
 	case usable[0].kind == Ordered:
 		p, protect = s.pickPipe(usable, kind, l, next)
+	case kind == workDatagram && s.control.Loss.Share() < leastLongLoss:
+		p = s.flowletPath(usable, h)
 	case h == urgent:
 		p = s.pick(usable, h)
 	default:
