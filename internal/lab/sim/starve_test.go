@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -122,5 +123,48 @@ func expectOnlyDelays(t *testing.T, r Result) {
 		if !excused.MatchString(err.Error()) {
 			t.Error(err)
 		}
+	}
+}
+
+// An exit that was short of CPU for a moment has told its clients to ask seldom.
+// On a lossy link, half of those few questions go unanswered by chance.
+func TestUsersDoNotWaitLongAfterAnExitHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	var waits []time.Duration
+	crowd := Scenario{
+		Name: "hiccups", networks: []string{"lossy,block=84%"}, habits: []habit{{fetchEvery: 5 * second}}, clients: 1,
+		script: func(w *world, _ plan) {
+			starve := func(cost time.Duration) {
+				for _, x := range w.exits {
+					Exit{x}.Starve(cost, 400*time.Millisecond)
+				}
+			}
+			w.Run(2 * minute)
+			connected := map[*clientRun]bool{}
+			for _, c := range w.clients {
+				connected[c.run] = !c.run.pilot.Troubled()
+			}
+			for range 6 {
+				starve(100 * time.Millisecond)
+				w.Run(8 * second)
+				starve(0)
+				recovery := w.Wall()
+				w.Run(20 * second)
+				for _, s := range w.streams {
+					for _, stall := range s.stalls {
+						if connected[s.client] && stall.From.Before(recovery) && stall.To.After(recovery) {
+							waits = append(waits, stall.To.Sub(recovery))
+						}
+					}
+				}
+			}
+		},
+	}
+	expectOnlyDelays(t, run(t, crowd, 1, Options{Clients: 40}))
+	if slices.Sort(waits); len(waits) < 100 {
+		t.Fatalf("only %d streams were held up", len(waits))
+	}
+	if p95 := waits[len(waits)*95/100]; p95 > 3*second {
+		t.Errorf("of %d streams, one in twenty still waited %v later", len(waits), p95)
 	}
 }

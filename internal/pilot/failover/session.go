@@ -175,7 +175,7 @@ func (s *Session) plan(now Time) {
 		}
 	}
 	ease := s.currentEase(now)
-	s.Core.BackOff(ease)
+	s.backOff(now, ease)
 	s.Repeat(now, joiner.Pace{Ease: ease, Racing: s.racing(now), AllAsked: s.TurnedAway()})
 	s.planWaiting(now)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/joiner"
 )
@@ -20,6 +21,7 @@ type silence struct {
 	of          Time    // the value of heard that it is about
 	opened      reading // the relays' answers when it began
 	nextAsk     Time
+	nextProbe   Time
 	cutOff      bool          // these relays may be the trouble
 	ease        time.Duration // as last ruled
 	standbyGone bool          // some exit has said that the standby's process has died
@@ -183,6 +185,32 @@ func (s *Session) currentEase(now Time) time.Duration {
 		return s.ease
 	}
 	return joiner.LeastEase
+}
+
+// lossyEase is the longest gap between questions, over all carriers, while a user waits on
+// a lossy link. Half go unanswered by chance, and this still finds a recovery within seconds.
+const lossyEase = 250 * time.Millisecond
+
+// backOff spares a slow exit, by a gap between the questions on each carrier.
+func (s *Session) backOff(now Time, ease time.Duration) {
+	gap, waits := time.Duration(0), !s.Core.Idle() || s.Troubled && s.missed
+	if ease > 0 && waits && s.m.host.Conditions(now).Lossy {
+		for _, c := range s.m.host.Carriers(now) {
+			if c.Alive && c.Kind == carrier.QUIC {
+				gap += lossyEase
+			}
+		}
+	}
+	if gap == 0 || gap >= ease {
+		s.Core.BackOff(ease)
+		return
+	}
+	s.Core.BackOff(gap)
+	if s.Troubled && s.m.host.Due(now, s.nextProbe) { // a path that is abandoned is not asked so often by itself
+		s.Core.Probe(now)
+		s.nextProbe = now + gap
+		s.m.host.Due(now, s.nextProbe)
+	}
 }
 
 // Overloaded reports whether the session is being slowed by its link or its exit, and should wait.
