@@ -56,7 +56,7 @@ func userInviteCommand() *cobra.Command {
 		Long: `Print a fresh invite to an existing account, for someone who has lost theirs or
 can no longer reach any relay in it. Earlier links to the account stay valid.
 
-It asks the exits how those relays are, adds up to six substitutes if too few work,
+It asks the exits how those relays are, adds substitutes if too few work,
 and prints no link if none does.`,
 		Example: "  larchway user invite mynet --name ada --qr",
 	}

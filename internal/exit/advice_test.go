@@ -57,7 +57,7 @@ func (a *advisee) await(n int, v advice.Verdict) {
 	})
 }
 
-func TestAnAccountGetsSubstitutesButNeverMoreThanEighteenRelays(t *testing.T) {
+func TestAnAccountGetsSubstitutesButNeverMoreThanTwentyFourRelays(t *testing.T) {
 	t.Parallel()
 	a := newAdvisee(t)
 	a.moveTo(1)
@@ -65,6 +65,10 @@ func TestAnAccountGetsSubstitutesButNeverMoreThanEighteenRelays(t *testing.T) {
 	a.await(fleet.RelaysPerAccount, advice.Freezes)
 	a.find(a.ranked()[:8], 1, advice.Blocked)
 	a.await(fleet.RelaysPerAccount+2, advice.Blocked)
+
+	// Three that work are enough to end it at eighteen.
+	a.find(a.ranked()[:15], 1, advice.Freezes)
+	a.await(18, advice.Freezes)
 
 	// It has all that it knows blocked but the last, on one network after another.
 	known := map[fleet.NodeID]bool{}

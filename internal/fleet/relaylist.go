@@ -20,6 +20,9 @@ type Ranking struct {
 func Listed(ranked int, works func(rank int) bool) int {
 	n := min(ranked, RelaysPerAccount)
 	for rank, working := 0, 0; rank < ranked && working < WorkingRelays; rank++ {
+		if rank >= usualRelays && working >= leastWorking {
+			break
+		}
 		if works(rank) {
 			n, working = max(n, rank+1), working+1
 		}

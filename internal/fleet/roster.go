@@ -12,10 +12,11 @@ const (
 	// RelaysPerAccount is how many active relays an account is told of.
 	RelaysPerAccount = 12
 	// If fewer than WorkingRelays of those work on its network, it is told of the
-	// next in rank until that many do. MaxRelays ends its ranking, and so is all that
-	// it can ever learn, whatever it claims and wherever it goes.
-	WorkingRelays = 6
-	MaxRelays     = 18
+	// next in rank until that many do, and beyond usualRelays only until leastWorking
+	// do. MaxRelays ends its ranking, and so is all that it can ever learn, whatever
+	// it claims and wherever it goes.
+	WorkingRelays, leastWorking = 6, 3
+	usualRelays, MaxRelays      = 18, 24
 	// ExitsPerInvite is how many exits an invite names.
 	ExitsPerInvite = 3
 )
