@@ -116,7 +116,10 @@ func (fs *flights) keep(now time.Time, datagram []byte, to netip.AddrPort) (copi
 	if f.datagrams == nil {
 		f.began = now
 	}
-	if onlyAcknowledges(datagram) || len(f.datagrams) == maxFlight || now.Sub(f.began) > flightSpan {
+	switch resend := now.Sub(f.began) > flightSpan; {
+	case resend && f.nacks > 0 && f.nacks < maxNacks && isInitial(datagram):
+		return 0 // this client asks for what it lacks, and the rest would spend a freeze allowance
+	case resend || onlyAcknowledges(datagram) || len(f.datagrams) == maxFlight:
 		return 1
 	}
 	f.datagrams = append(f.datagrams, bytes.Clone(datagram))
