@@ -68,6 +68,9 @@ func (s *Situation) spare() (want, bool) {
 	freezes := s.freezes()
 	if s.Pool.Congested {
 		w.Dial.Patient, w.Dial.Patience = true, longDial
+	} else if n.trusted == 0 && w.Dial.Kind == carrier.QUIC && h.answered[carrier.QUIC] && freezes {
+		// The others may freeze meanwhile, and then nothing could show that this relay is blocked.
+		w.Dial.Patience = firstDial
 	}
 
 	switch {
