@@ -266,6 +266,9 @@ func (g *governor) endRound(now time.Duration, t tally) {
 	if g.dipWindow = max(g.dipWindow, g.window); queue > target && bulk && !flooding && (g.window < g.dipWindow/2 || g.dipTo == 0) {
 		g.dip(now, shortDipRounds*(g.roundTrip()+queue)) // we may be yielding in vain
 	}
+	if full && g.dipTo == 0 && g.worse >= lastingLoss-1 && g.loss.Value > g.background.Value+firstCalm {
+		g.dip(now, dipRounds*g.roundTrip()) // or it would overrun a policer until its siblings' next
+	}
 	switch share := g.judge(now, g.roundTrip(), segments < firstWindow/4); {
 	case share < 1:
 		g.tooMuch = g.window * share
