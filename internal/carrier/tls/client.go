@@ -52,7 +52,9 @@ func Dial(ctx context.Context, t carrier.Target, o carrier.Options, h carrier.Ha
 	}
 	c := &conn{stream: newStream(newSocket(tcp, clientWindow), t.Padding, clientPools)}
 	c.governor.seed, c.siblings = clientSeed, o.Siblings
-	c.eager.Store(!o.Lean) // where every byte counts, none is spent on speed
+	if c.mostEarly.Store(earlyProbes); o.Lean {
+		c.mostEarly.Store(leanProbes)
+	}
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	settle := narrowPaths.watch(c.socket.raw, abort)
 	err = c.upgrade(t, o, began)

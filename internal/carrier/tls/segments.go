@@ -15,9 +15,6 @@ const (
 	safeSegment4, safeSegment6 = 1228, 1208
 	// The kernel adds up to this many bytes of SACK to a piece, and does not shorten it.
 	sackRoom = 28
-
-	// The client's orders, in the exit field of a Control message.
-	orderSmall, orderFull = 1, 2
 )
 
 // A cutter cuts a socket's writes into pieces. Only fill is not the writer's.
@@ -84,16 +81,8 @@ func (s *stream) orderSegments() error {
 	if s.socket.fill.Load() == s.ordered {
 		return nil
 	}
-	order := carrier.Message{Type: carrier.Control, Exit: orderSmall}
 	if s.ordered = !s.ordered; s.ordered {
-		order.Exit = orderFull
+		return s.tell(orderFull)
 	}
-	return s.framing.write(appendMessage(nil, order, 0), maxBundle)
-}
-
-// obey takes a Control message. A relay's word does not count: it could stop the last carrier.
-func (s *stream) obey(m carrier.Message) {
-	if s.pools != clientPools && (m.Exit == orderSmall || m.Exit == orderFull) {
-		s.socket.fill.Store(m.Exit == orderFull)
-	}
+	return s.tell(orderSmall)
 }

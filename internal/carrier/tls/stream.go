@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/share"
@@ -31,6 +32,15 @@ const (
 	stalled               = 1500 * time.Millisecond
 	// Beyond ownQueue, all streams together get sharedQueue bundles, or 64 MiB.
 	ownQueue, sharedQueue = 16, 4096
+)
+
+// What a Control message is, by its exit field.
+const (
+	usualProbe = iota
+	orderSmall
+	orderFull
+	leanProbe
+	outOfOrder // its sender has left the kernel
 )
 
 var errMalformed = errors.New("malformed bundle on a tls carrier")
@@ -79,6 +89,7 @@ type stream struct {
 	tailProber
 	voucher
 	sibling
+	peerOutOfOrder atomic.Bool
 }
 
 func newStream(s *socket, padding carrier.Padding, p pools) *stream {
@@ -177,11 +188,29 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 			s.carried(msgs[0], time.Now())
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
-		} else {
-			s.eager.Store(true) // a tail loss probe, unless it is too late to matter
 		}
 		return err
 	})
+}
+
+// tell writes a Control message ahead of the queue, where it could go stale. Only the writer may.
+func (s *stream) tell(what uint16) error {
+	return s.framing.write(appendMessage(nil, carrier.Message{Type: carrier.Control, Exit: what}, s.padding.For(0)), maxBundle)
+}
+
+// obey takes a Control message. A relay gives no orders: one could stop the last carrier.
+func (s *stream) obey(m carrier.Message) {
+	switch {
+	case m.Exit == outOfOrder:
+		s.peerOutOfOrder.Store(true)
+	case s.pools == clientPools:
+	case m.Exit == usualProbe:
+		s.mostEarly.Store(earlyProbes)
+	case m.Exit == leanProbe:
+		s.mostEarly.Store(leanProbes)
+	case m.Exit == orderSmall, m.Exit == orderFull:
+		s.socket.fill.Store(m.Exit == orderFull)
+	}
 }
 
 func appendMessage(dst []byte, m carrier.Message, pad int) []byte {

@@ -17,8 +17,8 @@ const (
 	minProbePace          = 4e3
 	// A censor may freeze a connection after about this many bytes, both ways
 	// together. But a new connection also has the smallest window, and may be the
-	// only one. So until then an eager end spends a few short ones, and no other any.
-	freezeAllowance, earlyProbes = 24 << 10, 80
+	// only one. So until then it spends only a few short ones, and fewer if it is lean.
+	freezeAllowance, earlyProbes, leanProbes = 24 << 10, 80, 20
 	// A session probes with smaller messages than this, for longer than probeFor,
 	// before it goes idle. It must leave no lost one behind: the kernel would
 	// resend that with nobody watching for a freeze.
@@ -35,8 +35,8 @@ type tailProber struct {
 	probes    int    // since the last real message; maxProbes once they are over
 	flightEnd uint64 // the count of acknowledged bytes that covers that message
 	early     int    // tail loss probes within the freeze allowance
-	// A client is eager unless it is lean, and a relay once its client has sent one.
-	eager atomic.Bool
+	// mostEarly bounds them. A relay's is zero until its client's probes tell it.
+	mostEarly atomic.Int32
 	// busyTo is when probing ends, by clock. The reader sets it too, without the lock.
 	busyTo atomic.Int64
 }
@@ -100,7 +100,7 @@ func (s *stream) probeTailLocked(r reading) {
 		s.flightEnd = r.written
 	}
 	young := r.young()
-	if r.acked >= s.flightEnd || clock() > time.Duration(s.busyTo.Load()) || s.probes >= maxProbes || young && (!s.eager.Load() || s.early >= earlyProbes) {
+	if r.acked >= s.flightEnd || clock() > time.Duration(s.busyTo.Load()) || s.probes >= maxProbes || young && s.early >= int(s.mostEarly.Load()) {
 		s.probes = maxProbes
 		return
 	}
@@ -111,5 +111,9 @@ func (s *stream) probeTailLocked(r reading) {
 	if young {
 		s.early, size = s.early+1, size/4
 	}
-	s.pushLocked(carrier.Message{Type: carrier.Control, Payload: make([]byte, size)}, time.Now())
+	probe := carrier.Message{Type: carrier.Control, Exit: usualProbe, Payload: make([]byte, size)}
+	if s.mostEarly.Load() == leanProbes {
+		probe.Exit = leanProbe
+	}
+	s.pushLocked(probe, time.Now())
 }

@@ -80,7 +80,7 @@ func TestAFlightIsProbedUntilItIsAcknowledged(t *testing.T) {
 func TestAnEagerEndSpendsLittleOfAFreezeAllowanceOnProbes(t *testing.T) {
 	s := stream{writing: true} // and stuck
 	defer s.discard()
-	s.eager.Store(true)
+	s.mostEarly.Store(earlyProbes)
 	s.carried(carrier.Message{Payload: make([]byte, 400)}, time.Now())
 	for range 1000 {
 		s.probeTailLocked(reading{written: 3e3, acked: 2e3, received: 2e3})

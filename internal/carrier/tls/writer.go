@@ -51,6 +51,7 @@ func (s *stream) write() {
 		if (lossy || s.socket.expectsLoss) && s.socket.leaveKernel() {
 			g.moved(clock())
 			s.observe(clock())
+			_ = s.tell(outOfOrder) // the next write fails too
 		}
 	}
 }
@@ -94,7 +95,9 @@ func (s *stream) observe(now time.Duration) bool {
 			rtt: i.RTT, minRTT: i.MinRTT, segment: i.MSS, window: unlimitedWindow,
 			outstanding: i.Segments, inFlight: i.Bytes, delivered: i.Delivered, lost: i.Lost, unsent: i.Unsent,
 		})
-		own.SetRate(resendHeadroom * g.pace)
+		if own.SetRate(resendHeadroom * g.pace); s.peerOutOfOrder.Load() {
+			own.PeerReadsOutOfOrder()
+		}
 		return true
 	}
 	r, ok := inspect(s.socket.raw)

@@ -144,6 +144,13 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// PeerReadsOutOfOrder spares the resends that only a peer which reads in order gains by.
+func (c *Conn) PeerReadsOutOfOrder() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.m.anyOrder = true
+}
+
 // SetRate limits all that is sent, resends included, to so many bytes a second.
 func (c *Conn) SetRate(rate float64) {
 	c.mu.Lock()

@@ -75,7 +75,8 @@ type sender struct {
 	info           Info
 	sampled        bool // info.RTT is newer than the last snapshot
 
-	credit    int // bytes that may be resent
+	credit    int  // bytes that may be resent
+	anyOrder  bool // the peer reads out of order, so a hole holds nothing else up
 	double    bool
 	again     *flight // is to be sent once more
 	rate      float64
@@ -290,7 +291,7 @@ func (s *sender) nextSegment(now, heardAt time.Duration) (offset int64, data []b
 func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []byte, fin, ok bool) {
 	const headers = 52
 	x := f.run
-	if f.resent && len(s.flights) < thin {
+	if f.resent && len(s.flights) < thin && !s.anyOrder {
 		x = s.collapse(f)
 	}
 	if f.resent {
@@ -319,7 +320,7 @@ func (s *sender) collapse(f *flight) run {
 // for a delayed acknowledgement.
 func (s *sender) trickling() bool {
 	n := len(s.flights)
-	return 3 <= n && n < burst && s.info.Bytes <= n*s.mss/3 && s.credit >= 2*s.mss && max(s.smoothed, s.least(), s.peak) < s.info.MinRTT*3/2
+	return !s.anyOrder && 3 <= n && n < burst && s.info.Bytes <= n*s.mss/3 && s.credit >= 2*s.mss && max(s.smoothed, s.least(), s.peak) < s.info.MinRTT*3/2
 }
 
 func (s *sender) nextLost(now, heardAt time.Duration) *flight {
