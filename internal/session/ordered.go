@@ -38,6 +38,7 @@ type pipe struct {
 	stalledAt Time
 	// back is how long receipts wait on the way back. That is no queue of ours.
 	back     time.Duration
+	firstAt  Time      // of its first packet
 	movedAt  Time      // of the last receipt
 	late     rate.Mean // of its packets, too late for a call
 	reorders bool      // the peer reads it out of order
@@ -139,6 +140,9 @@ func (s *Session) budget(p *path) time.Duration {
 	if !s.pipes.alone {
 		budget += budget / 2 // the others are a way round it
 	}
+	if p.pipe.limit.Slow() {
+		budget -= budget * 2 / 5 // each resend takes a packet's time too
+	}
 	return max(budget, 2*p.pipe.bare())
 }
 
@@ -169,6 +173,7 @@ func (s *Session) pace() (pace float64) {
 // pipeSent returns the stamp of a packet that leaves on p.
 func (s *Session) pipeSent(p *path) rate.Stamp {
 	if p.next == 0 {
+		p.pipe.firstAt = s.now
 		for _, o := range s.paths {
 			p.pipe.limit.Follow(&o.pipe.limit)
 		}
@@ -186,7 +191,7 @@ func (s *Session) pipeDelivered(p *path, e *sentPacket) {
 		span = min(span, max(8*p.pipe.bare(), maxPipeAge/3))
 	}
 	p.pipe.window.Delivered(s.now, e.At, int(e.size), span)
-	p.pipe.limit.Delivered(s.now, e.Stamp, int(e.size), p.pipe.window.Bytes(), p.pipe.bare(), s.budget(p))
+	p.pipe.limit.Delivered(s.now, e.Stamp, int(e.size), p.pipe.window.Bytes(), s.budget(p))
 	if s.pipes.calm++; e.At < p.downAt || e.missing {
 		s.noteStall() // one so long that the path was benched, and measured nothing
 	}

@@ -83,6 +83,9 @@ func (st *Stream) headSize() int {
 	if rest := st.out.Unreached(); st.s.config.Role == Client && rest < MaxPacket {
 		return int(rest) // only a whole request is answered
 	}
+	if st.s.lonePipeCrawls() {
+		return reinjectSize / 3 // none is lost, and more streams have a turn
+	}
 	return reinjectSize
 }
 

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	firstLimit, leastLimit = 12 * packet, 2 * packet
+	firstLimit, leastLimit = 8 * packet, 2 * packet
 	// A link that has lately shown so many bytes a second is not what holds firstLimit
 	// up. Resends are, and TCP needs a few packets in flight to make them promptly.
-	quickLink, quickFor = 40e3, 10 * time.Second
+	quickLink, quickFor = 20e3, 10 * time.Second
 )
 
 // Limit is how many bytes a path that keeps their order may hold, so that whatever
@@ -25,6 +25,9 @@ type Limit struct {
 // Bytes returns the limit.
 func (l *Limit) Bytes() int { return cmp.Or(l.bytes, firstLimit) }
 
+// Slow reports that the limit has had to go below its first.
+func (l *Limit) Slow() bool { return l.Bytes() < firstLimit }
+
 // Follow lowers a new path's limit to that of another, which may share its link.
 func (l *Limit) Follow(other *Limit) { l.bytes = min(l.Bytes(), other.Bytes()) }
 
@@ -38,14 +41,14 @@ func (l *Limit) Sent(now time.Duration, empty bool) Stamp {
 
 // Delivered takes a packet's receipt. All that was delivered since it left was
 // ahead of it, which tells how much can be for a packet to take no longer than budget.
-// bare is the round trip with nothing ahead, and window the path's other bound.
-func (l *Limit) Delivered(now time.Duration, sent Stamp, size, window int, bare, budget time.Duration) {
+// window is the path's other bound.
+func (l *Limit) Delivered(now time.Duration, sent Stamp, size, window int, budget time.Duration) {
 	l.delivered, l.leftAt = l.delivered+uint64(size), max(l.leftAt, sent.At)
 	ahead, took := int(l.delivered-sent.total), max(now-sent.At, time.Millisecond)
 	// What waited behind a hole comes all at once, and is no sign of speed.
 	seconds := max(took.Seconds(), float64(sent.spread))
 	fits := int(min(float64(ahead)*budget.Seconds()/seconds, maxWindow))
-	if ahead >= 2*packet && float64(ahead) > quickLink*(seconds-bare.Seconds()) {
+	if ahead >= 2*packet && float64(ahead) > quickLink*seconds {
 		l.quickTo = now + quickFor
 	}
 	if now < l.quickTo {

@@ -17,7 +17,7 @@ func hold(l *Limit, rate float64, stall time.Duration) (longest time.Duration) {
 	var free time.Duration
 	for now := time.Duration(0); now < 20*time.Second; now += time.Millisecond {
 		for ; len(flight) > 0 && now >= flight[0].back && now%time.Second >= stall; flight = flight[1:] {
-			if l.Delivered(now, flight[0].Stamp, packet, maxWindow, bare, time.Second); flight[0].At > 3*time.Second {
+			if l.Delivered(now, flight[0].Stamp, packet, maxWindow, time.Second); flight[0].At > 3*time.Second {
 				longest = max(longest, now-flight[0].At)
 			}
 		}
