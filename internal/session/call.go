@@ -156,8 +156,8 @@ func (s *Session) addCall(d *draft) {
 
 // spendCallRepair counts bytes against the call's share of the link, and that of all repair.
 func (s *Session) spendCallRepair(size int) {
-	s.call.budget.Spend(s.now, size, callShare*s.control.Rate())
-	s.blocks.budget.Spend(s.now, size, repairShare*s.control.Rate())
+	s.call.budget.Spend(s.now, size, callShare*s.control.Capacity(s.now))
+	s.blocks.budget.Spend(s.now, size, repairShare*s.control.Capacity(s.now))
 }
 
 // callRepair computes the next repair of the unreceipted sources.

@@ -335,7 +335,7 @@ func (s *Session) addRepair(d *draft) {
 	f := wire.Symbol{Block: b.id, Index: uint64(b.repairsSent), Count: uint64(b.sources)}
 	f.Bytes = b.encoder.Repair(b.repairsSent, out[:])
 	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true
-	s.blocks.budget.Spend(s.now, len(d.bytes)+overhead, repairShare*s.control.Rate())
+	s.blocks.budget.Spend(s.now, len(d.bytes)+overhead, repairShare*s.control.Capacity(s.now))
 	b.repairAt += b.gap
 	if b.repairsSent++; b.repairsSent == b.repairs {
 		s.releaseSources(b)

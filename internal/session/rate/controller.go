@@ -152,6 +152,15 @@ func (c *Controller) Forget(now, rtt time.Duration) {
 // Rate returns the sending rate in bytes a second.
 func (c *Controller) Rate() float64 { return c.rate }
 
+// Capacity returns the rate that the link is known to sustain. A sender of short
+// bursts can raise Rate to twice that before it meets a queue.
+func (c *Controller) Capacity(now time.Duration) float64 {
+	if c.queues(now) {
+		return min(c.rate, 1.1*c.settled)
+	}
+	return c.rate
+}
+
 // Bytes returns how much is sent in d.
 func (c *Controller) Bytes(d time.Duration) int { return int(min(c.rate*d.Seconds(), 1<<30)) }
 

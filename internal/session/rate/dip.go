@@ -22,7 +22,7 @@ const (
 // delivered, which the link surely passes, and learns the background anew.
 func (c *Controller) distrust(now time.Duration, high sample) {
 	p := &c.policer
-	*p = policer{background: Mean{Weight: firstPackets}, high: high, before: c.growth, deeper: true}
+	*p = policer{high: high, before: c.growth, deeper: true}
 	c.settle(min(high.delivered(), c.rate))
 	c.drainTo = now
 	p.enter(dipping)
