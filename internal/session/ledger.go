@@ -183,6 +183,9 @@ func (s *Session) resolve(p *path, e *sentPacket, to fate) {
 			p.inflight -= int(e.size)
 		}
 		if e.block != nil {
+			if to == receipted && e.first != (content{}) {
+				e.block.through++
+			}
 			s.symbolResolved(e.block, to == presumedLost)
 		}
 	}

@@ -32,6 +32,9 @@ const (
 	backloggedRisk = 0.3
 	// deadPathRisk is the risk that short flights accept when a path has died unnoticed.
 	deadPathRisk = 0.02
+	// In fades, a flight's first copy follows it after firstCopyGap, and fadeLasts is
+	// the chance that what took one copy takes the next.
+	firstCopyGap, fadeLasts = 30 * time.Millisecond, 0.45
 	// unsureAfter is how long the peer may be silent before any path may be dead.
 	unsureAfter = 2 * time.Second
 	maxSymbol   = MaxPacket - wire.SymbolHeaderSize
@@ -65,7 +68,10 @@ type block struct {
 	sources, repairs int // repairs is set on closing
 	repairsSent      int
 	repairAt         Time
-	gap              time.Duration // between repairs
+	volley           int           // repairs that leave together
+	gap              time.Duration // between volleys
+	backoff          bool          // each gap is longer than the last
+	through          int           // sources receipted
 	resolved, lost   int           // of the symbols sent
 	pipes            []PathID      // for each symbol that was sent on an Ordered path
 
@@ -236,7 +242,10 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 	if s.now-s.heardAt > unsureAfter && b.sources <= 4 {
 		b.repairs = max(b.repairs, b.sources*(len(usable)-1)) // any one path will do
 	}
-	if loss.Burst() > 1 {
+	b.volley = 1
+	if copies := s.fadeCopies(b, usable); copies > 0 {
+		b.repairs, b.volley, b.gap, b.backoff = min(copies*b.sources, repair.MaxRepairs), b.sources, firstCopyGap, true
+	} else if loss.Burst() > 1 {
 		// Repairs that leave together are lost together. Later than a resend
 		// would come, or than a call can wait, they are no use.
 		useful := s.rtt() * 3 / 4
@@ -253,6 +262,17 @@ func (s *Session) closeBlock(b *block, usable []*path) {
 		s.releaseSources(b)
 	}
 	s.reviewBlock(b)
+}
+
+// fadeCopies returns how many times a short flight is repeated on a link that fades,
+// or zero. A fade takes a flight whole, and no number of repairs beside it helps. So
+// a whole flight's worth follows at intervals, until a receipt ends the block.
+func (s *Session) fadeCopies(b *block, usable []*path) int {
+	loss := &s.control.Loss
+	if b.lane != shortLane || usable[0].kind != Unordered || !loss.Fading() || s.Congested() {
+		return 0
+	}
+	return int(math.Ceil(math.Log(3*s.risk(b.lane)/loss.Bound()) / math.Log(fadeLasts)))
 }
 
 // repairCount returns how many repairs a block needs on Unordered paths.
@@ -336,8 +356,12 @@ func (s *Session) addRepair(d *draft) {
 	f.Bytes = b.encoder.Repair(b.repairsSent, out[:])
 	d.bytes, d.block, d.asks = f.Append(d.bytes), b, true
 	s.blocks.budget.Spend(s.now, len(d.bytes)+overhead, repairShare*s.control.Capacity(s.now))
-	b.repairAt += b.gap
-	if b.repairsSent++; b.repairsSent == b.repairs {
+	if b.repairsSent++; b.repairsSent%b.volley == 0 {
+		if b.repairAt += b.gap; b.backoff {
+			b.gap += b.gap * 3 / 10
+		}
+	}
+	if b.repairsSent == b.repairs {
 		s.releaseSources(b)
 	}
 }
@@ -364,7 +388,7 @@ func (s *Session) reviewBlock(b *block) {
 		return
 	}
 	allKnown := b.resolved == b.sources+b.repairsSent
-	if allKnown && (b.lost == 0 || b.closed && b.repairsSent == b.repairs) || b.closed && b.lost > b.repairs {
+	if b.closed && b.through == b.sources || allKnown && (b.lost == 0 || b.closed && b.repairsSent == b.repairs) || b.closed && b.lost > b.repairs {
 		s.giveUp(b)
 	}
 }

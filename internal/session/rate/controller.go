@@ -58,6 +58,7 @@ type Stamp struct {
 	Sequence uint32
 	paced    bool // the pacer was what held the sender back
 	small    bool
+	close    bool   // it left within closeGap of the one before
 	lead     uint16 // in leadUnits
 }
 
@@ -96,6 +97,7 @@ type Controller struct {
 	pacer    Pacer
 	total    uint64
 	sequence uint32
+	sentAt   time.Duration
 	sleepTo  time.Duration
 	pacedTo  time.Duration // packets sent until then were held back by the pacer
 
@@ -230,8 +232,11 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool) Stamp {
 	c.pacer.Forgive(now, maxDebt)
 	c.total += uint64(size)
 	c.sequence++
+	gap := now - c.sentAt
+	c.sentAt = now
 	return Stamp{
-		At: now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: (now <= c.pacedTo || lead > 0) && !c.Braking(), small: size < packet/2, lead: lead,
+		close: gap < closeGap,
+		At:    now, total: c.total, rate: float32(rate), Sequence: c.sequence, paced: (now <= c.pacedTo || lead > 0) && !c.Braking(), small: size < packet/2, lead: lead,
 	}
 }
 

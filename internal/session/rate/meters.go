@@ -130,6 +130,8 @@ const (
 	lossMargin = 11
 
 	groupSize = 16
+	// A link fades if it loses fadeLoss of the packets that leave within closeGap of a lost one.
+	fadeLoss, fadeSamples, closeGap = 0.86, 12, 3 * time.Millisecond
 )
 
 // Loss measures how much a link loses and how bursty that is. The zero value
@@ -142,12 +144,13 @@ type Loss struct {
 	groups             [16]group
 	observed, expected Mean
 	// A light sender fills few groups. It goes by the loss among packets that follow a lost one.
-	again Mean
+	again       Mean
+	closeBehind Mean // the same, among those that follow it closely
 }
 
 type group struct {
-	id         uint32
-	seen, lost uint16 // a bit for each packet
+	id                uint32
+	seen, lost, close uint16 // a bit for each packet
 }
 
 // Measured returns the share of packets lost lately.
@@ -156,7 +159,15 @@ func (l *Loss) Measured() float64 { return l.mean.Value }
 // Share returns the share of packets to expect to lose.
 func (l *Loss) Share() float64 {
 	doubt := max(0, 1-l.mean.Weight/priorPackets)
+	if l.Fading() {
+		return doubt*priorLoss + (1-doubt)*l.rare.Value // a few hundred packets see only a fade or two
+	}
 	return doubt*priorLoss + (1-doubt)*l.mean.Value
+}
+
+// Fading reports whether the link loses everything for a while, and then nothing.
+func (l *Loss) Fading() bool {
+	return l.closeBehind.Weight >= fadeSamples && l.closeBehind.Value > fadeLoss && l.rare.Value < maxBackground
 }
 
 // Bound returns the share of packets to size repair for. A fetch's slowest 1% are
@@ -185,29 +196,39 @@ func (l *Loss) Burst() float64 {
 	return min(burst, 8)
 }
 
-// Count takes the fate of the packet with that place in the order of sending.
-func (l *Loss) Count(sequence uint32, lost bool) {
+// Count takes a packet's fate.
+func (l *Loss) Count(s Stamp, lost bool) {
 	l.mean.Count(lost, 400)
 	l.rare.Count(lost, 4000)
-	id := sequence / groupSize
+	id := s.Sequence / groupSize
 	g := &l.groups[id%uint32(len(l.groups))]
 	if g.id != id {
 		*g = group{id: id}
 	}
-	bit := uint16(1) << (sequence % groupSize)
+	bit := uint16(1) << (s.Sequence % groupSize)
 	if g.seen |= bit; lost {
 		g.lost |= bit
 	}
+	if s.close {
+		g.close |= bit
+	}
 	if g.lost&(bit>>1) != 0 {
-		l.again.Count(lost, 200)
+		l.countFollower(g, bit)
 	}
 	if lost && g.seen&(bit<<1) != 0 {
-		l.again.Count(g.lost&(bit<<1) != 0, 200)
+		l.countFollower(g, bit<<1)
 	}
 	if g.seen == 1<<groupSize-1 {
 		p := l.mean.Value
 		off := float64(bits.OnesCount16(g.lost)) - groupSize*p
 		l.observed.Add(off*off, 1, 100)
 		l.expected.Add(groupSize*p*(1-p), 1, 100)
+	}
+}
+
+// countFollower takes a packet of g that followed a lost one.
+func (l *Loss) countFollower(g *group, bit uint16) {
+	if l.again.Count(g.lost&bit != 0, 200); g.close&bit != 0 {
+		l.closeBehind.Count(g.lost&bit != 0, 400)
 	}
 }

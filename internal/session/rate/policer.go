@@ -111,7 +111,7 @@ func (c *Controller) Resolved(now time.Duration, s Stamp, streak int) {
 		return
 	}
 	p, lost := &c.policer, streak > 0
-	c.Loss.Count(s.Sequence, lost)
+	c.Loss.Count(s, lost)
 	p.losses.Count(lost, 1000)
 	p.streaks.Count(streak == 1, 1000)
 	p.measureBurst(c.Loss.Burst())
