@@ -11,15 +11,17 @@ const (
 	firstCredit = 6 * packet
 	// A byte that arrives earns easeGain more, which is twice as many a round trip at 30% loss.
 	easeGain = 3
+	// It earns clearGain if it met no queue at all. Behind a throttle, one full packet makes one.
+	clearGain = 12
 	// easeFor bounds it where a neighbour or a longer route keeps the delay up.
 	easeFor = 10 * time.Second
 )
 
 type ease struct {
 	from, to time.Duration
-	credit   int  // bytes
-	earned   int  // of those, with no queue in sight
-	queued   bool // the latest packet met a queue
+	credit   int           // bytes
+	earned   int           // of those, with no queue in sight
+	queue    time.Duration // that the latest packet met
 }
 
 // earn takes each packet that is receipted.
@@ -29,10 +31,13 @@ func (c *Controller) earn(now time.Duration, s Stamp, size int) {
 		return
 	}
 	held := c.held(now)
-	if e.queued {
+	switch {
+	case e.queue > LongQueue/2:
 		e.credit += size
-	} else {
+	case e.queue > c.Tolerance():
 		e.credit, e.earned = e.credit+easeGain*size, e.earned+easeGain*size
+	default:
+		e.credit, e.earned = e.credit+clearGain*size, e.earned+clearGain*size
 	}
 	if e.earned > c.Bytes(c.round) {
 		e.to = now

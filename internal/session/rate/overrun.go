@@ -116,7 +116,7 @@ func (c *Controller) flooding(sent uint64) bool {
 // that sat through an outage: those arrive faster than they left.
 func (c *Controller) Queued(now time.Duration, s Stamp, queue time.Duration) {
 	o, p := &c.overrun, c.point(s, queue)
-	c.ease.queued = queue > LongQueue/2
+	c.ease.queue = queue
 	if queue < LongQueue && (queue < 3*c.Tolerance() || p.At < o.cutAt) {
 		o.samples = 0
 		return
