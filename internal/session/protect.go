@@ -300,6 +300,9 @@ func (s *Session) repairCount(b *block, usable []*path) int {
 // costs more than the resends that it saves.
 func (s *Session) risk(l lane) float64 {
 	debt := s.blocks.budget.Debt(s.now)
+	if l == flightLane {
+		debt *= 2 // a long flight loses least by a resend, so it yields first
+	}
 	risk := risks[l]
 	if debt > repairBurst/5 {
 		risk = max(risk, strainedRisk)
