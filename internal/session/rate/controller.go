@@ -158,7 +158,7 @@ func (c *Controller) Rate() float64 { return c.rate }
 // bursts can raise Rate to twice that before it meets a queue.
 func (c *Controller) Capacity(now time.Duration) float64 {
 	if c.queues(now) {
-		return min(c.rate, 1.1*c.settled)
+		return min(c.rate, max(1.1*c.settled, 0.6*c.rate))
 	}
 	return c.rate
 }
