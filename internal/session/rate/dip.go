@@ -83,7 +83,7 @@ func (c *Controller) maxGain() float64 {
 	p := &c.policer
 	switch {
 	case c.rate > 1.6*p.ceiling || c.points[0].At > p.ceilingTo:
-		if c.rate > 1.6*c.settled {
+		if c.rate > 1.6*c.settled && p.ceiling == 0 {
 			return freeGain
 		}
 		return fastGain
