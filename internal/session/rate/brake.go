@@ -45,13 +45,18 @@ func (c *Controller) caughtUp(now time.Duration, s Stamp) {
 	}
 }
 
-// asked takes each packet that needs a receipt, and the bytes sent before it.
-func (b *brake) asked(now time.Duration, total uint64) {
+// asked takes each packet that needs a receipt.
+func (c *Controller) asked(now time.Duration) {
+	b := &c.brake
 	if now-b.askedAt > brakeLag && !b.on {
 		b.since = now
 	}
 	b.askedAt = now
-	b.on = b.through.total > 0 && total-b.through.total > brakeBytes && b.behind(now)
+	if b.through.total > 0 && c.total-b.through.total > brakeBytes && b.behind(now) {
+		b.on = true
+	} else if b.on {
+		c.release(now, firstCredit)
+	}
 }
 
 func (b *brake) behind(now time.Duration) bool {
@@ -67,7 +72,7 @@ func (c *Controller) Joined(now, rtt time.Duration) {
 		return
 	}
 	if b.since = now; b.on {
-		c.release(now, startPackets*packet)
+		c.release(now, 2*firstCredit)
 	}
 }
 

@@ -39,7 +39,7 @@ const (
 	// Growth a round trip: gentle near the rate that last built a queue, and
 	// faster for each round that builds none.
 	fastGain   = 0.25
-	freeGain   = 0.7 // once the rate has left the last limit far behind
+	freeGain   = 0.7 // once the rate has left the last queue far behind; a policer is noticed too late for that
 	gainStep   = 1.8
 	calmRounds = 5
 
@@ -149,6 +149,7 @@ func (c *Controller) Forget(now, rtt time.Duration) {
 	}
 	c.growth, c.round, c.drainTo, c.sleepTo = fresh.growth, fresh.round, now, now
 	c.pacer, c.competition, c.policer, c.points = Pacer{}, competition{}, policer{}, fresh.points
+	c.ease = ease{from: now, to: now + easeFor, credit: 2 * firstCredit} // the link may be as slow as it was
 }
 
 // Rate returns the sending rate in bytes a second.
@@ -221,7 +222,7 @@ func (c *Controller) Sent(now time.Duration, size int, asks bool) Stamp {
 		rate *= c.drain
 	}
 	if asks {
-		c.brake.asked(now, c.total)
+		c.asked(now)
 	}
 	lead := uint16(min(c.pacer.Debt(now), maxLead) / leadUnit)
 	if c.ease.credit = max(c.ease.credit-size, -packet); c.held(now) {
