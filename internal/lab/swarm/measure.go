@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -86,6 +87,9 @@ var slowReturn = map[Fate]load.Wait{
 // slowFetch is the goal for the slowest fetch in a thousand.
 const slowFetch = load.Wait(2500 * time.Millisecond)
 
+// longStall is more than a client needs to use all its dials twice.
+const longStall = 2 * time.Minute
+
 // lookBack is how long before a fault a request may begin and still meet it.
 const lookBack = 500 * time.Millisecond
 
@@ -163,6 +167,9 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 	before := g.Stalls.Count()
 	if recordLongest(&g.Stalls, stalls, w); g.Stalls.Count() > before {
 		suspect("a stall")
+	}
+	if slices.ContainsFunc(stalls, func(s window) bool { return w.covers(s.from) && s.to-s.from > longStall }) {
+		suspect("a long stall")
 	}
 	recordLongest(&g.Gaps, v.gaps, w)
 	if n := v.redials(w); n > 0 {
