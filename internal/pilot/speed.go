@@ -23,6 +23,8 @@ const (
 	peakMemory            = 10 * time.Minute
 	// A load asks for loadFactor times the rate that is left, for loadFor.
 	loadFactor, loadFor = 3, 1300 * time.Millisecond
+	// A new carrier is adopted if it brings quickerBy times that rate.
+	quickerBy = 1.5
 	// leastLoad, in bytes a second, is enough packets to count.
 	leastLoad = 20 << 10
 	// linkQueue is the least delay that a full link adds.
@@ -53,7 +55,8 @@ type load struct {
 	starved       bool    // it is of a carrier that has had no share, while the rate is good
 	began, next   Time
 	from          Time // its first answers are back by then
-	received, all uint64
+	received, all uint64 // by then
+	first uint64 // what on had received when it began
 	delay         time.Duration // the longest seen
 }
 
@@ -114,7 +117,7 @@ func (p *Pilot) sampleSpeed(now Time) {
 }
 
 func (p *Pilot) beginLoad(now Time, l *link) {
-	p.speed.load = load{on: l, began: now, next: now, rate: max(p.speed.rate, leastLoad)}
+	p.speed.load = load{on: l, began: now, next: now, first: l.Received, rate: max(p.speed.rate, leastLoad)}
 	p.planLoad(now)
 }
 
@@ -125,7 +128,11 @@ func (p *Pilot) planLoad(now Time) {
 		d.from, d.received, d.all = now, l.Received, s.bytes
 	}
 	d.delay = max(d.delay, l.Delay())
-	if l.Up() && (d.from == 0 || !p.due(now, d.from+loadFor)) {
+	// A new carrier's trial ends as soon as its outcome is plain.
+	brought, trial := float64(l.Received-d.first), s.comparing != 0 && !d.starved
+	quicker := trial && brought > quickerBy*rate*max(now-d.began, loadFor).Seconds()
+	noQuicker := trial && l.Kind == carrier.QUIC && l.Delay() > fullQueue && brought < rate*(now-d.began-l.RTT()).Seconds()
+	if l.Up() && !quicker && !noQuicker && (d.from == 0 || !p.due(now, d.from+loadFor)) {
 		for p.due(now, d.next) {
 			if s.comparing == 0 && now > max(l.Ponged(), d.began)+2*l.RTT()+fullQueue {
 				d.next = now + fullQueue/8
@@ -159,7 +166,7 @@ func (p *Pilot) planLoad(now Time) {
 		if s.comparing, s.fresh, p.needs.Kind = now, nil, l.Kind; shared {
 			p.needs.Kind = carrier.TLS // a limit with no queue: a policer, perhaps of UDP
 		}
-	case share > 1.5:
+	case quicker || !noQuicker && share > quickerBy:
 		p.adopt(now, l)
 	default:
 		p.compareNext(now)
