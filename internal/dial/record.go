@@ -149,6 +149,12 @@ func (r *Record) NoteUDP(now Time, answered bool) {
 	}
 }
 
+// ShunUDP records that UDP passes too slowly to be of use, which counts as a block.
+func (r *Record) ShunUDP(now Time) {
+	n := r.here()
+	n.UDPMisses, n.UDPMissed = max(n.UDPMisses+1, udpMissLimit+1), now
+}
+
 // UDPMisses counts the quic dials in a row that went unanswered while TCP worked.
 func (r *Record) UDPMisses() int { return r.here().UDPMisses }
 

@@ -31,6 +31,9 @@ const (
 	linkQueue = 25 * time.Millisecond
 	// fullQueue is a delay at which the load of an old carrier pauses, since more would only push a user's bytes out.
 	fullQueue = 400 * time.Millisecond
+	// When a new quic carrier is slow too, tlsTrials are dialled together. At heavy
+	// loss one may take many seconds or stall in its trial, and success needs them all.
+	tlsTrials = 2
 	// compareWithin bounds the wait for a new carrier.
 	compareWithin = 70 * time.Second
 )
@@ -44,8 +47,10 @@ type speed struct {
 	slow    int // samples in a row
 
 	load      load
-	comparing Time // since when, or zero
-	fresh     *link
+	comparing Time    // since when, or zero
+	fresh     *link   // the last to be dialled for that, once all are
+	wanted    int     // dials
+	trials    []*link // that have yet to be loaded
 }
 
 // A load measures what one carrier can bring.
@@ -54,15 +59,17 @@ type load struct {
 	rate          float64 // of which it asks for loadFactor times
 	starved       bool    // it is of a carrier that has had no share, while the rate is good
 	began, next   Time
-	from          Time // its first answers are back by then
-	received, all uint64 // by then
-	first uint64 // what on had received when it began
+	from          Time          // its first answers are back by then
+	received, all uint64        // by then
+	first         uint64        // what on had received when it began
 	delay         time.Duration // the longest seen
 }
 
 func (s *speed) dialled(l *link) {
-	if s.comparing != 0 && s.fresh == nil {
-		s.fresh = l
+	if s.comparing != 0 && s.wanted > 0 {
+		if s.trials, s.wanted = append(s.trials, l), s.wanted-1; s.wanted == 0 {
+			s.fresh = l
+		}
 	}
 }
 
@@ -77,13 +84,33 @@ func (p *Pilot) planSpeed(now Time) {
 		}
 	case now > s.comparing+compareWithin || !p.pool.InUse:
 		s.comparing, s.slow = 0, 0
-	case s.fresh == nil:
-	case s.fresh.State == pool.Active && s.fresh.Ponged() > 0:
-		p.beginLoad(now, s.fresh)
-	case s.fresh.State >= pool.Failed:
-		p.compareNext(now)
+	default:
+		p.planTrials(now)
 	}
-	p.needs.Compare = s.comparing != 0 && s.fresh == nil
+	p.needs.Compare = s.comparing != 0 && s.wanted > 0
+}
+
+// compare asks for so many new carriers of a kind.
+func (p *Pilot) compare(now Time, kind carrier.Kind, dials int) {
+	s := &p.speed
+	s.comparing, s.fresh, s.wanted, s.trials, p.needs.Kind, p.dirty = now, nil, dials, nil, kind, true
+}
+
+// planTrials loads each new carrier once it is ready, and goes on when none was quicker.
+func (p *Pilot) planTrials(now Time) {
+	s := &p.speed
+	s.trials = slices.DeleteFunc(s.trials, func(l *link) bool { return l.State == pool.Closed || l.State == pool.Failed && l.Kind == carrier.QUIC })
+	switch i := slices.IndexFunc(s.trials, func(l *link) bool { return l.State == pool.Active && l.Ponged() > 0 }); {
+	case i >= 0:
+		l := s.trials[i]
+		s.trials = slices.Delete(s.trials, i, i+1)
+		p.beginLoad(now, l)
+	case len(s.trials) > 0 || s.wanted > 0:
+	case p.needs.Kind == carrier.QUIC:
+		p.compare(now, carrier.TLS, tlsTrials)
+	default:
+		s.comparing, s.peak = 0, s.rate
+	}
 }
 
 func (p *Pilot) sampleSpeed(now Time) {
@@ -110,7 +137,8 @@ func (p *Pilot) sampleSpeed(now Time) {
 	switch usable := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool { return !l.Alive() || l.retired() }); {
 	case len(usable) == 1 && usable[0].Delay() > linkQueue:
 		// A lone carrier has the whole rate anyway, and a load would only starve its streams.
-		s.comparing, s.fresh, s.slow, p.needs.Kind, p.dirty = now, nil, 0, usable[0].Kind, true
+		s.slow = 0
+		p.compare(now, usable[0].Kind, 1)
 	case len(usable) > 0:
 		p.beginLoad(now, slices.MinFunc(usable, func(a, b *link) int { return int(a.share.recent) - int(b.share.recent) }))
 	}
@@ -162,35 +190,26 @@ func (p *Pilot) planLoad(now Time) {
 		s.slow = slowSamples - 1 // the session was at a standstill, so this says nothing
 	case s.comparing == 0 && shared && queued:
 		s.peak = s.rate // the link has become slow
+	case s.comparing == 0 && shared:
+		p.compare(now, carrier.TLS, 1) // a limit with no queue: a policer, perhaps of UDP
 	case s.comparing == 0:
-		if s.comparing, s.fresh, p.needs.Kind = now, nil, l.Kind; shared {
-			p.needs.Kind = carrier.TLS // a limit with no queue: a policer, perhaps of UDP
-		}
+		p.compare(now, l.Kind, 1)
 	case quicker || !noQuicker && share > quickerBy:
 		p.adopt(now, l)
-	default:
-		p.compareNext(now)
-	}
-}
-
-// compareNext follows a new carrier that was no quicker.
-func (p *Pilot) compareNext(now Time) {
-	s := &p.speed
-	if s.fresh = nil; p.needs.Kind == carrier.QUIC {
-		s.comparing, p.needs.Kind = now, carrier.TLS
-	} else {
-		s.comparing, s.peak = 0, s.rate
 	}
 }
 
 // adopt retires the carriers that were open before a quicker one.
 func (p *Pilot) adopt(now Time, fresh *link) {
+	slowUDP := false
 	for _, l := range p.links {
-		if l != fresh && l.Up() {
-			if p.retire(now, l, unfitThrottled); l.Kind == carrier.QUIC && fresh.Kind == carrier.TLS {
-				p.history.Record.NoteUDP(now, false)
-			}
+		if l != fresh && l.Up() && (l.Kind != fresh.Kind || l.Dialled < p.speed.comparing) {
+			p.retire(now, l, unfitThrottled)
+			slowUDP = slowUDP || l.Kind == carrier.QUIC && fresh.Kind == carrier.TLS
 		}
+	}
+	if slowUDP {
+		p.history.Record.ShunUDP(now)
 	}
 	p.speed = speed{sampled: now, bytes: p.speed.bytes}
 }

@@ -92,7 +92,7 @@ func (s *Situation) spare() (want, bool) {
 		w.spread = 4 * congestedWait // or a crowd would dial in step
 	case s.Compare:
 		w.Dial.Kind, w.reserve, w.spread, w.urgent = s.Kind, 0, 0, true
-		w.Victim = s.leastValuable((*pool.Carrier).Up)
+		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && (c.Kind == carrier.QUIC || !n.quicWorks) })
 	case n.kept == pool.Size:
 		return s.lookAgain(w, n)
 	case mode == Degraded && (freezes || n.hopeful == 0 || w.Dial.Kind == carrier.TLS || s.Pool.Queue(s.Now) > longQueue):
