@@ -181,6 +181,36 @@ func TestAPrimaryThatSendsButHearsNothingIsLeft(t *testing.T) {
 	})
 }
 
+// The client has no dials left with which to try other relays.
+func TestARequestOutlivesAPrimaryThatNoRelayReaches(t *testing.T) {
+	for name, cut := range map[string]func(*world){
+		"inward": func(w *world) { w.primary().Deafen() },
+		"both ways": func(w *world) {
+			for _, r := range w.Invite.Relays {
+				w.primary().CutOff(r.Addr)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
+				w.fetch(quiet)
+				w.Run(w.between(15*second, 50*second))
+				cut(w)
+				return w.mustFetch(1000, 14*second)
+			})
+		})
+	}
+}
+
+func TestNewRequestsAreKeptFromAPrimaryThatCannotAnswer(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.primary().Mute()
+		w.Run(3 * second)
+		return w.slowest(w.browse(3 * second))
+	})
+}
+
 func TestARestartedStandbyGetsItsCopyBack(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		first := w.settle().standby()

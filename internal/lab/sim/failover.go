@@ -11,5 +11,8 @@ func (e Exit) Pause(d time.Duration) { e.x.pause(d) }
 // Deafen stops all that relays send it, and nothing that it sends them.
 func (e Exit) Deafen() { e.x.partFromRelays(e.x.w.relays, inward, time.Hour) }
 
+// Mute stops all that it sends relays, and nothing that they send it.
+func (e Exit) Mute() { e.x.partFromRelays(e.x.w.relays, outward, time.Hour) }
+
 // Connections counts its open connections to destinations.
 func (e Exit) Connections() int { return len(e.x.run.connections) }

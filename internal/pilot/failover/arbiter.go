@@ -34,10 +34,10 @@ const (
 	waitIfAlive           = 40 * time.Second
 	// One that is alive, but that no relay reaches, is left once leastNewRelays
 	// more have been dialled in vain, or if they cannot be, after waitIfUnreachable.
-	waitIfUnreachable = 10 * time.Second
+	waitIfUnreachable = 8 * time.Second
 	leastNewRelays    = 2
 	// Up to mostDeafness in which it sent, but answered nothing, counts towards that.
-	mostDeafness = 4 * time.Second
+	mostDeafness = 3 * time.Second
 	// tellingTime is how long a silence lasts before the primary counts as slow.
 	tellingTime = 700 * time.Millisecond
 
@@ -104,7 +104,7 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	case w.Swamped && !a.unreached && !w.PrimaryGone:
 		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
 	case w.PrimaryAlive:
-		if a.testimony != saidAlive || r.time >= a.aliveTo+vouchGap {
+		if a.testimony != saidAlive || r.time >= a.aliveTo+vouchGap && !a.vouched() {
 			a.aliveFrom = r.time
 		}
 		a.testimony, a.aliveTo = saidAlive, r.time

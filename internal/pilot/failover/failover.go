@@ -142,6 +142,8 @@ func (m *Manager) Review(now Time) {
 			s.Troubled, s.Changed, s.missed = is, now, false
 			s.reopenCase(now)
 		}
+		// A stream that is sent now may reach its destination, and then be reset.
+		s.Core.HoldNew(s.notice.at > 0 || s.Troubled && s.unreached)
 		m.troubled = m.troubled || s.Troubled
 	}
 	m.logDrains()

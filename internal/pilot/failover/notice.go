@@ -53,7 +53,6 @@ func (s *Session) use(now Time) {
 func (s *Session) reviewNotice(now Time) {
 	if s.notice.at > 0 && s.Core.Worked() >= s.notice.at {
 		s.notice.at = 0
-		s.Core.HoldNew(false)
 	}
 	if !s.Core.Idle() {
 		s.use(now)
