@@ -54,3 +54,31 @@ is a message sent every 100 ms until one comes back. A quic dial returns once th
 | tls, lean | 0.31 | 0.41 | 1.7 / 4.6 / 7.8 | 2.2 / 5.4 / 8.6 | 1,700 |
 
 The bytes are UDP or TCP payload, from `go test -v -run HandshakesAreSmall`.
+
+## Nacks
+
+The tail above turned out to be the largest part of [a newcomer's wait](first-seconds.md), so it could not stay. All four datagrams of the first round trip
+arrive one time in four, and every other dial waited for a timer of 0.2 to 0.4 s that then doubled.
+
+The objection to repeating the relay's flight was that a prober could draw it. So the client now asks with a *nack*, which proves the relay's secret. It is
+bound to the connection ID that the relay chose for this handshake, so a replay names nothing, and the relay needs no memory of nonces. The same ID shows that the
+sender hears the relay, so nothing is reflected. It lists the datagrams that did come, since most often one of two is missing and the allowance is short.
+
+A link that loses nothing still sees no repeat. On a lossy one, an observer on the path now sees the same bytes twice from the relay, as it already did from the client.
+
+| 500 dials, dropping proxy, 30% loss each way | Dial: mean, p90, p99, s | KB that passed: p50, p90 | Packets to the first echo |
+|---|---|---|---|
+| Before (the dials of a swarm; the bytes from the first table) | 0.50, 1.06, 2.4 | 8.5, 12.6 | |
+| Nacks, and copies once loss has shown | 0.28, 0.43, 1.16 | 8.9, 13.4 | 25 |
+| The Finished and the request in one datagram; an unanswered hello every 0.22 s | 0.28, 0.43, 0.98 | 9.0, 13.5 | 22 |
+| **The relay leaves out its stack's resends after a nack** | 0.28, 0.44, 0.83 | 8.2, 13.6 | 21 |
+| **The same, in a session that has measured loss: the hello goes twice** | 0.23, 0.43, 0.70 | 8.0, 13.4 | 20 |
+
+The floor is 0.10 s. What is left is the round trip in which a client learns what it lacks. These would remove it, and were only weighed:
+
+| Option | Why not |
+|---|---|
+| Copies from the start, on every link | Every first dial would show a repeat that no browser sends. |
+| A nack with the hello, bound to the client's own connection ID | It would have to pass for a 0-RTT packet after a hello that offers none, and it can be replayed. It would save about 0.09 s. |
+| A mark in the Initial's token or connection ID | The library draws the ID itself, and a token changes the hello on clean links too. |
+| The login inside the hello, with the rest of the handshake a pretence | That is a handshake of our own making. |

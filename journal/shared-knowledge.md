@@ -97,6 +97,17 @@ A rate of substitutes a day would need state that all exits share, and would rev
 of a fixed ranking needs none: an account learns 18 relays at most, in a day or a year, on any number of networks.
 It also learns their new addresses when they move.
 
+Half is the easy case. In the large runs most failed fetches were on providers where 30% of the relays work, and fewer after a burn. By the binomial law:
+
+| Accounts with at most one good relay; with none | 30% work | 20% work |
+|---|---|---|
+| 18 | 1.4%; 0.16% | 9.9%; 1.8% |
+| **24, but beyond 18 only while under three work** | 0.12%; 0.02% | 3.3%; 0.47% |
+
+So the most that an account can learn is now 24. A censor gets the last six only by keeping sixteen of the first eighteen from working, as their relays
+themselves testify. Where half of the relays work, one account in 1,500 gets any of them. A deeper ranking that listed only the relays that work would serve
+the rest too, but each burn would then buy its informer another good address.
+
 ## What each part gains by itself
 
 Each cell has seeds 21, 22 and 23 of 1,500 sessions arriving in 30 s at 40 relays, with `--traffic 0.2 --fetch-gap 2s`,

@@ -28,3 +28,18 @@ Streams starved for over 5 s in about 1.5% of runs of `weather`, and we first pu
 and a load pauses at 400 ms of queue. That halved those stalls. Pausing the new carrier's load too left over a tenth of clients on slowed UDP for good, since TCP at heavy loss stalls as long.
 
 Slowed UDP misses the goal. A quic carrier is compared first, and then TCP must get through its handshake and its slow start at 30% loss.
+
+## Shorter trials, and two at once
+
+A trace of those 25 s had 5 to 8 for noticing, 2.5 for the quic trial, 3 to 4 for a TCP handshake and 3 to 4 for its trial. Only then were the other tls carriers
+dialled, and half the link's rate is about all that four of them carry at this loss. A tls trial that stalled also ended the search for good.
+
+| Until half the rate is back: median, p90; 40 seeds | Open flows | All UDP |
+|---|---|---|
+| Before | 12, 13.5 s | 24.5 s, never |
+| A trial ends once it has brought enough, or has a full queue and has not | 10.5, 12.5 s | 21, 26 s |
+| **And two tls trials are dialled together** | 10.5, 12.5 s | 19, 22 s |
+| Three (60 seeds; two gave 19.5, 23 s in those) | | 19.5, 22.5 s |
+
+The second tls dial is one that success needs anyway. It is wasted only where TCP is slowed as well. Three at first gave a median of 80 s: a block of UDP was
+recorded as one miss for each quic carrier retired, and only one was left to retire. It is now recorded outright.
