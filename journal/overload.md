@@ -75,3 +75,15 @@ One late answer should not put off validation for 25 s, so the memory grows from
 
 Pings took over the work of the session's probes, and a lossy crowd then sent 8.4 to 8.8 a second each under saturation. Retries behind a queue now
 allow for half the measured loss and not all of it, which makes that 7.3 to 7.5. A dial that Recovery promises waits one second for the queue, and no longer 24.
+
+That crowd passed its test in one seed of four. Its queue came in bursts, so a third of the clients at any time saw under 100 ms and went back to their copies.
+They counted the drops as loss, and their estimate crept from 30% to 42%. And those who knew of the queue still sent all the copies that 30% calls for.
+
+| The lossy crowd afterwards, on a link of 25.9 kbit/s each; four or six seeds | Offered | Extra pings a second |
+|---|---|---|
+| Before | 24.7 to 27.7 | 1.1 to 1.8 |
+| Congestion ends only below 25 ms of queue | 22.6 to 23.8 | 0.6 to 1.2 |
+| A congested flight accepts a risk of 3%, alone | 20.9 to 23.9 | 0.8 to 1.4 |
+| **Both** | 16.6 to 18.6 | 0.2 to 0.7 |
+
+Letting a ping's first retry wait for a whole timeout saved 0.3 pings a second, and raised false alarms by a sixth.

@@ -28,6 +28,8 @@ const (
 
 	// strainedRisk is the least that a link with little room to spare is asked for.
 	strainedRisk = 0.005
+	// congestedRisk thins the copies of a crowd that trickles, so that its queue can drain.
+	congestedRisk = 0.03
 	// backloggedRisk is the most that a short flight gives up for those behind it.
 	backloggedRisk = 0.3
 	// deadPathRisk is the risk that short flights accept when a path has died unnoticed.
@@ -304,6 +306,9 @@ func (s *Session) risk(l lane) float64 {
 		debt *= 2 // a long flight loses least by a resend, so it yields first
 	}
 	risk := risks[l]
+	if s.Congested() {
+		risk = max(risk, congestedRisk)
+	}
 	if debt > repairBurst/5 {
 		risk = max(risk, strainedRisk)
 	}
