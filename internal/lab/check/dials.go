@@ -85,9 +85,8 @@ func (c *client) checkDials(j *judge) {
 			j.Excused++
 		} else {
 			own = append(own, o.record)
-			_, cutOff := overlapping(c.disconnections, o.Time, o.Time)
 			counted := all
-			if o.dial && (cutOff || o.Time.Sub(firstExcused) <= dialGap) {
+			if o.dial && (c.disconnected(o.Time) || o.Time.Sub(firstExcused) <= dialGap) {
 				counted = own
 			}
 			if !checkLimits(j, counted) {
@@ -98,6 +97,18 @@ func (c *client) checkDials(j *judge) {
 			j.Forgiven++
 		}
 	}
+}
+
+// disconnected reports whether the client had abandoned its last carrier by then, and had no carrier_up since.
+// A restart ends no such time.
+func (c *client) disconnected(t time.Time) bool {
+	for _, s := range slices.Backward(c.disconnections) {
+		if !s.from.After(t) {
+			_, up := c.firstEvent(s.to, t, evUp)
+			return s.covers(t) || !up
+		}
+	}
+	return false
 }
 
 // excuses reports whether no client could have kept an old flow from looking new,
@@ -116,8 +127,12 @@ func (c *client) excuses(o opening, already int) bool {
 func (c *client) surelyIdle(t time.Time) bool {
 	from := t.Add(-idleBy)
 	active := func(r record) bool {
-		return !r.Stream.Start.After(t) && !slices.ContainsFunc(r.Stream.Silences, func(s history.Span) bool {
-			return !s.From.After(from) && !s.To.Before(t)
+		silences := r.Stream.Silences
+		if dest, ok := c.dests[r.Stream.ID]; ok {
+			silences = slices.Concat(silences, dest.Stream.Silences)
+		}
+		return !r.Stream.Start.After(t) && !slices.ContainsFunc(silences, func(s history.Span) bool {
+			return !s.From.After(from) && s.To.After(t)
 		})
 	}
 	return len(c.streams)+len(c.calls) > 0 && c.openings[0].Time.Before(from) && !c.killed(from, t) &&

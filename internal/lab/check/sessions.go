@@ -228,7 +228,6 @@ func (c *client) expiryOf(app record, newest time.Time) time.Time {
 
 func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Duration) {
 	expired := o.ended
-	closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
 	for _, app := range between(c.streams, o.latest, never) {
 		dest, known := c.dests[app.Stream.ID]
 		if app.Stream.Start.After(o.earliest) || !known && app.Stream.Read == 0 || known && dest.Stream.Start.After(expired.Time) {
@@ -236,6 +235,11 @@ func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Dura
 		}
 		if known && dest.Time.After(o.latest) && dest.Stream.ReadEnd != history.FIN {
 			j.count(p2Closes, 1)
+			limit := limit
+			if _, left := c.firstEvent(app.Stream.Start, o.latest, evDraining); left {
+				limit = expiryLimit + keepAlive // its own session may have been idle beside a busy new one
+			}
+			closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
 			if dest.Time.After(closeBy) && !c.primaryHit(o.earliest, dest.Time, ofProcess) {
 				j.fail(p2Closes, []record{o.began, dest}, "a destination's connection was still open %v after the last carrier was lost", round(dest.Time.Sub(o.latest)))
 			}

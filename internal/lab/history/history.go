@@ -71,7 +71,7 @@ type Stream struct {
 	// was owed bytes and received none.
 	Stalls []Span `json:"stalls,omitempty"`
 	// Silences are the times, StallFloor or longer, for which a chat had nothing
-	// to send and waited for nothing.
+	// to send and waited for nothing, or a destination held back its reply.
 	Silences []Span `json:"silences,omitempty"`
 	Error    string `json:"error,omitempty"`
 }

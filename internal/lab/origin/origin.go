@@ -162,9 +162,11 @@ func (s *Server) serveTurns(stream *traffic.Stream) error {
 		if err := readRequest(stream, t); err != nil {
 			return err
 		}
+		asked := time.Now()
 		if !ctxtime.Sleep(s.ctx, t.Delay) {
 			return s.ctx.Err()
 		}
+		stream.Rested(asked)
 		if stream.Write(t.Down) != nil {
 			continue
 		}

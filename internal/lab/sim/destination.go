@@ -151,7 +151,7 @@ func (d *destination) Cut() egress.Delivery {
 		d.ending, d.closed = true, true
 		d.exit.connections = slices.DeleteFunc(d.exit.connections, func(o *destination) bool { return o == d })
 		account := s.account(history.Dest, &s.Origin, d.gotFIN)
-		account.Start = d.start
+		account.Start, account.Silences = d.start, s.heldBack
 		s.w.record(history.Record{Stream: account})
 	}
 	return egress.Delivery{Bytes: d.acked.Bytes, End: d.acked.End, Exact: d.acked.Bytes == s.Origin.Read}

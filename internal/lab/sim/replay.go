@@ -197,7 +197,9 @@ func (r *clientRun) act(a schedule.Activity) {
 		s := open(a.Kind)
 		s.Origin.OnRead = func() {
 			if s.Origin.EOF {
+				asked := r.w.Wall()
 				r.w.After(a.Length, func() {
+					s.heldBack = []history.Span{{From: asked, To: r.w.Wall()}}
 					s.Origin.Send(traffic.FetchSize)
 					s.Origin.CloseWrite()
 				})
@@ -221,7 +223,7 @@ func (r *clientRun) converse(d time.Duration) {
 		})
 	}
 	// Each datagram is checked as it comes. The checker needs to know only that the session was in use.
-	r.after(d, func() {
+	r.w.After(d, func() {
 		r.w.record(history.Record{Client: r.name, Datagrams: &history.Datagrams{Side: history.App, Start: start}})
 	})
 }

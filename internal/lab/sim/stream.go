@@ -35,7 +35,8 @@ type stream struct {
 	fed      time.Time
 	stalls   []history.Span
 	silences []history.Span
-	used     time.Time // when it last read, wrote or closed
+	heldBack []history.Span // its destination's silences
+	used     time.Time      // when it last read, wrote or closed
 }
 
 // connect starts a stream, which leaves with the next use of its App.

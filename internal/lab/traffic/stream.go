@@ -47,7 +47,7 @@ func Accept(conn net.Conn) *Stream {
 // ID returns the stream's id, or zero if it is not known yet.
 func (s *Stream) ID() uint64 { return s.rec.ID }
 
-// Rested records that the application has had nothing to send or wait for since
+// Rested records that this side has had nothing to send or wait for since
 // then. It belongs to the reader.
 func (s *Stream) Rested(since time.Time) {
 	if now := time.Now(); now.Sub(since) >= history.StallFloor {
