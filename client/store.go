@@ -35,7 +35,7 @@ func (c *Client) openStore(start *pilot.Config) error {
 	}
 	now, _ := c.clock.Read()
 	gate, lost := folder.LoadGate(now)
-	if err := folder.SaveGate(gate.Ages(now)); errors.Is(err, dial.ErrUnsaved) {
+	if err := folder.SaveGate(gate.Ages(now), gate.Doubts(now)...); errors.Is(err, dial.ErrUnsaved) {
 		c.logStateError(err)
 	} else if err != nil {
 		folder.Close()

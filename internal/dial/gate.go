@@ -8,6 +8,7 @@ package dial
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -23,6 +24,12 @@ const (
 	// Gap is the least time between two dials: a second, and a margin for making
 	// the first one's handshake. A scout's packet leaves with no such delay.
 	Gap = time.Second + 50*time.Millisecond
+
+	// An outage's dials are promised while the censor has counted under
+	// roomLimit flows in the last 70 s.
+	roomLimit, roomWindow = 5, 69 * time.Second
+	// longestDial bounds how long after its first packet a dial is dated.
+	longestDial = 10 * time.Second
 )
 
 // A Pass names one dial's place in the gate. The zero Pass names none.
@@ -42,9 +49,14 @@ type Gate struct {
 type counted struct {
 	pass Pass // zero once the date is final
 	date Time
-	// doubt marks a flow of an earlier process that only a NAT can have made a new one.
-	doubt bool
+	// since is the earliest that the censor can have counted it, or never for a
+	// doubt: a flow that it may well not have counted at all.
+	since Time
 }
+
+const never Time = math.MinInt64 / 2
+
+func (d counted) doubt() bool { return d.since == never }
 
 // Free returns how many more dials fit in the window.
 func (g *Gate) Free(now Time) int {
@@ -54,18 +66,49 @@ func (g *Gate) Free(now Time) int {
 // Opens returns the earliest time, now or later, at which a dial can pass and
 // leave room for reserve more. The reserve must be less than Limit.
 func (g *Gate) Opens(now Time, reserve int) Time {
-	at := max(now, g.quiet)
-	if i := len(g.dials) - (Limit - reserve); i >= 0 {
-		at = max(at, g.dials[i].date+Window)
-	}
-	return at
+	return g.leaves(max(now, g.quiet), Limit-reserve-1)
 }
 
-// With returns a copy of the gate in which flows with those dates count as well.
-func (g *Gate) With(dates []Time) Gate {
-	worst := Gate{dials: slices.Clone(g.dials), quiet: g.quiet}
-	for _, date := range dates {
-		worst.insert(counted{date: date})
+// Fits returns the earliest time, now or later, at which the flows that are counted keep the limit.
+func (g *Gate) Fits(now Time) Time { return g.leaves(now, Limit) }
+
+// Quiet returns when the gap after the latest flow ends.
+func (g *Gate) Quiet() Time { return g.quiet }
+
+// leaves returns when, from then on, at most n flows are left in the window.
+func (g *Gate) leaves(from Time, n int) Time {
+	if i := len(g.dials) - n - 1; i >= 0 {
+		return max(from, g.dials[i].date+Window)
+	}
+	return from
+}
+
+// Room returns the earliest time, from then on, at which an outage's dials may be promised.
+func (g *Gate) Room(from Time) Time {
+	sure := Gate{dials: slices.DeleteFunc(slices.Clone(g.dials), counted.doubt)}
+	from = sure.leaves(from, Limit-1)
+	if len(sure.dials) < roomLimit {
+		return from
+	}
+	slices.SortFunc(sure.dials, func(a, b counted) int { return cmp.Compare(b.since, a.since) })
+	return max(from, sure.dials[roomLimit-1].since+roomWindow)
+}
+
+// Latest returns the date of the last flow that is no doubt, if there is one.
+func (g *Gate) Latest() (Time, bool) {
+	for _, d := range slices.Backward(g.dials) {
+		if !d.doubt() {
+			return d.date, true
+		}
+	}
+	return 0, false
+}
+
+// With returns a copy of the gate that has doubts with those dates as well.
+func (g *Gate) With(doubts ...Time) Gate {
+	worst := Gate{dials: slices.Clone(g.dials), quiet: g.quiet, last: g.last}
+	for _, date := range doubts {
+		worst.insert(counted{date: date, since: never})
 	}
 	return worst
 }
@@ -80,46 +123,50 @@ func (g *Gate) Refills(now Time) Time {
 
 // Take counts a flow that starts now and falls silent by deadline unless it is
 // answered. It reports false, and counts nothing, if the gate is shut.
+// Doubts cannot shut it while there is [Gate.Room].
 func (g *Gate) Take(now, deadline Time) (Pass, bool) {
-	if g.Opens(now, 0) > now {
+	if max(g.quiet, min(g.Opens(now, 0), g.Room(now))) > now {
 		return 0, false
 	}
 	g.last++
-	g.add(now, counted{pass: g.last, date: deadline})
+	g.add(now, counted{pass: g.last, date: deadline, since: now})
 	return g.last, true
 }
 
 // Started restarts the gap, for a dial whose first packet left later than its Take.
 func (g *Gate) Started(now Time) { g.quiet = max(g.quiet, now+Gap) }
 
-// Settle dates a dial: it was answered or given up just now. Only the first
-// call for a pass counts.
+// Settle dates a dial: it was answered or given up just now, or else at its
+// deadline. Only the first call for a pass counts.
 func (g *Gate) Settle(now Time, p Pass) {
-	if g.remove(p) {
-		g.Charge(now)
-	}
-}
-
-// SettleAlone is Settle for a flow that the next need not keep a gap from.
-func (g *Gate) SettleAlone(now Time, p Pass) {
-	if g.remove(p) {
-		g.insert(counted{date: now})
+	if d, ok := g.remove(p); ok {
+		g.insert(counted{date: min(now, d.date), since: d.since})
 	}
 }
 
 // Refund forgets an unsettled pass whose flow proved not to be a new one.
 func (g *Gate) Refund(p Pass) { g.remove(p) }
 
-// Charge counts a flow that appeared without the gate's leave, as when a NAT
-// gives a carrier a new address.
-func (g *Gate) Charge(now Time) { g.add(now, counted{date: now}) }
+// Charge counts a flow that appeared without the gate's leave at some time
+// since then, as when a NAT gives a carrier a new address.
+func (g *Gate) Charge(now, since Time) { g.add(now, counted{date: now, since: since}) }
 
-// Ages returns how long ago each dial that still counts is dated, oldest
+// Ages returns how long ago each flow that still counts is dated, oldest
 // first. An unsettled dial has a negative age.
 func (g *Gate) Ages(now Time) []time.Duration {
 	ages := []time.Duration{}
 	for _, d := range g.recent(now) {
 		ages = append(ages, now-d.date)
+	}
+	return ages
+}
+
+// Doubts returns those of Ages that are only doubts.
+func (g *Gate) Doubts(now Time) (ages []time.Duration) {
+	for _, d := range g.recent(now) {
+		if d.doubt() {
+			ages = append(ages, now-d.date)
+		}
 	}
 	return ages
 }
@@ -136,20 +183,13 @@ func RestoreGate(now Time, ages []time.Duration, elapsed time.Duration, doubts .
 		}
 		// That process is gone, so even its unsettled dials have ended by now.
 		date := now - min(max(age+elapsed, 0), Window)
-		g.add(date, counted{date: date, doubt: i >= 0})
+		d := counted{date: date, since: date - longestDial}
+		if i >= 0 {
+			d.since = never
+		}
+		g.add(date, d)
 	}
 	return g
-}
-
-// TakeDoubts removes the doubts that were restored, and returns their dates. The caller must now count them.
-func (g *Gate) TakeDoubts() (dates []Time) {
-	g.dials = slices.DeleteFunc(slices.Clone(g.dials), func(d counted) bool {
-		if d.doubt {
-			dates = append(dates, d.date)
-		}
-		return d.doubt
-	})
-	return dates
 }
 
 // SpentGate is the safe guess when an earlier process left no usable count:
@@ -167,7 +207,7 @@ func (g *Gate) recent(now Time) []counted {
 }
 
 func (g *Gate) add(now Time, d counted) {
-	g.dials = g.recent(now)
+	g.dials = g.recent(now - (roomWindow - Window))
 	g.insert(d)
 	g.Started(now)
 }
@@ -177,11 +217,12 @@ func (g *Gate) insert(d counted) {
 	slices.SortStableFunc(g.dials, func(a, b counted) int { return cmp.Compare(a.date, b.date) })
 }
 
-func (g *Gate) remove(p Pass) bool {
+func (g *Gate) remove(p Pass) (d counted, found bool) {
 	i := slices.IndexFunc(g.dials, func(d counted) bool { return d.pass == p })
 	if p == 0 || i < 0 {
-		return false
+		return d, false
 	}
+	d = g.dials[i]
 	g.dials = slices.Delete(g.dials, i, i+1)
-	return true
+	return d, true
 }

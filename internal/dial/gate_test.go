@@ -65,7 +65,7 @@ func TestGateKeepsTheLimit(t *testing.T) {
 func TestReserveRefundAndCharge(t *testing.T) {
 	var g Gate
 	for i := range Time(4) {
-		g.Charge(i * time.Second)
+		g.Charge(i*time.Second, i*time.Second)
 	}
 	now := 10 * time.Second
 	if got := g.Opens(now, 2); got != Window {
@@ -79,7 +79,7 @@ func TestReserveRefundAndCharge(t *testing.T) {
 		t.Errorf("%d free after a refund", g.Free(now))
 	}
 	for range 5 {
-		g.Charge(now)
+		g.Charge(now, now)
 	}
 	if got := g.Opens(now, 0); g.Free(now) != 0 || got != 3*time.Second+Window {
 		t.Errorf("an overdrawn gate opens at %v", got)
@@ -149,7 +149,7 @@ func TestGapLeavesTimeForAHandshakeToBeMade(t *testing.T) {
 	}
 }
 
-func TestDoubtsAreCountedUntilTheyAreTaken(t *testing.T) {
+func TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
 	dir := t.TempDir()
 	f := open(t, dir)
 	if err := f.SaveGate([]time.Duration{20 * time.Second, 20 * time.Second, time.Second}, 20*time.Second); err != nil {
@@ -160,7 +160,14 @@ func TestDoubtsAreCountedUntilTheyAreTaken(t *testing.T) {
 	if err != nil || g.Free(0) != Limit-3 {
 		t.Fatalf("%d dials are free: %v", g.Free(0), err)
 	}
-	if doubts := g.TakeDoubts(); len(doubts) != 1 || doubts[0] > -20*time.Second || g.Free(0) != Limit-2 {
-		t.Errorf("the doubts are %v, and %d dials are free", doubts, g.Free(0))
+	if doubts := g.Doubts(0); len(doubts) != 1 || doubts[0] < 20*time.Second {
+		t.Errorf("the doubts are %v", doubts)
+	}
+	g.Charge(0, 0)
+	if g.Charge(0, 0); g.Room(0) != 0 {
+		t.Errorf("beside four flows and a doubt there is no room until %v", g.Room(0))
+	}
+	if g.Charge(0, 0); g.Room(0) < Window-22*time.Second {
+		t.Errorf("beside five flows there is room at %v", g.Room(0))
 	}
 }

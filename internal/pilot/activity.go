@@ -45,10 +45,11 @@ func (p *Pilot) idleAt() Time {
 	return a.since + session.IdleAfter
 }
 
-// userWaits reports whether a stream is waiting out a fault. No byte moves meanwhile,
+// userWaits reports whether a request is waiting out a fault. No byte moves meanwhile,
 // nor in the first round trips after it, so those do not count towards idleness.
+// A stream that is merely open does not count: a NAT may move only one flow of an idle session.
 func (p *Pilot) userWaits(now Time) bool {
-	if lead := p.sessions.Lead(); lead.Troubled && lead.Core.Awaited() {
+	if lead := p.sessions.Lead(); lead.Troubled && (lead.Core.Awaited() || now < p.activity.waitsUntil) {
 		p.activity.waitsUntil = now + resumption
 	}
 	return !p.due(now, p.activity.waitsUntil)

@@ -357,7 +357,8 @@ func TestANewClientWhoseFirstTCPDialIsLostTriesAnother(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
 		w.fault("blackout for=8s")
 		took := w.mustFetch(10_000, 14*second)
-		w.until(4*second, "second carrier", func() bool { return w.delivering() > 1 })
+		// Its four dials may have been six flows, and no pong can say that they were not.
+		w.until(time.Minute, "second carrier", func() bool { return w.delivering() > 1 })
 		return took
 	})
 }
@@ -402,7 +403,7 @@ func TestAllFreeze(t *testing.T) {
 		w.mustFetch(100_000, 3*time.Minute)
 		w.expectState(report.Limited)
 		const size = 400_000
-		took := w.mustFetch(size, size*second/1100)
+		took := w.mustFetch(size, size*second/900) // five dials a minute, and a place for their repeats
 		w.expect(report.SessionStarted, 1)
 
 		w.fault("set freeze=0")

@@ -42,6 +42,15 @@ func (p *Pilot) planDial(now Time) {
 	if !p.due(now, plan.At) || !plan.Wanted || p.starting || p.dirty || plan.Leisurely && p.pool.CanAsk() && !p.allIsWell(now) {
 		return
 	}
+	if p.pool.Unverified(now) {
+		for _, l := range p.links {
+			if speaks(l.Carrier) && !p.pool.Verified(now) {
+				l.Check(now)
+			}
+		}
+		p.due(now, now+health.DenseGap/2)
+		return
+	}
 	if plan.Victim != nil {
 		p.pool.Close(now, plan.Victim, "replaced")
 	}

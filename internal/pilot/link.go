@@ -75,7 +75,7 @@ func (p *Pilot) planCarriers(now Time) {
 	if !p.ended() {
 		lead := p.sessions.Lead()
 		conditions.InUse = p.userWaits(now) || conditions.InUse
-		conditions.Congested = lead.Overloaded()
+		conditions.Congested, conditions.AskBy = lead.Overloaded(), lead.Heard()+session.KeepAlive
 		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
 	}
 	if p.next.Wanted {
@@ -93,7 +93,7 @@ func (p *Pilot) planCarriers(now Time) {
 // readPaths sums up l's joins. A session in trouble counts only if no other can
 // tell, as the fault may be its exit's.
 func (p *Pilot) readPaths(now Time, l *link) {
-	was, lost := l.Path, false
+	was, lost, worked := l.Path, false, Time(0)
 	l.Path, l.Busy = pool.NoPath, false
 	for _, j := range p.joins.On(l.ID) {
 		status, joined := j.Status()
@@ -106,8 +106,7 @@ func (p *Pilot) readPaths(now Time, l *link) {
 			l.Path = pool.Delivers
 		}
 		if joined {
-			l.path = status
-			p.pool.RoundTrip(now, l.Carrier, status.Worked)
+			l.path, worked = status, max(worked, status.Worked)
 		}
 		overdue := status.State == session.Abandoned || !joined && now > j.OverdueAt()
 		lost = lost || (down || overdue) && !j.Group.Troubled
@@ -115,6 +114,7 @@ func (p *Pilot) readPaths(now Time, l *link) {
 		l.Busy = l.Busy || !overdue && (!joined || (status.Awaiting || down) && !j.Group.Troubled) ||
 			j.Group.Troubled && (l.Ponged() < j.Group.Changed || !l.Held && status.State == session.Benched)
 	}
+	p.pool.RoundTrip(now, l.Carrier, worked) // a carrier that this revives may drop its joins
 	switch {
 	case !lost:
 		if l.silentPongs, l.silentAt = 0, now; l.Unfit == unfitCutOff && l.Path == pool.Delivers {

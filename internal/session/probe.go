@@ -20,12 +20,14 @@ const (
 	// Heartbeats are busyBeat apart for busyFor after that byte, and then quietBeat.
 	busyBeat, quietBeat, busyFor = 600 * time.Millisecond, 2400 * time.Millisecond, 500 * time.Millisecond
 	// An idle session's heartbeats stay under the 30 s after which a NAT may forget a flow.
-	keepAliveMin, keepAliveMax = 25 * time.Second, KeepAlive
+	keepAliveMax = KeepAlive
 	// expiryMargin covers the gap between heartbeats and the way to the exit.
 	expiryMargin = 2 * time.Second
 
 	// parkedProbes is the gap between questions on an abandoned path.
 	parkedProbes = time.Second
+	// An exit asks unprompted for about as long as a NAT remembers a silent flow.
+	unpromptedFor = 25 * time.Second
 	// An idle session asks such a path only for this long after its driver has said to.
 	roundLength = 2 * time.Second
 )
@@ -40,10 +42,12 @@ func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
 // LastActive returns when the last stream byte or datagram passed.
 func (s *Session) LastActive() Time { return s.activeAt }
 
-// Awaited reports whether some stream has yet to bring all that its peer sends.
+// Awaited reports whether some stream has an open or bytes that its peer has yet to
+// receive, or may have been cut off while the peer was sending.
 func (s *Session) Awaited() bool {
+	moving := s.heardAt < s.activeAt+2*busyBeat
 	for _, st := range s.streams {
-		if !st.in.Whole() && st.cut == nil {
+		if st.cut == nil && (st.out.Pending() || moving && !st.in.Whole()) {
 			return true
 		}
 	}
@@ -87,7 +91,7 @@ func (s *Session) probeAt(p *path) Time {
 	client := s.config.Role == Client
 	if p.health.State() == Abandoned {
 		switch {
-		case !client && (s.Delivering() || p.probeAt > s.heardAt+keepAliveMin):
+		case !client && (s.Delivering() || p.probeAt > s.heardAt+unpromptedFor):
 			// It asks along with its answers. In total silence it also asks
 			// unprompted for a while, since a packet from outside revives a
 			// carrier at no cost to the client's dials.
@@ -128,7 +132,10 @@ func (s *Session) questionAt(p *path) Time {
 	case p.lagging():
 		return p.probeAt // the relay may have dropped the last of what it held
 	case s.config.Role != Client:
-		return Never
+		if s.heardIdle || s.allFreeze || p.kind == Ordered || p.askedAt > s.heardAt+quietBeat {
+			return Never
+		}
+		return s.heardAt + 2*quietBeat // the heartbeats have stopped; see probeAt
 	case p.askedAt < s.roundAt:
 		return s.roundAt
 	case p.receipted == 0:
@@ -205,7 +212,7 @@ func (s *Session) retryAt(p *path) Time {
 		return max(overdue, p.probeAt)
 	}
 	at, lastCall := overdue, p.health.LastCall(t)
-	if max(s.activeAt+busyBeat, s.roundAt) < overdue-2*t.Timeout {
+	if max(s.activeAt+busyBeat, s.roundAt) < overdue-2*t.Timeout || s.saving && s.trickles() {
 		at = max(at, min(p.askedAt+t.Timeout, lastCall))
 	}
 	if !s.allFreeze && p.receipted > 0 {

@@ -112,7 +112,6 @@ type want struct {
 	Plan
 	reserve   int
 	notBefore Time
-	promised  Time // when it is due, if the censor has counted under five
 	spread    time.Duration
 	uplink    int  // which of a relay's routes
 	urgent    bool // any relay will do
@@ -141,9 +140,8 @@ func Next(s *Situation) Plan {
 		since = max(since, h.lost) // a crowd is spread from then, even if it has long wanted spares
 	}
 	opens := max(budget.Opens(since, 0), s.Pool.Gate.Opens(since, w.reserve))
-	if w.Mode == Outage || w.Mode == AllFreeze && s.Pool.Outage() {
-		// A dial that is promised waits for no second doubt, which takes two coincidences to come true.
-		opens = min(opens, max(w.promised, s.Pool.Gate.Opens(since, 1)))
+	if !s.Pool.Any((*pool.Carrier).Alive) {
+		opens = min(opens, max(s.Pool.Promised(), s.Pool.Gate.Room(since), budget.Quiet()))
 	}
 	w.At = max(w.notBefore, opens)
 	if h.count > 0 {

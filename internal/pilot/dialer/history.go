@@ -17,8 +17,6 @@ const (
 	demeritLife = 2 * time.Minute
 	// defaultRest is how long a default route that led nowhere is left alone.
 	defaultRest = 3 * time.Minute
-	// Dials are promised to a client that has made under roomDials in the last roomWindow.
-	roomDials, roomWindow = 5, 70 * time.Second
 )
 
 // A History is what a client's dials have taught it.
@@ -34,18 +32,16 @@ type History struct {
 	returned  Time // when one last came back
 	revived   Time // when one last came back from behind a queue
 	lastRelay netip.AddrPort
-	errand    Time   // when the last errand began, or zero
-	wanted    Time   // since when a dial has been wanted, or pool.Never
-	luck      uint64 // drawn anew for each dial
-
-	recent [roomDials]Time // when the last few began, by count
+	silent    netip.AddrPort // the relay of the last dial that went unanswered, until a carrier comes up
+	errand    Time           // when the last errand began, or zero
+	wanted    Time           // since when a dial has been wanted, or pool.Never
+	luck      uint64         // drawn anew for each dial
 
 	everUp        bool
 	ignored       int           // of those, quic dials with no answer
 	heartened     bool          // a dial has been answered since a carrier last came up
 	everCongested bool          // the last dial was made behind a queue
 	answered      [2]bool       // by kind: the last dial on this network that told anything was answered
-	explained     bool          // the last carrier ended in a way that an outage would not cause
 	rtt, delay    time.Duration // of the last carrier to fail
 
 	device       string // the interface that works while the default route does not
@@ -73,11 +69,6 @@ func (h *History) AllFreeze() bool { return h.allFreeze }
 // Attempts counts the dials since a carrier last came up.
 func (h *History) Attempts() int { return h.attempts }
 
-// hadRoom reports whether a censor may have counted so few flows at that time, with no dial since, that one was promised.
-func (h *History) hadRoom(at Time) bool {
-	return h.count < roomDials || at >= h.recent[(h.count+1)%roomDials]+roomWindow-dial.Gap
-}
-
 // share returns this dial's random part of d.
 func (h *History) share(d time.Duration) time.Duration { return d * time.Duration(h.luck>>54) >> 10 }
 
@@ -90,8 +81,10 @@ func (h *History) Planned(now Time, p *Plan) {
 
 // Dialled takes a plan that was carried out.
 func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
-	h.count, h.attempts, h.last, h.wanted, h.luck = h.count+1, h.attempts+1, now, pool.Never, luck
-	h.recent[h.count%roomDials] = now
+	h.count, h.last, h.wanted, h.luck = h.count+1, now, pool.Never, luck
+	if h.attempts++; p.Mode == Steady || p.Mode == Degraded {
+		h.attempts = 1 // spares that fail must not use up an outage's quick dials
+	}
 	h.fruitless++
 	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
 	if p.Errand != NoErrand {
@@ -123,16 +116,23 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State, congested 
 	switch {
 	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
 		h.fruitless, h.attempts, h.ignored, h.everUp, h.heartened = 0, 0, 0, true, false
+		if from == pool.Dialing && h.silent.IsValid() {
+			h.Avoid(now, h.silent) // the link may well have been up for the dial before
+		}
+		h.silent = netip.AddrPort{}
 		if delete(h.demerit, c.Relay.Addr); from == pool.Dialing {
 			h.device = c.Route.Device
 		} else if h.returned = now; congested {
 			h.revived = now
 		}
 	case c.State == pool.Failed:
-		h.lost, h.rtt, h.delay, h.explained = now, c.RTT(), c.Delay(), c.Reason != "" || !c.Trusted()
+		h.lost, h.rtt, h.delay = now, c.RTT(), c.Delay()
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
 		if c.Kind == carrier.QUIC && !c.Answered {
 			h.ignored++
+		}
+		if !c.Answered && !c.Judged {
+			h.silent = c.Relay.Addr
 		}
 		if !c.Judged && (from == pool.Dialing || from == pool.Failed) || c.Unfit != "" {
 			h.Avoid(now, c.Relay.Addr)
@@ -192,7 +192,7 @@ func (h *History) Judged(now Time, p *pool.Pool, c *pool.Carrier, outcome dial.O
 
 // NewNetwork says that the machine may be on another network, so that a dial is worth making at once.
 func (h *History) NewNetwork() {
-	h.attempts, h.answered, h.explained, h.device, h.errand = 0, [2]bool{}, true, "", 0
+	h.attempts, h.answered, h.device, h.errand = 0, [2]bool{}, "", 0
 }
 
 // NewRelays says that the list of relays has changed, to the same effect.

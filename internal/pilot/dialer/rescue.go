@@ -17,6 +17,8 @@ import (
 
 const (
 	quickDials = 3
+	// lastShot is the first of an outage's dials that has room to repeat beside a parked flow.
+	lastShot = quickDials + 2
 	// How long an unanswered dial lasts. TCP repeats its first packet only once a second.
 	singleShot, shortDial, longDial = pool.SingleShot, 2400 * time.Millisecond, 4400 * time.Millisecond
 	// firstDial is how long a new client waits for UDP.
@@ -55,8 +57,15 @@ func (s *Situation) trickle() want {
 	w := in(AllFreeze, h.richerKind())
 	w.Victim, w.Dial.Lean, w.Dial.Patience = s.leastValuable(anyCarrier), true, longDial
 	w.uplink, _ = s.uplink(0)
-	if free := budget.Free(s.Now); free <= dial.Limit-quickDials && !h.hadRoom(h.lost) {
+	if free := budget.Free(s.Now); free <= dial.Limit-quickDials {
 		w.notBefore = h.last + min((budget.Refills(s.Now)-h.last)/time.Duration(free+1), dial.Window/dial.Limit)
+	}
+	if s.Pool.Outage() {
+		repeats := pool.Use{Dial: true, Sends: shortDial}
+		if s.Pool.Lossy() {
+			w.notBefore = s.Pool.AffordsAt(max(s.Now, w.notBefore), repeats)
+		}
+		w.notBefore, w.Dial.Patient = min(w.notBefore, s.Pool.Promised()), !s.Pool.Affords(s.Now, repeats)
 	}
 	return w
 }
@@ -64,54 +73,41 @@ func (s *Situation) trickle() want {
 func (s *Situation) rescue() want {
 	h, now, budget := s.History, s.Now, s.Pool.Budget(s.Now)
 	w := in(Outage, s.likeliestKind())
-	owed := h.last < h.lost-answerWithin
+	owed := s.Pool.Undialled()
 	w.Alone, w.Dial.Patient, w.Dial.Lean = true, true, h.allFreeze
 	w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() || now > c.Dialled+longDial || owed && !c.Answered })
-	w.blocked = h.everUp && h.attempts >= 2
+	// The relays that were in use get a dial now and then, in case it was only the link.
+	w.blocked = h.everUp && h.attempts >= 2 && (h.attempts <= lastShot || h.attempts%4 != 3)
 
-	// The kinds alternate, but one that is known to work gets the first two.
 	uplink, n := s.uplink(h.attempts)
-	quick, known := quickDials, h.answered != [2]bool{}
-	if w.uplink = uplink; known && n > 0 && n%2 == 0 || !known && n%2 == 1 {
-		w.Dial.Kind = other(w.Dial.Kind)
-	}
-	if !known {
-		quick++
+	w.uplink, w.Dial.Kind = uplink, s.outageKind(n)
+	quick := quickDials
+	if h.answered == [2]bool{} {
+		quick++ // each kind twice
 	}
 
 	// The dials go as early as they can without putting off the one that must follow.
-	due, exposed := s.Pool.DialDue(), s.Pool.Exposed(now)
-	if w.promised = due; owed {
-		w.promised = h.lost
-	}
-	switch free := budget.Free(now); {
+	due := s.Pool.Promised()
+	switch {
 	case owed:
-	case !s.Pool.Affords(now, true, max(exposed, s.parked())) && h.attempts > 1 || !s.Pool.Affords(now, true, exposed):
-		w.notBefore = min(due, max(budget.Refills(now), h.last+leastWait))
 	case h.attempts >= quick || h.attempts > 0 && s.Pool.Congested:
-		w.notBefore = min(due, h.last+max((budget.Refills(now)-h.last)/time.Duration(max(free, 1)+1), leastWait))
-	}
-	// Half of single shots fail over TCP at heavy loss, so a longer one is worth a wait.
-	if w.Dial.Kind == carrier.TLS && h.attempts >= quick && !owed && !s.Pool.Affords(now, true, max(exposed, s.parked()+1)) {
-		w.notBefore = max(w.notBefore, min(due, budget.Refills(now)))
+		w.notBefore = s.Pool.AffordsAt(max(now, h.last+leastWait), pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Probe: s.parked()})
+	default:
+		w.notBefore = s.Pool.AffordsAt(now, pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind)})
 	}
 	// While something arrives, a parked flow is the better bet.
 	if !owed {
 		w.notBefore = max(w.notBefore, min(s.Pool.LastHeard()+answerWithin, max(due, h.lost+answerWithin)))
 	}
 	// Behind a full queue carriers fail and return by turns, and each handshake adds to it.
-	// The first dial is promised all the same, since the queue may be a throttle's.
-	// After another such dial, the carriers get a second in which to return.
 	switch again := h.everCongested && now < h.last+dial.Window; {
 	case !s.Pool.Congested:
-	case owed && again && h.hadRoom(h.lost):
-		w.notBefore = max(w.notBefore, h.lost+dial.Gap)
 	case owed && again:
 		w.notBefore = max(w.notBefore, h.lost+2*pool.CongestedSilence, due)
 	case !owed && (again || h.delay > longQueue || now < h.revived+dial.Window):
 		w.notBefore = max(w.notBefore, due)
 	}
-	w.Dial.Patience = s.patience(&w, exposed)
+	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.Dial.Kind)
 	s.aimAtDeadline(&w, &budget)
 	s.addErrand(&w)
 
@@ -119,7 +115,7 @@ func (s *Situation) rescue() want {
 		switch {
 		case owed:
 		case c.Unanswered():
-			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, longDial))
+			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, [...]time.Duration{carrier.QUIC: shortDial, carrier.TLS: longDial}[c.Kind]))
 		case c.State == pool.Dialing:
 			// The network is up, and this may yet finish. Over TCP the next can go beside it.
 			w.notBefore = max(w.notBefore, c.Dialled+[...]time.Duration{carrier.QUIC: longDial, carrier.TLS: shortDial}[c.Kind])
@@ -128,33 +124,57 @@ func (s *Situation) rescue() want {
 	return w
 }
 
-// patience returns how long a dial in an outage may go unanswered.
-func (s *Situation) patience(w *want, exposed int) time.Duration {
-	h := s.History
-	slow := s.Pool.Congested || h.rtt > singleShot*2/3
+// outageKind returns the kind of an outage's nth dial. The kinds alternate, but
+// one that is known to work gets the first two.
+func (s *Situation) outageKind(n int) carrier.Kind {
+	h, kind := s.History, s.likeliestKind()
+	_, udpBlocked := h.Record.UDPBlocked()
 	switch {
-	case h.attempts == 0 && s.Pool.Gate.Free(s.Now) <= 2 && h.explained && (w.Dial.Kind == carrier.TLS || h.rtt > singleShot*2/3):
-		// It is among the last that the client has, the network is most likely up, and a single shot would often miss.
-	case !s.Pool.Affords(s.Now, true, max(exposed, s.parked()+1)):
-		return singleShot
-	case w.Dial.Kind == carrier.QUIC && s.parked() > 0 && !slow:
-		return singleShot // the parked flow covers the time between
+	case h.answered == [2]bool{}:
+		n++
+	case n < 2, udpBlocked && kind == carrier.TLS && n%6 != 4:
+		return kind
+	case kind == carrier.QUIC && s.parked() && s.Pool.Lossy() && n <= lastShot:
+		// At heavy loss half of single shots fail over TCP, and beside a parked flow the first minute has no room to repeat.
+		if s.Now < h.lost+leastWait {
+			return kind
+		}
+		n = 0
 	}
-	if slow {
-		return longDial
+	if n%2 == 0 {
+		return other(kind)
 	}
-	if w.Dial.Kind == carrier.QUIC {
-		return shortDial
-	}
-	return longDial
+	return kind
 }
 
-// parked is 1 if a parked flow is to have a place.
-func (s *Situation) parked() int {
-	if s.Pool.Any(func(c *pool.Carrier) bool { return c.Up() && c.Kind == carrier.QUIC && c.Trusted() }) {
-		return 1
+// repeats returns for how long a dial is worth waiting to repeat. At heavy loss half of
+// single shots fail over TCP.
+func (s *Situation) repeats(kind carrier.Kind) time.Duration {
+	if kind == carrier.TLS && (!s.parked() || s.Pool.Lossy() && s.History.attempts >= lastShot) {
+		return shortDial
 	}
 	return 0
+}
+
+// patience returns how long a dial in an outage may go unanswered.
+func (s *Situation) patience(kind carrier.Kind) time.Duration {
+	affords := func(d time.Duration, probe bool) bool {
+		return s.Pool.Affords(s.Now, pool.Use{Dial: true, Sends: d, Probe: probe})
+	}
+	switch slow := s.Pool.Congested || s.History.rtt > singleShot*2/3; {
+	case !s.parked() && s.History.attempts >= quickDials && affords(carrier.DialTimeout, false):
+		return carrier.DialTimeout // or until the next dial, which costs no more
+	case slow && affords(longDial, true):
+		return longDial
+	case affords(shortDial, s.repeats(kind) == 0) && (slow || !s.parked() || kind == carrier.TLS):
+		return shortDial
+	}
+	return singleShot // a parked flow covers the time between
+}
+
+// parked reports whether a parked flow is to have a place.
+func (s *Situation) parked() bool {
+	return s.Pool.Any(func(c *pool.Carrier) bool { return c.Up() && c.Kind == carrier.QUIC && c.Trusted() })
 }
 
 // aimAtDeadline keeps dials for the last seconds of a waiting session. An outage
@@ -163,15 +183,16 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	call := s.Deadline - lastCall
 	switch {
 	case s.Deadline == 0 || s.Now > s.Deadline || max(s.Now, w.notBefore) < call-dial.Window-longDial:
-	case s.Now >= call-dial.Gap && s.History.last > s.Deadline-longDial:
-		w.notBefore = max(w.notBefore, s.Deadline+dial.Gap)
 	case s.Now >= call-dial.Gap:
-		w.lastCall, w.blocked, w.spread, w.notBefore = true, true, 0, 0
-		w.Dial.Kind, w.Dial.Patience = s.likeliestKind(), shortDial-singleShot/4
-		if s.Now > s.Deadline-longDial {
-			w.Dial.Patience = longDial // there is no time for another
+		// The last that the gate allows goes just in time, and the others before it.
+		w.lastCall, w.blocked, w.spread, w.Dial.Kind, w.Dial.Patience = true, true, 0, s.likeliestKind(), singleShot
+		last := s.Deadline - shortDial
+		left := budget.Free(last)
+		if w.Dial.Kind == carrier.TLS { // its repeats take a place too, and its handshake takes longer
+			w.Dial.Patience, last, left = shortDial, s.Deadline-longDial, left/2
 		}
-	case budget.Free(call) <= lastDials+1:
+		w.notBefore = last - time.Duration(max(left-1, 0))*(w.Dial.Patience+dial.Gap)
+	case budget.Free(call) <= lastDials+1 || w.Dial.Kind == carrier.TLS && budget.Free(call) < dial.Limit:
 		w.notBefore = call - dial.Gap
 	default:
 		w.notBefore = min(w.notBefore, call-dial.Gap)

@@ -116,7 +116,9 @@ func (p *Pool) Add(now Time, d Dial) *Carrier {
 	}
 	p.lastID, p.lastDial = p.lastID+1, now
 	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, pass: pass}
-	c.exposure = exposure{public: p.address.public, sure: now, unexcused: p.outage, forgiven: !p.outage && c.ID <= 2}
+	if c.exposure = (exposure{public: p.address.public, sure: now}); p.outage {
+		c.unexcusedAt = Never
+	}
 	p.Carriers = append(p.Carriers, c)
 	p.turns.speaker, p.turns.began = c, now
 	return c
@@ -147,12 +149,10 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 	if c.Answered {
 		return
 	}
-	if now > c.Dialled+patientFor || c.Kind == carrier.QUIC && !c.Patient {
-		p.setAside(now, c) // it may have been repeated, perhaps from two addresses
-	}
+	p.setAside(now, c) // it may have been repeated, perhaps from two addresses
 	c.Answered, c.Judged, c.sure, c.last = true, false, now, now
 	c.answeredAt = now
-	p.Gate.SettleAlone(now, c.pass)
+	p.Gate.Settle(now, c.pass)
 	p.owner.Counted()
 	p.witness(now, c)
 }
@@ -162,7 +162,7 @@ func (p *Pool) Up(now Time, c *Carrier) {
 	p.Answer(now, c)
 	c.Heard, p.heard, p.unheard, c.sent, c.watched = now, now, 0, now, now
 	if c.restart(now); c.Kind == carrier.QUIC {
-		c.last = now
+		c.sends(now)
 	}
 	p.enter(now, c, Joining)
 }
@@ -175,7 +175,6 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 		p.Gate.Refund(c.pass)
 		c.Answered, c.Judged = true, true // so that nothing of it is exposed
 	case errors.Is(err, ErrRouteGone):
-		p.explainSilence(now, c)
 		c.Judged = true
 	case errors.Is(err, context.DeadlineExceeded):
 		reason = c.timeoutReason()
@@ -188,14 +187,6 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 		p.enter(now, c, Failed)
 	}
 	p.Close(now, c, reason)
-	if p.outage && p.began == now && !errors.Is(err, context.DeadlineExceeded) {
-		// A reset is how TCP learns of a new address, and a quic dial would repeat at once.
-		for _, o := range p.Carriers {
-			if o.Unanswered() && o.Kind == carrier.QUIC && o.Dialled < now {
-				o.Patience = 0
-			}
-		}
-	}
 }
 
 func (c *Carrier) timeoutReason() string {
@@ -211,10 +202,9 @@ func (p *Pool) Close(now Time, c *Carrier, reason string) {
 	if p.setAside(now, c); c.Answered {
 		p.Gate.Started(c.began())
 	} else {
-		if c.ID == 1 && !p.outage {
-			p.Gate.SettleAlone(c.lastPacket(now), c.pass) // a new client's user is waiting for the other kind
-		} else {
-			p.Gate.Settle(c.lastPacket(now), c.pass)
+		// A new client's only flow would be excused for the next dial, and its user is waiting.
+		if p.Gate.Settle(c.lastPacket(now), c.pass); c.ID > 1 || p.outage {
+			p.Gate.Started(c.lastPacket(now))
 		}
 		p.lastUnanswered = now
 	}
@@ -232,9 +222,11 @@ func (p *Pool) enter(now Time, c *Carrier, state State) {
 	c.State, c.Changed = state, now
 	switch {
 	case c.Alive() && (from == Dialing || from == Failed):
-		p.outage, c.unexcused, c.knocks = false, false, 0
+		if p.outage, c.knocks = false, 0; from == Dialing {
+			c.unexcusedAt = 0
+		}
 	case from != Dialing && from != Failed && !p.Any((*Carrier).Alive):
-		p.beginOutage(now, c)
+		p.beginOutage(now)
 	}
 	p.owner.Changed(now, c, from)
 }
@@ -278,7 +270,9 @@ func (p *Pool) Sent(now Time, c *Carrier) (allowed, tick bool) {
 		p.unheard = now
 	}
 	if c.sent = now; c.Kind == carrier.QUIC {
-		c.last, c.unexcused = now, c.unexcused || p.outage || !p.InUse
+		if c.sends(now); p.outage || !p.InUse {
+			c.unexcusedAt = now
+		}
 	}
 	return true, tick
 }

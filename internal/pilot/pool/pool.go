@@ -10,7 +10,7 @@
 // A [Pool] does no I/O and reads no clock. Inputs only record what happened, and
 // [Pool.Tick] acts on it. To follow a carrier, read carrier.go (its states),
 // detector.go (its probes), validate.go, verdict.go (whose fault), and then
-// address.go and turns.go (what a NAT can make of it).
+// ledger.go, address.go and turns.go (what a NAT can make of it).
 package pool
 
 import (
@@ -62,6 +62,8 @@ type Conditions struct {
 	// ExitSilent asks for steady pings, in which patience with an exit is counted,
 	// and WantPongs for dense ones, to tell its silence from loss.
 	ExitSilent, WantPongs bool
+	// AskBy is when the exit starts to count an idle session's five minutes, unless it hears from it.
+	AskBy Time
 	// NextDial is when the next dial is planned, or Never.
 	NextDial Time
 }
@@ -101,8 +103,8 @@ func New(now Time, gate dial.Gate, owner Owner, random *rand.Rand) *Pool {
 	// A client that restarts within the minute may be doing so in an outage.
 	restarted := gate.Free(now) < dial.Limit
 	p := &Pool{Gate: gate, owner: owner, random: random, outage: restarted, heard: now - dial.Window, resumed: now - dial.Window}
-	for _, date := range p.Gate.TakeDoubts() {
-		p.address.past = append(p.address.past, exposure{sure: date - dial.Window, last: date, unexcused: true})
+	if last, ok := gate.Latest(); ok && restarted {
+		p.lastDial, p.began = last, last
 	}
 	return p
 }

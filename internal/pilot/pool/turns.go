@@ -23,20 +23,19 @@ const (
 	natTimeout = 29500 * time.Millisecond
 	// keepAlive leaves time for one carrier to fail before the others are forgotten.
 	keepAlive = 24500 * time.Millisecond
-	// underWay is the age up to which a dial serves as the first of an outage.
-	underWay = 1300 * time.Millisecond
 	// mostKnocks bounds what a parked flow sends while it must leave the time to dials.
 	mostKnocks = 5
 	// longestTurn ends the turn of a carrier that is never done.
 	longestTurn = 1500 * time.Millisecond
 	// parkedLife ends before the relay forgets the carrier.
 	parkedLife = carrier.IdleTimeout - 10*time.Second
-	// rebornPings go at once on a flow that is surely new, as it then waits like a patient dial.
-	rebornPings = 5
+	// burstPings go at once on a flow that must then wait, like a patient dial.
+	burstPings = 5
 )
 
 type turns struct {
 	speaker *Carrier      // in an idle session, the one that may send
+	kept    *Carrier      // when none may, the one that is to probe
 	began   Time          // its turn
 	early   time.Duration // how much before keepAlive the next round begins
 }
@@ -45,23 +44,17 @@ type turns struct {
 // flow, since what arrives may have waited out a pause.
 func (c *Carrier) forgotten(now Time) bool { return c.Kind == carrier.QUIC && now >= c.sent+natTimeout }
 
-// leftBehind reports whether a relay has seen the client on another address than c's, and none since on that.
-func (p *Pool) leftBehind(c *Carrier) bool {
-	return c.sure < p.address.changed && c.public != p.address.public
-}
-
-func (p *Pool) beginOutage(now Time, last *Carrier) {
+func (p *Pool) beginOutage(now Time) {
 	p.outage, p.began = true, now
 	for _, c := range p.Carriers {
-		if c.Up() && c.Kind == carrier.QUIC {
+		switch {
+		case c.Up() && c.Kind == carrier.QUIC:
 			c.parked, c.Held = true, true
-		} else if c.State == Dialing && now < c.Dialled+underWay {
-			// Nothing would excuse a repeat of which a NAT made a seventh flow. After a reset, one is soon answered.
-			if c.unexcused = true; p.room(now, c) == 0 && last.Reason == "" {
-				c.Patience = min(c.Patience, SingleShot)
+		case c.State == Dialing:
+			// Unless it is patient, its repeats are under a second apart.
+			if c.unexcusedAt = Never; now >= c.Dialled+underWay || c.silentFor() < SingleShot {
+				c.Patience = min(c.Patience, c.silentFor())
 			}
-		} else if c.Unanswered() {
-			c.Patience = 0
 		}
 	}
 	p.owner.Counted()
@@ -70,6 +63,7 @@ func (p *Pool) beginOutage(now Time, last *Carrier) {
 // takeTurns decides which carriers are held.
 func (p *Pool) takeTurns(now Time) {
 	kept := p.keepParked(now)
+	p.turns.kept = kept
 	if !p.outage && !p.InUse {
 		p.remind(now)
 		p.passTurn(now)
@@ -78,7 +72,7 @@ func (p *Pool) takeTurns(now Time) {
 		p.resume(now, kept)
 	}
 	for _, c := range p.Carriers {
-		quiet := c.parked || c.Heard < c.reborn && !p.due(now, c.reborn+dial.Gap)
+		quiet := c.parked || c.Heard < c.unparked && !p.due(now, c.unparked+dial.Gap)
 		waits := !p.InUse && !p.outage && c != p.turns.speaker && !c.Home
 		c.Held = c.Kind == carrier.QUIC && c.Up() && (quiet || waits)
 		// No carrier is left owing an answer that it was not asked for.
@@ -95,20 +89,21 @@ func (p *Pool) CanAsk() bool {
 // keeps the most promising, and returns it.
 func (p *Pool) keepParked(now Time) (kept *Carrier) {
 	for _, c := range p.Carriers {
-		if c.Up() && c.Kind == carrier.QUIC && (p.due(now, c.sent+natTimeout) || c.State == Failed && p.leftBehind(c)) {
+		if c.Up() && c.Kind == carrier.QUIC && (p.due(now, c.sent+natTimeout) || c.State == Failed && p.leftBehind(&c.exposure)) {
 			c.parked = true
 		}
 	}
 	if !p.CanAsk() {
 		for _, c := range p.Carriers {
 			hopeful := c.Up() && c.Kind == carrier.QUIC && (c.Heard > c.Changed || !c.Judged && c.Unfit == "" && !p.cutShort(c))
-			if hopeful && !p.due(now, c.Heard+parkedLife) && (kept == nil || c.promises(kept)) {
+			// After a long sleep a dial comes first, by whatever route the machine has then.
+			if hopeful && (p.outage || !c.forgotten(now)) && !p.due(now, c.Heard+parkedLife) && (kept == nil || c.promises(kept)) {
 				kept = c
 			}
 		}
 	}
 	for _, c := range slices.Clone(p.Carriers) {
-		if c.Up() && c != kept && (c.forgotten(now) || c.parked && p.leftBehind(c) && !p.outage) {
+		if c.Up() && c != kept && (c.forgotten(now) || c.parked && p.leftBehind(&c.exposure) && !p.outage) {
 			p.Close(now, c, "forgotten")
 		}
 	}
@@ -128,40 +123,48 @@ func (c *Carrier) promises(more *Carrier) bool {
 	case c.Trusted() != more.Trusted():
 		return c.Trusted()
 	}
-	return c.Heard > more.Heard
+	return c.last > more.last
 }
 
 // resume lets a parked carrier probe.
 func (p *Pool) resume(now Time, c *Carrier) {
-	dialling := p.Any(func(o *Carrier) bool { return o.State == Dialing })
-	places := 1
-	if c.forgotten(now) {
-		places++ // it is a new flow for certain, and may then be moved
-	}
-	// An outage can be long enough for a second change of address.
-	affords := !p.outage || p.Affords(now, false, len(p.exposed(now, c, exposure.counts))+places) && p.Gate.Free(now) > 1
-	if p.outage && c.forgotten(now) {
-		// Only a dial may overlook the flows that were in use as the outage began.
-		all := p.Gate.With(p.exposed(now, nil, func(exposure) bool { return true }))
-		affords = affords && all.Free(now) > 0
-	}
-	if !affords {
-		p.due(now, now+sparseGap)
-	}
-	if dialling || !affords || p.NextDial < now+dial.Gap+minGap || !p.due(now, p.admitsAt(now, c)) {
+	if !p.mayResume(now, c) {
+		p.due(now, now+sparseGap/2)
 		p.knock(now, c)
 		return
 	}
-	if c.parked, c.Held = false, false; c.forgotten(now) {
-		p.setAside(now, c)
-		p.Gate.Charge(now)
-		p.owner.Counted()
-		c.sent, c.sure, c.reborn = now, now, now
+	c.exposure, c.parked, c.Held, c.unparked = c.probing(now), false, false, now
+	if p.owner.Counted(); c.forgotten(now) {
+		p.Gate.Charge(now, now)
+		c.sent, c.reborn = now, now
 		c.restart(now)
-		for range rebornPings {
-			p.Ping(now, c)
+	}
+	p.burst(now, c)
+}
+
+func (p *Pool) burst(now Time, c *Carrier) {
+	for range burstPings {
+		p.Ping(now, c)
+	}
+}
+
+func (p *Pool) mayResume(now Time, c *Carrier) bool {
+	dialling := p.Any(func(o *Carrier) bool { return o.State == Dialing }) || p.Undialled() && now < p.began+dial.Gap
+	if dialling || p.NextDial < now+dial.Gap+minGap || !p.due(now, p.admitsAt(now, c)) {
+		return false
+	}
+	if !p.outage {
+		return true
+	}
+	// Only a dial may overlook the flows that were in use. They count against c unless whatever moved them has moved c.
+	inUse := p.exposures(now, nil, func(e *exposure) bool { return !e.unexcused() })
+	if c.forgotten(now) || slices.ContainsFunc(inUse, func(e exposure) bool { return e.last > c.last+denseGap }) {
+		if all := p.Gate.With(doubts(p.exposures(now, c, func(*exposure) bool { return true })...)...); all.Free(now) == 0 {
+			return false
 		}
 	}
+	// One that was forgotten is charged as a new flow, so it waits until it surely is one.
+	return (!c.forgotten(now) || now > c.sent+natTimeout+2*dial.Gap) && p.Affords(now, Use{Probe: true})
 }
 
 // knock pings a parked carrier just as something comes through its NAT, which most
@@ -170,37 +173,14 @@ func (p *Pool) knock(now Time, c *Carrier) {
 	if c.Heard != now || now < c.pinged+burstSpan || c.knocks == mostKnocks || c.forgotten(now) || !p.keepsComing(now, c) {
 		return
 	}
-	if !p.InUse && p.room(now, c) == 0 {
+	if !p.InUse && p.fitsAt(now, c) > now {
 		return // only a waiting user is worth that risk
 	}
-	promised := p.lastDial < p.began-underWay || now > p.DialDue()-dial.Gap
-	if p.outage && promised && p.NextDial < now+dial.Gap+minGap {
+	if p.outage && now >= p.Promised()-dial.Gap && p.NextDial < now+dial.Gap+minGap {
 		return // the dial would have to keep its gap
 	}
 	c.knocks, c.Held = c.knocks+1, false
-	for range rebornPings {
-		p.Ping(now, c)
-	}
-}
-
-// room returns how many more flows fit in the window, if c has not become a new one.
-func (p *Pool) room(now Time, c *Carrier) int {
-	g := p.budget(now, c)
-	return g.Free(now)
-}
-
-// admitsAt returns when c may send although that may begin a new flow.
-func (p *Pool) admitsAt(now Time, c *Carrier) Time {
-	g := p.budget(now, c)
-	return max(g.Opens(now, 0), p.quietAt(now, c))
-}
-
-// quietAt returns when every flow but c that may be a new one has been silent for a dial's gap.
-func (p *Pool) quietAt(now Time, c *Carrier) (at Time) {
-	for _, date := range p.exposed(now, c, func(e exposure) bool { return e.unexcused || !p.outage }) {
-		at = max(at, date+dial.Gap)
-	}
-	return at
+	p.burst(now, c)
 }
 
 // Yield silences the flows that are sending while no relay answers, for the sake of
@@ -255,11 +235,32 @@ func (p *Pool) passTurn(now Time) {
 	}) {
 		return // it has pings to finish
 	}
-	silent := p.exposed(now, next, func(e exposure) bool { return e.public == next.public })
-	if vouched := next.sure >= p.address.changed && len(silent) == 0; vouched || p.due(now, p.admitsAt(now, next)) {
-		t.speaker, t.began = next, now
-		if next.Check(now); !vouched {
-			p.admit(now, next)
+	silent := p.exposures(now, next, func(e *exposure) bool { return e.public == next.public })
+	if next.sure < p.address.changed || len(silent) > 0 {
+		if at := p.admitsAt(now, next); !p.due(now, at) {
+			if at > now+2*dial.Gap && p.due(now, p.AskBy) {
+				p.giveUpTurns(now)
+			}
+			return
+		}
+		p.admit(now, next)
+	}
+	t.speaker, t.began = next, now
+	next.Check(now)
+}
+
+// giveUpTurns closes the carriers of an idle session if none of them may send.
+// A session's five minutes must not pass while it seems to have a carrier.
+func (p *Pool) giveUpTurns(now Time) {
+	if p.Any(func(c *Carrier) bool {
+		return c.State == Dialing || c.Alive() && (c.Kind == carrier.TLS || c == p.turns.speaker)
+	}) {
+		p.due(now, now+sparseGap)
+		return
+	}
+	for _, c := range slices.Clone(p.Carriers) {
+		if c.Alive() {
+			p.Close(now, c, "forgotten")
 		}
 	}
 }
@@ -277,7 +278,7 @@ func (p *Pool) nextSpeaker(now Time) (next *Carrier) {
 	}
 	for _, c := range p.Carriers {
 		// If it stays silent, the turn after it will need a place in the gate too.
-		if next == nil && speaker != nil && speaker.Alive() && p.owedRetrial(now, c) && p.room(now, c) > 1 {
+		if next == nil && speaker != nil && speaker.Alive() && p.owedRetrial(now, c) && p.Affords(now, Use{Dial: true, Sends: spell}) {
 			next = c
 		}
 	}
@@ -286,14 +287,15 @@ func (p *Pool) nextSpeaker(now Time) (next *Carrier) {
 
 // admit counts c as a flow that may be new from now on. A dial keeps its gap from it, and so does the next process.
 func (p *Pool) admit(now Time, c *Carrier) {
-	c.last, c.unexcused = now, true
+	c.sends(now)
+	c.unexcusedAt = now
 	p.Gate.Started(now)
 	p.owner.Counted()
 }
 
 // Probing reports whether c has been let send since it failed.
 func (c *Carrier) Probing() bool {
-	return c.State == Failed && c.Kind == carrier.QUIC && c.unexcused && c.last > c.sure
+	return c.State == Failed && c.Kind == carrier.QUIC && c.unexcused()
 }
 
 // Probing reports whether some parked flow has sent in this outage, so that the budget counts it.

@@ -19,8 +19,6 @@ const (
 	// A failed carrier is kept in the hope that it revives: briefly if its pings
 	// would be all that wakes a radio.
 	keepFailed, keepBriefly = 70 * time.Second, 5 * time.Second
-	// SingleShot is the patience of a dial that is given up before its first repeat.
-	SingleShot = 950 * time.Millisecond
 	// CongestedSilence is how long a congested network may deliver nothing.
 	CongestedSilence = 12 * time.Second
 )
@@ -97,6 +95,14 @@ func (p *Pool) cutShort(c *Carrier) bool {
 
 // judgeDial gives up a dial that has had its time, which is less if other relays answer.
 func (p *Pool) judgeDial(now Time, c *Carrier) {
+	repeats := c.Dialled + c.silentFor()
+	if c.Answered {
+		repeats = c.answeredAt + failAfter // its handshake no longer answers anything
+	}
+	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && p.due(now, repeats) && p.fitsAt(now, c) > now {
+		p.Close(now, c, c.timeoutReason())
+		return
+	}
 	if c.Answered {
 		return
 	}
@@ -106,6 +112,9 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	}
 	if !p.Congested && p.due(now, c.Dialled+patience) && p.othersWork(now, c) {
 		p.blame(now, c, dial.Unreachable)
+	}
+	if !p.InUse && p.CanAsk() {
+		c.Patience = min(c.Patience, spell-helloTime) // it has the turn, and nothing vouches for it meanwhile
 	}
 	if c.Judged || p.due(now, c.Dialled+c.Patience) {
 		p.Close(now, c, c.timeoutReason())
