@@ -122,3 +122,53 @@ Counts are violations. A has 9.7 million records, B 37.9 million and C 0.9 milli
 
 Relays tell providers apart by source address, so `lab bundle` now gives each machine one in each of sixteen networks. Calls are answered
 on their clients' machine, since one origin would have taken about 100,000 datagrams a second.
+
+## Tracing what they found
+
+**The stalls beside a healthy carrier had two causes, one behind the other.** In B, 599 of 651 that we could date began in the last 20 s of the
+ramp or just after, and those we read were at the few exits that were filling up. In A they were spread over the whole run, and 25 of 32 were sessions with one or two carriers.
+
+1. *Exits flooded each other.* A strained exit sent seven in eight newcomers to an exit that called itself open, however few did. With one open exit
+   in eleven, that one gets nearly ten times its share. An exit now keeps its newcomers unless most others are open, so none gets twice its share.
+2. *A client outwaited an exit's hiccup.* An exit that is short of CPU says so, and silence does not take that back. The client then asked it only every 1 to 4 s on each
+   carrier, and at 30% loss half of those questions fail. So one moment of overload cost a few sessions several times 4 s.
+
+We first guessed that one carrier was enough, but 1,400 sessions on one relay never stalled for 2 s, with the old build or the new. Then we guessed at
+trunks between two machines, and no relay's log had one down. In the simulator, 40 clients whose exits are starved for 8 s, ten times over, gave the same tail as A:
+
+| Longest waits after the exits had caught up | 1 relay works | 2 work | All work | Packets a second to the starved exits, from a client with 1, 2 and all |
+|---|---|---|---|---|
+| As it was | 14.0 s | 9.1 s | 6.2 s | 3.7, 6.8, 12.3 |
+| The gap divided among the carriers that are missing | 9.3 s | 8.2 s | | 3.7, 6.9 |
+| **Four questions a second over all carriers, if a user waits and the link is lossy** | 9.3 s; the third longest 4.6 s | 3.7 s | 3.7 s | 4.1, 7.0, 12.6 |
+
+Each is one seed. The 9.3 s was the same in both remedies, and is not traced. A's exits did not record when they were swamped, so that this was A's cause is inferred.
+
+| Other breaks | Cause |
+|---|---|
+| `P5.apart` during the runs | The proxy read late, and now takes the kernel's times. The gate also assumed that a dial's first packet leaves within 250 ms, and is now told when it does |
+| `P5.apart` at B's end | A worker that had finished closed its shard of the proxy. The kernel steered other workers' flows to the wrong middlebox, which saw them as new |
+| `P4.abandon`, most of B's 22 | They fell in the 3 s after 300,000 clients had begun to close at once, while finished workers ran the checker. Clients now leave 4 ms apart |
+| `recovery.first` | The client's. After one to three dials that came up and froze, it waited 6 or 25 s with room to spare |
+| `carriers.kept` | The client's. It closed a carrier within moments of a false alarm, to make room for the next |
+| `carriers.healthy` | Three or four false alarms within 90 s, each revived within seconds |
+| C's stall of 391 s | Its history was not kept. No session expired, so it was most likely a visitor who had none yet: late visitors use links from before the siege, and C had no mirror. The longest that was kept, 79 s, was such a one |
+
+## A cheaper lab
+
+Between two of these machines a round trip takes 4 ms, a datagram costs each end about 11 µs, and a GB about 7 s. One pair carries 60 MB/s at most.
+
+| Change | Effect |
+|---|---|
+| Bundles are unpacked every 1 or 3 ms, and not once a tick. Runs of segments cross whole. Clients, relays and exits have machines of their own, so each has fewer peers | A round trip of 11 ms at A's load and 15 at B's, on ten machines; it was 21 and 28 on about a hundred. Not measured apart |
+| One thread for each worker, and more workers | 12% less CPU |
+| Deliveries every 5 ms in place of 2 | 4% less; not kept, since it adds delay |
+| 4 ms of timer slack in place of 1 | 6% less; we use 1 or 2 |
+| Collecting garbage at 120% in place of 500% | The same CPU, and half the memory |
+
+The last four are from one run, whose 24 workers had different mixes of them. A worker's cost did not depend on whether there were 24 relays or 300. Its profile is flat, and an arrival
+costs it as much as a minute or more of idling, so the ramp and not the storm decides how many machines a run needs.
+
+**The checker now has both ends on several machines.** A stream's id names its worker. At the end each host of destinations sorts its history by worker, and each worker
+fetches its parts. Destinations on one surviving machine would be simpler, but no machine can take 12 Gbit/s. So an exit that loses power takes its destinations' records
+with it, and the sessions that used it are judged from the client's side alone. The report counts them.
