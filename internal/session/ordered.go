@@ -19,6 +19,7 @@ const (
 	// A path may hold what it delivers in so many round trips, within these bounds.
 	// A request and its reply each wait that long, and a stream has 5 s for both.
 	heldRounds, minHeld, maxHeld = 7, time.Second, 2 * time.Second
+	slowRounds, slowHeld         = 5, 600 * time.Millisecond
 	// A packet that was overtaken is waited for so long, since its carrier is resending it.
 	resendRounds = 6
 	// Each packet on a path risks a hole, so it waits this long for an answer on
@@ -137,11 +138,12 @@ func (s *Session) span(p *path) time.Duration {
 // budget returns how long a packet may take on p, there and back.
 func (s *Session) budget(p *path) time.Duration {
 	budget := min(max(heldRounds*p.pipe.bare(), minHeld), maxHeld)
+	if p.pipe.limit.Bytes() < crawl {
+		// All that it carries is urgent, and overdraws the limit. Its carrier must not have to drop any.
+		budget = min(budget, max(slowRounds*p.pipe.bare(), slowHeld))
+	}
 	if !s.pipes.alone {
 		budget += budget / 2 // the others are a way round it
-	}
-	if p.pipe.limit.Slow() {
-		budget -= budget * 2 / 5 // each resend takes a packet's time too
 	}
 	return max(budget, 2*p.pipe.bare())
 }

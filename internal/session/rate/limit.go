@@ -25,9 +25,6 @@ type Limit struct {
 // Bytes returns the limit.
 func (l *Limit) Bytes() int { return cmp.Or(l.bytes, firstLimit) }
 
-// Slow reports that the limit has had to go below its first.
-func (l *Limit) Slow() bool { return l.Bytes() < firstLimit }
-
 // Follow lowers a new path's limit to that of another, which may share its link.
 func (l *Limit) Follow(other *Limit) { l.bytes = min(l.Bytes(), other.Bytes()) }
 
