@@ -58,6 +58,7 @@ func (l *pipe) room() int { return min(l.window.Bytes(), l.limit.Bytes()) }
 // pipes is what a session's Ordered paths share.
 type pipes struct {
 	reservedTo    Time
+	least         time.Duration // round trip, of any
 	lossyTo       Time
 	calm          int       // packets receipted since the last stall
 	overtaken     rate.Mean // of the packets on paths that reorder
@@ -106,6 +107,7 @@ func (s *Session) measurePipe(p *path, rtt, step time.Duration) {
 	} else if l.window.Small() {
 		l.least = max(l.least, p.delay.Least()) // the delay is not of our making
 	}
+	s.pipes.least = min(cmp.Or(s.pipes.least, rtt), rtt)
 	l.back += (max(rtt-l.least-p.delay.Queue, 0) - l.back) / 8
 	if s.now-l.stalledAt > 20*l.least {
 		l.stall, l.stalledAt = l.stall*7/8, s.now
@@ -137,15 +139,17 @@ func (s *Session) span(p *path) time.Duration {
 
 // budget returns how long a packet may take on p, there and back.
 func (s *Session) budget(p *path) time.Duration {
-	budget := min(max(heldRounds*p.pipe.bare(), minHeld), maxHeld)
+	// A path that joins a full link has seen only its queue.
+	bare := min(p.pipe.bare(), 2*s.pipes.least)
+	budget := min(max(heldRounds*bare, minHeld), maxHeld)
 	if p.pipe.limit.Bytes() < crawl {
 		// All that it carries is urgent, and overdraws the limit. Its carrier must not have to drop any.
-		budget = min(budget, max(slowRounds*p.pipe.bare(), slowHeld))
+		budget = min(budget, max(slowRounds*bare, slowHeld))
 	}
 	if !s.pipes.alone {
 		budget += budget / 2 // the others are a way round it
 	}
-	return max(budget, 2*p.pipe.bare())
+	return max(budget, 2*bare)
 }
 
 // lonePipeCrawls reports that a copy could only follow the first, on a link with no room for it.

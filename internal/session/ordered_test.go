@@ -127,3 +127,19 @@ func TestOrderedShortFlightsAreWholeOnEveryPath(t *testing.T) {
 		t.Errorf("a fetch took %v, and %.3f of the call was on time", slowest, onTime)
 	}
 }
+
+func TestOrderedCallHasAPathOfItsOwnFromThreeOn(t *testing.T) {
+	w := world(t, "lossy", 1)
+	p := w.ConnectBy(session.Ordered, 3)
+	p.Call(time.Minute)
+	w.After(25*time.Second, func() {
+		before := p.Exit.Paths()
+		w.After(10*time.Second, func() {
+			// With copies and receipts a call is under 15 KB/s, and the fetches are 65.
+			if sent := p.Exit.Paths()[2].BytesSent - before[2].BytesSent; sent < 80e3 || sent > 200e3 {
+				t.Errorf("the newest path was given %d bytes in 10 s", sent)
+			}
+		})
+	})
+	browse(w, p, 30*time.Second)
+}
