@@ -171,7 +171,9 @@ func (g *governor) spend(now time.Duration, n int) {
 
 // limit returns how many bytes may be in flight.
 func (g *governor) limit() float64 {
-	if g.dipping {
+	if g.dipping && g.readAt < g.queuesTo {
+		return max(dipShare*g.window, min(g.window, float64(g.last.segment))) // or a slow link would stop
+	} else if g.dipping {
 		return dipShare * g.window
 	}
 	return g.window

@@ -68,7 +68,7 @@ func (s *socket) leaveKernel() bool {
 	if !s.adoptions.Take(s.source(), 1) {
 		return false
 	}
-	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window, s.safeSegment())
+	own, err := usertcp.Adopt(s.Conn.(*net.TCPConn), s.window)
 	if errors.Is(err, usertcp.ErrBusy) {
 		s.askAt = clock() + retryBusy
 	}
@@ -82,6 +82,7 @@ func (s *socket) leaveKernel() bool {
 		s.adoptions.Release(s.source(), 1)
 		return false
 	}
+	own.Set(usertcp.Settings{Segment: s.safeSegment()})
 	s.own.Store(own)
 	_ = s.SetReadDeadline(time.Now()) // which tells the reader
 	return true

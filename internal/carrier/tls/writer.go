@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"larchway.example/larchway/internal/sys/usertcp"
 )
 
 const (
@@ -95,9 +97,12 @@ func (s *stream) observe(now time.Duration) bool {
 			rtt: i.RTT, minRTT: i.MinRTT, segment: i.MSS, window: unlimitedWindow,
 			outstanding: i.Segments, inFlight: i.Bytes, delivered: i.Delivered, lost: i.Lost, unsent: i.Unsent,
 		})
-		if own.SetRate(resendHeadroom * g.pace); s.peerOutOfOrder.Load() {
-			own.PeerReadsOutOfOrder()
+		settings := usertcp.Settings{Rate: resendHeadroom * g.pace, OutOfOrder: s.peerOutOfOrder.Load()}
+		// A peer that reads out of order gains by records that each have a segment.
+		if settings.OutOfOrder || !s.socket.fill.Load() {
+			settings.Segment = s.socket.safeSegment()
 		}
+		own.Set(settings)
 		return true
 	}
 	r, ok := inspect(s.socket.raw)

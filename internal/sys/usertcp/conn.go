@@ -133,7 +133,7 @@ func (c *Conn) fail(err error) error {
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.m.err == nil && !c.m.closing && (len(c.m.buffer) >= maxWindow || c.m.unsent() >= burst*c.m.MSS) {
+	for c.m.err == nil && !c.m.closing && (len(c.m.buffer) >= maxWindow || c.m.unsent() >= burst*c.m.mss) {
 		c.room.Wait()
 	}
 	if c.m.err != nil || c.m.closing {
@@ -144,18 +144,22 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// PeerReadsOutOfOrder spares the resends that only a peer which reads in order gains by.
-func (c *Conn) PeerReadsOutOfOrder() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.m.anyOrder = true
+// Settings are how a connection sends.
+type Settings struct {
+	// Rate limits all that is sent, resends included, in bytes a second.
+	Rate float64
+	// Segment, if it is not zero, limits new segments to less than the peer takes.
+	Segment int
+	// OutOfOrder says that the peer reads so. It is spared the resends that only
+	// a peer which reads in order gains by.
+	OutOfOrder bool
 }
 
-// SetRate limits all that is sent, resends included, to so many bytes a second.
-func (c *Conn) SetRate(rate float64) {
+// Set changes the settings. A zero rate is left as it was.
+func (c *Conn) Set(s Settings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.m.rate = rate
+	c.m.rate, c.m.mss, c.m.anyOrder = cmp.Or(s.Rate, c.m.rate), min(cmp.Or(s.Segment, c.m.MSS), c.m.MSS), s.OutOfOrder
 }
 
 // Info returns a snapshot.

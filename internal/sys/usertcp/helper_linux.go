@@ -164,8 +164,8 @@ func dialHelper() (*net.UnixConn, error) {
 // Adopt has the helper take socket's connection from the kernel, which it can
 // once a segment has arrived and all that was written is acknowledged. Meanwhile
 // nobody may write to socket, and a read may fail with EPERM and be tried again.
-// The peer may send window bytes beyond a hole, and gets no segment over maxSegment.
-func Adopt(socket *net.TCPConn, window, maxSegment int) (*Conn, error) {
+// The peer may send window bytes beyond a hole.
+func Adopt(socket *net.TCPConn, window int) (*Conn, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -179,7 +179,6 @@ func Adopt(socket *net.TCPConn, window, maxSegment int) (*Conn, error) {
 		helper.Close()
 		return nil, err
 	}
-	s.MSS = min(s.MSS, maxSegment)
 	unread := func() (all []byte) {
 		for tcp := newPacketSocket(socket); tcp.poll(func(b []byte) { all = append(all, b...) }); {
 		}

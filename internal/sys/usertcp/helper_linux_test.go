@@ -21,14 +21,14 @@ func TestMain(m *testing.M) { bedtest.Main(m) }
 
 // adopt takes c from the kernel of a host, with a helper that it starts there.
 func adopt(t *testing.T, h *testbed.Host, c net.Conn) (own *usertcp.Conn) {
-	if err := h.Namespace().Do(func() error { _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20, 1208); return err }); !errors.Is(err, usertcp.ErrNoHelper) {
+	if err := h.Namespace().Do(func() error { _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20); return err }); !errors.Is(err, usertcp.ErrNoHelper) {
 		t.Fatalf("with no helper: %v", err)
 	}
 	testkit.Must(h.Spawn("helper", exec.Command(bedtest.Binary(t), "tcp-helper")))
 	testkit.Eventually(t, "the connection is adopted", func() bool {
-		return h.Namespace().Do(func() (err error) { own, err = usertcp.Adopt(c.(*net.TCPConn), 1<<20, 1208); return err }) == nil
+		return h.Namespace().Do(func() (err error) { own, err = usertcp.Adopt(c.(*net.TCPConn), 1<<20); return err }) == nil
 	})
-	own.SetRate(1e6)
+	own.Set(usertcp.Settings{Rate: 1e6, Segment: 1208})
 	return own
 }
 

@@ -12,4 +12,4 @@ import (
 func Serve(context.Context, Config) error { return errors.New("the TCP helper needs Linux") }
 
 // Adopt needs Linux.
-func Adopt(*net.TCPConn, int, int) (*Conn, error) { return nil, ErrNoHelper }
+func Adopt(*net.TCPConn, int) (*Conn, error) { return nil, ErrNoHelper }

@@ -91,7 +91,7 @@ type sender struct {
 func newSender(s state) sender {
 	return sender{
 		base: s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
-		double: s.Double, credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT, MSS: s.MSS},
+		double: s.Double, credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT},
 		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
 	}
 }
@@ -106,7 +106,7 @@ func (s *sender) snapshot() Info {
 	if !s.sampled {
 		s.info.RTT = s.least()
 	}
-	s.info.Segments, s.info.Unsent, s.sampled = len(s.flights), s.unsent(), false
+	s.info.MSS, s.info.Segments, s.info.Unsent, s.sampled = s.mss, len(s.flights), s.unsent(), false
 	return s.info
 }
 

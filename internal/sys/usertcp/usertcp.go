@@ -115,8 +115,8 @@ func (m *machine) poll(now time.Duration, s *segment) bool {
 		offset = m.next
 	}
 	m.fill(now, s, offset)
-	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.MSS || offset+int64(len(data)) == m.written())
-	m.addAck(s, m.MSS-len(data))
+	s.data, s.fin, s.push = data, fin, len(data) > 0 && (len(data) < m.mss || offset+int64(len(data)) == m.written())
+	m.addAck(s, m.mss-len(data))
 	return true
 }
 
