@@ -109,3 +109,5 @@ Ports that an earlier run had are suspects. They are watched, 64 more a second, 
 - A session that has used up its account's ports takes back its own after one quiet second, so it may get its own earlier flow's datagram.
 - Closed flows to one server can come at the number of ports over 35 s: about 600 a second with Linux's default range.
 - If all exits lose their disks, or have full ones and restart, while all relays restart too, nobody is left who knows.
+- An exit that took a retired one's address under a new name had no record, and took itself for new: the independent check saw 13 strays in 635 flows. It now counts
+  its predecessor's record as lost, and watches for 35 s first.

@@ -94,3 +94,9 @@ figures are single transfers on an open link, on a busy machine, and so are roug
 
 The first version wrote each packet inline, on the guess that a queue would only add a goroutine switch. But the kernel
 runs the application's TCP inside our write of an ACK, and that write was on the goroutine that feeds the tunnel.
+
+## A name in an ICMP error
+
+The client's answers bear the address of the resolver that was asked, often the home router. A program that had closed its socket by then made the kernel send the router a
+"port unreachable", which quotes the whole answer. The router is on the local network, so the firewall let that out: all 146 such packets in the independent check had the name.
+Resolvers that ask several servers at once do this all the time. The firewall now drops an ICMP error that quotes a packet from port 53.

@@ -85,6 +85,9 @@ func (s *live) checkAccount(now session.Time) bool {
 		}
 		return warning != old
 	}
+	if s.exit.percentUsed(s.account) >= 100 {
+		s.exit.env.Fleet.Usage().Spent()
+	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
 	s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
 	for _, st := range s.sortedStreams() {

@@ -2,11 +2,13 @@ package gossip
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 )
 
@@ -29,8 +31,17 @@ func (m *Member) Withdraw(ctx context.Context) (latest uint64) {
 	for (!informed() || !m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}
 	m.depositWithAll(ctx, nil)
-	informed()
+	if informed(); m.replacesAnExit() {
+		return max(latest, 1) // the other's deposit is sealed, and so as good as lost
+	}
 	return latest
+}
+
+// replacesAnExit reports whether a retired exit had this one's IP address.
+func (m *Member) replacesAnExit() bool {
+	return slices.ContainsFunc(m.ledger.ExitRecords(), func(r *fleet.Record) bool {
+		return r.State == fleet.Retired && r.Exit.Addr.Addr() == m.config.Node.Addr().Addr()
+	})
 }
 
 // Deposit leaves a directory.Deposit with every exit that answers, now or later.

@@ -11,6 +11,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
 )
 
 func numbered(serial uint64) []byte {
@@ -69,6 +70,18 @@ func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) 
 		if got := e.Withdraw(t.Context()); got != uint64(100+e.node.ID) {
 			t.Errorf("exit %d learned of serial %d", e.node.ID, got)
 		}
+	}
+}
+
+func TestAnExitOnARetiredOnesAddressIsNotNew(t *testing.T) {
+	r := newRig(t)
+	old := r.startFleet(3)[0]
+	old.kill()
+	r.setState(old.node, fleet.Retired)
+	heir := testkit.Must(r.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "heir", Addr: old.node.Addr()}, ""))
+	r.publish()
+	if r.startExit(heir, "").Withdraw(t.Context()) == 0 {
+		t.Error("it takes its ports to be unused")
 	}
 }
 

@@ -10,8 +10,9 @@ import (
 	"larchway.example/larchway/internal/fleet/usage"
 )
 
-// saveUsageEvery bounds what a crash leaves uncounted.
-const saveUsageEvery = 30 * time.Second
+// These bound what a crash leaves uncounted. The file has every account that the
+// exit ever served, so the shorter is only for when one has used up its quota.
+const saveUsageEvery, saveUsageSoon = 30 * time.Second, time.Second
 
 // Usage returns the meter in which the exit counts each account's use.
 func (m *Member) Usage() *usage.Meter { return &m.usage }
@@ -26,9 +27,11 @@ func (m *Member) loadUsage() {
 
 // keepUsage stores the meter now and then, and when ctx ends.
 func (m *Member) keepUsage(ctx context.Context) {
-	for running := true; running; {
-		if running = ctxtime.Sleep(ctx, saveUsageEvery); !m.yielded.Load() {
+	for running, saved := true, time.Now(); running; {
+		running = ctxtime.Sleep(ctx, saveUsageSoon)
+		if due := !running || m.usage.Urgent() || time.Since(saved) >= saveUsageEvery; due && !m.yielded.Load() {
 			m.saveUsage()
+			saved = time.Now()
 		}
 	}
 }

@@ -79,6 +79,7 @@ type Meter struct {
 	mu      sync.Mutex
 	parts   [Parts]map[fleet.AccountID]Entry
 	unsaved bool
+	spent   bool // an account has used up its quota since the last Save
 	// elsewhere is what other exits have counted this month, for accounts with a quota.
 	elsewhere map[fleet.AccountID]map[fleet.NodeID]uint64
 	month     int                      // of elsewhere
@@ -220,6 +221,20 @@ func (m *Meter) Load(path string) error {
 	return nil
 }
 
+// Spent notes that an account has used up its quota, which a crash should not undo.
+func (m *Meter) Spent() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.spent = true
+}
+
+// Urgent reports whether Spent has been called since the last Save.
+func (m *Meter) Urgent() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.spent
+}
+
 // Save stores this exit's own entries, if they have changed.
 func (m *Meter) Save(now time.Time, path string) error {
 	if !m.setUnsaved(false) {
@@ -239,6 +254,6 @@ func (m *Meter) Save(now time.Time, path string) error {
 func (m *Meter) setUnsaved(unsaved bool) (was bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	was, m.unsaved = m.unsaved, unsaved
+	was, m.unsaved, m.spent = m.unsaved, unsaved, false
 	return was
 }

@@ -43,6 +43,14 @@ func raiseFirewall() error {
 			add(expr.VerdictDrop, meta(expr.MetaKeyL4PROTO, protocol), transport(2, binary.BigEndian.AppendUint16(nil, port)...))
 		}
 	}
+	// Our answers bear the resolver's address. If one finds its socket closed, the
+	// kernel tells that resolver so, and quotes the answer with the name in it.
+	for _, icmp := range []struct {
+		protocol, unreachable byte
+		quotedPort            uint32 // after its own header and the answer's IP header
+	}{{unix.IPPROTO_ICMP, 3, 8 + 20}, {unix.IPPROTO_ICMPV6, 1, 8 + 40}} {
+		add(expr.VerdictDrop, meta(expr.MetaKeyL4PROTO, icmp.protocol), transport(0, icmp.unreachable), transport(icmp.quotedPort, 0, dnsPort))
+	}
 	for _, f := range families {
 		for _, p := range f.local {
 			add(expr.VerdictAccept, goesTo(p))

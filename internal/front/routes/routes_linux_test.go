@@ -190,6 +190,28 @@ func TestEitherLayerBlocksAlone(t *testing.T) {
 	}
 }
 
+func TestNoICMPQuotesAnAnswerToTheRouter(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	testkit.Check(t, Block())
+	for _, c := range []struct {
+		network, router string
+		unreachable     byte
+		ipHeader        int
+	}{{"ip4:1", "192.168.7.1", 3, 20}, {"ip6:58", "fd07::1", 1, 40}} {
+		raw := testkit.Must(net.Dial(c.network, c.router))
+		for port, leaves := range map[byte]bool{dnsPort: false, 123: true} {
+			message := make([]byte, 100)
+			message[0], message[8+c.ipHeader+1] = c.unreachable, port
+			if _, err := raw.Write(message); (err == nil) != leaves {
+				t.Errorf("%s, quoting port %d: %v", c.network, port, err)
+			}
+		}
+		raw.Close()
+	}
+}
+
 func TestKernelSocketsThroughTheDevice(t *testing.T) {
 	if !isolate(t) {
 		return
