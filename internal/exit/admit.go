@@ -49,6 +49,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, !x.hasCPU()
+		w.PrimaryIsolated = primary.Isolated
 		if w.HasCopy && !w.PrimaryAlive && h.Standby == x.self.ID {
 			x.offerTakeover(now, e, h, account, &w)
 		}

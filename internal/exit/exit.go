@@ -199,7 +199,7 @@ func (x *Exit) listen() (err error) {
 		return err
 	}
 	x.shares.Add(x.trunks)
-	x.env.Notify = x.notify
+	x.env.Notify, x.env.Isolated = x.notify, x.trunks.Isolated
 	for i := range x.senders {
 		x.senders[i].out = x.newOutbox()
 		x.spares <- x.newOutbox()

@@ -48,14 +48,15 @@ type Welcome struct {
 	Reason  string // for the user
 	Advice  []byte // how the account's relays fare on the client's network; see package advice
 
-	PrimaryAlive bool // the exit has heard Hello.Primary within Silence
-	PrimaryGone  bool // that exit's port is closed, so it has died and is not merely silent
-	StandbyGone  bool // the same of Hello.Standby
-	BothDark     bool // the machines of both answer nothing, where a paused exit's would
-	IPv6         bool // this exit reaches IPv6 destinations
-	HasCopy      bool // it would answer a Takeover with Accepted or Expired
-	Swamped      bool // it is short of CPU
-	News         bool // a list of relays has been waiting for the client
+	PrimaryAlive    bool // the exit has heard Hello.Primary within Silence
+	PrimaryIsolated bool // and that one says that no relay reaches it
+	PrimaryGone     bool // that exit's port is closed, so it has died and is not merely silent
+	StandbyGone     bool // the same of Hello.Standby
+	BothDark        bool // the machines of both answer nothing, where a paused exit's would
+	IPv6            bool // this exit reaches IPv6 destinations
+	HasCopy         bool // it would answer a Takeover with Accepted or Expired
+	Swamped         bool // it is short of CPU
+	News            bool // a list of relays has been waiting for the client
 
 	// Untouched is, for a takeover, the first stream that the primary cannot have
 	// started if it was under a Pledge. It is zero if the exit cannot say.
@@ -92,7 +93,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	addField(&b, []byte(w.Reason))
 	addField(&b, page)
 	addField(&b, w.Advice)
-	b.AddUint8(packFlags(w.BothDark))
+	b.AddUint8(packFlags(w.BothDark, w.PrimaryIsolated))
 	return b.Bytes()
 }
 
@@ -114,7 +115,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 	}
 	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
 	if s.ReadUint8(&flags) { // an earlier release has padding here, which is zero, or nothing
-		unpackFlags(flags, &w.BothDark)
+		unpackFlags(flags, &w.BothDark, &w.PrimaryIsolated)
 	}
 	w.Reason = string(reason)
 	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {

@@ -1,11 +1,13 @@
 package pilot_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
 )
 
 func TestAPausedPrimaryOutlastsItsStandbysRestart(t *testing.T) {
@@ -181,7 +183,6 @@ func TestAPrimaryThatSendsButHearsNothingIsLeft(t *testing.T) {
 	})
 }
 
-// The client has no dials left with which to try other relays.
 func TestARequestOutlivesAPrimaryThatNoRelayReaches(t *testing.T) {
 	for name, cut := range map[string]func(*world){
 		"inward": func(w *world) { w.primary().Deafen() },
@@ -192,14 +193,34 @@ func TestARequestOutlivesAPrimaryThatNoRelayReaches(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			seeds(t, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
-				w.fetch(quiet)
-				w.Run(w.between(15*second, 50*second))
+			seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+				w.settle().fetch(quiet)
+				w.Run(w.between(0, 30*second))
+				dials := w.count(report.Dial)
 				cut(w)
-				return w.mustFetch(1000, 14*second)
+				took := w.mustFetch(1000, 7*second)
+				w.expect(report.Dial, dials)
+				return took
 			})
 		})
 	}
+}
+
+// The client has few dials left with which to look for the others.
+func TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach(t *testing.T) {
+	seeds(t, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
+		w.fetch(quiet)
+		w.Run(w.between(15*second, 50*second))
+		spare := slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool {
+			return !slices.ContainsFunc(w.Events, func(e report.Event) bool { return e.Relay == r.Addr.String() })
+		})
+		for i, r := range w.Invite.Relays {
+			if i != spare {
+				w.primary().CutOff(r.Addr)
+			}
+		}
+		return w.mustFetch(1000, 14*second)
+	})
 }
 
 func TestNewRequestsAreKeptFromAPrimaryThatCannotAnswer(t *testing.T) {

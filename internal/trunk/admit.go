@@ -44,6 +44,7 @@ type accepted struct {
 	hello, welcome []byte
 	silence        int    // in seconds
 	swept          uint64 // sealed, at the last sweep
+	greeted        bool   // since then
 }
 
 // admit does the handshakes and expires channels. It is one goroutine, so a
@@ -78,6 +79,7 @@ func (l *Listener) admit() {
 func (l *Listener) welcome(h *hello) []byte {
 	for _, c := range l.channels {
 		if c.addr == h.from && bytes.Equal(c.hello, h.data) {
+			c.greeted = true
 			return c.welcome
 		}
 	}
@@ -91,7 +93,7 @@ func (l *Listener) welcome(h *hello) []byte {
 	defer l.mu.Unlock()
 	l.makeRoomLocked(ch.peer)
 	l.serial++
-	l.channels[ch.index] = &accepted{channel: ch, serial: l.serial, hello: h.data, welcome: welcome}
+	l.channels[ch.index] = &accepted{channel: ch, serial: l.serial, hello: h.data, welcome: welcome, greeted: true}
 	return welcome
 }
 
@@ -144,7 +146,13 @@ func (l *Listener) fallBack(c *accepted) {
 
 // sweep drops the channels that are silent or belong to retired relays.
 func (l *Listener) sweep() {
+	failing := map[uint16]bool{} // by relay
+	defer l.reviewIsolation(failing)
 	for _, c := range l.channels {
+		if c.greeted && !c.confirmed.Load() {
+			failing[c.peer] = true // it does not get the Welcome
+		}
+		c.greeted = false
 		if c.silence++; c.heard.Swap(false) {
 			c.silence = 0
 			l.fallBack(c)
@@ -152,7 +160,9 @@ func (l *Listener) sweep() {
 		limit := spareSeconds
 		if (*l.current.Load())[c.peer] == c {
 			limit = currentSeconds
-			l.tellUnheard(c)
+			if l.tellUnheard(c) {
+				failing[c.peer] = true
+			}
 		}
 		if c.silence > limit || l.cfg.Retired(c.peer) {
 			l.drop(c)
@@ -163,12 +173,31 @@ func (l *Listener) sweep() {
 // tellUnheard is for a path that has failed towards the exit only. The relay would
 // go on taking the exit's packets for answers, and its clients would think the
 // exit slow. One that is behind says nothing, since it may really be.
-func (l *Listener) tellUnheard(c *accepted) {
-	if behind := l.cfg.Loop != nil && l.cfg.Loop.Strain() > 0; c.silence > 0 && c.sealed() > c.swept && !behind {
+func (l *Listener) tellUnheard(c *accepted) (told bool) {
+	if told = c.silence > 0 && c.sealed() > c.swept && !l.behind(); told {
 		c.signal(kindUnheard, 0)
 	}
 	c.swept = c.sealed()
+	return told
 }
+
+func (l *Listener) behind() bool { return l.cfg.Loop != nil && l.cfg.Loop.Strain() > 0 }
+
+// reviewIsolation leaves the verdict as it was after a second in which all trunks were idle.
+func (l *Listener) reviewIsolation(failing map[uint16]bool) {
+	for relay, c := range *l.current.Load() {
+		if c.silence == 0 && !failing[relay] {
+			l.isolated.Store(false)
+			return
+		}
+	}
+	if len(failing) > 0 {
+		l.isolated.Store(!l.behind())
+	}
+}
+
+// Isolated reports whether some trunk is seen to fail, either way, and none to work.
+func (l *Listener) Isolated() bool { return l.isolated.Load() }
 
 func (l *Listener) drop(c *accepted) {
 	l.mu.Lock()

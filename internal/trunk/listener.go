@@ -59,12 +59,13 @@ type ListenConfig struct {
 
 // A Listener is an exit's end of all its trunks. It is safe for concurrent use.
 type Listener struct {
-	cfg     ListenConfig
-	handler Handler
-	conns   []*udpio.Conn
-	hellos  share.Queue[netip.Prefix, *hello] // by source
-	counts  counters
-	jobs    chan func() // for the goroutine that admits
+	cfg      ListenConfig
+	handler  Handler
+	conns    []*udpio.Conn
+	hellos   share.Queue[netip.Prefix, *hello] // by source
+	counts   counters
+	isolated atomic.Bool
+	jobs     chan func() // for the goroutine that admits
 
 	done      chan struct{}
 	closeOnce sync.Once

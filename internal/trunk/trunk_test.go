@@ -111,7 +111,7 @@ func TestATrunkThatWorksOnlyFromTheExitIsDown(t *testing.T) {
 			b.Add(Route{relayID, 5}, []byte("down"))
 			b.Send()
 			testkit.Receive(t, r.messages)
-			return r.send("up") == up
+			return r.send("up") == up && e.Isolated() != up
 		}
 	}
 	p.oneWay.Store(true)

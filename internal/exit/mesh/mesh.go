@@ -63,6 +63,7 @@ type Config struct {
 type Status struct {
 	Draining bool
 	Open     bool   // it admits new sessions
+	Isolated bool   // it finds that no relay reaches it
 	Sessions uint32 // of which it is the primary
 	Capacity uint32 // the most it could have
 }

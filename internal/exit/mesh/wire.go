@@ -50,6 +50,7 @@ func readFrame(r io.Reader, buf []byte) (frameKind, []byte, error) {
 const (
 	flagDraining = 1 << iota
 	flagOpen
+	flagIsolated
 )
 
 func (s *Status) append(dst []byte) []byte {
@@ -60,6 +61,9 @@ func (s *Status) append(dst []byte) []byte {
 	if s.Open {
 		flags |= flagOpen
 	}
+	if s.Isolated {
+		flags |= flagIsolated
+	}
 	dst = binary.BigEndian.AppendUint32(append(dst, flags), s.Sessions)
 	return binary.BigEndian.AppendUint32(dst, s.Capacity)
 }
@@ -67,7 +71,7 @@ func (s *Status) append(dst []byte) []byte {
 func parseStatus(p cryptobyte.String) (s Status, ok bool) {
 	var flags uint8
 	ok = p.ReadUint8(&flags) && p.ReadUint32(&s.Sessions) && p.ReadUint32(&s.Capacity)
-	s.Draining, s.Open = flags&flagDraining != 0, flags&flagOpen != 0
+	s.Draining, s.Open, s.Isolated = flags&flagDraining != 0, flags&flagOpen != 0, flags&flagIsolated != 0
 	return s, ok
 }
 

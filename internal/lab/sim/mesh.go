@@ -137,6 +137,14 @@ func (m *meshEnds) end(exit uint16) *linkEnd {
 	return nil
 }
 
+// isolated reports whether the exit has had the time to see that no trunk works.
+func (r *exitRun) isolated() bool {
+	w, id := r.w, r.host.node.ID
+	return !slices.ContainsFunc(w.relays, func(o *relay) bool {
+		return !w.cut(o.ID, id) && !w.cut(id, o.ID) || w.Now < o.cutAt+2*trunkSilence
+	})
+}
+
 // refusedBy reports whether an exit's kernel has had time to refuse a connection from r.
 func (r *exitRun) refusedBy(exit uint16) bool {
 	w, self := r.w, r.host.node.ID

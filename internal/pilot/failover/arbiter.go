@@ -36,8 +36,6 @@ const (
 	// more have been dialled in vain, or if they cannot be, after waitIfUnreachable.
 	waitIfUnreachable = 8 * time.Second
 	leastNewRelays    = 2
-	// Up to mostDeafness in which it sent, but answered nothing, counts towards that.
-	mostDeafness = 3 * time.Second
 	// tellingTime is how long a silence lasts before the primary counts as slow.
 	tellingTime = 700 * time.Millisecond
 
@@ -81,6 +79,7 @@ type arbiter struct {
 	testimony testimony
 	died      bool          // the testimony is that its port is closed
 	dark      bool          // or that neither its machine nor the standby's answers
+	isolated  bool          // or that it lives, and itself finds that no relay reaches it
 	deafFor   time.Duration // before this silence it sent for so long, and answered nothing
 	// It has been said alive from aliveFrom to aliveTo, in the relays' answers.
 	aliveFrom, aliveTo time.Duration
@@ -99,7 +98,7 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	if a.fromStandby && !standby {
 		return
 	}
-	a.fromStandby, a.died, a.dark = standby, w.PrimaryGone, w.BothDark
+	a.fromStandby, a.died, a.dark, a.isolated = standby, w.PrimaryGone, w.BothDark, w.PrimaryIsolated
 	switch {
 	case w.Swamped && !a.unreached && !w.PrimaryGone:
 		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
@@ -158,8 +157,10 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 		}
 	case saidAlive:
 		wait, redial = waitIfAlive, r.time >= redialIfAlive && (a.vouched() || r.time >= a.aliveTo+redialIfNobodyKnows)
-		if a.unreachable && a.fromStandby && a.vouched() {
-			if wait = waitIfUnreachable - min(a.deafFor, mostDeafness); a.newRelays >= leastNewRelays {
+		if a.unreached && a.fromStandby && a.isolated {
+			wait, redial = 0, false
+		} else if a.unreachable && a.fromStandby && a.vouched() {
+			if wait = max(waitIfUnreachable-a.deafFor, redialIfAlive); a.newRelays >= leastNewRelays {
 				wait = redialIfAlive
 			}
 		}
@@ -184,7 +185,7 @@ func (a *arbiter) ruleSlow(r reading, inUse, swamped bool) ruling {
 	redial := patience
 	if inUse && !swamped && !a.warned {
 		// It may be that these relays' packets do not reach it, and that they do not say so.
-		redial, longest = redialIfAlive, joiner.LeastEase
+		redial, longest = redialIfNobodyKnows, joiner.LeastEase
 	}
 	better := a.willing >= leastAnswers || a.testimony == othersSayDead
 	return ruling{

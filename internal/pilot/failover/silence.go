@@ -73,12 +73,15 @@ func (s *Session) dropQuestions(now Time) {
 // way to it may be cut, and what relays have said of that must stand.
 func (s *Session) weighWord(now Time) {
 	lastAnswer := max(s.Changed, s.answered, s.Core.Worked())
-	if s.heard < lastAnswer+deafAfter || !s.unreached || s.testimony > saidAlive {
-		s.reopenCase(now)
-		s.deafFor = max(s.heard-lastAnswer, 0)
+	deaf := s.heard >= lastAnswer+deafAfter && s.testimony <= saidAlive
+	if deaf && s.unreached {
+		s.of = s.heard
 		return
 	}
-	s.of = s.heard
+	was := s.silence
+	if s.reopenCase(now); deaf {
+		s.deafFor, s.unreachedOn = s.heard-lastAnswer, was.unreachedOn
+	}
 }
 
 func (s *Session) planSilence(now Time) {
@@ -238,7 +241,8 @@ func (m *Manager) HandlePong(now Time, on joiner.CarrierID, failed bool) {
 			continue
 		}
 		accused := s.testimony == standbySaysDead || s.testimony == othersSayDead
-		if accused || s.testimony == nobodyKnows && failed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
+		unheardFrom := s.unreached && !slices.Contains(s.unreachedOn, on) // this relay has yet to have its say
+		if accused || unheardFrom || s.testimony == nobodyKnows && failed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
 			s.Core.Probe(now)
 			s.Hurry(now, on)
 		}
@@ -258,7 +262,9 @@ func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (prim
 		case exit == s.exit:
 			primary, s.doubted, s.noPrimary = true, true, now+noExitLife
 			if !slices.Contains(s.unreachedOn, on) {
-				s.unreachedOn = append(s.unreachedOn, on)
+				if s.unreachedOn = append(s.unreachedOn, on); s.ease > 0 {
+					s.Core.Probe(now) // a slow exit is asked too seldom for the other relays to have their say
+				}
 			}
 		case exit == s.standby:
 			s.noStandby = now + noExitLife
