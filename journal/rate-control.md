@@ -147,3 +147,18 @@ Sparser receipts made three old errors common enough to trace.
 With 30 ms of queue our share had fallen from 46% to 30%. The tolerance, a third of the buffer's depth, had come down to the 8 ms that count as
 an empty queue, so every drain seemed to work and no competition began. Ignoring the depth gave 61%. Empty is now a sixth of the depth at most,
 which gives 47% (a tenth gave 53%). A lone session on four shallow networks did not change.
+
+## False policers in a young session
+
+After a second of jitter or delay, one or two new sessions in a hundred ran at about 2 Mbit/s for ten seconds. We blamed bad luck in a dip, but every trace showed a background of 11 to 20%
+on a link that lost 30%. The estimate took only stretches that raised no alarm, so one that began low chose the samples that agreed with it. Each dip was then judged against it.
+
+Of 600 sessions that play a video on `lossy`, those whose later segments averaged over 1.2 s:
+
+| | After jitter of 30 ms | After a round trip of 600 ms |
+|---|---|---|
+| Before | 9 | 17 |
+| Where the sender is not suspect, stretches that raise an alarm count too | 4 | 4 |
+| Also a limit slows growth only if it is four standard errors sure, or is met twice | 0 | 0 |
+
+Nine real policers of 0.3 to 8 Mbit/s were offered at most 4% more than before.

@@ -63,6 +63,21 @@ Weighted as in the swarm, the model's jobs now come to about 1.80 where they wer
 forwarded 21% fewer packets, but the same bytes, which we have not explained. What is left to take is the repair of a segment's
 tail, and that would cost each segment a round trip.
 
+A model of the swarm's own habits, with 1,000 sessions for a minute, later gave 1.774. Headers and the loss itself make 1.53. Calls add 0.082, browsing 0.075, video 0.073 and transfers 0.012.
+No byte arrived twice, and queues dropped 0.2%, so all the rest is repair and receipts. Each way to send less costs somebody time:
+
+| Each by itself | Wire / payload | Its price |
+|---|---|---|
+| Half of a long flight's tail is repaired | 1.769 | A segment takes 5% longer |
+| None of it | 1.760 | Segments and pages take 11% longer |
+| A long flight's blocks may fail 15% of the time, not 5 | 1.768 | Segments and pages take 8% longer |
+| 30% of the time | 1.776 | 14 to 18% longer |
+| A short flight may fail 0.2% of the time, not 0.07 | 1.765 | The main job's p99.9 [rises by a third](the-slowest-fetches.md#how-rarely-a-short-flight-may-fail) |
+| A tenth less repair for calls | 1.768 | 0.35% of a call is late, for 0.24 |
+| A fifth less | 1.760 | 0.48% is late |
+
+The aim needs at least two of the dearest of these, for 1.4% of the bytes. None was kept.
+
 ## Encoding
 
 Eight repairs at a time, through the library's matrix code, cost 0.38, 0.55 and 0.73 µs each in blocks of 9, 32 and 64.
