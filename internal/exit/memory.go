@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"math"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/session/budget"
+	"larchway.example/larchway/internal/sys/hugepage"
 )
 
 // The budget is split three ways. Floors are what a session, stream or flow
@@ -25,6 +27,10 @@ const (
 
 	// spareDescriptors are kept for links, gossip, relays and look-ups.
 	spareDescriptors = 1024
+
+	// An exit that has charged hugeFrom keeps a hugeShare-th of its budget in huge
+	// pages. That much of the heap may stay resident whatever the sockets take.
+	hugeFrom, hugeShare = 32 << 20, 4
 )
 
 // As floors run out, those who ask for most are refused first. Each of these is
@@ -61,6 +67,7 @@ type memory struct {
 	others struct{ floors, loans atomic.Int64 }
 
 	// For govern only.
+	heap      hugepage.Region
 	peak      int64 // of used, since memory was last returned
 	gcPercent int
 	allocated int64 // since the start
@@ -148,6 +155,10 @@ func (m *memory) chargeSockets(n, cost, inKernel int64) {
 // govern gives Go whatever the kernel has not been promised, and hands memory
 // back after a flood, which Go would otherwise take minutes to do.
 func (m *memory) govern() {
+	if m.allocated == 0 {
+		m.heap = hugepage.Reserve(int(min(m.total/hugeShare, math.MaxInt/2)))
+		m.allocated = metrics.Allocated()
+	}
 	debug.SetMemoryLimit(m.total - fixedCost/4 - m.total/20 - m.kernel.Load() - m.others.floors.Load() - m.others.loans.Load())
 	allocated := metrics.Allocated()
 	m.garbage += (allocated - m.allocated - m.garbage) / 4
@@ -157,6 +168,7 @@ func (m *memory) govern() {
 		debug.SetGCPercent(p)
 	}
 	used := m.used()
+	m.heap.Use(used > hugeFrom)
 	if m.peak = max(m.peak, used); m.peak-used > 16<<20 && used < m.peak/4 {
 		m.peak = used
 		debug.FreeOSMemory()
