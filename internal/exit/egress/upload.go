@@ -16,6 +16,9 @@ import (
 const (
 	minPoll = 2 * time.Millisecond
 	maxPoll = 500 * time.Millisecond
+	// Each confirm costs a round trip to the standby. So in a long upload one waits
+	// for confirmStep bytes, or for steadyPoll.
+	confirmStep, steadyPoll = 32 << 10, 25 * time.Millisecond
 )
 
 // uploader is the state of the bytes for the destination.
@@ -39,8 +42,12 @@ func (t *TCP) upload(now session.Time) (next session.Time) {
 	written, sentEnd := t.sock.Written(), u.sentEnd
 	err := t.copyUp(now)
 	if t.sock.Written() != written || u.sentEnd != sentEnd {
-		if u.wait = minPoll; u.pollAt == 0 || u.pollAt > now+minPoll {
-			u.pollAt = now + minPoll
+		at := now + minPoll
+		if u.reported.Bytes > confirmStep && t.sock.Written()-u.reported.Bytes < confirmStep && !u.sentEnd {
+			at = now + steadyPoll
+		}
+		if u.wait = minPoll; u.pollAt == 0 || u.pollAt > at {
+			u.pollAt = at
 		}
 	}
 	if err == nil && u.pollAt != 0 && now >= u.pollAt {
