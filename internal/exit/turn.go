@@ -10,8 +10,8 @@ import (
 
 const (
 	// tick is how long a busy exit gathers work before it does it. A fetch waits
-	// for about five, and twice this saves no CPU that can be measured.
-	tick = 500 * time.Microsecond
+	// for about five. Half of this costs a tenth more CPU at light load.
+	tick = time.Millisecond
 	// A session's turn serves at most socketsInRound sockets in each of its rounds.
 	// With more to do it goes to the back of the queue.
 	roundsInTurn   = 3

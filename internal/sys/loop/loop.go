@@ -16,8 +16,14 @@ import (
 	"larchway.example/larchway/internal/sys/poll"
 )
 
-// helpAfter is how long a task waits before one more worker joins in.
-const helpAfter = time.Millisecond
+const (
+	// helpAfter is how long a task waits before one more worker joins in.
+	helpAfter = 2 * time.Millisecond
+	// While one worker serves a crowd, another looks this often whether it is held up.
+	watchEvery = 4 * helpAfter
+	// With fewer workers than napWorkers, no processor can be spared for a nap.
+	napWorkers = 4
+)
 
 // A Clock is monotonic.
 type Clock interface {
@@ -45,6 +51,9 @@ type Config struct {
 	Workers int // the most that run at once
 	// Tick is the longest that a crowded loop lets input and timers wait.
 	Tick time.Duration
+	// Naps lets the worker that waits for a tick keep its processor; see [poll.Nap].
+	// It suits a process that has one loop, and little work outside it.
+	Naps bool
 	// Flush, if set, follows a worker's batch of turns. None of those tasks runs
 	// again before it returns, so what each sends stays in order.
 	Flush func(worker int)
@@ -54,6 +63,7 @@ type Config struct {
 type Loop struct {
 	clock   Clock
 	tick    time.Duration
+	naps    bool
 	flush   func(worker int)
 	sockets *poll.Set // nil if the loop is hosted
 	host    host
@@ -67,6 +77,7 @@ type Loop struct {
 	closed   bool
 	// Each worker is busy, or parked, or the one that sleeps until there is work.
 	busy     int
+	napping  bool // one that counts as busy only waits for the tick
 	parked   sync.Cond
 	idle     int  // how many are parked
 	sleeping bool // one sleeps
@@ -75,7 +86,7 @@ type Loop struct {
 }
 
 func newLoop(cfg Config) *Loop {
-	l := &Loop{clock: cfg.Clock, tick: cfg.Tick, flush: cfg.Flush}
+	l := &Loop{clock: cfg.Clock, tick: cfg.Tick, flush: cfg.Flush, naps: cfg.Naps && cfg.Workers >= napWorkers}
 	l.parked.L = &l.mu
 	return l
 }
@@ -117,7 +128,7 @@ func (l *Loop) Wake(t *Task, class Class) {
 	now := l.clock.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.busy == 0 && l.Crowded() {
+	if l.napping || l.busy == 0 && l.Crowded() {
 		now = max(now, l.pollAt) // waiting for the tick is no sign of a backlog
 	}
 	l.schedule.wake(now, t, class)
@@ -223,8 +234,20 @@ func (l *Loop) summonLocked() {
 // restLocked is for a worker that has found nothing to do.
 func (l *Loop) restLocked(now Time) {
 	crowded, next := l.Crowded(), l.pollAt
-	if !crowded {
+	switch {
+	case !crowded:
 		next = l.schedule.wheel.next()
+	case l.naps && l.busy > 1:
+		next = now + watchEvery
+	case l.naps:
+		if l.napping = true; !l.sleeping {
+			l.summonLocked() // to watch
+		}
+		l.mu.Unlock()
+		poll.Nap(next - now)
+		l.mu.Lock()
+		l.napping = false
+		return
 	}
 	l.busy--
 	// While another worker polls, sockets that are ready would not let this one sleep.

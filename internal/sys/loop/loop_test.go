@@ -208,9 +208,14 @@ func TestSlowTasksBringHelpUpToTheLimit(t *testing.T) {
 
 // Each task is woken again once it has run, so one lost wake-up stops the test.
 func TestWakesAreNeverLostAndTurnsNeverOverlap(t *testing.T) {
-	const workers, parties, rounds = 4, 40, 300
+	wakeMany(t, false)
+	wakeMany(t, true)
+}
+
+func wakeMany(t *testing.T, naps bool) {
+	const workers, parties, rounds = napWorkers, 40, 300
 	var unflushed [workers][]*atomic.Bool
-	l := start(t, Config{Workers: workers, Flush: func(worker int) {
+	l := start(t, Config{Workers: workers, Naps: naps, Flush: func(worker int) {
 		for _, busy := range unflushed[worker] {
 			busy.Store(false)
 		}
@@ -246,6 +251,25 @@ func TestWakesAreNeverLostAndTurnsNeverOverlap(t *testing.T) {
 		})
 	}
 	wakers.Wait()
+}
+
+func TestAWorkerThatIsHeldUpIsRelieved(t *testing.T) {
+	l := start(t, Config{Workers: napWorkers, Naps: true})
+	var turns atomic.Uint32
+	l.Wake(&Task{Run: func(Turn) (Time, Class) {
+		for range crowdSize {
+			l.Saw(turns.Add(1))
+		}
+		return 0, Urgent
+	}}, Urgent)
+	testkit.Eventually(t, "a crowd", l.Crowded)
+	held, done := make(chan struct{}), make(chan struct{})
+	defer close(done)
+	l.Wake(&Task{Run: func(Turn) (Time, Class) { close(held); <-done; return Never, Urgent }}, Urgent)
+	<-held
+	var ran atomic.Bool
+	l.Wake(&Task{Run: func(Turn) (Time, Class) { ran.Store(true); return Never, Urgent }}, Urgent)
+	testkit.Eventually(t, "another task to run", ran.Load)
 }
 
 func TestSocketWakesAnIdleLoop(t *testing.T) {

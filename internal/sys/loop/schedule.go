@@ -8,9 +8,10 @@ import (
 
 const (
 	// maxBatch tasks share one flush, which delays the first of them by their work.
-	maxBatch = 32
-	// inputLead is how much longer than the other tasks input may run while they
-	// wait. A flood thus gets half of the time, and what was read is answered.
+	// The more there are, the more of their packets share a relay, and so a send.
+	maxBatch = 96
+	// inputLead is how much longer than their last batch input may run while other
+	// tasks wait. A flood thus gets half of the time, and what was read is answered.
 	inputLead = time.Millisecond
 )
 
@@ -151,7 +152,7 @@ func (s *schedule) finish(start, now Time, batch []outing) {
 	if batch[0].turn.Class == Input {
 		s.lead += now - start
 	} else {
-		s.lead = max(s.lead-(now-start), 0)
+		s.lead = max(s.lead, 0) - (now - start)
 	}
 	for _, o := range batch {
 		switch t := o.Task; t.state {

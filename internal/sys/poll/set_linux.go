@@ -136,6 +136,16 @@ func (s *Set) waitStep(gate uintptr) bool {
 	return false
 }
 
+// Nap sleeps for up to d without telling the runtime, which would otherwise wake
+// two more threads when the nap is over. No other goroutine can have the
+// processor meanwhile, so it is for short waits.
+func Nap(d time.Duration) {
+	if d > 0 {
+		span := unix.NsecToTimespec(int64(d))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
+	}
+}
+
 // Kick ends the Wait that is in progress, or else the next.
 func (s *Set) Kick() {
 	s.kicked.Store(true)

@@ -24,6 +24,9 @@ func (s *Set) Wait(d time.Duration, _ bool) {
 	}
 }
 
+// Nap sleeps for d.
+func Nap(d time.Duration) { time.Sleep(d) }
+
 // Kick ends the Wait that is in progress, or else the next.
 func (s *Set) Kick() {
 	select {
