@@ -158,7 +158,7 @@ func newExit(cfg Config, env Environment, workers int) *Exit {
 }
 
 func (x *Exit) loopConfig() loop.Config {
-	return loop.Config{Clock: x.env.Clock, Workers: len(x.senders), Tick: tick, Flush: x.flushSender}
+	return loop.Config{Clock: x.env.Clock, Workers: len(x.senders), Tick: tick, Naps: x.cfg.OwnsProcess, Flush: x.flushSender}
 }
 
 func (x *Exit) listen() (err error) {
