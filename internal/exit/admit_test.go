@@ -193,3 +193,18 @@ func TestStrainedExitsDoNotFloodTheFewThatAreOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestHellosWithAnothersTokenSpendNoneOfItsRate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	for range 2 * helloBurst {
+		forged := startHello(invite)
+		forged.Proof = nil
+		r.wire(x).greet(forged, join.Refused)
+	}
+	r.wire(x).greet(startHello(invite), join.Accepted)
+	if got := reportOn(x, "hello queue"); got.Drops > 0 {
+		t.Errorf("%v, want none dropped", got)
+	}
+}

@@ -87,6 +87,10 @@ func (q *helloQueue) refund(b *binding) { q.waste.Refund(relay(b.route.Relay), w
 // joined follows a Hello that led to a join.
 func (q *helloQueue) joined(b *binding, h *join.Hello) {
 	q.refund(b)
+	q.refundToken(b, h)
+}
+
+func (q *helloQueue) refundToken(b *binding, h *join.Hello) {
 	q.unjoined.Refund(relayedToken{relay(b.route.Relay), credentialOf(h)}, helloGap)
 }
 
@@ -209,6 +213,9 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 		return
 	}
 	w, account := x.judge(h.request, overloaded)
+	if account.ID == 0 { // any exit that has seen a token can send it, but only its owner has the proof
+		x.hellos.refundToken(h.binding, &h.request.Hello)
+	}
 	var advised advice.Advice
 	if w.Verdict == join.Accepted {
 		advised = x.welcomeAdvice(h.binding, &h.request.Hello, account)
