@@ -14,14 +14,9 @@ const (
 	burst = 16
 	// With fewer segments in flight, a connection is carrying no bulk.
 	thin = 48
-	// With fewer bytes it carries only a keep-alive or a receipt.
-	idleBytes = 128
 	// Each byte that arrives pays for resending so many. Without that, a link that is
 	// slower than the rate would fill with resends.
 	resendShare = 2.5
-	// peerAckDelay is how long a peer may sit on an acknowledgement.
-	peerAckDelay           = 40 * time.Millisecond
-	longQueue, queueMemory = 150 * time.Millisecond, 10 * time.Second
 	// maxProbeGap is the longest that a silent peer goes unasked.
 	maxProbeGap = 2 * time.Second
 )
@@ -190,57 +185,6 @@ func (s *sender) renege(now time.Duration, from int64) {
 	s.flights = append(again, s.flights...)
 }
 
-func (s *sender) sample(now, rtt time.Duration) {
-	s.samples = [...]time.Duration{s.samples[1], s.samples[2], min(rtt, 4*maxProbeGap)}
-	if s.least() > s.info.MinRTT+longQueue {
-		s.queuedTo = now + queueMemory
-	}
-	if s.peak = max(s.peak-s.peak/16, s.samples[2]); now > s.queuedTo {
-		s.peak = 0
-	}
-	if s.margin > s.usualMargin() {
-		s.margin = min(max(s.margin/2, rtt-s.smoothed, s.smoothed/4), maxProbeGap)
-	}
-}
-
-// least returns how long a round trip takes now, at the least.
-func (s *sender) least() time.Duration { return max(slices.Min(s.samples[:]), s.info.MinRTT) }
-
-func (s *sender) measure(now, rtt time.Duration) {
-	s.sample(now, rtt)
-	if rtt < s.smoothed {
-		s.smoothed -= (s.smoothed - rtt) / 4
-	} else {
-		s.smoothed += min(rtt-s.smoothed, s.smoothed/2) / 16
-	}
-	if !s.sampled || rtt < s.info.RTT {
-		s.info.RTT, s.sampled = rtt, true
-	}
-	s.info.MinRTT = min(s.info.MinRTT, rtt)
-}
-
-// usualMargin is the most that jitter and delayed acknowledgements call for.
-func (s *sender) usualMargin() time.Duration { return s.smoothed/2 + peerAckDelay }
-
-// timeout is how long a segment goes unanswered before it is resent as a probe.
-func (s *sender) timeout() time.Duration {
-	margin := s.margin
-	switch {
-	case s.info.Bytes < idleBytes:
-		margin = max(margin, s.smoothed)
-	case len(s.flights) < thin && margin <= s.usualMargin():
-		margin = min(margin, s.smoothed/12) // somebody is waiting, and a needless probe costs little
-	}
-	return max(s.smoothed+margin, s.least()*9/8, s.peak*9/8)
-}
-
-// probeAt spaces the segments that no acknowledgement has asked for, more widely as a silence lasts.
-func (s *sender) probeAt(heardAt time.Duration) time.Duration {
-	silence := s.probedAt - max(heardAt, s.busySince)
-	gap := max(s.timeout()/8, (silence-2*s.smoothed)/4)
-	return s.probedAt + min(gap, maxProbeGap)
-}
-
 // due reports whether t has come, and otherwise sees to a wake-up.
 func (s *sender) due(now, t time.Duration) bool {
 	if t > now {
@@ -299,62 +243,6 @@ func (s *sender) transmit(now time.Duration, f *flight) (offset int64, data []by
 	}
 	s.pacer.Spend(now, int(x.end-x.start)+headers, s.rate)
 	return x.start, s.buffer[x.start-s.acked : min(x.end, s.written())-s.acked], x.end > s.written(), true
-}
-
-// collapse returns what a resend of f carries: the small segments after it too, as
-// far as they fit, like Linux's tcp_retrans_collapse. A peer that reads in order
-// then has several tries at each hole for no more packets.
-func (s *sender) collapse(f *flight) run {
-	x := f.run
-	for _, g := range s.flights[slices.Index(s.flights, f)+1:] {
-		if g.end-x.start > int64(s.mss) || int(g.end-x.start)+s.mss > s.credit {
-			break
-		}
-		x.end, g.covered = g.end, true
-	}
-	return x
-}
-
-// trickling reports a steady flow of small segments, as of a call, on a link with
-// no long queue. One resend covers a round trip of it, and is too late if it waits
-// for a delayed acknowledgement.
-func (s *sender) trickling() bool {
-	n := len(s.flights)
-	return !s.anyOrder && 3 <= n && n < burst && s.info.Bytes <= n*s.mss/3 && s.credit >= 2*s.mss && max(s.smoothed, s.least(), s.peak) < s.info.MinRTT*3/2
-}
-
-func (s *sender) nextLost(now, heardAt time.Duration) *flight {
-	if s.byTime.Len() == 0 {
-		return nil
-	}
-	f := s.byTime.At(0).flight
-	if first := s.flights[0]; first.serial < s.newest && now >= s.lostAt(first) {
-		f = first // a peer that reads in order waits for this one
-	}
-	if s.credit < int(f.end-f.start) && !s.due(now, s.resentAt+s.timeout()) {
-		return nil
-	}
-	if f.overtaken = f.serial < s.newest; f.overtaken {
-		if !s.due(now, s.lostAt(f)) {
-			return nil
-		}
-		s.reorder -= s.reorder / 16
-	} else if s.trickling() && s.due(now, max(f.sentAt+s.info.MinRTT*9/8, s.probedAt+s.info.MinRTT/3, s.probeAt(heardAt))) {
-		s.probedAt, f.resent, f.covered = now, true, true
-		return f
-	} else if s.due(now, max(f.sentAt+s.timeout(), s.movedAt+s.margin-s.smoothed/4, s.probeAt(heardAt))) {
-		s.probedAt = now
-	} else {
-		return nil
-	}
-	f.resent = true
-	s.info.Lost++
-	return f
-}
-
-// lostAt returns when a flight that was overtaken can no longer be merely late.
-func (s *sender) lostAt(f *flight) time.Duration {
-	return f.sentAt + s.newestRTT + max(s.reorder, s.info.MinRTT/32)
 }
 
 func (s *sender) nextNew(now, heardAt time.Duration) *flight {

@@ -1,0 +1,62 @@
+package usertcp
+
+import (
+	"slices"
+	"time"
+)
+
+// collapse returns what a resend of f carries: the small segments after it too, as
+// far as they fit, like Linux's tcp_retrans_collapse. A peer that reads in order
+// then has several tries at each hole for no more packets.
+func (s *sender) collapse(f *flight) run {
+	x := f.run
+	for _, g := range s.flights[slices.Index(s.flights, f)+1:] {
+		if g.end-x.start > int64(s.mss) || int(g.end-x.start)+s.mss > s.credit {
+			break
+		}
+		x.end, g.covered = g.end, true
+	}
+	return x
+}
+
+// trickling reports a steady flow of small segments, as of a call, on a link with
+// no long queue. One resend covers a round trip of it, and is too late if it waits
+// for a delayed acknowledgement.
+func (s *sender) trickling() bool {
+	n := len(s.flights)
+	return !s.anyOrder && 3 <= n && n < burst && s.info.Bytes <= n*s.mss/3 && s.credit >= 2*s.mss && max(s.smoothed, s.least(), s.peak) < s.info.MinRTT*3/2
+}
+
+func (s *sender) nextLost(now, heardAt time.Duration) *flight {
+	if s.byTime.Len() == 0 {
+		return nil
+	}
+	f := s.byTime.At(0).flight
+	if first := s.flights[0]; first.serial < s.newest && now >= s.lostAt(first) {
+		f = first // a peer that reads in order waits for this one
+	}
+	if s.credit < int(f.end-f.start) && !s.due(now, s.resentAt+s.timeout()) {
+		return nil
+	}
+	if f.overtaken = f.serial < s.newest; f.overtaken {
+		if !s.due(now, s.lostAt(f)) {
+			return nil
+		}
+		s.reorder -= s.reorder / 16
+	} else if s.trickling() && s.due(now, max(f.sentAt+s.info.MinRTT*9/8, s.probedAt+s.info.MinRTT/3, s.probeAt(heardAt))) {
+		s.probedAt, f.resent, f.covered = now, true, true
+		return f
+	} else if s.due(now, max(f.sentAt+s.timeout(), s.movedAt+s.margin-s.smoothed/4, s.probeAt(heardAt))) {
+		s.probedAt = now
+	} else {
+		return nil
+	}
+	f.resent = true
+	s.info.Lost++
+	return f
+}
+
+// lostAt returns when a flight that was overtaken can no longer be merely late.
+func (s *sender) lostAt(f *flight) time.Duration {
+	return f.sentAt + s.newestRTT + max(s.reorder, s.info.MinRTT/32)
+}
