@@ -189,7 +189,7 @@ func (s *Session) callPipe(usable []*path) *path {
 	if n < 3 || s.now-s.datagrams.lastAt >= callLinger || usable[n-1].pipe.reorders {
 		return nil
 	}
-	if late := usable[n-2].pipe.late; (late.Value <= oftenLate || n == 3 && late.Value < 0.5) && late.Weight >= calmPackets/2 {
+	if late := usable[n-2].pipe.late; late.Value <= oftenLate && late.Weight >= calmPackets/2 {
 		return nil
 	}
 	return usable[n-1]

@@ -277,10 +277,6 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		g.window = 0.95 * g.tooMuch
 	case !full && !flooding:
 	case queue > target && !bulk && !flooding && segments < 2*firstWindow:
-	case g.lossy && bulk && queue > target/2:
-		g.calm = 0
-		g.tooMuch = g.window * g.roundTrip().Seconds() / (g.roundTrip() + queue).Seconds()
-		g.window += (g.tooMuch*0.97 - g.window) / 2
 	case queue > target/3:
 		g.calm = 0
 		// Half way to the window that would keep the queue at target.
@@ -328,8 +324,6 @@ func (g *governor) gain(now time.Duration) float64 {
 		return min(max(distance/3, minGain), waryGain)
 	case g.policed:
 		return min(max(distance/3, minGain), maxGain)
-	case g.lossy && distance < 0.15:
-		return min(0.005*float64(g.calm), maxGain)
 	}
 	return min(1.5*waryGain*float64(g.calm), maxGain)
 }
