@@ -46,6 +46,35 @@ When one exit restarted while the other was paused, the client gave the session 
 that may hold all that is left gets 25 s, unless its port is closed. The price is that a loss of power at both costs 25 s too. A second session for new streams meanwhile
 would hide that; we left it, as it takes two faults at once.
 
+Time is not all that tells them apart, though. A paused process leaves a kernel that accepts connections, and the other exits try one every few tenths of a second. So if both machines are dark to them,
+and no relay reaches either, the wait is 10 s. In 300 seeds the session was given up after 13.0 s at the median and 14.3 s at most, where it had been 27 s. The price is that
+a partition of both machines from everything for 13 to 27 s now ends their sessions.
+
+**Both paused.** The standby may wake first, and calls the primary alive until it has counted its own missed heartbeats. The client then thought its relays cut off, and dialled.
+That word now has to stand for 1.4 s. We first let a gap between answers start that again at any time, which at 30% loss put some takeovers off by seconds.
+
+## A primary that relays do not reach
+
+| Design | Cut towards it | Cut both ways |
+|---|---|---|
+| Relays take any datagram for an answer | 40 s | 8 s, two dials |
+| The exit tells a relay that it sends to and does not hear | 9.9 s, up to two dials | 8 s, two dials |
+| **It also tells its standby when no trunk works** | 4.2 s, no dial | 2.9 s, no dial |
+
+These are medians of 60 to 200 seeds on `lossy`. The simulator's relay had been kinder than the real one, and noticed a cut of one direction by itself, which is how the 40 s went unseen until chaos seed 97001.
+
+Relays could simply demand pongs. But a starved exit drops those too, and would be left for a standby that is no better. Only the exit knows whether it is behind, so it speaks, and only when it is not.
+An exit that some relays reach is not isolated: its clients still try two others, and leave after 8 s. Meanwhile they hold their new streams, which would otherwise reach their destinations and be reset.
+
+## The other exits' users
+
+Their cost is the pledge. A request whose standby has gone waits 50 ms for it, and then a round trip to its client for the release. After a kill all are released at once. After a pause each session
+found out by a request of its own, for 1.5 s. Now the first that finds the whole link silent has the active ones released, and 250 ms later the idle ones; a copy that moves at leisure is released beforehand.
+No rule avoids that round trip, since a standby that is silent may be about to tell the client that the request was never started.
+
+A link is now given up after 1.2 s and not 1.5. In one swarm of each, the p99 after a pause went from 2.33 to 1.87 s. The price is that a pause 0.3 s shorter now costs a primary its streams.
+
+
 ## What only a crowd showed
 
 - **Handshakes are the queue.** Each of 750 sessions asked on two carriers and then joined the other three, at an exit with one core for that. Idle sessions now wait up to 4 s unless
@@ -56,5 +85,5 @@ would hide that; we left it, as it takes two faults at once.
 ## Wrong guesses
 
 - **That a primary which sends but never answers is deaf, and can be left early.** A starved one looks just the same, and lost streams that would have survived. It now takes
-  relays' word too. A real relay gives none while it hears the exit, so a partition of that one direction can still cost 40 s.
+  relays' word too.
 - **That a question already under way would do.** Until a notice replaced it with a fresh one, the p99 after a pause was 2.45 s, not 1.94.

@@ -102,13 +102,44 @@ head and a stop behaved as described.
 - In a second upgrade the old head forgot its older processes' claims while Hellos were still in its queue. A Resume would
   have been told "not here", which a client rightly takes as final. This was found by rereading, and no test has met it.
 
-## A claim that hid a copy
+## Never denying what another process holds
 
-Records go to the head, and Hellos to whoever claims the session. So an older process that never heard that its client had
-left went on claiming an epoch that was over. If the new primary then chose this exit as its standby, the head held a good copy,
-and the older process told the takeover "not here". In a single process the copy itself ends the earlier epoch. Now the head
-sends the claimant a Fence with its copy's epoch, whichever of copy and claim comes first. That can only end an epoch, never open one.
+A client takes "not here" as final. Records go to the head and Hellos to whoever claims the session, so there were three ways to say it wrongly.
 
-This was found by reading, after a chaos run (seed 97002) lost one session in 634 failovers. Its standby had been paused for 31 s and
-told to upgrade meanwhile, which fits, but the run's records do not prove that this was the cause. Two gaps remain. The claim is released up
-to 500 ms after the Fence. And an unused offer keeps a claim for some 30 s, with a copy that a later generation at the head does not refresh.
+| Hole | Seen | Remedy |
+|---|---|---|
+| An older process claims a session of which the head has the copy. It serves an epoch whose Fence was lost, or more often holds an unused offer: a Start goes out on four carriers, and an exit may accept one while it sends the client elsewhere on another. | Chaos seed 97002 lost one session and, run again, three. Each of the three had been told to go to one exit, started at another, and ten seconds later had the first upgraded as its standby. | The head leaves a Hello unanswered if it has the copy and not the claim. Its Fence ends offers as well as epochs, so the claim goes within 0.5 s. |
+| A ticket died with the process that issued it. A client whose first packet was lost to an outage came back to a head that knew nothing of it. | Seed 97003: a blackout began between a Welcome and its first packet, and lasted 97 s. | The head honours its forebears' tickets. That is safe only while it has all their ledgers, so tombstones now move before it serves, and it stops if an older process dies with claims. |
+| An older process that was starved or stopped turned to the new head after that had begun to serve. | By reading. | The old head names those sessions, and the new one leaves them alone for a minute. |
+
+The first attempt was the Fence alone (d3e3ed7). It left 0.5 s of denial, and did nothing about offers. Letting the head answer from its own copy would save that half
+second, but two processes could then own one session, and a later upgrade would have to route by epoch.
+
+In an upgrade the old session takes new streams until the next has started, but `exit_draining` was logged at the note. Such a stream could later be reset as `drained`
+with no drain in its life, which is what the checker saw once in seed 97002. We had no record of that run, so this is the likely cause and not a proven one. The event now comes when it is true.
+
+## What stalled
+
+The upgrade on `lossy`, with 1,200 sessions on one exit and everything on one machine of 8 cores. One run a row, but two of the first.
+
+| | Fetch p99 | Sessions stalled for 1 s | Carriers abandoned | Redials |
+|---|---|---|---|---|
+| Before | 2.23, 1.16 s | 70, 25 | 148, 63 | 23, 22 |
+| A generation outlives its link | 0.46 s | 8 | 0 | 15 |
+| The same with 1,000 sessions, so that the machine kept up | 0.29 s | 1 | 0 | 4 |
+
+We first suspected the Unix socket between the processes. It was the standby protocol. A new link meant a new generation, so each upgrade of either exit sent every
+client a note and waited for its echo, idle ones too, and held every next request for the release of its pledge. The woken clients then judged their carriers on one lossy round.
+
+Now the primary repeats its last Delta on the new link, or sends an empty one. A successor has the copy and goes on; a restarted exit asks for a Refill, as it always did.
+So the primary need not know which it is talking to. A Full is never repeated, since that could give a restarted exit a copy that looks current, and a sealed copy is bequeathed
+with a sequence number that no Delta follows. `lab explore` now upgrades standbys too:
+
+| Crashes or upgrades | Standby changes | Bytes | Pledges | States |
+|---|---|---|---|---|
+| 2 | 1 | 1 | 0 | 1,237,880 |
+| 1 | 1 | 0 | 1 | 1,144,146 |
+| 1 | 2 | 0 | 1 | 22,818,046 |
+
+**The redials** were the "8 clients a run" above, and needed no upgrade. An exit gives none of a video to a carrier that was late once, or whose relay is a little
+further away, and the client took nine seconds of that for a throttle. With one relay 80 ms further, it replaced that carrier in 20 seeds of 20. It now loads the carrier first, and does in none.
