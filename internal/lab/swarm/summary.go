@@ -59,6 +59,8 @@ func (s Summary) Table(out io.Writer) error {
 	fmt.Fprintf(w, "Every fetch (p50, p99, p99.9) while sessions arrive and settle: %s; from then on: %s.\n",
 		describe(s.fetches(window{0, p.baseline().from}), 50, 99, 99.9), describe(s.fetches(window{p.baseline().from, p.Length + sampleEvery}), 50, 99, 99.9))
 
+	fmt.Fprintln(w, "\n== 0 s: arrival")
+	s.writeNodes(w, window{0, p.baseline().from})
 	fmt.Fprintf(w, "\n== %.0f s: baseline\n", p.baseline().from.Seconds())
 	s.writeGroups(w, map[Fate]*Group{Untouched: &s.Baseline})
 	s.writeNodes(w, p.baseline())
