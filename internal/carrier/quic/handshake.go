@@ -445,7 +445,11 @@ func (h *handshake) awaitRest(datagram []byte) {
 	} else if h.nackTimer != nil {
 		return
 	}
-	if wait := max(h.rtt/5, leastNackDelay); h.nackTimer == nil {
+	wait := max(h.rtt/5, leastNackDelay)
+	if h.lossy {
+		wait /= 4 // a needless nack no longer shows anything new
+	}
+	if h.nackTimer == nil {
 		h.nackTimer = time.AfterFunc(wait, func() { h.nack(id) })
 	} else {
 		h.nackTimer.Reset(wait)
