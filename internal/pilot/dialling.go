@@ -28,7 +28,7 @@ func (p *Pilot) planDial(now Time) {
 	n := &p.needs
 	n.Mirror = p.dir.HasMirror()
 	n.Wait, n.OtherRelays, n.NoSession, n.Deadline = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started(), 0
-	n.Wait = n.Wait || p.speed.fresh != nil && p.speed.comparing != 0
+	n.Wait = n.Wait || p.speed.comparing != 0 && !n.Compare
 	if lead.Started() && lead.Troubled {
 		n.Deadline = lead.Deadline()
 	}

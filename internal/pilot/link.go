@@ -11,6 +11,7 @@ import (
 	"larchway.example/larchway/internal/pilot/dialer"
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/session/health"
 )
 
 // Why a carrier is replaced although its relay answers.
@@ -39,6 +40,7 @@ type link struct {
 	// silentPongs have come since silentAt, while its paths were down and others were not.
 	silentPongs int
 	silentAt    Time
+	askedAt     Time // when an idle session last asked the exit for its sake
 	share       share
 
 	bytesSent, bytesReceived uint64 // of session packets
@@ -113,6 +115,13 @@ func (p *Pilot) readPaths(now Time, l *link) {
 		// While an exit is silent each carrier tries once, and then one does for all.
 		l.Busy = l.Busy || !overdue && (!joined || (status.Awaiting || down) && !j.Group.Troubled) ||
 			j.Group.Troubled && (l.Ponged() < j.Group.Changed || !l.Held && status.State == session.Benched)
+	}
+	// An idle session asks no abandoned path, and its relay must not be blamed for a silence in which nobody asked.
+	if lost && l.path.State == session.Abandoned && l.Alive() && l.Unfit == "" && !p.pool.InUse && !p.pool.Congested {
+		if l.Busy = true; !l.Held && p.due(now, l.askedAt+health.MinGap) {
+			l.askedAt = now
+			p.probeAll(now)
+		}
 	}
 	p.pool.RoundTrip(now, l.Carrier, worked) // a carrier that this revives may drop its joins
 	switch {

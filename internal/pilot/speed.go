@@ -48,7 +48,6 @@ type speed struct {
 
 	load      load
 	comparing Time    // since when, or zero
-	fresh     *link   // the last to be dialled for that, once all are
 	wanted    int     // dials
 	trials    []*link // that have yet to be loaded
 }
@@ -67,9 +66,7 @@ type load struct {
 
 func (s *speed) dialled(l *link) {
 	if s.comparing != 0 && s.wanted > 0 {
-		if s.trials, s.wanted = append(s.trials, l), s.wanted-1; s.wanted == 0 {
-			s.fresh = l
-		}
+		s.trials, s.wanted = append(s.trials, l), s.wanted-1
 	}
 }
 
@@ -93,7 +90,7 @@ func (p *Pilot) planSpeed(now Time) {
 // compare asks for so many new carriers of a kind.
 func (p *Pilot) compare(now Time, kind carrier.Kind, dials int) {
 	s := &p.speed
-	s.comparing, s.fresh, s.wanted, s.trials, p.needs.Kind, p.dirty = now, nil, dials, nil, kind, true
+	s.comparing, s.wanted, s.trials, p.needs.Kind, p.dirty = now, dials, nil, kind, true
 }
 
 // planTrials loads each new carrier once it is ready, and goes on when none was quicker.
