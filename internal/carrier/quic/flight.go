@@ -132,15 +132,15 @@ func (fs *flights) missing(door *login.Door, packet udpio.Packet) (datagrams [][
 	if !mayBeNack(packet.Data) {
 		return nil, false
 	}
-	arrived, ok := openNack(door, packet.Data)
-	if !ok {
-		return nil, false
-	}
 	id, _ := relayConnID(packet.Data)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f := fs.byID[id]
 	if f == nil || f.to != packet.From {
+		return nil, false
+	}
+	arrived, ok := openNack(door, packet.Data)
+	if !ok {
 		return nil, false
 	}
 	if f.nacks++; f.nacks > maxNacks {

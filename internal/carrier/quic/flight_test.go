@@ -46,3 +46,18 @@ func TestANackServesOneHandshakeAtOneAddressAFewTimes(t *testing.T) {
 		t.Error("flights outlive their handshakes")
 	}
 }
+
+func FuzzFlights(f *testing.F) {
+	door, client := login.NewDoor(carrier.Secret{1}, 1), netip.MustParseAddrPort("192.0.2.1:1")
+	nonce, key := login.NackKey(carrier.Target{Secret: carrier.Secret{2}})
+	f.Add([]byte{handshakeType, 0, 0, 0, 1, 0, connIDSize, 7, 0, 0, 0, 0, 1}, newNack(connID{7}, nonce, key, []mark{{1}}))
+	f.Fuzz(func(t *testing.T, sent, received []byte) {
+		fs := newFlights()
+		if copies := fs.keep(time.Now(), sent, client); copies != 1 {
+			t.Errorf("%d copies were sent unasked", copies)
+		}
+		if missing, nack := fs.missing(door, udpio.Packet{From: client, Data: received}); nack || missing != nil {
+			t.Error("a stranger drew a repeat")
+		}
+	})
+}
