@@ -15,6 +15,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Four carriers or one](four-carriers-or-one.md) | What spares buy over one carrier that resumes |
 | [Repair](repair.md) | Sending repair ahead of loss, and how much |
 | [The slowest fetches](the-slowest-fetches.md) | Which users' repair failed, and why |
+| [A newcomer's first seconds](first-seconds.md) | What sets the p99 of a crowd that has just arrived, and its floor |
 | [Networks that nobody tuned to](untuned-networks.md) | Jitter, slow uplinks and fades |
 | [Chained requests](chained-requests.md) | Why replies on an old connection got too little repair |
 | [Calls](calls.md) | Repair and receipts inside a call's own packets |

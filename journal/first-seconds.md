@@ -12,12 +12,12 @@ with `--fetch-gap 500ms --traffic 0.1`. With 1,400 the machine was full during t
 
 | Share of all fetches that took over 1 s; two seeds | Before | After |
 |---|---|---|
-| The first dial was good, but slow | 0.31, 0.24% | AFTER0 |
-| It froze, and the second was good | 1.86, 1.98% | AFTER1 |
-| The second froze too, being made before any exit had answered | 0.20, 0.22% | AFTER2 |
-| The second froze too, since the fleet knew nothing yet | 0.28, 0.01% | AFTER3 |
+| The first dial was good, but slow | 0.31, 0.24% | 0.03, 0.01% |
+| It froze, and the second was good | 1.86, 1.98% | 0.95, 1.23% |
+| The second froze too, being made before any exit had answered | 0.20, 0.22% | 0.11, 0% |
+| The second froze too, since the fleet knew nothing yet | 0.28, 0.01% | none |
 | The fetch came over 2 s after a good carrier | none | none |
-| **Fetch p99** | **2.00, 1.84 s** | AFTER4 |
+| **Fetch p99** | **2.00, 1.84 s** | **1.02, 1.23 s** |
 
 Validation and the loss estimate, which we had suspected, hardly appear: a fetch in a good carrier's first two seconds took 0.25 to 0.28 s at the median.
 
@@ -68,7 +68,7 @@ no packet has confirmed, which a replayed Hello could then draw to another carri
 
 ## A lone newcomer
 
-The share whose p99 is over 2 s fell from 12.8% to NEWCOMER (1,000 seeds). The goal of 5% is below the floor. With six of twelve relays freezing, 4.0% of clients find at most one good
+The share whose p99 is over 2 s fell from 12.8% to 9.2% (1,000 seeds). The goal of 5% is below the floor. With six of twelve relays freezing, 4.0% of clients find at most one good
 relay in six dials, and 3.0% find none in their first four, so that nothing works before 4.5 s. Together those are 5.6%. Another 6% get a good one with the fourth dial,
 at 3.2 s. They have ten slow fetches on average where eight are too many, and would need to be 0.6 s sooner than a handshake allows.
 
