@@ -142,7 +142,7 @@ trunks between two machines, and no relay's log had one down. In the simulator, 
 | The gap divided among the carriers that are missing | 9.3 s | 8.2 s | | 3.7, 6.9 |
 | **Four questions a second over all carriers, if a user waits and the link is lossy** | 9.3 s; the third longest 4.6 s | 3.7 s | 3.7 s | 4.1, 7.0, 12.6 |
 
-Each is one seed. The 9.3 s was the same in both remedies, and is not traced. A's exits did not record when they were swamped, so that this was A's cause is inferred.
+Each is one seed. In another seed, every wait that was still over 4 s was on a lone tls carrier, which the remedy leaves alone. A's exits did not record when they were swamped, so that this was A's cause is inferred.
 
 | Other breaks | Cause |
 |---|---|
@@ -161,12 +161,12 @@ Between two of these machines a round trip takes 4 ms, a datagram costs each end
 | Change | Effect |
 |---|---|
 | Bundles are unpacked every 1 or 3 ms, and not once a tick. Runs of segments cross whole. Clients, relays and exits have machines of their own, so each has fewer peers | A round trip of 11 ms at A's load and 15 at B's, on ten machines; it was 21 and 28 on about a hundred. Not measured apart |
-| One thread for each worker, and more workers | 12% less CPU |
+| One thread for each worker, and more workers | 12% less CPU; not kept. Side by side in a steep ramp, five such workers broke `P4.abandon` 49 times, and five with two threads never |
 | Deliveries every 5 ms in place of 2 | 4% less; not kept, since it adds delay |
 | 4 ms of timer slack in place of 1 | 6% less; we use 1 or 2 |
 | Collecting garbage at 120% in place of 500% | The same CPU, and half the memory |
 
-The last four are from one run, whose 24 workers had different mixes of them. A worker's cost did not depend on whether there were 24 relays or 300. Its profile is flat, and an arrival
+The last four rows' CPU is from one run, whose 24 workers had different mixes of them. A worker's cost did not depend on whether there were 24 relays or 300. Its profile is flat, and an arrival
 costs it as much as a minute or more of idling, so the ramp and not the storm decides how many machines a run needs.
 
 **The checker now has both ends on several machines.** A stream's id names its worker. At the end each host of destinations sorts its history by worker, and each worker
