@@ -23,6 +23,8 @@ const (
 	currentSeconds = 30
 	// goneSeconds is longer than a relay leaves the channel that it uses silent.
 	goneSeconds = 7
+	// With over isolationOdds trunks failing for each that works, other relays are not worth a client's dials.
+	isolationOdds = 8
 )
 
 // A hello is a Hello that waits for its turn.
@@ -39,6 +41,7 @@ type accepted struct {
 	// confirmed is set by the first sealed datagram. That proves the Hello
 	// fresh and its source address real, since its sender saw the Welcome.
 	confirmed atomic.Bool
+	forwarded atomic.Bool // a client's packet, since the last sweep
 
 	// Only admit's goroutine uses these.
 	hello, welcome []byte
@@ -183,20 +186,21 @@ func (l *Listener) tellUnheard(c *accepted) (told bool) {
 
 func (l *Listener) behind() bool { return l.cfg.Loop != nil && l.cfg.Loop.Strain() > 0 }
 
-// reviewIsolation leaves the verdict as it was after a second in which all trunks were idle.
+// reviewIsolation counts only the relays that forward packets as working, since
+// the others have yet to find out. A second with nothing on any trunk changes nothing.
 func (l *Listener) reviewIsolation(failing map[uint16]bool) {
+	working, heard := 0, false
 	for relay, c := range *l.current.Load() {
-		if c.silence == 0 && !failing[relay] {
-			l.isolated.Store(false)
-			return
+		if heard = heard || c.silence == 0; c.forwarded.Swap(false) && !failing[relay] {
+			working++
 		}
 	}
-	if len(failing) > 0 {
-		l.isolated.Store(!l.behind())
+	if heard || len(failing) > 0 {
+		l.isolated.Store(len(failing) > isolationOdds*working && !l.behind())
 	}
 }
 
-// Isolated reports whether some trunk is seen to fail, either way, and none to work.
+// Isolated reports whether nearly all the trunks in use are seen to fail, either way.
 func (l *Listener) Isolated() bool { return l.isolated.Load() }
 
 func (l *Listener) drop(c *accepted) {

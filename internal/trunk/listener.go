@@ -227,6 +227,7 @@ func (r *listenReader) readSealed(c *accepted, datagram []byte) bool {
 	for rec, rest, ok := cutRecord(records); ok; rec, rest, ok = cutRecord(rest) {
 		switch route := (Route{c.peer, rec.carrier}); rec.kind {
 		case kindData:
+			raise(&c.forwarded)
 			p := Packet{Route: route, Data: rec.body}
 			if r.labelled.Route == route {
 				p.Label, r.labelled = r.labelled.Label, Packet{}

@@ -118,6 +118,7 @@ type tap struct {
 	exits           map[netip.AddrPort]bool
 	toExit, toRelay [][]byte
 	oneWay          atomic.Bool // it passes nothing to the exit
+	mute            atomic.Bool // or nothing from it
 }
 
 func startTap(t *testing.T) *tap {
@@ -130,7 +131,9 @@ func startTap(t *testing.T) *tap {
 			switch {
 			case d.From == p.exit:
 				p.toRelay = append(p.toRelay, bytes.Clone(d.Data))
-				_ = p.WriteTo(d.Data, p.relay)
+				if !p.mute.Load() {
+					_ = p.WriteTo(d.Data, p.relay)
+				}
 			case !p.exits[d.From]:
 				p.relay, p.toExit = d.From, append(p.toExit, bytes.Clone(d.Data))
 				if p.exit.IsValid() && !p.oneWay.Load() {

@@ -120,6 +120,23 @@ func TestATrunkThatWorksOnlyFromTheExitIsDown(t *testing.T) {
 	testkit.Eventually(t, "it is back", is(true))
 }
 
+func TestAnExitWhoseAnswersAreLostIsIsolatedThoughAnIdleRelayIsHeard(t *testing.T) {
+	t.Parallel()
+	r, p, e := startTapped(t)
+	idle := startRelay(t, identity(network, fleet.RoleRelay, relayID+1), exitAt(exitID, e.Addr()))
+	for _, mute := range []bool{true, false} {
+		p.mute.Store(mute)
+		testkit.Eventually(t, "the exit sees how it stands", func() bool {
+			if c := (*idle.links.Load())[exitID].channel(); c != nil {
+				c.signal(kindNotice, 0)
+			}
+			r.send("up")
+			testkit.Receive(t, e.packets)
+			return e.Isolated() == mute
+		})
+	}
+}
+
 func TestRoutesSurviveNewKeys(t *testing.T) {
 	t.Parallel()
 	r, _, e := startTapped(t)
