@@ -34,6 +34,8 @@ func (c *Controller) earn(now time.Duration, s Stamp, size int) {
 	switch {
 	case e.queue > LongQueue/2:
 		e.credit += size
+	case size < packet/4:
+		e.credit += 2 * size // any throttle passes probes and receipts
 	case e.queue > c.Tolerance():
 		e.credit, e.earned = e.credit+easeGain*size, e.earned+easeGain*size
 	default:
