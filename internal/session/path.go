@@ -140,7 +140,7 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 	if kind == Unordered {
 		s.relieveSilentPaths(rtt)
 	}
-	s.paths = append(s.paths, p)
+	s.paths, s.reinjections.freshAt = append(s.paths, p), now
 	s.reviewPaths()
 }
 
@@ -258,6 +258,9 @@ func (s *Session) reviewPaths() {
 		}
 		if state == Abandoned && s.config.Role == Client {
 			s.raiseLazily(&p.verdict)
+		}
+		if p.reported == Abandoned {
+			s.reinjections.freshAt = s.now
 		}
 		p.reported = state
 		s.events.Push(Event{Kind: PathChanged, Path: p.id, State: state})

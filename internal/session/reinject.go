@@ -33,7 +33,11 @@ const (
 	openingTries = 3
 	// strainedQueue is how much longer than bare the round trip is on such a link.
 	strainedQueue = 300 * time.Millisecond
-	reinjectSize  = 100
+	// A stream repeats so many bytes, or fewer so that each has a try in every round.
+	reinjectSize, leastReinjectSize = 100, 24
+	frameHeader                     = 12
+	// So many tries nearly always get one through. More come further and further apart.
+	eagerTries, longestBackoff = 4, 700 * time.Millisecond
 	// A stream that has stood for so long is tried on every path.
 	everywhereAfter = time.Second
 	// TCP at heavy loss can be silent for this long and still be worth a try.
@@ -49,6 +53,8 @@ type reinjector struct {
 	paths    []*path   // that have yet to carry it
 	sent     int       // of the streams, on the first of those
 	quickest *path
+	freshAt  Time // when a path last came into use, which earlier tries did not have
+	size     int  // of each stream's bytes, unless they are a request
 	hurryTo  Time // a while after a stream last stood still
 }
 
@@ -110,20 +116,21 @@ func (s *Session) planReinjections(usable []*path) {
 		every, least = strainedEvery, minStrainedReinjection
 	}
 	timed, again := n.lookAt > 0, s.canOpen() || pending(&s.signals.urgent)
-	*n = reinjector{hurryTo: n.hurryTo}
+	*n = reinjector{freshAt: n.freshAt, hurryTo: n.hurryTo}
 	for _, st := range s.streams {
 		if again = st.reviewStandstill() || again; st.standstill.bytes || st.standstill.confirm {
 			n.streams = append(n.streams, st)
 		}
 	}
 	slices.SortFunc(n.streams, func(a, b *Stream) int {
-		return cmp.Or(cmp.Compare(a.reinjectedAt, b.reinjectedAt), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.standstill.rank(), b.standstill.rank()), cmp.Compare(a.reinjectedAt, b.reinjectedAt), cmp.Compare(a.id, b.id))
 	})
 	if len(n.streams) > 0 || timed && s.turns.crawling {
 		n.quickest, n.paths = s.quickest(usable), slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool { return !s.worthTrying(p) })
 	}
 	// A path may be throttled by itself, so each gets the least whatever the others take.
 	budget, bytes, copies := int(s.pace()*every.Seconds())/6, 0, 0
+	n.size = min(max(max(budget, least)/max(len(n.streams), 1)-frameHeader, leastReinjectSize), reinjectSize)
 	for i, st := range n.streams {
 		if bytes >= least && bytes+copies >= budget {
 			n.streams = n.streams[:i]

@@ -301,7 +301,7 @@ func (s *Session) addFrames(d *draft, kind work, l lane) {
 			return
 		}
 		limit := d.limit
-		if s.turns.crawling && s.turns.rivals() {
+		if s.turns.crawling && s.turns.rivals() && !st.request() {
 			d.limit = min(limit, len(d.bytes)+crawlPiece)
 		}
 		s.turns.served(st, st.addData(d))

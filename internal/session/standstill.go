@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"larchway.example/larchway/internal/session/wire"
@@ -14,6 +15,9 @@ type standstill struct {
 	// What the latest round of reinjections is to carry, and whether on every path.
 	bytes, confirm, everywhere bool
 }
+
+// rank puts streams that have had few tries first in a round.
+func (w *standstill) rank() int { return min(w.tries/eagerTries, 1) }
 
 // waiting reports whether the peer would take bytes that it has not receipted.
 func (st *Stream) waiting() bool {
@@ -42,8 +46,10 @@ func (st *Stream) reviewStandstill() bool {
 	w.bytes = sending && s.now-w.since+reinjectEvery/2 >= st.patience()
 	unheard := s.now - st.window.unheardSince
 	w.confirm = confirming && unheard >= s.patience() && !s.Congested()
-	if s.lonePipeCrawls() {
-		w.bytes, w.confirm = w.bytes && st.needsTurn(), false
+	if st.reinjectedAt < s.reinjections.freshAt {
+		w.tries = min(w.tries, 1)
+	} else if s.now < st.reinjectedAt+st.backoff() {
+		w.bytes, w.confirm = w.bytes && w.tries == 0, false
 	}
 	w.everywhere = !s.Congested() && (w.bytes && w.tries > 0 && s.now-w.since >= everywhereAfter || w.confirm && unheard >= everywhereAfter)
 	return sending || confirming
@@ -59,6 +65,20 @@ func (st *Stream) patience() time.Duration {
 		return reinjectQueuedAfter
 	}
 	return s.patience()
+}
+
+// backoff returns how long after a try the next may come. Behind a long queue every
+// stream stands still, and tries that are most likely on their way would keep it full.
+func (st *Stream) backoff() time.Duration {
+	switch {
+	case st.needsTurn():
+		return 0
+	case st.s.lonePipeCrawls():
+		return longestBackoff // only the carrier's queue loses any
+	case st.headSize() <= 2*reinjectSize:
+		return 0 // it costs little
+	}
+	return min(time.Duration(st.standstill.tries-eagerTries+1)*strainedEvery+strainedEvery/2, longestBackoff)
 }
 
 // tried notes that the stream is part of this round.
@@ -78,26 +98,26 @@ func (st *Stream) needsTurn() bool {
 	return next.Start == st.out.Reached()
 }
 
+// request reports whether all that the stream has yet to get across fits a packet,
+// and is likely to be answered only when whole.
+func (st *Stream) request() bool { return st.s.config.Role == Client && st.out.Unreached() < MaxPacket }
+
 // headSize returns how many bytes a reinjection holds.
 func (st *Stream) headSize() int {
-	if rest := st.out.Unreached(); st.s.config.Role == Client && rest < MaxPacket {
-		return int(rest) // only a whole request is answered
+	if st.request() {
+		return int(st.out.Unreached())
 	}
-	if st.s.lonePipeCrawls() {
-		return reinjectSize / 3 // none is lost, and more streams have a turn
-	}
-	return reinjectSize
+	return cmp.Or(st.s.reinjections.size, reinjectSize)
 }
 
 // neededSize returns about how much addNeeded adds.
 func (st *Stream) neededSize() (n int) {
-	const header = 12
 	if st.standstill.confirm {
-		n += header
+		n += frameHeader
 	}
 	if st.standstill.bytes {
-		if n += header + st.headSize(); st.opening() {
-			n += header + len(st.destination)
+		if n += frameHeader + st.headSize(); st.opening() {
+			n += frameHeader + len(st.destination)
 		}
 	}
 	return n
@@ -121,9 +141,14 @@ func (st *Stream) addNeeded(d *draft) {
 	if st.opening() && (data || !s.allFreeze) {
 		s.addSignal(d, &st.openSignal)
 	}
-	if data {
-		limit := d.limit
-		d.limit = min(limit, len(d.bytes)+size+wire.DataHeaderSize(uint64(st.id), st.out.Reached()))
+	// Parts of them may have been sent at different times, or not at all.
+	for end := w.reached + uint64(size); data && st.sendable(); {
+		next, _ := st.out.Next()
+		header, limit := wire.DataHeaderSize(uint64(st.id), next.Start), d.limit
+		if next.Start >= end || d.room() <= header {
+			return
+		}
+		d.limit = min(limit, len(d.bytes)+header+int(end-next.Start))
 		st.addData(d)
 		d.limit = limit
 	}
