@@ -52,6 +52,8 @@ func (l *Limit) Delivered(now time.Duration, sent Stamp, size, window int, budge
 		fits = max(fits, firstLimit)
 	}
 	switch {
+	case took <= budget && seconds > budget.Seconds():
+		// It was quick only because it left as a stall was ending.
 	case took <= budget:
 		l.bytes = max(l.Bytes(), fits)
 	case ahead > min(l.Bytes(), window)/2: // with less ahead, it waited for something else
