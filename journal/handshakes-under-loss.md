@@ -64,7 +64,7 @@ The objection to repeating the relay's flight was that a prober could draw it. S
 bound to the connection ID that the relay chose for this handshake, so a replay names nothing, and the relay needs no memory of nonces. The same ID shows that the
 sender hears the relay, so nothing is reflected. It lists the datagrams that did come, since most often one of two is missing and the allowance is short.
 
-A link that loses nothing still sees no repeat. On a lossy one, an observer on the path now sees the same bytes twice from the relay, as it already did from the client.
+A link that loses nothing sees no repeat, up to a round trip of 0.4 s. It did from 0.2 s, since the answer to the first hello was timed from the stack's second. On a lossy one, an observer on the path now sees the same bytes twice from the relay, as it already did from the client.
 
 | 500 dials, dropping proxy, 30% loss each way | Dial: mean, p90, p99, s | KB that passed: p50, p90 | Packets to the first echo |
 |---|---|---|---|

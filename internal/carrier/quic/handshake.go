@@ -73,13 +73,14 @@ type handshake struct {
 	sentID    chan struct{} // has a value once id is set
 	sentShort chan struct{} // has a value once the stack has sent application data
 
-	mu       sync.Mutex
-	began    time.Time // its first datagram
-	lastSent time.Time
-	hello    [][]byte      // the stack's first datagrams; nil once the relay is verified
-	rtt      time.Duration // a rough one, from the first answer; zero before it
-	id       connID        // the relay's, as the stack last used it
-	lossy    bool          // the link is known to lose packets
+	mu            sync.Mutex
+	began         time.Time // its first datagram
+	lastSent      time.Time
+	hello         [][]byte      // the stack's first datagrams; nil once the relay is verified
+	rtt           time.Duration // a rough one, from the first answer; zero before it
+	answeredAfter time.Duration // the most that it can be
+	id            connID        // the relay's, as the stack last used it
+	lossy         bool          // the link is known to lose packets
 	// arrived has the parts of the relay's flight, and nackTimer asks for the others.
 	arrived   []mark
 	nackTimer *time.Timer
@@ -142,7 +143,7 @@ func (h *handshake) run(header http.Header) error {
 	// The first wait is long enough for an answer; later ones know of loss.
 	timer := time.NewTimer(gap + gap/4)
 	defer timer.Stop()
-	for gap /= 2; ; gap = min(gap+gap/8, maxRepeatGap) {
+	for gap = min(gap, 2*h.roughRTT()) / 2; ; gap = min(gap+gap/8, maxRepeatGap) {
 		select {
 		case <-h.welcomed:
 			close(h.confirmed)
@@ -262,14 +263,17 @@ func (h *handshake) adoptFlow(ctx context.Context) (time.Duration, error) {
 	case <-time.After(stackDelay):
 	}
 	h.mu.Lock()
-	id, rtt := h.id, h.rtt
+	id, rtt := h.id, min(h.rtt, maxRepeatGap)
+	if !h.lossy {
+		rtt = min(h.answeredAfter, holdFor) // on a long route, it is the first hello that was answered
+	}
 	h.mu.Unlock()
 	h.conn.mu.Lock()
 	h.conn.id = id
 	h.conn.mu.Unlock()
 	h.knock()
 	close(h.requested)
-	return min(max(rtt, minRepeatGap), maxRepeatGap), nil
+	return max(rtt, minRepeatGap), nil
 }
 
 // copies returns how many times a repeat is sent.
@@ -306,6 +310,12 @@ func (h *handshake) writeHello() {
 		h.conn.write(datagram)
 	}
 	h.lastSent = time.Now()
+}
+
+func (h *handshake) roughRTT() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return max(h.rtt, minRepeatGap)
 }
 
 func (h *handshake) repeat() {
@@ -363,7 +373,7 @@ func (h *handshake) send(datagram []byte, _ netip.AddrPort) {
 	if needed := h.needed(datagram); len(needed) > 0 {
 		h.lastSent = time.Now()
 		h.conn.write(needed)
-		if since := time.Since(h.began); !h.options.Lean && h.rtt == 0 && (h.options.Patient && since <= stackDelay || h.lossy && since < maxQuiet/4) {
+		if (h.options.Patient || h.lossy) && !h.options.Lean && h.rtt == 0 && time.Since(h.began) <= stackDelay {
 			h.conn.write(needed) // a patient dial's stands for the repeats that it leaves out
 		}
 	}
@@ -413,7 +423,8 @@ func (h *handshake) receive(datagram []byte) {
 	h.mu.Lock()
 	sinceHello := time.Since(h.lastSent)
 	if h.rtt == 0 {
-		h.rtt = max(sinceHello, min(time.Since(h.began), usualRTT), 1)
+		h.answeredAfter = time.Since(h.began)
+		h.rtt = max(sinceHello, min(h.answeredAfter, usualRTT), 1)
 	}
 	h.awaitRest(datagram)
 	if h.holding {
