@@ -200,6 +200,13 @@ func (s story) natChange(change float64, reappear ...float64) {
 	}
 }
 
+// lastDialMoves has a NAT move the flow that ends the short blackout.
+func (s story) lastDialMoves(change, reappears float64) {
+	s.flow("moved", change, 8, history.FlowClose)
+	s["moved"].Flow.Cause = "rebind"
+	s.flow("reappears", reappears, 8, history.FlowOpen)
+}
+
 // silentChat has two old flows reappear at 1601 s, while the only stream has been silent since the given time.
 func (s story) silentChat(since float64) {
 	s.stream("chat", "message", 1580, 1620, history.FIN)
@@ -496,10 +503,11 @@ var doctored = []struct {
 	}},
 	{"a seventh dial in an outage, with no help from excused flows", p5Six, func(s story) { s.tries(306, 308, 310, 312, 314, 316) }},
 
-	{"a dial that moves just as it ends an outage", p5Apart, func(s story) {
-		s.flow("moved", 595.4, 8, history.FlowClose)
-		s["moved"].Flow.Cause = "rebind"
-		s.flow("reappears", 595.5, 8, history.FlowOpen)
+	{"a dial that moves before it ends an outage", p5Apart, func(s story) { s.lastDialMoves(595.22, 595.25) }},
+	{"a dial that moves as it ends an outage, and another old flow", p5Apart, func(s story) { s.lastDialMoves(595.25, 595.9); s.natChange(595.251, 596) }},
+	{"a second old flow at once, while a destination holds back its reply", p5Apart, func(s story) {
+		s.silentChat(1588)
+		s["chat app"].Stream.Silences, s["chat dest"].Stream.Silences = nil, s["chat app"].Stream.Silences
 	}},
 	{"an old flow in an outage, just after an excused one", p5Apart, func(s story) { s.natChange(302, 302.5, 303.2) }},
 	{"a second old flow at once, beside an open but silent stream", p5Apart, func(s story) { s.silentChat(1588) }},
@@ -611,11 +619,12 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.fault("exit pause", 200, 240, history.Fault{Kind: history.Pause, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s.allAbandoned(203, 240)
 		},
-		"four old flows at once, and a dial in the same second":              func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
-		"three dials in an outage, beside four excused flows":                func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
-		"two old flows at once, beside a stream that has just fallen silent": func(s story) { s.silentChat(1589) },
-		"dials saved 80 s before expiry":                                     func(s story) { s["try 514.5"].Time = at(493) },
-		"two false alarms that cost nothing":                                 func(s story) { s.falseAlarms(200, 203, 240) },
+		"four old flows at once, and a dial in the same second":                  func(s story) { s.natChange(200, 229, 229, 229.5, 229.9); s.tries(190, 192, 230) },
+		"three dials in an outage, beside four excused flows":                    func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
+		"two old flows at once, beside a stream that has just fallen silent":     func(s story) { s.silentChat(1589) },
+		"a dial that moves unseen, and sends again once it has ended the outage": func(s story) { s.lastDialMoves(595.25, 595.9) },
+		"dials saved 80 s before expiry":                                         func(s story) { s["try 514.5"].Time = at(493) },
+		"two false alarms that cost nothing":                                     func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {
 			s.fault("relay kill", 180, 181, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(1)})
 			s.replace()

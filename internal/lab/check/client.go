@@ -154,7 +154,7 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 	}
 	c.kills = slices.DeleteFunc(slices.Clone(c.crashes), func(s span) bool { return s.by.Fault.Kind == history.Pause })
 	c.primaries, c.standbys = c.findTerms()
-	c.busy = c.busySpans()
+	c.busy = c.busySpans(never)
 	c.carriers, c.openings, c.disconnections = c.findCarriers(), c.findOpenings(), c.findDisconnections()
 	return c
 }
@@ -167,15 +167,21 @@ func join(own, shared []span) []span {
 	return slices.Concat(own, shared)
 }
 
-func (c *client) busySpans() []span {
+// busySpans returns when the streams and calls that began before then were certainly in use.
+func (c *client) busySpans(before time.Time) []span {
 	// A second's margin covers the time between an application and the client.
 	const busyFor = idleAfter - time.Second
 	var spans []span
 	for _, r := range c.calls {
-		spans = append(spans, span{from: r.Datagrams.Start, to: r.Time})
+		if r.Datagrams.Start.Before(before) {
+			spans = append(spans, span{from: r.Datagrams.Start, to: r.Time})
+		}
 	}
 	for _, r := range c.streams {
 		s := r.Stream
+		if !s.Start.Before(before) {
+			continue
+		}
 		spans = append(spans, span{from: s.Start, to: s.Start.Add(busyFor)})
 		// These kinds never pause, so they were moving except in their stalls.
 		if kind := load.Kind(s.Kind); kind == load.Download || kind == load.Upload || kind == load.Segment {
@@ -203,6 +209,11 @@ func (c *client) busySpans() []span {
 func (c *client) busyThrough(from, to time.Time) bool {
 	i := sort.Search(len(c.busy), func(i int) bool { return !c.busy[i].to.Before(to) })
 	return i < len(c.busy) && c.busy[i].covers(from)
+}
+
+// busyBefore is busyThrough, for the session that a drain left behind.
+func (c *client) busyBefore(drain, from, to time.Time) bool {
+	return slices.ContainsFunc(c.busySpans(drain), func(s span) bool { return s.covers(from) && s.covers(to) })
 }
 
 // between returns the part of a sorted list that is dated from from to to.

@@ -118,8 +118,21 @@ func (c *client) excuses(o opening, already int) bool {
 	if c.surelyIdle(o.Time) {
 		most = 1
 	}
-	_, abandoned := overlapping(c.disconnections, o.change, o.Time)
+	outage, abandoned := overlapping(c.disconnections, o.change, o.Time)
+	if abandoned && c.endedBy(outage, o) {
+		abandoned, most = false, 1
+	}
 	return !o.change.IsZero() && o.Time.Sub(o.change) <= natMemory && !abandoned && already < most
+}
+
+// endedBy reports whether the change came in that outage, and the old flow's own carrier_up
+// had ended it, for good so far, before the flow reappeared.
+func (c *client) endedBy(outage span, o opening) bool {
+	up, ok := c.firstEvent(outage.to, o.Time, evUp)
+	if !ok || !outage.covers(o.change) || !up.Time.Equal(outage.to) || up.Event.Relay != o.Flow.Dst || protoOf[up.Event.Kind] != o.Flow.Proto {
+		return false
+	}
+	return !slices.ContainsFunc(c.disconnections, func(s span) bool { return s.from.After(o.change) && !s.from.After(o.Time) })
 }
 
 // surelyIdle reports whether the client had been running for idleBy with no call, and

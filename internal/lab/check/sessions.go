@@ -236,8 +236,8 @@ func (c *client) checkExpiry(j *judge, o outage, lost time.Time, limit time.Dura
 		if known && dest.Time.After(o.latest) && dest.Stream.ReadEnd != history.FIN {
 			j.count(p2Closes, 1)
 			limit := limit
-			if _, left := c.firstEvent(app.Stream.Start, o.latest, evDraining); left {
-				limit = expiryLimit + keepAlive // its own session may have been idle beside a busy new one
+			if drain, ok := c.firstEvent(app.Stream.Start, o.latest, evDraining); ok && !c.busyBefore(drain.Time, o.earliest, o.latest) {
+				limit = expiryLimit + keepAlive // its own session was idle beside a busy new one
 			}
 			closeBy := later(o.latest.Add(limit), earlier(lost.Add(limit), expired.Time)).Add(closeLimit)
 			if dest.Time.After(closeBy) && !c.primaryHit(o.earliest, dest.Time, ofProcess) {
