@@ -138,7 +138,7 @@ func TestTheStatusSaysWhatTheClientWaitsFor(t *testing.T) {
 	w.Unplug()
 	w.Run(time.Minute)
 	says(report.NoNetwork, "no route")
-	w.expect(report.Dial, 6)
+	w.expect(report.Dial, 5) // the last place is for a parked flow
 }
 
 // A blackout as it falls idle may leave its last carrier parked while a spare is due.

@@ -45,7 +45,7 @@ func (s *Session) LastActive() Time { return s.activeAt }
 // Awaited reports whether some stream has an open or bytes that its peer has yet to
 // receive, or may have been cut off while the peer was sending.
 func (s *Session) Awaited() bool {
-	moving := s.heardAt < s.activeAt+2*busyBeat
+	moving := s.heardAt < s.activeAt+busyFor
 	for _, st := range s.streams {
 		if st.cut == nil && (st.out.Pending() || moving && !st.in.Whole()) {
 			return true

@@ -101,9 +101,7 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 	} else if h.count == 2 && h.answered == [2]bool{} && h.ignored > 0 {
 		h.Record.NoteUDP(now, false) // a new client's first dial was ignored
 	}
-	if h.answered[c.Kind] = true; c.Kind == carrier.TLS && h.attempts >= quickDials && h.ignored > 0 {
-		h.answered[carrier.QUIC] = false
-	}
+	h.answered[c.Kind] = true
 	// One answer says that this is no outage, however its handshake ends. More that
 	// lead nowhere come from something nearer, such as a transparent proxy.
 	if !h.heartened {

@@ -22,7 +22,7 @@ const (
 	// How long an unanswered dial lasts. TCP repeats its first packet only once a second.
 	singleShot, shortDial, longDial = pool.SingleShot, 2400 * time.Millisecond, 4400 * time.Millisecond
 	// firstDial is how long a new client waits for UDP.
-	firstDial = 1550 * time.Millisecond
+	firstDial = 1300 * time.Millisecond
 	// leastWait is between the dials that are spread.
 	leastWait = 16 * time.Second
 	// lastDials are made in the lastCall before a waiting session expires.
@@ -95,6 +95,9 @@ func (s *Situation) rescue() want {
 	default:
 		w.notBefore = s.Pool.AffordsAt(now, pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind)})
 	}
+	if s.Pool.Knockable(now) && s.parked() && w.uplink == 0 {
+		w.reserve = 1 // most outages are short, and end with an answer that needs a place
+	}
 	// While something arrives, a parked flow is the better bet.
 	if !owed {
 		w.notBefore = max(w.notBefore, min(s.Pool.LastHeard()+answerWithin, max(due, h.lost+answerWithin)))
@@ -132,14 +135,14 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 	switch {
 	case h.answered == [2]bool{}:
 		n++
-	case n < 2, udpBlocked && kind == carrier.TLS && n%6 != 4:
+	case udpBlocked && kind == carrier.TLS && n%6 != 4:
 		return kind
-	case kind == carrier.QUIC && s.parked() && s.Pool.Lossy() && n <= lastShot:
-		// At heavy loss half of single shots fail over TCP, and beside a parked flow the first minute has no room to repeat.
-		if s.Now < h.lost+leastWait {
-			return kind
-		}
-		n = 0
+	case kind == carrier.QUIC && s.parked() && s.Pool.Lossy() && n <= lastShot && h.lost+leastWait < s.Now && n > 1:
+		return carrier.TLS // half of its single shots fail, so it gets several
+	case n < 2, n == 2 && kind == carrier.QUIC && s.parked() && s.Pool.Lossy():
+		return kind
+	case n > lastShot && n%4 != 0:
+		return kind // the other has had its chance, and needs only a look now and then
 	}
 	if n%2 == 0 {
 		return other(kind)
@@ -182,10 +185,10 @@ func (s *Situation) parked() bool {
 func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	call := s.Deadline - lastCall
 	switch {
-	case s.Deadline == 0 || s.Now > s.Deadline || max(s.Now, w.notBefore) < call-dial.Window-longDial:
+	case s.Deadline == 0 || s.Now > s.Deadline || max(s.Now, w.notBefore) < call-dial.Window+longDial/2:
 	case s.Now >= call-dial.Gap:
 		// The last that the gate allows goes just in time, and the others before it.
-		w.lastCall, w.blocked, w.spread, w.Dial.Kind, w.Dial.Patience = true, true, 0, s.likeliestKind(), singleShot
+		w.lastCall, w.blocked, w.spread, w.reserve, w.Dial.Kind, w.Dial.Patience = true, true, 0, 0, s.likeliestKind(), singleShot
 		last := s.Deadline - shortDial
 		left := budget.Free(last)
 		if w.Dial.Kind == carrier.TLS { // its repeats take a place too, and its handshake takes longer

@@ -25,7 +25,6 @@ type flow struct {
 	moves             int            // since movedAt, which is under a window ago
 	movedAt, lastMove Time
 	parked            bool // it may be a new flow that nothing would excuse; see turns.go
-	knocks            int  // how often it has answered, while parked, what came through the NAT
 	finishing         bool // it is held, but for the pings that it still owes
 	reborn            Time // when it set out as a flow that is surely new, until its next pong
 	unparked          Time // when it last sent again with nothing to vouch for it
@@ -128,7 +127,7 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	p.Gate = p.Gate.With(dates...)
 	p.Gate.Started(now)
 	p.owner.Counted()
-	c.former, c.source, c.reborn, c.exposure = c.source, source, 0, exposure{public: source.Addr(), sure: now}
+	c.former, c.source, c.reborn, c.exposure = c.source, source, 0, exposure{of: c.ID, public: source.Addr(), sure: now}
 	p.address.public, p.address.changed = source.Addr(), now
 	for _, o := range p.Carriers {
 		if o.Alive() && (p.InUse || o == c) {

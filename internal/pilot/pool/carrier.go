@@ -116,7 +116,7 @@ func (p *Pool) Add(now Time, d Dial) *Carrier {
 	}
 	p.lastID, p.lastDial = p.lastID+1, now
 	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, pass: pass}
-	if c.exposure = (exposure{public: p.address.public, sure: now}); p.outage {
+	if c.exposure = (exposure{of: c.ID, public: p.address.public, sure: now}); p.outage {
 		c.unexcusedAt = Never
 	}
 	p.Carriers = append(p.Carriers, c)
@@ -222,7 +222,7 @@ func (p *Pool) enter(now Time, c *Carrier, state State) {
 	c.State, c.Changed = state, now
 	switch {
 	case c.Alive() && (from == Dialing || from == Failed):
-		if p.outage, c.knocks = false, 0; from == Dialing {
+		if p.outage = false; from == Dialing {
 			c.unexcusedAt = 0
 		}
 	case from != Dialing && from != Failed && !p.Any((*Carrier).Alive):

@@ -129,6 +129,9 @@ func (p *Pool) Pong(now Time, c *Carrier, payload []byte) bool {
 	if c.Kind == carrier.QUIC && !p.Congested && c.State != Failed && now-asked < 2*c.timeout() && c.Delay() < c.least+minGap/4 {
 		p.loss.add(c.misses)
 	}
+	if c.Kind == carrier.TLS && now-asked > c.timeout()+c.least/2 {
+		c.watched = max(c.watched, asked+1) // TCP may have resent something since, and that starts the three seconds too
+	}
 	c.misses, c.filling = 0, max(c.filling-1, 0)
 	if asked > c.ponged {
 		c.ponged = asked

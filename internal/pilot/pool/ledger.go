@@ -18,8 +18,8 @@ import (
 // One rule keeps the limit. A packet that could be held against the client leaves
 // only if flows and doubts are six at most with it, and the last of the others is a
 // second old. That binds a dial ([Pool.Budget]), and a dial's repeat, an outage's probe
-// and an idle session's second flow ([Pool.admitsAt]). It cannot bind the answer to a
-// packet that has just come through the NAT, or no handshake could finish.
+// and an idle session's second flow ([Pool.admitsAt]). It does not bind the carrier that
+// ends an outage, which the NAT can move unseen only while its answer is on the way.
 //
 // A second rule keeps the promise to dial in an outage: no doubt puts off the dial
 // that is [Pool.Promised]. So that the two agree, whatever is optional must first
@@ -42,6 +42,7 @@ const (
 
 // An exposure is the time in which a flow may have become a new one unseen.
 type exposure struct {
+	of     ID
 	public netip.Addr // where it is believed to come from; zero before the first pong of all
 	sure   Time       // it had not moved by then
 	// first and last are its packets since then that could begin a new flow.
@@ -106,7 +107,7 @@ func (p *Pool) exposures(now Time, besides *Carrier, match func(*exposure) bool)
 	flows := slices.Clone(p.address.past)
 	for _, c := range p.Carriers {
 		// Had a NAT moved a young carrier that has just frozen, it would have thawed and said so.
-		if frozen := c.Alive() && !c.Validated && c.bytes >= leastAllowance && now < c.Dialled+2*failAfter; c != besides && !frozen {
+		if frozen := c.Alive() && !c.Validated && c.Confirmed && now < c.Dialled+2*failAfter; c != besides && !frozen {
 			flows = append(flows, c.exposedBy(now))
 		}
 	}
@@ -158,7 +159,8 @@ func (p *Pool) Unverified(now Time) bool {
 	if p.Verified(now) || !p.CanAsk() {
 		return false
 	}
-	return len(p.exposures(now, nil, func(e *exposure) bool { return now < e.last+2*dial.Gap })) > 1
+	flows := p.exposures(now, nil, func(e *exposure) bool { return now < e.last+2*dial.Gap })
+	return slices.ContainsFunc(flows, func(e exposure) bool { return e.of != flows[0].of })
 }
 
 // fitsAt returns when c may send, by the count alone, although that may begin a new flow.

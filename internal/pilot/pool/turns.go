@@ -23,8 +23,6 @@ const (
 	natTimeout = 29500 * time.Millisecond
 	// keepAlive leaves time for one carrier to fail before the others are forgotten.
 	keepAlive = 24500 * time.Millisecond
-	// mostKnocks bounds what a parked flow sends while it must leave the time to dials.
-	mostKnocks = 5
 	// longestTurn ends the turn of a carrier that is never done.
 	longestTurn = 1500 * time.Millisecond
 	// parkedLife ends before the relay forgets the carrier.
@@ -167,21 +165,23 @@ func (p *Pool) mayResume(now Time, c *Carrier) bool {
 	return (!c.forgotten(now) || now > c.sent+natTimeout+2*dial.Gap) && p.Affords(now, Use{Probe: true})
 }
 
-// knock pings a parked carrier just as something comes through its NAT, which most
-// likely still knows the flow. But that packet may have been long on its way.
+// knock pings a parked carrier as something comes through its NAT. That needs
+// only one place, since the next packet to come shows that it has not moved.
 func (p *Pool) knock(now Time, c *Carrier) {
-	if c.Heard != now || now < c.pinged+burstSpan || c.knocks == mostKnocks || c.forgotten(now) || !p.keepsComing(now, c) {
+	if c.Heard != now || now < c.pinged+sparseGap || c.forgotten(now) || now >= p.Promised()-dial.Gap && p.NextDial < now+dial.Gap+minGap {
 		return
 	}
-	if !p.InUse && p.fitsAt(now, c) > now {
-		return // only a waiting user is worth that risk
+	if p.keepsComing(now, c) {
+		c.first = now
 	}
-	if p.outage && now >= p.Promised()-dial.Gap && p.NextDial < now+dial.Gap+minGap {
-		return // the dial would have to keep its gap
+	if p.admitsAt(now, c) <= now && !p.Any(func(o *Carrier) bool { return o.State == Dialing }) {
+		c.exposure, c.Held = c.probing(now), false
+		p.burst(now, c)
 	}
-	c.knocks, c.Held = c.knocks+1, false
-	p.burst(now, c)
 }
+
+// Knockable reports whether the exit's probes could still bring back a parked flow.
+func (p *Pool) Knockable(now Time) bool { return p.turns.kept != nil && !p.turns.kept.forgotten(now) }
 
 // Yield silences the flows that are sending while no relay answers, for the sake of
 // a dial. With dials, it gives those up too. It returns when the dial may follow.

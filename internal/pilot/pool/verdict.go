@@ -33,7 +33,7 @@ func (p *Pool) othersWork(now Time, c *Carrier) bool {
 
 // owedRetrial reports whether c has failed, and has yet to ignore enough pings while others answer.
 func (p *Pool) owedRetrial(now Time, c *Carrier) bool {
-	return c.State == Failed && c.Kind == carrier.QUIC && !c.Judged && !c.parked && c.ignored < p.tries() && p.othersWork(now, c)
+	return c.State == Failed && c.Kind == carrier.QUIC && !c.parked && c.ignored < p.tries() && p.othersWork(now, c)
 }
 
 // judge decides whose fault c's silence is, and closes it when there is no more hope.
@@ -43,17 +43,20 @@ func (p *Pool) judge(now Time, c *Carrier) {
 		p.judgeDial(now, c)
 	case c.State != Failed:
 	case c.Judged:
-		keep := keepFailed
-		if !c.Validated && c.Kind == carrier.QUIC {
+		keep, frozen := keepFailed, !c.Validated && c.Kind == carrier.QUIC
+		switch {
+		case frozen && (p.outage || p.AllFreeze):
 			keep = 0 // it would only be exposed
-		} else if !p.InUse {
+		case frozen:
+			keep = failAfter // for a retrial
+		case !p.InUse:
 			keep = keepBriefly
 		}
-		if (!p.outage || keep == 0) && p.due(now, c.Changed+keep) {
+		if (!p.outage || frozen) && p.due(now, c.Changed+keep) {
 			p.Close(now, c, "silent")
 		}
 	case !p.othersWork(now, c):
-	case p.cutShort(c) && c.Kind == carrier.QUIC:
+	case p.cutShort(c) && c.Kind == carrier.QUIC && (p.AllFreeze || c.filled > c.Heard-minGap):
 		p.blame(now, c, dial.Froze)
 	case (c.ignored >= p.tries() || c.Kind == carrier.TLS) && p.due(now, c.Changed+p.patience(c)):
 		if c.Validated || c.bytes < leastAllowance && c.Heard > c.Dialled+carrier.DialTimeout {
@@ -148,7 +151,9 @@ func (p *Pool) witness(now Time, by *Carrier) {
 
 func (p *Pool) blame(now Time, c *Carrier, outcome dial.Outcome) {
 	if !c.Judged {
-		c.Judged = true
+		if c.Judged = true; outcome == dial.Froze && !c.public.IsValid() {
+			c.sure = max(c.sure, c.last) // no pong can vouch for it, but a move would have thawed it
+		}
 		p.owner.Judged(now, c, outcome)
 	}
 }
