@@ -111,3 +111,8 @@ Ports that an earlier run had are suspects. They are watched, 64 more a second, 
 - If all exits lose their disks, or have full ones and restart, while all relays restart too, nobody is left who knows.
 - An exit that took a retired one's address under a new name had no record, and took itself for new: the independent check saw 13 strays in 635 flows. It now counts
   its predecessor's record as lost, and watches for 35 s first.
+
+## Older processes
+
+After an upgrade only the newest process writes the record, so an older one had just the ports that it had reserved. Users in a call stay there, and once those ports were gone, none of their
+new flows got one. The independent check did that in 20 s with one account. An older process now borrows from the newest one's reservation, twice a second while it is short.

@@ -39,6 +39,7 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 		if f = s.openFlow(id); f == nil {
 			return
 		}
+		s.lastOpen = now
 	}
 	s.countUp(len(payload))
 	f.usedAt = now

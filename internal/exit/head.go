@@ -178,6 +178,9 @@ func (o *older) hear(r olderReport) {
 	}
 	t.mu.Unlock()
 	x.memory.share(t.total().Memory)
+	if r.WantsPorts {
+		o.link.SendJSON(kindLoan, x.egress.LendPorts())
+	}
 	o.link.SendJSON(kindDigests, x.fleet.Digests())
 	o.tell()
 }

@@ -111,7 +111,7 @@ func (x *Exit) reportToHead() {
 	}
 	head.Send(kindPorts, x.egress.Unsettled())
 	head.SendJSON(kindDigests, x.fleet.Digests())
-	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted()})
+	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted(), x.egress.WantsPorts()})
 }
 
 // finish moves an older process's clients on, and closes it when the last has gone.
@@ -179,6 +179,8 @@ func (x fromHead) handle(kind upgrade.Kind, body []byte) error {
 		return eachPacket(body, func(p trunk.Packet) { x.onBulletin(p.Route.Relay, p.Data) })
 	case kindPeer:
 		return parsePeerFrame(body, x.fromPeerThroughHead)
+	case kindLoan:
+		return upgrade.Decode(body, x.egress.BorrowPorts)
 	case kindNews:
 		return upgrade.Decode(body, x.hearHead)
 	}

@@ -19,7 +19,7 @@ type live struct {
 	credential uint64 // of the token that account is from
 	core       *session.Session
 	opened     session.Time
-	lastOpen   session.Time // of a stream
+	lastOpen   session.Time // of a stream or a flow
 	uncounted  uint64       // payload that the account's meter has yet to hear of
 
 	paths   []*binding

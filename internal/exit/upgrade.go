@@ -44,6 +44,7 @@ const (
 	kindNews                                 // from the head: a headReport
 	kindAwaited                              // to a successor: the ids (16 each) that the sender's older processes will claim
 	kindForebears                            // to a successor, after the bequests: standby.Forebears, the sender too, as if its clock read zero
+	kindLoan                                 // from the head, only if asked: UDP ports
 )
 
 // tellEvery is how often the processes compare records, memory and accounts' use.
@@ -61,10 +62,11 @@ type claim struct {
 }
 
 type olderReport struct {
-	Memory   holding      `json:"memory"`
-	Sessions int64        `json:"sessions"`
-	Bits     int64        `json:"bits_per_second"`
-	Usage    usage.Packed `json:"usage"` // since the last
+	Memory     holding      `json:"memory"`
+	Sessions   int64        `json:"sessions"`
+	Bits       int64        `json:"bits_per_second"`
+	Usage      usage.Packed `json:"usage"` // since the last
+	WantsPorts bool         `json:"wants_ports"`
 }
 
 type headReport struct {

@@ -1,7 +1,12 @@
 package egress
 
-// An older process keeps the ports that it has reserved, and reserves no more. It
-// goes on telling the head which those are, so that the head never hands one out.
+import "slices"
+
+// An older process keeps the ports that it has reserved, and gets more only from the
+// head. It goes on telling the head which those are, so that the head never hands one out.
+
+// maxLoan lasts an older process until it next asks, however busy its users are.
+const maxLoan = 512
 
 // Yield leaves the record of ports to a successor.
 func (e *Egress) Yield() {
@@ -27,7 +32,44 @@ func (e *Egress) Inherit(unsettled []byte) {
 	for i, b := range unsettled {
 		theirs[i%len(theirs)] |= b
 	}
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	idle := len(ps.queue.idle)
+	if ps.queue.doubt(theirs.has); len(ps.queue.idle) < idle {
+		ps.ask() // the record has them as idle
+	}
+}
+
+// WantsPorts reports whether an older process should ask for a loan.
+func (e *Egress) WantsPorts() bool {
 	e.ports.mu.Lock()
 	defer e.ports.mu.Unlock()
-	e.ports.queue.doubt(theirs.has)
+	q := &e.ports.queue
+	return len(q.reserved) < min(q.block()/4, maxLoan)
+}
+
+// LendPorts gives up some reserved ports, for an older process to borrow.
+func (e *Egress) LendPorts() []uint16 {
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	defer ps.topUpLocked()
+	q := &ps.queue
+	loan := slices.Clone(q.reserved[:min(len(q.reserved)/2, maxLoan)])
+	q.reserved, q.suspect = q.reserved[len(loan):], append(q.suspect, loan...)
+	return loan
+}
+
+// BorrowPorts takes the head's loan.
+func (e *Egress) BorrowPorts(loan []uint16) {
+	var lent portSet
+	lent.add(loan...)
+	e.ports.mu.Lock()
+	defer e.ports.mu.Unlock()
+	q := &e.ports.queue
+	for _, list := range []*[]uint16{&q.idle, &q.pending, &q.reserved, &q.suspect} {
+		*list = slices.DeleteFunc(*list, lent.has)
+	}
+	q.reserved = append(q.reserved, loan...)
 }

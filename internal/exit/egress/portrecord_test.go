@@ -270,3 +270,23 @@ func TestProcessesOfOneExitShareNoPort(t *testing.T) {
 		t.Errorf("the head keeps off %v, and the older process has %v", q.suspect, older.ports.queue.reserved)
 	}
 }
+
+func TestAnOlderProcessBorrowsPortsOnceItsOwnAreUsed(t *testing.T) {
+	older := start(t, narrow(400, ""), new(keeper))
+	older.Yield()
+	head := start(t, narrow(400, ""), new(keeper))
+	used := map[uint16]bool{}
+	for i := range uint16(3 * minBlock) {
+		head.Inherit(older.Unsettled())
+		if awaitPorts(t, head); older.WantsPorts() {
+			older.BorrowPorts(head.LendPorts())
+		}
+		for _, e := range []*Egress{older, head} {
+			p := openPort(t, e, time.Now(), fleet.AccountID(i), i)
+			if p.close(); used[p.local.Port()] {
+				t.Fatalf("port %d was handed out twice", p.local.Port())
+			}
+			used[p.local.Port()] = true
+		}
+	}
+}
