@@ -130,6 +130,8 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 		case !receipt.Arrived(f, n):
 			if !e.missing && p.kind == Unordered {
 				s.control.Missed(e.Stamp, int(e.size))
+			} else if !e.missing && !p.pipe.reorders {
+				p.pipe.limit.Dropped()
 			}
 			e.missing = true
 		case e.fate == skipped:

@@ -18,6 +18,7 @@ const (
 type Limit struct {
 	bytes     int
 	delivered uint64
+	dropped   bool // since the last receipt
 	quickTo   time.Duration
 	leftAt    time.Duration // when the packet left that was delivered last
 }
@@ -56,7 +57,12 @@ func (l *Limit) Delivered(now time.Duration, sent Stamp, size, window int, budge
 		// It was quick only because it left as a stall was ending.
 	case took <= budget:
 		l.bytes = max(l.Bytes(), fits)
-	case ahead > min(l.Bytes(), window)/2: // with less ahead, it waited for something else
+	case l.dropped || ahead > min(l.Bytes(), window)/2: // with less ahead, it waited for something else
 		l.bytes = max(min(l.Bytes(), fits), leastLimit)
 	}
+	l.dropped = false
 }
+
+// Dropped notes that the carrier had no room for a packet. Little is then
+// delivered ahead of the next, however much was sent.
+func (l *Limit) Dropped() { l.dropped = true }
