@@ -40,6 +40,8 @@ const (
 	eagerTries, longestBackoff = 4, 700 * time.Millisecond
 	// A stream that has stood for so long is tried on every path.
 	everywhereAfter = time.Second
+	// On a lifeline they may add to the window, since a request that waits for a receipt loses a round trip.
+	lifelineReinjection = 3 * allowanceWindow
 	// TCP at heavy loss can be silent for this long and still be worth a try.
 	longestSilence = 6 * time.Second
 	// hurryFor lasts from one standstill of a stream to its next.
@@ -73,8 +75,11 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 		if p.closed || p.paused || p != n.quickest && s.allFreeze {
 			continue
 		}
-		if p.kind == Ordered && !s.paced(p) || !s.allowed(p) {
+		if s.limited() || s.allFreeze && (!s.allowed(p) || p.kind == Ordered && !s.paced(p)) {
 			return nil // the round waits for the account's limit, or a censor's allowance
+		}
+		if !s.allowed(p) && p.inflight >= lifelineReinjection {
+			continue
 		}
 		for ; n.sent < len(n.streams); n.sent++ {
 			st := n.streams[n.sent]

@@ -261,11 +261,11 @@ func (s *Session) lifeline(p *path) bool {
 
 // allowed reports whether the account's limit and a censor's allowance let a packet onto p now.
 func (s *Session) allowed(p *path) bool {
-	if !s.output.Ready(s.now) {
-		return s.due(s.output.Wake(s.now))
-	}
-	return p.receipted > 0 || p.inflight < allowanceWindow || !s.lifeline(p) // a receipt will make room
+	return !s.limited() && (p.receipted > 0 || p.inflight < allowanceWindow || !s.lifeline(p)) // a receipt will make room
 }
+
+// limited reports whether the account's limit holds packets back.
+func (s *Session) limited() bool { return !s.output.Ready(s.now) && !s.due(s.output.Wake(s.now)) }
 
 // paced reports whether the pacers do too.
 func (s *Session) paced(p *path) bool { return s.pacedAhead(p, 0) }
