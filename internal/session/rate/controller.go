@@ -378,19 +378,7 @@ func (c *Controller) passed(busy time.Duration) float64 {
 	if took <= 0 || newest.total <= oldest.total {
 		return c.rate
 	}
-	return float64(newest.total-oldest.total) / took.Seconds() * c.admitted(oldest, newest)
-}
-
-// admitted returns the share of the bytes between two points that the queue had
-// room for. Only loss that chance cannot explain counts against it.
-func (c *Controller) admitted(from, to point) float64 {
-	missed, usual := float64(to.missed-from.missed), c.policer.usual()
-	sent := missed + float64(to.arrived-from.arrived)
-	if sent < 4*packet {
-		return 1
-	}
-	chance := 2 * math.Sqrt(max(usual, 0.02)*(1-usual)*max(c.policer.burst, 1)*packet/sent)
-	return min((1-missed/sent+chance)/(1-usual), 1)
+	return float64(newest.total-oldest.total) / took.Seconds()
 }
 
 // paused reports whether the sender let the link run dry between two points.

@@ -1,6 +1,9 @@
 package rate
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // depthMemory is how long a buffer's depth is believed after it last overflowed.
 const depthMemory = time.Minute
@@ -28,7 +31,17 @@ func (c *Controller) measureDepth(now time.Duration) {
 		}
 		oldest = p
 	}
-	if c.admitted(oldest, newest) < 1 {
+	if c.overflowed(oldest, newest) {
 		c.depth = depth{newest.queue, now + depthMemory}
 	}
+}
+
+// overflowed reports more loss between two points than chance explains.
+func (c *Controller) overflowed(from, to point) bool {
+	missed, usual := float64(to.missed-from.missed), c.policer.usual()
+	sent := missed + float64(to.arrived-from.arrived)
+	if sent < 4*packet {
+		return false
+	}
+	return missed/sent > usual+2*math.Sqrt(max(usual, 0.02)*(1-usual)*max(c.policer.burst, 1)*packet/sent)
 }

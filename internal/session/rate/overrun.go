@@ -1,9 +1,6 @@
 package rate
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Elsewhere the controller counts bytes sent, which keeps random loss out of its
 // figures, and it trusts its estimate of that loss. Far above a link's rate both
@@ -38,7 +35,6 @@ type overrun struct {
 
 	queued  point // the first of a stretch of packets that all met a queue
 	samples int
-	fullTo  time.Duration // until then, a long and level queue is taken to be full
 
 	yield yield
 	// The share of bytes that went missing in the last round or so, and arrived as of then.
@@ -129,26 +125,14 @@ func (c *Controller) Queued(now time.Duration, s Stamp, queue time.Duration) {
 	if o.samples < stretchSamples || arriving < stretchSpan || p.total <= o.queued.total {
 		return
 	}
-	arrived := float64(o.arrived - o.queued.arrived)
-	sent, passed := arrived+float64(o.missed-o.queued.missed), arrived/(1-c.policer.usual())
+	passed := float64(o.arrived-o.queued.arrived) / (1 - c.policer.usual())
 	capacity := max(passed/arriving.Seconds(), minRate)
 	stretched := arriving.Seconds() > overrunFactor*sending.Seconds()
-	// A full queue stretches nothing, and drops the excess. So does one that a
-	// neighbour fills, but less. A slow sender has less to lose by a mistake.
-	excess := overrunFactor
-	if capacity < 2*slowRate {
-		excess = 2 + 2/math.Sqrt(sent/packet)
-	}
-	full := queue >= LongQueue && arriving >= 2*stretchSpan && sent > excess*passed
-	if full {
-		o.fullTo = now + baseWindow
-	}
 	// What was sent before the last cut can still show that it was too small.
-	fresh := o.queued.At >= o.cutAt
-	if (stretched || full) && capacity < 0.7*c.rate || fresh && (full || stretched && capacity < c.rate) {
+	if stretched && (capacity < 0.7*c.rate || o.queued.At >= o.cutAt && capacity < c.rate) {
 		o.cutAt, o.samples = now, 0
 		c.fall(now, p, min(capacity, c.rate))
-	} else if queue < LongQueue || stretched || full || arriving > 2*time.Second {
+	} else if queue < LongQueue || stretched || arriving > 2*time.Second {
 		o.samples = 0
 	}
 }

@@ -20,7 +20,7 @@ func (c *Controller) rerouted(now time.Duration) bool {
 	switch {
 	case p.queue <= tolerance:
 		*s = step{before: c.rate}
-	case c.Loss.Measured() > maxBackground, p.queue >= LongQueue && now < c.overrun.fullTo:
+	case c.Loss.Measured() > maxBackground:
 		s.jumped = false // a full queue is level too
 	case (p.queue - s.height).Abs() > s.height/4+2*c.noise:
 		s.at, s.height = p.At, p.queue
