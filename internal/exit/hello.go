@@ -31,6 +31,9 @@ const (
 	// polls sockets there nor takes over goroutines that wait behind the loop. So it
 	// sleeps for a moment after each stint, which is longer in a true storm of joins.
 	stint, stormStint, breather = time.Millisecond, 10 * time.Millisecond, 50 * time.Microsecond
+	// A loop that is behind takes a whole batch whenever it is given way to, which would
+	// leave time for one Hello in each. A worker then keeps its core for about as long.
+	strainedStint = 2 * time.Millisecond
 )
 
 // helloQueue keeps a storm of joins off the goroutines that carry data. Relays
@@ -129,10 +132,16 @@ func (x *Exit) answerHellos() {
 	defer retry.Stop()
 	var worked time.Duration
 	breathe := func(since time.Time) {
-		if worked += time.Since(since); worked >= stormStint || worked >= stint && !x.hellos.busy() {
+		limit, behind := stint, x.loop.Strain() > 0
+		if behind {
+			limit = strainedStint
+		} else if x.hellos.busy() {
+			limit = stormStint
+		}
+		if worked += time.Since(since); worked >= limit {
 			worked = 0
 			time.Sleep(breather)
-		} else {
+		} else if !behind {
 			runtime.Gosched()
 		}
 	}
