@@ -25,8 +25,11 @@ type socket struct {
 	borrowed int // for the kernel's buffers
 }
 
-// Wake implements egress.Tunnel and egress.FlowOwner.
+// Wake implements egress.Tunnel.
 func (k *socket) Wake() { k.wake(loop.Urgent) }
+
+// Wake implements egress.FlowOwner. A call cannot tell a millisecond, and its many packets would delay requests.
+func (f *flow) Wake() { f.wake(loop.Bulk) }
 
 func (k *socket) wake(class loop.Class) {
 	if s := k.session; !k.woken.Swap(true) && s.woken.add(k) {

@@ -30,7 +30,7 @@ const (
 	settleIn  = 20 * time.Second
 )
 
-// A swamp is a stretch of time in which urgent work has had to wait. Each field is a session.Time.
+// A swamp is a stretch of time in which answers have had to wait. Each field is a session.Time.
 type swamp struct{ to, nextShed atomic.Int64 }
 
 // strained reports that the cores have been behind for longer than a hiccup.
@@ -43,13 +43,13 @@ func (x *Exit) hasCPU() bool {
 	return !x.strained() && (to == 0 || x.now() > to+settleIn)
 }
 
-// swamped reports that rationing bulk is not enough, and even urgent work has to wait.
+// swamped reports that rationing bulk is not enough, and even answers have to wait.
 func (x *Exit) swamped(now session.Time) bool { return int64(now) < x.swamp.to.Load() }
 
 // noteWait begins the session's turn.
 func (s *live) noteWait(now session.Time, t loop.Turn) {
 	x := s.exit
-	if t.Class != loop.Urgent || t.Waited <= turnLateness || !x.strained() {
+	if t.Class == loop.Spare || t.Waited <= turnLateness || !x.strained() {
 		return
 	}
 	if x.swamp.to.Swap(int64(now+swampedMemory)) <= int64(now) {

@@ -10,8 +10,8 @@ import (
 
 const (
 	// tick is how long a busy exit gathers work before it does it. A fetch waits
-	// for about five. Half of this costs a tenth more CPU at light load.
-	tick = time.Millisecond
+	// for about five. Twice this saves 4 to 9% of the CPU, but slows a fetch by more than 3%.
+	tick = 500 * time.Microsecond
 	// A session's turn serves at most socketsInRound sockets in each of its rounds.
 	// With more to do it goes to the back of the queue.
 	roundsInTurn   = 3
@@ -30,12 +30,12 @@ func (s *live) flush(now session.Time) {
 	}
 }
 
-// class says whether anybody waits for the session's next turn.
+// class says whether a request or a short reply waits for the session's next turn.
 func (s *live) class() loop.Class {
-	if s.core.OnlyBulk() {
-		return loop.Bulk
+	if len(s.starts.waiting) > 0 || s.core.SendsShort() {
+		return loop.Urgent
 	}
-	return loop.Urgent
+	return loop.Bulk
 }
 
 // run is the session's turn.

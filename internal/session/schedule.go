@@ -2,6 +2,7 @@ package session
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/session/ring"
@@ -75,11 +76,11 @@ func (q *schedule) add(st *Stream) {
 	q.classes[p.class].Push(st)
 }
 
-// OnlyBulk reports whether long transfers have bytes to send and nobody waits
-// for anything short, so that a busy driver may serve other sessions first.
-func (s *Session) OnlyBulk() bool {
-	c := &s.turns.classes
-	return c[bulkClass].Len()+c[bulkClass-1].Len() > 0 && c[0].Len()+c[1].Len()+s.datagrams.len() == 0
+// SendsShort reports whether a short flight or its repair waits to be sent, so
+// that a busy driver may serve this session before others.
+func (s *Session) SendsShort() bool {
+	return s.turns.classes[0].Len()+s.signals.urgent.Len() > 0 ||
+		slices.ContainsFunc(s.blocks.repairing, func(b *block) bool { return b.lane == shortLane })
 }
 
 // rivals reports whether more than one stream is waiting.

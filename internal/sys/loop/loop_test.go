@@ -143,6 +143,19 @@ func TestEveryClassWaitsByItsPatience(t *testing.T) {
 	}
 }
 
+func TestUrgentTasksShareNoBatchWithOthers(t *testing.T) {
+	var s schedule
+	for i := range 40 {
+		s.wake(Time(i), new(Task), Urgent+Class(i%2))
+	}
+	for _, class := range []Class{Urgent, Bulk} {
+		batch := s.take(tick, nil, maxBatch)
+		if len(batch) != 20 || slices.ContainsFunc(batch, func(o outing) bool { return o.turn.Class != class }) {
+			t.Errorf("the batch of class %d has %d tasks, or some of another", class, len(batch))
+		}
+	}
+}
+
 func TestASpareTurnComesOnceBesideOthers(t *testing.T) {
 	l, c := hosted()
 	var turns []Class
@@ -324,7 +337,7 @@ func TestStrainLastsOnlyWhileManyTurnsAreLate(t *testing.T) {
 	}{
 		{"a busy exit", 10 * manyTurns, Urgent, tick, 0},
 		{"a few sessions on a slow machine", manyTurns / 2, Urgent, 2 * lateAfter[Urgent], 0},
-		{"a short queue of bulk", 10 * manyTurns, Bulk, 2 * lateAfter[Urgent], 0},
+		{"a short queue of bulk", 10 * manyTurns, Bulk, lateAfter[Bulk], 0},
 		{"a long one", 10 * manyTurns, Bulk, 2 * lateAfter[Bulk], maxStrain},
 		{"recovery", 10 * manyTurns, Urgent, tick, 0},
 		{"overload", 10 * manyTurns, Urgent, 2 * lateAfter[Urgent], maxStrain},

@@ -18,7 +18,7 @@ const (
 // patience is how many times longer than urgent tasks each class waits. The next
 // turn goes to the longest wait over that (Kleinrock's delay-dependent priority),
 // so no class starves, and none is served later than the load makes necessary.
-var patience = [classes]time.Duration{Urgent: 1, Bulk: 3, Spare: 32}
+var patience = [classes]time.Duration{Urgent: 1, Bulk: 6, Spare: 128}
 
 // A schedule decides which tasks run next. It has no lock and no clock.
 type schedule struct {
@@ -97,36 +97,41 @@ func (s *schedule) oldest() Time {
 	return since
 }
 
-// take appends to batch one input task, or at most n others.
+// take appends to batch one input task, or at most n others. Urgent tasks have
+// batches of their own, so that what they send waits for no other work.
 func (s *schedule) take(now Time, batch []outing, n int) []outing {
-	if _, class := s.next(now); class == Input {
+	r, class := s.next(now, Urgent)
+	if class == Input {
 		s.lead = 0
 	}
 	if t := s.queues[Input].first; t != nil && s.lead < inputLead {
 		return append(batch, begin(t, Turn{Class: Input, Waited: now - t.due}))
 	}
-	for len(batch) < n {
-		r, class := s.next(now)
-		if class == Input {
-			break
-		}
+	for class != Input && len(batch) < n {
 		if class == Spare {
 			s.spare.Pop().task.asked = false
 		}
 		s.strain.note(now, now-r.since, class)
 		batch = append(batch, begin(r.task, Turn{Class: class, Waited: now - r.since}))
+		if class != Urgent {
+			r, class = s.next(now, Bulk)
+		} else if t := s.queues[Urgent].first; t != nil {
+			r = request{t, t.due}
+		} else {
+			break
+		}
 	}
 	return batch
 }
 
-// next returns whose turn it is among the classes after Input, or that class if none waits.
-func (s *schedule) next(now Time) (best request, class Class) {
+// next returns whose turn it is among the classes from first on, or the class Input if none waits.
+func (s *schedule) next(now Time, first Class) (best request, class Class) {
 	consider := func(r request, c Class) {
 		if class == Input || (now-r.since)*patience[class] > (now-best.since)*patience[c] {
 			best, class = r, c
 		}
 	}
-	for c := Urgent; c < Spare; c++ {
+	for c := first; c < Spare; c++ {
 		if t := s.queues[c].first; t != nil {
 			consider(request{t, t.due}, c)
 		}

@@ -18,7 +18,7 @@ const (
 )
 
 // lateAfter is, by class, a wait that no idle core explains.
-var lateAfter = [classes]time.Duration{Urgent: 6 * time.Millisecond, Bulk: 18 * time.Millisecond, Spare: 30 * time.Millisecond}
+var lateAfter = [classes]time.Duration{Urgent: 6 * time.Millisecond, Bulk: 8 * time.Millisecond, Spare: 30 * time.Millisecond}
 
 // strain finds out whether the process keeps up.
 type strain struct {

@@ -20,6 +20,7 @@ const (
 	// those answers all its input at once.
 	Input Class = iota
 	Urgent
+	// Bulk is whatever can wait a few milliseconds, for the sake of larger batches.
 	Bulk
 	// Spare turns are for work that can be put off for seconds. See [Loop.AskSpare].
 	Spare
