@@ -85,6 +85,7 @@ type handshake struct {
 	arrived   []mark
 	nackTimer *time.Timer
 	nacks     int
+	nacked    time.Time
 	// finished has the stack's Handshake packets since it verified the relay, up to its request.
 	finished, request []byte
 	verified          bool
@@ -291,18 +292,20 @@ func (h *handshake) nack(id connID) {
 	if h.hello == nil || h.nacks >= maxNacks || h.conn.alive.Err() != nil {
 		return
 	}
-	h.lossy = true
+	h.lossy, h.nacked = true, time.Now()
 	for range h.copies() {
 		nonce, key := login.NackKey(h.target)
 		h.conn.write(newNack(id, nonce, key, h.arrived))
 		h.nacks++
 	}
 	if len(h.arrived) == 0 { // the relay may lack part of the hello
-		for range h.copies() {
-			h.writeHello()
+		if h.writeHello(); h.copies() > 1 && h.answeredAfter < h.rtt+stackDelay {
+			h.writeHello() // or else the stack's probe is the other copy, and may be on its way
 		}
 	}
-	h.nackTimer.Reset(jitter(h.rtt/4) + h.rtt + leastNackDelay)
+	// Each round is kilobytes, so the next waits as long as the route can be.
+	longest := min(h.answeredAfter, maxRepeatGap)
+	h.nackTimer.Reset(longest + jitter(h.rtt/4) + leastNackDelay)
 }
 
 func (h *handshake) writeHello() {
@@ -462,7 +465,7 @@ func (h *handshake) awaitRest(datagram []byte) {
 	}
 	if h.nackTimer == nil {
 		h.nackTimer = time.AfterFunc(wait, func() { h.nack(id) })
-	} else {
+	} else if h.nacks == 0 || time.Since(h.nacked) > min(h.answeredAfter, maxRepeatGap)*3/4 {
 		h.nackTimer.Reset(wait)
 	}
 }

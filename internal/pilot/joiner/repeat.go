@@ -123,7 +123,7 @@ func (j *Join) schedule(now Time, c Carrier, net Conditions, pace Pace) (copies 
 	switch first, spent := j.hellos == 0, g.table.budget.exhausted(now); {
 	case pace.Racing && j.Intent == join.Ask && j.hellos < racingHellos && c.Kind == carrier.QUIC && !spent:
 		wait = racingHello
-	case j.hellos == 1 && j.Intent != join.Ask && c.Kind == carrier.QUIC && net.Lossy && !net.Congested && !net.AllFreeze && !spent && ease == 0 && g.stalled(now):
+	case j.hellos == 1 && c.Confirmed && j.Intent != join.Ask && c.Kind == carrier.QUIC && net.Lossy && !net.Congested && !net.AllFreeze && !spent && ease == 0 && g.stalled(now):
 		copies = helloCopies
 	case !first && (g.Troubled || spent) && j.mayBeUnlucky(now, c) && net.Lossy:
 		j.heeded++
