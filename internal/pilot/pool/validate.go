@@ -19,6 +19,8 @@ const (
 	// fillerWindow large pongs are asked for at a time, at least fillerGap apart.
 	fillerWindow = 24
 	fillerGap    = 5 * time.Millisecond
+	// With no queue in sight they go fillerBatch together, which wakes both ends less often.
+	fillerBatch = 4
 )
 
 type validation struct {
@@ -70,9 +72,15 @@ func (p *Pool) validate(now Time, c *Carrier) {
 		}
 		c.filling = fillerWindow / 2 * min(max(validBytes-c.bytes, 0)/(validBytes/2), 1) // the others were lost
 	}
+	batch := 1
+	if gap == fillerGap {
+		batch, gap = fillerBatch, fillerBatch*fillerGap
+	}
 	if p.due(now, c.filled+gap) {
-		c.filled, c.filling = now, c.filling+1
-		p.Fill(now, c)
+		for range batch {
+			c.filled, c.filling = now, c.filling+1
+			p.Fill(now, c)
+		}
 		p.due(now, now+gap)
 	}
 }
