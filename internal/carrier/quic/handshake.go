@@ -293,14 +293,18 @@ func (h *handshake) nack(id connID) {
 		return
 	}
 	h.lossy, h.nacked = true, time.Now()
-	for range h.copies() {
+	copies := h.copies()
+	if h.nacks == 0 && h.answeredAfter > h.rtt+stackDelay {
+		copies = 1 // the route may be so long that both stacks' probes are on their way
+	}
+	for range copies {
 		nonce, key := login.NackKey(h.target)
 		h.conn.write(newNack(id, nonce, key, h.arrived))
 		h.nacks++
 	}
 	if len(h.arrived) == 0 { // the relay may lack part of the hello
-		if h.writeHello(); h.copies() > 1 && h.answeredAfter < h.rtt+stackDelay {
-			h.writeHello() // or else the stack's probe is the other copy, and may be on its way
+		for range copies {
+			h.writeHello()
 		}
 	}
 	// Each round is kilobytes, so the next waits as long as the route can be.
