@@ -3,6 +3,7 @@ package pool
 import (
 	"time"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 )
 
@@ -19,7 +20,7 @@ const (
 	// fillerWindow large pongs are asked for at a time, at least fillerGap apart.
 	fillerWindow = 24
 	fillerGap    = 5 * time.Millisecond
-	// With no queue in sight they go fillerBatch together, which wakes both ends less often.
+	// Over UDP, with no queue in sight, they go fillerBatch together, which wakes both ends less often.
 	fillerBatch = 4
 )
 
@@ -73,7 +74,7 @@ func (p *Pool) validate(now Time, c *Carrier) {
 		c.filling = fillerWindow / 2 * min(max(validBytes-c.bytes, 0)/(validBytes/2), 1) // the others were lost
 	}
 	batch := 1
-	if gap == fillerGap {
+	if gap == fillerGap && c.Kind == carrier.QUIC {
 		batch, gap = fillerBatch, fillerBatch*fillerGap
 	}
 	if p.due(now, c.filled+gap) {
