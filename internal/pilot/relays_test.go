@@ -11,9 +11,7 @@ import (
 // The link's loss alone keeps the list from about one in 50.
 func TestNewRelaysArriveOnACarrierThatFreezes(t *testing.T) {
 	t.Parallel()
-	const runs, sure, mostLate = 20, 3, 2
-	late := 0
-	for seed := range uint64(runs) {
+	for seed := range uint64(20) {
 		w := newWorld(t, "lossy,rate-down=3M", seed)
 		w.Run(10 * second)
 		w.fetch(1 << 30)
@@ -28,12 +26,7 @@ func TestNewRelaysArriveOnACarrierThatFreezes(t *testing.T) {
 		}
 		w.until(2*time.Minute, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
 		if !w.RunUntil(2*second, func() bool { return w.count(report.RelaysUpdated) > 0 }) {
-			if late++; seed < sure {
-				t.Errorf("seed %d: the first carrier did not bring the new list", seed)
-			}
+			t.Errorf("seed %d: the first carrier did not bring the new list", seed)
 		}
-	}
-	if late > mostLate {
-		t.Errorf("the first carrier did not bring the new list in %d runs of %d", late, runs)
 	}
 }
