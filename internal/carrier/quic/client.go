@@ -34,6 +34,8 @@ type conn struct {
 	handler carrier.Handler
 	dialled chan struct{}
 
+	reply reply
+
 	// The reader's own.
 	in       unpacker
 	received []carrier.Message
@@ -136,12 +138,16 @@ func (c *conn) open(packet []byte) (carrier.Message, bool) {
 		c.handshake.Store(nil)
 		close(hs.welcomed)
 	} else {
+		if hs.options.Patient && hs.options.Early {
+			c.reply.hold(c.write)
+		}
 		hs.receive(packet)
 	}
 	return m, ok
 }
 
 func (c *conn) Send(msgs []carrier.Message) {
+	c.reply.release(c.write)
 	batch := c.socket.Batch()
 	c.mu.Lock()
 	for _, m := range msgs {
@@ -157,11 +163,10 @@ func (c *conn) knock(filler int) {
 	if uptime.Now() > c.dialEnds {
 		return
 	}
-	batch := c.socket.Batch()
 	c.mu.Lock()
-	c.add(batch, signal(signalKnock, filler))
+	packet := c.out.pack(make([]byte, carrier.MaxDatagram), c.id[:], signal(signalKnock, filler))
 	c.mu.Unlock()
-	_ = batch.Send()
+	c.write(packet)
 }
 
 // add needs c.mu.
@@ -171,9 +176,9 @@ func (c *conn) add(batch *udpio.Batch, m carrier.Message) {
 	batch.Add(packet, netip.AddrPort{})
 }
 
-// write sends one of the QUIC stack's datagrams.
+// write sends one of the handshake's datagrams.
 func (c *conn) write(datagram []byte) {
-	if uptime.Now() > c.dialEnds {
+	if uptime.Now() > c.dialEnds || c.reply.keeps(datagram) {
 		return
 	}
 	c.meter.Sent(len(datagram))
