@@ -185,7 +185,13 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 		old, known := p.routes[addr]
 		changed = changed || known && len(ways) > 0 && (len(old) == 0 || old[0] != ways[0])
 	}
-	p.routes, p.needs.Prefix, p.dirty = routes, guessed, true
+	for _, l := range p.links {
+		// The system chose its route, which may have changed between the last look and its dial.
+		if ways := routes[l.Relay.Addr.Addr()]; len(ways) > 0 && l.Dialled > p.routesAt && now < l.Dialled+2*time.Second && l.Up() && l.Route.Device == "" {
+			l.Route = ways[0]
+		}
+	}
+	p.routes, p.routesAt, p.needs.Prefix, p.dirty = routes, now, guessed, true
 	// Until another takes its place, a route that has gone may come back.
 	gone := slices.DeleteFunc(slices.Clone(p.links), func(l *link) bool {
 		ways := routes[l.Relay.Addr.Addr()]

@@ -107,10 +107,11 @@ type Pilot struct {
 	joins    *joiner.Table
 	sessions *failover.Manager
 
-	history *dialer.History
-	needs   dialer.Needs
-	routes  map[netip.Addr][]dial.Route
-	next    dialer.Plan
+	history  *dialer.History
+	needs    dialer.Needs
+	routes   map[netip.Addr][]dial.Route
+	routesAt Time
+	next     dialer.Plan
 	// starting is set while a dial's first packet has yet to leave.
 	starting bool
 	speed    speed

@@ -28,6 +28,8 @@ const (
 	// lastDials are made in the lastCall before a waiting session expires.
 	lastDials = 3
 	lastCall  = 9500 * time.Millisecond
+	// mustWait is how long an outage has lasted before any dial is saved for those.
+	mustWait = 2 * time.Minute
 	// answerWithin is how long after a relay's last packet it still counts as answering.
 	answerWithin = 1300 * time.Millisecond
 )
@@ -111,7 +113,9 @@ func (s *Situation) rescue() want {
 		w.notBefore = max(w.notBefore, due)
 	}
 	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.Dial.Kind)
-	s.aimAtDeadline(&w, &budget)
+	if s.aimAtDeadline(&w, &budget); now < h.lost+mustWait {
+		w.notBefore = min(w.notBefore, due) // after a sleep, it cannot tell when it lost its carriers
+	}
 	s.addErrand(&w)
 
 	for _, c := range s.Pool.Carriers {

@@ -34,6 +34,8 @@ type address struct {
 	public  netip.Addr // as the latest pong had it
 	changed Time       // when one last showed another
 	past    []exposure // of flows that send no more
+	// disbelieved is when a move was last taken for a lie, and not charged.
+	disbelieved Time
 }
 
 // leftBehind reports whether a relay has seen the client on another address than e's, and none since on that.
@@ -87,7 +89,7 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 		vouch(&p.address.past[i])
 	}
 	for _, o := range p.Carriers {
-		if vouch(&o.exposure) && now < asked+slowRoute && asked > o.Changed-failAfter && !o.forgotten(now) {
+		if vouch(&o.exposure) && !p.outage && asked >= p.ended && now < asked+slowRoute && asked > o.Changed-failAfter && !o.forgotten(now) {
 			o.parked = false
 		}
 	}
@@ -116,9 +118,14 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	}
 	seconds := func(o *Carrier) bool { return o != c && o.moves > 1 && now < o.lastMove+dial.Window }
 	// A reborn flow was charged as it set out, and may or may not have moved since.
+	if a := &p.address; a.disbelieved > 0 && now < a.disbelieved+failAfter {
+		p.Gate.Charge(now, a.disbelieved) // it was true after all
+		a.disbelieved = 0
+	}
 	dates, lies := doubts(c.exposure)[1:], c.moves > mostMoves && !p.Any(seconds)
 	switch {
 	case lies && p.Any(func(o *Carrier) bool { return o != c && o.Alive() && o.moves == 0 }):
+		p.address.disbelieved = now
 	case c.reborn == 0:
 		p.Gate.Charge(now, c.sure)
 	case now > c.reborn+2*patientFor:

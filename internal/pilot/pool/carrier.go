@@ -222,7 +222,10 @@ func (p *Pool) enter(now Time, c *Carrier, state State) {
 	c.State, c.Changed = state, now
 	switch {
 	case c.Alive() && (from == Dialing || from == Failed):
-		if p.outage = false; from == Dialing {
+		if p.outage {
+			p.outage, p.ended = false, now
+		}
+		if from == Dialing {
 			c.unexcusedAt = 0
 		}
 	case from != Dialing && from != Failed && !p.Any((*Carrier).Alive):

@@ -165,7 +165,8 @@ func (p *Pool) Unverified(now Time) bool {
 
 // fitsAt returns when c may send, by the count alone, although that may begin a new flow.
 func (p *Pool) fitsAt(now Time, c *Carrier) Time {
-	flows, own := p.exposures(now, c, p.counts), c.exposedBy(now)
+	// Only a dial may overlook those of a client that had yet to reach a relay.
+	flows, own := p.exposures(now, c, func(e *exposure) bool { return p.counts(e) || !e.public.IsValid() }), c.exposedBy(now)
 	if c.Up() {
 		own = c.probing(now)
 	}

@@ -85,7 +85,7 @@ type Pool struct {
 
 	lastID         ID
 	outage         bool // the last carrier has failed, and no other has come up
-	began          Time // that outage
+	began, ended   Time // that outage
 	lastDial       Time
 	worked         Time       // when the latest round trip began, on any carrier
 	heard          Time       // from any relay

@@ -50,7 +50,7 @@ func (p *Pool) beginOutage(now Time) {
 			c.parked, c.Held = true, true
 		case c.State == Dialing:
 			// Unless it is patient, its repeats are under a second apart.
-			if c.unexcusedAt = Never; now >= c.Dialled+underWay || c.silentFor() < SingleShot {
+			if c.unexcusedAt = Never; c.silentFor() < SingleShot {
 				c.Patience = min(c.Patience, c.silentFor())
 			}
 		}

@@ -102,7 +102,9 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	if c.Answered {
 		repeats = c.answeredAt + failAfter // its handshake no longer answers anything
 	}
-	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && p.due(now, repeats) && p.fitsAt(now, c) > now {
+	// One from well before an outage must fall silent at once, for the sake of the dial that is promised.
+	old := p.outage && c.Dialled < p.began-underWay
+	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && (old || p.due(now, repeats) && p.fitsAt(now, c) > now) {
 		p.Close(now, c, c.timeoutReason())
 		return
 	}
