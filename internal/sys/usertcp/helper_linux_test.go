@@ -44,7 +44,7 @@ func TestAnAdoptedConnectionGoesOnWithAKernel(t *testing.T) {
 			host, site := testkit.Must(n.AddSubscriber()), n.Sites[0]
 			listen, public := site.Listen, site.Public
 			if c.ipv6 {
-				if host = site.Host; host.Namespace().IP("addr add 2001:db8::1/128 dev lo") != nil {
+				if host = site.Host; host.Namespace().IP("addr add 2001:db8::1/128 dev lo nodad") != nil {
 					t.Skip("needs IPv6")
 				}
 				listen, public = netip.MustParseAddrPort("[2001:db8::1]:443"), netip.MustParseAddrPort("[2001:db8::1]:443")
