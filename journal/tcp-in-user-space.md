@@ -100,7 +100,7 @@ With a helper at both ends that took the p99 from 557 to 409 ms at 3% loss and f
 | Over IPv4, its IP identification jumps once. It reports no duplicates (D-SACK), and stops using ECN. | new; needs state for each flow |
 | With `--double-resends`, a segment twice in a row | new; one comparison |
 
-The last is why that switch is off, although only it brings an unprivileged client's call near 70%. An operator who fears the others masks the helper's unit.
+The last is why that switch is off. We thought that only it could bring an unprivileged client's call near 70%, and [were wrong](calls-over-tcp.md). An operator who fears the others masks the helper's unit.
 
 ## The governor
 
@@ -197,19 +197,35 @@ The system calls were the smaller part of that cost. With one `sendmmsg` for a b
 
 Offload needs the kernel's own segment size to fall after the handshake, and we found no way to that without privilege. The helper might do it, by rebuilding the socket with `TCP_REPAIR`. That is not built.
 
-## What is left
-
-- In order, a call at 30% loss stays unusable, and at 10% is 92% on time. A client has only three carriers in its first minute, so the call has none to itself then.
-- With a helper at both ends, the slowest fetches are those of the first seconds, when one carrier has everything and its window is small.
-- A relay's tls bulk costs three times the processor time of d55d350's.
-- Behind a policer, a download sends about 11% too much in its first minute. A carrier that joins a full link still takes its siblings' excess for the link's own loss, until it has dipped.
-  Bulk on one carrier alone would cure it (3% in the model), if the session could tell when one is enough.
-- A stream can still wait over 5 s on a lone carrier: 5 to 7 s when it is overloaded at 256 kbit/s, 30 s at 64 kbit/s, and 5 to 15 s with no helper at 30% loss in bursts or at 300 ms. Cutting the window whenever a packet
-  took twice its span did not cure the first. With four carriers one run in ten at 300 ms had a wait of 5.1 s.
-- Timers that are 20 ms late look like jitter, and cost up to a third of a download.
-
 ## Room for SACK
 
 Pieces of 1,228 bytes fit a 1280-byte path only with no option but the timestamp. With traffic both ways the kernel adds SACK blocks, and shortens
 its own segments for them but not our pieces. `TestLargePacketsVanish` failed 5 times of 16 in mid-transfer, and none of 24 once pieces were 28 bytes shorter.
 A lone full record now takes two segments while the kernel has the connection. The figures above are from before that.
+
+## Small segments on one carrier only
+
+Cutting every write cost three times the processor time, and a carrier that never fills a segment stands out. But the session needs only one carrier that outlives a narrowing.
+So the client's newest carrier that is past the freeze allowance keeps its segments small, and it tells the relays of the others to fill theirs. Bulk takes the oldest and a call the newest,
+so while anything interactive is about, the small one has little to cut. A lone carrier stays small, and so does one in user space whose peer reads out of order.
+
+| `BenchmarkRelayEcho/tls/16x16`, four carriers to a client, all equally busy | Thousands of echoes a processor second |
+|---|---|
+| d55d350 | 231, 237, 257 |
+| 9fcb6a9 | 76, 77, 83 |
+| One in four cut (chosen) | 142, 144, 145 |
+
+The price is paid when a path does narrow: the full carriers stop, and are dialled again. A download at 5% loss then stalled for 1.2 to 1.7 s (four runs), and `TestLargePacketsVanish` passes unchanged.
+Keeping a lone download off the newest carrier would remove the rest of the cost, and a quarter of the rate where each relay is capped.
+
+## A carrier that joins a policed link
+
+Counting losses in steps of 3 s showed 2.7% too much once settled, and all the rest in the first 9 s. A new carrier took its first losses for the link's own and a run of them for a fade, and then
+overran the policer by half until the next common dip. It now dips at once after four rounds that lose 12% more than its background. Pieces of 1,200 bytes had also left its window just under
+the size at which a lossy start slows down. Asking for two fades before believing one, and letting a clean dip refute them, changed nothing (10.6% against 9.1%, and 8.7% against 8.9%).
+POLICER
+
+## What is left
+
+- [Calls](calls-over-tcp.md) and [lone carriers](what-a-tls-path-may-hold.md) have entries of their own, with later figures.
+- Timers that are 20 ms late look like jitter, and cost up to a third of a download.
