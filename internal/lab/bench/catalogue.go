@@ -91,6 +91,8 @@ func Scenarios() []Scenario {
 			Scenario{Name: "tcp-lone", About: "a fetch a second, a page every 10 s and a download, through one relay", Network: "tcp-only", relays: 1,
 				mix: load.Mix{Fetches: 1, Pages: 0.1, Downloads: 1}, duration: long, figures: append([]figure{pageFailed, downRate, downStall}, fetchFigures...)},
 			Scenario{Name: "tcp-only", About: mainJob, Network: "tcp-only", mix: load.MainJob, duration: long, peers: vless, figures: mainFigures},
+			Scenario{Name: "tcp-settled", About: mainJob + ", once the client has had 75 s to open four carriers", Network: "tcp-only", mix: load.MainJob,
+				settle: 75 * time.Second, duration: short, peers: vless, figures: mainFigures},
 			Scenario{Name: "tcp-bursts", About: mainJob + ", with losses in bursts", Network: "tcp-only,burst=20ms", mix: load.MainJob, duration: long, peers: vless, figures: mainFigures},
 			Scenario{Name: "tcp-clean", About: mainJob + ", with no loss", Network: "tcp-only,loss=0", mix: load.MainJob, duration: short, peers: vless, figures: mainFigures},
 			Scenario{Name: "tcp-policer", About: "a download through a policer", Network: "tcp-only,loss=0,police-down=10M", mix: download, duration: short, figures: policerFigures},

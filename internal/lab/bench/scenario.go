@@ -19,9 +19,10 @@ type Scenario struct {
 
 	mix      load.Mix
 	duration time.Duration
-	relays   int  // 12 if zero
-	direct   bool // no middlebox, and nothing else running: the machine is the limit
-	cold     bool // time new clients' first fetches instead of playing mix
+	relays   int           // 12 if zero
+	direct   bool          // no middlebox, and nothing else running: the machine is the limit
+	settle   time.Duration // of light browsing before the mix, which is not counted
+	cold     bool          // time new clients' first fetches instead of playing mix
 	rival    rival
 	peers    []string // the other tunnels that are run unless the user chooses
 	figures  []figure

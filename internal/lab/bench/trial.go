@@ -124,11 +124,12 @@ func (t *Trial) connect(ctx context.Context, r *rig) (*load.User, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, warmUp)
+	first, cancel := context.WithTimeout(ctx, warmUp)
 	defer cancel()
-	for c.user.Fetch(ctx) != nil && ctx.Err() == nil {
+	for c.user.Fetch(first) != nil && first.Err() == nil {
 		time.Sleep(200 * time.Millisecond)
 	}
+	c.user.Run(ctx, load.Mix{Fetches: 1}, t.scenario.settle, t.Seed)
 	c.user.Stats, c.user.OneWay = new(load.Stats), t.policy.RTT/2
 	return c.user, nil
 }
