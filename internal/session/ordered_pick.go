@@ -123,8 +123,11 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 	case len(open) == 1 && (len(usable) > 1 || s.now < open[0].pipe.firstAt+siblingWait) && open[0].inflight > lastPipeBulk:
 		return nil
 	}
+	// Their carriers share the link as equals, so long transfers must make room for short flights that back up.
+	yield := next.class() > 1 && s.now < s.pipes.reservedTo &&
+		slices.ContainsFunc(usable, func(p *path) bool { return !p.carriesBulk() && p.inflight > p.pipe.window.Bytes() })
 	for _, p := range open {
-		if s.fits(p, urgent) && (best == nil || p.share.pass < best.share.pass) {
+		if s.fits(p, urgent) && (!yield || p.inflight <= p.pipe.room()/2) && (best == nil || p.share.pass < best.share.pass) {
 			best = p
 		}
 	}

@@ -276,6 +276,8 @@ func (g *governor) endRound(now time.Duration, t tally) {
 		g.tooMuch = g.window * share
 		g.window = 0.95 * g.tooMuch
 	case !full && !flooding:
+	case g.lossy && !g.policed && !bulk && !flooding && target/3 < queue && queue < 4*target && segments < 3*firstWindow:
+		g.window *= 1 + maxGain // short flights and their resends come before a sibling's bulk, whose queue this is
 	case queue > target && !bulk && !flooding && segments < 2*firstWindow:
 	case queue > target/3:
 		g.calm = 0
