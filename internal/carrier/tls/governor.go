@@ -49,6 +49,7 @@ type reading struct {
 	inFlight        int           // their bytes
 	delivered, lost uint32        // segments
 	arrived         uint32        // the peer's segments with data, in any order
+	early           uint32        // of those, behind a hole
 	written, acked  uint64        // bytes
 	received        uint64        // bytes
 	unsent          int           // bytes

@@ -114,6 +114,7 @@ func inspect(raw syscall.RawConn) (r reading, ok bool) {
 			delivered:   i.Delivered,
 			lost:        i.Data_segs_out - i.Delivered - inFlight, // one resend can stand for many small ones
 			arrived:     i.Data_segs_in,
+			early:       i.Rcv_ooopack,
 			acked:       i.Bytes_acked,
 			received:    i.Bytes_received,
 			unsent:      int(i.Notsent_bytes),

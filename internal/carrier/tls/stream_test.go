@@ -121,16 +121,18 @@ func TestOnlyATCPThatMovesBothWaysIsVouchedFor(t *testing.T) {
 		step reading
 		last bool // vouched for still, after 10 s
 	}{
-		"moving":          {reading{delivered: 1, arrived: 1, acked: 1}, true},
-		"frozen upwards":  {reading{arrived: 1}, false},
-		"only acks":       {reading{delivered: 1, acked: 1}, false},
-		"an endless hole": {reading{delivered: 1, arrived: 1}, false},
+		"moving":              {reading{delivered: 1, arrived: 1, acked: 1, early: 1}, true},
+		"nothing to wait for": {reading{delivered: 1, arrived: 1, acked: 1}, false},
+		"frozen upwards":      {reading{arrived: 1, early: 1}, false},
+		"only acks":           {reading{delivered: 1, acked: 1, early: 1}, false},
+		"an endless hole":     {reading{delivered: 1, arrived: 1, early: 1}, false},
 	} {
 		var r reading
 		vouched := false
 		v := voucher{worked: func(time.Duration) { vouched = true }}
 		for at := time.Second; at < 10*time.Second; at += time.Second {
 			r.delivered, r.arrived, r.acked = r.delivered+c.step.delivered, r.arrived+c.step.arrived, r.acked+c.step.acked
+			r.early += c.step.early
 			vouched = false
 			v.readAt.Store(int64(at - 4*time.Second))
 			v.vouch(at, r)

@@ -12,14 +12,15 @@ const (
 )
 
 // A voucher tells the client that TCP is making round trips. Its pings and their
-// pongs can wait behind holes for longer than it takes to give a carrier up.
+// pongs can wait behind holes for longer than it takes to give a carrier up. With no
+// sign of a hole or a queue it says nothing: a proxy that ends TCP may be what answers.
 type voucher struct {
 	worked func(ago time.Duration) // nil at a relay, and behind a proxy
 	readAt atomic.Int64            // by clock, of the last bundle
 
 	// These are the writer's.
-	seen            reading
-	seenAt, ackedAt time.Duration
+	seen                    reading
+	seenAt, ackedAt, heldTo time.Duration
 }
 
 // vouch takes the governor's latest reading.
@@ -30,8 +31,11 @@ func (v *voucher) vouch(at time.Duration, r reading) {
 	if r.acked != v.seen.acked {
 		v.ackedAt = at
 	}
+	if r.lost != v.seen.lost || r.early != v.seen.early || r.rtt > 2*r.minRTT+slowQueue {
+		v.heldTo = at + vouchFor
+	}
 	moving := at-min(v.ackedAt, time.Duration(v.readAt.Load())) < vouchFor
-	if moving && v.seenAt > 0 && r.delivered > v.seen.delivered && r.arrived > v.seen.arrived {
+	if moving && at < v.heldTo && v.seenAt > 0 && r.delivered > v.seen.delivered && r.arrived > v.seen.arrived {
 		v.worked(clock() - v.seenAt + r.rtt)
 	}
 	v.seen, v.seenAt = r, at
