@@ -50,6 +50,8 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [Handshakes under loss](handshakes-under-loss.md) | Making a dial short and small |
 | [Login without a clock](login-without-a-clock.md) | Telling a client from a prober |
 | [TCP in user space](tcp-in-user-space.md) | Reading out of order, and sending without the kernel's backoff |
+| [Calls over TCP](calls-over-tcp.md) | Collapsing resends for a peer that reads in order, and the fetches' gap |
+| [What a tls path may hold](what-a-tls-path-may-hold.md) | Progress on a lone, slow carrier |
 | [UDP blocked](udp-blocked.md) | The design that this replaced: governing the kernel's TCP |
 | [TCP timeouts](tcp-timeouts.md) | How that design coped with bursts of loss |
 | [The site's memory](site-memory.md) | What a stranger can hold at a relay |

@@ -73,7 +73,7 @@ Out of order, a short flight now accepts a risk of a third of the loss squared, 
 
 ## Ten seeds
 
-TABLE
+[The manual](../docs/figures.md) has them.
 
 ## A small message every 10 s
 

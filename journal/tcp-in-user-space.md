@@ -223,7 +223,6 @@ Keeping a lone download off the newest carrier would remove the rest of the cost
 Counting losses in steps of 3 s showed 2.7% too much once settled, and all the rest in the first 9 s. A new carrier took its first losses for the link's own and a run of them for a fade, and then
 overran the policer by half until the next common dip. It now dips at once after four rounds that lose 12% more than its background. Pieces of 1,200 bytes had also left its window just under
 the size at which a lossy start slows down. Asking for two fades before believing one, and letting a clean dip refute them, changed nothing (10.6% against 9.1%, and 8.7% against 8.9%).
-POLICER
 
 ## What is left
 

@@ -46,7 +46,5 @@ A lean carrier sent no tail loss probes, to save its allowance, and one took 7 s
 
 ## What is left
 
-LONE
-
 With no helper, a wait is a run of the kernel's timeouts: a window of one segment, and a try that succeeds half the time. A smaller limit did not help (three runs of four
 broke with the download at 0.06 Mbit/s), which agrees with [TCP timeouts](tcp-timeouts.md#four-more-mechanisms). We know of no option that restores the window. A second carrier or the helper is the cure.
