@@ -97,8 +97,8 @@ func (s *Situation) rescue() want {
 	default:
 		w.notBefore = s.Pool.AffordsAt(now, pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind)})
 	}
-	if s.Pool.Knockable(now) && s.parked() && w.uplink == 0 {
-		w.reserve = 1 // most outages are short, and end with an answer that needs a place
+	if s.Pool.Knockable(now) && s.parkedFlows() > 1 && w.uplink == 0 {
+		w.reserve = 1 // when several fall silent together it is mostly the link, and the answer at its return needs a place
 	}
 	// While something arrives, a parked flow is the better bet.
 	if !owed {
@@ -180,8 +180,15 @@ func (s *Situation) patience(kind carrier.Kind) time.Duration {
 }
 
 // parked reports whether a parked flow is to have a place.
-func (s *Situation) parked() bool {
-	return s.Pool.Any(func(c *pool.Carrier) bool { return c.Up() && c.Kind == carrier.QUIC && c.Trusted() })
+func (s *Situation) parked() bool { return s.parkedFlows() > 0 }
+
+func (s *Situation) parkedFlows() (n int) {
+	for _, c := range s.Pool.Carriers {
+		if c.Up() && c.Kind == carrier.QUIC && c.Trusted() {
+			n++
+		}
+	}
+	return n
 }
 
 // aimAtDeadline keeps dials for the last seconds of a waiting session. An outage

@@ -205,6 +205,8 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 		return 0, false
 	case c.misses == 0 && (c.checkBy > c.pinged || !p.InUse && c.watched > c.pinged):
 		return 0, true
+	case c.Kind == carrier.TLS && c.misses > 2 && now > c.Heard+timeout:
+		return 2 * minGap, true // they wait behind a hole, and more would take TCP's few segments
 	case c.Kind == carrier.TLS && wantPongs:
 		return 2 * denseGap, true
 	case c.Kind == carrier.TLS && (c.misses > 0 || c.Heard > c.measured+timeout):
