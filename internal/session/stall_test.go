@@ -190,3 +190,16 @@ func TestAnUnsteadyStartIsNotTakenForAPolicer(t *testing.T) {
 		}
 	}
 }
+
+// A fade takes a flight whole, with any repairs that leave beside it.
+func TestAFetchOutlastsAFade(t *testing.T) {
+	t.Parallel()
+	var waits model.Waits
+	w := world(t, "lossy,burst=50ms", 1)
+	p := w.Connect(4)
+	w.Every(time.Second, 20*time.Minute, func() { p.Fetch(&waits) })
+	w.Run(21 * time.Minute)
+	if most := waits.Percentile(0.97); most > 740*time.Millisecond {
+		t.Errorf("97 in 100 fetches took up to %v", most)
+	}
+}

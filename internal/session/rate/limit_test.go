@@ -39,3 +39,12 @@ func TestLimitHoldsAboutItsBudgetAtAnyRate(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitFallsWhenItsCarrierDropsNearlyAll(t *testing.T) {
+	l := Limit{bytes: 200 * packet}
+	sent := l.Sent(0, true)
+	l.Dropped()
+	if l.Delivered(2*time.Second, sent, packet, maxWindow, time.Second); l.Bytes() > firstLimit {
+		t.Errorf("the limit is still %d", l.Bytes())
+	}
+}
