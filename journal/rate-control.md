@@ -162,3 +162,24 @@ Of 600 sessions that play a video on `lossy`, those whose later segments average
 | Also a limit slows growth only if it is four standard errors sure, or is met twice | 0 | 0 |
 
 Nine real policers of 0.3 to 8 Mbit/s were offered at most 4% more than before.
+
+## Each detector switched off again
+
+The first round had used only the model. This one added the scorecard's `calm`, `throttled` and `slow-link` on named and drawn networks (24 seeds), and 300 to 2,000 seeds of `weather` with every flow throttled.
+The scorecard has no neighbour, shallow buffer or change of route, so by itself it misses only the cut to what arrives. We kept what any measure missed.
+
+| Off | What it cost |
+|---|---|
+| Cutting to what arrives | 1.3 needless dials a run on `slow-link`, for none |
+| The brake | Stalls over 3.5 s in 13 of 300 throttled runs, for 7 |
+| Easing out of it | Over 3 s in 42, for 22 |
+| Packets that arrive further apart than they left | Over 3 s in 43, for 22 |
+| No growth while little arrives | 1.31 times what a policer passed on a short route, for 1.15 |
+| The policer's test | 1.84 times on a policer of 5 Mbit/s, for 1.10 |
+| A shallow buffer's depth | 1.11 times what a queue of 10 ms passed, for 1.01, and a tenth on the fetch p99 |
+| Shortening bursts | The fetch p99 on that queue was 356 ms, for 253 |
+| Competing with TCP; telling a longer route from a queue | Nothing here; the first round's costs stand |
+| A long, level queue that drops over half | Nothing: 4 stalls over 4 s in 2,000 runs either way, and the same on 60 random networks |
+| Counting a full queue's drops against the measured rate | Nothing: 5 for 4, and a fetch p99 of 480 ms for 490 |
+
+The last two were deleted (2a0e9db).

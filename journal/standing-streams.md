@@ -119,3 +119,48 @@ What did not help:
 - **The same haste on tls carriers**, from a round trip of 0.7 s. With UDP blocked and no loss, stalls over 4 s fell from 18 to 4 in 300 runs.
   But TCP at 30% loss has such round trips anyway, and the p90 stall of `tcp-reset` rose from 7.8 to 11.1 s. From 1.2 s it was 11 runs
   and 9.9 s. It needs a measure of a tls path's queue that leaves out resends.
+
+## Sorting the failures by cause
+
+Of 12,000 seeds, 32 still broke the promise, 25 of them in `weather`. We had taken those for a lone quic carrier behind a throttle. Tracing all 25, with each try's fate, showed otherwise:
+
+| Cause | Runs |
+|---|---|
+| On tls. Mostly the carrier's queue had dropped a message, which the session took to be impossible: a lone path got no second copy, and a gap was waited for through six round trips that included the queue, 9 to 18 s. In three a new carrier took seconds to join. | 19 |
+| On quic, with receipts lost or late: the exit repeated bytes that the client had long had | 4 |
+| Tries kept to a frozen or throttled quic path, beside a tls one that worked | 2 |
+
+Each was a belief that reinjection relied on: that a path loses nothing, that the sender knows what its peer needs, that the best path is known. It now relies on none of them.
+A receiver repeats its confirm while that is unanswered. A stream that has been tried in vain goes on every path heard from in 6 s, of either kind. And a gap on a path that keeps order is a loss at once.
+With [a limit on what a tls path holds](what-a-tls-path-may-hold.md), the rest came from three focused sweeps:
+
+- *A*: `weather --for 20s --profile 'lossy,rate=4M; 6s: throttle rate=64k for=20s'`, 3,000 seeds
+- *B*: the same on `clean,block-udp=true,rate=4M`, from 8 s, 1,000 seeds
+- *C*: `censor --for 15s --profile 'lossy,rtt=300ms,jitter=30ms,block-udp=true; 12s: reset'`, 2,500 seeds
+
+| Each on top of the last | Runs with a stall over 3.5 s in A |
+|---|---|
+| Before | 44 |
+| A brake could end unnoticed, with few bytes outstanding, and skip the ease. Now none does. | 38 |
+| A forgotten rate is eased into as well | 29 |
+| A new join's credit is 12 packets, not 32 | 26 |
+
+| Then, with the checker's limit at 4 s | Failures in A | In B |
+|---|---|---|
+| Before | 11 | 125 |
+| Requests go whole, probes earn little while easing, and tries back off after four | 21 | 94 |
+| Only requests back off, and each stream's bytes shrink to 24 so that all have a try in every round (kept) | 6 | 116 |
+
+In C, 59 runs broke the promise itself. Letting requests follow a lifeline's first three packets, and lowering a tls path's limit when its carrier drops, left 41.
+
+What did not help: holding a pipe to two packets for six round trips after an outage (43 in C), repeating a Hello over TCP a third as often (48), a smaller credit
+after a brake behind a long queue, and resending opens only with their bytes.
+
+Allowing for a long stall only if a carrier was up throughout hid the commonest kind from our first histograms, which is one that begins in an outage. Lowering the checker's own limit shows them.
+
+## Why it is not zero
+
+A bound would need a bound on loss. What is left is of two kinds.
+
+- A new tls carrier at 30% loss and 300 ms must carry a Hello, a Welcome, a request and a reply in turn, and TCP takes about a second for each, at worst three.
+- A throttle of 64 kbit/s with 2 s of queue has room for about ten requests, once each, in the time that is left. A dozen that wait at 30% loss need more.
