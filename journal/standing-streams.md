@@ -145,6 +145,8 @@ With [a limit on what a tls path holds](what-a-tls-path-may-hold.md), the rest c
 | A forgotten rate is eased into as well | 29 |
 | A new join's credit is 12 packets, not 32 | 26 |
 
+The runs that broke the promise outright were 2, 4, 5 and 6, which is too few to tell from chance.
+
 | Then, with the checker's limit at 4 s | Failures in A | In B |
 |---|---|---|
 | Before | 11 | 125 |
