@@ -108,6 +108,7 @@ func (p *Pilot) readPaths(now Time, l *link) {
 			l.Path = pool.Delivers
 		}
 		if joined {
+			l.Used(j.Group.Core.LastActive())
 			l.path, worked = status, max(worked, status.Worked)
 		}
 		overdue := status.State == session.Abandoned || !joined && now > j.OverdueAt()

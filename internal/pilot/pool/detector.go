@@ -54,8 +54,9 @@ type detector struct {
 	ignored int           // pings since it failed, while other carriers worked
 	luck    time.Duration // a second, less the jitter of its next ping
 
-	heardSince Time // packets have kept coming since then
-	slowSince  Time // round trips have been those of a slow route since then, or 0
+	usedFrom, usedAt Time // the first and last of a user's bytes since a pause, on any carrier
+	heardSince       Time // packets have kept coming since then
+	slowSince        Time // round trips have been those of a slow route since then, or 0
 	delay
 }
 
@@ -85,6 +86,14 @@ func (c *Carrier) Check(now Time) {
 	if c.checkBy <= c.ponged {
 		c.checkBy = now
 	}
+}
+
+// Used says when a user's last byte passed, on any carrier.
+func (c *Carrier) Used(at Time) {
+	if at > c.usedAt+failAfter {
+		c.usedFrom = at
+	}
+	c.usedAt = max(c.usedAt, at)
 }
 
 // Watch has c pinged steadily for a while, even in an idle session.
@@ -218,6 +227,8 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	// Each retry of a crowd waits for its answer, but more go where more are lost.
 	if gap = p.routineGap(c); exitSilent {
 		gap = min(gap, 2*minGap)
+	} else if c.misses == 0 && c.usedAt < c.usedFrom+minGap {
+		gap += min(max(c.worked-c.pinged, 0), gap) // around a lone exchange, a session's round trip stands for one ping
 	}
 	if p.Congested && !wantPongs {
 		if c.misses > 0 || checking {
