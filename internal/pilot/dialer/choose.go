@@ -233,5 +233,8 @@ func (s *Situation) uplink(attempts int) (uplink, same int) {
 		return 0, attempts
 	}
 	first := max(slices.IndexFunc(most, func(r dial.Route) bool { return r.Device == s.History.device }), 0)
+	if s.History.everUp && attempts >= len(most) {
+		attempts++ // the silence of the carriers stands for the second try of theirs
+	}
 	return (first + attempts) % len(most), attempts / len(most)
 }
