@@ -127,4 +127,22 @@ session never falls idle, so nearly all of that is the watch on four carriers th
 | Also spend no repair on it (shipped) | 1.2 |
 
 We had expected the first row to be enough. But each message woke all four carriers, since the exit answers on every path and each
-then wants its turn. The last row's price is a request's p99: 0.92 s against 0.11. The goal of 1 MB is missed.
+then wants its turn. The last row's price is a request's p99: 0.92 s against 0.11.
+
+## The last tenth
+
+The two chats then cost 5.14 and 1.19 MB an hour, against goals of 5 and 1. Each row is over 20 or 40 seeds, and has the kept ones above it.
+
+| | Plain | With the saver |
+|---|---|---|
+| **The saver repeats no receipts, and a ping with no filler leaves out its length** | 5.05 | 1.04 |
+| **The saver's probes each wait for their answer** | | 0.96 |
+| No session that trickles repeats receipts | 5.07 | |
+| Less jitter, so that pings are 4% further apart | 5.06 | |
+| Confirms wait 15 s, to serve two messages | | 1.38, from 1.20 |
+| Confirms ride with the receipt | | 1.05, from 1.04 |
+| **Around a lone exchange, a session's round trip stands for one ping** | 4.86 | |
+
+Later pings saved nothing, since more of them then ran into the dense last call. A late confirm leaves by itself from an idle session, which is the dearest kind of packet.
+Letting any quiet carrier's round trip stand for a ping gained 0.09, but took the pings of a healthy crowd below those of a congested one.
+The saver's request p99 fell too, from 0.92 to 0.66 s, since a sender that expects no repeated receipts resends sooner.

@@ -24,3 +24,8 @@ guesses only where IPv4 is missing rather than late.
 | The default route moves, and the old address stays | 10, 43 s | 1.2, 1.8 s |
 | The default uplink dies silently, beside one that works | never | 3.6, 4.0 s |
 | The route comes 5 to 40 s after the start: first fetch | 18, 29 s | 1.1, 1.5 s |
+
+## A second try
+
+At 30% loss one single shot in twenty is lost, and with the uplinks taken in turn the next on the working one came 30 s later. The uplink whose carriers fell silent
+now misses its second turn. Over 300 seeds of `dead-uplink` the mean stall fell from 5.6 to 4.3 s. The price is one quick dial less where the relays are blocked and the second uplink is dead.
