@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -188,14 +189,14 @@ func (v *visit) addToGroup(g *Group, w window, stalls []window, suspect func(tro
 
 // redials returns the visit's part of Group.Redials.
 func (v *visit) redials(w window) (n int) {
-	up, settled := map[uint32]bool{}, false
+	up, settled := map[uint32]string{}, false
 	for _, e := range v.events {
-		settled = settled || e.at >= w.from && len(up) >= pilot.MaxCarriers
+		settled = settled || e.at >= w.from && len(up) >= pilot.MaxCarriers && len(slices.Compact(slices.Collect(maps.Values(up)))) == 1
 		switch e.name {
 		case report.CarrierUp:
-			up[e.carrier] = true
+			up[e.carrier] = e.kind
 		case report.CarrierAbandoned, report.CarrierClosed:
-			settled = settled || e.at >= w.from && up[e.carrier]
+			settled = settled || e.at >= w.from && up[e.carrier] != "" && e.reason != "replaced"
 			delete(up, e.carrier)
 		case report.Dial:
 			if settled && w.covers(e.at) {

@@ -82,8 +82,8 @@ type Group struct {
 	Stalls Histogram `json:"stalls"`
 	// Gaps has each session's longest silence in a call, if that was leastGap or more.
 	Gaps Histogram `json:"gaps"`
-	// Redials counts the dials of clients that had a full set of carriers, or lost
-	// one, in that time. The others are still filling up, whatever else happens.
+	// Redials counts the dials of clients that had a full set of one kind of carrier, or
+	// lost one, in that time. The others are still filling up, whatever else happens.
 	Redials int `json:"redials"`
 	// Failed counts requests of any kind that failed or timed out.
 	Failed int `json:"failed"`

@@ -52,6 +52,7 @@ type event struct {
 	reason  string
 	relay   string
 	carrier uint32
+	kind    string
 	exit    uint16
 }
 
@@ -75,7 +76,7 @@ func (v *visit) note(e client.Event) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Relay, e.Carrier, e.Exit})
+	v.events = append(v.events, event{v.worker.clock.of(e.Time), e.Name, e.Reason, e.Relay, e.Carrier, e.Kind, e.Exit})
 }
 
 func (v *visit) live(ctx context.Context) {
