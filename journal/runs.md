@@ -78,6 +78,8 @@ No byte arrived twice, and queues dropped 0.2%, so all the rest is repair and re
 
 The aim needs at least two of the dearest of these, for 1.4% of the bytes. None was kept.
 
+One real swarm of 800 sessions gave 1.87, by the middlebox's count over 80 s. It drew a fifth less payload than the design's mean with all of its calls, and it has the carriers' pings and validation, which the model lacks.
+
 ## Encoding
 
 Eight repairs at a time, through the library's matrix code, cost 0.38, 0.55 and 0.73 µs each in blocks of 9, 32 and 64.

@@ -158,7 +158,10 @@ In C, 59 runs broke the promise itself. Letting requests follow a lifeline's fir
 What did not help: holding a pipe to two packets for six round trips after an outage (43 in C), repeating a Hello over TCP a third as often (48), a smaller credit
 after a brake behind a long queue, and resending opens only with their bytes.
 
-Allowing for a long stall only if a carrier was up throughout hid the commonest kind from our first histograms, which is one that begins in an outage. Lowering the checker's own limit shows them.
+A busy session passes for one that trickles after an outage, and then holds its tries back as if in a crowd. Not counting the outage took stalls over 4 s from 39 to 30 in 3,000 runs
+of a blackout under a throttle. But a real crowd behind one full link then failed to recover, so that was dropped.
+
+Measuring a stall only if a carrier was up throughout hid the commonest kind from our first histograms, which is one that begins in an outage. Lowering the checker's own limit shows them.
 
 ## Why it is not zero
 
