@@ -42,8 +42,6 @@ const (
 	// helloDatagrams is how many a hello with the post-quantum share fills.
 	helloDatagrams = 2
 
-	// leastNackDelay is how long the rest of a flight may take to follow its first datagram, at the least.
-	leastNackDelay = 20 * time.Millisecond
 	// usualRTT stands for a round trip that a repeat has made uncertain.
 	usualRTT = 100 * time.Millisecond
 
@@ -81,11 +79,7 @@ type handshake struct {
 	answeredAfter time.Duration // the most that it can be
 	id            connID        // the relay's, as the stack last used it
 	lossy         bool          // the link is known to lose packets
-	// arrived has the parts of the relay's flight, and nackTimer asks for the others.
-	arrived   []mark
-	nackTimer *time.Timer
-	nacks     int
-	nacked    time.Time
+	partialFlight
 	// finished has the stack's Handshake packets since it verified the relay, up to its request.
 	finished, request []byte
 	verified          bool
@@ -285,33 +279,6 @@ func (h *handshake) copies() int {
 	return repeatCopies
 }
 
-// nack asks the relay for the rest of its flight, until that has come.
-func (h *handshake) nack(id connID) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.hello == nil || h.nacks >= maxNacks || h.conn.alive.Err() != nil {
-		return
-	}
-	h.lossy, h.nacked = true, time.Now()
-	copies := h.copies()
-	if h.nacks == 0 && h.answeredAfter > h.rtt+stackDelay {
-		copies = 1 // the route may be so long that both stacks' probes are on their way
-	}
-	for range copies {
-		nonce, key := login.NackKey(h.target)
-		h.conn.write(newNack(id, nonce, key, h.arrived))
-		h.nacks++
-	}
-	if len(h.arrived) == 0 { // the relay may lack part of the hello
-		for range copies {
-			h.writeHello()
-		}
-	}
-	// Each round is kilobytes, so the next waits as long as the route can be.
-	longest := min(h.answeredAfter, maxRepeatGap)
-	h.nackTimer.Reset(longest + jitter(h.rtt/4) + leastNackDelay)
-}
-
 func (h *handshake) writeHello() {
 	for _, datagram := range h.hello {
 		h.conn.write(datagram)
@@ -450,28 +417,6 @@ func (h *handshake) receive(datagram []byte) {
 		}
 	})
 	h.deliver(datagram)
-}
-
-// awaitRest takes a datagram that may be part of the relay's flight.
-func (h *handshake) awaitRest(datagram []byte) {
-	id, ok := sourceConnID(datagram)
-	if !ok || h.hello == nil || slices.Contains(h.arrived, markOf(datagram)) {
-		return
-	}
-	if !onlyAcknowledges(datagram) && len(h.arrived) < maxFlight {
-		h.arrived = append(h.arrived, markOf(datagram))
-	} else if h.nackTimer != nil {
-		return
-	}
-	wait := max(h.rtt/5, leastNackDelay)
-	if h.lossy {
-		wait /= 4 // a needless nack no longer shows anything new
-	}
-	if h.nackTimer == nil {
-		h.nackTimer = time.AfterFunc(wait, func() { h.nack(id) })
-	} else if h.nacks == 0 || time.Since(h.nacked) > min(h.answeredAfter, maxRepeatGap)*3/4 {
-		h.nackTimer.Reset(wait)
-	}
 }
 
 func (h *handshake) release() {

@@ -65,7 +65,7 @@ func (b *brake) behind(now time.Duration) bool {
 
 // Joined takes the round trip of a new path's handshake. If that was prompt, and
 // nothing has been receipted for long, the old paths are dead and not behind a
-// queue. The new one then gets what a new session would, without waiting for a receipt.
+// queue. The new one then gets its first credit without waiting for a receipt.
 func (c *Controller) Joined(now, rtt time.Duration) {
 	b := &c.brake
 	if b.through.total == 0 || now-b.throughAt < brakeLag || rtt > b.usual+brakeLag/2 {
