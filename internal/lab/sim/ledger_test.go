@@ -45,6 +45,28 @@ func TestAClientThatWakesOnAnotherNetworkDialsAsPromised(t *testing.T) {
 	}), 8, Options{})
 }
 
+// The flows in use move unseen, and the one that probes later is new a second time.
+func TestAChangeAsALongOutageBeginsBreaksNoLimit(t *testing.T) {
+	t.Parallel()
+	sweep(t, story("clean,block=75%", func(w *world, c *client) {
+		c.censor("blackout", "", w.between(50*second, 70*second))
+		w.schedule(w.between(0, second), c.rebind)
+	}), 8, Options{})
+}
+
+// The relay hears from the new address first, and from the old one when the hold ends.
+func TestHeldPacketsFromAnOldAddressPutOffNoDial(t *testing.T) {
+	t.Parallel()
+	s := anyTime("lossy", []habit{steady}, nil)
+	s.length, s.script = 40*second, func(w *world, _ plan) {
+		at := warmUp + w.between(100*time.Millisecond, 600*time.Millisecond)
+		w.schedule(at, func() { w.clients[0].censor("hold", "", 5*second) })
+		w.schedule(at+40*time.Millisecond, w.clients[0].rebind)
+		w.schedule(25*second, func() { w.clients[0].censor("blackout", "", 8*second) })
+	}
+	sweep(t, s, 12, Options{})
+}
+
 func TestARestartInAnOutageKeepsBothPromises(t *testing.T) {
 	t.Parallel()
 	sweep(t, anyTime("clean", []habit{steady}, func(w *world, c *client) {

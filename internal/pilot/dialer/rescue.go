@@ -28,8 +28,8 @@ const (
 	// lastDials are made in the lastCall before a waiting session expires.
 	lastDials = 3
 	lastCall  = 9500 * time.Millisecond
-	// mustWait is how long an outage has lasted before any dial is saved for those.
-	mustWait = 2 * time.Minute
+	// savesAfter is how long an outage has lasted before a promised dial may be saved for those.
+	savesAfter = 221 * time.Second
 	// answerWithin is how long after a relay's last packet it still counts as answering.
 	answerWithin = 1300 * time.Millisecond
 )
@@ -113,8 +113,8 @@ func (s *Situation) rescue() want {
 		w.notBefore = max(w.notBefore, due)
 	}
 	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.Dial.Kind)
-	if s.aimAtDeadline(&w, &budget); now < h.lost+mustWait {
-		w.notBefore = min(w.notBefore, due) // after a sleep, it cannot tell when it lost its carriers
+	if s.aimAtDeadline(&w, &budget); due < s.Pool.Began()+savesAfter {
+		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
 	s.addErrand(&w)
 

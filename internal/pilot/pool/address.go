@@ -126,6 +126,8 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	switch {
 	case lies && p.Any(func(o *Carrier) bool { return o != c && o.Alive() && o.moves == 0 }):
 		p.address.disbelieved = now
+	case c.moves > 1 && !c.former.IsValid():
+		dates = append(dates, now) // it moved before its first pong, so this may be the address that it left
 	case c.reborn == 0:
 		p.Gate.Charge(now, c.sure)
 	case now > c.reborn+2*patientFor:

@@ -179,6 +179,9 @@ func (p *Pool) Any(match func(*Carrier) bool) bool { return slices.ContainsFunc(
 // Outage reports whether the last carrier has failed, and no other has come up.
 func (p *Pool) Outage() bool { return p.outage }
 
+// Began returns when the latest outage did.
+func (p *Pool) Began() Time { return p.began }
+
 // LastHeard returns when a relay last sent anything.
 func (p *Pool) LastHeard() Time { return p.heard }
 

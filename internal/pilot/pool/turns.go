@@ -156,8 +156,12 @@ func (p *Pool) mayResume(now Time, c *Carrier) bool {
 	}
 	// Only a dial may overlook the flows that were in use. They count against c unless whatever moved them has moved c.
 	inUse := p.exposures(now, nil, func(e *exposure) bool { return !e.unexcused() })
+	besides := c
+	if c.forgotten(now) {
+		besides = nil // it may have moved then, and is new again now
+	}
 	if c.forgotten(now) || slices.ContainsFunc(inUse, func(e exposure) bool { return e.last > c.last+denseGap }) {
-		if all := p.Gate.With(doubts(p.exposures(now, c, func(*exposure) bool { return true })...)...); all.Free(now) == 0 {
+		if all := p.Gate.With(doubts(p.exposures(now, besides, func(*exposure) bool { return true })...)...); all.Free(now) == 0 {
 			return false
 		}
 	}
