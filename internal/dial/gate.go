@@ -151,6 +151,13 @@ func (g *Gate) Refund(p Pass) { g.remove(p) }
 // since then, as when a NAT gives a carrier a new address.
 func (g *Gate) Charge(now, since Time) { g.add(now, counted{date: now, since: since}) }
 
+// Doubt takes back the certainty of a flow that was charged at that time.
+func (g *Gate) Doubt(charged Time) {
+	if i := slices.Index(g.dials, counted{date: charged, since: charged}); i >= 0 {
+		g.dials[i].since = never
+	}
+}
+
 // Ages returns how long ago each flow that still counts is dated, oldest
 // first. An unsettled dial has a negative age.
 func (g *Gate) Ages(now Time) []time.Duration {

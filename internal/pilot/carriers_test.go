@@ -357,8 +357,7 @@ func TestANewClientWhoseFirstTCPDialIsLostTriesAnother(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
 		w.fault("blackout for=8s")
 		took := w.mustFetch(10_000, 14*second)
-		// Its four dials may have been six flows, and no pong can say that they were not.
-		w.until(time.Minute, "second carrier", func() bool { return w.delivering() > 1 })
+		w.until(4*second, "second carrier", func() bool { return w.delivering() > 1 })
 		return took
 	})
 }
@@ -403,7 +402,7 @@ func TestAllFreeze(t *testing.T) {
 		w.mustFetch(100_000, 3*time.Minute)
 		w.expectState(report.Limited)
 		const size = 400_000
-		took := w.mustFetch(size, size*second/900) // five dials a minute, and a place for their repeats
+		took := w.mustFetch(size, size*second/1100)
 		w.expect(report.SessionStarted, 1)
 
 		w.fault("set freeze=0")

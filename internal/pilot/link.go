@@ -280,7 +280,7 @@ func (p owner) Changed(now Time, c *pool.Carrier, from pool.State) {
 	l := p.link(c.ID)
 	was := l.history[len(l.history)-1]
 	l.record(now)
-	p.history.Changed(now, c, from, p.pool.Congested)
+	p.history.Changed(now, c, from)
 	switch p.dirty = true; {
 	case c.State == pool.Closed:
 		p.remove(now, l, from)

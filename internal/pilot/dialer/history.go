@@ -30,7 +30,6 @@ type History struct {
 	last      Time // when the last began
 	lost      Time // when a carrier last failed
 	returned  Time // when one last came back
-	revived   Time // when one last came back from behind a queue
 	lastRelay netip.AddrPort
 	silent    netip.AddrPort // the relay of the last dial that went unanswered, until a carrier comes up
 	errand    Time           // when the last errand began, or zero
@@ -42,7 +41,7 @@ type History struct {
 	heartened     bool          // a dial has been answered since a carrier last came up
 	everCongested bool          // the last dial was made behind a queue
 	answered      [2]bool       // by kind: the last dial on this network that told anything was answered
-	rtt, delay    time.Duration // of the last carrier to fail
+	rtt           time.Duration // of the last carrier to fail
 
 	device       string // the interface that works while the default route does not
 	defaultRetry Time
@@ -60,7 +59,7 @@ type History struct {
 
 // NewHistory returns the history of a client that is about to dial.
 func NewHistory(record dial.Record, luck uint64) *History {
-	return &History{Record: record, returned: -dial.Window, revived: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]Time{}}
+	return &History{Record: record, returned: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]Time{}}
 }
 
 // AllFreeze reports whether every carrier seems to freeze.
@@ -110,7 +109,7 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 }
 
 // Changed takes a carrier's new state.
-func (h *History) Changed(now Time, c *pool.Carrier, from pool.State, congested bool) {
+func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
 	switch {
 	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
 		h.fruitless, h.attempts, h.ignored, h.everUp, h.heartened = 0, 0, 0, true, false
@@ -120,11 +119,11 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State, congested 
 		h.silent = netip.AddrPort{}
 		if delete(h.demerit, c.Relay.Addr); from == pool.Dialing {
 			h.device = c.Route.Device
-		} else if h.returned = now; congested {
-			h.revived = now
+		} else {
+			h.returned = now
 		}
 	case c.State == pool.Failed:
-		h.lost, h.rtt, h.delay = now, c.RTT(), c.Delay()
+		h.lost, h.rtt = now, c.RTT()
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
 		if c.Kind == carrier.QUIC && !c.Answered {
 			h.ignored++

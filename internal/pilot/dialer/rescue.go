@@ -30,8 +30,6 @@ const (
 	lastCall  = 9500 * time.Millisecond
 	// savesAfter is how long an outage has lasted before a promised dial may be saved for those.
 	savesAfter = 221 * time.Second
-	// answerWithin is how long after a relay's last packet it still counts as answering.
-	answerWithin = 1300 * time.Millisecond
 )
 
 // start tries each kind in turn, since UDP may be blocked.
@@ -63,11 +61,10 @@ func (s *Situation) trickle() want {
 		w.notBefore = h.last + min((budget.Refills(s.Now)-h.last)/time.Duration(free+1), dial.Window/dial.Limit)
 	}
 	if s.Pool.Outage() {
-		repeats := pool.Use{Dial: true, Sends: shortDial}
-		if s.Pool.Lossy() {
-			w.notBefore = s.Pool.AffordsAt(max(s.Now, w.notBefore), repeats)
+		w.notBefore = min(w.notBefore, s.Pool.Promised())
+		if !s.Pool.Affords(s.Now, pool.Use{Dial: true, Sends: shortDial}) {
+			w.Dial.Insists, w.Dial.Patient, w.Dial.Patience = s.Pool.Lossy(), !s.Pool.Lossy(), shortDial
 		}
-		w.notBefore, w.Dial.Patient = min(w.notBefore, s.Pool.Promised()), !s.Pool.Affords(s.Now, repeats)
 	}
 	return w
 }
@@ -100,19 +97,10 @@ func (s *Situation) rescue() want {
 	if s.Pool.Knockable(now) && s.parkedFlows() > 1 && w.uplink == 0 {
 		w.reserve = 1 // when several fall silent together it is mostly the link, and the answer at its return needs a place
 	}
-	// While something arrives, a parked flow is the better bet.
-	if !owed {
-		w.notBefore = max(w.notBefore, min(s.Pool.LastHeard()+answerWithin, max(due, h.lost+answerWithin)))
-	}
-	// Behind a full queue carriers fail and return by turns, and each handshake adds to it.
-	switch again := h.everCongested && now < h.last+dial.Window; {
-	case !s.Pool.Congested:
-	case owed && again:
-		w.notBefore = max(w.notBefore, h.lost+2*pool.CongestedSilence, due)
-	case !owed && (again || h.delay > longQueue || now < h.revived+dial.Window):
-		w.notBefore = max(w.notBefore, due)
-	}
 	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.Dial.Kind)
+	if owed && s.Pool.Reset() && s.Pool.Lossy() && w.Dial.Kind == carrier.TLS && s.Pool.Gate.Free(now) <= 2 {
+		w.Dial.Insists, w.Dial.Patience = true, longDial // the link is up, and there may be no other dial for a minute
+	}
 	if s.aimAtDeadline(&w, &budget); due < s.Pool.Began()+savesAfter {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
@@ -137,6 +125,10 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 	h, kind := s.History, s.likeliestKind()
 	_, udpBlocked := h.Record.UDPBlocked()
 	switch {
+	case h.answered == [2]bool{} && n == 2 && kind == carrier.QUIC:
+		return carrier.TLS // if this one is answered, the gate still has room for a second
+	case h.answered == [2]bool{} && n == 3:
+		return kind
 	case h.answered == [2]bool{}:
 		n++
 	case udpBlocked && kind == carrier.TLS && n%6 != 4:
@@ -171,7 +163,7 @@ func (s *Situation) patience(kind carrier.Kind) time.Duration {
 	switch slow := s.Pool.Congested || s.History.rtt > singleShot*2/3; {
 	case !s.parked() && s.History.attempts >= quickDials && affords(carrier.DialTimeout, false):
 		return carrier.DialTimeout // or until the next dial, which costs no more
-	case slow && affords(longDial, true):
+	case (slow || kind == carrier.TLS && !s.History.everUp) && affords(longDial, true):
 		return longDial
 	case affords(shortDial, s.repeats(kind) == 0) && (slow || !s.parked() || kind == carrier.TLS):
 		return shortDial

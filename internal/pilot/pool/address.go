@@ -136,7 +136,10 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	p.Gate = p.Gate.With(dates...)
 	p.Gate.Started(now)
 	p.owner.Counted()
-	c.former, c.source, c.reborn, c.exposure = c.source, source, 0, exposure{of: c.ID, public: source.Addr(), sure: now}
+	if source != c.source {
+		c.former = c.source
+	}
+	c.source, c.reborn, c.exposure = source, 0, exposure{of: c.ID, public: source.Addr(), sure: now}
 	p.address.public, p.address.changed = source.Addr(), now
 	for _, o := range p.Carriers {
 		if o.Alive() && (p.InUse || o == c) {

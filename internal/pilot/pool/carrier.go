@@ -55,6 +55,8 @@ type Dial struct {
 	Lean  bool // its handshake is kept small
 	// Patient has it repeat nothing for its first second; see carrier.Options.
 	Patient bool
+	// Insists lets it repeat even if the gate has no place for that; see ledger.go.
+	Insists bool
 	// Patience is how long it may go unanswered.
 	Patience time.Duration
 }
@@ -175,7 +177,9 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 		p.Gate.Refund(c.pass)
 		c.Answered, c.Judged = true, true // so that nothing of it is exposed
 	case errors.Is(err, ErrRouteGone):
-		c.Judged = true
+		if c.Judged = true; c.reborn > 0 && now < c.reborn+2*patientFor {
+			p.Gate.Doubt(c.reborn) // the route may have gone before it set out
+		}
 	case errors.Is(err, context.DeadlineExceeded):
 		reason = c.timeoutReason()
 	case c.Unfit != "":
@@ -229,6 +233,7 @@ func (p *Pool) enter(now Time, c *Carrier, state State) {
 			c.unexcusedAt = 0
 		}
 	case from != Dialing && from != Failed && !p.Any((*Carrier).Alive):
+		p.reset = c.Reason != "" && c.Kind == carrier.TLS
 		p.beginOutage(now)
 	}
 	p.owner.Changed(now, c, from)

@@ -202,8 +202,6 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	switch {
 	case c.State == Failed && c.Kind == carrier.QUIC && (c.ignored < p.tries() || now < c.Changed+failAfter) && !p.Congested && p.othersWork(now, c):
 		return 2 * denseGap, true // its retrial
-	case c.State == Failed && p.outage && now < c.Heard+sparseGap && !p.Congested:
-		return 2 * denseGap, true
 	case c.State == Failed && p.outage && p.InUse && !p.Congested && c.Kind == carrier.QUIC:
 		return minGap, true
 	case c.State == Failed:

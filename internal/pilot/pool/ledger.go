@@ -21,6 +21,9 @@ import (
 // and an idle session's second flow ([Pool.admitsAt]). It does not bind the carrier that
 // ends an outage, which the NAT can move unseen only while its answer is on the way.
 //
+// Two dials take a risk instead, since at heavy loss the wait would often be most of a minute:
+// the one after a reset, and an all-freeze network's, may repeat with no place ([Dial.Insists]).
+//
 // A second rule keeps the promise to dial in an outage: no doubt puts off the dial
 // that is [Pool.Promised]. So that the two agree, whatever is optional must first
 // ask whether the gate [Pool.Affords] it.
@@ -35,7 +38,8 @@ const (
 	// dialEvery leaves a second, under the promised 30, for late timers and for saving the gate.
 	dialEvery = 29 * time.Second
 	// A flow that has sent unanswered for longer than a spell may have been moved twice.
-	spell = 2500 * time.Millisecond
+	// It is longer than a carrier takes to fail.
+	spell = 3 * time.Second
 	// underWay is the age up to which a dial serves as the first of an outage.
 	underWay = 1300 * time.Millisecond
 )
@@ -107,7 +111,7 @@ func (p *Pool) exposures(now Time, besides *Carrier, match func(*exposure) bool)
 	flows := slices.Clone(p.address.past)
 	for _, c := range p.Carriers {
 		// Had a NAT moved a young carrier that has just frozen, it would have thawed and said so.
-		if frozen := c.Alive() && !c.Validated && c.Confirmed && now < c.Dialled+2*failAfter; c != besides && !frozen {
+		if frozen := c.Alive() && !c.Validated && c.Confirmed && now < c.Dialled+2*failAfter; c != besides && (!frozen || p.leftBehind(&c.exposure)) {
 			flows = append(flows, c.exposedBy(now))
 		}
 	}
@@ -134,9 +138,10 @@ func doubts(flows ...exposure) (dates []Time) {
 // Budget returns the gate as a censor may hold it against a dial that is made now.
 func (p *Pool) Budget(now Time) dial.Gate {
 	// Flows that have moved in the last second are excused for such a dial.
-	g := p.Gate.With(doubts(p.exposures(now, nil, func(e *exposure) bool {
+	flows := p.exposures(now, nil, func(e *exposure) bool {
 		return e.unexcused() && p.outage || !p.outage && now > e.sure+freshPing
-	})...)...)
+	})
+	g := p.Gate.With(doubts(flows...)...)
 	for _, c := range p.Carriers {
 		g.Started(c.began())
 	}
@@ -165,8 +170,14 @@ func (p *Pool) Unverified(now Time) bool {
 
 // fitsAt returns when c may send, by the count alone, although that may begin a new flow.
 func (p *Pool) fitsAt(now Time, c *Carrier) Time {
-	// Only a dial may overlook those of a client that had yet to reach a relay.
-	flows, own := p.exposures(now, c, func(e *exposure) bool { return p.counts(e) || !e.public.IsValid() }), c.exposedBy(now)
+	// An idle session would lose all its carriers to its first dial's doubt, which only an earlier change can make true.
+	counts := func(e *exposure) bool {
+		if !e.public.IsValid() {
+			return p.outage || !c.Up()
+		}
+		return p.counts(e)
+	}
+	flows, own := p.exposures(now, c, counts), c.exposedBy(now)
 	if c.Up() {
 		own = c.probing(now)
 	}

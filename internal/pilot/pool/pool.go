@@ -86,6 +86,7 @@ type Pool struct {
 	lastID         ID
 	outage         bool // the last carrier has failed, and no other has come up
 	began, ended   Time // that outage
+	reset          bool // it began as a TCP connection was ended
 	lastDial       Time
 	worked         Time       // when the latest round trip began, on any carrier
 	heard          Time       // from any relay
@@ -181,6 +182,9 @@ func (p *Pool) Outage() bool { return p.outage }
 
 // Began returns when the latest outage did.
 func (p *Pool) Began() Time { return p.began }
+
+// Reset reports whether that outage began as a TCP connection was ended, which a dead link would not do.
+func (p *Pool) Reset() bool { return p.reset }
 
 // LastHeard returns when a relay last sent anything.
 func (p *Pool) LastHeard() Time { return p.heard }

@@ -131,6 +131,9 @@ func (p *Pool) resume(now Time, c *Carrier) {
 		p.knock(now, c)
 		return
 	}
+	if c.forgotten(now) && !c.unexcused() {
+		p.setAside(now, c) // it may have moved while it was in use
+	}
 	c.exposure, c.parked, c.Held, c.unparked = c.probing(now), false, false, now
 	if p.owner.Counted(); c.forgotten(now) {
 		p.Gate.Charge(now, now)

@@ -19,8 +19,8 @@ const (
 	// A failed carrier is kept in the hope that it revives: briefly if its pings
 	// would be all that wakes a radio.
 	keepFailed, keepBriefly = 70 * time.Second, 5 * time.Second
-	// CongestedSilence is how long a congested network may deliver nothing.
-	CongestedSilence = 12 * time.Second
+	// congestedSilence is how long a congested network may deliver nothing.
+	congestedSilence = 12 * time.Second
 )
 
 // othersWork reports whether some other carrier has just shown that the network is up.
@@ -72,7 +72,7 @@ func (p *Pool) judge(now Time, c *Carrier) {
 func (p *Pool) patience(c *Carrier) time.Duration {
 	switch {
 	case c.Kind == carrier.QUIC && p.Congested:
-		return CongestedSilence
+		return congestedSilence
 	case c.Kind == carrier.QUIC:
 		return failAfter
 	case c.filled > c.Heard-failAfter && !c.Validated:
@@ -104,7 +104,7 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	}
 	// One from well before an outage must fall silent at once, for the sake of the dial that is promised.
 	old := p.outage && c.Dialled < p.began-underWay
-	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && (old || p.due(now, repeats) && p.fitsAt(now, c) > now) {
+	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && (old || !c.Insists && p.due(now, repeats) && p.fitsAt(now, c) > now) {
 		p.Close(now, c, c.timeoutReason())
 		return
 	}
