@@ -509,7 +509,8 @@ var doctored = []struct {
 		s.silentChat(1588)
 		s["chat app"].Stream.Silences, s["chat dest"].Stream.Silences = nil, s["chat app"].Stream.Silences
 	}},
-	{"an old flow in an outage, just after an excused one", p5Apart, func(s story) { s.natChange(302, 302.5, 303.2) }},
+	{"an old flow in an outage, just after a dial", p5Apart, func(s story) { s.natChange(302, 302.5, 305.2) }},
+	{"an old flow in an outage that is the seventh of the client's own", p5Six, func(s story) { s.tries(306, 308, 310, 312, 314); s.natChange(315, 316) }},
 	{"a second old flow at once, beside an open but silent stream", p5Apart, func(s story) { s.silentChat(1588) }},
 
 	{"a first dial that comes too early", recoveryFirst, func(s story) { s["try 304.5"].Time = at(301.499); s.tries(320) }},
@@ -623,6 +624,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"three dials in an outage, beside four excused flows":                    func(s story) { s.natChange(300, 300, 300, 300, 300); s.tries(306, 308) },
 		"two old flows at once, beside a stream that has just fallen silent":     func(s story) { s.silentChat(1589) },
 		"a dial that moves unseen, and sends again once it has ended the outage": func(s story) { s.lastDialMoves(595.25, 595.9) },
+		"an old flow in an outage, just after an excused one":                    func(s story) { s.natChange(302, 302.5, 303.2) },
 		"dials saved 80 s before expiry":                                         func(s story) { s["try 514.5"].Time = at(493) },
 		"two false alarms that cost nothing":                                     func(s story) { s.falseAlarms(200, 203, 240) },
 		"replacing a carrier whose relay has restarted": func(s story) {

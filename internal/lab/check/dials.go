@@ -86,7 +86,7 @@ func (c *client) checkDials(j *judge) {
 		} else {
 			own = append(own, o.record)
 			counted := all
-			if o.dial && (c.disconnected(o.Time) || o.Time.Sub(firstExcused) <= dialGap) {
+			if c.disconnected(o.Time) || o.dial && o.Time.Sub(firstExcused) <= dialGap {
 				counted = own
 			}
 			if !checkLimits(j, counted) {
