@@ -33,6 +33,7 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [The pilot](pilot.md) | One planner with no I/O for dials, joins and failover |
 | [The dial gate](dial-gate.md) | Counting connections as the censor does |
+| [The ledger](ledger.md) | One rule for the dial limit, one for the promised dials, and their price |
 | [Address changes](address-changes.md) | Keeping the limit when a NAT moves flows unseen |
 | [Routes](routes.md) | Spending no dial that cannot leave the machine |
 | [Validation](validation.md) | Meeting a freeze before the user does |

@@ -30,10 +30,10 @@ policy, under 1% of 4,000 simulated runs now break P5. The ones that we read had
 | Words | Reading | Why |
 |---|---|---|
 | A dial | The first packet from a new socket, at the middlebox | It needs no word from the client, and a ping on a forgotten flow is none. |
-| Before it abandons its last carrier | No time without a carrier lies between the change and the flow's return | Otherwise a change in a long outage would excuse four flows once it ended. Nor is the dial that ends the outage excused. |
-| Idle | For 13 s no call, and no stream but a chat between its messages, in a process older than that | A session is idle after 10 s, and its last packets may need 3 s more. Other streams record no silences, so an origin that holds back its reply still gives four. |
+| Before it abandons its last carrier | No time without a carrier lies between the change and the flow's return | Otherwise a change in a long outage would excuse four flows once it ended. One flow is excused if its own `carrier_up` has ended that outage first. |
+| Idle | For 13 s no call, and no stream but a chat between its messages, in a process older than that | A session is idle after 10 s, and its last packets may need 3 s more. A destination that holds back its reply is silent too. |
 | The exception within 1 s | For dials only | For old flows it would undo the limit of one in an idle session. |
-| The exception without a carrier | For dials only | So the wording says. An old flow that is not excused counts beside those that were. |
+| The exception without a carrier | For any flow, until the next `carrier_up`, across a restart | The wording counts excused flows against dials alone. We had first counted them against old flows, which only a client that never probes could satisfy. |
 | Within 1.5 s of abandoning | Up to 1.5 s before or after | A dial made on suspicion is better than one made later. |
 | Never 30 s without a dial | With room all through those 30 s; also before a first carrier | The other reading demands a dial at the instant that room appears, by a count that the client cannot see. |
 | While no relay answers | No open socket had a flow that passed both ways to a running relay | A silent exit or a full queue is no reason to dial. |
@@ -49,6 +49,6 @@ A dial in an outage whose address changes between two of its own packets can sti
 | Recovery was timed only from the abandonment of the last carrier, so a client that kept one and never used it passed. 4 of 2,000 runs of `outage` were silent like that, one for 78 s. | In a blackout the 30 s run in any case, after a keep-alive and 3 s in which to notice. |
 | A client waited 40 s for a primary that no relay could reach, and no clause counted it. | `P3.reach` allows 15 s: the 10 s of a takeover, and time to try other relays. |
 | A step of the clock skipped most of a client's checks. | It skips none. Chaos already gave events their true times, and any other recorder must. Correcting them in the checker fails for a step backward, where one reading fits two moments. |
-| Our first reading let dials be saved for up to 113 s, excused the dial that ends an outage, gave old flows the exception without a carrier, and took a silent chat for a session in use. | The table above. A review against the wording found all four. |
+| Our first reading let dials be saved for up to 113 s, excused the dial that ends an outage, gave old flows the exception without a carrier, and took a silent chat for a session in use. | The table above. A review against the wording found all four; a second one gave the third back. |
 | Any drain excused any reset near it. | The stream began before `exit_draining`, and either the old session ended, or the reset says `drained` and that exit was really stopping. |
 | `P3.no-dial` counted failovers in which a dial would have been excused. | They are no case, so short runs now say `not exercised`. |
