@@ -146,6 +146,30 @@ func (x *Exit) welcomeAdvice(b *binding, h *join.Hello, account fleet.Account) a
 	return nil
 }
 
+// substitutes returns the records of the best few relays that an account is advised
+// of and its invite lacks, if it may need them before a list can reach it.
+func (x *Exit) substitutes(account fleet.Account, a advice.Advice) []byte {
+	const enough = 2
+	works := func(e advice.Entry) bool { return slices.Contains(e.Kinds[:], advice.Works) }
+	own := a[:min(len(a), fleet.RelaysPerAccount)]
+	lacking := enough - len(slices.DeleteFunc(slices.Clone(own), func(e advice.Entry) bool { return !works(e) }))
+	if lacking <= 0 || len(a) == len(own) {
+		return nil
+	}
+	hopeless := !slices.ContainsFunc(own, func(e advice.Entry) bool { return e.Kinds.Usable() })
+	var proven, untried []*fleet.Record
+	ranked := x.env.Fleet.Relays(account).Ranked
+	for i := len(own); i < min(len(a), len(ranked)); i++ {
+		if works(a[i]) {
+			proven = append(proven, ranked[i])
+		} else if hopeless && a[i].Kinds.Usable() {
+			untried = append(untried, ranked[i])
+		}
+	}
+	best := append(proven, untried...)
+	return fleet.AppendRecords(nil, best[:min(len(best), lacking)])
+}
+
 // joined follows the first packet of a join.
 func (s *live) joined(now session.Time, b *binding, o *offer) {
 	if o.hello.Urgent {

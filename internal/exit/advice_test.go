@@ -86,6 +86,25 @@ func TestAnAccountGetsSubstitutesButNeverMoreThanTwentyFourRelays(t *testing.T) 
 	}
 }
 
+func TestAWelcomeNamesSubstitutesOnlyForAnAccountThatLacksRelays(t *testing.T) {
+	t.Parallel()
+	a := newAdvisee(t)
+	ranked := a.ranked()
+	offered := func() []fleet.Relay {
+		records := a.to.substitutes(a.invite.Account, a.to.advise(ranked, 1, 0))
+		return must(a.invite.Authority.UpdateRelays(nil, records))
+	}
+	a.find(ranked[:14], 1, advice.Freezes)
+	a.find(ranked[15:16], 1, advice.Works)
+	if got := offered(); len(got) != 2 || got[0] != *ranked[15].Relay || got[1] != *ranked[14].Relay {
+		t.Errorf("with none of its own, it is offered %v", got)
+	}
+	a.find(ranked[:2], 1, advice.Works)
+	if got := offered(); len(got) > 0 {
+		t.Errorf("with two of its own, it is offered %v", got)
+	}
+}
+
 func TestComplaintsAreRationedAndEarnNoRelay(t *testing.T) {
 	t.Parallel()
 	a := newAdvisee(t)

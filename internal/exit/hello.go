@@ -229,6 +229,9 @@ func (x *Exit) answer(h openedHello, overloaded bool) {
 	if w.Verdict == join.Accepted {
 		advised = x.welcomeAdvice(h.binding, &h.request.Hello, account)
 		w.Advice = advised.Marshal()
+		if h.request.Hello.Intent != join.Takeover { // whose finals need the room
+			w.Substitutes = x.substitutes(account, advised)
+		}
 	}
 	packet, keys, err := h.request.Answer(w)
 	if err != nil {

@@ -47,6 +47,9 @@ type Welcome struct {
 	Card    []byte // a signed exit card
 	Reason  string // for the user
 	Advice  []byte // how the account's relays fare on the client's network; see package advice
+	// Substitutes are the signed records of relays that work, for an account whose own do not.
+	// A carrier that freezes may bring nothing but its Welcome.
+	Substitutes []byte
 
 	PrimaryAlive    bool // the exit has heard Hello.Primary within Silence
 	PrimaryIsolated bool // and that one says that no relay reaches it
@@ -70,8 +73,8 @@ type Welcome struct {
 
 // marshal encodes w in at most room bytes.
 func (w *Welcome) marshal(room int) ([]byte, error) {
-	const fixed = 3 + 16 + 4 + 8 + 4*2 + 1
-	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice)
+	const fixed = 3 + 16 + 4 + 8 + 5*2 + 1
+	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice) + len(w.Substitutes)
 	if room < maxFinal {
 		return nil, errors.New("join: card and reason too long for a Welcome")
 	}
@@ -94,6 +97,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	addField(&b, page)
 	addField(&b, w.Advice)
 	b.AddUint8(packFlags(w.BothDark, w.PrimaryIsolated))
+	addField(&b, w.Substitutes)
 	return b.Bytes()
 }
 
@@ -116,6 +120,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
 	if s.ReadUint8(&flags) { // an earlier release has padding here, which is zero, or nothing
 		unpackFlags(flags, &w.BothDark, &w.PrimaryIsolated)
+		readField(&s, &w.Substitutes)
 	}
 	w.Reason = string(reason)
 	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {

@@ -59,6 +59,10 @@ func (p host) Welcomed(now Time, j *joiner.Join, w *join.Welcome) {
 	if p.pool.RoundTrip(now, l.Carrier, j.Started); l.Kind == carrier.TLS {
 		l.Watch(now + tlsTail)
 	}
+	if p.dir.AddRelays(w.Substitutes) {
+		p.log(report.Event{Name: report.RelaysUpdated})
+		p.directoryChanged()
+	}
 	p.learnAdvice(now, w.Advice)
 }
 

@@ -133,6 +133,24 @@ func (d *Directory) LearnRelays(list []byte) bool {
 	return true
 }
 
+// AddRelays takes a few signed records, and keeps those of relays that it does not
+// know until a list says otherwise. It reports whether there were any.
+func (d *Directory) AddRelays(records []byte) (added bool) {
+	if len(records) == 0 {
+		return false
+	}
+	offered, err := d.authority.UpdateRelays(nil, records)
+	if err != nil {
+		return false
+	}
+	for _, r := range offered {
+		if len(d.relays) < fleet.MaxRelays && !slices.ContainsFunc(d.relays, func(o fleet.Relay) bool { return o.ID == r.ID }) {
+			d.relays, added = append(slices.Clip(d.relays), r), true
+		}
+	}
+	return added
+}
+
 // Advice returns the fleet's word on one kind of carrier to the relay at addr.
 func (d *Directory) Advice(addr netip.AddrPort, kind carrier.Kind) dial.Advice {
 	if len(d.advice) == 0 && addr == d.relays[0].Addr {
