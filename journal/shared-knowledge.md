@@ -108,6 +108,17 @@ So the most that an account can learn is now 24. A censor gets the last six only
 themselves testify. Where half of the relays work, one account in 1,500 gets any of them. A deeper ranking that listed only the relays that work would serve
 the rest too, but each burn would then buy its informer another good address.
 
+The longer list alone did little, because it came as a note of 3 KB through carriers that froze first. Half of the clients that never found a relay never got it.
+So a Welcome now names up to two substitutes, when under two of the first twelve are known to work. This is one run each of a cold fleet of 800 sessions at 60 relays, of which 15% work:
+
+| | Clients with no good carrier in their first 30 to 50 s | Failed fetches of 4,200 |
+|---|---|---|
+| 18 relays, and the old handshake | 37 | 74 |
+| 24 | 26 | 176 |
+| **24, and substitutes in the Welcome** | 21 | 41 |
+
+The failures hang on a few busy users, so the first column says more. About five accounts have no good relay at all. We did not trace the others.
+
 ## What each part gains by itself
 
 Each cell has seeds 21, 22 and 23 of 1,500 sessions arriving in 30 s at 40 relays, with `--traffic 0.2 --fetch-gap 2s`,
