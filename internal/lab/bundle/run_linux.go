@@ -20,7 +20,9 @@ import (
 const (
 	device       = "bundle0"
 	deviceQueue  = 30_000 // packets
-	socketBuffer = 32 << 20
+	socketBuffer = 4 << 20
+	// Delivering a packet and waking its reader is the unpacker's work, so one is too few for a machine full of relays.
+	unpackers = 3
 	// mostAtOnce bounds a turn's work, so that a flood cannot hold back a flush.
 	mostAtOnce = 4096
 	minSize    = virtioSize + mtu
@@ -31,17 +33,14 @@ func Run(ctx context.Context, c Config) error {
 	if !c.Addr.Addr().Is4() || min(c.Tick, c.Rest) <= 0 || c.Size < minSize || c.Size > maxSize {
 		return fmt.Errorf("want an IPv4 address, a tick and a rest above 0, and a size from %d to %d", minSize, maxSize)
 	}
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(c.Addr))
-	if err != nil {
-		return err
-	}
-	socket, err := detach(conn)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(socket)
-	for _, option := range []int{unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
-		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, option, socketBuffer) // a smaller one only loses more
+	var sockets [unpackers]int
+	for i := range sockets {
+		socket, err := listen(ctx, c.Addr)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(socket)
+		sockets[i] = socket
 	}
 	self := translate(c.Addr.Addr(), overlay.Addr())
 	dev, err := openDevice(self, c.Size)
@@ -52,17 +51,39 @@ func Run(ctx context.Context, c Config) error {
 
 	// A write that fails is a lost packet, in either direction.
 	out := packer{size: c.Size, open: map[netip.Addr][]byte{}, send: func(bundle []byte, to netip.Addr) {
-		_ = unix.Sendto(socket, bundle, 0, &unix.SockaddrInet4{Addr: translate(to, c.Addr.Addr()).As4(), Port: int(c.Addr.Port())})
+		_ = unix.Sendto(sockets[0], bundle, 0, &unix.SockaddrInet4{Addr: translate(to, c.Addr.Addr()).As4(), Port: int(c.Addr.Port())})
 	}}
-	var sending sync.WaitGroup
-	sending.Go(func() { poll(ctx, dev, c.Tick, out.add, out.flush) })
-	poll(ctx, socket, c.Rest, func(packet []byte) {
-		if destination(packet) == self {
-			_, _ = unix.Write(dev, packet)
-		}
-	}, func() {})
-	sending.Wait()
+	var unpacking sync.WaitGroup
+	for _, socket := range sockets {
+		unpacking.Go(func() {
+			poll(ctx, socket, c.Rest, func(packet []byte) {
+				if destination(packet) == self {
+					_, _ = unix.Write(dev, packet)
+				}
+			}, func() {})
+		})
+	}
+	poll(ctx, dev, c.Tick, out.add, out.flush)
+	unpacking.Wait()
 	return nil
+}
+
+// listen opens one of several sockets on an address. All of a peer's bundles reach the same one.
+func listen(ctx context.Context, addr netip.AddrPort) (int, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		closed := raw.Control(func(fd uintptr) {
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+			for _, option := range []int{unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+				_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, socketBuffer) // a smaller one only loses more
+			}
+		})
+		return errors.Join(closed, err)
+	}}
+	conn, err := config.ListenPacket(ctx, "udp4", addr.String())
+	if err != nil {
+		return 0, err
+	}
+	return detach(conn.(*net.UDPConn))
 }
 
 // poll empties a descriptor at every tick. Nothing wakes it between them, and so
