@@ -93,7 +93,7 @@ an idle carrier's 2.7 s of pings were two doubts, so that one dead relay cost a 
 Failing a carrier at 2.6 s would have covered the timers of an overloaded lab, which were up to 0.39 s late. It cost a third more packets at a round trip of 900 ms,
 and half as many false alarms again in fades.
 
-We switched off nine rules in turn, against six rows of the scorecard at 60 seeds and the pilot's tests. Only one was missed: probing every 0.4 s and not every
-second is worth 1 s after a blackout. Three were deleted: dense pings on a parked flow that hears something, holding a dial back for it, and a pace of their own for
-dials behind a queue. The other five guard against a lying relay, a crowd or an idle failover, which those rows hardly exercise, so they stay.
+We switched off nine rules in turn, against six rows of the scorecard at 60 seeds and the pilot's tests. Two were missed: probing every 0.4 s and not every
+second is worth 1 s after a blackout, and blaming a relay in hindsight keeps `all-freeze` up to its rate. Three were deleted: dense pings on a parked flow that hears something, holding a dial back for it, and a pace of their own for
+dials behind a queue. The other four guard against a lying relay, a crowd or an idle failover, which those rows hardly exercise, so they stay.
 The code did not shrink: the ledger is longer than the exceptions were.

@@ -51,7 +51,9 @@ func (p *Pool) beginOutage(now Time) {
 		case c.State == Dialing:
 			// Unless it is patient, its repeats are under a second apart.
 			if c.unexcusedAt = Never; c.silentFor() < SingleShot {
-				c.Patience = min(c.Patience, c.silentFor())
+				if c.Patience = min(c.Patience, c.silentFor()); p.reset {
+					c.Patience = 0 // that is how TCP learns of a new address
+				}
 			}
 		}
 	}
@@ -131,16 +133,22 @@ func (p *Pool) resume(now Time, c *Carrier) {
 		p.knock(now, c)
 		return
 	}
-	if c.forgotten(now) && !c.unexcused() {
-		p.setAside(now, c) // it may have moved while it was in use
-	}
-	c.exposure, c.parked, c.Held, c.unparked = c.probing(now), false, false, now
+	p.expose(now, c)
+	c.parked, c.unparked = false, now
 	if p.owner.Counted(); c.forgotten(now) {
 		p.Gate.Charge(now, now)
 		c.sent, c.reborn = now, now
 		c.restart(now)
 	}
 	p.burst(now, c)
+}
+
+// expose lets the parked flow c send.
+func (p *Pool) expose(now Time, c *Carrier) {
+	if !c.unexcused() {
+		p.setAside(now, c) // it may have moved while it was in use, and may now move again
+	}
+	c.exposure, c.Held = c.probing(now), false
 }
 
 func (p *Pool) burst(now Time, c *Carrier) {
@@ -182,7 +190,7 @@ func (p *Pool) knock(now Time, c *Carrier) {
 		c.first = now
 	}
 	if p.admitsAt(now, c) <= now && !p.Any(func(o *Carrier) bool { return o.State == Dialing }) {
-		c.exposure, c.Held = c.probing(now), false
+		p.expose(now, c)
 		p.burst(now, c)
 	}
 }
