@@ -68,14 +68,15 @@ no packet has confirmed, which a replayed Hello could then draw to another carri
 
 ## A lone newcomer
 
-The share whose p99 is over 2 s fell from 12.8% to 9.2% (1,000 seeds). The goal of 5% is below the floor. With six of twelve relays freezing, 4.0% of clients find at most one good
+The share whose p99 is over 2 s fell from 12.8% to 9.2% (1,000 seeds). It rose again to 11.5% with [the ledger](dial-gate.md), under which a first dial that
+repeats holds a second place, and on networks drawn at random it has not moved (24% against 23, 400 seeds). The goal of 5% is below the floor. With six of twelve relays freezing, 4.0% of clients find at most one good
 relay in six dials, and 3.0% find none in their first four, so that nothing works before 4.5 s. Together those are 5.6%. Another 6% get a good one with the fourth dial,
 at 3.2 s. They have ten slow fetches on average where eight are too many, and would need to be 0.6 s sooner than a handshake allows.
 
 ## Blind dials with four providers
 
 Where a provider blocks UDP or the first relay, the second dial is as blind as the first. With the four providers of [the large runs](the-fleet-on-hostile.md) such dials were
-a tenth of all after the first, and 57% of them met a freeze. That alone is over the goal of 5%. Of those made after a session began, 4.8% did, most while the fleet was still cold.
+a tenth of all after the first, and 57% of them met a freeze. That alone is over the goal of 5%. Of those made after a session began, 5 to 6% did, most while the fleet was still cold.
 Such a client now turns to TCP after 1.3 s and not 1.55, which takes 0.3 s off its launch.
 
 One trace had a client wait 5 s with three dials in hand. Its third dial went to a blocked relay, its other carriers then froze, and nothing was left to show that
@@ -85,3 +86,16 @@ the link was up. While no carrier is trusted on a network that freezes, a spare'
 
 A fetch's p90 sits on a cliff, since about one run in seven finds no relay with its quick dials and waits half a minute. Over 1,000 seeds it was 11.9 s. We expected a gain from
 stopping at three carriers in the first minute, to have three dials in hand and not two. It made that 16.9 s.
+The ledger's stricter count has since made the two 18 and 31 s (600 seeds). A client with two dials in hand finds nothing one time in five.
+
+## Other networks
+
+Real handshakes on a route of 280 ms with 15% loss showed what neither `hostile` nor the simulator could. The repeats were timed as for 100 ms, a tenth of the handshakes
+passed 27 KB, and a quarter of the clients lost their first Welcome to the freeze. Repeats now wait as long as the route can be, and that tenth starts at 16 KB (it was 14.7 before nacks).
+
+| Fetch p99 of 700 newcomers, one run each | Before | Nacks as first built | Now |
+|---|---|---|---|
+| 280 ms, 15% loss, 3 Mbit/s | 4.9 s | 6.8 s | 4.5 s |
+| 50 ms, 20% loss in bursts, a freeze after 25 to 30 packets | 1.29 s | 1.29 s | 1.19 s |
+
+The middle column also had the ledger's first version, which held the second dial back for a second. With four providers, 1,000 sessions went from a p99 of 3.4 s and 22 failed fetches to 2.0 s and none.
