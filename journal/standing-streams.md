@@ -165,6 +165,7 @@ Measuring a stall only if a carrier was up throughout hid the commonest kind fro
 
 ## Why it is not zero
 
+Of 12,000 fresh seeds (`lab sim weather censor chaos outage failover --seed 55000001 --seeds 2400`, at f2d74d0), four still break it. All are on tls, at 300 ms, in the first seconds after an outage.
 A bound would need a bound on loss. What is left is of two kinds.
 
 - A new tls carrier at 30% loss and 300 ms must carry a Hello, a Welcome, a request and a reply in turn, and TCP takes about a second for each, at worst three.
