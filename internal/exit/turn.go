@@ -10,7 +10,7 @@ import (
 
 const (
 	// tick is how long a busy exit gathers work before it does it. A fetch waits
-	// for about five. Twice this saves 4 to 9% of the CPU, but slows a fetch by more than 3%.
+	// for about five. Twice this saves 4 to 9% of the CPU, and adds 2 ms to a fetch.
 	tick = 500 * time.Microsecond
 	// A session's turn serves at most socketsInRound sockets in each of its rounds.
 	// With more to do it goes to the back of the queue.

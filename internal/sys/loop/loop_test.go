@@ -320,6 +320,7 @@ func TestATurnAllocatesNothing(t *testing.T) {
 	task := &Task{Run: func(Turn) (Time, Class) { return c.now + tick, Bulk }}
 	if n := testing.AllocsPerRun(100, func() {
 		l.Wake(task, Urgent)
+		l.AskSpare(task)
 		c.runUntil(c.now + 2*tick)
 	}); n > 0 {
 		t.Errorf("%v allocations", n)
