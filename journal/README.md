@@ -73,6 +73,8 @@ time of the decision; [the manual](../README.md#manual) has today's.
 |---|---|
 | [Exit capacity](exit-capacity.md) | A gigabit for 5,000 sessions, and what gives way under overload |
 | [Run to completion](run-to-completion.md) | Loops in place of goroutines, at exits and relays |
+| [A cheaper exit](cheaper-turns.md) | Huge pages, larger batches and fewer wake-ups, and what did not pay |
+| [Rations](rations.md) | Keeping every stream and every join moving at an overloaded exit |
 | [Starved exits](starved-exits.md) | Why an exit short of CPU lost its sessions, and how it keeps them |
 | [Kernel buffers](kernel-buffers.md) | Holding destinations' sockets to a budget |
 | [Narrow streams](narrow-streams.md) | Charging an idle stream for less memory |

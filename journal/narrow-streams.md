@@ -34,6 +34,23 @@ Each column is one run. The first version also had 16 KiB to receive. The full 2
 - A narrow connection was pinned after its handshake had offered 64 KB. That is [the trap we already knew](kernel-buffers.md): it dropped what it had invited, and
   the destination backed off. Now the buffer is made small before the dial and at once handed back to the kernel, which keeps the large window scale.
 
+## At nearly full size
+
+With 20,000 descriptors an exit admits about 17,000 sessions that each hold a stream. We ran that many once, in 17/20 of 2 GiB, on four machines of 8 cores:
+
+    larchway lab swarm plan big vanish --sessions 17000 --exits 2 --spares 1 --relays 12 --exit-cores 8 --ramp 70s --settle 25s --quiet 15s \
+        --watch 70s --stagger 60s --download-kbit 50 --fetch-gap 30s --visit 0 --exit-memory 1825361100 --workers 3 --exit-hosts A --relay-hosts A --client-hosts B,C,D
+
+| | |
+|---|---|
+| Resident and socket memory, of 1,741 MiB: idle; at most | 672; 1,424 |
+| Downloads cut off for 290 s; resumed | 15,445; all |
+| Streams broken, or refused | 0 |
+| The others' fetch p50 and p99: before; meanwhile, when none failed | 229, 243 ms; 369, 1,561 ms |
+| The others' video segments that failed | 38 |
+
+One resumed download stood still for 7.4 s, which breaks `P4.progress`. We did not trace it. It may be the case at the end of this page.
+
 ## What is left
 
 With the loans used up, a narrow stream holds only 4 KiB unconfirmed, so a 10 KB reply takes a second round trip.

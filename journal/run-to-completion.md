@@ -91,12 +91,12 @@ Not measured: the limit on 8 cores, since the lab needs six cores for each of th
 - **That a longer tick saves CPU at an exit.** Once a core is busy it hardly sleeps, and the tick only adds to a fetch, about five times over.
   A relay at 42 Mbit/s does sleep, and there 0.5 ms cost 0.17 cores against 0.14, so it keeps 1 ms.
 - **That huge pages would be worth code.** With them on for the whole machine the exit took 10% less. Having the exit gather its own heap
-  (`MADV_COLLAPSE`) gave 19% between two runs, but 5% before and after within one, in which fetches also stalled for a second. It is left to the operator.
+  (`MADV_COLLAPSE`) gave 19% between two runs, but 5% before and after within one, in which fetches also stalled for a second. [Asking for them beforehand](cheaper-turns.md) did pay.
 - **That an exit calls itself swamped too early.** Raising the limit from 25 ms to 80 was no better in one run.
 
 ## Overload
 
-Urgent turns go first, bulk gets one in eight, and input never gets more than half of the time while others wait. Bulk may queue for 20 ms before
+This has since been replaced by [rations](rations.md). Urgent turns go first, bulk gets one in eight, and input never gets more than half of the time while others wait. Bulk may queue for 20 ms before
 it is made to rest, so the cores stay full where resting used to cost a quarter of the goodput. A session has one place in the queue however many
 packets it is sent.
 
