@@ -5,6 +5,29 @@ import (
 	"time"
 )
 
+// earn notes that n bytes have arrived.
+func (s *sender) earn(now time.Duration, n int) {
+	s.credit = min(s.credit+int(resendShare*float64(n)), s.info.Bytes+burst*s.mss)
+	if now-s.roundAt > s.smoothed {
+		s.roundAt, s.round = now, 0
+	}
+	s.round += n
+	s.reserve = max(s.reserve, s.round)
+}
+
+// affords reports whether so many bytes may be resent. With no credit, some may after each timeout.
+func (s *sender) affords(now time.Duration, n int) bool {
+	if s.credit >= n {
+		return true
+	} else if !s.due(now, s.resentAt+s.timeout()) {
+		return false
+	}
+	if share := s.reserve / 4; share > s.mss {
+		s.credit, s.reserve = s.credit+share, s.reserve-share
+	}
+	return true
+}
+
 // collapse returns what a resend of f carries: the small segments after it too, as
 // far as they fit, like Linux's tcp_retrans_collapse. A peer that reads in order
 // then has several tries at each hole for no more packets.
@@ -35,7 +58,7 @@ func (s *sender) nextLost(now, heardAt time.Duration) *flight {
 	if first := s.flights[0]; first.serial < s.newest && now >= s.lostAt(first) {
 		f = first // a peer that reads in order waits for this one
 	}
-	if s.credit < int(f.end-f.start) && !s.due(now, s.resentAt+s.timeout()) {
+	if !s.affords(now, int(f.end-f.start)) {
 		return nil
 	}
 	if f.overtaken = f.serial < s.newest; f.overtaken {

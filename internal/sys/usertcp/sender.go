@@ -67,25 +67,32 @@ type sender struct {
 	samples [3]time.Duration
 	// For a while after a long queue, probes wait for the peak of late: each needless one would add to it.
 	peak, queuedTo time.Duration
-	info           Info
-	sampled        bool // info.RTT is newer than the last snapshot
+	// echoedAt is when the latest segment left whose timestamp has come back, or never if there are none.
+	echoedAt time.Duration
+	info     Info
+	sampled  bool // info.RTT is newer than the last snapshot
 
-	credit    int  // bytes that may be resent
-	anyOrder  bool // the peer reads out of order, so a hole holds nothing else up
-	double    bool
-	again     *flight // is to be sent once more
-	rate      float64
-	pacer     rate.Pacer
-	movedAt   time.Duration // when a segment was last known to have arrived
-	probedAt  time.Duration
-	resentAt  time.Duration
-	busySince time.Duration
-	sendAt    time.Duration // when nextSegment, having said no, may say yes
+	credit int // bytes that may be resent
+	// reserve is what is left of the most that arrived in one round trip. It restarts
+	// resending after a fade has taken all that the credit paid for.
+	reserve, round int
+	roundAt        time.Duration
+	anyOrder       bool // the peer reads out of order, so a hole holds nothing else up
+	double         bool
+	again          *flight // is to be sent once more
+	rate           float64
+	pacer          rate.Pacer
+	movedAt        time.Duration // when a segment was last known to have arrived
+	probedAt       time.Duration
+	resentAt       time.Duration
+	busySince      time.Duration
+	sendAt         time.Duration // when nextSegment, having said no, may say yes
 }
 
 func newSender(s state) sender {
 	return sender{
-		base: s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
+		echoedAt: never,
+		base:     s.SendNext, scale: s.SendScale, mss: s.MSS, edgeOfPeer: int64(s.SendWindow),
 		double: s.Double, credit: 2 * s.MSS, smoothed: s.RTT, margin: s.RTT / 8, info: Info{RTT: s.MinRTT, MinRTT: s.MinRTT},
 		rate: burst * float64(s.MSS) / max(s.RTT, time.Millisecond).Seconds(), sendAt: never,
 	}
@@ -140,7 +147,7 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	for ; last < len(s.flights) && s.flights[last].end <= x.end; last++ {
 		f := s.flights[last]
 		f.arrived, s.movedAt = true, now
-		s.credit = min(s.credit+int(resendShare*float64(f.end-f.start)), s.info.Bytes+burst*s.mss)
+		s.earn(now, int(f.end-f.start))
 		s.info.Delivered, s.info.Bytes = s.info.Delivered+1, s.info.Bytes-int(f.end-f.start)
 		if f.resent && now-f.sentAt < s.least()*3/4 {
 			// It is the first copy that arrived.
@@ -153,7 +160,7 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 			}
 			continue
 		}
-		if f.resent && !f.overtaken && f.serial > s.newest+burst/2 && f.firstSerial > s.newest {
+		if f.resent && !f.overtaken && f.serial > s.newest+burst/2 && f.firstSerial > s.newest && s.mayBeFirst(f, x) {
 			// All that went between its two copies is unanswered, so a long queue is
 			// likelier than their loss. New segments will tell, as in F-RTO (RFC 5682).
 			f.serial, f.sentAt, f.resent = f.firstSerial, f.firstAt, false
@@ -167,6 +174,12 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 	}
 	s.flights = slices.Delete(s.flights, first, last)
 	return newest
+}
+
+// mayBeFirst reports whether x can answer the first copy of f. A timestamp tells, as in
+// RFC 3522, but only in a cumulative acknowledgement. After a fade a wrong yes costs seconds.
+func (s *sender) mayBeFirst(f *flight, x run) bool {
+	return s.echoedAt == never || x.start == s.acked && s.echoedAt < f.firstAt+2*time.Millisecond
 }
 
 // renege sends again what the peer reported, and has since thrown away.

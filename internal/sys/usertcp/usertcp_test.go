@@ -179,6 +179,25 @@ func TestResendsDoNotFillASlowLink(t *testing.T) {
 	}
 }
 
+func TestFadesThatTakeTheResendsTooDoNotLeaveATrickle(t *testing.T) {
+	w := newWire(1, 0)
+	w.ends[0].rate = 2.5e6
+	var longest time.Duration
+	for range 60 {
+		w.write(0, 300e3)
+		began := w.now
+		for ; w.ends[1].expected < w.ends[0].written() && w.now-began < time.Minute; w.run(10 * time.Millisecond) {
+			if w.loss == 0 && w.random.Float64() < 0.1 || w.loss == 1 && w.random.Float64() < 0.15 {
+				w.loss = 1 - w.loss
+			}
+		}
+		longest = max(longest, w.now-began)
+	}
+	if longest > 3*time.Second {
+		t.Errorf("a flight took %v", longest)
+	}
+}
+
 // Without collapsing, under 60% would be.
 func TestACallIsOnTimeInOrder(t *testing.T) {
 	const packets, size, gap, deadline = 2000, 230, 20 * time.Millisecond, oneWay + 150*time.Millisecond
