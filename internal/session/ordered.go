@@ -35,6 +35,7 @@ type pipe struct {
 	stalledAt Time
 	// back is how long receipts wait on the way back. That is no queue of ours.
 	back     time.Duration
+	firstAt  Time      // of its first packet
 	movedAt  Time      // of the last receipt
 	late     rate.Mean // of its packets, too late for a call
 	reorders bool      // the peer reads it out of order

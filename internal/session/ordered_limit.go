@@ -56,6 +56,7 @@ func (s *Session) pace() (pace float64) {
 // pipeSent returns the stamp of a packet that leaves on p.
 func (s *Session) pipeSent(p *path) rate.Stamp {
 	if p.next == 0 {
+		p.pipe.firstAt = s.now
 		for _, o := range s.paths {
 			p.pipe.limit.Follow(&o.pipe.limit)
 		}

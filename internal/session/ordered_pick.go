@@ -20,8 +20,9 @@ import (
 const (
 	// Each interactive packet keeps the paths apart for a while longer.
 	reserveEach, reserveMost = 200 * time.Millisecond, 15 * time.Second
-	// lastPipeBulk is all the bulk that a path takes while its siblings lag.
-	lastPipeBulk = 24 * MaxPacket
+	// lastPipeBulk is all the bulk that a path takes while its siblings lag, or for
+	// siblingWait in the hope of one.
+	lastPipeBulk, siblingWait = 24 * MaxPacket, 4 * time.Second
 	// A path whose oldest packet is this late may have timed out.
 	latePipe = 600 * time.Millisecond
 	// With more short flights waiting, redundancy would only lengthen the line.
@@ -119,7 +120,7 @@ func (s *Session) bulkPipe(usable []*path, next *Stream) (best *path) {
 		} else {
 			open = open[:1]
 		}
-	case len(open) == 1 && len(usable) > 1 && open[0].inflight > lastPipeBulk:
+	case len(open) == 1 && (len(usable) > 1 || s.now < open[0].pipe.firstAt+siblingWait) && open[0].inflight > lastPipeBulk:
 		return nil
 	}
 	// Their carriers share the link as equals, so long transfers must make room for short flights that back up.
