@@ -12,7 +12,7 @@ func (s *sender) earn(now time.Duration, n int) {
 		s.roundAt, s.round = now, 0
 	}
 	s.round += n
-	s.reserve = max(s.reserve, s.round)
+	s.most, s.reserve = max(s.most, s.round), max(s.reserve, s.round)
 }
 
 // affords reports whether so many bytes may be resent. With no credit, some may after each timeout.

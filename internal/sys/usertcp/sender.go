@@ -73,20 +73,20 @@ type sender struct {
 	sampled  bool // info.RTT is newer than the last snapshot
 
 	credit int // bytes that may be resent
-	// reserve is what is left of the most that arrived in one round trip. It restarts
+	// most has arrived in one round trip, and reserve is what is left of that. It restarts
 	// resending after a fade has taken all that the credit paid for.
-	reserve, round int
-	roundAt        time.Duration
-	anyOrder       bool // the peer reads out of order, so a hole holds nothing else up
-	double         bool
-	again          *flight // is to be sent once more
-	rate           float64
-	pacer          rate.Pacer
-	movedAt        time.Duration // when a segment was last known to have arrived
-	probedAt       time.Duration
-	resentAt       time.Duration
-	busySince      time.Duration
-	sendAt         time.Duration // when nextSegment, having said no, may say yes
+	most, reserve, round int
+	roundAt              time.Duration
+	anyOrder             bool // the peer reads out of order, so a hole holds nothing else up
+	double               bool
+	again                *flight // is to be sent once more
+	rate                 float64
+	pacer                rate.Pacer
+	movedAt              time.Duration // when a segment was last known to have arrived
+	probedAt             time.Duration
+	resentAt             time.Duration
+	busySince            time.Duration
+	sendAt               time.Duration // when nextSegment, having said no, may say yes
 }
 
 func newSender(s state) sender {
@@ -177,9 +177,10 @@ func (s *sender) remove(now time.Duration, x run, newest *flight) *flight {
 }
 
 // mayBeFirst reports whether x can answer the first copy of f. A timestamp tells, as in
-// RFC 3522, but only in a cumulative acknowledgement. After a fade a wrong yes costs seconds.
+// RFC 3522, but only in a cumulative acknowledgement. After a fade a wrong yes costs seconds,
+// and on a link that has never been fast, a wrong no.
 func (s *sender) mayBeFirst(f *flight, x run) bool {
-	return s.echoedAt == never || x.start == s.acked && s.echoedAt < f.firstAt+2*time.Millisecond
+	return s.echoedAt == never || s.most < burst/2*s.mss || x.start == s.acked && s.echoedAt < f.firstAt+2*time.Millisecond
 }
 
 // renege sends again what the peer reported, and has since thrown away.
