@@ -67,6 +67,17 @@ func TestHeldPacketsFromAnOldAddressPutOffNoDial(t *testing.T) {
 	sweep(t, s, 12, Options{})
 }
 
+// Late answers revive several carriers at once, and say nothing of the present address.
+func TestAChangeAsAHoldEndsMovesOneFlow(t *testing.T) {
+	t.Parallel()
+	sweep(t, story("lossy", func(w *world, c *client) {
+		d := w.between(15*second, 25*second)
+		c.censor("hold", "dir=up", d)
+		w.schedule(3*second, func() { c.censor("blackout", "", d-4*second) })
+		w.schedule(d+w.between(60*time.Millisecond, 100*time.Millisecond), c.rebind)
+	}), 10, Options{})
+}
+
 func TestARestartInAnOutageKeepsBothPromises(t *testing.T) {
 	t.Parallel()
 	sweep(t, anyTime("clean", []habit{steady}, func(w *world, c *client) {

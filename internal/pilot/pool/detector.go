@@ -112,7 +112,7 @@ func (p *Pool) RoundTrip(now Time, c *Carrier, began Time) {
 	// Late answers that come all at once were held back, and say nothing of the present.
 	fresh := now-began < slowRoute && began > p.resumed
 	if c.State == Failed && (fresh || p.keepsComing(now, c)) {
-		c.since, c.parked = now, false
+		c.since, c.parked = now, c.parked && !p.outage // only one flow is excused for ending an outage
 		p.acquit(now, c)
 		p.enter(now, c, Suspect)
 	}

@@ -291,5 +291,11 @@ func (p *Pool) Saved(now Time) dial.Gate {
 // Ages returns the saved gate's; see dial.RestoreGate.
 func (p *Pool) Ages(now Time) []time.Duration { return new(p.Saved(now)).Ages(now) }
 
-// Doubts returns those of Ages that are only doubts.
-func (p *Pool) Doubts(now Time) []time.Duration { return new(p.Saved(now)).Doubts(now) }
+// Doubts returns those of Ages that the next process may overlook for a promised
+// dial. If this one dies with a carrier, no outage will excuse that dial.
+func (p *Pool) Doubts(now Time) []time.Duration {
+	if p.CanAsk() {
+		return nil
+	}
+	return new(p.Saved(now)).Doubts(now)
+}

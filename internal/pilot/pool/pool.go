@@ -186,9 +186,6 @@ func (p *Pool) Began() Time { return p.began }
 // Reset reports whether that outage began as a TCP connection was ended, which a dead link would not do.
 func (p *Pool) Reset() bool { return p.reset }
 
-// LastHeard returns when a relay last sent anything.
-func (p *Pool) LastHeard() Time { return p.heard }
-
 // due reports whether the time has come, and if not has Tick run again then.
 func (p *Pool) due(now, at Time) bool {
 	if at > now {

@@ -250,7 +250,7 @@ func (p *Pool) passTurn(now Time) {
 	}) {
 		return // it has pings to finish
 	}
-	silent := p.exposures(now, next, func(e *exposure) bool { return e.public == next.public })
+	silent := p.exposures(now, next, func(e *exposure) bool { return e.public == next.public || now < e.last+dial.Gap })
 	if next.sure < p.address.changed || len(silent) > 0 {
 		if at := p.admitsAt(now, next); !p.due(now, at) {
 			if at > now+2*dial.Gap && p.due(now, p.AskBy) {
