@@ -29,7 +29,7 @@ const (
 
 	// How long the primary is given, by what other exits say of it. If none
 	// answers, it is left only once relays cannot reach it or its standby.
-	waitIfStandbySaysDead = 400 * time.Millisecond
+	waitIfStandbySaysDead = 650 * time.Millisecond
 	waitIfOthersSayGone   = 3 * time.Second
 	waitIfAlive           = 40 * time.Second
 	// One that is alive, but that no relay reaches, is left once leastNewRelays
