@@ -56,6 +56,18 @@ func (p *Plan) servesOrigins(host netip.Addr) bool {
 	return p.OriginHost == host || !p.OriginHost.IsValid() && slices.Contains(p.ExitHosts, host)
 }
 
+// heldStreams returns how many streams the sessions hold open at a machine's destinations.
+func (p *Plan) heldStreams(host netip.Addr) int {
+	if p.Traffic.ChatGap == 0 || !p.servesOrigins(host) {
+		return 0
+	}
+	if len(p.Hosts()) == 1 || p.OriginHost.IsValid() {
+		return p.Sessions
+	}
+	here := slices.DeleteFunc(slices.Clone(p.exits()), func(n Node) bool { return n.Listen.Addr() != host })
+	return p.Sessions * len(here) / p.Exits
+}
+
 // handOver serves the destinations' history, which must be closed, until every worker has its part.
 func (m *Machine) handOver(ctx context.Context) error {
 	dir := filepath.Join(m.Dir, "origin")

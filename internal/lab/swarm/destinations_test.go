@@ -59,3 +59,14 @@ func TestWorkersAskNoMachineThatLosesPower(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineHoldsTheStreamsOfItsOwnExits(t *testing.T) {
+	o := Defaults()
+	o.Sessions, o.Exits, o.ExitHosts, o.RelayHosts, o.ClientHosts = 30_000, 6, hosts(1, 1, 2), hosts(3), hosts(3)
+	p := newPlan(o)
+	for i, want := range []int{20_000, 10_000, 0} {
+		if got := p.heldStreams(hosts(byte(i + 1))[0]); got != want {
+			t.Errorf("machine %d holds %d streams, want %d", i+1, got, want)
+		}
+	}
+}

@@ -98,6 +98,9 @@ func (m *Machine) prepare() (err error) {
 	if m.host, err = findHost(m.plan.Hosts()); err != nil {
 		return err
 	}
+	if held, limit := m.plan.heldStreams(m.host), descriptorLimit(); uint64(held) > limit/10*9 {
+		return fmt.Errorf("this machine's destinations would hold %d streams, and a process may have %d descriptors: use more hosts for exits", held, limit)
+	}
 	m.processes = map[string]*process{}
 	// Each machine issues its own clients' accounts, from a copy of the authority.
 	if err := os.MkdirAll(m.Dir, 0o700); err != nil {

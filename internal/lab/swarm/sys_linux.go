@@ -84,3 +84,9 @@ func runFor(p *process, d time.Duration) error {
 }
 
 func resume(p *process) error { return p.Signal(syscall.SIGCONT) }
+
+func descriptorLimit() uint64 {
+	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // the origins still say so if they run out
+	return limit.Cur
+}

@@ -19,3 +19,5 @@ func resume(*process) error { return errors.ErrUnsupported }
 func sampleMachine() Sample { return nil }
 
 func socketMemory(int) (int64, error) { return 0, errors.ErrUnsupported }
+
+func descriptorLimit() uint64 { return 1 << 63 }
