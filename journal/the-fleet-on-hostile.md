@@ -5,6 +5,8 @@ providers. **No byte was wrong, nobody passed six dials in a minute, and nothing
 the checker found P2 and P4 broken in both large runs.** Each size ran once, and neither had the
 last fixes to the client. A later run of 6,000 sessions broke neither clause.
 
+[The second attempt](#the-second-attempt) came after the fixes. At 60,000 sessions it broke P4 three times and no other promise. At 300,000 the lab failed twice.
+
 ## Method
 
     P=hostile,burn-every=0,penalty=2m,providers=4,provider.2.block=20%,provider.3.block-udp=true,provider.4.freeze=70%
@@ -172,3 +174,100 @@ costs it as much as a minute or more of idling, so the ramp and not the storm de
 **The checker now has both ends on several machines.** A stream's id names its worker. At the end each host of destinations sorts its history by worker, and each worker
 fetches its parts. Destinations on one surviving machine would be simpler, but no machine can take 12 Gbit/s. So an exit that loses power takes its destinations' records
 with it, and the sessions that used it are judged from the client's side alone. The report counts them.
+
+## The second attempt
+
+We had about 200 core-hours, where the first two runs had taken 600. The plan was B again, a shortened A, and the siege at a tenth of A's size.
+Each ran once, with the first attempt's profile and `--worker-cores 2`.
+
+    D: storm power --seed 51 --sessions 60000 --relays 80 --exits 12 --traffic 1.08 --fetch-gap 5s --ramp 20s --settle 18s --quiet 14s --watch 28s
+    E: siege --mirror --siege-for 10m --seed 53 --sessions 6000 --relays 80 --exits 3, and otherwise as D
+    F: blackout --seed 43 --sessions 15000 --relays 24 --exits 4 --traffic 0.1 --fetch-gap 50s --ramp 70s --settle 10s --quiet 10s --watch 25s --stagger 30s
+    G: storm --seed 52 --sessions 300000 --relays 400 --exits 60 --traffic 0.1 --fetch-gap 50s --ramp 110s --settle 14s --quiet 12s --watch 28s
+
+| | D | E | F | G |
+|---|---|---|---|---|
+| Commit | ad78c87 | fae13a1 | f02c10d, with one thread a worker | ad78c87 |
+| Machines, and cores of each | 76 of 8 | 16 of 4 | 9 of 4 | 88 of 8 |
+| Round trip between two, p50 | 16 to 18 ms | 10 ms | 15 ms | 22 ms |
+| So the lab adds to a fetch | about 65 ms | 40 ms | 60 ms | 90 ms |
+
+Nothing is subtracted. **The goal of 300 ms at p99 cannot be seen on these machines**, where the median alone is over 280.
+
+### The lab failed twice at the full size
+
+Both faults were in our placement, and neither could show in a rehearsal of a twentieth of the size on machines of half the size.
+
+1. With 22 relays to a machine, the one thread that unpacked bundles saturated on four machines, and its queue held 3 s. Clients probed more, and by the
+   storm three quarters of our echoes were over 0.5 s late. We stopped that run and spread the relays over the clients' machines. There are now three such threads, which have not run at that size.
+2. With five exits to a machine, its one process of destinations needed 25,000 descriptors and had 20,000. From about 85 s, at 230,000 sessions, it
+   accepted nothing more. The first run would have met that too. A machine now refuses such a plan at once.
+
+**So G says nothing about waits or `P4.progress`**, and the blackout did not run at the full size. At its end the same shortage took one machine's other four exits down, which explains its
+19,267 failovers from "healthy" exits, and probably its four lost sessions. What G does show:
+
+- At 84 s, 55 exits that were sampled had 3,397 to 3,895 sessions each. Before the kill none had over 5,119, against B's 10,032.
+- No byte was wrong, and nobody passed six dials in a minute. 5.6% of dials after a client's first went to relays that freeze.
+- In the first minute of the ramp, a fetch took 347 ms at p50 and 2.5 s at p99, and 29 of 14,196 failed.
+- `P4.abandon` broke in 39 of 504,640 freezes, `P5.apart` 8 times and `recovery.first` once. By each machine's example, all but 8 and 1 of the first two came after those exits had gone.
+  Workers' timers were up to 0.9 s late, against a margin of 0.3 s. We did not tie each case to that.
+
+Those two tries left too little to finish D. Its workers were stopped 10 s after the power was cut, so they fetched no destinations' records, and its nodes' traces were lost.
+A run of 24,000 sessions through a storm and a blackout was given up for the same reason. F is the rehearsal that stands in for it.
+
+### Figures
+
+| | Goal | D: 60,000 | A, before |
+|---|---|---|---|
+| Arriving and settling: fetch p99; failed | 300 ms; none | **2.6 s; 19 of 48,754** | 2.8 s; 70 of 68,750 |
+| The same, p99.9 | 2.5 s | **8.1 s** | failed |
+| Settled: fetch p50, p99 | | 331, 507 ms | 344, 478 ms |
+| Settled: p99.9; failed | 2.5 s | 2.1 s; 10 of 23,566 | 12 s; 12 of 34,072 |
+| Dials to relays that freeze, after a client's first | under 5% | **6.6%** | 16.5% |
+| Calls on time, faults included | 99.5% | **98.4%** | 98.5% |
+| Two burns, kept a carrier: sessions | | 18,208; 26,309 | 16,300; 27,855 |
+| Works again, p99 | 1.3 s | 1.19; 1.27 s | 1.29; 1.28 s |
+| Two burns, lost every carrier: sessions | | 115; 452 | 63; 188 |
+| Works again: p50 | | 3.3; 3.5 s | 2.9; 3.2 s |
+| p99 | 10 s | **14.8 s; 50 not in 28 s** | 9.8 s; 5 not in 40 s |
+| Untouched by the burns: p99 against settled | | 1.16; 1.23 | 3.24; 1.35 |
+| An exit killed, 4,972 sessions: p50, p99 | p99 1 s | 0.72, **1.7 s** | 2.5, 5.5 s |
+| The others' p99 against settled | 1.2 | **1.21** | 1.10 |
+| An exit's machine lost power, 5,438 sessions: p50, p99 | p99 2.5 s | 1.96, **2.54 s** | 2.2, 2.8 s for a pause |
+| The others' p99 against settled | 1.2 | **1.31**, and the stop is in it | 1.04 |
+| An exit's CPU | | 2.35 cores | 2.7 |
+
+D's burns came at 52 and 85 s, and A's at 70 and 117. So more of D's clients had fewer carriers, and a minute's dials still spent. The two are no clean comparison for those that lost every carrier.
+D's payload was not recorded; E's traffic, which was the same for each session, makes it 12.7 Gbit/s.
+
+| | Goal | E: the siege | C, before |
+|---|---|---|---|
+| Settled: fetch p50, p99 | | 279, 341 ms | 299, 351 ms |
+| 30 burned relays serve again: p50, longest | 30 s | 5.8, 12 s | 6.0, 6.5 s |
+| Fetch p99 by thirds | last within 1.2 of first | 403, 446, 392 ms | 770, 664, 566 ms |
+| Fetches that failed | | 28 of 103,244 | 101 of 95,908 |
+| Sessions lost or expired; streams reset | none | none; none | none; 2 |
+| Calls on time | 99.5% | 99.7% | 97% |
+| Busiest working relay against the mean | 2 | **2.16** | |
+| An exit's CPU, s a GB | 16 | **16.6**, at 425 Mbit/s | |
+| Longest stall | | 133 s | 391 s |
+
+E had a mirror and no storm before it. Its longest stall was of a client whose provider blocked or froze nearly every relay on its list, and the mirror too.
+
+In F, 7,475 sessions were cut off for 280 s and none expired. They resumed after 1.0 s at p50 and **36 s** at p99, against a goal of 15. All 24 slow ones that we read had no UDP: they spent half their
+dials on quic, and then saved up for 54 s. The others' p99 was 399 ms, 0.98 of their settled one.
+
+### The checker
+
+| Violations | D, 3.2 million records | E, 1.0 million | F, 1.8 million |
+|---|---|---|---|
+| Destinations' records | no | yes | yes |
+| P1, P2, P3, `P4.abandon`, `P5.six`, Recovery | 0 | 0 | 0 |
+| `P4.progress` | **3**; A had 168 | 0 | 0 |
+| `P5.apart` | 73 | 0 | 0 |
+| `carriers.healthy`, `.kept` | 9, 19 | 0, 6 | 0, 15 |
+
+- **D's three stalls are not traced**, since the stop lost their histories. The two that the report kept began at the second burn and lasted 10 s, and in one a carrier had come up after 3 s.
+- Each of the 34 workers that broke `P5.apart` gives an example from after the stop, when shards of the proxy closed out of turn.
+- In E, an idle client fell silent on all its carriers after one false alarm, until a NAT had forgotten them. Most of D's look the same. 2b6caae is for that, and came after these runs.
+- E and F had no failover, so only D exercised P3.
