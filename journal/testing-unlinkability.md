@@ -30,3 +30,8 @@ the stranger now makes 480 more handshakes, enough to show every small choice.
 Identifiers shorter than 8 bytes, related values that are not equal (such as two
 counters), anything inside QUIC's Initial packets, which an observer can decrypt,
 and links by source address or timing.
+
+## Equal ages
+
+One run reported `000001e403e30000` inside the relays: a pong's echo of the age 484 ms, and a filler of 995 bytes. Validation begins at nearly the same age on every carrier of one
+link, so two of them had sent the same ping. That says little to a relay, but the test is right that it is shared. Each carrier's clock now starts at a random number.

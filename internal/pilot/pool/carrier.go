@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -70,11 +71,12 @@ type Carrier struct {
 	Changed Time   // when it entered that state
 	Reason  string // why it was closed
 
-	Dialled   Time
-	Answered  bool // its dial has had a first sign of the relay
-	Confirmed bool // a message has arrived, so the relay has accepted it
-	Heard     Time
-	Received  uint64 // bytes of messages
+	Dialled    Time
+	firstStamp uint32 // no decision depends on it, so it need not come from the seed
+	Answered   bool   // its dial has had a first sign of the relay
+	Confirmed  bool   // a message has arrived, so the relay has accepted it
+	Heard      Time
+	Received   uint64 // bytes of messages
 	// Validated says that it has outlived a freeze allowance.
 	Validated bool
 	// Judged says that its failure has been held against its relay.
@@ -117,7 +119,7 @@ func (p *Pool) Add(now Time, d Dial) *Carrier {
 		return nil
 	}
 	p.lastID, p.lastDial = p.lastID+1, now
-	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, pass: pass}
+	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, firstStamp: rand.Uint32(), pass: pass}
 	if c.exposure = (exposure{of: c.ID, public: p.address.public, sure: now}); p.outage {
 		c.unexcusedAt = Never
 	}

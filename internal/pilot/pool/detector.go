@@ -151,9 +151,11 @@ func (p *Pool) Pong(now Time, c *Carrier, payload []byte) bool {
 	return true
 }
 
-// A ping says when it left, by its own carrier's age. A time of day would be the
-// same at every relay, and so link the carriers.
-func (c *Carrier) stamp(at Time) uint32 { return uint32((at - c.Dialled) / time.Millisecond) }
+// A ping says when it left, by a clock of its carrier's own. A time of day would be
+// the same at every relay, and ages often are.
+func (c *Carrier) stamp(at Time) uint32 {
+	return c.firstStamp + uint32((at-c.Dialled)/time.Millisecond)
+}
 
 // Source returns the client's address as c's relay last saw it.
 func (c *Carrier) Source() netip.AddrPort { return c.source }
