@@ -164,6 +164,8 @@ With no policer, medians stayed about the same in `tcp-only`, `tcp-download`, `t
 At 300 ms, pongs wait behind holes for over 2.7 s. The client gave its only carrier up, dialled again, and ran out of dials. TCP knows better: it sees segments arrive and its own acknowledged. So the carrier
 vouches for such round trips, for up to 6 s behind one hole. With that and less bulk queued, failed fetches in `tcp-lone,rtt=300ms` went from 48% to none, and the download from 0.3 to 3.7 Mbit/s (five and four runs).
 
+A proxy that ends TCP acknowledges for a carrier that is frozen beyond it, which put abandonment off to 5 s. So the carrier vouches only within 6 s of a resend, a hole or a long queue.
+
 ## The session
 
 | Mechanism | Now |
@@ -223,6 +225,7 @@ Keeping a lone download off the newest carrier would remove the rest of the cost
 Counting losses in steps of 3 s showed 2.7% too much once settled, and all the rest in the first 9 s. A new carrier took its first losses for the link's own and a run of them for a fade, and then
 overran the policer by half until the next common dip. It now dips at once after four rounds that lose 12% more than its background. Pieces of 1,200 bytes had also left its window just under
 the size at which a lossy start slows down. Asking for two fades before believing one, and letting a clean dip refute them, changed nothing (10.6% against 9.1%, and 8.7% against 8.9%).
+Over ten seeds `tcp-policer` now sends 6.0% too much (4.7 to 11.1). `tcp-lossy-policer` is no better, at 12.2% (6.8 to 18.0, two sets): behind 30% of loss, a policer's share takes longer to show.
 
 ## What is left
 

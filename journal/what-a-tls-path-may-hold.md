@@ -44,7 +44,24 @@ The floor itself is needed: with no helper at 300 ms, waits for the kernel's tim
 A lean carrier sent no tail loss probes, to save its allowance, and one took 7 s to resume a session. It now sends up to 20 short ones, and tells the relay to do the same.
 `all-freeze` broke in none of 12 runs against 1 of 12, and carried 0.73 KB/s against 0.69. That is too few runs to prove the gain, but it costs nothing.
 
+## Fades
+
+Paid resends had a fault of their own. One fade took a flight, a second took all the resends that it had paid for, and 290 segments then left one at a time, for 12 s. A model of that showed an older
+fault too: a probe's answer was put down to the segment's first copy, so the round trip seemed to be seconds. Timestamps now decide that, and a reserve restarts resending. The slowest of 60 flights
+took minutes before, 6 s with the first fix, and 2.1 s with both. Trusting timestamps on slow links as well broke 5 runs of 8 at 64 kbit/s against 2, so a link that has never been fast keeps the old guess.
+
 ## What is left
+
+| Runs of 60 s that broke, of ten | Helper at the relay (f4590ad) | No helper (861bc6e) |
+|---|---|---|
+| 256 kbit/s, 10% loss, 2 s of queue | none | none |
+| 128 kbit/s, 10% loss | none | none |
+| 64 kbit/s, 10% loss, 2 s of queue | 8; up to 34 s | 1 |
+| 30% loss, 300 ms | 2; about 6 s | 10 |
+| 30% loss in bursts of 50 ms | 1 | 9 |
+
+At 64 kbit/s pongs wait for over 2.7 s, the client replaces its carrier, and the new one joins a full link. The kernel does better there than our sender, so a slow link should stay with it.
+That is not built: a connection moves at its handshake, before its rate is known.
 
 With no helper, a wait is a run of the kernel's timeouts: a window of one segment, and a try that succeeds half the time. A smaller limit did not help (three runs of four
 broke with the download at 0.06 Mbit/s), which agrees with [TCP timeouts](tcp-timeouts.md#four-more-mechanisms). We know of no option that restores the window. A second carrier or the helper is the cure.
