@@ -61,6 +61,25 @@ for 29 s. That takes the second dial from a young client whose relays were all b
 
 Probing for 70 s and not 25 helped blackouts, and made a client wait 45 s longer for an exit that sends but cannot hear. We kept 25.
 
+## The price
+
+On `lossy`, 200 seeds; median and p90 in seconds, or one of them.
+
+| Row | 9fcb6a9 | 2b6caae |
+|---|---|---|
+| `blocked` | 2.2, 2.5 | 2.2, 2.3 |
+| `blackout` | 1.7, 5.7 | 1.2, 2.6 |
+| `blackout-nat` | 1.5, 7.0 | 1.3, 6.8 |
+| `tcp-reset` | 4.3, 9.3 | 4.0, 6.5 |
+| `sleep` | 0.35, 1.0 | 0.54, 1.0 |
+| `blocked-8`, a fetch's p90 | 10 | **29** |
+| `blocked-10`, the same | 62 | **128** |
+| `udp-blocked` | 21, 70 | **45, 86** |
+| `deadline-tcp`, expired | 3% | 7% |
+
+Alternating the kinds, and not giving tls three dials in a row, brought the two mass blockings to 24 and 82 s, and put `udp-blocked` at 80, 126 s.
+Letting dials take a forgotten flow's place gained little there, and cost blackouts 1.3 s at p90.
+
 ## What still takes a risk
 
 | Case | Closing it costs |
