@@ -48,7 +48,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	w.PrimaryGone, w.StandbyGone, w.BothDark = primary.Gone, standby.Gone, primary.Dark && standby.Dark
 	switch w.Verdict {
 	case join.Answer:
-		w.PrimaryAlive, w.Swamped = linked || h.Primary == x.self.ID, !x.hasCPU()
+		w.PrimaryAlive, w.Overloaded = linked || h.Primary == x.self.ID, !x.hasCPU()
 		w.PrimaryIsolated = primary.Isolated
 		if w.HasCopy && !w.PrimaryAlive && h.Standby == x.self.ID {
 			x.offerTakeover(now, e, h, account, &w)

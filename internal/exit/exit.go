@@ -79,7 +79,7 @@ type Exit struct {
 	started chan struct{}
 
 	peerWatches sync.Map // of *peerWatch, by exit
-	swamp       swamp
+	overload    overload
 	departure   atomic.Pointer[departure] // nil unless the exit is draining
 	retired     chan struct{}
 
@@ -185,7 +185,7 @@ func (x *Exit) listen() (err error) {
 	x.env.Fleet = x.fleet
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
-		Retired: x.fleet.Retired, Received: x.fromMesh, Busy: x.loop.Crowded, Shares: &x.shares, Sockets: sockets,
+		Retired: x.fleet.Retired, Received: x.fromMesh, Busy: x.loop.Batching, Shares: &x.shares, Sockets: sockets,
 	})
 	if err != nil {
 		return err

@@ -102,11 +102,11 @@ func (x *Exit) report(r metrics.Report) {
 	r.Gauge("exit_flows", "Open UDP flows.", float64(s.flows.Load()))
 	r.Gauge("exit_peers", "Other exits with a live link.", float64(len(x.mesh.Peers())))
 	r.Gauge("exit_bulk_rest_seconds", "How long downloads wait for each turn, for want of CPU.", x.loop.SpareWait().Seconds())
-	var swamped float64
-	if x.swamped(x.now()) {
-		swamped = 1
+	var overloaded float64
+	if x.overloaded(x.now()) {
+		overloaded = 1
 	}
-	r.Gauge("exit_swamped", "1 while even urgent work waits for CPU, and clients are told to slow down.", swamped)
+	r.Gauge("exit_swamped", "1 while even urgent work waits for CPU, and clients are told to slow down.", overloaded)
 	r.Gauge("exit_hello_queue", "Hellos waiting for an answer.", float64(int(x.hellos.unread.Used())+len(x.hellos.deferred)))
 
 	r.Gauge("exit_memory_budget_bytes", "The memory budget.", float64(m.total))

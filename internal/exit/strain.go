@@ -18,33 +18,33 @@ const (
 	strainedAfter = 500 * time.Millisecond
 	// turnLateness is more than the longest that a receipt is put off on purpose.
 	turnLateness = 25 * time.Millisecond
-	// swampedMemory outlasts the gaps between a starved process's turns on a core.
-	swampedMemory = 2 * time.Second
-	// swampedEase is the gap between a swamped exit's own probes. Its clients' tell it enough.
-	swampedEase = 4 * time.Second
+	// overloadMemory outlasts the gaps between a starved process's turns on a core.
+	overloadMemory = 2 * time.Second
+	// overloadEase is the gap between an overloaded exit's own probes. Its clients' tell it enough.
+	overloadEase = 4 * time.Second
 
-	// After shedAfter of being swamped, the exit asks a session to move every shedGap.
+	// After shedAfter of being overloaded, the exit asks a session to move every shedGap.
 	// One that has only just come stays, so that none is passed round and round.
 	shedAfter = 3 * time.Second
 	shedGap   = 10 * time.Millisecond
 	settleIn  = 20 * time.Second
 )
 
-// A swamp is a stretch of time in which answers have had to wait. Each field is a session.Time.
-type swamp struct{ to, nextShed atomic.Int64 }
+// An overload is a stretch of time in which answers have had to wait. Each field is a session.Time.
+type overload struct{ to, nextShed atomic.Int64 }
 
 // strained reports that the cores have been behind for longer than a hiccup.
 func (x *Exit) strained() bool { return x.loop.Strain() >= strainedAfter }
 
 // hasCPU reports whether other exits should send sessions here. If none has, each
-// keeps its own. A swamped exit may catch up for a moment, which does not count.
+// keeps its own. An overloaded exit may catch up for a moment, which does not count.
 func (x *Exit) hasCPU() bool {
-	to := session.Time(x.swamp.to.Load())
+	to := session.Time(x.overload.to.Load())
 	return !x.strained() && (to == 0 || x.now() > to+settleIn)
 }
 
-// swamped reports that rationing bulk is not enough, and even answers have to wait.
-func (x *Exit) swamped(now session.Time) bool { return int64(now) < x.swamp.to.Load() }
+// overloaded reports that rationing bulk is not enough, and even answers have to wait.
+func (x *Exit) overloaded(now session.Time) bool { return int64(now) < x.overload.to.Load() }
 
 // noteWait begins the session's turn.
 func (s *live) noteWait(now session.Time, t loop.Turn) {
@@ -52,8 +52,8 @@ func (s *live) noteWait(now session.Time, t loop.Turn) {
 	if t.Class == loop.Spare || t.Waited <= turnLateness || !x.strained() {
 		return
 	}
-	if x.swamp.to.Swap(int64(now+swampedMemory)) <= int64(now) {
-		x.swamp.nextShed.Store(int64(now + shedAfter))
+	if x.overload.to.Swap(int64(now+overloadMemory)) <= int64(now) {
+		x.overload.nextShed.Store(int64(now + shedAfter))
 	}
 	s.shed(now)
 }
@@ -62,23 +62,23 @@ func (s *live) noteWait(now session.Time, t loop.Turn) {
 // keeps up, if most do. Its old streams stay for as long as they like.
 func (s *live) shed(now session.Time) {
 	x := s.exit
-	next := x.swamp.nextShed.Load()
+	next := x.overload.nextShed.Load()
 	if int64(now) < next || s.told.leave || s.core.Idle() || now < s.opened+settleIn || x.draining() {
 		return
 	}
-	if x.straggling() && x.swamp.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
+	if x.straggling() && x.overload.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
 		s.askToLeave(now, session.Never)
 		x.stats.shed.Add(1)
 	}
 }
 
 // followStrain has the session do less while the exit is short of CPU. What a
-// swamped exit misses was dropped at its own socket, so copies would not help.
+// overloaded exit misses was dropped at its own socket, so copies would not help.
 func (s *live) followStrain(now session.Time, t loop.Turn) {
 	s.core.Ration(s.exit.loop.Strain() > 0, t.Class == loop.Spare)
 	var ease time.Duration
-	if s.exit.swamped(now) {
-		ease = swampedEase
+	if s.exit.overloaded(now) {
+		ease = overloadEase
 	}
 	s.core.BackOff(ease)
 }

@@ -85,7 +85,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 
 // prefetch saves a tenth of a busy exit's time in its turns.
 func (s *live) prefetch() {
-	if !s.exit.loop.Crowded() {
+	if !s.exit.loop.Batching() {
 		return
 	}
 	prefetch.Object(s)

@@ -58,7 +58,7 @@ type Welcome struct {
 	BothDark        bool // the machines of both answer nothing, where a paused exit's would
 	IPv6            bool // this exit reaches IPv6 destinations
 	HasCopy         bool // it would answer a Takeover with Accepted or Expired
-	Swamped         bool // it is short of CPU
+	Overloaded      bool // it is short of CPU
 	News            bool // a list of relays has been waiting for the client
 
 	// Untouched is, for a takeover, the first stream that the primary cannot have
@@ -87,7 +87,7 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(w.Verdict))
-	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0, w.Swamped, w.News, w.IPv6, w.PrimaryGone, w.StandbyGone))
+	b.AddUint8(packFlags(w.PrimaryAlive, w.HasCopy, w.More || len(rest) > 0, w.Overloaded, w.News, w.IPv6, w.PrimaryGone, w.StandbyGone))
 	b.AddUint64(w.Ticket.Boot)
 	b.AddUint64(w.Ticket.Issued)
 	addDuration(&b, w.Wait)
@@ -117,7 +117,7 @@ func parseWelcome(p []byte) (Welcome, error) {
 	if !ok || w.Verdict > Answer {
 		return Welcome{}, ErrMalformed
 	}
-	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Swamped, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
+	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Overloaded, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
 	if s.ReadUint8(&flags) { // an earlier release has padding here, which is zero, or nothing
 		unpackFlags(flags, &w.BothDark, &w.PrimaryIsolated)
 		readField(&s, &w.Substitutes)

@@ -24,8 +24,8 @@ type outbox struct {
 	used  int    // sheet.slots[:used] belong to lanes
 	lanes []lane // at most one for each channel
 
-	// crowded says that the cores have other work, so no pump is worth waking.
-	crowded bool
+	// batching says that the cores have other work, so no pump is worth waking.
+	batching bool
 
 	scratch [udpio.MaxDatagram]byte
 }
@@ -77,7 +77,7 @@ func (s *sheet) release() {
 // newOutbox borrows an outbox for a node whose loop may be nil.
 func newOutbox(l *loop.Loop) *outbox {
 	o := outboxes.Get().(*outbox)
-	o.crowded = l != nil && l.Crowded()
+	o.batching = l != nil && l.Batching()
 	return o
 }
 
@@ -167,7 +167,7 @@ func (o *outbox) flush() {
 
 // handOver reports whether the channel's pump has taken the lane.
 func (o *outbox) handOver(l lane) bool {
-	if pump := l.channel.pump; !pump.Wants(l.length) || o.crowded && !pump.Wants(0) {
+	if pump := l.channel.pump; !pump.Wants(l.length) || o.batching && !pump.Wants(0) {
 		return false
 	}
 	l.sheet.hold()

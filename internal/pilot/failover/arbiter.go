@@ -100,7 +100,7 @@ func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	}
 	a.fromStandby, a.died, a.dark, a.isolated = standby, w.PrimaryGone, w.BothDark, w.PrimaryIsolated
 	switch {
-	case w.Swamped && !a.unreached && !w.PrimaryGone:
+	case w.Overloaded && !a.unreached && !w.PrimaryGone:
 		a.testimony = nobodyKnows // it may only have missed the heartbeats, and would serve no better
 	case w.PrimaryAlive:
 		if a.testimony != saidAlive || r.time >= a.aliveTo+vouchGap && !a.vouched() {
@@ -136,14 +136,14 @@ type ruling struct {
 }
 
 // rule decides, given how much relays have answered since the primary was last
-// heard, whether a user may be waiting, and whether the primary last said that it was swamped.
-func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
-	if a.testimony == standbySaysDead && (a.unreached || !swamped || a.died) {
+// heard, whether a user may be waiting, and whether the primary last said that it was overloaded.
+func (a *arbiter) rule(r reading, inUse, overloaded bool) ruling {
+	if a.testimony == standbySaysDead && (a.unreached || !overloaded || a.died) {
 		return ruling{askStandby: true, takeOver: r.convincing() || a.died && r.pongs >= leastPongsIfDied && r.time >= waitIfDied}
 	}
 	telling := r.telling()
-	if !a.unreached && (swamped || telling) {
-		slow := a.ruleSlow(r, inUse, swamped)
+	if !a.unreached && (overloaded || telling) {
+		slow := a.ruleSlow(r, inUse, overloaded)
 		slow.askStandby = slow.askStandby || a.warned && !a.fromStandby
 		return slow
 	}
@@ -177,13 +177,13 @@ func (a *arbiter) rule(r reading, inUse, swamped bool) ruling {
 // ruleSlow is rule for a primary that every relay still reaches. Its other
 // clients are waiting too, and whatever they all do about it adds to its load.
 // Relays are not trusted, though, so in the end the client acts regardless.
-func (a *arbiter) ruleSlow(r reading, inUse, swamped bool) ruling {
+func (a *arbiter) ruleSlow(r reading, inUse, overloaded bool) ruling {
 	patience, longest := slowPatience, joiner.LongestEase
 	if !inUse {
 		patience, longest = idleFactor*patience, idleFactor*longest
 	}
 	redial := patience
-	if inUse && !swamped && !a.warned {
+	if inUse && !overloaded && !a.warned {
 		// It may be that these relays' packets do not reach it, and that they do not say so.
 		redial, longest = redialIfNobodyKnows, joiner.LeastEase
 	}

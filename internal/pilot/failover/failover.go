@@ -96,10 +96,10 @@ func New(now Time, c Config) *Manager {
 	return m
 }
 
-func (m *Manager) add(now Time, first []uint16, thrifty bool) *Session {
+func (m *Manager) add(now Time, first []uint16, allFreeze bool) *Session {
 	s := &Session{m: m}
 	s.Group = m.joins.NewGroup(session.New(now, session.Config{Role: session.Client, Pool: m.pool, Seed: m.rng.Uint64()}), owner{s})
-	s.Core.SetAllFreeze(thrifty)
+	s.Core.SetAllFreeze(allFreeze)
 	m.sessions = append(m.sessions, s)
 	s.begin(first)
 	return s

@@ -7,7 +7,7 @@ type host struct {
 	batch []outing
 }
 
-// Host returns a loop with no goroutine and no sockets, which is never crowded.
+// Host returns a loop with no goroutine and no sockets, which is never batching.
 // It runs tasks in its clock's callbacks and in RunReady, all as worker 0. These
 // and every other call must come from one goroutine, so a simulator can run it.
 func Host(cfg Config) *Loop {

@@ -49,7 +49,7 @@ func (systemClock) AfterFunc(d time.Duration, f func()) Timer { return time.Afte
 type Config struct {
 	Clock   Clock
 	Workers int // the most that run at once
-	// Tick is the longest that a crowded loop lets input and timers wait.
+	// Tick is the longest that a batching loop lets input and timers wait.
 	Tick time.Duration
 	// Naps lets the worker that waits for a tick keep its processor; see [poll.Nap].
 	// It suits a process that has one loop, and little work outside it.
@@ -67,12 +67,12 @@ type Loop struct {
 	flush   func(worker int)
 	sockets *poll.Set // nil if the loop is hosted
 	host    host
-	crowd   crowd
+	batcher batcher
 	workers sync.WaitGroup
 
 	mu       sync.Mutex
 	schedule schedule
-	pollAt   Time // of a crowded loop's next tick
+	pollAt   Time // of a batching loop's next tick
 	polling  bool
 	closed   bool
 	// Each worker is busy, or parked, or the one that sleeps until there is work.
@@ -128,7 +128,7 @@ func (l *Loop) Wake(t *Task, class Class) {
 	now := l.clock.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.napping || l.busy == 0 && l.Crowded() {
+	if l.napping || l.busy == 0 && l.Batching() {
 		now = max(now, l.pollAt) // waiting for the tick is no sign of a backlog
 	}
 	l.schedule.wake(now, t, class)
@@ -136,7 +136,7 @@ func (l *Loop) Wake(t *Task, class Class) {
 	case l.busy > 0 || l.closed:
 	case l.sockets == nil:
 		l.host.arm(now, now)
-	case !l.Crowded():
+	case !l.Batching():
 		l.summonLocked()
 	}
 }
@@ -164,7 +164,7 @@ func (l *Loop) work(worker int) {
 	for !l.closed {
 		l.pollLocked()
 		now, size := l.clock.Now(), 1
-		if l.Crowded() {
+		if l.Batching() {
 			size = maxBatch
 		}
 		if batch = l.schedule.take(now, batch[:0], size); len(batch) == 0 {
@@ -181,7 +181,7 @@ func (l *Loop) work(worker int) {
 // pollLocked wakes the tasks whose sockets are ready or whose time has come.
 func (l *Loop) pollLocked() {
 	now := l.clock.Now()
-	if l.polling || l.Crowded() && now < l.pollAt {
+	if l.polling || l.Batching() && now < l.pollAt {
 		return
 	}
 	l.polling, l.pollAt = true, now-now%l.tick+l.tick
@@ -189,7 +189,7 @@ func (l *Loop) pollLocked() {
 	l.sockets.Poll()
 	l.mu.Lock()
 	l.polling = false
-	l.crowd.review(now, l.tick)
+	l.batcher.review(now, l.tick)
 	l.schedule.wheel.expire(now, func(t *Task) {
 		// Waiting for the tick is no sign of a backlog.
 		t.due = min(t.due+l.tick, now)
@@ -233,9 +233,9 @@ func (l *Loop) summonLocked() {
 
 // restLocked is for a worker that has found nothing to do.
 func (l *Loop) restLocked(now Time) {
-	crowded, next := l.Crowded(), l.pollAt
+	batching, next := l.Batching(), l.pollAt
 	switch {
-	case !crowded:
+	case !batching:
 		next = l.schedule.wheel.next()
 	case l.naps && l.busy > 1:
 		next = now + watchEvery
@@ -261,7 +261,7 @@ func (l *Loop) restLocked(now Time) {
 	} else {
 		l.sleeping, l.wakesAt = true, next
 		l.mu.Unlock()
-		l.sockets.Wait(next-now, !crowded)
+		l.sockets.Wait(next-now, !batching)
 		l.mu.Lock()
 		l.sleeping = false
 	}

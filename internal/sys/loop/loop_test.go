@@ -235,8 +235,8 @@ func wakeMany(t *testing.T, naps bool) {
 		unflushed[worker] = unflushed[worker][:0]
 	}})
 	var (
-		wakers  sync.WaitGroup
-		crowded atomic.Bool
+		wakers   sync.WaitGroup
+		batching atomic.Bool
 	)
 	for party := range uint32(parties) {
 		busy, ran := new(atomic.Bool), make(chan struct{}, 1)
@@ -245,14 +245,14 @@ func wakeMany(t *testing.T, naps bool) {
 				t.Error("a task ran again before its flush")
 			}
 			unflushed[turn.Worker] = append(unflushed[turn.Worker], busy)
-			if l.Saw(party); l.Crowded() {
-				crowded.Store(true)
+			if l.Saw(party); l.Batching() {
+				batching.Store(true)
 			}
 			ran <- struct{}{}
 			return Never, Urgent
 		}}
 		wakers.Go(func() {
-			for i := 0; i < rounds || !crowded.Load(); i++ {
+			for i := 0; i < rounds || !batching.Load(); i++ {
 				l.Wake(task, Urgent+Class(i%2))
 				select {
 				case <-ran:
@@ -270,12 +270,12 @@ func TestAWorkerThatIsHeldUpIsRelieved(t *testing.T) {
 	l := start(t, Config{Workers: napWorkers, Naps: true})
 	var turns atomic.Uint32
 	l.Wake(&Task{Run: func(Turn) (Time, Class) {
-		for range crowdSize {
+		for range batchParties {
 			l.Saw(turns.Add(1))
 		}
 		return 0, Urgent
 	}}, Urgent)
-	testkit.Eventually(t, "a crowd", l.Crowded)
+	testkit.Eventually(t, "a crowd", l.Batching)
 	held, done := make(chan struct{}), make(chan struct{})
 	defer close(done)
 	l.Wake(&Task{Run: func(Turn) (Time, Class) { close(held); <-done; return Never, Urgent }}, Urgent)
