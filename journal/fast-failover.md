@@ -87,3 +87,37 @@ A link is now given up after 1.2 s and not 1.5. In one swarm of each, the p99 af
 - **That a primary which sends but never answers is deaf, and can be left early.** A starved one looks just the same, and lost streams that would have survived. It now takes
   relays' word too.
 - **That a question already under way would do.** Until a notice replaced it with a fresh one, the p99 after a pause was 2.45 s, not 1.94.
+
+Chaos then had one needless takeover in 992: a partition between exits, 30% loss in bursts, and a starved machine. No packet had come from the primary for 0.4 s, most likely because
+it had no core. So 0.25 s of that gain went to the race, which now lasts 0.65 s. In the simulator the p99 after a pause rose from 1.53 to 1.67 s, and in a swarm it is about 2.2 s.
+
+## Measured
+
+    larchway lab swarm kill --sessions 4500 --relays 40 --exits 3 --exit-cores 3 --traffic 1.15 --fetch-gap 5s \
+        --ramp 12s --settle 16s --quiet 10s --watch 15s --profile hostile,burn-every=0,penalty=2m
+
+On 32 cores, at ad78c87 and bae92b7, which is before the longer race. A tenth of the sessions make a request at the fault, idle or not.
+
+| | Works again: p50; p99, s | Failed fetches, of about 650 | Others' p99, times |
+|---|---|---|---|
+| `kill`, seeds 3 and 5 | 0.54, 0.55; 0.60, 0.65 | 5, 2 | 1.35, 1.27 |
+| Seed 1, whose host withheld a fifth of the cores | 0.79; 1.27 | 8 | 2.11 |
+| `pause`, seeds 2, 4 and 6 | 1.71, 1.64, 1.66; 1.96, 1.87, 1.94 | 9, 3, 9 | 1.43, 1.22, 1.13 |
+
+The goal of 1.2 for the others is missed. With three exits half of them lose their standby, and their exits take half as many sessions again within four seconds.
+The contended run also broke `P4.progress` three times, untraced.
+
+**Separate machines.** Six virtual ones, joined by `lab bundle`: two of clients, one of 20 relays and the destinations, and one for each exit, with 1,400 sessions. They add about 70 ms to a fetch, and now and then stop for a second.
+Nobody can say beforehand just when a machine's power will go, so each worker pings it, and dates the fault by the last echo. The checker read all machines' records together.
+
+| Fault | Works again, p99, s | Dials by settled clients |
+|---|---|---|
+| Power cut, five times; two after a partition, and those came back on their disks | 1.98, 2.00, 2.10, 1.98, 1.98 | 1 at most |
+| The same with 2,100 sessions, which starved the clients' machines | 3.29 | 1 |
+| Kill | 0.78 | 1 |
+| Cut off from relays both ways, before and after an exit could say so | 11.9; 3.2 | 838; 0 |
+| Inward | 15.1; 5.7, 5.8 | 497; 2, 3 |
+| Outward | 8.4; 2.9 | 852; 0 |
+
+Only real machines showed that an exit's first test of isolation, "no trunk works", took six seconds when its answers were lost: a relay with no client had yet to miss them. It now counts those that forward packets.
+An outward cut fails about 8% of the fetches of those 20 s, since until relays notice, requests still reach their destinations.

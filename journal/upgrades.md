@@ -143,3 +143,21 @@ with a sequence number that no Delta follows. `lab explore` now upgrades standby
 
 **The redials** were the "8 clients a run" above, and needed no upgrade. An exit gives none of a video to a carrier that was late once, or whose relay is a little
 further away, and the client took nine seconds of that for a throttle. With one relay 80 ms further, it replaced that carrier in 20 seeds of 20. It now loads the carrier first, and does in none.
+
+At full size, on 32 cores at 144928e and its parent:
+
+    larchway lab swarm upgrade --sessions 4500 --relays 12 --exits 2 --spares 1 --exit-cores 6 --traffic 1.15 \
+        --fetch-gap 5s --ramp 15s --settle 22s --quiet 14s --watch 36s --profile clean
+
+| | `clean`, seeds 1, 3, 5 | `lossy`, seeds 4, 6, 2 |
+|---|---|---|
+| Streams reset, of about 29,000 | none | none |
+| Requests that failed; in 14 s before | none | 0, 1, 11 video segments; 0, 0, 2 |
+| Sessions stalled for 1 s; in 14 s before | none | 6, 12, 26; 3, 3, 3 |
+| Redials | none | 0, 4, 7 |
+| Fetch p99, times that before | 1.18, 1.15, 1.14 | 1.09, 1.17, 1.83 |
+| The exit's pauses | 67 to 88 ms | 66 to 191 ms |
+
+In seed 2 the host withheld a seventh of the cores, and `carriers.kept` broke; the checker passed the other five. The stalls on `lossy` that we read were of 1.0 to 1.5 s, nearly all in the middle of a transfer.
+They come at about the same rate with no upgrade, and are probably one hole that is lost again and again. The redials that we traced in a smaller run were not the upgrade's: one was a newcomer trading tls
+for quic, which the count now leaves out.
