@@ -271,3 +271,9 @@ dials on quic, and then saved up for 54 s. The others' p99 was 399 ms, 0.98 of t
 - Each of the 34 workers that broke `P5.apart` gives an example from after the stop, when shards of the proxy closed out of turn.
 - In E, an idle client fell silent on all its carriers after one false alarm, until a NAT had forgotten them. Most of D's look the same. 2b6caae is for that, and came after these runs.
 - E and F had no failover, so only D exercised P3.
+
+Two small runs on one machine followed, at 16a807f.
+
+- **A blackout of 746 sessions in 1,500** broke no promise, and the return still took 36 s at p99. Clients without UDP now dial tls, but still make no dial for the 58 s before their deadline.
+  Its workers were starved in the ramp, and `carriers.kept` broke 28 times. In the three that we read, a young client abandoned a proven carrier and never got it back. So 2b6caae is not the whole cure.
+- **A storm of 2,500 sessions with 80% of the relays freezing** broke no clause. It was meant to repeat D's stalls, but too few sessions lost every carrier.
