@@ -68,7 +68,7 @@ no packet has confirmed, which a replayed Hello could then draw to another carri
 
 ## A lone newcomer
 
-The share whose p99 is over 2 s fell from 12.8% to 9.2% (1,000 seeds). It rose again to 11.5% with [the ledger](dial-gate.md), under which a first dial that
+The share whose p99 is over 2 s fell from 12.8% to 9.2% (1,000 seeds). It rose again to 11.1% with [the ledger](dial-gate.md), under which a first dial that
 repeats holds a second place, and on networks drawn at random it has not moved (24% against 23, 400 seeds). The goal of 5% is below the floor. With six of twelve relays freezing, 4.0% of clients find at most one good
 relay in six dials, and 3.0% find none in their first four, so that nothing works before 4.5 s. Together those are 5.6%. Another 6% get a good one with the fourth dial,
 at 3.2 s. They have ten slow fetches on average where eight are too many, and would need to be 0.6 s sooner than a handshake allows.
@@ -86,7 +86,7 @@ the link was up. While no carrier is trusted on a network that freezes, a spare'
 
 A fetch's p90 sits on a cliff, since about one run in seven finds no relay with its quick dials and waits half a minute. Over 1,000 seeds it was 11.9 s. We expected a gain from
 stopping at three carriers in the first minute, to have three dials in hand and not two. It made that 16.9 s.
-The ledger's stricter count has since made the two 18 and 31 s (600 seeds). A client with two dials in hand finds nothing one time in five.
+The ledger's stricter count has since made the two 18 and 31 s (600 seeds), and the first is now 23 s (1,000). A client with two dials in hand finds nothing one time in five.
 
 ## Other networks
 
@@ -99,3 +99,19 @@ passed 27 KB, and a quarter of the clients lost their first Welcome to the freez
 | 50 ms, 20% loss in bursts, a freeze after 25 to 30 packets | 1.29 s | 1.29 s | 1.19 s |
 
 The middle column also had the ledger's first version, which held the second dial back for a second. With four providers, 1,000 sessions went from a p99 of 3.4 s and 22 failed fetches to 2.0 s and none.
+
+## The whole fleet
+
+The swarm of [the manual](../docs/figures.md#the-fleet), on 32 cores, with the builds alternating; seeds 31, 32 and 33. The second has many other changes too.
+
+| | 9fcb6a9 | 5f9f75c |
+|---|---|---|
+| First 50 s: fetch p99, s | 1.92, 1.66, 1.47 | 1.35, 1.24, 0.98 |
+| Its p99.9, s | 3.5, 2.7, 3.3 | 2.2, 2.4, 2.1 |
+| Settled p99, ms | 253, 260, 255 | 260, 263, 268 |
+| Through the faults: p99, ms | 455, 446, 533 | 376, 376, 380 |
+| Fetches that failed, at the kill | 10, 7, 4 | 11, 4, 5 |
+| Dials after the first to a relay that freezes, % | 2.7, 2.2, 2.2 | 1.0, 1.0, 1.1 |
+
+The settled p99 is about 8 ms worse in each pair, which we did not trace. Through the faults, a smaller run had 1.5% of fetches over 300 ms: 0.4 at the kill, 0.5 beside a
+carrier that had just been burned, and 0.6 with no dead carrier at all. In the simulator one dead carrier of four costs a fetch nothing at p99, and two cost it a round trip at p97.
