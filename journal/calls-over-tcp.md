@@ -92,7 +92,7 @@ and broke the promise of progress. Its call upwards was 56% on time, so the conn
 [the fix for fades](what-a-tls-path-may-hold.md#fades). With no helper at all the p99 at 30% was 8.6 s, again through one such start, and 2.0 s in the best run.
 
 On f4590ad, ten at once on 12 cores, a phone at 30% loss had a p99 of 1,956 ms (1,358 to 2,506), a call of 55% (45 to 88), no failed page, 7.0 Mbit/s and no broken promise.
-Once it has four carriers (`tcp-settled`, 60 s) that is 1,206 ms (1,083 to 1,500), 87% (86 to 90) and 6.0 Mbit/s. In 50 ms bursts 0.6% of pages failed, and one run in ten had a wait of 5.1 s.
+Once it has four carriers (`tcp-settled`, 60 s) that is 1,206 ms (1,083 to 1,500), 87% (86 to 90) and 6.0 Mbit/s. In 50 ms bursts 0.6% of pages failed, and one run in ten had a wait of 5.1 s. At 3% loss the p99 was 528 ms (500 to 557).
 
 ## A small message every 10 s
 
