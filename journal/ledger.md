@@ -116,3 +116,21 @@ We switched off nine rules in turn, against six rows of the scorecard at 60 seed
 second is worth 1 s after a blackout, and blaming a relay in hindsight keeps `all-freeze` up to its rate. Three were deleted: dense pings on a parked flow that hears something, holding a dial back for it, and a pace of their own for
 dials behind a queue. The other four guard against a lying relay, a crowd or an idle failover, which those rows hardly exercise, so they stay.
 The code did not shrink: the ledger is longer than the exceptions were.
+
+## The last check
+
+At 26dc2c2, 6 of 12,000 seeds from 71000001 failed, where 42 had: five stalls in `weather`, and `censor` 71001989, which 2513ce0 mends. Other sweeps that hour each found
+one to three new cases of P5 and the odd late abandonment (`weather` 55001695, behind a throttle), so the rate is not zero.
+
+At a0f00a5, one of six chaos runs passed (seeds 71155 to 71160), with the state folders in memory. Eight clients of 3,000 broke a clause. None of these is mended:
+
+| Seed, client | Clause | Seen |
+|---|---|---|
+| 71155 u13 | P5 | Two changes moved two of a restarted client's dials, and its fifth was promised. |
+| 71157 u188 | P5 | One change moved three idle flows in turn, and each later dial was promised. An idle turn should ask whether the gate affords it; when it did, good carriers were given up. |
+| 71160 u3 | P5 | Three changes moved one probing flow. |
+| 71155 u393, 71158 u88 | Recovery | Both had just been restarted. Most likely the doubts that a process with a carrier saves as certain. |
+| 71155 u141 | Recovery | The dial came 1.8 s after a change of route. Not traced. |
+| 71156 u2, 71157 u370 | P4, progress | Not traced. |
+
+Earlier runs also had carriers abandoned after 3.0 to 3.1 s. Most were when UDP was blocked for all 500 at once, and their pings and dials filled the 8 cores. One tls carrier took 5.3 s, which we have not traced.
