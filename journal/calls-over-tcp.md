@@ -93,6 +93,7 @@ and broke the promise of progress. Its call upwards was 56% on time, so the conn
 
 On f4590ad, ten at once on 12 cores, a phone at 30% loss had a p99 of 1,956 ms (1,358 to 2,506), a call of 55% (45 to 88), no failed page, 7.0 Mbit/s and no broken promise.
 Once it has four carriers (`tcp-settled`, 60 s) that is 1,206 ms (1,083 to 1,500), 87% (86 to 90) and 6.0 Mbit/s. In 50 ms bursts 0.6% of pages failed, and one run in ten had a wait of 5.1 s. At 3% loss the p99 was 528 ms (500 to 557).
+With a helper at both ends `tcp-settled` gave 718 ms, 98.7% and 4.0 Mbit/s, but with timers 14 ms late.
 
 ## A small message every 10 s
 
