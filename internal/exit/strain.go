@@ -72,7 +72,7 @@ func (s *live) shed(now session.Time) {
 	}
 }
 
-// followStrain has the session do less while the exit is short of CPU. What a
+// followStrain has the session do less while the exit is short of CPU. What an
 // overloaded exit misses was dropped at its own socket, so copies would not help.
 func (s *live) followStrain(now session.Time, t loop.Turn) {
 	s.core.Ration(s.exit.loop.Strain() > 0, t.Class == loop.Spare)

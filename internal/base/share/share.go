@@ -50,12 +50,6 @@ func (r Report) String() string {
 // A Reporter is a shared resource.
 type Reporter interface{ Report() Report }
 
-// ReporterFunc lets a resource that keeps its own accounts be registered.
-type ReporterFunc func() Report
-
-// Report calls f.
-func (f ReporterFunc) Report() Report { return f() }
-
 // A Registry lists the shared resources of one node. The zero value is empty,
 // and a nil one ignores what is added.
 type Registry struct {
