@@ -52,6 +52,29 @@ batches of their own, which are flushed at once. Calls, receipts and timers wait
 
 ## Results
 
+    larchway lab swarm --sessions 5000 --relays 40 --exits 2 --spares 1 --exit-cores 8 --traffic 1.15 --fetch-gap 10s --workers 6 \
+        --ramp 16s --settle 14s --quiet 12s --profile lossy
+
+| Alternately, on 32 cores | d55d350 | Now |
+|---|---|---|
+| Exit, s a GB | 48.4, 48.8, 47.6 | 21.0, 20.3, 17.8 |
+| Fetch p50, ms | 233, 231, 227 | 240, 238, 236 |
+| Fetch p99, ms | 315, 351, 324 | 274, 276, 271 |
+| Calls on time | 99.1% | 99.5% |
+
+That is 0.41, and **the goal of 0.3 is missed**. The host withheld 225, 145 and 3 CPU-seconds from the three new runs, and 16 to 55 from the old.
+The changes above multiply to about 0.8, so we expected 0.35, as in the calmest run, which gave 0.37. The limit on 8 cores is still not measured, since the lab takes six cores for each of the exit's.
+
+| One run each | Sessions | Mbit/s | s a GB |
+|---|---|---|---|
+| `clean`; `hostile,burn-every=0`; `tcp-only,loss=0` | 2,000 | 385 | 19; 23; 16 |
+| `lossy` with 5 relays, each at 12 s a GB; with 400, before the nap | 2,000 | 385 | 22; 30 |
+| Only uploads, before and after confirming them in steps | 1,500; 2,000 | 158; 214 | 40; 29 |
+| A tenth of the traffic: before the nap; after it, on a busier machine | 5,000 | 105 | 56; 66 |
+
+Two more runs, of `lossy` with 12 and 400 relays, are left out: the lab's own timers ran 75 ms late, and both broke promises.
+An open link carried 4.1 to 4.8 Gbit/s down and 3.6 to 4.0 up, against 4.1 to 4.4 and 3.6 to 3.7 before. Three earlier pairs, while the machine's other load fell, had it 3 to 21% slower.
+
 Hysteria 2.12 served the same 600 users' traffic over the same `lossy` links, with a client process each and its sender told 93% of the rate. Three seeds, on 8 cores:
 
 | | Mbit/s | Server, s a GB | Fetch p99, ms | Calls on time |

@@ -48,7 +48,15 @@ While the loop is behind, a worker now keeps its core for 2 ms.
     larchway lab swarm --sessions 2000 --relays 6 --exits 2 --spares 1 --exit-cores 1 --traffic T --fetch-gap 10s --workers 3 \
         --ramp 8s --settle 12s --quiet 16s --profile lossy
 
-Each unit of T asks for about 340 Mbit/s. One core, on a machine that others used too, carried 555 Mbit/s at T = 2.8 and 517 at 3.4, with a fetch p99 of 595 and 664 ms. No stream stood still for over 2.3 s.
+Each unit of T asks for about 340 Mbit/s. The two loads ran at the same time, on 32 cores, with three seeds:
+
+| One core | Carried, Mbit/s | Fetch p99, ms | Calls on time, down | Longest stall, s |
+|---|---|---|---|---|
+| T = 1.5, which fills it | 494, 503, 521 | 311, 302, 441 | 99.5% | 1.5 |
+| T = 3 | 629, 593, **418** | 528, 560, 657 | 95, 96, 77% | 2.3 |
+
+No session was lost, and `P4.progress` never broke. The third seed kept only 80%; we did not find out why. On a machine that others used too, T = 3.4 gave
+517, 298 and 296 Mbit/s, the last two while it was swamped, and no stall over 4 s. There rests carried 297 just after the 517, and broke the promise six times.
 
 ## What is left
 
