@@ -109,3 +109,28 @@ func TestOrderedLonePathThatWasSlowGetsLessForAWhile(t *testing.T) {
 		t.Errorf("it carried %d bytes a second later, of %d", later, usual)
 	}
 }
+
+// Whatever precedes a request in TCP may be a hole in front of it.
+func TestOrderedPathThatEndsAnOutageCarriesRequestsFirst(t *testing.T) {
+	const requests, size = 8, 700
+	w := world(t, "clean,rate=256k", 1)
+	p := w.ConnectBy(session.Ordered, 0)
+	upload := p.Open()
+	upload.App.Send(50_000)
+	var whole int
+	var ahead uint64
+	for range requests {
+		c := p.Open()
+		c.Origin.OnRead = func() {
+			if c.Origin.Read == size {
+				whole, ahead = whole+1, upload.Origin.Read
+			}
+		}
+		c.App.Send(size)
+	}
+	w.Run(3 * time.Second)
+	p.Dial()
+	if w.Run(5 * time.Second); whole != requests || ahead > 200 {
+		t.Errorf("%d of %d requests arrived, the last behind %d bytes of an upload", whole, requests, ahead)
+	}
+}

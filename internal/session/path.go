@@ -140,7 +140,8 @@ func (s *Session) AddPath(now Time, id PathID, kind PathKind, rtt time.Duration,
 	if kind == Unordered {
 		s.relieveSilentPaths(rtt)
 	}
-	s.paths, s.reinjections.freshAt = append(s.paths, p), now
+	s.paths = append(s.paths, p)
+	s.reinjections.freshAt, s.reinjections.added = now, true
 	s.reviewPaths()
 }
 

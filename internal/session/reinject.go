@@ -56,6 +56,7 @@ type reinjector struct {
 	sent     int       // of the streams, on the first of those
 	quickest *path
 	freshAt  Time // when a path last came into use, which earlier tries did not have
+	added    bool // a path has been, since the last round
 	size     int  // of each stream's bytes, unless they are a request
 	hurryTo  Time // a while after a stream last stood still
 }
@@ -64,8 +65,10 @@ type reinjector struct {
 // sending says that some stream has bytes to send.
 func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path {
 	n := &s.reinjections
-	if n.lookAt > 0 && s.now >= n.lookAt || n.lookAt == 0 && (sending || s.canOpen() || pending(&s.signals.urgent) || pending(&s.signals.lazy)) {
-		s.planReinjections(usable)
+	resuming := n.added && s.newPipe(usable)
+	if resuming || n.lookAt > 0 && s.now >= n.lookAt ||
+		n.lookAt == 0 && (sending || s.canOpen() || pending(&s.signals.urgent) || pending(&s.signals.lazy)) {
+		s.planReinjections(usable, resuming)
 	}
 	if n.lookAt > 0 && (len(usable) > 0 || slices.ContainsFunc(s.paths, s.worthTrying)) {
 		s.due(n.lookAt)
@@ -95,6 +98,9 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 			s.addSignals(d, &s.signals.urgent) // answers can leave the pacer no room for these either
 		}
 		if len(d.bytes) > 0 {
+			if p.kind == Ordered && p.next == 0 && d.room() >= roomForReceipts {
+				s.addReceipts(d, p) // no answer has gone ahead of it
+			}
 			s.charge(p, len(d.bytes))
 			return p
 		}
@@ -103,13 +109,20 @@ func (s *Session) draftReinjection(d *draft, usable []*path, sending bool) *path
 	return nil
 }
 
+// newPipe reports that all depends on one Ordered path, which has carried nothing yet.
+func (s *Session) newPipe(usable []*path) bool {
+	return len(usable) == 1 && usable[0].kind == Ordered && usable[0].next == 0 && !s.allFreeze
+}
+
 // worthTrying reports whether p may deliver, whatever its health is thought to be.
 func (s *Session) worthTrying(p *path) bool {
 	return s.standing(p) != standingNone || !p.closed && !p.paused && s.now-p.heardAt < longestSilence
 }
 
 // planReinjections finds the streams that stand still, and plans the next look.
-func (s *Session) planReinjections(usable []*path) {
+// A round that is resuming opens a new pipe. Each packet that precedes a stream's there
+// may be a hole in front of it, so all that wait for a turn go now, as far as it has room.
+func (s *Session) planReinjections(usable []*path, resuming bool) {
 	n := &s.reinjections
 	// A stream that is opened may not survive its exit, so there must be a sign of that.
 	alive := len(usable) > 0 && (!s.overdue(usable[0]) || s.now-s.heardAt < reinjectEvery)
@@ -123,7 +136,7 @@ func (s *Session) planReinjections(usable []*path) {
 	timed, again := n.lookAt > 0, s.canOpen() || pending(&s.signals.urgent)
 	*n = reinjector{freshAt: n.freshAt, hurryTo: n.hurryTo}
 	for _, st := range s.streams {
-		if again = st.reviewStandstill() || again; st.standstill.bytes || st.standstill.confirm {
+		if again = st.reviewStandstill(resuming) || again; st.standstill.bytes || st.standstill.confirm {
 			n.streams = append(n.streams, st)
 		}
 	}
@@ -136,6 +149,9 @@ func (s *Session) planReinjections(usable []*path) {
 	// A path may be throttled by itself, so each gets the least whatever the others take.
 	budget, bytes, copies := int(s.pace()*every.Seconds())/6, 0, 0
 	n.size = min(max(max(budget, least)/max(len(n.streams), 1)-frameHeader, leastReinjectSize), reinjectSize)
+	if resuming {
+		budget = max(budget, usable[0].pipe.room())
+	}
 	for i, st := range n.streams {
 		if bytes >= least && bytes+copies >= budget {
 			n.streams = n.streams[:i]

@@ -56,10 +56,7 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 	p := s.continueRun(&d)
 	if p == nil {
 		var list [maxPaths]*path
-		usable, probe := s.usable(list[:0]), false
-		if p, probe = s.answerPath(usable); p != nil {
-			s.draftAnswer(&d, p, probe)
-		} else if p = s.draftPayload(&d, usable); p == nil {
+		if p = s.draftNext(&d, s.usable(list[:0])); p == nil {
 			return Packet{}, false
 		}
 	}
@@ -67,6 +64,21 @@ func (s *Session) PollPacket(now Time, buf []byte) (Packet, bool) {
 		p.owedAt = Never
 	}
 	return Packet{Path: p.id, Number: s.record(p, &d), Len: len(d.bytes)}, true
+}
+
+// draftNext fills the draft and returns its path, or nil. Answers go before payload,
+// except on a new pipe, where a lost one would hold up the streams that wait for it.
+func (s *Session) draftNext(d *draft, usable []*path) *path {
+	if s.newPipe(usable) {
+		if p := s.draftPayload(d, usable); p != nil {
+			return p
+		}
+	}
+	if p, probe := s.answerPath(usable); p != nil {
+		s.draftAnswer(d, p, probe)
+		return p
+	}
+	return s.draftPayload(d, usable)
 }
 
 // draftAnswer makes a packet of receipts, probes and lazy signals. These are

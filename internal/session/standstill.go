@@ -34,7 +34,7 @@ func (st *Stream) confirming() bool {
 
 // reviewStandstill decides what the stream needs reinjected, and reports whether
 // it has anything on the way.
-func (st *Stream) reviewStandstill() bool {
+func (st *Stream) reviewStandstill(resuming bool) bool {
 	s, w := st.s, &st.standstill
 	sending, confirming := st.waiting() || st.opening(), st.confirming()
 	if !sending {
@@ -43,7 +43,7 @@ func (st *Stream) reviewStandstill() bool {
 		*w = standstill{reached: st.out.Reached(), since: s.now}
 	}
 	// It stopped at some time before the look that first saw it.
-	w.bytes = sending && s.now-w.since+reinjectEvery/2 >= st.patience()
+	w.bytes = sending && (s.now-w.since+reinjectEvery/2 >= st.patience() || resuming && st.needsTurn())
 	unheard := s.now - st.window.unheardSince
 	w.confirm = confirming && unheard >= s.patience() && !s.Congested()
 	if st.reinjectedAt < s.reinjections.freshAt {
