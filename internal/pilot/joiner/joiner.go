@@ -77,7 +77,7 @@ type Join struct {
 	slot      join.Slot
 	hello     *join.Initiator // nil once answered
 	hellos    int
-	heeded    int // repeats sent while the relay was answering
+	heeded    float64 // repeats sent while the relay was answering
 	nextHello Time
 	unknown   bool // the exit hinted that it has lost these keys
 }

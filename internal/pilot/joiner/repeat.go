@@ -15,6 +15,8 @@ const (
 	racingHellos, racingHello = 6, 30 * time.Millisecond
 	denseHello                = 135 * time.Millisecond
 	sparseHello               = time.Second
+	// unluckyHello fits the tries that loss calls for into a stream's 5 s, however long the route.
+	unluckyHello = 270 * time.Millisecond
 	// longHello is when Hellos thin out even on a carrier that answers pings.
 	longHello = 8 * time.Second
 	// patience is how long a join may stay unanswered while others deliver.
@@ -126,8 +128,13 @@ func (j *Join) schedule(now Time, c Carrier, net Conditions, pace Pace) (copies 
 	case j.hellos == 1 && c.Confirmed && j.Intent != join.Ask && c.Kind == carrier.QUIC && net.Lossy && !net.Congested && !net.AllFreeze && !spent && ease == 0 && g.stalled(now):
 		copies = helloCopies
 	case !first && (g.Troubled || spent) && j.mayBeUnlucky(now, c) && net.Lossy:
-		j.heeded++
 		wait, ease = max(wait, c.RTT*7/4), 0
+		// Tries that come closer must last as long, in case the exit is only slow.
+		if part := float64(unluckyHello) / float64(wait); part < 1 && !net.Congested {
+			wait, j.heeded = unluckyHello, j.heeded+part
+		} else {
+			j.heeded++
+		}
 	case spent && !net.AllFreeze:
 		wait = sparseHello
 	case c.Kind == carrier.TLS, pace.AllAsked:

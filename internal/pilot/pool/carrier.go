@@ -167,6 +167,8 @@ func (p *Pool) Up(now Time, c *Carrier) {
 	c.Heard, p.heard, p.unheard, c.sent, c.watched = now, now, 0, now, now
 	if c.restart(now); c.Kind == carrier.QUIC {
 		c.sends(now)
+	} else if !p.AllFreeze { // there a Hello waits for a pong
+		c.first = now + p.jitter(joinFirst)
 	}
 	p.enter(now, c, Joining)
 }

@@ -31,6 +31,9 @@ const (
 	minGap, maxGap = 400 * time.Millisecond, 1450 * time.Millisecond
 	// Retries are this far apart: if someone waits, at the last call, and at the least.
 	denseGap, lastGap, leastGap = 90 * time.Millisecond, 45 * time.Millisecond, 30 * time.Millisecond
+	// joinFirst is a Hello's head start on a new tls carrier, where a lost ping
+	// would hold it up, and a lost pong the Welcome.
+	joinFirst = 650 * time.Millisecond
 	// sparseGap is between the pings of a failed carrier.
 	sparseGap = time.Second
 
