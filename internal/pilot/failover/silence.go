@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -194,15 +195,23 @@ func (s *Session) currentEase(now Time) time.Duration {
 // a lossy link. Half go unanswered by chance, and this still finds a recovery within seconds.
 const lossyEase = 250 * time.Millisecond
 
+// lossyTLSEase is the same with only tls carriers. All their questions arrive, but
+// resends leave a stream little time to wait for the next.
+const lossyTLSEase = 2 * lossyEase
+
 // backOff spares a slow exit, by a gap between the questions on each carrier.
 func (s *Session) backOff(now Time, ease time.Duration) {
 	gap, waits := time.Duration(0), !s.Core.Idle() || s.Troubled && s.missed
 	if ease > 0 && waits && s.m.host.Conditions(now).Lossy {
+		var tlsGap time.Duration
 		for _, c := range s.m.host.Carriers(now) {
 			if c.Alive && c.Kind == carrier.QUIC {
 				gap += lossyEase
+			} else if c.Alive {
+				tlsGap += lossyTLSEase
 			}
 		}
+		gap = cmp.Or(gap, tlsGap)
 	}
 	if gap == 0 || gap >= ease {
 		s.Core.BackOff(ease)
