@@ -170,3 +170,44 @@ A bound would need a bound on loss. What is left is of two kinds.
 
 - A new tls carrier at 30% loss and 300 ms must carry a Hello, a Welcome, a request and a reply in turn, and TCP takes about a second for each, at worst three.
 - A throttle of 64 kbit/s with 2 s of queue has room for about ten requests, once each, in the time that is left. A dozen that wait at 30% loss need more.
+
+## The first seconds of a tls carrier
+
+Of C's 41 failures, 38 began with a new carrier. Four messages must then cross in turn, and in a typical failure the Hello took 1 s, the Welcome 1.2 s,
+the request 1.3 s and the reply 1.8 s. No one step was to blame. But each had something needless in front of it, and in TCP every segment in front is another chance of a hole.
+
+| Each by itself, 5,000 seeds of C | Broke the promise | Mean wait after `carrier_up` |
+|---|---|---|
+| Before | 75 | 3.44 s |
+| The first ping waits 0.6 s, so that it and its pong follow the Hello and the Welcome | 40 | 3.20 s |
+| A lone new path begins with a round of reinjection: every request whole, and every reply's first bytes | 56 | 3.38 s |
+| Its first packet is payload, and no probe | 62 | 3.39 s |
+| All three (kept) | 22 | 3.03 s |
+
+On 12,000 fresh seeds 166 became 46, and the fetches that an outage had caught ended 6% sooner. Carriers were abandoned 1% more often.
+
+What was not kept:
+
+- **Two packets until the first receipt**, beside that round. It cut the waits over 5 s by another fifth, but whole fetches took 20% longer than without it. That keeps only the promise's letter.
+- Repeating a Hello only once a later ping is answered (51 of 2,500, for 43). No repeats of the exits query (45). No second copy on a lone path (40). A reply's first bytes at once (44).
+- Sparser pings (27) and no filler for 4 s (34) helped alone, and added nothing that could be told from chance to the three above.
+
+**What TCP allows.** We ran the simulator's TCP bare, at 30% loss and 300 ms, 20,000 times each, with a handshake and then nothing but the exchange.
+
+| | Mean | Over 5 s |
+|---|---|---|
+| Four messages of one segment | 2.4 s | 6.2% |
+| and a ping every 180 ms | 2.9 s | 11.2% |
+| Four messages, with five segments of requests | 2.8 s | 9.9% |
+| Two messages | 1.2 s | 0.9% |
+
+So no order of packets brings this to zero. The checker sees far fewer than 6%, since a carrier so slow is usually abandoned within the 5 s, or another comes up.
+The user waits all the same: counting those, and later faults, 15% of C's waits after a new carrier are over 5 s, and 20% were. What would help sevenfold is
+a request that leaves with the Hello. That needs keys agreed beforehand that no relay can link, and a defence against replay. It is not built.
+
+Two other causes turned up.
+
+- Two `weather` seeds stalled on a new *quic* carrier at 300 ms, whose Hello or Welcome was lost try after try, over half a second apart. Tries now come 270 ms apart, for as long as before.
+  In 3,000 runs of `censor` on that route, stalls over 2.5 s went from 41 to 22, with the changes above.
+- With these changes the test of an exit that catches up failed, at a p95 of 3.5 s. Its slowest users had only tls carriers, old ones, and asked the slow exit up to 4 s apart.
+  They now ask twice a second. Over 20 other seeds the median p95 was 1.7 s with and without the changes above, and is 1.5 s with this one.
