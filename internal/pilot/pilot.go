@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
@@ -36,7 +37,6 @@ import (
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
-	"larchway.example/larchway/internal/session/ring"
 )
 
 // Time is a reading of a monotonic clock that also runs during sleep.

@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/repair"
-	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/wire"
 )
 

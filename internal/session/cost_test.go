@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/budget"
-	"larchway.example/larchway/internal/session/ring"
 )
 
 // A bare link joins two cores at 20 Mbit/s and 100 ms, and allocates nothing itself.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/repair"
-	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/wire"
 )

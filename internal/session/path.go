@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/health"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/receipt"
-	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/wire"
 )
 

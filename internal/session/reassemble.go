@@ -6,8 +6,8 @@ import (
 
 	"golang.zx2c4.com/wireguard/replay"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/repair"
-	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/stream"
 	"larchway.example/larchway/internal/session/wire"

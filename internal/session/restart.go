@@ -1,6 +1,6 @@
 package session
 
-import "larchway.example/larchway/internal/session/ring"
+import "larchway.example/larchway/internal/base/ring"
 
 // Final is what an exit knows of a stream whose epoch is over.
 type Final struct {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/session/ring"
+	"larchway.example/larchway/internal/base/ring"
 )
 
 // classLimits sort streams by how much they have sent in their current flight.

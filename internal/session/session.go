@@ -29,10 +29,10 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/budget"
 	"larchway.example/larchway/internal/session/rate"
 	"larchway.example/larchway/internal/session/repair"
-	"larchway.example/larchway/internal/session/ring"
 	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/stream"
 )

@@ -3,7 +3,7 @@ package session
 import (
 	"time"
 
-	"larchway.example/larchway/internal/session/ring"
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/wire"
 )
 

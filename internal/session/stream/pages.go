@@ -8,8 +8,8 @@ package stream
 import (
 	"sync"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/budget"
-	"larchway.example/larchway/internal/session/ring"
 )
 
 const (

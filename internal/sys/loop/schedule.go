@@ -3,7 +3,7 @@ package loop
 import (
 	"time"
 
-	"larchway.example/larchway/internal/session/ring"
+	"larchway.example/larchway/internal/base/ring"
 )
 
 const (

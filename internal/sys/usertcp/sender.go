@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/session/rate"
-	"larchway.example/larchway/internal/session/ring"
 )
 
 const (
