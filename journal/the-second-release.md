@@ -38,6 +38,25 @@ Three seeds a value, on 8 cores.
 A lucky lone client was near the floor already, and is little changed. The worst single runs were a page p95 of 2,118 ms and a download of 7.28 Mbit/s.
 `all-freeze` fell from 0.76 to 0.67 KB/s and broke `P4.progress` in seeds 101 and 102, on a machine whose timers were late. That is not traced.
 
+### Again, at 4aa0469
+
+`lab bench lossy --for 70s --seeds 8`, alternately on 32 idle cores, with seeds from 301, 309 and 317. The last column is one set of three seeds of 120 s at 9dfd797, eight trials at once on 12 cores of a busy machine.
+
+| | d55d350 | 4aa0469 | Busy: `baseline`, d55d350, 9dfd797 |
+|---|---|---|---|
+| Fetch p99, ms | 282, 285, 289 | 255, 266, 255 | 335, 343, 310 |
+| The worst seed's | 366, 296, 370 | 289, 359, 294 | 367, 373, 322 |
+| Page p50, ms | 708, 711, 729 | 739, 749, 758 | 787, 772, 834 |
+| Download, Mbit/s | 8.61, 8.54, 8.56 | 8.45, 8.39, 8.34 | 7.96, 8.00, 7.42 |
+
+So the tail of fetches is a tenth shorter, and pages are 4 to 8% slower and downloads 2 to 7%. We did not trace which change costs that.
+
+### Each way in, and distance
+
+One run each. With eight fetches a second on `lossy`, the p99 was 308 ms through SOCKS5, 301 through HTTP and 320 through `--tun`; an `open` download ran at 2.8, 2.6 and 1.5 Gbit/s.
+The gaps were elsewhere: in [HTTP/3](http3-in-the-tunnel.md), [requests on an old connection](chained-requests.md) and [large rule lists](client-memory.md#large-rule-lists).
+With the origin 150 ms from the exit, a fetch took 681 ms at p50 against a floor of 660, and a download of 100 Mbit/s lost 2%. With relays 17 to 200 ms from the exit, p50 and p99 were 283 and 432 ms.
+
 ## The independent checks
 
 The first, at 49ac5a6 and 9e12f68, found a client that fell silent with a carrier in hand, and several tests that had been loosened. The second, at 0c2b00c,
