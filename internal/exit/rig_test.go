@@ -198,6 +198,10 @@ func (w *wire) greet(h join.Hello, want join.Verdict) (join.Welcome, *join.Keys)
 	w.slot++
 	i := must(join.Initiate(w.to.key.Public, w.slot, h))
 	welcome, keys, err := i.Finish(w.exchange(i.Packet(), join.TypeWelcome))
+	// On a busy machine the exit really is short of CPU, and lets in only one start in eight.
+	if want == join.Accepted && welcome.Reason == "another exit is less busy" && w.to.loop.Strain() > 0 {
+		return w.greet(h, want)
+	}
 	if err != nil || welcome.Verdict != want {
 		w.Fatalf("answered %v (%q, %v), want %v", welcome.Verdict, welcome.Reason, err, want)
 	}
