@@ -134,3 +134,13 @@ At a0f00a5, one of six chaos runs passed (seeds 71155 to 71160), with the state 
 | 71156 u2, 71157 u370 | P4, progress | Not traced. |
 
 Earlier runs also had carriers abandoned after 3.0 to 3.1 s. Most were when UDP was blocked for all 500 at once, and their pings and dials filled the 8 cores. One tls carrier took 5.3 s, which we have not traced.
+
+At 98dfe38, 7 of 12,000 seeds from 88000001 failed. None is mended, and the chaos runs were not repeated.
+
+| Clause | Seeds |
+|---|---|
+| P5 | `weather` 88000892, where a change of address moved three young carriers, and 88001577; `censor` 88001819 |
+| P4, progress | `weather` 88001531 and `censor` 88000716, both just after a new carrier came up at 300 ms |
+| Recovery | `chaos` 88000101 and 88001246 |
+
+`chaos` 84000754 fails `sim.takeover` there. The client slept on a Welcome while its exit was killed, and then lost that session explicitly. The simulator counts faults only from `session_started`, so it sees no cause.
