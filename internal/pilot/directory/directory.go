@@ -143,7 +143,7 @@ func (d *Directory) AddRelays(records []byte) (added bool) {
 	if err != nil {
 		return false
 	}
-	for _, r := range offered {
+	for _, r := range d.unretired(offered) {
 		if len(d.relays) < fleet.MaxRelays && !slices.ContainsFunc(d.relays, func(o fleet.Relay) bool { return o.ID == r.ID }) {
 			d.relays, added = append(slices.Clip(d.relays), r), true
 		}

@@ -81,3 +81,13 @@ func TestAnOldLinkBringsNoRetiredRelayBack(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRetiredRelayComesBackAsASubstitute(t *testing.T) {
+	seized, other, third := relayAt(1, 1, fleet.Active), relayAt(2, 2, fleet.Active), relayAt(3, 3, fleet.Active)
+	d := New(inviteTo(seized, other), Saved{})
+	d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{other, relayAt(1, 4, fleet.Retired)}))
+	d.AddRelays(fleet.AppendRecords(nil, []*fleet.Record{seized, third})) // from an exit that is behind
+	if d.Listed(seized.Relay.Addr) || !d.Listed(third.Relay.Addr) {
+		t.Errorf("the substitutes leave %+v", d.Relays())
+	}
+}
