@@ -1,22 +1,63 @@
 package testkit
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
+	"strings"
 	"testing"
 )
 
-// RanApart runs a top-level test in a process of its own, and reports true. In
-// that process it reports false, and the test goes on.
+// apartVariable names the test that a process was started for.
+const apartVariable = "LARCHWAY_TEST_APART"
+
+func isApart(t testing.TB) bool { return os.Getenv(apartVariable) == t.Name() }
+
+// runApart runs the test in a process of its own.
+func runApart(t testing.TB) (output []byte, err error) {
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern)
+	cmd.Env = append(os.Environ(), apartVariable+"="+t.Name())
+	return cmd.CombinedOutput()
+}
+
+// RanApart runs a test in a process of its own, and reports true. In that process
+// it reports false, and the test goes on.
 func RanApart(t testing.TB) bool {
-	const variable = "LARCHWAY_TEST_APART"
-	if os.Getenv(variable) == t.Name() {
+	if isApart(t) {
 		return false
 	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	cmd.Env = append(os.Environ(), variable+"="+t.Name())
-	if out, err := cmd.CombinedOutput(); err != nil {
+	if out, err := runApart(t); err != nil {
 		t.Errorf("%v:\n%s", err, out)
 	}
 	return true
+}
+
+// KnownIssue marks a test that shows a bug of the README's known issues, and is
+// expected to fail. The test runs in a process of its own, and is then skipped in
+// this one with its outcome. That is also appended to the file that
+// LARCHWAY_KNOWN_ISSUES names, since go test hides the log of a skipped test.
+func KnownIssue(t testing.TB, issue string) {
+	t.Helper()
+	if isApart(t) {
+		return
+	}
+	out, err := runApart(t)
+	outcome := "fails, as expected"
+	if bytes.Contains(out, []byte("--- SKIP: "+t.Name()+" ")) {
+		outcome = "was skipped"
+	} else if err == nil {
+		outcome = "PASSED, so its bug is fixed or did not show"
+	}
+	line := fmt.Sprintf("%s %s: %s\n", t.Name(), outcome, issue)
+	if path := os.Getenv("LARCHWAY_KNOWN_ISSUES"); path != "" {
+		report, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		Check(t, err)
+		defer report.Close()
+		_, err = report.WriteString(line)
+		Check(t, err)
+	}
+	t.Skipf("%s%s", line, out)
 }

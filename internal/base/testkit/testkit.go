@@ -2,6 +2,7 @@
 package testkit
 
 import (
+	"os"
 	"testing"
 	"time"
 )
@@ -45,4 +46,12 @@ func Receive[T any](t testing.TB, ch <-chan T) (v T) {
 		t.Fatalf("gave up waiting for a %T", v)
 	}
 	return v
+}
+
+// Long skips a test that waits on the real clock for long, unless LARCHWAY_LONG is set.
+func Long(t testing.TB) {
+	t.Helper()
+	if os.Getenv("LARCHWAY_LONG") == "" {
+		t.Skip("takes real time; set LARCHWAY_LONG=1")
+	}
 }
