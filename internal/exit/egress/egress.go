@@ -53,7 +53,8 @@ type Config struct {
 	// which must be the same in each, keeps their order from everybody else.
 	PortFile string
 	Secret   seal.Secret
-	// Watching, if set, is told when n more sockets of closed flows are kept open.
+	// Watching, if set, is told when n more sockets are open than streams and flows pay
+	// for: those of closed flows, and of a dial's further addresses.
 	Watching func(n int)
 	Shares   *share.Registry
 	Log      *slog.Logger
@@ -69,6 +70,7 @@ type Egress struct {
 	maxSend  int // the kernel grants no larger send buffer
 	ports    *ports
 	tcpPorts *tcpPorts
+	lookups  *lookups
 	strays   atomic.Uint64
 }
 
@@ -83,7 +85,9 @@ func New(cfg Config) *Egress {
 	ephemeral := ephemeralPorts()
 	e.ports = newPorts(min(cfg.Descriptors/3, ephemeral.size()*3/4), ephemeral, cfg.Secret, e.bindUDP, cfg.Watching)
 	e.tcpPorts = newTCPPorts(ephemeral.size() / 4)
-	cfg.Shares.Add(e.ports.quota, e.tcpPorts.extra)
+	e.lookups = newLookups(ephemeral, &e.ports.withheld, cfg.Descriptors, cfg.Watching)
+	e.ports.withheld.add(e.lookups.ports...)
+	cfg.Shares.Add(e.ports.quota, e.tcpPorts.extra, e.lookups.queries, e.lookups.spares)
 	return e
 }
 
@@ -138,17 +142,26 @@ func (e *Egress) dialTCP(ctx context.Context, account fleet.AccountID, to dest.A
 	if to.Name == "" {
 		return dial(ctx, to.AddrPort())
 	}
-	return reach.Dial(ctx, e.names, to.Name, to.Port, dial)
+	return reach.Dial(ctx, e.names, accountLookups{e.lookups, account}, to.Name, to.Port, dial)
 }
 
-// chooseUDP blocks until it has an address of to's name that may be sent to.
-func (e *Egress) chooseUDP(ctx context.Context, to dest.Addr) (netip.AddrPort, error) {
-	return e.names.Choose(ctx, to.Name, to.Port, func(addr netip.AddrPort) error {
-		if !e.Permits(addr) {
+// chooseUDP blocks until it has an address of to's name that can be sent to, and that wanted accepts.
+func (e *Egress) chooseUDP(ctx context.Context, account fleet.AccountID, to dest.Addr, wanted func(netip.AddrPort) bool) (netip.AddrPort, error) {
+	return e.names.Choose(ctx, accountLookups{e.lookups, account}, to.Name, to.Port, func(addr netip.AddrPort) error {
+		if !e.Permits(addr) || !wanted(addr) {
 			return errForbidden
 		}
-		return nil
+		return checkRoute(sourceFor(e.cfg.Source, addr.Addr()), addr)
 	})
+}
+
+// checkRoute sends nothing: to connect a UDP socket only looks its route up.
+func checkRoute(from netip.Addr, to netip.AddrPort) error {
+	conn, err := net.DialUDP("udp", &net.UDPAddr{IP: from.AsSlice()}, net.UDPAddrFromAddrPort(to))
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 // sourceFor returns own if a socket bound to it can reach to, and otherwise the

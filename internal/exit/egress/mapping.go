@@ -7,16 +7,21 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
-// maxLabels is how many peers of a mapping can be known one by one.
-const maxLabels = 128
+const (
+	// maxLabels is how many peers of a mapping can be known one by one.
+	maxLabels = 128
+	// A port below wellKnownPorts is a server's, which only ever replies. What it sends
+	// unasked is a late reply to some program of the exit's machine, such as its resolver.
+	wellKnownPorts = 1024
+)
 
 // A mapping is a flow's use of one port. Each peer of the port has one name, the
 // one by which the client addressed it, so that no reply can get another's.
 type mapping struct {
 	*port
 	peers peerSet // sent to, or heard
-	// labels has the peers that were sent to by name, and the port's former peers
-	// that were sent to at all. One that is evicted is a stranger until the next send.
+	// labels has the peers that were sent to by name, and those that were sent to at all
+	// of the peers that may not speak first. One that is evicted is a stranger until the next send.
 	labels map[netip.AddrPort]dest.Addr
 	// roomyTo is until when the socket has borrowed room for bursts, or zero.
 	roomyTo session.Time
@@ -37,7 +42,7 @@ func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
 		return
 	}
 	peer := setOf(addr)
-	if m.peers.add(peer); name.Name == "" && !m.former.has(peer) {
+	if m.peers.add(peer); name.Name == "" && m.maySpeakFirst(addr, peer) {
 		return
 	}
 	if m.labels == nil {
@@ -53,16 +58,19 @@ func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
 }
 
 // source returns the name to give a datagram from addr, or false if it was meant
-// for an earlier flow.
+// for an earlier user of the port.
 func (m *mapping) source(addr netip.AddrPort) (dest.Addr, bool) {
 	if label, ok := m.labels[addr]; ok {
 		return label, true
 	}
 	peer := setOf(addr)
-	if m.former.has(peer) {
-		m.unsettled = true
+	if m.peers.add(peer); !m.maySpeakFirst(addr, peer) {
+		m.unsettled = m.unsettled || m.former.has(peer)
 		return dest.Addr{}, false
 	}
-	m.peers.add(peer)
 	return dest.FromAddrPort(addr), true
+}
+
+func (m *mapping) maySpeakFirst(addr netip.AddrPort, peer peerSet) bool {
+	return addr.Port() >= wellKnownPorts && !m.former.has(peer)
 }

@@ -76,26 +76,31 @@ func covers(ranges []netip.Prefix, ip netip.Addr) bool {
 // ownAddrs are the machine's addresses. Services that listen on them often
 // trust a connection that comes from the machine itself.
 type ownAddrs struct {
-	addrs []netip.Addr
+	addrs []netip.Addr   // of its interfaces
+	local []netip.Prefix // all that it takes for itself: whole ranges, and broadcast addresses
 	read  time.Time
 }
 
 func (e *Egress) isOwn(ip netip.Addr) bool {
-	return ip == e.cfg.Public.Unmap() || ip == e.cfg.Source.Unmap() || slices.Contains(e.ownAddrs(), ip)
+	own := e.ownAddrs()
+	return ip == e.cfg.Public.Unmap() || ip == e.cfg.Source.Unmap() || slices.Contains(own.addrs, ip) || covers(own.local, ip)
 }
 
 // HasIPv6 reports whether the machine has an address from which to reach IPv6 destinations.
+// A private one, such as a container's bridge has, counts only if it is the one that the exit was given.
 func (e *Egress) HasIPv6() bool {
-	return slices.ContainsFunc(e.ownAddrs(), func(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() })
+	return slices.ContainsFunc(e.ownAddrs().addrs, func(ip netip.Addr) bool {
+		return globalIPv6.Contains(ip) || ip.Is6() && ip.IsPrivate() && ip == e.cfg.Source
+	})
 }
 
-func (e *Egress) ownAddrs() []netip.Addr {
+func (e *Egress) ownAddrs() *ownAddrs {
 	own := e.own.Load()
 	if own == nil || time.Since(own.read) > 5*time.Second {
 		own = readOwnAddrs(own)
 		e.own.Store(own)
 	}
-	return own.addrs
+	return own
 }
 
 // readOwnAddrs keeps the previous list if the system will not give a new one.
@@ -109,6 +114,9 @@ func readOwnAddrs(previous *ownAddrs) *ownAddrs {
 		if p, err := netip.ParsePrefix(a.String()); err == nil {
 			own.addrs = append(own.addrs, p.Addr().Unmap())
 		}
+	}
+	if own.local, err = localRanges(); err != nil && previous != nil {
+		own.local = previous.local
 	}
 	return own
 }

@@ -18,5 +18,8 @@ func unpinReceive(syscall.RawConn, int) {}
 // bindSource leaves the source address to the system.
 func bindSource(syscall.RawConn, netip.Addr) error { return nil }
 
+// localRanges knows none beyond the interfaces' addresses.
+func localRanges() ([]netip.Prefix, error) { return nil, nil }
+
 func ephemeralPorts() portRange { return usualPorts }
 func withheldPorts() portSet    { return portSet{} }

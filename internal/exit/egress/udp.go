@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net/netip"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -24,18 +22,11 @@ const (
 	largeDatagram = 1000
 	burstRoom     = 288 << 10
 
-	maxNames = 32 // that a flow remembers
-	// maxWaiting bytes wait for look-ups, beyond one datagram. A look-up is
-	// charged as a socket, which pays for them.
-	maxWaiting = UDPKernelCost - 16<<10
 	// portRetry is how long a flow that found no port does without one.
 	portRetry = 100 * time.Millisecond
 	// While ports are being reserved, maxHeld bytes wait for one, for holdFor at most.
 	maxHeld, holdFor = 8 << 10, 3 * time.Second
 	queueOverhead    = 64 // so that empty datagrams count too
-	nameLife         = time.Minute
-	failedNameLife   = 2 * time.Second
-	lookupTimeout    = 5 * time.Second
 	maxDatagram      = 65535
 	// readsInTurn is the most datagrams that one Serve takes from a socket.
 	readsInTurn = 64
@@ -69,8 +60,8 @@ type Flow struct {
 
 	mappings []*mapping // oldest first
 	retryAt  session.Time
-	awaiting bool       // the port that it lacks is being reserved
-	names    []*name    // oldest first
+	awaiting bool // the port that it lacks is being reserved
+	names    []*name
 	waiting  int        // bytes in the names' queues
 	held     []datagram // for want of a port
 	heldSize int
@@ -82,14 +73,6 @@ type datagram struct {
 	to    netip.AddrPort
 	as    dest.Addr
 	p     []byte
-}
-
-// A name is a destination that the client gave by name.
-type name struct {
-	dest    dest.Addr
-	answer  atomic.Pointer[netip.AddrPort] // nil while the look-up runs; zero if it failed
-	expires session.Time                   // zero until the flow has seen the answer
-	queue   [][]byte
 }
 
 // NewFlow returns a flow with no socket yet.
@@ -115,69 +98,14 @@ func (f *Flow) Send(now session.Time, to dest.Addr, p []byte) {
 		f.send(now, to.AddrPort(), to, p)
 		return
 	}
-	n := f.name(now, to)
-	switch {
-	case n == nil:
-	case n.expires != 0:
-		f.send(now, *n.answer.Load(), to, p)
-	case f.waiting < maxWaiting:
-		n.queue, f.waiting = append(n.queue, bytes.Clone(p)), f.waiting+len(p)+queueOverhead
-	}
-}
-
-// name finds or starts the look-up of to. It returns nil if too many run.
-func (f *Flow) name(now session.Time, to dest.Addr) *name {
-	if i := slices.IndexFunc(f.names, func(n *name) bool { return n.dest == to }); i >= 0 {
-		n := f.names[i]
-		if n.expires == 0 {
-			return n
-		}
-		if now < n.expires {
-			if n.answer.Load().IsValid() {
-				n.expires = now + nameLife // a conversation must not change servers midway
-			}
-			return n
-		}
-		f.names = slices.Delete(f.names, i, i+1)
-	}
-	if len(f.names) == maxNames {
-		if f.names[0].expires == 0 {
-			return nil
-		}
-		f.names = slices.Delete(f.names, 0, 1)
-	}
-	if !f.owner.Reserve() {
-		return nil
-	}
-	n := &name{dest: to}
-	f.names = append(f.names, n)
-	go f.resolve(n)
-	return n
-}
-
-func (f *Flow) resolve(n *name) {
-	ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
-	defer cancel()
-	addr, _ := f.egress.chooseUDP(ctx, n.dest) // UDP has no way to report an error
-	n.answer.Store(&addr)
-	f.owner.Release()
-	f.owner.Wake()
+	f.sendByName(now, to, p)
 }
 
 // Serve sends what waited for a look-up, and delivers replies. It returns when it
 // must be called again if there has been no Wake by then.
 func (f *Flow) Serve(now session.Time) (next session.Time) {
 	for _, n := range f.names {
-		if addr := n.answer.Load(); n.expires == 0 && addr != nil {
-			if n.expires = now + failedNameLife; addr.IsValid() {
-				n.expires = now + nameLife
-			}
-			for _, p := range n.queue {
-				f.waiting -= len(p) + queueOverhead
-				f.send(now, *addr, n.dest, p)
-			}
-			n.queue = nil
-		}
+		f.takeAnswer(now, n)
 	}
 	next = f.sendHeld(now)
 	for _, m := range f.mappings {
@@ -280,6 +208,7 @@ func (f *Flow) receive(now session.Time, m *mapping, buf []byte) {
 			f.egress.strays.Add(1)
 			continue
 		}
+		f.heard(name, from)
 		f.carried(now, m, n)
 		var scratch [dest.MaxLen]byte
 		source := name.Append(scratch[:0])

@@ -1,12 +1,11 @@
 package reach
 
 import (
-	"cmp"
 	"context"
+	"hash/maphash"
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +15,10 @@ import (
 const (
 	// attemptDelay is how long an attempt, or a look-up, runs before the next starts beside it.
 	attemptDelay = 250 * time.Millisecond
-	// An address that lost a race which it had led goes last for brokenLife.
+	// soleAttempt is how long one runs before it makes way for the next, if there is
+	// no socket for both. It covers a lost SYN.
+	soleAttempt = 2 * time.Second
+	// An address that lost a name's race which it had led goes last for brokenLife.
 	brokenLife = 10 * time.Minute
 	keptBroken = 4 << 10
 )
@@ -27,7 +29,25 @@ type Names struct {
 	families [2]family // in order of preference
 
 	brokenMu sync.Mutex
-	broken   recent.Map[netip.AddrPort, time.Time] // until when
+	broken   recent.Map[candidate, time.Time] // until when
+}
+
+// A candidate is an address of a name. Whoever has a domain can list any address in it,
+// so what one name's race has shown must not count for another.
+type candidate struct {
+	name uint64 // its hash
+	to   netip.AddrPort
+}
+
+var nameSeed = maphash.MakeSeed()
+
+// Sockets are those of one account.
+type Sockets interface {
+	// TakeSpare reports whether a Dial may have one more beside its first, until ReturnSpare.
+	TakeSpare() bool
+	ReturnSpare()
+	// DialResolver opens one for a query over UDP. It may wait for a port.
+	DialResolver(ctx context.Context, server string) (net.Conn, error)
 }
 
 // New returns Names that ask server, or the system's servers if that is zero. They
@@ -42,17 +62,18 @@ func New(server netip.AddrPort, own netip.Addr) *Names {
 
 // Dial returns the first connection that dial makes to one of name's addresses,
 // and closes any others. If none succeeds, the error is the first attempt's.
-func Dial[C io.Closer](ctx context.Context, n *Names, name string, port uint16, dial func(context.Context, netip.AddrPort) (C, error)) (C, error) {
+func Dial[C io.Closer](ctx context.Context, n *Names, sockets Sockets, name string, port uint16, dial func(context.Context, netip.AddrPort) (C, error)) (C, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &race[C]{names: n, name: name, port: port, dial: dial, steps: make(chan step[C]), over: make(chan struct{})}
+	r := &race[C]{names: n, sockets: sockets, name: name, port: port, dial: dial, steps: make(chan step[C]), over: make(chan struct{})}
 	defer close(r.over)
+	defer r.keepSpares(0)
 	return r.run(ctx)
 }
 
 // Choose returns the address that Dial would try first, among those that usable accepts.
-func (n *Names) Choose(ctx context.Context, name string, port uint16, usable func(netip.AddrPort) error) (netip.AddrPort, error) {
-	c, err := Dial(ctx, n, name, port, func(_ context.Context, to netip.AddrPort) (choice, error) { return choice{to}, usable(to) })
+func (n *Names) Choose(ctx context.Context, sockets Sockets, name string, port uint16, usable func(netip.AddrPort) error) (netip.AddrPort, error) {
+	c, err := Dial(ctx, n, sockets, name, port, func(_ context.Context, to netip.AddrPort) (choice, error) { return choice{to}, usable(to) })
 	return c.AddrPort, err
 }
 
@@ -60,128 +81,26 @@ type choice struct{ netip.AddrPort }
 
 func (choice) Close() error { return nil }
 
-// A race is one Dial. Only its run changes it.
-type race[C io.Closer] struct {
-	names *Names
-	name  string
-	port  uint16
-	dial  func(context.Context, netip.AddrPort) (C, error)
-	steps chan step[C]
-	over  chan struct{}
-
-	asked    int              // families
-	untried  []netip.AddrPort // next first
-	doubtful []netip.AddrPort // untried, and lately broken
-	running  int              // look-ups and attempts
-	pending  []netip.AddrPort // attempts that are running, oldest first
+func candidateOf(name string, to netip.AddrPort) candidate {
+	return candidate{maphash.String(nameSeed, canonical(name)), to}
 }
 
-// A step is the end of an attempt, if to is valid, or else of a look-up.
-type step[C any] struct {
-	to    netip.AddrPort
-	conn  C
-	found []netip.Addr
-	err   error
-}
-
-func (r *race[C]) run(ctx context.Context) (none C, _ error) {
-	var dialErr, lookUpErr error
-	timer := time.NewTimer(attemptDelay)
-	defer timer.Stop()
-	for {
-		if r.startNext(ctx); r.running == 0 {
-			return none, cmp.Or(dialErr, lookUpErr, error(&net.DNSError{Err: "no such host", Name: r.name, IsNotFound: true}))
-		}
-		timer.Reset(attemptDelay)
-		select {
-		case <-ctx.Done():
-			return none, ctx.Err()
-		case <-timer.C:
-		case s := <-r.steps:
-			r.running--
-			switch {
-			case !s.to.IsValid():
-				lookUpErr = cmp.Or(lookUpErr, s.err)
-				r.add(s.found)
-			case s.err != nil:
-				dialErr = cmp.Or(dialErr, s.err)
-				r.pending = slices.DeleteFunc(r.pending, func(to netip.AddrPort) bool { return to == s.to })
-			default:
-				r.names.settle(s.to, r.pending[:slices.Index(r.pending, s.to)])
-				return s.conn, nil
-			}
-		}
-	}
-}
-
-func (r *race[C]) add(found []netip.Addr) {
-	for _, addr := range found {
-		if to := netip.AddrPortFrom(addr, r.port); r.names.isBroken(to) {
-			r.doubtful = append(r.doubtful, to)
-		} else {
-			r.untried = append(r.untried, to)
-		}
-	}
-}
-
-// startNext asks for the second family only when the first has disappointed, so
-// most names cost one query and none waits for an answer that it does not need.
-func (r *race[C]) startNext(ctx context.Context) {
-	if r.asked < len(r.names.families) && (len(r.untried) == 0 || len(r.pending) > 0) {
-		f := r.names.families[r.asked]
-		r.asked++
-		r.start(func() (s step[C]) {
-			s.found, s.err = r.names.lookUp(ctx, r.name, f)
-			return s
-		})
-		if len(r.untried) == 0 {
-			return
-		}
-	}
-	if len(r.untried) == 0 {
-		r.untried, r.doubtful = r.doubtful, nil
-	}
-	if len(r.untried) == 0 {
-		return
-	}
-	to := r.untried[0]
-	r.untried, r.pending = r.untried[1:], append(r.pending, to)
-	r.start(func() (s step[C]) {
-		s.to = to
-		s.conn, s.err = r.dial(ctx, to)
-		return s
-	})
-}
-
-func (r *race[C]) start(do func() step[C]) {
-	r.running++
-	go func() {
-		s := do()
-		select {
-		case r.steps <- s:
-		case <-r.over:
-			if s.to.IsValid() && s.err == nil {
-				s.conn.Close()
-			}
-		}
-	}()
-}
-
-func (n *Names) isBroken(to netip.AddrPort) bool {
+func (n *Names) isBroken(c candidate) bool {
 	n.brokenMu.Lock()
 	defer n.brokenMu.Unlock()
-	until, _ := n.broken.Get(to)
+	until, _ := n.broken.Get(c)
 	return time.Now().Before(until)
 }
 
-// settle records that winner answered before others that had started sooner.
-func (n *Names) settle(winner netip.AddrPort, overtaken []netip.AddrPort) {
+// settle records that one address of a name answered before others that had started sooner.
+func (n *Names) settle(name string, winner netip.AddrPort, overtaken []netip.AddrPort) {
 	n.brokenMu.Lock()
 	defer n.brokenMu.Unlock()
 	for _, to := range overtaken {
-		n.broken.Put(to, time.Now().Add(brokenLife), keptBroken)
+		n.broken.Put(candidateOf(name, to), time.Now().Add(brokenLife), keptBroken)
 	}
-	if _, known := n.broken.Get(winner); known {
-		n.broken.Put(winner, time.Time{}, keptBroken)
+	c := candidateOf(name, winner)
+	if _, known := n.broken.Get(c); known {
+		n.broken.Put(c, time.Time{}, keptBroken)
 	}
 }

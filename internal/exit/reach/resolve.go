@@ -20,12 +20,15 @@ import (
 const (
 	// keptAnswers bounds the cache at twice as many. An answer that is used again
 	// stays, so a flood of new names displaces only those that nobody is using.
-	keptAnswers  = 16 << 10
-	maxAddresses = 4 // of each family
-	maxTTL       = time.Hour
-	negativeTTL  = 5 * time.Second
-	resolvConf   = "/etc/resolv.conf"
-	rereadEvery  = 5 * time.Second
+	keptAnswers = 16 << 10
+	// A dial has the time to try about maxAddresses of each family. An answer with over
+	// keptAddresses is not cached.
+	maxAddresses, keptAddresses = 64, 16
+
+	maxTTL      = time.Hour
+	negativeTTL = 5 * time.Second
+	resolvConf  = "/etc/resolv.conf"
+	rereadEvery = 5 * time.Second
 )
 
 // queryTimeouts are the waits for each try of a query, the servers taking turns.
@@ -62,31 +65,40 @@ type resolver struct {
 	read    time.Time
 }
 
+func canonical(name string) string { return dns.Fqdn(strings.ToLower(name)) }
+
 // lookUp returns a name's addresses of one family. Having none is no error.
-func (r *resolver) lookUp(ctx context.Context, name string, f family) ([]netip.Addr, error) {
-	q := question{dns.Fqdn(strings.ToLower(name)), f}
+func (r *resolver) lookUp(ctx context.Context, sockets Sockets, name string, f family) ([]netip.Addr, error) {
+	// The library would read a backslash as an escape, and so ask for another name
+	// than the one by which the client's rules judged.
+	if strings.Contains(name, `\`) {
+		return nil, nil
+	}
+	q := question{canonical(name), f}
 	r.mu.Lock()
 	a, _ := r.answers.Get(q)
 	r.mu.Unlock()
 	if !time.Now().Before(a.expires) {
 		var err error
-		if a, err = r.find(ctx, q); err != nil {
+		if a, err = r.find(ctx, sockets, q); err != nil {
 			timeout, _ := errors.AsType[net.Error](err)
 			return nil, &net.DNSError{UnwrapErr: err, Err: err.Error(), Name: name, IsTimeout: timeout != nil && timeout.Timeout()}
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.answers.Put(q, a, keptAnswers)
+	if len(a.addrs) <= keptAddresses {
+		r.answers.Put(q, a, keptAnswers)
+	}
 	return a.addrs, nil
 }
 
-func (r *resolver) find(ctx context.Context, q question) (answer, error) {
+func (r *resolver) find(ctx context.Context, sockets Sockets, q question) (answer, error) {
 	if listed, _ := hostsFile.LookupNetIP(ctx, "ip", strings.TrimSuffix(q.name, ".")); len(listed) > 0 {
 		other := func(addr netip.Addr) bool { return addr.Unmap().Is4() != (q.family == ipv4) }
 		return newAnswer(slices.DeleteFunc(listed, other), rereadEvery), nil
 	}
-	reply, err := r.ask(ctx, new(dns.Msg).SetQuestion(q.name, uint16(q.family)).SetEdns0(1232, false))
+	reply, err := r.ask(ctx, sockets, new(dns.Msg).SetQuestion(q.name, uint16(q.family)).SetEdns0(1232, false))
 	if err != nil {
 		return answer{}, err
 	}
@@ -119,12 +131,12 @@ func newAnswer(found []netip.Addr, ttl time.Duration) (a answer) {
 	return a
 }
 
-func (r *resolver) ask(ctx context.Context, query *dns.Msg) (reply *dns.Msg, err error) {
+func (r *resolver) ask(ctx context.Context, sockets Sockets, query *dns.Msg) (reply *dns.Msg, err error) {
 	servers := r.servers()
 	for try, timeout := range queryTimeouts {
 		server := servers[try%len(servers)]
-		if reply, err = exchange(ctx, "udp", server, query, timeout); reply != nil && reply.Truncated {
-			reply, err = exchange(ctx, "tcp", server, query, timeout)
+		if reply, err = exchange(ctx, sockets.DialResolver, server, query, timeout); reply != nil && reply.Truncated {
+			reply, err = exchange(ctx, dialTCP(timeout), server, query, timeout)
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -141,15 +153,22 @@ func (r *resolver) ask(ctx context.Context, query *dns.Msg) (reply *dns.Msg, err
 	return nil, err
 }
 
-func exchange(ctx context.Context, network, server string, query *dns.Msg, timeout time.Duration) (*dns.Msg, error) {
-	client := dns.Client{Net: network, Timeout: timeout}
-	conn, err := client.DialContext(ctx, server)
+type dialFunc func(ctx context.Context, server string) (net.Conn, error)
+
+func dialTCP(timeout time.Duration) dialFunc {
+	return func(ctx context.Context, server string) (net.Conn, error) {
+		return (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", server)
+	}
+}
+
+func exchange(ctx context.Context, dial dialFunc, server string, query *dns.Msg, timeout time.Duration) (*dns.Msg, error) {
+	conn, err := dial(ctx, server)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	reply, _, err := client.ExchangeWithConnContext(ctx, query, conn)
+	reply, _, err := (&dns.Client{Timeout: timeout}).ExchangeWithConnContext(ctx, query, &dns.Conn{Conn: conn})
 	return reply, err
 }
 

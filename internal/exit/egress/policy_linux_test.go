@@ -1,0 +1,58 @@
+package egress
+
+import (
+	"net/netip"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/netns"
+)
+
+// onMachine runs f on a machine with no way out, which ip(8) has set up. Nothing is sent.
+func onMachine(t *testing.T, setUp string, f func()) {
+	machine, err := netns.New()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer netns.Close(machine)
+	testkit.Check(t, machine.IP("link set lo up\nlink add eth0 type veth peer name eth1\nlink set eth0 up\nlink set eth1 up\n%s", setUp))
+	testkit.Check(t, machine.Do(func() error { f(); return nil }))
+}
+
+func TestAllThatTheMachineTakesForItselfIsRefused(t *testing.T) {
+	onMachine(t, `addr add 11.22.33.2/24 brd + dev eth0
+addr add 11.22.44.1/24 dev lo
+route add local 2a0f:1:2:3::/64 dev lo
+route add local default dev lo table 100
+`, func() {
+		e := New(Config{})
+		for ip, want := range map[string]bool{
+			"11.22.33.7": true, "2a0f:1:2:4::7": true,
+			"11.22.33.2": false, "11.22.33.255": false, "11.22.44.7": false, "2a0f:1:2:3::7": false,
+		} {
+			if got := e.Permits(netip.AddrPortFrom(netip.MustParseAddr(ip), 443)); got != want {
+				t.Errorf("Permits(%s) = %v", ip, got)
+			}
+		}
+	})
+}
+
+func TestOnlyAGlobalAddressMakesAnExitClaimIPv6(t *testing.T) {
+	for prefix, want := range map[string]bool{"fd12:3456::1/64": false, "2001:db8::1/64": true} {
+		onMachine(t, "addr add "+prefix+" dev eth0 nodad\n", func() {
+			if got := New(Config{}).HasIPv6(); got != want {
+				t.Errorf("with %s, HasIPv6() = %v", prefix, got)
+			}
+		})
+	}
+}
+
+func TestAnAddressWithNoRouteIsNotChosenForUDP(t *testing.T) {
+	onMachine(t, "addr add 192.0.2.2/24 dev eth0\n", func() {
+		for to, want := range map[string]bool{"192.0.2.7:9000": true, "198.51.100.7:9000": false, "[2001:db8::7]:9000": false} {
+			if err := checkRoute(netip.Addr{}, netip.MustParseAddrPort(to)); (err == nil) != want {
+				t.Errorf("%s: %v", to, err)
+			}
+		}
+	})
+}
