@@ -30,8 +30,8 @@ func newCopyQuota(m *memory) *share.Quota[peer] {
 }
 
 // admitRecord charges an exit for what its record may add to a copy, and reports
-// whether there is room. If not, that session goes unconfirmed until there is a
-// new generation; nobody else's copy is touched.
+// whether there is room. If not, that session goes unconfirmed until a repeat of
+// the record finds room; nobody else's copy is touched.
 func (t *sessionTable) admitRecord(e *entry, from peer, m *standby.Message) bool {
 	if m.Kind > standby.End || e.live != nil {
 		return true

@@ -92,6 +92,14 @@ func (f *flow) serveUDP(now session.Time) session.Time {
 	return f.Serve(now)
 }
 
+// countCarried charges the account for the replies that have left, and so not for those
+// that were dropped because the link was slow or gone.
+func (s *live) countCarried() {
+	if n := s.core.TakeCarried(); n > 0 {
+		s.countDown(n)
+	}
+}
+
 func (s *live) closeIdleFlows(now session.Time) {
 	for id, f := range s.flows {
 		if now-f.usedAt > flowIdle {
@@ -123,8 +131,7 @@ func (f *flow) charge(n int32) {
 
 func (f *flow) Deliver(p []byte) {
 	f.session.within(func(now session.Time) {
-		if f.session.core.SendDatagram(now, f.id, p) == nil {
-			f.session.countDown(len(p))
-		}
+		_, payload, _ := dest.Decode(p)
+		_ = f.session.core.SendCounted(now, f.id, p, len(payload)) // one that is too long is dropped
 	})
 }

@@ -26,13 +26,14 @@ func (s *live) replicate(now session.Time) {
 	}
 }
 
-// rebalance follows each sweep, and moves one misplaced copy in three, since each move wakes its client.
-func (s *live) rebalance() bool {
+// tendCopy follows each sweep, and reports whether there is something to send. It moves
+// one misplaced copy in three, since each move wakes its client.
+func (s *live) tendCopy(now session.Time) bool {
 	move := s.ledger.Misplaced() && s.exit.hasCPU() && s.exit.random.IntN(3) == 0
 	if move {
 		s.ledger.Rebalance()
 	}
-	return move
+	return s.ledger.Retry(now) || move
 }
 
 // sendToPeer takes m by value, so that only a message that is sent is allocated.

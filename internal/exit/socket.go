@@ -79,6 +79,7 @@ func (w *wokenSockets) rest() bool {
 }
 
 func (s *live) serveSockets(now session.Time) {
+	s.countCarried()
 	var batch [socketsInRound]*socket
 	for _, k := range s.woken.take(batch[:]) {
 		k.woken.Store(false)

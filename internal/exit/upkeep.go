@@ -121,7 +121,7 @@ func (x *Exit) sweep() {
 		switch s := e.live; {
 		case s != nil:
 			s.closeIdleFlows(now)
-			if moved := s.rebalance(); s.checkAccount(now) || moved {
+			if due := s.tendCopy(now); s.checkAccount(now) || due {
 				s.flush(now)
 			}
 		case e.ledger.Forgettable(now, keep):

@@ -83,6 +83,7 @@ type Hello struct {
 	Proven      bool   // the carrier was proven under an earlier join
 	Urgent      bool   // the session has no delivering carrier
 	Lapsed      bool   // the client has been away too long, and has given Epoch up for good
+	Present     bool   // a round trip to the primary has worked within the five minutes
 	FirstStream uint64 // the first stream id of the epoch being joined
 	FinalsFrom  uint64 // list no stream below this id
 }
@@ -102,7 +103,7 @@ func (h *Hello) marshal() ([]byte, error) {
 	var b cryptobyte.Builder
 	b.AddUint8(Version)
 	b.AddUint8(uint8(h.Intent))
-	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven, h.Lapsed))
+	b.AddUint8(packFlags(h.Ordered, h.Urgent, h.Proven, h.Lapsed, h.Present))
 	b.AddUint32(h.Epoch)
 	b.AddUint32(h.Generation)
 	b.AddUint16(h.Primary)
@@ -136,6 +137,6 @@ func parseHello(p []byte) (Hello, error) {
 	if !ok || h.Intent > Ask || max(len(h.Token), len(h.Proof)) > MaxToken || h.JoinEpoch() == 0 || h.Intent == Start && h.Epoch != 0 {
 		return Hello{}, ErrMalformed
 	}
-	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven, &h.Lapsed)
+	unpackFlags(flags, &h.Ordered, &h.Urgent, &h.Proven, &h.Lapsed, &h.Present)
 	return h, nil
 }

@@ -117,7 +117,7 @@ func (s *Session) addCall(d *draft) {
 	var next *datagram
 	if q.sparse.Len() > 0 && len(q.sparse.At(0).bytes) <= smallDatagram {
 		next = q.pop(&q.sparse).datagram
-		next.sent = true
+		q.markSent(next)
 		d.carry(content{datagram: next, end: uint64(len(next.bytes))})
 	}
 	if c.sentAt = s.now; !s.blocks.on {

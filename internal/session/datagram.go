@@ -42,6 +42,7 @@ type datagram struct {
 	// Zeros follow it, up to a length that repair takes whole.
 	whole, bytes []byte
 	deadline     Time
+	payload      int // of bytes, until it is counted as carried
 	finished     bool
 	sent         bool     // in part at least
 	coded        bool     // a call's repair covers it, so it is not sent again
@@ -62,10 +63,11 @@ type datagramSender struct {
 	flows        [16]int32 // pieces in both, by a hash of the flow
 	waiting      int       // bytes in both
 
-	next   uint64
-	held   int // memory of all unfinished datagrams
-	lastAt Time
-	gap    time.Duration // between the last two datagrams
+	next    uint64
+	carried int // see TakeCarried
+	held    int // memory of all unfinished datagrams
+	lastAt  Time
+	gap     time.Duration // between the last two datagrams
 	// share gives datagrams the first call on half of the rate. Beyond that
 	// they wait for streams, so that a download over UDP cannot starve them.
 	share rate.Pacer
@@ -77,6 +79,23 @@ type datagramSender struct {
 // SendDatagram sends p on a flow. It is delivered whole, at most once, or not
 // at all: it is never queued through an outage.
 func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
+	return s.SendCounted(now, flow, p, 0)
+}
+
+// TakeCarried returns the payload of the datagrams that have left on some path since
+// the last call. Each counts once, and one that was dropped unsent never does.
+func (s *Session) TakeCarried() (payload int) {
+	payload, s.datagrams.carried = s.datagrams.carried, 0
+	return payload
+}
+
+func (q *datagramSender) markSent(g *datagram) {
+	q.carried += g.payload
+	g.sent, g.payload = true, 0
+}
+
+// SendCounted is SendDatagram for a driver that calls TakeCarried. Of p, so many bytes are payload.
+func (s *Session) SendCounted(now Time, flow FlowID, p []byte, payload int) error {
 	if len(p) > MaxDatagram {
 		return ErrDatagramSize
 	}
@@ -99,7 +118,7 @@ func (s *Session) SendDatagram(now Time, flow FlowID, p []byte) error {
 	q.held += cost
 	s.loan.Charge(cost)
 	s.stats.PayloadSent += uint64(len(p))
-	g := &datagram{flow: flow, number: q.next, bytes: p, deadline: now + datagramLife + s.rtt()}
+	g := &datagram{flow: flow, number: q.next, bytes: p, payload: payload, deadline: now + datagramLife + s.rtt()}
 	g.whole = g.frame(0, len(p)).Append(make([]byte, 0, repair.Padded(wire.DatagramHeaderSize(uint64(flow), q.next)+len(p)+1)))
 	g.bytes = g.whole[len(g.whole)-len(p):]
 	q.push(queue, piece{g, 0, len(p)})
@@ -187,7 +206,7 @@ func (s *Session) addPieces(d *draft) {
 			break
 		}
 		d.bytes = p.frame(p.start, p.start+n).Append(d.bytes)
-		p.sent = true
+		q.markSent(p.datagram)
 		d.carry(content{datagram: p.datagram, start: uint64(p.start), end: uint64(p.start + n)})
 		if p.start, q.waiting = p.start+n, q.waiting-n; p.start == p.end {
 			q.pop(q.first())

@@ -25,6 +25,12 @@ func (l *Ledger) Handle(now Time, self Self, from uint16, m *Message) (reply Mes
 		return reply, false
 	case m.Epoch < latest:
 		return Message{Kind: Fence, Session: l.session, Epoch: latest}, true
+	case m.Epoch == l.epoch && l.role == Tombstone && l.cause == Expired && from == l.source && m.Kind != End:
+		// A process of the second release bequeaths a copy that has run out as a Tombstone.
+		// A primary that has really ended the epoch begins no later generation.
+		if m.Kind != Full || m.Generation <= l.generation {
+			return Message{Kind: Refill, Session: l.session, Epoch: m.Epoch, Generation: m.Generation, Sequence: m.Sequence}, true
+		}
 	case m.Epoch == l.epoch && (l.role != Copy || m.Generation < l.generation || from != l.source):
 		return reply, false // overtaken by an End or a later generation, or not this epoch's primary
 	}

@@ -5,12 +5,11 @@ package standby
 func (l *Ledger) Bequest(now Time, self Self) (from uint16, m Message, ok bool) {
 	m = l.message(End)
 	m.Boot, m.Cause, m.Streams = self.Boot, l.cause, l.streams.from(0)
-	switch {
-	case l.role != Copy:
-	case l.expired(now):
-		m.Cause = Expired
-	default:
+	if l.role == Copy {
 		m.Kind, m.Remaining = Full, max(l.Expiry()-now-clockSlack, 0)
+		if l.expired(now) {
+			m.Cause = Expired // but no Tombstone, since only its primary can say that the epoch is over
+		}
 		m.Started, m.Routes = l.started, l.routes
 		if l.sealed {
 			m.Sequence = 0 // which no Delta follows
@@ -25,5 +24,7 @@ func (l *Ledger) Inherit(now Time, self Self, from uint16, m Message) {
 		m.Sequence = 0 // it is from a release that did not tell of seals
 	}
 	m.Boot = self.Boot
-	l.Handle(now, self, from, &m)
+	if _, taken := l.Handle(now, self, from, &m); taken && m.Kind == Full && m.Cause == Expired && l.generation == m.Generation && l.sequence == m.Sequence {
+		l.expiry = now
+	}
 }

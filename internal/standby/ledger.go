@@ -47,6 +47,8 @@ const (
 	// clockStep, and adds clockSlack so as never to expire it early.
 	clockStep  = time.Second
 	clockSlack = clockStep
+
+	retryAfter = 3 * time.Second
 )
 
 // Self describes the exit that keeps a ledger.

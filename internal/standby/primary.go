@@ -30,7 +30,7 @@ type feed struct {
 	moving bool // to that one
 	// waiting is set while record Ledger.sequence is unacknowledged.
 	waiting    bool
-	record     *Message // that one, if it is a Delta
+	record     *Message // that one
 	repeat     bool     // it may have been lost
 	sentExpiry Time
 	sentAt     Time
@@ -106,6 +106,17 @@ func (l *Ledger) relink(standby Peer) {
 		return
 	}
 	f.standby, f.repeat, f.due = standby, f.waiting, true
+}
+
+// Retry reports whether Poll will send the record in flight again, which it does once
+// that has gone unanswered for retryAfter. A standby with no room for it drops it.
+func (l *Ledger) Retry(now Time) bool {
+	f := l.feed
+	if f == nil || !f.waiting || now-f.sentAt < retryAfter {
+		return false
+	}
+	f.repeat = true
+	return true
 }
 
 // Rebalance moves the copy to the exit that ranks highest, if that is another.
@@ -211,7 +222,7 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	}
 	if f.repeat {
 		m, f.repeat = *f.record, false
-		m.Boot = f.standby.Boot
+		m.Boot, m.Remaining = f.standby.Boot, max(f.sentExpiry-now, 0)
 		return f.standby.ID, m, true
 	}
 	if f.standby.Link == 0 || f.waiting {
@@ -232,9 +243,7 @@ func (l *Ledger) Poll(now Time) (to uint16, m Message, ok bool) {
 	m.Routes, f.due = l.routes, false
 	m.Started, f.pledge.sent, f.sentAt = l.started, l.started, now
 	f.waiting, f.sentExpiry = true, l.Expiry()
-	if m.Kind == Delta {
-		f.record = new(m)
-	}
+	f.record = new(m)
 	return f.standby.ID, m, true
 }
 
