@@ -35,6 +35,10 @@ func (p *Process) takeOver() error {
 		}
 	}
 	p.sockets.Release()
+	for _, f := range p.postponed {
+		f()
+	}
+	p.postponed = nil
 	p.mu.Lock()
 	p.serving = true
 	p.mu.Unlock()

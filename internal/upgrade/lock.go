@@ -25,8 +25,11 @@ func lockFolder(ctx context.Context, dir string) (unlock func(), err error) {
 	defer cancel()
 	lock := flock.New(filepath.Join(dir, "lock"))
 	// A disk that is too full for the lock's file must not keep a node from starting.
-	if _, err := lock.TryLockContext(ctx, lockWait/50); errors.Is(err, context.DeadlineExceeded) {
+	switch _, err := lock.TryLockContext(ctx, lockWait/50); {
+	case errors.Is(err, context.DeadlineExceeded):
 		return nil, fmt.Errorf("another node or client is running with the state folder %s; give each its own", dir)
+	case errors.Is(err, context.Canceled):
+		return nil, fmt.Errorf("stopped while waiting for the state folder %s", dir)
 	}
 	return func() { lock.Close() }, nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestASecondNodeCannotStartInAStateFolder(t *testing.T) {
@@ -15,5 +17,15 @@ func TestASecondNodeCannotStartInAStateFolder(t *testing.T) {
 	}
 	if err := Run(t.Context(), cfg, node); starts != 1 || err != nil {
 		t.Errorf("after it had ended, %d started, with error %v", starts, err)
+	}
+}
+
+func TestANodeThatIsStoppedAsItWaitsDoesNotGoOnUnlocked(t *testing.T) {
+	dir := t.TempDir()
+	defer testkit.Must(lockFolder(t.Context(), dir))()
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	if _, err := lockFolder(ctx, dir); err == nil {
+		t.Error("it went on")
 	}
 }

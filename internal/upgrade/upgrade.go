@@ -5,7 +5,7 @@
 // one finishes what cannot be moved, behind the head and linked to it, and ends.
 //
 //	operator          head                    its successor
-//	Request      →    Prepare, start it  →    opens all that can fail, reads nothing
+//	Request      →    Prepare, start it  →    opens all that can fail, changes nothing
 //	                                     ←    ready
 //	                  stop reading; Yield →
 //	                  Follow              →   Lead; so do the older ones, anew
@@ -103,6 +103,7 @@ type Process struct {
 
 	// predecessor is the head that started this process, until that has yielded.
 	predecessor *Link
+	postponed   []func() // until then
 	lifeline    lifeline
 	control     *net.UnixListener // nil if it could not be made
 
@@ -169,6 +170,17 @@ func (p *Process) Sockets() *sockets.Set {
 
 // Succeeds reports whether Serve is yet to take over from another process.
 func (p *Process) Succeeds() bool { return p != nil && p.predecessor != nil }
+
+// AsHead calls f now or, in a successor, once that has taken over. An upgrade may be
+// refused until then, so all that would change the disk or the fleet begins this way.
+// It is for the goroutine that calls Serve.
+func (p *Process) AsHead(f func()) {
+	if p.Succeeds() {
+		p.postponed = append(p.postponed, f)
+	} else {
+		f()
+	}
+}
 
 // Releases returns this process's release, and those of the older ones behind it.
 func (p *Process) Releases() (own string, older []string) {

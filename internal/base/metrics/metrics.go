@@ -62,7 +62,7 @@ func Serve(cfg Config, snapshots ...Snapshot) (*Server, error) {
 	}
 	s := &Server{addr: ln.Addr().(*net.TCPAddr).AddrPort(), done: make(chan struct{})}
 	if cfg.StateDir != "" {
-		recordAddr(cfg.StateDir, s.addr)
+		cfg.Process.AsHead(func() { recordAddr(cfg.StateDir, s.addr) })
 	}
 
 	snapshots = append(snapshots, shared(cfg.Shares), func(out Report) {
@@ -135,7 +135,7 @@ func recordAddr(stateDir string, addr netip.AddrPort) {
 		return
 	}
 	path := filepath.Join(stateDir, AddrFile)
-	if os.WriteFile(path, []byte(addr.String()+"\n"), 0o644) != nil {
+	if os.WriteFile(path, []byte(addr.String()+"\n"), 0o600) != nil {
 		os.Remove(path)
 	}
 }

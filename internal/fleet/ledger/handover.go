@@ -1,15 +1,45 @@
 package ledger
 
-import "errors"
+import (
+	"errors"
+	"log/slog"
 
-var errLent = errors.New("the state folder is with the node's next process")
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet"
+)
 
-// Lend stops or resumes the use of the disk, so that a successor can open it.
-// Records that come meanwhile count as not Saved.
-func (l *Ledger) Lend(lent bool) {
+var errLent = errors.New("the state folder is with another process of the node")
+
+// OpenLent is Open for a process that must write nothing until it calls Reclaim.
+func OpenLent(dir string, id *fleet.Identity, records []*fleet.Record, logger *slog.Logger) (*Ledger, error) {
+	d := &disk{log: logOf(dir, id), logger: logger, lent: true}
+	stored, err := ReadLog(d.log)
+	if err != nil && !errors.Is(err, statefile.ErrDamaged) {
+		return nil, err
+	}
+	l := New(id.Authority, append(stored, records...))
+	l.disk = d
+	return l, nil
+}
+
+// Lend stops the use of the disk, so that a successor can open it. Records that
+// come meanwhile count as not Saved.
+func (l *Ledger) Lend() {
+	l.disk.mu.Lock()
+	defer l.disk.mu.Unlock()
+	l.disk.lent = true
+}
+
+// Reclaim makes the log hold what the ledger does. It takes nothing on trust, since
+// a program of another release may have dropped records from it, or added its own.
+func (l *Ledger) Reclaim() {
 	d := l.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.lent = lent
-	d.flush(l)
+	d.lent, d.unsaved, d.fault = false, nil, nil
+	if d.log.Replace(LogEntries(l.all())...) != nil {
+		stored, _ := ReadLog(d.log) // those before any fault
+		d.unsaved = New(l.authority, stored).insert(l.all())
+		d.flush(l)
+	}
 }

@@ -6,6 +6,7 @@ package sockets
 import (
 	"context"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ type Set struct {
 	released chan struct{} // closed once this process is the one that reads
 
 	mu        sync.Mutex
-	inherited []File // not yet asked for
+	inherited []File // until Release or Drop
 	open      []socket
 }
 
@@ -46,21 +47,52 @@ func New() *Set {
 // is read or accepted until Release.
 func Inherit(files []File) *Set { return &Set{inherited: files, released: make(chan struct{})} }
 
-// take removes and returns the inherited sockets of a name.
-func (s *Set) take(name string) (files []File) {
+// find returns the inherited sockets of a name, unless they are in use.
+func (s *Set) find(name string) (files []File) {
 	if s == nil {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.inherited = slices.DeleteFunc(s.inherited, func(f File) bool {
-		named := slices.Contains(f.Names, name)
-		if named {
+	if slices.ContainsFunc(s.open, func(o socket) bool { return slices.Contains(o.names, name) && !o.closed() }) {
+		return nil
+	}
+	for _, f := range s.inherited {
+		if slices.Contains(f.Names, name) {
 			files = append(files, f)
 		}
-		return named
-	})
+	}
+	if files == nil {
+		s.dropLocked(func(f File) bool { return overlap(f.Names[0], name) })
+	}
 	return files
+}
+
+// overlap reports whether a socket of one name keeps one of another from being bound.
+func overlap(a, b string) bool {
+	x, errX := netip.ParseAddrPort(a[len("udp "):])
+	y, errY := netip.ParseAddrPort(b[len("udp "):])
+	return errX == nil && errY == nil && a[0] == b[0] && x.Port() != 0 && x.Port() == y.Port() && (x.Addr().IsUnspecified() || y.Addr().IsUnspecified())
+}
+
+func (s *Set) dropLocked(unwanted func(File) bool) {
+	s.inherited = slices.DeleteFunc(s.inherited, func(f File) bool {
+		drop := unwanted(f)
+		if drop {
+			f.Close()
+		}
+		return drop
+	})
+}
+
+// Drop closes the Set's own copies of what was inherited or kept.
+func (s *Set) Drop() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropLocked(func(File) bool { return true })
 }
 
 func (s *Set) add(c syscall.Conn, names ...string) {
@@ -91,9 +123,9 @@ func (s socket) closed() bool { return s.control(func(uintptr) {}) != nil }
 
 // ListenUDP is as udpio.ListenGroup. The sockets must be read by a loop.
 func (s *Set) ListenUDP(addr string, n int) (conns []*udpio.Conn, err error) {
-	for _, f := range s.take("udp " + addr) {
+	for _, f := range s.find("udp " + addr) {
 		conn, err := udpio.FromFile(f.File)
-		if f.Close(); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		conns = append(conns, conn)
@@ -113,9 +145,8 @@ func (s *Set) ListenTCP(addr string) (*net.TCPListener, error) {
 		ln  net.Listener
 		err error
 	)
-	if files := s.take("tcp " + addr); files != nil {
+	if files := s.find("tcp " + addr); files != nil {
 		ln, err = net.FileListener(files[0].File)
-		files[0].Close()
 	} else {
 		var lc net.ListenConfig
 		lc.SetMultipathTCP(false) // its sockets refuse the tls carrier's options
@@ -176,10 +207,7 @@ func (s *Set) Release() {
 			udp.Pause(false)
 		}
 	}
-	for _, f := range s.inherited {
-		f.Close()
-	}
-	s.inherited = nil
+	s.dropLocked(func(File) bool { return true })
 }
 
 // Yield leaves all that arrives from now on to the process that has the same
