@@ -14,8 +14,10 @@ const (
 	// so that an exit that was paused does not take every relay for dead.
 	TickEvery = 500 * time.Millisecond
 	// A relay that has missed three bulletins is down, and after an hour forgotten.
-	downTicks   = int(3*bulletinEvery/TickEvery) + 1
-	forgetTicks = int(time.Hour / TickEvery)
+	downTicks = int(3*bulletinEvery/TickEvery) + 1
+	// One of which nothing is known is down too, once the exit has run for long enough to have heard it.
+	unheardTicks = 2 * downTicks
+	forgetTicks  = int(time.Hour / TickEvery)
 	// A report counts for one or two reportTicks.
 	reportTicks = int(5 * time.Minute / TickEvery)
 
@@ -162,6 +164,7 @@ func (b *Board) Tick() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.ticks++
+	b.changes.all = b.changes.all || b.ticks == unheardTicks
 	for id, p := range b.relays {
 		if p.silent++; p.silent > forgetTicks {
 			delete(b.relays, id)
@@ -223,7 +226,10 @@ func (b *Board) Advise(n Network, relays []Subject) Advice {
 	var total, usable float64
 	for i, r := range relays {
 		a[i] = Entry{r.At, Rating{Weight: EvenWeight}}
-		if p := b.relays[r.Relay]; p != nil && p.at == r.At {
+		switch p := b.relays[r.Relay]; {
+		case p == nil && b.ticks >= unheardTicks:
+			a[i].Kinds = Verdicts{Blocked, Blocked}
+		case p != nil && p.at == r.At:
 			if postings[i], a[i].Kinds = p, p.verdicts(n); a[i].Kinds.Usable() {
 				total, usable = total+float64(p.load), usable+1
 			}

@@ -60,6 +60,7 @@ type cell struct {
 	// the relay still hears.
 	complaints     voters
 	complaintsAged time.Duration
+	blockedAt      time.Duration // when the verdict began
 	blockedUntil   time.Duration
 	// lostOne says that a complaint came from a carrier that had been seen to work.
 	lostOne bool
@@ -93,11 +94,15 @@ func (c *cell) hasWorked() bool { return c.trials[Worked] != panel{} }
 // review returns the verdict, once the carriers have been counted.
 func (c *cell) review(now time.Duration) Verdict {
 	complaints, heard := c.complaints.count(), c.census.heard.count()
-	refuted := heard > 0 && successWeight*heard >= complaints
+	// Complaints age sooner than an idle carrier's silence counts. A block ends only when somebody gets through.
+	refuted := heard > 0 && successWeight*heard >= complaints && (now >= c.blockedUntil || c.census.lastHeard > c.blockedAt)
 	switch {
 	case refuted:
 		c.blockedUntil, c.singledOut = 0, false
 	case complaints >= minComplaints || complaints > 0 && c.lostOne:
+		if now >= c.blockedUntil {
+			c.blockedAt = now
+		}
 		c.blockedUntil, c.singledOut = now+blockMemory, 2*c.contrasts.count() > complaints
 	}
 	c.age(now, refuted || now < c.blockedUntil)

@@ -69,6 +69,7 @@ type evidence struct {
 	cells [len(Verdicts{})]cell
 	kinds Verdicts
 	voted time.Duration // the last time
+	exit  uint16        // that first spoke of the network
 }
 
 // review returns the verdicts, whether the network blocks this address in
@@ -138,7 +139,7 @@ func (t *Tally) Sent(id carrier.ID, bytes int) {
 // Vote counts an exit's Vote, which came with a carrier's id.
 func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	w := t.carriers[id]
-	if w != nil && v.Outcome == Joined && w.exit == 0 {
+	if w != nil && (v.Outcome == Joined && w.exit == 0 || w.exit == unnamed) {
 		w.joinedAt, w.juror = now, v.Juror
 		w.exit, w.voter, w.network = exit, v.Voter, cmp.Or(w.network, v.Network)
 	}
@@ -172,7 +173,7 @@ func (t *Tally) cell(now time.Duration, exit uint16, n Network, kind carrier.Kin
 	}
 	e := t.networks[n]
 	if e == nil {
-		e = new(evidence)
+		e = &evidence{exit: exit}
 		for i := range e.cells {
 			e.cells[i].trialsAged, e.cells[i].complaintsAged = now, now
 		}
@@ -210,7 +211,7 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 			delete(t.active, n)
 		}
 	}
-	t.burned = lost > 0 && burnedShare*lost >= users || singledOut && !reached && now >= untried
+	t.burned = lost > 0 && burnedShare*lost >= users || !reached && (t.burned || singledOut && now >= untried)
 	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
 		return nil
 	}
@@ -257,7 +258,7 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 		if e := t.active[w.network]; e != nil && w.exit != 0 {
 			c := &e.cells[id.Kind()]
 			silence := max(keepAlive*telling/time.Duration(max(c.census.holders, telling)), minSilence)
-			if c.complaints.has(w.voter) {
+			if w.blamed = w.blamed || c.complaints.has(w.voter); w.blamed {
 				silence = minSilence // its client has said why it is silent
 			}
 			if now-w.heardAt < silence {

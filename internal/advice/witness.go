@@ -35,6 +35,7 @@ type witness struct {
 	outlived bool // it was heard after more than an allowance
 	claimed  bool // the client says so too
 	counted  bool // as a trial
+	blamed   bool // its client has complained, and it has not been heard since the complaint aged
 }
 
 func (w *witness) inUse(now time.Duration) bool { return now-w.heardAt <= keepAlive }
@@ -44,15 +45,16 @@ func (w *witness) review(now time.Duration) {
 		w.spentAt = now
 	}
 	if w.stirred {
-		w.stirred, w.heardAt = false, now
+		w.stirred, w.blamed, w.heardAt = false, false, now
 		w.outlived = w.outlived || w.spentAt > 0 && now >= w.spentAt+inFlight
 	}
 }
 
 // A census counts the carriers of one cell, afresh in each review.
 type census struct {
-	holders int    // in use
-	heard   sketch // the accounts whose silence does not count yet
+	holders   int           // in use
+	heard     sketch        // the accounts whose silence does not count yet
+	lastHeard time.Duration // of any
 	// users have lately been seen to work, and gone are those that have since missed a keep-alive.
 	users, gone int
 	// testing are jurors whose carriers are too new to have passed. Those that are
@@ -61,7 +63,7 @@ type census struct {
 }
 
 func (c *census) count(now time.Duration, w *witness) {
-	if w.outlived {
+	if c.lastHeard = max(c.lastHeard, w.heardAt); w.outlived {
 		c.users++
 	}
 	if w.inUse(now) {
