@@ -11,12 +11,9 @@ import (
 	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
-	"larchway.example/larchway/internal/standby"
 )
 
 const (
-	// abandonedAfter is longer than an idle client goes between keep-alives.
-	abandonedAfter = 35 * time.Second
 	// defaultSessions is the limit at one exit of an account that names none. Bandwidth,
 	// loans and turns on a core go by session, so this bounds what it can take of them.
 	defaultSessions = 32
@@ -92,10 +89,6 @@ func (t *accountTable) of(id fleet.AccountID) []*live {
 	return nil
 }
 
-func (t *accountTable) full(a fleet.Account) bool {
-	return t.sessions.Held(holder(a.ID)) >= int64(sessionLimit(a))
-}
-
 // greedy reports whether an account has more sessions than the exit has room left for.
 func (t *accountTable) greedy(a fleet.Account, capacity int64) bool {
 	held := t.sessions.Held(holder(a.ID))
@@ -148,19 +141,3 @@ func (s *live) policed(now session.Time) bool {
 
 // countSockets notes n more sockets of the session, or fewer if n is negative.
 func (s *live) countSockets(n int64) { s.exit.accounts.sockets.Charge(s.holder(), n) }
-
-// evictAbandoned makes room under an account's limit by expiring sessions whose
-// clients have gone quiet. Otherwise a client that crashed would be shut out by
-// its own old session for five minutes.
-func (x *Exit) evictAbandoned(a fleet.Account) {
-	if !x.accounts.full(a) {
-		return
-	}
-	for _, s := range x.accounts.of(a.ID) {
-		s.do(func(now session.Time) {
-			if x.accounts.full(a) && now-s.core.LastHeard() > abandonedAfter {
-				s.end(now, standby.Expired)
-			}
-		})
-	}
-}

@@ -1,7 +1,6 @@
 package exit
 
 import (
-	"fmt"
 	"hash/maphash"
 	"time"
 
@@ -33,7 +32,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 		return w, account
 	}
 	if h.Intent == join.Start || h.Intent == join.Takeover {
-		x.evictAbandoned(account)
+		x.evictAbandoned(account, h.Intent == join.Start)
 	}
 
 	e := x.sessions.lock(h.Session)
@@ -115,9 +114,9 @@ func (x *Exit) refuse(e *entry, h *join.Hello, account fleet.Account, overloaded
 			return join.Welcome{Verdict: join.Elsewhere, Card: other.Card, Reason: "the exit is starting"}, true
 		}
 		return x.retryAfter(200 * time.Millisecond), true
-	case e.live == nil && x.accounts.full(account):
+	case e.live == nil && x.shutOut(account, e.isNew(h)):
 		x.accounts.sessions.Dropped(holder(account.ID))
-		return join.Welcome{Verdict: join.Refused, Reason: fmt.Sprintf("the account is at its limit of %d sessions", sessionLimit(account))}, true
+		return atLimit(account), true
 	case !e.isNew(h):
 		return x.retryAfter(time.Second), x.memory.pressure() >= fullPressure
 	case h.Intent != join.Start:
@@ -153,7 +152,7 @@ func (x *Exit) hasRoom(now session.Time, e *entry, o *offer) bool {
 	switch {
 	case e.live != nil || !e.ledger.Opens(&o.hello):
 		return true
-	case x.accounts.full(o.account):
+	case x.shutOut(o.account, e.isNew(&o.hello)):
 		return false
 	}
 	return !e.isNew(&o.hello) || x.memory.pressure() < someSocketsPressure && x.accounts.mayStart(now, o.account)

@@ -72,19 +72,6 @@ func TestOneAccountsHellosKeepNobodyOut(t *testing.T) {
 	}
 }
 
-func TestTakeoversKeepToAnAccountsLimit(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, nil)
-	invite := r.account(fleet.Account{MaxSessions: 1})
-	h := r.play(r.exits[0], invite).hello
-	h.Intent = join.Takeover
-	early := r.wire(r.exits[1])
-	_, keys := early.greet(h, join.Accepted)
-	r.play(r.exits[1], invite)
-	r.wire(r.exits[1]).greet(h, join.Refused)
-	early.exchange(keys.Seal(nil, 0, nil), join.TypeUnknown)
-}
-
 func TestAnAccountsSessionsShareOneAllowanceOfSockets(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, func(s *nodefile.Settings) { s.Memory = nodefile.MinMemory })

@@ -70,6 +70,8 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 	case kindEstate:
 		o.yields = true
 		return upgrade.Decode(body, x.inherit)
+	case kindUsage:
+		return upgrade.Decode(body, x.fleet.InheritUsage)
 	case kindClaims:
 		if o.yields {
 			// Its bequests have come, so the copies are here before their primaries' next records.
@@ -109,9 +111,9 @@ func (x *Exit) sendOn(packets []trunk.Packet) {
 
 // inherit is a successor's first act as the head.
 func (x *Exit) inherit(e estate) {
-	if x.trunks.Inherit(e.Trunks); e.Ready {
-		x.fleet.Inherit()
-	}
+	x.trunks.Inherit(e.Trunks)
+	x.fleet.Inherit(e.Estate)
+	x.advisor.board.Inherit(e.Board)
 }
 
 func (x *Exit) inheritLedger(from uint16, m *standby.Message) {
@@ -138,7 +140,12 @@ func (o *older) claim(claims []claim) {
 }
 
 func (o *older) countSession(c claim, n int) {
-	o.x.fleet.Usage().Count(time.Now(), fleet.Account{ID: c.Account, QuotaMB: c.QuotaMB}, 0, n)
+	o.x.fleet.Usage().Count(time.Now(), o.accountOf(c), 0, n)
+}
+
+// accountOf returns a claim's account, with the quota that it has now.
+func (o *older) accountOf(c claim) fleet.Account {
+	return o.x.fleet.Terms(fleet.Account{ID: c.Account, QuotaMB: c.QuotaMB})
 }
 
 func (o *older) release(id join.SessionID) {
@@ -197,7 +204,8 @@ func (o *older) tell() {
 		}
 	}
 	for _, c := range t.owners {
-		if c.QuotaMB > 0 && c.older == o {
+		if a := o.accountOf(c.claim); a.QuotaMB > 0 && c.older == o {
+			x.fleet.Usage().Watch(time.Now(), a)
 			r.Used[c.Account] = x.fleet.Usage().Used(time.Now(), c.Account)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/exit/mesh"
+	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -29,7 +30,8 @@ func (x upgradable) Yield(to *upgrade.Link) {
 	f.mesh.Store(new(x.viewMesh()))
 	x.mesh.Yield()
 	x.egress.Yield()
-	to.SendJSON(kindEstate, estate{Ready: x.fleet.Yield(), Trunks: x.trunks.Yield()})
+	to.SendJSON(kindEstate, estate{x.fleet.Yield(), x.trunks.Yield(), x.advisor.board.Bequest()})
+	x.fleet.Usage().Unsaved(time.Now(), func(t usage.Tables) { to.SendJSON(kindUsage, t) })
 
 	f.answering.Lock()
 	f.head.Store(to)
@@ -111,7 +113,7 @@ func (x *Exit) reportToHead() {
 	}
 	head.Send(kindPorts, x.egress.Unsettled())
 	head.SendJSON(kindDigests, x.fleet.Digests())
-	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted(), x.egress.WantsPorts()})
+	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted(), x.egress.WantsPorts(), x.heldSeats()})
 }
 
 // finish moves an older process's clients on, and closes it when the last has gone.
@@ -139,6 +141,7 @@ func (x *Exit) moveClients(upgraded session.Time) {
 		if most > 0 && !s.told.leave && quiet && (len(s.streams)+len(s.flows) == 0 || s.lastOpen > upgraded) {
 			most--
 			s.told.leave = true
+			s.reseat()
 			s.core.SetNote(now, join.NoteDrain, join.Drain{Within: session.Never, Card: x.node.Certificate}.Marshal())
 			s.flush(now)
 		}

@@ -2,6 +2,7 @@ package exit
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
@@ -35,6 +36,8 @@ type live struct {
 	// closeAt is set once the session only lingers to deliver its last notes.
 	closeAt session.Time
 
+	seated atomic.Bool // it counts against its account's limit; read with no lock
+
 	starts  starts
 	told    notesSent
 	advised advised
@@ -55,6 +58,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	s.task.Run = s.run
 	e.live = s
 	x.sessions.discharge(e)
+	s.reseat()
 	x.accounts.add(s)
 	s.meter(1)
 	x.memory.floors.Add(sessionCost)

@@ -26,6 +26,7 @@ func (x *Exit) barred(account fleet.Account) (join.Welcome, bool) {
 	case account.Expired(time.Now()):
 		return join.Welcome{Verdict: join.Refused, Reason: "the account expired on " + account.Expires.UTC().Format(time.DateOnly)}, true
 	case x.percentUsed(account) >= 100:
+		x.env.Fleet.Usage().Watch(time.Now(), account) // others learn of it, and this exit of any count that has fallen
 		return join.Welcome{Verdict: join.Refused, Reason: "the account has used this month's " + humanize.Bytes(account.Quota())}, true
 	}
 	return join.Welcome{}, false
@@ -78,6 +79,9 @@ func (s *live) checkAccount(now session.Time) bool {
 	s.account.Pool, s.account.Expires, s.account.QuotaMB = terms.Pool, terms.Expires, terms.QuotaMB
 	s.meter(0)
 	w, barred := s.exit.barred(s.account)
+	if s.losesSeat(terms) && !barred {
+		w, barred = atLimit(terms), true
+	}
 	if !barred {
 		warning, old := s.exit.warning(s.account), s.told.warning
 		if s.told.warning = warning; warning != old {
@@ -85,10 +89,8 @@ func (s *live) checkAccount(now session.Time) bool {
 		}
 		return warning != old
 	}
-	if s.exit.percentUsed(s.account) >= 100 {
-		s.exit.env.Fleet.Usage().Spent()
-	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
+	s.reseat()
 	s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
 	for _, st := range s.sortedStreams() {
 		st.abort(now, session.ReasonRevoked)

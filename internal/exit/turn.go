@@ -66,6 +66,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 			s.serveSockets(now)
 			s.handleEvents(now)
 		}
+		s.reseat()
 		s.replicate(now)
 		s.transmit(now, &x.senders[t.Worker])
 		more = s.handleEvents(now) || round+1 < roundsInTurn && s.woken.any()

@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/usage"
 	"larchway.example/larchway/internal/join"
@@ -45,14 +47,16 @@ const (
 	kindAwaited                              // to a successor: the ids (16 each) that the sender's older processes will claim
 	kindForebears                            // to a successor, after the bequests: standby.Forebears, the sender too, as if its clock read zero
 	kindLoan                                 // from the head, only if asked: UDP ports
+	kindUsage                                // to a successor, after the estate: usage.Tables that the disk lacks
 )
 
 // tellEvery is how often the processes compare records, memory and accounts' use.
 const tellEvery = 500 * time.Millisecond
 
 type estate struct {
-	Trunks []trunk.Channel `json:"trunks"`
-	Ready  bool            `json:"ready"` // it had caught up with the fleet's records
+	gossip.Estate
+	Trunks []trunk.Channel  `json:"trunks"`
+	Board  *advice.Postings `json:"board"`
 }
 
 type claim struct {
@@ -67,6 +71,8 @@ type olderReport struct {
 	Bits       int64        `json:"bits_per_second"`
 	Usage      usage.Packed `json:"usage"` // since the last
 	WantsPorts bool         `json:"wants_ports"`
+	// Seats is how many sessions count against the limit of each account that names one.
+	Seats map[fleet.AccountID]int `json:"seats"`
 }
 
 type headReport struct {

@@ -24,6 +24,18 @@ func (s *Server) usage(caller member, in *usageQuery) (usage.Packed, error) {
 	return s.host.Usage().Select(time.Now(), in.Accounts), nil
 }
 
+func (s *Server) quotas(caller member, in *usage.Query) (usage.Report, error) {
+	if s.ledger.Retired(caller.id) {
+		return nil, errRetired
+	}
+	return s.host.Usage().Answer(time.Now(), s.self, in), nil
+}
+
+// Quotas puts a query to the exit's meter.
+func (c *Client) Quotas(ctx context.Context, q usage.Query) (usage.Report, error) {
+	return call[usage.Report](ctx, c, pageTimeout, pathQuotas, q)
+}
+
 // UsageOf asks what some accounts have used at the exit.
 func (c *Client) UsageOf(ctx context.Context, ids []fleet.AccountID) (usage.Packed, error) {
 	return call[usage.Packed](ctx, c, pageTimeout, pathUsage, usageQuery{Accounts: ids})

@@ -7,6 +7,7 @@
 //	POST /v1/pull      exit, operator  fetch the records of buckets that differ
 //	POST /v1/push      exit, operator  hand over records
 //	POST /v1/usage     exit, operator  accounts' bytes, sessions and last use
+//	POST /v1/quotas    exit            what the caller should keep of accounts that have a quota
 //	POST /v1/status    operator, monitor  health, load, and clients' reports on relays
 //	POST /v1/list      monitor         the nodes, with no secret
 //
@@ -32,6 +33,7 @@ const (
 	pathPull     = "/v1/pull"
 	pathPush     = "/v1/push"
 	pathUsage    = "/v1/usage"
+	pathQuotas   = "/v1/quotas"
 	pathList     = "/v1/list"
 	pathStatus   = "/v1/status"
 
@@ -128,6 +130,8 @@ type HelloReply struct {
 	// These are what its Witness says of the caller.
 	Witnessed uint64 `json:"witnessed"`
 	Informed  bool   `json:"informed"`
+	// Quotas says that a call to Quotas could be worth its while.
+	Quotas bool `json:"quotas,omitempty"`
 }
 
 type pull struct {

@@ -34,6 +34,7 @@ type Host interface {
 
 // A Server is one exit's directory.
 type Server struct {
+	self         fleet.NodeID
 	host         Host
 	ledger       *ledger.Ledger
 	callers      callers
@@ -52,7 +53,7 @@ type sighting struct {
 
 // Serve serves the directory until Close.
 func Serve(listener net.Listener, id *fleet.Identity, l *ledger.Ledger, host Host, shares *share.Registry) *Server {
-	s := &Server{host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
+	s := &Server{self: id.ID, host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
 	s.refusedMoves = share.NewQuota[member]("moves of relays", 1)
 	shares.Add(s.refusedMoves)
 	mux := http.NewServeMux()
@@ -63,6 +64,7 @@ func Serve(listener net.Listener, id *fleet.Identity, l *ledger.Ledger, host Hos
 	route(s, mux, pathPush, s.push, fleet.RoleExit, fleet.RoleOperator)
 	route(s, mux, pathStatus, s.status, fleet.RoleOperator, fleet.RoleMonitor)
 	route(s, mux, pathUsage, s.usage, fleet.RoleExit, fleet.RoleOperator)
+	route(s, mux, pathQuotas, s.quotas, fleet.RoleExit)
 	route(s, mux, pathList, s.list, fleet.RoleMonitor)
 	s.http = &http.Server{
 		Handler:           mux,
@@ -182,6 +184,7 @@ func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
 		out.Digest = s.ledger.Digests().Sum()
 		out.Deposit = new(s.host.Deposits().serial(exit.id))
 		out.Witnessed, out.Informed = s.host.Deposits().Latest(exit.id)
+		out.Quotas = s.host.Usage().HasQuotas()
 	}
 	return out, nil
 }
@@ -217,10 +220,25 @@ func (s *Server) status(caller member, _ *struct{}) (Status, error) {
 	if caller.role == fleet.RoleOperator { // their records hold secrets
 		status.Moves = s.moves()
 	}
+	status.Relays = s.Relays()
+	return status, nil
+}
+
+// Relays returns each relay's last announcement.
+func (s *Server) Relays() (all []RelaySeen) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, seen := range s.relays {
-		status.Relays = append(status.Relays, RelaySeen{id, time.Since(seen.at), seen.load})
+		all = append(all, RelaySeen{id, time.Since(seen.at), seen.load})
 	}
-	return status, nil
+	return all
+}
+
+// InheritRelays takes the Relays of the exit's last process, before any has called this one.
+func (s *Server) InheritRelays(all []RelaySeen) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seen := range all {
+		s.relays[seen.ID] = sighting{time.Now().Add(-seen.Age), seen.Load}
+	}
 }

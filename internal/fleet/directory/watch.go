@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 const (
@@ -27,7 +29,8 @@ const (
 type WatchConfig struct {
 	Node     *nodefile.Node
 	StateDir string
-	Log      *slog.Logger // nil means slog.Default
+	Log      *slog.Logger     // nil means slog.Default
+	Process  *upgrade.Process // may be nil
 
 	Load func() Load
 	// OnExits gets the exits that are not retired, by id: once before Watch
@@ -40,45 +43,74 @@ type WatchConfig struct {
 
 // A Watcher announces a relay to one exit at a time, and learns the exits from it.
 type Watcher struct {
-	config WatchConfig
-	ledger *ledger.Ledger
-	stop   context.CancelFunc
-	done   chan struct{}
+	config  WatchConfig
+	ledger  *ledger.Ledger
+	stop    context.CancelFunc
+	running sync.WaitGroup
 
 	testimony testimony // run's alone
 }
 
 // Watch starts from the exits in the relay's file and state folder, and keeps
-// trying them until Close.
+// trying them from when its process is the head until Close.
 func Watch(config WatchConfig) (*Watcher, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	node := config.Node
-	l, err := ledger.Open(config.StateDir, node.Identity, node.Records(), config.Log)
+	node, succeeds, open := config.Node, config.Process.Succeeds(), ledger.Open
+	if succeeds {
+		open = ledger.OpenLent
+	}
+	l, err := open(config.StateDir, node.Identity, node.Records(), config.Log)
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w := &Watcher{config: config, ledger: l, stop: stop, done: make(chan struct{})}
+	w := &Watcher{config: config, ledger: l, stop: stop}
 	config.OnExits(l.Exits())
 	if own := l.Node(node.ID); own.Supersedes(node.Record) && config.OnRecord != nil {
 		config.OnRecord(own)
 	}
-	go w.run(ctx)
+	config.Process.AsHead(func() {
+		if succeeds {
+			l.Reclaim()
+		}
+		w.running.Go(func() { w.run(ctx) })
+	})
 	return w, nil
 }
 
 // Saved is as ledger.Ledger's.
 func (w *Watcher) Saved() error { return w.ledger.Saved() }
 
+// Lend and Reclaim are as ledger.Ledger's.
+func (w *Watcher) Lend()    { w.ledger.Lend() }
+func (w *Watcher) Reclaim() { w.ledger.Reclaim() }
+
+// An Estate is what a Watcher leaves to the relay's next process.
+type Estate struct {
+	Records   [][]byte  `json:"records"`
+	Testimony testimony `json:"testimony"`
+}
+
+// Yield closes the watcher.
+func (w *Watcher) Yield() Estate {
+	w.Close()
+	return Estate{ledger.Signed(w.ledger.Nodes()), w.testimony}
+}
+
+// Inherit comes before the process is the head.
+func (w *Watcher) Inherit(e Estate) {
+	w.testimony = e.Testimony
+	_ = w.learn(e.Records) // the last process has checked them too
+}
+
 // Close stops the watcher, and returns after its last callback.
 func (w *Watcher) Close() error {
 	w.stop()
-	<-w.done
+	w.running.Wait()
 	return nil
 }
 
 func (w *Watcher) run(ctx context.Context) {
-	defer close(w.done)
 	failures := 0
 	for turn := rand.IntN(1 << 16); ctx.Err() == nil; turn++ {
 		if exits := w.ledger.Exits(); len(exits) > 0 {

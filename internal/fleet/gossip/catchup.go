@@ -57,6 +57,22 @@ func (c *catchUp) begin(now time.Time) {
 
 func (c *catchUp) finish() { c.current, c.alone = true, true }
 
+func (c *catchUp) mayBeAlone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.alone
+}
+
+// inherit goes on from where the exit's last process stood.
+func (c *catchUp) inherit(now time.Time, ready, alone bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.alone, c.lastTick = c.alone || alone, now
+	if c.begin(now); ready {
+		c.finish()
+	}
+}
+
 // ready is false from the first instant after a pause, before tick has run.
 func (c *catchUp) ready(now time.Time) bool {
 	c.mu.Lock()

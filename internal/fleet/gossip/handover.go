@@ -3,37 +3,71 @@ package gossip
 import (
 	"time"
 
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/usage"
 )
 
 // Lend leaves the state folder complete, and then alone, for a successor to open.
 func (m *Member) Lend() {
-	m.ledger.Lend(true)
+	m.ledger.Lend()
+	m.saving.Lock()
+	defer m.saving.Unlock()
 	m.usage.Divert()
-	m.saveUsage()
+	m.saveUsageLocked()
+	m.lent = true
 }
 
 // Reclaim undoes Lend.
 func (m *Member) Reclaim() {
+	m.saving.Lock()
 	m.usage.Resume(time.Now())
-	m.ledger.Lend(false)
+	m.lent = false
+	m.saving.Unlock()
+	m.ledger.Reclaim()
+}
+
+// An Estate is what a member knows that is not in the state folder.
+type Estate struct {
+	Ready  bool                  `json:"ready"` // it had caught up with the fleet's records
+	Alone  bool                  `json:"alone"` // it had at some time, and so needs no answer to do so again
+	Alive  []fleet.NodeID        `json:"alive"`
+	Relays []directory.RelaySeen `json:"relays"`
 }
 
 // Yield follows Lend, and leaves the fleet to the successor. From then on the
 // member learns only by Add, and counts as Ready.
-func (m *Member) Yield() (wasReady bool) {
-	wasReady = m.Ready()
+func (m *Member) Yield() Estate {
+	e := Estate{Ready: m.Ready(), Alone: m.catchUp.mayBeAlone(), Relays: m.directory.Relays()}
+	for _, p := range m.Peers() {
+		if p.Alive {
+			e.Alive = append(e.Alive, p.ID)
+		}
+	}
 	m.yielded.Store(true)
 	m.stop()
 	m.directory.Shutdown()
-	return wasReady
+	return e
 }
 
-// Inherit makes a member ready whose predecessor was.
-func (m *Member) Inherit() {
-	m.catchUp.mu.Lock()
-	defer m.catchUp.mu.Unlock()
-	m.catchUp.finish()
+// Inherit takes up what a predecessor yielded.
+func (m *Member) Inherit(e Estate) {
+	m.catchUp.inherit(time.Now(), e.Ready, e.Alone)
+	m.directory.InheritRelays(e.Relays)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, id := range e.Alive {
+		m.alive[id] = true
+	}
+	m.peers.Store(new(m.listPeers()))
+}
+
+// InheritUsage takes up a piece of a predecessor's Unsaved.
+func (m *Member) InheritUsage(t usage.Tables) {
+	if m.usage.Merge(time.Now(), t); t.Heard != nil {
+		m.disregardRetired(m.ledger.ExitRecords())
+	}
 }
 
 // Digests is as ledger.Ledger's.

@@ -31,7 +31,7 @@ import (
 	"larchway.example/larchway/internal/fleet/mirror"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/usage"
-	"larchway.example/larchway/internal/upgrade/sockets"
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // Config is what an exit gives to Start.
@@ -45,7 +45,7 @@ type Config struct {
 	Board *advice.Board
 	// Shares, if set, gets the tables that callers share.
 	Shares  *share.Registry
-	Sockets *sockets.Set // may be nil
+	Process *upgrade.Process // may be nil
 	// Returned, if set, gets the deposits of this exit that others hand back.
 	Returned func(deposit []byte)
 }
@@ -65,7 +65,8 @@ type Member struct {
 	catchUp   *catchUp
 	mirror    *mirror.Writer
 	usage     usage.Meter
-	saving    sync.Mutex // held while usage is stored
+	saving    sync.Mutex // held while usage is stored, and guards lent
+	lent      bool       // the state folder is another process's
 	yielded   atomic.Bool
 
 	deposits directory.Deposits // the other exits'
@@ -84,12 +85,15 @@ type Member struct {
 	tasks   sync.WaitGroup
 }
 
-// Start opens the exit's directory port, and looks for its peers.
+// Start opens the exit's directory port. Once its process is the head, it looks for its peers.
 func Start(config Config) (*Member, error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.Board = cmp.Or(config.Board, new(advice.Board))
-	node := config.Node
-	l, err := ledger.Open(config.StateDir, node.Identity, node.Records(), config.Log)
+	node, succeeds, open := config.Node, config.Process.Succeeds(), ledger.Open
+	if succeeds {
+		open = ledger.OpenLent
+	}
+	l, err := open(config.StateDir, node.Identity, node.Records(), config.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -100,28 +104,40 @@ func Start(config Config) (*Member, error) {
 	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
 	m.deposits.Dir = filepath.Join(config.StateDir, "deposits")
 	m.deposits.Key = fleet.DeriveKey(node.RosterKey, "testimony")
-	m.loadUsage()
+	if err := m.loadUsage(); err != nil {
+		return nil, err
+	}
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
 	m.peers.Store(new(m.listPeers()))
-	listener, err := config.Sockets.Listen(fleet.DirectoryAddr(node.BindAddr()).String())
+	listener, err := config.Process.Sockets().Listen(fleet.DirectoryAddr(node.BindAddr()).String())
 	if err != nil {
 		return nil, fmt.Errorf("directory: %w", err)
 	}
 	m.directory = directory.Serve(listener, node.Identity, l, host{m}, config.Shares)
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
+	config.Process.AsHead(func() {
+		if succeeds {
+			l.Reclaim()
+		}
+		m.run(ctx)
+	})
+	return m, nil
+}
+
+func (m *Member) run(ctx context.Context) {
+	usage.Reserve(m.config.StateDir, 0)
 	m.tasks.Go(func() { m.visitPeers(ctx) })
 	m.tasks.Go(func() { m.keepUsage(ctx) })
-	if node.MirrorDir != "" {
+	if m.config.Node.MirrorDir != "" {
 		m.tasks.Go(func() { m.mirror.Run(ctx) })
 	}
 	m.tasks.Go(func() {
 		for ctxtime.Sleep(ctx, time.Second) {
-			_ = l.Saved() // tries a full disk again
+			_ = m.ledger.Saved() // tries a full disk again
 		}
 	})
-	return m, nil
 }
 
 // Close stops the member.
@@ -135,8 +151,8 @@ func (m *Member) Close() error {
 // and if it has since been paused, it has caught up again.
 func (m *Member) Ready() bool { return m.yielded.Load() || m.catchUp.ready(time.Now()) }
 
-// Saved is as ledger.Ledger's.
-func (m *Member) Saved() error { return m.ledger.Saved() }
+// Saved returns nil if the records and the accounts' use can be stored.
+func (m *Member) Saved() error { return cmp.Or(m.ledger.Saved(), m.usage.Fault()) }
 
 // Changed is closed at the next change to the records.
 func (m *Member) Changed() <-chan struct{} {
@@ -188,11 +204,7 @@ func (m *Member) refresh(added []*fleet.Record) {
 	if slices.ContainsFunc(added, func(r *fleet.Record) bool { return r.Relay != nil || r.State == fleet.Retired }) {
 		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
 	}
-	for _, r := range added {
-		if r.Exit != nil && r.State == fleet.Retired {
-			m.usage.Disregard(r.Exit.ID)
-		}
-	}
+	m.disregardRetired(added)
 	m.peers.Store(new(m.listPeers()))
 	close(m.changed)
 	m.changed = make(chan struct{})
@@ -235,6 +247,9 @@ func (h host) Status() directory.Status {
 	s := directory.Status{
 		Uptime: time.Since(h.started), CaughtUp: h.Ready(), Load: h.config.Load().With(h.ledger),
 		Digest: h.ledger.Digests().Sum(), Revoked: h.ledger.NumRevoked(), Conditions: h.config.Board.Conditions(),
+	}
+	if err := h.usage.Fault(); err != nil {
+		s.Load.DiskFault = cmp.Or(s.Load.DiskFault, err.Error())
 	}
 	if err := h.mirror.Fault(); err != nil {
 		s.MirrorFault = err.Error()

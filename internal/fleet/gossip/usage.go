@@ -2,10 +2,13 @@ package gossip
 
 import (
 	"context"
-	"path/filepath"
+	"errors"
+	"maps"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/usage"
 )
@@ -17,11 +20,21 @@ const saveUsageEvery, saveUsageSoon = 30 * time.Second, time.Second
 // Usage returns the meter in which the exit counts each account's use.
 func (m *Member) Usage() *usage.Meter { return &m.usage }
 
-func (m *Member) usagePath() string { return filepath.Join(m.config.StateDir, "usage.json") }
+func (m *Member) loadUsage() error {
+	err := m.usage.Load(time.Now(), m.config.StateDir)
+	if errors.Is(err, statefile.ErrDamaged) {
+		m.config.Log.Warn("some of the accounts' use at this exit starts again from zero", "error", err)
+		err = nil
+	}
+	m.disregardRetired(m.ledger.ExitRecords())
+	return err
+}
 
-func (m *Member) loadUsage() {
-	if err := m.usage.Load(m.usagePath()); err != nil {
-		m.config.Log.Warn("the accounts' use at this exit starts again from zero", "error", err)
+func (m *Member) disregardRetired(records []*fleet.Record) {
+	for _, r := range records {
+		if r.Exit != nil && r.State == fleet.Retired {
+			m.usage.Disregard(r.Exit.ID)
+		}
 	}
 }
 
@@ -29,30 +42,54 @@ func (m *Member) loadUsage() {
 func (m *Member) keepUsage(ctx context.Context) {
 	for running, saved := true, time.Now(); running; {
 		running = ctxtime.Sleep(ctx, saveUsageSoon)
-		if due := !running || m.usage.Urgent() || time.Since(saved) >= saveUsageEvery; due && !m.yielded.Load() {
-			m.saveUsage()
+		if !running || m.usage.Urgent() || time.Since(saved) >= saveUsageEvery {
+			m.saving.Lock()
+			if !m.lent {
+				m.saveUsageLocked()
+			}
+			m.saving.Unlock()
 			saved = time.Now()
 		}
 	}
 }
 
-func (m *Member) saveUsage() {
-	m.saving.Lock()
-	defer m.saving.Unlock()
-	if err := m.usage.Save(time.Now(), m.usagePath()); err != nil {
+func (m *Member) saveUsageLocked() {
+	sound := m.usage.Fault() == nil
+	if err := m.usage.Save(time.Now(), m.config.StateDir); err != nil && sound {
 		m.config.Log.Warn("cannot store the accounts' use", "error", err)
 	}
 }
 
-// askUsage learns what a peer has counted for this exit's accounts that have a quota.
-func (m *Member) askUsage(ctx context.Context, client *directory.Client) error {
-	ids := m.usage.Watched()
-	if len(ids) == 0 {
+// askUsage learns what a peer knows of accounts that have a quota. An exit that has
+// nothing to report, or is of a release that cannot, is asked only for its own counts.
+func (m *Member) askUsage(ctx context.Context, client *directory.Client, reports bool) error {
+	peer, ids := client.Exit.ID, m.usage.Watched(time.Now())
+	defer func() {
+		if m.Retired(peer) { // while it answered
+			m.usage.Disregard(peer)
+		}
+	}()
+	if len(ids) > 0 {
+		answer, err := client.UsageOf(ctx, ids)
+		if err != nil {
+			return err
+		}
+		m.usage.Hear(time.Now(), peer, ids, answer)
+	}
+	if !reports {
 		return nil
 	}
-	answer, err := client.UsageOf(ctx, ids)
-	if err == nil && !m.Retired(client.Exit.ID) {
-		m.usage.Hear(time.Now(), client.Exit.ID, answer)
+	q, inService := usage.Query{Exits: 1}, map[fleet.NodeID]bool{}
+	for _, p := range m.Peers() {
+		if q.Exits, inService[p.ID] = q.Exits+1, true; p.ID < m.config.Node.ID {
+			q.Place++
+		}
+		if !p.Alive {
+			q.Silent, q.Accounts = append(q.Silent, p.ID), ids
+		}
 	}
+	report, err := client.Quotas(ctx, q)
+	maps.DeleteFunc(report, func(exit fleet.NodeID, _ usage.Packed) bool { return !inService[exit] || m.Retired(exit) })
+	m.usage.HearReport(time.Now(), peer, report)
 	return err
 }

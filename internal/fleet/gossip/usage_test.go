@@ -12,9 +12,8 @@ func TestASpentQuotaIsStoredAtOnce(t *testing.T) {
 	r := newRig(t)
 	e, account := r.startFleet(2)[0], fleet.Account{ID: 7, QuotaMB: 1}
 	e.Usage().Count(time.Now(), account, account.Quota(), 0)
-	e.Usage().Spent()
 	r.await("the file has the use", func() bool {
 		var afterACrash usage.Meter
-		return afterACrash.Load(e.usagePath()) == nil && afterACrash.Used(time.Now(), account.ID) == account.Quota()
+		return afterACrash.Load(time.Now(), e.dir) == nil && afterACrash.Used(time.Now(), account.ID) == account.Quota()
 	})
 }

@@ -108,7 +108,7 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 	}
 	m.catchUp.holds(asked, time.Now(), peer.ID, reply.CaughtUp)
 	m.renewDeposit(ctx, client, reply.Deposit)
-	return m.askUsage(ctx, client)
+	return m.askUsage(ctx, client, reply.Quotas)
 }
 
 // even exchanges records with one peer at a time, so that an exit with an

@@ -7,9 +7,9 @@ import (
 )
 
 // While a successor starts, and ever after it has, the table is the successor's.
-// This process then keeps only what it has counted since.
+// This process then keeps apart what it has counted since.
 
-// Divert freezes the table, so that a Save is all that a successor need Load.
+// Divert freezes the table, so that a successor need only Load a Save and Merge the Unsaved.
 func (m *Meter) Divert() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -24,6 +24,19 @@ func (m *Meter) Resume(now time.Time) {
 		m.addLocked(now, e)
 	}
 	m.diverted = nil
+}
+
+// Unsaved passes on, in pieces, those of the tables that the disk lacks.
+func (m *Meter) Unsaved(now time.Time, send func(Tables)) {
+	m.mu.Lock()
+	own, heard := m.unsaved, m.elsewhere.unsaved
+	m.mu.Unlock()
+	for part := 0; own && part < Parts; part++ {
+		send(Tables{Own: m.table(now, part)})
+	}
+	if heard {
+		send(Tables{Heard: m.heard(now)})
+	}
 }
 
 // TakeDiverted returns the bytes that have been counted since Divert or the last call.

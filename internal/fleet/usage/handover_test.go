@@ -1,14 +1,13 @@
 package usage
 
 import (
-	"path/filepath"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestAnUpgradeCountsEveryByteOnce(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "usage.json")
+	dir := t.TempDir()
 	var old, successor Meter
 	old.Count(january, ada, 1, 1)
 	old.Divert()
@@ -17,8 +16,8 @@ func TestAnUpgradeCountsEveryByteOnce(t *testing.T) {
 
 	old.Divert()
 	old.Count(january, ada, 300, 0)
-	testkit.Check(t, old.Save(january, path))
-	testkit.Check(t, successor.Load(path))
+	testkit.Check(t, old.Save(january, dir))
+	testkit.Check(t, successor.Load(january, dir))
 	for range 2 {
 		old.Count(january, ada, 2000, 0)
 		successor.Add(january, old.TakeDiverted())

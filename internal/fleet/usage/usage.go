@@ -1,28 +1,22 @@
 // Package usage counts each account's payload at one exit, and adds what other
-// exits have counted for the accounts that have a quota. It knows no destination,
-// and keeps times only to the hour.
+// exits have counted for the accounts that have a quota (elsewhere.go). It knows
+// no destination, and stores times only to the hour.
 package usage
 
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
 
-	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 )
 
 // Parts is how many pieces the whole table is fetched in.
 const Parts = 32
 
-const (
-	fileVersion = 1
-	entrySize   = 8 + 8 + 8 + 4 + 2
-)
+const entrySize = 8 + 8 + 8 + 4 + 2
 
 // An Entry is one account's use.
 type Entry struct {
@@ -48,6 +42,8 @@ func (e Entry) at(now time.Time) Entry {
 func (e Entry) Plus(other Entry) Entry {
 	return Entry{cmp.Or(e.Account, other.Account), e.Month + other.Month, e.Total + other.Total, max(e.hour, other.hour), e.Sessions + other.Sessions}
 }
+
+func hourOf(t time.Time) uint32 { return uint32(t.Unix() / 3600) }
 
 func monthOf(t time.Time) int { return t.UTC().Year()*12 + int(t.UTC().Month()) }
 
@@ -76,22 +72,18 @@ func (p Packed) Entries(yield func(Entry) bool) {
 // served, so only the authority can make it grow. The zero value is empty, and it
 // is safe for concurrent use.
 type Meter struct {
-	mu      sync.Mutex
-	parts   [Parts]map[fleet.AccountID]Entry
-	unsaved bool
-	spent   bool // an account has used up its quota since the last Save
-	// elsewhere is what other exits have counted this month, for accounts with a quota.
-	elsewhere map[fleet.AccountID]map[fleet.NodeID]uint64
-	month     int                      // of elsewhere
-	watched   map[fleet.AccountID]bool // those that have a quota and a session here
+	mu        sync.Mutex
+	parts     [Parts]map[fleet.AccountID]Entry
+	elsewhere elsewhere
+	watched   map[fleet.AccountID]watch
+
+	unsaved bool  // the table has changed since the last Save
+	urgent  bool  // an account has used up its quota since then
+	fault   error // of the last Save
+
 	// These two are nil until the table is another process's.
 	diverted map[fleet.AccountID]Entry
 	told     map[fleet.AccountID]uint64
-}
-
-func (m *Meter) getLocked(id fleet.AccountID) (Entry, bool) {
-	e, ok := m.parts[id%Parts][id]
-	return e, ok
 }
 
 func (m *Meter) putLocked(e Entry) {
@@ -101,31 +93,30 @@ func (m *Meter) putLocked(e Entry) {
 	m.parts[e.Account%Parts][e.Account] = e
 }
 
+// ownLocked returns all that this exit has counted for an account, or zero.
+func (m *Meter) ownLocked(now time.Time, id fleet.AccountID) Entry {
+	return m.parts[id%Parts][id].at(now).Plus(m.diverted[id].at(now))
+}
+
 // Count notes that an account has moved more bytes, and has so many more sessions.
 func (m *Meter) Count(now time.Time, a fleet.Account, bytes uint64, sessions int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.countLocked(now, Entry{a.ID, bytes, bytes, uint32(now.Unix() / 3600), uint16(sessions)})
-	e, _ := m.getLocked(a.ID)
-	if m.watched == nil {
-		m.watched = map[fleet.AccountID]bool{}
-	}
-	if m.watched[a.ID] = true; a.QuotaMB == 0 || e.Sessions+m.diverted[a.ID].Sessions == 0 {
-		delete(m.watched, a.ID)
-	}
+	m.countLocked(now, Entry{a.ID, bytes, bytes, hourOf(now), uint16(sessions)})
+	m.watchLocked(now, a)
 }
 
 func (m *Meter) countLocked(now time.Time, more Entry) {
 	if m.diverted != nil {
-		m.diverted[more.Account] = more.Plus(m.diverted[more.Account])
+		m.diverted[more.Account] = more.Plus(m.diverted[more.Account].at(now))
 	} else {
 		m.addLocked(now, more)
 	}
 }
 
 func (m *Meter) addLocked(now time.Time, more Entry) {
-	old, _ := m.getLocked(more.Account)
-	e := more.Plus(old.at(now))
+	old := m.parts[more.Account%Parts][more.Account]
+	e := more.at(now).Plus(old.at(now))
 	m.putLocked(e)
 	m.unsaved = m.unsaved || e != old
 }
@@ -134,54 +125,18 @@ func (m *Meter) addLocked(now time.Time, more Entry) {
 func (m *Meter) Used(now time.Time, id fleet.AccountID) uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.usedLocked(now, id)
+}
+
+func (m *Meter) usedLocked(now time.Time, id fleet.AccountID) uint64 {
 	if used, ok := m.told[id]; ok {
-		return used
+		return used + m.diverted[id].at(now).Month
 	}
-	e, _ := m.getLocked(id)
-	used := e.at(now).Month
-	if m.month == monthOf(now) {
-		for _, n := range m.elsewhere[id] {
-			used += n
-		}
+	used := m.ownLocked(now, id).Month
+	for _, c := range m.elsewhere.at(now).counts[id] {
+		used += max(c.own, c.hearsay)
 	}
 	return used
-}
-
-// Watched returns the accounts about which other exits should be asked.
-func (m *Meter) Watched() (ids []fleet.AccountID) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for id := range m.watched {
-		ids = append(ids, id)
-	}
-	return ids
-}
-
-// Hear takes in another exit's answer about the watched accounts.
-func (m *Meter) Hear(now time.Time, exit fleet.NodeID, answer Packed) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.month != monthOf(now) {
-		m.month, m.elsewhere = monthOf(now), map[fleet.AccountID]map[fleet.NodeID]uint64{}
-	}
-	for e := range answer.Entries {
-		if e = e.at(now); !m.watched[e.Account] || e.Month == 0 {
-			continue
-		}
-		if m.elsewhere[e.Account] == nil {
-			m.elsewhere[e.Account] = map[fleet.NodeID]uint64{}
-		}
-		m.elsewhere[e.Account][exit] = min(e.Month, 1<<52) // so that no sum wraps
-	}
-}
-
-// Disregard drops what an exit has said. A seized one may have made it up.
-func (m *Meter) Disregard(exit fleet.NodeID) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, counts := range m.elsewhere {
-		delete(counts, exit)
-	}
 }
 
 // Select returns this exit's own entries for some accounts.
@@ -189,8 +144,8 @@ func (m *Meter) Select(now time.Time, ids []fleet.AccountID) (p Packed) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, id := range ids {
-		if e, ok := m.getLocked(id); ok {
-			p = p.with(e.at(now))
+		if e := m.ownLocked(now, id); e != (Entry{}) {
+			p = p.with(e)
 		}
 	}
 	return p
@@ -200,60 +155,14 @@ func (m *Meter) Select(now time.Time, ids []fleet.AccountID) (p Packed) {
 func (m *Meter) Part(now time.Time, part uint) (p Packed) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, e := range m.parts[part%Parts] {
-		p = p.with(e.at(now))
+	table := m.parts[part%Parts]
+	for id := range table {
+		p = p.with(m.ownLocked(now, id))
+	}
+	for id, e := range m.diverted {
+		if _, listed := table[id]; !listed && uint(id%Parts) == part%Parts {
+			p = p.with(e.at(now))
+		}
 	}
 	return p
-}
-
-// Load reads what Save wrote, if it ever has.
-func (m *Meter) Load(path string) error {
-	var p Packed
-	if err := statefile.Load(path, fileVersion, &p); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for e := range p.Entries {
-		e.Sessions = 0
-		m.putLocked(e)
-	}
-	return nil
-}
-
-// Spent notes that an account has used up its quota, which a crash should not undo.
-func (m *Meter) Spent() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.spent = true
-}
-
-// Urgent reports whether Spent has been called since the last Save.
-func (m *Meter) Urgent() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.spent
-}
-
-// Save stores this exit's own entries, if they have changed.
-func (m *Meter) Save(now time.Time, path string) error {
-	if !m.setUnsaved(false) {
-		return nil
-	}
-	var p Packed
-	for part := range uint(Parts) {
-		p = append(p, m.Part(now, part)...)
-	}
-	err := statefile.Save(path, fileVersion, p)
-	if err != nil {
-		m.setUnsaved(true)
-	}
-	return err
-}
-
-func (m *Meter) setUnsaved(unsaved bool) (was bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	was, m.unsaved, m.spent = m.unsaved, unsaved, false
-	return was
 }

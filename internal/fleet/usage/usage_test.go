@@ -22,20 +22,21 @@ func TestAQuotaCountsEveryExitForOneMonth(t *testing.T) {
 	there.Count(january, fleet.Account{ID: 8}, 900, 0)
 	here.Count(january, ada, 20, 1)
 	for range 2 {
-		here.Hear(january, 2, there.Select(january, append(here.Watched(), 8)))
+		here.Hear(january, 2, here.Watched(january), there.Select(january, []fleet.AccountID{7, 8}))
 	}
 	if used, unasked := here.Used(january, 7), here.Used(january, 8); used != 320 || unasked != 0 {
 		t.Errorf("used %d, and %d for an account that is not watched", used, unasked)
 	}
+	if here.Disregard(2); here.Used(january, 7) != 20 {
+		t.Error("a retired exit's word still counts")
+	}
+	here.Hear(january, 3, here.Watched(january), there.Select(january, []fleet.AccountID{7}))
 	february := january.Add(time.Hour)
 	if used := here.Used(february, 7); used != 0 {
 		t.Errorf("the next month starts at %d", used)
 	}
-	if here.Disregard(2); here.Used(january, 7) != 20 {
-		t.Error("a retired exit's word still counts")
-	}
-	if here.Count(february, ada, 5, -1); here.Used(february, 7) != 5 || here.Watched() != nil {
-		t.Errorf("used %d, watching %v", here.Used(february, 7), here.Watched())
+	if here.Count(february, ada, 5, -1); here.Used(february, 7) != 5 || here.Watched(february.Add(2*linger)) != nil {
+		t.Errorf("used %d, watching %v", here.Used(february, 7), here.watched)
 	}
 }
 
@@ -44,11 +45,11 @@ func TestTheStoredFormat(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "usage.json")
 	var before, after Meter
 	before.Count(january, ada, 20, 1)
-	testkit.Check(t, before.Save(january, path))
+	testkit.Check(t, before.Save(january, filepath.Dir(path)))
 	if got := string(testkit.Must(os.ReadFile(path))); got != frozen {
 		t.Errorf("wrote %s", got)
 	}
-	testkit.Check(t, after.Load(path))
+	testkit.Check(t, after.Load(january, filepath.Dir(path)))
 	got := slices.Collect(after.Part(january, 7).Entries)
 	if len(got) != 1 || got[0].Month != 20 || got[0].Sessions != 0 || !got[0].LastUse().Equal(january.Truncate(time.Hour)) {
 		t.Errorf("read %+v", got)
@@ -60,7 +61,8 @@ func FuzzAnswer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, answer []byte) {
 		var m Meter
 		m.Count(january, ada, 5, 1)
-		if m.Hear(january, 2, answer); m.Used(january, ada.ID) < 5 {
+		m.HearReport(january, 2, Report{2: answer, 3: answer})
+		if m.Hear(january, 2, m.Watched(january), answer); m.Used(january, ada.ID) < 5 {
 			t.Error("another exit's answer lowered the count")
 		}
 	})

@@ -1,0 +1,96 @@
+package exit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/standby"
+)
+
+// An account's limit on sessions is meant to count devices. A device opens its streams
+// in one session, but keeps the earlier ones for as long as theirs last. So a session
+// counts, or has a seat, only while it may be the one: until it is told to leave or says
+// goodbye, and after a takeover only once it has opened something new.
+
+const (
+	// abandonedAfter is longer than an idle client goes between keep-alives.
+	abandonedAfter = 35 * time.Second
+	// standingRoom is how many sessions an account may have beyond its limit, of any kind.
+	standingRoom = defaultSessions
+)
+
+func atLimit(a fleet.Account) join.Welcome {
+	return join.Welcome{Verdict: join.Refused, Reason: fmt.Sprintf("the account is at its limit of %d sessions", sessionLimit(a))}
+}
+
+// reseat comes before the client hears of anything that would make it start another session.
+func (s *live) reseat() {
+	s.seated.Store(!s.told.leave && s.closeAt == session.Never && (s.ledger.Epoch() == 1 || s.lastOpen != 0))
+}
+
+// seatedOf returns an account's sessions that have a seat in this process, the oldest first.
+func (t *accountTable) seatedOf(id fleet.AccountID) []*live {
+	return slices.DeleteFunc(t.of(id), func(s *live) bool { return !s.seated.Load() })
+}
+
+// shutOut reports whether an account may have no further session. One that exists
+// already, and is being taken over, needs no seat.
+func (x *Exit) shutOut(a fleet.Account, isNew bool) bool {
+	limit := sessionLimit(a)
+	return x.accounts.sessions.Held(holder(a.ID)) >= int64(limit+standingRoom) ||
+		isNew && len(x.accounts.seatedOf(a.ID))+x.family.seats(a.ID) >= limit
+}
+
+// losesSeat applies an account's present limit, and reports whether that has been
+// lowered so far that the session must end. The oldest stay.
+func (s *live) losesSeat(terms fleet.Account) bool {
+	was, limit := sessionLimit(s.account), sessionLimit(terms)
+	s.account.MaxSessions = terms.MaxSessions
+	return limit < was && slices.Index(s.exit.accounts.seatedOf(terms.ID), s)+s.exit.family.seats(terms.ID) >= limit && s.seated.Load()
+}
+
+// heldSeats is what an older process tells the head, which cannot evict its sessions.
+func (x *Exit) heldSeats() map[fleet.AccountID]int {
+	seats := map[fleet.AccountID]int{}
+	x.sessions.eachLive(func(s *live) {
+		if s.account.MaxSessions > 0 && s.seated.Load() && !s.abandoned(x.now()) {
+			seats[s.account.ID]++
+		}
+	})
+	return seats
+}
+
+// seats returns how many an account has in older processes.
+func (t *olders) seats(id fleet.AccountID) (n int) {
+	if t.count.Load() == 0 {
+		return 0
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, r := range t.all {
+		n += r.Seats[id]
+	}
+	return n
+}
+
+func (s *live) abandoned(now session.Time) bool { return now-s.core.LastHeard() > abandonedAfter }
+
+// evictAbandoned makes room under an account's limit by expiring sessions whose
+// clients have gone quiet. Otherwise a client that crashed would be shut out by
+// its own old session for five minutes.
+func (x *Exit) evictAbandoned(a fleet.Account, isNew bool) {
+	for _, s := range x.accounts.of(a.ID) {
+		if !x.shutOut(a, isNew) {
+			return
+		}
+		s.do(func(now session.Time) {
+			if s.abandoned(now) && (s.seated.Load() || x.shutOut(a, false)) {
+				s.end(now, standby.Expired)
+			}
+		})
+	}
+}

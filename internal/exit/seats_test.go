@@ -1,0 +1,84 @@
+package exit
+
+import (
+	"io"
+	"net"
+	"testing"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
+)
+
+// takeOver moves a player's session to its standby.
+func (p *player) takeOver(to *Exit) {
+	p.Helper()
+	h := p.hello
+	h.Intent, h.FirstStream, p.wire = join.Takeover, uint64(p.core.NextStream()), p.rig.wire(to)
+	_, p.keys = p.greet(h, join.Accepted)
+	p.core.Restart(to.now(), session.ReasonFailover, nil)
+	p.core.AddPath(to.now(), 1, session.Unordered, 0, true)
+	before := to.stats.takenOver.Load()
+	p.until("the takeover", func() bool { return to.stats.takenOver.Load() > before })
+}
+
+func TestASessionThatIsToldToLeaveGivesUpItsSeat(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{MaxSessions: 1})
+	old := r.play(x, invite)
+	x.update(func(s *live, now session.Time) { s.askToLeave(now, session.Never) })
+	old.until("the notice", func() bool { return old.notes[join.NoteDrain] != nil })
+	r.play(x, invite)
+	r.wire(x).greet(startHello(invite), join.Refused)
+}
+
+func TestATakeoverNeedsNoSeatUntilItOpensAStream(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	standby, invite := r.exits[1], r.account(fleet.Account{MaxSessions: 1})
+	old, next := r.play(r.exits[0], invite), r.play(standby, invite)
+	old.takeOver(standby)
+
+	next.core.SetNote(standby.now(), join.NoteGoodbye, []byte{0})
+	next.until("a free seat", func() bool { return !standby.shutOut(invite.Account, true) })
+	st := old.open(r.serve(func(c *net.TCPConn) { _, _ = io.Copy(c, c) }), "hello")
+	old.until("the reply", func() bool { return st.Readable() > 0 })
+	r.wire(standby).greet(startHello(invite), join.Refused)
+}
+
+func TestTakeoversKeepToAnAccountsStandingRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	standby, invite := r.exits[1], r.account(fleet.Account{MaxSessions: 1})
+	h := r.play(r.exits[0], invite).hello
+	h.Intent = join.Takeover
+	early := r.wire(standby)
+	_, keys := early.greet(h, join.Accepted)
+	for range 1 + standingRoom {
+		p := r.play(standby, invite)
+		standby.update(func(s *live, now session.Time) { s.askToLeave(now, session.Never) })
+		p.until("the notice", func() bool { return p.notes[join.NoteDrain] != nil })
+	}
+	r.wire(standby).greet(h, join.Refused)
+	r.wire(standby).greet(startHello(invite), join.Refused)
+	early.exchange(keys.Seal(nil, 0, nil), join.TypeUnknown)
+}
+
+func TestALoweredLimitEndsTheNewestSessions(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{})
+	for range 3 {
+		r.play(x, invite)
+	}
+	terms, sessions := invite.Account, x.accounts.of(invite.Account.ID)
+	terms.MaxSessions = 2
+	for i, s := range sessions {
+		s.do(func(session.Time) {
+			if got := s.losesSeat(terms); got != (i == 2) {
+				t.Errorf("session %d loses its seat: %t", i, got)
+			}
+		})
+	}
+}

@@ -1,0 +1,25 @@
+# Use was lost, and quotas did not hold
+
+Found by independent testers of upgrades and of the operator's tools, both models.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `full-disk-upgrade-usage` | The table reached a successor only by its file, and a failed save was ignored. | What the disk lacks goes over the link. |
+| `usage-lost-full-disk` | A failed save was only logged. | `usage-reserve.json` is room set aside, and written in place when no new file can be made. If that fails too, health is `disk-fault`. |
+| `stuck-upgrade-quota` | What was counted while a successor started was kept apart, and left out of every sum. | Sums include it. |
+| `quota-after-upgrade` | The head told an older process the use of only those accounts that had a quota at the upgrade. | It goes by the present terms. |
+| `usage-version-overwritten`, `later-version-overwritten` | Any unreadable file counted as empty. | An exit does not start on a later version. A client starts from its link and leaves the file alone, since it may be the user's only way out. |
+| `quota-resets-at-crash` | Only the exit that counted had the count. | Three other exits keep each account's counts, store them, and tell them for an exit that is silent. |
+| `quota-again-each-exit` | An exit asked only about accounts that it had let in. | An exit that finds an account spent tells every visitor for a minute. |
+
+An exit passes on only what it had at first hand, and each count remembers its teller. So retiring a seized exit still drops all that it said.
+An exit's own answer replaces what others said of it, so use at a wiped exit is forgiven everywhere, as the manual says.
+
+**Options that lost.** Every exit keeping every count is some 4.5 million entries each. Sending counts with the standby's copy covers only a live session.
+Refusing to upgrade on a full disk would block the release that might free it.
+
+**Cost.** One more call on a visit, only in a fleet that has quotas. Two more files, of which `usage-heard.json` names accounts that the exit never served.
+`usage.json` is unchanged. Exits of 14d9d8e neither keep nor tell, and one that is upgraded on a full disk still loses what it could not store.
+
+**Tests.** `TestUseThatCannotBeStoredIsReportedAndHandedOver`, `TestUseIsStoredInTheReserveIfNoNewFileCanBe`, `TestAQuotaThatIsSetAfterAnUpgradeHoldsInTheOlderProcess`,
+`TestAnExitDoesNotStartOnUseOfALaterVersion`, `TestLearnedRelaysOfALaterVersionAreLeftAlone`, `TestAQuotaHoldsAtExitsThatNeverServedTheAccount`, `TestACountOutlivesItsExit`.

@@ -1,0 +1,19 @@
+# An account with one session was shut out by itself
+
+Found by independent testers of upgrades, exits and the operator's tools, all models: `one-session-failover`, `one-session-drain`, `one-session-lockout`,
+and `session-limit-not-live`.
+
+**How it showed.** With `--max-sessions 1`, a drain or an upgrade gave the one device a second session. The standby then refused a takeover, or the exit refused
+the new session as `revoked`. A lowered limit did nothing to live sessions.
+
+**Cause.** The limit counted every session, and was read only at the start.
+
+**Fix.** A session counts only while it may be the one in which its device opens streams: not once it has been told to leave or has said goodbye, and after a takeover
+only once it opens something. A takeover needs no place. Older processes report their counts, so an upgrade no longer doubles the limit. A lowered limit ends the newest sessions.
+An account can have 32 sessions beyond its limit at most, which bounds a client that ignores its notices or gathers takeovers.
+
+A device's id in the Hello lost: it changes the wire, links sessions, and a client could share it.
+
+**Cost.** Two devices that were at different exits both stay after a failover, and after one a second device can get in until the first opens a stream.
+
+**Tests.** `seats_test.go` in `internal/exit`. `TestTakeoversKeepToAnAccountsLimit` demanded the refusal that lost the session, and is now `TestTakeoversKeepToAnAccountsStandingRoom`.
