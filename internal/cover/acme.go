@@ -23,7 +23,7 @@ const acmeProtocol = "acme-tls/1"
 // acmeCertificates gets and renews the site's certificate in the background.
 // Until it has the first, handshakes fail.
 type acmeCertificates struct {
-	name   string
+	config Config
 	issuer certmagic.ACMEIssuer
 	cache  *certmagic.Cache
 	magic  *certmagic.Config
@@ -32,7 +32,7 @@ type acmeCertificates struct {
 }
 
 func openACME(config Config) (certificates, error) {
-	a := &acmeCertificates{name: config.Name, stop: func() {}, issuer: certmagic.ACMEIssuer{
+	a := &acmeCertificates{config: config, stop: func() {}, issuer: certmagic.ACMEIssuer{
 		CA:     cmp.Or(config.ACMEDirectory, certmagic.LetsEncryptProductionCA),
 		Email:  config.ACMEEmail,
 		Agreed: true,
@@ -60,7 +60,9 @@ func openACME(config Config) (certificates, error) {
 		DefaultServerName:  config.Name,
 		FallbackServerName: config.Name,
 		OCSP:               certmagic.OCSPConfig{DisableStapling: true}, // to keep the handshake small
-		Logger:             zap.NewNop(),
+		// A key and its certificate are two files, and a crash between them would leave no pair.
+		ReusePrivateKeys: true,
+		Logger:           zap.NewNop(),
 		OnEvent: func(_ context.Context, event string, data map[string]any) error {
 			switch event {
 			case "cert_obtained":
@@ -85,13 +87,24 @@ func (a *acmeCertificates) start(addr net.Addr, tlsConfig *tls.Config) error {
 	ctx, a.stop = context.WithCancel(context.Background())
 	// ManageAsync would read a stored certificate only after the first clients
 	// had come, and would not say why it could not.
-	switch cert, err := a.magic.CacheManagedCertificate(ctx, a.name); {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	name := a.config.Name
+	cert, err := a.magic.CacheManagedCertificate(ctx, name)
+	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the stored certificate: %w", err)
-	case err == nil && cert.NeedsRenewal(a.magic):
-		a.cache.Remove([]string{cert.Hash()}) // or its renewal would wait for the next round
 	}
-	return a.magic.ManageAsync(ctx, []string{a.name})
+	a.config.AsHead(func() {
+		switch {
+		case err == nil && cert.NeedsRenewal(a.magic):
+			a.cache.Remove([]string{cert.Hash()}) // or its renewal would wait for the next round
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			a.config.Log.Warn("the stored certificate is of no use, so another is asked for", "name", name, "error", err)
+			_ = a.magic.Storage.Delete(ctx, certmagic.StorageKeys.CertsSitePrefix(a.magic.Issuers[0].IssuerKey(), name)) // or the next step fails
+		}
+		if err := a.magic.ManageAsync(ctx, []string{name}); err != nil {
+			a.config.Log.Error("cannot get a certificate", "name", name, "error", err)
+		}
+	})
+	return nil
 }
 
 func (a *acmeCertificates) get(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path"
 	"strings"
-	"time"
 )
 
 func openContent(config Config) (http.Handler, error) {
@@ -19,20 +16,26 @@ func openContent(config Config) (http.Handler, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the site's folder: %w", err)
 		}
-		return folder{http.FileServerFS(publicFiles{root.FS()}), root}, nil
+		return folder(config.Dir), root.Close()
 	case config.Proxy != "":
 		return newProxy(config.Proxy)
 	}
 	return madeUpSite(config.Seed, config.Name), nil
 }
 
-// A folder serves files, and follows no link out of its root.
-type folder struct {
-	http.Handler
-	root *os.Root
-}
+// A folder serves the files that its path leads to at each request, since a site is
+// often rebuilt or switched as a whole. It follows no link out of that root.
+type folder string
 
-func (f folder) Close() error { return f.root.Close() }
+func (f folder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	root, err := os.OpenRoot(string(f))
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	defer root.Close()
+	http.FileServerFS(publicFiles{root.FS()}).ServeHTTP(w, r)
+}
 
 // publicFiles hides what an operator would not expect to publish: names that
 // start with a dot, and the listing of a folder that has no index.html.
@@ -52,40 +55,4 @@ func (p publicFiles) Open(name string) (fs.File, error) {
 		return nil, fs.ErrNotExist
 	}
 	return p.FS.Open(name)
-}
-
-// A proxy passes requests to one other site, without the visitor's address.
-type proxy struct {
-	*httputil.ReverseProxy
-	transport *http.Transport
-}
-
-func newProxy(site string) (http.Handler, error) {
-	target, err := url.Parse(site)
-	if err != nil || target.Host == "" || target.Scheme != "http" && target.Scheme != "https" {
-		return nil, fmt.Errorf("the site to proxy, %q, is not an http:// or https:// URL", site)
-	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.Proxy = nil
-	transport.ResponseHeaderTimeout = time.Minute
-	return proxy{&httputil.ReverseProxy{
-		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(target) },
-		Transport: transport,
-		ErrorLog:  quiet,
-		ModifyResponse: func(r *http.Response) error {
-			r.Header.Del("Alt-Svc") // it describes the other server's ports
-			// A redirect within the other site must keep the visitor on this one.
-			if to, err := r.Location(); err == nil && to.Host == target.Host {
-				to.Scheme, to.Host, to.User = "", "", nil
-				to.Path = "/" + strings.TrimLeft(strings.TrimPrefix(to.Path, target.Path), "/")
-				r.Header.Set("Location", to.String())
-			}
-			return nil
-		},
-	}, transport}, nil
-}
-
-func (p proxy) Close() error {
-	p.transport.CloseIdleConnections()
-	return nil
 }

@@ -43,6 +43,9 @@ type Config struct {
 	// BehindProxy serves plain HTTP, for a reverse proxy that holds the certificate.
 	BehindProxy bool
 
+	// AsHead, if not nil, decides when the work begins that writes in StateDir.
+	AsHead func(begin func())
+
 	// Shares, if not nil, gets the tables that visitors share.
 	Shares *share.Registry
 	// Log gets news of certificates, and nothing about visitors. It may be nil.
@@ -83,6 +86,9 @@ func Open(config Config) (*Site, error) {
 	}
 	config.Name = cmp.Or(config.Name, config.Seed.Name())
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.AsHead == nil {
+		config.AsHead = func(begin func()) { begin() }
+	}
 	content, err := openContent(config)
 	if err != nil {
 		return nil, err

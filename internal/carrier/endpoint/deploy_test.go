@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -224,6 +225,9 @@ func TestCertificateIsRenewed(t *testing.T) {
 	first := ca.awaitCertificate(t, nil)
 	open := dial(t, byName(ca.public, carrier.TLS), ca.options)
 	second := ca.awaitCertificate(t, first)
+	if !bytes.Equal(first.RawSubjectPublicKeyInfo, second.RawSubjectPublicKeyInfo) {
+		t.Error("the key has changed, so a crash could have parted it from its certificate")
+	}
 	open.echo(t, "a carrier outlives the renewal")
 	dial(t, byName(ca.public, carrier.QUIC), ca.options).echo(t, "with the renewed certificate")
 
@@ -247,4 +251,17 @@ func TestCarrierThroughAProxyThatSpeaksTLSToTheRelay(t *testing.T) {
 	c := dial(t, to, carrier.Options{})
 	defer c.Close()
 	c.echo(t, strings.Repeat("x", carrier.MaxPayload))
+}
+
+func TestAStoredKeyThatFitsNoCertificateIsReplaced(t *testing.T) {
+	ca := startIssuer(t, 24*time.Hour)
+	configure := func(c *Config) { c.Addr, c.Site = ca.public, ca.site }
+	relay := startRelay(t, configure)
+	first := ca.awaitCertificate(t, nil)
+	relay.Close()
+	_, otherKey, _ := certificateFiles(t)
+	stored := testkit.Must(filepath.Glob(filepath.Join(ca.site.StateDir, "acme", "certificates", "*", "*", "*.key")))
+	testkit.Check(t, os.WriteFile(stored[0], testkit.Must(os.ReadFile(otherKey)), 0o600))
+	startRelay(t, configure)
+	ca.awaitCertificate(t, first)
 }
