@@ -13,10 +13,10 @@ Phones behind a censor often have wrong clocks, and cannot set them until they a
 
 A replay from the wire never gets as far as the cookie, since TLS refuses it and the server takes no early data. The
 memory of nonces only matters against someone inside TLS, such as a CDN. With no dates it must be bounded by count, and it
-is lost at a restart. What such a replay wins is a carrier, on which nothing can be done without an account.
+is lost with the disk. What such a replay wins is a carrier, on which nothing can be done without an account.
 
 The same rule shapes the certificate check. A pin has no dates. A chain is checked as of the middle of the leaf's life,
-so a stolen, expired certificate for the relay's name would pass. Its holder would gain a relay's view, which the design
+so a stolen certificate for the relay's name may pass after it has expired ([repeated-logins.md](repeated-logins.md)). Its holder would gain a relay's view, which the design
 already treats as untrusted.
 
 The default certificate, name and page all derive from one seed in the node's file. The operator's tools can then

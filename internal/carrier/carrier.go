@@ -83,6 +83,8 @@ type Target struct {
 	ServerName  string
 	Fingerprint Fingerprint
 	Padding     Padding
+	// Dated is a time that the authority has seen, in Unix nanoseconds, or zero.
+	Dated uint64
 }
 
 // Options are the client's own settings for a dial. The zero value works.

@@ -14,7 +14,6 @@ import (
 
 // evidence feeds the relay's Tally, and publishes what it finds.
 type evidence struct {
-	began time.Time
 	// blind says that carriers come through a reverse proxy, whose address is all
 	// that the relay sees. Exits then say where they are from.
 	blind bool
@@ -23,6 +22,7 @@ type evidence struct {
 
 	mu    sync.Mutex
 	tally *advice.Tally
+	began time.Time
 }
 
 func (r *Relay) newEvidence() *evidence {
@@ -40,6 +40,27 @@ func (e *evidence) with(f func(*advice.Tally)) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	f(e.tally)
+}
+
+func (e *evidence) bequest() (old *advice.Testimony) {
+	e.with(func(t *advice.Tally) { old = t.Bequest(time.Since(e.began)) })
+	return old
+}
+
+func (e *evidence) inherit(old advice.Testimony) {
+	e.with(func(t *advice.Tally) {
+		if t.Inherit(&old) {
+			e.began = time.Now().Add(-old.Now)
+		}
+	})
+}
+
+// adopt has the carriers that came from an older process count as users'.
+func (f *forwarder) adopt() {
+	for _, id := range f.open() {
+		f.evidence.locate(*f.server.Load(), id)
+		f.evidence.with(func(t *advice.Tally) { t.Adopt(id) })
+	}
 }
 
 // publish sends bulletins until Close.

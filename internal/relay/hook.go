@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,6 +16,15 @@ import (
 )
 
 const hookTimeout = time.Minute
+
+// findHook takes a relative path from the working folder, as the node's other paths
+// are. A bare name that is not there may be that of a program on the PATH.
+func findHook(name string) (string, error) {
+	if _, err := os.Stat(name); err == nil && !filepath.IsAbs(name) {
+		name = "./" + name
+	}
+	return exec.LookPath(name)
+}
 
 // runHook asks the operator's program for a new address, which must be the last
 // word that it prints. The port stays as it is.
@@ -28,7 +38,11 @@ func runHook(ctx context.Context, node *nodefile.Node) (netip.AddrPort, error) {
 			ranges, port = append(ranges, d.Range.String()), d.Port
 		}
 	}
-	cmd := exec.CommandContext(ctx, node.MoveHook)
+	hook, err := findHook(node.MoveHook)
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("move-hook: %w", err)
+	}
+	cmd := exec.CommandContext(ctx, hook)
 	cmd.WaitDelay = time.Second
 	cmd.Env = append(os.Environ(),
 		"LARCHWAY_RELAY="+node.Name, "LARCHWAY_OLD_IP="+node.Addr().Addr().String(), "LARCHWAY_WITHIN="+strings.Join(ranges, " "))

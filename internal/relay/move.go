@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/ledger"
@@ -31,6 +32,7 @@ type mover struct {
 	cfg    Config // cfg.Node has the latest record that could be served
 	relay  *Relay
 	pace   pace
+	stored history // what the state folder has of pace
 	burned func(*Relay) bool
 
 	heard  atomic.Pointer[fleet.Record] // the relay's latest, from the exits
@@ -40,9 +42,10 @@ type mover struct {
 	stuck  atomic.Pointer[string]
 
 	// changing is held while the relay may be replaced, be it by a move or an upgrade.
-	changing sync.Mutex
-	current  atomic.Pointer[Relay] // relay, for other goroutines
-	yielded  chan struct{}         // closed when this process has become an older one
+	changing  sync.Mutex
+	current   atomic.Pointer[Relay] // relay, for other goroutines
+	yielded   chan struct{}         // closed when this process has become an older one
+	testimony *advice.Testimony     // from Yield until the Follow after it
 }
 
 // Serve runs a relay as Run does. It also follows the operator's changes to its
@@ -58,11 +61,21 @@ func newMover(cfg Config) *mover {
 }
 
 func (m *mover) serve(ctx context.Context) error {
+	if err := m.pace.load(time.Now(), m.cfg.StateDir); err != nil {
+		return err
+	}
+	if _, err := findHook(m.cfg.Node.MoveHook); err != nil && m.cfg.Node.MoveHook != "" {
+		m.cfg.Log.Warn("this relay cannot run its move-hook, and so could not move by it", "error", err)
+	}
+	m.stored = m.pace.history
 	if stored := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity); stored != nil && stored.State != fleet.Retired {
 		m.follow(stored)
 	}
 	if err := m.ensureRunning(); err != nil {
 		return err
+	}
+	if m.cfg.Process.Succeeds() {
+		m.cfg.Process.AsHead(m.relay.forwarder.adopt)
 	}
 	if err := m.cfg.Process.Serve(upgradable{m}); err != nil {
 		m.relay.Close()
@@ -96,7 +109,18 @@ func (m *mover) review(ctx context.Context) error {
 	}
 	m.follow(m.heard.Load())
 	m.moveIfBurned(ctx)
+	if m.relay != nil && !m.pace.Moved.IsZero() && m.relay.served() {
+		m.pace.Served = true
+	}
+	m.store(m.pace.history)
 	return m.ensureRunning()
+}
+
+// store leaves to the next review what a full disk does not take.
+func (m *mover) store(h history) {
+	if h != m.stored && h.save(m.cfg.StateDir) == nil {
+		m.stored = h
+	}
 }
 
 // ensureRunning starts a relay if there is none: at first, or if a change failed
@@ -114,6 +138,10 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		if err := checkLocal(node.BindAddr().Addr()); err != nil {
 			return err
 		}
+		if err := m.cfg.Process.Sockets().Keep(); err != nil {
+			m.cfg.Process.Sockets().Drop()
+			return err
+		}
 		old.public.StopAccepting()
 		old.forwarder.drain(farewell)
 		old.Close()
@@ -123,6 +151,7 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 	if m.relay, err = Start(cfg); err == nil {
 		m.cfg.Node = node
 		m.current.Store(m.relay)
+		m.cfg.Process.AsHead(m.cfg.Process.Sockets().Drop)
 		m.spares.Store(int64(len(node.Spares())))
 	}
 	return err
@@ -183,7 +212,11 @@ func (m *mover) move(ctx context.Context) error {
 	if err := m.pace.allow(time.Now(), m.relay.served()); err != nil {
 		return err
 	}
-	err := m.tryAddresses(ctx, from)
+	cutShort := m.pace
+	cutShort.tried(time.Now(), errors.New("it was stopped in the middle of a move"))
+	m.store(cutShort.history)
+	// A hook that is stopped may have swapped the address already, so an order to drain waits for it.
+	err := m.tryAddresses(context.WithoutCancel(ctx), from)
 	m.pace.tried(time.Now(), err)
 	return err
 }

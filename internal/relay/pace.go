@@ -2,10 +2,11 @@ package relay
 
 import (
 	"errors"
+	"io/fs"
+	"path/filepath"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet/directory"
 )
 
@@ -19,35 +20,73 @@ const (
 	// After a failure the wait doubles from firstRetry.
 	firstRetry = 10 * time.Second
 	maxRetry   = time.Hour
+
+	paceFile, paceVersion = "moves.json", 1
 )
 
 // A pace keeps a relay from spending addresses faster than they can help.
 type pace struct {
-	budget *rate.Limiter
-	moved  time.Time // zero until this process has moved
-	idle   int       // addresses in a row that were left unused
-	served bool      // at the last allow
+	gap   time.Duration // in which one move is earned
+	burst int
+	history
+}
 
-	failure error
-	failed  time.Time
-	retry   time.Duration
+// history is the part of a pace that outlives a process.
+type history struct {
+	// Whole is when a full burst of moves is allowed again (the generic cell rate algorithm).
+	Whole  time.Time `json:"whole"`
+	Moved  time.Time `json:"moved"`  // zero until the relay has moved
+	Served bool      `json:"served"` // a client has reached it since
+	Idle   int       `json:"idle"`   // addresses in a row that were left unused
+
+	Failure string        `json:"failure"`
+	Failed  time.Time     `json:"failed"`
+	Retry   time.Duration `json:"retry_ns"`
 }
 
 func newPace(perDay int) pace {
-	return pace{budget: rate.NewLimiter(rate.Every(24*time.Hour/time.Duration(perDay)), max(perDay/4, 1))}
+	return pace{gap: 24 * time.Hour / time.Duration(perDay), burst: max(perDay/4, 1)}
+}
+
+// resume goes on from h. A clock that has been set back since makes no wait longer.
+func (p *pace) resume(now time.Time, h history) {
+	atMost := func(t, limit time.Time) time.Time {
+		if t.After(limit) {
+			return limit
+		}
+		return t
+	}
+	h.Whole, h.Moved, h.Failed = atMost(h.Whole, now.Add(time.Duration(p.burst)*p.gap)), atMost(h.Moved, now), atMost(h.Failed, now)
+	p.history = h
+}
+
+// load resumes from a state folder. A damaged file counts as none.
+func (p *pace) load(now time.Time, dir string) error {
+	var h history
+	err := statefile.Load(filepath.Join(dir, paceFile), paceVersion, &h)
+	if err == nil {
+		p.resume(now, h)
+	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statefile.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+func (h history) save(dir string) error {
+	return statefile.Save(filepath.Join(dir, paceFile), paceVersion, h)
 }
 
 // allow returns nil if a burned relay may try to move now, and else why not.
 func (p *pace) allow(now time.Time, served bool) error {
-	p.served = served || p.moved.IsZero()
-	switch since := now.Sub(p.moved); {
-	case p.failure != nil && now.Sub(p.failed) < p.retry:
-		return p.failure
+	p.Served = p.Served || served || p.Moved.IsZero()
+	switch since := now.Sub(p.Moved); {
+	case p.Failure != "" && now.Sub(p.Failed) < p.Retry:
+		return errors.New(p.Failure)
 	case since < moveGap:
 		return errors.New("it has only just moved")
-	case !p.served && since < idleMoveGap<<(2*min(p.idle, 4)):
+	case !p.Served && since < idleMoveGap<<(2*min(p.Idle, 4)):
 		return errors.New("no client has reached its new address either, so it waits before it spends another")
-	case p.budget.TokensAt(now) < 1:
+	case p.Whole.Sub(now) > time.Duration(p.burst-1)*p.gap:
 		return errors.New("it has made as many moves as moves-per-day allows")
 	}
 	return nil
@@ -56,13 +95,13 @@ func (p *pace) allow(now time.Time, served bool) error {
 // tried notes the outcome of an attempt that allow let through. A failure is
 // charged too, since a hook may have bought an address all the same.
 func (p *pace) tried(now time.Time, err error) {
-	p.budget.AllowN(now, 1)
-	if p.failure = err; err != nil {
-		p.failed, p.retry = now, min(max(2*p.retry, firstRetry), maxRetry)
+	p.Whole = now.Add(max(p.Whole.Sub(now), 0) + p.gap)
+	if err != nil {
+		p.Failure, p.Failed, p.Retry = err.Error(), now, min(max(2*p.Retry, firstRetry), maxRetry)
 		return
 	}
-	if p.idle++; p.served {
-		p.idle = 0
+	if p.Idle++; p.Served {
+		p.Idle = 0
 	}
-	p.moved, p.retry = now, 0
+	p.Moved, p.Served, p.Failure, p.Retry = now, false, "", 0
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // movesInADay counts the attempts of a relay that is burned all day.
@@ -27,5 +29,19 @@ func TestPaceSavesAddresses(t *testing.T) {
 	}
 	if n := movesInADay(true, errors.New("no")); n < 24 || n > 36 {
 		t.Errorf("a failing hook is run %d times in a day", n)
+	}
+}
+
+func TestPaceOutlivesItsProcess(t *testing.T) {
+	dir, old, now := t.TempDir(), newPace(1), time.Now()
+	testkit.Check(t, old.allow(now, true))
+	old.tried(now, nil)
+	testkit.Check(t, old.save(dir))
+	for _, start := range []time.Time{now.Add(time.Hour), now.AddDate(-1, 0, 0)} { // the clock may have been set back
+		p := newPace(1)
+		testkit.Check(t, p.load(start, dir))
+		if p.allow(start.Add(time.Hour), true) == nil || p.allow(start.Add(24*time.Hour), true) != nil {
+			t.Errorf("from %v it has %+v", start, p)
+		}
 	}
 }

@@ -138,6 +138,7 @@ func (r *Relay) start(stateDir string) (err error) {
 		Node:     r.node,
 		StateDir: stateDir,
 		Log:      r.log,
+		Process:  r.process,
 		Load:     func() directory.Load { return r.mover.describe(r.load()) },
 		OnExits:  r.exitsChanged,
 		OnRecord: r.recordChanged,
@@ -161,7 +162,7 @@ func (r *Relay) publicConfig(stateDir string) endpoint.Config {
 	n, entry := r.node, r.node.Record.Relay
 	return endpoint.Config{
 		Loop:        r.forwarder.loop,
-		Sockets:     r.process.Sockets(),
+		Process:     r.process,
 		Addr:        n.BindAddr(),
 		Public:      n.Addr(),
 		Secret:      entry.Secret,

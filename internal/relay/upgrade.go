@@ -7,12 +7,22 @@ import (
 
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/carrier/quic"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/trunk"
 	"larchway.example/larchway/internal/upgrade"
 )
 
-// kindTrunks is the first frame to a successor. The rest are package endpoint's.
-const kindTrunks = endpoint.NextKind
+// The frames to a successor, beside package endpoint's.
+const (
+	kindTrunks    = endpoint.NextKind + iota
+	kindEstate    // before that
+	kindTestimony // after the carriers: an advice.Testimony
+)
+
+type estate struct {
+	directory.Estate
+	Moves history `json:"moves"`
+}
 
 // upgradable is a mover as an upgrade.Node.
 type upgradable struct{ *mover }
@@ -23,21 +33,33 @@ func (m upgradable) Identity() string {
 }
 
 // Prepare keeps the relay where its successor will expect it.
-func (m upgradable) Prepare() { m.changing.Lock() }
+func (m upgradable) Prepare() {
+	m.changing.Lock()
+	m.current.Load().watcher.Lend()
+}
 
-func (m upgradable) Abandon() { m.changing.Unlock() }
+func (m upgradable) Abandon() {
+	m.current.Load().watcher.Reclaim()
+	m.changing.Unlock()
+}
 
 func (m upgradable) Yield(to *upgrade.Link) {
 	defer m.changing.Unlock()
 	r := m.current.Load()
 	close(m.yielded)
-	r.watcher.Close()
+	m.testimony = r.forwarder.evidence.bequest()
+	to.SendJSON(kindEstate, estate{r.watcher.Yield(), m.pace.history})
 	to.SendJSON(kindTrunks, r.forwarder.trunks.Yield())
 	go r.monitor.Close()
 }
 
 func (m upgradable) Follow(head *upgrade.Link) upgrade.Handler {
-	return m.current.Load().public.Follow(head)
+	h := m.current.Load().public.Follow(head)
+	if t := m.testimony; t != nil {
+		m.testimony = nil
+		go head.SendJSON(kindTestimony, t) // it may be large, and packets wait
+	}
+	return h
 }
 
 func (m upgradable) Close() { m.current.Load().Close() }
@@ -53,13 +75,22 @@ type fromOlder struct {
 }
 
 func (h fromOlder) Handle(kind upgrade.Kind, body []byte) error {
-	if kind != kindTrunks {
-		return h.Older.Handle(kind, body)
+	r := h.relay
+	switch kind {
+	case kindEstate:
+		return upgrade.Decode(body, func(e estate) {
+			r.watcher.Inherit(e.Estate)
+			r.mover.pace.resume(time.Now(), e.Moves)
+		})
+	case kindTrunks:
+		return upgrade.Decode(body, func(channels []trunk.Channel) {
+			r.forwarder.trunks.Inherit(channels)
+			r.dialExits()
+		})
+	case kindTestimony:
+		return upgrade.Decode(body, r.forwarder.evidence.inherit)
 	}
-	return upgrade.Decode(body, func(channels []trunk.Channel) {
-		h.relay.forwarder.trunks.Inherit(channels)
-		h.relay.dialExits()
-	})
+	return h.Older.Handle(kind, body)
 }
 
 // dialExits begins to keep trunks. Until then a successor would take them from

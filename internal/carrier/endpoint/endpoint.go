@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/sys/udpio"
+	"larchway.example/larchway/internal/upgrade"
 	"larchway.example/larchway/internal/upgrade/sockets"
 )
 
@@ -67,7 +69,7 @@ type Config struct {
 	Site cover.Config
 	// Loop, if set, reads the UDP sockets.
 	Loop    *loop.Loop
-	Sockets *sockets.Set // may be nil
+	Process *upgrade.Process // may be nil
 }
 
 // A Server is a web site on one address that also accepts carriers.
@@ -94,11 +96,18 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	if config.MaxCarriers <= 0 {
 		config.MaxCarriers = DefaultMaxCarriers
 	}
+	door := login.NewDoor(config.Secret, config.MaxCarriers)
+	if dir := config.Site.StateDir; dir != "" {
+		if err := door.Seen.Load(filepath.Join(dir, "logins")); err != nil {
+			return nil, err
+		}
+	}
+	config.Site.AsHead = config.Process.AsHead
 	site, err := cover.Open(config.Site)
 	if err != nil {
 		return nil, err
 	}
-	tcp, udp, err := bind(config.Sockets, config.Addr, config.udpHost(), !config.Site.BehindProxy)
+	tcp, udp, err := bind(config.Process.Sockets(), config.Addr, config.udpHost(), !config.Site.BehindProxy)
 	if err == nil {
 		if err = udpio.Join(config.Loop, udp...); err != nil {
 			tcp.Close()
@@ -108,11 +117,10 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		site.Close()
 		return nil, err
 	}
-	door := login.NewDoor(config.Secret, config.MaxCarriers)
 	j := &junction{relay: h, open: map[carrier.ID]bool{}}
 	s := &Server{
 		junction: j,
-		guests:   guests{carriers: map[carrier.ID]guest{}, callers: map[netip.AddrPort]*host{}},
+		guests:   guests{carriers: map[carrier.ID]guest{}, callers: map[netip.AddrPort]*host{}, all: map[*host]bool{}},
 		addr:     udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
 		door:     door,
 		tls:      tls.NewServer(door, config.Padding, j, config.Site.Shares),
@@ -124,8 +132,10 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		transport = s.quic.Transport()
 	}
 	door.OnEvict(s.Disconnect)
+	door.Seen.OnLogin(s.spreadLogin)
+	config.Process.AsHead(func() { door.Seen.Store(true) })
 	config.Site.Shares.Add(door)
-	web, err := site.Serve(config.Sockets.Hold(tls.Listener(tcp)), transport, s.takeOver)
+	web, err := site.Serve(config.Process.Sockets().Hold(tls.Listener(tcp)), transport, s.takeOver)
 	if err != nil {
 		s.closeCarriers()
 		return nil, err

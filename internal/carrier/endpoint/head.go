@@ -3,6 +3,7 @@ package endpoint
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ type guests struct {
 	mu       sync.RWMutex
 	carriers map[carrier.ID]guest
 	callers  map[netip.AddrPort]*host
+	all      map[*host]bool
 }
 
 type guest struct {
@@ -38,7 +40,11 @@ func (s *Server) Lead(older *upgrade.Link) upgrade.Older {
 	if s.guests.hosts.Add(1); s.quic != nil {
 		s.quic.Divert(s.guests.divert)
 	}
-	return &host{s, older}
+	h := &host{s, older}
+	s.guests.mu.Lock()
+	defer s.guests.mu.Unlock()
+	s.guests.all[h] = true
+	return h
 }
 
 func (h *host) Handle(kind upgrade.Kind, body []byte) error {
@@ -53,6 +59,8 @@ func (h *host) Handle(kind upgrade.Kind, body []byte) error {
 		return upgrade.Decode(body, h.end)
 	case kindCarriers:
 		return upgrade.Decode(body, h.inherit)
+	case kindLogins:
+		h.server.door.Seen.Add(body)
 	case kindCallers:
 		return upgrade.Decode(body, h.claim)
 	}
@@ -125,9 +133,10 @@ func (h *host) releaseCallers() {
 func (h *host) Ended(moved bool) {
 	g := &h.server.guests
 	h.releaseCallers()
-	g.mu.RLock()
+	g.mu.Lock()
 	all := maps.Clone(g.carriers)
-	g.mu.RUnlock()
+	delete(g.all, h)
+	g.mu.Unlock()
 	for id := range all {
 		if moved {
 			h.forget(id)
@@ -176,15 +185,15 @@ func (g *guests) divert(p udpio.Packet) bool {
 	return h != nil
 }
 
+func (g *guests) listHosts() []*host {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return slices.Collect(maps.Keys(g.all))
+}
+
 // close cuts the older processes off, which ends them and their carriers.
 func (g *guests) close() {
-	hosts := map[*host]bool{}
-	g.mu.RLock()
-	for _, c := range g.carriers {
-		hosts[c.host] = true
-	}
-	g.mu.RUnlock()
-	for h := range hosts {
+	for _, h := range g.listHosts() {
 		h.link.Close()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/carrier/login"
 	"larchway.example/larchway/internal/carrier/quic"
 	"larchway.example/larchway/internal/sys/udpio"
 	"larchway.example/larchway/internal/upgrade"
@@ -28,6 +29,7 @@ const (
 	kindCallers                               // to the head: whose datagrams are to be passed on
 	kindDatagram                              // from the head: one of those
 	kindDisconnect                            // from the head: a carrier's ID
+	kindLogins                                // either way: nonces that have been used
 	// NextKind is the first that this package leaves to the relay.
 	NextKind = upgrade.FirstKind + 32
 )
@@ -99,6 +101,8 @@ func (s *Server) Follow(head *upgrade.Link) upgrade.Handler {
 	j.mu.Unlock()
 	if first {
 		s.yielded = time.Now()
+		s.door.Seen.Store(false)
+		head.Send(kindLogins, s.door.Seen.All())
 		go s.finishHandshakes()
 	}
 	if s.yieldCarriers(); s.quic != nil && time.Since(s.yielded) < quic.HandshakeTime {
@@ -130,6 +134,16 @@ func (s *Server) yieldCarriers() {
 	s.quic.Yield(func(carriers []quic.Carrier) { s.junction.head.Load().SendJSON(kindCarriers, carriers) })
 }
 
+// spreadLogin tells the relay's other processes, since an older one answers requests for a while yet.
+func (s *Server) spreadLogin(n login.Nonce) {
+	if head := s.junction.head.Load(); head != nil {
+		head.Send(kindLogins, n[:])
+	}
+	for _, h := range s.guests.listHosts() {
+		h.link.Offer(kindLogins, n[:])
+	}
+}
+
 // Holds reports whether this process has any carrier of its own.
 func (s *Server) Holds() bool {
 	j := s.junction
@@ -144,6 +158,8 @@ func (s *Server) fromHead(kind upgrade.Kind, body []byte) error {
 		batch, err := parseEnvelopes(body)
 		s.Send(batch)
 		return err
+	case kindLogins:
+		s.door.Seen.Add(body)
 	case kindDisconnect:
 		return upgrade.Decode(body, s.Disconnect)
 	case kindDatagram:

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"larchway.example/larchway/internal/carrier"
 )
@@ -33,6 +34,10 @@ func verifyChain(chain [][]byte, t carrier.Target, roots *x509.CertPool) error {
 		}
 		return nil
 	}
+	// Either clock may be wrong, but hardly both.
+	if time.Now().After(leaf.NotAfter) && time.Unix(0, int64(t.Dated)).After(leaf.NotAfter) {
+		return fmt.Errorf("it expired on %s", leaf.NotAfter.Format(time.DateOnly))
+	}
 	intermediates := x509.NewCertPool()
 	for _, der := range chain[1:] {
 		cert, err := x509.ParseCertificate(der)
@@ -46,8 +51,8 @@ func verifyChain(chain [][]byte, t carrier.Target, roots *x509.CertPool) error {
 		Roots:         roots,
 		Intermediates: intermediates,
 		// A device with a wrong clock must still get online, so the chain is
-		// judged as it stood in the middle of the leaf's life. An expired
-		// certificate thus passes; the join's secrecy does not rest on it.
+		// judged as it stood in the middle of the leaf's life. One that has expired
+		// since t was dated thus passes; the join's secrecy does not rest on it.
 		CurrentTime: leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2),
 	})
 	return err

@@ -8,15 +8,10 @@ import (
 	"net/netip"
 	"sync"
 
-	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/base/seal"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 )
-
-// remembered is how many of the latest cookies are sure to be refused a second
-// time. With no clock to date them by, the memory has to be bounded by count.
-const remembered = 1 << 17
 
 // A Door admits a relay's carriers of both kinds, and numbers them. It is safe
 // for concurrent use.
@@ -26,13 +21,13 @@ const remembered = 1 << 17
 type Door struct {
 	secret carrier.Secret
 	cookie string
+	Seen   Seen
 
 	mu      sync.Mutex
 	limit   int
 	evict   func(carrier.ID)
 	places  *share.Table[netip.Prefix, carrier.ID]
 	refused uint64
-	seen    recent.Map[Nonce, struct{}]
 	inside  map[carrier.ID]struct{}
 	count   uint32
 }
@@ -114,14 +109,10 @@ func (d *Door) verify(r *http.Request, kind carrier.Kind) (n Nonce, ok bool) {
 }
 
 func (d *Door) enter(n Nonce, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
+	fresh := d.Seen.first(n)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, repeat := d.seen.Get(n); repeat {
-		d.refused++
-		return 0, false
-	}
-	d.seen.Put(n, struct{}{}, remembered)
-	if !d.hasRoomLocked(from) {
+	if !fresh || !d.hasRoomLocked(from) {
 		d.refused++
 		return 0, false
 	}

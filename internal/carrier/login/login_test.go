@@ -84,7 +84,7 @@ func TestMemoryOfCookiesIsBounded(t *testing.T) {
 	if _, ok := door.enter(numbered(total-remembered), carrier.TLS, netip.Prefix{}); ok {
 		t.Error("forgot a cookie too soon")
 	}
-	if n := door.seen.Len(); n > 2*remembered {
+	if n := door.Seen.nonces.Len(); n > 2*remembered {
 		t.Errorf("holds %d cookies", n)
 	}
 }

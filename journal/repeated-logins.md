@@ -1,0 +1,13 @@
+# A repeated login and an expired certificate passed
+
+An independent tester of upgrades, a model, showed `login-repeats-after-upgrade`: a cookie that had been refused opened a carrier after an upgrade. The same after
+a restart, and the certificate, were known from [login-without-a-clock.md](login-without-a-clock.md).
+
+**Logins.** The nonces were in memory only. Each is now appended to `logins` before its answer, and handed over, and a relay's processes tell each other of new ones.
+That costs an open and a write for each login, and 4 MiB of disk at most. An fsync each would stall a storm of dials, so a power cut forgets the last seconds, as a lost disk forgets all.
+Tests: `TestALoginIsNotRepeatedAfterARestartOrAnUpgrade`, `TestStoredLoginsAreBounded`.
+
+**Certificates.** A chain was judged in the middle of its life, since a device's clock may be wrong. But revisions are the operator's clock, so the client knows a time that has passed.
+A certificate is refused if it has expired both by that and by the device's clock (`TestACertificateThatExpiredBeforeTheRelaysRecordIsRefused`).
+One that has expired since the latest record still passes. To the client that is the same as a good certificate and a clock that is ahead, and refusing
+would leave such a user offline for good. `TestACertificateThatExpiredSinceIsRefused` is marked as a known issue.
