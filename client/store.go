@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot"
 )
@@ -25,6 +26,8 @@ type store struct {
 	writing sync.Mutex
 	// A save of each kind is waiting to take its snapshot. Guarded by Client.mu.
 	gateDue, memoryDue bool
+	// foreign says that the memoryFile is of a later release, and must stay as it is.
+	foreign bool
 }
 
 // openStore opens the state folder and puts what it holds in start.
@@ -51,6 +54,7 @@ func (c *Client) openStore(start *pilot.Config) error {
 		memory.Record = memory.Record.Shifted(-elapsed)
 		start.Memory = memory
 	} else if !errors.Is(err, fs.ErrNotExist) {
+		c.store.foreign = errors.Is(err, statefile.ErrVersion)
 		c.logStateError(fmt.Errorf("starting again from the invite's relays: %w", err))
 	}
 	return nil
@@ -85,6 +89,9 @@ func (c *Client) saveGate() error {
 }
 
 func (c *Client) saveMemory() error {
+	if c.store.foreign {
+		return nil
+	}
 	c.store.writing.Lock()
 	defer c.store.writing.Unlock()
 	now := c.lock()

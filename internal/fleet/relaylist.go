@@ -78,15 +78,25 @@ func (r *Relay) digest() uint64 {
 }
 
 // UpdateRelays returns a client's relays after an exit's RelayList, leaving have
-// as it is. An exit may be behind, or may not have met every relay yet. So an
-// entry gives way only to a later revision, and one that is merely missing from
-// the list stays while there is room. The result is never empty if have is not.
+// as it is. An exit may not have met every relay yet, so one that is merely missing
+// from the list stays while there is room. The result is never empty if have is not.
 func (k PublicKey) UpdateRelays(have []Relay, list []byte) ([]Relay, error) {
+	named, missing, err := k.CompareRelays(have, list)
+	if err != nil {
+		return nil, err
+	} else if len(named)+len(missing) == 0 {
+		return slices.Clone(have), nil
+	}
+	return append(named, missing[:min(len(missing), max(RelaysPerAccount-len(named), 0))]...), nil
+}
+
+// CompareRelays returns the active relays that a list names, and those of have on which it
+// is silent. Its writer may be behind, so an entry gives way only to a later revision.
+func (k PublicKey) CompareRelays(have []Relay, list []byte) (named, missing []Relay, err error) {
 	signed, err := SplitRecords(list)
 	if err != nil || len(signed) > maxListed {
-		return nil, fmt.Errorf("relay list: %w", errMalformed)
+		return nil, nil, fmt.Errorf("relay list: %w", errMalformed)
 	}
-	var next []Relay
 	listed := map[NodeID]bool{}
 	for _, s := range signed {
 		// Most of a list is what the client has, and checking a signature is most of the work.
@@ -95,29 +105,20 @@ func (k PublicKey) UpdateRelays(have []Relay, list []byte) ([]Relay, error) {
 			r, err = k.VerifyRecord(s)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if r.Relay == nil || listed[r.Relay.ID] {
-			return nil, fmt.Errorf("relay list: %w", errMalformed)
+			return nil, nil, fmt.Errorf("relay list: %w", errMalformed)
 		}
 		listed[r.Relay.ID] = true
 		i := slices.IndexFunc(have, func(old Relay) bool { return old.ID == r.Relay.ID })
 		if i >= 0 && have[i].Revision > r.Revision && r.State != Retired {
-			next = append(next, have[i])
+			named = append(named, have[i])
 		} else if r.State != Retired {
-			next = append(next, *r.Relay)
+			named = append(named, *r.Relay)
 		}
 	}
-	room := min(max(len(next), RelaysPerAccount), MaxRelays)
-	for _, old := range have {
-		if !listed[old.ID] {
-			next = append(next, old)
-		}
-	}
-	if len(next) == 0 {
-		return slices.Clone(have), nil
-	}
-	return next[:min(len(next), room)], nil
+	return named, slices.DeleteFunc(slices.Clone(have), func(old Relay) bool { return listed[old.ID] }), nil
 }
 
 // AppendRecords appends each signed record after a length of two bytes.

@@ -36,7 +36,7 @@ func (p *Pilot) handleNote(now Time, core *session.Session, kind session.NoteKin
 	case join.NoteAdvice:
 		p.learnAdvice(now, body)
 	default:
-		complete, changed := p.dir.LearnRelayPage(int(kind), body)
+		complete, changed := p.dir.LearnRelayPage(int(kind), body, p.workingRelays())
 		if complete {
 			core.YieldToNotes(now, false)
 		}
@@ -45,6 +45,15 @@ func (p *Pilot) handleNote(now Time, core *session.Session, kind session.NoteKin
 			p.directoryChanged()
 		}
 	}
+}
+
+func (p *Pilot) workingRelays() (relays []fleet.Relay) {
+	for _, l := range p.links {
+		if l.Alive() && l.Confirmed {
+			relays = append(relays, l.Relay)
+		}
+	}
+	return relays
 }
 
 // directoryChanged saves the directory, and has the exit told what it now holds.

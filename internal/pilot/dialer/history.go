@@ -25,7 +25,7 @@ type History struct {
 	Record dial.Record
 
 	count     int  // dials
-	fruitless int  // since a carrier last came up
+	fruitless int  // since a relay last accepted a carrier
 	attempts  int  // likewise, but fewer once one is answered or the network changes
 	last      Time // when the last began
 	lost      Time // when a carrier last failed
@@ -110,9 +110,13 @@ func (h *History) Answered(now Time, c *pool.Carrier) {
 
 // Changed takes a carrier's new state.
 func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
+	// A quic carrier is up before its relay has taken its secret, or a censor has cut it.
+	if c.Confirmed && (from == pool.Joining || c.Alive() && (from == pool.Dialing || from == pool.Failed)) {
+		h.fruitless = 0
+	}
 	switch {
 	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
-		h.fruitless, h.attempts, h.ignored, h.everUp, h.heartened = 0, 0, 0, true, false
+		h.attempts, h.ignored, h.everUp, h.heartened = 0, 0, true, false
 		if from == pool.Dialing && h.silent.IsValid() {
 			h.Avoid(now, h.silent) // the link may well have been up for the dial before
 		}

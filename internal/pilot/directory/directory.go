@@ -108,29 +108,53 @@ func (d *Directory) Listed(addr netip.AddrPort) bool {
 	return slices.ContainsFunc(d.relays, func(r fleet.Relay) bool { return r.Addr == addr })
 }
 
-// LearnRelayPage takes a note that may be a page of a relay list. It reports
-// whether that completed a list, and whether the list changed anything.
-func (d *Directory) LearnRelayPage(kind int, body []byte) (complete, changed bool) {
+// LearnRelayPage takes a note that may be a page of a relay list, as LearnRelays does.
+// It reports whether that completed a list, and whether the list changed anything.
+func (d *Directory) LearnRelayPage(kind int, body []byte, working []fleet.Relay) (complete, changed bool) {
 	list := d.pages.Add(kind, body)
 	if list == nil {
 		return false, false
 	}
 	d.pages = join.RelayAssembler{}
-	return true, d.LearnRelays(list)
+	return true, d.LearnRelays(list, working...)
 }
 
 // LearnRelays takes a list of signed records, and reports whether it changed anything.
-func (d *Directory) LearnRelays(list []byte) bool {
-	relays, err := d.authority.UpdateRelays(d.relays, list)
+// The client has a carrier through each of working. Unless the list names one of those,
+// it may name none that works, and the relays that it leaves out stay if they can.
+func (d *Directory) LearnRelays(list []byte, working ...fleet.Relay) bool {
+	named, missing, err := d.authority.CompareRelays(d.relays, list)
 	if err != nil {
 		return false
 	}
 	news := d.noteRecords(list)
-	if relays = d.unretired(relays); len(relays) == 0 || fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
+	works := func(r fleet.Relay) bool {
+		return slices.ContainsFunc(working, func(w fleet.Relay) bool { return w.Addr == r.Addr && w.Secret == r.Secret })
+	}
+	named, missing, room := d.unretired(named), d.unretired(missing), fleet.RelaysPerAccount
+	if !slices.ContainsFunc(named, works) {
+		room = fleet.MaxRelays
+		missing = d.bestFirst(missing, works)
+		if len(missing) > 0 && works(missing[0]) {
+			named = named[:min(len(named), room-1)]
+		}
+	}
+	relays := append(named, missing[:min(len(missing), max(room-len(named), 0))]...)
+	if len(relays) == 0 || fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
 		return news
 	}
 	d.relays = relays
 	return true
+}
+
+// bestFirst sorts relays: those that work, those that are said to, and the rest.
+func (d *Directory) bestFirst(relays []fleet.Relay, works func(fleet.Relay) bool) []fleet.Relay {
+	rank := func(r fleet.Relay) int {
+		kinds := d.advice.For(r.Addr).Kinds
+		return slices.Index([]bool{works(r), slices.Contains(kinds[:], advice.Works), kinds.Usable(), true}, true)
+	}
+	slices.SortStableFunc(relays, func(a, b fleet.Relay) int { return cmp.Compare(rank(a), rank(b)) })
+	return relays
 }
 
 // AddRelays takes a few signed records, and keeps those of relays that it does not

@@ -10,24 +10,37 @@ import (
 const (
 	// QueryEvery is how soon an unanswered exits query is worth repeating.
 	QueryEvery = 200 * time.Millisecond
-	// A page is asked for at most queryTries times, and a new query waits queryRest.
+	// A page is asked for at most queryTries times.
 	queryTries = 12
-	queryRest  = 5 * time.Second
+	// The wait for a new query doubles from firstRest, since a client that has just
+	// started soon has more relays to ask.
+	firstRest, queryRest = time.Second, 5 * time.Second
 )
 
 // exitsQuery pages through a relay's exit cards. The client asks only when the
-// exits that it knows fail it, so most never do.
+// exits that it knows fail it, so most never do. A relay may know no better, so the
+// query goes on to the next until one has news or all have answered.
 type exitsQuery struct {
 	active bool
 	after  fleet.NodeID
 	tries  int
 	next   session.Time // the next try, or when inactive the earliest new query
+
+	relay    int  // whose turn it is
+	unasked  int  // the relays after it
+	fruitful bool // it has named an unknown exit
+	rest     time.Duration
+}
+
+func (q *exitsQuery) end(now session.Time) {
+	rest := min(max(2*q.rest, firstRest), queryRest)
+	*q = exitsQuery{next: now + rest, rest: rest}
 }
 
 // WantExits begins a query for more exits, unless one has just ended.
 func (d *Directory) WantExits(now session.Time) {
 	if q := &d.query; !q.active && now >= q.next {
-		*q = exitsQuery{active: true}
+		*q = exitsQuery{active: true, rest: q.rest}
 	}
 }
 
@@ -40,11 +53,11 @@ func (d *Directory) NextQuery() (at session.Time, active bool) { return d.query.
 func (d *Directory) Query(now, next session.Time, relays int) (payload []byte, relay int) {
 	q := &d.query
 	if relays == 0 || q.tries == queryTries {
-		*q = exitsQuery{next: now + queryRest}
+		q.end(now)
 		return nil, 0
 	}
-	relay = q.tries % relays
-	q.tries, q.next = q.tries+1, next
+	relay = (q.relay + q.tries) % relays
+	q.tries, q.next, q.unasked = q.tries+1, next, relays-1-q.relay
 	return fleet.ExitsQuery(q.after), relay
 }
 
@@ -61,10 +74,13 @@ func (d *Directory) LearnExits(now session.Time, payload []byte) (added bool) {
 	for _, card := range page.Exits {
 		added = d.add(card) || added
 	}
-	if n := len(page.Exits); page.More && n > 0 {
-		*q = exitsQuery{active: true, after: page.Exits[n-1].ID}
-	} else {
-		*q = exitsQuery{next: now + queryRest}
+	switch n := len(page.Exits); {
+	case page.More && n > 0:
+		q.after, q.tries, q.next, q.fruitful = page.Exits[n-1].ID, 0, 0, q.fruitful || added
+	case !added && !q.fruitful && q.unasked > 0:
+		*q = exitsQuery{active: true, relay: q.relay + 1, rest: q.rest}
+	default:
+		q.end(now)
 	}
 	return added
 }
