@@ -55,7 +55,8 @@ func TestARefusedUpgradeLeavesTheRecordsWhole(t *testing.T) {
 func TestARefusedUpgradeTellsNobodyOfItsFile(t *testing.T) {
 	o := settled(t, "clean", testbed.Sockets)
 	for _, n := range []*testbed.Node{o.bed.Exits[0], o.bed.Relays[0]} {
-		o.operate("node", "set", "--name", n.Name, "--addr", n.Host.Endpoint(n.Addr.Port()+100).String(), "--out", n.File, "--offline")
+		addr := n.Host.Endpoint(n.Addr.Port() + 100).String()
+		o.operate("node", "set", "--name", n.Name, "--addr", addr, "--listen", addr, "--out", n.File, "--offline")
 		folder := func() (lines []string) {
 			for _, x := range append(slices.Clip(o.bed.Exits), n) {
 				lines = slices.AppendSeq(lines, strings.Lines(string(must(os.ReadFile(o.recordsOf(x))))))
@@ -108,5 +109,7 @@ func TestAQuotaThatIsSetAfterAnUpgradeHoldsInTheOlderProcess(t *testing.T) {
 	o.upgrade(o.bed.Exits...)
 	o.operate("user", "set", "--name", o.client.Name, "--quota", "20MB")
 	o.await(report.SessionRefused, 1, time.Minute)
-	<-ended
+	if <-ended == nil {
+		t.Error("the download was not cut")
+	}
 }

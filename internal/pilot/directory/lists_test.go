@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/session"
 )
 
 func relaysFrom(first, n fleet.NodeID) (records []*fleet.Record) {
@@ -38,7 +37,7 @@ func TestAQueryGoesOnPastARelayThatKnowsNoBetter(t *testing.T) {
 	known := [][]fleet.Exit{nil, nil, {{ID: 9, Card: authority.SignCertificate(fleet.Certificate{Role: fleet.RoleExit, ID: 9})}}}
 	d.WantExits(0)
 	for range known {
-		query, relay := d.Query(0, session.Time(QueryEvery), len(known))
+		query, relay := d.Query(0, QueryEvery, len(known))
 		d.LearnExits(0, fleet.AnswerExitsQuery(query, known[relay]))
 	}
 	if _, active := d.NextQuery(); active || len(d.Ranked([16]byte{})) != 1 {
