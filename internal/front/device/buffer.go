@@ -13,6 +13,8 @@ const (
 	smallBuffer  = 32 << 10
 	largeBuffer  = 256 << 10
 	largeBuffers = 4
+	// stackRoom is what the stack may hold of an upload. A meter keeps it from being reached.
+	stackRoom = 4 * largeBuffer
 
 	// A direction is fast if it moves fastBytes within fastPeriod: 80 Mbit/s.
 	fastBytes  = 1 << 20

@@ -55,6 +55,7 @@ type Server struct {
 	HTTP3 bool
 
 	stack    *stack.Stack
+	link     *link
 	names    standIns
 	resolver atomic.Pointer[netip.AddrPort]
 	conns    chan struct{} // one token for each TCP connection
@@ -63,6 +64,7 @@ type Server struct {
 	mu       sync.Mutex
 	stopped  bool
 	handlers sync.WaitGroup // added to only under mu, while not stopped
+	accepted sync.WaitGroup // likewise: the handlers that are past their handshakes
 	flows    map[flowKey]*flow
 	refused  recent.Map[socketPair, time.Time]
 }
@@ -99,6 +101,7 @@ func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 }
 
 func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
+	s.link = link
 	s.conns = make(chan struct{}, front.MaxConns)
 	s.large = make(chan struct{}, largeBuffers)
 	s.flows = make(map[flowKey]*flow)
@@ -112,18 +115,19 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 	timeWait := tcpip.TCPTimeWaitTimeoutOption(time.Second)
 	for _, option := range []tcpip.SettableTransportProtocolOption{
 		&sack, &timeWait,
-		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
+		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: stackRoom, Max: stackRoom},
 		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 	} {
 		if err := s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
 			return err
 		}
 	}
-	forwarder := tcp.NewForwarder(s.stack, smallBuffer, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
+	forwarder := tcp.NewForwarder(s.stack, stackRoom, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, forwarder.HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
 		src, dst := endpoints(id)
-		return s.serveUDP(ctx, src, dst, pkt.Data().AsRange().ToSlice())
+		payload, ok := udpPayload(pkt)
+		return !ok || s.serveUDP(ctx, src, dst, payload)
 	})
 
 	if err := s.stack.CreateNIC(nic, link); err != nil {
@@ -138,11 +142,11 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 }
 
 // enter registers a handler for stop to wait for, unless it is too late.
-func (s *Server) enter() bool {
+func (s *Server) enter(group *sync.WaitGroup) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.stopped {
-		s.handlers.Add(1)
+		group.Add(1)
 	}
 	return !s.stopped
 }
@@ -154,14 +158,13 @@ func (s *Server) stop() {
 		s.closeFlowLocked(f)
 	}
 	s.mu.Unlock()
-	s.stack.Close() // aborts handshakes too, which ctx does not
+	s.accepted.Wait() // they hand over what has arrived
+	s.stack.Close()   // aborts handshakes too, which ctx does not
 	s.handlers.Wait()
 	s.stack.Wait()
 }
 
 // endpoints returns the application's address and the one that it sent to.
 func endpoints(id stack.TransportEndpointID) (src, dst netip.AddrPort) {
-	from, _ := netip.AddrFromSlice(id.RemoteAddress.AsSlice())
-	to, _ := netip.AddrFromSlice(id.LocalAddress.AsSlice())
-	return netip.AddrPortFrom(from, id.RemotePort), netip.AddrPortFrom(to, id.LocalPort)
+	return netip.AddrPortFrom(fromStack(id.RemoteAddress), id.RemotePort), netip.AddrPortFrom(fromStack(id.LocalAddress), id.LocalPort)
 }

@@ -2,11 +2,11 @@ package device
 
 import (
 	"errors"
+	"sync"
 
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 )
@@ -23,23 +23,47 @@ const headroom = 16
 type link struct {
 	*channel.Endpoint
 	dev     tun.Device
-	out     chan *stack.PacketBuffer // nil ends the writer
-	flushed chan struct{}            // closed when it has ended
+	out     chan outgoing
+	flushed chan struct{} // closed when the writer has ended
+
+	mu     sync.Mutex
+	meters map[socketPair]*meter
+}
+
+// An outgoing is a job for the writer. It has one field set, or none to end it.
+type outgoing struct {
+	pkt    *stack.PacketBuffer
+	update *meter // announce its window
+	retire *meter // it has seen its connection's last packet
 }
 
 func newLink(dev tun.Device, mtu int) *link {
-	l := &link{channel.New(0, uint32(mtu), ""), dev, make(chan *stack.PacketBuffer, 64), make(chan struct{})}
-	l.LinkEPCapabilities = stack.CapabilityRXChecksumOffload // packets come from memory, not a wire
+	l := &link{
+		Endpoint: channel.New(0, uint32(mtu), ""), dev: dev,
+		out: make(chan outgoing, 64), flushed: make(chan struct{}), meters: map[socketPair]*meter{},
+	}
 	go l.write()
 	return l
+}
+
+// follow returns a meter for a connection that is about to be accepted.
+func (l *link) follow(pair socketPair) *meter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.meters[pair] = newMeter(l, pair)
+	return l.meters[pair]
+}
+
+func (l *link) meterOf(pair socketPair) *meter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.meters[pair]
 }
 
 // WritePackets implements stack.LinkEndpoint.
 func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
 	for i, pkt := range packets.AsSlice() {
-		select {
-		case l.out <- pkt.IncRef():
-		case <-l.flushed:
+		if !l.enqueue(outgoing{pkt: pkt.IncRef()}) {
 			pkt.DecRef()
 			return i, &tcpip.ErrClosedForSend{}
 		}
@@ -47,22 +71,56 @@ func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
 	return packets.Len(), nil
 }
 
+func (l *link) enqueue(job outgoing) bool {
+	select {
+	case l.out <- job:
+		return true
+	case <-l.flushed:
+		return false
+	}
+}
+
 func (l *link) write() {
 	defer close(l.flushed)
 	bufs := [][]byte{make([]byte, headroom+l.MTU())}
-	for pkt := <-l.out; pkt != nil; pkt = <-l.out {
-		bufs[0] = bufs[0][:headroom]
-		for _, part := range pkt.AsSlices() {
-			bufs[0] = append(bufs[0], part...)
+	for job := <-l.out; job != (outgoing{}); job = <-l.out {
+		if bufs[0] = l.appendPacket(bufs[0][:headroom], job); len(bufs[0]) > headroom {
+			_, _ = l.dev.Write(bufs, headroom) // a failure is a lost packet; run notices a dead device
 		}
-		pkt.DecRef()
-		_, _ = l.dev.Write(bufs, headroom) // a failure is a lost packet; run notices a dead device
 	}
+}
+
+// appendPacket does a job, and appends the packet that comes of it, if one does.
+func (l *link) appendPacket(buf []byte, job outgoing) []byte {
+	switch {
+	case job.pkt != nil:
+		start := len(buf)
+		for _, part := range job.pkt.AsSlices() {
+			buf = append(buf, part...)
+		}
+		job.pkt.DecRef()
+		if segment, from, to := tcpIn(buf[start:]); segment != nil {
+			if m := l.meterOf(socketPair{to, from}); m != nil && !m.outbound(segment) {
+				return buf[:start]
+			}
+		}
+	case job.update != nil:
+		if m := job.update; l.meterOf(m.pair) == m {
+			return appendTCP(buf, m.pair.dst.Addr(), m.pair.src.Addr(), m.windowUpdate())
+		}
+	default:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.meters[job.retire.pair] == job.retire {
+			delete(l.meters, job.retire.pair)
+		}
+	}
+	return buf
 }
 
 // flush writes what is queued, which at shutdown is the resets, and then no more.
 func (l *link) flush() {
-	l.out <- nil
+	l.out <- outgoing{}
 	<-l.flushed
 }
 
@@ -84,16 +142,14 @@ func (l *link) run() error {
 }
 
 func (l *link) inject(p []byte) {
-	// The stack would answer a ping for any address, and so claim that a host
-	// is up without having asked it.
-	var protocol tcpip.NetworkProtocolNumber
-	switch version := header.IPVersion(p); {
-	case version == header.IPv4Version && len(p) >= header.IPv4MinimumSize && header.IPv4(p).TransportProtocol() != header.ICMPv4ProtocolNumber:
-		protocol = header.IPv4ProtocolNumber
-	case version == header.IPv6Version && len(p) >= header.IPv6MinimumSize && header.IPv6(p).TransportProtocol() != header.ICMPv6ProtocolNumber:
-		protocol = header.IPv6ProtocolNumber
-	default:
+	protocol, ok := carried(p)
+	if !ok {
 		return
+	}
+	if segment, from, to := tcpIn(p); segment != nil {
+		if m := l.meterOf(socketPair{from, to}); m != nil {
+			m.inbound(segment)
+		}
 	}
 	pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(p)})
 	l.InjectInbound(protocol, pkt)

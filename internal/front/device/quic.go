@@ -2,7 +2,6 @@ package device
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -22,8 +21,6 @@ const (
 	handshakeLimit = 30 * time.Second
 	keptRefusals   = 1024
 )
-
-type socketPair struct{ src, dst netip.AddrPort }
 
 // refusesQUIC reports whether a datagram is in the first flight of a connection that would be tunnelled.
 func (s *Server) refusesQUIC(pair socketPair, to dest.Addr, payload []byte) bool {

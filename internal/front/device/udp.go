@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/buffer"
-	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
@@ -144,7 +143,7 @@ func (s *Server) writeUDP(from, to netip.AddrPort, payload []byte) {
 	if to.Addr().Is6() {
 		protocol = header.IPv6ProtocolNumber
 	}
-	route, err := s.stack.FindRoute(nic, tcpip.AddrFromSlice(from.Addr().AsSlice()), tcpip.AddrFromSlice(to.Addr().AsSlice()), protocol, false)
+	route, err := s.stack.FindRoute(nic, toStack(from.Addr()), toStack(to.Addr()), protocol, false)
 	if err != nil {
 		return
 	}

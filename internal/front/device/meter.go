@@ -1,0 +1,230 @@
+package device
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+const (
+	// Linux gives up on a closed socket whose window stays shut for about 200 s,
+	// and drops what it holds. So a shut window is opened by a little now and then.
+	trickleEvery = 20 * time.Second
+	trickleBytes = 64
+
+	// The stack holds a segment in about a kilobyte, however short it is. After
+	// shortRun segments under shortSegment, their bytes are packed together.
+	shortSegment, shortRun = 1 << 10, 32
+
+	never = math.MaxInt64
+)
+
+// A meter sits between the stack and the device, and follows one TCP connection.
+// It supplies what the stack does not reveal: how much the application has
+// acknowledged, and whether it sent a FIN.
+//
+// It also sets the receive window. The stack's own is in bytes while its limit is
+// in memory, so it invites short segments and then drops them without a word. Here
+// the stack has room to spare, and the window counts the bytes that are not yet read.
+//
+// Offsets count from the byte after the SYN, and a FIN takes one.
+type meter struct {
+	link *link
+	pair socketPair
+
+	mu         sync.Mutex
+	open       bool   // the SYN-ACK has passed
+	ours, its  uint32 // the sequence numbers of offset zero
+	scale      int    // of our window
+	timestamps []byte // the option of the stack's last segment, if it had one
+
+	// Towards the application. acked <= sent, and nothing past stopAt leaves.
+	acked, sent, finSent, stopAt int64
+
+	// From the application.
+	arrived    int64 // with no hole before it
+	finArrived int64
+	confirmed  int64 // by the stack
+	read       int64
+	window     int64
+	edge       int64 // of the window, as last announced
+	invited    int64 // the least that edge will be, whatever is read
+	stackEdge  int64
+	announcing bool
+	trickle    *time.Timer // not nil while the window is shut
+	short      int
+	pack       func()
+}
+
+func newMeter(link *link, pair socketPair) *meter {
+	return &meter{link: link, pair: pair, finSent: never, stopAt: never, finArrived: never, window: smallBuffer / 2}
+}
+
+// offsetNear returns the offset of a sequence number, given one within 2 GB of it.
+func offsetNear(near int64, zero, seq uint32) int64 {
+	return near + int64(int32(seq-zero-uint32(near)))
+}
+
+// inbound notes a segment from the application.
+func (m *meter) inbound(segment header.TCP) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	flags := segment.Flags()
+	if !m.open || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
+		return
+	}
+	if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); ack <= m.sent {
+		m.acked = max(m.acked, ack)
+	}
+	start, size := offsetNear(m.arrived, m.its, segment.SequenceNumber()), int64(len(segment.Payload()))
+	if start <= m.arrived {
+		m.arrived = max(m.arrived, start+size)
+	}
+	if end := start + size; flags.Contains(header.TCPFlagFin) && end >= m.arrived && end <= m.stackEdge {
+		m.finArrived = end
+	}
+	if size > 0 && size < shortSegment && m.pack != nil {
+		if m.short++; m.short%shortRun == 0 {
+			go m.pack()
+		}
+	}
+}
+
+// outbound edits a segment of the stack's, and reports whether it may leave.
+func (m *meter) outbound(segment header.TCP) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	flags := segment.Flags()
+	switch {
+	case flags.Contains(header.TCPFlagSyn):
+		m.open, m.ours, m.its = true, segment.SequenceNumber()+1, segment.AckNumber()
+		m.scale = max(0, header.ParseSynOptions(segment.Options(), true).WS)
+		m.stackEdge = max(m.stackEdge, int64(segment.WindowSize()))
+		patch(segment, header.TCPWinSizeOffset, m.announceLocked(0))
+		return true
+	case !m.open: // it is of an earlier connection between these ports
+		return true
+	case flags.Contains(header.TCPFlagRst):
+		if m.stopAt != never { // a reset counts only if it comes next in sequence
+			seq := m.ours + uint32(m.stopAt)
+			patch(segment, header.TCPSeqNumOffset, uint16(seq>>16))
+			patch(segment, header.TCPSeqNumOffset+2, uint16(seq))
+		}
+		return true
+	}
+	end := offsetNear(m.sent, m.ours, segment.SequenceNumber()) + int64(len(segment.Payload()))
+	if flags.Contains(header.TCPFlagFin) {
+		m.finSent = end
+		end++
+	}
+	if end > m.stopAt {
+		return false
+	}
+	m.sent = max(m.sent, end)
+	m.confirmed = max(m.confirmed, offsetNear(m.confirmed, m.its, segment.AckNumber()))
+	m.arrived = max(m.arrived, min(m.confirmed, m.finArrived))
+	m.stackEdge = m.confirmed + int64(segment.WindowSize())<<m.scale
+	if options := segment.Options(); len(options) >= timestampsSize && options[2] == header.TCPOptionTS {
+		m.timestamps = append(m.timestamps[:0], options[:timestampsSize]...)
+	}
+	patch(segment, header.TCPWinSizeOffset, m.announceLocked(m.scale))
+	return true
+}
+
+// timestampsSize includes the two bytes of padding that the stack puts first.
+const timestampsSize = 2 + header.TCPOptionTSLength
+
+// patch replaces two bytes of a header, and mends its checksum as in RFC 1624.
+func patch(segment header.TCP, at int, value uint16) {
+	old := binary.BigEndian.Uint16(segment[at:])
+	binary.BigEndian.PutUint16(segment[at:], value)
+	segment.SetChecksum(^checksum.Combine(checksum.Combine(^segment.Checksum(), ^old), value))
+}
+
+// announceLocked returns the window field for a segment that is about to leave.
+func (m *meter) announceLocked(scale int) uint16 {
+	m.edge = m.wantedEdgeLocked()
+	m.invited = max(m.invited, m.edge)
+	field := uint16(min(max(0, m.edge-m.confirmed)>>scale, math.MaxUint16))
+	if field == 0 && m.trickle == nil {
+		m.trickle = time.AfterFunc(trickleEvery, m.openALittle)
+	} else if field > 0 && m.trickle != nil {
+		m.trickle.Stop()
+		m.trickle = nil
+	}
+	return field
+}
+
+func (m *meter) wantedEdgeLocked() int64 { return min(m.stackEdge, max(m.invited, m.read+m.window)) }
+
+func (m *meter) openALittle() {
+	m.mu.Lock()
+	m.invited = max(m.invited, m.confirmed+trickleBytes)
+	m.mu.Unlock()
+	m.link.enqueue(outgoing{update: m})
+}
+
+// windowUpdate returns a bare acknowledgement, with no checksum.
+func (m *meter) windowUpdate() header.TCP {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.announcing = false
+	segment := header.TCP(append(make([]byte, header.TCPMinimumSize), m.timestamps...))
+	segment.Encode(&header.TCPFields{
+		SrcPort: m.pair.dst.Port(), DstPort: m.pair.src.Port(), SeqNum: m.ours + uint32(m.sent), AckNum: m.its + uint32(m.confirmed),
+		DataOffset: uint8(len(segment)), Flags: header.TCPFlagAck, WindowSize: m.announceLocked(m.scale),
+	})
+	return segment
+}
+
+// took counts n bytes as read, and tells the application once that makes real room.
+func (m *meter) took(n int) {
+	m.mu.Lock()
+	m.read += int64(n)
+	due := !m.announcing && m.finArrived == never && m.wantedEdgeLocked()-m.edge >= m.window/4
+	m.announcing = m.announcing || due
+	m.mu.Unlock()
+	if due {
+		m.link.enqueue(outgoing{update: m})
+	}
+}
+
+// resize sets the window to half of a buffer, as the stack would. It keeps room for
+// the segments to which a larger one has led, since a sender will not split them.
+func (m *meter) resize(buffer int64, _ bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.window = max(buffer/2, min(m.window, 2*int64(m.link.MTU())))
+}
+
+// onShortRun has pack called after each run of short segments.
+func (m *meter) onShortRun(pack func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.pack = pack
+}
+
+// progress returns how many bytes are acknowledged, and whether the FIN and all that has left are.
+func (m *meter) progress() (acked uint64, end, quiet bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return uint64(min(m.acked, m.finSent)), m.acked > m.finSent, m.acked == m.sent
+}
+
+// ended reports whether a FIN has arrived with all before it, and whether all that is read.
+func (m *meter) ended() (arrived, read bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.arrived >= m.finArrived, m.read == m.finArrived
+}
+
+// hold lets no new byte leave.
+func (m *meter) hold() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stopAt = min(m.stopAt, m.sent)
+}
