@@ -16,7 +16,10 @@ func init() {
 
 "larchway client --tun" turns it on, and off again when it is asked to stop. If
 that client is killed or crashes, the machine stays offline until it starts again,
-until "kill-switch off", or until a reboot. With no argument, print "on" or "off".`,
+until "kill-switch off", or until a reboot. It covers containers and virtual machines too.
+
+A running client puts back any part that another program removes. With no argument,
+print "on" if all traffic is kept in, and "off" if not. Only root can check all of it.`,
 		Example:   "  sudo larchway kill-switch off",
 		ValidArgs: []string{"on", "off"},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
@@ -26,10 +29,15 @@ until "kill-switch off", or until a reboot. With no argument, print "on" or "off
 				return routes.Block()
 			case len(args) > 0:
 				return routes.Unblock()
-			case routes.Blocked():
-				fmt.Fprintln(cmd.OutOrStdout(), "on")
-			default:
-				fmt.Fprintln(cmd.OutOrStdout(), "off")
+			}
+			state := "off"
+			on, caveat := routes.InForce()
+			if on {
+				state = "on"
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), state)
+			if caveat != "" {
+				fmt.Fprintln(cmd.ErrOrStderr(), caveat)
 			}
 			return nil
 		},

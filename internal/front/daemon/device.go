@@ -26,6 +26,7 @@ const UnblockCommand = "sudo larchway kill-switch off"
 type wholeDevice struct {
 	server device.Server
 	dev    tun.Device
+	guard  *routes.Guard
 	// unblock says whether close turns the kill switch off. A start that fails
 	// leaves it as it was found, and once serving only a stop on request lifts it.
 	unblock bool
@@ -35,9 +36,11 @@ func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
 	w := &wholeDevice{unblock: !routes.Blocked(), server: device.Server{
 		Network: router, MTU: device.MTU, Rules: router.Rules, DNS: config.DNS, HTTP3: config.HTTP3, StandInFile: standInFile(config.StateDir),
 	}}
-	fd, err := routes.Capture(device.MTU)
-	if err == nil {
-		w.dev, err = device.Open(fd)
+	fd, guard, err := routes.Capture(device.MTU, config.Log)
+	if w.guard = guard; err == nil {
+		if w.dev, err = device.Open(fd); err != nil {
+			err = errors.Join(err, guard.Close())
+		}
 	}
 	if err != nil {
 		if w.unblock && routes.Blocked() {
@@ -82,7 +85,7 @@ func (w *wholeDevice) dialResolver(ctx context.Context, network, address string)
 }
 
 func (w *wholeDevice) serve(ctx context.Context, stayBlocked bool) error {
-	err := w.server.Serve(ctx, w.dev)
+	err := w.server.Serve(ctx, keptOpen{w.dev})
 	w.unblock = err == nil && !stayBlocked
 	if err != nil {
 		return fmt.Errorf("%s failed: %w", routes.Device, err)
@@ -91,9 +94,15 @@ func (w *wholeDevice) serve(ctx context.Context, stayBlocked bool) error {
 }
 
 func (w *wholeDevice) close() error {
+	err := w.guard.Close()
 	w.dev.Close()
 	if w.unblock {
 		return routes.Unblock()
 	}
-	return nil
+	return err
 }
+
+// keptOpen leaves the closing of a device to its owner, whose guard must stop first.
+type keptOpen struct{ tun.Device }
+
+func (keptOpen) Close() error { return nil }

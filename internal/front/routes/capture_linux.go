@@ -3,9 +3,12 @@ package routes
 import (
 	"errors"
 	"fmt"
+	"log"
+	"net"
 	"os"
 	"syscall"
 
+	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +23,17 @@ func Exempt(_, _ string, socket syscall.RawConn) error {
 
 // Block turns the kill switch on, or mends it if it is on already.
 func Block() error {
-	if err := errors.Join(raiseFirewall(), eachFamily(family.block)); err != nil {
-		return explain("turning on the kill switch", err)
+	_, err := block("")
+	return err
+}
+
+// block takes and returns what raiseFirewall does.
+func block(filterWas string) (string, error) {
+	filterWas, err := raiseFirewall(filterWas)
+	if err = errors.Join(err, eachFamily(family.block)); err != nil {
+		err = explain("turning on the kill switch", err)
 	}
-	return nil
+	return filterWas, err
 }
 
 // Unblock turns the kill switch off. It refuses while there is a device, whose
@@ -35,18 +45,39 @@ func Unblock() error {
 	if err := errors.Join(eachFamily(family.unblock), lowerFirewall()); err != nil {
 		return explain("turning off the kill switch", err)
 	}
+	_ = eachFamily(family.abortStranded) // the switch is off all the same
 	return nil
 }
 
-// Blocked reports whether any part of the kill switch is on. Without the right
-// to change it, it sees only the routes.
+// Blocked reports whether any part of the kill switch is there, in force or not.
+// Without the right to change it, it sees only the routes.
 func Blocked() bool {
 	for _, f := range families {
 		if routes, _ := f.routes(); len(routes) > 0 {
 			return true
 		}
 	}
-	return firewallIsUp()
+	_, err := new(nftables.Conn).ListTableOfFamily(firewall.Name, firewall.Family)
+	return err == nil
+}
+
+// InForce reports whether the kill switch keeps all traffic in, and what else a
+// user must know about that.
+func InForce() (on bool, caveat string) {
+	var c nftables.Conn
+	_, err := c.ListTablesOfFamily(firewall.Family)
+	routed := eachFamily(family.check) == nil
+	switch {
+	case errors.Is(err, os.ErrPermission) && routed:
+		return true, "its routes are in place; checking its firewall needs root"
+	case errors.Is(err, os.ErrPermission) && Blocked():
+		return false, "its routing rules have been changed; checking its firewall needs root"
+	case holds(&c, firewall, fixedChains()) || holds(&c, held, fixedChains()):
+		return true, ""
+	case Blocked():
+		return false, `another program has removed a part of it, and the rest may still block some traffic; run "kill-switch on" or "kill-switch off"`
+	}
+	return false, ""
 }
 
 func explain(doing string, err error) error {
@@ -56,25 +87,22 @@ func explain(doing string, err error) error {
 	return fmt.Errorf("%s: %w", doing, err)
 }
 
-// Capture makes the device, turns the kill switch on, and sends the host's
-// traffic to the device. Closing fd removes the device and leaves the host
-// blocked, and so may an error.
-func Capture(mtu int) (fd int, err error) {
+// Capture makes the device, turns the kill switch on, and sends the host's traffic
+// to the device. The guard keeps it so, and logs what it cannot do. Closing fd
+// removes the device and leaves the host blocked, and so may an error.
+func Capture(mtu int, logger *log.Logger) (fd int, guard *Guard, err error) {
 	fd, err = create()
 	if errors.Is(err, unix.EBUSY) {
-		return 0, fmt.Errorf("%s exists already: only one client can carry the whole device", Device)
+		return 0, nil, fmt.Errorf("%s exists already: only one client can carry the whole device", Device)
 	}
 	if err != nil {
-		return 0, explain("whole-device mode", err)
+		return 0, nil, explain("whole-device mode", err)
 	}
-	if err = Block(); err == nil {
-		err = steer(mtu)
+	guard = &Guard{mtu: mtu, log: logger}
+	if err = guard.start(); err != nil {
+		return 0, nil, errors.Join(err, guard.Close(), unix.Close(fd))
 	}
-	if err != nil {
-		unix.Close(fd)
-		return 0, err
-	}
-	return fd, nil
+	return fd, guard, nil
 }
 
 // create asks for no offloads. With a large MTU they gain nothing, and reading
@@ -96,16 +124,16 @@ func create() (int, error) {
 	return fd, nil
 }
 
+// steer brings the device up and routes to it, as far as that is not done.
 func steer(mtu int) error {
 	link, err := netlink.LinkByName(Device)
-	if err == nil {
-		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetUp(link))
-	}
-	if err == nil {
-		err = eachFamily(func(f family) error { return f.steer(link) })
-	}
 	if err != nil {
-		return fmt.Errorf("routing through %s: %w", Device, err)
+		return err
 	}
-	return steerResolved()
+	if is := link.Attrs(); is.MTU != mtu || is.Flags&net.FlagUp == 0 {
+		if err := errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetUp(link)); err != nil {
+			return err
+		}
+	}
+	return eachFamily(func(f family) error { return f.steer(link) })
 }

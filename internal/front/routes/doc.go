@@ -8,12 +8,16 @@
 // The first is a routing table whose last resort is "unreachable", and rules
 // that lead there. While there is a device, it is that table's better route.
 //
-//	unmarked, to port 53   the table, so that no look-up reaches the local router
+//	marked                 past these rules
+//	to port 53             the table, so that no look-up reaches the local router
 //	to a local range       the main table, but not its default route
 //	unmarked               the table
 //
 // The second is a firewall, for sockets that are bound to a real interface: the
-// kernel lets those ignore routes. systemd-resolved's are such.
+// kernel lets those ignore routes. systemd-resolved's are such. It also covers
+// what the machine forwards for its guests, such as containers.
+//
+// While the client runs, a [Guard] puts back whatever is removed from either.
 //
 // The client's own sockets carry the mark, and pass both. No existing route or
 // firewall rule is edited.

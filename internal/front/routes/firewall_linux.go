@@ -1,16 +1,9 @@
 package routes
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"net"
-	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -19,126 +12,99 @@ import (
 
 const dnsPort, dnsOverTLSPort = 53, 853
 
+// firewall outlasts the client. To read it, run "nft list table inet larchway".
 var firewall = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway"}
 
-// raiseFirewall replaces the firewall's rules in one step. To read them, run
-// "nft list table inet larchway".
-func raiseFirewall() error {
-	var c nftables.Conn
-	c.AddTable(firewall)
-	c.FlushTable(firewall)
-	output := c.AddChain(&nftables.Chain{
-		Table: firewall, Name: "output", Policy: new(nftables.ChainPolicyDrop),
-		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter,
-	})
-	add := func(verdict expr.VerdictKind, matches ...[]expr.Any) {
-		c.AddRule(&nftables.Rule{Table: firewall, Chain: output, Exprs: append(slices.Concat(matches...), &expr.Verdict{Kind: verdict})})
-	}
+const linksChain = "links"
 
-	add(expr.VerdictAccept, meta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...))
-	add(expr.VerdictAccept, leavesBy(Device))
-	add(expr.VerdictAccept, leavesBy("lo"))
-	for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
-		for _, port := range []uint16{dnsPort, dnsOverTLSPort} {
-			add(expr.VerdictDrop, meta(expr.MetaKeyL4PROTO, protocol), transport(2, binary.BigEndian.AppendUint16(nil, port)...))
-		}
+// fixedChains are the same on every machine, and are what keeps traffic in.
+func fixedChains() []chain {
+	return []chain{
+		filter("output", nftables.ChainHookOutput, nftables.ChainPolicyDrop, slices.Concat([]rule{
+			accept("the client's own", isMarked()),
+			accept("loopback", leavesBy("lo")),
+			// What keeps the link alive may go to a public address.
+			accept("DHCP", isProtocol(unix.IPPROTO_UDP), transport(0, 0, 68, 0, 67)),
+			accept("neighbour solicitation", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 135)),
+			accept("neighbour advertisement", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 136)),
+		}, waysOut())),
+		filter("forward", nftables.ChainHookForward, nftables.ChainPolicyDrop, slices.Concat([]rule{
+			{"by interface", []expr.Any{&expr.Verdict{Kind: expr.VerdictJump, Chain: linksChain}}},
+		}, waysOut())),
+	}
+}
+
+// waysOut are the rules for the machine's packets and for its guests' alike.
+func waysOut() []rule {
+	rules := []rule{accept("the tunnel", leavesBy(Device))}
+	for _, port := range []uint16{dnsPort, dnsOverTLSPort} {
+		rules = append(rules,
+			drop(fmt.Sprint("look-ups at UDP port ", port), isProtocol(unix.IPPROTO_UDP), goesToPort(port)),
+			drop(fmt.Sprint("look-ups at TCP port ", port), isProtocol(unix.IPPROTO_TCP), goesToPort(port)))
 	}
 	// Our answers bear the resolver's address. If one finds its socket closed, the
-	// kernel tells that resolver so, and quotes the answer with the name in it.
+	// kernel tells that resolver so, and quotes the answer with the name in it. So
+	// does a router among the guests for which it is too long or too old.
 	for _, icmp := range []struct {
-		protocol, unreachable byte
-		quotedPort            uint32 // after its own header and the answer's IP header
-	}{{unix.IPPROTO_ICMP, 3, 8 + 20}, {unix.IPPROTO_ICMPV6, 1, 8 + 40}} {
-		add(expr.VerdictDrop, meta(expr.MetaKeyL4PROTO, icmp.protocol), transport(0, icmp.unreachable), transport(icmp.quotedPort, 0, dnsPort))
+		protocol   byte
+		errors     []byte
+		quotedPort uint32 // after its own header and the answer's IP header
+	}{{unix.IPPROTO_ICMP, []byte{3, 11}, 8 + 20}, {unix.IPPROTO_ICMPV6, []byte{1, 2, 3}, 8 + 40}} {
+		for _, kind := range icmp.errors {
+			rules = append(rules, drop(fmt.Sprintf("answers quoted in type %d of protocol %d", kind, icmp.protocol),
+				isProtocol(icmp.protocol), transport(0, kind), transport(icmp.quotedPort, 0, dnsPort)))
+		}
 	}
 	for _, f := range families {
 		for _, p := range f.local {
-			add(expr.VerdictAccept, goesTo(p))
+			rules = append(rules, accept(fmt.Sprint("local range ", p), goesTo(p)))
 		}
 	}
-	// What keeps the link alive may go to a public address: the renewal of a
-	// DHCP lease, and IPv6's neighbour solicitations and advertisements.
-	add(expr.VerdictAccept, meta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), transport(0, 0, 68, 0, 67))
-	for _, kind := range []byte{135, 136} {
-		add(expr.VerdictAccept, meta(expr.MetaKeyL4PROTO, unix.IPPROTO_ICMPV6), transport(0, kind))
-	}
+	return rules
+}
 
-	was, strict := sourceFilter()
-	if strict {
-		c.AddChain(&nftables.Chain{Table: firewall, Name: filterNote + was})
+// chains returns all of the firewall, for the machine's present interfaces.
+func chains() ([]chain, error) {
+	uplinks, bridges, err := interfaces()
+	links := chain{Chain: nftables.Chain{Name: linksChain}}
+	for _, name := range uplinks {
+		links.rules = append(links.rules, drop("no tunnel for neighbours on "+name, comesBy(name), leavesBy(Device)))
 	}
-	if err := c.Flush(); err != nil {
-		return fmt.Errorf("nftables: %w", err)
+	for _, name := range bridges { // br_netfilter shows this hook what a bridge only switches
+		links.rules = append(links.rules, accept("within "+name, comesBy(name), leavesBy(name)))
 	}
-	if strict {
-		return os.WriteFile(filterPath, []byte(looseFilter), 0)
+	return append([]chain{links}, fixedChains()...), err
+}
+
+// raiseFirewall replaces the firewall in one step, unless it is as it should be.
+// filterWas is as for loosenFilter, whose result it returns.
+func raiseFirewall(filterWas string) (string, error) {
+	var c nftables.Conn
+	want, err := chains()
+	if err != nil {
+		return filterWas, err
 	}
-	return nil
+	return loosenFilter(filterWas, func(note []chain) error {
+		if want = append(want, note...); holds(&c, firewall, want) {
+			return nil
+		}
+		c.AddTable(firewall) // or deleting a missing one would be an error
+		c.DelTable(firewall)
+		c.AddTable(firewall)
+		return fill(&c, firewall, want)
+	})
 }
 
 func lowerFirewall() error {
+	if err := restoreFilter(); err != nil {
+		return err
+	}
 	var c nftables.Conn
-	chains, err := c.ListChainsOfTableFamily(firewall.Family)
-	for _, chain := range chains {
-		if was, ok := strings.CutPrefix(chain.Name, filterNote); ok && chain.Table.Name == firewall.Name {
-			err = os.WriteFile(filterPath, []byte(was), 0)
-		}
-	}
-	c.AddTable(firewall) // or deleting a missing one would be an error
+	c.AddTable(firewall)
 	c.DelTable(firewall)
-	return errors.Join(err, c.Flush())
+	return c.Flush()
 }
 
-func firewallIsUp() bool {
-	_, err := new(nftables.Conn).ListTableOfFamily(firewall.Name, firewall.Family)
-	return err == nil
-}
-
-// Strict reverse-path filtering would drop every packet from a relay, because
-// the unmarked way back to it is through the device. So it is made loose. The
-// old value has to outlast a crash just as long as the firewall does, and is
-// kept there, in the name of an empty chain.
-const (
-	filterPath  = "/proc/sys/net/ipv4/conf/all/rp_filter" // the higher of this and a device's own counts
-	filterNote  = "rp_filter_was_"
-	looseFilter = "2"
-)
-
-// sourceFilter returns the value at filterPath, and whether any device is strict.
-func sourceFilter() (all string, strict bool) {
-	read := func(path string) string {
-		value, _ := os.ReadFile(path)
-		return string(bytes.TrimSpace(value))
-	}
-	paths, _ := filepath.Glob("/proc/sys/net/ipv4/conf/*/rp_filter")
-	all = read(filterPath)
-	return all, all != looseFilter && slices.ContainsFunc(paths, func(path string) bool { return read(path) == "1" })
-}
-
-// Each match loads a value into register 1 and compares it.
-
-func equals(want []byte, load ...expr.Any) []expr.Any {
-	return append(load, &expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: want})
-}
-
-func meta(key expr.MetaKey, want ...byte) []expr.Any {
-	return equals(want, &expr.Meta{Register: 1, Key: key})
-}
-
-func leavesBy(device string) []expr.Any { return meta(expr.MetaKeyOIFNAME, []byte(device+"\x00")...) }
-
-func transport(offset uint32, want ...byte) []expr.Any {
-	return equals(want, &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: uint32(len(want))})
-}
-
-func goesTo(p netip.Prefix) []expr.Any {
-	version, offset := byte(unix.NFPROTO_IPV4), uint32(16)
-	if p.Addr().Is6() {
-		version, offset = unix.NFPROTO_IPV6, 24
-	}
-	mask := net.CIDRMask(p.Bits(), p.Addr().BitLen())
-	size := uint32(len(mask))
-	return append(meta(expr.MetaKeyNFPROTO, version), equals(p.Addr().AsSlice(),
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: size},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: mask, Xor: make([]byte, size)})...)
+func isMarked() []expr.Any {
+	return meta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)
 }

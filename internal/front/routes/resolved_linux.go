@@ -2,11 +2,16 @@ package routes
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -49,12 +54,14 @@ func inOtherNamespace() bool {
 	return err == nil && hosts != own
 }
 
-func steerResolved() error {
-	if _, err := os.Stat(resolvedUplinks); err != nil || inOtherNamespace() {
+// resolvedSteering is what systemd-resolved was last told. The zero value is nothing.
+type resolvedSteering struct{ told []string }
+
+// steer tells it again if a search domain has come.
+func (r *resolvedSteering) steer() error {
+	if _, err := os.Stat(resolvedUplinks); err != nil || inOtherNamespace() || !resolvedRuns() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
 	// A name under a link's search domain goes only to the links that name that domain.
 	domains := []string{"domain", Device, "~."}
 	for _, domain := range resolvedSetting("search") {
@@ -62,10 +69,26 @@ func steerResolved() error {
 			domains = append(domains, "~"+domain)
 		}
 	}
+	if slices.Equal(domains, r.told) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
 	for _, args := range [][]string{{"dns", Device, deviceResolver.Addr().String()}, domains, {"flush-caches"}} {
 		if out, err := exec.CommandContext(ctx, "resolvectl", args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("systemd-resolved could look nothing up, since resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
 		}
 	}
+	r.told = domains
 	return nil
+}
+
+// resolvedRuns reports false if the daemon has stopped and left its files, so that
+// nothing listens on its socket. Asking it anything would start it again.
+func resolvedRuns() bool {
+	c, err := net.Dial("unix", filepath.Join(filepath.Dir(resolvedUplinks), "io.systemd.Resolve"))
+	if err == nil {
+		c.Close()
+	}
+	return !errors.Is(err, syscall.ECONNREFUSED)
 }

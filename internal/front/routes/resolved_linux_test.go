@@ -17,18 +17,18 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 	t.Cleanup(func() { resolvedUplinks = real })
 	resolvedUplinks = filepath.Join(dir, "resolv.conf")
 	t.Setenv("PATH", dir) // so only the fake below can run
-	testkit.Check(t, steerResolved())
+	testkit.Check(t, new(resolvedSteering).steer())
 
 	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("# comment\nnameserver 10.76.87.53\nnameserver 192.168.7.1\nsearch lan\n"), 0o600))
 	if uplink, _ := Uplink(); uplink.String() != "192.168.7.1:53" {
 		t.Errorf("the uplink is %v", uplink)
 	}
-	if err := steerResolved(); err == nil || !strings.Contains(err.Error(), "could look nothing up") {
+	if err := new(resolvedSteering).steer(); err == nil || !strings.Contains(err.Error(), "could look nothing up") {
 		t.Errorf("with no resolvectl: %v", err)
 	}
 
 	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\necho \"$@\" >>\"$0.log\"\n"), 0o700))
-	testkit.Check(t, steerResolved())
+	testkit.Check(t, new(resolvedSteering).steer())
 	calls, _ := os.ReadFile(filepath.Join(dir, "resolvectl.log"))
 	if want := "dns larchway0 10.76.87.53\ndomain larchway0 ~. ~lan\nflush-caches\n"; string(calls) != want {
 		t.Errorf("resolvectl was told:\n%s", calls)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -13,9 +14,12 @@ import (
 const (
 	mark     = 0x4c57 // "LW"; also the number of the table
 	table    = mark
-	priority = 19500 // of the first rule; the main table's is 32766
+	priority = 19500 // of the rule for look-ups; the main table's is 32766
 	// lastResort is the metric of the table's "unreachable". The device's route has the default, which is lower.
 	lastResort = 1 << 20
+	// hopLimit tells the machine's own packets from its guests', which lose a hop
+	// in being forwarded (RFC 5082).
+	hopLimit = 255
 )
 
 // A family is one version of IP.
@@ -64,7 +68,7 @@ func eachFamily(do func(family) error) error {
 
 // block adds what is missing and removes nothing, so a restart leaves no gap.
 func (f family) block() error {
-	if err := netlink.RouteReplace(&netlink.Route{Table: table, Dst: f.everything(), Type: unix.RTN_UNREACHABLE, Priority: lastResort}); err != nil {
+	if err := f.ensure(f.lastResort()); err != nil {
 		return fmt.Errorf("adding a route: %w", err)
 	}
 	for _, rule := range f.rules() {
@@ -75,17 +79,63 @@ func (f family) block() error {
 	return nil
 }
 
+func (f family) lastResort() *netlink.Route {
+	return &netlink.Route{Table: table, Dst: f.everything(), Type: unix.RTN_UNREACHABLE, Priority: lastResort}
+}
+
+// has reports whether the table has a route of this type, and device if it has one.
+func (f family) has(want *netlink.Route) bool {
+	routes, _ := f.routes()
+	return slices.ContainsFunc(routes, func(r netlink.Route) bool {
+		return r.Type == want.Type && r.Dst.String() == want.Dst.String() && (want.LinkIndex == 0 || r.LinkIndex == want.LinkIndex)
+	})
+}
+
+// ensure leaves a route that is there alone, since replacing it counts as a change.
+func (f family) ensure(route *netlink.Route) error {
+	if f.has(route) {
+		return nil
+	}
+	return netlink.RouteReplace(route)
+}
+
+var errIncomplete = errors.New("a route or a rule is missing")
+
+// check returns nil if what keeps traffic in is there. It needs no privilege.
+func (f family) check() error {
+	rules, err := whole(func() ([]netlink.Rule, error) { return netlink.RuleList(f.id) })
+	if err != nil {
+		return err
+	}
+	leadsHere := func(rank int) bool {
+		return slices.ContainsFunc(rules, func(r netlink.Rule) bool { return r.Priority == priority+rank && r.Table == table })
+	}
+	if !leadsHere(0) || !leadsHere(2) || !f.has(f.lastResort()) {
+		return errIncomplete
+	}
+	return nil
+}
+
+// rules are in an order in which adding them never catches the client's own packets.
+// One rule cannot both match a port and exclude a mark, so those jump over the rest.
 func (f family) rules() []*netlink.Rule {
 	dns, rest := f.rule(0, table), f.rule(2, table)
-	dns.Mask, dns.Dport = new(uint32(mark)), netlink.NewRulePortRange(dnsPort, dnsPort)
+	dns.Dport = netlink.NewRulePortRange(dnsPort, dnsPort)
 	rest.Mark, rest.Invert = mark, true
-	rules := []*netlink.Rule{dns}
+	rules := append(f.jumpRules(), dns)
 	for _, p := range f.local {
 		local := f.localRule()
 		local.Dst = ipNet(p.Addr(), p.Bits())
 		rules = append(rules, local)
 	}
 	return append(rules, rest)
+}
+
+func (f family) jumpRules() []*netlink.Rule {
+	landing, jump := f.rule(3, unix.RT_TABLE_UNSPEC), f.rule(-1, unix.RT_TABLE_UNSPEC)
+	landing.Type = unix.FR_ACT_NOP
+	jump.Mark, jump.Goto = mark, landing.Priority
+	return []*netlink.Rule{landing, jump}
 }
 
 func (f family) localRule() *netlink.Rule {
@@ -102,7 +152,7 @@ func (f family) rule(rank, table int) *netlink.Rule {
 
 // unblock removes the rules, whatever they match, and empties the table.
 func (f family) unblock() error {
-	for _, rule := range []*netlink.Rule{f.rule(2, table), f.localRule(), f.rule(0, table)} {
+	for _, rule := range append([]*netlink.Rule{f.rule(2, table), f.localRule(), f.rule(0, table)}, f.jumpRules()...) {
 		var err error
 		for err == nil {
 			err = netlink.RuleDel(rule)
@@ -119,17 +169,19 @@ func (f family) unblock() error {
 }
 
 func (f family) routes() ([]netlink.Route, error) {
-	return netlink.RouteListFiltered(f.id, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE)
+	return whole(func() ([]netlink.Route, error) {
+		return netlink.RouteListFiltered(f.id, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE)
+	})
 }
 
-// steer gives the device its address and its route.
+// steer gives the device its address and its route, unless it has them.
 func (f family) steer(link netlink.Link) error {
 	err := netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(f.address, f.address.BitLen()), Flags: unix.IFA_F_NODAD})
 	if f.id == unix.AF_INET6 && errors.Is(err, unix.EACCES) {
-		return nil // IPv6 is turned off for new devices, so it stays unreachable
+		return nil // IPv6 is turned off for the device, so it stays unreachable
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	return netlink.RouteReplace(&netlink.Route{Table: table, Dst: f.everything(), LinkIndex: link.Attrs().Index, Src: f.address.AsSlice()})
+	return f.ensure(&netlink.Route{Table: table, Dst: f.everything(), Type: unix.RTN_UNICAST, LinkIndex: link.Attrs().Index, Src: f.address.AsSlice(), Hoplimit: hopLimit})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -63,6 +64,13 @@ func ip(t *testing.T, args string) string {
 	return string(out)
 }
 
+// capture starts as a client does. crash leaves what its death would.
+func capture(t *testing.T) (fd int, crash func()) {
+	fd, guard, err := Capture(device.MTU, log.Default())
+	testkit.Check(t, err)
+	return fd, func() { testkit.Check(t, errors.Join(guard.Close(), syscall.Close(fd))) }
+}
+
 // snapshot describes all that the package may change. It first makes the source filter strict.
 func snapshot(t *testing.T) string {
 	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv4/conf/lan/rp_filter", []byte("1"), 0))
@@ -83,9 +91,8 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 		return
 	}
 	before := snapshot(t)
-	fd, err := Capture(device.MTU)
-	testkit.Check(t, err)
-	if _, err := Capture(device.MTU); err == nil || !strings.Contains(err.Error(), "only one client") {
+	_, crash := capture(t)
+	if _, _, err := Capture(device.MTU, log.Default()); err == nil || !strings.Contains(err.Error(), "only one client") {
 		t.Errorf("a second capture: %v", err)
 	}
 	if Unblock() == nil {
@@ -106,7 +113,7 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 			t.Errorf("%s should use %s: %s", query, want, got)
 		}
 	}
-	testkit.Check(t, syscall.Close(fd))
+	crash()
 	requireRestored(t, before)
 }
 
@@ -160,10 +167,9 @@ func TestKillSwitchOutlastsCrashesAndRestarts(t *testing.T) {
 	for _, disableIPv6 := range []string{"0", "1"} {
 		testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte(disableIPv6), 0))
 		rules := ip(t, "rule") + ip(t, "-6 rule")
-		fd, err := Capture(device.MTU)
-		testkit.Check(t, err)
+		_, crash := capture(t)
 		check("running")
-		testkit.Check(t, syscall.Close(fd))
+		crash()
 		check("after a crash")
 		if now := ip(t, "rule") + ip(t, "-6 rule"); now != rules {
 			t.Errorf("a restart changed the rules to:\n%s", now)
@@ -216,8 +222,7 @@ func TestKernelSocketsThroughTheDevice(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	fd, err := Capture(device.MTU)
-	testkit.Check(t, err)
+	fd, _ := capture(t)
 	dev, err := device.Open(fd)
 	testkit.Check(t, err)
 	ctx, stop := context.WithCancel(t.Context())

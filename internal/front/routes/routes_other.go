@@ -4,6 +4,7 @@ package routes
 
 import (
 	"errors"
+	"log"
 	"net/netip"
 	"syscall"
 )
@@ -11,7 +12,18 @@ import (
 var errUnsupported = errors.New("whole-device mode works only on Linux; use the proxy port")
 
 // Capture always fails on this system.
-func Capture(mtu int) (fd int, err error) { return 0, errUnsupported }
+func Capture(mtu int, logger *log.Logger) (fd int, guard *Guard, err error) {
+	return 0, nil, errUnsupported
+}
+
+// Guard is never made on this system.
+type Guard struct{}
+
+// Close does nothing.
+func (*Guard) Close() error { return nil }
+
+// InForce is always false on this system.
+func InForce() (on bool, caveat string) { return false, "" }
 
 // Block always fails on this system.
 func Block() error { return errUnsupported }

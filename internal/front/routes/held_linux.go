@@ -1,0 +1,85 @@
+package routes
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// A heldTable is a second copy of the firewall, which belongs to a socket of the
+// running client. No other program can change it, and "flush ruleset" passes over it,
+// so nothing gets out while the first is being put back. It goes with the socket.
+type heldTable struct {
+	conn  *nftables.Conn
+	extra []chain // what only a running client needs
+}
+
+var held = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_held"}
+
+func holdTable(extra ...chain) (*heldTable, error) {
+	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(makeOwned))
+	if err != nil {
+		return nil, fmt.Errorf("a table that no other program can flush needs Linux 5.12: %w", err)
+	}
+	h := &heldTable{conn, extra}
+	if err := h.mend(); err != nil {
+		return nil, errors.Join(err, h.close())
+	}
+	return h, nil
+}
+
+// makeOwned makes the table, with a flag that package nftables cannot set.
+func makeOwned(socket *netlink.Conn) error {
+	const owner = 2 // NFT_TABLE_F_OWNER
+	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
+		{Type: unix.NFTA_TABLE_NAME, Data: []byte(held.Name + "\x00")},
+		{Type: unix.NFTA_TABLE_FLAGS, Data: binary.BigEndian.AppendUint32(nil, owner)},
+	})
+	if err != nil {
+		return err
+	}
+	batch := []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES}
+	if _, err = socket.SendMessages([]netlink.Message{
+		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batch},
+		{
+			Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: netlink.Request | netlink.Acknowledge | netlink.Create},
+			Data:   append([]byte{byte(held.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
+		},
+		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: netlink.Request}, Data: batch},
+	}); err == nil {
+		_, err = socket.Receive()
+	}
+	return err
+}
+
+// mend follows the machine's interfaces.
+func (h *heldTable) mend() error {
+	want, err := chains()
+	if want = slices.Concat(want, h.extra); err != nil || holds(h.conn, held, want) {
+		return err
+	}
+	h.conn.FlushTable(held)
+	return fill(h.conn, held, want)
+}
+
+func (h *heldTable) close() error { return h.conn.CloseLasting() }
+
+// inputChain keeps the network from posing as the tunnel, and from reaching a port of ours.
+func inputChain(ports ...uint16) chain {
+	rules := []rule{accept("loopback", comesBy("lo")), accept("the tunnel", comesBy(Device))}
+	for _, f := range families {
+		rules = append(rules, drop(fmt.Sprint("to ", f.address), goesTo(netip.PrefixFrom(f.address, f.address.BitLen()))))
+	}
+	for _, port := range ports {
+		for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
+			rules = append(rules, drop("to the relay of look-ups", goesTo(netip.MustParsePrefix("::/0")), isProtocol(protocol), goesToPort(port)))
+		}
+	}
+	return filter("input", nftables.ChainHookInput, nftables.ChainPolicyAccept, rules)
+}

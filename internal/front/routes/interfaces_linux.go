@@ -1,0 +1,63 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// interfaces returns those that lead to the Internet, where any other host is a
+// stranger, and the bridges. Hosts on the rest are the machine's guests.
+func interfaces() (uplinks, bridges []string, err error) {
+	links, err1 := whole(netlink.LinkList)
+	routes, err2 := whole(func() ([]netlink.Route, error) {
+		return netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
+	})
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, nil, fmt.Errorf("listing interfaces and routes: %w", err)
+	}
+	outward := map[int]bool{}
+	for _, route := range routes {
+		if leadsOut(route) {
+			outward[route.LinkIndex] = true
+			for _, hop := range route.MultiPath {
+				outward[hop.LinkIndex] = true
+			}
+		}
+	}
+	for _, link := range links {
+		if outward[link.Attrs().Index] {
+			uplinks = append(uplinks, link.Attrs().Name)
+		}
+		if link.Type() == "bridge" {
+			bridges = append(bridges, link.Attrs().Name)
+		}
+	}
+	return uplinks, bridges, nil
+}
+
+// leadsOut reports whether a route is a default one, half of that, or by a gateway to public addresses.
+func leadsOut(route netlink.Route) bool {
+	if route.Table == table || route.Type != unix.RTN_UNICAST || route.Dst == nil {
+		return false
+	}
+	addr, _ := netip.AddrFromSlice(route.Dst.IP)
+	bits, _ := route.Dst.Mask.Size()
+	isLocal := slices.ContainsFunc(families, func(f family) bool {
+		return slices.ContainsFunc(f.local, func(p netip.Prefix) bool { return p.Contains(addr.Unmap()) })
+	})
+	return bits <= 1 || !isLocal && (route.Gw != nil || route.Via != nil || route.MultiPath != nil)
+}
+
+// whole repeats a listing for as long as changes interrupt it.
+func whole[T any](list func() ([]T, error)) ([]T, error) {
+	for {
+		if items, err := list(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			return items, err
+		}
+	}
+}

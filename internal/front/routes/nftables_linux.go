@@ -1,0 +1,107 @@
+package routes
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/google/nftables/userdata"
+	"golang.org/x/sys/unix"
+)
+
+type chain struct {
+	nftables.Chain
+	rules []rule
+}
+
+// A rule is recognised in the kernel by its comment.
+type rule struct {
+	comment string
+	exprs   []expr.Any
+}
+
+func filter(name string, hook *nftables.ChainHook, policy nftables.ChainPolicy, rules []rule) chain {
+	return chain{nftables.Chain{Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityFilter, Policy: &policy}, rules}
+}
+
+func accept(comment string, matches ...[]expr.Any) rule {
+	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictAccept})}
+}
+
+func drop(comment string, matches ...[]expr.Any) rule {
+	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictDrop})}
+}
+
+// fill adds chains to a table, and commits that together with what c has queued.
+func fill(c *nftables.Conn, table *nftables.Table, chains []chain) error {
+	for _, ch := range chains {
+		ch.Table = table
+		c.AddChain(&ch.Chain)
+		for _, r := range ch.rules {
+			c.AddRule(&nftables.Rule{Table: table, Chain: &ch.Chain, Exprs: r.exprs, UserData: userdata.AppendString(nil, userdata.TypeComment, r.comment)})
+		}
+	}
+	if err := c.Flush(); err != nil {
+		return fmt.Errorf("nftables: %w", err)
+	}
+	return nil
+}
+
+// holds reports whether a table is awake and has these chains, with their policies and rules and no more.
+func holds(c *nftables.Conn, table *nftables.Table, chains []chain) bool {
+	dormant := binary.NativeEndian.Uint32(binary.BigEndian.AppendUint32(nil, unix.NFT_TABLE_F_DORMANT)) // the library leaves flags in network order
+	if found, err := c.ListTableOfFamily(table.Name, table.Family); err != nil || found.Flags&dormant != 0 {
+		return false
+	}
+	return !slices.ContainsFunc(chains, func(want chain) bool {
+		found, err := c.ListChain(table, want.Name)
+		if err != nil || want.Policy != nil && (found.Policy == nil || *found.Policy != *want.Policy || *found.Hooknum != *want.Hooknum) {
+			return true
+		}
+		rules, err := c.GetRules(table, found)
+		return err != nil || !slices.EqualFunc(rules, want.rules, func(a *nftables.Rule, b rule) bool {
+			comment, _ := userdata.GetString(a.UserData, userdata.TypeComment)
+			return comment == b.comment
+		})
+	})
+}
+
+// Each match loads a value into register 1 and compares it.
+
+func equals(want []byte, load ...expr.Any) []expr.Any {
+	return append(load, &expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: want})
+}
+
+func meta(key expr.MetaKey, want ...byte) []expr.Any {
+	return equals(want, &expr.Meta{Register: 1, Key: key})
+}
+
+func isProtocol(number byte) []expr.Any { return meta(expr.MetaKeyL4PROTO, number) }
+
+func comesBy(device string) []expr.Any { return meta(expr.MetaKeyIIFNAME, []byte(device+"\x00")...) }
+
+func leavesBy(device string) []expr.Any { return meta(expr.MetaKeyOIFNAME, []byte(device+"\x00")...) }
+
+func transport(offset uint32, want ...byte) []expr.Any {
+	return equals(want, &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: uint32(len(want))})
+}
+
+func goesToPort(port uint16) []expr.Any {
+	return transport(2, binary.BigEndian.AppendUint16(nil, port)...)
+}
+
+func goesTo(p netip.Prefix) []expr.Any {
+	version, offset := byte(unix.NFPROTO_IPV4), uint32(16)
+	if p.Addr().Is6() {
+		version, offset = unix.NFPROTO_IPV6, 24
+	}
+	mask := net.CIDRMask(p.Bits(), p.Addr().BitLen())
+	size := uint32(len(mask))
+	return append(meta(expr.MetaKeyNFPROTO, version), equals(p.Addr().AsSlice(),
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: size},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: mask, Xor: make([]byte, size)})...)
+}

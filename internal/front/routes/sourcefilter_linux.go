@@ -1,0 +1,67 @@
+package routes
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/nftables"
+)
+
+// Strict reverse-path filtering would drop every packet from a relay, because
+// the unmarked way back to it is through the device. So it is made loose. The
+// old value has to outlast a crash just as long as the firewall does, and is
+// kept there, in the name of an empty chain.
+const (
+	filterPath  = "/proc/sys/net/ipv4/conf/all/rp_filter" // the higher of this and a device's own counts
+	filterNote  = "rp_filter_was_"
+	looseFilter = "2"
+)
+
+// loosenFilter has keep store the note, if there is one, and then makes a strict filter loose.
+// It returns the old value. Pass that to the next call, in case the firewall has lost it.
+func loosenFilter(was string, keep func(note []chain) error) (string, error) {
+	value, strict := sourceFilter()
+	if was = cmp.Or(notedFilter(), was); strict {
+		was = value
+	}
+	var note []chain
+	if was != "" {
+		note = []chain{{Chain: nftables.Chain{Name: filterNote + was}}}
+	}
+	if err := keep(note); err != nil || !strict {
+		return was, err
+	}
+	return was, os.WriteFile(filterPath, []byte(looseFilter), 0)
+}
+
+func restoreFilter() error {
+	if was := notedFilter(); was != "" {
+		return os.WriteFile(filterPath, []byte(was), 0)
+	}
+	return nil
+}
+
+func notedFilter() string {
+	chains, _ := new(nftables.Conn).ListChainsOfTableFamily(firewall.Family) // changing the firewall fails as well
+	for _, chain := range chains {
+		if was, ok := strings.CutPrefix(chain.Name, filterNote); ok && chain.Table.Name == firewall.Name {
+			return was
+		}
+	}
+	return ""
+}
+
+// sourceFilter returns the value at filterPath, and whether any device is strict.
+func sourceFilter() (all string, strict bool) {
+	read := func(path string) string {
+		value, _ := os.ReadFile(path)
+		return string(bytes.TrimSpace(value))
+	}
+	paths, _ := filepath.Glob("/proc/sys/net/ipv4/conf/*/rp_filter")
+	all = read(filterPath)
+	return all, all != looseFilter && slices.ContainsFunc(paths, func(path string) bool { return read(path) == "1" })
+}
