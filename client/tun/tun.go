@@ -40,6 +40,6 @@ func Serve(ctx context.Context, c *client.Client, fd int, config Config) error {
 	if err != nil {
 		return fmt.Errorf("descriptor %d: %w", fd, err)
 	}
-	server := device.Server{Network: front.Tunnel{Client: c}, MTU: config.MTU, DNS: config.DNS, HTTP3: config.HTTP3}
+	server := device.Server{Network: front.Tunnel{Client: c}, Exit: c, MTU: config.MTU, DNS: config.DNS, HTTP3: config.HTTP3}
 	return server.Serve(ctx, dev)
 }

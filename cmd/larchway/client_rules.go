@@ -62,9 +62,9 @@ func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 		if set.Default = rules.Direct; !set.Has(rules.Tunnel) {
 			return nil, errors.New("--tunnel-only would tunnel nothing; name sites with --tunnel, or in a --tunnel-file or --rules file")
 		}
-		if resolver.IsValid() {
-			errs = append(errs, set.Add(rules.Tunnel, resolver.String()))
-		}
+	}
+	if resolver.IsValid() {
+		errs = append(errs, set.Add(rules.Tunnel, resolver.String()))
 	}
 	return set, errors.Join(errs...)
 }

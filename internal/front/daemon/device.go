@@ -10,13 +10,17 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
 
+	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
 	"larchway.example/larchway/internal/front/routes"
 	"larchway.example/larchway/internal/front/rules"
+	"larchway.example/larchway/internal/sys/keyring"
 )
 
 // UnblockCommand is what a user types to turn the kill switch off.
@@ -24,17 +28,20 @@ const UnblockCommand = "sudo larchway kill-switch off"
 
 // wholeDevice is a TUN device that the host's routes lead to.
 type wholeDevice struct {
-	server device.Server
-	dev    tun.Device
-	guard  *routes.Guard
+	server    device.Server
+	dev       tun.Device
+	guard     *routes.Guard
+	router    *rules.Router
+	config    Config
+	upstreams sync.Map // from a forwarder's address to an upstream
 	// unblock says whether close turns the kill switch off. A start that fails
 	// leaves it as it was found, and once serving only a stop on request lifts it.
 	unblock bool
 }
 
 func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
-	w := &wholeDevice{unblock: !routes.Blocked(), server: device.Server{
-		Network: router, MTU: device.MTU, Rules: router.Rules, DNS: config.DNS, HTTP3: config.HTTP3, StandInFile: standInFile(config.StateDir),
+	w := &wholeDevice{router: router, config: config, unblock: !routes.Blocked(), server: device.Server{
+		Network: router, MTU: device.MTU, Rules: router.Rules, Host: routes.Host{}, DNS: config.DNS, HTTP3: config.HTTP3,
 	}}
 	fd, guard, err := routes.Capture(device.MTU, config.Log)
 	if w.guard = guard; err == nil {
@@ -53,38 +60,95 @@ func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
 
 // direct returns a network whose sockets avoid the device.
 func (w *wholeDevice) direct() front.Direct {
-	return front.Direct{Control: routes.Exempt, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
+	return front.Direct{Control: routes.Exempt, Permit: w.permit, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
+}
+
+var (
+	errStandIn    = errors.New("that is a stand-in, which means nothing outside the tunnel")
+	errOwnMachine = errors.New("a guest cannot reach this machine's own services through the client")
+)
+
+// permit checks where a name has led. The client dials from this machine,
+// and so would take a guest past the loopback interface and the firewall.
+func (w *wholeDevice) permit(ctx context.Context, to dest.Addr, addr netip.Addr) error {
+	switch {
+	case device.StandInRange.Contains(addr):
+		return errStandIn
+	case device.ForGuest(ctx) && routes.IsOwn(addr):
+		return errOwnMachine
+	}
+	return w.router.Permit(ctx, to, addr)
+}
+
+// An upstream is where a forwarder was seen to send its queries. It is not valid if nowhere.
+type upstream struct {
+	addr netip.AddrPort
+	seen time.Time
+}
+
+// upstreamLife is short, since a change of network changes it.
+const upstreamLife = 3 * time.Second
+
+// resolverFor returns the resolver to ask outside the tunnel, in place of the system's.
+// That differs for a forwarder on this machine, such as systemd-resolved, whose own
+// query would enter the device and be given a stand-in.
+func (w *wholeDevice) resolverFor(ctx context.Context, address string) string {
+	system, err := netip.ParseAddrPort(address)
+	if err != nil || !routes.IsOwn(system.Addr()) {
+		return address
+	}
+	if uplink, ok := routes.Uplink(); ok {
+		return uplink.String()
+	}
+	last, _ := w.upstreams.Load(system)
+	up, _ := last.(upstream)
+	if time.Since(up.seen) > upstreamLife {
+		up.addr, _ = w.server.Upstream(ctx, system)
+		w.upstreams.Store(system, upstream{up.addr, time.Now()})
+	}
+	return cmp.Or(up.addr, system).String()
+}
+
+func (w *wholeDevice) dialResolver(ctx context.Context, network, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: routes.Exempt}).DialContext(ctx, network, w.resolverFor(ctx, address))
+}
+
+// standInsLast is how long after the client has stopped its stand-ins' names can still be read.
+const standInsLast = 10 * time.Minute
+
+// keepStandIns lets stand-ins outlast a restart, under a key that no disk sees.
+func (w *wholeDevice) keepStandIns(ctx context.Context) error {
+	path, err := standInFile(w.config.StateDir)
+	if err != nil {
+		return err
+	}
+	key, err := keyring.Hold(ctx, "larchway:"+path, standInsLast)
+	if err != nil {
+		_ = os.Remove(path) // an earlier version's has the names in the clear
+		return err
+	}
+	return w.server.KeepStandIns(path, key)
 }
 
 // standInFile returns a path for one state folder's stand-ins, in a folder that a
-// reboot empties, or "" if this user has none.
-func standInFile(stateDir string) string {
+// reboot empties if this user has one.
+func standInFile(stateDir string) (string, error) {
+	state, err := filepath.Abs(stateDir)
+	if err != nil {
+		return "", err
+	}
 	dir := cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/run/larchway")
 	if os.Geteuid() != 0 {
-		dir = cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), os.Getenv("XDG_RUNTIME_DIR"))
+		dir = cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), os.Getenv("XDG_RUNTIME_DIR"), state)
 	}
-	state, err := filepath.Abs(stateDir)
-	if err != nil || os.MkdirAll(dir, 0o700) != nil {
-		return ""
-	}
-	return filepath.Join(dir, fmt.Sprintf("larchway-names-%08x", crc32.ChecksumIEEE([]byte(state))))
-}
-
-// dialResolver reaches a resolver outside the tunnel, for a direct name. It
-// bypasses one on loopback, such as systemd-resolved, whose own query would
-// enter the device and be given a stand-in.
-func (w *wholeDevice) dialResolver(ctx context.Context, network, address string) (net.Conn, error) {
-	if addr, err := netip.ParseAddrPort(address); err == nil && addr.Addr().IsLoopback() {
-		if upstream, ok := routes.Uplink(); ok {
-			address = upstream.String()
-		} else if upstream, ok := w.server.Resolver(); ok {
-			address = upstream.String()
-		}
-	}
-	return (&net.Dialer{Control: routes.Exempt}).DialContext(ctx, network, address)
+	return filepath.Join(dir, fmt.Sprintf("larchway-names-%08x", crc32.ChecksumIEEE([]byte(state)))), os.MkdirAll(dir, 0o700)
 }
 
 func (w *wholeDevice) serve(ctx context.Context, stayBlocked bool) error {
+	if err := w.keepStandIns(ctx); err != nil {
+		w.config.Log.Printf("after a restart, programs will have to look their names up again: %v", err)
+	}
+	w.server.Tunnel = w.router.Tunnel
 	err := w.server.Serve(ctx, keptOpen{w.dev})
 	w.unblock = err == nil && !stayBlocked
 	if err != nil {

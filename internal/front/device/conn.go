@@ -88,6 +88,14 @@ func (c *conn) pack() {
 	}
 }
 
+// unread puts back the bytes that were last read.
+func (c *conn) unread(p []byte) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	c.setPackedLocked(append(p, c.packed...))
+	c.meter.took(-len(p))
+}
+
 func (c *conn) setPackedLocked(p []byte) {
 	if c.packed = p; len(p) == 0 {
 		c.packed = nil

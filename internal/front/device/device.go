@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
@@ -21,6 +20,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/rules"
@@ -43,44 +43,60 @@ type Server struct {
 	// Rules, if set, are those that Network applies. The server needs them to
 	// keep the names that they mention from turning into addresses.
 	Rules *rules.Set
+	// Tunnel is Network with no rules, for look-ups. It must be set if Rules is.
+	Tunnel front.Network
+	// Exit, if set, lets IPv6 be refused when the exit has none.
+	Exit Exit
+	// Host, if set, tells of the machine's real network.
+	Host Host
 	// DNS, if set, takes the queries that would otherwise get stand-ins.
 	DNS netip.AddrPort
-	// StandInFile, if set, lets stand-ins outlast a restart. It lists the names
-	// that were looked up, so it belongs in memory and not on a disk.
-	StandInFile string
 	// HTTP3 carries QUIC to port 443 from its first packet. It is off by default
 	// because browsers then prefer it, and on a lossy link download at a fortieth
 	// of their rate over TCP. Turn it on for a program that has only QUIC and gives
 	// up when refused. See journal/http3-in-the-tunnel.md.
 	HTTP3 bool
 
-	stack    *stack.Stack
-	link     *link
-	names    standIns
-	resolver atomic.Pointer[netip.AddrPort]
-	conns    chan struct{} // one token for each TCP connection
-	large    chan struct{} // one for each large buffer
+	stack  *stack.Stack
+	link   *link
+	names  standIns
+	probes probes
+	conns  chan struct{} // one token for each TCP connection
+	large  chan struct{} // one for each large buffer
 
 	mu       sync.Mutex
 	stopped  bool
 	handlers sync.WaitGroup // added to only under mu, while not stopped
 	accepted sync.WaitGroup // likewise: the handlers that are past their handshakes
 	flows    map[flowKey]*flow
-	refused  recent.Map[socketPair, time.Time]
+	refused  recent.Map[visit, refusal]
+	denied   recent.Map[string, time.Time] // names
 }
+
+// Exit is the part of *client.Client that tells of the exit.
+type Exit interface {
+	ExitReachesIPv6() bool
+	Status() report.Status
+}
+
+// A Host knows the machine's real network.
+type Host interface {
+	IsSearchDomain(domain string) bool
+	// IsOfTheNetwork reports whether an address is a neighbour's, or that of a resolver which the network gave.
+	IsOfTheNetwork(netip.Addr) bool
+}
+
+// KeepStandIns lets stand-ins outlast a restart, in a file that is sealed with a key
+// of 32 bytes. Call it before Serve.
+func (s *Server) KeepStandIns(path string, key []byte) error { return s.names.keepIn(path, key) }
 
 // Serve runs until ctx ends, when it returns nil, or the device fails. Either
 // way it resets the applications' connections and closes dev.
 func (s *Server) Serve(ctx context.Context, dev tun.Device) error {
 	defer dev.Close()
+	defer s.names.close()
 	if s.MTU < minMTU || s.MTU > maxMTU {
 		return fmt.Errorf("the device's MTU is %d, and must be from %d to %d", s.MTU, minMTU, maxMTU)
-	}
-	if s.StandInFile != "" {
-		if err := s.names.keepIn(s.StandInFile); err != nil {
-			return err
-		}
-		defer s.names.close()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -122,12 +138,17 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 			return err
 		}
 	}
-	forwarder := tcp.NewForwarder(s.stack, stackRoom, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, forwarder.HandlePacket)
+	contexts, forwarders := map[bool]context.Context{false: ctx, true: asGuest(ctx)}, map[bool]*tcp.Forwarder{}
+	for guest, ctx := range contexts {
+		forwarders[guest] = tcp.NewForwarder(s.stack, stackRoom, front.MaxConns, func(r *tcp.ForwarderRequest) { s.serveTCP(ctx, r) })
+	}
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
+		return forwarders[mayBeForwarded(pkt)].HandlePacket(id, pkt)
+	})
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
 		src, dst := endpoints(id)
 		payload, ok := udpPayload(pkt)
-		return !ok || s.serveUDP(ctx, src, dst, payload)
+		return !ok || s.serveUDP(contexts[mayBeForwarded(pkt)], src, dst, payload)
 	})
 
 	if err := s.stack.CreateNIC(nic, link); err != nil {

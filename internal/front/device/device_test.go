@@ -29,17 +29,24 @@ import (
 // for its resolver, joined to a Server by a TUN device in memory.
 type host struct {
 	*netstack.Net
-	tunnel *ft.Network
+	tunnel, direct *ft.Network
+	server         *Server
 }
 
-func start(t *testing.T, dns netip.AddrPort, ruleText string) host {
+var router, openResolver = netip.MustParseAddrPort("192.168.1.1:53"), netip.MustParseAddrPort("9.9.9.9:53")
+
+func start(t *testing.T, dns netip.AddrPort, ruleText string, options ...func(*Server)) host {
 	addrs := []netip.Addr{netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("fd00::2")}
 	dev, apps, err := netstack.CreateNetTUN(addrs, []netip.Addr{netip.MustParseAddr("192.168.1.1")}, 1500)
 	testkit.Check(t, err)
-	h := host{apps, &ft.Network{}}
 	s := &Server{MTU: 1500, DNS: dns, Rules: &rules.Set{}}
+	h := host{apps, &ft.Network{}, &ft.Network{}, s}
 	testkit.Check(t, s.Rules.Read(strings.NewReader(ruleText)))
-	s.Network = &rules.Router{Rules: s.Rules, Tunnel: h.tunnel, Direct: h.tunnel}
+	s.Tunnel = h.tunnel
+	s.Network = &rules.Router{Rules: s.Rules, Tunnel: h.tunnel, Direct: h.direct}
+	for _, option := range options {
+		option(s)
+	}
 	var served sync.WaitGroup
 	served.Go(func() {
 		if err := s.Serve(t.Context(), keepOpen{dev}); err != nil {
@@ -143,17 +150,19 @@ func TestBlockedAndUnknownDestinationsAreRefused(t *testing.T) {
 }
 
 func TestQueriesOverTCP(t *testing.T) {
-	c := start(t, netip.AddrPort{}, "").dial(t, "tcp", "192.168.1.1", dnsPort)
+	h := start(t, netip.AddrPort{}, "")
+	c := h.dial(t, "tcp", "192.168.1.1", dnsPort)
 	q := query(t, "origin.test.", dnsmessage.TypeA)
-	want := new(Server).answer(q, true)
-	ft.Send(t, c, string(append([]byte{0, byte(len(q))}, q...)))
-	ft.Expect(t, c, string(append([]byte{0, byte(len(want))}, want...)))
+	want, _ := h.server.answer(q, router)
+	ft.Send(t, c, string(frame(q)))
+	ft.Expect(t, c, string(frame(want)))
 }
 
 func TestPublicResolverKeepsNamesWithNoRule(t *testing.T) {
 	s := &Server{Rules: &rules.Set{}}
 	testkit.Check(t, s.Rules.Add(rules.Direct, "bank.test"))
-	if s.answer(query(t, "other.test.", dnsmessage.TypeA), false) != nil || s.answer(query(t, "www.bank.test.", dnsmessage.TypeA), false) == nil {
+	other, _ := s.answer(query(t, "other.test.", dnsmessage.TypeA), openResolver)
+	if bank, _ := s.answer(query(t, "www.bank.test.", dnsmessage.TypeA), openResolver); other != nil || bank == nil {
 		t.Fatal("only the name with a rule should be answered here")
 	}
 }
@@ -164,14 +173,14 @@ func TestStandInsAreBoundedAndKeepNamesInUse(t *testing.T) {
 	for i := range 10 * maxNames {
 		name := fmt.Sprint(i, ".test")
 		addr := names.assign(name)
-		if got, _ := names.lookUp(addr); got != name || !standInRange.Contains(addr) {
+		if got, _ := names.lookUp(addr); got != name || !StandInRange.Contains(addr) {
 			t.Fatalf("%s has %v, which leads to %q", name, addr, got)
 		}
 		if got, _ := names.lookUp(kept); got != "kept.test" {
 			t.Fatalf("after %d names, the one in use leads to %q", i, got)
 		}
 	}
-	if n := names.names.Len(); n > 2*maxNames {
+	if n := names.used.Len(); n > maxNames {
 		t.Fatalf("%d names are held", n)
 	}
 }
@@ -188,7 +197,8 @@ func FuzzAnswer(f *testing.F) {
 	f.Add(query(f, ".", dnsmessage.TypeNS))
 	var s Server
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if reply := s.answer(b, true); reply != nil && (new(dnsmessage.Message).Unpack(reply) != nil || !bytes.Equal(reply[:2], b[:2])) {
+		s.vet(b)
+		if reply, _ := s.answer(b, router); reply != nil && (new(dnsmessage.Message).Unpack(reply) != nil || !bytes.Equal(reply[:2], b[:2])) {
 			t.Fatalf("bad reply %x", reply)
 		}
 	})

@@ -1,8 +1,6 @@
 package device
 
 import (
-	"encoding/binary"
-	"io"
 	"net/netip"
 	"slices"
 	"strings"
@@ -11,7 +9,6 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/internal/base/dest"
-	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/rules"
 )
 
@@ -20,12 +17,20 @@ import (
 // is. So only queries to the open resolvers cross the tunnel as they are. Unless
 // Server.DNS names a replacement, all others are answered here with a stand-in: a
 // reserved address that only means "this name". Traffic to it is dialled by name,
-// so the exit does the look-up, and no round trip is spent. A name that a rule
-// mentions always gets a stand-in, since only so can its connections be recognised.
+// so the exit does the look-up, and no round trip is spent.
+//
+// The rules see a name only if it has a stand-in. So an application learns a real
+// address only if the rules treat that just as they would the name: answer keeps
+// back the queries for names that have a rule, and vet the addresses that have one.
 
 const (
-	dnsPort    = 53
+	dnsPort, dnsOverTLSPort = 53, 853
+
 	standInTTL = 10 // seconds; short, since a stand-in is useless once we stop
+
+	// A resolver goes on to its search list within searchFollows of a "no such name".
+	searchFollows = 2 * time.Second
+	keptDenials   = 256
 )
 
 // openResolvers are Cloudflare's, Google's, Quad9's and OpenDNS's.
@@ -43,102 +48,179 @@ var openResolvers = func() (list []netip.Prefix) {
 // a rule: any page can name one, and a router passes on what it cannot answer.
 var localDomains = []string{".lan", ".local", ".home.arpa"}
 
-// Resolver returns the resolver that applications last asked, if any has.
-func (s *Server) Resolver() (netip.AddrPort, bool) {
-	if r := s.resolver.Load(); r != nil {
-		return *r, true
-	}
-	return netip.AddrPort{}, false
+// takesLookUps reports whether queries to dst are to meet the rules.
+func (s *Server) takesLookUps(dst netip.AddrPort) bool { return dst.Port() == dnsPort || dst == s.DNS }
+
+func isOpenResolver(addr netip.Addr) bool {
+	return slices.ContainsFunc(openResolvers, func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
-// intercepts reports whether dst is a resolver that must not be asked.
-func (s *Server) intercepts(dst netip.AddrPort) bool {
-	open := slices.ContainsFunc(openResolvers, func(p netip.Prefix) bool { return p.Contains(dst.Addr()) })
-	return dst.Port() == dnsPort && dst != s.DNS && (!open || s.tunnelsOnlySome())
+// resolverFor returns whom to ask what an application asks of dst. It is not valid for nobody.
+func (s *Server) resolverFor(dst netip.AddrPort) netip.AddrPort {
+	to := dest.FromAddrPort(dst)
+	if action, _ := s.rule(to); isOpenResolver(dst.Addr()) && !s.tunnelsOnlySome() && action != rules.Block && !s.exitLacks(to) {
+		return dst
+	}
+	return s.DNS
+}
+
+// hidesLookUps reports whether dst is the encrypted port of a resolver that must not be asked.
+func (s *Server) hidesLookUps(dst netip.AddrPort) bool {
+	addr := dst.Addr()
+	return dst.Port() == dnsOverTLSPort && !isOpenResolver(addr) && addr != s.DNS.Addr() && (addr.IsPrivate() || s.Host != nil && s.Host.IsOfTheNetwork(addr))
 }
 
 // tunnelsOnlySome reports whether an address with no rule would go direct. A name
 // that is to be tunnelled must then never turn into its real address.
 func (s *Server) tunnelsOnlySome() bool { return s.Rules != nil && s.Rules.Default != rules.Tunnel }
 
-// answersFor reports whether every query to dst is ours to answer.
-func (s *Server) answersFor(dst netip.AddrPort) bool { return !s.DNS.IsValid() && s.intercepts(dst) }
-
-// destination returns where traffic for dst really goes, if anywhere.
-func (s *Server) destination(dst netip.AddrPort) (dest.Addr, bool) {
-	if standInRange.Contains(dst.Addr()) {
-		name, ok := s.names.lookUp(dst.Addr())
-		return dest.Addr{Name: name, Port: dst.Port()}, ok
-	}
-	if s.intercepts(dst) {
-		return dest.FromAddrPort(s.DNS), s.DNS.IsValid()
-	}
-	return dest.FromAddrPort(dst), dst.Addr().IsGlobalUnicast()
+// isDNS tells a message with a question from whatever else people send to port 53.
+func isDNS(p []byte) bool {
+	var parser dnsmessage.Parser
+	_, err := parser.Start(p)
+	return err == nil && parser.SkipQuestion() == nil && parser.SkipAllQuestions() == nil
 }
 
-// answer returns our reply to a query, or nil if we have none. Unless always is
-// set, we reply only for names that a rule takes out of the tunnel.
-func (s *Server) answer(query []byte, always bool) []byte {
-	var parser dnsmessage.Parser
-	head, err := parser.Start(query)
-	if err != nil || head.Response || head.OpCode != 0 {
-		return nil
-	}
-	q, err := parser.Question()
-	if err != nil {
-		return nil
-	}
-	to, nameErr := dest.New(strings.ToLower(strings.TrimSuffix(q.Name.String(), ".")), 0)
-	action := rules.Tunnel
-	if s.Rules != nil && nameErr == nil {
-		action = s.Rules.Match(to)
-	}
+// A question is the start of a message, and the means to read the rest.
+type question struct {
+	dnsmessage.Parser
+	head  dnsmessage.Header
+	asked []dnsmessage.Question // one, or none if the message has not exactly one
+	name  string                // in lower case, with no final dot
+}
 
-	reply := dnsmessage.Message{
-		Header:    dnsmessage.Header{ID: head.ID, Response: true, RecursionDesired: head.RecursionDesired, RecursionAvailable: true},
-		Questions: []dnsmessage.Question{q},
+func questionOf(message []byte) (q question) {
+	q.head, _ = q.Start(message) // the questions then fail too
+	if asked, err := q.AllQuestions(); err == nil && len(asked) == 1 {
+		q.asked, q.name = asked, strings.ToLower(strings.TrimSuffix(asked[0].Name.String(), "."))
 	}
-	isLocal := slices.ContainsFunc(localDomains, func(domain string) bool { return strings.HasSuffix(to.Name, domain) })
-	switch {
-	case action == rules.Block || isLocal && action == rules.Tunnel:
-		reply.RCode = dnsmessage.RCodeNameError
-	case action == rules.Tunnel && !always && !s.tunnelsOnlySome():
-		return nil
-	case to.Name == "":
-		reply.RCode = dnsmessage.RCodeNameError
-	case q.Type == dnsmessage.TypeA:
-		reply.Answers = []dnsmessage.Resource{{
-			Header: dnsmessage.ResourceHeader{Name: q.Name, Class: dnsmessage.ClassINET, TTL: standInTTL},
-			Body:   &dnsmessage.AResource{A: s.names.assign(to.Name).As4()},
-		}}
-	case q.Type == dnsmessage.TypeAAAA || q.Type == dnsmessage.TypeHTTPS:
-		// No records. The stand-in serves for a host that has only IPv6, too.
-	case always:
-		reply.RCode = dnsmessage.RCodeNotImplemented
-	default:
-		return nil
+	return q
+}
+
+// forAddresses reports whether the answer could tell an application where to connect.
+func (q *question) forAddresses() bool {
+	return q.asked != nil && slices.Contains([]dnsmessage.Type{dnsmessage.TypeA, dnsmessage.TypeAAAA, dnsmessage.TypeALL, dnsmessage.TypeHTTPS, dnsmessage.TypeSVCB}, q.asked[0].Type)
+}
+
+func (q *question) reply(code dnsmessage.RCode, answers ...dnsmessage.ResourceBody) []byte {
+	reply := dnsmessage.Message{
+		Header:    dnsmessage.Header{ID: q.head.ID, Response: true, OpCode: q.head.OpCode, RecursionDesired: q.head.RecursionDesired, RecursionAvailable: true, RCode: code},
+		Questions: q.asked,
+	}
+	for _, body := range answers {
+		reply.Answers = append(reply.Answers, dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: q.asked[0].Name, Class: dnsmessage.ClassINET, TTL: standInTTL}, Body: body})
 	}
 	packed, _ := reply.Pack()
 	return packed
 }
 
-// serveDNS answers queries over TCP, where each has its length before it.
-func (s *Server) serveDNS(c *conn) {
-	defer c.Close()
-	for {
-		_ = c.SetDeadline(time.Now().Add(dnsTimeout))
-		var length uint16
-		if binary.Read(c, binary.BigEndian, &length) != nil || length > front.MaxDatagram {
-			return
-		}
-		query := make([]byte, length)
-		if _, err := io.ReadFull(c, query); err != nil {
-			return
-		}
-		reply := s.answer(query, true)
-		if reply == nil {
-			return
-		}
-		_, _ = c.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...))
+// answer decides on a message that an application sent to dst. It returns our own
+// reply, or the resolver to pass the message to, or neither.
+func (s *Server) answer(message []byte, dst netip.AddrPort) (reply []byte, resolver netip.AddrPort) {
+	q, resolver := questionOf(message), s.resolverFor(dst)
+	_, hasRule := s.rule(dest.Addr{Name: q.name})
+	switch {
+	case q.head.Response || !isDNS(message):
+	case q.asked == nil:
+		reply = q.reply(dnsmessage.RCodeFormatError)
+	case q.head.OpCode != 0 && resolver != dst: // it is for that server alone
+		reply = q.reply(dnsmessage.RCodeNotImplemented)
+	case s.probes.seen(q.name, dst) || s.denies(q.name):
+		reply = q.reply(dnsmessage.RCodeNameError)
+	case q.forAddresses() && (hasRule || s.tunnelsOnlySome() || !resolver.IsValid()):
+		reply = s.standInReply(&q, false)
+	case !resolver.IsValid():
+		reply = q.reply(dnsmessage.RCodeNotImplemented)
+	default:
+		return nil, resolver
 	}
+	return reply, netip.AddrPort{}
+}
+
+// standInReply gives a stand-in to a query for IPv4, which serves for a host that has
+// only IPv6 too. If a query for IPv4 may get a real and empty answer, set mapped.
+func (s *Server) standInReply(q *question, mapped bool) []byte {
+	if to, _ := dest.New(q.name, 0); to.Name == "" {
+		return q.reply(dnsmessage.RCodeNameError)
+	}
+	switch kind := q.asked[0].Type; {
+	case kind == dnsmessage.TypeA || kind == dnsmessage.TypeALL:
+		return q.reply(dnsmessage.RCodeSuccess, &dnsmessage.AResource{A: s.names.assign(q.name).As4()})
+	case kind == dnsmessage.TypeAAAA && mapped:
+		return q.reply(dnsmessage.RCodeSuccess, &dnsmessage.AAAAResource{AAAA: s.names.assign(q.name).As16()})
+	}
+	return q.reply(dnsmessage.RCodeSuccess)
+}
+
+// vet returns what the application may have of a resolver's reply about a name with no rule.
+func (s *Server) vet(reply []byte) []byte {
+	q := questionOf(reply)
+	for q.forAddresses() {
+		record, err := q.Answer()
+		if err != nil {
+			break
+		}
+		for _, addr := range addressesIn(record.Body) {
+			if action, _ := s.rule(dest.Addr{IP: addr.Unmap()}); action != rules.Tunnel || StandInRange.Contains(addr.Unmap()) {
+				return s.standInReply(&q, true)
+			}
+		}
+	}
+	return reply
+}
+
+func addressesIn(record dnsmessage.ResourceBody) (addrs []netip.Addr) {
+	switch r := record.(type) {
+	case *dnsmessage.AResource:
+		return []netip.Addr{netip.AddrFrom4(r.A)}
+	case *dnsmessage.AAAAResource:
+		return []netip.Addr{netip.AddrFrom16(r.AAAA)}
+	case *dnsmessage.HTTPSResource:
+		return addressesIn(&r.SVCBResource)
+	case *dnsmessage.SVCBResource:
+		for key, size := range map[dnsmessage.SVCParamKey]int{dnsmessage.SVCParamIPv4Hint: 4, dnsmessage.SVCParamIPv6Hint: 16} {
+			hints, _ := r.GetParam(key)
+			for hint := range slices.Chunk(hints, size) {
+				if addr, ok := netip.AddrFromSlice(hint); ok {
+					addrs = append(addrs, addr)
+				}
+			}
+		}
+	}
+	return addrs
+}
+
+// denies reports whether a name is to be said not to exist.
+func (s *Server) denies(name string) bool {
+	action, hasRule := s.rule(dest.Addr{Name: name})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if action == rules.Block || !hasRule && isLocal(name) {
+		s.denied.Put(name, time.Now(), keptDenials)
+		return true
+	}
+	for i, c := range name {
+		if c == '.' && s.isSearchLocked(name[:i], name[i+1:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSearchLocked reports whether a resolver has put a search domain after a name
+// that is ours to decide on. Under that spelling it would escape its rule. A guest's
+// list is unknown, and shows only by what follows a denial.
+func (s *Server) isSearchLocked(name, domain string) bool {
+	if !strings.Contains(name, ".") {
+		return false
+	}
+	if at, ok := s.denied.Get(name); ok && time.Since(at) < searchFollows && strings.Contains(domain, ".") {
+		return true
+	}
+	_, hasRule := s.rule(dest.Addr{Name: name})
+	return (hasRule || isLocal(name)) && s.Host != nil && s.Host.IsSearchDomain(domain)
+}
+
+func isLocal(name string) bool {
+	return slices.ContainsFunc(localDomains, func(domain string) bool { return strings.HasSuffix(name, domain) })
 }

@@ -30,8 +30,7 @@ func TestAProvidersResolverIsNeverAsked(t *testing.T) {
 			t.Errorf("%s: got %v, and %v was asked", resolver, reply.Answers, h.tunnel.Asked(dnsPort))
 		}
 	}
-	open := netip.MustParseAddrPort("9.9.9.9:53")
-	if new(Server).intercepts(open) || !(&Server{Rules: &rules.Set{Default: rules.Direct}}).intercepts(open) {
+	if new(Server).resolverFor(openResolver) != openResolver || (&Server{Rules: &rules.Set{Default: rules.Direct}}).resolverFor(openResolver).IsValid() {
 		t.Error("an open resolver should be asked unless addresses go direct")
 	}
 }
@@ -72,19 +71,21 @@ func TestOneSocketKeepsOnePortForNamesAndAddresses(t *testing.T) {
 func TestStandInsOutlastARestart(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "names")
 	var before, after standIns
-	testkit.Check(t, before.keepIn(path))
+	testkit.Check(t, before.keepIn(path, noise(32)))
 	defer before.close()
 	kept := before.assign("kept.test")
 	for i := range 10 * maxNames {
 		before.assign(fmt.Sprint(i, ".test"))
 		before.lookUp(kept)
 	}
-	if n := strings.Count(string(testkit.Must(os.ReadFile(path))), "\n"); n > 4*maxNames {
+	lastName := fmt.Sprint(10*maxNames-1, ".test")
+	last := before.assign(lastName)
+	if n := strings.Count(string(testkit.Must(os.ReadFile(path))), "\n"); n > maxLines+2 {
 		t.Errorf("the file has %d lines", n)
 	}
-	testkit.Check(t, after.keepIn(path))
+	testkit.Check(t, after.keepIn(path, noise(32)))
 	defer after.close()
-	for addr, want := range map[netip.Addr]string{kept: "kept.test", before.assign("40000.test"): "40000.test"} {
+	for addr, want := range map[netip.Addr]string{kept: "kept.test", last: lastName} {
 		if name, _ := after.lookUp(addr); name != want {
 			t.Errorf("%v leads to %q, want %s", addr, name, want)
 		}

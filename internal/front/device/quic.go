@@ -2,10 +2,10 @@ package device
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
-	"larchway.example/larchway/internal/front/rules"
 )
 
 // An application's TCP ends here, but its QUIC runs from end to end, and takes each
@@ -17,23 +17,37 @@ const (
 	httpsPort = 443
 	// firstFlight is longer than a hello takes to send, and shorter than any wait to resend it.
 	firstFlight = 50 * time.Millisecond
-	// After handshakeLimit, a long header between the same ports is a new connection's.
+	// After handshakeLimit with no long header, the next is not a second try.
 	handshakeLimit = 30 * time.Second
 	keptRefusals   = 1024
 )
 
+// A visit is a host's attempts at a server, from whichever socket.
+type visit struct {
+	host netip.Addr
+	to   dest.Addr
+}
+
+type refusal struct {
+	port     uint16 // of the socket that was refused
+	at, last time.Time
+}
+
 // refusesQUIC reports whether a datagram is in the first flight of a connection that would be tunnelled.
-func (s *Server) refusesQUIC(pair socketPair, to dest.Addr, payload []byte) bool {
-	if s.HTTP3 || to.Port != httpsPort || !isQUICHandshake(payload) || s.Rules != nil && s.Rules.Match(to) != rules.Tunnel {
+func (s *Server) refusesQUIC(src netip.AddrPort, to dest.Addr, payload []byte) bool {
+	if s.HTTP3 || to.Port != httpsPort || !isQUICHandshake(payload) || !s.tunnels(to) {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if at, ok := s.refused.Get(pair); ok && time.Since(at) < handshakeLimit {
-		return time.Since(at) < firstFlight
+	key := visit{src.Addr(), to}
+	r, ok := s.refused.Get(key)
+	if !ok || time.Since(r.last) >= handshakeLimit {
+		r = refusal{port: src.Port(), at: time.Now()}
 	}
-	s.refused.Put(pair, time.Now(), keptRefusals)
-	return true
+	r.last = time.Now()
+	s.refused.Put(key, r, keptRefusals)
+	return r.port == src.Port() && r.last.Sub(r.at) < firstFlight
 }
 
 // isQUICHandshake looks for the long header of RFC 9000 or RFC 9369.

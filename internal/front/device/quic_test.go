@@ -49,11 +49,11 @@ func TestOnlyAFirstFlightIntoTheTunnelIsRefused(t *testing.T) {
 			{"its repeat", 200 * time.Millisecond, site, quicHello, false},
 			{"a later connection from that port", time.Minute, site, quicHello, true},
 		} {
-			if time.Sleep(c.after); s.refusesQUIC(socketPair{}, c.to, c.payload) != c.refused {
+			if time.Sleep(c.after); s.refusesQUIC(netip.AddrPort{}, c.to, c.payload) != c.refused {
 				t.Errorf("%s: refused is not %v", c.what, c.refused)
 			}
 		}
-		if (&Server{HTTP3: true}).refusesQUIC(socketPair{}, site, quicHello) {
+		if (&Server{HTTP3: true}).refusesQUIC(netip.AddrPort{}, site, quicHello) {
 			t.Error("it was refused though HTTP/3 is on")
 		}
 	})

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -33,26 +34,39 @@ func (s *Server) serveTCP(ctx context.Context, r *tcp.ForwarderRequest) {
 	}
 
 	src, dst := endpoints(r.ID())
-	if s.answersFor(dst) {
-		s.accept(r, func(app *conn) {
-			defer context.AfterFunc(ctx, func() { _ = app.Abort() })()
-			s.serveDNS(app)
-		})
-		return
-	}
+	ctx = client.WithSource(ctx, src.String())
 	to, ok := s.destination(dst)
-	if !ok {
+	switch {
+	case s.takesLookUps(dst):
+		s.accept(r, func(app *conn) { s.serveResolverPort(ctx, app, dst) })
+	case !ok:
 		r.Complete(true)
+	case s.tunnels(to) && s.exitMayLack(to):
+		r.Complete(false) // an application falls back to IPv4 only if this does not open
+	default:
+		if far, err := s.Network.Dial(ctx, to); err != nil {
+			r.Complete(true)
+		} else if !s.accept(r, func(app *conn) { front.Splice(ctx, app, far) }) {
+			_ = far.Abort()
+		}
+	}
+}
+
+// serveResolverPort serves look-ups, and carries anything else as at any other port.
+func (s *Server) serveResolverPort(ctx context.Context, app *conn, dst netip.AddrPort) {
+	keep := context.AfterFunc(ctx, func() { _ = app.Abort() })
+	defer keep()
+	if beginsWithDNS(app) {
+		s.serveDNS(ctx, app, dst)
 		return
 	}
-	far, err := s.Network.Dial(client.WithSource(ctx, src.String()), to)
-	if err != nil {
-		r.Complete(true)
-		return
+	if to, ok := s.destination(dst); ok && keep() {
+		if far, err := s.Network.Dial(ctx, to); err == nil {
+			front.Splice(ctx, app, far)
+			return
+		}
 	}
-	if !s.accept(r, func(app *conn) { front.Splice(ctx, app, far) }) {
-		_ = far.Abort()
-	}
+	_ = app.Abort()
 }
 
 // accept completes the handshake and, if it can, calls serve, which must close the connection.

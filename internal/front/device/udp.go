@@ -19,16 +19,30 @@ import (
 )
 
 const (
-	maxFlows    = 256             // beyond this, the one that would expire first is closed
+	// Beyond maxFlows of look-ups, or of the rest, the one of that kind that would expire first is closed.
+	maxFlows    = 256
 	flowTimeout = 2 * time.Minute // the least that RFC 4787 allows a NAT
 	dnsTimeout  = 10 * time.Second
 )
 
 // flowKey names an application's socket. All that it sends shares one flow, and
 // so one port at the exit, as calls need in order to cross NATs. The exception
-// is a resolver that we replace: replies must seem to come from the
-// original, so it gets a flow of its own, and posing is set.
-type flowKey struct{ src, posing netip.AddrPort }
+// is its look-ups, which have a flow for each resolver.
+type flowKey struct {
+	src   netip.AddrPort
+	guest bool
+	// asked is the resolver that the application asked, and resolver the one that we ask.
+	asked, resolver netip.AddrPort
+}
+
+func (k flowKey) isLookUp() bool { return k.asked.IsValid() }
+
+func (k flowKey) timeout() time.Duration {
+	if k.isLookUp() {
+		return dnsTimeout
+	}
+	return flowTimeout
+}
 
 type flow struct {
 	key   flowKey
@@ -36,11 +50,10 @@ type flow struct {
 	timer *time.Timer
 	// lastUsed is in the units of now. It is atomic so that replies need no lock.
 	lastUsed atomic.Int64
-	timeout  time.Duration
 }
 
-// expiry is in the units of now. Server.mu must be held.
-func (f *flow) expiry() int64 { return f.lastUsed.Load() + int64(f.timeout) }
+// expiry is in the units of now.
+func (f *flow) expiry() int64 { return f.lastUsed.Load() + int64(f.key.timeout()) }
 
 var origin = time.Now()
 
@@ -48,73 +61,86 @@ func now() int64 { return int64(time.Since(origin)) }
 
 // serveUDP returns false to have the stack answer that the port is closed.
 func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload []byte) bool {
-	if dst.Port() == dnsPort {
-		s.resolver.Store(&dst)
-		if answer := s.answer(payload, s.answersFor(dst)); answer != nil {
-			s.writeUDP(dst, src, answer)
-			return true
-		}
-	}
-	to, ok := s.destination(dst)
-	if !ok || len(payload) > front.MaxDatagram {
+	if len(payload) > front.MaxDatagram {
 		return true
 	}
-	if s.refusesQUIC(socketPair{src, dst}, to, payload) {
+	if s.takesLookUps(dst) && isDNS(payload) {
+		reply, resolver := s.answer(payload, dst)
+		if reply != nil {
+			s.writeUDP(dst, src, reply)
+		}
+		to := dest.FromAddrPort(resolver)
+		return !resolver.IsValid() || !s.exitLacks(to) && s.send(ctx, flowKey{src: src, asked: dst, resolver: to.AddrPort()}, to, payload)
+	}
+	to, ok := s.destination(dst)
+	if !ok {
+		return true
+	}
+	if s.refusesQUIC(src, to, payload) || s.exitLacks(to) && s.tunnels(to) {
 		return false
 	}
-	key := flowKey{src: src}
-	if to.Name == "" && to != dest.FromAddrPort(dst) {
-		key.posing = dst
-	}
-	timeout := flowTimeout
-	if dst.Port() == dnsPort {
-		timeout = dnsTimeout
-	}
-	if f := s.useFlow(ctx, key, timeout); f != nil {
+	return s.send(ctx, flowKey{src: src, guest: ForGuest(ctx)}, to, payload)
+}
+
+// send reports whether there was a flow to send on.
+func (s *Server) send(ctx context.Context, key flowKey, to dest.Addr, payload []byte) bool {
+	f := s.useFlow(ctx, key)
+	if f != nil {
 		f.far.Send(to, payload)
 	}
-	return true
+	return f != nil
 }
 
 // useFlow returns the flow for key, opening it if need be, or nil.
-func (s *Server) useFlow(ctx context.Context, key flowKey, timeout time.Duration) *flow {
+func (s *Server) useFlow(ctx context.Context, key flowKey) *flow {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.flows[key]
 	if f == nil && !s.stopped {
-		f = s.openFlowLocked(ctx, key, timeout)
+		f = s.openFlowLocked(ctx, key)
 	}
 	if f != nil {
 		f.lastUsed.Store(now())
-		f.timeout = max(f.timeout, timeout)
 	}
 	return f
 }
 
-func (s *Server) openFlowLocked(ctx context.Context, key flowKey, timeout time.Duration) *flow {
-	if len(s.flows) >= maxFlows {
-		// Look-ups expire soon, so a burst of them displaces no call that is on hold.
-		s.closeFlowLocked(slices.MinFunc(slices.Collect(maps.Values(s.flows)), func(a, b *flow) int { return cmp.Compare(a.expiry(), b.expiry()) }))
+func (s *Server) openFlowLocked(ctx context.Context, key flowKey) *flow {
+	// So a burst of look-ups displaces no call that is on hold, and closed sockets displace no look-up.
+	alike := slices.DeleteFunc(slices.Collect(maps.Values(s.flows)), func(f *flow) bool { return f.key.isLookUp() != key.isLookUp() })
+	if len(alike) >= maxFlows {
+		s.closeFlowLocked(slices.MinFunc(alike, func(a, b *flow) int { return cmp.Compare(a.expiry(), b.expiry()) }))
 	}
-	f := &flow{key: key}
-	far, err := s.Network.Associate(ctx, func(from dest.Addr, p []byte) {
-		f.lastUsed.Store(now())
-		source := from.AddrPort()
-		if key.posing.IsValid() {
-			source = key.posing
-		} else if from.Name != "" {
-			source = netip.AddrPortFrom(s.names.assign(from.Name), from.Port)
-		}
-		if source.Addr().BitLen() == key.src.Addr().BitLen() {
-			s.writeUDP(source, key.src, p)
-		}
-	})
+	f, network := &flow{key: key}, s.Network
+	if key.isLookUp() {
+		network = s.tunnel()
+	}
+	far, err := network.Associate(ctx, func(from dest.Addr, p []byte) { s.receive(f, from, p) })
 	if err != nil {
 		return nil
 	}
-	f.far, f.timer = far, time.AfterFunc(timeout, func() { s.expireFlow(f) })
+	f.far, f.timer = far, time.AfterFunc(key.timeout(), func() { s.expireFlow(f) })
 	s.flows[key] = f
 	return f
+}
+
+// receive passes a datagram to the application, from the address by which that knows the sender.
+func (s *Server) receive(f *flow, from dest.Addr, p []byte) {
+	source := from.AddrPort()
+	switch {
+	case f.key.isLookUp() && source != f.key.resolver:
+		return
+	case f.key.isLookUp():
+		source, p = f.key.asked, s.vet(p)
+	case from.Name != "":
+		source = netip.AddrPortFrom(s.names.assign(from.Name), from.Port)
+	case StandInRange.Contains(from.IP): // forged, to pose as a name
+		return
+	}
+	f.lastUsed.Store(now())
+	if source.Addr().BitLen() == f.key.src.Addr().BitLen() {
+		s.writeUDP(source, f.key.src, p)
+	}
 }
 
 func (s *Server) expireFlow(f *flow) {

@@ -7,17 +7,21 @@ import (
 	ft "larchway.example/larchway/internal/front/fronttest"
 )
 
-func TestABurstOfLookUpsDisplacesNoOtherSocket(t *testing.T) {
+func TestLookUpsAndOtherSocketsDoNotDisplaceEachOther(t *testing.T) {
 	s := &Server{Network: &ft.Network{}, flows: map[flowKey]*flow{}}
-	socket := func(port uint16) flowKey { return flowKey{src: netip.AddrPortFrom(netip.IPv4Unspecified(), port)} }
-	s.useFlow(t.Context(), socket(0), flowTimeout)
+	socket := func(port uint16, resolver netip.AddrPort) flowKey {
+		return flowKey{src: netip.AddrPortFrom(netip.IPv4Unspecified(), port), asked: resolver, resolver: resolver}
+	}
+	for port := range uint16(maxFlows) {
+		s.useFlow(t.Context(), socket(port, netip.AddrPort{}))
+	}
 	for port := range uint16(2 * maxFlows) {
-		s.useFlow(t.Context(), socket(1+port), dnsTimeout)
+		s.useFlow(t.Context(), socket(port, openResolver))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.flows[socket(0)] == nil || len(s.flows) != maxFlows {
-		t.Errorf("%d flows, and the call's is %v", len(s.flows), s.flows[socket(0)])
+	if call := s.flows[socket(0, netip.AddrPort{})]; call == nil || s.flows[socket(maxFlows, openResolver)] == nil || len(s.flows) != 2*maxFlows {
+		t.Errorf("%d flows, and the call's is %v", len(s.flows), call)
 	}
 	for _, f := range s.flows {
 		s.closeFlowLocked(f)

@@ -22,28 +22,14 @@ import (
 // deviceResolver is that resolver's address. Any private one would do.
 var deviceResolver = netip.MustParseAddrPort("10.76.87.53:53")
 
-// resolvedUplinks lists the resolvers that systemd-resolved knows, while it runs.
-var resolvedUplinks = "/run/systemd/resolve/resolv.conf"
-
 // Uplink returns a resolver of the real network, if systemd-resolved knows one.
 func Uplink() (netip.AddrPort, bool) {
-	for _, word := range resolvedSetting("nameserver") {
-		if ip, err := netip.ParseAddr(word); err == nil && ip != deviceResolver.Addr() {
+	for _, word := range setting(resolvedUplinks, "nameserver") {
+		if ip, err := netip.ParseAddr(word); err == nil && ip != deviceResolver.Addr() && !IsOwn(ip) {
 			return netip.AddrPortFrom(ip, dnsPort), true
 		}
 	}
 	return netip.AddrPort{}, false
-}
-
-// resolvedSetting returns the words that follow a keyword in resolvedUplinks.
-func resolvedSetting(keyword string) (words []string) {
-	text, _ := os.ReadFile(resolvedUplinks)
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 0 && fields[0] == keyword {
-			words = append(words, fields[1:]...)
-		}
-	}
-	return words
 }
 
 // inOtherNamespace reports whether we are away from the host's network. Our
@@ -64,7 +50,7 @@ func (r *resolvedSteering) steer() error {
 	}
 	// A name under a link's search domain goes only to the links that name that domain.
 	domains := []string{"domain", Device, "~."}
-	for _, domain := range resolvedSetting("search") {
+	for _, domain := range setting(resolvedUplinks, "search") {
 		if domain != "." {
 			domains = append(domains, "~"+domain)
 		}

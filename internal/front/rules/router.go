@@ -3,6 +3,8 @@ package rules
 import (
 	"context"
 	"errors"
+	"net"
+	"net/netip"
 	"sync"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -14,6 +16,24 @@ type Router struct {
 	Rules  *Set
 	Tunnel front.Network
 	Direct front.Network
+
+	once      sync.Once
+	anyDirect bool
+}
+
+// Permit is for front.Direct. A name that is direct only for want of a rule has by
+// then been looked up, so the rule for its address can be obeyed at no cost.
+func (r *Router) Permit(_ context.Context, to dest.Addr, addr netip.Addr) error {
+	if _, found := r.Rules.Find(to); found {
+		return nil
+	}
+	switch r.Rules.Match(dest.Addr{IP: addr.WithZone("")}) {
+	case Block:
+		return front.ErrBlocked
+	case Tunnel:
+		return front.Detour{Network: r.Tunnel}
+	}
+	return nil
 }
 
 // Dial implements front.Network.
@@ -27,44 +47,62 @@ func (r *Router) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
 	return r.Tunnel.Dial(ctx, to)
 }
 
-// Associate implements front.Network. Each datagram is routed by itself.
+// Associate implements front.Network. Each datagram is routed by itself, so one that
+// goes direct does not depend on the tunnel.
 func (r *Router) Associate(ctx context.Context, receive front.Receiver) (front.Association, error) {
-	tunnel, err := r.Tunnel.Associate(ctx, receive)
-	if err != nil {
-		return nil, err
+	a := &association{rules: r.Rules, open: [2]func() (front.Association, error){
+		Tunnel: func() (front.Association, error) { return r.Tunnel.Associate(ctx, receive) },
+		Direct: func() (front.Association, error) { return r.Direct.Associate(ctx, receive) },
+	}}
+	if _, err := a.way(Tunnel); err != nil {
+		if r.once.Do(func() { r.anyDirect = r.Rules.Default == Direct || r.Rules.Has(Direct) }); !r.anyDirect {
+			return nil, err
+		}
 	}
-	return &association{
-		rules:      r.Rules,
-		tunnel:     tunnel,
-		openDirect: func() (front.Association, error) { return r.Direct.Associate(ctx, receive) },
-	}, nil
+	return a, nil
 }
 
 type association struct {
-	rules      *Set
-	tunnel     front.Association
-	openDirect func() (front.Association, error)
+	rules *Set
+	open  [2]func() (front.Association, error) // by Action
 
-	once   sync.Once
-	direct front.Association // nil until a datagram needs it, and if it could not be opened
+	mu     sync.Mutex
+	ways   [2]front.Association // nil until one has been opened
+	closed bool
+}
+
+func (a *association) way(action Action) (front.Association, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.closed {
+		return nil, net.ErrClosed
+	}
+	if a.ways[action] == nil {
+		way, err := a.open[action]()
+		if err != nil {
+			return nil, err
+		}
+		a.ways[action] = way
+	}
+	return a.ways[action], nil
 }
 
 func (a *association) Send(to dest.Addr, p []byte) {
-	switch a.rules.Match(to) {
-	case Tunnel:
-		a.tunnel.Send(to, p)
-	case Direct:
-		a.once.Do(func() { a.direct, _ = a.openDirect() })
-		if a.direct != nil {
-			a.direct.Send(to, p)
+	if action := a.rules.Match(to); action != Block {
+		if way, err := a.way(action); err == nil {
+			way.Send(to, p)
 		}
 	}
 }
 
-func (a *association) Close() error {
-	a.once.Do(func() {}) // so that a late Send opens nothing
-	if a.direct == nil {
-		return a.tunnel.Close()
+func (a *association) Close() (err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closed = true
+	for _, way := range a.ways {
+		if way != nil {
+			err = errors.Join(err, way.Close())
+		}
 	}
-	return errors.Join(a.tunnel.Close(), a.direct.Close())
+	return err
 }

@@ -130,10 +130,10 @@ func (s *Set) addRange(action Action, p netip.Prefix) {
 
 func canonical(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 
-// validDomain refuses what can only be a slip: a URL, a port or a mistyped address.
+// validDomain refuses what can only be a slip: a URL, a port, a mistyped address or a span of them.
 func validDomain(domain string) bool {
 	return strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == "" &&
-		strings.Trim(domain, "0123456789.") != "" &&
+		strings.Trim(domain, "0123456789.-") != "" &&
 		domain[0] != '.' && !strings.HasSuffix(domain, ".") && !strings.Contains(domain, "..")
 }
 
@@ -150,24 +150,30 @@ func (s *Set) Has(action Action) bool {
 // Match returns the action for a destination. A name is matched only against
 // domains: to try ranges it would have to be looked up, outside the tunnel.
 func (s *Set) Match(to dest.Addr) Action {
+	action, _ := s.Find(to)
+	return action
+}
+
+// Find is Match, and also reports whether a rule decided and not the default.
+func (s *Set) Find(to dest.Addr) (action Action, found bool) {
 	if to.IP.IsValid() {
 		for _, bits := range slices.Backward(s.lengths) {
 			prefix, err := to.IP.Prefix(bits) // which may be a length of the other family
 			if action, ok := s.ranges[keyOf(prefix)]; ok && err == nil {
-				return action
+				return action, true
 			}
 		}
-		return s.Default
+		return s.Default, false
 	}
 	name := canonical(to.Name)
 	if rule, ok := s.domains[digestOf(name)]; ok {
-		return rule.self
+		return rule.self, true
 	}
 	for name != "" {
 		_, name, _ = strings.Cut(name, ".")
 		if rule := s.domains[digestOf(name)]; rule.isSuffix {
-			return rule.under
+			return rule.under, true
 		}
 	}
-	return s.Default
+	return s.Default, false
 }

@@ -1,0 +1,68 @@
+package device
+
+import (
+	"context"
+	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// destination returns what an application means by an address: a stand-in's name, or
+// the address itself. It reports false if that is unknown, or is not to be reached.
+func (s *Server) destination(dst netip.AddrPort) (dest.Addr, bool) {
+	if StandInRange.Contains(dst.Addr()) {
+		name, ok := s.names.lookUp(dst.Addr())
+		return dest.Addr{Name: name, Port: dst.Port()}, ok
+	}
+	return dest.FromAddrPort(dst), dst.Addr().IsGlobalUnicast() && !s.hidesLookUps(dst)
+}
+
+// rule returns what Network will do with a destination, and whether a rule says so.
+func (s *Server) rule(to dest.Addr) (action rules.Action, hasRule bool) {
+	if s.Rules == nil {
+		return rules.Tunnel, false
+	}
+	return s.Rules.Find(to)
+}
+
+func (s *Server) tunnels(to dest.Addr) bool {
+	action, _ := s.rule(to)
+	return action == rules.Tunnel
+}
+
+func (s *Server) tunnel() front.Network {
+	if s.Tunnel == nil {
+		return s.Network
+	}
+	return s.Tunnel
+}
+
+// exitLacks reports whether the exit has said that it cannot reach such an address.
+func (s *Server) exitLacks(to dest.Addr) bool {
+	return to.IP.Is6() && s.Exit != nil && !s.Exit.ExitReachesIPv6()
+}
+
+// exitMayLack reports whether that is yet to be said.
+func (s *Server) exitMayLack(to dest.Addr) bool {
+	return to.IP.Is6() && s.Exit != nil && s.Exit.Status().Epoch == 0
+}
+
+type guestKey struct{}
+
+// ForGuest reports whether a dial or an association with this context may be for another
+// host, such as a container. Only a hop limit of 255 shows that a packet was not forwarded.
+func ForGuest(ctx context.Context) bool { return ctx.Value(guestKey{}) != nil }
+
+func asGuest(ctx context.Context) context.Context { return context.WithValue(ctx, guestKey{}, true) }
+
+func mayBeForwarded(pkt *stack.PacketBuffer) bool {
+	if pkt.NetworkProtocolNumber == header.IPv4ProtocolNumber {
+		return header.IPv4(pkt.NetworkHeader().Slice()).TTL() < 255
+	}
+	return header.IPv6(pkt.NetworkHeader().Slice()).HopLimit() < 255
+}
