@@ -124,6 +124,9 @@ func (f *clientFlags) read(args []string) (err error) {
 	if err := f.readDNS(); err != nil {
 		return err
 	}
+	if err := f.ruleFlags.checkStray(args); err != nil {
+		return err
+	}
 	if f.Rules, err = f.ruleFlags.read(f.DNS.Addr()); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front/rules"
 )
 
@@ -67,6 +68,22 @@ func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 		errs = append(errs, set.Add(rules.Tunnel, resolver.String()))
 	}
 	return set, errors.Join(errs...)
+}
+
+// checkStray refuses a word that stands beside the link and is no part of it. That
+// would pass for text that was pasted with the link, but after a rule flag it is
+// more likely a second value, as a shell's pattern gives.
+func (f *ruleFlags) checkStray(args []string) error {
+	used := len(f.files) > 0 || slices.ContainsFunc(f.actions, func(a *actionFlags) bool { return len(a.patterns)+len(a.lists) > 0 })
+	if !used || len(args) < 2 {
+		return nil
+	}
+	for _, i := range []int{0, len(args) - 1} {
+		if _, err := fleet.ParseInvite(strings.Join(slices.Delete(slices.Clone(args), i, i+1), " ")); err == nil {
+			return fmt.Errorf("%q is no part of the invite; a flag takes one value, so repeat the flag for each", args[i])
+		}
+	}
+	return nil
 }
 
 func looksLikeFile(pattern string) bool {
