@@ -81,6 +81,16 @@ func isDNS(p []byte) bool {
 	return err == nil && parser.SkipQuestion() == nil && parser.SkipAllQuestions() == nil
 }
 
+// beginsLikeDNS reports whether a resolver that ignores a header's counts would find a question.
+func beginsLikeDNS(p []byte) bool {
+	var parser dnsmessage.Parser
+	_, err := parser.Start(p)
+	if err == nil {
+		_, err = parser.Question()
+	}
+	return err == nil
+}
+
 // A question is the start of a message, and the means to read the rest.
 type question struct {
 	dnsmessage.Parser

@@ -79,7 +79,17 @@ func (s *Server) serveUDP(ctx context.Context, src, dst netip.AddrPort, payload 
 	if s.refusesQUIC(src, to, payload) || s.exitLacks(to) && s.tunnels(to) {
 		return false
 	}
-	return s.send(ctx, flowKey{src: src, guest: ForGuest(ctx)}, to, payload)
+	key := flowKey{src: src, guest: ForGuest(ctx)}
+	if s.takesLookUps(dst) && beginsLikeDNS(payload) && !s.hasFlow(key) {
+		return false // in doubt, a name is kept in; a VPN has shown what it is by its handshake
+	}
+	return s.send(ctx, key, to, payload)
+}
+
+func (s *Server) hasFlow(key flowKey) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.flows[key] != nil
 }
 
 // send reports whether there was a flow to send on.
