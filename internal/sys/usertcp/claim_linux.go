@@ -52,6 +52,13 @@ func claim(fd int) (s state, raw *os.File, err error) {
 	return s, os.NewFile(uintptr(rawFD), "raw"), nil
 }
 
+// isBetween reports whether a socket is connected, and has these addresses.
+func isBetween(fd int, local, remote netip.AddrPort) bool {
+	peer, err1 := unix.Getpeername(fd)
+	own, err2 := unix.Getsockname(fd)
+	return err1 == nil && err2 == nil && addrPort(peer) == remote && addrPort(own) == local
+}
+
 func addrPort(a unix.Sockaddr) netip.AddrPort {
 	switch a := a.(type) {
 	case *unix.SockaddrInet4:

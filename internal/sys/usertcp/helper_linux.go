@@ -116,14 +116,27 @@ func help(c *net.UnixConn, config Config) {
 		return
 	}
 	owner, network := newPacketSocket(c), newPacketSocket(file)
-	go func() {
-		for !errors.Is(network.read(owner.write), net.ErrClosed) { // any other is an ICMP error's echo
+	// The raw socket holds no port. If the owner dissolves its connection through a
+	// copy of fd, the same ports may become anybody's.
+	pass := func(to packetSocket, segment []byte) {
+		if isBetween(fd, s.Local, s.Remote) {
+			to.write(segment)
+		} else {
+			c.Close()
+			file.Close()
 		}
-	}()
+	}
+	var hearing sync.WaitGroup
+	defer hearing.Wait() // before fd's number is free
+	defer file.Close()
+	hearing.Go(func() {
+		for !errors.Is(network.read(func(segment []byte) { pass(owner, segment) }), net.ErrClosed) { // any other is an ICMP error's echo
+		}
+	})
 	ports := binary.BigEndian.AppendUint32(nil, uint32(s.Local.Port())<<16|uint32(s.Remote.Port()))
 	send := func(segment []byte) {
 		if bytes.HasPrefix(segment, ports) { // the owner may speak only for its own connection
-			network.write(segment)
+			pass(network, segment)
 		}
 	}
 	for owner.read(send) == nil {
