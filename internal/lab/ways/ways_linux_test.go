@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"os/exec"
@@ -79,7 +80,7 @@ func (j job) run(ctx context.Context) error {
 		defer c.Close()
 		user.Dial = load.Through(c)
 	case "descriptor": // as a phone app does
-		fd, err := routes.Capture(phoneMTU) // the namespace goes with the test
+		fd, _, err := routes.Capture(phoneMTU, log.Default()) // the namespace goes with the test
 		if err != nil {
 			return err
 		}
