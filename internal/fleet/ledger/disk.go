@@ -30,7 +30,8 @@ type disk struct {
 	// mu is held from a record's entry into memory until it is in the log or in unsaved.
 	mu       sync.Mutex
 	unsaved  []*fleet.Record
-	fault    error // why there are unsaved records
+	written  os.FileInfo // the log as last written; nil if it cannot be added to
+	fault    error       // why there are unsaved records
 	tried    time.Time
 	appended int
 	lent     bool
@@ -51,24 +52,22 @@ func Own(dir string, id *fleet.Identity) *fleet.Record {
 
 // Open returns the ledger that a node keeps in dir, with the records from its
 // node file added. A damaged file costs only the records that it can no longer
-// give, since the other nodes have them too. A sound one opens on a full disk.
+// give, since the other nodes have them too. It opens on a full disk too.
 func Open(dir string, id *fleet.Identity, records []*fleet.Record, logger *slog.Logger) (*Ledger, error) {
 	d := &disk{log: logOf(dir, id), logger: logger}
 	stored, err := ReadLog(d.log)
-	sound := err == nil && len(stored) > 0
+	if err == nil && len(stored) > 0 {
+		d.noteWritten()
+	}
 	if errors.Is(err, statefile.ErrDamaged) {
 		logger.Warn("some stored records are lost, and will be fetched from the exits", "error", err)
 	} else if err != nil {
 		return nil, err
 	}
 	l := New(id.Authority, stored)
-	fromFile := l.insert(records)
-	if err := d.log.Replace(LogEntries(l.all())...); err != nil {
-		if !sound {
-			return nil, err
-		}
+	d.unsaved = l.insert(records)
+	if err := d.rewrite(l); err != nil {
 		logger.Warn("the state folder cannot be written; starting with the records that it holds", "error", err)
-		d.unsaved = fromFile
 		d.flush(l)
 	}
 	l.disk = d
@@ -90,24 +89,46 @@ func (l *Ledger) commit(records []*fleet.Record) []*fleet.Record {
 	d.flush(l)
 	if d.appended += len(added); d.appended > compactAfter && !d.lent {
 		d.appended = 0
-		_ = d.log.Replace(LogEntries(l.all())...) // if not, the log is only longer
+		_ = d.rewrite(l) // if not, the log is only longer
 	}
 	return added
 }
 
+func (d *disk) noteWritten() { d.written, _ = os.Stat(d.log.Path) }
+
+// intact reports whether the log still has what was written to it. Somebody may have
+// made room by removing or emptying it.
+func (d *disk) intact() bool {
+	now, err := os.Stat(d.log.Path)
+	return err == nil && d.written != nil && os.SameFile(now, d.written) && now.Size() >= d.written.Size()
+}
+
+func (d *disk) rewrite(l *Ledger) error {
+	err := d.log.Replace(LogEntries(l.all())...)
+	if err == nil {
+		d.unsaved, d.fault = nil, nil
+		d.noteWritten()
+	}
+	return err
+}
+
 func (d *disk) flush(l *Ledger) {
-	if len(d.unsaved) == 0 {
-		return
-	}
 	if d.lent {
-		d.fault = errLent
+		if len(d.unsaved) > 0 {
+			d.fault = errLent
+		}
 		return
 	}
-	records := d.unsaved
-	if _, err := os.Stat(d.log.Path); err != nil {
-		records = l.all() // somebody made room by removing the log
+	var err error
+	switch {
+	case !d.intact():
+		d.unsaved, d.written = l.all(), nil
+		err = d.log.Replace(LogEntries(d.unsaved)...)
+	case len(d.unsaved) > 0:
+		err = d.log.Append(LogEntries(d.unsaved)...)
+	default:
+		return
 	}
-	err := d.log.Append(LogEntries(records)...)
 	switch {
 	case err != nil && d.fault == nil:
 		d.logger.Error("new records are held in memory only", "error", err)
@@ -116,6 +137,7 @@ func (d *disk) flush(l *Ledger) {
 	}
 	if d.fault, d.tried = err, time.Now(); err == nil {
 		d.unsaved = nil
+		d.noteWritten()
 	}
 }
 
@@ -128,7 +150,7 @@ func (l *Ledger) Saved() error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if time.Since(d.tried) >= retryInterval {
+	if d.fault == nil || time.Since(d.tried) >= retryInterval {
 		d.flush(l)
 	}
 	if d.fault != nil {

@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+)
+
+func openIn(dir string, records ...*fleet.Record) (*Ledger, error) {
+	return Open(dir, &fleet.Identity{Authority: signer.Public(), ID: 1}, records, slog.New(slog.DiscardHandler))
+}
+
+func TestALogThatIsRemovedOrEmptiedIsWrittenAgain(t *testing.T) {
+	for _, spoil := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
+		dir := t.TempDir()
+		l := testkit.Must(openIn(dir))
+		testkit.Must(l.Add(revocation(signer, 1)))
+		testkit.Check(t, spoil(l.disk.log.Path))
+		if testkit.Check(t, l.Saved()); !testkit.Must(openIn(dir)).Revoked(1) {
+			t.Error("a revocation that counts as saved is not on the disk")
+		}
+	}
+}
+
+func TestAnEmptyFolderOpensOnAFullDisk(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	dir, free := t.TempDir(), testkit.FullDisk(t)
+	l, err := openIn(dir, testkit.Must(fleet.ParseRecord(revocation(signer, 1))))
+	if testkit.Check(t, err); l.Saved() == nil {
+		t.Error("the records count as saved")
+	}
+	free()
+	l.disk.tried = time.Time{}
+	if testkit.Check(t, l.Saved()); !testkit.Must(openIn(dir)).Revoked(1) {
+		t.Error("the records never reached the disk")
+	}
+}
