@@ -29,41 +29,43 @@ every node's address. Nodes that are added later appear under their numbers.`,
 	unlisted := cmd.Flags().Bool("unlisted", false, "revoke a number that the folder does not know, as after a restore from a backup")
 	cmd.MarkFlagsOneRequired("out", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("out", "revoke")
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		if *out == "" {
+	return onFolder(cmd, func(cmd *cobra.Command) error {
+		if *out != "" {
+			return inFolder(cmd, func(cmd *cobra.Command, a *authority.Authority) error { return writeMonitor(cmd, a, *out) })
+		}
+		return changeAndPublish(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 			if issued, err := a.Monitors(); err != nil {
 				return err
 			} else if !*unlisted && !slices.Contains(issued, *revoke) {
 				return fmt.Errorf("no monitor has the number %d, so nothing was revoked; the folder knows of %v. If that is the ID in a monitor's file, add --unlisted", *revoke, issued)
 			}
-			if _, err := a.Revoke(fleet.AccountID(*revoke)); err != nil {
-				return err
+			_, err := a.Revoke(fleet.AccountID(*revoke))
+			if err == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Revoked monitor %d.\n", *revoke)
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Revoked monitor %d.\n", *revoke)
-			return publish(cmd, a)
-		}
-		if _, err := os.Lstat(*out); err == nil {
-			return fmt.Errorf("%s exists already", *out)
-		}
-		m, err := a.NewMonitor()
-		if err == nil {
-			err = statefile.Save(*out, authority.MonitorVersion, m)
-		}
-		if err == nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. Its number, for --revoke, is %d.\n", *out, m.ID)
-		}
-		return err
+			return err
+		})
 	})
+}
+
+func writeMonitor(cmd *cobra.Command, a *authority.Authority, path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
+	m, err := a.NewMonitor()
+	if err == nil {
+		err = statefile.Save(path, authority.MonitorVersion, m)
+	}
+	if err == nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s. Its number, for --revoke, is %d.\n", path, m.ID)
+	}
+	return err
 }
 
 // openObserver opens a network's folder or a monitor's file.
 func openObserver(cmd *cobra.Command, path string) (*operator.Operator, error) {
 	if info, err := os.Stat(path); err != nil || info.IsDir() {
-		a, err := authority.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		return leaveFolder(a)
+		return readFolder(cmd)
 	}
 	var m authority.Monitor
 	err := statefile.Load(path, authority.MonitorVersion, &m)

@@ -33,33 +33,3 @@ Then add two or more exits, then relays, then accounts.`,
 		},
 	})
 }
-
-// netArg accepts the one argument of the operator's commands.
-func netArg(cmd *cobra.Command, args []string) error {
-	if len(args) != 1 || args[0] == "" {
-		return fmt.Errorf("give the network's folder, and no other argument: %s", cmd.UseLine())
-	}
-	return nil
-}
-
-func completeNet(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
-	return nil, cobra.ShellCompDirectiveFilterDirs
-}
-
-// withAuthority completes a command that works in the folder NET.
-func withAuthority(cmd *cobra.Command, run func(*cobra.Command, *authority.Authority) error) *cobra.Command {
-	cmd.Args, cmd.ValidArgsFunction = netArg, completeNet
-	checkOnce := onceEach(cmd.Flags())
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := checkOnce(); err != nil {
-			return err
-		}
-		a, err := authority.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer a.Close()
-		return run(cmd, a)
-	}
-	return cmd
-}

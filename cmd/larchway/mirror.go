@@ -111,13 +111,8 @@ func mirrorRemoveCommand() *cobra.Command {
 	})
 }
 
-// enrolNewAccounts tells the exits of accounts whose files the mirrors lack. Their
-// invites work all the same, so a failure is only a warning.
-func enrolNewAccounts(cmd *cobra.Command, a *authority.Authority) {
-	if offline, _ := cmd.Flags().GetBool("offline"); offline || len(a.Mirrors()) == 0 {
-		return
-	}
-	if err := publish(cmd, a); err != nil {
-		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the mirrors will have no file for a new account yet: %v\n", err)
+func warnOfLostMirrors(cmd *cobra.Command, a *authority.Authority) {
+	if a.MirrorsLost() {
+		fmt.Fprintln(cmd.ErrOrStderr(), `Warning: another copy of this folder named mirrors. New links name none until you run "larchway mirror add" again.`)
 	}
 }

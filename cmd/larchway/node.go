@@ -43,7 +43,8 @@ func nodeAddCommand() *cobra.Command {
 		Use:   "add NET --role exit|relay --name NAME --addr IP:PORT",
 		Short: "Sign a new exit or relay and write its file",
 		Long: `Sign a new exit or relay and write the one file that it needs. Copy that file to
-the server and start it there; it introduces itself to the running network.
+the server and start it there. The running exits are told of it, and if none answers
+it introduces itself.
 
 Add the exits first, two at least, since a relay's file says where they are.`,
 		Example: `  larchway node add mynet --role exit  --name e1 --addr 192.0.2.1:7000 --zone ams --out e1.toml
@@ -59,7 +60,7 @@ Add the exits first, two at least, since a relay's file says where they are.`,
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role",
 		cobra.FixedCompletions([]string{"exit", "relay"}, cobra.ShellCompDirectiveNoFileComp)))
 
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		spec, err := newNodeSpec(cmd.Flags(), name, role)
 		if err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"larchway.example/larchway/internal/base/textfile"
-	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/kit"
 )
@@ -29,85 +27,94 @@ flags of "node add", whose values cannot hold spaces. # starts a comment.
     e1  exit   192.0.2.1:7000    --zone ams
     r1  relay  203.0.113.1:443   --spare 203.0.113.2:443
 
-Nodes that the network already has are left as they are. So to grow, add lines, and run
-this and the script again: the exits' firewalls must learn of the newcomers.`,
+Nodes that the network already has are left as they are, and one that was retired stays so.
+To grow, add lines, and run this and the script again: the exits' firewalls must learn of
+the newcomers. Each node's file is written afresh from the folder, and keeps your edits.`,
 		Example: `  larchway node bulk mynet --list nodes.txt --out servers --operator-from 198.51.100.7/32
   sh servers/deploy.sh larchway_1.0.0_amd64.deb`,
 	}
-	list := cmd.Flags().String("list", "", "the `file` of nodes")
+	list := inputFlag(cmd, "list", "the `file` of nodes")
 	out := cmd.Flags().String("out", "", "the `folder` to write to; it holds the nodes' keys")
 	cmd.Flags().StringSlice("operator-from", nil, "a `range` from which operators and monitors call exits (default: any)")
 	requireFlags(cmd, "list", "out")
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		operators, err := parseEach(cmd.Flags().Lookup("operator-from"), parseRange)
 		if err != nil {
 			return fmt.Errorf("--operator-from: %w", err)
 		}
-		specs, err := readNodeList(a, *list)
+		listed, err := parseNodeList(list.text)
 		if err != nil {
+			return fmt.Errorf("%s: %w", list.path, err)
+		}
+		for _, spec := range listed {
+			if err := a.Recover(kit.NodeFile(*out, spec.Name)); err != nil {
+				return err
+			}
+		}
+		specs, skipped, err := a.Newcomers(listed)
+		if err != nil {
+			return fmt.Errorf("%s: %w", list.path, err)
+		}
+		w := cmd.ErrOrStderr()
+		for _, why := range skipped {
+			fmt.Fprintln(w, "Left out:", why)
+		}
+		if err := addNodes(w, a, specs, *out); err != nil {
 			return err
 		}
-		weak := map[string]bool{}
-		for i, spec := range specs {
-			if _, err := a.AddNode(spec, filepath.Join(*out, spec.Name+".toml")); err != nil {
-				return fmt.Errorf("%s: %w; %d node(s) were added, so mend the list and run this again", spec.Name, err, i)
-			}
-			for _, weakness := range a.Weaknesses(spec) {
-				if !weak[weakness] {
-					weak[weakness] = true
-					fmt.Fprintf(cmd.ErrOrStderr(), "Weak spot, first in %s: %s\n", spec.Name, weakness)
-				}
-			}
+		warnings, err := kit.Write(*out, a, operators)
+		for _, warning := range warnings {
+			fmt.Fprintln(w, "Warning:", warning)
 		}
-		return writeKit(cmd, a, *out, operators, len(specs))
+		if err == nil {
+			fmt.Fprintf(w, "Added %d node(s), making %d. To start them: sh %s PACKAGE.deb\n", len(specs), len(a.InService()), filepath.Join(*out, kit.Script))
+		}
+		return err
 	})
 }
 
-func writeKit(cmd *cobra.Command, a *authority.Authority, dir string, operators []netip.Prefix, added int) error {
-	nodes := slices.DeleteFunc(a.Nodes(), func(n *authority.Node) bool { return n.State == fleet.Retired })
-	if err := kit.Write(dir, nodes, operators); err != nil {
-		return err
+func addNodes(w io.Writer, a *authority.Authority, specs []authority.NodeSpec, dir string) error {
+	for _, spec := range specs {
+		if err := kit.CheckName(spec.Name); err != nil {
+			return err
+		}
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "Added %d node(s), making %d. To start them: sh %s PACKAGE.deb\n", added, len(nodes), filepath.Join(dir, kit.Script))
+	weak := map[string]bool{}
+	for i, spec := range specs {
+		if _, err := a.AddNode(spec, kit.NodeFile(dir, spec.Name)); err != nil {
+			return fmt.Errorf("%s: %w; %d node(s) were added, so mend the list and run this again", spec.Name, err, i)
+		}
+		for _, weakness := range a.Weaknesses(spec) {
+			if !weak[weakness] {
+				weak[weakness] = true
+				fmt.Fprintf(w, "Weak spot, first in %s: %s\n", spec.Name, weakness)
+			}
+		}
+	}
 	return nil
 }
 
-// readNodeList returns the listed nodes that the network lacks, exits first.
-func readNodeList(a *authority.Authority, path string) (specs []authority.NodeSpec, err error) {
-	file, err := openInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+// parseNodeList returns the listed nodes, exits first.
+func parseNodeList(text string) (specs []authority.NodeSpec, err error) {
 	listed := map[string]int{} // the line of each name
-	err = textfile.EachLine(file, func(n int, line string) error {
+	err = textfile.EachLine(strings.NewReader(text), func(n int, line string) error {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {
 			return nil
 		}
 		spec, err := parseNodeLine(words)
-		old, unknown := a.Node(spec.Name)
-		switch {
-		case err != nil:
-			return err
-		case listed[spec.Name] != 0:
+		if err == nil && listed[spec.Name] != 0 {
 			return fmt.Errorf("%s is on line %d too", spec.Name, listed[spec.Name])
-		case unknown != nil:
-			specs = append(specs, spec)
-		case old.Role != spec.Role || old.Addr != spec.Addr && old.Record.Moves == 0:
-			return fmt.Errorf("%s is already the %s at %s; \"larchway node set\" changes a node", old.Name, old.Role, old.Addr)
 		}
-		listed[spec.Name] = n
-		return nil
+		specs, listed[spec.Name] = append(specs, spec), n
+		return err
 	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	} else if len(listed) == 0 {
-		return nil, fmt.Errorf("%s lists no nodes", path)
+	if err == nil && len(specs) == 0 {
+		return nil, errors.New("it lists no nodes")
 	}
 	slices.SortStableFunc(specs, func(a, b authority.NodeSpec) int { return cmp.Compare(a.Role, b.Role) })
-	return specs, nil
+	return specs, err
 }
 
 func parseNodeLine(words []string) (authority.NodeSpec, error) {

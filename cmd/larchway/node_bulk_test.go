@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,7 +20,7 @@ func addFromList(t *testing.T, list string) error {
 	cmd := nodeBulkCommand()
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(io.Discard)
-	cmd.SetArgs(strings.Fields("net --list nodes.txt --out servers --operator-from 198.51.100.0/24"))
+	cmd.SetArgs(strings.Fields("net --list nodes.txt --out servers --operator-from 198.51.100.0/24 --offline"))
 	return cmd.Execute()
 }
 
@@ -59,15 +58,28 @@ func TestNodesFromAList(t *testing.T) {
 			t.Errorf("nft: %v: %s", err, out)
 		}
 	}
+}
 
-	// This ssh only notes what it was asked to do, and with what.
-	testkit.Check(t, os.WriteFile("ssh", []byte("#!/bin/sh\necho \"$*\" >>log\n[ \"$1\" = -n ] || cat >>log\n"), 0o700))
-	deploy := exec.Command("sh", "servers/deploy.sh", os.DevNull, "e1")
-	deploy.Env = append(os.Environ(), "PATH="+testkit.Must(filepath.Abs("."))+":"+os.Getenv("PATH"))
-	testkit.Check(t, deploy.Run())
-	log := string(testkit.Must(os.ReadFile("log")))
-	if !strings.Contains(log, "cat >/etc/larchway/e1.toml\n"+string(testkit.Must(os.ReadFile("servers/e1.toml")))) ||
-		!strings.Contains(log, "enable --now larchway-exit@e1") || strings.Count(log, "root@") != strings.Count(log, "root@192.0.2.1 ") {
-		t.Errorf("the script did:\n%s", log)
+func TestTheRulesAdmitWhereverARelayMaySendFrom(t *testing.T) {
+	d := newDesk(t)
+	rules := func(list string) string {
+		testkit.Check(t, addFromList(t, "e1 exit 192.0.2.1:7000\nr1 relay 203.0.113.1:443\n"+list))
+		return d.read("servers/e1.nft")
+	}
+	rules("")
+	d.run("node set --name r1 --addr 203.0.113.2:443 --offline")
+	d.contains("the advice", d.said, "firewall")
+	d.contains("the rules", rules(""), "udp dport 7000 ip saddr { 203.0.113.1/32, 203.0.113.2/32 } accept")
+	for name, rest := range map[string]string{
+		"six": "[2001:db8::6]:443",
+		"cdn": "203.0.113.80:443 --server-name cdn.example --behind-proxy --listen 127.0.0.1:8080",
+	} {
+		if open := rules(name + " relay " + rest); strings.Contains(open, "udp dport 7000 drop") || strings.Contains(open, "tcp dport 7002 drop") {
+			t.Errorf("the rules shut %s out:\n%s", name, open)
+		}
+		d.run("node set --name " + name + " --machine 203.0.113.6 --offline")
+		d.contains("the rules", rules(""), "203.0.113.6/32")
+		d.contains("the rules", rules(""), "udp dport 7000 drop")
+		d.contains("the script", d.read("servers/deploy.sh"), name+" relay 203.0.113.6")
 	}
 }

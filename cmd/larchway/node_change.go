@@ -3,13 +3,14 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
-	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/kit"
 )
 
 func nodeSetCommand() *cobra.Command {
@@ -32,36 +33,42 @@ restart it. --spare and --move-within replace the lists that it had.`,
 	cmd.Flags().StringVar(&name, "name", "", "the node to change")
 	cmd.Flags().StringVar(&out, "out", "", "where to write the node's `file` (default NAME.toml)")
 	cmd.Flags().Bool("new-secret", false, "relay: change its secret, and its generated name and certificate; only accounts in service learn them")
+	keep := cmd.Flags().Bool("keep-settings", false, "after a restore from a backup: use the folder's settings, though the node's own may be later")
 	addNodeFlags(cmd.Flags())
 	requireFlags(cmd, "name")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		// Signing the folder's address again would call a relay that has moved back to it.
-		if node, err := a.Node(name); err == nil && node.MayMove() {
-			if err := followMoves(cmd, a); err != nil {
-				return err
-			}
+		out = cmp.Or(out, name+".toml")
+		if err := a.Recover(out); err != nil {
+			return err
 		}
 		node, err := a.Node(name)
 		if err != nil {
 			return err
 		}
-		out = cmp.Or(out, name+".toml")
-		// Any other file there is left to ChangeNode, which knows what it may replace.
-		edited, _ := nodefile.Load(out, node.Role)
+		if node.Unsure && node.Seed != nil && !*keep {
+			return fmt.Errorf("another copy of this folder has signed %s since, and may have changed its settings: "+
+				"copy its file from its server to %s, or add --keep-settings to use those in the folder", name, out)
+		}
+		settings, err := a.EditedSettings(node, out, cmd.Flags().Changed)
+		if err != nil {
+			return err
+		}
 		file, err := a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
-			if edited != nil && edited.Authority == a.PublicKey() && edited.ID == node.ID {
-				spec.Settings = &edited.Settings
-			}
+			spec.Settings = settings
 			return applyNodeFlags(cmd.Flags(), spec)
 		})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s.\n", out)
+		w := cmd.ErrOrStderr()
+		fmt.Fprintf(w, "Wrote %s.\n", out)
 		if len(file.Delegations) > 0 {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%s cannot move by itself until it is restarted with that file.\n", name)
+			fmt.Fprintf(w, "%s cannot move by itself until it is restarted with that file.\n", name)
 		} else if setsFileOnly(cmd.Flags(), node.Role) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Copy it to %s and restart the node, which reads its settings from there.\n", name)
+			fmt.Fprintf(w, "Copy it to %s and restart the node, which reads its settings from there.\n", name)
+		}
+		if slices.ContainsFunc([]string{"addr", "machine", "listen", "spare", "move-within", "behind-proxy"}, cmd.Flags().Changed) {
+			fmt.Fprintf(w, "Exits with firewall rules from \"larchway node bulk\" drop what comes from a new address, until you run that and %s again.\n", kit.Script)
 		}
 		return nil
 	})
@@ -90,11 +97,11 @@ cut off holds its session for five minutes.`,
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "put the exit back in service")
 	cmd.Flags().BoolVar(&wait, "wait", false, "return only when the exit has no session left")
-	cmd.PostRunE = func(cmd *cobra.Command, args []string) error {
+	cmd.PostRunE = func(cmd *cobra.Command, _ []string) error {
 		if !wait {
 			return nil
 		}
-		return awaitDrained(cmd, args[0])
+		return awaitDrained(cmd)
 	}
 	stateCommand(cmd, func() fleet.State {
 		if cancel {
@@ -107,12 +114,8 @@ cut off holds its session for five minutes.`,
 	return cmd
 }
 
-func awaitDrained(cmd *cobra.Command, dir string) error {
-	a, err := authority.Open(dir)
-	if err != nil {
-		return err
-	}
-	o, err := leaveFolder(a)
+func awaitDrained(cmd *cobra.Command) error {
+	o, err := readFolder(cmd)
 	if err != nil {
 		return err
 	}
@@ -140,10 +143,7 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 	name := cmd.Flags().String("name", "", "the node")
 	requireFlags(cmd, "name")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		_, err := a.ChangeNode(*name, "", func(_ *authority.NodeSpec, state *fleet.State) error {
-			*state = wanted()
-			return nil
-		})
+		err := a.SetState(*name, wanted())
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s is now %s.\n", *name, wanted())
 		}

@@ -22,6 +22,7 @@ import (
 func addNodeFlags(f *pflag.FlagSet) {
 	f.SortFlags = false
 	f.String("addr", "", "public `ip:port`; a relay uses it for TCP and UDP, and an exit also uses the TCP port two above it")
+	f.StringSlice("machine", nil, "an `ip` of its own machine, if it sends from another than --addr, as behind a CDN or with IPv4 and IPv6; deploy.sh logs in to the first")
 	f.String("zone", "", "exit: where it runs; a session's standby goes in another zone if it can")
 	f.String("pool", "", "relay: only accounts in this pool learn of it")
 	f.String("server-name", "", "relay: the name that clients send in their TLS hello (default: a random one)")
@@ -63,6 +64,8 @@ func applyNodeFlag(f *pflag.FlagSet, flag *pflag.Flag, spec *authority.NodeSpec)
 	switch flag.Name {
 	case "addr":
 		spec.Addr, err = nodefile.ParseAddr(text)
+	case "machine":
+		spec.Machine, err = parseEach(flag, parseIP)
 	case "zone":
 		spec.Zone = text
 	case "pool":
@@ -100,6 +103,14 @@ func parseEach[T any](flag *pflag.Flag, parse func(string) (T, error)) (values [
 	return values, nil
 }
 
+func parseIP(text string) (netip.Addr, error) {
+	ip, err := netip.ParseAddr(text)
+	if err != nil || ip.Zone() != "" {
+		return ip, fmt.Errorf("%q is not an IP address", text)
+	}
+	return ip.Unmap(), nil
+}
+
 func parseRange(text string) (netip.Prefix, error) {
 	prefix, err := netip.ParsePrefix(text)
 	if err != nil {
@@ -116,10 +127,7 @@ func applySetting(flag *pflag.Flag, spec *authority.NodeSpec) error {
 		}
 		return nil // one of the command's own flags
 	}
-	if list, ok := setting.Value.(pflag.SliceValue); ok {
-		return list.Replace([]string{flag.Value.String()})
-	}
-	return setting.Value.Set(flag.Value.String())
+	return nodefile.Replace(setting.Value, flag.Value.String())
 }
 
 // pinOfFile returns the pin of the first certificate in a PEM file, or no pin for no path.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
@@ -17,6 +18,24 @@ func (v *countedValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
+// refuseRepeats makes cmd and those below it check their flags with onceEach.
+func refuseRepeats(cmd *cobra.Command) {
+	check := onceEach(cmd.Flags())
+	if validate := cmd.Args; cmd.Runnable() {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if err := check(); err != nil || validate == nil {
+				return err
+			}
+			return validate(cmd, args)
+		}
+	}
+	for _, below := range cmd.Commands() {
+		if below.Name() != "lab" { // its scripts override a flag by giving it again
+			refuseRepeats(below)
+		}
+	}
+}
+
 // onceEach returns a check that no flag with one value was repeated, of which
 // pflag would keep the last without a word.
 func onceEach(flags *pflag.FlagSet) func() error {
@@ -28,7 +47,7 @@ func onceEach(flags *pflag.FlagSet) func() error {
 	return func() (err error) {
 		flags.Visit(func(f *pflag.Flag) {
 			if v, ok := f.Value.(*countedValue); ok && v.times > 1 {
-				err = fmt.Errorf("--%s is given %d times, but takes one value: run the command once for each", f.Name, v.times)
+				err = fmt.Errorf("--%s is given %d times, but takes one value", f.Name, v.times)
 			}
 		})
 		return err

@@ -35,7 +35,7 @@ link has the account, and knows the addresses of its relays.`,
 	name := cmd.Flags().String("name", "", "your name for the account; no node ever sees it")
 	requireFlags(cmd, "name")
 	terms, show := issueFlags(cmd), inviteFlags(cmd)
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms(a)
 		if err != nil {
 			return err
@@ -44,7 +44,6 @@ link has the account, and knows the addresses of its relays.`,
 		if err != nil {
 			return err
 		}
-		defer enrolNewAccounts(cmd, a)
 		return show(invite)
 	})
 }
@@ -62,9 +61,8 @@ and prints no link if none does.`,
 	}
 	name := cmd.Flags().String("name", "", "the account")
 	requireFlags(cmd, "name")
-	cmd.Flags().Bool("offline", false, "print the link without asking the exits whether its relays work")
 	show := inviteFlags(cmd)
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		users, err := a.FindUsers(*name)
 		if err != nil {
 			return err
@@ -162,11 +160,11 @@ The names can then be given to new accounts.`,
   larchway user revoke mynet --invite-file leaked.txt`,
 	}
 	chosen := accountFlags(cmd)
-	inviteFile := cmd.Flags().String("invite-file", "", "a `file` with an invite, whoever it was issued to")
+	inviteFile := inputFlag(cmd, "invite-file", "a `file` with an invite, whoever it was issued to")
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		ids, err := accountsToRevoke(cmd, a, chosen, *inviteFile)
+		ids, err := accountsToRevoke(cmd, a, chosen, inviteFile)
 		if err != nil {
 			return err
 		}
@@ -179,8 +177,8 @@ The names can then be given to new accounts.`,
 }
 
 // accountsToRevoke says whose an invite was.
-func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*authority.Authority) ([]authority.User, error), inviteFile string) ([]fleet.AccountID, error) {
-	if inviteFile == "" {
+func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*authority.Authority) ([]authority.User, error), inviteFile *input) ([]fleet.AccountID, error) {
+	if inviteFile.path == "" {
 		users, err := chosen(a)
 		return idsOf(users), err
 	}
@@ -199,17 +197,13 @@ func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*a
 	return []fleet.AccountID{id}, nil
 }
 
-func accountOfInvite(a *authority.Authority, path string) (fleet.AccountID, error) {
-	text, err := readSecret(path)
+func accountOfInvite(a *authority.Authority, file *input) (fleet.AccountID, error) {
+	invite, err := fleet.ParseInvite(file.text)
 	if err != nil {
-		return 0, err
-	}
-	invite, err := fleet.ParseInvite(text)
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w", path, err)
+		return 0, fmt.Errorf("%s: %w", file.path, err)
 	}
 	if invite.Authority != a.PublicKey() {
-		return 0, fmt.Errorf("%s: the invite is to another network", path)
+		return 0, fmt.Errorf("%s: the invite is to another network", file.path)
 	}
 	return invite.Account.ID, nil
 }

@@ -33,31 +33,27 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	f := cmd.Flags()
 	count := f.Int("count", 0, "how many accounts, named PREFIX1, PREFIX2 and so on")
 	prefix := f.String("prefix", "user", "the start of each name, with --count")
-	namesFile := f.String("names-file", "", "a `file` of names, one a line")
+	namesFile := inputFlag(cmd, "names-file", "a `file` of names, one a line")
 	out := f.String("out", "", "the CSV `file` to create")
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsOneRequired("count", "names-file")
 	cmd.MarkFlagsMutuallyExclusive("count", "names-file")
 	terms := issueFlags(cmd)
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms(a)
 		if err != nil {
 			return err
 		}
-		names, err := bulkNames(cmd, *namesFile, *prefix, *count)
+		names, err := bulkNames(cmd, namesFile, *prefix, *count)
 		if err != nil {
 			return err
 		}
-		if err := writeInvites(cmd, *out, len(names), func(each inviteSink) error { return a.AddUsers(names, account, each) }); err != nil {
-			return err
-		}
-		enrolNewAccounts(cmd, a)
-		return nil
+		return writeInvites(cmd, *out, len(names), func(each inviteSink) error { return a.AddUsers(names, account, each) })
 	})
 }
 
-func bulkNames(cmd *cobra.Command, namesFile, prefix string, count int) ([]string, error) {
-	if namesFile != "" {
+func bulkNames(cmd *cobra.Command, namesFile *input, prefix string, count int) ([]string, error) {
+	if namesFile.path != "" {
 		names, _, err := readNames(cmd, namesFile)
 		return names, err
 	}
@@ -72,9 +68,9 @@ func bulkNames(cmd *cobra.Command, namesFile, prefix string, count int) ([]strin
 }
 
 // readNames says what it made of the file, since not every heading can be known for one.
-func readNames(cmd *cobra.Command, path string) (names []string, heading string, err error) {
-	if names, heading, err = authority.ReadNames(path); err != nil {
-		return nil, "", err
+func readNames(cmd *cobra.Command, file *input) (names []string, heading string, err error) {
+	if names, heading, err = authority.ParseNames(file.text); err != nil {
+		return nil, "", fmt.Errorf("%s: %w", file.path, err)
 	}
 	under := ""
 	if heading != "" {

@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,11 +27,10 @@ line. An account none of whose relays works is left out, and the exit status is 
 	chosen := accountFlags(cmd)
 	all := cmd.Flags().Bool("all", false, "every account in service")
 	out := cmd.Flags().String("out", "", "the CSV `file` to create")
-	cmd.Flags().Bool("offline", false, "write the links without asking the exits whether their relays work")
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsOneRequired("name", "names-file", "all")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "all")
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 		setIf(*all, &chosen, (*authority.Authority).UsersInService)
 		users, err := chosen(a)
 		if err != nil {
@@ -39,15 +41,24 @@ line. An account none of whose relays works is left out, and the exit status is 
 			return err
 		}
 		var left []string
+		weakened, found := 0, map[string]bool{}
 		err = writeInvites(cmd, *out, len(users), func(each inviteSink) error {
 			return a.Reinvite(users, failing.works, func(name string, invite *fleet.Invite) error {
-				if len(failing.among(invite)) == len(invite.Relays) {
+				bad := failing.among(invite)
+				if len(bad) == len(invite.Relays) {
 					left = append(left, name)
 					return nil
+				}
+				weakened += min(len(bad), 1)
+				for _, fault := range bad {
+					found[fault] = true
 				}
 				return each(name, invite)
 			})
 		})
+		if err == nil && weakened > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d link(s) have relays that do not work: %s.\n", weakened, strings.Join(slices.Sorted(maps.Keys(found)), ", "))
+		}
 		if err == nil && len(left) > 0 {
 			return fmt.Errorf("%d account(s) are left out, %q first, since none of their relays works. %s", len(left), left[0], deadLinkAdvice)
 		}
@@ -69,8 +80,9 @@ func (f faults) among(invite *fleet.Invite) (found []string) {
 	return found
 }
 
-// failingRelays asks the exits how and where the relays are, unless the command was given --offline.
+// failingRelays asks the exits how the relays are, unless the command was given --offline.
 func failingRelays(cmd *cobra.Command, a *authority.Authority) (faults, error) {
+	warnOfLostMirrors(cmd, a)
 	if offline, _ := cmd.Flags().GetBool("offline"); offline {
 		return nil, nil
 	}
@@ -80,7 +92,7 @@ func failingRelays(cmd *cobra.Command, a *authority.Authority) (faults, error) {
 	}
 	survey := o.Survey(cmd.Context())
 	if survey.Answered == 0 {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether the relays work, or have moved.")
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether the relays work.")
 	}
-	return survey.Failing(), a.FollowMoves(o.Moves())
+	return survey.Failing(), nil
 }

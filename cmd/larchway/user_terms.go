@@ -21,11 +21,12 @@ func termsFlags(cmd *cobra.Command) func() (func(*fleet.Account), error) {
 	expires := f.String("expires", "", "when it ends: after 90d or 12h, or on a date such as 2030-12-31 (00:00 UTC)")
 	rate := f.String("rate", "", "most payload a second, such as 500kbit or 20mbit")
 	quota := f.String("quota", "", "most payload in a calendar month (UTC), both ways together, such as 50GB")
-	sessions := f.Uint16("max-sessions", 0, "most sessions at once on any one exit")
+	sessions := f.String("max-sessions", "", "most sessions at once on any one exit, as a `number`")
 	return func() (func(*fleet.Account), error) {
 		expiry, expiryErr := authority.ParseExpiry(*expires, time.Now())
 		kbit, rateErr := authority.ParseRate(*rate)
 		megabytes, quotaErr := authority.ParseQuota(*quota)
+		most, sessionsErr := authority.ParseSessions(*sessions)
 		if !expiry.IsZero() { // 6m is minutes, which someone who meant months must see
 			fmt.Fprintf(cmd.ErrOrStderr(), "Expires at %s.\n", expiry.UTC().Format("2006-01-02 15:04 MST"))
 		}
@@ -34,8 +35,8 @@ func termsFlags(cmd *cobra.Command) func() (func(*fleet.Account), error) {
 			setIf(f.Changed("expires"), &a.Expires, expiry)
 			setIf(f.Changed("rate"), &a.RateKbit, kbit)
 			setIf(f.Changed("quota"), &a.QuotaMB, megabytes)
-			setIf(f.Changed("max-sessions"), &a.MaxSessions, *sessions)
-		}, errors.Join(expiryErr, rateErr, quotaErr)
+			setIf(f.Changed("max-sessions"), &a.MaxSessions, most)
+		}, errors.Join(expiryErr, rateErr, quotaErr, sessionsErr)
 	}
 }
 
@@ -46,17 +47,17 @@ func setIf[T any](given bool, field *T, value T) {
 }
 
 // issueFlags adds the flags of a command that issues accounts. What it returns
-// gives their terms, having brought the folder's relays up to date.
+// gives their terms.
 func issueFlags(cmd *cobra.Command) func(*authority.Authority) (fleet.Account, error) {
 	terms := termsFlags(cmd)
-	cmd.Flags().Bool("offline", false, "neither ask the exits where relays have moved, nor tell them of the account for the mirrors")
 	return func(a *authority.Authority) (account fleet.Account, err error) {
 		edit, err := terms()
 		if err != nil {
 			return account, err
 		}
 		edit(&account)
-		return account, followMoves(cmd, a)
+		warnOfLostMirrors(cmd, a)
+		return account, nil
 	}
 }
 
@@ -94,18 +95,18 @@ A client that has stopped because its account ran out must be started again.`,
 // accountFlags adds the flags that name existing accounts, and returns what finds them.
 func accountFlags(cmd *cobra.Command) func(*authority.Authority) ([]authority.User, error) {
 	given := cmd.Flags().StringSlice("name", nil, "an account; may be repeated")
-	file := cmd.Flags().String("names-file", "", "a `file` of names, one a line")
+	file := inputFlag(cmd, "names-file", "a `file` of names, one a line")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file")
 	return func(a *authority.Authority) (_ []authority.User, err error) {
 		names, heading := *given, ""
-		if *file != "" {
-			if names, heading, err = readNames(cmd, *file); err != nil {
+		if file.path != "" {
+			if names, heading, err = readNames(cmd, file); err != nil {
 				return nil, err
 			}
 		}
 		if heading != "" {
 			if _, err := a.FindUsers(heading); err == nil {
-				return nil, fmt.Errorf("%s: %q could be a heading or the account of that name: remove the line, and if it is the account give it with --name", *file, heading)
+				return nil, fmt.Errorf("%s: %q could be a heading or the account of that name: remove the line, and if it is the account give it with --name", file.path, heading)
 			}
 		}
 		if len(names) == 0 {

@@ -29,15 +29,22 @@ to the hour. No destination is recorded anywhere. There are tabs between the col
 		Example: "  larchway user usage mynet --name ada\n  larchway user usage mynet | sort -t$'\\t' -k3 -nr | head",
 	}
 	chosen := accountFlags(cmd)
-	return withAuthority(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return onFolder(cmd, func(cmd *cobra.Command) error {
 		if !cmd.Flags().Changed("name") && !cmd.Flags().Changed("names-file") {
 			chosen = (*authority.Authority).UsersInService
 		}
-		users, err := chosen(a)
+		if _, err := catchUp(cmd); err != nil {
+			return err
+		}
+		var users []authority.User
+		err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) (err error) {
+			users, err = chosen(a)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		o, err := leaveFolder(a)
+		o, err := readFolder(cmd)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@
 package statefile
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -86,6 +87,19 @@ func Write(path string, data []byte) error {
 // matches fs.ErrExist and the file is untouched.
 func Create(path string, data []byte) error {
 	return install(path, data, os.Link)
+}
+
+// WriteWith is Write for a file that must appear only if commit succeeds. It calls
+// commit once the data is on the disk, so a path that cannot be written commits nothing.
+func WriteWith(path string, data []byte, commit func() error) error {
+	var refusal error
+	err := install(path, data, func(from, to string) error {
+		if refusal = commit(); refusal != nil {
+			return refusal
+		}
+		return os.Rename(from, to)
+	})
+	return cmp.Or(refusal, err)
 }
 
 // install writes data beside path and gives it its name with place.

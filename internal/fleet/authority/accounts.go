@@ -41,7 +41,13 @@ func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Inv
 func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name string, invite *fleet.Invite) error) error {
 	names = cleanNames(names)
 	roster := a.Roster()
-	if err := errors.Join(terms.Validate(), checkServed(roster, terms), a.checkNewNames(names)); err != nil {
+	earlier, err := a.checkNewNames(names)
+	if err := errors.Join(terms.Validate(), checkServed(roster, terms), err); err != nil {
+		return err
+	}
+	// Exits never hear of an account. By this second revocation, a backup that is
+	// restored learns that the name may have passed to one that it lacks.
+	if err := a.signRevocations(earlier); err != nil {
 		return err
 	}
 	if !terms.Expires.IsZero() {
@@ -183,46 +189,60 @@ func checkServed(roster *fleet.Roster, account fleet.Account) error {
 	return nil
 }
 
-// checkNewNames lets the name of a revoked or expired account be used again.
-func (a *Authority) checkNewNames(names []string) error {
+// checkNewNames lets only the name of a revoked account be used again, since one that
+// has expired may be renewed. It returns the accounts that have had the names.
+func (a *Authority) checkNewNames(names []string) (earlier []fleet.AccountID, err error) {
 	wanted := make(map[string]bool, len(names))
 	for _, name := range names {
 		if err := checkUserName(name); err != nil {
-			return err
+			return nil, err
 		}
 		if wanted[name] {
-			return fmt.Errorf("the name %q is given twice", name)
+			return nil, fmt.Errorf("the name %q is given twice", name)
 		}
 		wanted[name] = true
 	}
 	revoked, err := a.Revoked()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for u, err := range a.Users() {
-		if err != nil {
-			return err
-		}
-		if wanted[cleanName(u.Name)] && !revoked[u.ID] && !u.Expired(time.Now()) {
-			return fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", u.Name)
+		switch {
+		case err != nil:
+			return nil, err
+		case !wanted[cleanName(u.Name)]:
+		case revoked[u.ID]:
+			earlier = append(earlier, u.ID)
+		case u.Expired(time.Now()):
+			return nil, fmt.Errorf("there is already an account named %q, which has expired; \"larchway user set --expires\" renews it, "+
+				"and \"larchway user revoke\" frees the name", u.Name)
+		default:
+			return nil, fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", u.Name)
 		}
 	}
-	return nil
+	return earlier, nil
 }
 
 // Users yields every account ever issued, oldest first and on its present terms, or an error and no more.
 func (a *Authority) Users() iter.Seq2[User, error] {
 	return func(yield func(User, error) bool) {
-		stop := errors.New("stop")
-		amended, err := a.amendments()
+		records, err := a.readRecords(amendmentsFile, learnedFile)
 		if err != nil {
 			yield(User{}, err)
 			return
 		}
-		err = a.log(accountsFile).Read(func(entry []byte) error {
+		a.usersUnder(latestAmendments(records))(yield)
+	}
+}
+
+// usersUnder is Users with only these amendments.
+func (a *Authority) usersUnder(amended map[fleet.AccountID]*fleet.Record) iter.Seq2[User, error] {
+	return func(yield func(User, error) bool) {
+		stop := errors.New("stop")
+		err := a.log(accountsFile).Read(func(entry []byte) error {
 			u, err := parseUser(entry)
-			if m := amended[u.ID]; m != nil {
-				u.Account = m.For(u.ID)
+			if r := amended[u.ID]; r != nil {
+				u.Account = r.Amended.For(u.ID)
 			}
 			if err == nil && !yield(u, nil) {
 				return stop

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/fleet/ledger"
 )
 
 // Amend changes the terms of accounts, whose links stay valid. If any change is
@@ -17,22 +16,37 @@ func (a *Authority) Amend(users []User, edit func(*fleet.Account)) error {
 	if err != nil {
 		return err
 	}
-	byTerms := map[fleet.Account][]fleet.AccountID{}
+	roster, changed := a.Roster(), termsChanges{}
 	for _, u := range users {
 		if revoked[u.ID] {
 			return fmt.Errorf("the account %q is revoked; \"larchway user add\" issues a new one", u.Name)
 		}
-		terms := u.Account
-		edit(&terms)
-		terms.ID, terms.Expires = 0, terms.Expires.Truncate(time.Second).UTC()
-		byTerms[terms] = append(byTerms[terms], u.ID)
+		edit(&u.Account)
+		changed.add(u.Account)
 	}
-	var records []*fleet.Record
-	roster := a.Roster()
-	for terms, ids := range byTerms {
+	for terms := range changed {
 		if err := errors.Join(terms.Validate(), checkServed(roster, terms)); err != nil {
 			return err
 		}
+	}
+	if err := a.signAmendments(changed); err != nil || !a.Mirrored() {
+		return err
+	}
+	return a.enrolExisting() // an account that had expired may never have been
+}
+
+// termsChanges lists accounts under their new terms.
+type termsChanges map[fleet.Account][]fleet.AccountID
+
+func (c termsChanges) add(account fleet.Account) {
+	terms := account
+	terms.ID, terms.Expires = 0, terms.Expires.Truncate(time.Second).UTC()
+	c[terms] = append(c[terms], account.ID)
+}
+
+func (a *Authority) signAmendments(changed termsChanges) error {
+	var records []*fleet.Record
+	for terms, ids := range changed {
 		for batch := range slices.Chunk(ids, fleet.MaxRevokedPerRecord) {
 			r, err := a.sign(fleet.Record{Amended: &fleet.Amendment{Terms: terms, Accounts: batch}})
 			if err != nil {
@@ -41,22 +55,21 @@ func (a *Authority) Amend(users []User, edit func(*fleet.Account)) error {
 			records = append(records, r)
 		}
 	}
-	if err := a.log(amendmentsFile).Append(ledger.LogEntries(records)...); err != nil || len(a.mirrors) == 0 {
-		return err
-	}
-	return a.enrolExisting() // an account that had expired may never have been
+	return a.appendRecords(amendmentsFile, records)
 }
 
-// amendments returns the latest amendment of each account that has one.
-func (a *Authority) amendments() (map[fleet.AccountID]*fleet.Amendment, error) {
-	records, err := a.readRecords(amendmentsFile)
-	latest := map[fleet.AccountID]*fleet.Amendment{}
+// latestAmendments returns the latest of records that amends each account.
+func latestAmendments(records []*fleet.Record) map[fleet.AccountID]*fleet.Record {
+	latest := map[fleet.AccountID]*fleet.Record{}
 	for _, r := range records {
-		if r.Amended != nil {
-			for _, id := range r.Amended.Accounts {
-				latest[id] = r.Amended
+		if r.Amended == nil {
+			continue
+		}
+		for _, id := range r.Amended.Accounts {
+			if r.Supersedes(latest[id]) {
+				latest[id] = r
 			}
 		}
 	}
-	return latest, err
+	return latest
 }

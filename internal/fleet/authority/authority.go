@@ -32,6 +32,7 @@ const (
 	mirrorsFile     = "mirrors.json"
 	monitorsFile    = "monitors.json"
 	enrolmentsFile  = "enrolments.log"
+	learnedFile     = "learned.log"
 )
 
 // An Authority is an open folder. It holds the folder's lock until Close, so
@@ -42,14 +43,22 @@ type Authority struct {
 	seed   [32]byte // every key that the network shares derives from it
 	signer fleet.Signer
 
-	nodes        []*Node      // in order of id
-	lastID       fleet.NodeID // the highest that was given out or reserved
-	lastRevision uint64
-	mirrors      []fleet.Mirror
+	nodes   []*Node                  // in order of id
+	history map[fleet.NodeID][]*Node // every entry of each, oldest first
+	lastID  fleet.NodeID             // the highest that was given out or reserved
+	mirrors []fleet.Mirror           // nil if they were never set
+
+	lastRevision uint64 // of the nodes' records, and once allRead of every record
+	allRead      bool
+	hasSigned    bool
 }
 
 // Init creates a network in dir and opens it. It never replaces an authority.
 func Init(dir string) (*Authority, error) {
+	_, noKey := os.Stat(filepath.Join(dir, keyFile))
+	if _, err := os.Stat(filepath.Join(dir, nodesFile)); err == nil && noKey != nil {
+		return nil, errKeyLost(dir)
+	}
 	seed := randomSeed()
 	err := statefile.Create(filepath.Join(dir, keyFile), fmt.Appendf(nil, `{"version":%d,"data":"%x"}`+"\n", folderVersion, seed))
 	if errors.Is(err, fs.ErrExist) {
@@ -60,6 +69,10 @@ func Init(dir string) (*Authority, error) {
 	return Open(dir)
 }
 
+func errKeyLost(dir string) error {
+	return fmt.Errorf("%s holds a network that has lost its %s: restore that from a backup, or use another folder", dir, keyFile)
+}
+
 // Open opens the network in dir, waiting while another process has it open.
 func Open(dir string) (*Authority, error) {
 	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
@@ -68,6 +81,9 @@ func Open(dir string) (*Authority, error) {
 	keyPath := filepath.Join(dir, keyFile)
 	var text string
 	if err := statefile.Load(keyPath, folderVersion, &text); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(dir, nodesFile)); err == nil {
+			return nil, errKeyLost(dir)
+		}
 		return nil, fmt.Errorf("%s holds no network: create one with \"larchway init %[1]s\"", dir)
 	} else if err != nil {
 		return nil, err
@@ -76,7 +92,7 @@ func Open(dir string) (*Authority, error) {
 	if err != nil || len(seed) != 32 {
 		return nil, fmt.Errorf("%s: %w", keyPath, statefile.ErrDamaged)
 	}
-	a := &Authority{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), seed: [32]byte(seed)}
+	a := &Authority{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), seed: [32]byte(seed), history: map[fleet.NodeID][]*Node{}}
 	a.signer = fleet.NewSigner(fleet.DeriveKey(a.seed, "authority"))
 	if err := a.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
@@ -112,13 +128,21 @@ func (a *Authority) log(name string) statefile.Log {
 	return statefile.Log{Path: filepath.Join(a.dir, name), Version: folderVersion}
 }
 
-// sign gives r the next revision. Revisions follow the clock, so a folder
-// restored from a backup still outranks what was signed after the backup.
+// sign gives r a revision above all that the folder holds. Revisions also follow the
+// clock, so a folder that is behind the fleet outranks what it has not heard of.
 func (a *Authority) sign(r fleet.Record) (*fleet.Record, error) {
+	if !a.allRead {
+		if _, err := a.Records(); err != nil {
+			return nil, err
+		}
+	}
 	a.lastRevision = max(a.lastRevision+fleet.RevisionStep, uint64(time.Now().UnixNano()))
-	r.Revision = a.lastRevision
+	r.Revision, a.hasSigned = a.lastRevision, true
 	return a.signer.SignRecord(r)
 }
+
+// HasSigned reports whether a record was signed since Open, which the exits should be given.
+func (a *Authority) HasSigned() bool { return a.hasSigned }
 
 func randomSeed() (seed [32]byte) {
 	rand.Read(seed[:])

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -224,22 +223,8 @@ func FuzzParsers(f *testing.F) {
 		if u, err := parseUser([]byte(text)); err == nil && testkit.Must(parseUser(u.entry())) != u {
 			t.Fatal("the account changed in a round trip")
 		}
-		_ = new(nameList).add(text)
+		_, _, _ = ParseNames(text)
 		_, _ = ParseRate(text)
 		_, _ = ParseExpiry(text, time.Unix(2e9, 0))
 	})
-}
-
-func TestReservedIDsAreNotGivenOut(t *testing.T) {
-	a := newNetwork(t, 1)
-	if err := errors.Join(a.Reserve(5), a.Reserve(3), a.Close()); err != nil {
-		t.Fatal(err)
-	}
-	for _, want := range []fleet.NodeID{6, 7} {
-		a = testkit.Must(Open(a.dir))
-		n := testkit.Must(a.AddNode(spec(fleet.RoleRelay, fmt.Sprint("n", want), fmt.Sprintf("192.0.2.3:%d", want)), ""))
-		if a.Close(); n.ID != want {
-			t.Errorf("the new node is %d, want %d", n.ID, want)
-		}
-	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/fleet/ledger"
 )
 
 func (a *Authority) mirrorKey() [32]byte { return fleet.DeriveKey(a.seed, "mirror") }
@@ -24,6 +23,18 @@ func (a *Authority) loadMirrors() error {
 
 // Mirrors returns those that new invites name. They must not be changed.
 func (a *Authority) Mirrors() []fleet.Mirror { return a.mirrors }
+
+// MirrorsLost reports whether another copy of the folder has had mirrors, and this one never.
+func (a *Authority) MirrorsLost() bool {
+	if a.mirrors != nil {
+		return false
+	}
+	learned, _ := a.readRecords(learnedFile) // whatever reads the accounts reports a fault
+	return slices.ContainsFunc(learned, func(r *fleet.Record) bool { return r.Enrolled != nil })
+}
+
+// Mirrored reports whether accounts are enrolled, so that exits write their files.
+func (a *Authority) Mirrored() bool { return len(a.mirrors) > 0 || a.MirrorsLost() }
 
 // SetMirrors changes the mirrors that new invites name. While there are any,
 // every account is enrolled, so that exits can write its file once they have Records.
@@ -41,6 +52,7 @@ func (a *Authority) SetMirrors(mirrors []fleet.Mirror) error {
 			return err
 		}
 	}
+	mirrors = append([]fleet.Mirror{}, mirrors...)
 	if err := statefile.Save(filepath.Join(a.dir, mirrorsFile), folderVersion, mirrors); err != nil {
 		return err
 	}
@@ -50,7 +62,7 @@ func (a *Authority) SetMirrors(mirrors []fleet.Mirror) error {
 
 func (a *Authority) enrolExisting() error {
 	skip, err := a.Revoked()
-	enrolments, enrolErr := a.readRecords(enrolmentsFile)
+	enrolments, enrolErr := a.readRecords(enrolmentsFile, learnedFile)
 	if err := errors.Join(err, enrolErr); err != nil {
 		return err
 	}
@@ -77,7 +89,7 @@ func (a *Authority) enrolExisting() error {
 }
 
 func (a *Authority) enrolInvited(invites []*fleet.Invite) error {
-	if len(a.mirrors) == 0 {
+	if !a.Mirrored() {
 		return nil
 	}
 	accounts := make([]fleet.Account, len(invites))
@@ -97,5 +109,5 @@ func (a *Authority) enrol(accounts []fleet.Account) error {
 		}
 		records = append(records, r)
 	}
-	return a.log(enrolmentsFile).Append(ledger.LogEntries(records)...)
+	return a.appendRecords(enrolmentsFile, records)
 }

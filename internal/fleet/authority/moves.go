@@ -1,14 +1,12 @@
 package authority
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
-	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
 // maxDelegations keeps a relay's file small. A hook has no such limit.
@@ -52,13 +50,17 @@ func (a *Authority) delegate(n *Node) (signed [][]byte, err error) {
 	if !n.MayMove() {
 		return nil, nil
 	}
-	d := fleet.Delegation{Relay: n.ID, Revision: n.Record.Revision, Key: fleet.MoveSigner([32]byte(n.Seed)).Public(), Pool: n.Pool}
+	d := fleet.Delegation{Relay: n.ID, Revision: granted(n.Record), Key: fleet.MoveSigner([32]byte(n.Seed)).Public(), Pool: n.Pool}
 	allow := func(within netip.Prefix, port uint16) {
 		d.Range, d.Port = within, port
 		one, failed := a.signer.SignDelegation(d)
 		signed, err = append(signed, one), errors.Join(err, failed)
 	}
-	for _, spare := range n.Spares {
+	spares := n.Spares
+	if n.Record.Moves > 0 && len(spares) > 0 { // a relay that has moved looks for those after its own
+		spares = slices.Concat([]netip.AddrPort{n.Addr}, spares)
+	}
+	for _, spare := range spares {
 		allow(netip.PrefixFrom(spare.Addr(), spare.Addr().BitLen()), spare.Port())
 	}
 	for _, within := range n.MoveWithin {
@@ -67,40 +69,5 @@ func (a *Authority) delegate(n *Node) (signed [][]byte, err error) {
 	return signed, err
 }
 
-// RelaysMayMove reports whether the folder could be wrong about where a relay is.
-func (a *Authority) RelaysMayMove() bool {
-	return slices.ContainsFunc(a.nodes, func(n *Node) bool { return n.State != fleet.Retired && n.MayMove() })
-}
-
-// FollowMoves brings the folder up to date with verified records of moves, so
-// that invites and node files name the relays' present addresses.
-func (a *Authority) FollowMoves(records []*fleet.Record) error {
-	var moved []*Node
-	var entries [][]byte
-	for _, r := range records {
-		i, known := a.find(fleet.NodeID(r.Key().ID))
-		if !known || r.Moves == 0 || a.nodes[i].Role != fleet.RoleRelay || !r.Supersedes(a.nodes[i].Record) {
-			continue
-		}
-		n := *a.nodes[i]
-		n.Record, n.Signed, n.Addr, n.Spares = r, r.Signed, r.Relay.Addr, nodefile.SparesAfter(n.Spares, r.Relay.Addr)
-		if !n.Settings.OwnCertificate() {
-			n.ServerName = ""
-		}
-		entry, err := json.Marshal(&n)
-		if err != nil {
-			return err
-		}
-		moved, entries = append(moved, &n), append(entries, entry)
-	}
-	if len(moved) == 0 {
-		return nil
-	}
-	if err := a.log(nodesFile).Append(entries...); err != nil {
-		return err
-	}
-	for _, n := range moved {
-		a.remember(n)
-	}
-	return nil
-}
+// granted returns the revision of the authority's last word in r, which a move does not change.
+func granted(r *fleet.Record) uint64 { return r.Revision - uint64(r.Moves) }

@@ -1,20 +1,18 @@
 package authority
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 )
 
 func TestNamesFiles(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "names")
 	read := func(text string) ([]string, error) {
-		testkit.Check(t, os.WriteFile(path, []byte(text), 0o600))
-		names, _, err := ReadNames(path)
+		names, _, err := ParseNames(testkit.Must(textfile.ReadAll(strings.NewReader(text), 1)))
 		return names, err
 	}
 	for _, text := range []string{
@@ -24,18 +22,26 @@ func TestNamesFiles(t *testing.T) {
 		"\"Email\",\n\"ada\",\n,\n\"Bob Ray\",\n",
 		"id;Name;team\n1;ada;x\n2;Bob Ray;y\n",
 		"ada,larchway://AAAA\nBob Ray,larchway://BBBB\n",
+		"approved by,name\ndee,ada\nbob;cy;dee,Bob Ray\n",
+		"\"a, b\";name\nx,y;ada\n# a comment\n\"two\nlines\";Bob Ray\n",
+		"name\tnote\nada\t1,2\n#cy\tleft out\nBob Ray\n",
 	} {
 		if got, err := read(text); !slices.Equal(got, []string{"ada", "Bob Ray"}) {
 			t.Errorf("%q gives %q, %v", text, got, err)
 		}
 	}
 	for text, want := range map[string]string{
-		"ada\nbob,7\n":              "names: line 2: the line has several columns",
-		"Staff 2030\n\nname\nada\n": "names: line 3: \"name\" looks like a heading",
-		"email,phone\na@b.c,1\n":    "could each hold",
-		"name,team\n,x\n":           "nothing under",
-		"zo\xeb\n":                  "not UTF-8",
-		"name\n":                    "no names",
+		"ada\nbob,7\n":                 "line 2: the line has several columns",
+		"Staff 2030\n\nname\nada\n":    "line 3: \"name\" looks like a heading",
+		"email,phone\na@b.c,1\n":       "could each hold",
+		"name,team\n,x\n":              "nothing under",
+		"zo\xeb\n":                     "not UTF-8",
+		"ticket,name\n1,ada\n#2,bob\n": "line 3: \"#2\" could start a comment or a row",
+		"team,name\nx,y,ada\n":         "3 columns",
+		"a,name,b\nada,x\n":            "2 columns",
+		"a;b,name\nx,ada\n":            "either could part",
+		"name,Name\nada,bob\n":         "could each hold",
+		"name\n":                       "no names",
 	} {
 		_, err := read(text)
 		wantError(t, err, want)

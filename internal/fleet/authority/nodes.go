@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"larchway.example/larchway/internal/base/statefile"
@@ -23,6 +21,9 @@ type NodeSpec struct {
 	Role fleet.Role
 	Name string
 	Addr netip.AddrPort
+
+	// Machine has the addresses from which the node sends, where Addr does not say.
+	Machine []netip.Addr `json:",omitempty"`
 
 	Zone string // exits only
 
@@ -51,7 +52,13 @@ type Node struct {
 	Record *fleet.Record `json:"-"`
 
 	Signed []byte // Record, for the log
-	Seed   []byte // the node's keys derive from it
+	Seed   []byte // the node's keys derive from it; nil if another copy of the folder added it
+
+	// Learned says that Record came from the fleet or from a node's file.
+	Learned bool `json:",omitempty"`
+	// Unsure says that another copy of the folder has signed the node since the
+	// settings and spares here were noted. No record carries those.
+	Unsure bool `json:",omitempty"`
 
 	keepName bool // Record's server name is a generated one
 }
@@ -62,7 +69,7 @@ func (a *Authority) loadNode(entry []byte) error {
 	if err == nil {
 		n.Record, err = fleet.ParseRecord(n.Signed)
 	}
-	if err != nil || n.ID == 0 || int(n.ID) > int(a.lastID)+1 || len(n.Seed) != 32 || n.Settings == nil {
+	if err != nil || n.ID == 0 || len(n.Seed) != 32 && !n.Unsure || n.Settings == nil {
 		return statefile.ErrDamaged
 	}
 	// A setting that is newer than the entry has its default, as in a node's file.
@@ -76,10 +83,14 @@ func (a *Authority) loadNode(entry []byte) error {
 
 func (a *Authority) remember(n *Node) {
 	if i, known := a.find(n.ID); known {
+		if n.Seed == nil && a.nodes[i].Seed != nil {
+			delete(a.history, n.ID) // the id was another node's all along
+		}
 		a.nodes[i] = n
 	} else {
 		a.nodes = slices.Insert(a.nodes, i, n)
 	}
+	a.history[n.ID] = append(a.history[n.ID], n)
 	a.lastID, a.lastRevision = max(a.lastID, n.ID), max(a.lastRevision, n.Record.Revision)
 }
 
@@ -87,21 +98,16 @@ func (a *Authority) find(id fleet.NodeID) (i int, known bool) {
 	return slices.BinarySearchFunc(a.nodes, id, func(n *Node, id fleet.NodeID) int { return cmp.Compare(n.ID, id) })
 }
 
-// Reserve keeps the ids up to last from new nodes. Another copy of the folder
-// has given them out.
-func (a *Authority) Reserve(last fleet.NodeID) error {
-	if last <= a.lastID {
-		return nil
-	}
-	if err := statefile.Save(filepath.Join(a.dir, reservedFile), folderVersion, last); err != nil {
-		return err
-	}
-	a.lastID = last
-	return nil
-}
+// History returns each of a node's entries, oldest first. They must not be changed.
+func (a *Authority) History(id fleet.NodeID) []*Node { return a.history[id] }
 
 // Nodes returns every node in order of id, retired ones too. They must not be changed.
 func (a *Authority) Nodes() []*Node { return slices.Clone(a.nodes) }
+
+// InService returns the nodes that are not retired, in order of id.
+func (a *Authority) InService() []*Node {
+	return slices.DeleteFunc(a.Nodes(), func(n *Node) bool { return n.State == fleet.Retired })
+}
 
 // Node returns the node with a name. A retired node's name is free again.
 func (a *Authority) Node(name string) (*Node, error) {
@@ -113,8 +119,8 @@ func (a *Authority) Node(name string) (*Node, error) {
 	return nil, fmt.Errorf("no node in service is named %q; \"larchway node list %s\" shows them", name, a.dir)
 }
 
-// AddNode signs a new node. If out is not empty its file is written there
-// first, so a path that cannot be written adds nothing.
+// AddNode signs a new node. If out is not empty its file is written there.
+// There is either a node and its file, or neither.
 func (a *Authority) AddNode(spec NodeSpec, out string) (*nodefile.Node, error) {
 	if a.lastID == math.MaxUint16 {
 		return nil, fmt.Errorf("the network has used all of its %d node ids", math.MaxUint16)
@@ -137,16 +143,66 @@ func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.Sta
 	if err != nil {
 		return nil, err
 	}
-	n := *old
-	n.Settings = new(*old.Settings)
+	if old.Seed == nil {
+		return nil, fmt.Errorf("%s was added from another copy of this folder, which has its keys: copy its file from its server, and give that as --out", name)
+	}
+	n := old.clone()
 	if err := edit(&n.NodeSpec, &n.State); err != nil {
 		return nil, err
 	}
-	n.Role, n.keepName = old.Role, old.ServerName == ""
-	if n.State == fleet.Draining && n.Role != fleet.RoleExit {
-		return nil, fmt.Errorf("%s is a relay: it drains when it gets SIGTERM, and leaves for good with \"larchway node retire\"", name)
+	if n.Settings.Listen == old.Settings.Listen {
+		n.Settings.Follow(old.Addr, n.Addr)
 	}
-	return a.put(&n, out)
+	n.Role, n.keepName, n.Learned, n.Unsure = old.Role, old.ServerName == "", false, false
+	return a.put(n, out)
+}
+
+// SetState signs a node's record again in another state. It needs neither the node's
+// keys nor its settings, so it serves for every node that the folder has heard of.
+func (a *Authority) SetState(name string, state fleet.State) error {
+	old, err := a.Node(name)
+	switch {
+	case err != nil:
+		return err
+	case old.Role == fleet.RoleRelay && state == fleet.Draining:
+		return fmt.Errorf("%s is a relay: it drains when it gets SIGTERM, and leaves for good with \"larchway node retire\"", name)
+	case old.Role == fleet.RoleRelay && state == old.State:
+		return nil // a new record would only take away its leave to move
+	}
+	record, err := a.sign(fleet.Record{State: state, Pool: old.Record.Pool, Exit: old.Record.Exit, Relay: old.Record.Relay})
+	if err != nil {
+		return err
+	}
+	n := old.at(record)
+	n.Learned = false
+	return a.commit(n)
+}
+
+func (n *Node) clone() *Node {
+	c := *n
+	c.Settings = new(*n.Settings)
+	return &c
+}
+
+// commit makes entries the folder's latest for their nodes.
+func (a *Authority) commit(nodes ...*Node) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	entries := make([][]byte, len(nodes))
+	for i, n := range nodes {
+		var err error
+		if entries[i], err = json.Marshal(n); err != nil {
+			return err
+		}
+	}
+	if err := a.log(nodesFile).Append(entries...); err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		a.remember(n)
+	}
+	return nil
 }
 
 // put checks and signs n, and then commits it.
@@ -154,48 +210,31 @@ func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
 	if err := a.checkNode(n); err != nil {
 		return nil, err
 	}
-	file, err := a.grant(n)
+	record := fleet.Record{State: n.State, Pool: n.Pool}
+	credentials, err := a.signer.Issue(n.Role, n.ID, [32]byte(n.Seed))
 	if err != nil {
 		return nil, err
 	}
-	entry, err := json.Marshal(n)
+	if n.Role == fleet.RoleExit {
+		record.Exit = &fleet.Exit{ID: n.ID, Card: credentials.Certificate, Addr: n.Addr, Zone: n.Zone}
+	} else {
+		record.Relay = n.relay()
+	}
+	if n.Record, err = a.sign(record); err != nil {
+		return nil, err
+	}
+	n.Signed, n.NewSecret, n.keepName = n.Record.Signed, false, false
+	file, err := a.file(n, credentials)
 	if err != nil {
 		return nil, err
 	}
-	if out != "" {
-		if err := a.checkReplaceable(out, n); err != nil {
-			return nil, err
-		}
-		if err := file.Save(out); err != nil {
-			return nil, err
-		}
+	if out == "" {
+		return file, a.commit(n)
 	}
-	if err := a.log(nodesFile).Append(entry); err != nil {
+	if err := a.checkReplaceable(out, n); err != nil {
 		return nil, err
 	}
-	a.remember(n)
-	return file, nil
-}
-
-// checkReplaceable keeps a slip of the hand from destroying a file. Only an
-// empty file may be replaced, or a node file that no other node here needs.
-func (a *Authority) checkReplaceable(path string, n *Node) error {
-	folder, _ := os.Stat(a.dir)
-	parent, _ := os.Stat(filepath.Dir(path))
-	if os.SameFile(folder, parent) && filepath.Ext(path) != ".toml" {
-		return fmt.Errorf("%s: inside the network's folder, a node file's name must end in .toml", path)
-	}
-	if info, err := os.Stat(path); err != nil || info.Size() == 0 || !info.Mode().IsRegular() {
-		return nil // writing will say if something is wrong
-	}
-	old, err := nodefile.Load(path, nodefile.AnyRole)
-	if err != nil {
-		return fmt.Errorf("%s is in the way: mend it, remove it or write elsewhere (%w)", path, err)
-	}
-	if i, known := a.find(old.ID); known && old.Authority == a.PublicKey() && old.ID != n.ID && a.nodes[i].State != fleet.Retired {
-		return fmt.Errorf("%s is the file of %s %q: write elsewhere", path, old.Role, old.Name)
-	}
-	return nil
+	return file, statefile.WriteWith(out, file.Marshal(), func() error { return a.commit(n) })
 }
 
 func (a *Authority) checkNode(n *Node) error {
@@ -245,39 +284,6 @@ func (n *Node) ports() (first, last uint16) {
 		return n.Addr.Port(), fleet.DirectoryAddr(n.Addr).Port()
 	}
 	return n.Addr.Port(), n.Addr.Port()
-}
-
-// grant signs a new record for n and returns n's file.
-func (a *Authority) grant(n *Node) (*nodefile.Node, error) {
-	credentials, err := a.signer.Issue(n.Role, n.ID, [32]byte(n.Seed))
-	if err != nil {
-		return nil, err
-	}
-	g := nodefile.Grant{Name: n.Name, Credentials: credentials}
-	record := fleet.Record{State: n.State, Pool: n.Pool}
-	if n.Role == fleet.RoleExit {
-		record.Exit = &fleet.Exit{ID: n.ID, Card: credentials.Certificate, Addr: n.Addr, Zone: n.Zone}
-		g.RosterKey = a.rosterKey()
-		if n.Settings.MirrorDir != "" {
-			g.MirrorKey = a.mirrorKey()
-		}
-	} else {
-		record.Relay = n.relay()
-	}
-	if n.Record, err = a.sign(record); err != nil {
-		return nil, err
-	}
-	n.NewSecret, n.keepName = false, false
-	if g.Delegations, err = a.delegate(n); err != nil {
-		return nil, err
-	}
-	n.Signed, g.Record = n.Record.Signed, n.Record.Signed
-	for _, r := range a.ExitRecords() {
-		if r.Exit.ID != n.ID {
-			g.Exits = append(g.Exits, r.Signed)
-		}
-	}
-	return nodefile.New(g, *n.Settings)
 }
 
 // relay returns n's entry for clients. The secret and the generated key change

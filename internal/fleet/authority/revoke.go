@@ -11,7 +11,8 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
-// FindUsers returns the latest account of each name, or fails if one is unknown.
+// FindUsers returns the latest account of each name, one that is not revoked if there
+// is any. It fails if a name is unknown, or may belong to an account that the folder lacks.
 func (a *Authority) FindUsers(names ...string) ([]User, error) {
 	// Older folders may hold two spellings of one name, so an exact match comes first.
 	exact, alike := make(map[string]User, len(names)), make(map[string]User, len(names))
@@ -19,7 +20,8 @@ func (a *Authority) FindUsers(names ...string) ([]User, error) {
 		exact[name], alike[cleanName(name)] = User{}, User{}
 	}
 	revoked, err := a.Revoked()
-	if err != nil {
+	learned, learnedErr := a.readRecords(learnedFile)
+	if err := errors.Join(err, learnedErr); err != nil {
 		return nil, err
 	}
 	for u, err := range a.Users() {
@@ -29,14 +31,17 @@ func (a *Authority) FindUsers(names ...string) ([]User, error) {
 		if _, wanted := exact[u.Name]; wanted && !revoked[u.ID] && !u.Expired(time.Now()) {
 			exact[u.Name] = u
 		}
-		if _, wanted := alike[cleanName(u.Name)]; wanted {
+		if old, wanted := alike[cleanName(u.Name)]; wanted && (old.Name == "" || revoked[old.ID] || !revoked[u.ID]) {
 			alike[cleanName(u.Name)] = u
 		}
 	}
-	users := make([]User, len(names))
+	users, freedElsewhere := make([]User, len(names)), revokedBy(learned)
 	for i, name := range names {
 		if users[i] = cmp.Or(exact[name], alike[cleanName(name)]); users[i].Name == "" {
 			return nil, fmt.Errorf("there is no account named %q", name)
+		} else if freedElsewhere[users[i].ID] {
+			return nil, fmt.Errorf("the account %q was revoked from another copy of this folder, which may have given the name to a new one. "+
+				"Only --invite-file can revoke that", name)
 		}
 	}
 	return users, nil
@@ -56,42 +61,59 @@ func (a *Authority) Revoke(ids ...fleet.AccountID) (int, error) {
 			fresh = append(fresh, id)
 		}
 	}
+	return len(fresh), a.signRevocations(fresh)
+}
+
+func (a *Authority) signRevocations(ids []fleet.AccountID) error {
 	var records []*fleet.Record
-	for batch := range slices.Chunk(fresh, fleet.MaxRevokedPerRecord) {
+	for batch := range slices.Chunk(ids, fleet.MaxRevokedPerRecord) {
 		r, err := a.sign(fleet.Record{Revoked: batch})
 		if err != nil {
-			return 0, err
+			return err
 		}
 		records = append(records, r)
 	}
-	return len(fresh), a.log(revocationsFile).Append(ledger.LogEntries(records)...)
+	return a.appendRecords(revocationsFile, records)
 }
 
 // Revoked returns the set of revoked accounts.
 func (a *Authority) Revoked() (map[fleet.AccountID]bool, error) {
-	records, err := a.readRecords(revocationsFile)
+	records, err := a.readRecords(revocationsFile, learnedFile)
+	return revokedBy(records), err
+}
+
+func revokedBy(records []*fleet.Record) map[fleet.AccountID]bool {
 	revoked := map[fleet.AccountID]bool{}
 	for _, r := range records {
 		for _, id := range r.Revoked {
 			revoked[id] = true
 		}
 	}
-	return revoked, err
+	return revoked
 }
 
 // Records returns all that exits should know: each node's latest record, and
 // every revocation, enrolment and amendment.
 func (a *Authority) Records() ([]*fleet.Record, error) {
-	revocations, err := a.readRecords(revocationsFile)
-	enrolments, enrolErr := a.readRecords(enrolmentsFile)
-	amendments, amendErr := a.readRecords(amendmentsFile)
-	return slices.Concat(a.nodeRecords(), revocations, enrolments, amendments), errors.Join(err, enrolErr, amendErr)
+	records, err := a.readRecords(revocationsFile, enrolmentsFile, amendmentsFile, learnedFile)
+	a.allRead = err == nil
+	return append(a.nodeRecords(), records...), err
 }
 
-func (a *Authority) readRecords(name string) ([]*fleet.Record, error) {
-	records, err := ledger.ReadLog(a.log(name))
+func (a *Authority) readRecords(logs ...string) (records []*fleet.Record, err error) {
+	for _, name := range logs {
+		some, failed := ledger.ReadLog(a.log(name))
+		records, err = append(records, some...), errors.Join(err, failed)
+	}
 	for _, r := range records {
 		a.lastRevision = max(a.lastRevision, r.Revision)
 	}
 	return records, err
+}
+
+func (a *Authority) appendRecords(log string, records []*fleet.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	return a.log(log).Append(ledger.LogEntries(records)...)
 }

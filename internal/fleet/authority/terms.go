@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -43,6 +44,15 @@ func ParseQuota(text string) (uint32, error) {
 		return 0, fmt.Errorf("quota %q: write it as 500MB, 50GB or 1.5TB", text)
 	}
 	return uint32(n / 1e6), nil
+}
+
+// ParseSessions reads a limit on an account's sessions. Empty text is none of its own.
+func ParseSessions(text string) (uint16, error) {
+	n, err := strconv.ParseUint(cmp.Or(text, "0"), 10, 16)
+	if err != nil {
+		return 0, fmt.Errorf("max-sessions %q: write a whole number up to %d", text, math.MaxUint16)
+	}
+	return uint16(n), nil
 }
 
 // A rate must say "bit": 20MB and 20Mb differ eightfold.

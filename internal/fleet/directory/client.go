@@ -92,6 +92,20 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // Sync gives add every record that the exit had at the start and l lacks, and
 // gives the exit every record that l had and it lacks.
 func (c *Client) Sync(ctx context.Context, l *ledger.Ledger, add func(signed ...[]byte) error) error {
+	return c.eachPage(ctx, l, func(page pullReply) error {
+		if err := add(page.Records...); err != nil {
+			return err
+		}
+		return c.pushMissing(ctx, l, page)
+	})
+}
+
+// Pull gives add all that the exit has in the buckets where it differs from l, and gives the exit nothing.
+func (c *Client) Pull(ctx context.Context, l *ledger.Ledger, add func(signed ...[]byte) error) error {
+	return c.eachPage(ctx, l, func(page pullReply) error { return add(page.Records...) })
+}
+
+func (c *Client) eachPage(ctx context.Context, l *ledger.Ledger, use func(pullReply) error) error {
 	for from := 0; from < ledger.Buckets; {
 		page, err := call[pullReply](ctx, c, pageTimeout, pathPull, pull{from, *l.Digests()})
 		if err != nil {
@@ -100,10 +114,7 @@ func (c *Client) Sync(ctx context.Context, l *ledger.Ledger, add func(signed ...
 		if page.Next <= from {
 			return errors.New("the exit's reply makes no progress")
 		}
-		if err := add(page.Records...); err != nil {
-			return err
-		}
-		if err := c.pushMissing(ctx, l, page); err != nil {
+		if err := use(page); err != nil {
 			return err
 		}
 		from = page.Next

@@ -64,10 +64,10 @@ func TestMovesReachExitsAndTheFolderButNotTooOften(t *testing.T) {
 	r.awaitRefusal(exits, node)
 
 	o := testkit.Must(operator.New(r.Authority))
-	if d := o.Publish(t.Context()); d.Foreign != 0 {
-		t.Errorf("a move is taken for another folder's record: %+v", d)
+	records, _ := o.Pull(t.Context())
+	if news := testkit.Must(r.CatchUp(records)); news.Foreign != 0 {
+		t.Errorf("a move is taken for another folder's record: %+v", news)
 	}
-	testkit.Check(t, r.FollowMoves(o.Moves()))
 	if got := testkit.Must(r.AddUser("ada", fleet.Account{})).Relays[0]; got != *first.Record.Relay {
 		t.Errorf("an invite has %+v", got)
 	}

@@ -1,13 +1,16 @@
-// Package kit writes what puts a network's nodes on their servers: firewall
-// rules, the part of each systemd unit that loads them, and a script that copies
-// and starts everything over ssh.
+// Package kit writes what puts a network's nodes on their servers: their files,
+// firewall rules, the part of each systemd unit that loads those, and a script
+// that copies and starts everything over ssh. All of it comes from the folder.
 package kit
 
 import (
+	_ "embed"
 	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,92 +22,69 @@ import (
 // Script is the name of the script that Write leaves.
 const Script = "deploy.sh"
 
-// Node names have only characters that a shell, a path and a unit's name take as they are.
-const scriptHead = `#!/bin/sh
-# Usage: sh deploy.sh PACKAGE.deb [NAME...]
-# Installs the package and starts the nodes, all or those named, as root over ssh.
-# A node that is running keeps running, and only its firewall is brought up to date.
-set -eu
-package=${1:?give the .deb file}
-shift
-wanted=" $* " here=$(dirname "$0") failed=
+//go:embed deploy.sh
+var script string
 
-install() {
-	ssh "root@$3" 'cat >/root/larchway.deb && apt-get install -qy /root/larchway.deb nftables' <"$package" || return
-	unit=larchway-$2@$1
-	for file in "toml /etc/larchway/$1.toml" "nft /etc/larchway/$1.nft" "conf /etc/systemd/system/$unit.service.d/firewall.conf"; do
-		to=${file#* }
-		[ ! -e "$here/$1.${file%% *}" ] || ssh "root@$3" "umask 077 && mkdir -p ${to%/*} && cat >$to" <"$here/$1.${file%% *}" || return
-	done
-	ssh -n "root@$3" "nft -f /etc/larchway/$1.nft && systemctl daemon-reload && systemctl enable --now $unit"
-}
+var unitNamePattern = regexp.MustCompile(`^[A-Za-z0-9._@-]+$`)
 
-node() {
-	case $wanted in "  " | *" $1 "*) install "$@" || failed="$failed $1" ;; esac
-}
-
-`
-
-const scriptTail = `
-[ -z "$failed" ] || { echo "Not started:$failed" >&2; exit 1; }
-`
-
-// Write fills dir for the nodes in service, beside their NAME.toml. An exit's
-// directory also admits the operators' ranges, or anybody if there are none.
-func Write(dir string, nodes []*authority.Node, operators []netip.Prefix) error {
-	sources := map[fleet.Role][]netip.Prefix{}
-	for _, n := range nodes {
-		sources[n.Role] = append(sources[n.Role], n.MoveWithin...)
-		for _, addr := range append([]netip.AddrPort{n.Addr, n.Settings.Listen}, n.Spares...) {
-			if ip := addr.Addr(); ip.IsGlobalUnicast() {
-				sources[n.Role] = append(sources[n.Role], netip.PrefixFrom(ip, ip.BitLen()))
-			}
-		}
+// CheckName refuses a node's name that a systemd unit's name cannot hold as it is.
+func CheckName(name string) error {
+	if !unitNamePattern.MatchString(name) {
+		return fmt.Errorf("name %q: systemd needs one of only A to Z, a to z, digits and . _ @ -", name)
 	}
-	script := scriptHead
-	var errs []error
-	write := func(name, text string) { errs = append(errs, statefile.Write(filepath.Join(dir, name), []byte(text))) }
-	for _, n := range nodes {
-		script += fmt.Sprintf("node %s %s %s\n", n.Name, n.Role, n.Addr.Addr())
-		write(n.Name+".nft", firewall(n, sources, operators))
+	return nil
+}
+
+// NodeFile returns where a kit has a node's file.
+func NodeFile(dir, name string) string { return filepath.Join(dir, name+".toml") }
+
+// Write fills dir for the nodes in service. An exit's directory also admits the
+// operators' ranges, or anybody if there are none.
+func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnings []string, err error) {
+	var nodes, retired []string
+	rules := newFirewall(a, operators)
+	write := func(name, text string) {
+		err = errors.Join(err, statefile.Write(filepath.Join(dir, name), []byte(text)))
+	}
+	for _, n := range a.Nodes() {
+		switch badName := CheckName(n.Name); {
+		case n.State == fleet.Retired:
+			retired = append(retired, fmt.Sprintf("%s %s %d", n.Name, n.Role, n.ID))
+			continue
+		case badName != nil:
+			warnings = append(warnings, fmt.Sprintf("%s leaves a node out: %v", Script, badName))
+			continue
+		case n.Seed == nil:
+			warnings = append(warnings, fmt.Sprintf("%s leaves out %s at %s, which another copy of the folder added. "+
+				"Copy its file from its server to %s, list it under its own name, and run this again.", Script, n.Name, n.Addr, dir))
+			continue
+		case n.Unsure:
+			warnings = append(warnings, fmt.Sprintf("the file of %s is not written, since another copy of the folder may have changed its settings. "+
+				"Copy it from its server to %s, and run this again.", n.Name, dir))
+		default:
+			err = errors.Join(err, writeNodeFile(dir, a, n))
+		}
+		nodes = append(nodes, fmt.Sprintf("%s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0]))
+		write(n.Name+".nft", rules.of(n))
 		write(n.Name+".conf", fmt.Sprintf("[Service]\nExecStartPre=+/usr/sbin/nft -f /etc/larchway/%s.nft\n", n.Name))
 	}
-	write(Script, script+scriptTail)
-	return errors.Join(errs...)
+	write(Script, strings.NewReplacer("@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", strings.Join(retired, "\n")).Replace(script))
+	return append(warnings, rules.warnings()...), err
 }
 
-// firewall returns rules that concern only the node's own ports, so they cannot lock anybody out.
-func firewall(n *authority.Node, sources map[fleet.Role][]netip.Prefix, operators []netip.Prefix) string {
-	port := n.Addr.Port()
-	if listen := n.Settings.Listen; listen.IsValid() {
-		port = listen.Port()
+// writeNodeFile gives the folder any edits in the kit's file of n, and the file all that the folder has.
+func writeNodeFile(dir string, a *authority.Authority, n *authority.Node) error {
+	path := NodeFile(dir, n.Name)
+	settings, err := a.EditedSettings(n, path, func(string) bool { return false })
+	if err != nil {
+		return err
 	}
-	rules := fmt.Sprintf("\t\t# Port %d is public, for TCP and UDP. Open it in any other firewall too.\n", port)
-	if n.Role == fleet.RoleExit {
-		exits, relays := sources[fleet.RoleExit], sources[fleet.RoleRelay]
-		rules = "\t\tiif lo accept\n" + only("udp", port, relays) + only("tcp", port, exits)
-		if len(operators) > 0 {
-			rules += only("tcp", port+2, slices.Concat(exits, relays, operators))
-		}
+	if reflect.DeepEqual(settings, n.Settings) {
+		return a.WriteFile(n, path)
 	}
-	return fmt.Sprintf("table inet larchway_%d\nflush table inet larchway_%[1]d\ntable inet larchway_%[1]d {\n"+
-		"\tchain input {\n\t\ttype filter hook input priority 0\n%s\t}\n}\n", n.ID, rules)
-}
-
-// only returns the rules that close a port to all but some sources.
-func only(protocol string, port uint16, sources []netip.Prefix) (rules string) {
-	var byFamily [2][]string
-	for _, p := range sources {
-		if p.Addr().Is4() {
-			byFamily[0] = append(byFamily[0], p.String())
-		} else {
-			byFamily[1] = append(byFamily[1], p.String())
-		}
-	}
-	for i, family := range []string{"ip", "ip6"} {
-		if len(byFamily[i]) > 0 {
-			rules += fmt.Sprintf("\t\t%s dport %d %s saddr { %s } accept\n", protocol, port, family, strings.Join(byFamily[i], ", "))
-		}
-	}
-	return rules + fmt.Sprintf("\t\t%s dport %d drop\n", protocol, port)
+	_, err = a.ChangeNode(n.Name, path, func(spec *authority.NodeSpec, _ *fleet.State) error {
+		spec.Settings = settings
+		return nil
+	})
+	return err
 }

@@ -43,7 +43,14 @@ func (n *Node) CoverSeed() identity.Seed {
 func (n *Node) At(record *fleet.Record) (*Node, error) {
 	moved := *n
 	moved.Record = record
+	moved.Follow(n.Addr(), moved.Addr())
 	return &moved, moved.check()
+}
+
+// NameIsMadeUp reports whether a relay's server name is generated, and not the operator's choice.
+func (n *Node) NameIsMadeUp() bool {
+	name := n.Record.Relay.ServerName
+	return name == n.grant.MadeUpName || name == n.CoverSeed().Name()
 }
 
 // ErrDelegationVoid marks a relay whose record the authority has signed again since its file.
@@ -76,6 +83,16 @@ func (n *Node) Spares() (spares []netip.AddrPort) {
 	return spares
 }
 
+// Ranges returns those in which the addresses from the relay's hook may lie.
+func (n *Node) Ranges() (ranges []netip.Prefix) {
+	for _, d := range n.Delegations {
+		if !d.Range.IsSingleIP() {
+			ranges = append(ranges, d.Range)
+		}
+	}
+	return ranges
+}
+
 // SparesAfter returns those of a relay's spares that are left once it has moved to addr.
 func SparesAfter(spares []netip.AddrPort, addr netip.AddrPort) []netip.AddrPort {
 	if i := slices.Index(spares, addr); i >= 0 {
@@ -85,7 +102,7 @@ func SparesAfter(spares []netip.AddrPort, addr netip.AddrPort) []netip.AddrPort 
 }
 
 // Move signs the relay's move to addr, and returns the relay as it is there: with
-// a new secret and, unless it has a certificate of its own, a new name and key.
+// a new secret, and with a new name and key if those are generated.
 func (n *Node) Move(addr netip.AddrPort) (*Node, error) {
 	if err := n.MayMove(); err != nil {
 		return nil, err
@@ -97,7 +114,9 @@ func (n *Node) Move(addr netip.AddrPort) (*Node, error) {
 	seed, entry := n.grant.Credentials.Seed, *n.Record.Relay
 	entry.Addr, entry.Secret = addr, NewSecret()
 	if cover := CoverSeed(seed, entry.Secret); !n.OwnCertificate() {
-		entry.ServerName, entry.Pin = cover.Name(), cover.Pin()
+		if entry.Pin = cover.Pin(); n.NameIsMadeUp() {
+			entry.ServerName = cover.Name()
+		}
 	}
 	record, err := fleet.MoveSigner(seed).SignMove(n.Delegations[i], n.Record.Moves+1, entry)
 	if err != nil {

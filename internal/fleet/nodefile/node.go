@@ -6,7 +6,6 @@ package nodefile
 import (
 	"errors"
 	"net/netip"
-	"slices"
 
 	"larchway.example/larchway/internal/fleet"
 )
@@ -20,6 +19,9 @@ type Grant struct {
 
 	// Delegations say where a relay may move: its spare addresses in order, and then its hook's ranges.
 	Delegations [][]byte `json:",omitempty"`
+
+	// MadeUpName is a relay's server name, if that is a generated one.
+	MadeUpName string `json:",omitempty"`
 
 	RosterKey [32]byte // exits only; all of a network's hold the same
 	MirrorKey [32]byte `json:",omitzero"` // only for an exit that writes the mirrors' files
@@ -102,7 +104,7 @@ func (n *Node) check() error {
 	if n.MirrorDir != "" && n.MirrorKey == [32]byte{} {
 		return conflict("mirror-dir", `the exit needs a key for that: set it with "larchway node set"`)
 	}
-	if n.MoveHook != "" && !slices.ContainsFunc(n.Delegations, func(d *fleet.Delegation) bool { return !d.Range.IsSingleIP() }) {
+	if n.MoveHook != "" && len(n.Ranges()) == 0 {
 		return conflict("move-hook", `it needs the ranges of its addresses: give them with --move-within to "larchway node add" or "node set"`)
 	}
 	return n.Settings.check(n.Record, ownCertificate)
@@ -110,6 +112,9 @@ func (n *Node) check() error {
 
 // Records returns every record in the node's file.
 func (n *Node) Records() []*fleet.Record { return append([]*fleet.Record{n.Record}, n.Exits...) }
+
+// Seed returns that from which the node's keys derive.
+func (n *Node) Seed() [32]byte { return n.grant.Credentials.Seed }
 
 // Addr returns the address at which others reach the node.
 func (n *Node) Addr() netip.AddrPort {

@@ -101,6 +101,47 @@ func (s *Settings) OwnCertificate() bool {
 	return s.ACME || s.CertFile != "" || s.BehindProxy
 }
 
+// Follow keeps Listen on a node's public address as that changes, if it was there.
+// An address behind NAT or a proxy stays, since its front leads to it.
+func (s *Settings) Follow(from, to netip.AddrPort) {
+	ip, port := s.Listen.Addr(), s.Listen.Port()
+	if s.BehindProxy || ip != from.Addr() && !ip.IsUnspecified() {
+		return
+	}
+	if !ip.IsUnspecified() {
+		ip = to.Addr()
+	}
+	if port == from.Port() {
+		port = to.Port()
+	}
+	s.Listen = netip.AddrPortFrom(ip, port)
+}
+
+// Merge makes in s the changes that lead from base to edited. It leaves out, and
+// returns, the keys that s has changed in another way.
+func (s *Settings) Merge(role fleet.Role, base, edited Settings) (clashes []string, err error) {
+	before, after := base.Flags(role), edited.Flags(role)
+	s.Flags(role).VisitAll(func(f *pflag.Flag) {
+		was, wanted := before.Lookup(f.Name).Value.String(), after.Lookup(f.Name).Value.String()
+		switch now := f.Value.String(); {
+		case wanted == was || wanted == now:
+		case now != was:
+			clashes = append(clashes, f.Name)
+		default:
+			err = errors.Join(err, Replace(f.Value, wanted))
+		}
+	})
+	return clashes, err
+}
+
+// Replace gives a setting a new value, where Set would add to a list.
+func Replace(setting pflag.Value, text string) error {
+	if list, ok := setting.(pflag.SliceValue); ok {
+		return list.Replace([]string{text})
+	}
+	return setting.Set(text)
+}
+
 // A settingError blames one key, so that a file can name its line.
 type settingError struct {
 	key string

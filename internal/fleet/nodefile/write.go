@@ -2,6 +2,7 @@ package nodefile
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
@@ -52,6 +53,8 @@ func (n *Node) Marshal() []byte {
 		fmt.Fprintf(&b, "%s\n", line)
 	}
 	b.WriteString("\"\"\"\n")
+	// By this, deploy.sh knows the later of two files, and one that has been edited.
+	fmt.Fprintf(&b, "# written for network %x at revision %d with sha256 %x\n", n.Authority[:6], n.Record.Revision, sha256.Sum256(b.Bytes()))
 	return b.Bytes()
 }
 

@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
@@ -45,7 +44,7 @@ func (o *Operator) follow(m authority.Monitor, l directory.Listing) error {
 	}
 	var nodes []*authority.Node
 	add := func(id fleet.NodeID, r *fleet.Record, spec authority.NodeSpec) {
-		spec.Name = cmp.Or(m.Names[id], fmt.Sprintf("%s-%d", spec.Role, id))
+		spec.Name = cmp.Or(m.Names[id], authority.NameOf(spec.Role, id))
 		nodes = append(nodes, &authority.Node{NodeSpec: spec, ID: id, State: r.State, Record: r})
 	}
 	for _, r := range o.ledger.ExitRecords() {

@@ -2,18 +2,10 @@ package operator
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 )
-
-// Moves returns the records of the relays that have moved by themselves, as far
-// as the last Survey or Publish found.
-func (o *Operator) Moves() []*fleet.Record {
-	return slices.DeleteFunc(o.ledger.Nodes(), func(r *fleet.Record) bool { return r.Moves == 0 })
-}
 
 // learnMoves returns, by signed record, how long ago each move reached the first exit.
 func (o *Operator) learnMoves(statuses []directory.Status) map[string]time.Duration {

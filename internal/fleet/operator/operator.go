@@ -68,16 +68,25 @@ func (o *Operator) askExits(ask func(i int, c *directory.Client) error) []error 
 	return errs
 }
 
+// byName returns those of askExits' errors that are not nil, by the exit's name.
+func (o *Operator) byName(errs []error) map[string]error {
+	named := map[string]error{}
+	for i, err := range errs {
+		if err != nil {
+			named[o.exits[i].Name] = err
+		}
+	}
+	return named
+}
+
 // A Delivery is the outcome of Publish.
 type Delivery struct {
 	Reached int               // exits that have every record on their disks
 	Missed  map[string]error  // by the exit's name
 	Unsaved map[string]string // exits that obey the records but could not store them, and why
-	// Foreign counts records that the exits have and the folder lacks. They
-	// were signed from another copy of it.
+	// Foreign counts records that the exits have and the folder lacked when it was
+	// read. Another command has signed them since, or another copy of the folder.
 	Foreign int
-	// LastID is the highest id of a node in the folder or at any exit.
-	LastID fleet.NodeID
 }
 
 // Publish gives every exit all the records that it lacks. Reaching one is
@@ -100,11 +109,10 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 		}
 		return err
 	})
-	d := Delivery{Missed: map[string]error{}, Unsaved: map[string]string{}}
+	d := Delivery{Missed: o.byName(errs), Unsaved: map[string]string{}}
 	for i, err := range errs {
 		switch name, fault := o.exits[i].Name, statuses[i].Load.DiskFault; {
 		case err != nil:
-			d.Missed[name] = err
 		case fault != "":
 			d.Unsaved[name] = fault
 		default:
@@ -112,8 +120,5 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 		}
 	}
 	d.Foreign = int(foreign.Load())
-	for _, r := range o.ledger.Nodes() {
-		d.LastID = max(d.LastID, fleet.NodeID(r.Key().ID))
-	}
 	return d
 }

@@ -12,7 +12,7 @@ import (
 // Usage adds up what the exits have counted for some accounts, or for all if none
 // is given. The errors are those of the exits that are left out, by name.
 func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (sums map[fleet.AccountID]usage.Entry, missed map[string]error) {
-	sums, missed = map[fleet.AccountID]usage.Entry{}, map[string]error{}
+	sums = map[fleet.AccountID]usage.Entry{}
 	var mu sync.Mutex
 	add := func(p usage.Packed, err error) error {
 		mu.Lock()
@@ -31,12 +31,7 @@ func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (sums map[
 		}
 		return err
 	})
-	for i, err := range errs {
-		if err != nil {
-			missed[o.exits[i].Name] = err
-		}
-	}
-	return sums, missed
+	return sums, o.byName(errs)
 }
 
 // NumExits returns how many exits are in service.

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+)
+
+// This ssh acts on a folder for each host, where the other programs only note their calls.
+const standInSSH = `#!/bin/sh
+[ "$1" != -n ] || shift
+export HOST="$PWD/hosts/${1#root@}"
+shift
+mkdir -p "$HOST/root" "$HOST/etc/larchway"
+inside() { sed -E "s,/(etc|root)/,$HOST&,g"; }
+if [ "$*" = sh ]; then inside | sh; else sh -c "$(echo "$*" | inside)"; fi
+`
+
+const (
+	firstNodes = "e1 exit ~1:17000 --allow-dest 10.0.0.0/8\ne2 exit ~2:17000\nr1 relay ~11:17443\n"
+	bulk       = "node bulk --list list --out servers"
+)
+
+func newDeployedDesk(t *testing.T) *desk {
+	d := newDesk(t)
+	testkit.Check(t, os.Mkdir("bin", 0o700))
+	d.write("bin/ssh", standInSSH)
+	for _, name := range []string{"apt-get", "nft", "systemctl"} {
+		d.write("bin/"+name, "#!/bin/sh\necho "+name+` "$@" >>"$HOST/calls"`+"\n")
+	}
+	t.Setenv("PATH", testkit.Must(filepath.Abs("bin"))+":"+os.Getenv("PATH"))
+	d.write("list", firstNodes)
+	d.run(bulk)
+	d.deploy(true)
+	return d
+}
+
+func (d *desk) deploy(succeeds bool, names ...string) {
+	d.Helper()
+	if out, err := exec.Command("sh", append([]string{"servers/deploy.sh", os.DevNull}, names...)...).CombinedOutput(); (err == nil) != succeeds {
+		d.Fatalf("deploy.sh %s: %v\n%s", names, err, out)
+	}
+}
+
+func (d *desk) onServer(host, path string) string { return "hosts/" + d.prefix + host + "/" + path }
+
+func TestTheScriptStartsTheNodesThatAreNamed(t *testing.T) {
+	d := newDeployedDesk(t)
+	testkit.Check(t, os.RemoveAll("hosts"))
+	d.deploy(false, "e1", "e3")
+	d.deploy(true, "e1")
+	equal(t, "hosts", len(testkit.Must(os.ReadDir("hosts"))), 1)
+	equal(t, "the file", d.read(d.onServer("1", "etc/larchway/e1.toml")), d.read("servers/e1.toml"))
+	d.contains("the calls", d.read(d.onServer("1", "calls")), "enable --now larchway-exit@e1")
+}
+
+func TestDeployingUndoesNoSetting(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("1", "etc/larchway/e1.toml")
+	d.run("node set --name e1 --allow-dest= --offline")
+	d.write(served, d.read("e1.toml"))
+	d.deploy(true)
+	equal(t, "ranges after the old script", len(d.file(served).AllowDest), 0)
+
+	d.run("node set --name e1 --memory 1GiB --offline")
+	d.edit("servers/e1.toml", "max-sessions = 0", "max-sessions = 9")
+	d.run(bulk)
+	d.deploy(true)
+	e1 := d.file(served)
+	equal(t, "settings", []any{len(e1.AllowDest), e1.Memory, e1.MaxSessions}, []any{0, int64(1 << 30), 9})
+
+	d.edit(served, "allow-smtp = false", "allow-smtp = true")
+	d.run(bulk)
+	d.deploy(true)
+	d.run("node set --name e1 --memory 3GiB --offline")
+	d.run(bulk)
+	d.deploy(false)
+	equal(t, "the edit on the server", d.file(served).AllowSMTP, true)
+	d.run("node set --name e1 --offline --out " + served)
+	d.run(bulk)
+	d.deploy(true)
+	e1 = d.file(served)
+	equal(t, "settings", []any{e1.AllowSMTP, e1.Memory, e1.MaxSessions}, []any{true, int64(3 << 30), 9})
+}
+
+func TestARetiredNodeStaysOutUntilItIsReplaced(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("2", "etc/larchway/e2.toml")
+	d.run("node retire --name e2 --offline")
+	d.run(bulk)
+	d.contains("the report", d.said, "was retired")
+	d.deploy(true)
+	equal(t, "the node on the seized machine", d.file(served).ID, fleet.NodeID(2))
+
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "its successor", d.file(served).ID, fleet.NodeID(4))
+	_, after, stopped := strings.Cut(d.read(d.onServer("2", "calls")), "disable --now larchway-exit@e2")
+	equal(t, "stopped, and then started", stopped && strings.Contains(after, "enable --now larchway-exit@e2"), true)
+	d.contains("its rules", d.read("servers/e2.nft"), "delete table inet larchway_2\n")
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/gossip"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+var operatorCommands = map[string]func() *cobra.Command{
+	"node add": nodeAddCommand, "node set": nodeSetCommand, "node bulk": nodeBulkCommand, "node list": nodeListCommand,
+	"node drain": nodeDrainCommand, "node retire": nodeRetireCommand, "node users": nodeUsersCommand,
+	"user add": userAddCommand, "user bulk": userBulkCommand, "user set": userSetCommand, "user revoke": userRevokeCommand,
+	"user list": userListCommand, "user invite": userInviteCommand, "user reinvite": userReinviteCommand, "user usage": userUsageCommand,
+	"fleet sync": fleetSyncCommand, "fleet status": fleetStatusCommand, "fleet monitor": fleetMonitorCommand, "mirror add": mirrorAddCommand,
+}
+
+// A desk is where an operator types commands on the folder "net". In a command, ~ stands
+// for the first three bytes of addresses on loopback that the test has to itself.
+type desk struct {
+	*testing.T
+	prefix string
+	said   string // by the last command, on standard error
+}
+
+func newDesk(t *testing.T) *desk {
+	t.Chdir(t.TempDir())
+	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
+	d := &desk{T: t, prefix: fmt.Sprintf("127.%d.%d.", 100+rand.N(150), rand.N(250))}
+	probe, err := net.Listen("tcp", d.prefix+"1:0")
+	if err != nil {
+		t.Skipf("this system has only one loopback address: %v", err)
+	}
+	probe.Close()
+	return d
+}
+
+// newLiveDesk has the exit e1, whose directory runs, and the relay r1.
+func newLiveDesk(t *testing.T) (*desk, *gossip.Member) {
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000 --start-alone")
+	exit := d.startExit("e1")
+	d.run("node add --role relay --name r1 --addr ~11:17443 --spare ~12:17443")
+	return d, exit
+}
+
+func (d *desk) startExit(name string) *gossip.Member {
+	m := testkit.Must(gossip.Start(gossip.Config{
+		Node: d.file(name + ".toml"), StateDir: d.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Load: func() directory.Load { return directory.Load{} },
+	}))
+	d.Cleanup(func() { m.Close() })
+	return m
+}
+
+func (d *desk) execute(line string, out, said io.Writer) error {
+	words := strings.Fields(strings.ReplaceAll(line, "~", d.prefix))
+	cmd := operatorCommands[words[0]+" "+words[1]]()
+	cmd.SilenceUsage, cmd.SilenceErrors = true, true
+	cmd.SetOut(out)
+	cmd.SetErr(said)
+	cmd.SetArgs(append([]string{"net"}, words[2:]...))
+	return cmd.Execute()
+}
+
+func (d *desk) try(line string) (string, error) {
+	var out, said strings.Builder
+	err := d.execute(line, &out, &said)
+	d.said = said.String()
+	return out.String(), err
+}
+
+func (d *desk) run(line string) string {
+	d.Helper()
+	out, err := d.try(line)
+	if err != nil {
+		d.Fatalf("%s: %v\n%s", line, err, d.said)
+	}
+	return out
+}
+
+func (d *desk) refuses(line, why string) {
+	d.Helper()
+	if _, err := d.try(line); err == nil || !strings.Contains(err.Error(), why) {
+		d.Errorf("%s: got %v, want an error with %q", line, err, why)
+	}
+}
+
+func (d *desk) contains(what, text, want string) {
+	d.Helper()
+	if want = strings.ReplaceAll(want, "~", d.prefix); !strings.Contains(text, want) {
+		d.Errorf("%s lacks %q:\n%s", what, want, text)
+	}
+}
+
+func (d *desk) file(path string) *nodefile.Node {
+	return testkit.Must(nodefile.Load(path, nodefile.AnyRole))
+}
+
+func (d *desk) invite(line string) *fleet.Invite { return testkit.Must(fleet.ParseInvite(d.run(line))) }
+
+func (d *desk) read(path string) string { return string(testkit.Must(os.ReadFile(path))) }
+
+func (d *desk) write(path, text string) {
+	testkit.Check(d, os.WriteFile(path, []byte(strings.ReplaceAll(text, "~", d.prefix)), 0o700))
+}
+
+func (d *desk) edit(path, from, to string) {
+	d.Helper()
+	d.contains(path, d.read(path), from)
+	d.write(path, strings.Replace(d.read(path), from, to, 1))
+}
+
+// backup returns what loses the folder and puts this copy in its place.
+func (d *desk) backup() (restore func()) {
+	saved := d.TempDir()
+	testkit.Check(d, os.CopyFS(saved, os.DirFS("net")))
+	return func() {
+		testkit.Check(d, os.RemoveAll("net"))
+		testkit.Check(d, os.CopyFS("net", os.DirFS(saved)))
+	}
+}

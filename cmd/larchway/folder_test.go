@@ -1,0 +1,99 @@
+//go:build unix
+
+package main
+
+import (
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet/authority"
+)
+
+func TestACommandThatWaitsForAPipeLeavesTheFolderFree(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("user add --name ada")
+	testkit.Check(t, syscall.Mkfifo("pipe", 0o600))
+	done := make(chan error, 2)
+	start := func(line string, out io.Writer) { go func() { done <- d.execute(line, out, io.Discard) }() }
+	finish := func() { testkit.Check(t, testkit.Receive(t, done)) }
+
+	start("user set --names-file pipe --rate 1mbit", io.Discard)
+	names := testkit.Must(os.OpenFile("pipe", os.O_WRONLY, 0)) // returns once that command reads
+	start("node users --name r1", names)
+	finish()
+	names.Close()
+	finish()
+
+	reader, writer := io.Pipe()
+	start("user list", writer)
+	testkit.Must(reader.Read(make([]byte, 1)))
+	start("user revoke --name ada", io.Discard)
+	finish()
+	go func() { _, _ = io.Copy(io.Discard, reader) }()
+	finish()
+	writer.Close()
+}
+
+func TestANodeThatWasNotAddedLeavesNoFile(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	a := testkit.Must(authority.Open("net"))
+	defer a.Close()
+	testkit.Check(t, os.Remove("net/nodes.log"))
+	testkit.Check(t, os.Mkdir("net/nodes.log", 0o700))
+	_, err := a.AddNode(testkit.Must(parseNodeLine([]string{"r2", "relay", d.prefix + "14:17443"})), "r2.toml")
+	if _, missing := os.Stat("r2.toml"); err == nil || missing == nil {
+		t.Errorf("with a log that cannot be written: %v, and the file: %v", err, missing)
+	}
+}
+
+func TestInitLeavesANetworkThatHasLostItsKey(t *testing.T) {
+	newLiveDesk(t)
+	testkit.Check(t, os.Remove("net/authority.key"))
+	if _, err := authority.Init("net"); err == nil || !strings.Contains(err.Error(), "lost its authority.key") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnExpiredAccountKeepsItsName(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	ada := d.invite("user add --name ada --expires 1ms --max-sessions 1").Account
+	time.Sleep(2 * time.Millisecond)
+	d.refuses("user add --name ada", "has expired")
+	d.run("user set --name ada --expires= --max-sessions=")
+	d.contains("the list", d.run("user list"), ada.ID.String()+"\tactive\t-\t-\t-\t-\t-\n")
+}
+
+func TestAnOlderFileUndoesNoSetting(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.edit("e1.toml", "max-sessions = 0", "max-sessions = 9")
+	d.run("node set --name e1 --allow-dest 10.1.0.0/16 --out upload/e1.toml")
+	d.run("node set --name e1 --memory 1GiB")
+	e1 := d.file("e1.toml")
+	equal(t, "settings", []any{len(e1.AllowDest), e1.MaxSessions, e1.Memory}, []any{1, 9, int64(1 << 30)})
+
+	d.edit("upload/e1.toml", `"2GiB"`, `"3GiB"`)
+	d.refuses("node set --name e1 --out upload/e1.toml", "edit of memory")
+	d.run("node set --name e1 --out upload/e1.toml --memory 4GiB")
+}
+
+func TestEveryCommandRefusesAFlagThatIsGivenTwice(t *testing.T) {
+	top := &cobra.Command{Use: "top", SilenceErrors: true, SilenceUsage: true}
+	node := &cobra.Command{Use: "node", Run: func(*cobra.Command, []string) {}}
+	node.Flags().String("config", "", "")
+	node.Flags().StringArray("forward", nil, "")
+	top.AddCommand(node)
+	refuseRepeats(top)
+	top.SetArgs(strings.Fields("node --forward a --forward b --config a"))
+	testkit.Check(t, top.Execute())
+	top.SetArgs(strings.Fields("node --config a --config b"))
+	if err := top.Execute(); err == nil || !strings.Contains(err.Error(), "takes one value") {
+		t.Errorf("got %v", err)
+	}
+}

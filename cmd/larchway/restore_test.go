@@ -1,0 +1,194 @@
+package main
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+)
+
+// eachWay runs a test on a restored folder that can ask the exits, and on one that tells them only later.
+func eachWay(t *testing.T, test func(t *testing.T, flag string)) {
+	t.Run("online", func(t *testing.T) { test(t, "") })
+	t.Run("offline", func(t *testing.T) { test(t, " --offline") })
+}
+
+func TestARestoredFolderChangesOnlyTheTermsThatAreGiven(t *testing.T) {
+	eachWay(t, func(t *testing.T, flag string) {
+		d, exit := newLiveDesk(t)
+		ada := d.invite("user add --name ada --max-sessions 2").Account
+		restore := d.backup()
+		d.run("user set --name ada --quota 5MB --rate 1mbit")
+		restore()
+		d.run("user set --name ada --rate 2mbit" + flag)
+		d.run("fleet sync")
+		equal(t, "terms", exit.Terms(ada), fleet.Account{ID: ada.ID, MaxSessions: 2, QuotaMB: 5, RateKbit: 2000})
+		d.contains("the list", d.run("user list"), "\t2000\t2\t5\n")
+	})
+}
+
+func TestARestoredFolderKeepsARelaysLaterAddressAndSecret(t *testing.T) {
+	eachWay(t, func(t *testing.T, flag string) {
+		d, exit := newLiveDesk(t)
+		restore := d.backup()
+		d.run("node set --name r1 --addr ~13:17443 --new-secret --out later.toml")
+		want := d.file("later.toml").Record.Relay.Target(carrier.TLS)
+		restore()
+		if flag == "" {
+			d.refuses("node set --name r1 --fingerprint firefox", "may have changed its settings")
+			equal(t, "a new link's relay", d.invite("user add --name ada").Relays[0].Target(carrier.TLS), want)
+			flag = " --out later.toml"
+		}
+		d.run("node set --name r1 --fingerprint firefox" + flag)
+		d.run("fleet sync")
+		want.Fingerprint = carrier.Firefox
+		equal(t, "the relay", exit.Relays(fleet.Account{}).Ranked[0].Relay.Target(carrier.TLS), want)
+	})
+}
+
+func TestAChangeDoesNotRecallARelayThatHasMoved(t *testing.T) {
+	eachWay(t, func(t *testing.T, flag string) {
+		d, exit := newLiveDesk(t)
+		d.run("node set --name r1 --server-name www.shop.example --listen ~11:17443")
+		relay := d.file("r1.toml")
+		moved := testkit.Must(relay.Move(relay.Spares()[0]))
+		equal(t, "name and socket", []any{moved.Record.Relay.ServerName, moved.BindAddr()}, []any{"www.shop.example", moved.Addr()})
+		watcher := testkit.Must(directory.Watch(directory.WatchConfig{
+			Node: moved, StateDir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+			Load: func() directory.Load { return directory.Load{} }, OnExits: func([]fleet.Exit) {},
+		}))
+		atExit := func() *fleet.Record { return exit.Relays(fleet.Account{}).Ranked[0] }
+		testkit.Eventually(t, "the move", func() bool { return atExit().Moves == 1 })
+		watcher.Close()
+
+		d.run("node set --name r1 --fingerprint firefox" + flag)
+		d.run("fleet sync")
+		want := moved.Record.Relay.Target(carrier.TLS)
+		want.Fingerprint = carrier.Firefox
+		equal(t, "the relay", atExit().Relay.Target(carrier.TLS), want)
+		d.run("node set --name r1")
+		equal(t, "its next file", []any{d.file("r1.toml").Record.Relay.Target(carrier.TLS), d.file("r1.toml").BindAddr()}, []any{want, want.Addr})
+	})
+}
+
+func TestARestoredFolderKeepsLaterRevocations(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	ada := d.invite("user add --name ada").Account
+	restore := d.backup()
+	d.run("user revoke --name ada")
+	restore()
+	d.run("fleet sync")
+	d.contains("the list", d.run("user list"), "revoked")
+	exit.Close()
+	wiped := d.startExit("e1")
+	d.run("fleet sync")
+	equal(t, "revoked", wiped.Revoked(ada.ID), true)
+}
+
+func TestARestoredFolderDoesNotClaimToRevokeANameThatMayHavePassedOn(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.run("user add --name ada")
+	early := d.backup()
+	d.run("user revoke --name ada")
+	d.run("user revoke --name ada")
+	late := d.backup()
+	d.write("second", d.run("user add --name ada"))
+	for _, restore := range []func(){early, late} {
+		restore()
+		d.refuses("user revoke --name ada", "--invite-file")
+	}
+	d.run("user revoke --invite-file second")
+	equal(t, "revoked", exit.Revoked(testkit.Must(fleet.ParseInvite(d.read("second"))).Account.ID), true)
+}
+
+func TestARestoredFolderKnowsTheLaterNodes(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.run("user add --name ada")
+	restore := d.backup()
+	d.run("node retire --name r1")
+	d.run("node add --role relay --name r1 --addr ~11:17443 --max-carriers 7")
+	d.run("node add --role relay --name r2 --addr ~14:17443")
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	restore()
+
+	d.refuses("node retire --name r1", "no node in service")
+	d.run("user usage")
+	d.contains("the warning", d.said, "exit-5 is left out")
+	d.run("node retire --name relay-4")
+	equal(t, "retired", exit.Retired(4), true)
+	if relays := d.invite("user add --name bob").Relays; len(relays) != 1 || relays[0].ID != 3 {
+		t.Errorf("a new link has %+v", relays)
+	}
+	d.run("node add --role relay --name r3 --addr ~15:17443")
+	equal(t, "the next id", d.file("r3.toml").ID, 6)
+
+	before := d.file("r1.toml")
+	d.refuses("node set --name relay-3 --pool p", "copy its file")
+	d.run("node set --name r1 --pool p")
+	after := d.file("r1.toml")
+	equal(t, "keys and settings", []any{after.Certificate, after.MaxCarriers, after.Record.Relay.Target(0)}, []any{before.Certificate, 7, before.Record.Relay.Target(0)})
+}
+
+func TestAnIDThatWasGivenOutTwiceStaysWithTheFirst(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node add --role relay --name r2 --addr ~14:17443 --pool first")
+	restore()
+	d.run("node add --role relay --name r3 --addr ~15:17443 --offline")
+	d.refuses("fleet sync", "r3")
+	d.run("fleet sync")
+	equal(t, "relays in the first's pool", len(exit.Relays(fleet.Account{Pool: "first"}).Ranked), 1)
+}
+
+func TestARestoredFolderGivesNoListedNodeNewKeys(t *testing.T) {
+	const bulk, first, later = "node bulk --list list --out servers", "e1 exit ~1:17000\nr1 relay ~11:17443\n", "r2 relay ~14:17443\n"
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.write("list", first+later)
+	d.run(bulk)
+	keys := d.file("servers/r2.toml").Certificate
+	restore()
+	d.run(bulk)
+	equal(t, "keys", d.file("servers/r2.toml").Certificate, keys)
+
+	d.run("node set --name r2 --addr ~15:17443")
+	restore()
+	testkit.Check(t, os.RemoveAll("servers"))
+	d.refuses(bulk, "could be relay-3")
+	d.write("list", first+"r2 relay ~15:17443")
+	d.run(bulk)
+	d.contains("the report", d.said, "Added 0 node(s), making 3")
+}
+
+func TestARestoredFolderGoesOnEnrollingAccounts(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("user add --name ada")
+	restore := d.backup()
+	d.run("mirror add --url https://files.example/m/ --ip 192.0.2.1")
+	restore()
+	d.run("user add --name bob")
+	d.contains("the warning", d.said, "mirror add")
+	equal(t, "the folder's own enrolments", strings.Count(d.read("net/enrolments.log"), "\n")-1, 1)
+}
+
+func TestCommandsSideBySideDoNotTakeTheFolderForAnOldCopy(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("user bulk --count 8 --out all.csv")
+	var all sync.WaitGroup
+	for _, n := range "12345678" {
+		all.Go(func() {
+			var said strings.Builder
+			if err := d.execute("user revoke --name user"+string(n), io.Discard, &said); err != nil || strings.Contains(said.String(), "latest") {
+				t.Error(err, &said)
+			}
+		})
+	}
+	all.Wait()
+}

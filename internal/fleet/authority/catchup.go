@@ -1,0 +1,242 @@
+package authority
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// A folder falls behind the fleet when a relay moves by itself, and when it is restored
+// from a backup. Each record states a whole node or a whole set of terms, so whatever
+// such a folder signs would undo what it has missed. So it catches up first. What it
+// signed while no exit could be asked is merged with the news, field by field.
+
+// News is what CatchUp found.
+type News struct {
+	// Foreign counts the records that another copy of the folder signed.
+	Foreign int
+	// Merged names the nodes and accounts that were changed both here and in the fleet.
+	Merged []string
+	// Ousted names the nodes that were added here under an id that the fleet had given
+	// to another. They are gone from the folder, and their files must not be used.
+	Ousted []string
+}
+
+// CatchUp takes in verified records from the fleet. It may sign new ones, so the
+// exits should be given Records only afterwards.
+func (a *Authority) CatchUp(records []*fleet.Record) (News, error) {
+	if len(records) == 0 {
+		return News{}, nil
+	}
+	own, err := a.Records()
+	if err != nil {
+		return News{}, err
+	}
+	held := make(map[fleet.RecordKey]bool, len(own))
+	for _, r := range own {
+		held[r.Key()] = true
+	}
+	var ofNodes, ofAccounts []*fleet.Record
+	for _, r := range records {
+		if a.lastRevision = max(a.lastRevision, r.Revision); r.Exit != nil || r.Relay != nil {
+			ofNodes = append(ofNodes, r)
+		} else if !held[r.Key()] {
+			ofAccounts = append(ofAccounts, r)
+		}
+	}
+	news, err := a.catchUpNodes(ofNodes)
+	if err != nil {
+		return news, err
+	}
+	merged, err := a.mergeTerms(own, ofAccounts)
+	if err != nil {
+		return news, err
+	}
+	news.Foreign, news.Merged = news.Foreign+len(ofAccounts), append(news.Merged, merged...)
+	return news, a.appendRecords(learnedFile, ofAccounts)
+}
+
+func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error) {
+	for _, r := range records {
+		id := fleet.NodeID(r.Key().ID)
+		history := a.history[id]
+		if slices.ContainsFunc(history, func(n *Node) bool {
+			return bytes.Equal(n.Signed, r.Signed) || (n.Learned || n.Record.Moves > 0) && n.Record.Supersedes(r)
+		}) {
+			continue // only an exit that is behind still has it
+		}
+		var ours, base *Node // the latest entry, and the latest that r comes after
+		for _, ours = range history {
+			if r.Revision >= ours.Record.Revision {
+				base = ours
+			}
+		}
+		var entries []*Node
+		switch {
+		case ours != nil && ours.State == fleet.Retired:
+			continue
+		case base == nil || !sameNode(base.Record, r):
+			if entries = []*Node{stranger(r)}; ours != nil {
+				news.Ousted = append(news.Ousted, ours.Name)
+			}
+		case r.Supersedes(ours.Record):
+			entries = []*Node{ours.learn(r, ours)}
+		default:
+			merged, err := a.sign(ours.merge(base.Record, r))
+			if err != nil {
+				return news, err
+			}
+			theirs := ours.learn(r, base)
+			n := theirs.at(merged)
+			if n.Learned = false; !slices.Equal(ours.Spares, base.Spares) {
+				n.Spares = slices.DeleteFunc(slices.Clone(ours.Spares), func(spare netip.AddrPort) bool { return spare == n.Addr })
+			}
+			entries, news.Merged = []*Node{theirs, n}, append(news.Merged, n.Name)
+		}
+		if base == nil || granted(r) != granted(base.Record) {
+			news.Foreign++
+		}
+		if err := a.commit(entries...); err != nil {
+			return news, err
+		}
+	}
+	return news, nil
+}
+
+// sameNode reports whether two records with one id can be of one node. A relay's has no key to go by.
+func sameNode(a, b *fleet.Record) bool {
+	return a.Key() == b.Key() && (a.Exit == nil || a.Exit.Key == b.Exit.Key)
+}
+
+// stranger returns the entry of a node of which only a record is known.
+func stranger(r *fleet.Record) *Node {
+	n := &Node{ID: fleet.NodeID(r.Key().ID), Learned: true, Unsure: true}
+	if n.Role = fleet.RoleExit; r.Relay != nil {
+		n.Role = fleet.RoleRelay
+	}
+	n.Name, n.Settings = NameOf(n.Role, n.ID), new(nodefile.Defaults(n.Role))
+	return n.at(r)
+}
+
+// NameOf returns what to call a node whose name is not known.
+func NameOf(role fleet.Role, id fleet.NodeID) string { return fmt.Sprintf("%s-%d", role, id) }
+
+// learn returns n at a record from the fleet, which comes after base.
+func (n *Node) learn(r *fleet.Record, base *Node) *Node {
+	next := n.at(r)
+	next.Learned, next.Unsure = true, n.Unsure || granted(r) != granted(base.Record)
+	if r.Moves > 0 {
+		next.Spares = nodefile.SparesAfter(base.Spares, next.Addr)
+	}
+	return next
+}
+
+// at returns n with all that a record says of it.
+func (n *Node) at(r *fleet.Record) *Node {
+	next := n.clone()
+	next.Record, next.Signed, next.State, next.Pool = r, r.Signed, r.State, r.Pool
+	if r.Exit != nil {
+		next.Addr, next.Zone = r.Exit.Addr, r.Exit.Zone
+	} else {
+		next.Addr, next.Fingerprint, next.Padding, next.Pin = r.Relay.Addr, r.Relay.Fingerprint, new(r.Relay.Padding), n.ownPin(r.Relay)
+		next.Settings.BehindProxy = r.Relay.TLSOnly
+		switch name := r.Relay.ServerName; {
+		case n.Seed == nil || name != n.Record.Relay.ServerName && name != n.cover(r.Relay).Name():
+			next.ServerName = name
+		case name != n.Record.Relay.ServerName && r.Moves == 0:
+			next.ServerName = ""
+		}
+	}
+	next.Settings.Follow(n.Addr, next.Addr)
+	return next
+}
+
+func (n *Node) cover(r *fleet.Relay) identity.Seed {
+	return nodefile.CoverSeed([32]byte(n.Seed), r.Secret)
+}
+
+// ownPin returns r's pin, unless that is of the generated certificate.
+func (n *Node) ownPin(r *fleet.Relay) carrier.Pin {
+	if n.Seed != nil && r.Pin == n.cover(r).Pin() {
+		return carrier.Pin{}
+	}
+	return r.Pin
+}
+
+// pick returns what one field is after two changes from base. Ours is the later.
+func pick[T comparable](base, ours, theirs T) T {
+	if ours != base {
+		return ours
+	}
+	return theirs
+}
+
+// merge returns an unsigned record with the changes that both n's and theirs have made to base.
+func (n *Node) merge(base, theirs *fleet.Record) fleet.Record {
+	ours := n.Record
+	r := fleet.Record{State: pick(base.State, ours.State, theirs.State), Pool: pick(base.Pool, ours.Pool, theirs.Pool)}
+	if b, o, t := base.Exit, ours.Exit, theirs.Exit; o != nil {
+		r.Exit = &fleet.Exit{ID: o.ID, Card: o.Card, Addr: pick(b.Addr, o.Addr, t.Addr), Zone: pick(b.Zone, o.Zone, t.Zone)}
+		return r
+	}
+	b, o, t := base.Relay, ours.Relay, theirs.Relay
+	r.Relay = &fleet.Relay{
+		ID: o.ID, Addr: pick(b.Addr, o.Addr, t.Addr), Secret: pick(b.Secret, o.Secret, t.Secret), Pin: pick(b.Pin, o.Pin, t.Pin),
+		ServerName: pick(b.ServerName, o.ServerName, t.ServerName), Fingerprint: pick(b.Fingerprint, o.Fingerprint, t.Fingerprint),
+		Padding: pick(b.Padding, o.Padding, t.Padding), TLSOnly: pick(b.TLSOnly, o.TLSOnly, t.TLSOnly),
+	}
+	// A generated certificate goes with the secret, whichever side changed that.
+	if generated := func(e *fleet.Relay) bool { return n.ownPin(e) != e.Pin }; pick(generated(b), generated(o), generated(t)) {
+		r.Relay.Pin = n.cover(r.Relay).Pin()
+	}
+	return r
+}
+
+// mergeTerms amends again each account that the folder amended without knowing of
+// an earlier amendment among the news, and returns their names.
+func (a *Authority) mergeTerms(own, news []*fleet.Record) (names []string, err error) {
+	ours, theirs := latestAmendments(own), latestAmendments(news)
+	maps.DeleteFunc(theirs, func(id fleet.AccountID, r *fleet.Record) bool { return r.Supersedes(ours[id]) })
+	if len(theirs) == 0 {
+		return nil, nil
+	}
+	learned, err := a.readRecords(learnedFile)
+	if err != nil {
+		return nil, err
+	}
+	for id, r := range latestAmendments(learned) {
+		if r.Supersedes(theirs[id]) { // only an exit that is behind still shows it as the latest
+			delete(theirs, id)
+		}
+	}
+	bases := map[fleet.AccountID]*fleet.Record{}
+	for _, r := range own {
+		for id := range latestAmendments([]*fleet.Record{r}) {
+			if theirs[id] != nil && theirs[id].Supersedes(r) && r.Supersedes(bases[id]) {
+				bases[id] = r
+			}
+		}
+	}
+	changed := termsChanges{}
+	for u, err := range a.usersUnder(bases) {
+		if err != nil {
+			return nil, err
+		} else if theirs[u.ID] == nil {
+			continue
+		}
+		b, o, t := u.Account, ours[u.ID].Amended.Terms, theirs[u.ID].Amended.Terms
+		changed.add(fleet.Account{
+			ID: u.ID, Pool: pick(b.Pool, o.Pool, t.Pool), Expires: pick(b.Expires, o.Expires, t.Expires), RateKbit: pick(b.RateKbit, o.RateKbit, t.RateKbit),
+			MaxSessions: pick(b.MaxSessions, o.MaxSessions, t.MaxSessions), QuotaMB: pick(b.QuotaMB, o.QuotaMB, t.QuotaMB),
+		})
+		names = append(names, u.Name)
+	}
+	return names, a.signAmendments(changed)
+}

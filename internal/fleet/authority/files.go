@@ -1,0 +1,161 @@
+package authority
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// The folder has the last word on a node's settings, and a node's file is a copy.
+// What an operator edits in a copy comes back through EditedSettings.
+
+// WriteFile writes a node's file as the folder has it, and signs no new record.
+func (a *Authority) WriteFile(n *Node, out string) error {
+	credentials, err := a.signer.Issue(n.Role, n.ID, [32]byte(n.Seed))
+	if err != nil {
+		return err
+	}
+	file, err := a.file(n, credentials)
+	if err == nil {
+		err = a.checkReplaceable(out, n)
+	}
+	if err != nil {
+		return err
+	}
+	return file.Save(out)
+}
+
+func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.Node, err error) {
+	g := nodefile.Grant{Name: n.Name, Credentials: credentials, Record: n.Signed}
+	if n.Role == fleet.RoleExit {
+		g.RosterKey = a.rosterKey()
+		if n.Settings.MirrorDir != "" {
+			g.MirrorKey = a.mirrorKey()
+		}
+	} else if n.ServerName == "" {
+		g.MadeUpName = n.Record.Relay.ServerName
+	}
+	if g.Delegations, err = a.delegate(n); err != nil {
+		return nil, err
+	}
+	for _, r := range a.ExitRecords() {
+		if r.Exit.ID != n.ID {
+			g.Exits = append(g.Exits, r.Signed)
+		}
+	}
+	return nodefile.New(g, *n.Settings)
+}
+
+// checkReplaceable keeps a slip of the hand from destroying a file. Only an
+// empty file may be replaced, or a node file that no other node here needs.
+func (a *Authority) checkReplaceable(path string, n *Node) error {
+	folder, _ := os.Stat(a.dir)
+	parent, _ := os.Stat(filepath.Dir(path))
+	if os.SameFile(folder, parent) && filepath.Ext(path) != ".toml" {
+		return fmt.Errorf("%s: inside the network's folder, a node file's name must end in .toml", path)
+	}
+	if info, err := os.Stat(path); err != nil || info.Size() == 0 || !info.Mode().IsRegular() {
+		return nil // writing will say if something is wrong
+	}
+	old, err := nodefile.Load(path, nodefile.AnyRole)
+	if err != nil {
+		return fmt.Errorf("%s is in the way: mend it, remove it or write elsewhere (%w)", path, err)
+	}
+	i, known := a.find(old.ID)
+	if old.Authority != a.PublicKey() || old.Seed() == [32]byte(n.Seed) || known && a.nodes[i].State == fleet.Retired {
+		return nil
+	}
+	return fmt.Errorf("%s is the file of %s %q: write elsewhere, or remove it if that node is not in use", path, old.Role, old.Name)
+}
+
+// owns reports whether file is one of n's.
+func (n *Node) owns(file *nodefile.Node) bool {
+	return n.Seed != nil && file.Seed() == [32]byte(n.Seed)
+}
+
+// EditedSettings returns n's settings with whatever was edited in the file at path
+// since the folder wrote it. Any other file there counts for nothing. If the folder
+// has since changed a key that was edited too, that is an error, unless it is settled.
+func (a *Authority) EditedSettings(n *Node, path string, settled func(key string) bool) (*nodefile.Settings, error) {
+	settings := *n.Settings
+	file, err := nodefile.Load(path, n.Role)
+	if err != nil || !n.owns(file) {
+		return &settings, nil //nolint:nilerr // whoever writes there asks checkReplaceable
+	}
+	var base *Node
+	for _, entry := range a.history[n.ID] {
+		if entry.Record.Revision == file.Record.Revision && !entry.Unsure {
+			base = entry
+		}
+	}
+	if base == nil {
+		return &settings, nil // another copy wrote it, and signed the node again later
+	}
+	clashes, err := settings.Merge(n.Role, *base.Settings, file.Settings)
+	if clashes = slices.DeleteFunc(clashes, settled); len(clashes) > 0 {
+		return nil, fmt.Errorf("%s is an older file of %s, and has an edit of %s, which has since been set otherwise: remove the file, or write elsewhere",
+			path, n.Name, strings.Join(clashes, " and "))
+	}
+	return &settings, err
+}
+
+// Recover takes from the node's file at path, if there is one, what the folder lacks
+// because another copy wrote it: the records, and the node's name, keys and settings.
+func (a *Authority) Recover(path string) error {
+	file, err := nodefile.Load(path, nodefile.AnyRole)
+	if err != nil || file.Authority != a.PublicKey() {
+		return nil //nolint:nilerr // whoever writes there asks checkReplaceable
+	}
+	if i, known := a.find(file.ID); known && (a.nodes[i].Seed != nil && !a.nodes[i].owns(file) || a.nodes[i].Role != file.Role) {
+		return nil
+	}
+	records := slices.DeleteFunc(file.Records(), func(r *fleet.Record) bool {
+		i, known := a.find(fleet.NodeID(r.Key().ID))
+		if known && !r.Supersedes(a.nodes[i].Record) {
+			return true
+		}
+		_, err := a.PublicKey().VerifyRecord(r.Signed)
+		return err != nil
+	})
+	if _, err := a.catchUpNodes(records); err != nil {
+		return err
+	}
+	i, _ := a.find(file.ID)
+	old := a.nodes[i]
+	latest := granted(file.Record) == granted(a.lastLearned(old).Record)
+	if !old.Unsure || old.State == fleet.Retired || old.Seed != nil && !latest {
+		return nil
+	}
+	n := old.clone()
+	n.Seed, n.Settings, n.Unsure = new(file.Seed())[:], &file.Settings, !latest
+	if _, free := a.Node(file.Name); free != nil {
+		n.Name = file.Name
+	}
+	if n.Role == fleet.RoleRelay {
+		n.ServerName, n.Pin, n.Spares, n.MoveWithin = "", n.ownPin(n.Record.Relay), file.Spares(), file.Ranges()
+		if !file.NameIsMadeUp() {
+			n.ServerName = file.Record.Relay.ServerName
+		}
+		if n.Addr != file.Addr() {
+			n.Spares = nodefile.SparesAfter(n.Spares, n.Addr)
+			n.Settings.Follow(file.Addr(), n.Addr)
+		}
+	}
+	return a.commit(n)
+}
+
+// lastLearned returns the latest of n's entries whose record the folder did not sign, or else n.
+func (a *Authority) lastLearned(n *Node) (last *Node) {
+	for _, entry := range a.history[n.ID] {
+		if entry.Learned {
+			last = entry
+		}
+	}
+	return cmp.Or(last, n)
+}

@@ -1,0 +1,117 @@
+package authority
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+var (
+	// headingPattern is what people write above a column of names.
+	headingPattern = regexp.MustCompile(`(?i)^((user|account|full|display|member|staff)[ _-]?)?(names?|ids?)$|` +
+		`^(users?|accounts?|logins?|handles?|members?|e-?mails?|e-?mail[ _]address|phones?|phone[ _]number)$`)
+	firstRowPattern = regexp.MustCompile(`(?m)^[ \t]*("[^"]*"|[^#\s])("[^"]*"|.)*`)
+	quotedPattern   = regexp.MustCompile(`"[^"]*"`)
+)
+
+// ParseNames reads a list of accounts' names, one a line, skipping empty lines
+// and those that start with "#". It may be a spreadsheet's export. If its first
+// row has a column's heading, that is returned apart, and picks the column.
+func ParseNames(text string) (names []string, heading string, err error) {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	rows := csv.NewReader(strings.NewReader(text))
+	if rows.Comma, err = separatorOf(text); err != nil {
+		return nil, "", err
+	}
+	rows.Comment, rows.FieldsPerRecord, rows.TrimLeadingSpace = '#', -1, rows.Comma != '\t'
+	var list nameList
+	for {
+		cells, err := rows.Read()
+		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, "", fmt.Errorf("line %d: %w", syntax.StartLine, syntax.Err)
+		} else if errors.Is(err, io.EOF) {
+			break
+		}
+		if err := list.add(cleanNames(cells)); err != nil {
+			line, _ := rows.FieldPos(0)
+			return nil, "", fmt.Errorf("line %d: %w", line, err)
+		}
+		if list.column > 0 {
+			rows.Comment = 0 // another column's cell may start with "#"
+		}
+	}
+	if len(list.names) == 0 {
+		return nil, "", errors.New("it holds no names")
+	}
+	return list.names, list.heading, nil
+}
+
+// separatorOf returns the separator of the first row, which holds for all.
+func separatorOf(text string) (rune, error) {
+	row := quotedPattern.ReplaceAllString(firstRowPattern.FindString(text), "")
+	found := slices.DeleteFunc([]rune{',', ';', '\t'}, func(r rune) bool { return !strings.ContainsRune(row, r) })
+	if len(found) > 1 {
+		return 0, fmt.Errorf("the first row has both %q and %q, and either could part the columns: put its cells in quotes", found[0], found[1])
+	}
+	return append(found, ',')[0], nil
+}
+
+type nameList struct {
+	names   []string
+	heading string
+	column  int // of the heading
+	width   int // of the heading's row
+}
+
+func isFilled(cell string) bool {
+	return cell != "" && !strings.HasPrefix(cell, fleet.InviteScheme) // as "user bulk" writes beside a name
+}
+
+func (l *nameList) add(cells []string) error {
+	filled := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isFilled(cell) })
+	if len(filled) == 0 {
+		return nil
+	}
+	name := filled[0]
+	switch commented := strings.HasPrefix(cells[0], "#"); {
+	case commented && (l.column == 0 || len(filled) == 1):
+		return nil
+	case commented:
+		return fmt.Errorf(`%q could start a comment or a row: remove the line, or its "#"`, cells[0])
+	case l.heading == "" && len(l.names) == 0 && slices.ContainsFunc(filled, headingPattern.MatchString):
+		return l.head(cells, filled)
+	case l.heading == "" && len(filled) > 1:
+		return errors.New(`the line has several columns: keep one, or head the right one "name" in the first line`)
+	case l.heading == "":
+	case l.column >= len(cells) || cells[l.column] == "":
+		return fmt.Errorf("there is nothing under the heading %q", l.heading)
+	case slices.ContainsFunc(cells[min(l.width, len(cells)):], isFilled) || l.column > 0 && len(cells) < l.width:
+		return fmt.Errorf("the line has %d columns and the heading's has %d, so it is not clear which is the name", len(cells), l.width)
+	default:
+		name = cells[l.column]
+	}
+	if headingPattern.MatchString(name) {
+		return fmt.Errorf("%q looks like a heading: remove the lines above it, or if it is an account give it with --name", name)
+	}
+	l.names = append(l.names, name)
+	return checkUserName(name)
+}
+
+// head picks the column that is headed "name", or else the only one that could be meant.
+func (l *nameList) head(cells, filled []string) error {
+	likely := slices.DeleteFunc(filled, func(cell string) bool { return !headingPattern.MatchString(cell) })
+	if exact := slices.DeleteFunc(slices.Clone(likely), func(cell string) bool { return !strings.EqualFold(cell, "name") }); len(exact) > 0 {
+		likely = exact
+	}
+	if len(likely) > 1 {
+		return fmt.Errorf(`the columns %q could each hold the names: head only the right one "name"`, likely)
+	}
+	l.heading, l.column, l.width = likely[0], slices.Index(cells, likely[0]), len(cells)
+	return nil
+}

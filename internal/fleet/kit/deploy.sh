@@ -1,0 +1,96 @@
+#!/bin/sh
+# Usage: sh deploy.sh PACKAGE.deb [NAME...]
+# Installs the package and starts the nodes, all or those named, as root over ssh.
+# A node that is running keeps running. Its firewall is brought up to date, and so is
+# its file for the next restart, unless the server's is later or was edited there.
+set -eu
+package=${1:?give the .deb file}
+shift
+wanted=" $* " here=$(dirname "$0") failed=
+
+# Each line is a name, a role and the address to log in to.
+nodes='@NODES@'
+# Each line is a name, a role and an id.
+retired='@RETIRED@'
+
+# This runs on the server, once the node's files are there with the ending .new.
+# It is one block, so that nothing happens unless all of it arrives.
+on_server() {
+	printf "name='%s' role='%s' retired='%s'\n" "$1" "$2" "$retired"
+	cat <<'END'
+{
+set -eu
+cd /etc/larchway
+old=$name.toml new=$name.toml.new unit=larchway-$role@$name status=0
+trap 'rm -f "$new" "$name.nft.new" "$name.conf.new"' EXIT
+stamp() { awk -v n="$2" '/^# written for network/ { print $n }' "$1"; }
+network() { stamp "$1" 5; }
+revision() { stamp "$1" 8 | grep . || echo 0; }
+unedited() { [ "$(sed '/^# written for network/d' "$1" | sha256sum | cut -d' ' -f1)" = "$(stamp "$1" 11)" ]; }
+node() { sed -n 's/^# Larchway \([a-z]*\) ".*", node \([0-9]*\)\..*/\1 \2/p' "$1"; }
+settings() { sed -e '/^#/d' -e '/^credentials/,/^"""/d' "$1"; }
+ours() { [ -z "$(network "$1")" ] || [ -z "$(network "$2")" ] || [ "$(network "$1")" = "$(network "$2")" ]; }
+keep() { echo "$name: the file on the server stays, since $*" >&2; }
+withdraw() {
+	systemctl disable --now "larchway-$2@$1"
+	rm -f "$1.nft" "/etc/systemd/system/larchway-$2@$1.service.d/firewall.conf"
+	mv "$1.toml" "$1.toml.retired"
+}
+
+if [ -e "$new" ]; then mine=$new; else mine=$old; fi
+[ -e "$mine" ] || { echo "$name: neither the server nor the kit has its file" >&2; exit 1; }
+# A retired node would hold its ports while it drains, and come back with its rules at the next boot.
+echo "$retired" | while read -r other its_role id; do
+	if [ -e "$other.toml" ] && ours "$other.toml" "$mine" && [ "$(node "$other.toml")" = "$its_role $id" ]; then
+		withdraw "$other" "$its_role" </dev/null
+	fi
+done
+
+if [ ! -e "$new" ]; then
+	[ -e "$old" ]
+elif [ ! -s "$old" ]; then
+	mv "$new" "$old"
+elif ! ours "$old" "$new"; then
+	withdraw "$name" "$(node "$old" | cut -d' ' -f1)" </dev/null
+	mv "$new" "$old"
+elif [ -n "$(node "$old")" ] && [ "$(node "$old")" != "$(node "$new")" ]; then
+	keep "it is of another node, $(node "$old"), which is not retired"
+	exit 1
+elif [ "$(revision "$old")" -gt "$(revision "$new")" ]; then
+	keep 'it is later than the one here; "larchway node bulk" brings that up to date'
+elif unedited "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
+	mv "$new" "$old"
+elif [ "$(revision "$old")" != "$(revision "$new")" ] || ! unedited "$new"; then
+	keep "it was edited there. Fetch it, run \"larchway node set --name $name\" on it, and copy it back"
+	status=1
+fi
+
+mkdir -p "/etc/systemd/system/$unit.service.d"
+mv "$name.conf.new" "/etc/systemd/system/$unit.service.d/firewall.conf"
+mv "$name.nft.new" "$name.nft"
+sync "$old" "$name.nft" .
+nft -f "$name.nft"
+systemctl daemon-reload
+systemctl enable --now "$unit"
+exit $status
+}
+END
+}
+
+install() {
+	ssh "root@$3" 'cat >/root/larchway.deb && apt-get install -qy /root/larchway.deb nftables && rm -f /etc/larchway/'"$1"'.*.new' <"$package" || return
+	for file in "$1.toml" "$1.nft" "$1.conf"; do
+		[ ! -e "$here/$file" ] || ssh "root@$3" "umask 077 && mkdir -p /etc/larchway && cat >/etc/larchway/$file.new" <"$here/$file" || return
+	done
+	on_server "$1" "$2" | ssh "root@$3" sh
+}
+
+for name; do
+	echo "$nodes" | cut -d' ' -f1 | grep -Fqx -e "$name" || { echo "No node in service is named $name." >&2; exit 1; }
+done
+set -- $nodes
+while [ $# -gt 0 ]; do
+	case $wanted in "  " | *" $1 "*) install "$1" "$2" "$3" || failed="$failed $1" ;; esac
+	shift 3
+done
+[ -z "$failed" ] || { echo "Not started, or not up to date:$failed" >&2; exit 1; }
