@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -19,7 +20,8 @@ func fleetMonitorCommand() *cobra.Command {
 		Short: `Write a read-only credential for "fleet status"`,
 		Long: `Write a file that "fleet status" takes in place of the network's folder, so that the
 folder can stay offline. It can change nothing and opens no relay, but it does show
-every node's address. Nodes that are added later appear under their numbers.`,
+every node's address. Nodes that are added later appear under their numbers, and
+"fleet status" notes new exits in the file.`,
 		Example: `  larchway fleet monitor mynet --out monitor.json
   larchway fleet status monitor.json
   larchway fleet monitor mynet --revoke 40213`,
@@ -72,5 +74,15 @@ func openObserver(cmd *cobra.Command, path string) (*operator.Operator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("want a network's folder, or a file from \"larchway fleet monitor\": %w", err)
 	}
-	return operator.Watch(cmd.Context(), m)
+	o, err := operator.Watch(cmd.Context(), m)
+	if err != nil {
+		return nil, err
+	}
+	if exits := o.Exits(); !slices.EqualFunc(exits, m.Exits, bytes.Equal) {
+		m.Exits = exits
+		if err := statefile.Save(path, authority.MonitorVersion, m); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the exits have changed, and the file will stop working once all those in it are gone: %v\n", err)
+		}
+	}
+	return o, nil
 }

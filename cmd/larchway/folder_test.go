@@ -3,6 +3,8 @@
 package main
 
 import (
+	"encoding/pem"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -13,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 )
 
@@ -96,4 +100,50 @@ func TestEveryCommandRefusesAFlagThatIsGivenTwice(t *testing.T) {
 	if err := top.Execute(); err == nil || !strings.Contains(err.Error(), "takes one value") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAPinDoesNotOutliveItsCertificate(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.write("own.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: testkit.Must(fleet.NewSigner([32]byte{}).Issue(fleet.RoleRelay, 1, [32]byte{})).TLSLeaf})))
+	d.run("node set --name r1 --server-name www.shop.example --cert-file own.pem --key-file own.key --pin-cert own.pem")
+	d.run("node set --name r1 --max-carriers 9")
+	d.refuses("node set --name r1 --cert-file public.pem", "--pin-cert")
+	d.run("node set --name r1 --cert-file public.pem --pin-cert=")
+	equal(t, "pin", d.file("r1.toml").Record.Relay.Pin, carrier.Pin{})
+}
+
+func TestABulkThatIsCutShortSaysWhatItIssued(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	d, _ := newLiveDesk(t)
+	var limit syscall.Rlimit
+	testkit.Check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	testkit.Check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 500_000, Max: limit.Max}))
+	_, err := d.try("user bulk --count 9000 --out all.csv")
+	testkit.Check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	links := d.read("all.csv")
+	d.contains("the error", fmt.Sprint(err), fmt.Sprintf("after %d of 9000", strings.Count(d.run("user list"), "active")))
+	d.contains("the error", fmt.Sprint(err), fmt.Sprintf("first %d links", strings.Count(links, "larchway://")))
+	equal(t, "ends with a whole line", strings.HasSuffix(links, "\n"), true)
+}
+
+func TestAMonitorOutlivesItsFirstExits(t *testing.T) {
+	d, first := newLiveDesk(t)
+	d.run("fleet monitor --out monitor.json")
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	d.startExit("e2")
+	for range 2 {
+		status := fleetStatusCommand()
+		status.SetArgs([]string{"monitor.json"})
+		status.SetOut(io.Discard)
+		testkit.Check(t, status.Execute())
+		first.Close()
+	}
+}
+
+func TestCancellingADrainLeavesARelayAsItIs(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.run("node drain --name r1 --cancel")
+	equal(t, "its record", exit.Relays(fleet.Account{}).Ranked[0].Signed, d.file("r1.toml").Record.Signed)
 }

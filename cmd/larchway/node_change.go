@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/kit"
@@ -55,7 +56,14 @@ restart it. --spare and --move-within replace the lists that it had.`,
 		}
 		file, err := a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
 			spec.Settings = settings
-			return applyNodeFlags(cmd.Flags(), spec)
+			if err := applyNodeFlags(cmd.Flags(), spec); err != nil {
+				return err
+			}
+			if was, now := node.Settings, spec.Settings; spec.Pin != (carrier.Pin{}) && !cmd.Flags().Changed("pin-cert") &&
+				(now.CertFile != was.CertFile || now.ACME != was.ACME || now.BehindProxy != was.BehindProxy) {
+				return fmt.Errorf("clients pin the certificate of %s, and would refuse another: give --pin-cert with the new one, or --pin-cert '' for none", name)
+			}
+			return nil
 		})
 		if err != nil {
 			return err

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -48,7 +50,11 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 		if err != nil {
 			return err
 		}
-		return writeInvites(cmd, *out, len(names), func(each inviteSink) error { return a.AddUsers(names, account, each) })
+		err = writeInvites(cmd, *out, len(names), func(each inviteSink) error { return a.AddUsers(names, account, each) })
+		if n := a.Issued(); err != nil && n > 0 {
+			return fmt.Errorf("stopped after %d of %d accounts, the last being %q; \"larchway user reinvite\" writes their links again. %w", n, len(names), names[n-1], err)
+		}
+		return err
 	})
 }
 
@@ -82,6 +88,22 @@ func readNames(cmd *cobra.Command, file *input) (names []string, heading string,
 
 type inviteSink = func(name string, invite *fleet.Invite) error
 
+// A lineCounter knows how many whole lines have reached a file, and where they end.
+type lineCounter struct {
+	file      *os.File
+	lines     int
+	size, end int64
+}
+
+func (c *lineCounter) Write(p []byte) (int, error) {
+	n, err := c.file.Write(p)
+	if last := bytes.LastIndexByte(p[:n], '\n'); last >= 0 {
+		c.lines, c.end = c.lines+bytes.Count(p[:n], []byte("\n")), c.size+int64(last)+1
+	}
+	c.size += int64(n)
+	return n, err
+}
+
 // writeInvites creates a CSV file of the invites that issue gives, which are about so many.
 func writeInvites(cmd *cobra.Command, path string, many int, issue func(inviteSink) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -92,19 +114,19 @@ func writeInvites(cmd *cobra.Command, path string, many int, issue func(inviteSi
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		bar = progressbar.Default(int64(many), "Issuing")
 	}
-	w, started, issued := bufio.NewWriterSize(file, 1<<20), time.Now(), 0
+	written := &lineCounter{file: file}
+	w, started := bufio.NewWriterSize(written, 1<<20), time.Now()
 	err = issue(func(name string, invite *fleet.Invite) error {
-		issued++
 		_, err := fmt.Fprintf(w, "%s,%s\n", name, invite)
 		return errors.Join(err, bar.Add(1), cmd.Context().Err())
 	})
-	err = errors.Join(err, w.Flush(), file.Sync(), file.Close(), statefile.SyncDir(filepath.Dir(path)))
+	err = cmp.Or(err, w.Flush(), file.Truncate(written.end), file.Sync(), file.Close(), statefile.SyncDir(filepath.Dir(path)))
 	switch {
-	case err != nil && issued == 0:
+	case err != nil && written.lines == 0:
 		return errors.Join(err, os.Remove(path))
 	case err != nil:
-		return fmt.Errorf("stopped after %d of %d accounts: %w", issued, many, err)
+		return fmt.Errorf("%s has only the first %d links: %w", path, written.lines, err)
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d invites to %s in %s.\n", issued, path, time.Since(started).Round(time.Millisecond))
+	fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d invites to %s in %s.\n", written.lines, path, time.Since(started).Round(time.Millisecond))
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -35,6 +36,8 @@ var ErrInviteDamaged = errors.New("the invite is damaged")
 var (
 	inviteEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 	schemePattern  = regexp.MustCompile(`(?i)` + InviteScheme)
+	// linkPattern is how a link goes on, and words do not: with a low format, and then a length under 8 KB.
+	linkPattern = regexp.MustCompile(`(?i)^A[EIMQ][A-P][A-Z2-7]{40}`)
 )
 
 // An Invite is all that a client needs to get online. It is a secret.
@@ -102,11 +105,12 @@ func ParseInvite(text string) (*Invite, error) {
 	if text == "" {
 		return nil, errors.New("the invite is empty")
 	}
-	at := schemePattern.FindStringIndex(text)
-	if at == nil {
+	parts := schemePattern.Split(text, -1)[1:]
+	if len(parts) == 0 {
 		return nil, errors.New("not an invite: it should start with " + InviteScheme)
 	}
-	format, body, err := decodeInvite(strings.ToUpper(text[at[1]:]))
+	// Words may mention the scheme. A damaged link is not passed over, since the next could be another account's.
+	format, body, err := decodeInvite(strings.ToUpper(parts[max(0, slices.IndexFunc(parts, linkPattern.MatchString))]))
 	if err != nil {
 		return nil, err
 	}

@@ -69,12 +69,16 @@ func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name
 		if err := a.log(accountsFile).Append(entries...); err != nil {
 			return err
 		}
+		a.issued += len(batch)
 		if err := deliver(batch, invites, each); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// Issued returns how many accounts have been stored since Open, delivered or not.
+func (a *Authority) Issued() int { return a.issued }
 
 // signAhead yields batches of users with their invites. All cores sign the next
 // batch while the caller stores this one.

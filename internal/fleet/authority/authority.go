@@ -51,6 +51,7 @@ type Authority struct {
 	lastRevision uint64 // of the nodes' records, and once allRead of every record
 	allRead      bool
 	hasSigned    bool
+	issued       int
 }
 
 // Init creates a network in dir and opens it. It never replaces an authority.

@@ -37,6 +37,14 @@ func Watch(ctx context.Context, m authority.Monitor) (*Operator, error) {
 	return o, o.follow(m, slices.MaxFunc(listings, func(a, b directory.Listing) int { return cmp.Compare(votes[a.Digest], votes[b.Digest]) }))
 }
 
+// Exits returns the signed records of the exits in service, for a Monitor to keep.
+func (o *Operator) Exits() (signed [][]byte) {
+	for _, n := range o.exits {
+		signed = append(signed, n.Record.Signed)
+	}
+	return signed
+}
+
 // follow makes a listing the operator's view of the fleet.
 func (o *Operator) follow(m authority.Monitor, l directory.Listing) error {
 	if _, err := o.ledger.Add(l.Exits...); err != nil {
