@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"larchway.example/larchway/internal/upgrade"
 )
 
 // Each command's file adds itself to root.
@@ -25,7 +27,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	refuseRepeats(root)
+	if !upgrade.Inherits() { // a node that an earlier release let start must still upgrade
+		refuseRepeats(root)
+	}
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "larchway:", err)
 		os.Exit(1)

@@ -36,6 +36,9 @@ type bequest struct {
 	Sockets  [][]string `json:"sockets"` // the names of each
 }
 
+// Inherits reports, before Run, whether a running node started this process, with its own arguments.
+func Inherits() bool { return os.Getenv(inheritVar) != "" }
+
 // inherit takes up what a predecessor left, if there is one.
 func (p *Process) inherit() error {
 	text, ok := os.LookupEnv(inheritVar)

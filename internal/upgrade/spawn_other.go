@@ -21,3 +21,6 @@ func (p *Process) inherit() error {
 func (p *Process) spawn(string) (*Link, *exec.Cmd, error) { return nil, nil, errNotLinux }
 func listen(string) (*net.UnixListener, error)            { return nil, errNotLinux }
 func dial(string) (net.Conn, error)                       { return nil, errNotLinux }
+
+// Inherits is false, since only on Linux does a node start its successor.
+func Inherits() bool { return false }

@@ -104,17 +104,13 @@ func (s *Settings) OwnCertificate() bool {
 // Follow keeps Listen on a node's public address as that changes, if it was there.
 // An address behind NAT or a proxy stays, since its front leads to it.
 func (s *Settings) Follow(from, to netip.AddrPort) {
-	ip, port := s.Listen.Addr(), s.Listen.Port()
-	if s.BehindProxy || ip != from.Addr() && !ip.IsUnspecified() {
-		return
+	switch ip := s.Listen.Addr(); {
+	case s.BehindProxy:
+	case s.Listen == from:
+		s.Listen = to
+	case ip.IsUnspecified() && s.Listen.Port() == from.Port():
+		s.Listen = netip.AddrPortFrom(ip, to.Port())
 	}
-	if !ip.IsUnspecified() {
-		ip = to.Addr()
-	}
-	if port == from.Port() {
-		port = to.Port()
-	}
-	s.Listen = netip.AddrPortFrom(ip, port)
 }
 
 // Merge makes in s the changes that lead from base to edited. It leaves out, and

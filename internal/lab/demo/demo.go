@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -92,7 +93,7 @@ func startClient(ctx context.Context, bed *testbed.Bed, listen netip.AddrPort) (
 	// Ready could not tell the client from another program on its port.
 	if l, err := net.Listen("tcp", want); err == nil {
 		client.Addr = l.Addr().(*net.TCPAddr).AddrPort()
-		client.Args = append(client.Args, "--listen", client.Addr.String())
+		client.Args[slices.Index(client.Args, "--listen")+1] = client.Addr.String()
 		l.Close()
 	} else if listen.IsValid() {
 		return nil, err
