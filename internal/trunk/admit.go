@@ -48,6 +48,7 @@ type accepted struct {
 	silence        int    // in seconds
 	swept          uint64 // sealed, at the last sweep
 	greeted        bool   // since then
+	told           bool   // at that sweep, that it was unheard
 }
 
 // admit does the handshakes and expires channels. It is one goroutine, so a
@@ -177,26 +178,39 @@ func (l *Listener) sweep() {
 // go on taking the exit's packets for answers, and its clients would think the
 // exit slow. One that is behind says nothing, since it may really be.
 func (l *Listener) tellUnheard(c *accepted) (told bool) {
-	if told = c.silence > 0 && c.sealed() > c.swept && !l.behind(); told {
+	if told = c.silence > 0 && (c.sealed() > c.swept || c.told) && !l.behind(); told {
 		c.signal(kindUnheard, 0)
 	}
+	c.told = told
 	c.swept = c.sealed()
 	return told
 }
 
 func (l *Listener) behind() bool { return l.cfg.Loop != nil && l.cfg.Loop.Strain() > 0 }
 
-// reviewIsolation counts only the relays that forward packets as working, since
-// the others have yet to find out. A second with nothing on any trunk changes nothing.
+// reviewIsolation takes a trunk for working until it is seen to fail. An idle one would
+// show that late, so when those in use fail, each of the others is made to ping.
+// A second with nothing on any trunk changes nothing.
 func (l *Listener) reviewIsolation(failing map[uint16]bool) {
-	working, heard := 0, false
+	var idle []*accepted
+	busy, heard := 0, false
 	for relay, c := range *l.current.Load() {
-		if heard = heard || c.silence == 0; c.forwarded.Swap(false) && !failing[relay] {
-			working++
+		heard = heard || c.silence == 0
+		switch forwarded := c.forwarded.Swap(false); {
+		case failing[relay]:
+		case forwarded:
+			busy++
+		default:
+			idle = append(idle, c)
+		}
+	}
+	if len(failing) > isolationOdds*busy && !l.behind() {
+		for _, c := range idle {
+			c.signal(kindUnheard, 0)
 		}
 	}
 	if heard || len(failing) > 0 {
-		l.isolated.Store(len(failing) > isolationOdds*working && !l.behind())
+		l.isolated.Store(len(failing) > isolationOdds*(busy+len(idle)) && !l.behind())
 	}
 }
 

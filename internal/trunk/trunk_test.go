@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/pump"
 	"larchway.example/larchway/internal/base/testkit"
@@ -120,12 +121,30 @@ func TestATrunkThatWorksOnlyFromTheExitIsDown(t *testing.T) {
 	testkit.Eventually(t, "it is back", is(true))
 }
 
+func TestAnExitThatAnIdleRelayReachesIsNotIsolated(t *testing.T) {
+	t.Parallel()
+	r, p, e := startTapped(t)
+	startRelay(t, identity(network, fleet.RoleRelay, relayID+1), exitAt(exitID, e.Addr()))
+	testkit.Eventually(t, "the idle trunk is up", func() bool { return (*e.current.Load())[relayID+1] != nil })
+	p.mute.Store(true)
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		r.send("up")
+		if testkit.Receive(t, e.packets); e.Isolated() {
+			t.Fatal("it calls itself isolated")
+		}
+	}
+}
+
 func TestAnExitWhoseAnswersAreLostIsIsolatedThoughAnIdleRelayIsHeard(t *testing.T) {
 	t.Parallel()
 	r, p, e := startTapped(t)
-	idle := startRelay(t, identity(network, fleet.RoleRelay, relayID+1), exitAt(exitID, e.Addr()))
+	other := startTap(t)
+	other.leadTo(e.Addr())
+	idle := startRelay(t, identity(network, fleet.RoleRelay, relayID+1), exitAt(exitID, other.LocalAddr()))
+	testkit.Eventually(t, "the idle trunk is up", func() bool { return (*e.current.Load())[relayID+1] != nil })
 	for _, mute := range []bool{true, false} {
 		p.mute.Store(mute)
+		other.mute.Store(mute)
 		testkit.Eventually(t, "the exit sees how it stands", func() bool {
 			if c := (*idle.links.Load())[exitID].channel(); c != nil {
 				c.signal(kindNotice, 0)
