@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// keptBuffer is the largest buffer that outlives the burst that needed it.
 	keptBuffer = 64 << 10
 )
+
+var errClosedByPeer = errors.New("closed by the peer")
 
 type link struct {
 	conn *tls.Conn
@@ -100,6 +103,16 @@ func (l *link) close() {
 	})
 }
 
+// abort is close with a reset, since a FIN would tell the peer that this process has ended.
+func (l *link) abort() {
+	if c, ok := l.conn.NetConn().(*waitingConn); ok {
+		if tcp, ok := c.Conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // it fails only if the link is closed already
+		}
+	}
+	l.close()
+}
+
 func (l *link) send(kind frameKind, body func([]byte) []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -148,7 +161,7 @@ func (m *Mesh) read(l *link) error {
 	for {
 		kind, body, err := readFrame(l.in, recycle(buf))
 		if errors.Is(err, io.EOF) {
-			return errors.New("closed by the peer")
+			return errClosedByPeer
 		} else if err != nil {
 			return err
 		}

@@ -73,8 +73,9 @@ type Neighbour struct {
 	Status
 	ID   uint16
 	Card []byte
-	// Gone means that its port is closed. It has died, where one that is only
-	// silent may be paused or cut off.
+	// Gone means that its port is closed, and that its kernel ended their last link, if they had one.
+	// It has died, where one that is only silent may be paused or cut off. A firewall refuses connections
+	// as a closed port does, but leaves a link silent or resets it.
 	Gone bool
 	// Dark means that its machine answers nothing: it is off, or cut off.
 	Dark bool
@@ -96,6 +97,7 @@ type Mesh struct {
 	handshakes    *share.Table[netip.Prefix, net.Conn]
 	warnOfVersion rate.Sometimes
 	absent        sync.Map // by id, a Neighbour as the last attempt to connect found it
+	severed       sync.Map // by id, whether the last link ended in any other way than by the peer's FIN
 	yielded       atomic.Bool
 
 	mu       sync.Mutex
@@ -213,7 +215,9 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			}
 		} else {
 			conn, err := d.DialContext(ctx, "tcp", addr.String())
-			if m.absent.Store(exit, Neighbour{Gone: errors.Is(err, syscall.ECONNREFUSED), Dark: unanswered(err)}); err == nil {
+			severed, _ := m.severed.Load(exit)
+			gone := errors.Is(err, syscall.ECONNREFUSED) && severed != true
+			if m.absent.Store(exit, Neighbour{Gone: gone, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}
@@ -279,6 +283,7 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	l.close()
 	m.update(func(links map[uint16]*link) {
 		if links[l.peer.ID] == l {
+			m.severed.Store(l.peer.ID, !errors.Is(err, errClosedByPeer))
 			delete(links, l.peer.ID)
 		}
 	})
@@ -327,7 +332,7 @@ func (m *Mesh) beat() {
 		}
 		for exit, l := range m.view.Load().links {
 			if l.waitsForPeer() && l.silent.Add(1) >= silentBeats || m.cfg.Retired(exit) {
-				l.close()
+				l.abort()
 			} else {
 				l.send(frameStatus, m.status.Load().append)
 			}
