@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/carrier"
 )
 
 const (
@@ -32,8 +34,8 @@ func tune(raw syscall.RawConn) {
 		set(unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		set(tcpRTOMaxMS, 1000) // the least that the kernel allows
 		// With that cap the kernel would give up after 15 s, on a carrier that
-		// may yet come back and save a dial.
-		set(unix.TCP_USER_TIMEOUT, 90_000)
+		// may yet come back, and so end an outage with no dial and no handshake.
+		set(unix.TCP_USER_TIMEOUT, int(carrier.IdleTimeout.Milliseconds()))
 	})
 }
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"larchway.example/larchway/internal/carrier"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 
 	// These are what the tls carrier asks of Linux.
 	minRTO, maxRTO = 200 * time.Millisecond, time.Second
-	userTimeout    = 90 * time.Second
+	userTimeout    = carrier.IdleTimeout
 	// unsentLife is how long the carrier keeps a message that the kernel has no room for.
 	unsentLife = 1500 * time.Millisecond
 

@@ -24,8 +24,9 @@ import (
 // never is the time of a timer that is not set.
 const never = time.Duration(1<<63 - 1)
 
-// giveUpAfter is how long the peer may leave our bytes unanswered.
-const giveUpAfter = 90 * time.Second
+// giveUpAfter is how long the peer may leave our bytes unanswered. It outlasts
+// the longest outage that a session does, as the kernel's limit on a carrier does.
+const giveUpAfter = 330 * time.Second
 
 // state is what the kernel knew of a connection that had nothing unacknowledged.
 type state struct {
