@@ -94,6 +94,7 @@ type Client struct {
 	driver   *driver.Driver
 	uplinks  uplink.Finder
 	crowd    crowd
+	news     waiter // woken by each event, and when the pilot stops
 	links    []*link
 	conns    map[*Conn]struct{} // those whose streams have not ended
 	flows    map[session.FlowID]*PacketConn

@@ -17,11 +17,16 @@ func (h host) Dial(out pilot.Output)      { h.c.startDialLocked(out) }
 func (h host) Close(id pilot.CarrierID)   { h.c.closeLinkLocked(id) }
 func (h host) Transmit(now pilot.Time)    { h.c.transmit(now) }
 func (h host) Save(kind pilot.OutputKind) { h.c.saveSoonLocked(kind) }
-func (h host) Log(e Event)                { h.c.events.add(e) }
 func (h host) Traffic(e session.Event)    { h.c.dispatchLocked(e) }
 func (h host) SetTimer(d time.Duration)   { h.c.timer.Reset(d) }
 
+func (h host) Log(e Event) {
+	h.c.events.add(e)
+	h.c.news.wake()
+}
+
 func (h host) Stopped() {
+	h.c.news.wake()
 	h.c.timer.Stop()
 	h.c.failFlowsLocked()
 	close(h.c.done)

@@ -128,8 +128,7 @@ func TestEveryExitDiesAndOneReturns(t *testing.T) {
 		for _, x := range w.Exits {
 			x.Kill()
 		}
-		w.until(40*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
-		w.Run(time.Minute)
+		w.Run(100 * second)
 		w.expectState(report.NoExit)
 		w.Exits[3].Restart() // the one that the invite does not name
 		return w.mustFetch(1000, 20*second)

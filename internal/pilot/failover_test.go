@@ -57,11 +57,17 @@ func TestExitsThatArePausedTogetherCostNoDial(t *testing.T) {
 
 func TestBothExitsLosePower(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
-		w.busy()
-		w.standby().Kill()
-		w.primary().Kill()
-		took := w.until(15*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+		cut, primary, standby := w.busy(), w.primary(), w.standby()
+		standby.Kill()
+		primary.Kill()
+		took := w.until(15*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
 		w.mustFetch(1000, 5*second)
+		w.expect(report.SessionLost, 0)
+		primary.Restart()
+		standby.Restart()
+		if w.until(15*second, "the end of the stream", cut.done); cut.reason() != "lost" {
+			t.Errorf("stream: %v", cut.err())
+		}
 		return took
 	})
 }
@@ -70,10 +76,10 @@ func TestAPrimaryThatWakesTooLateLetsGoOfItsDestinations(t *testing.T) {
 	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
 		w.busy()
 		old := w.primary()
-		old.Pause(time.Minute)
+		old.Pause(7 * time.Minute)
 		w.standby().Restart()
-		w.Run(time.Minute)
-		w.expect(report.SessionLost, 1)
+		w.Run(7 * time.Minute)
+		w.expect(report.SessionExpired, 1)
 		return w.until(15*second, "its connections to close", func() bool { return old.Connections() == 0 })
 	})
 }

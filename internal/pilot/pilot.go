@@ -106,6 +106,7 @@ type Pilot struct {
 	closed   []*link // the last few, for Status
 	joins    *joiner.Table
 	sessions *failover.Manager
+	trial    trial
 
 	history  *dialer.History
 	needs    dialer.Needs
@@ -135,7 +136,7 @@ type Pilot struct {
 func New(now Time, c Config) *Pilot {
 	p := &Pilot{
 		rng: rand.New(rand.NewChaCha8(c.Seed)), dir: directory.New(c.Invite, c.Memory.Saved),
-		activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,
+		trial: trial{proven: c.Invite}, activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,
 	}
 	p.pool = pool.New(now, c.Gate, owner{p}, p.rng)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())
@@ -162,6 +163,7 @@ func (p *Pilot) notice(now Time) {
 }
 
 func (p *Pilot) resume(now Time) {
+	p.sessions.Stood(now, p.NextTimeout()) // the timer that it has missed
 	p.pool.Paused(now)
 	p.sessions.Wake(now)
 	p.probeAll(now)
@@ -258,7 +260,7 @@ func (p *Pilot) plan(now Time) {
 	p.dirty, p.planned, p.wake = false, true, session.Never
 	p.sessions.Review(now)
 	p.planCarriers(now)
-	if p.planSessions(now); p.sessions.Stopped() == "" {
+	if p.planSessions(now); p.sessions.Working() {
 		p.planSpeed(now)
 		p.planDial(now)
 		p.planExitsQuery(now)

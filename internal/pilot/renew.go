@@ -1,9 +1,23 @@
 package pilot
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/fleet"
 )
+
+// ErrInviteRefused marks a new link that the client has given up, for the one before.
+var ErrInviteRefused = errors.New("the exits refuse the link")
+
+// A trial lasts from a link to another account until the exits have had their say of it.
+type trial struct {
+	link    *fleet.Invite // nil if there is none
+	proven  *fleet.Invite // to go back to
+	verdict error         // of the last
+}
 
 // SetInvite takes another link to the same network. Open streams go on.
 func (p *Pilot) SetInvite(now Time, invite *fleet.Invite) error {
@@ -13,9 +27,32 @@ func (p *Pilot) SetInvite(now Time, invite *fleet.Invite) error {
 	if err := p.dir.Renew(invite); err != nil {
 		return err
 	}
+	if invite.Account.ID == p.trial.proven.Account.ID {
+		p.trial = trial{proven: invite}
+	} else {
+		p.trial = trial{link: invite, proven: p.trial.proven}
+	}
 	p.sessions.FollowAccount(now)
 	p.relaysRenewed("new link")
 	return nil
+}
+
+// Invite returns the link in use.
+func (p *Pilot) Invite() *fleet.Invite { return cmp.Or(p.trial.link, p.trial.proven) }
+
+// InviteVerdict reports whether the exits have judged the last link that was set, and if they refused it, why.
+func (p *Pilot) InviteVerdict() (given bool, err error) { return p.trial.link == nil, p.trial.verdict }
+
+func (p *Pilot) planTrial(now Time) {
+	switch lead, t := p.sessions.Lead(), p.trial; {
+	case t.link == nil:
+	case lead.Started():
+		p.trial = trial{proven: t.link}
+	case lead.Refused():
+		refusal := fmt.Errorf("%w: %s", ErrInviteRefused, p.sessions.Refusal())
+		_ = p.SetInvite(now, t.proven) // it fails only if the client is stopping
+		p.trial = trial{proven: t.proven, verdict: refusal}
+	}
 }
 
 // HandleMirror takes the file that a Mirror output fetched, or why it did not.

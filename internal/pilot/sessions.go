@@ -41,6 +41,8 @@ func (p host) Due(now, at Time) bool                { return p.due(now, at) }
 func (p host) Replan()                              { p.dirty = true }
 func (p host) Settled() bool                        { return !p.dirty }
 func (p host) PausedSince() Time                    { return p.pool.SilentSince() }
+func (p host) Worked() Time                         { return p.pool.Worked() }
+func (p host) OnTrial() bool                        { return p.trial.link != nil }
 func (p host) CheckCarriers(now Time)               { p.probeAll(now) }
 func (p host) Log(e report.Event)                   { p.log(e) }
 func (p host) Traffic(e session.Event)              { p.outputs.Push(Output{Kind: Traffic, Session: e}) }
@@ -93,6 +95,7 @@ func (p *Pilot) probeAll(now Time) {
 // planSessions closes the carriers once the last session has left.
 func (p *Pilot) planSessions(now Time) {
 	if p.sessions.Plan(now); !p.ended() {
+		p.planTrial(now)
 		p.planNotes(now)
 		return
 	}

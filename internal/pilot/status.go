@@ -11,12 +11,13 @@ import (
 	"larchway.example/larchway/internal/pilot/dialer"
 	"larchway.example/larchway/internal/pilot/failover"
 	"larchway.example/larchway/internal/pilot/pool"
-	"larchway.example/larchway/internal/session"
 )
 
 const (
 	maxHistory = 12
 	maxPast    = 6
+	// lateAfter a session's deadline, no dial that was in time can still resume it.
+	lateAfter = 2 * time.Second
 )
 
 type change struct {
@@ -92,7 +93,7 @@ func (p *Pilot) state(now Time) (report.State, string) {
 	}
 	t := p.sessions.Lead()
 	serving := slices.ContainsFunc(p.sessions.All(), func(t *failover.Session) bool { return t.Started() && !t.Waiting() })
-	late := t.Waiting() && now > t.Heard()+session.ResumeWindow+5*time.Second
+	late := t.Waiting() && now > t.Deadline()+lateAfter
 	switch answering := p.pool.Any((*pool.Carrier).Alive); {
 	case late || p.sessions.Expired() && !serving:
 		return report.Expired, "The outage outlasted the session. A new one starts as soon as a relay answers."
@@ -102,12 +103,12 @@ func (p *Pilot) state(now Time) (report.State, string) {
 		return report.Limited, "Every connection freezes after a few kilobytes, and only six may be opened a minute, so data trickles."
 	case !answering:
 		return p.silentState(now)
+	case t.Refused() || !serving && p.sessions.Refusal() != "":
+		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
 	case serving && t.StandbyMissing():
 		return report.NoStandby, "Connected, but the exit has no standby. Browsing works; a long upload waits."
 	case serving:
 		return report.Connected, p.connected()
-	case p.sessions.Refusal() != "":
-		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
 	case t.Waiting() || t.TurnedAway():
 		return report.NoExit, "Relays answer, but no exit does."
 	}

@@ -39,6 +39,14 @@ var cleanQuestions = time.Duration(health.QuestionsAt(0, 0).ToBench)
 // client only keeps its carriers alive.
 func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
 
+// use takes bytes that have yet to be sent. At the client they are a user's, who now relies on
+// the carriers. The exit may have to keep them for a reader that has paused, whose client falls idle.
+func (s *Session) use() {
+	if s.config.Role == Client {
+		s.activeAt = s.now
+	}
+}
+
 // LastActive returns when the last stream byte or datagram passed.
 func (s *Session) LastActive() Time { return s.activeAt }
 

@@ -62,7 +62,7 @@ const (
 	ResumeWindow = 300 * time.Second
 	// LongestAbsence is when one that was in use is refused. That must be within
 	// 305 s, and the nearer it is, the more time a last dial has.
-	LongestAbsence = ResumeWindow + 4*time.Second
+	LongestAbsence = ResumeWindow + 4700*time.Millisecond
 	// KeepAlive is the longest that an idle client leaves its paths unasked.
 	KeepAlive = 27 * time.Second
 )

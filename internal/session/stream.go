@@ -147,7 +147,7 @@ func (st *Stream) Write(now Time, p []byte) (int, error) {
 	}
 	if n > 0 {
 		st.out.Write(p[:n])
-		st.s.activeAt = now
+		st.s.use()
 		st.s.turns.add(st)
 	}
 	return n, nil
@@ -159,7 +159,7 @@ func (st *Stream) CloseWrite(now Time) {
 		return
 	}
 	st.out.End()
-	st.s.activeAt = now
+	st.s.use()
 	st.s.turns.add(st)
 }
 

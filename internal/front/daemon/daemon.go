@@ -99,7 +99,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer fronts.Wait()
 	defer cancel()
 	page := status.NewServer(c.Status, config.Password, address.Key)
-	local := takeInvites(page, address.Key, config.StateDir, c.SetInvite)
+	local := takeInvites(page, address.Key, config.StateDir, c)
 	fronts.Go(func() { front.Serve(ctx, listeners[0], proxy.Handler(router, config.Password, local)) })
 	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
 	for i, f := range config.Forwards {

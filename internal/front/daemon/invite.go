@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front"
 )
@@ -18,12 +19,22 @@ import (
 const (
 	invitePath = "/invite"
 	maxInvite  = 64 << 10
+	// verdictWait is for the exits' word on a new account. A link is often given because no relay answers.
+	verdictWait = 5 * time.Second
 )
 
 // takeInvites puts before page a way to give the client a new link. It asks for
 // the key in the state folder, since others may know the proxy's password.
-func takeInvites(page http.Handler, key front.Password, dir string, set func(link string) error) http.Handler {
+func takeInvites(page http.Handler, key front.Password, dir string, c *client.Client) http.Handler {
 	var oneAtATime sync.Mutex
+	// The client goes back to its old link by itself, however late the exits refuse the new one.
+	undoIfRefused := func() {
+		if errors.Is(c.AwaitInvite(context.Background()), client.ErrInviteRefused) {
+			oneAtATime.Lock()
+			defer oneAtATime.Unlock()
+			_ = rememberInvite(dir, c.Invite()) // nobody is left to tell, and the next start says what is wrong
+		}
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPut || r.URL.Path != invitePath {
 			page.ServeHTTP(w, r)
@@ -37,7 +48,15 @@ func takeInvites(page http.Handler, key front.Password, dir string, set func(lin
 		oneAtATime.Lock()
 		defer oneAtATime.Unlock()
 		if err == nil {
-			err = set(string(link))
+			err = c.SetInvite(string(link))
+		}
+		if err == nil {
+			ctx, cancel := context.WithTimeout(r.Context(), verdictWait)
+			defer cancel()
+			if err = c.AwaitInvite(ctx); err != nil && ctx.Err() != nil && !errors.Is(err, client.ErrInviteRefused) {
+				err = nil
+				go undoIfRefused()
+			}
 		}
 		if err != nil {
 			http.Error(w, "the client keeps its old link: "+err.Error()+"; to change it all the same, start the client again with the new one", http.StatusConflict)

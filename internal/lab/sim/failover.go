@@ -16,3 +16,12 @@ func (e Exit) Mute() { e.x.partFromRelays(e.x.w.relays, outward, time.Hour) }
 
 // Connections counts its open connections to destinations.
 func (e Exit) Connections() int { return len(e.x.run.connections) }
+
+// Sever parts it from every relay and every other exit for d.
+func (e Exit) Sever(d time.Duration) {
+	e.x.partFromExits(e.x.w.exits, bothWays, d)
+	e.PartFromRelays(d)
+}
+
+// PartFromRelays parts it from every relay for d.
+func (e Exit) PartFromRelays(d time.Duration) { e.x.partFromRelays(e.x.w.relays, bothWays, d) }

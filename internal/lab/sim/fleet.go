@@ -26,7 +26,8 @@ type authority struct {
 	ranking fleet.Ranking // of all relays; see relaysOf
 	moves   int
 	retired []*fleet.Record // of exits
-	revoked bool            // every account
+	revoked []fleet.AccountID
+	expires time.Time // every account
 }
 
 func (w *world) build(p plan) {
@@ -86,7 +87,7 @@ func (w *world) addExits(p plan) {
 // addClient gives it an invite that names the first few of those exits.
 func (w *world) addClient(exits []int) *client {
 	account := fleet.Account{ID: fleet.AccountID(len(w.clients) + 1)}
-	invite := &fleet.Invite{Authority: w.signer.Public(), Token: w.signer.SignToken(account), Key: w.signer.AccountKey(account.ID)}
+	invite := &fleet.Invite{Account: account, Authority: w.signer.Public(), Token: w.signer.SignToken(account), Key: w.signer.AccountKey(account.ID)}
 	for _, r := range w.relaysOf(account).Ranked[:min(len(w.relays), fleet.RelaysPerAccount)] {
 		invite.Relays = append(invite.Relays, *r.Relay)
 	}
@@ -139,10 +140,14 @@ func (w *world) publish() {
 // one only means that it cannot admit anyone before it has met another exit.
 
 func (r *exitRun) Ready() bool                          { return r.w.Now >= r.readyAt && !r.ignorant }
-func (r *exitRun) Terms(a fleet.Account) fleet.Account  { return a }
 func (r *exitRun) Usage() *usage.Meter                  { return new(usage.Meter) } // no simulated account has a quota
-func (r *exitRun) Revoked(fleet.AccountID) bool         { return r.w.revoked }
+func (r *exitRun) Revoked(id fleet.AccountID) bool      { return slices.Contains(r.w.revoked, id) }
 func (r *exitRun) Relays(a fleet.Account) fleet.Ranking { return r.w.relaysOf(a) }
+
+func (r *exitRun) Terms(a fleet.Account) fleet.Account {
+	a.Expires = r.w.expires
+	return a
+}
 
 func (r *exitRun) RetiredExits(have []byte) []byte {
 	return fleet.NewRoster([32]byte{}, r.w.retired).RetiredExits(have)

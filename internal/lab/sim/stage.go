@@ -41,7 +41,12 @@ type Stage struct {
 
 // NewStage returns a stage whose client has just started. Trace is as in [Options].
 func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage, error) {
-	p := plan{network: network, exits: 4, zones: 1, meshLag: time.Millisecond, drainTime: time.Minute}
+	return NewStageOf(network, seed, relays, 4, trace)
+}
+
+// NewStageOf is NewStage with four exits or more.
+func NewStageOf(network string, seed uint64, relays, exits int, trace io.Writer) (*Stage, error) {
+	p := plan{network: network, exits: exits, zones: 1, meshLag: time.Millisecond, drainTime: time.Minute}
 	w, err := newWorld(p, seed, Options{Trace: trace, SureTCP: true})
 	if err != nil {
 		return nil, err
@@ -112,12 +117,6 @@ func (s *Stage) MoveRelay(addr netip.AddrPort) netip.AddrPort {
 	r := s.w.relayAt(addr)
 	s.w.readdress(addr)
 	return r.Addr
-}
-
-// Revoke revokes the client's account.
-func (s *Stage) Revoke() {
-	s.w.revoked = true
-	s.w.publish()
 }
 
 // A Conn is a stream on a Stage.
@@ -208,3 +207,6 @@ func (s *Stage) Move() { s.client.move() }
 
 // Unplug takes away its routes.
 func (s *Stage) Unplug() { s.client.unplug() }
+
+// Rebind has a NAT give it another address, of which it is not told.
+func (s *Stage) Rebind() { s.client.rebind() }

@@ -68,7 +68,7 @@ type Needs struct {
 	Wait bool
 	// OtherRelays says that these relays answer, but may be cut off from the exit.
 	OtherRelays bool
-	// NoSession says that no exit has accepted one.
+	// NoSession says that no exit has accepted one, or that its exits have long been silent.
 	NoSession bool
 	// Deadline is when a waiting session expires, or zero.
 	Deadline Time

@@ -25,10 +25,7 @@ const (
 	firstDial = 1300 * time.Millisecond
 	// leastWait is between the dials that are spread.
 	leastWait = 16 * time.Second
-	// lastDials are made in the lastCall before a waiting session expires.
-	lastDials = 3
-	lastCall  = 9500 * time.Millisecond
-	// savesAfter is how long an outage has lasted before a promised dial may be saved for those.
+	// savesAfter is how long an outage has lasted before a promised dial may be saved for its last call.
 	savesAfter = 221 * time.Second
 )
 
@@ -111,6 +108,10 @@ func (s *Situation) rescue() want {
 		case owed:
 		case c.Unanswered():
 			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, [...]time.Duration{carrier.QUIC: shortDial, carrier.TLS: longDial}[c.Kind]))
+		case c.State == pool.Dialing && w.lastCall:
+			if c.Kind == carrier.QUIC { // the next dial would end it
+				w.notBefore = max(w.notBefore, c.Dialled+shortDial)
+			}
 		case c.State == pool.Dialing:
 			// The network is up, and this may yet finish. Over TCP the next can go beside it.
 			w.notBefore = max(w.notBefore, c.Dialled+[...]time.Duration{carrier.QUIC: longDial, carrier.TLS: shortDial}[c.Kind])
@@ -181,28 +182,6 @@ func (s *Situation) parkedFlows() (n int) {
 		}
 	}
 	return n
-}
-
-// aimAtDeadline keeps dials for the last seconds of a waiting session. An outage
-// can end at any time, and those dials are after nearly all of them.
-func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
-	call := s.Deadline - lastCall
-	switch {
-	case s.Deadline == 0 || s.Now > s.Deadline || max(s.Now, w.notBefore) < call-dial.Window+longDial/2:
-	case s.Now >= call-dial.Gap:
-		// The last that the gate allows goes just in time, and the others before it.
-		w.lastCall, w.blocked, w.spread, w.reserve, w.Dial.Kind, w.Dial.Patience = true, true, 0, 0, s.likeliestKind(), singleShot
-		last := s.Deadline - shortDial
-		left := budget.Free(last)
-		if w.Dial.Kind == carrier.TLS { // its repeats take a place too, and its handshake takes longer
-			w.Dial.Patience, last, left = shortDial, s.Deadline-longDial, left/2
-		}
-		w.notBefore = last - time.Duration(max(left-1, 0))*(w.Dial.Patience+dial.Gap)
-	case budget.Free(call) <= lastDials+1 || w.Dial.Kind == carrier.TLS && budget.Free(call) < dial.Limit:
-		w.notBefore = call - dial.Gap
-	default:
-		w.notBefore = min(w.notBefore, call-dial.Gap)
-	}
 }
 
 // addErrand gives a dial to the search for a way to the relays, once plain dials have failed.

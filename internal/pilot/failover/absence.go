@@ -49,6 +49,13 @@ func (s *Session) Deadline() Time {
 	return min(max(s.Core.Expiry(), s.entered+session.ResumeWindow), s.lapseAt())
 }
 
+// LastCall is the deadline for which dials are timed. An exit counts from the last heartbeat,
+// which may be seconds before the fault, and dials must still follow the five minutes.
+func (s *Session) LastCall() Time { return min(s.Deadline()+time.Second, s.lapseAt()) }
+
+// ResumeBy is when the five minutes of a waiting session end.
+func (s *Session) ResumeBy() Time { return s.Deadline() - (lapseAfter - session.ResumeWindow) }
+
 func (s *Session) lapseAt() Time { return max(s.lost, s.welcomed) + lapseAfter }
 
 // giveUpAt returns when s ends with no word from an exit.
@@ -63,21 +70,37 @@ func (s *Session) giveUpAt() Time {
 // lostAt dates the loss of s's last carrier, as late as the 305 s allow.
 func (s *Session) lostAt() Time {
 	const slack = session.LongestAbsence - lapseAfter
+	const latest = 2 * time.Second // after a packet that may have left later than the fault
 	worked, lost := s.Core.Worked(), s.Changed
 	if paused := s.m.host.PausedSince(); paused > worked {
-		lost = min(lost, paused+slack) // the paths of paused carriers are the last to know
+		lost = min(lost, paused+latest) // the paths of paused carriers are the last to know
 	}
-	lost = max(lost, worked+slack, s.m.answers.ponged)
+	lost = max(lost, worked+slack, min(s.m.host.Worked(), s.Changed)+slack, s.m.answers.ponged)
 	return min(lost, s.heard+session.KeepAlive)
 }
 
+// stood ends the five minutes of a session that the client has slept through, before
+// anything more is sent in it. Its exit may have taken it for idle, and be waiting still.
+func (s *Session) stood(now, since Time) {
+	if s.epoch > 0 && !s.lapsed && now >= since+lapseAfter {
+		s.lost = since
+		s.lapse(now)
+	}
+}
+
 func (s *Session) planLapse(now Time) {
-	if !s.waiting {
+	if !s.waiting && !s.lapsed {
 		s.lost = s.lostAt()
 	}
 	if s.waiting && !s.lapsed && s.m.host.Due(now, s.lapseAt()) {
-		s.lapsed = true
-		s.DropAll(now)
+		s.lapse(now)
+	}
+}
+
+func (s *Session) lapse(now Time) {
+	s.DropAll(now)
+	if s.lapsed = true; s.search == nil && !s.draining {
+		s.heir = new(s.m.newIdentity())
 	}
 }
 

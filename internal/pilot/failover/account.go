@@ -5,17 +5,21 @@ import (
 	"larchway.example/larchway/internal/session"
 )
 
-// FollowAccount starts a session for new streams, if the directory now has another
+// FollowAccount finds a session for new streams, if the directory now has another
 // account than the last session's. That one finishes its own, as when an exit drains.
 func (m *Manager) FollowAccount(now Time) {
-	lead := m.Lead()
+	lead, before := m.Lead(), m.sessions[max(len(m.sessions)-2, 0)]
 	switch {
 	case !lead.superseded():
+	case !lead.Started() && before.relinked && !before.superseded() && before.Started() && before.leaveBy == 0:
+		before.draining, before.former, before.relinked, m.refusal = false, false, false, ""
+		lead.passUnsent(now, before)
+		m.remove(now, lead)
 	case !lead.Started():
 		lead.Detach(now)
-		lead.begin(m.dir.FirstChoices())
+		lead.begin(now, m.dir.FirstChoices())
 	default:
-		lead.draining, lead.former = true, true
+		lead.draining, lead.former, lead.relinked = true, true, true
 		m.host.CheckCarriers(now)
 		m.add(now, m.dir.FirstChoices(), m.host.Conditions(now).AllFreeze)
 	}
@@ -24,11 +28,17 @@ func (m *Manager) FollowAccount(now Time) {
 
 func (s *Session) superseded() bool { return s.account != s.m.dir.Account() }
 
-// revoke ends the client, unless it has gone on to another account.
+// endsClient reports whether the end of s's account leaves the client nothing to do.
+// It may have a link to go back to, or streams to finish under an earlier account.
+func (s *Session) endsClient() bool {
+	return !s.superseded() && !s.m.host.OnTrial() && !s.m.any(func(o *Session) bool { return o.superseded() && o.streams > 0 })
+}
+
+// revoke takes word that s's account is no longer served.
 func (s *Session) revoke(now Time, reason string) {
-	if s.superseded() {
-		s.end(now, report.SessionLost, session.ReasonRevoked, nil, reason)
-	} else {
+	if s.endsClient() {
 		s.m.revoke(now, reason)
+	} else {
+		s.end(now, report.SessionLost, session.ReasonRevoked, nil, reason)
 	}
 }

@@ -39,12 +39,16 @@ const (
 	// tellingTime is how long a silence lasts before the primary counts as slow.
 	tellingTime = 700 * time.Millisecond
 
-	// waitIfLastHope is for a silent exit that may hold all that is left of the
-	// session. A pause looks like a loss of power, and only time tells them apart.
+	// waitIfLastHope is how long new streams wait for a silent exit that may hold all
+	// that is left of the session; see holders.go.
 	waitIfLastHope = 25 * time.Second
 	// waitIfBothDark will do if neither its machine nor the standby's answers anybody.
 	// A paused process leaves a kernel that does.
 	waitIfBothDark = 10 * time.Second
+
+	// waitAfterReturn is for a primary whose standby was out of reach too, and has just
+	// come back. What has let one back may be letting both, and each trunk finds that out alone.
+	waitAfterReturn = 3 * time.Second
 
 	// An exit calls a silent one alive for join.Silence of its own running time, so
 	// after a pause of both it does so at first. Its word counts once it has stood
@@ -52,7 +56,7 @@ const (
 	vouchAfter, vouchGap = join.Silence + 200*time.Millisecond, 2 * time.Second
 
 	// How long before other relays are dialled, in case only these are cut off.
-	redialIfAlive       = 2500 * time.Millisecond
+	redialIfAlive       = 3500 * time.Millisecond // an exit that no relay reaches has said so by then
 	redialIfNobodyKnows = 6 * time.Second
 
 	// A primary that is only slow is given slowPatience before any of that, and is
@@ -77,27 +81,39 @@ const (
 // An arbiter weighs one silence of the primary. The zero value has no evidence.
 type arbiter struct {
 	testimony testimony
+	copied    bool          // its author holds a copy
 	died      bool          // the testimony is that its port is closed
 	dark      bool          // or that neither its machine nor the standby's answers
 	isolated  bool          // or that it lives, and itself finds that no relay reaches it
 	deafFor   time.Duration // before this silence it sent for so long, and answered nothing
 	// It has been said alive from aliveFrom to aliveTo, in the relays' answers.
 	aliveFrom, aliveTo time.Duration
-	fromStandby        bool // the standby has answered, so other exits are not believed
-	doubted            bool // some relay has said that it cannot reach the primary
-	unreached          bool // two have, or the only one
-	unreachable        bool // all keep saying so
-	gone               bool // and of the standby too
-	newRelays          int  // of those, how many were dialled during the silence
-	warned             bool // the standby has sent notice that it has lost the primary
-	willing            int  // how many answers in a row have come from a standby with CPU to spare
+	// In those too, when the standby last answered, and until when its return protects the primary.
+	standbyHeard, spared time.Duration
+	standbyMissed        bool // some relay has said since then that it cannot reach the standby
+	fromStandby          bool // the standby has answered, so other exits are not believed
+	doubted              bool // some relay has said that it cannot reach the primary
+	unreached            bool // two have, or the only one
+	unreachable          bool // all keep saying so
+	gone                 bool // and of the standby too
+	newRelays            int  // of those, how many were dialled during the silence
+	warned               bool // the standby has sent notice that it has lost the primary
+	willing              int  // how many answers in a row have come from a standby with CPU to spare
 }
 
-// hear takes an exit's answer to the question whether the primary is alive.
+// hear takes an exit's answer to the question whether the primary is alive. One
+// that holds a copy counts as the standby.
 func (a *arbiter) hear(r reading, standby bool, w join.Welcome) {
 	if a.fromStandby && !standby {
 		return
 	}
+	if standby {
+		if a.standbyMissed && r.time >= a.standbyHeard+vouchGap && !w.PrimaryGone {
+			a.spared = r.time + waitAfterReturn
+		}
+		a.standbyHeard, a.standbyMissed = r.time, false
+	}
+	a.copied = w.HasCopy
 	a.fromStandby, a.died, a.dark, a.isolated = standby, w.PrimaryGone, w.BothDark, w.PrimaryIsolated
 	switch {
 	case w.Overloaded && !a.unreached && !w.PrimaryGone:
@@ -130,7 +146,8 @@ func (r reading) convincing() bool { return r.pongs >= leastPongs && r.time >= w
 type ruling struct {
 	askStandby, askOthers bool
 	tryOtherRelays        bool
-	takeOver              bool
+	// takeOver says that the primary has had its time, whether or not there is a copy to turn to.
+	takeOver bool
 	// ease is the gap between questions to an exit that is only slow, or else zero.
 	ease time.Duration
 }
@@ -138,6 +155,12 @@ type ruling struct {
 // rule decides, given how much relays have answered since the primary was last
 // heard, whether a user may be waiting, and whether the primary last said that it was overloaded.
 func (a *arbiter) rule(r reading, inUse, overloaded bool) ruling {
+	ruled := a.weigh(r, inUse, overloaded)
+	ruled.takeOver = ruled.takeOver && r.time >= a.spared
+	return ruled
+}
+
+func (a *arbiter) weigh(r reading, inUse, overloaded bool) ruling {
 	if a.testimony == standbySaysDead && (a.unreached || !overloaded || a.died) {
 		return ruling{askStandby: true, takeOver: r.convincing() || a.died && r.pongs >= leastPongsIfDied && r.time >= waitIfDied}
 	}
@@ -168,7 +191,7 @@ func (a *arbiter) rule(r reading, inUse, overloaded bool) ruling {
 	ask := inUse || a.doubted
 	return ruling{
 		askStandby:     ask && r.time >= askAfter || a.warned,
-		askOthers:      r.time >= witnessAfter && !a.fromStandby,
+		askOthers:      r.time >= witnessAfter && !a.copied,
 		tryOtherRelays: redial,
 		takeOver:       (a.testimony != nobodyKnows || a.gone) && r.time >= wait && telling,
 	}
@@ -190,7 +213,7 @@ func (a *arbiter) ruleSlow(r reading, inUse, overloaded bool) ruling {
 	better := a.willing >= leastAnswers || a.testimony == othersSayDead
 	return ruling{
 		askStandby:     r.time >= patience,
-		askOthers:      r.time >= patience+exitPatience && !a.fromStandby,
+		askOthers:      r.time >= patience+exitPatience && !a.copied,
 		tryOtherRelays: r.time >= redial,
 		takeOver:       better && r.time >= patience+slowPatience,
 		ease:           min(max(r.time, joiner.LeastEase), longest),

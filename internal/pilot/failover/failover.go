@@ -38,8 +38,13 @@ type Host interface {
 	Settled() bool
 	// PausedSince returns when carriers last began to take turns, or zero.
 	PausedSince() Time
+	// Worked returns when the latest round trip to any relay began.
+	Worked() Time
 	// CheckCarriers asks for a round trip on every carrier, whose paths may not tell for long.
 	CheckCarriers(now Time)
+
+	// OnTrial reports whether no exit has yet accepted the account of a link that has replaced another.
+	OnTrial() bool
 
 	// Ping asks a relay for a pong at once.
 	Ping(now Time, on joiner.CarrierID)
@@ -75,11 +80,10 @@ type Manager struct {
 	pool  *budget.Pool
 	rng   *rand.Rand
 
-	sessions  []*Session // the last takes new streams
-	abandoned abandoned
-	answers   answers
-	troubled  bool
-	woke      Time
+	sessions []*Session // the last takes new streams
+	answers  answers
+	troubled bool
+	woke     Time
 
 	stopped        report.State // Revoked or Closed once no session is started
 	stopBy         Time         // when streams that are still finishing are cut
@@ -101,12 +105,13 @@ func (m *Manager) add(now Time, first []uint16, allFreeze bool) *Session {
 	s.Group = m.joins.NewGroup(session.New(now, session.Config{Role: session.Client, Pool: m.pool, Seed: m.rng.Uint64()}), owner{s})
 	s.Core.SetAllFreeze(allFreeze)
 	m.sessions = append(m.sessions, s)
-	s.begin(first)
+	s.begin(now, first)
 	return s
 }
 
 func (m *Manager) remove(now Time, s *Session) {
 	s.Detach(now)
+	s.DropAll(now)
 	s.Core.Fail(now, session.ReasonClosed)
 	s.drainEvents(now)
 	stats := s.Core.Stats()
@@ -140,6 +145,9 @@ func (m *Manager) Review(now Time) {
 		s.reviewNotice(now)
 		if is := (!s.Core.Delivering() || s.accused(now)) && s.leaveBy == 0; is != s.Troubled {
 			s.Troubled, s.Changed, s.missed = is, now, false
+			if !is {
+				s.holders = holders{}
+			}
 			s.reopenCase(now)
 		}
 		// A stream that is sent now may reach its destination, and then be reset.
@@ -157,15 +165,27 @@ func (m *Manager) Plan(now Time) {
 	for _, s := range slices.Backward(m.sessions) {
 		s.plan(now)
 	}
-	m.abandoned.plan(now)
+}
+
+// Stood says that the client has not run since that time at the latest. It precedes Wake.
+func (m *Manager) Stood(now, since Time) {
+	for _, s := range m.sessions {
+		s.stood(now, since)
+	}
 }
 
 // Wake notes that the client has slept, or changed its network.
-func (m *Manager) Wake(now Time) { m.woke = now }
+func (m *Manager) Wake(now Time) {
+	m.woke = now
+	// An answer that has waited in a socket meanwhile may be from an exit that has since died, or come back.
+	for _, s := range m.sessions {
+		s.Drop(now, func(j *joiner.Join) bool { return j.Keys == nil && j.Intent != join.Resume })
+		s.offer = offer{}
+	}
+}
 
 // HandleStray takes a packet from an exit that belongs to no join.
 func (m *Manager) HandleStray(now Time, exit uint16, packet []byte) {
-	m.abandoned.heard(now, m, exit)
 	for _, s := range m.sessions {
 		s.handleNotice(now, exit, packet)
 	}
@@ -175,7 +195,9 @@ func (m *Manager) HandleStray(now Time, exit uint16, packet []byte) {
 func (m *Manager) Troubled() bool { return m.troubled }
 
 // OtherRelays reports whether relays answer, but others should be tried to reach an exit.
-func (m *Manager) OtherRelays() bool { return m.any(func(s *Session) bool { return s.cutOff }) }
+func (m *Manager) OtherRelays() bool {
+	return m.any(func(s *Session) bool { return s.cutOff && (!s.stalled || s == m.Lead()) })
+}
 
 // ExitSilent reports whether the exit is silent, and the relays may not be.
 // Carriers on trial that answer no ping have more likely frozen.
@@ -217,6 +239,11 @@ func (m *Manager) revoke(now Time, reason string) {
 // Stopped returns Revoked or Closed once the client is stopping, and else nothing.
 func (m *Manager) Stopped() report.State { return m.stopped }
 
+// Working reports whether carriers are still needed: the client is not stopping, or has streams to finish first.
+func (m *Manager) Working() bool {
+	return m.stopped == "" || m.any(func(s *Session) bool { return s.leaveBy == 0 })
+}
+
 // Refusal returns why exits last turned the account away, until one accepts it.
 func (m *Manager) Refusal() string { return m.refusal }
 
@@ -251,8 +278,8 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 			status.Standby = 0
 		}
 		status.Idle, status.RTT, status.Loss = s.Core.Idle(), stats.RTT, stats.Loss
-		if s.waiting {
-			status.ResumeBy = clock(s.heard + session.ResumeWindow)
+		if status.ResumeBy = (time.Time{}); s.waiting {
+			status.ResumeBy = clock(s.ResumeBy())
 		}
 	}
 }

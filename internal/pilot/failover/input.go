@@ -18,7 +18,10 @@ func (s owner) Hello(exit uint16, intent join.Intent) ([32]byte, join.Hello, boo
 	h := join.Hello{
 		Key: s.key, Token: s.token, Proof: s.proof,
 		Epoch: s.epoch, Generation: s.generation, Primary: s.exit, Standby: s.standby, Ticket: s.ticket,
-		Lapsed: s.lapsed && intent != join.Ask, FirstStream: uint64(s.firstStream),
+		Lapsed: s.lapsed && intent != join.Ask, Present: s.Started() && !s.lapsed, FirstStream: uint64(s.firstStream),
+	}
+	if intent == join.Start && s.heir != nil {
+		h = join.Hello{Key: s.heir.key, Token: s.heir.token, Proof: s.heir.proof, FirstStream: uint64(s.Core.NextStream())}
 	}
 	if intent == join.Ask {
 		h.FirstStream = uint64(s.Core.NextStream()) // the answer may be an offer of the next epoch
@@ -49,7 +52,8 @@ func (s owner) HandleWelcome(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	switch {
 	case j.Intent == joiner.Inquiry:
 		s.handleInquiryAnswer(now, j, w)
-	case w.Verdict == join.Revoked:
+	case j.Intent == join.Start && s.Started(): // the heir's, which has overtaken word of the expiry
+	case w.Verdict == join.Revoked && (s.Started() || s.endsClient()):
 		s.revoke(now, w.Reason)
 	case s.search != nil:
 		s.handleSearchAnswer(now, j, w, keys)
@@ -72,7 +76,8 @@ func (s *Session) handleResumeAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		}
 		s.addPath(now, j, keys)
 	case join.NotHere, join.Stale:
-		s.standbyGone = w.StandbyGone
+		s.hearOfHolders(j.Exit, w)
+		s.deny(s.exit)
 		s.TakeOver(now)
 	case join.Expired:
 		s.Detach(now)
@@ -179,7 +184,8 @@ func (s *Session) handleDrain(now Time, n join.Drain) {
 	if s.flows.keptIn = (join.Ticket{}); slices.Contains(first, s.exit) {
 		s.flows.keptIn, left = s.ticket, 0
 	}
-	if host.Replan(); s.draining {
+	if s.relinked = false; s.draining {
+		host.Replan()
 		return
 	}
 	s.draining = true

@@ -37,8 +37,8 @@ type search struct {
 	nextAt  time.Duration // when, in answers since began, another exit is added
 	pause   Time          // a new round waits until then
 	refused bool          // some exit refused the account in this round
-	heard   bool          // some exit answered in this round
-	reached bool          // some exit was silent though relays reached it
+	reached bool          // some exit was silent in this round, though relays reached it
+	barred  bool          // one did in the last, and none accepted it
 	rounds  int
 }
 
@@ -86,9 +86,19 @@ func (s *Session) nextExit() (uint16, bool) {
 	if q.intent == join.Resume || len(q.asked) >= maxRound {
 		return 0, false
 	}
-	order := slices.DeleteFunc(slices.Concat(q.first, s.m.dir.Ranked(s.id)), func(e uint16) bool { return e == s.exit })
+	ranked := s.m.dir.Ranked(s.id)
+	if q.intent == join.Start && len(ranked) > maxRound { // each round goes on where the last stopped
+		from := q.rounds * (maxRound - 1) % len(ranked)
+		ranked = slices.Concat(ranked[from:], ranked[:from])
+	}
+	order := slices.DeleteFunc(slices.Concat(q.first, ranked), func(e uint16) bool { return e == s.exit })
 	if q.intent == join.Start && s.exit != 0 {
 		order = append(order, s.exit) // the exit just left comes last
+	}
+	if q.intent == join.Takeover && q.rounds > 0 && s.witness != 0 {
+		order = s.awaited() // the old primary among them, which can open the next epoch too
+	} else if q.intent == join.Takeover && q.rounds > 0 {
+		order = append(s.awaited(), order...)
 	}
 	for _, exit := range order {
 		if q.candidate(exit) == nil && !s.m.dir.IsRetired(exit) {
@@ -147,7 +157,7 @@ func (s *Session) planSearch(now Time) {
 // standbyMayAnswer reports whether a silent standby is worth waiting for: relays
 // reach it, or for all that anyone knows it is only paused.
 func (s *Session) standbyMayAnswer(c *candidate, elapsed time.Duration) bool {
-	return elapsed >= c.unreached && elapsed < standbyPatience || !s.standbyGone && !s.dark && s.evidence().time < waitIfLastHope
+	return elapsed >= c.unreached && elapsed < standbyPatience || s.mayHold(s.standby) && !s.dark && s.evidence().time < waitIfLastHope
 }
 
 func (s *Session) decline(now Time, c *candidate) {
@@ -163,10 +173,12 @@ func (s *Session) endRound(now Time) {
 		s.end(now, report.SessionExpired, session.ReasonExpired, q.asked[0].finals, "")
 		return
 	case join.Takeover:
-		if !q.heard && q.reached {
-			// The exits are alive but starved. No new session could start either.
+		// If no exit has answered they may all be starved, and one hold a copy that was never announced.
+		if len(s.awaited()) > 0 || s.witness == 0 && q.reached {
 			s.DropAll(now)
 			*q = search{intent: q.intent, first: q.first, began: s.m.answers.reading, rounds: q.rounds + 1}
+			s.cutOff = true
+			s.stepAside(now)
 			s.m.host.Replan()
 			return
 		}
@@ -174,7 +186,6 @@ func (s *Session) endRound(now Time) {
 		if s.overdue {
 			name, reason = report.SessionExpired, session.ReasonExpired
 		}
-		s.abandon(now)
 		s.end(now, name, reason, nil, "no exit holds a copy")
 		return
 	}
@@ -182,12 +193,14 @@ func (s *Session) endRound(now Time) {
 	if q.refused {
 		// Waiting would not help the user, who needs to see why.
 		s.m.host.Log(report.Event{Name: report.SessionRefused, Reason: s.m.refusal})
-		s.Core.Fail(now, session.ReasonRevoked)
+		if !s.m.host.OnTrial() { // or they go back to the link before
+			s.Core.Fail(now, session.ReasonRevoked)
+		}
 		pause *= 8
 	}
 	silent := slices.ContainsFunc(q.asked, func(c *candidate) bool { return c.giveUp <= s.m.answers.since(q.began).time })
 	s.cutOff = silent && !q.refused
-	*q = search{intent: join.Start, began: s.m.answers.reading, pause: now + s.m.between(pause/2, pause), rounds: q.rounds + 1}
+	*q = search{intent: join.Start, began: s.m.answers.reading, pause: now + s.m.between(pause/2, pause), barred: q.refused, rounds: q.rounds + 1}
 	s.m.host.Replan()
 }
 
@@ -198,7 +211,9 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		return
 	}
 	elapsed := s.m.answers.since(q.began).time
-	q.heard, s.standbyGone = true, s.standbyGone || w.StandbyGone
+	if q.intent == join.Takeover {
+		s.hearOfHolders(j.Exit, w)
+	}
 	// The other links asked the same question, and it has been answered.
 	s.Drop(now, func(o *joiner.Join) bool { return o.Exit == c.exit })
 
@@ -225,10 +240,12 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 			c.done = len(q.asked) >= maxAsked // leave room to ask the others
 			q.nextAt = 0
 		}
-	case join.Refused:
+	case join.Refused, join.Revoked:
 		c.done, q.refused, s.m.refusal = true, true, w.Reason
+		s.deny(c.exit)
 	default:
 		c.done = true
+		s.deny(c.exit)
 		if exit, ok := s.m.host.LearnCard(w.Card); ok {
 			q.first = slices.Insert(q.first, 0, exit)
 		}

@@ -3,6 +3,7 @@ package failover
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/client/report"
@@ -27,11 +28,11 @@ type Session struct {
 	m       *Manager
 	streams int // not yet done, the unsent included
 
-	key         *join.StaticKey
-	id          join.SessionID
-	account     fleet.AccountID
-	token       []byte
-	proof       []byte
+	identity
+	// heir is the next session's, once this one has lapsed. Asking for both at once
+	// saves a round trip, which on lossy TCP can take seconds.
+	heir *identity
+
 	exit        uint16 // the primary
 	epoch       uint32 // 0 until an exit accepts the session
 	ticket      join.Ticket
@@ -55,12 +56,29 @@ type Session struct {
 	missed bool // it has been in use since Changed, so a user may be waiting however idle it now looks
 	absence
 	silence
+	holders
 	notice notice
 
 	draining bool
+	relinked bool // it drains only because the client has another account
 	former   bool // it drains, and the log is about a later session
 	flows    flows
 	leaveBy  Time // set once it has said goodbye
+}
+
+// An identity is what a Hello says of who is asking.
+type identity struct {
+	key     *join.StaticKey
+	id      join.SessionID
+	account fleet.AccountID
+	token   []byte
+	proof   []byte
+}
+
+func (m *Manager) newIdentity() identity {
+	secret := binary.LittleEndian.AppendUint64(nil, m.rng.Uint64())
+	key := join.NewKey(sha256.Sum256(binary.LittleEndian.AppendUint64(secret, m.rng.Uint64())))
+	return identity{key, key.Session(), m.dir.Account(), m.dir.Token(), m.dir.Prove(key.Session())}
 }
 
 // Exits returns the primary and the standby, or zero for none.
@@ -74,6 +92,9 @@ func (s *Session) Searching() bool { return s.search != nil }
 
 // TurnedAway reports whether a whole round of exits has been asked in vain.
 func (s *Session) TurnedAway() bool { return s.search != nil && s.search.rounds > 0 }
+
+// Refused reports whether one of them has turned its account away.
+func (s *Session) Refused() bool { return s.search != nil && s.search.barred }
 
 // StandbyMissing reports whether the primary has said that it has no standby.
 func (s *Session) StandbyMissing() bool { return s.standbyMissing }
@@ -90,13 +111,18 @@ func (s *Session) log(e report.Event) {
 }
 
 // begin looks for an exit to start a new session, trying first those named.
-func (s *Session) begin(first []uint16) {
-	secret := binary.LittleEndian.AppendUint64(nil, s.m.rng.Uint64())
-	s.key = join.NewKey(sha256.Sum256(binary.LittleEndian.AppendUint64(secret, s.m.rng.Uint64())))
-	s.id = s.key.Session()
-	s.account, s.token, s.proof = s.m.dir.Account(), s.m.dir.Token(), s.m.dir.Prove(s.id)
-	s.epoch, s.generation, s.ticket, s.absence, s.notice = 0, 0, join.Ticket{}, absence{}, notice{}
+func (s *Session) begin(now Time, first []uint16) {
+	s.epoch, s.generation, s.standby, s.ticket, s.absence, s.notice = 0, 0, 0, join.Ticket{}, absence{}, notice{}
+	s.holders, s.warning = holders{}, ""
 	s.beginSearch(join.Start, first...)
+	if heir := s.heir; heir != nil && heir.account == s.m.dir.Account() {
+		s.identity, s.search.asked = *heir, []*candidate{{exit: s.exit, giveUp: exitPatience}}
+		s.search.nextAt = nextExitAfter
+	} else {
+		s.DropAll(now)
+		s.identity = s.m.newIdentity()
+	}
+	s.heir = nil
 }
 
 // end resets the streams that were sent, and starts again.
@@ -107,18 +133,16 @@ func (s *Session) end(now Time, name report.EventName, reason session.Reason, fi
 	}
 	s.Detach(now)
 	s.Core.Restart(now, reason, finals)
-	s.begin(nil)
+	s.begin(now, nil)
 }
 
 // TakeOver leaves the primary for good, and looks for an exit with a copy.
 func (s *Session) TakeOver(now Time) {
-	s.overdue = now > s.Deadline() && s.Core.LastHeard() <= s.entered
+	s.overdue, s.heir = now > s.Deadline() && s.Core.LastHeard() <= s.entered, nil
 	s.Detach(now)
-	if s.generation == 0 {
-		s.beginSearch(join.Takeover) // a copy may exist that was not yet announced
-		return
-	}
-	s.beginSearch(join.Takeover, s.standby)
+	s.DropAll(now)
+	// With neither, a copy may yet exist that was not announced.
+	s.beginSearch(join.Takeover, slices.DeleteFunc([]uint16{s.keeper, s.standby}, func(exit uint16) bool { return exit == 0 })...)
 	if o := s.offer; s.offerStands(now) {
 		s.search.asked = []*candidate{{exit: s.standby}}
 		o.join.Intent = join.Takeover
@@ -141,7 +165,8 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 	s.search, s.exit, s.ticket, s.noIPv6 = nil, j.Exit, w.Ticket, !w.IPv6
 	s.epoch, s.entered = s.epoch+1, now
 	s.generation, s.standby, s.standbyMissing, s.pledge = 0, 0, false, join.Pledge{}
-	s.heard, s.notBefore, s.notice = now, 0, notice{}
+	s.heard, s.notBefore, s.notice, s.holders = now, 0, notice{}, holders{}
+	s.warning = "" // this exit gives its own, and says nothing if it has none
 	s.reopenCase(now)
 	s.m.refusal, s.m.expired = "", false
 
@@ -152,7 +177,10 @@ func (s *Session) enterEpoch(now Time, j *joiner.Join, w join.Welcome, keys *joi
 }
 
 func (s *Session) addPath(now Time, j *joiner.Join, keys *join.Keys) {
-	s.welcomed, s.lapsed = now, false
+	if s.welcomed, s.lapsed = now, false; s.heir != nil {
+		s.heir = nil
+		s.Drop(now, func(o *joiner.Join) bool { return o.Intent == join.Start && o.Keys == nil })
+	}
 	s.AddPath(now, j, keys)
 }
 
@@ -163,6 +191,7 @@ func (s *Session) plan(now Time) {
 	case s.planLeaving(now):
 		return
 	case s.epoch > 0 && s.Troubled && host.Due(now, s.giveUpAt()):
+		s.heir = nil
 		s.end(now, report.SessionExpired, session.ReasonExpired, nil, "no exit could be reached in time")
 	case s.search != nil:
 		s.planSearch(now)
@@ -172,6 +201,9 @@ func (s *Session) plan(now Time) {
 		}
 		if s.search == nil && host.Due(now, s.notBefore) && (s.Troubled || host.Due(now, s.sparesAt)) {
 			s.Greet(now, s.exit, join.Resume)
+			if s.heir != nil {
+				s.Greet(now, s.exit, join.Start)
+			}
 		}
 	}
 	ease := s.currentEase(now)
@@ -186,7 +218,7 @@ func (s *Session) planLeaving(now Time) bool {
 	if s.leaveBy == 0 {
 		// Calls stay with a draining exit until the next one is ready for them.
 		done := m.stopped != "" || s.draining && (s.Troubled || m.Lead().search == nil)
-		cut := m.stopped != "" && (s.Troubled || m.host.Due(now, m.stopBy))
+		cut := m.stopped != "" && m.host.Due(now, m.stopBy)
 		if !done || s.streams > 0 && !cut || s.lingers(now) {
 			return false
 		}

@@ -19,13 +19,13 @@ const deafAfter = 2 * time.Second
 // A silence is the state of the questions about one silence of the primary.
 type silence struct {
 	arbiter
-	of          Time    // the value of heard that it is about
-	opened      reading // the relays' answers when it began
-	nextAsk     Time
-	nextProbe   Time
-	cutOff      bool          // these relays may be the trouble
-	ease        time.Duration // as last ruled
-	standbyGone bool          // some exit has said that the standby's process has died
+	of        Time    // the value of heard that it is about
+	opened    reading // the relays' answers when it began
+	nextAsk   Time
+	nextProbe Time
+	cutOff    bool          // these relays may be the trouble
+	ease      time.Duration // as last ruled
+	keeper    uint16        // an exit that has said that it holds a copy, or zero
 
 	offer offer
 	// outrun is when a round trip to the primary should have ended, had it begun
@@ -95,20 +95,24 @@ func (s *Session) planSilence(now Time) {
 	s.missed = s.missed || !s.Core.Idle()
 	r := s.rule(s.evidence(), s.missed, s.Core.ExitOverloaded())
 	if s.cutOff, s.ease = r.tryOtherRelays, r.ease; r.takeOver && s.hadItsChance(now) {
-		s.TakeOver(now)
-		return
+		if s.copied || !s.mayHold(s.exit) {
+			s.TakeOver(now)
+			return
+		}
+		s.stepAside(now)
 	}
 	if !r.askStandby || !s.m.host.Due(now, s.nextAsk) {
 		return
 	}
-	if s.generation > 0 && !s.m.dir.IsRetired(s.standby) {
-		s.Greet(now, s.standby, join.Ask)
+	standby := cmp.Or(s.keeper, s.standby)
+	if standby != 0 && !s.m.dir.IsRetired(standby) {
+		s.Greet(now, standby, join.Ask)
 	}
-	if r.askOthers || s.generation == 0 {
+	if r.askOthers || standby == 0 {
 		s.m.dir.WantExits(now)
 		witnesses := s.witnesses()
 		s.Drop(now, func(j *joiner.Join) bool {
-			return j.Intent == join.Ask && j.Exit != s.standby && !slices.Contains(witnesses, j.Exit)
+			return j.Intent == join.Ask && j.Exit != standby && !slices.Contains(witnesses, j.Exit)
 		})
 		for _, exit := range witnesses {
 			s.Greet(now, exit, join.Ask)
@@ -124,13 +128,20 @@ func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome, keys
 		}
 	}
 	if w.Verdict == join.Answer || w.Verdict == join.Accepted {
-		s.hear(s.evidence(), s.generation > 0 && j.Exit == s.standby, w)
-		if s.standbyGone = w.StandbyGone; s.ease > 0 && s.willing > 0 {
+		if w.HasCopy && (!s.copied || j.Exit == s.standby) {
+			s.keeper = j.Exit // the primary may have moved its copy, and been unable to say so
+		}
+		s.hear(s.evidence(), j.Exit == cmp.Or(s.keeper, s.standby), w)
+		if s.hearOfHolders(j.Exit, w); s.ease > 0 && s.willing > 0 {
 			s.Core.Probe(now)
 		}
 	}
 	s.Drop(now, func(o *joiner.Join) bool { return o.Intent == join.Ask && o.Exit == j.Exit })
-	s.nextAsk = now + s.m.host.RepeatAfter(now, joiner.AskEvery+min(s.evidence().time/4, time.Second))
+	longest := time.Second
+	if s.stalled && !s.copied {
+		longest = joiner.LongestEase
+	}
+	s.nextAsk = now + s.m.host.RepeatAfter(now, joiner.AskEvery+min(s.evidence().time/4, longest))
 }
 
 // weighRelays sums up what relays say of the exits. It takes all of them to call
@@ -276,7 +287,7 @@ func (m *Manager) HandleNoExit(now Time, on joiner.CarrierID, exit uint16) (prim
 				}
 			}
 		case exit == s.standby:
-			s.noStandby = now + noExitLife
+			s.noStandby, s.standbyMissed = now+noExitLife, true
 		}
 	}
 	return primary

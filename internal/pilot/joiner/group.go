@@ -82,11 +82,11 @@ func (g *Group) Drop(now Time, match func(*Join) bool) {
 // DropAll ends all of g's joins.
 func (g *Group) DropAll(now Time) { g.Drop(now, func(*Join) bool { return true }) }
 
-// Detach ends all of g's joins, and the core's epoch with them.
+// Detach ends the core's epoch, and all of g's joins but those that ask to start another session.
 func (g *Group) Detach(now Time) {
 	g.paths = nil
 	g.Core.Detach(now)
-	g.DropAll(now)
+	g.Drop(now, func(j *Join) bool { return j.Intent != join.Start || j.Keys != nil })
 }
 
 // Greet sees to it that every carrier has a handshake with this intent under way

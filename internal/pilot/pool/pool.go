@@ -201,3 +201,6 @@ func (p *Pool) jitter(d time.Duration) time.Duration {
 
 // SilentSince returns when the first packet left that no relay's word has followed, or zero.
 func (p *Pool) SilentSince() Time { return p.unheard }
+
+// Worked returns when the latest round trip began, on any carrier.
+func (p *Pool) Worked() Time { return p.worked }

@@ -155,3 +155,10 @@ func (s *Sender) limit() uint64 {
 	}
 	return s.written
 }
+
+// Move charges another loan for what it holds.
+func (s *Sender) Move(to *budget.Part) {
+	s.pages.loan.Charge(-s.pages.borrowed())
+	s.pages.loan = to
+	to.Charge(s.pages.borrowed())
+}

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+// NewInvite returns a link like the client's, to another account.
+func (s *Stage) NewInvite() *fleet.Invite {
+	invite := *s.Invite
+	invite.Account = fleet.Account{ID: s.Invite.Account.ID + 1}
+	invite.Token, invite.Key = s.w.signer.SignToken(invite.Account), s.w.signer.AccountKey(invite.Account.ID)
+	return &invite
+}
+
+// Revoke revokes the client's first account.
+func (s *Stage) Revoke() { s.RevokeAccount(s.Invite.Account.ID) }
+
+// RevokeAccount revokes an account.
+func (s *Stage) RevokeAccount(id fleet.AccountID) {
+	s.w.revoked = append(s.w.revoked, id)
+	s.w.publish()
+}
+
+// SetExpiry sets when all accounts expire, by the real clock. Zero is never.
+func (s *Stage) SetExpiry(at time.Time) {
+	s.w.expires = at
+	s.w.publish()
+}

@@ -1,0 +1,67 @@
+package pilot_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
+)
+
+func (w *world) relink(revoked bool) {
+	w.t.Helper()
+	invite := w.NewInvite()
+	if revoked {
+		w.RevokeAccount(invite.Account.ID)
+	}
+	if err := w.Pilot.SetInvite(w.Clock(), invite); err != nil {
+		w.t.Fatal(err)
+	}
+	w.Drive()
+}
+
+func TestARevokedLinkLeavesTheOldOneInPlace(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.relink(true)
+		took := w.mustFetch(1000, 10*second)
+		if given, err := w.Pilot.InviteVerdict(); !given || !errors.Is(err, pilot.ErrInviteRefused) || w.Pilot.Invite() != w.Invite {
+			t.Errorf("the verdict is %t, %v", given, err)
+		}
+		w.goesOn(f)
+		w.expect(report.SessionStarted, 1)
+		w.expectState(report.Connected)
+		return took
+	})
+}
+
+func TestTheEndOfANewAccountSparesTheOldOnesStreams(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.relink(false)
+		w.mustFetch(1000, 5*second)
+		w.RevokeAccount(w.Pilot.Invite().Account.ID)
+		if w.Run(20 * second); f.done() {
+			t.Errorf("stream: %v", f.err())
+		}
+		w.expectState(report.NoExit)
+		f.Abort()
+		return w.until(30*second, "stop", w.Pilot.Done)
+	})
+}
+
+func TestAnAccountWarningDoesNotOutliveItsExit(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.SetExpiry(time.Now().Add(72 * time.Hour))
+	w.busy()
+	if w.status().Warning == "" {
+		t.Fatal("there is no warning")
+	}
+	w.primary().Crash()
+	w.SetExpiry(time.Time{})
+	w.until(5*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	if w.Run(10 * second); w.status().Warning != "" {
+		t.Errorf("the warning is still %q", w.status().Warning)
+	}
+}

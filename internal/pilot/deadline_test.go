@@ -1,0 +1,107 @@
+package pilot_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+)
+
+// outlasts requires f to survive a blackout of d that begins now, with a status that is true of it.
+func (w *world) outlasts(f *fetch, d time.Duration, meanwhile func()) time.Duration {
+	w.t.Helper()
+	began := w.Wall()
+	w.fault(fmt.Sprint("blackout for=", d))
+	w.Run(100 * second)
+	if by := w.status().ResumeBy.Sub(began); by < 299*second || by > 332*second {
+		w.t.Errorf("resume_by is %v after the fault", by)
+	}
+	meanwhile()
+	w.Run(d - 100*second)
+	took := w.until(335*second-d, "word of the session", func() bool {
+		return w.count(report.SessionResumed)+w.count(report.SessionExpired) > 0 || w.status().State == report.Expired
+	})
+	if w.count(report.SessionResumed) == 0 || f.done() {
+		w.t.Errorf("the state is %s; the stream: %v", w.status().State, f.err())
+	}
+	return took
+}
+
+func TestTheLastDialsTryBothKinds(t *testing.T) {
+	for _, returns := range []string{"block-udp=false", "block-udp=true"} {
+		for _, d := range []time.Duration{240 * second, 293 * second, 300 * second} {
+			for name, pause := range map[string]time.Duration{"busy": 0, "quiet": 5 * second, "idle": 40 * second} {
+				t.Run(fmt.Sprint(name, " ", d, " ", returns), func(t *testing.T) {
+					seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+						f := w.settle().fetch(quiet)
+						w.Run(pause + w.between(second/2, 3*second))
+						return w.outlasts(f, d, func() { w.fault("set " + returns) })
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestATLSCarrierLastsAsLongAsItsSession(t *testing.T) {
+	for seed := range uint64(seedCount(12)) {
+		w := newWorld(t, "tcp-only", seed)
+		f := w.busy()
+		w.SureTCP = false
+		w.outlasts(f, 299*second, func() {})
+	}
+}
+
+func TestAPausedReaderHasItsFiveMinutes(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		f := w.settle().fetch(quiet)
+		f.App.Paused = true
+		for received := uint64(1); received != w.status().BytesReceived; w.Run(second) {
+			received = w.status().BytesReceived
+			f.Origin.Send(4000)
+		}
+		var feed func()
+		feed = func() {
+			f.Origin.Send(20)
+			w.After(second, feed)
+		}
+		feed()
+		w.Run(w.between(20*second, 45*second))
+		w.lull()
+		w.Run(14 * second)
+		return w.outlasts(f, 295*second, w.Rebind)
+	})
+}
+
+func TestResumeByIsNotPutOffByAnExitThatCannotHear(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		began := w.Wall()
+		w.fault("blackout dir=up for=1m")
+		w.Run(40 * second)
+		if by := w.status().ResumeBy.Sub(began); by < 299*second || by > 305*second {
+			t.Errorf("resume_by is %v after the fault", by)
+		}
+		return 0
+	})
+}
+
+func TestASleepOfOverFiveMinutesEndsASessionThatSavesData(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.SaveData = true
+		w.Restart()
+		w.Run(70 * second)
+		f := w.fetch(endless)
+		w.Run(5 * second)
+		w.Suspend()
+		w.Run(315 * second)
+		w.Resume()
+		later := w.fetch(1000)
+		if w.until(10*second, "the end of the stream", f.done); f.reason() != "expired" {
+			t.Errorf("stream: %v", f.err())
+		}
+		w.finish(later, 10*second)
+		return 0
+	})
+}

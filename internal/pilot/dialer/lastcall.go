@@ -1,0 +1,90 @@
+package dialer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+)
+
+// An outage can end at any time, and the network that comes back may pass only one
+// kind. So the places in the gate that a session's last minute has go to its last
+// seconds, which are after nearly all outages, and to both kinds.
+
+// A slot is one dial of that last call.
+type slot struct {
+	kind     carrier.Kind
+	before   time.Duration // the deadline
+	patience time.Duration
+}
+
+// places returns how many it takes in the gate if it goes unanswered.
+func (s slot) places() int {
+	if s.patience > singleShot {
+		return 2
+	}
+	return 1
+}
+
+// lastCalls has the slots for each likeliest kind, the most valuable first. The last two
+// of each come after a whole five minutes. At heavy loss a tls dial needs its repeats,
+// and seconds for its handshake.
+var lastCalls = [...][]slot{
+	carrier.QUIC: {
+		{carrier.QUIC, 2100 * time.Millisecond, singleShot},
+		{carrier.TLS, 3400 * time.Millisecond, singleShot},
+		{carrier.TLS, 9500 * time.Millisecond, shortDial},
+		{carrier.QUIC, 4700 * time.Millisecond, singleShot},
+		{carrier.QUIC, 6000 * time.Millisecond, singleShot},
+	},
+	carrier.TLS: {
+		{carrier.TLS, 4900 * time.Millisecond, shortDial},
+		{carrier.TLS, 8400 * time.Millisecond, shortDial},
+		{carrier.QUIC, 1400 * time.Millisecond, singleShot},
+		{carrier.TLS, 9700 * time.Millisecond, singleShot},
+	},
+}
+
+const (
+	// lastCall is when the earliest slot is.
+	lastCall = 9700 * time.Millisecond
+	// savedPlaces are kept for it. A parked flow has the others, or else an earlier dial.
+	savedPlaces = 4
+)
+
+// aimAtDeadline keeps dials for the last call, and then makes them.
+func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
+	call := s.Deadline - lastCall
+	ends := max(s.Now, w.notBefore) + min(w.Dial.Patience, longDial)
+	switch {
+	case s.Deadline == 0 || s.Now > s.Deadline || ends < call-dial.Window:
+	case s.Now >= call-dial.Gap:
+		next, ok := s.nextSlot(budget.Free(call + lastCall/2))
+		w.lastCall, w.blocked, w.spread, w.reserve = true, true, 0, 0
+		if w.notBefore = s.Deadline + 1; ok {
+			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.Deadline-next.before, next.kind, next.patience
+		}
+	case s.parked() || budget.Free(call) < savedPlaces+slot{patience: w.Dial.Patience}.places():
+		w.notBefore = call - dial.Gap
+	default:
+		w.notBefore, w.Dial.Patience = min(w.notBefore, call-dial.Gap), min(w.Dial.Patience, shortDial)
+	}
+}
+
+// nextSlot returns the earliest of the best slots that are still to come, and fit in so many places.
+func (s *Situation) nextSlot(free int) (slot, bool) {
+	var chosen []slot
+	for _, c := range lastCalls[s.likeliestKind()] {
+		made := s.History.last >= s.Deadline-c.before
+		missed := s.Now > s.Deadline-c.before+max(c.patience, dial.Gap) && len(chosen) > 0
+		if !made && !missed && c.places() <= free {
+			chosen, free = append(chosen, c), free-c.places()
+		}
+	}
+	if len(chosen) == 0 {
+		return slot{s.likeliestKind(), shortDial / 2, singleShot}, free > 0
+	}
+	return slices.MaxFunc(chosen, func(a, b slot) int { return cmp.Compare(a.before, b.before) }), true
+}

@@ -1,0 +1,106 @@
+package pilot_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+)
+
+// goesOn requires f's session to have come through, and f to move again.
+func (w *world) goesOn(f *fetch) time.Duration {
+	w.t.Helper()
+	got := f.got()
+	took := w.until(20*second, "byte", func() bool { return f.done() || f.got() > got })
+	if w.Run(10 * second); f.done() {
+		w.t.Errorf("stream: %v", f.err())
+	}
+	w.expect(report.Failover, 0)
+	w.expect(report.SessionLost, 0)
+	return took
+}
+
+func TestASessionOutlivesTheSilenceOfItsExits(t *testing.T) {
+	for name, silence := range map[string]func(*world, time.Duration){
+		"no relay reaches any exit": func(w *world, d time.Duration) {
+			for _, x := range w.Exits {
+				x.PartFromRelays(d)
+			}
+		},
+		"no relay reaches these two": func(w *world, d time.Duration) {
+			w.standby().PartFromRelays(d)
+			w.primary().PartFromRelays(d)
+		},
+		"both are cut off from everything": func(w *world, d time.Duration) {
+			w.standby().Sever(d)
+			w.primary().Sever(d)
+		},
+		"both are paused, and the standby wakes first": func(w *world, d time.Duration) {
+			w.standby().Pause(d - second)
+			w.primary().Pause(d)
+		},
+		"the primary is paused, and the standby has restarted": func(w *world, d time.Duration) {
+			w.primary().Pause(d)
+			w.standby().Restart()
+		},
+	} {
+		for _, d := range []time.Duration{20 * second, time.Minute, 290 * second} {
+			t.Run(fmt.Sprint(name, " for ", d), func(t *testing.T) {
+				seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+					f := w.busy()
+					silence(w, d)
+					w.Run(d)
+					return w.goesOn(f)
+				})
+			})
+		}
+	}
+}
+
+func TestNewStreamsDoNotWaitForExitsThatAreCutOff(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		old := w.busy()
+		w.standby().Sever(time.Minute)
+		w.primary().Sever(time.Minute)
+		w.Run(4 * second)
+		took := w.mustFetch(100_000, 15*second) // made before the second session is
+		w.expectState(report.Connected)
+		w.Run(56*second - took)
+		w.goesOn(old)
+		old.Abort()
+		w.until(5*second, "the end of the old session", func() bool { return w.Pilot.Sessions() == 1 })
+		return took
+	})
+}
+
+func TestAStandbyThatIsLongPausedStillTakesOver(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		w.standby().Pause(2 * time.Minute)
+		w.primary().Crash()
+		w.Run(40 * second)
+		w.mustFetch(1000, 5*second)
+		took := w.until(90*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+		w.expect(report.SessionLost, 0)
+		return took
+	})
+}
+
+func TestAWelcomeThatWaitedOutASleepStartsNoSession(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		f := w.fetch(1000)
+		w.until(5*second, "carrier", func() bool { return w.count(report.CarrierUp) > 0 })
+		w.Run(second / 50)
+		w.Suspend()
+		w.Run(10 * second)
+		for _, x := range w.Exits {
+			x.Restart()
+		}
+		w.Run(10 * second)
+		w.Resume()
+		w.finish(f, 5*second)
+		w.expect(report.SessionLost, 0)
+		return 0
+	})
+}

@@ -1,0 +1,18 @@
+package session
+
+// PassUnsent gives another of the client's sessions the streams that s has yet to
+// send, with what has been written to them, and returns how many there were.
+func (s *Session) PassUnsent(now Time, to *Session) (n int) {
+	for s.unsent.Len() > 0 {
+		st := s.unsent.Pop()
+		if st.forgotten {
+			continue
+		}
+		st.s, to.now, to.activeAt = to, now, now
+		st.out.Move(&to.sending)
+		st.unopen()
+		to.unsent.Push(st)
+		n++
+	}
+	return n
+}

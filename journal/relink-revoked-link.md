@@ -1,0 +1,12 @@
+# A revoked link reset the streams of a good account
+
+Found by an independent tester of the proxy, a model (`relink-revoked-link`, `stale-account-warning`). `relink` with a revoked link reported success, reset every stream, stopped the client and replaced the remembered link.
+
+Word that the newest account was revoked ended all sessions, and the link was remembered before any exit had seen it.
+
+A link to another account is now on trial until an exit accepts it. If the exits refuse it, the client goes back to the link before, and requests made meanwhile go to the old session. `relink` waits 5 s for that verdict. It cannot
+wait for ever, since a link is often given because no relay answers; after 5 s it remembers the link, and undoes that if the refusal comes later. An account that ends later stops the client only once the older account's streams have finished.
+
+An account's warning also outlived the exit that gave it, since an exit with none says nothing. It now ends with its epoch. A warning that still holds is missing for up to 5 s after a failover.
+
+Tests: `TestARevokedLinkLeavesTheOldOneInPlace`, `TestTheEndOfANewAccountSparesTheOldOnesStreams`, `TestAnAccountWarningDoesNotOutliveItsExit`.

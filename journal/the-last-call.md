@@ -1,0 +1,38 @@
+# Sessions expired inside their five minutes
+
+Found by an independent tester of outages, a model: `tcp-only-return`, `lossy-tcp-deadline`, `paused-reader-expiry`, and with them `false-expired`, `late-resume-by` and `save-data-late-resume`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A network that came back passing only TCP lost the session | All the last dials were of the likeliest kind | The last call has slots of both kinds (`dialer/lastcall.go`) |
+| With UDP blocked and 30% loss, up to half expired at 297 s | Both ends closed a silent tls carrier after 90 s, which left only dials | It lasts 330 s, as a quic one does. Its resends end the outage with no dial and no handshake |
+| An outage of 300 s expired on a clean link | The last dial came before 300 s if the last heartbeat was early | The exit waits 304.7 s, not 304, and dials are timed from the last round trip on any carrier |
+| A paused reader's session expired at 270 s | The exit took bytes that it only buffered for activity, and so gave an idle client a busy one's time | Only bytes that are sent count at the exit |
+| `resume_by` and `expired` were up to 25 s out | They counted from the exit's last word | They follow the session's deadline |
+| A `--save-data` client resumed after sleeping 315 s | Its exit takes it for idle always | The client dates a sleep by the timer that it missed |
+
+A client whose session has lapsed now also asks for the next one with the same flight, since a round trip on lossy TCP can take seconds.
+
+## What is left
+
+Sessions that expired, of 60 simulated seeds, before and after, by the length of the blackout. These were measured before the exit's 0.7 s was added.
+
+| Network | 240 s | 290 s | 297 s | 300 s |
+|---|---|---|---|---|
+| `clean` | 0, 0 | 0, 0 | 0, 0 | 11, 0 |
+| `clean`, back with TCP only | 60, 0 | 60, 0 | 60, 0 | 60, 0 |
+| `lossy` | 0, 0 | 0, 0 | 0, 0 | 12, 4 |
+| `lossy`, back with TCP only | 60, 4 | 60, 4 | 60, 36 | 60, 37 |
+| `hostile` | 0, 0 | 0, 0 | 1, 3 | 10, 3 |
+| `tcp-only` | 1, 0 | 3, 0 | 8, 0 | 30, 0 |
+| `tcp-only`, back on a new address (after only) | 1 | 1 | 7 | 28 |
+
+At 30% loss a SYN and its answer pass 49% of the time, and the limit on dials allows one try a second. Three tries all fail 13% of the time and one fails 51%, before the handshake has begun. That bounds the rows with TCP only.
+
+## The cost
+
+A relay keeps the connection of a client that has vanished for 330 s, not 90, and resends a segment a second on it; so does the client. A quic client makes no dial from about 232 s until the last call, and only probes an old flow.
+
+## Tests
+
+`TestTheLastDialsTryBothKinds`, `TestATLSCarrierLastsAsLongAsItsSession`, `TestAPausedReaderHasItsFiveMinutes`, `TestResumeByIsNotPutOffByAnExitThatCannotHear`, `TestASleepOfOverFiveMinutesEndsASessionThatSavesData`.
