@@ -12,8 +12,9 @@ import (
 const (
 	// maxFlows is the most that a session has; one more evicts the stalest.
 	maxFlows = 512
-	// flowIdle outlasts the longest outage that a session survives, so that a
-	// call keeps its port.
+	// A flow lasts until its client closes it. Only an exit that is short of memory
+	// closes one that has been silent both ways for flowIdle. That outlasts the longest
+	// outage that a session survives, so that a call keeps its port.
 	flowIdle = session.ResumeWindow + 30*time.Second
 	// flowCost covers a flow's names and the datagrams that wait for them.
 	flowCost = 32 << 10
@@ -24,8 +25,7 @@ type flow struct {
 	Association
 	socket
 	id session.FlowID
-	// usedAt is when the client last sent on it. Replies do not count, or a
-	// stranger could keep it open.
+	// usedAt is when it last carried a datagram, either way.
 	usedAt session.Time
 }
 
@@ -101,6 +101,9 @@ func (s *live) countCarried() {
 }
 
 func (s *live) closeIdleFlows(now session.Time) {
+	if s.exit.memory.pressure() < narrowPressure {
+		return
+	}
 	for id, f := range s.flows {
 		if now-f.usedAt > flowIdle {
 			s.closeFlow(id)
@@ -131,6 +134,7 @@ func (f *flow) charge(n int32) {
 
 func (f *flow) Deliver(p []byte) {
 	f.session.within(func(now session.Time) {
+		f.usedAt = now
 		_, payload, _ := dest.Decode(p)
 		_ = f.session.core.SendCounted(now, f.id, p, len(payload)) // one that is too long is dropped
 	})

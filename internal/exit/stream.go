@@ -211,6 +211,11 @@ func (st *stream) Write(p []byte) error {
 	return err
 }
 
+func (st *stream) WriteLast(p []byte) error {
+	st.do(func(session.Time) { st.core.Overdraw(len(p)) })
+	return st.Write(p)
+}
+
 func (st *stream) CloseWrite() { st.do(st.core.CloseWrite) }
 
 func (st *stream) Buffered() int { return st.core.Readable() }

@@ -16,6 +16,8 @@ const (
 	narrowReceive = 12 << 10 // a message, or the start of a reply
 	narrowSend    = 4608     // Linux's least
 	maxBuffer     = 8 << 20
+	// overrun is how far the kernel may stretch a buffer unpaid, for what its window has invited.
+	overrun = 64 << 10
 
 	// TCPKernelCost is the part of TCPCost that lies outside the process: both
 	// buffers, and the socket itself.
@@ -158,7 +160,7 @@ func (b *sendBuffer) resize(n int) {
 // what the kernel makes of it. The kernel enlarges a buffer when it is read, so
 // it is checked after each read, and set back if the loan is refused.
 //
-// It is pinned only while it is idle. A pinned buffer drops what it has no room
+// It is pinned only while it is idle, or as a last resort. A pinned buffer drops what it has no room
 // for, even within the window that it advertised. If the stream is stalled then,
 // the destination backs off by minutes, and nothing that a receiver can send
 // makes it try sooner. The kernel stretches a buffer that is not pinned instead.
@@ -170,13 +172,18 @@ type receiveBuffer struct {
 	borrowed int // on top of that
 	// promised is the most that is left of the window that a pinned buffer advertised, or zero.
 	promised int
+	held     bool // it is pinned until the next read
 }
 
 func (b *receiveBuffer) charged() int { return b.floor + b.borrowed }
 
 // review follows each read of n bytes, and a wait for a grant.
 func (b *receiveBuffer) review(n int) {
-	if b.promised > 0 {
+	if b.held {
+		if b.held = n == 0; !b.held {
+			b.sock.unpinReceive(b.charged())
+		}
+	} else if b.promised > 0 {
 		if b.promised = max(b.promised-n, b.floor); b.promised == b.floor || b.borrow(b.promised) {
 			b.sock.unpinReceive(b.promised)
 			b.promised = 0
@@ -186,6 +193,21 @@ func (b *receiveBuffer) review(n int) {
 		if !b.borrow(min(size, maxBuffer)) || size > maxBuffer {
 			b.sock.unpinReceive(b.charged())
 		}
+	}
+}
+
+// hold is review for a stream that goes on without a grant. Linux rounds its window up
+// to the scale, so segments that are smaller than that never close it, and it stretches
+// the buffer for them without end. If that cannot be paid for, they must be dropped.
+func (b *receiveBuffer) hold() {
+	if b.promised > 0 {
+		b.review(0)
+		return
+	}
+	size := b.sock.receiveSize()
+	if size > b.charged() && (size > maxBuffer || !b.borrow(size)) && size > b.charged()+overrun {
+		b.held = true
+		_ = b.sock.SetReadBuffer(b.charged() / 2) // as in pin
 	}
 }
 
@@ -208,7 +230,7 @@ func (b *receiveBuffer) idle() {
 // pin makes an empty buffer as small as a new floor. It stays pinned for a while,
 // since the large window that it advertised cannot be taken back.
 func (b *receiveBuffer) pin(floor int) {
-	b.promised = max(b.promised, b.charged())
+	b.promised, b.held = max(b.promised, b.charged()), false
 	b.lender.Repay(b.borrowed)
 	b.floor, b.borrowed = floor, 0
 	_ = b.sock.SetReadBuffer(floor / 2) // if it is closed, the next read says so
@@ -224,7 +246,7 @@ func (b *receiveBuffer) widen() {
 		b.review(0)
 		return
 	}
-	b.promised = 0
+	b.promised, b.held = 0, false
 	b.sock.unpinReceive(size)
 	b.sock.openWindow(size / 2)
 }

@@ -92,7 +92,7 @@ func New(cfg Config) *Egress {
 }
 
 // Tidy must be called every few seconds.
-func (e *Egress) Tidy() { e.ports.settle(time.Now()) }
+func (e *Egress) Tidy() { e.ports.settle(e.ports.now()) }
 
 // Strays counts the datagrams that were dropped as meant for an earlier flow.
 func (e *Egress) Strays() uint64 { return e.strays.Load() }
@@ -119,7 +119,7 @@ func (e *Egress) control(address string, raw syscall.RawConn) error {
 // dialTCP blocks until one of the destination's addresses has answered.
 func (e *Egress) dialTCP(ctx context.Context, account fleet.AccountID, to dest.Addr, wide bool) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAlive: time.Minute, Control: func(_, address string, raw syscall.RawConn) error {
-		if !wide {
+		if limitWindow(raw); !wide {
 			unpinReceive(raw, narrowReceive) // so that the first window promises no more
 		}
 		return e.control(address, raw)

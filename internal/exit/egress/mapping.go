@@ -33,7 +33,7 @@ func (m *mapping) suits(addr netip.AddrPort, name dest.Addr) bool {
 		return label == name
 	}
 	peer := setOf(addr)
-	return (!m.unsettled || !m.former.has(peer)) && (name.Name == "" || !m.peers.has(peer))
+	return m.allows(addr, peer) && (name.Name == "" || !m.peers.has(peer))
 }
 
 // sending comes before each datagram to a peer.

@@ -68,14 +68,17 @@ func (q *portQueue) beginReserving() {
 
 func (q *portQueue) finishReserving() { q.reserved, q.pending = append(q.reserved, q.pending...), nil }
 
-// take returns the first reserved port that is not known, or else the very first.
-func (q *portQueue) take(known func(port uint16) bool) uint16 {
+// take returns the first port that suits, if one is near the front of those reserved.
+func (q *portQueue) take(suits func(port uint16) bool) (port uint16, ok bool) {
 	choice := q.reserved[:min(len(q.reserved), maxChoice)]
-	i := max(0, slices.IndexFunc(choice, func(p uint16) bool { return !known(p) }))
-	port := choice[i]
+	i := slices.IndexFunc(choice, suits)
+	if i < 0 {
+		return 0, false
+	}
+	port = choice[i]
 	copy(choice[1:], choice[:i])
 	q.reserved = q.reserved[1:]
-	return port
+	return port, true
 }
 
 // doubt makes suspects of the ports that are in use elsewhere, or may have been.

@@ -6,8 +6,10 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +26,8 @@ const (
 	serialLen       = 8
 	storeRetry      = time.Second
 )
+
+var anyPortFileHeader = regexp.MustCompile(`^larchway ports \d+\n`)
 
 // A portRecord tells the exit's next run which ports were idle, and in which order.
 // Any other may have been in use. It says nothing of who the peers were.
@@ -115,6 +119,15 @@ func (e *Egress) RecallPorts(sealed []byte) {
 	}
 }
 
+// CheckPortFile refuses a record that a later release wrote, which KeepPorts would replace.
+func CheckPortFile(path string) error {
+	file, _ := os.ReadFile(path) // a first run has none, and the keepers make up for a damaged one
+	if header := anyPortFileHeader.Find(file); header != nil && string(header) != portFileHeader && string(header) != portFileHeader1 {
+		return fmt.Errorf("%s begins with %q, a version that this release cannot read", path, bytes.TrimSpace(header))
+	}
+	return nil
+}
+
 // KeepPorts reserves UDP ports ahead of their use, until ctx ends.
 func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 	file, _ := os.ReadFile(e.cfg.PortFile) // a first run has none
@@ -138,9 +151,24 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 			ctxtime.Sleep(ctx, storeRetry)
 			continue
 		}
+		e.awaitNextRecord(ctx, sealed, err == nil)
+	}
+}
+
+// awaitNextRecord meanwhile tries again to write the last, if only other exits have it.
+func (e *Egress) awaitNextRecord(ctx context.Context, sealed []byte, written bool) {
+	for {
+		var retry <-chan time.Time
+		if !written {
+			retry = time.After(storeRetry)
+		}
 		select {
 		case <-ctx.Done():
-		case <-ps.wake:
+			return
+		case <-e.ports.wake:
+			return
+		case <-retry:
+			written = e.ports.write(e.cfg.PortFile, sealed) == nil
 		}
 	}
 }

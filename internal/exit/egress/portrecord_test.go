@@ -2,6 +2,7 @@ package egress
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -80,7 +81,7 @@ func narrow(n uint16, file string) *Egress {
 	return e
 }
 
-func somePeer(n uint16) peerSet { return setOf(netip.AddrPortFrom(netip.IPv4Unspecified(), n)) }
+func somePeer(n uint16) netip.AddrPort { return netip.AddrPortFrom(netip.IPv4Unspecified(), n) }
 
 func openPort(t *testing.T, e *Egress, now time.Time, account fleet.AccountID, peer uint16) *port {
 	t.Helper()
@@ -157,7 +158,7 @@ func TestWithItsRecordLostAnExitWatchesEachPortFirst(t *testing.T) {
 	testkit.Eventually(t, "the datagram to arrive", talked.Readable)
 	e.ports.settle(now.Add(quietFor))
 	for i := range quiet {
-		p := openPort(t, e, now, fleet.AccountID(1+i), 9)
+		p := openPort(t, e, now.Add(restFor), fleet.AccountID(1+i), 9)
 		defer p.close()
 		if p.local.Port() == talked.local.Port() {
 			t.Error("a port came back while its peer was sending")
@@ -202,7 +203,8 @@ func TestARecordThatComesLateIsObeyed(t *testing.T) {
 // Each flow's server falls silent for long enough that its port is settled.
 func TestAPortMeetsItsPeerAgainOnlyAfterAllTheOthers(t *testing.T) {
 	const ports = 200
-	e, server, now := start(t, narrow(ports, ""), new(keeper)), listenUDP(t), time.Now()
+	e, server := start(t, narrow(ports, ""), new(keeper)), listenUDP(t)
+	pass := stopClock(e)
 	last := map[netip.AddrPort]int{}
 	for i := range 3 * ports {
 		awaitPorts(t, e)
@@ -213,14 +215,14 @@ func TestAPortMeetsItsPeerAgainOnlyAfterAllTheOthers(t *testing.T) {
 		}
 		last[c.port] = i
 		c.Close()
-		e.ports.settle(now.Add(time.Hour))
+		pass(time.Hour)
 	}
 }
 
 func TestAKnownPeerGetsAPortThatIsNewToIt(t *testing.T) {
 	e, now := start(t, narrow(200, ""), new(keeper)), time.Now()
 	first := e.ports.queue.reserved[0]
-	e.ports.former[first] = somePeer(9)
+	e.ports.past[first] = history{former: setOf(somePeer(9))}
 	for _, peer := range []uint16{9, 10} {
 		p := openPort(t, e, now, 1, peer)
 		defer p.close()
@@ -233,7 +235,7 @@ func TestAKnownPeerGetsAPortThatIsNewToIt(t *testing.T) {
 func TestOneAccountCannotHurryThePortsRound(t *testing.T) {
 	e, now := start(t, narrow(200, ""), new(keeper)), time.Now()
 	own := openPort(t, e, now, 1, 9)
-	e.ports.retire(now, own, somePeer(9))
+	e.ports.retire(now, own, setOf(somePeer(9)))
 	for e.ports.fresh.Allow(now.Sub(e.ports.began), 1, freshGap, freshBurst) {
 	}
 	p := openPort(t, e, now, 1, 10)
@@ -289,4 +291,23 @@ func TestAnOlderProcessBorrowsPortsOnceItsOwnAreUsed(t *testing.T) {
 			used[p.local.Port()] = true
 		}
 	}
+}
+
+func TestAPortFileOfALaterVersionIsRefused(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "ports")
+	for content, refused := range map[string]bool{"larchway ports 99\n...": true, portFileHeader: false, portFileHeader1: false, "larch": false} {
+		testkit.Check(t, os.WriteFile(file, []byte(content), 0o600))
+		if err := CheckPortFile(file); (err != nil) != refused {
+			t.Errorf("%q: %v", content, err)
+		}
+	}
+}
+
+func TestTheRecordIsWrittenOnceTheDiskTakesIt(t *testing.T) {
+	blocker := filepath.Join(t.TempDir(), "folder")
+	testkit.Check(t, os.WriteFile(blocker, nil, 0o600))
+	file := filepath.Join(blocker, "ports")
+	start(t, narrow(200, file), new(keeper))
+	testkit.Check(t, errors.Join(os.Remove(blocker), os.Mkdir(blocker, 0o700)))
+	testkit.Eventually(t, "the file", func() bool { _, err := os.Stat(file); return err == nil })
 }

@@ -3,6 +3,7 @@ package egress
 import (
 	"container/list"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -23,7 +24,8 @@ import (
 //     them unless it has itself sent to that peer.
 //  2. A closed flow's port is watched until nothing has come for quietFor. It is
 //     then settled, and idle.
-//  3. A flow may send to a former peer only from a settled port.
+//  3. A flow may send to a former peer only from a settled port, and only after restFor
+//     without a datagram between the two (history.go).
 //  4. Idle ports are used in turn, the longest idle first, and by preference for a
 //     peer that is new to them (portqueue.go).
 //  5. Nothing is sent from a port until this exit's disk and the other exits have
@@ -32,20 +34,20 @@ import (
 // Exits that share an address divide its ports among them, since none knows the
 // others' peers.
 //
-// When ports run short, a watched one goes to a flow with other peers, or back to
-// the session that had it. Failing both, the flow's datagram is dropped.
+// When ports run short, a watched one goes to a flow with other peers, or back to the
+// session whose queries a resolver has all answered there. Failing both, the flow's datagram is dropped.
 
 const (
 	// quietFor outlasts the usual keep-alives, of 15 to 30 s.
 	quietFor = 35 * time.Second
-	// ownQuietFor stands in for it when a session takes back a port of its own.
+	// ownQuietFor stands in for it when a session takes back a port for more queries.
 	ownQuietFor = time.Second
 
 	// bindTries bounds the ports that are tried for a flow, since other programs have some.
 	bindTries = 12
 	// An account may take an idle port every freshGap, after freshBurst. Beyond that
 	// it reuses its own, so it cannot hurry the others' ports round.
-	freshGap, freshBurst = time.Second, 4096
+	freshGap, freshBurst = time.Second / 4, 4096
 	// suspectsAtOnce are put under watch at each call of settle.
 	suspectsAtOnce = 64
 	// maxSearch bounds the work of looking for a watched port to take.
@@ -63,22 +65,27 @@ type User struct {
 	Since   time.Duration // tells the account's sessions apart
 }
 
-// history is what is known of a port's past. The zero value is that of a new port.
-type history struct {
-	former peerSet
-	// unsettled says that a former peer may still be sending.
-	unsettled bool
-}
-
 // A port is a socket that is charged to an account.
 type port struct {
 	*udpSocket
 	history
 	user User
+	// unanswered is how many more datagrams it has sent to resolvers than it has had from them.
+	unanswered int
 
 	// These are for the time in which it is watched.
 	quietSince   time.Time
 	inAll, inOwn *list.Element
+}
+
+// unknowable is the count of a port whose queries may have been somebody else's.
+const unknowable = math.MaxInt / 2
+
+// count notes n datagrams to a peer, or from it if n is negative.
+func (p *port) count(peer netip.AddrPort, n int) {
+	if peer.Port() == resolverPort {
+		p.unanswered += n
+	}
 }
 
 // ports hands out the UDP ports of flows. It is safe for concurrent use.
@@ -86,6 +93,7 @@ type ports struct {
 	quota        *share.Quota[fleet.AccountID] // of those in use or watched
 	watching     func(n int)                   // is told of changes in the number watched
 	began        time.Time
+	now          func() time.Time
 	opens, fresh share.Rates[fleet.AccountID]
 	bind         func(netip.AddrPort) (*udpSocket, error)
 
@@ -95,7 +103,7 @@ type ports struct {
 	withheld   portSet
 	self       uint16
 	neighbours []uint16           // every other exit that has had this one's address
-	former     map[uint16]peerSet // of the ports in the queue
+	past       map[uint16]history // of the ports in the queue
 	// Both are of *port, the longest quiet first.
 	watched   list.List
 	byAccount map[fleet.AccountID]*list.List
@@ -105,26 +113,26 @@ type ports struct {
 
 func newPorts(limit int, r portRange, secret seal.Secret, bind func(netip.AddrPort) (*udpSocket, error), watching func(int)) *ports {
 	return &ports{
-		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, began: time.Now(), bind: bind,
+		quota: share.NewQuota[fleet.AccountID]("UDP ports", int64(limit)), watching: watching, began: time.Now(), now: time.Now, bind: bind,
 		recorder: newRecorder(secret), queue: newPortQueue(r), withheld: withheldPorts(),
-		former: map[uint16]peerSet{}, byAccount: map[fleet.AccountID]*list.List{},
+		past: map[uint16]history{}, byAccount: map[fleet.AccountID]*list.List{},
 	}
 }
 
-// open returns a port on the address from, which may be used to send to peer, or nil.
+// open returns a port on the address from, which may be used to send to a peer, or nil.
 // In that case, coming says that there will be one as soon as a record is stored.
-func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) (p *port, coming bool) {
+func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPort) (p *port, coming bool) {
 	if !ps.opens.Allow(now.Sub(ps.began), user.Account, openGap, openBurst) {
 		ps.quota.Dropped(user.Account)
 		return nil, false
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p = ps.freshLocked(now, user.Account, from, peer)
+	p = ps.freshLocked(now, user.Account, from, to)
 	if p == nil && ps.comingLocked() {
 		return nil, true
 	} else if p == nil {
-		p = ps.reuseLocked(now, user, from, peer)
+		p = ps.reuseLocked(now, user, from, to)
 	}
 	if p != nil {
 		p.user = user
@@ -133,12 +141,12 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, peer peerSet) (
 }
 
 // freshLocked gives an account a settled port, if it is within its share.
-func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, peer peerSet) *port {
+func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.Addr, to netip.AddrPort) *port {
 	if ps.comingLocked() || !ps.quota.Take(account, 1) {
 		return nil
 	}
 	if ps.fresh.Allow(now.Sub(ps.began), account, freshGap, freshBurst) {
-		if p := ps.bindLocked(from, peer); p != nil {
+		if p := ps.bindLocked(now, from, to); p != nil {
 			return p
 		}
 		ps.fresh.Refund(account, freshGap)
@@ -149,18 +157,25 @@ func (ps *ports) freshLocked(now time.Time, account fleet.AccountID, from netip.
 }
 
 // bindLocked opens the next reserved port that is to be had.
-func (ps *ports) bindLocked(from netip.Addr, peer peerSet) *port {
+func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort) *port {
 	defer ps.topUpLocked()
-	q := &ps.queue
-	for tries := bindTries; tries > 0 && len(q.reserved) > 0; {
-		number := q.take(func(p uint16) bool { return new(ps.former[p]).has(peer) })
+	q, peer := &ps.queue, setOf(to)
+	isNew := func(p uint16) bool { return !new(ps.past[p].former).has(peer) }
+	isRested := func(p uint16) bool { return new(ps.past[p].at(now)).allows(to, peer) }
+	for tries := bindTries; tries > 0; {
+		number, ok := q.take(isNew)
+		if !ok {
+			if number, ok = q.take(isRested); !ok {
+				break
+			}
+		}
 		if !ps.ownsLocked(number) {
 			q.idle = append(q.idle, number)
 			continue
 		}
 		socket, err := ps.bind(netip.AddrPortFrom(from, number))
 		if err == nil {
-			return &port{udpSocket: socket, history: history{former: ps.former[number]}}
+			return &port{udpSocket: socket, history: ps.past[number].at(now)}
 		}
 		if !errors.Is(err, syscall.EADDRINUSE) { // then no other port would do better
 			q.reserved = append(q.reserved, number)
@@ -190,13 +205,15 @@ func (ps *ports) ownsLocked(port uint16) bool {
 }
 
 // reuseLocked takes a port from among those that are watched.
-func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, peer peerSet) *port {
+func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, to netip.AddrPort) *port {
 	lists := []*list.List{ps.byAccount[user.Account]}
 	if ps.quota.Held(user.Account) < smallHolder {
 		lists = append(lists, &ps.watched)
 	}
+	peer := setOf(to)
 	suits := func(p *port) bool {
-		return p.local.Addr() == from && (!p.former.has(peer) || p.user == user && now.Sub(p.quietSince) >= ownQuietFor)
+		answered := to.Port() == resolverPort && p.user == user && p.unanswered == 0 && now.Sub(p.quietSince) >= ownQuietFor
+		return p.local.Addr() == from && (answered || new(p.at(now)).allows(to, peer))
 	}
 	for _, l := range lists {
 		for _, p := range first(l, maxSearch) {
@@ -206,6 +223,9 @@ func (ps *ports) reuseLocked(now time.Time, user User, from netip.Addr, peer pee
 			ps.unwatchLocked(p)
 			ps.quota.Release(p.user.Account, 1)
 			ps.quota.Charge(user.Account, 1)
+			if p.history = p.at(now); p.user != user {
+				p.unanswered = unknowable
+			}
 			return p
 		}
 	}
@@ -226,7 +246,7 @@ func first(l *list.List, n int) (front []*port) {
 func (ps *ports) retire(now time.Time, p *port, peers peerSet) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p.former.add(peers)
+	p.add(now, peers)
 	ps.watchLocked(now, p)
 	ps.justClosed[0] = append(ps.justClosed[0], p)
 }
@@ -257,7 +277,8 @@ func (ps *ports) unwatchLocked(p *port) {
 // anything had. Its senders become former peers.
 func (ps *ports) listenLocked(now time.Time, p *port) (heard bool) {
 	for from := range p.discard() {
-		p.former.add(setOf(from))
+		p.add(now, setOf(from))
+		p.count(from, -1)
 		heard = true
 	}
 	if heard {
@@ -299,7 +320,9 @@ func (ps *ports) watchSuspect(now time.Time) {
 		q.suspect = append(q.suspect, number)
 	} else {
 		ps.quota.Charge(0, 1)
-		ps.watchLocked(now, &port{udpSocket: socket, history: history{former: everyPeer()}})
+		p := &port{udpSocket: socket, unanswered: unknowable}
+		p.add(now, everyPeer())
+		ps.watchLocked(now, p)
 	}
 }
 
@@ -333,10 +356,8 @@ func (ps *ports) settleOne(now time.Time) bool {
 	if ps.listenLocked(now, p) {
 		return true
 	}
-	if p.former.crowded() {
-		p.former = peerSet{} // or it would shut out the next flow's own peers
-	}
-	ps.former[p.local.Port()] = p.former
+	p.unsettled = false
+	ps.past[p.local.Port()] = p.history
 	ps.queue.idle = append(ps.queue.idle, p.local.Port())
 	ps.dropLocked(p)
 	return true

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,16 @@ func withPorts(t *testing.T, n int) *Egress {
 	return start(t, New(cfg), new(keeper))
 }
 
+// stopClock returns what moves the ports' time on, and settles them.
+func stopClock(e *Egress) (pass func(time.Duration)) {
+	began, passed := time.Now(), new(atomic.Int64)
+	e.ports.now = func() time.Time { return began.Add(time.Duration(passed.Load())) }
+	return func(d time.Duration) {
+		passed.Add(int64(d))
+		e.Tidy()
+	}
+}
+
 // dealing makes a certain port the only one that is reserved.
 func dealing(e *Egress, port netip.AddrPort) {
 	e.ports.mu.Lock()
@@ -97,14 +108,14 @@ func TestNoFlowGetsAnEarlierFlowsDatagrams(t *testing.T) {
 
 func TestPortIsKeptFromAPeerForAsLongAsItSends(t *testing.T) {
 	e, talker := withPorts(t, 1), listenUDP(t)
+	pass := stopClock(e)
 	first := place(t, e, 1, talker)
 	first.Close()
-	now, watched := time.Now(), e.ports.watched.Front().Value.(*port)
+	watched := e.ports.watched.Front().Value.(*port)
 	for range 100 {
 		stray(talker, first.port)
 		testkit.Eventually(t, "the datagram to arrive", watched.Readable)
-		now = now.Add(quietFor)
-		e.ports.settle(now)
+		pass(quietFor)
 		if c := place(t, e, 2, talker); c.port.IsValid() {
 			t.Fatalf("another account's flow to the same peer got port %v", c.port)
 		}
@@ -112,7 +123,7 @@ func TestPortIsKeptFromAPeerForAsLongAsItSends(t *testing.T) {
 	if r := e.ports.quota.Report(); r.Drops == 0 || r.Blamed != fleet.AccountID(1).String() {
 		t.Errorf("the refusals were reported as %v", r)
 	}
-	e.ports.settle(now.Add(quietFor))
+	pass(restFor)
 	dealing(e, first.port)
 	c := place(t, e, 2, talker)
 	if c.port != first.port {
@@ -146,25 +157,103 @@ func TestReusedPortTakesStrangersButNoFormerPeer(t *testing.T) {
 	c.expect(t, former)
 }
 
-func TestBusyAccountReusesItsOwnPorts(t *testing.T) {
-	e, server := withPorts(t, 8), listenUDP(t)
-	var own []netip.AddrPort
-	for c := place(t, e, 1, server); c.port.IsValid(); c = place(t, e, 1, server) {
-		own = append(own, c.port)
-		c.Close()
+func TestABusyAccountTakesBackOnlyPortsToWhichNothingIsOwed(t *testing.T) {
+	for name, c := range map[string]struct {
+		peer, unanswered uint16
+		reused           bool
+	}{
+		"answered queries": {resolverPort, 0, true},
+		"a late answer":    {resolverPort, 1, false},
+		"any other peer":   {9000, 0, false},
+	} {
+		e, now, peer := withPorts(t, 8), time.Now(), somePeer(c.peer)
+		open := func(account fleet.AccountID) *port {
+			p, _ := e.ports.open(now, User{Account: account}, netip.IPv4Unspecified(), peer)
+			return p
+		}
+		var own []*port
+		for p := open(1); p != nil; p = open(1) {
+			own = append(own, p)
+			p.count(peer, int(c.unanswered))
+			e.ports.retire(now, p, setOf(peer))
+		}
+		other := open(2)
+		if len(own) != 4 || other == nil || slices.Contains(own, other) {
+			t.Fatalf("%s: the account had %d ports of 8, and another got %+v", name, len(own), other)
+		}
+		other.close()
+		now = now.Add(ownQuietFor)
+		p := open(1)
+		if p != nil {
+			p.close()
+		}
+		if c.reused && p != own[0] || !c.reused && p != nil {
+			t.Errorf("%s: the account then got %+v", name, p)
+		}
 	}
-	place(t, e, 2, server).expect(t, server)
-	p, _ := e.ports.open(time.Now().Add(ownQuietFor), User{Account: 1}, netip.IPv4Unspecified(), setOf(udpAddr(server)))
-	if len(own) != 4 || p == nil || p.local.Port() != own[0].Port() {
-		t.Fatalf("the account had ports %v of 8, and then got %+v", own, p)
+}
+
+func TestAPeerThatPausesForMinutesReachesNoLaterFlow(t *testing.T) {
+	for name, k := range map[string]*keeper{"as the ports go round": {}, "with every record lost": {latest: 1}} {
+		e, server := narrow(minBlock, ""), listenUDP(t)
+		pass := stopClock(e)
+		start(t, e, k)
+		account := fleet.AccountID(0)
+		next := func(peer *net.UDPConn) bool {
+			awaitPorts(t, e)
+			account++
+			c := place(t, e, account, peer)
+			c.Close()
+			return c.port.IsValid()
+		}
+		for next(server) {
+		}
+		pass(0)
+		for range restFor / quietFor {
+			if pass(quietFor); next(server) {
+				t.Fatalf("%s: a flow got a port that its peer may still send to", name)
+			}
+		}
+		if pass(quietFor); !next(server) {
+			t.Errorf("%s: no port after the rest", name)
+		}
 	}
-	p.close()
+}
+
+// Only the address and port of each end tell whom a datagram is for, and an exit has
+// a limited number of ports for one peer.
+func TestAPeerThatPausesForLongerThanTheRestReachesNoLaterFlow(t *testing.T) {
+	testkit.KnownIssue(t, "a UDP peer that resumes after over five silent minutes can reach a later flow to the same peer")
+	e, server := withPorts(t, 4), listenUDP(t)
+	pass := stopClock(e)
+	first := place(t, e, 1, server)
+	first.Close()
+	pass(time.Hour)
+	dealing(e, first.port)
+	if c := place(t, e, 2, server); c.port.IsValid() {
+		stray(server, first.port)
+		c.expect(t, server)
+	}
+}
+
+func TestAPortInSteadyUseLetsItsPeersGo(t *testing.T) {
+	var h history
+	now, first := time.Now(), somePeer(1000)
+	h.add(now, setOf(first))
+	for minute := range uint16(20) {
+		at := now.Add(time.Duration(minute) * time.Minute)
+		allowed := new(h.at(at)).allows(first, setOf(first))
+		if rested := at.Sub(now); allowed && rested < restFor || !allowed && rested > 2*restFor {
+			t.Errorf("after %v, allowed is %v", rested, allowed)
+		}
+		h.add(at, setOf(somePeer(2000+minute)))
+	}
 }
 
 func TestAnAccountOpensPortsAtALimitedRate(t *testing.T) {
 	e, now, opened := withPorts(t, 4), time.Now(), 0
 	open := func(account fleet.AccountID) bool {
-		peer := setOf(netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(opened)))
+		peer := somePeer(uint16(opened))
 		p, _ := e.ports.open(now, User{Account: account}, netip.IPv4Unspecified(), peer)
 		if p != nil {
 			e.ports.retire(now, p, peerSet{})

@@ -40,6 +40,14 @@ func unpinReceive(raw tcpsock.Controller, n int) {
 	_ = setOption(raw, unix.SOL_SOCKET, unix.SO_BUF_LOCK, unix.SOCK_SNDBUF_LOCK)
 }
 
+func (s *socket) stopKeepAlive() { _ = setOption(s.polled, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0) }
+
+// limitWindow comes before the dial, and makes the window's scale 128 bytes. The coarser that
+// is, the larger are the segments for which the window never closes.
+func limitWindow(raw tcpsock.Controller) {
+	_ = setOption(raw, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, maxBuffer-1)
+}
+
 // openWindow lets the window reach n bytes. The kernel keeps it to what suited
 // the buffer when it last chose that buffer's size itself.
 func (s *socket) openWindow(n int) {

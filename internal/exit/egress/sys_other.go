@@ -12,7 +12,9 @@ func sendLimit() int { return maxBuffer }
 // On this system the receive buffer is left to the kernel, and never seen to grow.
 func (*socket) receiveSize() int        { return 0 }
 func (*socket) unpinReceive(int)        {}
+func (*socket) stopKeepAlive()          {}
 func (*socket) openWindow(int)          {}
+func limitWindow(syscall.RawConn)       {}
 func unpinReceive(syscall.RawConn, int) {}
 
 // bindSource leaves the source address to the system.

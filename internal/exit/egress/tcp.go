@@ -44,6 +44,9 @@ type Tunnel interface {
 	// for Writable.
 	Room() int
 	Write(p []byte) error
+	// WriteLast needs no room. It is for what is left in a socket that is about to
+	// be closed, whose buffer it replaces.
+	WriteLast(p []byte) error
 	CloseWrite()
 
 	// Buffered is how much Read would return.
@@ -251,6 +254,11 @@ func (t *TCP) Cut() Delivery {
 	}
 	p, err := t.sock.Progress()
 	t.last = Delivery{Bytes: p.Acked, Exact: err == nil && tcpsock.Exact && p.Acked == t.sock.Written(), End: p.End}
+	// A destination that closed long ago has forgotten the connection, and answers our
+	// FIN with a reset. If it had acknowledged every byte, both ways are whole.
+	if t.last.Exact && p.Closed && t.up.finLeft && t.down.sawEOF {
+		t.last.End = true
+	}
 	if p.End && t.down.sawEOF {
 		_ = t.sock.Close()
 	} else {

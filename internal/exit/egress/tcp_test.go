@@ -114,6 +114,11 @@ func (f *fakeTunnel) Write(p []byte) error {
 	return nil
 }
 
+func (f *fakeTunnel) WriteLast(p []byte) error {
+	f.with(func() { f.down.Write(p) })
+	return nil
+}
+
 func (f *fakeTunnel) Read(p []byte) (n int, err error) {
 	f.with(func() {
 		if n, err = f.up.Read(p); !f.upEnd {

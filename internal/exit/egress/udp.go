@@ -86,7 +86,7 @@ func (e *Egress) NewFlow(owner FlowOwner) *Flow {
 func (f *Flow) Close() {
 	f.cancel()
 	for _, m := range f.mappings {
-		f.egress.ports.retire(time.Now(), m.port, m.peers)
+		f.egress.ports.retire(f.egress.ports.now(), m.port, m.peers)
 		f.owner.Release()
 	}
 	f.mappings = nil
@@ -135,6 +135,7 @@ func (f *Flow) write(now session.Time, to netip.AddrPort, as dest.Addr, p []byte
 	m := f.mappingFor(now, to, as)
 	if m != nil {
 		m.sending(to, as)
+		m.count(to, 1)
 		f.carried(now, m, len(p))
 		m.WriteTo(p, to)
 	}
@@ -181,7 +182,7 @@ func (f *Flow) mappingFor(now session.Time, to netip.AddrPort, as dest.Addr) *ma
 	if now < f.retryAt || !f.owner.Reserve() {
 		return nil
 	}
-	p, coming := f.egress.ports.open(time.Now(), f.owner.User(), from, setOf(to))
+	p, coming := f.egress.ports.open(f.egress.ports.now(), f.owner.User(), from, to)
 	if f.awaiting = coming; p == nil {
 		f.owner.Release()
 		f.retryAt = now + portRetry
@@ -203,6 +204,7 @@ func (f *Flow) receive(now session.Time, m *mapping, buf []byte) {
 		} else if err != nil || !f.egress.Permits(from) {
 			continue
 		}
+		m.count(from, -1)
 		name, ok := m.source(from)
 		if !ok {
 			f.egress.strays.Add(1)

@@ -26,6 +26,7 @@ type uploader struct {
 	drained bool   // the tunnel had no more, and has not said Readable since
 	pending []byte // read from the tunnel, and waiting for room in the socket
 	sentEnd bool
+	finLeft bool // the connection was still open then
 
 	reported Delivery
 	pollAt   session.Time // zero while all that was written is acknowledged
@@ -87,8 +88,9 @@ func (t *TCP) copyUp(now session.Time) (err error) {
 		})
 	}
 	if errors.Is(err, io.EOF) {
-		u.sentEnd = true
-		return t.sock.CloseWrite()
+		err = t.sock.CloseWrite()
+		u.sentEnd, u.finLeft = true, err == nil
+		return err
 	}
 	if len(u.pending) == 0 && !u.drained {
 		t.tunnel.Wake()

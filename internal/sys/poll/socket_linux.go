@@ -142,6 +142,9 @@ func (c *TCP) Write(p []byte) (int, error) {
 // notify will be called when it is.
 func (c *TCP) Ended() bool { return c.watch.ready.Load()&ended != 0 }
 
+// PeerEnded reports whether the peer's FIN or reset has come. If not, notify will be called when it does.
+func (c *TCP) PeerEnded() bool { return c.watch.ready.Load()&unix.EPOLLRDHUP != 0 }
+
 // CloseWrite sends a FIN after the queued bytes.
 func (c *TCP) CloseWrite() error { return unix.Shutdown(c.fd, unix.SHUT_WR) }
 

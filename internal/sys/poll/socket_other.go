@@ -110,6 +110,9 @@ func (c *TCP) Write(p []byte) (int, error) {
 // Ended cannot tell on this system, and leaves the question to the caller.
 func (*TCP) Ended() bool { return true }
 
+// PeerEnded cannot tell on this system.
+func (*TCP) PeerEnded() bool { return false }
+
 // Close closes the socket.
 func (c *TCP) Close() error {
 	close(c.closed)

@@ -1,0 +1,59 @@
+package egress
+
+import (
+	"net/netip"
+	"time"
+)
+
+const (
+	// restFor is how long RFC 4787 would have a NAT keep a silent binding, and so the
+	// longest silence after which a peer can count on being heard.
+	restFor = 5 * time.Minute
+	// A resolver sends nothing but one answer to each query, and that within seconds.
+	resolverPort = 53
+)
+
+// history is what is known of a port's past. The zero value is that of a new port.
+type history struct {
+	former peerSet
+	// unsettled says that a former peer may still be sending.
+	unsettled bool
+	// resting has the former peers of the last restFor, the later ones first. With
+	// one set, a port that is used again and again would never let any go.
+	resting [2]rest
+}
+
+type rest struct {
+	peers peerSet
+	until time.Time
+}
+
+// add notes peers that the port has had dealings with until now.
+func (h *history) add(now time.Time, peers peerSet) {
+	if !now.Before(h.resting[1].until) {
+		h.resting = [2]rest{{}, h.resting[0]}
+	}
+	h.former.add(peers)
+	h.resting[0].peers.add(peers)
+	h.resting[0].until = now.Add(restFor)
+}
+
+// at returns the history for a flow that takes the port now.
+func (h history) at(now time.Time) history {
+	for i, r := range h.resting {
+		if !now.Before(r.until) {
+			h.resting[i] = rest{}
+		}
+	}
+	if !h.unsettled && h.former.crowded() { // it would shut out the flow's own peers
+		h.former = h.resting[0].peers
+		h.former.add(h.resting[1].peers)
+	}
+	return h
+}
+
+// allows reports whether a flow could tell a peer's replies from what it sends to an earlier one.
+func (h *history) allows(addr netip.AddrPort, peer peerSet) bool {
+	resting := h.resting[0].peers.has(peer) || h.resting[1].peers.has(peer)
+	return !(h.unsettled && h.former.has(peer)) && (!resting || addr.Port() == resolverPort)
+}
