@@ -62,29 +62,31 @@ type Config struct {
 
 // Egress is safe for concurrent use.
 type Egress struct {
-	cfg      Config
-	names    *reach.Names
-	dials    *rate.Limiter // beyond each session's own
-	own      atomic.Pointer[ownAddrs]
-	exits    atomic.Pointer[[]netip.Addr]
-	maxSend  int // the kernel grants no larger send buffer
-	ports    *ports
-	tcpPorts *tcpPorts
-	lookups  *lookups
-	strays   atomic.Uint64
+	cfg     Config
+	names   *reach.Names
+	dials   *rate.Limiter // beyond each session's own
+	own     atomic.Pointer[ownAddrs]
+	exits   atomic.Pointer[[]netip.Addr]
+	maxSend int // the kernel grants no larger send buffer
+	// reusesTimeWait reports whether a port in TIME-WAIT is as good as free for an address.
+	reusesTimeWait func(netip.Addr) bool
+	ports          *ports
+	tcpPorts       *tcpPorts
+	lookups        *lookups
+	strays         atomic.Uint64
 }
 
 // New returns an Egress with the given policy. Its flows get no port until KeepPorts runs.
 func New(cfg Config) *Egress {
 	e := &Egress{cfg: cfg, names: reach.New(cfg.Resolver, cfg.Source), dials: newSharedDials()}
-	e.maxSend = sendLimit()
+	e.maxSend, e.reusesTimeWait = sendLimit(), timeWaitReuse()
 	if cfg.Watching == nil {
 		cfg.Watching = func(int) {}
 	}
 	// The rest is for connections, look-ups and the machine's other programs.
 	ephemeral := ephemeralPorts()
 	e.ports = newPorts(min(cfg.Descriptors/3, ephemeral.size()*3/4), ephemeral, cfg.Secret, e.bindUDP, cfg.Watching)
-	e.tcpPorts = newTCPPorts(ephemeral.size() / 4)
+	e.tcpPorts = newTCPPorts(ephemeral.size())
 	e.lookups = newLookups(ephemeral, &e.ports.withheld, cfg.Descriptors, cfg.Watching)
 	e.ports.withheld.add(e.lookups.ports...)
 	cfg.Shares.Add(e.ports.quota, e.tcpPorts.extra, e.lookups.queries, e.lookups.spares)
@@ -92,7 +94,10 @@ func New(cfg Config) *Egress {
 }
 
 // Tidy must be called every few seconds.
-func (e *Egress) Tidy() { e.ports.settle(e.ports.now()) }
+func (e *Egress) Tidy() {
+	e.ports.settle(e.ports.now())
+	e.tcpPorts.expire(time.Now())
+}
 
 // Strays counts the datagrams that were dropped as meant for an earlier flow.
 func (e *Egress) Strays() uint64 { return e.strays.Load() }

@@ -69,16 +69,18 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 // They hand back what they had by a call to RecallPorts.
 type Keepers interface {
 	// Withdraw asks them all. It returns the latest serial that is known to have
-	// been deposited, though that record may be lost.
-	Withdraw(ctx context.Context) (latest uint64)
+	// been deposited, though that record may be lost. wanted is closed once a flow waits.
+	Withdraw(ctx context.Context, wanted <-chan struct{}) (latest uint64)
 	// Deposit reports whether any has stored the record.
 	Deposit(ctx context.Context, sealed []byte) bool
 }
 
 // A recorder is the state of KeepPorts. The mutex of ports guards it, but for writing.
 type recorder struct {
-	key  cipher.AEAD
-	wake chan struct{}
+	key    cipher.AEAD
+	wake   chan struct{}
+	wanted chan struct{}
+	want   func() // closes wanted
 
 	recalled    *portRecord // the latest of an earlier run
 	first, last uint64      // the serials of this run; zero until it has one
@@ -92,7 +94,8 @@ func newRecorder(secret seal.Secret) *recorder {
 	key := seal.Derive(secret, "record of ports")
 	block, _ := aes.NewCipher(key[:]) // neither can fail with such a key
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return &recorder{key: aead, wake: make(chan struct{}, 1)}
+	wanted := make(chan struct{})
+	return &recorder{key: aead, wake: make(chan struct{}, 1), wanted: wanted, want: sync.OnceFunc(func() { close(wanted) })}
 }
 
 func (r *recorder) ask() {
@@ -137,7 +140,7 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 		e.Inherit(used)
 	}
 	ps := e.ports
-	if lost := ps.resume(keepers.Withdraw(ctx)); lost {
+	if lost := ps.resume(keepers.Withdraw(ctx, ps.wanted)); lost {
 		e.cfg.Log.Warn("the record of UDP ports is lost, so new flows must wait until some are quiet", "at_least", quietFor)
 	}
 	for ctx.Err() == nil {

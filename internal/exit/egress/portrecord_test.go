@@ -26,7 +26,7 @@ type keeper struct {
 	recall  func([]byte)
 }
 
-func (k *keeper) Withdraw(context.Context) uint64 {
+func (k *keeper) Withdraw(context.Context, <-chan struct{}) uint64 {
 	k.Lock()
 	defer k.Unlock()
 	if !k.away {

@@ -130,6 +130,7 @@ func (ps *ports) open(now time.Time, user User, from netip.Addr, to netip.AddrPo
 	defer ps.mu.Unlock()
 	p = ps.freshLocked(now, user.Account, from, to)
 	if p == nil && ps.comingLocked() {
+		ps.want()
 		return nil, true
 	} else if p == nil {
 		p = ps.reuseLocked(now, user, from, to)

@@ -25,6 +25,13 @@ func sendLimit() int {
 	return 2 * min(n, maxBuffer/2)
 }
 
+// timeWaitReuse follows tcp_tw_reuse, whose default is for loopback alone.
+func timeWaitReuse() func(netip.Addr) bool {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_tw_reuse")
+	setting := strings.TrimSpace(string(text))
+	return func(to netip.Addr) bool { return setting == "1" || setting == "2" && to.IsLoopback() }
+}
+
 // receiveSize returns the receive buffer's size, or 0 if the socket is closed.
 func (s *socket) receiveSize() (n int) {
 	_ = s.polled.Control(func(fd uintptr) { n, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })

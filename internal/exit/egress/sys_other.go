@@ -9,6 +9,8 @@ import (
 
 func sendLimit() int { return maxBuffer }
 
+func timeWaitReuse() func(netip.Addr) bool { return netip.Addr.IsLoopback }
+
 // On this system the receive buffer is left to the kernel, and never seen to grow.
 func (*socket) receiveSize() int        { return 0 }
 func (*socket) unpinReceive(int)        {}

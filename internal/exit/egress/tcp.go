@@ -73,8 +73,7 @@ type Tunnel interface {
 type socket struct {
 	*tcpsock.Stream
 	polled *poll.TCP
-	// release gives its port back, once it is closed.
-	release func()
+	claim  portClaim
 }
 
 // TCP is one stream's connection to its destination. It is for one goroutine at
@@ -118,7 +117,7 @@ func (e *Egress) Connect(to dest.Addr, tunnel Tunnel) *TCP {
 			tunnel.Wake()
 		} else if err == nil {
 			_ = sock.Abort()
-			sock.release()
+			e.tcpPorts.release(sock.claim)
 		}
 	}()
 	return &TCP{egress: e, tunnel: tunnel, dial: d, buffers: buffers{wide: wide}, last: Delivery{Exact: true}, abortAt: session.Never}
@@ -147,7 +146,7 @@ func (e *Egress) adopt(conn *net.TCPConn, account fleet.AccountID, wake func()) 
 		return nil, err
 	}
 	e.tcpPorts.charge(claim)
-	return &socket{stream, polled, func() { e.tcpPorts.release(claim) }}, nil
+	return &socket{stream, polled, claim}, nil
 }
 
 // finishDial takes the dial's outcome, if it has one. If not and giveUp is set, it never will.
@@ -264,7 +263,10 @@ func (t *TCP) Cut() Delivery {
 	} else {
 		_ = t.sock.Abort()
 	}
-	t.sock.release()
+	if e, c := t.egress, t.sock.claim; p.End && t.down.sawEOF && t.up.endedFirst && !e.reusesTimeWait(c.to.Addr()) {
+		e.tcpPorts.wait(time.Now(), c)
+	}
+	t.egress.tcpPorts.release(t.sock.claim)
 	t.sock = nil
 	return t.last
 }

@@ -4,13 +4,19 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"time"
 
+	"larchway.example/larchway/internal/base/ring"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 )
 
-// ownPorts is how many connections to one destination an account has without asking.
-const ownPorts = 32
+const (
+	// ownPorts is how many connections to one destination an account has, unless ports to it are scarce.
+	ownPorts = 32
+	// timeWait is how long Linux keeps the port of a connection that it was the first to end.
+	timeWait = time.Minute
+)
 
 var errNoPort = errors.New("the account has its share of the ports to that destination")
 
@@ -18,11 +24,15 @@ var errNoPort = errors.New("the account has its share of the ports to that desti
 // their own, and Linux's search for one takes milliseconds once half are in use.
 // So a few accounts could shut everybody out of a popular site, and take every core.
 type tcpPorts struct {
-	// extra counts what accounts have beyond ownPorts, at all destinations together.
+	// extra counts what accounts have open beyond ownPorts, at all destinations together.
 	extra *share.Quota[fleet.AccountID]
+	// Of perDestination ports, open or in TIME-WAIT, an account may take no more than it leaves.
+	perDestination int
 
-	mu   sync.Mutex
-	held map[portClaim]int
+	mu      sync.Mutex
+	held    map[portClaim]heldPorts
+	taken   map[netip.AddrPort]int
+	waiting ring.Queue[waitingPort] // oldest first
 }
 
 type portClaim struct {
@@ -30,18 +40,33 @@ type portClaim struct {
 	to      netip.AddrPort
 }
 
-func newTCPPorts(limit int) *tcpPorts {
-	return &tcpPorts{extra: share.NewQuota[fleet.AccountID]("TCP ports", int64(limit)), held: map[portClaim]int{}}
+type heldPorts struct{ open, waiting int }
+
+type waitingPort struct {
+	portClaim
+	until time.Time
+}
+
+// newTCPPorts leaves some of the range to the machine's other programs.
+func newTCPPorts(ports int) *tcpPorts {
+	return &tcpPorts{
+		extra: share.NewQuota[fleet.AccountID]("TCP ports", int64(ports/4)), perDestination: ports * 7 / 8,
+		held: map[portClaim]heldPorts{}, taken: map[netip.AddrPort]int{},
+	}
 }
 
 // take reports whether the account may open one more connection, and counts it if so.
 func (p *tcpPorts) take(c portClaim) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.held[c] >= ownPorts && !p.extra.Take(c.account, 1) {
+	h := p.held[c]
+	if h.open+h.waiting >= p.perDestination-p.taken[c.to] {
+		p.extra.Dropped(c.account)
+		return false
+	} else if h.open >= ownPorts && !p.extra.Take(c.account, 1) {
 		return false
 	}
-	p.held[c]++
+	p.addLocked(c, heldPorts{open: 1})
 	return true
 }
 
@@ -49,17 +74,44 @@ func (p *tcpPorts) take(c portClaim) bool {
 func (p *tcpPorts) charge(c portClaim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.held[c]++; p.held[c] > ownPorts {
+	if p.held[c].open >= ownPorts {
 		p.extra.Charge(c.account, 1)
 	}
+	p.addLocked(c, heldPorts{open: 1})
 }
 
 func (p *tcpPorts) release(c portClaim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.held[c]--; p.held[c] >= ownPorts {
+	if p.addLocked(c, heldPorts{open: -1}); p.held[c].open >= ownPorts {
 		p.extra.Release(c.account, 1)
-	} else if p.held[c] == 0 {
+	}
+}
+
+// wait counts a port that the kernel keeps in TIME-WAIT from now on.
+func (p *tcpPorts) wait(now time.Time, c portClaim) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.addLocked(c, heldPorts{waiting: 1})
+	p.waiting.Push(waitingPort{c, now.Add(timeWait)})
+}
+
+// expire frees those whose wait is over.
+func (p *tcpPorts) expire(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.waiting.Len() > 0 && !now.Before(p.waiting.At(0).until) {
+		p.addLocked(p.waiting.Pop().portClaim, heldPorts{waiting: -1})
+	}
+}
+
+func (p *tcpPorts) addLocked(c portClaim, more heldPorts) {
+	h := p.held[c]
+	h.open, h.waiting = h.open+more.open, h.waiting+more.waiting
+	if p.held[c] = h; h == (heldPorts{}) {
 		delete(p.held, c)
+	}
+	if p.taken[c.to] += more.open + more.waiting; p.taken[c.to] == 0 {
+		delete(p.taken, c.to)
 	}
 }

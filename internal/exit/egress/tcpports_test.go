@@ -1,8 +1,12 @@
 package egress
 
 import (
+	"io"
+	"net/netip"
 	"testing"
+	"time"
 
+	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
@@ -11,7 +15,7 @@ import (
 func TestAnAccountLeavesPortsToADestination(t *testing.T) {
 	const limit, hog, other = 8, 1, 2
 	e, popular, elsewhere := New(loopback), listenTCP(t), listenTCP(t)
-	e.tcpPorts = newTCPPorts(limit)
+	e.tcpPorts.extra = share.NewQuota[fleet.AccountID]("TCP ports", limit)
 	var open []*fakeTunnel
 	dial := func(account fleet.AccountID) *fakeTunnel {
 		return (&fakeTunnel{t: t, dials: Dials{Account: account}}).connect(e, tcpAddr(popular))
@@ -40,5 +44,48 @@ func TestAnAccountLeavesPortsToADestination(t *testing.T) {
 	}
 	if held, extra := len(e.tcpPorts.held), e.tcpPorts.extra.Used(); held != 0 || extra != 0 {
 		t.Errorf("with all closed, %d destinations and %d extra ports are still counted", held, extra)
+	}
+}
+
+func TestManyAccountsLeavePortsToADestination(t *testing.T) {
+	const ports, hogs = 28_232, 1000
+	p, site, taken := newTCPPorts(ports), somePeer(443), 0
+	for range 2 * ownPorts {
+		for account := range fleet.AccountID(hogs) {
+			if p.take(portClaim{account, site}) {
+				taken++
+			}
+		}
+	}
+	for i := range 6 { // a browser's
+		if taken >= ports || !p.take(portClaim{hogs, site}) {
+			t.Fatalf("with %d ports taken, another account got %d", taken, i)
+		}
+	}
+}
+
+func TestPortsInTimeWaitCountAgainstTheirAccount(t *testing.T) {
+	e, site := New(loopback), listenTCP(t)
+	e.tcpPorts, e.reusesTimeWait = newTCPPorts(16), func(netip.Addr) bool { return false }
+	go func() {
+		for c, err := site.Accept(); err == nil; c, err = site.Accept() {
+			_, _ = io.Copy(io.Discard, c)
+			c.Close()
+		}
+	}()
+	visit := func(account fleet.AccountID) outcome {
+		f := (&fakeTunnel{t: t, room: 1, dials: Dials{Account: account}}).connect(e, tcpAddr(site))
+		f.send(nil, true)
+		return f.outcome()
+	}
+	visits := 0
+	for visits < 16 && visit(1).clean {
+		visits++
+	}
+	if visits != 7 || !visit(2).clean {
+		t.Errorf("one account left %d of 16 ports waiting, or shut another out", visits)
+	}
+	if e.tcpPorts.expire(time.Now().Add(timeWait)); !visit(1).clean {
+		t.Error("the ports did not come back")
 	}
 }

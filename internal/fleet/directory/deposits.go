@@ -60,20 +60,23 @@ func (s *shelf) read() Deposit {
 	return d
 }
 
+// serial returns that of the deposit on the disk, so that its exit offers an unsaved one again.
 func (ds *Deposits) serial(exit fleet.NodeID) uint64 {
 	s := ds.lock(exit)
 	defer s.mu.Unlock()
 	if s.serial == 0 {
 		s.read()
 	}
-	ds.Note(exit, s.serial, false)
+	if ds.Note(exit, s.serial, false); s.unsaved != nil {
+		return 0
+	}
 	return s.serial
 }
 
 // A Receipt answers a deposit.
 type Receipt struct {
 	Previous Deposit `json:"previous"`
-	Stored   bool    `json:"stored"` // the new one is kept
+	Stored   bool    `json:"stored"` // the new one is on the disk
 }
 
 func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
@@ -85,14 +88,13 @@ func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
 	shelf := s.host.Deposits().lock(exit.id)
 	defer shelf.mu.Unlock()
 	previous := shelf.read()
-	if d.Serial() > shelf.serial {
-		// Memory will do on a full disk. Should that be lost too, the Witness tells.
+	if d.Serial() > shelf.serial || d.Serial() == shelf.serial && shelf.unsaved != nil {
 		if shelf.serial, shelf.unsaved = d.Serial(), nil; statefile.Write(shelf.path, *d) != nil {
 			shelf.unsaved = *d
 		}
 		s.host.Deposits().Note(exit.id, shelf.serial, false)
 	}
-	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial}, nil
+	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial && shelf.unsaved == nil}, nil
 }
 
 // Deposit leaves d with the exit, unless that has a later one. With a nil d it only asks.

@@ -5,13 +5,17 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
+	"os"
+	"slices"
 	"sync"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 )
 
 // A Witness knows the serial of each exit's latest deposit. Relays carry those from
-// one announcement to the next, so if all exits lose their disks at once, they still
+// one announcement to the next, and on their disks, so if all exits lose their disks at once, they still
 // learn that there was a deposit, and do not take themselves for a new network.
 type Witness struct {
 	Key [32]byte // known to exits alone, so that no relay can invent a serial
@@ -61,8 +65,28 @@ func (w *Witness) exchange(t testimony) testimony {
 	defer w.mu.Unlock()
 	w.informed = true
 	var entries []byte
-	for exit, serial := range w.serials {
-		entries = be.AppendUint64(be.AppendUint16(entries, exit), serial)
+	for _, exit := range slices.Sorted(maps.Keys(w.serials)) {
+		entries = be.AppendUint64(be.AppendUint16(entries, exit), w.serials[exit])
 	}
 	return w.sign(entries)
+}
+
+// A carried testimony is a relay's. It is not safe for concurrent use.
+type carried struct {
+	path string
+	testimony
+	saved bool
+}
+
+// loadCarried need not check the file, since the exits check the HMAC.
+func loadCarried(path string) carried {
+	t, _ := os.ReadFile(path) // a first run has none
+	return carried{path, t, true}
+}
+
+// replace writes what has changed, and tries again at the next call if the disk is full.
+func (c *carried) replace(t testimony) {
+	if !c.saved || !bytes.Equal(t, c.testimony) {
+		c.testimony, c.saved = t, statefile.Write(c.path, t) == nil
+	}
 }

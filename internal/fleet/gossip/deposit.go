@@ -16,17 +16,25 @@ import (
 // next visit that it answers makes up for either.
 const depositWait = 1500 * time.Millisecond
 
-// witnessWait is how long after the start any running relay will have called some exit.
+// witnessWait is how long any running relay takes to call some exit.
 const witnessWait = directory.AnnounceInterval * 3 / 2
 
 // Withdraw waits until the member has caught up, and so knows every exit. It then
 // asks them all for this one's deposit, and passes each to Config.Returned. To ask
 // one would not do, since that one may have been away for the last deposit.
-// It returns the latest serial of which any exit or relay knows.
-func (m *Member) Withdraw(ctx context.Context) (latest uint64) {
+// It returns the latest serial of which any exit or relay knows. Relays may start
+// long after exits, so it gives up on them only once wanted has been closed, which
+// shows that a client has come through one.
+func (m *Member) Withdraw(ctx context.Context, wanted <-chan struct{}) (latest uint64) {
+	since := time.Now()
 	informed := func() (ok bool) {
+		select {
+		case <-wanted:
+		default:
+			since = time.Now()
+		}
 		latest, ok = m.deposits.Latest(m.config.Node.ID)
-		return ok || time.Since(m.started) > witnessWait
+		return ok || time.Since(since) > witnessWait
 	}
 	for (!informed() || !m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}

@@ -18,6 +18,12 @@ func numbered(serial uint64) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, serial), "sealed"...)
 }
 
+func wantedNow() <-chan struct{} {
+	wanted := make(chan struct{})
+	close(wanted)
+	return wanted
+}
+
 func TestAnExitWithAnEmptyDiskGetsItsLatestDepositBack(t *testing.T) {
 	r := newRig(t)
 	exits := r.startFleet(3)
@@ -35,7 +41,7 @@ func TestAnExitWithAnEmptyDiskGetsItsLatestDepositBack(t *testing.T) {
 
 	away, _ = r.startExit(away.node, away.dir), r.startExit(keeper.node, keeper.dir)
 	owner = r.startExit(owner.node, "")
-	owner.Withdraw(t.Context())
+	owner.Withdraw(t.Context(), wantedNow())
 	if got := [][]byte{<-owner.returned, <-owner.returned}; !slices.ContainsFunc(got, func(d []byte) bool { return bytes.Equal(d, numbered(3)) }) {
 		t.Errorf("the exit got back %q", got)
 	}
@@ -67,7 +73,7 @@ func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) 
 		exits[i] = r.startExit(e.node, "")
 	}
 	for _, e := range exits {
-		if got := e.Withdraw(t.Context()); got != uint64(100+e.node.ID) {
+		if got := e.Withdraw(t.Context(), wantedNow()); got != uint64(100+e.node.ID) {
 			t.Errorf("exit %d learned of serial %d", e.node.ID, got)
 		}
 	}
@@ -80,18 +86,25 @@ func TestAnExitOnARetiredOnesAddressIsNotNew(t *testing.T) {
 	r.setState(old.node, fleet.Retired)
 	heir := testkit.Must(r.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "heir", Addr: old.node.Addr()}, ""))
 	r.publish()
-	if r.startExit(heir, "").Withdraw(t.Context()) == 0 {
+	if r.startExit(heir, "").Withdraw(t.Context(), wantedNow()) == 0 {
 		t.Error("it takes its ports to be unused")
 	}
 }
 
-func TestAnExitThatCannotWriteStillKeepsADeposit(t *testing.T) {
-	exits := newRig(t).startFleet(2)
-	testkit.Check(t, os.WriteFile(filepath.Join(exits[1].dir, "deposits"), nil, 0o600))
-	if !exits[0].Deposit(t.Context(), numbered(1)) || !exits[0].Deposit(t.Context(), numbered(2)) {
-		t.Fatal("a deposit was refused")
+func TestADepositCountsAsStoredOnlyOnceItIsOnADisk(t *testing.T) {
+	r := newRig(t)
+	exits := r.startFleet(2)
+	folder := filepath.Join(exits[1].dir, "deposits")
+	testkit.Check(t, os.WriteFile(folder, nil, 0o600))
+	if exits[0].Deposit(t.Context(), numbered(1)) || exits[0].Deposit(t.Context(), numbered(2)) {
+		t.Fatal("a deposit that a restart would lose was called stored")
 	}
 	if got := <-exits[0].returned; !bytes.Equal(got, numbered(1)) {
 		t.Errorf("the exit got back %q", got)
 	}
+	testkit.Check(t, os.Remove(folder))
+	r.await("the deposit to be written once there is room", func() bool {
+		kept, _ := os.ReadFile(filepath.Join(folder, strconv.Itoa(int(exits[0].node.ID))))
+		return bytes.Equal(kept, numbered(2))
+	})
 }
