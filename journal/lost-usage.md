@@ -23,3 +23,8 @@ Refusing to upgrade on a full disk would block the release that might free it.
 
 **Tests.** `TestUseThatCannotBeStoredIsReportedAndHandedOver`, `TestUseIsStoredInTheReserveIfNoNewFileCanBe`, `TestAQuotaThatIsSetAfterAnUpgradeHoldsInTheOlderProcess`,
 `TestAnExitDoesNotStartOnUseOfALaterVersion`, `TestLearnedRelaysOfALaterVersionAreLeftAlone`, `TestAQuotaHoldsAtExitsThatNeverServedTheAccount`, `TestACountOutlivesItsExit`.
+
+**A wrong clock** (`clock-ahead-lifts-quota`, by a later tester of the operator's tools, a model). An entry kept its highest hour, and counted as empty in any other month.
+So six seconds of a fast clock lifted a quota until that month came. An entry from the future now counts, and the meter remembers the month that an entry has left, in case
+the clock comes back. That is a second entry in memory for each account in use at a month's end. A restart while the clock is wrong forgives the month's earlier
+use of accounts that had a session. Test: `TestAClockThatIsWrongForAWhileLosesNoUse`.

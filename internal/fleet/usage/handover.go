@@ -32,7 +32,7 @@ func (m *Meter) Unsaved(now time.Time, send func(Tables)) {
 	own, heard := m.unsaved, m.elsewhere.unsaved
 	m.mu.Unlock()
 	for part := 0; own && part < Parts; part++ {
-		send(Tables{Own: m.table(now, part)})
+		send(Tables{Own: m.table(part)})
 	}
 	if heard {
 		send(Tables{Heard: m.heard(now)})

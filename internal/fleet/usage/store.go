@@ -86,11 +86,11 @@ func (m *Meter) Merge(now time.Time, t Tables) {
 }
 
 // table returns one of the Parts of the entries, without what has been diverted.
-func (m *Meter) table(now time.Time, part int) (p Packed) {
+func (m *Meter) table(part int) (p Packed) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, e := range m.parts[part] {
-		p = p.with(e.at(now))
+		p = p.with(e)
 	}
 	return p
 }
@@ -141,7 +141,7 @@ func (m *Meter) Save(now time.Time, dir string) error {
 	if own {
 		var p Packed
 		for part := range Parts {
-			p = append(p, m.table(now, part)...)
+			p = append(p, m.table(part)...)
 		}
 		ownErr = saveOwn(dir, p)
 	}

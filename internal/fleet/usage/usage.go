@@ -30,11 +30,12 @@ type Entry struct {
 // LastUse returns the hour in which the account last had a session.
 func (e Entry) LastUse() time.Time { return time.Unix(int64(e.hour)*3600, 0).UTC() }
 
-// at returns e with Month as it is at now.
+// at returns e as it is at now. One from the future is by a clock that was wrong, or is.
 func (e Entry) at(now time.Time) Entry {
-	if monthOf(e.LastUse()) != monthOf(now) {
+	if monthOf(e.LastUse()) < monthOf(now) {
 		e.Month = 0
 	}
+	e.hour = min(e.hour, hourOf(now))
 	return e
 }
 
@@ -72,8 +73,11 @@ func (p Packed) Entries(yield func(Entry) bool) {
 // served, so only the authority can make it grow. The zero value is empty, and it
 // is safe for concurrent use.
 type Meter struct {
-	mu        sync.Mutex
-	parts     [Parts]map[fleet.AccountID]Entry
+	mu    sync.Mutex
+	parts [Parts]map[fleet.AccountID]Entry
+	// left has each entry as it was before its month last changed. If the clock comes
+	// back there, it was only wrong for a while.
+	left      map[fleet.AccountID]Entry
 	elsewhere elsewhere
 	watched   map[fleet.AccountID]watch
 
@@ -93,9 +97,24 @@ func (m *Meter) putLocked(e Entry) {
 	m.parts[e.Account%Parts][e.Account] = e
 }
 
+// slowClockHours is how long a clock may be in an earlier month at no loss. Any later, and the month has truly come.
+const slowClockHours = 48
+
+// entryLocked returns an account's entry in the table as it is at now, and whether the clock has come back.
+func (m *Meter) entryLocked(now time.Time, id fleet.AccountID) (_ Entry, back bool) {
+	stored := m.parts[id%Parts][id]
+	e := stored.at(now)
+	left, month, was := m.left[id], monthOf(now), monthOf(stored.LastUse())
+	if left.Month > 0 && monthOf(left.LastUse()) == month && (month < was || month > was && hourOf(now)-left.hour < slowClockHours) {
+		e.Month, back = left.Month+e.Total-left.Total, true
+	}
+	return e, back
+}
+
 // ownLocked returns all that this exit has counted for an account, or zero.
 func (m *Meter) ownLocked(now time.Time, id fleet.AccountID) Entry {
-	return m.parts[id%Parts][id].at(now).Plus(m.diverted[id].at(now))
+	e, _ := m.entryLocked(now, id)
+	return e.Plus(m.diverted[id].at(now))
 }
 
 // Count notes that an account has moved more bytes, and has so many more sessions.
@@ -116,7 +135,16 @@ func (m *Meter) countLocked(now time.Time, more Entry) {
 
 func (m *Meter) addLocked(now time.Time, more Entry) {
 	old := m.parts[more.Account%Parts][more.Account]
-	e := more.at(now).Plus(old.at(now))
+	e, back := m.entryLocked(now, more.Account)
+	if e = more.at(now).Plus(e); back {
+		delete(m.left, e.Account)
+	} else if old.Month > 0 && monthOf(old.LastUse()) != monthOf(now) {
+		if m.left == nil {
+			m.left = map[fleet.AccountID]Entry{}
+		}
+		m.left[e.Account] = old
+	}
+	e.hour = hourOf(now)
 	m.putLocked(e)
 	m.unsaved = m.unsaved || e != old
 }

@@ -67,3 +67,18 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestAClockThatIsWrongForAWhileLosesNoUse(t *testing.T) {
+	for _, days := range []int{40, -40, -20_000} {
+		var m Meter
+		m.Count(january, ada, 1, 1)
+		m.Count(january.AddDate(0, 0, days), ada, 20, 0)
+		if m.Count(january, ada, 300, 0); m.Used(january, ada.ID) != 321 {
+			t.Errorf("wrong by %d days: used %d", days, m.Used(january, ada.ID))
+		}
+		march := january.AddDate(0, 0, 40)
+		if m.Count(march, ada, 5, 0); m.Used(march, ada.ID) != 5 {
+			t.Errorf("wrong by %d days: a later month begins at %d", days, m.Used(march, ada.ID))
+		}
+	}
+}
