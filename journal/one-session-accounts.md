@@ -17,3 +17,7 @@ A device's id in the Hello lost: it changes the wire, links sessions, and a clie
 **Cost.** Two devices that were at different exits both stay after a failover, and after one a second device can get in until the first opens a stream.
 
 **Tests.** `seats_test.go` in `internal/exit`. `TestTakeoversKeepToAnAccountsLimit` demanded the refusal that lost the session, and is now `TestTakeoversKeepToAnAccountsStandingRoom`.
+
+**A session in an outage** (`evicted-in-outage`, by a later tester of the core, a model) was expired after 35 s to make room for another device, inside its five minutes.
+It is now told to leave, which frees its place and keeps its streams. Only an account that has filled even its 32 spare places loses one, the longest quiet.
+Test: `TestASessionInAnOutageMakesRoomAndLivesOn`, which takes 36 s and so needs `LARCHWAY_LONG`.

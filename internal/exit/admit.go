@@ -32,7 +32,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 		return w, account
 	}
 	if h.Intent == join.Start || h.Intent == join.Takeover {
-		x.evictAbandoned(account, h.Intent == join.Start)
+		x.displaceAbandoned(account, h.Intent == join.Start)
 	}
 
 	e := x.sessions.lock(h.Session)

@@ -1,7 +1,9 @@
 package exit
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,7 +55,7 @@ func (s *live) losesSeat(terms fleet.Account) bool {
 	return limit < was && slices.Index(s.exit.accounts.seatedOf(terms.ID), s)+s.exit.family.seats(terms.ID) >= limit && s.seated.Load()
 }
 
-// heldSeats is what an older process tells the head, which cannot evict its sessions.
+// heldSeats is what an older process tells the head, which cannot displace its sessions.
 func (x *Exit) heldSeats() map[fleet.AccountID]int {
 	seats := map[fleet.AccountID]int{}
 	x.sessions.eachLive(func(s *live) {
@@ -79,17 +81,29 @@ func (t *olders) seats(id fleet.AccountID) (n int) {
 
 func (s *live) abandoned(now session.Time) bool { return now-s.core.LastHeard() > abandonedAfter }
 
-// evictAbandoned makes room under an account's limit by expiring sessions whose
-// clients have gone quiet. Otherwise a client that crashed would be shut out by
-// its own old session for five minutes.
-func (x *Exit) evictAbandoned(a fleet.Account, isNew bool) {
+// displaceAbandoned makes room under an account's limit at the cost of sessions whose
+// clients have gone quiet, the longest quiet first. Otherwise a client that crashed would be
+// shut out by its own old session for five minutes. But it may only be in an outage, so the
+// session is told to leave and keeps its streams, unless even the standing room is full.
+func (x *Exit) displaceAbandoned(a fleet.Account, isNew bool) {
+	if !x.shutOut(a, isNew) {
+		return
+	}
+	heard := map[*live]session.Time{}
 	for _, s := range x.accounts.of(a.ID) {
-		if !x.shutOut(a, isNew) {
-			return
-		}
+		s.do(func(session.Time) { heard[s] = s.core.LastHeard() })
+	}
+	for _, s := range slices.SortedFunc(maps.Keys(heard), func(a, b *live) int {
+		return cmp.Or(cmp.Compare(heard[a], heard[b]), cmp.Compare(a.opened, b.opened))
+	}) {
 		s.do(func(now session.Time) {
-			if s.abandoned(now) && (s.seated.Load() || x.shutOut(a, false)) {
+			switch {
+			case !s.abandoned(now):
+			case x.shutOut(a, false):
 				s.end(now, standby.Expired)
+			case s.seated.Load() && x.shutOut(a, isNew):
+				s.askToLeave(now, session.Never)
+				s.reseat()
 			}
 		})
 	}

@@ -4,7 +4,9 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
@@ -81,4 +83,16 @@ func TestALoweredLimitEndsTheNewestSessions(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASessionInAnOutageMakesRoomAndLivesOn(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[0], r.account(fleet.Account{MaxSessions: 1})
+	phone := r.play(x, invite)
+	time.Sleep(abandonedAfter + time.Second)
+	r.play(x, invite)
+	r.wire(x).greet(phone.hello, join.Accepted)
+	r.wire(x).greet(startHello(invite), join.Refused)
 }
