@@ -212,13 +212,21 @@ func (s *live) noteAdvice(now session.Time) {
 	}
 }
 
+// mayRead rations the notes that cost a ranking of all relays.
+func (s *live) mayRead(now session.Time) bool {
+	if s.advised.readsDue = max(s.advised.readsDue, now-readBurst*readEvery); s.advised.readsDue > now {
+		return false
+	}
+	s.advised.readsDue += readEvery
+	return true
+}
+
 // onReports counts what is new in a client's reports, and passes it to the relays
 // concerned. Those that are not the account's, or have since moved, hear nothing.
 func (s *live) onReports(now session.Time, body []byte) {
-	if s.advised.readsDue = max(s.advised.readsDue, now-readBurst*readEvery); s.advised.readsDue > now {
+	if !s.mayRead(now) {
 		return
 	}
-	s.advised.readsDue += readEvery
 	x := s.exit
 	reports, _ := advice.ParseReports(body)
 	own := x.env.Fleet.Relays(s.account).Ranked

@@ -30,6 +30,9 @@ type notesSent struct {
 	relays      uint64
 	pages       int // in which it was sent
 	wantsRelays bool
+	// others are the relays that it keeps beside that list, and gone the digest of those that it has been told are retired.
+	others []byte
+	gone   uint64
 
 	// retired is the client's list of retired exits. It sends none that is empty.
 	retired         []byte
@@ -56,6 +59,10 @@ func (s *live) onNote(now session.Time, kind session.NoteKind, body []byte) {
 			s.noteRelays(now)
 			s.noteRetired(now)
 		}
+	case join.NoteHaveOthers:
+		if s.told.others = body; s.mayRead(now) {
+			s.noteRelays(now)
+		}
 	case join.NoteHaveRetired:
 		s.told.retired, s.told.retiredAnswered = body, false
 		s.noteRetired(now)
@@ -70,20 +77,20 @@ func (s *live) noteRelays(now session.Time) {
 		return
 	}
 	// A client keeps the substitutes that it has, so that its list does not follow every change of advice.
-	ranking := s.exit.env.Fleet.Relays(s.account)
+	ranking, gone := s.exit.env.Fleet.Relays(s.account).WithOthers(s.told.others)
 	s.advised.listed = max(s.advised.listed, ranking.Held(s.told.relays), fleet.RelaysPerAccount)
 	list, digest := ranking.List(s.advised.listed)
-	if digest == s.told.relays {
+	if digest == s.told.relays && (gone == 0 || gone == s.told.gone) {
 		return
 	}
-	pages, err := join.SplitRelays(digest, list)
+	pages, err := join.SplitRelays(digest^gone, list)
 	if err != nil {
 		s.exit.log.Warn("cannot tell a client its relays", "cause", err)
 	}
 	for i, page := range pages {
 		s.core.SetNote(now, session.NoteKind(join.NoteRelays+i), page)
 	}
-	s.told.relays, s.told.pages = digest, len(pages)
+	s.told.relays, s.told.gone, s.told.pages = digest, gone, len(pages)
 }
 
 // makeWayForRelays reports whether a client that is back from an outage has yet to

@@ -13,6 +13,38 @@ import (
 type Ranking struct {
 	Ranked  []*Record // active, best first; those after RelaysPerAccount are substitutes
 	Retired []*Record
+
+	allRetired map[relayTag]*Record
+}
+
+// A relayTag names a relay to whoever knows its address. A retired relay of another
+// pool is told of only by that, since its successor may have the address now.
+type relayTag [8]byte
+
+func (r *Relay) tag() relayTag {
+	sum := sha256.Sum256(fmt.Append(nil, r.ID, " ", r.Addr))
+	return relayTag(sum[:])
+}
+
+// MarshalOthers names a client's relays that a list has left out.
+func MarshalOthers(relays []Relay) (p []byte) {
+	for _, r := range relays {
+		p = append(p, new(r.tag())[:]...)
+	}
+	return p
+}
+
+// WithOthers puts first among the Retired those that MarshalOthers has named. It
+// also returns their digest, which is zero if there is none.
+func (r Ranking) WithOthers(p []byte) (_ Ranking, digest uint64) {
+	const size = len(relayTag{})
+	for tag := range slices.Chunk(p[:min(len(p)/size, MaxRelays)*size], size) {
+		if record := r.allRetired[relayTag(tag)]; record != nil {
+			r.Retired = append([]*Record{record}, slices.DeleteFunc(slices.Clone(r.Retired), func(o *Record) bool { return o == record })...)
+			digest += record.Relay.digest()
+		}
+	}
+	return r, digest
 }
 
 // Listed returns how many of so many ranked relays an account needs, given which

@@ -32,6 +32,7 @@ type Roster struct {
 	relays  map[string][]candidate // active ones, by pool
 	retired map[string][]candidate // by pool, the latest first
 
+	retiredByTag map[relayTag]*Record
 	retiredExits []*Record // by id; at most MaxRetired
 }
 
@@ -42,7 +43,7 @@ type candidate struct {
 
 // NewRoster arranges the current records of a network's nodes.
 func NewRoster(key [32]byte, records []*Record) *Roster {
-	ro := &Roster{key: key, relays: map[string][]candidate{}, retired: map[string][]candidate{}}
+	ro := &Roster{key: key, relays: map[string][]candidate{}, retired: map[string][]candidate{}, retiredByTag: map[relayTag]*Record{}}
 	for _, r := range records {
 		c := candidate{r, ro.hash('n', r.Key().ID)}
 		switch {
@@ -51,7 +52,7 @@ func NewRoster(key [32]byte, records []*Record) *Roster {
 		case r.Exit != nil && r.State == Retired:
 			ro.retiredExits = append(ro.retiredExits, r)
 		case r.Relay != nil && r.State == Retired:
-			ro.retired[r.Pool] = append(ro.retired[r.Pool], c)
+			ro.retired[r.Pool], ro.retiredByTag[r.Relay.tag()] = append(ro.retired[r.Pool], c), r
 		case r.Relay != nil:
 			ro.relays[r.Pool] = append(ro.relays[r.Pool], c)
 		}
@@ -86,7 +87,7 @@ func (ro *Roster) Rank(a Account) Ranking {
 			retired = append(retired, c.record)
 		}
 	}
-	return Ranking{recordsOf(chosen), retired}
+	return Ranking{recordsOf(chosen), retired, ro.retiredByTag}
 }
 
 // Exits returns the exits for an account's invite, so that first sessions

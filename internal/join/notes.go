@@ -30,6 +30,7 @@ const (
 	NoteRetired     = 17 // exit to client: the signed records of some others
 	NoteAdvice      = 18 // exit to client: a newer Welcome.Advice
 	NoteWarning     = 19 // exit to client: that the account will soon run out, as text; empty if it no longer will
+	NoteHaveOthers  = 20 // client to exit: the relays that it keeps though a list left them out, in the fleet's encoding
 
 	NotePledge   = 24 // exit to client: a Pledge
 	NoteReleased = 25 // client to exit: a Number, the Serial of the release that it knows

@@ -39,6 +39,9 @@ func (p *Pilot) handleNote(now Time, core *session.Session, kind session.NoteKin
 		complete, changed := p.dir.LearnRelayPage(int(kind), body, p.workingRelays())
 		if complete {
 			core.YieldToNotes(now, false)
+			if others := p.dir.Others(); len(others) > 0 {
+				core.SetNote(now, join.NoteHaveOthers, fleet.MarshalOthers(others))
+			}
 		}
 		if changed {
 			p.log(report.Event{Name: report.RelaysUpdated})

@@ -140,6 +140,7 @@ func (r *Relay) start(stateDir string) (err error) {
 		Log:      r.log,
 		Process:  r.process,
 		Load:     func() directory.Load { return r.mover.describe(r.load()) },
+		Reaches:  f.trunks.Up,
 		OnExits:  r.exitsChanged,
 		OnRecord: r.recordChanged,
 	})

@@ -33,6 +33,9 @@ type WatchConfig struct {
 	Process  *upgrade.Process // may be nil
 
 	Load func() Load
+	// Reaches, if not nil, reports whether an exit is known to be up. A call to a
+	// dead one takes seconds, in which the relay is heard by none.
+	Reaches func(fleet.NodeID) bool
 	// OnExits gets the exits that are not retired, by id: once before Watch
 	// returns, and then whenever they change.
 	OnExits func([]fleet.Exit)
@@ -113,7 +116,7 @@ func (w *Watcher) Close() error {
 func (w *Watcher) run(ctx context.Context) {
 	failures := 0
 	for turn := rand.IntN(1 << 16); ctx.Err() == nil; turn++ {
-		if exits := w.ledger.Exits(); len(exits) > 0 {
+		if exits := w.candidates(); len(exits) > 0 {
 			answered, err := w.stayWith(ctx, exits[turn%len(exits)])
 			if answered && failures > 4*len(exits) {
 				w.config.Log.Info("an exit answers again")
@@ -126,6 +129,16 @@ func (w *Watcher) run(ctx context.Context) {
 		}
 		sleep(ctx, retryInterval)
 	}
+}
+
+// candidates returns the exits that are known to be up, or failing those all.
+func (w *Watcher) candidates() []fleet.Exit {
+	exits := w.ledger.Exits()
+	up := slices.DeleteFunc(slices.Clone(exits), func(e fleet.Exit) bool { return w.config.Reaches == nil || !w.config.Reaches(e.ID) })
+	if len(up) > 0 {
+		return up
+	}
+	return exits
 }
 
 // stayWith announces to one exit until it fails or its turn is over.

@@ -34,6 +34,8 @@ type Writer struct {
 	Log    *slog.Logger
 
 	fault atomic.Pointer[error]
+	// expiry is the first among the accounts that the last round gave a list, or zero.
+	expiry time.Time
 }
 
 // Fault returns why the last round failed, or nil.
@@ -44,12 +46,12 @@ func (w *Writer) Fault() error {
 	return nil
 }
 
-// Run writes a round whenever the records have changed, until ctx ends.
+// Run writes a round whenever the records have changed or an account has expired, until ctx ends.
 func (w *Writer) Run(ctx context.Context) {
 	var written uint64
 	for rest := time.Duration(0); ctxtime.Sleep(ctx, max(rest, pollEvery)); {
 		digest, began := w.Ledger.Digests().Sum(), time.Now()
-		if rest = 0; digest == written || !w.Ready() {
+		if rest = 0; digest == written && (w.expiry.IsZero() || began.Before(w.expiry)) || !w.Ready() {
 			continue
 		}
 		files, err := w.round(ctx)
@@ -68,13 +70,16 @@ func (w *Writer) Run(ctx context.Context) {
 func (w *Writer) round(ctx context.Context) (files int, err error) {
 	nodes, now := w.Ledger.Nodes(), time.Now()
 	roster, asOf := fleet.NewRoster(w.Node.RosterKey, nodes), fleet.AsOf(nodes)
-	enrolments := w.Ledger.Enrolments()
+	enrolments, expiry := w.Ledger.Enrolments(), time.Time{}
 	rand.Shuffle(len(enrolments), func(i, j int) { enrolments[i], enrolments[j] = enrolments[j], enrolments[i] })
 	for _, r := range enrolments {
 		for a := range r.Accounts() {
 			var list []byte
 			if a = w.Ledger.Terms(a); !a.Expired(now) && !w.Ledger.Revoked(a.ID) {
 				list, _ = roster.RelayList(a)
+				if expiry.IsZero() || a.Expired(expiry) {
+					expiry = a.Expires
+				}
 			}
 			key := fleet.MirrorKeyOf(w.Node.MirrorKey, a.ID)
 			if err := publish(filepath.Join(w.Node.MirrorDir, key.Path()), key.Seal(asOf, list)); err != nil {
@@ -85,6 +90,7 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 			}
 		}
 	}
+	w.expiry = expiry
 	return files, nil
 }
 

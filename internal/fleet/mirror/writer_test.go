@@ -2,10 +2,13 @@ package mirror
 
 import (
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
@@ -48,4 +51,23 @@ func BenchmarkRound(b *testing.B) {
 		files += testkit.Must(w.round(b.Context()))
 	}
 	b.ReportMetric(float64(files)/b.Elapsed().Seconds(), "files/s")
+}
+
+func TestAnAccountsFileIsEmptiedWhenItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, account := newWriter(t, 3, 2), fleet.Account{ID: 9, Expires: time.Now().Add(time.Hour)}
+		w.Ready, w.Log = func() bool { return true }, slog.New(slog.DiscardHandler)
+		enrolled := fleet.Record{Revision: 1, Enrolled: fleet.Enrol([]fleet.Account{account})}
+		testkit.Must(w.Ledger.Add(testkit.Must(fleet.NewSigner([32]byte{1}).SignRecord(enrolled)).Signed))
+		go w.Run(t.Context())
+		key := fleet.MirrorKeyOf(w.Node.MirrorKey, account.ID)
+		for _, expired := range []bool{false, true} {
+			time.Sleep(40 * time.Minute)
+			synctest.Wait()
+			_, list, err := key.Open(testkit.Must(os.ReadFile(filepath.Join(w.Node.MirrorDir, key.Path()))))
+			if err != nil || (len(list) == 0) != expired {
+				t.Errorf("expired %t: a list of %d bytes, %v", expired, len(list), err)
+			}
+		}
+	})
 }

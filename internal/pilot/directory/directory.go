@@ -58,6 +58,8 @@ type Directory struct {
 	advice  advice.Advice
 	// retiredRelays may have been seized, so no link or list brings one back. It only grows.
 	retiredRelays []fleet.NodeID
+	// others are those of relays that the last list left out.
+	others []fleet.Relay
 
 	pages join.RelayAssembler
 	query exitsQuery
@@ -139,13 +141,18 @@ func (d *Directory) LearnRelays(list []byte, working ...fleet.Relay) bool {
 			named = named[:min(len(named), room-1)]
 		}
 	}
-	relays := append(named, missing[:min(len(missing), max(room-len(named), 0))]...)
+	d.others = missing[:min(len(missing), max(room-len(named), 0))]
+	relays := append(named, d.others...)
 	if len(relays) == 0 || fleet.DigestRelays(relays) == fleet.DigestRelays(d.relays) {
 		return news
 	}
 	d.relays = relays
 	return true
 }
+
+// Others returns the relays that are kept though the last list left them out. No
+// list will say that one is retired, unless the exit is told of them.
+func (d *Directory) Others() []fleet.Relay { return d.others }
 
 // bestFirst sorts relays: those that work, those that are said to, and the rest.
 func (d *Directory) bestFirst(relays []fleet.Relay, works func(fleet.Relay) bool) []fleet.Relay {
