@@ -74,6 +74,9 @@ func (p *Pilot) planDial(now Time) {
 		m, path := p.dir.NextMirror()
 		out.Target, out.URL = &carrier.Target{Addr: m.Addr, Kind: carrier.TLS, Pin: m.Pin}, m.URL+path
 	}
+	if out.Target != nil {
+		out.Target.Dated = p.dir.Newest()
+	}
 	p.outputs.Push(out)
 }
 

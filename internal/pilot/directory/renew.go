@@ -51,6 +51,9 @@ func (d *Directory) Renew(invite *fleet.Invite) error {
 	return nil
 }
 
+// Newest returns the latest revision seen, which is a time that the authority's clock has shown.
+func (d *Directory) Newest() uint64 { return d.newest }
+
 // HasMirror reports whether the invite names one.
 func (d *Directory) HasMirror() bool { return len(d.mirrors) > 0 }
 
