@@ -36,10 +36,12 @@ func (l *Ledger) Reclaim() {
 	d := l.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.lent, d.unsaved, d.fault = false, nil, nil
-	if d.log.Replace(LogEntries(l.all())...) != nil {
-		stored, _ := ReadLog(d.log) // those before any fault
-		d.unsaved = New(l.authority, stored).insert(l.all())
-		d.flush(l)
+	if d.lent, d.written, d.fault = false, nil, nil; d.rewrite(l) == nil {
+		return
 	}
+	if stored, err := ReadLog(d.log); err == nil {
+		d.noteWritten()
+		d.unsaved = New(l.authority, stored).insert(l.all())
+	}
+	d.flush(l)
 }
