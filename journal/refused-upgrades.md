@@ -17,5 +17,7 @@ refusal still leaves the short log, which the other exits make good. A successor
 
 **Tests.** `TestARefusedUpgradeLeavesTheRecordsWhole`, `TestARefusedUpgradeTellsNobodyOfItsFile`.
 
-Two smaller faults came from the same tester's reading. A node that got SIGTERM while it waited for its folder's lock went on without it
+Smaller faults came from the same tester's reading. A node that got SIGTERM while it waited for its folder's lock went on without it
 (`TestANodeThatIsStoppedAsItWaitsDoesNotGoOnUnlocked`), and `metrics.addr` had mode 0644.
+As a container's process 1, the first process never reaped later ones whose parents had ended (`TestTheFirstProcessReapsOrphans`). An exit now logs, once a minute,
+that a client of another release has called (`TestAnExitCanTellAClientOfAnotherVersionFromOneThatAsks`).

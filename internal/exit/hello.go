@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/join"
@@ -47,6 +49,7 @@ type helloQueue struct {
 	waste    share.Rates[relay]
 	// unjoined has the same rate as rates, for Hellos on any carrier that lead to no join.
 	unjoined share.Rates[relayedToken]
+	foreign  rate.Sometimes // warnings of clients of another version
 }
 
 type relayedToken struct {
@@ -75,6 +78,7 @@ func newHelloQueue() *helloQueue {
 	return &helloQueue{
 		unread: share.NewNested[relay, origin, *unreadHello]("hello queue", maxUnread),
 		ready:  make(chan struct{}, maxUnread), deferred: make(chan openedHello, maxDeferred),
+		foreign: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -191,6 +195,9 @@ func (x *Exit) read(u unreadHello) {
 		x.bindings.answered(x.now(), u.binding, 0, []byte{}, nil, nil)
 		x.stats.junk.Add(1)
 		return
+	}
+	if request.Foreign {
+		x.hellos.foreign.Do(func() { x.log.Warn("a client runs another release, and cannot be served", "version", join.Version) })
 	}
 	if x.passHello(u, &request.Hello) {
 		x.bindings.remove(u.binding)

@@ -125,6 +125,8 @@ type Request struct {
 	// Inquiry is set, and Hello is empty, if the client asks for the version or
 	// speaks another. Any answer tells it this one.
 	Inquiry bool
+	// Foreign says that it speaks another.
+	Foreign bool
 
 	slot  Slot
 	state *noise.HandshakeState
@@ -139,16 +141,17 @@ func Receive(key *StaticKey, packet []byte) (*Request, error) {
 	r := &Request{slot: slot}
 	payload, err := r.read(noise.HandshakeIK, key, packet)
 	if err != nil {
-		if _, err := r.read(noise.HandshakeNK, key, packet); err != nil {
+		if payload, err = r.read(noise.HandshakeNK, key, packet); err != nil {
 			return nil, fmt.Errorf("join: %w", err)
 		}
-		r.Inquiry = true
+		r.Inquiry, r.Foreign = true, len(payload) > 0 && payload[0] != Version
 		return r, nil
 	}
 	r.Hello, err = parseHello(payload)
 	if r.Inquiry = errors.Is(err, ErrVersion); err != nil && !r.Inquiry {
 		return nil, err
 	}
+	r.Foreign = r.Inquiry
 	r.Hello.Session = sessionOf(r.state.PeerStatic())
 	return r, nil
 }

@@ -52,6 +52,7 @@ func (l *lifeline) wait() error {
 		return nil
 	}
 	l.alive.Close()
+	go reap()
 	if n, _ := io.Copy(io.Discard, l.watch); n == 0 {
 		return errors.New("the node's newest process has failed")
 	}

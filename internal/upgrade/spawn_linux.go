@@ -110,6 +110,16 @@ func (p *Process) spawn(binary string) (*Link, *exec.Cmd, error) {
 	return l, cmd, nil
 }
 
+// reap waits for every child, until there is none. As a container's process 1, a
+// node's first process gets the later ones whose parents have ended.
+func reap() {
+	for {
+		if _, err := syscall.Wait4(-1, nil, 0, nil); err != nil && !errors.Is(err, syscall.EINTR) {
+			return
+		}
+	}
+}
+
 // make opens the lifeline, unless it is open.
 func (l *lifeline) make() (err error) {
 	l.mu.Lock()

@@ -24,3 +24,5 @@ func dial(string) (net.Conn, error)                       { return nil, errNotLi
 
 // Inherits is false, since only on Linux does a node start its successor.
 func Inherits() bool { return false }
+
+func reap() {}
