@@ -273,11 +273,20 @@ func (st *stream) unwiden() {
 	st.width = narrow
 }
 
-func (st *stream) Progress(d egress.Delivery) { st.do(func(session.Time) { st.record(d) }) }
+func (st *stream) Progress(d egress.Delivery) {
+	st.do(func(now session.Time) { st.progress(now, d) })
+}
+
+// progress tells the client at once of a whole upload, since the confirm may wait long.
+func (st *stream) progress(now session.Time, d egress.Delivery) {
+	if st.record(d); d.End {
+		st.core.Finish(now)
+	}
+}
 
 func (st *stream) Finished(d egress.Delivery) {
-	st.do(func(session.Time) {
-		st.record(d)
+	st.do(func(now session.Time) {
+		st.progress(now, d)
 		st.closeSocket()
 	})
 }

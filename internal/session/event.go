@@ -18,6 +18,11 @@ const (
 	StreamAborted
 	// StreamReset (client): the Stream's Err is final. Bytes held can still be read.
 	StreamReset
+	// StreamDelivered (client): the destination has the whole upload, and its end.
+	StreamDelivered
+	// StreamWhole (client): the download has arrived whole as well. Only Reset can
+	// cut the Stream now, though StreamDone may wait long for a confirm.
+	StreamWhole
 	// StreamDone: the session has forgotten the Stream.
 	StreamDone
 	// PathChanged: Path is now in State.

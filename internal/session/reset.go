@@ -90,12 +90,20 @@ func (st *Stream) Err() *ResetError {
 // was written is still delivered, and then the client's application gets the
 // reset; delivered and exact say what the destination received.
 func (st *Stream) Reset(now Time, reason Reason, delivered uint64, exact bool) {
+	if st.s.config.Role == Client {
+		st.in.Discard()
+	}
+	st.reset(now, reason, delivered, exact)
+}
+
+// Interrupt is the client's Reset for a stream that still has a reader, which
+// gets the bytes that have arrived and then the error.
+func (st *Stream) Interrupt(now Time, reason Reason) { st.reset(now, reason, 0, false) }
+
+func (st *Stream) reset(now Time, reason Reason, delivered uint64, exact bool) {
 	s := st.s
 	s.now = now
 	client := s.config.Role == Client
-	if client {
-		st.in.Discard()
-	}
 	if st.forgotten || st.cut != nil && st.cut.signal.version > 0 {
 		return
 	}
@@ -154,6 +162,9 @@ func (st *Stream) conclude(delivered uint64, exact bool) {
 	if c.final {
 		return
 	}
+	if st.finished {
+		delivered = st.out.Written()
+	}
 	c.final, c.err.UpDelivered = true, delivered
 	st.deafen()
 	// With every byte accounted for, none can have been in flight.
@@ -164,6 +175,12 @@ func (st *Stream) conclude(delivered uint64, exact bool) {
 func (s *Session) handleReset(f wire.Reset) error {
 	st, err := s.streamFor(f.Stream)
 	if st == nil {
+		return err
+	}
+	if st.whole && st.cut == nil {
+		// The exit gives up waiting for a standby, and no confirm will come.
+		err := st.out.Confirm(st.out.Written() + 1)
+		st.review()
 		return err
 	}
 	fresh := st.cut == nil

@@ -33,7 +33,7 @@ func (s *Session) Recall(from StreamID) {
 	later := s.unsent
 	s.unsent = ring.Queue[*Stream]{}
 	for _, st := range s.sortedStreams() {
-		if confirmed, end := st.Confirmed(); st.id < from || st.cut != nil || confirmed > 0 || end || st.in.Contiguous() > 0 {
+		if confirmed, _ := st.Confirmed(); st.id < from || st.cut != nil || confirmed > 0 || st.Delivered() || st.in.Contiguous() > 0 {
 			continue
 		}
 		delete(s.streams, st.id)
@@ -80,8 +80,7 @@ func (s *Session) Fail(now Time, reason Reason) {
 
 // end finishes a stream of an epoch that is over.
 func (st *Stream) end(reason Reason, f Final) {
-	_, sent := st.out.Confirmed()
-	whole := (sent || f.End && st.out.Ended() && f.Delivered == st.out.Written()) && st.in.Whole()
+	whole := (st.Delivered() || f.End && st.out.Ended() && f.Delivered == st.out.Written()) && st.in.Whole()
 	if !whole || st.cut != nil {
 		c := st.beginCut(reason)
 		if c.stated {

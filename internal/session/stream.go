@@ -29,6 +29,10 @@ type Stream struct {
 	forgotten   bool
 	cut         *cut // set once either end has reset it
 
+	finished      bool // see Finish
+	toldDelivered bool // client: StreamDelivered has been queued
+	whole         bool // client: so has StreamWhole
+
 	out       stream.Sender
 	place     place
 	granted   int  // room that was promised, and is honoured whatever the budget does

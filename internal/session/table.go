@@ -169,6 +169,7 @@ func (st *Stream) review() {
 		st.reviewCut()
 		return
 	}
+	st.reviewFinish()
 	_, sent := st.out.Confirmed()
 	if sent && st.in.Whole() && st.window.confirmed > st.in.Contiguous() && st.window.signal.settled() {
 		st.forget()

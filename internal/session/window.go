@@ -144,7 +144,11 @@ func (st *Stream) windowFrame() wire.Window {
 		w.signal.version++ // a resend may state another credit
 	}
 	w.told = w.confirmed
-	return wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: w.offered}
+	f := wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: w.offered}
+	if st.s.config.Role == Exit && st.finished && w.confirmed <= st.in.Contiguous() {
+		f.Credit = finishedCredit
+	}
+	return f
 }
 
 func (s *Session) handleWindow(f wire.Window) error {
@@ -156,7 +160,11 @@ func (s *Session) handleWindow(f wire.Window) error {
 	if err := st.out.Confirm(f.Confirmed); err != nil {
 		return err
 	}
-	st.out.SetCredit(f.Credit)
+	if s.config.Role == Client && f.Credit == finishedCredit {
+		st.finished = st.out.Ended()
+	} else {
+		st.out.SetCredit(f.Credit)
+	}
 	s.turns.add(st)
 	st.wakeWriter()
 	s.streamLimit.review(st)
