@@ -62,13 +62,14 @@ func (s *socket) Readable() bool {
 	return s.watch.ready.Load()&(unix.EPOLLIN|unix.EPOLLRDHUP|ended) != 0
 }
 
-// receive leaves the socket readable, unless it had nothing.
+// receive leaves the socket readable, unless it had nothing. A short read from
+// TCP has emptied it, unless the peer uses urgent data, at which each read stops.
 func (s *socket) receive(p []byte, from *Sockaddr) (int, error) {
 	s.watch.Rearm()
 	size := uint32(unix.SizeofSockaddrInet6)
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)),
 		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(from)), uintptr(unsafe.Pointer(&size)))
-	if errno != unix.EAGAIN && (from != nil || int(n) == len(p)) {
+	if errno != unix.EAGAIN && (from != nil || int(n) == len(p) || s.watch.ready.Load()&unix.EPOLLPRI != 0) {
 		s.watch.ready.Or(unix.EPOLLIN)
 	}
 	return result(n, errno)
@@ -99,7 +100,7 @@ func (s *Set) AdoptTCP(conn *net.TCPConn, notify func()) (*TCP, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := s.adopt(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, notify)
+	socket, err := s.adopt(fd, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP, notify)
 	return &TCP{socket}, err
 }
 

@@ -1,16 +1,18 @@
 // Package tcpsock makes a cut stream look like a failure on a real TCP socket,
-// and a whole one look whole. Left alone, the kernel blurs the two in three ways:
+// and a whole one look whole. Left alone, the kernel blurs the two in four ways:
 //
 //   - It closes a killed process's sockets with FIN. A Conn lingers zero from
 //     the start, so that everything but Close ends in RST.
 //   - A RST discards what is still queued. Drain waits for the queue first.
 //   - It reports a reset only once. If a writer takes the error, the reader sees
 //     EOF, so Read believes an EOF only if a FIN really arrived.
+//   - It drops a byte that was sent as urgent data. A Conn keeps it in line.
 //
 // The kernel's counters are read on Linux only; see Exact.
 package tcpsock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +20,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+)
+
+const (
+	maxPoll = 250 * time.Millisecond
+	// cutGrace outlasts a delayed acknowledgement.
+	cutGrace = 300 * time.Millisecond
 )
 
 // ErrReset is returned in place of an EOF that no FIN caused.
@@ -48,6 +56,7 @@ type Stream struct {
 	written      atomic.Uint64
 	writeClosed  atomic.Bool // once set, written is final
 	writeFailed  atomic.Bool
+	sawEOF       atomic.Bool
 }
 
 // NewStream takes over tcp, which must not have been read or written yet.
@@ -55,7 +64,7 @@ type Stream struct {
 func NewStream(tcp Socket, control Controller) (*Stream, error) {
 	c := &Stream{tcp: tcp, control: control}
 	k, err := c.kernelState()
-	if err = errors.Join(err, tcp.SetLinger(0)); err != nil {
+	if err = errors.Join(err, tcp.SetLinger(0), c.keepUrgentInline()); err != nil {
 		tcp.Close()
 		return nil, err
 	}
@@ -99,6 +108,9 @@ func Wrap(tcp *net.TCPConn) (*Conn, error) {
 type state struct {
 	acked, received uint64
 	closed          bool // by a reset, a time-out or FINs both ways
+	peerEnded       bool // its FIN has arrived; not known once closed
+	inFlight        bool // something was sent and is not yet acknowledged
+	unsent          bool // bytes wait for the peer's window
 }
 
 // Read returns io.EOF only if the peer sent a FIN.
@@ -108,9 +120,30 @@ func (c *Stream) Read(p []byte) (int, error) {
 	if errors.Is(err, io.EOF) {
 		if k, kerr := c.kernelState(); kerr != nil || k.closed && k.received != read+1 {
 			err = ErrReset
+		} else {
+			c.sawEOF.Store(true)
 		}
 	}
 	return n, err
+}
+
+// PeerEnded reports whether the peer's FIN has arrived, even if bytes before it
+// are unread, or a reset has followed. After a reset it can miss the FIN while a
+// Read is in progress.
+func (c *Stream) PeerEnded() bool {
+	k, err := c.kernelState()
+	return c.sawEOF.Load() || err == nil && (k.peerEnded || k.closed && k.received == c.read.Load()+c.unread()+1)
+}
+
+// Backlogged reports whether written bytes wait for the peer to read.
+func (c *Stream) Backlogged() bool {
+	k, err := c.kernelState()
+	return err == nil && k.unsent
+}
+
+func (c *Stream) keepUrgentInline() (err error) {
+	cerr := c.control.Control(func(fd uintptr) { err = setUrgentInline(fd) })
+	return errors.Join(cerr, err)
 }
 
 // Write implements io.Writer.
@@ -154,16 +187,44 @@ func (c *Stream) Progress() (Progress, error) {
 }
 
 // Drain waits until the peer has acknowledged every byte written, the
-// connection is over or ctx ends, and returns the progress by then. The kernel
-// signals none of this, so it polls.
+// connection is over or ctx ends, and returns the progress by then.
 func (c *Conn) Drain(ctx context.Context) Progress {
+	return c.await(ctx, func(p Progress) bool { return p.Acked >= c.Written() })
+}
+
+// WaitDelivered waits until the peer has acknowledged every byte and the FIN. It
+// fails if the connection is over first, or ctx ends.
+func (c *Conn) WaitDelivered(ctx context.Context) error {
+	if c.await(ctx, func(p Progress) bool { return p.End }).End {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), ErrReset)
+}
+
+// Cut is Abort, and returns how many bytes the peer has received. So that the
+// count is exact, it first gives those in flight a moment to be acknowledged.
+func (c *Conn) Cut() (acked uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), cutGrace)
+	defer cancel()
+	_ = c.SetWriteDeadline(time.Unix(1, 0))
+	c.await(ctx, func(Progress) bool {
+		k, err := c.kernelState()
+		return err != nil || !k.inFlight
+	})
+	p, _ := c.Progress()
+	_ = c.Abort()
+	return p.Acked
+}
+
+// await polls, since the kernel signals no acknowledgement.
+func (c *Conn) await(ctx context.Context, done func(Progress) bool) Progress {
 	var last Progress
-	for wait := time.Millisecond; ; wait = min(2*wait, 100*time.Millisecond) {
+	for wait := time.Millisecond; ; wait = min(wait+wait/2, maxPoll) {
 		p, err := c.Progress()
 		if err != nil {
 			return last
 		}
-		if last = p; p.Closed || p.Acked >= c.Written() || ctx.Err() != nil {
+		if last = p; p.Closed || done(p) || ctx.Err() != nil {
 			return p
 		}
 		select {

@@ -24,7 +24,25 @@ func stateOf(fd uintptr) (state, error) {
 	if err != nil {
 		return state{}, err
 	}
-	return state{acked: info.Bytes_acked, received: info.Bytes_received, closed: info.State == unix.BPF_TCP_CLOSE}, nil
+	return state{
+		acked: info.Bytes_acked, received: info.Bytes_received, closed: info.State == unix.BPF_TCP_CLOSE,
+		peerEnded: info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_LAST_ACK || info.State == unix.BPF_TCP_CLOSING,
+		inFlight:  info.Unacked > 0, unsent: info.Notsent_bytes > 0,
+	}, nil
+}
+
+// unread returns how many bytes wait to be read, not counting a FIN.
+func (c *Stream) unread() uint64 {
+	var n int
+	_ = c.control.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return uint64(n)
+}
+
+// LimitUnsent makes Write wait while about n bytes wait for the peer's window.
+// What is in flight is not limited, so neither is the rate.
+func (c *Stream) LimitUnsent(n int) (err error) {
+	cerr := c.control.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, n) })
+	return errors.Join(cerr, err)
 }
 
 // WaitReadable blocks until Read would not, so that an idle connection needs no

@@ -19,6 +19,11 @@ func (c *Stream) kernelState() (state, error) {
 	return k, nil
 }
 
+func (c *Stream) unread() uint64 { return 0 }
+
+// LimitUnsent makes Write wait while the kernel holds about n bytes.
+func (c *Stream) LimitUnsent(n int) error { return c.SetWriteBuffer(n) }
+
 // WaitReadable returns at once on this system, and Read does the waiting.
 func (c *Conn) WaitReadable() error { return nil }
 
