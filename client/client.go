@@ -175,14 +175,15 @@ func (c *Client) Wake() {
 }
 
 // Close resets the streams that are still open, gives those already closed two
-// seconds to finish, and ends the session. No event is delivered after it returns.
+// seconds to finish, and ends the session. What had arrived can still be read.
+// No event is delivered after it returns.
 func (c *Client) Close() (err error) {
 	c.closeOnce.Do(func() {
 		now := c.lock()
 		c.pilot.Stop(now)
 		for conn := range c.conns {
 			if !conn.closed {
-				conn.abortLocked(now, session.ReasonClosed)
+				conn.interruptLocked(now)
 			}
 		}
 		c.failFlowsLocked()
@@ -197,7 +198,7 @@ func (c *Client) Close() (err error) {
 			closedGates.save(c.config, c.pilot.GateAges(now))
 			c.unlock(now)
 		}
-		c.events.wait()
+		c.events.close()
 	})
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
@@ -31,13 +30,12 @@ type Conn struct {
 	writing sync.Mutex // keeps the bytes of one Write together
 
 	// Client.mu guards the rest.
-	stream *session.Stream // nil until opened
-	opener *time.Timer
-	closed bool
-	reset  *ResetError
-	ended  bool
-	period int64         // the crowd's last in which it was busy
-	done   chan struct{} // made on demand
+	stream        *session.Stream // nil until opened
+	opener        *time.Timer
+	closed        bool
+	period        int64 // the crowd's last in which it was busy
+	read, written uint64
+	ending
 }
 
 var _ net.Conn = (*Conn)(nil)
@@ -58,12 +56,12 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 	conn := &Conn{deadlines: deadlines{client: c}, to: to}
 	conn.source, _ = ctx.Value(sourceKey{}).(string)
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	now := c.lock()
+	defer c.unlock(now)
 	if err := cmp.Or(ctx.Err(), c.pilot.Err()); err != nil {
 		return fail(err)
 	}
-	if len(c.conns) >= MaxStreams {
+	if len(c.conns) >= MaxStreams && !c.releaseLingeringLocked(now) {
 		return fail(ErrTooManyStreams)
 	}
 	c.conns[conn] = struct{}{}
@@ -99,36 +97,11 @@ func (c *Conn) handleLocked(kind session.EventKind) {
 		c.writers.wake()
 	case session.StreamReset:
 		c.resetLocked(c.stream.Err())
-	case session.StreamDone:
+	case session.StreamDelivered:
+		c.deliveredLocked()
+	case session.StreamWhole, session.StreamDone:
 		c.endLocked()
 	}
-}
-
-func (c *Conn) resetLocked(e *session.ResetError) {
-	c.reset = c.publicError(e)
-	c.client.events.add(Event{Name: report.StreamReset, Reason: c.reset.Reason, Reset: new(c.reset.Reset)})
-	c.endLocked()
-}
-
-func (c *Conn) publicError(e *session.ResetError) *ResetError {
-	return &ResetError{e.Reason.String(), report.Reset{
-		Stream:        uint64(e.Stream),
-		Source:        c.source,
-		UpConfirmed:   e.UpConfirmed,
-		UpDelivered:   e.UpDelivered,
-		UpExact:       e.UpExact,
-		DownDelivered: e.DownDelivered,
-	}}
-}
-
-func (c *Conn) endLocked() {
-	if c.done != nil && !c.ended {
-		close(c.done)
-	}
-	c.ended = true
-	delete(c.client.conns, c)
-	c.readers.wake()
-	c.writers.wake()
 }
 
 // translate turns the core's errors into this package's.
@@ -162,6 +135,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		}
 		if c.stream != nil {
 			if n, err := c.stream.Read(now, p); n > 0 || err != nil {
+				c.read += uint64(n)
 				c.countLocked(now)
 				return n, c.translate(err)
 			}
@@ -208,6 +182,7 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 		}
 		c.countLocked(now)
 		n, err := c.stream.Write(now, p[written:])
+		c.written += uint64(n)
 		if written += n; err != nil || written == len(p) {
 			return written, c.translate(err)
 		}
@@ -255,69 +230,6 @@ func (c *Conn) CloseWrite() error {
 	c.stream.CloseWrite(now)
 	c.writers.wake()
 	return nil
-}
-
-// Close is like a TCP socket's: what was written is still delivered, and the
-// stream is reset if the destination has sent, or sends, bytes that go unread.
-func (c *Conn) Close() error {
-	now := c.client.lock()
-	defer c.client.unlock(now)
-	if c.closed {
-		return net.ErrClosed
-	}
-	if c.openLocked(now) {
-		c.stream.Close(now)
-	}
-	c.closed = true
-	c.clearLocked()
-	return nil
-}
-
-// Abort closes the stream at once, dropping what is not yet delivered. The
-// destination sees a reset.
-func (c *Conn) Abort() error {
-	now := c.client.lock()
-	defer c.client.unlock(now)
-	if c.closed {
-		return net.ErrClosed
-	}
-	c.abortLocked(now, session.ReasonAborted)
-	c.closed = true
-	c.clearLocked()
-	return nil
-}
-
-func (c *Conn) abortLocked(now pilot.Time, reason session.Reason) {
-	switch {
-	case c.stream != nil:
-		c.stream.Reset(now, reason, 0, false)
-	case !c.ended:
-		c.opener.Stop()
-		c.resetLocked(&session.ResetError{Reason: reason, UpExact: true})
-	}
-}
-
-// Done returns a channel that is closed once the stream is reset, or has ended
-// cleanly in both directions. There may still be bytes to read.
-func (c *Conn) Done() <-chan struct{} {
-	c.client.mu.Lock()
-	defer c.client.mu.Unlock()
-	if c.done == nil {
-		if c.done = make(chan struct{}); c.ended {
-			close(c.done)
-		}
-	}
-	return c.done
-}
-
-// Err returns the stream's *ResetError, or nil if it has not been reset.
-func (c *Conn) Err() error {
-	c.client.mu.Lock()
-	defer c.client.mu.Unlock()
-	if c.reset == nil {
-		return nil
-	}
-	return c.reset
 }
 
 // LocalAddr returns the unspecified address, since the real one is at the exit.

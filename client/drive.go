@@ -56,6 +56,7 @@ type eventQueue struct {
 	mu      sync.Mutex
 	pending []Event
 	active  bool
+	closed  bool
 }
 
 func (q *eventQueue) add(e Event) {
@@ -64,6 +65,9 @@ func (q *eventQueue) add(e Event) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.closed {
+		return
+	}
 	if e.Time = time.Now(); len(q.pending) < maxEvents {
 		q.pending = append(q.pending, e)
 	}
@@ -88,4 +92,10 @@ func (q *eventQueue) run() {
 	}
 }
 
-func (q *eventQueue) wait() { q.running.Wait() }
+// close delivers the events that wait, and drops any later ones.
+func (q *eventQueue) close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	q.running.Wait()
+}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +24,17 @@ import (
 func TestMain(m *testing.M) {
 	dir := testkit.Must(os.MkdirTemp("", "larchway-client-test"))
 	defer os.RemoveAll(dir)
+	withNetwork(dir, func(invite string, _ exits) {
+		os.Setenv("LARCHWAY_INVITE", invite)
+		m.Run()
+	})
+}
+
+// exits stops each exit, by its id.
+type exits map[uint16]func()
+
+// withNetwork runs a network until use returns.
+func withNetwork(dir string, use func(invite string, stop exits)) {
 	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
 	defer a.Close()
 
@@ -34,10 +46,13 @@ func TestMain(m *testing.M) {
 		}
 		return testkit.Must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: freePorts(), Settings: &settings}, ""))
 	}
+	stop := exits{}
 	var health []func() error
 	for _, name := range []string{"e1", "e2"} {
-		x := testkit.Must(exit.Start(exit.Config{Node: add(fleet.RoleExit, name), StateDir: filepath.Join(dir, name)}))
-		defer x.Close()
+		node := add(fleet.RoleExit, name)
+		x := testkit.Must(exit.Start(exit.Config{Node: node, StateDir: filepath.Join(dir, name)}))
+		stop[node.ID] = sync.OnceFunc(func() { x.Close() })
+		defer stop[node.ID]()
 		health = append(health, x.Health)
 	}
 	for _, name := range []string{"r1", "r2"} {
@@ -51,8 +66,7 @@ func TestMain(m *testing.M) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
-	os.Setenv("LARCHWAY_INVITE", testkit.Must(a.AddUser("u1", fleet.Account{})).String())
-	m.Run()
+	use(testkit.Must(a.AddUser("u1", fleet.Account{})).String(), stop)
 }
 
 // freePorts returns the first of three free ports, below those that the system hands out.

@@ -7,7 +7,7 @@ the one signal is FIN against RST. Every layer in between likes to turn the seco
 
 ## One splice
 
-SOCKS5, HTTP CONNECT, upgrades, forwards and the TUN device all end in `front.Splice`, so the endings are written once.
+SOCKS5, HTTP, forwards and the TUN device all end in a `front.Pair` ([its rules](stream-endings.md)), so the endings are written once.
 `io.Copy` both ways and then `Close`, which is what most proxies do, gets three things wrong:
 
 - It closes with FIN after an error. Ours linger zero from the start, which also covers `kill -9`.
@@ -20,9 +20,6 @@ of bytes written, which is out of date while a write is in progress.
 
 gVisor's stack has the same traps and exposes no such count. Shrinking its send buffer to one byte gives the answer,
 since only an empty queue is then writable.
-
-One case has no good ending: an application that is blocked writing to a cut stream, and so never reads. Discarding its
-upload would make the writes look successful, so it gets a minute to read and then the reset.
 
 ## No ReverseProxy
 
@@ -37,8 +34,8 @@ does break NTLM, which ties a login to a connection.
 The proxy first rebuilt each message from what `net/http` had parsed. Read against RFC 9110 and 9112, that changed
 meanings: `/a%2Fb|c` went on as `/a/b%7Cc`, `/100%` was refused, `Pragma: no-cache` grew a `Cache-Control`, and a chunked
 HTTP/1.0 upload went on with no body. Fields were also sorted and respelt, which no browser does. Now the proxy keeps
-the head as a list and gives `net/http` a copy, only to check it and to find the body's end. Parsing bodies too would
-have been little more code, but that is where request smuggling lives, and the library has had years of it.
+the head as a list and gives `net/http` a copy, only to check it and to say how the body is framed.
+[Chunks](chunks-as-written.md) go on as written too.
 
 Three rules are broken on purpose: there is no `Via`, CONNECT is answered before the destination is reached, and SOCKS5
 has no GSSAPI.

@@ -30,15 +30,23 @@ type Network interface {
 	Associate(ctx context.Context, receive Receiver) (Association, error)
 }
 
-// A Stream is a connection that tells a whole transfer from a cut one: Read
+// A Socket is a connection that tells a whole transfer from a cut one: Read
 // returns io.EOF only after a clean end, and Close ends it cleanly.
-type Stream interface {
+type Socket interface {
 	net.Conn
 	CloseWrite() error
-	// Abort ends the stream at once, so that the peer sees a failure.
+	// Abort ends the connection at once, so that the peer sees a failure.
 	Abort() error
 	// WaitReadable blocks until Read would not. It may return early.
 	WaitReadable() error
+}
+
+// A Stream is a Socket that leads to a destination.
+type Stream interface {
+	Socket
+	// WaitDelivered returns nil once the destination has acknowledged all that
+	// was written, and its end. It does so even if ctx has ended.
+	WaitDelivered(ctx context.Context) error
 }
 
 // A Receiver is given each datagram that arrives on an association. It may be

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/client"
@@ -13,9 +14,9 @@ import (
 	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
-// MaxConns bounds the connections that one listener serves at once. Further
-// ones wait in the kernel's backlog.
-const MaxConns = 2048
+// maxUnsent is what an application's socket holds while the application does not
+// read. The kernel would take megabytes for each, outside the client's memory limit.
+const maxUnsent = 128 << 10
 
 // HandshakeTimeout is how long an application may take to say where it wants to go.
 const HandshakeTimeout = 30 * time.Second
@@ -23,8 +24,33 @@ const HandshakeTimeout = 30 * time.Second
 // Conn is an application's TCP connection.
 type Conn struct {
 	*tcpsock.Conn
-	unread []byte
+	// HandshakeBy is when HandshakeTimeout runs out.
+	HandshakeBy time.Time
+
+	unread  []byte
+	crowded bool // see Via
+	whole   bool
+
+	stopping context.Context
+	disarm   func() bool // stops the end of stopping from resetting the connection
 }
+
+func (c *Conn) arm() { c.disarm = context.AfterFunc(c.stopping, func() { _ = c.Abort() }) }
+
+// lend leaves it to a Pair to end c if the client stops.
+func (c *Conn) lend() (giveBack func()) {
+	c.disarm()
+	return c.arm
+}
+
+// Close ends the connection cleanly.
+func (c *Conn) Close() error {
+	c.whole = true
+	return c.Conn.Close()
+}
+
+// Whole reports whether the handler has called Close.
+func (c *Conn) Whole() bool { return c.whole }
 
 // Unread puts back bytes that a handshake read too far. It keeps p.
 func (c *Conn) Unread(p []byte) { c.unread = append(p, c.unread...) }
@@ -53,33 +79,38 @@ func (c *Conn) WaitReadable() error {
 type Handler func(ctx context.Context, c *Conn)
 
 // Serve gives each connection on l to handle. When ctx ends it closes l, resets
-// the connections, and returns once their handlers have.
+// the connections that no Pair is finishing, and returns once their handlers have.
 func Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	slots := make(chan struct{}, MaxConns)
+	var open atomic.Int32
 	for {
-		slots <- struct{}{}
 		tcp, err := l.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil { // out of descriptors, most likely, until some connection ends
-			<-slots
+		if err != nil { // the whole system is out of descriptors, most likely
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
+		raw, _ := tcp.SyscallConn() // it fails only once closed
+		sock, err := tcpsock.Wrap(tcp)
+		if err != nil {
+			continue
+		}
+		if open.Load() >= MaxConns+spareConns || !leaves(raw, ownDescriptors) {
+			_ = sock.Abort()
+			continue
+		}
+		c := &Conn{Conn: sock, HandshakeBy: time.Now().Add(HandshakeTimeout), stopping: ctx, crowded: open.Add(1) > MaxConns || !leaves(raw, ownDescriptors+spareConns)}
 		handlers.Go(func() {
-			defer func() { <-slots }()
-			sock, err := tcpsock.Wrap(tcp)
-			if err != nil {
-				return
-			}
-			abort := func() { _ = sock.Abort() }
-			defer abort()
-			defer context.AfterFunc(ctx, abort)()
-			handle(client.WithSource(ctx, tcp.RemoteAddr().String()), &Conn{Conn: sock})
+			defer open.Add(-1)
+			_ = c.LimitUnsent(maxUnsent)
+			c.arm()
+			handle(client.WithSource(ctx, tcp.RemoteAddr().String()), c)
+			c.disarm()
+			_ = c.Abort()
 		})
 	}
 }
@@ -87,7 +118,7 @@ func Serve(ctx context.Context, l *net.TCPListener, handle Handler) {
 // Forward returns a Handler that joins every connection to one destination.
 func Forward(network Network, to dest.Addr) Handler {
 	return func(ctx context.Context, c *Conn) {
-		if far, err := network.Dial(ctx, to); err == nil {
+		if far, err := c.Via(network).Dial(ctx, to); err == nil {
 			Splice(ctx, c, far)
 		}
 	}

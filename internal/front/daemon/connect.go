@@ -9,59 +9,116 @@ import (
 	"os"
 
 	"golang.org/x/net/proxy"
+	"golang.org/x/term"
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // Connect joins in and out to a destination through the client at a. It returns
-// nil only if both directions ended cleanly. It closes out at the end of the download.
+// nil only if both directions ended cleanly, and the destination has the whole
+// upload. It closes out at the end of the download.
 func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.WriteCloser) error {
 	conn, err := a.dial(ctx, to)
 	if err != nil {
 		return err
 	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	abort := func() { _ = conn.Abort() }
 	defer abort()
-	defer context.AfterFunc(ctx, abort)()
+	context.AfterFunc(ctx, abort)
 
-	uploaded := make(chan error, 1)
+	downloaded, uploaded := make(chan error, 1), make(chan error, 1)
+	go func() {
+		_, err := io.Copy(out, conn)
+		downloaded <- err
+	}()
 	go func() {
 		err := front.Copy(conn, in, func() error { return nil })
 		if err == nil {
-			err = conn.CloseWrite()
+			err = a.endUpload(ctx, conn)
+		} else if !errors.Is(err, front.ErrWrite) {
+			fail(fmt.Errorf("reading the input: %w", err))
 		}
 		uploaded <- err
 	}()
-	if _, err := io.Copy(out, conn); err != nil {
+
+	if err := await(ctx, downloaded); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
 		return fmt.Errorf("%v refused the connection, or it was cut (the client's --events log says why): %w", to, err)
 	}
-	out.Close()
+	if err := endOutput(out); err != nil {
+		return fmt.Errorf("closing the output: %w", err)
+	}
 	// A person at a terminal has nothing to add once the other end has hung up.
-	if info, err := in.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+	if isTerminal(in) {
 		return conn.Close()
 	}
-	select {
-	case err = <-uploaded:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if err != nil {
+	go func() { // an input that is idle must not hide a cut
+		if conn.WaitClosed() == nil {
+			if p, err := conn.Progress(); err == nil && !p.End {
+				fail(errUploadCut)
+			}
+		}
+	}()
+	if err := await(ctx, uploaded); err != nil {
 		return fmt.Errorf("sending to %v: %w", to, err)
 	}
 	return conn.Close()
 }
 
-func (a Address) dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+func await(ctx context.Context, result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// endUpload sends the FIN, and waits until the stream is over.
+func (a Address) endUpload(ctx context.Context, conn *tcpsock.Conn) error {
+	wait, err := a.watchOutcome(ctx, conn)
+	// The destination is owed its end even if the client will not say how that went.
+	if err = errors.Join(err, conn.CloseWrite()); err != nil {
+		return err
+	}
+	return wait()
+}
+
+// endOutput shuts a socket down too, since the input may be the same one.
+func endOutput(out io.WriteCloser) error {
+	if f, ok := out.(*os.File); ok {
+		control(f, shutDownWrite)
+	}
+	return out.Close()
+}
+
+func isTerminal(f *os.File) (is bool) {
+	control(f, func(fd uintptr) { is = term.IsTerminal(int(fd)) })
+	return is
+}
+
+// control is for f's descriptor. Unlike f.Fd it leaves the file's mode alone.
+func control(f *os.File, use func(fd uintptr)) {
+	if raw, err := f.SyscallConn(); err == nil {
+		_ = raw.Control(use)
+	}
+}
+
+func (a Address) dial(ctx context.Context, to dest.Addr) (*tcpsock.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, front.HandshakeTimeout)
 	defer cancel()
-	addr, err := dest.Parse(a.Proxy)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := front.Direct{}.Dial(ctx, addr)
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", a.Proxy)
 	if err != nil {
 		return nil, fmt.Errorf("no client answers on %s: %w", a.Proxy, err)
+	}
+	conn, err := tcpsock.Wrap(tcp.(*net.TCPConn))
+	if err != nil {
+		return nil, err
 	}
 	dialer, err := proxy.SOCKS5("tcp", a.Proxy, &proxy.Auth{User: "connect", Password: string(a.Password)}, dialled{conn})
 	if err == nil {

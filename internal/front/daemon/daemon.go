@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		defer events.file.Close()
 		clientConfig.OnEvent = events.add
 	}
-	router := &rules.Router{Rules: config.Rules, Direct: forwards.guard(front.Direct{})}
+	router := &rules.Router{Rules: config.Rules, Direct: forwards.guard(front.Direct{Control: front.SpareDescriptors})}
 	var whole *wholeDevice
 	if config.WholeDevice {
 		if whole, err = captureDevice(router, config); err != nil {
@@ -99,8 +99,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer fronts.Wait()
 	defer cancel()
 	page := status.NewServer(c.Status, config.Password, address.Key)
-	local := takeInvites(page, address.Key, config.StateDir, c)
-	fronts.Go(func() { front.Serve(ctx, listeners[0], proxy.Handler(router, config.Password, local)) })
+	var ends outcomes
+	local := ends.serve(takeInvites(page, address.Key, config.StateDir, c), config.Password)
+	fronts.Go(func() { front.Serve(ctx, listeners[0], ends.track(proxy.Handler(router, config.Password, local))) })
 	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
 	for i, f := range config.Forwards {
 		fronts.Go(func() { front.Serve(ctx, listeners[1+i], front.Forward(router, f.To)) })

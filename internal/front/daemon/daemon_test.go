@@ -15,7 +15,6 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
-	"larchway.example/larchway/internal/front/proxy"
 )
 
 func wantError(t *testing.T, err error, words string) {
@@ -66,7 +65,7 @@ type output struct{ strings.Builder }
 func (*output) Close() error { return nil }
 
 func TestConnect(t *testing.T) {
-	port := ft.Serve(t, proxy.Handler(&ft.Network{}, "secret", nil))
+	port := ft.Serve(t, proxyWithOutcomes("secret"))
 	run := func(password front.Password, destination front.Handler) (string, error) {
 		in, feed, err := os.Pipe()
 		testkit.Check(t, err)

@@ -22,23 +22,26 @@ type exchange struct {
 
 	// The request is sent while the response is read, since a server may answer
 	// early or ask for the body with 100 Continue.
-	sent chan bool // receives once: whether the whole request went out
+	pair    *front.Pair
+	sent    chan bool     // receives once: whether the whole request went out
+	stopped chan struct{} // closed when send has returned
 }
 
 // run reports whether the application's connection can carry another request.
 func (x *exchange) run(ctx context.Context) bool {
-	defer context.AfterFunc(ctx, x.abort)()
-	x.sent = make(chan bool, 1)
-	go func() { x.sent <- x.send() }()
+	x.pair = front.Join(ctx, x.app, x.far)
+	x.sent, x.stopped = make(chan bool, 1), make(chan struct{})
+	request := x.req.message(x.appIn)
+	go x.send(request)
 
 	resp, err := x.awaitResponse()
 	if err != nil {
+		x.pair.Leave()
 		x.stopSending()
-		x.abort()
 		return refuse(x.app, http.StatusBadGateway, "No response from the destination: "+err.Error())
 	}
 	if resp.StatusCode == http.StatusSwitchingProtocols {
-		x.upgrade(ctx, resp)
+		x.upgrade(resp)
 		return false
 	}
 
@@ -46,63 +49,62 @@ func (x *exchange) run(ctx context.Context) bool {
 	if x.req.Close || !x.req.ProtoAtLeast(1, 1) {
 		keepAlive, connection = false, "close"
 	}
-	m := resp.message(connection)
-	// Chunks show where a body of unknown length ends, and so whether it did.
-	m.chunked = resp.ContentLength < 0 && resp.Body != http.NoBody && x.req.ProtoAtLeast(1, 1)
-	err = m.write(x.app, x.farIn)
-	whole := x.stopSending()
-	if err != nil {
-		x.abort()
-		x.app.Drain(ctx)
-		return false // with a reset
+	if resp.message(x.farIn, x.req, connection).write(x.pair.Down()) != nil {
+		return x.cut()
 	}
+	// After an early answer, nobody can tell the rest of the request from the next.
+	if keepAlive = keepAlive && request.body.exhausted.Load(); !keepAlive {
+		_ = x.app.CloseWrite()
+	}
+	whole := <-x.sent
+	// An application that has lost its upload must learn so, from the answer or a reset.
+	if !whole && resp.StatusCode < http.StatusMultipleChoices || (x.app.Backlogged() || !whole) && !x.pair.Drain() {
+		return x.cut()
+	}
+	x.stopSending()
 	if whole {
-		x.far.Close()
+		x.pair.Finish()
 	} else {
-		x.abort()
+		x.pair.Leave()
 	}
-	if !whole || !keepAlive {
+	if keepAlive = keepAlive && whole; !keepAlive {
 		x.app.Dismiss()
-		return false
 	}
-	return true
+	return keepAlive
 }
 
-func (x *exchange) abort() { _ = x.far.Abort() }
+func (x *exchange) cut() bool {
+	x.pair.Cut(x.farIn.buffered())
+	return false
+}
 
 // send writes the request, and then watches for the application to go away.
-func (x *exchange) send() (whole bool) {
-	err := x.req.message().write(x.far, x.appIn)
-	if errors.Is(err, front.ErrWrite) {
-		return false // an early response may still be there to read
-	}
-	whole = err == nil
-	if whole {
+func (x *exchange) send(request message) {
+	defer close(x.stopped)
+	err := request.write(x.pair.Up())
+	x.sent <- err == nil
+	if err == nil {
 		_, err = x.appIn.Peek(1)
 	}
-	if whole && errors.Is(err, io.EOF) {
+	switch {
+	case errors.Is(err, front.ErrWrite):
+		x.pair.Refuse() // an early response may still be there to read
+	case err == nil, errors.Is(err, os.ErrDeadlineExceeded): // a deadline is stopSending's doing
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		// Only the server can say whether a half-close cancels a request.
-		_ = x.far.CloseWrite()
-		if x.app.WaitClosed() == nil {
-			x.abort()
-		}
-		return true
+		x.pair.EndUpload()
+	case errors.Is(err, errChunk), errors.Is(err, errField), errors.Is(err, errTooLong):
+		_ = x.far.Abort()
+	default:
+		x.pair.Abort()
 	}
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) { // a deadline is stopSending's doing
-		x.abort()
-	}
-	return whole
 }
 
-// stopSending interrupts send and returns its result.
-func (x *exchange) stopSending() (whole bool) {
-	setDeadlines := func(t time.Time) {
-		_ = x.app.SetReadDeadline(t)
-		_ = x.far.SetWriteDeadline(t)
-	}
-	setDeadlines(time.Unix(1, 0))
-	defer setDeadlines(time.Time{})
-	return <-x.sent
+// stopSending interrupts send, which must have no more to write.
+func (x *exchange) stopSending() {
+	_ = x.app.SetReadDeadline(time.Unix(1, 0))
+	<-x.stopped
+	_ = x.app.SetReadDeadline(time.Time{})
 }
 
 // awaitResponse passes on interim responses and returns the one that follows them.
@@ -118,18 +120,22 @@ func (x *exchange) awaitResponse() (response, error) {
 		if !x.req.ProtoAtLeast(1, 1) {
 			continue
 		}
-		if err := resp.message("").write(x.app, x.farIn); err != nil {
+		if err := resp.message(x.farIn, x.req, "").write(x.pair.Down()); err != nil {
 			return resp, err
 		}
 	}
 }
 
-func (x *exchange) upgrade(ctx context.Context, resp response) {
-	if !x.stopSending() || resp.message("Upgrade").write(x.app, x.farIn) != nil {
-		x.abort()
+// upgrade passes the grant on at once, but the new protocol begins upwards only
+// where the request's body ends.
+func (x *exchange) upgrade(resp response) {
+	if resp.message(x.farIn, x.req, "Upgrade").write(x.pair.Down()) != nil {
+		x.cut()
 		return
 	}
-	_, _ = x.app.Write(x.farIn.takeBuffered()) // Splice sees a failure too
+	_, _ = x.pair.Down().Write(x.farIn.takeBuffered()) // Splice sees a failure too
+	<-x.sent
+	x.stopSending()
 	x.app.Unread(x.appIn.takeBuffered())
-	front.Splice(ctx, x.app, x.far)
+	x.pair.Splice()
 }

@@ -5,6 +5,8 @@ import (
 	"net/textproto"
 	"slices"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // A head is a message's first line and its fields. Unlike an http.Header it
@@ -16,12 +18,20 @@ type head struct {
 
 type field struct{ name, value string }
 
+func (f field) malformed() bool {
+	return !httpguts.ValidHeaderFieldName(textproto.TrimString(f.name)) || !httpguts.ValidHeaderFieldValue(f.value)
+}
+
 var errField = errors.New("malformed header field")
 
 // readFields reads up to an empty line, and unfolds what is folded. A name keeps
 // any white space that stood before its colon.
 func (h *head) readFields(r *textproto.Reader) error {
 	for {
+		// A first line of white space would be trimmed, and taken for the end.
+		if next, _ := r.R.Peek(1); len(next) > 0 && (next[0] == ' ' || next[0] == '\t') {
+			return errField
+		}
 		line, err := r.ReadContinuedLine()
 		if err != nil || line == "" {
 			return err
@@ -73,14 +83,49 @@ func (h *head) remove(names ...string) {
 	})
 }
 
-// options returns the names that the Connection field lists, in lower case.
-func (h *head) options() (names []string) {
-	for _, list := range h.values("Connection") {
-		for name := range strings.SplitSeq(list, ",") {
-			names = append(names, strings.ToLower(textproto.TrimString(name)))
+// list returns the elements of a field that is a list, in lower case.
+func (h *head) list(name string) (elements []string) {
+	for _, value := range h.values(name) {
+		for e := range strings.SplitSeq(value, ",") {
+			elements = append(elements, strings.ToLower(textproto.TrimString(e)))
 		}
 	}
-	return names
+	return elements
+}
+
+// options returns the names that the Connection field lists.
+func (h *head) options() []string { return h.list("Connection") }
+
+// chunked reports whether the last transfer coding is chunked.
+func (h *head) chunked() bool {
+	codings := h.list("Transfer-Encoding")
+	return len(codings) > 0 && codings[len(codings)-1] == "chunked"
+}
+
+// otherCodings returns the transfer codings under the chunks.
+func (h *head) otherCodings() []string {
+	codings := h.list("Transfer-Encoding")
+	if h.chunked() {
+		return codings[:len(codings)-1]
+	}
+	return codings
+}
+
+// withoutCodings returns h with the same framing and no other transfer coding,
+// since net/http refuses all but chunked.
+func (h *head) withoutCodings() (head, error) {
+	plain := head{h.line, slices.Clone(h.fields)}
+	for _, coding := range h.otherCodings() {
+		if coding == "chunked" || coding == "identity" || !httpguts.ValidHeaderFieldName(coding) {
+			return plain, errFraming
+		}
+	}
+	if h.chunked() {
+		plain.set("Transfer-Encoding", "chunked")
+	} else if h.has("Transfer-Encoding") {
+		plain.remove("Transfer-Encoding", "Content-Length")
+	}
+	return plain, nil
 }
 
 // upgrades reports whether the message asks for, or makes, a change of protocol.

@@ -1,7 +1,7 @@
 // Package httpproxy is an HTTP/1 proxy: CONNECT, and plain requests with
 // keep-alive and upgrades.
 //
-// It parses with net/http but does not use its Server or Transport. The first
+// It checks heads with net/http but does not use its Server or Transport. The first
 // ends a cut response with a FIN, and the second sends a request again when a
 // reused connection fails, which a destination must never see.
 package httpproxy
@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -29,15 +30,16 @@ type Server struct {
 	Network  front.Network
 	Password front.Password
 	// Local, if set, answers requests that are meant for the proxy itself. It
-	// must check the password on its own. Its responses are buffered whole.
+	// must check the password on its own. Its responses are buffered whole, but
+	// for an interim 102.
 	Local http.Handler
 }
 
 // Serve is a front.Handler.
 func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 	in := newReader(c)
-	for timeout := front.HandshakeTimeout; ; timeout = idleTimeout {
-		_ = c.SetReadDeadline(time.Now().Add(timeout))
+	for by := c.HandshakeBy; ; by = time.Now().Add(idleTimeout) {
+		_ = c.SetReadDeadline(by)
 		if !in.awaitRequest() {
 			c.Close()
 			return
@@ -57,7 +59,7 @@ func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 // serveRequest reports whether the connection can carry another request.
 func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, req request) bool {
 	if req.Method != http.MethodConnect && !req.URL.IsAbs() {
-		return s.serveLocal(c, req.Request)
+		return s.serveLocal(ctx, c, req.Request)
 	}
 	if !s.Password.Admits(proxyPassword(req.Request)) {
 		return refuse(c, http.StatusProxyAuthRequired, "This proxy needs its password.")
@@ -69,7 +71,7 @@ func (s *Server) serveRequest(ctx context.Context, c *front.Conn, in *reader, re
 	if n, limited := req.hopsLeft(); limited && n == 0 {
 		return refuse(c, http.StatusNotImplemented, "Max-Forwards ends the request at this proxy.")
 	}
-	far, err := s.Network.Dial(ctx, to)
+	far, err := c.Via(s.Network).Dial(ctx, to)
 	if errors.Is(err, front.ErrBlocked) {
 		return refuse(c, http.StatusForbidden, "A rule blocks this destination.")
 	}
@@ -108,13 +110,21 @@ func proxyPassword(req *http.Request) string {
 	return password
 }
 
-func (s *Server) serveLocal(c *front.Conn, req *http.Request) bool {
+func (s *Server) serveLocal(ctx context.Context, c *front.Conn, req *http.Request) bool {
 	if s.Local == nil {
 		return refuse(c, http.StatusBadRequest, "This is a proxy: ask for an absolute URL.")
 	}
-	r := &answer{status: http.StatusOK, header: http.Header{}}
-	s.Local.ServeHTTP(r, req)
-	return r.send(c, req, !req.Close && req.Body == http.NoBody)
+	// Whoever is told to wait may go away meanwhile, and says nothing else.
+	waiting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	keepAlive := !req.Close && req.Body == http.NoBody
+	r := &answer{status: http.StatusOK, header: http.Header{}, interim: sync.OnceFunc(func() {
+		keepAlive = false
+		_, _ = io.WriteString(c, "HTTP/1.1 102 Processing\r\n\r\n") // a failure shows in the read too
+		go func() { _, _ = c.Conn.Read(make([]byte, 1)); cancel() }()
+	})}
+	s.Local.ServeHTTP(r, req.WithContext(waiting))
+	return r.send(c, req, keepAlive)
 }
 
 // refuse answers with an error and closes the connection, so it returns false.
@@ -132,10 +142,19 @@ type answer struct {
 	bytes.Buffer
 	status int
 	header http.Header
+	// interim sends status 102.
+	interim func()
 }
 
-func (r *answer) Header() http.Header    { return r.header }
-func (r *answer) WriteHeader(status int) { r.status = status }
+func (r *answer) Header() http.Header { return r.header }
+
+func (r *answer) WriteHeader(status int) {
+	if status == http.StatusProcessing {
+		r.interim()
+	} else {
+		r.status = status
+	}
+}
 
 // send reports whether the connection is still open.
 func (r *answer) send(c *front.Conn, req *http.Request, keepAlive bool) bool {

@@ -246,7 +246,7 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		if to, err := destination(req.Request); err == nil {
-			if m := req.message(); req.Method != http.MethodConnect {
+			if m := req.message(nil); req.Method != http.MethodConnect {
 				next, err := newReader(textStream{Reader: bytes.NewReader(m.bytes())}).readHead()
 				if err != nil || len(next.fields) != len(m.fields) || req.ContentLength > 0 && len(next.values("Content-Length")) != 1 {
 					t.Fatalf("it went on as %q, %v", m.bytes(), err)

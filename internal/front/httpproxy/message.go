@@ -1,11 +1,8 @@
 package httpproxy
 
 import (
-	"bufio"
 	"io"
-	"maps"
 	"net/http"
-	"net/http/httputil"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,20 +14,19 @@ import (
 // although RFC 9110 asks for one: that would tell every site of the tunnel.
 type message struct {
 	head
-	hidden  []string // the names of fields that were not passed on
-	body    io.Reader
-	chunked bool
-	trailer *http.Header // filled in once body is exhausted
+	body *body
+	// addChunks is for a body of unknown length. Chunks show where it ends, and so whether it did.
+	addChunks bool
 }
 
 // newMessage takes the end-to-end fields of h. connection is the new value of
 // that field, if it is to have one.
-func newMessage(line string, h head, connection string) message {
-	m := message{head: head{line, slices.Clone(h.fields)}, hidden: h.hopByHop()}
-	m.hidden = slices.DeleteFunc(m.hidden, func(name string) bool {
+func newMessage(line string, h head, b *body, connection string) message {
+	m := message{head: head{line, slices.Clone(h.fields)}, body: b}
+	b.hidden = slices.DeleteFunc(h.hopByHop(), func(name string) bool {
 		return name == "connection" && connection != "" || name == "upgrade" && connection == "Upgrade"
 	})
-	m.remove(m.hidden...)
+	m.remove(b.hidden...)
 	if lengths := h.values("Content-Length"); h.has("Transfer-Encoding") {
 		m.remove("Content-Length")
 	} else if len(lengths) > 1 { // net/http has checked that they agree
@@ -51,7 +47,7 @@ func (r request) hopsLeft() (n uint64, limited bool) {
 	return n, err == nil && (r.Method == http.MethodOptions || r.Method == http.MethodTrace)
 }
 
-func (r request) message() message {
+func (r request) message(from *reader) message {
 	target, connection := r.path, "close"
 	if target == "" && r.Method == http.MethodOptions {
 		target = "*" // RFC 9112, section 3.2.4
@@ -61,46 +57,50 @@ func (r request) message() message {
 	if r.upgrades() {
 		connection = "Upgrade"
 	}
-	m := newMessage(r.Method+" "+target+" HTTP/1.1", r.head, connection)
-	m.body, m.chunked, m.trailer = r.Body, r.ContentLength < 0, &r.Trailer
+	m := newMessage(r.Method+" "+target+" HTTP/1.1", r.head, newBody(from, r.ContentLength), connection)
 	m.set("Host", r.Host)
 	if n, limited := r.hopsLeft(); limited {
 		m.set("Max-Forwards", strconv.FormatUint(n-1, 10))
 	}
+	if m.body.chunked {
+		m.addCodings(r.head)
+	}
 	return m
 }
 
-func (r response) message(connection string) message {
+func (r response) message(from *reader, req request, connection string) message {
+	length := r.ContentLength
+	switch {
+	case r.Body == http.NoBody || req.Method == http.MethodHead:
+		length = 0
+	case r.head.chunked():
+		length = inChunks
+	case length < 0:
+		length = untilEnd
+	}
 	code, reason, _ := strings.Cut(r.Status, " ")
-	m := newMessage("HTTP/1.1 "+code+" "+reason, r.head, connection)
-	m.body, m.trailer = r.Body, &r.Trailer
+	m := newMessage("HTTP/1.1 "+code+" "+reason, r.head, newBody(from, length), connection)
+	if m.body.bare = !req.ProtoAtLeast(1, 1); length < 0 && !m.body.bare {
+		m.addChunks = length == untilEnd
+		m.addCodings(r.head)
+	}
 	return m
 }
 
-// write passes on each piece of the body as it arrives at from. If the body is
-// cut, the last chunk is never written.
-func (m message) write(w io.Writer, from *reader) error {
-	if m.chunked {
-		m.add("Transfer-Encoding", "chunked")
-	}
-	if err := writeHead(w, m.head); err != nil || m.body == http.NoBody {
+// addCodings says that the body is in chunks, on top of whatever else h applied.
+func (m *message) addCodings(h head) {
+	m.add("Transfer-Encoding", strings.Join(append(h.otherCodings(), "chunked"), ", "))
+}
+
+// write passes on each piece of the body as it arrives.
+func (m message) write(w io.Writer) error {
+	if err := writeHead(w, m.head); err != nil {
 		return err
 	}
-	if !m.chunked {
-		return front.Copy(w, m.body, from.wait)
+	if m.addChunks {
+		return m.body.copyInChunks(w)
 	}
-	buffered := bufio.NewWriterSize(w, 2<<10)
-	if err := front.Copy(chunkWriter{httputil.NewChunkedWriter(buffered), buffered}, m.body, from.wait); err != nil {
-		return err
-	}
-	last := head{line: "0"}
-	for _, name := range slices.Sorted(maps.Keys(*m.trailer)) {
-		for _, value := range (*m.trailer)[name] {
-			last.add(strings.TrimSpace(name), value)
-		}
-	}
-	last.remove(m.hidden...)
-	return writeHead(w, last)
+	return front.Copy(w, m.body, m.body.wait)
 }
 
 func writeHead(w io.Writer, h head) error {
@@ -108,14 +108,4 @@ func writeHead(w io.Writer, h head) error {
 		return front.ErrWrite
 	}
 	return nil
-}
-
-type chunkWriter struct {
-	chunks   io.Writer
-	buffered *bufio.Writer
-}
-
-func (w chunkWriter) Write(p []byte) (int, error) {
-	n, _ := w.chunks.Write(p) // Flush repeats the error
-	return n, w.buffered.Flush()
 }

@@ -18,18 +18,21 @@ import (
 
 const maxHead = 64 << 10
 
-var errFraming = errors.New("the body's length is ambiguous")
+var (
+	errFraming = errors.New("the body's length is ambiguous")
+	errTooLong = errors.New("a head, trailer or chunk line is over 64 KB")
+)
 
 // reader reads messages from a stream. It reads each head itself, to pass it on
 // as it was written, and then puts it back for net/http, which checks it and
-// finds the body's end. So the two always see the same fields.
+// says how the body is framed. So the two always see the same fields.
 type reader struct {
 	*bufio.Reader
 	source source
 }
 
 type source struct {
-	stream  front.Stream
+	stream  front.Socket
 	limited io.LimitedReader // of stream
 	putBack bytes.Reader     // read first
 }
@@ -41,7 +44,7 @@ func (s *source) Read(p []byte) (int, error) {
 	return s.limited.Read(p)
 }
 
-func newReader(stream front.Stream) *reader {
+func newReader(stream front.Socket) *reader {
 	r := &reader{source: source{stream: stream, limited: io.LimitedReader{R: stream, N: math.MaxInt64}}}
 	r.Reader = bufio.NewReaderSize(&r.source, 2<<10)
 	return r
@@ -58,28 +61,45 @@ func (r *reader) awaitRequest() bool {
 	}
 }
 
-func (r *reader) readHead() (h head, err error) {
+// limit lets read take at most maxHead from the stream.
+func (r *reader) limit(read func(*textproto.Reader) error) error {
 	r.source.limited.N = maxHead
 	defer func() { r.source.limited.N = math.MaxInt64 }()
-	lines := textproto.NewReader(r.Reader)
-	if h.line, err = lines.ReadLine(); err == nil {
-		err = h.readFields(lines)
+	err := read(textproto.NewReader(r.Reader))
+	if err != nil && r.source.limited.N == 0 {
+		return errTooLong
 	}
+	return err
+}
+
+func (r *reader) readHead() (h head, err error) {
+	err = r.limit(func(lines *textproto.Reader) (err error) {
+		if h.line, err = lines.ReadLine(); err != nil {
+			return err
+		}
+		return h.readFields(lines)
+	})
 	return h, err
 }
 
-func (r *reader) putBack(h head) { r.source.putBack.Reset(append(h.bytes(), r.takeBuffered()...)) }
+func (r *reader) putBack(h head) error {
+	plain, err := h.withoutCodings()
+	r.source.putBack.Reset(append(plain.bytes(), r.takeBuffered()...))
+	return err
+}
+
+func (r *reader) buffered() int { return r.Buffered() + r.source.putBack.Len() }
 
 // takeBuffered removes and returns what was read ahead.
 func (r *reader) takeBuffered() []byte {
-	b := make([]byte, r.Buffered()+r.source.putBack.Len())
+	b := make([]byte, r.buffered())
 	_, _ = io.ReadFull(r, b) // it is all in memory
 	return b
 }
 
 // wait blocks until there is something to read.
 func (r *reader) wait() error {
-	if r.Buffered()+r.source.putBack.Len() > 0 {
+	if r.buffered() > 0 {
 		return nil
 	}
 	return r.source.stream.WaitReadable()
@@ -110,13 +130,15 @@ func (r *reader) readRequest() (req request, err error) {
 	if slices.ContainsFunc(req.head.fields, func(f field) bool { return !httpguts.ValidHeaderFieldName(f.name) }) {
 		return req, errField
 	}
-	r.putBack(head{strings.Join(words, " "), req.head.fields})
+	if err := r.putBack(head{strings.Join(words, " "), req.head.fields}); err != nil {
+		return req, err
+	}
 	if req.Request, err = http.ReadRequest(r.Reader); err != nil {
 		return req, err
 	}
 	// RFC 9112, section 6.1. Given HTTP/1.0, net/http would just ignore the coding.
 	if req.head.has("Transfer-Encoding") {
-		if !req.ProtoAtLeast(1, 1) {
+		if !req.ProtoAtLeast(1, 1) || !req.head.chunked() {
 			return req, errFraming
 		}
 		req.Close = req.Close || req.head.has("Content-Length")
@@ -137,12 +159,19 @@ func (r *reader) readResponse(req request) (resp response, err error) {
 	for i, f := range resp.head.fields { // RFC 9112, section 5.1
 		resp.head.fields[i].name = textproto.TrimString(f.name)
 	}
-	r.putBack(resp.head)
+	if err := r.putBack(resp.head); err != nil {
+		return resp, err
+	}
 	if resp.Response, err = http.ReadResponse(r.Reader, req.Request); err != nil {
 		return resp, err
 	}
-	if resp.head.has("Transfer-Encoding") && !resp.ProtoAtLeast(1, 1) {
-		return resp, errFraming
+	switch {
+	case resp.StatusCode < http.StatusContinue:
+		err = errors.New("malformed status code")
+	case resp.head.has("Transfer-Encoding") && !resp.ProtoAtLeast(1, 1):
+		err = errFraming
+	case len(resp.head.otherCodings()) > 0 && !req.ProtoAtLeast(1, 1):
+		err = errors.New("it uses a transfer coding, which HTTP/1.0 cannot")
 	}
-	return resp, nil
+	return resp, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"time"
 
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/httpproxy"
@@ -18,7 +17,7 @@ func Handler(network front.Network, password front.Password, local http.Handler)
 	socksServer := &socks.Server{Network: network, Password: password}
 	httpServer := &httpproxy.Server{Network: network, Password: password, Local: local}
 	return func(ctx context.Context, c *front.Conn) {
-		_ = c.SetReadDeadline(time.Now().Add(front.HandshakeTimeout))
+		_ = c.SetReadDeadline(c.HandshakeBy)
 		first := make([]byte, 1)
 		if _, err := io.ReadFull(c, first); err != nil {
 			return
@@ -29,7 +28,7 @@ func Handler(network front.Network, password front.Password, local http.Handler)
 			socksServer.Serve(ctx, c)
 		case b == socks.Version4:
 			socksServer.Serve4(ctx, c)
-		case 'A' <= b && b <= 'Z':
+		case 'A' <= b && b <= 'Z', 'a' <= b && b <= 'z', b == '\r', b == '\n':
 			httpServer.Serve(ctx, c)
 		}
 		// Anything else, such as TLS, is reset at once: waiting for the

@@ -56,7 +56,7 @@ type Server struct {
 
 // Serve is a front.Handler.
 func (s *Server) Serve(ctx context.Context, c *front.Conn) {
-	_ = c.SetDeadline(time.Now().Add(front.HandshakeTimeout))
+	_ = c.SetDeadline(c.HandshakeBy)
 	command, addr, err := handshake(c, s.Password)
 	if err != nil {
 		c.Dismiss()
@@ -77,7 +77,7 @@ func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 // once. The application's first bytes then travel with the open, a round trip
 // sooner, and a destination that refuses shows as a reset.
 func (s *Server) connect(ctx context.Context, c *front.Conn, reply replier, to dest.Addr) {
-	far, err := s.Network.Dial(ctx, to)
+	far, err := c.Via(s.Network).Dial(ctx, to)
 	switch {
 	case errors.Is(err, front.ErrBlocked):
 		refuse(c, reply, notAllowed)

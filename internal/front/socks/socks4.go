@@ -21,7 +21,7 @@ const granted4, rejected4 = 0x5a, 0x5b
 // Serve4 is a front.Handler for SOCKS4 and 4a. They have no password, so the
 // user id has to be it.
 func (s *Server) Serve4(ctx context.Context, c *front.Conn) {
-	_ = c.SetDeadline(time.Now().Add(front.HandshakeTimeout))
+	_ = c.SetDeadline(c.HandshakeBy)
 	to, err := readRequest4(c, s.Password)
 	if err != nil {
 		refuse(c, reply4, generalFailure)

@@ -34,11 +34,12 @@ type udpRelay struct {
 // associate relays datagrams for exactly as long as c stays open.
 func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Addr) {
 	local := c.LocalAddr().(*net.TCPAddr)
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone})
+	pc, err := (&net.ListenConfig{Control: front.SpareDescriptors}).ListenPacket(ctx, "udp", (&net.UDPAddr{IP: local.IP, Zone: local.Zone}).String())
 	if err != nil {
 		refuse(c, reply5, generalFailure)
 		return
 	}
+	conn := pc.(*net.UDPConn)
 	defer conn.Close()
 	_ = conn.SetReadBuffer(front.DatagramBuffer)
 
@@ -58,7 +59,7 @@ func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Ad
 			return
 		}
 	}
-	far, err := s.Network.Associate(ctx, r.deliver)
+	far, err := c.Via(s.Network).Associate(ctx, r.deliver)
 	if err != nil {
 		refuse(c, reply5, generalFailure)
 		return

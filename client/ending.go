@@ -1,0 +1,293 @@
+package client
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
+	"larchway.example/larchway/internal/session"
+)
+
+// A closed stream has no owner left to give up on it, so it does that itself, as
+// a closed TCP socket does.
+const (
+	// linger is how long it waits for the destination's end, once that has the
+	// whole upload. Nothing is lost after it, so there is no event.
+	linger = time.Minute
+	// orphanTimeout is how long its upload may make no progress. It is far beyond
+	// any outage that a session survives.
+	orphanTimeout = 15 * time.Minute
+)
+
+// ending is how far a Conn's stream is from being over. Client.mu guards it.
+type ending struct {
+	delivered   bool // the destination has the whole upload, and its end
+	deliveredAt time.Time
+	ended       bool // whole or reset, so that it no longer counts against MaxStreams
+	reset       *ResetError
+	orphan      *time.Timer
+
+	interrupted bool    // its event waits for Abandon
+	passedOn    *uint64 // what Abandon gave for the download's offset
+
+	done, settled latch // for ended, and for delivered or ended
+}
+
+// A latch is a channel that is closed once, and made only if someone asks.
+type latch struct {
+	ch   chan struct{}
+	open bool
+}
+
+func (l *latch) release() {
+	if l.ch != nil && !l.open {
+		close(l.ch)
+	}
+	l.open = true
+}
+
+func (l *latch) wait() <-chan struct{} {
+	if l.ch == nil {
+		if l.ch = make(chan struct{}); l.open {
+			close(l.ch)
+		}
+	}
+	return l.ch
+}
+
+// Close is like a TCP socket's: what was written is still delivered, and the
+// stream is reset if the destination has sent, or sends, bytes that go unread.
+// A destination that has everything gets a minute to close its side, and one
+// that takes nothing for 15 minutes is reset.
+func (c *Conn) Close() error {
+	now := c.client.lock()
+	defer c.client.unlock(now)
+	if c.closed {
+		return net.ErrClosed
+	}
+	if c.openLocked(now) {
+		c.stream.Close(now)
+	}
+	c.closeLocked()
+	c.watchOrphanLocked()
+	return nil
+}
+
+// Abort closes the stream at once, dropping what is not yet delivered. The
+// destination sees a reset.
+func (c *Conn) Abort() error {
+	now := c.client.lock()
+	defer c.client.unlock(now)
+	if c.closed {
+		return net.ErrClosed
+	}
+	c.abortLocked(now, session.ReasonAborted)
+	c.closeLocked()
+	return nil
+}
+
+// Interrupt is for a proxy that is stopping. It cuts the stream as Client.Close
+// would, so what has arrived can still be read. The stream_reset event waits
+// until the Conn is closed, as a rule by Abandon.
+func (c *Conn) Interrupt() {
+	now := c.client.lock()
+	defer c.client.unlock(now)
+	if !c.closed && c.reset == nil {
+		c.interrupted = true
+		c.interruptLocked(now)
+	}
+}
+
+// Abandon is Abort for a proxy that gives up on its application, and so never
+// passes on the last lost bytes that it read. The stream_reset event states what
+// the application did get. There is one even if the stream had arrived whole,
+// and a second if the first stated more.
+func (c *Conn) Abandon(lost uint64) error {
+	now := c.client.lock()
+	defer c.client.unlock(now)
+	if c.closed {
+		return net.ErrClosed
+	}
+	passed := c.read - min(lost, c.read)
+	c.passedOn = &passed
+	switch {
+	case c.reset != nil:
+		if !c.interrupted && passed < c.reset.DownDelivered {
+			c.logResetLocked()
+		}
+	case c.ended && (lost > 0 || c.stream.Readable() > 0):
+		e := &session.ResetError{Stream: c.stream.ID(), Reason: session.ReasonAborted, UpDelivered: c.written, UpExact: true}
+		if e.UpConfirmed, _ = c.stream.Confirmed(); c.interrupted {
+			e.Reason = session.ReasonClosed
+		}
+		if c.reset = c.publicError(e); !c.interrupted {
+			c.logResetLocked()
+		}
+	}
+	c.abortLocked(now, session.ReasonAborted)
+	c.closeLocked()
+	return nil
+}
+
+func (c *Conn) closeLocked() {
+	if c.interrupted && c.reset != nil {
+		c.logResetLocked()
+	}
+	c.closed, c.interrupted = true, false
+	c.clearLocked()
+}
+
+func (c *Conn) abortLocked(now pilot.Time, reason session.Reason) {
+	switch {
+	case c.stream != nil:
+		c.stream.Reset(now, reason, 0, false)
+	case !c.ended:
+		c.opener.Stop()
+		c.resetLocked(&session.ResetError{Reason: reason, UpExact: true})
+	}
+}
+
+func (c *Conn) interruptLocked(now pilot.Time) {
+	if c.stream == nil {
+		c.abortLocked(now, session.ReasonClosed)
+	} else if !c.ended {
+		c.stream.Interrupt(now, session.ReasonClosed)
+	}
+}
+
+func (c *Conn) resetLocked(e *session.ResetError) {
+	if c.ended {
+		return
+	}
+	if c.reset = c.publicError(e); !c.interrupted {
+		c.logResetLocked()
+	}
+	c.endLocked()
+}
+
+func (c *Conn) logResetLocked() {
+	reset := c.reset.Reset
+	if c.passedOn != nil {
+		reset.DownDelivered = *c.passedOn
+	}
+	c.client.events.add(Event{Name: report.StreamReset, Reason: c.reset.Reason, Reset: &reset})
+}
+
+func (c *Conn) publicError(e *session.ResetError) *ResetError {
+	return &ResetError{e.Reason.String(), report.Reset{
+		Stream:        uint64(e.Stream),
+		Source:        c.source,
+		UpConfirmed:   e.UpConfirmed,
+		UpDelivered:   e.UpDelivered,
+		UpExact:       e.UpExact,
+		DownDelivered: e.DownDelivered,
+	}}
+}
+
+func (c *Conn) deliveredLocked() {
+	c.delivered, c.deliveredAt = true, time.Now()
+	c.settled.release()
+	c.watchOrphanLocked()
+}
+
+func (c *Conn) endLocked() {
+	c.ended, c.delivered = true, c.delivered || c.reset == nil
+	c.done.release()
+	c.settled.release()
+	c.watchOrphanLocked()
+	delete(c.client.conns, c)
+	c.readers.wake()
+	c.writers.wake()
+}
+
+// watchOrphanLocked sets the timer that the stream's state calls for, if any.
+func (c *Conn) watchOrphanLocked() {
+	if c.orphan != nil {
+		c.orphan.Stop()
+	}
+	if !c.closed || c.ended || c.stream.Err() != nil {
+		return
+	}
+	wait := orphanTimeout
+	if c.delivered {
+		wait = max(linger-time.Since(c.deliveredAt), time.Second) // its end may be on the way
+	}
+	before, _ := c.stream.Confirmed()
+	c.orphan = time.AfterFunc(wait, func() {
+		now := c.client.lock()
+		defer c.client.unlock(now)
+		switch confirmed, _ := c.stream.Confirmed(); {
+		case c.ended:
+		case c.lingers():
+			c.releaseLocked(now)
+		case confirmed == before:
+			c.abortLocked(now, session.ReasonTimeout)
+		default:
+			c.watchOrphanLocked()
+		}
+	})
+}
+
+// lingers reports whether a stream that has not ended waits only for the destination to close.
+func (c *Conn) lingers() bool { return c.closed && c.delivered && c.stream.Err() == nil }
+
+func (c *Conn) releaseLocked(now pilot.Time) {
+	c.endLocked()
+	c.abortLocked(now, session.ReasonAborted)
+}
+
+// releaseLingeringLocked makes room for a stream, if it can, by ending the one
+// that has lingered longest.
+func (c *Client) releaseLingeringLocked(now pilot.Time) bool {
+	var oldest *Conn
+	for conn := range c.conns {
+		if conn.lingers() && (oldest == nil || conn.deliveredAt.Before(oldest.deliveredAt)) {
+			oldest = conn
+		}
+	}
+	if oldest != nil {
+		oldest.releaseLocked(now)
+	}
+	return oldest != nil
+}
+
+// WaitDelivered waits until the upload has been ended, and the destination's TCP
+// has acknowledged all of it. If the stream is reset first, it returns the *ResetError.
+func (c *Conn) WaitDelivered(ctx context.Context) error {
+	c.client.mu.Lock()
+	settled := c.settled.wait()
+	c.client.mu.Unlock()
+	select {
+	case <-settled:
+	case <-ctx.Done():
+	}
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	switch {
+	case c.delivered:
+		return nil
+	case c.reset != nil:
+		return c.reset
+	}
+	return ctx.Err()
+}
+
+// Done returns a channel that is closed once the stream is reset, or has ended
+// cleanly in both directions. There may still be bytes to read.
+func (c *Conn) Done() <-chan struct{} {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	return c.done.wait()
+}
+
+// Err returns the stream's *ResetError, or nil if it has not been reset.
+func (c *Conn) Err() error {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	if c.reset == nil {
+		return nil
+	}
+	return c.reset
+}

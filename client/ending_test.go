@@ -1,0 +1,133 @@
+package client_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+)
+
+// resets is a Config.OnEvent that keeps the stream_reset events.
+type resets chan client.Event
+
+func newResets() resets { return make(resets, 2*client.MaxStreams) }
+
+func (r resets) add(e client.Event) {
+	if e.Name == report.StreamReset {
+		r <- e
+	}
+}
+
+// expectNone must follow the Client's Close.
+func (r resets) expectNone(t *testing.T) {
+	t.Helper()
+	if n := len(r); n > 0 {
+		e := <-r
+		t.Errorf("%d streams were logged as reset, the first as %s with %+v", n, e.Reason, *e.Reset)
+	}
+}
+
+// serve runs a destination, whose connections stay open until the test ends.
+func serve(t *testing.T, handle func(*net.TCPConn)) string {
+	l := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			c, err := l.AcceptTCP()
+			if err != nil {
+				return
+			}
+			go func() { handle(c); <-t.Context().Done(); c.Close() }()
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestWhatHadArrivedCanBeReadAfterTheClientIsClosed(t *testing.T) {
+	c := start(t, client.Config{})
+	near, far := pipe(t, c)
+	testkit.Must(far.Write(make([]byte, 10000)))
+	testkit.Eventually(t, "the bytes arrive", func() bool { return c.Status().BytesReceived == 10000 })
+	testkit.Check(t, c.Close())
+	got, err := io.ReadAll(near)
+	if reset, ok := errors.AsType[*client.ResetError](err); !ok || reset.Reason != "closed" || reset.DownDelivered != 10000 || len(got) != 10000 {
+		t.Errorf("read %d bytes, and then %v", len(got), err)
+	}
+}
+
+func TestClosedStreamsMakeWayThoughTheirDestinationNeverCloses(t *testing.T) {
+	events, ended := newResets(), make(chan bool, 1)
+	c := start(t, client.Config{OnEvent: events.add})
+	hung := serve(t, func(c *net.TCPConn) { _, _ = io.Copy(io.Discard, c); ended <- true })
+	for range client.MaxStreams + 10 {
+		conn, err := c.DialContext(t.Context(), "tcp", hung)
+		testkit.Check(t, err)
+		testkit.Check(t, conn.Close())
+		testkit.Receive(t, ended)
+	}
+	events.expectNone(t)
+}
+
+func TestAClosedStreamEndsThoughItsDestinationNeverCloses(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	events := newResets()
+	c := start(t, client.Config{OnEvent: events.add})
+	near, _ := pipe(t, c)
+	near.Close()
+	time.Sleep(time.Minute)
+	testkit.Eventually(t, "the stream is freed", func() bool { return c.Status().Streams == 0 })
+	c.Close()
+	events.expectNone(t)
+}
+
+func TestStreamsFinishWithNoStandby(t *testing.T) {
+	withNetwork(t.TempDir(), func(invite string, stop exits) {
+		events := newResets()
+		c := testkit.Must(client.New(client.Config{Invite: invite, StateDir: t.TempDir(), OnEvent: events.add}))
+		defer c.Close()
+		testkit.Eventually(t, "there is a standby", func() bool { return c.Status().Standby != 0 })
+		stop[c.Status().Standby]()
+		testkit.Eventually(t, "it is missed", func() bool { return c.Status().Standby == 0 })
+		echo := serve(t, func(c *net.TCPConn) { _, _ = io.Copy(c, c); c.Close() })
+		var last *client.Conn
+		for i := range client.MaxStreams + 100 {
+			conn, err := c.DialContext(t.Context(), "tcp", echo)
+			if err != nil {
+				t.Fatalf("stream %d: %v", i, err)
+			}
+			last = conn.(*client.Conn)
+			_ = last.SetDeadline(time.Now().Add(testkit.Patience))
+			testkit.Must(last.Write([]byte("hello")))
+			testkit.Check(t, last.CloseWrite())
+			if got, err := io.ReadAll(last); string(got) != "hello" || err != nil {
+				t.Fatalf("stream %d: read %q, %v", i, got, err)
+			}
+		}
+		testkit.Eventually(t, "every stream is known to be whole", func() bool { return c.OpenStreams() == 0 })
+		c.Close()
+		events.expectNone(t)
+	})
+}
+
+func TestCloseWaitsForASessionThatIsStillStarting(t *testing.T) {
+	got := make(chan string, 1)
+	sink := serve(t, func(c *net.TCPConn) {
+		if b, err := io.ReadAll(c); err == nil {
+			got <- string(b)
+		}
+		c.Close()
+	})
+	c := start(t, client.Config{})
+	conn := testkit.Must(c.DialContext(t.Context(), "tcp", sink))
+	testkit.Must(conn.Write([]byte("hello")))
+	testkit.Check(t, errors.Join(conn.Close(), c.Close()))
+	if s := testkit.Receive(t, got); s != "hello" {
+		t.Errorf("the destination read %q", s)
+	}
+}

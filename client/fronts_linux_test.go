@@ -1,0 +1,246 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/front/proxy"
+)
+
+// A proxied is the proxy port in front of a real Client.
+type proxied struct {
+	*client.Client
+	t      *testing.T
+	port   uint16
+	resets resets
+	stop   func() // as SIGTERM does
+}
+
+func startProxy(t *testing.T) *proxied {
+	t.Parallel()
+	p := &proxied{t: t, resets: newResets()}
+	p.Client = start(t, client.Config{OnEvent: p.resets.add})
+	l := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	ctx, cancel := context.WithCancel(t.Context())
+	var served sync.WaitGroup
+	served.Go(func() { front.Serve(ctx, l, proxy.Handler(front.Tunnel{Client: p.Client}, "", nil)) })
+	p.port, p.stop = l.Addr().(*net.TCPAddr).AddrPort().Port(), func() { cancel(); served.Wait(); p.Close() }
+	t.Cleanup(p.stop)
+	return p
+}
+
+// connect returns a program's connection to a new destination.
+func (p *proxied) connect(destination func(*net.TCPConn)) *net.TCPConn {
+	c := ft.Dial(p.t, p.port)
+	ft.Send(p.t, c, "CONNECT "+serve(p.t, destination)+" HTTP/1.1\r\n\r\n")
+	ft.Expect(p.t, c, "HTTP/1.1 200 Connection established\r\n\r\n")
+	return c
+}
+
+// request is connect for plain HTTP. The destination has read the head.
+func (p *proxied) request(fields string, destination func(*net.TCPConn)) *net.TCPConn {
+	host := serve(p.t, func(c *net.TCPConn) {
+		for head, b := "", []byte{0}; !strings.HasSuffix(head, "\r\n\r\n"); head += string(b) {
+			if _, err := c.Read(b); err != nil {
+				return
+			}
+		}
+		destination(c)
+	})
+	c := ft.Dial(p.t, p.port)
+	ft.Send(p.t, c, "PUT http://"+host+"/ HTTP/1.1\r\n"+fields+"\r\n\r\n")
+	return c
+}
+
+// ways are the two that copy differently. Each sends a body of the given length.
+var ways = map[string]func(p *proxied, length int, destination func(*net.TCPConn)) *net.TCPConn{
+	"splice": func(p *proxied, _ int, destination func(*net.TCPConn)) *net.TCPConn { return p.connect(destination) },
+	"plain HTTP": func(p *proxied, length int, destination func(*net.TCPConn)) *net.TCPConn {
+		return p.request(fmt.Sprint("Connection: close\r\nContent-Length: ", length), destination)
+	},
+}
+
+// reply is a response whose head the proxy passes on unchanged.
+func reply(length, sent int) []byte {
+	return append(fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\nConnection: close\r\n\r\n", length), random(1, sent)...)
+}
+
+func control(c *net.TCPConn, f func(fd int)) {
+	_ = testkit.Must(c.SyscallConn()).Control(func(fd uintptr) { f(int(fd)) })
+}
+
+// resetOnceAcknowledged resets c when its peer has all that was written, and any FIN.
+func resetOnceAcknowledged(c *net.TCPConn) {
+	for queued := 1; queued > 0; time.Sleep(time.Millisecond) {
+		queued = 0
+		control(c, func(fd int) { queued, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
+	}
+	_ = c.SetLinger(0)
+	c.Close()
+}
+
+func flood(c net.Conn) (err error) {
+	for chunk := make([]byte, 256<<10); err == nil; {
+		_, err = c.Write(chunk)
+	}
+	return err
+}
+
+// The reset is what a kernel sends for a closed socket that it has forgotten.
+func TestAClosedUploadIsDeliveredThoughAResetFollows(t *testing.T) {
+	for name, open := range ways {
+		t.Run(name, func(t *testing.T) {
+			p, upload := startProxy(t), random(2, 300<<10)
+			got := make(chan []byte, 1)
+			c := open(p, len(upload), func(c *net.TCPConn) {
+				time.Sleep(2 * time.Second) // busy, so that most of the upload waits in the tunnel
+				if b, err := io.ReadAll(c); err == nil {
+					got <- b
+				}
+			})
+			testkit.Must(c.Write(upload))
+			testkit.Check(t, c.CloseWrite())
+			resetOnceAcknowledged(c)
+			if b := testkit.Receive(t, got); !bytes.Equal(b, upload) {
+				t.Errorf("the destination read %d bytes", len(b))
+			}
+		})
+	}
+}
+
+func TestAStopStatesWhatEachProgramGot(t *testing.T) {
+	for name, open := range ways {
+		for _, finished := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " finished ", finished), func(t *testing.T) {
+				const size = 450 << 10
+				p := startProxy(t)
+				c := open(p, 0, func(c *net.TCPConn) {
+					if _, _ = c.Write(reply(size, size)); finished {
+						_ = c.CloseWrite()
+					}
+				})
+				if testkit.Check(t, c.SetReadBuffer(32<<10)); finished {
+					testkit.Check(t, c.CloseWrite())
+				}
+				testkit.Eventually(t, "the download arrives", func() bool { return p.Status().BytesReceived > size })
+				p.stop()
+				got, err := io.ReadAll(c)
+				if e := testkit.Receive(t, p.resets); err == nil || e.Reason != "closed" || e.DownDelivered != uint64(len(got)) {
+					t.Errorf("the program read %d bytes and %v; the event says %s, %+v", len(got), err, e.Reason, *e.Reset)
+				}
+				p.resets.expectNone(t)
+			})
+		}
+	}
+}
+
+func TestAStopCorrectsAnOffsetThatItMakesFalse(t *testing.T) {
+	p := startProxy(t)
+	c := p.connect(func(c *net.TCPConn) { _, _ = c.Write(make([]byte, 450<<10)); resetOnceAcknowledged(c) })
+	testkit.Check(t, c.SetReadBuffer(32<<10))
+	testkit.Receive(t, p.resets)
+	p.stop()
+	got, _ := io.ReadAll(c)
+	if e := testkit.Receive(t, p.resets); e.DownDelivered != uint64(len(got)) {
+		t.Errorf("the program read %d bytes; the event says %+v", len(got), *e.Reset)
+	}
+}
+
+func TestAProgramBlockedInAWriteGetsWhatArrivedBeforeTheCut(t *testing.T) {
+	for name, open := range ways {
+		t.Run(name, func(t *testing.T) {
+			p, want := startProxy(t), reply(1<<20, 450<<10)
+			c := open(p, 1<<30, func(c *net.TCPConn) { _, _ = c.Write(want); resetOnceAcknowledged(c) })
+			testkit.Check(t, c.SetReadBuffer(32<<10))
+			_, err := c.Write(make([]byte, 64<<20))
+			testkit.Check(t, err)
+			if got, err := io.ReadAll(c); !bytes.Equal(got, want) || !errors.Is(err, syscall.ECONNRESET) {
+				t.Errorf("read %d of %d bytes, and then %v", len(got), len(want), err)
+			}
+		})
+	}
+}
+
+func TestAProgramThatOnlyWritesLearnsOfTheCut(t *testing.T) {
+	for name, open := range ways {
+		t.Run(name, func(t *testing.T) {
+			c := open(startProxy(t), 1<<40, func(c *net.TCPConn) { _, _ = c.Write(reply(1<<20, 450<<10)); resetOnceAcknowledged(c) })
+			testkit.Check(t, c.SetReadBuffer(32<<10))
+			if err := flood(c); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+				t.Errorf("its write ended with %v", err)
+			}
+		})
+	}
+}
+
+func TestAnAbortedUploadThatIsStalledIsReset(t *testing.T) {
+	for name, open := range ways {
+		t.Run(name, func(t *testing.T) {
+			p := startProxy(t)
+			c := open(p, 1<<40, func(*net.TCPConn) {})
+			_ = c.SetWriteDeadline(time.Now().Add(2 * time.Second))
+			_ = flood(c)
+			_ = c.SetLinger(0)
+			c.Close()
+			if e := testkit.Receive(t, p.resets); e.Reason != "aborted" {
+				t.Errorf("the reason is %s", e.Reason)
+			}
+		})
+	}
+}
+
+func TestAnUploadGoesOnAfterAnEarlyAnswer(t *testing.T) {
+	const size = 8 << 20
+	got := make(chan error, 1)
+	c := startProxy(t).request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {
+		_, _ = c.Write(reply(2, 2))
+		_, err := io.CopyN(io.Discard, c, size)
+		got <- err
+	})
+	_, err := c.Write(make([]byte, size))
+	testkit.Check(t, errors.Join(err, testkit.Receive(t, got)))
+}
+
+func TestAnUploadThatIsAcceptedAndThenCutFails(t *testing.T) {
+	c := startProxy(t).request("Content-Length: 100000000", func(c *net.TCPConn) { _, _ = c.Write(reply(2, 2)); resetOnceAcknowledged(c) })
+	if _, err := c.Write(make([]byte, 100000000)); err == nil {
+		t.Error("all of it was taken")
+	}
+}
+
+func TestUrgentBytesStayInTheStream(t *testing.T) {
+	send := func(c *net.TCPConn) {
+		control(c, func(fd int) {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
+			_ = unix.Send(fd, []byte("abc!"), unix.MSG_OOB) // the last byte is the urgent one
+		})
+		_, _ = c.Write([]byte("def"))
+	}
+	got := make(chan string, 1)
+	c := startProxy(t).connect(func(c *net.TCPConn) {
+		b := make([]byte, 7)
+		_, _ = io.ReadFull(c, b)
+		send(c)
+		got <- string(b)
+	})
+	send(c)
+	ft.Expect(t, c, "abc!def")
+	if s := testkit.Receive(t, got); s != "abc!def" {
+		t.Errorf("the destination read %q", s)
+	}
+}

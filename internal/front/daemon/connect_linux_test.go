@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+// connectTo runs Connect in the background.
+func connectTo(t *testing.T, destination front.Handler, in *os.File, out io.WriteCloser) <-chan error {
+	a := Address{Proxy: fmt.Sprint("127.0.0.1:", ft.Serve(t, proxyWithOutcomes("")))}
+	to, result := dest.Addr{Name: "origin.test", Port: ft.Serve(t, destination)}, make(chan error, 1)
+	go func() { result <- a.Connect(t.Context(), to, in, out) }()
+	t.Cleanup(func() { in.Close() })
+	return result
+}
+
+// socketFile returns one end of a TCP connection as a file, and the other.
+func socketFile(t *testing.T) (*os.File, *net.TCPConn) {
+	l := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer l.Close()
+	ours, theirs := ft.Dial(t, l.Addr().(*net.TCPAddr).AddrPort().Port()), testkit.Must(l.AcceptTCP())
+	defer theirs.Close()
+	return testkit.Must(theirs.File()), ours
+}
+
+func TestConnectFailsIfItsUploadIsCutAfterBothEnds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "upload")
+	testkit.Check(t, os.WriteFile(path, make([]byte, 400<<10), 0o600))
+	result := connectTo(t, func(_ context.Context, c *front.Conn) {
+		_ = c.CloseWrite()
+		time.Sleep(500 * time.Millisecond)
+	}, testkit.Must(os.Open(path)), &output{})
+	if testkit.Receive(t, result) == nil {
+		t.Error("the destination read nothing, and Connect succeeded")
+	}
+}
+
+func TestConnectSeesACutWhileItsInputIsIdle(t *testing.T) {
+	in, _ := socketFile(t)
+	result := connectTo(t, func(_ context.Context, c *front.Conn) {
+		_ = c.CloseWrite()
+		time.Sleep(200 * time.Millisecond)
+	}, in, &output{})
+	wantError(t, testkit.Receive(t, result), "cut")
+}
+
+func TestConnectGoesOnReadingADevice(t *testing.T) {
+	read := make(chan error, 1)
+	result := connectTo(t, func(_ context.Context, c *front.Conn) {
+		_ = c.CloseWrite()
+		_, err := io.CopyN(io.Discard, c, 64<<20)
+		read <- err
+	}, testkit.Must(os.Open("/dev/zero")), &output{})
+	testkit.Check(t, testkit.Receive(t, read))
+	wantError(t, testkit.Receive(t, result), "sending")
+}
+
+func TestConnectPassesOnTheEndToASharedSocket(t *testing.T) {
+	in, ours := socketFile(t)
+	var out *os.File
+	control(in, func(fd uintptr) { out = os.NewFile(uintptr(testkit.Must(syscall.Dup(int(fd)))), "out") })
+	result := connectTo(t, func(_ context.Context, c *front.Conn) {
+		fmt.Fprint(c, "bye")
+		c.Dismiss()
+	}, in, out)
+	if got, err := io.ReadAll(ours); string(got) != "bye" || err != nil {
+		t.Errorf("read %q, %v", got, err)
+	}
+	ours.Close()
+	testkit.Check(t, testkit.Receive(t, result))
+}
+
+func TestConnectResetsTheDestinationWhenItsInputFails(t *testing.T) {
+	in, ours := socketFile(t)
+	read := make(chan error, 2)
+	result := connectTo(t, func(_ context.Context, c *front.Conn) {
+		read <- nil
+		_, err := io.ReadAll(c)
+		read <- err
+	}, in, &output{})
+	testkit.Check(t, testkit.Receive(t, read))
+	testkit.Check(t, ours.SetLinger(0))
+	ours.Close()
+	if err := testkit.Receive(t, read); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination got %v", err)
+	}
+	wantError(t, testkit.Receive(t, result), "reading the input")
+}

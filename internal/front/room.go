@@ -1,0 +1,55 @@
+package front
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/dest"
+)
+
+// MaxConns bounds the connections that one listener serves at once. It is above
+// the limit on streams, since a connection may be idle or outlast its stream.
+const MaxConns = 2 * client.MaxStreams
+
+// The system gives out the lowest free descriptor. So if applications are denied
+// the highest, those are always there for the client itself.
+const (
+	// ownDescriptors are for carriers and the state folder.
+	ownDescriptors = 48
+	// spareConns may be open beyond either limit, to be refused or to ask for the status.
+	spareConns = 32
+)
+
+// ErrCrowded is the error for a connection that the client has no room to serve.
+var ErrCrowded = errors.New("too many open connections")
+
+// SpareDescriptors is a Control function for the sockets that applications cause.
+// It refuses one whose descriptor the client may need.
+func SpareDescriptors(_, _ string, raw syscall.RawConn) error {
+	if !leaves(raw, ownDescriptors+spareConns) {
+		return ErrCrowded
+	}
+	return nil
+}
+
+func leaves(raw syscall.RawConn, descriptors uint64) (ok bool) {
+	_ = raw.Control(func(fd uintptr) { ok = descriptorsAbove(fd) >= descriptors })
+	return ok
+}
+
+// Via returns the Network to serve c with: n, or one that refuses everything if
+// c came when there was no room.
+func (c *Conn) Via(n Network) Network {
+	if c.crowded {
+		return noRoom{}
+	}
+	return n
+}
+
+type noRoom struct{}
+
+func (noRoom) Dial(context.Context, dest.Addr) (Stream, error) { return nil, ErrCrowded }
+
+func (noRoom) Associate(context.Context, Receiver) (Association, error) { return nil, ErrCrowded }

@@ -1,0 +1,18 @@
+# `connect` and the end of its stream
+
+Found by an independent tester of the proxy, a model: connect-cut-upload, connect-device-input, connect-one-socket and
+connect-input-fails.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| Status 0 for an upload that was cut | Once FINs have passed both ways a socket can say no more, and the upload was still in the tunnel | Before its FIN, `connect` asks the proxy port for `/outcome/ADDRESS`, which answers when the stream is over |
+| A device's input ended early, with status 0 | Any character device passed for a terminal | It asks whether it is one |
+| No end reached a program whose one socket was input and output | Closing one descriptor ends nothing | The socket is shut down |
+| A failed input went unnoticed | Its error was read only after the download | It resets the stream at once |
+
+Holding back the download's FIN until the upload is delivered lost, since it breaks half-close. Framing the download
+lost, since stated offsets would no longer be the socket's.
+
+It costs a round trip through the tunnel before `connect` exits, and a second local connection meanwhile. The client
+knows the connection by its address, so with `--proxy` behind a NAT, or with an earlier client, the status is only what
+the socket shows. The tests are in `internal/front/daemon/connect_linux_test.go`.
