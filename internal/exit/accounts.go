@@ -47,6 +47,8 @@ type accountUse struct {
 	dials    egress.Dials
 	// opensPaid is the session.Time at which the streams opened so far are within the rate.
 	opensPaid atomic.Int64
+	// honoured is what the floors pay for its sockets' windows.
+	honoured atomic.Int64
 }
 
 func (t *accountTable) init(x *Exit) {

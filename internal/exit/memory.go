@@ -145,6 +145,12 @@ func (m *memory) widens(has int) bool {
 	return p < widePressure
 }
 
+// honours reports whether the floors pay for n more bytes that a window has invited, when
+// they pay for so many of the account's. It leaves as much as it takes.
+func (m *memory) honours(n, has int64) bool {
+	return m.pressure()+float64(2*n+has)/float64(m.floorLimit) < newSessionPressure
+}
+
 // chargeSockets accounts for n more sockets, or fewer if n is negative.
 func (m *memory) chargeSockets(n, cost, inKernel int64) {
 	m.descriptors.Add(n)

@@ -26,6 +26,9 @@ type live struct {
 	paths   []*binding
 	streams map[session.StreamID]*stream
 	flows   map[session.FlowID]*flow
+	// charged streams are those that cost a streamCost. Of them, closed have no socket any more.
+	charged int
+	closed  []*stream
 
 	task        loop.Task
 	turnAt      session.Time // of the turn that is running, or zero

@@ -23,6 +23,7 @@ type socket struct {
 	// The session's mutex guards these.
 	due      session.Time
 	borrowed int // for the kernel's buffers
+	honoured int // the part of that which the floors pay for
 }
 
 // Wake implements egress.Tunnel.
@@ -79,7 +80,6 @@ func (w *wokenSockets) rest() bool {
 }
 
 func (s *live) serveSockets(now session.Time) {
-	s.countCarried()
 	var batch [socketsInRound]*socket
 	for _, k := range s.woken.take(batch[:]) {
 		k.woken.Store(false)
@@ -132,9 +132,28 @@ func (k *socket) Borrow(n int) bool {
 	return true
 }
 
+// Honour implements egress.Lender.
+func (k *socket) Honour(n int) bool {
+	if k.Borrow(n) {
+		return true
+	}
+	m, account := k.session.exit.memory, &k.session.use.honoured
+	if !m.honours(int64(n), account.Load()) {
+		return false
+	}
+	k.borrowed, k.honoured = k.borrowed+n, k.honoured+n
+	account.Add(int64(n))
+	m.floors.Add(int64(n))
+	m.kernel.Add(int64(n))
+	return true
+}
+
 // Repay implements egress.Lender.
 func (k *socket) Repay(n int) {
-	k.borrowed -= n
-	k.session.core.Repay(n)
-	k.session.exit.memory.kernel.Add(-int64(n))
+	m, floors := k.session.exit.memory, max(min(n, k.honoured), 0)
+	k.borrowed, k.honoured = k.borrowed-n, k.honoured-floors
+	k.session.use.honoured.Add(-int64(floors))
+	m.floors.Add(-int64(floors))
+	k.session.core.Repay(n - floors)
+	m.kernel.Add(-int64(n))
 }

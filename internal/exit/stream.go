@@ -21,9 +21,10 @@ const (
 	// wideCost what it adds while that is wide.
 	streamCost = narrowSend + narrowReceive + 1<<10
 	wideCost   = 2*session.StreamFloor - narrowSend - narrowReceive + egress.WideCost
-	// refusedCost is for a stream that is reset at once, and so never holds a
-	// byte. It passes no admission, so at streamCost it could use up the floors.
-	refusedCost = 1 << 10
+	// emptyCost is for a stream that will never again hold a byte: one that was reset
+	// at once, or that is over and waits for a standby to record it. Neither counts
+	// in admission, so at streamCost they could use up the floors.
+	emptyCost = 1 << 10
 )
 
 var errStreamOver = errors.New("the stream is over")
@@ -57,8 +58,9 @@ type stream struct {
 func (s *live) openStream(now session.Time, core *session.Stream) {
 	s.lastOpen = now
 	s.countOpen(now)
+	s.releaseEmptied()
 	x := s.exit
-	st := &stream{socket: socket{session: s, due: session.Never}, core: core, cost: refusedCost}
+	st := &stream{socket: socket{session: s, due: session.Never}, core: core, cost: emptyCost}
 	st.serve = st.serveTCP
 	if core.User = st; s.streams == nil {
 		s.streams = map[session.StreamID]*stream{}
@@ -75,10 +77,11 @@ func (s *live) openStream(now session.Time, core *session.Stream) {
 		st.reset(now, session.ReasonRevoked, nothing)
 	case s.leaving.overdue(now):
 		st.reset(now, session.ReasonDrained, nothing)
-	case !s.admitsSocket(len(s.streams) - 1):
+	case !s.admitsSocket(s.charged):
 		st.reset(now, session.ReasonBusy, nothing)
 	default:
 		st.cost = streamCost
+		s.charged++
 		core.SetFloors(narrowSend, narrowReceive)
 		s.countSockets(1)
 		x.memory.chargeSockets(1, egress.TCPCost, egress.TCPKernelCost)
@@ -154,15 +157,39 @@ func (st *stream) closeSocket() {
 	s.countSockets(-1)
 	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
 	s.exit.stats.streams.Add(-1)
+	s.closed = append(s.closed, st)
+}
+
+// releaseEmptied frees what closed streams are charged, once the client has all their
+// bytes. Their own end may be long in coming, since it needs a standby.
+func (s *live) releaseEmptied() {
+	s.closed = slices.DeleteFunc(s.closed, func(st *stream) bool {
+		confirmed, _ := st.core.Confirmed()
+		if confirmed >= st.written {
+			st.release()
+		}
+		return st.cost != streamCost
+	})
+	if len(s.closed) == 0 {
+		s.closed = nil
+	}
+}
+
+func (st *stream) release() {
+	if s := st.session; st.cost == streamCost {
+		st.unwiden()
+		s.exit.memory.floors.Add(emptyCost - streamCost)
+		st.cost, s.charged = emptyCost, s.charged-1
+	}
 }
 
 func (st *stream) free() {
 	s := st.session
 	st.closeSocket()
-	st.unwiden()
+	st.release()
 	st.core.User = nil
 	if delete(s.streams, st.core.ID()); len(s.streams) == 0 {
-		s.streams = nil // a map never shrinks
+		s.streams, s.closed = nil, nil // a map never shrinks
 	}
 	s.exit.memory.floors.Add(-st.cost)
 }
@@ -235,7 +262,7 @@ func (st *stream) Read(p []byte) (n int, err error) {
 func (st *stream) Widen() bool {
 	s, m := st.session, st.session.exit.memory
 	switch {
-	case m.widens(len(s.streams)):
+	case m.widens(s.charged):
 		st.width = byFloors
 		m.floors.Add(wideCost)
 	case s.core.Borrow(wideCost):

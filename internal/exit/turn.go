@@ -74,6 +74,7 @@ func (s *live) run(t loop.Turn) (next session.Time, class loop.Class) {
 	if s.over() {
 		return session.Never, loop.Bulk
 	}
+	s.countCarried()
 	if s.woken.rest() {
 		x.loop.Wake(&s.task, s.class())
 	}

@@ -30,19 +30,20 @@ type envelope struct {
 // Save replaces path with v as JSON, marked with the format's version (1 or more).
 func Save(path string, version int, v any) error { return save(path, version, v, Write) }
 
-// Overwrite is Save for a full disk: it reuses the room that the file has, so
+// Overwrite is Save by WriteInPlace.
+func Overwrite(path string, version int, v any) error { return save(path, version, v, WriteInPlace) }
+
+// WriteInPlace is Write for a full disk: it reuses the room that the file has, so
 // it fails if there is no such file. A crash or an error may leave it damaged.
-func Overwrite(path string, version int, v any) error {
-	return save(path, version, v, func(path string, data []byte) error {
-		f, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		if _, err = f.Write(data); err == nil {
-			err = f.Truncate(int64(len(data)))
-		}
-		return errors.Join(err, f.Sync(), f.Close())
-	})
+func WriteInPlace(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Truncate(int64(len(data)))
+	}
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func save(path string, version int, v any, write func(string, []byte) error) error {

@@ -184,13 +184,13 @@ func (b *receiveBuffer) review(n int) {
 			b.sock.unpinReceive(b.charged())
 		}
 	} else if b.promised > 0 {
-		if b.promised = max(b.promised-n, b.floor); b.promised == b.floor || b.borrow(b.promised) {
+		if b.promised = max(b.promised-n, b.floor); b.promised == b.floor || b.pay(b.promised, b.lender.Honour) {
 			b.sock.unpinReceive(b.promised)
 			b.promised = 0
 		}
 	} else if size := b.sock.receiveSize(); size > b.charged() {
 		// The kernel can leap past maxBuffer, and advertise a window to match.
-		if !b.borrow(min(size, maxBuffer)) || size > maxBuffer {
+		if !b.pay(min(size, maxBuffer), b.lender.Borrow) || size > maxBuffer {
 			b.sock.unpinReceive(b.charged())
 		}
 	}
@@ -205,15 +205,15 @@ func (b *receiveBuffer) hold() {
 		return
 	}
 	size := b.sock.receiveSize()
-	if size > b.charged() && (size > maxBuffer || !b.borrow(size)) && size > b.charged()+overrun {
+	if size > b.charged() && (size > maxBuffer || !b.pay(size, b.lender.Honour)) && size > b.charged()+overrun {
 		b.held = true
 		_ = b.sock.SetReadBuffer(b.charged() / 2) // as in pin
 	}
 }
 
-// borrow reports whether a buffer of that size is paid for.
-func (b *receiveBuffer) borrow(size int) bool {
-	if size > b.charged() && !b.lender.Borrow(size-b.charged()) {
+// pay reports whether a buffer of that size is paid for, once lend has been asked.
+func (b *receiveBuffer) pay(size int, lend func(int) bool) bool {
+	if size > b.charged() && !lend(size-b.charged()) {
 		return false
 	}
 	b.borrowed = size - b.floor

@@ -45,10 +45,11 @@ func (r *portRecord) used() func(port uint16) bool {
 }
 
 // seal returns the serial in the clear and then the rest, which other exits can
-// neither read nor change.
+// neither read nor change. Zeros make all of a range's records the same size, so
+// that one can replace another on a full disk.
 func (r *portRecord) seal(key cipher.AEAD) []byte {
 	serial := binary.BigEndian.AppendUint64(nil, r.serial)
-	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, r.idle))
+	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, r.idle, make([]uint16, max(r.size()-len(r.idle), 0))))
 	return append(serial, key.Seal(nil, nil, plain, serial)...)
 }
 
@@ -62,7 +63,7 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 		return nil, false
 	}
 	_, _ = binary.Decode(plain, binary.BigEndian, ports) // it has the length
-	return &portRecord{binary.BigEndian.Uint64(sealed), portRange{ports[0], ports[1]}, ports[2:]}, true
+	return &portRecord{binary.BigEndian.Uint64(sealed), portRange{ports[0], ports[1]}, slices.DeleteFunc(ports[2:], func(p uint16) bool { return p == 0 })}, true
 }
 
 // Keepers are the other exits, each of which keeps this one's latest record of ports.
@@ -134,13 +135,15 @@ func CheckPortFile(path string) error {
 // KeepPorts reserves UDP ports ahead of their use, until ctx ends.
 func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 	file, _ := os.ReadFile(e.cfg.PortFile) // a first run has none
-	if sealed, ok := bytes.CutPrefix(file, []byte(portFileHeader)); ok {
-		e.RecallPorts(sealed)
-	} else if used, ok := bytes.CutPrefix(file, []byte(portFileHeader1)); ok {
+	var written uint64                     // a serial that the file shows to have existed, even if it is damaged
+	if used, ok := bytes.CutPrefix(file, []byte(portFileHeader1)); ok {
 		e.Inherit(used)
+	} else if len(file) > 0 {
+		written = 1
+		e.RecallPorts(bytes.TrimPrefix(file, []byte(portFileHeader)))
 	}
 	ps := e.ports
-	if lost := ps.resume(keepers.Withdraw(ctx, ps.wanted)); lost {
+	if lost := ps.resume(max(written, keepers.Withdraw(ctx, ps.wanted))); lost {
 		e.cfg.Log.Warn("the record of UDP ports is lost, so new flows must wait until some are quiet", "at_least", quietFor)
 	}
 	for ctx.Err() == nil {
@@ -209,7 +212,12 @@ func (r *recorder) write(path string, sealed []byte) error {
 	if r.yielded {
 		return nil
 	}
-	return statefile.Write(path, append([]byte(portFileHeader), sealed...))
+	file := append([]byte(portFileHeader), sealed...)
+	err := statefile.Write(path, file)
+	if err != nil && statefile.WriteInPlace(path, file) == nil {
+		return nil
+	}
+	return err
 }
 
 // finishRecord reports whether this is the first of a series of failures.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -99,9 +100,13 @@ func openPort(t *testing.T, e *Egress, now time.Time, account fleet.AccountID, p
 // The first run ends with no last word, right after its flows began. The second
 // then uses every port that it will.
 func TestNoPortOfAnEarlierRunIsUsedUnheard(t *testing.T) {
-	for _, disk := range []string{"same", "old", "empty", "damaged", "same, and no other exit"} {
+	for _, disk := range []string{"same", "old", "empty", "damaged", "same, and no other exit", "full, and no other exit"} {
 		t.Run(disk, func(t *testing.T) {
 			file, k, server := filepath.Join(t.TempDir(), "ports"), new(keeper), listenUDP(t)
+			if k.away = disk == "full, and no other exit"; k.away {
+				file += strings.Repeat("s", 250) // which leaves no room for a temporary file's name
+				testkit.Check(t, os.WriteFile(file, nil, 0o600))
+			}
 			e := narrow(200, file)
 			crash := keep(t, e, k)
 			awaitPorts(t, e)
@@ -113,10 +118,15 @@ func TestNoPortOfAnEarlierRunIsUsedUnheard(t *testing.T) {
 			}
 			used := map[netip.AddrPort]bool{}
 			for _, c := range calls {
-				used[c.port] = true
+				if used[c.port] = true; !c.port.IsValid() {
+					t.Fatal("a flow got no port")
+				}
 				c.Close()
 			}
 			crash()
+			if size := len(testkit.Must(os.ReadFile(file))); size != len(old) {
+				t.Errorf("a record of %d bytes followed one of %d", size, len(old))
+			}
 			switch disk {
 			case "old":
 				testkit.Must(0, os.WriteFile(file, old, 0o600))
@@ -310,4 +320,12 @@ func TestTheRecordIsWrittenOnceTheDiskTakesIt(t *testing.T) {
 	start(t, narrow(200, file), new(keeper))
 	testkit.Check(t, errors.Join(os.Remove(blocker), os.Mkdir(blocker, 0o700)))
 	testkit.Eventually(t, "the file", func() bool { _, err := os.Stat(file); return err == nil })
+}
+
+func TestADamagedRecordIsNotTakenForAFirstRun(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "ports")
+	testkit.Check(t, os.WriteFile(file, []byte(portFileHeader+"torn"), 0o600))
+	if place(t, start(t, narrow(8, file), &keeper{away: true}), 1, listenUDP(t)).port.IsValid() {
+		t.Error("a flow got a port that nobody has listened to")
+	}
 }

@@ -29,6 +29,9 @@ type Delivery struct {
 // outstanding when the socket closes is void.
 type Lender interface {
 	Borrow(n int) bool
+	// Honour is Borrow for bytes that a window has already invited, and tries harder. If
+	// they were dropped, their sender would back off for as long as the stream is stalled.
+	Honour(n int) bool
 	Repay(n int)
 }
 

@@ -100,6 +100,8 @@ func (f *fakeTunnel) Borrow(n int) (ok bool) {
 	return ok
 }
 
+func (f *fakeTunnel) Honour(n int) bool { return f.Borrow(n) }
+
 func (f *fakeTunnel) Reset(reason session.Reason, d Delivery) {
 	f.end(outcome{Delivery: d, reason: reason})
 }

@@ -1,0 +1,82 @@
+package exit
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/session"
+)
+
+// The player never echoes its standby, so nothing is confirmed, as with one exit left.
+func TestFinishedStreamsThatWaitForAStandbyCostLittle(t *testing.T) {
+	r := newRig(t, nil)
+	x := r.exits[0]
+	site := r.serve(func(c *net.TCPConn) { _, _ = io.Copy(c, c) })
+	p := r.play(x, r.account(fleet.Account{}))
+	before := x.memory.floors.Load()
+	const fetches = 100
+	for range fetches {
+		st := p.open(site, "request")
+		st.CloseWrite(x.now())
+		p.until("the reply", func() bool {
+			_, err := st.Read(x.now(), make([]byte, 100))
+			return errors.Is(err, io.EOF)
+		})
+	}
+	if each := (x.memory.floors.Load() - before) / fetches; each > streamCost {
+		t.Errorf("each finished stream is charged %d bytes", each)
+	}
+}
+
+// burstAfterIdling has a stream give back its large buffer. The destination then uses the
+// window that it was offered, while the client is away and squeeze has taken memory. It
+// returns how many segments were dropped.
+func burstAfterIdling(t *testing.T, squeeze func(*memory)) uint32 {
+	const warmUp = 8 << 20
+	r := newRig(t, nil)
+	x, accepted := r.exits[0], make(chan *net.TCPConn, 1)
+	site := r.serve(func(c *net.TCPConn) { accepted <- c; <-t.Context().Done() })
+	p := r.play(x, r.account(fleet.Account{}))
+	st := p.open(site, "request")
+	p.until("the connection", func() bool { return len(accepted) > 0 })
+	c, got, buf := <-accepted, 0, make([]byte, 1<<20)
+	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
+	p.until("the download", func() bool { got += must(st.Read(x.now(), buf)); return got == warmUp })
+	borrowed := func() (n int) {
+		x.update(func(s *live, _ session.Time) { n = s.streams[st.ID()].borrowed })
+		return n
+	}
+	if borrowed() == 0 {
+		t.Skip("this kernel did not grow the buffer")
+	}
+	p.until("the buffer to be given back", func() bool { return borrowed() == 0 })
+
+	squeeze(x.memory)
+	go func() { _, _ = c.Write(make([]byte, warmUp)) }()
+	var info *unix.TCPInfo
+	for range 30 {
+		time.Sleep(100 * time.Millisecond)
+		_ = must(c.SyscallConn()).Control(func(fd uintptr) { info = must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)) })
+	}
+	return info.Unacked
+}
+
+func TestAnIdleStreamsWindowIsHonouredWhenTheLoansAreOut(t *testing.T) {
+	if dropped := burstAfterIdling(t, func(m *memory) { m.loans.Resize(0) }); dropped > 0 {
+		t.Errorf("%d segments were dropped, so their sender is backing off", dropped)
+	}
+}
+
+func TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut(t *testing.T) {
+	testkit.KnownIssue(t, "a download can stand for up to two minutes after an outage, if its exit was out of memory")
+	if dropped := burstAfterIdling(t, func(m *memory) { m.loans.Resize(0); m.floors.Add(m.floorLimit) }); dropped > 0 {
+		t.Errorf("%d segments were dropped, so their sender is backing off", dropped)
+	}
+}

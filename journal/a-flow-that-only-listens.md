@@ -1,0 +1,13 @@
+# A UDP flow that only listened went deaf
+
+Found by an independent tester of the clients, a model (`udp-listener-cut`).
+
+**How it showed.** A program subscribed to a feed with one datagram. After 333 s nothing more came, though its association was open and the feed went on.
+
+**Cause.** The exit closed a flow 330 s after the client last sent on it.
+
+**Fix.** A flow lasts until the client closes it, which the client says reliably, or its session ends. Only an exit whose floors are half full closes one, after 330 s of silence both ways.
+
+Replies had not counted, lest a stranger keep a flow open. But only a flow that its user still holds can be kept so.
+
+**Test** (internal/exit): `TestAFlowThatOnlyListensStaysOpen`.

@@ -1,0 +1,33 @@
+# A UDP peer that paused reached a later flow
+
+Found by the project's own checks, and left as limits in [UDP ports](udp-ports.md). An independent tester of the operator's tools, a model, found the full disks (`ports-record-full-disk`),
+and one of upgrades the unknown version (`later-version-overwritten`).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A peer silent for over 35 s reached the port's next flow to it, once the ports had gone round or every record was lost. | Nothing but the queue's length kept a port from a former peer. | A port rests from a peer for five minutes after their last datagram, which is as long as RFC 4787 lets a peer count on a NAT. A port of an earlier run rests from everybody. Resolvers are exempt, since they only answer. |
+| A session that had used up its ports got its own earlier flow's datagrams. | It took a port back for the same peer after one quiet second. | It does so only for a resolver that has answered every query. |
+| After full disks and a power cut, 13 to 16 of 400 flows got another user's datagrams. | A keeper acknowledged a record from memory, and neither it nor the owner wrote it later. | Stored means on a disk, and both retry. Records are padded to one size, so that on a full disk the owner overwrites the last in place. |
+| Exits that had lost their disks took themselves for new, if the relays had restarted too or came later. | Relays kept the records' serials in memory, and an exit waited for them only 3 s from its start. | Relays store the serials. The 3 s run from when a flow first wants a port, which shows that a relay is up. A damaged file counts as a lost record. |
+| A file of an unknown version was overwritten. | It was taken for none. | The exit refuses to start. |
+
+To watch each port for the whole five minutes would hold eight times the sockets, and cap an exit at some 65 new flows a second to all peers together.
+
+## Cost
+
+- After every record is lost, or on a retired exit's address, UDP other than DNS waits five minutes, and not 35 s.
+- One peer that is no resolver can have 40 to 80 new flows a second from an exit, and not 600. An account's rate beyond its first 4,096 ports is now 4 a second, up from 1.
+- An exit that has never written the file, on a full disk, with every other exit's disk full too, gives flows no port.
+
+## What cannot be fixed
+
+A datagram names only its source and its destination port. Let peer X be silent for as long as it likes after a flow from port P. If any later flow sends from P to X, nothing
+tells X's reply from its late datagram. So the pair could never be used again, and an exit that has sent from each of its ports to a popular server could never serve
+another flow to it. Any exit that goes on working has some length of silence after which it errs. Ours is five minutes at least, and in ordinary use a round of the ports, which takes hours.
+A restart keeps the ports' order, but not their peers.
+
+Nor can anything be known if every exit and every relay loses its disk at once: that is a new network.
+
+**Tests** (internal/exit/egress): `TestAPeerThatPausesForMinutesReachesNoLaterFlow`, `TestABusyAccountTakesBackOnlyPortsToWhichNothingIsOwed`, `TestTheRecordIsWrittenOnceTheDiskTakesIt`,
+`TestADamagedRecordIsNotTakenForAFirstRun`, `TestAPortFileOfALaterVersionIsRefused`, and `TestAPeerThatPausesForLongerThanTheRestReachesNoLaterFlow`, which is expected to fail.
+In internal/fleet/gossip: `TestADepositCountsAsStoredOnlyOnceItIsOnADisk`, `TestRelaysThatRestartLateStillTellOfLostDeposits`.

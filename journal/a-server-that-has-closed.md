@@ -1,0 +1,21 @@
+# Downloads were cut after their server had closed
+
+Found by independent testers of the proxy and of the exit, both models (`slow-download-reset`, `whole-download-reset`, `acknowledged-reply-dropped`).
+
+**How it showed.** A whole download ended in a reset if it took over two minutes to read, or crossed such an outage. And if the program sent a byte after the server had closed,
+2 to 10 of 12 replies lost up to 130 KB that the exit had acknowledged.
+
+**Cause.** A kernel forgets a closed connection after a minute, and answers anything with a reset. The exit's keep-alive drew that reset, and so did its FIN. After a failed write,
+what was left in the socket had 10 s to get a grant, however well the stream was moving, and was then thrown away.
+
+**Fix.**
+
+- Keep-alives stop when the server's FIN arrives, so any later reset is one that the server meant, or that a real byte drew.
+- A reset in answer to our FIN is a clean end, if the server had ended its half and acknowledged every byte of ours.
+- The 10 s run from the last grant. Then the rest moves from the socket's buffer into the session, ahead of the reset. So nothing is dropped, and a program that only writes is still told.
+
+To wait for grants for ever would hang that program. To let the client ignore a reset after a FIN would hide a cut upload.
+
+**Cost.** A half-closed stream whose server vanishes stays open until the program sends or closes.
+
+**Tests** (internal/exit/egress): `TestAWholeDownloadEndsCleanlyThoughItsServerHasForgottenIt`, `TestAnUploadThatAClosedServerNeverTookIsReset`, `TestAnAcknowledgedReplyOutlivesAResetWithNoGrant`.
