@@ -58,3 +58,15 @@ func TestOnlyAFirstFlightIntoTheTunnelIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondTryMayComeFromANewSocket(t *testing.T) {
+	s, site := new(Server), dest.Addr{Name: "site.test", Port: httpsPort}
+	for _, c := range []struct {
+		src     string
+		refused bool
+	}{{"10.0.0.2:1000", true}, {"10.0.0.2:1001", false}, {"10.0.0.3:1002", true}} {
+		if s.refusesQUIC(netip.MustParseAddrPort(c.src), site, quicHello) != c.refused {
+			t.Errorf("%s: refused is not %v", c.src, c.refused)
+		}
+	}
+}

@@ -34,3 +34,25 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 		t.Errorf("resolvectl was told:\n%s", calls)
 	}
 }
+
+func TestALaterSearchDomainIsSteeredAndAStoppedResolvedLeftAlone(t *testing.T) {
+	if inOtherNamespace() {
+		t.Skip("systemd-resolved is left alone from here")
+	}
+	dir, real := t.TempDir(), resolvedUplinks
+	t.Cleanup(func() { resolvedUplinks = real })
+	resolvedUplinks = filepath.Join(dir, "resolv.conf")
+	t.Setenv("PATH", dir)
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\n[ $1 != domain ] || echo \"$@\" >>\"$0.log\"\n"), 0o700))
+	var steering resolvedSteering
+	for _, domain := range []string{"home", "home", "cafe", "stopped"} {
+		if domain == "stopped" { // no process listens on this
+			testkit.Check(t, os.WriteFile(filepath.Join(dir, "io.systemd.Resolve"), nil, 0o600))
+		}
+		testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("search "+domain), 0o600))
+		testkit.Check(t, steering.steer())
+	}
+	if calls, _ := os.ReadFile(filepath.Join(dir, "resolvectl.log")); string(calls) != "domain larchway0 ~. ~home\ndomain larchway0 ~. ~cafe\n" {
+		t.Errorf("resolvectl was told:\n%s", calls)
+	}
+}

@@ -64,9 +64,11 @@ func ip(t *testing.T, args string) string {
 	return string(out)
 }
 
+var testLog = log.Default()
+
 // capture starts as a client does. crash leaves what its death would.
 func capture(t *testing.T) (fd int, crash func()) {
-	fd, guard, err := Capture(device.MTU, log.Default())
+	fd, guard, err := Capture(device.MTU, testLog)
 	testkit.Check(t, err)
 	return fd, func() { testkit.Check(t, errors.Join(guard.Close(), syscall.Close(fd))) }
 }
@@ -92,7 +94,7 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 	}
 	before := snapshot(t)
 	_, crash := capture(t)
-	if _, _, err := Capture(device.MTU, log.Default()); err == nil || !strings.Contains(err.Error(), "only one client") {
+	if _, _, err := Capture(device.MTU, testLog); err == nil || !strings.Contains(err.Error(), "only one client") {
 		t.Errorf("a second capture: %v", err)
 	}
 	if Unblock() == nil {
@@ -105,6 +107,7 @@ func TestRoutesAreSetAndRestored(t *testing.T) {
 		"192.168.7.9": "lan", "fd07::9": "lan",
 		"192.168.7.1 ipproto udp dport 53": Device, "fd07::1 ipproto tcp dport 53": Device,
 		"192.168.7.1 ipproto udp dport 53 mark 0x4c57": "lan",
+		"192.168.7.1 ipproto udp dport 53 mark 1":      Device,
 		"192.0.2.1 mark 0x4c57":                        "lan",
 		"2001:db8::1 mark 0x4c57":                      "lan",
 		"192.168.7.2 from 192.0.2.1 iif lan":           "lo", // a relay's answer passes the source filter

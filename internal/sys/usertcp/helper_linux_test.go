@@ -8,8 +8,12 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -93,5 +97,32 @@ func TestAnAdoptedConnectionGoesOnWithAKernel(t *testing.T) {
 				t.Error("nothing was handed over behind a hole")
 			}
 		})
+	}
+}
+
+func TestAnOwnerWhoDissolvesItsConnectionHearsNoMore(t *testing.T) {
+	site := bedtest.Network(t, "open", testbed.NetworkConfig{Relays: 1}).Sites[0]
+	ln := testkit.Must(site.Host.Listen("tcp", site.Listen.String()))
+	defer ln.Close()
+	go func() {
+		if c, err := ln.Accept(); err == nil {
+			defer c.Close()
+			for ; t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+				_, _ = c.Write([]byte("more"))
+			}
+		}
+	}()
+	first := testkit.Must(site.Host.Dial(t.Context(), "tcp", site.Listen.String()))
+	copied := testkit.Must(first.(*net.TCPConn).File())
+	defer copied.Close()
+	own, ended := adopt(t, site.Host, first), make(chan error, 1)
+	go func() { ended <- own.Receive(0, func(int64, []byte) error { return nil }) }()
+
+	// This sends no reset, so the peer goes on sending, as the next connection's would.
+	fd, nowhere := copied.Fd(), unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	testkit.Check(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_REPAIR, 1))
+	_, _, _ = unix.Syscall(unix.SYS_CONNECT, fd, uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	if err := testkit.Receive(t, ended); err == nil || !strings.Contains(err.Error(), "helper") {
+		t.Errorf("the helper went on until: %v", err)
 	}
 }

@@ -1,0 +1,137 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.zx2c4.com/wireguard/tun/netstack"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
+	"larchway.example/larchway/internal/base/testkit"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+type halfCloser interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// connect returns both ends of one connection through a device, with nothing spliced to ours.
+func connect(t *testing.T) (app halfCloser, ours *conn) {
+	dev, apps, err := netstack.CreateNetTUN([]netip.Addr{netip.MustParseAddr("10.0.0.2")}, nil, 1500)
+	testkit.Check(t, err)
+	s, link, accepted := new(Server), newLink(dev, 1500), make(chan *conn)
+	if err := s.start(t.Context(), link); err != nil {
+		t.Fatal(err)
+	}
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, stackRoom, 1, func(r *tcp.ForwarderRequest) {
+		s.accept(r, func(c *conn) { accepted <- c; <-t.Context().Done() })
+	}).HandlePacket)
+	go func() { _ = link.run() }()
+	t.Cleanup(s.stop)
+	app = testkit.Must(apps.DialTCPAddrPort(netip.MustParseAddrPort("192.0.2.1:80")))
+	ours = testkit.Receive(t, accepted)
+	for _, c := range []net.Conn{app, ours} {
+		testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
+	}
+	return app, ours
+}
+
+func TestShortWritesThatNobodyReadsAreNotDropped(t *testing.T) {
+	app, ours := connect(t)
+	want := noise(40_000)
+	for i := 0; i < len(want); i += 100 {
+		testkit.Must(app.Write(want[i:][:100]))
+		time.Sleep(100 * time.Microsecond)
+	}
+	testkit.Eventually(t, "the window is shut", func() bool {
+		ours.meter.mu.Lock()
+		defer ours.meter.mu.Unlock()
+		return ours.meter.trickle != nil && ours.meter.confirmed <= smallBuffer/2
+	})
+	if n := ours.ep.Stats().(*tcp.Stats).ReceiveErrors.SegmentQueueDropped.Value(); n > 0 || !ours.hasPacked.Load() {
+		t.Errorf("%d segments were dropped; any packed: %v", n, ours.hasPacked.Load())
+	}
+	testkit.Check(t, app.CloseWrite())
+	if got, err := io.ReadAll(ours); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("read %d bytes, %v", len(got), err)
+	}
+}
+
+func TestAShutWindowOpensByALittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &link{out: make(chan outgoing, 1)}
+		m := newMeter(l, socketPair{})
+		m.stackEdge = stackRoom
+		for range 20 {
+			m.confirmed = max(m.window, m.edge)
+			if window := m.windowUpdate().WindowSize(); window != 0 {
+				t.Fatalf("with nothing read, the window is %d", window)
+			}
+			start := time.Now()
+			if window := (<-l.out).update.windowUpdate().WindowSize(); window != trickleBytes || time.Since(start) != trickleEvery {
+				t.Fatalf("after %v the window is %d", time.Since(start), window)
+			}
+		}
+	})
+}
+
+func TestDrainWaitsForWhatIsQueuedBeforeAFIN(t *testing.T) {
+	app, ours := connect(t)
+	testkit.Check(t, ours.SetWriteDeadline(time.Now().Add(time.Second)))
+	n, _ := ours.Write(make([]byte, 16<<20)) // until every buffer is full
+	testkit.Check(t, ours.CloseWrite())
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if p := ours.Drain(ctx); ctx.Err() == nil || p.Acked >= uint64(n) || p.End {
+		t.Fatalf("with %d bytes written and none read, it returned %+v", n, p)
+	}
+	testkit.Must(io.Copy(io.Discard, app))
+	if p := ours.Drain(t.Context()); p.Acked != uint64(n) {
+		t.Errorf("of %d bytes: %+v", n, p)
+	}
+}
+
+func TestAResetAfterAFINTakesNothingFromAnUpload(t *testing.T) {
+	for _, finished := range []bool{true, false} {
+		app, ours := connect(t)
+		ft.Send(t, app, "record")
+		testkit.Check(t, ours.WaitReadable())
+		if finished {
+			testkit.Check(t, app.CloseWrite())
+			testkit.Eventually(t, "the FIN has arrived", ours.PeerEnded)
+		}
+		m := ours.meter
+		m.mu.Lock()
+		reset := make(header.TCP, header.TCPMinimumSize)
+		next := m.its + uint32(len("record"))
+		if finished {
+			next++
+		}
+		reset.Encode(&header.TCPFields{SrcPort: m.pair.src.Port(), DstPort: m.pair.dst.Port(), SeqNum: next, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagRst})
+		m.mu.Unlock()
+		m.link.inject(appendTCP(nil, m.pair.src.Addr(), m.pair.dst.Addr(), reset))
+		testkit.Check(t, ours.WaitClosed())
+		if got, err := io.ReadAll(ours); string(got) != "record" || (err == nil) != finished || ours.PeerEnded() != finished {
+			t.Errorf("with a FIN: %v; read %q, %v", finished, got, err)
+		}
+	}
+}
+
+func TestOnlyTCPAndUDPReachTheStack(t *testing.T) {
+	for next, want := range map[byte]bool{6: true, 17: true, 58: false} {
+		p := make(header.IPv6, header.IPv6MinimumSize+16)
+		p.Encode(&header.IPv6Fields{PayloadLength: 16, TransportProtocol: header.IPv6FragmentHeader})
+		p[header.IPv6MinimumSize] = next
+		if _, ok := carried(p); ok != want {
+			t.Errorf("a fragment of protocol %d is carried: %v", next, ok)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package routes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+	"golang.zx2c4.com/wireguard/tun"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
+	"larchway.example/larchway/internal/front/device"
+	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/lab/netns"
+)
+
+func flushRuleset() error {
+	var c nftables.Conn
+	c.FlushRuleset()
+	return c.Flush()
+}
+
+func TestWhatOtherProgramsRemoveIsPutBack(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	before := snapshot(t)
+	_, crash := capture(t)
+	state := func() string {
+		filter, _ := sourceFilter()
+		return fmt.Sprint(ip(t, "-4 rule"), ip(t, "-6 rule"), ip(t, "route show table all dev "+Device+" type unicast root 0/0 scope link"),
+			ip(t, "-6 route show table 19543"), ip(t, "-4 route show table 19543"), filter, notedFilter(), holds(new(nftables.Conn), firewall, fixedChains()))
+	}
+	want := state()
+	for name, damage := range map[string]func() error{
+		"the firewall": flushRuleset,
+		"its rules":    func() error { var c nftables.Conn; c.FlushTable(firewall); return c.Flush() },
+		"the routes":   func() error { ip(t, "route flush table 19543"); return nil },
+		"a rule":       func() error { ip(t, "rule del pref 19502"); ip(t, "-6 rule del pref 19500"); return nil },
+		"the device":   func() error { ip(t, "link set "+Device+" down"); return nil },
+		"the filter":   func() error { return os.WriteFile(filterPath, []byte("0"), 0) },
+	} {
+		testkit.Check(t, damage())
+		expect(t, "just after a change to "+name, false, bound, private...)
+		testkit.Eventually(t, name+" is back", func() bool { return state() == want })
+	}
+
+	time.Sleep(10 * checkPause)
+	changes := testkit.Must(netlink.Dial(unix.NETLINK_NETFILTER, &netlink.Config{Groups: 1 << (unix.NFNLGRP_NFTABLES - 1)}))
+	defer changes.Close()
+	ip(t, "route add 192.168.99.0/24 dev lan")
+	testkit.Check(t, changes.SetDeadline(time.Now().Add(10*checkPause)))
+	if _, err := changes.Receive(); err == nil {
+		t.Error("the firewall is replaced though it is whole")
+	}
+	ip(t, "route del 192.168.99.0/24 dev lan")
+	crash()
+	requireRestored(t, before)
+}
+
+func TestOnMeansThatNothingGetsOut(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	for name, c := range map[string]struct {
+		damage func() error
+		on     bool
+	}{
+		"nothing":         {func() error { return nil }, true},
+		"the routes":      {func() error { return eachFamily(family.unblock) }, true},
+		"the firewall":    {flushRuleset, false},
+		"its rules":       {func() error { var c nftables.Conn; c.FlushTable(firewall); return c.Flush() }, false},
+		"all but a route": {func() error { ip(t, "rule del pref 19502"); return flushRuleset() }, false},
+	} {
+		testkit.Check(t, errors.Join(Block(), c.damage()))
+		if on, caveat := InForce(); on != c.on || on != (caveat == "") {
+			t.Errorf("without %s, it is on: %v (%s)", name, on, caveat)
+		}
+	}
+}
+
+// attach makes a host behind one of our interfaces, whose subnet is 172.20.n.0/24.
+func attach(t *testing.T, name string, n int) *netns.Namespace {
+	ns := testkit.Must(netns.New())
+	t.Cleanup(func() { netns.Close(ns) })
+	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	ip(t, fmt.Sprintf("link add %s up type veth peer name eth0 netns %s", name, ns.Path()))
+	ip(t, fmt.Sprintf("addr add 172.20.%d.1/24 dev %s", n, name))
+	testkit.Check(t, ns.IP("link set lo up\nlink set eth0 up\naddr add 172.20.%d.2/24 dev eth0\nroute add default via 172.20.%[1]d.1", n))
+	return ns
+}
+
+func dialFrom(t *testing.T, ns *netns.Namespace, network, addr string) (c net.Conn) {
+	testkit.Check(t, ns.Do(func() (err error) { c, err = net.DialTimeout(network, addr, ft.Timeout); return err }))
+	t.Cleanup(func() { c.Close() })
+	testkit.Check(t, c.SetDeadline(time.Now().Add(ft.Timeout)))
+	return c
+}
+
+func TestTheFirewallCoversGuests(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guest, outside := attach(t, "box", 1), attach(t, "wan", 2)
+	ip(t, "route replace default via 172.20.2.2")
+	testkit.Check(t, errors.Join(outside.IP("addr add 192.0.2.1/32 dev eth0"), Block(), eachFamily(family.unblock)))
+	var heard net.PacketConn
+	testkit.Check(t, outside.Do(func() (err error) { heard, err = net.ListenPacket("ip4:udp", "0.0.0.0"); return err }))
+	defer heard.Close()
+	for _, addr := range []string{"192.0.2.1:443", "172.20.2.2:53", "172.20.2.2:853", "172.20.2.2:631"} {
+		ft.Send(t, dialFrom(t, guest, "udp", addr), addr)
+	}
+	testkit.Check(t, heard.SetDeadline(time.Now().Add(ft.Timeout)))
+	buf := make([]byte, 100)
+	if n, _, err := heard.ReadFrom(buf); err != nil || !strings.HasSuffix(string(buf[:n]), ":631") {
+		t.Errorf("the first to get out was %q, %v", buf[:n], err)
+	}
+}
+
+// witness tells of each association whether it is a guest's.
+type witness struct {
+	ft.Network
+	guests chan bool
+}
+
+func (w *witness) Associate(ctx context.Context, receive front.Receiver) (front.Association, error) {
+	w.guests <- device.ForGuest(ctx)
+	return w.Network.Associate(ctx, receive)
+}
+
+func (w *witness) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+	w.guests <- device.ForGuest(ctx)
+	return w.Network.Dial(ctx, to)
+}
+
+// serve runs a device. Closing what it returns is a crash.
+func serve(t *testing.T) (*witness, io.Closer) {
+	fd, guard, err := Capture(device.MTU, testLog)
+	testkit.Check(t, err)
+	w, dev := &witness{guests: make(chan bool, 10)}, testkit.Must(device.Open(fd))
+	go func() { _ = (&device.Server{Network: w, MTU: device.MTU}).Serve(t.Context(), dev) }()
+	return w, crasher{guard, dev}
+}
+
+type crasher struct {
+	guard *Guard
+	dev   tun.Device
+}
+
+func (c crasher) Close() error { return errors.Join(c.guard.Close(), c.dev.Close()) }
+
+func TestGuestsAreKnownAndNeighboursKeptOut(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guest, neighbour := attach(t, "box", 1), attach(t, "wifi", 2)
+	w, _ := serve(t)
+	ip(t, "route add default via 172.20.2.2 metric 600")
+	testkit.Eventually(t, "the new uplink is known", func() bool { return holds(new(nftables.Conn), firewall, testkit.Must(chains())) })
+	for network, port := range map[string]uint16{"udp": ft.ServeUDP(t, ft.EchoUDP), "tcp": ft.Serve(t, ft.Echo)} {
+		ft.Send(t, dialFrom(t, neighbour, "udp", fmt.Sprint("192.0.2.1:", port)), "a stranger")
+		for _, ns := range []*netns.Namespace{nil, guest} {
+			c := dialFrom(t, ns, network, fmt.Sprint("192.0.2.1:", port))
+			ft.Send(t, c, "hello")
+			ft.Expect(t, c, "hello")
+			if isGuest := <-w.guests; isGuest != (ns != nil) || len(w.guests) > 0 {
+				t.Fatalf("%s from a guest: %v; taken for one: %v; %d others got in", network, ns != nil, isGuest, len(w.guests))
+			}
+		}
+	}
+}
+
+func TestALinkLocalResolverIsReplaced(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "addr add fe80::2/64 dev lan nodad")
+	serve(t)
+	for _, network := range []string{"udp", "tcp"} {
+		resolver := net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+			return net.DialTimeout(network, "[fe80::1%lan]:53", ft.Timeout)
+		}}
+		if addrs, err := resolver.LookupNetIP(t.Context(), "ip4", "site.test."); err != nil || !device.StandInRange.Contains(addrs[0].Unmap()) {
+			t.Errorf("over %s: %v, %v", network, addrs, err)
+		}
+	}
+}
+
+func TestARestartAbortsWhatACrashLeftWaiting(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	_, client := serve(t)
+	port := ft.Serve(t, ft.Echo)
+	var conns []net.Conn
+	for _, addr := range []string{"192.0.2.1", "2001:db8::1", "127.0.0.1"} {
+		c := dialFrom(t, nil, "tcp", netip.AddrPortFrom(netip.MustParseAddr(addr), port).String())
+		ft.Send(t, c, "hello")
+		ft.Expect(t, c, "hello")
+		conns = append(conns, c)
+	}
+	testkit.Check(t, client.Close())
+	testkit.Eventually(t, "the device has gone", func() bool { _, err := net.InterfaceByName(Device); return err != nil })
+	serve(t)
+	for _, c := range conns[:2] {
+		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNABORTED) {
+			t.Errorf("to %v: %v", c.RemoteAddr(), err)
+		}
+	}
+	ft.Send(t, conns[2], "local")
+	ft.Expect(t, conns[2], "local")
+}
+
+func TestASocketThatTheKernelForgotGivesItsPlaceBack(t *testing.T) {
+	testkit.Long(t)
+	if !isolate(t) {
+		return
+	}
+	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv4/tcp_fin_timeout", []byte("1"), 0))
+	serve(t)
+	ended := make(chan error, 1)
+	dialFrom(t, nil, "tcp", fmt.Sprint("192.0.2.1:", ft.Serve(t, func(_ context.Context, c *front.Conn) {
+		_, _ = io.Copy(io.Discard, c)
+		_ = c.SetDeadline(time.Now().Add(100 * time.Second))
+		ended <- c.WaitClosed()
+	}))).Close()
+	testkit.Check(t, <-ended)
+}

@@ -1,0 +1,53 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
+	ft "larchway.example/larchway/internal/front/fronttest"
+)
+
+func TestANameThatIsDirectByDefaultObeysTheRuleForItsAddress(t *testing.T) {
+	r := &Router{Rules: &Set{Default: Direct}, Tunnel: &ft.Network{}}
+	testkit.Check(t, r.Rules.Read(strings.NewReader("tunnel 192.0.2.1\nblock 192.0.2.2\ndirect bank.test")))
+	for addr, want := range map[string]error{"192.0.2.1": front.Detour{Network: r.Tunnel}, "192.0.2.2": front.ErrBlocked, "192.0.2.3": nil} {
+		unnamed := r.Permit(t.Context(), dest.Addr{Name: "site.test"}, netip.MustParseAddr(addr))
+		if named := r.Permit(t.Context(), dest.Addr{Name: "bank.test"}, netip.MustParseAddr(addr)); !errors.Is(unnamed, want) || named != nil {
+			t.Errorf("at %s: %v with no rule, and %v with one", addr, unnamed, named)
+		}
+	}
+}
+
+type noTunnel struct{ front.Network }
+
+func (noTunnel) Associate(context.Context, front.Receiver) (front.Association, error) {
+	return nil, net.ErrClosed
+}
+
+func TestDirectDatagramsNeedNoTunnel(t *testing.T) {
+	heard := make(chan string, 1)
+	r := &Router{Rules: &Set{Default: Direct}, Tunnel: noTunnel{}, Direct: &ft.Network{}}
+	a := testkit.Must(r.Associate(t.Context(), func(_ dest.Addr, p []byte) { heard <- string(p) }))
+	defer a.Close()
+	if a.Send(dest.Addr{Name: "site.test", Port: ft.ServeUDP(t, ft.EchoUDP)}, []byte("hello")); testkit.Receive(t, heard) != "hello" {
+		t.Error("the echo differs")
+	}
+	if _, err := (&Router{Rules: &Set{}, Tunnel: noTunnel{}}).Associate(t.Context(), nil); err == nil {
+		t.Error("with nothing direct, the tunnel's refusal was hidden")
+	}
+}
+
+func TestASpanOfAddressesIsNoDomain(t *testing.T) {
+	for _, span := range []string{"192.0.2.0-192.0.2.255", "192.0.2.0-255"} {
+		if new(Set).Add(Block, span) == nil {
+			t.Errorf("%s was taken", span)
+		}
+	}
+}
