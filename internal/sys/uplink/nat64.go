@@ -71,11 +71,15 @@ func prefixOf(answer netip.Addr) (netip.Prefix, bool) {
 // zero Prefix if that knows of none. It opens one flow at most, and closes it when ctx ends.
 func (f *Finder) LookUpPrefix(ctx context.Context) (netip.Prefix, error) {
 	var dialled atomic.Bool
+	dial := f.DialResolver
+	if dial == nil {
+		dial = (&net.Dialer{Control: f.Control}).DialContext
+	}
 	resolver := net.Resolver{PreferGo: true, Dial: func(_ context.Context, network, address string) (net.Conn, error) {
 		if dialled.Load() {
 			return nil, errors.New("one name server has been asked")
 		}
-		conn, err := (&net.Dialer{Control: f.Control}).DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err == nil {
 			dialled.Store(true)
 			context.AfterFunc(ctx, func() { conn.Close() })

@@ -3,6 +3,7 @@
 package uplink
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -22,6 +23,8 @@ const discardPort = 9
 type Finder struct {
 	Control   Control
 	LocalAddr netip.Addr // if valid, the only source
+	// DialResolver, if set, takes the place of a dial to the system's name server.
+	DialResolver func(ctx context.Context, network, address string) (net.Conn, error)
 	// Prefix is the network's NAT64 prefix, if that has been looked up.
 	Prefix netip.Prefix
 	// NoPrefix is when the name server last said that there is none.

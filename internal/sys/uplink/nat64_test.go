@@ -1,0 +1,33 @@
+package uplink
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"larchway.example/larchway/internal/base/testkit"
+)
+
+func TestThePrefixIsAskedOfTheResolverThatTheCallerChooses(t *testing.T) {
+	pc := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer pc.Close()
+	go func() {
+		_ = dns.ActivateAndServe(nil, pc, dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
+			reply := new(dns.Msg).SetReply(query)
+			reply.Answer = []dns.RR{testkit.Must(dns.NewRR(probeName + " AAAA 2001:db8:64::c000:aa"))}
+			_ = w.WriteMsg(reply)
+		}))
+	}()
+	f := Finder{
+		Control: func(string, string, syscall.RawConn) error { return net.ErrClosed }, // so the system's is never asked
+		DialResolver: func(context.Context, string, string) (net.Conn, error) {
+			return net.Dial("udp", pc.LocalAddr().String())
+		},
+	}
+	if prefix, err := f.LookUpPrefix(t.Context()); err != nil || prefix.String() != "2001:db8:64::/96" {
+		t.Errorf("got %v, %v", prefix, err)
+	}
+}

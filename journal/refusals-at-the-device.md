@@ -1,0 +1,18 @@
+# Programs that the device left waiting, or refused for ever
+
+**Found by** an independent tester of `--tun`, a model: `tun-crash-no-reset`, `tun-ipv6-udp-silent`, `tun-ipv6-at-start`,
+`tun-quic-always-refused`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a crash, a program that only reads waited for ever | Its far end died with the process | A start, or `kill-switch off`, aborts the sockets of the device's address |
+| UDP to IPv6 vanished at an exit with none | Only streams were checked | It is refused, and such an open resolver is answered for |
+| IPv6 opened before the session, and was then reset | It was assumed until the exit spoke | The SYN goes unanswered until then |
+| QUIC from a new socket was always refused | Refusals went by source port | They go by host and server |
+
+**Lost.** Prodding old sockets with a SYN, for a true reset: a stateful firewall drops that.
+
+**Cost.** Such a program sees `ECONNABORTED`. A guest's socket is in another namespace, and learns only when it next sends. IPv6 waits for the session. A
+browser that opens a second QUIC connection to a server within 30 s gets through.
+
+**Tests.** `TestARestartAbortsWhatACrashLeftWaiting`, `TestIPv6OpensOnlyOnceTheExitHasSaidThatItCan`, `TestASecondTryMayComeFromANewSocket`.

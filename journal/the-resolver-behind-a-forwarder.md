@@ -1,0 +1,21 @@
+# Which resolver the client asks, behind a forwarder or on a link
+
+**Found by** an independent tester of `--tun`, a model: `tun-last-resolver-used`, `tun-direct-behind-forwarder`, `tun-nat64-forwarder`,
+`tun-link-local-resolver`.
+
+**How it showed.** Behind dnsmasq, a direct name was looked up at whichever host last got a datagram on port 53, or got our own stand-in; and the
+NAT64 prefix was never found. With `nameserver fe80::1%eth0`, nothing resolved.
+
+**Cause.** A forwarder's queries come to the device, so the client must go around it, and it guessed where to. A socket for a link-local address
+is tied to its link, and no route can move it.
+
+**Fix.** The client asks the forwarder for a random name, and the device sees to whom that is passed. No other program can know the name, and it
+never leaves. Direct names and the NAT64 prefix are asked there, and a stand-in is never dialled. The firewall turns a link-local query back to its own
+source address, where a relay that only the machine can reach passes it to the device.
+
+**Lost.** Letting the forwarder's own query out while we wait for it: its cache would mix real answers with stand-ins.
+
+**Cost.** One more field in `client.Config`. The rule for link-local queries turns connection tracking on, and needs Linux 5.12.
+
+**Tests.** `TestAForwardersUpstreamIsFoundByAProbeAlone`, `TestThePrefixIsAskedOfTheResolverThatTheCallerChooses`,
+`TestAStandInIsNeverDialledDirectly`, `TestALinkLocalResolverIsReplaced`.
