@@ -27,6 +27,7 @@ func (x *Exit) reviewCopy(e *entry) bool {
 	source, ok := e.ledger.Source(x.now())
 	_, linked := x.env.Mesh.Neighbour(source)
 	e.orphaned = ok && !linked && !e.removed
+	e.last = e.last || e.orphaned
 	return e.orphaned
 }
 

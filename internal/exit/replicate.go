@@ -50,6 +50,7 @@ func (x *Exit) fromPeer(from uint16, m *standby.Message) {
 	x.watchOf(from).heard.Store(int64(now))
 	if reply, ok := e.ledger.Handle(now, x.self, from, m); ok {
 		x.sendToPeer(from, reply)
+		e.last = e.last && reply.Kind != standby.Ack
 	}
 	e.orphaned = e.orphaned && m.Kind != standby.Full
 	switch s := e.live; {

@@ -41,6 +41,7 @@ func (s *stats) measureRate(now session.Time) {
 // census holds the counts that take a walk through the table.
 type census struct {
 	copies, ended int
+	last          int // of the copies
 	// Of the live sessions:
 	waiting     int // with no delivering carrier
 	unprotected int // with no standby that the client knows of
@@ -53,7 +54,9 @@ func (x *Exit) census() (c census) {
 		s := e.live
 		if s == nil {
 			if e.ledger.Role() == standby.Copy && now < e.ledger.Expiry() {
-				c.copies++
+				if c.copies++; e.last {
+					c.last++
+				}
 			} else {
 				c.ended++
 			}
@@ -79,6 +82,9 @@ func (x *Exit) census() (c census) {
 func (x *Exit) load() directory.Load {
 	olders := x.family.total()
 	sessions := x.stats.sessions.Load() + olders.Sessions
+	if x.draining() { // it is not empty while a client may still take over here
+		sessions += int64(x.census().last)
+	}
 	release, older := x.cfg.Process.Releases()
 	return directory.Load{
 		Release: release, Older: older,

@@ -48,7 +48,10 @@ type entry struct {
 	removed bool
 	// orphaned is set in a copy whose client has been told that the primary is lost.
 	orphaned bool
-	charge   copyCharge
+	// last is set in a copy that may be all that is left of its session: the primary was lost
+	// and has sent no record since, though it may be back.
+	last   bool
+	charge copyCharge
 }
 
 type sessionTable struct {

@@ -1,0 +1,15 @@
+# A drain ended while the exit held a session's last copy
+
+Found by an independent tester of the operator's tools, a model (`drain-drops-last-copy`).
+
+**How it showed.** A client was in a short outage when its primary crashed. `node drain --wait` said that the standby had no session left, the operator stopped it, and the session was lost.
+
+**Cause.** Only sessions of which the exit was the primary were counted.
+
+**Fix.** A draining exit also counts each copy whose primary it has lost, and from which no record has come since. The count falls when the client takes over, or the copy expires.
+
+To pass such copies to a third exit would also cover a stop with no drain. But a record does not name its primary, and an exit takes a session's records from that one alone.
+
+**Cost.** A copy that a primary left behind cannot be told from a last one. So after another exit has stopped, `--wait` can take five minutes.
+
+**Test** (internal/exit): `TestADrainingExitCountsASessionOfWhichItHasTheLastCopy`.
