@@ -37,7 +37,7 @@ the hour, so that the file does not help to match a user to a moment.
 
 The obvious credential was "an operator that may only read". But reading records gives every relay's secret, and the status itself carried
 the signed records of relays that had moved. A monitor gets a list without secrets, and the status without those records. Having no folder
-to compare with, it calls an exit in sync if it agrees with most others. It is revoked as an account is, by its number, which needed no
+to compare with, it calls exits in sync only if they all agree. It is revoked as an account is, by its number, which needed no
 new kind of record.
 
 ## Speed

@@ -32,7 +32,6 @@ The flags after --state override the settings in the file.`,
 		if err != nil {
 			return err
 		}
-		x.Run(ctx)
-		return nil
+		return x.Run(ctx)
 	}))
 }

@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
 )
 
 func TestACommandThatWaitsForAPipeLeavesTheFolderFree(t *testing.T) {
@@ -146,4 +147,18 @@ func TestCancellingADrainLeavesARelayAsItIs(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	d.run("node drain --name r1 --cancel")
 	equal(t, "its record", exit.Relays(fleet.Account{}).Ranked[0].Signed, d.file("r1.toml").Record.Signed)
+}
+
+func TestReinviteWarnsOfRelaysThatDoNotWork(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.run("node add --role relay --name r2 --addr ~14:17443")
+	d.run("user add --name ada")
+	for name, load := range map[string]directory.Load{"r1": {}, "r2": {CutOff: true}} {
+		defer testkit.Must(directory.Watch(directory.WatchConfig{
+			Node: d.file(name + ".toml"), StateDir: t.TempDir(), Load: func() directory.Load { return load }, OnExits: func([]fleet.Exit) {},
+		})).Close()
+	}
+	testkit.Eventually(t, "the exit hears r2", func() bool { return exit.Ready() && strings.Contains(d.run("fleet status"), "cut-off") })
+	d.run("user reinvite --all --out new.csv")
+	d.contains("the warning", d.said, "1 link(s) have relays that do not work: r2 is cut-off")
 }

@@ -72,6 +72,8 @@ restart it. --spare and --move-within replace the lists that it had.`,
 		fmt.Fprintf(w, "Wrote %s.\n", out)
 		if len(file.Delegations) > 0 {
 			fmt.Fprintf(w, "%s cannot move by itself until it is restarted with that file.\n", name)
+		} else if node.Role == fleet.RoleExit && file.Addr() != node.Addr {
+			fmt.Fprintf(w, "%s stops at its old address as soon as it hears of this. Start it with that file.\n", name)
 		} else if setsFileOnly(cmd.Flags(), node.Role) {
 			fmt.Fprintf(w, "Copy it to %s and restart the node, which reads its settings from there.\n", name)
 		}

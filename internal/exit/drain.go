@@ -105,10 +105,14 @@ func (s *live) askToLeave(now, by session.Time) {
 // node's drain time to finish, resets the rest, and closes the exit. It returns
 // early when nothing is left to wait for.
 func (x *Exit) Drain() {
+	x.empty()
+	x.Close()
+}
+
+func (x *Exit) empty() {
 	d := x.beginDrain()
 	for wait, over := d.step(); !over && ctxtime.Sleep(x.ctx, wait); wait, over = d.step() {
 	}
-	x.Close()
 }
 
 // A drain is an exit's leaving, in progress.

@@ -82,6 +82,9 @@ type Exit struct {
 	overload    overload
 	departure   atomic.Pointer[departure] // nil unless the exit is draining
 	retired     chan struct{}
+	replaced    chan error             // says where the operator has put the exit
+	zone        atomic.Pointer[string] // if it is no longer self's
+	succeeded   bool                   // this process took over from another
 
 	ctx       context.Context
 	stop      context.CancelFunc
@@ -147,7 +150,8 @@ func newExit(cfg Config, env Environment, workers int) *Exit {
 		memory: newMemory(node.Memory),
 		hellos: newHelloQueue(), bindings: newBindingTable(node.Memory),
 		senders: make([]sender, workers), spares: make(chan Outbox, workers),
-		started: make(chan struct{}), retired: make(chan struct{}),
+		started: make(chan struct{}), retired: make(chan struct{}), replaced: make(chan error, 1),
+		succeeded: cfg.Process.Succeeds(),
 	}
 	x.sessions.memory, x.sessions.copies = x.memory, newCopyQuota(x.memory)
 	x.accounts.init(x)
@@ -183,6 +187,9 @@ func (x *Exit) listen() (err error) {
 		return err
 	}
 	x.env.Fleet = x.fleet
+	if err := x.checkAddress(); err != nil {
+		return err
+	}
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
 		Retired: x.fleet.Retired, Received: x.fromMesh, Busy: x.loop.Batching, Shares: &x.shares, Sockets: sockets,
@@ -192,7 +199,7 @@ func (x *Exit) listen() (err error) {
 	}
 	x.env.Mesh = familyMesh{x.mesh, &x.family}
 	x.trunks, err = trunk.Listen(trunk.ListenConfig{
-		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired,
+		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired, Home: x.fleet.Home,
 		Notice: x.bulletinFromTrunk, Relabelled: x.labelFromTrunk, Loop: x.loop, Sockets: sockets,
 	}, receiver{x})
 	if err != nil {
@@ -237,15 +244,21 @@ func (x *Exit) Close() {
 }
 
 // Run serves until ctx ends or the operator retires the exit, and then drains it.
-func (x *Exit) Run(ctx context.Context) {
+// It stops at once, with an error, if the operator puts the exit at another address.
+func (x *Exit) Run(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
+		x.Drain()
 	case <-x.retired:
+		stay, leave := context.WithTimeout(ctx, retiredStay)
+		defer leave()
+		x.empty()
+		<-stay.Done()
+	case err = <-x.replaced:
 	case <-x.ctx.Done(): // an older process has finished
-		x.Close()
-		return
 	}
-	x.Drain()
+	x.Close()
+	return err
 }
 
 // Health returns nil if the exit would admit a new session, and else the reason.

@@ -80,7 +80,7 @@ func (x *Exit) watchPeers() {
 
 func (x *Exit) chooseStandbys() {
 	x.warnOrphans()
-	x.update(func(s *live, _ session.Time) { s.ledger.Choose(x.self, x.env.Mesh.Peers()) })
+	x.update(func(s *live, _ session.Time) { s.ledger.Choose(x.placed(), x.env.Mesh.Peers()) })
 }
 
 // update applies f to every live session, and sends what results.

@@ -71,7 +71,7 @@ func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	} else {
 		x.stats.takenOver.Add(1)
 	}
-	e.ledger.Choose(x.self, x.env.Mesh.Peers())
+	e.ledger.Choose(x.placed(), x.env.Mesh.Peers())
 }
 
 func (s *live) over() bool { return s.live != s }

@@ -31,7 +31,7 @@ func (x *Exit) watchFleet() {
 		x.log.Warn("the operator has retired this exit")
 		close(x.retired)
 	})
-	for {
+	for first := !x.succeeded; ; first = false {
 		changed := x.fleet.Changed()
 		var addrs []netip.Addr
 		for _, p := range x.fleet.Peers() {
@@ -41,12 +41,20 @@ func (x *Exit) watchFleet() {
 			}
 		}
 		x.egress.SetExits(addrs)
-		x.mesh.SetExits(x.otherExits())
 		if state := x.fleet.State(); state == fleet.Retired {
 			retire()
 		} else {
 			x.setDraining(state == fleet.Draining)
 		}
+		if first {
+			x.awaitRecord()
+		}
+		if err := x.checkAddress(); err != nil {
+			x.replaced <- err
+			return
+		}
+		x.mesh.SetExits(x.otherExits())
+		x.followZone()
 
 		start := time.Now()
 		x.update((*live).followFleet)

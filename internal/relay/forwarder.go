@@ -78,10 +78,12 @@ func (t *tenant) named(exit fleet.NodeID) {
 	}
 }
 
-// setExits makes exits the only ones that carriers can reach and learn of.
-func (f *forwarder) setExits(exits []fleet.Exit) error {
+// setExits makes exits the only ones that carriers can reach and learn of. A relay that has withdrawn reaches none.
+func (f *forwarder) setExits(exits []fleet.Exit, withdrawn bool) error {
 	exits = slices.SortedFunc(slices.Values(exits), func(a, b fleet.Exit) int { return int(a.ID) - int(b.ID) })
-	f.exits.Store(&exits)
+	if f.exits.Store(&exits); withdrawn {
+		exits = nil
+	}
 	targets := make([]trunk.Exit, len(exits))
 	for i, e := range exits {
 		targets[i] = trunk.Exit{ID: e.ID, Addr: e.Addr, Key: e.Key}

@@ -36,7 +36,7 @@ type mover struct {
 	burned func(*Relay) bool
 
 	heard  atomic.Pointer[fleet.Record] // the relay's latest, from the exits
-	failed *fleet.Record                // the latest that could not be served
+	failed atomic.Pointer[failure]      // nil if the relay serves the latest that it knows
 
 	spares atomic.Int64
 	stuck  atomic.Pointer[string]
@@ -67,11 +67,11 @@ func (m *mover) serve(ctx context.Context) error {
 	if _, err := findHook(m.cfg.Node.MoveHook); err != nil && m.cfg.Node.MoveHook != "" {
 		m.cfg.Log.Warn("this relay cannot run its move-hook, and so could not move by it", "error", err)
 	}
-	m.stored = m.pace.history
+	m.stored, m.cfg.withdrawn = m.pace.history, !m.cfg.Process.Succeeds()
 	if stored := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity); stored != nil && stored.State != fleet.Retired {
 		m.follow(stored)
 	}
-	if err := m.ensureRunning(); err != nil {
+	if err := m.startSomewhere(ctx); err != nil {
 		return err
 	}
 	if m.cfg.Process.Succeeds() {
@@ -79,6 +79,10 @@ func (m *mover) serve(ctx context.Context) error {
 	}
 	if err := m.cfg.Process.Serve(upgradable{m}); err != nil {
 		m.relay.Close()
+		return err
+	}
+	m.awaitRecord(ctx)
+	if err := m.review(ctx); err != nil {
 		return err
 	}
 	for tick := time.Tick(watchEvery); ; {
@@ -108,6 +112,7 @@ func (m *mover) review(ctx context.Context) error {
 	default:
 	}
 	m.follow(m.heard.Load())
+	m.retry()
 	m.moveIfBurned(ctx)
 	if m.relay != nil && !m.pace.Moved.IsZero() && m.relay.served() {
 		m.pace.Served = true
@@ -163,28 +168,6 @@ func checkLocal(ip netip.Addr) error {
 		return explainBind(err)
 	}
 	return probe.Close()
-}
-
-// follow serves a record that is news: the operator's, or a move that the relay made before it restarted.
-func (m *mover) follow(record *fleet.Record) {
-	old := m.cfg.Node.Record
-	if record == nil || !record.Supersedes(old) || !record.Supersedes(m.failed) {
-		return
-	}
-	was := *old.Relay
-	was.Revision, was.Fingerprint = record.Revision, record.Relay.Fingerprint // these matter only to clients
-	node, err := m.cfg.Node.At(record)
-	switch {
-	case err != nil:
-	case was == *record.Relay:
-		m.cfg.Node = node
-	default:
-		err = m.start(node)
-	}
-	if err != nil {
-		m.failed = record
-		m.cfg.Log.Warn("clients now expect what this relay cannot serve; start it with its new file", "addr", record.Relay.Addr, "error", err)
-	}
 }
 
 func (m *mover) moveIfBurned(ctx context.Context) {
@@ -263,6 +246,9 @@ func (r *Relay) served() bool {
 func (m *mover) describe(load directory.Load) directory.Load {
 	if m != nil {
 		load.Spares, load.Stuck = int(m.spares.Load()), *m.stuck.Load()
+		if f := m.failed.Load(); f != nil {
+			load.Behind = f.err.Error()
+		}
 	}
 	return load
 }

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/base/share"
@@ -46,7 +47,8 @@ type Config struct {
 	// Process, if set, lets a relay that Serve runs be upgraded in place.
 	Process *upgrade.Process
 
-	mover *mover // nil unless Serve started the relay
+	mover     *mover // nil unless Serve started the relay
+	withdrawn bool   // it starts with no trunks
 }
 
 // A Relay is a running relay.
@@ -56,6 +58,7 @@ type Relay struct {
 	forwarder forwarder
 	public    *endpoint.Server
 	meter     meter
+	trunkless time.Time // since when; only load uses it
 	shares    share.Registry
 	draining  atomic.Bool
 	mover     *mover
@@ -63,9 +66,10 @@ type Relay struct {
 	watcher   *directory.Watcher
 	monitor   *metrics.Server
 
-	exitsMu  sync.Mutex
-	exits    []fleet.Exit
-	dialling bool
+	exitsMu   sync.Mutex
+	exits     []fleet.Exit
+	dialling  bool
+	withdrawn bool // another machine may be this relay, so it keeps no trunk
 
 	retired chan struct{} // closed when the operator retires this relay
 	retire  func()
@@ -79,7 +83,7 @@ type Relay struct {
 // exit, since nodes start in any order.
 func Start(cfg Config) (*Relay, error) {
 	r := &Relay{node: cfg.Node, log: cfg.Log, mover: cfg.mover, retired: make(chan struct{}), closed: make(chan struct{})}
-	r.process, r.dialling = cfg.Process, !cfg.Process.Succeeds()
+	r.process, r.dialling, r.withdrawn = cfg.Process, !cfg.Process.Succeeds(), cfg.withdrawn
 	if r.log == nil {
 		r.log = slog.New(slog.DiscardHandler)
 	}
@@ -211,7 +215,7 @@ func (r *Relay) exitsChanged(exits []fleet.Exit) {
 }
 
 func (r *Relay) useExitsLocked() {
-	if err := r.forwarder.setExits(r.exits); err != nil {
+	if err := r.forwarder.setExits(r.exits, r.withdrawn); err != nil {
 		r.log.Error("cannot use the new list of exits", "error", err)
 	}
 }

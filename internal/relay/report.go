@@ -31,14 +31,32 @@ func (r *Relay) load() directory.Load {
 	f := &r.forwarder
 	carriers := len(f.open())
 	release, older := r.process.Releases()
+	trunkless := r.trunklessFor(time.Now())
 	return directory.Load{
 		Release: release, Older: older,
 		Carriers:      carriers,
 		BitsPerSecond: r.meter.read(time.Now(), f.up.bytes.Load()+f.down.bytes.Load()),
 		Fullness:      float64(carriers) / float64(r.node.MaxCarriers),
 		Draining:      r.draining.Load(),
+		Connecting:    trunkless > 0 && trunkless <= connectTime,
+		CutOff:        trunkless > connectTime,
 		Shares:        withoutAddresses(r.shares.Notable()),
 	}
+}
+
+// connectTime is longer than a relay needs for a trunk, after its own start or the exits'.
+const connectTime = 3 * time.Second
+
+// trunklessFor returns how long the relay has been seen with no trunk, or zero if it has one.
+func (r *Relay) trunklessFor(now time.Time) time.Duration {
+	if r.forwarder.trunks.Stats().Trunks > 0 {
+		r.trunkless = time.Time{}
+		return 0
+	}
+	if r.trunkless.IsZero() {
+		r.trunkless = now
+	}
+	return max(now.Sub(r.trunkless), 1)
 }
 
 // withoutAddresses names a subscriber by network alone, which is all that an exit

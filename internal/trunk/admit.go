@@ -46,6 +46,7 @@ type accepted struct {
 	// Only admit's goroutine uses these.
 	hello, welcome []byte
 	silence        int    // in seconds
+	served         int    // seconds as the one in use
 	swept          uint64 // sealed, at the last sweep
 	greeted        bool   // since then
 	told           bool   // at that sweep, that it was unheard
@@ -143,9 +144,19 @@ func (l *Listener) useLocked(c *accepted) {
 func (l *Listener) fallBack(c *accepted) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if newer := (*l.current.Load())[c.peer]; newer == nil || newer.silence > goneSeconds {
+	if newer := (*l.current.Load())[c.peer]; newer == nil || newer.silence > goneSeconds || l.outranks(c, newer) {
 		l.useLocked(c)
 	}
+}
+
+// outranks reports whether c is from the relay's own machine and current from one that it has
+// replaced. A relay that has only just moved is heard from both, and its record may be late.
+func (l *Listener) outranks(c, current *accepted) bool {
+	if l.cfg.Home == nil || current.served < 2 {
+		return false
+	}
+	home := l.cfg.Home(c.peer)
+	return c.addr.Addr().Unmap() == home && current.addr.Addr().Unmap() != home
 }
 
 // sweep drops the channels that are silent or belong to retired relays.
@@ -164,6 +175,7 @@ func (l *Listener) sweep() {
 		limit := spareSeconds
 		if (*l.current.Load())[c.peer] == c {
 			limit = currentSeconds
+			c.served++
 			if l.tellUnheard(c) {
 				failing[c.peer] = true
 			}

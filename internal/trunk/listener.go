@@ -46,6 +46,9 @@ type ListenConfig struct {
 	// Retired, if set, is asked at each handshake and once a second for each
 	// trunk. A retired relay is refused, and its trunk is cut.
 	Retired func(relay uint16) bool
+	// Home, if set, returns the address in a relay's latest record. Of two machines that
+	// are both heard as one relay, that which sends from there keeps the trunk.
+	Home func(relay uint16) netip.Addr
 	// Notice and Relabelled, if set, get what a relay's Notify and Relabel sent, as
 	// a Handler would. Notice must not keep the notice.
 	Notice     func(relay uint16, notice []byte)

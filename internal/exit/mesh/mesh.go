@@ -186,7 +186,10 @@ func (m *Mesh) SetExits(exits []*fleet.Exit) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.zones = zones
+	if !maps.Equal(m.zones, zones) {
+		m.zones = zones
+		m.updateLocked(func(map[uint16]*link) {})
+	}
 	for addr, d := range m.dialled {
 		if wanted[addr] != d.exit {
 			d.stop()
@@ -298,6 +301,10 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 func (m *Mesh) update(change func(map[uint16]*link)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.updateLocked(change)
+}
+
+func (m *Mesh) updateLocked(change func(map[uint16]*link)) {
 	v := &view{links: maps.Clone(m.view.Load().links)}
 	change(v.links)
 	for _, l := range v.links {

@@ -63,6 +63,13 @@ type Load struct {
 	// that is burned does not move.
 	Spares int    `json:"spares,omitempty"`
 	Stuck  string `json:"stuck,omitempty"`
+	// A relay that has no trunk is Connecting for some seconds, and then CutOff. Behind
+	// says why it does not serve its latest record.
+	Connecting bool   `json:"connecting,omitempty"`
+	CutOff     bool   `json:"cut_off,omitempty"`
+	Behind     string `json:"behind,omitempty"`
+	// Told is how many exits a relay announces itself to at a time. Zero is one.
+	Told int `json:"told,omitempty"`
 	// DiskFault says why the node's latest records are not on its disk.
 	DiskFault string `json:"disk_fault,omitempty"`
 	// Shares are the shared tables that are filling up or have dropped anything.
@@ -79,6 +86,7 @@ func (l Load) Sane() Load {
 	}
 	const maxShares, maxText = 32, 256
 	l.DiskFault, l.Stuck = l.DiskFault[:min(len(l.DiskFault), maxText)], l.Stuck[:min(len(l.Stuck), maxText)]
+	l.Behind = l.Behind[:min(len(l.Behind), maxText)]
 	const maxOlder, maxRelease = 16, 64
 	unfit := func(release string) bool {
 		return len(release) > maxRelease || strings.ContainsFunc(release, func(r rune) bool { return r <= ' ' || r > '~' })

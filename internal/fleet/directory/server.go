@@ -160,7 +160,10 @@ func (s *Server) announce(caller member, in *announcement) (announceReply, error
 	if own.State != fleet.Retired {
 		records = append(records, s.ledger.ExitRecords()...)
 		s.mu.Lock()
-		s.relays[relay] = sighting{time.Now(), in.Load.Sane()}
+		// The machine that a relay has left must not speak for the one that it is on.
+		if last := s.relays[relay]; in.Load.Behind == "" || last.load.Behind != "" || time.Since(last.at) > 2*AnnounceInterval {
+			s.relays[relay] = sighting{time.Now(), in.Load.Sane()}
+		}
 		s.mu.Unlock()
 	}
 	out := announceReply{Digest: ledger.Digest(records...), CaughtUp: caughtUp}

@@ -23,6 +23,9 @@ const (
 	// A relay moves to the next exit after this many calls, in case the one
 	// that it has is cut off from the others.
 	callsPerExit = 15
+	// A relay calls two exits at a time, so that one that fails, or that the operator
+	// cannot reach, does not make it seem down.
+	lines = 2
 )
 
 // WatchConfig is what a relay gives to Watch. The callbacks are called one at a time.
@@ -44,14 +47,25 @@ type WatchConfig struct {
 	OnRecord func(*fleet.Record)
 }
 
-// A Watcher announces a relay to one exit at a time, and learns the exits from it.
+// A Watcher announces a relay to two exits at a time, and learns the exits from them.
 type Watcher struct {
 	config  WatchConfig
 	ledger  *ledger.Ledger
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	testimony testimony // run's alone
+	heard     chan struct{}
+	noteHeard func()
+
+	mu        sync.Mutex // held for each callback, and guards what follows
+	testimony testimony
+	lines     [lines]line
+}
+
+// A line is a relay's series of calls to one exit.
+type line struct {
+	exit     fleet.NodeID
+	answered bool
 }
 
 // Watch starts from the exits in the relay's file and state folder, and keeps
@@ -67,7 +81,8 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w := &Watcher{config: config, ledger: l, stop: stop}
+	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{})}
+	w.noteHeard = sync.OnceFunc(func() { close(w.heard) })
 	config.OnExits(l.Exits())
 	if own := l.Node(node.ID); own.Supersedes(node.Record) && config.OnRecord != nil {
 		config.OnRecord(own)
@@ -76,10 +91,15 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		if succeeds {
 			l.Reclaim()
 		}
-		w.running.Go(func() { w.run(ctx) })
+		for i := range w.lines {
+			w.running.Go(func() { w.run(ctx, i) })
+		}
 	})
 	return w, nil
 }
+
+// Heard is closed once an exit has answered, and the callbacks have had its records.
+func (w *Watcher) Heard() <-chan struct{} { return w.heard }
 
 // Saved is as ledger.Ledger's.
 func (w *Watcher) Saved() error { return w.ledger.Saved() }
@@ -113,22 +133,49 @@ func (w *Watcher) Close() error {
 	return nil
 }
 
-func (w *Watcher) run(ctx context.Context) {
+func (w *Watcher) run(ctx context.Context, i int) {
 	failures := 0
 	for turn := rand.IntN(1 << 16); ctx.Err() == nil; turn++ {
-		if exits := w.candidates(); len(exits) > 0 {
-			answered, err := w.stayWith(ctx, exits[turn%len(exits)])
-			if answered && failures > 4*len(exits) {
+		if exit, among := w.choose(i, turn); among > 0 {
+			answered, err := w.stayWith(ctx, i, exit)
+			if answered && failures > 4*among && i == 0 {
 				w.config.Log.Info("an exit answers again")
 			}
-			if failures++; answered {
+			if failures++; answered || w.told() > 0 {
 				failures = 0
-			} else if failures == 4*len(exits)+1 && ctx.Err() == nil {
+			} else if failures == 4*among+1 && ctx.Err() == nil && i == 0 {
 				w.config.Log.Warn("no exit answers; still trying", "error", err)
 			}
 		}
 		sleep(ctx, retryInterval)
 	}
+}
+
+// choose gives a line an exit that no other is calling, and says among how many.
+func (w *Watcher) choose(i, turn int) (exit fleet.Exit, among int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lines[i] = line{}
+	exits := slices.DeleteFunc(w.candidates(), func(e fleet.Exit) bool {
+		return slices.ContainsFunc(w.lines[:], func(l line) bool { return l.exit == e.ID })
+	})
+	if len(exits) > 0 {
+		exit = exits[turn%len(exits)]
+		w.lines[i].exit = exit.ID
+	}
+	return exit, len(exits)
+}
+
+// told returns how many exits are being called, and answer.
+func (w *Watcher) told() (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, l := range w.lines {
+		if l.answered {
+			n++
+		}
+	}
+	return n
 }
 
 // candidates returns the exits that are known to be up, or failing those all.
@@ -142,27 +189,45 @@ func (w *Watcher) candidates() []fleet.Exit {
 }
 
 // stayWith announces to one exit until it fails or its turn is over.
-func (w *Watcher) stayWith(ctx context.Context, exit fleet.Exit) (answered bool, err error) {
+func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answered bool, err error) {
 	node := w.config.Node
 	client := NewClient(node.Identity, node.BindAddr().Addr(), exit)
 	defer client.Close()
 	in := announcement{Records: ledger.Signed(w.ledger.Nodes())}
-	for range callsPerExit {
+	for n := range callsPerExit {
+		w.mu.Lock()
 		in.Load, in.Testimony = w.config.Load().With(w.ledger), w.testimony
+		w.mu.Unlock()
+		in.Load.Told = w.told()
 		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
-		if err == nil {
-			err = w.learn(out.Records)
-		}
-		if err != nil {
+		if err = w.take(i, out, err); err != nil {
 			return answered, err
 		}
-		answered, w.testimony = true, out.Testimony
+		answered = true
 		in.Seen, in.Records = out.Digest, [][]byte{w.ledger.Node(node.ID).Signed}
-		if !sleep(ctx, AnnounceInterval) || !out.CaughtUp || w.ledger.Retired(exit.ID) {
+		wait := AnnounceInterval
+		if in.Load.Connecting && n < callsPerExit/2 {
+			wait = retryInterval
+		}
+		if !sleep(ctx, wait) || !out.CaughtUp || w.ledger.Retired(exit.ID) {
 			break
 		}
 	}
 	return true, nil
+}
+
+// take acts on the outcome of a call.
+func (w *Watcher) take(i int, out announceReply, err error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil {
+		err = w.learn(out.Records)
+	}
+	if w.lines[i].answered = err == nil; err == nil {
+		w.testimony = out.Testimony
+		w.noteHeard()
+	}
+	return err
 }
 
 func (w *Watcher) learn(signed [][]byte) error {

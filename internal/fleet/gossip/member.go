@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -80,6 +81,9 @@ type Member struct {
 	changed chan struct{} // closed and replaced at each change
 	alive   map[fleet.NodeID]bool
 
+	heard     chan struct{}
+	noteHeard func()
+
 	syncing chan struct{} // held during an exchange of records
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -101,6 +105,8 @@ func Start(config Config) (*Member, error) {
 		config: config, started: time.Now(), ledger: l,
 		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
+	m.heard = make(chan struct{})
+	m.noteHeard = sync.OnceFunc(func() { close(m.heard) })
 	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
 	m.deposits.Dir = filepath.Join(config.StateDir, "deposits")
 	m.deposits.Key = fleet.DeriveKey(node.RosterKey, "testimony")
@@ -167,6 +173,25 @@ func (m *Member) Peers() []Peer { return *m.peers.Load() }
 // State returns what the operator wants of this exit.
 func (m *Member) State() fleet.State { return m.own().State }
 
+// Self returns this exit as its latest record has it.
+func (m *Member) Self() fleet.Exit {
+	if e := m.own().Exit; e != nil {
+		return *e
+	}
+	return fleet.Exit{} // its id has gone to a relay
+}
+
+// Home returns the address in a relay's latest record.
+func (m *Member) Home(relay fleet.NodeID) netip.Addr {
+	if r := m.ledger.Node(relay); r != nil && r.Relay != nil {
+		return r.Relay.Addr.Addr()
+	}
+	return netip.Addr{}
+}
+
+// Heard is closed once another node has spoken, and so has had the chance to bring a later record of this one.
+func (m *Member) Heard() <-chan struct{} { return m.heard }
+
 func (m *Member) own() *fleet.Record { return m.ledger.Node(m.config.Node.ID) }
 
 // Revoked reports whether an account is revoked.
@@ -194,6 +219,7 @@ func (m *Member) add(signed ...[]byte) error {
 	if len(added) > 0 {
 		m.refresh(added)
 	}
+	m.noteHeard()
 	return err
 }
 

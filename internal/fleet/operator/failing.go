@@ -11,8 +11,8 @@ func (s Survey) Failing() map[fleet.NodeID]string {
 	failing := map[fleet.NodeID]string{}
 	for _, r := range s.Relays {
 		switch {
-		case r.Health == HealthDown:
-			failing[r.ID] = r.Name + " is down"
+		case r.Health == HealthDown || r.Health == HealthCutOff || r.Health == HealthBehind:
+			failing[r.ID] = r.Name + " is " + r.Health
 		case r.Looks == LooksBurned || r.Looks == LooksFrozen:
 			failing[r.ID] = fmt.Sprintf("%s looks %s", r.Name, r.Looks)
 		}

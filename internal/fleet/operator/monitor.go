@@ -12,7 +12,7 @@ import (
 )
 
 // Watch returns an Operator that can only Survey. It has no folder, so it takes the
-// list of nodes on which most exits agree.
+// list of relays on which most exits agree.
 func Watch(ctx context.Context, m authority.Monitor) (*Operator, error) {
 	identity, err := m.Credentials.Identity(fleet.RoleMonitor)
 	if err != nil {
@@ -33,6 +33,7 @@ func Watch(ctx context.Context, m authority.Monitor) (*Operator, error) {
 	}
 	for _, l := range listings {
 		votes[l.Digest]++
+		_, _ = o.ledger.Add(l.Exits...) // a forged one is left out
 	}
 	return o, o.follow(m, slices.MaxFunc(listings, func(a, b directory.Listing) int { return cmp.Compare(votes[a.Digest], votes[b.Digest]) }))
 }
@@ -62,6 +63,5 @@ func (o *Operator) follow(m authority.Monitor, l directory.Listing) error {
 		add(r.ID, &fleet.Record{Moves: r.Moves}, authority.NodeSpec{Role: fleet.RoleRelay, Addr: r.Addr, Pool: r.Pool})
 	}
 	o.setNodes(nodes)
-	o.agreed = l.Digest
 	return nil
 }

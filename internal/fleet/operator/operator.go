@@ -22,7 +22,6 @@ type Operator struct {
 	ledger   *ledger.Ledger
 	nodes    []*authority.Node // those in service, by id
 	exits    []*authority.Node // the exits among them
-	agreed   uint64            // for a monitor, the digest of the records that most exits hold
 }
 
 // New reads a's present state.

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -24,7 +23,10 @@ const (
 const (
 	HealthOK         = "ok"
 	HealthDown       = "down"        // an exit did not answer, or no exit has heard a relay
-	HealthUnknown    = "unknown"     // a relay, when no exit answered
+	HealthUnknown    = "unknown"     // a relay that may be reporting only to exits that did not answer, or have just started
+	HealthConnecting = "connecting"  // a relay that has had no trunk for a moment
+	HealthCutOff     = "cut-off"     // a relay with no trunk to any exit
+	HealthBehind     = "behind"      // a relay that cannot serve its latest record
 	HealthCatchingUp = "catching-up" // an exit that admits nobody yet
 	HealthDraining   = "draining"
 	HealthFull       = "full"
@@ -66,7 +68,7 @@ type ExitState struct {
 	Error         string   `json:"error,omitempty"` // why it counts as down
 	UptimeSeconds int64    `json:"uptime_seconds"`
 	CannotSee     []string `json:"cannot_see,omitempty"` // exits that answer the operator but not it
-	InSync        bool     `json:"in_sync"`              // its records are the folder's
+	InSync        bool     `json:"in_sync"`              // its records are the folder's; to a monitor, those of every other exit
 	Revoked       int      `json:"revoked_accounts"`
 	MirrorFault   string   `json:"mirror_fault,omitempty"`
 }
@@ -108,11 +110,13 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 			s.Answered++
 		}
 	}
+	o.compareRecords(s.Exits, statuses)
+	blind := o.blindExits(statuses, errs)
 	for _, n := range o.nodes {
 		if n.Role != fleet.RoleRelay {
 			continue
 		}
-		relay := relayState(n, statuses)
+		relay := relayState(n, statuses, blind)
 		if r := o.ledger.Node(n.ID); r != nil && r.Moves > 0 {
 			relay.Addr, relay.Moves, relay.MovedSecondsAgo = r.Relay.Addr, int(r.Moves), ages[string(r.Signed)].Seconds()
 		}
@@ -127,6 +131,12 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 func nodeState(n *authority.Node, load directory.Load) NodeState {
 	s := NodeState{ID: n.ID, Name: n.Name, Addr: n.Addr, Health: HealthOK, Load: load}
 	switch {
+	case load.Behind != "":
+		s.Health = HealthBehind
+	case load.CutOff:
+		s.Health = HealthCutOff
+	case load.Connecting:
+		s.Health = HealthConnecting
 	case load.DiskFault != "":
 		s.Health = HealthDiskFault
 	case load.Draining || n.State == fleet.Draining:
@@ -149,7 +159,6 @@ func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitS
 	}
 	s.UptimeSeconds, s.Revoked = int64(status.Uptime.Seconds()), status.Revoked
 	s.MirrorFault = status.MirrorFault
-	s.InSync = status.Digest == cmp.Or(o.agreed, o.ledger.Digests().Sum())
 	for j, other := range o.exits {
 		if j != i && errs[j] == nil && !slices.Contains(status.Sees, other.ID) {
 			s.CannotSee = append(s.CannotSee, other.Name)
@@ -158,16 +167,43 @@ func (o *Operator) exitState(i int, status directory.Status, errs []error) ExitS
 	return s
 }
 
+// compareRecords sets InSync. A monitor cannot tell which of two exits that differ is right.
+func (o *Operator) compareRecords(exits []ExitState, statuses []directory.Status) {
+	digests := map[uint64]bool{}
+	if o.identity.Role == fleet.RoleOperator {
+		digests[o.ledger.Digests().Sum()] = true
+	}
+	for i, e := range exits {
+		if e.Health != HealthDown && o.identity.Role == fleet.RoleMonitor {
+			digests[statuses[i].Digest] = true
+		}
+	}
+	for i, e := range exits {
+		exits[i].InSync = e.Health != HealthDown && len(digests) == 1 && digests[statuses[i].Digest]
+	}
+}
+
+// blindExits counts those that a relay could be reporting to without the survey's knowing:
+// they run but did not answer, or have not run for long enough to have heard it.
+func (o *Operator) blindExits(statuses []directory.Status, errs []error) (blind int) {
+	for i, n := range o.exits {
+		seen := slices.ContainsFunc(statuses, func(s directory.Status) bool { return slices.Contains(s.Sees, n.ID) })
+		if errs[i] != nil && seen || errs[i] == nil && statuses[i].Uptime < relaySilence {
+			blind++
+		}
+	}
+	return blind
+}
+
 // relayState takes the relay's latest announcement to any exit, and adds up
 // the exits' tallies: a session reports to one exit only.
-func relayState(n *authority.Node, statuses []directory.Status) RelayState {
+func relayState(n *authority.Node, statuses []directory.Status, blind int) RelayState {
+	var latest *directory.RelaySeen
 	s := RelayState{NodeState: nodeState(n, directory.Load{}), Pool: n.Pool, Moves: int(n.Record.Moves)}
-	s.Health = HealthDown
-	age := relaySilence
 	for _, status := range statuses {
 		for _, seen := range status.Relays {
-			if seen.ID == n.ID && seen.Age < age {
-				s.NodeState, age = nodeState(n, seen.Load), seen.Age
+			if seen.ID == n.ID && (latest == nil || staleness(seen) < staleness(*latest)) {
+				latest = &seen
 			}
 		}
 		for _, c := range status.Conditions {
@@ -176,8 +212,25 @@ func relayState(n *authority.Node, statuses []directory.Status) RelayState {
 			}
 		}
 	}
+	switch {
+	case latest != nil && latest.Age < relaySilence:
+		s.NodeState = nodeState(n, latest.Load)
+	case blind == 0 || latest != nil && blind < latest.Load.Told:
+		s.Health = HealthDown
+	default:
+		s.Health = HealthUnknown
+	}
 	s.Looks = looks(s.QUIC, s.TLS)
 	return s
+}
+
+// staleness orders a relay's announcements. One from a machine that it has left counts
+// only if the machine that it is on has missed its turn.
+func staleness(seen directory.RelaySeen) time.Duration {
+	if seen.Load.Behind != "" {
+		return seen.Age + 2*directory.AnnounceInterval
+	}
+	return seen.Age
 }
 
 func (s *RelayState) add(c advice.Condition) {

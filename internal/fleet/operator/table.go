@@ -48,6 +48,11 @@ func (n NodeState) ownNotes() (notes []string) {
 	if n.Load.DiskFault != "" {
 		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, n.Load.DiskFault))
 	}
+	if n.Load.Behind != "" {
+		notes = append(notes, fmt.Sprintf("%s cannot serve what clients are told of it, and needs its latest file or address: %q", n.Name, n.Load.Behind))
+	} else if n.Load.CutOff {
+		notes = append(notes, n.Name+` has no trunk to any exit. If their firewalls do not know its address, run "larchway node bulk" and its script again`)
+	}
 	if older := n.Load.Older; len(older) > 0 {
 		notes = append(notes, fmt.Sprintf("%s has %d older process(es) still at work, of versions %q", n.Name, len(older), slices.Sorted(slices.Values(older))))
 	}
@@ -81,7 +86,7 @@ func (s Survey) notes() (notes []string) {
 	}
 	notes = append(notes, s.moveNotes()...)
 	if len(behind) > 0 {
-		notes = append(notes, `Records differ from the folder's, until "larchway fleet sync": `+strings.Join(behind, ", "))
+		notes = append(notes, `Records differ from the folder's or from each other's, until "larchway fleet sync": `+strings.Join(behind, ", "))
 	}
 	if len(blocked) > 0 {
 		notes = append(notes, `Running, but failing for most clients; "larchway node set --addr" moves one: `+strings.Join(blocked, ", "))

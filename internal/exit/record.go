@@ -1,0 +1,55 @@
+package exit
+
+import (
+	"fmt"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/standby"
+)
+
+// An exit's own record may be later than its file.
+
+const (
+	// recordWait is how long an exit that starts waits for word of that before it links to the others.
+	recordWait = time.Second
+	// retiredStay is how long a retired exit stays at least. A relay that knows no
+	// other exit learns of them at its next call, and from nobody else.
+	retiredStay = 2 * directory.AnnounceInterval
+)
+
+// checkAddress fails if the operator has put the exit somewhere else. Nobody calls it
+// here any more, and its links would take the place of those of its new machine.
+func (x *Exit) checkAddress() error {
+	if addr := x.fleet.Self().Addr; addr != x.node.Addr() && x.fleet.State() != fleet.Retired {
+		return fmt.Errorf(`the network has this exit at %s, and its file at %s: on that machine, run it with the file that "larchway node set" wrote`, addr, x.node.Addr())
+	}
+	return nil
+}
+
+// awaitRecord gives the other exits a moment to say that this one has been replaced.
+func (x *Exit) awaitRecord() {
+	select {
+	case <-x.fleet.Heard():
+	case <-time.After(recordWait):
+	case <-x.ctx.Done():
+	}
+}
+
+// followZone has the sessions choose their standbys again if the exit's zone has changed.
+func (x *Exit) followZone() {
+	if zone := x.fleet.Self().Zone; zone != x.placed().Zone {
+		x.zone.Store(&zone)
+		x.chooseStandbys()
+	}
+}
+
+// placed returns the exit as it chooses standbys.
+func (x *Exit) placed() standby.Self {
+	self := x.self
+	if zone := x.zone.Load(); zone != nil {
+		self.Zone = *zone
+	}
+	return self
+}

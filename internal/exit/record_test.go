@@ -1,0 +1,90 @@
+package exit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+func (r *rig) change(x *Exit, edit func(*authority.NodeSpec)) *nodefile.Node {
+	return must(r.authority.ChangeNode(x.node.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		edit(s)
+		return nil
+	}))
+}
+
+func (r *rig) run(x *Exit) <-chan error {
+	ended := make(chan error, 1)
+	go func() { ended <- x.Run(r.Context()) }()
+	return ended
+}
+
+func TestTheMachineThatAnExitHasLeftStops(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	stays, left := r.exits[0], r.exits[1]
+	left.Close()
+	moved := must(Start(Config{Node: r.change(left, func(s *authority.NodeSpec) { s.Addr = freeAddr() }), StateDir: t.TempDir()}))
+	defer moved.Close()
+	eventually(t, "a link to the new machine", func() bool {
+		peers := stays.mesh.Peers()
+		return len(peers) == 1 && peers[0].Boot == moved.self.Boot
+	})
+
+	back := must(Start(left.cfg))
+	if err := testkit.Receive(t, r.run(back)); err == nil || !strings.Contains(err.Error(), moved.node.Addr().String()) {
+		t.Errorf("the old machine ended with %v", err)
+	}
+	if again, err := Start(left.cfg); err == nil {
+		again.Close()
+		t.Error("it starts again, though its disk has the later record")
+	}
+}
+
+func TestAChangeOfZoneMovesTheCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	primary := r.exits[0]
+	third := must(Start(Config{StateDir: t.TempDir(), Node: must(r.authority.AddNode(
+		authority.NodeSpec{Role: fleet.RoleExit, Name: "e2", Addr: freeAddr(), Settings: new(nodefile.Defaults(fleet.RoleExit))}, ""))}))
+	defer third.Close()
+	eventually(t, "two links", func() bool { return len(primary.mesh.Peers()) == 2 })
+	r.play(primary, r.account(fleet.Account{}))
+	place := func(x *Exit, zone string) {
+		r.change(x, func(s *authority.NodeSpec) { s.Zone = zone })
+		r.push(primary)
+	}
+	awaitStandby := func(x *Exit) {
+		t.Helper()
+		eventually(t, "the copy to be at "+x.node.Name, func() (there bool) {
+			primary.sessions.eachLive(func(s *live) {
+				id, _ := s.ledger.Standby()
+				there = id == x.node.ID
+			})
+			return there
+		})
+	}
+	place(third, "b")
+	awaitStandby(third)
+	place(primary, "b")
+	awaitStandby(r.exits[1])
+}
+
+func TestARetiredExitStaysUntilItsRelaysHaveCalled(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[1]
+	ended := r.run(x)
+	testkit.Check(t, r.authority.SetState(x.node.Name, fleet.Retired))
+	began := time.Now()
+	r.push(x)
+	if testkit.Check(t, testkit.Receive(t, ended)); time.Since(began) < directory.AnnounceInterval*5/4 {
+		t.Errorf("it ended after %v, before a relay's next call", time.Since(began))
+	}
+}

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/gossip"
+	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/trunk"
+)
+
+// absent is an address that no machine has. A relay only tries to bind it.
+var absent = netip.MustParseAddrPort("192.0.2.77:17443")
+
+// A smallFleet has two exits with directories and trunks, and a relay that is yet to start.
+type smallFleet struct {
+	*testing.T
+	*authority.Authority
+	block  string
+	hellos atomic.Int64 // that reach the exits' trunks
+	refuse atomic.Bool
+}
+
+func (*smallFleet) Received([]trunk.Packet) {}
+func (*smallFleet) Closed(trunk.Route)      {}
+
+func newSmallFleet(t *testing.T) (*smallFleet, *nodefile.Node) {
+	t.Parallel()
+	f := &smallFleet{T: t, Authority: testkit.Must(authority.Init(filepath.Join(t.TempDir(), "net"))), block: fmt.Sprintf("127.%d.%d.", 1+rand.N(60), rand.N(256))}
+	t.Cleanup(func() { f.Close() })
+	for i := 1; i <= 2; i++ {
+		node := testkit.Must(f.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: fmt.Sprint("e", i), Addr: f.at(i)}, ""))
+		member := testkit.Must(gossip.Start(gossip.Config{
+			Node: node, StateDir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Load: func() directory.Load { return directory.Load{} },
+		}))
+		trunks := testkit.Must(trunk.Listen(trunk.ListenConfig{
+			Addr: node.Addr().String(), Identity: node.Identity, Retired: func(uint16) bool { f.hellos.Add(1); return f.refuse.Load() },
+		}, f))
+		t.Cleanup(func() { trunks.Close(); member.Close() })
+	}
+	settings := nodefile.Defaults(fleet.RoleRelay)
+	settings.DrainTime = time.Millisecond
+	return f, testkit.Must(f.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: f.at(10), Settings: &settings}, ""))
+}
+
+func (f *smallFleet) at(host int) netip.AddrPort {
+	return netip.MustParseAddrPort(fmt.Sprint(f.block, host, ":17440"))
+}
+
+func (f *smallFleet) moveTo(addr netip.AddrPort) *nodefile.Node {
+	node := testkit.Must(f.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.Addr = addr
+		return nil
+	}))
+	testkit.Must(operator.New(f.Authority)).Publish(f.Context())
+	return node
+}
+
+func (f *smallFleet) serve(node *nodefile.Node) {
+	ctx, stop := context.WithCancel(context.Background())
+	ended, cfg := make(chan error), Config{Node: node, StateDir: f.TempDir()}
+	go func() { ended <- Serve(ctx, cfg) }()
+	f.Cleanup(func() { stop(); testkit.Check(f, <-ended) })
+}
+
+func (f *smallFleet) await(health string) {
+	f.Helper()
+	testkit.Eventually(f, "the relay is "+health, func() bool {
+		return testkit.Must(operator.New(f.Authority)).Survey(f.Context()).Relays[0].Health == health
+	})
+}
+
+func TestTheMachineThatARelayHasLeftDialsNoTrunk(t *testing.T) {
+	f, old := newSmallFleet(t)
+	f.moveTo(absent)
+	f.serve(old)
+	if f.await(operator.HealthBehind); f.hellos.Load() > 0 {
+		t.Error("it dialled the exits")
+	}
+	f.moveTo(old.Addr())
+	f.await(operator.HealthOK)
+}
+
+func TestARelayTakesAnAddressThatComesFreeLater(t *testing.T) {
+	f, node := newSmallFleet(t)
+	taken := testkit.Must(net.Listen("tcp", f.at(11).String()))
+	defer taken.Close()
+	f.serve(node)
+	f.await(operator.HealthOK)
+	moved := f.moveTo(f.at(11))
+	f.await(operator.HealthBehind)
+	taken.Close()
+	time.Sleep(retryGap / 2)
+	testkit.Eventually(t, "it serves there", func() bool { return accepts(t.Context(), moved.Record.Relay) })
+}
+
+func TestARelayWhoseFirstAddressIsGoneAsksWhereItIs(t *testing.T) {
+	f, _ := newSmallFleet(t)
+	stale, latest := f.moveTo(absent), f.moveTo(f.at(11))
+	f.serve(stale)
+	testkit.Eventually(t, "it serves at its latest address", func() bool { return accepts(t.Context(), latest.Record.Relay) })
+}
+
+func TestARelayReportsToTwoExits(t *testing.T) {
+	f, node := newSmallFleet(t)
+	f.serve(node)
+	f.await(operator.HealthOK)
+	for _, e := range f.ExitRecords() {
+		c := directory.NewClient(testkit.Must(f.Operator()), netip.Addr{}, *e.Exit)
+		testkit.Eventually(t, "each has heard it", func() bool {
+			return slices.ContainsFunc(testkit.Must(c.Status(t.Context())).Relays, func(r directory.RelaySeen) bool { return r.Load.Told == 2 })
+		})
+		c.Close()
+	}
+}
+
+func TestARelayWithNoTrunkIsNotOK(t *testing.T) {
+	f, node := newSmallFleet(t)
+	f.refuse.Store(true)
+	f.serve(node)
+	f.await(operator.HealthCutOff)
+	f.refuse.Store(false)
+	f.await(operator.HealthOK)
+}

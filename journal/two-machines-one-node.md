@@ -1,0 +1,22 @@
+# A node's old machine took the new one off the air
+
+**Found by** an independent tester of the operator's tools, a model: `old-relay-takes-trunks`, `old-exit-takes-links`,
+`relay-never-retries-address`, `zone-change-ignored` and `relays-miss-new-exits`.
+
+**Cause.** Nodes went by their files, where the fleet had a later record of them.
+
+| How it showed | Fix |
+|---|---|
+| A moved relay's old machine booted and kept the trunks | A relay waits for an exit's first answer, or 1 s, before it dials. One that cannot take its record's address keeps no trunk, once its clients have had the drain time. Behind NAT it cannot tell, so an exit also prefers a trunk from the record's address. |
+| A relay whose new address came up late never served there | It tries again four times a second, or every 10 s if the port is taken. One whose file's address is gone asks the exits for its record. |
+| An exit's two machines took the link from each other seven times a second | An exit whose record has another address than its file stops with status 1, and does not start. It links only after word from another node, or 1 s. |
+| `node set --zone` left the standby in the exit's own zone | An exit takes its own zone from its record, and chooses standbys again when any zone changes. |
+| Retired exits ended before their relays had heard of the new ones | A retired exit answers for 4 s at least. |
+
+**Options that lost.** Stopping the old relay's process would make a late address wait for a restart, and a mistyped one for a new file.
+An exit that only dropped its links would still overwrite its new machine's record of ports.
+
+**Cost.** A relay's trunks come one call later. Users who were offline cannot learn a relay's new address at its old machine. An exit
+behind NAT whose public address changes needs its new file at once.
+
+**Tests.** `internal/relay/follow_linux_test.go`, `internal/exit/record_test.go`, `TestTheMachineInARelaysRecordKeepsItsTrunk`.
