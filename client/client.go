@@ -14,9 +14,11 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -60,6 +62,10 @@ type Config struct {
 	// for port 9 only ask the system for a route, and send nothing. It must not
 	// call the Client.
 	Control func(network, address string, c syscall.RawConn) error
+	// DialResolver, if set, opens the connection for the Client's only look-up, that of
+	// an IPv6-only network's NAT64 prefix, in place of a dial to the system's name server.
+	// A VPN needs it if that server's own queries would enter the tunnel.
+	DialResolver func(ctx context.Context, network, address string) (net.Conn, error)
 	// LocalAddr, if valid, is the source address of every connection.
 	LocalAddr netip.Addr
 	// SaveData leaves a trickle, such as a chat, to one carrier with no repair, and
@@ -125,7 +131,7 @@ func New(config Config) (*Client, error) {
 		pool:    budget.NewPool(config.MemoryLimit),
 		events:  eventQueue{deliver: config.OnEvent},
 		done:    make(chan struct{}),
-		uplinks: uplink.Finder{Control: config.Control, LocalAddr: config.LocalAddr},
+		uplinks: uplink.Finder{Control: config.Control, LocalAddr: config.LocalAddr, DialResolver: config.DialResolver},
 		clock:   uptime.NewClock(),
 		conns:   make(map[*Conn]struct{}),
 		flows:   make(map[session.FlowID]*PacketConn),

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,9 +24,10 @@ var root = &cobra.Command{
 }
 
 func main() {
-	// The first signal asks a command to finish; a second one kills it.
+	// The first signal asks a command to finish; a second one kills it. One that
+	// follows at once is the same Ctrl-C, which a wrapper such as timeout has passed on.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	if !upgrade.Inherits() { // a node that an earlier release let start must still upgrade
 		refuseRepeats(root)

@@ -75,14 +75,17 @@ func Run(ctx context.Context, config Config) (err error) {
 		defer events.file.Close()
 		clientConfig.OnEvent = events.add
 	}
-	router := &rules.Router{Rules: config.Rules, Direct: forwards.guard(front.Direct{Control: front.SpareDescriptors})}
+	router := &rules.Router{Rules: config.Rules}
+	router.Direct = forwards.guard(front.Direct{Control: front.SpareDescriptors, Permit: router.Permit})
+	var network front.Network = router
 	var whole *wholeDevice
 	if config.WholeDevice {
-		if whole, err = captureDevice(router, config); err != nil {
+		if whole, err = captureDevice(ctx, router, config); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, whole.close()) }()
 		clientConfig.Control, router.Direct = routes.Exempt, forwards.guard(whole.direct())
+		clientConfig.DialResolver, network = whole.dialResolver, whole.server.ByName()
 	}
 	c, err := client.New(clientConfig)
 	if err != nil {
@@ -101,7 +104,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	page := status.NewServer(c.Status, config.Password, address.Key)
 	var ends outcomes
 	local := ends.serve(takeInvites(page, address.Key, config.StateDir, c), config.Password)
-	fronts.Go(func() { front.Serve(ctx, listeners[0], ends.track(proxy.Handler(router, config.Password, local))) })
+	fronts.Go(func() { front.Serve(ctx, listeners[0], ends.track(proxy.Handler(network, config.Password, local))) })
 	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
 	for i, f := range config.Forwards {
 		fronts.Go(func() { front.Serve(ctx, listeners[1+i], front.Forward(router, f.To)) })
@@ -110,7 +113,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	fronts.Go(func() { watch(ctx, c, page, config.Log) })
 	if whole != nil {
 		config.Log.Printf("the whole device goes through %s; if this client is killed, the machine stays offline until %q", routes.Device, UnblockCommand)
-		return whole.serve(ctx, config.StayBlocked)
+		return whole.serve(ctx, c, config.StayBlocked)
 	}
 	<-ctx.Done()
 	return nil

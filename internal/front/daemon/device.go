@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
@@ -32,15 +33,14 @@ type wholeDevice struct {
 	dev       tun.Device
 	guard     *routes.Guard
 	router    *rules.Router
-	config    Config
 	upstreams sync.Map // from a forwarder's address to an upstream
 	// unblock says whether close turns the kill switch off. A start that fails
 	// leaves it as it was found, and once serving only a stop on request lifts it.
 	unblock bool
 }
 
-func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
-	w := &wholeDevice{router: router, config: config, unblock: !routes.Blocked(), server: device.Server{
+func captureDevice(ctx context.Context, router *rules.Router, config Config) (*wholeDevice, error) {
+	w := &wholeDevice{router: router, unblock: !routes.Blocked(), server: device.Server{
 		Network: router, MTU: device.MTU, Rules: router.Rules, Host: routes.Host{}, DNS: config.DNS, HTTP3: config.HTTP3,
 	}}
 	fd, guard, err := routes.Capture(device.MTU, config.Log)
@@ -55,12 +55,18 @@ func captureDevice(router *rules.Router, config Config) (*wholeDevice, error) {
 		}
 		return nil, err
 	}
+	if err := w.keepStandIns(ctx, config.StateDir); err != nil {
+		config.Log.Printf("after a restart, programs will have to look their names up again: %v", err)
+	}
 	return w, nil
 }
 
 // direct returns a network whose sockets avoid the device.
 func (w *wholeDevice) direct() front.Direct {
-	return front.Direct{Control: routes.Exempt, Permit: w.permit, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
+	control := func(network, address string, c syscall.RawConn) error {
+		return errors.Join(front.SpareDescriptors(network, address, c), routes.Exempt(network, address, c))
+	}
+	return front.Direct{Control: control, Permit: w.permit, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
 }
 
 var (
@@ -117,8 +123,8 @@ func (w *wholeDevice) dialResolver(ctx context.Context, network, address string)
 const standInsLast = 10 * time.Minute
 
 // keepStandIns lets stand-ins outlast a restart, under a key that no disk sees.
-func (w *wholeDevice) keepStandIns(ctx context.Context) error {
-	path, err := standInFile(w.config.StateDir)
+func (w *wholeDevice) keepStandIns(ctx context.Context, stateDir string) error {
+	path, err := standInFile(stateDir)
 	if err != nil {
 		return err
 	}
@@ -144,11 +150,8 @@ func standInFile(stateDir string) (string, error) {
 	return filepath.Join(dir, fmt.Sprintf("larchway-names-%08x", crc32.ChecksumIEEE([]byte(state)))), os.MkdirAll(dir, 0o700)
 }
 
-func (w *wholeDevice) serve(ctx context.Context, stayBlocked bool) error {
-	if err := w.keepStandIns(ctx); err != nil {
-		w.config.Log.Printf("after a restart, programs will have to look their names up again: %v", err)
-	}
-	w.server.Tunnel = w.router.Tunnel
+func (w *wholeDevice) serve(ctx context.Context, exit device.Exit, stayBlocked bool) error {
+	w.server.Tunnel, w.server.Exit = w.router.Tunnel, exit
 	err := w.server.Serve(ctx, keptOpen{w.dev})
 	w.unblock = err == nil && !stayBlocked
 	if err != nil {

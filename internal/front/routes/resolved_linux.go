@@ -2,7 +2,6 @@ package routes
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -11,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -25,7 +23,7 @@ var deviceResolver = netip.MustParseAddrPort("10.76.87.53:53")
 // Uplink returns a resolver of the real network, if systemd-resolved knows one.
 func Uplink() (netip.AddrPort, bool) {
 	for _, word := range setting(resolvedUplinks, "nameserver") {
-		if ip, err := netip.ParseAddr(word); err == nil && ip != deviceResolver.Addr() && !IsOwn(ip) {
+		if ip, err := netip.ParseAddr(word); err == nil && ip != deviceResolver.Addr() && !IsOwn(ip) && resolvedIsUsed() {
 			return netip.AddrPortFrom(ip, dnsPort), true
 		}
 	}
@@ -45,7 +43,7 @@ type resolvedSteering struct{ told []string }
 
 // steer tells it again if a search domain has come.
 func (r *resolvedSteering) steer() error {
-	if _, err := os.Stat(resolvedUplinks); err != nil || inOtherNamespace() || !resolvedRuns() {
+	if _, err := os.Stat(resolvedUplinks); err != nil || inOtherNamespace() || !resolvedIsUsed() {
 		return nil
 	}
 	// A name under a link's search domain goes only to the links that name that domain.
@@ -69,12 +67,12 @@ func (r *resolvedSteering) steer() error {
 	return nil
 }
 
-// resolvedRuns reports false if the daemon has stopped and left its files, so that
-// nothing listens on its socket. Asking it anything would start it again.
-func resolvedRuns() bool {
+// resolvedIsUsed reports whether it runs, or programs are sent to it. Its files
+// say nothing, since they stay when it stops.
+func resolvedIsUsed() bool {
 	c, err := net.Dial("unix", filepath.Join(filepath.Dir(resolvedUplinks), "io.systemd.Resolve"))
 	if err == nil {
 		c.Close()
 	}
-	return !errors.Is(err, syscall.ECONNREFUSED)
+	return err == nil || slices.Contains(setting(resolvConf, "nameserver"), "127.0.0.53")
 }

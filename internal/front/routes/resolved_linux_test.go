@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,14 +10,22 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 )
 
-func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
+// fakeResolved returns the folder of its files, which is all of the PATH, and its socket.
+func fakeResolved(t *testing.T) (dir string, socket net.Listener) {
 	if inOtherNamespace() {
 		t.Skip("systemd-resolved is left alone from here")
 	}
-	dir, real := t.TempDir(), resolvedUplinks
-	t.Cleanup(func() { resolvedUplinks = real })
-	resolvedUplinks = filepath.Join(dir, "resolv.conf")
-	t.Setenv("PATH", dir) // so only the fake below can run
+	dir = testkit.Must(os.MkdirTemp("", "")) // short enough for a socket
+	uplinks, conf := resolvedUplinks, resolvConf
+	resolvedUplinks, resolvConf = filepath.Join(dir, "resolv.conf"), os.DevNull
+	socket = testkit.Must(net.Listen("unix", filepath.Join(dir, "io.systemd.Resolve")))
+	t.Cleanup(func() { resolvedUplinks, resolvConf = uplinks, conf; socket.Close(); os.RemoveAll(dir) })
+	t.Setenv("PATH", dir)
+	return dir, socket
+}
+
+func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
+	dir, _ := fakeResolved(t)
 	testkit.Check(t, new(resolvedSteering).steer())
 
 	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("# comment\nnameserver 10.76.87.53\nnameserver 192.168.7.1\nsearch lan\n"), 0o600))
@@ -36,18 +45,12 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 }
 
 func TestALaterSearchDomainIsSteeredAndAStoppedResolvedLeftAlone(t *testing.T) {
-	if inOtherNamespace() {
-		t.Skip("systemd-resolved is left alone from here")
-	}
-	dir, real := t.TempDir(), resolvedUplinks
-	t.Cleanup(func() { resolvedUplinks = real })
-	resolvedUplinks = filepath.Join(dir, "resolv.conf")
-	t.Setenv("PATH", dir)
+	dir, socket := fakeResolved(t)
 	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\n[ $1 != domain ] || echo \"$@\" >>\"$0.log\"\n"), 0o700))
 	var steering resolvedSteering
 	for _, domain := range []string{"home", "home", "cafe", "stopped"} {
-		if domain == "stopped" { // no process listens on this
-			testkit.Check(t, os.WriteFile(filepath.Join(dir, "io.systemd.Resolve"), nil, 0o600))
+		if domain == "stopped" {
+			socket.Close()
 		}
 		testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("search "+domain), 0o600))
 		testkit.Check(t, steering.steer())

@@ -1,0 +1,107 @@
+package ways
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/lab/netns"
+	"larchway.example/larchway/internal/lab/testbed"
+)
+
+// startDevice starts a client with --tun, whose own look-ups go to nameserver.
+func startDevice(t *testing.T, bed *site, nameserver string, flags ...string) *testbed.Client {
+	c, err := bed.DefineClient(t.Context(), flags...)
+	testkit.Check(t, err)
+	args := withResolver(t, nameserver, c.Binary, "client", "--tun", "--state", c.StateDir)
+	c.Process, err = c.Host.Spawn(c.Name, exec.Command("unshare", append(args, c.Args...)...))
+	testkit.Check(t, err)
+	_, err = c.AwaitEvent(t.Context(), report.SessionStarted, 1)
+	testkit.Check(t, err)
+	return c
+}
+
+// standIn asks the device for a name's address.
+func standIn(t *testing.T, h *testbed.Host, name string) netip.Addr {
+	c := testkit.Must(h.Dial(t.Context(), "udp", router+":53"))
+	defer c.Close()
+	testkit.Check(t, c.SetDeadline(time.Now().Add(fronttest.Timeout)))
+	m, buf := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name + "."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}, make([]byte, 512)
+	testkit.Must(c.Write(testkit.Must(m.Pack())))
+	testkit.Check(t, m.Unpack(buf[:testkit.Must(c.Read(buf))]))
+	return netip.AddrFrom4(m.Answers[0].Body.(*dnsmessage.AResource).A)
+}
+
+func TestAGuestsNameDoesNotLeadToTheMachinesLoopback(t *testing.T) {
+	t.Parallel()
+	c := startDevice(t, startSite(t), resolver, "--direct", "localhost")
+	guest := testkit.Must(netns.New())
+	defer netns.Close(guest)
+	testkit.Check(t, c.Host.Namespace().IP("link add box up type veth peer name eth0 netns %s\naddr add 172.20.0.1/24 dev box", guest.Path()))
+	testkit.Check(t, c.Host.Namespace().Sysctl("net/ipv4/ip_forward=1"))
+	testkit.Check(t, guest.IP("link set eth0 up\naddr add 172.20.0.2/24 dev eth0\nroute add default via 172.20.0.1"))
+	service := testkit.Must(c.Host.Listen("tcp", "127.0.0.1:8001"))
+	defer service.Close()
+	to := netip.AddrPortFrom(standIn(t, c.Host, "localhost"), 8001).String()
+	dial := func() error {
+		conn, err := net.DialTimeout("tcp", to, fronttest.Timeout)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	testkit.Check(t, c.Host.Namespace().Do(dial))
+	if err := guest.Do(dial); err == nil || !strings.Contains(err.Error(), "refused") {
+		t.Errorf("the guest's connection: %v", err)
+	}
+}
+
+func TestAProgramMayGiveTheProxyAStandIn(t *testing.T) {
+	t.Parallel()
+	c := startDevice(t, startSite(t), resolver)
+	if _, err := curl(t, c.Host, router, "-x", "socks5://"+c.Addr.String(), "http://site.test/"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACtrlCThatArrivesTwiceStillRestoresTheNetwork(t *testing.T) {
+	t.Parallel()
+	c := startDevice(t, startSite(t), resolver)
+	for range 5 {
+		_ = c.Process.Signal(os.Interrupt) // it may have ended by now
+		time.Sleep(2 * time.Millisecond)
+	}
+	testkit.Eventually(t, "the kill switch is off", func() bool {
+		state, _ := c.Host.Output(t.Context(), c.Binary, "kill-switch")
+		return string(state) == "off\n"
+	})
+}
+
+func TestOneServerByTwoNamesSeesOnePort(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, a UDP socket that knows one server's port by two names shows it two public ports")
+	bed := startSite(t)
+	c := startDevice(t, bed, resolver)
+	server, app := testkit.Must(bed.OriginHost.ListenPacket("udp", ":3478")), testkit.Must(c.Host.ListenPacket("udp4", ":0"))
+	defer server.Close()
+	defer app.Close()
+	testkit.Check(t, server.SetDeadline(time.Now().Add(fronttest.Timeout)))
+	seen := map[string]bool{}
+	for _, name := range []string{"stun.test", "turn.test"} {
+		testkit.Must(app.WriteTo([]byte("x"), net.UDPAddrFromAddrPort(netip.AddrPortFrom(standIn(t, c.Host, name), 3478))))
+		_, from, err := server.ReadFrom(make([]byte, 1))
+		testkit.Check(t, err)
+		seen[from.String()] = true
+	}
+	if len(seen) != 1 {
+		t.Errorf("the server saw %v", seen)
+	}
+}
