@@ -170,11 +170,15 @@ func (x *Exit) listen() (err error) {
 	if err := statefile.MakeDir(x.cfg.StateDir); err != nil {
 		return err
 	}
+	portFile := filepath.Join(x.cfg.StateDir, "udp-ports")
+	if err := egress.CheckPortFile(portFile); err != nil {
+		return err
+	}
 	x.egress = egress.New(egress.Config{
 		Allow: node.AllowDest, AllowSMTP: node.AllowSMTP, Resolver: node.Resolver,
 		Source: node.BindAddr().Addr(), Public: node.Addr().Addr(),
 		Sockets: x.loop.Sockets(), Descriptors: int(x.memory.descriptorLimit),
-		PortFile: filepath.Join(x.cfg.StateDir, "udp-ports"), Secret: x.key.Private,
+		PortFile: portFile, Secret: x.key.Private,
 		Watching: func(n int) { x.memory.watched.Add(int64(n)) },
 		Shares:   &x.shares, Log: x.log,
 	})

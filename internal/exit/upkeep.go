@@ -129,6 +129,7 @@ func (x *Exit) sweep() {
 		switch s := e.live; {
 		case s != nil:
 			s.closeIdleFlows(now)
+			s.releaseEmptied()
 			if due := s.tendCopy(now); s.checkAccount(now) || due {
 				s.flush(now)
 			}

@@ -59,7 +59,7 @@ func (l *Ledger) verdict(now Time, self Self, h *join.Hello) join.Verdict {
 		return join.Accepted
 	case h.Intent == join.Resume, !l.Covers(h):
 		return join.NotHere
-	case l.expired(now) && !(l.role == Copy && h.Present):
+	case l.expired(now) && (l.role != Copy || !h.Present):
 		// A copy's clock also runs out when it is merely cut off from its primary.
 		return join.Expired
 	default:

@@ -55,5 +55,5 @@ func (h history) at(now time.Time) history {
 // allows reports whether a flow could tell a peer's replies from what it sends to an earlier one.
 func (h *history) allows(addr netip.AddrPort, peer peerSet) bool {
 	resting := h.resting[0].peers.has(peer) || h.resting[1].peers.has(peer)
-	return !(h.unsettled && h.former.has(peer)) && (!resting || addr.Port() == resolverPort)
+	return (!h.unsettled || !h.former.has(peer)) && (!resting || addr.Port() == resolverPort)
 }

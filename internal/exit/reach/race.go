@@ -122,13 +122,13 @@ func (r *race[C]) startNext(ctx context.Context) {
 	if len(*queue) == 0 || !r.findSocket() {
 		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	attemptCtx, cancel := context.WithCancel(ctx)
 	a := &attempt{to: (*queue)[0], began: time.Now(), cancel: cancel}
 	*queue, r.pending = (*queue)[1:], append(r.pending, a)
 	r.start(func() (s step[C]) {
 		defer cancel()
 		s.attempt = a
-		s.conn, s.err = r.dial(ctx, a.to)
+		s.conn, s.err = r.dial(attemptCtx, a.to)
 		return s
 	})
 }

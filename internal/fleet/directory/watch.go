@@ -57,9 +57,9 @@ type Watcher struct {
 	heard     chan struct{}
 	noteHeard func()
 
-	mu        sync.Mutex // held for each callback, and guards what follows
-	testimony testimony
-	lines     [lines]line
+	mu      sync.Mutex // held for each callback, and guards what follows
+	carried carried
+	lines   [lines]line
 }
 
 // A line is a relay's series of calls to one exit.
@@ -81,7 +81,7 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{})}
+	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{}), carried: loadCarried(config.StateDir)}
 	w.noteHeard = sync.OnceFunc(func() { close(w.heard) })
 	config.OnExits(l.Exits())
 	if own := l.Node(node.ID); own.Supersedes(node.Record) && config.OnRecord != nil {
@@ -117,12 +117,12 @@ type Estate struct {
 // Yield closes the watcher.
 func (w *Watcher) Yield() Estate {
 	w.Close()
-	return Estate{ledger.Signed(w.ledger.Nodes()), w.testimony}
+	return Estate{ledger.Signed(w.ledger.Nodes()), w.carried.testimony}
 }
 
 // Inherit comes before the process is the head.
 func (w *Watcher) Inherit(e Estate) {
-	w.testimony = e.Testimony
+	w.carried.testimony, w.carried.saved = e.Testimony, false
 	_ = w.learn(e.Records) // the last process has checked them too
 }
 
@@ -196,7 +196,7 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 	in := announcement{Records: ledger.Signed(w.ledger.Nodes())}
 	for n := range callsPerExit {
 		w.mu.Lock()
-		in.Load, in.Testimony = w.config.Load().With(w.ledger), w.testimony
+		in.Load, in.Testimony = w.config.Load().With(w.ledger), w.carried.testimony
 		w.mu.Unlock()
 		in.Load.Told = w.told()
 		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
@@ -224,7 +224,7 @@ func (w *Watcher) take(i int, out announceReply, err error) error {
 		err = w.learn(out.Records)
 	}
 	if w.lines[i].answered = err == nil; err == nil {
-		w.testimony = out.Testimony
+		w.carried.replace(out.Testimony)
 		w.noteHeard()
 	}
 	return err

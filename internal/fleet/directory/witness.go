@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -79,7 +80,8 @@ type carried struct {
 }
 
 // loadCarried need not check the file, since the exits check the HMAC.
-func loadCarried(path string) carried {
+func loadCarried(stateDir string) carried {
+	path := filepath.Join(stateDir, "testimony")
 	t, _ := os.ReadFile(path) // a first run has none
 	return carried{path, t, true}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
@@ -76,6 +77,33 @@ func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) 
 		if got := e.Withdraw(t.Context(), wantedNow()); got != uint64(100+e.node.ID) {
 			t.Errorf("exit %d learned of serial %d", e.node.ID, got)
 		}
+	}
+}
+
+func TestRelaysThatRestartLateStillTellOfLostDeposits(t *testing.T) {
+	r := newRig(t)
+	exits := r.startFleet(2)
+	exits[0].Deposit(t.Context(), numbered(7))
+	node := r.add(fleet.RoleRelay)
+	rl := r.startRelay(node)
+	r.await("the relay to store what it was told", func() bool { _, err := os.Stat(filepath.Join(rl.dir, "testimony")); return err == nil })
+	rl.kill()
+	for _, e := range exits {
+		e.kill()
+	}
+	for i, e := range exits {
+		exits[i] = r.startExit(e.node, "")
+	}
+	latest := make(chan uint64)
+	go func() { latest <- exits[0].Withdraw(t.Context(), nil) }()
+	select {
+	case got := <-latest:
+		t.Fatalf("with no relay heard, the exit settled on serial %d", got)
+	case <-time.After(witnessWait + time.Second):
+	}
+	r.startRelayIn(node, rl.dir)
+	if got := testkit.Receive(t, latest); got != 7 {
+		t.Errorf("the exit learned of serial %d", got)
 	}
 }
 

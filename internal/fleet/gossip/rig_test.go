@@ -115,14 +115,17 @@ func (e *exit) livePeers() (n int) {
 }
 
 type relay struct {
+	kill   func()
 	node   *nodefile.Node
 	exits  atomic.Pointer[[]fleet.Exit]
 	record atomic.Pointer[fleet.Record]
 	dir    string
 }
 
-func (r *rig) startRelay(node *nodefile.Node) *relay {
-	rl := &relay{node: node, dir: r.TempDir()}
+func (r *rig) startRelay(node *nodefile.Node) *relay { return r.startRelayIn(node, r.TempDir()) }
+
+func (r *rig) startRelayIn(node *nodefile.Node, dir string) *relay {
+	rl := &relay{node: node, dir: dir}
 	rl.record.Store(node.Record)
 	w := testkit.Must(directory.Watch(directory.WatchConfig{
 		Node: node, StateDir: rl.dir, Log: quiet,
@@ -130,7 +133,8 @@ func (r *rig) startRelay(node *nodefile.Node) *relay {
 		OnExits:  func(exits []fleet.Exit) { rl.exits.Store(&exits) },
 		OnRecord: rl.record.Store,
 	}))
-	r.Cleanup(func() { w.Close() })
+	rl.kill = func() { w.Close() }
+	r.Cleanup(rl.kill)
 	return rl
 }
 
