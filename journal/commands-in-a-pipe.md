@@ -10,6 +10,6 @@
 
 **Options that lost.** A shared lock for readers still hangs when the second command writes.
 
-**Cost.** Input and output are held in memory. A node that runs with a flag given twice still upgrades, but does not start again with it.
+**Cost.** Output is held in memory. A node that runs with a flag given twice still upgrades, but does not start again with it.
 
 **Tests.** `TestACommandThatWaitsForAPipeLeavesTheFolderFree`, `TestEveryCommandRefusesAFlagThatIsGivenTwice`, `TestAnExpiredAccountKeepsItsName`.

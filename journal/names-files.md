@@ -12,6 +12,6 @@ separators, a row's width leaves the column in doubt, or a row could be a commen
 
 **Options that lost.** Reading `#1042,user2` as a row would revoke, for good, an account that somebody had commented out.
 
-**Cost.** The file is held in memory. An expired account must be revoked before its name is used again.
+**Cost.** An expired account must be revoked before its name is used again.
 
 **Tests.** `TestNamesFiles`, `TestAnExpiredAccountKeepsItsName`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -19,15 +20,17 @@ import (
 // may be a command that waits for the folder. So it reads its input before, and writes
 // its output afterwards.
 
-// maxInputMiB leaves room for what "user bulk" writes for a few million accounts.
-const maxInputMiB = 8 << 10
+// An input is a file that a flag names, and what it holds.
+type input[T any] struct {
+	path    string
+	content T
+}
 
-// An input is a file that a flag names, and its text.
-type input struct{ path, text string }
+func shortText(r io.Reader) (string, error) { return textfile.ReadAll(r, 16) }
 
 // inputFlag adds a flag for a file, or "-" for standard input, which is read before the command runs.
-func inputFlag(cmd *cobra.Command, name, usage string) *input {
-	in, earlier := new(input), cmd.PreRunE
+func inputFlag[T any](cmd *cobra.Command, name, usage string, read func(io.Reader) (T, error)) *input[T] {
+	in, earlier := new(input[T]), cmd.PreRunE
 	cmd.Flags().StringVar(&in.path, name, "", usage)
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		if in.path != "" {
@@ -36,7 +39,7 @@ func inputFlag(cmd *cobra.Command, name, usage string) *input {
 				return err
 			}
 			defer file.Close()
-			if in.text, err = textfile.ReadAll(file, maxInputMiB); err != nil {
+			if in.content, err = read(file); err != nil {
 				return fmt.Errorf("%s: %w", in.path, err)
 			}
 		}
@@ -184,7 +187,7 @@ func catchUp(cmd *cobra.Command) (c contact, err error) {
 		}
 		if len(news.Ousted) > 0 {
 			return c, fmt.Errorf("these nodes were added with ids that the fleet had already given out, and have been removed: %s. "+
-				"Stop them, delete their files, add them again, and run this again", strings.Join(news.Ousted, ", "))
+				"Stop them, add them again, and run this again", strings.Join(news.Ousted, ", "))
 		}
 		if foreign += news.Foreign; news.Foreign > 0 {
 			continue

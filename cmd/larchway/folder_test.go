@@ -162,3 +162,10 @@ func TestReinviteWarnsOfRelaysThatDoNotWork(t *testing.T) {
 	d.run("user reinvite --all --out new.csv")
 	d.contains("the warning", d.said, "1 link(s) have relays that do not work: r2 is cut-off")
 }
+
+func TestAMissingSiteIsBlamedOnItsLine(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("node set --name r1 --site-dir missing")
+	before, _, _ := strings.Cut(d.read("r1.toml"), "\nsite-dir =")
+	d.contains("the error", fmt.Sprint(d.file("r1.toml").CheckPaths()), fmt.Sprintf("r1.toml:%d: site-dir", strings.Count(before, "\n")+2))
+}

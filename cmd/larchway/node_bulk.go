@@ -33,7 +33,7 @@ the newcomers. Each node's file is written afresh from the folder, and keeps you
 		Example: `  larchway node bulk mynet --list nodes.txt --out servers --operator-from 198.51.100.7/32
   sh servers/deploy.sh larchway_1.0.0_amd64.deb`,
 	}
-	list := inputFlag(cmd, "list", "the `file` of nodes")
+	list := inputFlag(cmd, "list", "the `file` of nodes", shortText)
 	out := cmd.Flags().String("out", "", "the `folder` to write to; it holds the nodes' keys")
 	cmd.Flags().StringSlice("operator-from", nil, "a `range` from which operators and monitors call exits (default: any)")
 	requireFlags(cmd, "list", "out")
@@ -42,7 +42,7 @@ the newcomers. Each node's file is written afresh from the folder, and keeps you
 		if err != nil {
 			return fmt.Errorf("--operator-from: %w", err)
 		}
-		listed, err := parseNodeList(list.text)
+		listed, err := parseNodeList(list.content)
 		if err != nil {
 			return fmt.Errorf("%s: %w", list.path, err)
 		}

@@ -144,6 +144,8 @@ func TestAnIDThatWasGivenOutTwiceStaysWithTheFirst(t *testing.T) {
 	d.run("node add --role relay --name r3 --addr ~15:17443 --offline")
 	d.refuses("fleet sync", "r3")
 	d.run("fleet sync")
+	d.refuses("node set --name r3", "no node in service")
+	d.run("node add --role relay --name r3 --addr ~15:17443")
 	equal(t, "relays in the first's pool", len(exit.Relays(fleet.Account{Pool: "first"}).Ranked), 1)
 }
 
@@ -165,6 +167,19 @@ func TestARestoredFolderGivesNoListedNodeNewKeys(t *testing.T) {
 	d.write("list", first+"r2 relay ~15:17443")
 	d.run(bulk)
 	d.contains("the report", d.said, "Added 0 node(s), making 3")
+}
+
+func TestARestoredFolderRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
+	const bulk = "node bulk --list list --out servers"
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.write("list", "r2 relay ~14:17443\n")
+	d.run(bulk)
+	d.run("node set --name r2 --addr ~15:17443")
+	d.run("node retire --name r2")
+	restore()
+	d.run(bulk)
+	d.contains("the report", d.said, "Added 0 node(s), making 2")
 }
 
 func TestARestoredFolderGoesOnEnrollingAccounts(t *testing.T) {

@@ -32,6 +32,9 @@ func nodeCommand(cmd *cobra.Command, role fleet.Role, settings []string, run fun
 		c := upgrade.Config{StateDir: *stateDir, Release: release(), Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		return upgrade.Run(cmd.Context(), c, func(ctx context.Context, p *upgrade.Process) error {
 			node, err := nodefile.Load(*config, role)
+			if err == nil {
+				err = node.CheckPaths()
+			}
 			if err != nil {
 				return err
 			}

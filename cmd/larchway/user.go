@@ -160,7 +160,7 @@ The names can then be given to new accounts.`,
   larchway user revoke mynet --invite-file leaked.txt`,
 	}
 	chosen := accountFlags(cmd)
-	inviteFile := inputFlag(cmd, "invite-file", "a `file` with an invite, whoever it was issued to")
+	inviteFile := inputFlag(cmd, "invite-file", "a `file` with an invite, whoever it was issued to", shortText)
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
@@ -177,7 +177,7 @@ The names can then be given to new accounts.`,
 }
 
 // accountsToRevoke says whose an invite was.
-func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*authority.Authority) ([]authority.User, error), inviteFile *input) ([]fleet.AccountID, error) {
+func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*authority.Authority) ([]authority.User, error), inviteFile *input[string]) ([]fleet.AccountID, error) {
 	if inviteFile.path == "" {
 		users, err := chosen(a)
 		return idsOf(users), err
@@ -197,8 +197,8 @@ func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*a
 	return []fleet.AccountID{id}, nil
 }
 
-func accountOfInvite(a *authority.Authority, file *input) (fleet.AccountID, error) {
-	invite, err := fleet.ParseInvite(file.text)
+func accountOfInvite(a *authority.Authority, file *input[string]) (fleet.AccountID, error) {
+	invite, err := fleet.ParseInvite(file.content)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", file.path, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -35,7 +36,7 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	f := cmd.Flags()
 	count := f.Int("count", 0, "how many accounts, named PREFIX1, PREFIX2 and so on")
 	prefix := f.String("prefix", "user", "the start of each name, with --count")
-	namesFile := inputFlag(cmd, "names-file", "a `file` of names, one a line")
+	namesFile := namesFlag(cmd)
 	out := f.String("out", "", "the CSV `file` to create")
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsOneRequired("count", "names-file")
@@ -46,7 +47,7 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 		if err != nil {
 			return err
 		}
-		names, err := bulkNames(cmd, namesFile, *prefix, *count)
+		names, err := bulkNames(namesFile, *prefix, *count)
 		if err != nil {
 			return err
 		}
@@ -58,10 +59,9 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	})
 }
 
-func bulkNames(cmd *cobra.Command, namesFile *input, prefix string, count int) ([]string, error) {
+func bulkNames(namesFile *input[nameList], prefix string, count int) ([]string, error) {
 	if namesFile.path != "" {
-		names, _, err := readNames(cmd, namesFile)
-		return names, err
+		return namesFile.content.names, nil
 	}
 	if count < 1 || count > maxBulk {
 		return nil, fmt.Errorf("--count: it must be from 1 to %d", maxBulk)
@@ -73,17 +73,24 @@ func bulkNames(cmd *cobra.Command, namesFile *input, prefix string, count int) (
 	return names, nil
 }
 
-// readNames says what it made of the file, since not every heading can be known for one.
-func readNames(cmd *cobra.Command, file *input) (names []string, heading string, err error) {
-	if names, heading, err = authority.ParseNames(file.text); err != nil {
-		return nil, "", fmt.Errorf("%s: %w", file.path, err)
-	}
-	under := ""
-	if heading != "" {
-		under = fmt.Sprintf(" under the heading %q", heading)
-	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "Read %d name(s)%s, from %q to %q.\n", len(names), under, names[0], names[len(names)-1])
-	return names, heading, nil
+type nameList struct {
+	names   []string
+	heading string
+}
+
+// namesFlag adds --names-file. It says what it made of the file, since not every heading can be known for one.
+func namesFlag(cmd *cobra.Command) *input[nameList] {
+	return inputFlag(cmd, "names-file", "a `file` of names, one a line", func(r io.Reader) (l nameList, err error) {
+		if l.names, l.heading, err = authority.ReadNames(r); err != nil {
+			return l, err
+		}
+		under := ""
+		if l.heading != "" {
+			under = fmt.Sprintf(" under the heading %q", l.heading)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Read %d name(s)%s, from %q to %q.\n", len(l.names), under, l.names[0], l.names[len(l.names)-1])
+		return l, nil
+	})
 }
 
 type inviteSink = func(name string, invite *fleet.Invite) error

@@ -95,14 +95,12 @@ A client that has stopped because its account ran out must be started again.`,
 // accountFlags adds the flags that name existing accounts, and returns what finds them.
 func accountFlags(cmd *cobra.Command) func(*authority.Authority) ([]authority.User, error) {
 	given := cmd.Flags().StringSlice("name", nil, "an account; may be repeated")
-	file := inputFlag(cmd, "names-file", "a `file` of names, one a line")
+	file := namesFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file")
-	return func(a *authority.Authority) (_ []authority.User, err error) {
+	return func(a *authority.Authority) ([]authority.User, error) {
 		names, heading := *given, ""
 		if file.path != "" {
-			if names, heading, err = readNames(cmd, file); err != nil {
-				return nil, err
-			}
+			names, heading = file.content.names, file.content.heading
 		}
 		if heading != "" {
 			if _, err := a.FindUsers(heading); err == nil {

@@ -86,13 +86,19 @@ func (x *Exit) load() directory.Load {
 		sessions += int64(x.census().last)
 	}
 	release, older := x.cfg.Process.Releases()
-	return directory.Load{
+	load := directory.Load{
 		Release: release, Older: older,
 		Sessions: int(sessions), Carriers: int(x.stats.joins.Load()),
 		BitsPerSecond: x.stats.bitsPerSecond.Load() + olders.Bits, MemoryBytes: x.memory.used(),
 		Fullness: min(1, max(x.memory.pressure()/newSessionPressure, float64(sessions)/float64(x.capacity()))),
 		Draining: x.draining(), Shares: x.shares.Notable(),
 	}
+	select {
+	case <-x.started:
+		load.Trunkless = x.trunks == nil || x.trunks.Stats().Trunks == 0
+	default:
+	}
+	return load
 }
 
 func (x *Exit) report(r metrics.Report) {

@@ -2,11 +2,16 @@ package relay
 
 import (
 	"context"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -135,4 +140,16 @@ func TestARelayWithNoTrunkIsNotOK(t *testing.T) {
 	f.await(operator.HealthCutOff)
 	f.refuse.Store(false)
 	f.await(operator.HealthOK)
+}
+
+func TestARelayWhoseCertificateIsNotThePinnedOneIsNotOK(t *testing.T) {
+	f, node := newSmallFleet(t)
+	public, private, _ := ed25519.GenerateKey(nil)
+	template, file := &x509.Certificate{DNSNames: []string{node.Record.Relay.ServerName}, NotAfter: time.Now().Add(time.Hour)}, filepath.Join(t.TempDir(), "site.pem")
+	testkit.Check(t, os.WriteFile(file, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: testkit.Must(x509.CreateCertificate(cryptorand.Reader, template, template, public, private))}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(private))})), 0o600))
+	node.CertFile, node.KeyFile = file, file
+	f.serve(node)
+	f.await(operator.HealthBehind)
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"crypto/tls"
 	"errors"
 	"net/netip"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
 // Health returns nil if a client that dialled now could reach an exit.
@@ -40,8 +42,21 @@ func (r *Relay) load() directory.Load {
 		Draining:      r.draining.Load(),
 		Connecting:    trunkless > 0 && trunkless <= connectTime,
 		CutOff:        trunkless > connectTime,
+		Behind:        pinFault(r.node),
 		Shares:        withoutAddresses(r.shares.Notable()),
 	}
+}
+
+// pinFault says if clients would refuse the certificate in the relay's cert-file, as after a renewal with a new key.
+func pinFault(n *nodefile.Node) string {
+	pin := n.Record.Relay.Pin
+	if n.CertFile == "" || pin == (carrier.Pin{}) {
+		return ""
+	}
+	if cert, err := tls.LoadX509KeyPair(n.CertFile, n.KeyFile); err != nil || carrier.PinOf(cert.Leaf.RawSubjectPublicKeyInfo) == pin {
+		return "" // a file that cannot be read leaves the last certificate in use
+	}
+	return `clients pin another certificate than its cert-file: tell them with "larchway node set --pin-cert"`
 }
 
 // connectTime is longer than a relay needs for a trunk, after its own start or the exits'.

@@ -4,6 +4,7 @@ package textfile
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -23,6 +24,20 @@ func ReadAll(r io.Reader, mebibytes int64) (string, error) {
 		return "", fmt.Errorf("it is larger than %d MiB", mebibytes)
 	}
 	return string(b), err
+}
+
+// Plain returns the text with "\n" after each line. It must be closed.
+func Plain(r io.Reader) io.ReadCloser {
+	plain, pipe := io.Pipe()
+	go func() {
+		w := bufio.NewWriter(pipe)
+		err := EachLine(r, func(_ int, line string) error {
+			_, err := fmt.Fprintln(w, line)
+			return err
+		})
+		pipe.CloseWithError(errors.Join(err, w.Flush()))
+	}()
+	return plain
 }
 
 // EachLine calls use with each line and its number, and stops at the first error,

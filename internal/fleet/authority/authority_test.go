@@ -223,7 +223,7 @@ func FuzzParsers(f *testing.F) {
 		if u, err := parseUser([]byte(text)); err == nil && testkit.Must(parseUser(u.entry())) != u {
 			t.Fatal("the account changed in a round trip")
 		}
-		_, _, _ = ParseNames(text)
+		_, _, _ = ReadNames(strings.NewReader(text))
 		_, _ = ParseRate(text)
 		_, _ = ParseExpiry(text, time.Unix(2e9, 0))
 	})

@@ -68,7 +68,7 @@ func (a *Authority) checkReplaceable(path string, n *Node) error {
 		return fmt.Errorf("%s is in the way: mend it, remove it or write elsewhere (%w)", path, err)
 	}
 	i, known := a.find(old.ID)
-	if old.Authority != a.PublicKey() || old.Seed() == [32]byte(n.Seed) || known && a.nodes[i].State == fleet.Retired {
+	if old.Authority != a.PublicKey() || old.Seed() == [32]byte(n.Seed) || a.ousted[old.Seed()] || known && a.nodes[i].State == fleet.Retired {
 		return nil
 	}
 	return fmt.Errorf("%s is the file of %s %q: write elsewhere, or remove it if that node is not in use", path, old.Role, old.Name)
@@ -109,10 +109,10 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 // because another copy wrote it: the records, and the node's name, keys and settings.
 func (a *Authority) Recover(path string) error {
 	file, err := nodefile.Load(path, nodefile.AnyRole)
-	if err != nil || file.Authority != a.PublicKey() {
+	if err != nil || file.Authority != a.PublicKey() || a.ousted[file.Seed()] {
 		return nil //nolint:nilerr // whoever writes there asks checkReplaceable
 	}
-	if i, known := a.find(file.ID); known && (a.nodes[i].Seed != nil && !a.nodes[i].owns(file) || a.nodes[i].Role != file.Role) {
+	if i, known := a.find(file.ID); known && (a.nodes[i].Seed != nil && !a.nodes[i].owns(file) || !sameNode(a.nodes[i].Record, file.Record)) {
 		return nil
 	}
 	records := slices.DeleteFunc(file.Records(), func(r *fleet.Record) bool {
@@ -129,11 +129,15 @@ func (a *Authority) Recover(path string) error {
 	i, _ := a.find(file.ID)
 	old := a.nodes[i]
 	latest := granted(file.Record) == granted(a.lastLearned(old).Record)
-	if !old.Unsure || old.State == fleet.Retired || old.Seed != nil && !latest {
+	if !old.Unsure || old.Seed != nil && !latest {
 		return nil
 	}
 	n := old.clone()
 	n.Seed, n.Settings, n.Unsure = new(file.Seed())[:], &file.Settings, !latest
+	if n.State == fleet.Retired { // a list may still have it under this name and address
+		n.Name, n.Addr, n.Unsure = file.Name, file.Addr(), false
+		return a.commit(n)
+	}
 	if _, free := a.Node(file.Name); free != nil {
 		n.Name = file.Name
 	}

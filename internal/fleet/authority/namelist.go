@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -20,13 +22,16 @@ var (
 	quotedPattern   = regexp.MustCompile(`"[^"]*"`)
 )
 
-// ParseNames reads a list of accounts' names, one a line, skipping empty lines
+// ReadNames reads a list of accounts' names, one a line, skipping empty lines
 // and those that start with "#". It may be a spreadsheet's export. If its first
 // row has a column's heading, that is returned apart, and picks the column.
-func ParseNames(text string) (names []string, heading string, err error) {
-	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
-	rows := csv.NewReader(strings.NewReader(text))
-	if rows.Comma, err = separatorOf(text); err != nil {
+func ReadNames(r io.Reader) (names []string, heading string, err error) {
+	plain := textfile.Plain(r)
+	defer plain.Close()
+	text := bufio.NewReaderSize(plain, 64<<10)
+	start, _ := text.Peek(text.Size()) // the rows meet any error again
+	rows := csv.NewReader(text)
+	if rows.Comma, err = separatorOf(string(start)); err != nil {
 		return nil, "", err
 	}
 	rows.Comment, rows.FieldsPerRecord, rows.TrimLeadingSpace = '#', -1, rows.Comma != '\t'
@@ -37,6 +42,8 @@ func ParseNames(text string) (names []string, heading string, err error) {
 			return nil, "", fmt.Errorf("line %d: %w", syntax.StartLine, syntax.Err)
 		} else if errors.Is(err, io.EOF) {
 			break
+		} else if err != nil {
+			return nil, "", err
 		}
 		if err := list.add(cleanNames(cells)); err != nil {
 			line, _ := rows.FieldPos(0)
@@ -99,7 +106,7 @@ func (l *nameList) add(cells []string) error {
 	if headingPattern.MatchString(name) {
 		return fmt.Errorf("%q looks like a heading: remove the lines above it, or if it is an account give it with --name", name)
 	}
-	l.names = append(l.names, name)
+	l.names = append(l.names, strings.Clone(name)) // and not the whole row
 	return checkUserName(name)
 }
 

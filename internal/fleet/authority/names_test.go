@@ -6,13 +6,12 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
-	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 )
 
 func TestNamesFiles(t *testing.T) {
 	read := func(text string) ([]string, error) {
-		names, _, err := ParseNames(testkit.Must(textfile.ReadAll(strings.NewReader(text), 1)))
+		names, _, err := ReadNames(strings.NewReader(text))
 		return names, err
 	}
 	for _, text := range []string{
@@ -42,6 +41,7 @@ func TestNamesFiles(t *testing.T) {
 		"a;b,name\nx,ada\n":            "either could part",
 		"name,Name\nada,bob\n":         "could each hold",
 		"name\n":                       "no names",
+		strings.Repeat("\x00", 1<<20):  "too long",
 	} {
 		_, err := read(text)
 		wantError(t, err, want)

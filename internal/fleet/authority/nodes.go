@@ -85,6 +85,7 @@ func (a *Authority) remember(n *Node) {
 	if i, known := a.find(n.ID); known {
 		if n.Seed == nil && a.nodes[i].Seed != nil {
 			delete(a.history, n.ID) // the id was another node's all along
+			a.ousted[[32]byte(a.nodes[i].Seed)] = true
 		}
 		a.nodes[i] = n
 	} else {

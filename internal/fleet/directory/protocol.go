@@ -68,6 +68,8 @@ type Load struct {
 	Connecting bool   `json:"connecting,omitempty"`
 	CutOff     bool   `json:"cut_off,omitempty"`
 	Behind     string `json:"behind,omitempty"`
+	// Trunkless says that no relay has a trunk to an exit.
+	Trunkless bool `json:"trunkless,omitempty"`
 	// Told is how many exits a relay announces itself to at a time. Zero is one.
 	Told int `json:"told,omitempty"`
 	// DiskFault says why the node's latest records are not on its disk.

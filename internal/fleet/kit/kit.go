@@ -62,7 +62,10 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 			warnings = append(warnings, fmt.Sprintf("the file of %s is not written, since another copy of the folder may have changed its settings. "+
 				"Copy it from its server to %s, and run this again.", n.Name, dir))
 		default:
-			err = errors.Join(err, writeNodeFile(dir, a, n))
+			edited, failed := writeNodeFile(dir, a, n)
+			if err = errors.Join(err, failed); edited && n.MayMove() {
+				warnings = append(warnings, n.Name+" has taken the edits in its file, and cannot move by itself until it is restarted with that.")
+			}
 		}
 		nodes = append(nodes, fmt.Sprintf("%s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0]))
 		write(n.Name+".nft", rules.of(n))
@@ -73,18 +76,18 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 }
 
 // writeNodeFile gives the folder any edits in the kit's file of n, and the file all that the folder has.
-func writeNodeFile(dir string, a *authority.Authority, n *authority.Node) error {
+func writeNodeFile(dir string, a *authority.Authority, n *authority.Node) (edited bool, err error) {
 	path := NodeFile(dir, n.Name)
 	settings, err := a.EditedSettings(n, path, func(string) bool { return false })
 	if err != nil {
-		return err
+		return false, err
 	}
 	if reflect.DeepEqual(settings, n.Settings) {
-		return a.WriteFile(n, path)
+		return false, a.WriteFile(n, path)
 	}
 	_, err = a.ChangeNode(n.Name, path, func(spec *authority.NodeSpec, _ *fleet.State) error {
 		spec.Settings = settings
 		return nil
 	})
-	return err
+	return true, err
 }

@@ -46,6 +46,8 @@ type Node struct {
 	MirrorKey [32]byte // as a Grant's
 
 	grant Grant
+	path  string         // of the file that it was read from
+	lines map[string]int // of the keys there
 }
 
 // New checks a grant and settings, and makes a node of them.

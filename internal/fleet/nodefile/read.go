@@ -60,7 +60,18 @@ func Parse(path string, data []byte) (*Node, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	n.path, n.lines = path, lines
 	return n, nil
+}
+
+// CheckPaths is for the node's own machine. It names the line of a file or folder that is not there.
+func (n *Node) CheckPaths() error {
+	for _, setting := range [][2]string{{"site-dir", n.SiteDir}, {"cert-file", n.CertFile}, {"key-file", n.KeyFile}} {
+		if _, err := os.Stat(setting[1]); setting[1] != "" && err != nil {
+			return fmt.Errorf("%s:%d: %s: %w", n.path, n.lines[setting[0]], setting[0], err)
+		}
+	}
+	return nil
 }
 
 // keyLines returns the top-level keys of valid TOML in order, and their lines.

@@ -24,8 +24,8 @@ const (
 	HealthOK         = "ok"
 	HealthDown       = "down"        // an exit did not answer, or no exit has heard a relay
 	HealthUnknown    = "unknown"     // a relay that may be reporting only to exits that did not answer, or have just started
-	HealthConnecting = "connecting"  // a relay that has had no trunk for a moment
-	HealthCutOff     = "cut-off"     // a relay with no trunk to any exit
+	HealthConnecting = "connecting"  // a node that has had no trunk for a moment
+	HealthCutOff     = "cut-off"     // a node with no trunk
 	HealthBehind     = "behind"      // a relay that cannot serve its latest record
 	HealthCatchingUp = "catching-up" // an exit that admits nobody yet
 	HealthDraining   = "draining"
@@ -125,7 +125,25 @@ func (o *Operator) Survey(ctx context.Context) Survey {
 		}
 		s.Relays = append(s.Relays, relay)
 	}
+	s.markTrunklessExits()
 	return s
+}
+
+// markTrunklessExits finds those that no relay reaches, though some relay reaches another.
+func (s Survey) markTrunklessExits() {
+	relayWorks := slices.ContainsFunc(s.Relays, func(r RelayState) bool { return r.Health == HealthOK })
+	if !relayWorks || !slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Health != HealthDown && !e.Load.Trunkless }) {
+		return
+	}
+	for i, e := range s.Exits {
+		switch {
+		case e.Health != HealthOK || !e.Load.Trunkless:
+		case time.Duration(e.UptimeSeconds)*time.Second < relaySilence:
+			s.Exits[i].Health = HealthConnecting
+		default:
+			s.Exits[i].Health = HealthCutOff
+		}
+	}
 }
 
 func nodeState(n *authority.Node, load directory.Load) NodeState {

@@ -53,3 +53,15 @@ func TestAMonitorTakesNoMajorityForTheTruth(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitThatNoRelayReachesIsNotOK(t *testing.T) {
+	for relay, want := range map[string]string{HealthOK: HealthCutOff, HealthDown: HealthOK} {
+		s := Survey{Relays: []RelayState{{NodeState: NodeState{Health: relay}}}, Exits: []ExitState{
+			{NodeState: NodeState{Health: HealthOK, Load: directory.Load{Trunkless: true}}, UptimeSeconds: 60},
+			{NodeState: NodeState{Health: HealthOK}},
+		}}
+		if s.markTrunklessExits(); s.Exits[0].Health != want || s.Exits[1].Health != HealthOK {
+			t.Errorf("with a relay that is %s: %+v", relay, s.Exits)
+		}
+	}
+}

@@ -50,8 +50,8 @@ func (n NodeState) ownNotes() (notes []string) {
 	}
 	if n.Load.Behind != "" {
 		notes = append(notes, fmt.Sprintf("%s cannot serve what clients are told of it, and needs its latest file or address: %q", n.Name, n.Load.Behind))
-	} else if n.Load.CutOff {
-		notes = append(notes, n.Name+` has no trunk to any exit. If their firewalls do not know its address, run "larchway node bulk" and its script again`)
+	} else if n.Health == HealthCutOff {
+		notes = append(notes, n.Name+` has no trunk. If the exits' firewalls do not know the relays' addresses, run "larchway node bulk" and its script again`)
 	}
 	if older := n.Load.Older; len(older) > 0 {
 		notes = append(notes, fmt.Sprintf("%s has %d older process(es) still at work, of versions %q", n.Name, len(older), slices.Sorted(slices.Values(older))))
