@@ -11,3 +11,8 @@ Found by an independent tester of the clients, a model (`udp-listener-cut`).
 Replies had not counted, lest a stranger keep a flow open. But only a flow that its user still holds can be kept so.
 
 **Test** (internal/exit): `TestAFlowThatOnlyListensStaysOpen`.
+
+## A flow that only sends
+
+The same tester found that a datagram to a name was dropped if its flow closed before the look-up ended (`udp-sent-then-closed`). A closed flow now stays until what waits for a name or a port has left.
+`TestADatagramThatWaitsForItsNameOutlivesItsFlow` shows it.

@@ -72,6 +72,7 @@ type Connection interface {
 type Association interface {
 	Serve(now session.Time) (next session.Time)
 	Send(now session.Time, to dest.Addr, p []byte)
+	Sending() bool
 	Close()
 }
 

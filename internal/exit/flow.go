@@ -26,7 +26,8 @@ type flow struct {
 	socket
 	id session.FlowID
 	// usedAt is when it last carried a datagram, either way.
-	usedAt session.Time
+	usedAt   session.Time
+	finished bool // the client has closed it
 }
 
 func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
@@ -70,6 +71,15 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	return f
 }
 
+// finishFlow closes a flow once what the client sent on it has left.
+func (s *live) finishFlow(id session.FlowID) {
+	if f := s.flows[id]; f != nil {
+		if f.finished = true; !f.Sending() {
+			s.closeFlow(id)
+		}
+	}
+}
+
 func (s *live) closeFlow(id session.FlowID) {
 	f := s.flows[id]
 	if f == nil {
@@ -89,7 +99,11 @@ func (f *flow) serveUDP(now session.Time) session.Time {
 	if f.Association == nil {
 		return session.Never
 	}
-	return f.Serve(now)
+	next := f.Serve(now)
+	if f.finished {
+		f.session.finishFlow(f.id)
+	}
+	return next
 }
 
 // countCarried charges the account for the replies that have left, and so not for those

@@ -2,10 +2,16 @@ package exit
 
 import (
 	"net"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/net/dns/dnsmessage"
+
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -43,4 +49,39 @@ func TestAFlowThatOnlyListensStaysOpen(t *testing.T) {
 	if survives(func(s *live, later session.Time) { s.flows[1].usedAt = later - flowIdle - 1 }) {
 		t.Error("a silent flow was kept, with no memory to spare")
 	}
+}
+
+func TestADatagramThatWaitsForItsNameOutlivesItsFlow(t *testing.T) {
+	listen := func() *net.UDPConn {
+		c := must(net.ListenUDP("udp", &net.UDPAddr{IP: localhost.AsSlice()}))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	server := func() (port uint16, arrived func() bool) {
+		c, got := listen(), new(atomic.Bool)
+		go func() {
+			_, err := c.Read(make([]byte, 1))
+			got.Store(err == nil)
+		}()
+		return c.LocalAddr().(*net.UDPAddr).AddrPort().Port(), got.Load
+	}
+	resolver, answer := listen(), make(chan struct{})
+	go testkit.ServeDNS(resolver, func(dnsmessage.Question) netip.Addr { <-answer; return localhost })
+	r := newRig(t, func(s *nodefile.Settings) { s.Resolver = resolver.LocalAddr().(*net.UDPAddr).AddrPort() })
+	x := r.exits[0]
+	p := r.play(x, r.account(fleet.Account{}))
+	port, arrived := server()
+	// An exit that has heard no relay is slow to give its first port.
+	p.until("a first datagram", func() bool {
+		_ = p.core.SendDatagram(x.now(), 1, dest.FromAddrPort(netip.AddrPortFrom(localhost, port)).Append(nil))
+		return arrived()
+	})
+	port, arrived = server()
+	_ = p.core.SendDatagram(x.now(), 2, dest.Addr{Name: "log.test", Port: port}.Append(nil))
+	p.until("the flow", func() bool { return x.stats.flows.Load() == 2 })
+	p.core.CloseFlow(x.now(), 2)
+	p.core.CloseFlow(x.now(), 1)
+	p.until("the closes", func() bool { return x.stats.flows.Load() < 2 })
+	close(answer)
+	p.until("the datagram, and the flow's end", func() bool { return arrived() && x.stats.flows.Load() == 0 })
 }

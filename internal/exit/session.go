@@ -128,7 +128,7 @@ func (s *live) handleEvents(now session.Time) (some bool) {
 		case session.Datagram:
 			s.onDatagram(now, e.Flow, e.Data)
 		case session.FlowClosed:
-			s.closeFlow(e.Flow)
+			s.finishFlow(e.Flow)
 		case session.NoteReceived:
 			s.onNote(now, e.Note, e.Data)
 		}

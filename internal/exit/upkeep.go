@@ -41,6 +41,7 @@ func (x *Exit) watchFleet() {
 			}
 		}
 		x.egress.SetExits(addrs)
+		x.trunks.Expect(x.fleet.Homes())
 		if state := x.fleet.State(); state == fleet.Retired {
 			retire()
 		} else {

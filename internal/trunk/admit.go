@@ -3,16 +3,11 @@ package trunk
 import (
 	"bytes"
 	"maps"
-	"net/netip"
 	"sync/atomic"
 	"time"
-
-	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (
-	// helloQueue lets every relay of a large fleet say Hello at once.
-	helloQueue = 1024
 	// maxSpares bounds one relay's channels, apart from the one in use.
 	maxSpares = 8
 
@@ -26,13 +21,6 @@ const (
 	// With over isolationOdds trunks failing for each that works, other relays are not worth a client's dials.
 	isolationOdds = 8
 )
-
-// A hello is a Hello that waits for its turn.
-type hello struct {
-	conn *udpio.Conn
-	from netip.AddrPort
-	data []byte
-}
 
 // accepted is the exit's end of a channel.
 type accepted struct {
@@ -59,16 +47,10 @@ func (l *Listener) admit() {
 	defer ticker.Stop()
 	for {
 		select {
-		case <-l.hellos.Ready():
-			h, ok := l.hellos.Pop()
-			if !ok {
-				continue
-			}
-			if welcome := l.welcome(h); welcome != nil {
-				_ = h.conn.WriteTo(welcome, h.from) // the relay will ask again
-			} else {
-				l.counts.refused.Add(1)
-			}
+		case <-l.hellos.relays.Ready():
+			l.answerNext(l.hellos.relays)
+		case <-l.hellos.strangers.Ready():
+			l.answerNext(l.hellos.strangers)
 		case job := <-l.jobs:
 			job()
 		case <-ticker.C:

@@ -66,9 +66,7 @@ func (l *Listener) inAdmit(f func()) {
 // Yield gives up every channel, oldest first. The sockets must no longer be read.
 func (l *Listener) Yield() (channels []Channel) {
 	l.inAdmit(func() {
-		for _, ok := l.hellos.Pop(); ok; {
-			_, ok = l.hellos.Pop()
-		}
+		l.hellos.discard()
 		current := *l.current.Swap(&map[uint16]*accepted{})
 		for _, c := range slices.SortedFunc(maps.Values(l.channels), func(a, b *accepted) int { return cmp.Compare(a.serial, b.serial) }) {
 			channels = append(channels, c.yield(current[c.peer] == c))

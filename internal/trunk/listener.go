@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/sys/loop"
 	"larchway.example/larchway/internal/sys/udpio"
@@ -65,7 +64,7 @@ type Listener struct {
 	cfg      ListenConfig
 	handler  Handler
 	conns    []*udpio.Conn
-	hellos   share.Queue[netip.Prefix, *hello] // by source
+	hellos   hellos
 	counts   counters
 	isolated atomic.Bool
 	jobs     chan func() // for the goroutine that admits
@@ -102,11 +101,11 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 		cfg:      cfg,
 		handler:  handler,
 		conns:    conns,
-		hellos:   share.NewQueue[netip.Prefix, *hello]("trunk handshakes", helloQueue),
 		jobs:     make(chan func()),
 		done:     make(chan struct{}),
 		channels: map[uint32]*accepted{},
 	}
+	l.hellos.init()
 	l.current.Store(&map[uint16]*accepted{})
 	for _, conn := range conns {
 		r := &listenReader{Listener: l, conn: conn}
@@ -118,9 +117,6 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 
 // Addr returns the address that the listener is bound to.
 func (l *Listener) Addr() netip.AddrPort { return l.conns[0].LocalAddr() }
-
-// Report describes the queue of handshakes, which strangers share with relays.
-func (l *Listener) Report() share.Report { return l.hellos.Report() }
 
 // Stats returns the counts so far.
 func (l *Listener) Stats() Stats { return l.counts.stats(len(*l.current.Load()), l.conns) }
@@ -198,7 +194,7 @@ func (r *listenReader) read(batch []udpio.Packet) {
 	for _, p := range batch {
 		switch typ, index := parsePrefix(p.Data); typ {
 		case typeHello:
-			if _, evicted := r.hellos.Add(share.Source(p.From.Addr()), &hello{r.conn, p.From, bytes.Clone(p.Data)}); evicted {
+			if r.hellos.add(&hello{r.conn, p.From, bytes.Clone(p.Data)}) {
 				r.counts.refused.Add(1)
 			}
 		case typeSealed:

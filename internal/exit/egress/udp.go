@@ -92,6 +92,9 @@ func (f *Flow) Close() {
 	f.mappings = nil
 }
 
+// Sending reports whether datagrams wait for a look-up or a port, which they do for seconds at most.
+func (f *Flow) Sending() bool { return f.waiting > 0 || len(f.held) > 0 }
+
 // Send sends one datagram, or drops it. It does not keep p.
 func (f *Flow) Send(now session.Time, to dest.Addr, p []byte) {
 	if to.Name == "" {

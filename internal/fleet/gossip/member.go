@@ -189,6 +189,16 @@ func (m *Member) Home(relay fleet.NodeID) netip.Addr {
 	return netip.Addr{}
 }
 
+// Homes returns that of each relay that is not retired.
+func (m *Member) Homes() (addrs []netip.Addr) {
+	for _, r := range m.ledger.Nodes() {
+		if r.Relay != nil && r.State != fleet.Retired {
+			addrs = append(addrs, r.Relay.Addr.Addr())
+		}
+	}
+	return addrs
+}
+
 // Heard is closed once another node has spoken, and so has had the chance to bring a later record of this one.
 func (m *Member) Heard() <-chan struct{} { return m.heard }
 

@@ -1,0 +1,83 @@
+package trunk
+
+import (
+	"net/netip"
+	"sync/atomic"
+
+	"larchway.example/larchway/internal/base/share"
+	"larchway.example/larchway/internal/sys/udpio"
+)
+
+// helloQueue lets every relay of a large fleet say Hello at once.
+const helloQueue = 1024
+
+// A hello is a Hello that waits for its turn.
+type hello struct {
+	conn *udpio.Conn
+	from netip.AddrPort
+	data []byte
+}
+
+// hellos are shared out by source. A flood can have any number of those, so the
+// sources at which the records have a relay wait apart from the rest.
+type hellos struct {
+	relays, strangers share.Queue[netip.Prefix, *hello]
+	known             atomic.Pointer[map[netip.Prefix]bool]
+}
+
+func (q *hellos) init() {
+	q.relays = share.NewQueue[netip.Prefix, *hello]("trunk handshakes", helloQueue)
+	q.strangers = share.NewQueue[netip.Prefix, *hello]("trunk handshakes", helloQueue)
+	q.expect(nil)
+}
+
+func (q *hellos) expect(relays []netip.Addr) {
+	known := map[netip.Prefix]bool{}
+	for _, addr := range relays {
+		known[share.Source(addr)] = true
+	}
+	q.known.Store(&known)
+}
+
+// add reports whether a Hello had to be dropped.
+func (q *hellos) add(h *hello) (evicted bool) {
+	source, queue := share.Source(h.from.Addr()), q.strangers
+	if (*q.known.Load())[source] {
+		queue = q.relays
+	}
+	_, evicted = queue.Add(source, h)
+	return evicted
+}
+
+func (q *hellos) discard() {
+	for _, queue := range []share.Queue[netip.Prefix, *hello]{q.relays, q.strangers} {
+		for _, ok := queue.Pop(); ok; {
+			_, ok = queue.Pop()
+		}
+	}
+}
+
+// Expect names the addresses of the network's relays, whose Hellos no stranger's may delay.
+func (l *Listener) Expect(relays []netip.Addr) { l.hellos.expect(relays) }
+
+// Report describes the queue of handshakes that has dropped more.
+func (l *Listener) Report() share.Report {
+	relays, strangers := l.hellos.relays.Report(), l.hellos.strangers.Report()
+	if relays.Drops > strangers.Drops {
+		return relays
+	}
+	return strangers
+}
+
+// answerNext answers the next Hello of a queue, if there is one.
+func (l *Listener) answerNext(queue share.Queue[netip.Prefix, *hello]) {
+	h, ok := queue.Pop()
+	if !ok {
+		return
+	}
+	if welcome := l.welcome(h); welcome != nil {
+		_ = h.conn.WriteTo(welcome, h.from) // the relay will ask again
+	} else {
+		l.counts.refused.Add(1)
+	}
+}
