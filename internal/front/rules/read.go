@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"larchway.example/larchway/internal/base/textfile"
@@ -30,45 +31,70 @@ func (s *Set) Read(r io.Reader) error {
 // pattern, or a line of a hosts file, an Adblock domain list, a V2Ray domain list
 // or a Clash rule set.
 func (s *Set) ReadList(action Action, r io.Reader) error {
+	clash := false
 	return eachLine(r, func(line string) error {
-		if line == "payload:" || strings.HasPrefix(line, "[Adblock") || strings.ContainsAny(line[:1], "!;") {
+		line, _, _ = strings.Cut(line, ";")
+		if clash = clash || line == "payload:"; line == "payload:" || strings.HasPrefix(line, "[Adblock") {
 			return nil
 		}
-		entry := strings.Trim(strings.TrimPrefix(line, "- "), `"' `)
+		entry := strings.Trim(strings.TrimPrefix(line, "- "), "\"' \t")
 		words := strings.FieldsFunc(entry, func(r rune) bool { return r == ',' || r == ' ' || r == '\t' })
 		if len(words) == 0 {
 			return nil
 		}
 		if ip, err := netip.ParseAddr(words[0]); err == nil && len(words) > 1 {
-			return s.addHosts(action, ip, words[1:])
+			return s.addColumns(action, ip, words[1:], strings.Contains(entry, ","))
 		}
 		kind, pattern, typed := strings.Cut(words[0], ":")
+		options := words[1:]
 		if len(words) > 1 && !typed {
-			kind, pattern = words[0], words[1]
+			kind, pattern, options = words[0], words[1], words[2:]
 		}
-		switch strings.ToLower(kind) {
-		case "full", "domain":
-			if typed && kind == "domain" { // V2Ray's means a suffix, and Clash's one host
-				return s.Add(action, pattern)
+		switch kind = strings.ToLower(kind); kind {
+		case "full", "domain", "domain-suffix", "ip-cidr", "ip-cidr6":
+			if slices.ContainsFunc(options, func(word string) bool { return strings.ContainsAny(word, ".:") }) {
+				return errOneALine
 			}
-			return s.addDomain(action, pattern, true)
-		case "domain-suffix", "ip-cidr", "ip-cidr6":
-			return s.Add(action, pattern)
+			if kind == "full" || kind == "domain" && !typed { // V2Ray's domain means a suffix, and Clash's one host
+				return s.addDomain(action, pattern, exact)
+			}
+			return s.add(action, pattern)
 		}
-		return s.Add(action, strings.TrimSuffix(strings.TrimPrefix(entry, "||"), "^"))
+		if domain, means := cutWildcard(entry); clash && !strings.ContainsAny(entry, ":/") && !isAddr(entry) {
+			return s.addDomain(action, domain, means)
+		}
+		return s.add(action, strings.TrimSuffix(strings.TrimPrefix(entry, "||"), "^"))
 	})
 }
 
-// addHosts takes the names on a line of a hosts file. A list sends its entries
-// nowhere, and its other lines are the machine's own names.
-func (s *Set) addHosts(action Action, ip netip.Addr, names []string) error {
+var errOneALine = errors.New("want one domain, address or range a line")
+
+func isAddr(word string) bool {
+	_, err := netip.ParseAddr(word)
+	return err == nil
+}
+
+// addColumns takes a line that begins with an address and goes on. That is a hosts
+// file's, unless commas or a number show it to be a table of addresses.
+func (s *Set) addColumns(action Action, ip netip.Addr, rest []string, commas bool) error {
+	if slices.ContainsFunc(rest, func(word string) bool { return isAddr(word) && word != ip.String() }) {
+		return errOneALine
+	}
+	// A list sends its entries nowhere, and its other lines are the machine's own names.
+	nowhere := !ip.IsGlobalUnicast() || ip.Is6() && ip.As16()[0] == 0xfe
+	if !nowhere && (commas || strings.Trim(rest[0], "0123456789.-") == "") {
+		return s.add(action, ip.String())
+	}
+	names := slices.DeleteFunc(rest, func(word string) bool { return isAddr(word) || !strings.Contains(word, ".") })
+	if len(names) == 0 && !nowhere && !ip.IsPrivate() {
+		return errors.New("it may be an address with a note, or a host's name; put # before a note")
+	}
 	for _, name := range names {
-		if _, err := netip.ParseAddr(name); err == nil && name != ip.String() {
-			return errors.New("want one address or range a line")
-		} else if err == nil || !strings.Contains(name, ".") {
-			continue
+		sc := listed
+		if domain, means := cutWildcard(name); means != exact {
+			name, sc = domain, suffix
 		}
-		if err := s.addDomain(action, name, true); err != nil {
+		if err := s.addDomain(action, name, sc); err != nil {
 			return err
 		}
 	}
@@ -79,12 +105,14 @@ func (s *Set) addHosts(action Action, ip netip.Addr, names []string) error {
 func eachLine(r io.Reader, use func(line string) error) error {
 	return textfile.EachLine(r, func(_ int, line string) error {
 		line, rest, _ := strings.Cut(line, "#")
-		if strings.HasPrefix(rest, "#") && line != "" && strings.TrimSpace(line) == line {
-			return errors.New("it hides part of a page, which only a browser can do; use a list of domains")
-		}
-		if line = strings.TrimSpace(line); line == "" {
+		entry := strings.TrimSpace(line)
+		if entry == "" || entry[0] == '!' || entry[0] == ';' {
 			return nil
 		}
-		return use(line)
+		// Adblock's ##, #@#, #?#, #$# and their like follow a site's name at once.
+		if strings.HasPrefix(strings.TrimLeft(rest, "@?$%"), "#") && strings.HasSuffix(line, entry) {
+			return errors.New("it changes part of a page, which only a browser can do; use a list of domains")
+		}
+		return use(entry)
 	})
 }

@@ -50,10 +50,28 @@ func digestOf(name string) digest {
 	return digest(sum[:])
 }
 
-// A domainRule is for the name itself, and if isSuffix for those under it too.
-type domainRule struct {
-	self, under Action
-	isSuffix    bool
+// A scope is which names a domain's rule is for. Of those that cover a name, the
+// earlier is the more specific.
+type scope uint8
+
+const (
+	exact    scope = iota // the name itself
+	listed                // the same, in a hosts file, where it is spelt as a user's suffix is
+	children              // those one label under it
+	below                 // all under it
+	suffix                // the name and all under it
+)
+
+// A domainRule has, for each scope, its action plus one, or zero.
+type domainRule [suffix + 1]uint8
+
+func (r domainRule) first(scopes ...scope) (Action, bool) {
+	for _, sc := range scopes {
+		if r[sc] != 0 {
+			return Action(r[sc] - 1), true
+		}
+	}
+	return 0, false
 }
 
 type rangeKey struct {
@@ -67,41 +85,65 @@ func keyOf(p netip.Prefix) rangeKey {
 }
 
 // Add adds a rule for each pattern: an IP address, a range such as 192.0.2.0/24,
-// or a domain and everything under it. It replaces any rule for the same pattern.
+// a domain and everything under it, or full: and one host. It replaces any rule
+// for the same pattern, and any hosts file's for the same name.
 func (s *Set) Add(action Action, patterns ...string) error {
 	for _, pattern := range patterns {
 		if err := s.add(action, pattern); err != nil {
 			return err
+		}
+		name, _ := parseDomain(pattern)
+		if rule := s.domains[digestOf(name)]; rule[listed] != 0 {
+			rule[listed] = 0
+			s.domains[digestOf(name)] = rule
 		}
 	}
 	return nil
 }
 
 func (s *Set) add(action Action, pattern string) error {
+	if host, ok := strings.CutPrefix(pattern, "full:"); ok {
+		return s.addDomain(action, host, exact)
+	}
 	prefix, err := netip.ParsePrefix(pattern)
 	if ip, ipErr := netip.ParseAddr(pattern); ipErr == nil {
 		prefix, err = ip.Prefix(ip.BitLen())
 	}
 	if err != nil {
-		return s.addDomain(action, pattern, false)
+		domain, _ := cutWildcard(pattern)
+		return s.addDomain(action, domain, suffix)
 	}
 	s.addRange(action, prefix.Masked())
 	return nil
 }
 
-func (s *Set) addDomain(action Action, pattern string, hostOnly bool) error {
-	domain, ok := parseDomain(strings.TrimPrefix(strings.TrimLeft(pattern, "*+"), "."))
+// cutWildcard returns a pattern's domain, and what its form means to Clash.
+func cutWildcard(pattern string) (domain string, means scope) {
+	for _, form := range [...]struct {
+		prefix string
+		means  scope
+	}{{"+.", suffix}, {"*.", children}, {".", below}} {
+		if domain, ok := strings.CutPrefix(pattern, form.prefix); ok {
+			return domain, form.means
+		}
+	}
+	return pattern, exact
+}
+
+func (s *Set) addDomain(action Action, text string, sc scope) error {
+	domain, ok := parseDomain(text)
 	if !ok {
-		return fmt.Errorf("%q is not a domain, an IP address or a range such as 192.0.2.0/24", pattern)
+		return fmt.Errorf("%q is not a domain, an IP address or a range such as 192.0.2.0/24", text)
 	}
 	if s.domains == nil {
 		s.domains = make(map[digest]domainRule)
 	}
-	key, rule := digestOf(domain), domainRule{action, action, true}
-	if hostOnly {
-		rule = s.domains[key]
-		rule.self = action
+	key := digestOf(domain)
+	rule := s.domains[key]
+	if sc == listed { // the same pattern, in another spelling
+		rule[exact] = 0
 	}
+	rule[sc] = uint8(action) + 1
 	s.domains[key] = rule
 	return nil
 }
@@ -140,7 +182,7 @@ func validDomain(domain string) bool {
 // Has reports whether any rule has this action.
 func (s *Set) Has(action Action) bool {
 	for _, rule := range s.domains {
-		if rule.self == action || rule.isSuffix && rule.under == action {
+		if slices.Contains(rule[:], uint8(action)+1) {
 			return true
 		}
 	}
@@ -166,13 +208,14 @@ func (s *Set) Find(to dest.Addr) (action Action, found bool) {
 		return s.Default, false
 	}
 	name := canonical(to.Name)
-	if rule, ok := s.domains[digestOf(name)]; ok {
-		return rule.self, true
+	if action, found := s.domains[digestOf(name)].first(exact, listed, suffix); found {
+		return action, true
 	}
-	for name != "" {
+	scopes := []scope{children, below, suffix}
+	for from := 0; name != ""; from = 1 {
 		_, name, _ = strings.Cut(name, ".")
-		if rule := s.domains[digestOf(name)]; rule.isSuffix {
-			return rule.under, true
+		if action, found := s.domains[digestOf(name)].first(scopes[from:]...); found {
+			return action, true
 		}
 	}
 	return s.Default, false

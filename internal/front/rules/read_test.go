@@ -1,0 +1,76 @@
+package rules
+
+import (
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
+)
+
+func expect(t *testing.T, s *Set, about string, want Action, hosts string) {
+	t.Helper()
+	for host := range strings.FieldsSeq(hosts) {
+		if got := s.Match(testkit.Must(dest.New(host, 443))); got != want {
+			t.Errorf("%q: %s has action %d, want %d", about, host, got, want)
+		}
+	}
+}
+
+func TestAnEntryMeansWhatItsFormatSays(t *testing.T) {
+	for _, tc := range []struct{ list, covered, spared string }{
+		{"192.0.2.1\t7", "192.0.2.1", ""},
+		{"192.0.2.1 ; SBL1\n198.51.100.0/24 ; SBL2", "192.0.2.1 198.51.100.9", ""},
+		{"192.0.2.1,CN", "192.0.2.1", ""},
+		{"payload:\n  - 'a.test'\n  - '192.0.2.0/24'\n  - 2001:db8::1", "a.test 192.0.2.1 2001:db8::1", "www.a.test"},
+		{"payload:\n  - '.a.test'", "www.a.test x.y.a.test", "a.test"},
+		{"payload:\n  - '*.a.test'", "www.a.test", "a.test x.y.a.test"},
+		{"payload:\n  - '+.a.test'", "a.test x.y.a.test", ""},
+		{"0.0.0.0 *.a.test", "www.a.test x.y.a.test", ""},
+		{"255.255.255.255 broadcasthost\nfe00::0 ip6-localnet\n10.0.0.2 nas\n192.0.2.1 a.test", "a.test", "10.0.0.2 192.0.2.1"},
+		{"DOMAIN,a.test,REJECT\n! see b.test##top\nc.test ## a note", "a.test c.test", "www.a.test b.test"},
+	} {
+		var s Set
+		if err := s.ReadList(Block, strings.NewReader(tc.list)); err != nil {
+			t.Errorf("%q: %v", tc.list, err)
+		}
+		expect(t, &s, tc.list, Block, tc.covered)
+		expect(t, &s, tc.list, Tunnel, tc.spared)
+	}
+}
+
+func TestAnEntryThatCouldBeMisreadNamesItsLine(t *testing.T) {
+	for _, line := range []string{
+		"a.test#@#.banner", "a.test#?#div", "a.test#$#abort", "a.test#@$?#x", "a.test#%#x",
+		"domain:a.test,domain:b.test", "DOMAIN,a.test,b.test", "full:*.a.test", "*ads.test", "192.0.2.1 spam",
+	} {
+		if err := new(Set).ReadList(Block, strings.NewReader("\n"+line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
+}
+
+func TestOneHostOutranksItsDomainInEitherOrder(t *testing.T) {
+	for _, host := range []string{"full:a.test", "DOMAIN,a.test", "0.0.0.0 a.test"} {
+		for _, lists := range [][]string{{host, "a.test"}, {"a.test", host}} {
+			var s Set
+			for _, list := range lists {
+				testkit.Check(t, s.ReadList(map[bool]Action{true: Block, false: Direct}[list == host], strings.NewReader(list)))
+			}
+			expect(t, &s, host, Block, "a.test")
+			expect(t, &s, host, Direct, "www.a.test")
+		}
+	}
+}
+
+func TestAUserCanOverruleAList(t *testing.T) {
+	for _, tc := range []struct {
+		list, pattern string
+		want          Action
+	}{{"full:a.test", "a.test", Block}, {"full:a.test", "full:a.test", Direct}, {"0.0.0.0 a.test", "a.test", Direct}} {
+		var s Set
+		testkit.Check(t, s.ReadList(Block, strings.NewReader(tc.list)))
+		testkit.Check(t, s.Add(Direct, tc.pattern))
+		expect(t, &s, tc.list+" and "+tc.pattern, tc.want, "a.test")
+	}
+}
