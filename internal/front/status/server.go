@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/front"
@@ -104,9 +105,19 @@ func (s *Server) statusFor(r *http.Request) report.Status {
 func HideRelays(st report.Status) report.Status {
 	st.Carriers = slices.Clone(st.Carriers)
 	for i := range st.Carriers {
-		st.Carriers[i].Relay = ""
+		c := &st.Carriers[i]
+		c.Relay, c.Reason = "", withoutAddresses(c.Reason)
 	}
 	return st
+}
+
+// withoutAddresses keeps those clauses of an error that are only words. The
+// others may have a relay's address, or the name that it poses as.
+func withoutAddresses(reason string) string {
+	clauses := slices.DeleteFunc(strings.Split(reason, ": "), func(clause string) bool {
+		return strings.ContainsFunc(clause, func(r rune) bool { return !unicode.IsLetter(r) && !strings.ContainsRune(" ',-/_", r) })
+	})
+	return strings.Join(clauses, ": ")
 }
 
 func writeJSON(w http.ResponseWriter, v any) {

@@ -89,6 +89,21 @@ func TestRelaysAreShownOnlyForTheKey(t *testing.T) {
 	}
 }
 
+func TestAHiddenRelayIsNotNamedByItsError(t *testing.T) {
+	for reason, want := range map[string]string{
+		"dial tcp 192.0.2.1:443: connect: connection refused":                  "connect: connection refused",
+		"read tcp [fe80::a]:1->[2001:db8::b]:443: i/o timeout":                 "i/o timeout",
+		"tls: failed: x509: certificate is valid for a.example, not b.example": "tls: failed",
+		"no answer": "no answer",
+	} {
+		st := outage()
+		st.Carriers[0].Reason = reason
+		if got := HideRelays(st).Carriers[0].Reason; got != want {
+			t.Errorf("%q is shown as %q", reason, got)
+		}
+	}
+}
+
 func TestDataUsedOutlastsItsCarriers(t *testing.T) {
 	s := NewServer(outage, "", "key")
 	for _, carriers := range [][]report.Carrier{
