@@ -83,6 +83,19 @@ func (st *Stream) Err() *ResetError {
 	return &st.cut.err
 }
 
+// writeErr is Err for the writer, who learns early if the bytes before the reset
+// wait for a reader. They may be the same, and it would wait for ever.
+func (st *Stream) writeErr() *ResetError {
+	c := st.cut
+	if c == nil || c.deaf || !c.stated || st.window.signal.queued || st.window.offered >= c.size {
+		return st.Err()
+	}
+	e := c.err
+	e.UpConfirmed, _ = st.out.Confirmed()
+	e.DownDelivered = st.in.Contiguous()
+	return &e
+}
+
 // Reset cuts the stream.
 //
 // At the client it does so at once, ignoring delivered and exact, and
@@ -147,7 +160,7 @@ func (st *Stream) deafen() {
 	st.cut.deaf = true
 	e.UpConfirmed, _ = st.out.Confirmed()
 	e.UpDelivered, e.DownDelivered = max(e.UpDelivered, e.UpConfirmed), st.in.Contiguous()
-	if st.s.config.Role == Exit {
+	if st.in.Truncate(); st.s.config.Role == Exit {
 		st.in.Discard()
 	}
 	if st.opened || st.s.config.Role == Client {

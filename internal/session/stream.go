@@ -88,7 +88,7 @@ func (st *Stream) SetFloors(send, receive int) {
 // driver must not read the stream's source.
 func (st *Stream) Room() int {
 	if st.cut != nil || st.out.Ended() {
-		st.wantsRoom = st.Err() == nil
+		st.wantsRoom = st.writeErr() == nil
 		return 0
 	}
 	room := st.room()
@@ -135,8 +135,8 @@ func (st *Stream) pressed() bool {
 func (st *Stream) Write(now Time, p []byte) (int, error) {
 	st.s.now = now
 	switch {
-	case st.Err() != nil:
-		return 0, st.Err()
+	case st.writeErr() != nil:
+		return 0, st.writeErr()
 	case st.out.Ended():
 		return 0, ErrWriteClosed
 	case st.cut != nil:
@@ -238,7 +238,7 @@ func (st *Stream) wakeReader() {
 
 func (st *Stream) wakeWriter() {
 	// Waking for a sliver of room would cost a system call for each packet.
-	if st.wantsRoom && (st.Err() != nil || st.cut == nil && st.room() >= st.worthWaking()) {
+	if st.wantsRoom && (st.writeErr() != nil || st.cut == nil && st.room() >= st.worthWaking()) {
 		st.wantsRoom, st.pressedAt = false, st.s.now
 		st.s.events.Push(Event{Kind: StreamWritable, Stream: st})
 	}

@@ -69,7 +69,7 @@ func (st *Stream) lapse() {
 	}
 	s.lapseAt = s.now + s.rtt()
 	for _, o := range s.sortedStreams() {
-		if o.cut == nil && !o.in.Whole() && o.window.offered > o.in.Credit(o.window.size) {
+		if o.Err() == nil && !o.in.Whole() && o.window.offered > o.in.Credit(o.window.size) {
 			o.raiseWindow(true)
 		}
 	}
@@ -89,7 +89,7 @@ func (st *Stream) tuneWindow(n int) {
 
 // reviewCredit tells the peer of new credit once it is worth a frame.
 func (st *Stream) reviewCredit() {
-	if st.forgotten || st.cut != nil || st.in.Whole() {
+	if st.forgotten || st.Err() != nil || st.in.Whole() {
 		return
 	}
 	w := &st.window
@@ -134,7 +134,9 @@ func (st *Stream) confirm(offset uint64, end bool) {
 
 func (st *Stream) offer() uint64 {
 	st.window.offered = st.in.Credit(st.window.size)
-	st.in.Offer(st.window.offered)
+	if st.in.Offer(st.window.offered); st.cut != nil {
+		st.wakeWriter() // see writeErr
+	}
 	return st.window.offered
 }
 

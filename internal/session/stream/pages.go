@@ -95,6 +95,19 @@ func (p *pages) load(offset uint64, b []byte) {
 	}
 }
 
+// truncate frees the pages that hold nothing below end.
+func (p *pages) truncate(end uint64) {
+	before := p.borrowed()
+	for i := int((end+pageSize-1)/pageSize - p.first); i < p.queue.Len(); i++ {
+		if slot := p.queue.At(i); *slot != nil {
+			freePages.Put(*slot)
+			*slot = nil
+			p.count--
+		}
+	}
+	p.loan.Charge(p.borrowed() - before)
+}
+
 // release frees all that lies below start. Nothing is stored from end on, so
 // when the two meet, a partly used page goes too.
 func (p *pages) release(start, end uint64) {

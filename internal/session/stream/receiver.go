@@ -22,7 +22,7 @@ type Receiver struct {
 	maxCredit     uint64 // the most ever offered
 	arrived       span.Set
 	ended         bool   // highest is the stream's size
-	owed          uint64 // bytes below it are stored whatever the budget says
+	owed          uint64 // see Owe
 }
 
 // NewReceiver returns a receiver whose peer starts with the given credit.
@@ -56,7 +56,7 @@ func (r *Receiver) Store(offset uint64, b []byte, last bool) error {
 	}
 	have := r.Contiguous()
 	if start := max(offset, have); start < end {
-		if end > max(r.owed, r.read+uint64(r.pages.floor)) && !r.affords(start, end) ||
+		if end > r.read+uint64(r.pages.floor) && !r.affords(start, end) ||
 			start > have && r.fragmented() {
 			return ErrNoRoom
 		}
@@ -89,15 +89,23 @@ func (r *Receiver) Read(p []byte) int {
 // Credit returns the offset that the peer may send up to: a window past what
 // was read, or as much of it as the budget allows.
 func (r *Receiver) Credit(window int) uint64 {
-	return max(r.owed, r.read+uint64(min(window, r.pages.allowance(r.read))))
+	return min(max(r.owed, r.read+uint64(window)), r.read+uint64(r.pages.allowance(r.read)))
 }
 
 // Offer notes that credit was sent to the peer.
 func (r *Receiver) Offer(credit uint64) { r.maxCredit = max(r.maxCredit, credit) }
 
-// Owe makes room for the bytes below size, which the peer delivers before its
-// reset takes effect whether or not anyone reads.
+// Owe opens the window to size, as far as the budget allows. The peer delivers
+// the bytes below it before its reset takes effect.
 func (r *Receiver) Owe(size uint64) { r.owed = size }
+
+// Truncate frees what lies beyond a hole, which will never be filled. Store may
+// not be called afterwards.
+func (r *Receiver) Truncate() {
+	r.ended, r.highest = r.Whole(), r.Contiguous()
+	r.pages.truncate(r.highest)
+	r.pages.release(r.read, r.highest)
+}
 
 // Discard frees everything and counts it as read. Store may not be called
 // afterwards.
