@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -18,6 +20,9 @@ const (
 	// Datagrams that arrive beyond these limits are dropped, as by a full socket.
 	maxQueuedBytes     = 1 << 20
 	maxQueuedDatagrams = 4096
+
+	// A datagram may wait this long for its turn, or be sent again; and for its name to be looked up.
+	sendTime, lookUpTime = 2 * time.Second, 5 * time.Second
 )
 
 // A PacketConn is a UDP socket at the exit. Datagrams are delivered whole and
@@ -29,6 +34,10 @@ type PacketConn struct {
 	queue  [][]byte // each begins with its source
 	queued int      // bytes
 	err    error    // set once closed
+
+	// Until a datagram is answered, it may be on its way.
+	unanswered int
+	sentBy     pilot.Time
 }
 
 var _ net.PacketConn = (*PacketConn)(nil)
@@ -71,6 +80,10 @@ func (pc *PacketConn) WriteTo(p []byte, addr net.Addr) (int, error) {
 	if err := c.pilot.SendDatagram(now, pc.flow, datagram); err != nil {
 		return 0, err
 	}
+	pc.unanswered++
+	if pc.sentBy = max(pc.sentBy, now+sendTime); to.Name != "" {
+		pc.sentBy = now + lookUpTime
+	}
 	return len(p), nil
 }
 
@@ -104,6 +117,7 @@ func (pc *PacketConn) ReadFrom(p []byte) (int, net.Addr, error) {
 }
 
 func (pc *PacketConn) receiveLocked(datagram []byte) {
+	pc.unanswered = max(pc.unanswered-1, 0)
 	if len(pc.queue) < maxQueuedDatagrams && pc.queued+len(datagram) <= maxQueuedBytes {
 		pc.queue = append(pc.queue, datagram)
 		pc.queued += len(datagram)
@@ -111,7 +125,8 @@ func (pc *PacketConn) receiveLocked(datagram []byte) {
 	}
 }
 
-// Close frees the socket at the exit.
+// Close frees the socket at the exit, a few seconds later if what was last
+// written may not have left it yet.
 func (pc *PacketConn) Close() error {
 	c := pc.client
 	now := c.lock()
@@ -119,7 +134,15 @@ func (pc *PacketConn) Close() error {
 	if pc.err != nil {
 		return net.ErrClosed
 	}
-	c.pilot.CloseFlow(now, pc.flow)
+	if pc.unanswered > 0 && now < pc.sentBy {
+		time.AfterFunc(pc.sentBy-now, func() {
+			now := c.lock()
+			defer c.unlock(now)
+			c.pilot.CloseFlow(now, pc.flow)
+		})
+	} else {
+		c.pilot.CloseFlow(now, pc.flow)
+	}
 	pc.failLocked(net.ErrClosed)
 	return nil
 }

@@ -76,18 +76,26 @@ func (a *directAssociation) Send(to dest.Addr, p []byte) {
 	}
 }
 
+// Close lets the queues empty first. A nil datagram follows the last through both.
 func (a *directAssociation) Close() error {
-	a.cancel()
+	time.AfterFunc(directTimeout, a.cancel)
+	select {
+	case a.named <- nil:
+	default:
+	}
 	return nil
 }
 
-// drain calls f for each datagram of a queue, until ctx ends.
+// drain calls f for each datagram of a queue, until ctx ends or a nil one comes.
 func drain(ctx context.Context, queue chan *directDatagram, f func(*directDatagram)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case d := <-queue:
+			if d == nil {
+				return
+			}
 			f(d)
 		}
 	}
@@ -115,9 +123,14 @@ func (a *directAssociation) resolve(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	})
+	select {
+	case a.ready <- nil:
+	case <-ctx.Done():
+	}
 }
 
 func (a *directAssociation) write(ctx context.Context) {
+	defer a.cancel()
 	var verdicts recent.Map[route, error]
 	drain(ctx, a.ready, func(d *directDatagram) {
 		err, known := verdicts.Get(d.route)

@@ -201,7 +201,7 @@ func (s *Session) addReceipt(d *draft, p *path) bool {
 	if 32+len(f.Bitmap) > d.room() {
 		return false
 	}
-	d.bytes = f.Append(d.bytes)
+	d.bytes, d.dated = f.Append(d.bytes), true
 	p.arrived.Sent()
 	p.news = max(p.news-1, 0)
 	return true

@@ -32,6 +32,8 @@ const (
 	smallDatagram = 360
 	// A driver that runs late hands over up to callBunch of a call's datagrams at once.
 	callBunch = 4
+	// leastPause is longer than a busy relay holds a packet, however short the round trip.
+	leastPause = 200 * time.Millisecond
 )
 
 // datagram is one that is being sent.
@@ -186,7 +188,7 @@ func (s *Session) datagramsFirst() bool {
 // packets are lost their repairs come late anyway, so there paths take turns.
 func (s *Session) flowletPath(usable []*path, h haste) *path {
 	q := &s.datagrams
-	if s.now-q.flowletAt > 2*s.rtt() || !slices.Contains(usable, q.flowlet) || q.flowlet.share.weight < poorWeight {
+	if s.now-q.flowletAt > max(2*s.rtt(), leastPause) || !slices.Contains(usable, q.flowlet) || q.flowlet.share.weight < poorWeight {
 		q.flowlet = s.pick(usable, urgent)
 	}
 	if q.flowletAt = s.now; q.flowlet == nil || !s.fits(q.flowlet, h > unhurried) {

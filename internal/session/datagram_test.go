@@ -83,6 +83,65 @@ func TestACallNeedsFewPacketsBesideItsOwn(t *testing.T) {
 	}
 }
 
+func TestDatagramsDoNotWaitOutAnOutageInATCPQueue(t *testing.T) {
+	for _, size := range []int{160, 1300} {
+		w := world(t, "clean", 1)
+		p := w.ConnectBy(session.Ordered, 4)
+		var oldest time.Duration
+		arrived := 0
+		p.Exit.OnEvent = func(e session.Event) {
+			if e.Kind == session.Datagram {
+				arrived++
+				oldest = max(oldest, w.Now-time.Duration(binary.BigEndian.Uint64(e.Data)))
+			}
+		}
+		talk := func(d time.Duration) {
+			for end := w.Now + d; w.Now < end; w.Run(20 * time.Millisecond) {
+				_ = p.Client.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint64(nil, uint64(w.Now)), make([]byte, size)...))
+				p.Client.Flush()
+			}
+		}
+		talk(5 * time.Second)
+		fault(t, w, "hold for=10s")
+		talk(20 * time.Second)
+		arrived = 0
+		if talk(2 * time.Second); oldest > 4*time.Second || arrived < 95 {
+			t.Errorf("%d bytes: one came after %v, and in the end %d of 100", size, oldest, arrived)
+		}
+	}
+}
+
+func TestDatagramsKeepTheirOrderWhereJitterExceedsTheRoundTrip(t *testing.T) {
+	w := world(t, "open,rtt=200us", 1)
+	p := w.Connect(4)
+	w.Run(time.Second)
+	carried := func() (bytes [4]uint64) {
+		for i, path := range p.Client.Paths() {
+			bytes[i] = path.BytesSent
+		}
+		return bytes
+	}
+	send := func() {
+		for range 500 {
+			_ = p.Client.SendDatagram(w.Now, 1, make([]byte, 1000))
+			p.Client.Flush()
+			w.Run(5 * time.Millisecond)
+		}
+	}
+	send() // which proves the paths
+	before := carried()
+	send()
+	used := 0
+	for i, after := range carried() {
+		if after-before[i] > 25000 {
+			used++
+		}
+	}
+	if used != 1 {
+		t.Errorf("they took %d paths, of which a relay that is held up lets one overtake another", used)
+	}
+}
+
 func TestDatagramsKeepTheirOrderOnALinkWithNoLossAndOutliveTheirPath(t *testing.T) {
 	const count, gap = 4000, time.Millisecond
 	w := world(t, "clean,relay.1.rtt=2ms,relay.2.rtt=5ms,relay.3.rtt=8ms", 1)

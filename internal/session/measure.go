@@ -28,6 +28,9 @@ func (s *Session) measure(p *path, e *sentPacket, f *wire.Receipt) {
 	}
 	rtt := max(s.now-e.At-time.Duration(f.Delay)*time.Microsecond, 20*time.Microsecond)
 	p.lastTrip = rtt
+	if in := &s.route.inbound; in.waited > rtt+lateDatagram/2 { // impossible, unless a clock has jumped
+		*in = inbound{}
+	}
 	if s.measureCongestion(p); s.telling(p, e) {
 		s.measureDelay(p, e, f, rtt)
 	}
@@ -41,6 +44,7 @@ type inbound struct {
 	offset uint32 // between the two clocks, roughly, in microseconds
 	least  rate.Floor
 	known  bool
+	waited time.Duration // the latest, above the least
 }
 
 // departure returns the earliest that a receipt which came on via can have been
@@ -53,10 +57,11 @@ func (s *Session) departure(via *path, f *wire.Receipt) Time {
 	}
 	took := time.Duration(int32(raw-in.offset)) * time.Microsecond
 	in.least.Add(s.now, took, bareMemory)
+	in.waited = took - in.least.Value()
 	if PathID(f.Path) == via.id && f.Largest+1 >= via.receipted {
 		return s.now // at any rate after all that is known to have arrived
 	}
-	return s.now - s.congestion.bare.Value() - (took - in.least.Value())
+	return s.now - s.congestion.bare.Value() - in.waited
 }
 
 // telling reports whether e's delay is that of the path as it is. What sat

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"golang.zx2c4.com/wireguard/replay"
@@ -25,6 +26,11 @@ const (
 	maxHoles = 64
 
 	maxClosedFlows = 1024 // ranges
+
+	// lateDatagram is longer than TCP stalls under heavy loss, as a rule.
+	lateDatagram = 3 * time.Second
+	roomForDate  = 14
+	noPath       = math.MaxUint32
 )
 
 type datagramReceiver struct {
@@ -107,6 +113,26 @@ func (s *Session) deliverDatagram(flow uint64, whole []byte) {
 		s.consumed(len(whole))
 		s.stats.PayloadReceived += uint64(len(whole))
 		s.events.Push(Event{Kind: Datagram, Flow: FlowID(flow), Data: whole})
+	}
+}
+
+// addDate tells the peer the time, in a receipt for no path, unless a real one has.
+func (s *Session) addDate(d *draft) {
+	if !d.dated && d.room() >= roomForDate {
+		d.bytes = wire.Receipt{Path: noPath, Arrival: uint32(s.now.Microseconds() & math.MaxUint32)}.Append(d.bytes)
+	}
+}
+
+// dropLateDatagrams takes back the datagrams among the events from first on, if
+// their packet has waited through an outage.
+func (s *Session) dropLateDatagrams(first int) {
+	if s.route.inbound.waited < lateDatagram {
+		return
+	}
+	for i := range s.events.Len() {
+		if e := s.events.Pop(); i < first || e.Kind != Datagram {
+			s.events.Push(e)
+		}
 	}
 }
 

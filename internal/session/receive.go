@@ -43,9 +43,12 @@ func (s *Session) HandlePacket(now Time, id PathID, number uint64, packet []byte
 	p.heardAt, s.heardAt = now, now
 	p.bytesReceived += uint64(len(packet))
 
-	a := arrival{via: p}
+	a, events := arrival{via: p}, s.events.Len()
 	if err := s.handleFrames(packet, &a, false); err != nil {
 		return fmt.Errorf("session: %w", err)
+	}
+	if p.kind == Ordered && a.receipts > 0 {
+		s.dropLateDatagrams(events)
 	}
 	p.health.RoundTrip(a.left)
 	if !a.refused {
@@ -107,7 +110,9 @@ func (s *Session) handleOuter(t wire.Type, r *wire.Reader, a *arrival) error {
 			return errManyReceipts
 		}
 		if f := r.Receipt(); r.Err() == nil {
-			a.left = max(a.left, s.departure(a.via, &f))
+			if left := s.departure(a.via, &f); f.Path != noPath {
+				a.left = max(a.left, left)
+			}
 			return s.handleReceipt(&f)
 		}
 	case wire.TypeRepaired:

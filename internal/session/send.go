@@ -24,6 +24,7 @@ type draft struct {
 	asks   bool
 	pings  bool
 	filler bool
+	dated  bool // it has a receipt, and so the time
 	block  *block
 	first  content
 	more   []content
@@ -189,6 +190,9 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		return nil
 	}
 
+	// An Ordered path keeps a packet through any outage. A receipt has the
+	// time on it, by which the peer can tell; see dropLateDatagrams.
+	dated := p.kind == Ordered && (kind == workDatagram || kind == workRepair && s.repairDue().lane == datagramLane)
 	switch {
 	case kind == workFiller:
 		s.route.trialDebt -= MaxPacket
@@ -200,11 +204,18 @@ func (s *Session) draftPayload(d *draft, usable []*path) *path {
 		s.addRepair(d)
 	case protect:
 		s.addSource(d, kind, l)
+	case dated:
+		d.limit -= roomForDate
+		s.addFrames(d, kind, l)
+		d.limit += roomForDate
 	default:
 		s.addFrames(d, kind, l)
 	}
 	if (s.answer.waiting > 0 || s.answer.repeats > 0 || p.receipted == 0) && d.room() >= roomForReceipts {
 		s.addReceipts(d, p)
+	}
+	if dated {
+		s.addDate(d)
 	}
 	if bulk {
 		s.chargeRun(d)

@@ -6,7 +6,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front"
@@ -22,6 +24,8 @@ type udpRelay struct {
 	// owner, if set, is the user of this machine who holds the control
 	// connection. Its address is every other user's too.
 	owner *uint32
+	// guarded says that other users may not use the proxy.
+	guarded bool
 
 	mu sync.Mutex
 	// app is the only sender heard. Its address is that of the control
@@ -45,7 +49,7 @@ func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Ad
 
 	control := udpio.Unmap(c.RemoteAddr().(*net.TCPAddr).AddrPort())
 	peer := control.Addr()
-	r := &udpRelay{conn: conn, app: netip.AddrPortFrom(peer, 0)}
+	r := &udpRelay{conn: conn, guarded: s.Password != "", app: netip.AddrPortFrom(peer, 0)}
 	// An application that announces some other address is behind a NAT, or has
 	// put its destination there. Either way its port means nothing to us.
 	if announced.IP.IsUnspecified() || announced.IP == peer {
@@ -69,18 +73,24 @@ func (s *Server) associate(ctx context.Context, c *front.Conn, announced dest.Ad
 		return
 	}
 
-	go r.forward(far)
+	own, forwarded := udpio.Unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()), make(chan struct{})
+	go func() { r.forward(far, own); close(forwarded) }()
 	_ = front.Copy(io.Discard, c, c.WaitReadable)
+	// What was sent before the end is still queued. A datagram to itself marks the
+	// queue's end, unless there is no room for it.
+	_, _ = conn.WriteToUDPAddrPort(nil, own)
+	_ = conn.SetReadDeadline(time.Now().Add(time.Second))
+	<-forwarded
 	conn.Close() // before the application can see the control connection end
 	c.Close()
 }
 
-// forward sends the application's datagrams on, until the socket is closed.
-func (r *udpRelay) forward(far front.Association) {
+// forward sends the application's datagrams on, until its deadline or one from own.
+func (r *udpRelay) forward(far front.Association, own netip.AddrPort) {
 	buf := make([]byte, datagramPrefix+dest.MaxLen+front.MaxDatagram+1)
 	for {
 		n, from, err := r.conn.ReadFromUDPAddrPort(buf)
-		if errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, os.ErrDeadlineExceeded) || udpio.Unmap(from) == own {
 			return
 		}
 		if to, payload, ok := parseDatagram(buf[:max(n, 0)]); err == nil && ok && r.admit(from) {
@@ -102,18 +112,19 @@ func (r *udpRelay) admit(from netip.AddrPort) bool {
 	from = udpio.Unmap(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.app.Port() == 0 && r.app.Addr() == from.Addr() && r.isOwners(from) {
-		r.app = from
+	if r.app.Port() != 0 || r.app.Addr() != from.Addr() {
+		return r.app == from
 	}
-	return r.app == from
-}
-
-func (r *udpRelay) isOwners(from netip.AddrPort) bool {
-	if r.owner == nil {
-		return true
+	if r.owner != nil {
+		uid, open := udpOwner(from, udpio.Unmap(r.conn.LocalAddr().(*net.UDPAddr).AddrPort()))
+		if !open || uid != *r.owner {
+			// A socket that has closed is nobody's. It claims no replies, so with
+			// no password it gains nothing that any user could not ask for.
+			return !open && !r.guarded
+		}
 	}
-	uid, ok := udpOwner(from, udpio.Unmap(r.conn.LocalAddr().(*net.UDPAddr).AddrPort()))
-	return ok && uid == *r.owner
+	r.app = from
+	return true
 }
 
 func (r *udpRelay) deliver(from dest.Addr, p []byte) {
