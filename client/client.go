@@ -50,8 +50,8 @@ type Config struct {
 	Invite string
 	// StateDir is where the Client keeps its count of dials and what it learns
 	// about relays. It is created if need be, and no two Clients can share it.
-	// If it is empty, the count passes only to the next Client with the same Invite
-	// and LocalAddr in this process. Restarting the process can then exceed the
+	// If it is empty, the count passes only to the next Client with the same LocalAddr, and
+	// an Invite that this one had, in this process. Restarting the process can then exceed the
 	// limit of six connections a minute.
 	StateDir string
 	// OnEvent is called for each event, in order, on a goroutine of its own. It
@@ -100,7 +100,8 @@ type Client struct {
 	driver   *driver.Driver
 	uplinks  uplink.Finder
 	crowd    crowd
-	news     waiter // woken by each event, and when the pilot stops
+	news     waiter          // woken by each event, and when the pilot stops
+	invites  map[string]bool // all that it has been given
 	links    []*link
 	conns    map[*Conn]struct{} // those whose streams have not ended
 	flows    map[session.FlowID]*PacketConn
@@ -133,6 +134,7 @@ func New(config Config) (*Client, error) {
 		done:    make(chan struct{}),
 		uplinks: uplink.Finder{Control: config.Control, LocalAddr: config.LocalAddr, DialResolver: config.DialResolver},
 		clock:   uptime.NewClock(),
+		invites: map[string]bool{invite.String(): true},
 		conns:   make(map[*Conn]struct{}),
 		flows:   make(map[session.FlowID]*PacketConn),
 	}
@@ -144,7 +146,7 @@ func New(config Config) (*Client, error) {
 		}
 	} else {
 		now, _ := c.clock.Read()
-		start.Gate = closedGates.restore(config, now)
+		start.Gate = closedGates.restore(subscriber{invite.String(), config.LocalAddr}, now)
 	}
 
 	c.mu.Lock()
@@ -201,7 +203,9 @@ func (c *Client) Close() (err error) {
 			err = errors.Join(c.saveGate(), c.saveMemory(), c.store.Close())
 		} else {
 			now := c.lock()
-			closedGates.save(c.config, c.pilot.GateAges(now))
+			for invite := range c.invites {
+				closedGates.save(subscriber{invite, c.config.LocalAddr}, c.pilot.GateAges(now))
+			}
 			c.unlock(now)
 		}
 		c.events.close()

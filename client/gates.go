@@ -17,7 +17,7 @@ var closedGates gateShelf
 type gateShelf struct{ gates sync.Map } // *savedGate by subscriber
 
 type subscriber struct {
-	invite string
+	invite string // as its String spells it
 	addr   netip.Addr
 }
 
@@ -27,14 +27,14 @@ type savedGate struct {
 }
 
 // save keeps a count for as long as it matters.
-func (s *gateShelf) save(c Config, ages []time.Duration) {
-	key, saved := subscriber{c.Invite, c.LocalAddr}, &savedGate{ages, uptime.Now()}
+func (s *gateShelf) save(key subscriber, ages []time.Duration) {
+	saved := &savedGate{ages, uptime.Now()}
 	s.gates.Store(key, saved)
 	time.AfterFunc(dial.Window, func() { s.gates.CompareAndDelete(key, saved) })
 }
 
-func (s *gateShelf) restore(c Config, now pilot.Time) dial.Gate {
-	found, _ := s.gates.Load(subscriber{c.Invite, c.LocalAddr})
+func (s *gateShelf) restore(key subscriber, now pilot.Time) dial.Gate {
+	found, _ := s.gates.Load(key)
 	if saved, ok := found.(*savedGate); ok {
 		return dial.RestoreGate(now, saved.ages, uptime.Since(saved.at))
 	}

@@ -25,6 +25,7 @@ func (c *Client) SetInvite(link string) error {
 	}
 	now := c.lock()
 	defer c.unlock(now)
+	c.invites[invite.String()] = true
 	return c.pilot.SetInvite(now, invite)
 }
 

@@ -33,7 +33,8 @@ func init() {
 		Long: `Start a session, and serve SOCKS5, HTTP proxy requests and a status page on one port.
 
 The invite comes from LINK ("-" for standard input), from --invite-file or from
-` + daemon.InviteVariable + `. It is remembered, so later runs need none of them.`,
+` + daemon.InviteVariable + `. It is remembered, so later runs need none of them. After
+relink, the file or variable counts again only once its link has changed.`,
 		Example: `  larchway client larchway://...
   curl -x socks5h://127.0.0.1:1080 https://site.example/
 
@@ -145,8 +146,9 @@ func (f *clientFlags) readInvite(args []string) (err error) {
 		f.Invite = strings.Join(args, " ")
 	case f.inviteFile != "":
 		f.Invite, err = readSecret(f.inviteFile)
+		f.Standing = f.inviteFile != "-"
 	default:
-		f.Invite = os.Getenv(daemon.InviteVariable)
+		f.Invite, f.Standing = os.Getenv(daemon.InviteVariable), true
 	}
 	return err
 }

@@ -113,7 +113,6 @@ func TestFrozenNodeStates(t *testing.T) {
 
 func TestFrozenClientState(t *testing.T) {
 	a, _ := thaw(t)
-	equal(t, "address", testkit.Must(daemon.Find("client")), daemon.Address{Proxy: "127.91.0.8:17480"})
 	c := testkit.Must(client.New(client.Config{
 		Invite: string(testkit.Must(os.ReadFile("client/invite"))), StateDir: "client",
 		Control: func(string, string, syscall.RawConn) error { return errors.New("this test sends nothing") },
@@ -123,6 +122,7 @@ func TestFrozenClientState(t *testing.T) {
 			}
 		},
 	}))
+	equal(t, "address", testkit.Must(daemon.Find("client")), daemon.Address{Proxy: "127.91.0.8:17480"})
 	if err := c.Close(); err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,8 @@ const (
 	fileVersion = 1
 	gateFile    = "gate.json"
 	lockFile    = "gate.lock"
+	// lockPatience outlasts a look by InUse, which takes the lock for a moment.
+	lockPatience = 200 * time.Millisecond
 )
 
 // A Folder is a client's state on disk. Only one process can have it open,
@@ -46,13 +49,26 @@ func OpenFolder(dir string) (*Folder, error) {
 	path := filepath.Join(dir, lockFile)
 	_, err := os.Stat(path)
 	f := &Folder{dir: dir, lock: flock.New(path), used: err == nil}
-	switch locked, err := f.lock.TryLock(); {
-	case err != nil:
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	switch locked, err := f.lock.TryLockContext(ctx, lockPatience/10); {
+	case err != nil && ctx.Err() == nil:
 		return nil, fmt.Errorf("state folder: %w", err)
 	case !locked:
 		return nil, fmt.Errorf("state folder %s is in use by another client", dir)
 	}
 	return f, nil
+}
+
+// InUse reports whether a client has dir open.
+func InUse(dir string) (bool, error) {
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return !free && err == nil, err
 }
 
 // Close unlocks the folder.

@@ -24,7 +24,10 @@ import (
 
 // Config is what the flags of the client command say.
 type Config struct {
-	Invite     string // empty for the one remembered in StateDir
+	Invite string // empty for the one remembered in StateDir
+	// Standing says that Invite is from a file or variable, which a restart reads again by itself.
+	Standing bool
+
 	StateDir   string
 	EventsFile string // empty for none
 	LocalAddr  netip.Addr
@@ -47,7 +50,7 @@ type Config struct {
 // Run serves until ctx ends, and then resets what is still open. It dials no
 // relay until its ports and its device are open.
 func Run(ctx context.Context, config Config) (err error) {
-	invite, err := chooseInvite(config.Invite, config.StateDir)
+	invite, err := chooseInvite(config)
 	if err != nil {
 		return err
 	}
@@ -68,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, MemoryLimit: int64(config.Buffer) << 20}
 	if config.EventsFile != "" {
-		events, err := openEventLog(config.EventsFile, config.Log)
+		events, err := openEventLog(config)
 		if err != nil {
 			return err
 		}
@@ -94,8 +97,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer c.Close()
 	router.Tunnel = front.Tunnel{Client: c}
 	address := Address{Proxy: reachable(listeners[0]), Password: config.Password, Key: front.Password(rand.Text())}
-	withdraw := announce(config.StateDir, invite, address, config.Log)
+	withdraw := announce(config, invite, address)
 	defer withdraw()
+	defer context.AfterFunc(ctx, withdraw)() // the port is free for others before the folder is
 
 	ctx, cancel := context.WithCancel(ctx)
 	var fronts sync.WaitGroup

@@ -13,6 +13,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 )
@@ -45,18 +46,20 @@ func TestOnlyLoopbackIsOpenWithoutAPassword(t *testing.T) {
 
 func TestStateFolderRemembersTheInviteAndAddress(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
-	_, err := chooseInvite("", dir)
+	config := Config{StateDir: dir, Log: log.Default()}
+	_, err := chooseInvite(config)
 	wantError(t, err, "no invite")
 
 	address := Address{Proxy: "127.0.0.1:1", Password: "secret"}
-	withdraw := announce(dir, "larchway://CUT", address, log.Default())
+	defer testkit.Must(dial.OpenFolder(dir)).Close()
+	withdraw := announce(config, "larchway://CUT", address)
 	if found, err := Find(dir); found != address || err != nil {
 		t.Errorf("found %v, %v", found, err)
 	}
 	withdraw()
 	_, err = Find(dir)
 	wantError(t, err, "no client is running")
-	_, err = chooseInvite("", dir)
+	_, err = chooseInvite(config)
 	wantError(t, err, filepath.Join(dir, inviteFile))
 }
 

@@ -3,15 +3,17 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log"
 	"os"
 	"path/filepath"
+	"unicode/utf8"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/status"
@@ -25,7 +27,8 @@ const (
 
 // The files that this package keeps in the state folder, beside package client's.
 const (
-	inviteFile     = "invite" // the link, which carries its own version
+	inviteFile     = "invite"       // the link, which carries its own version
+	standingFile   = "invite.given" // the fingerprint of the last standing link
 	addressFile    = "running.json"
 	addressVersion = 1
 )
@@ -55,57 +58,102 @@ func (a Address) Status(ctx context.Context) (report.Status, error) {
 	return status.Fetch(ctx, a.Proxy, cmp.Or(a.Password, a.Key))
 }
 
-// Find returns the address of the client that runs in a state folder.
-func Find(dir string) (Address, error) {
-	var a Address
-	err := statefile.Load(filepath.Join(dir, addressFile), addressVersion, &a)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("no client is running with the state folder %s; start one, or give its --state", dir)
-	}
-	return a, err
+// savedAddress is an Address in its file, whose strings must be UTF-8.
+type savedAddress struct {
+	Address
+	RawPassword []byte `json:"raw_password,omitempty"` // one that is not
 }
 
-// chooseInvite returns the link in given, or else the remembered one.
-func chooseInvite(given, dir string) (string, error) {
-	source := "the invite"
-	if given == "" {
-		source = filepath.Join(dir, inviteFile)
-		saved, err := os.ReadFile(source)
-		if errors.Is(err, fs.ErrNotExist) {
-			return "", fmt.Errorf("no invite: give the link as an argument, with --invite-file or in %s", InviteVariable)
-		}
-		if err != nil {
-			return "", err
-		}
-		given = string(saved)
+// Find returns the address of the client that runs in a state folder. A killed
+// one leaves its address behind, and by now any program may listen there.
+func Find(dir string) (Address, error) {
+	var saved savedAddress
+	running, err := dial.InUse(dir)
+	if running {
+		err = statefile.Load(filepath.Join(dir, addressFile), addressVersion, &saved)
 	}
-	invite, err := fleet.ParseInvite(given)
+	if !running && err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("no client is running with the state folder %s; start one, or give its --state", dir)
+	}
+	saved.Password = cmp.Or(front.Password(saved.RawPassword), saved.Password)
+	return saved.Address, err
+}
+
+// chooseInvite returns the link that config gives, or else the remembered one.
+// A standing link that is as it was at the last start yields to the remembered
+// one too, which differs only after a relink.
+func chooseInvite(config Config) (string, error) {
+	path := filepath.Join(config.StateDir, inviteFile)
+	saved, err := os.ReadFile(path)
+	if config.Invite == "" && errors.Is(err, fs.ErrNotExist) {
+		return "", fmt.Errorf("no invite: give the link as an argument, with --invite-file or in %s", InviteVariable)
+	}
+	if config.Invite == "" && err != nil {
+		return "", err
+	}
+	remembered, err := parseInvite(path, string(saved))
+	if config.Invite == "" {
+		return remembered, err
+	}
+	given, err := parseInvite("the invite", config.Invite)
+	last, _ := os.ReadFile(filepath.Join(config.StateDir, standingFile)) // without it, the given link is new
+	if err == nil && config.Standing && remembered != "" && remembered != given && string(last) == fingerprint(given) {
+		config.Log.Printf("using the link that relink gave, since the one given has not changed; to go back, relink again or remove %s", path)
+		return remembered, nil
+	}
+	return given, err
+}
+
+func parseInvite(source, text string) (string, error) {
+	invite, err := fleet.ParseInvite(text)
 	if err != nil {
 		return "", fmt.Errorf("reading %s: %w", source, err)
 	}
 	return invite.String(), nil
 }
 
+func fingerprint(invite string) string { return fmt.Sprintf("%x\n", sha256.Sum256([]byte(invite))) }
+
 // announce leaves in the state folder the invite, for the next run, and the
 // address, for other commands. A client runs without either, as on a full disk,
 // and says so. The caller's client must hold the folder's lock.
-func announce(dir, invite string, address Address, logger *log.Logger) (withdraw func()) {
-	if err := rememberInvite(dir, invite); err != nil {
-		logger.Printf("this invite is not remembered, so give it again next time: %v", err)
+func announce(config Config, invite string, address Address) (withdraw func()) {
+	if err := rememberStart(config, invite); err != nil {
+		config.Log.Printf("this invite is not remembered, so give it again next time: %v", err)
 	}
-	path := filepath.Join(dir, addressFile)
+	saved := savedAddress{Address: address}
+	if !utf8.ValidString(string(address.Password)) {
+		saved.Password, saved.RawPassword = "", []byte(address.Password)
+	}
+	path := filepath.Join(config.StateDir, addressFile)
 	withdraw = func() { os.Remove(path) }
-	if err := statefile.Save(path, addressVersion, address); err != nil {
+	if err := statefile.Save(path, addressVersion, saved); err != nil {
 		withdraw() // a killed client's, which may name another port
-		logger.Printf("other commands will need --proxy to find this client: %v", err)
+		config.Log.Printf("other commands will need --proxy to find this client: %v", err)
 	}
 	return withdraw
 }
 
+// rememberStart saves the invite that is in use, and then which standing link it belongs with.
+func rememberStart(config Config, invite string) error {
+	path := filepath.Join(config.StateDir, standingFile)
+	if config.Invite != "" && !config.Standing {
+		os.Remove(path) // as a rule there is none
+	}
+	if err := rememberInvite(config.StateDir, invite); err != nil || config.Invite == "" || !config.Standing {
+		return err
+	}
+	given, _ := parseInvite("", config.Invite) // chooseInvite has checked it
+	return writeIfChanged(path, fingerprint(given))
+}
+
 func rememberInvite(dir, invite string) error {
-	path := filepath.Join(dir, inviteFile)
-	if saved, err := os.ReadFile(path); err == nil && string(saved) == invite+"\n" {
+	return writeIfChanged(filepath.Join(dir, inviteFile), invite+"\n")
+}
+
+func writeIfChanged(path, text string) error {
+	if saved, err := os.ReadFile(path); err == nil && string(saved) == text {
 		return nil
 	}
-	return statefile.Write(path, []byte(invite+"\n"))
+	return statefile.Write(path, []byte(text))
 }

@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/testkit"
+)
+
+func TestAFullDiskLeavesNoPartOfAnEvent(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	path := filepath.Join(t.TempDir(), "events")
+	events := testkit.Must(openEventLog(Config{EventsFile: path, StateDir: t.TempDir(), Log: quiet}))
+	defer events.file.Close()
+	events.add(client.Event{Name: "first"})
+	var limit syscall.Rlimit
+	testkit.Check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	testkit.Check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: uint64(testkit.Must(os.Stat(path)).Size()) + 10, Max: limit.Max}))
+	events.add(client.Event{Name: "lost"})
+	testkit.Check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	events.add(client.Event{Name: "last"})
+	lines := strings.Fields(string(testkit.Must(os.ReadFile(path))))
+	if len(lines) != 2 || !json.Valid([]byte(lines[0])) || !json.Valid([]byte(lines[1])) {
+		t.Errorf("the file has %q", lines)
+	}
+}
+
+func TestEventsMayGoInAStateFolderThatIsNotThereYet(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new")
+	events, err := openEventLog(Config{EventsFile: filepath.Join(dir, "events"), StateDir: dir, Log: quiet})
+	testkit.Check(t, err)
+	events.file.Close()
+}
+
+func TestAnEventIsNotJoinedToHalfOfAnEarlierRuns(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events")
+	testkit.Check(t, os.WriteFile(path, []byte(`{"ti`), 0o600))
+	events := testkit.Must(openEventLog(Config{EventsFile: path, StateDir: t.TempDir(), Log: quiet}))
+	defer events.file.Close()
+	events.add(client.Event{Name: "next"})
+	if lines := strings.Fields(string(testkit.Must(os.ReadFile(path)))); len(lines) != 2 || !json.Valid([]byte(lines[1])) {
+		t.Errorf("the file has %q", lines)
+	}
+}
