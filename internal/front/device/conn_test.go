@@ -83,6 +83,15 @@ func TestAShutWindowOpensByALittle(t *testing.T) {
 	})
 }
 
+func TestAWindowNeverShowsMoreThanItWillKeep(t *testing.T) {
+	m := newMeter(&link{out: make(chan outgoing, 1)}, socketPair{})
+	m.stackEdge = stackRoom
+	m.took(smallBuffer) // before the stack's acknowledgement has passed
+	if window := m.windowUpdate().WindowSize(); window != smallBuffer/2 {
+		t.Errorf("the window is %d", window)
+	}
+}
+
 func TestDrainWaitsForWhatIsQueuedBeforeAFIN(t *testing.T) {
 	app, ours := connect(t)
 	testkit.Check(t, ours.SetWriteDeadline(time.Now().Add(time.Second)))

@@ -159,7 +159,11 @@ func (m *meter) announceLocked(scale int) uint16 {
 	return field
 }
 
-func (m *meter) wantedEdgeLocked() int64 { return min(m.stackEdge, max(m.invited, m.read+m.window)) }
+// wantedEdgeLocked leaves out what was read ahead of its acknowledgement. A sender sizes
+// its segments by the largest window that it has seen, and then waits for room for one.
+func (m *meter) wantedEdgeLocked() int64 {
+	return min(m.stackEdge, max(m.invited, min(m.read, m.confirmed)+m.window))
+}
 
 func (m *meter) openALittle() {
 	m.mu.Lock()
