@@ -28,5 +28,5 @@ func (c Config) serves(user uint32) bool {
 // Errors of Adopt, after which the connection is still the kernel's.
 var (
 	ErrNoHelper = errors.New("no TCP helper is running")
-	ErrBusy     = errors.New("the connection did not fall quiet")
+	ErrBusy     = errors.New("the connection did not fall quiet, or the helper is slow")
 )

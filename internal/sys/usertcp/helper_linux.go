@@ -29,6 +29,7 @@ const (
 	// Each adopted connection lengthens a list that the kernel walks for every
 	// TCP packet. One user gets half of these.
 	maxAdopted = 2048
+	awakeWait  = 100 * time.Millisecond
 )
 
 // helperAddr is abstract, so each network namespace has its own.
@@ -174,6 +175,24 @@ func dialHelper() (*net.UnixConn, error) {
 	return c, nil
 }
 
+// checkAwake sends a request with no socket, which every version refuses at once. One
+// with a socket cannot be withdrawn, so a helper that is paused would hold up its writer.
+func checkAwake() error {
+	helper, err := dialHelper()
+	if err != nil {
+		return err
+	}
+	defer helper.Close()
+	_ = helper.SetDeadline(time.Now().Add(awakeWait))
+	if _, err = helper.Write([]byte{version}); err == nil {
+		_, err = helper.Read(make([]byte, 1))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return ErrBusy
+	}
+	return nil // whatever else is wrong, the real request reports it
+}
+
 // Adopt has the helper take socket's connection from the kernel, which it can
 // once a segment has arrived and all that was written is acknowledged. Meanwhile
 // nobody may write to socket, and a read may fail with EPERM and be tried again.
@@ -181,6 +200,9 @@ func dialHelper() (*net.UnixConn, error) {
 func Adopt(socket *net.TCPConn, window int) (*Conn, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
+		return nil, err
+	}
+	if err := checkAwake(); err != nil {
 		return nil, err
 	}
 	helper, err := dialHelper()

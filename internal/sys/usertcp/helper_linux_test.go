@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/netns"
 	"larchway.example/larchway/internal/lab/testbed"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
 	"larchway.example/larchway/internal/sys/usertcp"
@@ -125,4 +126,23 @@ func TestAnOwnerWhoDissolvesItsConnectionHearsNoMore(t *testing.T) {
 	if err := testkit.Receive(t, ended); err == nil || !strings.Contains(err.Error(), "helper") {
 		t.Errorf("the helper went on until: %v", err)
 	}
+}
+
+func TestAHelperThatDoesNotAnswerHoldsUpNoWriter(t *testing.T) {
+	bedtest.NeedNamespaces(t)
+	ns := testkit.Must(netns.New())
+	defer netns.Close(ns)
+	testkit.Check(t, ns.IP("link set lo up"))
+	testkit.Check(t, ns.Do(func() error {
+		paused, ln := testkit.Must(net.Listen("unixpacket", "@larchway-tcp-helper")), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer paused.Close()
+		defer ln.Close()
+		c := testkit.Must(net.Dial("tcp", ln.Addr().String()))
+		defer c.Close()
+		start := time.Now()
+		if _, err := usertcp.Adopt(c.(*net.TCPConn), 1<<20); !errors.Is(err, usertcp.ErrBusy) || time.Since(start) > 3*time.Second {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
+		return nil
+	}))
 }
