@@ -15,4 +15,5 @@
 **Cost.** Such a program sees `ECONNABORTED`. A guest's socket is in another namespace, and learns only when it next sends. IPv6 waits for the session. A
 browser that opens a second QUIC connection to a server within 30 s gets through.
 
-**Tests.** `TestARestartAbortsWhatACrashLeftWaiting`, `TestIPv6OpensOnlyOnceTheExitHasSaidThatItCan`, `TestASecondTryMayComeFromANewSocket`.
+**Tests.** `TestARestartAbortsWhatACrashLeftWaitingInAGuest` is expected to fail. The others are
+`TestARestartAbortsWhatACrashLeftWaiting`, `TestIPv6OpensOnlyOnceTheExitHasSaidThatItCan`, `TestASecondTryMayComeFromANewSocket`.

@@ -10,12 +10,12 @@ NAT64 prefix was never found. With `nameserver fe80::1%eth0`, nothing resolved.
 is tied to its link, and no route can move it.
 
 **Fix.** The client asks the forwarder for a random name, and the device sees to whom that is passed. No other program can know the name, and it
-never leaves. Direct names and the NAT64 prefix are asked there, and a stand-in is never dialled. The firewall turns a link-local query back to its own
+never leaves. Direct names and the NAT64 prefix are asked there, and a stand-in is never dialled. The firewall turns a query that is tied to a link back to its own
 source address, where a relay that only the machine can reach passes it to the device.
 
 **Lost.** Letting the forwarder's own query out while we wait for it: its cache would mix real answers with stand-ins.
 
-**Cost.** One more field in `client.Config`. The rule for link-local queries turns connection tracking on, and needs Linux 5.12.
+**Cost.** One more field in `client.Config`. That rule turns connection tracking on, and needs Linux 5.12.
 
 **Tests.** `TestAForwardersUpstreamIsFoundByAProbeAlone`, `TestThePrefixIsAskedOfTheResolverThatTheCallerChooses`,
-`TestAStandInIsNeverDialledDirectly`, `TestALinkLocalResolverIsReplaced`.
+`TestAStandInIsNeverDialledDirectly`, `TestALookUpThatIsTiedToALinkIsAnswered`.

@@ -109,7 +109,8 @@ func (w *wholeDevice) resolverFor(ctx context.Context, address string) string {
 	last, _ := w.upstreams.Load(system)
 	up, _ := last.(upstream)
 	if time.Since(up.seen) > upstreamLife {
-		up.addr, _ = w.server.Upstream(ctx, system)
+		seen, _ := w.server.Upstream(ctx, system)
+		up.addr = routes.Meant(seen)
 		w.upstreams.Store(system, upstream{up.addr, time.Now()})
 	}
 	return cmp.Or(up.addr, system).String()

@@ -94,8 +94,7 @@ func (g *Guard) listen(protocol int, groups ...uint32) error {
 // hold makes the table that only a running client has.
 func (g *Guard) hold() error {
 	relay, err := listenForLookUps()
-	if err != nil { // as on a kernel with no IPv6, which needs none
-		g.held, err = holdTable(inputChain())
+	if err != nil {
 		return err
 	}
 	if g.held, err = holdTable(inputChain(relay.port), relay.chain()); err != nil {

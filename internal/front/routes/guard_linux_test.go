@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
+	vnetlink "github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/tun"
 
@@ -182,20 +183,50 @@ func TestGuestsAreKnownAndNeighboursKeptOut(t *testing.T) {
 	}
 }
 
-func TestALinkLocalResolverIsReplaced(t *testing.T) {
+func TestALookUpThatIsTiedToALinkIsAnswered(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
 	ip(t, "addr add fe80::2/64 dev lan nodad")
 	serve(t)
-	for _, network := range []string{"udp", "tcp"} {
-		resolver := net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-			return net.DialTimeout(network, "[fe80::1%lan]:53", ft.Timeout)
-		}}
-		if addrs, err := resolver.LookupNetIP(t.Context(), "ip4", "site.test."); err != nil || !device.StandInRange.Contains(addrs[0].Unmap()) {
-			t.Errorf("over %s: %v, %v", network, addrs, err)
+	lan := testkit.Must(net.InterfaceByName("lan")).Index
+	for server, dialer := range map[string]net.Dialer{fmt.Sprintf("[fe80::1%%%d]:53", lan): plain, "192.168.7.1:53": bound} {
+		testkit.Check(t, vnetlink.ConntrackTableFlush(vnetlink.ConntrackTable))
+		for _, network := range []string{"udp", "tcp"} {
+			resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return dialer.DialContext(ctx, network, server)
+			}}
+			if addrs, err := resolver.LookupNetIP(t.Context(), "ip4", "site.test."); err != nil || !device.StandInRange.Contains(addrs[0].Unmap()) {
+				t.Errorf("%s over %s: %v, %v", server, network, addrs, err)
+			}
+		}
+		if meant := Meant(deviceResolver); meant.String() != server {
+			t.Errorf("a query for %s was taken for one for %v", server, meant)
 		}
 	}
+}
+
+func TestARestartAbortsWhatACrashLeftWaitingInAGuest(t *testing.T) {
+	testkit.KnownIssue(t, "after a crash of --tun, a container's or virtual machine's connection is reset only when it next sends")
+	if !isolate(t) {
+		return
+	}
+	guest := attach(t, "box", 1)
+	_, client := serve(t)
+	c := dialFrom(t, guest, "tcp", fmt.Sprint("192.0.2.1:", ft.Serve(t, ft.Echo)))
+	ft.Send(t, c, "hello")
+	ft.Expect(t, c, "hello")
+	restart(t, client)
+	testkit.Check(t, c.SetDeadline(time.Now().Add(3*time.Second)))
+	if _, err := c.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("it still waits")
+	}
+}
+
+func restart(t *testing.T, client io.Closer) {
+	testkit.Check(t, client.Close())
+	testkit.Eventually(t, "the device has gone", func() bool { _, err := net.InterfaceByName(Device); return err != nil })
+	serve(t)
 }
 
 func TestARestartAbortsWhatACrashLeftWaiting(t *testing.T) {
@@ -211,9 +242,7 @@ func TestARestartAbortsWhatACrashLeftWaiting(t *testing.T) {
 		ft.Expect(t, c, "hello")
 		conns = append(conns, c)
 	}
-	testkit.Check(t, client.Close())
-	testkit.Eventually(t, "the device has gone", func() bool { _, err := net.InterfaceByName(Device); return err != nil })
-	serve(t)
+	restart(t, client)
 	for _, c := range conns[:2] {
 		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNABORTED) {
 			t.Errorf("to %v: %v", c.RemoteAddr(), err)

@@ -71,15 +71,13 @@ func (h *heldTable) mend() error {
 func (h *heldTable) close() error { return h.conn.CloseLasting() }
 
 // inputChain keeps the network from posing as the tunnel, and from reaching a port of ours.
-func inputChain(ports ...uint16) chain {
+func inputChain(port uint16) chain {
 	rules := []rule{accept("loopback", comesBy("lo")), accept("the tunnel", comesBy(Device))}
 	for _, f := range families {
 		rules = append(rules, drop(fmt.Sprint("to ", f.address), goesTo(netip.PrefixFrom(f.address, f.address.BitLen()))))
 	}
-	for _, port := range ports {
-		for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
-			rules = append(rules, drop("to the relay of look-ups", goesTo(netip.MustParsePrefix("::/0")), isProtocol(protocol), goesToPort(port)))
-		}
+	for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
+		rules = append(rules, drop("to the relay of look-ups", isProtocol(protocol), goesToPort(port)))
 	}
 	return filter("input", nftables.ChainHookInput, nftables.ChainPolicyAccept, rules)
 }

@@ -7,16 +7,18 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// A socket that asks a link-local resolver is tied to that link, so no route can
-// lead it to the device. The firewall turns its queries back to the address that
-// they came from, where a lookUpRelay passes them to the device.
+// A socket that asks a link-local resolver is tied to that link, so no route can lead
+// it to the device. So are those of NetworkManager's dnsmasq. The firewall turns their
+// queries back to the address that they came from, where a lookUpRelay passes them on.
 type lookUpRelay struct {
 	udp  *net.UDPConn
 	tcp  *net.TCPListener
@@ -28,12 +30,12 @@ const relayTimeout, maxRelayed = 10 * time.Second, 256
 
 func listenForLookUps() (*lookUpRelay, error) {
 	for {
-		tcp, err := net.ListenTCP("tcp6", nil)
+		tcp, err := net.ListenTCP("tcp", nil)
 		if err != nil {
 			return nil, err
 		}
 		port := tcp.Addr().(*net.TCPAddr).Port
-		udp, err := net.ListenUDP("udp6", &net.UDPAddr{Port: port})
+		udp, err := net.ListenUDP("udp", &net.UDPAddr{Port: port})
 		if err == nil {
 			return &lookUpRelay{udp, tcp, uint16(port), make(chan struct{}, maxRelayed)}, nil
 		}
@@ -45,16 +47,61 @@ func listenForLookUps() (*lookUpRelay, error) {
 
 // chain returns the rules that lead here.
 func (r *lookUpRelay) chain() chain {
-	rules := []rule{accept("the client's own", isMarked())}
-	for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
-		rules = append(rules, rule{"look-ups at a link-local resolver", slices.Concat(
-			goesTo(netip.MustParsePrefix("fe80::/10")), isProtocol(protocol), goesToPort(dnsPort), []expr.Any{
-				&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: 8, Len: 16}, // the source
-				&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, r.port)},
-				&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV6, RegAddrMin: 1, RegProtoMin: 2, Specified: true},
-			})})
+	rules := []rule{
+		accept("the client's own", isMarked()), accept("the tunnel", leavesBy(Device)), accept("loopback", leavesBy("lo")),
+		accept("the relay's own", goesTo(netip.PrefixFrom(deviceResolver.Addr(), 32))),
+	}
+	for _, version := range []struct {
+		id           byte
+		source, size uint32 // of the address in the header
+	}{{unix.NFPROTO_IPV4, 12, 4}, {unix.NFPROTO_IPV6, 8, 16}} {
+		for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
+			rules = append(rules, rule{"look-ups that are tied to a link", slices.Concat(
+				meta(expr.MetaKeyNFPROTO, version.id), isProtocol(protocol), goesToPort(dnsPort), []expr.Any{
+					&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: version.source, Len: version.size},
+					&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, r.port)},
+					&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(version.id), RegAddrMin: 1, RegProtoMin: 2, Specified: true},
+				})})
+		}
 	}
 	return chain{nftables.Chain{Name: "lookups", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityNATDest}, rules}
+}
+
+// Meant returns the resolver that a query was meant for, given the one that the device
+// saw it sent to. For one that was relayed, that is whom the latest such was meant for.
+func Meant(seen netip.AddrPort) (meant netip.AddrPort) {
+	if seen != deviceResolver {
+		return seen
+	}
+	var longest uint32
+	for _, flow := range turnedBack() {
+		if addr, _ := netip.AddrFromSlice(flow.Forward.DstIP); flow.Forward.Protocol == unix.IPPROTO_UDP && flow.TimeOut >= longest {
+			longest, meant = flow.TimeOut, netip.AddrPortFrom(addr.Unmap().WithZone(zoneOf(flow.Forward.SrcIP)), dnsPort)
+		}
+	}
+	return meant
+}
+
+// turnedBack returns what the kernel remembers of the look-ups that were relayed.
+func turnedBack() (flows []*netlink.ConntrackFlow) {
+	for _, f := range families {
+		all, _ := netlink.ConntrackTableList(netlink.ConntrackTable, netlink.InetFamily(f.id)) // a part of them may do
+		flows = append(flows, slices.DeleteFunc(all, func(flow *netlink.ConntrackFlow) bool {
+			return flow.Forward.DstPort != dnsPort || flow.Reverse.SrcPort == dnsPort || !flow.Reverse.SrcIP.Equal(flow.Forward.SrcIP)
+		})...)
+	}
+	return flows
+}
+
+// zoneOf returns the link of one of our link-local addresses, and "" for any other.
+func zoneOf(own net.IP) string {
+	addrs, _ := netlink.AddrList(nil, unix.AF_INET6)
+	for _, addr := range addrs {
+		if own.IsLinkLocalUnicast() && addr.IP.Equal(own) {
+			return strconv.Itoa(addr.LinkIndex)
+		}
+	}
+	return ""
 }
 
 // serve runs until close. The firewall must keep other hosts away by then.

@@ -11,10 +11,13 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/vishvananda/netlink"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
@@ -143,8 +146,11 @@ func expect(t *testing.T, when string, leaves bool, d net.Dialer, addrs ...strin
 		left := false
 		if err == nil {
 			_, err = c.Write([]byte("x"))
-			from := c.LocalAddr().(*net.UDPAddr).IP.String()
-			left = err == nil && (from == "192.168.7.2" || from == "fd07::2")
+			from := c.LocalAddr().(*net.UDPAddr)
+			relayed := slices.ContainsFunc(turnedBack(), func(f *netlink.ConntrackFlow) bool {
+				return int(f.Forward.SrcPort) == from.Port && f.Forward.DstIP.Equal(c.RemoteAddr().(*net.UDPAddr).IP)
+			})
+			left = err == nil && !relayed && (from.IP.String() == "192.168.7.2" || from.IP.String() == "fd07::2")
 			c.Close()
 		}
 		if left != leaves {

@@ -39,3 +39,6 @@ func Exempt(network, address string, socket syscall.RawConn) error { return errU
 
 // Uplink knows of no resolver on this system.
 func Uplink() (netip.AddrPort, bool) { return netip.AddrPort{}, false }
+
+// Meant returns what it is given on this system.
+func Meant(seen netip.AddrPort) netip.AddrPort { return seen }
