@@ -113,7 +113,7 @@ func TestAnOwnerWhoDissolvesItsConnectionHearsNoMore(t *testing.T) {
 			}
 		}
 	}()
-	first := testkit.Must(site.Host.Dial(t.Context(), "tcp", site.Listen.String()))
+	first := testkit.Must(site.Dial(t.Context(), "tcp", site.Listen.String()))
 	copied := testkit.Must(first.(*net.TCPConn).File())
 	defer copied.Close()
 	own, ended := adopt(t, site.Host, first), make(chan error, 1)
