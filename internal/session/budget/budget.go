@@ -66,9 +66,10 @@ type Loan struct {
 }
 
 // Want says how much one of the session's streams could use. A stream can have
-// a quarter of a pool.
+// a quarter of a pool. The pool does not shrink from under what the session still holds,
+// or a stream whose reader has paused would leave the others nothing.
 func (l *Loan) Want(bytes int) {
-	if n := 4 * int64(bytes); n != l.wants && !l.closed {
+	if n := max(4*int64(bytes), min(l.wants, 4*int64(l.held))); n != l.wants && !l.closed {
 		l.pool.wanted.Add(n - l.wants)
 		l.wants = n
 	}
