@@ -38,7 +38,7 @@ func (f *Finder) Routes(addrs []netip.Addr) (routes map[netip.Addr][]dial.Route,
 	routes = make(map[netip.Addr][]dial.Route)
 	if f.LocalAddr.IsValid() {
 		for _, addr := range addrs {
-			if !f.LocalAddr.IsUnspecified() && addr.Is4() != f.LocalAddr.Unmap().Is4() {
+			if routes[addr] = []dial.Route{{}}; f.Unreachable(addr) {
 				routes[addr] = nil
 			}
 		}
@@ -78,17 +78,23 @@ func besides(uplinks []dial.Route, source, addr netip.Addr) []dial.Route {
 
 // Unreachable reports whether the machine is known to have no route to addr.
 func (f *Finder) Unreachable(addr netip.Addr) bool {
-	if f.LocalAddr.IsValid() {
-		return false
+	if f.bound() && addr.Is4() != f.LocalAddr.Unmap().Is4() {
+		return true
 	}
 	_, err := f.source(addr)
 	return noRoute(err)
 }
 
+func (f *Finder) bound() bool { return f.LocalAddr.IsValid() && !f.LocalAddr.IsUnspecified() }
+
 // source returns the address that the system would send to addr from. To connect
 // a UDP socket sends nothing.
 func (f *Finder) source(addr netip.Addr) (netip.Addr, error) {
-	conn, err := (&net.Dialer{Control: f.Control}).Dial("udp", netip.AddrPortFrom(addr, discardPort).String())
+	dialer := net.Dialer{Control: f.Control}
+	if f.bound() {
+		dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(f.LocalAddr, 0))
+	}
+	conn, err := dialer.Dial("udp", netip.AddrPortFrom(addr, discardPort).String())
 	if err != nil {
 		return netip.Addr{}, err
 	}

@@ -37,8 +37,16 @@ func TestRoutes(t *testing.T) {
 		t.Errorf("to the machine itself: %v", ways)
 	}
 	routes, _ = (&Finder{LocalAddr: loopback}).Routes([]netip.Addr{loopback, v6})
-	if ways, known := routes[v6]; !known || ways != nil || len(routes) != 1 {
+	if ways, known := routes[v6]; !known || ways != nil || len(routes[loopback]) != 1 {
 		t.Errorf("from an IPv4 address: %v", routes)
+	}
+}
+
+func TestALocalAddressThatTheMachineLacksHasNoRoute(t *testing.T) {
+	relay := netip.MustParseAddr("127.0.0.1")
+	routes, _ := (&Finder{LocalAddr: netip.MustParseAddr("192.0.2.77")}).Routes([]netip.Addr{relay})
+	if ways, known := routes[relay]; !known || ways != nil {
+		t.Errorf("the routes are %v", routes)
 	}
 }
 
