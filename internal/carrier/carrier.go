@@ -22,6 +22,8 @@ const (
 	// It outlasts a session's five-minute wait, so that a carrier can come back
 	// from an outage without a dial. Carriers send no keep-alives of their own.
 	IdleTimeout = 330 * time.Second
+	// CrowdedTimeout replaces it while the relay is full. A client that is still there is heard more often.
+	CrowdedTimeout = 35 * time.Second
 )
 
 // Errors that callers may want to tell apart. A Dial that runs out of time
@@ -114,6 +116,8 @@ type Options struct {
 	// answered, as TCP does. If a NAT changes the address meanwhile, the repeat
 	// is a new flow to a censor, and should not follow the first so closely.
 	Patient bool
+	// Longer is added to that second, for a link whose round trip takes about as long.
+	Longer time.Duration
 	// Lossy says that the link is known to lose packets, so a quic dial sends copies
 	// from the start. Otherwise it does so once it has lost one itself.
 	Lossy bool

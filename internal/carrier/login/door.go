@@ -87,6 +87,13 @@ func (d *Door) Shut() {
 	d.limit = 0
 }
 
+// Full reports whether every place is taken.
+func (d *Door) Full() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.limit > 0 && d.places.Used() >= int64(d.limit)
+}
+
 // Refused counts the good cookies that were repeats, or found no room.
 func (d *Door) Refused() uint64 {
 	d.mu.Lock()

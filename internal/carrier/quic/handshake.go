@@ -171,7 +171,7 @@ func (h *handshake) repeatHello(ctx context.Context) {
 			continue
 		}
 		quiet := maxQuiet
-		if h.options.Patient && h.rtt == 0 && time.Since(h.began) < 2*patientQuiet {
+		if h.options.Patient && h.rtt == 0 && time.Since(h.began) < 2*patientQuiet+h.options.Longer {
 			quiet /= 5 // for the repeats that it left out
 		} else if h.rtt == 0 && time.Since(h.began) < maxQuiet+stackDelay {
 			quiet /= 5 // a new client soon gives up on UDP
@@ -331,7 +331,7 @@ func (h *handshake) holdsBack() bool {
 	if h.began.IsZero() {
 		h.began, since = time.Now(), 0
 	}
-	return h.options.Patient && h.rtt == 0 && since > stackDelay && since < patientQuiet
+	return h.options.Patient && h.rtt == 0 && since > stackDelay && since < patientQuiet+h.options.Longer
 }
 
 // send takes a datagram from the stack.

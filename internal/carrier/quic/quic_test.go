@@ -107,6 +107,27 @@ func TestSilentCarriersAndMutedAddressesExpire(t *testing.T) {
 	}
 }
 
+func TestAFullRelayEndsSilentCarriersSooner(t *testing.T) {
+	var ended endings
+	s := &Server{
+		door: login.NewDoor(carrier.Secret{}, 1), handler: &ended,
+		lobby: newLobby(), flights: newFlights(),
+		byID: map[carrier.ID]*peer{}, byConnID: map[connID]*peer{},
+	}
+	start, addr := time.Now(), netip.AddrPortFrom(netip.IPv6Loopback(), 1)
+	s.door.Inherit(2, addr.Addr())
+	p := newPeer(2, seal.Secret{}, 0, addr, start)
+	s.byID[2], p.bound = p, true
+	p.heard.Store(true)
+	s.sweep(start)
+	if s.sweep(start.Add(30 * time.Second)); len(ended) > 0 {
+		t.Fatal("a carrier was ended between two keep-alives")
+	}
+	if s.sweep(start.Add(40 * time.Second)); len(ended) != 1 || s.door.Full() {
+		t.Error("the silent carrier still has its place")
+	}
+}
+
 func TestUnprovenAddressesShareOneRation(t *testing.T) {
 	r := newRation()
 	var peers [2]*peer

@@ -308,11 +308,12 @@ func (s *Server) sweepUntilClosed() {
 func (s *Server) sweep(now time.Time) {
 	s.lobby.expire(now)
 	s.flights.expire(now, s.lobby.muted)
+	full := s.door.Full()
 	for _, p := range s.removeIf(func(p *peer) bool {
 		if s.ration.renew(p); p.heard.Swap(false) {
 			p.expires = now.Add(carrier.IdleTimeout)
 		}
-		return now.After(p.expires)
+		return now.After(p.expires) || full && p.bound && p.expires.Sub(now) < carrier.IdleTimeout-carrier.CrowdedTimeout
 	}) {
 		s.ended(p)
 	}

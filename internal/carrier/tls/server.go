@@ -29,10 +29,11 @@ type Server struct {
 	door    *login.Door
 	padding carrier.Padding
 	handler carrier.ServerHandler
-	idle    time.Duration
-	readers sync.WaitGroup
-	dropped atomic.Uint64
-	pools   pools
+	// How long a carrier may be silent, and how long while the relay is full.
+	idle, crowded time.Duration
+	readers       sync.WaitGroup
+	dropped       atomic.Uint64
+	pools         pools
 
 	mu      sync.RWMutex
 	streams map[carrier.ID]*stream
@@ -43,7 +44,7 @@ var _ carrier.Server = (*Server)(nil)
 
 // NewServer returns a server with no carriers.
 func NewServer(door *login.Door, padding carrier.Padding, h carrier.ServerHandler, shares *share.Registry) *Server {
-	return &Server{pools: newPools(shares), door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, streams: map[carrier.ID]*stream{}}
+	return &Server{pools: newPools(shares), door: door, padding: padding, handler: h, idle: carrier.IdleTimeout, crowded: carrier.CrowdedTimeout, streams: map[carrier.ID]*stream{}}
 }
 
 // Listener tunes the connections that ln accepts for a lossy link. It cannot
@@ -111,11 +112,11 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 
 func (s *Server) serve(id carrier.ID, c *stream) {
 	s.handler.Accepted(id)
-	idle := time.AfterFunc(s.idle, func() { c.socket.Close() })
-	defer idle.Stop()
+	heard, stop := s.watchSilence(c)
+	defer stop()
 	var batch []carrier.Envelope
 	_ = c.read(func(msgs []carrier.Message) {
-		idle.Reset(s.idle)
+		heard()
 		batch = batch[:0]
 		for _, m := range msgs {
 			batch = append(batch, carrier.Envelope{Carrier: id, Message: m})
@@ -128,6 +129,34 @@ func (s *Server) serve(id carrier.ID, c *stream) {
 	s.mu.Unlock()
 	s.handler.Ended(id)
 	s.door.Leave(id)
+}
+
+// watchSilence closes c once it has long been silent, and sooner if its place is wanted.
+func (s *Server) watchSilence(c *stream) (heard, stop func()) {
+	var heardAt atomic.Int64
+	heard = func() { heardAt.Store(int64(clock())) }
+	heard()
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(min(s.crowded, s.idle), func() {
+		mu.Lock()
+		defer mu.Unlock()
+		switch silence := clock() - time.Duration(heardAt.Load()); {
+		case timer == nil:
+		case silence >= s.idle || silence >= s.crowded && s.door.Full():
+			c.socket.Close()
+		default:
+			timer.Reset(max(min(s.crowded, s.idle)-silence, s.crowded/16))
+		}
+	})
+	return heard, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }
 
 func (s *Server) stream(id carrier.ID) *stream {

@@ -88,12 +88,14 @@ func (endings) Received([]carrier.Envelope) {}
 func (e endings) Ended(id carrier.ID)       { e <- id }
 
 func TestServerEndsSilentAndGarbledCarriers(t *testing.T) {
-	for name, bundle := range map[string][]byte{"silent": nil, "garbled": {9}, "too long": make([]byte, maxBundle+1)} {
+	for name, bundle := range map[string][]byte{"silent": nil, "silent at a full relay": nil, "garbled": {9}, "too long": make([]byte, maxBundle+1)} {
 		t.Run(name, func(t *testing.T) {
 			ended := make(endings, 1)
 			s := NewServer(login.NewDoor(carrier.Secret{}, 1), 0, ended, nil)
-			if bundle == nil {
+			if name == "silent" {
 				s.idle = time.Millisecond
+			} else if bundle == nil {
+				s.crowded = time.Millisecond
 			}
 			defer s.Close()
 			web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.TakeOver(w, r) }))
