@@ -95,6 +95,7 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 		Siblings:  &c.siblings,
 		Lean:      out.Lean,
 		Patient:   out.Patient,
+		Longer:    out.Longer,
 		Lossy:     out.Lossy,
 		Early:     true,
 	}, l)

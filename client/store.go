@@ -38,7 +38,7 @@ func (c *Client) openStore(start *pilot.Config) error {
 	}
 	now, _ := c.clock.Read()
 	gate, lost := folder.LoadGate(now)
-	if err := folder.SaveGate(gate.Ages(now), gate.Doubts(now)...); errors.Is(err, dial.ErrUnsaved) {
+	if err := folder.SaveGate(gate.Count(now)); errors.Is(err, dial.ErrUnsaved) {
 		c.logStateError(err)
 	} else if err != nil {
 		folder.Close()
@@ -82,10 +82,10 @@ func (c *Client) saveGate() error {
 	c.store.writing.Lock()
 	defer c.store.writing.Unlock()
 	now := c.lock()
-	ages, doubts := c.pilot.GateAges(now), c.pilot.GateDoubts(now)
+	count := c.pilot.GateCount(now)
 	c.store.gateDue = false
 	c.unlock(now)
-	return c.store.SaveGate(ages, doubts...)
+	return c.store.SaveGate(count)
 }
 
 func (c *Client) saveMemory() error {

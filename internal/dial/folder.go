@@ -37,8 +37,9 @@ type Folder struct {
 type stamped struct {
 	Uptime time.Duration `json:"uptime"`
 	Data   any           `json:"data"`
-	// Doubts are for the gate alone, and repeat some of its data; see RestoreGate.
-	Doubts []time.Duration `json:"doubts,omitempty"`
+	// These are for the gate alone, and repeat some of its data; see Count.
+	Doubts  []time.Duration `json:"doubts,omitempty"`
+	Hearsay []time.Duration `json:"hearsay,omitempty"`
 }
 
 // OpenFolder creates dir if need be, and locks it.
@@ -100,11 +101,11 @@ func (f *Folder) load(name string, s *stamped) (elapsed time.Duration, err error
 // process knows to be lost.
 var ErrUnsaved = errors.New("the count of dials is not saved, so after a restart the first dial waits a minute")
 
-// SaveGate saves a gate's Ages, on a full disk in the room of the old count. If
+// SaveGate saves a gate's Count, on a full disk in the room of the old count. If
 // that fails too it removes the old count, so that the next process assumes the
 // worst instead of believing it.
-func (f *Folder) SaveGate(ages []time.Duration, doubts ...time.Duration) error {
-	path, s := filepath.Join(f.dir, gateFile), stamped{uptime.Now(), ages, doubts}
+func (f *Folder) SaveGate(c Count) error {
+	path, s := filepath.Join(f.dir, gateFile), stamped{uptime.Now(), c.Ages, c.Doubts, c.Hearsay}
 	err := statefile.Save(path, fileVersion, s)
 	if err == nil || statefile.Overwrite(path, fileVersion, s) == nil {
 		return nil
@@ -123,7 +124,7 @@ func (f *Folder) LoadGate(now Time) (Gate, error) {
 	elapsed, err := f.load(gateFile, &s)
 	switch {
 	case err == nil && ages != nil:
-		return RestoreGate(now, ages, elapsed, s.Doubts...), nil
+		return Count{ages, s.Doubts, s.Hearsay}.Restore(now, elapsed), nil
 	case err == nil:
 		err = fmt.Errorf("%s: %w", gateFile, statefile.ErrDamaged)
 	case errors.Is(err, fs.ErrNotExist) && !f.used:

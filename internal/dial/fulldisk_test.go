@@ -14,9 +14,9 @@ func TestAFullDiskReleasesNoDial(t *testing.T) {
 	}
 	dir := t.TempDir()
 	f := open(t, dir)
-	testkit.Check(t, f.SaveGate([]time.Duration{}))
+	testkit.Check(t, f.SaveGate(Count{Ages: []time.Duration{}}))
 	testkit.FullDisk(t)
-	if err := f.SaveGate(make([]time.Duration, Limit)); !errors.Is(err, ErrUnsaved) {
+	if err := f.SaveGate(Count{Ages: make([]time.Duration, Limit)}); !errors.Is(err, ErrUnsaved) {
 		t.Errorf("saving: %v", err)
 	}
 	f.Close()

@@ -51,7 +51,8 @@ type counted struct {
 	date Time
 	// since is the earliest that the censor can have counted it, or never for a
 	// doubt: a flow that it may well not have counted at all.
-	since Time
+	since   Time
+	hearsay bool // see Count
 }
 
 const never Time = math.MinInt64 / 2
@@ -168,41 +169,13 @@ func (g *Gate) Ages(now Time) []time.Duration {
 	return ages
 }
 
-// Doubts returns those of Ages that are only doubts.
-func (g *Gate) Doubts(now Time) (ages []time.Duration) {
-	for _, d := range g.recent(now) {
-		if d.doubt() {
-			ages = append(ages, now-d.date)
+// Overlook makes doubts of the hearsay, once an outage has begun that excuses it.
+func (g *Gate) Overlook() {
+	for i := range g.dials {
+		if d := &g.dials[i]; d.hearsay {
+			d.since, d.hearsay = never, false
 		}
 	}
-	return ages
-}
-
-// RestoreGate rebuilds the gate of an earlier process from its Ages, which were
-// taken at least elapsed ago. The doubts are those of the ages that may be no flows at all.
-func RestoreGate(now Time, ages []time.Duration, elapsed time.Duration, doubts ...time.Duration) Gate {
-	var g Gate
-	doubts = slices.Clone(doubts)
-	for _, age := range ages {
-		i := slices.Index(doubts, age)
-		if i >= 0 {
-			doubts = slices.Delete(doubts, i, i+1)
-		}
-		// That process is gone, so even its unsettled dials have ended by now.
-		date := now - min(max(age+elapsed, 0), Window)
-		d := counted{date: date, since: date - longestDial}
-		if i >= 0 {
-			d.since = never
-		}
-		g.add(date, d)
-	}
-	return g
-}
-
-// SpentGate is the safe guess when an earlier process left no usable count:
-// that it spent the whole budget just now.
-func SpentGate(now Time) Gate {
-	return RestoreGate(now, make([]time.Duration, Limit), 0)
 }
 
 func (g *Gate) recent(now Time) []counted {

@@ -105,7 +105,7 @@ func TestFolderKeepsTheCount(t *testing.T) {
 	if _, err := OpenFolder(dir); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("a second client got %v", err)
 	}
-	if err := f.SaveGate([]time.Duration{2 * time.Minute, time.Second, -time.Hour}); err != nil {
+	if err := f.SaveGate(Count{Ages: []time.Duration{2 * time.Minute, time.Second, -time.Hour}}); err != nil {
 		t.Fatal(err)
 	}
 	f.Close()
@@ -152,7 +152,7 @@ func TestGapLeavesTimeForAHandshakeToBeMade(t *testing.T) {
 func TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
 	dir := t.TempDir()
 	f := open(t, dir)
-	if err := f.SaveGate([]time.Duration{20 * time.Second, 20 * time.Second, time.Second}, 20*time.Second); err != nil {
+	if err := f.SaveGate(Count{Ages: []time.Duration{20 * time.Second, 20 * time.Second, time.Second}, Doubts: []time.Duration{20 * time.Second}}); err != nil {
 		t.Fatal(err)
 	}
 	f.Close()
@@ -160,7 +160,7 @@ func TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
 	if err != nil || g.Free(0) != Limit-3 {
 		t.Fatalf("%d dials are free: %v", g.Free(0), err)
 	}
-	if doubts := g.Doubts(0); len(doubts) != 1 || doubts[0] < 20*time.Second {
+	if doubts := g.Count(0).Doubts; len(doubts) != 1 || doubts[0] < 20*time.Second {
 		t.Errorf("the doubts are %v", doubts)
 	}
 	g.Charge(0, 0)

@@ -12,7 +12,9 @@ import (
 // It relies on them all for briefUse after more than that, or after that one has
 // gone quiet.
 const (
-	briefUse     = 3 * time.Second
+	briefUse = 3 * time.Second
+	// homeSilence leaves a stream that stands on a blocked carrier time to move within 5 s.
+	homeSilence  = 2500 * time.Millisecond
 	trickleBytes = 4 << 10 // in a briefUse
 )
 
@@ -56,15 +58,15 @@ func (p *Pilot) userWaits(now Time) bool {
 }
 
 func (p *Pilot) planSaving(now Time) {
-	a, active := &p.activity, false
+	a, lastActive := &p.activity, Time(0)
 	var payload uint64
 	for _, s := range p.sessions.All() {
 		s.Core.SaveData()
 		stats := s.Core.Stats()
-		payload, active = payload+stats.PayloadSent+stats.PayloadReceived, active || now < s.Core.LastActive()+briefUse
+		payload, lastActive = payload+stats.PayloadSent+stats.PayloadReceived, max(lastActive, s.Core.LastActive())
 	}
 	quiet := p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
-	if payload > a.payload+trickleBytes || active && quiet {
+	if payload > a.payload+trickleBytes || now < lastActive+session.IdleAfter+briefUse && quiet {
 		a.since, a.payload, a.counted = now, payload, now
 	} else if now > a.counted+briefUse {
 		a.payload, a.counted = payload, now
@@ -75,6 +77,10 @@ func (p *Pilot) planSaving(now Time) {
 		a.home = nil
 	} else if i := slices.IndexFunc(p.links, func(l *link) bool { return l.State == pool.Active }); a.home == nil && i >= 0 {
 		a.home = p.links[i]
+	}
+	// What only comes down would stop unnoticed, so a silence of the home carrier is questioned until the session is idle.
+	if l := a.home; l != nil && l.Heard+homeSilence < lastActive+session.IdleAfter && p.due(now, l.Heard+homeSilence) {
+		l.Check(now)
 	}
 	for _, l := range p.links {
 		if l.Home = l == a.home; a.home != nil && !l.Home {

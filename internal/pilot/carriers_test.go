@@ -402,7 +402,7 @@ func TestAllFreeze(t *testing.T) {
 		w.mustFetch(100_000, 3*time.Minute)
 		w.expectState(report.Limited)
 		const size = 400_000
-		took := w.mustFetch(size, size*second/1100)
+		took := w.mustFetch(size, size*second/900) // five dials a minute, and a place for their repeats
 		w.expect(report.SessionStarted, 1)
 
 		w.fault("set freeze=0")

@@ -105,3 +105,17 @@ func TestASleepOfOverFiveMinutesEndsASessionThatSavesData(t *testing.T) {
 		return 0
 	})
 }
+
+func TestTheLastDialsAllowForASlowLink(t *testing.T) {
+	for _, network := range []string{"clean,rtt=1100ms", "clean,rtt=1100ms,block-udp=true"} {
+		for _, d := range []time.Duration{250 * second, 295 * second} {
+			t.Run(fmt.Sprint(network, " ", d), func(t *testing.T) {
+				seeds(t, network, func(_ *testing.T, w *world) time.Duration {
+					f := w.fetch(endless)
+					w.Run(80 * second)
+					return w.outlasts(f, d, w.Move)
+				})
+			})
+		}
+	}
+}

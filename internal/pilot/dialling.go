@@ -36,7 +36,7 @@ func (p *Pilot) planDial(now Time) {
 	p.history.Planned(now, &plan)
 	// The pool gives a parked flow the time that the dials leave.
 	p.next, p.dirty = plan, p.dirty || p.pool.Outage() && plan.At > was.At
-	if plan.Alone && plan.Wanted && p.due(now, plan.At-dial.Gap) {
+	if plan.Alone && plan.Wanted && !p.starting && p.due(now, plan.At-dial.Gap) {
 		plan.At = max(plan.At, p.pool.Yield(now, plan.At <= now))
 	}
 	if !p.due(now, plan.At) || !plan.Wanted || p.starting || p.dirty || plan.Leisurely && p.pool.CanAsk() && !p.allIsWell(now) {
@@ -69,7 +69,7 @@ func (p *Pilot) planDial(now Time) {
 	switch plan.Errand {
 	case dialer.NoErrand:
 		out.Target, out.Route, out.Lean, out.Patient = new(c.Relay.Target(c.Kind)), c.Route, c.Lean, c.Patient
-		out.Lossy = lead.Core.Stats().Loss > copiesFrom && !p.pool.Congested
+		out.Longer, out.Lossy = c.Longer, lead.Core.Stats().Loss > copiesFrom && !p.pool.Congested
 	case dialer.FetchRelays:
 		m, path := p.dir.NextMirror()
 		out.Target, out.URL = &carrier.Target{Addr: m.Addr, Kind: carrier.TLS, Pin: m.Pin}, m.URL+path
@@ -200,8 +200,7 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 		ways := routes[l.Relay.Addr.Addr()]
 		return len(ways) == 0 || !l.Route.Source.IsValid() || slices.Contains(ways, l.Route)
 	})
-	// A system also moves on from addresses that still work.
-	if slices.ContainsFunc(gone, func(l *link) bool { return l.State != pool.Active }) {
+	if p.addressDead(now, gone) {
 		for _, l := range gone {
 			p.pool.Ended(now, l.Carrier, pool.ErrRouteGone)
 		}
@@ -212,8 +211,30 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 	}
 }
 
-// GateAges returns the gate's saved form; see dial.RestoreGate.
+// addressDead reports whether the carriers on an address that is no longer the machine's choice have
+// stopped working. A system also moves on from addresses that still work, and one relay may be blocked.
+func (p *Pilot) addressDead(now Time, on []*link) bool {
+	var silent *link // the last to become so
+	for _, l := range on {
+		if l.State != pool.Active && (silent == nil || l.Changed > silent.Changed) {
+			silent = l
+		}
+	}
+	if silent == nil || slices.ContainsFunc(on, func(l *link) bool { return l.Heard > silent.Changed }) {
+		return false
+	}
+	dead := true
+	for _, l := range on {
+		if l.State == pool.Active {
+			l.Check(now)
+			dead = dead && !l.Held && now > silent.Changed+health.MinGap+l.RTT()
+		}
+	}
+	return dead
+}
+
+// GateAges returns the ages of the flows that count; see dial.RestoreGate.
 func (p *Pilot) GateAges(now Time) []time.Duration { return p.pool.Ages(now) }
 
-// GateDoubts returns those of GateAges that only a NAT can have made flows of.
-func (p *Pilot) GateDoubts(now Time) []time.Duration { return p.pool.Doubts(now) }
+// GateCount returns them with what a state folder keeps besides.
+func (p *Pilot) GateCount(now Time) dial.Count { return p.pool.Count(now) }

@@ -6,18 +6,20 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot/directory"
+	"larchway.example/larchway/internal/pilot/pool"
 )
 
 // Memory is what a Pilot has learned that is worth keeping between runs.
 type Memory struct {
 	directory.Saved
 	// Record has its times counted from the moment of the snapshot.
-	Record dial.Record `json:"record"`
+	Record  dial.Record  `json:"record"`
+	Remains pool.Remains `json:"remains,omitzero"`
 }
 
 // Memory returns a snapshot, which shares nothing that the Pilot changes.
 func (p *Pilot) Memory(now Time) Memory {
-	return Memory{Saved: p.dir.Save(), Record: p.history.Record.Shifted(-now)}
+	return Memory{Saved: p.dir.Save(), Record: p.history.Record.Shifted(-now), Remains: p.pool.Remains()}
 }
 
 // learnCard keeps a signed exit card, and returns that exit.

@@ -19,6 +19,7 @@ const (
 	unfitDraining  = "relay draining"
 	unfitCutOff    = "cut off from the exit"
 	unfitThrottled = "throttled"
+	unfitNarrow    = "drops large packets"
 )
 
 const (
@@ -60,7 +61,7 @@ func (p *Pilot) link(id CarrierID) *link {
 func (l *link) paused() bool { return l.Held || l.State == pool.Failed && l.Kind == carrier.QUIC }
 
 // retired reports whether l should be used only while no other delivers.
-func (l *link) retired() bool { return l.Unfit == unfitDraining || l.Unfit == unfitThrottled }
+func (l *link) retired() bool { return l.Unfit != "" && l.Unfit != unfitCutOff }
 
 // planCarriers tells the pool what the sessions know, and the sessions what the pool decides.
 func (p *Pilot) planCarriers(now Time) {
@@ -77,6 +78,7 @@ func (p *Pilot) planCarriers(now Time) {
 	if !p.ended() {
 		lead := p.sessions.Lead()
 		conditions.InUse = p.userWaits(now) || conditions.InUse
+		conditions.Backlogged = lead.Core.Backlogged() && !lead.Troubled
 		conditions.Congested, conditions.AskBy = lead.Overloaded(), lead.Heard()+session.KeepAlive
 		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
 	}
@@ -85,10 +87,25 @@ func (p *Pilot) planCarriers(now Time) {
 	}
 	p.wake = min(p.wake, p.pool.Tick(now, conditions))
 	for _, l := range slices.Clone(p.links) {
+		if l.Unfit == "" && p.pool.Narrow(l.Carrier) {
+			p.retireNarrow(now, l)
+		}
 		p.tellPaths(now, l)
 		if l.record(now); l.Unfit == unfitDraining && p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Active && c.Unfit == "" }) {
 			p.pool.Close(now, l.Carrier, l.Unfit)
 		}
+	}
+	if r := p.pool.Remains(); r != p.remains {
+		p.remains = r
+		p.outputs.Push(Output{Kind: SaveMemory})
+	}
+}
+
+// retireNarrow turns to TCP, which finds a path's size by itself, once no quic carrier passes large packets.
+func (p *Pilot) retireNarrow(now Time, l *link) {
+	p.retire(now, l, unfitNarrow)
+	if !p.pool.Any(func(c *pool.Carrier) bool { return c.Kind == carrier.QUIC && c.Alive() && c.Unfit == "" }) {
+		p.history.Record.ShunUDP(now)
 	}
 }
 

@@ -64,12 +64,12 @@ type Config struct {
 type OutputKind uint8
 
 const (
-	// Dial: save GateAges, call HandleDialStarted, and dial Target within
+	// Dial: save GateCount, call HandleDialStarted, and dial Target within
 	// carrier.DialTimeout of now. Report the result to HandleUp or HandleEnded.
 	Dial OutputKind = iota
 	// Close: close the carrier, or cancel its dial. Later input for it is ignored.
 	Close
-	// SaveGate: save GateAges and GateDoubts soon.
+	// SaveGate: save GateCount soon.
 	SaveGate
 	// SaveMemory: save Memory at leisure.
 	SaveMemory
@@ -90,9 +90,10 @@ type Output struct {
 	Target  *carrier.Target
 	Route   dial.Route
 	URL     string
-	Lean    bool // Dial: keep the handshake small
-	Patient bool // Dial: repeat nothing for the first second, unless it is answered
-	Lossy   bool // Dial: the link loses packets, and has room for copies
+	Lean    bool          // Dial: keep the handshake small
+	Patient bool          // Dial: repeat nothing for the first second, unless it is answered
+	Longer  time.Duration // Dial: and for so much more
+	Lossy   bool          // Dial: the link loses packets, and has room for copies
 	Event   *report.Event
 	Session session.Event
 }
@@ -112,6 +113,7 @@ type Pilot struct {
 	needs    dialer.Needs
 	routes   map[netip.Addr][]dial.Route
 	routesAt Time
+	remains  pool.Remains // as last saved
 	next     dialer.Plan
 	// starting is set while a dial's first packet has yet to leave.
 	starting bool
@@ -139,6 +141,7 @@ func New(now Time, c Config) *Pilot {
 		trial: trial{proven: c.Invite}, activity: activity{since: now, saveData: c.SaveData}, dirty: true, wake: session.Never,
 	}
 	p.pool = pool.New(now, c.Gate, owner{p}, p.rng)
+	p.pool.Inherit(now, c.Memory.Remains)
 	p.history = dialer.NewHistory(c.Memory.Record.Shifted(now), p.rng.Uint64())
 	p.joins = joiner.NewTable(host{p})
 	p.sessions = failover.New(now, failover.Config{Host: host{p}, Directory: p.dir, Joins: p.joins, Pool: c.Pool, Random: p.rng})

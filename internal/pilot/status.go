@@ -99,7 +99,7 @@ func (p *Pilot) state(now Time) (report.State, string) {
 		return report.Expired, "The outage outlasted the session. A new one starts as soon as a relay answers."
 	case p.next.NoRoute && !answering:
 		return report.NoNetwork, "This machine has no route to any relay. Nothing is dialled until it has one."
-	case p.history.AllFreeze() && p.history.Attempts() < 3:
+	case p.history.AllFreeze() && p.history.Attempts() < 3 && !t.Stalled() && !t.TurnedAway():
 		return report.Limited, "Every connection freezes after a few kilobytes, and only six may be opened a minute, so data trickles."
 	case !answering:
 		return p.silentState(now)

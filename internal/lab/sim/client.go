@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -35,7 +36,7 @@ type client struct {
 	onEvent  func(report.Event) // may be nil
 
 	// What its state folder holds, and when each was saved.
-	gate, doubts     []time.Duration
+	gate             dial.Count
 	memory           pilot.Memory
 	gateAt, memoryAt time.Duration
 
@@ -72,7 +73,7 @@ func (c *client) start(unreadable bool) {
 	r := &clientRun{process: w.newProcess(), client: c, w: w, pool: budget.NewPool(8 << 20)}
 	config := pilot.Config{SaveData: c.quirks.SaveData, Invite: c.invite, Pool: r.pool, Gate: dial.SpentGate(r.Now())}
 	if !unreadable {
-		config.Gate, config.Memory = dial.RestoreGate(r.Now(), c.gate, w.Now-c.gateAt, c.doubts...), c.memory
+		config.Gate, config.Memory = c.gate.Restore(r.Now(), w.Now-c.gateAt), c.memory
 		config.Memory.Record = c.memory.Record.Shifted(c.memoryAt - w.Now)
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.Random.Uint64())
@@ -169,7 +170,7 @@ func (r *clientRun) Stopped() { r.timer.Stop() }
 func (r *clientRun) Routes(relays []netip.Addr) (map[netip.Addr][]dial.Route, bool) {
 	var ways []dial.Route
 	if r.route.IsValid() {
-		ways = append(ways, dial.Route{Source: r.route})
+		ways = append(ways, dial.Route{Source: cmp.Or(r.preferred, r.route)})
 	}
 	for _, addr := range r.uplinks {
 		if addr != r.route {
@@ -188,7 +189,7 @@ func (r *clientRun) wireAt(id pilot.CarrierID) int {
 }
 
 func (r *clientRun) saveGate() {
-	r.gate, r.doubts, r.gateAt = r.pilot.GateAges(r.Now()), r.pilot.GateDoubts(r.Now()), r.w.Now
+	r.gate, r.gateAt = r.pilot.GateCount(r.Now()), r.w.Now
 }
 
 func (r *clientRun) Dial(out pilot.Output) {
@@ -207,7 +208,20 @@ func (r *clientRun) Dial(out pilot.Output) {
 		r.w.Broke("carriers.four: %s has %d connections open", r.name, len(r.wires))
 	}
 	r.saveGate()
-	r.pilot.HandleDialStarted(r.Now(), c.id)
+	if d := r.quirks.SlowDisk; d > 0 {
+		r.after(d, func() {
+			r.begin(c, out)
+			r.drive()
+		})
+	} else {
+		r.begin(c, out)
+	}
+}
+
+func (r *clientRun) begin(c *wire, out pilot.Output) {
+	if r.pilot.HandleDialStarted(r.Now(), c.id); c.closed {
+		return
+	}
 	if !r.route.IsValid() {
 		r.after(time.Millisecond, func() { c.end(pilot.ErrNoRoute) })
 		return

@@ -7,12 +7,15 @@ import (
 
 // A machine is a client's uplinks, each known by its address.
 type machine struct {
-	uplinks []netip.Addr
-	route   netip.Addr // the one that a new socket gets; zero if there is no route
-	working netip.Addr // the one that reaches the middlebox; the others lose all, silently
+	uplinks   []netip.Addr
+	route     netip.Addr // the one that a new socket gets; zero if there is no route
+	preferred netip.Addr // if valid, what the system says that a new socket gets
+	working   netip.Addr // the one that reaches the middlebox; the others lose all, silently
 }
 
-func newMachine(addr netip.Addr) machine { return machine{[]netip.Addr{addr}, addr, addr} }
+func newMachine(addr netip.Addr) machine {
+	return machine{uplinks: []netip.Addr{addr}, route: addr, working: addr}
+}
 
 func (w *world) newAddress() netip.Addr {
 	w.moves++

@@ -50,11 +50,11 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 	if !slices.Contains(r.carriers, c) {
 		return
 	}
-	from := netip.AddrPortFrom(source, c.key.Client.Port())
+	from := netip.AddrPortFrom(source, c.key.Client.Port()+c.port)
 	if m.Type == carrier.Moved {
-		c.source = source
+		c.source, c.knownPort = source, c.port
 	}
-	if c.source != source && !c.tcp() && r.w.Now >= c.told+carrier.MovedGap {
+	if (c.source != source || c.knownPort != c.port) && !c.tcp() && r.w.Now >= c.told+carrier.MovedGap {
 		c.told = r.w.Now
 		c.down(carrier.Message{Type: carrier.Moved, Payload: carrier.AppendPong(nil, nil, from)})
 	}

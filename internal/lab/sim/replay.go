@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -116,7 +117,7 @@ func (c *client) undergo(s schedule.Step) {
 	switch s.Action {
 	case schedule.Kill, schedule.Stop:
 		if c.kill(s.For, false); c.run.dead && (s.Arg == "empty" || s.Arg == "old") {
-			c.gate, c.memory = nil, pilot.Memory{}
+			c.gate, c.memory = dial.Count{}, pilot.Memory{}
 		}
 	case schedule.Pause:
 		c.sleep(s.For)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/session"
 )
@@ -127,7 +128,7 @@ func TestChecksCanFail(t *testing.T) {
 		},
 		"sim.finishes": func(_ *world, c *client) { upload(c).Origin.Paused = true },
 		"P5.six": func(w *world, c *client) {
-			c.gate = nil
+			c.gate = dial.Count{}
 			c.kill(time.Second, false)
 		},
 	} {

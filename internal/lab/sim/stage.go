@@ -210,3 +210,6 @@ func (s *Stage) Unplug() { s.client.unplug() }
 
 // Rebind has a NAT give it another address, of which it is not told.
 func (s *Stage) Rebind() { s.client.rebind() }
+
+// Readdress gives it a new address for new sockets. The old one goes on working.
+func (s *Stage) Readdress() { s.client.preferred = s.w.newAddress() }

@@ -31,6 +31,13 @@ type Quirks struct {
 	Stalls   pilot.CarrierID // a dial that is answered, and gets no further
 	Proxied  bool            // something nearer than the middlebox completes TCP's handshakes
 	SaveData bool            // the client is set to
+	Refused  bool            // every relay is full
+	// SlowDisk is how long it takes to save the gate before a dial.
+	SlowDisk time.Duration
+	// NATLife, if set, is how long a NAT keeps a silent UDP flow's port.
+	NATLife time.Duration
+	// WidestUDP, if set, is the largest UDP packet that passes.
+	WidestUDP int
 	// SureTCP spares TCP the link's random loss, for a story about dials that times no resend.
 	SureTCP bool
 }
@@ -43,8 +50,10 @@ type wire struct {
 	key    middlebox.FlowKey
 	route  trunk.Route // zero until the relay accepts it
 
-	source netip.Addr    // where the relay knows that the client receives
-	told   time.Duration // when it last sent a Moved
+	source          netip.Addr    // where the relay knows that the client receives
+	sent            time.Duration // its last message
+	port, knownPort uint16        // what a NAT has added to its port, and as the relay knows it
+	told            time.Duration // when it last sent a Moved
 
 	unsealer   pilot.Unsealer
 	up, closed bool
@@ -75,6 +84,9 @@ func (c *wire) comeUp() {
 	if !c.up {
 		c.up = true
 		c.client.pilot.HandleUp(c.client.Now(), c.id)
+		if c.client.quirks.Refused {
+			c.client.pilot.HandleEnded(c.client.Now(), c.id, carrier.ErrRefused)
+		}
 	}
 }
 
@@ -115,7 +127,7 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	attempt()
 	first := 300 * time.Millisecond
 	if out.Patient {
-		first = dial.Gap
+		first = dial.Gap + out.Longer
 		client.after(first+200*time.Millisecond, attempt)
 		client.after(first+400*time.Millisecond, attempt)
 	}
@@ -126,6 +138,10 @@ func (c *wire) dialQUIC(out pilot.Output) {
 
 func (c *wire) send(m carrier.Message) {
 	c.client.w.offered.add(m)
+	if life := c.client.quirks.NATLife; life > 0 && !c.tcp() && c.sent > 0 && c.client.w.Now > c.sent+life {
+		c.port += 100
+	}
+	c.sent = c.client.w.Now
 	c.carry(middlebox.Up, m, c.toRelay(func(source netip.Addr) { c.relay.receive(c, source, m) }))
 }
 
@@ -226,7 +242,7 @@ func (c *wire) frozen() bool {
 // try offers a packet to the middlebox, and calls arrive if and when it gets through.
 func (c *wire) try(p middlebox.Packet, arrive func(source netip.Addr)) {
 	w := c.client.w
-	if c.stranded() {
+	if widest := c.client.quirks.WidestUDP; c.stranded() || widest > 0 && !c.tcp() && p.Size > widest {
 		return
 	}
 	v := w.offer(p)

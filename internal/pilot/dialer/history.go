@@ -135,7 +135,7 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
 		if !c.Answered && !c.Judged {
 			h.silent = c.Relay.Addr
 		}
-		if !c.Judged && (from == pool.Dialing || from == pool.Failed) || c.Unfit != "" {
+		if !c.Judged && (from == pool.Dialing || from == pool.Failed) || c.Unfit != "" || c.Answered && !c.Confirmed {
 			h.Avoid(now, c.Relay.Addr)
 		}
 		if c.Lean && from != pool.Dialing {

@@ -54,9 +54,17 @@ const (
 	savedPlaces = 4
 )
 
+// aim returns the time from which the slots count back. They leave a quick link the
+// time for a handshake and a join, and a slow one needs more.
+func (s *Situation) aim() Time {
+	const quick = 400 * time.Millisecond
+	rounds := [...]time.Duration{carrier.QUIC: 3, carrier.TLS: 2}[s.likeliestKind()]
+	return s.Deadline - rounds*min(max(s.History.rtt-quick, 0), shortDial)
+}
+
 // aimAtDeadline keeps dials for the last call, and then makes them.
 func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
-	call := s.Deadline - lastCall
+	call := s.aim() - lastCall
 	ends := max(s.Now, w.notBefore) + min(w.Dial.Patience, longDial)
 	switch {
 	case s.Deadline == 0 || s.Now > s.Deadline || ends < call-dial.Window:
@@ -64,7 +72,7 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 		next, ok := s.nextSlot(budget.Free(call + lastCall/2))
 		w.lastCall, w.blocked, w.spread, w.reserve = true, true, 0, 0
 		if w.notBefore = s.Deadline + 1; ok {
-			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.Deadline-next.before, next.kind, next.patience
+			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, next.kind, next.patience
 		}
 	case s.parked() || budget.Free(call) < savedPlaces+slot{patience: w.Dial.Patience}.places():
 		w.notBefore = call - dial.Gap
@@ -77,8 +85,11 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 func (s *Situation) nextSlot(free int) (slot, bool) {
 	var chosen []slot
 	for _, c := range lastCalls[s.likeliestKind()] {
-		made := s.History.last >= s.Deadline-c.before
-		missed := s.Now > s.Deadline-c.before+max(c.patience, dial.Gap) && len(chosen) > 0
+		if c.kind == carrier.TLS && s.slowness() > 0 {
+			c.patience = shortDial
+		}
+		made := s.History.last >= s.aim()-c.before
+		missed := s.Now > s.aim()-c.before+max(c.patience, dial.Gap) && len(chosen) > 0
 		if !made && !missed && c.places() <= free {
 			chosen, free = append(chosen, c), free-c.places()
 		}

@@ -58,10 +58,11 @@ func (s *Situation) trickle() want {
 		w.notBefore = h.last + min((budget.Refills(s.Now)-h.last)/time.Duration(free+1), dial.Window/dial.Limit)
 	}
 	if s.Pool.Outage() {
-		w.notBefore = min(w.notBefore, s.Pool.Promised())
-		if !s.Pool.Affords(s.Now, pool.Use{Dial: true, Sends: shortDial}) {
-			w.Dial.Insists, w.Dial.Patient, w.Dial.Patience = s.Pool.Lossy(), !s.Pool.Lossy(), shortDial
+		repeats := pool.Use{Dial: true, Sends: shortDial}
+		if s.Pool.Lossy() {
+			w.notBefore = s.Pool.AffordsAt(max(s.Now, w.notBefore), repeats)
 		}
+		w.notBefore, w.Dial.Patient = min(w.notBefore, s.Pool.Promised()), !s.Pool.Affords(s.Now, repeats)
 	}
 	return w
 }
@@ -77,6 +78,9 @@ func (s *Situation) rescue() want {
 
 	uplink, n := s.uplink(h.attempts)
 	w.uplink, w.Dial.Kind = uplink, s.outageKind(n)
+	if s.slowness() > 0 && s.likeliestKind() == carrier.QUIC && !s.Pool.Affords(now, pool.Use{Dial: true, Sends: shortDial}) {
+		w.Dial.Kind = carrier.QUIC // TCP would repeat itself before its answer could come
+	}
 	quick := quickDials
 	if h.answered == [2]bool{} {
 		quick++ // each kind twice
@@ -95,11 +99,12 @@ func (s *Situation) rescue() want {
 		w.reserve = 1 // when several fall silent together it is mostly the link, and the answer at its return needs a place
 	}
 	w.notBefore, w.Dial.Patience = min(w.notBefore, due), s.patience(w.Dial.Kind)
-	if owed && s.Pool.Reset() && s.Pool.Lossy() && w.Dial.Kind == carrier.TLS && s.Pool.Gate.Free(now) <= 2 {
-		w.Dial.Insists, w.Dial.Patience = true, longDial // the link is up, and there may be no other dial for a minute
-	}
 	if s.aimAtDeadline(&w, &budget); due < s.Pool.Began()+savesAfter {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
+	}
+	if w.Dial.Kind == carrier.QUIC {
+		w.Dial.Longer = s.slowness()
+		w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
 	}
 	s.addErrand(&w)
 
@@ -107,10 +112,10 @@ func (s *Situation) rescue() want {
 		switch {
 		case owed:
 		case c.Unanswered():
-			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, [...]time.Duration{carrier.QUIC: shortDial, carrier.TLS: longDial}[c.Kind]))
+			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, [...]time.Duration{carrier.QUIC: shortDial + c.Longer, carrier.TLS: longDial}[c.Kind]))
 		case c.State == pool.Dialing && w.lastCall:
 			if c.Kind == carrier.QUIC { // the next dial would end it
-				w.notBefore = max(w.notBefore, c.Dialled+shortDial)
+				w.notBefore = max(w.notBefore, c.Dialled+shortDial+2*c.Longer)
 			}
 		case c.State == pool.Dialing:
 			// The network is up, and this may yet finish. Over TCP the next can go beside it.
@@ -147,10 +152,15 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 	return kind
 }
 
+// slowness returns by how much a single shot is too short for the link's round trip.
+func (s *Situation) slowness() time.Duration {
+	return min(max(s.History.rtt*5/4+100*time.Millisecond-singleShot, 0), shortDial)
+}
+
 // repeats returns for how long a dial is worth waiting to repeat. At heavy loss half of
 // single shots fail over TCP.
 func (s *Situation) repeats(kind carrier.Kind) time.Duration {
-	if kind == carrier.TLS && (!s.parked() || s.Pool.Lossy() && s.History.attempts >= lastShot) {
+	if kind == carrier.TLS && (!s.parked() || s.slowness() > 0 || s.Pool.Lossy() && s.History.attempts >= lastShot) {
 		return shortDial
 	}
 	return 0

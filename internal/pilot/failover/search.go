@@ -95,10 +95,9 @@ func (s *Session) nextExit() (uint16, bool) {
 	if q.intent == join.Start && s.exit != 0 {
 		order = append(order, s.exit) // the exit just left comes last
 	}
-	if q.intent == join.Takeover && q.rounds > 0 && s.witness != 0 {
-		order = s.awaited() // the old primary among them, which can open the next epoch too
-	} else if q.intent == join.Takeover && q.rounds > 0 {
-		order = append(s.awaited(), order...)
+	if q.intent == join.Takeover && q.rounds > 0 {
+		// The old primary may be among those awaited, and can open the next epoch too.
+		order = slices.DeleteFunc(append(s.awaited(), order...), func(e uint16) bool { return !s.mayHold(e) })
 	}
 	for _, exit := range order {
 		if q.candidate(exit) == nil && !s.m.dir.IsRetired(exit) {
@@ -173,8 +172,8 @@ func (s *Session) endRound(now Time) {
 		s.end(now, report.SessionExpired, session.ReasonExpired, q.asked[0].finals, "")
 		return
 	case join.Takeover:
-		// If no exit has answered they may all be starved, and one hold a copy that was never announced.
-		if len(s.awaited()) > 0 || s.witness == 0 && q.reached {
+		// One that relays reach is only slow, and may hold a copy that was never announced.
+		if len(s.awaited()) > 0 || q.reached {
 			s.DropAll(now)
 			*q = search{intent: q.intent, first: q.first, began: s.m.answers.reading, rounds: q.rounds + 1}
 			s.cutOff = true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
+	"time"
 
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
@@ -24,10 +25,11 @@ type flow struct {
 	source, former    netip.AddrPort // as its relay last saw it, and before it last moved
 	moves             int            // since movedAt, which is under a window ago
 	movedAt, lastMove Time
-	parked            bool // it may be a new flow that nothing would excuse; see turns.go
-	finishing         bool // it is held, but for the pings that it still owes
-	reborn            Time // when it set out as a flow that is surely new, until its next pong
-	unparked          Time // when it last sent again with nothing to vouch for it
+	parked            bool          // it may be a new flow that nothing would excuse; see turns.go
+	finishing         bool          // it is held, but for the pings that it still owes
+	reborn            Time          // when it set out as a flow that is surely new, until its next pong
+	rested            time.Duration // the silence before its packets that no pong has vouched for
+	unparked          Time          // when it last sent again with nothing to vouch for it
 }
 
 type address struct {
@@ -73,7 +75,8 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 	if c.State == Closed {
 		return
 	}
-	c.source, p.address.public = source, public
+	c.source, c.rested, p.address.public = source, 0, public
+	p.settleRemains(public)
 	vouch := func(e *exposure) bool {
 		same := e.public == public || !e.public.IsValid() && e.sure >= c.answeredAt
 		if same {
@@ -89,7 +92,7 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 		vouch(&p.address.past[i])
 	}
 	for _, o := range p.Carriers {
-		if vouch(&o.exposure) && !p.outage && asked >= p.ended && now < asked+slowRoute && asked > o.Changed-failAfter && !o.forgotten(now) {
+		if (o == c || !p.lapsed(o)) && vouch(&o.exposure) && !p.outage && asked >= p.ended && now < asked+slowRoute && asked > o.Changed-failAfter && !o.forgotten(now) {
 			o.parked = false
 		}
 	}
@@ -101,6 +104,7 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 		c.source, c.former = source, c.source // packets that were held back have come from the old address
 		return
 	}
+	p.noteLapse(now, c, source)
 	if now > c.movedAt+dial.Window {
 		c.moves, c.movedAt = 0, now
 	}

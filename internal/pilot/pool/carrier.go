@@ -54,10 +54,9 @@ type Dial struct {
 	Kind  carrier.Kind
 	Route dial.Route
 	Lean  bool // its handshake is kept small
-	// Patient has it repeat nothing for its first second; see carrier.Options.
+	// Patient has it repeat nothing for its first second, and a quic one for Longer; see carrier.Options.
 	Patient bool
-	// Insists lets it repeat even if the gate has no place for that; see ledger.go.
-	Insists bool
+	Longer  time.Duration
 	// Patience is how long it may go unanswered.
 	Patience time.Duration
 }
@@ -94,9 +93,11 @@ type Carrier struct {
 	Unfit    string         // why it should be replaced although its relay answers
 
 	pass       dial.Pass
+	unsent     bool // the gate is still being saved
 	answeredAt Time
 	detector
 	validation
+	width
 	flow
 }
 
@@ -119,7 +120,7 @@ func (p *Pool) Add(now Time, d Dial) *Carrier {
 		return nil
 	}
 	p.lastID, p.lastDial = p.lastID+1, now
-	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, firstStamp: rand.Uint32(), pass: pass}
+	c := &Carrier{ID: p.lastID, Dial: d, Changed: now, Dialled: now, firstStamp: rand.Uint32(), pass: pass, unsent: true}
 	if c.exposure = (exposure{of: c.ID, public: p.address.public, sure: now}); p.outage {
 		c.unexcusedAt = Never
 	}
@@ -133,7 +134,7 @@ const helloTime = 250 * time.Millisecond
 
 // Started says that the gate is saved, and c's first packet is about to leave.
 func (p *Pool) Started(now Time, c *Carrier) {
-	c.Dialled, c.sure = now, now
+	c.Dialled, c.sure, c.unsent = now, now, false
 }
 
 // began returns the latest that the packet can have left which began c's flow.
@@ -280,6 +281,9 @@ func (p *Pool) Sent(now Time, c *Carrier) (allowed, tick bool) {
 	}
 	if p.unheard == 0 {
 		p.unheard = now
+	}
+	if now > c.sent+failAfter {
+		c.rested = now - c.sent
 	}
 	if c.sent = now; c.Kind == carrier.QUIC {
 		if c.sends(now); p.outage || !p.InUse {

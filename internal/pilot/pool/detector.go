@@ -133,6 +133,9 @@ func (p *Pool) keepsComing(now Time, c *Carrier) bool {
 // Pong takes the payload of a Pong, and reports whether it was a valid one.
 func (p *Pool) Pong(now Time, c *Carrier, payload []byte) bool {
 	echo, source, ok := carrier.ParsePong(payload)
+	if c.widePong(now, echo) {
+		return false
+	}
 	stamp, isProbe := carrier.ParseProbe(echo)
 	asked := c.pinged - time.Duration(c.stamp(c.pinged)-stamp)*time.Millisecond
 	if !ok || !isProbe || c.pinged == 0 || asked < c.Dialled {
@@ -300,11 +303,23 @@ func (p *Pool) outageAt(now Time) Time {
 // detectOutage needs as many unanswered pings from each carrier as its own failure would.
 func (p *Pool) detectOutage(now Time) {
 	unasked := func(c *Carrier) bool { return c.Alive() && c.misses < p.tries()+int(c.least/lastGap) }
-	if p.due(now, p.outageAt(now)) && !p.Any(unasked) {
+	if p.due(now, p.outageAt(now)) && !p.Any(unasked) || p.idleOutage(now) {
 		for _, c := range p.Carriers {
 			if c.Alive() {
 				p.fail(now, c)
 			}
 		}
 	}
+}
+
+// idleOutage reports whether two of an idle session's carriers have failed in turn, with no
+// word from any relay. To wait for the others' turns would put off the dial that is promised.
+func (p *Pool) idleOutage(now Time) bool {
+	failed := 0
+	for _, c := range p.Carriers {
+		if c.State == Failed && c.Changed > p.heard && c.pinged > p.heard {
+			failed++
+		}
+	}
+	return !p.InUse && failed > 1 && p.Gate.Room(now) == now
 }

@@ -21,9 +21,6 @@ import (
 // and an idle session's second flow ([Pool.admitsAt]). It does not bind the carrier that
 // ends an outage, which the NAT can move unseen only while its answer is on the way.
 //
-// Two dials take a risk instead, since at heavy loss the wait would often be most of a minute:
-// the one after a reset, and an all-freeze network's, may repeat with no place ([Dial.Insists]).
-//
 // A second rule keeps the promise to dial in an outage: no doubt puts off the dial
 // that is [Pool.Promised]. So that the two agree, whatever is optional must first
 // ask whether the gate [Pool.Affords] it.
@@ -71,7 +68,7 @@ func (e *exposure) sends(now Time) {
 // silentFor returns how long the dial c waits before its first repeat.
 func (c *Carrier) silentFor() time.Duration {
 	if c.Patient || c.Kind == carrier.TLS {
-		return SingleShot
+		return SingleShot + c.Longer
 	}
 	return helloTime
 }
@@ -144,6 +141,11 @@ func (p *Pool) Budget(now Time) dial.Gate {
 	g := p.Gate.With(doubts(flows...)...)
 	for _, c := range p.Carriers {
 		g.Started(c.began())
+	}
+	if !p.outage { // one that a known change has left behind is new as soon as it sends
+		for _, e := range p.exposures(now, nil, func(e *exposure) bool { return e.public.IsValid() && p.leftBehind(e) }) {
+			g.Started(e.last)
+		}
 	}
 	return g
 }
@@ -291,11 +293,11 @@ func (p *Pool) Saved(now Time) dial.Gate {
 // Ages returns the saved gate's; see dial.RestoreGate.
 func (p *Pool) Ages(now Time) []time.Duration { return new(p.Saved(now)).Ages(now) }
 
-// Doubts returns those of Ages that the next process may overlook for a promised
-// dial. If this one dies with a carrier, no outage will excuse that dial.
-func (p *Pool) Doubts(now Time) []time.Duration {
-	if p.CanAsk() {
-		return nil
+// Count returns the saved gate's. If this process dies with a carrier, no outage will excuse its doubts.
+func (p *Pool) Count(now Time) dial.Count {
+	c := new(p.Saved(now)).Count(now)
+	if p.Any((*Carrier).Alive) {
+		c.Doubts, c.Hearsay = nil, append(c.Hearsay, c.Doubts...)
 	}
-	return new(p.Saved(now)).Doubts(now)
+	return c
 }

@@ -9,8 +9,8 @@
 //
 // A [Pool] does no I/O and reads no clock. Inputs only record what happened, and
 // [Pool.Tick] acts on it. To follow a carrier, read carrier.go (its states),
-// detector.go (its probes), validate.go, verdict.go (whose fault), and then
-// ledger.go, address.go and turns.go (what a NAT can make of it).
+// detector.go (its probes), validate.go, width.go, verdict.go (whose fault), and then
+// ledger.go, address.go, turns.go, lapse.go and remains.go (what a NAT can make of it).
 package pool
 
 import (
@@ -62,6 +62,8 @@ type Conditions struct {
 	// ExitSilent asks for steady pings, in which patience with an exit is counted,
 	// and WantPongs for dense ones, to tell its silence from loss.
 	ExitSilent, WantPongs bool
+	// Backlogged says that one end has more to send than the carriers take.
+	Backlogged bool
 	// AskBy is when the exit starts to count an idle session's five minutes, unless it hears from it.
 	AskBy Time
 	// NextDial is when the next dial is planned, or Never.
@@ -82,12 +84,16 @@ type Pool struct {
 	loss    lossRate
 	address address
 	turns   turns
+	lapse   lapse
+	remains Remains
 
 	lastID         ID
 	outage         bool // the last carrier has failed, and no other has come up
 	began, ended   Time // that outage
 	reset          bool // it began as a TCP connection was ended
 	lastDial       Time
+	inherited      Time // the remains
+	backlogFrom    Time
 	worked         Time       // when the latest round trip began, on any carrier
 	heard          Time       // from any relay
 	unheard        Time       // the first packet sent since then
@@ -120,6 +126,9 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 	}
 	// Nothing is measured in an outage, so what was true before it stands for a while.
 	c.Congested = c.Congested || p.Congested && p.outage && !p.due(now, p.heard+congestionMemory)
+	if !p.Backlogged {
+		p.backlogFrom = now
+	}
 	if p.Conditions = c; c.Congested && p.outage {
 		p.overrun = now
 	}
@@ -135,6 +144,7 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 	for _, c := range p.Carriers {
 		if c.Up() && !c.Held {
 			p.validate(now, c)
+			p.testWidth(now, c)
 		}
 		if c.Up() && (!c.Held || c.finishing) {
 			p.probe(now, c)
@@ -182,9 +192,6 @@ func (p *Pool) Outage() bool { return p.outage }
 
 // Began returns when the latest outage did.
 func (p *Pool) Began() Time { return p.began }
-
-// Reset reports whether that outage began as a TCP connection was ended, which a dead link would not do.
-func (p *Pool) Reset() bool { return p.reset }
 
 // due reports whether the time has come, and if not has Tick run again then.
 func (p *Pool) due(now, at Time) bool {

@@ -21,8 +21,8 @@ import (
 const (
 	// natTimeout is how long a flow may send nothing and still be the same flow.
 	natTimeout = 29500 * time.Millisecond
-	// keepAlive leaves time for one carrier to fail before the others are forgotten.
-	keepAlive = 24500 * time.Millisecond
+	// keepAlive leaves time for two carriers to fail in turn, and for a dial within 30 s of the fault.
+	keepAlive = 21500 * time.Millisecond
 	// longestTurn ends the turn of a carrier that is never done.
 	longestTurn = 1500 * time.Millisecond
 	// parkedLife ends before the relay forgets the carrier.
@@ -44,6 +44,7 @@ func (c *Carrier) forgotten(now Time) bool { return c.Kind == carrier.QUIC && no
 
 func (p *Pool) beginOutage(now Time) {
 	p.outage, p.began = true, now
+	p.Gate.Overlook()
 	for _, c := range p.Carriers {
 		switch {
 		case c.Up() && c.Kind == carrier.QUIC:
@@ -215,9 +216,9 @@ func (p *Pool) Yield(now Time, dials bool) Time {
 // remind has every carrier pinged before a NAT forgets any. They go together, so
 // that a phone's radio wakes once for them all.
 func (p *Pool) remind(now Time) {
-	t := &p.turns
+	t, keepAlive := &p.turns, p.keepAlive(now)
 	stale := func(c *Carrier) bool {
-		return c.Alive() && c.checkBy <= c.ponged && p.due(now, c.watched+keepAlive-t.early)
+		return c.Alive() && c.checkBy <= c.ponged && p.due(now, c.watched+keepAlive-min(t.early, keepAlive/6))
 	}
 	if p.Any(stale) {
 		t.early = keepAlive - p.jitter(keepAlive)
@@ -287,6 +288,9 @@ func (p *Pool) nextSpeaker(now Time) (next *Carrier) {
 	speaker := p.turns.speaker
 	for _, c := range p.Carriers {
 		waits := c.Alive() && c != speaker && c.Kind == carrier.QUIC && !c.parked
+		if waits && p.lapsed(c) && p.admitsAt(now, c) > now+2*dial.Gap {
+			continue // the others would be forgotten while it waited for the gate
+		}
 		if waits && (p.wantsTurn(c) || c.Heard > c.measured && !p.SaveData || speaker == nil) && (next == nil || c.sent < next.sent) {
 			next = c
 		}

@@ -48,12 +48,19 @@ func (p *Pool) countPassed(now Time, c *Carrier, size int) bool {
 	return c.Validated
 }
 
+// thawAfter is far longer than a carrier in use lasts where all freeze.
+const thawAfter = 45 * time.Second
+
 // convalescence is how long a link that was overrun is spared the filler.
 const convalescence = 2 * time.Minute
 
 // validating reports whether c is owed filler. The allowance of a client's only
 // carrier is left to its user, and the first Welcome may make the filler needless.
 func (p *Pool) validating(c *Carrier) bool {
+	// Where all are thought to freeze, one that has served a user for long may show that they no longer do.
+	if p.AllFreeze && !c.Validated && c.State == Active {
+		return c.usedAt > c.Dialled && c.measured > c.Dialled+thawAfter
+	}
 	if c.Validated || c.Vouched || !c.Alive() || c.Path == NoPath || c.Unfit != "" || p.AllFreeze || p.SaveData || p.Congested || p.convalescent {
 		return false
 	}

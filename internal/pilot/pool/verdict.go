@@ -98,13 +98,16 @@ func (p *Pool) cutShort(c *Carrier) bool {
 
 // judgeDial gives up a dial that has had its time, which is less if other relays answer.
 func (p *Pool) judgeDial(now Time, c *Carrier) {
+	if c.unsent {
+		return // a slow disk is no silence of the relay's
+	}
 	repeats := c.Dialled + c.silentFor()
 	if c.Answered {
 		repeats = c.answeredAt + failAfter // its handshake no longer answers anything
 	}
 	// One from well before an outage must fall silent at once, for the sake of the dial that is promised.
 	old := p.outage && c.Dialled < p.began-underWay
-	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && (old || !c.Insists && p.due(now, repeats) && p.fitsAt(now, c) > now) {
+	if !p.CanAsk() && (!c.Answered || c.Kind == carrier.QUIC) && (old || p.due(now, repeats) && p.fitsAt(now, c) > now) {
 		p.Close(now, c, c.timeoutReason())
 		return
 	}
@@ -154,9 +157,20 @@ func (p *Pool) witness(now Time, by *Carrier) {
 func (p *Pool) blame(now Time, c *Carrier, outcome dial.Outcome) {
 	if !c.Judged {
 		if c.Judged = true; outcome == dial.Froze && !c.public.IsValid() {
-			c.sure = max(c.sure, c.last) // no pong can vouch for it, but a move would have thawed it
+			p.vouchFrozen(now, c)
 		}
 		p.owner.Judged(now, c, outcome)
+	}
+}
+
+// vouchFrozen takes a carrier that froze before its first pong. A move would have thawed
+// it, and its relay said so, unless that was in its last moments. Another's pong must cover those.
+func (p *Pool) vouchFrozen(now Time, c *Carrier) {
+	switch a := &p.address; {
+	case !a.public.IsValid():
+		c.sure = max(c.sure, c.last)
+	case a.changed == 0 || now > a.changed+failAfter:
+		c.sure, c.public = max(c.sure, c.last-freshPing), a.public
 	}
 }
 

@@ -1,0 +1,164 @@
+package pilot_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
+)
+
+func TestASlowDiskUsesUpNoDialsPatience(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		w.SlowDisk = 1200 * time.Millisecond
+		for _, l := range w.Pilot.Links() {
+			w.fault(fmt.Sprint("burn relay=", l.Addr()))
+		}
+		return w.mustFetch(1000, 8*second)
+	})
+}
+
+func TestCarriersOnAnAddressThatStillWorksAreKept(t *testing.T) {
+	seeds(t, "lossy", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.Readdress()
+		before := w.Pilot.Links()
+		w.fault(fmt.Sprint("burn relay=", before[0].Addr()))
+		w.Run(20 * second)
+		for _, l := range before[1:] {
+			if l.State() == report.Gone {
+				t.Errorf("carrier %d was closed", l.ID())
+			}
+		}
+		return 0
+	})
+}
+
+func TestAFeedThatSavesDataLeavesABlockedCarrier(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.SaveData = true
+		w.Restart()
+		w.Run(70 * second)
+		f := w.fetch(quiet)
+		var feed func()
+		feed = func() {
+			f.Origin.Send(100)
+			w.After(second/2, feed)
+		}
+		feed()
+		w.Run(w.between(20*second, 40*second))
+		home := slices.IndexFunc(w.Pilot.Links(), (*pilot.Link).Delivering)
+		w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[home].Addr()))
+		w.Run(second / 5)
+		got := f.got()
+		return w.until(4500*time.Millisecond, "byte", func() bool { return f.got() > got })
+	})
+}
+
+func TestAPathThatBeginsToDropLargePacketsIsLeft(t *testing.T) {
+	for _, network := range []string{"clean", "lossy"} {
+		t.Run(network, func(t *testing.T) {
+			seeds(t, network, func(_ *testing.T, w *world) time.Duration {
+				w.settle().WidestUDP = 1200
+				return w.mustFetch(100_000, 40*second)
+			})
+		})
+	}
+}
+
+func TestAnIdleClientLearnsOfANATThatForgetsEarly(t *testing.T) {
+	for _, life := range []time.Duration{8 * second, 15 * second} {
+		t.Run(life.String(), func(t *testing.T) {
+			seeds(t, fmt.Sprint("clean,udp-idle=", life), func(t *testing.T, w *world) time.Duration {
+				w.NATLife = life
+				w.Run(3 * time.Minute)
+				flows := len(w.Dials)
+				if w.Run(5 * time.Minute); len(w.Dials) > flows {
+					t.Errorf("%d more flows", len(w.Dials)-flows)
+				}
+				return w.mustFetch(1000, second)
+			})
+		})
+	}
+}
+
+func TestFlowsThatMovedJustBeforeAKillAreCounted(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		flows := len(w.Dials)
+		w.fault("blackout dir=down for=1.2s")
+		w.Rebind()
+		w.Run(1200 * time.Millisecond)
+		w.Restart()
+		took := w.mustFetch(1000, 3*second)
+		if w.browse(40 * second); len(w.Dials) > flows+6 {
+			t.Errorf("%d flows in a minute", len(w.Dials)-flows)
+		}
+		return took
+	})
+}
+
+func TestAnIdleClientDialsWithin30sOfAnOutage(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) (worst time.Duration) {
+		w.settle()
+		for range 5 {
+			w.lull()
+			sent := w.Sent()
+			w.until(30*second, "keep-alive", func() bool { return w.Sent() > sent })
+			w.Run(second / 2)
+			w.fault("blackout for=35s")
+			dials := w.count(report.Dial)
+			worst = max(worst, w.until(30*second, "dial", func() bool { return w.count(report.Dial) > dials }))
+			w.Run(4 * time.Minute)
+		}
+		return worst
+	})
+}
+
+func TestRelaysThatRefuseTakeTurns(t *testing.T) {
+	w := newWorldOf(t, "clean", 1, 4)
+	w.mustFetch(1000, second) // which brings advice
+	w.Refused = true
+	w.Restart()
+	w.Run(70 * second)
+	tried := map[string]bool{}
+	from := len(w.Events)
+	w.Run(55 * second)
+	for _, e := range w.Events[from:] {
+		if e.Name == report.Dial {
+			tried[e.Relay] = true
+		}
+	}
+	if len(tried) < 3 {
+		t.Errorf("a minute's dials went to %v", tried)
+	}
+}
+
+func TestTheStateFollowsANetworkThatStopsFreezing(t *testing.T) {
+	seeds(t, "all-freeze,loss=0", func(_ *testing.T, w *world) time.Duration {
+		f := w.fetch(1_000_000)
+		w.until(4*time.Minute, "limited", func() bool { return w.status().State == report.Limited })
+		f.Abort()
+		w.fault("set freeze=0")
+		for range 8 {
+			w.mustFetch(100, time.Minute)
+			w.Run(15 * second)
+		}
+		w.expectState(report.Connected)
+		return 0
+	})
+}
+
+func TestADialOnASlowLinkIsGivenTimeForItsAnswer(t *testing.T) {
+	seeds(t, "clean,rtt=1100ms", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(30 * second)
+		for _, l := range w.Pilot.Links() {
+			w.fault(fmt.Sprint("burn relay=", l.Addr()))
+		}
+		return w.mustFetch(1000, 12*second)
+	})
+}

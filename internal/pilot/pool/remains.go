@@ -1,0 +1,43 @@
+package pool
+
+import (
+	"net/netip"
+	"slices"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+// A process may be killed just after a NAT has moved its flows, and before any relay
+// has said so. The next one finds that out from its own first pong.
+
+// Remains are the flows that a process may have had moved unseen. The zero value is none.
+type Remains struct {
+	Public netip.Addr `json:"public"`
+	Flows  int        `json:"flows"`
+}
+
+// Remains returns those that a kill would leave now.
+func (p *Pool) Remains() Remains {
+	r := Remains{Public: p.address.public}
+	if p.Any(func(c *Carrier) bool { return c.Kind == carrier.QUIC && c.Alive() }) {
+		if r.Flows = 1; p.InUse {
+			r.Flows = len(slices.DeleteFunc(slices.Clone(p.Carriers), func(c *Carrier) bool { return c.Kind != carrier.QUIC }))
+		}
+	}
+	if r.Flows == 0 || !r.Public.IsValid() {
+		return p.remains
+	}
+	return r
+}
+
+// Inherit takes the Remains of the process before, which ended by now.
+func (p *Pool) Inherit(now Time, r Remains) { p.remains, p.inherited = r, now }
+
+// settleRemains takes the address that a relay sees.
+func (p *Pool) settleRemains(public netip.Addr) {
+	if r := p.remains; r.Flows > 0 && r.Public != public {
+		p.Gate = p.Gate.With(slices.Repeat([]Time{p.inherited}, min(r.Flows, Size))...)
+		p.owner.Counted()
+	}
+	p.remains = Remains{}
+}

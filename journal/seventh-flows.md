@@ -1,0 +1,23 @@
+# Seventh flows
+
+Found by an independent tester of outages, a model (`seventh-flow`), and by the simulator's seeds.
+
+| How it showed | Fix |
+|---|---|
+| A NAT moved four carriers, the client was killed before any relay said so, and the next process dialled four more | The memory file has the public address and the number of flows in use. If the next process's first pong shows another address, they count (`pool/remains.go`) |
+| The dial after a reset, and an all-freeze network's, repeated with no place in the gate | They no longer may |
+| A client died with only a parked carrier, and the next took its doubts for an outage's | Any live carrier makes them count |
+| A carrier that froze before its first pong was taken as unmoved, even in its last moments | Another's pong must cover those |
+| A dial followed a moved flow by 0.3 s, when the relay's word of that was lost | A flow that a known change has left behind holds dials back while it sends |
+
+## The cost
+
+With UDP blocked at 30% loss, a reset in the first minute stalls streams for 8.5 s at the median and 48 s at p90, where it was 4 and 8.7 s (150 seeds of `tcp-reset`). An all-freeze network carries about 900 bytes a second, not 1,100.
+A client that was killed in use and returns on another address has two dials in its first minute, once a relay has answered. The memory file is written each time a session falls idle or comes into use.
+
+Tests: `TestFlowsThatMovedJustBeforeAKillAreCounted`, `TestSeedsThatOnceFailed`.
+
+## Dials that were missed
+
+After such a restart the client also missed promised dials, since it had saved its doubts as certain flows. They are now saved as `hearsay`, a new list in gate.json that older clients read as certain. It binds until the new process has an outage of its own.
+Test: `TestHearsayHoldsAPromisedDialBackOnlyUntilAnOutage`.
