@@ -104,7 +104,10 @@ func Start(cfg Config) (*Exit, error) {
 	if x.loop, err = loop.Start(x.loopConfig()); err != nil {
 		return nil, err
 	}
-	if err := x.listen(); err != nil {
+	if err = x.listen(); err == nil && !x.succeeded {
+		err = x.loadCopies()
+	}
+	if err != nil {
 		x.stop()
 		close(x.started)
 		x.Close()
@@ -252,7 +255,9 @@ func (x *Exit) Close() {
 func (x *Exit) Run(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
-		x.Drain()
+		if x.Drain(); x.family.head.Load() == nil {
+			x.storeCopies()
+		}
 	case <-x.retired:
 		stay, leave := context.WithTimeout(ctx, retiredStay)
 		defer leave()

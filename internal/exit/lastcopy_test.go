@@ -1,9 +1,13 @@
 package exit
 
 import (
+	"context"
 	"testing"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
 )
 
@@ -20,4 +24,28 @@ func TestADrainingExitCountsASessionOfWhichItHasTheLastCopy(t *testing.T) {
 	}
 	primary.Close()
 	eventually(t, "the copy to count", func() bool { return sessions() == 1 })
+}
+
+func TestASessionOutlivesARestartOfBothItsExits(t *testing.T) {
+	r := newRig(t, nil)
+	primary, x := r.exits[0], r.exits[1]
+	p := r.play(primary, r.account(fleet.Account{}))
+	p.echo()
+	primary.Close()
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	testkit.Check(t, x.Run(stopped))
+	x = must(Start(x.cfg))
+	defer x.Close()
+
+	h := p.hello
+	h.Intent = join.Takeover
+	e := x.sessions.lock(h.Session)
+	defer x.sessions.unlock(e)
+	if w := e.ledger.Judge(x.now(), x.self, uint64(must(x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)).ID), &h); w.Verdict != join.Accepted {
+		t.Errorf("a takeover is answered with %v", w.Verdict)
+	}
+	if left := e.ledger.Expiry() - x.now(); left > session.LongestAbsence+session.KeepAlive {
+		t.Errorf("the session has %v left", left)
+	}
 }
