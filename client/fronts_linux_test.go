@@ -223,6 +223,55 @@ func TestAnUploadThatIsAcceptedAndThenCutFails(t *testing.T) {
 	}
 }
 
+func TestASmallUploadThatIsAcceptedAndThenCutDoesNotEndCleanly(t *testing.T) {
+	const size = 300 << 10 // which the tunnel takes at once
+	c := startProxy(t).request(fmt.Sprint("Connection: close\r\nContent-Length: ", size), func(c *net.TCPConn) {
+		time.Sleep(300 * time.Millisecond)
+		_, _ = c.Write(reply(2, 2))
+		time.Sleep(300 * time.Millisecond)
+		resetOnceAcknowledged(c)
+	})
+	_, err := c.Write(make([]byte, size))
+	if got, readErr := io.ReadAll(c); err == nil && readErr == nil {
+		t.Errorf("it ended cleanly, after %q", got)
+	}
+}
+
+func TestAWholeExchangeEndsCleanlyThoughTheServerResets(t *testing.T) {
+	c := startProxy(t).request("Connection: close\r\nContent-Length: 2", func(c *net.TCPConn) {
+		_, _ = io.CopyN(io.Discard, c, 2)
+		_, _ = c.Write(reply(2, 2))
+		resetOnceAcknowledged(c)
+	})
+	ft.Send(t, c, "up")
+	if got, err := io.ReadAll(c); !bytes.Equal(got, reply(2, 2)) || err != nil {
+		t.Errorf("read %q, %v", got, err)
+	}
+}
+
+func TestAProgramThatWithholdsItsBodyGetsTheServersEnd(t *testing.T) {
+	c := startProxy(t).request("Connection: close\r\nExpect: 100-continue\r\nContent-Length: 2", func(c *net.TCPConn) {
+		_, _ = c.Write(reply(2, 2))
+		_ = c.CloseWrite()
+	})
+	if got, err := io.ReadAll(c); !bytes.Equal(got, reply(2, 2)) || err != nil {
+		t.Errorf("read %q, %v", got, err)
+	}
+}
+
+func TestAStopStatesAnOffsetInTheStreamThoughChunksWereAdded(t *testing.T) {
+	const head, size = "HTTP/1.1 200 OK\r\n\r\n", 450 << 10
+	p := startProxy(t)
+	c := p.request("Content-Length: 0", func(c *net.TCPConn) { _, _ = c.Write(append([]byte(head), make([]byte, size)...)) })
+	testkit.Check(t, c.SetReadBuffer(32<<10))
+	testkit.Eventually(t, "the download arrives", func() bool { return p.Status().BytesReceived > size })
+	p.stop()
+	got, _ := io.ReadAll(c)
+	if e, want := testkit.Receive(t, p.resets), len(head)+bytes.Count(got, []byte{0}); e.DownDelivered != uint64(want) {
+		t.Errorf("the program read up to %d; the event says %+v", want, *e.Reset)
+	}
+}
+
 func TestUrgentBytesStayInTheStream(t *testing.T) {
 	send := func(c *net.TCPConn) {
 		control(c, func(fd int) {

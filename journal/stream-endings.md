@@ -32,7 +32,8 @@ HTTP had a second, weaker copy of the splice's rules.
   states what the program's TCP acknowledged. A stream that was whole in the tunnel gets that event too. If an earlier
   `stream_reset` stated more, a second corrects it.
 - **An early HTTP answer** ends the connection's reuse, and the upload goes on. If it is then cut, the program is reset,
-  unless the answer's status (300 or more) already says that it failed.
+  unless the answer's status (300 or more) already says that it failed. A connection that closes after an accepted
+  upload gets its FIN only once that has arrived, which takes a round trip.
 - **A program that is gone** has up to 1 MiB of its download dropped, so that a greeting does not cost it its upload.
 
 ## Options that lost

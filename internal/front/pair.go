@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
@@ -62,6 +63,7 @@ type Pair struct {
 	tearDown context.CancelCauseFunc
 	release  func()
 
+	sent   atomic.Uint64 // bytes of the upload that far has taken
 	cutApp func() (acked uint64)
 	unread atomic.Uint64 // bytes of the download that app's socket did not take
 }
@@ -123,6 +125,7 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 	for moved := time.Now(); p.ctx.Err() == nil; {
 		_ = p.far.SetWriteDeadline(time.Now().Add(stallCheck))
 		n, err := p.far.Write(b[written:])
+		p.sent.Add(uint64(n))
 		if written += n; !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}
@@ -162,9 +165,7 @@ func (p *Pair) Refuse() {
 // EndUpload passes on the application's FIN. It then watches for the application
 // to go away, until the pair ends or the application's read deadline passes.
 func (p *Pair) EndUpload() {
-	if p.far.CloseWrite() != nil {
-		return // the download finds out too
-	}
+	_ = p.far.CloseWrite() // if it fails, the download finds out too
 	ended := time.Now()
 	if p.app.WaitClosed() != nil {
 		return
@@ -187,6 +188,21 @@ func (p *Pair) EndUpload() {
 		p.far.Close()
 	}
 	p.Abort()
+}
+
+// DeliverUpload ends the upload, and reports whether every byte of it arrives. A
+// destination that has them all may reset the connection and not take the FIN.
+func (p *Pair) DeliverUpload() bool {
+	_ = p.far.CloseWrite() // if it fails, so does the wait
+	err := p.far.WaitDelivered(p.ctx)
+	if reset, ok := errors.AsType[*client.ResetError](err); ok {
+		return reset.UpDelivered == p.sent.Load()
+	}
+	if far, ok := p.far.(*tcpsock.Conn); ok && err != nil {
+		progress, _ := far.Progress()
+		return progress.Acked == p.sent.Load()
+	}
+	return err == nil
 }
 
 // Down returns the writer for the download. Once the application is gone it
@@ -225,9 +241,9 @@ func (p *Pair) Leave() {
 	p.release()
 }
 
-// Cut resets both ends, once the application has all that was written. held is
-// how much the caller has read from the stream and not written to Down.
-func (p *Pair) Cut(held int) {
+// Cut resets both ends, once the application has all that was written. lost
+// says how much of what was read from the stream lies beyond a count of Written.
+func (p *Pair) Cut(lost func(acked uint64) uint64) {
 	defer p.release()
 	p.Drain()
 	gaveUp := errors.Is(context.Cause(p.ctx), errGivenUp)
@@ -238,7 +254,7 @@ func (p *Pair) Cut(held int) {
 		gaveUp = true
 	}
 	if ok && gaveUp {
-		_ = far.Abandon(p.app.Written() - min(acked, p.app.Written()) + p.unread.Load() + uint64(held))
+		_ = far.Abandon(lost(acked))
 	} else {
 		_ = p.far.Abort()
 	}

@@ -64,11 +64,11 @@ func (b *body) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// ready reports whether there is a next piece, and it is sure not to wait.
+// ready reports whether there is a next piece, which adjoins the last and is sure not to wait.
 func (b *body) ready() bool {
 	ahead, _ := b.from.Peek(b.from.Buffered())
 	lineAhead := bytes.IndexByte(ahead, '\n') >= 0 && ahead[0] != '0' // after the last chunk's, a trailer follows
-	return len(b.framing) > 0 || b.left > 0 && len(ahead) > 0 || b.chunked && lineAhead
+	return !b.bare && (len(b.framing) > 0 || b.left > 0 && len(ahead) > 0 || b.chunked && lineAhead)
 }
 
 func (b *body) readPiece(p []byte) (n int, err error) {
@@ -144,20 +144,21 @@ func (r *reader) readChunkLine() (line []byte, err error) {
 
 // copyInChunks gives a body that ends with its connection a length. If it is
 // cut, the last chunk is never written.
-func (b *body) copyInChunks(w io.Writer) error {
-	if err := front.Copy(chunkWriter{w}, b, b.wait); err != nil {
+func (b *body) copyInChunks(w, data io.Writer) error {
+	if err := front.Copy(chunkWriter{w, data}, b, b.wait); err != nil {
 		return err
 	}
 	return writeHead(w, head{line: "0"})
 }
 
-type chunkWriter struct{ io.Writer }
+type chunkWriter struct{ framing, data io.Writer }
 
-func (w chunkWriter) Write(p []byte) (int, error) {
-	for _, part := range [][]byte{fmt.Appendf(nil, "%x\r\n", len(p)), p, []byte("\r\n")} {
-		if _, err := w.Writer.Write(part); err != nil {
-			return 0, err
-		}
+func (w chunkWriter) Write(p []byte) (n int, err error) {
+	if _, err = fmt.Fprintf(w.framing, "%x\r\n", len(p)); err == nil {
+		n, err = w.data.Write(p)
 	}
-	return len(p), nil
+	if err == nil {
+		_, err = io.WriteString(w.framing, "\r\n")
+	}
+	return n, err
 }

@@ -19,6 +19,7 @@ type exchange struct {
 	far          front.Stream
 	appIn, farIn *reader
 	req          request
+	offsets      offsets
 
 	// The request is sent while the response is read, since a server may answer
 	// early or ask for the body with 100 Continue.
@@ -31,6 +32,7 @@ type exchange struct {
 func (x *exchange) run(ctx context.Context) bool {
 	x.pair = front.Join(ctx, x.app, x.far)
 	x.sent, x.stopped = make(chan bool, 1), make(chan struct{})
+	x.offsets = offsets{app: x.app, from: x.farIn, start: x.app.Written()}
 	request := x.req.message(x.appIn)
 	go x.send(request)
 
@@ -49,16 +51,21 @@ func (x *exchange) run(ctx context.Context) bool {
 	if x.req.Close || !x.req.ProtoAtLeast(1, 1) {
 		keepAlive, connection = false, "close"
 	}
-	if resp.message(x.farIn, x.req, connection).write(x.pair.Down()) != nil {
+	if x.pass(resp, connection) != nil {
 		return x.cut()
 	}
+	// An application that has lost its upload must learn so, from the answer or a
+	// reset. One that may read to the end gets that only once the upload has arrived.
+	accepted := resp.StatusCode < http.StatusMultipleChoices
+	vouch := accepted && !keepAlive && x.req.ContentLength != 0
 	// After an early answer, nobody can tell the rest of the request from the next.
-	if keepAlive = keepAlive && request.body.exhausted.Load(); !keepAlive {
+	if keepAlive = keepAlive && request.body.exhausted.Load(); vouch {
+		go x.passEnd(request.body)
+	} else if !keepAlive {
 		_ = x.app.CloseWrite()
 	}
-	whole := <-x.sent
-	// An application that has lost its upload must learn so, from the answer or a reset.
-	if !whole && resp.StatusCode < http.StatusMultipleChoices || (x.app.Backlogged() || !whole) && !x.pair.Drain() {
+	whole := <-x.sent && (!vouch || x.pair.DeliverUpload())
+	if !whole && accepted || (x.app.Backlogged() || !whole) && !x.pair.Drain() {
 		return x.cut()
 	}
 	x.stopSending()
@@ -73,15 +80,33 @@ func (x *exchange) run(ctx context.Context) bool {
 	return keepAlive
 }
 
+// passEnd passes on the server's FIN, if the application may be waiting for that
+// and not sending the rest of its request.
+func (x *exchange) passEnd(request *body) {
+	if _, err := x.far.Read(make([]byte, 1)); errors.Is(err, io.EOF) && !request.exhausted.Load() {
+		_ = x.app.CloseWrite()
+	}
+}
+
+func (x *exchange) pass(resp response, connection string) error {
+	return resp.message(x.farIn, x.req, connection).write(x.pair.Down(), x)
+}
+
+// Write passes on a piece of the response's body.
+func (x *exchange) Write(p []byte) (int, error) {
+	x.offsets.add(len(p))
+	return x.pair.Down().Write(p)
+}
+
 func (x *exchange) cut() bool {
-	x.pair.Cut(x.farIn.buffered())
+	x.pair.Cut(x.offsets.lost)
 	return false
 }
 
 // send writes the request, and then watches for the application to go away.
 func (x *exchange) send(request message) {
 	defer close(x.stopped)
-	err := request.write(x.pair.Up())
+	err := request.write(x.pair.Up(), x.pair.Up())
 	x.sent <- err == nil
 	if err == nil {
 		_, err = x.appIn.Peek(1)
@@ -120,7 +145,7 @@ func (x *exchange) awaitResponse() (response, error) {
 		if !x.req.ProtoAtLeast(1, 1) {
 			continue
 		}
-		if err := resp.message(x.farIn, x.req, "").write(x.pair.Down()); err != nil {
+		if err := x.pass(resp, ""); err != nil {
 			return resp, err
 		}
 	}
@@ -129,7 +154,7 @@ func (x *exchange) awaitResponse() (response, error) {
 // upgrade passes the grant on at once, but the new protocol begins upwards only
 // where the request's body ends.
 func (x *exchange) upgrade(resp response) {
-	if resp.message(x.farIn, x.req, "Upgrade").write(x.pair.Down()) != nil {
+	if x.pass(resp, "Upgrade") != nil {
 		x.cut()
 		return
 	}

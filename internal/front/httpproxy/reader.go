@@ -35,13 +35,16 @@ type source struct {
 	stream  front.Socket
 	limited io.LimitedReader // of stream
 	putBack bytes.Reader     // read first
+	read    uint64           // from stream
 }
 
 func (s *source) Read(p []byte) (int, error) {
 	if s.putBack.Len() > 0 {
 		return s.putBack.Read(p)
 	}
-	return s.limited.Read(p)
+	n, err := s.limited.Read(p)
+	s.read += uint64(n)
+	return n, err
 }
 
 func newReader(stream front.Socket) *reader {
@@ -89,6 +92,9 @@ func (r *reader) putBack(h head) error {
 }
 
 func (r *reader) buffered() int { return r.Buffered() + r.source.putBack.Len() }
+
+// consumed returns the offset in the stream that has been read up to.
+func (r *reader) consumed() uint64 { return r.source.read - uint64(r.buffered()) }
 
 // takeBuffered removes and returns what was read ahead.
 func (r *reader) takeBuffered() []byte {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
 )
 
@@ -20,6 +22,8 @@ func TestOnePortServesAll(t *testing.T) {
 		"\x05\x01\x00":                         "\x05\x00",
 		"\x04\x02\x00\x50\xc0\x00\x02\x01\x00": "\x00\x5b",
 		"GET / HTTP/1.1\r\n\r\n":               "HTTP/1.1 404",
+		"\r\nGET / HTTP/1.1\r\n\r\n":           "HTTP/1.1 404",
+		"purge / HTTP/1.1\r\n\r\n":             "HTTP/1.1 404",
 	} {
 		c := ft.Dial(t, port)
 		ft.Send(t, c, send)
@@ -29,6 +33,21 @@ func TestOnePortServesAll(t *testing.T) {
 	ft.Send(t, c, "\x16\x03")
 	if _, err := io.ReadAll(c); err == nil || os.IsTimeout(err) {
 		t.Fatalf("TLS ended in %v, want a reset", err)
+	}
+}
+
+func TestAHandshakeHasOneDeadline(t *testing.T) {
+	handle := Handler(&ft.Network{}, "", nil)
+	port := ft.Serve(t, func(ctx context.Context, c *front.Conn) {
+		c.HandshakeBy = time.Now().Add(100 * time.Millisecond)
+		handle(ctx, c)
+	})
+	for _, first := range []string{"\x05", "\x04", "G"} {
+		c := ft.Dial(t, port)
+		ft.Send(t, c, first)
+		if _, err := io.ReadAll(c); os.IsTimeout(err) {
+			t.Errorf("after %q it waits afresh", first)
+		}
 	}
 }
 
