@@ -3,7 +3,6 @@ package exit_test
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -20,15 +20,6 @@ import (
 )
 
 func TestMain(m *testing.M) { bedtest.Main(m) }
-
-// long is set for the runs that take real time, on a machine that has it to give.
-var long = os.Getenv("LARCHWAY_LONG") != ""
-
-func needLong(t *testing.T) {
-	if !long {
-		t.Skip("takes real time; set LARCHWAY_LONG=1")
-	}
-}
 
 // A trial is real processes under load on the lossy network, to which a test
 // does harm. The history checker then judges what every stream saw.
@@ -154,7 +145,7 @@ func (r *trial) recovers(harm func(), goal time.Duration) {
 		case <-worked:
 			took := time.Since(start)
 			r.Logf("a new stream worked after %v", took.Round(time.Millisecond))
-			if long && took > goal {
+			if testkit.IsLong() && took > goal {
 				r.Errorf("the goal is %v", goal)
 			}
 			return
@@ -213,7 +204,7 @@ func TestKillPrimary(t *testing.T) {
 }
 
 func TestKillStandby(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old := r.standby()
 	old.Kill()
@@ -224,7 +215,7 @@ func TestKillStandby(t *testing.T) {
 }
 
 func TestKillStandbyThenPrimary(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old := r.standby()
 	old.Kill()
@@ -234,7 +225,7 @@ func TestKillStandbyThenPrimary(t *testing.T) {
 }
 
 func TestKillPrimaryThenItsSuccessor(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old := r.standby()
 	r.failsOver(r.primary().Kill, 3*time.Second)
@@ -245,7 +236,7 @@ func TestKillPrimaryThenItsSuccessor(t *testing.T) {
 }
 
 func TestKillBoth(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	primary, standby := r.primary(), r.standby()
 	r.recovers(func() {
@@ -258,7 +249,7 @@ func TestKillBoth(t *testing.T) {
 }
 
 func TestPausePrimary(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old, wake := r.primary(), time.After(20*time.Second)
 	r.failsOver(func() { r.must(old.Pause()) }, 5*time.Second)
@@ -272,7 +263,7 @@ func TestPausePrimary(t *testing.T) {
 }
 
 func TestPauseStandby(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	old, start := r.standby(), time.Now()
 	r.must(old.Pause())
@@ -286,7 +277,7 @@ func TestPauseStandby(t *testing.T) {
 }
 
 func TestPrimaryReturnsWithAnEmptyDisk(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 2, busy)
 	old := r.primary()
 	r.recovers(func() {
@@ -302,7 +293,7 @@ func TestPrimaryReturnsWithAnEmptyDisk(t *testing.T) {
 }
 
 func TestPartitionBetweenExits(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	t.Parallel()
 	for name, cut := range map[string]func(n *testbed.Network, primary, standby *testbed.Host) error{
 		"both ways":    func(n *testbed.Network, p, s *testbed.Host) error { return n.Partition(p, s) },
@@ -326,7 +317,7 @@ func TestPartitionBetweenExits(t *testing.T) {
 }
 
 func TestPartitionBetweenRelaysAndPrimary(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	t.Parallel()
 	for _, n := range []int{2, 4} {
 		t.Run(fmt.Sprint(n, " relays in use"), func(t *testing.T) {
@@ -344,7 +335,7 @@ func TestPartitionBetweenRelaysAndPrimary(t *testing.T) {
 }
 
 func TestWaitingSessionOutlivesItsExit(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	primary, standby := r.primary(), r.standby()
 	_, err := r.bed.Box.Fault("blackout for=10s")
@@ -371,7 +362,7 @@ func TestDrainFailsNoRequest(t *testing.T) {
 }
 
 func TestDrainResetsWhatOutlastsIt(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, load.Mix{Downloads: 1, Uploads: 1}, "--drain-time", "3s")
 	r.must(r.primary().Stop(r.ctx))
 	for n := range 2 {
@@ -386,7 +377,7 @@ func TestDrainResetsWhatOutlastsIt(t *testing.T) {
 // A fetch is two round trips. Were either to wait for the copy, it would take
 // longer than the round trip between the exits.
 func TestDistantStandbyDelaysNoRequest(t *testing.T) {
-	needLong(t)
+	testkit.Long(t)
 	t.Parallel()
 	const apart = 400 * time.Millisecond
 	bed, client := bedtest.Start(t, "open", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 2, Attachment: testbed.Direct}})

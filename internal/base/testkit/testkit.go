@@ -48,10 +48,13 @@ func Receive[T any](t testing.TB, ch <-chan T) (v T) {
 	return v
 }
 
-// Long skips a test that waits on the real clock for long, unless LARCHWAY_LONG is set.
+// IsLong reports whether LARCHWAY_LONG is set: the machine has time and cores to give.
+func IsLong() bool { return os.Getenv("LARCHWAY_LONG") != "" }
+
+// Long skips a test that takes long, unless LARCHWAY_LONG is set.
 func Long(t testing.TB) {
 	t.Helper()
-	if os.Getenv("LARCHWAY_LONG") == "" {
+	if !IsLong() {
 		t.Skip("takes real time; set LARCHWAY_LONG=1")
 	}
 }

@@ -2,13 +2,13 @@ package e2e
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -28,8 +28,8 @@ type outing struct {
 
 // setOut starts a network. A run of minutes needs LARCHWAY_LONG to be set.
 func setOut(t *testing.T, profile string, minutes bool) outing {
-	if minutes && os.Getenv("LARCHWAY_LONG") == "" {
-		t.Skip("takes minutes; set LARCHWAY_LONG=1")
+	if minutes {
+		testkit.Long(t)
 	}
 	t.Parallel()
 	bed, client := bedtest.Start(t, profile, testbed.Config{NetworkConfig: testbed.NetworkConfig{Seed: 1}})
