@@ -55,7 +55,8 @@ type Config struct {
 	// limit of six connections a minute.
 	StateDir string
 	// OnEvent is called for each event, in order, on a goroutine of its own. It
-	// may call any method of the Client but Close.
+	// may call any method of the Client but Close. While 16,384 events wait for
+	// it, later ones are dropped.
 	OnEvent func(Event)
 	// Control is called on each socket before it is used, as in [net.Dialer].
 	// A VPN uses it to keep the tunnel's own traffic out of the tunnel. Those

@@ -11,7 +11,7 @@ import (
 
 var (
 	// ErrRevoked means that the account is revoked or has run out. The Client
-	// has stopped, and needs a new invite.
+	// has stopped. A new one works once the account is mended, or with a new invite.
 	ErrRevoked = pilot.ErrRevoked
 	// ErrTooManyStreams means that MaxStreams streams are open or waiting.
 	ErrTooManyStreams = errors.New("too many open streams")

@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. Figures are from the
-time of the decision; [the manual](../README.md#manual) has today's.
+time of the decision; [the manual](../README.md#manual) has today's. [Bugs](#bugs) follow the decisions.
 
 | The whole | |
 |---|---|
@@ -104,3 +104,98 @@ time of the decision; [the manual](../README.md#manual) has today's.
 | [What chaos found](what-chaos-found.md) | Bugs that needed two faults at once |
 | [A lab that keeps up](a-lab-that-keeps-up.md) | Why 500 clients queued for 30 s beside idle cores |
 | [Testing unlinkability](testing-unlinkability.md) | Showing that no bytes link a session's carriers |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix, the cost and the test. Bugs with one cause share an entry.
+
+### Streams and the proxy
+
+- [Where a stream meets a socket: delivered, finished, aborted](stream-endings.md)
+- [`connect` and the end of its stream](connect-endings.md)
+- [Chunked bodies go on as written](chunks-as-written.md)
+- [An urgent byte vanished](urgent-byte-dropped.md)
+- [Closed streams that never ended](closed-streams-leak.md)
+- [Cut streams held memory outside the limit](cut-streams-memory.md)
+- [`Client.Close` gave no grace to a session that had not started](package-close-no-grace.md)
+- [A whole stream that no standby has confirmed](whole-without-a-confirm.md)
+- [Datagrams that were lost at a close, reordered, or kept through an outage](datagrams-at-the-edges.md)
+- [Direct datagrams: wrong sources, stalls and a needless tunnel](direct-datagrams.md)
+- [The proxy's limits: connections, descriptors and socket buffers](room-at-the-proxy.md)
+- [The status named relays in their errors](status-leaks-relays.md)
+- [The client's state folder and event log](client-state-folder.md)
+- [List entries that were misread, and an exact rule that was overridden](lists-misread.md)
+- [Rules that were swallowed without a word](rules-that-were-swallowed.md)
+
+### The whole device
+
+- [Bytes lost between a program and the device](device-windows.md)
+- [A site's way depended on how its name was looked up](look-ups-and-rules.md)
+- [A kill switch that missed guests, and said "on" when it was not](kill-switch-mends-itself.md)
+- [Other hosts used the tunnel, and reached the machine's loopback](guests-and-neighbours.md)
+- [Stand-ins that were reused, guessed, lost or left readable](stand-ins-sealed.md)
+- [Which resolver the client asks, behind a forwarder or on a link](the-resolver-behind-a-forwarder.md)
+- [Programs that the device left waiting, or refused for ever](refusals-at-the-device.md)
+- [`--tun` that would not start, or stopped with the kill switch on](starting-and-stopping-the-device.md)
+- [One UDP socket shows a server two ports, if it knows it by two names](one-server-by-two-names.md)
+- [The TCP helper passed on another user's segments](helper-foreign-segments.md)
+- [A paused TCP helper stalled healthy carriers](paused-helper.md)
+
+### Sessions and dials
+
+- [A session was lost while its exits still held it](silence-is-not-an-answer.md)
+- [Sessions expired inside their five minutes](the-last-call.md)
+- [An exit called itself isolated while most relays reached it](needless-takeover.md)
+- [A session was lost because the client slept on a Welcome](stale-welcome.md)
+- [A revoked link reset the streams of a good account](relink-revoked-link.md)
+- [Dials were given up before their answer could come](dials-given-no-time.md)
+- [Seventh flows](seventh-flows.md)
+- [A NAT that forgets early made an idle client open twelve flows a minute](short-nat-timeout.md)
+- [An idle client's first dial came 33 s into an outage](idle-outage-dial.md)
+- [A path that began to drop large packets was kept](large-packets-dropped.md)
+- [Streams stood beside sound carriers](streams-beside-sound-carriers.md)
+- [Full relays kept a client out after they had room](full-relays.md)
+- [Only twelve exits were ever asked](thirteenth-exit.md)
+- [The status blamed the wrong thing](false-states.md)
+
+### Exits
+
+- [An address that a name lists twice panicked the exit](an-address-listed-twice.md)
+- [Downloads were cut after their server had closed](a-server-that-has-closed.md)
+- [Late DNS answers reached other users' flows](late-dns-answers.md)
+- [A UDP peer that paused reached a later flow](a-peer-that-pauses.md)
+- [The exit misjudged its own machine's addresses](the-exits-own-machine.md)
+- [A copy that was left behind passed for an expired session](a-copy-left-behind.md)
+- [A drain ended while the exit held a session's last copy](the-last-copy.md)
+- [Windows that never closed, and windows that were not honoured](windows-that-never-close.md)
+- [Finished streams kept the last exit busy](finished-streams-charged.md)
+- [A UDP flow that only listened went deaf](a-flow-that-only-listens.md)
+- [UDP to a name stayed with an address that could not answer](udp-to-a-dead-address.md)
+- [Accounts could use up the exit's ports to one site](ports-to-one-site.md)
+- [A flood of Hellos could keep relays from an exit](a-flood-of-trunk-hellos.md)
+- [Datagrams that were dropped counted against the quota](dropped-datagrams-billed.md)
+
+### Upgrades and relays
+
+- [A refused upgrade erased revocations and published an address](refused-upgrades.md)
+- [What a node holds in memory, and what becomes of it](what-a-node-holds.md)
+- [Use was lost, and quotas did not hold](lost-usage.md)
+- [An account with one session was shut out by itself](one-session-accounts.md)
+- [A new secret ended a relay that had been upgraded](new-secret-after-upgrade.md)
+- [A client was left with no relay that works](stranded-clients.md)
+- [A relay forgot its users, its burn and its moves](forgotten-burns.md)
+- [A repeated login and an expired certificate passed](repeated-logins.md)
+- [A relay's site broke, leaked or kept it from starting](broken-cover-sites.md)
+- [A retired relay was dialled, a live one called down, and a file not emptied](relays-that-nobody-mentions.md)
+
+### The operator's commands
+
+- [A restored folder undid what it had missed](restored-folder.md)
+- [Growing a network undid retirements and settings](deploying-again.md)
+- [A valid CSV revoked the wrong account](names-files.md)
+- [Files that did not match what was reported](writes-that-were-not-there.md)
+- [A node's old machine took the new one off the air](two-machines-one-node.md)
+- [A move dropped the operator's name, and kept the burned socket](what-a-move-keeps.md)
+- [`fleet status` called dead relays ok, and live ones down](what-status-can-know.md)
+- [Two commands in a pipe hung, and flags were taken twice](commands-in-a-pipe.md)
+- [A stale pin, a false count, and a monitor that died with its exits](small-operator-faults.md)

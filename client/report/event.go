@@ -23,7 +23,7 @@ const (
 	SessionStarted EventName = "session_started" // an exit accepted a new session
 	SessionWaiting EventName = "session_waiting" // no carrier delivers
 	SessionResumed EventName = "session_resumed" // one delivers again
-	SessionExpired EventName = "session_expired" // the exit refused a resume as too late
+	SessionExpired EventName = "session_expired" // it is too late to resume, by the exit's clock or the client's
 	SessionLost    EventName = "session_lost"    // no exit holds the session
 	SessionRefused EventName = "session_refused" // an exit turned the account away
 	AccountWarning EventName = "account_warning" // it will soon expire or reach its quota
@@ -45,7 +45,7 @@ type Event struct {
 
 	Carrier uint32 `json:"carrier,omitempty"` // counts this client's dials from 1
 	Relay   string `json:"relay,omitempty"`   // the relay's address and port
-	Kind    string `json:"kind,omitempty"`    // "quic" or "tls"
+	Kind    string `json:"kind,omitempty"`    // "quic" or "tls"; for a dial to no relay, "mirror" or "dns"
 	Exit    uint16 `json:"exit,omitempty"`    // the exit's node id
 	Epoch   uint64 `json:"epoch,omitempty"`   // rises with each takeover
 	Reason  string `json:"reason,omitempty"`

@@ -17,7 +17,7 @@ func init() {
 		Short: "Run an exit: the far end of sessions, which connects to destinations",
 		Long: `Run an exit. It ends clients' sessions, connects their streams to
 destinations, and stands by for the sessions of the other exits. It uses its
-own port and the two after it, and may start before the other nodes do.
+own port and the one two above it, and may start before the other nodes do.
 
 On SIGTERM or Ctrl-C it sends new sessions and new streams to other exits, and
 stops when the open streams have finished or the drain time is over. A second

@@ -22,6 +22,7 @@ func fleetStatusCommand() *cobra.Command {
 		Long: `Ask every exit how it is, which relays it has heard from, and what clients have
 said of those relays in the last 5 to 10 minutes. A relay looks "burned" if most
 of them cannot reach it, and "frozen" if their connections come up and then stop.
+One that can move does so sooner, once it is blocked for a third of its users.
 
 NET may also be a file from "larchway fleet monitor". The exit status is 1 if no exit answers.`,
 		Example: `  larchway fleet status mynet
