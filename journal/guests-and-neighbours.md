@@ -7,7 +7,7 @@
 
 **Cause.** Nothing asked where a packet came from.
 
-**Fix.** The firewall drops what comes from an uplink, that is an interface with a route to the Internet, and is bound for the device. It also
+**Fix.** The firewall drops what comes from an uplink, that is an interface with a route to the Internet or a leased address, and is bound for the device. It also
 drops what the network sends to the device's own address. A guest's source address tells nothing, since NAT makes it ours. So the device's
 route has a hop limit of 255, which no forwarded packet can have (RFC 5082), and a direct dial for any other packet may not lead to this machine.
 

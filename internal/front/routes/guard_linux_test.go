@@ -183,6 +183,18 @@ func TestGuestsAreKnownAndNeighboursKeptOut(t *testing.T) {
 	}
 }
 
+func TestANetworkThatLeasedUsAnAddressHasNoGuests(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	attach(t, "box", 1)
+	ip(t, "link add cafe up type veth")
+	ip(t, "addr add 10.9.0.7/24 dev cafe valid_lft 600 preferred_lft 600")
+	if uplinks, _, err := interfaces(); err != nil || fmt.Sprint(uplinks) != "[lan cafe]" {
+		t.Errorf("the uplinks are %v, %v", uplinks, err)
+	}
+}
+
 func TestALookUpThatIsTiedToALinkIsAnswered(t *testing.T) {
 	if !isolate(t) {
 		return

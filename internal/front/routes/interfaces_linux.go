@@ -10,17 +10,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// interfaces returns those that lead to the Internet, where any other host is a
-// stranger, and the bridges. Hosts on the rest are the machine's guests.
+// interfaces returns the bridges, and the uplinks: those that lead to the Internet or
+// have a leased address, where any other host is a stranger. Hosts on the rest are the machine's guests.
 func interfaces() (uplinks, bridges []string, err error) {
 	links, err1 := whole(netlink.LinkList)
 	routes, err2 := whole(func() ([]netlink.Route, error) {
 		return netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
 	})
-	if err := errors.Join(err1, err2); err != nil {
+	addrs, err3 := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, unix.AF_INET) })
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, nil, fmt.Errorf("listing interfaces and routes: %w", err)
 	}
 	outward := map[int]bool{}
+	for _, addr := range addrs {
+		if addr.Flags&unix.IFA_F_PERMANENT == 0 {
+			outward[addr.LinkIndex] = true
+		}
+	}
 	for _, route := range routes {
 		if leadsOut(route) {
 			outward[route.LinkIndex] = true
