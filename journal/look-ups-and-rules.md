@@ -11,8 +11,8 @@ A program that gave the proxy a stand-in was refused.
 **Cause.** UDP and TCP each decided by themselves, by the port and by a rule's action, and then treated a query as any other flow.
 
 **Fix.** One function decides on each message, over both. A program learns a real address only if the rules treat that as they would the name.
-So a name with any rule gets a stand-in, and so does one whose real answer has an address, or a hint, with another action. Queries that are passed
-on bypass the rules and always take the tunnel, on flows of their own that hear only the resolver. A name that we decide on does not exist with a
+So a name with any rule gets a stand-in, and so does one whose real answer has an address, or a hint, with another action. An alias of a name with a rule is hidden, since a cache would follow it.
+Queries that are passed on bypass the rules and always take the tunnel, on flows of their own that hear only the resolver. A name that we decide on does not exist with a
 search domain after it. What is not DNS keeps its destination, and what may be is refused. DNS over TLS to the network's own resolvers is refused
 whatever their address. The proxy turns a stand-in into its name.
 

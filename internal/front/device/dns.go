@@ -114,7 +114,7 @@ func (q *question) forAddresses() bool {
 
 func (q *question) reply(code dnsmessage.RCode, answers ...dnsmessage.ResourceBody) []byte {
 	reply := dnsmessage.Message{
-		Header:    dnsmessage.Header{ID: q.head.ID, Response: true, OpCode: q.head.OpCode, RecursionDesired: q.head.RecursionDesired, RecursionAvailable: true, RCode: code},
+		Header:    dnsmessage.Header{ID: q.head.ID, Response: true, OpCode: q.head.OpCode, RecursionDesired: q.head.RecursionDesired, RecursionAvailable: true, Truncated: q.head.Truncated, RCode: code},
 		Questions: q.asked,
 	}
 	for _, body := range answers {
@@ -162,21 +162,34 @@ func (s *Server) standInReply(q *question, mapped bool) []byte {
 	return q.reply(dnsmessage.RCodeSuccess)
 }
 
-// vet returns what the application may have of a resolver's reply about a name with no rule.
+// vet returns what the application may have of a resolver's reply.
 func (s *Server) vet(reply []byte) []byte {
 	q := questionOf(reply)
-	for q.forAddresses() {
-		record, err := q.Answer()
-		if err != nil {
-			break
+	if q.asked == nil {
+		return reply
+	}
+	var records []dnsmessage.ResourceBody
+	isAlias := false
+	for record, err := q.Answer(); err == nil; record, err = q.Answer() {
+		if q.forAddresses() && slices.ContainsFunc(addressesIn(record.Body), s.misleads) {
+			return s.standInReply(&q, true)
 		}
-		for _, addr := range addressesIn(record.Body) {
-			if action, _ := s.rule(dest.Addr{IP: addr.Unmap()}); action != rules.Tunnel || StandInRange.Contains(addr.Unmap()) {
-				return s.standInReply(&q, true)
-			}
+		if kind := record.Header.Type; kind == dnsmessage.TypeCNAME {
+			isAlias = true
+		} else if kind == q.asked[0].Type {
+			records = append(records, record.Body)
 		}
 	}
+	// A cache would follow the alias to an address, and so around the name's rule.
+	if _, hasRule := s.rule(dest.Addr{Name: q.name}); hasRule && isAlias {
+		return q.reply(q.head.RCode, records...)
+	}
 	return reply
+}
+
+// misleads reports whether a connection to an address would fare otherwise than one to a name with no rule.
+func (s *Server) misleads(addr netip.Addr) bool {
+	return !s.tunnels(dest.Addr{IP: addr.Unmap()}) || StandInRange.Contains(addr.Unmap())
 }
 
 func addressesIn(record dnsmessage.ResourceBody) (addrs []netip.Addr) {

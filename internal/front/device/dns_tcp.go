@@ -63,6 +63,7 @@ type dnsStream struct {
 
 	writing sync.Mutex
 	replies sync.WaitGroup
+	whole   bool // the replies ended cleanly
 }
 
 func (s *Server) serveDNS(ctx context.Context, app *conn, dst netip.AddrPort) {
@@ -116,6 +117,7 @@ func (d *dnsStream) passReplies() {
 		reply, err := readMessage(d.far, 1<<16)
 		if reply == nil && errors.Is(err, io.EOF) {
 			_ = d.app.CloseWrite()
+			d.whole = true
 			return
 		}
 		if err == nil {
@@ -133,8 +135,11 @@ func (d *dnsStream) finish() {
 	if d.far != nil {
 		_ = d.far.CloseWrite()
 		_ = d.far.SetReadDeadline(time.Now().Add(lastReplyWait))
-		d.replies.Wait()
-		_ = d.far.Abort()
+		if d.replies.Wait(); d.whole {
+			d.far.Close()
+		} else {
+			_ = d.far.Abort()
+		}
 	}
 	d.app.Close()
 }

@@ -17,7 +17,7 @@ import (
 	"larchway.example/larchway/internal/front/rules"
 )
 
-var realAddrs = map[string]string{"abroad.test": "203.0.113.1", "poser.test": "240.0.0.1"} // any other is at 192.0.2.1
+var realAddrs = map[string]string{"abroad.test": "203.0.113.1", "bank.test": "203.0.113.2", "poser.test": "240.0.0.1"} // any other is at 192.0.2.1
 
 func resolve(message []byte) []byte {
 	q, addr := questionOf(message), "192.0.2.1"
@@ -92,6 +92,56 @@ func TestHintsAndSecondQuestionsDoNotSlipPast(t *testing.T) {
 	two := testkit.Must((&dnsmessage.Message{Questions: append(q.asked, q.asked...)}).Pack())
 	if _, resolver := s.answer(two, openResolver); resolver.IsValid() {
 		t.Error("two questions were passed on")
+	}
+}
+
+func TestANameWithARuleIsNobodysAlias(t *testing.T) {
+	s := &Server{Rules: &rules.Set{}}
+	testkit.Check(t, s.Rules.Add(rules.Tunnel, "secret.test"))
+	for name, records := range map[string]int{"secret.test.": 1, "other.test.": 2} {
+		q := questionOf(query(t, name, dnsmessage.TypeTXT))
+		var vetted dnsmessage.Message
+		testkit.Check(t, vetted.Unpack(s.vet(q.reply(dnsmessage.RCodeSuccess,
+			&dnsmessage.CNAMEResource{CNAME: dnsmessage.MustNewName("cdn.test.")}, &dnsmessage.TXTResource{TXT: []string{"text"}}))))
+		if len(vetted.Answers) != records || vetted.Answers[records-1].Header.Type != dnsmessage.TypeTXT {
+			t.Errorf("%s: %v", name, vetted.Answers)
+		}
+	}
+}
+
+// endings is a network that tells how each of its streams was let go.
+type endings struct {
+	front.Network
+	how chan string
+}
+
+func (n endings) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+	far, err := n.Network.Dial(ctx, to)
+	return ending{far, n.how}, err
+}
+
+type ending struct {
+	front.Stream
+	how chan string
+}
+
+func (e ending) Close() error { e.how <- "closed"; return e.Stream.Close() }
+func (e ending) Abort() error { e.how <- "aborted"; return e.Stream.Abort() }
+
+func TestAWholeLookUpOverTCPIsNotAborted(t *testing.T) {
+	how := make(chan string, 2)
+	port := ft.Serve(t, func(ctx context.Context, c *front.Conn) {
+		resolveOverTCP(ctx, c)
+		_ = c.CloseWrite()
+		c.Drain(ctx)
+	})
+	h := start(t, netip.AddrPortFrom(chosenResolver.Addr(), port), "", func(s *Server) { s.Tunnel = endings{s.Tunnel, how} })
+	c := h.dial(t, "tcp", "192.168.1.1", dnsPort)
+	testkit.Must(c.Write(frame(query(t, "site.test.", dnsmessage.TypeA))))
+	testkit.Must(readMessage(c, maxQuery))
+	testkit.Check(t, c.Close())
+	if got := testkit.Receive(t, how); got != "closed" {
+		t.Errorf("its stream was %s", got)
 	}
 }
 
