@@ -17,7 +17,7 @@ starts, and a reboot clears it.
 |---|---|
 | An `unreachable` route under the device's | The kernel lets a socket that is bound to an interface ignore a failed look-up, and systemd-resolved's are bound. systemd-networkd also deletes rules that it did not make. |
 | A device that outlives the process | With no reader it has no carrier, and systemd-resolved goes back to the real link. Rejected on that reasoning, and not built. |
-| A firewall on the output hook | Many systems' `nftables.service` begins with `flush ruleset`. It does not see containers' forwarded packets. |
+| A firewall on the output hook | Many systems' `nftables.service` begins with `flush ruleset`. A second chain is needed for containers' forwarded packets. |
 | A watchdog process | It dies with the client under `kill -9` of the group, or when memory runs out. |
 
 We use the first and the third together, and a test removes each in turn. Two older caveats went with this. A program
@@ -43,8 +43,8 @@ a rule of its own. Then somebody has to answer:
 | Learn addresses from real answers, for rules | real answers | a direct rule would also take every site that shares a CDN address |
 
 We use stand-ins only where the question cannot be passed on (a private resolver) or a rule needs the name. `--dns` gives
-the first option to those who want it. A stand-in is a hash of the name: with a counter, an address that a program kept
-over a restart would lead to some other site.
+the first option to those who want it. An address that a program kept must never lead to some other site;
+[stand-ins-sealed.md](stand-ins-sealed.md) says how.
 
 ## The leak that the tests missed
 
@@ -77,8 +77,8 @@ neither. With `--tun` the client now ignores SIGHUP and goes on.
 
 ## Stand-ins across a restart
 
-A hash only made sure that a kept address led nowhere wrong. To lead somewhere, the names must be stored, and they are a browsing history.
-So they go under `/run`, not in the state folder: no program keeps an address over a reboot, and no disk keeps the list.
+For a kept address to lead somewhere, the names must be stored, and they are a browsing history. So they are sealed, under a key that
+no disk sees and that soon expires: no program keeps an address over a reboot.
 
 ## Speed
 
