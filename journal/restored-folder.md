@@ -18,8 +18,8 @@ terms, so the next one signed from the backup's view undid them.
 | A later record of a node that it knows | Takes it. No record has the settings, so `node set` wants the node's file, or `--keep-settings`. |
 | A node | Lists it as `relay-7`, puts it in links, and can drain or retire it. Its file gives back its name, keys and settings. |
 | An account under a name that it has | Refuses the name if another copy revoked it. Giving a name out again signs a second revocation, so that there is a trace. |
-| Mirrors | Goes on enrolling accounts, and warns until `mirror add` is run. |
-| A change from before one that it signed offline | Merges the two field by field, and signs again before it tells any exit. |
+| A change of mirrors | Goes on enrolling accounts, and warns until they are set again. Each change amends account 0, so that there is a trace. |
+| A change from before one that it signed offline | Merges the two field by field, those that a command gave winning, and signs again before it tells any exit. |
 | An id that it gave out again offline | Leaves it with the first node, drops the second, and fails. |
 
 `node add` and `node bulk` tell the exits, so that an id is known before its node starts. News is compared with the folder as it is when
@@ -29,8 +29,8 @@ so a clock that was once ahead no longer gives two enrolments one key.
 **Options that lost.** Keeping the whole folder, sealed, at the exits would restore names too, but needs a kind of record that running
 exits refuse, and 1.5 million rows at each. Refusing every command until an exit answers would stop a network from being set up.
 
-**Limits.** An offline change that sets a field to what the backup already had cannot be told from no change, so the fleet's value
-holds; the merge is reported. A backup all of whose exits are gone finds the fleet only through a later node's file.
+**Limits.** Accounts issued after the backup stay unknown by name (`TestARestoredFolderKnowsLaterAccountsByName`). A backup all of
+whose exits are gone finds the fleet only through a later node's file.
 
 **Cost.** `user add`, `user bulk`, `node add` and `node bulk` now call the exits: up to 3 s if none answers, 0.5 s if one is silent, and
 nothing with `--offline`. Clients may hear of a relay before it runs. `nodes.log` may hold entries with no seed, which 14d9d8e cannot read.

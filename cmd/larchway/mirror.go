@@ -102,7 +102,7 @@ func mirrorRemoveCommand() *cobra.Command {
 	}
 	folder := cmd.Flags().String("url", "", "the mirror's `URL`")
 	requireFlags(cmd, "url")
-	return withAuthority(cmd, func(_ *cobra.Command, a *authority.Authority) error {
+	return upToDate(cmd, func(_ *cobra.Command, a *authority.Authority) error {
 		left := mirrorsBut(a, folderURL(*folder))
 		if len(left) == len(a.Mirrors()) {
 			return fmt.Errorf(`%s is no mirror; "larchway mirror list" shows them`, *folder)
@@ -113,6 +113,7 @@ func mirrorRemoveCommand() *cobra.Command {
 
 func warnOfLostMirrors(cmd *cobra.Command, a *authority.Authority) {
 	if a.MirrorsLost() {
-		fmt.Fprintln(cmd.ErrOrStderr(), `Warning: another copy of this folder named mirrors. New links name none until you run "larchway mirror add" again.`)
+		fmt.Fprintln(cmd.ErrOrStderr(), `Warning: another copy of this folder has changed the mirrors. New links name only those in "larchway mirror list": `+
+			`put that right with "larchway mirror add" and "mirror remove".`)
 	}
 }

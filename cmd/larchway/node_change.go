@@ -56,6 +56,7 @@ restart it. --spare and --move-within replace the lists that it had.`,
 		}
 		file, err := a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
 			spec.Settings = settings
+			cmd.Flags().Visit(func(f *pflag.Flag) { spec.Given = append(spec.Given, f.Name) })
 			if err := applyNodeFlags(cmd.Flags(), spec); err != nil {
 				return err
 			}

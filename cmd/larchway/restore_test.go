@@ -207,3 +207,43 @@ func TestCommandsSideBySideDoNotTakeTheFolderForAnOldCopy(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestAnOfflineChangeToWhatTheBackupHadStillCounts(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	ada := d.invite("user add --name ada").Account
+	restore := d.backup()
+	d.run("user set --name ada --quota 5MB --rate 1mbit")
+	d.run("node drain --name e1")
+	d.run("node set --name r1 --pool staff --padding 9 --out later.toml")
+	restore()
+	d.run("user set --name ada --quota= --offline")
+	d.run("node drain --name e1 --cancel --offline")
+	d.run("node set --name r1 --pool= --offline")
+	d.run("fleet sync")
+	equal(t, "terms", exit.Terms(ada), fleet.Account{ID: ada.ID, RateKbit: 1000})
+	equal(t, "the exit's state", exit.State(), fleet.Active)
+	equal(t, "the relay's padding", exit.Relays(fleet.Account{}).Ranked[0].Relay.Padding, 9)
+}
+
+func TestARestoredFolderKnowsThatTheMirrorsHaveChanged(t *testing.T) {
+	const add = "mirror add --url https://files.example/m/ --ip 192.0.2.1"
+	d, _ := newLiveDesk(t)
+	d.run(add)
+	restore := d.backup()
+	d.run("mirror remove --url https://files.example/m/")
+	restore()
+	d.run("user add --name ada")
+	d.contains("the warning", d.said, "changed the mirrors")
+	d.run(add)
+	d.run("user add --name bob")
+	equal(t, "warned again", strings.Contains(d.said, "changed the mirrors"), false)
+}
+
+func TestARestoredFolderKnowsLaterAccountsByName(t *testing.T) {
+	testkit.KnownIssue(t, "no node holds accounts' names, so a restored folder can revoke a later account only by its invite")
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.run("user add --name ada")
+	restore()
+	d.run("user revoke --name ada")
+}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ func (a *Authority) Amend(users []User, edit func(*fleet.Account)) error {
 			return err
 		}
 	}
-	if err := a.signAmendments(changed); err != nil || !a.Mirrored() {
+	if err := a.signAmendments(changed, termsGivenBy(edit)); err != nil || !a.Mirrored() {
 		return err
 	}
 	return a.enrolExisting() // an account that had expired may never have been
@@ -44,7 +45,7 @@ func (c termsChanges) add(account fleet.Account) {
 	c[terms] = append(c[terms], account.ID)
 }
 
-func (a *Authority) signAmendments(changed termsChanges) error {
+func (a *Authority) signAmendments(changed termsChanges, given givenTerms) error {
 	var records []*fleet.Record
 	for terms, ids := range changed {
 		for batch := range slices.Chunk(ids, fleet.MaxRevokedPerRecord) {
@@ -53,6 +54,16 @@ func (a *Authority) signAmendments(changed termsChanges) error {
 				return err
 			}
 			records = append(records, r)
+		}
+	}
+	if given != (givenTerms{}) && len(records) > 0 {
+		given.First, given.Last = records[0].Revision, records[len(records)-1].Revision
+		entry, err := json.Marshal(given)
+		if err == nil {
+			err = a.log(givenFile).Append(entry)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return a.appendRecords(amendmentsFile, records)

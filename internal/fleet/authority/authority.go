@@ -32,6 +32,7 @@ const (
 	mirrorsFile     = "mirrors.json"
 	monitorsFile    = "monitors.json"
 	enrolmentsFile  = "enrolments.log"
+	givenFile       = "given.log"
 	learnedFile     = "learned.log"
 )
 

@@ -3,7 +3,6 @@ package authority
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 
@@ -89,7 +88,7 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 		case r.Supersedes(ours.Record):
 			entries = []*Node{ours.learn(r, ours)}
 		default:
-			merged, err := a.sign(ours.merge(base.Record, r))
+			merged, err := a.sign(ours.merge(base.Record, r, history[slices.Index(history, base)+1:]))
 			if err != nil {
 				return news, err
 			}
@@ -168,75 +167,4 @@ func (n *Node) ownPin(r *fleet.Relay) carrier.Pin {
 		return carrier.Pin{}
 	}
 	return r.Pin
-}
-
-// pick returns what one field is after two changes from base. Ours is the later.
-func pick[T comparable](base, ours, theirs T) T {
-	if ours != base {
-		return ours
-	}
-	return theirs
-}
-
-// merge returns an unsigned record with the changes that both n's and theirs have made to base.
-func (n *Node) merge(base, theirs *fleet.Record) fleet.Record {
-	ours := n.Record
-	r := fleet.Record{State: pick(base.State, ours.State, theirs.State), Pool: pick(base.Pool, ours.Pool, theirs.Pool)}
-	if b, o, t := base.Exit, ours.Exit, theirs.Exit; o != nil {
-		r.Exit = &fleet.Exit{ID: o.ID, Card: o.Card, Addr: pick(b.Addr, o.Addr, t.Addr), Zone: pick(b.Zone, o.Zone, t.Zone)}
-		return r
-	}
-	b, o, t := base.Relay, ours.Relay, theirs.Relay
-	r.Relay = &fleet.Relay{
-		ID: o.ID, Addr: pick(b.Addr, o.Addr, t.Addr), Secret: pick(b.Secret, o.Secret, t.Secret), Pin: pick(b.Pin, o.Pin, t.Pin),
-		ServerName: pick(b.ServerName, o.ServerName, t.ServerName), Fingerprint: pick(b.Fingerprint, o.Fingerprint, t.Fingerprint),
-		Padding: pick(b.Padding, o.Padding, t.Padding), TLSOnly: pick(b.TLSOnly, o.TLSOnly, t.TLSOnly),
-	}
-	// A generated certificate goes with the secret, whichever side changed that.
-	if generated := func(e *fleet.Relay) bool { return n.ownPin(e) != e.Pin }; pick(generated(b), generated(o), generated(t)) {
-		r.Relay.Pin = n.cover(r.Relay).Pin()
-	}
-	return r
-}
-
-// mergeTerms amends again each account that the folder amended without knowing of
-// an earlier amendment among the news, and returns their names.
-func (a *Authority) mergeTerms(own, news []*fleet.Record) (names []string, err error) {
-	ours, theirs := latestAmendments(own), latestAmendments(news)
-	maps.DeleteFunc(theirs, func(id fleet.AccountID, r *fleet.Record) bool { return r.Supersedes(ours[id]) })
-	if len(theirs) == 0 {
-		return nil, nil
-	}
-	learned, err := a.readRecords(learnedFile)
-	if err != nil {
-		return nil, err
-	}
-	for id, r := range latestAmendments(learned) {
-		if r.Supersedes(theirs[id]) { // only an exit that is behind still shows it as the latest
-			delete(theirs, id)
-		}
-	}
-	bases := map[fleet.AccountID]*fleet.Record{}
-	for _, r := range own {
-		for id := range latestAmendments([]*fleet.Record{r}) {
-			if theirs[id] != nil && theirs[id].Supersedes(r) && r.Supersedes(bases[id]) {
-				bases[id] = r
-			}
-		}
-	}
-	changed := termsChanges{}
-	for u, err := range a.usersUnder(bases) {
-		if err != nil {
-			return nil, err
-		} else if theirs[u.ID] == nil {
-			continue
-		}
-		b, o, t := u.Account, ours[u.ID].Amended.Terms, theirs[u.ID].Amended.Terms
-		changed.add(fleet.Account{
-			ID: u.ID, Pool: pick(b.Pool, o.Pool, t.Pool), Expires: pick(b.Expires, o.Expires, t.Expires), RateKbit: pick(b.RateKbit, o.RateKbit, t.RateKbit),
-			MaxSessions: pick(b.MaxSessions, o.MaxSessions, t.MaxSessions), QuotaMB: pick(b.QuotaMB, o.QuotaMB, t.QuotaMB),
-		})
-		names = append(names, u.Name)
-	}
-	return names, a.signAmendments(changed)
 }

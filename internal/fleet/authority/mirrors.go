@@ -24,13 +24,18 @@ func (a *Authority) loadMirrors() error {
 // Mirrors returns those that new invites name. They must not be changed.
 func (a *Authority) Mirrors() []fleet.Mirror { return a.mirrors }
 
-// MirrorsLost reports whether another copy of the folder has had mirrors, and this one never.
+// No record names the mirrors. So that a backup which is restored learns that they have
+// changed, each change amends an account that nobody has.
+const mirrorsMark fleet.AccountID = 0
+
+// MirrorsLost reports whether another copy of the folder has changed the mirrors since this one did.
 func (a *Authority) MirrorsLost() bool {
-	if a.mirrors != nil {
-		return false
-	}
 	learned, _ := a.readRecords(learnedFile) // whatever reads the accounts reports a fault
-	return slices.ContainsFunc(learned, func(r *fleet.Record) bool { return r.Enrolled != nil })
+	if theirs := latestAmendments(learned)[mirrorsMark]; theirs != nil {
+		own, _ := a.readRecords(amendmentsFile)
+		return theirs.Supersedes(latestAmendments(own)[mirrorsMark])
+	}
+	return a.mirrors == nil && slices.ContainsFunc(learned, func(r *fleet.Record) bool { return r.Enrolled != nil })
 }
 
 // Mirrored reports whether accounts are enrolled, so that exits write their files.
@@ -57,7 +62,7 @@ func (a *Authority) SetMirrors(mirrors []fleet.Mirror) error {
 		return err
 	}
 	a.mirrors = mirrors
-	return nil
+	return a.signAmendments(termsChanges{{}: {mirrorsMark}}, givenTerms{})
 }
 
 func (a *Authority) enrolExisting() error {

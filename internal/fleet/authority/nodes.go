@@ -41,7 +41,12 @@ type NodeSpec struct {
 	NewSecret bool `json:"-"`
 
 	Settings *nodefile.Settings // nil means nodefile.Defaults
+
+	// Given names, by their flags, the fields that this change sets, be it to what they were.
+	Given []string `json:",omitempty"`
 }
+
+const givenState = "state"
 
 // A Node is the folder's entry for an exit or a relay. The log holds one for
 // each change, and the last one counts.
@@ -175,13 +180,13 @@ func (a *Authority) SetState(name string, state fleet.State) error {
 		return err
 	}
 	n := old.at(record)
-	n.Learned = false
+	n.Learned, n.Given = false, []string{givenState}
 	return a.commit(n)
 }
 
 func (n *Node) clone() *Node {
 	c := *n
-	c.Settings = new(*n.Settings)
+	c.Settings, c.Given = new(*n.Settings), nil
 	return &c
 }
 
