@@ -14,3 +14,11 @@ that drops when full. A name keeps its address while it is in use. Each way is o
 **Cost.** A copy and a goroutine switch for each direct datagram.
 
 **Tests.** `direct_udp_test.go` in `internal/front`; `TestDirectDatagramsNeedNoTunnel`.
+
+## One slow look-up held up the rest
+
+An untried lead of the tester of the proxy, then shown on the real client: after one datagram to a name whose resolver was silent, a datagram to a
+name that was already known took 10 s. An association looked names up one at a time, on the goroutine that all named datagrams passed through.
+
+Each name is now looked up by itself, 32 at once, and only its own datagrams wait, in order. A goroutine for each datagram lost, since it would reorder
+them. It costs up to 1,024 more waiting datagrams in an association. `TestASlowLookUpHoldsUpNoOtherName` shows it.

@@ -17,9 +17,6 @@ const (
 	directQueue   = 512  // datagrams that may wait for a look-up, and as many for the link
 	directPeers   = 1024 // addresses from which one socket takes answers
 	directSockets = 32   // of one association
-	directNames   = 32
-	// A name keeps its address for as long as it is in use.
-	directNameIdle = time.Minute
 )
 
 // DatagramBuffer is the receive buffer to ask for on a UDP socket, so that it holds
@@ -98,34 +95,6 @@ func drain(ctx context.Context, queue chan *directDatagram, f func(*directDatagr
 			}
 			f(d)
 		}
-	}
-}
-
-func (a *directAssociation) resolve(ctx context.Context) {
-	type answer struct {
-		ip   netip.Addr
-		used time.Time
-	}
-	var answers recent.Map[string, answer]
-	drain(ctx, a.named, func(d *directDatagram) {
-		known, ok := answers.Get(d.to.Name)
-		if !ok || time.Since(known.used) > directNameIdle {
-			ips, err := a.network.Resolver.LookupNetIP(ctx, "ip", d.to.Name)
-			if err != nil {
-				return
-			}
-			known.ip = ips[0].Unmap()
-		}
-		answers.Put(d.to.Name, answer{known.ip, time.Now()}, directNames)
-		d.addr = netip.AddrPortFrom(known.ip, d.to.Port)
-		select {
-		case a.ready <- d:
-		case <-ctx.Done():
-		}
-	})
-	select {
-	case a.ready <- nil:
-	case <-ctx.Done():
 	}
 }
 

@@ -15,10 +15,14 @@ import (
 )
 
 // loopbackResolver says that every name is at 127.0.0.1, and counts how often.
+// For slow.test it waits until the test ends.
 func loopbackResolver(t *testing.T) (*net.Resolver, *atomic.Int32) {
 	pc, asked := listenUDP(t), new(atomic.Int32)
 	go func() {
 		_ = dns.ActivateAndServe(nil, pc, dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
+			if query.Question[0].Name == "slow.test." {
+				<-t.Context().Done()
+			}
 			reply := new(dns.Msg).SetReply(query)
 			if q := query.Question[0]; q.Qtype == dns.TypeA {
 				asked.Add(1)
@@ -69,6 +73,23 @@ func TestADirectAnswerComesFromTheNameThatWasSentTo(t *testing.T) {
 	}
 	if n := asked.Load(); n != 2 {
 		t.Errorf("two names took %d look-ups", n)
+	}
+}
+
+func TestASlowLookUpHoldsUpNoOtherName(t *testing.T) {
+	resolver, _ := loopbackResolver(t)
+	a := testkit.Must(Direct{Resolver: resolver}.Associate(t.Context(), nil))
+	defer a.Close()
+	server, buf := listenUDP(t), make([]byte, 1)
+	a.Send(dest.Addr{Name: "slow.test", Port: portOf(server)}, []byte{0xff})
+	for i := range byte(100) {
+		a.Send(dest.Addr{Name: "quick.test", Port: portOf(server)}, []byte{i})
+	}
+	testkit.Check(t, server.SetDeadline(time.Now().Add(4*time.Second))) // a resolver waits 5 s at least
+	for i := range byte(100) {
+		if _, _, err := server.ReadFrom(buf); err != nil || buf[0] != i {
+			t.Fatalf("datagram %d: read %d, %v", i, buf[0], err)
+		}
 	}
 }
 
