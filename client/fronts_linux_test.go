@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"syscall"
@@ -234,6 +236,25 @@ func TestASmallUploadThatIsAcceptedAndThenCutDoesNotEndCleanly(t *testing.T) {
 	_, err := c.Write(make([]byte, size))
 	if got, readErr := io.ReadAll(c); err == nil && readErr == nil {
 		t.Errorf("it ended cleanly, after %q", got)
+	}
+}
+
+func TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload(t *testing.T) {
+	const size = 300 << 10
+	c := startProxy(t).request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {
+		_, _ = c.Write(reply(2, 2))
+		time.Sleep(time.Second)
+		resetOnceAcknowledged(c)
+	})
+	in := bufio.NewReader(c)
+	resp, err := http.ReadResponse(in, nil)
+	testkit.Check(t, errors.Join(err, resp.Body.Close()))
+	if !resp.Close {
+		t.Error("the answer does not say that the connection will close")
+	}
+	_, err = c.Write(make([]byte, size))
+	if _, readErr := io.ReadAll(in); err == nil && readErr == nil {
+		t.Error("it ended cleanly")
 	}
 }
 

@@ -47,8 +47,9 @@ func (x *exchange) run(ctx context.Context) bool {
 		return false
 	}
 
+	// After an early answer, nobody can tell the rest of the request from the next.
 	keepAlive, connection := true, ""
-	if x.req.Close || !x.req.ProtoAtLeast(1, 1) {
+	if x.req.Close || !x.req.ProtoAtLeast(1, 1) || !request.body.exhausted.Load() {
 		keepAlive, connection = false, "close"
 	}
 	if x.pass(resp, connection) != nil {
@@ -58,8 +59,7 @@ func (x *exchange) run(ctx context.Context) bool {
 	// reset. One that may read to the end gets that only once the upload has arrived.
 	accepted := resp.StatusCode < http.StatusMultipleChoices
 	vouch := accepted && !keepAlive && x.req.ContentLength != 0
-	// After an early answer, nobody can tell the rest of the request from the next.
-	if keepAlive = keepAlive && request.body.exhausted.Load(); vouch {
+	if vouch {
 		go x.passEnd(request.body)
 	} else if !keepAlive {
 		_ = x.app.CloseWrite()
