@@ -19,3 +19,10 @@ To wait for grants for ever would hang that program. To let the client ignore a 
 **Cost.** A half-closed stream whose server vanishes stays open until the program sends or closes.
 
 **Tests** (internal/exit/egress): `TestAWholeDownloadEndsCleanlyThoughItsServerHasForgottenIt`, `TestAnUploadThatAClosedServerNeverTookIsReset`, `TestAnAcknowledgedReplyOutlivesAResetWithNoGrant`.
+
+## The same on a direct route
+
+Found by looking for the mistake elsewhere. With `--direct`, `connect` exited 1 for a whole download that it took 140 s to read, since the client's own
+socket to the server drew the same two resets. A direct connection now stops its keep-alives within 5 s of the server's FIN, and `tcpsock` takes a reset
+of our FIN as the exit does. No keep-alives at all lost: a program's own reach only the proxy, so nothing would notice a server that vanished. It costs a
+timer for each direct connection. `TestADirectDownloadIsWholeThoughItsServerHasForgottenIt` shows it; the keep-alive's half needs `LARCHWAY_LONG`.

@@ -1,7 +1,7 @@
 # An urgent byte vanished
 
-Found by an independent tester of the proxy, a model. `abc!def`, with `!` sent as TCP urgent data, arrived as `abcdef`
-with a clean end, in both directions.
+Found by an independent tester of the proxy, a model: urgent-byte-dropped. `abc!def`, with `!` sent as TCP urgent data,
+arrived as `abcdef` with a clean end, in both directions.
 
 The kernel takes such a byte out of the stream unless `SO_OOBINLINE` is set, which `tcpsock` now does for client and
 exit. A read stops short at the urgent mark, so the exit no longer takes a short read for an empty socket once it has

@@ -13,7 +13,10 @@ import (
 	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
-const directTimeout = 15 * time.Second
+const (
+	directTimeout   = 15 * time.Second
+	directKeepAlive = 15 * time.Second
+)
 
 // Direct is the Network outside the tunnel. The zero value works.
 type Direct struct {
@@ -42,7 +45,7 @@ func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 	var detour atomic.Pointer[Detour]
 	dialling, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := net.Dialer{Timeout: directTimeout, Resolver: d.Resolver, ControlContext: func(_ context.Context, network, address string, c syscall.RawConn) error {
+	dialer := net.Dialer{Timeout: directTimeout, KeepAlive: directKeepAlive, Resolver: d.Resolver, ControlContext: func(_ context.Context, network, address string, c syscall.RawConn) error {
 		addr, _ := netip.ParseAddrPort(address)
 		err := d.permit(ctx, to, addr.Addr())
 		if other, ok := errors.AsType[Detour](err); ok {
@@ -65,5 +68,19 @@ func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 	if err != nil {
 		return nil, err
 	}
+	keepAliveUntilEnded(conn.(*net.TCPConn), stream)
 	return stream, nil
+}
+
+// keepAliveUntilEnded stops the keep-alives before one can follow the server's FIN.
+// Its kernel forgets a closed connection, and would then reset a whole download.
+// The FIN may wait unread behind bytes that the application is not taking.
+func keepAliveUntilEnded(tcp *net.TCPConn, stream *tcpsock.Conn) {
+	time.AfterFunc(directKeepAlive/3, func() {
+		if stream.PeerEnded() {
+			_ = tcp.SetKeepAlive(false) // it fails only once closed
+		} else if _, err := stream.Progress(); err == nil && tcpsock.Exact {
+			keepAliveUntilEnded(tcp, stream)
+		}
+	})
 }

@@ -88,6 +88,35 @@ func TestSlowReaderGetsEveryByteAndThenAReset(t *testing.T) {
 	}
 }
 
+func TestADirectDownloadIsWholeThoughItsServerHasForgottenIt(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"at the FIN": 2500 * time.Millisecond, "at a keep-alive": 18 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			if t.Parallel(); pause > 5*time.Second {
+				testkit.Long(t)
+			}
+			forgetful := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+				return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_LINGER2, 1) })
+			}}
+			forgetful.SetMultipathTCP(false)
+			l := testkit.Must(forgetful.Listen(t.Context(), "tcp", "127.0.0.1:0"))
+			defer l.Close()
+			whole := make(chan bool, 1)
+			c := ft.Dial(t, ft.Serve(t, func(ctx context.Context, c *front.Conn) {
+				front.Forward(front.Direct{}, testkit.Must(dest.FromNetAddr(l.Addr())))(ctx, c)
+				whole <- c.Whole()
+			}))
+			server := testkit.Must(l.Accept())
+			ft.Send(t, server, "all")
+			server.Close()
+			ft.Expect(t, c, "all")
+			time.Sleep(pause)
+			if err := c.CloseWrite(); err != nil || !testkit.Receive(t, whole) {
+				t.Errorf("it was reset (%v)", err)
+			}
+		})
+	}
+}
+
 func TestApplicationGivingUpReachesTheDestination(t *testing.T) {
 	flood := func(c io.Writer) {
 		for err := error(nil); err == nil; {

@@ -193,9 +193,11 @@ func (c *Conn) Drain(ctx context.Context) Progress {
 }
 
 // WaitDelivered waits until the peer has acknowledged every byte and the FIN. It
-// fails if the connection is over first, or ctx ends.
+// fails if the connection is over first, or ctx ends. A peer that closed long ago
+// answers the FIN with a reset, which will do if it has every byte.
 func (c *Conn) WaitDelivered(ctx context.Context) error {
-	if c.await(ctx, func(p Progress) bool { return p.End }).End {
+	p := c.await(ctx, func(p Progress) bool { return p.End })
+	if p.End || p.Closed && c.writeClosed.Load() && p.Acked == c.Written() && c.PeerEnded() {
 		return nil
 	}
 	return cmp.Or(ctx.Err(), ErrReset)
