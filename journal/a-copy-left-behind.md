@@ -19,3 +19,4 @@ To tell the former standby would not help where the link is what failed.
 **Cost.** One flag in the Hello. Exits of the second release ignore it, and its clients never set it.
 
 **Tests** (internal/standby): `TestAnExitWhoseCopyRanOutCanStandByAgain`, `TestACopyThatRanOutServesAClientThatWasNeverAway`, `TestALateRecordDoesNotReviveAnExpiredSession`, `TestARecordThatTheStandbyDroppedIsSentAgain`.
+In internal/exit: `TestACopyIsMadeOnceItsStandbyHasRoom`.

@@ -10,4 +10,4 @@ Found by an independent tester of the operator's tools, a model (`dropped-datagr
 
 To count on the client's receipt would let a client that sends none go free.
 
-**Test** (internal/session): `TestOnlyDatagramsThatLeaveAreCounted`.
+**Tests:** `TestOnlyDatagramsThatLeaveAreCounted` in internal/session, and `TestAnAccountIsChargedForTheRepliesThatLeave` in internal/exit.

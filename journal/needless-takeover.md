@@ -9,4 +9,4 @@ Now, when the trunks in use fail, the exit sends Unheard on the idle ones, which
 
 It costs a second more before a truly isolated exit says so. The client therefore waits 3.5 s, not 2.5, before it dials other relays, so that such a failover still needs no dial.
 
-Tests: `TestAnExitThatAnIdleRelayReachesIsNotIsolated`. Its neighbour had asserted the fault, by leaving its idle relay uncut; both relays are now cut off there.
+Tests: `TestIdleTrunksAreTriedWhenThoseInUseFail`, `TestAnExitThatAnIdleRelayReachesIsNotIsolated`. Its neighbour had asserted the fault, by leaving its idle relay uncut; both relays are now cut off there.

@@ -85,3 +85,24 @@ func TestADatagramThatWaitsForItsNameOutlivesItsFlow(t *testing.T) {
 	close(answer)
 	p.until("the datagram, and the flow's end", func() bool { return arrived() && x.stats.flows.Load() == 0 })
 }
+
+func TestAnAccountIsChargedForTheRepliesThatLeave(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, server := r.exits[0], must(net.ListenUDP("udp", &net.UDPAddr{IP: localhost.AsSlice()}))
+	defer server.Close()
+	const size = 100
+	go func() {
+		if _, from, err := server.ReadFrom(make([]byte, 1)); err == nil {
+			_, _ = server.WriteTo(make([]byte, size), from)
+		}
+	}()
+	p := r.play(x, r.account(fleet.Account{}))
+	p.until("the charge", func() bool {
+		_ = p.core.SendDatagram(x.now(), 1, must(dest.FromNetAddr(server.LocalAddr())).Append(nil))
+		return x.stats.bytesDown.Load() > 0
+	})
+	if charged := x.stats.bytesDown.Load(); charged != size {
+		t.Errorf("a reply of %d bytes was charged as %d", size, charged)
+	}
+}

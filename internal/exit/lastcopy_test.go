@@ -49,3 +49,15 @@ func TestASessionOutlivesARestartOfBothItsExits(t *testing.T) {
 		t.Errorf("the session has %v left", left)
 	}
 }
+
+func TestACopyIsMadeOnceItsStandbyHasRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	primary, copies, hog := r.exits[0], r.exits[1].sessions.copies, peer(99)
+	all := r.exits[1].memory.floorLimit
+	copies.Charge(hog, all)
+	p := r.offer(primary, r.account(fleet.Account{}))
+	p.until("the record to be dropped", func() bool { return copies.Report().Drops > 0 })
+	copies.Release(hog, all)
+	p.until("a standby", func() bool { return p.notes[join.NoteStandby] != nil })
+}

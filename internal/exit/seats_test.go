@@ -3,6 +3,7 @@ package exit
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,17 +72,14 @@ func TestALoweredLimitEndsTheNewestSessions(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
 	x, invite := r.exits[0], r.account(fleet.Account{})
-	for range 3 {
-		r.play(x, invite)
-	}
-	terms, sessions := invite.Account, x.accounts.of(invite.Account.ID)
-	terms.MaxSessions = 2
-	for i, s := range sessions {
-		s.do(func(session.Time) {
-			if got := s.losesSeat(terms); got != (i == 2) {
-				t.Errorf("session %d loses its seat: %t", i, got)
-			}
-		})
+	players := []*player{r.play(x, invite), r.play(x, invite), r.play(x, invite)}
+	sessions := x.accounts.of(invite.Account.ID)
+	testkit.Check(t, r.authority.Amend(must(r.authority.UsersInService()), func(a *fleet.Account) { a.MaxSessions = 2 }))
+	r.push(x)
+	players[2].until("the notice", func() bool { return players[2].notes[join.NoteRevoked] != nil })
+	x.sweep()
+	if seated := x.accounts.seatedOf(invite.Account.ID); !slices.Equal(seated, sessions[:2]) {
+		t.Errorf("%d sessions have seats, and not the oldest two", len(seated))
 	}
 }
 

@@ -135,6 +135,20 @@ func TestAnExitThatAnIdleRelayReachesIsNotIsolated(t *testing.T) {
 	}
 }
 
+func TestIdleTrunksAreTriedWhenThoseInUseFail(t *testing.T) {
+	t.Parallel()
+	e := startExit(t, exitID)
+	startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(exitID, e.Addr()))
+	testkit.Eventually(t, "the idle trunk is up", func() bool { return (*e.current.Load())[relayID] != nil })
+	e.inAdmit(func() {
+		idle := (*e.current.Load())[relayID]
+		before := idle.sealed()
+		if e.reviewIsolation(map[uint16]bool{relayID + 1: true}); idle.sealed() == before {
+			t.Error("its relay was not made to ping")
+		}
+	})
+}
+
 func TestAnExitWhoseAnswersAreLostIsIsolatedThoughAnIdleRelayIsHeard(t *testing.T) {
 	t.Parallel()
 	r, p, e := startTapped(t)

@@ -95,8 +95,9 @@ func New(cfg Config) *Egress {
 
 // Tidy must be called every few seconds.
 func (e *Egress) Tidy() {
-	e.ports.settle(e.ports.now())
-	e.tcpPorts.expire(time.Now())
+	now := e.ports.now()
+	e.ports.settle(now)
+	e.tcpPorts.expire(now)
 }
 
 // Strays counts the datagrams that were dropped as meant for an earlier flow.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,5 +140,15 @@ func TestAFlowKeepsTheNameThatItIsUsing(t *testing.T) {
 	}
 	if got := queries.Load(); got != 1+others {
 		t.Errorf("%d look-ups of %d names", got, 1+others)
+	}
+}
+
+// The exit has lost the address from which it sends IPv4. To choose sends nothing.
+func TestAnAddressWithNoRouteIsNotChosenForUDP(t *testing.T) {
+	cfg := loopback
+	cfg.Source, cfg.Allow = netip.MustParseAddr("198.51.100.254"), []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}
+	cfg.Resolver = startResolver(t, resolveTo("198.51.100.7"))
+	if to, err := New(cfg).chooseUDP(t.Context(), 1, dest.Addr{Name: "far.test", Port: 9000}, func(netip.AddrPort) bool { return true }); !errors.Is(err, syscall.EADDRNOTAVAIL) {
+		t.Errorf("chose %v, %v", to, err)
 	}
 }

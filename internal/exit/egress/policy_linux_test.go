@@ -47,7 +47,7 @@ func TestOnlyAGlobalAddressMakesAnExitClaimIPv6(t *testing.T) {
 	}
 }
 
-func TestAnAddressWithNoRouteIsNotChosenForUDP(t *testing.T) {
+func TestAnAddressWithNoRouteIsKnown(t *testing.T) {
 	onMachine(t, "addr add 192.0.2.2/24 dev eth0\n", func() {
 		for to, want := range map[string]bool{"192.0.2.7:9000": true, "198.51.100.7:9000": false, "[2001:db8::7]:9000": false} {
 			if err := checkRoute(netip.Addr{}, netip.MustParseAddrPort(to)); (err == nil) != want {

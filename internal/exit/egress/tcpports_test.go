@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/netip"
 	"testing"
-	"time"
 
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/base/testkit"
@@ -85,7 +84,7 @@ func TestPortsInTimeWaitCountAgainstTheirAccount(t *testing.T) {
 	if visits != 7 || !visit(2).clean {
 		t.Errorf("one account left %d of 16 ports waiting, or shut another out", visits)
 	}
-	if e.tcpPorts.expire(time.Now().Add(timeWait)); !visit(1).clean {
+	if stopClock(e)(timeWait); !visit(1).clean {
 		t.Error("the ports did not come back")
 	}
 }

@@ -28,6 +28,9 @@ func TestARefusingFirewallIsNotTakenForADeath(t *testing.T) {
 	defer shut.Unlock()
 	proxy.Close()
 	b.awaitPeers(t, 0)
+	if _, err := io.Copy(io.Discard, in); err == nil {
+		t.Error("the link was given up with a FIN, which its peer would take for a death")
+	}
 	testkit.Eventually(t, "an attempt to connect", func() bool {
 		_, tried := b.absent.Load(uint16(1))
 		return tried
