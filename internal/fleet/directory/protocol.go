@@ -2,6 +2,7 @@
 // JSON over HTTP over mutual TLS. The caller's certificate decides what it may ask.
 //
 //	POST /v1/announce  relay           tell its record and load, learn the exits
+//	POST /v1/swap      relay           hand over sealed revocations, and get the exit's
 //	POST /v1/hello     exit            compare ledgers
 //	POST /v1/deposit   exit            leave its record of ports, and get the last one back
 //	POST /v1/pull      exit, operator  fetch the records of buckets that differ
@@ -11,7 +12,7 @@
 //	POST /v1/status    operator, monitor  health, load, and clients' reports on relays
 //	POST /v1/list      monitor         the nodes, with no secret
 //
-// A relay is told of exits and of itself, and of nothing else. A retired node
+// A relay is told of exits and of itself, and can read nothing else. A retired node
 // is told only that it is retired.
 package directory
 
@@ -28,6 +29,7 @@ import (
 
 const (
 	pathAnnounce = "/v1/announce"
+	pathSwap     = "/v1/swap"
 	pathHello    = "/v1/hello"
 	pathDeposit  = "/v1/deposit"
 	pathPull     = "/v1/pull"
@@ -116,6 +118,8 @@ type announcement struct {
 	Seen      uint64    `json:"seen"` // the Digest of the last reply from this exit
 	Load      Load      `json:"load"`
 	Testimony testimony `json:"testimony,omitempty"` // from the last reply of any exit
+	// Parcels is the sum of its parcels' digests. A relay of an earlier release keeps none.
+	Parcels *uint64 `json:"parcels,omitempty"`
 }
 
 type announceReply struct {
@@ -123,6 +127,10 @@ type announceReply struct {
 	Records   [][]byte  `json:"records"` // the relay's own and the exits', unless Seen is Digest
 	Digest    uint64    `json:"digest"`
 	CaughtUp  bool      `json:"caught_up"`
+	// Parcels has the digests of the exit's, if they are not the relay's.
+	Parcels *ledger.Digests `json:"parcels,omitempty"`
+	// Unseen are the other exits that do not answer this one.
+	Unseen []fleet.NodeID `json:"unseen,omitempty"`
 }
 
 type hello struct {

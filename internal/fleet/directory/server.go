@@ -15,6 +15,7 @@ import (
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/usage"
 )
 
@@ -30,6 +31,8 @@ type Host interface {
 	Status() Status
 	Usage() *usage.Meter
 	Deposits() *Deposits
+	// Unseen returns the other exits that did not answer the last visit.
+	Unseen() []fleet.NodeID
 }
 
 // A Server is one exit's directory.
@@ -37,6 +40,7 @@ type Server struct {
 	self         fleet.NodeID
 	host         Host
 	ledger       *ledger.Ledger
+	packer       *packer
 	callers      callers
 	refusedMoves *share.Quota[member] // only counts them
 	http         *http.Server
@@ -52,12 +56,15 @@ type sighting struct {
 }
 
 // Serve serves the directory until Close.
-func Serve(listener net.Listener, id *fleet.Identity, l *ledger.Ledger, host Host, shares *share.Registry) *Server {
+func Serve(listener net.Listener, node *nodefile.Node, l *ledger.Ledger, host Host, shares *share.Registry) *Server {
+	id := node.Identity
 	s := &Server{self: id.ID, host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
+	s.packer = newPacker(node.RosterKey, l)
 	s.refusedMoves = share.NewQuota[member]("moves of relays", 1)
 	shares.Add(s.refusedMoves)
 	mux := http.NewServeMux()
 	route(s, mux, pathAnnounce, s.announce, fleet.RoleRelay)
+	route(s, mux, pathSwap, s.swap, fleet.RoleRelay)
 	route(s, mux, pathHello, s.hello, fleet.RoleExit)
 	route(s, mux, pathDeposit, s.deposit, fleet.RoleExit)
 	route(s, mux, pathPull, s.pull, fleet.RoleExit, fleet.RoleOperator)
@@ -169,6 +176,7 @@ func (s *Server) announce(caller member, in *announcement) (announceReply, error
 	out := announceReply{Digest: ledger.Digest(records...), CaughtUp: caughtUp}
 	if own.State != fleet.Retired {
 		out.Testimony = s.host.Deposits().exchange(in.Testimony)
+		out.Parcels, out.Unseen = s.packer.compare(in.Parcels), s.host.Unseen()
 	}
 	if out.Digest != in.Seen {
 		out.Records = ledger.Signed(records)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -51,6 +52,7 @@ type WatchConfig struct {
 type Watcher struct {
 	config  WatchConfig
 	ledger  *ledger.Ledger
+	depot   depot
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
@@ -66,6 +68,7 @@ type Watcher struct {
 type line struct {
 	exit     fleet.NodeID
 	answered bool
+	unseen   []fleet.NodeID // by that exit
 }
 
 // Watch starts from the exits in the relay's file and state folder, and keeps
@@ -91,6 +94,8 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		if succeeds {
 			l.Reclaim()
 		}
+		w.depot.dir = filepath.Join(config.StateDir, "parcels")
+		w.depot.load()
 		for i := range w.lines {
 			w.running.Go(func() { w.run(ctx, i) })
 		}
@@ -98,7 +103,7 @@ func Watch(config WatchConfig) (*Watcher, error) {
 	return w, nil
 }
 
-// Heard is closed once an exit has answered, and the callbacks have had its records.
+// Heard is closed once an exit has answered and been given the parcels, and the callbacks have had its records.
 func (w *Watcher) Heard() <-chan struct{} { return w.heard }
 
 // Saved is as ledger.Ledger's.
@@ -159,11 +164,36 @@ func (w *Watcher) choose(i, turn int) (exit fleet.Exit, among int) {
 	exits := slices.DeleteFunc(w.candidates(), func(e fleet.Exit) bool {
 		return slices.ContainsFunc(w.lines[:], func(l line) bool { return l.exit == e.ID })
 	})
+	if beyond := w.beyond(i); len(beyond) > 0 {
+		exits = beyond
+	}
 	if len(exits) > 0 {
 		exit = exits[turn%len(exits)]
 		w.lines[i].exit = exit.ID
 	}
 	return exit, len(exits)
+}
+
+// beyond returns, for the last line, the exits that the relay reaches and the first line's
+// exit does not. It calls each of those in turn, which carries the parcels across the cut.
+func (w *Watcher) beyond(i int) []fleet.Exit {
+	if i != lines-1 || len(w.lines[0].unseen) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(w.ledger.Exits(), func(e fleet.Exit) bool {
+		return !slices.Contains(w.lines[0].unseen, e.ID) || e.ID == w.lines[0].exit || !w.reaches(e)
+	})
+}
+
+// wantedElsewhere reports whether an exit beyond a cut waits for the line.
+func (w *Watcher) wantedElsewhere(i int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.beyond(i), func(e fleet.Exit) bool { return e.ID != w.lines[i].exit })
+}
+
+func (w *Watcher) reaches(e fleet.Exit) bool {
+	return w.config.Reaches != nil && w.config.Reaches(e.ID)
 }
 
 // told returns how many exits are being called, and answer.
@@ -181,7 +211,7 @@ func (w *Watcher) told() (n int) {
 // candidates returns the exits that are known to be up, or failing those all.
 func (w *Watcher) candidates() []fleet.Exit {
 	exits := w.ledger.Exits()
-	up := slices.DeleteFunc(slices.Clone(exits), func(e fleet.Exit) bool { return w.config.Reaches == nil || !w.config.Reaches(e.ID) })
+	up := slices.DeleteFunc(slices.Clone(exits), func(e fleet.Exit) bool { return !w.reaches(e) })
 	if len(up) > 0 {
 		return up
 	}
@@ -198,18 +228,23 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 		w.mu.Lock()
 		in.Load, in.Testimony = w.config.Load().With(w.ledger), w.carried.testimony
 		w.mu.Unlock()
-		in.Load.Told = w.told()
+		in.Load.Told, in.Parcels = w.told(), new(w.depot.sum())
 		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
 		if err = w.take(i, out, err); err != nil {
 			return answered, err
 		}
 		answered = true
+		even, err := w.depot.swapWith(ctx, client, out.Parcels)
+		w.noteHeard()
+		if w.depot.save(ctx); err != nil {
+			return true, err
+		}
 		in.Seen, in.Records = out.Digest, [][]byte{w.ledger.Node(node.ID).Signed}
 		wait := AnnounceInterval
-		if in.Load.Connecting && n < callsPerExit/2 {
+		if in.Load.Connecting && n < callsPerExit/2 || !even {
 			wait = retryInterval
 		}
-		if !sleep(ctx, wait) || !out.CaughtUp || w.ledger.Retired(exit.ID) {
+		if !sleep(ctx, wait) || !out.CaughtUp || w.ledger.Retired(exit.ID) || w.wantedElsewhere(i) {
 			break
 		}
 	}
@@ -225,7 +260,7 @@ func (w *Watcher) take(i int, out announceReply, err error) error {
 	}
 	if w.lines[i].answered = err == nil; err == nil {
 		w.carried.replace(out.Testimony)
-		w.noteHeard()
+		w.lines[i].unseen = out.Unseen
 	}
 	return err
 }

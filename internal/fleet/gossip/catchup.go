@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	// silentPeerWait replaces it while a known exit has not answered, which
 	// leaves time for a lost SYN to be sent again.
 	silentPeerWait = 2 * time.Second
+	// relayWait is long enough for any running relay to have called an exit, and for
+	// what it brought to have reached the others.
+	relayWait = 2 * directory.AnnounceInterval
 	// An exit that has not been scheduled for pauseGap was paused.
 	pauseGap = 5 * time.Second
 	// A peer that answered this recently is waited for, though its records are
@@ -26,7 +30,8 @@ const (
 // It has caught up once it holds all the records of an exit that had caught up.
 // When a whole network starts there is no such exit. So it is also enough to
 // hold the records of every exit that answers, at least one, if none that has
-// caught up shows itself within coldStartWait.
+// caught up shows itself within coldStartWait. All of those may have lost their
+// disks, so the relays then have their say, unless nothing was ever revoked.
 //
 // After a pause the same holds, except that no other exit need answer: this one
 // may be the last, and its sessions depend on it.
@@ -37,12 +42,15 @@ type catchUp struct {
 	lastTick time.Time // of the driver, which ticks several times a second
 	began    time.Time // the start or the end of the last pause; older visits do not count
 	since    time.Time // when the wait for a caught-up exit began; zero until it has
+	started  time.Time // the first began
+	relays   bool      // they may have something to bring
+	news     time.Time // when the last revocation or the like came
 	answered map[fleet.NodeID]time.Time
 	copied   map[fleet.NodeID]bool
 }
 
 func newCatchUp(now time.Time, alone bool) *catchUp {
-	c := &catchUp{alone: alone, lastTick: now}
+	c := &catchUp{alone: alone, lastTick: now, started: now}
 	c.begin(now)
 	return c
 }
@@ -103,6 +111,24 @@ func (c *catchUp) holds(asked, now time.Time, peer fleet.NodeID, peerCaughtUp bo
 	}
 }
 
+func (c *catchUp) awaitRelays(await bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.relays = await
+}
+
+// learned notes that records have come which bar somebody, and so that more may be on their way.
+func (c *catchUp) learned(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.news = now
+}
+
+// settled reports whether the relays have brought what they have. None can hold the exit up for long.
+func (c *catchUp) settled(now time.Time) bool {
+	return (!c.relays || now.Sub(c.started) >= relayWait) && (now.Sub(c.news) >= coldStartWait || now.Sub(c.since) >= answerLife)
+}
+
 func (c *catchUp) tick(now time.Time, peers []Peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -123,7 +149,7 @@ func (c *catchUp) tick(now time.Time, peers []Peer) {
 		}
 		wait = silentPeerWait
 	}
-	if now.Sub(c.since) >= wait {
+	if now.Sub(c.since) >= wait && c.settled(now) {
 		c.finish()
 	}
 }

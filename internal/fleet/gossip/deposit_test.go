@@ -26,6 +26,7 @@ func wantedNow() <-chan struct{} {
 }
 
 func TestAnExitWithAnEmptyDiskGetsItsLatestDepositBack(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(3)
 	owner, away, keeper := exits[0], exits[1], exits[2]
@@ -57,6 +58,7 @@ func TestAnExitWithAnEmptyDiskGetsItsLatestDepositBack(t *testing.T) {
 }
 
 func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(2)
 	for _, e := range exits {
@@ -81,6 +83,7 @@ func TestARelayTellsExitsThatAllLostTheirDisksThatTheyHadDeposits(t *testing.T) 
 }
 
 func TestRelaysThatRestartLateStillTellOfLostDeposits(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(2)
 	exits[0].Deposit(t.Context(), numbered(7))
@@ -108,6 +111,7 @@ func TestRelaysThatRestartLateStillTellOfLostDeposits(t *testing.T) {
 }
 
 func TestAnExitOnARetiredOnesAddressIsNotNew(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	old := r.startFleet(3)[0]
 	old.kill()
@@ -120,6 +124,7 @@ func TestAnExitOnARetiredOnesAddressIsNotNew(t *testing.T) {
 }
 
 func TestADepositCountsAsStoredOnlyOnceItIsOnADisk(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(2)
 	folder := filepath.Join(exits[1].dir, "deposits")

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAQuotaHoldsAtExitsThatNeverServedTheAccount(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	exits := r.startFleet(5)
 	spent, begun := fleet.Account{ID: 7, QuotaMB: 1}, fleet.Account{ID: 8, QuotaMB: 1}

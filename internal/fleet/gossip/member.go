@@ -120,7 +120,7 @@ func Start(config Config) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("directory: %w", err)
 	}
-	m.directory = directory.Serve(listener, node.Identity, l, host{m}, config.Shares)
+	m.directory = directory.Serve(listener, node, l, host{m}, config.Shares)
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	config.Process.AsHead(func() {
@@ -229,6 +229,9 @@ func (m *Member) add(signed ...[]byte) error {
 	if len(added) > 0 {
 		m.refresh(added)
 	}
+	if slices.ContainsFunc(added, directory.Carried) {
+		m.catchUp.learned(time.Now())
+	}
 	m.noteHeard()
 	return err
 }
@@ -278,6 +281,15 @@ type host struct{ *Member }
 func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
 
 func (h host) Deposits() *directory.Deposits { return &h.deposits }
+
+func (h host) Unseen() (ids []fleet.NodeID) {
+	for _, p := range h.Peers() {
+		if !p.Alive {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
 
 func (h host) Status() directory.Status {
 	s := directory.Status{

@@ -9,6 +9,7 @@ import (
 )
 
 func TestASpentQuotaIsStoredAtOnce(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	e, account := r.startFleet(2)[0], fleet.Account{ID: 7, QuotaMB: 1}
 	e.Usage().Count(time.Now(), account, account.Quota(), 0)

@@ -36,6 +36,7 @@ func (m *Member) visitPeers(ctx context.Context) {
 	wasReady, warned := false, false
 	for tick := 0; ctx.Err() == nil; tick++ {
 		now, peers := time.Now(), m.Peers()
+		m.catchUp.awaitRelays(!m.directory.NothingCarried())
 		m.catchUp.tick(now, peers)
 		ready := m.catchUp.ready(now)
 		if ready && !wasReady {

@@ -1,0 +1,112 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+// A depot is where a relay keeps its parcels, which it cannot read, as a file each.
+type depot struct {
+	dir    string
+	saving sync.Mutex // orders the writes
+
+	mu      sync.Mutex
+	parcels [ledger.Buckets]parcel
+	digests ledger.Digests
+	unsaved [ledger.Buckets]bool
+}
+
+func (d *depot) path(bucket int) string { return filepath.Join(d.dir, strconv.Itoa(bucket)) }
+
+// load need not check the files, since an exit replaces what it cannot open.
+func (d *depot) load() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for b := range d.parcels {
+		if p, err := os.ReadFile(d.path(b)); err == nil && len(p) <= maxSealed {
+			d.parcels[b], d.digests[b] = p, parcel(p).digest()
+		}
+	}
+}
+
+// save writes what has changed, and leaves the rest for the next call if the disk is full.
+func (d *depot) save(ctx context.Context) {
+	if !d.saving.TryLock() {
+		return
+	}
+	defer d.saving.Unlock()
+	for b := 0; b < ledger.Buckets && ctx.Err() == nil; b++ {
+		d.mu.Lock()
+		p, unsaved := d.parcels[b], d.unsaved[b]
+		d.unsaved[b] = false
+		d.mu.Unlock()
+		if unsaved && statefile.Write(d.path(b), p) != nil {
+			d.mu.Lock()
+			d.unsaved[b] = true
+			d.mu.Unlock()
+			return
+		}
+	}
+}
+
+func (d *depot) sum() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.digests.Sum()
+}
+
+// differing returns a page of the parcels that are not an exit's, from one bucket on.
+func (d *depot) differing(theirs *ledger.Digests, from int) (page swap) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for b, size := from, 0; b < ledger.Buckets && size < pageSize; b++ {
+		if d.digests[b] != theirs[b] {
+			page, size = append(page, bucketParcel{uint8(b), d.parcels[b]}), size+len(d.parcels[b])
+		}
+	}
+	return page
+}
+
+// replace takes what an exit made of a parcel, unless another exit has added to that meanwhile.
+func (d *depot) replace(sent bucketParcel, got parcel) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if b := sent.Bucket; slices.Equal(d.parcels[b], sent.Parcel) && !slices.Equal(got, sent.Parcel) {
+		d.parcels[b], d.digests[b], d.unsaved[b] = got, got.digest(), true
+	}
+}
+
+// swapWith evens the depot with an exit whose parcels have these digests, or nil if they are
+// the same. It stops, and is not done, when the relay's next announcement is due.
+func (d *depot) swapWith(ctx context.Context, c *Client, theirs *ledger.Digests) (done bool, err error) {
+	if theirs == nil {
+		return true, nil
+	}
+	for from, began := 0, time.Now(); time.Since(began) < AnnounceInterval; {
+		sent := d.differing(theirs, from)
+		if len(sent) == 0 {
+			return true, nil
+		}
+		got, err := call[swap](ctx, c, pageTimeout, pathSwap, sent)
+		if err != nil {
+			return false, err
+		}
+		if len(got) == 0 || len(got) > len(sent) || slices.ContainsFunc(got, func(p bucketParcel) bool { return len(p.Parcel) > maxSealed }) {
+			return false, errors.New("the exit's parcels are malformed")
+		}
+		for i, p := range got {
+			d.replace(sent[i], p.Parcel)
+		}
+		from = int(sent[len(got)-1].Bucket) + 1
+	}
+	return false, nil
+}
