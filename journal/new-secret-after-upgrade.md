@@ -1,6 +1,6 @@
 # A new secret ended a relay that had been upgraded
 
-Found by an independent tester of upgrades, a model. `node set --new-secret` ended the relay with "address already in use" while it had an older process.
+Found by an independent tester of upgrades, a model, in `new-secret-after-upgrade`. `node set --new-secret` ended the relay with "address already in use" while it had an older process.
 So would a move behind `--listen`.
 
 **Cause.** A change of record restarts the relay within its process, which closed its sockets and bound them again. The older process still had them.

@@ -6,6 +6,7 @@ Found by independent testers of upgrades and of the operator's tools, both model
 |---|---|---|
 | `mirror-drops-substitutes`, `exit-drops-substitutes`, `mirror-rollback` | Any list displaced the relays that it left out, beyond twelve. | A list displaces others only if the client has a carrier through one that it names. Otherwise they stay, up to 24, the best first. So a mirror only adds. |
 | `no-substitutes-after-upgrade` | A relay that an exit had never heard, or not for an hour, counted as working. | It is down once the exit has run for 7 s. The board is handed over. |
+| `mirror-drops-substitutes`, again | For 10 s after an exit's start a dead relay is `unknown`, which `user invite` took for working, so the link had no substitutes. | Only a relay that has been heard counts as working, and the command warns of the others. |
 | `mirror-never-asked` | A quic carrier is up before its secret is refused, which reset the count of fruitless dials. | Only a carrier that its relay has accepted does. |
 | `stale-relay-misleads` | Each query for exits began at the first carrier, and any answer ended it. | It goes on to the next relay until one has news, and the first pauses are shorter. |
 
@@ -14,4 +15,4 @@ So such a file is still taken, but takes nothing away.
 
 **Cost.** A client may keep dead relays until its next list, and is sent that list again in each session meanwhile. No change on the wire.
 
-**Tests.** `TestAListDisplacesRelaysOnlyIfOneOfItsOwnWorks`, `TestARelayThatIsNeverHeardIsDown`, `TestCarriersThatNoRelayAcceptsLeadToTheMirror`, `TestAQueryGoesOnPastARelayThatKnowsNoBetter`.
+**Tests.** `TestAListDisplacesRelaysOnlyIfOneOfItsOwnWorks`, `TestARelayThatIsNeverHeardIsDown`, `TestALinkHasSubstitutesForRelaysThatNoExitHasHeard`, `TestCarriersThatNoRelayAcceptsLeadToTheMirror`, `TestAQueryGoesOnPastARelayThatKnowsNoBetter`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -161,6 +162,28 @@ func TestReinviteWarnsOfRelaysThatDoNotWork(t *testing.T) {
 	testkit.Eventually(t, "the exit hears r2", func() bool { return exit.Ready() && strings.Contains(d.run("fleet status"), "cut-off") })
 	d.run("user reinvite --all --out new.csv")
 	d.contains("the warning", d.said, "1 link(s) have relays that do not work: r2 is cut-off")
+}
+
+// An exit that has just started cannot tell a dead relay from one that has yet to call.
+func TestALinkHasSubstitutesForRelaysThatNoExitHasHeard(t *testing.T) {
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000 --start-alone")
+	for i := range fleet.RelaysPerAccount + 1 {
+		d.run(fmt.Sprintf("node add --role relay --name r%d --addr ~%d:17443", 1+i, 20+i))
+	}
+	own, live := d.invite("user add --name ada").Relays, d.file("r1.toml")
+	for i := 2; slices.ContainsFunc(own, func(r fleet.Relay) bool { return r.ID == live.ID }); i++ {
+		live = d.file(fmt.Sprintf("r%d.toml", i))
+	}
+	d.startExit("e1")
+	d.run("user invite --name ada")
+	d.contains("the warning", d.said, "has just started")
+	w := testkit.Must(directory.Watch(directory.WatchConfig{
+		Node: live, StateDir: t.TempDir(), Load: func() directory.Load { return directory.Load{} }, OnExits: func([]fleet.Exit) {},
+	}))
+	defer w.Close()
+	<-w.Heard()
+	equal(t, "the link has the relay that runs", slices.Contains(d.invite("user invite --name ada").Relays, *live.Record.Relay), true)
 }
 
 func TestAMissingSiteIsBlamedOnItsLine(t *testing.T) {

@@ -66,15 +66,19 @@ line. An account none of whose relays works is left out, and the exit status is 
 	})
 }
 
-// faults says of each relay that is of no use to most clients what is wrong with it.
-type faults map[fleet.NodeID]string
+// faults is what the exits know against relays.
+type faults struct {
+	failing map[fleet.NodeID]string // what is wrong with each that is of no use to most clients
+	unknown map[fleet.NodeID]bool
+}
 
-func (f faults) works(r fleet.Relay) bool { return f[r.ID] == "" }
+// works gives no relay the benefit of the doubt, since a link cannot be mended once it is sent.
+func (f faults) works(r fleet.Relay) bool { return f.failing[r.ID] == "" && !f.unknown[r.ID] }
 
 func (f faults) among(invite *fleet.Invite) (found []string) {
 	for _, r := range invite.Relays {
-		if !f.works(r) {
-			found = append(found, f[r.ID])
+		if fault := f.failing[r.ID]; fault != "" {
+			found = append(found, fault)
 		}
 	}
 	return found
@@ -84,15 +88,18 @@ func (f faults) among(invite *fleet.Invite) (found []string) {
 func failingRelays(cmd *cobra.Command, a *authority.Authority) (faults, error) {
 	warnOfLostMirrors(cmd, a)
 	if offline, _ := cmd.Flags().GetBool("offline"); offline {
-		return nil, nil
+		return faults{}, nil
 	}
 	o, err := operator.New(a)
 	if err != nil {
-		return nil, err
+		return faults{}, err
 	}
 	survey := o.Survey(cmd.Context())
+	f := faults{survey.Failing(), survey.Unknown()}
 	if survey.Answered == 0 {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit answers, so it is not known whether the relays work.")
+	} else if len(f.unknown) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: an exit is silent or has just started, so it is not known whether %d relay(s) work.\n", len(f.unknown))
 	}
-	return survey.Failing(), nil
+	return f, nil
 }

@@ -99,7 +99,11 @@ func (r *rig) startFleet(n int) (exits []*exit) {
 		nodes = append(nodes, r.add(fleet.RoleExit))
 	}
 	for _, node := range nodes {
-		exits = append(exits, r.startExit(node, ""))
+		e := r.startExit(node, "")
+		e.catchUp.mu.Lock()
+		e.catchUp.started = e.started.Add(-relayWait) // there is no relay to wait for yet
+		e.catchUp.mu.Unlock()
+		exits = append(exits, e)
 	}
 	r.awaitAll(exits, "every exit is ready and sees the others", func(e *exit) bool { return e.Ready() && e.livePeers() == n-1 })
 	return exits

@@ -19,3 +19,14 @@ func (s Survey) Failing() map[fleet.NodeID]string {
 	}
 	return failing
 }
+
+// Unknown has the relays that no exit has heard, though they may be running.
+func (s Survey) Unknown() map[fleet.NodeID]bool {
+	unknown := map[fleet.NodeID]bool{}
+	for _, r := range s.Relays {
+		if r.Health == HealthUnknown {
+			unknown[r.ID] = true
+		}
+	}
+	return unknown
+}
