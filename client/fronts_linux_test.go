@@ -178,6 +178,24 @@ func TestAProgramBlockedInAWriteGetsWhatArrivedBeforeTheCut(t *testing.T) {
 	}
 }
 
+func TestASlowReaderThatWritesToACutStreamGetsWhatArrived(t *testing.T) {
+	testkit.Long(t)
+	p, want := startProxy(t), random(3, 450<<10)
+	c := p.connect(func(c *net.TCPConn) { _, _ = c.Write(want); resetOnceAcknowledged(c) })
+	testkit.Check(t, errors.Join(c.SetReadBuffer(32<<10), c.SetDeadline(time.Now().Add(3*time.Minute))))
+	testkit.Receive(t, p.resets)
+	var got bytes.Buffer
+	for range 70 { // which is longer than a program that reads nothing is given
+		ft.Send(t, c, "heartbeat")
+		_, err := io.CopyN(&got, c, 3<<10)
+		testkit.Check(t, err)
+		time.Sleep(time.Second)
+	}
+	if _, err := got.ReadFrom(c); !bytes.Equal(got.Bytes(), want) || !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("read %d of %d bytes, and then %v", got.Len(), len(want), err)
+	}
+}
+
 func TestAProgramThatOnlyWritesLearnsOfTheCut(t *testing.T) {
 	for name, open := range ways {
 		t.Run(name, func(t *testing.T) {
