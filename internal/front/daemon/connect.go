@@ -120,11 +120,7 @@ func (a Address) dial(ctx context.Context, to dest.Addr) (*tcpsock.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	dialer, err := proxy.SOCKS5("tcp", a.Proxy, &proxy.Auth{User: "connect", Password: string(a.Password)}, dialled{conn})
-	if err == nil {
-		_, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", to.String())
-	}
-	if err != nil {
+	if err := a.request(ctx, conn, to); err != nil {
 		_ = conn.Abort()
 		if cause := errors.Unwrap(err); cause != nil {
 			err = cause
@@ -134,7 +130,20 @@ func (a Address) dial(ctx context.Context, to dest.Addr) (*tcpsock.Conn, error) 
 	return conn, nil
 }
 
+// request does the SOCKS5 handshake. Once it has returned, ctx has no hold on conn.
+func (a Address) request(ctx context.Context, conn net.Conn, to dest.Addr) error {
+	dialer, err := proxy.SOCKS5("tcp", a.Proxy, &proxy.Auth{User: "connect", Password: string(a.Password)}, dialled{conn})
+	if err == nil {
+		_, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", to.String())
+	}
+	return err
+}
+
 // dialled lends a connection to the SOCKS5 library, whose own would hide CloseWrite.
 type dialled struct{ conn net.Conn }
 
 func (d dialled) Dial(_, _ string) (net.Conn, error) { return d.conn, nil }
+
+// DialContext keeps the library from calling Dial on a goroutine that closes the
+// connection if it finds ctx ended, however long after the handshake that is.
+func (d dialled) DialContext(context.Context, string, string) (net.Conn, error) { return d.conn, nil }

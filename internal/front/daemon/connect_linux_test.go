@@ -99,3 +99,23 @@ func TestConnectResetsTheDestinationWhenItsInputFails(t *testing.T) {
 	}
 	wantError(t, testkit.Receive(t, result), "reading the input")
 }
+
+// A lateContext has ended by the time that a goroutine which is short of a processor asks.
+type lateContext struct {
+	context.Context
+	ended chan struct{}
+}
+
+func (c lateContext) Err() error {
+	<-c.ended
+	return context.Canceled
+}
+
+func TestTheEndOfTheHandshakeLeavesConnectsSocketOpen(t *testing.T) {
+	conn, ctx := ft.Dial(t, ft.Serve(t, proxyWithOutcomes(""))), lateContext{t.Context(), make(chan struct{})}
+	testkit.Check(t, Address{Proxy: conn.RemoteAddr().String()}.request(ctx, conn, dest.Addr{Name: "origin.test", Port: ft.Serve(t, ft.Echo)}))
+	close(ctx.ended)
+	time.Sleep(100 * time.Millisecond)
+	ft.Send(t, conn, "still open")
+	ft.Expect(t, conn, "still open")
+}
