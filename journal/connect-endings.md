@@ -10,6 +10,10 @@ connect-input-fails.
 | No end reached a program whose one socket was input and output | Closing one descriptor ends nothing | The socket is shut down |
 | A failed input went unnoticed | Its error was read only after the download | It resets the stream at once |
 
+The third fix at first shut down any output that was a socket, as a tester of the clients, a model, then found
+(connect-shuts-shared-output): a script that wrote to systemd's journal lost all that followed its first `connect`. Now
+only a socket that is the input too is shut down. `TestConnectLeavesItsOutputOpenToOtherWriters` shows it.
+
 Holding back the download's FIN until the upload is delivered lost, since it breaks half-close. Framing the download
 lost, since stated offsets would no longer be the socket's.
 

@@ -50,7 +50,7 @@ func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.
 	} else if err != nil {
 		return fmt.Errorf("%v refused the connection, or it was cut (the client's --events log says why): %w", to, err)
 	}
-	if err := endOutput(out); err != nil {
+	if err := endOutput(in, out); err != nil {
 		return fmt.Errorf("closing the output: %w", err)
 	}
 	// A person at a terminal has nothing to add once the other end has hung up.
@@ -89,12 +89,19 @@ func (a Address) endUpload(ctx context.Context, conn *tcpsock.Conn) error {
 	return wait()
 }
 
-// endOutput shuts a socket down too, since the input may be the same one.
-func endOutput(out io.WriteCloser) error {
-	if f, ok := out.(*os.File); ok {
+// endOutput shuts down a socket that is the input too, which closing would not end.
+// Any other may be shared with processes that have more to write.
+func endOutput(in *os.File, out io.WriteCloser) error {
+	if f, ok := out.(*os.File); ok && sameFile(in, f) {
 		control(f, shutDownWrite)
 	}
 	return out.Close()
+}
+
+func sameFile(a, b *os.File) bool {
+	infoA, errA := a.Stat()
+	infoB, errB := b.Stat()
+	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
 }
 
 func isTerminal(f *os.File) (is bool) {

@@ -83,6 +83,15 @@ func TestConnectPassesOnTheEndToASharedSocket(t *testing.T) {
 	testkit.Check(t, testkit.Receive(t, result))
 }
 
+func TestConnectLeavesItsOutputOpenToOtherWriters(t *testing.T) {
+	script, reader := socketFile(t)
+	defer script.Close()
+	out := os.NewFile(uintptr(testkit.Must(syscall.Dup(int(script.Fd())))), "output")
+	testkit.Check(t, testkit.Receive(t, connectTo(t, ft.Echo, testkit.Must(os.Open(os.DevNull)), out)))
+	ft.Send(t, script, "the next line")
+	ft.Expect(t, reader, "the next line")
+}
+
 func TestConnectResetsTheDestinationWhenItsInputFails(t *testing.T) {
 	in, ours := socketFile(t)
 	read := make(chan error, 2)
