@@ -607,7 +607,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a late resume after a brief carrier that the exit heard and could not answer": func(s story) { s.briefCarrierCutOff(true) },
 		"a loss when the primary dies before it can refill its standby":                func(s story) { s.lostAfterStandbyFault(history.Kill, 1697) },
 		"a loss when the standby restarts after the primary has died":                  func(s story) { s.lostAfterStandbyFault(history.Kill, 1705) },
-		"a loss when the standby is paused while the client asks":                      func(s story) { s.lostAfterStandbyFault(history.Pause, 1740) },
+		"a loss when the standby is paused as the primary dies":                        func(s story) { s.lostAfterStandbyFault(history.Pause, 1699.5) },
 		"a loss when a standby dies that the client had not heard of": func(s story) {
 			s.lostWithThirdExit()
 			s.fault("last blackout", 1640, 1730, history.Fault{Kind: history.Blackout})
@@ -675,7 +675,7 @@ func TestExcusesAndPenaltiesAreReported(t *testing.T) {
 
 func TestAFailoverThatMayDialIsNoCase(t *testing.T) {
 	s := honest()
-	s.falseAlarms(100)
+	s.falseAlarms(127)
 	if r := s.check(t); !slices.Contains(r.with(NotExercised), p3NoDial) {
 		t.Error(r)
 	}

@@ -63,6 +63,8 @@ type faults struct {
 	relays    []span // a relay was
 	crashes   []span // the client was
 	throttles []span
+	wipes     []span
+	revoked   []span // the client's account was
 	changes   []span // of the network's loss, delay or rate, and the time to adapt
 }
 
@@ -75,12 +77,15 @@ func faultsOf(list []record) (f faults) {
 			continue
 		case r.Fault.Kind == history.Blackout:
 			spans = &f.blackouts
+		case r.Fault.Kind == history.Revoke:
+			spans = &f.revoked
 		case r.Fault.Kind == history.Throttle:
 			spans = &f.throttles
 		case strings.HasPrefix(r.Fault.Detail, "set ") && !strings.HasPrefix(r.Fault.Detail, "set relay."):
 			f.changes = append(f.changes, span{r.Time, r.Time.Add(adapt), r})
 			continue
 		case r.Fault.Kind == history.Wipe: // of a node that a kill has stopped already
+			f.wipes = append(f.wipes, span{r.Time, r.Time, r})
 			continue
 		case r.Fault.Role == "relay":
 			spans = &f.relays
@@ -136,6 +141,8 @@ func newClient(recs records, shared faults, dests map[uint64]record) *client {
 		relays:    shared.relays,
 		crashes:   join(own.crashes, shared.crashes),
 		throttles: join(own.throttles, shared.throttles),
+		wipes:     own.wipes,
+		revoked:   own.revoked,
 		changes:   join(own.changes, shared.changes),
 	}}
 	byTime(c.flows)

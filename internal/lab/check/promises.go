@@ -125,6 +125,8 @@ const (
 	reachLimit = takeoverLimit + stallLimit
 	// idleBy is when a session with no traffic is surely idle. Until idleAfter it surely is not.
 	idleBy = 13 * time.Second
+	// blip is a pause or a partition that is too short to leave an exit for.
+	blip = time.Second
 	// signalTime is how long after its record a kill or a pause may take hold.
 	signalTime = 100 * time.Millisecond
 	// uploadFloor is how much of an upload goes out with nothing confirmed.

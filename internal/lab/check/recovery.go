@@ -17,33 +17,53 @@ func (c *client) checkRecovery(j *judge) {
 		c.checkLaterDials(j, s)
 		c.measureWait(j, s)
 	}
-	// No relay answers in a blackout, whatever the client believes. An idle one needs a keep-alive to find that out.
-	for _, b := range c.blackouts {
-		s := span{b.from.Add(keepAlive + abandonLimit), b.to, b.by}
-		if known, ok := overlapping(c.disconnections, s.from, s.to); ok {
-			s.to = earlier(s.to, known.from)
-		}
-		if c.openings[0].Time.Before(b.from) {
-			c.checkLaterDials(j, s)
-		}
+	for _, s := range c.silences() {
+		c.checkLaterDials(j, s)
 	}
 	// A client that has just started has no carrier either.
-	starts := []time.Time{{}}
-	for _, kill := range c.kills {
-		starts = append(starts, kill.from)
+	for _, start := range append([]span{{to: c.openings[0].Time, by: c.openings[0].record}}, c.kills...) {
+		s := span{start.to.Add(time.Nanosecond), never, start.by}
+		if first := c.openingsBetween(start.from.Add(time.Nanosecond), start.to); len(first) > 0 {
+			s.from = first[0].Time
+		}
+		if up, ok := c.firstEvent(start.from, never, evUp); ok {
+			s.to = up.Time
+		}
+		if kill, ok := overlapping(c.kills, s.from, s.to); ok {
+			s.to = kill.from
+		}
+		c.checkLaterDials(j, s)
 	}
-	for _, start := range starts {
-		if i := slices.IndexFunc(c.openings, func(o opening) bool { return o.Time.After(start) }); i >= 0 {
-			s := span{c.openings[i].Time, never, c.openings[i].record}
-			if up, ok := c.firstEvent(start, never, evUp); ok {
-				s.to = up.Time
+}
+
+// silences returns the waits that begin with a fault, of which the client may know nothing yet.
+// Each goes on until a pause that began before the client did know must be over.
+func (c *client) silences() (list []span) {
+	faults := slices.Clone(c.blackouts)
+	for _, k := range c.carriers {
+		hit := slices.Clone(k.freezes)
+		for _, s := range c.relays {
+			if k.flow != nil && s.by.Fault.Target == k.by.Event.Relay {
+				hit = append(hit, s)
 			}
-			if kill, ok := overlapping(c.kills, s.from, s.to); ok {
-				s.to = kill.from
+		}
+		for _, s := range hit {
+			if k.covers(s.from) {
+				faults = append(faults, span{s.from, earlier(s.to, k.to.Add(dialPause+time.Nanosecond)), s.by})
 			}
-			c.checkLaterDials(j, s)
 		}
 	}
+	slices.SortStableFunc(faults, func(a, b span) int { return a.from.Compare(b.from) })
+	for _, s := range slices.CompactFunc(faults, func(a, b span) bool { return a.from.Equal(b.from) }) {
+		known, ok := overlapping(c.disconnections, s.from, s.to)
+		if ok {
+			s.to = earlier(s.to, known.from.Add(dialPause+time.Nanosecond))
+		}
+		if c.openings[0].Time.Before(s.from) && (!ok || known.from.After(s.from)) {
+			list = append(list, s)
+		}
+	}
+	return list
 }
 
 func (c *client) checkFirstDial(j *judge, s span) {
@@ -119,8 +139,14 @@ func (c *client) openingsBetween(from, to time.Time) []opening {
 	return c.openings[i : i+n]
 }
 
+// hasRoom goes by the middlebox's count. But a client that has lost its own count
+// can keep P5 only by taking it to be full.
 func (c *client) hasRoom(t time.Time) bool {
-	return len(c.openingsBetween(t.Add(-roomWindow+time.Nanosecond), t)) < roomLimit
+	ignorant := func(kill span) bool {
+		_, wiped := overlapping(c.wipes, kill.from, kill.to)
+		return wiped && kill.overlaps(t.Add(-dialWindow), t)
+	}
+	return len(c.openingsBetween(t.Add(-roomWindow+time.Nanosecond), t)) < roomLimit && !slices.ContainsFunc(c.kills, ignorant)
 }
 
 func (c *client) dialled(from, to time.Time) bool {

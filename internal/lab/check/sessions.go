@@ -14,6 +14,7 @@ type outage struct {
 	began            record // the blackout, or failing that the session_waiting
 	blackout         span   // zero if there was none
 	ended            record // the event that says what became of the session
+	slept            bool   // the client was paused in it
 }
 
 // outages finds each time that the client waited, or was blacked out, or was
@@ -29,10 +30,10 @@ func (c *client) outages() (list []outage) {
 		case evDraining:
 			alive, waiting = record{}, record{}
 		case evStarted, evResumed, evFailover, evExpired, evLost:
-			if alive.Event != nil && !c.killed(alive.Time, r.Time) {
-				// A pause hides when an outage began or ended, but is no reason to lose a session.
-				if o, ok := c.outageBefore(r, alive, waiting); ok && (name == evLost || !c.crashed(o.earliest.Add(-notice), r.Time)) {
-					list = append(list, o)
+			_, revoked := overlapping(c.revoked, r.Time, r.Time)
+			if alive.Event != nil && !c.killed(alive.Time, r.Time) && !revoked {
+				if o, ok := c.outageBefore(r, alive, waiting); ok {
+					list = append(list, c.withSleep(o, alive))
 				}
 			}
 			alive, waiting = r, record{}
@@ -65,6 +66,15 @@ func (c *client) outageBefore(end, alive, waiting record) (outage, bool) {
 	return o, waiting.Event != nil || end.Event.Name == evExpired || end.Event.Name == evLost
 }
 
+// withSleep allows for a pause of the client, which hides when an outage began or ended.
+func (c *client) withSleep(o outage, alive record) outage {
+	if sleep, ok := overlapping(c.crashes, o.earliest.Add(-notice), o.ended.Time); ok && o.ended.Event.Name != evLost {
+		o.slept = true
+		o.earliest = earlier(o.earliest, later(alive.Time, sleep.from.Add(-keepAlive-abandonLimit-notice)))
+	}
+	return o
+}
+
 func (c *client) checkSessions(j *judge) {
 	for _, o := range c.outages() {
 		both, name := []record{o.began, o.ended}, o.ended.Event.Name
@@ -81,6 +91,7 @@ func (c *client) checkSessions(j *judge) {
 		atLeast := max(c.asked(o).Sub(lost), earlier(o.blackout.to, o.ended.Time).Sub(later(o.blackout.from, lost)))
 
 		switch {
+		case o.slept && (name != evExpired || atMost >= resumeWindow): // only an early expiry is sure to show
 		case name == evResumed || name == evFailover:
 			j.count(p2Resumes, 1)
 			j.measure(p2Resumes, "longest outage survived", atLeast)
@@ -94,8 +105,12 @@ func (c *client) checkSessions(j *judge) {
 			j.count(p2Resumes, 1)
 			if atMost < resumeWindow {
 				j.fail(p2Resumes, both, "the session expired at most %v after losing its last carrier", round(atMost))
+			} else if k, ok := c.cameInTime(o); ok {
+				j.fail(p2Resumes, append(both, k.by), "the session expired, though a carrier was up %v after it lost its last", round(k.from.Sub(o.earliest)))
 			}
-			c.checkExpiry(j, o, lost, limit)
+			if !o.slept {
+				c.checkExpiry(j, o, lost, limit)
+			}
 		case exitHit: // the third promise's business
 		case atMost < resumeWindow:
 			j.fail(p2Resumes, both, "the session was dropped at most %v after losing its last carrier, with no exit at fault", round(atMost))
@@ -103,6 +118,27 @@ func (c *client) checkSessions(j *judge) {
 			j.fail(p2Expires, both, "the session ended in %s, with no session_expired", name)
 		}
 	}
+}
+
+// cameInTime returns a carrier that came up within the five minutes, and then had
+// an open way to a running exit that held the session.
+func (c *client) cameInTime(o outage) (carrier, bool) {
+	for _, k := range c.carriers {
+		if k.flow == nil || !k.from.After(o.latest) || k.from.Sub(o.earliest) > resumeWindow {
+			continue
+		}
+		to := earlier(k.from.Add(notice), o.ended.Time)
+		if _, frozen := overlapping(k.freezes, k.from, to); frozen || !c.passes(k, to) || c.relayDown(k, k.from, to) {
+			continue
+		}
+		inTheWay := func(f *history.Fault) bool { return ofProcess(f) || f.Relay == k.by.Event.Relay }
+		standby := termBefore(c.standbys, k.from)
+		standsBy := standby.exit != 0 && len(c.hit([]term{standby}, standby.from, to, anyFault)) == 0
+		if standsBy || !c.primaryHit(k.from, to, inTheWay) {
+			return k, true
+		}
+	}
+	return carrier{}, false
 }
 
 // lastCarried returns the latest time at which the session can have lost its last

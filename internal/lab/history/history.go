@@ -190,6 +190,7 @@ const (
 	Stop      = "stop"    // a node is asked to drain and end
 	Wipe      = "wipe"    // a stopped node's state folder is emptied or replaced
 	Penalty   = "penalty" // the middlebox freezes the client's new flows, having counted too many
+	Revoke    = "revoke"  // the client's account is revoked
 	// ClockStep is a jump of a client's clock. It excuses nothing, so whoever steps
 	// a clock must give that client's events their true times.
 	ClockStep = "clock_step"

@@ -1,0 +1,150 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"larchway.example/larchway/internal/lab/history"
+)
+
+// The exit of the honest story is killed at 130 s, and the failover is at 133 s.
+
+func (s story) pausedInstead(from, to float64) {
+	s.fault("kill", from, to, history.Fault{Kind: history.Pause, Role: "exit", Target: "e1", Exits: []uint16{1}})
+}
+
+func (s story) cutOffInstead(relays ...int) {
+	delete(s, "kill")
+	for _, n := range relays {
+		s.fault("cut from "+relay(n), 130, 140, history.Fault{Kind: history.Partition, Exits: []uint16{1}, Relay: relay(n)})
+	}
+}
+
+// lateAlarm has an idle client take the given time to dial, from when its only carrier fell silent at 1600 s.
+func (s story) lateAlarm(dial float64) {
+	delete(s, "rebind")
+	delete(s, "rebound")
+	for _, n := range []int{1, 5, 6, 7, 8} {
+		s.carrier(1400, n, evClosed)
+	}
+	s.carrier(dial-1, 10, evAbandoned)
+	s.tries(dial)
+	s.say("still there", 1650, "relays_updated")
+}
+
+// restart has the client start again at 1601 s, and dial at the given time.
+func (s story) restart(dial float64) {
+	s.fault("crash", 1600, 1601, history.Fault{Kind: history.Kill, Role: "client"})
+	s.dial(dial, 11)
+}
+
+// backInTime ends the long blackout at 1295 s, and has a carrier come up at the given time. The session expires.
+func (s story) backInTime(up float64) {
+	s["long blackout"].Fault.Until, s["expired"].Time, s["restarted"].Time = at(1295), at(1303), at(1304)
+	s["second app"].Stream.Stalls[1].To = at(1303)
+	delete(s, "try 1308")
+	s.dial(up-0.3, 9)
+}
+
+// Each pair is a history that breaks a clause, and the nearest that keeps it.
+func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
+	blackout := func(s story) { s.fault("last blackout", 1600, 1660, history.Fault{Kind: history.Blackout}) }
+	freeze := func(s story) { s.flow("last freeze", 1600, 10, history.FlowFreeze) }
+	lost := func(s story) { s["failover"].Event.Name = evLost; s.say("again", 134, evStarted) }
+	standbyKilled := func(s story) {
+		s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
+	}
+	for name, c := range map[string]struct {
+		clause        string
+		broken, sound func(story)
+	}{
+		"a first dial over 30 s into a blackout": {recoverySteady,
+			func(s story) { blackout(s); s.lateAlarm(1630.1) },
+			func(s story) { blackout(s); s.lateAlarm(1630) }},
+		"a first dial over 30 s after the only carrier froze": {recoverySteady,
+			func(s story) { freeze(s); s.lateAlarm(1630.1) },
+			func(s story) { freeze(s); s.lateAlarm(1630) }},
+		"a first dial over 30 s after a restart": {recoverySteady,
+			func(s story) { s.restart(1631.1) },
+			func(s story) { s.restart(1631) }},
+		"a first dial a minute after a restart, unless the count was lost": {recoverySteady,
+			func(s story) { s.restart(1662) },
+			func(s story) {
+				s.restart(1662)
+				s.fault("wipe", 1600, 1600, history.Fault{Kind: history.Wipe, Role: "client"})
+				s["wipe"].Client = "u1"
+			}},
+		"a dial to fail over from a partition": {p3NoDial,
+			func(s story) { s.cutOffInstead(1, 5, 6, 7); s.carrier(132, 11, evDial) },
+			func(s story) { s.cutOffInstead(1, 5, 6, 7) }},
+		"a dial to fail over, soon after the fourth carrier came": {p3NoDial,
+			func(s story) { s.dial(120, 7); s.carrier(132, 11, evDial) },
+			func(s story) { s.dial(120, 7) }},
+		"an expiry after a carrier that came in time": {p2Resumes,
+			func(s story) { s.backInTime(1299.9) },
+			func(s story) { s.backInTime(1300.1) }},
+		"an early expiry of a client that slept": {p2Resumes,
+			func(s story) { s.expiresAfterSleep(1260) },
+			func(s story) { s.expiresAfterSleep(1303) }},
+		"a takeover for a pause of a moment": {p3Needed,
+			func(s story) { s.pausedInstead(130, 130.9) },
+			func(s story) { s.pausedInstead(130, 131) }},
+		"a takeover for a pause that was long over": {p3Needed,
+			func(s story) { s.pausedInstead(120, 127.9) },
+			func(s story) { s.pausedInstead(120, 128) }},
+		"a takeover from an exit that a carrier still reached": {p3Needed,
+			func(s story) { s.cutOffInstead(1, 5, 6) },
+			func(s story) { s.cutOffInstead(1, 5, 6, 7) }},
+		"a takeover for a pause that a blackout hid": {p3Needed,
+			func(s story) { s.failoverAfterBlackout(400) },
+			func(s story) { s.failoverAfterBlackout(580) }},
+		"a loss by an exit that was only paused": {p3Standby,
+			func(s story) { lost(s); standbyKilled(s); s.pausedInstead(130, 140) },
+			func(s story) { lost(s); standbyKilled(s) }},
+		"a loss while the standby is paused": {p3Standby,
+			func(s story) { s.lostAfterStandbyFault(history.Pause, 1740) },
+			func(s story) { s.lostAfterStandbyFault(history.Kill, 1740) }},
+		"a loss though the primary had recovered, and could copy again": {p3Standby,
+			func(s story) { s.lostAfterBothFaults(1660) },
+			func(s story) { s.lostAfterBothFaults(1696) }},
+	} {
+		s := honest()
+		if c.broken(s); !slices.Equal(s.check(t).with(Broken), []string{c.clause}) {
+			t.Errorf("%s should break %s:\n%v", name, c.clause, s.check(t))
+		}
+		s = honest()
+		if c.sound(s); s.check(t).Err() != nil {
+			t.Errorf("the neighbour of %s:\n%v", name, s.check(t))
+		}
+	}
+}
+
+// expiresAfterSleep has the client sleep in the long blackout, and log the expiry at the given time.
+func (s story) expiresAfterSleep(expired float64) {
+	s.fault("sleep", 1100, 1101, history.Fault{Kind: history.Pause, Role: "client"})
+	s["expired"].Time = at(expired)
+}
+
+// failoverAfterBlackout ends the short blackout in a failover. The exit was paused for 20 s from the given time.
+func (s story) failoverAfterBlackout(paused float64) {
+	s.fault("exit pause", paused, paused+20, history.Fault{Kind: history.Pause, Role: "exit", Target: "e3", Exits: []uint16{3}})
+	s.event("resumed", 596, history.Event{Name: evFailover, Exit: 4})
+}
+
+// lostAfterBothFaults has the standby restart at 1650 s, and the primary paused from then until the given time.
+func (s story) lostAfterBothFaults(woke float64) {
+	s.lostAfterStandbyFault(history.Kill, 1650)
+	s.fault("last pause", 1650, woke, history.Fault{Kind: history.Pause, Role: "exit", Target: "e1", Exits: []uint16{1}})
+}
+
+func TestARevokedAccountsSessionMayEnd(t *testing.T) {
+	s := honest()
+	s.say("lost", 1601, evLost)
+	if s.check(t).Err() == nil {
+		t.Error("a session was lost for no reason")
+	}
+	s["revoked"] = &record{Time: at(1600), Client: "u1", Fault: &history.Fault{Kind: history.Revoke}}
+	if r := s.check(t); r.Err() != nil {
+		t.Error(r)
+	}
+}
