@@ -307,6 +307,7 @@ func TestReboundCarrierThatNeverSaysSoIsCharged(t *testing.T) {
 
 func TestUDPBlocked(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.SureTCP = true
 		took := w.mustFetch(10_000, 4*second)
 		w.fetch(endless)
 		w.until(20*second, "three tls carriers", func() bool { return w.delivering() == pilot.MaxCarriers-1 })
@@ -340,6 +341,7 @@ func TestFewRelaysWithUDPBlocked(t *testing.T) {
 	for relays := 1; relays <= pilot.MaxCarriers; relays++ {
 		for seed := range uint64(10) {
 			w := newWorldOf(t, "tcp-only", seed, relays)
+			w.SureTCP = true
 			w.mustFetch(10_000, 8*second)
 			w.until(30*second, "carrier to each relay", func() bool { return w.delivering() == min(relays, pilot.MaxCarriers-1) })
 		}
@@ -348,6 +350,7 @@ func TestFewRelaysWithUDPBlocked(t *testing.T) {
 
 func TestStalledHandshakeWithUDPBlocked(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.SureTCP = true
 		w.Stalls = 2
 		return w.mustFetch(10_000, 5*second)
 	})
@@ -355,6 +358,7 @@ func TestStalledHandshakeWithUDPBlocked(t *testing.T) {
 
 func TestANewClientWhoseFirstTCPDialIsLostTriesAnother(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.SureTCP = true
 		w.fault("blackout for=8s")
 		took := w.mustFetch(10_000, 14*second)
 		w.until(4*second, "second carrier", func() bool { return w.delivering() > 1 })
@@ -386,6 +390,7 @@ func TestALoneThrottledCarrierIsSoonJoinedByAnother(t *testing.T) {
 
 func TestANewClientsUnansweredDialsHoldBackNoOthers(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.SureTCP = true
 		w.Stalls = 2
 		w.fault("blackout for=4s") // so that three dials are under way
 		return w.mustFetch(10_000, 12*second)
@@ -394,11 +399,26 @@ func TestANewClientsUnansweredDialsHoldBackNoOthers(t *testing.T) {
 
 func TestAllFreezeWithUDPBlocked(t *testing.T) {
 	w := newWorld(t, "all-freeze,block-udp=true", 1)
+	w.SureTCP = true
 	w.mustFetch(100_000, 4*time.Minute)
+}
+
+func TestASessionTricklesWhenAllFreezesAndTCPLosesPacketsToo(t *testing.T) {
+	for _, network := range []string{"all-freeze", "all-freeze,block-udp=true"} {
+		t.Run(network, func(t *testing.T) {
+			seeds(t, network, func(_ *testing.T, w *world) time.Duration {
+				took := w.mustFetch(100_000, 10*time.Minute)
+				w.expectState(report.Limited)
+				w.expect(report.SessionStarted, 1)
+				return took
+			})
+		})
+	}
 }
 
 func TestAllFreeze(t *testing.T) {
 	seeds(t, "all-freeze", func(t *testing.T, w *world) time.Duration {
+		w.SureTCP = true
 		w.mustFetch(100_000, 3*time.Minute)
 		w.expectState(report.Limited)
 		const size = 400_000

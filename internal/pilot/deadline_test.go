@@ -48,7 +48,6 @@ func TestATLSCarrierLastsAsLongAsItsSession(t *testing.T) {
 	for seed := range uint64(seedCount(12)) {
 		w := newWorld(t, "tcp-only", seed)
 		f := w.busy()
-		w.SureTCP = false
 		w.outlasts(f, 299*second, func() {})
 	}
 }

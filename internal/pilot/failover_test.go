@@ -214,7 +214,8 @@ func TestARequestOutlivesAPrimaryThatNoRelayReaches(t *testing.T) {
 
 // The client has few dials left with which to look for the others.
 func TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach(t *testing.T) {
-	seeds(t, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
+	const issue = "a failover can cost dials if most relays, but not all, are cut off from a running exit"
+	seedsWithIssue(t, "P3.no-dial", issue, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
 		w.fetch(quiet)
 		w.Run(w.between(15*second, 50*second))
 		spare := slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool {

@@ -26,6 +26,9 @@ func (w *world) fetch(size int) *fetch {
 		return f
 	}
 	f.App.OnRead = func() { f.took = w.Now - began }
+	if size != quiet {
+		f.Expect()
+	}
 	f.App.CloseWrite()
 	switch size {
 	case quiet:

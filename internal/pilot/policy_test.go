@@ -96,6 +96,7 @@ func TestARelayThatNamesNewAddressesCostsOnlyItsCarrier(t *testing.T) {
 
 func TestAClientRemembersThatUDPIsBlocked(t *testing.T) {
 	seeds(t, "tcp-only", func(t *testing.T, w *world) time.Duration {
+		w.SureTCP = true
 		w.Run(70 * second)
 		w.Restart()
 		from := len(w.Events)

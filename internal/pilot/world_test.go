@@ -10,16 +10,18 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
 const second = time.Second
 
 // A world is the simulator's stage, with words for telling a story on it. Every
-// world checks the dial limit when its test ends.
+// world checks all the promises when its test ends.
 type world struct {
 	*sim.Stage
-	t *testing.T
+	t    *testing.T
+	open string // a clause that this story is known to break
 }
 
 // seeds runs a story in a few worlds, or in PILOT_SEEDS of them. A story may
@@ -34,6 +36,20 @@ func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Dur
 	if slices.Sort(times); len(times) > 0 && times[len(times)-1] > 0 {
 		t.Logf("median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
 	}
+}
+
+// seedsWithIssue is seeds for a story in which a known issue breaks one clause. All else must hold.
+func seedsWithIssue(t *testing.T, clause, issue, profile string, story func(*testing.T, *world) time.Duration) {
+	t.Run("all else", func(t *testing.T) {
+		seeds(t, profile, func(t *testing.T, w *world) time.Duration {
+			w.open = clause
+			return story(t, w)
+		})
+	})
+	t.Run(clause, func(t *testing.T) {
+		testkit.KnownIssue(t, issue)
+		seeds(t, profile, story)
+	})
 }
 
 // seedCount returns PILOT_SEEDS, or else n.
@@ -58,10 +74,12 @@ func newWorldOf(t *testing.T, profile string, seed uint64, relays int) *world {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := &world{stage, t}
+	w := &world{Stage: stage, t: t}
 	t.Cleanup(func() {
-		for _, err := range slices.Concat(w.Faults, w.Broken("P5.")) {
-			t.Error(err)
+		for _, err := range w.Judge() {
+			if w.open == "" || !strings.Contains(err.Error(), w.open) {
+				t.Error(err)
+			}
 		}
 		if t.Failed() {
 			t.Logf("%s, seed %d, at %v\n%s", profile, seed, w.Now, &trace)

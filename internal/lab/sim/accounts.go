@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/lab/history"
 )
 
 // NewInvite returns a link like the client's, to another account.
@@ -19,6 +20,7 @@ func (s *Stage) Revoke() { s.RevokeAccount(s.Invite.Account.ID) }
 
 // RevokeAccount revokes an account.
 func (s *Stage) RevokeAccount(id fleet.AccountID) {
+	s.w.note(s.client.fault(history.Revoke))
 	s.w.revoked = append(s.w.revoked, id)
 	s.w.publish()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -89,7 +90,9 @@ func TestANewClientInABlackoutShowsOneFlowAtATime(t *testing.T) {
 	}
 }
 
-func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
+func TestASessionResumesJustBeforeItsDeadline(t *testing.T) { resumeJustBeforeTheDeadline(t, 8) }
+
+func resumeJustBeforeTheDeadline(t *testing.T, seeds int) {
 	for name, c := range map[string]struct {
 		network string
 		moves   bool
@@ -101,7 +104,7 @@ func TestASessionResumesJustBeforeItsDeadline(t *testing.T) {
 				if k.censor("blackout", "", d); c.moves {
 					w.schedule(w.between(5*second, d-time.Minute), k.move)
 				}
-			}), 8, Options{SureTCP: true}) // the scorecard's deadline-tcp has the rate without that
+			}), seeds, Options{})
 			if n := sum.Events[report.SessionExpired]; n > 0 {
 				t.Errorf("%d of %d sessions expired", n, sum.Runs)
 			}
@@ -124,4 +127,12 @@ func TestASessionThatItsExitNeverHeardExpires(t *testing.T) {
 	if sum := sweep(t, s, 2, Options{}); sum.Events[report.SessionLost] > 0 || sum.Events[report.SessionExpired] == 0 {
 		t.Errorf("events: %v", sum.Events)
 	}
+}
+
+// With a third of the packets lost, the few dials that are left can all fail.
+func TestEverySessionResumesJustBeforeItsDeadline(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, "at 30% loss, 2 to 3% of sessions expire after an outage of 270 to 295 s, and more at 299 s, if relays are blocked too, or UDP is and the address changes")
+	resumeJustBeforeTheDeadline(t, 60)
 }

@@ -64,7 +64,7 @@ type clientRun struct {
 
 func newClient(w *world, account fleet.AccountID, invite *fleet.Invite) *client {
 	addr := w.Subscriber()
-	return &client{w: w, name: addr.String(), machine: newMachine(addr), quirks: Quirks{SureTCP: w.options.SureTCP}, account: account, invite: invite, servedSince: map[uint16]time.Duration{}}
+	return &client{w: w, name: addr.String(), machine: newMachine(addr), account: account, invite: invite, servedSince: map[uint16]time.Duration{}}
 }
 
 // start runs the client, perhaps with a state folder that it cannot read.

@@ -1,9 +1,16 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"larchway.example/larchway/internal/lab/history"
+)
 
 // Crash kills its process, and leaves the machine to say so.
-func (e Exit) Crash() { e.x.run.die(false) }
+func (e Exit) Crash() {
+	e.x.w.note(e.x.fault(history.Kill))
+	e.x.run.die(false)
+}
 
 // Pause stops its process for d.
 func (e Exit) Pause(d time.Duration) { e.x.pause(d) }

@@ -16,14 +16,24 @@ func (w *world) hurt(name string, d time.Duration, undo func(), parts ...history
 	for _, f := range parts {
 		w.trace("FAULT %s: %s %v %s for %v", name, f.Target, f.Exits, f.Relay, d.Round(time.Millisecond))
 		f.Until = w.Wall().Add(d)
-		r := history.Record{Fault: &f}
-		if f.Role == "client" {
-			r.Client = f.Target
-		}
-		w.record(r)
+		w.note(f)
 	}
 	w.calmAt = max(w.calmAt, w.Now+d+time.Millisecond)
 	w.After(d, undo)
+}
+
+// note records a fault, and returns what records its end.
+func (w *world) note(f history.Fault) (over func()) {
+	r := history.Record{Fault: &f}
+	if f.Role == "client" {
+		r.Client = f.Target
+	}
+	w.record(r)
+	return func() {
+		end := f
+		end.Over, r.Fault = true, &end
+		w.record(r)
+	}
 }
 
 func (x *exitNode) fault(kind string) history.Fault {
@@ -172,6 +182,9 @@ func (c *client) kill(d time.Duration, unreadable bool) {
 	if c.run.running() {
 		c.run.die()
 		c.w.hurt("client kill", d, func() { c.start(unreadable) }, c.fault(history.Kill))
+		if unreadable {
+			c.w.note(c.fault(history.Wipe))
+		}
 	}
 }
 

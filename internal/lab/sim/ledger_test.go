@@ -18,7 +18,7 @@ func TestTwoChangesOfAddressInOneOutageBreakNoLimit(t *testing.T) {
 				first := w.between(4*second, 40*second)
 				w.schedule(first, c.rebind)
 				w.schedule(first+w.between(3*second, 25*second), c.rebind)
-			}), 24, Options{SureTCP: true})
+			}), 24, Options{})
 		})
 	}
 }

@@ -42,7 +42,6 @@ type Options struct {
 	Network string        // in place of the scenario's
 	Length  time.Duration // likewise
 	Clients int           // likewise
-	SureTCP bool          // see Quirks
 	Trace   io.Writer     // gets every fault and event
 	Packets bool          // and every packet
 	History *history.Writer
@@ -123,6 +122,14 @@ func (w *world) operate(e middlebox.Event) {
 		w.After(middlebox.ReviveAfter, func() { w.readdress(e.Relay) })
 	}
 	w.observe(e)
+}
+
+// cutShort ends a run at once. The checker needs both ends' accounts of the streams that are still open.
+func (w *world) cutShort(c *clientRun) {
+	c.abortStreams()
+	for _, x := range w.exits {
+		x.run.die(true)
+	}
 }
 
 // judge completes the result with the checker's verdicts.

@@ -65,10 +65,9 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
-// A lone TCP connection at such loss stalls for longer than P4 allows, which is not what this is about.
 func TestHealthyExitsAreNeverLeft(t *testing.T) {
 	t.Parallel()
-	sum := sweep(t, must(Find("hour-blackouts")), 2, Options{Network: "hostile,loss=45%", Length: 10 * minute, SureTCP: true})
+	sum := sweep(t, must(Find("hour-blackouts")), 2, Options{Network: "hostile,loss=45%", Length: 10 * minute})
 	if n := sum.Events[report.Failover] + sum.Events[report.SessionLost]; n > 0 {
 		t.Errorf("%d takeovers", n)
 	}

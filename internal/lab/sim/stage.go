@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
-	"larchway.example/larchway/internal/lab/check"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/middlebox"
@@ -23,8 +20,7 @@ import (
 
 // A Stage is a network of four exits and one client, in which nothing happens
 // but what the caller does: there is no traffic, no fault ends by itself, and
-// no operator moves a burned relay. Wrong bytes and confirms are in its Faults.
-// Its Quirks start with SureTCP set.
+// no operator moves a burned relay. Its history goes to the checker.
 type Stage struct {
 	*model.World
 	*Quirks
@@ -37,6 +33,7 @@ type Stage struct {
 
 	w      *world
 	client *clientRun
+	woke   func() // records the end of a Suspend
 }
 
 // NewStage returns a stage whose client has just started. Trace is as in [Options].
@@ -47,7 +44,7 @@ func NewStage(network string, seed uint64, relays int, trace io.Writer) (*Stage,
 // NewStageOf is NewStage with four exits or more.
 func NewStageOf(network string, seed uint64, relays, exits int, trace io.Writer) (*Stage, error) {
 	p := plan{network: network, exits: exits, zones: 1, meshLag: time.Millisecond, drainTime: time.Minute}
-	w, err := newWorld(p, seed, Options{Trace: trace, SureTCP: true})
+	w, err := newWorld(p, seed, Options{Trace: trace})
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +77,7 @@ func (s *Stage) start(c *client) {
 // Restart kills the client, and starts it again from its state folder.
 func (s *Stage) Restart() {
 	s.client.die()
+	s.w.note(s.client.fault(history.Kill))()
 	s.start(s.client.client)
 }
 
@@ -90,10 +88,13 @@ func (s *Stage) Clock() session.Time { return s.client.Now() }
 func (s *Stage) Drive() { s.client.drive() }
 
 // Suspend stops the client's process.
-func (s *Stage) Suspend() { s.client.paused = true }
+func (s *Stage) Suspend() {
+	s.client.paused, s.woke = true, s.w.note(s.client.fault(history.Pause))
+}
 
 // Resume lets it go on. It notices nothing unless its Pilot is woken first.
 func (s *Stage) Resume() {
+	s.woke()
 	s.client.resume()
 	s.Drive()
 }
@@ -105,12 +106,16 @@ func (s *Stage) Sent() int { return s.w.offered.pings + s.w.offered.hellos + s.w
 func (s *Stage) Inject(id pilot.CarrierID, m carrier.Message) {
 	if i := s.client.wireAt(id); i >= 0 {
 		m.Payload = slices.Clone(m.Payload)
+		s.client.wires[i].misbehave("lie")
 		s.client.wires[i].down(m)
 	}
 }
 
 // DrainRelay has a relay warn its clients from now on.
-func (s *Stage) DrainRelay(addr netip.AddrPort) { s.w.relayAt(addr).drain() }
+func (s *Stage) DrainRelay(addr netip.AddrPort) {
+	s.w.note(history.Fault{Kind: history.Stop, Role: "relay", Target: addr.String()})
+	s.w.relayAt(addr).drain()
+}
 
 // MoveRelay gives a relay a new address, and returns it.
 func (s *Stage) MoveRelay(addr netip.AddrPort) netip.AddrPort {
@@ -127,11 +132,17 @@ type Conn struct {
 
 // Connect opens a stream, which leaves with the next use of its App.
 func (s *Stage) Connect() (Conn, error) {
-	st, err := s.client.connect(load.Fetch)
+	st, err := s.client.connect(load.Message)
 	if err != nil {
 		return Conn{}, err
 	}
 	return Conn{st.Conn, st}, nil
+}
+
+// Expect tells the checker that the application is owed bytes from now until the stream ends.
+func (c Conn) Expect() {
+	c.stream.await()
+	c.stream.kind = load.Download
 }
 
 // Abort has the application cut the stream.
@@ -150,18 +161,22 @@ func (e Exit) Card() []byte { return e.x.node.Certificate }
 func (e Exit) Held() int64 { return e.x.run.Held() }
 
 // Kill cuts its power, so the others notice only its silence.
-func (e Exit) Kill() { e.x.run.die(true) }
+func (e Exit) Kill() {
+	e.x.w.note(e.x.fault(history.PowerLoss))
+	e.x.run.die(true)
+}
 
 // Restart replaces its process at once, dead or alive.
 func (e Exit) Restart() {
 	e.x.run.die(false)
+	e.x.w.note(e.x.fault(history.Kill))()
 	e.x.start(0, false)
 }
 
 // Drain asks its clients to leave within a minute. It closes when they have.
 func (e Exit) Drain() {
-	r := e.x.run
-	r.Drain(func() { r.die(false) })
+	e.x.w.note(e.x.fault(history.Stop))
+	e.x.run.Drain(e.Crash)
 }
 
 // Retire tells every exit that it is retired. It goes on running, as a seized one might.
@@ -169,37 +184,39 @@ func (e Exit) Retire() {
 	w, record := e.x.w, *e.x.node.Record.Exit
 	record.Addr = netip.MustParseAddrPort("198.18.2.1:7000")
 	w.retired = append(w.retired, must(w.signer.SignRecord(fleet.Record{State: fleet.Retired, Exit: &record})))
+	w.note(e.x.fault("retirement"))
 	w.publish()
 }
 
 // Isolate parts it from the other exits.
-func (e Exit) Isolate() {
-	for _, other := range e.x.w.exits {
-		e.x.w.block(bothWays.hops(e.ID(), other.node.ID))
-	}
-}
+func (e Exit) Isolate() { e.x.partFromExits(e.x.w.exits, bothWays, forGood) }
 
 // CutOff parts it from a relay.
 func (e Exit) CutOff(addr netip.AddrPort) {
-	w := e.x.w
-	r := w.relayAt(addr)
-	r.cutAt = w.Now
-	w.block(bothWays.hops(e.ID(), r.ID))
+	e.x.partFromRelays([]*relay{e.x.w.relayAt(addr)}, bothWays, forGood)
 }
 
-// Answer makes verdict its answer to every request for a session; nil ends that.
-func (e Exit) Answer(verdict *join.Welcome) { e.x.verdict = verdict }
+// forGood outlasts any story.
+const forGood = 1000 * time.Hour
 
-// Broken returns the checker's findings so far, in the clauses whose ids begin so.
-func (s *Stage) Broken(prefix string) (broken []error) {
-	// Its streams may never end, and so leave no record. This stands for them.
-	s.w.checker.Add(history.Record{Time: s.Wall(), Client: s.client.name, Datagrams: &history.Datagrams{Start: model.Origin}})
-	for _, v := range s.w.checker.Check().Verdicts {
-		if v.Outcome == check.Broken && strings.HasPrefix(v.ID, prefix) {
-			broken = append(broken, fmt.Errorf("%s: %s", v.ID, v.Example.What))
-		}
-	}
-	return broken
+// Answer makes verdict its answer to every request for a session; nil ends that.
+func (e Exit) Answer(verdict *join.Welcome) {
+	e.x.verdict = verdict
+	e.x.afflict("refusal", verdict != nil)
+}
+
+// afflict records the start or the end of a fault.
+func (x *exitNode) afflict(kind string, begins bool) {
+	f := x.fault(kind)
+	f.Over = !begins
+	x.w.note(f)
+}
+
+// Judge ends the story, and returns every promise that it broke.
+func (s *Stage) Judge() []error {
+	s.w.cutShort(s.client)
+	s.w.judge()
+	return s.w.result.Broken
 }
 
 // Move takes the client's machine to another network.

@@ -53,6 +53,14 @@ const longestTurn = 200 * time.Millisecond
 
 // Starve makes each packet take the exit this long to read. Relays still reach it.
 func (e Exit) Starve(cost, maxWait time.Duration) {
-	in := &e.x.run.intake
-	in.cost, in.maxWait, in.freeAt = cost, maxWait, min(in.freeAt, e.x.w.Now+maxWait)
+	e.x.starve(cost, maxWait)
+	e.x.afflict(starvation, cost > 0)
+}
+
+const starvation = "starvation"
+
+// starve is Starve, and the checker is not told.
+func (x *exitNode) starve(cost, maxWait time.Duration) {
+	in := &x.run.intake
+	in.cost, in.maxWait, in.freeAt = cost, maxWait, min(in.freeAt, x.w.Now+maxWait)
 }

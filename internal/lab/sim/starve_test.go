@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/history"
 )
 
 // A burden is what a crowd asked of its exits, and what it got.
@@ -47,11 +49,45 @@ func (w *world) burden(d time.Duration) (b burden) {
 	return b
 }
 
+const socket = 400 * time.Millisecond // how long a packet may wait, as package udpio keeps it on Linux
+
+// A famine is a run in which exits are starved, and the checker is told nothing of it.
+type famine struct {
+	w       *world
+	hungers []history.Record
+}
+
+// starve is Exit.Starve. If short is set, x has less CPU than its clients need.
+func (f *famine) starve(x *exitNode, cost, maxWait time.Duration, short bool) {
+	x.starve(cost, maxWait)
+	fault := x.fault(starvation)
+	fault.Over = !short
+	f.w, f.hungers = x.w, append(f.hungers, history.Record{Time: x.w.Wall(), Fault: &fault})
+}
+
+// expectOnlyDelays allows a stream to stand while its own exit is short of CPU, and nothing else.
+// That much is the known issue of TestStreamsMoveAtAnExitThatIsShortOfCPU.
+func (f *famine) expectOnlyDelays(t *testing.T, r Result) {
+	t.Helper()
+	for _, err := range r.Broken {
+		if !strings.Contains(err.Error(), "P4.progress") {
+			t.Error(err)
+		}
+	}
+	for _, hunger := range f.hungers {
+		f.w.checker.Add(hunger)
+	}
+	if told := f.w.checker.Check(); told.Err() != nil {
+		t.Error(told.Err())
+		_ = told.Table(t.Output())
+	}
+}
+
 // For a minute and a half, the exits can read only a share of what is planned for
 // a mostly idle crowd. Then they get half as much again as that.
 func TestStarvedExitsLoseNoSession(t *testing.T) {
-	const socket = 400 * time.Millisecond // as package udpio keeps it on Linux
-	const planned = 0.6                   // packets a second for each client
+	const planned = 0.6 // packets a second for each client
+	const plenty = 1000
 	for _, c := range []struct {
 		maxWait time.Duration
 		share   float64
@@ -59,13 +95,14 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 		t.Run(fmt.Sprint("queue=", c.maxWait, ",share=", c.share), func(t *testing.T) {
 			t.Parallel()
 			var healthy, starved, after burden
+			var f famine
 			crowd := Scenario{
 				Name: "starved", networks: []string{"clean"}, habits: []habit{{fetchEvery: 2 * minute}}, clients: 1,
 				script: func(w *world, _ plan) {
 					allow := func(share float64) {
 						rate := share * planned * float64(len(w.clients)) / float64(len(w.exits))
 						for _, x := range w.exits {
-							Exit{x}.Starve(time.Duration(float64(second)/rate), c.maxWait)
+							f.starve(x, time.Duration(float64(second)/rate), c.maxWait, share < plenty)
 						}
 					}
 					w.Run(80 * second)
@@ -75,7 +112,7 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 					allow(1.5)
 					w.Run(minute)
 					after = w.burden(30 * second)
-					allow(1000)
+					allow(plenty)
 				},
 			}
 			r := run(t, crowd, 1, Options{Clients: 100})
@@ -86,44 +123,47 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 			if c.maxWait == socket && after.troubled > 5 {
 				t.Error("the crowd did not recover")
 			}
-			expectOnlyDelays(t, r)
+			f.expectOnlyDelays(t, r)
 		})
 	}
 }
 
-func TestUsersLeaveAStarvedExit(t *testing.T) {
-	t.Parallel()
-	var healthy, starved burden
+// straggle leaves one exit a quarter of the CPU that it needs, for a minute.
+func (f *famine) straggle(t *testing.T) (r Result, starved burden) {
+	var healthy burden
 	crowd := Scenario{
 		Name: "straggler", networks: []string{"clean"}, habits: []habit{{fetchEvery: 10 * second}}, clients: 1,
 		script: func(w *world, _ plan) {
 			w.Run(minute)
 			healthy = w.burden(30 * second)
 			rate := healthy.packets() * float64(len(w.clients)) / float64(len(w.exits)) / 4
-			Exit{w.exits[0]}.Starve(time.Duration(float64(second)/rate), 400*time.Millisecond)
+			f.starve(w.exits[0], time.Duration(float64(second)/rate), socket, true)
 			w.Run(30 * second)
 			starved = w.burden(30 * second)
-			Exit{w.exits[0]}.Starve(0, 0)
+			f.starve(w.exits[0], 0, 0, false)
 		},
 	}
-	r := run(t, crowd, 1, Options{Clients: 100})
+	r = run(t, crowd, 1, Options{Clients: 100})
 	t.Logf("\nhealthy %v\nstarved %v\n%v", healthy, starved, r.Events)
+	return r, starved
+}
+
+func TestUsersLeaveAStarvedExit(t *testing.T) {
+	t.Parallel()
+	var f famine
+	r, starved := f.straggle(t)
 	if r.Events[report.ExitDraining] == 0 || starved.troubled > 2 {
 		t.Error("the starved exit's users did not move")
 	}
-	expectOnlyDelays(t, r)
+	f.expectOnlyDelays(t, r)
 }
 
-func expectOnlyDelays(t *testing.T, r Result) {
-	t.Helper()
-	// The checker is told of no fault, so it objects to any failover or lost
-	// session, and also to the stalls and abandonments that a queue must cause.
-	excused := regexp.MustCompile(`P4\.|carriers\.(healthy|kept)`)
-	for _, err := range r.Broken {
-		if !excused.MatchString(err.Error()) {
-			t.Error(err)
-		}
-	}
+func TestStreamsMoveAtAnExitThatIsShortOfCPU(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, "a stream can stand for over 5 s while its exit has far too little CPU")
+	r, _ := new(famine).straggle(t)
+	testkit.Check(t, r.Err())
 }
 
 // An exit that was short of CPU for a moment has told its clients to ask seldom.
@@ -131,12 +171,13 @@ func expectOnlyDelays(t *testing.T, r Result) {
 func TestUsersDoNotWaitLongAfterAnExitHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	var waits []time.Duration
+	var f famine
 	crowd := Scenario{
 		Name: "hiccups", networks: []string{"lossy,block=84%"}, habits: []habit{{fetchEvery: 5 * second}}, clients: 1,
 		script: func(w *world, _ plan) {
 			starve := func(cost time.Duration) {
 				for _, x := range w.exits {
-					Exit{x}.Starve(cost, 400*time.Millisecond)
+					f.starve(x, cost, socket, cost > 0)
 				}
 			}
 			w.Run(2 * minute)
@@ -160,7 +201,7 @@ func TestUsersDoNotWaitLongAfterAnExitHasCaughtUp(t *testing.T) {
 			}
 		},
 	}
-	expectOnlyDelays(t, run(t, crowd, 1, Options{Clients: 40}))
+	f.expectOnlyDelays(t, run(t, crowd, 1, Options{Clients: 40}))
 	if slices.Sort(waits); len(waits) < 100 {
 		t.Fatalf("only %d streams were held up", len(waits))
 	}

@@ -155,11 +155,7 @@ func (t *trial) end(d time.Duration) {
 		}
 	}
 	t.add(Failed, float64(failed))
-	// The checker needs both ends' accounts of the streams that are still open.
-	t.run.abortStreams()
-	for _, x := range t.exits {
-		x.run.die(true)
-	}
+	t.cutShort(t.run)
 }
 
 // every calls f at once and then at random, gap apart on average, until it is stopped.

@@ -10,6 +10,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/pilot"
 	"larchway.example/larchway/internal/trunk"
@@ -38,7 +39,7 @@ type Quirks struct {
 	NATLife time.Duration
 	// WidestUDP, if set, is the largest UDP packet that passes.
 	WidestUDP int
-	// SureTCP spares TCP the link's random loss, for a story about dials that times no resend.
+	// SureTCP spares TCP the link's random loss, for a story that times the order of dials. No test of a promise may set it.
 	SureTCP bool
 }
 
@@ -85,9 +86,15 @@ func (c *wire) comeUp() {
 		c.up = true
 		c.client.pilot.HandleUp(c.client.Now(), c.id)
 		if c.client.quirks.Refused {
+			c.misbehave("refusal")
 			c.client.pilot.HandleEnded(c.client.Now(), c.id, carrier.ErrRefused)
 		}
 	}
+}
+
+// misbehave records what c's relay has just done as a fault of its own.
+func (c *wire) misbehave(kind string) {
+	c.client.w.note(history.Fault{Kind: kind, Role: "relay", Target: c.key.Relay.String()})()
 }
 
 // dialQUIC repeats the handshake as a real carrier does, at most a second apart.

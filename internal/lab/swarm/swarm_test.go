@@ -65,6 +65,9 @@ func TestStorm(t *testing.T) {
 	if err := (load.Result{Streams: s.Streams, Call: s.Call}).Corruption(); err != nil || s.Failures != nil {
 		t.Errorf("corruption: %v; failures: %q", err, s.Failures)
 	}
+	if err := s.Checked.Err("P1.prefix", "P3.standby", "P4.abandon", "P5.apart"); err != nil {
+		t.Error(err)
+	}
 	if s.Baseline.Sessions != o.Sessions || s.Checked.Clients != o.Sessions || s.Checked.Notes != nil {
 		t.Errorf("%d sessions measured and %d checked, with notes %q; want all %d", s.Baseline.Sessions, s.Checked.Clients, s.Checked.Notes, o.Sessions)
 	}
