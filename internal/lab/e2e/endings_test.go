@@ -86,6 +86,7 @@ func TestHalfCloseOutlivesAnOutageAndALateReply(t *testing.T) {
 }
 
 func TestACutBodyWithNoLengthNeverLooksComplete(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]func(o outing, dests []*net.TCPConn){
 		"by the destination": func(o outing, dests []*net.TCPConn) {
 			for _, dest := range dests {
@@ -134,6 +135,7 @@ func (o outing) plainHTTP(ctx context.Context, _, addr string) (net.Conn, error)
 }
 
 func TestACancelledDownloadStopsFlowing(t *testing.T) {
+	t.Parallel()
 	for _, reset := range []bool{true, false} {
 		t.Run(fmt.Sprint("reset=", reset), func(t *testing.T) {
 			o := setOut(t, "lossy,rate-down=5M", false)

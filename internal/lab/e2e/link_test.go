@@ -100,6 +100,7 @@ func TestAllFreezeTrickles(t *testing.T) {
 }
 
 func TestHeldCarrier(t *testing.T) {
+	t.Parallel()
 	for _, hold := range []time.Duration{2 * time.Second, 10 * time.Second, 40 * time.Second} {
 		t.Run(hold.String(), func(t *testing.T) {
 			o := setOut(t, "lossy,rate-down=5M", false)
@@ -119,6 +120,7 @@ func TestHeldCarrier(t *testing.T) {
 }
 
 func TestBlackoutAndNewAddress(t *testing.T) {
+	t.Parallel()
 	for _, length := range []time.Duration{8 * time.Second, 295 * time.Second} {
 		t.Run(length.String(), func(t *testing.T) {
 			o := setOut(t, "lossy,rate-down=5M", length > time.Minute)

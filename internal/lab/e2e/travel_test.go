@@ -35,6 +35,7 @@ func (o outing) never(names ...report.EventName) {
 }
 
 func TestLargePacketsVanish(t *testing.T) {
+	t.Parallel()
 	for kind, profile := range map[string]string{"quic": "clean", "tls": "clean,block-udp=true"} {
 		t.Run(kind+" from the start", func(t *testing.T) {
 			o := setOut(t, profile+",mtu=1280", false)
@@ -57,6 +58,7 @@ func TestLargePacketsVanish(t *testing.T) {
 }
 
 func TestTrafficMovesAfterSleepOrAChangeOfNetwork(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sleep time.Duration
 		move  bool

@@ -187,6 +187,7 @@ func (l *login) end() {
 }
 
 func TestEveryNodeIsUpgradedTwiceAndNobodyNotices(t *testing.T) {
+	t.Parallel()
 	for name, profile := range map[string]string{"quic": "clean", "tls": "clean,block-udp=true"} {
 		t.Run(name, func(t *testing.T) {
 			o := settled(t, profile, testbed.Sockets)
@@ -260,6 +261,7 @@ func TestABrokenBinaryLeavesTheNodeServing(t *testing.T) {
 }
 
 func TestAnOlderProcessKeepsThePromises(t *testing.T) {
+	t.Parallel()
 	// Each begins with a stream that holds its session in an older process of e1 or e2.
 	begin := func(t *testing.T) (o outing, primary *testbed.Node, ended <-chan struct{}) {
 		o = settled(t, "clean", testbed.Sockets)
