@@ -1,9 +1,6 @@
 package client_test
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -16,6 +13,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/lab/lease"
 	"larchway.example/larchway/internal/relay"
 )
 
@@ -38,13 +36,21 @@ func withNetwork(dir string, use func(invite string, stop exits)) {
 	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
 	defer a.Close()
 
+	var leases []*lease.Lease
+	defer func() {
+		for _, l := range leases {
+			l.Close()
+		}
+	}()
 	add := func(role fleet.Role, name string) *nodefile.Node {
+		l := testkit.Must(lease.New())
+		leases = append(leases, l)
 		settings := nodefile.Defaults(role)
 		settings.Metrics = "off"
 		if role == fleet.RoleExit {
 			settings.AllowDest = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 		}
-		return testkit.Must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: freePorts(), Settings: &settings}, ""))
+		return testkit.Must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: l.Own(), Settings: &settings}, ""))
 	}
 	stop := exits{}
 	var health []func() error
@@ -67,26 +73,4 @@ func withNetwork(dir string, use func(invite string, stop exits)) {
 		}
 	}
 	use(testkit.Must(a.AddUser("u1", fleet.Account{})).String(), stop)
-}
-
-// freePorts returns the first of three free ports, below those that the system hands out.
-func freePorts() netip.AddrPort {
-search:
-	for {
-		port := 10000 + rand.IntN(20000)
-		for i := range 3 {
-			addr := fmt.Sprint("127.0.0.1:", port+i)
-			tcp, err := net.Listen("tcp", addr)
-			if err != nil {
-				continue search
-			}
-			tcp.Close()
-			udp, err := net.ListenPacket("udp", addr)
-			if err != nil {
-				continue search
-			}
-			udp.Close()
-		}
-		return netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port))
-	}
 }

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"strings"
@@ -18,6 +16,7 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/lab/lease"
 )
 
 var operatorCommands = map[string]func() *cobra.Command{
@@ -40,7 +39,7 @@ type desk struct {
 func newDesk(t *testing.T) *desk {
 	t.Chdir(t.TempDir())
 	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
-	d := &desk{T: t, prefix: fmt.Sprintf("127.%d.%d.", 100+rand.N(150), rand.N(250))}
+	d := &desk{T: t, prefix: lease.For(t).Prefix()}
 	probe, err := net.Listen("tcp", d.prefix+"1:0")
 	if err != nil {
 		t.Skipf("this system has only one loopback address: %v", err)

@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -25,6 +24,7 @@ import (
 	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/lab/lease"
 	"larchway.example/larchway/internal/trunk"
 )
 
@@ -45,7 +45,7 @@ func (*smallFleet) Closed(trunk.Route)      {}
 
 func newSmallFleet(t *testing.T) (*smallFleet, *nodefile.Node) {
 	t.Parallel()
-	f := &smallFleet{T: t, Authority: testkit.Must(authority.Init(filepath.Join(t.TempDir(), "net"))), block: fmt.Sprintf("127.%d.%d.", 1+rand.N(60), rand.N(256))}
+	f := &smallFleet{T: t, Authority: testkit.Must(authority.Init(filepath.Join(t.TempDir(), "net"))), block: lease.For(t).Prefix()}
 	t.Cleanup(func() { f.Close() })
 	for i := 1; i <= 2; i++ {
 		node := testkit.Must(f.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: fmt.Sprint("e", i), Addr: f.at(i)}, ""))

@@ -2,8 +2,6 @@ package relay
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -18,6 +16,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
+	"larchway.example/larchway/internal/lab/lease"
 )
 
 type deaf struct{}
@@ -31,7 +30,7 @@ func accepts(ctx context.Context, entry *fleet.Relay) bool {
 }
 
 func TestMovesUseSparesAndThenTheHook(t *testing.T) {
-	dir, block := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(60), rand.N(256))
+	dir, block := t.TempDir(), lease.For(t).Prefix()
 	at := func(host string) netip.AddrPort { return netip.MustParseAddrPort(block + host + ":17443") }
 	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
 	defer a.Close()

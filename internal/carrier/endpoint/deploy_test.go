@@ -28,6 +28,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/cover"
 	"larchway.example/larchway/internal/cover/identity"
+	"larchway.example/larchway/internal/lab/lease"
 )
 
 const realName = "site.example"
@@ -57,12 +58,6 @@ func certificateFiles(t testing.TB) (certFile, keyFile string, roots *x509.CertP
 // byName is a target whose certificate is checked in the ordinary way.
 func byName(addr netip.AddrPort, kind carrier.Kind) carrier.Target {
 	return carrier.Target{Addr: addr, Kind: kind, Secret: secret, ServerName: realName}
-}
-
-func freeAddr() netip.AddrPort {
-	ln := testkit.Must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback)))
-	defer ln.Close()
-	return ln.Addr().(*net.TCPAddr).AddrPort()
 }
 
 func eventually(t *testing.T, try func() error) {
@@ -109,7 +104,7 @@ func TestTLSCarrierThroughNginx(t *testing.T) {
 	certFile, keyFile, roots := certificateFiles(t)
 	for _, scheme := range []string{"http", "https"} {
 		relay := startRelay(t, func(c *Config) { c.Site.BehindProxy = scheme == "http" })
-		public := freeAddr()
+		public := lease.For(t).Local()
 		config := writeFile(t, "nginx.conf", fmt.Appendf(nil, `
 			daemon off; master_process off; pid nginx.pid; events {}
 			http {
@@ -164,12 +159,12 @@ type issuer struct {
 func startIssuer(t *testing.T, validity time.Duration) issuer {
 	pebble := program(t, "pebble")
 	certFile, keyFile, pebbleRoots := certificateFiles(t)
-	api, admin := freeAddr(), freeAddr()
+	api, admin := lease.For(t).Local(), lease.For(t).Local()
 	site := cover.Config{
 		Seed: seed, Name: realName, StateDir: t.TempDir(),
 		ACME: true, ACMEDirectory: fmt.Sprintf("https://%v/dir", api), ACMERoots: certFile,
 	}
-	public := freeAddr()
+	public := lease.For(t).Local()
 	cmd := exec.Command(pebble, "-dnsserver", startDNS(t).String(), "-config", writeFile(t, "pebble.json", fmt.Appendf(nil,
 		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "httpPort": %[5]d, "tlsPort": %[5]d, "certificateValidityPeriod": %d}}`,
 		api, admin, certFile, keyFile, public.Port(), int(validity.Seconds()))))

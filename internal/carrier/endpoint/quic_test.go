@@ -15,6 +15,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/lab/lease"
 )
 
 func TestEarlyMessageTravelsWithTheRequest(t *testing.T) {
@@ -206,9 +207,7 @@ func TestWildcardListenerAnswersFromThePublicAddress(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs a second loopback address")
 	}
-	probe := testkit.Must(net.ListenTCP("tcp", nil))
-	probe.Close()
-	public := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), probe.Addr().(*net.TCPAddr).AddrPort().Port())
+	public := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), lease.For(t).Port())
 	startRelay(t, func(c *Config) { c.Addr, c.Public = netip.AddrPortFrom(netip.IPv4Unspecified(), public.Port()), public })
 	dial(t, target(public, carrier.QUIC), carrier.Options{}).echo(t, "hello")
 }

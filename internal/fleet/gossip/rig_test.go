@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/fleet/operator"
+	"larchway.example/larchway/internal/lab/lease"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -32,7 +32,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t, testkit.Must(authority.Init(t.TempDir())), netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1})}
+	r := &rig{t, testkit.Must(authority.Init(t.TempDir())), lease.For(t).Block().Next()}
 	t.Cleanup(func() { r.Close() })
 	probe, err := net.Listen("tcp", netip.AddrPortFrom(r.last, 0).String())
 	if err != nil {

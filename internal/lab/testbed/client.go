@@ -50,7 +50,7 @@ func (b *Bed) DefineClient(ctx context.Context, flags ...string) (*Client, error
 	c.File = filepath.Join(b.Dir, h.Name+".invite")
 	c.Addr = netip.AddrPortFrom(localhost, 1080)
 	if h.ns == nil {
-		c.Addr = netip.AddrPortFrom(localhost, b.freePorts(localhost))
+		c.Addr = netip.AddrPortFrom(localhost, b.freePorts())
 	}
 	c.Args = append([]string{"--invite-file", c.File, "--listen", c.Addr.String(), "--events", c.EventsFile}, flags...)
 	if h.ns == nil && h.Addr != localhost {

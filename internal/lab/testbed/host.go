@@ -84,7 +84,7 @@ func on[T any](h *Host, open func() (T, error)) (result T, err error) {
 // asked for, and on loopback one that is free, like the two after it.
 func (h *Host) Endpoint(port uint16) netip.AddrPort {
 	if h.ns == nil {
-		port = h.network.freePorts(h.Addr)
+		port = h.network.freePorts()
 	}
 	return netip.AddrPortFrom(h.Addr, port)
 }

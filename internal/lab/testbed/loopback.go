@@ -1,12 +1,10 @@
 package testbed
 
 import (
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"runtime"
-	"syscall"
 
+	"larchway.example/larchway/internal/lab/lease"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/middlebox/proxy"
 )
@@ -14,7 +12,7 @@ import (
 var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // loopback wires hosts that are only addresses. On Linux each server has its
-// own, from a random block so that networks keep out of each other's way;
+// own, from a leased block so that networks keep out of each other's way;
 // other systems lend only 127.0.0.1.
 type loopback struct {
 	last   netip.Addr
@@ -22,8 +20,13 @@ type loopback struct {
 	proxy  *proxy.Proxy
 }
 
-func newLoopback() *loopback {
-	return &loopback{last: netip.AddrFrom4([4]byte{127, byte(128 + rand.N(126)), byte(rand.N(256)), 0})}
+func (n *Network) newLoopback() (*loopback, error) {
+	l, err := lease.New()
+	if err != nil {
+		return nil, err
+	}
+	n.onClose(l.Close)
+	return &loopback{last: l.Block()}, nil
 }
 
 func (l *loopback) connect(h *Host, z zone, i int) error {
@@ -68,34 +71,12 @@ func (l *loopback) close() error {
 	return l.proxy.Close()
 }
 
-// freePorts returns the first of three free ports, and never the same twice.
-// They lie below the range from which systems choose ports themselves.
-func (n *Network) freePorts(addr netip.Addr) uint16 {
-	const low, span, tries = 10000, 12000, 1000
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.lastPort == 0 {
-		n.lastPort = low + rand.N(span)
-	}
-	for range tries { // if none is free, the server will say why
-		n.lastPort += 3
-		if isFree(addr, n.lastPort) && isFree(addr, n.lastPort+1) && isFree(addr, n.lastPort+2) {
-			break
-		}
-	}
-	return uint16(n.lastPort)
-}
-
-func isFree(addr netip.Addr, port int) bool {
-	// A process forked meanwhile would hold the probe open until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	at := netip.AddrPortFrom(addr, uint16(port))
-	tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(at))
+// freePorts returns the first of three ports that are the network's own until it closes.
+func (n *Network) freePorts() uint16 {
+	l, err := lease.New()
 	if err != nil {
-		return false
+		return 0 // which a node refuses
 	}
-	defer tcp.Close()
-	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
-	return err == nil && udp.Close() == nil
+	n.onClose(l.Close)
+	return l.Port()
 }

@@ -84,7 +84,6 @@ type Network struct {
 
 	mu       sync.Mutex
 	cleanups []func() error
-	lastPort int
 }
 
 // A zone is a kind of host, with a range of addresses of its own.
@@ -133,7 +132,7 @@ func (n *Network) build(c NetworkConfig) (err error) {
 	case TUN, Direct, "":
 		n.wiring, err = newRouter(c)
 	case Sockets:
-		n.wiring = newLoopback()
+		n.wiring, err = n.newLoopback()
 	default:
 		err = fmt.Errorf("unknown attachment %q: choose tun, direct or sockets", c.Attachment)
 	}
