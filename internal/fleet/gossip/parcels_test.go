@@ -12,6 +12,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
@@ -99,30 +100,25 @@ func (r *rig) watch(node *nodefile.Node, dir string) *directory.Watcher {
 	return w
 }
 
-// No exit visits another, and each has found the last one dead, as that has them.
+// No exit sees another, and there are more of them than the relay has lines.
 func TestARelayCarriesARevocationToAnExitThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	exits := r.startFleet(7)
-	lone := exits[6]
-	lone.stop()
-	lone.tasks.Wait()
-	for _, e := range exits[:6] {
-		lone.noteVisit(e.node.ID, false)
+	exits := r.startFleet(3)
+	for _, e := range exits {
 		e.stop()
 		e.tasks.Wait()
-		e.noteVisit(lone.node.ID, false)
-	}
-	<-r.watch(r.add(fleet.RoleRelay), t.TempDir()).Heard()
-	testkit.Must(r.Revoke(7))
-	for _, record := range testkit.Must(r.Records()) {
-		for _, e := range exits[:6] {
-			testkit.Check(t, e.add(record.Signed))
+		for _, p := range e.Peers() {
+			e.noteVisit(p.ID, false)
 		}
 	}
 	began := time.Now()
-	if r.await("it hears", func() bool { return lone.Revoked(7) }); time.Since(began) > 20*time.Second {
-		t.Errorf("it heard after %s", time.Since(began))
+	<-r.watch(r.add(fleet.RoleRelay), t.TempDir()).Heard()
+	testkit.Must(r.Revoke(7))
+	testkit.Check(t, exits[0].add(ledger.Signed(testkit.Must(r.Records()))...))
+	r.awaitAll(exits, "all have heard", func(e *exit) bool { return e.Revoked(7) })
+	if took := time.Since(began); took > 22*time.Second { // when a line would have moved on anyway
+		t.Errorf("it took %s", took)
 	}
 }
 
