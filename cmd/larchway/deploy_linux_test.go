@@ -105,3 +105,30 @@ func TestARetiredNodeStaysOutUntilItIsReplaced(t *testing.T) {
 	equal(t, "stopped, and then started", stopped && strings.Contains(after, "enable --now larchway-exit@e2"), true)
 	d.contains("its rules", d.read("servers/e2.nft"), "delete table inet larchway_2\n")
 }
+
+func TestADrainHoldsNothingBackFromAnEditedFile(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("1", "etc/larchway/e1.toml")
+	d.edit(served, "allow-smtp = false", "allow-smtp = true")
+	d.run("node drain --name e1 --offline")
+	d.run("node drain --name e1 --cancel --offline")
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "the edit on the server", d.file(served).AllowSMTP, true)
+}
+
+// Earlier releases wrote no last line with a checksum.
+func TestAnEarlierReleasesFileIsReplacedUnlessItWasEdited(t *testing.T) {
+	d := newDeployedDesk(t)
+	for host, name := range map[string]string{"1": "e1", "2": "e2"} {
+		served := d.onServer(host, "etc/larchway/"+name+".toml")
+		unstamped, _, _ := strings.Cut(d.read(served), "# written for")
+		d.write(served, unstamped)
+		d.run("node set --memory 1GiB --offline --name " + name)
+	}
+	d.edit(d.onServer("2", "etc/larchway/e2.toml"), "allow-smtp = false", "allow-smtp = true")
+	d.run(bulk)
+	d.deploy(true, "e1")
+	equal(t, "memory", d.file(d.onServer("1", "etc/larchway/e1.toml")).Memory, int64(1<<30))
+	d.deploy(false, "e2")
+}

@@ -80,7 +80,7 @@ func openObserver(cmd *cobra.Command, path string) (*operator.Operator, error) {
 	}
 	if exits := o.Exits(); !slices.EqualFunc(exits, m.Exits, bytes.Equal) {
 		m.Exits = exits
-		if err := statefile.Save(path, authority.MonitorVersion, m); err != nil {
+		if err := statefile.Update(path, authority.MonitorVersion, m); err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the exits have changed, and the file will stop working once all those in it are gone: %v\n", err)
 		}
 	}

@@ -186,8 +186,8 @@ func catchUp(cmd *cobra.Command) (c contact, err error) {
 				"A node among them needs a new file from \"larchway node set\".\n", strings.Join(news.Merged[:min(n, 10)], ", "), n)
 		}
 		if len(news.Ousted) > 0 {
-			return c, fmt.Errorf("these nodes were added with ids that the fleet had already given out, and have been removed: %s. "+
-				"Stop them, add them again, and run this again", strings.Join(news.Ousted, ", "))
+			return c, errors.Join(publish(cmd), fmt.Errorf("these nodes were added with ids that the fleet had already given out, and have been removed: %s. "+
+				"Stop them, add them again, and run this again", strings.Join(news.Ousted, ", ")))
 		}
 		if foreign += news.Foreign; news.Foreign > 0 {
 			continue

@@ -3,7 +3,10 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
@@ -76,6 +80,33 @@ func TestAnExpiredAccountKeepsItsName(t *testing.T) {
 	d.contains("the list", d.run("user list"), ada.ID.String()+"\tactive\t-\t-\t-\t-\t-\n")
 }
 
+// An earlier release gave out the name of an account that had expired.
+func TestANameBelongsToItsLatestHolder(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("user add --name ada --expires 1ms")
+	d.run("user add --name bob")
+	log, entries := statefile.Log{Path: "net/accounts.log", Version: 1}, [][]byte(nil)
+	testkit.Check(t, log.Read(func(entry []byte) error {
+		entries = append(entries, bytes.Replace(entry, []byte("bob"), []byte("ada"), 1))
+		return nil
+	}))
+	testkit.Check(t, log.Replace(entries...))
+	time.Sleep(2 * time.Millisecond)
+	d.run("user revoke --name ada")
+	d.refuses("user set --name ada --expires 90d", "revoked")
+	d.run("user add --name ada")
+}
+
+func TestAListenAddressThatIsGivenStays(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("node add --role relay --name r2 --addr ~21:443 --listen 0.0.0.0:443")
+	d.run("node set --name r2 --addr ~21:8443 --listen 0.0.0.0:443")
+	equal(t, "listen", d.file("r2.toml").Listen.Port(), uint16(443))
+	d.run("node set --name r2 --listen 0.0.0.0:8443")
+	d.run("node set --name r2 --addr ~21:9443")
+	d.contains("the report", d.said, "now listens on 0.0.0.0:9443")
+}
+
 func TestAnOlderFileUndoesNoSetting(t *testing.T) {
 	d, _ := newLiveDesk(t)
 	d.edit("e1.toml", "max-sessions = 0", "max-sessions = 9")
@@ -135,13 +166,17 @@ func TestAMonitorOutlivesItsFirstExits(t *testing.T) {
 	d.run("fleet monitor --out monitor.json")
 	d.run("node add --role exit --name e2 --addr ~2:17000")
 	d.startExit("e2")
-	for range 2 {
+	owner := cmp.Or(os.Getuid(), 65534)
+	testkit.Check(t, errors.Join(os.Chmod("monitor.json", 0o640), os.Chown("monitor.json", owner, -1), os.Symlink("monitor.json", "link")))
+	for _, path := range []string{"link", "monitor.json"} {
 		status := fleetStatusCommand()
-		status.SetArgs([]string{"monitor.json"})
+		status.SetArgs([]string{path})
 		status.SetOut(io.Discard)
 		testkit.Check(t, status.Execute())
 		first.Close()
 	}
+	info := testkit.Must(os.Stat("monitor.json"))
+	equal(t, "its mode and owner", []any{info.Mode(), int(info.Sys().(*syscall.Stat_t).Uid)}, []any{os.FileMode(0o640), owner})
 }
 
 func TestCancellingADrainLeavesARelayAsItIs(t *testing.T) {

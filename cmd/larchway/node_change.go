@@ -34,7 +34,7 @@ restart it. --spare and --move-within replace the lists that it had.`,
 	cmd.Flags().StringVar(&name, "name", "", "the node to change")
 	cmd.Flags().StringVar(&out, "out", "", "where to write the node's `file` (default NAME.toml)")
 	cmd.Flags().Bool("new-secret", false, "relay: change its secret, and its generated name and certificate; only accounts in service learn them")
-	keep := cmd.Flags().Bool("keep-settings", false, "after a restore from a backup: use the folder's settings, though the node's own may be later")
+	keep := cmd.Flags().Bool("keep-settings", false, "after a restore from a backup: use the settings in the folder or at --out, though the node's own may be later")
 	addNodeFlags(cmd.Flags())
 	requireFlags(cmd, "name")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
@@ -48,12 +48,13 @@ restart it. --spare and --move-within replace the lists that it had.`,
 		}
 		if node.Unsure && node.Seed != nil && !*keep {
 			return fmt.Errorf("another copy of this folder has signed %s since, and may have changed its settings: "+
-				"copy its file from its server to %s, or add --keep-settings to use those in the folder", name, out)
+				"copy its file from its server to %s, or add --keep-settings to use the latest that the folder and that file have", name, out)
 		}
 		settings, err := a.EditedSettings(node, out, cmd.Flags().Changed)
 		if err != nil {
 			return err
 		}
+		listen := settings.Listen
 		file, err := a.ChangeNode(name, out, func(spec *authority.NodeSpec, _ *fleet.State) error {
 			spec.Settings = settings
 			cmd.Flags().Visit(func(f *pflag.Flag) { spec.Given = append(spec.Given, f.Name) })
@@ -71,6 +72,9 @@ restart it. --spare and --move-within replace the lists that it had.`,
 		}
 		w := cmd.ErrOrStderr()
 		fmt.Fprintf(w, "Wrote %s.\n", out)
+		if file.Listen != listen && !cmd.Flags().Changed("listen") {
+			fmt.Fprintf(w, "%s now listens on %s. If a forwarded port leads to %s, give that as --listen.\n", name, file.Listen, listen)
+		}
 		if len(file.Delegations) > 0 {
 			fmt.Fprintf(w, "%s cannot move by itself until it is restarted with that file.\n", name)
 		} else if node.Role == fleet.RoleExit && file.Addr() != node.Addr {

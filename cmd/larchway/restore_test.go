@@ -12,6 +12,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/ledger"
 )
 
 // eachWay runs a test on a restored folder that can ask the exits, and on one that tells them only later.
@@ -246,4 +247,56 @@ func TestARestoredFolderKnowsLaterAccountsByName(t *testing.T) {
 	d.run("user add --name ada")
 	restore()
 	d.run("user revoke --name ada")
+}
+
+func TestARestoredFolderKnowsFromWhereALaterRelaySends(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	const lines = "e1 exit ~1:17000\nr1 relay ~11:17443\nr2 relay ~21:17443 --machine 192.0.2.9\n"
+	restore := d.backup()
+	d.write("list", lines)
+	d.run("node bulk --list list --out servers")
+	restore()
+	d.run("node bulk --list list --out elsewhere")
+	equal(t, "without its file, the rules drop trunks", strings.Contains(d.read("elsewhere/e1.nft"), "udp dport 17000 drop"), false)
+	d.run("node bulk --list list --out servers")
+	d.contains("the rules", d.read("servers/e1.nft"), "192.0.2.9")
+}
+
+func TestAnOustedExitDoesNotReturnThroughAnotherNodesFile(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	restore()
+	d.run("node add --role exit --name e3 --addr ~3:17000 --offline")
+	d.run("node add --role relay --name r2 --addr ~21:17443 --offline")
+	d.refuses("fleet sync", "have been removed: e3")
+	exit.Add(ledger.Signed(d.file("r2.toml").Records()))
+	equal(t, "the exit's peer", exit.Peers()[0].Addr, d.file("e2.toml").Addr())
+	d.run("fleet sync")
+	d.run("node set --name e2 --zone ams")
+}
+
+func TestADrainSinceTheBackupHidesNoSettings(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node set --name e1 --memory 1GiB")
+	d.run("node drain --name e1")
+	d.run("node drain --name e1 --cancel")
+	restore()
+	d.refuses("node set --name e1 --zone ams --out new.toml", "copy its file")
+	d.refuses("node set --name e1 --pool staff", "for relays")
+	d.edit("e1.toml", "max-sessions = 0", "max-sessions = 9")
+	d.run("node set --name e1 --zone ams")
+	equal(t, "settings", []any{d.file("e1.toml").Memory, d.file("e1.toml").MaxSessions}, []any{int64(1 << 30), 9})
+}
+
+func TestKeptSettingsAreTheLatestAtHand(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node set --name e1 --memory 1GiB")
+	d.run("node set --name e1 --zone fra --out lost.toml")
+	restore()
+	d.refuses("node set --name e1 --zone ams", "--keep-settings")
+	d.run("node set --name e1 --zone ams --keep-settings")
+	equal(t, "memory", d.file("e1.toml").Memory, int64(1<<30))
 }

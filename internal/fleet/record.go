@@ -105,6 +105,10 @@ func (r *Record) Key() RecordKey {
 	return RecordKey{KindRevocation, r.Revision}
 }
 
+// Edition tells apart the files that a node has had. It is the low bits of the authority's
+// revision, which are drawn anew with each file, and stay when only the State changes.
+func (r *Record) Edition() uint16 { return uint16(r.Revision) - r.Moves }
+
 // Supersedes reports whether r replaces old, which has the same key or is nil.
 // Retirement is final, or a folder restored from a backup could let a seized
 // node back in.

@@ -30,6 +30,27 @@ type envelope struct {
 // Save replaces path with v as JSON, marked with the format's version (1 or more).
 func Save(path string, version int, v any) error { return save(path, version, v, Write) }
 
+// Update is Save for a file that exists and may be another user's. It keeps its
+// owner and mode, and any link to it.
+func Update(path string, version int, v any) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return save(path, version, v, func(path string, data []byte) error {
+		return install(path, data, func(from, to string) error {
+			if err := cmp.Or(ownAs(from, old), os.Chmod(from, old.Mode())); err != nil {
+				return err
+			}
+			return os.Rename(from, to)
+		})
+	})
+}
+
 // Overwrite is Save by WriteInPlace.
 func Overwrite(path string, version int, v any) error { return save(path, version, v, WriteInPlace) }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -210,19 +211,23 @@ func (a *Authority) checkNewNames(names []string) (earlier []fleet.AccountID, er
 	if err != nil {
 		return nil, err
 	}
+	expired := map[string]bool{} // of a name's last holder; earlier releases let expiry free a name
 	for u, err := range a.Users() {
-		switch {
+		switch name := cleanName(u.Name); {
 		case err != nil:
 			return nil, err
-		case !wanted[cleanName(u.Name)]:
+		case !wanted[name]:
 		case revoked[u.ID]:
-			earlier = append(earlier, u.ID)
+			earlier, expired[name] = append(earlier, u.ID), false
 		case u.Expired(time.Now()):
-			return nil, fmt.Errorf("there is already an account named %q, which has expired; \"larchway user set --expires\" renews it, "+
-				"and \"larchway user revoke\" frees the name", u.Name)
+			expired[name] = true
 		default:
 			return nil, fmt.Errorf("there is already an account named %q; \"larchway user invite\" prints its link again", u.Name)
 		}
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return expired[name] }); i >= 0 {
+		return nil, fmt.Errorf("there is already an account named %q, which has expired; \"larchway user set --expires\" renews it, "+
+			"and \"larchway user revoke\" frees the name", names[i])
 	}
 	return earlier, nil
 }

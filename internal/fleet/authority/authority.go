@@ -5,6 +5,7 @@ package authority
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -134,12 +135,22 @@ func (a *Authority) log(name string) statefile.Log {
 // sign gives r a revision above all that the folder holds. Revisions also follow the
 // clock, so a folder that is behind the fleet outranks what it has not heard of.
 func (a *Authority) sign(r fleet.Record) (*fleet.Record, error) {
+	return a.signEdition(r, binary.BigEndian.Uint16(new(randomSeed())[:]))
+}
+
+// restate signs what a node's record says again, in a state, and as of the same file.
+func (a *Authority) restate(r *fleet.Record, state fleet.State) (*fleet.Record, error) {
+	return a.signEdition(fleet.Record{State: state, Pool: r.Pool, Exit: r.Exit, Relay: r.Relay}, r.Edition())
+}
+
+func (a *Authority) signEdition(r fleet.Record, edition uint16) (*fleet.Record, error) {
 	if !a.allRead {
 		if _, err := a.Records(); err != nil {
 			return nil, err
 		}
 	}
 	a.lastRevision = max(a.lastRevision+fleet.RevisionStep, uint64(time.Now().UnixNano()))
+	a.lastRevision += uint64(edition - uint16(a.lastRevision))
 	r.Revision, a.hasSigned = a.lastRevision, true
 	return a.signer.SignRecord(r)
 }

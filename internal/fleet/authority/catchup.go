@@ -82,7 +82,9 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 		case ours != nil && ours.State == fleet.Retired:
 			continue
 		case base == nil || !sameNode(base.Record, r):
-			if entries = []*Node{stranger(r)}; ours != nil {
+			if entries, err = a.welcome(r, ours); err != nil {
+				return news, err
+			} else if ours != nil {
 				news.Ousted = append(news.Ousted, ours.Name)
 			}
 		case r.Supersedes(ours.Record):
@@ -109,6 +111,20 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 	return news, nil
 }
 
+// welcome returns the entries for a node that is new to the folder, which may have given its id to another.
+// If that was an exit, other nodes' files may hold its record, so the true one must outrank it.
+func (a *Authority) welcome(r *fleet.Record, ousted *Node) ([]*Node, error) {
+	n := stranger(r)
+	if ousted == nil || ousted.Role != fleet.RoleExit || r.Supersedes(ousted.Record) {
+		return []*Node{n}, nil
+	}
+	later, err := a.restate(r, r.State)
+	if err != nil {
+		return nil, err
+	}
+	return []*Node{n, n.at(later)}, nil
+}
+
 // sameNode reports whether two records with one id can be of one node. A relay's has no key to go by.
 func sameNode(a, b *fleet.Record) bool {
 	return a.Key() == b.Key() && (a.Exit == nil || a.Exit.Key == b.Exit.Key)
@@ -130,7 +146,7 @@ func NameOf(role fleet.Role, id fleet.NodeID) string { return fmt.Sprintf("%s-%d
 // learn returns n at a record from the fleet, which comes after base.
 func (n *Node) learn(r *fleet.Record, base *Node) *Node {
 	next := n.at(r)
-	next.Learned, next.Unsure = true, n.Unsure || granted(r) != granted(base.Record)
+	next.Learned, next.Unsure = true, n.Unsure || r.Edition() != base.Record.Edition()
 	if r.Moves > 0 {
 		next.Spares = nodefile.SparesAfter(base.Spares, next.Addr)
 	}

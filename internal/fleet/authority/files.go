@@ -32,7 +32,7 @@ func (a *Authority) WriteFile(n *Node, out string) error {
 }
 
 func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.Node, err error) {
-	g := nodefile.Grant{Name: n.Name, Credentials: credentials, Record: n.Signed}
+	g := nodefile.Grant{Name: n.Name, Credentials: credentials, Record: n.Signed, Machine: n.Machine}
 	if n.Role == fleet.RoleExit {
 		g.RosterKey = a.rosterKey()
 		if n.Settings.MirrorDir != "" {
@@ -90,7 +90,7 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 	}
 	var base *Node
 	for _, entry := range a.history[n.ID] {
-		if entry.Record.Revision == file.Record.Revision && !entry.Unsure {
+		if !entry.Unsure && entry.Record.Edition() == file.Record.Edition() && (base == nil || entry.Record.Revision <= file.Record.Revision) {
 			base = entry
 		}
 	}
@@ -128,12 +128,13 @@ func (a *Authority) Recover(path string) error {
 	}
 	i, _ := a.find(file.ID)
 	old := a.nodes[i]
-	latest := granted(file.Record) == granted(a.lastLearned(old).Record)
-	if !old.Unsure || old.Seed != nil && !latest {
+	latest := file.Record.Edition() == a.lastLearned(old).Record.Edition()
+	asLate := func(entry *Node) bool { return !entry.Unsure && entry.Record.Revision >= file.Record.Revision }
+	if !old.Unsure || !latest && slices.ContainsFunc(a.history[old.ID], asLate) {
 		return nil
 	}
 	n := old.clone()
-	n.Seed, n.Settings, n.Unsure = new(file.Seed())[:], &file.Settings, !latest
+	n.Seed, n.Settings, n.Machine, n.Unsure = new(file.Seed())[:], &file.Settings, file.Machine(), !latest
 	if n.State == fleet.Retired { // a list may still have it under this name and address
 		n.Name, n.Addr, n.Unsure = file.Name, file.Addr(), false
 		return a.commit(n)

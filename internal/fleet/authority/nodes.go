@@ -156,7 +156,7 @@ func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.Sta
 	if err := edit(&n.NodeSpec, &n.State); err != nil {
 		return nil, err
 	}
-	if n.Settings.Listen == old.Settings.Listen {
+	if n.Settings.Listen == old.Settings.Listen && !slices.Contains(n.Given, "listen") {
 		n.Settings.Follow(old.Addr, n.Addr)
 	}
 	n.Role, n.keepName, n.Learned, n.Unsure = old.Role, old.ServerName == "", false, false
@@ -175,7 +175,7 @@ func (a *Authority) SetState(name string, state fleet.State) error {
 	case old.Role == fleet.RoleRelay && state == old.State:
 		return nil // a new record would only take away its leave to move
 	}
-	record, err := a.sign(fleet.Record{State: state, Pool: old.Record.Pool, Exit: old.Record.Exit, Relay: old.Record.Relay})
+	record, err := a.restate(old.Record, state)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
-// FindUsers returns the latest account of each name, one that is not revoked if there
+// FindUsers returns the latest account of each name, one that is in service if there
 // is any. It fails if a name is unknown, or may belong to an account that the folder lacks.
 func (a *Authority) FindUsers(names ...string) ([]User, error) {
 	// Older folders may hold two spellings of one name, so an exact match comes first.
@@ -31,7 +31,7 @@ func (a *Authority) FindUsers(names ...string) ([]User, error) {
 		if _, wanted := exact[u.Name]; wanted && !revoked[u.ID] && !u.Expired(time.Now()) {
 			exact[u.Name] = u
 		}
-		if old, wanted := alike[cleanName(u.Name)]; wanted && (old.Name == "" || revoked[old.ID] || !revoked[u.ID]) {
+		if old, wanted := alike[cleanName(u.Name)]; wanted && (old.Name == "" || revoked[old.ID] || old.Expired(time.Now()) || !revoked[u.ID]) {
 			alike[cleanName(u.Name)] = u
 		}
 	}

@@ -108,6 +108,7 @@ func TestARelayCarriesARevocationToAnExitThatIsCutOff(t *testing.T) {
 	for _, e := range exits {
 		e.stop()
 		e.tasks.Wait()
+		e.yielded.Store(true) // so it stays ready
 		for _, p := range e.Peers() {
 			e.noteVisit(p.ID, false)
 		}

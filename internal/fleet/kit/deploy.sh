@@ -8,7 +8,7 @@ package=${1:?give the .deb file}
 shift
 wanted=" $* " here=$(dirname "$0") failed=
 
-# Each line is a name, a role and the address to log in to.
+# Each line is a name, a role, the address to log in to, and the checksums of the settings that it has had.
 nodes='@NODES@'
 # Each line is a name, a role and an id.
 retired='@RETIRED@'
@@ -16,7 +16,7 @@ retired='@RETIRED@'
 # This runs on the server, once the node's files are there with the ending .new.
 # It is one block, so that nothing happens unless all of it arrives.
 on_server() {
-	printf "name='%s' role='%s' retired='%s'\n" "$1" "$2" "$retired"
+	printf "name='%s' role='%s' had='%s' retired='%s'\n" "$1" "$2" "$3" "$retired"
 	cat <<'END'
 {
 set -eu
@@ -26,9 +26,12 @@ trap 'rm -f "$new" "$name.nft.new" "$name.conf.new"' EXIT
 stamp() { awk -v n="$2" '/^# written for network/ { print $n }' "$1"; }
 network() { stamp "$1" 5; }
 revision() { stamp "$1" 8 | grep . || echo 0; }
+edition() { stamp "$1" 14; }
 unedited() { [ "$(sed '/^# written for network/d' "$1" | sha256sum | cut -d' ' -f1)" = "$(stamp "$1" 11)" ]; }
 node() { sed -n 's/^# Larchway \([a-z]*\) ".*", node \([0-9]*\)\..*/\1 \2/p' "$1"; }
 settings() { sed -e '/^#/d' -e '/^credentials/,/^"""/d' "$1"; }
+# An earlier release wrote no stamp, so its file counts as unedited if the folder gave it those settings.
+as_given() { [ -z "$(network "$1")" ] && echo "$had" | grep -q "$(settings "$1" | grep -v -e '^version ' -e '^$' | sha256sum | cut -c-12)"; }
 ours() { [ -z "$(network "$1")" ] || [ -z "$(network "$2")" ] || [ "$(network "$1")" = "$(network "$2")" ]; }
 keep() { echo "$name: the file on the server stays, since $*" >&2; }
 withdraw() {
@@ -58,9 +61,9 @@ elif [ -n "$(node "$old")" ] && [ "$(node "$old")" != "$(node "$new")" ]; then
 	exit 1
 elif [ "$(revision "$old")" -gt "$(revision "$new")" ]; then
 	keep 'it is later than the one here; "larchway node bulk" brings that up to date'
-elif unedited "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
+elif unedited "$old" || as_given "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
 	mv "$new" "$old"
-elif [ "$(revision "$old")" != "$(revision "$new")" ] || ! unedited "$new"; then
+elif [ "$(edition "$old")" != "$(edition "$new")" ] || ! unedited "$new"; then
 	keep "it was edited there. Fetch it, run \"larchway node set --name $name\" on it, and copy it back"
 	status=1
 fi
@@ -82,7 +85,7 @@ install() {
 	for file in "$1.toml" "$1.nft" "$1.conf"; do
 		[ ! -e "$here/$file" ] || ssh "root@$3" "umask 077 && mkdir -p /etc/larchway && cat >/etc/larchway/$file.new" <"$here/$file" || return
 	done
-	on_server "$1" "$2" | ssh "root@$3" sh
+	on_server "$1" "$2" "$4" | ssh "root@$3" sh
 }
 
 for name; do
@@ -90,7 +93,7 @@ for name; do
 done
 set -- $nodes
 while [ $# -gt 0 ]; do
-	case $wanted in "  " | *" $1 "*) install "$1" "$2" "$3" || failed="$failed $1" ;; esac
-	shift 3
+	case $wanted in "  " | *" $1 "*) install "$1" "$2" "$3" "$4" || failed="$failed $1" ;; esac
+	shift 4
 done
 [ -z "$failed" ] || { echo "Not started, or not up to date:$failed" >&2; exit 1; }

@@ -76,7 +76,7 @@ func (f *firewall) unplaced(role fleet.Role, exit *authority.Node) (names []stri
 		}
 		own := machine(n)
 		spareIsElsewhere := len(n.Machine) == 0 && slices.ContainsFunc(n.Spares, func(spare netip.AddrPort) bool { return otherFamily(spare.Addr()) })
-		if len(slices.DeleteFunc(slices.Clone(own), otherFamily)) == 0 || spareIsElsewhere {
+		if len(slices.DeleteFunc(slices.Clone(own), otherFamily)) == 0 || spareIsElsewhere || n.Unsure {
 			names = append(names, n.Name)
 		}
 	}

@@ -67,12 +67,21 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 				warnings = append(warnings, n.Name+" has taken the edits in its file, and cannot move by itself until it is restarted with that.")
 			}
 		}
-		nodes = append(nodes, fmt.Sprintf("%s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0]))
+		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], checksums(a.History(n.ID))))
 		write(n.Name+".nft", rules.of(n))
 		write(n.Name+".conf", fmt.Sprintf("[Service]\nExecStartPre=+/usr/sbin/nft -f /etc/larchway/%s.nft\n", n.Name))
 	}
 	write(Script, strings.NewReplacer("@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", strings.Join(retired, "\n")).Replace(script))
 	return append(warnings, rules.warnings()...), err
+}
+
+// checksums lists those of all the settings that a node has had.
+func checksums(history []*authority.Node) string {
+	var sums []string
+	for _, entry := range history {
+		sums = append(sums, entry.Settings.Checksum(entry.Role))
+	}
+	return strings.Join(slices.Compact(sums), ",")
 }
 
 // writeNodeFile gives the folder any edits in the kit's file of n, and the file all that the folder has.

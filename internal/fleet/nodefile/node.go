@@ -23,6 +23,9 @@ type Grant struct {
 	// MadeUpName is a relay's server name, if that is a generated one.
 	MadeUpName string `json:",omitempty"`
 
+	// Machine has the addresses from which the node sends, for a restored folder to learn.
+	Machine []netip.Addr `json:",omitempty"`
+
 	RosterKey [32]byte // exits only; all of a network's hold the same
 	MirrorKey [32]byte `json:",omitzero"` // only for an exit that writes the mirrors' files
 }
@@ -117,6 +120,9 @@ func (n *Node) Records() []*fleet.Record { return append([]*fleet.Record{n.Recor
 
 // Seed returns that from which the node's keys derive.
 func (n *Node) Seed() [32]byte { return n.grant.Credentials.Seed }
+
+// Machine is as a Grant's.
+func (n *Node) Machine() []netip.Addr { return n.grant.Machine }
 
 // Addr returns the address at which others reach the node.
 func (n *Node) Addr() netip.AddrPort {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet"
 )
 
 const (
@@ -46,7 +48,7 @@ func (n *Node) Marshal() []byte {
 	}
 	fmt.Fprintf(&b, "\n# the format of this file\n%s = %d\n", versionKey, fileVersion)
 	n.Flags(n.Role).VisitAll(func(f *pflag.Flag) {
-		fmt.Fprintf(&b, "\n# %s\n%s = %s\n", f.Usage, f.Name, literal(f.Value))
+		fmt.Fprintf(&b, "\n# %s\n%s\n", f.Usage, assignment(f))
 	})
 	fmt.Fprintf(&b, "\n# keys and signed records; do not edit\n%s = \"\"\"\n", grantKey)
 	for line := range slices.Chunk(encodeGrant(n.grant), 76) {
@@ -54,9 +56,19 @@ func (n *Node) Marshal() []byte {
 	}
 	b.WriteString("\"\"\"\n")
 	// By this, deploy.sh knows the later of two files, and one that has been edited.
-	fmt.Fprintf(&b, "# written for network %x at revision %d with sha256 %x\n", n.Authority[:6], n.Record.Revision, sha256.Sum256(b.Bytes()))
+	fmt.Fprintf(&b, "# written for network %x at revision %d with sha256 %x in edition %d\n",
+		n.Authority[:6], n.Record.Revision, sha256.Sum256(b.Bytes()), n.Record.Edition())
 	return b.Bytes()
 }
+
+// Checksum returns the start of the SHA-256 of the settings' lines in a file.
+func (s *Settings) Checksum(role fleet.Role) string {
+	sum := sha256.New()
+	s.Flags(role).VisitAll(func(f *pflag.Flag) { fmt.Fprintln(sum, assignment(f)) })
+	return hex.EncodeToString(sum.Sum(nil)[:6])
+}
+
+func assignment(f *pflag.Flag) string { return fmt.Sprintf("%s = %s", f.Name, literal(f.Value)) }
 
 // literal returns v in TOML, whose strings and arrays are written like JSON's.
 func literal(v pflag.Value) []byte {

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package statefile
+
+import "io/fs"
+
+// ownAs leaves it to the folder, from which a file takes its rights here.
+func ownAs(string, fs.FileInfo) error { return nil }
