@@ -252,6 +252,12 @@ func (t *bindingTable) eachKeyed(visit func(*binding)) {
 	}
 }
 
+// hasOffer reports whether a client that was accepted has yet to send its first packet.
+func (t *bindingTable) hasOffer() (found bool) {
+	t.eachKeyed(func(b *binding) { found = found || b.pending })
+	return found
+}
+
 // on returns a carrier's bindings.
 func (t *bindingTable) on(route trunk.Route) []*binding {
 	s := t.routes.lock(route)

@@ -148,7 +148,7 @@ func (d *drain) step() (wait time.Duration, over bool) {
 	if d.warned {
 		limit += pauseWait + resetTime
 	}
-	moved := d.stats.sessions.Load() == 0 || now-d.lastBusy > moveTime
+	moved := d.stats.sessions.Load() == 0 && !d.bindings.hasOffer() || now-d.lastBusy > moveTime
 	handedOver := c.copies == 0 || now-d.start > handOverTime
 	return min(100*time.Millisecond, limit-now), now >= limit || moved && handedOver && older == 0
 }

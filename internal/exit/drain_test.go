@@ -69,3 +69,14 @@ func TestDrainResetsBetweenRequests(t *testing.T) {
 		t.Errorf("the request was cut: %v", st.Err())
 	}
 }
+
+func TestADrainWaitsForAClientThatItHasWelcomed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[0]
+	r.offer(x, r.account(fleet.Account{}))
+	d := x.beginDrain()
+	if _, over := d.step(); over && x.now()-d.start <= moveTime {
+		t.Error("the exit would stop with that client's first requests on their way")
+	}
+}
