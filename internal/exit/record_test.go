@@ -25,6 +25,27 @@ func (r *rig) run(x *Exit) <-chan error {
 	return ended
 }
 
+func (r *rig) addExit() *Exit {
+	third := must(Start(Config{StateDir: r.TempDir(), Node: must(r.authority.AddNode(
+		authority.NodeSpec{Role: fleet.RoleExit, Name: "e2", Addr: freeAddr(), Settings: new(nodefile.Defaults(fleet.RoleExit))}, ""))}))
+	r.Cleanup(third.Close)
+	r.reach(r.exits[0], r.exits[1], third)
+	eventually(r, "two links", func() bool { return len(r.exits[0].mesh.Peers()) == 2 })
+	return third
+}
+
+// awaitStandby waits until the first exit's only session has its copy at x.
+func (r *rig) awaitStandby(x *Exit) {
+	r.Helper()
+	eventually(r, "the copy to be at "+x.node.Name, func() (there bool) {
+		r.exits[0].sessions.eachLive(func(s *live) {
+			id, _ := s.ledger.Standby()
+			there = id == x.node.ID
+		})
+		return there
+	})
+}
+
 func TestTheMachineThatAnExitHasLeftStops(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
@@ -50,30 +71,28 @@ func TestTheMachineThatAnExitHasLeftStops(t *testing.T) {
 func TestAChangeOfZoneMovesTheCopy(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
-	primary := r.exits[0]
-	third := must(Start(Config{StateDir: t.TempDir(), Node: must(r.authority.AddNode(
-		authority.NodeSpec{Role: fleet.RoleExit, Name: "e2", Addr: freeAddr(), Settings: new(nodefile.Defaults(fleet.RoleExit))}, ""))}))
-	defer third.Close()
-	eventually(t, "two links", func() bool { return len(primary.mesh.Peers()) == 2 })
+	primary, third := r.exits[0], r.addExit()
 	r.play(primary, r.account(fleet.Account{}))
 	place := func(x *Exit, zone string) {
 		r.change(x, func(s *authority.NodeSpec) { s.Zone = zone })
 		r.push(primary)
 	}
-	awaitStandby := func(x *Exit) {
-		t.Helper()
-		eventually(t, "the copy to be at "+x.node.Name, func() (there bool) {
-			primary.sessions.eachLive(func(s *live) {
-				id, _ := s.ledger.Standby()
-				there = id == x.node.ID
-			})
-			return there
-		})
-	}
 	place(third, "b")
-	awaitStandby(third)
+	r.awaitStandby(third)
 	place(primary, "b")
-	awaitStandby(r.exits[1])
+	r.awaitStandby(r.exits[1])
+}
+
+func TestACopyLeavesAStandbyThatNoRelayReaches(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	third := r.addExit()
+	r.change(third, func(s *authority.NodeSpec) { s.Zone = "b" })
+	r.push(r.exits[0])
+	r.play(r.exits[0], r.account(fleet.Account{}))
+	r.awaitStandby(third)
+	r.reach(r.exits[:]...)
+	r.awaitStandby(r.exits[1])
 }
 
 func TestARetiredExitStaysUntilItsRelaysHaveCalled(t *testing.T) {

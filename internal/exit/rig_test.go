@@ -65,7 +65,6 @@ type rig struct {
 func newRig(t *testing.T, change func(*nodefile.Settings)) *rig {
 	r := &rig{T: t, authority: must(authority.Init(filepath.Join(t.TempDir(), "net")))}
 	t.Cleanup(func() { r.authority.Close() })
-	var targets []trunk.Exit
 	for i := range r.exits {
 		settings := nodefile.Defaults(fleet.RoleExit)
 		settings.AllowDest = []netip.Prefix{netip.PrefixFrom(localhost, 32)}
@@ -75,18 +74,26 @@ func newRig(t *testing.T, change func(*nodefile.Settings)) *rig {
 		node := must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: fmt.Sprint("e", i), Addr: freeAddr(), Settings: &settings}, ""))
 		r.exits[i] = must(Start(Config{Node: node, StateDir: t.TempDir()}))
 		t.Cleanup(func() { r.exits[i].Close() })
-		targets = append(targets, trunk.Exit{ID: node.ID, Addr: node.Addr(), Key: node.Record.Exit.Key})
 	}
 	relay := r.addRelay()
 	r.dialer = must(trunk.NewDialer(trunk.DialConfig{Identity: relay.Identity, Source: localhost, Received: r.received}))
 	t.Cleanup(func() { r.dialer.Close() })
-	if err := r.dialer.SetExits(targets); err != nil {
-		t.Fatal(err)
-	}
+	r.reach(r.exits[:]...)
 	for _, x := range r.exits {
 		r.awaitReady(x)
 	}
 	return r
+}
+
+// reach gives the relay a trunk to each of the exits, and to no other.
+func (r *rig) reach(exits ...*Exit) {
+	var targets []trunk.Exit
+	for _, x := range exits {
+		targets = append(targets, trunk.Exit{ID: x.node.ID, Addr: x.node.Addr(), Key: x.node.Record.Exit.Key})
+	}
+	if err := r.dialer.SetExits(targets); err != nil {
+		r.Fatal(err)
+	}
 }
 
 func (r *rig) awaitReady(x *Exit) {

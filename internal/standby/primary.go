@@ -16,6 +16,8 @@ type Peer struct {
 	// have been lost.
 	Link     uint64
 	Draining bool
+	// Unreached says that no relay reaches it, so no client could take over there.
+	Unreached bool
 }
 
 // feed is the primary's side of the copy. One record is in flight at a time,
@@ -152,15 +154,19 @@ func (l *Ledger) Misplaced() bool { return l.feed != nil && l.feed.better.Link !
 
 // class orders standbys before their scores do. No standby at all is class 0.
 func (s Self) class(p Peer) int {
+	reached := 3
+	if p.Unreached {
+		reached = 0
+	}
 	switch {
 	case p.Link == 0:
 		return 0
 	case p.Draining:
-		return 1
+		return reached + 1
 	case p.Zone == s.Zone:
-		return 2
+		return reached + 2
 	}
-	return 3
+	return reached + 3
 }
 
 // beginGeneration turns to a new standby, or to none. What the old one holds

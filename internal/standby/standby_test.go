@@ -284,7 +284,7 @@ func TestOtherAccountsAreTurnedAway(t *testing.T) {
 
 func TestStandbysSpreadOverOtherZones(t *testing.T) {
 	self := Self{Zone: "a", Boot: 1}
-	peers := []Peer{{1, "a", 1, 1, false}, {2, "b", 1, 1, false}, {3, "c", 1, 1, false}, {4, "b", 1, 1, true}}
+	peers := []Peer{{1, "a", 1, 1, false, false}, {2, "b", 1, 1, false, false}, {3, "c", 1, 1, false, false}, {4, "b", 1, 1, true, false}, {5, "b", 1, 1, false, true}}
 	counts := map[uint16]int{}
 	for i := range 1000 {
 		l := NewLedger(join.SessionID{byte(i), byte(i >> 8)})

@@ -206,10 +206,18 @@ func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 	if heard || len(failing) > 0 {
 		l.isolated.Store(len(failing) > isolationOdds*(busy+len(idle)) && !l.behind())
 	}
+	if heard && !l.isolated.Load() {
+		l.unheard.Store(0)
+	} else {
+		l.unheard.Add(1)
+	}
 }
 
 // Isolated reports whether nearly all the trunks in use are seen to fail, either way.
 func (l *Listener) Isolated() bool { return l.isolated.Load() }
+
+// Unreached reports whether no trunk has worked for longer than a relay leaves an idle one silent.
+func (l *Listener) Unreached() bool { return l.unheard.Load() > goneSeconds }
 
 func (l *Listener) drop(c *accepted) {
 	l.mu.Lock()

@@ -67,7 +67,8 @@ type Listener struct {
 	hellos   hellos
 	counts   counters
 	isolated atomic.Bool
-	jobs     chan func() // for the goroutine that admits
+	unheard  atomic.Int32 // seconds for which it has been that, or has heard no trunk
+	jobs     chan func()  // for the goroutine that admits
 
 	done      chan struct{}
 	closeOnce sync.Once

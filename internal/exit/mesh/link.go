@@ -173,7 +173,7 @@ func (m *Mesh) read(l *link) error {
 			if !ok {
 				return errors.New("malformed status")
 			}
-			if l.status.Swap(&s).Draining != s.Draining {
+			if old := l.status.Swap(&s); old.Draining != s.Draining || old.Unreached != s.Unreached {
 				m.update(func(map[uint16]*link) {})
 			}
 		case frameMessage:

@@ -62,10 +62,12 @@ type Config struct {
 // Status is what an exit tells the others at every heartbeat.
 type Status struct {
 	Draining bool
-	Open     bool   // it admits new sessions
-	Isolated bool   // it finds that no relay reaches it
-	Sessions uint32 // of which it is the primary
-	Capacity uint32 // the most it could have
+	Open     bool // it admits new sessions
+	Isolated bool // it finds that no relay reaches it
+	// Unreached says that no trunk has worked for seconds. Unlike Isolated, it is true of an idle exit too.
+	Unreached bool
+	Sessions  uint32 // of which it is the primary
+	Capacity  uint32 // the most it could have
 }
 
 // Neighbour is another exit. Unless it has a live link, only Gone or Dark is set.
@@ -312,7 +314,8 @@ func (m *Mesh) updateLocked(change func(map[uint16]*link)) {
 		if zone, ok := m.zones[p.ID]; ok {
 			p.Zone = zone // or a made-up one would draw every copy
 		}
-		p.Draining = l.status.Load().Draining
+		status := l.status.Load()
+		p.Draining, p.Unreached = status.Draining, status.Unreached
 		v.peers = append(v.peers, p)
 	}
 	slices.SortFunc(v.peers, func(a, b standby.Peer) int { return cmp.Compare(a.ID, b.ID) })

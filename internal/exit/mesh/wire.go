@@ -51,6 +51,7 @@ const (
 	flagDraining = 1 << iota
 	flagOpen
 	flagIsolated
+	flagUnreached
 )
 
 func (s *Status) append(dst []byte) []byte {
@@ -64,6 +65,9 @@ func (s *Status) append(dst []byte) []byte {
 	if s.Isolated {
 		flags |= flagIsolated
 	}
+	if s.Unreached {
+		flags |= flagUnreached
+	}
 	dst = binary.BigEndian.AppendUint32(append(dst, flags), s.Sessions)
 	return binary.BigEndian.AppendUint32(dst, s.Capacity)
 }
@@ -72,6 +76,7 @@ func parseStatus(p cryptobyte.String) (s Status, ok bool) {
 	var flags uint8
 	ok = p.ReadUint8(&flags) && p.ReadUint32(&s.Sessions) && p.ReadUint32(&s.Capacity)
 	s.Draining, s.Open, s.Isolated = flags&flagDraining != 0, flags&flagOpen != 0, flags&flagIsolated != 0
+	s.Unreached = flags&flagUnreached != 0
 	return s, ok
 }
 
