@@ -15,3 +15,6 @@ all addresses at its port, follows the record, in the relay and in the folder. O
 **Cost.** A name made up by the first release, in a file written by the second, is kept across moves until the file is written again.
 
 **Test.** `TestAChangeDoesNotRecallARelayThatHasMoved`.
+
+An `--acme` relay keeps its name through a move, and cannot renew its certificate until the name points at the new address. A relay has no access to its DNS, so `node add` says so
+(`TestARelayThatMovesFromItsCertificatesNameIsAWeakSpot`). A move hook can do it.

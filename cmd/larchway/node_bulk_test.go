@@ -36,6 +36,12 @@ func TestARelayOnAnExitsAddressIsAWeakSpot(t *testing.T) {
 	}
 }
 
+func TestARelayThatMovesFromItsCertificatesNameIsAWeakSpot(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("node add --role relay --name r2 --addr ~21:443 --spare ~22:443 --server-name www.shop.example --acme")
+	d.contains("the report", d.said, "point the name there")
+}
+
 func TestNodesFromAList(t *testing.T) {
 	t.Chdir(t.TempDir())
 	testkit.Check(t, testkit.Must(authority.Init("net")).Close())

@@ -55,13 +55,17 @@ func (d *Door) OnEvict(disconnect func(carrier.ID)) {
 func (d *Door) Report() share.Report { return d.places.Report() }
 
 // Admit reports whether r opens a carrier, and returns the carrier's ID and key.
-// It leaves r untouched, for the site to answer if not. The caller must call
-// Leave when the carrier ends.
+// If not, the site answers r, which is untouched unless it is a client's that found
+// no room. The caller must call Leave when the carrier ends.
 func (d *Door) Admit(r *http.Request, kind carrier.Kind) (id carrier.ID, key seal.Secret, ok bool) {
 	n, ok := d.verify(r, kind)
 	if ok {
 		from, _ := netip.ParseAddrPort(r.RemoteAddr)
-		id, ok = d.enter(n, kind, share.Source(from.Addr()))
+		fresh := d.Seen.first(n)
+		if id, ok = d.enter(fresh, kind, share.Source(from.Addr())); fresh && !ok {
+			r.Header.Del("Cookie") // the site may be a third party's, and reached in the clear
+			r.Header.Del("Sec-Websocket-Protocol")
+		}
 	}
 	if !ok {
 		return 0, key, false
@@ -115,8 +119,7 @@ func (d *Door) verify(r *http.Request, kind carrier.Kind) (n Nonce, ok bool) {
 	return n, hmac.Equal(value[len(n):][:tagSize], want[:tagSize])
 }
 
-func (d *Door) enter(n Nonce, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
-	fresh := d.Seen.first(n)
+func (d *Door) enter(fresh bool, kind carrier.Kind, from netip.Prefix) (carrier.ID, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !fresh || !d.hasRoomLocked(from) {

@@ -49,6 +49,18 @@ func TestLeavingMakesRoom(t *testing.T) {
 	}
 }
 
+func TestALoginThatFindsNoRoomIsKeptFromTheSite(t *testing.T) {
+	door, first := NewDoor(relay.Secret, 0), request(relay)
+	first.Header.Set("Sec-Websocket-Protocol", "lossy")
+	repeat := first.Clone(t.Context())
+	if door.Admit(first, carrier.TLS); len(first.Header) != 1 {
+		t.Errorf("the site would get %v", first.Header)
+	}
+	if door.Admit(repeat, carrier.TLS); len(repeat.Header) != 3 {
+		t.Errorf("a repeat is not treated as a stranger's request: %v", repeat.Header)
+	}
+}
+
 func TestOneAddressCannotKeepOthersOut(t *testing.T) {
 	door, evicted := NewDoor(relay.Secret, 4), make(chan carrier.ID, 4)
 	door.OnEvict(func(id carrier.ID) { evicted <- id })
@@ -78,10 +90,10 @@ func TestMemoryOfCookiesIsBounded(t *testing.T) {
 	numbered := func(i int) Nonce { return Nonce{byte(i), byte(i >> 8), byte(i >> 16)} }
 	const total = 2*remembered + 1
 	for i := range total {
-		id, _ := door.enter(numbered(i), carrier.TLS, netip.Prefix{})
+		id, _ := door.enter(door.Seen.first(numbered(i)), carrier.TLS, netip.Prefix{})
 		door.Leave(id)
 	}
-	if _, ok := door.enter(numbered(total-remembered), carrier.TLS, netip.Prefix{}); ok {
+	if _, ok := door.enter(door.Seen.first(numbered(total-remembered)), carrier.TLS, netip.Prefix{}); ok {
 		t.Error("forgot a cookie too soon")
 	}
 	if n := door.Seen.nonces.Len(); n > 2*remembered {

@@ -33,6 +33,8 @@ func (a *Authority) Weaknesses(s NodeSpec) (found []string) {
 	}
 	if !s.MayMove() {
 		found = append(found, "once burned, it stays so until you act. Add --spare, or --move-hook and --move-within.")
+	} else if s.Settings.ACME {
+		found = append(found, "its name stays at the old address when it moves, and the certificate is then not renewed. After a move, point the name there.")
 	}
 	return found
 }
