@@ -12,6 +12,9 @@ Replies had not counted, lest a stranger keep a flow open. But only a flow that 
 
 **Test** (internal/exit): `TestAFlowThatOnlyListensStaysOpen`.
 
+The client had the same timer. After an exit's upgrade it left the old session, and so the flow's port, 330 s after the flow last sent. It now stays until the flow is closed,
+and so does the exit's old process. `TestAFlowThatOnlyListensKeepsItsSessionThroughAnUpgrade` (internal/pilot) shows it.
+
 ## A flow that only sends
 
 The same tester found that a datagram to a name was dropped if its flow closed before the look-up ended (`udp-sent-then-closed`). A closed flow now stays until what waits for a name or a port has left.

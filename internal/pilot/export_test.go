@@ -7,7 +7,9 @@ import (
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/pool"
+	"larchway.example/larchway/internal/session"
 )
 
 // The tests run on the simulator, which imports this package, so they stand
@@ -50,3 +52,8 @@ func (p *Pilot) DropJoint(now Time, l *Link) { p.joins.Drop(now, p.joins.On(l.l.
 func (p *Pilot) Ping(now Time, l *Link)      { p.pool.Ping(now, l.l.Carrier); p.dirty = true }
 func (p *Pilot) TakeOver(now Time)           { p.sessions.Lead().TakeOver(now) }
 func (p *Pilot) Hear(now Time, l *Link)      { p.hear(now, l.l, 0) }
+
+// Upgraded gives the Pilot the note with which an exit's old process sends it on to the new one.
+func (p *Pilot) Upgraded(now Time, card []byte) {
+	p.sessions.Lead().HandleNote(now, join.NoteDrain, join.Drain{Within: session.Never, Card: card}.Marshal())
+}

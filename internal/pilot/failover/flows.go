@@ -1,21 +1,16 @@
 package failover
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )
 
-// flowIdle is how long an exit keeps a flow on which nothing is sent.
-const flowIdle = session.ResumeWindow + 30*time.Second
-
 // flows lets a draining session keep its UDP flows, and so their ports, when its
 // exit is only being upgraded. Such an exit names itself as the one to go to.
 type flows struct {
-	sentAt map[session.FlowID]Time
+	open map[session.FlowID]bool // those that have sent, and are not closed; one may only listen
 	// keptIn is the epoch in which they stay, if any.
 	keptIn join.Ticket
 }
@@ -27,10 +22,7 @@ func (s *Session) keepsFlows() bool {
 // lingers reports whether s must stay for the sake of its flows, or of its user's
 // last activity: the next session begins idle, and would not watch the carriers.
 func (s *Session) lingers(now Time) bool {
-	maps.DeleteFunc(s.flows.sentAt, func(_ session.FlowID, at Time) bool {
-		return !s.keepsFlows() || s.m.host.Due(now, at+flowIdle)
-	})
-	return len(s.flows.sentAt) > 0 || s.keepsFlows() && !s.m.host.Due(now, s.Core.LastActive()+session.IdleAfter)
+	return s.keepsFlows() && (len(s.flows.open) > 0 || !s.m.host.Due(now, s.Core.LastActive()+session.IdleAfter))
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can
@@ -47,7 +39,7 @@ func (m *Manager) opener() *Session {
 // carrierOf returns the session that is to send a flow's next datagram.
 func (m *Manager) carrierOf(flow session.FlowID) *Session {
 	for _, s := range m.sessions {
-		if _, has := s.flows.sentAt[flow]; has && s.keepsFlows() {
+		if s.flows.open[flow] && s.keepsFlows() {
 			return s
 		}
 	}
@@ -68,10 +60,10 @@ func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 	if s == nil {
 		return m.Lead().Core.SendDatagram(now, flow, b)
 	}
-	if s.flows.sentAt == nil {
-		s.flows.sentAt = map[session.FlowID]Time{}
+	if s.flows.open == nil {
+		s.flows.open = map[session.FlowID]bool{}
 	}
-	s.flows.sentAt[flow] = now
+	s.flows.open[flow] = true
 	s.use(now)
 	return s.Core.SendDatagram(now, flow, b)
 }
@@ -80,7 +72,7 @@ func (m *Manager) SendDatagram(now Time, flow session.FlowID, b []byte) error {
 func (m *Manager) CloseFlow(now Time, flow session.FlowID) {
 	for _, s := range m.sessions {
 		s.Core.CloseFlow(now, flow)
-		if delete(s.flows.sentAt, flow); s.draining {
+		if delete(s.flows.open, flow); s.draining {
 			m.host.Replan()
 		}
 	}

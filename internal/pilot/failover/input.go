@@ -107,7 +107,7 @@ func (s *Session) drainEvents(now Time) {
 			}
 		case session.NoteReceived:
 			if s.search == nil {
-				s.handleNote(now, e.Note, e.Data)
+				s.HandleNote(now, e.Note, e.Data)
 			}
 		default:
 			m.host.Traffic(e)
@@ -120,7 +120,8 @@ func (s *Session) drainEvents(now Time) {
 	}
 }
 
-func (s *Session) handleNote(now Time, kind session.NoteKind, body []byte) {
+// HandleNote takes a note from the exit.
+func (s *Session) HandleNote(now Time, kind session.NoteKind, body []byte) {
 	s.m.host.Replan()
 	switch kind {
 	case join.NoteStandby:
