@@ -177,7 +177,7 @@ func (s *Situation) spent(c *pool.Carrier) bool {
 // leastValuable picks among the eligible carriers the one to close first.
 func (s *Situation) leastValuable(eligible func(*pool.Carrier) bool) (worst *pool.Carrier) {
 	value := func(c *pool.Carrier) (v int) {
-		for _, good := range []bool{c.Alive() || c.State == pool.Dialing && c.Answered, c.Probing(), !c.Judged && c.Unfit == "", c.Trusted()} {
+		for _, good := range []bool{c.Alive() || c.State == pool.Dialing && c.Answered, c.Unasked(), c.Probing(), !c.Judged && c.Unfit == "", c.Trusted()} {
 			if v *= 2; good {
 				v++
 			}

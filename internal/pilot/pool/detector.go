@@ -66,6 +66,9 @@ type detector struct {
 // awaiting reports whether c has sent something that no pong has followed.
 func (d *detector) awaiting() bool { return d.watched > d.ponged }
 
+// Unasked reports whether c has failed only because others did, and has ignored no ping itself.
+func (c *Carrier) Unasked() bool { return c.State == Failed && !c.awaiting() }
+
 // rely starts the time of a carrier on which nothing has relied, and has it pinged at first.
 func (d *detector) rely(now, first Time) {
 	if !d.awaiting() {

@@ -296,8 +296,9 @@ func (p *Pool) nextSpeaker(now Time) (next *Carrier) {
 		}
 	}
 	for _, c := range p.Carriers {
+		first := next == nil || c.Unasked() && !next.Unasked() // a NAT is about to forget that one
 		// If it stays silent, the turn after it will need a place in the gate too.
-		if next == nil && speaker != nil && speaker.Alive() && p.owedRetrial(now, c) && p.Affords(now, Use{Dial: true, Sends: spell}) {
+		if first && speaker != nil && speaker.Alive() && p.owedRetrial(now, c) && p.Affords(now, Use{Dial: true, Sends: spell}) {
 			next = c
 		}
 	}

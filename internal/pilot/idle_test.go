@@ -1,0 +1,33 @@
+package pilot_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
+)
+
+// Two that fail in turn pass for an outage, before the others have been asked.
+func TestAnIdleClientKeepsTheCarriersBesideTwoThatAreBlocked(t *testing.T) {
+	for first := range pilot.MaxCarriers {
+		for other := range first {
+			t.Run(fmt.Sprint(first, other), func(t *testing.T) {
+				seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+					w.settle().lull()
+					links := w.Pilot.Links()
+					w.fault(fmt.Sprint("burn relay=", links[first].Addr()))
+					w.fault(fmt.Sprint("burn relay=", links[other].Addr()))
+					w.Run(time.Minute)
+					for i, l := range links {
+						if i != first && i != other && l.State() == report.Gone {
+							t.Errorf("carrier %d was closed", l.ID())
+						}
+					}
+					return 0
+				})
+			})
+		}
+	}
+}
