@@ -110,13 +110,17 @@ func (s *Situation) choose(w *want) {
 	}
 	if relay == nil {
 		useless := func(c *pool.Carrier) bool {
-			return w.urgent && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0
+			return w.urgent && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 		}
 		if w.Victim = s.leastValuable(useless); w.Victim == nil {
 			w.At = ready
 			return
 		}
 		relay = &w.Victim.Relay
+		// TCP at heavy loss is silent for seconds, and mostly back before a new handshake is through.
+		if v := w.Victim; v.State == pool.Failed && v.Kind == carrier.TLS && !v.Judged && len(s.Pool.Carriers) < pool.Size {
+			w.Victim = nil
+		}
 	}
 	routes := s.routes(relay.Addr)
 	if w.Dial.Relay, w.Dial.Route = *relay, routes[w.uplink%len(routes)]; relay.TLSOnly {

@@ -164,6 +164,9 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 
 // Up says that c's dial has succeeded.
 func (p *Pool) Up(now Time, c *Carrier) {
+	if twin := p.Twin(c); twin != nil {
+		p.Close(now, twin, "replaced")
+	}
 	p.Answer(now, c)
 	c.Heard, p.heard, p.unheard, c.sent, c.watched = now, now, 0, now, now
 	if c.restart(now); c.Kind == carrier.QUIC {

@@ -72,7 +72,7 @@ type Conditions struct {
 
 // A Pool is a client's carriers.
 type Pool struct {
-	// Carriers are the open ones, each through a different relay.
+	// Carriers are the open ones, each through a different relay, but for a dial beside a failed one.
 	Carriers []*Carrier
 	// Gate counts the dials, and the flows that became new ones for certain.
 	Gate dial.Gate
@@ -135,6 +135,11 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 	p.convalescent = p.overrun > 0 && now < p.overrun+convalescence
 	p.detectOutage(now)
 	for _, c := range slices.Clone(p.Carriers) {
+		if twin := p.Twin(c); c.State == Dialing && twin != nil && twin.Alive() {
+			c.Judged = true
+			p.Close(now, c, "the carrier before it is back")
+			continue
+		}
 		p.update(now, c)
 		if p.judge(now, c); c.Judged && c.State == Failed {
 			p.judge(now, c)
@@ -179,6 +184,16 @@ func (p *Pool) Find(id ID) *Carrier {
 	for _, c := range p.Carriers {
 		if c.ID == id {
 			return c
+		}
+	}
+	return nil
+}
+
+// Twin returns the other carrier to c's relay, or nil. Whichever first works ends the other.
+func (p *Pool) Twin(c *Carrier) *Carrier {
+	for _, o := range p.Carriers {
+		if o != c && o.Relay.Addr == c.Relay.Addr && c.Relay.Addr.IsValid() {
+			return o
 		}
 	}
 	return nil

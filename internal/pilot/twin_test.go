@@ -1,0 +1,35 @@
+package pilot_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+)
+
+// loneTLS returns a world with one relay and no UDP, in which a download has just lost its carrier.
+func loneTLS(t *testing.T, fault string) *world {
+	w := newWorldOf(t, "clean,block-udp=true", 1, 1)
+	w.busy()
+	w.fault(fault)
+	dials := w.count(report.Dial)
+	w.until(4*second, "dial", func() bool { return w.count(report.Dial) > dials })
+	return w
+}
+
+func TestTheOnlyRelaysSilentTLSCarrierIsKeptBesideItsSuccessorsDial(t *testing.T) {
+	w := loneTLS(t, "blackout for=3500ms")
+	w.Stalls = w.Pilot.Links()[len(w.Pilot.Links())-1].ID()
+	w.mustFetch(1000, 4*second)
+	if w.expect(report.CarrierClosed, 0); len(w.Pilot.Links()) != 1 {
+		t.Error("the dial went on")
+	}
+}
+
+func TestTheOnlyRelaysFrozenTLSCarrierIsClosedOnceItsSuccessorIsUp(t *testing.T) {
+	w := loneTLS(t, "freeze flow=busiest")
+	w.mustFetch(1000, 1500*time.Millisecond)
+	if w.expect(report.CarrierClosed, 1); len(w.Pilot.Links()) != 1 {
+		t.Error("the relay has two carriers")
+	}
+}
