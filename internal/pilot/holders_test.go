@@ -104,3 +104,20 @@ func TestAWelcomeThatWaitedOutASleepStartsNoSession(t *testing.T) {
 		return 0
 	})
 }
+
+// By then another session has the new streams, and only one carrier may be speaking.
+func TestAPrimaryThatReturnsWithItsStandbyIsNotLeftByChance(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(30)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorld(t, "lossy,rate=1M,loss=40%", seed)
+			w.Run(70 * second)
+			f := w.fetch(endless)
+			w.Run(2 * second)
+			w.standby().PartFromRelays(time.Minute)
+			w.primary().PartFromRelays(time.Minute)
+			w.Run(time.Minute)
+			w.goesOn(f)
+		})
+	}
+}

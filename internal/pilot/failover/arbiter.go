@@ -90,6 +90,7 @@ type arbiter struct {
 	aliveFrom, aliveTo time.Duration
 	// In those too, when the standby last answered, and until when its return protects the primary.
 	standbyHeard, spared time.Duration
+	lastChance           int  // the count of pongs at which that protection ends, once its time is over
 	standbyMissed        bool // some relay has said since then that it cannot reach the standby
 	fromStandby          bool // the standby has answered, so other exits are not believed
 	doubted              bool // some relay has said that it cannot reach the primary
@@ -156,9 +157,16 @@ type ruling struct {
 // heard, whether a user may be waiting, and whether the primary last said that it was overloaded.
 func (a *arbiter) rule(r reading, inUse, overloaded bool) ruling {
 	ruled := a.weigh(r, inUse, overloaded)
-	ruled.takeOver = ruled.takeOver && r.time >= a.spared
+	if r.time < a.spared {
+		a.lastChance = r.pongs + leastPongs
+	}
+	ruled.takeOver = ruled.takeOver && !a.sparing(r)
 	return ruled
 }
+
+// sparing reports whether the primary may have come back with its standby. The pongs
+// from before then are no evidence against it.
+func (a *arbiter) sparing(r reading) bool { return r.pongs < a.lastChance }
 
 func (a *arbiter) weigh(r reading, inUse, overloaded bool) ruling {
 	if a.testimony == standbySaysDead && (a.unreached || !overloaded || a.died) {

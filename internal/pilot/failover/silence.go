@@ -243,7 +243,10 @@ func (s *Session) Overloaded() bool {
 
 // NeedsPongs reports whether some exit's silence has yet to be told from loss.
 func (m *Manager) NeedsPongs() bool {
-	return m.any(func(s *Session) bool { return s.Troubled && s.search == nil && !s.evidence().telling() })
+	return m.any(func(s *Session) bool {
+		r := s.evidence()
+		return s.Troubled && s.search == nil && (!r.telling() || s.sparing(r))
+	})
 }
 
 // TakeoverAwaitsPongs reports whether a few more pongs are all that a failover
@@ -260,7 +263,7 @@ func (m *Manager) HandlePong(now Time, on joiner.CarrierID, failed bool) {
 		if !s.Troubled || s.search != nil || s.ease != 0 {
 			continue
 		}
-		accused := s.testimony == standbySaysDead || s.testimony == othersSayDead
+		accused := s.testimony == standbySaysDead || s.testimony == othersSayDead || s.sparing(s.evidence())
 		unheardFrom := s.unreached && !slices.Contains(s.unreachedOn, on) // this relay has yet to have its say
 		if accused || unheardFrom || s.testimony == nobodyKnows && failed && m.NeedsPongs() && !m.host.Conditions(now).Congested {
 			s.Core.Probe(now)
