@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,7 +161,20 @@ func TestExpiry(t *testing.T) {
 	stop := o.play(load.Mix{Downloads: 1, Uploads: 1})
 	o.await(report.CarrierProven, 2, time.Minute)
 	must(o.bed.Box.Fault("blackout for=320s"))
-	o.await(report.SessionExpired, 1, 340*time.Second)
+	returns := time.Now().Add(320 * time.Second)
+	// The dial that follows may be lost. Then the client ends the session unasked, after six minutes.
+	o.await(report.SessionExpired, 1, 363*time.Second)
+	expired := must(o.client.Events(report.SessionExpired))[0].Time
+	if !slices.ContainsFunc(must(o.client.Events(report.Dial, report.CarrierUp)), func(e report.Event) bool {
+		return e.Time.After(returns) && e.Time.Before(returns.Add(20*time.Second))
+	}) {
+		t.Error("the client tried nothing in the 20 s after the blackout")
+	}
+	for _, up := range must(o.client.Events(report.CarrierUp)) {
+		if late := expired.Sub(up.Time); up.Time.After(returns) && late > 5*time.Second {
+			t.Errorf("the expiry came %v after a carrier", late)
+		}
+	}
 	if err := o.user.Fetch(t.Context()); err != nil {
 		t.Errorf("after expiry: %v", err)
 	}
