@@ -195,3 +195,13 @@ func TestHellosWithAnothersTokenSpendNoneOfItsRate(t *testing.T) {
 		t.Errorf("%v, want none dropped", got)
 	}
 }
+
+// The client may be unable to reach the exit that it is sent to.
+func TestAStrainedExitStillLetsSomeSessionsIn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, hello := r.exits[0], startHello(r.account(fleet.Account{}))
+	strain(t, x)
+	eventually(t, "it to fall behind the others", func() bool { return x.strained() && x.straggling() })
+	r.wire(x).greet(hello, join.Accepted)
+}

@@ -13,7 +13,7 @@ func TestAClientHearsThatARelayOfItsFormerPoolIsRetired(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
 	x, former := r.exits[0], r.addRelay()
-	must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "staff", Pool: "staff", Addr: freeAddr()}, ""))
+	must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "staff", Pool: "staff", Addr: r.freeAddr()}, ""))
 	invite := r.account(fleet.Account{Pool: "staff"})
 	r.push(x)
 	p, kept := r.play(x, invite), []fleet.Relay{*former.Record.Relay}

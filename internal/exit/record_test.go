@@ -27,7 +27,7 @@ func (r *rig) run(x *Exit) <-chan error {
 
 func (r *rig) addExit() *Exit {
 	third := must(Start(Config{StateDir: r.TempDir(), Node: must(r.authority.AddNode(
-		authority.NodeSpec{Role: fleet.RoleExit, Name: "e2", Addr: freeAddr(), Settings: new(nodefile.Defaults(fleet.RoleExit))}, ""))}))
+		authority.NodeSpec{Role: fleet.RoleExit, Name: "e2", Addr: r.freeAddr(), Settings: new(nodefile.Defaults(fleet.RoleExit))}, ""))}))
 	r.Cleanup(third.Close)
 	r.reach(r.exits[0], r.exits[1], third)
 	eventually(r, "two links", func() bool { return len(r.exits[0].mesh.Peers()) == 2 })
@@ -51,7 +51,7 @@ func TestTheMachineThatAnExitHasLeftStops(t *testing.T) {
 	r := newRig(t, nil)
 	stays, left := r.exits[0], r.exits[1]
 	left.Close()
-	moved := must(Start(Config{Node: r.change(left, func(s *authority.NodeSpec) { s.Addr = freeAddr() }), StateDir: t.TempDir()}))
+	moved := must(Start(Config{Node: r.change(left, func(s *authority.NodeSpec) { s.Addr = r.freeAddr() }), StateDir: t.TempDir()}))
 	defer moved.Close()
 	eventually(t, "a link to the new machine", func() bool {
 		peers := stays.mesh.Peers()

@@ -5,13 +5,10 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -23,6 +20,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/lab/lease"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/session/budget"
 	"larchway.example/larchway/internal/trunk"
@@ -71,7 +69,7 @@ func newRig(t *testing.T, change func(*nodefile.Settings)) *rig {
 		if change != nil {
 			change(&settings)
 		}
-		node := must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: fmt.Sprint("e", i), Addr: freeAddr(), Settings: &settings}, ""))
+		node := must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: fmt.Sprint("e", i), Addr: r.freeAddr(), Settings: &settings}, ""))
 		r.exits[i] = must(Start(Config{Node: node, StateDir: t.TempDir()}))
 		t.Cleanup(func() { r.exits[i].Close() })
 	}
@@ -106,31 +104,10 @@ func (r *rig) awaitReady(x *Exit) {
 // addRelay signs a relay, which never runs.
 func (r *rig) addRelay() *nodefile.Node {
 	n := len(r.authority.Nodes())
-	return must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: fmt.Sprint("r", n), Addr: freeAddr()}, ""))
+	return must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: fmt.Sprint("r", n), Addr: r.freeAddr()}, ""))
 }
 
-// freeAddr returns three free ports, on an address that other tests do not use
-// where the system has one.
-func freeAddr() netip.AddrPort {
-	syscall.ForkLock.RLock() // a child would hold the probes open until its exec
-	defer syscall.ForkLock.RUnlock()
-	ip := netip.AddrFrom4([4]byte{127, 77, byte(os.Getpid()), byte(1 + rand.IntN(250))})
-	for try := 0; ; try++ {
-		if try == 10 {
-			ip = localhost
-		}
-		port, free := uint16(10000+rand.IntN(20000)), true
-		for i := range uint16(3) {
-			l, err := net.Listen("tcp", netip.AddrPortFrom(ip, port+i).String())
-			if free = free && err == nil; err == nil {
-				l.Close()
-			}
-		}
-		if free {
-			return netip.AddrPortFrom(ip, port)
-		}
-	}
-}
+func (r *rig) freeAddr() netip.AddrPort { return lease.For(r).Own() }
 
 // push gives the authority's records to an exit, as the operator's commands do.
 func (r *rig) push(x *Exit) {
@@ -202,17 +179,21 @@ func (w *wire) exchange(p []byte, want join.Type) []byte {
 
 func (w *wire) greet(h join.Hello, want join.Verdict) (join.Welcome, *join.Keys) {
 	w.Helper()
-	w.slot++
-	i := must(join.Initiate(w.to.key.Public, w.slot, h))
-	welcome, keys, err := i.Finish(w.exchange(i.Packet(), join.TypeWelcome))
-	// On a busy machine the exit really is short of CPU, and lets in only one start in eight.
-	if want == join.Accepted && welcome.Reason == "another exit is less busy" && w.to.loop.Strain() > 0 {
-		return w.greet(h, want)
+	// On a busy machine the exit really is short of CPU, and lets in one start in eight.
+	// It turns so many away in a row once in 500 million times.
+	const patientStarts = 150
+	for try := 1; ; try++ {
+		w.slot = (w.slot + 1) % join.Slots
+		i := must(join.Initiate(w.to.key.Public, w.slot, h))
+		welcome, keys, err := i.Finish(w.exchange(i.Packet(), join.TypeWelcome))
+		if err == nil && welcome.Verdict == want {
+			return welcome, keys
+		}
+		deferred := h.Intent == join.Start && welcome.Reason == "another exit is less busy" && w.to.loop.Strain() > 0
+		if want != join.Accepted || !deferred || try == patientStarts {
+			w.Fatalf("answered %v (%q, %v) at try %d, want %v", welcome.Verdict, welcome.Reason, err, try, want)
+		}
 	}
-	if err != nil || welcome.Verdict != want {
-		w.Fatalf("answered %v (%q, %v), want %v", welcome.Verdict, welcome.Reason, err, want)
-	}
-	return welcome, keys
 }
 
 // A player is a client's session with one path. It moves only inside until.

@@ -61,8 +61,11 @@ type famine struct {
 func (f *famine) starve(x *exitNode, cost, maxWait time.Duration, short bool) {
 	x.starve(cost, maxWait)
 	fault := x.fault(starvation)
-	fault.Over = !short
-	f.w, f.hungers = x.w, append(f.hungers, history.Record{Time: x.w.Wall(), Fault: &fault})
+	at := x.w.Wall()
+	if fault.Over = !short; fault.Over { // once it has read what is waiting
+		at = at.Add(max(x.run.intake.freeAt-x.w.Now, 0))
+	}
+	f.w, f.hungers = x.w, append(f.hungers, history.Record{Time: at, Fault: &fault})
 }
 
 // expectOnlyDelays allows a stream to stand while its own exit is short of CPU, and nothing else.
