@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/chaos"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed/bedtest"
@@ -12,6 +13,7 @@ import (
 
 // Clock steps need a build of their own, and have TestWrongAndSteppingClocks.
 func TestAShortChaosKeepsEveryPromise(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	bedtest.NeedNamespaces(t)
 	c := chaos.Config{Clients: 10, For: 30 * time.Second, Pace: 6, Log: t.Output()}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
 )
@@ -53,6 +54,7 @@ func (o outing) pair(dial load.Dialer) (app, dest *net.TCPConn) {
 }
 
 func TestHalfCloseOutlivesAnOutageAndALateReply(t *testing.T) {
+	testkit.Long(t)
 	o := setOut(t, "lossy", false)
 	// The FINs leave before the outage, as it begins, and within it.
 	var ends [3][2]*net.TCPConn
@@ -186,6 +188,7 @@ func (o outing) heldBy(n *testbed.Node) (h held) {
 // The client's goroutines and heap are counted in its own process, by the proxy's
 // TestAbortsLeaveNothingBehind.
 func TestTenThousandAbortsLeaveNothingBehind(t *testing.T) {
+	testkit.Long(t)
 	o := setOut(t, "open", false)
 	o.check(o.user.Fetch(t.Context()))
 	nodes := []*testbed.Node{o.client.Node, o.exitOf(report.SessionStarted)}

@@ -27,9 +27,9 @@ type outing struct {
 	user   *load.User
 }
 
-// setOut starts a network. A run of minutes needs LARCHWAY_LONG to be set.
-func setOut(t *testing.T, profile string, minutes bool) outing {
-	if minutes {
+// setOut starts a network. A long run needs LARCHWAY_LONG to be set.
+func setOut(t *testing.T, profile string, long bool) outing {
+	if long {
 		testkit.Long(t)
 	}
 	t.Parallel()
@@ -104,7 +104,7 @@ func TestHeldCarrier(t *testing.T) {
 	t.Parallel()
 	for _, hold := range []time.Duration{2 * time.Second, 10 * time.Second, 40 * time.Second} {
 		t.Run(hold.String(), func(t *testing.T) {
-			o := setOut(t, "lossy,rate-down=5M", false)
+			o := setOut(t, "lossy,rate-down=5M", hold > 30*time.Second)
 			stop := o.play(load.Mix{Fetches: 2, Calls: 1, Downloads: 1, Uploads: 1})
 			o.await(report.CarrierProven, 2, time.Minute)
 			must(o.bed.Box.Fault("hold flow=busiest for=" + hold.String()))
@@ -121,10 +121,11 @@ func TestHeldCarrier(t *testing.T) {
 }
 
 func TestBlackoutAndNewAddress(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, length := range []time.Duration{8 * time.Second, 295 * time.Second} {
 		t.Run(length.String(), func(t *testing.T) {
-			o := setOut(t, "lossy,rate-down=5M", length > time.Minute)
+			o := setOut(t, "lossy,rate-down=5M", false)
 			stop := o.play(load.Mix{Calls: 1, Downloads: 1, Uploads: 1})
 			o.await(report.CarrierProven, 2, time.Minute)
 			must(o.bed.Box.Fault("blackout for=" + length.String()))

@@ -19,6 +19,7 @@ import (
 )
 
 func TestAClientWithNoRelayLeftComesBackByTheMirror(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

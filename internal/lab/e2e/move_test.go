@@ -27,6 +27,7 @@ func awaitCarrier(ctx context.Context, t *testing.T, client *testbed.Client, add
 }
 
 func TestABurnedRelayMovesByItself(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

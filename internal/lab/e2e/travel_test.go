@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/chaos"
 	"larchway.example/larchway/internal/lab/load"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -69,7 +70,7 @@ func TestTrafficMovesAfterSleepOrAChangeOfNetwork(t *testing.T) {
 		"waking on a new network":  {sleep: 5 * time.Second, move: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o := setOut(t, "clean", false)
+			o := setOut(t, "clean", c.sleep > 30*time.Second)
 			stop := o.play(load.Mix{Videos: 1})
 			o.await(report.CarrierUp, 4, time.Minute)
 			o.check(o.client.Pause())
@@ -88,6 +89,7 @@ func TestTrafficMovesAfterSleepOrAChangeOfNetwork(t *testing.T) {
 }
 
 func TestWrongAndSteppingClocks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	bedtest.NeedNamespaces(t)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
 	"larchway.example/larchway/internal/cover"
@@ -32,6 +33,9 @@ func TestNothingLinksFourCarriers(t *testing.T) {
 	t.Parallel()
 	for kind, profile := range map[carrier.Kind]string{carrier.QUIC: "clean", carrier.TLS: "clean,block-udp=true"} {
 		t.Run(kind.String(), func(t *testing.T) {
+			if kind == carrier.TLS {
+				testkit.Long(t)
+			}
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 			defer cancel()

@@ -187,6 +187,7 @@ func (l *login) end() {
 }
 
 func TestEveryNodeIsUpgradedTwiceAndNobodyNotices(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, profile := range map[string]string{"quic": "clean", "tls": "clean,block-udp=true"} {
 		t.Run(name, func(t *testing.T) {
@@ -320,6 +321,7 @@ func TestAnOlderProcessKeepsThePromises(t *testing.T) {
 }
 
 func TestCarriersOnTheHelpersTCPOutliveAnUpgrade(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	bed, client := bedtest.Start(t, "tcp-only,loss=10%", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 2, Seed: 1}})
 	o := outing{t, bed, client, client.User()}

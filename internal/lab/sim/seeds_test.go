@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // A seed goes another way once the client does, so these keep only a part of their faults in reach.
@@ -22,4 +24,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// It cannot know whether a NAT has made its silent flows look new, and P5 comes first.
+func TestAClientThatRestartsInAnOutageDialsAsPromised(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, "a client that restarts just as an outage begins can go over 30 s without a dial, to be sure of the limit of six")
+	testkit.Check(t, run(t, must(Find("censor")), 16000859, Options{}).Err())
 }
