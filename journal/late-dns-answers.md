@@ -20,3 +20,9 @@ Other programs of the machine, such as a local resolver, still use any port. So 
 **What is left.** A flow that asks the same public server as another program of the machine, from the port that it just had, can get that program's late answer.
 
 **Tests** (internal/exit/egress): `TestNoFlowCanHaveThePortOfAQuery`, `TestAnAccountLeavesQueryPortsToOthers`, `TestAServerIsHeardOnlyByAFlowThatHasAskedIt`.
+
+## A flow that asks many servers
+
+A later tester of the core, a model, found that this fix dropped replies (`udp-many-servers`): of 380 servers on low ports, 128 to 154 were heard. Those that a flow had asked were
+kept among its 128 labels. They now have a Bloom filter of their own, which never forgets one. A flow that has asked hundreds may hear one that it has not, as it could by asking.
+`TestAFlowHearsEveryServerThatItHasAsked` shows it.

@@ -7,7 +7,7 @@ Found by an independent tester of the servers' edges, a model (`udp-unroutable-f
 **Cause.** A flow took the first address that the policy allowed, and kept it for as long as it sent.
 
 **Fix.** An address with no route is passed over. The rest are searched with the client's own datagrams, a second each, and the first to reply is kept. If none of eight replies
-the traffic may be one-way, and the first is kept. After 30 s of sending in vain, addresses that the search has not tried get their second. A flow with over 32 names now
+the traffic may be one-way, and the first is kept. After 30 s of sending in vain, addresses that the search has not tried get their second, unless the kept one has ever replied. A flow with over 32 names now
 forgets the one that it used longest ago; it forgot the oldest, in mid-conversation.
 
 To send each datagram to every address would break "at most once". ICMP errors tell of a closed port, but not of a dead machine.
@@ -15,3 +15,9 @@ To send each datagram to every address would break "at most once". ICMP errors t
 **Cost.** One-way traffic to a name with several addresses sends a second's datagrams to each of the others, once.
 
 **Tests** (internal/exit/egress): `TestUDPToANameLeavesADeadAddress`, `TestOneWayUDPToANameSettlesOnItsFirstAddress`, `TestAnAddressWithNoRouteIsNotChosenForUDP`, `TestAFlowKeepsTheNameThatItIsUsing`.
+
+## A conversation that changed servers
+
+A later tester of the core, a model, found that this fix at first left a live server (`udp-name-changes-server`). A last acknowledgement and a pause of 30 s passed for sending in vain,
+and the other server's refusal then counted as a reply. Silence does not prove a death, so an address that has replied is now left only if the name no longer lists it, and a pause
+counts for 5 s at most. The cost is that a socket stays with a server that dies and is still listed, as it would with no tunnel. The end of `TestUDPToANameLeavesADeadAddress` had asserted the fault.

@@ -55,9 +55,21 @@ func TestAServerIsHeardOnlyByAFlowThatHasAskedIt(t *testing.T) {
 	}
 }
 
+func TestAFlowHearsEveryServerThatItHasAsked(t *testing.T) {
+	m := &mapping{port: new(port)}
+	for port := range uint16(4 * maxLabels) {
+		m.sending(somePeer(port), dest.FromAddrPort(somePeer(port)))
+	}
+	for port := range uint16(4 * maxLabels) {
+		if _, heard := m.source(somePeer(port)); !heard {
+			t.Fatalf("the answer from port %d was dropped", port)
+		}
+	}
+}
+
 // namedServers are two of one name, on one port. The first has the name's A record,
-// and the second its AAAA record.
-func namedServers(t *testing.T) (f *Flow, o *owner, to dest.Addr, servers [2]*net.UDPConn) {
+// and the second its AAAA record, unless withdrawn is set.
+func namedServers(t *testing.T, withdrawn *atomic.Bool) (f *Flow, o *owner, to dest.Addr, servers [2]*net.UDPConn) {
 	servers[0] = listenUDP(t)
 	to = dest.Addr{Name: "two.test", Port: udpAddr(servers[0]).Port()}
 	second, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv6loopback, Port: int(to.Port)})
@@ -69,7 +81,7 @@ func namedServers(t *testing.T) (f *Flow, o *owner, to dest.Addr, servers [2]*ne
 	servers[1] = second
 	cfg := loopback
 	cfg.Resolver = startResolver(t, func(kind dnsmessage.Type) netip.Addr {
-		if kind == dnsmessage.TypeA {
+		if kind == dnsmessage.TypeA || withdrawn.Load() {
 			return udpAddr(servers[0]).Addr()
 		}
 		return netip.IPv6Loopback()
@@ -88,7 +100,8 @@ func sendAt(t *testing.T, f *Flow, now session.Time, to dest.Addr) {
 }
 
 func TestUDPToANameLeavesADeadAddress(t *testing.T) {
-	f, o, to, servers := namedServers(t)
+	var withdrawn atomic.Bool
+	f, o, to, servers := namedServers(t, &withdrawn)
 	now := time.Second
 	exchange := func(server *net.UDPConn) {
 		sendAt(t, f, now, to)
@@ -98,23 +111,26 @@ func TestUDPToANameLeavesADeadAddress(t *testing.T) {
 			t.Errorf("the reply came from %v", from)
 		}
 	}
-	unanswered := func(server *net.UDPConn, span time.Duration) {
-		for range 2 {
+	unanswered := func(server *net.UDPConn, count int, span time.Duration) {
+		for range count {
 			sendAt(t, f, now, to)
 			hear(t, server)
 			now += span
 		}
 	}
-	unanswered(servers[0], searchStep)
+	unanswered(servers[0], 2, searchStep)
 	exchange(servers[1])
-	unanswered(servers[1], searchStep) // no reason to leave one that has replied
+	unanswered(servers[1], 100, searchStep) // no reason to leave one that has replied
 	exchange(servers[1])
-	unanswered(servers[1], silentFor)
+	withdrawn.Store(true)
+	unanswered(servers[1], 2, silentFor) // nor is a pause
+	exchange(servers[1])
+	unanswered(servers[1], int(1+silentFor/searchStep), searchStep)
 	exchange(servers[0])
 }
 
 func TestOneWayUDPToANameSettlesOnItsFirstAddress(t *testing.T) {
-	f, _, to, servers := namedServers(t)
+	f, _, to, servers := namedServers(t, new(atomic.Bool))
 	for i := range 100 {
 		sendAt(t, f, time.Duration(1+i)*searchStep, to)
 		if i == 2 || i == 3 {

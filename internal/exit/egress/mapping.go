@@ -20,8 +20,9 @@ const (
 type mapping struct {
 	*port
 	peers peerSet // sent to, or heard
-	// labels has the peers that were sent to by name, and those that were sent to at all
-	// of the peers that may not speak first. One that is evicted is a stranger until the next send.
+	asked peerSet // the servers that were sent to
+	// labels has the peers that were sent to by name, and the port's former peers
+	// that were sent to at all. One that is evicted is a stranger until the next send.
 	labels map[netip.AddrPort]dest.Addr
 	// roomyTo is until when the socket has borrowed room for bursts, or zero.
 	roomyTo session.Time
@@ -42,7 +43,10 @@ func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
 		return
 	}
 	peer := setOf(addr)
-	if m.peers.add(peer); name.Name == "" && m.maySpeakFirst(addr, peer) {
+	if isServer(addr) {
+		m.asked.add(peer)
+	}
+	if m.peers.add(peer); name.Name == "" && !m.former.has(peer) {
 		return
 	}
 	if m.labels == nil {
@@ -64,13 +68,11 @@ func (m *mapping) source(addr netip.AddrPort) (dest.Addr, bool) {
 		return label, true
 	}
 	peer := setOf(addr)
-	if m.peers.add(peer); !m.maySpeakFirst(addr, peer) {
+	if m.peers.add(peer); m.former.has(peer) || isServer(addr) && !m.asked.has(peer) {
 		m.unsettled = m.unsettled || m.former.has(peer)
 		return dest.Addr{}, false
 	}
 	return dest.FromAddrPort(addr), true
 }
 
-func (m *mapping) maySpeakFirst(addr netip.AddrPort, peer peerSet) bool {
-	return addr.Port() >= wellKnownPorts && !m.former.has(peer)
-}
+func isServer(addr netip.AddrPort) bool { return addr.Port() < wellKnownPorts }
