@@ -21,3 +21,7 @@ A device's id in the Hello lost: it changes the wire, links sessions, and a clie
 **A session in an outage** (`evicted-in-outage`, by a later tester of the core, a model) was expired after 35 s to make room for another device, inside its five minutes.
 It is now told to leave, which frees its place and keeps its streams. Only an account that has filled even its 32 spare places loses one, the longest quiet.
 Test: `TestASessionInAnOutageMakesRoomAndLivesOn`, which takes 36 s and so needs `LARCHWAY_LONG`.
+
+**A lowered limit kept a dead session** (`lowered-limit-keeps-dead-session`, by the same tester). The oldest stayed, though its client had crashed, and the live one's client was told that the
+account was revoked, and stopped for good. A session now outranks a newer one only once it has acknowledged a note sent after the change. The loser is told to leave at once, so its client goes on
+asking for a place. To judge by silence would misjudge for 35 s after a crash. The limit takes up to 5 s longer to act. Test: `TestALoweredLimitEndsTheNewestSessions`.

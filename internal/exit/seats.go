@@ -32,6 +32,9 @@ func atLimit(a fleet.Account) join.Welcome {
 // reseat comes before the client hears of anything that would make it start another session.
 func (s *live) reseat() {
 	s.seated.Store(!s.told.leave && s.closeAt == session.Never && (s.ledger.Epoch() == 1 || s.lastOpen != 0))
+	if s.rollCall && s.core.NoteDelivered(join.NoteWarning) {
+		s.present.Store(int64(sessionLimit(s.account)))
+	}
 }
 
 // seatedOf returns an account's sessions that have a seat in this process, the oldest first.
@@ -47,12 +50,34 @@ func (x *Exit) shutOut(a fleet.Account, isNew bool) bool {
 		isNew && len(x.accounts.seatedOf(a.ID))+x.family.seats(a.ID) >= limit
 }
 
-// losesSeat applies an account's present limit, and reports whether that has been
-// lowered so far that the session must end. The oldest stay.
-func (s *live) losesSeat(terms fleet.Account) bool {
+// followLimit takes an account's present limit, and reports whether there is news for the client.
+// A lowered one begins a roll call, since a crashed client's session must not outrank its next.
+func (s *live) followLimit(now session.Time, terms fleet.Account) bool {
 	was, limit := sessionLimit(s.account), sessionLimit(terms)
-	s.account.MaxSessions = terms.MaxSessions
-	return limit < was && slices.Index(s.exit.accounts.seatedOf(terms.ID), s)+s.exit.family.seats(terms.ID) >= limit && s.seated.Load()
+	if s.account.MaxSessions = terms.MaxSessions; limit == was {
+		return false
+	}
+	s.present.Store(0)
+	if s.rollCall = s.rollCall || limit < was; s.rollCall {
+		s.core.SetNote(now, join.NoteWarning, []byte(s.told.warning)) // for its receipt
+	}
+	return s.rollCall
+}
+
+// losesSeat reports whether a lowered limit is filled by older sessions that have answered the roll call.
+func (s *live) losesSeat() bool {
+	if !s.rollCall || !s.seated.Load() {
+		return false
+	}
+	limit, ahead := sessionLimit(s.account), s.exit.family.seats(s.account.ID)
+	for _, other := range s.exit.accounts.seatedOf(s.account.ID) {
+		if other == s {
+			break
+		} else if other.present.Load() == int64(limit) {
+			ahead++
+		}
+	}
+	return ahead >= limit
 }
 
 // heldSeats is what an older process tells the head, which cannot displace its sessions.

@@ -72,14 +72,21 @@ func TestALoweredLimitEndsTheNewestSessions(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
 	x, invite := r.exits[0], r.account(fleet.Account{})
+	r.play(x, invite) // its client has crashed
 	players := []*player{r.play(x, invite), r.play(x, invite), r.play(x, invite)}
 	sessions := x.accounts.of(invite.Account.ID)
 	testkit.Check(t, r.authority.Amend(must(r.authority.UsersInService()), func(a *fleet.Account) { a.MaxSessions = 2 }))
 	r.push(x)
-	players[2].until("the notice", func() bool { return players[2].notes[join.NoteRevoked] != nil })
+	for i, p := range players[:2] {
+		p.until("the roll call", func() bool { return sessions[1+i].present.Load() == 2 })
+	}
 	x.sweep()
-	if seated := x.accounts.seatedOf(invite.Account.ID); !slices.Equal(seated, sessions[:2]) {
-		t.Errorf("%d sessions have seats, and not the oldest two", len(seated))
+	if seated := x.accounts.seatedOf(invite.Account.ID); !slices.Equal(seated, sessions[:3]) {
+		t.Errorf("%d sessions have seats, and not all but the newest", len(seated))
+	}
+	last := players[2]
+	if last.until("the notice", func() bool { return last.notes[join.NoteDrain] != nil }); last.notes[join.NoteRevoked] != nil {
+		t.Error("its client was told that the account is finished")
 	}
 }
 

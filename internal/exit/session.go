@@ -40,6 +40,10 @@ type live struct {
 	closeAt session.Time
 
 	seated atomic.Bool // it counts against its account's limit; read with no lock
+	// rollCall is set once that limit has been lowered. present is the limit since which
+	// the client has answered, or zero, and is read with no lock.
+	rollCall bool
+	present  atomic.Int64
 
 	starts  starts
 	told    notesSent

@@ -79,19 +79,21 @@ func (s *live) checkAccount(now session.Time) bool {
 	s.account.Pool, s.account.Expires, s.account.QuotaMB = terms.Pool, terms.Expires, terms.QuotaMB
 	s.meter(0)
 	w, barred := s.exit.barred(s.account)
-	if s.losesSeat(terms) && !barred {
-		w, barred = atLimit(terms), true
-	}
-	if !barred {
+	called := s.followLimit(now, terms)
+	if !barred && !s.losesSeat() {
 		warning, old := s.exit.warning(s.account), s.told.warning
 		if s.told.warning = warning; warning != old {
 			s.core.SetNote(now, join.NoteWarning, []byte(warning))
 		}
-		return warning != old
+		return called || warning != old
 	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
 	s.reseat()
-	s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
+	if barred {
+		s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
+	} else {
+		s.askToLeave(now, now) // the account is still good, so its client must not stop
+	}
 	for _, st := range s.sortedStreams() {
 		st.abort(now, session.ReasonRevoked)
 	}
