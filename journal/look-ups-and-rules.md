@@ -28,3 +28,14 @@ which the server speaks first does not work on port 53. A name that is a blocked
 
 **Tests.** `lookup_test.go` and `udp_test.go` in `internal/front/device`; `TestTheChosenResolverIsAlwaysTunnelled`,
 `TestANameThatIsDirectByDefaultObeysTheRuleForItsAddress`, `TestADetourTakesTheNameOnceItsAddressIsKnown`.
+
+## Where that went too far
+
+A later tester of the clients, a model, found two things that had worked before.
+
+| Case | What happened | Now |
+|---|---|---|
+| `tun-direct-range-cuts-off-lan` | With `--direct 192.168.0.0/16`, a public name of a local host got a stand-in, which the exit refused. | A direct range hides only public addresses. |
+| `tun-ruled-name-denied` | `nas.lan.corp.example` was taken for `nas.lan` under the search domain, in spite of its own rule. | A rule that names more than the search domain wins. And unless the shorter name is blocked, it must have been denied first, or `ndots` must put the list first. |
+
+Tests: `TestADirectRangeLeavesALocalHostItsAddress`, `TestARealNameUnderTheSearchDomainExists`, `TestANameWithFewDotsIsSearchedFirst`.

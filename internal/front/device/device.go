@@ -82,6 +82,8 @@ type Exit interface {
 // A Host knows the machine's real network.
 type Host interface {
 	IsSearchDomain(domain string) bool
+	// SearchesFirst reports whether a name is tried under those before it is by itself.
+	SearchesFirst(name string) bool
 	// IsOfTheNetwork reports whether an address is a neighbour's, or that of a resolver which the network gave.
 	IsOfTheNetwork(netip.Addr) bool
 }

@@ -188,9 +188,15 @@ func (s *Server) vet(reply []byte) []byte {
 }
 
 // misleads reports whether a connection to an address would fare otherwise than one to a name with no rule.
+// One that is not on the Internet is reached directly with no rule too, and never by the exit.
 func (s *Server) misleads(addr netip.Addr) bool {
-	return !s.tunnels(dest.Addr{IP: addr.Unmap()}) || StandInRange.Contains(addr.Unmap())
+	addr = addr.Unmap()
+	action, _ := s.rule(dest.Addr{IP: addr})
+	isPublic := addr.IsGlobalUnicast() && !addr.IsPrivate() && !sharedRange.Contains(addr)
+	return action == rules.Block || action == rules.Direct && isPublic || StandInRange.Contains(addr)
 }
+
+var sharedRange = netip.MustParsePrefix("100.64.0.0/10") // of carriers' NATs and of overlay networks
 
 func addressesIn(record dnsmessage.ResourceBody) (addrs []netip.Addr) {
 	switch r := record.(type) {
@@ -222,8 +228,13 @@ func (s *Server) denies(name string) bool {
 		s.denied.Put(name, time.Now(), keptDenials)
 		return true
 	}
+	// A rule that names more than the search domain shows that the name is meant as it stands.
+	ruled := 0
+	if hasRule {
+		ruled = len(s.Rules.DomainOf(name))
+	}
 	for i, c := range name {
-		if c == '.' && s.isSearchLocked(name[:i], name[i+1:]) {
+		if c == '.' && len(name[i+1:]) >= ruled && s.isSearchLocked(name[:i], name[i+1:]) {
 			return true
 		}
 	}
@@ -237,11 +248,15 @@ func (s *Server) isSearchLocked(name, domain string) bool {
 	if !strings.Contains(name, ".") {
 		return false
 	}
-	if at, ok := s.denied.Get(name); ok && time.Since(at) < searchFollows && strings.Contains(domain, ".") {
+	at, wasDenied := s.denied.Get(name)
+	if wasDenied && time.Since(at) < searchFollows && strings.Contains(domain, ".") {
 		return true
 	}
-	_, hasRule := s.rule(dest.Addr{Name: name})
-	return (hasRule || isLocal(name)) && s.Host != nil && s.Host.IsSearchDomain(domain)
+	action, hasRule := s.rule(dest.Addr{Name: name})
+	if !hasRule && !isLocal(name) || s.Host == nil || !s.Host.IsSearchDomain(domain) {
+		return false
+	}
+	return wasDenied || action == rules.Block || s.Host.SearchesFirst(name)
 }
 
 func isLocal(name string) bool {

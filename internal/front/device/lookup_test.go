@@ -145,13 +145,14 @@ func TestAWholeLookUpOverTCPIsNotAborted(t *testing.T) {
 	}
 }
 
-type fakeHost struct{}
+type fakeHost struct{ searchesFirst bool }
 
+func (h fakeHost) SearchesFirst(string) bool         { return h.searchesFirst }
 func (fakeHost) IsSearchDomain(domain string) bool   { return domain == "isp.test" }
 func (fakeHost) IsOfTheNetwork(addr netip.Addr) bool { return addr.String() == "2001:db8::1" }
 
 func TestASearchListRevivesNoName(t *testing.T) {
-	s := &Server{Rules: &rules.Set{}, Host: fakeHost{}}
+	s := &Server{Rules: &rules.Set{}, Host: fakeHost{searchesFirst: true}}
 	testkit.Check(t, s.Rules.Read(strings.NewReader("block ads.test\ntunnel secret.test")))
 	for _, c := range []struct {
 		name   string
@@ -163,6 +164,34 @@ func TestASearchListRevivesNoName(t *testing.T) {
 	} {
 		if s.denies(c.name) != c.denied {
 			t.Errorf("%s is denied: %v", c.name, !c.denied)
+		}
+	}
+}
+
+func TestARealNameUnderTheSearchDomainExists(t *testing.T) {
+	for _, searchesFirst := range []bool{false, true} {
+		s := &Server{Rules: &rules.Set{}, Host: fakeHost{searchesFirst}}
+		testkit.Check(t, s.Rules.Read(strings.NewReader("direct cn\ndirect isp.test\ndirect nas.lan.isp.test\nblock ads.test")))
+		for _, c := range []struct {
+			name   string
+			denied bool
+		}{
+			{"mail.cn.isp.test", searchesFirst}, {"printer.lan.isp.test", searchesFirst}, {"ads.test.isp.test", true},
+			{"printer.lan", true}, {"printer.lan.isp.test", true}, {"nas.lan", true}, {"nas.lan.isp.test", false},
+		} {
+			if s.denies(c.name) != c.denied {
+				t.Errorf("the list is searched first: %v; %s is denied: %v", searchesFirst, c.name, !c.denied)
+			}
+		}
+	}
+}
+
+func TestADirectRangeLeavesALocalHostItsAddress(t *testing.T) {
+	s := &Server{Rules: &rules.Set{}}
+	testkit.Check(t, s.Rules.Read(strings.NewReader("direct 0.0.0.0/0\ndirect ::/0\nblock 10.0.0.0/8")))
+	for addr, hidden := range map[string]bool{"192.168.1.5": false, "127.0.0.1": false, "100.64.0.1": false, "fd00::1": false, "10.0.0.1": true, "192.0.2.1": true} {
+		if s.misleads(netip.MustParseAddr(addr)) != hidden {
+			t.Errorf("%s is hidden: %v", addr, !hidden)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -21,6 +22,15 @@ type Host struct{}
 func (Host) IsSearchDomain(domain string) bool {
 	return slices.ContainsFunc(slices.Concat(setting(resolvConf, "search"), setting(resolvConf, "domain"), setting(resolvedUplinks, "search")),
 		func(word string) bool { return strings.EqualFold(strings.TrimSuffix(word, "."), domain) })
+}
+
+// SearchesFirst reports whether the system's resolver tries a name under those domains before it does by itself.
+func (Host) SearchesFirst(name string) bool {
+	least := 1
+	for _, option := range setting(resolvConf, "options") {
+		_, _ = fmt.Sscanf(option, "ndots:%d", &least) // any other leaves it as it is
+	}
+	return strings.Count(name, ".") < least
 }
 
 // IsOfTheNetwork reports whether an address is on one of the machine's links, or is the system's resolver.

@@ -207,16 +207,27 @@ func (s *Set) Find(to dest.Addr) (action Action, found bool) {
 		}
 		return s.Default, false
 	}
-	name := canonical(to.Name)
+	action, _, found = s.findName(to.Name)
+	return action, found
+}
+
+// DomainOf returns the domain of the rule that decides on a name, or nothing if none does.
+func (s *Set) DomainOf(name string) string {
+	_, domain, _ := s.findName(name)
+	return domain
+}
+
+func (s *Set) findName(name string) (action Action, domain string, found bool) {
+	name = canonical(name)
 	if action, found := s.domains[digestOf(name)].first(exact, listed, suffix); found {
-		return action, true
+		return action, name, true
 	}
 	scopes := []scope{children, below, suffix}
 	for from := 0; name != ""; from = 1 {
 		_, name, _ = strings.Cut(name, ".")
 		if action, found := s.domains[digestOf(name)].first(scopes[from:]...); found {
-			return action, true
+			return action, name, true
 		}
 	}
-	return s.Default, false
+	return s.Default, "", false
 }
