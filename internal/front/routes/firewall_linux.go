@@ -2,6 +2,7 @@ package routes
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -79,19 +80,19 @@ func chains() ([]chain, error) {
 // raiseFirewall replaces the firewall in one step, unless it is as it should be.
 // filterWas is as for loosenFilter, whose result it returns.
 func raiseFirewall(filterWas string) (string, error) {
-	var c nftables.Conn
-	want, err := chains()
-	if err != nil {
+	c, err1 := nftables.New(nftables.WithSockOptions(widen))
+	want, err2 := chains()
+	if err := errors.Join(err1, err2); err != nil {
 		return filterWas, err
 	}
 	return loosenFilter(filterWas, func(note []chain) error {
-		if want = append(want, note...); holds(&c, firewall, want) {
+		if want = append(want, note...); holds(c, firewall, want) {
 			return nil
 		}
 		c.AddTable(firewall) // or deleting a missing one would be an error
 		c.DelTable(firewall)
 		c.AddTable(firewall)
-		return fill(&c, firewall, want)
+		return fill(c, firewall, want)
 	})
 }
 

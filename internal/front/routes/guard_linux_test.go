@@ -71,6 +71,45 @@ func TestWhatOtherProgramsRemoveIsPutBack(t *testing.T) {
 	requireRestored(t, before)
 }
 
+func addBridges(t *testing.T, n int) {
+	for i := range n {
+		testkit.Check(t, vnetlink.LinkAdd(&vnetlink.Bridge{LinkAttrs: vnetlink.LinkAttrs{Name: fmt.Sprint("br", i), TxQLen: -1}}))
+	}
+}
+
+func TestAMachineMayHaveManyBridges(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	probe := testkit.Must(unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER))
+	defer unix.Close(probe)
+	if unix.SetsockoptInt(probe, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, batchRoom) != nil {
+		t.Skip("only the machine's root can enlarge a socket's buffers")
+	}
+	addBridges(t, 300)
+	_, crash := capture(t)
+	if !holds(new(nftables.Conn), held, testkit.Must(chains())) {
+		t.Error("the held table is not whole")
+	}
+	crash()
+}
+
+func TestTheHeldTableOutlivesRepliesThatWereLost(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	h := testkit.Must(holdTable())
+	defer h.close()
+	testkit.Check(t, h.socket.SetReadBuffer(16<<10))
+	addBridges(t, 1)
+	if err := h.mend(); !errors.Is(err, unix.ENOBUFS) {
+		t.Fatalf("the replies fitted: %v", err)
+	}
+	mended := make(chan error, 1)
+	go func() { mended <- h.mend() }()
+	testkit.Check(t, testkit.Receive(t, mended))
+}
+
 func TestOnMeansThatNothingGetsOut(t *testing.T) {
 	if !isolate(t) {
 		return

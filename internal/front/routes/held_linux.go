@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
@@ -16,18 +18,20 @@ import (
 // running client. No other program can change it, and "flush ruleset" passes over it,
 // so nothing gets out while the first is being put back. It goes with the socket.
 type heldTable struct {
-	conn  *nftables.Conn
-	extra []chain // what only a running client needs
+	conn   *nftables.Conn
+	socket *netlink.Conn // under it
+	extra  []chain       // what only a running client needs
 }
 
 var held = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_held"}
 
 func holdTable(extra ...chain) (*heldTable, error) {
-	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(makeOwned))
-	if err != nil {
+	h := &heldTable{extra: extra}
+	keep := func(socket *netlink.Conn) error { h.socket = socket; return nil }
+	var err error
+	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widen, makeOwned, keep)); err != nil {
 		return nil, fmt.Errorf("a table that no other program can flush needs Linux 5.12: %w", err)
 	}
-	h := &heldTable{conn, extra}
 	if err := h.mend(); err != nil {
 		return nil, errors.Join(err, h.close())
 	}
@@ -60,12 +64,26 @@ func makeOwned(socket *netlink.Conn) error {
 
 // mend follows the machine's interfaces.
 func (h *heldTable) mend() error {
+	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
 	want, err := chains()
 	if want = slices.Concat(want, h.extra); err != nil || holds(h.conn, held, want) {
 		return err
 	}
 	h.conn.FlushTable(held)
-	return fill(h.conn, held, want)
+	if err = fill(h.conn, held, want); err != nil {
+		h.discardReplies()
+	}
+	return err
+}
+
+// discardReplies empties the socket, or the next request would take what is left for its answer.
+func (h *heldTable) discardReplies() {
+	for {
+		_ = h.socket.SetDeadline(time.Now().Add(checkPause))
+		if _, err := h.socket.Receive(); errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, os.ErrClosed) {
+			return
+		}
+	}
 }
 
 func (h *heldTable) close() error { return h.conn.CloseLasting() }

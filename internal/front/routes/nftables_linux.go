@@ -2,6 +2,7 @@ package routes
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/google/nftables/userdata"
+	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,6 +36,14 @@ func accept(comment string, matches ...[]expr.Any) rule {
 
 func drop(comment string, matches ...[]expr.Any) rule {
 	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictDrop})}
+}
+
+// batchRoom is for a batch, which is sent whole, and for its echo. Each bridge of the machine takes 2 KB.
+const batchRoom = 32 << 20
+
+// widen makes that room on a socket, as far as this process may.
+func widen(socket *netlink.Conn) error {
+	return errors.Join(socket.SetReadBuffer(batchRoom), socket.SetWriteBuffer(batchRoom))
 }
 
 // fill adds chains to a table, and commits that together with what c has queued.
