@@ -26,3 +26,9 @@ Found by looking for the mistake elsewhere. With `--direct`, `connect` exited 1 
 socket to the server drew the same two resets. A direct connection now stops its keep-alives within 5 s of the server's FIN, and `tcpsock` takes a reset
 of our FIN as the exit does. No keep-alives at all lost: a program's own reach only the proxy, so nothing would notice a server that vanished. It costs a
 timer for each direct connection. `TestADirectDownloadIsWholeThoughItsServerHasForgottenIt` shows it; the keep-alive's half needs `LARCHWAY_LONG`.
+
+## Who pays for the rest
+
+A later tester of the core, a model, found that one account could so take the whole pool of loans (`last-writes-starve-others`): with 1,000 unread streams whose server had reset, another account
+fell from 18 to under 1 Mbit/s. The bytes that moved into the session were charged to its loan, while the floors that had paid for the socket were given back. The floors now go on paying until the
+client has the bytes, so admission bounds them as it did the sockets. `TestWhatABrokenSocketHeldTakesNoLoanFromOthers` in internal/exit shows it.

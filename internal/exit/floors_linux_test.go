@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/exit/egress"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 )
@@ -33,6 +34,31 @@ func TestFinishedStreamsThatWaitForAStandbyCostLittle(t *testing.T) {
 	if each := (x.memory.floors.Load() - before) / fetches; each > streamCost {
 		t.Errorf("each finished stream is charged %d bytes", each)
 	}
+}
+
+func TestWhatABrokenSocketHeldTakesNoLoanFromOthers(t *testing.T) {
+	const held = 1 << 20
+	r := newRig(t, nil)
+	x := r.exits[0]
+	p := r.play(x, r.account(fleet.Account{}))
+	floors := x.memory.floors.Load()
+	st := p.open(r.serve(func(c *net.TCPConn) { _, _ = io.Copy(c, c) }), "request")
+	p.until("the reply", func() bool { return st.Readable() > 0 })
+	x.update(func(s *live, now session.Time) {
+		s.turnAt = now
+		broken := s.streams[st.ID()]
+		testkit.Check(t, broken.WriteLast(make([]byte, held)))
+		broken.Reset(session.ReasonDestinationReset, egress.Delivery{})
+		s.turnAt = 0
+		if lent, charged := x.memory.loans.Used(), x.memory.floors.Load()-floors; lent > 0 || charged < held {
+			t.Errorf("%d bytes are lent, and the floors pay for %d", lent, charged)
+		}
+	})
+	p.until("the reset", func() bool { _, err := st.Read(x.now(), make([]byte, held)); return err != nil })
+	p.until("the memory to be given back", func() bool {
+		x.sweep()
+		return x.memory.loans.Used() == 0 && x.memory.floors.Load()-floors <= emptyCost
+	})
 }
 
 // burstAfterIdling has a stream give back its large buffer. The destination then uses the

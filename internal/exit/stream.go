@@ -49,6 +49,9 @@ type stream struct {
 	tcp   Connection
 	last  egress.Delivery
 	width width
+	// spilled bytes went from the socket to the core with no room. The core charges
+	// them to its loan, but the floors go on paying for covered of them, as they did in the socket.
+	spilled, covered int
 
 	written uint64       // to the core
 	movedAt session.Time // of the last byte either way
@@ -153,11 +156,19 @@ func (st *stream) closeSocket() {
 	s := st.session
 	st.tcp.Cut()
 	st.tcp = nil
+	st.cover(max(st.spilled-(st.borrowed-st.honoured), 0))
 	st.Repay(st.borrowed)
 	s.countSockets(-1)
 	s.exit.memory.chargeSockets(-1, egress.TCPCost, egress.TCPKernelCost)
 	s.exit.stats.streams.Add(-1)
 	s.closed = append(s.closed, st)
+}
+
+// cover has the floors pay for n bytes of the session's loan, in place of those so far.
+func (st *stream) cover(n int) {
+	st.session.core.Repay(n - st.covered)
+	st.session.exit.memory.floors.Add(int64(n - st.covered))
+	st.covered = n
 }
 
 // releaseEmptied frees what closed streams are charged, once the client has all their
@@ -178,6 +189,7 @@ func (s *live) releaseEmptied() {
 func (st *stream) release() {
 	if s := st.session; st.cost == streamCost {
 		st.unwiden()
+		st.cover(0)
 		s.exit.memory.floors.Add(emptyCost - streamCost)
 		st.cost, s.charged = emptyCost, s.charged-1
 	}
@@ -239,7 +251,10 @@ func (st *stream) Write(p []byte) error {
 }
 
 func (st *stream) WriteLast(p []byte) error {
-	st.do(func(session.Time) { st.core.Overdraw(len(p)) })
+	st.do(func(session.Time) {
+		st.core.Overdraw(len(p))
+		st.spilled += len(p)
+	})
 	return st.Write(p)
 }
 
