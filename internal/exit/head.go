@@ -85,11 +85,10 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 		return upgrade.Decode(body, x.inheritForebears)
 	case kindBequest:
 		return parsePeerFrame(body, x.inheritLedger)
+	case kindLast:
+		return withID(body, x.inheritLast)
 	case kindReleased:
-		if len(body) != len(join.SessionID{}) {
-			return errMalformed
-		}
-		o.release(join.SessionID(body))
+		return withID(body, o.release)
 	case kindWay:
 		return eachPacket(body, o.noteWay)
 	case kindPorts:
@@ -123,6 +122,20 @@ func (x *Exit) inheritLedger(from uint16, m *standby.Message) {
 	if e.live == nil && (m.Kind == standby.End || x.sessions.admitRecord(e, peer(from), m)) {
 		e.ledger.Inherit(x.now(), x.self, from, *m)
 	}
+}
+
+func (x *Exit) inheritLast(id join.SessionID) {
+	e := x.sessions.lock(id)
+	defer x.sessions.unlock(e)
+	e.last = true
+}
+
+func withID(body []byte, f func(join.SessionID)) error {
+	if len(body) != len(join.SessionID{}) {
+		return errMalformed
+	}
+	f(join.SessionID(body))
+	return nil
 }
 
 func (o *older) claim(claims []claim) {

@@ -26,6 +26,19 @@ func TestADrainingExitCountsASessionOfWhichItHasTheLastCopy(t *testing.T) {
 	eventually(t, "the copy to count", func() bool { return sessions() == 1 })
 }
 
+func TestAnUpgradeHandsOnWhichCopiesAreTheLast(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	primary, x, successor := r.exits[0], r.exits[1], newRig(t, nil).exits[1]
+	r.play(primary, r.account(fleet.Account{}))
+	primary.Close()
+	eventually(t, "the copy to be the last", func() bool { return x.census().last == 1 })
+	x.family.head.Store(linkTo(t, (&older{x: successor}).Handle))
+	x.bequeath()
+	x.family.head.Store(nil)
+	eventually(t, "the successor to know", func() bool { return successor.census().last == 1 })
+}
+
 func TestASessionOutlivesARestartOfBothItsExits(t *testing.T) {
 	r := newRig(t, nil)
 	primary, x := r.exits[0], r.exits[1]

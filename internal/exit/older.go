@@ -73,6 +73,9 @@ func (x *Exit) bequeath() {
 		}
 		if from, m, ok := e.ledger.Bequest(x.now(), x.self); ok {
 			x.family.head.Load().Send(kindBequest, peerFrame(from, &m))
+			if e.last {
+				x.family.head.Load().Send(kindLast, e.id[:])
+			}
 		}
 		x.sessions.removeLocked(e)
 	})

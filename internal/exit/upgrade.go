@@ -48,6 +48,7 @@ const (
 	kindForebears                            // to a successor, after the bequests: standby.Forebears, the sender too, as if its clock read zero
 	kindLoan                                 // from the head, only if asked: UDP ports
 	kindUsage                                // to a successor, after the estate: usage.Tables that the disk lacks
+	kindLast                                 // to the head, after its bequest: the id of a copy that may be the last
 )
 
 // tellEvery is how often the processes compare records, memory and accounts' use.
