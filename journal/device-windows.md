@@ -24,3 +24,9 @@ Linux also drops a closed socket that sees only a shut window. A keep-alive runs
 grows by about 3 bytes a second. Bulk transfers were within the noise of a busy machine: 1.8 to 2.3 Gbit/s up and 2.0 to 2.5 down, against 1.8 to 2.2 and 2.2 to 2.5 (four runs each).
 
 **Tests.** `conn_test.go` in `internal/front/device`; `TestASocketThatTheKernelForgotGivesItsPlaceBack` (long).
+
+## A reset that missed
+
+A later tester of the clients, a model, found that at a stop 1 to 7 of up to 300 slow readers got no reset (`tun-stop-no-reset`). A kernel that has dropped the last segment finds the reset ahead of what it
+expects, and only sends a challenge, which a stopped client does not answer. If anything is unacknowledged, a second reset now follows at the acknowledged offset. To wait for the challenge would
+lengthen the stop. `TestACutResetsAnApplicationThatDroppedTheLastSegment` shows it.

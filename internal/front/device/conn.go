@@ -134,6 +134,7 @@ func (c *conn) Cut() uint64 {
 	defer cancel()
 	p := c.poll(ctx, func() bool { _, _, quiet := c.meter.progress(); return quiet })
 	_ = c.Abort()
+	c.meter.link.enqueue(outgoing{reset: c.meter})
 	return p.Acked
 }
 

@@ -6,10 +6,12 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.zx2c4.com/wireguard/tun"
 	"golang.zx2c4.com/wireguard/tun/netstack"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
@@ -25,9 +27,13 @@ type halfCloser interface {
 
 // connect returns both ends of one connection through a device, with nothing spliced to ours.
 func connect(t *testing.T) (app halfCloser, ours *conn) {
+	return connectThrough(t, func(dev tun.Device) tun.Device { return dev })
+}
+
+func connectThrough(t *testing.T, wrap func(tun.Device) tun.Device) (app halfCloser, ours *conn) {
 	dev, apps, err := netstack.CreateNetTUN([]netip.Addr{netip.MustParseAddr("10.0.0.2")}, nil, 1500)
 	testkit.Check(t, err)
-	s, link, accepted := new(Server), newLink(dev, 1500), make(chan *conn)
+	s, link, accepted := new(Server), newLink(wrap(dev), 1500), make(chan *conn)
 	if err := s.start(t.Context(), link); err != nil {
 		t.Fatal(err)
 	}
@@ -131,6 +137,36 @@ func TestAResetAfterAFINTakesNothingFromAnUpload(t *testing.T) {
 		if got, err := io.ReadAll(ours); string(got) != "record" || (err == nil) != finished || ours.PeerEnded() != finished {
 			t.Errorf("with a FIN: %v; read %q, %v", finished, got, err)
 		}
+	}
+}
+
+// deaf is a device that passes nothing to the application once it is on, and notes the resets.
+type deaf struct {
+	tun.Device
+	on     atomic.Bool
+	resets chan uint32
+}
+
+func (d *deaf) Write(bufs [][]byte, offset int) (int, error) {
+	segment, _, _ := tcpIn(bufs[0][offset:])
+	if !d.on.Load() {
+		return d.Device.Write(bufs, offset)
+	} else if segment.Flags().Contains(header.TCPFlagRst) {
+		d.resets <- segment.SequenceNumber()
+	}
+	return 1, nil
+}
+
+func TestACutResetsAnApplicationThatDroppedTheLastSegment(t *testing.T) {
+	dev := &deaf{resets: make(chan uint32, 2)}
+	_, ours := connectThrough(t, func(real tun.Device) tun.Device { dev.Device = real; return dev })
+	dev.on.Store(true)
+	ft.Send(t, ours, "dropped")
+	testkit.Eventually(t, "it has left", func() bool { _, _, quiet := ours.meter.progress(); return !quiet })
+	if n := ours.Cut(); n != 0 {
+		t.Errorf("%d bytes are said to have arrived", n)
+	}
+	for testkit.Receive(t, dev.resets) != ours.meter.ours { // which is what the application expects next
 	}
 }
 

@@ -34,6 +34,7 @@ type link struct {
 type outgoing struct {
 	pkt    *stack.PacketBuffer
 	update *meter // announce its window
+	reset  *meter // follow the stack's reset, if that may miss
 	retire *meter // it has seen its connection's last packet
 }
 
@@ -107,6 +108,12 @@ func (l *link) appendPacket(buf []byte, job outgoing) []byte {
 	case job.update != nil:
 		if m := job.update; l.meterOf(m.pair) == m {
 			return appendTCP(buf, m.pair.dst.Addr(), m.pair.src.Addr(), m.windowUpdate())
+		}
+	case job.reset != nil:
+		if m := job.reset; l.meterOf(m.pair) == m {
+			if segment := m.secondReset(); segment != nil {
+				return appendTCP(buf, m.pair.dst.Addr(), m.pair.src.Addr(), segment)
+			}
 		}
 	default:
 		l.mu.Lock()

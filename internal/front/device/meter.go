@@ -185,6 +185,21 @@ func (m *meter) windowUpdate() header.TCP {
 	return segment
 }
 
+// secondReset returns one for an application that has dropped the last segments, or nil if it has
+// them all. It would answer the first with a challenge, and a stack that is stopping cannot reply.
+func (m *meter) secondReset() header.TCP {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.acked == m.sent {
+		return nil
+	}
+	segment := make(header.TCP, header.TCPMinimumSize)
+	segment.Encode(&header.TCPFields{
+		SrcPort: m.pair.dst.Port(), DstPort: m.pair.src.Port(), SeqNum: m.ours + uint32(m.acked), DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagRst,
+	})
+	return segment
+}
+
 // took counts n bytes as read, and tells the application once that makes real room.
 func (m *meter) took(n int) {
 	m.mu.Lock()
