@@ -19,3 +19,9 @@ source address, where a relay that only the machine can reach passes it to the d
 
 **Tests.** `TestAForwardersUpstreamIsFoundByAProbeAlone`, `TestThePrefixIsAskedOfTheResolverThatTheCallerChooses`,
 `TestAStandInIsNeverDialledDirectly`, `TestALookUpThatIsTiedToALinkIsAnswered`.
+
+## An upstream for each domain
+
+A later tester of the clients, a model, found that with dnsmasq sending `.lan` to the router and the rest to 1.1.1.1, `--direct printer.lan` was asked at 1.1.1.1, in the clear (`tun-split-forwarder`).
+One probe under example.com stood for every name. The probe is now a random label under the name itself, which costs one local exchange for each name.
+Tests: `TestAForwarderMayHaveAnUpstreamForEachDomain`, `TestAResolversDialKnowsItsName`.

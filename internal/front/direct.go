@@ -21,7 +21,8 @@ const (
 // Direct is the Network outside the tunnel. The zero value works.
 type Direct struct {
 	// Control, if set, is called on each socket before it is used.
-	Control  func(network, address string, c syscall.RawConn) error
+	Control func(network, address string, c syscall.RawConn) error
+	// Resolver's own dials can tell by LookedUp which name they are for.
 	Resolver *net.Resolver
 	// Permit, if set, may refuse the address to which a destination leads, or return
 	// a Detour. Its context has the values of that of Dial or Associate.
@@ -43,7 +44,7 @@ func (d Direct) permit(ctx context.Context, to dest.Addr, addr netip.Addr) error
 // Dial implements Network.
 func (d Direct) Dial(ctx context.Context, to dest.Addr) (Stream, error) {
 	var detour atomic.Pointer[Detour]
-	dialling, cancel := context.WithCancel(ctx)
+	dialling, cancel := context.WithCancel(lookingUp(ctx, to.Name))
 	defer cancel()
 	dialer := net.Dialer{Timeout: directTimeout, KeepAlive: directKeepAlive, Resolver: d.Resolver, ControlContext: func(_ context.Context, network, address string, c syscall.RawConn) error {
 		addr, _ := netip.ParseAddrPort(address)

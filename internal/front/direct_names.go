@@ -16,6 +16,18 @@ const (
 	directNameIdle = time.Minute
 )
 
+type nameKey struct{}
+
+func lookingUp(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, nameKey{}, name)
+}
+
+// LookedUp returns the name for which a Direct's Resolver dials, or nothing.
+func LookedUp(ctx context.Context) string {
+	name, _ := ctx.Value(nameKey{}).(string)
+	return name
+}
+
 // A nameBook gives datagrams their addresses. Each name is looked up by itself,
 // so that a slow one holds up no other. A name's datagrams keep their order.
 type nameBook struct {
@@ -58,7 +70,7 @@ func (b *nameBook) lookUp(ctx context.Context, name string) {
 	var ips []netip.Addr
 	select {
 	case b.turns <- struct{}{}:
-		ips, _ = b.resolver.LookupNetIP(ctx, "ip", name) // with none, its datagrams are dropped
+		ips, _ = b.resolver.LookupNetIP(lookingUp(ctx, name), "ip", name) // with none, its datagrams are dropped
 		<-b.turns
 	case <-ctx.Done():
 	}

@@ -119,6 +119,25 @@ func (n noter) Associate(context.Context, Receiver) (Association, error) { retur
 func (n noter) Send(to dest.Addr, _ []byte)                              { n <- to }
 func (n noter) Close() error                                             { return nil }
 
+func TestAResolversDialKnowsItsName(t *testing.T) {
+	names := make(chan string, 1)
+	d := Direct{Resolver: &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		select {
+		case names <- LookedUp(ctx):
+		default:
+		}
+		return nil, net.ErrClosed
+	}}}
+	_, _ = d.Dial(t.Context(), dest.Addr{Name: "stream.test", Port: 1})
+	dialled := testkit.Receive(t, names)
+	a := testkit.Must(d.Associate(t.Context(), nil))
+	defer a.Close()
+	a.Send(dest.Addr{Name: "datagram.test", Port: 1}, nil)
+	if sent := testkit.Receive(t, names); dialled != "stream.test" || sent != "datagram.test" {
+		t.Errorf("the dials were for %q and %q", dialled, sent)
+	}
+}
+
 func TestADetourTakesTheNameOnceItsAddressIsKnown(t *testing.T) {
 	resolver, _ := loopbackResolver(t)
 	other, to := make(noter, 1), dest.Addr{Name: "site.test", Port: portOf(listenUDP(t))}

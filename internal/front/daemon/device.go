@@ -17,6 +17,7 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
 	"larchway.example/larchway/internal/front/routes"
@@ -29,14 +30,16 @@ const UnblockCommand = "sudo larchway kill-switch off"
 
 // wholeDevice is a TUN device that the host's routes lead to.
 type wholeDevice struct {
-	server    device.Server
-	dev       tun.Device
-	guard     *routes.Guard
-	router    *rules.Router
-	upstreams sync.Map // from a forwarder's address to an upstream
+	server device.Server
+	dev    tun.Device
+	guard  *routes.Guard
+	router *rules.Router
 	// unblock says whether close turns the kill switch off. A start that fails
 	// leaves it as it was found, and once serving only a stop on request lifts it.
 	unblock bool
+
+	mu        sync.Mutex
+	upstreams recent.Map[forwarded, upstream]
 }
 
 func captureDevice(ctx context.Context, router *rules.Router, config Config) (*wholeDevice, error) {
@@ -86,6 +89,12 @@ func (w *wholeDevice) permit(ctx context.Context, to dest.Addr, addr netip.Addr)
 	return w.router.Permit(ctx, to, addr)
 }
 
+// A forwarded is a name at a forwarder, which may have a resolver for each domain.
+type forwarded struct {
+	by   netip.AddrPort
+	name string
+}
+
 // An upstream is where a forwarder was seen to send its queries. It is not valid if nowhere.
 type upstream struct {
 	addr netip.AddrPort
@@ -93,7 +102,7 @@ type upstream struct {
 }
 
 // upstreamLife is short, since a change of network changes it.
-const upstreamLife = 3 * time.Second
+const upstreamLife, keptUpstreams = 3 * time.Second, 64
 
 // resolverFor returns the resolver to ask outside the tunnel, in place of the system's.
 // That differs for a forwarder on this machine, such as systemd-resolved, whose own
@@ -106,12 +115,16 @@ func (w *wholeDevice) resolverFor(ctx context.Context, address string) string {
 	if uplink, ok := routes.Uplink(); ok {
 		return uplink.String()
 	}
-	last, _ := w.upstreams.Load(system)
-	up, _ := last.(upstream)
+	key := forwarded{system, front.LookedUp(ctx)}
+	w.mu.Lock()
+	up, _ := w.upstreams.Get(key)
+	w.mu.Unlock()
 	if time.Since(up.seen) > upstreamLife {
-		seen, _ := w.server.Upstream(ctx, system)
+		seen, _ := w.server.Upstream(ctx, system, key.name)
 		up.addr = routes.Meant(seen)
-		w.upstreams.Store(system, upstream{up.addr, time.Now()})
+		w.mu.Lock()
+		w.upstreams.Put(key, upstream{up.addr, time.Now()}, keptUpstreams)
+		w.mu.Unlock()
 	}
 	return cmp.Or(up.addr, system).String()
 }

@@ -276,8 +276,27 @@ func TestAForwardersUpstreamIsFoundByAProbeAlone(t *testing.T) {
 		return reply
 	})
 	for port, want := range map[uint16]netip.AddrPort{forwarder: router, ft.ServeUDP(t, resolve): {}} {
-		if got, _ := h.server.Upstream(t.Context(), netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port))); got != want {
+		if got, _ := h.server.Upstream(t.Context(), netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port)), ""); got != want {
 			t.Errorf("found %v, want %v", got, want)
+		}
+	}
+}
+
+func TestAForwarderMayHaveAnUpstreamForEachDomain(t *testing.T) {
+	h := start(t, netip.AddrPort{}, "")
+	local, public := h.dial(t, "udp", "192.168.1.1", dnsPort), h.dial(t, "udp", "9.9.9.9", dnsPort)
+	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) []byte {
+		upstream, reply := public, make([]byte, 512)
+		if strings.HasSuffix(questionOf(query).name, ".lan") {
+			upstream = local
+		}
+		_, _ = upstream.Write(query)
+		_, _ = upstream.Read(reply)
+		return reply
+	}))
+	for name, want := range map[string]netip.AddrPort{"printer.lan": router, strings.Repeat("a.", 125) + "lan": router, "site.test": openResolver} {
+		if got, _ := h.server.Upstream(t.Context(), forwarder, name); got != want {
+			t.Errorf("%s is asked at %v, want %v", name, got, want)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net"
@@ -15,13 +16,19 @@ import (
 // probeWait is long for a program on this machine to pass a query on.
 const probeWait = time.Second
 
+// longestProbed leaves room in a name for the random label.
+const longestProbed = 200
+
 // probes maps each name that is being asked to a channel for whom it was asked of.
 type probes struct{ sync.Map }
 
-// Upstream returns the resolver to which a forwarder on this machine sends its queries,
-// if those come to the device. It asks for a name that no other program can know.
-func (s *Server) Upstream(ctx context.Context, forwarder netip.AddrPort) (netip.AddrPort, bool) {
-	name, found := strings.ToLower(rand.Text())+".example.com", make(chan netip.AddrPort, 1)
+// Upstream returns the resolver to which a forwarder on this machine sends its queries about a domain,
+// if those come to the device. It asks for a name under it that no other program can know.
+func (s *Server) Upstream(ctx context.Context, forwarder netip.AddrPort, domain string) (netip.AddrPort, bool) {
+	for len(domain) > longestProbed {
+		_, domain, _ = strings.Cut(domain, ".")
+	}
+	name, found := strings.ToLower(rand.Text()+"."+cmp.Or(strings.TrimSuffix(domain, "."), "example.com")), make(chan netip.AddrPort, 1)
 	s.probes.Store(name, found)
 	defer s.probes.Delete(name)
 	c, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(forwarder))
