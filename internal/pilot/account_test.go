@@ -65,3 +65,12 @@ func TestAnAccountWarningDoesNotOutliveItsExit(t *testing.T) {
 		t.Errorf("the warning is still %q", w.status().Warning)
 	}
 }
+
+func TestALinkThatIsGivenBeforeAnySessionServes(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fault("blackout for=3s")
+		w.Run(second)
+		w.relink(false)
+		return w.mustFetch(1000, 30*second)
+	})
+}

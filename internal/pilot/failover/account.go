@@ -16,7 +16,6 @@ func (m *Manager) FollowAccount(now Time) {
 		lead.passUnsent(now, before)
 		m.remove(now, lead)
 	case !lead.Started():
-		lead.Detach(now)
 		lead.begin(now, m.dir.FirstChoices())
 	default:
 		lead.draining, lead.former, lead.relinked = true, true, true
