@@ -27,3 +27,8 @@ A kill that leaves bytes unread on the link between the exits ends it with a res
 ## Tests
 
 `TestASessionOutlivesTheSilenceOfItsExits`, `TestNewStreamsDoNotWaitForExitsThatAreCutOff`, `TestAStandbyThatIsLongPausedStillTakesOver`, and in the mesh `TestARefusingFirewallIsNotTakenForADeath`.
+
+## Flows that an upgrade had left behind
+
+An independent tester of the core, a model, found that a call which began before its exit's upgrade stayed with the silent exits, and was dead while new streams worked (`stalled-session-keeps-calls`).
+A session that steps aside now gives up those flows too. They change their port, as any flow does that moves. `TestAFlowLeavesAnUpgradedExitThatIsCutOff` shows it.

@@ -8,6 +8,7 @@ import (
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/pilot/failover"
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 )
@@ -56,4 +57,12 @@ func (p *Pilot) Hear(now Time, l *Link)      { p.hear(now, l.l, 0) }
 // Upgraded gives the Pilot the note with which an exit's old process sends it on to the new one.
 func (p *Pilot) Upgraded(now Time, card []byte) {
 	p.sessions.Lead().HandleNote(now, join.NoteDrain, join.Drain{Within: session.Never, Card: card}.Marshal())
+}
+
+// StandsBy reports whether an exit is the standby of any session.
+func (p *Pilot) StandsBy(exit uint16) bool {
+	return slices.ContainsFunc(p.sessions.All(), func(s *failover.Session) bool {
+		_, standby := s.Exits()
+		return standby == exit
+	})
 }

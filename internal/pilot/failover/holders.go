@@ -53,7 +53,7 @@ func (s *Session) awaited() []uint16 {
 // Stalled reports whether the session has long waited for its exits, although relays answer.
 func (s *Session) Stalled() bool { return s.stalled }
 
-// stepAside leaves s the streams that it has sent, and gives the others to a session that can serve them.
+// stepAside leaves s the streams that it has sent, and gives the others and its flows to a session that can serve them.
 func (s *Session) stepAside(now Time) {
 	m := s.m
 	if s.stalled = true; s.witness == 0 || m.stopped != "" {
@@ -64,6 +64,7 @@ func (s *Session) stepAside(now Time) {
 		s.draining, s.former = true, true
 		m.add(now, []uint16{s.witness}, m.host.Conditions(now).AllFreeze).exit = s.exit // so that it is asked last
 	}
+	s.flows = flows{}
 	s.passUnsent(now, m.Lead())
 }
 
