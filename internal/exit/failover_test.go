@@ -361,6 +361,16 @@ func TestDrainFailsNoRequest(t *testing.T) {
 	r.verdict(0, 0)
 }
 
+func TestADrainedExitServesWhileThereIsNoOther(t *testing.T) {
+	r := startTrial(t, testbed.Sockets, 2, load.Mix{Echoes: 1})
+	_, err := r.bed.Operate(r.ctx, "node", "drain", r.bed.Net, "--name", r.standby().Name)
+	r.must(err)
+	r.primary().Kill()
+	r.await(report.ExitDraining, 1)
+	r.must(r.client.User().Fetch(r.ctx))
+	r.must(r.client.User().Fetch(r.ctx))
+}
+
 func TestDrainResetsWhatOutlastsIt(t *testing.T) {
 	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, load.Mix{Downloads: 1, Uploads: 1}, "--drain-time", "3s")

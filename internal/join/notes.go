@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -82,6 +83,9 @@ type Drain struct {
 	Within time.Duration // streams still open after this long are reset
 	Card   []byte        // an exit to go to, or empty
 }
+
+// Unhurried reports whether there is no deadline, which is sent as the longest time that fits.
+func (n Drain) Unhurried() bool { return n.Within.Milliseconds() >= math.MaxUint32 }
 
 // Marshal returns the note's body.
 func (n Drain) Marshal() []byte {

@@ -165,6 +165,9 @@ func (m *Manager) Plan(now Time) {
 	for _, s := range slices.Backward(m.sessions) {
 		s.plan(now)
 	}
+	if len(m.sessions) > 1 && m.opener() != m.Lead() {
+		m.Lead().passUnsent(now, m.opener())
+	}
 }
 
 // Stood says that the client has not run since that time at the latest. It precedes Wake.

@@ -26,14 +26,18 @@ func (s *Session) lingers(now Time) bool {
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can
-// serve it, it does not wait for the next to start.
+// serve it, it does not wait for the next to start. Nor does it once the next has
+// found no exit with room, if the last one's is in no hurry.
 func (m *Manager) opener() *Session {
-	if n := len(m.sessions); n > 1 && !m.Lead().Started() {
-		if s := m.sessions[n-2]; s.keepsFlows() && !s.former && s.leaveBy == 0 && !s.Troubled {
+	lead := m.Lead()
+	if n := len(m.sessions); n > 1 && !lead.Started() {
+		s := m.sessions[n-2]
+		stays := s.unhurried && s.search == nil && !s.superseded() && lead.TurnedAway() && !lead.Refused()
+		if (stays || s.keepsFlows() && !s.former) && s.leaveBy == 0 && !s.Troubled {
 			return s
 		}
 	}
-	return m.Lead()
+	return lead
 }
 
 // carrierOf returns the session that is to send a flow's next datagram.

@@ -185,7 +185,7 @@ func (s *Session) handleDrain(now Time, n join.Drain) {
 	if s.flows.keptIn = (join.Ticket{}); slices.Contains(first, s.exit) {
 		s.flows.keptIn, left = s.ticket, 0
 	}
-	if s.relinked = false; s.draining {
+	if s.relinked, s.unhurried = false, n.Unhurried(); s.draining {
 		host.Replan()
 		return
 	}

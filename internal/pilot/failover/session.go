@@ -59,11 +59,12 @@ type Session struct {
 	holders
 	notice notice
 
-	draining bool
-	relinked bool // it drains only because the client has another account
-	former   bool // it drains, and the log is about a later session
-	flows    flows
-	leaveBy  Time // set once it has said goodbye
+	draining  bool
+	relinked  bool // it drains only because the client has another account
+	unhurried bool // its exit has asked it to leave, with no deadline
+	former    bool // it drains, and the log is about a later session
+	flows     flows
+	leaveBy   Time // set once it has said goodbye
 }
 
 // An identity is what a Hello says of who is asking.
