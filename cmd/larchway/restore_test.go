@@ -300,3 +300,26 @@ func TestKeptSettingsAreTheLatestAtHand(t *testing.T) {
 	d.run("node set --name e1 --zone ams --keep-settings")
 	equal(t, "memory", d.file("e1.toml").Memory, int64(1<<30))
 }
+
+func TestARecoveredRelayListensWhereItHasMoved(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node add --role relay --name r2 --addr ~21:17443 --listen ~21:17443 --spare ~22:17443")
+	relay := d.file("r2.toml")
+	moved := testkit.Must(relay.Move(relay.Spares()[0]))
+	exit.Add([][]byte{moved.Record.Signed})
+	restore()
+	d.run("node set --name r2 --fingerprint firefox")
+	equal(t, "its socket", d.file("r2.toml").BindAddr(), moved.Addr())
+}
+
+func TestKeptSettingsUndoNothingThatIsSigned(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node set --name r1 --server-name first.example")
+	d.run("node set --name r1 --server-name second.example --behind-proxy --listen 127.0.0.1:8080 --spare= --out lost.toml")
+	restore()
+	d.run("node set --name r1 --listen 127.0.0.1:8080 --spare= --keep-settings")
+	relay := d.file("r1.toml").Record.Relay
+	equal(t, "its name and kinds", []any{relay.ServerName, relay.TLSOnly}, []any{"second.example", true})
+}

@@ -75,4 +75,9 @@ func TestAProxyFollowsItsSiteToHTTPS(t *testing.T) {
 	if w := get(p, "/"); w.Body.String() != "home" {
 		t.Errorf("got %d, %v", w.Code, w.Header())
 	}
+	w, overHTTP3 := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", strings.NewReader(""))
+	overHTTP3.ContentLength = -1
+	if p.ServeHTTP(w, overHTTP3); w.Body.String() != "home" {
+		t.Errorf("with a body of unknown length, got %d, %v", w.Code, w.Header())
+	}
 }

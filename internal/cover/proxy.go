@@ -54,6 +54,9 @@ func (p *proxy) rewrite(r *httputil.ProxyRequest) {
 		to.Path, to.RawPath = "", ""
 	}
 	r.SetURL(&to)
+	if r.In.ContentLength < 0 && (r.In.Method == http.MethodGet || r.In.Method == http.MethodHead) { // as any is over HTTP/3
+		r.Out.Body, r.Out.ContentLength, r.Out.TransferEncoding = nil, 0, nil
+	}
 }
 
 // RoundTrip follows a site that sends its visitors on to https, as this one's have come by that already.

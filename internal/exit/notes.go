@@ -1,8 +1,10 @@
 package exit
 
 import (
+	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
@@ -79,7 +81,7 @@ func (s *live) noteRelays(now session.Time) {
 	// A client keeps the substitutes that it has, so that its list does not follow every change of advice.
 	ranking, gone := s.exit.env.Fleet.Relays(s.account).WithOthers(s.told.others)
 	s.advised.listed = max(s.advised.listed, ranking.Held(s.told.relays), fleet.RelaysPerAccount)
-	list, digest := ranking.List(s.advised.listed)
+	list, digest := s.listOf(ranking)
 	if digest == s.told.relays && (gone == 0 || gone == s.told.gone) {
 		return
 	}
@@ -91,6 +93,20 @@ func (s *live) noteRelays(now session.Time) {
 		s.core.SetNote(now, session.NoteKind(join.NoteRelays+i), page)
 	}
 	s.told.relays, s.told.gone, s.told.pages = digest, gone, len(pages)
+}
+
+// listOf returns the list to send. If none of its relays works, as when many have been added
+// and not yet started, it also names those in use: a client of an earlier release would forget them.
+func (s *live) listOf(ranking fleet.Ranking) (list []byte, digest uint64) {
+	n := min(s.advised.listed, len(ranking.Ranked))
+	if slices.ContainsFunc(s.exit.advise(ranking.Ranked[:n], network(s.paths...), n), func(e advice.Entry) bool { return e.Kinds.Usable() }) {
+		return ranking.List(n)
+	}
+	var inUse []fleet.NodeID
+	for _, b := range s.paths {
+		inUse = append(inUse, b.route.Relay)
+	}
+	return ranking.Keeping(n, inUse).List(fleet.MaxRelays)
 }
 
 // makeWayForRelays reports whether a client that is back from an outage has yet to

@@ -7,6 +7,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/join"
+	"larchway.example/larchway/internal/session"
 )
 
 func TestAClientHearsThatARelayOfItsFormerPoolIsRetired(t *testing.T) {
@@ -31,5 +32,36 @@ func TestAClientHearsThatARelayOfItsFormerPoolIsRetired(t *testing.T) {
 	}
 	if stranger, _ := x.fleet.Relays(invite.Account).WithOthers(nil); len(stranger.Retired) > 0 {
 		t.Error("an account that never had the relay would hear of it")
+	}
+}
+
+// A client of an earlier release forgets whatever a full list leaves out.
+func TestAListOfRelaysThatDoNotRunNamesTheOneInUse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[0]
+	for range 4 * fleet.RelaysPerAccount {
+		r.addRelay()
+	}
+	r.push(x)
+	inUse := func(relay fleet.Relay) bool { return relay.ID == r.authority.Nodes()[len(r.exits)].ID }
+	invite := r.account(fleet.Account{})
+	for slices.ContainsFunc(x.fleet.Relays(invite.Account).Ranked, func(record *fleet.Record) bool { return inUse(*record.Relay) }) {
+		invite = r.account(fleet.Account{})
+	}
+	for x.advise(x.fleet.Relays(invite.Account).Ranked, 0, 1)[0].Kinds.Usable() {
+		x.advisor.board.Tick()
+	}
+	p, pages := r.play(x, invite), new(join.RelayAssembler)
+	p.core.SetNote(x.now(), join.NoteHaveRelays, join.Number(1))
+	var list []byte
+	p.until("the list", func() bool {
+		for kind := join.NoteRelays; list == nil && p.notes[session.NoteKind(kind)] != nil; kind++ {
+			list = pages.Add(kind, p.notes[session.NoteKind(kind)])
+		}
+		return list != nil
+	})
+	if got := must(invite.Authority.UpdateRelays(nil, list)); !slices.ContainsFunc(got, inUse) {
+		t.Errorf("the client is left with %d relays that do not run", len(got))
 	}
 }

@@ -15,6 +15,7 @@ type Ranking struct {
 	Retired []*Record
 
 	allRetired map[relayTag]*Record
+	pool       []candidate
 }
 
 // A relayTag names a relay to whoever knows its address. A retired relay of another
@@ -45,6 +46,17 @@ func (r Ranking) WithOthers(p []byte) (_ Ranking, digest uint64) {
 		}
 	}
 	return r, digest
+}
+
+// Keeping returns the first n of the ranking, and then those of some other relays that are of the account's pool.
+func (r Ranking) Keeping(n int, relays []NodeID) Ranking {
+	r.Ranked = slices.Clone(r.Ranked[:max(0, min(n, len(r.Ranked), maxListed-len(relays)))])
+	for _, c := range r.pool {
+		if len(r.Ranked) < maxListed && slices.Contains(relays, c.record.Relay.ID) && !slices.Contains(r.Ranked, c.record) {
+			r.Ranked = append(r.Ranked, c.record)
+		}
+	}
+	return r
 }
 
 // Listed returns how many of so many ranked relays an account needs, given which

@@ -87,7 +87,7 @@ func (ro *Roster) Rank(a Account) Ranking {
 			retired = append(retired, c.record)
 		}
 	}
-	return Ranking{recordsOf(chosen), retired, ro.retiredByTag}
+	return Ranking{recordsOf(chosen), retired, ro.retiredByTag, ro.relays[a.Pool]}
 }
 
 // Exits returns the exits for an account's invite, so that first sessions

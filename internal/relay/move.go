@@ -68,8 +68,12 @@ func (m *mover) serve(ctx context.Context) error {
 		m.cfg.Log.Warn("this relay cannot run its move-hook, and so could not move by it", "error", err)
 	}
 	m.stored, m.cfg.withdrawn = m.pace.history, !m.cfg.Process.Succeeds()
-	if stored := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity); stored != nil && stored.State != fleet.Retired {
-		m.follow(stored)
+	own := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity)
+	if served, err := m.cfg.Node.Authority.VerifyRecord(m.cfg.Process.Left()); err == nil && served.Key() == m.cfg.Node.Record.Key() && served.Supersedes(own) {
+		own = served
+	}
+	if own != nil && own.State != fleet.Retired {
+		m.follow(own)
 	}
 	if err := m.startSomewhere(ctx); err != nil {
 		return err

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"time"
@@ -34,7 +36,10 @@ type pace struct {
 // history is the part of a pace that outlives a process.
 type history struct {
 	// Whole is when a full burst of moves is allowed again (the generic cell rate algorithm).
-	Whole  time.Time `json:"whole"`
+	Whole time.Time `json:"whole"`
+	// Spent is Whole with the failures charged too. A restart forgives those, since
+	// it follows the operator's mending; Retry still holds back a relay that keeps crashing.
+	Spent  time.Time `json:"spent"`
 	Moved  time.Time `json:"moved"`  // zero until the relay has moved
 	Served bool      `json:"served"` // a client has reached it since
 	Idle   int       `json:"idle"`   // addresses in a row that were left unused
@@ -57,6 +62,7 @@ func (p *pace) resume(now time.Time, h history) {
 		return t
 	}
 	h.Whole, h.Moved, h.Failed = atMost(h.Whole, now.Add(time.Duration(p.burst)*p.gap)), atMost(h.Moved, now), atMost(h.Failed, now)
+	h.Spent = atMost(h.Spent, now.Add(time.Duration(p.burst)*p.gap))
 	p.history = h
 }
 
@@ -65,6 +71,7 @@ func (p *pace) load(now time.Time, dir string) error {
 	var h history
 	err := statefile.Load(filepath.Join(dir, paceFile), paceVersion, &h)
 	if err == nil {
+		h.Spent = h.Whole
 		p.resume(now, h)
 	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statefile.ErrDamaged) {
 		return nil
@@ -88,6 +95,8 @@ func (p *pace) allow(now time.Time, served bool) error {
 		return errors.New("no client has reached its new address either, so it waits before it spends another")
 	case p.Whole.Sub(now) > time.Duration(p.burst-1)*p.gap:
 		return errors.New("it has made as many moves as moves-per-day allows")
+	case p.Spent.Sub(now) > time.Duration(p.burst-1)*p.gap:
+		return fmt.Errorf("it has tried as often as moves-per-day allows, which a restart forgives (%s)", cmp.Or(p.Failure, "some tries failed"))
 	}
 	return nil
 }
@@ -95,11 +104,12 @@ func (p *pace) allow(now time.Time, served bool) error {
 // tried notes the outcome of an attempt that allow let through. A failure is
 // charged too, since a hook may have bought an address all the same.
 func (p *pace) tried(now time.Time, err error) {
-	p.Whole = now.Add(max(p.Whole.Sub(now), 0) + p.gap)
+	p.Spent = now.Add(max(p.Spent.Sub(now), 0) + p.gap)
 	if err != nil {
 		p.Failure, p.Failed, p.Retry = err.Error(), now, min(max(2*p.Retry, firstRetry), maxRetry)
 		return
 	}
+	p.Whole = now.Add(max(p.Whole.Sub(now), 0) + p.gap)
 	if p.Idle++; p.Served {
 		p.Idle = 0
 	}

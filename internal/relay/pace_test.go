@@ -45,3 +45,14 @@ func TestPaceOutlivesItsProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedHookCostsNoMoveAfterARestart(t *testing.T) {
+	dir, old, now := t.TempDir(), newPace(4), time.Now()
+	old.tried(now, errors.New("the hook failed"))
+	testkit.Check(t, old.save(dir))
+	p := newPace(4)
+	testkit.Check(t, p.load(now, dir))
+	if later := now.Add(time.Minute); p.allow(now, true) == nil || p.allow(later, true) != nil || old.allow(later, true) == nil {
+		t.Errorf("it had %+v, and has %+v", old, p)
+	}
+}

@@ -35,6 +35,7 @@ func (m upgradable) Identity() string {
 // Prepare keeps the relay where its successor will expect it.
 func (m upgradable) Prepare() {
 	m.changing.Lock()
+	m.cfg.Process.Leave(m.cfg.Node.Record.Signed) // a full disk may not have it
 	m.current.Load().watcher.Lend()
 }
 

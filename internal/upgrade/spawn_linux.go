@@ -34,6 +34,7 @@ const (
 type bequest struct {
 	Protocol int        `json:"protocol"`
 	Sockets  [][]string `json:"sockets"` // the names of each
+	Note     []byte     `json:"note,omitempty"`
 }
 
 // Inherits reports, before Run, whether a running node started this process, with its own arguments.
@@ -70,7 +71,7 @@ func (p *Process) inherit() error {
 	for i, names := range b.Sockets {
 		files = append(files, sockets.File{Names: names, File: file(fdSockets + i)})
 	}
-	p.sockets = sockets.Inherit(files)
+	p.sockets, p.note = sockets.Inherit(files), b.Note
 	p.lifeline.stop, p.lifeline.alive = file(fdStop), file(fdAlive)
 	p.lifeline.obey(p.finish)
 	return nil
@@ -97,7 +98,7 @@ func (p *Process) spawn(binary string) (*Link, *exec.Cmd, error) {
 		return nil, nil, err
 	}
 	cmd.ExtraFiles = []*os.File{theirs, files[0].File, p.lifeline.stop, p.lifeline.alive}
-	b := bequest{Protocol: protocol}
+	b := bequest{Protocol: protocol, Note: p.note}
 	for _, f := range files[1:] {
 		cmd.ExtraFiles, b.Sockets = append(cmd.ExtraFiles, f.File), append(b.Sockets, f.Names)
 	}

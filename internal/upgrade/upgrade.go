@@ -104,6 +104,7 @@ type Process struct {
 	// predecessor is the head that started this process, until that has yielded.
 	predecessor *Link
 	postponed   []func() // until then
+	note        []byte   // from the predecessor, and then for a successor
 	lifeline    lifeline
 	control     *net.UnixListener // nil if it could not be made
 
@@ -170,6 +171,17 @@ func (p *Process) Sockets() *sockets.Set {
 
 // Succeeds reports whether Serve is yet to take over from another process.
 func (p *Process) Succeeds() bool { return p != nil && p.predecessor != nil }
+
+// Leave is for Node.Prepare. It gives the successor a few bytes that it needs before it opens its sockets.
+func (p *Process) Leave(note []byte) { p.note = note }
+
+// Left returns what the predecessor gave to Leave, until this process has taken over.
+func (p *Process) Left() []byte {
+	if !p.Succeeds() {
+		return nil
+	}
+	return p.note
+}
 
 // AsHead calls f now or, in a successor, once that has taken over. An upgrade may be
 // refused until then, so all that would change the disk or the fleet begins this way.

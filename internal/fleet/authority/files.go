@@ -97,6 +97,7 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 	if base == nil {
 		return &settings, nil // another copy wrote it, and signed the node again later
 	}
+	file.Follow(file.Addr(), base.Addr) // a move since is no edit
 	clashes, err := settings.Merge(n.Role, *base.Settings, file.Settings)
 	if clashes = slices.DeleteFunc(clashes, settled); len(clashes) > 0 {
 		return nil, fmt.Errorf("%s is an older file of %s, and has an edit of %s, which has since been set otherwise: remove the file, or write elsewhere",
@@ -143,9 +144,13 @@ func (a *Authority) Recover(path string) error {
 		n.Name = file.Name
 	}
 	if n.Role == fleet.RoleRelay {
-		n.ServerName, n.Pin, n.Spares, n.MoveWithin = "", n.ownPin(n.Record.Relay), file.Spares(), file.Ranges()
-		if !file.NameIsMadeUp() {
+		signed := n.Record.Relay
+		n.ServerName, n.Pin, n.Spares, n.MoveWithin = "", n.ownPin(signed), file.Spares(), file.Ranges()
+		n.Settings.BehindProxy = signed.TLSOnly
+		if renamed := !latest && signed.ServerName != file.Record.Relay.ServerName; !renamed && !file.NameIsMadeUp() {
 			n.ServerName = file.Record.Relay.ServerName
+		} else if renamed && signed.ServerName != n.cover(signed).Name() {
+			n.ServerName = signed.ServerName
 		}
 		if n.Addr != file.Addr() {
 			n.Spares = nodefile.SparesAfter(n.Spares, n.Addr)

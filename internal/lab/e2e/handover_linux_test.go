@@ -87,6 +87,23 @@ func TestAnUpgradedRelayTakesANewSecretAtOnce(t *testing.T) {
 	awaitCarrier(ctx, t, must(o.bed.AddClient(ctx)), relay.Addr.String())
 }
 
+func TestARelayIsUpgradedOnARecordThatItCouldNotStore(t *testing.T) {
+	o := settled(t, "clean", testbed.Sockets)
+	relay := o.bed.Relays[0]
+	starts := func() int {
+		return bytes.Count(must(os.ReadFile(filepath.Join(o.bed.Dir, relay.Name+".log"))), []byte("relay started"))
+	}
+	path, program := o.recordsOf(relay), filepath.Join(t.TempDir(), "larchway")
+	o.check(os.WriteFile(program+".log", must(os.ReadFile(path)), 0o600))
+	o.operate("node", "set", "--name", relay.Name, "--new-secret", "--out", program+".toml")
+	testkit.Eventually(t, "the relay follows its record", func() bool { return starts() == 2 })
+	o.check(os.WriteFile(program, []byte("#!/bin/sh\ncp $0.log "+path+"\nexec "+relay.Binary+` "$@"`), 0o700))
+	o.check(relay.Upgrade(t.Context(), program))
+	if time.Sleep(3 * time.Second); starts() != 3 {
+		t.Error("the new process began with the old secret, and dropped its carriers to change that")
+	}
+}
+
 func TestUpgradedExitsKnowWhichRelaysAreUp(t *testing.T) {
 	o := settled(t, "clean", testbed.Sockets)
 	allUp := func() bool {

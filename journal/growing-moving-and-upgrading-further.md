@@ -1,0 +1,15 @@
+# What the fixes of growth, moves and upgrades had broken or missed
+
+**Found by** an independent tester of those fixes, a model.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `bulk-strands-clients` | After `node bulk` of many relays that did not run yet, half of the clients of 14d9d8e knew none that worked | The command now tells the exits, and those clients keep only what a list names | A list in which no relay works also names those of the account's pool that the session is using | `TestAListOfRelaysThatDoNotRunNamesTheOneInUse` |
+| `full-relay-upgrade` | On a full disk, a relay with a new secret dropped every carrier in an upgrade, and one with a new address refused it | The successor began from its file and its disk | It is given the record in use as it is started | `TestARelayIsUpgradedOnARecordThatItCouldNotStore` |
+| `failed-hook-blocks-spare` | A burned relay that was given a spare and restarted stayed for six hours | One failed hook had been stored as a move | A restart forgives failures, but for the wait after the last | `TestAFailedHookCostsNoMoveAfterARestart` |
+| `h3-redirect-leaves-relay` | Over HTTP/3 a visitor was sent on to the real site | Such a GET has a body of unknown length, and a request with a body is not repeated | A GET or HEAD of unknown length is passed on with none | `TestAProxyFollowsItsSiteToHTTPS` |
+
+**Options that lost.** Holding such a list back would keep retirements from the client, and the new relays too. Telling no exit of new nodes would let a restored folder give their ids out again.
+
+**Cost.** While none of its ranked relays works, an account follows up to four others that it already knew. Exits of 14d9d8e send the old lists, so upgrade them before a
+`node bulk` of more relays than are running, or give it `--offline`.
