@@ -14,6 +14,10 @@ The third fix at first shut down any output that was a socket, as a tester of th
 (connect-shuts-shared-output): a script that wrote to systemd's journal lost all that followed its first `connect`. Now
 only a socket that is the input too is shut down. `TestConnectLeavesItsOutputOpenToOtherWriters` shows it.
 
+The same tester saw that `connect` at a terminal still exited 0 as soon as the destination hung up, whatever became of
+the lines already typed. The hang-up now only ends the input, and the outcome is awaited as for a file
+(`TestConnectAtATerminalEndsWithTheDestinationAndSaysHow`).
+
 Holding back the download's FIN until the upload is delivered lost, since it breaks half-close. Framing the download
 lost, since stated offsets would no longer be the socket's.
 

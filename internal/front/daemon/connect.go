@@ -30,13 +30,15 @@ func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.
 	defer abort()
 	context.AfterFunc(ctx, abort)
 
+	input, hangUp := openInput(in)
+	defer hangUp()
 	downloaded, uploaded := make(chan error, 1), make(chan error, 1)
 	go func() {
 		_, err := io.Copy(out, conn)
 		downloaded <- err
 	}()
 	go func() {
-		err := front.Copy(conn, in, func() error { return nil })
+		err := front.Copy(conn, input, func() error { return nil })
 		if err == nil {
 			err = a.endUpload(ctx, conn)
 		} else if !errors.Is(err, front.ErrWrite) {
@@ -53,10 +55,7 @@ func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.
 	if err := endOutput(in, out); err != nil {
 		return fmt.Errorf("closing the output: %w", err)
 	}
-	// A person at a terminal has nothing to add once the other end has hung up.
-	if isTerminal(in) {
-		return conn.Close()
-	}
+	hangUp()
 	go func() { // an input that is idle must not hide a cut
 		if conn.WaitClosed() == nil {
 			if p, err := conn.Progress(); err == nil && !p.End {
@@ -68,6 +67,20 @@ func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.
 		return fmt.Errorf("sending to %v: %w", to, err)
 	}
 	return conn.Close()
+}
+
+// openInput returns the upload, and a function to call at the download's end. That
+// ends a terminal's input, since a person has nothing to add once the other end has hung up.
+func openInput(in *os.File) (input io.Reader, hangUp func()) {
+	if !isTerminal(in) {
+		return in, func() {}
+	}
+	r, w := io.Pipe()
+	go func() {
+		_, err := io.Copy(w, in)
+		w.CloseWithError(err)
+	}()
+	return r, func() { w.Close() }
 }
 
 func await(ctx context.Context, result <-chan error) error {

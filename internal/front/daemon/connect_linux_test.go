@@ -48,6 +48,38 @@ func TestConnectFailsIfItsUploadIsCutAfterBothEnds(t *testing.T) {
 	}
 }
 
+// undelivering is a network whose uploads are cut on their way, as they can be in a tunnel.
+type undelivering struct{ front.Direct }
+
+type undelivered struct{ front.Stream }
+
+func (n undelivering) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+	stream, err := n.Direct.Dial(ctx, to)
+	return undelivered{stream}, err
+}
+
+func (s undelivered) WaitDelivered(ctx context.Context) error {
+	return errors.Join(s.Stream.WaitDelivered(ctx), syscall.ECONNRESET)
+}
+
+func TestConnectAtATerminalEndsWithTheDestinationAndSaysHow(t *testing.T) {
+	to := testkit.Must(dest.New("127.0.0.1", ft.Serve(t, func(_ context.Context, c *front.Conn) { c.Dismiss() })))
+	for whole, network := range map[bool]front.Network{true: front.Direct{}, false: undelivering{}} {
+		terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
+		if err != nil {
+			t.Skip(err)
+		}
+		defer terminal.Close()
+		a, result := Address{Proxy: fmt.Sprint("127.0.0.1:", ft.Serve(t, outcomesOf(network, "")))}, make(chan error, 1)
+		go func() {
+			result <- a.Connect(t.Context(), to, terminal, testkit.Must(os.OpenFile(os.DevNull, os.O_WRONLY, 0)))
+		}()
+		if err := testkit.Receive(t, result); (err == nil) != whole {
+			t.Errorf("whole: %v, but the result is %v", whole, err)
+		}
+	}
+}
+
 func TestConnectSeesACutWhileItsInputIsIdle(t *testing.T) {
 	in, _ := socketFile(t)
 	result := connectTo(t, func(_ context.Context, c *front.Conn) {

@@ -10,6 +10,10 @@ import (
 
 // proxyWithOutcomes is the proxy port as Connect needs it.
 func proxyWithOutcomes(password front.Password) front.Handler {
+	return outcomesOf(&ft.Network{}, password)
+}
+
+func outcomesOf(network front.Network, password front.Password) front.Handler {
 	var ends outcomes
-	return ends.track(proxy.Handler(&ft.Network{}, password, ends.serve(http.NotFoundHandler(), password)))
+	return ends.track(proxy.Handler(network, password, ends.serve(http.NotFoundHandler(), password)))
 }
