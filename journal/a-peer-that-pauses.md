@@ -31,3 +31,9 @@ Nor can anything be known if every exit and every relay loses its disk at once: 
 **Tests** (internal/exit/egress): `TestAPeerThatPausesForMinutesReachesNoLaterFlow`, `TestABusyAccountTakesBackOnlyPortsToWhichNothingIsOwed`, `TestTheRecordIsWrittenOnceTheDiskTakesIt`,
 `TestADamagedRecordIsNotTakenForAFirstRun`, `TestAPortFileOfALaterVersionIsRefused`, and `TestAPeerThatPausesForLongerThanTheRestReachesNoLaterFlow`, which is expected to fail.
 In internal/fleet/gossip: `TestADepositCountsAsStoredOnlyOnceItIsOnADisk`, `TestRelaysThatRestartLateStillTellOfLostDeposits`.
+
+## An exit that keeps crashing
+
+A later tester of the core, a model, found that after 20 restarts in a minute, with the disk whole, UDP had no port for five minutes (`udp-gone-after-restarts`). Each run reserved a sixteenth of the
+ports, which the next had to rest. A run now reserves a 256th at first, and more as it uses them, at the cost of a few more records. Some 250 quick restarts, or fewer under heavy use of UDP,
+still end in that wait: a port that may have been sent from must rest. `TestAnExitThatKeepsCrashingStillHasPorts` shows it.

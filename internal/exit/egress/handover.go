@@ -46,7 +46,7 @@ func (e *Egress) WantsPorts() bool {
 	e.ports.mu.Lock()
 	defer e.ports.mu.Unlock()
 	q := &e.ports.queue
-	return len(q.reserved) < min(q.block()/4, maxLoan)
+	return len(q.reserved) < min(q.fullBlock()/4, maxLoan)
 }
 
 // LendPorts gives up some reserved ports, for an older process to borrow.
@@ -57,7 +57,8 @@ func (e *Egress) LendPorts() []uint16 {
 	defer ps.topUpLocked()
 	q := &ps.queue
 	loan := slices.Clone(q.reserved[:min(len(q.reserved)/2, maxLoan)])
-	q.reserved, q.suspect = q.reserved[len(loan):], append(q.suspect, loan...)
+	q.give(len(loan))
+	q.suspect = append(q.suspect, loan...)
 	return loan
 }
 

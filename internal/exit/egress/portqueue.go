@@ -11,6 +11,9 @@ const (
 	// it is left. More would cost more at a crash, and less would be written more often.
 	blocksInRange = 16
 	minBlock      = 32
+	// A run's first is this much smaller, and grows with use. Each start makes suspects
+	// of the last one's, so a process that keeps crashing would soon leave no port.
+	firstBlockPart = 16
 	// Suspects are left alone while they are under this part of the range.
 	suspectsInRange = 4
 	// maxChoice ports are looked at for one that is new to a flow's peer.
@@ -45,6 +48,7 @@ type portQueue struct {
 	pending, reserved []uint16
 	// suspect may have peers of an earlier run, and must be watched to become idle.
 	suspect []uint16
+	given   int // to flows or in loans, up to a full block
 }
 
 // newPortQueue starts with an order that no stranger can guess.
@@ -56,7 +60,14 @@ func newPortQueue(r portRange) portQueue {
 	return q
 }
 
-func (q *portQueue) block() int { return max(q.size()/blocksInRange, minBlock) }
+func (q *portQueue) fullBlock() int { return max(q.size()/blocksInRange, minBlock) }
+
+func (q *portQueue) block() int {
+	return min(max(q.fullBlock()/firstBlockPart, minBlock)+2*q.given, q.fullBlock())
+}
+
+// give takes the first n of those reserved.
+func (q *portQueue) give(n int) { q.reserved, q.given = q.reserved[n:], min(q.given+n, q.fullBlock()) }
 
 // short reports whether a reservation is due.
 func (q *portQueue) short() bool { return len(q.reserved) <= q.block()/2 && len(q.idle) > 0 }
@@ -77,7 +88,7 @@ func (q *portQueue) take(suits func(port uint16) bool) (port uint16, ok bool) {
 	}
 	port = choice[i]
 	copy(choice[1:], choice[:i])
-	q.reserved = q.reserved[1:]
+	q.give(1)
 	return port, true
 }
 

@@ -329,3 +329,18 @@ func TestADamagedRecordIsNotTakenForAFirstRun(t *testing.T) {
 		t.Error("a flow got a port that nobody has listened to")
 	}
 }
+
+func TestAnExitThatKeepsCrashingStillHasPorts(t *testing.T) {
+	file, k := filepath.Join(t.TempDir(), "ports"), new(keeper)
+	cfg := loopback
+	cfg.PortFile = file
+	for range 40 {
+		e := New(cfg)
+		crash := keep(t, e, k)
+		awaitPorts(t, e)
+		crash()
+		if len(e.ports.queue.reserved) == 0 {
+			t.Fatalf("all %d ports are suspects, though none was used", len(e.ports.queue.suspect))
+		}
+	}
+}
