@@ -34,3 +34,8 @@ another of the machine's networks, just as its own programs cannot.
 A later tester of the clients, a model, found that with some 93 bridges `--tun` could not start, and a running client hung (`tun-many-bridges`). The kernel's echo of the rules
 overflowed the socket, and on the held table's socket the next request waited for ever. Both sockets now have 32 MB of room, and the lasting one has a deadline and is emptied after an
 error. Several batches would have needed no room, but would drop bridged packets between them. Tests: `TestAMachineMayHaveManyBridges`, `TestTheHeldTableOutlivesRepliesThatWereLost`.
+
+## The second release's switch
+
+The same tester saw `kill-switch` print `off`, and blame another program, over a switch that the second release had turned on. That firewall is now recognised: the answer is `on`, and standard
+error says that it does not cover containers. `TestAnEarlierReleasesKillSwitchIsOn` shows it.

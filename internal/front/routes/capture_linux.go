@@ -74,6 +74,8 @@ func InForce() (on bool, caveat string) {
 		return false, "its routing rules have been changed; checking its firewall needs root"
 	case holds(&c, firewall, fixedChains()) || holds(&c, held, fixedChains()):
 		return true, ""
+	case routed && holds(&c, firewall, earlierChains()):
+		return true, `an earlier release turned it on, and its firewall does not cover containers; restart the client, or run "kill-switch on"`
 	case Blocked():
 		return false, `another program has removed a part of it, and the rest may still block some traffic; run "kill-switch on" or "kill-switch off"`
 	}

@@ -35,6 +35,11 @@ func fixedChains() []chain {
 	}
 }
 
+// earlierChains is how the second release's firewall looks, whose rules have no comments.
+func earlierChains() []chain {
+	return []chain{filter("output", nftables.ChainHookOutput, nftables.ChainPolicyDrop, make([]rule, 22))}
+}
+
 // waysOut are the rules for the machine's packets and for its guests' alike.
 func waysOut() []rule {
 	rules := []rule{accept("the tunnel", leavesBy(Device))}

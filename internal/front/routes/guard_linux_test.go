@@ -131,6 +131,23 @@ func TestOnMeansThatNothingGetsOut(t *testing.T) {
 	}
 }
 
+func TestAnEarlierReleasesKillSwitchIsOn(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	var c nftables.Conn
+	output := earlierChains()[0]
+	output.Table = c.AddTable(firewall)
+	c.AddChain(&output.Chain)
+	for range output.rules {
+		c.AddRule(&nftables.Rule{Table: firewall, Chain: &output.Chain, Exprs: accept("", isMarked()).exprs})
+	}
+	testkit.Check(t, errors.Join(c.Flush(), eachFamily(family.block)))
+	if on, caveat := InForce(); !on || !strings.Contains(caveat, "containers") {
+		t.Errorf("it is on: %v (%s)", on, caveat)
+	}
+}
+
 // attach makes a host behind one of our interfaces, whose subnet is 172.20.n.0/24.
 func attach(t *testing.T, name string, n int) *netns.Namespace {
 	ns := testkit.Must(netns.New())
