@@ -19,5 +19,6 @@ To send each datagram to every address would break "at most once". ICMP errors t
 ## A conversation that changed servers
 
 A later tester of the core, a model, found that this fix at first left a live server (`udp-name-changes-server`). A last acknowledgement and a pause of 30 s passed for sending in vain,
-and the other server's refusal then counted as a reply. Silence does not prove a death, so an address that has replied is now left only if the name no longer lists it, and a pause
-counts for 5 s at most. The cost is that a socket stays with a server that dies and is still listed, as it would with no tunnel. The end of `TestUDPToANameLeavesADeadAddress` had asserted the fault.
+and the other server's refusal then counted as a reply. To leave only a server that the name no longer lists failed too, where a resolver gives one of a pool in turn (`udp-name-rotating-answers`).
+So an address that has replied is never left while the flow uses the name. The cost is that a socket stays with a server that dies in mid-conversation, as it would with no tunnel.
+A new socket, or a minute's pause, searches again. The end of `TestUDPToANameLeavesADeadAddress` had asserted the fault.

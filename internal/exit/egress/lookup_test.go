@@ -123,10 +123,9 @@ func TestUDPToANameLeavesADeadAddress(t *testing.T) {
 	unanswered(servers[1], 100, searchStep) // no reason to leave one that has replied
 	exchange(servers[1])
 	withdrawn.Store(true)
-	unanswered(servers[1], 2, silentFor) // nor is a pause
+	unanswered(servers[1], 2, silentFor) // nor is a pause, or a resolver that gives another in turn
+	unanswered(servers[1], 100, searchStep)
 	exchange(servers[1])
-	unanswered(servers[1], int(1+silentFor/searchStep), searchStep)
-	exchange(servers[0])
 }
 
 func TestOneWayUDPToANameSettlesOnItsFirstAddress(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -27,10 +26,8 @@ const (
 	// own datagrams, each address for searchStep, until one replies. If none does, the
 	// traffic may be one-way, and the first is kept. The search goes on, among addresses
 	// that are new to it, once the one that was kept has been sent to in vain for silentFor.
-	// But a conversation must not change servers midway, so one that has replied is left
-	// only if the name no longer lists it. A pause counts for longestGap at most.
+	// One that has replied is never left: silence proves no death, and it holds the conversation.
 	searchStep, silentFor = time.Second, 30 * time.Second
-	longestGap            = 5 * time.Second
 	maxSearched           = 8
 )
 
@@ -43,10 +40,8 @@ type name struct {
 
 	addr     netip.AddrPort   // where its datagrams go; zero if it has none
 	searched []netip.AddrPort // in vain
-	patience time.Duration    // with addr
-	replied  bool             // addr has
-	inVain   time.Duration    // for which it has been sent to since then
-	sentAt   session.Time     // of the last such datagram, or zero
+	patience time.Duration    // with addr; Never once it has replied
+	sentAt   session.Time     // of the first datagram to addr, or zero
 
 	// answer is not nil while a look-up runs, and then gets its address, or a zero one.
 	answer *atomic.Pointer[netip.AddrPort]
@@ -67,9 +62,8 @@ func (f *Flow) sendResolved(now session.Time, n *name, p []byte) {
 	if !n.addr.IsValid() {
 		return
 	}
-	n.inVain += min(now-cmp.Or(n.sentAt, now), longestGap)
-	n.expires, n.sentAt = now+nameLife, now
-	if n.inVain >= n.patience && n.answer == nil {
+	n.expires, n.sentAt = now+nameLife, cmp.Or(n.sentAt, now) // a conversation must not change servers midway
+	if now-n.sentAt >= n.patience && n.answer == nil {
 		f.lookUp(n, append(slices.Clip(n.searched), n.addr))
 	}
 	f.send(now, n.addr, n.dest, p)
@@ -103,27 +97,19 @@ func (f *Flow) name(now session.Time, to dest.Addr) *name {
 	return n
 }
 
-// lookUp reports whether it has begun to find an address of n that is not among searched,
-// or else the one that has replied, if that is still listed.
+// lookUp reports whether it has begun to find an address of n that is not among searched.
 func (f *Flow) lookUp(n *name, searched []netip.AddrPort) bool {
 	if !f.owner.Reserve() {
 		return false
 	}
 	answer, account := new(atomic.Pointer[netip.AddrPort]), f.owner.User().Account
 	n.answer = answer
-	kept, replied := n.addr, n.replied
 	go func() {
 		ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
 		defer cancel()
-		addr, err := kept, errForbidden
-		if replied {
-			addr, err = f.egress.chooseUDP(ctx, account, n.dest, func(addr netip.AddrPort) bool { return addr == kept })
-		}
-		if errors.Is(err, errForbidden) {
-			addr, err = f.egress.chooseUDP(ctx, account, n.dest, func(addr netip.AddrPort) bool {
-				return len(searched) < maxSearched && !slices.Contains(searched, addr)
-			})
-		}
+		addr, err := f.egress.chooseUDP(ctx, account, n.dest, func(addr netip.AddrPort) bool {
+			return len(searched) < maxSearched && !slices.Contains(searched, addr)
+		})
 		if err != nil { // UDP has no way to report it
 			addr = netip.AddrPort{}
 		}
@@ -143,11 +129,10 @@ func (f *Flow) takeAnswer(now session.Time, n *name) {
 	if n.answer = nil; n.addr.IsValid() && !slices.Contains(n.searched, n.addr) {
 		n.searched = append(n.searched, n.addr)
 	}
-	if found.IsValid() && found != n.addr {
-		n.replied = false
-		n.turnTo(found, searchStep)
+	if found.IsValid() {
+		n.addr, n.patience, n.sentAt = found, searchStep, 0
 	} else if len(n.searched) > 0 {
-		n.turnTo(n.searched[0], silentFor)
+		n.addr, n.patience, n.sentAt = n.searched[0], silentFor, 0
 	}
 	n.expires = max(n.expires, now+failedNameLife)
 	for _, p := range n.queue {
@@ -157,16 +142,11 @@ func (f *Flow) takeAnswer(now session.Time, n *name) {
 	n.queue = nil
 }
 
-func (n *name) turnTo(addr netip.AddrPort, patience time.Duration) {
-	n.addr, n.patience, n.inVain, n.sentAt = addr, patience, 0, 0
-}
-
 // heard notes a datagram from an address that has the label as. The first to reply ends a search.
 func (f *Flow) heard(as dest.Addr, from netip.AddrPort) {
 	if i := f.findName(as); i >= 0 {
 		if n := f.names[i]; from == n.addr || slices.Contains(n.searched, from) {
-			n.replied, n.searched, n.answer = true, nil, nil
-			n.turnTo(from, silentFor)
+			n.addr, n.patience, n.searched, n.answer = from, session.Never, nil, nil
 		}
 	}
 }
