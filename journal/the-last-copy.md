@@ -18,6 +18,7 @@ To pass such copies to a third exit would also cover a stop with no drain. But a
 
 The same tester suspected, rightly, that a rolling restart lost the session of a client in an outage, which cannot be told to move. An exit that is stopped by a signal now stores the copies that it holds,
 in `copies.json`, and takes them up at its next start, less the time that it was away. They are written once it can acknowledge nothing more, so even an old disk brings none that is behind a confirm.
+That includes a copy whose own clock has run out, which a client that was never away may take over.
 A crash of both exits still loses the session. `TestASessionOutlivesARestartOfBothItsExits` shows it.
 
 ## An upgrade in between

@@ -40,11 +40,23 @@ func TestAnUpgradeHandsOnWhichCopiesAreTheLast(t *testing.T) {
 }
 
 func TestASessionOutlivesARestartOfBothItsExits(t *testing.T) {
+	for name, ranOut := range map[string]bool{"a current copy": false, "one that ran out": true} {
+		t.Run(name, func(t *testing.T) { takeOverAfterRestart(t, ranOut) })
+	}
+}
+
+func takeOverAfterRestart(t *testing.T, ranOut bool) {
+	t.Parallel()
 	r := newRig(t, nil)
 	primary, x := r.exits[0], r.exits[1]
-	p := r.play(primary, r.account(fleet.Account{}))
+	invite := r.account(fleet.Account{})
+	p := r.play(primary, invite)
 	p.echo()
 	primary.Close()
+	eventually(t, "the link's end", func() bool { return x.census().last == 1 })
+	x.sessions.each(func(e *entry) {
+		e.ledger.Lapse(x.now(), uint64(invite.Account.ID), &join.Hello{Epoch: 1, Lapsed: ranOut})
+	})
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	testkit.Check(t, x.Run(stopped))
@@ -52,10 +64,10 @@ func TestASessionOutlivesARestartOfBothItsExits(t *testing.T) {
 	defer x.Close()
 
 	h := p.hello
-	h.Intent = join.Takeover
+	h.Intent, h.Present = join.Takeover, ranOut
 	e := x.sessions.lock(h.Session)
 	defer x.sessions.unlock(e)
-	if w := e.ledger.Judge(x.now(), x.self, uint64(must(x.node.Authority.VerifySession(h.Token, h.Session, h.Proof)).ID), &h); w.Verdict != join.Accepted {
+	if w := e.ledger.Judge(x.now(), x.self, uint64(invite.Account.ID), &h); w.Verdict != join.Accepted {
 		t.Errorf("a takeover is answered with %v", w.Verdict)
 	}
 	if left := e.ledger.Expiry() - x.now(); left > session.LongestAbsence+session.KeepAlive {

@@ -27,7 +27,7 @@ type storedCopies struct {
 func (x *Exit) storeCopies() {
 	stored := storedCopies{Stopped: time.Now()}
 	x.sessions.each(func(e *entry) {
-		if _, current := e.ledger.Source(x.now()); current {
+		if e.ledger.Role() == standby.Copy { // even one that has run out, since it may only have been cut off
 			from, m, _ := e.ledger.Bequest(x.now(), x.self)
 			m.Routes = nil // the relays will have forgotten them
 			stored.Copies = append(stored.Copies, peerFrame(from, &m))
