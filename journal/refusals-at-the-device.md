@@ -10,7 +10,8 @@
 | IPv6 opened before the session, and was then reset | It was assumed until the exit spoke | The SYN goes unanswered until then |
 | QUIC from a new socket was always refused | Refusals went by source port | They go by host and server |
 
-**Lost.** Prodding old sockets with a SYN, for a true reset: a stateful firewall drops that.
+**Lost.** Prodding old sockets with a SYN, for a true reset: a stateful firewall drops that. A guest could be prodded with a SYN-ACK, but
+only if its connections were known, and the kernel forgets those that it masqueraded when the device goes. To store them would keep a list of where guests went.
 
 **Cost.** Such a program sees `ECONNABORTED`. A guest's socket is in another namespace, and learns only when it next sends. IPv6 waits for the session. A
 browser that opens a second QUIC connection to a server within 30 s gets through.
