@@ -150,7 +150,7 @@ func TestGapLeavesTimeForAHandshakeToBeMade(t *testing.T) {
 }
 
 func TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
-	dir := t.TempDir()
+	dir, began := t.TempDir(), time.Now()
 	f := open(t, dir)
 	if err := f.SaveGate(Count{Ages: []time.Duration{20 * time.Second, 20 * time.Second, time.Second}, Doubts: []time.Duration{20 * time.Second}}); err != nil {
 		t.Fatal(err)
@@ -167,7 +167,7 @@ func TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial(t *testing.T) {
 	if g.Charge(0, 0); g.Room(0) != 0 {
 		t.Errorf("beside four flows and a doubt there is no room until %v", g.Room(0))
 	}
-	if g.Charge(0, 0); g.Room(0) < Window-22*time.Second {
+	if g.Charge(0, 0); g.Room(0) < Window-22*time.Second-time.Since(began) {
 		t.Errorf("beside five flows there is room at %v", g.Room(0))
 	}
 }
