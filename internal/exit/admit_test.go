@@ -170,7 +170,14 @@ func TestStrainedExitsDoNotFloodTheFewThatAreOpen(t *testing.T) {
 		x.env.Mesh = crowd{open: open}
 		sentOn := 0
 		for range 1000 {
-			if other, ok := x.otherExit(); ok && x.defersTo(other) {
+			var defers bool
+			eventually(t, "a decision under strain", func() bool { // which a pause of the whole machine can lift
+				before := x.strained()
+				other, ok := x.otherExit()
+				defers = ok && x.defersTo(other)
+				return before && x.strained()
+			})
+			if defers {
 				sentOn++
 			}
 		}

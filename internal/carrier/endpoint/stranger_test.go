@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -191,14 +192,19 @@ func TestReplayedTLSHandshakeGetsTheSitesAnswer(t *testing.T) {
 
 func TestReplayedQUICFlowGetsTheSitesAnswer(t *testing.T) {
 	w := startTwins(t, cover.Config{})
-	p := newPath(t, w.relay.Addr(), 0, nil)
-	dial(t, p.target(), carrier.Options{}).echo(t, "once")
+	// A slow client that heard the relay between the halves of its hello would send the
+	// second to that connection's new ID, where no replay can follow.
 	var long, short [][]byte
+	p := newPath(t, w.relay.Addr(), 0, func(up bool, d []byte) bool {
+		if up && (len(long) == 0 || len(long) == 1 && !bytes.Equal(d, long[0])) {
+			long = append(long, d)
+		}
+		return !up && len(long) < 2
+	})
+	dial(t, p.target(), carrier.Options{}).echo(t, "once")
 	p.with(func() {
 		for _, d := range p.up {
-			if d[0]&0x80 != 0 {
-				long = append(long, d)
-			} else {
+			if d[0]&0x80 == 0 {
 				short = append(short, d)
 			}
 		}

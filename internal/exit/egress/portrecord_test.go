@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -73,12 +74,24 @@ func start(t testing.TB, e *Egress, k *keeper) *Egress {
 	return e
 }
 
-// narrow returns an Egress with n ports, which are above those that Linux hands out.
+// narrowClaim is a TCP port that keeps other runs of these tests from the 200 UDP ports that begin there.
+// They are above those that Linux hands out.
+var narrowClaim = sync.OnceValue(func() *net.TCPListener {
+	for port := 61600; ; port += 200 {
+		if l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}); err == nil || port > 65000 {
+			return testkit.Must(l, err)
+		}
+	}
+})
+
+func firstNarrowPort() uint16 { return narrowClaim().Addr().(*net.TCPAddr).AddrPort().Port() }
+
+// narrow returns an Egress with n of those ports.
 func narrow(n uint16, file string) *Egress {
 	cfg := loopback
 	cfg.PortFile = file
 	e := New(cfg)
-	e.ports = newPorts(int(n), portRange{61100, 61100 + n - 1}, cfg.Secret, e.bindUDP, func(int) {})
+	e.ports = newPorts(int(n), portRange{firstNarrowPort(), firstNarrowPort() + n - 1}, cfg.Secret, e.bindUDP, func(int) {})
 	return e
 }
 

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"testing"
@@ -41,10 +42,10 @@ func TestSendDoesNotWaitForDeadNeighbours(t *testing.T) {
 }
 
 func TestPortsThatTheSystemWithholdsAreNotUsed(t *testing.T) {
-	e := narrow(8, "")
-	e.ports.withheld = parsePorts("80,61100-61105,61107\n")
+	e, first := narrow(8, ""), firstNarrowPort()
+	e.ports.withheld = parsePorts(fmt.Sprintf("80,%d-%d,%d\n", first, first+5, first+7))
 	p := openPort(t, start(t, e, new(keeper)), time.Now(), 1, 9)
-	if p.close(); p.local.Port() != 61106 {
+	if p.close(); p.local.Port() != first+6 {
 		t.Errorf("the flow got %v", p.local)
 	}
 }

@@ -75,16 +75,28 @@ func TestMessagesAndStatusCrossALink(t *testing.T) {
 
 func TestEitherEndLearnsThatTheOthersPortHasClosed(t *testing.T) {
 	t.Parallel()
-	for dies := range 2 {
-		ends := []*node{start(t, 1, 1), start(t, 1, 2)}
+	// A kernel resets a link that is closed with a heartbeat unread, and a reset proves no death.
+	endsCleanly := func(dies int) (clean bool) {
+		ends, id := []*node{start(t, 1, 1), start(t, 1, 2)}, uint16(dies+1)
 		ends[0].meet(2, ends[1].listener.Addr())
 		ends[1].meet(1, ends[0].listener.Addr())
-		ends[1-dies].awaitPeers(t, 1)
+		ends[0].awaitPeers(t, 1)
+		ends[1].awaitPeers(t, 1)
 		ends[dies].Close()
 		testkit.Eventually(t, "word of the death", func() bool {
-			n, _ := ends[1-dies].Neighbour(uint16(dies + 1))
-			return n.Gone
+			n, _ := ends[1-dies].Neighbour(id)
+			severed, _ := ends[1-dies].severed.Load(id)
+			clean = n.Gone
+			return clean || severed == true
 		})
+		return clean
+	}
+	for dies := range 2 {
+		for resets := 1; !endsCleanly(dies); resets++ {
+			if resets == 10 {
+				t.Fatal("every link was reset")
+			}
+		}
 	}
 }
 

@@ -1,0 +1,17 @@
+# Tests that failed now and then
+
+**Found by** a model that repeated the tests on starved cores, with and without the race detector. None was a bug of the product.
+
+| Test | How often | Cause | Fix |
+|---|---|---|---|
+| `TestReplayedQUICFlowGetsTheSitesAnswer` | 5 of 150 | A slow client heard the relay between the halves of its hello, and sent the second to the new connection's ID. No server answers a replay of that | The path passes nothing down until both halves have gone. 0 of 600 since |
+| `TestEitherEndLearnsThatTheOthersPortHasClosed` | 18 of 360 | The dying end had a heartbeat unread, so its kernel reset the link. A reset is rightly no proof of death | It waits for both ends, and tells that case by the link's ending. Ten in a row fail it. 0 of 600 since |
+| `TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial` | Once | Saving took over a second, which the loaded gate rightly counts | The bound allows for the time that has passed |
+| `TestStrainedExitsDoNotFloodTheFewThatAreOpen` | Once | The exit's strain lapsed during the count | Only decisions made under strain are counted |
+| Three tests of the record of ports | Once each | Two runs on one machine used the same fixed UDP ports | Each run claims a range of its own |
+| `TestAShortChaosKeepsEveryPromise` | Once, by 38 ms | Probably eight networks starting on four cores | CI compiles, and runs the tests that take every core, before those that keep time |
+| The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
+
+See also [ports](ports-picked-and-bound-later.md) and [TestExpiry](an-expiry-after-a-lost-dial.md).
+
+**Cost.** `go test ./...` covers less. CI covers the same.
