@@ -4,7 +4,7 @@
 
 | Script | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
-| `restore-loses-machine` | After a restore, the exits' rules cut off a relay that was added with `--machine` | Only the lost folder knew that address | The node's file has it. While the folder is unsure of a node, the ports that it needs stay open, with a warning | `TestARestoredFolderKnowsFromWhereALaterRelaySends` |
+| `restore-loses-machine`, `restore-firewalls-spare` | After a restore, the exits' rules cut off a relay that was added with `--machine` | Only the lost folder knew that address | The node's file has it. While the folder is unsure of a node, the ports that it needs stay open, with a warning | `TestARestoredFolderKnowsFromWhereALaterRelaySends` |
 | `ousted-exit-returns` | An exit that was dropped for its id stopped the true one, through a relay's file | Its record was the later | The true node's record is signed again at once | `TestAnOustedExitDoesNotReturnThroughAnotherNodesFile` |
 | `restore-after-drain`, `drain-blocks-deploy` | After a drain, a restored folder refused the server's own file, and deploy.sh failed over a file edited there | A drain's record looked like one that comes with a new file | The low 16 bits of a revision name the file's *edition*, and a drain keeps them. `--keep-settings` takes a file's settings if they are later than the folder's | `TestADrainSinceTheBackupHidesNoSettings`, `TestKeptSettingsAreTheLatestAtHand`, `TestADrainHoldsNothingBackFromAnEditedFile` |
 | `deploy-refuses-released-file` | deploy.sh took every file of 14d9d8e for edited | Those have no checksum | It compares their settings with all that the folder has given the node | `TestAnEarlierReleasesFileIsReplacedUnlessItWasEdited` |

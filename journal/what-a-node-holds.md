@@ -39,7 +39,9 @@ An independent tester of upgrades, a model, found a dozen things that an upgrade
 | quic carriers, trunks | handed | clients dial again |
 | tls carriers, handshakes | stay | the same |
 | which exits a carrier uses | rebuilt from its next packet | none |
-| users, verdicts, being burned | handed | rebuilt from new reports |
+| the parcels that it carries for exits | stored | stored |
+| users, verdicts | handed | rebuilt from new reports |
+| being burned | handed | stored |
 | the pace of moves, a hook's failure | stored and handed | stored |
 | logins | stored and handed | stored |
 | ACME's key and certificate | stored; only the head begins a renewal | stored |

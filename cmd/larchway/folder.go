@@ -187,7 +187,7 @@ func catchUp(cmd *cobra.Command) (c contact, err error) {
 		}
 		if len(news.Ousted) > 0 {
 			return c, errors.Join(publish(cmd), fmt.Errorf("these nodes were added with ids that the fleet had already given out, and have been removed: %s. "+
-				"Stop them, add them again, and run this again", strings.Join(news.Ousted, ", ")))
+				"Stop them, remove their files from their servers, add them again, and run this again", strings.Join(news.Ousted, ", ")))
 		}
 		if foreign += news.Foreign; news.Foreign > 0 {
 			continue

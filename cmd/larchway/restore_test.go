@@ -323,3 +323,27 @@ func TestKeptSettingsUndoNothingThatIsSigned(t *testing.T) {
 	relay := d.file("r1.toml").Record.Relay
 	equal(t, "its name and kinds", []any{relay.ServerName, relay.TLSOnly}, []any{"second.example", true})
 }
+
+func TestRetiringANodeOfflineSparesTheTrueHolderOfItsID(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	d.run("node add --role relay --name r2 --addr ~14:17443")
+	restore()
+	d.run("node add --role relay --name r3 --addr ~15:17443 --offline")
+	d.run("node retire --name r3 --offline")
+	d.run("fleet sync")
+	equal(t, "retired", exit.Retired(d.file("r2.toml").ID), false)
+}
+
+func TestUsageIsShownThoughTheFolderCannotCatchUp(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	d, exit := newLiveDesk(t)
+	d.run("user add --name ada")
+	relay := d.file("r1.toml")
+	exit.Add([][]byte{testkit.Must(relay.Move(relay.Spares()[0])).Record.Signed})
+	testkit.FullDisk(t)
+	d.contains("the table", d.run("user usage"), "ada")
+	d.contains("the warning", d.said, "could not be brought up to date")
+}

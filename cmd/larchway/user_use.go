@@ -33,9 +33,7 @@ to the hour. No destination is recorded anywhere. There are tabs between the col
 		if !cmd.Flags().Changed("name") && !cmd.Flags().Changed("names-file") {
 			chosen = (*authority.Authority).UsersInService
 		}
-		if _, err := catchUp(cmd); err != nil {
-			return err
-		}
+		_, behind := catchUp(cmd)
 		var users []authority.User
 		err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) (err error) {
 			users, err = chosen(a)
@@ -47,6 +45,9 @@ to the hour. No destination is recorded anywhere. There are tabs between the col
 		o, err := readFolder(cmd)
 		if err != nil {
 			return err
+		}
+		if behind != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the folder could not be brought up to date, so the use at any exit that it lacks is left out:", behind)
 		}
 		return printUsage(cmd, o, users)
 	})

@@ -34,6 +34,8 @@ type mover struct {
 	pace   pace
 	stored history // what the state folder has of pace
 	burned func(*Relay) bool
+	// wasBurned is the address, if the relay was burned there when it last stopped and nobody has reached it since.
+	wasBurned netip.AddrPort
 
 	heard  atomic.Pointer[fleet.Record] // the relay's latest, from the exits
 	failed atomic.Pointer[failure]      // nil if the relay serves the latest that it knows
@@ -68,6 +70,9 @@ func (m *mover) serve(ctx context.Context) error {
 		m.cfg.Log.Warn("this relay cannot run its move-hook, and so could not move by it", "error", err)
 	}
 	m.stored, m.cfg.withdrawn = m.pace.history, !m.cfg.Process.Succeeds()
+	if !m.cfg.Process.Succeeds() { // which is handed the evidence
+		m.wasBurned = m.pace.Burned
+	}
 	own := ledger.Own(m.cfg.StateDir, m.cfg.Node.Identity)
 	if served, err := m.cfg.Node.Authority.VerifyRecord(m.cfg.Process.Left()); err == nil && served.Key() == m.cfg.Node.Record.Key() && served.Supersedes(own) {
 		own = served
@@ -121,6 +126,7 @@ func (m *mover) review(ctx context.Context) error {
 	if m.relay != nil && !m.pace.Moved.IsZero() && m.relay.served() {
 		m.pace.Served = true
 	}
+	m.noteBurn()
 	m.store(m.pace.history)
 	return m.ensureRunning()
 }
@@ -174,9 +180,24 @@ func checkLocal(ip netip.Addr) error {
 	return probe.Close()
 }
 
+func (m *mover) isBurned() bool {
+	return m.relay != nil && (m.burned(m.relay) || m.wasBurned == m.cfg.Node.Addr())
+}
+
+// noteBurn keeps the verdict for a restart, after which no client that has given the relay up would say so again.
+func (m *mover) noteBurn() {
+	if m.relay != nil && m.relay.served() {
+		m.wasBurned = netip.AddrPort{}
+	}
+	m.pace.Burned = netip.AddrPort{}
+	if m.isBurned() {
+		m.pace.Burned = m.cfg.Node.Addr()
+	}
+}
+
 func (m *mover) moveIfBurned(ctx context.Context) {
 	why := ""
-	if m.relay != nil && m.burned(m.relay) {
+	if m.isBurned() {
 		if err := m.move(ctx); err != nil {
 			why = err.Error()
 		}

@@ -83,3 +83,29 @@ func TestMovesUseSparesAndThenTheHook(t *testing.T) {
 	stop()
 	testkit.Check(t, <-ended)
 }
+
+func TestABurnedRelayMovesOnceItIsRestartedWithASpare(t *testing.T) {
+	dir, block := t.TempDir(), lease.For(t).Prefix()
+	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
+	defer a.Close()
+	_, exit := holdExit(t)
+	testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "e", Addr: exit}, ""))
+	node := testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: netip.MustParseAddrPort(block + "1:17443")}, ""))
+	m := newMover(Config{Node: node, StateDir: dir})
+	m.burned = func(*Relay) bool { return true }
+	testkit.Check(t, m.start(node))
+	testkit.Check(t, m.review(t.Context()))
+	m.relay.Close()
+
+	spare := netip.MustParseAddrPort(block + "2:17443")
+	node = testkit.Must(a.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.Spares, s.Settings.DrainTime = []netip.AddrPort{spare}, time.Second
+		return nil
+	}))
+	ctx, stop := context.WithCancel(t.Context())
+	m, ended := newMover(Config{Node: node, StateDir: dir}), make(chan error)
+	go func() { ended <- m.serve(ctx) }()
+	testkit.Eventually(t, "it has moved", func() bool { return m.current.Load() != nil && m.current.Load().Addr() == spare })
+	stop()
+	testkit.Check(t, <-ended)
+}

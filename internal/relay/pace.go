@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"path/filepath"
 	"time"
 
@@ -43,6 +44,8 @@ type history struct {
 	Moved  time.Time `json:"moved"`  // zero until the relay has moved
 	Served bool      `json:"served"` // a client has reached it since
 	Idle   int       `json:"idle"`   // addresses in a row that were left unused
+
+	Burned netip.AddrPort `json:"burned"` // its address, while it is
 
 	Failure string        `json:"failure"`
 	Failed  time.Time     `json:"failed"`

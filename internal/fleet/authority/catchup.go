@@ -79,14 +79,14 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 		}
 		var entries []*Node
 		switch {
-		case ours != nil && ours.State == fleet.Retired:
-			continue
 		case base == nil || !sameNode(base.Record, r):
 			if entries, err = a.welcome(r, ours); err != nil {
 				return news, err
-			} else if ours != nil {
+			} else if ours != nil && ours.State != fleet.Retired {
 				news.Ousted = append(news.Ousted, ours.Name)
 			}
+		case ours.State == fleet.Retired:
+			continue
 		case r.Supersedes(ours.Record):
 			entries = []*Node{ours.learn(r, ours)}
 		default:
