@@ -23,4 +23,4 @@ a retired exit, which keeps the key, the secrets of later relays. A seal for eac
 **What remains.** If every exit loses its disk while no relay that runs has the parcels, the only copy is in the authority's folder, which is offline: no node can tell that from a new network
 (`TestARevocationOutlivesTheDisksOfAllNodes`). A relay has a new record within 2.5 s. Sessions that were admitted meanwhile end when the record comes.
 
-**Tests.** `TestRelaysBringBackWhatEveryExitHasLost`, `TestARelayCarriesARevocationToAnExitThatIsCutOff`, `TestARelayThatStartsLateHandsOverBeforeItServes`, `TestAColdStartGivesRelaysTheirSay`, `TestADamagedParcelIsReplaced`.
+**Tests.** `TestRelaysBringBackWhatEveryExitHasLost`, `TestARelayCarriesARevocationToAnExitThatIsCutOff`, `TestARelayThatStartsLateHandsOverBeforeItServes`, `TestAColdStartGivesRelaysTheirSay`, `TestADamagedParcelIsReplaced`, `TestARelayStoresNoParcelDuringAnUpgrade`.

@@ -17,7 +17,7 @@ import (
 // A depot is where a relay keeps its parcels, which it cannot read, as a file each.
 type depot struct {
 	dir    string
-	saving sync.Mutex // orders the writes
+	saving sync.Mutex // held for the writes, and while the state folder is lent
 
 	mu      sync.Mutex
 	parcels [ledger.Buckets]parcel

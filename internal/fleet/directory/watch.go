@@ -109,9 +109,17 @@ func (w *Watcher) Heard() <-chan struct{} { return w.heard }
 // Saved is as ledger.Ledger's.
 func (w *Watcher) Saved() error { return w.ledger.Saved() }
 
-// Lend and Reclaim are as ledger.Ledger's.
-func (w *Watcher) Lend()    { w.ledger.Lend() }
-func (w *Watcher) Reclaim() { w.ledger.Reclaim() }
+// Lend is as ledger.Ledger's. It waits for the disk now, so that Yield need not while packets wait.
+func (w *Watcher) Lend() {
+	w.ledger.Lend()
+	w.depot.saving.Lock()
+}
+
+// Reclaim undoes Lend.
+func (w *Watcher) Reclaim() {
+	w.depot.saving.Unlock()
+	w.ledger.Reclaim()
+}
 
 // An Estate is what a Watcher leaves to the relay's next process.
 type Estate struct {

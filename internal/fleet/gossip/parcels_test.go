@@ -123,6 +123,30 @@ func TestARelayCarriesARevocationToAnExitThatIsCutOff(t *testing.T) {
 	}
 }
 
+// A write that was under way as the relay hands over would stall its clients.
+func TestARelayStoresNoParcelDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.startFleet(2)
+	testkit.Must(r.Revoke(7))
+	r.publish()
+	rl := &relay{dir: t.TempDir()}
+	w := r.watch(r.add(fleet.RoleRelay), rl.dir)
+	r.await("it has stored one", func() bool { return len(rl.parcelFiles()) == 1 })
+	w.Lend()
+	before := testkit.Must(os.ReadFile(rl.parcelFiles()[0]))
+	changed := func() bool {
+		return len(rl.parcelFiles()) > 1 || !bytes.Equal(testkit.Must(os.ReadFile(rl.parcelFiles()[0])), before)
+	}
+	testkit.Must(r.Revoke(8))
+	r.publish()
+	if time.Sleep(2 * directory.AnnounceInterval); changed() {
+		t.Error("it has written to a folder that is lent")
+	}
+	w.Reclaim()
+	r.await("it stores the rest", changed)
+}
+
 func TestADamagedParcelIsReplaced(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
