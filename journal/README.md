@@ -126,6 +126,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The client's state folder and event log](client-state-folder.md)
 - [List entries that were misread, and an exact rule that was overridden](lists-misread.md)
 - [Rules that were swallowed without a word](rules-that-were-swallowed.md)
+- [`connect` sometimes closed its own socket](connect-closed-its-own-socket.md)
 
 ### The whole device
 
@@ -157,6 +158,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Full relays kept a client out after they had room](full-relays.md)
 - [Only twelve exits were ever asked](thirteenth-exit.md)
 - [The status blamed the wrong thing](false-states.md)
+- [A primary that had just come back was left](a-primary-that-returns.md)
+- [A new link, given before any session, served nothing](relink-before-a-session.md)
 
 ### Exits
 
@@ -174,6 +177,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Accounts could use up the exit's ports to one site](ports-to-one-site.md)
 - [A flood of Hellos could keep relays from an exit](a-flood-of-trunk-hellos.md)
 - [Datagrams that were dropped counted against the quota](dropped-datagrams-billed.md)
+- [A copy stayed at a standby that no relay reached](a-standby-that-nobody-reaches.md)
+- [Drains that left clients with nothing](drains-with-nowhere-to-go.md)
 
 ### Upgrades and relays
 
@@ -187,6 +192,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A repeated login and an expired certificate passed](repeated-logins.md)
 - [A relay's site broke, leaked or kept it from starting](broken-cover-sites.md)
 - [A retired relay was dialled, a live one called down, and a file not emptied](relays-that-nobody-mentions.md)
+- [An exit that was cut off, or had lost its disk, admitted revoked accounts](revocations-by-relay.md)
+- [What the fixes of growth, moves and upgrades had broken or missed](growing-moving-and-upgrading-further.md)
 
 ### The operator's commands
 
@@ -199,3 +206,14 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [`fleet status` called dead relays ok, and live ones down](what-status-can-know.md)
 - [Two commands in a pipe hung, and flags were taken twice](commands-in-a-pipe.md)
 - [A stale pin, a false count, and a monitor that died with its exits](small-operator-faults.md)
+- [What the fixes of restores and of deploy.sh had missed](restoring-and-deploying-further.md)
+
+### Tests and the checker
+
+- [The checker asked less than the contract](clauses-that-asked-less.md)
+- [Tests that ran the checker and dropped its verdicts](verdicts-that-nobody-read.md)
+- [The tests of the five minutes spared TCP its loss](tcp-without-loss.md)
+- [The exit's tests asked again without limit](asking-without-limit.md)
+- [TestExpiry failed one time in 25](an-expiry-after-a-lost-dial.md)
+- [Tests picked a port, and bound it later](ports-picked-and-bound-later.md)
+- [Tests that failed now and then](tests-that-failed-now-and-then.md)
