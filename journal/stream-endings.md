@@ -58,3 +58,6 @@ minutes of a shut window, and the stream is then reset as `aborted`.
 
 `client/fronts_linux_test.go`, `TestASocketStaysOpenUntilItsApplicationHasEverything` and
 `TestWhatHadArrivedCanBeReadAfterTheClientIsClosed`.
+
+The tests of the losses were run on the code of 14d9d8e, and fail there. The steady reader's,
+`TestASlowReaderThatWritesToACutStreamGetsWhatArrived`, needs `LARCHWAY_LONG`.
