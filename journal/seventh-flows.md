@@ -21,3 +21,6 @@ Tests: `TestFlowsThatMovedJustBeforeAKillAreCounted`, `TestSeedsThatOnceFailed`.
 
 After such a restart the client also missed promised dials, since it had saved its doubts as certain flows. They are now saved as `hearsay`, a new list in gate.json that older clients read as certain. It binds until the new process has an outage of its own.
 Test: `TestHearsayHoldsAPromisedDialBackOnlyUntilAnOutage`.
+
+An independent tester of the clients, a model, found another (`no-dial-after-last-carrier`). A dial from the second before an outage was taken for its first, although the outage had ended that dial at once.
+The next came 28 s later. Such a dial now serves only while it lasts. `TestAnOutageThatEndsADialHasAnother` shows it.

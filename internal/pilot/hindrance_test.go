@@ -162,3 +162,19 @@ func TestADialOnASlowLinkIsGivenTimeForItsAnswer(t *testing.T) {
 		return w.mustFetch(1000, 12*second)
 	})
 }
+
+// That dial is given up as the outage begins, so it cannot be the one that is promised.
+func TestAnOutageThatEndsADialHasAnother(t *testing.T) {
+	for _, after := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond, second} {
+		t.Run(after.String(), func(t *testing.T) {
+			seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+				w.fetch(endless)
+				w.until(10*second, "fourth dial", func() bool { return w.count(report.Dial) == 4 })
+				w.Run(after)
+				w.fault("reset")
+				w.until(second, "outage", func() bool { return w.count(report.SessionWaiting) > 0 })
+				return w.until(1500*time.Millisecond, "dial", func() bool { return w.count(report.Dial) > 4 })
+			})
+		})
+	}
+}

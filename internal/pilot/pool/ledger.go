@@ -207,8 +207,11 @@ func (p *Pool) quietAt(now Time, c *Carrier) (at Time) {
 	return at
 }
 
-// Undialled reports whether an outage has yet to have its first dial.
-func (p *Pool) Undialled() bool { return p.outage && p.lastDial < p.began-underWay }
+// Undialled reports whether an outage has yet to have its first dial. One from just before it serves while it lasts.
+func (p *Pool) Undialled() bool {
+	serves := p.lastDial >= p.began-underWay && p.Any(func(c *Carrier) bool { return c.State == Dialing })
+	return p.outage && p.lastDial < p.began && !serves
+}
 
 // Promised returns the latest time for the next dial, while no relay answers.
 func (p *Pool) Promised() Time {
