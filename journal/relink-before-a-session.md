@@ -8,3 +8,8 @@ Once the network was back it logged `session_started`, and then answered no requ
 **Fix.** A session that no exit has accepted has no path to detach, so only its search begins anew. That costs nothing.
 
 **Test.** `TestALinkThatIsGivenBeforeAnySessionServes`.
+
+## Two links, the second refused
+
+The same tester gave a good link and then a revoked one in an outage (`relink-goes-back-too-far`). The client went back to its first link, and forgot the good one, since it kept only a link that an exit had accepted.
+It now tries those that were replaced before any verdict, the last first. `TestARevokedLinkGivesWayToOneThatWasNeverTried` shows it.

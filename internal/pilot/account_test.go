@@ -74,3 +74,17 @@ func TestALinkThatIsGivenBeforeAnySessionServes(t *testing.T) {
 		return w.mustFetch(1000, 30*second)
 	})
 }
+
+func TestARevokedLinkGivesWayToOneThatWasNeverTried(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.busy()
+		w.relink(false)
+		good := w.Pilot.Invite()
+		w.relink(true)
+		took := w.mustFetch(1000, 10*second)
+		if given, err := w.Pilot.InviteVerdict(); !given || !errors.Is(err, pilot.ErrInviteRefused) || w.Pilot.Invite() != good {
+			t.Errorf("the verdict is %t, %v, and the link is of account %v", given, err, w.Pilot.Invite().Account.ID)
+		}
+		return took
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/fleet"
@@ -17,6 +18,8 @@ type trial struct {
 	link    *fleet.Invite // nil if there is none
 	proven  *fleet.Invite // to go back to
 	verdict error         // of the last
+	// untried were replaced before any exit had its say, and come before proven, the last first.
+	untried []*fleet.Invite
 }
 
 // SetInvite takes another link to the same network. Open streams go on.
@@ -30,7 +33,8 @@ func (p *Pilot) SetInvite(now Time, invite *fleet.Invite) error {
 	if invite.Account.ID == p.trial.proven.Account.ID {
 		p.trial = trial{proven: invite}
 	} else {
-		p.trial = trial{link: invite, proven: p.trial.proven}
+		done := func(i *fleet.Invite) bool { return i == nil || i.Account.ID == invite.Account.ID }
+		p.trial = trial{link: invite, proven: p.trial.proven, untried: slices.DeleteFunc(append(p.trial.untried, p.trial.link), done)}
 	}
 	p.sessions.FollowAccount(now)
 	p.relaysRenewed("new link")
@@ -47,11 +51,16 @@ func (p *Pilot) planTrial(now Time) {
 	switch lead, t := p.sessions.Lead(), p.trial; {
 	case t.link == nil:
 	case lead.Started():
-		p.trial = trial{proven: t.link}
+		p.trial = trial{proven: t.link, verdict: t.verdict}
 	case lead.Refused():
 		refusal := fmt.Errorf("%w: %s", ErrInviteRefused, p.sessions.Refusal())
-		_ = p.SetInvite(now, t.proven) // it fails only if the client is stopping
-		p.trial = trial{proven: t.proven, verdict: refusal}
+		back := t.proven
+		if n := len(t.untried); n > 0 {
+			back = t.untried[n-1]
+		}
+		p.trial.link = nil
+		_ = p.SetInvite(now, back) // it fails only if the client is stopping
+		p.trial.verdict = cmp.Or(t.verdict, refusal)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // NewInvite returns a link like the client's, to another account.
 func (s *Stage) NewInvite() *fleet.Invite {
 	invite := *s.Invite
-	invite.Account = fleet.Account{ID: s.Invite.Account.ID + 1}
+	invite.Account = fleet.Account{ID: s.Pilot.Invite().Account.ID + 1}
 	invite.Token, invite.Key = s.w.signer.SignToken(invite.Account), s.w.signer.AccountKey(invite.Account.ID)
 	return &invite
 }

@@ -1,0 +1,13 @@
+# The only relay's tls carrier was closed for its own successor
+
+Found by an independent tester of outages, a model (`lone-tls-stall`). With one relay, no UDP, a round trip of 300 ms and 30% loss in fades, a download stood for up to 32 s.
+
+**Cause.** TCP at that loss is silent for seconds, so the carrier was abandoned. A relay could have only one carrier, and the dial that followed closed it. Each new handshake took up to 7 s, and some failed.
+
+**Fix.** If every relay has a carrier and there is room for one more, a failed tls carrier stays open beside the dial to its relay. Whichever works first ends the other.
+
+**What is left.** The case still fails. Its first stall of over 5 s lasted 5.1 to 8.3 s in six runs, against 5.4 to 23.7 s in four of five before. In those that were traced with `ss`, one kernel's TCP sat through several timeouts with a window of one segment.
+
+**Cost.** That relay may hold two connections of one client for the length of a dial.
+
+**Tests.** `TestTheOnlyRelaysSilentTLSCarrierIsKeptBesideItsSuccessorsDial` fails without it. `TestTheOnlyRelaysFrozenTLSCarrierIsClosedOnceItsSuccessorIsUp` covers the other outcome.
