@@ -1,0 +1,49 @@
+package pilot_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/lab/sim"
+	"larchway.example/larchway/internal/pilot"
+)
+
+// Six flows a minute must cover a dead link, blocked relays and blocked UDP, which all look alike.
+func TestServiceReturnsSoonWhileSomeRelayWorks(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, "at 30% loss, service can stop for one to three minutes when most relays are blocked at once, or UDP is")
+	const limit = 20 // seconds
+	for _, row := range sim.Rows {
+		if !slices.Contains([]string{"blocked-8", "blocked-10", "udp-blocked"}, row.Name) {
+			continue
+		}
+		for seed := range uint64(10) {
+			score, err := row.Try(seed+1, false, sim.Options{})
+			testkit.Check(t, err)
+			if worst := slices.Max(score.Samples[sim.Stall]); worst > limit {
+				t.Errorf("%s, seed %d: a stream stood for %.0f s", row.Name, seed+1, worst)
+			}
+		}
+	}
+}
+
+func TestAClientThatSavesDataAbandonsAFrozenSpare(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, "with --save-data, a spare that freezes beside a trickle is not abandoned within 3 s")
+	w := newWorld(t, "clean", 1)
+	w.SaveData = true
+	w.Restart()
+	w.Run(70 * second)
+	for at := time.Duration(0); at < 30*second; at += second {
+		w.After(at, func() { w.fetch(100) })
+	}
+	w.Run(10 * second)
+	links := w.Pilot.Links()
+	spare := links[slices.IndexFunc(links, (*pilot.Link).Held)]
+	w.fault(fmt.Sprint("freeze relay=", spare.Addr()))
+	w.until(3*second, "abandonment", func() bool { return givenUp(spare) })
+}

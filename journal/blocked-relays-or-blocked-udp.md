@@ -1,0 +1,24 @@
+# A minute without service, though relays work
+
+Found by `lab scorecard`. When all carriers fall silent together, the cause may be a dead link, blocked relays or blocked UDP. Nothing tells them apart until some dial is answered. **This is not fixed.**
+
+| Row, on `lossy`; 80 seeds from 7001 | Seconds |
+|---|---|
+| `blocked-8`, a fetch's p90 | 26 |
+| `blocked-10`, the same | 128 |
+| `udp-blocked`, a stall's median and p90 | 63, 112 |
+
+The traces show no place in the gate that goes unused. Of a minute's six, three go to quick dials, two to the flow that probes for the link's return, and one to the dial that is promised after 29 s.
+A tls dial passes 30% loss half the time, and takes a second place if it repeats its SYN.
+
+So each gain is another row's loss, as [the ledger](ledger.md#the-price) measured for other orders of the dials. Giving the probe's places to tls dials would leave a blackout unnoticed for up to 30 s after its end, where it is now 1 to 3 s. That was not built.
+The times of 9fcb6a9 came from not counting probes and repeats, which broke the limit.
+
+Test, expected to fail: `TestServiceReturnsSoonWhileSomeRelayWorks`.
+
+## Abandoning a frozen carrier
+
+The three seconds were measured again for a lone tls carrier on real processes, frozen upwards 0.2 to 4 s after a throttle with 2 s of queue, at no loss and at 20%. All 46 were abandoned within 2.85 s.
+
+With `--save-data` a spare is not watched beside a trickle, since that watch is nearly all of the data that the option saves. `TestAClientThatSavesDataAbandonsAFrozenSpare` is expected to fail.
+Behind a proxy that ends TCP, on a lossy link, the carrier may still vouch for a connection that is frozen beyond the proxy. That comes from reading the code, and was not measured.
