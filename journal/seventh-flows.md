@@ -24,3 +24,25 @@ Test: `TestHearsayHoldsAPromisedDialBackOnlyUntilAnOutage`.
 
 An independent tester of the clients, a model, found another (`no-dial-after-last-carrier`). A dial from the second before an outage was taken for its first, although the outage had ended that dial at once.
 The next came 28 s later. Such a dial now serves only while it lasts. `TestAnOutageThatEndsADialHasAnother` shows it.
+
+## When the limit and a promised dial collide
+
+Found by `lab chaos` with 500 clients (seed 94011), and by `lab sim outage --seed 92000168`. A NAT changed the address in a blackout, and moved the flow that probed and another. The new carrier then froze.
+No doubt could put off the dial that this next outage promised, and that was the seventh flow.
+
+The limit now wins. Once a probing flow is known to have been left behind by a change, and the client has opened four others, all doubts bind. With that flow the censor has counted five, and no dial is promised.
+
+If the flow did not in fact move, a promised dial is late. In `TestANewAddressDuringABlackoutBreaksNoLimit` that was 2 runs of 24 on `hostile`, by 5 and 8 s, and none of 72 on other networks.
+Letting doubts bind after any known change made that 4 of 24. `TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit` shows the fix, and `TestAnOutageSoonAfterANewAddressHasItsPromisedDial`, expected to fail, its cost.
+
+## A second change that passed for a lie
+
+In `lab sim weather --seed 92000499` a carrier was dialled just after a change, and before the others had noticed it. It had never moved, so at the next change it seemed to refute their relays.
+An idle client closed three sound carriers and showed four new flows. A carrier that is on the address to which another moved is now no witness against it. The seed is in `TestSeedsThatOnceFailed`.
+
+## What is left
+
+| Case | Why |
+|---|---|
+| The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
+| A NAT changes the address twice within a second of an outage's probe | That flow then looks new twice, under a second apart. It was seen once in four chaos runs, and has no test |

@@ -53,6 +53,7 @@ type counted struct {
 	// doubt: a flow that it may well not have counted at all.
 	since   Time
 	hearsay bool // see Count
+	moved   bool // a NAT made it, at some time between since and date
 }
 
 const never Time = math.MinInt64 / 2
@@ -93,6 +94,18 @@ func (g *Gate) Room(from Time) Time {
 	}
 	slices.SortFunc(sure.dials, func(a, b counted) int { return cmp.Compare(b.since, a.since) })
 	return max(from, sure.dials[roomLimit-1].since+roomWindow)
+}
+
+// RoomTaken reports whether a moved flow may have taken the last of the Room: one that
+// was charged, or if unseen is set, one that is only a doubt.
+func (g *Gate) RoomTaken(now Time, unseen bool) bool {
+	opened, moved := 0, unseen
+	for _, d := range g.recent(now) {
+		if moved = moved || d.moved; !d.moved && !d.doubt() {
+			opened++
+		}
+	}
+	return moved && opened+1 >= roomLimit
 }
 
 // Latest returns the date of the last flow that is no doubt, if there is one.
@@ -150,7 +163,9 @@ func (g *Gate) Refund(p Pass) { g.remove(p) }
 
 // Charge counts a flow that appeared without the gate's leave at some time
 // since then, as when a NAT gives a carrier a new address.
-func (g *Gate) Charge(now, since Time) { g.add(now, counted{date: now, since: since}) }
+func (g *Gate) Charge(now, since Time) {
+	g.add(now, counted{date: now, since: since, moved: since < now})
+}
 
 // Doubt takes back the certainty of a flow that was charged at that time.
 func (g *Gate) Doubt(charged Time) {

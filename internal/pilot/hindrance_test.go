@@ -178,3 +178,22 @@ func TestAnOutageThatEndsADialHasAnother(t *testing.T) {
 		})
 	}
 }
+
+// The flow that probed has moved twice, so the censor has counted more than the client knows for certain.
+func TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		w.fault("blackout for=100s")
+		w.Run(80 * second)
+		w.Rebind()
+		w.Run(10 * second)
+		w.Rebind()
+		w.fault("freeze") // so that the old flow never says so
+		for w.Run(10 * second); w.Now < 5*time.Minute; w.Run(second / 10) {
+			if w.delivering() > 0 {
+				w.fault("freeze")
+			}
+		}
+		return 0
+	})
+}

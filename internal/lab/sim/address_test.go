@@ -23,19 +23,35 @@ func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 	for _, network := range []string{"clean", "lossy", "hostile", "tcp-only"} {
 		t.Run(network, func(t *testing.T) {
 			t.Parallel()
-			blackout := func(w *world, c *client) {
-				d := w.between(8*second, minute)
-				c.censor("blackout", "", d)
-				w.schedule(d-second, c.rebind)
+			open := ""
+			if network == "hostile" {
+				open = "recovery.first" // see the next test
 			}
-			for _, light := range []habit{idle, {}} {
-				s := anyTime(network, []habit{light, steady, light}, blackout)
-				s.length = 3 * minute // its end brings every user back
-				if sum := sweep(t, s, 12, Options{}); sum.Counts.Forgiven > 0 && light == (habit{}) {
-					t.Error(sum.Counts)
-				}
-			}
+			rebindInABlackout(t, network, open)
 		})
+	}
+}
+
+// The client cannot tell whether the flow that probed has moved, and P5 comes first.
+func TestAnOutageSoonAfterANewAddressHasItsPromisedDial(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, "after a change of address in an outage, another outage within the minute can have its first dial late, to be sure of the limit of six")
+	rebindInABlackout(t, "hostile", "")
+}
+
+func rebindInABlackout(t *testing.T, network, openClause string) {
+	blackout := func(w *world, c *client) {
+		d := w.between(8*second, minute)
+		c.censor("blackout", "", d)
+		w.schedule(d-second, c.rebind)
+	}
+	for _, light := range []habit{idle, {}} {
+		s := anyTime(network, []habit{light, steady, light}, blackout)
+		s.length = 3 * minute // its end brings every user back
+		if sum := sweepBut(t, openClause, s, 12, Options{}); sum.Counts.Forgiven > 0 && light == (habit{}) {
+			t.Error(sum.Counts)
+		}
 	}
 }
 

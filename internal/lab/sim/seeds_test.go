@@ -10,10 +10,10 @@ import (
 // A seed goes another way once the client does, so these keep only a part of their faults in reach.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for scenario, seeds := range map[string][]uint64{
-		"weather": {88000892, 88001577, 88001531, 55001695},
+		"weather": {88000892, 88001577, 88001531, 55001695, 92000499},
 		"censor":  {88001819, 88000716, 500371, 601280},
 		"chaos":   {88000101, 88001246, 84000754, 600168},
-		"outage":  {500560, 600099},
+		"outage":  {500560, 600099, 92000168},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(scenario, " ", seed), func(t *testing.T) {

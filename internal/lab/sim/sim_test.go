@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,12 +25,20 @@ func run(t *testing.T, s Scenario, seed uint64, o Options) Result {
 // sweep fails the test for each seed that breaks a promise.
 func sweep(t *testing.T, s Scenario, seeds int, o Options) Summary {
 	t.Helper()
+	return sweepBut(t, "", s, seeds, o)
+}
+
+// sweepBut is sweep for a story in which a known issue breaks one clause.
+func sweepBut(t *testing.T, clause string, s Scenario, seeds int, o Options) Summary {
+	t.Helper()
 	sum, err := Sweep(t.Context(), s, 1, seeds, 1, o)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, f := range sum.Failures {
-		t.Errorf("%s --seed %d: %v", s.Name, f.Seed, f.Broken)
+		if slices.ContainsFunc(f.Broken, func(err error) bool { return clause == "" || !strings.Contains(err.Error(), clause) }) {
+			t.Errorf("%s --seed %d: %v", s.Name, f.Seed, f.Broken)
+		}
 	}
 	return sum
 }

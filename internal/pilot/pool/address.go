@@ -45,6 +45,15 @@ func (p *Pool) leftBehind(e *exposure) bool {
 	return e.sure < p.address.changed && e.public != p.address.public
 }
 
+// DoubtsBind reports whether even a promised dial must wait for the doubts. A flow that kept
+// probing while the address changed has most likely moved, and with it no dial is promised.
+func (p *Pool) DoubtsBind(now Time) bool {
+	probed := func(e *exposure) bool {
+		return e.unexcused() && e.unexcusedAt != Never && e.public.IsValid() && p.leftBehind(e)
+	}
+	return p.Gate.RoomTaken(now, len(p.exposures(now, nil, probed)) > 0)
+}
+
 // Moved takes a relay's word that c has a new address, which comes sooner than a pong's.
 func (p *Pool) Moved(now Time, c *Carrier, payload []byte) {
 	token, source, ok := carrier.ParsePong(payload)
@@ -112,7 +121,8 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	first, last := c.movedAt, c.lastMove
 	steady := func(o *Carrier) bool {
 		between := o.answeredAt < first && first < o.ponged || o.answeredAt < last && last < o.ponged
-		return o != c && o.Alive() && between && (o.lastMove == 0 || o.lastMove < first-natTimeout)
+		agrees := c.former.IsValid() && o.public == c.source.Addr() && o.public != c.former.Addr() // it was dialled after the change that moved c
+		return o != c && o.Alive() && !agrees && between && (o.lastMove == 0 || o.lastMove < first-natTimeout)
 	}
 	if c.moves, c.lastMove = c.moves+1, now; c.moves > 1 && p.Any(steady) {
 		c.sure = now
