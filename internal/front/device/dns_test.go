@@ -78,14 +78,14 @@ func TestStandInsOutlastARestart(t *testing.T) {
 		before.assign(fmt.Sprint(i, ".test"))
 		before.lookUp(kept)
 	}
-	lastName := fmt.Sprint(10*maxNames-1, ".test")
-	last := before.assign(lastName)
+	lateName := fmt.Sprint(10*maxNames-960, ".test")
+	late := before.assign(lateName)
 	if n := strings.Count(string(testkit.Must(os.ReadFile(path))), "\n"); n > maxLines+2 {
 		t.Errorf("the file has %d lines", n)
 	}
 	testkit.Check(t, after.keepIn(path, noise(32)))
 	defer after.close()
-	for addr, want := range map[netip.Addr]string{kept: "kept.test", last: lastName} {
+	for addr, want := range map[netip.Addr]string{kept: "kept.test", late: lateName} {
 		if name, _ := after.lookUp(addr); name != want {
 			t.Errorf("%v leads to %q, want %s", addr, name, want)
 		}

@@ -1,6 +1,7 @@
 package ways
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"os"
@@ -80,10 +81,12 @@ func TestACtrlCThatArrivesTwiceStillRestoresTheNetwork(t *testing.T) {
 		_ = c.Process.Signal(os.Interrupt) // it may have ended by now
 		time.Sleep(2 * time.Millisecond)
 	}
-	testkit.Eventually(t, "the kill switch is off", func() bool {
-		state, _ := c.Host.Output(t.Context(), c.Binary, "kill-switch")
-		return string(state) == "off\n"
-	})
+	ctx, cancel := context.WithTimeout(t.Context(), testkit.Patience)
+	defer cancel()
+	testkit.Check(t, c.AwaitEnd(ctx))
+	if state, _ := c.Host.Output(t.Context(), c.Binary, "kill-switch"); string(state) != "off\n" {
+		t.Errorf("the kill switch is %s", state)
+	}
 }
 
 func TestOneServerByTwoNamesSeesOnePort(t *testing.T) {
