@@ -197,3 +197,14 @@ func TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit(t *testing.T) {
 		return 0
 	})
 }
+
+// It has one place left in the gate, and the exit's probes keep showing that its flow has not moved.
+func TestAYoungClientIsBackSoonAfterItsUplinkIs(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(10 * second)
+		w.fault("blackout dir=up for=15s")
+		w.Run(15 * second)
+		return w.mustFetch(1000, 3*second)
+	})
+}

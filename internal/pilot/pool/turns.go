@@ -188,7 +188,7 @@ func (p *Pool) knock(now Time, c *Carrier) {
 		return
 	}
 	if p.keepsComing(now, c) {
-		c.first = now
+		c.exposure.first = now
 	}
 	if p.admitsAt(now, c) <= now && !p.Any(func(o *Carrier) bool { return o.State == Dialing }) {
 		p.expose(now, c)
