@@ -17,6 +17,9 @@ A client that was killed in use and returns on another address has two dials in 
 
 Tests: `TestFlowsThatMovedJustBeforeAKillAreCounted`, `TestSeedsThatOnceFailed`.
 
+A reviewer of the tests, a model, found that none covered the second row. `TestADialsRepeatsKeepTheLimitAfterAReset` and `TestADialsRepeatsKeepTheLimitWhereEveryFlowFreezes` now change the address under such a dial.
+The second showed one more fault: where the gate had room, the dial repeated within a second, and so could be two flows 0.6 s apart. It now waits that second, as an outage's other dials do.
+
 ## Dials that were missed
 
 After such a restart the client also missed promised dials, since it had saved its doubts as certain flows. They are now saved as `hearsay`, a new list in gate.json that older clients read as certain. It binds until the new process has an outage of its own.
@@ -33,6 +36,7 @@ No doubt could put off the dial that this next outage promised, and that was the
 The limit now wins. Once a probing flow is known to have been left behind by a change, and the client has opened four others, all doubts bind. With that flow the censor has counted five, and no dial is promised.
 
 If the flow did not in fact move, a promised dial is late. In `TestANewAddressDuringABlackoutBreaksNoLimit` that was 2 runs of 24 on `hostile`, by 5 and 8 s, and none of 72 on other networks.
+Of 1,200 seeds of `lab sim outage`, 7 missed a dial and none broke the limit, where of another 1,200 before, one broke the limit and none missed a dial.
 Letting doubts bind after any known change made that 4 of 24. `TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit` shows the fix, and `TestAnOutageSoonAfterANewAddressHasItsPromisedDial`, expected to fail, its cost.
 
 ## A second change that passed for a lie

@@ -32,7 +32,8 @@ func TestPolicies(t *testing.T) {
 		{"route", sim.Stall, 3, 12, 0.1},
 		{"dead-uplink", sim.Stall, 5, 12, 0.2},
 		{"late-route", sim.Recovery, 3, 12, 0.1},
-		{"tcp-reset", sim.Stall, 12, 32, 0.65}, // the sixth dial of a minute may not repeat its SYN
+		{"tcp-reset", sim.Stall, 12, 160, 0.55}, // the sixth dial of a minute may not repeat its SYN
+		{"tcp-reset", sim.Stall, 60, 40, 0.1},
 		{"throttled", sim.HalfRate, 20, 4, 0.25},
 		{"slow-link", sim.Dials, 0, 4, 0.25},
 		{"chat", sim.Data, 5.5, 4, 0},

@@ -58,11 +58,10 @@ func (s *Situation) trickle() want {
 		w.notBefore = h.last + min((budget.Refills(s.Now)-h.last)/time.Duration(free+1), dial.Window/dial.Limit)
 	}
 	if s.Pool.Outage() {
-		repeats := pool.Use{Dial: true, Sends: shortDial}
 		if s.Pool.Lossy() {
-			w.notBefore = s.Pool.AffordsAt(max(s.Now, w.notBefore), repeats)
+			w.notBefore = s.Pool.AffordsAt(max(s.Now, w.notBefore), pool.Use{Dial: true, Sends: shortDial})
 		}
-		w.notBefore, w.Dial.Patient = min(w.notBefore, s.Pool.Promised()), !s.Pool.Affords(s.Now, repeats)
+		w.notBefore, w.Dial.Patient = min(w.notBefore, s.Pool.Promised()), true // an earlier repeat could be a new flow within the second
 	}
 	return w
 }
