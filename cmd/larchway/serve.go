@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/internal/base/spool"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/upgrade"
@@ -29,7 +30,9 @@ func nodeCommand(cmd *cobra.Command, role fleet.Role, settings []string, run fun
 		if *config == "" || *stateDir == "" {
 			return errors.New("both --config and --state are required")
 		}
-		c := upgrade.Config{StateDir: *stateDir, Release: release(), Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		log := spool.New(cmd.ErrOrStderr())
+		defer log.Close()
+		c := upgrade.Config{StateDir: *stateDir, Release: release(), Log: slog.New(slog.NewTextHandler(log, nil))}
 		return upgrade.Run(cmd.Context(), c, func(ctx context.Context, p *upgrade.Process) error {
 			node, err := nodefile.Load(*config, role)
 			if err == nil {
