@@ -9,6 +9,11 @@
 | `TestADoubtHoldsAPlaceAndPutsOffNoPromisedDial` | Once | Saving took over a second, which the loaded gate rightly counts | The bound allows for the time that has passed |
 | `TestStrainedExitsDoNotFloodTheFewThatAreOpen` | Once | The exit's strain lapsed during the count | Only decisions made under strain are counted |
 | Three tests of the record of ports | Once each | Two runs on one machine used the same fixed UDP ports | Each run claims a range of its own |
+| `TestNoFlowGetsAnEarlierFlowsDatagrams` | Once | It opened flows faster than the disk recorded their ports | Every flow of these tests waits for that |
+| `TestACtrlCThatArrivesTwiceStillRestoresTheNetwork` | Once | The bed was not told of the signal, and took a quick end for a crash | It awaits the end, and requires a clean one |
+| `TestTheHeapGrowsIntoTheRegion` | With `-count 2` | The heap had grown already | It has a process of its own |
+| `lab chaos`, `P5.apart` | In runs of 500 clients | A stream was dated from the proxy's answer, microseconds after the client had woken for it. So the client passed for idle | The history says when the application asked |
+| `lab chaos`, upgrades | 2 of 3 runs on a slow disk | It upgraded a node that was still starting | It waits |
 | `TestAShortChaosKeepsEveryPromise` | Once, by 38 ms | Probably eight networks starting on four cores | CI compiles, and runs the tests that take every core, before those that keep time |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 

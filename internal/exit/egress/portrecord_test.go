@@ -74,11 +74,11 @@ func start(t testing.TB, e *Egress, k *keeper) *Egress {
 	return e
 }
 
-// narrowClaim is a TCP port that keeps other runs of these tests from the 200 UDP ports that begin there.
+// narrowClaim is a TCP port that keeps other runs of these tests from the 400 UDP ports that begin there.
 // They are above those that Linux hands out.
 var narrowClaim = sync.OnceValue(func() *net.TCPListener {
-	for port := 61600; ; port += 200 {
-		if l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}); err == nil || port > 65000 {
+	for port := 61600; ; port += 400 {
+		if l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}); err == nil || port > 64700 {
 			return testkit.Must(l, err)
 		}
 	}

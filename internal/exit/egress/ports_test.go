@@ -22,6 +22,7 @@ type call struct {
 
 func place(t *testing.T, e *Egress, account fleet.AccountID, peer *net.UDPConn) call {
 	t.Helper()
+	awaitPorts(t, e)
 	o := &owner{user: User{Account: account}, replies: make(chan []byte, 64)}
 	c := call{drivenFlow: newFlow(e, o)}
 	t.Cleanup(c.Close)

@@ -109,7 +109,16 @@ func (r *run) cut(ctx context.Context, s schedule.Step, t *target) (err error) {
 
 // upgrade leaves alone a node that has as many older processes as it may.
 func (t *target) upgrade(ctx context.Context) error {
-	err := t.Upgrade(ctx, t.Binary)
+	starting, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	var err error
+	// One that has only just been started may not listen yet. The last error stands either way.
+	_ = t.Process.Await(starting, func() error {
+		if err = t.Upgrade(ctx, t.Binary); err != nil && strings.Contains(err.Error(), "can be upgraded in place runs") {
+			return err
+		}
+		return nil
+	})
 	if err != nil && (ctx.Err() != nil || strings.Contains(err.Error(), upgrade.ErrTooMany.Error())) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -144,7 +145,7 @@ func (c *client) surelyIdle(t time.Time) bool {
 		if dest, ok := c.dests[r.Stream.ID]; ok {
 			silences = slices.Concat(silences, dest.Stream.Silences)
 		}
-		return !r.Stream.Start.After(t) && !slices.ContainsFunc(silences, func(s history.Span) bool {
+		return !cmp.Or(r.Stream.Asked, r.Stream.Start).After(t) && !slices.ContainsFunc(silences, func(s history.Span) bool {
 			return !s.From.After(from) && s.To.After(t)
 		})
 	}

@@ -32,6 +32,13 @@ func (s story) lateAlarm(dial float64) {
 	s.say("still there", 1650, "relays_updated")
 }
 
+// wakes has two old flows reappear at 1601 s, just before a stream starts that was asked for at the given time.
+func (s story) wakes(asked float64) {
+	s.stream("third", "fetch", 1601.002, 1602, history.FIN)
+	s["third app"].Stream.Asked = at(asked)
+	s.natChange(1600, 1601, 1601)
+}
+
 // restart has the client start again at 1601 s, and dial at the given time.
 func (s story) restart(dial float64) {
 	s.fault("crash", 1600, 1601, history.Fault{Kind: history.Kill, Role: "client"})
@@ -74,6 +81,9 @@ func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 				s.fault("wipe", 1600, 1600, history.Fault{Kind: history.Wipe, Role: "client"})
 				s["wipe"].Client = "u1"
 			}},
+		"two old flows at once, before an application asked for a stream": {p5Apart,
+			func(s story) { s.wakes(1601.001) },
+			func(s story) { s.wakes(1600.999) }},
 		"a dial to fail over from a partition": {p3NoDial,
 			func(s story) { s.cutOffInstead(1, 5, 6, 7); s.carrier(132, 11, evDial) },
 			func(s story) { s.cutOffInstead(1, 5, 6, 7) }},

@@ -54,6 +54,8 @@ type Stream struct {
 	ID    uint64    `json:"id,string"`
 	Kind  string    `json:"kind,omitempty"` // such as "fetch"; known to the application only
 	Start time.Time `json:"start"`
+	// Asked is when the application began to connect, if that was before Start.
+	Asked time.Time `json:"asked,omitzero"`
 	// Source is the application's own address, which a stream_reset may repeat.
 	Source string `json:"source,omitempty"`
 

@@ -97,6 +97,7 @@ type conn struct {
 // stream opens a stream, hands it to use, closes it and records it. The stream
 // is reset when ctx ends.
 func (u *User) stream(ctx context.Context, kind Kind, use func(conn) error) error {
+	asked := time.Now()
 	raw, err := u.Dial(ctx, "tcp", u.Origin)
 	if err != nil {
 		if ctx.Err() == nil {
@@ -104,7 +105,7 @@ func (u *User) stream(ctx context.Context, kind Kind, use func(conn) error) erro
 		}
 		return err
 	}
-	c := conn{traffic.Open(raw, string(kind)), u.Stats}
+	c := conn{traffic.Open(raw, string(kind), asked), u.Stats}
 	defer context.AfterFunc(ctx, c.Abort)()
 
 	if err = use(c); err == nil {

@@ -203,7 +203,7 @@ func (v *visit) hog(ctx context.Context, s Step) {
 		if err != nil {
 			break
 		}
-		stream := traffic.Open(conn, "hog")
+		stream := traffic.Open(conn, "hog", time.Time{})
 		defer stream.Abort()
 		requests.Go(func() { _ = stream.Request(traffic.Turn{Down: traffic.Endless}) })
 	}

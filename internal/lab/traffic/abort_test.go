@@ -24,7 +24,7 @@ func (c *slowConn) SetLinger(int) error {
 func TestEndWaitsForAnAbortUnderWay(t *testing.T) {
 	near, _ := net.Pipe()
 	conn := &slowConn{Conn: near, arming: make(chan struct{})}
-	s := Open(conn, "chat")
+	s := Open(conn, "chat", time.Time{})
 	go s.Abort()
 	<-conn.arming
 	if s.End(); !conn.armed.Load() {

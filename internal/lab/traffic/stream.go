@@ -30,9 +30,9 @@ type Stream struct {
 	writeErr error
 }
 
-// Open returns the application's end of a new stream.
-func Open(conn net.Conn, kind string) *Stream {
-	rec := history.Stream{Side: history.App, ID: NewID(), Kind: kind, Start: time.Now()}
+// Open returns the application's end of a new stream, which it asked for at that time.
+func Open(conn net.Conn, kind string, asked time.Time) *Stream {
+	rec := history.Stream{Side: history.App, ID: NewID(), Kind: kind, Start: time.Now(), Asked: asked}
 	if addr, ok := conn.LocalAddr().(*net.TCPAddr); ok {
 		rec.Source = addr.String()
 	}
