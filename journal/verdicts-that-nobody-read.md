@@ -8,6 +8,8 @@
 | The simulator's stage (T5) | It added a call to the history, since open streams left no record. An idle client passed for busy, with four moved flows excused and not one | It ends the streams, and they record their stalls and silences |
 | The pilot's tests (T6) | They read only P5, since the stage recorded few of its faults | It records them all, and every story is judged on every clause |
 | The tests of starved exits (T7) | All of P4, and false alarms | Only `P4.progress`, and only while that stream's exit is short of CPU |
+| `TestOverloadDoesNotFeedItself` | All of P4, and false alarms | Only false alarms, since a saturated link does silence its carriers |
+| `TestPolicies`, `TestSiege`, the scorecard's rows and two stories | Everything | They read the verdicts |
 | `TestStorm` (T8) | Everything | It reads the verdicts, and requires cases of four clauses |
 
 **What it showed.** Two open bugs, each now a test that is expected to fail. A failover dials when 11 of 12 relays are cut off from the exit (`TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach`).

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/lab/sim"
 	"larchway.example/larchway/internal/pilot"
@@ -40,6 +41,9 @@ func TestPolicies(t *testing.T) {
 		{"chat-saver", sim.Data, 1.7, 4, 0},
 	} {
 		t.Run(c.row, func(t *testing.T) {
+			if c.seeds > 100 {
+				testkit.Long(t)
+			}
 			t.Parallel()
 			row := sim.Rows[slices.IndexFunc(sim.Rows, func(r sim.Row) bool { return r.Name == c.row })]
 			var missed []float64
@@ -48,6 +52,9 @@ func TestPolicies(t *testing.T) {
 				score, err := row.Try(seed+1, false, sim.Options{})
 				if err != nil {
 					t.Fatal(err)
+				}
+				for _, err := range score.Broken {
+					t.Errorf("seed %d: %v", seed+1, err)
 				}
 				if worst := slices.Max(score.Samples[c.measure]); worst > c.limit {
 					missed = append(missed, worst)

@@ -18,6 +18,9 @@ func TestEveryExitIsAskedInTheEnd(t *testing.T) {
 			x.Kill()
 		}
 		w.mustFetch(1000, time.Minute)
+		for _, err := range w.Judge() {
+			t.Error(err)
+		}
 	}
 }
 

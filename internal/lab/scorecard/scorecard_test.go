@@ -22,9 +22,12 @@ func TestEveryRowSamplesItsFigures(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			for _, err := range score.Broken {
+				t.Error(err)
+			}
 			for _, f := range row.Figures {
 				if len(score.Samples[f.Measure]) == 0 {
-					t.Errorf("no sample of %s: %v", f.Measure, score.Broken)
+					t.Errorf("no sample of %s", f.Measure)
 				}
 			}
 		})

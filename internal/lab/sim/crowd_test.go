@@ -12,7 +12,7 @@ import (
 const crowdSize = 40
 
 // The checker cannot see a queue, so it takes a saturated link's carriers for healthy.
-var aboutSilence = regexp.MustCompile(`P4\.|carriers\.(healthy|kept)`)
+var aboutSilence = regexp.MustCompile(`carriers\.(healthy|kept)`)
 
 // chatty keeps a session awake and carries almost nothing, so what it sends is
 // mostly what the tunnel adds.

@@ -120,7 +120,7 @@ func TestAnIdleSessionWithAFullGateHasItsFiveMinutes(t *testing.T) {
 func TestABriefBlackoutInTheFirstMinuteIsBrief(t *testing.T) {
 	t.Parallel()
 	for seed, d := range []time.Duration{5 * second, 12 * second, 20 * second} {
-		run(t, story("clean", func(w *world, c *client) {
+		r := run(t, story("clean", func(w *world, c *client) {
 			c.censor("blackout", "", d)
 			w.schedule(d+3*second, func() {
 				if w.result.Events[report.SessionResumed] != 1 {
@@ -128,5 +128,8 @@ func TestABriefBlackoutInTheFirstMinuteIsBrief(t *testing.T) {
 				}
 			})
 		}), uint64(seed+1), Options{})
+		if err := r.Err(); err != nil {
+			t.Error(err)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 )
 
 func TestSiege(t *testing.T) {
+	testkit.Long(t)
 	needLinux(t)
 	o := Defaults()
 	o.Sessions, o.Relays, o.Exits, o.Scenarios = 40, 4, 2, []string{"siege"}
@@ -23,6 +24,9 @@ func TestSiege(t *testing.T) {
 	testkit.Check(t, s.Table(t.Output()))
 	if len(s.Siege.Burns) != 1 || s.Failures != nil || s.Streams.Failed() > 0 {
 		t.Fatalf("burns %v, failures %q, streams %+v", s.Siege.Burns, s.Failures, s.Streams)
+	}
+	if err := s.Checked.Err("P1.prefix", "P5.apart"); err != nil {
+		t.Error(err)
 	}
 	if wait, _ := s.back(s.Siege.Burns[0]); wait == load.Failed {
 		t.Error("the burned relay served nobody again")
