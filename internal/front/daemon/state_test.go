@@ -37,9 +37,9 @@ func TestAPasswordNeedNotBeUTF8(t *testing.T) {
 func links(t *testing.T, names ...string) (links []string) {
 	a := testkit.Must(authority.Init(filepath.Join(t.TempDir(), "net")))
 	defer a.Close()
-	for name, role := range map[string]fleet.Role{"e1": fleet.RoleExit, "e2": fleet.RoleExit, "r1": fleet.RoleRelay} {
-		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, name[0], name[1]}), 443)
-		testkit.Must(a.AddNode(authority.NodeSpec{Role: role, Name: name, Addr: addr}, ""))
+	for _, node := range []authority.NodeSpec{{Role: fleet.RoleExit, Name: "e1"}, {Role: fleet.RoleExit, Name: "e2"}, {Role: fleet.RoleRelay, Name: "r1"}} {
+		node.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, node.Name[0], node.Name[1]}), 443)
+		testkit.Must(a.AddNode(node, ""))
 	}
 	for _, name := range names {
 		links = append(links, testkit.Must(a.AddUser(name, fleet.Account{})).String())
