@@ -37,7 +37,7 @@ The limit now wins. Once a probing flow is known to have been left behind by a c
 
 If the flow did not in fact move, a promised dial is late. In `TestANewAddressDuringABlackoutBreaksNoLimit` that was 2 runs of 24 on `hostile`, by 5 and 8 s, and none of 72 on other networks.
 Of 1,200 seeds of `lab sim outage`, 7 missed a dial and none broke the limit, where of another 1,200 before, one broke the limit and none missed a dial.
-Letting doubts bind after any known change made that 4 of 24. `TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit` shows the fix, and `TestAnOutageSoonAfterANewAddressHasItsPromisedDial`, expected to fail, its cost.
+A change that the machine's own route explains does not count (`lab sim censor --seed 95000431`). Letting doubts bind after any known change made that 4 of 24. `TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit` shows the fix, and `TestAnOutageSoonAfterANewAddressHasItsPromisedDial`, expected to fail, its cost.
 
 ## A second change that passed for a lie
 
@@ -49,4 +49,5 @@ An idle client closed three sound carriers and showed four new flows. A carrier 
 | Case | Why |
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
+| Two changes in an idle client's first minute, one of them under its first dial or in a silent carrier's last 3 s (`TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress`) | Counting those costs a young client all its carriers whenever one relay dies. It showed in 2 of 2,400 seeds of `lab sim censor` |
 | A NAT changes the address twice within a second of an outage's probe | That flow then looks new twice, under a second apart. It was seen once in four chaos runs, and has no test |

@@ -208,6 +208,7 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 	}
 	if changed {
 		p.history.NewNetwork()
+		p.pool.Rerouted(now)
 	}
 }
 

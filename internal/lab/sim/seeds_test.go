@@ -11,7 +11,7 @@ import (
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for scenario, seeds := range map[string][]uint64{
 		"weather": {88000892, 88001577, 88001531, 55001695, 92000499},
-		"censor":  {88001819, 88000716, 500371, 601280},
+		"censor":  {88001819, 88000716, 500371, 601280, 95000431},
 		"chaos":   {88000101, 88001246, 84000754, 600168},
 		"outage":  {500560, 600099, 92000168},
 	} {
@@ -31,4 +31,15 @@ func TestAClientThatRestartsInAnOutageDialsAsPromised(t *testing.T) {
 	t.Parallel()
 	testkit.KnownIssue(t, "a client that restarts just as an outage begins can go over 30 s without a dial, to be sure of the limit of six")
 	testkit.Check(t, run(t, must(Find("censor")), 16000859, Options{}).Err())
+}
+
+// To count the second change too would cost a young, idle client all its carriers whenever one relay dies.
+func TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, "two changes of address in an idle client's first minute, with a silent carrier, can show a seventh flow")
+	for _, seed := range []uint64{95000443, 95001747} {
+		if err := run(t, must(Find("censor")), seed, Options{}).Err(); err != nil {
+			t.Error(seed, err)
+		}
+	}
 }

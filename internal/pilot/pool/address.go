@@ -36,6 +36,8 @@ type address struct {
 	public  netip.Addr // as the latest pong had it
 	changed Time       // when one last showed another
 	past    []exposure // of flows that send no more
+	// rerouted is when the machine's own route last changed, which explains a new address with no NAT.
+	rerouted Time
 	// disbelieved is when a move was last taken for a lie, and not charged.
 	disbelieved Time
 }
@@ -45,11 +47,14 @@ func (p *Pool) leftBehind(e *exposure) bool {
 	return e.sure < p.address.changed && e.public != p.address.public
 }
 
+// Rerouted says that the machine's own route has changed.
+func (p *Pool) Rerouted(now Time) { p.address.rerouted = now }
+
 // DoubtsBind reports whether even a promised dial must wait for the doubts. A flow that kept
 // probing while the address changed has most likely moved, and with it no dial is promised.
 func (p *Pool) DoubtsBind(now Time) bool {
 	probed := func(e *exposure) bool {
-		return e.unexcused() && e.unexcusedAt != Never && e.public.IsValid() && p.leftBehind(e)
+		return e.unexcused() && e.unexcusedAt != Never && e.public.IsValid() && p.leftBehind(e) && e.sure > p.address.rerouted
 	}
 	return p.Gate.RoomTaken(now, len(p.exposures(now, nil, probed)) > 0)
 }
