@@ -15,6 +15,9 @@
 The same tester broke these changes twice. In `restore-listens-on-burned` a moved relay's old `listen` passed for an edit (`TestARecoveredRelayListensWhereItHasMoved`), and in
 `keep-settings-undoes-name` an older file's server name replaced the signed one (`TestKeptSettingsUndoNothingThatIsSigned`). A record now rules over a file in all that it says.
 
+A second tester, a model, found that a monitor's file was no longer updated if its owner was not in its group (`monitor-file-not-updated`). It now is, and the new
+group gets no rights (`TestAnOwnerUpdatesAFileOfAGroupThatItIsNotIn`).
+
 **Options that lost.** A field for the edition would be a new format of record, which running nodes refuse. Trusting any file that is later than the backup would let an old one undo a setting.
 
 **Limits.** One change in 65,536 draws the edition that the node had, and a restored folder takes it for a drain. A drain that 14d9d8e signed needs `--keep-settings`. If an ousted exit's record

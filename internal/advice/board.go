@@ -211,6 +211,14 @@ func (p *posting) verdicts(n Network) Verdicts {
 	return kinds
 }
 
+// Hears reports whether a relay's bulletins are coming in.
+func (b *Board) Hears(relay uint16) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	p := b.relays[relay]
+	return p != nil && !p.down()
+}
+
 // A Subject is a relay as its signed record has it.
 type Subject struct {
 	Relay uint16

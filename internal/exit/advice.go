@@ -206,8 +206,8 @@ func (s *live) noteAdvice(now session.Time) {
 		s.advised.last = a
 		s.core.SetNote(now, join.NoteAdvice, a.Marshal())
 	}
-	if rated := len(s.advised.last); rated > s.advised.listed {
-		s.advised.listed = rated
+	if rated := len(s.advised.last); rated > s.advised.listed || s.told.short {
+		s.advised.listed = max(s.advised.listed, rated)
 		s.noteRelays(now)
 	}
 }

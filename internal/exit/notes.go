@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
@@ -32,6 +31,7 @@ type notesSent struct {
 	relays      uint64
 	pages       int // in which it was sent
 	wantsRelays bool
+	short       bool // it leaves out relays that do not run yet
 	// others are the relays that it keeps beside that list, and gone the digest of those that it has been told are retired.
 	others []byte
 	gone   uint64
@@ -81,8 +81,11 @@ func (s *live) noteRelays(now session.Time) {
 	// A client keeps the substitutes that it has, so that its list does not follow every change of advice.
 	ranking, gone := s.exit.env.Fleet.Relays(s.account).WithOthers(s.told.others)
 	s.advised.listed = max(s.advised.listed, ranking.Held(s.told.relays), fleet.RelaysPerAccount)
-	list, digest := s.listOf(ranking)
-	if digest == s.told.relays && (gone == 0 || gone == s.told.gone) {
+	if s.told.short = false; ranking.Held(s.told.relays) != min(s.advised.listed, len(ranking.Ranked)) {
+		ranking, s.told.short = ranking.Sparing(s.advised.listed, s.runs)
+	}
+	list, digest := ranking.List(s.advised.listed)
+	if len(list) == 0 || digest == s.told.relays && (gone == 0 || gone == s.told.gone) {
 		return
 	}
 	pages, err := join.SplitRelays(digest^gone, list)
@@ -95,18 +98,9 @@ func (s *live) noteRelays(now session.Time) {
 	s.told.relays, s.told.gone, s.told.pages = digest, gone, len(pages)
 }
 
-// listOf returns the list to send. If none of its relays works, as when many have been added
-// and not yet started, it also names those in use: a client of an earlier release would forget them.
-func (s *live) listOf(ranking fleet.Ranking) (list []byte, digest uint64) {
-	n := min(s.advised.listed, len(ranking.Ranked))
-	if slices.ContainsFunc(s.exit.advise(ranking.Ranked[:n], network(s.paths...), n), func(e advice.Entry) bool { return e.Kinds.Usable() }) {
-		return ranking.List(n)
-	}
-	var inUse []fleet.NodeID
-	for _, b := range s.paths {
-		inUse = append(inUse, b.route.Relay)
-	}
-	return ranking.Keeping(n, inUse).List(fleet.MaxRelays)
+// runs reports whether a relay is known to be running.
+func (s *live) runs(relay fleet.NodeID) bool {
+	return s.exit.advisor.board.Hears(relay) || slices.ContainsFunc(s.paths, func(b *binding) bool { return b.route.Relay == relay })
 }
 
 // makeWayForRelays reports whether a client that is back from an outage has yet to

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/join"
@@ -35,33 +36,42 @@ func TestAClientHearsThatARelayOfItsFormerPoolIsRetired(t *testing.T) {
 	}
 }
 
-// A client of an earlier release forgets whatever a full list leaves out.
-func TestAListOfRelaysThatDoNotRunNamesTheOneInUse(t *testing.T) {
+// A client forgets whatever a full list leaves out.
+func TestRelaysThatDoNotRunYetDisplaceNone(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
 	x := r.exits[0]
+	inUse := *r.authority.Nodes()[len(r.exits)].Record.Relay
+	have := []fleet.Relay{inUse}
 	for range 4 * fleet.RelaysPerAccount {
 		r.addRelay()
 	}
 	r.push(x)
-	inUse := func(relay fleet.Relay) bool { return relay.ID == r.authority.Nodes()[len(r.exits)].ID }
-	invite := r.account(fleet.Account{})
-	for slices.ContainsFunc(x.fleet.Relays(invite.Account).Ranked, func(record *fleet.Record) bool { return inUse(*record.Relay) }) {
+	var invite *fleet.Invite
+	var ranked []*fleet.Record
+	for invite == nil || slices.ContainsFunc(ranked, func(record *fleet.Record) bool { return *record.Relay == inUse }) {
 		invite = r.account(fleet.Account{})
+		ranked = x.fleet.Relays(invite.Account).Ranked
 	}
-	for x.advise(x.fleet.Relays(invite.Account).Ranked, 0, 1)[0].Kinds.Usable() {
-		x.advisor.board.Tick()
+	p := r.play(x, invite)
+	awaitList := func(running int, done func() bool) {
+		p.until("the list", func() bool {
+			for _, record := range ranked[:running] {
+				x.advisor.board.Post(record.Relay.ID, &advice.Bulletin{At: advice.TagOf(record.Relay.Addr)})
+			}
+			p.core.SetNote(x.now(), join.NoteHaveRelays, join.Number(1))
+			pages := new(join.RelayAssembler)
+			for kind := join.NoteRelays; p.notes[session.NoteKind(kind)] != nil; kind++ {
+				if list := pages.Add(kind, p.notes[session.NoteKind(kind)]); list != nil {
+					have = must(invite.Authority.UpdateRelays(have, list))
+					break
+				}
+			}
+			return done()
+		})
 	}
-	p, pages := r.play(x, invite), new(join.RelayAssembler)
-	p.core.SetNote(x.now(), join.NoteHaveRelays, join.Number(1))
-	var list []byte
-	p.until("the list", func() bool {
-		for kind := join.NoteRelays; list == nil && p.notes[session.NoteKind(kind)] != nil; kind++ {
-			list = pages.Add(kind, p.notes[session.NoteKind(kind)])
-		}
-		return list != nil
-	})
-	if got := must(invite.Authority.UpdateRelays(nil, list)); !slices.ContainsFunc(got, inUse) {
-		t.Errorf("the client is left with %d relays that do not run", len(got))
+	if awaitList(1, func() bool { return slices.Contains(have, *ranked[0].Relay) }); !slices.Contains(have, inUse) {
+		t.Errorf("the client is left with one relay that runs, and %d that do not", len(have)-1)
 	}
+	awaitList(fleet.RelaysPerAccount, func() bool { return len(have) >= fleet.RelaysPerAccount })
 }

@@ -48,15 +48,19 @@ func (r Ranking) WithOthers(p []byte) (_ Ranking, digest uint64) {
 	return r, digest
 }
 
-// Keeping returns the first n of the ranking, and then those of some other relays that are of the account's pool.
-func (r Ranking) Keeping(n int, relays []NodeID) Ranking {
-	r.Ranked = slices.Clone(r.Ranked[:max(0, min(n, len(r.Ranked), maxListed-len(relays)))])
-	for _, c := range r.pool {
-		if len(r.Ranked) < maxListed && slices.Contains(relays, c.record.Relay.ID) && !slices.Contains(r.Ranked, c.record) {
-			r.Ranked = append(r.Ranked, c.record)
-		}
+// Sparing returns the first n of the ranking. If hardly any of those run and others of the pool do, as
+// when many have been added and not yet started, it is short and has only those that run. A client
+// keeps the relays that a short list leaves out, where a full one would take their places.
+func (r Ranking) Sparing(n int, runs func(NodeID) bool) (_ Ranking, short bool) {
+	r.Ranked = r.Ranked[:min(n, len(r.Ranked))]
+	running := slices.DeleteFunc(slices.Clone(r.Ranked), func(record *Record) bool { return !runs(record.Relay.ID) })
+	short = len(running) < leastWorking && slices.ContainsFunc(r.pool, func(c candidate) bool {
+		return runs(c.record.Relay.ID) && !slices.Contains(running, c.record)
+	})
+	if short {
+		r.Ranked = running
 	}
-	return r
+	return r, short
 }
 
 // Listed returns how many of so many ranked relays an account needs, given which

@@ -160,6 +160,7 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		old.public.StopAccepting()
 		old.forwarder.drain(farewell)
 		old.Close()
+		m.wasBurned = m.pace.Burned // its evidence is gone
 	}
 	cfg := m.cfg
 	cfg.Node = node

@@ -95,7 +95,17 @@ func TestABurnedRelayMovesOnceItIsRestartedWithASpare(t *testing.T) {
 	m.burned = func(*Relay) bool { return true }
 	testkit.Check(t, m.start(node))
 	testkit.Check(t, m.review(t.Context()))
+	m.burned = (*Relay).Burned
+	m.heard.Store(testkit.Must(a.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.NewSecret = true // which restarts it within its process
+		return nil
+	})).Record)
+	testkit.Check(t, m.review(t.Context()))
 	m.relay.Close()
+	successor := newMover(m.cfg)
+	if successor.inherit(m.bequest()); successor.wasBurned != node.Addr() {
+		t.Error("an upgrade would forget the burn")
+	}
 
 	spare := netip.MustParseAddrPort(block + "2:17443")
 	node = testkit.Must(a.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"larchway.example/larchway/internal/carrier/endpoint"
@@ -21,7 +22,20 @@ const (
 
 type estate struct {
 	directory.Estate
-	Moves history `json:"moves"`
+	memory
+}
+
+// memory is a mover's part of an estate.
+type memory struct {
+	Moves     history        `json:"moves"`
+	WasBurned netip.AddrPort `json:"was_burned"`
+}
+
+func (m *mover) bequest() memory { return memory{m.pace.history, m.wasBurned} }
+
+func (m *mover) inherit(old memory) {
+	m.pace.resume(time.Now(), old.Moves)
+	m.wasBurned = old.WasBurned
 }
 
 // upgradable is a mover as an upgrade.Node.
@@ -49,7 +63,7 @@ func (m upgradable) Yield(to *upgrade.Link) {
 	r := m.current.Load()
 	close(m.yielded)
 	m.testimony = r.forwarder.evidence.bequest()
-	to.SendJSON(kindEstate, estate{r.watcher.Yield(), m.pace.history})
+	to.SendJSON(kindEstate, estate{r.watcher.Yield(), m.bequest()})
 	to.SendJSON(kindTrunks, r.forwarder.trunks.Yield())
 	go r.monitor.Close()
 }
@@ -81,7 +95,7 @@ func (h fromOlder) Handle(kind upgrade.Kind, body []byte) error {
 	case kindEstate:
 		return upgrade.Decode(body, func(e estate) {
 			r.watcher.Inherit(e.Estate)
-			r.mover.pace.resume(time.Now(), e.Moves)
+			r.mover.inherit(e.memory)
 		})
 	case kindTrunks:
 		return upgrade.Decode(body, func(channels []trunk.Channel) {

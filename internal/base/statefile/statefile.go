@@ -43,7 +43,7 @@ func Update(path string, version int, v any) error {
 	}
 	return save(path, version, v, func(path string, data []byte) error {
 		return install(path, data, func(from, to string) error {
-			if err := cmp.Or(ownAs(from, old), os.Chmod(from, old.Mode())); err != nil {
+			if err := ownAs(from, old); err != nil {
 				return err
 			}
 			return os.Rename(from, to)
