@@ -12,8 +12,8 @@
 | `TestPolicies`, `TestSiege`, the scorecard's rows and two stories | Everything | They read the verdicts |
 | `TestStorm` (T8) | Everything | It reads the verdicts, and requires cases of four clauses |
 
-**What it showed.** Two open bugs, each now a test that is expected to fail. A failover dials when 11 of 12 relays are cut off from the exit (`TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach`).
-A stream stands for 8 s at an exit with a quarter of the CPU that it needs (`TestStreamsMoveAtAnExitThatIsShortOfCPU`). After such a time, half as much again as a crowd usually needs is not always enough to end the stalls within a minute.
+**What it showed.** Open bugs, each now a test that is expected to fail. A failover dials when 11 of 12 relays are cut off from the exit (`TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach`).
+A stream stands for 8 s at an exit with a quarter of the CPU that it needs (`TestStreamsMoveAtAnExitThatIsShortOfCPU`). After such a time, half as much again as a crowd usually needs is not always enough to end the stalls within a minute (`TestStallsEndWithAShortageOfCPU`).
 
 **Options that lost.** Telling the checker of the starvation and nothing more would also have excused failovers and false alarms. The run is judged once without that record, and once with it.
 

@@ -20,7 +20,9 @@ func (s *Stage) Revoke() { s.RevokeAccount(s.Invite.Account.ID) }
 
 // RevokeAccount revokes an account.
 func (s *Stage) RevokeAccount(id fleet.AccountID) {
-	s.w.note(s.client.fault(history.Revoke))
+	if id == s.Pilot.Invite().Account.ID {
+		s.w.note(s.client.fault(history.Revoke))
+	}
 	s.w.revoked = append(s.w.revoked, id)
 	s.w.publish()
 }

@@ -86,49 +86,70 @@ func (f *famine) expectOnlyDelays(t *testing.T, r Result) {
 	}
 }
 
-// For a minute and a half, the exits can read only a share of what is planned for
-// a mostly idle crowd. Then they get half as much again as that.
+// A shortage is a minute and a half in which the exits can read only a share of what is
+// planned for a mostly idle crowd. Then they get half as much again as that.
+type shortage struct {
+	maxWait time.Duration
+	share   float64
+	// lingers excuses stalls in that second time too; see TestStallsEndWithAShortageOfCPU.
+	lingers bool
+}
+
+func (c shortage) String() string { return fmt.Sprint("queue=", c.maxWait, ",share=", c.share) }
+
+var shortages = []shortage{{socket, 0.7, false}, {socket, 0.3, false}, {socket, 0.05, true}, {20 * second, 0.3, true}}
+
 func TestStarvedExitsLoseNoSession(t *testing.T) {
-	const planned = 0.6 // packets a second for each client
-	const plenty = 1000
-	for _, c := range []struct {
-		maxWait time.Duration
-		share   float64
-	}{{socket, 0.7}, {socket, 0.3}, {socket, 0.05}, {20 * second, 0.3}} {
-		t.Run(fmt.Sprint("queue=", c.maxWait, ",share=", c.share), func(t *testing.T) {
-			t.Parallel()
-			var healthy, starved, after burden
-			var f famine
-			crowd := Scenario{
-				Name: "starved", networks: []string{"clean"}, habits: []habit{{fetchEvery: 2 * minute}}, clients: 1,
-				script: func(w *world, _ plan) {
-					allow := func(share float64) {
-						rate := share * planned * float64(len(w.clients)) / float64(len(w.exits))
-						for _, x := range w.exits {
-							f.starve(x, time.Duration(float64(second)/rate), c.maxWait, share < plenty)
-						}
-					}
-					w.Run(80 * second)
-					healthy = w.burden(90 * second)
-					allow(c.share)
-					starved = w.burden(90 * second)
-					allow(1.5)
-					w.Run(minute)
-					after = w.burden(30 * second)
-					allow(plenty)
-				},
-			}
-			r := run(t, crowd, 1, Options{Clients: 100})
-			t.Logf("\nhealthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
-			if n := starved.packets() / planned; n > 6 || healthy.packets() > planned {
-				t.Errorf("the crowd sent %.0f times its usual packets", n)
-			}
-			if c.maxWait == socket && after.troubled > 5 {
-				t.Error("the crowd did not recover")
-			}
-			f.expectOnlyDelays(t, r)
-		})
+	for _, c := range shortages {
+		t.Run(c.String(), c.test)
 	}
+}
+
+func TestStallsEndWithAShortageOfCPU(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, "after exits have had far too little CPU, streams can still stand for over 5 s a minute later, unless the exits then have much to spare")
+	for _, c := range shortages {
+		if c.lingers {
+			c.lingers = false
+			t.Run(c.String(), c.test)
+		}
+	}
+}
+
+func (c shortage) test(t *testing.T) {
+	t.Parallel()
+	const planned = 0.6 // packets a second for each client
+	var healthy, starved, after burden
+	var f famine
+	crowd := Scenario{
+		Name: "starved", networks: []string{"clean"}, habits: []habit{{fetchEvery: 2 * minute}}, clients: 1,
+		script: func(w *world, _ plan) {
+			allow := func(share float64, short bool) {
+				rate := share * planned * float64(len(w.clients)) / float64(len(w.exits))
+				for _, x := range w.exits {
+					f.starve(x, time.Duration(float64(second)/rate), c.maxWait, short)
+				}
+			}
+			w.Run(80 * second)
+			healthy = w.burden(90 * second)
+			allow(c.share, true)
+			starved = w.burden(90 * second)
+			allow(1.5, c.lingers)
+			w.Run(minute)
+			after = w.burden(30 * second)
+			allow(1000, false)
+		},
+	}
+	r := run(t, crowd, 1, Options{Clients: 100})
+	t.Logf("\nhealthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
+	if n := starved.packets() / planned; n > 6 || healthy.packets() > planned {
+		t.Errorf("the crowd sent %.0f times its usual packets", n)
+	}
+	if c.maxWait == socket && after.troubled > 5 {
+		t.Error("the crowd did not recover")
+	}
+	f.expectOnlyDelays(t, r)
 }
 
 // straggle leaves one exit a quarter of the CPU that it needs, for a minute.
