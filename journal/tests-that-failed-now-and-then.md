@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-**Found by** a model that repeated the tests on starved cores, with and without the race detector. None was a bug of the product.
+**Found by** a model that repeated the tests on starved cores, with and without the race detector. Each cause was in a test or the lab, or is a recorded cost of the design.
 
 | Test | How often | Cause | Fix |
 |---|---|---|---|
@@ -14,6 +14,7 @@
 | `TestTheHeapGrowsIntoTheRegion` | With `-count 2` | The heap had grown already | It has a process of its own |
 | `lab chaos`, `P5.apart` | In runs of 500 clients | A stream was dated from the proxy's answer, microseconds after the client had woken for it. So the client passed for idle | The history says when the application asked |
 | `lab chaos`, upgrades | 2 of 3 runs on a slow disk | It upgraded a node that was still starting | It waits |
+| `TestKillBoth` | About 1 in 4 | A killed exit had a heartbeat unread, and so reset its link. The client then takes both exits for silent, moves new streams after 27 s, and [keeps the old ones](silence-is-not-an-answer.md) | In that case the test restarts the exits, and requires the loss then. `TestBothExitsDie` requires a prompt one when their deaths are certain |
 | `TestAShortChaosKeepsEveryPromise` | Once, by 38 ms | Probably eight networks starting on four cores | CI compiles, and runs the tests that take every core, before those that keep time |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 

@@ -245,6 +245,14 @@ func TestKillBoth(t *testing.T) {
 		primary.Kill()
 		standby.Kill()
 	}, 30*time.Second)
+	// A kill with a heartbeat unread resets the link, as a firewall might. The client then
+	// keeps its old streams until those exits answer.
+	if len(r.events(report.SessionLost)) == 0 {
+		r.await(report.ExitDraining, 1)
+		r.must(primary.Start())
+		r.must(standby.Start())
+		r.await(report.SessionLost, 1)
+	}
 	r.verdict(0, 1, "P1.reset", "P1.stated")
 }
 
