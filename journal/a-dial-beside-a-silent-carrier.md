@@ -11,3 +11,11 @@ Found by an independent tester of outages, a model (`lone-tls-stall`). With one 
 **Cost.** That relay may hold two connections of one client for the length of a dial.
 
 **Tests.** `TestTheOnlyRelaysSilentTLSCarrierIsKeptBesideItsSuccessorsDial` fails without it. `TestTheOnlyRelaysFrozenTLSCarrierIsClosedOnceItsSuccessorIsUp` covers the other outcome.
+
+## Relays that were never dialled again
+
+A reviewer of these fixes, a model, found a worse fault beside it (`few-relays-redial-blocked`, `only-dead-relays-dialled`). An outage closes no tls carrier, and a relay that had one was dialled only if all had.
+With UDP blocked and the other relays dead, every dial went to those, and the session could expire.
+
+In an outage such a relay now takes its turn once the best free one has ignored more dials. With many dead relays that turn can take minutes to come, since each is tried first.
+`TestRelaysWithFrozenTLSCarriersAreDialledOnceAnotherHasFailed` shows it.

@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,5 +32,20 @@ func TestTheOnlyRelaysFrozenTLSCarrierIsClosedOnceItsSuccessorIsUp(t *testing.T)
 	w.mustFetch(1000, 1500*time.Millisecond)
 	if w.expect(report.CarrierClosed, 1); len(w.Pilot.Links()) != 1 {
 		t.Error("the relay has two carriers")
+	}
+}
+
+func TestRelaysWithFrozenTLSCarriersAreDialledOnceAnotherHasFailed(t *testing.T) {
+	for _, relays := range []int{2, 4} {
+		for blocked := range relays {
+			t.Run(fmt.Sprint(blocked, " of ", relays), func(t *testing.T) {
+				t.Parallel()
+				w := newWorldOf(t, "clean,block-udp=true", 1, relays)
+				w.busy()
+				w.fault(fmt.Sprint("burn relay=", w.Invite.Relays[blocked].Addr))
+				w.fault("freeze")
+				w.mustFetch(1000, 15*second)
+			})
+		}
 	}
 }

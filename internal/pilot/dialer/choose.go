@@ -100,32 +100,41 @@ func (s *Situation) wear(addr netip.AddrPort, kind carrier.Kind) float64 {
 	return 0
 }
 
-// choose completes w with a relay that has no carrier. If the need is urgent and
-// all have one, it takes one whose carrier is useless, and makes that the victim.
+// choose completes w with a relay that has no carrier. If the need is urgent it may
+// take one whose carrier is useless, and make that the victim.
 func (s *Situation) choose(w *want) {
 	relay, ready := s.best(w)
 	if relay == nil && w.Dial.Kind == carrier.QUIC && !s.History.answered[carrier.QUIC] && (w.Victim == nil || !w.Victim.Alive()) {
 		w.Dial.Kind = carrier.TLS // the relays that are left have failed only over UDP
 		relay, ready = s.best(w)
 	}
-	if relay == nil {
-		useless := func(c *pool.Carrier) bool {
-			return w.urgent && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
-		}
-		if w.Victim = s.leastValuable(useless); w.Victim == nil {
-			w.At = ready
-			return
-		}
-		relay = &w.Victim.Relay
+	if old := s.redial(w, relay); old != nil {
+		relay, w.Victim = &old.Relay, old
 		// TCP at heavy loss is silent for seconds, and mostly back before a new handshake is through.
-		if v := w.Victim; v.State == pool.Failed && v.Kind == carrier.TLS && !v.Judged && len(s.Pool.Carriers) < pool.Size {
+		if old.State == pool.Failed && old.Kind == carrier.TLS && !old.Judged && len(s.Pool.Carriers) < pool.Size {
 			w.Victim = nil
 		}
+	} else if relay == nil {
+		w.At = ready
+		return
 	}
 	routes := s.routes(relay.Addr)
 	if w.Dial.Relay, w.Dial.Route = *relay, routes[w.uplink%len(routes)]; relay.TLSOnly {
 		w.Dial.Kind, w.Dial.Patience = carrier.TLS, max(w.Dial.Patience, longDial)
 	}
+}
+
+// redial returns a useless carrier whose relay is to be dialled in place of free, which may be nil.
+// An outage closes no tls carrier, so their relays must take turns with those that have ignored a dial.
+func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
+	demerits := func(c *pool.Carrier) float64 { return s.History.demerits(s.Now, c.Relay.Addr) }
+	useless := func(c *pool.Carrier) bool {
+		better := free == nil || w.Mode == Outage && c.Kind == carrier.TLS && demerits(c) < s.History.demerits(s.Now, free.Addr)
+		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
+	}
+	return s.leastValuable(func(c *pool.Carrier) bool {
+		return useless(c) && !s.Pool.Any(func(o *pool.Carrier) bool { return useless(o) && demerits(o) < demerits(c) })
+	})
 }
 
 // best returns the cheapest relay for w, or else when one will be ready.
