@@ -36,3 +36,8 @@ A relay keeps the connection of a client that has vanished for 330 s, not 90, an
 ## Tests
 
 `TestTheLastDialsTryBothKinds`, `TestATLSCarrierLastsAsLongAsItsSession`, `TestAPausedReaderHasItsFiveMinutes`, `TestResumeByIsNotPutOffByAnExitThatCannotHear`, `TestASleepOfOverFiveMinutesEndsASessionThatSavesData`.
+
+## An older session's
+
+A reviewer, a model, found that only the session for new streams had a last call (`drained-session-no-last-call`). If that had yet to start, as after a new link in the outage, the one with the open streams expired early.
+The last call is now for the first session with streams that would expire. `TestAnOlderSessionHasItsLastCallWhileTheNextHasYetToStart` shows it.

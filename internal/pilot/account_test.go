@@ -88,3 +88,19 @@ func TestARevokedLinkGivesWayToOneThatWasNeverTried(t *testing.T) {
 		return took
 	})
 }
+
+func TestAnOlderSessionHasItsLastCallWhileTheNextHasYetToStart(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(t *testing.T, w *world) time.Duration {
+		w.open = "P2.resumes" // the checker takes the new account's session for the old one's end
+		f := w.busy()
+		w.fault("blackout for=298s")
+		w.Run(w.between(10*second, 40*second))
+		w.Rebind()
+		w.relink(false)
+		w.Run(5 * time.Minute)
+		if w.expect(report.SessionExpired, 0); f.done() {
+			t.Errorf("stream: %v", f.err())
+		}
+		return 0
+	})
+}

@@ -27,11 +27,9 @@ func (p *Pilot) planDial(now Time) {
 	lead, was := p.sessions.Lead(), p.next
 	n := &p.needs
 	n.Mirror = p.dir.HasMirror()
-	n.Wait, n.OtherRelays, n.NoSession, n.Deadline = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started() || lead.Stalled(), 0
+	n.Wait, n.OtherRelays, n.NoSession = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started() || lead.Stalled()
 	n.Wait = n.Wait || p.speed.comparing != 0 && !n.Compare
-	if lead.Started() && lead.Troubled {
-		n.Deadline = lead.LastCall()
-	}
+	n.Deadline = p.sessions.LastCall(now)
 	plan := dialer.Next(p.situation(now))
 	p.history.Planned(now, &plan)
 	// The pool gives a parked flow the time that the dials leave.

@@ -131,3 +131,13 @@ func (s *Session) planWaiting(now Time) {
 	s.m.host.Replan()
 	s.log(report.Event{Name: name, Exit: s.exit, Epoch: uint64(s.epoch)})
 }
+
+// LastCall returns the earliest that is still to come, of the sessions that would be missed, or else zero.
+func (m *Manager) LastCall(now Time) (first Time) {
+	for _, s := range m.sessions {
+		if at := s.LastCall(); s.Started() && s.Troubled && (s == m.Lead() || s.streams > 0) && at >= now && (first == 0 || at < first) {
+			first = at
+		}
+	}
+	return first
+}
