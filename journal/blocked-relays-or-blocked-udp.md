@@ -16,6 +16,11 @@ The times of 9fcb6a9 came from not counting probes and repeats, which broke the 
 
 Test, expected to fail: `TestServiceReturnsSoonWhileSomeRelayWorks`.
 
+## A slow link never tried TCP
+
+One part was a plain fault, which a developer, a model, found in the simulator. On a slow link a tls dial with no place for its repeats was made a quic one, and those took the places for good.
+With UDP blocked, no tls dial came for five minutes. That swap now applies only to an outage's first three dials. `TestAnOutageOnASlowLinkTriesTCPToo` shows it.
+
 ## Abandoning a frozen carrier
 
 The three seconds were measured again for a lone tls carrier on real processes, frozen upwards 0.2 to 4 s after a throttle with 2 s of queue, at no loss and at 20%. All 46 were abandoned within 2.85 s.

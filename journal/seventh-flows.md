@@ -50,4 +50,5 @@ An idle client closed three sound carriers and showed four new flows. A carrier 
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
 | Two changes in an idle client's first minute, one of them under its first dial or in a silent carrier's last 3 s (`TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress`) | Counting those costs a young client all its carriers whenever one relay dies. It showed in 2 of 2,400 seeds of `lab sim censor` |
-| A NAT changes the address twice within a second of an outage's probe | That flow then looks new twice, under a second apart. It was seen once in four chaos runs, and has no test |
+| A NAT changes the address twice within a second of an outage's probe | That flow then looks new twice, under a second apart. It was seen once in real chaos runs, and has no test |
+| A starved process sends a dial's first packet seconds late | The next dial does not wait for that packet, and both may leave together. It was seen once too, and has no test |

@@ -208,3 +208,12 @@ func TestAYoungClientIsBackSoonAfterItsUplinkIs(t *testing.T) {
 		return w.mustFetch(1000, 3*second)
 	})
 }
+
+func TestAnOutageOnASlowLinkTriesTCPToo(t *testing.T) {
+	seeds(t, "clean,rtt=900ms", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(w.between(15*second, 30*second))
+		w.fault("set block-udp=true")
+		return w.mustFetch(1000, 2*time.Minute)
+	})
+}

@@ -77,7 +77,7 @@ func (s *Situation) rescue() want {
 
 	uplink, n := s.uplink(h.attempts)
 	w.uplink, w.Dial.Kind = uplink, s.outageKind(n)
-	if s.slowness() > 0 && s.likeliestKind() == carrier.QUIC && !s.Pool.Affords(now, pool.Use{Dial: true, Sends: shortDial}) {
+	if s.slowness() > 0 && h.attempts < quickDials && s.likeliestKind() == carrier.QUIC && !s.Pool.Affords(now, pool.Use{Dial: true, Sends: shortDial}) {
 		w.Dial.Kind = carrier.QUIC // TCP would repeat itself before its answer could come
 	}
 	quick := quickDials
