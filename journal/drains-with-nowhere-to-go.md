@@ -23,4 +23,6 @@ For the exit to hold its notice back until another is open lost: it cannot know 
 
 **Cost.** The first streams wait for that round, some seconds if an exit is silent. A stream that opens meanwhile keeps `node drain --wait` waiting until it ends.
 
-**Test** (internal/exit): `TestADrainedExitServesWhileThereIsNoOther`.
+A reviewer, a model, found that the client still said goodbye to that session at its next outage, if no stream was open (`drained-exit-left-at-a-blip`). It now keeps it.
+
+**Tests** (internal/exit): `TestADrainedExitServesWhileThereIsNoOther`, and the long `TestAnOutageDoesNotEndTheOnlySessionAtADrainedExit`.

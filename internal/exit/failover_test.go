@@ -379,6 +379,20 @@ func TestADrainedExitServesWhileThereIsNoOther(t *testing.T) {
 	r.must(r.client.User().Fetch(r.ctx))
 }
 
+func TestAnOutageDoesNotEndTheOnlySessionAtADrainedExit(t *testing.T) {
+	testkit.Long(t)
+	r := startTrial(t, testbed.Sockets, 2, load.Mix{Calls: 1})
+	_, err := r.bed.Operate(r.ctx, "node", "drain", r.bed.Net, "--name", r.standby().Name)
+	r.must(err)
+	r.primary().Kill()
+	r.await(report.ExitDraining, 1)
+	time.Sleep(10 * time.Second) // for a round of the exits; a fetch would leave a stream that keeps the session
+	_, err = r.bed.Box.Fault("blackout for=8s")
+	r.must(err)
+	r.await(report.SessionResumed, 1) // which may have to wait for the allowance of dials
+	r.must(r.client.User().Fetch(r.ctx))
+}
+
 func TestDrainResetsWhatOutlastsIt(t *testing.T) {
 	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, load.Mix{Downloads: 1, Uploads: 1}, "--drain-time", "3s")

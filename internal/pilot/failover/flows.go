@@ -25,6 +25,12 @@ func (s *Session) lingers(now Time) bool {
 	return s.keepsFlows() && (len(s.flows.open) > 0 || !s.m.host.Due(now, s.Core.LastActive()+session.IdleAfter))
 }
 
+// isLastResort reports whether s may stay at its draining exit, and the next session has found no other.
+func (s *Session) isLastResort() bool {
+	lead := s.m.Lead()
+	return s.unhurried && s.search == nil && !s.superseded() && lead.TurnedAway() && !lead.Refused()
+}
+
 // opener returns the session for a new stream. While one that keeps its flows can
 // serve it, it does not wait for the next to start. Nor does it once the next has
 // found no exit with room, if the last one's is in no hurry.
@@ -32,8 +38,7 @@ func (m *Manager) opener() *Session {
 	lead := m.Lead()
 	if n := len(m.sessions); n > 1 && !lead.Started() {
 		s := m.sessions[n-2]
-		stays := s.unhurried && s.search == nil && !s.superseded() && lead.TurnedAway() && !lead.Refused()
-		if (stays || s.keepsFlows() && !s.former) && s.leaveBy == 0 && !s.Troubled {
+		if (s.isLastResort() || s.keepsFlows() && !s.former) && s.leaveBy == 0 && !s.Troubled {
 			return s
 		}
 	}
