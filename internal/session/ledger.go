@@ -131,7 +131,7 @@ func (s *Session) handleReceipt(f *wire.Receipt) error {
 			if !e.missing && p.kind == Unordered {
 				s.control.Missed(e.Stamp, int(e.size))
 			} else if !e.missing && !p.pipe.reorders {
-				p.pipe.limit.Dropped()
+				p.pipe.limit.Dropped(s.now, e.Stamp)
 			}
 			e.missing = true
 		case e.fate == skipped:

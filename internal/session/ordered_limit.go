@@ -12,6 +12,8 @@ const (
 	heldRounds, minHeld, maxHeld = 7, time.Second, 2 * time.Second
 	// One that crawls may hold less.
 	slowRounds, slowHeld = 5, 600 * time.Millisecond
+	// A new path has so long to show that its link is not slow.
+	slowAfter = 5 * time.Second
 )
 
 // budget returns how long a packet may take on p, there and back.
@@ -19,25 +21,37 @@ func (s *Session) budget(p *path) time.Duration {
 	// A path that joins a full link has seen only its queue.
 	bare := min(p.pipe.bare(), 2*s.pipes.least)
 	budget := min(max(heldRounds*bare, minHeld), maxHeld)
+	back := min(p.pipe.back, budget)
 	if p.pipe.limit.Bytes() < crawl {
-		// All that it carries is urgent, and overdraws the limit. Its carrier must not have to drop any.
+		// All that it carries is urgent, and may overdraw the limit. Its carrier must not have to drop any.
 		budget = min(budget, max(slowRounds*bare, slowHeld))
 	}
 	if !s.pipes.alone {
 		budget += budget / 2 // the others are a way round it
 	}
+	// Half of the room is ours whatever the peer has queued, or the end that filled it first would keep it all.
+	budget = max(budget, back+(budget+bare)/2)
 	return max(budget, 2*bare)
 }
 
 // lonePipeCrawls reports that a copy could only follow the first, on a link with no room for it.
 func (s *Session) lonePipeCrawls() bool {
+	if !s.turns.ordered || !s.turns.crawling {
+		return false
+	}
 	n := 0
 	for _, p := range s.paths {
 		if !p.closed {
 			n++
 		}
 	}
-	return n == 1 && s.turns.ordered && s.turns.crawling
+	return n == 1
+}
+
+// slowPipe reports that p is a lone path on a slow link. Nearly all packets are urgent there,
+// so none may overdraw. A path that crawls only because it waits for resends needs that room.
+func (s *Session) slowPipe(p *path) bool {
+	return s.lonePipeCrawls() && !p.pipe.limit.EverQuick() && s.now > p.pipe.firstAt+slowAfter
 }
 
 // pace returns the bytes a second that the paths in use are known to take.

@@ -208,3 +208,15 @@ func (s *Session) hurried() *path {
 	}
 	return nil
 }
+
+// addRequests adds to a probe the requests that the exit has yet to receive. A slow exit
+// reads only some of its packets, and each that it does should let a stream move.
+func (s *Session) addRequests(d *draft) {
+	for _, st := range s.sortedStreams() {
+		if st.reviewStandstill(false); (st.waiting() || st.opening()) && st.request() {
+			if st.standstill.bytes = true; st.neededSize()+signalSize <= d.room() {
+				st.addNeeded(d)
+			}
+		}
+	}
+}

@@ -293,7 +293,7 @@ func (s *Session) fits(p *path, urgent bool) bool {
 			}
 		}
 	}
-	if urgent {
+	if urgent && !s.slowPipe(p) {
 		window += window / 2
 	}
 	return inflight < window

@@ -100,6 +100,9 @@ func (s *Session) draftAnswer(d *draft, p *path, probe bool) {
 			g.lazyAt = Never
 		}
 	}
+	if probe && s.config.Role == Client && s.congestion.backoff > 0 {
+		s.addRequests(d)
+	}
 	s.addHint(d)
 	if probe || len(d.bytes) == 0 {
 		d.pad(1 + s.random.IntN(16))

@@ -61,6 +61,11 @@ func (st *Stream) patience() time.Duration {
 	switch strained := s.strained(); {
 	case st.out.Reached() == 0 && (queued && s.turns.crawling || strained && st.standstill.tries < openingTries):
 		return 0 // a request and its reply share one wait
+	case queued && (st.beginsLongFlight() || s.turns.ordered && st.out.Reached() == 0):
+		return reinjectEvery
+	case queued && s.lonePipeCrawls():
+		// Its reader has had nothing since its last turn, however long the receipt then took.
+		return max(st.place.sentAt, st.reinjectedAt) + s.patience() - st.standstill.since
 	case queued && !strained && !s.turns.crawling && !s.turns.ordered && s.config.Role == Exit:
 		return reinjectQueuedAfter
 	}
@@ -98,6 +103,12 @@ func (st *Stream) needsTurn() bool {
 	return next.Start == st.out.Reached()
 }
 
+// beginsLongFlight reports that the stream's first bytes wait behind others' as bulk does, though a user waits for them too.
+func (st *Stream) beginsLongFlight() bool {
+	s := st.s
+	return st.out.Reached() == 0 && !st.short() && s.turns.rivals() && !s.turns.ordered && !s.turns.crawling && !s.Congested()
+}
+
 // request reports whether all that the stream has yet to get across fits a packet,
 // and is likely to be answered only when whole.
 func (st *Stream) request() bool { return st.s.config.Role == Client && st.out.Unreached() < MaxPacket }
@@ -106,6 +117,9 @@ func (st *Stream) request() bool { return st.s.config.Role == Client && st.out.U
 func (st *Stream) headSize() int {
 	if st.request() {
 		return int(st.out.Unreached())
+	}
+	if st.s.config.Role == Client && st.beginsLongFlight() {
+		return MaxPacket / 2 // an upload begins with a request too
 	}
 	return cmp.Or(st.s.reinjections.size, reinjectSize)
 }

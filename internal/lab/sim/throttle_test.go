@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // The carriers' queues then drop messages, and receipts are seconds late.
@@ -21,4 +23,12 @@ func TestStreamsMoveWhenEveryTLSCarrierIsThrottled(t *testing.T) {
 			}
 		}
 	}
+}
+
+// TCP delivers in order, and at 30% loss no number of tries is sure to fill a hole.
+func TestStreamsMoveOnALoneTLSCarrierAtHeavyLoss(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	testkit.KnownIssue(t, "at 30% loss, a stream on a lone tls carrier can stand for over 5 s, above all with a long round trip, fades or no TCP helper")
+	sweep(t, must(Find("censor")), 600, Options{Network: "lossy,rtt=300ms,burst=50ms,block-udp=true; 12s: reset", Length: 15 * time.Second})
 }

@@ -43,8 +43,20 @@ func TestLimitHoldsAboutItsBudgetAtAnyRate(t *testing.T) {
 func TestLimitFallsWhenItsCarrierDropsNearlyAll(t *testing.T) {
 	l := Limit{bytes: 200 * packet}
 	sent := l.Sent(0, true)
-	l.Dropped()
+	l.Dropped(2*time.Second, sent)
 	if l.Delivered(2*time.Second, sent, packet, maxWindow, time.Second); l.Bytes() > firstLimit {
 		t.Errorf("the limit is still %d", l.Bytes())
+	}
+}
+
+// Otherwise its queue stays at the length at which the carrier drops, reinjections and other sessions' packets too.
+func TestLimitStaysLowForAWhileAfterItsCarrierHasDropped(t *testing.T) {
+	const rate = 900_000
+	for missedAfter, lowered := range map[time.Duration]bool{300 * time.Millisecond: false, 1600 * time.Millisecond: true} {
+		l := Limit{bytes: rate}
+		l.Dropped(missedAfter, l.Sent(0, true))
+		if longest := hold(&l, rate, 0); longest < 700*time.Millisecond != lowered || l.Bytes() < rate/3 {
+			t.Errorf("after a packet was missed in %v, one took %v, and the limit is %d", missedAfter, longest, l.Bytes())
+		}
 	}
 }
