@@ -267,8 +267,8 @@ func TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload(t *testing.T) {
 	in := bufio.NewReader(c)
 	resp, err := http.ReadResponse(in, nil)
 	testkit.Check(t, errors.Join(err, resp.Body.Close()))
-	if !resp.Close {
-		t.Error("the answer does not say that the connection will close")
+	if resp.Close {
+		t.Error("the answer says that the connection will close, at which curl stops sending")
 	}
 	_, err = c.Write(make([]byte, size))
 	if _, readErr := io.ReadAll(in); err == nil && readErr == nil {

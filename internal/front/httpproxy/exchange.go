@@ -47,9 +47,8 @@ func (x *exchange) run(ctx context.Context) bool {
 		return false
 	}
 
-	// After an early answer, nobody can tell the rest of the request from the next.
 	keepAlive, connection := true, ""
-	if x.req.Close || !x.req.ProtoAtLeast(1, 1) || !request.body.exhausted.Load() {
+	if x.req.Close || !x.req.ProtoAtLeast(1, 1) {
 		keepAlive, connection = false, "close"
 	}
 	if x.pass(resp, connection) != nil {
@@ -58,6 +57,9 @@ func (x *exchange) run(ctx context.Context) bool {
 	// An application that has lost its upload must learn so, from the answer or a
 	// reset. One that may read to the end gets that only once the upload has arrived.
 	accepted := resp.StatusCode < http.StatusMultipleChoices
+	// After an early answer, nobody can tell the rest of the request from the next.
+	// The answer does not say so, since curl would stop sending and report success.
+	keepAlive = keepAlive && request.body.exhausted.Load()
 	vouch := accepted && !keepAlive && x.req.ContentLength != 0
 	if vouch {
 		go x.passEnd(request.body)
