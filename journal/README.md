@@ -160,6 +160,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The status blamed the wrong thing](false-states.md)
 - [A primary that had just come back was left](a-primary-that-returns.md)
 - [A new link, given before any session, served nothing](relink-before-a-session.md)
+- [The only relay's tls carrier was closed for its own successor](a-dial-beside-a-silent-carrier.md)
+- [A young client stayed silent after its uplink was back](an-uplink-that-returns.md)
+- [Streams stood on a lone tls carrier that was full](a-full-tls-carrier.md)
+- [A stream's first bytes waited for seconds](first-bytes-that-waited.md)
+- [A minute without service, though relays work](blocked-relays-or-blocked-udp.md)
 
 ### Exits
 
@@ -179,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Datagrams that were dropped counted against the quota](dropped-datagrams-billed.md)
 - [A copy stayed at a standby that no relay reached](a-standby-that-nobody-reaches.md)
 - [Drains that left clients with nothing](drains-with-nowhere-to-go.md)
+- [A log that nobody read stopped an exit](a-log-that-nobody-reads.md)
 
 ### Upgrades and relays
 
@@ -217,3 +223,5 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [TestExpiry failed one time in 25](an-expiry-after-a-lost-dial.md)
 - [Tests picked a port, and bound it later](ports-picked-and-bound-later.md)
 - [Tests that failed now and then](tests-that-failed-now-and-then.md)
+- [The record of requests, on the mended code](the-record-again.md)
+- [Upgrades on a lossy network, and from the last release](upgrades-checked-again.md)
