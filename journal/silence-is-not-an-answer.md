@@ -32,3 +32,5 @@ A kill that leaves bytes unread on the link between the exits ends it with a res
 
 An independent tester of the core, a model, found that a call which began before its exit's upgrade stayed with the silent exits, and was dead while new streams worked (`stalled-session-keeps-calls`).
 A session that steps aside now gives up those flows too. They change their port, as any flow does that moves. `TestAFlowLeavesAnUpgradedExitThatIsCutOff` shows it.
+
+`TestKillBoth` accepts a wait only if the third exit did not see both links end with a FIN. `TestKillBothWithAHeartbeatUnread` asks for a prompt loss in that case too, and is expected to fail.
