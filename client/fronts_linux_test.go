@@ -276,6 +276,20 @@ func TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload(t *testing.T) {
 	}
 }
 
+func TestAnEarlyAnswerGainsNoConnectionClose(t *testing.T) {
+	testkit.KnownIssue(t, "by plain HTTP, curl with Connection: close or HTTP/1.0 stops an upload that is answered early, and exits 0")
+	c := startProxy(t).request("Connection: close\r\nContent-Length: 300000", func(c *net.TCPConn) {
+		_, _ = io.WriteString(c, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+		time.Sleep(time.Second)
+	})
+	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+	testkit.Check(t, err)
+	testkit.Check(t, resp.Body.Close())
+	if resp.Close {
+		t.Error("the proxy added Connection: close, at which curl stops sending")
+	}
+}
+
 func TestAWholeExchangeEndsCleanlyThoughTheServerResets(t *testing.T) {
 	c := startProxy(t).request("Connection: close\r\nContent-Length: 2", func(c *net.TCPConn) {
 		_, _ = io.CopyN(io.Discard, c, 2)

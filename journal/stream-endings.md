@@ -63,3 +63,9 @@ minutes of a shut window, and the stream is then reset as `aborted`.
 
 The tests of the losses were run on the code of 14d9d8e, and fail there. The steady reader's,
 `TestASlowReaderThatWritesToACutStreamGetsWhatArrived`, needs `LARCHWAY_LONG`.
+
+## Still open
+
+An independent tester of the record, a model, showed that the proxy still adds `Connection: close` to an early answer if the request had it, or was HTTP/1.0
+(early-answer-close-stops-curl). curl then stops sending and exits 0. The likely fix is to pass on only what the server said; it has not been tried.
+`TestAnEarlyAnswerGainsNoConnectionClose` is expected to fail.
