@@ -82,6 +82,11 @@ func reply(length, sent int) []byte {
 	return append(fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\nConnection: close\r\n\r\n", length), random(1, sent)...)
 }
 
+// earlyReply is reply for a request whose body is still to come.
+func earlyReply(length, sent int) []byte {
+	return bytes.Replace(reply(length, sent), []byte("Connection: close\r\n"), nil, 1)
+}
+
 func control(c *net.TCPConn, f func(fd int)) {
 	_ = testkit.Must(c.SyscallConn()).Control(func(fd uintptr) { f(int(fd)) })
 }
@@ -166,7 +171,7 @@ func TestAStopCorrectsAnOffsetThatItMakesFalse(t *testing.T) {
 func TestAProgramBlockedInAWriteGetsWhatArrivedBeforeTheCut(t *testing.T) {
 	for name, open := range ways {
 		t.Run(name, func(t *testing.T) {
-			p, want := startProxy(t), reply(1<<20, 450<<10)
+			p, want := startProxy(t), earlyReply(1<<20, 450<<10)
 			c := open(p, 1<<30, func(c *net.TCPConn) { _, _ = c.Write(want); resetOnceAcknowledged(c) })
 			testkit.Check(t, c.SetReadBuffer(32<<10))
 			_, err := c.Write(make([]byte, 64<<20))
@@ -276,17 +281,29 @@ func TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload(t *testing.T) {
 	}
 }
 
+// At Connection: close, curl stops sending and reports success.
 func TestAnEarlyAnswerGainsNoConnectionClose(t *testing.T) {
-	testkit.KnownIssue(t, "by plain HTTP, curl with Connection: close or HTTP/1.0 stops an upload that is answered early, and exits 0")
-	c := startProxy(t).request("Connection: close\r\nContent-Length: 300000", func(c *net.TCPConn) {
-		_, _ = io.WriteString(c, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
-		time.Sleep(time.Second)
-	})
-	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
-	testkit.Check(t, err)
-	testkit.Check(t, resp.Body.Close())
-	if resp.Close {
-		t.Error("the proxy added Connection: close, at which curl stops sending")
+	const size = 300 << 10
+	for _, asks := range []string{"HTTP/1.1\r\nConnection: close", "HTTP/1.0", "HTTP/1.0\r\nConnection: keep-alive"} {
+		t.Run(asks, func(t *testing.T) {
+			got := make(chan error, 1)
+			c := ft.Dial(t, startProxy(t).port)
+			host := serve(t, func(c *net.TCPConn) {
+				req, err := http.ReadRequest(bufio.NewReader(c))
+				if err == nil {
+					_, _ = c.Write(reply(0, 0))
+					_, err = io.Copy(io.Discard, req.Body)
+				}
+				got <- err
+			})
+			ft.Send(t, c, fmt.Sprintf("PUT http://%s/ %s\r\nContent-Length: %d\r\n\r\n", host, asks, size))
+			ft.Expect(t, c, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+			testkit.Must(c.Write(make([]byte, size)))
+			rest, err := io.ReadAll(c)
+			if err := errors.Join(err, testkit.Receive(t, got)); err != nil || len(rest) > 0 {
+				t.Errorf("it ended with %q, %v", rest, err)
+			}
+		})
 	}
 }
 
@@ -307,7 +324,7 @@ func TestAProgramThatWithholdsItsBodyGetsTheServersEnd(t *testing.T) {
 		_, _ = c.Write(reply(2, 2))
 		_ = c.CloseWrite()
 	})
-	if got, err := io.ReadAll(c); !bytes.Equal(got, reply(2, 2)) || err != nil {
+	if got, err := io.ReadAll(c); !bytes.Equal(got, earlyReply(2, 2)) || err != nil {
 		t.Errorf("read %q, %v", got, err)
 	}
 }

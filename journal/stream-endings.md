@@ -45,6 +45,9 @@ HTTP had a second, weaker copy of the splice's rules.
   program would hide the cut from the log.
 - `Connection: close` in an early answer. A reviewer, a model, showed that curl then stops sending and exits 0
   (early-answer-stops-curl). Without it, a program that reuses the connection at once may find it closed.
+- Saying it only if the request had it or was HTTP/1.0. An independent tester of the record, a model, showed the same
+  loss with `curl -0` (early-answer-close-stops-curl, `TestAnEarlyAnswerGainsNoConnectionClose`).
+- Passing on the server's own `Connection: close`. The proxy asks every server for that, so the field says nothing.
 - A stop that waits for slow readers. It would have no bound.
 
 ## What it cost
@@ -63,9 +66,3 @@ minutes of a shut window, and the stream is then reset as `aborted`.
 
 The tests of the losses were run on the code of 14d9d8e, and fail there. The steady reader's,
 `TestASlowReaderThatWritesToACutStreamGetsWhatArrived`, needs `LARCHWAY_LONG`.
-
-## Still open
-
-An independent tester of the record, a model, showed that the proxy still adds `Connection: close` to an early answer if the request had it, or was HTTP/1.0
-(early-answer-close-stops-curl). curl then stops sending and exits 0. The likely fix is to pass on only what the server said; it has not been tried.
-`TestAnEarlyAnswerGainsNoConnectionClose` is expected to fail.

@@ -47,9 +47,11 @@ func (x *exchange) run(ctx context.Context) bool {
 		return false
 	}
 
-	keepAlive, connection := true, ""
-	if x.req.Close || !x.req.ProtoAtLeast(1, 1) {
-		keepAlive, connection = false, "close"
+	// An early answer never says that the connection will close, since curl would
+	// stop sending and report success.
+	keepAlive, connection := !x.req.Close && x.req.ProtoAtLeast(1, 1), ""
+	if !keepAlive && request.body.exhausted.Load() {
+		connection = "close"
 	}
 	if x.pass(resp, connection) != nil {
 		return x.cut()
@@ -58,7 +60,6 @@ func (x *exchange) run(ctx context.Context) bool {
 	// reset. One that may read to the end gets that only once the upload has arrived.
 	accepted := resp.StatusCode < http.StatusMultipleChoices
 	// After an early answer, nobody can tell the rest of the request from the next.
-	// The answer does not say so, since curl would stop sending and report success.
 	keepAlive = keepAlive && request.body.exhausted.Load()
 	vouch := accepted && !keepAlive && x.req.ContentLength != 0
 	if vouch {
