@@ -141,6 +141,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [One UDP socket shows a server two ports, if it knows it by two names](one-server-by-two-names.md)
 - [The TCP helper passed on another user's segments](helper-foreign-segments.md)
 - [A paused TCP helper stalled healthy carriers](paused-helper.md)
+- [A name under a second search domain is not found](search-lists-and-stand-ins.md)
 
 ### Sessions and dials
 

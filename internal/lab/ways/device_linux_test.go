@@ -108,3 +108,18 @@ func TestOneServerByTwoNamesSeesOnePort(t *testing.T) {
 		t.Errorf("the server saw %v", seen)
 	}
 }
+
+func TestANameIsFoundUnderItsSecondSearchDomain(t *testing.T) {
+	for name, flags := range map[string][]string{"with a resolver": {"--dns", resolver}, "with stand-ins": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if flags == nil {
+				testkit.KnownIssue(t, "with --tun and no --dns, only the first entry of a search list is used")
+			}
+			const searching = router + "\nsearch empty.test office.test"
+			if _, err := curl(t, startDevice(t, startSite(t), searching, flags...).Host, searching, "http://wiki/"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -71,11 +71,14 @@ func startSite(t *testing.T) *site {
 	return bed
 }
 
-// serveNames gives six.test only the host's IPv6 address, and other names only its IPv4 one.
+// serveNames gives six.test only the host's IPv6 address, names under empty.test none, and other names only its IPv4 one.
 func serveNames(conn net.PacketConn, h *testbed.Host) {
 	testkit.ServeDNS(conn, func(q dnsmessage.Question) netip.Addr {
 		if q.Name.String() == "six.test." {
 			return h.Addr6()
+		}
+		if strings.HasSuffix(q.Name.String(), ".empty.test.") {
+			return netip.Addr{}
 		}
 		return h.Addr
 	})
