@@ -111,6 +111,40 @@ func TestDatagramsDoNotWaitOutAnOutageInATCPQueue(t *testing.T) {
 	}
 }
 
+// Paths that stall get repair, and its symbols fill whole packets.
+func TestDatagramsWithRepairDoNotWaitOutAnOutageInATCPQueue(t *testing.T) {
+	const count = 4
+	for _, size := range []int{600, 1160, 1400} {
+		w := world(t, "clean", 1)
+		p := w.ConnectBy(session.Ordered, 3)
+		var arrived int
+		p.Exit.OnEvent = func(e session.Event) {
+			if e.Kind == session.Datagram {
+				arrived++
+			}
+		}
+		send := func(wait time.Duration) {
+			arrived = 0
+			for range count {
+				_ = p.Client.SendDatagram(w.Now, 1, make([]byte, size))
+			}
+			p.Client.Flush()
+			w.Run(wait)
+		}
+		w.Run(2 * time.Second)
+		for range 5 {
+			send(time.Second)
+		}
+		fault(t, w, "hold for=10s")
+		if send(15 * time.Second); arrived > 0 {
+			t.Errorf("%d of %d bytes came after the outage", arrived, size)
+		}
+		if send(time.Second); arrived != count {
+			t.Errorf("%d of %d bytes came, of %d that were sent after it", arrived, size, count)
+		}
+	}
+}
+
 func TestDatagramsKeepTheirOrderWhereJitterExceedsTheRoundTrip(t *testing.T) {
 	w := world(t, "open,rtt=200us", 1)
 	p := w.Connect(4)

@@ -187,6 +187,9 @@ func (s *Session) addSource(d *draft, kind work, l lane) {
 	defer symbolDrafts.Put(frames)
 	packet := d.bytes
 	d.bytes, d.limit = frames[:0], b.symbolSize(kind, next)
+	if l == datagramLane && s.turns.ordered {
+		d.limit -= roomForDate // in this packet, and in those of the block's repair
+	}
 	s.addFrames(d, kind, l)
 	b.encoder.Add(d.bytes)
 	s.loan.Charge(repair.SymbolCost)
