@@ -13,7 +13,7 @@ Found by independent testers of upgrades and of the operator's tools, both model
 | `quota-again-each-exit` | An exit asked only about accounts that it had let in. | An exit that finds an account spent tells every visitor for a minute. |
 
 An exit passes on only what it had at first hand, and each count remembers its teller. So retiring a seized exit still drops all that it said.
-An exit's own answer replaces what others said of it, so use at a wiped exit is forgiven everywhere, as the manual says.
+An exit's own answer replaces what others said of it, once they have [given its counts back](counts-given-back.md).
 
 **Options that lost.** Every exit keeping every count is some 4.5 million entries each. Sending counts with the standby's copy covers only a live session.
 Refusing to upgrade on a full disk would block the release that might free it.

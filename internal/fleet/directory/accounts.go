@@ -31,6 +31,47 @@ func (s *Server) quotas(caller member, in *usage.Query) (usage.Report, error) {
 	return s.host.Usage().Answer(time.Now(), s.self, in), nil
 }
 
+// returnedCounts is a page of what the caller has Held.
+type returnedCounts struct {
+	Held usage.Packed `json:"held"`
+	Last bool         `json:"last"`
+}
+
+// InheritCounts says that the exit's last process has lost none. The others have heard
+// of some that it has yet to hand over, so to take theirs would count those twice.
+func (s *Server) InheritCounts() { s.inherited.Store(true) }
+
+func (s *Server) wantsCounts(from fleet.NodeID) bool {
+	_, returned := s.returned.Load(from)
+	return !returned && !s.inherited.Load()
+}
+
+func (s *Server) counts(caller member, in *returnedCounts) (struct{}, error) {
+	if s.ledger.Retired(caller.id) {
+		return struct{}{}, errRetired
+	}
+	if s.wantsCounts(caller.id) {
+		s.host.Usage().Regain(time.Now(), caller.id, in.Held)
+	}
+	if s.ledger.Retired(caller.id) { // meanwhile
+		s.host.Usage().Disregard(caller.id)
+	}
+	if in.Last {
+		s.returned.Store(caller.id, true)
+	}
+	return struct{}{}, nil
+}
+
+// ReturnCounts gives the exit what the caller has Held of its counts.
+func (c *Client) ReturnCounts(ctx context.Context, held []usage.Packed) error {
+	for i, page := range held {
+		if _, err := call[struct{}](ctx, c, pageTimeout, pathCounts, returnedCounts{page, i == len(held)-1}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Quotas puts a query to the exit's meter.
 func (c *Client) Quotas(ctx context.Context, q usage.Query) (usage.Report, error) {
 	return call[usage.Report](ctx, c, pageTimeout, pathQuotas, q)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/share"
@@ -46,6 +47,9 @@ type Server struct {
 	http         *http.Server
 	done         chan struct{}
 
+	returned  sync.Map    // has the id of each exit that has given this one's counts back
+	inherited atomic.Bool // the counts come from a process that still runs, and adds to them
+
 	mu     sync.Mutex
 	relays map[fleet.NodeID]sighting
 }
@@ -72,6 +76,7 @@ func Serve(listener net.Listener, node *nodefile.Node, l *ledger.Ledger, host Ho
 	route(s, mux, pathStatus, s.status, fleet.RoleOperator, fleet.RoleMonitor)
 	route(s, mux, pathUsage, s.usage, fleet.RoleExit, fleet.RoleOperator)
 	route(s, mux, pathQuotas, s.quotas, fleet.RoleExit)
+	route(s, mux, pathCounts, s.counts, fleet.RoleExit)
 	route(s, mux, pathList, s.list, fleet.RoleMonitor)
 	s.http = &http.Server{
 		Handler:           mux,
@@ -196,6 +201,7 @@ func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
 		out.Deposit = new(s.host.Deposits().serial(exit.id))
 		out.Witnessed, out.Informed = s.host.Deposits().Latest(exit.id)
 		out.Quotas = s.host.Usage().HasQuotas()
+		out.WantsCounts = s.wantsCounts(exit.id)
 	}
 	return out, nil
 }

@@ -55,6 +55,7 @@ func (m *Member) Yield() Estate {
 func (m *Member) Inherit(e Estate) {
 	m.catchUp.inherit(time.Now(), e.Ready, e.Alone)
 	m.directory.InheritRelays(e.Relays)
+	m.directory.InheritCounts()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, id := range e.Alive {

@@ -109,6 +109,11 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 	}
 	m.catchUp.holds(asked, time.Now(), peer.ID, reply.CaughtUp)
 	m.renewDeposit(ctx, client, reply.Deposit)
+	if reply.WantsCounts {
+		if err := client.ReturnCounts(ctx, m.usage.Held(time.Now(), peer.ID)); err != nil {
+			return err
+		}
+	}
 	return m.askUsage(ctx, client, reply.Quotas)
 }
 

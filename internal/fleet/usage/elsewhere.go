@@ -17,6 +17,7 @@ import (
 //   - what the peer has had from exits that are now silent, for the accounts that it watches.
 //
 // An exit passes on only what it had at first hand, so a seized one's word can always be dropped.
+// What it is given back of its own counts is kept apart for the same reason (regained.go).
 
 const (
 	// keepers is how many exits keep each account's counts, whether or not they serve it.
@@ -38,6 +39,8 @@ type watch struct {
 // A count is one other exit's bytes for one account.
 type count struct {
 	exit, teller fleet.NodeID
+	// current says that own was heard by this process, and since it last learned of a retirement.
+	current bool
 	// own is the exit's last word, and hearsay a higher one that teller had from it.
 	own, hearsay uint64
 }
@@ -57,24 +60,30 @@ func (w *elsewhere) at(now time.Time) *elsewhere {
 	return w
 }
 
-// set takes teller's word for an exit's count.
-func (w *elsewhere) set(teller, exit fleet.NodeID, id fleet.AccountID, bytes uint64) {
-	counts := w.counts[id]
-	i := slices.IndexFunc(counts, func(c count) bool { return c.exit == exit })
-	if i < 0 && bytes == 0 {
+// set takes teller's word for an exit's count, which is current unless it comes from a copy of the tables.
+func (w *elsewhere) set(teller, exit fleet.NodeID, id fleet.AccountID, bytes uint64, current bool) {
+	c := w.find(exit, id)
+	if c == nil && bytes == 0 {
 		return
-	} else if i < 0 {
-		i, counts = len(counts), append(counts, count{exit: exit})
-		w.counts[id] = counts
+	} else if c == nil {
+		w.counts[id] = append(w.counts[id], count{exit: exit})
 		w.added[teller]++
+		c = w.find(exit, id)
 	}
-	c, bytes := counts[i], min(bytes, maxCount)
+	was, bytes := *c, min(bytes, maxCount)
 	if teller == exit {
-		c = count{exit: exit, own: bytes}
+		*c = count{exit: exit, current: current, own: bytes}
 	} else if bytes > max(c.own, c.hearsay) {
 		c.teller, c.hearsay = teller, bytes
 	}
-	counts[i], w.unsaved = c, w.unsaved || c != counts[i]
+	w.unsaved = w.unsaved || *c != was
+}
+
+func (w *elsewhere) find(exit fleet.NodeID, id fleet.AccountID) *count {
+	if i := slices.IndexFunc(w.counts[id], func(c count) bool { return c.exit == exit }); i >= 0 {
+		return &w.counts[id][i]
+	}
+	return nil
 }
 
 // A Report is entries by the exit that counted them. Of another exit's, only Month is known.
@@ -171,7 +180,7 @@ func (m *Meter) Hear(now time.Time, exit fleet.NodeID, asked []fleet.AccountID, 
 	defer m.mu.Unlock()
 	w := m.elsewhere.at(now)
 	for _, id := range asked {
-		w.set(exit, exit, id, bytes[id])
+		w.set(exit, exit, id, bytes[id], true)
 	}
 }
 
@@ -183,7 +192,7 @@ func (m *Meter) HearReport(now time.Time, teller fleet.NodeID, r Report) {
 	for exit, p := range r {
 		for e := range p.Entries {
 			if _, asked := m.watched[e.Account]; e.at(now).Month > 0 && (asked || w.added[teller] < maxUnasked) {
-				w.set(teller, exit, e.Account, e.Month)
+				w.set(teller, exit, e.Account, e.Month, true)
 			}
 		}
 	}
@@ -196,7 +205,7 @@ func (m *Meter) Disregard(exit fleet.NodeID) {
 	w := &m.elsewhere
 	for id, counts := range w.counts {
 		for i, c := range counts {
-			if c.teller == exit {
+			if counts[i].current = false; c.teller == exit {
 				counts[i], w.unsaved = count{exit: c.exit, own: c.own}, true
 			}
 		}

@@ -77,7 +77,7 @@ func (m *Meter) Merge(now time.Time, t Tables) {
 			for exit, p := range r {
 				for e := range p.Entries {
 					if firstHand == (teller == exit) {
-						w.set(teller, exit, e.Account, e.at(now).Month)
+						w.set(teller, exit, e.Account, e.at(now).Month, false)
 					}
 				}
 			}

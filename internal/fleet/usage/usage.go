@@ -6,6 +6,8 @@ package usage
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -114,7 +116,7 @@ func (m *Meter) entryLocked(now time.Time, id fleet.AccountID) (_ Entry, back bo
 // ownLocked returns all that this exit has counted for an account, or zero.
 func (m *Meter) ownLocked(now time.Time, id fleet.AccountID) Entry {
 	e, _ := m.entryLocked(now, id)
-	return e.Plus(m.diverted[id].at(now))
+	return e.Plus(m.diverted[id].at(now)).Plus(m.regainedLocked(now, id))
 }
 
 // Count notes that an account has moved more bytes, and has so many more sessions.
@@ -162,7 +164,9 @@ func (m *Meter) usedLocked(now time.Time, id fleet.AccountID) uint64 {
 	}
 	used := m.ownLocked(now, id).Month
 	for _, c := range m.elsewhere.at(now).counts[id] {
-		used += max(c.own, c.hearsay)
+		if c.exit != here {
+			used += max(c.own, c.hearsay)
+		}
 	}
 	return used
 }
@@ -183,13 +187,15 @@ func (m *Meter) Select(now time.Time, ids []fleet.AccountID) (p Packed) {
 func (m *Meter) Part(now time.Time, part uint) (p Packed) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	table := m.parts[part%Parts]
-	for id := range table {
-		p = p.with(m.ownLocked(now, id))
-	}
-	for id, e := range m.diverted {
-		if _, listed := table[id]; !listed && uint(id%Parts) == part%Parts {
-			p = p.with(e.at(now))
+	listed := map[fleet.AccountID]bool{}
+	for _, ids := range []iter.Seq[fleet.AccountID]{maps.Keys(m.parts[part%Parts]), maps.Keys(m.diverted), maps.Keys(m.elsewhere.at(now).counts)} {
+		for id := range ids {
+			if uint(id%Parts) != part%Parts || listed[id] {
+				continue
+			}
+			if e := m.ownLocked(now, id); e != (Entry{}) {
+				p, listed[id] = p.with(e), true
+			}
 		}
 	}
 	return p

@@ -1,0 +1,59 @@
+package usage
+
+import (
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+)
+
+// An exit that has crashed, or has an old disk, knows less of its own counts than it had
+// told the others. Its word replaces theirs, so each gives back what it has before it asks again.
+//
+// The exit keeps what it lacked as its teller's hearsay, and so drops it if that one is
+// retired. Others may have heard the sum meanwhile, which is why only current counts are given back.
+
+// here stands for this exit among the counts. No node has that id.
+const here fleet.NodeID = 0
+
+// heldPage is how many entries are given back at a time.
+const heldPage = 8192
+
+// Held returns an exit's current counts, in one page at least.
+func (m *Meter) Held(now time.Time, exit fleet.NodeID) []Packed {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w, pages := m.elsewhere.at(now), []Packed{nil}
+	for id := range w.counts {
+		if c := w.find(exit, id); c != nil && c.current {
+			if len(pages[len(pages)-1]) == heldPage*entrySize {
+				pages = append(pages, nil)
+			}
+			pages[len(pages)-1] = pages[len(pages)-1].with(Entry{Account: id, Month: c.own, hour: hourOf(now)})
+		}
+	}
+	return pages
+}
+
+// Regain raises this exit's counts to those that teller has Held.
+func (m *Meter) Regain(now time.Time, teller fleet.NodeID, held Packed) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w := m.elsewhere.at(now)
+	for e := range held.Entries {
+		counted := m.ownLocked(now, e.Account).Month - m.regainedLocked(now, e.Account).Month
+		if told := e.at(now).Month; told > counted && w.added[teller] < maxUnasked {
+			w.set(teller, here, e.Account, told-counted, false)
+			m.urgent = true
+		}
+	}
+}
+
+// regainedLocked returns what an account's entry lacks, or zero. All that is known of its time is the month.
+func (m *Meter) regainedLocked(now time.Time, id fleet.AccountID) Entry {
+	c := m.elsewhere.at(now).find(here, id)
+	if c == nil {
+		return Entry{}
+	}
+	year, month, _ := now.UTC().Date()
+	return Entry{Account: id, Month: c.hearsay, Total: c.hearsay, hour: hourOf(time.Date(year, month, 1, 0, 0, 0, 0, time.UTC))}
+}

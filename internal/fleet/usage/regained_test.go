@@ -1,0 +1,63 @@
+package usage
+
+import (
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+)
+
+// keeperOf returns a meter that has heard what m, the exit 1, has counted.
+func keeperOf(m *Meter) *Meter {
+	keeper := new(Meter)
+	keeper.Hear(january, 1, []fleet.AccountID{ada.ID}, m.Select(january, []fleet.AccountID{ada.ID}))
+	return keeper
+}
+
+func TestWhatIsRegainedCountsOnceAndIsStored(t *testing.T) {
+	var crashed, m, later Meter
+	crashed.Count(january, ada, 900, 0)
+	m.Count(january, ada, 400, 0)
+	held, dir := keeperOf(&crashed).Held(january, 1)[0], t.TempDir()
+	m.Regain(january, 2, held)
+	m.Count(january, ada, 5, 0)
+	m.Regain(january, 3, held)
+	testkit.Check(t, m.Save(january, dir))
+	testkit.Check(t, later.Load(january, dir))
+	if used, told := later.Used(january, ada.ID), keeperOf(&later).Used(january, ada.ID); used != 905 || told != 905 {
+		t.Errorf("used %d, and told of %d", used, told)
+	}
+	if used := later.Used(january.AddDate(0, 1, 0), ada.ID); used != 0 {
+		t.Errorf("used %d in the next month", used)
+	}
+}
+
+func TestWhatARetiredExitGaveBackIsDroppedForGood(t *testing.T) {
+	var m Meter
+	m.Count(january, ada, 5, 0)
+	m.Regain(january, 2, Packed{}.with(Entry{Account: ada.ID, Month: 900, hour: hourOf(january)}))
+	keeper := keeperOf(&m)
+	m.Disregard(2)
+	keeper.Disregard(2)
+	if m.Regain(january, 3, keeper.Held(january, 1)[0]); m.Used(january, ada.ID) != 5 {
+		t.Errorf("used %d", m.Used(january, ada.ID))
+	}
+}
+
+func TestManyCountsAreGivenBackInPages(t *testing.T) {
+	var crashed, keeper, m Meter
+	for id := range fleet.AccountID(heldPage + 1) {
+		crashed.Count(january, fleet.Account{ID: id, QuotaMB: 1}, 1, 0)
+	}
+	keeper.HearReport(january, 1, crashed.Answer(january, 1, &Query{}))
+	pages, size := keeper.Held(january, 1), 0
+	for _, page := range pages {
+		m.Regain(january, 2, page)
+	}
+	for part := range uint(Parts) {
+		size += len(m.Part(january, part))
+	}
+	if len(pages) != 2 || size != (heldPage+1)*entrySize {
+		t.Errorf("%d pages brought %d entries", len(pages), size/entrySize)
+	}
+}

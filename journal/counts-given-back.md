@@ -1,0 +1,22 @@
+# An exit that restarted undid the counts that others had kept
+
+**Found by** an independent tester of the operator's tools, a model, as a lead. The script is `kills-lift-quota`.
+
+**How it showed.** An account's exit was killed and restarted after each 2 MB. It got 16 MB on a quota of 10 MB, and `user usage` said 0. It now gets 10 MB, and is shown so.
+
+**Cause.** An exit stores its counts every 30 s, and its own word replaces what its keepers have. So the keepers covered for it only while it was down.
+
+**Fix.** An exit that has started asks each visitor for its own counts, and the visitor gives them back before it asks about use. The exit adds what it lacked
+to its answers, but stores it apart, under the teller's name, so retiring a seized exit still drops all that it said. A keeper gives back only what it has heard
+since it started and since it last learned of a retirement, or such a lie could return through it. The successor of an upgrade takes nothing, since the keepers
+know of bytes that the older process has yet to hand over.
+
+**Options that lost.** Keepers could refuse a lower word, but the highest of eight lives of 2 MB is still 2 MB. They could add up each fall, but a count also falls
+for a moment in an upgrade, and the user would pay twice. Storing at every count rewrites a table of all accounts.
+
+**Limits.** Only accounts with a quota have keepers. What was used since a keeper's last visit is lost, as is all since the last save if the keepers restart too.
+Bytes that were given back leave `TOTAL-BYTES` when the month ends.
+
+**Cost.** One call from each exit to one that has started. A wiped exit no longer forgives the month's use, if a keeper runs. Exits of 14d9d8e neither ask nor give.
+
+**Tests.** `TestAnExitThatRestartsGetsItsCountsBack`, `TestASuccessorTakesNoCountsBack`, `internal/fleet/usage/regained_test.go`.
