@@ -12,7 +12,7 @@ disks they took themselves for a new network: until `fleet sync`, revoked and en
 - Each of the ledger's 256 buckets is sealed as one *parcel*, under a key of the exits, with a nonce that follows from the content. A relay stores the parcels and reads none.
 - An announcement has the sum of their digests. If that differs, the relay hands over those that differ, and takes back the exit's, which now include its own.
 - An exit names the peers that it cannot see. A relay that reaches one of those gives it one of its two lines, so news crosses a cut within seconds.
-- In a cold start exits wait 4 s for the relays' calls, and then until nothing has come for 1 s. A relay that starts later hands over before it dials its trunks, if 1 s is enough for that.
+- In a cold start exits wait 4 s for the relays' calls, and then until nothing has come for 1 s. A relay that starts later [hands over before it dials its trunks](late-relays-and-slow-disks.md).
 
 **Options that lost.** An exit that is cut off could admit nobody, but it cannot tell that from being the last. Records in the clear would tell a relay accounts' ids. Sealing every record would give
 a retired exit, which keeps the key, the secrets of later relays. A seal for each record would let a relay merge by itself, but it could never drop a seized exit's junk.

@@ -80,11 +80,16 @@ func (m *mover) startSomewhere(ctx context.Context) error {
 	return err
 }
 
-// awaitRecord gives the exits a moment to say that this machine has been replaced.
-func (m *mover) awaitRecord(ctx context.Context) {
+// awaitExits gives the exits a moment to say that this machine has been replaced, and
+// the time to take back any revocations that they have lost.
+func (m *mover) awaitExits(ctx context.Context) {
 	select {
 	case <-m.relay.watcher.Heard():
 	case <-time.After(recordWait):
+	case <-ctx.Done():
+	}
+	select {
+	case <-m.relay.watcher.Delivered():
 	case <-ctx.Done():
 	}
 	m.cfg.withdrawn = false

@@ -36,6 +36,7 @@ type smallFleet struct {
 	*testing.T
 	*authority.Authority
 	block  string
+	exits  map[*nodefile.Node]*gossip.Member
 	hellos atomic.Int64 // that reach the exits' trunks
 	refuse atomic.Bool
 }
@@ -47,19 +48,26 @@ func newSmallFleet(t *testing.T) (*smallFleet, *nodefile.Node) {
 	t.Parallel()
 	f := &smallFleet{T: t, Authority: testkit.Must(authority.Init(filepath.Join(t.TempDir(), "net"))), block: lease.For(t).Prefix()}
 	t.Cleanup(func() { f.Close() })
+	f.exits = map[*nodefile.Node]*gossip.Member{}
 	for i := 1; i <= 2; i++ {
 		node := testkit.Must(f.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: fmt.Sprint("e", i), Addr: f.at(i)}, ""))
-		member := testkit.Must(gossip.Start(gossip.Config{
-			Node: node, StateDir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Load: func() directory.Load { return directory.Load{} },
-		}))
+		f.exits[node] = f.startDirectory(node)
 		trunks := testkit.Must(trunk.Listen(trunk.ListenConfig{
 			Addr: node.Addr().String(), Identity: node.Identity, Retired: func(uint16) bool { f.hellos.Add(1); return f.refuse.Load() },
 		}, f))
-		t.Cleanup(func() { trunks.Close(); member.Close() })
+		t.Cleanup(func() { trunks.Close() })
 	}
 	settings := nodefile.Defaults(fleet.RoleRelay)
 	settings.DrainTime = time.Millisecond
 	return f, testkit.Must(f.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: f.at(10), Settings: &settings}, ""))
+}
+
+func (f *smallFleet) startDirectory(exit *nodefile.Node) *gossip.Member {
+	member := testkit.Must(gossip.Start(gossip.Config{
+		Node: exit, StateDir: f.TempDir(), Log: slog.New(slog.DiscardHandler), Load: func() directory.Load { return directory.Load{} },
+	}))
+	f.Cleanup(func() { member.Close() })
+	return member
 }
 
 func (f *smallFleet) at(host int) netip.AddrPort {
@@ -75,10 +83,12 @@ func (f *smallFleet) moveTo(addr netip.AddrPort) *nodefile.Node {
 	return node
 }
 
-func (f *smallFleet) serve(node *nodefile.Node) {
+func (f *smallFleet) serve(node *nodefile.Node) { f.serveIn(node, f.TempDir()) }
+
+func (f *smallFleet) serveIn(node *nodefile.Node, dir string) {
 	ctx, stop := context.WithCancel(context.Background())
-	ended, cfg := make(chan error), Config{Node: node, StateDir: f.TempDir()}
-	go func() { ended <- Serve(ctx, cfg) }()
+	ended := make(chan error)
+	go func() { ended <- Serve(ctx, Config{Node: node, StateDir: dir}) }()
 	f.Cleanup(func() { stop(); testkit.Check(f, <-ended) })
 }
 

@@ -90,7 +90,7 @@ func (m *mover) serve(ctx context.Context) error {
 		m.relay.Close()
 		return err
 	}
-	m.awaitRecord(ctx)
+	m.awaitExits(ctx)
 	if err := m.review(ctx); err != nil {
 		return err
 	}

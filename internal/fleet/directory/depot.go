@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchway.example/larchway/internal/base/statefile"
@@ -16,13 +17,21 @@ import (
 
 // A depot is where a relay keeps its parcels, which it cannot read, as a file each.
 type depot struct {
-	dir    string
-	saving sync.Mutex // held for the writes, and while the state folder is lent
+	dir   string
+	write func(path string, data []byte) error
+	disk  chan struct{} // full during each write, and while the state folder is lent
+	due   chan struct{} // asks keep to look for unsaved parcels
+
+	swapped atomic.Bool // some exit has had other parcels
 
 	mu      sync.Mutex
 	parcels [ledger.Buckets]parcel
 	digests ledger.Digests
 	unsaved [ledger.Buckets]bool
+}
+
+func newDepot(stateDir string) *depot {
+	return &depot{dir: filepath.Join(stateDir, "parcels"), write: statefile.Write, disk: make(chan struct{}, 1), due: make(chan struct{}, 1)}
 }
 
 func (d *depot) path(bucket int) string { return filepath.Join(d.dir, strconv.Itoa(bucket)) }
@@ -38,24 +47,53 @@ func (d *depot) load() {
 	}
 }
 
-// save writes what has changed, and leaves the rest for the next call if the disk is full.
-func (d *depot) save(ctx context.Context) {
-	if !d.saving.TryLock() {
-		return
+// lend waits for one write at most, and allows no other until reclaim.
+func (d *depot) lend() { d.disk <- struct{}{} }
+
+func (d *depot) reclaim() { <-d.disk }
+
+// saveSoon does not wait for the disk, which may be slow.
+func (d *depot) saveSoon() {
+	select {
+	case d.due <- struct{}{}:
+	default:
 	}
-	defer d.saving.Unlock()
-	for b := 0; b < ledger.Buckets && ctx.Err() == nil; b++ {
-		d.mu.Lock()
-		p, unsaved := d.parcels[b], d.unsaved[b]
-		d.unsaved[b] = false
-		d.mu.Unlock()
-		if unsaved && statefile.Write(d.path(b), p) != nil {
-			d.mu.Lock()
-			d.unsaved[b] = true
-			d.mu.Unlock()
+}
+
+// keep writes what has changed at each saveSoon, and leaves the rest for the next if the disk is full.
+func (d *depot) keep(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
 			return
+		case <-d.due:
+		}
+		for b := range ledger.Buckets {
+			if ctx.Err() != nil || !d.save(ctx, b) {
+				break
+			}
 		}
 	}
+}
+
+func (d *depot) save(ctx context.Context, b int) (saved bool) {
+	select {
+	case <-ctx.Done():
+		return false
+	case d.disk <- struct{}{}:
+		defer d.reclaim()
+	}
+	d.mu.Lock()
+	p, unsaved := d.parcels[b], d.unsaved[b]
+	d.unsaved[b] = false
+	d.mu.Unlock()
+	if !unsaved || d.write(d.path(b), p) == nil {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unsaved[b] = true
+	return false
 }
 
 func (d *depot) sum() uint64 {
@@ -86,12 +124,13 @@ func (d *depot) replace(sent bucketParcel, got parcel) {
 }
 
 // swapWith evens the depot with an exit whose parcels have these digests, or nil if they are
-// the same. It stops, and is not done, when the relay's next announcement is due.
-func (d *depot) swapWith(ctx context.Context, c *Client, theirs *ledger.Digests) (done bool, err error) {
+// the same. It stops, and is not done, at the first page that ends after limit.
+func (d *depot) swapWith(ctx context.Context, c *Client, theirs *ledger.Digests, limit time.Duration) (done bool, err error) {
 	if theirs == nil {
 		return true, nil
 	}
-	for from, began := 0, time.Now(); time.Since(began) < AnnounceInterval; {
+	d.swapped.Store(true)
+	for from, began := 0, time.Now(); time.Since(began) < limit; {
 		sent := d.differing(theirs, from)
 		if len(sent) == 0 {
 			return true, nil

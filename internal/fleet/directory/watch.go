@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -52,12 +51,13 @@ type WatchConfig struct {
 type Watcher struct {
 	config  WatchConfig
 	ledger  *ledger.Ledger
-	depot   depot
+	depot   *depot
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
 	heard     chan struct{}
 	noteHeard func()
+	delivered chan struct{}
 
 	mu      sync.Mutex // held for each callback, and guards what follows
 	carried carried
@@ -85,6 +85,7 @@ func Watch(config WatchConfig) (*Watcher, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{}), carried: loadCarried(config.StateDir)}
+	w.depot, w.delivered = newDepot(config.StateDir), make(chan struct{})
 	w.noteHeard = sync.OnceFunc(func() { close(w.heard) })
 	config.OnExits(l.Exits())
 	if own := l.Node(node.ID); own.Supersedes(node.Record) && config.OnRecord != nil {
@@ -94,8 +95,13 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		if succeeds {
 			l.Reclaim()
 		}
-		w.depot.dir = filepath.Join(config.StateDir, "parcels")
 		w.depot.load()
+		w.running.Go(func() { w.depot.keep(ctx) })
+		if succeeds || w.depot.sum() == 0 {
+			close(w.delivered)
+		} else {
+			w.running.Go(func() { w.deliver(ctx) })
+		}
 		for i := range w.lines {
 			w.running.Go(func() { w.run(ctx, i) })
 		}
@@ -103,7 +109,7 @@ func Watch(config WatchConfig) (*Watcher, error) {
 	return w, nil
 }
 
-// Heard is closed once an exit has answered and been given the parcels, and the callbacks have had its records.
+// Heard is closed once an exit has answered, and the callbacks have had its records.
 func (w *Watcher) Heard() <-chan struct{} { return w.heard }
 
 // Saved is as ledger.Ledger's.
@@ -112,12 +118,12 @@ func (w *Watcher) Saved() error { return w.ledger.Saved() }
 // Lend is as ledger.Ledger's. It waits for the disk now, so that Yield need not while packets wait.
 func (w *Watcher) Lend() {
 	w.ledger.Lend()
-	w.depot.saving.Lock()
+	w.depot.lend()
 }
 
 // Reclaim undoes Lend.
 func (w *Watcher) Reclaim() {
-	w.depot.saving.Unlock()
+	w.depot.reclaim()
 	w.ledger.Reclaim()
 }
 
@@ -233,18 +239,14 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 	defer client.Close()
 	in := announcement{Records: ledger.Signed(w.ledger.Nodes())}
 	for n := range callsPerExit {
-		w.mu.Lock()
-		in.Load, in.Testimony = w.config.Load().With(w.ledger), w.carried.testimony
-		w.mu.Unlock()
-		in.Load.Told, in.Parcels = w.told(), new(w.depot.sum())
-		out, err := call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
+		out, err := w.announce(ctx, client, &in)
 		if err = w.take(i, out, err); err != nil {
 			return answered, err
 		}
 		answered = true
-		even, err := w.depot.swapWith(ctx, client, out.Parcels)
 		w.noteHeard()
-		if w.depot.save(ctx); err != nil {
+		even, err := w.depot.swapWith(ctx, client, out.Parcels, AnnounceInterval)
+		if w.depot.saveSoon(); err != nil {
 			return true, err
 		}
 		in.Seen, in.Records = out.Digest, [][]byte{w.ledger.Node(node.ID).Signed}
@@ -257,6 +259,15 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 		}
 	}
 	return true, nil
+}
+
+// announce completes an announcement with how the relay now is, and makes it.
+func (w *Watcher) announce(ctx context.Context, client *Client, in *announcement) (announceReply, error) {
+	w.mu.Lock()
+	in.Load, in.Testimony = w.config.Load().With(w.ledger), w.carried.testimony
+	w.mu.Unlock()
+	in.Load.Told, in.Parcels = w.told(), new(w.depot.sum())
+	return call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
 }
 
 // take acts on the outcome of a call.

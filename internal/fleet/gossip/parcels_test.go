@@ -84,8 +84,8 @@ func TestARelayThatStartsLateHandsOverBeforeItServes(t *testing.T) {
 	rl.kill()
 	r.restartEmpty(exits)
 	r.awaitAll(exits, "they are ready", (*exit).Ready)
-	<-r.watch(rl.node, rl.dir).Heard()
-	if !exits[0].Revoked(7) && !exits[1].Revoked(7) {
+	<-r.watch(rl.node, rl.dir).Delivered()
+	if !exits[0].Revoked(7) || !exits[1].Revoked(7) {
 		t.Error("the relay would carry clients to exits that know nothing of the revocation")
 	}
 }

@@ -1,0 +1,43 @@
+package directory
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchway.example/larchway/internal/fleet/ledger"
+)
+
+func TestASlowDiskHoldsUpNeitherCallsNorAnUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeTime = time.Second
+		var written atomic.Int64
+		d := newDepot("")
+		d.write = func(string, []byte) error {
+			time.Sleep(writeTime)
+			written.Add(1)
+			return nil
+		}
+		for b := range ledger.Buckets {
+			d.replace(bucketParcel{Bucket: uint8(b)}, parcel{1})
+		}
+		go d.keep(t.Context())
+
+		began := time.Now()
+		d.saveSoon()
+		time.Sleep(writeTime / 2)
+		d.saveSoon()
+		d.saveSoon()
+		if d.lend(); time.Since(began) > writeTime {
+			t.Errorf("the folder was lent after %s", time.Since(began))
+		}
+		if time.Sleep(time.Hour); written.Load() != 1 {
+			t.Errorf("%d parcels were written before it came back", written.Load())
+		}
+		d.reclaim()
+		if time.Sleep(time.Hour); written.Load() != ledger.Buckets {
+			t.Errorf("%d parcels were written in all", written.Load())
+		}
+	})
+}

@@ -1,0 +1,16 @@
+# A late relay served before it had given revocations back, and a slow disk held a relay up
+
+**Found by** an independent tester of [the parcels](revocations-by-relay.md), a model, as leads. Both were then shown on real processes.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `late-relay-far-away` | Every exit had lost its disk. A relay whose first SYNs were lost had trunks, in 3 starts of 3, before the exits had its revocations | It waited 1 s, and for one exit | A relay that starts with parcels calls all exits at once. It dials no trunk until each has taken them or failed, or one has had them all along | `TestALateRelayDialsNoTrunkBeforeSlowExitsHaveTheirRevocations` |
+| `slow-disk-parcels` | With 100 ms for each fsync, an upgrade took 32.7 s. It now takes 0.6 s | A line wrote all changed parcels between two announcements, under the lock that an upgrade needs | A goroutine of their own writes them, and takes the lock for one at a time | `TestASlowDiskHoldsUpNeitherCallsNorAnUpgrade` |
+
+**Options that lost.** A longer wait for the two lines would be spent on dead exits, 3 s each. To wait for ever would keep a relay off the air whose trunks pass
+a firewall that its calls do not.
+
+**Limits.** An exit that the relay cannot call within 3 s hears from the others, or at a later call.
+
+**Cost.** One call to each exit at a relay's start. If its parcels differ from the exits', a silent exit delays its trunks by 3 s, and a slow one by up to 15 s.
+A successor fetches again the parcels that were not yet written.
