@@ -15,3 +15,14 @@ To ask the kernel for each destination's route would be exact, but costs a call 
 **Cost.** An exit that reaches IPv6 sites from a private address, through NAT66, no longer says so, and `--tun` uses IPv4 there.
 
 **Tests** (internal/exit/egress, as root): `TestAllThatTheMachineTakesForItselfIsRefused`, `TestOnlyAGlobalAddressMakesAnExitClaimIPv6`.
+
+## The other exits' machines
+
+A review by a model found that an exit refused only the published address of each other exit. `other-exits-machine` then reached a service on one exit's machine through another, at its second address and in a range routed to it.
+
+Exits now tell each other their public ranges, in a frame that earlier releases skip. Each stores them in `machines.json`, since a machine is there while its exit is down, and passes them to its older processes. A retired exit's are dropped.
+To sign them into the node's record lost: the operator does not know them, and they change.
+
+**Cost.** Nothing checks an exit's word. One that is seized can have the others refuse up to 1,024 ranges until it is retired, so none wider than a /22 or a /48 is believed. An address that only a NAT maps to the machine stays unknown, unless it is the published one.
+
+**Tests:** `TestAnotherExitsMachineIsRefusedUntilItIsRetired` (internal/exit), and the second half of `TestAllThatTheMachineTakesForItselfIsRefused`.

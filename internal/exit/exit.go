@@ -64,6 +64,7 @@ type Exit struct {
 	accounts accountTable
 	hellos   *helloQueue
 	advisor  advisor
+	machines machines
 	family   family
 	stats    stats
 	shares   share.Registry
@@ -130,6 +131,7 @@ func Start(cfg Config) (*Exit, error) {
 // serve starts the exit's own goroutines.
 func (x *Exit) serve() {
 	x.publish()
+	x.mesh.SetMachine(x.egress.Machine())
 	x.mesh.Start()
 	for range helloWorkers() {
 		x.wg.Go(x.answerHellos)
@@ -194,12 +196,12 @@ func (x *Exit) listen() (err error) {
 		return err
 	}
 	x.env.Fleet = x.fleet
-	if err := x.checkAddress(); err != nil {
+	if err := errors.Join(x.checkAddress(), x.loadMachines()); err != nil {
 		return err
 	}
 	x.mesh, err = mesh.Listen(mesh.Config{
 		Identity: node.Identity, Addr: node.BindAddr(), Self: x.self, Log: x.log,
-		Retired: x.fleet.Retired, Received: x.fromMesh, Busy: x.loop.Batching, Shares: &x.shares, Sockets: sockets,
+		Retired: x.fleet.Retired, Received: x.fromMesh, Machine: x.hearMachine, Busy: x.loop.Batching, Shares: &x.shares, Sockets: sockets,
 	})
 	if err != nil {
 		return err

@@ -208,7 +208,7 @@ func (o *older) hear(r olderReport) {
 // tell sends what an older process cannot see for itself.
 func (o *older) tell() {
 	x, t := o.x, &o.x.family.olders
-	r := headReport{Memory: x.memory.own(), Used: map[fleet.AccountID]uint64{}}
+	r := headReport{Memory: x.memory.own(), Used: map[fleet.AccountID]uint64{}, Machines: x.machines.get()}
 	t.mu.Lock() // so that views of the mesh arrive in order
 	defer t.mu.Unlock()
 	for other, theirs := range t.all {

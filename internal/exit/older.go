@@ -196,6 +196,9 @@ func (x fromHead) handle(kind upgrade.Kind, body []byte) error {
 func (x *Exit) hearHead(r headReport) {
 	x.memory.share(r.Memory)
 	x.fleet.Usage().SetUsed(r.Used)
+	if r.Machines != nil {
+		x.setMachines(r.Machines)
+	}
 	if old := x.family.mesh.Swap(&r.Mesh); !slices.Equal(old.Peers, r.Mesh.Peers) {
 		x.chooseStandbys()
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,8 @@ type headReport struct {
 	Memory holding                    `json:"memory"` // of all the other processes
 	Used   map[fleet.AccountID]uint64 `json:"used"`   // of the claims that have a quota
 	Mesh   meshView                   `json:"mesh"`
+	// Machines is nil from a release that does not know them.
+	Machines map[uint16][]netip.Prefix `json:"machines"`
 }
 
 // A family is what an exit knows of its other processes. The zero value is that of one with none.

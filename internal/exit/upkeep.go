@@ -98,6 +98,7 @@ func (x *Exit) keepHouse() {
 	every(sweepEvery, x.sweep)
 	every(advice.TickEvery, x.advisor.board.Tick)
 	every(governEvery, x.egress.Tidy)
+	every(governEvery, x.tendMachines)
 	every(governEvery, func() {
 		x.stats.measureRate(x.now())
 		if x.cfg.OwnsProcess {

@@ -67,7 +67,8 @@ type Egress struct {
 	dials   *rate.Limiter // beyond each session's own
 	own     atomic.Pointer[ownAddrs]
 	exits   atomic.Pointer[[]netip.Addr]
-	maxSend int // the kernel grants no larger send buffer
+	others  atomic.Pointer[blocks] // the rest of their machines' addresses
+	maxSend int                    // the kernel grants no larger send buffer
 	// reusesTimeWait reports whether a port in TIME-WAIT is as good as free for an address.
 	reusesTimeWait func(netip.Addr) bool
 	ports          *ports

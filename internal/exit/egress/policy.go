@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -56,7 +57,11 @@ func (e *Egress) permitsHost(ip netip.Addr) bool {
 	case nat64.Contains(ip):
 		return e.permitsHost(netip.AddrFrom4([4]byte(ip.AsSlice()[12:])))
 	}
-	return (ip.Is4() || globalIPv6.Contains(ip)) && !covers(special, ip) && !e.isOwn(ip) && !e.isExit(ip)
+	return isPublic(ip) && !e.isOwn(ip) && !e.isExit(ip)
+}
+
+func isPublic(ip netip.Addr) bool {
+	return (ip.Is4() || globalIPv6.Contains(ip)) && !covers(special, ip)
 }
 
 // SetExits names the network's other exits, which are refused like this one.
@@ -65,8 +70,44 @@ func (e *Egress) permitsHost(ip netip.Addr) bool {
 func (e *Egress) SetExits(addrs []netip.Addr) { e.exits.Store(&addrs) }
 
 func (e *Egress) isExit(ip netip.Addr) bool {
-	exits := e.exits.Load()
-	return exits != nil && slices.Contains(*exits, ip)
+	exits, others := e.exits.Load(), e.others.Load()
+	return exits != nil && slices.Contains(*exits, ip) || others != nil && covers((*others)[blockOf(ip)], ip)
+}
+
+// blocks holds ranges by the block that each lies in.
+type blocks map[netip.Prefix][]netip.Prefix
+
+// blockOf returns the widest range around ip that one machine is believed to have.
+func blockOf(ip netip.Addr) netip.Prefix {
+	if ip.Is4() {
+		return netip.PrefixFrom(ip, 22).Masked()
+	}
+	return netip.PrefixFrom(ip, 48).Masked()
+}
+
+// SetMachines takes what Machine returns at the other exits, and refuses that too. Nothing
+// checks their word, so a range that is wider than a block is ignored.
+func (e *Egress) SetMachines(ranges []netip.Prefix) {
+	others := blocks{}
+	for _, p := range ranges {
+		if block := blockOf(p.Addr()); p.Bits() >= block.Bits() {
+			others[block] = append(others[block], p)
+		}
+	}
+	e.others.Store(&others)
+}
+
+// Machine returns the public ranges that are this machine's own, the widest first.
+func (e *Egress) Machine() []netip.Prefix {
+	own := e.ownAddrs()
+	ranges := slices.Clone(own.local)
+	for _, ip := range own.addrs {
+		ranges = append(ranges, netip.PrefixFrom(ip, ip.BitLen()))
+	}
+	ranges = slices.DeleteFunc(ranges, func(p netip.Prefix) bool { return !isPublic(p.Addr()) })
+	hostBits := func(p netip.Prefix) int { return p.Addr().BitLen() - p.Bits() }
+	slices.SortFunc(ranges, func(a, b netip.Prefix) int { return cmp.Or(hostBits(b)-hostBits(a), a.Compare(b)) })
+	return slices.Compact(ranges)
 }
 
 func covers(ranges []netip.Prefix, ip netip.Addr) bool {

@@ -3,6 +3,7 @@ package egress
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/netns"
@@ -25,13 +26,18 @@ addr add 11.22.44.1/24 dev lo
 route add local 2a0f:1:2:3::/64 dev lo
 route add local default dev lo table 100
 `, func() {
-		e := New(Config{})
+		e, other := New(Config{}), New(Config{})
+		other.own.Store(&ownAddrs{read: time.Now().Add(time.Hour)}) // as on another machine
+		other.SetMachines(append(e.Machine(), netip.MustParsePrefix("11.22.32.0/21"), netip.MustParsePrefix("2a0f:1:2::/47")))
 		for ip, want := range map[string]bool{
 			"11.22.33.7": true, "2a0f:1:2:4::7": true,
 			"11.22.33.2": false, "11.22.33.255": false, "11.22.44.7": false, "2a0f:1:2:3::7": false,
 		} {
 			if got := e.Permits(netip.AddrPortFrom(netip.MustParseAddr(ip), 443)); got != want {
 				t.Errorf("Permits(%s) = %v", ip, got)
+			}
+			if got := other.Permits(netip.AddrPortFrom(netip.MustParseAddr(ip), 443)); got != want {
+				t.Errorf("at another exit, Permits(%s) = %v", ip, got)
 			}
 		}
 	})

@@ -182,6 +182,12 @@ func (m *Mesh) read(l *link) error {
 				return err
 			}
 			m.cfg.Received(l.peer.ID, &msg)
+		case frameMachine:
+			ranges, ok := parseMachine(body)
+			if !ok {
+				return errors.New("malformed addresses")
+			}
+			m.cfg.Machine(l.peer.ID, ranges)
 		}
 	}
 }

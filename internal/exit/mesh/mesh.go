@@ -55,6 +55,8 @@ type Config struct {
 	Retired func(exit uint16) bool
 	// Received gets each link's messages in order. It must not keep m.
 	Received func(from uint16, m *standby.Message)
+	// Machine gets what another exit has given its SetMachine.
+	Machine func(from uint16, ranges []netip.Prefix)
 	// Busy, if set, says when fewer writes are worth a few milliseconds of delay.
 	Busy func() bool
 }
@@ -105,6 +107,7 @@ type Mesh struct {
 	mu       sync.Mutex
 	serial   uint64 // begins at random, so that an exit's processes number no link alike
 	prepared []*link
+	machine  machine
 	zones    map[uint16]string // as the authority signed them
 	dialled  map[netip.AddrPort]dialler
 }
@@ -275,6 +278,7 @@ func (m *Mesh) publish(l *link) {
 		}
 		m.serial++
 		l.peer.Link, links[l.peer.ID] = m.serial, l
+		l.send(frameMachine, m.machine.append)
 	})
 	m.absent.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)

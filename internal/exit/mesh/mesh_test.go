@@ -33,6 +33,7 @@ func start(t *testing.T, network byte, id uint16) *node {
 		Log:      slog.New(slog.DiscardHandler),
 		Retired:  func(uint16) bool { return n.retired.Load() },
 		Received: func(_ uint16, m *standby.Message) { n.got <- *m },
+		Machine:  func(uint16, []netip.Prefix) {},
 	}))
 	n.Start()
 	t.Cleanup(n.Close)
@@ -165,6 +166,9 @@ func FuzzFrames(f *testing.F) {
 			return
 		}
 		parseStatus(body)
+		if ranges, ok := parseMachine(body); ok && !bytes.Equal(ranges.append(nil), body) {
+			t.Errorf("%x became %v", body, ranges)
+		}
 		if g, ok := parseGreeting(body); ok {
 			if again, _ := parseGreeting(g.append(nil)); again.zone != g.zone || again.status != g.status || !bytes.Equal(again.card, g.card) {
 				t.Errorf("%+v became %+v", g, again)

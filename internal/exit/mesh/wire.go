@@ -17,6 +17,7 @@ const (
 	frameGreeting frameKind = iota // first, once: version, boot, zone, card, status
 	frameStatus                    // the heartbeat: a Status
 	frameMessage                   // a standby.Message
+	frameMachine                   // after the greeting, and at each change: a machine
 )
 
 const (
