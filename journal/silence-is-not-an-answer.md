@@ -33,4 +33,14 @@ A kill that leaves bytes unread on the link between the exits ends it with a res
 An independent tester of the core, a model, found that a call which began before its exit's upgrade stayed with the silent exits, and was dead while new streams worked (`stalled-session-keeps-calls`).
 A session that steps aside now gives up those flows too. They change their port, as any flow does that moves. `TestAFlowLeavesAnUpgradedExitThatIsCutOff` shows it.
 
-`TestKillBoth` accepts a wait only if the third exit did not see both links end with a FIN. `TestKillBothWithAHeartbeatUnread` asks for a prompt loss in that case too, and is expected to fail.
+## A death that ended in a reset
+
+A reviewer of the tests, a model, found that the cost above was common. A process that is killed with a heartbeat unread has its link reset, and one that is paused first has lost its link already.
+Neither counted as gone, so when both exits died so, open streams hung for six minutes and new ones waited 23 s (`both-killed`).
+
+Each exit now keeps a *vigil* over each other: a second connection on which nothing is sent (`mesh/vigil.go`). Nothing is ever unread there, so the kernel ends it with a FIN when the process ends, and a pause does not end it.
+In that case the stream is now reset, and a new one works, after 5 s. To take a closed port alone for a death lost: a firewall that rejects with resets would again cost a session whose exits both live (`both-rejected`).
+
+It costs two idle connections for each pair of exits. An exit of an earlier release declines, and is judged by its link as before. A machine that loses power and returns without its exit still looks like that firewall.
+
+`TestKillBothWithAHeartbeatUnread` and the mesh's `TestEitherEndLearnsThatTheOthersPortHasClosed` show it. That one and `TestKillBoth` no longer excuse a reset.

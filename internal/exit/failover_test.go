@@ -1,10 +1,8 @@
 package exit_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -247,25 +245,11 @@ func TestKillBoth(t *testing.T) {
 		primary.Kill()
 		standby.Kill()
 	}, 30*time.Second)
-	// A kill with a heartbeat unread resets the link, as a firewall might. The client then
-	// keeps its old streams until those exits answer.
-	if len(r.events(report.SessionLost)) == 0 {
-		third := r.bed.Exits[slices.IndexFunc(r.bed.Exits, func(e *testbed.Node) bool { return e != primary && e != standby })]
-		log := testkit.Must(os.ReadFile(third.Process.Log))
-		if bytes.Count(log, []byte("closed by the peer")) >= 2 {
-			t.Fatalf("the third exit saw both deaths, and the session was not lost:\n%s", log)
-		}
-		r.await(report.ExitDraining, 1)
-		r.must(primary.Start())
-		r.must(standby.Start())
-		r.await(report.SessionLost, 1)
-	}
 	r.verdict(0, 1, "P1.reset", "P1.stated")
 }
 
 func TestKillBothWithAHeartbeatUnread(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "when both of a session's exits are killed, its open streams can hang for six minutes, or until one restarts")
 	r := startTrial(t, testbed.Sockets, 3, busy)
 	primary, standby := r.primary(), r.standby()
 	r.recovers(func() {

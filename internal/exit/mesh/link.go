@@ -29,10 +29,11 @@ const (
 var errClosedByPeer = errors.New("closed by the peer")
 
 type link struct {
-	conn *tls.Conn
-	in   *bufio.Reader
-	peer standby.Peer
-	card []byte
+	conn  *tls.Conn
+	in    *bufio.Reader
+	peer  standby.Peer
+	card  []byte
+	vigil bool // the peer has asked for that, and it is no link
 
 	status atomic.Pointer[Status]
 	silent atomic.Int32 // heartbeats since the peer was last heard
@@ -82,7 +83,7 @@ func (m *Mesh) hear(ctx context.Context, conn *tls.Conn, ours []byte) (_ *link, 
 		})
 	}
 	card, _ := m.cfg.Identity.Authority.VerifyCertificate(theirs.card, fleet.RoleExit)
-	if kind != frameGreeting || !ok || card.ID != id || id == m.cfg.Self.ID || m.cfg.Retired(id) {
+	if l.vigil = kind == frameVigil; kind != frameGreeting && !l.vigil || !ok || card.ID != id || id == m.cfg.Self.ID || m.cfg.Retired(id) {
 		return nil, errors.New("unacceptable greeting")
 	}
 	l.peer, l.card = standby.Peer{ID: id, Zone: theirs.zone, Boot: theirs.boot}, theirs.card

@@ -77,7 +77,7 @@ type Neighbour struct {
 	Status
 	ID   uint16
 	Card []byte
-	// Gone means that its port is closed, and that its kernel ended their last link, if they had one.
+	// Gone means that its port is closed, and that its kernel ended their last link or the vigil, if they had one.
 	// It has died, where one that is only silent may be paused or cut off. A firewall refuses connections
 	// as a closed port does, but leaves a link silent or resets it.
 	Gone bool
@@ -102,6 +102,7 @@ type Mesh struct {
 	warnOfVersion rate.Sometimes
 	absent        sync.Map // by id, a Neighbour as the last attempt to connect found it
 	severed       sync.Map // by id, whether the last link ended in any other way than by the peer's FIN
+	held          sync.Map // by id, the *link that is that exit's vigil over this one
 	yielded       atomic.Bool
 
 	mu       sync.Mutex
@@ -110,6 +111,7 @@ type Mesh struct {
 	machine  machine
 	zones    map[uint16]string // as the authority signed them
 	dialled  map[netip.AddrPort]dialler
+	vigils   map[uint16]*vigil
 }
 
 type view struct {
@@ -128,7 +130,7 @@ func Listen(cfg Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for other exits: %w", err)
 	}
-	m := &Mesh{cfg: cfg, listener: listener, changed: make(chan struct{}, 1), dialled: map[netip.AddrPort]dialler{}}
+	m := &Mesh{cfg: cfg, listener: listener, changed: make(chan struct{}, 1), dialled: map[netip.AddrPort]dialler{}, vigils: map[uint16]*vigil{}}
 	m.handshakes = share.NewTable[netip.Prefix, net.Conn]("handshakes with exits", maxHandshakes)
 	cfg.Shares.Add(m.handshakes)
 	m.warnOfVersion.Interval, m.serial = time.Minute, rand.Uint64()>>1
@@ -224,7 +226,7 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 		} else {
 			conn, err := d.DialContext(ctx, "tcp", addr.String())
 			severed, _ := m.severed.Load(exit)
-			gone := errors.Is(err, syscall.ECONNREFUSED) && severed != true
+			gone := errors.Is(err, syscall.ECONNREFUSED) && (severed != true || m.sawDeath(exit))
 			if m.absent.Store(exit, Neighbour{Gone: gone, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
@@ -262,7 +264,9 @@ func (m *Mesh) accept() {
 		m.wg.Go(func() {
 			l, err := m.greet(m.ctx, tls.Server(&waitingConn{Conn: conn}, config))
 			m.handshakes.Remove(conn)
-			if err == nil {
+			if err == nil && l.vigil {
+				m.holdVigil(l)
+			} else if err == nil {
 				m.publish(l)
 				m.serve(m.ctx, l)
 			}
@@ -279,6 +283,7 @@ func (m *Mesh) publish(l *link) {
 		m.serial++
 		l.peer.Link, links[l.peer.ID] = m.serial, l
 		l.send(frameMachine, m.machine.append)
+		m.watchLocked(l.peer)
 	})
 	m.absent.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)

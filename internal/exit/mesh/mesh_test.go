@@ -76,29 +76,39 @@ func TestMessagesAndStatusCrossALink(t *testing.T) {
 
 func TestEitherEndLearnsThatTheOthersPortHasClosed(t *testing.T) {
 	t.Parallel()
-	// A kernel resets a link that is closed with a heartbeat unread, and a reset proves no death.
-	endsCleanly := func(dies int) (clean bool) {
-		ends, id := []*node{start(t, 1, 1), start(t, 1, 2)}, uint16(dies+1)
-		ends[0].meet(2, ends[1].listener.Addr())
-		ends[1].meet(1, ends[0].listener.Addr())
-		ends[0].awaitPeers(t, 1)
-		ends[1].awaitPeers(t, 1)
-		ends[dies].Close()
-		testkit.Eventually(t, "word of the death", func() bool {
-			n, _ := ends[1-dies].Neighbour(id)
-			severed, _ := ends[1-dies].severed.Load(id)
-			clean = n.Gone
-			return clean || severed == true
-		})
-		return clean
-	}
 	for dies := range 2 {
-		for resets := 1; !endsCleanly(dies); resets++ {
-			if resets == 10 {
-				t.Fatal("every link was reset")
+		for _, reset := range []bool{false, true} {
+			dying, witness := linked(t, dies)
+			if reset { // as a kernel does if a heartbeat is unread
+				dying.listener.Close()
+				dying.yielded.Store(true) // so that it makes no other link
+				dying.view.Load().links[witness.cfg.Self.ID].abort()
+				witness.awaitPeers(t, 0)
+				if time.Sleep(3 * redial); witness.callsGone(dying) {
+					t.Error("a reset and a closed port were taken for a death")
+				}
 			}
+			dying.Close()
+			testkit.Eventually(t, "word of the death", func() bool { return witness.callsGone(dying) })
 		}
 	}
+}
+
+// linked returns two exits, of which the second keeps a vigil over the first, whose index is given.
+func linked(t *testing.T, first int) (watched, witness *node) {
+	ends := []*node{start(t, 1, 1), start(t, 1, 2)}
+	ends[0].meet(2, ends[1].listener.Addr())
+	ends[1].meet(1, ends[0].listener.Addr())
+	watched, witness = ends[first], ends[1-first]
+	watched.awaitPeers(t, 1)
+	witness.awaitPeers(t, 1)
+	testkit.Eventually(t, "a vigil", func() bool { _, held := watched.held.Load(witness.cfg.Self.ID); return held })
+	return watched, witness
+}
+
+func (n *node) callsGone(other *node) bool {
+	found, _ := n.Neighbour(other.cfg.Self.ID)
+	return found.Gone
 }
 
 // A gate forwards TCP, except while it is locked.

@@ -18,6 +18,7 @@ const (
 	frameStatus                    // the heartbeat: a Status
 	frameMessage                   // a standby.Message
 	frameMachine                   // after the greeting, and at each change: a machine
+	frameVigil                     // in place of the greeting, with its body: this is no link but a vigil; then empty, in consent
 )
 
 const (
