@@ -44,6 +44,11 @@ A change that the machine's own route explains does not count (`lab sim censor -
 In `lab sim weather --seed 92000499` a carrier was dialled just after a change, and before the others had noticed it. It had never moved, so at the next change it seemed to refute their relays.
 An idle client closed three sound carriers and showed four new flows. A carrier that is on the address to which another moved is now no witness against it. The seed is in `TestSeedsThatOnceFailed`.
 
+## A first carrier whose relay was blocked
+
+Found by `lab sim weather --seed 101000748`. The relay was blocked before the first pong, and the address changed. The silence passed for a freeze, which a move would have thawed, so the flow was not counted.
+That now holds only of a carrier that has brought as much as some allowance. Otherwise it takes up to two places for a minute; the `newcomer` row did not change. Test: `TestAFirstCarrierWhoseRelayIsBlockedMayHaveMoved`.
+
 ## What is left
 
 | Case | Why |

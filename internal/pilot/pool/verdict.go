@@ -156,7 +156,7 @@ func (p *Pool) witness(now Time, by *Carrier) {
 
 func (p *Pool) blame(now Time, c *Carrier, outcome dial.Outcome) {
 	if !c.Judged {
-		if c.Judged = true; outcome == dial.Froze && !c.public.IsValid() {
+		if c.Judged = true; outcome == dial.Froze && !c.public.IsValid() && c.bytes >= leastAllowance {
 			p.vouchFrozen(now, c)
 		}
 		p.owner.Judged(now, c, outcome)
@@ -165,6 +165,7 @@ func (p *Pool) blame(now Time, c *Carrier, outcome dial.Outcome) {
 
 // vouchFrozen takes a carrier that froze before its first pong. A move would have thawed
 // it, and its relay said so, unless that was in its last moments. Another's pong must cover those.
+// One that has brought less than any allowance may have a relay that says nothing.
 func (p *Pool) vouchFrozen(now Time, c *Carrier) {
 	switch a := &p.address; {
 	case !a.public.IsValid():
