@@ -41,3 +41,13 @@ A relay keeps the connection of a client that has vanished for 330 s, not 90, an
 
 A reviewer, a model, found that only the session for new streams had a last call (`drained-session-no-last-call`). If that had yet to start, as after a new link in the outage, the one with the open streams expired early.
 The last call is now for the first session with streams that would expire. `TestAnOlderSessionHasItsLastCallWhileTheNextHasYetToStart` shows it.
+
+## A handshake that takes ten seconds
+
+With UDP blocked, 30% loss and a new address, sessions still expired after outages that left them half a minute. A developer, a model, traced it in the simulator. The first tls dial came 8.4 s before the deadline and had three SYNs.
+Those were all lost, or the handshake was not done in time. Two places had meanwhile gone to a dial a minute earlier, which served almost no outage.
+
+They now go to the last call, whose first tls dial comes 13.5 s before the deadline and has eight SYNs. Of 200 sessions, 1 expired after 270 s where 9 had. At 295 and 299 s it is 12 and 53, and was 12 and 58:
+so few seconds are too little for TCP at that loss. Where relays are blocked, the last call has [more dials](probes-of-blocked-relays.md).
+
+The cost is that a client with no UDP makes no dial for a minute before the last call, where it was about 50 s. Test: `TestTheLastCallLeavesTimeForALossyTLSHandshake` (14 of 300 expired before, and 4 now).

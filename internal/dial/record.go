@@ -134,9 +134,9 @@ func (r *Record) Lookup(now Time, addr netip.AddrPort) *Entry {
 // caller must not change them.
 func (r *Record) Entries() []Entry { return r.here().Relays }
 
-// Freezes reports whether this network is known to freeze some connections.
-func (r *Record) Freezes() bool {
-	return slices.ContainsFunc(r.here().Relays, func(e Entry) bool { return e.Outcome == Froze })
+// Has reports whether that is the latest outcome at some relay on the present network.
+func (r *Record) Has(outcome Outcome) bool {
+	return slices.ContainsFunc(r.here().Relays, func(e Entry) bool { return e.Outcome == outcome })
 }
 
 // NoteUDP records whether a quic dial was answered at a time when TCP worked.

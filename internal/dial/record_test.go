@@ -21,12 +21,12 @@ func TestRecordIsPerNetwork(t *testing.T) {
 	r.NoteUDP(0, false)
 
 	r.Locate(office)
-	if _, blocked := r.UDPBlocked(); blocked || r.Freezes() {
+	if _, blocked := r.UDPBlocked(); blocked || r.Has(Froze) {
 		t.Error("the office inherited the home's faults")
 	}
 	r = r.Shifted(-time.Minute)
 	r.Locate(home.Next())
-	if retry, blocked := r.UDPBlocked(); !blocked || !r.Freezes() || retry != firstRest-time.Minute {
+	if retry, blocked := r.UDPBlocked(); !blocked || !r.Has(Froze) || retry != firstRest-time.Minute {
 		t.Errorf("the home was forgotten: UDP blocked %v until %v", blocked, retry)
 	}
 }
@@ -35,10 +35,10 @@ func TestOneThawPardonsTheRest(t *testing.T) {
 	var r Record
 	r.Note(0, relay(1, 1), carrier.QUIC, Froze)
 	r.Note(0, relay(2, 1), carrier.QUIC, Froze)
-	if r.Note(0, relay(3, 1), carrier.QUIC, Proven); !r.Freezes() {
+	if r.Note(0, relay(3, 1), carrier.QUIC, Proven); !r.Has(Froze) {
 		t.Error("an unrelated success was taken for a thaw")
 	}
-	if r.Note(0, relay(1, 1), carrier.QUIC, Proven); r.Freezes() {
+	if r.Note(0, relay(1, 1), carrier.QUIC, Proven); r.Has(Froze) {
 		t.Error("the other relay is still thought to freeze")
 	}
 }

@@ -3,6 +3,7 @@ package pilot_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,4 +145,32 @@ func (w *world) expectCounted(before int) {
 	if seen, counted := len(w.Dials)-before, len(w.Pilot.GateAges(w.Clock())); counted < seen {
 		w.t.Errorf("the gate counts %d of %d new flows", counted, seen)
 	}
+}
+
+// Had a relay that answers seen the new address, it would have said so.
+func TestAFirstCarrierWhoseRelayIsBlockedMayHaveMoved(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.until(second, "carrier", func() bool { return w.count(report.CarrierUp) == 1 })
+	w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[0].Addr()))
+	w.Run(10 * time.Millisecond)
+	w.fault("rebind to=100.64.0.1")
+	w.fetch(endless)
+	w.Run(15 * second)
+	w.expectCounted(0)
+}
+
+// Their probes would not leave the machine, and still take the places of promised dials.
+func TestCarriersGoWithTheirAddressThoughTheyWereHeardAfterTheyFailed(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(15 * second)
+		w.fault("blackout dir=up")
+		w.Run(6 * second)
+		w.Move()
+		if w.Run(5 * second); slices.ContainsFunc(w.Pilot.Links(), givenUp) {
+			t.Error("a carrier has outlived its address")
+		}
+		w.Run(2 * time.Minute)
+		return 0
+	})
 }

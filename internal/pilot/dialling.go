@@ -219,7 +219,8 @@ func (p *Pilot) addressDead(now Time, on []*link) bool {
 			silent = l
 		}
 	}
-	if silent == nil || slices.ContainsFunc(on, func(l *link) bool { return l.Heard > silent.Changed }) {
+	// What came down while only the way up was shut may have come before the address went.
+	if silent == nil || slices.ContainsFunc(on, func(l *link) bool { return l.Heard > silent.Changed && (l.Alive() || l.StillHeard(now)) }) {
 		return false
 	}
 	dead := true

@@ -74,6 +74,7 @@ func (p *Pilot) planCarriers(now Time) {
 	conditions := pool.Conditions{
 		InUse: !p.due(now, p.idleAt()), AllFreeze: p.history.AllFreeze(), SaveData: p.activity.saveData,
 		ExitSilent: p.sessions.Troubled(), WantPongs: p.sessions.NeedsPongs(), NextDial: pool.Never,
+		Censored: p.pool.Outage() && p.situation(now).Censored(),
 	}
 	if !p.ended() {
 		lead := p.sessions.Lead()

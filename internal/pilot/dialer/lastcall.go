@@ -22,7 +22,10 @@ type slot struct {
 
 // places returns how many it takes in the gate if it goes unanswered.
 func (s slot) places() int {
-	if s.patience > singleShot {
+	switch {
+	case s.patience > shortDial:
+		return 3
+	case s.patience > singleShot:
 		return 2
 	}
 	return 1
@@ -30,7 +33,7 @@ func (s slot) places() int {
 
 // lastCalls has the slots for each likeliest kind, the most valuable first. The last two
 // of each come after a whole five minutes. At heavy loss a tls dial needs its repeats,
-// and seconds for its handshake.
+// and up to ten seconds for its handshake.
 var lastCalls = [...][]slot{
 	carrier.QUIC: {
 		{carrier.QUIC, 2100 * time.Millisecond, singleShot},
@@ -41,16 +44,16 @@ var lastCalls = [...][]slot{
 	},
 	carrier.TLS: {
 		{carrier.TLS, 4900 * time.Millisecond, shortDial},
+		{carrier.TLS, 13500 * time.Millisecond, 7400 * time.Millisecond},
 		{carrier.TLS, 8400 * time.Millisecond, shortDial},
 		{carrier.QUIC, 1400 * time.Millisecond, singleShot},
-		{carrier.TLS, 9700 * time.Millisecond, singleShot},
 	},
 }
 
 const (
-	// lastCall is when the earliest slot is.
-	lastCall = 9700 * time.Millisecond
-	// savedPlaces are kept for it. A parked flow has the others, or else an earlier dial.
+	// midCall is how long before the deadline the places for the slots are counted.
+	midCall = 4850 * time.Millisecond
+	// savedPlaces are kept for them at least. A parked flow has the others, or else an earlier dial.
 	savedPlaces = 4
 )
 
@@ -64,17 +67,20 @@ func (s *Situation) aim() Time {
 
 // aimAtDeadline keeps dials for the last call, and then makes them.
 func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
-	call := s.aim() - lastCall
+	kind := s.likeliestKind()
+	call := s.aim() - earliest(lastCalls[kind]).before
+	// Where relays are being blocked, or a dial needs its repeats, the slots need every place.
+	needsAll := s.Freezes() || kind == carrier.TLS
 	ends := max(s.Now, w.notBefore) + min(w.Dial.Patience, longDial)
 	switch {
 	case s.Deadline == 0 || s.Now > s.Deadline || ends < call-dial.Window:
 	case s.Now >= call-dial.Gap:
-		next, ok := s.nextSlot(budget.Free(call + lastCall/2))
+		next, ok := s.nextSlot(budget.Free(s.aim() - midCall))
 		w.lastCall, w.blocked, w.spread, w.reserve = true, true, 0, 0
 		if w.notBefore = s.Deadline + 1; ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, next.kind, next.patience
 		}
-	case s.parked() || budget.Free(call) < savedPlaces+slot{patience: w.Dial.Patience}.places():
+	case s.parked() || needsAll || budget.Free(call) < savedPlaces+slot{patience: w.Dial.Patience}.places():
 		w.notBefore = call - dial.Gap
 	default:
 		w.notBefore, w.Dial.Patience = min(w.notBefore, call-dial.Gap), min(w.Dial.Patience, shortDial)
@@ -86,7 +92,7 @@ func (s *Situation) nextSlot(free int) (slot, bool) {
 	var chosen []slot
 	for _, c := range lastCalls[s.likeliestKind()] {
 		if c.kind == carrier.TLS && s.slowness() > 0 {
-			c.patience = shortDial
+			c.patience = max(c.patience, shortDial)
 		}
 		made := s.History.last >= s.aim()-c.before
 		missed := s.Now > s.aim()-c.before+max(c.patience, dial.Gap) && len(chosen) > 0
@@ -97,5 +103,9 @@ func (s *Situation) nextSlot(free int) (slot, bool) {
 	if len(chosen) == 0 {
 		return slot{s.likeliestKind(), shortDial / 2, singleShot}, free > 0
 	}
-	return slices.MaxFunc(chosen, func(a, b slot) int { return cmp.Compare(a.before, b.before) }), true
+	return earliest(chosen), true
+}
+
+func earliest(slots []slot) slot {
+	return slices.MaxFunc(slots, func(a, b slot) int { return cmp.Compare(a.before, b.before) })
 }

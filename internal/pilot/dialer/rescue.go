@@ -27,6 +27,8 @@ const (
 	leastWait = 16 * time.Second
 	// savesAfter is how long an outage has lasted before a promised dial may be saved for its last call.
 	savesAfter = 221 * time.Second
+	// savingTime before a deadline, what is sent would still take a place in the last call.
+	savingTime = 72 * time.Second
 )
 
 // start tries each kind in turn, since UDP may be blocked.
@@ -171,7 +173,9 @@ func (s *Situation) patience(kind carrier.Kind) time.Duration {
 		return s.Pool.Affords(s.Now, pool.Use{Dial: true, Sends: d, Probe: probe})
 	}
 	switch slow := s.Pool.Congested || s.History.rtt > singleShot*2/3; {
-	case !s.parked() && s.History.attempts >= quickDials && affords(carrier.DialTimeout, false):
+	case kind == carrier.QUIC && !slow && s.History.everUp && s.Censored():
+		return singleShot // the place of its repeats is worth more to a dial to another relay
+	case !s.parked() && s.History.attempts >= quickDials && !s.Censored() && affords(carrier.DialTimeout, false):
 		return carrier.DialTimeout // or until the next dial, which costs no more
 	case (slow || kind == carrier.TLS && !s.History.everUp) && affords(longDial, true):
 		return longDial
@@ -179,6 +183,13 @@ func (s *Situation) patience(kind carrier.Kind) time.Duration {
 		return shortDial
 	}
 	return singleShot // a parked flow covers the time between
+}
+
+// Censored reports whether dials to other relays are the better use of a parked flow's places.
+// Where flows freeze that is so once a relay has been blocked too, and in time for the last call.
+func (s *Situation) Censored() bool {
+	ending := s.Deadline != 0 && s.Now > s.Deadline-savingTime
+	return (ending || s.History.Record.Has(dial.Unreachable)) && s.Freezes()
 }
 
 // parked reports whether a parked flow is to have a place.

@@ -5,6 +5,7 @@ import (
 
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 	"larchway.example/larchway/internal/pilot/pool"
 )
 
@@ -65,7 +66,7 @@ func (s *Situation) spare() (want, bool) {
 	w := in(mode, s.spareKind(n))
 	w.Victim, w.urgent, w.Leisurely = s.leastValuable(s.spent), n.hopeful == 0, mode == Steady && n.trusted > 0 || !s.Pool.InUse
 	w.uplink, _ = s.uplink(0)
-	freezes := s.freezes()
+	freezes := s.Freezes()
 	if s.Pool.Congested {
 		w.Dial.Patient, w.Dial.Patience = true, longDial
 	} else if n.trusted == 0 && w.Dial.Kind == carrier.QUIC && h.answered[carrier.QUIC] && freezes {
@@ -141,14 +142,14 @@ func (s *Situation) lookAgain(w want, n census) (want, bool) {
 	return w, s.Now >= retry
 }
 
-// freezes reports whether this network is known to freeze some connections.
-func (s *Situation) freezes() bool {
+// Freezes reports whether this network is known to freeze some connections.
+func (s *Situation) Freezes() bool {
 	for _, r := range s.Directory.Relays() {
 		if s.Directory.Advice(r.Addr, carrier.QUIC).Verdict == advice.Freezes {
 			return true
 		}
 	}
-	return s.History.Record.Freezes()
+	return s.History.Record.Has(dial.Froze)
 }
 
 func (s *Situation) trustedQUIC() bool {

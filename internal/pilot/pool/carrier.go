@@ -308,7 +308,7 @@ func (p *Pool) watch(now Time, c *Carrier) (started bool) {
 // Heard takes an authentic packet from c's relay, and reports whether Tick must follow.
 func (p *Pool) Heard(now Time, c *Carrier, size int) (tick bool) {
 	tick = !c.Confirmed || !p.InUse || c.Held || c.State == Failed
-	if now > c.Heard+burstGap {
+	if !c.StillHeard(now) {
 		c.heardSince = now
 	}
 	c.Confirmed, c.Heard, p.heard, p.unheard = true, now, now, 0

@@ -128,6 +128,9 @@ func (p *Pool) RoundTrip(now Time, c *Carrier, began Time) {
 // that packets take to arrive when the network lets go of them all at once.
 const burstGap, burstSpan = 3 * time.Second, 250 * time.Millisecond
 
+// StillHeard reports whether c's latest run of arrivals has yet to end.
+func (c *Carrier) StillHeard(now Time) bool { return now <= c.Heard+burstGap }
+
 // keepsComing reports whether c's way down is open now.
 func (p *Pool) keepsComing(now Time, c *Carrier) bool {
 	return now < c.Heard+burstSpan && c.Heard > max(c.heardSince, c.Changed, p.resumed+burstSpan)+burstSpan

@@ -56,6 +56,8 @@ type Conditions struct {
 	Congested bool
 	// AllFreeze says that every carrier freezes, so that each byte counts.
 	AllFreeze bool
+	// Censored says that an outage's silent relays are to be taken for blocked.
+	Censored bool
 	// SaveData leaves spares to be validated by the traffic itself, and an idle
 	// session's packets to be followed up by the session.
 	SaveData bool

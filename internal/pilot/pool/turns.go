@@ -27,6 +27,8 @@ const (
 	longestTurn = 1500 * time.Millisecond
 	// parkedLife ends before the relay forgets the carrier.
 	parkedLife = carrier.IdleTimeout - 10*time.Second
+	// censoredHope is how long an outage's silent flows are kept where relays are being blocked.
+	censoredHope = 30 * time.Second
 	// burstPings go at once on a flow that must then wait, like a patient dial.
 	burstPings = 5
 )
@@ -89,8 +91,10 @@ func (p *Pool) CanAsk() bool {
 // keepParked closes the flows that a NAT has forgotten. If no carrier can speak it
 // keeps the most promising, and returns it.
 func (p *Pool) keepParked(now Time) (kept *Carrier) {
-	for _, c := range p.Carriers {
-		if c.Up() && c.Kind == carrier.QUIC && (p.due(now, c.sent+natTimeout) || c.State == Failed && p.leftBehind(&c.exposure)) {
+	for _, c := range slices.Clone(p.Carriers) {
+		if p.writtenOff(now, c) {
+			p.Close(now, c, "silent")
+		} else if c.Up() && c.Kind == carrier.QUIC && (p.due(now, c.sent+natTimeout) || c.State == Failed && p.leftBehind(&c.exposure)) {
 			c.parked = true
 		}
 	}
@@ -109,6 +113,11 @@ func (p *Pool) keepParked(now Time) (kept *Carrier) {
 		}
 	}
 	return kept
+}
+
+// writtenOff reports whether dials to other relays would make better use of the places that c's probes take.
+func (p *Pool) writtenOff(now Time, c *Carrier) bool {
+	return p.Censored && p.outage && c.State == Failed && c.Kind == carrier.QUIC && (c.forgotten(now) || p.due(now, max(p.began, c.Heard)+censoredHope))
 }
 
 func (c *Carrier) promises(more *Carrier) bool {
