@@ -307,6 +307,39 @@ func TestAnEarlyAnswerGainsNoConnectionClose(t *testing.T) {
 	}
 }
 
+// The server is like Node's, which reads on after its answer unless it was told to close.
+func TestEarlyAnswersCostNoUploadAndNoLaterRequest(t *testing.T) {
+	const size = 300 << 10
+	for _, status := range []int{http.StatusAccepted, http.StatusTemporaryRedirect} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			p, got := startProxy(t), make(chan int64, 1)
+			c := ft.Dial(t, p.port)
+			for range 3 {
+				host := serve(t, func(c *net.TCPConn) {
+					var n int64
+					if req, err := http.ReadRequest(bufio.NewReader(c)); err == nil {
+						if fmt.Fprintf(c, "HTTP/1.1 %d Early\r\nContent-Length: 0\r\n\r\n", status); !req.Close {
+							n, _ = io.Copy(io.Discard, req.Body)
+						}
+					}
+					c.Close()
+					got <- n
+				})
+				ft.Send(t, c, fmt.Sprintf("PUT http://%s/ HTTP/1.1\r\nContent-Length: %d\r\n\r\n", host, size))
+				resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+				testkit.Check(t, err)
+				_, err = c.Write(make([]byte, size))
+				if n := testkit.Receive(t, got); errors.Join(err, resp.Body.Close()) != nil || n != size {
+					t.Fatalf("the server read %d bytes, and the write ended with %v", n, err)
+				}
+				if resp.Close {
+					c = ft.Dial(t, p.port)
+				}
+			}
+		})
+	}
+}
+
 func TestAWholeExchangeEndsCleanlyThoughTheServerResets(t *testing.T) {
 	c := startProxy(t).request("Connection: close\r\nContent-Length: 2", func(c *net.TCPConn) {
 		_, _ = io.CopyN(io.Discard, c, 2)

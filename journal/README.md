@@ -127,6 +127,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [List entries that were misread, and an exact rule that was overridden](lists-misread.md)
 - [Rules that were swallowed without a word](rules-that-were-swallowed.md)
 - [`connect` sometimes closed its own socket](connect-closed-its-own-socket.md)
+- [Plain HTTP uploads that the server answers early](early-answers.md)
 
 ### The whole device
 

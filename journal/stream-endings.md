@@ -31,10 +31,8 @@ HTTP had a second, weaker copy of the splice's rules.
 - **A stop** resets each stream as `closed`, hands over for two seconds what has arrived or was finished, and then
   states what the program's TCP acknowledged. A stream that was whole in the tunnel gets that event too. If an earlier
   `stream_reset` stated more, a second corrects it.
-- **An early HTTP answer** ends the connection's reuse, and the upload goes on. If it is then cut, the program is reset,
-  unless the answer's status (300 or more) already says that it failed. A connection that closes after an accepted
-  upload gets its FIN only once that has arrived, which takes a round trip. That holds too if the program had asked
-  to keep the connection, which at first got its FIN at once (`TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`).
+- **After an early HTTP answer** the upload goes on. If it is then cut, the program is reset, unless the answer's
+  status (300 or more) already says that it failed. [Early answers](early-answers.md) has the rest.
 - **A program that is gone** has up to 1 MiB of its download dropped, so that a greeting does not cost it its upload.
 
 ## Options that lost
@@ -43,11 +41,6 @@ HTTP had a second, weaker copy of the splice's rules.
   would hold its stream for ever.
 - Holding back each `stream_reset` until the program has read everything. It would never need correcting, but a paused
   program would hide the cut from the log.
-- `Connection: close` in an early answer. A reviewer, a model, showed that curl then stops sending and exits 0
-  (early-answer-stops-curl). Without it, a program that reuses the connection at once may find it closed.
-- Saying it only if the request had it or was HTTP/1.0. An independent tester of the record, a model, showed the same
-  loss with `curl -0` (early-answer-close-stops-curl, `TestAnEarlyAnswerGainsNoConnectionClose`).
-- Passing on the server's own `Connection: close`. The proxy asks every server for that, so the field says nothing.
 - A stop that waits for slow readers. It would have no bound.
 
 ## What it cost

@@ -26,7 +26,7 @@ func TestChunksArePassedOnAsWritten(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			rest := crlf("Transfer-Encoding: " + tc.codings + "||" + tc.body)
 			host := fmt.Sprint("origin.test:", ft.Serve(t, func(_ context.Context, c *front.Conn) {
-				got := make([]byte, len(crlf("PUT / HTTP/1.1|Connection: close|Host: origin.test:"+fmt.Sprint(c.LocalAddr())[len("127.0.0.1:"):]+"|"))+len(rest))
+				got := make([]byte, len(crlf("PUT / HTTP/1.1|Host: origin.test:"+fmt.Sprint(c.LocalAddr())[len("127.0.0.1:"):]+"|"))+len(rest))
 				if _, err := io.ReadFull(c, got); err != nil || !strings.HasSuffix(string(got), rest) {
 					t.Errorf("the server read %.200q, %v", got, err)
 				}

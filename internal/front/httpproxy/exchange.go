@@ -47,24 +47,23 @@ func (x *exchange) run(ctx context.Context) bool {
 		return false
 	}
 
-	// An early answer never says that the connection will close, since curl would
-	// stop sending and report success.
-	keepAlive, connection := !x.req.Close && x.req.ProtoAtLeast(1, 1), ""
-	if !keepAlive && request.body.exhausted.Load() {
+	// An answer that accepts a request early never says that the connection will
+	// close, since curl would stop sending and report success. One that refuses it
+	// ends the connection, since the application may leave the rest out.
+	early, accepted := !request.body.exhausted.Load(), resp.StatusCode < http.StatusMultipleChoices
+	keepAlive, connection := x.req.keepsAlive() && (accepted || !early), ""
+	if !keepAlive && (!accepted || !early) {
 		connection = "close"
 	}
 	if x.pass(resp, connection) != nil {
 		return x.cut()
 	}
-	// An application that has lost its upload must learn so, from the answer or a
-	// reset. One that may read to the end gets that only once the upload has arrived.
-	accepted := resp.StatusCode < http.StatusMultipleChoices
-	// After an early answer, nobody can tell the rest of the request from the next.
-	keepAlive = keepAlive && request.body.exhausted.Load()
-	vouch := accepted && !keepAlive && x.req.ContentLength != 0
+	// An application that has lost its upload must learn so, from the answer or a reset.
+	// It gets the connection's end, or its next answer, only once the upload has arrived.
+	vouch, ended := accepted && (early || !keepAlive) && x.req.ContentLength != 0, make(chan bool, 1)
 	if vouch {
-		go x.passEnd(request.body)
-	} else if !keepAlive {
+		go func() { ended <- x.passEnd(request.body) }()
+	} else if ended <- !keepAlive; !keepAlive {
 		_ = x.app.CloseWrite()
 	}
 	whole := <-x.sent && (!vouch || x.pair.DeliverUpload())
@@ -77,18 +76,20 @@ func (x *exchange) run(ctx context.Context) bool {
 	} else {
 		x.pair.Leave()
 	}
-	if keepAlive = keepAlive && whole; !keepAlive {
+	if keepAlive = keepAlive && whole && !<-ended; !keepAlive {
 		x.app.Dismiss()
 	}
 	return keepAlive
 }
 
 // passEnd passes on the server's FIN, if the application may be waiting for that
-// and not sending the rest of its request.
-func (x *exchange) passEnd(request *body) {
-	if _, err := x.far.Read(make([]byte, 1)); errors.Is(err, io.EOF) && !request.exhausted.Load() {
-		_ = x.app.CloseWrite()
+// and not sending the rest of its request. It reports whether it did.
+func (x *exchange) passEnd(request *body) bool {
+	if _, err := x.far.Read(make([]byte, 1)); !errors.Is(err, io.EOF) || request.exhausted.Load() {
+		return false
 	}
+	_ = x.app.CloseWrite()
+	return true
 }
 
 func (x *exchange) pass(resp response, connection string) error {

@@ -41,6 +41,9 @@ func newMessage(line string, h head, b *body, connection string) message {
 // upgrades reports whether the request asks for another protocol, as HTTP/1.0 cannot.
 func (r request) upgrades() bool { return r.ProtoAtLeast(1, 1) && r.head.upgrades() }
 
+// keepsAlive reports whether the application means to use its connection again.
+func (r request) keepsAlive() bool { return !r.Close && r.ProtoAtLeast(1, 1) }
+
 // hopsLeft returns the limit that a request puts on its own forwarding, if any.
 func (r request) hopsLeft() (n uint64, limited bool) {
 	n, err := strconv.ParseUint(r.Header.Get("Max-Forwards"), 10, 64)
@@ -56,6 +59,8 @@ func (r request) message(from *reader) message {
 	}
 	if r.upgrades() {
 		connection = "Upgrade"
+	} else if r.keepsAlive() && r.ContentLength != 0 {
+		connection = "" // a server that is to close may do so after an early answer, with the body unread
 	}
 	m := newMessage(r.Method+" "+target+" HTTP/1.1", r.head, newBody(from, r.ContentLength), connection)
 	m.set("Host", r.Host)
