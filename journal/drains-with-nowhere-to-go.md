@@ -26,3 +26,6 @@ For the exit to hold its notice back until another is open lost: it cannot know 
 A reviewer, a model, found that the client still said goodbye to that session at its next outage, if no stream was open (`drained-exit-left-at-a-blip`). It now keeps it.
 
 **Tests** (internal/exit): `TestADrainedExitServesWhileThereIsNoOther`, and the long `TestAnOutageDoesNotEndTheOnlySessionAtADrainedExit`.
+
+Such a client also said `connected` while long uploads waited (`drained-last-exit-status`), as a model's review noticed. The state was read from the next session, which no exit had accepted. It now comes from
+the latest that one has. `TestASessionThatOutlastsItsNoticeStillSaysThatItHasNoStandby` (internal/pilot) shows it.

@@ -25,3 +25,15 @@ A crash of both exits still loses the session. `TestASessionOutlivesARestartOfBo
 
 A later tester of the core, a model, found that an upgrade forgot which copies were the last, if their primary was back by then (`drain-forgets-last-copy`). Their ids are now handed on, in a frame that
 the second release skips. To take every inherited copy for a last one would hold up `--wait` after each upgrade. `TestAnUpgradeHandsOnWhichCopiesAreTheLast` shows it.
+
+## A client that returns during the restart
+
+That tester also suspected that a standby which is stopped in order is reported dead, though it will come back with its copy. `standby-restarts-late` showed it: `session_lost` within seconds.
+
+An exit that is stopping with a copy that may be the last now says so in its heartbeat, and for 20 s after its end the others do not tell clients that their standby has died. It cannot know whether it will return, so the time is bounded.
+
+That bound needed a second fix. A client asked the other exits only once, so a standby that died while it was awaited left streams hanging for six minutes. Each round of the search now asks the last exit that answered, too.
+
+**Cost.** If the standby stays away, the session is reported lost after 30 s and not 5, and new streams wait for most of that (`standby-stays-away`). An exit that starts after the stop has not heard the heartbeat, and answers as before.
+
+**Tests:** `TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce` (internal/exit), `TestAStandbyThatDiesWhileItIsAwaitedEndsTheWait` (internal/pilot).

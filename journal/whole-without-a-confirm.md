@@ -13,3 +13,10 @@ It travels as a Window whose credit is 2^61. An ended stream has no use for cred
 frame type would have ended their sessions. With an earlier exit the client waits for the confirm, as it did.
 
 It costs at most one more Window a stream. `TestStreamsFinishWithNoStandby` shows it.
+
+## A draining session that waited for those confirms
+
+An independent tester's record, by a model, had a `session_lost` after `upgrade --finish` while no exit could stand by (`finish-says-lost`). No stream was harmed. The old process had nothing left to do and ended,
+but its client never said goodbye, since it still counted the whole streams as open. Without `--finish` they kept that process, or a `node drain --wait`, until a standby came.
+
+A session that is leaving and has no standby now waits only for streams that are not whole. It costs nothing. `TestADrainingSessionWaitsForNoConfirmThatCannotCome` (internal/pilot) shows it.

@@ -44,7 +44,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	w.IPv6 = x.env.Egress.HasIPv6()
 	primary, linked := x.env.Mesh.Neighbour(h.Primary)
 	standby, _ := x.env.Mesh.Neighbour(h.Standby)
-	w.PrimaryGone, w.StandbyGone, w.BothDark = primary.Gone, standby.Gone, primary.Dark && standby.Dark
+	w.PrimaryGone, w.StandbyGone, w.BothDark = primary.Gone, standby.Gone && !standby.Returning, primary.Dark && standby.Dark
 	switch w.Verdict {
 	case join.Answer:
 		w.PrimaryAlive, w.Overloaded = linked || h.Primary == x.self.ID, !x.hasCPU()

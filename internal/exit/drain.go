@@ -136,6 +136,7 @@ func (x *Exit) beginDrain() *drain {
 // step reports whether the exit may close, or else when to ask again.
 func (d *drain) step() (wait time.Duration, over bool) {
 	c, now := d.census(), d.now()
+	d.returning.Store(c.last > 0)
 	older := int(d.family.count.Load()) // they drain too, and can reach nobody without this process
 	if c.busy += older; c.busy > 0 {
 		d.lastBusy = max(d.lastBusy, now)

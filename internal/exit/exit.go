@@ -82,6 +82,7 @@ type Exit struct {
 	peerWatches sync.Map // of *peerWatch, by exit
 	overload    overload
 	departure   atomic.Pointer[departure] // nil unless the exit is draining
+	returning   atomic.Bool               // it is stopping, and holds copies that may be the last
 	retired     chan struct{}
 	replaced    chan error             // says where the operator has put the exit
 	zone        atomic.Pointer[string] // if it is no longer self's

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
@@ -85,4 +86,26 @@ func TestACopyIsMadeOnceItsStandbyHasRoom(t *testing.T) {
 	p.until("the record to be dropped", func() bool { return copies.Report().Drops > 0 })
 	copies.Release(hog, all)
 	p.until("a standby", func() bool { return p.notes[join.NoteStandby] != nil })
+}
+
+func TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, invite := r.exits[1], r.account(fleet.Account{})
+	h := r.play(r.exits[0], invite).hello
+	r.exits[0].Close()
+	eventually(t, "the copy to be the last", func() bool { return x.census().last == 1 })
+	primary := must(Start(r.exits[0].cfg))
+	defer primary.Close()
+	neighbour := func() mesh.Neighbour { n, _ := primary.mesh.Neighbour(x.self.ID); return n }
+	r.awaitReady(primary)
+
+	x.beginDrain().step()
+	eventually(t, "word of the stop", func() bool { return neighbour().Returning })
+	x.Close()
+	eventually(t, "the link's end", func() bool { return neighbour().Gone })
+	h.Primary, h.Standby = primary.self.ID, x.self.ID
+	if w, _ := r.wire(primary).greet(h, join.NotHere); w.StandbyGone {
+		t.Error("the client is told that the standby has died, and would give up the session")
+	}
 }

@@ -111,8 +111,8 @@ func (x *Exit) keepHouse() {
 func (x *Exit) publish() {
 	x.env.Mesh.SetStatus(mesh.Status{
 		Draining: x.draining(), Open: x.Health() == nil && x.hasCPU(), Isolated: x.env.Isolated(),
-		Unreached: x.trunks != nil && x.trunks.Unreached(),
-		Sessions:  uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity()),
+		Unreached: x.trunks != nil && x.trunks.Unreached(), Returning: x.returning.Load(),
+		Sessions: uint32(x.stats.sessions.Load()), Capacity: uint32(x.capacity()),
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/lab/sim"
 )
 
 // goesOn requires f's session to have come through, and f to move again.
@@ -120,4 +121,56 @@ func TestAPrimaryThatReturnsWithItsStandbyIsNotLeftByChance(t *testing.T) {
 			w.goesOn(f)
 		})
 	}
+}
+
+func TestAStandbyThatDiesWhileItIsAwaitedEndsTheWait(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		standby := w.standby()
+		standby.Pause(time.Hour)
+		w.primary().Crash()
+		w.Run(40 * second)
+		w.expect(report.SessionLost, 0)
+		standby.Crash()
+		return w.until(20*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+	})
+}
+
+// alone kills every exit but the primary, and returns that one.
+func (w *world) alone() sim.Exit {
+	primary := w.settle().primary()
+	for _, x := range w.Exits {
+		if x != primary {
+			x.Crash()
+		}
+	}
+	w.Run(5 * second)
+	w.expectState(report.NoStandby)
+	return primary
+}
+
+func TestADrainingSessionWaitsForNoConfirmThatCannotCome(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		x := w.alone()
+		w.mustFetch(1000, 5*second)
+		w.Pilot.Upgraded(w.Clock(), x.Card())
+		w.Drive()
+		w.until(5*second, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
+		took := w.until(20*second, "end of the old session", func() bool { return w.Pilot.Sessions() == 1 })
+		w.expect(report.StreamReset, 0)
+		return took
+	})
+}
+
+func TestASessionThatOutlastsItsNoticeStillSaysThatItHasNoStandby(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		x := w.alone()
+		w.fetch(endless)
+		w.Run(2 * second)
+		x.Drain()
+		w.until(5*second, "the notice", func() bool { return w.Pilot.Sessions() == 2 })
+		w.Run(20 * second)
+		w.expectState(report.NoStandby)
+		return 0
+	})
 }

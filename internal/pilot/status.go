@@ -105,7 +105,7 @@ func (p *Pilot) state(now Time) (report.State, string) {
 		return p.silentState(now)
 	case t.Refused() || !serving && p.sessions.Refusal() != "":
 		return report.NoExit, fmt.Sprintf("The exits refuse a session (%s).", p.sessions.Refusal())
-	case serving && t.StandbyMissing():
+	case serving && p.sessions.StandbyMissing():
 		return report.NoStandby, "Connected, but the exit has no standby. Browsing works; a long upload waits."
 	case serving:
 		return report.Connected, p.connected()

@@ -37,3 +37,13 @@ func (st *Stream) reviewFinish() {
 		st.s.events.Push(Event{Kind: StreamWhole, Stream: st})
 	}
 }
+
+// AllWhole reports whether the client's streams lack nothing but their confirms.
+func (s *Session) AllWhole() bool {
+	for _, st := range s.streams {
+		if !st.whole || st.cut != nil {
+			return false
+		}
+	}
+	return s.unsent.Len() == 0
+}

@@ -41,6 +41,8 @@ const (
 	recheck       = 20 * time.Millisecond
 	setupTimeout  = 3 * time.Second
 	maxHandshakes = 256
+	// returnTime is how long a restart may take. New streams wait meanwhile.
+	returnTime = 20 * time.Second
 )
 
 // Config describes one exit's end of its links.
@@ -68,11 +70,14 @@ type Status struct {
 	Isolated bool // it finds that no relay reaches it
 	// Unreached says that no trunk has worked for seconds. Unlike Isolated, it is true of an idle exit too.
 	Unreached bool
+	// Returning says that it is stopping, and will store copies that may be the last.
+	Returning bool
 	Sessions  uint32 // of which it is the primary
 	Capacity  uint32 // the most it could have
 }
 
-// Neighbour is another exit. Unless it has a live link, only Gone or Dark is set.
+// Neighbour is another exit. Unless it has a live link, only Gone, Dark or Returning is set,
+// and Returning only for returnTime.
 type Neighbour struct {
 	Status
 	ID   uint16
@@ -102,6 +107,7 @@ type Mesh struct {
 	warnOfVersion rate.Sometimes
 	absent        sync.Map // by id, a Neighbour as the last attempt to connect found it
 	severed       sync.Map // by id, whether the last link ended in any other way than by the peer's FIN
+	dueBack       sync.Map // by id, the time.Time until which it counts as Returning
 	held          sync.Map // by id, the *link that is that exit's vigil over this one
 	yielded       atomic.Bool
 
@@ -227,7 +233,9 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			conn, err := d.DialContext(ctx, "tcp", addr.String())
 			severed, _ := m.severed.Load(exit)
 			gone := errors.Is(err, syscall.ECONNREFUSED) && (severed != true || m.sawDeath(exit))
-			if m.absent.Store(exit, Neighbour{Gone: gone, Dark: unanswered(err)}); err == nil {
+			due, stopped := m.dueBack.Load(exit)
+			status := Status{Returning: stopped && time.Now().Before(due.(time.Time))}
+			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}
@@ -298,6 +306,9 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	m.update(func(links map[uint16]*link) {
 		if links[l.peer.ID] == l {
 			m.severed.Store(l.peer.ID, !errors.Is(err, errClosedByPeer))
+			if m.dueBack.Delete(l.peer.ID); l.status.Load().Returning {
+				m.dueBack.Store(l.peer.ID, time.Now().Add(returnTime))
+			}
 			delete(links, l.peer.ID)
 		}
 	})

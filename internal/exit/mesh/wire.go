@@ -54,6 +54,7 @@ const (
 	flagOpen
 	flagIsolated
 	flagUnreached
+	flagReturning
 )
 
 func (s *Status) append(dst []byte) []byte {
@@ -70,6 +71,9 @@ func (s *Status) append(dst []byte) []byte {
 	if s.Unreached {
 		flags |= flagUnreached
 	}
+	if s.Returning {
+		flags |= flagReturning
+	}
 	dst = binary.BigEndian.AppendUint32(append(dst, flags), s.Sessions)
 	return binary.BigEndian.AppendUint32(dst, s.Capacity)
 }
@@ -78,7 +82,7 @@ func parseStatus(p cryptobyte.String) (s Status, ok bool) {
 	var flags uint8
 	ok = p.ReadUint8(&flags) && p.ReadUint32(&s.Sessions) && p.ReadUint32(&s.Capacity)
 	s.Draining, s.Open, s.Isolated = flags&flagDraining != 0, flags&flagOpen != 0, flags&flagIsolated != 0
-	s.Unreached = flags&flagUnreached != 0
+	s.Unreached, s.Returning = flags&flagUnreached != 0, flags&flagReturning != 0
 	return s, ok
 }
 

@@ -287,6 +287,16 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 	}
 }
 
+// StandbyMissing reports whether the latest session that an exit has accepted is without a standby.
+func (m *Manager) StandbyMissing() bool {
+	for _, s := range slices.Backward(m.sessions) {
+		if s.Started() {
+			return s.standbyMissing
+		}
+	}
+	return false
+}
+
 // ExitReachesIPv6 reports what the exit for new streams has said, or true until it has.
 func (m *Manager) ExitReachesIPv6() bool { return len(m.sessions) == 0 || !m.Lead().noIPv6 }
 

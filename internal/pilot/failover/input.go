@@ -112,9 +112,11 @@ func (s *Session) drainEvents(now Time) {
 		default:
 			m.host.Traffic(e)
 			if e.Kind == session.StreamDone {
-				if s.streams--; s.draining || m.stopped != "" {
-					m.host.Replan()
-				}
+				s.streams--
+			}
+			finished := e.Kind == session.StreamDone || e.Kind == session.StreamWhole && s.standbyMissing
+			if finished && (s.draining || m.stopped != "") {
+				m.host.Replan()
 			}
 		}
 	}

@@ -97,9 +97,6 @@ func (s *Session) TurnedAway() bool { return s.search != nil && s.search.rounds 
 // Refused reports whether one of them has turned its account away.
 func (s *Session) Refused() bool { return s.search != nil && s.search.barred }
 
-// StandbyMissing reports whether the primary has said that it has no standby.
-func (s *Session) StandbyMissing() bool { return s.standbyMissing }
-
 // Entered returns when the present epoch began.
 func (s *Session) Entered() Time { return s.entered }
 
@@ -213,6 +210,9 @@ func (s *Session) plan(now Time) {
 	s.planWaiting(now)
 }
 
+// busy reports whether s has a stream to finish. With no standby, no confirm will come for those that are whole.
+func (s *Session) busy() bool { return s.streams > 0 && (!s.standbyMissing || !s.Core.AllWhole()) }
+
 // planLeaving says goodbye once s has no more work, and reports whether s is leaving.
 func (s *Session) planLeaving(now Time) bool {
 	m := s.m
@@ -220,7 +220,7 @@ func (s *Session) planLeaving(now Time) bool {
 		// Calls stay with a draining exit until the next one is ready for them.
 		done := m.stopped != "" || s.draining && (s.Troubled && !s.isLastResort() || m.Lead().search == nil)
 		cut := m.stopped != "" && m.host.Due(now, m.stopBy)
-		if !done || s.streams > 0 && !cut || s.lingers(now) {
+		if !done || !cut && s.busy() || s.lingers(now) {
 			return false
 		}
 		s.Core.SetNote(now, join.NoteGoodbye, []byte{0})
