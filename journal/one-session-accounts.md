@@ -25,3 +25,8 @@ Test: `TestASessionInAnOutageMakesRoomAndLivesOn`, which takes 36 s and so needs
 **A lowered limit kept a dead session** (`lowered-limit-keeps-dead-session`, by the same tester). The oldest stayed, though its client had crashed, and the live one's client was told that the
 account was revoked, and stopped for good. A session now outranks a newer one only once it has acknowledged a note sent after the change. The loser is told to leave at once, so its client goes on
 asking for a place. To judge by silence would misjudge for 35 s after a crash. The limit takes up to 5 s longer to act. Test: `TestALoweredLimitEndsTheNewestSessions`.
+
+**An exit that had slept through a takeover kept the place** (`paused-exit-keeps-seat`, from a lead of that tester's). If the new primary died before it could say so, the woken exit refused the device for 35 s, and its streams were reset as `revoked`.
+Such an exit always has news of its standby for the old session. One that leaves that news unanswered for 3 s now gives up its place, and keeps its streams; until then a new session is told to wait.
+To drop the old epoch on a Hello of a later one would not cover a client that had already given the session up. The cost: if a standby changes during a device's outage, a second device can take its place after 3 s and not 35.
+Test: `TestASessionThatMayHaveFailedOverKeepsItsSeatOnlyIfItAnswers`.

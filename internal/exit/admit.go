@@ -31,9 +31,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	if w, barred := x.barred(account); barred {
 		return w, account
 	}
-	if h.Intent == join.Start || h.Intent == join.Takeover {
-		x.displaceAbandoned(account, h.Intent == join.Start)
-	}
+	seatInDoubt := (h.Intent == join.Start || h.Intent == join.Takeover) && x.displaceAbandoned(account, h.Intent == join.Start)
 
 	e := x.sessions.lock(h.Session)
 	defer x.sessions.unlock(e)
@@ -55,6 +53,9 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	case join.Accepted:
 		if refusal, refused := x.refuse(e, h, account, overloaded); refused {
 			w = refusal
+		}
+		if w.Verdict == join.Refused && seatInDoubt {
+			w = x.retryAfter(answerTime / 6)
 		}
 		if w.Verdict == join.RetryAfter {
 			e.ledger.Hold(now, now+w.Wait+holdSlack)

@@ -21,11 +21,12 @@ const outage = 2 * time.Second
 
 // notesSent is what the client has been told, so that it is not told again.
 type notesSent struct {
-	standby standby.Announcement
-	card    []byte // of that standby
-	revoked bool
-	warning string
-	leave   bool // it has been asked to start a session elsewhere
+	standby   standby.Announcement
+	card      []byte       // of that standby
+	standbyAt session.Time // when it was told that an earlier one was lost or replaced, or zero
+	revoked   bool
+	warning   string
+	leave     bool // it has been asked to start a session elsewhere
 
 	// relays is the digest of the list that the client has or has been sent.
 	relays      uint64
@@ -139,6 +140,9 @@ func (s *live) noteStandby(now session.Time) {
 			return // it has just gone, and another will be chosen
 		}
 		s.told.card = n.Card
+	}
+	if s.told.standby.Generation != 0 {
+		s.told.standbyAt = now
 	}
 	s.told.standby = a
 	s.core.SetNote(now, join.NoteStandby, join.Standby{Generation: a.Generation, Card: s.told.card, Missing: a.Missing}.Marshal())

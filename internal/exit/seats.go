@@ -21,6 +21,8 @@ import (
 const (
 	// abandonedAfter is longer than an idle client goes between keep-alives.
 	abandonedAfter = 35 * time.Second
+	// answerTime is longer than a client that is still here leaves a note unanswered.
+	answerTime = 3 * time.Second
 	// standingRoom is how many sessions an account may have beyond its limit, of any kind.
 	standingRoom = defaultSessions
 )
@@ -84,7 +86,7 @@ func (s *live) losesSeat() bool {
 func (x *Exit) heldSeats() map[fleet.AccountID]int {
 	seats := map[fleet.AccountID]int{}
 	x.sessions.eachLive(func(s *live) {
-		if s.account.MaxSessions > 0 && s.seated.Load() && !s.abandoned(x.now()) {
+		if s.account.MaxSessions > 0 && s.seated.Load() && !s.vacant(x.now()) {
 			seats[s.account.ID]++
 		}
 	})
@@ -106,13 +108,25 @@ func (t *olders) seats(id fleet.AccountID) (n int) {
 
 func (s *live) abandoned(now session.Time) bool { return now-s.core.LastHeard() > abandonedAfter }
 
+// mayHaveMoved reports whether the client has yet to answer news of its standby. There is such news
+// after any takeover that this exit has slept through, and the new primary may not live to fence it.
+func (s *live) mayHaveMoved() bool {
+	return s.told.standbyAt != 0 && !s.core.NoteDelivered(join.NoteStandby)
+}
+
+// vacant reports whether the session's seat may go to another.
+func (s *live) vacant(now session.Time) bool {
+	return s.abandoned(now) || s.mayHaveMoved() && now-max(s.core.LastHeard(), s.told.standbyAt) > answerTime
+}
+
 // displaceAbandoned makes room under an account's limit at the cost of sessions whose
 // clients have gone quiet, the longest quiet first. Otherwise a client that crashed would be
 // shut out by its own old session for five minutes. But it may only be in an outage, so the
 // session is told to leave and keeps its streams, unless even the standing room is full.
-func (x *Exit) displaceAbandoned(a fleet.Account, isNew bool) {
+// It reports whether a seat may fall vacant within seconds.
+func (x *Exit) displaceAbandoned(a fleet.Account, isNew bool) (inDoubt bool) {
 	if !x.shutOut(a, isNew) {
-		return
+		return false
 	}
 	heard := map[*live]session.Time{}
 	for _, s := range x.accounts.of(a.ID) {
@@ -123,8 +137,9 @@ func (x *Exit) displaceAbandoned(a fleet.Account, isNew bool) {
 	}) {
 		s.do(func(now session.Time) {
 			switch {
-			case !s.abandoned(now):
-			case x.shutOut(a, false):
+			case !s.vacant(now):
+				inDoubt = inDoubt || s.seated.Load() && s.mayHaveMoved() && now < s.told.standbyAt+2*answerTime
+			case s.abandoned(now) && x.shutOut(a, false):
 				s.end(now, standby.Expired)
 			case s.seated.Load() && x.shutOut(a, isNew):
 				s.askToLeave(now, session.Never)
@@ -132,4 +147,5 @@ func (x *Exit) displaceAbandoned(a fleet.Account, isNew bool) {
 			}
 		})
 	}
+	return inDoubt
 }

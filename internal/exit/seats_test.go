@@ -101,3 +101,29 @@ func TestASessionInAnOutageMakesRoomAndLivesOn(t *testing.T) {
 	r.wire(x).greet(phone.hello, join.Accepted)
 	r.wire(x).greet(startHello(invite), join.Refused)
 }
+
+func TestASessionThatMayHaveFailedOverKeepsItsSeatOnlyIfItAnswers(t *testing.T) {
+	for name, answers := range map[string]bool{"it has moved": false, "it is still here": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, nil)
+			x, invite := r.exits[0], r.account(fleet.Account{MaxSessions: 1})
+			p := r.play(x, invite)
+			r.exits[1].Close()
+			eventually(t, "news of the standby", func() (told bool) {
+				x.update(func(s *live, _ session.Time) { told = s.told.standby.Missing })
+				return told
+			})
+			want := join.Accepted
+			if answers {
+				want = join.Refused
+				p.until("the answer", func() (answered bool) {
+					x.update(func(s *live, _ session.Time) { answered = !s.mayHaveMoved() })
+					return answered
+				})
+			}
+			time.Sleep(answerTime + time.Second)
+			r.wire(x).greet(startHello(invite), want)
+		})
+	}
+}
