@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxLabels is how many peers of a mapping can be known one by one.
+	// maxLabels is how many peers of a mapping can be known one by one. Further ones get another port.
 	maxLabels = 128
 	// A port below wellKnownPorts is a server's, which only ever replies. What it sends
 	// unasked is a late reply to some program of the exit's machine, such as its resolver.
@@ -22,19 +22,31 @@ type mapping struct {
 	peers peerSet // sent to, or heard
 	asked peerSet // the servers that were sent to
 	// labels has the peers that were sent to by name, and the port's former peers
-	// that were sent to at all. One that is evicted is a stranger until the next send.
-	labels map[netip.AddrPort]dest.Addr
+	// that were sent to at all. None is ever removed.
+	labels map[netip.AddrPort]label
 	// roomyTo is until when the socket has borrowed room for bursts, or zero.
 	roomyTo session.Time
+	emptyAt session.Time // when it last had nothing to read
+}
+
+// A label is what the client calls a peer.
+type label struct {
+	name dest.Addr
+	// keptTo is until when that name must lead here, if the flow has had no room to remember it.
+	keptTo session.Time
 }
 
 // suits reports whether the peer at addr may be sent to from this port, as name.
 func (m *mapping) suits(addr netip.AddrPort, name dest.Addr) bool {
 	if label, ok := m.labels[addr]; ok {
-		return label == name
+		return label.name == name
 	}
 	peer := setOf(addr)
-	return m.allows(addr, peer) && (name.Name == "" || !m.peers.has(peer))
+	return m.allows(addr, peer) && (name.Name == "" || !m.peers.has(peer)) && (len(m.labels) < maxLabels || !m.needsLabel(peer, name))
+}
+
+func (m *mapping) needsLabel(peer peerSet, name dest.Addr) bool {
+	return name.Name != "" || m.former.has(peer)
 }
 
 // sending comes before each datagram to a peer.
@@ -46,26 +58,20 @@ func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
 	if isServer(addr) {
 		m.asked.add(peer)
 	}
-	if m.peers.add(peer); name.Name == "" && !m.former.has(peer) {
+	if m.peers.add(peer); !m.needsLabel(peer, name) {
 		return
 	}
 	if m.labels == nil {
-		m.labels = map[netip.AddrPort]dest.Addr{}
+		m.labels = map[netip.AddrPort]label{}
 	}
-	for evicted := range m.labels {
-		if len(m.labels) < maxLabels {
-			break
-		}
-		delete(m.labels, evicted)
-	}
-	m.labels[addr] = name
+	m.labels[addr] = label{name: name}
 }
 
 // source returns the name to give a datagram from addr, or false if it was meant
 // for an earlier user of the port.
 func (m *mapping) source(addr netip.AddrPort) (dest.Addr, bool) {
 	if label, ok := m.labels[addr]; ok {
-		return label, true
+		return label.name, true
 	}
 	peer := setOf(addr)
 	if m.peers.add(peer); m.former.has(peer) || isServer(addr) && !m.asked.has(peer) {

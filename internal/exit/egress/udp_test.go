@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/dns/dnsmessage"
+
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 type owner struct {
@@ -91,4 +94,52 @@ func TestUnansweredLookUpsDelayNobodyElse(t *testing.T) {
 		t.Error("another session's look-up was refused")
 	}
 	f.turn.Unlock()
+}
+
+// talker is a flow whose look-ups get what ip holds.
+func talker(t *testing.T, ip *atomic.Pointer[netip.Addr]) drivenFlow {
+	cfg := loopback
+	ip.Store(new(netip.MustParseAddr("127.0.0.1")))
+	cfg.Resolver = startResolver(t, func(dnsmessage.Type) netip.Addr { return *ip.Load() })
+	f := newFlow(start(t, New(cfg), new(keeper)), &owner{replies: make(chan []byte, 1)})
+	t.Cleanup(f.Close)
+	return f
+}
+
+func nameOf(server *net.UDPConn) dest.Addr {
+	return dest.Addr{Name: "echo.test", Port: udpAddr(server).Port()}
+}
+
+func TestEveryReplyHasItsNameHoweverManyThereAre(t *testing.T) {
+	f, ports := talker(t, new(atomic.Pointer[netip.Addr])), map[*net.UDPConn]netip.AddrPort{}
+	for range 3 * maxLabels {
+		server := listenUDP(t)
+		f.Send(nameOf(server), nil)
+		ports[server] = hear(t, server)
+	}
+	for server, port := range ports {
+		testkit.Must(server.WriteToUDPAddrPort(nil, port))
+		if source, _, _ := dest.Decode(<-f.replies); source != nameOf(server) {
+			t.Fatalf("the reply of %v came from %v", nameOf(server), source)
+		}
+		if f.Send(nameOf(server), nil); hear(t, server) != port {
+			t.Fatalf("%v saw another port the second time", nameOf(server))
+		}
+	}
+}
+
+func TestAConversationKeepsItsServerAmongManyNames(t *testing.T) {
+	var ip atomic.Pointer[netip.Addr]
+	f, partner := talker(t, &ip), listenUDP(t)
+	f.Send(nameOf(partner), nil)
+	testkit.Must(partner.WriteToUDPAddrPort(nil, hear(t, partner)))
+	<-f.replies
+	for range maxNames {
+		other := listenUDP(t)
+		f.Send(nameOf(other), nil)
+		hear(t, other)
+	}
+	ip.Store(new(netip.Addr)) // the name no longer leads there
+	f.Send(nameOf(partner), nil)
+	hear(t, partner)
 }

@@ -87,14 +87,37 @@ func (f *Flow) name(now session.Time, to dest.Addr) *name {
 		if stalest.expires == 0 {
 			return nil
 		}
-		f.names = slices.DeleteFunc(f.names, func(n *name) bool { return n == stalest })
+		f.forget(stalest)
 	}
 	n := &name{dest: to, usedAt: now}
-	if !f.lookUp(n, nil) {
+	if !f.recall(now, n) && !f.lookUp(n, nil) {
 		return nil
 	}
 	f.names = append(f.names, n)
 	return n
+}
+
+// forget leaves it to the label of a server that has replied to keep its conversation.
+func (f *Flow) forget(n *name) {
+	f.names = slices.DeleteFunc(f.names, func(other *name) bool { return other == n })
+	for _, m := range f.mappings {
+		if n.patience == session.Never && m.labels[n.addr].name == n.dest {
+			m.labels[n.addr] = label{n.dest, n.expires}
+		}
+	}
+}
+
+// recall reports whether n is a conversation that forget has left to a label, and takes it up.
+func (f *Flow) recall(now session.Time, n *name) bool {
+	for _, m := range f.mappings {
+		for addr, l := range m.labels {
+			if now < l.keptTo && l.name == n.dest {
+				n.addr, n.patience, n.expires = addr, session.Never, l.keptTo
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lookUp reports whether it has begun to find an address of n that is not among searched.
