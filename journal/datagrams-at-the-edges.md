@@ -19,3 +19,11 @@ socket until it has been heard, since anything else would let any user past the 
 
 The tests are `TestADatagramOutlivesItsSocketAndItsAssociation`, `TestADatagramOutlivesItsPacketConn`,
 `TestDatagramsKeepTheirOrderWhereJitterExceedsTheRoundTrip` and `TestDatagramsDoNotWaitOutAnOutageInATCPQueue`.
+
+## A paused node
+
+A later tester's record, by a model, had datagrams that came 45 s late, after an exit's pause (`datagrams-outlive-pause`). They had waited in the kernel: in the trunk's socket one way, and in the flow's the other.
+A paused relay did the same (`datagrams-outlive-relays-pause`). Nodes now have the kernel date what arrives, and drop what has waited over 3 s, which to a stream is ordinary loss.
+
+To send the sender's clock on every path lost: it costs bytes, and would not cover the flow's socket. The costs are a timestamp for each read, and a system call for a reply that follows 3 s of silence; neither was measured.
+It works only on Linux. The tests are `TestAServerDropsWhatWaitedOutAPause` (internal/sys/udpio) and `TestAReplyThatWaitedOutAPauseIsDropped` (internal/exit/egress).

@@ -8,6 +8,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 const (
@@ -203,6 +204,7 @@ func (f *Flow) receive(now session.Time, m *mapping, buf []byte) {
 	for range readsInTurn {
 		n, from, err := m.ReadFrom(buf[dest.MaxLen:])
 		if err != nil && !m.Readable() {
+			m.emptyAt = now
 			return
 		} else if err != nil || !f.egress.Permits(from) {
 			continue
@@ -214,6 +216,9 @@ func (f *Flow) receive(now session.Time, m *mapping, buf []byte) {
 			continue
 		}
 		f.heard(name, from)
+		if now-m.emptyAt > udpio.StaleAfter && m.Age() > udpio.StaleAfter {
+			continue // it has waited out a pause
+		}
 		f.carried(now, m, n)
 		var scratch [dest.MaxLen]byte
 		source := name.Append(scratch[:0])

@@ -10,6 +10,7 @@ import (
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/netns"
+	"larchway.example/larchway/internal/sys/udpio"
 )
 
 // Datagrams for a neighbour that does not answer stay in their socket's buffer.
@@ -48,4 +49,21 @@ func TestPortsThatTheSystemWithholdsAreNotUsed(t *testing.T) {
 	if p.close(); p.local.Port() != first+6 {
 		t.Errorf("the flow got %v", p.local)
 	}
+}
+
+func TestAReplyThatWaitedOutAPauseIsDropped(t *testing.T) {
+	t.Parallel()
+	peer := listenUDP(t)
+	c := place(t, withPorts(t, 4), 1, peer)
+	pause := func(d time.Duration) {
+		c.between(func() { stray(peer, c.port); time.Sleep(d) })
+	}
+	testkit.Eventually(t, "the kernel to keep times", func() (keeps bool) {
+		pause(50 * time.Millisecond)
+		<-c.replies
+		c.between(func() { keeps = c.mappings[0].Age() >= 50*time.Millisecond })
+		return keeps
+	})
+	pause(udpio.StaleAfter + 100*time.Millisecond)
+	c.expect(t, peer)
 }

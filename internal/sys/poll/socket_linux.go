@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -168,7 +169,20 @@ func (s *Set) AdoptUDP(conn *net.UDPConn) (*UDP, error) {
 		return nil, err
 	}
 	socket, err := s.adopt(fd, unix.EPOLLIN, func() {})
-	return &UDP{socket}, err
+	c := &UDP{socket}
+	if err == nil {
+		c.Age() // the first call has the kernel keep times
+	}
+	return c, err
+}
+
+// Age returns how long ago the datagram that was last read had come, or zero if that is not known.
+func (c *UDP) Age() time.Duration {
+	var came unix.Timespec
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(c.fd), unix.SIOCGSTAMPNS, uintptr(unsafe.Pointer(&came))); errno != 0 {
+		return 0
+	}
+	return time.Since(time.Unix(came.Unix()))
 }
 
 // Notify replaces the socket's notify function.

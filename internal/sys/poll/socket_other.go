@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 )
 
 // An arrival is the outcome of one read, or a datagram to send.
@@ -137,6 +138,9 @@ func (*Set) AdoptUDP(conn *net.UDPConn) (*UDP, error) {
 	}()
 	return c, nil
 }
+
+// Age is not known on this system.
+func (*UDP) Age() time.Duration { return 0 }
 
 // Notify replaces the socket's notify function.
 func (c *UDP) Notify(notify func()) { c.notify.Store(&notify) }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -116,6 +117,10 @@ func (r *reader) read(fd uintptr) bool {
 		resizeBuffer(fd, r.queue.behind(time.Now(), r.packets))
 	} else if !r.more {
 		resizeBuffer(fd, r.queue.caughtUp())
+	}
+	if r.server && n > 0 {
+		oldest := time.Now().Add(-StaleAfter).UnixNano()
+		r.packets = slices.DeleteFunc(r.packets, func(p Packet) bool { return p.Arrived != 0 && p.Arrived < oldest })
 	}
 	if r.errno == unix.EAGAIN {
 		r.release()

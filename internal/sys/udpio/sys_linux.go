@@ -38,6 +38,7 @@ func (c *Conn) init() (err error) {
 		_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
 		if c.server {
 			resizeBuffer(uintptr(fd), serverBuffer)
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, serverBuffer)
 		}
 		return nil

@@ -2,8 +2,11 @@ package udpio
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestWithoutOffload(t *testing.T) {
@@ -20,4 +23,22 @@ func TestOffloadRefusedAtSend(t *testing.T) {
 		t.Skipf("cannot turn checksums off: %v", err)
 	}
 	exchange(t, a, open(t, "127.0.0.1:0"))
+}
+
+func TestAServerDropsWhatWaitedOutAPause(t *testing.T) {
+	t.Parallel()
+	a, b, probe := open(t, "127.0.0.1:0"), open(t, "127.0.0.1:0"), open(t, "127.0.0.1:0")
+	testkit.Eventually(t, "the kernel to keep times", func() bool {
+		testkit.Check(t, a.WriteTo([]byte("probe"), probe.LocalAddr()))
+		time.Sleep(20 * time.Millisecond)
+		r, before := reader{server: true}, time.Now().UnixNano()
+		testkit.Check(t, probe.sys.raw.Read(r.read))
+		return len(r.packets) > 0 && r.packets[0].Arrived < before
+	})
+	testkit.Check(t, a.WriteTo([]byte("stale"), b.LocalAddr()))
+	time.Sleep(StaleAfter + 100*time.Millisecond)
+	testkit.Check(t, a.WriteTo([]byte("fresh"), b.LocalAddr()))
+	if got := next(t, collect(t, b)); string(got.Data) != "fresh" {
+		t.Errorf("got %q", got.Data)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"larchway.example/larchway/internal/sys/loop"
 )
@@ -22,6 +23,10 @@ import (
 // MaxDatagram is the largest payload that this package sends or delivers.
 // Longer ones are dropped.
 const MaxDatagram = 2048
+
+// StaleAfter is how long a datagram may wait in a server's socket. One that has waited longer,
+// as through a pause of the process, is dropped where the system can tell.
+const StaleAfter = 3 * time.Second
 
 // Socket buffer sizes. The kernel commits this memory only while datagrams
 // are queued, and may grant less.
@@ -34,7 +39,7 @@ const (
 type Packet struct {
 	From netip.AddrPort
 	Data []byte
-	// Arrived is when the kernel took it, in Unix nanoseconds. It is zero without StampArrivals.
+	// Arrived is when the kernel took it, in Unix nanoseconds. At a client it is zero without StampArrivals.
 	Arrived int64
 }
 
