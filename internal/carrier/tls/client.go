@@ -125,11 +125,13 @@ func (c *conn) upgrade(t carrier.Target, o carrier.Options, began time.Time) err
 		dialer.Subprotocols = []string{keys.name()}
 	}
 	header, _ := login.Header(t)
+	asked := time.Now()
 	ws, response, err := dialer.Dial("wss://"+login.Host(t)+"/", header)
 	switch {
 	case err == nil && direct && ws.Subprotocol() == keys.name():
 		c.goDirect(keys, up, down)
 		c.worked = o.Worked
+		c.route.took(time.Since(asked))
 		return nil
 	case !errors.Is(err, websocket.ErrBadHandshake):
 		c.framing, exact.greedy = webSocket{ws}, true

@@ -95,6 +95,9 @@ func (s *Server) TakeOver(w http.ResponseWriter, r *http.Request) bool {
 	if c.framing = (webSocket{ws}); direct {
 		c.goDirect(keys, down, up)
 		c.socket.expectsLoss = slices.Contains(websocket.Subprotocols(r), lossyProtocol)
+		if r, known := inspect(c.socket.raw); known {
+			c.leg = r.minRTT
+		}
 	}
 
 	s.mu.Lock()

@@ -41,6 +41,7 @@ const (
 	orderFull
 	leanProbe
 	outOfOrder // its sender has left the kernel
+	farLeg     // see legMessage
 )
 
 var errMalformed = errors.New("malformed bundle on a tls carrier")
@@ -84,7 +85,8 @@ type stream struct {
 	mu      sync.Mutex
 	queue   []*bundle // not empty only while a goroutine is writing
 	writing bool
-	broken  bool // a write has failed
+	broken  bool          // a write has failed
+	leg     time.Duration // a relay's, until its first message has taken it along
 	writer
 	tailProber
 	voucher
@@ -119,8 +121,12 @@ func (s *stream) enqueueLocked(m carrier.Message, now time.Time) bool {
 	if !m.Sendable() || !s.pushLocked(m, now) {
 		return false
 	}
+	if s.leg > 0 && s.pushLocked(legMessage(s.leg), now) {
+		s.leg = 0
+	}
 	s.probes = 0
 	s.carried(m, now)
+	s.route.sent(m, now)
 	return true
 }
 
@@ -186,6 +192,9 @@ func (s *stream) read(deliver func([]carrier.Message)) error {
 		s.readAt.Store(int64(clock()))
 		if msgs, err = parseBundle(msgs[:0], bundle, s.obey); len(msgs) > 0 {
 			s.carried(msgs[0], time.Now())
+			for _, m := range msgs {
+				s.route.received(m)
+			}
 			deliver(msgs)
 			clear(msgs) // or they would keep the pooled buffer alive
 		}
@@ -203,6 +212,8 @@ func (s *stream) obey(m carrier.Message) {
 	switch {
 	case m.Exit == outOfOrder:
 		s.peerOutOfOrder.Store(true)
+	case m.Exit == farLeg:
+		s.route.told(m.Payload)
 	case s.pools == clientPools:
 	case m.Exit == usualProbe:
 		s.mostEarly.Store(earlyProbes)

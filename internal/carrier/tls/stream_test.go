@@ -132,6 +132,8 @@ func TestOnlyATCPThatMovesBothWaysIsVouchedFor(t *testing.T) {
 		var r reading
 		vouched := false
 		v := voucher{worked: func(time.Duration) { vouched = true }}
+		r.minRTT = 100 * time.Millisecond
+		v.route.took(r.minRTT)
 		for at := time.Second; at < 10*time.Second; at += time.Second {
 			r.delivered, r.arrived, r.acked = r.delivered+c.step.delivered, r.arrived+c.step.arrived, r.acked+c.step.acked
 			r.early += c.step.early

@@ -12,11 +12,12 @@ const (
 )
 
 // A voucher tells the client that TCP is making round trips. Its pings and their
-// pongs can wait behind holes for longer than it takes to give a carrier up. With no
-// sign of a hole or a queue it says nothing: a proxy that ends TCP may be what answers.
+// pongs can wait behind holes for longer than it takes to give a carrier up. It says
+// nothing with no sign of a hole or a queue, or while a proxy may be what answers.
 type voucher struct {
 	worked func(ago time.Duration) // nil at a relay, and behind a proxy
 	readAt atomic.Int64            // by clock, of the last bundle
+	route  route
 
 	// These are the writer's.
 	seen                    reading
@@ -35,7 +36,7 @@ func (v *voucher) vouch(at time.Duration, r reading) {
 		v.heldTo = at + vouchFor
 	}
 	moving := at-min(v.ackedAt, time.Duration(v.readAt.Load())) < vouchFor
-	if moving && at < v.heldTo && v.seenAt > 0 && r.delivered > v.seen.delivered && r.arrived > v.seen.arrived {
+	if moving && at < v.heldTo && v.seenAt > 0 && r.delivered > v.seen.delivered && r.arrived > v.seen.arrived && v.route.whole(r.minRTT) {
 		v.worked(clock() - v.seenAt + r.rtt)
 	}
 	v.seen, v.seenAt = r, at
