@@ -122,6 +122,10 @@ type want struct {
 // Next returns the next dial.
 func Next(s *Situation) Plan {
 	w, wanted := s.want()
+	if v := w.Victim; v != nil && v.Alive() && !s.Pool.Any(func(c *pool.Carrier) bool { return c != v && c.Alive() }) {
+		// However poor it is, it is all that works, and the dial may fail.
+		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.State == pool.Failed })
+	}
 	if w.At = pool.Never; !wanted || w.Victim == nil && len(s.Pool.Carriers) == pool.Size {
 		if w.notBefore > s.Now {
 			w.At = w.notBefore
