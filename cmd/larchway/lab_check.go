@@ -33,7 +33,7 @@ The exit status is 0 only if no promise was broken and some were exercised.`,
 			out := json.NewEncoder(cmd.OutOrStdout())
 			if all {
 				checker.OnViolation = func(clause string, v check.Example) {
-					_ = out.Encode(map[string]any{"clause": clause, "what": v.What, "records": v.Records}) // the verdicts' write reports a failure
+					_ = out.Encode(map[string]any{"clause": clause, "client": v.Client, "what": v.What, "records": v.Records}) // the verdicts' write reports a failure
 				}
 			}
 			if err := checker.AddFiles(files...); err != nil {

@@ -113,6 +113,7 @@ func (k *Checker) Check() Report {
 	stepped := slices.ContainsFunc(k.faults, steps)
 	for _, name := range slices.Sorted(maps.Keys(k.clients)) {
 		c := newClient(*k.clients[name], shared, k.dests)
+		j.client = name
 		c.check(j)
 		stepped = stepped || slices.ContainsFunc(c.records.faults, steps)
 		withEvents += min(len(c.events), 1)

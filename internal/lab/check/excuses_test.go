@@ -32,6 +32,15 @@ func (s story) lateAlarm(dial float64) {
 	s.say("still there", 1650, "relays_updated")
 }
 
+// thawsBesideADeadRelay has an idle client lose both its carriers at 1600 s, and get one back unawares.
+func (s story) thawsBesideADeadRelay(thaw float64) {
+	s.dial(1530, 11)
+	s.fault("relay's death", 1599, 1635, history.Fault{Kind: history.Kill, Role: "relay", Target: relay(11)})
+	s.flow("last freeze", 1600, 10, history.FlowFreeze)
+	s.flow("last thaw", thaw, 10, history.FlowThaw)
+	s.lateAlarm(1640)
+}
+
 // wakes has two old flows reappear at 1601 s, just before a stream starts that was asked for at the given time.
 func (s story) wakes(asked float64) {
 	s.stream("third", "fetch", 1601.002, 1602, history.FIN)
@@ -71,6 +80,9 @@ func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 		"a first dial over 30 s after the only carrier froze": {recoverySteady,
 			func(s story) { freeze(s); s.lateAlarm(1630.1) },
 			func(s story) { freeze(s); s.lateAlarm(1630) }},
+		"no dial for 30 s after one relay died and the other's carrier froze": {recoverySteady,
+			func(s story) { s.thawsBesideADeadRelay(1630.1) },
+			func(s story) { s.thawsBesideADeadRelay(1629.9) }},
 		"a first dial over 30 s after a restart": {recoverySteady,
 			func(s story) { s.restart(1631.1) },
 			func(s story) { s.restart(1631) }},

@@ -107,7 +107,7 @@ func (c *client) findPause(s span, expiry time.Time) (pause time.Time, kept int)
 		fills := func(o opening) bool { return !c.hasRoom(o.Time) }
 		if c.dialled(from.Add(time.Nanosecond), to) {
 			kept++
-		} else if !slices.ContainsFunc(c.openingsBetween(from, to), fills) {
+		} else if !slices.ContainsFunc(c.openingsBetween(from, to), fills) && !c.hasCarrier(to) {
 			return from, kept
 		}
 	}
@@ -125,6 +125,11 @@ func (c *client) measureWait(j *judge, s span) {
 			j.measure(recoveryFirst, "longest wait from a fault to a carrier, blackouts apart", to.Sub(freeze.from))
 		}
 	}
+}
+
+// hasCarrier reports whether the client relied on a carrier that worked. An idle one can miss a short freeze altogether.
+func (c *client) hasCarrier(t time.Time) bool {
+	return slices.ContainsFunc(c.carriers, func(k carrier) bool { return k.flow != nil && k.covers(t) && c.passes(k, t) })
 }
 
 // waitedThrough reports whether the client ran, with no carrier, for all of that part of s.

@@ -42,6 +42,7 @@ type Verdict struct {
 
 // An Example is a violation, and the records that show it.
 type Example struct {
+	Client  string           `json:"client,omitempty"` // its records may all be faults that hit everyone
 	What    string           `json:"what"`
 	Records []history.Record `json:"records"`
 }
@@ -62,6 +63,7 @@ func compareEvidence(a, b []record) int {
 type judge struct {
 	clauses map[string]*Verdict
 	each    func(clause string, violation Example) // may be nil
+	client  string                                 // who is being judged, if anyone
 	Counts
 }
 
@@ -87,10 +89,10 @@ func (j *judge) fail(id string, evidence []record, format string, args ...any) {
 	v := j.clauses[id]
 	v.Violations++
 	if j.each != nil {
-		j.each(id, Example{fmt.Sprintf(format, args...), slices.Clone(evidence)})
+		j.each(id, Example{j.client, fmt.Sprintf(format, args...), slices.Clone(evidence)})
 	}
 	if v.Example == nil || compareEvidence(evidence, v.Example.Records) < 0 {
-		v.Example = &Example{fmt.Sprintf(format, args...), slices.Clone(evidence)}
+		v.Example = &Example{j.client, fmt.Sprintf(format, args...), slices.Clone(evidence)}
 	}
 }
 
@@ -218,7 +220,11 @@ func (r Report) Table(out io.Writer) error {
 		if v.Example == nil {
 			continue
 		}
-		fmt.Fprintf(w, "%s, the smallest of %d: %s\n", v.ID, v.Violations, v.Example.What)
+		fmt.Fprintf(w, "%s, the smallest of %d: %s", v.ID, v.Violations, v.Example.What)
+		if v.Example.Client != "" {
+			fmt.Fprintf(w, " (%s)", v.Example.Client)
+		}
+		fmt.Fprintln(w)
 		for _, rec := range v.Example.Records {
 			line, err := json.Marshal(rec)
 			if err != nil {

@@ -36,3 +36,17 @@ func TestATimelineTellsOneClientsStoryInOrder(t *testing.T) {
 		t.Error("a client that the history does not have got a timeline")
 	}
 }
+
+func TestAViolationNamesItsClient(t *testing.T) {
+	s := story{}
+	s.tries(1, 1.5)
+	s["another's"] = &record{Time: at(6), Client: "u2", Flow: s["try 1"].Flow}
+	var k Checker
+	for _, r := range s {
+		k.Add(*r)
+	}
+	var table strings.Builder
+	if err := k.Check().Table(&table); err != nil || !strings.Contains(table.String(), " (u1)\n") {
+		t.Errorf("%v:\n%s", err, &table)
+	}
+}
