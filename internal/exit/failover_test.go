@@ -261,6 +261,7 @@ func TestKillBothWithAHeartbeatUnread(t *testing.T) {
 	if len(r.events(report.SessionLost)) == 0 {
 		t.Error("the session was not reported lost")
 	}
+	r.verdict(0, 1, "P1.reset", "P1.stated")
 }
 
 func TestPausePrimary(t *testing.T) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -25,9 +24,9 @@ func TestANewAddressDuringABlackoutBreaksNoLimit(t *testing.T) {
 		t.Run(network, func(t *testing.T) {
 			t.Parallel()
 			if network == "hostile" {
-				rebindInABlackout(t, network, 9, 11) // see the next test
+				rebindInABlackout(t, network, map[habit]uint64{idle: 9, {}: 11}) // see the next test
 			} else {
-				rebindInABlackout(t, network)
+				rebindInABlackout(t, network, nil)
 			}
 		})
 	}
@@ -38,11 +37,11 @@ func TestAnOutageSoonAfterANewAddressHasItsPromisedDial(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	testkit.KnownIssue(t, "after a change of address in an outage, another outage within the minute can have its first dial late, to be sure of the limit of six")
-	rebindInABlackout(t, "hostile")
+	rebindInABlackout(t, "hostile", nil)
 }
 
-// rebindInABlackout excuses a late first dial in the seeds that are given.
-func rebindInABlackout(t *testing.T, network string, late ...uint64) {
+// rebindInABlackout excuses a late first dial in the one seed that is given for a habit.
+func rebindInABlackout(t *testing.T, network string, late map[habit]uint64) {
 	blackout := func(w *world, c *client) {
 		d := w.between(8*second, minute)
 		c.censor("blackout", "", d)
@@ -53,8 +52,8 @@ func rebindInABlackout(t *testing.T, network string, late ...uint64) {
 		s.length = 3 * minute // its end brings every user back
 		sum := sweepBut(t, "recovery.first", s, 12, Options{})
 		for _, f := range sum.Failures {
-			if !slices.Contains(late, f.Seed) {
-				t.Errorf("seed %d: %v", f.Seed, f.Broken)
+			if f.Seed != late[light] {
+				t.Errorf("seed %d, with light users of %+v: %v", f.Seed, light, f.Broken)
 			}
 		}
 		if sum.Counts.Forgiven > 0 && light == (habit{}) {
