@@ -15,7 +15,8 @@
 | `lab chaos`, `P5.apart` | In runs of 500 clients | A stream was dated from the proxy's answer, microseconds after the client had woken for it. So the client passed for idle | The history says when the application asked |
 | `lab chaos`, upgrades | 2 of 3 runs on a slow disk | It upgraded a node that was still starting | It waits |
 | `TestKillBoth` | About 1 in 4 | A killed exit had a heartbeat unread, and so reset its link. The client then takes both exits for silent, moves new streams after 27 s, and [keeps the old ones](silence-is-not-an-answer.md) | In that case the test restarts the exits, and requires the loss then. `TestBothExitsDie` requires a prompt one when their deaths are certain |
-| `TestAShortChaosKeepsEveryPromise` | Once, by 38 ms | Probably eight networks starting on four cores | CI compiles, and runs the tests that take every core, before those that keep time |
+| `TestAShortChaosKeepsEveryPromise` | Once, by 38 ms | Chaos raises its own process to a niceness of -20. The nodes that other tests started meanwhile inherited that, and each outweighed a client of the chaos 87 times. Beside four such tests on busy cores, `ps` showed 12 of them, and a carrier was abandoned after 5.5 s | It has a process of its own. CI also compiles, and runs the tests that take every core, before those that keep time |
+| `TestPolicies`, `blocked-8` and `tcp-reset` | Never on one commit, but any change of timing draws their samples anew | Of 1,600 seeds, 29% and 47% miss, against limits of 35% and 55%. By chance alone 160 seeds exceed those in about 4% and 2% of draws. Seeds 1 to 160 were the worst of ten sets for `blocked-8` | The same limits over seeds 1 to 480, which is three standard deviations or more |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 
 See also [ports](ports-picked-and-bound-later.md) and [TestExpiry](an-expiry-after-a-lost-dial.md).

@@ -27,13 +27,13 @@ func TestPolicies(t *testing.T) {
 		{"blocked", sim.Stall, 4, 16, 0.15},
 		{"blocked-early", sim.Stall, 4, 16, 0.15},
 		{"held-blocked", sim.Stall, 4.5, 8, 0.15},
-		{"blocked-8", sim.Stall, 10, 160, 0.35}, // 29% do, so fewer seeds would pass or fail by chance
+		{"blocked-8", sim.Stall, 10, 480, 0.35}, // 29% do, so fewer seeds would pass or fail by chance
 		{"blocked-idle", sim.Request, 0.7, 24, 0.05},
 		{"delay-spike", sim.Dials, 0, 16, 0.15},
 		{"route", sim.Stall, 3, 12, 0.1},
 		{"dead-uplink", sim.Stall, 5, 12, 0.2},
 		{"late-route", sim.Recovery, 3, 12, 0.1},
-		{"tcp-reset", sim.Stall, 12, 160, 0.55}, // the sixth dial of a minute may not repeat its SYN
+		{"tcp-reset", sim.Stall, 12, 480, 0.55}, // the sixth dial of a minute may not repeat its SYN
 		{"tcp-reset", sim.Stall, 60, 40, 0.1},
 		{"throttled", sim.HalfRate, 20, 4, 0.25},
 		{"slow-link", sim.Dials, 0, 4, 0.25},

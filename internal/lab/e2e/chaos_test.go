@@ -16,6 +16,10 @@ func TestAShortChaosKeepsEveryPromise(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	bedtest.NeedNamespaces(t)
+	// Chaos ranks its process far above its clients, and other tests' nodes would inherit that.
+	if testkit.RanApart(t) {
+		return
+	}
 	c := chaos.Config{Clients: 10, For: 30 * time.Second, Pace: 6, Log: t.Output()}
 	c.Faults = []string{"flows", "weather", "relays", "exits", "partitions", "clients"}
 	c.Binary, c.Exits, c.Relays, c.Seed = bedtest.Binary(t), 3, 8, 1
