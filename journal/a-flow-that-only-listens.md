@@ -19,3 +19,5 @@ and so does the exit's old process. `TestAFlowThatOnlyListensKeepsItsSessionThro
 
 The same tester found that a datagram to a name was dropped if its flow closed before the look-up ended (`udp-sent-then-closed`). A closed flow now stays until what waits for a name or a port has left.
 `TestADatagramThatWaitsForItsNameOutlivesItsFlow` shows it.
+
+An association that is idle for good thus keeps an old process, as an idle stream does. We left that: nothing tells it from a feed with long gaps, and an upgrade promises to change no port. `upgrade --finish` ends it.

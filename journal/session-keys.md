@@ -52,3 +52,11 @@ seed, and rebuilds its state after any failure.
 
 An exit that is seized and not yet retired can still *end* a session whose id it knows, by telling the primary that a later epoch has opened. It
 can read nothing. Proving a takeover to the old primary needs a signature that the client releases only after it has committed.
+
+We weighed three cheaper ways later, and built none:
+
+| Option | Why not |
+|---|---|
+| Take a Fence only from an exit that has held the copy | The seized exit sends it to the standby instead, which then fences the primary in good faith. |
+| Keep serving until the client has failed to answer | A client in an outage cannot answer, and the standby's copy is destroyed either way. |
+| A hash chain, whose next link the client reveals after a takeover | Exits of earlier releases cannot pass it on, and a seized one would pose as such. To refuse their word would keep a deposed primary from standing by, so every exit would have to change at once. |
