@@ -15,3 +15,9 @@ Each run took 300 s with the default mix, but for 104: 200 s of half-closes, abo
 
 The script ends once no client holds a stream. In seed 101 a destination was then 60 s into a pause of 70 s, with the rest of an upload
 in its own kernel, and the checker counted those bytes as lost. The later passes do not show that the stalls of 102 and 103 are gone.
+
+## A stream that the exit never heard of
+
+The first record's tester, a model, noted that at an expiry such a stream said `up_exact: false`, though nothing of it had left the exit and no exit had crashed. The client took a missing final for an unknown offset.
+The exit that served the epoch has a final for every stream that it opened, so once all its pages have come, a missing one now means exactly nothing. A standby's list may be behind, and is read as before.
+`TestAnExpiryIsExactForAStreamThatTheExitNeverHeardOf` (internal/pilot) shows it.

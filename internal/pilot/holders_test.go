@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
@@ -172,5 +173,20 @@ func TestASessionThatOutlastsItsNoticeStillSaysThatItHasNoStandby(t *testing.T) 
 		w.Run(20 * second)
 		w.expectState(report.NoStandby)
 		return 0
+	})
+}
+
+func TestAnExpiryIsExactForAStreamThatTheExitNeverHeardOf(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		w.fault("blackout for=320s")
+		f := &fetch{Conn: testkit.Must(w.Connect())}
+		f.App.Send(1000) // before the outage shows
+		w.Run(320 * second)
+		took := w.until(40*second, "its end", f.done)
+		if f.reason() != "expired" || !f.App.Err.UpExact || f.App.Err.UpDelivered != 0 {
+			w.t.Errorf("the stream ended with %+v", f.err())
+		}
+		return took
 	})
 }

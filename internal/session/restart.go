@@ -52,7 +52,7 @@ func (s *Session) Recall(from StreamID) {
 //
 // Nothing is reopened but by Recall, since a request could then arrive twice. Every
 // unfinished stream that was sent is reset, stating the larger of its confirmed
-// offset and its Final's. Unsent streams and datagram flows carry on. Notes are
+// offset and its last Final's. Unsent streams and datagram flows carry on. Notes are
 // forgotten.
 func (s *Session) Restart(now Time, reason Reason, finals []Final) {
 	s.Detach(now)
@@ -68,6 +68,16 @@ func (s *Session) Restart(now Time, reason Reason, finals []Final) {
 	if s.allFreeze || s.saving {
 		s.sendAllFreeze()
 	}
+}
+
+// WithUnheard completes the finals of the exit that served the epoch, which has one for
+// every stream that it heard of. Of the others, exactly nothing was delivered.
+func (s *Session) WithUnheard(finals []Final) []Final {
+	var all []Final
+	for _, st := range s.sortedStreams() {
+		all = append(all, Final{Stream: st.id, Exact: true})
+	}
+	return append(all, finals...)
 }
 
 // Fail resets every stream of the client, the unsent ones too.

@@ -228,6 +228,9 @@ func (s *Session) handleSearchAnswer(now Time, j *joiner.Join, w join.Welcome, k
 		case w.More && q.intent != join.Start && len(c.finals) < maxFinals:
 			c.giveUp = elapsed + exitPatience
 		case w.Verdict == join.Expired && q.intent != join.Start:
+			if c.exit == s.exit && !w.More {
+				c.finals = s.Core.WithUnheard(c.finals)
+			}
 			s.end(now, report.SessionExpired, session.ReasonExpired, c.finals, "")
 		case w.Verdict == join.Accepted && q.intent != join.Resume:
 			s.enterEpoch(now, j, w, keys, c.finals)
