@@ -16,5 +16,5 @@
 (`bulk-leaves-one-relay`, `bulk-narrows-new-clients`), and that an exit which had just started took every relay for working (`bulk-then-restart-strands`). Filling the list from
 further down the ranking would tell an account of more than its 24. Holding such a list back would keep retirements from the client, and the new relays too. Telling no exit of new nodes would let a restored folder give their ids out again.
 
-**Cost.** A relay that was stopped while burned moves at its next start, though the block may have been lifted meanwhile. While its list is short, a client does not hear of changes to the relays that it keeps beside that. Exits of 14d9d8e send the old lists, so upgrade them before a
+**Cost.** A relay that was stopped while burned moves at its next start, though the block may have been lifted meanwhile. Short lists needed [more work](while-most-relays-do-not-run.md). Exits of 14d9d8e send the old lists, so upgrade them before a
 `node bulk` of more relays than are running, or give it `--offline`.

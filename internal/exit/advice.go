@@ -291,7 +291,7 @@ func (x *Exit) followBoard() {
 		start := time.Now()
 		var stale []*live
 		x.sessions.eachLive(func(s *live) {
-			if changes.Has(network(s.paths...)) && s.newAdvice(x.now()) != nil {
+			if changes.Has(network(s.paths...)) && (s.told.short || s.newAdvice(x.now()) != nil) {
 				stale = append(stale, s)
 			}
 		})

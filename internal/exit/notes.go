@@ -32,7 +32,8 @@ type notesSent struct {
 	relays      uint64
 	pages       int // in which it was sent
 	wantsRelays bool
-	short       bool // it leaves out relays that do not run yet
+	short       bool           // it leaves out relays that do not run yet
+	kept        []fleet.NodeID // those that a short list has named
 	// others are the relays that it keeps beside that list, and gone the digest of those that it has been told are retired.
 	others []byte
 	gone   uint64
@@ -80,10 +81,17 @@ func (s *live) noteRelays(now session.Time) {
 		return
 	}
 	// A client keeps the substitutes that it has, so that its list does not follow every change of advice.
-	ranking, gone := s.exit.env.Fleet.Relays(s.account).WithOthers(s.told.others)
+	ranking := s.exit.env.Fleet.Relays(s.account)
 	s.advised.listed = max(s.advised.listed, ranking.Held(s.told.relays), fleet.RelaysPerAccount)
-	if s.told.short = false; ranking.Held(s.told.relays) != min(s.advised.listed, len(ranking.Ranked)) {
-		ranking, s.told.short = ranking.Sparing(s.advised.listed, s.runs)
+	if ranking.Held(s.told.relays) != min(s.advised.listed, len(ranking.Ranked)) {
+		ranking = ranking.Sparing(s.advised.listed, s.runs, s.has)
+	}
+	ranking, gone := ranking.WithOthers(s.told.others)
+	s.told.short = ranking.Short
+	for _, r := range ranking.Ranked {
+		if ranking.Short && !slices.Contains(s.told.kept, r.Relay.ID) {
+			s.told.kept = append(s.told.kept, r.Relay.ID)
+		}
 	}
 	list, digest := ranking.List(s.advised.listed)
 	if len(list) == 0 || digest == s.told.relays && (gone == 0 || gone == s.told.gone) {
@@ -101,7 +109,16 @@ func (s *live) noteRelays(now session.Time) {
 
 // runs reports whether a relay is known to be running.
 func (s *live) runs(relay fleet.NodeID) bool {
-	return s.exit.advisor.board.Hears(relay) || slices.ContainsFunc(s.paths, func(b *binding) bool { return b.route.Relay == relay })
+	return s.exit.advisor.board.Hears(relay) || s.uses(relay)
+}
+
+func (s *live) uses(relay fleet.NodeID) bool {
+	return slices.ContainsFunc(s.paths, func(b *binding) bool { return b.route.Relay == relay })
+}
+
+// has reports whether the client has shown that it knows a relay, be it at an earlier address.
+func (s *live) has(r *fleet.Relay) bool {
+	return s.uses(r.ID) || slices.Contains(s.told.kept, r.ID) || r.AmongOthers(s.told.others)
 }
 
 // makeWayForRelays reports whether a client that is back from an outage has yet to

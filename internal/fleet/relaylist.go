@@ -13,9 +13,11 @@ import (
 type Ranking struct {
 	Ranked  []*Record // active, best first; those after RelaysPerAccount are substitutes
 	Retired []*Record
+	Short   bool // see Sparing
 
-	allRetired map[relayTag]*Record
-	pool       []candidate
+	seed              uint64 // the account's
+	allRetired        map[relayTag]*Record
+	pool, retiredPool []candidate
 }
 
 // A relayTag names a relay to whoever knows its address. A retired relay of another
@@ -35,12 +37,29 @@ func MarshalOthers(relays []Relay) (p []byte) {
 	return p
 }
 
-// WithOthers puts first among the Retired those that MarshalOthers has named. It
-// also returns their digest, which is zero if there is none.
-func (r Ranking) WithOthers(p []byte) (_ Ranking, digest uint64) {
+func othersIn(p []byte) (tags []relayTag) {
 	const size = len(relayTag{})
 	for tag := range slices.Chunk(p[:min(len(p)/size, MaxRelays)*size], size) {
-		if record := r.allRetired[relayTag(tag)]; record != nil {
+		tags = append(tags, relayTag(tag))
+	}
+	return tags
+}
+
+// AmongOthers reports whether MarshalOthers has named r.
+func (r *Relay) AmongOthers(p []byte) bool {
+	return len(p) > 0 && slices.Contains(othersIn(p), r.tag())
+}
+
+// WithOthers puts first among the Retired those that MarshalOthers has named. It also returns
+// a digest of the Retired that the client may keep beside the list, which is zero if there is none.
+func (r Ranking) WithOthers(p []byte) (_ Ranking, digest uint64) {
+	for _, record := range r.Retired {
+		if r.Short {
+			digest += record.Relay.digest()
+		}
+	}
+	for _, tag := range othersIn(p) {
+		if record := r.allRetired[tag]; record != nil {
 			r.Retired = append([]*Record{record}, slices.DeleteFunc(slices.Clone(r.Retired), func(o *Record) bool { return o == record })...)
 			digest += record.Relay.digest()
 		}
@@ -48,19 +67,22 @@ func (r Ranking) WithOthers(p []byte) (_ Ranking, digest uint64) {
 	return r, digest
 }
 
-// Sparing returns the first n of the ranking. If hardly any of those run and others of the pool do, as
-// when many have been added and not yet started, it is short and has only those that run. A client
-// keeps the relays that a short list leaves out, where a full one would take their places.
-func (r Ranking) Sparing(n int, runs func(NodeID) bool) (_ Ranking, short bool) {
-	r.Ranked = r.Ranked[:min(n, len(r.Ranked))]
-	running := slices.DeleteFunc(slices.Clone(r.Ranked), func(record *Record) bool { return !runs(record.Relay.ID) })
-	short = len(running) < leastWorking && slices.ContainsFunc(r.pool, func(c candidate) bool {
-		return runs(c.record.Relay.ID) && !slices.Contains(running, c.record)
-	})
-	if short {
-		r.Ranked = running
+// Sparing returns r, unless hardly any of its first n run and the pool has others, as when many have been
+// added and not yet started. A full list would then take the places of relays that may work. So the result is
+// Short: it ranks only those that run, and beyond the first n of r names none but those that the client has.
+func (r Ranking) Sparing(n int, runs func(NodeID) bool, has func(*Relay) bool) Ranking {
+	listed := slices.DeleteFunc(slices.Clone(r.Ranked[:min(n, len(r.Ranked))]), func(record *Record) bool { return !runs(record.Relay.ID) })
+	if len(listed) >= leastWorking || len(r.pool) <= n {
+		return r
 	}
-	return r, short
+	running := slices.DeleteFunc(slices.Clone(r.pool), func(c candidate) bool { return !runs(c.record.Relay.ID) })
+	if len(running) == 0 {
+		return r
+	}
+	r = r.among(running)
+	known := slices.DeleteFunc(r.Ranked, func(record *Record) bool { return !slices.Contains(listed, record) && !has(record.Relay) })
+	r.Ranked, r.Short = known[:min(len(known), RelaysPerAccount)], true
+	return r
 }
 
 // Listed returns how many of so many ranked relays an account needs, given which

@@ -75,19 +75,24 @@ func (ro *Roster) Relays(a Account) (active, retired []*Record) {
 
 // Rank returns what Relays does, and the account's substitutes.
 func (ro *Roster) Rank(a Account) Ranking {
-	seed := ro.hash('a', uint64(a.ID))
-	chosen := best(ro.relays[a.Pool], seed, MaxRelays)
+	r := Ranking{seed: ro.hash('a', uint64(a.ID)), allRetired: ro.retiredByTag, retiredPool: ro.retired[a.Pool]}
+	return r.among(ro.relays[a.Pool])
+}
+
+// among returns the ranking that the account has if its pool's active relays are these.
+func (r Ranking) among(pool []candidate) Ranking {
+	chosen := best(pool, r.seed, MaxRelays)
 	var threshold uint64
 	if len(chosen) >= RelaysPerAccount {
 		threshold = chosen[RelaysPerAccount-1].weight
 	}
-	var retired []*Record
-	for _, c := range ro.retired[a.Pool] {
-		if len(retired) < RelaysPerAccount && score(seed, c.weight) >= threshold {
-			retired = append(retired, c.record)
+	r.pool, r.Ranked, r.Retired = pool, recordsOf(chosen), nil
+	for _, c := range r.retiredPool {
+		if len(r.Retired) < RelaysPerAccount && score(r.seed, c.weight) >= threshold {
+			r.Retired = append(r.Retired, c.record)
 		}
 	}
-	return Ranking{recordsOf(chosen), retired, ro.retiredByTag, ro.relays[a.Pool]}
+	return r
 }
 
 // Exits returns the exits for an account's invite, so that first sessions

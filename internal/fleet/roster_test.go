@@ -96,3 +96,12 @@ func TestAnExitThatIsBehindCostsNoRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneRunningRelayDisplacesNoneThatIsRestarting(t *testing.T) {
+	ranking := NewRoster([32]byte{1}, relayRecords(50)).Rank(Account{ID: 1})
+	lone := ranking.Ranked[0]
+	spared := ranking.Sparing(RelaysPerAccount, func(id NodeID) bool { return id == lone.Relay.ID }, func(*Relay) bool { return true })
+	if !slices.Equal(spared.Ranked, []*Record{lone}) {
+		t.Errorf("the list has %d relays, of which one runs", len(spared.Ranked))
+	}
+}

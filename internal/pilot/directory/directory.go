@@ -133,10 +133,9 @@ func (d *Directory) LearnRelays(list []byte, working ...fleet.Relay) bool {
 	works := func(r fleet.Relay) bool {
 		return slices.ContainsFunc(working, func(w fleet.Relay) bool { return w.Addr == r.Addr && w.Secret == r.Secret })
 	}
-	named, missing, room := d.unretired(named), d.unretired(missing), fleet.RelaysPerAccount
+	named, missing, room := d.unretired(named), d.bestFirst(d.unretired(missing), works), fleet.RelaysPerAccount
 	if !slices.ContainsFunc(named, works) {
 		room = fleet.MaxRelays
-		missing = d.bestFirst(missing, works)
 		if len(missing) > 0 && works(missing[0]) {
 			named = named[:min(len(named), room-1)]
 		}

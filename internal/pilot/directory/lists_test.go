@@ -44,3 +44,11 @@ func TestAQueryGoesOnPastARelayThatKnowsNoBetter(t *testing.T) {
 		t.Errorf("it knows the exits %v, and is still asking: %t", d.Ranked([16]byte{}), active)
 	}
 }
+
+func TestAShortListLeavesTheBestOfTheOthers(t *testing.T) {
+	all := relaysFrom(1, 18)
+	d := New(inviteTo(all...), Saved{})
+	if d.LearnRelays(fleet.AppendRecords(nil, all[:1]), *all[0].Relay, *all[17].Relay); !slices.Contains(d.Relays(), *all[17].Relay) {
+		t.Errorf("it has dropped a relay in use, and has %v", d.Relays())
+	}
+}
