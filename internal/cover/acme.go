@@ -12,13 +12,20 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/caddyserver/certmagic"
 	"go.uber.org/zap"
+
+	"larchway.example/larchway/internal/base/ctxtime"
 )
 
 // acmeProtocol is the ALPN name of the TLS-ALPN challenge (RFC 8737).
 const acmeProtocol = "acme-tls/1"
+
+// The waits after an attempt that certmagic does not repeat, as when it cannot write its folder.
+const firstRetry, lastRetry = time.Second, 10 * time.Minute
 
 // acmeCertificates gets and renews the site's certificate in the background.
 // Until it has the first, handshakes fail.
@@ -29,6 +36,9 @@ type acmeCertificates struct {
 	magic  *certmagic.Config
 	stop   context.CancelFunc
 	closed sync.Once
+
+	has     atomic.Bool            // a certificate
+	failure atomic.Pointer[string] // of the last attempt at one
 }
 
 func openACME(config Config) (certificates, error) {
@@ -68,7 +78,7 @@ func openACME(config Config) (certificates, error) {
 			case "cert_obtained":
 				config.Log.Info("got a certificate", "name", config.Name)
 			case "cert_failed":
-				config.Log.Error("cannot get a certificate; will try again", "name", config.Name, "error", data["error"])
+				a.failed(data["error"])
 			}
 			return nil
 		},
@@ -92,6 +102,7 @@ func (a *acmeCertificates) start(addr net.Addr, tlsConfig *tls.Config) error {
 	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the stored certificate: %w", err)
 	}
+	a.has.Store(err == nil)
 	a.config.AsHead(func() {
 		switch {
 		case err == nil && cert.NeedsRenewal(a.magic):
@@ -100,11 +111,43 @@ func (a *acmeCertificates) start(addr net.Addr, tlsConfig *tls.Config) error {
 			a.config.Log.Warn("the stored certificate is of no use, so another is asked for", "name", name, "error", err)
 			_ = a.magic.Storage.Delete(ctx, certmagic.StorageKeys.CertsSitePrefix(a.magic.Issuers[0].IssuerKey(), name)) // or the next step fails
 		}
-		if err := a.magic.ManageAsync(ctx, []string{name}); err != nil {
-			a.config.Log.Error("cannot get a certificate", "name", name, "error", err)
+		if err != nil || a.magic.ManageAsync(ctx, []string{name}) != nil {
+			go a.obtain(ctx)
 		}
 	})
 	return nil
+}
+
+// obtain gets the first certificate, and leaves its renewal to certmagic.
+func (a *acmeCertificates) obtain(ctx context.Context) {
+	a.has.Store(false)
+	for wait := firstRetry; ; wait = min(wait*3/2, lastRetry) {
+		err := a.magic.ObtainCertAsync(ctx, a.config.Name)
+		if err == nil {
+			err = a.magic.ManageAsync(ctx, []string{a.config.Name})
+		}
+		if a.has.Store(err == nil); err == nil || ctx.Err() != nil {
+			return
+		}
+		if a.failed(err); !ctxtime.Sleep(ctx, wait) {
+			return
+		}
+	}
+}
+
+func (a *acmeCertificates) failed(cause any) {
+	a.failure.Store(new(fmt.Sprint(cause)))
+	a.config.Log.Error("cannot get a certificate; will try again", "name", a.config.Name, "error", cause)
+}
+
+func (a *acmeCertificates) fault() error {
+	switch failure := a.failure.Load(); {
+	case a.has.Load():
+		return nil
+	case failure != nil:
+		return errors.New("it has no certificate: " + *failure)
+	}
+	return errors.New("it has no certificate yet")
 }
 
 func (a *acmeCertificates) get(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

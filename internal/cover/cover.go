@@ -101,6 +101,14 @@ func Open(config Config) (*Site, error) {
 	return site, nil
 }
 
+// Fault says why every handshake fails, if the site has yet to get a certificate.
+func (s *Site) Fault() error {
+	if acme, ok := s.certificates.(*acmeCertificates); ok {
+		return acme.fault()
+	}
+	return nil
+}
+
 // Close frees a site that was never served.
 func (s *Site) Close() {
 	for _, part := range []any{s.content, s.certificates} {

@@ -163,3 +163,10 @@ func TestARelayWhoseCertificateIsNotThePinnedOneIsNotOK(t *testing.T) {
 	f.serve(node)
 	f.await(operator.HealthBehind)
 }
+
+func TestARelayThatHasYetToGetACertificateIsNotOK(t *testing.T) {
+	f, node := newSmallFleet(t)
+	node.ACME, node.ACMEServer = true, fmt.Sprintf("https://%s/dir", f.at(30)) // where no issuer runs
+	f.serve(node)
+	f.await(operator.HealthBehind)
+}

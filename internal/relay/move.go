@@ -199,6 +199,7 @@ func (m *mover) noteBurn() {
 func (m *mover) moveIfBurned(ctx context.Context) {
 	why := ""
 	if m.isBurned() {
+		m.pace.Burned = m.cfg.Node.Addr() // an attempt that fails may restart the relay
 		if err := m.move(ctx); err != nil {
 			why = err.Error()
 		}

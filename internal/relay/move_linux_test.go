@@ -29,13 +29,19 @@ func accepts(ctx context.Context, entry *fleet.Relay) bool {
 	return err == nil && c.Close() == nil
 }
 
+// withSilentExit returns a network whose one exit never answers.
+func withSilentExit(t *testing.T) *authority.Authority {
+	a := testkit.Must(authority.Init(filepath.Join(t.TempDir(), "net")))
+	t.Cleanup(func() { a.Close() })
+	_, exit := holdExit(t)
+	testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "e", Addr: exit}, ""))
+	return a
+}
+
 func TestMovesUseSparesAndThenTheHook(t *testing.T) {
 	dir, block := t.TempDir(), lease.For(t).Prefix()
 	at := func(host string) netip.AddrPort { return netip.MustParseAddrPort(block + host + ":17443") }
-	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
-	defer a.Close()
-	_, exit := holdExit(t)
-	testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "e", Addr: exit}, ""))
+	a := withSilentExit(t)
 	settings := nodefile.Defaults(fleet.RoleRelay)
 	settings.MoveHook = filepath.Join(dir, "hook")
 	hook := func(script string) {
@@ -85,11 +91,7 @@ func TestMovesUseSparesAndThenTheHook(t *testing.T) {
 }
 
 func TestABurnedRelayMovesOnceItIsRestartedWithASpare(t *testing.T) {
-	dir, block := t.TempDir(), lease.For(t).Prefix()
-	a := testkit.Must(authority.Init(filepath.Join(dir, "net")))
-	defer a.Close()
-	_, exit := holdExit(t)
-	testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "e", Addr: exit}, ""))
+	a, dir, block := withSilentExit(t), t.TempDir(), lease.For(t).Prefix()
 	node := testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: netip.MustParseAddrPort(block + "1:17443")}, ""))
 	m := newMover(Config{Node: node, StateDir: dir})
 	m.burned = func(*Relay) bool { return true }
@@ -118,4 +120,21 @@ func TestABurnedRelayMovesOnceItIsRestartedWithASpare(t *testing.T) {
 	testkit.Eventually(t, "it has moved", func() bool { return m.current.Load() != nil && m.current.Load().Addr() == spare })
 	stop()
 	testkit.Check(t, <-ended)
+}
+
+func TestARelayIsStillBurnedAfterItsSpareWasTaken(t *testing.T) {
+	block := lease.For(t).Prefix()
+	home, spare := netip.MustParseAddrPort(block+"1:17443"), netip.MustParseAddrPort(block+"2:17443")
+	node := testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: home, Spares: []netip.AddrPort{spare}}, ""))
+	m, taken := newMover(Config{Node: node, StateDir: t.TempDir()}), testkit.Must(net.Listen("tcp", spare.String()))
+	testkit.Check(t, m.start(node))
+	defer func() { m.relay.Close() }()
+	first := m.relay
+	m.burned = func(r *Relay) bool { return r == first }
+	testkit.Check(t, m.review(t.Context()))
+	taken.Close()
+	m.pace = newPace(48)
+	if testkit.Check(t, m.review(t.Context())); m.relay.Addr() != spare {
+		t.Errorf("it is at %s", m.relay.Addr())
+	}
 }

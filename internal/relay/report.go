@@ -12,7 +12,6 @@ import (
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet/directory"
-	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
 // Health returns nil if a client that dialled now could reach an exit.
@@ -25,7 +24,7 @@ func (r *Relay) Health() error {
 	case len(r.forwarder.open()) >= r.node.MaxCarriers:
 		return errors.New("full: max-carriers is reached")
 	}
-	return nil
+	return r.certificateFault()
 }
 
 // load is what the relay announces to the exits.
@@ -34,6 +33,10 @@ func (r *Relay) load() directory.Load {
 	carriers := len(f.open())
 	release, older := r.process.Releases()
 	trunkless := r.trunklessFor(time.Now())
+	behind := ""
+	if err := r.certificateFault(); err != nil {
+		behind = err.Error()
+	}
 	return directory.Load{
 		Release: release, Older: older,
 		Carriers:      carriers,
@@ -42,21 +45,23 @@ func (r *Relay) load() directory.Load {
 		Draining:      r.draining.Load(),
 		Connecting:    trunkless > 0 && trunkless <= connectTime,
 		CutOff:        trunkless > connectTime,
-		Behind:        pinFault(r.node),
+		Behind:        behind,
 		Shares:        withoutAddresses(r.shares.Notable()),
 	}
 }
 
-// pinFault says if clients would refuse the certificate in the relay's cert-file, as after a renewal with a new key.
-func pinFault(n *nodefile.Node) string {
-	pin := n.Record.Relay.Pin
+// certificateFault says if the relay has no certificate, or clients would refuse the
+// one in its cert-file, as after a renewal with a new key.
+func (r *Relay) certificateFault() error {
+	n, pin := r.node, r.node.Record.Relay.Pin
 	if n.CertFile == "" || pin == (carrier.Pin{}) {
-		return ""
+		return r.public.Fault()
 	}
-	if cert, err := tls.LoadX509KeyPair(n.CertFile, n.KeyFile); err != nil || carrier.PinOf(cert.Leaf.RawSubjectPublicKeyInfo) == pin {
-		return "" // a file that cannot be read leaves the last certificate in use
+	// A file that cannot be read leaves the last certificate in use.
+	if cert, err := tls.LoadX509KeyPair(n.CertFile, n.KeyFile); err == nil && carrier.PinOf(cert.Leaf.RawSubjectPublicKeyInfo) != pin {
+		return errors.New(`clients pin another certificate than its cert-file: tell them with "larchway node set --pin-cert"`)
 	}
-	return `clients pin another certificate than its cert-file: tell them with "larchway node set --pin-cert"`
+	return nil
 }
 
 // connectTime is longer than a relay needs for a trunk, after its own start or the exits'.

@@ -260,3 +260,16 @@ func TestAStoredKeyThatFitsNoCertificateIsReplaced(t *testing.T) {
 	startRelay(t, configure)
 	ca.awaitCertificate(t, first)
 }
+
+func TestACertificateIsAskedForAgainOnceItCanBeStored(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	ca := startIssuer(t, 24*time.Hour)
+	free := testkit.FullDisk(t)
+	relay := startRelay(t, func(c *Config) { c.Addr, c.Site = ca.public, ca.site })
+	testkit.Eventually(t, "it says why it has none", func() bool { return strings.Contains(fmt.Sprint(relay.Fault()), "storage") })
+	free()
+	ca.awaitCertificate(t, nil)
+	testkit.Eventually(t, "it has no fault", func() bool { return relay.Fault() == nil })
+}

@@ -76,6 +76,7 @@ type Config struct {
 type Server struct {
 	addr     netip.AddrPort
 	door     *login.Door
+	site     *cover.Site
 	closeWeb func()
 	tls      *tls.Server
 	quic     *quic.Server // nil behind a proxy
@@ -123,6 +124,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		guests:   guests{carriers: map[carrier.ID]guest{}, callers: map[netip.AddrPort]*host{}, all: map[*host]bool{}},
 		addr:     udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
 		door:     door,
+		site:     site,
 		tls:      tls.NewServer(door, config.Padding, j, config.Site.Shares),
 	}
 	var transport *quicgo.Transport
@@ -143,6 +145,9 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	s.closeWeb = sync.OnceFunc(web.Close)
 	return s, nil
 }
+
+// Fault is as cover.Site's.
+func (s *Server) Fault() error { return s.site.Fault() }
 
 func (s *Server) takeOver(w http.ResponseWriter, r *http.Request) bool {
 	if r.ProtoMajor == 3 {

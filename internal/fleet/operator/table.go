@@ -49,7 +49,7 @@ func (n NodeState) ownNotes() (notes []string) {
 		notes = append(notes, fmt.Sprintf("%s reports %q", n.Name, n.Load.DiskFault))
 	}
 	if n.Load.Behind != "" {
-		notes = append(notes, fmt.Sprintf("%s cannot serve what clients are told of it, and needs its latest file or address: %q", n.Name, n.Load.Behind))
+		notes = append(notes, fmt.Sprintf("%s cannot serve what clients are told of it, and needs its latest file, address or certificate: %q", n.Name, n.Load.Behind))
 	} else if n.Health == HealthCutOff {
 		notes = append(notes, n.Name+` has no trunk. If the exits' firewalls do not know the relays' addresses, run "larchway node bulk" and its script again`)
 	}
