@@ -133,6 +133,7 @@ func (m *Meter) Fault() error {
 // Save stores in dir what has changed. Calls must not overlap.
 func (m *Meter) Save(now time.Time, dir string) error {
 	m.mu.Lock()
+	m.followClockLocked(now) // which an idle exit would not otherwise do
 	own, heard := m.unsaved, m.elsewhere.unsaved
 	m.unsaved, m.elsewhere.unsaved, m.urgent = false, false, false
 	m.mu.Unlock()

@@ -80,6 +80,8 @@ type Meter struct {
 	// left has each entry as it was before its month last changed. If the clock comes
 	// back there, it was only wrong for a while.
 	left      map[fleet.AccountID]Entry
+	month     int            // that the clock last showed
+	lastIn    map[int]uint32 // the hour that it last showed in each
 	elsewhere elsewhere
 	watched   map[fleet.AccountID]watch
 
@@ -99,24 +101,10 @@ func (m *Meter) putLocked(e Entry) {
 	m.parts[e.Account%Parts][e.Account] = e
 }
 
-// slowClockHours is how long a clock may be in an earlier month at no loss. Any later, and the month has truly come.
-const slowClockHours = 48
-
-// entryLocked returns an account's entry in the table as it is at now, and whether the clock has come back.
-func (m *Meter) entryLocked(now time.Time, id fleet.AccountID) (_ Entry, back bool) {
-	stored := m.parts[id%Parts][id]
-	e := stored.at(now)
-	left, month, was := m.left[id], monthOf(now), monthOf(stored.LastUse())
-	if left.Month > 0 && monthOf(left.LastUse()) == month && (month < was || month > was && hourOf(now)-left.hour < slowClockHours) {
-		e.Month, back = left.Month+e.Total-left.Total, true
-	}
-	return e, back
-}
-
 // ownLocked returns all that this exit has counted for an account, or zero.
 func (m *Meter) ownLocked(now time.Time, id fleet.AccountID) Entry {
-	e, _ := m.entryLocked(now, id)
-	return e.Plus(m.diverted[id].at(now)).Plus(m.regainedLocked(now, id))
+	m.followClockLocked(now)
+	return m.parts[id%Parts][id].at(now).Plus(m.diverted[id].at(now)).Plus(m.regainedLocked(now, id))
 }
 
 // Count notes that an account has moved more bytes, and has so many more sessions.
@@ -136,11 +124,10 @@ func (m *Meter) countLocked(now time.Time, more Entry) {
 }
 
 func (m *Meter) addLocked(now time.Time, more Entry) {
+	m.followClockLocked(now)
 	old := m.parts[more.Account%Parts][more.Account]
-	e, back := m.entryLocked(now, more.Account)
-	if e = more.at(now).Plus(e); back {
-		delete(m.left, e.Account)
-	} else if old.Month > 0 && monthOf(old.LastUse()) != monthOf(now) {
+	e := more.at(now).Plus(old.at(now))
+	if old.Month > 0 && monthOf(old.LastUse()) != monthOf(now) {
 		if m.left == nil {
 			m.left = map[fleet.AccountID]Entry{}
 		}

@@ -82,3 +82,19 @@ func TestAClockThatIsWrongForAWhileLosesNoUse(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatFallsBackIntoTheLastMonthNeitherAddsNorForgivesUse(t *testing.T) {
+	var m Meter
+	first := time.Date(january.Year(), time.February, 1, 0, 0, 0, 0, time.UTC)
+	m.Count(january, ada, 7000, 1)
+	m.Count(first.Add(-time.Second), ada, 0, 0)
+	for range 2 {
+		second, before := first.AddDate(0, 0, 1), m.Used(first.AddDate(0, 0, 1), ada.ID)
+		m.Count(second, ada, 300, 0)
+		for i, now := range []time.Time{second.AddDate(0, 0, -3), second} {
+			if m.Count(now, ada, 1, 0); m.Used(now, ada.ID) != before+301+uint64(i) {
+				t.Errorf("on %s it has used %d", now.Format(time.DateOnly), m.Used(now, ada.ID))
+			}
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package usage
+
+import "time"
+
+// wrongClockHours is how long a clock may be in another month at no loss.
+const wrongClockHours = 48
+
+// followClockLocked gives the entries their month's use again, if the clock has come back to where it left that
+// month. Anywhere else in it, the month has truly come, or has truly ended and the clock is wrong now.
+func (m *Meter) followClockLocked(now time.Time) {
+	month, hour := monthOf(now), hourOf(now)
+	if m.lastIn == nil {
+		m.lastIn = map[int]uint32{}
+	}
+	last, was := m.lastIn[month], m.month
+	if m.month, m.lastIn[month] = month, hour; month == was {
+		return
+	}
+	for id, left := range m.left {
+		if monthOf(left.LastUse()) != month {
+			continue
+		}
+		delete(m.left, id)
+		if e := m.parts[id%Parts][id]; last <= hour && hour < last+wrongClockHours {
+			e.Month, e.hour, m.unsaved = left.Month+e.Total-left.Total, hour, true
+			m.putLocked(e)
+		}
+	}
+}
