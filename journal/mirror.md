@@ -48,3 +48,6 @@ all older than the siege ([the command](relays-that-move.md#what-it-gains); one 
 
 That is less than I expected. Relays that freeze are never burned, and one of them can carry a list before it does. The mirror
 matters where a link has no relay left at all. Against informers who burn every new address it cannot help, since it only says where those are.
+
+**Modes** (`mirror-unreadable-under-unit`, by an independent tester of the operator's tools, a model). The unit's umask made the files private, so a copy that kept
+their modes got 403 from nginx. The writer now sets the modes itself, for one more system call a file. A `mirror-dir` that exists keeps its own. Test: `TestTheFilesArePublicUnderTheUnitsUmask`.

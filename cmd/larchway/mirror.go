@@ -33,7 +33,7 @@ so the server need not be trusted. Choose one that the censor would hate to bloc
 
 Clients look no name up, so give an address of the server that will last. To
 change it, add the same URL again. Earlier links do not change.`,
-		Example: `  larchway node set mynet --name e1 --mirror-dir /var/lib/larchway/e1/mirror
+		Example: `  larchway node set mynet --name e1 --mirror-dir /var/lib/larchway-exit-e1/mirror
   larchway mirror add mynet --url https://files.example.org/a1/ --ip 203.0.113.9`,
 	}
 	f := cmd.Flags()

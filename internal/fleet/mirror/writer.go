@@ -72,6 +72,11 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 	roster, asOf := fleet.NewRoster(w.Node.RosterKey, nodes), fleet.AsOf(nodes)
 	enrolments, expiry := w.Ledger.Enrolments(), time.Time{}
 	rand.Shuffle(len(enrolments), func(i, j int) { enrolments[i], enrolments[j] = enrolments[j], enrolments[i] })
+	if _, missing := os.Stat(w.Node.MirrorDir); missing != nil { // one that the operator has made keeps its mode
+		if err := makePublicDir(w.Node.MirrorDir); err != nil {
+			return 0, err
+		}
+	}
 	for _, r := range enrolments {
 		for a := range r.Accounts() {
 			var list []byte
@@ -98,13 +103,26 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 // A copy made at that very instant would fail its seal, and be replaced in the next
 // round. Nothing waits for the disk, since an exit that starts writes them all again.
 func publish(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := makePublicDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
 	}
+	_ = f.Chmod(0o644) // whatever the umask, unless the file is another user's
 	_, err = f.Write(data)
 	return errors.Join(err, f.Close())
+}
+
+// makePublicDir lets all read a folder, so that a copy which keeps the modes can be served.
+func makePublicDir(dir string) error {
+	info, err := os.Stat(dir)
+	if err == nil && info.Mode().Perm()&0o055 == 0o055 {
+		return nil
+	}
+	if err = os.MkdirAll(dir, 0o755); err == nil {
+		_ = os.Chmod(dir, 0o755) // unless it is another user's
+	}
+	return err
 }
