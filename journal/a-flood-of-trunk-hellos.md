@@ -9,4 +9,4 @@ Left open in [the trunk](trunk.md).
 Cookies would also cover a flood that forges relays' addresses, but change the wire, and those addresses are what a stranger is not meant to have. A relay that sends from
 another address than its record's, as behind a CDN, still waits with the strangers.
 
-**Test** (internal/trunk): `TestAFloodFromManySourcesDelaysNoRelaysHello`.
+**Tests.** `TestAFloodFromManySourcesDelaysNoRelaysHello`, and `TestARelaysHellosWaitApartFromAStrangers` for the exit's part.

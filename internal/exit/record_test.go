@@ -1,6 +1,7 @@
 package exit
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -106,4 +107,19 @@ func TestARetiredExitStaysUntilItsRelaysHaveCalled(t *testing.T) {
 	if testkit.Check(t, testkit.Receive(t, ended)); time.Since(began) < directory.AnnounceInterval*5/4 {
 		t.Errorf("it ended after %v, before a relay's next call", time.Since(began))
 	}
+}
+
+func TestARelaysHellosWaitApartFromAStrangers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, addr := r.exits[0], netip.MustParseAddrPort("192.0.2.9:443") // nothing is sent there
+	if x.trunks.Expects(addr.Addr()) {
+		t.Fatal("a stranger is expected")
+	}
+	must(r.authority.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "later", Addr: addr}, ""))
+	r.push(x)
+	eventually(t, "the relay to be expected", func() bool { return x.trunks.Expects(addr.Addr()) })
+	testkit.Check(t, r.authority.SetState("later", fleet.Retired))
+	r.push(x)
+	eventually(t, "it to be a stranger again", func() bool { return !x.trunks.Expects(addr.Addr()) })
 }

@@ -39,13 +39,15 @@ func (q *hellos) expect(relays []netip.Addr) {
 	q.known.Store(&known)
 }
 
+func (q *hellos) expects(from netip.Addr) bool { return (*q.known.Load())[share.Source(from)] }
+
 // add reports whether a Hello had to be dropped.
 func (q *hellos) add(h *hello) (evicted bool) {
-	source, queue := share.Source(h.from.Addr()), q.strangers
-	if (*q.known.Load())[source] {
+	queue := q.strangers
+	if q.expects(h.from.Addr()) {
 		queue = q.relays
 	}
-	_, evicted = queue.Add(source, h)
+	_, evicted = queue.Add(share.Source(h.from.Addr()), h)
 	return evicted
 }
 
@@ -59,6 +61,9 @@ func (q *hellos) discard() {
 
 // Expect names the addresses of the network's relays, whose Hellos no stranger's may delay.
 func (l *Listener) Expect(relays []netip.Addr) { l.hellos.expect(relays) }
+
+// Expects reports whether a Hello from an address would wait with the relays'.
+func (l *Listener) Expects(from netip.Addr) bool { return l.hellos.expects(from) }
 
 // Report describes the queue of handshakes that has dropped more.
 func (l *Listener) Report() share.Report {
