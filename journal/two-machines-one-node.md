@@ -15,6 +15,8 @@
 
 **Options that lost.** Stopping the old relay's process would make a late address wait for a restart, and a mistyped one for a new file.
 An exit that only dropped its links would still overwrite its new machine's record of ports.
+An exit cannot drain at its old address, since relays and standbys follow the record at once. Its sessions fail over, and their streams are reset with exact offsets
+(`exit-moved-under-stream`); after `node drain --wait` none is. For `node set` to drain by itself would delay the repair of an exit whose address has gone, and leave it drained if the command were killed.
 
 **Cost.** A relay's trunks come one call later. Users who were offline cannot learn a relay's new address at its old machine. An exit
 behind NAT whose public address changes needs its new file at once.

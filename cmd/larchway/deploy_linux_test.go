@@ -132,3 +132,42 @@ func TestAnEarlierReleasesFileIsReplacedUnlessItWasEdited(t *testing.T) {
 	equal(t, "memory", d.file(d.onServer("1", "etc/larchway/e1.toml")).Memory, int64(1<<30))
 	d.deploy(false, "e2")
 }
+
+// The node that truly has the id has the same name too, and must be left alone.
+func TestANodeThatLostItsIDMakesWayOnItsMachine(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run("node set --name e1 --start-alone --offline")
+	exit, restore := d.startExit("e1"), d.backup()
+	deploy := func(lines, flags string) {
+		d.write("list", firstNodes+lines)
+		d.run(bulk + flags)
+		d.deploy(true)
+	}
+	deploy("r2 relay ~12:17443\n", "")
+	holder := d.read(d.onServer("12", "etc/larchway/r2.toml"))
+	restore()
+	testkit.Check(t, os.RemoveAll("servers"))
+	deploy("r2 relay ~13:17443\nr3 relay ~14:17443\n", " --offline")
+	d.refuses("fleet sync", "have been removed: r2")
+
+	d.write("servers/r2.toml", holder)
+	deploy("r2 relay ~12:17443\nr4 relay ~13:17443\n", "")
+	equal(t, "the holder was stopped", strings.Contains(d.read(d.onServer("12", "calls")), "disable"), false)
+	d.contains("the calls", d.read(d.onServer("13", "calls")), "disable --now larchway-relay@r2")
+	equal(t, "relays", len(exit.Relays(fleet.Account{}).Ranked), 4)
+}
+
+func TestANodeThatLostItsIDCanBeAddedAgain(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run("node set --name e1 --start-alone --offline")
+	d.startExit("e1")
+	d.forget("node add --role relay --name r2 --addr ~12:17443")
+	d.write("list", firstNodes+"r3 relay ~13:17443\n")
+	d.run(bulk + " --offline")
+	d.deploy(true)
+	d.refuses("fleet sync", "have been removed: r3")
+	d.write("list", firstNodes+"r2 relay ~12:17443\nr3 relay ~13:17443\n")
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "the node on its machine", d.file(d.onServer("13", "etc/larchway/r3.toml")).ID, fleet.NodeID(5))
+}

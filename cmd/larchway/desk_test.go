@@ -66,6 +66,17 @@ func (d *desk) startExit(name string) *gossip.Member {
 	return m
 }
 
+// announce has a relay report to the exits until the test ends, and returns once one has heard it.
+func (d *desk) announce(relay *nodefile.Node, load directory.Load) *directory.Watcher {
+	w := testkit.Must(directory.Watch(directory.WatchConfig{
+		Node: relay, StateDir: d.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Load: func() directory.Load { return load }, OnExits: func([]fleet.Exit) {},
+	}))
+	d.Cleanup(func() { w.Close() })
+	testkit.Receive(d, w.Heard())
+	return w
+}
+
 func (d *desk) execute(line string, out, said io.Writer) error {
 	words := strings.Fields(strings.ReplaceAll(line, "~", d.prefix))
 	cmd := operatorCommands[words[0]+" "+words[1]]()
@@ -132,4 +143,14 @@ func (d *desk) backup() (restore func()) {
 		testkit.Check(d, os.RemoveAll("net"))
 		testkit.Check(d, os.CopyFS("net", os.DirFS(saved)))
 	}
+}
+
+// forget runs commands, and then restores the folder as it was before them.
+func (d *desk) forget(lines ...string) {
+	d.Helper()
+	restore := d.backup()
+	for _, line := range lines {
+		d.run(line)
+	}
+	restore()
 }

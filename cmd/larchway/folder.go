@@ -103,6 +103,11 @@ func withAuthority(cmd *cobra.Command, work folderWork) *cobra.Command {
 // upToDate completes a command that brings the folder up to date before it works there,
 // and tells the exits of what it signs. What it makes is of use even if none answers.
 func upToDate(cmd *cobra.Command, work folderWork) *cobra.Command {
+	return upToDateAfter(cmd, func(*cobra.Command, contact) error { return nil }, work)
+}
+
+// upToDateAfter is upToDate for a command that has more to ask the exits, which it does with the folder closed.
+func upToDateAfter(cmd *cobra.Command, ask func(*cobra.Command, contact) error, work folderWork) *cobra.Command {
 	offline := cmd.Flags().Bool("offline", false, "take the folder to be up to date: neither ask the exits nor tell them anything")
 	return onFolder(cmd, func(cmd *cobra.Command) error {
 		if *offline {
@@ -114,6 +119,9 @@ func upToDate(cmd *cobra.Command, work folderWork) *cobra.Command {
 		}
 		if !contact.answered && len(contact.missed) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), `No exit answers, so the folder is taken to be up to date. Once one does, run "larchway fleet sync".`)
+		}
+		if err := ask(cmd, contact); err != nil {
+			return err
 		}
 		err = inFolder(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
 			err := work(cmd, a)

@@ -189,11 +189,8 @@ func TestReinviteWarnsOfRelaysThatDoNotWork(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	d.run("node add --role relay --name r2 --addr ~14:17443")
 	d.run("user add --name ada")
-	for name, load := range map[string]directory.Load{"r1": {}, "r2": {CutOff: true}} {
-		defer testkit.Must(directory.Watch(directory.WatchConfig{
-			Node: d.file(name + ".toml"), StateDir: t.TempDir(), Load: func() directory.Load { return load }, OnExits: func([]fleet.Exit) {},
-		})).Close()
-	}
+	d.announce(d.file("r1.toml"), directory.Load{})
+	d.announce(d.file("r2.toml"), directory.Load{CutOff: true})
 	testkit.Eventually(t, "the exit hears r2", func() bool { return exit.Ready() && strings.Contains(d.run("fleet status"), "cut-off") })
 	d.run("user reinvite --all --out new.csv")
 	d.contains("the warning", d.said, "1 link(s) have relays that do not work: r2 is cut-off")
@@ -211,14 +208,25 @@ func TestALinkHasSubstitutesForRelaysThatNoExitHasHeard(t *testing.T) {
 		live = d.file(fmt.Sprintf("r%d.toml", i))
 	}
 	d.startExit("e1")
-	d.run("user invite --name ada")
-	d.contains("the warning", d.said, "has just started")
-	w := testkit.Must(directory.Watch(directory.WatchConfig{
-		Node: live, StateDir: t.TempDir(), Load: func() directory.Load { return directory.Load{} }, OnExits: func([]fleet.Exit) {},
-	}))
-	defer w.Close()
-	<-w.Heard()
-	equal(t, "the link has the relay that runs", slices.Contains(d.invite("user invite --name ada").Relays, *live.Record.Relay), true)
+	d.refuses("user invite --name ada", "no relay of this account works")
+	d.announce(live, directory.Load{})
+	equal(t, "the link's first relay", d.invite("user invite --name ada").Relays[0], *live.Record.Relay)
+	hidden := faults{unknown: map[fleet.NodeID]bool{live.ID: true}}
+	equal(t, "a relay that only a silent exit could have heard works", hidden.works(*live.Record.Relay), false)
+}
+
+func TestANewAccountGetsARelayThatRuns(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.announce(d.file("r1.toml"), directory.Load{})
+	for i := range 3 * fleet.RelaysPerAccount {
+		d.run(fmt.Sprintf("node add --role relay --addr ~%d:17443 --name n%[1]d", 20+i))
+		d.announce(d.file(fmt.Sprintf("n%d.toml", 20+i)), directory.Load{CutOff: true})
+	}
+	for i := range 8 {
+		equal(t, "the link's first relay", d.invite(fmt.Sprint("user add --name u", i)).Relays[0], *d.file("r1.toml").Record.Relay)
+	}
+	d.run("user bulk --count 50 --out all.csv")
+	d.contains("the warning", d.said, "have no relay that works yet")
 }
 
 func TestAMissingSiteIsBlamedOnItsLine(t *testing.T) {

@@ -25,7 +25,10 @@ clients. The node keeps its id and keys. Edits in the file at --out are kept.
 A running relay takes up a new secret, name or address of its own machine at once,
 and a change of zone, pool or fingerprint needs nothing of the node. For anything
 else, and whenever a relay has spares or a hook, copy the new file to the node and
-restart it. --spare and --move-within replace the lists that it had.`,
+restart it. --spare and --move-within replace the lists that it had.
+
+An exit that is given another address stops at once, and its sessions fail over.
+To spare their open streams, run "larchway node drain --wait" first.`,
 		Example: `  larchway node set mynet --name r1 --addr 192.0.2.77:443
   larchway node set mynet --name r1 --server-name cdn.example.org --fingerprint firefox
   larchway node set mynet --name r1 --new-secret

@@ -2,7 +2,6 @@ package main
 
 import (
 	"io"
-	"log/slog"
 	"os"
 	"strings"
 	"sync"
@@ -25,9 +24,7 @@ func TestARestoredFolderChangesOnlyTheTermsThatAreGiven(t *testing.T) {
 	eachWay(t, func(t *testing.T, flag string) {
 		d, exit := newLiveDesk(t)
 		ada := d.invite("user add --name ada --max-sessions 2").Account
-		restore := d.backup()
-		d.run("user set --name ada --quota 5MB --rate 1mbit")
-		restore()
+		d.forget("user set --name ada --quota 5MB --rate 1mbit")
 		d.run("user set --name ada --rate 2mbit" + flag)
 		d.run("fleet sync")
 		equal(t, "terms", exit.Terms(ada), fleet.Account{ID: ada.ID, MaxSessions: 2, QuotaMB: 5, RateKbit: 2000})
@@ -61,10 +58,7 @@ func TestAChangeDoesNotRecallARelayThatHasMoved(t *testing.T) {
 		relay := d.file("r1.toml")
 		moved := testkit.Must(relay.Move(relay.Spares()[0]))
 		equal(t, "name and socket", []any{moved.Record.Relay.ServerName, moved.BindAddr()}, []any{"www.shop.example", moved.Addr()})
-		watcher := testkit.Must(directory.Watch(directory.WatchConfig{
-			Node: moved, StateDir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
-			Load: func() directory.Load { return directory.Load{} }, OnExits: func([]fleet.Exit) {},
-		}))
+		watcher := d.announce(moved, directory.Load{})
 		atExit := func() *fleet.Record { return exit.Relays(fleet.Account{}).Ranked[0] }
 		testkit.Eventually(t, "the move", func() bool { return atExit().Moves == 1 })
 		watcher.Close()
@@ -82,9 +76,7 @@ func TestAChangeDoesNotRecallARelayThatHasMoved(t *testing.T) {
 func TestARestoredFolderKeepsLaterRevocations(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	ada := d.invite("user add --name ada").Account
-	restore := d.backup()
-	d.run("user revoke --name ada")
-	restore()
+	d.forget("user revoke --name ada")
 	d.run("fleet sync")
 	d.contains("the list", d.run("user list"), "revoked")
 	exit.Close()
@@ -112,12 +104,12 @@ func TestARestoredFolderDoesNotClaimToRevokeANameThatMayHavePassedOn(t *testing.
 func TestARestoredFolderKnowsTheLaterNodes(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	d.run("user add --name ada")
-	restore := d.backup()
-	d.run("node retire --name r1")
-	d.run("node add --role relay --name r1 --addr ~11:17443 --max-carriers 7")
-	d.run("node add --role relay --name r2 --addr ~14:17443")
-	d.run("node add --role exit --name e2 --addr ~2:17000")
-	restore()
+	d.forget(
+		"node retire --name r1",
+		"node add --role relay --name r1 --addr ~11:17443 --max-carriers 7",
+		"node add --role relay --name r2 --addr ~14:17443",
+		"node add --role exit --name e2 --addr ~2:17000",
+	)
 
 	d.refuses("node retire --name r1", "no node in service")
 	d.run("user usage")
@@ -139,9 +131,7 @@ func TestARestoredFolderKnowsTheLaterNodes(t *testing.T) {
 
 func TestAnIDThatWasGivenOutTwiceStaysWithTheFirst(t *testing.T) {
 	d, exit := newLiveDesk(t)
-	restore := d.backup()
-	d.run("node add --role relay --name r2 --addr ~14:17443 --pool first")
-	restore()
+	d.forget("node add --role relay --name r2 --addr ~14:17443 --pool first")
 	d.run("node add --role relay --name r3 --addr ~15:17443 --offline")
 	d.refuses("fleet sync", "r3")
 	d.run("fleet sync")
@@ -186,9 +176,7 @@ func TestARestoredFolderRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
 func TestARestoredFolderGoesOnEnrollingAccounts(t *testing.T) {
 	d, _ := newLiveDesk(t)
 	d.run("user add --name ada")
-	restore := d.backup()
-	d.run("mirror add --url https://files.example/m/ --ip 192.0.2.1")
-	restore()
+	d.forget("mirror add --url https://files.example/m/ --ip 192.0.2.1")
 	d.run("user add --name bob")
 	d.contains("the warning", d.said, "mirror add")
 	equal(t, "the folder's own enrolments", strings.Count(d.read("net/enrolments.log"), "\n")-1, 1)
@@ -212,11 +200,7 @@ func TestCommandsSideBySideDoNotTakeTheFolderForAnOldCopy(t *testing.T) {
 func TestAnOfflineChangeToWhatTheBackupHadStillCounts(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	ada := d.invite("user add --name ada").Account
-	restore := d.backup()
-	d.run("user set --name ada --quota 5MB --rate 1mbit")
-	d.run("node drain --name e1")
-	d.run("node set --name r1 --pool staff --padding 9 --out later.toml")
-	restore()
+	d.forget("user set --name ada --quota 5MB --rate 1mbit", "node drain --name e1", "node set --name r1 --pool staff --padding 9 --out later.toml")
 	d.run("user set --name ada --quota= --offline")
 	d.run("node drain --name e1 --cancel --offline")
 	d.run("node set --name r1 --pool= --offline")
@@ -230,9 +214,7 @@ func TestARestoredFolderKnowsThatTheMirrorsHaveChanged(t *testing.T) {
 	const add = "mirror add --url https://files.example/m/ --ip 192.0.2.1"
 	d, _ := newLiveDesk(t)
 	d.run(add)
-	restore := d.backup()
-	d.run("mirror remove --url https://files.example/m/")
-	restore()
+	d.forget("mirror remove --url https://files.example/m/")
 	d.run("user add --name ada")
 	d.contains("the warning", d.said, "changed the mirrors")
 	d.run(add)
@@ -243,9 +225,7 @@ func TestARestoredFolderKnowsThatTheMirrorsHaveChanged(t *testing.T) {
 func TestARestoredFolderKnowsLaterAccountsByName(t *testing.T) {
 	testkit.KnownIssue(t, "no node holds accounts' names, so a restored folder can revoke a later account only by its invite")
 	d, _ := newLiveDesk(t)
-	restore := d.backup()
-	d.run("user add --name ada")
-	restore()
+	d.forget("user add --name ada")
 	d.run("user revoke --name ada")
 }
 
@@ -264,9 +244,7 @@ func TestARestoredFolderKnowsFromWhereALaterRelaySends(t *testing.T) {
 
 func TestAnOustedExitDoesNotReturnThroughAnotherNodesFile(t *testing.T) {
 	d, exit := newLiveDesk(t)
-	restore := d.backup()
-	d.run("node add --role exit --name e2 --addr ~2:17000")
-	restore()
+	d.forget("node add --role exit --name e2 --addr ~2:17000")
 	d.run("node add --role exit --name e3 --addr ~3:17000 --offline")
 	d.run("node add --role relay --name r2 --addr ~21:17443 --offline")
 	d.refuses("fleet sync", "have been removed: e3")
@@ -278,11 +256,7 @@ func TestAnOustedExitDoesNotReturnThroughAnotherNodesFile(t *testing.T) {
 
 func TestADrainSinceTheBackupHidesNoSettings(t *testing.T) {
 	d, _ := newLiveDesk(t)
-	restore := d.backup()
-	d.run("node set --name e1 --memory 1GiB")
-	d.run("node drain --name e1")
-	d.run("node drain --name e1 --cancel")
-	restore()
+	d.forget("node set --name e1 --memory 1GiB", "node drain --name e1", "node drain --name e1 --cancel")
 	d.refuses("node set --name e1 --zone ams --out new.toml", "copy its file")
 	d.refuses("node set --name e1 --pool staff", "for relays")
 	d.edit("e1.toml", "max-sessions = 0", "max-sessions = 9")
@@ -292,10 +266,7 @@ func TestADrainSinceTheBackupHidesNoSettings(t *testing.T) {
 
 func TestKeptSettingsAreTheLatestAtHand(t *testing.T) {
 	d, _ := newLiveDesk(t)
-	restore := d.backup()
-	d.run("node set --name e1 --memory 1GiB")
-	d.run("node set --name e1 --zone fra --out lost.toml")
-	restore()
+	d.forget("node set --name e1 --memory 1GiB", "node set --name e1 --zone fra --out lost.toml")
 	d.refuses("node set --name e1 --zone ams", "--keep-settings")
 	d.run("node set --name e1 --zone ams --keep-settings")
 	equal(t, "memory", d.file("e1.toml").Memory, int64(1<<30))
@@ -315,10 +286,10 @@ func TestARecoveredRelayListensWhereItHasMoved(t *testing.T) {
 
 func TestKeptSettingsUndoNothingThatIsSigned(t *testing.T) {
 	d, _ := newLiveDesk(t)
-	restore := d.backup()
-	d.run("node set --name r1 --server-name first.example")
-	d.run("node set --name r1 --server-name second.example --behind-proxy --listen 127.0.0.1:8080 --spare= --out lost.toml")
-	restore()
+	d.forget(
+		"node set --name r1 --server-name first.example",
+		"node set --name r1 --server-name second.example --behind-proxy --listen 127.0.0.1:8080 --spare= --out lost.toml",
+	)
 	d.run("node set --name r1 --listen 127.0.0.1:8080 --spare= --keep-settings")
 	relay := d.file("r1.toml").Record.Relay
 	equal(t, "its name and kinds", []any{relay.ServerName, relay.TLSOnly}, []any{"second.example", true})
@@ -326,9 +297,7 @@ func TestKeptSettingsUndoNothingThatIsSigned(t *testing.T) {
 
 func TestRetiringANodeOfflineSparesTheTrueHolderOfItsID(t *testing.T) {
 	d, exit := newLiveDesk(t)
-	restore := d.backup()
-	d.run("node add --role relay --name r2 --addr ~14:17443")
-	restore()
+	d.forget("node add --role relay --name r2 --addr ~14:17443")
 	d.run("node add --role relay --name r3 --addr ~15:17443 --offline")
 	d.run("node retire --name r3 --offline")
 	d.run("fleet sync")

@@ -35,16 +35,20 @@ link has the account, and knows the addresses of its relays.`,
 	name := cmd.Flags().String("name", "", "your name for the account; no node ever sees it")
 	requireFlags(cmd, "name")
 	terms, show := issueFlags(cmd), inviteFlags(cmd)
-	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	var failing faults
+	return upToDateAfter(cmd, failing.glance, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms(a)
 		if err != nil {
 			return err
 		}
-		invite, err := a.AddUser(*name, account)
+		invite, err := a.AddUserOn(failing.mayWork, *name, account)
 		if err != nil {
 			return err
 		}
-		return show(invite)
+		if failing.dead(invite) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: none of this link's relays works yet.")
+		}
+		return show(failing.arrange(invite))
 	})
 }
 
@@ -62,15 +66,13 @@ and prints no link if none does.`,
 	name := cmd.Flags().String("name", "", "the account")
 	requireFlags(cmd, "name")
 	show := inviteFlags(cmd)
-	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	var failing faults
+	return upToDateAfter(cmd, failing.await, func(cmd *cobra.Command, a *authority.Authority) error {
 		users, err := a.FindUsers(*name)
 		if err != nil {
 			return err
 		}
-		failing, err := failingRelays(cmd, a)
-		if err != nil {
-			return err
-		}
+		warnOfLostMirrors(cmd, a)
 		return a.Reinvite(users, failing.works, func(_ string, invite *fleet.Invite) error {
 			switch bad := failing.among(invite); {
 			case len(bad) == len(invite.Relays):
@@ -78,7 +80,7 @@ and prints no link if none does.`,
 			case len(bad) > 0:
 				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d of this link's %d relays do not work: %s.\n", len(bad), len(invite.Relays), strings.Join(bad, ", "))
 			}
-			return show(invite)
+			return show(failing.arrange(invite))
 		})
 	})
 }

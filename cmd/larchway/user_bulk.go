@@ -42,7 +42,8 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	cmd.MarkFlagsOneRequired("count", "names-file")
 	cmd.MarkFlagsMutuallyExclusive("count", "names-file")
 	terms := issueFlags(cmd)
-	return upToDate(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	var failing faults
+	return upToDateAfter(cmd, failing.glance, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms(a)
 		if err != nil {
 			return err
@@ -51,7 +52,18 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 		if err != nil {
 			return err
 		}
-		err = writeInvites(cmd, *out, len(names), func(each inviteSink) error { return a.AddUsers(names, account, each) })
+		dead := 0
+		err = writeInvites(cmd, *out, len(names), func(each inviteSink) error {
+			return a.AddUsers(names, account, func(name string, invite *fleet.Invite) error {
+				if failing.dead(invite) {
+					dead++
+				}
+				return each(name, failing.arrange(invite))
+			})
+		})
+		if dead > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %d link(s) have no relay that works yet. Start the relays before you send them.\n", dead)
+		}
 		if n := a.Issued(); err != nil && n > 0 {
 			return fmt.Errorf("stopped after %d of %d accounts, the last being %q; \"larchway user reinvite\" writes their links again. %w", n, len(names), names[n-1], err)
 		}

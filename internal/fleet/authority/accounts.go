@@ -28,8 +28,24 @@ type User struct {
 
 // AddUser issues one account on the given terms, whose ID is ignored. It
 // reads the whole log of accounts, so use AddUsers for many.
-func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Invite, err error) {
-	err = a.AddUsers([]string{name}, terms, func(_ string, inv *fleet.Invite) error {
+func (a *Authority) AddUser(name string, terms fleet.Account) (*fleet.Invite, error) {
+	return a.AddUserOn(func(fleet.Relay) bool { return true }, name, terms)
+}
+
+// maxDraws is enough to find the one relay that works among a few thousand.
+const maxDraws = 10_000
+
+// AddUserOn is AddUser, but draws the account's id until one of its relays works, if it can.
+// To do so for many accounts would crowd them for good on the few relays that work today.
+func (a *Authority) AddUserOn(works func(fleet.Relay) bool, name string, terms fleet.Account) (invite *fleet.Invite, err error) {
+	roster, drawn := a.Roster(), terms
+	for range maxDraws {
+		drawn.ID = randomAccountID()
+		if relays, _ := roster.Relays(drawn); slices.ContainsFunc(relays, func(r *fleet.Record) bool { return works(*r.Relay) }) {
+			break
+		}
+	}
+	err = a.issue([]string{name}, terms, func() fleet.AccountID { return drawn.ID }, func(_ string, inv *fleet.Invite) error {
 		invite = inv
 		return nil
 	})
@@ -40,6 +56,10 @@ func (a *Authority) AddUser(name string, terms fleet.Account) (invite *fleet.Inv
 // order. If a name is bad or taken, none is issued. An account is on the disk
 // before its invite is seen, so every invite in the world can be revoked.
 func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name string, invite *fleet.Invite) error) error {
+	return a.issue(names, terms, randomAccountID, each)
+}
+
+func (a *Authority) issue(names []string, terms fleet.Account, newID func() fleet.AccountID, each func(name string, invite *fleet.Invite) error) error {
 	names = cleanNames(names)
 	roster := a.Roster()
 	earlier, err := a.checkNewNames(names)
@@ -57,7 +77,7 @@ func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name
 	users := make([]User, len(names))
 	for i, name := range names {
 		users[i] = User{name, terms}
-		users[i].ID = randomAccountID()
+		users[i].ID = newID()
 	}
 	for batch, invites := range signAhead(users, func(u User) *fleet.Invite { return a.invite(roster, u.Account) }) {
 		entries := make([][]byte, len(batch))

@@ -47,7 +47,7 @@ type Authority struct {
 
 	nodes   []*Node                  // in order of id
 	history map[fleet.NodeID][]*Node // every entry of each, oldest first
-	ousted  map[[32]byte]bool        // the seeds of nodes whose ids were found to be others'
+	ousted  []*Node                  // every entry of the nodes whose ids were found to be others'
 	lastID  fleet.NodeID             // the highest that was given out or reserved
 	mirrors []fleet.Mirror           // nil if they were never set
 
@@ -96,7 +96,7 @@ func Open(dir string) (*Authority, error) {
 	if err != nil || len(seed) != 32 {
 		return nil, fmt.Errorf("%s: %w", keyPath, statefile.ErrDamaged)
 	}
-	a := &Authority{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), seed: [32]byte(seed), history: map[fleet.NodeID][]*Node{}, ousted: map[[32]byte]bool{}}
+	a := &Authority{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), seed: [32]byte(seed), history: map[fleet.NodeID][]*Node{}}
 	a.signer = fleet.NewSigner(fleet.DeriveKey(a.seed, "authority"))
 	if err := a.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)

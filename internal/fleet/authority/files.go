@@ -68,7 +68,7 @@ func (a *Authority) checkReplaceable(path string, n *Node) error {
 		return fmt.Errorf("%s is in the way: mend it, remove it or write elsewhere (%w)", path, err)
 	}
 	i, known := a.find(old.ID)
-	if old.Authority != a.PublicKey() || old.Seed() == [32]byte(n.Seed) || a.ousted[old.Seed()] || known && a.nodes[i].State == fleet.Retired {
+	if old.Authority != a.PublicKey() || old.Seed() == [32]byte(n.Seed) || a.isOusted(old) || known && a.nodes[i].State == fleet.Retired {
 		return nil
 	}
 	return fmt.Errorf("%s is the file of %s %q: write elsewhere, or remove it if that node is not in use", path, old.Role, old.Name)
@@ -110,7 +110,7 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 // because another copy wrote it: the records, and the node's name, keys and settings.
 func (a *Authority) Recover(path string) error {
 	file, err := nodefile.Load(path, nodefile.AnyRole)
-	if err != nil || file.Authority != a.PublicKey() || a.ousted[file.Seed()] {
+	if err != nil || file.Authority != a.PublicKey() || a.isOusted(file) {
 		return nil //nolint:nilerr // whoever writes there asks checkReplaceable
 	}
 	if i, known := a.find(file.ID); known && (a.nodes[i].Seed != nil && !a.nodes[i].owns(file) || !sameNode(a.nodes[i].Record, file.Record)) {

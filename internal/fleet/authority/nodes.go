@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -89,8 +90,8 @@ func (a *Authority) loadNode(entry []byte) error {
 func (a *Authority) remember(n *Node) {
 	if i, known := a.find(n.ID); known {
 		if n.Seed == nil && a.nodes[i].Seed != nil {
+			a.ousted = append(a.ousted, a.history[n.ID]...)
 			delete(a.history, n.ID) // the id was another node's all along
-			a.ousted[[32]byte(a.nodes[i].Seed)] = true
 		}
 		a.nodes[i] = n
 	} else {
@@ -106,6 +107,13 @@ func (a *Authority) find(id fleet.NodeID) (i int, known bool) {
 
 // History returns each of a node's entries, oldest first. They must not be changed.
 func (a *Authority) History(id fleet.NodeID) []*Node { return a.history[id] }
+
+// Ousted returns each entry of the nodes that were added under an id that the fleet had given to another. They must not be changed.
+func (a *Authority) Ousted() []*Node { return a.ousted }
+
+func (a *Authority) isOusted(file *nodefile.Node) bool {
+	return slices.ContainsFunc(a.ousted, func(n *Node) bool { return bytes.Equal(n.Seed, new(file.Seed())[:]) })
+}
 
 // Nodes returns every node in order of id, retired ones too. They must not be changed.
 func (a *Authority) Nodes() []*Node { return slices.Clone(a.nodes) }

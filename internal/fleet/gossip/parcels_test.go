@@ -34,6 +34,15 @@ func (r *rig) revokeAndStore(rl *relay, exit *exit, ids ...fleet.AccountID) {
 	r.await("the relay has stored its parcels", func() bool { return len(rl.parcelFiles()) == buckets })
 }
 
+// withAStoredRevocation returns two exits, and a relay that has stopped with the revocation of account 7 on its disk.
+func withAStoredRevocation(t *testing.T) (*rig, []*exit, *relay) {
+	r := newRig(t)
+	exits, rl := r.startFleet(2), r.startRelay(r.add(fleet.RoleRelay))
+	r.revokeAndStore(rl, exits[0], 7)
+	rl.kill()
+	return r, exits, rl
+}
+
 func (r *rig) restartEmpty(exits []*exit) {
 	for _, e := range exits {
 		e.kill()
@@ -78,10 +87,7 @@ func TestRelaysBringBackWhatEveryExitHasLost(t *testing.T) {
 
 func TestARelayThatStartsLateHandsOverBeforeItServes(t *testing.T) {
 	t.Parallel()
-	r := newRig(t)
-	exits, rl := r.startFleet(2), r.startRelay(r.add(fleet.RoleRelay))
-	r.revokeAndStore(rl, exits[0], 7)
-	rl.kill()
+	r, exits, rl := withAStoredRevocation(t)
 	r.restartEmpty(exits)
 	r.awaitAll(exits, "they are ready", (*exit).Ready)
 	<-r.watch(rl.node, rl.dir).Delivered()
@@ -149,10 +155,7 @@ func TestARelayStoresNoParcelDuringAnUpgrade(t *testing.T) {
 
 func TestADamagedParcelIsReplaced(t *testing.T) {
 	t.Parallel()
-	r := newRig(t)
-	exits, rl := r.startFleet(2), r.startRelay(r.add(fleet.RoleRelay))
-	r.revokeAndStore(rl, exits[0], 7)
-	rl.kill()
+	r, _, rl := withAStoredRevocation(t)
 	path := rl.parcelFiles()[0]
 	sound := testkit.Must(os.ReadFile(path))
 	testkit.Check(t, os.WriteFile(path, sound[:len(sound)-1], 0o600))
@@ -176,10 +179,7 @@ func TestAColdStartGivesRelaysTheirSay(t *testing.T) {
 
 func TestARevocationOutlivesTheDisksOfAllNodes(t *testing.T) {
 	testkit.KnownIssue(t, "if every exit loses its disk and no relay that runs has kept its own, revoked accounts work until \"fleet sync\"")
-	r := newRig(t)
-	exits, rl := r.startFleet(2), r.startRelay(r.add(fleet.RoleRelay))
-	r.revokeAndStore(rl, exits[0], 7)
-	rl.kill()
+	r, exits, rl := withAStoredRevocation(t)
 	r.restartEmpty(exits)
 	r.startRelay(rl.node)
 	if r.await("it is ready", exits[0].Ready); !exits[0].Revoked(7) {

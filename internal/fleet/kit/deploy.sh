@@ -10,7 +10,7 @@ wanted=" $* " here=$(dirname "$0") failed=
 
 # Each line is a name, a role, the address to log in to, and the checksums of the settings that it has had.
 nodes='@NODES@'
-# Each line is a name, a role and an id.
+# Each line is a name, a role and an id. If that turned out to be another node's, the revision of a file follows.
 retired='@RETIRED@'
 
 # This runs on the server, once the node's files are there with the ending .new.
@@ -43,9 +43,13 @@ withdraw() {
 if [ -e "$new" ]; then mine=$new; else mine=$old; fi
 [ -e "$mine" ] || { echo "$name: neither the server nor the kit has its file" >&2; exit 1; }
 # A retired node would hold its ports while it drains, and come back with its rules at the next boot.
-echo "$retired" | while read -r other its_role id; do
-	if [ -e "$other.toml" ] && ours "$other.toml" "$mine" && [ "$(node "$other.toml")" = "$its_role $id" ]; then
+echo "$retired" | while read -r other its_role id only; do
+	[ -e "$other.toml" ] && ours "$other.toml" "$mine" && [ "$(node "$other.toml")" = "$its_role $id" ] || continue
+	if [ -z "$only" ]; then
 		withdraw "$other" "$its_role" </dev/null
+	elif [ "$(revision "$other.toml")" = "$only" ]; then
+		withdraw "$other" "$its_role" </dev/null
+		nft delete table inet "larchway_$id" </dev/null 2>/dev/null || true # no node's rules do, since the id is in use
 	fi
 done
 

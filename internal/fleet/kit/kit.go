@@ -71,6 +71,11 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 		write(n.Name+".nft", rules.of(n))
 		write(n.Name+".conf", fmt.Sprintf("[Service]\nExecStartPre=+/usr/sbin/nft -f /etc/larchway/%s.nft\n", n.Name))
 	}
+	for _, n := range a.Ousted() {
+		if CheckName(n.Name) == nil && !n.Learned {
+			retired = append(retired, fmt.Sprintf("%s %s %d %d", n.Name, n.Role, n.ID, n.Record.Revision))
+		}
+	}
 	write(Script, strings.NewReplacer("@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", strings.Join(retired, "\n")).Replace(script))
 	return append(warnings, rules.warnings()...), err
 }

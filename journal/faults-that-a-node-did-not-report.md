@@ -1,0 +1,15 @@
+# A relay with no certificate or a busy spare, a clock that fell back, and a node that lost its id
+
+**Found by** an independent tester of the operator's tools, a model. The last was a lead of an earlier one.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `acme-full-disk-never-retries` | A relay whose disk was full for its first seconds never got a certificate, and logged nothing | certmagic repeats only what comes after its check of the folder | The relay asks again, after 1 s and then up to every 10 minutes | `TestACertificateIsAskedForAgainOnceItCanBeStored` |
+| `acme-no-certificate-looks-ok` | It was `ok`, and went into links, though every handshake failed | Nobody asked the site | It is `behind`, with the cause, and `/healthz` fails, as it now does for a wrong pin | `TestARelayThatHasYetToGetACertificateIsNotOK` |
+| `busy-spare-forgets-burn`, `killed-hook-forgets-burn` | A burned relay stayed for good after one attempt that restarted it | The verdict was stored after the attempt | It is stored before | `TestARelayIsStillBurnedAfterItsSpareWasTaken` |
+| `clock-back-after-month-end` | Seconds of a clock in the month before barred an account, and then forgave its use | Any return to a month passed for the end of [a wrong clock](lost-usage.md) | Only a return to within 48 hours of where the meter left it does | `TestAClockThatFallsBackIntoTheLastMonthNeitherAddsNorForgivesUse` |
+| none | deploy.sh refused the machine of a node that had lost its id and was added again, or left the old one running | Such a node is not retired, since the id is in use | The script knows its files by their revisions, stops it, and deletes its rules | `TestANodeThatLostItsIDCanBeAddedAgain`, `TestANodeThatLostItsIDMakesWayOnItsMachine` |
+
+**Options that lost.** A name and an id do not tell an ousted node from the true holder, which two copies of a folder may well have given the same name.
+
+**Cost.** A clock that is ahead, in another month, for over two days forgives the use from before.
