@@ -35,17 +35,20 @@ func (s *Session) budget(p *path) time.Duration {
 }
 
 // lonePipeCrawls reports that a copy could only follow the first, on a link with no room for it.
-func (s *Session) lonePipeCrawls() bool {
-	if !s.turns.ordered || !s.turns.crawling {
-		return false
-	}
-	n := 0
+func (s *Session) lonePipeCrawls() bool { return s.turns.crawling && s.lonePipe() != nil }
+
+// lonePipe returns the only open path, if it is Ordered, or else nil.
+func (s *Session) lonePipe() (lone *path) {
 	for _, p := range s.paths {
-		if !p.closed {
-			n++
+		if p.closed {
+			continue
 		}
+		if lone != nil || p.kind != Ordered {
+			return nil
+		}
+		lone = p
 	}
-	return n == 1
+	return lone
 }
 
 // slowPipe reports that p is a lone path on a slow link. Nearly all packets are urgent there,

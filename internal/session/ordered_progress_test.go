@@ -134,3 +134,26 @@ func TestOrderedPathThatEndsAnOutageCarriesRequestsFirst(t *testing.T) {
 		t.Errorf("%d of %d requests arrived, the last behind %d bytes of an upload", whole, requests, ahead)
 	}
 }
+
+// The way back can stand for seconds while the way out delivers, and then the path has room only for reinjections.
+func TestOrderedLonePathCarriesNewBytesWhileReceiptsAreHeldUp(t *testing.T) {
+	for _, network := range []string{"clean,rtt=300ms", "clean,rtt=300ms,rate=128k"} {
+		for up, back := range map[bool]string{false: "up", true: "down"} {
+			w := world(t, network, 1)
+			reader := w.ConnectBy(session.Ordered, 1).Transfer(up)
+			w.Run(20 * time.Second)
+			fault(t, w, "hold dir=%s for=5500ms", back)
+			var longest time.Duration
+			for last, end := w.Now, w.Now+8*time.Second; w.Now < end; {
+				before := reader.Read
+				if w.Run(50 * time.Millisecond); reader.Read > before {
+					last = w.Now
+				}
+				longest = max(longest, w.Now-last)
+			}
+			if longest > 2*time.Second {
+				t.Errorf("%s: with the way %s held, the reader waited %v", network, back, longest)
+			}
+		}
+	}
+}

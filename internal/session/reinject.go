@@ -13,6 +13,7 @@ import (
 // ahead of all that and whatever is believed of the paths:
 //
 //   - A sender repeats a few of the bytes that its peer needs next.
+//   - On a lone Ordered path it adds a few that are new.
 //   - A receiver repeats its confirm, since without it those may be the wrong bytes.
 //   - Once that has gone unanswered, it goes on every path that has been heard of late.
 //

@@ -76,7 +76,7 @@ func (st *Stream) patience() time.Duration {
 // stream stands still, and tries that are most likely on their way would keep it full.
 func (st *Stream) backoff() time.Duration {
 	switch {
-	case st.needsTurn():
+	case st.needsTurn(), st.trickles():
 		return 0
 	case st.s.lonePipeCrawls():
 		return longestBackoff // only the carrier's queue loses any
@@ -133,6 +133,9 @@ func (st *Stream) neededSize() (n int) {
 		if n += frameHeader + st.headSize(); st.opening() {
 			n += frameHeader + len(st.destination)
 		}
+		if st.trickles() {
+			n += frameHeader + st.headSize()
+		}
 	}
 	return n
 }
@@ -147,6 +150,9 @@ func (st *Stream) addNeeded(d *draft) {
 		return
 	}
 	size := st.headSize()
+	if st.trickles() {
+		defer st.addUnsent(d, size)
+	}
 	if st.waiting() && !s.allFreeze {
 		st.out.Repeat(uint64(size))
 		s.turns.add(st) // in case they do not all fit
@@ -165,5 +171,21 @@ func (st *Stream) addNeeded(d *draft) {
 		d.limit = min(limit, len(d.bytes)+header+int(end-next.Start))
 		st.addData(d)
 		d.limit = limit
+	}
+}
+
+// trickles reports whether the stream's tries carry bytes that were never sent too. A lone Ordered
+// path delivers a copy only after the first, and while receipts are held up, only new bytes are news.
+func (st *Stream) trickles() bool {
+	unsent := st.out.Unsent()
+	return st.s.lonePipe() != nil && !st.s.allFreeze && st.waiting() && st.out.Reached() < unsent.Start && unsent.Start < unsent.End
+}
+
+// addUnsent adds up to size bytes that were never sent.
+func (st *Stream) addUnsent(d *draft, size int) {
+	next := st.out.Unsent()
+	next.End = min(next.End, next.Start+uint64(size))
+	if next.Start < next.End && d.room() > wire.DataHeaderSize(uint64(st.id), next.Start) {
+		st.addRange(d, next, false)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"larchway.example/larchway/internal/session/span"
 	"larchway.example/larchway/internal/session/stream"
 	"larchway.example/larchway/internal/session/wire"
 )
@@ -266,6 +267,11 @@ func (st *Stream) sendable() bool {
 // its bytes are new.
 func (st *Stream) addData(d *draft) int {
 	next, again := st.out.Next()
+	return st.addRange(d, next, again)
+}
+
+// addRange is addData for the start of one range. again says that it was sent before.
+func (st *Stream) addRange(d *draft, next span.Span, again bool) int {
 	n := min(int(min(next.End, st.out.Written())-next.Start), d.room()-wire.DataHeaderSize(uint64(st.id), next.Start))
 	end := next.Start + uint64(n)
 	last := end == st.out.Written() && next.End > end

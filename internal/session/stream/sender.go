@@ -77,12 +77,14 @@ func (s *Sender) End() { s.ended = true }
 // Next returns the range to send next, lost ranges first, and whether it was
 // sent before. The range is empty if nothing may be sent.
 func (s *Sender) Next() (next span.Span, again bool) {
-	limit := s.allowed()
 	if next = s.lost.First(); s.lost.Len() > 0 {
-		return span.Span{Start: next.Start, End: max(next.Start, min(next.End, limit))}, true
+		return span.Span{Start: next.Start, End: max(next.Start, min(next.End, s.allowed()))}, true
 	}
-	return span.Span{Start: s.sent, End: max(s.sent, limit)}, false
+	return s.Unsent(), false
 }
+
+// Unsent returns the range that may be sent and never was.
+func (s *Sender) Unsent() span.Span { return span.Span{Start: s.sent, End: max(s.sent, s.allowed())} }
 
 // Take fills b from offset, where a range from Next starts, and counts the
 // offsets up to end as sent.

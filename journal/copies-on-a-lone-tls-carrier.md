@@ -1,0 +1,25 @@
+# A lone tls carrier delivered nothing but copies
+
+Found by an independent tester of outages, a model (`lone-tls-stall`): one relay, no UDP, no helper, 300 ms and 30% loss in fades. [We had put](a-full-tls-carrier.md#what-is-left) its stalls down to the kernel's timeouts.
+Logging both ends showed that in most of them TCP went on delivering downwards.
+
+**Cause.** The way *up* stood, so no receipt came and the path stayed full. Reinjection then repeated the first bytes with no receipt. On a lone path that keeps order, the client already had those.
+
+**Fix.** On such a path each try also carries up to 100 bytes that were never sent, and does not back off while there are any.
+
+The case's network, with a download in each run, 16 to 78 runs at once on four cores. The last three rows ran together, on cores that were full.
+
+| Waits in 1,000 s | Over 3 s | Over 4 s | Over 5 s | Seconds run |
+|---|---|---|---|---|
+| Before | 39 | 10.6 | 5.3 | 3,600 |
+| New bytes, except on a link that was never quick | 13 | 4.5 | 2.2 | 6,000 |
+| New bytes on every link (kept) | 13 | 4.0 | 1.4 | 7,020 |
+| and a carrier that drops nothing for being stale | 12 | 4.6 | 2.0 | 7,020 |
+| or half as many tail loss probes | 18 | 5.6 | 1.6 | 7,020 |
+
+**Cost.** A stream that stands sends about 230 bytes in each round, beyond the path's limit, where it sent 110 in every third. Behind a simulated throttle of 64 kbit/s, stalls were as before (400 seeds each, with and without loss).
+
+**What is left.** 1.3 of those 1.4 are waits in which no packet of the session came at all, and 0.6 had no byte of TCP. In those that we read, the kernel resent one segment once a second and lost it several times running.
+We know of no option that makes it try sooner. At that rate the case, which runs for 220 s, fails about one time in four.
+
+**Test.** `TestOrderedLonePathCarriesNewBytesWhileReceiptsAreHeldUp` fails without it.
