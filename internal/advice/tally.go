@@ -42,8 +42,9 @@ const (
 //
 // Times are since the relay took its address. A Tally is not safe for concurrent use.
 type Tally struct {
-	at       Tag
-	capacity int
+	at        Tag
+	capacity  int
+	restarted bool
 
 	carriers map[carrier.ID]*witness
 	networks map[Network]*evidence
@@ -103,6 +104,15 @@ func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	return t
 }
 
+// Restarted tells that the relay ran at this address before, and has dropped all its carriers.
+func (t *Tally) Restarted() { t.restarted = true }
+
+// restartExplains reports whether a complaint of no carrier here may be of a dial
+// that found the relay down, or of a carrier that its client has only now missed.
+func (t *Tally) restartExplains(now time.Duration, id carrier.ID) bool {
+	return t.restarted && (now < reportTime || id != 0 && now < keepAlive+reportTime)
+}
+
 // Accepted tells of a new carrier.
 func (t *Tally) Accepted(id carrier.ID) { t.carriers[id] = new(witness) }
 
@@ -149,6 +159,9 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	}
 	if v.Outcome == Joined || v.Outcome == Worked || v.Network == 0 || v.At != t.at {
 		return // an exit may not know yet that the relay has moved
+	}
+	if !own && t.restartExplains(now, id) {
+		return
 	}
 	// A client that was told that the relay works has not tested its carrier, and
 	// cannot tell a freeze from a block. So the relay goes by what it saw.

@@ -182,6 +182,23 @@ func TestAnAddressThatNobodyEverReachesIsBurned(t *testing.T) {
 	c.want(here, Blocked, true)
 }
 
+func TestACrashIsNoBurnAndHidesNone(t *testing.T) {
+	c := newCrowd(t)
+	holders := c.succeed(here, carrier.QUIC, 20)
+	c.tally, c.now = NewTally(relayTag, 3000, nil), 0
+	c.tally.Restarted()
+	c.block(holders[:10], Unreachable)
+	c.complain(here, carrier.QUIC, 5) // they dialled while it was down
+	c.pass(keepAlive)
+	c.block(holders[10:], Unreachable) // these were idle
+	c.pass(2 * untried)
+	c.want(here, Unknown, false)
+
+	c.complain(here, carrier.QUIC, 5)
+	c.pass(time.Second)
+	c.want(here, Blocked, true)
+}
+
 func TestComplaintsOfAnOldAddressAreIgnored(t *testing.T) {
 	c := newCrowd(t)
 	c.dialled++
