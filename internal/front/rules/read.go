@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unicode"
 
 	"larchway.example/larchway/internal/base/textfile"
 )
@@ -33,11 +34,14 @@ func (s *Set) Read(r io.Reader) error {
 func (s *Set) ReadList(action Action, r io.Reader) error {
 	clash := false
 	return eachLine(r, func(line string) error {
-		line, _, _ = strings.Cut(line, ";")
-		if clash = clash || line == "payload:"; line == "payload:" || strings.HasPrefix(line, "[Adblock") {
+		line, note, _ := strings.Cut(line, ";")
+		if words := strings.Fields(note); len(words) > 0 && strings.Contains(words[0], ".") && !strings.HasSuffix(line, " ") {
+			return errOneALine
+		}
+		if clash = clash || line == "payload:"; line == "payload:" || line == "---" || strings.HasPrefix(line, "[Adblock") {
 			return nil
 		}
-		entry := strings.Trim(strings.TrimPrefix(line, "- "), "\"' \t")
+		entry := strings.TrimFunc(strings.TrimPrefix(line, "- "), func(c rune) bool { return unicode.In(c, unicode.Quotation_Mark, unicode.White_Space) })
 		words := strings.FieldsFunc(entry, func(r rune) bool { return r == ',' || r == ' ' || r == '\t' })
 		if len(words) == 0 {
 			return nil

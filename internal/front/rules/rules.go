@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/idna"
 
@@ -154,7 +155,13 @@ func parseDomain(text string) (domain string, ok bool) {
 	}
 	domain, err := asBrowsersDo.ToASCII(text)
 	domain = canonical(domain)
-	return domain, err == nil && validDomain(domain)
+	return domain, err == nil && validDomain(domain) && strings.ContainsFunc(text, unicode.IsLetter) && !strings.ContainsFunc(text, isStray)
+}
+
+// isStray reports whether a character is punctuation that package idna would encode,
+// though no registry allows it. The few spared are dots, hyphens and parts of words.
+func isStray(c rune) bool {
+	return c > unicode.MaxASCII && unicode.In(c, unicode.P, unicode.Sm, unicode.Sk) && !strings.ContainsRune("。．｡－＿·・׳״་", c)
 }
 
 func (s *Set) addRange(action Action, p netip.Prefix) {
