@@ -156,6 +156,31 @@ func TestAStopStatesWhatEachProgramGot(t *testing.T) {
 	}
 }
 
+func TestAStopLetsAQueuedUploadFinish(t *testing.T) {
+	p, got := startProxy(t), make(chan error, 1)
+	stopping, size := make(chan struct{}), make(chan int64, 1)
+	c := p.connect(func(c *net.TCPConn) {
+		<-stopping
+		time.Sleep(100 * time.Millisecond)
+		n, err := io.Copy(io.Discard, c)
+		if want := <-size; err == nil && n != want {
+			err = fmt.Errorf("it read %d of %d bytes", n, want)
+		}
+		got <- err
+	})
+	testkit.Check(t, c.SetWriteBuffer(64<<10))
+	var sent int64
+	for n := 1; n > 0; sent += int64(n) { // until every buffer is full, so that the FIN cannot pass
+		_ = c.SetWriteDeadline(time.Now().Add(time.Second))
+		n, _ = c.Write(make([]byte, 64<<10))
+	}
+	size <- sent
+	testkit.Check(t, c.CloseWrite())
+	close(stopping)
+	p.stop()
+	testkit.Check(t, testkit.Receive(t, got))
+}
+
 func TestAStopCorrectsAnOffsetThatItMakesFalse(t *testing.T) {
 	p := startProxy(t)
 	c := p.connect(func(c *net.TCPConn) { _, _ = c.Write(make([]byte, 450<<10)); resetOnceAcknowledged(c) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ const (
 	stallCheck = 2 * time.Second
 	// stopGrace is how long a pair has to hand over what it holds when the client stops.
 	stopGrace = 2 * time.Second
+	// uploadLull is the pause by which a stop knows that an upload has no more queued.
+	uploadLull = 50 * time.Millisecond
 	// orphanTimeout is how long the upload of an application that has closed may
 	// make no progress. It is far beyond any outage that a session survives.
 	orphanTimeout = 15 * time.Minute
@@ -64,6 +67,7 @@ type Pair struct {
 	release  func()
 
 	sent   atomic.Uint64 // bytes of the upload that far has taken
+	writes atomic.Uint64 // counts each write to far as it begins and as it ends
 	cutApp func() (acked uint64)
 	unread atomic.Uint64 // bytes of the download that app's socket did not take
 }
@@ -98,7 +102,7 @@ func (p *Pair) abort(why error) {
 func (p *Pair) stop() {
 	grace, cancel := context.WithTimeout(p.ctx, stopGrace)
 	defer cancel()
-	if p.app.PeerEnded() {
+	if p.uploadEnds(grace) {
 		_ = p.far.WaitDelivered(grace)
 	}
 	if far, ok := p.far.(accountable); ok {
@@ -108,6 +112,18 @@ func (p *Pair) stop() {
 	}
 	<-grace.Done()
 	p.abort(errGivenUp)
+}
+
+// uploadEnds waits for the application's FIN for as long as bytes come that it could be behind.
+func (p *Pair) uploadEnds(ctx context.Context) bool {
+	for last := uint64(math.MaxUint64); !p.app.PeerEnded(); time.Sleep(uploadLull) {
+		writes := p.writes.Load()
+		if writes == last && writes%2 == 0 || ctx.Err() != nil {
+			return false
+		}
+		last = writes
+	}
+	return true
 }
 
 // Up returns the writer for the upload. If it fails, Refuse should follow.
@@ -122,6 +138,8 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 // writeUp gives up if the application does in the meantime.
 func (p *Pair) writeUp(b []byte) (written int, err error) {
+	p.writes.Add(1)
+	defer p.writes.Add(1)
 	for moved := time.Now(); p.ctx.Err() == nil; {
 		_ = p.far.SetWriteDeadline(time.Now().Add(stallCheck))
 		n, err := p.far.Write(b[written:])
