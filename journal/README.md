@@ -128,6 +128,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Rules that were swallowed without a word](rules-that-were-swallowed.md)
 - [`connect` sometimes closed its own socket](connect-closed-its-own-socket.md)
 - [Plain HTTP uploads that the server answers early](early-answers.md)
+- [A list's entry with typographic punctuation matched nothing](punctuation-in-lists.md)
+- [A stop that hung or cut an upload, and a restart that lost the good link](stops-and-restarts-of-the-client.md)
 
 ### The whole device
 
@@ -143,6 +145,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The TCP helper passed on another user's segments](helper-foreign-segments.md)
 - [A paused TCP helper stalled healthy carriers](paused-helper.md)
 - [A name under a second search domain is not found](search-lists-and-stand-ins.md)
+- [Bridged guests leaked, and routed ones and firewalld's machines had no service](guests-and-other-firewalls.md)
+- [What a real systemd-resolved showed](a-real-systemd-resolved.md)
 
 ### Sessions and dials
 

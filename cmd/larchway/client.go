@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchway.example/larchway/internal/base/spool"
 	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/front/routes"
 )
@@ -53,7 +54,9 @@ relink, the file or variable counts again only once its link has changed.`,
 				return nil
 			}
 			daemon.TuneRuntime()
-			f.Log = log.New(cmd.ErrOrStderr(), "", log.Ltime)
+			lines := spool.New(cmd.ErrOrStderr())
+			defer lines.Close()
+			f.Log = log.New(lines, "", log.Ltime)
 			return f.run(cmd.Context())
 		},
 	}

@@ -70,9 +70,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 
 	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, MemoryLimit: int64(config.Buffer) << 20}
+	var events *eventLog
 	if config.EventsFile != "" {
-		events, err := openEventLog(config)
-		if err != nil {
+		if events, err = openEventLog(config); err != nil {
 			return err
 		}
 		defer events.file.Close()
@@ -88,17 +88,22 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		defer func() { err = errors.Join(err, whole.close()) }()
 		clientConfig.Control, router.Direct = routes.Exempt, forwards.guard(whole.direct())
-		clientConfig.DialResolver, network = whole.dialResolver, whole.server.ByName()
+		clientConfig.DialResolver, network = whole.resolvers.dial, whole.server.ByName()
 	}
-	c, err := client.New(clientConfig)
+	keeper, err := startClient(clientConfig)
 	if err != nil {
 		return err
 	}
+	c := keeper.client
 	defer c.Close()
+	if events != nil {
+		defer events.hurry()
+	}
 	router.Tunnel = front.Tunnel{Client: c}
 	address := Address{Proxy: reachable(listeners[0]), Password: config.Password, Key: front.Password(rand.Text())}
 	withdraw := announce(config, invite, address)
 	defer withdraw()
+	go keeper.settle(0)
 	defer context.AfterFunc(ctx, withdraw)() // the port is free for others before the folder is
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -107,7 +112,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer cancel()
 	page := status.NewServer(c.Status, config.Password, address.Key)
 	var ends outcomes
-	local := ends.serve(takeInvites(page, address.Key, config.StateDir, c), config.Password)
+	local := ends.serve(keeper.takeInvites(page, address.Key), config.Password)
 	fronts.Go(func() { front.Serve(ctx, listeners[0], ends.track(proxy.Handler(network, config.Password, local))) })
 	config.Log.Printf("SOCKS5 and HTTP proxy on %v; status at http://%s/", listeners[0].Addr(), reachable(listeners[0]))
 	for i, f := range config.Forwards {

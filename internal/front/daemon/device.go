@@ -10,14 +10,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
 
 	"larchway.example/larchway/internal/base/dest"
-	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
 	"larchway.example/larchway/internal/front/routes"
@@ -38,14 +36,14 @@ type wholeDevice struct {
 	// leaves it as it was found, and once serving only a stop on request lifts it.
 	unblock bool
 
-	mu        sync.Mutex
-	upstreams recent.Map[forwarded, upstream]
+	resolvers resolvers
 }
 
 func captureDevice(ctx context.Context, router *rules.Router, config Config) (*wholeDevice, error) {
 	w := &wholeDevice{router: router, unblock: !routes.Blocked(), server: device.Server{
 		Network: router, MTU: device.MTU, Rules: router.Rules, Host: routes.Host{}, DNS: config.DNS, HTTP3: config.HTTP3,
 	}}
+	w.resolvers = resolvers{server: &w.server, readScopes: routes.ReadScopes, control: routes.Exempt}
 	fd, guard, err := routes.Capture(device.MTU, config.Log)
 	if w.guard = guard; err == nil {
 		if w.dev, err = device.Open(fd); err != nil {
@@ -69,7 +67,7 @@ func (w *wholeDevice) direct() front.Direct {
 	control := func(network, address string, c syscall.RawConn) error {
 		return errors.Join(front.SpareDescriptors(network, address, c), routes.Exempt(network, address, c))
 	}
-	return front.Direct{Control: control, Permit: w.permit, Resolver: &net.Resolver{PreferGo: true, Dial: w.dialResolver}}
+	return front.Direct{Control: control, Permit: w.permit, Resolver: &net.Resolver{PreferGo: true, Dial: w.resolvers.dial}}
 }
 
 var (
@@ -87,50 +85,6 @@ func (w *wholeDevice) permit(ctx context.Context, to dest.Addr, addr netip.Addr)
 		return errOwnMachine
 	}
 	return w.router.Permit(ctx, to, addr)
-}
-
-// A forwarded is a name at a forwarder, which may have a resolver for each domain.
-type forwarded struct {
-	by   netip.AddrPort
-	name string
-}
-
-// An upstream is where a forwarder was seen to send its queries. It is not valid if nowhere.
-type upstream struct {
-	addr netip.AddrPort
-	seen time.Time
-}
-
-// upstreamLife is short, since a change of network changes it.
-const upstreamLife, keptUpstreams = 3 * time.Second, 64
-
-// resolverFor returns the resolver to ask outside the tunnel, in place of the system's.
-// That differs for a forwarder on this machine, such as systemd-resolved, whose own
-// query would enter the device and be given a stand-in.
-func (w *wholeDevice) resolverFor(ctx context.Context, address string) string {
-	system, err := netip.ParseAddrPort(address)
-	if err != nil || !routes.IsOwn(system.Addr()) {
-		return address
-	}
-	if uplink, ok := routes.Uplink(); ok {
-		return uplink.String()
-	}
-	key := forwarded{system, front.LookedUp(ctx)}
-	w.mu.Lock()
-	up, _ := w.upstreams.Get(key)
-	w.mu.Unlock()
-	if time.Since(up.seen) > upstreamLife {
-		seen, _ := w.server.Upstream(ctx, system, key.name)
-		up.addr = routes.Meant(seen)
-		w.mu.Lock()
-		w.upstreams.Put(key, upstream{up.addr, time.Now()}, keptUpstreams)
-		w.mu.Unlock()
-	}
-	return cmp.Or(up.addr, system).String()
-}
-
-func (w *wholeDevice) dialResolver(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: routes.Exempt}).DialContext(ctx, network, w.resolverFor(ctx, address))
 }
 
 // standInsLast is how long after the client has stopped its stand-ins' names can still be read.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"time"
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/statefile"
@@ -62,6 +63,14 @@ func (l *eventLog) Write(line []byte) (int, error) {
 		l.torn = err != nil || l.file.Truncate(end-int64(n)) != nil
 	}
 	return n, err
+}
+
+// lastWrites is how long a reader that has paused can hold up the client's end.
+const lastWrites = 3 * time.Second
+
+// hurry makes the writes that are still to come fail, unless they are soon over.
+func (l *eventLog) hurry() {
+	_ = l.file.SetWriteDeadline(time.Now().Add(lastWrites)) // a regular file has none, and no reader to wait for
 }
 
 // add complains once for each run of failures. A full disk is no reason to drop the tunnel.

@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/client"
 	"larchway.example/larchway/internal/base/testkit"
@@ -48,4 +50,20 @@ func TestAnEventIsNotJoinedToHalfOfAnEarlierRuns(t *testing.T) {
 	if lines := strings.Fields(string(testkit.Must(os.ReadFile(path)))); len(lines) != 2 || !json.Valid([]byte(lines[1])) {
 		t.Errorf("the file has %q", lines)
 	}
+}
+
+func TestAStopDoesNotWaitForAPausedReaderOfEvents(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "events")
+	testkit.Check(t, syscall.Mkfifo(path, 0o600))
+	pipe := testkit.Must(os.OpenFile(path, os.O_RDWR, 0))
+	defer pipe.Close()
+	_ = pipe.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+	_, _ = pipe.Write(make([]byte, 4<<20))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "gate.json"), []byte("damaged"), 0o600)) // which makes an event, and no dial
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	config, ended := Config{Invite: links(t, "a")[0], StateDir: dir, EventsFile: path, Listen: "127.0.0.1:0", Log: quiet}, make(chan error, 1)
+	go func() { ended <- Run(ctx, config) }()
+	testkit.Check(t, testkit.Receive(t, ended))
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,18 +26,91 @@ const (
 	verdictWait = 5 * time.Second
 )
 
-// takeInvites puts before page a way to give the client a new link. It asks for
-// the key in the state folder, since others may know the proxy's password.
-func takeInvites(page http.Handler, key front.Password, dir string, c *client.Client) http.Handler {
-	var oneAtATime sync.Mutex
-	// The client goes back to its old link by itself, however late the exits refuse the new one.
-	undoIfRefused := func() {
-		if errors.Is(c.AwaitInvite(context.Background()), client.ErrInviteRefused) {
-			oneAtATime.Lock()
-			defer oneAtATime.Unlock()
-			_ = rememberInvite(dir, c.Invite()) // nobody is left to tell, and the next start says what is wrong
+// An inviteKeeper keeps the state folder in step with a client's link. The client
+// goes back to its former link by itself, however late the exits refuse a new one.
+type inviteKeeper struct {
+	client *client.Client
+	dir    string
+
+	mu      sync.Mutex
+	changes int
+}
+
+// startClient takes up the trial of a link where the last run left it.
+func startClient(config client.Config) (*inviteKeeper, error) {
+	link, path := config.Invite, filepath.Join(config.StateDir, formerFile)
+	remembered, _ := readInvite(filepath.Join(config.StateDir, inviteFile))
+	if former, err := readInvite(path); err == nil && remembered == link {
+		config.Invite = former
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	if config.Invite == link {
+		os.Remove(path) // as a rule there is none
+	} else if err := c.SetInvite(link); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("going on with the link that relink gave: %w; remove %s", err, path)
+	}
+	return &inviteKeeper{client: c, dir: config.StateDir}, nil
+}
+
+// settle waits for the verdict on the link of that change, and stores what comes of it.
+func (k *inviteKeeper) settle(change int) {
+	if err := k.client.AwaitInvite(context.Background()); errors.Is(err, net.ErrClosed) {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, err := os.Stat(filepath.Join(k.dir, formerFile)); err == nil && k.changes == change {
+		_ = k.storeJudged() // nobody is left to tell, and the next start tries the link again
+	}
+}
+
+func (k *inviteKeeper) storeJudged() error {
+	err := rememberInvite(k.dir, k.client.Invite())
+	if err == nil {
+		os.Remove(filepath.Join(k.dir, formerFile)) // there is none after a quick verdict
+	}
+	return err
+}
+
+// storeOnTrial keeps the oldest of the former links, which is the one that has worked.
+func (k *inviteKeeper) storeOnTrial(former string) error {
+	path := filepath.Join(k.dir, formerFile)
+	if _, err := readInvite(path); err != nil {
+		if err := writeIfChanged(path, former+"\n"); err != nil {
+			return err
 		}
 	}
+	return rememberInvite(k.dir, k.client.Invite())
+}
+
+// change gives the client a link. It says why the client keeps its old one, or why the folder does.
+func (k *inviteKeeper) change(ctx context.Context, link string) (refusal, unstored error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	former := k.client.Invite()
+	if err := k.client.SetInvite(link); err != nil {
+		return err, nil
+	}
+	k.changes++
+	ctx, cancel := context.WithTimeout(ctx, verdictWait)
+	defer cancel()
+	switch err := k.client.AwaitInvite(ctx); {
+	case err == nil, errors.Is(err, client.ErrInviteRefused):
+		return err, k.storeJudged()
+	case ctx.Err() == nil:
+		return err, nil
+	}
+	go k.settle(k.changes)
+	return nil, k.storeOnTrial(former)
+}
+
+// takeInvites puts before page a way to give the client a new link. It asks for
+// the key in the state folder, since others may know the proxy's password.
+func (k *inviteKeeper) takeInvites(page http.Handler, key front.Password) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPut || r.URL.Path != invitePath {
 			page.ServeHTTP(w, r)
@@ -45,23 +121,14 @@ func takeInvites(page http.Handler, key front.Password, dir string, c *client.Cl
 			return
 		}
 		link, err := io.ReadAll(io.LimitReader(r.Body, maxInvite))
-		oneAtATime.Lock()
-		defer oneAtATime.Unlock()
+		var unstored error
 		if err == nil {
-			err = c.SetInvite(string(link))
-		}
-		if err == nil {
-			ctx, cancel := context.WithTimeout(r.Context(), verdictWait)
-			defer cancel()
-			if err = c.AwaitInvite(ctx); err != nil && ctx.Err() != nil && !errors.Is(err, client.ErrInviteRefused) {
-				err = nil
-				go undoIfRefused()
-			}
+			err, unstored = k.change(r.Context(), string(link))
 		}
 		if err != nil {
 			http.Error(w, "the client keeps its old link: "+err.Error()+"; to change it all the same, start the client again with the new one", http.StatusConflict)
-		} else if err := rememberInvite(dir, string(link)); err != nil {
-			http.Error(w, "the client uses the link, but will need it again at its next start: "+err.Error(), http.StatusInsufficientStorage)
+		} else if unstored != nil {
+			http.Error(w, "the client uses the link, but will need it again at its next start: "+unstored.Error(), http.StatusInsufficientStorage)
 		}
 	})
 }

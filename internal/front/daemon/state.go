@@ -27,8 +27,9 @@ const (
 
 // The files that this package keeps in the state folder, beside package client's.
 const (
-	inviteFile     = "invite"       // the link, which carries its own version
-	standingFile   = "invite.given" // the fingerprint of the last standing link
+	inviteFile     = "invite"        // the link, which carries its own version
+	standingFile   = "invite.given"  // the fingerprint of the last standing link
+	formerFile     = "invite.former" // the link to go back to, until the exits have judged the other
 	addressFile    = "running.json"
 	addressVersion = 1
 )
@@ -84,14 +85,10 @@ func Find(dir string) (Address, error) {
 // one too, which differs only after a relink.
 func chooseInvite(config Config) (string, error) {
 	path := filepath.Join(config.StateDir, inviteFile)
-	saved, err := os.ReadFile(path)
+	remembered, err := readInvite(path)
 	if config.Invite == "" && errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("no invite: give the link as an argument, with --invite-file or in %s", InviteVariable)
 	}
-	if config.Invite == "" && err != nil {
-		return "", err
-	}
-	remembered, err := parseInvite(path, string(saved))
 	if config.Invite == "" {
 		return remembered, err
 	}
@@ -102,6 +99,14 @@ func chooseInvite(config Config) (string, error) {
 		return remembered, nil
 	}
 	return given, err
+}
+
+func readInvite(path string) (string, error) {
+	saved, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	return parseInvite(path, string(saved))
 }
 
 func parseInvite(source, text string) (string, error) {

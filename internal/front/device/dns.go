@@ -169,19 +169,21 @@ func (s *Server) vet(reply []byte) []byte {
 		return reply
 	}
 	var records []dnsmessage.ResourceBody
-	isAlias := false
+	isAlias, anyRule := false, false
 	for record, err := q.Answer(); err == nil; record, err = q.Answer() {
 		if q.forAddresses() && slices.ContainsFunc(addressesIn(record.Body), s.misleads) {
 			return s.standInReply(&q, true)
 		}
+		_, hasRule := s.rule(dest.Addr{Name: record.Header.Name.String()})
+		anyRule = anyRule || hasRule
 		if kind := record.Header.Type; kind == dnsmessage.TypeCNAME {
 			isAlias = true
 		} else if kind == q.asked[0].Type {
 			records = append(records, record.Body)
 		}
 	}
-	// A cache would follow the alias to an address, and so around the name's rule.
-	if _, hasRule := s.rule(dest.Addr{Name: q.name}); hasRule && isAlias {
+	// A cache keeps each link of a chain of aliases, and so would get around any one's rule.
+	if anyRule && isAlias {
 		return q.reply(q.head.RCode, records...)
 	}
 	return reply

@@ -109,6 +109,22 @@ func TestANameWithARuleIsNobodysAlias(t *testing.T) {
 	}
 }
 
+func TestAnAliasPutsNoNameWithARuleInACache(t *testing.T) {
+	s := &Server{Rules: &rules.Set{}}
+	testkit.Check(t, s.Rules.Add(rules.Block, "ads.test"))
+	var m dnsmessage.Message
+	testkit.Check(t, m.Unpack(query(t, "news.test.", dnsmessage.TypeA)))
+	alias, target := m.Questions[0].Name, dnsmessage.MustNewName("x.ADS.test.")
+	m.Answers = []dnsmessage.Resource{
+		{Header: dnsmessage.ResourceHeader{Name: alias}, Body: &dnsmessage.CNAMEResource{CNAME: target}},
+		{Header: dnsmessage.ResourceHeader{Name: target}, Body: &dnsmessage.AResource{A: [4]byte{192, 0, 2, 1}}},
+	}
+	testkit.Check(t, m.Unpack(s.vet(testkit.Must(m.Pack()))))
+	if len(m.Answers) != 1 || m.Answers[0].Header.Name != alias || m.Answers[0].Header.Type != dnsmessage.TypeA {
+		t.Error(m.Answers)
+	}
+}
+
 // endings is a network that tells how each of its streams was let go.
 type endings struct {
 	front.Network

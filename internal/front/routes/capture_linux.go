@@ -72,7 +72,7 @@ func InForce() (on bool, caveat string) {
 		return true, "its routes are in place; checking its firewall needs root"
 	case errors.Is(err, os.ErrPermission) && Blocked():
 		return false, "its routing rules have been changed; checking its firewall needs root"
-	case holds(&c, firewall, fixedChains()) || holds(&c, held, fixedChains()):
+	case (holds(&c, firewall, fixedChains()) || holds(&c, held, fixedChains())) && holdsBridged(&c):
 		return true, ""
 	case routed && holds(&c, firewall, earlierChains()):
 		return true, `an earlier release turned it on, and its firewall does not cover containers; restart the client, or run "kill-switch on"`

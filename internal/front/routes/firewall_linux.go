@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/google/nftables"
@@ -42,12 +43,7 @@ func earlierChains() []chain {
 
 // waysOut are the rules for the machine's packets and for its guests' alike.
 func waysOut() []rule {
-	rules := []rule{accept("the tunnel", leavesBy(Device))}
-	for _, port := range []uint16{dnsPort, dnsOverTLSPort} {
-		rules = append(rules,
-			drop(fmt.Sprint("look-ups at UDP port ", port), isProtocol(unix.IPPROTO_UDP), goesToPort(port)),
-			drop(fmt.Sprint("look-ups at TCP port ", port), isProtocol(unix.IPPROTO_TCP), goesToPort(port)))
-	}
+	rules := append([]rule{accept("the tunnel", leavesBy(Device))}, noLookUps()...)
 	// Our answers bear the resolver's address. If one finds its socket closed, the
 	// kernel tells that resolver so, and quotes the answer with the name in it. So
 	// does a router among the guests for which it is too long or too old.
@@ -61,9 +57,22 @@ func waysOut() []rule {
 				isProtocol(icmp.protocol), transport(0, kind), transport(icmp.quotedPort, 0, dnsPort)))
 		}
 	}
+	return append(rules, localRanges(goesTo)...)
+}
+
+func noLookUps() (rules []rule) {
+	for _, port := range []uint16{dnsPort, dnsOverTLSPort} {
+		rules = append(rules,
+			drop(fmt.Sprint("look-ups at UDP port ", port), isProtocol(unix.IPPROTO_UDP), goesToPort(port)),
+			drop(fmt.Sprint("look-ups at TCP port ", port), isProtocol(unix.IPPROTO_TCP), goesToPort(port)))
+	}
+	return rules
+}
+
+func localRanges(match func(netip.Prefix) []expr.Any) (rules []rule) {
 	for _, f := range families {
 		for _, p := range f.local {
-			rules = append(rules, accept(fmt.Sprint("local range ", p), goesTo(p)))
+			rules = append(rules, accept(fmt.Sprint("local range ", p), match(p)))
 		}
 	}
 	return rules
@@ -71,33 +80,30 @@ func waysOut() []rule {
 
 // chains returns all of the firewall, for the machine's present interfaces.
 func chains() ([]chain, error) {
-	uplinks, bridges, err := interfaces()
+	l, err := interfaces()
 	links := chain{Chain: nftables.Chain{Name: linksChain}}
-	for _, name := range uplinks {
-		links.rules = append(links.rules, drop("no tunnel for neighbours on "+name, comesBy(name), leavesBy(Device)))
+	for _, name := range l.uplinks {
+		links.rules = append(links.rules, drop("no tunnel for neighbours on "+name, comesBy(name), leavesBy(Device)),
+			drop("no replies to neighbours on "+name, comesBy(Device), leavesBy(name)))
 	}
-	for _, name := range bridges { // br_netfilter shows this hook what a bridge only switches
+	links.rules = append(links.rules, accept("replies to guests", comesBy(Device)))
+	for _, name := range l.bridges { // br_netfilter shows this hook what a bridge only switches
 		links.rules = append(links.rules, accept("within "+name, comesBy(name), leavesBy(name)))
 	}
 	return append([]chain{links}, fixedChains()...), err
 }
 
-// raiseFirewall replaces the firewall in one step, unless it is as it should be.
+// raiseFirewall makes the firewall as it should be.
 // filterWas is as for loosenFilter, whose result it returns.
 func raiseFirewall(filterWas string) (string, error) {
 	c, err1 := nftables.New(nftables.WithSockOptions(widen))
 	want, err2 := chains()
-	if err := errors.Join(err1, err2); err != nil {
+	bridged, err3 := bridgeChains()
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return filterWas, err
 	}
 	return loosenFilter(filterWas, func(note []chain) error {
-		if want = append(want, note...); holds(c, firewall, want) {
-			return nil
-		}
-		c.AddTable(firewall) // or deleting a missing one would be an error
-		c.DelTable(firewall)
-		c.AddTable(firewall)
-		return fill(c, firewall, want)
+		return errors.Join(replace(c, firewall, append(want, note...)), replace(c, bridgeFirewall, bridged))
 	})
 }
 
@@ -106,11 +112,9 @@ func lowerFirewall() error {
 		return err
 	}
 	var c nftables.Conn
-	c.AddTable(firewall)
-	c.DelTable(firewall)
-	return c.Flush()
+	return errors.Join(replace(&c, firewall, nil), replace(&c, bridgeFirewall, nil))
 }
 
-func isMarked() []expr.Any {
-	return meta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)
-}
+var markBytes = binary.NativeEndian.AppendUint32(nil, mark)
+
+func isMarked() []expr.Any { return meta(expr.MetaKeyMARK, markBytes...) }

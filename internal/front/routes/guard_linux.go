@@ -97,7 +97,7 @@ func (g *Guard) hold() error {
 	if err != nil {
 		return err
 	}
-	if g.held, err = holdTable(inputChain(relay.port), relay.chain()); err != nil {
+	if g.held, err = holdTable(append(markingChains(), inputChain(relay.port), relay.chain())...); err != nil {
 		return errors.Join(err, relay.close())
 	}
 	g.closers = append(g.closers, relay.close)

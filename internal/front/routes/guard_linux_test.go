@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	vnetlink "github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -173,17 +174,85 @@ func TestTheFirewallCoversGuests(t *testing.T) {
 	guest, outside := attach(t, "box", 1), attach(t, "wan", 2)
 	ip(t, "route replace default via 172.20.2.2")
 	testkit.Check(t, errors.Join(outside.IP("addr add 192.0.2.1/32 dev eth0"), Block(), eachFamily(family.unblock)))
+	expectFirstOut(t, guest, outside, "172.20.2.2:631")
+}
+
+// expectFirstOut sends to a site, to the router's resolver and then to its printer.
+func expectFirstOut(t *testing.T, guest, router *netns.Namespace, want string) {
+	t.Helper()
 	var heard net.PacketConn
-	testkit.Check(t, outside.Do(func() (err error) { heard, err = net.ListenPacket("ip4:udp", "0.0.0.0"); return err }))
+	testkit.Check(t, router.Do(func() (err error) { heard, err = net.ListenPacket("ip4:udp", "0.0.0.0"); return err }))
 	defer heard.Close()
 	for _, addr := range []string{"192.0.2.1:443", "172.20.2.2:53", "172.20.2.2:853", "172.20.2.2:631"} {
 		ft.Send(t, dialFrom(t, guest, "udp", addr), addr)
 	}
 	testkit.Check(t, heard.SetDeadline(time.Now().Add(ft.Timeout)))
 	buf := make([]byte, 100)
-	if n, _, err := heard.ReadFrom(buf); err != nil || !strings.HasSuffix(string(buf[:n]), ":631") {
+	if n, _, err := heard.ReadFrom(buf); err != nil || !strings.HasSuffix(string(buf[:n]), want) {
 		t.Errorf("the first to get out was %q, %v", buf[:n], err)
 	}
+}
+
+func TestAGuestThatIsBridgedToTheUplinkIsKeptIn(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guest, router := attach(t, "box", 1), attach(t, "wan", 2)
+	for _, args := range []string{
+		"link add br0 up type bridge", "link set box master br0", "link set wan master br0",
+		"addr flush dev wan", "addr add 172.20.2.1/24 dev br0", "route replace default via 172.20.2.2",
+	} {
+		ip(t, args)
+	}
+	testkit.Check(t, errors.Join(router.IP("addr add 192.0.2.1/32 dev eth0"), guest.IP("addr add 172.20.2.3/24 dev eth0\nroute replace default via 172.20.2.2")))
+	_, client := serve(t)
+	testkit.Check(t, flushRuleset())
+	expectFirstOut(t, guest, router, ":631")
+	testkit.Check(t, client.Close())
+	expectFirstOut(t, guest, router, ":631")
+	testkit.Check(t, replace(new(nftables.Conn), bridgeFirewall, nil))
+	if on, _ := InForce(); on {
+		t.Error("it is on without the bridge's table")
+	}
+	testkit.Eventually(t, "the switch goes off", func() bool { return errors.Join(Block(), Unblock()) == nil })
+	expectFirstOut(t, guest, router, ":443")
+}
+
+func TestAGuestMayHaveAPublicAddress(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guest := attach(t, "box", 1)
+	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/all/forwarding", []byte("1"), 0))
+	ip(t, "addr add 2001:db8:88::1/64 dev box nodad")
+	testkit.Check(t, guest.IP("addr add 2001:db8:88::2/64 dev eth0 nodad\nroute add default via 2001:db8:88::1"))
+	serve(t)
+	c := dialFrom(t, guest, "tcp", fmt.Sprint("[2001:db8::1]:", ft.Serve(t, ft.Echo)))
+	ft.Send(t, c, "hello")
+	ft.Expect(t, c, "hello")
+}
+
+func TestRepliesPassAFirewallThatChecksTheWayBack(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	relay := attach(t, "wan", 2)
+	ip(t, "route replace default via 172.20.2.2")
+	testkit.Check(t, relay.IP("addr add 192.0.2.1/32 dev eth0"))
+	testkit.Check(t, relay.Do(func() error {
+		l, err := net.Listen("tcp", ":443")
+		t.Cleanup(func() { l.Close() })
+		return err
+	}))
+	testkit.Check(t, replace(new(nftables.Conn), &nftables.Table{Family: nftables.TableFamilyINet, Name: "other"}, []chain{
+		filter("rpfilter", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept, []rule{
+			drop("no way back", equals(make([]byte, 4), &expr.Fib{Register: 1, FlagSADDR: true, FlagMARK: true, FlagIIF: true, ResultOIF: true})),
+		}),
+	}))
+	serve(t)
+	c, err := (&net.Dialer{Control: Exempt, Timeout: ft.Timeout}).Dial("tcp", "192.0.2.1:443")
+	testkit.Check(t, err)
+	c.Close()
 }
 
 // witness tells of each association whether it is a guest's.
@@ -246,8 +315,8 @@ func TestANetworkThatLeasedUsAnAddressHasNoGuests(t *testing.T) {
 	attach(t, "box", 1)
 	ip(t, "link add cafe up type veth")
 	ip(t, "addr add 10.9.0.7/24 dev cafe valid_lft 600 preferred_lft 600")
-	if uplinks, _, err := interfaces(); err != nil || fmt.Sprint(uplinks) != "[lan cafe]" {
-		t.Errorf("the uplinks are %v, %v", uplinks, err)
+	if l, err := interfaces(); err != nil || fmt.Sprint(l.uplinks) != "[lan cafe]" {
+		t.Errorf("the uplinks are %v, %v", l.uplinks, err)
 	}
 }
 

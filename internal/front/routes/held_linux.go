@@ -21,15 +21,16 @@ type heldTable struct {
 	conn   *nftables.Conn
 	socket *netlink.Conn // under it
 	extra  []chain       // what only a running client needs
+	bridge bool          // bridgeHeld has been made too
 }
 
 var held = &nftables.Table{Family: nftables.TableFamilyINet, Name: "larchway_held"}
 
 func holdTable(extra ...chain) (*heldTable, error) {
 	h := &heldTable{extra: extra}
-	keep := func(socket *netlink.Conn) error { h.socket = socket; return nil }
+	keep := func(socket *netlink.Conn) error { h.socket = socket; return makeOwned(socket, held) }
 	var err error
-	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widen, makeOwned, keep)); err != nil {
+	if h.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widen, keep)); err != nil {
 		return nil, fmt.Errorf("a table that no other program can flush needs Linux 5.12: %w", err)
 	}
 	if err := h.mend(); err != nil {
@@ -38,11 +39,11 @@ func holdTable(extra ...chain) (*heldTable, error) {
 	return h, nil
 }
 
-// makeOwned makes the table, with a flag that package nftables cannot set.
-func makeOwned(socket *netlink.Conn) error {
+// makeOwned makes a table, with a flag that package nftables cannot set.
+func makeOwned(socket *netlink.Conn, table *nftables.Table) error {
 	const owner = 2 // NFT_TABLE_F_OWNER
 	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: []byte(held.Name + "\x00")},
+		{Type: unix.NFTA_TABLE_NAME, Data: []byte(table.Name + "\x00")},
 		{Type: unix.NFTA_TABLE_FLAGS, Data: binary.BigEndian.AppendUint32(nil, owner)},
 	})
 	if err != nil {
@@ -53,7 +54,7 @@ func makeOwned(socket *netlink.Conn) error {
 		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batch},
 		{
 			Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: netlink.Request | netlink.Acknowledge | netlink.Create},
-			Data:   append([]byte{byte(held.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
+			Data:   append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
 		},
 		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: netlink.Request}, Data: batch},
 	}); err == nil {
@@ -65,12 +66,35 @@ func makeOwned(socket *netlink.Conn) error {
 // mend follows the machine's interfaces.
 func (h *heldTable) mend() error {
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
-	want, err := chains()
-	if want = slices.Concat(want, h.extra); err != nil || holds(h.conn, held, want) {
+	want, err1 := chains()
+	bridged, err2 := bridgeChains()
+	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	h.conn.FlushTable(held)
-	if err = fill(h.conn, held, want); err != nil {
+	return errors.Join(h.refill(held, slices.Concat(want, h.extra)), h.mendBridged(bridged))
+}
+
+func (h *heldTable) mendBridged(want []chain) error {
+	if want == nil {
+		h.bridge = false
+		return replace(h.conn, bridgeHeld, nil)
+	}
+	if !h.bridge {
+		if err := makeOwned(h.socket, bridgeHeld); err != nil {
+			return err
+		}
+		h.bridge = true
+	}
+	return h.refill(bridgeHeld, want)
+}
+
+func (h *heldTable) refill(table *nftables.Table, want []chain) error {
+	if holds(h.conn, table, want) {
+		return nil
+	}
+	h.conn.FlushTable(table)
+	err := fill(h.conn, table, want)
+	if err != nil {
 		h.discardReplies()
 	}
 	return err

@@ -10,16 +10,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// interfaces returns the bridges, and the uplinks: those that lead to the Internet or
-// have a leased address, where any other host is a stranger. Hosts on the rest are the machine's guests.
-func interfaces() (uplinks, bridges []string, err error) {
+// A layout names the machine's interfaces by what they are for.
+type layout struct {
+	// uplinks lead to the Internet or have a leased address, so any other host on
+	// one is a stranger. Hosts on the rest are the machine's guests.
+	uplinks []string
+	bridges []string
+	ports   []string // of the bridges that are uplinks
+}
+
+func interfaces() (l layout, err error) {
 	links, err1 := whole(netlink.LinkList)
 	routes, err2 := whole(func() ([]netlink.Route, error) {
 		return netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
 	})
 	addrs, err3 := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, unix.AF_INET) })
 	if err := errors.Join(err1, err2, err3); err != nil {
-		return nil, nil, fmt.Errorf("listing interfaces and routes: %w", err)
+		return l, fmt.Errorf("listing interfaces and routes: %w", err)
 	}
 	outward := map[int]bool{}
 	for _, addr := range addrs {
@@ -37,13 +44,18 @@ func interfaces() (uplinks, bridges []string, err error) {
 	}
 	for _, link := range links {
 		if outward[link.Attrs().Index] {
-			uplinks = append(uplinks, link.Attrs().Name)
+			l.uplinks = append(l.uplinks, link.Attrs().Name)
 		}
 		if link.Type() == "bridge" {
-			bridges = append(bridges, link.Attrs().Name)
+			l.bridges = append(l.bridges, link.Attrs().Name)
+		}
+		if master := link.Attrs().MasterIndex; outward[master] && slices.ContainsFunc(links, func(m netlink.Link) bool {
+			return m.Attrs().Index == master && m.Type() == "bridge"
+		}) {
+			l.ports = append(l.ports, link.Attrs().Name)
 		}
 	}
-	return uplinks, bridges, nil
+	return l, nil
 }
 
 // leadsOut reports whether a route is a default one, half of that, or by a gateway to public addresses.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 
 	"github.com/google/nftables"
@@ -61,6 +62,22 @@ func fill(c *nftables.Conn, table *nftables.Table, chains []chain) error {
 	return nil
 }
 
+// replace gives a table these chains in one step, unless it has them. With none, it removes the table.
+func replace(c *nftables.Conn, table *nftables.Table, chains []chain) error {
+	_, err := c.ListTableOfFamily(table.Name, table.Family)
+	if errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	if chains == nil && err != nil || chains != nil && holds(c, table, chains) {
+		return nil
+	}
+	c.AddTable(table) // or deleting a missing one would be an error
+	if c.DelTable(table); chains != nil {
+		c.AddTable(table)
+	}
+	return fill(c, table, chains)
+}
+
 // holds reports whether a table is awake and has these chains, with their policies and rules and no more.
 func holds(c *nftables.Conn, table *nftables.Table, chains []chain) bool {
 	dormant := binary.NativeEndian.Uint32(binary.BigEndian.AppendUint32(nil, unix.NFT_TABLE_F_DORMANT)) // the library leaves flags in network order
@@ -105,13 +122,21 @@ func goesToPort(port uint16) []expr.Any {
 }
 
 func goesTo(p netip.Prefix) []expr.Any {
-	version, offset := byte(unix.NFPROTO_IPV4), uint32(16)
+	version := byte(unix.NFPROTO_IPV4)
 	if p.Addr().Is6() {
-		version, offset = unix.NFPROTO_IPV6, 24
+		version = unix.NFPROTO_IPV6
 	}
-	mask := net.CIDRMask(p.Bits(), p.Addr().BitLen())
+	return append(meta(expr.MetaKeyNFPROTO, version), destinationIn(p)...)
+}
+
+// destinationIn must follow a match on the version of IP.
+func destinationIn(p netip.Prefix) []expr.Any {
+	offset, mask := uint32(16), net.CIDRMask(p.Bits(), p.Addr().BitLen())
+	if p.Addr().Is6() {
+		offset = 24
+	}
 	size := uint32(len(mask))
-	return append(meta(expr.MetaKeyNFPROTO, version), equals(p.Addr().AsSlice(),
+	return equals(p.Addr().AsSlice(),
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: size},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: mask, Xor: make([]byte, size)})...)
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: mask, Xor: make([]byte, size)})
 }

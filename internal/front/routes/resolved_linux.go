@@ -20,16 +20,6 @@ import (
 // deviceResolver is that resolver's address. Any private one would do.
 var deviceResolver = netip.MustParseAddrPort("10.76.87.53:53")
 
-// Uplink returns a resolver of the real network, if systemd-resolved knows one.
-func Uplink() (netip.AddrPort, bool) {
-	for _, word := range setting(resolvedUplinks, "nameserver") {
-		if ip, err := netip.ParseAddr(word); err == nil && ip != deviceResolver.Addr() && !IsOwn(ip) && resolvedIsUsed() {
-			return netip.AddrPortFrom(ip, dnsPort), true
-		}
-	}
-	return netip.AddrPort{}, false
-}
-
 // inOtherNamespace reports whether we are away from the host's network. Our
 // device's number would then name some other device to its systemd-resolved.
 func inOtherNamespace() bool {
@@ -56,15 +46,24 @@ func (r *resolvedSteering) steer() error {
 	if slices.Equal(domains, r.told) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	for _, args := range [][]string{{"dns", Device, deviceResolver.Addr().String()}, domains, {"flush-caches"}} {
-		if out, err := exec.CommandContext(ctx, "resolvectl", args...).CombinedOutput(); err != nil {
-			return fmt.Errorf("systemd-resolved could look nothing up, since resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
+	// The device would inherit the machine's demands, and has no certificate or signatures.
+	for _, args := range [][]string{{"dnsovertls", Device, "no"}, {"dnssec", Device, "no"}, {"dns", Device, deviceResolver.Addr().String()}, domains, {"flush-caches"}} {
+		if _, err := resolvectl(args...); err != nil {
+			return fmt.Errorf("systemd-resolved could look nothing up, since %w", err)
 		}
 	}
 	r.told = domains
 	return nil
+}
+
+func resolvectl(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, "resolvectl", args...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("resolvectl %s failed: %w: %s", args[0], err, strings.TrimSpace(string(out)))
+	}
+	return string(out), nil
 }
 
 // resolvedIsUsed reports whether it runs, or programs are sent to it. Its files

@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -29,7 +30,7 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 	testkit.Check(t, new(resolvedSteering).steer())
 
 	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("# comment\nnameserver 10.76.87.53\nnameserver 192.168.7.1\nsearch lan\n"), 0o600))
-	if uplink, _ := Uplink(); uplink.String() != "192.168.7.1:53" {
+	if uplink := ReadScopes().For("a.test"); fmt.Sprint(uplink) != "[192.168.7.1:53]" {
 		t.Errorf("the uplink is %v", uplink)
 	}
 	if err := new(resolvedSteering).steer(); err == nil || !strings.Contains(err.Error(), "could look nothing up") {
@@ -39,7 +40,7 @@ func TestSystemdResolvedIsPointedAtTheDevice(t *testing.T) {
 	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte("#!/bin/sh\necho \"$@\" >>\"$0.log\"\n"), 0o700))
 	testkit.Check(t, new(resolvedSteering).steer())
 	calls, _ := os.ReadFile(filepath.Join(dir, "resolvectl.log"))
-	if want := "dns larchway0 10.76.87.53\ndomain larchway0 ~. ~lan\nflush-caches\n"; string(calls) != want {
+	if want := "dnsovertls larchway0 no\ndnssec larchway0 no\ndns larchway0 10.76.87.53\ndomain larchway0 ~. ~lan\nflush-caches\n"; string(calls) != want {
 		t.Errorf("resolvectl was told:\n%s", calls)
 	}
 }
@@ -57,5 +58,28 @@ func TestALaterSearchDomainIsSteeredAndAStoppedResolvedLeftAlone(t *testing.T) {
 	}
 	if calls, _ := os.ReadFile(filepath.Join(dir, "resolvectl.log")); string(calls) != "domain larchway0 ~. ~home\ndomain larchway0 ~. ~cafe\n" {
 		t.Errorf("resolvectl was told:\n%s", calls)
+	}
+}
+
+func TestANameIsAskedOfTheLinkThatServesItsDomain(t *testing.T) {
+	dir, _ := fakeResolved(t)
+	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("nameserver 192.0.2.1\nnameserver 10.76.87.53\nnameserver 192.168.7.1\n"), 0o600))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte(`#!/bin/sh
+[ $1 = status ] && echo "Current DNS Server: 192.168.7.1" && exit
+[ $1 = dns ] && echo "Global: 192.0.2.1#dns.test
+Link 2 (eth0): 192.168.7.1
+               fe80::1
+Link 3 (vpn0): 10.0.0.1:5353
+Link 4 (larchway0): 10.76.87.53" || echo "Global:
+Link 2 (eth0): lan
+Link 3 (vpn0): ~office.lan
+Link 4 (larchway0): ~. ~lan"`), 0o700))
+	scopes := ReadScopes()
+	for name, want := range map[string]string{
+		"a.test": "[192.168.7.1:53 192.0.2.1:53]", "Printer.LAN.": "[192.168.7.1:53 [fe80::1%eth0]:53]", "a.office.lan": "[10.0.0.1:5353]",
+	} {
+		if got := fmt.Sprint(scopes.For(name)); got != want {
+			t.Errorf("%s is asked of %s", name, got)
+		}
 	}
 }

@@ -128,7 +128,9 @@ func (f family) rules() []*netlink.Rule {
 		local.Dst = ipNet(p.Addr(), p.Bits())
 		rules = append(rules, local)
 	}
-	return append(rules, rest)
+	replies := f.localRule() // to a guest, whose address may be a public one
+	replies.IifName = Device
+	return append(rules, replies, rest)
 }
 
 func (f family) jumpRules() []*netlink.Rule {

@@ -37,8 +37,8 @@ func Blocked() bool { return false }
 // Exempt always fails on this system.
 func Exempt(network, address string, socket syscall.RawConn) error { return errUnsupported }
 
-// Uplink knows of no resolver on this system.
-func Uplink() (netip.AddrPort, bool) { return netip.AddrPort{}, false }
+// ReadScopes knows of no resolver on this system.
+func ReadScopes() Scopes { return nil }
 
 // Meant returns what it is given on this system.
 func Meant(seen netip.AddrPort) netip.AddrPort { return seen }

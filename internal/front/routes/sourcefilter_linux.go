@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 )
 
 // Strict reverse-path filtering would drop every packet from a relay, because
@@ -20,6 +21,19 @@ const (
 	filterNote  = "rp_filter_was_"
 	looseFilter = "2"
 )
+
+// markingChains mark the replies to the client's own packets, for a firewall that does
+// such filtering itself, as firewalld does for IPv6.
+func markingChains() []chain {
+	out := filter("mark_flows", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
+		accept("the client's own", isMarked(), []expr.Any{&expr.Ct{Key: expr.CtKeyMARK, Register: 1, SourceRegister: true}}),
+	})
+	in := filter("mark_replies", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept, []rule{
+		accept("replies to those", equals(markBytes, &expr.Ct{Key: expr.CtKeyMARK, Register: 1}), []expr.Any{&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true}}),
+	})
+	in.Priority = nftables.ChainPriorityMangle
+	return []chain{out, in}
+}
 
 // loosenFilter has keep store the note, if there is one, and then makes a strict filter loose.
 // It returns the old value. Pass that to the next call, in case the firewall has lost it.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,4 +71,22 @@ func TestARunningClientTakesANewLink(t *testing.T) {
 	if saved := must(os.ReadFile(filepath.Join(client.StateDir, "invite"))); string(saved) != string(link) {
 		t.Error("the link that is remembered is not the last good one")
 	}
+}
+
+func TestALinkThatIsRefusedAfterARestartGivesWayToTheOldOne(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	bed, client := bedtest.Start(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 1, Attachment: testbed.Sockets}})
+	dead := must(bed.Operate(ctx, "user", "add", bed.Net, "--name", "ended"))
+	must(bed.Operate(ctx, "user", "revoke", bed.Net, "--name", "ended"))
+	must(client.AwaitEvent(ctx, report.SessionStarted, 1))
+	testkit.Check(t, bed.Relays[0].Pause())
+	must(client.Host.Output(ctx, client.Binary, "relink", "--state", client.StateDir, string(dead)))
+	testkit.Check(t, errors.Join(client.Stop(ctx), bed.Relays[0].Resume(), client.Start()))
+	must(client.AwaitEvent(ctx, report.SessionStarted, 2))
+	testkit.Eventually(t, "the old link is remembered", func() bool {
+		return string(must(os.ReadFile(filepath.Join(client.StateDir, "invite")))) == string(must(os.ReadFile(client.File)))
+	})
 }

@@ -1,0 +1,67 @@
+package routes
+
+import (
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// ReadScopes returns the resolvers of the real network that systemd-resolved knows, if it is used.
+// Those that it has settled on come first.
+func ReadScopes() Scopes {
+	if !resolvedIsUsed() {
+		return nil
+	}
+	scopes := Scopes{}
+	scopes.add("", "", setting(resolvedUplinks, "nameserver"))
+	servers := byLink("dns")
+	for link, domains := range byLink("domain") {
+		for _, domain := range domains {
+			if link != Device {
+				scopes.add(strings.ToLower(strings.Trim(domain, "~.")), link, servers[link])
+			}
+		}
+	}
+	status, _ := resolvectl("status")
+	inUse := Scopes{}
+	for _, match := range currentLine.FindAllStringSubmatch(status, -1) {
+		inUse.add("", "", match[1:])
+	}
+	for _, servers := range scopes {
+		slices.SortStableFunc(servers, func(a, b netip.AddrPort) int { return slices.Index(inUse[""], b) - slices.Index(inUse[""], a) })
+	}
+	return scopes
+}
+
+var currentLine = regexp.MustCompile(`Current DNS Server: (\S+)`)
+
+// add takes servers as resolvectl writes them, such as 192.0.2.1:5353#name.
+func (s Scopes) add(domain, link string, servers []string) {
+	for _, word := range servers {
+		word, _, _ = strings.Cut(word, "#")
+		server, err := netip.ParseAddrPort(word)
+		if ip, bare := netip.ParseAddr(word); bare == nil {
+			server, err = netip.AddrPortFrom(ip, dnsPort), nil
+		}
+		if ip := server.Addr(); link != "" && ip.IsLinkLocalUnicast() {
+			server = netip.AddrPortFrom(ip.WithZone(link), server.Port())
+		}
+		if err == nil && server != deviceResolver && !IsOwn(server.Addr()) && !slices.Contains(s[domain], server) {
+			s[domain] = append(s[domain], server)
+		}
+	}
+}
+
+// linkLine matches "Global: ..." and "Link 2 (eth0): ...", with the indented lines that go on from it.
+var linkLine = regexp.MustCompile(`(?m)^(?:Global|Link \d+ \((.*)\)):(.*(?:\n .*)*)`)
+
+// byLink returns the words of a setting by interface. The global ones have no name.
+func byLink(setting string) map[string][]string {
+	out, _ := resolvectl(setting) // steering has reported a failure
+	words := map[string][]string{}
+	for _, match := range linkLine.FindAllStringSubmatch(out, -1) {
+		words[match[1]] = strings.Fields(match[2])
+	}
+	return words
+}

@@ -1,0 +1,16 @@
+# What a real systemd-resolved showed
+
+**Found by** an independent tester of the clients, a model, who was the first to run it.
+
+| Case | How it showed | Cause | Fix |
+|---|---|---|---|
+| `tun-resolved-strict-dot` | With `DNSOverTLS=yes`, no name resolved | The device inherited that demand | It is turned off for the device, and DNSSEC too, since stand-ins have no signatures |
+| `tun-resolved-split-dns` | `printer.lan` was asked of a public resolver | A direct name always went to the first resolver of its list | It goes to the link that serves its domain |
+| `tun-resolved-first-resolver-only` | No direct name resolved if that first one was dead | The same | The one in use comes first, and one that fails goes last |
+| `tun-alias-fills-cache` | A blocked name became reachable | An alias of it had no rule, and the cache kept the whole chain | A chain with any name that has a rule is flattened |
+
+**Lost.** Letting systemd-resolved ask for direct names itself: its sockets have no mark, and excusing them would let every name out. Its D-Bus interface: a new library, for what `resolvectl` prints.
+
+**Cost.** Three runs of `resolvectl` in each 3 s that has a direct look-up. Under `--tun`, systemd-resolved checks no signatures, and a direct name is asked for without TLS.
+
+**Tests.** `TestSystemdResolvedIsPointedAtTheDevice`, `TestANameIsAskedOfTheLinkThatServesItsDomain`, `TestAResolverThatDoesNotAnswerYieldsToTheNext`, `TestAnAliasPutsNoNameWithARuleInACache`.

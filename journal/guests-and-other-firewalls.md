@@ -1,0 +1,18 @@
+# Bridged guests leaked, and routed ones and firewalld's machines had no service
+
+**Found by** an independent tester of the clients, a model.
+
+| Case | How it showed | Cause | Fix |
+|---|---|---|---|
+| `tun-bridged-guest-leaks` | A guest bridged to the uplink went in the clear, while the kill switch said `on` | Its frames never meet a route or an `inet` hook | A table of the `bridge` family keeps it to the local network |
+| `tun-guest-global-ipv6` | A guest with a public address timed out | Replies to it were routed back into the device | What comes from the device takes the main table's specific routes, though never to an uplink |
+| `tun-firewalld-ipv6` | No session over IPv6 | That firewall drops a packet whose way back is another interface, and replies had no mark | The mark is kept with the connection, and put on its replies |
+
+| Lost | Why |
+|---|---|
+| Tunnelling a bridged guest | Its gateway is the router. Taking its frames over would also take those of a second machine behind the bridge. |
+| Marking every packet that comes in | With `tcp_fwmark_accept`, a stranger's connection would then pass the kill switch. |
+
+**Cost.** A bridged guest is offline under `--tun`, and must be put behind NAT. A macvlan guest, or one that has a device of its own, passes no hook of the machine's, and is another machine.
+
+**Tests.** `TestAGuestThatIsBridgedToTheUplinkIsKeptIn`, `TestAGuestMayHaveAPublicAddress`, `TestRepliesPassAFirewallThatChecksTheWayBack`.
