@@ -8,6 +8,7 @@
 | `acme-no-certificate-looks-ok` | It was `ok`, and went into links, though every handshake failed | Nobody asked the site | It is `behind`, with the cause, and `/healthz` fails, as it now does for a wrong pin | `TestARelayThatHasYetToGetACertificateIsNotOK` |
 | `busy-spare-forgets-burn`, `killed-hook-forgets-burn` | A burned relay stayed for good after one attempt that restarted it | The verdict was stored after the attempt | It is stored before | `TestARelayIsStillBurnedAfterItsSpareWasTaken` |
 | `clock-back-after-month-end` | Seconds of a clock in the month before barred an account, and then forgave its use | Any return to a month passed for the end of [a wrong clock](lost-usage.md) | Only a return to within 48 hours of where the meter left it does | `TestAClockThatFallsBackIntoTheLastMonthNeitherAddsNorForgivesUse` |
+| none | A new secret or a move ended a relay whose `site-dir` or `cert-file` was missing at that moment | It closed before it knew that it could open again | It opens the site first, and tries again every 10 s | `TestARelayWhoseSiteIsMissingForAWhileRunsOnAndThenTakesItsNewSecret` |
 | none | deploy.sh refused the machine of a node that had lost its id and was added again, or left the old one running | Such a node is not retired, since the id is in use | The script knows its files by their revisions, stops it, and deletes its rules | `TestANodeThatLostItsIDCanBeAddedAgain`, `TestANodeThatLostItsIDMakesWayOnItsMachine` |
 
 **Options that lost.** A name and an id do not tell an ousted node from the true holder, which two copies of a folder may well have given the same name.

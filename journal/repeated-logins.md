@@ -11,6 +11,7 @@ Tests: `TestALoginIsNotRepeatedAfterARestartOrAnUpgrade`, `TestStoredLoginsAreBo
 A certificate is refused if it has expired both by that and by the device's clock (`TestACertificateThatExpiredBeforeTheRelaysRecordIsRefused`).
 One that has expired since the latest record still passes. To the client that is the same as a good certificate and a clock that is ahead, and refusing
 would leave such a user offline for good. `TestACertificateThatExpiredSinceIsRefused` is marked as a known issue.
+A time from the exits cannot decide it, since that would come through the very carrier that is in doubt.
 
 **A login that found no room** at a full or draining relay went on to the `--site-proxy` site with its cookie, which an independent tester of the edge, a model, had suspected.
 The cookie and the carrier's subprotocols are now removed. A repeat keeps them, since it must be treated as any stranger's request is. No cost. Test: `TestALoginThatFindsNoRoomIsKeptFromTheSite`.

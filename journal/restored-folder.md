@@ -32,6 +32,11 @@ exits refuse, and 1.5 million rows at each. Refusing every command until an exit
 **Limits.** Accounts issued after the backup stay unknown by name (`TestARestoredFolderKnowsLaterAccountsByName`). A backup all of
 whose exits are gone finds the fleet only through a later node's file.
 
+No fix covers every such account, since one that is issued while no exit is told exists only in the lost folder and in its link. Two partial ones were weighed, and not built.
+An id that follows from the name needs no record, but the folder could not tell a later account from a mistyped name, and would report both as revoked; `user add` would give
+a second person the first one's account. A keyed tag of the name in each id, with every id enrolled at the exits, would do for accounts issued online. It gives
+every exit the list of all accounts, 18 MB for 1.5 million, to fetch before it admits anybody, and still restores neither names nor terms.
+
 **Cost.** `user add`, `user bulk`, `node add` and `node bulk` now call the exits: up to 3 s if none answers, 0.5 s if one is silent, and
 nothing with `--offline`. Clients may hear of a relay before it runs. `nodes.log` may hold entries with no seed, which 14d9d8e cannot read.
 

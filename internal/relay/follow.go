@@ -54,13 +54,14 @@ func (m *mover) try(record *fleet.Record, since time.Time) error {
 	return err
 }
 
-// retry tries an address again that the relay could not take, and meanwhile keeps off the
+// retry tries again a record that the relay could not serve. If that has another address, it meanwhile keeps off the
 // trunks, which may be another machine's. Its clients first have the drain time to learn where it is.
 func (m *mover) retry() {
 	f := m.failed.Load()
 	elsewhere := f != nil && f.record.Relay.Addr != m.cfg.Node.Addr()
-	if elsewhere && (errors.Is(f.err, syscall.EADDRNOTAVAIL) || time.Since(f.tried) > retryGap) {
-		elsewhere = m.try(f.record, f.since) != nil
+	curable := elsewhere || f != nil && errors.Is(f.err, errSite)
+	if curable && (errors.Is(f.err, syscall.EADDRNOTAVAIL) || time.Since(f.tried) > retryGap) {
+		elsewhere = m.try(f.record, f.since) != nil && elsewhere
 	}
 	if r := m.relay; r != nil {
 		r.withdraw(elsewhere && (len(r.forwarder.open()) == 0 || time.Since(f.since) > r.node.DrainTime))

@@ -153,6 +153,9 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		if err := checkLocal(node.BindAddr().Addr()); err != nil {
 			return err
 		}
+		if err := old.checkSite(m.cfg.StateDir); err != nil {
+			return err
+		}
 		if err := m.cfg.Process.Sockets().Keep(); err != nil {
 			m.cfg.Process.Sockets().Drop()
 			return err

@@ -159,3 +159,28 @@ func TestARelayKnowsThatItHasRunAtItsAddressBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayWhoseSiteIsMissingForAWhileRunsOnAndThenTakesItsNewSecret(t *testing.T) {
+	a, settings := withSilentExit(t), nodefile.Defaults(fleet.RoleRelay)
+	settings.SiteDir = t.TempDir()
+	addr := netip.MustParseAddrPort(lease.For(t).Prefix() + "1:17443")
+	node := testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr, Settings: &settings}, ""))
+	m := newMover(Config{Node: node, StateDir: t.TempDir()})
+	testkit.Check(t, m.start(node))
+	first := m.relay
+	defer func() { m.current.Load().Close() }()
+	later := testkit.Must(a.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.NewSecret = true
+		return nil
+	})).Record
+	testkit.Check(t, os.Remove(settings.SiteDir))
+	m.heard.Store(later)
+	if testkit.Check(t, m.review(t.Context())); m.relay != first {
+		t.Error("it has dropped its carriers")
+	}
+	testkit.Check(t, os.Mkdir(settings.SiteDir, 0o700))
+	m.failed.Load().tried = time.Now().Add(-retryGap)
+	if testkit.Check(t, m.review(t.Context())); !accepts(t.Context(), later.Relay) {
+		t.Error("it does not serve its new secret")
+	}
+}

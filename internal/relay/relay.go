@@ -193,6 +193,20 @@ func (r *Relay) publicConfig(stateDir string) endpoint.Config {
 	}
 }
 
+var errSite = errors.New("its site cannot be opened again")
+
+// checkSite fails if a relay that took r's place could not read the site's files.
+func (r *Relay) checkSite(stateDir string) error {
+	config := r.publicConfig(stateDir).Site
+	config.Shares = nil
+	site, err := cover.Open(config)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errSite, err)
+	}
+	site.Close()
+	return nil
+}
+
 // explainBind adds the remedy to the two errors that a first start often meets.
 func explainBind(err error) error {
 	var op *net.OpError
