@@ -13,6 +13,9 @@ Found by independent testers of upgrades and of the operator's tools, both model
 A file from before a change of pool is as new as any by its relays' records, and an exit has no signed date to give the client that is smaller than a whole amendment.
 So such a file is still taken, but takes nothing away.
 
+`mirror-rollback` takes from 84 to 224 s (ten runs, all passing). After its outage the client knows 16 relays of which 12 stay blocked, and searches them at one dial in 16 s, the least tried
+first. Preferring the latest list would not help: those relays would then be the ones that had failed in the outage.
+
 **Cost.** A client may keep dead relays until its next list, and is sent that list again in each session meanwhile. No change on the wire.
 
 **Tests.** `TestAListDisplacesRelaysOnlyIfOneOfItsOwnWorks`, `TestARelayThatIsNeverHeardIsDown`, `TestALinkHasSubstitutesForRelaysThatNoExitHasHeard`, `TestCarriersThatNoRelayAcceptsLeadToTheMirror`, `TestAQueryGoesOnPastARelayThatKnowsNoBetter`.
