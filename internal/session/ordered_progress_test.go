@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/model"
 	"larchway.example/larchway/internal/lab/traffic"
 	"larchway.example/larchway/internal/session"
@@ -155,5 +156,21 @@ func TestOrderedLonePathCarriesNewBytesWhileReceiptsAreHeldUp(t *testing.T) {
 				t.Errorf("%s: with the way %s held, the reader waited %v", network, back, longest)
 			}
 		}
+	}
+}
+
+// What was on its way at the old rate must first cross at the new one.
+func TestOrderedStreamsMoveWhenTheLinkSlowsManyTimesOver(t *testing.T) {
+	testkit.KnownIssue(t, "on tls, streams can stand for over 5 s when a busy link suddenly becomes 20 or more times slower")
+	w := world(t, "clean", 1)
+	p := w.ConnectBy(session.Ordered, 1)
+	p.Transfer(false)
+	w.Run(10 * time.Second)
+	fault(t, w, "throttle rate=64k for=1m")
+	w.Run(200 * time.Millisecond)
+	var longest time.Duration
+	ask(w, p, 100, &longest)
+	if w.Run(20 * time.Second); longest > 5*time.Second {
+		t.Errorf("a stream waited %v", longest)
 	}
 }

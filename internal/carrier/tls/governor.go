@@ -23,6 +23,9 @@ const (
 	// trickle on, since only a later segment shows TCP that one was lost.
 	paceGain, overdraftGain = 1.15, 0.4
 	maxDebt                 = time.Second
+	// Nothing can be taken back from TCP, and a link that has slowed takes long over it. So with so many
+	// windows and segments in it, and more by the link's own loss, one segment follows in each round trip.
+	overfullShare, spareSegments, lossShare = 1.1, 2, 4
 	// The queue is kept at so long and so many segments. A slower connection
 	// thus bears more of it, and where two share a link the faster yields.
 	targetQueue, targetSegments = 8 * time.Millisecond, 1
@@ -69,14 +72,15 @@ type reading struct {
 //
 // The zero value holds nothing back until it has had a reading.
 type governor struct {
-	window  float64 // bytes a round trip, resends included
-	pace    float64 // bytes a second: the window over the latest round trip
-	tooMuch float64 // the window that last met a queue or a policer; 0 before that
-	pacer   rate.Pacer
-	lossy   bool
-	busy    int // rises in rounds in which the window held the writer back, and falls in others
-	queued  int // rounds in a row with a queue
-	calm    int // rounds of growth since the last queue
+	window   float64 // bytes a round trip, resends included
+	pace     float64 // bytes a second: the window over the latest round trip
+	tooMuch  float64 // the window that last met a queue or a policer; 0 before that
+	pacer    rate.Pacer
+	lossy    bool
+	overfull bool // at the last reading, TCP held well over the window
+	busy     int  // rises in rounds in which the window held the writer back, and falls in others
+	queued   int  // rounds in a row with a queue
+	calm     int  // rounds of growth since the last queue
 
 	readAt time.Duration
 	last   reading
@@ -107,7 +111,8 @@ func (g *governor) wait(now time.Duration) time.Duration {
 	if g.pace == 0 {
 		return 0
 	}
-	if g.lossy && g.backedUp(now) {
+	if stopped := g.overfull && now-g.wroteAt < max(g.last.rtt, g.roundTrip()); stopped || g.lossy && g.backedUp(now) {
+		g.round.held = g.round.held || stopped
 		return max(g.readAt+g.roundTrip()/readingsPerRound-now, time.Millisecond)
 	}
 	ahead := now + g.roundTrip() // a burst of short flights leaves at once
@@ -134,6 +139,8 @@ func (g *governor) batch() int {
 	switch {
 	case g.pace == 0:
 		return maxBundle
+	case g.overfull:
+		return g.last.segment - recordOverhead
 	case !g.lossy, g.last.segment < safeSegment4: // or each full record would end in a runt
 		return max(4*g.last.segment, int(g.pace/250))
 	}
@@ -232,6 +239,9 @@ func (g *governor) observe(now time.Duration, r reading) {
 		g.dipIfDue(now, g.roundTrip(), queues, queues && g.foreign < targetQueue/2 && g.window > g.dipWindow/2)
 	}
 	g.pace = g.limit() / (g.roundTrip() + g.queue(r.rtt)).Seconds()
+	// At heavy loss, holes and fades look the same.
+	g.overfull = float64(r.inFlight+r.unsent-spareSegments*r.segment) > g.window*(overfullShare+lossShare*g.lasting.Value) &&
+		(g.overfull || g.lasting.Weight > 0 && g.lasting.Value < littleLoss)
 }
 
 func (g *governor) endRound(now time.Duration, t tally) {

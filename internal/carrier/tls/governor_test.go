@@ -226,3 +226,37 @@ func TestGovernorSpeedsUpThoughItsBackgroundIsTooLow(t *testing.T) {
 		t.Errorf("6 s after a throttle was lifted the pace is %.0f", g.pace)
 	}
 }
+
+// All that TCP is given must cross the slow link before anything that is written later.
+func TestGovernorWritesLittleMoreOnceALinkHasSlowed(t *testing.T) {
+	const slowAt, rate, slowRate = 10 * time.Second, 500e3, 16e3
+	var (
+		g    governor
+		r    = reading{rtt: testRTT, minRTT: testRTT, segment: testSegment, window: 1 << 20}
+		line [][2]time.Duration // when each segment left, and when it is acknowledged
+		free time.Duration
+		held int
+	)
+	for now := time.Millisecond; now < slowAt+stalled; now += time.Millisecond {
+		for ; len(line) > 0 && line[0][1] <= now; line = line[1:] {
+			r.delivered, r.outstanding, r.inFlight = r.delivered+1, r.outstanding-1, r.inFlight-testSegment
+			r.rtt += (now - line[0][0] - r.rtt) / 8
+		}
+		if g.due(now) {
+			g.observe(now, r)
+		}
+		speed := slowRate
+		if now < slowAt {
+			speed, held = rate, r.inFlight
+		}
+		for g.pace > 0 && g.wait(now) == 0 {
+			g.wrote(now, testSegment)
+			free = max(free, now) + time.Duration(testSegment/speed*float64(time.Second))
+			line = append(line, [2]time.Duration{now, free + testRTT})
+			r.outstanding, r.inFlight = r.outstanding+1, r.inFlight+testSegment
+		}
+	}
+	if float64(held) < rate*testRTT.Seconds() || r.inFlight > held*3/2 {
+		t.Errorf("TCP held %d bytes before, and %d after", held, r.inFlight)
+	}
+}
