@@ -9,8 +9,11 @@
 | `tun-resolved-first-resolver-only` | No direct name resolved if that first one was dead | The same | The one in use comes first, and one that fails goes last |
 | `tun-alias-fills-cache` | A blocked name became reachable | An alias of it had no rule, and the cache kept the whole chain | A chain with any name that has a rule is flattened |
 
+A reviewer, a model, showed that the first form of this fix asked the provider's resolver even where `Domains=~.` had chosen another (`tun-resolved-ignores-chosen-resolver`), and never left one that
+refused (`tun-resolved-last-link-wins`). Now those that claim all names are the only ones asked, and a refusal counts as a failure.
+
 **Lost.** Letting systemd-resolved ask for direct names itself: its sockets have no mark, and excusing them would let every name out. Its D-Bus interface: a new library, for what `resolvectl` prints.
 
 **Cost.** Three runs of `resolvectl` in each 3 s that has a direct look-up. Under `--tun`, systemd-resolved checks no signatures, and a direct name is asked for without TLS.
 
-**Tests.** `TestSystemdResolvedIsPointedAtTheDevice`, `TestANameIsAskedOfTheLinkThatServesItsDomain`, `TestAResolverThatDoesNotAnswerYieldsToTheNext`, `TestAnAliasPutsNoNameWithARuleInACache`.
+**Tests.** `TestSystemdResolvedIsPointedAtTheDevice`, `TestANameIsAskedOfTheLinkThatServesItsDomain`, `TestAResolverThatIsSilentOrRefusesYieldsToTheNext`, `TestAnAliasPutsNoNameWithARuleInACache`.

@@ -24,7 +24,7 @@ stops when the open streams have finished or the drain time is over. A second
 signal stops it at once. To change the program, see "larchway upgrade".
 
 The flags after --state override the settings in the file.`,
-		Example: "  larchway exit --config e1.toml --state /var/lib/larchway/e1",
+		Example: "  larchway exit --config e1.toml --state /var/lib/larchway-exit-e1",
 	}
 	settings := []string{"listen", "metrics", "drain-time", "memory", "max-sessions", "resolver", "start-alone"}
 	root.AddCommand(nodeCommand(cmd, fleet.RoleExit, settings, func(ctx context.Context, node *nodefile.Node, c upgrade.Config, p *upgrade.Process) error {

@@ -25,7 +25,7 @@ relays, and stops when they have or when the drain time is over. A second
 signal stops it at once. To change the program, see "larchway upgrade".
 
 The flags after --state override the settings in the file.`,
-		Example: "  larchway relay --config r1.toml --state /var/lib/larchway/r1",
+		Example: "  larchway relay --config r1.toml --state /var/lib/larchway-relay-r1",
 	}
 	settings := []string{"listen", "metrics", "drain-time", "max-carriers"}
 	root.AddCommand(nodeCommand(cmd, fleet.RoleRelay, settings, func(ctx context.Context, node *nodefile.Node, c upgrade.Config, p *upgrade.Process) error {

@@ -23,8 +23,8 @@ behind the new one until its streams, UDP flows and tls carriers have ended,
 which "larchway fleet status" shows. The node keeps its process id.
 
 A new address, or a change to a file that systemd has copied, needs a restart.`,
-		Example: `  larchway upgrade --state /var/lib/larchway/e1
-  larchway upgrade --state /var/lib/larchway/e1 --finish`,
+		Example: `  larchway upgrade --state /var/lib/larchway-exit-e1
+  larchway upgrade --state /var/lib/larchway-exit-e1 --finish`,
 		Args: cobra.NoArgs,
 	}
 	var request upgrade.Request

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/net/dns/dnsmessage"
+
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
@@ -105,7 +107,7 @@ func (r *resolvers) failed(server netip.AddrPort) {
 	r.failures.Put(server, time.Now(), keptUpstreams)
 }
 
-// A watchedQuery tells when no answer comes. It is still a net.PacketConn, by which a net.Resolver knows UDP.
+// A watchedQuery tells when it meets silence or a refusal. It is still a net.PacketConn, by which a net.Resolver knows UDP.
 type watchedQuery struct {
 	*net.UDPConn
 	failed func()
@@ -113,7 +115,7 @@ type watchedQuery struct {
 
 func (q watchedQuery) Read(p []byte) (int, error) {
 	n, err := q.UDPConn.Read(p)
-	if err != nil {
+	if head, _ := new(dnsmessage.Parser).Start(p[:n]); err != nil || head.RCode == dnsmessage.RCodeRefused {
 		q.failed()
 	}
 	return n, err

@@ -2,34 +2,40 @@ package daemon
 
 import (
 	"net"
-	"net/netip"
 	"testing"
 	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front/routes"
 )
 
-func TestAResolverThatDoesNotAnswerYieldsToTheNext(t *testing.T) {
-	var servers []netip.AddrPort
+func TestAResolverThatIsSilentOrRefusesYieldsToTheNext(t *testing.T) {
+	var servers []*net.UDPConn
+	scopes := routes.Scopes{}
 	for range 2 {
-		silent := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-		defer silent.Close()
-		servers = append(servers, silent.LocalAddr().(*net.UDPAddr).AddrPort())
+		server := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		defer server.Close()
+		servers, scopes[""] = append(servers, server), append(scopes[""], server.LocalAddr().(*net.UDPAddr).AddrPort())
 	}
-	r := resolvers{readScopes: func() routes.Scopes { return routes.Scopes{"": servers} }}
+	r := resolvers{readScopes: func() routes.Scopes { return scopes }}
+	const silence = dnsmessage.RCode(15)
 	for i, step := range []struct {
-		want  int
-		fails bool
-	}{{0, false}, {0, true}, {1, false}, {1, true}, {0, false}} {
+		asked int
+		reply dnsmessage.RCode
+	}{{0, dnsmessage.RCodeNameError}, {0, silence}, {1, dnsmessage.RCodeSuccess}, {1, dnsmessage.RCodeRefused}, {0, silence}} {
 		c := testkit.Must(r.dial(t.Context(), "udp", "127.0.0.53:53"))
-		if _, isUDP := c.(net.PacketConn); !isUDP || c.RemoteAddr().String() != servers[step.want].String() {
+		if _, isUDP := c.(net.PacketConn); !isUDP || c.RemoteAddr().String() != scopes[""][step.asked].String() {
 			t.Fatalf("query %d went to %v", i, c.RemoteAddr())
 		}
-		if step.fails {
+		if step.reply == silence {
 			_ = c.SetDeadline(time.Now().Add(20 * time.Millisecond))
-			_, _ = c.Read(make([]byte, 1))
+		} else {
+			reply := dnsmessage.Message{Header: dnsmessage.Header{Response: true, RCode: step.reply}}
+			testkit.Must(servers[step.asked].WriteTo(testkit.Must(reply.Pack()), c.LocalAddr()))
 		}
+		_, _ = c.Read(make([]byte, 512))
 		c.Close()
 	}
 }

@@ -63,23 +63,30 @@ func TestALaterSearchDomainIsSteeredAndAStoppedResolvedLeftAlone(t *testing.T) {
 
 func TestANameIsAskedOfTheLinkThatServesItsDomain(t *testing.T) {
 	dir, _ := fakeResolved(t)
-	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("nameserver 192.0.2.1\nnameserver 10.76.87.53\nnameserver 192.168.7.1\n"), 0o600))
+	testkit.Check(t, os.WriteFile(resolvedUplinks, []byte("nameserver 192.0.2.9\nnameserver 192.0.2.1\nnameserver 10.76.87.53\nnameserver 192.168.7.1\n"), 0o600))
 	testkit.Check(t, os.WriteFile(filepath.Join(dir, "resolvectl"), []byte(`#!/bin/sh
-[ $1 = status ] && echo "Current DNS Server: 192.168.7.1" && exit
-[ $1 = dns ] && echo "Global: 192.0.2.1#dns.test
+case $1 in
+status) echo "Current DNS Server: 192.0.2.1#dns.test
+Current DNS Server: 192.168.7.1";;
+dns) echo "Global: 192.0.2.9 192.0.2.1#dns.test
 Link 2 (eth0): 192.168.7.1
                fe80::1
 Link 3 (vpn0): 10.0.0.1:5353
-Link 4 (larchway0): 10.76.87.53" || echo "Global:
+Link 4 (larchway0): 10.76.87.53";;
+domain) echo "Global: $GLOBAL
 Link 2 (eth0): lan
 Link 3 (vpn0): ~office.lan
-Link 4 (larchway0): ~. ~lan"`), 0o700))
-	scopes := ReadScopes()
-	for name, want := range map[string]string{
-		"a.test": "[192.168.7.1:53 192.0.2.1:53]", "Printer.LAN.": "[192.168.7.1:53 [fe80::1%eth0]:53]", "a.office.lan": "[10.0.0.1:5353]",
+Link 4 (larchway0): ~. ~lan";;
+esac`), 0o700))
+	for _, tc := range []struct{ global, name, want string }{
+		{"", "a.test", "[192.0.2.1:53 192.168.7.1:53 192.0.2.9:53]"},
+		{"~.", "a.test", "[192.0.2.1:53 192.0.2.9:53]"},
+		{"~.", "Printer.LAN.", "[192.168.7.1:53 [fe80::1%eth0]:53]"},
+		{"", "a.office.lan", "[10.0.0.1:5353]"},
 	} {
-		if got := fmt.Sprint(scopes.For(name)); got != want {
-			t.Errorf("%s is asked of %s", name, got)
+		t.Setenv("GLOBAL", tc.global)
+		if got := fmt.Sprint(ReadScopes().For(tc.name)); got != tc.want {
+			t.Errorf("%+v: it is asked of %s", tc, got)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package routes
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -13,23 +15,25 @@ func ReadScopes() Scopes {
 	if !resolvedIsUsed() {
 		return nil
 	}
-	scopes := Scopes{}
-	scopes.add("", "", setting(resolvedUplinks, "nameserver"))
-	servers := byLink("dns")
-	for link, domains := range byLink("domain") {
-		for _, domain := range domains {
+	scopes, servers, domains := Scopes{}, byLink("dns"), byLink("domain")
+	for _, link := range slices.Sorted(maps.Keys(domains)) {
+		for _, domain := range domains[link] {
 			if link != Device {
 				scopes.add(strings.ToLower(strings.Trim(domain, "~.")), link, servers[link])
 			}
 		}
+	}
+	if len(scopes[""]) == 0 { // nobody has claimed all names with "~."
+		scopes.add("", "", setting(resolvedUplinks, "nameserver"))
 	}
 	status, _ := resolvectl("status")
 	inUse := Scopes{}
 	for _, match := range currentLine.FindAllStringSubmatch(status, -1) {
 		inUse.add("", "", match[1:])
 	}
+	rank := func(server netip.AddrPort) uint { return uint(slices.Index(inUse[""], server)) } // the rest come last
 	for _, servers := range scopes {
-		slices.SortStableFunc(servers, func(a, b netip.AddrPort) int { return slices.Index(inUse[""], b) - slices.Index(inUse[""], a) })
+		slices.SortStableFunc(servers, func(a, b netip.AddrPort) int { return cmp.Compare(rank(a), rank(b)) })
 	}
 	return scopes
 }
