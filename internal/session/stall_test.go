@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/lab/model"
+	"larchway.example/larchway/internal/lab/traffic"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -201,5 +202,23 @@ func TestAFetchOutlastsAFade(t *testing.T) {
 	w.Run(21 * time.Minute)
 	if most := waits.Percentile(0.97); most > 740*time.Millisecond {
 		t.Errorf("97 in 100 fetches took up to %v", most)
+	}
+}
+
+// At a crawl, what was lost in the flood before it must not pass for a flood now.
+func TestAnUploadSpeedsUpSoonAfterAThrottleHasEnded(t *testing.T) {
+	for seed := range uint64(20) {
+		w := world(t, "lossy,burst=20ms", seed)
+		p := w.Connect(1)
+		var longest time.Duration
+		w.Every(time.Second, 30*time.Second, func() { ask(w, p, traffic.FetchSize, &longest) })
+		w.Run(10 * time.Second)
+		fault(t, w, "throttle dir=up rate=64k for=6s")
+		w.Run(time.Second)
+		upload := p.Open()
+		upload.App.Send(50_000)
+		if w.Run(12 * time.Second); upload.Origin.Read < 50_000 {
+			t.Errorf("seed %d: 7 s after it, %d bytes had arrived", seed, upload.Origin.Read)
+		}
 	}
 }

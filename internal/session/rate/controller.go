@@ -287,7 +287,7 @@ func (c *Controller) grow(s Stamp, queue time.Duration) {
 		round = max(round, 24*packet)
 	}
 	rounds := min(float64(s.total-c.grownTo)/round, 0.5)
-	flooding := c.flooding(s.total - c.grownTo)
+	flooding := c.flooding(s, s.total-c.grownTo)
 	c.grownTo = s.total
 	// A slow sender's samples are few, so it does not wait for them to be judged.
 	if flooding || c.rate < 2*slowRate && queue > c.Tolerance() {

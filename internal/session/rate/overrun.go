@@ -98,12 +98,14 @@ func (c *Controller) Arrived(now time.Duration, s Stamp, size int) {
 // flooding takes the bytes sent since the last packet that was measured, and
 // reports whether too few arrive for the rate to grow. On a short route it would
 // be a hundred times a policer's before any packet's loss was certain.
-func (c *Controller) flooding(sent uint64) bool {
+func (c *Controller) flooding(s Stamp, sent uint64) bool {
 	o, memory := &c.overrun, float64(max(c.Bytes(c.round), yieldBytes))
 	weight := min(float64(sent), memory/4)
 	o.missing.Weight = memory
 	o.missing.Add(1-float64(o.arrived-o.counted)/float64(sent), weight, memory)
-	o.counted = o.arrived
+	if o.counted = o.arrived; s.At < o.cutAt {
+		o.missing.Value = c.policer.usual() // the cut has answered those losses, and a crawl would take long to forget them
+	}
 	return 1-o.missing.Value < max(1/overrunFactor, floodYield*(1-c.policer.usual()))
 }
 
