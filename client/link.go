@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/base/pump"
@@ -22,6 +23,7 @@ type link struct {
 	cancel context.CancelFunc
 	conn   carrier.Conn // nil until the dial succeeds; the pilot sends nothing before
 	pump   *pump.Pump[lane]
+	first  sync.Once // packet
 
 	unsealer pilot.Unsealer // the carrier's reader's own
 }
@@ -34,6 +36,7 @@ func (c *Client) startDialLocked(out pilot.Output) {
 	uplinks := c.uplinks
 	c.busy.Go(func() {
 		defer cancel()
+		defer l.sent() // if no packet has left by then, none will
 		switch out.Kind {
 		case pilot.FindPrefix:
 			l.findPrefix(ctx, &uplinks)
@@ -64,6 +67,7 @@ func (l *link) findPrefix(ctx context.Context, uplinks *uplink.Finder) {
 	if !l.start(ctx) {
 		return
 	}
+	l.sent() // the resolver does not say when
 	prefix, err := uplinks.LookUpPrefix(ctx)
 	now := l.client.lock()
 	defer l.client.unlock(now)
@@ -114,9 +118,11 @@ func (l *link) dial(ctx context.Context, uplinks *uplink.Finder, out pilot.Outpu
 }
 
 func (l *link) sent() {
-	now := l.client.lock()
-	defer l.client.unlock(now)
-	l.client.pilot.HandleSent(now)
+	l.first.Do(func() {
+		now := l.client.lock()
+		defer l.client.unlock(now)
+		l.client.pilot.HandleSent(now, l.id)
+	})
 }
 
 func (l *link) answered() {

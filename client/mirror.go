@@ -24,7 +24,7 @@ func (l *link) fetchMirror(ctx context.Context, uplinks *uplink.Finder, out pilo
 	if !l.start(ctx) {
 		return
 	}
-	options := carrier.Options{Control: uplinks.ControlFor(out.Route), LocalAddr: c.config.LocalAddr, Lean: true}
+	options := carrier.Options{Control: uplinks.ControlFor(out.Route), LocalAddr: c.config.LocalAddr, Sent: l.sent, Lean: true}
 	file, err := tls.Get(ctx, target, options, out.URL, fleet.MirrorFileSize)
 	now := c.lock()
 	defer c.unlock(now)

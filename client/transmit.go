@@ -14,7 +14,7 @@ const (
 	batchSize = 52
 	// pumpQueue batches are one of the session's longest runs.
 	pumpQueue = 4
-	// A batch that is older than batchLife was in hand while the process was paused.
+	// A batch that is older than batchLife was in hand while the process was paused or the machine slept.
 	// Its flows may be new ones to a censor by now, and must not all speak at once.
 	batchLife = 2 * time.Second
 )
@@ -23,7 +23,7 @@ const (
 // them, so an idle one holds no buffer.
 type batch struct {
 	holders  atomic.Int32 // transmit, and each lane that waits for a pump
-	decided  time.Time    // the time that the pilot took it to be
+	decided  time.Time    // the time that the pilot took it to be, by the wall clock: Go's own stands during sleep
 	n        int
 	outgoing [batchSize]pilot.Outgoing
 	sorted   [batchSize]carrier.Message // each lane has a part
@@ -54,7 +54,7 @@ func (l lane) Send() {
 			l.msgs = append(l.msgs, o.Seal())
 		}
 	}
-	if time.Since(b.decided) < batchLife {
+	if time.Since(b.decided).Abs() < batchLife {
 		l.link.conn.Send(l.msgs)
 	}
 	b.release()
@@ -64,7 +64,7 @@ func (c *Client) transmit(now pilot.Time) {
 	for more := true; more; {
 		b := batches.Get().(*batch)
 		b.holders.Store(1)
-		b.decided = c.clock.LastRead()
+		b.decided = c.clock.LastRead().Round(0)
 		for b.n = 0; b.n < batchSize; b.n++ {
 			if b.outgoing[b.n], more = c.pilot.PollMessage(now, b.payloads[b.n][:]); !more {
 				break

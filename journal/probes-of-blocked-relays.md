@@ -1,6 +1,6 @@
 # Probes that kept dials back
 
-Found by the simulator, in seeds that a developer, a model, swept and traced: 11 of the 17 that broke Recovery, in 14,000, were of this kind, and all on `hostile`.
+Found by the simulator, in seeds that a developer, a model, swept and traced: 11 of the 18 that broke Recovery, in 14,000, were of this kind, and all on `hostile`.
 
 **How it showed.** The address changed in a long outage. A dial ended the outage, its carrier froze, and the next dial came up to a minute late (`lab sim outage --seed 101000237`).
 
@@ -27,7 +27,7 @@ On such a network the probe also finds little, since its relay is among the firs
 
 ## A probe from an address that had gone
 
-Three more of the 17 (`lab sim censor --seed 101000046`). Only the way up was shut, so the failed carriers still heard the exit. Then the machine moved. Having been heard since they
+Three more of the 18 (`lab sim censor --seed 101000046`). Only the way up was shut, so the failed carriers still heard the exit. Then the machine moved. Having been heard since they
 failed, the carriers were taken to have a working address for good. One probed from it, and was charged as a flow that no censor saw, so the client believed that it had no room.
 
 A failed carrier now speaks for its address only while packets keep coming. This costs nothing. Test: `TestCarriersGoWithTheirAddressThoughTheyWereHeardAfterTheyFailed`.

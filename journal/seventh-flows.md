@@ -55,5 +55,4 @@ That now holds only of a carrier that has brought as much as some allowance. Oth
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
 | Two changes in an idle client's first minute, one of them under its first dial or in a silent carrier's last 3 s (`TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress`) | Counting those costs a young client all its carriers whenever one relay dies. It showed in 2 of 2,400 seeds of `lab sim censor` |
-| A NAT changes the address twice within a second of an outage's probe | That flow then looks new twice, under a second apart. It was seen once in real chaos runs, and has no test |
-| A starved process sends a dial's first packet seconds late | The next dial does not wait for that packet, and both may leave together. It was seen once too, and has no test |
+| The address changes in the last seconds before a kill, no relay says so, and the gate is nearly full (`lab sim censor --seed 102003820` at 0038b2f) | The next process learns of it only from its first dial. To wait would cost every restart in a client's first minute the rest of that minute |

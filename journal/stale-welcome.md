@@ -6,3 +6,8 @@ that no exit knew them.
 A client that wakes now drops its unanswered starts, takeovers and questions, and asks again. That costs a round trip after a sleep.
 
 Test: `TestAWelcomeThatWaitedOutASleepStartsNoSession`.
+
+## And one that waited out an outage
+
+Found by `lab sim outage --seed 103001348`. TCP held a Welcome through a blackout of over five minutes. The session that it started was lost at once, and its requests were reset.
+When a carrier is heard after 20 s of silence, questions that are as old are now asked again. Test: `TestAWelcomeThatWaitedOutAnOutageStartsNoSession`.

@@ -51,3 +51,8 @@ They now go to the last call, whose first tls dial comes 13.5 s before the deadl
 so few seconds are too little for TCP at that loss. Where relays are blocked, the last call has [more dials](probes-of-blocked-relays.md).
 
 The cost is that a client with no UDP makes no dial for a minute before the last call, where it was about 50 s. Test: `TestTheLastCallLeavesTimeForALossyTLSHandshake` (14 of 300 expired before, and 4 now).
+
+## A session with no streams
+
+An independent tester of the core, a model, found that the only session at a drained exit had no last call if it carried only a call (`call-at-drained-exit-no-last-call`). It expired, and no exit would start another.
+Until the next session has started, every older one now has its last call. Test: `TestTheOnlySessionAtADrainedExitHasItsLastCall`.

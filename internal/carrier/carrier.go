@@ -112,11 +112,11 @@ type Options struct {
 	// that the client sends. That saves over 2 KB where flows freeze after a few,
 	// but the hello is no longer a current browser's.
 	Lean bool
-	// Patient has a quic dial repeat nothing for its first second, unless it is
+	// Patient has a quic dial repeat itself only once a second until it is
 	// answered, as TCP does. If a NAT changes the address meanwhile, the repeat
-	// is a new flow to a censor, and should not follow the first so closely.
+	// is a new flow to a censor, and should not follow the last so closely.
 	Patient bool
-	// Longer is added to that second, for a link whose round trip takes about as long.
+	// Longer is added to its first second, for a link whose round trip takes about as long.
 	Longer time.Duration
 	// Lossy says that the link is known to lose packets, so a quic dial sends copies
 	// from the start. Otherwise it does so once it has lost one itself.

@@ -96,11 +96,27 @@ func TestAScoutThatWasForgottenIsPatient(t *testing.T) {
 	dials := len(w.Dials)
 	w.Pilot.Wake(w.Clock())
 	w.Resume()
+	w.until(1200*time.Millisecond, "new flow", func() bool { return len(w.Dials) > dials })
 	w.Run(50 * time.Millisecond)
 	w.fault("rebind to=100.64.0.1")
 	if w.Run(900 * time.Millisecond); len(w.Dials) != dials+1 {
 		t.Errorf("new flows at %v", w.Dials[dials:])
 	}
+}
+
+// The packets that it had in hand as it fell asleep leave now, on flows that a NAT has forgotten.
+func TestABusyClientOpensNothingInItsFirstSecondAwake(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.busy()
+	w.Suspend()
+	w.Run(40 * second)
+	dials := len(w.Dials)
+	w.Pilot.Wake(w.Clock())
+	w.Resume()
+	if w.Run(second); len(w.Dials) > dials {
+		t.Errorf("new flows at %v", w.Dials[dials:])
+	}
+	w.mustFetch(1000, second)
 }
 
 func TestADialThatWasSeenToMoveIsRememberedAfterARestart(t *testing.T) {
@@ -173,4 +189,45 @@ func TestCarriersGoWithTheirAddressThoughTheyWereHeardAfterTheyFailed(t *testing
 		w.Run(2 * time.Minute)
 		return 0
 	})
+}
+
+// rebindTwice changes the address now, and again within a second.
+func (w *world) rebindTwice() {
+	w.Rebind()
+	w.Run(400 * time.Millisecond)
+	w.Rebind()
+	w.Run(5 * second)
+}
+
+func TestAFlowThatProbesCannotBeMovedTwiceInASecond(t *testing.T) {
+	for name, size := range map[string]int{"busy": endless, "idle": 1000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for at := 70 * second; at < 73*second; at += 230 * time.Millisecond {
+				w := newWorld(t, "clean", 1)
+				w.fetch(size)
+				w.Run(70 * second)
+				w.fault("blackout")
+				w.Run(at)
+				w.rebindTwice()
+			}
+		})
+	}
+}
+
+func TestADialThatRepeatsCannotBeMovedTwiceInASecond(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.Run(70 * second)
+	w.fault("blackout")
+	for _, l := range w.Pilot.Links() {
+		w.Pilot.CloseLink(w.Clock(), l) // so that dials have the places of a flow that probes
+	}
+	w.Run(2 * time.Minute)
+	for repeats := false; !repeats; {
+		dials := len(w.Dials)
+		w.until(time.Minute, "dial", func() bool { return len(w.Dials) > dials })
+		w.Run(second)
+		repeats = slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Kind() == carrier.QUIC })
+	}
+	w.rebindTwice()
 }

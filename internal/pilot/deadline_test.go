@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/join"
 )
 
 // outlasts requires f to survive a blackout of d that begins now, with a status that is true of it.
@@ -116,5 +118,31 @@ func TestTheLastDialsAllowForASlowLink(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestTheOnlySessionAtADrainedExitHasItsLastCall(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(8)) { // an ordinary dial is often in time by chance
+		w := newWorld(t, "clean,block-udp=true", seed)
+		drained := w.settle().primary()
+		for _, x := range w.Exits {
+			if x != drained {
+				x.Kill()
+			}
+		}
+		drained.Answer(&join.Welcome{Verdict: join.RetryAfter, Wait: 2 * second})
+		w.Pilot.Upgraded(w.Clock(), nil) // with no card, that is a drain with no deadline
+		w.Run(w.between(40*second, time.Minute))
+		testkit.Check(t, w.Pilot.SendDatagram(w.Clock(), 1, []byte{0})) // an idle session would have longer
+		w.Drive()
+		w.Run(2 * second)
+		w.fault("blackout for=298s")
+		drained.Answer(nil) // or it would turn away the resume too
+		w.Run(w.between(10*second, 40*second))
+		w.Rebind()
+		w.Run(6 * time.Minute)
+		w.expect(report.SessionExpired, 0)
+		w.mustFetch(1000, second)
 	}
 }

@@ -100,7 +100,7 @@ func (p *Pilot) allIsWell(now Time) bool {
 // HandleDialStarted says that the gate is saved, and the dial's first packet
 // is about to leave. It must follow every Dial output, even a cancelled one.
 func (p *Pilot) HandleDialStarted(now Time, id CarrierID) {
-	p.starting, p.dirty = false, true
+	p.dirty = true
 	if l := p.link(id); l != nil {
 		p.pool.Started(now, l.Carrier)
 		p.logLink(l, report.Dial, "")
@@ -114,9 +114,12 @@ func (p *Pilot) HandleBegan(id CarrierID, by Time) {
 	}
 }
 
-// HandleSent says that a dial's first packet has left. On a busy machine that can
-// be long after its start, and the next dial keeps its distance from the packet.
-func (p *Pilot) HandleSent(now Time) { p.pool.Gate.Started(now) }
+// HandleSent says that a dial's first packet has left, or never will. It must follow
+// HandleDialStarted, once. On a busy machine that can be long after, and no dial is made meanwhile.
+func (p *Pilot) HandleSent(now Time, id CarrierID) {
+	p.starting, p.dirty = false, true
+	p.pool.Left(now, id)
+}
 
 // HandleAnswered says that a dial has had its first sign of the relay.
 func (p *Pilot) HandleAnswered(now Time, id CarrierID) {

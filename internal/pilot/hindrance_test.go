@@ -209,6 +209,57 @@ func TestAYoungClientIsBackSoonAfterItsUplinkIs(t *testing.T) {
 	})
 }
 
+func TestASlowLinkTriesTCPSoonThoughASpareWasJustDialled(t *testing.T) {
+	for rtt, limit := range map[string]time.Duration{"800ms": 20 * second, "1100ms": 80 * second} {
+		t.Run(rtt, func(t *testing.T) {
+			seeds(t, "clean,rtt="+rtt, func(_ *testing.T, w *world) time.Duration {
+				w.fetch(endless)
+				w.Run(80 * second)
+				dials := len(w.Dials)
+				w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[0].Addr()))
+				w.until(time.Minute, "spare", func() bool { return len(w.Dials) > dials })
+				w.Run(8 * second)
+				w.fault("set block-udp=true")
+				return w.mustFetch(1000, limit)
+			})
+		})
+	}
+}
+
+func TestACarrierThatHadNoPongLeavesTheLinkKnownAsSlow(t *testing.T) {
+	seeds(t, "clean,rtt=1100ms", func(_ *testing.T, w *world) time.Duration {
+		burnAll := func() {
+			for _, l := range w.Pilot.Links() {
+				w.fault(fmt.Sprint("burn relay=", l.Addr()))
+			}
+		}
+		w.fetch(endless)
+		w.Run(100 * second)
+		ups := w.count(report.CarrierUp)
+		burnAll()
+		w.until(40*second, "carrier", func() bool { return w.count(report.CarrierUp) > ups })
+		burnAll()
+		return w.mustFetch(1000, 20*second)
+	})
+}
+
+func TestAnOutageAllowsForALinkThatHasBecomeSlower(t *testing.T) {
+	for _, rtt := range []string{"1100ms", "1500ms"} {
+		for blocksUDP, limit := range map[bool]time.Duration{false: 45 * second, true: 2 * time.Minute} {
+			t.Run(fmt.Sprint(rtt, " ", blocksUDP), func(t *testing.T) {
+				seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+					w.busy()
+					for _, l := range w.Pilot.Links() {
+						w.fault(fmt.Sprint("burn relay=", l.Addr()))
+					}
+					w.fault(fmt.Sprint("set rtt=", rtt, " block-udp=", blocksUDP))
+					return w.mustFetch(1000, limit)
+				})
+			})
+		}
+	}
+}
+
 func TestAnOutageOnASlowLinkTriesTCPToo(t *testing.T) {
 	seeds(t, "clean,rtt=900ms", func(_ *testing.T, w *world) time.Duration {
 		w.fetch(endless)

@@ -107,6 +107,19 @@ func TestAWelcomeThatWaitedOutASleepStartsNoSession(t *testing.T) {
 	})
 }
 
+// TCP delivers it when the link returns, long after the exit has forgotten the request.
+func TestAWelcomeThatWaitedOutAnOutageStartsNoSession(t *testing.T) {
+	for _, outage := range []time.Duration{time.Minute, 310 * second} {
+		w := newWorld(t, "clean,block-udp=true", 1)
+		f := w.fetch(1000)
+		w.until(5*second, "carrier", func() bool { return w.count(report.CarrierUp) > 0 })
+		w.Run(second / 25)
+		w.fault(fmt.Sprint("blackout for=", outage))
+		w.finish(f, outage+5*second)
+		w.expect(report.SessionStarted, 1)
+	}
+}
+
 // By then another session has the new streams, and only one carrier may be speaking.
 func TestAPrimaryThatReturnsWithItsStandbyIsNotLeftByChance(t *testing.T) {
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot/dialer"
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
@@ -189,6 +190,15 @@ func (p *Pilot) dropJoins(now Time, l *link) {
 	}
 }
 
+// dropOldQuestions has them asked again. TCP may be about to deliver answers that their exits have long forgotten.
+func (p *Pilot) dropOldQuestions(now Time, l *link) {
+	for _, j := range slices.Clone(p.joins.On(l.ID)) {
+		if j.Keys == nil && j.Intent != join.Resume && now > j.Started+rejoinAfter {
+			p.joins.Drop(now, j)
+		}
+	}
+}
+
 // retire has l replaced although its relay answers.
 func (p *Pilot) retire(now Time, l *link, why string) {
 	l.Unfit, p.dirty = why, true
@@ -235,6 +245,9 @@ func (p *Pilot) handleMessages(now Time, id CarrierID, msgs []carrier.Message) {
 }
 
 func (p *Pilot) hear(now Time, l *link, size int) {
+	if now > l.Heard+rejoinAfter {
+		p.dropOldQuestions(now, l)
+	}
 	p.speed.bytes += uint64(size)
 	p.dirty = p.pool.Heard(now, l.Carrier, size) || p.dirty
 }

@@ -65,7 +65,7 @@ type OutputKind uint8
 
 const (
 	// Dial: save GateCount, call HandleDialStarted, and dial Target within
-	// carrier.DialTimeout of now. Report the result to HandleUp or HandleEnded.
+	// carrier.DialTimeout of now. Call HandleSent, and report the result to HandleUp or HandleEnded.
 	Dial OutputKind = iota
 	// Close: close the carrier, or cancel its dial. Later input for it is ignored.
 	Close
@@ -91,8 +91,8 @@ type Output struct {
 	Route   dial.Route
 	URL     string
 	Lean    bool          // Dial: keep the handshake small
-	Patient bool          // Dial: repeat nothing for the first second, unless it is answered
-	Longer  time.Duration // Dial: and for so much more
+	Patient bool          // Dial: repeat only once a second, until it is answered
+	Longer  time.Duration // Dial: and wait so much more at first
 	Lossy   bool          // Dial: the link loses packets, and has room for copies
 	Event   *report.Event
 	Session session.Event
@@ -150,6 +150,9 @@ func New(now Time, c Config) *Pilot {
 
 // Wake tells the Pilot that the machine has slept, or may have changed networks.
 func (p *Pilot) Wake(now Time) {
+	if p.pool.InUse {
+		p.pool.Gate.Started(now) // as after a pause
+	}
 	p.history.NewNetwork()
 	p.resume(now)
 }

@@ -37,7 +37,7 @@ const (
 	// maxQuiet is about the longest wait between hellos. The stack's own waits
 	// are 0.2, 0.4, 0.8, 1.6 and 3.2 s.
 	maxQuiet = 1100 * time.Millisecond
-	// patientQuiet is how long a Patient dial waits before its first repeat.
+	// patientQuiet is how long a Patient dial waits before each repeat.
 	patientQuiet = 1050 * time.Millisecond
 	// helloDatagrams is how many a hello with the post-quantum share fills.
 	helloDatagrams = 2
@@ -73,6 +73,7 @@ type handshake struct {
 
 	mu            sync.Mutex
 	began         time.Time // its first datagram
+	round         time.Time // when a Patient dial's latest repeat began
 	lastSent      time.Time
 	hello         [][]byte      // the stack's first datagrams; nil once the relay is verified
 	rtt           time.Duration // a rough one, from the first answer; zero before it
@@ -171,15 +172,16 @@ func (h *handshake) repeatHello(ctx context.Context) {
 			continue
 		}
 		quiet := maxQuiet
-		if h.options.Patient && h.rtt == 0 && time.Since(h.began) < 2*patientQuiet+h.options.Longer {
-			quiet /= 5 // for the repeats that it left out
-		} else if h.rtt == 0 && time.Since(h.began) < maxQuiet+stackDelay {
-			quiet /= 5 // a new client soon gives up on UDP
+		patient := h.options.Patient && h.rtt == 0
+		if patient || h.rtt == 0 && time.Since(h.began) < maxQuiet+stackDelay {
+			quiet /= 5 // a patient one is held back instead, and a new client soon gives up on UDP
 		}
 		if wait = jitter(quiet) - time.Since(h.lastSent); wait <= 0 && h.holdsBack() {
 			wait = maxQuiet / 16
 		} else if wait <= 0 {
-			h.writeHello()
+			if h.writeHello(); patient && !h.options.Lean {
+				h.writeHello() // for the repeats that it leaves out
+			}
 			wait = quiet * 3 / 4
 		}
 		h.mu.Unlock()
@@ -325,13 +327,15 @@ func (h *handshake) knock() {
 	}
 }
 
-// holdsBack reports whether a Patient dial must drop what the stack sends now.
+// holdsBack reports whether a Patient dial must drop what would be sent now.
 func (h *handshake) holdsBack() bool {
-	since := time.Since(h.began)
 	if h.began.IsZero() {
-		h.began, since = time.Now(), 0
+		h.began = time.Now()
 	}
-	return h.options.Patient && h.rtt == 0 && since > stackDelay && since < patientQuiet+h.options.Longer
+	if time.Since(h.began) >= patientQuiet+h.options.Longer && time.Since(h.lastSent) >= patientQuiet {
+		h.round = time.Now()
+	}
+	return h.options.Patient && h.rtt == 0 && time.Since(h.began) > stackDelay && time.Since(h.round) > stackDelay
 }
 
 // send takes a datagram from the stack.

@@ -204,6 +204,9 @@ func TestAPatientDialRepeatsNothingInItsFirstSecond(t *testing.T) {
 	if h.began = time.Now().Add(-patientQuiet); h.holdsBack() {
 		t.Error("it is silent after that second")
 	}
+	if h.round, h.lastSent = time.Now().Add(-200*time.Millisecond), time.Now().Add(-200*time.Millisecond); !h.holdsBack() {
+		t.Error("it repeats twice within a second")
+	}
 	if h.began, h.rtt = time.Now().Add(-200*time.Millisecond), time.Millisecond; h.holdsBack() {
 		t.Error("it is silent after an answer")
 	}

@@ -219,7 +219,8 @@ func (r *clientRun) Dial(out pilot.Output) {
 }
 
 func (r *clientRun) begin(c *wire, out pilot.Output) {
-	if r.pilot.HandleDialStarted(r.Now(), c.id); c.closed {
+	r.pilot.HandleDialStarted(r.Now(), c.id)
+	if r.pilot.HandleSent(r.Now(), c.id); c.closed {
 		return
 	}
 	if !r.route.IsValid() {

@@ -97,7 +97,7 @@ func (c *wire) misbehave(kind string) {
 	c.client.w.note(history.Fault{Kind: kind, Role: "relay", Target: c.key.Relay.String()})()
 }
 
-// dialQUIC repeats the handshake as a real carrier does, at most a second apart.
+// dialQUIC repeats the handshake as a real carrier does, at most about a second apart.
 func (c *wire) dialQUIC(out pilot.Output) {
 	size, client := handshakeSize, c.client
 	if out.Lean {
@@ -115,9 +115,8 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	}
 	packets := handshakePackets
 	attempt := func() {
-		sent, answers := packets, 0
-		packets = handshakePackets
-		for i := 0; i < sent && !c.up && !c.closed && client.Now() < deadline; i++ {
+		answers := 0
+		for i := 0; i < packets && !c.up && !c.closed && client.Now() < deadline; i++ {
 			client.w.offered.handshakes++
 			attempted = client.Now()
 			c.try(c.packet(middlebox.Up, size), c.toRelay(func(source netip.Addr) {
@@ -129,16 +128,14 @@ func (c *wire) dialQUIC(out pilot.Output) {
 		}
 	}
 	if out.Patient && !out.Lean {
-		packets += 2 // its first hello goes twice, and is answered once
+		packets += 2 // its hello goes twice, and is answered once
 	}
 	attempt()
-	first := 300 * time.Millisecond
+	first, longest := 300*time.Millisecond, time.Second
 	if out.Patient {
-		first = dial.Gap + out.Longer
-		client.after(first+200*time.Millisecond, attempt)
-		client.after(first+400*time.Millisecond, attempt)
+		first, longest = dial.Gap+out.Longer, dial.Gap
 	}
-	for at := first; at < carrier.DialTimeout; at += min(at, time.Second) {
+	for at := first; at < carrier.DialTimeout; at += min(at, longest) {
 		client.after(at, attempt)
 	}
 }

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"time"
@@ -38,10 +39,11 @@ type History struct {
 
 	everUp        bool
 	ignored       int           // of those, quic dials with no answer
+	triedTLS      bool          // some dial has, since a carrier last came up
 	heartened     bool          // a dial has been answered since a carrier last came up
 	everCongested bool          // the last dial was made behind a queue
 	answered      [2]bool       // by kind: the last dial on this network that told anything was answered
-	rtt           time.Duration // of the last carrier to fail
+	rtt           time.Duration // of the last carrier to fail that had a pong
 
 	device       string // the interface that works while the default route does not
 	defaultRetry Time
@@ -85,6 +87,7 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 		h.attempts = 1 // spares that fail must not use up an outage's quick dials
 	}
 	h.fruitless++
+	h.triedTLS = h.triedTLS || p.Dial.Kind == carrier.TLS
 	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
 	if p.Errand != NoErrand {
 		h.errand = now
@@ -116,7 +119,7 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
 	}
 	switch {
 	case c.Alive() && (from == pool.Dialing || from == pool.Failed):
-		h.attempts, h.ignored, h.everUp, h.heartened = 0, 0, true, false
+		h.attempts, h.ignored, h.everUp, h.heartened, h.triedTLS = 0, 0, true, false, false
 		if from == pool.Dialing && h.silent.IsValid() {
 			h.Avoid(now, h.silent) // the link may well have been up for the dial before
 		}
@@ -127,7 +130,7 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
 			h.returned = now
 		}
 	case c.State == pool.Failed:
-		h.lost, h.rtt = now, c.RTT()
+		h.lost, h.rtt = now, cmp.Or(c.RTT(), h.rtt)
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
 		if c.Kind == carrier.QUIC && !c.Answered {
 			h.ignored++

@@ -71,9 +71,11 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	call := s.aim() - earliest(lastCalls[kind]).before
 	// Where relays are being blocked, or a dial needs its repeats, the slots need every place.
 	needsAll := s.Freezes() || kind == carrier.TLS
-	ends := max(s.Now, w.notBefore) + min(w.Dial.Patience, longDial)
+	spare := call - dial.Window - max(s.Now, w.notBefore) // a dial that ends in this time takes no place from them
 	switch {
-	case s.Deadline == 0 || s.Now > s.Deadline || ends < call-dial.Window:
+	case s.Deadline == 0 || s.Now > s.Deadline:
+	case spare > singleShot:
+		w.Dial.Patience = min(w.Dial.Patience, spare)
 	case s.Now >= call-dial.Gap:
 		next, ok := s.nextSlot(budget.Free(s.aim() - midCall))
 		w.lastCall, w.blocked, w.spread, w.reserve = true, true, 0, 0

@@ -79,8 +79,8 @@ func (s *Situation) rescue() want {
 
 	uplink, n := s.uplink(h.attempts)
 	w.uplink, w.Dial.Kind = uplink, s.outageKind(n)
-	if s.slowness() > 0 && h.attempts < quickDials && s.likeliestKind() == carrier.QUIC && !s.Pool.Affords(now, pool.Use{Dial: true, Sends: shortDial}) {
-		w.Dial.Kind = carrier.QUIC // TCP would repeat itself before its answer could come
+	if s.tooSlowForOneSYN() && h.attempts < quickDials && s.likeliestKind() == carrier.QUIC && !s.Pool.Affords(now, pool.Use{Dial: true, Sends: shortDial}) {
+		w.Dial.Kind = carrier.QUIC
 	}
 	quick := quickDials
 	if h.answered == [2]bool{} {
@@ -104,7 +104,9 @@ func (s *Situation) rescue() want {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
 	if w.Dial.Kind == carrier.QUIC {
-		w.Dial.Longer = s.slowness()
+		if w.Dial.Longer = s.slowness(); h.attempts >= quick && w.Dial.Patience == singleShot && !w.lastCall {
+			w.Dial.Longer = shortDial // the link may have become slower, and listening takes no place
+		}
 		w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
 	}
 	s.addErrand(&w)
@@ -138,6 +140,8 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 		return kind
 	case h.answered == [2]bool{}:
 		n++
+	case n >= quickDials && !h.triedTLS, n == lastShot && s.parked():
+		return carrier.TLS // it has missed its turn, or had only single shots
 	case udpBlocked && kind == carrier.TLS && n%6 != 4:
 		return kind
 	case kind == carrier.QUIC && s.parked() && s.Pool.Lossy() && n <= lastShot && h.lost+leastWait < s.Now && n > 1:
@@ -158,10 +162,13 @@ func (s *Situation) slowness() time.Duration {
 	return min(max(s.History.rtt*5/4+100*time.Millisecond-singleShot, 0), shortDial)
 }
 
+// tooSlowForOneSYN reports whether a SYN would be repeated before its answer could come.
+func (s *Situation) tooSlowForOneSYN() bool { return s.History.rtt > singleShot*9/10 }
+
 // repeats returns for how long a dial is worth waiting to repeat. At heavy loss half of
-// single shots fail over TCP.
+// single shots fail over TCP, and all do if the link has become slow.
 func (s *Situation) repeats(kind carrier.Kind) time.Duration {
-	if kind == carrier.TLS && (!s.parked() || s.slowness() > 0 || s.Pool.Lossy() && s.History.attempts >= lastShot) {
+	if kind == carrier.TLS && (!s.parked() || s.tooSlowForOneSYN() || s.History.attempts >= lastShot) {
 		return shortDial
 	}
 	return 0
@@ -172,7 +179,8 @@ func (s *Situation) patience(kind carrier.Kind) time.Duration {
 	affords := func(d time.Duration, probe bool) bool {
 		return s.Pool.Affords(s.Now, pool.Use{Dial: true, Sends: d, Probe: probe})
 	}
-	switch slow := s.Pool.Congested || s.History.rtt > singleShot*2/3; {
+	// A quic dial's single shot is as long as the link needs.
+	switch slow := s.Pool.Congested || kind == carrier.TLS && s.History.rtt > singleShot*2/3; {
 	case kind == carrier.QUIC && !slow && s.History.everUp && s.Censored():
 		return singleShot // the place of its repeats is worth more to a dial to another relay
 	case !s.parked() && s.History.attempts >= quickDials && !s.Censored() && affords(carrier.DialTimeout, false):

@@ -15,7 +15,7 @@ import (
 
 // A Host is the machine under a Driver. None of its methods may block.
 type Host interface {
-	// Dial saves the gate, calls the pilot's HandleDialStarted, and dials. It also takes errands.
+	// Dial saves the gate, calls the pilot's HandleDialStarted, dials, and calls HandleSent. It also takes errands.
 	Dial(pilot.Output)
 	// Close closes a carrier, or cancels its dial.
 	Close(pilot.CarrierID)

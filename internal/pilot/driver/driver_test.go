@@ -62,6 +62,7 @@ func TestADialInAnOutageFollowsALookAtTheAddresses(t *testing.T) {
 		d.Drive(machine.now)
 		for _, id := range machine.dials[before:] {
 			machine.pilot.HandleDialStarted(machine.now, id)
+			machine.pilot.HandleSent(machine.now, id)
 			machine.pilot.HandleEnded(machine.now, id, os.ErrDeadlineExceeded)
 		}
 	}
@@ -88,20 +89,25 @@ func TestNothingIsDialledUntilThereIsARoute(t *testing.T) {
 }
 
 func TestADialKeepsItsDistanceFromAFirstPacketThatLeftLate(t *testing.T) {
-	machine, d := newRecorder()
-	machine.routes = []dial.Route{{}}
-	machine.now = time.Second
-	d.Drive(machine.now)
-	machine.pilot.HandleDialStarted(machine.now, machine.dials[0])
-	sent := machine.now + 900*time.Millisecond
-	for len(machine.dials) < 2 && machine.now < time.Minute {
-		if machine.now += 10 * time.Millisecond; machine.now == sent {
-			machine.pilot.HandleSent(sent)
-		}
-		d.Timeout(machine.now)
+	for _, late := range []time.Duration{900 * time.Millisecond, 6 * time.Second} {
+		machine, d := newRecorder()
+		machine.routes = []dial.Route{{}}
+		machine.now = time.Second
 		d.Drive(machine.now)
-	}
-	if gap := machine.now - sent; gap < time.Second || gap > 2*time.Second {
-		t.Errorf("the second dial came %v after the first one's packet", gap)
+		machine.pilot.HandleDialStarted(machine.now, machine.dials[0])
+		sent := machine.now + late
+		for len(machine.dials) < 2 && machine.now < time.Minute {
+			if machine.now += 10 * time.Millisecond; machine.now == sent {
+				machine.pilot.HandleSent(sent, machine.dials[0])
+			}
+			d.Timeout(machine.now)
+			d.Drive(machine.now)
+		}
+		if gap := machine.now - sent; gap < time.Second || gap > 2*time.Second {
+			t.Errorf("the second dial came %v after the first one's packet", gap)
+		}
+		if age := machine.pilot.GateAges(machine.now)[0]; age > machine.now-sent {
+			t.Errorf("the first dial is dated %v before its packet", age-(machine.now-sent))
+		}
 	}
 }

@@ -135,7 +135,8 @@ func (s *Session) planWaiting(now Time) {
 // LastCall returns the earliest that is still to come, of the sessions that would be missed, or else zero.
 func (m *Manager) LastCall(now Time) (first Time) {
 	for _, s := range m.sessions {
-		if at := s.LastCall(); s.Started() && s.Troubled && (s == m.Lead() || s.streams > 0) && at >= now && (first == 0 || at < first) {
+		missed := s == m.Lead() || s.streams > 0 || !m.Lead().Started()
+		if at := s.LastCall(); s.Started() && s.Troubled && missed && at >= now && (first == 0 || at < first) {
 			first = at
 		}
 	}

@@ -54,7 +54,7 @@ type Dial struct {
 	Kind  carrier.Kind
 	Route dial.Route
 	Lean  bool // its handshake is kept small
-	// Patient has it repeat nothing for its first second, and a quic one for Longer; see carrier.Options.
+	// Patient has it repeat itself only once a second, and a quic one wait for Longer at first; see carrier.Options.
 	Patient bool
 	Longer  time.Duration
 	// Patience is how long it may go unanswered.
@@ -93,7 +93,7 @@ type Carrier struct {
 	Unfit    string         // why it should be replaced although its relay answers
 
 	pass       dial.Pass
-	unsent     bool // the gate is still being saved
+	unsent     bool // its first packet has yet to leave
 	answeredAt Time
 	detector
 	validation
@@ -134,7 +134,17 @@ const helloTime = 250 * time.Millisecond
 
 // Started says that the gate is saved, and c's first packet is about to leave.
 func (p *Pool) Started(now Time, c *Carrier) {
-	c.Dialled, c.sure, c.unsent = now, now, false
+	c.Dialled, c.sure = now, now
+}
+
+// Left says that a dial's first packet has left. If that took long, its time runs from now.
+func (p *Pool) Left(now Time, id ID) {
+	p.Gate.Started(now)
+	if c := p.Find(id); c != nil {
+		if c.unsent = false; !c.Answered {
+			c.Dialled = max(c.Dialled, now-helloTime)
+		}
+	}
 }
 
 // began returns the latest that the packet can have left which began c's flow.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
 )
 
 // A carrier fails when no round trip has begun on it for failAfter. Only a round
@@ -36,6 +37,8 @@ const (
 	joinFirst = 650 * time.Millisecond
 	// sparseGap is between the pings of a failed carrier.
 	sparseGap = time.Second
+	// probeGap is between the rounds of an outage's probes. Each may be a new flow, so with its jitter it is still a dial's gap.
+	probeGap = dial.Gap * 6 / 5
 
 	// The accepted chances that loss alone makes a carrier suspect, and fails it.
 	suspectRisk, failRisk = 0.002, 1e-6
@@ -199,7 +202,11 @@ func (p *Pool) probe(now Time, c *Carrier) {
 	if p.due(now, c.pinged+gap*(c.luck/time.Millisecond)/1000) {
 		held := c.Held
 		c.Held = false // one that is finishing sends its pings, and nothing else
-		p.Ping(now, c)
+		if p.probesOutage(c) && p.InUse && !p.Congested {
+			p.burst(now, c)
+		} else {
+			p.Ping(now, c)
+		}
 		if c.Held = held || c.Held; c.State == Failed && p.othersWork(now, c) {
 			c.ignored++
 		}
@@ -209,6 +216,11 @@ func (p *Pool) probe(now Time, c *Carrier) {
 	}
 }
 
+// probesOutage reports whether c's pings would be those of an outage, which nothing excuses if a NAT moves them.
+func (p *Pool) probesOutage(c *Carrier) bool {
+	return p.outage && c.State == Failed && c.Kind == carrier.QUIC
+}
+
 // pingGap returns how long after c's last ping the next is due.
 func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	timeout, checking := c.timeout(), c.checkBy > c.ponged
@@ -216,8 +228,8 @@ func (p *Pool) pingGap(now Time, c *Carrier) (gap time.Duration, wanted bool) {
 	switch {
 	case c.State == Failed && c.Kind == carrier.QUIC && (c.ignored < p.tries() || now < c.Changed+failAfter) && !p.Congested && p.othersWork(now, c):
 		return 2 * denseGap, true // its retrial
-	case c.State == Failed && p.outage && p.InUse && !p.Congested && c.Kind == carrier.QUIC:
-		return minGap, true
+	case p.probesOutage(c):
+		return probeGap, true
 	case c.State == Failed:
 		return sparseGap, true
 	case !p.InUse && !c.awaiting() && !checking && !wantPongs && (exitSilent || now < c.watchTo):

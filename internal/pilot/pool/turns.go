@@ -193,7 +193,7 @@ func (p *Pool) mayResume(now Time, c *Carrier) bool {
 // knock pings a parked carrier as something comes through its NAT. That needs
 // only one place, since the next packet to come shows that it has not moved.
 func (p *Pool) knock(now Time, c *Carrier) {
-	if c.Heard != now || now < c.pinged+sparseGap || c.forgotten(now) || now >= p.Promised()-dial.Gap && p.NextDial < now+dial.Gap+minGap {
+	if c.Heard != now || now < c.pinged+dial.Gap || c.forgotten(now) || now >= p.Promised()-dial.Gap && p.NextDial < now+dial.Gap+minGap {
 		return
 	}
 	if p.keepsComing(now, c) {

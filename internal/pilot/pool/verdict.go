@@ -99,7 +99,7 @@ func (p *Pool) cutShort(c *Carrier) bool {
 // judgeDial gives up a dial that has had its time, which is less if other relays answer.
 func (p *Pool) judgeDial(now Time, c *Carrier) {
 	if c.unsent {
-		return // a slow disk is no silence of the relay's
+		return // a slow disk or processor is no silence of the relay's
 	}
 	repeats := c.Dialled + c.silentFor()
 	if c.Answered {
