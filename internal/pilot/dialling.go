@@ -176,9 +176,10 @@ func (p *Pilot) Relays() (addrs []netip.Addr) {
 }
 
 // Unsettled reports whether the machine's routes are worth watching, since a
-// carrier has gone quiet, none works, or a dial is near.
+// carrier has gone quiet, none works, or a dial is near or was left to the system.
 func (p *Pilot) Unsettled() bool {
-	return p.routes == nil || p.sessions.Troubled() || p.next.Wanted && p.next.At-time.Second < p.now || !p.pool.Any((*pool.Carrier).Alive) || p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
+	unplaced := func(c *pool.Carrier) bool { return c.Dialled > p.routesAt && !c.Route.Source.IsValid() }
+	return p.routes == nil || p.pool.Any(unplaced) || p.sessions.Troubled() || p.next.Wanted && p.next.At-time.Second < p.now || !p.pool.Any((*pool.Carrier).Alive) || p.pool.Any(func(c *pool.Carrier) bool { return c.State == pool.Suspect })
 }
 
 // SetRoutes says how the machine reaches each relay, the default route first. With
@@ -191,7 +192,8 @@ func (p *Pilot) SetRoutes(now Time, routes map[netip.Addr][]dial.Route, guessed 
 	}
 	for _, l := range p.links {
 		// The system chose its route, which may have changed between the last look and its dial.
-		if ways := routes[l.Relay.Addr.Addr()]; len(ways) > 0 && l.Dialled > p.routesAt && now < l.Dialled+2*time.Second && l.Up() && l.Route.Device == "" {
+		recent := l.Dialled > p.routesAt && now < l.Dialled+2*time.Second && l.Up()
+		if ways := routes[l.Relay.Addr.Addr()]; len(ways) > 0 && (recent || !l.Route.Source.IsValid()) && l.Route.Device == "" {
 			l.Route = ways[0]
 		}
 	}
