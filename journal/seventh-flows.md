@@ -39,6 +39,9 @@ If the flow did not in fact move, a promised dial is late. In `TestANewAddressDu
 Of 1,200 seeds of `lab sim outage`, 7 missed a dial and none broke the limit, where of another 1,200 before, one broke the limit and none missed a dial.
 A change that the machine's own route explains does not count (`lab sim censor --seed 95000431`). Letting doubts bind after any known change made that 4 of 24. `TestDialsAfterTwoChangesOfAddressInABlackoutKeepTheLimit` shows the fix, and `TestAnOutageSoonAfterANewAddressHasItsPromisedDial`, expected to fail, its cost.
 
+That rule allowed for one change. A second, with the first under a dial that repeated, still made a promised dial the seventh flow once clean links had such dials too; the same test showed it.
+The doubts from before a known change now bind however few flows the client has opened. Letting later ones bind too made twice as many dials late.
+
 ## A second change that passed for a lie
 
 In `lab sim weather --seed 92000499` a carrier was dialled just after a change, and before the others had noticed it. It had never moved, so at the next change it seemed to refute their relays.

@@ -96,16 +96,20 @@ func (g *Gate) Room(from Time) Time {
 	return max(from, sure.dials[roomLimit-1].since+roomWindow)
 }
 
-// RoomTaken reports whether a moved flow may have taken the last of the Room: one that
-// was charged, or if unseen is set, one that is only a doubt.
-func (g *Gate) RoomTaken(now Time, unseen bool) bool {
-	opened, moved := 0, unseen
+// Moved reports whether a NAT has made some flow in the window.
+func (g *Gate) Moved(now Time) bool {
+	return slices.ContainsFunc(g.recent(now), func(d counted) bool { return d.moved })
+}
+
+// LastRoom reports whether one flow besides those that the client has opened would leave it no Room.
+func (g *Gate) LastRoom(now Time) bool {
+	opened := 0
 	for _, d := range g.recent(now) {
-		if moved = moved || d.moved; !d.moved && !d.doubt() {
+		if !d.moved && !d.doubt() {
 			opened++
 		}
 	}
-	return moved && opened+1 >= roomLimit
+	return opened+1 >= roomLimit
 }
 
 // Latest returns the date of the last flow that is no doubt, if there is one.

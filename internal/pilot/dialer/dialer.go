@@ -147,9 +147,8 @@ func Next(s *Situation) Plan {
 	if !s.Pool.Any((*pool.Carrier).Alive) {
 		opens = min(opens, max(s.Pool.Promised(), s.Pool.Gate.Room(since), budget.Quiet()))
 	}
-	if s.Pool.DoubtsBind(s.Now) {
-		opens = max(opens, budget.Opens(since, 0))
-	}
+	binding := s.Pool.Binding(s.Now)
+	opens = max(opens, binding.Opens(since, 0))
 	w.At = max(w.notBefore, opens)
 	if h.count > 0 {
 		// No fixed beat shows, even when the gate is what a client waits for.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/carrier"
@@ -50,13 +51,20 @@ func (p *Pool) leftBehind(e *exposure) bool {
 // Rerouted says that the machine's own route has changed.
 func (p *Pool) Rerouted(now Time) { p.address.rerouted = now }
 
-// DoubtsBind reports whether even a promised dial must wait for the doubts. A flow that kept
-// probing while the address changed has most likely moved, and with it no dial is promised.
-func (p *Pool) DoubtsBind(now Time) bool {
-	probed := func(e *exposure) bool {
-		return e.unexcused() && e.unexcusedAt != Never && e.public.IsValid() && p.leftBehind(e) && e.sure > p.address.rerouted
+// Binding returns the gate that even a promised dial must pass. It is empty unless a NAT is known to have
+// changed the address under a flow that probed. The doubts from before that change then bind, and
+// all do if that flow, which has most likely moved, would leave no dial promised.
+func (p *Pool) Binding(now Time) dial.Gate {
+	left := p.exposures(now, nil, func(e *exposure) bool {
+		return e.unexcused() && e.public.IsValid() && p.leftBehind(e) && e.sure > p.address.rerouted
+	})
+	switch probed := slices.ContainsFunc(left, func(e exposure) bool { return e.unexcusedAt != Never }); {
+	case !probed && !p.Gate.Moved(now):
+		return dial.Gate{}
+	case p.Gate.LastRoom(now):
+		return p.Budget(now)
 	}
-	return p.Gate.RoomTaken(now, len(p.exposures(now, nil, probed)) > 0)
+	return p.Gate.With(doubts(left...)...)
 }
 
 // Moved takes a relay's word that c has a new address, which comes sooner than a pong's.

@@ -22,7 +22,7 @@ import (
 // ends an outage, which the NAT can move unseen only while its answer is on the way.
 //
 // A second rule keeps the promise to dial in an outage: no doubt puts off the dial
-// that is [Pool.Promised], unless [Pool.DoubtsBind]. So that the two agree,
+// that is [Pool.Promised], unless it is [Pool.Binding]. So that the two agree,
 // whatever is optional must first ask whether the gate [Pool.Affords] it.
 
 const (
