@@ -46,6 +46,9 @@ func (s *Set) ReadList(action Action, r io.Reader) error {
 		if len(words) == 0 {
 			return nil
 		}
+		if entry[0] == '-' {
+			return errors.New("put a space after a dash that begins an item")
+		}
 		if ip, err := netip.ParseAddr(words[0]); err == nil && len(words) > 1 {
 			return s.addColumns(action, ip, words[1:], strings.Contains(entry, ","))
 		}
@@ -89,7 +92,7 @@ func (s *Set) addColumns(action Action, ip netip.Addr, rest []string, commas boo
 	if !nowhere && (commas || strings.Trim(rest[0], "0123456789.-") == "") {
 		return s.add(action, ip.String())
 	}
-	names := slices.DeleteFunc(rest, func(word string) bool { return isAddr(word) || !strings.Contains(word, ".") })
+	names := slices.DeleteFunc(rest, func(word string) bool { return isAddr(word) || !strings.ContainsAny(word, "."+otherDots) })
 	if len(names) == 0 && !nowhere && !ip.IsPrivate() {
 		return errors.New("it may be an address with a note, or a host's name; put # before a note")
 	}

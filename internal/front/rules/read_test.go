@@ -23,6 +23,7 @@ func TestAnEntryMeansWhatItsFormatSays(t *testing.T) {
 		{"192.0.2.1 ; SBL1\n198.51.100.0/24 ; SBL2", "192.0.2.1 198.51.100.9", ""},
 		{"192.0.2.1,CN", "192.0.2.1", ""},
 		{"“a.test”\n« b.test »\nc。test\ncol·legi.test", "a.test b.test c.test xn--collegi-xma.test", ""},
+		{"0.0.0.0 a。test", "a.test", ""},
 		{"---\npayload:\n  - 'a.test'", "a.test", "www.a.test"},
 		{"payload:\n  - 'a.test'\n  - '192.0.2.0/24'\n  - 2001:db8::1", "a.test 192.0.2.1 2001:db8::1", "www.a.test"},
 		{"payload:\n  - '.a.test'", "www.a.test x.y.a.test", "a.test"},
@@ -45,7 +46,7 @@ func TestAnEntryThatCouldBeMisreadNamesItsLine(t *testing.T) {
 	for _, line := range []string{
 		"a.test#@#.banner", "a.test#?#div", "a.test#$#abort", "a.test#@$?#x", "a.test#%#x",
 		"domain:a.test,domain:b.test", "DOMAIN,a.test,b.test", "full:*.a.test", "*ads.test", "192.0.2.1 spam",
-		"a.test،", "a.test、b.test", "•a.test", "my–a.test", "my−a.test", "۱۹۲.۰.۲.۱", "a.test;b.test", "a.test; b.test",
+		"●a.test", "✅a.test", "·a.test", "-a.test", "a.test،", "a.test、b.test", "•a.test", "my–a.test", "my−a.test", "۱۹۲.۰.۲.۱", "a.test;b.test", "a.test; b.test",
 	} {
 		if err := new(Set).ReadList(Block, strings.NewReader("\n"+line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
 			t.Errorf("%q: %v", line, err)

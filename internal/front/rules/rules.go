@@ -155,14 +155,16 @@ func parseDomain(text string) (domain string, ok bool) {
 	}
 	domain, err := asBrowsersDo.ToASCII(text)
 	domain = canonical(domain)
-	return domain, err == nil && validDomain(domain) && strings.ContainsFunc(text, unicode.IsLetter) && !strings.ContainsFunc(text, isStray)
+	return domain, err == nil && validDomain(domain) && strings.ContainsFunc(text, unicode.IsLetter) && !strings.ContainsFunc(text, isStray) && strings.IndexAny(text, withinWords) != 0
 }
 
-// isStray reports whether a character is punctuation that package idna would encode,
-// though no registry allows it. The few spared are dots, hyphens and parts of words.
+// isStray reports whether a character is a sign that package idna would encode, though
+// it is rather a bullet or a comma. Those spared are dots, hyphens and parts of words.
 func isStray(c rune) bool {
-	return c > unicode.MaxASCII && unicode.In(c, unicode.P, unicode.Sm, unicode.Sk) && !strings.ContainsRune("。．｡－＿·・׳״་", c)
+	return c > unicode.MaxASCII && unicode.In(c, unicode.P, unicode.S) && !strings.ContainsRune(otherDots+"－＿"+withinWords, c)
 }
+
+const otherDots, withinWords = "。．｡", "·・׳״་"
 
 func (s *Set) addRange(action Action, p netip.Prefix) {
 	if p.Addr().Is4In6() { // destinations never have this form
