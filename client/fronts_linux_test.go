@@ -306,6 +306,23 @@ func TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload(t *testing.T) {
 	}
 }
 
+func TestACutUploadThatTheProxyHadWholeResetsAKeptConnection(t *testing.T) {
+	const size = 300 << 10
+	written := make(chan struct{})
+	c := startProxy(t).request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {
+		<-written
+		time.Sleep(300 * time.Millisecond)
+		_, _ = c.Write(reply(2, 2))
+		time.Sleep(300 * time.Millisecond)
+		resetOnceAcknowledged(c)
+	})
+	testkit.Must(c.Write(make([]byte, size)))
+	close(written)
+	if got, err := io.ReadAll(c); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("it ended with %v, after %q", err, got)
+	}
+}
+
 // At Connection: close, curl stops sending and reports success.
 func TestAnEarlyAnswerGainsNoConnectionClose(t *testing.T) {
 	const size = 300 << 10

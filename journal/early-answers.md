@@ -7,12 +7,13 @@
 | `early-answer-stops-curl` | curl stopped sending and exited 0 | The proxy put `Connection: close` in the answer |
 | `early-answer-close-stops-curl` | The same, with `curl -0` or that field in the request | It still did for those |
 | `http-added-close-cuts-upload` | Node got none of 1 MB, and curl exited 0 | The proxy put that field in every request, at which Node closes after its answer |
+| `http-small-cut-upload-not-reset` | A cut upload left its kept connection open | The proxy had the whole body, so the answer did not seem early |
 | `http-next-request-swallowed` | Half of a Python session's POSTs failed | The proxy closed a connection that its answer had left open |
 
 **Fix.** The proxy says `close` only where that cannot stop an upload, and closes only what it said it would, or what the server or the program closed.
 
 - A request with a body asks the server to close only if the program did.
-- An early answer under 300 never says `close`. The connection's next answer, or its FIN, comes only once the upload has arrived. A cut upload resets it.
+- An early answer under 300 never says `close`. After any such answer, early or not, the connection's next answer or its FIN comes only once the upload has arrived. A cut upload resets it.
 - An early answer of 300 or more says `close`, since the program may leave the rest of its body out.
 
 | Lost | Why |
@@ -20,6 +21,6 @@
 | Passing on the server's own `close` in an accepting answer | curl would report success for an upload that it gave up. Now it goes on, and sees the reset if the server has gone. |
 | Holding the answer back until the upload has arrived | A server that streams its answer as it reads would deadlock. |
 
-**Cost.** The next request after an early answer waits a round trip. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
+**Cost.** On one connection, the request after an upload waits up to a round trip. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
 
-**Tests.** `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.
+**Tests.** `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.

@@ -6,9 +6,10 @@
 |---|---|---|---|
 | `stuck-events-reader` | SIGTERM never ended a client whose `--events` reader had paused, so `--tun` left the machine offline | The close waited for the write | The last writes get 3 s. The log on standard error is spooled, as a node's is. |
 | `stop-gives-no-two-seconds` | A closed upload of 1 MB got 8 KB | Its FIN was behind its bytes, so it counted as open | A stop reads on for as long as bytes come |
-| `relink-refused-after-restart` | After `relink` to a revoked link in an outage and a restart, the client stayed `revoked` | The way back was only in memory | `invite.former` holds it until the verdict, and a start takes the trial up again |
+| `relink-refused-after-restart` | After `relink` to a revoked link in an outage and a restart, the client stayed `revoked` | The way back was only in memory | `invite.former` holds it until the verdict, with any untried links (`relink-twice-restart-loses-good-link`), and a start takes the trial up again |
 
 The second script also expects an open download to be given two seconds, as the manual wrongly said. No release did that, so the manual was mended, and that half of the script still fails.
+So does `stop-cuts-queued-upload`, whose program has not closed, and sees the reset.
 
 Nor can `closed-upload-six-minutes` pass. What a program closed on and the client has no room for waits in the program's kernel, and Linux drops it after about 340 s of a shut window, as it
 would with no tunnel. The stream is reset, with a true offset. Taking it all in would need up to 4 MB for each stalled stream, outside the memory limit. The manual now gives that bound.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,22 +39,33 @@ type inviteKeeper struct {
 
 // startClient takes up the trial of a link where the last run left it.
 func startClient(config client.Config) (*inviteKeeper, error) {
-	link, path := config.Invite, filepath.Join(config.StateDir, formerFile)
-	remembered, _ := readInvite(filepath.Join(config.StateDir, inviteFile))
-	if former, err := readInvite(path); err == nil && remembered == link {
-		config.Invite = former
+	path, links := filepath.Join(config.StateDir, formerFile), []string{config.Invite}
+	if remembered, _ := readInvite(filepath.Join(config.StateDir, inviteFile)); remembered == config.Invite {
+		links = append(formerLinks(path), config.Invite)
 	}
+	config.Invite = links[0]
 	c, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}
-	if config.Invite == link {
+	if len(links) == 1 {
 		os.Remove(path) // as a rule there is none
-	} else if err := c.SetInvite(link); err != nil {
-		c.Close()
-		return nil, fmt.Errorf("going on with the link that relink gave: %w; remove %s", err, path)
+	}
+	for _, link := range links[1:] {
+		if err := c.SetInvite(link); err != nil {
+			c.Close()
+			return nil, fmt.Errorf("going on with the link that relink gave: %w; remove %s", err, path)
+		}
 	}
 	return &inviteKeeper{client: c, dir: config.StateDir}, nil
+}
+
+func formerLinks(path string) []string {
+	text, _ := os.ReadFile(path) // without it there is no way back
+	return slices.DeleteFunc(strings.Fields(string(text)), func(link string) bool {
+		_, err := fleet.ParseInvite(link)
+		return err != nil
+	})
 }
 
 // settle waits for the verdict on the link of that change, and stores what comes of it.
@@ -76,13 +88,10 @@ func (k *inviteKeeper) storeJudged() error {
 	return err
 }
 
-// storeOnTrial keeps the oldest of the former links, which is the one that has worked.
 func (k *inviteKeeper) storeOnTrial(former string) error {
 	path := filepath.Join(k.dir, formerFile)
-	if _, err := readInvite(path); err != nil {
-		if err := writeIfChanged(path, former+"\n"); err != nil {
-			return err
-		}
+	if err := writeIfChanged(path, strings.Join(slices.Compact(append(formerLinks(path), former)), "\n")+"\n"); err != nil {
+		return err
 	}
 	return rememberInvite(k.dir, k.client.Invite())
 }

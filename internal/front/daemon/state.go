@@ -29,7 +29,7 @@ const (
 const (
 	inviteFile     = "invite"        // the link, which carries its own version
 	standingFile   = "invite.given"  // the fingerprint of the last standing link
-	formerFile     = "invite.former" // the link to go back to, until the exits have judged the other
+	formerFile     = "invite.former" // the links to go back to, oldest first, until the exits have judged the other
 	addressFile    = "running.json"
 	addressVersion = 1
 )

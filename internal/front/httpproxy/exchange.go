@@ -60,7 +60,7 @@ func (x *exchange) run(ctx context.Context) bool {
 	}
 	// An application that has lost its upload must learn so, from the answer or a reset.
 	// It gets the connection's end, or its next answer, only once the upload has arrived.
-	vouch, ended := accepted && (early || !keepAlive) && x.req.ContentLength != 0, make(chan bool, 1)
+	vouch, ended := accepted && x.req.ContentLength != 0, make(chan bool, 1)
 	if vouch {
 		go func() { ended <- x.passEnd(request.body) }()
 	} else if ended <- !keepAlive; !keepAlive {

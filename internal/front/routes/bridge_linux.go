@@ -17,24 +17,43 @@ var (
 	bridgeHeld     = &nftables.Table{Family: nftables.TableFamilyBridge, Name: held.Name}
 )
 
-// bridgeChains returns nil if no uplink is a bridge, since not every kernel has such tables.
-func bridgeChains() ([]chain, error) {
-	l, err := interfaces()
-	if len(l.ports) == 0 {
-		return nil, err
-	}
-	local := chain{nftables.Chain{Name: "local"}, slices.Concat(
+const portsChain = "ports"
+
+// fixedBridgeChains are the same on every machine, and so hold for a bridge that is made while no client runs.
+func fixedBridgeChains() (local, forward chain) {
+	const outputKind = 27 // NFT_META_OIFKIND, which package expr lacks
+	local = chain{nftables.Chain{Name: "local"}, slices.Concat(
 		[]rule{accept("ARP", isEtherType(unix.ETH_P_ARP))}, noLookUps(), localRanges(frameGoesTo), []rule{drop("the rest")})}
-	var ports []rule
-	for _, name := range l.ports {
-		ports = append(ports, rule{"by " + name, append(leavesBy(name), &expr.Verdict{Kind: expr.VerdictJump, Chain: local.Name})})
+	return local, filter("forward", nftables.ChainHookForward, nftables.ChainPolicyAccept, []rule{
+		jump("by name", portsChain),
+		accept("to a container", meta(outputKind, []byte("veth\x00")...)),
+		accept("to a virtual machine", meta(outputKind, []byte("tun\x00")...)),
+		jump("by any other port", local.Name),
+	})
+}
+
+// withBridgeChains has use put all the chains in place. Not every kernel has such
+// tables, which is no fault while no bridge leads out.
+func withBridgeChains(use func([]chain) error) error {
+	l, err := interfaces()
+	if err != nil {
+		return err
 	}
-	return []chain{local, filter("forward", nftables.ChainHookForward, nftables.ChainPolicyAccept, ports)}, nil
+	local, forward := fixedBridgeChains()
+	ports := chain{Chain: nftables.Chain{Name: portsChain}}
+	for _, name := range l.ports {
+		ports.rules = append(ports.rules, jump("by "+name, local.Name, leavesBy(name)))
+	}
+	if err := use([]chain{local, ports, forward}); len(l.ports) > 0 {
+		return err
+	}
+	return nil
 }
 
 func holdsBridged(c *nftables.Conn) bool {
-	want, _ := bridgeChains() // then nothing more is known than without bridges
-	return want == nil || holds(c, bridgeFirewall, want) || holds(c, bridgeHeld, want)
+	l, _ := interfaces() // then nothing more is known than without bridges
+	local, forward := fixedBridgeChains()
+	return len(l.ports) == 0 || holds(c, bridgeFirewall, []chain{local, forward}) || holds(c, bridgeHeld, []chain{local, forward})
 }
 
 func isEtherType(kind uint16) []expr.Any {

@@ -31,7 +31,7 @@ func fixedChains() []chain {
 			accept("neighbour advertisement", isProtocol(unix.IPPROTO_ICMPV6), transport(0, 136)),
 		}, waysOut())),
 		filter("forward", nftables.ChainHookForward, nftables.ChainPolicyDrop, slices.Concat([]rule{
-			{"by interface", []expr.Any{&expr.Verdict{Kind: expr.VerdictJump, Chain: linksChain}}},
+			jump("by interface", linksChain),
 		}, waysOut())),
 	}
 }
@@ -98,12 +98,12 @@ func chains() ([]chain, error) {
 func raiseFirewall(filterWas string) (string, error) {
 	c, err1 := nftables.New(nftables.WithSockOptions(widen))
 	want, err2 := chains()
-	bridged, err3 := bridgeChains()
-	if err := errors.Join(err1, err2, err3); err != nil {
+	if err := errors.Join(err1, err2); err != nil {
 		return filterWas, err
 	}
 	return loosenFilter(filterWas, func(note []chain) error {
-		return errors.Join(replace(c, firewall, append(want, note...)), replace(c, bridgeFirewall, bridged))
+		return errors.Join(replace(c, firewall, append(want, note...)),
+			withBridgeChains(func(bridged []chain) error { return replace(c, bridgeFirewall, bridged) }))
 	})
 }
 

@@ -218,6 +218,33 @@ func TestAGuestThatIsBridgedToTheUplinkIsKeptIn(t *testing.T) {
 	expectFirstOut(t, guest, router, ":443")
 }
 
+func TestABridgeThatIsMadeAfterTheSwitchWentOnKeepsItsGuestsIn(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	testkit.Check(t, Block())
+	guest, router := attach(t, "box", 1), attach(t, "wan", 2)
+	for _, args := range []string{ // a macvlan stands for a network card
+		"addr flush dev wan", "link add card link wan up type macvlan mode passthru", "link add br0 up type bridge", "link set box master br0", "link set card master br0",
+	} {
+		ip(t, args)
+	}
+	testkit.Check(t, errors.Join(router.IP("addr add 192.0.2.1/32 dev eth0"), guest.IP("addr add 172.20.2.3/24 dev eth0\nroute replace default via 172.20.2.2")))
+	expectFirstOut(t, guest, router, ":631")
+	if on, caveat := InForce(); !on {
+		t.Error("it is off:", caveat)
+	}
+}
+
+// checkTheWayBack adds the rule of firewalld's IPv6_rpfilter, for both versions of IP.
+func checkTheWayBack(t *testing.T) {
+	check := filter("rpfilter", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept, []rule{
+		drop("no way back", equals(make([]byte, 4), &expr.Fib{Register: 1, FlagSADDR: true, FlagMARK: true, FlagIIF: true, ResultOIF: true})),
+	})
+	check.Priority = nftables.ChainPriorityRef(10)
+	testkit.Check(t, replace(new(nftables.Conn), &nftables.Table{Family: nftables.TableFamilyINet, Name: "other"}, []chain{check}))
+}
+
 func TestAGuestMayHaveAPublicAddress(t *testing.T) {
 	if !isolate(t) {
 		return
@@ -226,6 +253,7 @@ func TestAGuestMayHaveAPublicAddress(t *testing.T) {
 	testkit.Check(t, os.WriteFile("/proc/sys/net/ipv6/conf/all/forwarding", []byte("1"), 0))
 	ip(t, "addr add 2001:db8:88::1/64 dev box nodad")
 	testkit.Check(t, guest.IP("addr add 2001:db8:88::2/64 dev eth0 nodad\nroute add default via 2001:db8:88::1"))
+	checkTheWayBack(t)
 	serve(t)
 	c := dialFrom(t, guest, "tcp", fmt.Sprint("[2001:db8::1]:", ft.Serve(t, ft.Echo)))
 	ft.Send(t, c, "hello")
@@ -244,11 +272,7 @@ func TestRepliesPassAFirewallThatChecksTheWayBack(t *testing.T) {
 		t.Cleanup(func() { l.Close() })
 		return err
 	}))
-	testkit.Check(t, replace(new(nftables.Conn), &nftables.Table{Family: nftables.TableFamilyINet, Name: "other"}, []chain{
-		filter("rpfilter", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept, []rule{
-			drop("no way back", equals(make([]byte, 4), &expr.Fib{Register: 1, FlagSADDR: true, FlagMARK: true, FlagIIF: true, ResultOIF: true})),
-		}),
-	}))
+	checkTheWayBack(t)
 	serve(t)
 	c, err := (&net.Dialer{Control: Exempt, Timeout: ft.Timeout}).Dial("tcp", "192.0.2.1:443")
 	testkit.Check(t, err)

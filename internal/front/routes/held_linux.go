@@ -66,19 +66,14 @@ func makeOwned(socket *netlink.Conn, table *nftables.Table) error {
 // mend follows the machine's interfaces.
 func (h *heldTable) mend() error {
 	_ = h.socket.SetDeadline(time.Now().Add(checkEvery)) // if it is closed, what follows says so
-	want, err1 := chains()
-	bridged, err2 := bridgeChains()
-	if err := errors.Join(err1, err2); err != nil {
+	want, err := chains()
+	if err != nil {
 		return err
 	}
-	return errors.Join(h.refill(held, slices.Concat(want, h.extra)), h.mendBridged(bridged))
+	return errors.Join(h.refill(held, slices.Concat(want, h.extra)), withBridgeChains(h.mendBridged))
 }
 
 func (h *heldTable) mendBridged(want []chain) error {
-	if want == nil {
-		h.bridge = false
-		return replace(h.conn, bridgeHeld, nil)
-	}
 	if !h.bridge {
 		if err := makeOwned(h.socket, bridgeHeld); err != nil {
 			return err

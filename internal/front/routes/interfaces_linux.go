@@ -16,7 +16,7 @@ type layout struct {
 	// one is a stranger. Hosts on the rest are the machine's guests.
 	uplinks []string
 	bridges []string
-	ports   []string // of the bridges that are uplinks
+	ports   []string // of bridges, that may lead out: all of an uplink's, and all that are no guest's
 }
 
 func interfaces() (l layout, err error) {
@@ -49,7 +49,7 @@ func interfaces() (l layout, err error) {
 		if link.Type() == "bridge" {
 			l.bridges = append(l.bridges, link.Attrs().Name)
 		}
-		if master := link.Attrs().MasterIndex; outward[master] && slices.ContainsFunc(links, func(m netlink.Link) bool {
+		if master := link.Attrs().MasterIndex; (outward[master] || link.Type() != "veth" && link.Type() != "tuntap") && slices.ContainsFunc(links, func(m netlink.Link) bool {
 			return m.Attrs().Index == master && m.Type() == "bridge"
 		}) {
 			l.ports = append(l.ports, link.Attrs().Name)

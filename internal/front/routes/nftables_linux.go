@@ -39,6 +39,10 @@ func drop(comment string, matches ...[]expr.Any) rule {
 	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictDrop})}
 }
 
+func jump(comment, to string, matches ...[]expr.Any) rule {
+	return rule{comment, append(slices.Concat(matches...), &expr.Verdict{Kind: expr.VerdictJump, Chain: to})}
+}
+
 // batchRoom is for a batch, which is sent whole, and for its echo. Each bridge of the machine takes 2 KB.
 const batchRoom = 32 << 20
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
 )
 
 // Strict reverse-path filtering would drop every packet from a relay, because
@@ -22,17 +23,28 @@ const (
 	looseFilter = "2"
 )
 
-// markingChains mark the replies to the client's own packets, for a firewall that does
-// such filtering itself, as firewalld does for IPv6.
+// markingChains are for a firewall that does such filtering itself. Replies to the
+// client's own packets get its mark. firewalld checks IPv6 at priority 10, and would
+// drop guests' packets and the router's too, so those have the mark for that moment.
 func markingChains() []chain {
-	out := filter("mark_flows", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
-		accept("the client's own", isMarked(), []expr.Any{&expr.Ct{Key: expr.CtKeyMARK, Register: 1, SourceRegister: true}}),
-	})
-	in := filter("mark_replies", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept, []rule{
-		accept("replies to those", equals(markBytes, &expr.Ct{Key: expr.CtKeyMARK, Register: 1}), []expr.Any{&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true}}),
-	})
-	in.Priority = nftables.ChainPriorityMangle
-	return []chain{out, in}
+	setMark := func(to []byte) []expr.Any {
+		return []expr.Any{&expr.Immediate{Register: 1, Data: to}, &expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true}}
+	}
+	early := func(name string, priority nftables.ChainPriority, rules ...rule) chain {
+		c := filter(name, nftables.ChainHookPrerouting, nftables.ChainPolicyAccept, rules)
+		c.Priority = &priority
+		return c
+	}
+	none := make([]byte, len(markBytes))
+	return []chain{
+		filter("mark_flows", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept, []rule{
+			accept("the client's own", isMarked(), []expr.Any{&expr.Ct{Key: expr.CtKeyMARK, Register: 1, SourceRegister: true}}),
+		}),
+		early("mark_replies", *nftables.ChainPriorityMangle, accept("replies to those", equals(markBytes, &expr.Ct{Key: expr.CtKeyMARK, Register: 1}), setMark(markBytes))),
+		early("mark_ipv6", 9, accept("the tunnel", comesBy(Device)),
+			accept("the rest", meta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV6), meta(expr.MetaKeyMARK, none...), setMark(markBytes))),
+		early("unmark", 11, accept("before it is routed", isMarked(), setMark(none))),
+	}
 }
 
 // loosenFilter has keep store the note, if there is one, and then makes a strict filter loose.

@@ -79,14 +79,17 @@ func TestALinkThatIsRefusedAfterARestartGivesWayToTheOldOne(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	bed, client := bedtest.Start(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 1, Attachment: testbed.Sockets}})
+	good := must(bed.Operate(ctx, "user", "add", bed.Net, "--name", "successor"))
 	dead := must(bed.Operate(ctx, "user", "add", bed.Net, "--name", "ended"))
 	must(bed.Operate(ctx, "user", "revoke", bed.Net, "--name", "ended"))
 	must(client.AwaitEvent(ctx, report.SessionStarted, 1))
 	testkit.Check(t, bed.Relays[0].Pause())
-	must(client.Host.Output(ctx, client.Binary, "relink", "--state", client.StateDir, string(dead)))
+	for _, link := range [][]byte{good, dead} {
+		must(client.Host.Output(ctx, client.Binary, "relink", "--state", client.StateDir, string(link)))
+	}
 	testkit.Check(t, errors.Join(client.Stop(ctx), bed.Relays[0].Resume(), client.Start()))
 	must(client.AwaitEvent(ctx, report.SessionStarted, 2))
 	testkit.Eventually(t, "the old link is remembered", func() bool {
-		return string(must(os.ReadFile(filepath.Join(client.StateDir, "invite")))) == string(must(os.ReadFile(client.File)))
+		return string(must(os.ReadFile(filepath.Join(client.StateDir, "invite")))) == string(good)
 	})
 }
