@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/pilot"
 )
 
@@ -266,5 +267,37 @@ func TestAnOutageOnASlowLinkTriesTCPToo(t *testing.T) {
 		w.Run(w.between(15*second, 30*second))
 		w.fault("set block-udp=true")
 		return w.mustFetch(1000, 2*time.Minute)
+	})
+}
+
+func TestACaptivePortalLeavesNoBlameOnTheRelays(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		w.Run(70 * second)
+		w.fault("blackout for=10m")
+		w.Restart()
+		for end := w.Now + 10*time.Minute; w.Now < end; w.Run(second / 10) {
+			for _, l := range w.Pilot.Links() {
+				if l.Kind() == carrier.TLS {
+					w.Pilot.HandleAnswered(w.Clock(), l.ID())
+					w.Pilot.HandleEnded(w.Clock(), l.ID(), carrier.ErrCertificate)
+					w.Drive()
+				}
+			}
+		}
+		w.fetch(endless)
+		return w.until(90*second, "three carriers", func() bool { return w.delivering() >= 3 })
+	})
+}
+
+func TestAnIdleClientSoonStopsTryingUDP(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(t *testing.T, w *world) time.Duration {
+		w.Run(5 * time.Minute)
+		dials := len(w.Dials)
+		w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[0].Addr()))
+		w.Run(10 * time.Minute)
+		if len(w.Dials) > dials+3 {
+			t.Errorf("one carrier was replaced by dials at %v", w.Dials[dials:])
+		}
+		return 0
 	})
 }

@@ -78,10 +78,9 @@ func (p *Pilot) planCarriers(now Time) {
 		Censored: p.pool.Outage() && p.situation(now).Censored(),
 	}
 	if !p.ended() {
-		lead := p.sessions.Lead()
 		conditions.InUse = p.userWaits(now) || conditions.InUse
-		conditions.Backlogged = lead.Core.Backlogged() && !lead.Troubled
-		conditions.Congested, conditions.AskBy = lead.Overloaded(), lead.Heard()+session.KeepAlive
+		conditions.Backlogged = p.sessions.Backlogged()
+		conditions.Congested, conditions.AskBy = p.sessions.Overloaded(), p.sessions.Lead().Heard()+session.KeepAlive
 		conditions.WantPongs = conditions.WantPongs && (!conditions.Congested && !conditions.AllFreeze || p.sessions.TakeoverAwaitsPongs())
 	}
 	if p.next.Wanted {

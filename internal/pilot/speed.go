@@ -111,7 +111,7 @@ func (p *Pilot) planTrials(now Time) {
 }
 
 func (p *Pilot) sampleSpeed(now Time) {
-	s, lead := &p.speed, p.sessions.Lead()
+	s := &p.speed
 	var total uint64
 	for _, l := range p.links {
 		l.share.sample(l.bytesReceived)
@@ -122,7 +122,7 @@ func (p *Pilot) sampleSpeed(now Time) {
 		s.peak, s.peakAt = s.rate, now
 	}
 	p.retireStarved(now, total)
-	if s.slow++; rate*collapse > s.peak || !lead.Core.Backlogged() || lead.Troubled || lead.Core.ExitOverloaded() || p.pool.AllFreeze {
+	if s.slow++; rate*collapse > s.peak || !p.sessions.Backlogged() || p.sessions.ExitOverloaded() || p.pool.AllFreeze {
 		s.slow = min(s.slow, 0)
 	}
 	if s.slow == 1 {

@@ -2,10 +2,12 @@ package pilot_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/pilot"
 )
 
 // loneTLS returns a world with one relay and no UDP, in which a download has just lost its carrier.
@@ -48,4 +50,20 @@ func TestRelaysWithFrozenTLSCarriersAreDialledOnceAnotherHasFailed(t *testing.T)
 			})
 		}
 	}
+}
+
+func TestRelaysWithFrozenTLSCarriersAreDialledSoonWhereOthersAreBlocked(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(10 * second)
+		links := w.Pilot.Links()
+		for _, r := range w.Invite.Relays {
+			if !slices.ContainsFunc(links, func(l *pilot.Link) bool { return l.Addr() == r.Addr }) {
+				w.fault(fmt.Sprint("burn relay=", r.Addr))
+			}
+		}
+		w.Run(100 * second)
+		w.fault("freeze")
+		return w.mustFetch(1000, 45*second)
+	})
 }

@@ -39,3 +39,16 @@ func TestAFlowLeavesAnUpgradedExitThatIsCutOff(t *testing.T) {
 	w.mustFetch(1000, time.Minute)
 	w.until(time.Minute, "end of the session that only the flow would keep", func() bool { return w.Pilot.Sessions() == 2 })
 }
+
+func TestAThrottleIsEscapedForADownloadThatStayedWithTheOldProcess(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		f := w.settle().fetch(1 << 30)
+		w.Run(3 * second)
+		w.Pilot.Upgraded(w.Clock(), w.primary().Card())
+		w.Run(3 * second)
+		w.fault("throttle rate=128k")
+		w.Run(5 * second)
+		before := f.got()
+		return w.until(25*second, "return of the rate", func() bool { return f.got() > before+3<<20 })
+	})
+}

@@ -126,10 +126,13 @@ func (s *Situation) choose(w *want) {
 
 // redial returns a useless carrier whose relay is to be dialled in place of free, which may be nil.
 // An outage closes no tls carrier, so their relays must take turns with those that have ignored a dial.
+// Where some others were unreachable already, they have every second dial.
 func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 	demerits := func(c *pool.Carrier) float64 { return s.History.demerits(s.Now, c.Relay.Addr) }
+	blocked := func(e dial.Entry) bool { return e.Outcome == dial.Unreachable && e.Kind == carrier.TLS }
+	turn := s.History.attempts%2 == 1 && !w.lastCall && slices.ContainsFunc(s.History.Record.Entries(), blocked)
 	useless := func(c *pool.Carrier) bool {
-		better := free == nil || w.Mode == Outage && c.Kind == carrier.TLS && demerits(c) < s.History.demerits(s.Now, free.Addr)
+		better := free == nil || w.Mode == Outage && c.Kind == carrier.TLS && (turn && demerits(c) == 0 || demerits(c) < s.History.demerits(s.Now, free.Addr))
 		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 	}
 	return s.leastValuable(func(c *pool.Carrier) bool {

@@ -197,6 +197,21 @@ func (m *Manager) HandleStray(now Time, exit uint16, packet []byte) {
 // Troubled reports whether some session has no path that delivers.
 func (m *Manager) Troubled() bool { return m.troubled }
 
+// Backlogged reports whether some session that is not troubled has more to send than its carriers take.
+func (m *Manager) Backlogged() bool {
+	return m.any(func(s *Session) bool { return s.Core.Backlogged() && !s.Troubled })
+}
+
+// Overloaded reports whether a session that has streams, or the lead, is being slowed by its link or its exit.
+func (m *Manager) Overloaded() bool {
+	return m.any(func(s *Session) bool { return (s == m.Lead() || s.streams > 0 && !s.stalled) && s.Overloaded() })
+}
+
+// ExitOverloaded reports whether some session's exit has said that it is.
+func (m *Manager) ExitOverloaded() bool {
+	return m.any(func(s *Session) bool { return s.Core.ExitOverloaded() })
+}
+
 // OtherRelays reports whether relays answer, but others should be tried to reach an exit.
 func (m *Manager) OtherRelays() bool {
 	return m.any(func(s *Session) bool { return s.cutOff && (!s.stalled || s == m.Lead()) })

@@ -201,7 +201,8 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 	case errors.Is(err, context.DeadlineExceeded):
 		reason = c.timeoutReason()
 	case c.Unfit != "":
-	case errors.Is(err, carrier.ErrRefused), errors.Is(err, carrier.ErrCertificate), p.othersWork(now, c):
+	case errors.Is(err, carrier.ErrRefused), p.othersWork(now, c), errors.Is(err, carrier.ErrCertificate) && p.Any((*Carrier).Alive):
+		// While no relay answers, a wrong certificate may be a captive portal's.
 		p.blame(now, c, dial.Unreachable)
 	}
 	if c.Alive() {

@@ -122,10 +122,21 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 		p.blame(now, c, dial.Unreachable)
 	}
 	if !p.InUse && p.CanAsk() {
+		p.callWitness(now, c)
 		c.Patience = min(c.Patience, spell-helloTime) // it has the turn, and nothing vouches for it meanwhile
 	}
 	if c.Judged || p.due(now, c.Dialled+c.Patience) {
 		p.Close(now, c, c.timeoutReason())
+	}
+}
+
+// callWitness pings an idle session's tls carriers, which need no turn, once the dial c is overdue.
+// Otherwise nothing would show that the link was up, and UDP would be tried again and again.
+func (p *Pool) callWitness(now Time, c *Carrier) {
+	for _, o := range p.Carriers {
+		if o.Alive() && o.Kind == carrier.TLS && o.worked <= c.Dialled && p.due(now, c.Dialled+patientFor) {
+			o.Check(now)
+		}
 	}
 }
 

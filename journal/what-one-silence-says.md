@@ -1,0 +1,17 @@
+# Relays that were judged on too little
+
+Leads of independent testers, which were models, each then shown in the simulator. All four leave a client with fewer carriers or dials than it should have.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With UDP blocked and 9 of 12 relays dead, streams stood for 95 s after the tls carriers froze (`only-dead-relays-dialled`) | Each dead relay was dialled before those that had just worked | Where some relay was unreachable over TCP already, those have every second dial of an outage, once each | `TestRelaysWithFrozenTLSCarriersAreDialledSoonWhereOthersAreBlocked` |
+| After ten minutes behind a captive portal, a client stayed short of carriers for minutes | Each wrong certificate was held against a relay | It is only while another carrier works | `TestACaptivePortalLeavesNoBlameOnTheRelays` |
+| With UDP blocked, an idle client that had lost a carrier dialled quic five times a minute, for minutes | No round trip showed that the link was up, so no failure counted | Its tls carriers are pinged once a dial is a second overdue | `TestAnIdleClientSoonStopsTryingUDP` |
+| A download that had stayed with an upgraded exit's old process never escaped a throttle | Only the newest session was asked whether it had a backlog or a queue | Every session is | `TestAThrottleIsEscapedForADownloadThatStayedWithTheOldProcess` |
+
+**Cost.** If the relays in use really are blocked as well, the first fix wastes up to four dials. The rows `blocked` and `blocked-8` did not change with UDP blocked (60 seeds).
+
+## A young client's short outage
+
+A reviewer, a model, saw an idle client in its first minute wait 23 to 45 s after an outage of 4 to 15 s. **This is not fixed.** Its four dials and the one that the outage promises leave one place, or none if two
+idle flows have gone unanswered. The exit does not probe an idle client, so nothing says when the link is back. That place is spent after 29 s. Spending it sooner would make a longer outage last until the minute is over.
