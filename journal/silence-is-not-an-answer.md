@@ -44,3 +44,17 @@ In that case the stream is now reset, and a new one works, after 5 s. To take a 
 It costs two idle connections for each pair of exits. An exit of an earlier release declines, and is judged by its link as before. A machine that loses power and returns without its exit still looks like that firewall.
 
 `TestKillBothWithAHeartbeatUnread` and the mesh's `TestEitherEndLearnsThatTheOthersPortHasClosed` show it. That one and `TestKillBoth` no longer excuse a reset.
+
+## Deaths that were none
+
+A reviewer of that fix, a model, lost a session twice more while a firewall rejected both its exits.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| Both exits were upgraded meanwhile (`upgrade-passes-for-death`). | The old process ended its vigils with a FIN, and no successor's link said otherwise. | From the handover on, its links and vigils end with a reset, however it ends. |
+| A third exit was upgraded or restarted (`witness-restart-loses-session`). | A process that had never had a link took a closed port alone for a death. | It no longer does. The exception is a restarted primary, since its streams are dead either way. |
+
+To store or hand over what a witness had seen lost: a firewall can come while the witness is down. The cost is that if both exits die, the primary stays away, and every exit
+that saw it die has since restarted or been upgraded, open streams wait out the six minutes.
+
+`TestAnUpgradeBehindAFirewallIsNotTakenForADeath` and `TestAnExitThatWasNeverLinkedIsNotCalledGone` in the mesh, and `TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath`, show it.

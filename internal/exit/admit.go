@@ -44,6 +44,9 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	standby, _ := x.env.Mesh.Neighbour(h.Standby)
 	w.PrimaryGone, w.StandbyGone, w.BothDark = primary.Gone, standby.Gone && !standby.Returning, primary.Dark && standby.Dark
 	switch w.Verdict {
+	case join.NotHere:
+		// The streams have died with this exit's last run, so less than certainty will do.
+		w.StandbyGone = w.StandbyGone || standby.Refusing && h.Primary == x.self.ID
 	case join.Answer:
 		w.PrimaryAlive, w.Overloaded = linked || h.Primary == x.self.ID, !x.hasCPU()
 		w.PrimaryIsolated = primary.Isolated

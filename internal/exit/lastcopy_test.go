@@ -109,3 +109,23 @@ func TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce(t *testing.T) {
 		t.Error("the client is told that the standby has died, and would give up the session")
 	}
 }
+
+func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	away := r.exits[1].self.ID
+	h := r.play(r.exits[0], r.account(fleet.Account{})).hello
+	r.exits[0].Close()
+	r.exits[1].Close()
+	x := must(Start(r.exits[0].cfg))
+	defer x.Close()
+	eventually(t, "an attempt to connect", func() bool { n, _ := x.mesh.Neighbour(away); return n.Refusing })
+	h.Intent, h.Epoch, h.Primary, h.Standby = join.Takeover, 1, x.self.ID, away
+	if w, _ := x.judge(&join.Request{Hello: h}, false); !w.StandbyGone {
+		t.Errorf("the primary answered %+v, so streams that have died would wait", w)
+	}
+	h.Primary, h.Standby = away, x.self.ID
+	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone {
+		t.Errorf("the standby answered %+v of a primary that may be behind a firewall", w)
+	}
+}

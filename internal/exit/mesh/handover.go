@@ -57,5 +57,19 @@ func (m *Mesh) startPrepared() {
 // Yield makes no more links, and closes the Mesh when a successor's have replaced them.
 func (m *Mesh) Yield() {
 	m.yielded.Store(true)
+	for _, l := range m.view.Load().links {
+		m.disownIfYielded(l)
+	}
+	for _, l := range m.held.Range {
+		m.disownIfYielded(l.(*link))
+	}
 	time.AfterFunc(YieldTime, m.Close)
+}
+
+// disownIfYielded keeps a connection's end from passing for the exit's death, with a
+// peer that the successor cannot reach.
+func (m *Mesh) disownIfYielded(l *link) {
+	if m.yielded.Load() {
+		l.forbidFIN()
+	}
 }

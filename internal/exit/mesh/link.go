@@ -106,19 +106,24 @@ func (l *link) close() {
 
 // abort is close with a reset, since a FIN would tell the peer that this process has ended.
 func (l *link) abort() {
+	l.forbidFIN()
+	l.close()
+}
+
+// forbidFIN has the connection end with a reset, even if the process is killed.
+func (l *link) forbidFIN() {
 	if c, ok := l.conn.NetConn().(*waitingConn); ok {
 		if tcp, ok := c.Conn.(*net.TCPConn); ok {
 			_ = tcp.SetLinger(0) // it fails only if the link is closed already
 		}
 	}
-	l.close()
 }
 
 func (l *link) send(kind frameKind, body func([]byte) []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.out) > maxBacklog {
-		l.close()
+		l.abort()
 		return
 	}
 	l.out = appendFrame(l.out, kind, body)

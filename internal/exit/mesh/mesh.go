@@ -76,16 +76,18 @@ type Status struct {
 	Capacity  uint32 // the most it could have
 }
 
-// Neighbour is another exit. Unless it has a live link, only Gone, Dark or Returning is set,
+// Neighbour is another exit. Unless it has a live link, only Gone, Refusing, Dark or Returning is set,
 // and Returning only for returnTime.
 type Neighbour struct {
 	Status
 	ID   uint16
 	Card []byte
-	// Gone means that its port is closed, and that its kernel ended their last link or the vigil, if they had one.
+	// Gone means that its port is closed, and that its kernel ended their last link or the vigil.
 	// It has died, where one that is only silent may be paused or cut off. A firewall refuses connections
 	// as a closed port does, but leaves a link silent or resets it.
 	Gone bool
+	// Refusing means that its port is closed, and that this process has had no link to tell why.
+	Refusing bool
 	// Dark means that its machine answers nothing: it is off, or cut off.
 	Dark bool
 }
@@ -231,11 +233,12 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			}
 		} else {
 			conn, err := d.DialContext(ctx, "tcp", addr.String())
-			severed, _ := m.severed.Load(exit)
-			gone := errors.Is(err, syscall.ECONNREFUSED) && (severed != true || m.sawDeath(exit))
+			severed, known := m.severed.Load(exit)
+			refused := errors.Is(err, syscall.ECONNREFUSED)
+			gone := refused && (severed == false || m.sawDeath(exit))
 			due, stopped := m.dueBack.Load(exit)
 			status := Status{Returning: stopped && time.Now().Before(due.(time.Time))}
-			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Dark: unanswered(err)}); err == nil {
+			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused && !known, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}
@@ -293,6 +296,7 @@ func (m *Mesh) publish(l *link) {
 		l.send(frameMachine, m.machine.append)
 		m.watchLocked(l.peer)
 	})
+	m.disownIfYielded(l)
 	m.absent.Delete(l.peer.ID)
 	m.cfg.Log.Info("linked to exit", "exit", l.peer.ID)
 }
@@ -302,7 +306,7 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 	defer context.AfterFunc(ctx, l.close)()
 	m.wg.Go(func() { l.write(m.cfg.Busy) })
 	err := m.read(l)
-	l.close()
+	l.abort()
 	m.update(func(links map[uint16]*link) {
 		if links[l.peer.ID] == l {
 			m.severed.Store(l.peer.ID, !errors.Is(err, errClosedByPeer))

@@ -96,13 +96,14 @@ func (m *Mesh) addrOf(exit uint16) (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 
-// holdVigil keeps another exit's latest open. Only the Mesh's end closes one with a FIN.
+// holdVigil keeps another exit's latest open. Only the end of a Mesh with no successor closes one with a FIN.
 func (m *Mesh) holdVigil(l *link) {
 	defer context.AfterFunc(m.ctx, l.close)()
 	if _, err := l.conn.Write(appendFrame(nil, frameVigil, func(dst []byte) []byte { return dst })); err == nil {
 		if old, replaced := m.held.Swap(l.peer.ID, l); replaced {
 			old.(*link).abort()
 		}
+		m.disownIfYielded(l)
 		_, _ = l.in.ReadByte() // until it ends
 	}
 	l.abort()
