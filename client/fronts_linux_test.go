@@ -323,6 +323,18 @@ func TestACutUploadThatTheProxyHadWholeResetsAKeptConnection(t *testing.T) {
 	}
 }
 
+func TestTheNextRequestDoesNotWaitForAnUploadsEnd(t *testing.T) {
+	const size, answer = 300 << 10, "HTTP/1.1 204 Done\r\n\r\n"
+	c := startProxy(t).request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {
+		_, _ = io.WriteString(c, answer)
+		<-t.Context().Done() // with its window shut
+	})
+	testkit.Must(c.Write(make([]byte, size)))
+	ft.Expect(t, c, answer)
+	ft.Send(t, c, "GET http://"+serve(t, func(c *net.TCPConn) { _, _ = io.WriteString(c, answer) })+"/ HTTP/1.1\r\n\r\n")
+	ft.Expect(t, c, answer)
+}
+
 // At Connection: close, curl stops sending and reports success.
 func TestAnEarlyAnswerGainsNoConnectionClose(t *testing.T) {
 	const size = 300 << 10

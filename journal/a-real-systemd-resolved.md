@@ -10,7 +10,8 @@
 | `tun-alias-fills-cache` | A blocked name became reachable | An alias of it had no rule, and the cache kept the whole chain | A chain with any name that has a rule is flattened |
 
 A reviewer, a model, showed that the first form of this fix asked the provider's resolver even where `Domains=~.` had chosen another (`tun-resolved-ignores-chosen-resolver`), and never left one that
-refused (`tun-resolved-last-link-wins`). Now those that claim all names are the only ones asked, and a refusal counts as a failure.
+refused or failed (`tun-resolved-last-link-wins`, `tun-resolved-first-link-wins`). Now those that claim all names are the only ones asked, and those answers count as silence does. With
+`attempts:1` in resolv.conf, as in those scripts, the look-up that finds this out still fails.
 
 **Lost.** Letting systemd-resolved ask for direct names itself: its sockets have no mark, and excusing them would let every name out. Its D-Bus interface: a new library, for what `resolvectl` prints.
 

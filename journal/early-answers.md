@@ -13,14 +13,15 @@
 **Fix.** The proxy says `close` only where that cannot stop an upload, and closes only what it said it would, or what the server or the program closed.
 
 - A request with a body asks the server to close only if the program did.
-- An early answer under 300 never says `close`. After any such answer, early or not, the connection's next answer or its FIN comes only once the upload has arrived. A cut upload resets it.
+- An early answer under 300 never says `close`. After any such answer, early or not, the connection's FIN comes only once the upload has arrived. A cut upload resets it, even if it is serving the next request.
 - An early answer of 300 or more says `close`, since the program may leave the rest of its body out.
 
 | Lost | Why |
 |---|---|
 | Passing on the server's own `close` in an accepting answer | curl would report success for an upload that it gave up. Now it goes on, and sees the reset if the server has gone. |
+| Holding the next request back until the upload has arrived | A server that vanished after its answer held up requests to other sites (`http-next-request-waits-for-dead-server`, `TestTheNextRequestDoesNotWaitForAnUploadsEnd`). |
 | Holding the answer back until the upload has arrived | A server that streams its answer as it reads would deadlock. |
 
-**Cost.** On one connection, the request after an upload waits up to a round trip. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
+**Cost.** A cut upload can take the next request on its connection with it. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
 
 **Tests.** `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.

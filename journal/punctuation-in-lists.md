@@ -6,9 +6,9 @@
 
 **Cause.** Package idna encodes any symbol, and the result passed for a domain. All after `;` was a comment.
 
-**Fix.** Quotation marks of any script are trimmed. Other punctuation and symbols, a leading dash, a name with no letter, and a dotted word straight after `;` are errors that name their line. Clash's `---` is passed over.
+**Fix.** Quotation marks of any script are trimmed. Other punctuation and symbols, a leading dash, a name with no letter, and a note after `;` that begins with a dotted word are errors that name their line. Clash's `---` is passed over.
 
-A reviewer, a model, added the symbols (`lists-symbols-still-misread`). That script also wants `x.example ; a.example` refused, but published lists write their notes so.
+A reviewer, a model, added the symbols (`lists-symbols-still-misread`).
 
 **Lost.** Guessing what was meant, such as a hyphen for a dash: a wrong guess leaks as silently.
 

@@ -56,7 +56,7 @@ var (
 //     once. The stream's reaches the application after every byte that arrived.
 //
 // One goroutine uploads, to Up, and then calls EndUpload, Refuse or Abort. Another
-// downloads to Down, and then calls Finish, Cut or Leave.
+// downloads to Down, and then calls Finish, FinishBehind, Cut or Leave.
 type Pair struct {
 	app App
 	far Stream
@@ -210,9 +210,11 @@ func (p *Pair) EndUpload() {
 
 // DeliverUpload ends the upload, and reports whether every byte of it arrives. A
 // destination that has them all may reset the connection and not take the FIN.
-func (p *Pair) DeliverUpload() bool {
+func (p *Pair) DeliverUpload() bool { return p.deliverUpload(p.ctx) }
+
+func (p *Pair) deliverUpload(ctx context.Context) bool {
 	_ = p.far.CloseWrite() // if it fails, so does the wait
-	err := p.far.WaitDelivered(p.ctx)
+	err := p.far.WaitDelivered(ctx)
 	if reset, ok := errors.AsType[*client.ResetError](err); ok {
 		return reset.UpDelivered == p.sent.Load()
 	}
@@ -248,6 +250,18 @@ func (p *Pair) Drain() bool {
 func (p *Pair) Finish() {
 	p.far.Close()
 	p.release()
+}
+
+// FinishBehind is Finish for an upload that may still be on its way. The caller
+// need not wait, but the application's connection is reset if that is cut.
+func (p *Pair) FinishBehind() {
+	p.release()
+	go func() {
+		if !p.deliverUpload(p.stopping) && p.stopping.Err() == nil {
+			_ = p.app.Abort()
+		}
+		p.far.Close()
+	}()
 }
 
 // Leave resets the stream, and leaves the application's connection to the caller.

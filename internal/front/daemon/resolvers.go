@@ -107,7 +107,7 @@ func (r *resolvers) failed(server netip.AddrPort) {
 	r.failures.Put(server, time.Now(), keptUpstreams)
 }
 
-// A watchedQuery tells when it meets silence or a refusal. It is still a net.PacketConn, by which a net.Resolver knows UDP.
+// A watchedQuery tells when it meets silence, a refusal or a failure. It is still a net.PacketConn, by which a net.Resolver knows UDP.
 type watchedQuery struct {
 	*net.UDPConn
 	failed func()
@@ -115,7 +115,7 @@ type watchedQuery struct {
 
 func (q watchedQuery) Read(p []byte) (int, error) {
 	n, err := q.UDPConn.Read(p)
-	if head, _ := new(dnsmessage.Parser).Start(p[:n]); err != nil || head.RCode == dnsmessage.RCodeRefused {
+	if head, _ := new(dnsmessage.Parser).Start(p[:n]); err != nil || head.RCode == dnsmessage.RCodeRefused || head.RCode == dnsmessage.RCodeServerFailure {
 		q.failed()
 	}
 	return n, err

@@ -24,7 +24,7 @@ func TestAResolverThatIsSilentOrRefusesYieldsToTheNext(t *testing.T) {
 	for i, step := range []struct {
 		asked int
 		reply dnsmessage.RCode
-	}{{0, dnsmessage.RCodeNameError}, {0, silence}, {1, dnsmessage.RCodeSuccess}, {1, dnsmessage.RCodeRefused}, {0, silence}} {
+	}{{0, dnsmessage.RCodeNameError}, {0, silence}, {1, dnsmessage.RCodeSuccess}, {1, dnsmessage.RCodeRefused}, {0, dnsmessage.RCodeServerFailure}, {1, silence}} {
 		c := testkit.Must(r.dial(t.Context(), "udp", "127.0.0.53:53"))
 		if _, isUDP := c.(net.PacketConn); !isUDP || c.RemoteAddr().String() != scopes[""][step.asked].String() {
 			t.Fatalf("query %d went to %v", i, c.RemoteAddr())

@@ -59,24 +59,32 @@ func (x *exchange) run(ctx context.Context) bool {
 		return x.cut()
 	}
 	// An application that has lost its upload must learn so, from the answer or a reset.
-	// It gets the connection's end, or its next answer, only once the upload has arrived.
+	// It gets the connection's end only once the upload has arrived.
 	vouch, ended := accepted && x.req.ContentLength != 0, make(chan bool, 1)
 	if vouch {
 		go func() { ended <- x.passEnd(request.body) }()
 	} else if ended <- !keepAlive; !keepAlive {
 		_ = x.app.CloseWrite()
 	}
-	whole := <-x.sent && (!vouch || x.pair.DeliverUpload())
+	whole := <-x.sent
+	if keepAlive {
+		_ = x.far.SetReadDeadline(time.Unix(1, 0)) // for passEnd
+		keepAlive = whole && !<-ended
+	}
+	whole = whole && (!vouch || keepAlive || x.pair.DeliverUpload())
 	if !whole && accepted || (x.app.Backlogged() || !whole) && !x.pair.Drain() {
 		return x.cut()
 	}
 	x.stopSending()
-	if whole {
+	switch {
+	case vouch && keepAlive:
+		x.pair.FinishBehind()
+	case whole:
 		x.pair.Finish()
-	} else {
+	default:
 		x.pair.Leave()
 	}
-	if keepAlive = keepAlive && whole && !<-ended; !keepAlive {
+	if !keepAlive {
 		x.app.Dismiss()
 	}
 	return keepAlive

@@ -35,7 +35,7 @@ func (s *Set) ReadList(action Action, r io.Reader) error {
 	clash := false
 	return eachLine(r, func(line string) error {
 		line, note, _ := strings.Cut(line, ";")
-		if words := strings.Fields(note); len(words) > 0 && strings.Contains(words[0], ".") && !strings.HasSuffix(line, " ") {
+		if words := strings.Fields(note); len(words) > 0 && strings.Contains(strings.Trim(words[0], ".;"), ".") && !strings.Contains(words[0], "://") {
 			return errOneALine
 		}
 		if clash = clash || line == "payload:"; line == "payload:" || line == "---" || strings.HasPrefix(line, "[Adblock") {

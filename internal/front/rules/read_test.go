@@ -46,7 +46,7 @@ func TestAnEntryThatCouldBeMisreadNamesItsLine(t *testing.T) {
 	for _, line := range []string{
 		"a.test#@#.banner", "a.test#?#div", "a.test#$#abort", "a.test#@$?#x", "a.test#%#x",
 		"domain:a.test,domain:b.test", "DOMAIN,a.test,b.test", "full:*.a.test", "*ads.test", "192.0.2.1 spam",
-		"●a.test", "✅a.test", "·a.test", "-a.test", "a.test،", "a.test、b.test", "•a.test", "my–a.test", "my−a.test", "۱۹۲.۰.۲.۱", "a.test;b.test", "a.test; b.test",
+		"●a.test", "✅a.test", "·a.test", "-a.test", "a.test،", "a.test、b.test", "•a.test", "my–a.test", "my−a.test", "۱۹۲.۰.۲.۱", "a.test;b.test", "a.test; b.test", "a.test ; b.test",
 	} {
 		if err := new(Set).ReadList(Block, strings.NewReader("\n"+line)); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
 			t.Errorf("%q: %v", line, err)

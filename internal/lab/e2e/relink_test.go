@@ -76,15 +76,24 @@ func TestARunningClientTakesANewLink(t *testing.T) {
 func TestALinkThatIsRefusedAfterARestartGivesWayToTheOldOne(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
+	t.Run("the first", func(t *testing.T) { relinkInAnOutage(t, false) })
+	t.Run("one that was never tried", func(t *testing.T) { relinkInAnOutage(t, true) })
+}
+
+func relinkInAnOutage(t *testing.T, twice bool) {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	bed, client := bedtest.Start(t, "clean", testbed.Config{NetworkConfig: testbed.NetworkConfig{Relays: 1, Attachment: testbed.Sockets}})
-	good := must(bed.Operate(ctx, "user", "add", bed.Net, "--name", "successor"))
+	good := must(os.ReadFile(client.File))
+	if twice {
+		good = must(bed.Operate(ctx, "user", "add", bed.Net, "--name", "successor"))
+	}
 	dead := must(bed.Operate(ctx, "user", "add", bed.Net, "--name", "ended"))
 	must(bed.Operate(ctx, "user", "revoke", bed.Net, "--name", "ended"))
 	must(client.AwaitEvent(ctx, report.SessionStarted, 1))
 	testkit.Check(t, bed.Relays[0].Pause())
-	for _, link := range [][]byte{good, dead} {
+	for _, link := range map[bool][][]byte{false: {dead}, true: {good, dead}}[twice] {
 		must(client.Host.Output(ctx, client.Binary, "relink", "--state", client.StateDir, string(link)))
 	}
 	testkit.Check(t, errors.Join(client.Stop(ctx), bed.Relays[0].Resume(), client.Start()))
