@@ -171,6 +171,17 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Streams stood on a lone tls carrier that was full](a-full-tls-carrier.md)
 - [A stream's first bytes waited for seconds](first-bytes-that-waited.md)
 - [A minute without service, though relays work](blocked-relays-or-blocked-udp.md)
+- [A carrier to a relay that was just learnt outlived its address](a-carrier-with-no-route.md)
+- [Uploads crawled long after a throttle had ended](a-flood-that-was-long-over.md)
+- [Streams stood when the link slowed under a tls carrier](a-link-that-slows-under-tls.md)
+- [A lone tls carrier delivered nothing but copies](copies-on-a-lone-tls-carrier.md)
+- [Datagrams with repair still came after an outage](datagrams-without-a-date.md)
+- [Dials that were too short for a slow link](dials-on-slow-links.md)
+- [Flows under a second apart](flows-under-a-second-apart.md)
+- [Probes that kept dials back](probes-of-blocked-relays.md)
+- [The only carrier that worked was closed to make room](the-last-carrier-as-victim.md)
+- [A carrier that froze beyond a proxy was kept for half a minute](vouching-behind-a-proxy.md)
+- [Relays that were judged on too little](what-one-silence-says.md)
 
 ### Exits
 
@@ -191,6 +202,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A copy stayed at a standby that no relay reached](a-standby-that-nobody-reaches.md)
 - [Drains that left clients with nothing](drains-with-nowhere-to-go.md)
 - [A log that nobody read stopped an exit](a-log-that-nobody-reads.md)
+- [A UDP flow with many names forgot some](a-flow-with-many-names.md)
+- [An exit that restarted undid the counts that others had kept](counts-given-back.md)
 
 ### Upgrades and relays
 
@@ -206,6 +219,11 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A retired relay was dialled, a live one called down, and a file not emptied](relays-that-nobody-mentions.md)
 - [An exit that was cut off, or had lost its disk, admitted revoked accounts](revocations-by-relay.md)
 - [What the fixes of growth, moves and upgrades had broken or missed](growing-moving-and-upgrading-further.md)
+- [A relay that crashed took itself for burned](a-crash-is-no-burn.md)
+- [A relay with no certificate or a busy spare, a clock that fell back, and a node that lost its id](faults-that-a-node-did-not-report.md)
+- [A late relay served before it had given revocations back, and a slow disk held a relay up](late-relays-and-slow-disks.md)
+- [Stalls during an upgrade on a lossy network (open)](stalls-in-an-upgrade.md)
+- [While most relays did not run yet, clients and links were left without news](while-most-relays-do-not-run.md)
 
 ### The operator's commands
 
@@ -231,3 +249,4 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Tests that failed now and then](tests-that-failed-now-and-then.md)
 - [The record of requests, on the mended code](the-record-again.md)
 - [Upgrades on a lossy network, and from the last release](upgrades-checked-again.md)
+- [The checker asked a dial of a client whose carriers worked](a-dial-asked-of-a-connected-client.md)
