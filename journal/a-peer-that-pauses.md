@@ -24,7 +24,6 @@ To watch each port for the whole five minutes would hold eight times the sockets
 A datagram names only its source and its destination port. Let peer X be silent for as long as it likes after a flow from port P. If any later flow sends from P to X, nothing
 tells X's reply from its late datagram. So the pair could never be used again, and an exit that has sent from each of its ports to a popular server could never serve
 another flow to it. Any exit that goes on working has some length of silence after which it errs. Ours is five minutes at least, and in ordinary use a round of the ports, which takes hours.
-A restart keeps the ports' order, but not their peers.
 
 Nor can anything be known if every exit and every relay loses its disk at once: that is a new network.
 
@@ -37,3 +36,28 @@ In internal/fleet/gossip: `TestADepositCountsAsStoredOnlyOnceItIsOnADisk`, `Test
 A later tester of the core, a model, found that after 20 restarts in a minute, with the disk whole, UDP had no port for five minutes (`udp-gone-after-restarts`). Each run reserved a sixteenth of the
 ports, which the next had to rest. A run now reserves a 256th at first, and more as it uses them, at the cost of a few more records. Some 250 quick restarts, or fewer under heavy use of UDP,
 still end in that wait: a port that may have been sent from must rest. `TestAnExitThatKeepsCrashingStillHasPorts` shows it.
+
+## A port that had forgotten its peers
+
+A fixer, a model, read that the leak was wider than that, and another showed it (`forgotten-peer-reaches-later-flow`): after five silent minutes a peer reached a later flow that had never sent to it.
+
+**Cause.** A port let its former peers go once their filter was crowded, at about 90, and a restart or an upgrade lost them all. They then passed for strangers, whom a flow hears.
+A restart lost the five minutes' rest as well, for ports that were idle by then.
+
+**Fix.** A port that has forgotten any peer is *forgetful*, and a flow there hears only those that it has sent to, as behind a Linux router. It still keeps one port for all its peers.
+A filter would fill up here too, so those are listed exactly (`addressees.go`). The record of ports now says which idle ones were never used, and which still rest. The first are not forgetful
+after a restart, and the others rest from everybody. An older process takes borrowed ports for forgetful, and is lent none that rests.
+
+| Option | Against |
+|---|---|
+| Store the filters | A seized disk would tell whether an address had been visited. And they would still fill up. |
+| Hear any port of an address that was sent to | One server's calls differ only by their ports. |
+| Every flow hears only those that it has sent to | It takes from a small network what is safe there for months. |
+
+**Cost.** On a forgetful port a peer cannot speak first, so TFTP fails, and a call to somebody behind a symmetric NAT needs its own relay. That is every port of an exit that has run an earlier release,
+and in time every port of a busy one. A flow there may forget a peer after 4,096 others, and one with over 128 is charged for a second socket. An exit with over some 40 new flows a second
+can run short of ports in the five minutes after a restart or an upgrade; that is reckoned, not measured.
+
+**What is left.** The case above that cannot be fixed. And an exit that joins the address of one that is running takes some of its ports for unused.
+
+**Tests:** `TestAForgottenPeerReachesNoFlowThatHasNotSentToIt`, `TestARestartKeepsWhichPortsAreUnusedAndWhichRest`, `TestAFlowOnAForgetfulPortHearsThousandsOfItsPeersAndNoOther`.

@@ -56,7 +56,10 @@ func (e *Egress) LendPorts() []uint16 {
 	defer ps.mu.Unlock()
 	defer ps.topUpLocked()
 	q := &ps.queue
-	loan := slices.Clone(q.reserved[:min(len(q.reserved)/2, maxLoan)])
+	loan, now := slices.Clone(q.reserved[:min(len(q.reserved)/2, maxLoan)]), ps.now()
+	if i := slices.IndexFunc(loan, func(p uint16) bool { return ps.past[p].rests(now) }); i >= 0 {
+		loan = loan[:i] // the borrower would not know from whom
+	}
 	q.give(len(loan))
 	q.suspect = append(q.suspect, loan...)
 	return loan
@@ -73,4 +76,5 @@ func (e *Egress) BorrowPorts(loan []uint16) {
 		*list = slices.DeleteFunc(*list, lent.has)
 	}
 	q.reserved = append(q.reserved, loan...)
+	e.ports.forgotten.add(loan...)
 }

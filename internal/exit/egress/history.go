@@ -16,6 +16,8 @@ const (
 // history is what is known of a port's past. The zero value is that of a new port.
 type history struct {
 	former peerSet
+	// forgetful says that it has had peers besides, so any stranger may be one.
+	forgetful bool
 	// unsettled says that a former peer may still be sending.
 	unsettled bool
 	// resting has the former peers of the last restFor, the later ones first. With
@@ -46,11 +48,14 @@ func (h history) at(now time.Time) history {
 		}
 	}
 	if !h.unsettled && h.former.crowded() { // it would shut out the flow's own peers
-		h.former = h.resting[0].peers
+		h.former, h.forgetful = h.resting[0].peers, true
 		h.former.add(h.resting[1].peers)
 	}
 	return h
 }
+
+// rests reports whether the port is kept from any peer.
+func (h history) rests(now time.Time) bool { return now.Before(h.resting[0].until) }
 
 // allows reports whether a flow could tell a peer's replies from what it sends to an earlier one.
 func (h *history) allows(addr netip.AddrPort, peer peerSet) bool {

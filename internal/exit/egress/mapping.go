@@ -21,6 +21,8 @@ type mapping struct {
 	*port
 	peers peerSet // sent to, or heard
 	asked peerSet // the servers that were sent to
+	// sentTo is kept only on a forgetful port, where nobody else is heard.
+	sentTo addressees
 	// labels has the peers that were sent to by name, and the port's former peers
 	// that were sent to at all. None is ever removed.
 	labels map[netip.AddrPort]label
@@ -67,14 +69,14 @@ func (m *mapping) sending(addr netip.AddrPort, name dest.Addr) {
 	m.labels[addr] = label{name: name}
 }
 
-// source returns the name to give a datagram from addr, or false if it was meant
+// source returns the name to give a datagram from addr, or false if it may be meant
 // for an earlier user of the port.
 func (m *mapping) source(addr netip.AddrPort) (dest.Addr, bool) {
 	if label, ok := m.labels[addr]; ok {
 		return label.name, true
 	}
 	peer := setOf(addr)
-	if m.peers.add(peer); m.former.has(peer) || isServer(addr) && !m.asked.has(peer) {
+	if m.peers.add(peer); m.former.has(peer) || isServer(addr) && !m.asked.has(peer) || m.forgetful && !m.sentTo.renew(addr) {
 		m.unsettled = m.unsettled || m.former.has(peer)
 		return dest.Addr{}, false
 	}

@@ -109,12 +109,13 @@ func (q *portQueue) doubt(used func(port uint16) bool) {
 func (q *portQueue) resume(r *portRecord) {
 	q.doubt(r.used())
 	rank := make([]int32, 1<<16) // zero for a port that was outside the range
-	for i, p := range r.idle {
+	for i, p := range r.idle() {
 		rank[p] = int32(i + 1)
 	}
 	slices.SortStableFunc(q.idle, func(a, b uint16) int { return cmp.Compare(rank[a], rank[b]) })
 	// Were a later record lost with all trace of it, its ports would be these very first.
-	rand.Shuffle(len(q.idle)/2, func(i, j int) { q.idle[i], q.idle[j] = q.idle[j], q.idle[i] })
+	// Those that rest stay behind, or they would hold up the others.
+	rand.Shuffle(min(len(q.idle)/2, max(len(q.idle)-len(r.resting), 0)), func(i, j int) { q.idle[i], q.idle[j] = q.idle[j], q.idle[i] })
 }
 
 // taken returns the ports that this process uses, watches or may yet use.

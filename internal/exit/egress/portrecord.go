@@ -35,21 +35,25 @@ type portRecord struct {
 	// serial is the time of its making in Unix nanoseconds, or more than any before it.
 	serial uint64
 	portRange
-	idle []uint16
+	// The idle ports, by whether they have never had a peer, have had one within restFor, or neither.
+	unused, rested, resting []uint16
 }
+
+func (r *portRecord) idle() []uint16 { return slices.Concat(r.unused, r.rested, r.resting) }
 
 func (r *portRecord) used() func(port uint16) bool {
 	var idle portSet
-	idle.add(r.idle...)
+	idle.add(r.idle()...)
 	return func(p uint16) bool { return r.has(p) && !idle.has(p) }
 }
 
 // seal returns the serial in the clear and then the rest, which other exits can
-// neither read nor change. Zeros make all of a range's records the same size, so
-// that one can replace another on a full disk.
+// neither read nor change. A zero comes before each kind of idle port. More make all
+// of a range's records the same size, so that one can replace another on a full disk.
 func (r *portRecord) seal(key cipher.AEAD) []byte {
 	serial := binary.BigEndian.AppendUint64(nil, r.serial)
-	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, r.idle, make([]uint16, max(r.size()-len(r.idle), 0))))
+	idle := slices.Concat([]uint16{0}, r.unused, []uint16{0}, r.rested, []uint16{0}, r.resting)
+	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, idle, make([]uint16, max(r.size()-len(idle), 0))))
 	return append(serial, key.Seal(nil, nil, plain, serial)...)
 }
 
@@ -63,7 +67,16 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 		return nil, false
 	}
 	_, _ = binary.Decode(plain, binary.BigEndian, ports) // it has the length
-	return &portRecord{binary.BigEndian.Uint64(sealed), portRange{ports[0], ports[1]}, slices.DeleteFunc(ports[2:], func(p uint16) bool { return p == 0 })}, true
+	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}}
+	kinds := []*[]uint16{&r.rested, &r.unused, &r.rested, &r.resting} // earlier releases begin with no zero
+	for _, p := range ports[2:] {
+		if p != 0 {
+			*kinds[0] = append(*kinds[0], p)
+		} else if len(kinds) > 1 {
+			kinds = kinds[1:]
+		}
+	}
+	return r, true
 }
 
 // Keepers are the other exits, each of which keeps this one's latest record of ports.
@@ -118,6 +131,7 @@ func (e *Egress) RecallPorts(sealed []byte) {
 	}
 	if ps.recalled = r; ps.last != 0 { // from a keeper that was silent at the start
 		ps.queue.doubt(r.used())
+		ps.inheritPastLocked(r)
 		ps.last = max(ps.last, r.serial)
 		ps.ask()
 	}
@@ -138,6 +152,9 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 	var written uint64                     // a serial that the file shows to have existed, even if it is damaged
 	if used, ok := bytes.CutPrefix(file, []byte(portFileHeader1)); ok {
 		e.Inherit(used)
+		e.ports.mu.Lock()
+		e.ports.inheritPastLocked(new(portRecord))
+		e.ports.mu.Unlock()
 	} else if len(file) > 0 {
 		written = 1
 		e.RecallPorts(bytes.TrimPrefix(file, []byte(portFileHeader)))
@@ -185,6 +202,7 @@ func (ps *ports) resume(latest uint64) (lost bool) {
 	defer ps.mu.Unlock()
 	if r := ps.recalled; r != nil {
 		ps.queue.resume(r)
+		ps.inheritPastLocked(r)
 		ps.last = r.serial
 	}
 	if lost = latest > ps.last; lost {
@@ -195,6 +213,21 @@ func (ps *ports) resume(latest uint64) (lost bool) {
 	return lost
 }
 
+// inheritPastLocked takes what a record says of former peers, which is not who they were.
+func (ps *ports) inheritPastLocked(r *portRecord) {
+	var unused portSet
+	unused.add(r.unused...)
+	for i, b := range unused {
+		ps.forgotten[i] |= ^b
+	}
+	now := ps.now()
+	for _, p := range r.resting {
+		h := ps.past[p]
+		h.add(now, everyPeer())
+		ps.past[p] = h
+	}
+}
+
 func (ps *ports) beginRecord(now time.Time) *portRecord {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -203,7 +236,18 @@ func (ps *ports) beginRecord(now time.Time) *portRecord {
 	if q.short() {
 		q.beginReserving()
 	}
-	return &portRecord{ps.last, q.portRange, slices.Clone(q.idle)}
+	r := &portRecord{serial: ps.last, portRange: q.portRange}
+	for _, p := range q.idle {
+		switch h, used := ps.past[p]; {
+		case h.rests(now):
+			r.resting = append(r.resting, p)
+		case used || ps.forgotten.has(p) || !ps.ownsLocked(p):
+			r.rested = append(r.rested, p)
+		default:
+			r.unused = append(r.unused, p)
+		}
+	}
+	return r
 }
 
 func (r *recorder) write(path string, sealed []byte) error {

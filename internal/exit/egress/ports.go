@@ -21,7 +21,8 @@ import (
 // whoever has the port next.
 //
 //  1. A port remembers its former peers, and a flow gets nothing from one of
-//     them unless it has itself sent to that peer.
+//     them unless it has itself sent to that peer. One that has forgotten some, since
+//     they were too many or another process's, takes every stranger for one.
 //  2. A closed flow's port is watched until nothing has come for quietFor. It is
 //     then settled, and idle.
 //  3. A flow may send to a former peer only from a settled port, and only after restFor
@@ -104,6 +105,7 @@ type ports struct {
 	self       uint16
 	neighbours []uint16           // every other exit that has had this one's address
 	past       map[uint16]history // of the ports in the queue
+	forgotten  portSet            // those that may have had peers in another process
 	// Both are of *port, the longest quiet first.
 	watched   list.List
 	byAccount map[fleet.AccountID]*list.List
@@ -176,7 +178,9 @@ func (ps *ports) bindLocked(now time.Time, from netip.Addr, to netip.AddrPort) *
 		}
 		socket, err := ps.bind(netip.AddrPortFrom(from, number))
 		if err == nil {
-			return &port{udpSocket: socket, history: ps.past[number].at(now)}
+			p := &port{udpSocket: socket, history: ps.past[number].at(now)}
+			p.forgetful = p.forgetful || ps.forgotten.has(number)
+			return p
 		}
 		if !errors.Is(err, syscall.EADDRINUSE) { // then no other port would do better
 			q.reserved = append(q.reserved, number)
@@ -321,7 +325,7 @@ func (ps *ports) watchSuspect(now time.Time) {
 		q.suspect = append(q.suspect, number)
 	} else {
 		ps.quota.Charge(0, 1)
-		p := &port{udpSocket: socket, unanswered: unknowable}
+		p := &port{udpSocket: socket, history: history{forgetful: true}, unanswered: unknowable}
 		p.add(now, everyPeer())
 		ps.watchLocked(now, p)
 	}

@@ -39,7 +39,7 @@ type FlowOwner interface {
 	// Wake asks for a call to Serve.
 	Wake()
 	User() User
-	// Reserve is asked before each socket or look-up, and Release undoes it.
+	// Reserve is asked before each socket, look-up or long list of peers, and Release undoes it.
 	Reserve() bool
 	Release()
 	Lender
@@ -50,9 +50,10 @@ type FlowOwner interface {
 
 // Flow is one UDP association. It keeps one source port for all destinations
 // of an address family, and takes replies from any address that it could send
-// to, which is what calls between peers need. A destination gets another port
-// only if its replies could not be told from somebody else's. It is for one
-// goroutine at a time, and never waits.
+// to, which is what calls between peers need. On a port that has forgotten some
+// former peers, it takes them only from where it has sent. A destination gets
+// another port only if its replies could not be told from somebody else's. It is
+// for one goroutine at a time, and never waits.
 type Flow struct {
 	egress *Egress
 	owner  FlowOwner
@@ -89,6 +90,9 @@ func (f *Flow) Close() {
 	for _, m := range f.mappings {
 		f.egress.ports.retire(f.egress.ports.now(), m.port, m.peers)
 		f.owner.Release()
+		if m.sentTo.paid {
+			f.owner.Release()
+		}
 	}
 	f.mappings = nil
 }
@@ -139,11 +143,22 @@ func (f *Flow) write(now session.Time, to netip.AddrPort, as dest.Addr, p []byte
 	m := f.mappingFor(now, to, as)
 	if m != nil {
 		m.sending(to, as)
+		f.noteAddressee(m, to)
 		m.count(to, 1)
 		f.carried(now, m, len(p))
 		m.WriteTo(p, to)
 	}
 	return m != nil
+}
+
+func (f *Flow) noteAddressee(m *mapping, to netip.AddrPort) {
+	if !m.forgetful {
+		return
+	}
+	if a := &m.sentTo; !a.paid && a.full() {
+		a.paid = f.owner.Reserve()
+	}
+	m.sentTo.add(to)
 }
 
 // sendHeld returns when it must be called again.
