@@ -52,6 +52,16 @@ An idle client closed three sound carriers and showed four new flows. A carrier 
 Found by `lab sim weather --seed 101000748`. The relay was blocked before the first pong, and the address changed. The silence passed for a freeze, which a move would have thawed, so the flow was not counted.
 That now holds only of a carrier that has brought as much as some allowance. Otherwise it takes up to two places for a minute; the `newcomer` row did not change. Test: `TestAFirstCarrierWhoseRelayIsBlockedMayHaveMoved`.
 
+## An idle flow that moved twice in its turn
+
+Found by `lab sim censor`, seeds 105001475 and 105002203. Two changes came seconds apart in a blackout, and one flow showed both. A spare's dial was then the seventh.
+Once a change is known, dials that can wait count such a flow twice, so a spare can come up to a minute later. Test: `TestSparesLeaveRoomForAnIdleFlowThatMovedTwiceInItsTurn`.
+
+## A restart after a change of network
+
+A developer, a model, found in `lab chaos` that a client which was restarted within a minute of moving made no dial until that minute was over. The carriers that had gone with the old address were saved as flows that a NAT might have moved.
+Those that fell silent as their address went are no longer saved. A NAT's change in the same moment would be missed, as one just before a kill is. Test: `TestAClientThatRestartsAfterAChangeOfNetworkDialsAtOnce`.
+
 ## What is left
 
 | Case | Why |

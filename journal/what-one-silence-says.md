@@ -11,6 +11,9 @@ Leads of independent testers, which were models, each then shown in the simulato
 
 **Cost.** If the relays in use really are blocked as well, the first fix wastes up to four dials. The rows `blocked` and `blocked-8` did not change with UDP blocked (60 seeds).
 
+If the client has yet to find any relay unreachable, the first case still takes over 100 s (`RELAYS=12 GOOD=3 REST=15`). It then looks just like a block of the relays in use, which is [the known issue](blocked-relays-or-blocked-udp.md).
+Giving those the third dial regardless made it 51 s, and took the p90 of `blocked-8` with UDP blocked from 11 s to 32, so that was not kept.
+
 ## A young client's short outage
 
 A reviewer, a model, saw an idle client in its first minute wait 23 to 45 s after an outage of 4 to 15 s. **This is not fixed.** Its four dials and the one that the outage promises leave one place, or none if two

@@ -231,3 +231,28 @@ func TestADialThatRepeatsCannotBeMovedTwiceInASecond(t *testing.T) {
 	}
 	w.rebindTwice()
 }
+
+func TestAClientThatRestartsAfterAChangeOfNetworkDialsAtOnce(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		w.Move()
+		w.Run(25 * second)
+		w.Restart()
+		return w.mustFetch(1000, second)
+	})
+}
+
+func TestSparesLeaveRoomForAnIdleFlowThatMovedTwiceInItsTurn(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.Run(15 * second)
+		w.fault("blackout for=40s")
+		w.Rebind()
+		w.until(30*second, "second turn", func() bool { return len(w.Dials) == pilot.MaxCarriers+2 })
+		w.Run(second)
+		w.Rebind()
+		w.Run(25 * second)
+		w.fetch(endless)
+		w.Run(time.Minute)
+		return 0
+	})
+}

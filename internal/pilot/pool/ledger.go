@@ -51,6 +51,7 @@ type exposure struct {
 	// unexcusedAt is its last packet in an outage or an idle session. The flows that were in use
 	// until an outage hold back none of its dials: there may be four, and the client needs those dials.
 	unexcusedAt Time
+	stranded    bool // it fell silent as its local address went, which needs no NAT to explain
 }
 
 func (e *exposure) unexcused() bool { return e.unexcusedAt > e.sure }
@@ -144,7 +145,9 @@ func (p *Pool) Budget(now Time) dial.Gate {
 	}
 	if !p.outage { // one that a known change has left behind is new as soon as it sends
 		for _, e := range p.exposures(now, nil, func(e *exposure) bool { return e.public.IsValid() && p.leftBehind(e) }) {
-			g.Started(e.last)
+			if g.Started(e.last); e.unexcused() && e.last > e.first+helloTime && len(doubts(e)) == 1 {
+				g = g.With(e.last) // a dial that can wait allows for a second change within its spell
+			}
 		}
 	}
 	return g
@@ -285,7 +288,7 @@ func (p *Pool) AffordsAt(from Time, u Use) Time {
 // one for whichever flow sends next.
 func (p *Pool) Saved(now Time) dial.Gate {
 	dates := doubts(p.exposures(now, nil, func(e *exposure) bool {
-		return e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e)
+		return !e.stranded && (e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e))
 	})...)
 	if p.Any(func(c *Carrier) bool { return c.Unanswered() && !p.CanAsk() || p.outage && c.Up() && !c.Held }) {
 		dates = append(dates, now+dialEvery)
