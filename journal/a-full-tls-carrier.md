@@ -39,6 +39,6 @@ The two sessions now stood for at most 3.8 s in four runs. A download at 300 ms 
 With no helper at 30% loss, a wait is a run of the kernel's timeouts, as in [TCP timeouts](tcp-timeouts.md). Each try at a hole can fail, so there is no bound, and nothing
 that is written later can pass it. A second carrier to the same relay would help, but carriers must go through different relays.
 
-`lone-tls-stall` still failed in three runs of four, at 5.8 to 7.2 s, on a build from just before the last adjustment. On that build, in the simulator,
+[A later trace](copies-on-a-lone-tls-carrier.md) found that most such waits had another cause. Before its fix, `lone-tls-stall` still failed in three runs of four, at 5.8 to 7.2 s, on a build from just before the last adjustment. On that build, in the simulator,
 `censor --for 15s --profile 'lossy,rtt=300ms,burst=50ms,block-udp=true; 12s: reset'` broke P4 in 7 of 800 seeds, and `outage` does at seeds 91000804 and 91001059,
 on a new tls carrier after an expiry. `TestStreamsMoveOnALoneTLSCarrierAtHeavyLoss` is expected to fail.

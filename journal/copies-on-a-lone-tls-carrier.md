@@ -20,6 +20,6 @@ The case's network, with a download in each run, 16 to 78 runs at once on four c
 **Cost.** A stream that stands sends about 230 bytes in each round, beyond the path's limit, where it sent 110 in every third. Behind a simulated throttle of 64 kbit/s, stalls were as before (400 seeds each, with and without loss).
 
 **What is left.** 1.3 of those 1.4 are waits in which no packet of the session came at all, and 0.6 had no byte of TCP. In those that we read, the kernel resent one segment once a second and lost it several times running.
-We know of no option that makes it try sooner. At that rate the case, which runs for 220 s, fails about one time in four.
+We know of no option that makes it try sooner. The case, which runs for 220 s, failed in 2 runs of 12, at 5.1 and 6.0 s.
 
 **Test.** `TestOrderedLonePathCarriesNewBytesWhileReceiptsAreHeldUp` fails without it.

@@ -61,13 +61,13 @@ func proxy(t *testing.T, to net.Addr, delay time.Duration) netip.AddrPort {
 }
 
 // vouches reports whether a TCP that moves both ways past holes is vouched for on that route.
-func vouches(r *route, near time.Duration) (vouched bool) {
+func vouches(r *route, near, queue time.Duration) (vouched bool) {
 	v := voucher{worked: func(time.Duration) { vouched = true }}
 	r.mu.Lock()
 	v.route.trip, v.route.far = r.trip, r.far
 	r.mu.Unlock()
 	for n := range uint32(3) {
-		v.vouch(time.Duration(1+n)*time.Second, reading{minRTT: near, delivered: n, arrived: n, early: n, acked: uint64(n)})
+		v.vouch(time.Duration(1+n)*time.Second, reading{minRTT: near, rtt: near + queue, delivered: n, arrived: n, early: n, acked: uint64(n)})
 	}
 	return vouched
 }
@@ -94,21 +94,23 @@ func TestATCPThatEndsAtAProxyIsNotVouchedFor(t *testing.T) {
 	}
 
 	// The delay stands for either leg, or for both.
-	if vouches(&c.route, trip) {
+	if vouches(&c.route, trip, 0) {
 		t.Error("it is vouched for with a proxy beside the relay")
 	}
 	for _, k := range []struct {
-		name      string
-		near, far time.Duration
-		want      bool
+		name             string
+		near, far, queue time.Duration
+		want             bool
 	}{
-		{"a proxy beside the client", trip / 10, trip * 9 / 10, false},
-		{"a proxy half way", trip / 2, trip / 2, false},
-		{"a proxy, and a relay that does not tell", trip / 10, 0, false},
-		{"no proxy", trip * 9 / 10, trip * 8 / 10, true},
-		{"no proxy, and a relay that does not tell", trip * 9 / 10, 0, true},
+		{"a proxy beside the client", trip / 10, trip * 9 / 10, 0, false},
+		{"a proxy half way", trip / 2, trip / 2, 0, false},
+		{"a proxy, and a relay that does not tell", trip / 10, 0, 0, false},
+		{"no proxy", trip * 9 / 10, trip * 8 / 10, 0, true},
+		{"no proxy, and a relay that does not tell", trip * 9 / 10, 0, 0, true},
+		{"no proxy, and a queue", trip / 4, trip / 4, trip, true},
+		{"a proxy, and a queue", trip / 4, trip / 2, trip, false},
 	} {
-		if got := vouches(&route{trip: trip, far: k.far}, k.near); got != k.want {
+		if got := vouches(&route{trip: trip, far: k.far}, k.near, k.queue); got != k.want {
 			t.Errorf("with %s, vouched for is %t", k.name, got)
 		}
 	}
