@@ -62,6 +62,11 @@ Once a change is known, dials that can wait count such a flow twice, so a spare 
 A developer, a model, found in `lab chaos` that a client which was restarted within a minute of moving made no dial until that minute was over. The carriers that had gone with the old address were saved as flows that a NAT might have moved.
 Those that fell silent as their address went are no longer saved. A NAT's change in the same moment would be missed, as one just before a kill is. Test: `TestAClientThatRestartsAfterAChangeOfNetworkDialsAtOnce`.
 
+## An idle session that took itself to be in use
+
+Found by a developer, a model, in `lab sim chaos --seed 29000267`. An outage that began within 5 s of an earlier wait, such as a client's first request, kept the session in use though that request had been served.
+It then sent on all its flows, and a NAT moved more than the one that is excused. A wait now carries over only if no byte has moved since. This costs nothing. Test: `TestAnOutageJustAfterAWaitKeepsNoIdleSessionInUse`.
+
 ## What is left
 
 | Case | Why |

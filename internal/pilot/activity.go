@@ -51,7 +51,9 @@ func (p *Pilot) idleAt() Time {
 // nor in the first round trips after it, so those do not count towards idleness.
 // A stream that is merely open does not count: a NAT may move only one flow of an idle session.
 func (p *Pilot) userWaits(now Time) bool {
-	if lead := p.sessions.Lead(); lead.Troubled && (lead.Core.Awaited() || now < p.activity.waitsUntil) {
+	lead := p.sessions.Lead()
+	stillWaits := now < p.activity.waitsUntil && lead.Core.LastActive() <= p.activity.waitsUntil-resumption
+	if lead.Troubled && (lead.Core.Awaited() || stillWaits) {
 		p.activity.waitsUntil = now + resumption
 	}
 	return !p.due(now, p.activity.waitsUntil)

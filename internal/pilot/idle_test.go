@@ -31,3 +31,21 @@ func TestAnIdleClientKeepsTheCarriersBesideTwoThatAreBlocked(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise it would send on all its flows after the outage, and a NAT would move more than the one that is excused.
+func TestAnOutageJustAfterAWaitKeepsNoIdleSessionInUse(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.mustFetch(1000, second)
+		w.Run(2500 * time.Millisecond)
+		w.fault("blackout for=20s")
+		w.until(time.Minute, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
+		w.Run(second)
+		w.Rebind()
+		flows := len(w.Dials)
+		if w.Run(900 * time.Millisecond); len(w.Dials) > flows+1 {
+			t.Errorf("new flows at %v", w.Dials[flows:])
+		}
+		w.Run(10 * second)
+		return 0
+	})
+}
