@@ -67,10 +67,15 @@ Those that fell silent as their address went are no longer saved. A NAT's change
 Found by a developer, a model, in `lab sim chaos --seed 29000267`. An outage that began within 5 s of an earlier wait, such as a client's first request, kept the session in use though that request had been served.
 It then sent on all its flows, and a NAT moved more than the one that is excused. A wait now carries over only if no byte has moved since. This costs nothing. Test: `TestAnOutageJustAfterAWaitKeepsNoIdleSessionInUse`.
 
+## A keep-alive just before a kill
+
+Found by `lab sim censor --seed 106001935`. An idle flow's doubt was saved only when its carrier failed, so a kill within 3 s of a keep-alive lost it. With five flows in the gate it is now saved as the keep-alive leaves, which costs a write.
+Test: `TestAKeepAliveThatMovedJustBeforeAKillIsCounted`.
+
 ## What is left
 
 | Case | Why |
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
 | Two changes in an idle client's first minute, one of them under its first dial or in a silent carrier's last 3 s (`TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress`) | Counting those costs a young client all its carriers whenever one relay dies. It showed in 2 of 2,400 seeds of `lab sim censor` |
-| The address changes in the last seconds before a kill, no relay says so, and the gate is nearly full (`lab sim censor --seed 102003820` at 0038b2f) | The next process learns of it only from its first dial. To wait would cost every restart in a client's first minute the rest of that minute |
+| The address changes under flows in use in the last seconds before a kill, no relay says so, and the gate is nearly full (`lab sim censor --seed 102003820` at 0038b2f) | The next process learns of it only from its first dial. To wait would cost every restart in a client's first minute the rest of that minute |

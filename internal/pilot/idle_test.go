@@ -49,3 +49,22 @@ func TestAnOutageJustAfterAWaitKeepsNoIdleSessionInUse(t *testing.T) {
 		return 0
 	})
 }
+
+func TestAKeepAliveThatMovedJustBeforeAKillIsCounted(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		for range 2 { // which fill the gate
+			w.Run(6 * second)
+			w.Move()
+			w.mustFetch(1000, 5*second)
+		}
+		w.Run(15 * second)
+		w.fault("blackout")
+		w.Rebind()
+		flows := len(w.Dials)
+		w.until(30*second, "keep-alive", func() bool { return len(w.Dials) > flows })
+		w.Run(2 * second)
+		w.Restart()
+		w.Run(time.Minute)
+		return 0
+	})
+}

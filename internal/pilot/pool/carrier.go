@@ -302,6 +302,9 @@ func (p *Pool) Sent(now Time, c *Carrier) (allowed, tick bool) {
 	}
 	if c.sent = now; c.Kind == carrier.QUIC {
 		if c.sends(now); p.outage || !p.InUse {
+			if !c.unexcused() && now > c.sure+outageAfter && p.Gate.Free(now) <= 1 {
+				p.owner.Counted() // after a kill, this doubt would take the last place
+			}
 			c.unexcusedAt = now
 		}
 	}
