@@ -37,3 +37,12 @@ That bound needed a second fix. A client asked the other exits only once, so a s
 **Cost.** If the standby stays away, the session is reported lost after 30 s and not 5, and new streams wait for most of that (`standby-stays-away`). An exit that starts after the stop has not heard the heartbeat, and answers as before.
 
 **Tests:** `TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce` (internal/exit), `TestAStandbyThatDiesWhileItIsAwaitedEndsTheWait` (internal/pilot).
+
+## Two holes in that
+
+A reviewer of those fixes, a model, found both.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With a `drain-time` of 100 ms or less, the session was still lost (`quick-stop-not-returning`). | The exit closed before a heartbeat had told of its last copy. | It stays for half a second after it first has one to tell of, which is the cost. | `TestAnExitThatStopsAtOnceStillSaysThatItHasALastCopy` |
+| With five exits, streams hung though two exits had seen both deaths (`witness-dies-streams-hang`). | The one exit that was asked had stopped too. | Each round also asks one of the others, in turn. That is one more Hello a round. | `TestTheWaitEndsThoughItsWitnessHasDiedToo` |

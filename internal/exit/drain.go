@@ -23,7 +23,7 @@ const (
 	// resetTime is how long the last resets have to arrive.
 	resetTime = 3 * time.Second
 
-	// handOverTime is how long other exits have to find another standby.
+	// handOverTime is how long other exits have to find another standby, or to hear of a last copy.
 	handOverTime = 500 * time.Millisecond
 )
 
@@ -122,6 +122,8 @@ type drain struct {
 	// lastBusy is when a stream was last seen open, or the last notice is due.
 	lastBusy session.Time
 	warned   bool
+	// toldBy is when the other exits will have heard that it has a last copy.
+	toldBy session.Time
 }
 
 func (x *Exit) beginDrain() *drain {
@@ -136,7 +138,13 @@ func (x *Exit) beginDrain() *drain {
 // step reports whether the exit may close, or else when to ask again.
 func (d *drain) step() (wait time.Duration, over bool) {
 	c, now := d.census(), d.now()
-	d.returning.Store(c.last > 0)
+	if was := d.returning.Swap(c.last > 0); !was && c.last > 0 {
+		d.toldBy = now + handOverTime
+		d.publish()
+	}
+	if now < d.toldBy {
+		return d.toldBy - now, false
+	}
 	older := int(d.family.count.Load()) // they drain too, and can reach nobody without this process
 	if c.busy += older; c.busy > 0 {
 		d.lastBusy = max(d.lastBusy, now)

@@ -7,6 +7,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/exit/mesh"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/standby"
@@ -127,5 +128,24 @@ func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
 	h.Primary, h.Standby = away, x.self.ID
 	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone {
 		t.Errorf("the standby answered %+v of a primary that may be behind a firewall", w)
+	}
+}
+
+func TestAnExitThatStopsAtOnceStillSaysThatItHasALastCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(s *nodefile.Settings) { s.DrainTime = 0 })
+	x := r.exits[1]
+	r.play(r.exits[0], r.account(fleet.Account{}))
+	r.exits[0].Close()
+	eventually(t, "the copy to be the last", func() bool { return x.census().last == 1 })
+	primary := must(Start(r.exits[0].cfg))
+	defer primary.Close()
+	r.awaitReady(primary)
+
+	x.Drain()
+	var n mesh.Neighbour
+	eventually(t, "the link's end", func() bool { n, _ = primary.mesh.Neighbour(x.self.ID); return n.Gone })
+	if !n.Returning {
+		t.Error("the standby is called dead, and its client would give up the session")
 	}
 }

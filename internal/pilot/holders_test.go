@@ -2,11 +2,13 @@ package pilot_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
@@ -147,6 +149,41 @@ func TestAStandbyThatDiesWhileItIsAwaitedEndsTheWait(t *testing.T) {
 		w.expect(report.SessionLost, 0)
 		standby.Crash()
 		return w.until(20*second, "session_lost", func() bool { return w.count(report.SessionLost) > 0 })
+	})
+}
+
+func TestTheWaitEndsThoughItsWitnessHasDiedToo(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		standby := w.standby()
+		standby.Pause(time.Hour)
+		w.primary().Crash()
+		w.until(time.Minute, "a second session", func() bool { return w.count(report.SessionStarted) == 2 })
+		w.Run(3 * second)
+		w.primary().Crash() // the second session's
+		w.Run(3 * second)
+		standby.Crash()
+		return w.until(time.Minute, "session_lost", func() bool {
+			return slices.ContainsFunc(w.Events, func(e report.Event) bool { return e.Name == report.SessionLost && e.Draining })
+		})
+	})
+}
+
+func TestAClientWithAllTheSessionsThatItMayHaveStillFailsOver(t *testing.T) {
+	testkit.Long(t)
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		x := w.settle().primary()
+		for w.Pilot.Sessions() < join.Slots/2 {
+			w.fetch(quiet)
+			w.Run(second)
+			started := w.count(report.SessionStarted)
+			w.Pilot.Upgraded(w.Clock(), x.Card())
+			w.Drive()
+			w.until(5*second, "another session", func() bool { return w.count(report.SessionStarted) > started })
+		}
+		w.Run(2 * second)
+		w.primary().Crash()
+		return w.mustFetch(1000, 5*second)
 	})
 }
 

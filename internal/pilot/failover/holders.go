@@ -35,6 +35,18 @@ func (s *Session) hearOfHolders(from uint16, w join.Welcome) {
 	}
 }
 
+// informants returns the exits to ask, in one round of a search, whether those awaited have
+// died since. The last to answer may have died too, or restarted and seen nothing, so the others take turns.
+func (h *holders) informants(round int) (exits []uint16) {
+	if h.witness != 0 {
+		exits = append(exits, h.witness)
+	}
+	if len(h.denied) > 0 {
+		exits = append(exits, h.denied[round%len(h.denied)])
+	}
+	return exits
+}
+
 // mayHold reports whether an exit that once held the session may still.
 func (s *Session) mayHold(exit uint16) bool {
 	return exit != 0 && !slices.Contains(s.denied, exit) && !s.m.dir.IsRetired(exit)

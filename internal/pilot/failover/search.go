@@ -98,9 +98,7 @@ func (s *Session) nextExit() (uint16, bool) {
 	if q.intent == join.Takeover && q.rounds > 0 {
 		// The old primary may be among those awaited, and can open the next epoch too.
 		order = slices.DeleteFunc(append(s.awaited(), order...), func(e uint16) bool { return !s.mayHold(e) })
-		if s.witness != 0 {
-			order = append(order, s.witness) // it may have seen one of them die since
-		}
+		order = append(order, s.informants(q.rounds)...)
 	}
 	for _, exit := range order {
 		if q.candidate(exit) == nil && !s.m.dir.IsRetired(exit) {

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// maxJoins keeps a carrier far from running out of slots.
-	maxJoins = join.Slots / 2
+	// maxJoins keeps a carrier far from running out of slots. Questions may go
+	// beyond it, or a client with that many sessions could never learn that an exit has died.
+	maxJoins, maxWithQuestions = join.Slots / 2, join.Slots * 3 / 4
 	// AskEvery is the pause between questions to one exit.
 	AskEvery = 300 * time.Millisecond
 
@@ -95,7 +96,9 @@ func (g *Group) Detach(now Time) {
 // that was heard last, and takes one more whenever that has been slow.
 func (g *Group) Greet(now Time, exit uint16, intent join.Intent) {
 	carriers, question := g.table.net.Carriers(now), intent == join.Ask || intent == Inquiry
+	limit := maxJoins
 	if question {
+		limit = maxWithQuestions
 		slices.SortStableFunc(carriers, func(a, b Carrier) int { return cmp.Compare(b.Heard, a.Heard) })
 	}
 	serves := func(j *Join) bool {
@@ -108,7 +111,7 @@ func (g *Group) Greet(now Time, exit uint16, intent join.Intent) {
 		return j.Intent == intent
 	}
 	for _, c := range carriers {
-		if joins := g.table.On(c.ID); c.Barred || len(joins) >= maxJoins || slices.ContainsFunc(joins, serves) {
+		if joins := g.table.On(c.ID); c.Barred || len(joins) >= limit || slices.ContainsFunc(joins, serves) {
 			continue
 		}
 		if question && !g.mayAskAgain(now, g.matching(serves)) {
