@@ -61,3 +61,8 @@ can run short of ports in the five minutes after a restart or an upgrade; that i
 **What is left.** The case above that cannot be fixed. And an exit that joins the address of one that is running takes some of its ports for unused.
 
 **Tests:** `TestAForgottenPeerReachesNoFlowThatHasNotSentToIt`, `TestARestartKeepsWhichPortsAreUnusedAndWhichRest`, `TestAFlowOnAForgetfulPortHearsThousandsOfItsPeersAndNoOther`.
+
+## Health said `ok` while no port could be recorded
+
+An independent tester of the operator's tools, a model, saw UDP fail with every exit's state folder read-only (`damaged-disks`). That refusal is meant, but only the log told of it, until some other write failed.
+`/healthz` and `fleet status` now show it as a disk fault. `TestAnExitThatCanRecordNoUDPPortsSaysSo` (internal/exit) shows it.

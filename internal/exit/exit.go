@@ -221,7 +221,7 @@ func (x *Exit) listen() (err error) {
 		x.senders[i].out = x.newOutbox()
 		x.spares <- x.newOutbox()
 	}
-	health := func() error { return errors.Join(x.Health(), x.fleet.Saved()) }
+	health := func() error { return errors.Join(x.Health(), x.fleet.Saved(), x.egress.PortsFault()) }
 	x.metrics, err = metrics.Serve(metrics.Config{Addr: node.Metrics, StateDir: x.cfg.StateDir, Health: health, Shares: &x.shares, Process: x.cfg.Process}, x.report)
 	return err
 }

@@ -96,6 +96,9 @@ func (x *Exit) load() directory.Load {
 	select {
 	case <-x.started:
 		load.Trunkless = x.trunks == nil || x.trunks.Stats().Trunks == 0
+		if err := x.egress.PortsFault(); err != nil {
+			load.DiskFault = err.Error()
+		}
 	default:
 	}
 	return load

@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -176,6 +177,16 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 		}
 		e.awaitNextRecord(ctx, sealed, err == nil)
 	}
+}
+
+// PortsFault returns an error while the record of ports can be stored nowhere.
+func (e *Egress) PortsFault() error {
+	e.ports.mu.Lock()
+	defer e.ports.mu.Unlock()
+	if e.ports.failing {
+		return errors.New("neither this disk nor another exit can record UDP ports, so new flows may get none")
+	}
+	return nil
 }
 
 // awaitNextRecord meanwhile tries again to write the last, if only other exits have it.
