@@ -19,3 +19,15 @@ With UDP blocked and the other relays dead, every dial went to those, and the se
 
 In an outage such a relay now takes its turn once the best free one has ignored more dials. With many dead relays that turn can take minutes to come, since each is tried first.
 `TestRelaysWithFrozenTLSCarriersAreDialledOnceAnotherHasFailed` shows it.
+
+## Back to the relay that had just frozen
+
+**Found by** a model that traced `lab chaos --clients 500` (seed 7106, `u42`). In six runs a new tls carrier froze and left its client with none 137 times, and 59 of the next dials went to the same relay. In the two that were traced, that carrier froze too, and had cost one of the minute's last dials.
+
+**Cause.** A relay with a silent tls carrier competes with the free ones by demerits. An outage leaves one on every relay that it dials, and a carrier that comes up clears its own. So the relay that had just frozen looked best.
+
+**Fix.** A tls carrier that fails before it is validated earns a demerit, which goes if it revives.
+
+**Cost.** If such a relay is the only one that works, another relay's dial can come before its own. Five rows of the scorecard over TCP, at 120 seeds, moved by 0.1 s at most.
+
+**Test.** `TestARelayWhoseNewTLSCarrierFrozeIsNotTheNextToBeDialled`: 5 of its 6 seeds fail without the fix.

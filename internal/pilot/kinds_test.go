@@ -26,3 +26,32 @@ func TestAnOutageTriesTCPByItsFourthDial(t *testing.T) {
 		}
 	}
 }
+
+// An outage leaves a demerit on every relay that it dialled, and the one that ends it had none.
+func TestARelayWhoseNewTLSCarrierFrozeIsNotTheNextToBeDialled(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w := newWorldOf(t, "clean,block-udp=true", seed, 6)
+		w.busy()
+		w.fault("reset")
+		w.fault("blackout for=150s")
+		w.Run(150 * second)
+		ups := w.count(report.CarrierUp)
+		w.until(time.Minute, "carrier", func() bool { return w.count(report.CarrierUp) > ups })
+		frozen := w.lastDialled()
+		w.fault("freeze")
+		dials := w.count(report.Dial)
+		if w.until(time.Minute, "dial", func() bool { return w.count(report.Dial) > dials }); w.lastDialled() == frozen {
+			t.Errorf("seed %d: %s was dialled again", seed, frozen)
+		}
+	}
+}
+
+func (w *world) lastDialled() (relay string) {
+	for _, e := range w.Events {
+		if e.Name == report.Dial {
+			relay = e.Relay
+		}
+	}
+	return relay
+}

@@ -131,6 +131,9 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
 		}
 	case c.State == pool.Failed:
 		h.lost, h.rtt = now, cmp.Or(c.RTT(), h.rtt)
+		if c.Kind == carrier.TLS && !c.Validated && from != pool.Failed {
+			h.Avoid(now, c.Relay.Addr) // it has most likely frozen, and so would the next
+		}
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
 		if c.Kind == carrier.QUIC && !c.Answered {
 			h.ignored++
