@@ -1,16 +1,17 @@
 # A relay that crashed took itself for burned
 
-**Found by** an independent tester of the operator's tools, a model: `crash-passes-for-burn`.
+**Found by** independent testers of the operator's tools, both models: `crash-passes-for-burn`, and against the first fix `restart-hides-burn`, `wiped-crash-passes-for-burn` and `crash-looks-burned`.
 
-**How it showed.** A relay that was killed and back within a second moved a minute later, in 9 runs of 9, though nothing was blocked. With no spare it was left with no carrier.
+**How it showed.** A relay that was killed and back within a second moved a minute later, in 9 runs of 9, though nothing was blocked. With no spare it was left with no carrier, and `fleet status` called it burned.
 
-**Cause.** Its users complained of the carriers that had died with it. The new process heard nobody who could refute them, and called itself blocked. Exits then sent nobody to it, and an address that nobody reaches is burned.
+**Cause.** Its users complained of the carriers that had died with it, and never dialled it again. The new process heard nobody who could refute them, and called itself blocked. Exits then sent nobody to it, and an address that nobody reaches is burned.
 
-**Fix.** A relay notes its address in `moves.json`. When it starts there again, it ignores complaints about carriers that it does not have: for 10 s of dials, which may have found it
-down, and for 45 s of earlier carriers, which an idle client misses only at its next keep-alive.
+**Fix.** Only a new dial tells a crash from a block. A relay's bulletins say for 20 s that it has just started. An exit that knew it at that address before marks it as back in its advice for two minutes,
+and a client that has blamed it once, and has a proven carrier elsewhere, dials it once more. A success refutes the complaints at the relay, and replaces the client's report at the exit. After a failure they stand, and the relay moves.
 
-**Options that lost.** Doing so at every start would hide the first news of a new address, and a client tells of each failure once. Exits could drop the complaints, but those of 14d9d8e would not.
+**Options that lost.** The first fix had a restarted relay ignore complaints for 45 s. A client complains once, so a relay that was blocked as it restarted never moved; it also needed the relay's disk, and left the exits' counts wrong. It is undone.
+A second dial after every lost carrier would spend two dials of six a minute whenever a censor blocks a relay.
 
-**Cost.** A block that begins in those seconds is found only by later dials.
+**Cost.** After a restart each such client spends a dial, and gives up its least valuable carrier for it. Bulletins and advice each have a new flag, which 14d9d8e ignores. So with only clients or only exits of 14d9d8e a crash still passes for a burn, as it did in that release.
 
-**Tests.** `TestACrashIsNoBurnAndHidesNone`, `TestARelayKnowsThatItHasRunAtItsAddressBefore`.
+**Tests.** `TestARestartIsAnnouncedAndHidesNoBurn`, `TestABlamedRelayIsDialledOnceMoreWhenItIsBack`.

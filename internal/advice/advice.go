@@ -70,6 +70,8 @@ type Rating struct {
 	// Weight is never zero. Among relays that are otherwise equal, a client
 	// picks each with a chance in proportion to it, which evens their load.
 	Weight uint8
+	// Back says that the relay has lately restarted. Only a new dial tells that from a block.
+	Back bool
 }
 
 // Advice rates an account's relays. It only orders dials, and a client's own
@@ -105,13 +107,13 @@ func (a Advice) For(addr netip.AddrPort) Rating {
 
 // SameVerdicts reports whether a and b differ in nothing but their weights.
 func (a Advice) SameVerdicts(b Advice) bool {
-	return slices.EqualFunc(a, b, func(x, y Entry) bool { return x.At == y.At && x.Kinds == y.Kinds })
+	return slices.EqualFunc(a, b, func(x, y Entry) bool { return x.At == y.At && x.Kinds == y.Kinds && x.Back == y.Back })
 }
 
-// SameWarnings reports whether a and b rate the same relays, and the same ones Bad.
+// SameWarnings reports whether a and b rate the same relays, and the same ones Bad or Back.
 func (a Advice) SameWarnings(b Advice) bool {
 	return slices.EqualFunc(a, b, func(x, y Entry) bool {
-		return x.At == y.At && slices.EqualFunc(x.Kinds[:], y.Kinds[:], func(v, w Verdict) bool { return v.Bad() == w.Bad() })
+		return x.At == y.At && x.Back == y.Back && slices.EqualFunc(x.Kinds[:], y.Kinds[:], func(v, w Verdict) bool { return v.Bad() == w.Bad() })
 	})
 }
 
@@ -122,9 +124,10 @@ func (a Advice) Informs() bool {
 
 // Advice travels as a series of
 //
-//	tag (4) | zero (4 bits) | tls verdict (2 bits) | quic verdict (2 bits) | weight (1)
+//	tag (4) | zero (3 bits) | back (1 bit) | tls verdict (2 bits) | quic verdict (2 bits) | weight (1)
 const (
 	entrySize = 6
+	backBit   = 1 << 4
 	// MaxEntries is the most relays that one Advice rates.
 	MaxEntries = 24
 	// MaxSize is the longest encoding.
@@ -134,7 +137,11 @@ const (
 // Marshal encodes the first MaxEntries entries.
 func (a Advice) Marshal() (p []byte) {
 	for _, e := range a[:min(len(a), MaxEntries)] {
-		p = append(binary.BigEndian.AppendUint32(p, uint32(e.At)), e.Kinds.pack(), e.Weight)
+		bits := e.Kinds.pack()
+		if e.Back {
+			bits |= backBit
+		}
+		p = append(binary.BigEndian.AppendUint32(p, uint32(e.At)), bits, e.Weight)
 	}
 	return p
 }
@@ -145,7 +152,7 @@ func Parse(p []byte) (a Advice, err error) {
 		return nil, ErrMalformed
 	}
 	for e := range slices.Chunk(p, entrySize) {
-		a = append(a, Entry{Tag(binary.BigEndian.Uint32(e)), Rating{unpack(e[4]), max(e[5], 1)}})
+		a = append(a, Entry{Tag(binary.BigEndian.Uint32(e)), Rating{unpack(e[4]), max(e[5], 1), e[4]&backBit != 0}})
 	}
 	return a, nil
 }

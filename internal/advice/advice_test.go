@@ -8,7 +8,7 @@ import (
 
 func TestAdviceIsAboutAnAddress(t *testing.T) {
 	at, movedFrom := netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("192.0.2.2:443")
-	want := Rating{Verdicts{Works, Blocked}, 9}
+	want := Rating{Kinds: Verdicts{Works, Blocked}, Weight: 9}
 	a, err := Parse(Advice{{TagOf(at), want}}.Marshal())
 	if err != nil || a.For(at) != want {
 		t.Errorf("got %v, %v; want %v", a.For(at), err, want)
@@ -29,7 +29,7 @@ func TestNetworksAreCoarse(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(Advice{{7, Rating{Verdicts{Freezes, Works}, 1}}}.Marshal())
+	f.Add(Advice{{7, Rating{Kinds: Verdicts{Freezes, Works}, Weight: 1}}}.Marshal())
 	f.Fuzz(func(t *testing.T, p []byte) {
 		a, err := Parse(p)
 		if err != nil {

@@ -18,6 +18,8 @@ const (
 	// One of which nothing is known is down too, once the exit has run for long enough to have heard it.
 	unheardTicks = 2 * downTicks
 	forgetTicks  = int(time.Hour / TickEvery)
+	// A relay that has restarted is said to be Back until its idlest users have missed it and tried again.
+	backTicks = int(2 * time.Minute / TickEvery)
 	// A report counts for one or two reportTicks.
 	reportTicks = int(5 * time.Minute / TickEvery)
 
@@ -82,6 +84,8 @@ type posting struct {
 	standing uint8
 	findings []Finding // by network
 	silent   int       // ticks since its last bulletin
+	settled  bool      // that was not Fresh
+	back     int       // ticks for which it is still Back
 
 	reports [len(Verdicts{})][NumOutcomes]voters
 	// These reported a success or a failure where the relay claims to work.
@@ -119,7 +123,10 @@ func (b *Board) Post(relay uint16, news *Bulletin) {
 		b.relays[relay], b.changes.all = p, true
 	}
 	b.changes.all = b.changes.all || p.down()
-	p.load, p.standing, p.silent = news.Load, news.Standing, 0
+	if news.Fresh && p.settled {
+		p.back, b.changes.all = backTicks, true
+	}
+	p.load, p.standing, p.silent, p.settled = news.Load, news.Standing, 0, !news.Fresh
 
 	for _, f := range news.Changes {
 		p.findings = setFinding(p.findings, f)
@@ -174,8 +181,8 @@ func (b *Board) Tick() {
 		}
 		doubters := p.disagree.count()
 		doubted := doubters >= minDoubters && doubters > successWeight*p.agree.count()
-		b.changes.all = b.changes.all || doubted != p.doubted || p.silent == downTicks
-		p.doubted = doubted
+		b.changes.all = b.changes.all || doubted != p.doubted || p.silent == downTicks || p.back == 1
+		p.doubted, p.back = doubted, max(p.back-1, 0)
 	}
 }
 
@@ -238,6 +245,7 @@ func (b *Board) Advise(n Network, relays []Subject) Advice {
 		case p == nil && b.ticks >= unheardTicks:
 			a[i].Kinds = Verdicts{Blocked, Blocked}
 		case p != nil && p.at == r.At:
+			a[i].Back = p.back > 0 && !p.down()
 			if postings[i], a[i].Kinds = p, p.verdicts(n); a[i].Kinds.Usable() {
 				total, usable = total+float64(p.load), usable+1
 			}

@@ -15,7 +15,7 @@ func (s *voters) fields() []any { return []any{&s.present, &s.past} }
 func (p *panel) fields() []any  { return []any{&p.all, &p.jurors} }
 
 func (p *posting) fields() []any {
-	return []any{&p.at, &p.load, &p.standing, &p.silent, &p.reports, &p.agree, &p.disagree, &p.doubted}
+	return []any{&p.at, &p.load, &p.standing, &p.silent, &p.reports, &p.agree, &p.disagree, &p.doubted, &p.settled, &p.back}
 }
 
 func (c *cell) fields() []any {

@@ -65,6 +65,8 @@ type Bulletin struct {
 	Load uint16
 	// Standing is the chance, in 255ths, that it works on a network with no verdict.
 	Standing uint8
+	// Fresh says that it has only just started, with no carriers.
+	Fresh bool
 
 	Changes []Finding
 	// Page is every finding from From to To inclusive, in rising order.
@@ -76,7 +78,7 @@ type Bulletin struct {
 //
 //	tag (4) | load (2) | standing (1) | from (4) | to (4) | number of changes (1) | changes | page
 //
-// where a finding is a network (4) and its verdicts (1).
+// where a finding is a network (4) and its verdicts (1). Fresh is an empty change to network zero, which is none.
 const (
 	maxFindings = (carrier.MaxPayload - 16) / 5
 	maxChanges  = maxFindings / 2
@@ -90,8 +92,12 @@ func (b *Bulletin) Marshal() []byte {
 	out.AddUint8(b.Standing)
 	out.AddUint32(uint32(b.From))
 	out.AddUint32(uint32(b.To))
-	out.AddUint8(uint8(len(b.Changes)))
-	for _, findings := range [][]Finding{b.Changes, b.Page} {
+	changes := b.Changes
+	if b.Fresh {
+		changes = append([]Finding{{}}, changes...)
+	}
+	out.AddUint8(uint8(len(changes)))
+	for _, findings := range [][]Finding{changes, b.Page} {
 		for _, f := range findings {
 			out.AddUint32(uint32(f.Network))
 			out.AddUint8(f.Kinds.pack())
@@ -124,6 +130,9 @@ func ParseBulletin(p []byte) (*Bulletin, error) {
 	}
 	if !ok || len(b.Changes) < int(changes) {
 		return nil, ErrMalformed
+	}
+	if b.Fresh = changes > 0 && b.Changes[0] == (Finding{}); b.Fresh {
+		b.Changes = b.Changes[1:]
 	}
 	return &b, nil
 }

@@ -34,6 +34,8 @@ const (
 	burnedShare = 3
 	// untried is how long a new address has to be reached by anybody.
 	untried = time.Minute
+	// freshFor is long enough for a relay that starts to have its trunks.
+	freshFor = 20 * time.Second
 )
 
 // A Tally is one relay's evidence about itself, by subscribers' network. Exits
@@ -42,9 +44,8 @@ const (
 //
 // Times are since the relay took its address. A Tally is not safe for concurrent use.
 type Tally struct {
-	at        Tag
-	capacity  int
-	restarted bool
+	at       Tag
+	capacity int
 
 	carriers map[carrier.ID]*witness
 	networks map[Network]*evidence
@@ -104,15 +105,6 @@ func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	return t
 }
 
-// Restarted tells that the relay ran at this address before, and has dropped all its carriers.
-func (t *Tally) Restarted() { t.restarted = true }
-
-// restartExplains reports whether a complaint of no carrier here may be of a dial
-// that found the relay down, or of a carrier that its client has only now missed.
-func (t *Tally) restartExplains(now time.Duration, id carrier.ID) bool {
-	return t.restarted && (now < reportTime || id != 0 && now < keepAlive+reportTime)
-}
-
 // Accepted tells of a new carrier.
 func (t *Tally) Accepted(id carrier.ID) { t.carriers[id] = new(witness) }
 
@@ -159,9 +151,6 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	}
 	if v.Outcome == Joined || v.Outcome == Worked || v.Network == 0 || v.At != t.at {
 		return // an exit may not know yet that the relay has moved
-	}
-	if !own && t.restartExplains(now, id) {
-		return
 	}
 	// A client that was told that the relay works has not tested its carrier, and
 	// cannot tell a freeze from a block. So the relay goes by what it saw.
@@ -229,7 +218,7 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 		return nil
 	}
 	t.sent = now
-	return t.bulletin()
+	return t.bulletin(now < freshFor)
 }
 
 func (t *Tally) advanceRound() {
@@ -288,8 +277,12 @@ func (t *Tally) reviewCarriers(now time.Duration) (users int, reached bool) {
 // an outage there or here does not, and nor does a block of all UDP.
 func (t *Tally) Burned() bool { return t.burned }
 
-func (t *Tally) bulletin() *Bulletin {
+func (t *Tally) bulletin(fresh bool) *Bulletin {
 	b := &Bulletin{At: t.at, Load: uint16(min(t.inUse*math.MaxUint16/t.capacity, math.MaxUint16)), From: t.nextPage, To: math.MaxUint32}
+	room := maxFindings
+	if b.Fresh = fresh; fresh {
+		room--
+	}
 	var good, known int
 	for _, f := range t.findings {
 		if known++; slices.Contains(f.Kinds[:], Works) {
@@ -304,7 +297,7 @@ func (t *Tally) bulletin() *Bulletin {
 	}
 	first, _ := searchFindings(t.findings, b.From)
 	rest := t.findings[first:]
-	b.Page = slices.Clone(rest[:min(len(rest), maxFindings-len(b.Changes))])
+	b.Page = slices.Clone(rest[:min(len(rest), room-len(b.Changes))])
 	if len(b.Page) < len(rest) {
 		b.To = b.Page[len(b.Page)-1].Network
 	}

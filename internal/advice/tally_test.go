@@ -182,21 +182,31 @@ func TestAnAddressThatNobodyEverReachesIsBurned(t *testing.T) {
 	c.want(here, Blocked, true)
 }
 
-func TestACrashIsNoBurnAndHidesNone(t *testing.T) {
-	c := newCrowd(t)
-	holders := c.succeed(here, carrier.QUIC, 20)
-	c.tally, c.now = NewTally(relayTag, 3000, nil), 0
-	c.tally.Restarted()
-	c.block(holders[:10], Unreachable)
-	c.complain(here, carrier.QUIC, 5) // they dialled while it was down
-	c.pass(keepAlive)
-	c.block(holders[10:], Unreachable) // these were idle
-	c.pass(2 * untried)
-	c.want(here, Unknown, false)
-
-	c.complain(here, carrier.QUIC, 5)
-	c.pass(time.Second)
-	c.want(here, Blocked, true)
+func TestARestartIsAnnouncedAndHidesNoBurn(t *testing.T) {
+	for _, blocked := range []bool{false, true} {
+		c := newCrowd(t)
+		wantBack := func(want bool) {
+			t.Helper()
+			sent, err := Parse(c.board.Advise(here, []Subject{{relayID, relayTag}}).Marshal())
+			if err != nil || sent[0].Back != want {
+				t.Errorf("at %v the advice is %v, %v", c.now, sent, err)
+			}
+		}
+		holders := c.succeed(here, carrier.QUIC, 4)
+		c.pass(freshFor + bulletinEvery)
+		wantBack(false)
+		c.tally, c.now = NewTally(relayTag, 3000, nil), 0
+		c.block(holders, Unreachable)
+		c.pass(keepAlive)
+		wantBack(true)
+		if !blocked {
+			c.succeed(here, carrier.QUIC, 1)
+		}
+		c.pass(2 * untried)
+		if wantBack(false); c.tally.Burned() != blocked {
+			t.Errorf("blocked: %t, and burned: %t", blocked, c.tally.Burned())
+		}
+	}
 }
 
 func TestComplaintsOfAnOldAddressAreIgnored(t *testing.T) {

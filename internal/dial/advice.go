@@ -9,4 +9,6 @@ type Advice struct {
 	// Weight is the relay's share of the dials that go to its equals, so that the
 	// fleet can balance its load. Zero counts as 1.
 	Weight float64
+	// Back says that the relay has lately restarted.
+	Back bool
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
@@ -137,26 +136,6 @@ func TestARelayIsStillBurnedAfterItsSpareWasTaken(t *testing.T) {
 	m.pace = newPace(48)
 	if testkit.Check(t, m.review(t.Context())); m.relay.Addr() != spare {
 		t.Errorf("it is at %s", m.relay.Addr())
-	}
-}
-
-func TestARelayKnowsThatItHasRunAtItsAddressBefore(t *testing.T) {
-	addr := netip.MustParseAddrPort(lease.For(t).Prefix() + "1:17443")
-	node := testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, ""))
-	cfg := Config{Node: node, StateDir: t.TempDir()}
-	for run, wantBurned := range []bool{true, false} {
-		m := newMover(cfg)
-		testkit.Check(t, m.pace.load(time.Now(), cfg.StateDir))
-		testkit.Check(t, m.start(node))
-		testkit.Check(t, m.review(t.Context()))
-		m.relay.Close()
-		tally := m.relay.forwarder.evidence.tally
-		for voter := range advice.Voter(5) {
-			tally.Vote(time.Second, 1, 2, advice.Vote{Voter: voter, Outcome: advice.Unreachable, Network: 1, Contrast: true, At: advice.TagOf(addr)})
-		}
-		if tally.Review(time.Hour); tally.Burned() != wantBurned {
-			t.Errorf("in run %d, after complaints in its first second, burned: %t", run+1, tally.Burned())
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math"
 	"math/rand/v2"
@@ -104,6 +105,9 @@ func (s *Situation) wear(addr netip.AddrPort, kind carrier.Kind) float64 {
 // take one whose carrier is useless, and make that the victim.
 func (s *Situation) choose(w *want) {
 	relay, ready := s.best(w)
+	if w.relay != nil {
+		relay, w.Victim = w.relay, cmp.Or(s.carrierTo(w.relay), w.Victim)
+	}
 	if relay == nil && w.Dial.Kind == carrier.QUIC && !s.History.answered[carrier.QUIC] && (w.Victim == nil || !w.Victim.Alive()) {
 		w.Dial.Kind = carrier.TLS // the relays that are left have failed only over UDP
 		relay, ready = s.best(w)

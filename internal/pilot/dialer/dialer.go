@@ -113,10 +113,11 @@ type want struct {
 	reserve   int
 	notBefore Time
 	spread    time.Duration
-	uplink    int  // which of a relay's routes
-	urgent    bool // any relay will do
-	blocked   bool // the relays in use may be
-	lastCall  bool // the session is about to expire
+	uplink    int          // which of a relay's routes
+	urgent    bool         // any relay will do
+	blocked   bool         // the relays in use may be
+	lastCall  bool         // the session is about to expire
+	relay     *fleet.Relay // if no other will do
 }
 
 // Next returns the next dial.

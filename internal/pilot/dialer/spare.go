@@ -66,7 +66,7 @@ func (s *Situation) spare() (want, bool) {
 	w := in(mode, s.spareKind(n))
 	w.Victim, w.urgent, w.Leisurely = s.leastValuable(s.spent), n.hopeful == 0, mode == Steady && n.trusted > 0 || !s.Pool.InUse
 	w.uplink, _ = s.uplink(0)
-	freezes := s.Freezes()
+	freezes, back := s.Freezes(), s.back()
 	if s.Pool.Congested {
 		w.Dial.Patient, w.Dial.Patience = true, longDial
 	} else if n.trusted == 0 && w.Dial.Kind == carrier.QUIC && h.answered[carrier.QUIC] && freezes {
@@ -94,6 +94,8 @@ func (s *Situation) spare() (want, bool) {
 	case s.Compare:
 		w.Dial.Kind, w.reserve, w.spread, w.urgent = s.Kind, 0, 0, true
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && (c.Kind == carrier.QUIC || !n.quicWorks) })
+	case back != nil && n.trusted > 0 && (mode == Steady || len(s.Directory.Relays()) <= 2):
+		s.tryAgain(&w, back)
 	case n.kept == pool.Size:
 		return s.lookAgain(w, n)
 	case mode == Degraded && (freezes || n.hopeful == 0 || w.Dial.Kind == carrier.TLS || s.Pool.Queue(s.Now) > longQueue):

@@ -189,7 +189,7 @@ func (d *Directory) Advice(addr netip.AddrPort, kind carrier.Kind) dial.Advice {
 		return dial.Advice{Weight: jurorPull}
 	}
 	r := d.advice.For(addr)
-	return dial.Advice{Verdict: r.Kinds[kind], Weight: float64(r.Weight) / advice.EvenWeight}
+	return dial.Advice{Verdict: r.Kinds[kind], Weight: float64(r.Weight) / advice.EvenWeight, Back: r.Back}
 }
 
 // LearnAdvice takes an exit's advice in place of any earlier, and reports

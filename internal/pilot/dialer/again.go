@@ -1,0 +1,45 @@
+package dialer
+
+import (
+	"cmp"
+	"time"
+
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pilot/pool"
+)
+
+// A crash looks like a block, to a relay's users and so to the relay, which takes itself for
+// burned if nobody reaches it within a minute. So those who blamed it dial it once more when it is back.
+
+// againSpread leaves an idle client, which is late to miss a carrier, time within that minute.
+const againSpread = 5 * time.Second
+
+// back returns a relay that has restarted and has failed this client just once, unless such a one is being tried.
+func (s *Situation) back() (found *fleet.Relay) {
+	relays := s.Directory.Relays()
+	for _, e := range s.History.Record.Entries() {
+		if e.Strikes != 1 || e.Outcome == dial.Unhelpful || !s.Directory.Advice(e.Addr, e.Kind).Back {
+			continue
+		}
+		for i := range relays {
+			switch r := &relays[i]; {
+			case r.Addr != e.Addr:
+			case s.Pool.Any(func(c *pool.Carrier) bool { return c.Relay.Addr == r.Addr && !c.Judged }):
+				return nil
+			case s.History.demerits(s.Now, r.Addr) == 0 && len(s.routes(r.Addr)) > 0:
+				found = r
+			}
+		}
+	}
+	return found
+}
+
+// tryAgain has w dial r, in place of the least valuable carrier if there is no room.
+func (s *Situation) tryAgain(w *want, r *fleet.Relay) {
+	w.relay, w.spread, w.Victim = r, againSpread, cmp.Or(w.Victim, s.leastValuable((*pool.Carrier).Up))
+}
+
+func (s *Situation) carrierTo(r *fleet.Relay) *pool.Carrier {
+	return s.leastValuable(func(c *pool.Carrier) bool { return c.Relay.Addr == r.Addr })
+}

@@ -1,0 +1,34 @@
+package dialer
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/pilot/pool"
+)
+
+func TestABlamedRelayIsDialledOnceMoreWhenItIsBack(t *testing.T) {
+	for _, c := range []struct {
+		back     bool
+		failures int
+		want     bool
+	}{{true, 1, true}, {false, 1, false}, {true, 0, false}, {true, 2, false}} {
+		advised := make([]dial.Advice, pool.Size+2)
+		advised[pool.Size] = dial.Advice{Verdict: advice.Blocked, Back: c.back}
+		s := newSituation(1, advised...)
+		for _, r := range s.Directory.Relays()[:pool.Size] {
+			s.Pool.Carriers = append(s.Pool.Carriers, &pool.Carrier{Dial: pool.Dial{Relay: r}, State: pool.Active, Answered: true, Validated: true})
+		}
+		s.Now = 2 * time.Minute
+		for range c.failures {
+			s.History.Record.Note(s.Now, relay(pool.Size), carrier.QUIC, dial.Unreachable)
+		}
+		plan := Next(s)
+		if plan.Wanted != c.want || c.want && (plan.Dial.Relay.Addr != relay(pool.Size) || plan.Victim == nil) {
+			t.Errorf("%+v: the plan is %+v", c, plan)
+		}
+	}
+}
