@@ -15,3 +15,14 @@ so only its first 24 among those that run count. Drawing ids in `user bulk` woul
 **Limits.** While its list is short, an account that knows the id and address of such a relay learns its secret. A client of 14d9d8e hears of changes only to relays that it has used in the session.
 
 **Cost.** Two more lists in each session meanwhile. `user invite` and `user reinvite` can take 10 s after an exit's start. With more than twelve relays, `user add` and `user bulk` make one more call to the exits.
+
+## Two gaps in those fixes
+
+**Found by** a later tester of the operator's tools, a model.
+
+- `bulk-hides-move`. A client that was off while its relay got a new address never learned it: 7 and 9 of 10 were stranded. It named the relay by id and address, which no longer matched.
+  It now names each by id and secret too, for 8 bytes more. So an account that has a running relay's secret can learn its address, if that is among its first 24. One that was off while both changed learns
+  neither until three of its listed relays run. Keeping past addresses at the exits lost, since none survive a restart.
+  `TestAClientHearsOfAMoveThatItWasOffForWhileManyDoNotRunYet`.
+- `add-dead-links-exit-away`. For 10 s after any exit's start, `user add` took relays that nobody had heard for working ones: 5 and 7 of 12 links were dead. It now counts only those that an exit
+  has heard, and waits up to 10 s if there is none and an exit has just started. `TestANewAccountGetsARelayThatRunsThoughAnExitHasJustStarted`.

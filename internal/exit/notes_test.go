@@ -90,7 +90,13 @@ func TestRelaysThatDoNotRunYetDisplaceNone(t *testing.T) {
 	awaitList(fleet.RelaysPerAccount, func() bool { return len(have) >= fleet.RelaysPerAccount })
 }
 
-func TestAClientHearsOfItsOwnRelaysWhileManyDoNotRunYet(t *testing.T) {
+func TestAClientHearsOfItsOwnRelaysWhileManyDoNotRunYet(t *testing.T) { hearsOfItsOwnRelays(t, false) }
+
+func TestAClientHearsOfAMoveThatItWasOffForWhileManyDoNotRunYet(t *testing.T) {
+	hearsOfItsOwnRelays(t, true)
+}
+
+func hearsOfItsOwnRelays(t *testing.T, movedEarlier bool) {
 	t.Parallel()
 	r := newRig(t, nil)
 	x, changed, seized, stranger := r.exits[0], r.addRelay(), r.addRelay(), r.addRelay()
@@ -98,6 +104,13 @@ func TestAClientHearsOfItsOwnRelaysWhileManyDoNotRunYet(t *testing.T) {
 	invite := r.outranked(append([]fleet.Relay{*stranger.Record.Relay}, have...)...)
 	p := r.play(x, invite)
 	p.core.SetNote(x.now(), join.NoteHaveRelays, join.Number(fleet.DigestRelays(have)))
+	if movedEarlier {
+		changed = must(r.authority.ChangeNode(changed.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
+			s.Addr = r.freeAddr()
+			return nil
+		}))
+		r.push(x)
+	}
 	await := func(what string, done func(named []fleet.Relay) bool) {
 		p.until(what, func() bool {
 			for _, n := range []*nodefile.Node{changed, seized, stranger} {

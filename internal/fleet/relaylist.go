@@ -29,17 +29,25 @@ func (r *Relay) tag() relayTag {
 	return relayTag(sum[:])
 }
 
-// MarshalOthers names a client's relays that a list has left out.
+// secretTag names a relay to whoever knows its secret, which outlives an address.
+func (r *Relay) secretTag() relayTag {
+	sum := sha256.Sum256(append(fmt.Append(nil, "secret of ", r.ID, " "), r.Secret[:]...))
+	return relayTag(sum[:])
+}
+
+// MarshalOthers names a client's relays that a list has left out: all by their addresses, and then by their secrets.
 func MarshalOthers(relays []Relay) (p []byte) {
-	for _, r := range relays {
-		p = append(p, new(r.tag())[:]...)
+	for _, tag := range []func(*Relay) relayTag{(*Relay).tag, (*Relay).secretTag} {
+		for i := range relays {
+			p = append(p, new(tag(&relays[i]))[:]...)
+		}
 	}
 	return p
 }
 
 func othersIn(p []byte) (tags []relayTag) {
 	const size = len(relayTag{})
-	for tag := range slices.Chunk(p[:min(len(p)/size, MaxRelays)*size], size) {
+	for tag := range slices.Chunk(p[:min(len(p)/size, 2*MaxRelays)*size], size) {
 		tags = append(tags, relayTag(tag))
 	}
 	return tags
@@ -47,7 +55,8 @@ func othersIn(p []byte) (tags []relayTag) {
 
 // AmongOthers reports whether MarshalOthers has named r.
 func (r *Relay) AmongOthers(p []byte) bool {
-	return len(p) > 0 && slices.Contains(othersIn(p), r.tag())
+	tags := othersIn(p)
+	return len(tags) > 0 && (slices.Contains(tags, r.tag()) || slices.Contains(tags, r.secretTag()))
 }
 
 // WithOthers puts first among the Retired those that MarshalOthers has named. It also returns
