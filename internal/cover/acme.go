@@ -66,7 +66,7 @@ func openACME(config Config) (certificates, error) {
 		Logger:             zap.NewNop(),
 	})
 	a.magic = certmagic.New(a.cache, certmagic.Config{
-		Storage:            &certmagic.FileStorage{Path: filepath.Join(config.StateDir, "acme")},
+		Storage:            acmeFolder{&certmagic.FileStorage{Path: filepath.Join(config.StateDir, "acme")}, a.failed},
 		DefaultServerName:  config.Name,
 		FallbackServerName: config.Name,
 		OCSP:               certmagic.OCSPConfig{DisableStapling: true}, // to keep the handshake small
@@ -84,6 +84,27 @@ func openACME(config Config) (certificates, error) {
 		},
 	})
 	return a, nil
+}
+
+// acmeFolder reports the writes that fail, for which a renewal raises no event.
+type acmeFolder struct {
+	*certmagic.FileStorage
+	failed func(cause any)
+}
+
+func (f acmeFolder) Store(ctx context.Context, key string, value []byte) error {
+	return f.report(ctx, f.FileStorage.Store(ctx, key, value))
+}
+
+func (f acmeFolder) Lock(ctx context.Context, name string) error {
+	return f.report(ctx, f.FileStorage.Lock(ctx, name))
+}
+
+func (f acmeFolder) report(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() == nil {
+		f.failed(err)
+	}
+	return err
 }
 
 // start begins the work, for a server that listens on addr with tlsConfig.

@@ -98,3 +98,14 @@ func TestAClockThatFallsBackIntoTheLastMonthNeitherAddsNorForgivesUse(t *testing
 		}
 	}
 }
+
+func TestAFastClockThatIsSetRightAtAMonthsEndForgivesNoUse(t *testing.T) {
+	var m Meter
+	first := time.Date(january.Year(), time.February, 1, 0, 0, 0, 0, time.UTC)
+	m.Count(first.Add(-time.Minute), ada, 7000, 1)
+	m.Count(first.Add(time.Minute), ada, 300, 0)
+	right := first.Add(-2 * time.Hour)
+	if m.Count(right, ada, 1, 0); m.Used(right, ada.ID) != 7301 {
+		t.Errorf("it has used %d", m.Used(right, ada.ID))
+	}
+}
