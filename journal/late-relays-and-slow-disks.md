@@ -14,3 +14,9 @@ a firewall that its calls do not.
 
 **Cost.** One call to each exit at a relay's start. If its parcels differ from the exits', a silent exit delays its trunks by 3 s, and a slow one by up to 15 s.
 A successor fetches again the parcels that were not yet written.
+
+## A late relay believed an exit of 14d9d8e
+
+**Found by** an independent tester of exits, a model: `late-relay-believes-old-exit`. In a mixed fleet a relay had trunks 2 s before the exits had its revocation.
+An exit of that release says nothing of parcels, which the relay took to mean that it had them. An exit now says so outright. If only such exits answer, a silent one delays the relay's trunks by 3 s.
+`TestARelayDoesNotTakeAnEarlierReleasesExitToHaveItsParcels`.

@@ -41,3 +41,22 @@ every exit the list of all accounts, 18 MB for 1.5 million, to fetch before it a
 nothing with `--offline`. Clients may hear of a relay before it runs. `nodes.log` may hold entries with no seed, which 14d9d8e cannot read.
 
 **Tests.** `cmd/larchway/restore_test.go`, and `TestFrozenAmendmentsMonitorsAndKit`.
+
+## A node with a reused id displaced the first
+
+**Found by** a later tester of the operator's tools, a model: `restore-offline-relay-displaces` and `restore-retired-blocks-deploy`.
+
+**How it showed.** A node that a restored folder had added while no exit could be asked started, introduced itself and took the id's place at the exits. The node in service
+dropped out for good, and `fleet sync` saw nothing amiss. And `deploy.sh` refused the machine of a node that had been retired under its number, such as `relay-4`.
+
+**Cause.** An exit took any later record that a node brought. The script looked for a retired node's file only by the folder's name for it.
+
+**Fix.** No node may bring a record that gives a known id another role or another exit's key. A relay's record has no key, so an exit remembers the key of the relay that last
+brought the record that it holds. The second node is refused, and `fleet sync` then removes it. The script finds a numbered node's file by its id.
+
+**Options that lost.** Random ids for nodes that are added offline would be given to every network that is being set up. A key in a relay's record needs a format that running exits and clients refuse.
+
+**Limits.** An exit remembers relays' keys only while it runs, so one relay still displaces another at an exit that has not heard the first since its start
+(`TestARelayThatNoExitHasHeardKeepsItsID`). Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
+
+**Tests.** `TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody`, `TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine`.

@@ -171,3 +171,20 @@ func TestANodeThatLostItsIDCanBeAddedAgain(t *testing.T) {
 	d.deploy(true)
 	equal(t, "the node on its machine", d.file(d.onServer("13", "etc/larchway/r3.toml")).ID, fleet.NodeID(5))
 }
+
+func TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run("node set --name e1 --start-alone --offline")
+	d.startExit("e1")
+	restore := d.backup()
+	d.write("list", firstNodes+"r2 relay ~12:17443\n")
+	d.run(bulk)
+	d.deploy(true)
+	restore()
+	testkit.Check(t, os.RemoveAll("servers"))
+	d.run("node retire --name relay-4")
+	d.run("node add --role relay --name r2 --addr ~12:17443")
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "the node on its machine", d.file(d.onServer("12", "etc/larchway/r2.toml")).ID, fleet.NodeID(5))
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"net/netip"
 	"os"
 	"strings"
 	"sync"
@@ -315,4 +316,37 @@ func TestUsageIsShownThoughTheFolderCannotCatchUp(t *testing.T) {
 	testkit.FullDisk(t)
 	d.contains("the table", d.run("user usage"), "ada")
 	d.contains("the warning", d.said, "could not be brought up to date")
+}
+
+func TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody(t *testing.T) {
+	for _, roles := range [][2]string{{"relay", "relay"}, {"exit", "relay"}, {"relay", "exit"}, {"exit", "exit"}} {
+		t.Run(roles[0]+" then "+roles[1], func(t *testing.T) {
+			d, _ := newLiveDesk(t)
+			introduce := func(name string) error {
+				n := d.file(name + ".toml")
+				if n.Record.Relay != nil {
+					directory.OwnRecord(t.Context(), n, io.EOF)
+					return nil
+				}
+				client := directory.NewClient(n.Identity, netip.Addr{}, *d.file("e1.toml").Record.Exit)
+				defer client.Close()
+				_, err := client.Hello(t.Context(), n.Record)
+				return err
+			}
+			d.forget("node add --name first --addr ~31:17000 --role " + roles[0])
+			testkit.Check(t, introduce("first"))
+			d.run("node add --name second --addr ~32:17000 --offline --role " + roles[1])
+			t.Log(introduce("second"))
+			d.refuses("fleet sync", "have been removed: second")
+		})
+	}
+}
+
+func TestARelayThatNoExitHasHeardKeepsItsID(t *testing.T) {
+	testkit.KnownIssue(t, "a relay that a restored folder adds offline can displace a relay with its id that an exit has not heard since its start")
+	d, _ := newLiveDesk(t)
+	d.forget("node add --role relay --name first --addr ~31:17000")
+	d.run("node add --role relay --name second --addr ~32:17000 --offline")
+	directory.OwnRecord(t.Context(), d.file("second.toml"), io.EOF)
+	d.refuses("fleet sync", "have been removed: second")
 }

@@ -105,6 +105,11 @@ func (r *Record) Key() RecordKey {
 	return RecordKey{KindRevocation, r.Revision}
 }
 
+// MayBeOfOneNode reports whether two records of nodes can be of the same one. A relay's has no key to go by.
+func (r *Record) MayBeOfOneNode(o *Record) bool {
+	return r.Key() == o.Key() && (r.Exit == nil || r.Exit.Key == o.Exit.Key)
+}
+
 // Edition tells apart the files that a node has had. It is the low bits of the authority's
 // revision, which are drawn anew with each file, and stay when only the State changes.
 func (r *Record) Edition() uint16 { return uint16(r.Revision) - r.Moves }

@@ -79,7 +79,7 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 		}
 		var entries []*Node
 		switch {
-		case base == nil || !sameNode(base.Record, r):
+		case base == nil || !base.Record.MayBeOfOneNode(r):
 			if entries, err = a.welcome(r, ours); err != nil {
 				return news, err
 			} else if ours != nil && ours.State != fleet.Retired {
@@ -123,11 +123,6 @@ func (a *Authority) welcome(r *fleet.Record, ousted *Node) ([]*Node, error) {
 		return nil, err
 	}
 	return []*Node{n, n.at(later)}, nil
-}
-
-// sameNode reports whether two records with one id can be of one node. A relay's has no key to go by.
-func sameNode(a, b *fleet.Record) bool {
-	return a.Key() == b.Key() && (a.Exit == nil || a.Exit.Key == b.Exit.Key)
 }
 
 // stranger returns the entry of a node of which only a record is known.

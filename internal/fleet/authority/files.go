@@ -113,7 +113,7 @@ func (a *Authority) Recover(path string) error {
 	if err != nil || file.Authority != a.PublicKey() || a.isOusted(file) {
 		return nil //nolint:nilerr // whoever writes there asks checkReplaceable
 	}
-	if i, known := a.find(file.ID); known && (a.nodes[i].Seed != nil && !a.nodes[i].owns(file) || !sameNode(a.nodes[i].Record, file.Record)) {
+	if i, known := a.find(file.ID); known && (a.nodes[i].Seed != nil && !a.nodes[i].owns(file) || !a.nodes[i].Record.MayBeOfOneNode(file.Record)) {
 		return nil
 	}
 	records := slices.DeleteFunc(file.Records(), func(r *fleet.Record) bool {

@@ -30,6 +30,7 @@ type callers struct {
 type member struct {
 	role fleet.Role
 	id   fleet.NodeID
+	key  string // of its certificate
 }
 
 func (m member) String() string { return fmt.Sprintf("%s %d", m.role, m.id) }

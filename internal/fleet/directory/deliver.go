@@ -31,7 +31,7 @@ func (w *Watcher) deliver(ctx context.Context) {
 			if err != nil {
 				return
 			}
-			if out.Parcels == nil && !w.depot.swapped.Load() {
+			if out.SameParcels && !w.depot.swapped.Load() {
 				done()
 			}
 			_, _ = w.depot.swapWith(ctx, client, out.Parcels, deliveryTime) // the lines try again

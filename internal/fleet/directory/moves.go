@@ -23,7 +23,7 @@ func (s *Server) vet(relay fleet.NodeID, signed [][]byte) (allowed [][]byte) {
 		case r.Relay == nil || r.Relay.ID != relay || hasOwn:
 			continue
 		case r.Moves > 0 && r.Supersedes(own) && (settling || s.taken(r.Relay)):
-			s.refusedMoves.Dropped(member{fleet.RoleRelay, relay})
+			s.refusedMoves.Dropped(member{role: fleet.RoleRelay, id: relay})
 			continue
 		default:
 			hasOwn = true

@@ -131,6 +131,8 @@ type announceReply struct {
 	CaughtUp  bool      `json:"caught_up"`
 	// Parcels has the digests of the exit's, if they are not the relay's.
 	Parcels *ledger.Digests `json:"parcels,omitempty"`
+	// SameParcels says that they are. An exit of an earlier release has none, and says neither.
+	SameParcels bool `json:"same_parcels,omitempty"`
 	// Unseen are the other exits that do not answer this one.
 	Unseen []fleet.NodeID `json:"unseen,omitempty"`
 }

@@ -48,6 +48,7 @@ type Server struct {
 	done         chan struct{}
 
 	returned  sync.Map    // has the id of each exit that has given this one's counts back
+	relayKeys sync.Map    // by id, the key of the last relay to bring the record that the ledger has
 	inherited atomic.Bool // the counts come from a process that still runs, and adds to them
 
 	mu     sync.Mutex
@@ -124,7 +125,7 @@ func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(
 				return
 			}
 		}
-		if retired || !s.callers.admit(r, member{role, caller}) {
+		if retired || !s.callers.admit(r, member{role: role, id: caller}) {
 			w.Header().Set("Connection", "close")
 		}
 		if retired || role == fleet.RoleRelay {
@@ -134,7 +135,7 @@ func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(
 		var out Out
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit)).Decode(&in)
 		if err == nil {
-			out, err = handle(member{role, caller}, &in)
+			out, err = handle(member{role, caller, string(r.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo)}, &in)
 		}
 		switch {
 		case errors.Is(err, errRetired):
@@ -148,13 +149,13 @@ func route[In, Out any](s *Server, mux *http.ServeMux, path string, handle func(
 }
 
 // meet takes in the records that a node brings, and returns the node's own.
-func (s *Server) meet(caller fleet.NodeID, signed ...[]byte) (*fleet.Record, error) {
-	if !s.ledger.Retired(caller) {
-		if err := s.host.Add(signed...); err != nil {
+func (s *Server) meet(caller member, signed ...[]byte) (*fleet.Record, error) {
+	if !s.ledger.Retired(caller.id) {
+		if err := s.addFrom(caller, signed); err != nil {
 			return nil, err
 		}
 	}
-	own := s.ledger.Node(caller)
+	own := s.ledger.Node(caller.id)
 	if own == nil {
 		return nil, errors.New("the caller did not send its own record")
 	}
@@ -163,7 +164,7 @@ func (s *Server) meet(caller fleet.NodeID, signed ...[]byte) (*fleet.Record, err
 
 func (s *Server) announce(caller member, in *announcement) (announceReply, error) {
 	relay := caller.id
-	own, err := s.meet(relay, s.vet(relay, in.Records)...)
+	own, err := s.meet(caller, s.vet(relay, in.Records)...)
 	if err != nil {
 		return announceReply{}, err
 	}
@@ -182,6 +183,7 @@ func (s *Server) announce(caller member, in *announcement) (announceReply, error
 	if own.State != fleet.Retired {
 		out.Testimony = s.host.Deposits().exchange(in.Testimony)
 		out.Parcels, out.Unseen = s.packer.compare(in.Parcels), s.host.Unseen()
+		out.SameParcels = out.Parcels == nil
 	}
 	if out.Digest != in.Seen {
 		out.Records = ledger.Signed(records)
@@ -190,7 +192,7 @@ func (s *Server) announce(caller member, in *announcement) (announceReply, error
 }
 
 func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
-	own, err := s.meet(exit.id, in.Record)
+	own, err := s.meet(exit, in.Record)
 	if err != nil {
 		return HelloReply{}, err
 	}
@@ -229,7 +231,7 @@ func (s *Server) push(caller member, in *push) (struct{}, error) {
 	if s.ledger.Retired(caller.id) {
 		return struct{}{}, errRetired
 	}
-	return struct{}{}, s.host.Add(in.Records...)
+	return struct{}{}, s.addFrom(caller, in.Records)
 }
 
 func (s *Server) status(caller member, _ *struct{}) (Status, error) {

@@ -2,7 +2,10 @@ package gossip
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -184,5 +187,27 @@ func TestARevocationOutlivesTheDisksOfAllNodes(t *testing.T) {
 	r.startRelay(rl.node)
 	if r.await("it is ready", exits[0].Ready); !exits[0].Revoked(7) {
 		t.Error("the account works again")
+	}
+}
+
+func TestARelayDoesNotTakeAnEarlierReleasesExitToHaveItsParcels(t *testing.T) {
+	t.Parallel()
+	r, exits, rl := withAStoredRevocation(t)
+	var listeners []net.Listener
+	for _, e := range exits {
+		e.kill()
+		l := testkit.Must(net.Listen("tcp", fleet.DirectoryAddr(e.node.Addr()).String()))
+		defer l.Close()
+		listeners = append(listeners, l)
+	}
+	// One exit answers as that release does, and the other is slow to.
+	old := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"caught_up":true}`)) })}
+	defer old.Close()
+	go func() {
+		_ = old.Serve(tls.NewListener(listeners[0], exits[0].node.Identity.ServerTLS(fleet.RoleRelay)))
+	}()
+	began := time.Now()
+	if <-r.watch(rl.node, rl.dir).Delivered(); time.Since(began) < 2*time.Second {
+		t.Error("the relay did not wait for the exit that could take its parcels")
 	}
 }

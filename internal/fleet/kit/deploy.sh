@@ -44,6 +44,11 @@ if [ -e "$new" ]; then mine=$new; else mine=$old; fi
 [ -e "$mine" ] || { echo "$name: neither the server nor the kit has its file" >&2; exit 1; }
 # A retired node would hold its ports while it drains, and come back with its rules at the next boot.
 echo "$retired" | while read -r other its_role id only; do
+	if [ "$other" = "$its_role-$id" ]; then # a restored folder knows it only by its number
+		for file in *.toml; do
+			[ -e "$file" ] && ours "$file" "$mine" && [ "$(node "$file")" = "$its_role $id" ] && other=${file%.toml} || true
+		done
+	fi
 	[ -e "$other.toml" ] && ours "$other.toml" "$mine" && [ "$(node "$other.toml")" = "$its_role $id" ] || continue
 	if [ -z "$only" ]; then
 		withdraw "$other" "$its_role" </dev/null
