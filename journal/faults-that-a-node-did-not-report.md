@@ -14,3 +14,13 @@
 **Options that lost.** A name and an id do not tell an ousted node from the true holder, which two copies of a folder may well have given the same name.
 
 **Cost.** A clock that is ahead, in another month, for over two days forgives the use from before.
+
+## Three more
+
+**Found by** later testers of the operator's tools, all models.
+
+- `fast-clock-forgives`. An exit whose clock ran two hours fast over a month's end, and was set right, forgave the month's use, since the clock had not come back to the hour at which it left.
+  It may now come back up to a day earlier. No exit can tell that from a right clock that is put back, which therefore counts the last month's use again until it reaches the new one.
+  `TestAFastClockThatIsSetRightAtAMonthsEndForgivesNoUse`.
+- An ACME renewal that could not write its folder logged nothing, since certmagic raises no event before it has its lock. The folder now reports each failed write. `TestARenewalThatCannotWriteItsFolderIsLogged`.
+- Retiring the last exit with a `mirror-dir` left the mirrors to go stale in silence. `node retire` now says so. `TestRetiringTheLastExitThatWritesAMirrorWarns`.

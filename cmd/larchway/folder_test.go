@@ -229,9 +229,44 @@ func TestANewAccountGetsARelayThatRuns(t *testing.T) {
 	d.contains("the warning", d.said, "have no relay that works yet")
 }
 
+func TestANewAccountGetsARelayThatRunsThoughAnExitHasJustStarted(t *testing.T) {
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000 --start-alone")
+	for i := range 3 * fleet.RelaysPerAccount {
+		d.run(fmt.Sprintf("node add --role relay --addr ~%d:17443 --name n%[1]d --offline", 20+i))
+	}
+	d.startExit("e1")
+	d.run("fleet sync")
+	d.announce(d.file("n20.toml"), directory.Load{})
+	for i := range 12 {
+		equal(t, "the link's first relay", d.invite(fmt.Sprint("user add --name u", i)).Relays[0], *d.file("n20.toml").Record.Relay)
+	}
+}
+
 func TestAMissingSiteIsBlamedOnItsLine(t *testing.T) {
 	d, _ := newLiveDesk(t)
 	d.run("node set --name r1 --site-dir missing")
 	before, _, _ := strings.Cut(d.read("r1.toml"), "\nsite-dir =")
 	d.contains("the error", fmt.Sprint(d.file("r1.toml").CheckPaths()), fmt.Sprintf("r1.toml:%d: site-dir", strings.Count(before, "\n")+2))
+}
+
+func TestRetiringTheLastExitThatWritesAMirrorWarns(t *testing.T) {
+	d := newDesk(t)
+	for i := 1; i <= 3; i++ {
+		d.run(fmt.Sprintf("node add --role exit --name e%d --addr ~%[1]d:17000 --offline %s", i, strings.Repeat("--mirror-dir /srv/mirror", min(i-1, 1))))
+	}
+	for i, name := range []string{"e2", "e3"} {
+		d.run("node retire --offline --name " + name)
+		equal(t, "a warning as "+name+" goes", strings.Contains(d.said, "mirrors will go stale"), i == 1)
+	}
+}
+
+func TestAnInviteWarnsOfRelaysThatOnlyASilentExitCouldHaveHeard(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.announce(d.file("r1.toml"), directory.Load{})
+	d.run("node add --role exit --name silent --addr ~9:17000 --offline")
+	d.run("node add --role relay --name unheard --addr ~14:17443 --offline")
+	d.run("user add --name ada")
+	d.run("user invite --name ada")
+	d.contains("the warning", d.said, "is silent or has just started")
 }

@@ -161,10 +161,18 @@ func stateCommand(cmd *cobra.Command, wanted func() fleet.State) *cobra.Command 
 	name := cmd.Flags().String("name", "", "the node")
 	requireFlags(cmd, "name")
 	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		err := a.SetState(*name, wanted())
-		if err == nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%s is now %s.\n", *name, wanted())
+		written := writesMirror(a)
+		if err := a.SetState(*name, wanted()); err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s is now %s.\n", *name, wanted())
+		if written && !writesMirror(a) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no exit in service has a --mirror-dir now, so the mirrors will go stale. Give another one with \"larchway node set\".")
+		}
+		return nil
 	})
+}
+
+func writesMirror(a *authority.Authority) bool {
+	return slices.ContainsFunc(a.InService(), func(n *authority.Node) bool { return n.Settings.MirrorDir != "" })
 }

@@ -41,12 +41,12 @@ link has the account, and knows the addresses of its relays.`,
 		if err != nil {
 			return err
 		}
-		invite, err := a.AddUserOn(failing.mayWork, *name, account)
+		invite, err := a.AddUserOn(failing.works, *name, account)
 		if err != nil {
 			return err
 		}
 		if failing.dead(invite) {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: none of this link's relays works yet.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: none of this link's relays works yet, as far as the exits know.")
 		}
 		return show(failing.arrange(invite))
 	})

@@ -37,17 +37,19 @@ func (f *faults) glance(cmd *cobra.Command, c contact) error {
 	if err != nil || !c.answered || o.NumRelays() <= fleet.RelaysPerAccount {
 		return err
 	}
-	f.failing = o.Survey(cmd.Context()).Failing()
+	survey := o.Survey(cmd.Context())
+	if len(survey.Failing())+len(survey.Unknown()) == len(survey.Relays) {
+		survey = o.SettledSurvey(cmd.Context())
+	}
+	*f = faults{survey.Failing(), survey.Unknown()}
 	return cmd.Context().Err()
 }
 
 // works gives no relay the benefit of the doubt, since a link cannot be mended once it is sent.
-func (f *faults) works(r fleet.Relay) bool { return f.mayWork(r) && !f.unknown[r.ID] }
-
-func (f *faults) mayWork(r fleet.Relay) bool { return f.failing[r.ID] == "" }
+func (f *faults) works(r fleet.Relay) bool { return f.failing[r.ID] == "" && !f.unknown[r.ID] }
 
 func (f *faults) dead(invite *fleet.Invite) bool {
-	return !slices.ContainsFunc(invite.Relays, f.mayWork)
+	return !slices.ContainsFunc(invite.Relays, f.works)
 }
 
 func (f *faults) among(invite *fleet.Invite) (found []string) {
