@@ -57,6 +57,6 @@ brought the record that it holds. The second node is refused, and `fleet sync` t
 **Options that lost.** Random ids for nodes that are added offline would be given to every network that is being set up. A key in a relay's record needs a format that running exits and clients refuse.
 
 **Limits.** An exit remembers relays' keys only while it runs, so one relay still displaces another at an exit that has not heard the first since its start
-(`TestARelayThatNoExitHasHeardKeepsItsID`). Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
+(`TestARelayThatNoExitHasHeardKeepsItsID`). A refused relay still gets trunks under the id until it is stopped. Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
 
 **Tests.** `TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody`, `TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine`.

@@ -261,12 +261,18 @@ func TestRetiringTheLastExitThatWritesAMirrorWarns(t *testing.T) {
 	}
 }
 
-func TestAnInviteWarnsOfRelaysThatOnlyASilentExitCouldHaveHeard(t *testing.T) {
+func TestAnInviteWarnsOfRelaysThatANewExitMayYetHear(t *testing.T) {
 	d, _ := newLiveDesk(t)
 	d.announce(d.file("r1.toml"), directory.Load{})
-	d.run("node add --role exit --name silent --addr ~9:17000 --offline")
+	d.run("node add --role exit --name late --addr ~9:17000 --offline")
 	d.run("node add --role relay --name unheard --addr ~14:17443 --offline")
 	d.run("user add --name ada")
+	started := make(chan struct{})
+	time.AfterFunc(5*time.Second, func() { // halfway through the command's wait for e1
+		defer close(started)
+		d.startExit("late")
+	})
+	defer func() { <-started }()
 	d.run("user invite --name ada")
 	d.contains("the warning", d.said, "is silent or has just started")
 }

@@ -204,7 +204,7 @@ func TestARelayDoesNotTakeAnEarlierReleasesExitToHaveItsParcels(t *testing.T) {
 	old := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"caught_up":true}`)) })}
 	defer old.Close()
 	go func() {
-		_ = old.Serve(tls.NewListener(listeners[0], exits[0].node.Identity.ServerTLS(fleet.RoleRelay)))
+		_ = old.Serve(tls.NewListener(listeners[0], exits[0].node.ServerTLS(fleet.RoleRelay)))
 	}()
 	began := time.Now()
 	if <-r.watch(rl.node, rl.dir).Delivered(); time.Since(began) < 2*time.Second {
