@@ -60,7 +60,8 @@ Once a change is known, dials that can wait count such a flow twice, so a spare 
 ## A restart after a change of network
 
 A developer, a model, found in `lab chaos` that a client which was restarted within a minute of moving made no dial until that minute was over. The carriers that had gone with the old address were saved as flows that a NAT might have moved.
-Those that fell silent as their address went are no longer saved. A NAT's change in the same moment would be missed, as one just before a kill is. Test: `TestAClientThatRestartsAfterAChangeOfNetworkDialsAtOnce`.
+**This is not fixed.** For a while, those that fell silent as their address went were not saved. A reviewer, a model, then showed a seventh flow after a NAT's change a second before the move (`seventh-flow-after-move-and-restart`), so that was undone.
+`TestFlowsThatMovedJustBeforeAChangeOfNetworkAreCountedAfterARestart` guards the limit. `TestAClientThatRestartsAfterAChangeOfNetworkDialsAtOnce`, expected to fail, shows its cost.
 
 ## An idle session that took itself to be in use
 

@@ -51,14 +51,6 @@ func (p *Pool) leftBehind(e *exposure) bool {
 // Rerouted says that the machine's own route has changed.
 func (p *Pool) Rerouted(now Time) { p.address.rerouted = now }
 
-// routeWent returns when c's route was first found to have gone.
-func (p *Pool) routeWent(now Time, c *Carrier) Time {
-	if p.address.rerouted > c.sure {
-		return p.address.rerouted
-	}
-	return now
-}
-
 // Binding returns the gate that even a promised dial must pass. It is empty unless a NAT is known to have
 // changed the address under a flow that probed. The doubts from before that change then bind, and
 // all do if that flow, which has most likely moved, would leave no dial promised.

@@ -195,7 +195,6 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 		p.Gate.Refund(c.pass)
 		c.Answered, c.Judged = true, true // so that nothing of it is exposed
 	case errors.Is(err, ErrRouteGone):
-		c.stranded = p.routeWent(now, c) < max(c.exposure.first, c.sure)+failAfter
 		if c.Judged = true; c.reborn > 0 && now < c.reborn+2*patientFor {
 			p.Gate.Doubt(c.reborn) // the route may have gone before it set out
 		}

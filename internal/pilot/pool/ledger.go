@@ -51,7 +51,6 @@ type exposure struct {
 	// unexcusedAt is its last packet in an outage or an idle session. The flows that were in use
 	// until an outage hold back none of its dials: there may be four, and the client needs those dials.
 	unexcusedAt Time
-	stranded    bool // it fell silent as its local address went, which needs no NAT to explain
 }
 
 func (e *exposure) unexcused() bool { return e.unexcusedAt > e.sure }
@@ -288,7 +287,7 @@ func (p *Pool) AffordsAt(from Time, u Use) Time {
 // one for whichever flow sends next.
 func (p *Pool) Saved(now Time) dial.Gate {
 	dates := doubts(p.exposures(now, nil, func(e *exposure) bool {
-		return !e.stranded && (e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e))
+		return e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e)
 	})...)
 	if p.Any(func(c *Carrier) bool { return c.Unanswered() && !p.CanAsk() || p.outage && c.Up() && !c.Held }) {
 		dates = append(dates, now+dialEvery)
