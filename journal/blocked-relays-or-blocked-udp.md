@@ -27,3 +27,8 @@ The three seconds were measured again for a lone tls carrier on real processes, 
 
 With `--save-data` a spare is not watched beside a trickle, since that watch is nearly all of the data that the option saves. `TestAClientThatSavesDataAbandonsAFrozenSpare` is expected to fail.
 Behind a proxy that ends TCP, on a lossy link, the carrier may still vouch for a connection that is frozen beyond the proxy. That comes from reading the code, and was not measured.
+
+## A network that comes back with only UDP
+
+Found by a reviewer, a model (`tcp-only-then-udp-only`). Where UDP had been blocked, every sixth dial of an outage was meant to be quic, but a later rule took back every second of those, and none came for 200 s.
+They now all come. Test: `TestALongOutageTriesUDPAgainThoughItWasBlocked`. The last call still has only one quic dial, 1.4 s before the deadline, which is too late at a round trip of 0.5 s. That is not fixed.

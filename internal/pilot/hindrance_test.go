@@ -301,3 +301,15 @@ func TestAnIdleClientSoonStopsTryingUDP(t *testing.T) {
 		return 0
 	})
 }
+
+func TestALongOutageTriesUDPAgainThoughItWasBlocked(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		w.fault("blackout")
+		w.Run(2 * time.Minute)
+		from := len(w.Events)
+		return w.until(110*second, "quic dial", func() bool {
+			return slices.ContainsFunc(w.Events[from:], func(e report.Event) bool { return e.Name == report.Dial && e.Kind == "quic" })
+		})
+	})
+}

@@ -142,7 +142,9 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 		n++
 	case n >= quickDials && !h.triedTLS, n == lastShot && s.parked():
 		return carrier.TLS // it has missed its turn, or had only single shots
-	case udpBlocked && kind == carrier.TLS && n%6 != 4:
+	case udpBlocked && kind == carrier.TLS && n%6 == 4:
+		return carrier.QUIC // the network that comes back may be another
+	case udpBlocked && kind == carrier.TLS:
 		return kind
 	case kind == carrier.QUIC && s.parked() && s.Pool.Lossy() && n <= lastShot && h.lost+leastWait < s.Now && n > 1:
 		return carrier.TLS // half of its single shots fail, so it gets several
