@@ -224,6 +224,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A late relay served before it had given revocations back, and a slow disk held a relay up](late-relays-and-slow-disks.md)
 - [Stalls during an upgrade on a lossy network (open)](stalls-in-an-upgrade.md)
 - [While most relays did not run yet, clients and links were left without news](while-most-relays-do-not-run.md)
+- [A node could hang when it closed its loop](a-close-that-a-worker-missed.md)
 
 ### The operator's commands
 

@@ -235,6 +235,8 @@ func (l *Loop) summonLocked() {
 func (l *Loop) restLocked(now Time) {
 	batching, next := l.Batching(), l.pollAt
 	switch {
+	case l.closed: // during the poll, so its call is past
+		return
 	case !batching:
 		next = l.schedule.wheel.next()
 	case l.naps && l.busy > 1:
