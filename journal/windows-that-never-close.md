@@ -29,3 +29,30 @@ the outage, and the download stood for up to two minutes after the resume.
 
 **Tests:** in internal/exit/egress `TestATrickleClosesAStalledWindow` and `TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead`; in internal/exit `TestAnIdleStreamsWindowIsHonouredWhenTheLoansAreOut`, and
 `TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut`, which is expected to fail.
+
+### A second attempt
+
+A model tried these on bare sockets of Linux 7.3, with 1,500-byte packets at 50 Mbit/s and a stall of 150 s. Half had a buffer of 12 KiB and half of 128.
+
+| While it is stalled | Wait after the stall | Held beyond the buffer |
+|---|---|---|
+| Pinned, as now | 67, 71 s | 2 to 3 KiB |
+| The same, then a window update, keep-alives and a byte of data | 62, 69 s | the same |
+| Pinned, and 3,000 bytes larger every 4 s, up to 64 KiB | none, in 6 of 6 | 55 to 63 KiB |
+| 64 KiB larger after half a second, and not pinned | none, in 4 of 4 | 59 to 275 KiB |
+
+Only taking bytes ends a back-off, and bytes need memory. Either cure would nearly treble a narrow stream's 35 KiB at the least. Unpaid, that breaks the budget in the very outage for which it is made.
+Paid from a reserve, it only moves the load at which the reserve is out. So neither was kept.
+
+## A window that the kernel offered unasked
+
+`TestAStalledDownloadDropsNothingThatItsWindowInvited` failed once in the project's own checks, on a machine that was short of TCP memory. That was not needed: it failed once in 72 runs on two busy cores, with memory to spare.
+
+**Cause.** The kernel can enlarge a buffer and offer a window to match within one read, before the exit has refused the loan. The stalled buffer then filled to over 64 KiB beyond its charge, and was taken for a trickle and pinned.
+If the window's last segment came after that, it was dropped, and the destination backed off.
+
+**Fix.** The 64 KiB count from what the buffer held and had offered at the first review of the stall, if that is more than its charge. With the test's load, 11 of 6,144 streams had been left in back-off, and now none of 12,288.
+
+**Cost.** Such a stream may hold the rest of that window unpaid, as it already could if the bytes came within half a second.
+
+`TestTheRestOfAnUnpaidWindowMayComeLate` shows it. Linux also stretches no buffer while the whole machine is over the first figure of `net.ipv4.tcp_mem`; that we did not try.

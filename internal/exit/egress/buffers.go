@@ -73,6 +73,7 @@ func (b *buffers) use(now session.Time) {
 
 func (b *buffers) reviewReceive(n int) {
 	b.readAt = b.usedAt
+	b.receive.invited = 0
 	b.receive.review(n)
 }
 
@@ -173,6 +174,9 @@ type receiveBuffer struct {
 	// promised is the most that is left of the window that a pinned buffer advertised, or zero.
 	promised int
 	held     bool // it is pinned until the next read
+	// invited is what it held and had offered when it was first reviewed in this stall, or zero.
+	// That can exceed the charge: the kernel offers a larger window within the read that enlarges it.
+	invited int
 }
 
 func (b *receiveBuffer) charged() int { return b.floor + b.borrowed }
@@ -204,8 +208,11 @@ func (b *receiveBuffer) hold() {
 		b.review(0)
 		return
 	}
+	if b.invited == 0 {
+		b.invited = b.sock.invited()
+	}
 	size := b.sock.receiveSize()
-	if size > b.charged() && (size > maxBuffer || !b.pay(size, b.lender.Honour)) && size > b.charged()+overrun {
+	if size > b.charged() && (size > maxBuffer || !b.pay(size, b.lender.Honour)) && size > max(b.charged(), b.invited)+overrun {
 		b.held = true
 		_ = b.sock.SetReadBuffer(b.charged() / 2) // as in pin
 	}

@@ -44,15 +44,40 @@ func testStalledDownload(t *testing.T, fast int, short bool) {
 	close(resume)
 	time.Sleep(2 * stalledAfter)
 	for i, d := range destinations {
-		testkit.Eventually(t, fmt.Sprint("all that destination ", i, " sent to be acknowledged"), func() bool {
-			var info *unix.TCPInfo
-			err := control(d, func(fd int) (err error) {
-				info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-				return err
-			})
-			return err == nil && info.Unacked == 0
-		})
+		testkit.Eventually(t, fmt.Sprint("all that destination ", i, " sent to be acknowledged"), acknowledged(d))
 	}
+}
+
+func acknowledged(destination syscall.RawConn) func() bool {
+	return func() bool {
+		var info *unix.TCPInfo
+		err := control(destination, func(fd int) (err error) {
+			info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			return err
+		})
+		return err == nil && info.Unacked == 0
+	}
+}
+
+func TestTheRestOfAnUnpaidWindowMayComeLate(t *testing.T) {
+	const fast, first, rest = 16 << 20, 4 * usualReceive, usualReceive
+	f, c := pair(t, fast)
+	testkit.Must(c.Write(make([]byte, fast)))
+	f.await("the fast phase", func() bool { return f.room == 0 })
+	var offered int
+	f.between(func() { // as if the kernel had offered this window in a read, and the loan was then refused
+		b := &f.tcp.buffers.receive
+		f.with(func() { f.poor, f.borrowed, b.borrowed = true, 0, 0 })
+		b.sock.unpinReceive(b.charged())
+		offered = b.sock.invited()
+	})
+	if offered < 2*first {
+		t.Skip("this kernel offered a small window, or does not tell")
+	}
+	testkit.Must(c.Write(make([]byte, first)))
+	time.Sleep(3 * stalledAfter)
+	testkit.Must(c.Write(make([]byte, rest)))
+	testkit.Eventually(t, "all that was sent to be acknowledged", acknowledged(testkit.Must(c.SyscallConn())))
 }
 
 func TestAConnectionThatBeganNarrowGetsAWideWindow(t *testing.T) {

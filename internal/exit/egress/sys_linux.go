@@ -38,6 +38,18 @@ func (s *socket) receiveSize() (n int) {
 	return n
 }
 
+// invited returns the bytes that wait to be read, and those that the window still allows.
+// Before Linux 6.2 it knows only the first.
+func (s *socket) invited() (n int) {
+	_ = s.polled.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			n, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+			n += int(info.Rcv_wnd)
+		}
+	})
+	return n
+}
+
 func (s *socket) unpinReceive(n int) { unpinReceive(s.polled, n) }
 
 // unpinReceive sets the receive buffer's size and hands it back to the kernel.

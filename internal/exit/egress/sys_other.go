@@ -13,6 +13,7 @@ func timeWaitReuse() func(netip.Addr) bool { return netip.Addr.IsLoopback }
 
 // On this system the receive buffer is left to the kernel, and never seen to grow.
 func (*socket) receiveSize() int        { return 0 }
+func (*socket) invited() int            { return 0 }
 func (*socket) unpinReceive(int)        {}
 func (*socket) stopKeepAlive()          {}
 func (*socket) openWindow(int)          {}
