@@ -40,6 +40,7 @@ still end in that wait: a port that may have been sent from must rest. `TestAnEx
 ## A port that had forgotten its peers
 
 A fixer, a model, read that the leak was wider than that, and another showed it (`forgotten-peer-reaches-later-flow`): after five silent minutes a peer reached a later flow that had never sent to it.
+On real processes with 300 ports, one run each, that was every flow on such a port: 54 after a restart, and 100 after a crowd of peers. Now it is none of 37, and none of 100.
 
 **Cause.** A port let its former peers go once their filter was crowded, at about 90, and a restart or an upgrade lost them all. They then passed for strangers, whom a flow hears.
 A restart lost the five minutes' rest as well, for ports that were idle by then.
