@@ -307,6 +307,11 @@ func TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload(t *testing.T) {
 }
 
 func TestACutUploadThatTheProxyHadWholeResetsAKeptConnection(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { cutBehind(t, func(*net.TCPConn) error { return nil }) })
+	t.Run("half-closed", func(t *testing.T) { cutBehind(t, (*net.TCPConn).CloseWrite) })
+}
+
+func cutBehind(t *testing.T, then func(*net.TCPConn) error) {
 	const size = 300 << 10
 	written := make(chan struct{})
 	c := startProxy(t).request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {
@@ -318,6 +323,8 @@ func TestACutUploadThatTheProxyHadWholeResetsAKeptConnection(t *testing.T) {
 	})
 	testkit.Must(c.Write(make([]byte, size)))
 	close(written)
+	ft.Expect(t, c, string(earlyReply(2, 2)))
+	_ = then(c) // the reset may have come already
 	if got, err := io.ReadAll(c); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("it ended with %v, after %q", err, got)
 	}

@@ -8,6 +8,7 @@
 | `early-answer-close-stops-curl` | The same, with `curl -0` or that field in the request | It still did for those |
 | `http-added-close-cuts-upload` | Node got none of 1 MB, and curl exited 0 | The proxy put that field in every request, at which Node closes after its answer |
 | `http-small-cut-upload-not-reset` | A cut upload left its kept connection open | The proxy had the whole body, so the answer did not seem early |
+| `http-cut-upload-ends-with-fin` | Or ended it cleanly, if the program half-closed | The close did not wait for earlier uploads |
 | `http-next-request-swallowed` | Half of a Python session's POSTs failed | The proxy closed a connection that its answer had left open |
 
 **Fix.** The proxy says `close` only where that cannot stop an upload, and closes only what it said it would, or what the server or the program closed.

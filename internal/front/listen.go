@@ -30,6 +30,7 @@ type Conn struct {
 	unread  []byte
 	crowded bool // see Via
 	whole   bool
+	behind  sync.WaitGroup // earlier uploads that may still be cut, which a clean end waits for
 
 	stopping context.Context
 	disarm   func() bool // stops the end of stopping from resetting the connection
@@ -45,8 +46,15 @@ func (c *Conn) lend() (giveBack func()) {
 
 // Close ends the connection cleanly.
 func (c *Conn) Close() error {
+	c.behind.Wait()
 	c.whole = true
 	return c.Conn.Close()
+}
+
+// CloseWrite sends a FIN after the queued bytes.
+func (c *Conn) CloseWrite() error {
+	c.behind.Wait()
+	return c.Conn.CloseWrite()
 }
 
 // Whole reports whether the handler has called Close.

@@ -253,15 +253,15 @@ func (p *Pair) Finish() {
 }
 
 // FinishBehind is Finish for an upload that may still be on its way. The caller
-// need not wait, but the application's connection is reset if that is cut.
-func (p *Pair) FinishBehind() {
+// can go on using app, which is reset if that is cut, and until then cannot end cleanly.
+func (p *Pair) FinishBehind(app *Conn) {
 	p.release()
-	go func() {
+	app.behind.Go(func() {
 		if !p.deliverUpload(p.stopping) && p.stopping.Err() == nil {
-			_ = p.app.Abort()
+			_ = app.Abort()
 		}
 		p.far.Close()
-	}()
+	})
 }
 
 // Leave resets the stream, and leaves the application's connection to the caller.

@@ -78,7 +78,7 @@ func (x *exchange) run(ctx context.Context) bool {
 	x.stopSending()
 	switch {
 	case vouch && keepAlive:
-		x.pair.FinishBehind()
+		x.pair.FinishBehind(x.app)
 	case whole:
 		x.pair.Finish()
 	default:

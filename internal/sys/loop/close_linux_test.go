@@ -20,7 +20,10 @@ func TestAWorkerThatPollsDuringTheCloseEndsToo(t *testing.T) {
 	closed := make(chan error, 1)
 	testkit.Must(l.sockets.Watch(int(r.Fd()), unix.EPOLLIN, sync.OnceFunc(func() {
 		go func() { closed <- l.Close() }()
-		l.sockets.Wait(time.Minute, false) // takes the kick, as another worker can
+		l.sockets.Wait(time.Minute, false)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.sleeping = true // as another worker does until it has seen the close
 	})))
 	testkit.Check(t, testkit.Receive(t, closed))
 }
