@@ -204,6 +204,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A log that nobody read stopped an exit](a-log-that-nobody-reads.md)
 - [A UDP flow with many names forgot some](a-flow-with-many-names.md)
 - [An exit that restarted undid the counts that others had kept](counts-given-back.md)
+- [A client with 32 sessions could not fail over](a-client-with-32-sessions.md)
+- [A failover that dials, when most relays are cut off from an exit](most-relays-cut-off.md)
 
 ### Upgrades and relays
 
