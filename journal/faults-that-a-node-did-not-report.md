@@ -15,7 +15,7 @@
 
 **Cost.** A clock that is ahead, in another month, for over two days forgives the use from before.
 
-## Three more
+## Four more
 
 **Found by** later testers of the operator's tools, all models.
 
@@ -24,3 +24,4 @@
   `TestAFastClockThatIsSetRightAtAMonthsEndForgivesNoUse`.
 - An ACME renewal that could not write its folder logged nothing, since certmagic raises no event before it has its lock. The folder now reports each failed write. `TestARenewalThatCannotWriteItsFolderIsLogged`.
 - Retiring the last exit with a `mirror-dir` left the mirrors to go stale in silence. `node retire` now says so. `TestRetiringTheLastExitThatWritesAMirrorWarns`.
+- Found by reading: a burned relay whose site could not be opened ran its hook, which may give up its address, and only then found that it could not start at the new one. It now looks first. `TestARelayThatCouldNotStartElsewhereDoesNotRunItsHook`.

@@ -244,6 +244,11 @@ func (m *mover) tryAddresses(ctx context.Context, from *nodefile.Node) (err erro
 	if from.MoveHook == "" {
 		return fmt.Errorf("no spare address can be used: %w", err)
 	}
+	if m.relay != nil { // a hook may give up the address at which it runs
+		if err := m.relay.checkSite(m.cfg.StateDir); err != nil {
+			return err
+		}
+	}
 	addr, err := runHook(ctx, from)
 	if err != nil {
 		return err

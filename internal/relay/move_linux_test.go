@@ -163,3 +163,22 @@ func TestARelayWhoseSiteIsMissingForAWhileRunsOnAndThenTakesItsNewSecret(t *test
 		t.Error("it does not serve its new secret")
 	}
 }
+
+func TestARelayThatCouldNotStartElsewhereDoesNotRunItsHook(t *testing.T) {
+	dir, block, settings := t.TempDir(), lease.For(t).Prefix(), nodefile.Defaults(fleet.RoleRelay)
+	settings.SiteDir, settings.MoveHook = t.TempDir(), filepath.Join(dir, "hook")
+	testkit.Check(t, os.WriteFile(settings.MoveHook, []byte("#!/bin/sh\ntouch \"$0.ran\"; echo "+block+"200"), 0o700))
+	node := testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{
+		Role: fleet.RoleRelay, Name: "r", Addr: netip.MustParseAddrPort(block + "1:17443"), Settings: &settings,
+		MoveWithin: []netip.Prefix{netip.MustParsePrefix(block + "128/25")},
+	}, ""))
+	m := newMover(Config{Node: node, StateDir: t.TempDir()})
+	m.burned, m.pace = func(*Relay) bool { return true }, newPace(48)
+	testkit.Check(t, m.start(node))
+	defer func() { m.relay.Close() }()
+	testkit.Check(t, os.Remove(settings.SiteDir))
+	m.moveIfBurned(t.Context())
+	if _, err := os.Stat(settings.MoveHook + ".ran"); err == nil || !strings.Contains(*m.stuck.Load(), errSite.Error()) {
+		t.Errorf("the hook ran: %t; the relay says %q", err == nil, *m.stuck.Load())
+	}
+}
