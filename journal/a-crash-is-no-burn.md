@@ -7,11 +7,11 @@
 **Cause.** Its users complained of the carriers that had died with it, and never dialled it again. The new process heard nobody who could refute them, and called itself blocked. Exits then sent nobody to it, and an address that nobody reaches is burned.
 
 **Fix.** Only a new dial tells a crash from a block. A relay's bulletins say for 20 s that it has just started. An exit that knew it at that address before marks it as back in its advice for two minutes,
-and a client that has blamed it once, and has a proven carrier elsewhere, dials it once more. A success refutes the complaints at the relay, and replaces the client's report at the exit. After a failure they stand, and the relay moves.
+and a client that has blamed it once, and has a spare elsewhere or no third relay, dials it once more, and joins through it and validates it even if it saves data. A success refutes the complaints at the relay, and replaces the client's report at the exit. After a failure they stand, and the relay moves.
 
 **Options that lost.** The first fix had a restarted relay ignore complaints for 45 s. A client complains once, so a relay that was blocked as it restarted never moved; it also needed the relay's disk, and left the exits' counts wrong. It is undone.
 A second dial after every lost carrier would spend two dials of six a minute whenever a censor blocks a relay.
 
 **Cost.** After a restart each such client spends a dial, and gives up its least valuable carrier for it. Bulletins and advice each have a new flag, which 14d9d8e ignores. So with only clients or only exits of 14d9d8e a crash still passes for a burn, as it did in that release.
 
-**Tests.** `TestARestartIsAnnouncedAndHidesNoBurn`, `TestABlamedRelayIsDialledOnceMoreWhenItIsBack`.
+**Tests.** `TestARestartIsAnnouncedAndHidesNoBurn`, `TestABlamedRelayIsDialledOnceMoreWhenItIsBack`, `TestAnIdleClientJoinsThroughABlamedRelayThatIsBack`.

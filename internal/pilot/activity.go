@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/pilot/pool"
 	"larchway.example/larchway/internal/session"
 )
@@ -74,8 +75,12 @@ func (p *Pilot) planSaving(now Time) {
 		a.payload, a.counted = payload, now
 	}
 
+	// A relay that has restarted counts as reached only by a carrier that joins.
+	toJoin := slices.ContainsFunc(p.links, func(l *link) bool {
+		return l.Alive() && l.Again && !p.due(now, l.Dialled+carrier.DialTimeout)
+	})
 	// The exit would answer on every path, and each would then want a turn.
-	if now < p.idleAt() || p.sessions.Troubled() || a.home != nil && a.home.State != pool.Active {
+	if now < p.idleAt() || toJoin || p.sessions.Troubled() || a.home != nil && a.home.State != pool.Active {
 		a.home = nil
 	} else if i := slices.IndexFunc(p.links, func(l *link) bool { return l.State == pool.Active }); a.home == nil && i >= 0 {
 		a.home = p.links[i]

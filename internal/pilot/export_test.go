@@ -66,3 +66,9 @@ func (p *Pilot) StandsBy(exit uint16) bool {
 		return standby == exit
 	})
 }
+
+// Advise gives the Pilot an exit's advice.
+func (p *Pilot) Advise(now Time, body []byte) { p.learnAdvice(now, body) }
+
+// Joined reports whether a session has a path through l.
+func (p *Pilot) Joined(l *Link) bool { return l.l.Path == pool.Delivers }

@@ -27,7 +27,7 @@ func (s *Situation) back() (found *fleet.Relay) {
 			case r.Addr != e.Addr:
 			case s.Pool.Any(func(c *pool.Carrier) bool { return c.Relay.Addr == r.Addr && !c.Judged }):
 				return nil
-			case s.History.demerits(s.Now, r.Addr) == 0 && len(s.routes(r.Addr)) > 0:
+			case s.History.again[r.Addr] < e.At && len(s.routes(r.Addr)) > 0:
 				found = r
 			}
 		}
@@ -37,6 +37,7 @@ func (s *Situation) back() (found *fleet.Relay) {
 
 // tryAgain has w dial r, in place of the least valuable carrier if there is no room.
 func (s *Situation) tryAgain(w *want, r *fleet.Relay) {
+	w.Dial.Again = true
 	w.relay, w.spread, w.Victim = r, againSpread, cmp.Or(w.Victim, s.leastValuable((*pool.Carrier).Up))
 }
 

@@ -20,7 +20,7 @@ func TestABlamedRelayIsDialledOnceMoreWhenItIsBack(t *testing.T) {
 		advised[pool.Size] = dial.Advice{Verdict: advice.Blocked, Back: c.back}
 		s := newSituation(1, advised...)
 		for _, r := range s.Directory.Relays()[:pool.Size] {
-			s.Pool.Carriers = append(s.Pool.Carriers, &pool.Carrier{Dial: pool.Dial{Relay: r}, State: pool.Active, Answered: true, Validated: true})
+			s.Pool.Carriers = append(s.Pool.Carriers, &pool.Carrier{Dial: pool.Dial{Relay: r}, State: pool.Active, Answered: true})
 		}
 		s.Now = 2 * time.Minute
 		for range c.failures {
@@ -29,6 +29,9 @@ func TestABlamedRelayIsDialledOnceMoreWhenItIsBack(t *testing.T) {
 		plan := Next(s)
 		if plan.Wanted != c.want || c.want && (plan.Dial.Relay.Addr != relay(pool.Size) || plan.Victim == nil) {
 			t.Errorf("%+v: the plan is %+v", c, plan)
+		}
+		if s.History.Dialled(s.Now, &plan, false, 1); Next(s).Wanted {
+			t.Errorf("%+v: it dials again, though nothing came of that", c)
 		}
 	}
 }

@@ -52,6 +52,7 @@ type History struct {
 	// client's own link may have been down. It only sends the relay down the queue.
 	// This says when a relay's last one is forgotten.
 	demerit map[netip.AddrPort]Time
+	again   map[netip.AddrPort]Time // when each relay was last dialled because it was back
 
 	freezes    int // in a row
 	lastFreeze Time
@@ -61,7 +62,7 @@ type History struct {
 
 // NewHistory returns the history of a client that is about to dial.
 func NewHistory(record dial.Record, luck uint64) *History {
-	return &History{Record: record, returned: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]Time{}}
+	return &History{Record: record, returned: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]Time{}, again: map[netip.AddrPort]Time{}}
 }
 
 // AllFreeze reports whether every carrier seems to freeze.
@@ -86,7 +87,9 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	if h.attempts++; p.Mode == Steady || p.Mode == Degraded {
 		h.attempts = 1 // spares that fail must not use up an outage's quick dials
 	}
-	h.fruitless++
+	if h.fruitless++; p.Dial.Again {
+		h.again[p.Dial.Relay.Addr] = now
+	}
 	h.triedTLS = h.triedTLS || p.Dial.Kind == carrier.TLS
 	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
 	if p.Errand != NoErrand {

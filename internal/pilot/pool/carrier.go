@@ -59,6 +59,8 @@ type Dial struct {
 	Longer  time.Duration
 	// Patience is how long it may go unanswered.
 	Patience time.Duration
+	// Again says that it is to clear the name of a relay that has restarted, and so is joined and validated even if data is saved.
+	Again bool
 }
 
 // A Carrier is one connection to a relay, from its dial to its close.

@@ -61,7 +61,7 @@ func (p *Pool) validating(c *Carrier) bool {
 	if p.AllFreeze && !c.Validated && c.State == Active {
 		return c.usedAt > c.Dialled && c.measured > c.Dialled+thawAfter
 	}
-	if c.Validated || c.Vouched || !c.Alive() || c.Path == NoPath || c.Unfit != "" || p.AllFreeze || p.SaveData || p.Congested || p.convalescent {
+	if c.Validated || c.Vouched || !c.Alive() || c.Path == NoPath || c.Unfit != "" || p.AllFreeze || p.SaveData && !c.Again || p.Congested || p.convalescent {
 		return false
 	}
 	return p.Any(func(o *Carrier) bool { return o != c && o.Alive() && (o.Trusted() || !c.Expected.Bad()) })

@@ -1,0 +1,43 @@
+package pilot_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/advice"
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/pilot"
+)
+
+func TestAnIdleClientJoinsThroughABlamedRelayThatIsBack(t *testing.T) {
+	for _, saves := range []bool{false, true} {
+		t.Run(fmt.Sprint("saves data: ", saves), func(t *testing.T) {
+			seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+				w.SaveData = saves
+				w.Restart()
+				w.Run(3 * time.Minute)
+				addr := w.Invite.Relays[slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool {
+					return !slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Addr() == r.Addr })
+				})].Addr
+				w.Pilot.Record().Note(w.Clock(), addr, carrier.QUIC, dial.Unreachable)
+				advise := func(v advice.Verdict) {
+					rating := advice.Rating{Kinds: advice.Verdicts{v}, Weight: advice.EvenWeight, Back: true}
+					w.Pilot.Advise(w.Clock(), advice.Advice{{At: advice.TagOf(addr), Rating: rating}}.Marshal())
+					w.Drive()
+				}
+				advise(advice.Blocked)
+				took := w.until(15*second, "join through it", func() bool {
+					return slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Addr() == addr && w.Pilot.Joined(l) })
+				})
+				advise(advice.Unknown) // as a real relay has it once it is reached
+				w.until(15*second, "acquittal", func() bool { return w.Pilot.Record().Lookup(w.Clock(), addr).Outcome == dial.Proven })
+				w.Run(2 * time.Minute)
+				return took
+			})
+		})
+	}
+}
