@@ -20,21 +20,15 @@ type route struct {
 	mu   sync.Mutex
 	trip time.Duration // the least of any message and its answer, or 0
 	far  time.Duration // the least of the relay's TCP, or 0 if it has not said
-	// queued is set once the client's TCP has met a queue.
-	queued bool
 
 	stamp   uint32 // of the ping that is timed
 	askedAt time.Time
 }
 
-// whole reports whether the client's TCP, of which tcp is a reading, ends at the relay.
-func (r *route) whole(tcp reading) bool {
+// whole reports whether the client's TCP, whose least round trip is near, is known to end at the relay.
+func (r *route) whole(near time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	near := tcp.minRTT
-	if r.queued = r.queued || tcp.rtt > near*3/2; r.queued && (near-r.far).Abs() < near/8 {
-		return true // behind a queue no message is quick, and two legs are seldom so alike
-	}
 	if r.far > 0 {
 		near = min(near, r.far)
 	}

@@ -36,7 +36,7 @@ func (v *voucher) vouch(at time.Duration, r reading) {
 		v.heldTo = at + vouchFor
 	}
 	moving := at-min(v.ackedAt, time.Duration(v.readAt.Load())) < vouchFor
-	if moving && at < v.heldTo && v.seenAt > 0 && r.delivered > v.seen.delivered && r.arrived > v.seen.arrived && v.route.whole(r) {
+	if moving && at < v.heldTo && v.seenAt > 0 && r.delivered > v.seen.delivered && r.arrived > v.seen.arrived && v.route.whole(r.minRTT) {
 		v.worked(clock() - v.seenAt + r.rtt)
 	}
 	v.seen, v.seenAt = r, at
