@@ -13,7 +13,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"weather": {88000892, 88001577, 88001531, 55001695, 92000499},
 		"censor":  {88001819, 88000716, 500371, 601280, 95000431},
 		"chaos":   {88000101, 88001246, 84000754, 600168},
-		"outage":  {500560, 600099, 92000168},
+		"outage":  {500560, 600099, 92000168, 107001693},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(scenario, " ", seed), func(t *testing.T) {

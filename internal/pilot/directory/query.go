@@ -30,6 +30,7 @@ type exitsQuery struct {
 	unasked  int  // the relays after it
 	fruitful bool // it has named an unknown exit
 	rest     time.Duration
+	failed   bool // the last one ended with no answer
 }
 
 func (q *exitsQuery) end(now session.Time) {
@@ -47,6 +48,9 @@ func (d *Directory) WantExits(now session.Time) {
 // NextQuery returns when Query is due, if a query is under way.
 func (d *Directory) NextQuery() (at session.Time, active bool) { return d.query.next, d.query.active }
 
+// QueryFailed reports whether the last query went unanswered, so that there may be exits yet to learn.
+func (d *Directory) QueryFailed() bool { return d.query.failed }
+
 // Query returns the payload of the next try, and which of so many answering
 // relays gets it. The try after that is due at next. If there is no relay or no
 // try left, it ends the query and returns nil.
@@ -54,6 +58,7 @@ func (d *Directory) Query(now, next session.Time, relays int) (payload []byte, r
 	q := &d.query
 	if relays == 0 || q.tries == queryTries {
 		q.end(now)
+		q.failed = true
 		return nil, 0
 	}
 	relay = (q.relay + q.tries) % relays

@@ -140,7 +140,7 @@ func (s *Session) planSearch(now Time) {
 			open++
 		}
 	}
-	if _, querying := s.m.dir.NextQuery(); open == 0 && !querying || q.intent != join.Start && elapsed >= searchLimit && !waiting {
+	if open == 0 && !s.awaitsExits(now) || q.intent != join.Start && elapsed >= searchLimit && !waiting {
 		s.endRound(now)
 		return
 	}
@@ -152,6 +152,17 @@ func (s *Session) planSearch(now Time) {
 			}
 		}
 	}
+}
+
+// awaitsExits reports whether relays may yet name more exits to ask. A copy that moved
+// in an outage can be at any, so a session is not lost for want of their answer.
+func (s *Session) awaitsExits(now Time) bool {
+	at, querying := s.m.dir.NextQuery()
+	if !querying && s.search.intent == join.Takeover && s.m.dir.QueryFailed() {
+		s.m.host.Due(now, at)
+		return true
+	}
+	return querying
 }
 
 // standbyMayAnswer reports whether a silent standby is worth waiting for: relays
