@@ -97,6 +97,9 @@ func (p *Pool) keepParked(now Time) (kept *Carrier) {
 		} else if c.Up() && c.Kind == carrier.QUIC && (p.due(now, c.sent+natTimeout) || c.State == Failed && p.leftBehind(&c.exposure)) {
 			c.parked = true
 		}
+		if c.Up() && c.parked && !c.Confirmed {
+			p.Close(now, c, c.timeoutReason()) // nothing else would stop its handshake's repeats
+		}
 	}
 	if !p.CanAsk() {
 		for _, c := range p.Carriers {
