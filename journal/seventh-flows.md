@@ -73,6 +73,14 @@ It then sent on all its flows, and a NAT moved more than the one that is excused
 Found by `lab sim censor --seed 106001935`. An idle flow's doubt was saved only when its carrier failed, so a kill within 3 s of a keep-alive lost it. With five flows in the gate it is now saved as the keep-alive leaves, which costs a write.
 Test: `TestAKeepAliveThatMovedJustBeforeAKillIsCounted`.
 
+## A handshake that went on in an outage
+
+Found by an independent tester of outages, a model (`seventh-flow-unfinished-handshake`), and by `lab chaos` (seed 7107). A quic carrier is up a round trip before its relay has accepted it.
+If an outage began in between, the pool parked it, but its handshake went on repeating for up to ten seconds. A NAT moved that flow, which no gate counted, and a later dial was the seventh.
+
+A carrier that is parked before any message has come on it is now closed. That costs a flow that could have come back within those ten seconds.
+Counting its repeats instead would have taken two places from the outage's dials. Test: `TestAnOutageClosesACarrierThatItsRelayHasYetToAccept`.
+
 ## What is left
 
 | Case | Why |
