@@ -58,21 +58,22 @@ func (o outing) await(name report.EventName, nth int, limit time.Duration) {
 	}
 }
 
+// checker ends the network, and returns a checker that has read its history.
+func (o outing) checker() *check.Checker {
+	o.Helper()
+	testkit.Check(o, o.bed.Close())
+	var k check.Checker
+	testkit.Check(o, k.AddFiles(filepath.Join(o.bed.Dir, testbed.HistoryFile)))
+	return &k
+}
+
 // judge ends the network, has the checker read its history, and returns what the user saw.
 func (o outing) judge(required ...string) load.Result {
 	o.Helper()
 	result := o.user.Stats.Result()
 	var out strings.Builder
 	_ = result.Table(&out)
-	var checker check.Checker
-	err := o.bed.Close()
-	if err == nil {
-		err = checker.AddFiles(filepath.Join(o.bed.Dir, testbed.HistoryFile))
-	}
-	if err != nil {
-		o.Fatal(err)
-	}
-	verdicts := checker.Check()
+	verdicts := o.checker().Check()
 	if err := verdicts.Err(required...); err != nil {
 		_ = verdicts.Table(&out)
 		o.Error(err)
@@ -81,11 +82,34 @@ func (o outing) judge(required ...string) load.Result {
 	return result
 }
 
+// Which relays the client picks is chance, and with some picks P5 makes it wait. Only that time is left out.
 func TestMainJobOnHostile(t *testing.T) {
 	o := setOut(t, "hostile", true)
-	o.user.Run(t.Context(), load.MainJob, 150*time.Second, 1)
-	if r := o.judge("P4", "P5"); r.Err() != nil || r.Download.Mbit < 5 {
-		t.Errorf("%.1f Mbit/s: %v", r.Download.Mbit, r.Err())
+	o.user.Timeout = 4 * load.DefaultTimeout // so that each request's own time is known
+	began, length := time.Now(), 150*time.Second
+	o.user.Run(t.Context(), load.MainJob, length, 1)
+	r := o.judge("P4", "P5")
+	forced, err := o.checker().ForcedWaits(o.client.Name)
+	testkit.Check(t, err)
+	own := func(from time.Time, d time.Duration) time.Duration {
+		left := d
+		for _, w := range forced {
+			left -= max(min(w.To.Sub(from), d)-max(w.From.Sub(from), 0), 0)
+		}
+		return left
+	}
+	for _, w := range forced {
+		t.Logf("P5 forced a wait of %v", w.Length())
+	}
+	for kind := range r.Waits {
+		for _, s := range o.user.Stats.Samples(kind) {
+			if s.Wait != load.Failed && own(s.Start, time.Duration(s.Wait)) > load.DefaultTimeout {
+				t.Errorf("a %s took %v", kind, s.Wait)
+			}
+		}
+	}
+	if mbit := r.Download.Mbit * length.Seconds() / own(began, length).Seconds(); r.Err() != nil || mbit < 5 {
+		t.Errorf("%.1f Mbit/s: %v", mbit, r.Err())
 	}
 }
 
