@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +88,16 @@ func TestAClosedStreamEndsThoughItsDestinationNeverCloses(t *testing.T) {
 }
 
 func TestStreamsFinishWithNoStandby(t *testing.T) {
+	echoWithNoStandby(t, client.MaxStreams+100, "hello")
+}
+
+func TestShortUploadsGoOnWithNoStandby(t *testing.T) {
+	testkit.Long(t)
+	testkit.KnownIssue(t, "with one exit left, even short uploads wait once a client has sent about 13 MB in all")
+	echoWithNoStandby(t, 1000, strings.Repeat("x", 30_000))
+}
+
+func echoWithNoStandby(t *testing.T, streams int, text string) {
 	withNetwork(t.TempDir(), func(invite string, stop exits) {
 		events := newResets()
 		c := testkit.Must(client.New(client.Config{Invite: invite, StateDir: t.TempDir(), OnEvent: events.add}))
@@ -96,20 +107,21 @@ func TestStreamsFinishWithNoStandby(t *testing.T) {
 		testkit.Eventually(t, "it is missed", func() bool { return c.Status().Standby == 0 })
 		echo := serve(t, func(c *net.TCPConn) { _, _ = io.Copy(c, c); c.Close() })
 		var last *client.Conn
-		for i := range client.MaxStreams + 100 {
+		for i := range streams {
 			conn, err := c.DialContext(t.Context(), "tcp", echo)
 			if err != nil {
 				t.Fatalf("stream %d: %v", i, err)
 			}
 			last = conn.(*client.Conn)
 			_ = last.SetDeadline(time.Now().Add(testkit.Patience))
-			testkit.Must(last.Write([]byte("hello")))
-			testkit.Check(t, last.CloseWrite())
-			if got, err := io.ReadAll(last); string(got) != "hello" || err != nil {
-				t.Fatalf("stream %d: read %q, %v", i, got, err)
+			_, err = io.WriteString(last, text)
+			testkit.Check(t, errors.Join(err, last.CloseWrite()))
+			if got, err := io.ReadAll(last); string(got) != text || err != nil {
+				t.Fatalf("stream %d: read %.9q, %v", i, got, err)
 			}
 		}
 		testkit.Eventually(t, "every stream is known to be whole", func() bool { return c.OpenStreams() == 0 })
+		testkit.Eventually(t, "the status counts none as open", func() bool { return c.Status().Streams == 0 })
 		c.Close()
 		events.expectNone(t)
 	})

@@ -182,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The only carrier that worked was closed to make room](the-last-carrier-as-victim.md)
 - [A carrier that froze beyond a proxy was kept for half a minute](vouching-behind-a-proxy.md)
 - [Relays that were judged on too little](what-one-silence-says.md)
+- [With one exit left, finished streams showed as open](counts-with-no-standby.md)
 
 ### Exits
 

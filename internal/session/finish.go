@@ -38,12 +38,17 @@ func (st *Stream) reviewFinish() {
 	}
 }
 
-// AllWhole reports whether the client's streams lack nothing but their confirms.
-func (s *Session) AllWhole() bool {
+// Whole counts the client's streams that lack nothing but their confirms.
+func (s *Session) Whole() (n int) {
 	for _, st := range s.streams {
-		if !st.whole || st.cut != nil {
-			return false
+		if st.whole && st.cut == nil {
+			n++
 		}
 	}
-	return s.unsent.Len() == 0
+	return n
+}
+
+// AllWhole reports whether those are all.
+func (s *Session) AllWhole() bool {
+	return s.unsent.Len() == 0 && s.Whole() == len(s.streams)
 }

@@ -284,7 +284,9 @@ func (m *Manager) Describe(status *report.Status, clock func(Time) time.Time) {
 	status.BytesSent, status.BytesReceived, status.ExitIPv6 = m.sent, m.received, m.ExitReachesIPv6()
 	for _, s := range m.sessions {
 		stats := s.Core.Stats()
-		status.Streams += s.streams
+		if status.Streams += s.streams; s.standbyMissing {
+			status.Streams -= s.Core.Whole() // their programs have finished with them
+		}
 		status.BytesSent += stats.PayloadSent
 		status.BytesReceived += stats.PayloadReceived
 		if s.epoch == 0 {
