@@ -60,3 +60,24 @@ brought the record that it holds. The second node is refused, and `fleet sync` t
 (`TestARelayThatNoExitHasHeardKeepsItsID`). A refused relay still gets trunks under the id until it is stopped. Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
 
 **Tests.** `TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody`, `TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine`.
+
+## Another exit's file carried the rival
+
+**Found by** a reviewer of that fix, a model: `second-exit-carries-rival`.
+
+**How it showed.** A restored folder added two exits offline, the first under the id of a running node. Starting the second was enough: a relay with that id
+panicked, an exit quit, and `fleet sync` reported success.
+
+**Cause.** An exit's file lists the other exits, so the second held the rival's record. Exits checked for rivals in what was pushed to them, but not in what they pulled.
+The operator kept one record for each id, the latest. And a relay took any record with its id for a relay's.
+
+**Fix.** Pulls leave out rivals too. An exit refuses a caller whose id its file gives to another, in place of telling it that it has been replaced. The operator fetches both
+nodes' records, so `fleet sync` removes the second. A relay follows only a relay's record.
+
+**Options that lost.** Refusing every rival in a pull would leave an exit that starts after the sync, from its old file, with the ousted node for good. So a record that an exit has
+from its file gives way while that exit does not answer.
+
+**Limits.** Until `fleet sync`, the second exit and the first node do not work together, and a relay that calls the second exit may dial the rival in place of a true exit.
+An exit that has never had the first node's record takes the rival's, until a command reaches it.
+
+**Tests.** `TestARivalInTheFileOfAnotherExitDisplacesNobody`, `TestARelayDoesNotFollowAnExitThatHasItsID`.

@@ -57,9 +57,11 @@ func newLiveDesk(t *testing.T) (*desk, *gossip.Member) {
 	return d, exit
 }
 
-func (d *desk) startExit(name string) *gossip.Member {
+func (d *desk) startExit(name string) *gossip.Member { return d.startExitFrom(d.file(name + ".toml")) }
+
+func (d *desk) startExitFrom(node *nodefile.Node) *gossip.Member {
 	m := testkit.Must(gossip.Start(gossip.Config{
-		Node: d.file(name + ".toml"), StateDir: d.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Node: node, StateDir: d.TempDir(), Log: slog.New(slog.DiscardHandler),
 		Load: func() directory.Load { return directory.Load{} },
 	}))
 	d.Cleanup(func() { m.Close() })

@@ -4,14 +4,17 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
@@ -339,6 +342,46 @@ func TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody(t *testing.T) {
 			t.Log(introduce("second"))
 			d.refuses("fleet sync", "have been removed: second")
 		})
+	}
+}
+
+func TestARivalInTheFileOfAnotherExitDisplacesNobody(t *testing.T) {
+	for _, role := range []string{"relay", "exit"} {
+		for _, when := range []string{"before", "after"} {
+			t.Run(role+", started "+when+" the sync", func(t *testing.T) {
+				d, e1 := newLiveDesk(t)
+				d.forget("node add --name first --addr ~31:17000 --role " + role)
+				first := d.file("first.toml")
+				d.run("node add --role exit --name second --addr ~32:17000 --offline")
+				d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
+				stale := d.file("carrier.toml")
+				if when == "after" {
+					d.refuses("fleet sync", "have been removed: second")
+				}
+				carrier := d.startExitFrom(stale)
+				hasFirst := func(m *gossip.Member) bool {
+					return m.Home(first.ID) == first.Addr().Addr() ||
+						slices.ContainsFunc(m.Peers(), func(p gossip.Peer) bool { return p.Addr == first.Addr() })
+				}
+				if when == "before" {
+					client := directory.NewClient(first.Identity, netip.Addr{}, *stale.Record.Exit)
+					defer client.Close()
+					if reply, _ := client.Hello(t.Context(), first.Record); reply.Record != nil {
+						t.Error("the first node was told that it had been replaced")
+					}
+					testkit.Eventually(t, "the exits meet", func() bool {
+						return slices.ContainsFunc(e1.Peers(), func(p gossip.Peer) bool { return p.ID == stale.ID && p.Alive })
+					})
+					for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+						if !hasFirst(e1) {
+							t.Fatal("the running exit has dropped the first node")
+						}
+					}
+					d.refuses("fleet sync", "have been removed: second")
+				}
+				testkit.Eventually(t, "both exits have the first node", func() bool { return hasFirst(e1) && hasFirst(carrier) })
+			})
+		}
 	}
 }
 

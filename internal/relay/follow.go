@@ -27,7 +27,10 @@ type failure struct {
 
 // follow serves a record that is news: the operator's, or a move that the relay made before it restarted.
 func (m *mover) follow(record *fleet.Record) {
-	if f := m.failed.Load(); record == nil || !record.Supersedes(m.cfg.Node.Record) || f != nil && !record.Supersedes(f.record) {
+	if record == nil || record.Relay == nil { // a restored folder may have given the id to an exit
+		return
+	}
+	if f := m.failed.Load(); !record.Supersedes(m.cfg.Node.Record) || f != nil && !record.Supersedes(f.record) {
 		return
 	}
 	if err := m.try(record, time.Now()); err != nil {

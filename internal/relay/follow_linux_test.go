@@ -130,6 +130,15 @@ func TestARelayWhoseFirstAddressIsGoneAsksWhereItIs(t *testing.T) {
 	testkit.Eventually(t, "it serves at its latest address", func() bool { return accepts(t.Context(), latest.Record.Relay) })
 }
 
+func TestARelayDoesNotFollowAnExitThatHasItsID(t *testing.T) {
+	f, node := newSmallFleet(t)
+	m := newMover(Config{Node: node, StateDir: f.TempDir()})
+	m.follow(&fleet.Record{Revision: node.Record.Revision + 1, Exit: &fleet.Exit{ID: node.ID, Addr: f.at(3)}})
+	if m.cfg.Node != node || m.failed.Load() != nil {
+		t.Error("it took the record for its own")
+	}
+}
+
 func TestARelayReportsToTwoExits(t *testing.T) {
 	f, node := newSmallFleet(t)
 	f.serve(node)

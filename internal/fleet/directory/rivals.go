@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"larchway.example/larchway/internal/fleet"
 )
@@ -28,7 +29,7 @@ func (s *Server) addFrom(caller member, signed [][]byte) error {
 		}
 		isOwn := fleet.NodeID(r.Key().ID) == caller.id
 		if isOwn && (r.Relay != nil) == (caller.role == fleet.RoleRelay) {
-			if own = one; s.rival(r) || s.rivalRelay(caller, r) {
+			if own = one; s.rival(r) || s.rivalRelay(caller, r) || s.rivalInFile(r) {
 				return errRival
 			}
 		}
@@ -53,4 +54,28 @@ func (s *Server) rival(r *fleet.Record) bool {
 func (s *Server) rivalRelay(caller member, r *fleet.Record) bool {
 	key, known := s.relayKeys.Load(caller.id)
 	return known && key != caller.key && r.Relay != nil && r.Moves == 0 && r.Supersedes(s.ledger.Node(caller.id))
+}
+
+// rivalInFile reports whether this exit's own file gives the id in r to another node. The folder
+// that wrote it may not have known the caller, which must not be told that it has been replaced.
+func (s *Server) rivalInFile(r *fleet.Record) bool {
+	held := s.ledger.Node(fleet.NodeID(r.Key().ID))
+	return s.inFile(held) && !r.MayBeOfOneNode(held)
+}
+
+func (s *Server) inFile(r *fleet.Record) bool {
+	return r != nil && slices.ContainsFunc(s.fileExits, func(e *fleet.Record) bool { return bytes.Equal(e.Signed, r.Signed) })
+}
+
+// AddPulled takes in another exit's records but for those of rivals, which its file may have held. An exit
+// that this one has only from its own file, and that does not answer, gives way: the operator may have ousted it.
+func (s *Server) AddPulled(signed ...[]byte) error {
+	return s.host.Add(slices.DeleteFunc(slices.Clone(signed), func(one []byte) bool {
+		r, err := fleet.ParseRecord(one)
+		if err != nil || r.Exit == nil && r.Relay == nil || !s.rival(r) {
+			return false
+		}
+		id := fleet.NodeID(r.Key().ID)
+		return !s.inFile(s.ledger.Node(id)) || !slices.Contains(s.host.Unseen(), id)
+	})...)
 }

@@ -39,6 +39,7 @@ type Host interface {
 // A Server is one exit's directory.
 type Server struct {
 	self         fleet.NodeID
+	fileExits    []*fleet.Record
 	host         Host
 	ledger       *ledger.Ledger
 	packer       *packer
@@ -64,7 +65,7 @@ type sighting struct {
 func Serve(listener net.Listener, node *nodefile.Node, l *ledger.Ledger, host Host, shares *share.Registry) *Server {
 	id := node.Identity
 	s := &Server{self: id.ID, host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
-	s.packer = newPacker(node.RosterKey, l)
+	s.packer, s.fileExits = newPacker(node.RosterKey, l), node.Exits
 	s.refusedMoves = share.NewQuota[member]("moves of relays", 1)
 	shares.Add(s.refusedMoves)
 	mux := http.NewServeMux()

@@ -132,5 +132,5 @@ func (m *Member) even(ctx context.Context, client *directory.Client, theirs uint
 	if m.ledger.Digests().Sum() == theirs {
 		return nil
 	}
-	return client.Sync(ctx, m.ledger, m.add)
+	return client.Sync(ctx, m.ledger, m.directory.AddPulled)
 }

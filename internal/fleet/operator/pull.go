@@ -1,14 +1,15 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
-	"larchway.example/larchway/internal/fleet/ledger"
 )
 
 // stragglerWait is how long Pull waits for the other exits once it has all that one
@@ -23,20 +24,16 @@ func (o *Operator) Pull(ctx context.Context) (records []*fleet.Record, missed ma
 	enough := sync.OnceFunc(func() { time.AfterFunc(stragglerWait, cancel) })
 
 	// A node's record counts even if the folder has a later one, which may have been signed in ignorance of it.
-	nodes := ledger.New(o.identity.Authority, nil)
+	nodes := claims{}
 	var mu sync.Mutex
 	add := func(signed ...[]byte) error {
 		added, err := o.ledger.Add(signed...)
 		mu.Lock()
-		records = append(records, slices.DeleteFunc(added, isOfNode)...)
-		mu.Unlock()
-		if err == nil {
-			_, err = nodes.Add(slices.DeleteFunc(signed, func(one []byte) bool {
-				r, err := fleet.ParseRecord(one)
-				return err != nil || !isOfNode(r)
-			})...)
+		defer mu.Unlock()
+		if records = append(records, slices.DeleteFunc(added, isOfNode)...); err != nil {
+			return err
 		}
-		return err
+		return nodes.add(o.identity.Authority, signed)
 	}
 	missed = o.byName(o.askExits(func(_ int, c *directory.Client) error {
 		status, err := c.Status(ctx)
@@ -48,7 +45,35 @@ func (o *Operator) Pull(ctx context.Context) (records []*fleet.Record, missed ma
 		}
 		return err
 	}))
-	return append(records, nodes.Nodes()...), missed
+	return append(records, nodes.sorted()...), missed
 }
 
 func isOfNode(r *fleet.Record) bool { return r.Exit != nil || r.Relay != nil }
+
+// claims has the latest record of each node, by id. An id that a restored folder gave out again has two.
+type claims map[uint64][]*fleet.Record
+
+func (c claims) add(authority fleet.PublicKey, signed [][]byte) error {
+	for _, one := range signed {
+		r, err := fleet.ParseRecord(one)
+		if err != nil || !isOfNode(r) {
+			continue
+		}
+		id := r.Key().ID
+		if i := slices.IndexFunc(c[id], r.MayBeOfOneNode); i >= 0 && !r.Supersedes(c[id][i]) {
+			continue
+		}
+		if r, err = authority.VerifyRecord(one); err != nil {
+			return err
+		}
+		c[id] = append(slices.DeleteFunc(c[id], r.MayBeOfOneNode), r)
+	}
+	return nil
+}
+
+// sorted returns the records by id, and those of one id latest first.
+func (c claims) sorted() []*fleet.Record {
+	return slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(c))...)), func(a, b *fleet.Record) int {
+		return cmp.Or(cmp.Compare(a.Key().ID, b.Key().ID), cmp.Compare(b.Revision, a.Revision))
+	})
+}
