@@ -25,3 +25,6 @@
 - An ACME renewal that could not write its folder logged nothing, since certmagic raises no event before it has its lock. The folder now reports each failed write. `TestARenewalThatCannotWriteItsFolderIsLogged`.
 - Retiring the last exit with a `mirror-dir` left the mirrors to go stale in silence. `node retire` now says so. `TestRetiringTheLastExitThatWritesAMirrorWarns`.
 - Found by reading: a burned relay whose site could not be opened ran its hook, which may give up its address, and only then found that it could not start at the new one. It now looks first. `TestARelayThatCouldNotStartElsewhereDoesNotRunItsHook`.
+
+**Found by** a reviewer of that fix, a model: `fast-clock-charges-next-month`. An account that was first used while the clock was fast had the rest of the old month's use charged to the new one,
+because the day's allowance also applied when the new month truly began. It no longer applies to a clock that runs on into a month, and the meter compares minutes, not hours. `TestAMonthThatAFastClockShowedEarlyStillBeginsAtZero`.

@@ -2,30 +2,33 @@ package usage
 
 import "time"
 
-// wrongClockHours is how long a clock may be in another month at no loss.
-const wrongClockHours = 48
+// wrongClock is how long a clock may be in another month at no loss.
+const wrongClock = 48 * time.Hour
 
-// fastClockHours is how far a clock may be put back when it is set right. A wrong time zone makes less.
-const fastClockHours = 24
+// fastClock is how far a clock may be put back when it is set right. A wrong time zone makes less.
+const fastClock = 24 * time.Hour
 
 // followClockLocked gives the entries their month's use again, if the clock has come back to about where it left that
 // month. Anywhere else in it, the month has truly come, or has truly ended and the clock is wrong now.
 func (m *Meter) followClockLocked(now time.Time) {
-	month, hour := monthOf(now), hourOf(now)
+	month, minute := monthOf(now), now.Truncate(time.Minute)
 	if m.lastIn == nil {
-		m.lastIn = map[int]uint32{}
+		m.lastIn = map[int]time.Time{}
 	}
 	last, was := m.lastIn[month], m.month
-	if m.month, m.lastIn[month] = month, hour; month == was {
+	if m.month, m.lastIn[month] = month, minute; month == was {
 		return
 	}
+	// A clock that runs on into a month, to before where it left it, was wrong when it was there.
+	away, ranOn := minute.Sub(last), month > was && minute.Sub(m.lastIn[was]) < time.Hour
+	returned := (away >= 0 || !ranOn && away > -fastClock) && away < wrongClock
 	for id, left := range m.left {
 		if monthOf(left.LastUse()) != month {
 			continue
 		}
 		delete(m.left, id)
-		if e := m.parts[id%Parts][id]; last < hour+fastClockHours && hour < last+wrongClockHours {
-			e.Month, e.hour, m.unsaved = left.Month+e.Total-left.Total, hour, true
+		if e := m.parts[id%Parts][id]; returned {
+			e.Month, e.hour, m.unsaved = left.Month+e.Total-left.Total, hourOf(now), true
 			m.putLocked(e)
 		}
 	}

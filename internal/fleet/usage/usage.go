@@ -80,8 +80,8 @@ type Meter struct {
 	// left has each entry as it was before its month last changed. If the clock comes
 	// back there, it was only wrong for a while.
 	left      map[fleet.AccountID]Entry
-	month     int            // that the clock last showed
-	lastIn    map[int]uint32 // the hour that it last showed in each
+	month     int               // that the clock last showed
+	lastIn    map[int]time.Time // the minute that it last showed in each
 	elsewhere elsewhere
 	watched   map[fleet.AccountID]watch
 

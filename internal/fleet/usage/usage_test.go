@@ -109,3 +109,15 @@ func TestAFastClockThatIsSetRightAtAMonthsEndForgivesNoUse(t *testing.T) {
 		t.Errorf("it has used %d", m.Used(right, ada.ID))
 	}
 }
+
+func TestAMonthThatAFastClockShowedEarlyStillBeginsAtZero(t *testing.T) {
+	first := time.Date(january.Year(), time.February, 1, 0, 0, 0, 0, time.UTC)
+	for _, shown := range []time.Duration{10 * time.Minute, 90 * time.Minute} {
+		var m Meter
+		m.Count(first.Add(shown), ada, 1, 1)
+		m.Count(first.Add(-28*time.Minute), ada, 7000, 0)
+		if m.Count(first, ada, 300, 0); m.Used(first, ada.ID) != 300 {
+			t.Errorf("after a clock that showed %v of the month, it has used %d", shown, m.Used(first, ada.ID))
+		}
+	}
+}
