@@ -10,10 +10,12 @@ It is no regression. These are the simulator's `newcomer` row, at seeds 1000 to 
 | Commit | Seeds | A stall over 5 s | 10 s | 20 s |
 |---|---|---|---|---|
 | 14d9d8e | 1,000 | 4.8% | 4.3% | 3.4% |
-| 0038b2f | 300 | 6.7% | 6.0% | 5.0% |
+| 0038b2f | 1,000 | 6.5% | 6.0% | 5.4% |
 | ee09075 | 1,000 | 6.5% | 6.0% | 5.3% |
 
 Of the last row's 60, 55 had six dials answered, and five or six of them froze. The other five had lost a dial to the link's loss. So a better policy could save one run in 200 at most, and the client is unchanged.
+
+The first row's lead was the sample's. In the first 55 s of 3,000 other seeds, from 50000, a stall over 10 s began in 3.9% at 14d9d8e and 4.3% at ee09075.
 
 **The test now.** Its network, seed, load and limits are the same. `ForcedWaits` reads from the history when the client had no carrier that would last, from the start or from a burn, until a flow left a count that was full.
 Full is five, as in the Recovery clause, since a dial's repeats may hold the sixth place. The client must then dial within 2 s, and have a carrier 3 s after that. Only that time is taken off the download's 150 s, and off
