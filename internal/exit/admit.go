@@ -46,7 +46,7 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.NotHere:
 		// The streams have died with this exit's last run, so less than certainty will do.
-		w.StandbyGone = w.StandbyGone || standby.Refusing && h.Primary == x.self.ID
+		w.StandbyGone = w.StandbyGone || standby.Refusing && !standby.Returning && h.Primary == x.self.ID
 	case join.Answer:
 		w.PrimaryAlive, w.Overloaded = linked || h.Primary == x.self.ID, !x.hasCPU()
 		w.PrimaryIsolated = primary.Isolated

@@ -3,6 +3,7 @@ package exit
 import (
 	"context"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/exit/mesh"
@@ -111,21 +112,39 @@ func TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
-	t.Parallel()
+// restartAlone stops both exits of a session and starts its primary again. It returns that
+// once it has found the other's port closed, and the client's takeover.
+func restartAlone(t *testing.T) (*Exit, join.Hello) {
 	r := newRig(t, nil)
 	away := r.exits[1].self.ID
 	h := r.play(r.exits[0], r.account(fleet.Account{})).hello
 	r.exits[0].Close()
 	r.exits[1].Close()
 	x := must(Start(r.exits[0].cfg))
-	defer x.Close()
+	t.Cleanup(func() { x.Close() })
 	eventually(t, "an attempt to connect", func() bool { n, _ := x.mesh.Neighbour(away); return n.Refusing })
 	h.Intent, h.Epoch, h.Primary, h.Standby = join.Takeover, 1, x.self.ID, away
-	if w, _ := x.judge(&join.Request{Hello: h}, false); !w.StandbyGone {
-		t.Errorf("the primary answered %+v, so streams that have died would wait", w)
+	return x, h
+}
+
+func TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning(t *testing.T) {
+	t.Parallel()
+	x, h := restartAlone(t)
+	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.StandbyGone {
+		t.Errorf("the primary answered %+v of a standby that may have stored the last copy", w)
 	}
-	h.Primary, h.Standby = away, x.self.ID
+}
+
+func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	x, h := restartAlone(t)
+	time.Sleep(mesh.ReturnTime)
+	eventually(t, "the primary to give up the standby, or streams that have died would wait", func() bool {
+		w, _ := x.judge(&join.Request{Hello: h}, false)
+		return w.StandbyGone
+	})
+	h.Primary, h.Standby = h.Standby, h.Primary
 	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone {
 		t.Errorf("the standby answered %+v of a primary that may be behind a firewall", w)
 	}

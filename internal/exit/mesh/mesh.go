@@ -41,8 +41,8 @@ const (
 	recheck       = 20 * time.Millisecond
 	setupTimeout  = 3 * time.Second
 	maxHandshakes = 256
-	// returnTime is how long a restart may take. New streams wait meanwhile.
-	returnTime = 20 * time.Second
+	// ReturnTime is how long a restart may take. New streams wait meanwhile.
+	ReturnTime = 20 * time.Second
 )
 
 // Config describes one exit's end of its links.
@@ -77,7 +77,8 @@ type Status struct {
 }
 
 // Neighbour is another exit. Unless it has a live link, only Gone, Refusing, Dark or Returning is set,
-// and Returning only for returnTime.
+// and Returning only for ReturnTime. One that was never linked counts as Returning at first,
+// since it may have said so before this process began.
 type Neighbour struct {
 	Status
 	ID   uint16
@@ -224,6 +225,7 @@ func (m *Mesh) SetExits(exits []*fleet.Exit) {
 // connects only while there is no link, to learn whether its port is open.
 func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 	d := directory.Dialer(m.cfg.Addr.Addr(), addr.Addr(), setupTimeout)
+	firstDue := time.Now().Add(ReturnTime)
 	for wait := time.Duration(0); ctxtime.Sleep(ctx, wait) && !m.yielded.Load(); {
 		began := time.Now()
 		if l := m.view.Load().links[exit]; l != nil {
@@ -237,7 +239,7 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			refused := errors.Is(err, syscall.ECONNREFUSED)
 			gone := refused && (severed == false || m.sawDeath(exit))
 			due, stopped := m.dueBack.Load(exit)
-			status := Status{Returning: stopped && time.Now().Before(due.(time.Time))}
+			status := Status{Returning: stopped && time.Now().Before(due.(time.Time)) || !known && time.Now().Before(firstDue)}
 			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused && !known, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
@@ -311,7 +313,7 @@ func (m *Mesh) serve(ctx context.Context, l *link) {
 		if links[l.peer.ID] == l {
 			m.severed.Store(l.peer.ID, !errors.Is(err, errClosedByPeer))
 			if m.dueBack.Delete(l.peer.ID); l.status.Load().Returning {
-				m.dueBack.Store(l.peer.ID, time.Now().Add(returnTime))
+				m.dueBack.Store(l.peer.ID, time.Now().Add(ReturnTime))
 			}
 			delete(links, l.peer.ID)
 		}
