@@ -67,3 +67,20 @@ can run short of ports in the five minutes after a restart or an upgrade; that i
 
 An independent tester of the operator's tools, a model, saw UDP fail with every exit's state folder read-only (`damaged-disks`). That refusal is meant, but only the log told of it, until some other write failed.
 `/healthz` and `fleet status` now show it as a disk fault. `TestAnExitThatCanRecordNoUDPPortsSaysSo` (internal/exit) shows it.
+
+## Two costs of forgetful ports that stay
+
+A reviewer of that fix, a model, tried both on real processes.
+
+**No stranger is heard after an upgrade from an earlier release** (`upgrade-ends-replies-from-other-port`). Of 20 replies from another port, 20 came before it and none after.
+
+| Option | Against |
+|---|---|
+| Read from the old record which ports were never used | It has only their order. Nothing marks where the unused end, and each start shuffles the first half. |
+| Open a port again once it has long been quiet | An idle port has no socket, so nobody knows that it was quiet. And silence does not show that a peer has gone: the leak was one that spoke again after it. |
+
+`TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease` is expected to fail.
+
+**A busy exit has no port after a restart or an upgrade** (`busy-exit-no-udp-after-upgrade`). Every port that had a peer in the last five minutes rests from everybody for five more, resolvers apart.
+To skip the rest would give one user's datagrams to another. An upgrade could hand over the filters, but that needs a hash that two processes can share, and has not been tried. It would not help a restart.
+`TestABusyExitStillHasPortsAfterARestart` is expected to fail.

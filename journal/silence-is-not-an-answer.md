@@ -58,3 +58,27 @@ To store or hand over what a witness had seen lost: a firewall can come while th
 that saw it die has since restarted or been upgraded, open streams wait out the six minutes.
 
 `TestAnUpgradeBehindAFirewallIsNotTakenForADeath` and `TestAnExitThatWasNeverLinkedIsNotCalledGone` in the mesh, and `TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath`, show it.
+
+## Exits that restart and have seen nothing
+
+A reviewer of that fix, a model, tried both sides of its exception.
+
+**Fixed: a standby that was on its way back** (`restarted-primary-ignores-returning`). It had stopped in order with the last copy. The primary restarted in the gap, had not heard that,
+and called it dead, so the session was lost. A process now takes an exit that it has never been linked to for one that is returning, during its first 20 s.
+The cost falls where both exits have died, no running exit saw it, and only the primary returns. In one run the open stream was reset after 35 s, not 6, and a new one waited 25 s.
+`TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning` shows it. `TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath` now waits out those 20 s.
+
+**Open: a standby that a firewall rejects for longer** (`restarted-primary-calls-rejected-standby-dead`). The restarted primary calls it dead, and the session is lost where it could have failed over.
+Without the exception, streams that are certainly dead would hang for six minutes whenever the standby has really died. `TestARestartedPrimaryDoesNotCallALiveStandbyGone` is expected to fail.
+
+**Open: only the standby returns** (`only-standby-returns-streams-hang`). Every exit is killed, and all but the primary restart. Open streams wait out the six minutes, where 14d9d8e reset them in 4 s.
+The restarted exits find a closed port and have no copy. They find just the same if the primary lives behind a firewall that rejects, with every stream whole, and the client hears nothing in either case.
+So any rule that ends this wait early also ends that session.
+
+| Option | Against |
+|---|---|
+| Give the standby the primary's exception | A primary's restart proves that the streams are dead. A standby's does not. |
+| Believe a closed port after some time | The firewall may last for any part of the session's five minutes. |
+| Store a death that was seen | Exits that are killed together see none. |
+
+`TestKillBothAndRestartOnlyTheStandby` is expected to fail.

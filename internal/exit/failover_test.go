@@ -264,6 +264,22 @@ func TestKillBothWithAHeartbeatUnread(t *testing.T) {
 	r.verdict(0, 1, "P1.reset", "P1.stated")
 }
 
+func TestKillBothAndRestartOnlyTheStandby(t *testing.T) {
+	testkit.Long(t)
+	testkit.KnownIssue(t, "if both of a session's exits die, no running exit saw it, and the primary stays away, open streams hang for up to six minutes")
+	r := startTrial(t, testbed.Sockets, 2, load.Mix{Echoes: 1})
+	primary, standby := r.primary(), r.standby()
+	r.must(standby.Pause())
+	primary.Kill()
+	standby.Kill()
+	r.must(standby.Start())
+	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
+	defer cancel()
+	if _, err := r.client.AwaitEvent(ctx, report.SessionLost, 1); err != nil {
+		t.Error("the session was not reported lost:", err)
+	}
+}
+
 func TestPausePrimary(t *testing.T) {
 	testkit.Long(t)
 	r := startTrial(t, testbed.Sockets, 3, busy)

@@ -112,14 +112,14 @@ func TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce(t *testing.T) {
 	}
 }
 
-// restartAlone stops both exits of a session and starts its primary again. It returns that
-// once it has found the other's port closed, and the client's takeover.
-func restartAlone(t *testing.T) (*Exit, join.Hello) {
+// restartAlone restarts a session's primary, while shut closes the standby's port. It returns
+// the primary once it has found that port closed, and the client's takeover.
+func restartAlone(t *testing.T, shut func(standby *Exit)) (*Exit, join.Hello) {
 	r := newRig(t, nil)
 	away := r.exits[1].self.ID
 	h := r.play(r.exits[0], r.account(fleet.Account{})).hello
 	r.exits[0].Close()
-	r.exits[1].Close()
+	shut(r.exits[1])
 	x := must(Start(r.exits[0].cfg))
 	t.Cleanup(func() { x.Close() })
 	eventually(t, "an attempt to connect", func() bool { n, _ := x.mesh.Neighbour(away); return n.Refusing })
@@ -129,7 +129,7 @@ func restartAlone(t *testing.T) (*Exit, join.Hello) {
 
 func TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning(t *testing.T) {
 	t.Parallel()
-	x, h := restartAlone(t)
+	x, h := restartAlone(t, (*Exit).Close)
 	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.StandbyGone {
 		t.Errorf("the primary answered %+v of a standby that may have stored the last copy", w)
 	}
@@ -138,7 +138,7 @@ func TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning(t *testing.T) {
 func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	x, h := restartAlone(t)
+	x, h := restartAlone(t, (*Exit).Close)
 	time.Sleep(mesh.ReturnTime)
 	eventually(t, "the primary to give up the standby, or streams that have died would wait", func() bool {
 		w, _ := x.judge(&join.Request{Hello: h}, false)
@@ -147,6 +147,17 @@ func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
 	h.Primary, h.Standby = h.Standby, h.Primary
 	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone {
 		t.Errorf("the standby answered %+v of a primary that may be behind a firewall", w)
+	}
+}
+
+func TestARestartedPrimaryDoesNotCallALiveStandbyGone(t *testing.T) {
+	testkit.Long(t)
+	testkit.KnownIssue(t, "a session is lost, where it could fail over, if its primary restarts while a firewall rejects all that goes to its standby for over 20 s")
+	t.Parallel()
+	x, h := restartAlone(t, func(standby *Exit) { standby.mesh.Close() })
+	time.Sleep(mesh.ReturnTime + 2*time.Second)
+	if w, _ := x.judge(&join.Request{Hello: h}, false); w.StandbyGone {
+		t.Error("a standby that holds the copy is called dead")
 	}
 }
 

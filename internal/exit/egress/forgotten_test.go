@@ -1,6 +1,8 @@
 package egress
 
 import (
+	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"path/filepath"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 )
 
 // rerun stops an exit once it has recorded its ports, and starts it again.
@@ -75,6 +78,35 @@ func TestARestartKeepsWhichPortsAreUnusedAndWhichRest(t *testing.T) {
 	}
 	if pass(restFor); place(t, e, 4, server).port != first.port {
 		t.Error("no port after the rest")
+	}
+}
+
+func TestABusyExitStillHasPortsAfterARestart(t *testing.T) {
+	testkit.KnownIssue(t, "an exit that has used all its UDP ports within five minutes has none but for DNS for five minutes after a restart or an upgrade")
+	e, server := narrow(200, filepath.Join(t.TempDir(), "ports")), listenUDP(t)
+	pass, crash := stopClock(e), keep(t, e, new(keeper))
+	for account := range fleet.AccountID(200) {
+		place(t, e, account, server).Close()
+	}
+	pass(quietFor)
+	if !place(t, rerun(t, e, crash), 1, listenUDP(t)).port.IsValid() {
+		t.Error("no port for a flow to a server that is new to them all")
+	}
+}
+
+func TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease(t *testing.T) {
+	testkit.KnownIssue(t, "at an exit that has run an earlier release, a UDP flow hears only the addresses and ports that it has sent to, so TFTP fails")
+	e := narrow(200, "")
+	// Such a record lists the idle ports and no more. Here none was ever used.
+	q, serial := &e.ports.queue, binary.BigEndian.AppendUint64(nil, 1)
+	plain := testkit.Must(binary.Append(nil, binary.BigEndian, append([]uint16{q.low, q.high}, q.idle...)))
+	start(t, e, &keeper{deposit: append(serial, e.ports.key.Seal(nil, nil, plain, serial)...)})
+	server, stranger := listenUDP(t), listenUDP(t)
+	c := place(t, e, 1, server)
+	stray(stranger, c.port)
+	stray(server, c.port)
+	if first := <-c.replies; !bytes.HasPrefix(first, dest.FromAddrPort(udpAddr(stranger)).Append(nil)) {
+		t.Error("the flow heard only the server")
 	}
 }
 
