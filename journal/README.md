@@ -183,6 +183,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A carrier that froze beyond a proxy was kept for half a minute](vouching-behind-a-proxy.md)
 - [Relays that were judged on too little](what-one-silence-says.md)
 - [With one exit left, finished streams showed as open](counts-with-no-standby.md)
+- [The main job on `hostile` stood for 21 s](a-newcomers-bad-luck.md)
 
 ### Exits
 
