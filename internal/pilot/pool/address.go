@@ -56,7 +56,8 @@ func (p *Pool) Rerouted(now Time) { p.address.rerouted = now }
 // all do if that flow, which has most likely moved, would leave no dial promised.
 func (p *Pool) Binding(now Time) dial.Gate {
 	left := p.exposures(now, nil, func(e *exposure) bool {
-		return e.unexcused() && e.public.IsValid() && p.leftBehind(e) && e.sure > p.address.rerouted
+		explained := e.sure <= p.address.rerouted && p.address.rerouted <= p.address.changed
+		return e.unexcused() && e.public.IsValid() && p.leftBehind(e) && !explained
 	})
 	switch probed := slices.ContainsFunc(left, func(e exposure) bool { return e.unexcusedAt != Never }); {
 	case !probed && !p.Gate.Moved(now):
