@@ -146,3 +146,16 @@ func TestTheOnlySessionAtADrainedExitHasItsLastCall(t *testing.T) {
 		w.mustFetch(1000, second)
 	}
 }
+
+// The last call is timed by the round trip of the network before.
+func TestTheLastDialsAllowForANetworkThatComesBackSlower(t *testing.T) {
+	testkit.KnownIssue(t, "with UDP blocked, an outage of over 295 s that ends on a much slower network can expire the session")
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		f := w.fetch(endless)
+		w.Run(80 * second)
+		return w.outlasts(f, 298*second, func() {
+			w.fault("set rtt=1500ms")
+			w.Rebind()
+		})
+	})
+}

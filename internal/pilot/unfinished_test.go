@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/pilot"
 )
 
 // Its handshake would go on repeating, on a flow that a NAT could move and no gate counts.
@@ -21,5 +23,20 @@ func TestAnOutageClosesACarrierThatItsRelayHasYetToAccept(t *testing.T) {
 		w.Run(3 * second)
 		w.Rebind()
 		return w.mustFetch(1000, time.Minute)
+	})
+}
+
+func TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond(t *testing.T) {
+	testkit.KnownIssue(t, "a change of address during a dial that has lost a packet can show two flows within a second")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.busy()
+		flows := len(w.Dials)
+		w.PartLost = pilot.MaxCarriers + 1
+		w.Move()
+		w.until(10*second, "dial", func() bool { return len(w.Dials) > flows })
+		w.Run(200 * time.Millisecond)
+		w.Rebind()
+		w.Run(10 * second)
+		return 0
 	})
 }

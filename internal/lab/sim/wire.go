@@ -25,6 +25,8 @@ const (
 	leanSize         = 660
 	// joinSize stands for every Hello and Welcome, whose padding no seed controls.
 	joinSize = 250
+	// askAgain is when a dial asks for the rest of an answer, on a round trip of 100 ms.
+	askAgain = 270 * time.Millisecond
 )
 
 // Quirks are what may happen to a client's dials besides the middlebox.
@@ -33,12 +35,16 @@ type Quirks struct {
 	Proxied  bool            // something nearer than the middlebox completes TCP's handshakes
 	SaveData bool            // the client is set to
 	Refused  bool            // every relay is full
+	// PartLost is a dial whose first answer lacks a part, for which it asks again.
+	PartLost pilot.CarrierID
 	// SlowDisk is how long it takes to save the gate before a dial.
 	SlowDisk time.Duration
 	// NATLife, if set, is how long a NAT keeps a silent UDP flow's port.
 	NATLife time.Duration
 	// WidestUDP, if set, is the largest UDP packet that passes.
 	WidestUDP int
+	// NoTCP drops every TCP packet on its way to the client.
+	NoTCP bool
 	// SureTCP spares TCP the link's random loss, for a story that times the order of dials. No test of a promise may set it.
 	SureTCP bool
 }
@@ -105,9 +111,10 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	}
 	deadline := client.Now() + carrier.DialTimeout
 	var attempted time.Duration
+	partial := c.id == client.quirks.PartLost
 	answered := func(netip.Addr) {
 		c.toClient(func() { client.pilot.HandleBegan(c.id, attempted) })
-		if c.id == client.quirks.Stalls {
+		if c.id == client.quirks.Stalls || partial {
 			c.answered()
 		} else {
 			c.toClient(c.comeUp)
@@ -130,7 +137,12 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	if out.Patient && !out.Lean {
 		packets += 2 // its hello goes twice, and is answered once
 	}
-	attempt()
+	if attempt(); partial {
+		client.after(askAgain, func() {
+			partial = false
+			attempt()
+		})
+	}
 	first, longest := 300*time.Millisecond, time.Second
 	if out.Patient {
 		first, longest = dial.Gap+out.Longer, dial.Gap
@@ -246,7 +258,7 @@ func (c *wire) frozen() bool {
 // try offers a packet to the middlebox, and calls arrive if and when it gets through.
 func (c *wire) try(p middlebox.Packet, arrive func(source netip.Addr)) {
 	w := c.client.w
-	if widest := c.client.quirks.WidestUDP; c.stranded() || widest > 0 && !c.tcp() && p.Size > widest {
+	if widest := c.client.quirks.WidestUDP; c.stranded() || c.tcp() && p.Dir == middlebox.Down && c.client.quirks.NoTCP || widest > 0 && !c.tcp() && p.Size > widest {
 		return
 	}
 	v := w.offer(p)
