@@ -81,10 +81,20 @@ If an outage began in between, the pool parked it, but its handshake went on rep
 A carrier that is parked before any message has come on it is now closed. That costs a flow that could have come back within those ten seconds.
 Counting its repeats instead would have taken two places from the outage's dials. Test: `TestAnOutageClosesACarrierThatItsRelayHasYetToAccept`.
 
+## A change of network after a change of address
+
+Found by a developer, a model, in `lab chaos` (seed 7108). A NAT moved a probing flow twice in one blackout. Relays then showed the new address, and the machine later changed network.
+That was taken to explain the earlier change, so no doubt held back the next outage's first dial, which was the seventh flow.
+
+A change of network now explains only a new address that is first seen after it. The dial then waits for a place, which can take most of a minute. 900 new seeds of `lab sim` pass with and without the change.
+Of 300 stories of this kind, three broke the limit, and one still does; see below. Test: `TestAChangeOfNetworkDoesNotExplainAnEarlierChangeOfAddress`.
+
 ## What is left
 
 | Case | Why |
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
 | Two changes in an idle client's first minute, one of them under its first dial or in a silent carrier's last 3 s (`TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress`) | Counting those costs a young client all its carriers whenever one relay dies. It showed in 2 of 2,400 seeds of `lab sim censor` |
-| The address changes under flows in use in the last seconds before a kill, no relay says so, and the gate is nearly full (`lab sim censor --seed 102003820` at 0038b2f) | The next process learns of it only from its first dial. To wait would cost every restart in a client's first minute the rest of that minute |
+| The address changes under flows in use in the last seconds before a kill, no relay says so, and the gate is nearly full (`TestAChangeOfAddressJustBeforeAKillKeepsTheLimit`, `lab sim chaos --seed 31000691`) | The next process learns of it only from its first dial. To wait would cost every restart in a client's first minute the rest of that minute |
+| A forgotten flow sets out again, is moved twice in that outage, and ends it; another outage follows (`TestAForgottenFlowThatMovesTwiceKeepsTheLimit`) | Its relay shows one move. The other is only a doubt, which holds back no promised dial. No fix was tried |
+| The address changes while a dial asks again for a lost part of its answer, so that it is two flows within a second (`TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond`, `lab chaos` seed 7107) | To wait out the second would slow most dials at heavy loss. No fix was tried |

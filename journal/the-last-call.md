@@ -56,3 +56,12 @@ The cost is that a client with no UDP makes no dial for a minute before the last
 
 An independent tester of the core, a model, found that the only session at a drained exit had no last call if it carried only a call (`call-at-drained-exit-no-last-call`). It expired, and no exit would start another.
 Until the next session has started, every older one now has its last call. Test: `TestTheOnlySessionAtADrainedExitHasItsLastCall`.
+
+## Slow links, still open
+
+An independent tester of outages, a model, found two ways in which the last call comes too late. **Neither is fixed.** Its slots follow each other as closely as the gate allows, so an earlier one would cost another its place after the five minutes.
+
+| Case | Why | Test, expected to fail |
+|---|---|---|
+| From a TCP-only network to a UDP-only one with a round trip of 0.5 s or more (`tcp-only-then-udp-only`, with `D=280`) | The one quic dial is in time only if its handshake takes one round trip. The two real runs that expired took two and three | `TestTheLastQUICDialIsInTimeOnASlowLink` |
+| With UDP blocked, an outage of 297 to 299 s ends on a round trip of 1.5 s, where it was 0.1 (`last-call-on-a-slower-network`) | The slots are timed by the old round trip | `TestTheLastDialsAllowForANetworkThatComesBackSlower` |

@@ -18,3 +18,11 @@ Giving those the third dial regardless made it 51 s, and took the p90 of `blocke
 
 A reviewer, a model, saw an idle client in its first minute wait 23 to 45 s after an outage of 4 to 15 s. **This is not fixed.** Its four dials and the one that the outage promises leave one place, or none if two
 idle flows have gone unanswered. The exit does not probe an idle client, so nothing says when the link is back. That place is spent after 29 s. Spending it sooner would make a longer outage last until the minute is over.
+
+Three tests that are expected to fail show what those few places cost an idle client:
+
+| Test | What happens |
+|---|---|
+| `TestAYoungIdleClientIsBackSoonAfterAShortOutage` | The wait above |
+| `TestAYoungIdleClientKeepsACarrierBesideSilentOnes` | Silent carriers' doubts fill the gate, and a healthy one that cannot be asked is closed |
+| `TestAYoungIdleClientDialsWithin30sOfLosingTheWayUp` | The exit is still heard, so the carriers fail one by one as the gate gives them turns. The first dial comes up to 3 s late |

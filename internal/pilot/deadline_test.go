@@ -159,3 +159,17 @@ func TestTheLastDialsAllowForANetworkThatComesBackSlower(t *testing.T) {
 		})
 	})
 }
+
+// The tls dials before it leave it no time for a second round trip.
+func TestTheLastQUICDialIsInTimeOnASlowLink(t *testing.T) {
+	testkit.KnownIssue(t, "an outage of over four minutes that leads from a TCP-only network to a slow UDP-only one can expire the session")
+	seeds(t, "clean,block-udp=true,rtt=600ms", func(_ *testing.T, w *world) time.Duration {
+		f := w.fetch(endless)
+		w.Run(80 * second)
+		return w.outlasts(f, 280*second, func() {
+			w.NoTCP, w.PartLost = true, true
+			w.fault("set block-udp=false")
+			w.Rebind()
+		})
+	})
+}

@@ -6,7 +6,6 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
-	"larchway.example/larchway/internal/pilot"
 )
 
 // Its handshake would go on repeating, on a flow that a NAT could move and no gate counts.
@@ -31,7 +30,7 @@ func TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond(t *testing.T) {
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.busy()
 		flows := len(w.Dials)
-		w.PartLost = pilot.MaxCarriers + 1
+		w.PartLost = true
 		w.Move()
 		w.until(10*second, "dial", func() bool { return len(w.Dials) > flows })
 		w.Run(200 * time.Millisecond)

@@ -51,3 +51,18 @@ func TestAYoungIdleClientKeepsACarrierBesideSilentOnes(t *testing.T) {
 		return 0
 	})
 }
+
+// What still comes down keeps its silent carriers waiting for their turns, which the gate holds up.
+func TestAYoungIdleClientDialsWithin30sOfLosingTheWayUp(t *testing.T) {
+	testkit.KnownIssue(t, "an idle client in its first minute can dial up to 3 s late when only the way up is shut")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.Run(4 * second)
+		w.fetch(quiet)
+		w.Run(32 * second)
+		w.fault("blackout dir=up")
+		w.Run(6 * second)
+		w.standby().Kill() // of which the exit tells it
+		w.Run(40 * second)
+		return 0
+	})
+}

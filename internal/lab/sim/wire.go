@@ -25,8 +25,8 @@ const (
 	leanSize         = 660
 	// joinSize stands for every Hello and Welcome, whose padding no seed controls.
 	joinSize = 250
-	// askAgain is when a dial asks for the rest of an answer, on a round trip of 100 ms.
-	askAgain = 270 * time.Millisecond
+	// askAgain is how long a dial waits for the rest of an answer.
+	askAgain = 170 * time.Millisecond
 )
 
 // Quirks are what may happen to a client's dials besides the middlebox.
@@ -35,8 +35,8 @@ type Quirks struct {
 	Proxied  bool            // something nearer than the middlebox completes TCP's handshakes
 	SaveData bool            // the client is set to
 	Refused  bool            // every relay is full
-	// PartLost is a dial whose first answer lacks a part, for which it asks again.
-	PartLost pilot.CarrierID
+	// PartLost takes a part from the first answer to each quic dial, which then asks again.
+	PartLost bool
 	// SlowDisk is how long it takes to save the gate before a dial.
 	SlowDisk time.Duration
 	// NATLife, if set, is how long a NAT keeps a silent UDP flow's port.
@@ -111,9 +111,17 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	}
 	deadline := client.Now() + carrier.DialTimeout
 	var attempted time.Duration
-	partial := c.id == client.quirks.PartLost
+	var attempt func()
+	partial, asking := client.quirks.PartLost, false
 	answered := func(netip.Addr) {
 		c.toClient(func() { client.pilot.HandleBegan(c.id, attempted) })
+		if partial && !asking {
+			asking = true
+			client.after(askAgain, func() {
+				partial = false
+				attempt()
+			})
+		}
 		if c.id == client.quirks.Stalls || partial {
 			c.answered()
 		} else {
@@ -121,7 +129,7 @@ func (c *wire) dialQUIC(out pilot.Output) {
 		}
 	}
 	packets := handshakePackets
-	attempt := func() {
+	attempt = func() {
 		answers := 0
 		for i := 0; i < packets && !c.up && !c.closed && client.Now() < deadline; i++ {
 			client.w.offered.handshakes++
@@ -137,12 +145,7 @@ func (c *wire) dialQUIC(out pilot.Output) {
 	if out.Patient && !out.Lean {
 		packets += 2 // its hello goes twice, and is answered once
 	}
-	if attempt(); partial {
-		client.after(askAgain, func() {
-			partial = false
-			attempt()
-		})
-	}
+	attempt()
 	first, longest := 300*time.Millisecond, time.Second
 	if out.Patient {
 		first, longest = dial.Gap+out.Longer, dial.Gap
