@@ -35,6 +35,12 @@ func (s *Situation) back() (found *fleet.Relay) {
 	return found
 }
 
+// noOther reports whether only a relay that is back could give the spare that w wants.
+func (s *Situation) noOther(w *want) bool {
+	free, _ := s.best(w)
+	return free == nil || len(s.Directory.Relays()) <= 2
+}
+
 // tryAgain has w dial r, in place of the least valuable carrier if there is no room.
 func (s *Situation) tryAgain(w *want, r *fleet.Relay) {
 	w.Dial.Again = true

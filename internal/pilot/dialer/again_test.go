@@ -35,3 +35,20 @@ func TestABlamedRelayIsDialledOnceMoreWhenItIsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatIsBackIsDialledWhenNoOtherCanGiveASpare(t *testing.T) {
+	for _, thirdFailed := range []bool{false, true} {
+		s := newSituation(1, dial.Advice{}, dial.Advice{Verdict: advice.Blocked, Back: true}, dial.Advice{})
+		s.Pool.Carriers = []*pool.Carrier{{Dial: pool.Dial{Relay: s.Directory.Relays()[0]}, State: pool.Active, Answered: true}}
+		s.Now = 2 * time.Minute
+		s.History.Record.Note(s.Now, relay(1), carrier.QUIC, dial.Unreachable)
+		want := relay(2)
+		if thirdFailed {
+			s.History.Record.Note(s.Now, relay(2), carrier.QUIC, dial.Unreachable)
+			want = relay(1)
+		}
+		if plan := Next(s); plan.Dial.Relay.Addr != want {
+			t.Errorf("the third relay has failed: %t; the plan is %+v", thirdFailed, plan)
+		}
+	}
+}

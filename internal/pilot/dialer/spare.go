@@ -94,7 +94,7 @@ func (s *Situation) spare() (want, bool) {
 	case s.Compare:
 		w.Dial.Kind, w.reserve, w.spread, w.urgent = s.Kind, 0, 0, true
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && (c.Kind == carrier.QUIC || !n.quicWorks) })
-	case back != nil && n.hopeful > 0 && (mode == Steady || len(s.Directory.Relays()) <= 2):
+	case back != nil && n.hopeful > 0 && (mode == Steady || s.noOther(&w)):
 		s.tryAgain(&w, back)
 	case n.kept == pool.Size:
 		return s.lookAgain(w, n)
