@@ -15,3 +15,15 @@ A second dial after every lost carrier would spend two dials of six a minute whe
 **Cost.** After a restart each such client spends a dial, and gives up its least valuable carrier for it. Bulletins and advice each have a new flag, which 14d9d8e ignores. So with only clients or only exits of 14d9d8e a crash still passes for a burn, as it did in that release.
 
 **Tests.** `TestARestartIsAnnouncedAndHidesNoBurn`, `TestABlamedRelayIsDialledOnceMoreWhenItIsBack`, `TestAnIdleClientJoinsThroughABlamedRelayThatIsBack`.
+
+## Three crashes that were still missed
+
+**Found by** a reviewer of that fix, a model.
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `degraded-crash-passes-for-burn` | A client with no spare kept its dial for a third relay, though that was dead | It dials the one that is back if no other is worth a dial | `TestARelayThatIsBackIsDialledWhenNoOtherCanGiveASpare` |
+| `early-crash-passes-for-burn`, `crash-with-exits-passes-for-burn` | Only an exit that had known the relay for over 20 s saw a restart | The relay notes its address in `moves.json`, and its first bulletins say that it ran there before | `TestARestartIsAnnouncedByAnExitThatDidNotKnowTheRelay`, `TestARelaySaysThatItHasRunAtItsAddressBefore` |
+
+Marking every relay that starts as back would need no disk, but a relay that is blocked in its first two minutes would cost each of its users a second dial.
+So a relay that loses its state folder too, in its first 20 s or together with the exits, still takes the crash for a burn (`TestAnEarlyRestartWithAnEmptyDiskIsAnnounced`).

@@ -67,6 +67,8 @@ type Bulletin struct {
 	Standing uint8
 	// Fresh says that it has only just started, with no carriers.
 	Fresh bool
+	// Restarted adds that it knows that it ran there before, which an exit may not.
+	Restarted bool
 
 	Changes []Finding
 	// Page is every finding from From to To inclusive, in rising order.
@@ -78,7 +80,8 @@ type Bulletin struct {
 //
 //	tag (4) | load (2) | standing (1) | from (4) | to (4) | number of changes (1) | changes | page
 //
-// where a finding is a network (4) and its verdicts (1). Fresh is an empty change to network zero, which is none.
+// where a finding is a network (4) and its verdicts (1). Fresh is an empty change to network zero, which is none,
+// and Restarted is a second.
 const (
 	maxFindings = (carrier.MaxPayload - 16) / 5
 	maxChanges  = maxFindings / 2
@@ -92,10 +95,7 @@ func (b *Bulletin) Marshal() []byte {
 	out.AddUint8(b.Standing)
 	out.AddUint32(uint32(b.From))
 	out.AddUint32(uint32(b.To))
-	changes := b.Changes
-	if b.Fresh {
-		changes = append([]Finding{{}}, changes...)
-	}
+	changes := append(b.marks(), b.Changes...)
 	out.AddUint8(uint8(len(changes)))
 	for _, findings := range [][]Finding{changes, b.Page} {
 		for _, f := range findings {
@@ -132,7 +132,19 @@ func ParseBulletin(p []byte) (*Bulletin, error) {
 		return nil, ErrMalformed
 	}
 	if b.Fresh = changes > 0 && b.Changes[0] == (Finding{}); b.Fresh {
-		b.Changes = b.Changes[1:]
+		b.Restarted = changes > 1 && b.Changes[1] == (Finding{})
+		b.Changes = b.Changes[len(b.marks()):]
 	}
 	return &b, nil
+}
+
+// marks returns the changes that stand for Fresh and Restarted.
+func (b *Bulletin) marks() []Finding {
+	switch {
+	case b.Restarted:
+		return []Finding{{}, {}}
+	case b.Fresh:
+		return []Finding{{}}
+	}
+	return nil
 }

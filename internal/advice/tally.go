@@ -44,8 +44,9 @@ const (
 //
 // Times are since the relay took its address. A Tally is not safe for concurrent use.
 type Tally struct {
-	at       Tag
-	capacity int
+	at        Tag
+	capacity  int
+	restarted bool
 
 	carriers map[carrier.ID]*witness
 	networks map[Network]*evidence
@@ -104,6 +105,9 @@ func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	shares.Add(t.places)
 	return t
 }
+
+// Restarted tells that the relay ran at this address before, and has dropped all its carriers.
+func (t *Tally) Restarted() { t.restarted = true }
 
 // Accepted tells of a new carrier.
 func (t *Tally) Accepted(id carrier.ID) { t.carriers[id] = new(witness) }
@@ -279,10 +283,8 @@ func (t *Tally) Burned() bool { return t.burned }
 
 func (t *Tally) bulletin(fresh bool) *Bulletin {
 	b := &Bulletin{At: t.at, Load: uint16(min(t.inUse*math.MaxUint16/t.capacity, math.MaxUint16)), From: t.nextPage, To: math.MaxUint32}
-	room := maxFindings
-	if b.Fresh = fresh; fresh {
-		room--
-	}
+	b.Fresh, b.Restarted = fresh, fresh && t.restarted
+	room := maxFindings - len(b.marks())
 	var good, known int
 	for _, f := range t.findings {
 		if known++; slices.Contains(f.Kinds[:], Works) {

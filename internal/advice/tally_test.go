@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 )
 
@@ -203,9 +204,41 @@ func TestARestartIsAnnouncedAndHidesNoBurn(t *testing.T) {
 			c.succeed(here, carrier.QUIC, 1)
 		}
 		c.pass(2 * untried)
-		if wantBack(false); c.tally.Burned() != blocked {
-			t.Errorf("blocked: %t, and burned: %t", blocked, c.tally.Burned())
+		if wantBack(false); blocked {
+			c.want(here, Blocked, true)
+		} else {
+			c.want(here, Works, false)
 		}
+	}
+}
+
+func TestARestartIsAnnouncedByAnExitThatDidNotKnowTheRelay(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		c := newCrowd(t)
+		if restarted {
+			c.tally.Restarted()
+		}
+		wantBack := func(want bool) {
+			t.Helper()
+			if a := c.board.Advise(here, []Subject{{relayID, relayTag}}); a[0].Back != want {
+				t.Errorf("restarted: %t; at %v the advice is %v", restarted, c.now, a)
+			}
+		}
+		c.pass(2 * bulletinEvery)
+		wantBack(restarted)
+		c.pass(freshFor + 2*time.Minute)
+		wantBack(false)
+	}
+}
+
+func TestAnEarlyRestartWithAnEmptyDiskIsAnnounced(t *testing.T) {
+	testkit.KnownIssue(t, "a relay that crashes and loses its state folder, in its first 20 s or together with every exit, can take itself for burned and move")
+	c := newCrowd(t)
+	c.succeed(here, carrier.QUIC, 4)
+	c.pass(freshFor / 2)
+	c.tally, c.now = NewTally(relayTag, 3000, nil), 0
+	if c.pass(keepAlive); !c.board.Advise(here, []Subject{{relayID, relayTag}})[0].Back {
+		t.Error("its users are not told to dial it again")
 	}
 }
 

@@ -25,8 +25,11 @@ type evidence struct {
 	began time.Time
 }
 
-func (r *Relay) newEvidence() *evidence {
+func (r *Relay) newEvidence(restarted bool) *evidence {
 	tally := advice.NewTally(advice.TagOf(r.node.Addr()), r.node.MaxCarriers, &r.shares)
+	if restarted {
+		tally.Restarted()
+	}
 	return &evidence{began: time.Now(), blind: r.node.BehindProxy, tally: tally, done: make(chan struct{})}
 }
 

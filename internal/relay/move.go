@@ -166,9 +166,9 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		m.wasBurned = m.pace.Burned // its evidence is gone
 	}
 	cfg := m.cfg
-	cfg.Node = node
+	cfg.Node, cfg.restarted = node, m.pace.At == node.Addr()
 	if m.relay, err = Start(cfg); err == nil {
-		m.cfg.Node = node
+		m.cfg.Node, m.pace.At = node, node.Addr()
 		m.current.Store(m.relay)
 		m.cfg.Process.AsHead(m.cfg.Process.Sockets().Drop)
 		m.spares.Store(int64(len(node.Spares())))

@@ -182,3 +182,19 @@ func TestARelayThatCouldNotStartElsewhereDoesNotRunItsHook(t *testing.T) {
 		t.Errorf("the hook ran: %t; the relay says %q", err == nil, *m.stuck.Load())
 	}
 }
+
+func TestARelaySaysThatItHasRunAtItsAddressBefore(t *testing.T) {
+	addr := netip.MustParseAddrPort(lease.For(t).Prefix() + "1:17443")
+	node := testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, ""))
+	cfg := Config{Node: node, StateDir: t.TempDir()}
+	for run := range 2 {
+		m := newMover(cfg)
+		testkit.Check(t, m.pace.load(time.Now(), cfg.StateDir))
+		testkit.Check(t, m.start(node))
+		testkit.Check(t, m.review(t.Context()))
+		m.relay.Close()
+		if b := m.relay.forwarder.evidence.tally.Review(19 * time.Second); b.Restarted != (run > 0) {
+			t.Errorf("in run %d its bulletin is %+v", run+1, b)
+		}
+	}
+}

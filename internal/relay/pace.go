@@ -45,6 +45,7 @@ type history struct {
 	Served bool      `json:"served"` // a client has reached it since
 	Idle   int       `json:"idle"`   // addresses in a row that were left unused
 
+	At     netip.AddrPort `json:"at"`     // where the relay last ran
 	Burned netip.AddrPort `json:"burned"` // its address, while it is
 
 	Failure string        `json:"failure"`

@@ -49,6 +49,7 @@ type Config struct {
 
 	mover     *mover // nil unless Serve started the relay
 	withdrawn bool   // it starts with no trunks
+	restarted bool   // it has run at this address before
 }
 
 // A Relay is a running relay.
@@ -94,21 +95,21 @@ func Start(cfg Config) (*Relay, error) {
 		}
 		close(r.closed)
 	})
-	if err := r.start(cfg.StateDir); err != nil {
+	if err := r.start(cfg.StateDir, cfg.restarted); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
 
-func (r *Relay) start(stateDir string) (err error) {
+func (r *Relay) start(stateDir string, restarted bool) (err error) {
 	if err := statefile.MakeDir(stateDir); err != nil {
 		return fmt.Errorf("create the state folder: %w", err)
 	}
 	f := &r.forwarder
 	f.carriers = map[carrier.ID]*tenant{}
 	f.exits.Store(new([]fleet.Exit))
-	f.evidence = r.newEvidence()
+	f.evidence = r.newEvidence(restarted)
 	if f.loop, err = loop.Start(loop.Config{Clock: loop.SystemClock(), Workers: runtime.GOMAXPROCS(0), Tick: tick}); err != nil {
 		return err
 	}

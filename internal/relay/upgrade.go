@@ -35,7 +35,7 @@ func (m *mover) bequest() memory { return memory{m.pace.history, m.wasBurned} }
 
 func (m *mover) inherit(old memory) {
 	m.pace.resume(time.Now(), old.Moves)
-	m.wasBurned = old.WasBurned
+	m.wasBurned, m.pace.At = old.WasBurned, m.cfg.Node.Addr() // which an earlier release does not note
 }
 
 // upgradable is a mover as an upgrade.Node.
