@@ -77,7 +77,7 @@ nodes' records, so `fleet sync` removes the second. A relay follows only a relay
 **Options that lost.** Refusing every rival in a pull would leave an exit that starts after the sync, from its old file, with the ousted node for good. So a record that an exit has
 from its file gives way while that exit does not answer.
 
-**Limits.** Until `fleet sync`, the second exit and the first node do not work together, and a relay that calls the second exit may dial the rival in place of a true exit.
+**Limits.** Until `fleet sync`, the second exit and the first node do not work together (`TestAnExitWithARivalInItsFileWorksWithTheFirstNode`), and a relay that calls the second exit may dial the rival in place of a true exit.
 An exit that has never had the first node's record takes the rival's, until a command reaches it.
 
 **Tests.** `TestARivalInTheFileOfAnotherExitDisplacesNobody`, `TestARelayDoesNotFollowAnExitThatHasItsID`.

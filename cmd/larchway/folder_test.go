@@ -5,10 +5,12 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -259,6 +261,22 @@ func TestRetiringTheLastExitThatWritesAMirrorWarns(t *testing.T) {
 		d.run("node retire --offline --name " + name)
 		equal(t, "a warning as "+name+" goes", strings.Contains(d.said, "mirrors will go stale"), i == 1)
 	}
+}
+
+func TestAnInviteWarnsOfRelaysThatOnlyASilentExitCouldHaveHeard(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.announce(d.file("r1.toml"), directory.Load{})
+	d.run("node add --role exit --name silent --addr ~9:17000")
+	// It answers the other exit, and not the operator.
+	silent := d.file("silent.toml")
+	listener := testkit.Must(tls.Listen("tcp", fleet.DirectoryAddr(silent.Addr()).String(), silent.ServerTLS(fleet.RoleExit)))
+	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) })}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+	d.run("node add --role relay --name unheard --addr ~14:17443 --offline")
+	d.run("user add --name ada")
+	d.run("user invite --name ada")
+	d.contains("the warning", d.said, "is silent or has just started")
 }
 
 func TestAnInviteWarnsOfRelaysThatANewExitMayYetHear(t *testing.T) {

@@ -385,6 +385,19 @@ func TestARivalInTheFileOfAnotherExitDisplacesNobody(t *testing.T) {
 	}
 }
 
+func TestAnExitWithARivalInItsFileWorksWithTheFirstNode(t *testing.T) {
+	testkit.KnownIssue(t, "until fleet sync, an exit that a restored folder added offline refuses a node whose id that folder gave to another exit")
+	d, _ := newLiveDesk(t)
+	d.forget("node add --role exit --name first --addr ~31:17000")
+	first := d.file("first.toml")
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
+	client := directory.NewClient(first.Identity, netip.Addr{}, d.startExit("carrier").Self())
+	defer client.Close()
+	_, err := client.Hello(t.Context(), first.Record)
+	testkit.Check(t, err)
+}
+
 func TestARelayThatNoExitHasHeardKeepsItsID(t *testing.T) {
 	testkit.KnownIssue(t, "a relay that a restored folder adds offline can displace a relay with its id that an exit has not heard since its start")
 	d, _ := newLiveDesk(t)
