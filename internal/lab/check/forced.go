@@ -30,8 +30,8 @@ func (k *Checker) ForcedWaits(name string) ([]history.Span, error) {
 	c := newClient(*own, faultsOf(k.faults), k.dests)
 	var waits []history.Span
 	for _, s := range c.strandings() {
-		free, forced := c.awaitedPlace(s)
-		if !forced {
+		from, free, forced := c.awaitedPlace(s)
+		if !forced || s.from.Sub(c.openings[0].Time) >= dialWindow { // after its first minute it is not blind
 			continue
 		}
 		limit := free.Add(placeLimit + lossyHandshake)
@@ -39,19 +39,20 @@ func (k *Checker) ForcedWaits(name string) ([]history.Span, error) {
 		if due := free.Add(placeLimit); s.to.After(due) && !c.dialled(free, due) || s.to.After(limit) && !up {
 			return nil, fmt.Errorf("a place came free at %s, and the client did not use it in time", clock(free))
 		}
-		waits = append(waits, history.Span{From: s.from, To: earlier(s.to, limit)})
+		waits = append(waits, history.Span{From: from, To: earlier(s.to, limit)})
 	}
 	return waits, nil
 }
 
 // strandings run from the first dial, or the burn of the last carrier that worked, until
-// one is up that no allowance will freeze. A carrier that the client closed begins none.
+// one is up that no allowance will freeze. There is none once the client has closed a sound one.
 func (c *client) strandings() (list []span) {
 	var starts []time.Time
 	if len(c.openings) > 0 {
 		starts = append(starts, c.openings[0].Time)
 	}
 	var working []span
+	wasted := never
 	for _, k := range c.carriers {
 		w := span{from: k.from, to: k.socketClosed}
 		if f, frozen := overlapping(k.freezes, k.from, k.socketClosed); frozen && f.by.Flow != nil {
@@ -62,7 +63,9 @@ func (c *client) strandings() (list []span) {
 				w.to, starts = f.from, append(starts, f.from.Add(time.Nanosecond))
 			}
 		}
-		working = append(working, w)
+		if working = append(working, w); w.to.Equal(k.socketClosed) {
+			wasted = earlier(wasted, w.to)
+		}
 	}
 	slices.SortFunc(starts, time.Time.Compare)
 	for _, from := range starts {
@@ -70,7 +73,7 @@ func (c *client) strandings() (list []span) {
 		if w, ok := overlapping(working, from, never); ok {
 			s.to = w.from
 		}
-		if _, known := overlapping(list, from, from); !known && s.to.After(from) {
+		if _, known := overlapping(list, from, from); !known && s.to.After(from) && from.Before(wasted) {
 			list = append(list, s)
 		}
 	}
@@ -78,17 +81,21 @@ func (c *client) strandings() (list []span) {
 }
 
 // awaitedPlace returns when a flow left the minute's count, if that was full in s and s lasted until then.
+// The wait counts from the start of s, or from the last dial that the client was slow to make.
 // As for the Recovery clause, the last place may have gone to a repeat that the middlebox did not count.
-func (c *client) awaitedPlace(s span) (free time.Time, ok bool) {
+func (c *client) awaitedPlace(s span) (from, free time.Time, ok bool) {
 	moments := []time.Time{s.from}
 	for _, o := range c.openingsBetween(s.from, s.to) {
 		moments = append(moments, o.Time)
 	}
-	for _, t := range moments {
+	for i, t := range moments {
+		if i == 0 || t.Sub(moments[i-1]) > placeLimit+lossyHandshake {
+			from = t
+		}
 		if recent := c.openingsBetween(t.Add(-dialWindow+time.Nanosecond), t); len(recent) >= roomLimit {
 			free = recent[0].Time.Add(dialWindow)
-			return free, free.Before(s.to)
+			return from, free, free.Before(s.to)
 		}
 	}
-	return time.Time{}, false
+	return from, free, false
 }

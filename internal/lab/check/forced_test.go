@@ -45,8 +45,19 @@ func TestOnlyAWaitForAPlaceIsForced(t *testing.T) {
 		"the sixth works":       {dials: 5, then: func(s story) { s.dial(43, 9) }},
 		"another carrier works": {dials: 6, then: func(s story) { delete(s, "frozen 2"); s.dial(60.5, 9) }},
 		"it closed its own":     {dials: 6, then: func(s story) { s.carrier(30, 1, evClosed); s.dial(60.5, 9) }},
-		"a late dial":           {dials: 6, then: func(s story) { s.dial(62.5, 9) }, late: true},
-		"a dial that failed":    {dials: 6, then: func(s story) { s.tries(60.5); s.dial(70, 9) }, late: true},
+		"it wasted a good one":  {dials: 6, then: func(s story) { delete(s, "frozen 2"); s.carrier(20, 2, evClosed); s.dial(60.5, 9) }},
+		"it idled first": {dials: 4, want: []history.Span{stall(59, 60.8)},
+			then: func(s story) { s.dial(59, 8); s.frozenBy("allowance", 59.5, 8); s.dial(60.5, 9) }},
+		"after its first minute": {dials: 2, then: func(s story) {
+			for n := 4; n < 9; n++ {
+				s.dial(float64(67+n), n)
+				s.frozenBy("allowance", float64(68+n), n)
+			}
+			s.frozenBy("burned", 80, 1)
+			s.dial(131.5, 9)
+		}},
+		"a late dial":        {dials: 6, then: func(s story) { s.dial(62.5, 9) }, late: true},
+		"a dial that failed": {dials: 6, then: func(s story) { s.tries(60.5); s.dial(70, 9) }, late: true},
 	} {
 		s := unlucky(c.dials)
 		c.then(s)
