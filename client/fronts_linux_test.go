@@ -330,6 +330,44 @@ func cutBehind(t *testing.T, then func(*net.TCPConn) error) {
 	}
 }
 
+// closeAfterAnUpload sends an upload that destination answers, and then a last request.
+func closeAfterAnUpload(p *proxied, size int, destination func(*net.TCPConn)) *net.TCPConn {
+	const answer = "HTTP/1.1 204 Done\r\n\r\n"
+	c := p.request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {
+		destination(c)
+		_, _ = io.WriteString(c, answer)
+		<-p.t.Context().Done()
+	})
+	testkit.Must(c.Write(make([]byte, size)))
+	ft.Expect(p.t, c, answer)
+	ft.Send(p.t, c, "GET http://"+serve(p.t, func(c *net.TCPConn) { _, _ = io.WriteString(c, answer) })+"/ HTTP/1.0\r\n\r\n")
+	ft.Expect(p.t, c, "HTTP/1.1 204 Done\r\nConnection: close\r\n\r\n")
+	return c
+}
+
+func TestAStopThatCutsAnEarlierUploadEndsNoConnectionCleanly(t *testing.T) {
+	p := startProxy(t)
+	c := closeAfterAnUpload(p, 300<<10, func(*net.TCPConn) {})
+	p.stop()
+	if _, err := io.ReadAll(c); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAConnectionEndsThoughAnEarlierServerHasVanished(t *testing.T) {
+	testkit.Long(t)
+	testkit.KnownIssue(t, "by plain HTTP, a connection's end is held up if a server that took an earlier upload on it has vanished")
+	c := closeAfterAnUpload(startProxy(t), 5, func(c *net.TCPConn) {
+		_, _ = io.CopyN(io.Discard, c, 5)
+		control(c, func(fd int) {
+			dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+			_ = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		})
+	})
+	_, err := io.ReadAll(c)
+	testkit.Check(t, err)
+}
+
 func TestTheNextRequestDoesNotWaitForAnUploadsEnd(t *testing.T) {
 	const size, answer = 300 << 10, "HTTP/1.1 204 Done\r\n\r\n"
 	c := startProxy(t).request(fmt.Sprint("Content-Length: ", size), func(c *net.TCPConn) {

@@ -9,6 +9,7 @@
 | `http-added-close-cuts-upload` | Node got none of 1 MB, and curl exited 0 | The proxy put that field in every request, at which Node closes after its answer |
 | `http-small-cut-upload-not-reset` | A cut upload left its kept connection open | The proxy had the whole body, so the answer did not seem early |
 | `http-cut-upload-ends-with-fin` | Or ended it cleanly, if the program half-closed | The close did not wait for earlier uploads |
+| `http-stop-ends-cut-upload-with-fin` | Or if a stop cut the upload | The close waited, but did not ask how it had ended |
 | `http-next-request-swallowed` | Half of a Python session's POSTs failed | The proxy closed a connection that its answer had left open |
 
 **Fix.** The proxy says `close` only where that cannot stop an upload, and closes only what it said it would, or what the server or the program closed.
@@ -25,4 +26,7 @@
 
 **Cost.** A cut upload can take the next request on its connection with it. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
 
-**Tests.** `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.
+**Still open.** The connection's FIN waits until the server has acknowledged the upload's own, so a server that vanishes with every byte holds it up (`http-end-waits-for-dead-server`).
+The cure is to wait for the bytes alone, for which a stream has no call yet. `TestAConnectionEndsThoughAnEarlierServerHasVanished` is expected to fail.
+
+**Tests.** `TestAStopThatCutsAnEarlierUploadEndsNoConnectionCleanly`, `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.

@@ -31,6 +31,7 @@ type Conn struct {
 	crowded bool // see Via
 	whole   bool
 	behind  sync.WaitGroup // earlier uploads that may still be cut, which a clean end waits for
+	cut     atomic.Bool    // one of them was
 
 	stopping context.Context
 	disarm   func() bool // stops the end of stopping from resetting the connection
@@ -46,14 +47,18 @@ func (c *Conn) lend() (giveBack func()) {
 
 // Close ends the connection cleanly.
 func (c *Conn) Close() error {
-	c.behind.Wait()
+	if c.behind.Wait(); c.cut.Load() {
+		return c.Abort()
+	}
 	c.whole = true
 	return c.Conn.Close()
 }
 
 // CloseWrite sends a FIN after the queued bytes.
 func (c *Conn) CloseWrite() error {
-	c.behind.Wait()
+	if c.behind.Wait(); c.cut.Load() {
+		return c.Abort()
+	}
 	return c.Conn.CloseWrite()
 }
 

@@ -257,8 +257,10 @@ func (p *Pair) Finish() {
 func (p *Pair) FinishBehind(app *Conn) {
 	p.release()
 	app.behind.Go(func() {
-		if !p.deliverUpload(p.stopping) && p.stopping.Err() == nil {
-			_ = app.Abort()
+		if !p.deliverUpload(p.stopping) {
+			if app.cut.Store(true); p.stopping.Err() == nil { // a stop first hands over what has arrived
+				_ = app.Abort()
+			}
 		}
 		p.far.Close()
 	})
