@@ -184,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Relays that were judged on too little](what-one-silence-says.md)
 - [With one exit left, finished streams showed as open](counts-with-no-standby.md)
 - [The main job on `hostile` stood for 21 s](a-newcomers-bad-luck.md)
+- [A session that was lost while an exit held its copy](an-unanswered-query-for-exits.md)
 
 ### Exits
 
