@@ -81,6 +81,9 @@ A reviewer of that fix, a model, tried both on real processes.
 
 `TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease` is expected to fail.
 
-**A busy exit has no port after a restart or an upgrade** (`busy-exit-no-udp-after-upgrade`). Every port that had a peer in the last five minutes rests from everybody for five more, resolvers apart.
+**A busy exit has no port after a restart or an upgrade** (`busy-exit-no-udp-after-restart`). Every port that had a peer in the last five minutes rests from everybody for five more, resolvers apart.
+At 125 new flows a second, the reviewer had none answered for 300 s.
 To skip the rest would give one user's datagrams to another. An upgrade could hand over the filters, but that needs a hash that two processes can share, and has not been tried. It would not help a restart.
+A record that says how long each port has rested, in steps of 30 s, should shorten the stop. It passed a unit test, but in one real run, with ports that went round in 220 s,
+no flow was answered in the 130 s that were watched, so it was left out.
 `TestABusyExitStillHasPortsAfterARestart` is expected to fail.
