@@ -34,7 +34,7 @@ An exit that is stopping with a copy that may be the last now says so in its hea
 
 That bound needed a second fix. A client asked the other exits only once, so a standby that died while it was awaited left streams hanging for six minutes. Each round of the search now asks the last exit that answered, too.
 
-**Cost.** If the standby stays away, the session is reported lost after 30 s and not 5, and new streams wait for most of that (`standby-stays-away`). An exit that starts after the stop has not heard the heartbeat, and answers as before.
+**Cost.** If the standby stays away, the session is reported lost after 30 s and not 5, and new streams wait for most of that (`standby-stays-away`). A primary that starts after the stop has not heard the heartbeat, so it awaits any standby for 20 s.
 
 **Tests:** `TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce` (internal/exit), `TestAStandbyThatDiesWhileItIsAwaitedEndsTheWait` (internal/pilot).
 
