@@ -145,6 +145,40 @@ func TestDatagramsWithRepairDoNotWaitOutAnOutageInATCPQueue(t *testing.T) {
 	}
 }
 
+// Repair that is due as the last path is benched would rebuild its datagrams whenever it left.
+func TestRepairOfDatagramsDoesNotWaitOutAnOutage(t *testing.T) {
+	for _, kind := range []session.PathKind{session.Unordered, session.Ordered} {
+		for seed := range uint64(20) {
+			w := world(t, "lossy,loss=15%", seed)
+			p := w.ConnectBy(kind, 4)
+			var oldest time.Duration
+			arrived := 0
+			p.Exit.OnEvent = func(e session.Event) {
+				if e.Kind == session.Datagram {
+					arrived++
+					oldest = max(oldest, w.Now-time.Duration(binary.BigEndian.Uint64(e.Data)))
+				}
+			}
+			talk := func(d time.Duration) {
+				for end := w.Now + d; w.Now < end; w.Run(10 * time.Millisecond) {
+					_ = p.Client.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint64(nil, uint64(w.Now)), make([]byte, 400)...))
+					p.Client.Flush()
+				}
+			}
+			talk(3 * time.Second)
+			fault(t, w, "blackout for=20s")
+			talk(3 * time.Second)
+			w.Run(17 * time.Second)
+			p.Dial()
+			w.Run(3 * time.Second)
+			arrived = 0
+			if talk(2 * time.Second); oldest > 4*time.Second || arrived < 100 {
+				t.Errorf("kind %d, seed %d: one came after %v, and in the end %d of 200", kind, seed, oldest, arrived)
+			}
+		}
+	}
+}
+
 func TestDatagramsKeepTheirOrderWhereJitterExceedsTheRoundTrip(t *testing.T) {
 	w := world(t, "open,rtt=200us", 1)
 	p := w.Connect(4)

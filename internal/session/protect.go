@@ -221,6 +221,17 @@ func (b *block) symbolSize(kind work, next *Stream) int {
 	return max((backlog+parts-1)/parts+header, b.encoder.Size())
 }
 
+// dropStaleRepair gives up on blocks of datagrams whose time is over. Their repair
+// would rebuild them at the peer, however long it had waited for a path.
+func (s *Session) dropStaleRepair() {
+	live := func(c content) bool { return c.datagram != nil && s.now < c.datagram.deadline }
+	for i := len(s.blocks.repairing) - 1; i >= 0; i-- {
+		if b := s.blocks.repairing[i]; b.lane == datagramLane && !slices.ContainsFunc(b.content, live) {
+			s.giveUp(b)
+		}
+	}
+}
+
 // closeBlocks closes the open blocks that are full or whose flight has ended.
 // next is the stream whose turn it is.
 func (s *Session) closeBlocks(usable []*path, next *Stream) {

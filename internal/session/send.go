@@ -252,6 +252,7 @@ func (s *Session) addFiller(d *draft) {
 
 func (s *Session) nextWork(usable []*path, next *Stream) work {
 	s.dropStaleDatagrams()
+	s.dropStaleRepair()
 	datagrams := s.datagrams.len() > 0 && !s.yielding()
 	signals := pending(&s.signals.urgent) || s.canOpen() && !s.overdue(usable[0])
 	switch {
