@@ -15,10 +15,25 @@
 
 **Options that lost.** Stopping the old relay's process would make a late address wait for a restart, and a mistyped one for a new file.
 An exit that only dropped its links would still overwrite its new machine's record of ports.
-An exit cannot drain at its old address, since relays and standbys follow the record at once. Its sessions fail over, and their streams are reset with exact offsets
-(`exit-moved-under-stream`); after `node drain --wait` none is. For `node set` to drain by itself would delay the repair of an exit whose address has gone, and leave it drained if the command were killed.
 
 **Cost.** A relay's trunks come one call later. Users who were offline cannot learn a relay's new address at its old machine. An exit
 behind NAT whose public address changes needs its new file at once.
 
 **Tests.** `internal/relay/follow_linux_test.go`, `internal/exit/record_test.go`, `TestTheMachineInARelaysRecordKeepsItsTrunk`.
+
+## A new address reset an exit's streams
+
+**Found by** a later tester of the operator's tools, a model: `exit-moved-under-stream`. `node set --addr` on a busy exit reset its open streams, unless `node drain --wait` came first.
+
+**Cause.** Relays and standbys follow an exit's record at once, so it cannot drain once that has another address.
+
+**Fix.** `node set` drains it first, if it answers and another exit is in service. It checks the change, signs a drain, waits until the exit is empty or its drain time is over, and
+then signs the move. The folder notes that the drain is for a move, so the next `node set` ends it if the command was killed. Ctrl-C ends it at once.
+
+**Options that lost.** Relays and standbys that keep to the old address while it answers would give one id two live machines, which is the fault above. Signing the move first and holding it
+back would let any other command publish it.
+
+**Cost.** The command takes as long as the longest stream, and the drain time at most; 3 s more if an exit is silent. A stream that outlasts that time is reset, as after SIGTERM.
+`--offline` asks no exit, so it drains none.
+
+**Tests.** `cmd/larchway/node_set_test.go`. On real processes, `exit-moved-under-download` had no reset.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -33,13 +34,14 @@ var operatorCommands = map[string]func() *cobra.Command{
 type desk struct {
 	*testing.T
 	prefix string
-	said   string // by the last command, on standard error
+	said   string          // by the last command, on standard error
+	ctx    context.Context // of the commands
 }
 
 func newDesk(t *testing.T) *desk {
 	t.Chdir(t.TempDir())
 	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
-	d := &desk{T: t, prefix: lease.For(t).Prefix()}
+	d := &desk{T: t, prefix: lease.For(t).Prefix(), ctx: context.Background()}
 	probe, err := net.Listen("tcp", d.prefix+"1:0")
 	if err != nil {
 		t.Skipf("this system has only one loopback address: %v", err)
@@ -60,9 +62,13 @@ func newLiveDesk(t *testing.T) (*desk, *gossip.Member) {
 func (d *desk) startExit(name string) *gossip.Member { return d.startExitFrom(d.file(name + ".toml")) }
 
 func (d *desk) startExitFrom(node *nodefile.Node) *gossip.Member {
+	return d.startLoadedExit(node, func() directory.Load { return directory.Load{} })
+}
+
+func (d *desk) startLoadedExit(node *nodefile.Node, load func() directory.Load) *gossip.Member {
 	m := testkit.Must(gossip.Start(gossip.Config{
 		Node: node, StateDir: d.TempDir(), Log: slog.New(slog.DiscardHandler),
-		Load: func() directory.Load { return directory.Load{} },
+		Load: load,
 	}))
 	d.Cleanup(func() { m.Close() })
 	return m
@@ -86,7 +92,7 @@ func (d *desk) execute(line string, out, said io.Writer) error {
 	cmd.SetOut(out)
 	cmd.SetErr(said)
 	cmd.SetArgs(append([]string{"net"}, words[2:]...))
-	return cmd.Execute()
+	return cmd.ExecuteContext(d.ctx)
 }
 
 func (d *desk) try(line string) (string, error) {

@@ -59,7 +59,7 @@ it after --offline, after they could reach no exit, after every exit has lost it
 disk, and after restoring the folder from a backup.`,
 		Example: "  larchway fleet sync mynet",
 	}, func(cmd *cobra.Command) error {
-		return changeAndPublish(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		return changeAndPublish(cmd, askNothing, func(cmd *cobra.Command, a *authority.Authority) error {
 			warnOfLostMirrors(cmd, a)
 			return nil
 		})

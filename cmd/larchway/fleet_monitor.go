@@ -35,7 +35,7 @@ every node's address. Nodes that are added later appear under their numbers, and
 		if *out != "" {
 			return inFolder(cmd, func(cmd *cobra.Command, a *authority.Authority) error { return writeMonitor(cmd, a, *out) })
 		}
-		return changeAndPublish(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		return changeAndPublish(cmd, askNothing, func(cmd *cobra.Command, a *authority.Authority) error {
 			if issued, err := a.Monitors(); err != nil {
 				return err
 			} else if !*unlisted && !slices.Contains(issued, *revoke) {

@@ -100,14 +100,19 @@ func withAuthority(cmd *cobra.Command, work folderWork) *cobra.Command {
 	return onFolder(cmd, func(cmd *cobra.Command) error { return inFolder(cmd, work) })
 }
 
+// An errand is what a command has to do with the exits between catching up and its work.
+type errand = func(*cobra.Command, contact) error
+
+func askNothing(*cobra.Command, contact) error { return nil }
+
 // upToDate completes a command that brings the folder up to date before it works there,
 // and tells the exits of what it signs. What it makes is of use even if none answers.
 func upToDate(cmd *cobra.Command, work folderWork) *cobra.Command {
-	return upToDateAfter(cmd, func(*cobra.Command, contact) error { return nil }, work)
+	return upToDateAfter(cmd, askNothing, work)
 }
 
 // upToDateAfter is upToDate for a command that has more to ask the exits, which it does with the folder closed.
-func upToDateAfter(cmd *cobra.Command, ask func(*cobra.Command, contact) error, work folderWork) *cobra.Command {
+func upToDateAfter(cmd *cobra.Command, ask errand, work folderWork) *cobra.Command {
 	offline := cmd.Flags().Bool("offline", false, "take the folder to be up to date: neither ask the exits nor tell them anything")
 	return onFolder(cmd, func(cmd *cobra.Command) error {
 		if *offline {
@@ -140,17 +145,25 @@ func upToDateAfter(cmd *cobra.Command, ask func(*cobra.Command, contact) error, 
 // publishing completes a command that brings the folder up to date, changes it, and
 // succeeds only once an exit has stored the change.
 func publishing(cmd *cobra.Command, change folderWork) *cobra.Command {
+	return publishingAfter(cmd, askNothing, change)
+}
+
+// publishingAfter is to publishing what upToDateAfter is to upToDate.
+func publishingAfter(cmd *cobra.Command, ask errand, change folderWork) *cobra.Command {
 	offline := cmd.Flags().Bool("offline", false, `change only the folder; "larchway fleet sync" tells the exits later`)
 	return onFolder(cmd, func(cmd *cobra.Command) error {
 		if *offline {
 			return inFolder(cmd, change)
 		}
-		return changeAndPublish(cmd, change)
+		return changeAndPublish(cmd, ask, change)
 	})
 }
 
-func changeAndPublish(cmd *cobra.Command, change folderWork) error {
+func changeAndPublish(cmd *cobra.Command, ask errand, change folderWork) error {
 	contact, err := catchUp(cmd)
+	if err == nil {
+		err = ask(cmd, contact)
+	}
 	if err == nil {
 		err = inFolder(cmd, change)
 	}

@@ -65,6 +65,8 @@ type Node struct {
 	// Unsure says that another copy of the folder has signed the node since the
 	// settings and spares here were noted. No record carries those.
 	Unsure bool `json:",omitempty"`
+	// Vacating says that the exit drains only so that it can be given another address.
+	Vacating bool `json:",omitempty"`
 
 	keepName bool // Record's server name is a generated one
 }
@@ -153,6 +155,24 @@ func (a *Authority) AddNode(spec NodeSpec, out string) (*nodefile.Node, error) {
 // ChangeNode signs the node again as edit leaves it, and writes its file to out
 // if that is not empty. Its id, role and keys stay as they are.
 func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.State) error) (*nodefile.Node, error) {
+	n, err := a.changed(name, edit)
+	if err != nil {
+		return nil, err
+	}
+	return a.put(n, out)
+}
+
+// TryChange returns what ChangeNode would, and stores nothing.
+func (a *Authority) TryChange(name, out string, edit func(*NodeSpec, *fleet.State) error) (*nodefile.Node, error) {
+	n, err := a.changed(name, edit)
+	if err != nil {
+		return nil, err
+	}
+	return a.prepare(n, out)
+}
+
+// changed returns a node's next entry, unsigned.
+func (a *Authority) changed(name string, edit func(*NodeSpec, *fleet.State) error) (*Node, error) {
 	old, err := a.Node(name)
 	if err != nil {
 		return nil, err
@@ -161,6 +181,9 @@ func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.Sta
 		return nil, fmt.Errorf("%s was added from another copy of this folder, which has its keys: copy its file from its server, and give that as --out", name)
 	}
 	n := old.clone()
+	if old.Vacating {
+		n.State = fleet.Active
+	}
 	if err := edit(&n.NodeSpec, &n.State); err != nil {
 		return nil, err
 	}
@@ -168,12 +191,32 @@ func (a *Authority) ChangeNode(name, out string, edit func(*NodeSpec, *fleet.Sta
 		n.Settings.Follow(old.Addr, n.Addr)
 	}
 	n.Role, n.keepName, n.Learned, n.Unsure = old.Role, old.ServerName == "", false, false
-	return a.put(n, out)
+	return n, nil
 }
 
 // SetState signs a node's record again in another state. It needs neither the node's
 // keys nor its settings, so it serves for every node that the folder has heard of.
 func (a *Authority) SetState(name string, state fleet.State) error {
+	return a.setState(name, state, false)
+}
+
+// Vacate has an active exit drain until its next ChangeNode.
+func (a *Authority) Vacate(name string) error {
+	if n, err := a.Node(name); err != nil || n.State != fleet.Active {
+		return err
+	}
+	return a.setState(name, fleet.Draining, true)
+}
+
+// Reoccupy undoes Vacate.
+func (a *Authority) Reoccupy(name string) error {
+	if n, err := a.Node(name); err != nil || !n.Vacating {
+		return err
+	}
+	return a.SetState(name, fleet.Active)
+}
+
+func (a *Authority) setState(name string, state fleet.State, vacating bool) error {
 	old, err := a.Node(name)
 	switch {
 	case err != nil:
@@ -188,13 +231,13 @@ func (a *Authority) SetState(name string, state fleet.State) error {
 		return err
 	}
 	n := old.at(record)
-	n.Learned, n.Given = false, []string{givenState}
+	n.Learned, n.Given, n.Vacating = false, []string{givenState}, vacating
 	return a.commit(n)
 }
 
 func (n *Node) clone() *Node {
 	c := *n
-	c.Settings, c.Given = new(*n.Settings), nil
+	c.Settings, c.Given, c.Vacating = new(*n.Settings), nil, false
 	return &c
 }
 
@@ -221,6 +264,18 @@ func (a *Authority) commit(nodes ...*Node) error {
 
 // put checks and signs n, and then commits it.
 func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
+	file, err := a.prepare(n, out)
+	if err != nil {
+		return nil, err
+	}
+	if out == "" {
+		return file, a.commit(n)
+	}
+	return file, statefile.WriteWith(out, file.Marshal(), func() error { return a.commit(n) })
+}
+
+// prepare checks and signs n, and returns the file that may then be written to out.
+func (a *Authority) prepare(n *Node, out string) (*nodefile.Node, error) {
 	if err := a.checkNode(n); err != nil {
 		return nil, err
 	}
@@ -239,16 +294,10 @@ func (a *Authority) put(n *Node, out string) (*nodefile.Node, error) {
 	}
 	n.Signed, n.NewSecret, n.keepName = n.Record.Signed, false, false
 	file, err := a.file(n, credentials)
-	if err != nil {
-		return nil, err
+	if err == nil && out != "" {
+		err = a.checkReplaceable(out, n)
 	}
-	if out == "" {
-		return file, a.commit(n)
-	}
-	if err := a.checkReplaceable(out, n); err != nil {
-		return nil, err
-	}
-	return file, statefile.WriteWith(out, file.Marshal(), func() error { return a.commit(n) })
+	return file, err
 }
 
 func (a *Authority) checkNode(n *Node) error {

@@ -9,6 +9,12 @@ import (
 	"larchway.example/larchway/internal/base/ctxtime"
 )
 
+// CanDrain reports whether an exit answers, and another would take its sessions.
+func (s Survey) CanDrain(name string) bool {
+	return slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name == name && e.Health != HealthDown }) &&
+		slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.Health != HealthDown && !e.Load.Draining })
+}
+
 // AwaitDrained returns once an exit says that it is draining and has no session.
 // It tells progress of each new count.
 func (o *Operator) AwaitDrained(ctx context.Context, name string, progress func(sessions int)) error {

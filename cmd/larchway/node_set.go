@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"larchway.example/larchway/internal/carrier"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/kit"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// A nodeSet holds the flags of "node set" that are no part of a node.
+type nodeSet struct {
+	name, out    string
+	keepSettings bool
+}
+
+func nodeSetCommand() *cobra.Command {
+	var s nodeSet
+	cmd := &cobra.Command{
+		Use:   "set NET --name NAME",
+		Short: "Change a node's address, zone, pool or disguise, and write its file again",
+		Long: `Change a node, write its file again, and tell the running exits, which tell the
+clients. The node keeps its id and keys. Edits in the file at --out are kept.
+
+A running relay takes up a new secret, name or address of its own machine at once,
+and a change of zone, pool or fingerprint needs nothing of the node. For anything
+else, and whenever a relay has spares or a hook, copy the new file to the node and
+restart it. --spare and --move-within replace the lists that it had.
+
+An exit that is given another address stops when it hears of it. So one that
+answers is drained first, and its open streams have its drain time to finish, as
+after SIGTERM. For longer, run "larchway node drain --wait" first. --offline does
+not drain it.`,
+		Example: `  larchway node set mynet --name r1 --addr 192.0.2.77:443
+  larchway node set mynet --name r1 --server-name cdn.example.org --fingerprint firefox
+  larchway node set mynet --name r1 --new-secret
+  larchway node set mynet --name e1 --zone fra`,
+	}
+	cmd.Flags().StringVar(&s.name, "name", "", "the node to change")
+	cmd.Flags().StringVar(&s.out, "out", "", "where to write the node's `file` (default NAME.toml)")
+	cmd.Flags().Bool("new-secret", false, "relay: change its secret, and its generated name and certificate; only accounts in service learn them")
+	cmd.Flags().BoolVar(&s.keepSettings, "keep-settings", false,
+		"after a restore from a backup: use the settings in the folder or at --out, though the node's own may be later")
+	addNodeFlags(cmd.Flags())
+	requireFlags(cmd, "name")
+	return publishingAfter(cmd, s.vacate, s.change)
+}
+
+// A nodePlan is a node as the folder has it, its settings with the edits in its file, and the flags for both.
+type nodePlan struct {
+	node     *authority.Node
+	settings *nodefile.Settings
+	flags    *pflag.FlagSet
+}
+
+func (s *nodeSet) plan(flags *pflag.FlagSet, a *authority.Authority) (*nodePlan, error) {
+	s.out = cmp.Or(s.out, s.name+".toml")
+	if err := a.Recover(s.out); err != nil {
+		return nil, err
+	}
+	node, err := a.Node(s.name)
+	if err != nil {
+		return nil, err
+	}
+	if node.Unsure && node.Seed != nil && !s.keepSettings {
+		return nil, fmt.Errorf("another copy of this folder has signed %s since, and may have changed its settings: "+
+			"copy its file from its server to %s, or add --keep-settings to use the latest that the folder and that file have", s.name, s.out)
+	}
+	settings, err := a.EditedSettings(node, s.out, flags.Changed)
+	return &nodePlan{node, settings, flags}, err
+}
+
+func (p *nodePlan) edit(spec *authority.NodeSpec, _ *fleet.State) error {
+	spec.Settings = new(*p.settings)
+	p.flags.Visit(func(f *pflag.Flag) { spec.Given = append(spec.Given, f.Name) })
+	if err := applyNodeFlags(p.flags, spec); err != nil {
+		return err
+	}
+	if was, now := p.node.Settings, spec.Settings; spec.Pin != (carrier.Pin{}) && !p.flags.Changed("pin-cert") &&
+		(now.CertFile != was.CertFile || now.ACME != was.ACME || now.BehindProxy != was.BehindProxy) {
+		return fmt.Errorf("clients pin the certificate of %s, and would refuse another: give --pin-cert with the new one, or --pin-cert '' for none", p.node.Name)
+	}
+	return nil
+}
+
+func (p *nodePlan) movesExit(to *nodefile.Node) bool {
+	return p.node.Role == fleet.RoleExit && to.Addr() != p.node.Addr
+}
+
+func (s *nodeSet) change(cmd *cobra.Command, a *authority.Authority) error {
+	p, err := s.plan(cmd.Flags(), a)
+	if err != nil {
+		return err
+	}
+	file, err := a.ChangeNode(s.name, s.out, p.edit)
+	if err != nil {
+		return err
+	}
+	w := cmd.ErrOrStderr()
+	fmt.Fprintf(w, "Wrote %s.\n", s.out)
+	if file.Listen != p.settings.Listen && !cmd.Flags().Changed("listen") {
+		fmt.Fprintf(w, "%s now listens on %s. If a forwarded port leads to %s, give that as --listen.\n", s.name, file.Listen, p.settings.Listen)
+	}
+	if len(file.Delegations) > 0 {
+		fmt.Fprintf(w, "%s cannot move by itself until it is restarted with that file.\n", s.name)
+	} else if p.movesExit(file) {
+		fmt.Fprintf(w, "%s stops at its old address as soon as it hears of this. Start it with that file.\n", s.name)
+	} else if setsFileOnly(cmd.Flags(), p.node.Role) {
+		fmt.Fprintf(w, "Copy it to %s and restart the node, which reads its settings from there.\n", s.name)
+	}
+	if slices.ContainsFunc([]string{"addr", "machine", "listen", "spare", "move-within", "behind-proxy"}, cmd.Flags().Changed) {
+		fmt.Fprintf(w, "Exits with firewall rules from \"larchway node bulk\" drop what comes from a new address, until you run that and %s again.\n", kit.Script)
+	}
+	return nil
+}
+
+// setsFileOnly reports whether a flag changes a setting that no record carries to the node.
+func setsFileOnly(flags *pflag.FlagSet, role fleet.Role) (found bool) {
+	settingFlags(role).VisitAll(func(f *pflag.Flag) { found = found || flags.Changed(f.Name) })
+	return found
+}
+
+// vacate drains an exit that the change would move. Relays and standbys follow its record
+// at once, so it could not finish its streams afterwards.
+func (s *nodeSet) vacate(cmd *cobra.Command, c contact) error {
+	if !c.answered || !cmd.Flags().Changed("addr") {
+		return nil
+	}
+	var moves bool
+	var drainTime time.Duration
+	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error {
+		p, err := s.plan(cmd.Flags(), a)
+		if err != nil {
+			return err
+		}
+		file, err := a.TryChange(s.name, s.out, p.edit)
+		moves, drainTime = err == nil && p.movesExit(file), p.settings.DrainTime
+		return err
+	})
+	if err != nil || !moves {
+		return err
+	}
+	o, err := readFolder(cmd)
+	if err != nil {
+		return err
+	}
+	if o.Survey(cmd.Context()).CanDrain(s.name) {
+		return s.drain(cmd, drainTime)
+	}
+	return cmd.Context().Err()
+}
+
+// drain returns when the exit is empty, silent or out of time. If it fails, the exit is put back as it was.
+func (s *nodeSet) drain(cmd *cobra.Command, limit time.Duration) error {
+	ctx, w := cmd.Context(), cmd.ErrOrStderr()
+	fmt.Fprintf(w, "Draining %s at its old address, for %v at most.\n", s.name, limit)
+	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Vacate(s.name) })
+	if err != nil {
+		return err
+	}
+	if err = publish(cmd); err == nil {
+		wait, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		unfinished := awaitDrained(wait, cmd)
+		if err = ctx.Err(); err == nil && unfinished != nil {
+			fmt.Fprintf(w, "Moving it all the same, which resets the streams that are still open: %v\n", unfinished)
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	cmd.SetContext(context.WithoutCancel(ctx))
+	undone := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Reoccupy(s.name) })
+	return errors.Join(fmt.Errorf("%s has not been changed: %w", s.name, err), undone, publish(cmd))
+}
