@@ -209,6 +209,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An exit that restarted undid the counts that others had kept](counts-given-back.md)
 - [A client with 32 sessions could not fail over](a-client-with-32-sessions.md)
 - [A failover that dials, when most relays are cut off from an exit](most-relays-cut-off.md)
+- [A busy exit had no UDP after a restart or an upgrade](a-busy-exits-ports.md)
 
 ### Upgrades and relays
 

@@ -47,7 +47,7 @@ A restart lost the five minutes' rest as well, for ports that were idle by then.
 
 **Fix.** A port that has forgotten any peer is *forgetful*, and a flow there hears only those that it has sent to, as behind a Linux router. It still keeps one port for all its peers.
 A filter would fill up here too, so those are listed exactly (`addressees.go`). The record of ports now says which idle ones were never used, and which still rest. The first are not forgetful
-after a restart, and the others rest from everybody. An older process takes borrowed ports for forgetful, and is lent none that rests.
+after a restart. An older process takes borrowed ports for forgetful.
 
 | Option | Against |
 |---|---|
@@ -56,8 +56,7 @@ after a restart, and the others rest from everybody. An older process takes borr
 | Every flow hears only those that it has sent to | It takes from a small network what is safe there for months. |
 
 **Cost.** On a forgetful port a peer cannot speak first, so TFTP fails, and a call to somebody behind a symmetric NAT needs its own relay. That is every port of an exit that has run an earlier release,
-and in time every port of a busy one. A flow there may forget a peer after 4,096 others, and one with over 128 is charged for a second socket. An exit with over some 40 new flows a second
-can run short of ports in the five minutes after a restart or an upgrade; that is reckoned, not measured.
+and in time every port of a busy one. A flow there may forget a peer after 4,096 others, and one with over 128 is charged for a second socket.
 
 **What is left.** The case above that cannot be fixed. And an exit that joins the address of one that is running takes some of its ports for unused.
 
@@ -68,7 +67,7 @@ can run short of ports in the five minutes after a restart or an upgrade; that i
 An independent tester of the operator's tools, a model, saw UDP fail with every exit's state folder read-only (`damaged-disks`). That refusal is meant, but only the log told of it, until some other write failed.
 `/healthz` and `fleet status` now show it as a disk fault. `TestAnExitThatCanRecordNoUDPPortsSaysSo` (internal/exit) shows it.
 
-## Two costs of forgetful ports that stay
+## Two costs of forgetful ports
 
 A reviewer of that fix, a model, tried both on real processes.
 
@@ -81,9 +80,4 @@ A reviewer of that fix, a model, tried both on real processes.
 
 `TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease` is expected to fail.
 
-**A busy exit has no port after a restart or an upgrade** (`busy-exit-no-udp-after-restart`). Every port that had a peer in the last five minutes rests from everybody for five more, resolvers apart.
-At 125 new flows a second, the reviewer had none answered for 300 s.
-To skip the rest would give one user's datagrams to another. An upgrade could hand over the filters, but that needs a hash that two processes can share, and has not been tried. It would not help a restart.
-A record that says how long each port has rested, in steps of 30 s, should shorten the stop. It passed a unit test, but in one real run, with ports that went round in 220 s,
-no flow was answered in the 130 s that were watched, so it was left out.
-`TestABusyExitStillHasPortsAfterARestart` is expected to fail.
+**A busy exit had no port after a restart or an upgrade.** That has [its own entry](a-busy-exits-ports.md).

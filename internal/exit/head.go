@@ -199,7 +199,9 @@ func (o *older) hear(r olderReport) {
 	t.mu.Unlock()
 	x.memory.share(t.total().Memory)
 	if r.WantsPorts {
-		o.link.SendJSON(kindLoan, x.egress.LendPorts())
+		loan, rests := x.egress.LendPorts(r.TakesRests)
+		o.link.SendJSON(kindRests, rests)
+		o.link.SendJSON(kindLoan, loan)
 	}
 	o.link.SendJSON(kindDigests, x.fleet.Digests())
 	o.tell()

@@ -116,7 +116,7 @@ func (x *Exit) reportToHead() {
 	}
 	head.Send(kindPorts, x.egress.Unsettled())
 	head.SendJSON(kindDigests, x.fleet.Digests())
-	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted(), x.egress.WantsPorts(), x.heldSeats()})
+	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted(), x.egress.WantsPorts(), true, x.heldSeats()})
 }
 
 // finish moves an older process's clients on, and closes it when the last has gone.
@@ -185,6 +185,8 @@ func (x fromHead) handle(kind upgrade.Kind, body []byte) error {
 		return eachPacket(body, func(p trunk.Packet) { x.onBulletin(p.Route.Relay, p.Data) })
 	case kindPeer:
 		return parsePeerFrame(body, x.fromPeerThroughHead)
+	case kindRests:
+		return upgrade.Decode(body, x.egress.RestPorts)
 	case kindLoan:
 		return upgrade.Decode(body, x.egress.BorrowPorts)
 	case kindNews:

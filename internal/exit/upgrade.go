@@ -50,6 +50,7 @@ const (
 	kindLoan                                 // from the head, only if asked: UDP ports
 	kindUsage                                // to a successor, after the estate: usage.Tables that the disk lacks
 	kindLast                                 // to the head, after its bequest: the id of a copy that may be the last
+	kindRests                                // from the head, before a loan: its egress.Rests
 )
 
 // tellEvery is how often the processes compare records, memory and accounts' use.
@@ -73,6 +74,7 @@ type olderReport struct {
 	Bits       int64        `json:"bits_per_second"`
 	Usage      usage.Packed `json:"usage"` // since the last
 	WantsPorts bool         `json:"wants_ports"`
+	TakesRests bool         `json:"takes_rests"` // earlier releases do not
 	// Seats is how many sessions count against the limit of each account that names one.
 	Seats map[fleet.AccountID]int `json:"seats"`
 }

@@ -3,8 +3,10 @@ package egress
 import (
 	"bytes"
 	"encoding/binary"
+	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,16 +83,90 @@ func TestARestartKeepsWhichPortsAreUnusedAndWhichRest(t *testing.T) {
 	}
 }
 
-func TestABusyExitStillHasPortsAfterARestart(t *testing.T) {
-	testkit.KnownIssue(t, "an exit that has used all its UDP ports within five minutes has none but for DNS for five minutes after a restart or an upgrade")
-	e, server := narrow(200, filepath.Join(t.TempDir(), "ports")), listenUDP(t)
-	pass, crash := stopClock(e), keep(t, e, new(keeper))
-	for account := range fleet.AccountID(200) {
-		place(t, e, account, server).Close()
+// useAllPorts has each port used once, for the servers in turn, and returns which server each had.
+func useAllPorts(t *testing.T, e *Egress, servers ...*net.UDPConn) map[netip.AddrPort]*net.UDPConn {
+	pass, had := stopClock(e), map[netip.AddrPort]*net.UDPConn{}
+	for i := range 200 {
+		c := place(t, e, fleet.AccountID(i), servers[i%len(servers)])
+		had[c.port] = servers[i%len(servers)]
+		c.Close()
 	}
 	pass(quietFor)
-	if !place(t, rerun(t, e, crash), 1, listenUDP(t)).port.IsValid() {
-		t.Error("no port for a flow to a server that is new to them all")
+	return had
+}
+
+// serversOfAllClasses returns one of each.
+func serversOfAllClasses(t *testing.T) (servers []*net.UDPConn) {
+	for seen := classes(0); seen != allClasses; {
+		if s := listenUDP(t); seen&classOf(udpAddr(s)) == 0 {
+			servers, seen = append(servers, s), seen|classOf(udpAddr(s))
+		}
+	}
+	return servers
+}
+
+func TestABusyExitStillHasPortsAfterARestartOrAnUpgrade(t *testing.T) {
+	for _, who := range []string{"the next run", "an older process"} {
+		t.Run(who, func(t *testing.T) {
+			e, servers := narrow(200, filepath.Join(t.TempDir(), "ports")), serversOfAllClasses(t)
+			crash := keep(t, e, new(keeper))
+			had := useAllPorts(t, e, servers...)
+			e = rerun(t, e, crash)
+			if head := e; who == "an older process" {
+				e = narrow(200, "")
+				t.Cleanup(e.Close)
+				e.Yield()
+				for range 4 {
+					awaitPorts(t, head)
+					loan, rests := head.LendPorts(true)
+					e.RestPorts(rests)
+					e.BorrowPorts(loan)
+				}
+			}
+			for i, server := range slices.Concat(servers, serversOfAllClasses(t), servers) {
+				if port := place(t, e, fleet.AccountID(i), server).port; !port.IsValid() {
+					t.Fatalf("flow %d got no port", i)
+				} else if had[port] == server {
+					t.Fatalf("flow %d got a port that its peer may still send to", i)
+				}
+			}
+		})
+	}
+}
+
+func TestAnEarlierReleaseIsLentNoPortThatRests(t *testing.T) {
+	e := narrow(200, filepath.Join(t.TempDir(), "ports"))
+	crash := keep(t, e, new(keeper))
+	had := useAllPorts(t, e, listenUDP(t))
+	loan, _ := rerun(t, e, crash).LendPorts(false)
+	for port := range had {
+		if slices.Contains(loan, port.Port()) {
+			t.Errorf("%v was lent", port)
+		}
+	}
+}
+
+func TestPortsThatRestFromEverybodyHoldUpNoOthers(t *testing.T) {
+	e, rests := narrow(400, ""), Rests{}
+	for _, p := range e.ports.queue.idle[:300] {
+		rests[p] = allClasses
+	}
+	e.RestPorts(rests)
+	if !place(t, start(t, e, new(keeper)), 1, listenUDP(t)).port.IsValid() {
+		t.Error("no port, though a quarter are new")
+	}
+}
+
+func TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart(t *testing.T) {
+	testkit.KnownIssue(t, "if one server has had all of an exit's UDP ports within five minutes, an eighth of all servers get none for five minutes after a restart or an upgrade")
+	e := narrow(200, filepath.Join(t.TempDir(), "ports"))
+	crash := keep(t, e, new(keeper))
+	useAllPorts(t, e, listenUDP(t))
+	e = rerun(t, e, crash)
+	for _, server := range serversOfAllClasses(t) {
+		if !place(t, e, 1, server).port.IsValid() {
+			t.Error("no port for a flow to a server that is new to them all")
+		}
 	}
 }
 
@@ -112,7 +188,8 @@ func TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease(t *testing.T) {
 
 func TestAFlowOnAForgetfulPortHearsThousandsOfItsPeersAndNoOther(t *testing.T) {
 	e, server := start(t, narrow(200, ""), new(keeper)), listenUDP(t)
-	e.BorrowPorts(e.LendPorts()[:1])
+	loan, _ := e.LendPorts(true)
+	e.BorrowPorts(loan[:1])
 	dealing(e, somePeer(e.ports.queue.reserved[len(e.ports.queue.reserved)-1]))
 	c := place(t, e, 1, server)
 	peer := func(i int) netip.AddrPort {

@@ -49,20 +49,32 @@ func (e *Egress) WantsPorts() bool {
 	return len(q.reserved) < min(q.fullBlock()/4, maxLoan)
 }
 
-// LendPorts gives up some reserved ports, for an older process to borrow.
-func (e *Egress) LendPorts() []uint16 {
+// LendPorts gives up some reserved ports, for an older process to borrow once it has been
+// told their rests. One that cannot be told gets no port that rests.
+func (e *Egress) LendPorts(withRests bool) (loan []uint16, rests Rests) {
 	ps := e.ports
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	defer ps.topUpLocked()
-	q := &ps.queue
-	loan, now := slices.Clone(q.reserved[:min(len(q.reserved)/2, maxLoan)]), ps.now()
-	if i := slices.IndexFunc(loan, func(p uint16) bool { return ps.past[p].rests(now) }); i >= 0 {
-		loan = loan[:i] // the borrower would not know from whom
+	q, now, rests := &ps.queue, ps.now(), Rests{}
+	for _, p := range q.reserved[:min(len(q.reserved)/2, maxLoan)] {
+		if from := ps.past[p].restsFrom(now).classes; from != 0 && !withRests {
+			break
+		} else if from != 0 {
+			rests[p] = from
+		}
+		loan = append(loan, p)
 	}
 	q.give(len(loan))
 	q.suspect = append(q.suspect, loan...)
-	return loan
+	return loan, rests
+}
+
+// RestPorts takes the rests of a loan that is to come.
+func (e *Egress) RestPorts(rests Rests) {
+	e.ports.mu.Lock()
+	defer e.ports.mu.Unlock()
+	e.ports.restLocked(rests)
 }
 
 // BorrowPorts takes the head's loan.

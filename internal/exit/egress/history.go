@@ -48,14 +48,20 @@ func (h history) at(now time.Time) history {
 		}
 	}
 	if !h.unsettled && h.former.crowded() { // it would shut out the flow's own peers
-		h.former, h.forgetful = h.resting[0].peers, true
-		h.former.add(h.resting[1].peers)
+		h.former, h.forgetful = h.restsFrom(now), true
 	}
 	return h
 }
 
-// rests reports whether the port is kept from any peer.
-func (h history) rests(now time.Time) bool { return now.Before(h.resting[0].until) }
+// restsFrom returns the peers from which the port is kept.
+func (h history) restsFrom(now time.Time) (peers peerSet) {
+	for _, r := range h.resting {
+		if now.Before(r.until) {
+			peers.add(r.peers)
+		}
+	}
+	return peers
+}
 
 // allows reports whether a flow could tell a peer's replies from what it sends to an earlier one.
 func (h *history) allows(addr netip.AddrPort, peer peerSet) bool {

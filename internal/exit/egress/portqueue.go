@@ -72,7 +72,17 @@ func (q *portQueue) give(n int) { q.reserved, q.given = q.reserved[n:], min(q.gi
 // short reports whether a reservation is due.
 func (q *portQueue) short() bool { return len(q.reserved) <= q.block()/2 && len(q.idle) > 0 }
 
-func (q *portQueue) beginReserving() {
+// beginReserving leaves the ports that are of little use for last, or they would hold up the others.
+func (q *portQueue) beginReserving(useless func(port uint16) bool) {
+	var first, last []uint16
+	for _, p := range q.idle {
+		if useless(p) {
+			last = append(last, p)
+		} else {
+			first = append(first, p)
+		}
+	}
+	q.idle = append(first, last...)
 	n := min(q.block()-len(q.pending), len(q.idle))
 	q.pending, q.idle = append(q.pending, q.idle[:n]...), q.idle[n:]
 }
@@ -114,8 +124,14 @@ func (q *portQueue) resume(r *portRecord) {
 	}
 	slices.SortStableFunc(q.idle, func(a, b uint16) int { return cmp.Compare(rank[a], rank[b]) })
 	// Were a later record lost with all trace of it, its ports would be these very first.
-	// Those that rest stay behind, or they would hold up the others.
-	rand.Shuffle(min(len(q.idle)/2, max(len(q.idle)-len(r.resting), 0)), func(i, j int) { q.idle[i], q.idle[j] = q.idle[j], q.idle[i] })
+	// Those that rest stay behind.
+	rested := max(len(q.idle)-len(r.resting), 0)
+	shuffle(q.idle[:min(len(q.idle)/2, rested)])
+	shuffle(q.idle[rested:]) // so that no class of peers finds only ports that rest from it
+}
+
+func shuffle(ports []uint16) {
+	rand.Shuffle(len(ports), func(i, j int) { ports[i], ports[j] = ports[j], ports[i] })
 }
 
 // taken returns the ports that this process uses, watches or may yet use.

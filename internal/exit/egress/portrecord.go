@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"regexp"
@@ -31,16 +32,30 @@ const (
 var anyPortFileHeader = regexp.MustCompile(`^larchway ports \d+\n`)
 
 // A portRecord tells the exit's next run which ports were idle, and in which order.
-// Any other may have been in use. It says nothing of who the peers were.
+// Any other may have been in use. It does not say who the peers were.
 type portRecord struct {
 	// serial is the time of its making in Unix nanoseconds, or more than any before it.
 	serial uint64
 	portRange
 	// The idle ports, by whether they have never had a peer, have had one within restFor, or neither.
-	unused, rested, resting []uint16
+	unused, rested []uint16
+	resting        Rests
 }
 
-func (r *portRecord) idle() []uint16 { return slices.Concat(r.unused, r.rested, r.resting) }
+// Rests tells another process from which classes of peers some ports are kept.
+type Rests map[uint16]classes
+
+func (r *portRecord) idle() []uint16 {
+	return slices.AppendSeq(slices.Concat(r.unused, r.rested), maps.Keys(r.resting))
+}
+
+// A record lists the idle ports in groups: unused, rested, and those that rest, by the classes that they allow.
+const (
+	unusedGroup = iota
+	restedGroup
+	restingGroups
+	groupCount = restingGroups + int(allClasses)
+)
 
 func (r *portRecord) used() func(port uint16) bool {
 	var idle portSet
@@ -49,12 +64,20 @@ func (r *portRecord) used() func(port uint16) bool {
 }
 
 // seal returns the serial in the clear and then the rest, which other exits can
-// neither read nor change. A zero comes before each kind of idle port. More make all
+// neither read nor change. A zero comes before each group. More make all
 // of a range's records the same size, so that one can replace another on a full disk.
 func (r *portRecord) seal(key cipher.AEAD) []byte {
 	serial := binary.BigEndian.AppendUint64(nil, r.serial)
-	idle := slices.Concat([]uint16{0}, r.unused, []uint16{0}, r.rested, []uint16{0}, r.resting)
-	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, idle, make([]uint16, max(r.size()-len(idle), 0))))
+	groups := [groupCount][]uint16{unusedGroup: r.unused, restedGroup: r.rested}
+	for p, from := range r.resting {
+		g := &groups[restingGroups+int(^from)]
+		*g = append(*g, p)
+	}
+	var idle []uint16
+	for _, g := range groups {
+		idle = append(append(idle, 0), g...)
+	}
+	plain, _ := binary.Append(nil, binary.BigEndian, slices.Concat([]uint16{r.low, r.high}, idle, make([]uint16, max(r.size()+groupCount-len(idle), 0))))
 	return append(serial, key.Seal(nil, nil, plain, serial)...)
 }
 
@@ -68,13 +91,18 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 		return nil, false
 	}
 	_, _ = binary.Decode(plain, binary.BigEndian, ports) // it has the length
-	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}}
-	kinds := []*[]uint16{&r.rested, &r.unused, &r.rested, &r.resting} // earlier releases begin with no zero
+	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}, resting: Rests{}}
+	group := -1 // earlier releases begin with no zero
 	for _, p := range ports[2:] {
-		if p != 0 {
-			*kinds[0] = append(*kinds[0], p)
-		} else if len(kinds) > 1 {
-			kinds = kinds[1:]
+		switch {
+		case p == 0:
+			group++
+		case group == unusedGroup:
+			r.unused = append(r.unused, p)
+		case group < restingGroups:
+			r.rested = append(r.rested, p)
+		default:
+			r.resting[p] = ^classes(group - restingGroups)
 		}
 	}
 	return r, true
@@ -231,10 +259,14 @@ func (ps *ports) inheritPastLocked(r *portRecord) {
 	for i, b := range unused {
 		ps.forgotten[i] |= ^b
 	}
+	ps.restLocked(r.resting)
+}
+
+func (ps *ports) restLocked(rests Rests) {
 	now := ps.now()
-	for _, p := range r.resting {
+	for p, from := range rests {
 		h := ps.past[p]
-		h.add(now, everyPeer())
+		h.add(now, everyPeer(from))
 		ps.past[p] = h
 	}
 }
@@ -245,13 +277,14 @@ func (ps *ports) beginRecord(now time.Time) *portRecord {
 	q := &ps.queue
 	ps.last = max(ps.last+1, uint64(now.UnixNano()))
 	if q.short() {
-		q.beginReserving()
+		q.beginReserving(func(p uint16) bool { return new(ps.past[p].restsFrom(now)).broad() })
 	}
-	r := &portRecord{serial: ps.last, portRange: q.portRange}
+	r := &portRecord{serial: ps.last, portRange: q.portRange, resting: Rests{}}
 	for _, p := range q.idle {
-		switch h, used := ps.past[p]; {
-		case h.rests(now):
-			r.resting = append(r.resting, p)
+		h, used := ps.past[p]
+		switch from := h.restsFrom(now).classes; {
+		case from != 0:
+			r.resting[p] = from
 		case used || ps.forgotten.has(p) || !ps.ownsLocked(p):
 			r.rested = append(r.rested, p)
 		default:

@@ -304,7 +304,8 @@ func TestAnOlderProcessBorrowsPortsOnceItsOwnAreUsed(t *testing.T) {
 	for i := range uint16(3 * minBlock) {
 		head.Inherit(older.Unsettled())
 		if awaitPorts(t, head); older.WantsPorts() {
-			older.BorrowPorts(head.LendPorts())
+			loan, _ := head.LendPorts(true)
+			older.BorrowPorts(loan)
 		}
 		for _, e := range []*Egress{older, head} {
 			p := openPort(t, e, time.Now(), fleet.AccountID(i), i)

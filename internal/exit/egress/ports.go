@@ -326,7 +326,7 @@ func (ps *ports) watchSuspect(now time.Time) {
 	} else {
 		ps.quota.Charge(0, 1)
 		p := &port{udpSocket: socket, history: history{forgetful: true}, unanswered: unknowable}
-		p.add(now, everyPeer())
+		p.add(now, everyPeer(allClasses))
 		ps.watchLocked(now, p)
 	}
 }

@@ -1,0 +1,24 @@
+# A busy exit had no UDP after a restart or an upgrade
+
+Found by a reviewer of [the fix for forgotten peers](a-peer-that-pauses.md), a model (`busy-exit-no-udp-after-restart`). At 125 new flows a second, none was answered for 300 s, resolvers apart.
+
+**Cause.** The record of ports said that a port rested, but not from whom, so the next process kept it from everybody. A busy exit has used every port within five minutes.
+And a flow looks only at the first 64 reserved ports, so that many which rest from everybody held up all that stood behind them.
+
+**Fix.** Addresses fall into eight classes, by a hash that all processes share. The record, and a loan to an older process, say from which classes each port rests, and it serves the others at once.
+Ports that rest from nearly everybody are reserved last. Zeros, which earlier releases skip, divide the record by classes.
+With the reviewer's script, 6,250 of 6,250 flows were answered after a kill.
+
+| Lost | Why |
+|---|---|
+| Skip the rest | It gives one user's datagrams to another. |
+| Store the filters | A seized disk would tell whether an address had been visited. Three bits do not. |
+| Store how long each port has rested | It only shortens the stop. In a real run it did not even do that, probably because of the second cause. |
+
+**Cost.** For five minutes after a restart or an upgrade, a flow on such a port shows a second port to about one further peer in eight. A record is 514 bytes longer.
+An older process of an earlier release is still lent no port that rests.
+
+**Still open.** If one server has had all the ports within five minutes, the rest of its class waits with it. That server has then reached its own limit.
+`TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart` is expected to fail.
+
+**Tests:** `TestABusyExitStillHasPortsAfterARestartOrAnUpgrade`, `TestPortsThatRestFromEverybodyHoldUpNoOthers`, `TestAnEarlierReleaseIsLentNoPortThatRests`.
