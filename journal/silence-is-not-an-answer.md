@@ -57,7 +57,7 @@ A reviewer of that fix, a model, lost a session twice more while a firewall reje
 To store or hand over what a witness had seen lost: a firewall can come while the witness is down. The cost is that if both exits die, the primary stays away, and every exit
 that saw it die has since restarted or been upgraded, open streams wait out the six minutes.
 
-`TestAnUpgradeBehindAFirewallIsNotTakenForADeath` and `TestAnExitThatWasNeverLinkedIsNotCalledGone` in the mesh, and `TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath`, show it.
+`TestAnUpgradeBehindAFirewallIsNotTakenForADeath` and `TestAnExitThatWasNeverLinkedIsNotCalledGone` in the mesh, and `TestOnlyASessionsOwnExitsTakeAClosedPortAloneForADeath`, show it.
 
 ## Exits that restart and have seen nothing
 
@@ -66,19 +66,23 @@ A reviewer of that fix, a model, tried both sides of its exception.
 **Fixed: a standby that was on its way back** (`restarted-primary-ignores-returning`). It had stopped in order with the last copy. The primary restarted in the gap, had not heard that,
 and called it dead, so the session was lost. A process now takes an exit that it has never been linked to for one that is returning, during its first 20 s.
 The cost falls where both exits have died, no running exit saw it, and only the primary returns. In one run the open stream was reset after 35 s, not 6, and a new one waited 25 s.
-`TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning` shows it. `TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath` now waits out those 20 s.
+`TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning` shows it. `TestOnlyASessionsOwnExitsTakeAClosedPortAloneForADeath` now waits out those 20 s.
 
-**Open: a standby that a firewall rejects for longer** (`restarted-primary-calls-rejected-standby-dead`). The restarted primary calls it dead, and the session is lost where it could have failed over.
-Without the exception, streams that are certainly dead would hang for six minutes whenever the standby has really died. `TestARestartedPrimaryDoesNotCallALiveStandbyGone` is expected to fail.
+**Fixed: a standby that a firewall rejects for longer** (`restarted-primary-calls-rejected-standby-dead`). The restarted primary called it dead, and the session was lost where it could have failed over.
+A rejection and a closed port give a program the same error, but a closed port answers with a TCP reset, and a firewall with ICMP unless it is told otherwise. On Linux an exit now reads the
+socket's queue of errors (`mesh/knock_linux.go`), and believes only a reset. `TestARestartedPrimaryDoesNotCallALiveStandbyGone` shows it behind a real firewall, and needs root.
 
-**Open: only the standby returns** (`only-standby-returns-streams-hang`). Every exit is killed, and all but the primary restart. Open streams wait out the six minutes, where 14d9d8e reset them in 4 s.
-The restarted exits find a closed port and have no copy. They find just the same if the primary lives behind a firewall that rejects, with every stream whole, and the client hears nothing in either case.
-So any rule that ends this wait early also ends that session.
+**Fixed: only the standby returns** (`only-standby-returns-streams-hang`). Every exit was killed, and all but the primary restarted. Open streams waited out the six minutes, where 14d9d8e reset them in 4 s.
+A standby that has no copy now believes its primary's reset too. Had it kept its copy it would have taken over, so the streams are reset in either case. In one run that took 5 s.
+`TestKillBothAndRestartOnlyTheStandby` and `TestARestartedStandbyTakesItsPrimarysClosedPortForADeath` show it.
 
-| Option | Against |
+| Option that lost | Against |
 |---|---|
-| Give the standby the primary's exception | A primary's restart proves that the streams are dead. A standby's does not. |
+| An exit sends datagrams to say that it lives | The firewall that the manual asks for admits only relays to an exit's UDP port. And a rule may reject both ways. |
 | Believe a closed port after some time | The firewall may last for any part of the session's five minutes. |
 | Store a death that was seen | Exits that are killed together see none. |
 
-`TestKillBothAndRestartOnlyTheStandby` is expected to fail.
+**Open: a firewall that forges resets.** Nothing tells it from a closed port, so one of two cases must go wrong.
+
+- If one of a session's exits crashes and restarts while the other is behind such a firewall, the session is lost, as in 14d9d8e (`TestAFirewallThatForgesResetsDoesNotPassForADeath`).
+- A third exit believes no reset, or its mere restart would end sessions whose exits both live. So if both die unseen and both stay away, open streams wait out the six minutes (`TestKillAllAndRestartOnlyAThirdExit`).

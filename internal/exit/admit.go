@@ -43,10 +43,13 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	primary, linked := x.env.Mesh.Neighbour(h.Primary)
 	standby, _ := x.env.Mesh.Neighbour(h.Standby)
 	w.PrimaryGone, w.StandbyGone, w.BothDark = primary.Gone, standby.Gone && !standby.Returning, primary.Dark && standby.Dark
+	if w.Verdict == join.NotHere || w.Verdict == join.Answer && !w.HasCopy {
+		// For one of the session's own exits less than certainty will do. A primary has lost the streams
+		// with its last run. A standby that still had its copy would take over, which resets them too.
+		w.StandbyGone = w.StandbyGone || h.Primary == x.self.ID && standby.Refusing && !standby.Returning
+		w.PrimaryGone = w.PrimaryGone || h.Standby == x.self.ID && primary.Refusing
+	}
 	switch w.Verdict {
-	case join.NotHere:
-		// The streams have died with this exit's last run, so less than certainty will do.
-		w.StandbyGone = w.StandbyGone || standby.Refusing && !standby.Returning && h.Primary == x.self.ID
 	case join.Answer:
 		w.PrimaryAlive, w.Overloaded = linked || h.Primary == x.self.ID, !x.hasCPU()
 		w.PrimaryIsolated = primary.Isolated

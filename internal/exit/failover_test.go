@@ -266,17 +266,34 @@ func TestKillBothWithAHeartbeatUnread(t *testing.T) {
 
 func TestKillBothAndRestartOnlyTheStandby(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "if both of a session's exits die, no running exit saw it, and the primary stays away, open streams hang for up to six minutes")
 	r := startTrial(t, testbed.Sockets, 2, load.Mix{Echoes: 1})
 	primary, standby := r.primary(), r.standby()
 	r.must(standby.Pause())
 	primary.Kill()
 	standby.Kill()
 	r.must(standby.Start())
+	r.isLost()
+}
+
+func TestKillAllAndRestartOnlyAThirdExit(t *testing.T) {
+	testkit.Long(t)
+	testkit.KnownIssue(t, "if both of a session's exits die and stay away, and no running exit saw it, open streams hang for up to six minutes")
+	r := startTrial(t, testbed.Sockets, 3, load.Mix{Echoes: 1})
+	primary, standby := r.primary(), r.standby()
+	third := r.bed.Exits[slices.IndexFunc(r.bed.Exits, func(x *testbed.Node) bool { return x != primary && x != standby })]
+	r.must(standby.Pause())
+	for _, x := range []*testbed.Node{third, primary, standby} {
+		x.Kill()
+	}
+	r.must(third.Start())
+	r.isLost()
+}
+
+func (r *trial) isLost() {
 	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
 	defer cancel()
 	if _, err := r.client.AwaitEvent(ctx, report.SessionLost, 1); err != nil {
-		t.Error("the session was not reported lost:", err)
+		r.Error("the session was not reported lost:", err)
 	}
 }
 

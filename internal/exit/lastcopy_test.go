@@ -113,7 +113,7 @@ func TestAnExitThatStopsWithALastCopyIsNotCalledGoneAtOnce(t *testing.T) {
 }
 
 // restartAlone restarts a session's primary, while shut closes the standby's port. It returns
-// the primary once it has found that port closed, and the client's takeover.
+// the primary once it has tried that port, and the client's takeover.
 func restartAlone(t *testing.T, shut func(standby *Exit)) (*Exit, join.Hello) {
 	r := newRig(t, nil)
 	away := r.exits[1].self.ID
@@ -122,7 +122,7 @@ func restartAlone(t *testing.T, shut func(standby *Exit)) (*Exit, join.Hello) {
 	shut(r.exits[1])
 	x := must(Start(r.exits[0].cfg))
 	t.Cleanup(func() { x.Close() })
-	eventually(t, "an attempt to connect", func() bool { n, _ := x.mesh.Neighbour(away); return n.Refusing })
+	eventually(t, "an attempt to connect", func() bool { n, _ := x.mesh.Neighbour(away); return n.Returning })
 	h.Intent, h.Epoch, h.Primary, h.Standby = join.Takeover, 1, x.self.ID, away
 	return x, h
 }
@@ -135,7 +135,7 @@ func TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning(t *testing.T) {
 	}
 }
 
-func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
+func TestOnlyASessionsOwnExitsTakeAClosedPortAloneForADeath(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	x, h := restartAlone(t, (*Exit).Close)
@@ -144,15 +144,26 @@ func TestOnlyARestartedPrimaryTakesAClosedPortAloneForADeath(t *testing.T) {
 		w, _ := x.judge(&join.Request{Hello: h}, false)
 		return w.StandbyGone
 	})
-	h.Primary, h.Standby = h.Standby, h.Primary
-	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone {
-		t.Errorf("the standby answered %+v of a primary that may be behind a firewall", w)
+	h.Primary = h.Standby
+	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone || w.StandbyGone {
+		t.Errorf("a third exit answered %+v of exits that may be behind a firewall", w)
 	}
 }
 
-func TestARestartedPrimaryDoesNotCallALiveStandbyGone(t *testing.T) {
+func TestARestartedStandbyTakesItsPrimarysClosedPortForADeath(t *testing.T) {
+	t.Parallel()
+	x, h := restartAlone(t, (*Exit).Close)
+	h.Primary, h.Standby = h.Standby, h.Primary
+	for _, h.Intent = range []join.Intent{join.Ask, join.Takeover} {
+		if w, _ := x.judge(&join.Request{Hello: h}, false); !w.PrimaryGone {
+			t.Errorf("it answered %+v, so streams that have died would wait", w)
+		}
+	}
+}
+
+func TestAFirewallThatForgesResetsDoesNotPassForADeath(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "a session is lost, where it could fail over, if its primary restarts while a firewall rejects all that goes to its standby for over 20 s")
+	testkit.KnownIssue(t, "a session is lost if one of its exits crashes and restarts while a firewall answers for the other with TCP resets")
 	t.Parallel()
 	x, h := restartAlone(t, func(standby *Exit) { standby.mesh.Close() })
 	time.Sleep(mesh.ReturnTime + 2*time.Second)

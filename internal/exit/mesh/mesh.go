@@ -87,7 +87,8 @@ type Neighbour struct {
 	// It has died, where one that is only silent may be paused or cut off. A firewall refuses connections
 	// as a closed port does, but leaves a link silent or resets it.
 	Gone bool
-	// Refusing means that its port is closed, and that this process has had no link to tell why.
+	// Refusing means that its port answers with a reset, and that this process has had no link to tell why.
+	// It has died, unless a firewall forges those.
 	Refusing bool
 	// Dark means that its machine answers nothing: it is off, or cut off.
 	Dark bool
@@ -234,13 +235,13 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			case <-l.done:
 			}
 		} else {
-			conn, err := d.DialContext(ctx, "tcp", addr.String())
+			conn, rejected, err := knock(ctx, *d, addr)
 			severed, known := m.severed.Load(exit)
 			refused := errors.Is(err, syscall.ECONNREFUSED)
 			gone := refused && (severed == false || m.sawDeath(exit))
 			due, stopped := m.dueBack.Load(exit)
 			status := Status{Returning: stopped && time.Now().Before(due.(time.Time)) || !known && time.Now().Before(firstDue)}
-			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused && !known, Dark: unanswered(err)}); err == nil {
+			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused && !rejected && !known, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}
