@@ -16,7 +16,7 @@ const holdSlack = 10 * time.Second
 
 // firstPacketWait keeps a session from expiring between its Welcome and the
 // packet that takes it up.
-const firstPacketWait = time.Second
+const firstPacketWait = 3 * time.Second
 
 // judge answers a Hello.
 func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Account) {
