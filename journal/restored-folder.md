@@ -56,8 +56,7 @@ brought the record that it holds. The second node is refused, and `fleet sync` t
 
 **Options that lost.** Random ids for nodes that are added offline would be given to every network that is being set up. A key in a relay's record needs a format that running exits and clients refuse.
 
-**Limits.** An exit remembers relays' keys only while it runs, so one relay still displaces another at an exit that has not heard the first since its start
-(`TestARelayThatNoExitHasHeardKeepsItsID`). A refused relay still gets trunks under the id until it is stopped. Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
+**Limits.** A refused relay still gets trunks under the id until it is stopped. Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
 
 **Tests.** `TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody`, `TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine`.
 
@@ -77,7 +76,25 @@ nodes' records, so `fleet sync` removes the second. A relay follows only a relay
 **Options that lost.** Refusing every rival in a pull would leave an exit that starts after the sync, from its old file, with the ousted node for good. So a record that an exit has
 from its file gives way while that exit does not answer.
 
-**Limits.** Until `fleet sync`, the second exit and the first node do not work together (`TestAnExitWithARivalInItsFileWorksWithTheFirstNode`), and a relay that calls the second exit may dial the rival in place of a true exit.
+**Limits.** Until `fleet sync`, a relay that calls the second exit may dial the rival in place of a true exit.
 An exit that has never had the first node's record takes the rival's, until a command reaches it.
 
 **Tests.** `TestARivalInTheFileOfAnotherExitDisplacesNobody`, `TestARelayDoesNotFollowAnExitThatHasItsID`.
+
+## Three more ways to lose an id
+
+**Found by** the author of those fixes, and the last by an independent tester, a model: `rival-displaces-exit-that-is-down`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A rival displaced a relay that the exit had not heard since its start or upgrade | Only a key in memory told two relays apart | A new secret keeps the first two bytes of the last. An exit refuses a relay's record, or a move under it, whose secret is not akin to the one that it holds. It still takes any from a key that it knows, and hands those keys over |
+| An exit with a rival in its file refused the first node | It could not take an earlier record | A caller takes the id from an exit that is only in the file, and has never answered |
+| An exit that was down for 5 s lost its id to a rival that never ran, quit, and could not start after `fleet sync` | Any silent exit of a file gave way. The loser stored the rival's record as its own | Exits store in `exits-met.json` which have ever answered, and those never give way. An exit starts with its own record, whatever its disk has under that id |
+
+**Options that lost.** Storing relays' keys misses a relay that has yet to run. A tag in the revision has no room beside the edition.
+
+**Cost.** Whoever had a relay's last secret has 112 bits of the next to guess, not 128. A secret that 14d9d8e drew is akin to none, so if it changed `--offline`, an exit that has not heard the relay refuses it until `fleet sync`.
+
+**Limits.** One rival relay in 65,536 is akin by chance. If a rival exit runs, the exits whose files list it work with it, and the others with the first node, until `fleet sync`: each has met a node with a good certificate for the id, and only the folder can say which is meant.
+
+**Tests.** `cmd/larchway/rivals_test.go`.

@@ -62,12 +62,18 @@ func newLiveDesk(t *testing.T) (*desk, *gossip.Member) {
 func (d *desk) startExit(name string) *gossip.Member { return d.startExitFrom(d.file(name + ".toml")) }
 
 func (d *desk) startExitFrom(node *nodefile.Node) *gossip.Member {
-	return d.startLoadedExit(node, func() directory.Load { return directory.Load{} })
+	return d.startLoadedExit(node, d.TempDir(), noLoad)
 }
 
-func (d *desk) startLoadedExit(node *nodefile.Node, load func() directory.Load) *gossip.Member {
+func (d *desk) startExitIn(dir, name string) *gossip.Member {
+	return d.startLoadedExit(d.file(name+".toml"), dir, noLoad)
+}
+
+func noLoad() directory.Load { return directory.Load{} }
+
+func (d *desk) startLoadedExit(node *nodefile.Node, dir string, load func() directory.Load) *gossip.Member {
 	m := testkit.Must(gossip.Start(gossip.Config{
-		Node: node, StateDir: d.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Node: node, StateDir: dir, Log: slog.New(slog.DiscardHandler),
 		Load: load,
 	}))
 	d.Cleanup(func() { m.Close() })

@@ -29,7 +29,7 @@ func newBusyDesk(t *testing.T, flags string) *busyDesk {
 	d.run("node add --role exit --name e2 --addr ~2:17000 " + flags)
 	started := make(chan struct{})
 	defer close(started)
-	d.e2 = d.startLoadedExit(d.file("e2.toml"), func() directory.Load {
+	d.e2 = d.startLoadedExit(d.file("e2.toml"), t.TempDir(), func() directory.Load {
 		<-started
 		load := directory.Load{Draining: d.e2.State() == fleet.Draining}
 		if !d.emptied.Load() {

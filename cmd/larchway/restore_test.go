@@ -2,19 +2,15 @@ package main
 
 import (
 	"io"
-	"net/netip"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
-	"larchway.example/larchway/internal/fleet/gossip"
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
@@ -319,90 +315,4 @@ func TestUsageIsShownThoughTheFolderCannotCatchUp(t *testing.T) {
 	testkit.FullDisk(t)
 	d.contains("the table", d.run("user usage"), "ada")
 	d.contains("the warning", d.said, "could not be brought up to date")
-}
-
-func TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody(t *testing.T) {
-	for _, roles := range [][2]string{{"relay", "relay"}, {"exit", "relay"}, {"relay", "exit"}, {"exit", "exit"}} {
-		t.Run(roles[0]+" then "+roles[1], func(t *testing.T) {
-			d, _ := newLiveDesk(t)
-			introduce := func(name string) error {
-				n := d.file(name + ".toml")
-				if n.Record.Relay != nil {
-					directory.OwnRecord(t.Context(), n, io.EOF)
-					return nil
-				}
-				client := directory.NewClient(n.Identity, netip.Addr{}, *d.file("e1.toml").Record.Exit)
-				defer client.Close()
-				_, err := client.Hello(t.Context(), n.Record)
-				return err
-			}
-			d.forget("node add --name first --addr ~31:17000 --role " + roles[0])
-			testkit.Check(t, introduce("first"))
-			d.run("node add --name second --addr ~32:17000 --offline --role " + roles[1])
-			t.Log(introduce("second"))
-			d.refuses("fleet sync", "have been removed: second")
-		})
-	}
-}
-
-func TestARivalInTheFileOfAnotherExitDisplacesNobody(t *testing.T) {
-	for _, role := range []string{"relay", "exit"} {
-		for _, when := range []string{"before", "after"} {
-			t.Run(role+", started "+when+" the sync", func(t *testing.T) {
-				d, e1 := newLiveDesk(t)
-				d.forget("node add --name first --addr ~31:17000 --role " + role)
-				first := d.file("first.toml")
-				d.run("node add --role exit --name second --addr ~32:17000 --offline")
-				d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
-				stale := d.file("carrier.toml")
-				if when == "after" {
-					d.refuses("fleet sync", "have been removed: second")
-				}
-				carrier := d.startExitFrom(stale)
-				hasFirst := func(m *gossip.Member) bool {
-					return m.Home(first.ID) == first.Addr().Addr() ||
-						slices.ContainsFunc(m.Peers(), func(p gossip.Peer) bool { return p.Addr == first.Addr() })
-				}
-				if when == "before" {
-					client := directory.NewClient(first.Identity, netip.Addr{}, *stale.Record.Exit)
-					defer client.Close()
-					if reply, _ := client.Hello(t.Context(), first.Record); reply.Record != nil {
-						t.Error("the first node was told that it had been replaced")
-					}
-					testkit.Eventually(t, "the exits meet", func() bool {
-						return slices.ContainsFunc(e1.Peers(), func(p gossip.Peer) bool { return p.ID == stale.ID && p.Alive })
-					})
-					for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-						if !hasFirst(e1) {
-							t.Fatal("the running exit has dropped the first node")
-						}
-					}
-					d.refuses("fleet sync", "have been removed: second")
-				}
-				testkit.Eventually(t, "both exits have the first node", func() bool { return hasFirst(e1) && hasFirst(carrier) })
-			})
-		}
-	}
-}
-
-func TestAnExitWithARivalInItsFileWorksWithTheFirstNode(t *testing.T) {
-	testkit.KnownIssue(t, "until fleet sync, an exit that a restored folder added offline refuses a node whose id that folder gave to another exit")
-	d, _ := newLiveDesk(t)
-	d.forget("node add --role exit --name first --addr ~31:17000")
-	first := d.file("first.toml")
-	d.run("node add --role exit --name second --addr ~32:17000 --offline")
-	d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
-	client := directory.NewClient(first.Identity, netip.Addr{}, d.startExit("carrier").Self())
-	defer client.Close()
-	_, err := client.Hello(t.Context(), first.Record)
-	testkit.Check(t, err)
-}
-
-func TestARelayThatNoExitHasHeardKeepsItsID(t *testing.T) {
-	testkit.KnownIssue(t, "a relay that a restored folder adds offline can displace a relay with its id that an exit has not heard since its start")
-	d, _ := newLiveDesk(t)
-	d.forget("node add --role relay --name first --addr ~31:17000")
-	d.run("node add --role relay --name second --addr ~32:17000 --offline")
-	directory.OwnRecord(t.Context(), d.file("second.toml"), io.EOF)
-	d.refuses("fleet sync", "have been removed: second")
 }

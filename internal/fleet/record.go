@@ -110,6 +110,9 @@ func (r *Record) MayBeOfOneNode(o *Record) bool {
 	return r.Key() == o.Key() && (r.Exit == nil || r.Exit.Key == o.Exit.Key)
 }
 
+// Granted returns the revision of the authority's last word in r, which a move does not change.
+func (r *Record) Granted() uint64 { return r.Revision - uint64(r.Moves) }
+
 // Edition tells apart the files that a node has had. It is the low bits of the authority's
 // revision, which are drawn anew with each file, and stay when only the State changes.
 func (r *Record) Edition() uint16 { return uint16(r.Revision) - r.Moves }

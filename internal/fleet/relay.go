@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -39,6 +41,19 @@ func (r *Relay) Target(kind carrier.Kind) carrier.Target {
 		ServerName: r.ServerName, Fingerprint: r.Fingerprint, Padding: r.Padding,
 	}
 }
+
+// kinBytes is how much of a relay's secret it keeps in the next. Nothing else in its record
+// tells it from another relay that was given its id.
+const kinBytes = 2
+
+// NextSecret returns a secret for a relay that must not be known by its old one.
+func NextSecret(old carrier.Secret) carrier.Secret {
+	rand.Read(old[kinBytes:])
+	return old
+}
+
+// Akin reports whether one secret may have come from the other by NextSecret.
+func Akin(a, b carrier.Secret) bool { return bytes.Equal(a[:kinBytes], b[:kinBytes]) }
 
 var hostPattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)*[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 

@@ -101,7 +101,7 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 			}
 			entries, news.Merged = []*Node{theirs, n}, append(news.Merged, n.Name)
 		}
-		if base == nil || granted(r) != granted(base.Record) {
+		if base == nil || r.Granted() != base.Record.Granted() {
 			news.Foreign++
 		}
 		if err := a.commit(entries...); err != nil {

@@ -50,7 +50,7 @@ func (a *Authority) delegate(n *Node) (signed [][]byte, err error) {
 	if !n.MayMove() {
 		return nil, nil
 	}
-	d := fleet.Delegation{Relay: n.ID, Revision: granted(n.Record), Key: fleet.MoveSigner([32]byte(n.Seed)).Public(), Pool: n.Pool}
+	d := fleet.Delegation{Relay: n.ID, Revision: n.Record.Granted(), Key: fleet.MoveSigner([32]byte(n.Seed)).Public(), Pool: n.Pool}
 	allow := func(within netip.Prefix, port uint16) {
 		d.Range, d.Port = within, port
 		one, failed := a.signer.SignDelegation(d)
@@ -68,6 +68,3 @@ func (a *Authority) delegate(n *Node) (signed [][]byte, err error) {
 	}
 	return signed, err
 }
-
-// granted returns the revision of the authority's last word in r, which a move does not change.
-func granted(r *fleet.Record) uint64 { return r.Revision - uint64(r.Moves) }

@@ -353,12 +353,13 @@ func (n *Node) ports() (first, last uint16) {
 // only when asked, so invites outlive a change of name or address.
 func (n *Node) relay() *fleet.Relay {
 	secret, name := nodefile.FirstSecret([32]byte(n.Seed)), n.ServerName
+	if n.Record != nil {
+		secret = n.Record.Relay.Secret
+	}
 	if n.NewSecret {
-		secret = nodefile.NewSecret()
-	} else if n.Record != nil {
-		if secret = n.Record.Relay.Secret; n.keepName {
-			name = cmp.Or(name, n.Record.Relay.ServerName)
-		}
+		secret = fleet.NextSecret(secret)
+	} else if n.keepName {
+		name = cmp.Or(name, n.Record.Relay.ServerName)
 	}
 	cover := nodefile.CoverSeed([32]byte(n.Seed), secret)
 	r := &fleet.Relay{

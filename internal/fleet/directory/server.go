@@ -26,6 +26,10 @@ var errRetired = errors.New("this node has been retired")
 type Host interface {
 	// Add puts records in the ledger, and acts on those that are news.
 	Add(signed ...[]byte) error
+	// Displace is as ledger.Ledger's, for a record that has yet to be verified.
+	Displace(signed []byte) error
+	// Met reports whether another exit has ever answered this one.
+	Met(*fleet.Exit) bool
 	// Ready reports whether the exit has caught up.
 	Ready() bool
 	// Status leaves Relays and Moves to the server.

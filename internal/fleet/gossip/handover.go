@@ -30,16 +30,19 @@ func (m *Member) Reclaim() {
 
 // An Estate is what a member knows that is not in the state folder.
 type Estate struct {
-	Ready  bool                  `json:"ready"` // it had caught up with the fleet's records
-	Alone  bool                  `json:"alone"` // it had at some time, and so needs no answer to do so again
-	Alive  []fleet.NodeID        `json:"alive"`
-	Relays []directory.RelaySeen `json:"relays"`
+	Ready     bool                    `json:"ready"` // it had caught up with the fleet's records
+	Alone     bool                    `json:"alone"` // it had at some time, and so needs no answer to do so again
+	Alive     []fleet.NodeID          `json:"alive"`
+	Relays    []directory.RelaySeen   `json:"relays"`
+	Met       [][32]byte              `json:"met"`
+	RelayKeys map[fleet.NodeID][]byte `json:"relay_keys"`
 }
 
 // Yield follows Lend, and leaves the fleet to the successor. From then on the
 // member learns only by Add, and counts as Ready.
 func (m *Member) Yield() Estate {
 	e := Estate{Ready: m.Ready(), Alone: m.catchUp.mayBeAlone(), Relays: m.directory.Relays()}
+	e.Met, e.RelayKeys = m.met.all(), m.directory.RelayKeys()
 	for _, p := range m.Peers() {
 		if p.Alive {
 			e.Alive = append(e.Alive, p.ID)
@@ -55,7 +58,9 @@ func (m *Member) Yield() Estate {
 func (m *Member) Inherit(e Estate) {
 	m.catchUp.inherit(time.Now(), e.Ready, e.Alone)
 	m.directory.InheritRelays(e.Relays)
+	m.directory.InheritRelayKeys(e.RelayKeys)
 	m.directory.InheritCounts()
+	m.met.add(e.Met...)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, id := range e.Alive {

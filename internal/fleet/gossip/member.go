@@ -64,6 +64,7 @@ type Member struct {
 	ledger    *ledger.Ledger
 	directory *directory.Server
 	catchUp   *catchUp
+	met       acquaintances
 	mirror    *mirror.Writer
 	usage     usage.Meter
 	saving    sync.Mutex // held while usage is stored, and guards lent
@@ -105,6 +106,10 @@ func Start(config Config) (*Member, error) {
 		config: config, started: time.Now(), ledger: l,
 		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
+	l.Displace(node.Record) // if the id is truly another's, the exits will say so again
+	if err := m.met.load(config.StateDir); err != nil {
+		return nil, err
+	}
 	m.heard = make(chan struct{})
 	m.noteHeard = sync.OnceFunc(func() { close(m.heard) })
 	m.mirror = &mirror.Writer{Node: node, Ledger: l, Ready: m.Ready, Log: config.Log}
@@ -142,6 +147,7 @@ func (m *Member) run(ctx context.Context) {
 	m.tasks.Go(func() {
 		for ctxtime.Sleep(ctx, time.Second) {
 			_ = m.ledger.Saved() // tries a full disk again
+			m.met.store(m.config.StateDir)
 		}
 	})
 }
@@ -279,6 +285,16 @@ func (m *Member) listPeers() (peers []Peer) {
 type host struct{ *Member }
 
 func (h host) Add(signed ...[]byte) error { return h.add(signed...) }
+
+func (h host) Displace(signed []byte) error {
+	r, err := h.config.Node.Authority.VerifyRecord(signed)
+	if err == nil && h.ledger.Displace(r) {
+		h.refresh([]*fleet.Record{r})
+	}
+	return err
+}
+
+func (h host) Met(e *fleet.Exit) bool { return h.met.has(e) }
 
 func (h host) Deposits() *directory.Deposits { return &h.deposits }
 

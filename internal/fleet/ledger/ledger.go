@@ -85,6 +85,24 @@ func (l *Ledger) Add(signed ...[]byte) (added []*fleet.Record, err error) {
 	return added, err
 }
 
+// Displace puts a verified record in the place of a later one, of another node that was given the same id.
+// The disk may keep that one too, so it does not last beyond the process. Nothing undoes a retirement.
+func (l *Ledger) Displace(r *fleet.Record) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	id := fleet.NodeID(r.Key().ID)
+	held := l.nodes[id]
+	if held == nil || held.State == fleet.Retired || held.MayBeOfOneNode(r) {
+		return false
+	}
+	b := bucketOf(held.Key())
+	l.digests[b] ^= Digest(held)
+	delete(l.buckets[b], held.Key())
+	l.nodes[id] = l.buckets[b][r.Key()] // if the two have different roles
+	l.insertLocked(r)
+	return true
+}
+
 // Arrived returns when Add last took in a record of a relay, or zero.
 func (l *Ledger) Arrived(relay fleet.NodeID) time.Time {
 	l.mu.RLock()
@@ -104,6 +122,10 @@ func (l *Ledger) insert(records []*fleet.Record) (added []*fleet.Record) {
 func (l *Ledger) insertOne(r *fleet.Record) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.insertLocked(r)
+}
+
+func (l *Ledger) insertLocked(r *fleet.Record) bool {
 	key := r.Key()
 	b := bucketOf(key)
 	old := l.buckets[b][key]

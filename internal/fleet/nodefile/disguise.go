@@ -1,7 +1,6 @@
 package nodefile
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -17,12 +16,6 @@ import (
 func FirstSecret(nodeSeed [32]byte) carrier.Secret {
 	key := fleet.DeriveKey(nodeSeed, "relay secret")
 	return carrier.Secret(key[:])
-}
-
-// NewSecret returns a secret for a relay that must not be known by its old one.
-func NewSecret() (secret carrier.Secret) {
-	rand.Read(secret[:])
-	return secret
 }
 
 // CoverSeed derives a relay's generated name, site and certificate. They change
@@ -61,7 +54,7 @@ func (n *Node) MayMove() error {
 	switch {
 	case len(n.Delegations) == 0:
 		return errors.New("it has no spare address and no hook")
-	case n.Delegations[0].Revision != n.Record.Revision-uint64(n.Record.Moves):
+	case n.Delegations[0].Revision != n.Record.Granted():
 		return ErrDelegationVoid
 	case n.Record.Moves == math.MaxUint16:
 		return errors.New(`it has made all the moves that one file allows: "larchway node set" writes another`)
@@ -112,7 +105,7 @@ func (n *Node) Move(addr netip.AddrPort) (*Node, error) {
 		return nil, fmt.Errorf("%s is not a new address within the ranges of --move-within", addr)
 	}
 	seed, entry := n.grant.Credentials.Seed, *n.Record.Relay
-	entry.Addr, entry.Secret = addr, NewSecret()
+	entry.Addr, entry.Secret = addr, fleet.NextSecret(entry.Secret)
 	if cover := CoverSeed(seed, entry.Secret); !n.OwnCertificate() {
 		if entry.Pin = cover.Pin(); n.NameIsMadeUp() {
 			entry.ServerName = cover.Name()

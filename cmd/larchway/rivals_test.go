@@ -1,0 +1,156 @@
+package main
+
+import (
+	"io"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/gossip"
+)
+
+func TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody(t *testing.T) {
+	for _, roles := range [][2]string{{"relay", "relay"}, {"exit", "relay"}, {"relay", "exit"}, {"exit", "exit"}} {
+		t.Run(roles[0]+" then "+roles[1], func(t *testing.T) {
+			d, _ := newLiveDesk(t)
+			introduce := func(name string) error {
+				n := d.file(name + ".toml")
+				if n.Record.Relay != nil {
+					directory.OwnRecord(t.Context(), n, io.EOF)
+					return nil
+				}
+				client := directory.NewClient(n.Identity, netip.Addr{}, *d.file("e1.toml").Record.Exit)
+				defer client.Close()
+				_, err := client.Hello(t.Context(), n.Record)
+				return err
+			}
+			d.forget("node add --name first --addr ~31:17000 --role " + roles[0])
+			testkit.Check(t, introduce("first"))
+			d.run("node add --name second --addr ~32:17000 --offline --role " + roles[1])
+			t.Log(introduce("second"))
+			d.refuses("fleet sync", "have been removed: second")
+		})
+	}
+}
+
+func TestARivalInTheFileOfAnotherExitDisplacesNobody(t *testing.T) {
+	for _, role := range []string{"relay", "exit"} {
+		for _, when := range []string{"before", "after"} {
+			t.Run(role+", started "+when+" the sync", func(t *testing.T) {
+				d, e1 := newLiveDesk(t)
+				d.forget("node add --name first --addr ~31:17000 --role " + role)
+				first := d.file("first.toml")
+				d.run("node add --role exit --name second --addr ~32:17000 --offline")
+				d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
+				stale := d.file("carrier.toml")
+				if when == "after" {
+					d.refuses("fleet sync", "have been removed: second")
+				}
+				carrier := d.startExitFrom(stale)
+				hasFirst := func(m *gossip.Member) bool {
+					return m.Home(first.ID) == first.Addr().Addr() ||
+						slices.ContainsFunc(m.Peers(), func(p gossip.Peer) bool { return p.Addr == first.Addr() })
+				}
+				if when == "before" {
+					client := directory.NewClient(first.Identity, netip.Addr{}, *stale.Record.Exit)
+					defer client.Close()
+					if reply, _ := client.Hello(t.Context(), first.Record); reply.Record != nil && !slices.Equal(reply.Record, first.Record.Signed) {
+						t.Error("the first node was told that it had been replaced")
+					}
+					testkit.Eventually(t, "the exits meet", func() bool {
+						return slices.ContainsFunc(e1.Peers(), func(p gossip.Peer) bool { return p.ID == stale.ID && p.Alive })
+					})
+					for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+						if !hasFirst(e1) {
+							t.Fatal("the running exit has dropped the first node")
+						}
+					}
+					d.refuses("fleet sync", "have been removed: second")
+				}
+				testkit.Eventually(t, "both exits have the first node", func() bool { return hasFirst(e1) && hasFirst(carrier) })
+			})
+		}
+	}
+}
+
+func TestAnExitWithARivalInItsFileWorksWithTheFirstNode(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forget("node add --role exit --name first --addr ~31:17000")
+	first := d.file("first.toml")
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
+	client := directory.NewClient(first.Identity, netip.Addr{}, d.startExit("carrier").Self())
+	defer client.Close()
+	_, err := client.Hello(t.Context(), first.Record)
+	testkit.Check(t, err)
+}
+
+func TestARelayThatNoExitHasHeardKeepsItsID(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forget("node add --role relay --name first --addr ~31:17000")
+	d.run("node add --role relay --name second --addr ~32:17000 --offline")
+	directory.OwnRecord(t.Context(), d.file("second.toml"), io.EOF)
+	d.refuses("fleet sync", "have been removed: second")
+}
+
+func TestARivalThatHasChangedSinceDisplacesNoRelay(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.forget("node add --role relay --name first --addr ~31:17000")
+	d.run("node add --role relay --name second --addr ~32:17000 --spare ~33:17000 --offline")
+	d.run("node set --name second --new-secret --offline")
+	first, second := d.file("first.toml"), d.file("second.toml")
+	directory.OwnRecord(t.Context(), second, io.EOF)
+	directory.OwnRecord(t.Context(), testkit.Must(second.Move(second.Spares()[0])), io.EOF)
+	equal(t, "the relay's address", exit.Home(first.ID), first.Addr().Addr())
+}
+
+func TestARelayThatNoExitHasHeardBringsItsOwnNewSecret(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.run("node set --name r1 --new-secret --offline")
+	relay := d.file("r1.toml")
+	directory.OwnRecord(t.Context(), relay, io.EOF)
+	equal(t, "its secret", exit.Relays(fleet.Account{}).Ranked[0].Relay.Secret, relay.Record.Relay.Secret)
+}
+
+func TestAnUpgradedExitKnowsTheKeysOfItsRelays(t *testing.T) {
+	d, old := newLiveDesk(t)
+	directory.OwnRecord(t.Context(), d.file("r1.toml"), io.EOF)
+	estate := old.Yield()
+	old.Close()
+	next := d.startExit("e1")
+	next.Inherit(estate)
+	equal(t, "the keys that it has", len(next.Yield().RelayKeys), 1)
+}
+
+func TestAnExitThatIsDownKeepsItsID(t *testing.T) {
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000 --offline")
+	d.forget("node add --role exit --name first --addr ~31:17000 --offline", "node set --name e1 --offline")
+	dir := t.TempDir()
+	e1, first := d.startExitIn(dir, "e1"), d.startExit("first")
+	testkit.Eventually(t, "the exits to meet", func() bool { return len(testkit.Must(filepath.Glob(dir+"/exits-met.json"))) > 0 })
+	first.Close()
+	e1.Close()
+	e1 = d.startExitIn(dir, "e1")
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
+	d.startExit("carrier")
+	testkit.Eventually(t, "the carrier to answer", func() bool { return slices.ContainsFunc(e1.Peers(), func(p gossip.Peer) bool { return p.Alive }) })
+	time.Sleep(time.Second)
+	equal(t, "the address of the exit that is down", e1.Peers()[0].Addr, first.Self().Addr)
+}
+
+func TestAnExitThatWasToldOfARivalStartsAsItself(t *testing.T) {
+	d, dir := newDesk(t), t.TempDir()
+	d.forget("node add --role exit --name first --addr ~31:17000 --offline")
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	first := d.startExitIn(dir, "first")
+	first.Add([][]byte{d.file("second.toml").Record.Signed})
+	first.Close()
+	equal(t, "its address", d.startExitIn(dir, "first").Self().Addr, d.file("first.toml").Addr())
+}

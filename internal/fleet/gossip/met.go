@@ -1,0 +1,57 @@
+package gossip
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/fleet"
+)
+
+const metFile, metVersion = "exits-met.json", 1
+
+// acquaintances are the keys of the exits that have ever answered this one. Such an exit
+// keeps its id while it is down, whoever else claims it.
+type acquaintances struct {
+	mu     sync.Mutex
+	keys   [][32]byte // only ever appended to
+	stored int
+}
+
+func (a *acquaintances) has(e *fleet.Exit) bool { return slices.Contains(a.all(), e.Key) }
+
+func (a *acquaintances) all() [][32]byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.keys
+}
+
+func (a *acquaintances) add(keys ...[32]byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, key := range keys {
+		if !slices.Contains(a.keys, key) {
+			a.keys = append(a.keys, key)
+		}
+	}
+}
+
+// load takes a damaged file for none.
+func (a *acquaintances) load(dir string) error {
+	err := statefile.Load(filepath.Join(dir, metFile), metVersion, &a.keys)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statefile.ErrDamaged) {
+		a.keys, err = nil, nil
+	}
+	a.stored = len(a.keys)
+	return err
+}
+
+// store leaves to the next call what a full disk does not take. Calls must not overlap.
+func (a *acquaintances) store(dir string) {
+	if keys := a.all(); len(keys) > a.stored && statefile.Save(filepath.Join(dir, metFile), metVersion, keys) == nil {
+		a.stored = len(keys)
+	}
+}
