@@ -8,15 +8,28 @@
 
 **Fix.** An exit that has started asks each visitor for its own counts, and the visitor gives them back before it asks about use. The exit adds what it lacked
 to its answers, but stores it apart, under the teller's name, so retiring a seized exit still drops all that it said. A keeper gives back only what it has heard
-since it started and since it last learned of a retirement, or such a lie could return through it. The successor of an upgrade takes nothing, since the keepers
+since it last learned of a retirement, or such a lie could return through it. The successor of an upgrade takes nothing, since the keepers
 know of bytes that the older process has yet to hand over.
 
 **Options that lost.** Keepers could refuse a lower word, but the highest of eight lives of 2 MB is still 2 MB. They could add up each fall, but a count also falls
 for a moment in an upgrade, and the user would pay twice. Storing at every count rewrites a table of all accounts.
 
-**Limits.** Only accounts with a quota have keepers. What was used since a keeper's last visit is lost, as is all since the last save if the keepers restart too.
+**Limits.** Only accounts with a quota have keepers. What was used since a keeper's last visit is lost, as is what it has not saved when it crashes too.
 Bytes that were given back leave `TOTAL-BYTES` when the month ends.
 
 **Cost.** One call from each exit to one that has started. A wiped exit no longer forgives the month's use, if a keeper runs. Exits of 14d9d8e neither ask nor give.
 
 **Tests.** `TestAnExitThatRestartsGetsItsCountsBack`, `TestASuccessorTakesNoCountsBack`, `internal/fleet/usage/regained_test.go`.
+
+## An upgraded keeper gave nothing back
+
+**Found by** a later tester of the operator's tools, a model: `upgrade-then-wipe-resets-quota`. After the other exit's upgrade, or any exit's retirement, a wiped exit forgave the use of every idle account.
+
+**Cause.** Only memory said which counts were heard since the last retirement, and nothing asked again about an account that was not in use.
+
+**Fix.** `usage-trust.json` has the retirements that the keeper knows of, and the exits whose counts are all current. It is written after the counts, so a crash between the two only doubts too much.
+A keeper asks again for the counts that it doubts, 8,192 on each visit.
+
+**Limits.** An exit that is down at another's retirement, and returns with no disk, gets nothing back: only it knew which part of its counts was the retired one's word.
+
+**Tests.** `TestAKeepersNextProcessGivesCountsBack`, `TestAKeeperAsksAgainAfterARetirement`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/ctxtime"
@@ -69,12 +70,12 @@ func (m *Member) askUsage(ctx context.Context, client *directory.Client, reports
 			m.usage.Disregard(peer)
 		}
 	}()
-	if len(ids) > 0 {
-		answer, err := client.UsageOf(ctx, ids)
+	if asked := slices.Concat(ids, m.usage.Doubted(time.Now(), peer)); len(asked) > 0 {
+		answer, err := client.UsageOf(ctx, asked)
 		if err != nil {
 			return err
 		}
-		m.usage.Hear(time.Now(), peer, ids, answer)
+		m.usage.Hear(time.Now(), peer, asked, answer)
 	}
 	if !reports {
 		return nil

@@ -39,7 +39,7 @@ type watch struct {
 // A count is one other exit's bytes for one account.
 type count struct {
 	exit, teller fleet.NodeID
-	// current says that own was heard by this process, and since it last learned of a retirement.
+	// current says that own was heard since this exit last learned of a retirement.
 	current bool
 	// own is the exit's last word, and hearsay a higher one that teller had from it.
 	own, hearsay uint64
@@ -49,18 +49,19 @@ type count struct {
 type elsewhere struct {
 	month   int
 	counts  map[fleet.AccountID][]count
-	added   map[fleet.NodeID]int // how many of those each exit has caused
+	added   map[fleet.NodeID]int  // how many of those each exit has caused
+	doubted map[fleet.NodeID]bool // has each exit of which some count may not be current
 	unsaved bool
 }
 
 func (w *elsewhere) at(now time.Time) *elsewhere {
 	if month := monthOf(now); w.month != month {
-		*w = elsewhere{month, map[fleet.AccountID][]count{}, map[fleet.NodeID]int{}, len(w.counts) > 0}
+		*w = elsewhere{month, map[fleet.AccountID][]count{}, map[fleet.NodeID]int{}, map[fleet.NodeID]bool{}, len(w.counts) > 0}
 	}
 	return w
 }
 
-// set takes teller's word for an exit's count, which is current unless it comes from a copy of the tables.
+// set takes teller's word for an exit's count.
 func (w *elsewhere) set(teller, exit fleet.NodeID, id fleet.AccountID, bytes uint64, current bool) {
 	c := w.find(exit, id)
 	if c == nil && bytes == 0 {
@@ -75,6 +76,9 @@ func (w *elsewhere) set(teller, exit fleet.NodeID, id fleet.AccountID, bytes uin
 		*c = count{exit: exit, current: current, own: bytes}
 	} else if bytes > max(c.own, c.hearsay) {
 		c.teller, c.hearsay = teller, bytes
+	}
+	if !c.current && c.own > 0 {
+		w.doubted[exit] = true
 	}
 	w.unsaved = w.unsaved || *c != was
 }
@@ -202,11 +206,17 @@ func (m *Meter) HearReport(now time.Time, teller fleet.NodeID, r Report) {
 func (m *Meter) Disregard(exit fleet.NodeID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	w := &m.elsewhere
+	w, news := &m.elsewhere, !slices.Contains(m.retired, exit)
+	if news {
+		m.retired, w.unsaved = append(m.retired, exit), true
+	}
 	for id, counts := range w.counts {
 		for i, c := range counts {
-			if counts[i].current = false; c.teller == exit {
-				counts[i], w.unsaved = count{exit: c.exit, own: c.own}, true
+			if news {
+				counts[i].current, w.doubted[c.exit] = false, true
+			}
+			if c.teller == exit {
+				counts[i].teller, counts[i].hearsay, w.unsaved = 0, 0, true
 			}
 		}
 		kept := slices.DeleteFunc(counts, func(c count) bool { return c.exit == exit || c.own+c.hearsay == 0 })

@@ -35,7 +35,7 @@ func (m *Meter) Unsaved(now time.Time, send func(Tables)) {
 		send(Tables{Own: m.table(part)})
 	}
 	if heard {
-		send(Tables{Heard: m.heard(now)})
+		send(m.heard(now))
 	}
 }
 

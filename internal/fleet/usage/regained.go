@@ -11,6 +11,7 @@ import (
 //
 // The exit keeps what it lacked as its teller's hearsay, and so drops it if that one is
 // retired. Others may have heard the sum meanwhile, which is why only current counts are given back.
+// The rest are asked for again.
 
 // here stands for this exit among the counts. No node has that id.
 const here fleet.NodeID = 0
@@ -32,6 +33,34 @@ func (m *Meter) Held(now time.Time, exit fleet.NodeID) []Packed {
 		}
 	}
 	return pages
+}
+
+// Doubted returns a page of the accounts whose counts by an exit are not current.
+func (m *Meter) Doubted(now time.Time, exit fleet.NodeID) (ids []fleet.AccountID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w := m.elsewhere.at(now)
+	if !w.doubted[exit] {
+		return nil
+	}
+	for id := range w.counts {
+		if c := w.find(exit, id); c != nil && !c.current && c.own > 0 {
+			if ids = append(ids, id); len(ids) == heldPage {
+				break
+			}
+		}
+	}
+	if ids == nil {
+		delete(w.doubted, exit)
+		w.unsaved = true
+	}
+	return ids
+}
+
+// Trust is what a copy of the tables needs, to tell which of its counts are current.
+type Trust struct {
+	Retired []fleet.NodeID `json:"retired"` // the exits that have been disregarded
+	Current []fleet.NodeID `json:"current"` // those all of whose counts are
 }
 
 // Regain raises this exit's counts to those that teller has Held.

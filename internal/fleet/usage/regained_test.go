@@ -61,3 +61,36 @@ func TestManyCountsAreGivenBackInPages(t *testing.T) {
 		t.Errorf("%d pages brought %d entries", len(pages), size/entrySize)
 	}
 }
+
+func TestAKeepersNextProcessGivesCountsBack(t *testing.T) {
+	var wiped Meter
+	wiped.Count(january, ada, 900, 0)
+	keeper, dir := new(Meter), t.TempDir()
+	keeper.Disregard(7)
+	keeper.HearReport(january, 1, wiped.Answer(january, 1, &Query{}))
+	var handed, loaded Meter
+	keeper.Unsaved(january, func(t Tables) { handed.Merge(january, t) })
+	testkit.Check(t, keeper.Save(january, dir))
+	testkit.Check(t, loaded.Load(january, dir))
+	for _, next := range []*Meter{&handed, &loaded} {
+		for retired, want := range []uint64{900, 0} { // the second retirement is news
+			var m Meter
+			next.Disregard(fleet.NodeID(7 + retired))
+			if m.Regain(january, 2, next.Held(january, 1)[0]); m.Used(january, ada.ID) != want {
+				t.Errorf("used %d, want %d", m.Used(january, ada.ID), want)
+			}
+		}
+	}
+}
+
+func TestAKeeperAsksAgainAfterARetirement(t *testing.T) {
+	var wiped, m Meter
+	wiped.Count(january, ada, 900, 0)
+	keeper := keeperOf(&wiped)
+	keeper.Disregard(7)
+	asked := keeper.Doubted(january, 1)
+	keeper.Hear(january, 1, asked, wiped.Select(january, asked))
+	if m.Regain(january, 2, keeper.Held(january, 1)[0]); m.Used(january, ada.ID) != 900 || keeper.Doubted(january, 1) != nil {
+		t.Errorf("used %d, and still doubts %v", m.Used(january, ada.ID), keeper.Doubted(january, 1))
+	}
+}

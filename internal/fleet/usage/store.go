@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/base/statefile"
@@ -18,6 +20,7 @@ import (
 const (
 	ownFile   = "usage.json"       // this exit's entries
 	heardFile = "usage-heard.json" // other exits' counts
+	trustFile = "usage-trust.json" // never later than the heardFile
 	// reserveFile is room that is set aside for a full disk, and then written where it
 	// lies. A crash may tear it, which leaves the ownFile as it was.
 	reserveFile = "usage-reserve.json"
@@ -31,6 +34,7 @@ const (
 type Tables struct {
 	Own   Packed                  `json:"own"`
 	Heard map[fleet.NodeID]Report `json:"heard"` // by teller
+	Trust Trust                   `json:"trust"` // in Heard
 }
 
 type reserve struct {
@@ -43,7 +47,7 @@ type reserve struct {
 func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	var t Tables
 	var r reserve
-	for name, into := range map[string]any{ownFile: &t.Own, heardFile: &t.Heard, reserveFile: &r} {
+	for name, into := range map[string]any{ownFile: &t.Own, heardFile: &t.Heard, trustFile: &t.Trust, reserveFile: &r} {
 		switch err := statefile.Load(filepath.Join(dir, name), fileVersion, into); {
 		case errors.Is(err, statefile.ErrDamaged):
 			damage = errors.Join(damage, err)
@@ -71,13 +75,18 @@ func (m *Meter) Merge(now time.Time, t Tables) {
 			m.putLocked(e)
 		}
 	}
+	for _, exit := range t.Trust.Retired {
+		if !slices.Contains(m.retired, exit) {
+			m.retired = append(m.retired, exit)
+		}
+	}
 	w := m.elsewhere.at(now)
 	for _, firstHand := range []bool{true, false} { // since an exit's own word replaces hearsay
 		for teller, r := range t.Heard {
 			for exit, p := range r {
 				for e := range p.Entries {
 					if firstHand == (teller == exit) {
-						w.set(teller, exit, e.Account, e.at(now).Month, false)
+						w.set(teller, exit, e.Account, e.at(now).Month, slices.Contains(t.Trust.Current, exit))
 					}
 				}
 			}
@@ -95,7 +104,7 @@ func (m *Meter) table(part int) (p Packed) {
 	return p
 }
 
-func (m *Meter) heard(now time.Time) map[fleet.NodeID]Report {
+func (m *Meter) heard(now time.Time) Tables {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	heard := map[fleet.NodeID]Report{}
@@ -112,7 +121,8 @@ func (m *Meter) heard(now time.Time) map[fleet.NodeID]Report {
 			}
 		}
 	}
-	return heard
+	doubted := func(exit fleet.NodeID) bool { return m.elsewhere.doubted[exit] }
+	return Tables{Heard: heard, Trust: Trust{slices.Clone(m.retired), slices.DeleteFunc(slices.Sorted(maps.Keys(heard)), doubted)}}
 }
 
 // Urgent reports whether a Save should not wait: an account has used up its quota,
@@ -147,7 +157,10 @@ func (m *Meter) Save(now time.Time, dir string) error {
 		ownErr = saveOwn(dir, p)
 	}
 	if heard {
-		heardErr = statefile.Save(filepath.Join(dir, heardFile), fileVersion, m.heard(now))
+		t := m.heard(now)
+		if heardErr = statefile.Save(filepath.Join(dir, heardFile), fileVersion, t.Heard); heardErr == nil {
+			heardErr = statefile.Save(filepath.Join(dir, trustFile), fileVersion, t.Trust)
+		}
 	}
 
 	m.mu.Lock()
