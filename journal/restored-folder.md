@@ -16,7 +16,7 @@ terms, so the next one signed from the backup's view undid them.
 |---|---|
 | Revocations, amendments, enrolments | Keeps them in `learned.log`. |
 | A later record of a node that it knows | Takes it. No record has the settings, so `node set` wants the node's file, or `--keep-settings`. |
-| A node | Lists it as `relay-7`, puts it in links, and can drain or retire it. Its file gives back its name, keys and settings. |
+| A node | Lists it as `relay:7`, puts it in links, and can drain or retire it. Its file gives back its name, keys and settings. |
 | An account under a name that it has | Refuses the name if another copy revoked it. Giving a name out again signs a second revocation, so that there is a trace. |
 | A change of mirrors | Goes on enrolling accounts, and warns until they are set again. Each change amends account 0, so that there is a trace. |
 | A change from before one that it signed offline | Merges the two field by field, those that a command gave winning, and signs again before it tells any exit. |

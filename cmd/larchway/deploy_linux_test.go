@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
 )
 
 // This ssh acts on a folder for each host, where the other programs only note their calls.
@@ -182,9 +184,37 @@ func TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine(t *testing.T) {
 	d.deploy(true)
 	restore()
 	testkit.Check(t, os.RemoveAll("servers"))
-	d.run("node retire --name relay-4")
+	d.run("node retire --name relay:4")
 	d.run("node add --role relay --name r2 --addr ~12:17443")
 	d.run(bulk)
 	d.deploy(true)
 	equal(t, "the node on its machine", d.file(d.onServer("12", "etc/larchway/r2.toml")).ID, fleet.NodeID(5))
+}
+
+func TestAnOldEditDoesNotUndoASettingThatWasPutBack(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.edit("servers/e2.toml", "allow-smtp = false", "allow-smtp = true")
+	d.deploy(true)
+	d.run("node set --name e2 --allow-smtp=false --offline")
+	d.refuses(bulk, "has an edit of allow-smtp")
+}
+
+func TestANewNetworkRemovesTheOldOnesRules(t *testing.T) {
+	d := newDeployedDesk(t)
+	testkit.Check(t, errors.Join(os.RemoveAll("net"), os.RemoveAll("servers")))
+	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
+	d.write("list", "e2 exit ~2:17000\n")
+	d.run(bulk)
+	d.deploy(true)
+	d.contains("the calls", d.read(d.onServer("2", "calls")), "nft delete table inet larchway_2\n")
+}
+
+func TestAnExitThatHasMovedMakesWayOnItsOldMachine(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run("node set --name e2 --addr ~3:17000 --offline")
+	d.write("list", firstNodes+"e3 exit ~2:17000\nr2 relay ~3:17443\n")
+	d.run(bulk)
+	d.deploy(true)
+	d.contains("the calls", d.read(d.onServer("2", "calls")), "disable --now larchway-exit@e2\nnft delete table inet larchway_2\n")
+	equal(t, "stopped on its new machine", strings.Contains(d.read(d.onServer("3", "calls")), "disable"), false)
 }

@@ -294,3 +294,12 @@ func TestAnInviteWarnsOfRelaysThatANewExitMayYetHear(t *testing.T) {
 	d.run("user invite --name ada")
 	d.contains("the warning", d.said, "is silent or has just started")
 }
+
+func TestAFileOfSeveralAccountsLinksIsNotRevokedInPart(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("user bulk --count 2 --out leaked.csv")
+	d.refuses("user revoke --invite-file leaked.csv", "more than one account")
+	d.write("twice", strings.Repeat(d.run("user add --name ada"), 2))
+	d.run("user revoke --invite-file twice")
+	equal(t, "revoked accounts", strings.Count(d.run("user list"), "revoked"), 1)
+}

@@ -113,8 +113,8 @@ func TestARestoredFolderKnowsTheLaterNodes(t *testing.T) {
 
 	d.refuses("node retire --name r1", "no node in service")
 	d.run("user usage")
-	d.contains("the warning", d.said, "exit-5 is left out")
-	d.run("node retire --name relay-4")
+	d.contains("the warning", d.said, "exit:5 is left out")
+	d.run("node retire --name relay:4")
 	equal(t, "retired", exit.Retired(4), true)
 	if relays := d.invite("user add --name bob").Relays; len(relays) != 1 || relays[0].ID != 3 {
 		t.Errorf("a new link has %+v", relays)
@@ -123,7 +123,7 @@ func TestARestoredFolderKnowsTheLaterNodes(t *testing.T) {
 	equal(t, "the next id", d.file("r3.toml").ID, 6)
 
 	before := d.file("r1.toml")
-	d.refuses("node set --name relay-3 --pool p", "copy its file")
+	d.refuses("node set --name relay:3 --pool p", "copy its file")
 	d.run("node set --name r1 --pool p")
 	after := d.file("r1.toml")
 	equal(t, "keys and settings", []any{after.Certificate, after.MaxCarriers, after.Record.Relay.Target(0)}, []any{before.Certificate, 7, before.Record.Relay.Target(0)})
@@ -154,7 +154,7 @@ func TestARestoredFolderGivesNoListedNodeNewKeys(t *testing.T) {
 	d.run("node set --name r2 --addr ~15:17443")
 	restore()
 	testkit.Check(t, os.RemoveAll("servers"))
-	d.refuses(bulk, "could be relay-3")
+	d.refuses(bulk, "could be relay:3")
 	d.write("list", first+"r2 relay ~15:17443")
 	d.run(bulk)
 	d.contains("the report", d.said, "Added 0 node(s), making 3")
@@ -315,4 +315,12 @@ func TestUsageIsShownThoughTheFolderCannotCatchUp(t *testing.T) {
 	testkit.FullDisk(t)
 	d.contains("the table", d.run("user usage"), "ada")
 	d.contains("the warning", d.said, "could not be brought up to date")
+}
+
+func TestANodesNumberIsNotTakenForAnothersName(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	d.forget("node add --role relay --name relay-2 --addr ~14:17443", "node add --role relay --name relay-3 --addr ~15:17443")
+	d.refuses("node retire --name relay-3", "no node in service")
+	equal(t, "the node with that number is retired", exit.Retired(3), false)
+	d.refuses("node add --role relay --name relay:5 --addr ~16:17443", "start with a letter")
 }

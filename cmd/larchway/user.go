@@ -200,7 +200,7 @@ func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*a
 }
 
 func accountOfInvite(a *authority.Authority, file *input[string]) (fleet.AccountID, error) {
-	invite, err := fleet.ParseInvite(file.content)
+	invite, err := fleet.ParseSoleInvite(file.content)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", file.path, err)
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/base32"
 	"encoding/binary"
 	"errors"
@@ -98,6 +99,30 @@ func (inv *Invite) String() string {
 // wrapped, quoted, indented, and with other words before and after. Its errors
 // never repeat the text.
 func ParseInvite(text string) (*Invite, error) {
+	links, err := findLinks(text)
+	if err != nil {
+		return nil, err
+	}
+	return parseLink(links[0])
+}
+
+// ParseSoleInvite is ParseInvite for a text that must have no link to a second account.
+func ParseSoleInvite(text string) (first *Invite, err error) {
+	links, err := findLinks(text)
+	for _, link := range links {
+		inv, err := parseLink(link)
+		if err != nil {
+			return nil, err
+		}
+		if first = cmp.Or(first, inv); inv.Account.ID != first.Account.ID {
+			return nil, fmt.Errorf("it has %d links, to more than one account: give each in a file of its own", len(links))
+		}
+	}
+	return first, err
+}
+
+// findLinks returns what follows the scheme in each link, and in one at least.
+func findLinks(text string) ([]string, error) {
 	if len(text) > maxPastedLen {
 		return nil, errors.New("not an invite: it is far too long")
 	}
@@ -110,7 +135,14 @@ func ParseInvite(text string) (*Invite, error) {
 		return nil, errors.New("not an invite: it should start with " + InviteScheme)
 	}
 	// Words may mention the scheme. A damaged link is not passed over, since the next could be another account's.
-	format, body, err := decodeInvite(strings.ToUpper(parts[max(0, slices.IndexFunc(parts, linkPattern.MatchString))]))
+	if !slices.ContainsFunc(parts, linkPattern.MatchString) {
+		return parts[:1], nil
+	}
+	return slices.DeleteFunc(parts, func(part string) bool { return !linkPattern.MatchString(part) }), nil
+}
+
+func parseLink(link string) (*Invite, error) {
+	format, body, err := decodeInvite(strings.ToUpper(link))
 	if err != nil {
 		return nil, err
 	}

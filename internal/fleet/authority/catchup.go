@@ -135,8 +135,9 @@ func stranger(r *fleet.Record) *Node {
 	return n.at(r)
 }
 
-// NameOf returns what to call a node whose name is not known.
-func NameOf(role fleet.Role, id fleet.NodeID) string { return fmt.Sprintf("%s-%d", role, id) }
+// NameOf returns what to call a node whose name is not known. No operator can have given
+// it to another node, since checkNodeName refuses the colon.
+func NameOf(role fleet.Role, id fleet.NodeID) string { return fmt.Sprintf("%s:%d", role, id) }
 
 // learn returns n at a record from the fleet, which comes after base.
 func (n *Node) learn(r *fleet.Record, base *Node) *Node {

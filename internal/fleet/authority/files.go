@@ -98,7 +98,11 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 		return &settings, nil // another copy wrote it, and signed the node again later
 	}
 	file.Follow(file.Addr(), base.Addr) // a move since is no edit
-	clashes, err := settings.Merge(n.Role, *base.Settings, file.Settings)
+	later := a.history[n.ID][slices.Index(a.history[n.ID], base)+1:]
+	clashes, err := settings.Merge(n.Role, *base.Settings, file.Settings, func(key string) bool {
+		value := func(entry *Node) string { return entry.Settings.Flags(n.Role).Lookup(key).Value.String() }
+		return slices.ContainsFunc(later, func(entry *Node) bool { return slices.Contains(entry.Given, key) || value(entry) != value(base) })
+	})
 	if clashes = slices.DeleteFunc(clashes, settled); len(clashes) > 0 {
 		return nil, fmt.Errorf("%s is an older file of %s, and has an edit of %s, which has since been set otherwise: remove the file, or write elsewhere",
 			path, n.Name, strings.Join(clashes, " and "))

@@ -301,7 +301,7 @@ func (a *Authority) prepare(n *Node, out string) (*nodefile.Node, error) {
 }
 
 func (a *Authority) checkNode(n *Node) error {
-	if err := checkNodeName(n.Name); err != nil {
+	if err := checkNodeName(n.Name); err != nil && (n.Record == nil || n.Name != NameOf(n.Role, n.ID)) {
 		return err
 	}
 	switch {

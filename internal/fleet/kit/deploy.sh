@@ -12,11 +12,13 @@ wanted=" $* " here=$(dirname "$0") failed=
 nodes='@NODES@'
 # Each line is a name, a role and an id. If that turned out to be another node's, the revision of a file follows.
 retired='@RETIRED@'
+# Each line is an exit's name, its id, and an address that it has left.
+left='@LEFT@'
 
 # This runs on the server, once the node's files are there with the ending .new.
 # It is one block, so that nothing happens unless all of it arrives.
 on_server() {
-	printf "name='%s' role='%s' had='%s' retired='%s'\n" "$1" "$2" "$3" "$retired"
+	printf "name='%s' role='%s' had='%s' retired='%s' left='%s'\n" "$1" "$2" "$3" "$retired" "$left"
 	cat <<'END'
 {
 set -eu
@@ -34,9 +36,19 @@ settings() { sed -e '/^#/d' -e '/^credentials/,/^"""/d' "$1"; }
 as_given() { [ -z "$(network "$1")" ] && echo "$had" | grep -q "$(settings "$1" | grep -v -e '^version ' -e '^$' | sha256sum | cut -c-12)"; }
 ours() { [ -z "$(network "$1")" ] || [ -z "$(network "$2")" ] || [ "$(network "$1")" = "$(network "$2")" ]; }
 keep() { echo "$name: the file on the server stays, since $*" >&2; }
-withdraw() {
+addr() { sed -n 's/^#   addr  *//p' "$1"; }
+# Its rules would go on closing its ports to those who call the next node there.
+stop() {
+	table="inet larchway_$(node "$1.toml" | cut -d' ' -f2)"
 	systemctl disable --now "larchway-$2@$1"
 	rm -f "$1.nft" "/etc/systemd/system/larchway-$2@$1.service.d/firewall.conf"
+	nft delete table $table 2>/dev/null || true
+	for rules in *.nft; do # a node of another network may have the same id
+		! grep -Fqsx "table $table {" "$rules" || nft -f "$rules"
+	done
+}
+withdraw() {
+	stop "$1" "$2"
 	mv "$1.toml" "$1.toml.retired"
 }
 
@@ -44,17 +56,21 @@ if [ -e "$new" ]; then mine=$new; else mine=$old; fi
 [ -e "$mine" ] || { echo "$name: neither the server nor the kit has its file" >&2; exit 1; }
 # A retired node would hold its ports while it drains, and come back with its rules at the next boot.
 echo "$retired" | while read -r other its_role id only; do
-	if [ "$other" = "$its_role-$id" ]; then # a restored folder knows it only by its number
+	if [ "$other" = "$its_role:$id" ]; then # a restored folder knows it only by its number
 		for file in *.toml; do
 			[ -e "$file" ] && ours "$file" "$mine" && [ "$(node "$file")" = "$its_role $id" ] && other=${file%.toml} || true
 		done
 	fi
 	[ -e "$other.toml" ] && ours "$other.toml" "$mine" && [ "$(node "$other.toml")" = "$its_role $id" ] || continue
-	if [ -z "$only" ]; then
+	if [ -z "$only" ] || [ "$(revision "$other.toml")" = "$only" ]; then
 		withdraw "$other" "$its_role" </dev/null
-	elif [ "$(revision "$other.toml")" = "$only" ]; then
-		withdraw "$other" "$its_role" </dev/null
-		nft delete table inet "larchway_$id" </dev/null 2>/dev/null || true # no node's rules do, since the id is in use
+	fi
+done
+# An exit cannot run with the file of an address that it has left. That file stays, since it may have edits.
+echo "$left" | while read -r other id was; do
+	[ "$other" != "$name" ] && [ -e "$other.nft" ] && [ -e "$other.toml" ] && ours "$other.toml" "$mine" || continue
+	if [ "$(node "$other.toml") $(addr "$other.toml")" = "exit $id $was" ]; then
+		stop "$other" exit </dev/null
 	fi
 done
 

@@ -41,7 +41,7 @@ func NodeFile(dir, name string) string { return filepath.Join(dir, name+".toml")
 // Write fills dir for the nodes in service. An exit's directory also admits the
 // operators' ranges, or anybody if there are none.
 func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnings []string, err error) {
-	var nodes, retired []string
+	var nodes, retired, left []string
 	rules := newFirewall(a, operators)
 	write := func(name, text string) {
 		err = errors.Join(err, statefile.Write(filepath.Join(dir, name), []byte(text)))
@@ -51,12 +51,12 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 		case n.State == fleet.Retired:
 			retired = append(retired, fmt.Sprintf("%s %s %d", n.Name, n.Role, n.ID))
 			continue
-		case badName != nil:
-			warnings = append(warnings, fmt.Sprintf("%s leaves a node out: %v", Script, badName))
-			continue
 		case n.Seed == nil:
 			warnings = append(warnings, fmt.Sprintf("%s leaves out %s at %s, which another copy of the folder added. "+
 				"Copy its file from its server to %s, list it under its own name, and run this again.", Script, n.Name, n.Addr, dir))
+			continue
+		case badName != nil:
+			warnings = append(warnings, fmt.Sprintf("%s leaves a node out: %v", Script, badName))
 			continue
 		case n.Unsure:
 			warnings = append(warnings, fmt.Sprintf("the file of %s is not written, since another copy of the folder may have changed its settings. "+
@@ -68,6 +68,7 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 			}
 		}
 		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], checksums(a.History(n.ID))))
+		left = append(left, formerAddresses(n, a.History(n.ID))...)
 		write(n.Name+".nft", rules.of(n))
 		write(n.Name+".conf", fmt.Sprintf("[Service]\nExecStartPre=+/usr/sbin/nft -f /etc/larchway/%s.nft\n", n.Name))
 	}
@@ -76,8 +77,19 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 			retired = append(retired, fmt.Sprintf("%s %s %d %d", n.Name, n.Role, n.ID, n.Record.Revision))
 		}
 	}
-	write(Script, strings.NewReplacer("@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", strings.Join(retired, "\n")).Replace(script))
+	lists := strings.NewReplacer("@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", strings.Join(retired, "\n"), "@LEFT@", strings.Join(left, "\n"))
+	write(Script, lists.Replace(script))
 	return append(warnings, rules.warnings()...), err
+}
+
+// formerAddresses has a line for each IP address and port of an exit on a machine that it has left.
+func formerAddresses(n *authority.Node, history []*authority.Node) (lines []string) {
+	for _, entry := range history {
+		if n.Role == fleet.RoleExit && entry.Addr.Addr() != n.Addr.Addr() {
+			lines = append(lines, fmt.Sprintf("%s %d %s", n.Name, n.ID, entry.Addr))
+		}
+	}
+	return slices.Compact(lines)
 }
 
 // checksums lists those of all the settings that a node has had.

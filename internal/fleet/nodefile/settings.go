@@ -114,14 +114,14 @@ func (s *Settings) Follow(from, to netip.AddrPort) {
 }
 
 // Merge makes in s the changes that lead from base to edited. It leaves out, and
-// returns, the keys that s has changed in another way.
-func (s *Settings) Merge(role fleet.Role, base, edited Settings) (clashes []string, err error) {
+// returns, the keys that s has changed in another way, or that were set since base to what they were.
+func (s *Settings) Merge(role fleet.Role, base, edited Settings, setSince func(key string) bool) (clashes []string, err error) {
 	before, after := base.Flags(role), edited.Flags(role)
 	s.Flags(role).VisitAll(func(f *pflag.Flag) {
 		was, wanted := before.Lookup(f.Name).Value.String(), after.Lookup(f.Name).Value.String()
 		switch now := f.Value.String(); {
 		case wanted == was || wanted == now:
-		case now != was:
+		case now != was || setSince(f.Name):
 			clashes = append(clashes, f.Name)
 		default:
 			err = errors.Join(err, Replace(f.Value, wanted))

@@ -96,7 +96,7 @@ func TestAMonitorSeesLaterNodesUntilItIsRevoked(t *testing.T) {
 		d.check(json.Unmarshal(testkit.Must(d.bed.Operate(d.ctx, "fleet", "status", file, "--json")), &s))
 		return len(s.Relays) == 2 && s.Relays[1].Health == operator.HealthOK && s.Exits[0].InSync && s.Exits[1].InSync
 	})
-	if s.Relays[0].Name != d.bed.Relays[0].Name || s.Relays[1].Name != "relay-4" {
+	if s.Relays[0].Name != d.bed.Relays[0].Name || s.Relays[1].Name != "relay:4" {
 		t.Errorf("the monitor sees\n%s", s)
 	}
 	var m authority.Monitor

@@ -1,0 +1,14 @@
+# Commands that hit the wrong thing, or part of the right one
+
+**Found by** an independent tester of the operator's tools, a model.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `numbered-names-retire-wrong` | After a restore, `node retire --name relay-4` withdrew the relay that its operator calls `relay-2` | A node with no known name was called `relay-4` by its id, which an operator may choose too | It is `relay:4`, which no operator can | `TestANodesNumberIsNotTakenForAnothersName` |
+| `kit-edit-undoes-set` | A range that `node set` had closed was opened by the next `node bulk` | An old edit in the kit clashed with nothing, since the folder's value was back at the file's base | A key that any later command gave or changed is a clash | `TestAnOldEditDoesNotUndoASettingThatWasPutBack` |
+| `new-network-old-firewall`, `moved-exit-old-firewall` | A new exit was cut off by the rules of the last one on its machine | Only retired exits' tables were deleted | `deploy.sh` deletes the table of each node that it stops, and stops an exit whose file there has an address that it has left | `TestANewNetworkRemovesTheOldOnesRules`, `TestAnExitThatHasMovedMakesWayOnItsOldMachine` |
+| `revoke-first-link-only` | `user revoke --invite-file` ended the first of three accounts, with status 0 | It read the file as a client does | A file with links to several accounts is refused | `TestAFileOfSeveralAccountsLinksIsNotRevokedInPart` |
+
+**Options that lost.** Refusing names such as `relay-4` comes too late for networks that have them. Revoking every link in a file could end, for good, an account that a forwarded message only quotes.
+
+**Cost.** A monitor shows a later node as `relay:4`, where 14d9d8e showed `relay-4`.
