@@ -93,7 +93,6 @@ func TestStreamsFinishWithNoStandby(t *testing.T) {
 
 func TestShortUploadsGoOnWithNoStandby(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "with one exit left, even short uploads wait once a client has sent about 13 MB in all")
 	echoWithNoStandby(t, 1000, strings.Repeat("x", 30_000))
 }
 

@@ -10,5 +10,15 @@
 
 **Test.** `TestStreamsFinishWithNoStandby`.
 
-The same tester showed that short uploads wait too, once 13 MB have gone unconfirmed (`no-standby-short-uploads-wait`). The client keeps what is unconfirmed, P3 forbids a confirm with no
-standby, and memory is bounded. Whether an upload that the exit has called whole could be let go sooner was not tried. It is open, and `TestShortUploadsGoOnWithNoStandby` is expected to fail.
+## Short uploads that waited
+
+**How it showed.** The same tester found that short uploads waited too, once 13 MB had gone unconfirmed (`no-standby-short-uploads-wait`).
+
+**Cause.** The client kept every unconfirmed byte, P3 forbids a confirm with no standby, and memory is bounded.
+
+**Fix.** The exit already says when a destination has acknowledged a whole upload and its end. Such a stream is never sent again, in this epoch or another, so the client now frees
+its bytes. Nothing is confirmed by that, and the wire is unchanged. It has no cost.
+
+To free the start of an upload that is still open lost: that is a confirm by another name. So one connection still waits once it has sent a buffer's worth, in one request or many.
+
+**Tests.** `TestShortUploadsGoOnWithNoStandby`, `TestAReleasedSenderHoldsNothingAndSendsNothingAgain`.

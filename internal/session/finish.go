@@ -1,9 +1,9 @@
 package session
 
 // finishedCredit, as the credit of an exit's Window, says that the destination
-// has acknowledged the whole upload and its end. It is no confirm, so it frees
-// nothing and need not wait for a standby. A stream that has ended has no other
-// use for credit.
+// has acknowledged the whole upload and its end. It is no confirm, so it need not
+// wait for a standby. The client frees the bytes all the same, since no exit would
+// ask for them again. A stream that has ended has no other use for credit.
 const finishedCredit = 1 << 61
 
 // Finish tells the client that the destination's TCP has acknowledged every

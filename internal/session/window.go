@@ -164,6 +164,7 @@ func (s *Session) handleWindow(f wire.Window) error {
 	}
 	if s.config.Role == Client && f.Credit == finishedCredit {
 		st.finished = st.out.Ended()
+		st.out.Release()
 	} else {
 		st.out.SetCredit(f.Credit)
 	}

@@ -13,7 +13,7 @@ var ErrConfirmedUnsent = errors.New("confirm of bytes never sent")
 // Sender is the writing half. Make one with NewSender.
 type Sender struct {
 	pages pages
-	// confirmed <= sent <= limit(). Bytes from confirmed to written are kept.
+	// confirmed <= sent <= limit(). Bytes from confirmed to written are kept, until Release.
 	confirmed, sent, written uint64
 	ended                    bool
 	credit                   uint64
@@ -126,6 +126,15 @@ func (s *Sender) Confirm(offset uint64) error {
 		s.pages.release(offset, s.written)
 	}
 	return nil
+}
+
+// Release frees everything and confirms nothing, once the peer is known to have had
+// every byte and the end. It does nothing unless they have been sent.
+func (s *Sender) Release() {
+	if s.sent > s.written {
+		s.Receipted(0, s.sent)
+		s.pages.release(s.written, s.written)
+	}
 }
 
 // Rewind makes every byte unsent again, for a new peer. None may have been confirmed.

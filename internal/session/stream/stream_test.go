@@ -61,3 +61,26 @@ func TestALoweredFloorIsBorrowedAndStillLetsBytesThrough(t *testing.T) {
 		t.Errorf("once confirmed, %d bytes are borrowed and there is room for %d: %v", pool.Used(), s.Room(1<<20, 1<<20), err)
 	}
 }
+
+func TestAReleasedSenderHoldsNothingAndSendsNothingAgain(t *testing.T) {
+	const size = 4 * Floor
+	pool := budget.NewPool(1 << 20)
+	s := NewSender(&budget.Part{Loan: pool.Open()}, size)
+	s.Write(make([]byte, size))
+	s.End()
+	held := pool.Used()
+	if s.Release(); pool.Used() != held {
+		t.Fatal("it freed bytes that it has yet to send")
+	}
+	s.Take(0, size+1, make([]byte, size))
+	s.Lost(0, 100)
+	s.Release()
+	s.Lost(100, 200)
+	next, _ := s.Next()
+	if confirmed, _ := s.Confirmed(); pool.Used() != 0 || confirmed != 0 || next.Start < next.End {
+		t.Errorf("it holds %d bytes, has %d confirmed and would send %v", pool.Used(), confirmed, next)
+	}
+	if err := errors.Join(s.Confirm(100), s.Confirm(size+1)); err != nil {
+		t.Error("a late confirm:", err)
+	}
+}
