@@ -1,27 +1,59 @@
 package pilot_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
 func TestEveryExitIsAskedInTheEnd(t *testing.T) {
 	for seed := range uint64(4) {
-		stage, err := sim.NewStageOf("clean", seed, 12, 30, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		w := &world{Stage: stage, t: t}
+		w := newWorldWithExits(t, "clean", seed, 12, 30)
 		for _, x := range w.Exits[:29] {
 			x.Kill()
 		}
 		w.mustFetch(1000, time.Minute)
-		for _, err := range w.Judge() {
-			t.Error(err)
-		}
 	}
+}
+
+// The primary keeps a standby when better ranked ones return, and the client hears nothing of it.
+func TestACopyThatMovedInAnOutageIsFoundAtAnyExit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(6)) {
+		w := newWorldWithExits(t, "clean", seed, 12, 30)
+		w.busy()
+		primary, standby := w.primary(), w.standby()
+		others := slices.DeleteFunc(slices.Clone(w.Exits), func(x sim.Exit) bool { return x == primary || x == standby })
+		others[seed%28] = standby // and so one is spared
+		w.fault("blackout for=20s")
+		w.Run(3 * second)
+		for _, x := range others {
+			x.Crash()
+		}
+		w.Run(7 * second)
+		for _, x := range others[:28-seed%2*14] {
+			x.Restart()
+		}
+		w.Run(7 * second)
+		primary.Crash()
+		w.until(time.Minute, "failover", func() bool { return w.count(report.Failover)+w.count(report.SessionLost) > 0 })
+		w.expect(report.SessionLost, 0)
+		w.mustFetch(1000, 5*second)
+	}
+}
+
+func TestASearchOfManyExitsEnds(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithExits(t, "clean", 1, 12, 30)
+	f := w.busy()
+	w.standby().Crash()
+	w.primary().Crash()
+	w.until(15*second, "the end of the stream", f.done)
+	w.expect(report.SessionLost, 1)
+	w.mustFetch(1000, second)
 }
 
 func TestAClientThatStopsAtOnceStillSendsWhatWasClosed(t *testing.T) {

@@ -69,8 +69,12 @@ func newWorld(t *testing.T, profile string, seed uint64) *world {
 }
 
 func newWorldOf(t *testing.T, profile string, seed uint64, relays int) *world {
+	return newWorldWithExits(t, profile, seed, relays, 4)
+}
+
+func newWorldWithExits(t *testing.T, profile string, seed uint64, relays, exits int) *world {
 	var trace strings.Builder
-	stage, err := sim.NewStage(profile, seed, relays, &trace)
+	stage, err := sim.NewStageOf(profile, seed, relays, exits, &trace)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,7 +22,7 @@ const (
 	standbyPatience = time.Minute
 	// maxAsked exits are asked at once, so a round takes bounded time and traffic.
 	maxAsked = 3
-	// maxRound bounds how many are asked in a round. Copies are at the best ranked.
+	// maxRound bounds how many are asked in a round. Most copies are at the best ranked.
 	maxRound = 12
 )
 
@@ -33,6 +33,7 @@ type search struct {
 	intent  join.Intent
 	first   []uint16 // to be asked before the others, which go by rank
 	asked   []*candidate
+	before  []uint16 // in a takeover's earlier rounds, these answered or were out of reach
 	began   reading
 	nextAt  time.Duration // when, in answers since began, another exit is added
 	pause   Time          // a new round waits until then
@@ -47,6 +48,7 @@ type candidate struct {
 	giveUp    time.Duration // in answers since the search began
 	notBefore Time
 	done      bool
+	slow      bool // it was silent, though relays reached it
 	inquired  bool // it has told its version
 	// unreached is until when, in the same answers, a relay's word stands that it cannot reach the exit.
 	unreached time.Duration
@@ -97,8 +99,8 @@ func (s *Session) nextExit() (uint16, bool) {
 	}
 	if q.intent == join.Takeover && q.rounds > 0 {
 		// The old primary may be among those awaited, and can open the next epoch too.
-		order = slices.DeleteFunc(append(s.awaited(), order...), func(e uint16) bool { return !s.mayHold(e) })
-		order = append(order, s.informants(q.rounds)...)
+		order = slices.DeleteFunc(order, func(e uint16) bool { return !s.mayHold(e) })
+		order = slices.Concat(s.awaited(), s.unasked(), order, s.informants(q.rounds))
 	}
 	for _, exit := range order {
 		if q.candidate(exit) == nil && !s.m.dir.IsRetired(exit) {
@@ -106,6 +108,12 @@ func (s *Session) nextExit() (uint16, bool) {
 		}
 	}
 	return 0, false
+}
+
+// unasked returns the exits that a takeover has yet to try. A primary chooses its standby by zone
+// and reach before rank, so a copy that moved in an outage can be at any.
+func (s *Session) unasked() []uint16 {
+	return slices.DeleteFunc(s.m.dir.Ranked(s.id), func(e uint16) bool { return e == s.exit || slices.Contains(s.search.before, e) })
 }
 
 func (s *Session) planSearch(now Time) {
@@ -118,7 +126,8 @@ func (s *Session) planSearch(now Time) {
 	for _, c := range q.asked {
 		slow := q.intent == join.Takeover && c.exit == s.standby && !c.done && s.standbyMayAnswer(c, elapsed)
 		if waiting = waiting || slow; !c.done && !slow && elapsed >= c.giveUp {
-			q.reached = q.reached || elapsed >= c.unreached
+			c.slow = elapsed >= c.unreached
+			q.reached = q.reached || c.slow
 			s.decline(now, c)
 		}
 		if !c.done {
@@ -184,11 +193,16 @@ func (s *Session) endRound(now Time) {
 		s.end(now, report.SessionExpired, session.ReasonExpired, q.asked[0].finals, "")
 		return
 	case join.Takeover:
+		for _, c := range q.asked {
+			if c.done && !c.slow && !slices.Contains(q.before, c.exit) {
+				q.before = append(q.before, c.exit)
+			}
+		}
 		// One that relays reach is only slow, and may hold a copy that was never announced.
-		if len(s.awaited()) > 0 || q.reached {
+		if silent := len(s.awaited()) > 0 || q.reached; silent || len(s.unasked()) > 0 {
 			s.DropAll(now)
-			*q = search{intent: q.intent, first: q.first, began: s.m.answers.reading, rounds: q.rounds + 1}
-			s.cutOff = true
+			*q = search{intent: q.intent, first: q.first, before: q.before, began: s.m.answers.reading, rounds: q.rounds + 1}
+			s.cutOff = silent
 			s.stepAside(now)
 			s.m.host.Replan()
 			return
