@@ -64,3 +64,30 @@ from a slow link. Each now hears the other's verdict, through `Crowded` and `Eas
 
 Probes for P4 cost a starved exit more than its payload does, so its goodput falls faster than its CPU. Relays'
 pongs could vouch for spare carriers while the exit is swamped. None of this has run at the fleet's full size.
+
+## A long queue kept itself full
+
+Found by an audit of the tests, a model ([verdicts that nobody read](verdicts-that-nobody-read.md)), and traced by printing each client's packets.
+Where a socket holds 20 s, exits that had 1.5 times their planned CPU again were still offered nearly four times what they could read.
+
+**Cause.** Only probes backed off. A late answer revives a path but measures nothing, so a request was still presumed lost after 0.2 s, as was each copy of it, and reinjected every 0.3 s.
+Each pair of the exit's packets also drew a receipt, and a confirm in a packet of its own.
+
+**Fix.** While a session backs off, it waits for the latest round trip, or at least the probes' gap and at most 8 s, before it presumes a loss by time or probes again, and half that between reinjections.
+Beyond a round trip of 1 s, a client's receipts and confirms gather for a quarter of it, up to 0.9 s.
+
+| Four seeds, 100 clients; the exits can read 0.9 packets a second from each | Offered, in the 30 s from a minute after | Fetches done in those 90 s | Clients in trouble |
+|---|---|---|---|
+| Before | 3.0 to 3.5 | 30 to 40 | 16 to 29 |
+| Waiting for the round trip | 1.2 to 1.3 | 70 to 85 | 1 to 9 |
+| and gathering (kept) | 0.8 to 1.0 | 75 to 94 | 1 to 6 |
+| and waiting half as long again, up to 16 s | 0.7 to 0.9 | 93 to 108 | 1 to 4 |
+
+The last lost since one seed then flared up again, and a session would be slower to find that its exit has caught up.
+
+**Cost.** At an overloaded exit, a flight's last packets that the link loses are resent after a second or more. Reinjection covers their first bytes.
+
+**Test.** `TestStarvedExitsLoseNoSession` now bounds what the crowd sends a minute later, and fails without the fix.
+
+**What is left.** The queue now drains, but the fetches that piled up take two to three minutes to serve, and each waits its turn in it. So `TestStallsEndWithAShortageOfCPU` is still expected to fail.
+With the 0.4 s socket that an exit keeps on Linux, no stall of over 5 s outlasted the shortage by 30 s in four seeds, before or after.

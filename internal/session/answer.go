@@ -81,7 +81,7 @@ func (s *Session) asked(p *path, hadContent, ping bool) {
 		owed = pipeQuiet
 	}
 	if answeredHere(Client+Exit-s.config.Role, p, ping) {
-		p.owedAt = min(p.owedAt, s.now+owed)
+		p.owedAt = min(p.owedAt, s.now+max(owed, s.gathering()))
 	}
 
 	delay := maxReceiptDelay
@@ -93,6 +93,9 @@ func (s *Session) asked(p *path, hadContent, ping bool) {
 	}
 	if hadContent && spacing > maxReceiptDelay {
 		delay = max(delay, a.sentAt+spacing-s.now)
+	}
+	if a.waiting < receiptEvery {
+		delay = max(delay, s.gathering())
 	}
 	a.due = min(a.due, s.now+max(delay, min(s.rtt(), time.Millisecond)/2))
 	a.repeatAt = Never

@@ -27,6 +27,10 @@ const (
 	bareMemory = 2 * time.Minute
 	// The exit's word that it is overloaded stands until it is heard this much later without it.
 	overloadedMemory = 3 * time.Second
+	// longestRestraint bounds how late a session finds that its exit has caught up.
+	longestRestraint = 8 * time.Second
+	// Beyond slowTrip, answers gather. The peer measures nothing by one that has waited a second.
+	slowTrip, longestGathering = time.Second, 900 * time.Millisecond
 	// A session trickles while it carries under trickleBytes in a trickleSpan.
 	trickleBytes, trickleSpan = 8 << 10, 10 * time.Second
 )
@@ -38,6 +42,7 @@ type congestion struct {
 	queuedFrom   Time
 	queuedTo     Time
 	backoff      time.Duration // see Session.BackOff
+	trip         time.Duration // the latest round trip, on any path
 	overloadedTo Time
 	backlogTo    Time // the exit has more to send than it may
 
@@ -48,7 +53,7 @@ type congestion struct {
 
 // measureCongestion takes p's latest round trip.
 func (s *Session) measureCongestion(p *path) {
-	if p.kind != Unordered {
+	if s.congestion.trip = p.lastTrip; p.kind != Unordered {
 		return
 	}
 	c, quickest := &s.congestion, p.lastTrip
@@ -93,6 +98,25 @@ func (s *Session) trickles() bool {
 // It is still abandoned on time. An exit's end passes the word on to its client.
 func (s *Session) BackOff(gap time.Duration) { s.congestion.backoff = gap }
 
+// restraint returns how long an answer may take while the session backs off, or else zero.
+// A slow exit's round trips are too late to be believed of any path, but what is
+// repeated sooner only waits behind its first copy, and keeps that queue full.
+func (s *Session) restraint() time.Duration {
+	if c := &s.congestion; c.backoff > 0 {
+		return max(c.backoff, min(c.trip, longestRestraint))
+	}
+	return 0
+}
+
+// gathering returns how long a client's receipts and lazy signals wait for each other.
+// Each packet takes a place in a slow exit's queue, beside which this wait is short.
+func (s *Session) gathering() time.Duration {
+	if c := &s.congestion; c.backoff > 0 && s.config.Role == Client && c.trip > slowTrip {
+		return min(c.trip/4, longestGathering)
+	}
+	return 0
+}
+
 // ExitOverloaded reports whether the exit has said of late that it is short of CPU.
 // Silence does not undo that.
 func (s *Session) ExitOverloaded() bool { return s.heardAt < s.congestion.overloadedTo }
@@ -124,7 +148,7 @@ func (s *Session) takeHint(hint byte) {
 
 // backedOff puts off a probe of p that would be due at the given time.
 func (s *Session) backedOff(p *path, at Time) Time {
-	gap := s.congestion.backoff
+	gap := s.restraint()
 	if gap == 0 || !p.health.Silent() {
 		return at
 	}

@@ -215,10 +215,7 @@ func (s *Session) lossAt(p *path) Time {
 		// A later packet has been receipted.
 		return e.At + min(p.delay.Smoothed, p.delay.Least()+p.delay.Queue) + p.reorder
 	}
-	overdue := e.At + p.timeout()
-	if p.kind == Ordered {
-		return overdue
-	}
+	overdue := e.At + max(p.timeout(), s.restraint())
 	if s.route.throughAt >= overdue-maxReceiptDelay-s.rtt() {
 		// A much later one has, on another path, and receipts speak of all paths at once.
 		return overdue - maxReceiptDelay

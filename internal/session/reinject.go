@@ -164,7 +164,7 @@ func (s *Session) planReinjections(usable []*path, resuming bool) {
 		st.tried()
 	}
 	if again && s.Congested() {
-		n.lookAt = s.now + min(max(s.congestion.queue/2, reinjectEvery), reinjectCongestedEvery)
+		n.lookAt = s.now + max(min(max(s.congestion.queue/2, reinjectEvery), reinjectCongestedEvery), s.restraint()/2)
 	} else if again {
 		n.lookAt = s.now + every
 	}

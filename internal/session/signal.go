@@ -72,7 +72,7 @@ func (s *Session) enqueue(g *signal) {
 }
 
 func (s *Session) lazyDelay() time.Duration {
-	return min(max(s.rtt()/3, time.Millisecond), 50*time.Millisecond)
+	return max(min(max(s.rtt()/3, time.Millisecond), 50*time.Millisecond), s.gathering())
 }
 
 func (s *Session) signalDelivered(g *signal, version uint64) {

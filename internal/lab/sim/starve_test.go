@@ -108,7 +108,7 @@ func TestStarvedExitsLoseNoSession(t *testing.T) {
 func TestStallsEndWithAShortageOfCPU(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "after exits have had far too little CPU, streams can still stand for over 5 s a minute later, unless the exits then have much to spare")
+	testkit.KnownIssue(t, "after exits have had far too little CPU, streams can still stand for over 5 s until the work that piled up is done, which takes minutes if the exits have little to spare")
 	for _, c := range shortages {
 		if c.lingers {
 			c.lingers = false
@@ -145,6 +145,9 @@ func (c shortage) test(t *testing.T) {
 	t.Logf("\nhealthy %v\nstarved %v\nafter   %v\n%v", healthy, starved, after, r.Events)
 	if n := starved.packets() / planned; n > 6 || healthy.packets() > planned {
 		t.Errorf("the crowd sent %.0f times its usual packets", n)
+	}
+	if n := after.packets() / planned; n > 3 {
+		t.Errorf("a minute later the crowd still sent %.1f times its usual packets", n)
 	}
 	if c.maxWait == socket && after.troubled > 5 {
 		t.Error("the crowd did not recover")
