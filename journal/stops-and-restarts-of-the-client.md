@@ -17,3 +17,5 @@ would with no tunnel. The stream is reset, with a true offset. Taking it all in 
 **Cost.** A stop takes 50 ms more, and two seconds if an upload is running. Events that a paused reader has not taken by the end are lost.
 
 **Tests.** `TestAStopDoesNotWaitForAPausedReaderOfEvents`, `TestAStopLetsAQueuedUploadFinish`, `TestALinkThatIsRefusedAfterARestartGivesWayToTheOldOne`.
+
+A reviewer of that, a model, saw SIGTERM ignored while `--events` waited for a FIFO's first reader. The stop now ends that wait, and names it. `TestAStopDoesNotWaitForAReaderOfEventsToCome` shows it.

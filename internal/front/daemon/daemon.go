@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	clientConfig := client.Config{Invite: invite, StateDir: config.StateDir, LocalAddr: config.LocalAddr, SaveData: config.SaveData, MemoryLimit: int64(config.Buffer) << 20}
 	var events *eventLog
 	if config.EventsFile != "" {
-		if events, err = openEventLog(config); err != nil {
+		if events, err = openEventLog(ctx, config); err != nil {
 			return err
 		}
 		defer events.file.Close()

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,17 +22,34 @@ type eventLog struct {
 	torn    bool // the file ends with part of a line
 }
 
-func openEventLog(config Config) (*eventLog, error) {
+func openEventLog(ctx context.Context, config Config) (*eventLog, error) {
 	if err := statefile.MakeDir(config.StateDir); err != nil { // where the file may be
 		return nil, fmt.Errorf("state folder: %w", err)
 	}
 	path := config.EventsFile
 	torn := endsInMidLine(path)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600) // it names relays
+	file, err := openToAppend(ctx, path)
 	if err != nil {
 		return nil, fmt.Errorf("--events: %w", err)
 	}
 	return &eventLog{file: file, logger: config.Log, torn: torn}, nil
+}
+
+// openToAppend gives up when ctx ends, since a FIFO does not open until it has a reader.
+func openToAppend(ctx context.Context, path string) (*os.File, error) {
+	var file *os.File
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600) // it names relays
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		return file, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("stopped while waiting for a reader of %s", path)
+	}
 }
 
 func endsInMidLine(path string) bool {

@@ -19,7 +19,7 @@ func TestAFullDiskLeavesNoPartOfAnEvent(t *testing.T) {
 		return
 	}
 	path := filepath.Join(t.TempDir(), "events")
-	events := testkit.Must(openEventLog(Config{EventsFile: path, StateDir: t.TempDir(), Log: quiet}))
+	events := testkit.Must(openEventLog(t.Context(), Config{EventsFile: path, StateDir: t.TempDir(), Log: quiet}))
 	defer events.file.Close()
 	events.add(client.Event{Name: "first"})
 	var limit syscall.Rlimit
@@ -36,7 +36,7 @@ func TestAFullDiskLeavesNoPartOfAnEvent(t *testing.T) {
 
 func TestEventsMayGoInAStateFolderThatIsNotThereYet(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
-	events, err := openEventLog(Config{EventsFile: filepath.Join(dir, "events"), StateDir: dir, Log: quiet})
+	events, err := openEventLog(t.Context(), Config{EventsFile: filepath.Join(dir, "events"), StateDir: dir, Log: quiet})
 	testkit.Check(t, err)
 	events.file.Close()
 }
@@ -44,7 +44,7 @@ func TestEventsMayGoInAStateFolderThatIsNotThereYet(t *testing.T) {
 func TestAnEventIsNotJoinedToHalfOfAnEarlierRuns(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events")
 	testkit.Check(t, os.WriteFile(path, []byte(`{"ti`), 0o600))
-	events := testkit.Must(openEventLog(Config{EventsFile: path, StateDir: t.TempDir(), Log: quiet}))
+	events := testkit.Must(openEventLog(t.Context(), Config{EventsFile: path, StateDir: t.TempDir(), Log: quiet}))
 	defer events.file.Close()
 	events.add(client.Event{Name: "next"})
 	if lines := strings.Fields(string(testkit.Must(os.ReadFile(path)))); len(lines) != 2 || !json.Valid([]byte(lines[1])) {
@@ -66,4 +66,17 @@ func TestAStopDoesNotWaitForAPausedReaderOfEvents(t *testing.T) {
 	config, ended := Config{Invite: links(t, "a")[0], StateDir: dir, EventsFile: path, Listen: "127.0.0.1:0", Log: quiet}, make(chan error, 1)
 	go func() { ended <- Run(ctx, config) }()
 	testkit.Check(t, testkit.Receive(t, ended))
+}
+
+func TestAStopDoesNotWaitForAReaderOfEventsToCome(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "events")
+	testkit.Check(t, syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	config, ended := Config{Invite: links(t, "a")[0], StateDir: dir, EventsFile: path, Listen: "127.0.0.1:0", Log: quiet}, make(chan error, 1)
+	go func() { ended <- Run(ctx, config) }()
+	if err := testkit.Receive(t, ended); err == nil || !strings.Contains(err.Error(), "a reader of") {
+		t.Errorf("it ended with %v", err)
+	}
 }
