@@ -274,6 +274,17 @@ func (c *Conn) WaitDelivered(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// Confirmed returns how many of the bytes written are confirmed: the destination's TCP
+// has acknowledged them, and the standby exit knows it.
+func (c *Conn) Confirmed() (n uint64) {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	if c.stream != nil {
+		n, _ = c.stream.Confirmed()
+	}
+	return n
+}
+
 // Done returns a channel that is closed once the stream is reset, or has ended
 // cleanly in both directions. There may still be bytes to read.
 func (c *Conn) Done() <-chan struct{} {

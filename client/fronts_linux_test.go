@@ -356,7 +356,6 @@ func TestAStopThatCutsAnEarlierUploadEndsNoConnectionCleanly(t *testing.T) {
 
 func TestAConnectionEndsThoughAnEarlierServerHasVanished(t *testing.T) {
 	testkit.Long(t)
-	testkit.KnownIssue(t, "by plain HTTP, a connection's end is held up if a server that took an earlier upload on it has vanished")
 	c := closeAfterAnUpload(startProxy(t), 5, func(c *net.TCPConn) {
 		_, _ = io.CopyN(io.Discard, c, 5)
 		control(c, func(fd int) {

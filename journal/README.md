@@ -130,6 +130,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Plain HTTP uploads that the server answers early](early-answers.md)
 - [A list's entry with typographic punctuation matched nothing](punctuation-in-lists.md)
 - [A stop that hung or cut an upload, and a restart that lost the good link](stops-and-restarts-of-the-client.md)
+- [A closed upload died in its program's own kernel](an-upload-in-the-programs-kernel.md)
 
 ### The whole device
 

@@ -26,7 +26,7 @@
 
 **Cost.** A cut upload can take the next request on its connection with it. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
 
-**Still open.** The connection's FIN waits until the server has acknowledged the upload's own, so a server that vanishes with every byte holds it up (`http-end-waits-for-dead-server`).
-The cure is to wait for the bytes alone, for which a stream has no call yet. `TestAConnectionEndsThoughAnEarlierServerHasVanished` is expected to fail.
+A first form waited until the server had acknowledged the upload's FIN too, so one that vanished with every byte held up the connection's end (`http-end-waits-for-dead-server`).
+It now ends within 2 s of the last byte's confirm, for which `client.Conn` gained `Confirmed`. With no standby there is no confirm, and the FIN is still awaited.
 
-**Tests.** `TestAStopThatCutsAnEarlierUploadEndsNoConnectionCleanly`, `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.
+**Tests.** `TestAConnectionEndsThoughAnEarlierServerHasVanished`, `TestAStopThatCutsAnEarlierUploadEndsNoConnectionCleanly`, `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.

@@ -49,8 +49,7 @@ A stop takes up to two seconds more. A paused program holds a descriptor until i
 then resets no longer cancels its upload. Writes to a cut stream succeed until the download is handed over. `client.Conn`
 gained `WaitDelivered`, `Interrupt` and `Abandon`.
 
-A closed socket's bytes that never left the program's own kernel are beyond reach: Linux gives up on them after a few
-minutes of a shut window, and the stream is then reset as `aborted`.
+A closed socket's bytes that never left the program's own kernel have [their own entry](an-upload-in-the-programs-kernel.md).
 
 ## Tests
 

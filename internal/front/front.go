@@ -47,6 +47,8 @@ type Stream interface {
 	// WaitDelivered returns nil once the destination has acknowledged all that
 	// was written, and its end. It does so even if ctx has ended.
 	WaitDelivered(ctx context.Context) error
+	// Confirmed returns how many bytes the destination is known to have.
+	Confirmed() uint64
 }
 
 // A Receiver is given each datagram that arrives on an association. It may be

@@ -140,7 +140,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func (p *Pair) writeUp(b []byte) (written int, err error) {
 	p.writes.Add(1)
 	defer p.writes.Add(1)
-	for moved := time.Now(); p.ctx.Err() == nil; {
+	for moved, opened := time.Now(), time.Now(); p.ctx.Err() == nil; {
 		_ = p.far.SetWriteDeadline(time.Now().Add(stallCheck))
 		n, err := p.far.Write(b[written:])
 		p.sent.Add(uint64(n))
@@ -152,6 +152,9 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 		}
 		if app, _ := p.app.Progress(); app.Closed && (!p.app.PeerEnded() || time.Since(moved) > orphanTimeout) {
 			p.Abort()
+		} else if c, ok := p.app.(*Conn); ok && time.Since(opened) > readAheadEvery && time.Since(moved) < orphanTimeout {
+			c.readAhead(p.ctx)
+			opened = time.Now()
 		}
 	}
 	return written, context.Cause(p.ctx)
@@ -209,20 +212,23 @@ func (p *Pair) EndUpload() {
 }
 
 // DeliverUpload ends the upload, and reports whether every byte of it arrives. A
-// destination that has them all may reset the connection and not take the FIN.
+// destination that has them all may reset the connection, or vanish, and not take the FIN.
 func (p *Pair) DeliverUpload() bool { return p.deliverUpload(p.ctx) }
 
 func (p *Pair) deliverUpload(ctx context.Context) bool {
 	_ = p.far.CloseWrite() // if it fails, so does the wait
-	err := p.far.WaitDelivered(ctx)
-	if reset, ok := errors.AsType[*client.ResetError](err); ok {
-		return reset.UpDelivered == p.sent.Load()
+	for {
+		turn, cancel := context.WithTimeout(ctx, stallCheck)
+		err := p.far.WaitDelivered(turn)
+		cancel()
+		if reset, ok := errors.AsType[*client.ResetError](err); ok {
+			return reset.UpDelivered == p.sent.Load()
+		}
+		whole := err == nil || p.far.Confirmed() == p.sent.Load()
+		if whole || ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return whole
+		}
 	}
-	if far, ok := p.far.(*tcpsock.Conn); ok && err != nil {
-		progress, _ := far.Progress()
-		return progress.Acked == p.sent.Load()
-	}
-	return err == nil
 }
 
 // Down returns the writer for the download. Once the application is gone it

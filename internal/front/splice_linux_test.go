@@ -16,6 +16,7 @@ import (
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
 // forwardTo starts a destination and a forward to it, and returns the forward's port.
@@ -163,5 +164,30 @@ func BenchmarkSplice(b *testing.B) {
 	for b.Loop() {
 		_, err := io.ReadFull(c, buf)
 		testkit.Check(b, err)
+	}
+}
+
+// Linux drops what a closed socket holds if its window stays shut.
+func TestTheWindowOfAnUploadThatStandsIsOpenedNowAndThen(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	*front.ReadAheadEvery = 3 * time.Second
+	resume, received := make(chan struct{}), make(chan []byte, 1)
+	c := testkit.Must(tcpsock.Wrap(ft.Dial(t, forwardTo(t, func(_ context.Context, c *front.Conn) {
+		<-resume
+		b, _ := io.ReadAll(c)
+		received <- b
+	}))))
+	defer close(resume)
+	want := noise(1, 64<<20)
+	testkit.Check(t, c.SetDeadline(time.Now().Add(2500*time.Millisecond)))
+	n, _ := c.Write(want)
+	stood := c.Confirmed()
+	testkit.Eventually(t, "more is acknowledged", func() bool { return c.Confirmed() > stood })
+	testkit.Check(t, c.Close())
+	resume <- struct{}{}
+	if got := testkit.Receive(t, received); !bytes.Equal(got, want[:n]) {
+		t.Errorf("%d of %d bytes arrived, or others", len(got), n)
 	}
 }

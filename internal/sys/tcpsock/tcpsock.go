@@ -132,7 +132,7 @@ func (c *Stream) Read(p []byte) (int, error) {
 // Read is in progress.
 func (c *Stream) PeerEnded() bool {
 	k, err := c.kernelState()
-	return c.sawEOF.Load() || err == nil && (k.peerEnded || k.closed && k.received == c.read.Load()+c.unread()+1)
+	return c.sawEOF.Load() || err == nil && (k.peerEnded || k.closed && k.received == c.read.Load()+c.Queued()+1)
 }
 
 // Backlogged reports whether written bytes wait for the peer to read.
@@ -184,6 +184,12 @@ func (c *Stream) Progress() (Progress, error) {
 		p.Acked, p.End = c.Written(), true
 	}
 	return p, nil
+}
+
+// Confirmed returns how many bytes the peer has acknowledged, or zero once c is closed.
+func (c *Stream) Confirmed() uint64 {
+	p, _ := c.Progress()
+	return p.Acked
 }
 
 // Drain waits until the peer has acknowledged every byte written, the

@@ -31,8 +31,8 @@ func stateOf(fd uintptr) (state, error) {
 	}, nil
 }
 
-// unread returns how many bytes wait to be read, not counting a FIN.
-func (c *Stream) unread() uint64 {
+// Queued returns how many bytes wait to be read, not counting a FIN.
+func (c *Stream) Queued() uint64 {
 	var n int
 	_ = c.control.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
 	return uint64(n)

@@ -19,7 +19,8 @@ func (c *Stream) kernelState() (state, error) {
 	return k, nil
 }
 
-func (c *Stream) unread() uint64 { return 0 }
+// Queued is not known on this system.
+func (c *Stream) Queued() uint64 { return 0 }
 
 // LimitUnsent makes Write wait while the kernel holds about n bytes.
 func (c *Stream) LimitUnsent(n int) error { return c.SetWriteBuffer(n) }

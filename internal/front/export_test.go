@@ -1,0 +1,4 @@
+package front
+
+// ReadAheadEvery lets tests shorten the wait.
+var ReadAheadEvery = &readAheadEvery
