@@ -26,7 +26,19 @@ A second dial after every lost carrier would spend two dials of six a minute whe
 | `early-crash-passes-for-burn`, `crash-with-exits-passes-for-burn` | Only an exit that had known the relay for over 20 s saw a restart | The relay notes its address in `moves.json`, and its first bulletins say that it ran there before | `TestARestartIsAnnouncedByAnExitThatDidNotKnowTheRelay`, `TestARelaySaysThatItHasRunAtItsAddressBefore` |
 
 Marking every relay that starts as back would need no disk, but a relay that is blocked in its first two minutes would cost each of its users a second dial.
-So a relay that loses its state folder too, in its first 20 s or together with the exits, still takes the crash for a burn (`TestAnEarlyRestartWithAnEmptyDiskIsAnnounced`).
 
 The reviewer's fourth script, `degraded-restart-looks-burned`, restarts the relay with SIGTERM while one of three is dead. It failed 4 runs of 4 before these fixes and passed 4 of 4 with them.
 It has no Go test of its own. The reviewer saw clients dial the draining relay and be refused, and that path was not examined.
+
+## Restarts that no exit heard of
+
+**Found by** the author of that fix, and an independent tester, a model: `relay-back-before-exits-moves` and `relay-back-before-network-looks-burned`.
+
+| A relay moved, or looked burned, if it | Fix | Test |
+|---|---|---|
+| had no trunk in its first 20 s | They count from its first trunk | `TestARestartIsAnnouncedOnceAnExitCanHear` |
+| crashed within 20 s of its start, and lost its folder | An exit sees a restart in a new relay whose load falls to nothing | `TestAnEarlyRestartWithAnEmptyDiskIsAnnounced` |
+| lost its folder, and the exits crashed too | If the first word of any client is a complaint, a relay that may have run there before says that it is back, and waits a minute from then | `TestComplaintsBeforeAnybodyJoinsAreAnsweredByNewDials` |
+
+**Cost.** A new relay that is blocked before anybody has joined costs each user who blamed it a second dial, and moves a minute after the first complaint. One that has had a user, or has moved there
+by itself, does not (`TestABlockOfANewRelayThatHasUsersCostsNoSecondDial`).

@@ -123,7 +123,8 @@ func (b *Board) Post(relay uint16, news *Bulletin) {
 		b.relays[relay], b.changes.all = p, true
 	}
 	b.changes.all = b.changes.all || p.down()
-	if news.Fresh && p.settled || news.Restarted {
+	// One that was still Fresh when it crashed shows it by having lost its carriers.
+	if news.Fresh && (p.settled || p.load > 0 && news.Load == 0) || news.Restarted {
 		p.back, b.changes.all = backTicks, b.changes.all || p.back == 0
 	}
 	p.load, p.standing, p.silent, p.settled = news.Load, news.Standing, 0, !news.Fresh

@@ -29,6 +29,8 @@ func (w *witness) fields() []any {
 	}
 }
 
+func (s *start) fields() []any { return []any{&s.restarted, &s.unsure, &s.freshUntil, &s.triedBy} }
+
 func (e *evidence) fields() []any { return []any{&e.cells, &e.voted, &e.exit} }
 
 func unmarshalFields(p []byte, fields []any) error { return json.Unmarshal(p, &fields) }
@@ -36,6 +38,7 @@ func unmarshalFields(p []byte, fields []any) error { return json.Unmarshal(p, &f
 func (s *voters) MarshalJSON() ([]byte, error)   { return json.Marshal(s.fields()) }
 func (p *panel) MarshalJSON() ([]byte, error)    { return json.Marshal(p.fields()) }
 func (p *posting) MarshalJSON() ([]byte, error)  { return json.Marshal(p.fields()) }
+func (s *start) MarshalJSON() ([]byte, error)    { return json.Marshal(s.fields()) }
 func (c *cell) MarshalJSON() ([]byte, error)     { return json.Marshal(c.fields()) }
 func (w *witness) MarshalJSON() ([]byte, error)  { return json.Marshal(w.fields()) }
 func (e *evidence) MarshalJSON() ([]byte, error) { return json.Marshal(e.fields()) }
@@ -43,6 +46,7 @@ func (e *evidence) MarshalJSON() ([]byte, error) { return json.Marshal(e.fields(
 func (s *voters) UnmarshalJSON(b []byte) error   { return unmarshalFields(b, s.fields()) }
 func (p *panel) UnmarshalJSON(b []byte) error    { return unmarshalFields(b, p.fields()) }
 func (p *posting) UnmarshalJSON(b []byte) error  { return unmarshalFields(b, p.fields()) }
+func (s *start) UnmarshalJSON(b []byte) error    { return unmarshalFields(b, s.fields()) }
 func (c *cell) UnmarshalJSON(b []byte) error     { return unmarshalFields(b, c.fields()) }
 func (w *witness) UnmarshalJSON(b []byte) error  { return unmarshalFields(b, w.fields()) }
 func (e *evidence) UnmarshalJSON(b []byte) error { return unmarshalFields(b, e.fields()) }
@@ -85,11 +89,12 @@ type Testimony struct {
 	Burned   bool                    `json:"burned"`
 	Carriers map[carrier.ID]*witness `json:"carriers"`
 	Networks map[Network]*evidence   `json:"networks"`
+	Start    *start                  `json:"start"`
 }
 
 // Bequest returns what the relay's next process is to Inherit.
 func (t *Tally) Bequest(now time.Duration) *Testimony {
-	return &Testimony{t.at, now, t.burned, copies(t.carriers), copies(t.networks)}
+	return &Testimony{t.at, now, t.burned, copies(t.carriers), copies(t.networks), new(t.start)}
 }
 
 // Inherit follows the Accepted of each carrier that the last process had. It reports
@@ -109,7 +114,9 @@ func (t *Tally) Inherit(old *Testimony) bool {
 		t.cell(e.voted, e.exit, n, carrier.QUIC)
 		t.networks[n].cells = e.cells
 	}
-	t.burned = old.Burned
+	if t.burned, t.start.unsure = old.Burned, false; old.Start != nil {
+		t.start = *old.Start
+	}
 	return true
 }
 
@@ -121,5 +128,6 @@ const unnamed = math.MaxUint16
 func (t *Tally) Adopt(id carrier.ID) {
 	if w := t.carriers[id]; w != nil && w.exit == 0 {
 		w.exit, w.voter, w.outlived, w.counted = unnamed, Voter(id>>1), true, true
+		t.start.unsure = false
 	}
 }

@@ -32,10 +32,6 @@ const (
 	userMemory = 5 * time.Minute
 	// A relay is burned when it has lost the networks of one user in burnedShare.
 	burnedShare = 3
-	// untried is how long a new address has to be reached by anybody.
-	untried = time.Minute
-	// freshFor is long enough for a relay that starts to have its trunks.
-	freshFor = 20 * time.Second
 )
 
 // A Tally is one relay's evidence about itself, by subscribers' network. Exits
@@ -44,9 +40,9 @@ const (
 //
 // Times are since the relay took its address. A Tally is not safe for concurrent use.
 type Tally struct {
-	at        Tag
-	capacity  int
-	restarted bool
+	at       Tag
+	capacity int
+	start    start
 
 	carriers map[carrier.ID]*witness
 	networks map[Network]*evidence
@@ -97,7 +93,7 @@ func (e *evidence) review(now time.Duration) (kinds Verdicts, lost int, singledO
 // NewTally returns an empty Tally for the relay at an address, which may have so many carriers.
 func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	t := &Tally{
-		at: at, capacity: max(capacity, 1), sent: -bulletinEvery,
+		at: at, capacity: max(capacity, 1), sent: -bulletinEvery, start: start{freshUntil: freshFor, triedBy: untried},
 		carriers: map[carrier.ID]*witness{}, networks: map[Network]*evidence{}, active: map[Network]*evidence{},
 		changes: map[Network]Verdicts{},
 		places:  share.NewTable[exitID, Network]("networks with evidence", MaxNetworks),
@@ -105,9 +101,6 @@ func NewTally(at Tag, capacity int, shares *share.Registry) *Tally {
 	shares.Add(t.places)
 	return t
 }
-
-// Restarted tells that the relay ran at this address before, and has dropped all its carriers.
-func (t *Tally) Restarted() { t.restarted = true }
 
 // Accepted tells of a new carrier.
 func (t *Tally) Accepted(id carrier.ID) { t.carriers[id] = new(witness) }
@@ -146,7 +139,7 @@ func (t *Tally) Sent(id carrier.ID, bytes int) {
 func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	w := t.carriers[id]
 	if w != nil && (v.Outcome == Joined && w.exit == 0 || w.exit == unnamed) {
-		w.joinedAt, w.juror = now, v.Juror
+		w.joinedAt, w.juror, t.start.unsure = now, v.Juror, false
 		w.exit, w.voter, w.network = exit, v.Voter, cmp.Or(w.network, v.Network)
 	}
 	own := w != nil && w.exit != 0 && w.voter == v.Voter && w.network != 0 && id.Kind() == v.Kind
@@ -156,6 +149,7 @@ func (t *Tally) Vote(now time.Duration, exit uint16, id carrier.ID, v Vote) {
 	if v.Outcome == Joined || v.Outcome == Worked || v.Network == 0 || v.At != t.at {
 		return // an exit may not know yet that the relay has moved
 	}
+	t.start.complained(now)
 	// A client that was told that the relay works has not tested its carrier, and
 	// cannot tell a freeze from a block. So the relay goes by what it saw.
 	c := t.cell(now, exit, v.Network, v.Kind)
@@ -217,12 +211,12 @@ func (t *Tally) Review(now time.Duration) *Bulletin {
 			delete(t.active, n)
 		}
 	}
-	t.burned = lost > 0 && burnedShare*lost >= users || !reached && (t.burned || singledOut && now >= untried)
+	t.burned = lost > 0 && burnedShare*lost >= users || !reached && (t.burned || singledOut && now >= t.start.triedBy)
 	if len(t.changes) == 0 && now < t.sent+bulletinEvery {
 		return nil
 	}
 	t.sent = now
-	return t.bulletin(now < freshFor)
+	return t.bulletin(now < t.start.freshUntil)
 }
 
 func (t *Tally) advanceRound() {
@@ -283,7 +277,7 @@ func (t *Tally) Burned() bool { return t.burned }
 
 func (t *Tally) bulletin(fresh bool) *Bulletin {
 	b := &Bulletin{At: t.at, Load: uint16(min(t.inUse*math.MaxUint16/t.capacity, math.MaxUint16)), From: t.nextPage, To: math.MaxUint32}
-	b.Fresh, b.Restarted = fresh, fresh && t.restarted
+	b.Fresh, b.Restarted = fresh, fresh && t.start.restarted
 	room := maxFindings - len(b.marks())
 	var good, known int
 	for _, f := range t.findings {

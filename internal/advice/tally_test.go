@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 )
 
@@ -232,7 +231,6 @@ func TestARestartIsAnnouncedByAnExitThatDidNotKnowTheRelay(t *testing.T) {
 }
 
 func TestAnEarlyRestartWithAnEmptyDiskIsAnnounced(t *testing.T) {
-	testkit.KnownIssue(t, "a relay that crashes and loses its state folder, in its first 20 s or together with every exit, can take itself for burned and move")
 	c := newCrowd(t)
 	c.succeed(here, carrier.QUIC, 4)
 	c.pass(freshFor / 2)

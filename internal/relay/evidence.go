@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -25,10 +26,12 @@ type evidence struct {
 	began time.Time
 }
 
-func (r *Relay) newEvidence(restarted bool) *evidence {
+func (r *Relay) newEvidence(last netip.AddrPort) *evidence {
 	tally := advice.NewTally(advice.TagOf(r.node.Addr()), r.node.MaxCarriers, &r.shares)
-	if restarted {
+	if last == r.node.Addr() {
 		tally.Restarted()
+	} else if !last.IsValid() {
+		tally.Forgetful()
 	}
 	return &evidence{began: time.Now(), blind: r.node.BehindProxy, tally: tally, done: make(chan struct{})}
 }
@@ -72,7 +75,10 @@ func (e *evidence) publish(trunks *trunk.Dialer) {
 	ctx, e.stop = context.WithCancel(context.Background())
 	go func() {
 		defer close(e.done)
-		for ctxtime.Sleep(ctx, advice.ReviewEvery) {
+		for linked := false; ctxtime.Sleep(ctx, advice.ReviewEvery); {
+			if linked = linked || trunks.Stats().Trunks > 0; !linked {
+				e.with(func(t *advice.Tally) { t.Unheard(time.Since(e.began)) })
+			}
 			var b *advice.Bulletin
 			if e.with(func(t *advice.Tally) { b = t.Review(time.Since(e.began)) }); b != nil {
 				trunks.Notify(b.Marshal())

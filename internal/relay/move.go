@@ -166,7 +166,7 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		m.wasBurned = m.pace.Burned // its evidence is gone
 	}
 	cfg := m.cfg
-	cfg.Node, cfg.restarted = node, m.pace.At == node.Addr()
+	cfg.Node, cfg.lastAt = node, m.pace.At
 	if m.relay, err = Start(cfg); err == nil {
 		m.cfg.Node, m.pace.At = node, node.Addr()
 		m.current.Store(m.relay)

@@ -47,9 +47,9 @@ type Config struct {
 	// Process, if set, lets a relay that Serve runs be upgraded in place.
 	Process *upgrade.Process
 
-	mover     *mover // nil unless Serve started the relay
-	withdrawn bool   // it starts with no trunks
-	restarted bool   // it has run at this address before
+	mover     *mover         // nil unless Serve started the relay
+	withdrawn bool           // it starts with no trunks
+	lastAt    netip.AddrPort // where it last ran, or zero if it has no record of that
 }
 
 // A Relay is a running relay.
@@ -95,21 +95,21 @@ func Start(cfg Config) (*Relay, error) {
 		}
 		close(r.closed)
 	})
-	if err := r.start(cfg.StateDir, cfg.restarted); err != nil {
+	if err := r.start(cfg.StateDir, cfg.lastAt); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
 
-func (r *Relay) start(stateDir string, restarted bool) (err error) {
+func (r *Relay) start(stateDir string, lastAt netip.AddrPort) (err error) {
 	if err := statefile.MakeDir(stateDir); err != nil {
 		return fmt.Errorf("create the state folder: %w", err)
 	}
 	f := &r.forwarder
 	f.carriers = map[carrier.ID]*tenant{}
 	f.exits.Store(new([]fleet.Exit))
-	f.evidence = r.newEvidence(restarted)
+	f.evidence = r.newEvidence(lastAt)
 	if f.loop, err = loop.Start(loop.Config{Clock: loop.SystemClock(), Workers: runtime.GOMAXPROCS(0), Tick: tick}); err != nil {
 		return err
 	}

@@ -1,0 +1,57 @@
+package advice
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/carrier"
+)
+
+func (c *crowd) wantBack(want bool) {
+	c.t.Helper()
+	if got := c.board.Advise(here, []Subject{{relayID, relayTag}})[0].Back; got != want {
+		c.t.Fatalf("at %v the relay is back: %t", c.now, got)
+	}
+}
+
+func TestComplaintsBeforeAnybodyJoinsAreAnsweredByNewDials(t *testing.T) {
+	for _, knows := range []func(*Tally){(*Tally).Restarted, (*Tally).Forgetful} {
+		for _, blocked := range []bool{false, true} {
+			c := newCrowd(t)
+			knows(c.tally)
+			c.pass(2 * untried)
+			c.board = Board{} // the exits have crashed too
+			c.complain(here, carrier.QUIC, 5)
+			c.pass(untried / 2)
+			c.wantBack(true)
+			if c.want(here, Blocked, false); !blocked {
+				c.succeed(here, carrier.QUIC, 2)
+			}
+			if c.pass(untried); c.tally.Burned() != blocked {
+				t.Errorf("blocked: %t, and burned: %t", blocked, c.tally.Burned())
+			}
+		}
+	}
+}
+
+func TestABlockOfANewRelayThatHasUsersCostsNoSecondDial(t *testing.T) {
+	c := newCrowd(t)
+	c.tally.Forgetful()
+	holders := c.succeed(here, carrier.QUIC, 30)
+	c.pass(5 * time.Second)
+	c.block(holders, Unreachable)
+	c.pass(untried)
+	c.wantBack(false)
+}
+
+func TestARestartIsAnnouncedOnceAnExitCanHear(t *testing.T) {
+	c := newCrowd(t)
+	c.tally.Restarted()
+	c.lost = func() bool { return c.now < 3*freshFor }
+	for c.lost() {
+		c.tally.Unheard(c.now)
+		c.pass(ReviewEvery)
+	}
+	c.pass(2 * bulletinEvery)
+	c.wantBack(true)
+}
