@@ -28,3 +28,8 @@
 
 **Found by** a reviewer of that fix, a model: `fast-clock-charges-next-month`. An account that was first used while the clock was fast had the rest of the old month's use charged to the new one,
 because the day's allowance also applied when the new month truly began. It no longer applies to a clock that runs on into a month, and the meter compares minutes, not hours. `TestAMonthThatAFastClockShowedEarlyStillBeginsAtZero`.
+
+## A fast clock that showed only a month's first minute
+
+**Found by** an independent tester, a model: `fast-clock-first-minute`. The rest of the old month's use was charged to the new one, since a clock that ran on into that minute seemed to have come back to it.
+A clock that runs on into a month now never counts as back if it had left in the first minute. At worst that forgives one minute's use. Test: `TestAMonthThatAFastClockShowedEarlyStillBeginsAtZero`.

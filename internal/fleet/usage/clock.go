@@ -21,7 +21,8 @@ func (m *Meter) followClockLocked(now time.Time) {
 	}
 	// A clock that runs on into a month, to before where it left it, was wrong when it was there.
 	away, ranOn := minute.Sub(last), month > was && minute.Sub(m.lastIn[was]) < time.Hour
-	returned := (away >= 0 || !ranOn && away > -fastClock) && away < wrongClock
+	leftAtOnce := monthOf(last.Add(-time.Minute)) != month // so there is no before
+	returned := (!ranOn || away >= 0 && !leftAtOnce) && away > -fastClock && away < wrongClock
 	for id, left := range m.left {
 		if monthOf(left.LastUse()) != month {
 			continue

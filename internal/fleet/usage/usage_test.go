@@ -112,7 +112,7 @@ func TestAFastClockThatIsSetRightAtAMonthsEndForgivesNoUse(t *testing.T) {
 
 func TestAMonthThatAFastClockShowedEarlyStillBeginsAtZero(t *testing.T) {
 	first := time.Date(january.Year(), time.February, 1, 0, 0, 0, 0, time.UTC)
-	for _, shown := range []time.Duration{10 * time.Minute, 90 * time.Minute} {
+	for _, shown := range []time.Duration{20 * time.Second, 10 * time.Minute, 90 * time.Minute} {
 		var m Meter
 		m.Count(first.Add(shown), ada, 1, 1)
 		m.Count(first.Add(-28*time.Minute), ada, 7000, 0)
