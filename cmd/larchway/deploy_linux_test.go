@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,6 +52,11 @@ func (d *desk) deploy(succeeds bool, names ...string) {
 
 func (d *desk) onServer(host, path string) string { return "hosts/" + d.prefix + host + "/" + path }
 
+// table returns the name of a node's rules in the kit.
+func (d *desk) table(name string) string {
+	return regexp.MustCompile(`table inet (\w+) {`).FindStringSubmatch(d.read("servers/" + name + ".nft"))[1]
+}
+
 func TestTheScriptStartsTheNodesThatAreNamed(t *testing.T) {
 	d := newDeployedDesk(t)
 	testkit.Check(t, os.RemoveAll("hosts"))
@@ -93,6 +99,7 @@ func TestDeployingUndoesNoSetting(t *testing.T) {
 func TestARetiredNodeStaysOutUntilItIsReplaced(t *testing.T) {
 	d := newDeployedDesk(t)
 	served := d.onServer("2", "etc/larchway/e2.toml")
+	retired := d.table("e2")
 	d.run("node retire --name e2 --offline")
 	d.run(bulk)
 	d.contains("the report", d.said, "was retired")
@@ -106,6 +113,7 @@ func TestARetiredNodeStaysOutUntilItIsReplaced(t *testing.T) {
 	_, after, stopped := strings.Cut(d.read(d.onServer("2", "calls")), "disable --now larchway-exit@e2")
 	equal(t, "stopped, and then started", stopped && strings.Contains(after, "enable --now larchway-exit@e2"), true)
 	d.contains("its rules", d.read("servers/e2.nft"), "delete table inet larchway_2\n")
+	d.contains("its rules", d.read("servers/e2.nft"), "delete table inet "+retired+"\n")
 }
 
 func TestADrainHoldsNothingBackFromAnEditedFile(t *testing.T) {
@@ -201,12 +209,14 @@ func TestAnOldEditDoesNotUndoASettingThatWasPutBack(t *testing.T) {
 
 func TestANewNetworkRemovesTheOldOnesRules(t *testing.T) {
 	d := newDeployedDesk(t)
+	first, second := d.table("e1"), d.table("e2")
 	testkit.Check(t, errors.Join(os.RemoveAll("net"), os.RemoveAll("servers")))
 	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
 	d.write("list", "e2 exit ~2:17000\n")
 	d.run(bulk)
 	d.deploy(true)
-	d.contains("the calls", d.read(d.onServer("2", "calls")), "nft delete table inet larchway_2\n")
+	d.contains("the calls", d.read(d.onServer("2", "calls")), "nft delete table inet "+second+"\n")
+	equal(t, "two networks' first nodes share a table", d.table("e2") == first, false)
 }
 
 func TestAnExitThatHasMovedMakesWayOnItsOldMachine(t *testing.T) {
@@ -215,6 +225,19 @@ func TestAnExitThatHasMovedMakesWayOnItsOldMachine(t *testing.T) {
 	d.write("list", firstNodes+"e3 exit ~2:17000\nr2 relay ~3:17443\n")
 	d.run(bulk)
 	d.deploy(true)
-	d.contains("the calls", d.read(d.onServer("2", "calls")), "disable --now larchway-exit@e2\nnft delete table inet larchway_2\n")
+	d.contains("the calls", d.read(d.onServer("2", "calls")), "disable --now larchway-exit@e2\nnft delete table inet "+d.table("e2")+"\n")
 	equal(t, "stopped on its new machine", strings.Contains(d.read(d.onServer("3", "calls")), "disable"), false)
+}
+
+func TestARestoredKitReplacesNoLaterFileOfAnEarlierRelease(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run("node set --name e1 --start-alone --offline")
+	d.startExit("e1")
+	d.forget("node set --name r1 --spare ~12:17443")
+	served := d.onServer("11", "etc/larchway/r1.toml")
+	unstamped, _, _ := strings.Cut(d.read("r1.toml"), "# written for")
+	d.write(served, unstamped)
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "spares on the server", len(d.file(served).Spares()), 1)
 }

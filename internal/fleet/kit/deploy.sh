@@ -8,7 +8,8 @@ package=${1:?give the .deb file}
 shift
 wanted=" $* " here=$(dirname "$0") failed=
 
-# Each line is a name, a role, the address to log in to, and the checksums of the settings that it has had.
+# Each line is a name, a role, the address to log in to, and the checksums of the settings that it has had,
+# or "stale" if its file here may be older than the server's.
 nodes='@NODES@'
 # Each line is a name, a role and an id. If that turned out to be another node's, the revision of a file follows.
 retired='@RETIRED@'
@@ -39,13 +40,10 @@ keep() { echo "$name: the file on the server stays, since $*" >&2; }
 addr() { sed -n 's/^#   addr  *//p' "$1"; }
 # Its rules would go on closing its ports to those who call the next node there.
 stop() {
-	table="inet larchway_$(node "$1.toml" | cut -d' ' -f2)"
+	table=$(sed -n 's/^table inet \(.*\) {$/\1/p' "$1.nft" 2>/dev/null) || true
 	systemctl disable --now "larchway-$2@$1"
 	rm -f "$1.nft" "/etc/systemd/system/larchway-$2@$1.service.d/firewall.conf"
-	nft delete table $table 2>/dev/null || true
-	for rules in *.nft; do # a node of another network may have the same id
-		! grep -Fqsx "table $table {" "$rules" || nft -f "$rules"
-	done
+	[ -z "$table" ] || nft delete table inet "$table" 2>/dev/null || true
 }
 withdraw() {
 	stop "$1" "$2"
@@ -108,6 +106,7 @@ END
 install() {
 	ssh "root@$3" 'cat >/root/larchway.deb && apt-get install -qy /root/larchway.deb nftables && rm -f /etc/larchway/'"$1"'.*.new' <"$package" || return
 	for file in "$1.toml" "$1.nft" "$1.conf"; do
+		[ "$file $4" != "$1.toml stale" ] || continue
 		[ ! -e "$here/$file" ] || ssh "root@$3" "umask 077 && mkdir -p /etc/larchway && cat >/etc/larchway/$file.new" <"$here/$file" || return
 	done
 	on_server "$1" "$2" "$4" | ssh "root@$3" sh

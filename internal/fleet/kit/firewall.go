@@ -12,6 +12,7 @@ import (
 
 // A firewall knows who may reach the exits.
 type firewall struct {
+	network   fleet.PublicKey
 	nodes     []*authority.Node // in service
 	sources   map[fleet.Role][]netip.Prefix
 	operators []netip.Prefix
@@ -19,15 +20,28 @@ type firewall struct {
 }
 
 func newFirewall(a *authority.Authority, operators []netip.Prefix) *firewall {
-	f := &firewall{nodes: a.InService(), sources: map[fleet.Role][]netip.Prefix{}, operators: operators}
+	f := &firewall{network: a.PublicKey(), nodes: a.InService(), sources: map[fleet.Role][]netip.Prefix{}, operators: operators}
 	for _, n := range a.Nodes() {
 		if n.State != fleet.Retired {
 			f.sources[n.Role] = append(f.sources[n.Role], sourcesOf(n, a.History(n.ID))...)
 		} else if n.Role == fleet.RoleExit {
-			f.obsolete += fmt.Sprintf("table inet larchway_%d\ndelete table inet larchway_%[1]d\n", n.ID)
+			f.obsolete += deletion(f.table(n)) + deletion(earlierTable(n))
 		}
 	}
 	return f
+}
+
+// table names a node's rules apart from those of any other network on its machine.
+func (f *firewall) table(n *authority.Node) string {
+	return fmt.Sprintf("larchway_%x_%d", f.network[:6], n.ID)
+}
+
+// earlierTable is what earlier releases called them.
+func earlierTable(n *authority.Node) string { return fmt.Sprintf("larchway_%d", n.ID) }
+
+// deletion returns commands that delete a table, and succeed if there is none.
+func deletion(table string) string {
+	return fmt.Sprintf("table inet %s\ndelete table inet %[1]s\n", table)
 }
 
 // sourcesOf returns the addresses from which n may send. A relay that has lost its state
@@ -117,8 +131,8 @@ func (f *firewall) of(n *authority.Node) string {
 			rules += only("tcp", port+2, slices.Concat(exits, relays, f.operators))
 		}
 	}
-	return f.obsolete + fmt.Sprintf("table inet larchway_%d\nflush table inet larchway_%[1]d\ntable inet larchway_%[1]d {\n"+
-		"\tchain input {\n\t\ttype filter hook input priority 0\n%s\t}\n}\n", n.ID, rules)
+	return f.obsolete + deletion(earlierTable(n)) + fmt.Sprintf("table inet %s\nflush table inet %[1]s\ntable inet %[1]s {\n"+
+		"\tchain input {\n\t\ttype filter hook input priority 0\n%s\t}\n}\n", f.table(n), rules)
 }
 
 // only returns the rules that close a port to all but some sources.

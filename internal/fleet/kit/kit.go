@@ -47,6 +47,7 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 		err = errors.Join(err, statefile.Write(filepath.Join(dir, name), []byte(text)))
 	}
 	for _, n := range a.Nodes() {
+		had := checksums(a.History(n.ID))
 		switch badName := CheckName(n.Name); {
 		case n.State == fleet.Retired:
 			retired = append(retired, fmt.Sprintf("%s %s %d", n.Name, n.Role, n.ID))
@@ -59,6 +60,7 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 			warnings = append(warnings, fmt.Sprintf("%s leaves a node out: %v", Script, badName))
 			continue
 		case n.Unsure:
+			had = "stale"
 			warnings = append(warnings, fmt.Sprintf("the file of %s is not written, since another copy of the folder may have changed its settings. "+
 				"Copy it from its server to %s, and run this again.", n.Name, dir))
 		default:
@@ -67,7 +69,7 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 				warnings = append(warnings, n.Name+" has taken the edits in its file, and cannot move by itself until it is restarted with that.")
 			}
 		}
-		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], checksums(a.History(n.ID))))
+		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], had))
 		left = append(left, formerAddresses(n, a.History(n.ID))...)
 		write(n.Name+".nft", rules.of(n))
 		write(n.Name+".conf", fmt.Sprintf("[Service]\nExecStartPre=+/usr/sbin/nft -f /etc/larchway/%s.nft\n", n.Name))
