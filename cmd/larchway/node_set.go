@@ -18,10 +18,11 @@ import (
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
-// A nodeSet holds the flags of "node set" that are no part of a node.
+// A nodeSet is one run of "node set".
 type nodeSet struct {
 	name, out    string
 	keepSettings bool
+	vacated      bool
 }
 
 func nodeSetCommand() *cobra.Command {
@@ -53,7 +54,15 @@ not drain it.`,
 		"after a restore from a backup: use the settings in the folder or at --out, though the node's own may be later")
 	addNodeFlags(cmd.Flags())
 	requireFlags(cmd, "name")
-	return publishingAfter(cmd, s.vacate, s.change)
+	run := publishingAfter(cmd, s.vacate, s.change).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if err != nil && s.vacated {
+			return errors.Join(err, s.reoccupy(cmd))
+		}
+		return err
+	}
+	return cmd
 }
 
 // A nodePlan is a node as the folder has it, its settings with the edits in its file, and the flags for both.
@@ -160,26 +169,32 @@ func (s *nodeSet) vacate(cmd *cobra.Command, c contact) error {
 	return cmd.Context().Err()
 }
 
-// drain returns when the exit is empty, silent or out of time. If it fails, the exit is put back as it was.
+// drain returns when the exit is empty, silent or out of time.
 func (s *nodeSet) drain(cmd *cobra.Command, limit time.Duration) error {
 	ctx, w := cmd.Context(), cmd.ErrOrStderr()
 	fmt.Fprintf(w, "Draining %s at its old address, for %v at most.\n", s.name, limit)
 	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Vacate(s.name) })
+	if s.vacated = err == nil; s.vacated {
+		err = publish(cmd)
+	}
 	if err != nil {
 		return err
 	}
-	if err = publish(cmd); err == nil {
-		wait, cancel := context.WithTimeout(ctx, limit)
-		defer cancel()
-		unfinished := awaitDrained(wait, cmd)
-		if err = ctx.Err(); err == nil && unfinished != nil {
-			fmt.Fprintf(w, "Moving it all the same, which resets the streams that are still open: %v\n", unfinished)
-		}
+	wait, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if err := awaitDrained(wait, cmd); ctx.Err() != nil {
+		return fmt.Errorf("%s has not been moved: %w", s.name, ctx.Err())
+	} else if err != nil {
+		fmt.Fprintf(w, "Moving it all the same, which resets the streams that are still open: %v\n", err)
 	}
-	if err == nil {
-		return nil
+	return nil
+}
+
+// reoccupy ends the drain for a move that has failed, even after Ctrl-C.
+func (s *nodeSet) reoccupy(cmd *cobra.Command) error {
+	cmd.SetContext(context.WithoutCancel(cmd.Context()))
+	if err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Reoccupy(s.name) }); err != nil {
+		return fmt.Errorf("%s stays drained until \"larchway node drain --cancel\": %w", s.name, err)
 	}
-	cmd.SetContext(context.WithoutCancel(ctx))
-	undone := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Reoccupy(s.name) })
-	return errors.Join(fmt.Errorf("%s has not been changed: %w", s.name, err), undone, publish(cmd))
+	return publish(cmd)
 }

@@ -85,6 +85,11 @@ func TestAMoveThatFailsLeavesTheExitInService(t *testing.T) {
 		t.Error("an interrupted move reports success")
 	}
 	d.wantE2("2", fleet.Active)
+
+	d.ctx = t.Context()
+	d.emptied.Store(true)
+	d.refuses(moveE2+" --out e1.toml/e2.toml", "not a directory")
+	d.wantE2("2", fleet.Active)
 }
 
 func TestAMoveEndsItsOwnDrainAndNoOther(t *testing.T) {
