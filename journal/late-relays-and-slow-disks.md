@@ -20,3 +20,14 @@ A successor fetches again the parcels that were not yet written.
 **Found by** an independent tester of exits, a model: `late-relay-believes-old-exit`. In a mixed fleet a relay had trunks 2 s before the exits had its revocation.
 An exit of that release says nothing of parcels, which the relay took to mean that it had them. An exit now says so outright. If only such exits answer, a silent one delays the relay's trunks by 3 s.
 `TestARelayDoesNotTakeAnEarlierReleasesExitToHaveItsParcels`.
+
+## An exit whose disk stalled served revoked accounts
+
+**Found by** an independent tester of the operator's tools, a model: `stalled-disk-serves-revoked`.
+
+**Cause.** A record entered memory only under the lock that the last one's write still held, and the exit's status waited for that lock too.
+
+**Fix.** Records take effect at once, and one goroutine writes them. A caller waits for it until a write is 1.5 s old. The exit then reports a disk fault, so nothing counts as stored that is not.
+The operator's commands wait 8 s more for such an exit.
+
+**Cost.** A node whose write takes over 1.5 s shows `disk-fault` meanwhile. **Test.** `TestRecordsTakeEffectWhileTheDiskStalls`.

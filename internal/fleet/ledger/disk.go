@@ -27,7 +27,9 @@ type disk struct {
 	log    statefile.Log
 	logger *slog.Logger
 
-	// mu is held from a record's entry into memory until it is in the log or in unsaved.
+	queue queue
+
+	// mu is held while the disk is used, and guards what follows.
 	mu       sync.Mutex
 	unsaved  []*fleet.Record
 	written  os.FileInfo // the log as last written; nil if it cannot be added to
@@ -74,24 +76,23 @@ func Open(dir string, id *fleet.Identity, records []*fleet.Record, logger *slog.
 	return l, nil
 }
 
-// commit is insert for a ledger that may have a disk. It does not fail: a
-// revocation must take effect even on a full disk.
-func (l *Ledger) commit(records []*fleet.Record) []*fleet.Record {
-	d := l.disk
-	if d == nil || len(records) == 0 {
-		return l.insert(records)
-	}
+// store takes records that have entered the ledger, and returns nil if all that it has are on the disk.
+func (d *disk) store(l *Ledger, added []*fleet.Record) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	added := l.insert(records)
 	// What waits for the disk never outgrows the ledger.
 	d.unsaved = slices.DeleteFunc(append(d.unsaved, added...), func(r *fleet.Record) bool { return l.get(r.Key()) != r })
-	d.flush(l)
+	if len(added) > 0 || d.fault == nil || time.Since(d.tried) >= retryInterval {
+		d.flush(l)
+	}
 	if d.appended += len(added); d.appended > compactAfter && !d.lent {
 		d.appended = 0
 		_ = d.rewrite(l) // if not, the log is only longer
 	}
-	return added
+	if d.fault != nil {
+		return fmt.Errorf("%d record(s) are in memory only, and a restart would lose them: %w", len(d.unsaved), d.fault)
+	}
+	return nil
 }
 
 func (d *disk) noteWritten() { d.written, _ = os.Stat(d.log.Path) }
@@ -139,22 +140,4 @@ func (d *disk) flush(l *Ledger) {
 		d.unsaved = nil
 		d.noteWritten()
 	}
-}
-
-// Saved returns nil if every record would outlive a crash. If some would not,
-// it first tries the disk again, so the ledger's owner calls it now and then.
-func (l *Ledger) Saved() error {
-	d := l.disk
-	if d == nil {
-		return nil
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.fault == nil || time.Since(d.tried) >= retryInterval {
-		d.flush(l)
-	}
-	if d.fault != nil {
-		return fmt.Errorf("%d record(s) are in memory only, and a restart would lose them: %w", len(d.unsaved), d.fault)
-	}
-	return nil
 }

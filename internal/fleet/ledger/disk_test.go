@@ -41,3 +41,22 @@ func TestAnEmptyFolderOpensOnAFullDisk(t *testing.T) {
 		t.Error("the records never reached the disk")
 	}
 }
+
+func TestRecordsTakeEffectWhileTheDiskStalls(t *testing.T) {
+	dir := t.TempDir()
+	l, answered := testkit.Must(openIn(dir)), make(chan error)
+	l.disk.mu.Lock() // as a write does
+	go func() {
+		testkit.Must(l.Add(revocation(signer, 1)))
+		testkit.Must(l.Add(revocation(signer, 2)))
+		answered <- l.Saved()
+	}()
+	if err := testkit.Receive(t, answered); err == nil || !l.Revoked(1) || !l.Revoked(2) {
+		t.Errorf("saved: %v; revoked: %t and %t", err, l.Revoked(1), l.Revoked(2))
+	}
+	l.disk.mu.Unlock()
+	testkit.Eventually(t, "the records to be saved", func() bool { return l.Saved() == nil })
+	if stored := testkit.Must(openIn(dir)); !stored.Revoked(1) || !stored.Revoked(2) {
+		t.Error("a revocation that counts as saved is not on the disk")
+	}
+}

@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/directory"
@@ -78,6 +80,9 @@ func (o *Operator) byName(errs []error) map[string]error {
 	return named
 }
 
+// slowDiskWait is how long Publish waits for an exit that is still writing.
+const slowDiskWait = 8 * time.Second
+
 // A Delivery is the outcome of Publish.
 type Delivery struct {
 	Reached int               // exits that have every record on their disks
@@ -103,8 +108,12 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 	}
 	statuses := make([]directory.Status, len(o.exits))
 	errs := o.askExits(func(i int, c *directory.Client) (err error) {
-		if err = c.Sync(ctx, o.ledger, add); err == nil {
+		err = c.Sync(ctx, o.ledger, add)
+		for end := time.Now().Add(slowDiskWait); err == nil; {
 			statuses[i], err = c.Status(ctx)
+			if statuses[i].Load.DiskFault != ledger.ErrStalled.Error() || time.Now().After(end) || !ctxtime.Sleep(ctx, slowDiskWait/32) {
+				break
+			}
 		}
 		return err
 	})
