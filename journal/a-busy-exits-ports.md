@@ -9,6 +9,9 @@ And a flow looks only at the first 64 reserved ports, so that many which rest fr
 Ports that rest from nearly everybody are reserved last. Zeros, which earlier releases skip, divide the record by classes.
 With the reviewer's script, 6,250 of 6,250 flows were answered after a kill.
 
+After an upgrade, that script then showed new sessions with no port from 160 s on. Each port that the busy older process had borrowed came back as a suspect, and rested from everybody.
+The older process now returns a port once it has settled. Its rests go with it both ways, with the time that is left of each, or they would grow at every round.
+
 | Lost | Why |
 |---|---|
 | Skip the rest | It gives one user's datagrams to another. |
@@ -21,4 +24,4 @@ An older process of an earlier release is still lent no port that rests.
 **Still open.** If one server has had all the ports within five minutes, the rest of its class waits with it. That server has then reached its own limit.
 `TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart` is expected to fail.
 
-**Tests:** `TestABusyExitStillHasPortsAfterARestartOrAnUpgrade`, `TestPortsThatRestFromEverybodyHoldUpNoOthers`, `TestAnEarlierReleaseIsLentNoPortThatRests`.
+**Tests:** `TestABusyOlderProcessLeavesTheHeadItsPorts`, `TestABusyExitStillHasPortsAfterARestartOrAnUpgrade`, `TestPortsThatRestFromEverybodyHoldUpNoOthers`, `TestAnEarlierReleaseIsLentNoPortThatRests`.

@@ -11,9 +11,6 @@
 The second script also expects an open download to be given two seconds, as the manual wrongly said. No release did that, so the manual was mended, and that half of the script still fails.
 So does `stop-cuts-queued-upload`, whose program has not closed, and sees the reset.
 
-Nor can `closed-upload-six-minutes` pass. What a program closed on and the client has no room for waits in the program's kernel, and Linux drops it after about 340 s of a shut window, as it
-would with no tunnel. The stream is reset, with a true offset. Taking it all in would need up to 4 MB for each stalled stream, outside the memory limit. The manual now gives that bound.
-
 **Cost.** A stop takes 50 ms more, and two seconds if an upload is running. Events that a paused reader has not taken by the end are lost.
 
 **Tests.** `TestAStopDoesNotWaitForAPausedReaderOfEvents`, `TestAStopLetsAQueuedUploadFinish`, `TestALinkThatIsRefusedAfterARestartGivesWayToTheOldOne`.

@@ -91,6 +91,8 @@ func (o *older) Handle(kind upgrade.Kind, body []byte) error {
 		return withID(body, o.release)
 	case kindWay:
 		return eachPacket(body, o.noteWay)
+	case kindRests:
+		return upgrade.Decode(body, x.egress.TakeBackPorts)
 	case kindPorts:
 		x.egress.Inherit(body)
 	case kindReport:

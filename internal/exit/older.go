@@ -114,6 +114,7 @@ func (x *Exit) reportToHead() {
 	if head == nil {
 		return
 	}
+	head.SendJSON(kindRests, x.egress.ReturnPorts())
 	head.Send(kindPorts, x.egress.Unsettled())
 	head.SendJSON(kindDigests, x.fleet.Digests())
 	head.SendJSON(kindReport, olderReport{x.memory.own(), x.stats.sessions.Load(), x.stats.bitsPerSecond.Load(), x.fleet.Usage().TakeDiverted(), x.egress.WantsPorts(), true, x.heldSeats()})

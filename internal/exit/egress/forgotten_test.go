@@ -134,6 +134,46 @@ func TestABusyExitStillHasPortsAfterARestartOrAnUpgrade(t *testing.T) {
 	}
 }
 
+// The ports go round many times, each time in less than restFor.
+func TestABusyOlderProcessLeavesTheHeadItsPorts(t *testing.T) {
+	head, older, servers := narrow(200, ""), narrow(200, ""), serversOfAllClasses(t)
+	passHead, passOlder := stopClock(head), stopClock(older)
+	start(t, head, new(keeper))
+	t.Cleanup(older.Close)
+	older.Yield()
+	type pair struct {
+		port   netip.AddrPort
+		server *net.UDPConn
+	}
+	const step = 5 * time.Second
+	last, flows := map[pair]time.Duration{}, 0
+	for now := time.Duration(0); now < time.Hour; now += step {
+		head.TakeBackPorts(older.ReturnPorts())
+		head.Inherit(older.Unsettled())
+		if awaitPorts(t, head); older.WantsPorts() {
+			loan, rests := head.LendPorts(true)
+			older.RestPorts(rests)
+			older.BorrowPorts(loan)
+		}
+		for _, e := range []*Egress{older, older, older, head} {
+			server := servers[flows%len(servers)]
+			flows++
+			c := place(t, e, fleet.AccountID(flows), server)
+			if at, ok := last[pair{c.port, server}]; ok && now-at < restFor {
+				t.Fatalf("after %v, a port went back to its peer in %v", now, now-at)
+			} else if !c.port.IsValid() && e == head {
+				t.Fatalf("after %v, the head has no port", now)
+			} else if c.port.IsValid() {
+				last[pair{c.port, server}] = now
+			}
+			c.Close()
+		}
+		passHead(step)
+		passOlder(step)
+		flows++ // so that each has every server
+	}
+}
+
 func TestAnEarlierReleaseIsLentNoPortThatRests(t *testing.T) {
 	e := narrow(200, filepath.Join(t.TempDir(), "ports"))
 	crash := keep(t, e, new(keeper))
@@ -149,7 +189,7 @@ func TestAnEarlierReleaseIsLentNoPortThatRests(t *testing.T) {
 func TestPortsThatRestFromEverybodyHoldUpNoOthers(t *testing.T) {
 	e, rests := narrow(400, ""), Rests{}
 	for _, p := range e.ports.queue.idle[:300] {
-		rests[p] = allClasses
+		rests[p] = [2]toldRest{{allClasses, restFor}}
 	}
 	e.RestPorts(rests)
 	if !place(t, start(t, e, new(keeper)), 1, listenUDP(t)).port.IsValid() {

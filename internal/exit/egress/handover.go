@@ -3,7 +3,8 @@ package egress
 import "slices"
 
 // An older process keeps the ports that it has reserved, and gets more only from the
-// head. It goes on telling the head which those are, so that the head never hands one out.
+// head. It goes on telling the head which those are, so that the head never hands one out, and
+// gives back those that have settled. A port's rests go with it both ways.
 
 // maxLoan lasts an older process until it next asks, however busy its users are.
 const maxLoan = 512
@@ -58,12 +59,10 @@ func (e *Egress) LendPorts(withRests bool) (loan []uint16, rests Rests) {
 	defer ps.topUpLocked()
 	q, now, rests := &ps.queue, ps.now(), Rests{}
 	for _, p := range q.reserved[:min(len(q.reserved)/2, maxLoan)] {
-		if from := ps.past[p].restsFrom(now).classes; from != 0 && !withRests {
+		if !withRests && ps.past[p].restsFrom(now).classes != 0 {
 			break
-		} else if from != 0 {
-			rests[p] = from
 		}
-		loan = append(loan, p)
+		loan, rests[p] = append(loan, p), ps.past[p].tell(now)
 	}
 	q.give(len(loan))
 	q.suspect = append(q.suspect, loan...)
@@ -72,9 +71,41 @@ func (e *Egress) LendPorts(withRests bool) (loan []uint16, rests Rests) {
 
 // RestPorts takes the rests of a loan that is to come.
 func (e *Egress) RestPorts(rests Rests) {
-	e.ports.mu.Lock()
-	defer e.ports.mu.Unlock()
-	e.ports.restLocked(rests)
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	now := ps.now()
+	for p, told := range rests {
+		ps.past[p] = toldHistory(now, told)
+	}
+}
+
+// ReturnPorts gives up the ports that have settled since it was last called, or since Yield.
+func (e *Egress) ReturnPorts() Rests {
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	now, rests := ps.now(), Rests{}
+	for _, p := range ps.queue.owed {
+		rests[p] = ps.past[p].tell(now)
+	}
+	ps.queue.suspect, ps.queue.owed = append(ps.queue.suspect, ps.queue.owed...), nil
+	return rests
+}
+
+// TakeBackPorts takes what an older process has returned, which need then not rest from everybody.
+func (e *Egress) TakeBackPorts(rests Rests) {
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	q, now := &ps.queue, ps.now()
+	q.suspect = slices.DeleteFunc(q.suspect, func(p uint16) bool {
+		told, returned := rests[p]
+		if returned {
+			q.idle, ps.past[p] = append(q.idle, p), toldHistory(now, told)
+		}
+		return returned
+	})
 }
 
 // BorrowPorts takes the head's loan.
@@ -84,7 +115,7 @@ func (e *Egress) BorrowPorts(loan []uint16) {
 	e.ports.mu.Lock()
 	defer e.ports.mu.Unlock()
 	q := &e.ports.queue
-	for _, list := range []*[]uint16{&q.idle, &q.pending, &q.reserved, &q.suspect} {
+	for _, list := range []*[]uint16{&q.idle, &q.pending, &q.reserved, &q.suspect, &q.owed} {
 		*list = slices.DeleteFunc(*list, lent.has)
 	}
 	q.reserved = append(q.reserved, loan...)

@@ -63,6 +63,35 @@ func (h history) restsFrom(now time.Time) (peers peerSet) {
 	return peers
 }
 
+// Rests is what another process is told of some ports' pasts, when they become its own.
+type Rests map[uint16][2]toldRest
+
+type toldRest struct {
+	From classes       `json:"from"`
+	Left time.Duration `json:"left"`
+}
+
+func (h history) tell(now time.Time) (told [2]toldRest) {
+	for i, r := range h.resting {
+		if now.Before(r.until) {
+			told[i] = toldRest{r.peers.classes, r.until.Sub(now)}
+		}
+	}
+	return told
+}
+
+// toldHistory returns the history of a port that another process has told of.
+func toldHistory(now time.Time, told [2]toldRest) history {
+	h := history{forgetful: true}
+	for i, r := range told {
+		if r.From != 0 {
+			h.resting[i] = rest{everyPeer(r.From), now.Add(r.Left)}
+			h.former.add(h.resting[i].peers)
+		}
+	}
+	return h
+}
+
 // allows reports whether a flow could tell a peer's replies from what it sends to an earlier one.
 func (h *history) allows(addr netip.AddrPort, peer peerSet) bool {
 	resting := h.resting[0].peers.has(peer) || h.resting[1].peers.has(peer)

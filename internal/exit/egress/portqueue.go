@@ -48,7 +48,9 @@ type portQueue struct {
 	pending, reserved []uint16
 	// suspect may have peers of an earlier run, and must be watched to become idle.
 	suspect []uint16
-	given   int // to flows or in loans, up to a full block
+	// owed have settled in an older process, and are yet to be returned to the head.
+	owed  []uint16
+	given int // to flows or in loans, up to a full block
 }
 
 // newPortQueue starts with an order that no stranger can guess.

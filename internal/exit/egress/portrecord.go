@@ -39,11 +39,8 @@ type portRecord struct {
 	portRange
 	// The idle ports, by whether they have never had a peer, have had one within restFor, or neither.
 	unused, rested []uint16
-	resting        Rests
+	resting        map[uint16]classes
 }
-
-// Rests tells another process from which classes of peers some ports are kept.
-type Rests map[uint16]classes
 
 func (r *portRecord) idle() []uint16 {
 	return slices.AppendSeq(slices.Concat(r.unused, r.rested), maps.Keys(r.resting))
@@ -91,7 +88,7 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 		return nil, false
 	}
 	_, _ = binary.Decode(plain, binary.BigEndian, ports) // it has the length
-	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}, resting: Rests{}}
+	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}, resting: map[uint16]classes{}}
 	group := -1 // earlier releases begin with no zero
 	for _, p := range ports[2:] {
 		switch {
@@ -259,12 +256,8 @@ func (ps *ports) inheritPastLocked(r *portRecord) {
 	for i, b := range unused {
 		ps.forgotten[i] |= ^b
 	}
-	ps.restLocked(r.resting)
-}
-
-func (ps *ports) restLocked(rests Rests) {
 	now := ps.now()
-	for p, from := range rests {
+	for p, from := range r.resting {
 		h := ps.past[p]
 		h.add(now, everyPeer(from))
 		ps.past[p] = h
@@ -279,7 +272,7 @@ func (ps *ports) beginRecord(now time.Time) *portRecord {
 	if q.short() {
 		q.beginReserving(func(p uint16) bool { return new(ps.past[p].restsFrom(now)).broad() })
 	}
-	r := &portRecord{serial: ps.last, portRange: q.portRange, resting: Rests{}}
+	r := &portRecord{serial: ps.last, portRange: q.portRange, resting: map[uint16]classes{}}
 	for _, p := range q.idle {
 		h, used := ps.past[p]
 		switch from := h.restsFrom(now).classes; {

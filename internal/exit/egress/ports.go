@@ -363,7 +363,11 @@ func (ps *ports) settleOne(now time.Time) bool {
 	}
 	p.unsettled = false
 	ps.past[p.local.Port()] = p.history
-	ps.queue.idle = append(ps.queue.idle, p.local.Port())
+	if q := &ps.queue; ps.yielded {
+		q.owed = append(q.owed, p.local.Port())
+	} else {
+		q.idle = append(q.idle, p.local.Port())
+	}
 	ps.dropLocked(p)
 	return true
 }
