@@ -15,6 +15,7 @@ And firewalld still dropped IPv6 that was no reply (`tun-firewalld-guest-global-
 | Lost | Why |
 |---|---|
 | Tunnelling a bridged guest | Its gateway is the router. Taking its frames over would also take those of a second machine behind the bridge. |
+| Keeping every bridge with no route to the local network, which would cover a veth | It cuts off a guest whose gateway is another guest, as with Whonix. `TestABridgeWhoseWayOutIsAVethKeepsItsGuestsIn` is expected to fail. |
 | Leaving the mark on every packet that comes in | With `tcp_fwmark_accept`, a stranger's connection would then pass the kill switch. |
 
 **Cost.** A bridged guest is offline under `--tun`, and must be put behind NAT. A macvlan guest, or one that has a device of its own, passes no hook of the machine's, and is another machine.

@@ -193,18 +193,23 @@ func expectFirstOut(t *testing.T, guest, router *netns.Namespace, want string) {
 	}
 }
 
+// bridgeToTheUplink leaves the machine itself no address on the bridge.
+func bridgeToTheUplink(t *testing.T) (guest, router *netns.Namespace) {
+	guest, router = attach(t, "box", 1), attach(t, "wan", 2)
+	for _, args := range []string{"link add br0 up type bridge", "link set box master br0", "link set wan master br0", "addr flush dev wan"} {
+		ip(t, args)
+	}
+	testkit.Check(t, errors.Join(router.IP("addr add 192.0.2.1/32 dev eth0"), guest.IP("addr add 172.20.2.3/24 dev eth0\nroute replace default via 172.20.2.2")))
+	return guest, router
+}
+
 func TestAGuestThatIsBridgedToTheUplinkIsKeptIn(t *testing.T) {
 	if !isolate(t) {
 		return
 	}
-	guest, router := attach(t, "box", 1), attach(t, "wan", 2)
-	for _, args := range []string{
-		"link add br0 up type bridge", "link set box master br0", "link set wan master br0",
-		"addr flush dev wan", "addr add 172.20.2.1/24 dev br0", "route replace default via 172.20.2.2",
-	} {
-		ip(t, args)
-	}
-	testkit.Check(t, errors.Join(router.IP("addr add 192.0.2.1/32 dev eth0"), guest.IP("addr add 172.20.2.3/24 dev eth0\nroute replace default via 172.20.2.2")))
+	guest, router := bridgeToTheUplink(t)
+	ip(t, "addr add 172.20.2.1/24 dev br0")
+	ip(t, "route replace default via 172.20.2.2")
 	_, client := serve(t)
 	testkit.Check(t, flushRuleset())
 	expectFirstOut(t, guest, router, ":631")
@@ -234,6 +239,16 @@ func TestABridgeThatIsMadeAfterTheSwitchWentOnKeepsItsGuestsIn(t *testing.T) {
 	if on, caveat := InForce(); !on {
 		t.Error("it is off:", caveat)
 	}
+}
+
+func TestABridgeWhoseWayOutIsAVethKeepsItsGuestsIn(t *testing.T) {
+	testkit.KnownIssue(t, "where the client runs in a container, guests bridged to that one's uplink pass the kill switch while it has no route by the bridge")
+	if !isolate(t) {
+		return
+	}
+	guest, router := bridgeToTheUplink(t)
+	testkit.Check(t, Block())
+	expectFirstOut(t, guest, router, ":631")
 }
 
 // checkTheWayBack adds the rule of firewalld's IPv6_rpfilter, for both versions of IP.
