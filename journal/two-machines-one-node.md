@@ -37,3 +37,15 @@ back would let any other command publish it.
 `--offline` asks no exit, so it drains none.
 
 **Tests.** `cmd/larchway/node_set_test.go`. On real processes, `exit-moved-under-download` had no reset.
+
+## Exits that moved in turn stranded relays
+
+**Found by** a later tester of the operator's tools, a model: `moved-exits-strand-relays`. A script gave both exits new addresses within 2 s, and 2 to 4 of 6 running relays never found either.
+
+**Cause.** An exit that had been moved stopped before its relays' next call, and they knew no other.
+
+**Fix.** It still stops serving at once, but its directory answers for 4 s more, as a retired exit's does.
+
+**Cost.** For those 4 s it holds its state folder. So an exit that only changes its port, and will start again on the same machine, does not stay.
+
+**Test.** `TestAMovedExitStillTellsItsRelaysWhereItIs`.

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/base/metrics"
 	"larchway.example/larchway/internal/base/share"
 	"larchway.example/larchway/internal/base/statefile"
@@ -228,7 +229,10 @@ func (x *Exit) listen() (err error) {
 
 // Close stops the exit at once. Open streams are reset at their destinations,
 // and the standbys keep their copies, so clients fail over as after a crash.
-func (x *Exit) Close() {
+func (x *Exit) Close() { x.closeThen(func() {}) }
+
+// closeThen is Close, with something to do while the directory alone still answers.
+func (x *Exit) closeThen(linger func()) {
 	x.closeOnce.Do(func() {
 		x.stop()
 		x.wg.Wait()
@@ -247,14 +251,14 @@ func (x *Exit) Close() {
 		if x.egress != nil {
 			x.egress.Close()
 		}
-		if x.fleet != nil {
+		if linger(); x.fleet != nil {
 			x.fleet.Close()
 		}
 	})
 }
 
 // Run serves until ctx ends or the operator retires the exit, and then drains it.
-// It stops at once, with an error, if the operator puts the exit at another address.
+// It stops serving at once, with an error, if the operator puts the exit at another address.
 func (x *Exit) Run(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
@@ -262,11 +266,15 @@ func (x *Exit) Run(ctx context.Context) (err error) {
 			x.storeCopies()
 		}
 	case <-x.retired:
-		stay, leave := context.WithTimeout(ctx, retiredStay)
+		stay, leave := context.WithTimeout(ctx, lastStay)
 		defer leave()
 		x.empty()
 		<-stay.Done()
 	case err = <-x.replaced:
+		// A new port is on this machine, and its process needs the state folder.
+		if x.fleet.Self().Addr.Addr() != x.node.Addr().Addr() {
+			x.closeThen(func() { ctxtime.Sleep(ctx, lastStay) })
+		}
 	case <-x.ctx.Done(): // an older process has finished
 	}
 	x.Close()

@@ -14,9 +14,9 @@ import (
 const (
 	// recordWait is how long an exit that starts waits for word of that before it links to the others.
 	recordWait = time.Second
-	// retiredStay is how long a retired exit stays at least. A relay that knows no
-	// other exit learns of them at its next call, and from nobody else.
-	retiredStay = 2 * directory.AnnounceInterval
+	// lastStay is how long the directory of a retired or moved exit answers at least. A relay
+	// that knows no other exit learns of them at its next call, and from nobody else.
+	lastStay = 2 * directory.AnnounceInterval
 )
 
 // checkAddress fails if the operator has put the exit somewhere else. Nobody calls it

@@ -109,6 +109,21 @@ func TestARetiredExitStaysUntilItsRelaysHaveCalled(t *testing.T) {
 	}
 }
 
+func TestAMovedExitStillTellsItsRelaysWhereItIs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x := r.exits[1]
+	ended := r.run(x)
+	r.change(x, func(s *authority.NodeSpec) { s.Addr = netip.AddrPortFrom(s.Addr.Addr().Next(), s.Addr.Port()) })
+	r.push(x)
+	eventually(t, "its link to end", func() bool { return len(r.exits[0].mesh.Peers()) == 0 })
+	time.Sleep(directory.AnnounceInterval / 2)
+	r.push(x) // which fails unless the directory answers
+	if testkit.Receive(t, ended) == nil {
+		t.Error("it ended with no error")
+	}
+}
+
 func TestARelaysHellosWaitApartFromAStrangers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)
