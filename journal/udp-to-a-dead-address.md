@@ -22,3 +22,13 @@ A later tester of the core, a model, found that this fix at first left a live se
 and the other server's refusal then counted as a reply. To leave only a server that the name no longer lists failed too, where a resolver gives one of a pool in turn (`udp-name-rotating-answers`).
 So an address that has replied is never left while the flow uses the name. The cost is that a socket stays with a server that dies in mid-conversation, as it would with no tunnel.
 A new socket, or a minute's pause, searches again. The end of `TestUDPToANameLeavesADeadAddress` had asserted the fault.
+
+## An outage that passed for a pause
+
+**Found by** a later tester of the core, a model: `udp-name-moves-after-outage`. After an outage of over a minute the session resumed, and a call to a name with two addresses went on with the other server.
+
+**Cause.** The exit took the outage for the program's own pause, and looked the name up again.
+
+**Fix.** Time in which the exit has heard nothing of the client, for longer than a keep-alive, no longer ages a flow's names. To keep every name for six minutes lost: a program that pauses would stay with a server that has moved. There is no cost.
+
+**Test.** `TestAnOutageDoesNotEndAConversationWithAName`.

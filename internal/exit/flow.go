@@ -16,6 +16,8 @@ const (
 	// closes one that has been silent both ways for flowIdle. That outlasts the longest
 	// outage that a session survives, so that a call keeps its port.
 	flowIdle = session.ResumeWindow + 30*time.Second
+	// outageGap is longer than a client with a carrier stays silent.
+	outageGap = session.KeepAlive + 3*time.Second
 	// flowCost covers a flow's names and the datagrams that wait for them.
 	flowCost = 32 << 10
 )
@@ -130,6 +132,8 @@ func (s *live) closeIdleFlows(now session.Time) {
 func (f *flow) User() egress.User {
 	return egress.User{Account: f.session.account.ID, Since: f.session.opened}
 }
+
+func (f *flow) Away() time.Duration { return f.session.away }
 
 func (f *flow) Reserve() bool {
 	ok := f.session.admitsSocket(0)

@@ -3,6 +3,7 @@ package exit
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
@@ -20,8 +21,9 @@ type live struct {
 	credential uint64 // of the token that account is from
 	core       *session.Session
 	opened     session.Time
-	lastOpen   session.Time // of a stream or a flow
-	uncounted  uint64       // payload that the account's meter has yet to hear of
+	lastOpen   session.Time  // of a stream or a flow
+	away       time.Duration // the length of the client's outages so far
+	uncounted  uint64        // payload that the account's meter has yet to hear of
 
 	paths   []*binding
 	streams map[session.StreamID]*stream
@@ -108,6 +110,9 @@ func (e *entry) expireIfDue(now session.Time) {
 
 // handlePacket reports whether the session goes on.
 func (s *live) handlePacket(now session.Time, path session.PathID, number uint64, p []byte) bool {
+	if gap := now - max(s.core.LastHeard(), s.opened); gap > outageGap {
+		s.away += gap
+	}
 	if err := s.core.HandlePacket(now, path, number, p); err != nil {
 		s.exit.stats.violations.Add(1)
 		s.exit.log.Debug("dropped a session that broke the protocol", "cause", err)

@@ -128,6 +128,28 @@ func TestUDPToANameLeavesADeadAddress(t *testing.T) {
 	exchange(servers[1])
 }
 
+func TestAnOutageDoesNotEndAConversationWithAName(t *testing.T) {
+	f, o, to, servers := namedServers(t, new(atomic.Bool))
+	sendAt(t, f, time.Second, to)
+	sendAt(t, f, time.Second+searchStep, to)
+	now := time.Second + searchStep
+	sendAt(t, f, now, to)
+	testkit.Must(servers[1].WriteToUDPAddrPort(nil, hear(t, servers[1])))
+	testkit.Eventually(t, "the reply", func() bool { f.Serve(now); return len(o.replies) > 0 })
+	serverAfter := func(silence time.Duration) netip.AddrPort {
+		now += silence
+		sendAt(t, f, now, to)
+		return f.names[0].addr
+	}
+	o.away += session.ResumeWindow
+	if got := serverAfter(session.ResumeWindow); got != udpAddr(servers[1]) {
+		t.Errorf("after an outage it went to %v", got)
+	}
+	if got := serverAfter(nameLife); got != udpAddr(servers[0]) {
+		t.Errorf("after the program's own pause it went to %v, with no new look-up", got)
+	}
+}
+
 func TestOneWayUDPToANameSettlesOnItsFirstAddress(t *testing.T) {
 	f, _, to, servers := namedServers(t, new(atomic.Bool))
 	for i := range 100 {

@@ -39,6 +39,8 @@ type FlowOwner interface {
 	// Wake asks for a call to Serve.
 	Wake()
 	User() User
+	// Away returns how long the client's outages have lasted in all.
+	Away() time.Duration
 	// Reserve is asked before each socket, look-up or long list of peers, and Release undoes it.
 	Reserve() bool
 	Release()
@@ -64,8 +66,9 @@ type Flow struct {
 	retryAt  session.Time
 	awaiting bool // the port that it lacks is being reserved
 	names    []*name
-	waiting  int        // bytes in the names' queues
-	held     []datagram // for want of a port
+	away     time.Duration // the owner's Away, as far as the names allow for it
+	waiting  int           // bytes in the names' queues
+	held     []datagram    // for want of a port
 	heldSize int
 }
 

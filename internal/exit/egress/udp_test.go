@@ -17,17 +17,19 @@ import (
 type owner struct {
 	driver
 	user    User
+	away    time.Duration
 	sockets atomic.Int32
 	replies chan []byte
 }
 
-func (o *owner) User() User       { return o.user }
-func (o *owner) Reserve() bool    { o.sockets.Add(1); return true }
-func (*owner) Borrow(int) bool    { return true }
-func (*owner) Honour(int) bool    { return true }
-func (*owner) Repay(int)          {}
-func (o *owner) Release()         { o.sockets.Add(-1) }
-func (o *owner) Deliver(p []byte) { o.replies <- bytes.Clone(p) }
+func (o *owner) User() User          { return o.user }
+func (o *owner) Away() time.Duration { return o.away }
+func (o *owner) Reserve() bool       { o.sockets.Add(1); return true }
+func (*owner) Borrow(int) bool       { return true }
+func (*owner) Honour(int) bool       { return true }
+func (*owner) Repay(int)             {}
+func (o *owner) Release()            { o.sockets.Add(-1) }
+func (o *owner) Deliver(p []byte)    { o.replies <- bytes.Clone(p) }
 
 func listenUDP(t *testing.T) *net.UDPConn {
 	c, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})

@@ -48,6 +48,7 @@ type name struct {
 }
 
 func (f *Flow) sendByName(now session.Time, to dest.Addr, p []byte) {
+	f.allowForOutages()
 	n := f.name(now, to)
 	switch {
 	case n == nil:
@@ -55,6 +56,27 @@ func (f *Flow) sendByName(now session.Time, to dest.Addr, p []byte) {
 		f.sendResolved(now, n, p)
 	case f.waiting < maxWaiting:
 		n.queue, f.waiting = append(n.queue, bytes.Clone(p)), f.waiting+len(p)+queueOverhead
+	}
+}
+
+// allowForOutages keeps them from counting as a pause of the program's, which ends its conversations.
+func (f *Flow) allowForOutages() {
+	more := f.owner.Away() - f.away
+	if more == 0 {
+		return
+	}
+	f.away += more
+	for _, n := range f.names {
+		if n.addr.IsValid() {
+			n.expires += more
+		}
+	}
+	for _, m := range f.mappings {
+		for addr, l := range m.labels {
+			if l.keptTo != 0 {
+				m.labels[addr] = label{l.name, l.keptTo + more}
+			}
+		}
 	}
 }
 
