@@ -107,9 +107,15 @@ func (x upgradable) Identity() string {
 	return fmt.Sprintf("exit %d of network %x on %v", x.node.ID, x.node.Authority[:6], x.node.BindAddr())
 }
 
-func (x upgradable) Prepare() { x.fleet.Lend() }
+func (x upgradable) Prepare() {
+	x.fleet.Lend()
+	x.egress.Lend()
+}
 
-func (x upgradable) Abandon() { x.fleet.Reclaim() }
+func (x upgradable) Abandon() {
+	x.egress.Reclaim()
+	x.fleet.Reclaim()
+}
 
 // handleRecords takes the frames by which two processes keep the same records.
 func (x *Exit) handleRecords(l *upgrade.Link, kind upgrade.Kind, body []byte) error {

@@ -19,7 +19,7 @@ import (
 func rerun(t *testing.T, e *Egress, crash func()) *Egress {
 	sealed := e.ports.beginRecord(e.ports.now()).seal(e.ports.key)
 	crash()
-	testkit.Check(t, e.ports.write(e.cfg.PortFile, sealed))
+	testkit.Check(t, e.ports.file.write(e.cfg.PortFile, sealed))
 	return start(t, narrow(200, e.cfg.PortFile), &keeper{away: true})
 }
 

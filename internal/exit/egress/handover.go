@@ -9,14 +9,31 @@ import "slices"
 // maxLoan lasts an older process until it next asks, however busy its users are.
 const maxLoan = 512
 
+// Lend waits for the disk now, so that Yield need not. The file of ports is
+// not written again until Reclaim, and meanwhile the keepers alone take new records.
+func (e *Egress) Lend() {
+	if f := &e.ports.file; !f.lent {
+		f.writing.Lock()
+		f.lent = true
+	}
+}
+
+// Reclaim undoes Lend.
+func (e *Egress) Reclaim() {
+	if f := &e.ports.file; f.lent {
+		f.lent = false
+		f.writing.Unlock()
+	}
+}
+
 // Yield leaves the record of ports to a successor.
 func (e *Egress) Yield() {
+	e.Lend()
+	defer e.Reclaim()
 	ps := e.ports
-	ps.writing.Lock()
-	defer ps.writing.Unlock()
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.yielded = true
+	ps.yielded, ps.file.yielded = true, true
 }
 
 // Unsettled returns the ports that are reserved, in use or watched.

@@ -18,7 +18,6 @@ import (
 
 	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/base/seal"
-	"larchway.example/larchway/internal/base/statefile"
 )
 
 const (
@@ -115,7 +114,7 @@ type Keepers interface {
 	Deposit(ctx context.Context, sealed []byte) bool
 }
 
-// A recorder is the state of KeepPorts. The mutex of ports guards it, but for writing.
+// A recorder is the state of KeepPorts. The mutex of ports guards it, but for file.
 type recorder struct {
 	key    cipher.AEAD
 	wake   chan struct{}
@@ -126,8 +125,8 @@ type recorder struct {
 	first, last uint64      // the serials of this run; zero until it has one
 	failing     bool        // the last could be stored nowhere
 
-	writing sync.Mutex // held while the file is written
-	yielded bool       // guarded by both: the file is now another process's
+	file    portFile
+	yielded bool // the record is now another process's
 }
 
 func newRecorder(secret seal.Secret) *recorder {
@@ -189,10 +188,10 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 	if lost := ps.resume(max(written, keepers.Withdraw(ctx, ps.wanted))); lost {
 		e.cfg.Log.Warn("the record of UDP ports is lost, so new flows must wait until some are quiet", "at_least", quietFor)
 	}
+	defer ps.file.wait()
 	for ctx.Err() == nil {
 		sealed := ps.beginRecord(time.Now()).seal(ps.key)
-		err := ps.write(e.cfg.PortFile, sealed)
-		stored := keepers.Deposit(ctx, sealed) || err == nil
+		stored, err := e.storeRecord(ctx, keepers, sealed)
 		if ps.finishRecord(stored) {
 			e.cfg.Log.Warn("new UDP flows will get no port until this disk, or another exit, can record them", "error", err)
 		}
@@ -202,6 +201,17 @@ func (e *Egress) KeepPorts(ctx context.Context, keepers Keepers) {
 		}
 		e.awaitNextRecord(ctx, sealed, err == nil)
 	}
+}
+
+// storeRecord reports whether the disk or a keeper has a record, and why the disk has not.
+func (e *Egress) storeRecord(ctx context.Context, keepers Keepers, sealed []byte) (stored bool, err error) {
+	for range diskTries {
+		err = e.ports.file.store(e.cfg.PortFile, sealed)
+		if stored = keepers.Deposit(ctx, sealed) || err == nil; stored || !errors.Is(err, errDiskBusy) {
+			break
+		}
+	}
+	return stored, err
 }
 
 // PortsFault returns an error while the record of ports can be stored nowhere.
@@ -227,7 +237,7 @@ func (e *Egress) awaitNextRecord(ctx context.Context, sealed []byte, written boo
 		case <-e.ports.wake:
 			return
 		case <-retry:
-			written = e.ports.write(e.cfg.PortFile, sealed) == nil
+			written = e.ports.file.store(e.cfg.PortFile, sealed) == nil
 		}
 	}
 }
@@ -285,20 +295,6 @@ func (ps *ports) beginRecord(now time.Time) *portRecord {
 		}
 	}
 	return r
-}
-
-func (r *recorder) write(path string, sealed []byte) error {
-	r.writing.Lock()
-	defer r.writing.Unlock()
-	if r.yielded {
-		return nil
-	}
-	file := append([]byte(portFileHeader), sealed...)
-	err := statefile.Write(path, file)
-	if err != nil && statefile.WriteInPlace(path, file) == nil {
-		return nil
-	}
-	return err
 }
 
 // finishRecord reports whether this is the first of a series of failures.
