@@ -74,7 +74,9 @@ func (l *Listener) welcome(h *hello) []byte {
 	if err != nil || l.cfg.Retired(ch.peer) {
 		return nil
 	}
-	ch.conn, ch.addr = h.conn, h.from
+	if ch.conn, ch.addr = h.conn, h.from; l.isRival(ch) {
+		return nil
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -134,14 +136,23 @@ func (l *Listener) fallBack(c *accepted) {
 // outranks reports whether c is from the relay's own machine and current from one that it has
 // replaced. A relay that has only just moved is heard from both, and its record may be late.
 func (l *Listener) outranks(c, current *accepted) bool {
-	if l.cfg.Home == nil || current.served < 2 {
-		return false
-	}
-	home := l.cfg.Home(c.peer)
-	return c.addr.Addr().Unmap() == home && current.addr.Addr().Unmap() != home
+	return current.served >= 2 && l.isHome(c.channel) && !l.isHome(current.channel)
 }
 
-// sweep drops the channels that are silent or belong to retired relays.
+// isHome reports whether c is from the address in its relay's record.
+func (l *Listener) isHome(c *channel) bool {
+	return l.cfg.Home != nil && c.addr.Addr().Unmap() == l.cfg.Home(c.peer)
+}
+
+// isRival reports whether c is from another node that was given the id of a relay which is heard
+// from its own machine. Its clients' answers would go to that relay, so it is better off with no trunk.
+func (l *Listener) isRival(c *channel) bool {
+	own, unknown := (*l.current.Load())[c.peer], [32]byte{}
+	return own != nil && own.key != c.key && own.key != unknown && c.key != unknown &&
+		own.silence <= goneSeconds && l.isHome(own.channel) && !l.isHome(c)
+}
+
+// sweep drops the channels that are silent, or belong to retired relays or to rivals.
 func (l *Listener) sweep() {
 	failing := map[uint16]bool{} // by relay
 	defer l.reviewIsolation(failing)
@@ -162,7 +173,7 @@ func (l *Listener) sweep() {
 				failing[c.peer] = true
 			}
 		}
-		if c.silence > limit || l.cfg.Retired(c.peer) {
+		if c.silence > limit || l.cfg.Retired(c.peer) || l.isRival(c.channel) {
 			l.drop(c)
 		}
 	}

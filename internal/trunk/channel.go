@@ -17,7 +17,8 @@ import (
 // where to send. A trunk outlives many channels.
 type channel struct {
 	// These never change.
-	peer        uint16 // the node at the other end
+	peer        uint16   // the node at the other end
+	key         [32]byte // at an exit, that relay's; zero if an earlier release made the channel
 	conn        *udpio.Conn
 	addr        netip.AddrPort
 	index       uint32 // ours, in what arrives

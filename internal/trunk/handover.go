@@ -16,7 +16,7 @@ import (
 // the sockets. The other end notices nothing.
 type Channel struct {
 	Peer        uint16         `json:"peer"`
-	Key         [32]byte       `json:"key"` // at a relay, the exit's
+	Key         [32]byte       `json:"key"` // the peer's
 	Local       netip.AddrPort `json:"local"`
 	Addr        netip.AddrPort `json:"addr"`
 	Index       uint32         `json:"index"`
@@ -36,14 +36,14 @@ func (c *channel) yield(current bool) Channel {
 	defer c.openMu.Unlock()
 	c.yielded = true
 	return Channel{
-		Peer: c.peer, Local: c.conn.LocalAddr(), Addr: c.addr, Index: c.index, RemoteIndex: c.remoteIndex,
+		Peer: c.peer, Key: c.key, Local: c.conn.LocalAddr(), Addr: c.addr, Index: c.index, RemoteIndex: c.remoteIndex,
 		Out: c.sealer.State(c.number), In: c.opener.State(), Current: current,
 	}
 }
 
 func (c Channel) on(conn *udpio.Conn) *channel {
 	return &channel{
-		peer: c.Peer, conn: conn, addr: c.Addr, index: c.Index, remoteIndex: c.RemoteIndex,
+		peer: c.Peer, key: c.Key, conn: conn, addr: c.Addr, index: c.Index, remoteIndex: c.RemoteIndex,
 		pump: pump.New[lane](pumpQueue), sealer: seal.NewSealer(c.Out.Secret), number: c.Out.Next, opener: c.In.Opener(),
 	}
 }

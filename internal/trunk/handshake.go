@@ -92,7 +92,7 @@ func answer(self *fleet.Identity, index uint32, hello []byte) (welcome []byte, c
 		return nil, nil, err
 	}
 	c = newChannel(index, relayIndex, toRelay, toExit)
-	c.peer = relay.ID
+	c.peer, c.key = relay.ID, relay.Key
 	return welcome, c, nil
 }
 
