@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -13,19 +14,37 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/nodefile"
 	"larchway.example/larchway/internal/session"
+	"larchway.example/larchway/internal/upgrade"
 )
 
-func TestAFlowThatOnlyListensStaysOpen(t *testing.T) {
+// startFlow returns an exit with one UDP flow, and the encoded address of its peer.
+func startFlow(t *testing.T) (*Exit, []byte) {
 	r := newRig(t, nil)
 	x := r.exits[0]
 	feed := must(net.ListenUDP("udp", &net.UDPAddr{IP: localhost.AsSlice()}))
-	defer feed.Close()
+	t.Cleanup(func() { feed.Close() })
 	to := must(dest.FromNetAddr(feed.LocalAddr())).Append(nil)
 	p := r.play(x, r.account(fleet.Account{}))
 	p.until("the flow", func() bool {
 		_ = p.core.SendDatagram(x.now(), 1, to)
 		return x.stats.flows.Load() == 1
 	})
+	return x, to
+}
+
+func TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent(t *testing.T) {
+	testkit.KnownIssue(t, "after an upgrade, a UDP socket that stays open keeps the exit's old process running, however long it is silent")
+	x, _ := startFlow(t)
+	x.family.head.Store(linkTo(t, func(upgrade.Kind, []byte) error { return nil }))
+	defer x.family.head.Store(nil)
+	x.update(func(s *live, now session.Time) { s.closeIdleFlows(now + 24*time.Hour) })
+	if x.stats.flows.Load() > 0 {
+		t.Error("it still holds the flow after a silent day")
+	}
+}
+
+func TestAFlowThatOnlyListensStaysOpen(t *testing.T) {
+	x, to := startFlow(t)
 	survives := func(f func(s *live, later session.Time)) bool {
 		x.update(func(s *live, now session.Time) {
 			later := now + 2*flowIdle

@@ -1,0 +1,29 @@
+# A rival's trunk, and an old process that a silent flow keeps
+
+## A refused relay kept its trunks
+
+**Found by** the model that made exits refuse a node whose id is another's ([a restored folder](restored-folder.md)).
+
+**How it showed.** The second relay seemed to its clients to reach every exit, while their answers went to the first. Each of its handshakes also took the first one's trunk for 2 s.
+
+**Cause.** Only the directory refused it. A trunk knew a relay by its id alone.
+
+**Fix.** While a relay is heard from the address in its record, an exit drops and refuses trunks that show another key for its id from elsewhere.
+
+To have a refused relay give up its own trunks lost, since an exit with a stale file can refuse the true one.
+
+**Cost.** A relay that gets a new key and a new machine while the old one runs waits for its record to reach the exit. Nothing changes for one that sends from another address than its record's.
+
+**Test.** `TestAnotherNodeWithARelaysIDKeepsNoTrunk`.
+
+## A silent UDP flow keeps an old process
+
+A lead of an independent tester of the core, a model, and still open. After an upgrade the old process stays for a socket that its user never closes, as it does for an idle stream, and counts
+towards the eight. `upgrade --finish` ends it.
+
+| Option, none of them built | Against |
+|---|---|
+| Close the flow after some silence, as 14d9d8e did | The manual promises that an upgrade changes no flow's port, and a flow may only listen (`listener-cut-by-upgrade`). |
+| Hand the socket to the new process | The flow would have to join another session, which only the client can name. That needs a new message at both ends, and old clients would still keep the process. |
+
+`TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent` is expected to fail.
