@@ -56,7 +56,7 @@ brought the record that it holds. The second node is refused, and `fleet sync` t
 
 **Options that lost.** Random ids for nodes that are added offline would be given to every network that is being set up. A key in a relay's record needs a format that running exits and clients refuse.
 
-**Limits.** A refused relay still gets trunks under the id until it is stopped. Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
+**Limits.** Rules that such a folder deploys shut the first node out until `node bulk` and `deploy.sh` are run again.
 
 **Tests.** `TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody`, `TestANodeThatIsRetiredUnderItsNumberMakesWayOnItsMachine`.
 

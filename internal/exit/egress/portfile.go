@@ -51,7 +51,7 @@ func (f *portFile) store(path string, sealed []byte) error {
 // wait returns once no write is under way.
 func (f *portFile) wait() {
 	if f.running != nil {
-		<-f.running
+		<-f.running //nolint:errcheck // the keepers have its record, or no port of it was used
 	}
 }
 
