@@ -97,9 +97,9 @@ func (s *Set) addColumns(action Action, ip netip.Addr, rest []string, commas boo
 		return errors.New("it may be an address with a note, or a host's name; put # before a note")
 	}
 	for _, name := range names {
-		sc := listed
-		if domain, means := cutWildcard(name); means != exact {
-			name, sc = domain, suffix
+		name, sc := cutWildcard(name)
+		if sc != listed {
+			sc = suffix
 		}
 		if err := s.addDomain(action, name, sc); err != nil {
 			return err

@@ -78,3 +78,14 @@ func TestAUserCanOverruleAList(t *testing.T) {
 		expect(t, &s, tc.list+" and "+tc.pattern, tc.want, "a.test")
 	}
 }
+
+func TestAUserCanOverruleAClashRuleSet(t *testing.T) {
+	for entry, host := range map[string]string{"a.test": "a.test", ".a.test": "www.a.test", "*.a.test": "www.a.test", "+.a.test": "www.a.test"} {
+		for _, pattern := range []string{entry, "a.test", "*.A.test"} {
+			var s Set
+			testkit.Check(t, s.ReadList(Direct, strings.NewReader("payload:\n  - '"+entry+"'")))
+			testkit.Check(t, s.Add(Tunnel, pattern))
+			expect(t, &s, entry+" and "+pattern, Tunnel, host)
+		}
+	}
+}

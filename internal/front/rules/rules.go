@@ -57,7 +57,7 @@ type scope uint8
 
 const (
 	exact    scope = iota // the name itself
-	listed                // the same, in a hosts file, where it is spelt as a user's suffix is
+	listed                // the same, in a hosts file or a Clash rule set, where it is spelt as a user's suffix is
 	children              // those one label under it
 	below                 // all under it
 	suffix                // the name and all under it
@@ -87,15 +87,16 @@ func keyOf(p netip.Prefix) rangeKey {
 
 // Add adds a rule for each pattern: an IP address, a range such as 192.0.2.0/24,
 // a domain and everything under it, or full: and one host. It replaces any rule
-// for the same pattern, and any hosts file's for the same name.
+// for the same pattern, and a list's that is spelt as one of that pattern's forms.
 func (s *Set) Add(action Action, patterns ...string) error {
 	for _, pattern := range patterns {
 		if err := s.add(action, pattern); err != nil {
 			return err
 		}
-		name, _ := parseDomain(pattern)
-		if rule := s.domains[digestOf(name)]; rule[listed] != 0 {
-			rule[listed] = 0
+		domain, _ := cutWildcard(pattern)
+		if name, ok := parseDomain(domain); ok {
+			rule := s.domains[digestOf(name)]
+			rule[listed], rule[children], rule[below] = 0, 0, 0
 			s.domains[digestOf(name)] = rule
 		}
 	}
@@ -128,7 +129,7 @@ func cutWildcard(pattern string) (domain string, means scope) {
 			return domain, form.means
 		}
 	}
-	return pattern, exact
+	return pattern, listed
 }
 
 func (s *Set) addDomain(action Action, text string, sc scope) error {
