@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,10 +32,10 @@ func LookedUp(ctx context.Context) string {
 // A nameBook gives datagrams their addresses. Each name is looked up by itself,
 // so that a slow one holds up no other. A name's datagrams keep their order.
 type nameBook struct {
-	resolver *net.Resolver
-	pass     func(*directDatagram) // takes a datagram that has its address
-	lookUps  sync.WaitGroup
-	turns    chan struct{} // holds one for each look-up in progress
+	network Direct
+	pass    func(*directDatagram) // takes a datagram that has its address
+	lookUps sync.WaitGroup
+	turns   chan struct{} // holds one for each look-up in progress
 
 	mu      sync.Mutex
 	known   recent.Map[string, knownName]
@@ -70,7 +71,10 @@ func (b *nameBook) lookUp(ctx context.Context, name string) {
 	var ips []netip.Addr
 	select {
 	case b.turns <- struct{}{}:
-		ips, _ = b.resolver.LookupNetIP(lookingUp(ctx, name), "ip", name) // with none, its datagrams are dropped
+		ips, _ = b.network.Resolver.LookupNetIP(lookingUp(ctx, name), "ip", name) // with none, its datagrams are dropped
+		if len(ips) > 1 {
+			ips = ips[max(slices.IndexFunc(ips, func(ip netip.Addr) bool { return b.network.hasRoute(ctx, ip) }), 0):]
+		}
 		<-b.turns
 	case <-ctx.Done():
 	}
@@ -85,6 +89,16 @@ func (b *nameBook) lookUp(ctx context.Context, name string) {
 	}
 }
 
+// hasRoute asks the kernel, and sends nothing. The resolver asked too, but with no
+// Control, and so may have been told of a route that only the tunnel has.
+func (d Direct) hasRoute(ctx context.Context, ip netip.Addr) bool {
+	c, err := (&net.Dialer{Control: d.Control}).DialContext(ctx, "udp", netip.AddrPortFrom(ip, 1).String())
+	if err == nil {
+		c.Close()
+	}
+	return err == nil
+}
+
 func (b *nameBook) passLocked(d *directDatagram, ip netip.Addr) {
 	b.known.Put(d.to.Name, knownName{ip, time.Now()}, directNames)
 	d.addr = netip.AddrPortFrom(ip, d.to.Port)
@@ -94,7 +108,7 @@ func (b *nameBook) passLocked(d *directDatagram, ip netip.Addr) {
 // resolve moves datagrams from named to ready, and last the nil that ends both.
 func (a *directAssociation) resolve(ctx context.Context) {
 	book := nameBook{
-		resolver: a.network.Resolver, waiting: map[string][]*directDatagram{}, turns: make(chan struct{}, directNames),
+		network: a.network, waiting: map[string][]*directDatagram{}, turns: make(chan struct{}, directNames),
 		pass: func(d *directDatagram) {
 			select {
 			case a.ready <- d:

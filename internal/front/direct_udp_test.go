@@ -4,7 +4,9 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 )
 
 // loopbackResolver says that every name is at 127.0.0.1, and counts how often.
-// For slow.test it waits until the test ends.
+// For slow.test it waits until the test ends, and two.test is at 127.0.0.2 as well.
 func loopbackResolver(t *testing.T) (*net.Resolver, *atomic.Int32) {
 	pc, asked := listenUDP(t), new(atomic.Int32)
 	go func() {
@@ -27,6 +29,9 @@ func loopbackResolver(t *testing.T) (*net.Resolver, *atomic.Int32) {
 			if q := query.Question[0]; q.Qtype == dns.TypeA {
 				asked.Add(1)
 				reply.Answer = []dns.RR{testkit.Must(dns.NewRR(q.Name + " A 127.0.0.1"))}
+			}
+			if q := query.Question[0]; q.Qtype == dns.TypeA && q.Name == "two.test." {
+				reply.Answer = append(reply.Answer, testkit.Must(dns.NewRR(q.Name+" A 127.0.0.2")))
 			}
 			reply.RecursionAvailable = true
 			_ = w.WriteMsg(reply)
@@ -45,6 +50,24 @@ func listenUDP(t *testing.T) net.PacketConn {
 }
 
 func portOf(pc net.PacketConn) uint16 { return uint16(pc.LocalAddr().(*net.UDPAddr).Port) }
+
+func TestADirectDatagramGoesToAnAddressThatHasARoute(t *testing.T) {
+	resolver, _ := loopbackResolver(t)
+	server := testkit.Must(net.ListenPacket("udp", "127.0.0.2:0"))
+	defer server.Close()
+	direct := Direct{Resolver: resolver, Control: func(_, address string, _ syscall.RawConn) error {
+		if strings.HasPrefix(address, "127.0.0.1:") {
+			return syscall.ENETUNREACH
+		}
+		return nil
+	}}
+	a := testkit.Must(direct.Associate(t.Context(), func(dest.Addr, []byte) {}))
+	defer a.Close()
+	a.Send(dest.Addr{Name: "two.test", Port: portOf(server)}, []byte("x"))
+	testkit.Check(t, server.SetDeadline(time.Now().Add(testkit.Patience)))
+	_, _, err := server.ReadFrom(make([]byte, 1))
+	testkit.Check(t, err)
+}
 
 func TestADirectAnswerComesFromTheNameThatWasSentTo(t *testing.T) {
 	resolver, asked := loopbackResolver(t)
