@@ -21,6 +21,12 @@ the lines already typed. The hang-up now only ends the input, and the outcome is
 Holding back the download's FIN until the upload is delivered lost, since it breaks half-close. Framing the download
 lost, since stated offsets would no longer be the socket's.
 
-It costs a round trip through the tunnel before `connect` exits, and a second local connection meanwhile. The client
-knows the connection by its address, so with `--proxy` behind a NAT, or with an earlier client, the status is only what
-the socket shows. The tests are in `internal/front/daemon/connect_linux_test.go`.
+It costs a round trip through the tunnel before `connect` exits, and a second local connection meanwhile. With an earlier client, or one
+with no password that is reached through a forwarded port, the status is only what the socket shows. The tests are in `internal/front/daemon/connect_linux_test.go`.
+
+A third tester of the clients, a model, found two more.
+
+| It showed as | Cause | Fix | Test |
+|---|---|---|---|
+| Status 0 for a cut upload, behind a NAT (`connect-behind-nat-false-success`) | The client knew the connection only by its address | `connect` gives a random SOCKS user name, and asks by that too | `TestConnectBehindNATSaysWhetherItsUploadArrived` |
+| Ctrl-C in sftp ended the login (`connect-dies-of-ignored-sigint`) | It took SIGINT though it was started with that ignored | It stays ignored. Other commands still take it, since scripts stop background jobs so | `TestConnectStaysDeafToAnInterruptThatItsParentIgnores` |

@@ -3,11 +3,15 @@ package main
 import (
 	"net"
 	"os"
+	"os/signal"
 
 	"github.com/spf13/cobra"
 
 	"larchway.example/larchway/internal/base/dest"
 )
+
+// deafToInterrupt is how the process was started, which main then changes.
+var deafToInterrupt = signal.Ignored(os.Interrupt)
 
 func init() {
 	cmd := &cobra.Command{
@@ -20,6 +24,9 @@ The exit status is 0 only if the connection ended cleanly.`,
 	}
 	find := addClientFinder(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if deafToInterrupt { // as sftp starts ssh, so that Ctrl-C ends one command and not the login
+			signal.Ignore(os.Interrupt)
+		}
 		if len(args) == 2 { // apart, as ssh gives an IPv6 address no brackets
 			args[0] = net.JoinHostPort(args[0], args[1])
 		}

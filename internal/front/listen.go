@@ -27,6 +27,7 @@ type Conn struct {
 	// HandshakeBy is when HandshakeTimeout runs out.
 	HandshakeBy time.Time
 
+	user    atomic.Value
 	unread  []byte
 	crowded bool // see Via
 	whole   bool
@@ -61,6 +62,12 @@ func (c *Conn) CloseWrite() error {
 	}
 	return c.Conn.CloseWrite()
 }
+
+// SetUser notes the user name that the application gave.
+func (c *Conn) SetUser(name string) { c.user.Store(name) }
+
+// IsUser reports whether it gave this one. Any goroutine may ask.
+func (c *Conn) IsUser(name string) bool { return c.user.Load() == name }
 
 // Whole reports whether the handler has called Close.
 func (c *Conn) Whole() bool { return c.whole }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,8 @@ import (
 // nil only if both directions ended cleanly, and the destination has the whole
 // upload. It closes out at the end of the download.
 func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.WriteCloser) error {
-	conn, err := a.dial(ctx, to)
+	user := rand.Text()
+	conn, err := a.dial(ctx, user, to)
 	if err != nil {
 		return err
 	}
@@ -40,7 +42,7 @@ func (a Address) Connect(ctx context.Context, to dest.Addr, in *os.File, out io.
 	go func() {
 		err := front.Copy(conn, input, func() error { return nil })
 		if err == nil {
-			err = a.endUpload(ctx, conn)
+			err = a.endUpload(ctx, conn, user)
 		} else if !errors.Is(err, front.ErrWrite) {
 			fail(fmt.Errorf("reading the input: %w", err))
 		}
@@ -93,8 +95,8 @@ func await(ctx context.Context, result <-chan error) error {
 }
 
 // endUpload sends the FIN, and waits until the stream is over.
-func (a Address) endUpload(ctx context.Context, conn *tcpsock.Conn) error {
-	wait, err := a.watchOutcome(ctx, conn)
+func (a Address) endUpload(ctx context.Context, conn *tcpsock.Conn, user string) error {
+	wait, err := a.watchOutcome(ctx, conn, user)
 	// The destination is owed its end even if the client will not say how that went.
 	if err = errors.Join(err, conn.CloseWrite()); err != nil {
 		return err
@@ -129,7 +131,7 @@ func control(f *os.File, use func(fd uintptr)) {
 	}
 }
 
-func (a Address) dial(ctx context.Context, to dest.Addr) (*tcpsock.Conn, error) {
+func (a Address) dial(ctx context.Context, user string, to dest.Addr) (*tcpsock.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, front.HandshakeTimeout)
 	defer cancel()
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", a.Proxy)
@@ -140,7 +142,7 @@ func (a Address) dial(ctx context.Context, to dest.Addr) (*tcpsock.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := a.request(ctx, conn, to); err != nil {
+	if err := a.request(ctx, conn, user, to); err != nil {
 		_ = conn.Abort()
 		if cause := errors.Unwrap(err); cause != nil {
 			err = cause
@@ -151,8 +153,8 @@ func (a Address) dial(ctx context.Context, to dest.Addr) (*tcpsock.Conn, error) 
 }
 
 // request does the SOCKS5 handshake. Once it has returned, ctx has no hold on conn.
-func (a Address) request(ctx context.Context, conn net.Conn, to dest.Addr) error {
-	dialer, err := proxy.SOCKS5("tcp", a.Proxy, &proxy.Auth{User: "connect", Password: string(a.Password)}, dialled{conn})
+func (a Address) request(ctx context.Context, conn net.Conn, user string, to dest.Addr) error {
+	dialer, err := proxy.SOCKS5("tcp", a.Proxy, &proxy.Auth{User: user, Password: string(a.Password)}, dialled{conn})
 	if err == nil {
 		_, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", to.String())
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -34,6 +35,26 @@ func socketFile(t *testing.T) (*os.File, *net.TCPConn) {
 	ours, theirs := ft.Dial(t, l.Addr().(*net.TCPAddr).AddrPort().Port()), testkit.Must(l.AcceptTCP())
 	defer theirs.Close()
 	return testkit.Must(theirs.File()), ours
+}
+
+func TestConnectBehindNATSaysWhetherItsUploadArrived(t *testing.T) {
+	to := testkit.Must(dest.New("127.0.0.1", ft.Serve(t, func(_ context.Context, c *front.Conn) { c.Dismiss() })))
+	for whole, network := range map[bool]front.Network{true: front.Direct{}, false: undelivering{}} {
+		proxy := testkit.Must(dest.New("127.0.0.1", ft.Serve(t, outcomesOf(network, "secret"))))
+		nat := ft.Serve(t, func(_ context.Context, c *front.Conn) { // which passes on each FIN, and no reset
+			far := ft.Dial(t, proxy.Port)
+			var up sync.WaitGroup
+			up.Go(func() { _, _ = io.Copy(far, c); _ = far.CloseWrite() })
+			_, _ = io.Copy(c, far)
+			_ = c.CloseWrite()
+			up.Wait()
+			c.Close()
+		})
+		a := Address{Proxy: fmt.Sprint("127.0.0.1:", nat), Password: "secret"}
+		if err := a.Connect(t.Context(), to, testkit.Must(os.Open(os.DevNull)), &output{}); (err == nil) != whole {
+			t.Errorf("an upload that is whole (%v) gave %v", whole, err)
+		}
+	}
 }
 
 func TestConnectFailsIfItsUploadIsCutAfterBothEnds(t *testing.T) {
@@ -154,7 +175,7 @@ func (c lateContext) Err() error {
 
 func TestTheEndOfTheHandshakeLeavesConnectsSocketOpen(t *testing.T) {
 	conn, ctx := ft.Dial(t, ft.Serve(t, proxyWithOutcomes(""))), lateContext{t.Context(), make(chan struct{})}
-	testkit.Check(t, Address{Proxy: conn.RemoteAddr().String()}.request(ctx, conn, dest.Addr{Name: "origin.test", Port: ft.Serve(t, ft.Echo)}))
+	testkit.Check(t, Address{Proxy: conn.RemoteAddr().String()}.request(ctx, conn, "user", dest.Addr{Name: "origin.test", Port: ft.Serve(t, ft.Echo)}))
 	close(ctx.ended)
 	time.Sleep(100 * time.Millisecond)
 	ft.Send(t, conn, "still open")

@@ -13,7 +13,8 @@ import (
 	"larchway.example/larchway/internal/front"
 )
 
-// outcomePath is followed by the address of a connection to the proxy port.
+// outcomePath is followed by the address of a connection to the proxy port. Since a NAT
+// changes that, the query is the connection's SOCKS user name, which it has wherever there is a password.
 const outcomePath = "/outcome/"
 
 // outcomes tells connect how its stream ends. Once FINs have passed both ways its
@@ -21,19 +22,31 @@ const outcomePath = "/outcome/"
 type outcomes struct{ open sync.Map } // *outcome by source address
 
 type outcome struct {
+	conn  *front.Conn
 	known chan struct{}
 	whole bool
 }
 
 func (o *outcomes) track(handle front.Handler) front.Handler {
 	return func(ctx context.Context, c *front.Conn) {
-		source, result := c.RemoteAddr().String(), &outcome{known: make(chan struct{})}
+		source, result := c.RemoteAddr().String(), &outcome{conn: c, known: make(chan struct{})}
 		o.open.Store(source, result)
 		handle(ctx, c)
 		result.whole = c.Whole()
 		close(result.known)
 		o.open.CompareAndDelete(source, result)
 	}
+}
+
+func (o *outcomes) find(source, user string) (found *outcome) {
+	for from, v := range o.open.Range {
+		if v := v.(*outcome); user != "" && v.conn.IsUser(user) {
+			return v
+		} else if from == source {
+			found = v
+		}
+	}
+	return found
 }
 
 // serve puts the answers before next. It sends 102 once it is watching, and the
@@ -45,15 +58,15 @@ func (o *outcomes) serve(next http.Handler, password front.Password) http.Handle
 			next.ServeHTTP(w, r)
 			return
 		}
-		found, ok := o.open.Load(source)
-		if !ok {
+		found := o.find(source, r.URL.RawQuery)
+		if found == nil {
 			http.NotFound(w, r)
 			return
 		}
 		w.WriteHeader(http.StatusProcessing)
 		select {
-		case <-found.(*outcome).known:
-			if found.(*outcome).whole {
+		case <-found.known:
+			if found.whole {
 				return
 			}
 		case <-r.Context().Done():
@@ -66,13 +79,13 @@ var errUploadCut = errors.New("it was cut before the destination had all of it (
 
 // watchOutcome must be called before conn's upload is ended. It returns a
 // function that waits for the stream to finish, and reports a cut.
-func (a Address) watchOutcome(ctx context.Context, conn net.Conn) (wait func() error, err error) {
+func (a Address) watchOutcome(ctx context.Context, conn net.Conn, user string) (wait func() error, err error) {
 	watcher, err := new(net.Dialer).DialContext(ctx, "tcp", a.Proxy)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { watcher.Close() })
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+a.Proxy+outcomePath+conn.LocalAddr().String(), nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+a.Proxy+outcomePath+conn.LocalAddr().String()+"?"+user, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +104,7 @@ func (a Address) watchOutcome(ctx context.Context, conn net.Conn) (wait func() e
 	status, err := next()
 	return func() error {
 		if status != http.StatusProcessing {
-			// The client knows conn by no such address. Either it has reset
-			// conn, which shows there, or a NAT lies between them.
-			return nil
+			return nil // the client has reset conn, which shows there, or is of an earlier release
 		}
 		status, err := next()
 		if err == nil && status != http.StatusOK {

@@ -57,7 +57,7 @@ type Server struct {
 // Serve is a front.Handler.
 func (s *Server) Serve(ctx context.Context, c *front.Conn) {
 	_ = c.SetDeadline(c.HandshakeBy)
-	command, addr, err := handshake(c, s.Password)
+	command, addr, err := handshake(c, s.Password, c.SetUser)
 	if err != nil {
 		c.Dismiss()
 		return
@@ -94,8 +94,8 @@ func (s *Server) connect(ctx context.Context, c *front.Conn, reply replier, to d
 
 // handshake reads up to the end of the request and no further. If it fails, it
 // has sent whatever refusal the protocol has for the fault.
-func handshake(c io.ReadWriter, password front.Password) (command byte, addr dest.Addr, err error) {
-	if err := authenticate(c, password); err != nil {
+func handshake(c io.ReadWriter, password front.Password, user func(string)) (command byte, addr dest.Addr, err error) {
+	if err := authenticate(c, password, user); err != nil {
 		return 0, addr, err
 	}
 	var head [3]byte // version, command, reserved
@@ -115,7 +115,7 @@ func handshake(c io.ReadWriter, password front.Password) (command byte, addr des
 	return head[1], addr, err
 }
 
-func authenticate(c io.ReadWriter, password front.Password) error {
+func authenticate(c io.ReadWriter, password front.Password, user func(string)) error {
 	offered, err := readVersioned(c, Version)
 	if err != nil {
 		return err
@@ -133,9 +133,11 @@ func authenticate(c io.ReadWriter, password front.Password) error {
 		return errMethod
 	}
 
-	if _, err := readVersioned(c, passwordVersion); err != nil { // the user name
+	name, err := readVersioned(c, passwordVersion)
+	if err != nil {
 		return err
 	}
+	user(string(name))
 	guess, err := readCounted(c)
 	if err != nil {
 		return err

@@ -139,7 +139,7 @@ func FuzzHandshake(f *testing.F) {
 		_, _, err := handshake(struct {
 			io.Reader
 			io.Writer
-		}{bytes.NewReader(b), io.Discard}, "secret")
+		}{bytes.NewReader(b), io.Discard}, "secret", func(string) {})
 		if err == nil && !bytes.Contains(b, []byte("\x06secret")) {
 			t.Fatal("admitted without the password")
 		}

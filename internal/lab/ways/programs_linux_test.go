@@ -312,3 +312,20 @@ func TestSSHLoginOutlivesAnOutage(t *testing.T) {
 	keyboard.Close()
 	testkit.Check(t, ssh.Wait())
 }
+
+// So sftp starts ssh, in order that Ctrl-C end one command and not the login.
+func TestConnectStaysDeafToAnInterruptThatItsParentIgnores(t *testing.T) {
+	t.Parallel()
+	bed, c := bedtest.Start(t, "clean", testbed.Config{})
+	server := testkit.Must(bed.OriginHost.Listen("tcp", ":7"))
+	defer server.Close()
+	connect := exec.CommandContext(t.Context(), "sh", "-c", `trap "" INT; exec "$@"`, "sh", c.Binary, "connect", "--state", c.StateDir, bed.OriginHost.Addr.String(), "7")
+	in, out := testkit.Must(connect.StdinPipe()), testkit.Must(connect.StdoutPipe())
+	testkit.Check(t, c.Host.Start(connect))
+	far := testkit.Must(server.Accept())
+	testkit.Check(t, connect.Process.Signal(os.Interrupt))
+	time.Sleep(500 * time.Millisecond)
+	fronttest.Send(t, far, "still")
+	fronttest.Expect(t, out, "still")
+	testkit.Check(t, errors.Join(far.Close(), in.Close(), connect.Wait()))
+}
