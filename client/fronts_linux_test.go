@@ -130,6 +130,28 @@ func TestAClosedUploadIsDeliveredThoughAResetFollows(t *testing.T) {
 	}
 }
 
+// A kernel resets when its program closes with bytes unread, such as TLS session tickets.
+func TestAMessageArrivesThoughItsProgramLeftAGreetingUnread(t *testing.T) {
+	p, message := startProxy(t), make([]byte, 2000)
+	for range 20 {
+		got := make(chan int, 1)
+		c := p.connect(func(c *net.TCPConn) {
+			_, _ = io.WriteString(c, "hello")
+			b, err := io.ReadAll(c)
+			if err == nil {
+				t.Error("the destination saw a clean end")
+			}
+			got <- len(b)
+		})
+		ft.Expect(t, c, "h")
+		testkit.Must(c.Write(message))
+		c.Close()
+		if n := testkit.Receive(t, got); n != len(message) {
+			t.Fatalf("%d of %d bytes arrived", n, len(message))
+		}
+	}
+}
+
 func TestAStopStatesWhatEachProgramGot(t *testing.T) {
 	for name, open := range ways {
 		for _, finished := range []bool{false, true} {

@@ -131,6 +131,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A list's entry with typographic punctuation matched nothing](punctuation-in-lists.md)
 - [A stop that hung or cut an upload, and a restart that lost the good link](stops-and-restarts-of-the-client.md)
 - [A closed upload died in its program's own kernel](an-upload-in-the-programs-kernel.md)
+- [A message was lost when its program closed with bytes unread](a-message-before-a-reset.md)
+- [A Clash rule set outranked a flag with the same text](a-flag-against-a-clash-list.md)
+- [Direct UDP went to an address that had no route](direct-udp-with-no-route.md)
 
 ### The whole device
 

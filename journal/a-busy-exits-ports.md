@@ -11,6 +11,7 @@ With the reviewer's script, 6,250 of 6,250 flows were answered after a kill.
 
 After an upgrade, that script then showed new sessions with no port from 160 s on. Each port that the busy older process had borrowed came back as a suspect, and rested from everybody.
 The older process now returns a port once it has settled. Its rests go with it both ways, with the time that is left of each, or they would grow at every round.
+In the eight minutes after an upgrade, 58,750 of 58,750 flows were then answered, and a new session had UDP.
 
 | Lost | Why |
 |---|---|

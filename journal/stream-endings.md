@@ -24,7 +24,7 @@ HTTP had a second, weaker copy of the splice's rules.
 |---|---|---|
 | delivered | The receiver's TCP has acknowledged it. In the Go package, `Read` can return it. | No socket is closed with bytes unsent. A stated offset counts nothing else. |
 | finished | That direction's FIN has arrived, read or not. | It is delivered whatever becomes of its sender. A kernel forgets a closed socket after a minute, and its RST then means only that nobody will read. |
-| aborted | A RST came before the FIN. | The program's resets the stream at once. The stream's reaches the program after every byte that arrived. |
+| aborted | A RST came before the FIN. | The program's resets the stream, [behind a short message](a-message-before-a-reset.md). The stream's reaches the program after every byte that arrived. |
 
 - **A program that writes to a cut stream** has its writes dropped, so that it gets on to reading. It is reset once it
   has everything, or after writing for a minute or 256 MiB since it last read. One that only pauses waits without limit.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client"
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/sys/tcpsock"
 )
 
@@ -32,6 +33,11 @@ const (
 	// socket after a minute and then resets the next keep-alive.
 	forgetAfter = 30 * time.Second
 
+	// What an application sent before its reset has abortGrace to arrive, if no more
+	// than maxBeforeAbort is still to. With no tunnel, that much would be on the wire.
+	abortGrace, maxBeforeAbort = 10 * time.Second, 256 << 10
+	confirmPoll                = 20 * time.Millisecond
+
 	// An application that goes on writing to a cut stream, and reads nothing, is
 	// reset after deafTimeout or deafBytes. Both count from its last read.
 	deafTimeout = time.Minute
@@ -52,10 +58,10 @@ var (
 //     is closed before that, and a stated offset counts no other byte.
 //   - A direction is finished once its FIN has arrived. It is then delivered,
 //     whatever becomes of its sender.
-//   - A reset before the FIN is an abort. The application's resets the stream at
-//     once. The stream's reaches the application after every byte that arrived.
+//   - A reset before the FIN is an abort. The application's follows what it sent, unless
+//     that is much or slow. The stream's reaches the application after every byte that arrived.
 //
-// One goroutine uploads, to Up, and then calls EndUpload, Refuse or Abort. Another
+// One goroutine uploads, to Up, and then calls EndUpload, Refuse or FailUpload. Another
 // downloads to Down, and then calls Finish, FinishBehind, Cut or Leave.
 type Pair struct {
 	app App
@@ -131,6 +137,20 @@ func (p *Pair) Up() io.Writer { return writerFunc(p.writeUp) }
 
 // Abort tears the pair down because the application has failed.
 func (p *Pair) Abort() { p.abort(errAborted) }
+
+// FailUpload passes on the application's reset. That may only be how its kernel
+// closes a socket with bytes unread, such as TLS session tickets, behind a whole message.
+func (p *Pair) FailUpload() {
+	defer p.Abort()
+	grace, cancel := context.WithTimeout(p.ctx, abortGrace)
+	defer cancel()
+	for {
+		left := p.sent.Load() - p.far.Confirmed()
+		if left == 0 || left > maxBeforeAbort || !ctxtime.Sleep(grace, confirmPoll) {
+			return
+		}
+	}
+}
 
 type writerFunc func([]byte) (int, error)
 

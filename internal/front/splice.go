@@ -32,7 +32,7 @@ func (p *Pair) Splice() {
 		case errors.Is(err, ErrWrite):
 			p.Refuse()
 		default:
-			p.Abort()
+			p.FailUpload()
 		}
 	}()
 	whole := false

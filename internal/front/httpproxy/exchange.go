@@ -133,7 +133,7 @@ func (x *exchange) send(request message) {
 	case errors.Is(err, errChunk), errors.Is(err, errField), errors.Is(err, errTooLong):
 		_ = x.far.Abort()
 	default:
-		x.pair.Abort()
+		x.pair.FailUpload()
 	}
 }
 

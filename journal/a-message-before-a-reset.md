@@ -1,0 +1,16 @@
+# A message was lost when its program closed with bytes unread
+
+Found by an independent tester of the clients, a model (`tls-write-and-close-loses-message`). Programs sent 2 KB over TLS 1.3 and closed, as senders of logs do. With no fault, 10 to 20 of 30 messages never arrived. With no tunnel all did.
+
+**Cause.** They had not read the server's session tickets, so their kernels closed with a reset. The client passed that on at once, ahead of bytes that it had acknowledged.
+
+**Fix.** The reset follows once those bytes are confirmed, for every way in. It goes at once if over 256 KiB are still to arrive, and after 10 s at the latest.
+
+| Lost | Why |
+|---|---|
+| Deliver all that came before any reset | A cancelled upload would go on filling the link, and a cancelled request would be carried out minutes later. With no tunnel, only what was on the wire arrives. |
+| End such a stream cleanly | Nothing tells this reset from that of a program which died half way. |
+
+**Cost.** A cancelled stream with bytes unconfirmed ends a round trip later, or 10 s later in an outage or with no standby.
+
+**Test:** `TestAMessageArrivesThoughItsProgramLeftAGreetingUnread`.
