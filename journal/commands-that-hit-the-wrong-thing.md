@@ -9,6 +9,7 @@
 | `new-network-old-firewall`, `moved-exit-old-firewall` | A new exit was cut off by the rules of the last one on its machine | Only retired exits' tables were deleted | `deploy.sh` deletes the table of each node that it stops, and stops an exit whose file there has an address that it has left | `TestANewNetworkRemovesTheOldOnesRules`, `TestAnExitThatHasMovedMakesWayOnItsOldMachine` |
 | `second-network-opens-firewall` | A second network on a machine flushed the first one's rules | Tables were named by id alone | The name has the network too, and the rules delete the table of the old name | `TestANewNetworkRemovesTheOldOnesRules` |
 | `restore-old-kit-replaces-later` | After a restore, `deploy.sh` put the kit's stale file over a later one of 14d9d8e | Such a file has no revision, and the kit's was sent though `node bulk` had not written it | It is not sent | `TestARestoredKitReplacesNoLaterFileOfAnEarlierRelease` |
+| `restore-name-lost-for-good` | A node stayed known by its number, and was left out of deployments | Its file was read while a node that the folder did not know to be retired had the name, and never again | The file gives the name back once it is free | `TestAFileGivesBackANameOnceThatIsFree` |
 | `revoke-first-link-only` | `user revoke --invite-file` ended the first of three accounts, with status 0 | It read the file as a client does | A file with links to several accounts is refused | `TestAFileOfSeveralAccountsLinksIsNotRevokedInPart` |
 
 **Options that lost.** Refusing names such as `relay-4` comes too late for networks that have them. Revoking every link in a file could end, for good, an account that a forwarded message only quotes.

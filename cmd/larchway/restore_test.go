@@ -324,3 +324,12 @@ func TestANodesNumberIsNotTakenForAnothersName(t *testing.T) {
 	equal(t, "the node with that number is retired", exit.Retired(3), false)
 	d.refuses("node add --role relay --name relay:5 --addr ~16:17443", "start with a letter")
 }
+
+func TestAFileGivesBackANameOnceThatIsFree(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forget("node retire --name r1", "node add --role relay --name r1 --addr ~11:17443")
+	d.refuses("node set --name r1 --offline", "clashes")
+	d.run("fleet sync")
+	d.run("node set --name r1 --pool p")
+	equal(t, "its id", d.file("r1.toml").ID, 3)
+}

@@ -136,7 +136,12 @@ func (a *Authority) Recover(path string) error {
 	latest := file.Record.Edition() == a.lastLearned(old).Record.Edition()
 	asLate := func(entry *Node) bool { return !entry.Unsure && entry.Record.Revision >= file.Record.Revision }
 	if !old.Unsure || !latest && slices.ContainsFunc(a.history[old.ID], asLate) {
-		return nil
+		if _, free := a.Node(file.Name); free == nil || old.Name != NameOf(old.Role, old.ID) {
+			return nil
+		}
+		n := old.clone() // another node had the name when the file was last read
+		n.Name, n.Vacating = file.Name, old.Vacating
+		return a.commit(n)
 	}
 	n := old.clone()
 	n.Seed, n.Settings, n.Machine, n.Unsure = new(file.Seed())[:], &file.Settings, file.Machine(), !latest
