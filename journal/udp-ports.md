@@ -118,3 +118,13 @@ Ports that an earlier run had are suspects. They are watched, 64 more a second, 
 
 After an upgrade only the newest process writes the record, so an older one had just the ports that it had reserved. Users in a call stay there, and once those ports were gone, none of their
 new flows got one. The independent check did that in 20 s with one account. An older process now borrows from the newest one's reservation, twice a second while it is short.
+
+## A new exit at a running exit's address
+
+**Found by** a model that read the code. The newcomer took over half of the address's ports, and counted them as never used, though the other's flows had just had them.
+
+**Fix.** An exit notes whether it had used any port when it learned of a neighbour, and says so when that asks for its record of ports. A newcomer then starts as after a lost record.
+
+**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. **Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing.
+
+**Test.** `TestAnExitThatJoinsABusyOnesAddressIsNotNew`.

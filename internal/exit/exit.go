@@ -192,7 +192,7 @@ func (x *Exit) listen() (err error) {
 	x.env.Egress = systemEgress{x.egress}
 	x.fleet, err = gossip.Start(gossip.Config{
 		Node: node, StateDir: x.cfg.StateDir, Log: x.log, Load: x.load, Board: &x.advisor.board,
-		Shares: &x.shares, Process: x.cfg.Process, Returned: x.egress.RecallPorts,
+		Shares: &x.shares, Process: x.cfg.Process, Returned: x.egress.RecallPorts, UsedPorts: x.egress.UsedPorts,
 	})
 	if err != nil {
 		return err

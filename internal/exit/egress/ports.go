@@ -202,6 +202,14 @@ func (e *Egress) ShareAddress(self, other uint16) {
 	}
 }
 
+// UsedPorts reports whether any port may have had a peer, in this process or an earlier one.
+func (e *Egress) UsedPorts() bool {
+	ps := e.ports
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.queue.given > 0 || ps.forgotten != portSet{}
+}
+
 // ownsLocked gives each port to the exit that draws the highest lot for it, so
 // that a new exit takes ports from the others but moves none between them.
 func (ps *ports) ownsLocked(port uint16) bool {

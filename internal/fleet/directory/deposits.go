@@ -77,6 +77,8 @@ func (ds *Deposits) serial(exit fleet.NodeID) uint64 {
 type Receipt struct {
 	Previous Deposit `json:"previous"`
 	Stored   bool    `json:"stored"` // the new one is on the disk
+	// Ceded says that the keeper has the caller's IP address, and had used its ports before it knew of the caller.
+	Ceded bool `json:"ceded,omitempty"`
 }
 
 func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
@@ -94,7 +96,7 @@ func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
 		}
 		s.host.Deposits().Note(exit.id, shelf.serial, false)
 	}
-	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial && shelf.unsaved == nil}, nil
+	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial && shelf.unsaved == nil, s.host.Ceded(exit.id)}, nil
 }
 
 // Deposit leaves d with the exit, unless that has a later one. With a nil d it only asks.

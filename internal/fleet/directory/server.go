@@ -36,6 +36,8 @@ type Host interface {
 	Status() Status
 	Usage() *usage.Meter
 	Deposits() *Deposits
+	// Ceded is as a Receipt's.
+	Ceded(to fleet.NodeID) bool
 	// Unseen returns the other exits that did not answer the last visit.
 	Unseen() []fleet.NodeID
 }

@@ -39,7 +39,7 @@ func (m *Member) Withdraw(ctx context.Context, wanted <-chan struct{}) (latest u
 	for (!informed() || !m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}
 	m.depositWithAll(ctx, nil)
-	if informed(); m.replacesAnExit() {
+	if informed(); m.replacesAnExit() || m.inheritsPorts.Load() {
 		return max(latest, 1) // the other's deposit is sealed, and so as good as lost
 	}
 	return latest
@@ -50,6 +50,15 @@ func (m *Member) replacesAnExit() bool {
 	return slices.ContainsFunc(m.ledger.ExitRecords(), func(r *fleet.Record) bool {
 		return r.State == fleet.Retired && r.Exit.Addr.Addr() == m.config.Node.Addr().Addr()
 	})
+}
+
+// noteNeighbours finds the exits that share this one's IP address, and so take over some of its ports.
+func (m *Member) noteNeighbours(records []*fleet.Record) {
+	for _, r := range records {
+		if r.Exit != nil && r.Exit.Addr.Addr() == m.config.Node.Addr().Addr() && m.config.UsedPorts != nil {
+			m.neighbours.LoadOrStore(r.Exit.ID, m.config.UsedPorts())
+		}
+	}
 }
 
 // Deposit leaves a directory.Deposit with every exit that answers, now or later.
@@ -92,6 +101,9 @@ func (m *Member) depositWith(ctx context.Context, client *directory.Client, d di
 	}
 	if m.silent.Delete(client.Exit.ID); len(receipt.Previous) > 0 && m.config.Returned != nil {
 		m.config.Returned(receipt.Previous)
+	}
+	if receipt.Ceded {
+		m.inheritsPorts.Store(true)
 	}
 	return receipt.Stored
 }

@@ -3,6 +3,7 @@ package gossip
 import (
 	"bytes"
 	"encoding/binary"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -140,4 +141,19 @@ func TestADepositCountsAsStoredOnlyOnceItIsOnADisk(t *testing.T) {
 		kept, _ := os.ReadFile(filepath.Join(folder, strconv.Itoa(int(exits[0].node.ID))))
 		return bytes.Equal(kept, numbered(2))
 	})
+}
+
+func TestAnExitThatJoinsABusyOnesAddressIsNotNew(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	host := r.startFleet(2)[0]
+	for i, usedBefore := range []bool{false, true} {
+		addr := netip.AddrPortFrom(host.node.Addr().Addr(), uint16(17100+10*i))
+		guest := testkit.Must(r.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: strconv.Itoa(i), Addr: addr}, ""))
+		r.publish()
+		host.used.Store(true)
+		if lost := r.startExit(guest, "").Withdraw(t.Context(), wantedNow()) > 0; lost != usedBefore {
+			t.Errorf("the ports had been used: %t; it doubts them: %t", usedBefore, lost)
+		}
+	}
 }

@@ -36,6 +36,7 @@ type Estate struct {
 	Relays    []directory.RelaySeen   `json:"relays"`
 	Met       [][32]byte              `json:"met"`
 	RelayKeys map[fleet.NodeID][]byte `json:"relay_keys"`
+	Ceded     []fleet.NodeID          `json:"ceded"` // the exits that took over used ports
 }
 
 // Yield follows Lend, and leaves the fleet to the successor. From then on the
@@ -46,6 +47,9 @@ func (m *Member) Yield() Estate {
 	for _, p := range m.Peers() {
 		if p.Alive {
 			e.Alive = append(e.Alive, p.ID)
+		}
+		if (host{m}).Ceded(p.ID) {
+			e.Ceded = append(e.Ceded, p.ID)
 		}
 	}
 	m.yielded.Store(true)
@@ -61,6 +65,9 @@ func (m *Member) Inherit(e Estate) {
 	m.directory.InheritRelayKeys(e.RelayKeys)
 	m.directory.InheritCounts()
 	m.met.add(e.Met...)
+	for _, id := range e.Ceded {
+		m.neighbours.Store(id, true)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, id := range e.Alive {

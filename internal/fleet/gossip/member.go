@@ -49,6 +49,8 @@ type Config struct {
 	Process *upgrade.Process // may be nil
 	// Returned, if set, gets the deposits of this exit that others hand back.
 	Returned func(deposit []byte)
+	// UsedPorts, if set, reports whether the exit may have sent from any of its UDP ports.
+	UsedPorts func() bool
 }
 
 // A Peer is another exit that is not retired.
@@ -71,9 +73,11 @@ type Member struct {
 	lent      bool       // the state folder is another process's
 	yielded   atomic.Bool
 
-	deposits directory.Deposits // the other exits'
-	deposit  atomic.Pointer[directory.Deposit]
-	silent   sync.Map // has the id of each exit that did not answer the last call about one
+	deposits      directory.Deposits // the other exits'
+	deposit       atomic.Pointer[directory.Deposit]
+	silent        sync.Map    // has the id of each exit that did not answer the last call about one
+	neighbours    sync.Map    // by id of each exit that has come to this one's IP address, whether UsedPorts then
+	inheritsPorts atomic.Bool // another exit has Ceded some
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -120,6 +124,7 @@ func Start(config Config) (*Member, error) {
 	}
 	m.catchUp = newCatchUp(m.started, node.StartAlone)
 	m.roster.Store(fleet.NewRoster(node.RosterKey, l.Nodes()))
+	m.noteNeighbours(l.ExitRecords())
 	m.peers.Store(new(m.listPeers()))
 	listener, err := config.Process.Sockets().Listen(fleet.DirectoryAddr(node.BindAddr()).String())
 	if err != nil {
@@ -250,6 +255,7 @@ func (m *Member) refresh(added []*fleet.Record) {
 		m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, m.ledger.Nodes()))
 	}
 	m.disregardRetired(added)
+	m.noteNeighbours(added)
 	m.peers.Store(new(m.listPeers()))
 	close(m.changed)
 	m.changed = make(chan struct{})
@@ -295,6 +301,11 @@ func (h host) Displace(signed []byte) error {
 }
 
 func (h host) Met(e *fleet.Exit) bool { return h.met.has(e) }
+
+func (h host) Ceded(to fleet.NodeID) bool {
+	used, _ := h.neighbours.Load(to)
+	return used == true
+}
 
 func (h host) Deposits() *directory.Deposits { return &h.deposits }
 

@@ -68,6 +68,7 @@ type exit struct {
 	dir  string
 	load atomic.Pointer[directory.Load]
 	once sync.Once
+	used atomic.Bool // its ports
 
 	returned chan []byte // its deposits
 }
@@ -81,7 +82,7 @@ func (r *rig) startExit(node *nodefile.Node, dir string) *exit {
 	e.load.Store(new(directory.Load))
 	e.Member = testkit.Must(Start(Config{
 		Node: node, StateDir: dir, Log: quiet, Shares: new(share.Registry),
-		Load: func() directory.Load { return *e.load.Load() }, Returned: func(d []byte) { e.returned <- d },
+		Load: func() directory.Load { return *e.load.Load() }, Returned: func(d []byte) { e.returned <- d }, UsedPorts: e.used.Load,
 	}))
 	r.Cleanup(e.kill)
 	return e
