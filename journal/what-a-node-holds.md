@@ -20,7 +20,16 @@ An independent tester of upgrades, a model, found a dozen things that an upgrade
 | copies, tombstones, tickets' run ids | handed | copies are sent again; the rest is void |
 | trunks | handed | rebuilt |
 | links to other exits | made anew, ahead of time | rebuilt |
+| how each lost link ended, and who is due back | handed | unknown; each counts as due for 20 s |
+| vigils over other exits | made anew with the links | the same |
+| the other exits' machines' addresses | stored, and told to older processes | stored |
+| which exits have ever answered | stored and handed | stored |
+| relays' keys | handed | lost; their secrets tell rivals apart |
+| which of others' counts are current | stored, and handed if the disk is full | stored |
+| which exits have given its counts back | it takes no more | it asks all again |
+| the months that the clock has left, and their use | lost, so a clock that is wrong across it forgives that use | the same |
 | UDP ports | stored and handed | stored here and at the others |
+| which exits at its address took over used ports | handed | lost, so one that first starts after it does not wait |
 | others' deposits, and their serials | stored; each owner renews one that is missing, and relays carry the serials | the same |
 | a drain | in the records; none can be upgraded after SIGTERM | in the records |
 | memory in use | each process reports its own | zero |
@@ -41,6 +50,8 @@ An independent tester of upgrades, a model, found a dozen things that an upgrade
 | which exits a carrier uses | rebuilt from its next packet | none |
 | the parcels that it carries for exits | stored | stored |
 | users, verdicts | handed | rebuilt from new reports |
+| that it has just started, or may have restarted | handed | stored in `moves.json`, or inferred from complaints |
+| a record that it cannot serve | rebuilt by the next try | the same |
 | being burned | handed | stored |
 | the pace of moves, a hook's failure | stored and handed | stored |
 | logins | stored and handed | stored |
@@ -52,3 +63,6 @@ Two of the tester's cases have no other file. In `lone-exit-upgrade` the last ex
 (`TestTheLastExitGoesOnThoughItIsUpgradedAsItWakes`). In `relays-down-after-upgrade` running relays were `down` for 2 s (`TestUpgradedExitsKnowWhichRelaysAreUp`).
 
 The new frames and fields are additions, which 14d9d8e skips. It sends none of them, so the upgrade from it forgets what a restart would of the rows that they serve.
+
+The list was later checked against the state that had been added since. An upgrade forgot three things, and no longer does: relays' keys, which counts are current, and that another exit had died.
+For that last the successor waited 20 s for the dead exit, and could never again tell a client that it was gone (`TestASuccessorKnowsWhichExitsHaveDied`).

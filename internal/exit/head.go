@@ -115,6 +115,7 @@ func (x *Exit) inherit(e estate) {
 	x.trunks.Inherit(e.Trunks)
 	x.fleet.Inherit(e.Estate)
 	x.advisor.board.Inherit(e.Board)
+	x.mesh.Inherit(e.Losses)
 }
 
 func (x *Exit) inheritLedger(from uint16, m *standby.Message) {

@@ -28,9 +28,10 @@ const (
 func (x upgradable) Yield(to *upgrade.Link) {
 	f := &x.family
 	f.mesh.Store(new(x.viewMesh()))
+	losses := x.mesh.Losses()
 	x.mesh.Yield()
 	x.egress.Yield()
-	to.SendJSON(kindEstate, estate{x.fleet.Yield(), x.trunks.Yield(), x.advisor.board.Bequest()})
+	to.SendJSON(kindEstate, estate{x.fleet.Yield(), x.trunks.Yield(), x.advisor.board.Bequest(), losses})
 	x.fleet.Usage().Unsaved(time.Now(), func(t usage.Tables) { to.SendJSON(kindUsage, t) })
 
 	f.answering.Lock()

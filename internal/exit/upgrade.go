@@ -58,8 +58,9 @@ const tellEvery = 500 * time.Millisecond
 
 type estate struct {
 	gossip.Estate
-	Trunks []trunk.Channel  `json:"trunks"`
-	Board  *advice.Postings `json:"board"`
+	Trunks []trunk.Channel      `json:"trunks"`
+	Board  *advice.Postings     `json:"board"`
+	Losses map[uint16]mesh.Loss `json:"losses"`
 }
 
 type claim struct {

@@ -54,6 +54,37 @@ func (m *Mesh) startPrepared() {
 	m.prepared = nil
 }
 
+// A Loss is what an exit knows of how its last link to another ended.
+type Loss struct {
+	Severed bool          `json:"severed"` // it did not see that exit die
+	DueIn   time.Duration `json:"due_in_ns"`
+}
+
+// Losses returns, for a successor, those of the exits to which there is no link.
+func (m *Mesh) Losses() map[uint16]Loss {
+	losses := map[uint16]Loss{}
+	for id, severed := range m.severed.Range {
+		exit := id.(uint16)
+		if _, linked := m.Neighbour(exit); linked {
+			continue
+		}
+		loss := Loss{Severed: severed == true && !m.sawDeath(exit)}
+		if due, stopped := m.dueBack.Load(exit); stopped {
+			loss.DueIn = time.Until(due.(time.Time))
+		}
+		losses[exit] = loss
+	}
+	return losses
+}
+
+// Inherit takes the Losses of the exit's last process, before Start.
+func (m *Mesh) Inherit(losses map[uint16]Loss) {
+	for exit, loss := range losses {
+		m.severed.Store(exit, loss.Severed)
+		m.dueBack.Store(exit, time.Now().Add(loss.DueIn))
+	}
+}
+
 // Yield makes no more links, and closes the Mesh when a successor's have replaced them.
 func (m *Mesh) Yield() {
 	m.yielded.Store(true)

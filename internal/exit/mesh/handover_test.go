@@ -37,3 +37,18 @@ func TestASuccessorReplacesLinksOnlyWhenItStartsAndLeavesNoGap(t *testing.T) {
 		t.Errorf("the peer has %+v after %+v", after, before)
 	}
 }
+
+func TestASuccessorKnowsWhichExitsHaveDied(t *testing.T) {
+	t.Parallel()
+	dying, old := linked(t, 0)
+	dying.Close()
+	testkit.Eventually(t, "word of the death", func() bool { return old.callsGone(dying) })
+
+	successor := start(t, 1, old.cfg.Self.ID)
+	successor.Inherit(old.Losses())
+	successor.meet(dying.cfg.Self.ID, dying.listener.Addr())
+	testkit.Eventually(t, "the successor to know", func() bool { return successor.callsGone(dying) })
+	if n, _ := successor.Neighbour(dying.cfg.Self.ID); n.Returning {
+		t.Error("it waits for an exit that did not say that it would return")
+	}
+}
