@@ -24,3 +24,15 @@ Beside other carriers, we tried keeping one all but free of bulk. Three of eight
 It takes one carrier's share of every download, and was not kept.
 
 **Tests.** `TestGovernorWritesLittleMoreOnceALinkHasSlowed` fails without the fix. `TestOrderedStreamsMoveWhenTheLinkSlowsManyTimesOver` is expected to fail.
+
+## Why no fix exists on one carrier
+
+Let the link carry *R* bytes a second with a round trip of *T*, and fall to *r*. Nothing tells the sender for *T*, so it has by then given TCP *R·T* bytes that have yet to cross. They cannot be taken back or passed.
+A new stream's reply therefore waits at least *R·T/r*. In the test that is 400 KB/s × 0.1 s / 8 KB/s = 5 s, before the request has crossed or anything was resent.
+A cap on *R* only moves the fall at which this happens, since *r* has no floor. Resetting the connection would discard those bytes, but a new one needs a dial, 6 KB of handshake and a join through the same full queue.
+The download itself goes on moving meanwhile.
+
+## An upload at 7 KB/s
+
+An independent tester's record, by a model (`record.py --seed 151903`), had a closed upload that moved at 7 KB/s on a link of 5 Mbit/s with no loss. The close was not the cause: five uploads of that client, on tls, shared about 40 KB/s for 17 s.
+The closed one never stood for 4 s, and they ended together just after two carriers were replaced. Five runs of bursts of uploads on such a link, of 150 to 280 s, had single slow seconds and no such stretch. The cause was not found.

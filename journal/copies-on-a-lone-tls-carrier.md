@@ -23,3 +23,21 @@ The case's network, with a download in each run, 16 to 78 runs at once on four c
 We know of no option that makes it try sooner. The case, which runs for 220 s, failed in 2 runs of 12, at 5.1 and 6.0 s.
 
 **Test.** `TestOrderedLonePathCarriesNewBytesWhileReceiptsAreHeldUp` fails without it.
+
+## Bare TCP on that link
+
+To see whether any way of writing does better, we ran 48 bare kernel connections over the case's link for 240 s. They had the carrier's options for the timer, and a small message the other way every 150 ms.
+With under four segments out, Linux is meant to keep its timer from doubling.
+
+| Sender | KB/s | Waits over 3, 4 and 5 s, in 1,000 s | Median time between tries at a hole |
+|---|---|---|---|
+| BBR, up to 24 segments out | 13.2 | 23, 8.9, 2.1 | 1.02 s |
+| BBR, up to 3 | 2.7 | 37, 9.4, 1.3 | 1.02 s |
+| Reno, up to 3 | 2.1 | 41, 14, 6.0 | 1.02 s |
+| The product, from the table above | | 13, 4.0, 1.4 | |
+
+So a thin flow loses most of its rate and tries no sooner. It was not built.
+
+**Why no fix exists on one kernel connection.** After a timeout the window is one segment, and only the timer resends it. The least cap that the kernel takes for that timer is 1 s.
+Each try is lost with a chance of 0.3, whatever was written before or after, so five in a row are lost in about one hole of 400, and no later byte can be read meanwhile.
+A near `TCP_USER_TIMEOUT` would shorten the timer, but the kernel ends the connection if we are late to move it on; we did not try it. What helps is a sender of our own, which is the TCP helper, or a second relay.

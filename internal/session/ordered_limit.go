@@ -37,10 +37,16 @@ func (s *Session) budget(p *path) time.Duration {
 // lonePipeCrawls reports that a copy could only follow the first, on a link with no room for it.
 func (s *Session) lonePipeCrawls() bool { return s.turns.crawling && s.lonePipe() != nil }
 
-// lonePipe returns the only open path, if it is Ordered, or else nil.
+// inUse reports whether p is open and not given up. An abandoned path stays open in the hope
+// that it revives, but once it has long been silent beside another, what it carried is no help.
+func (s *Session) inUse(p *path) bool {
+	return !p.closed && (p.health.State() != Abandoned || s.heardAt-p.heardAt < longestSilence)
+}
+
+// lonePipe returns the only path in use, if it is Ordered, or else nil.
 func (s *Session) lonePipe() (lone *path) {
 	for _, p := range s.paths {
-		if p.closed {
+		if !s.inUse(p) {
 			continue
 		}
 		if lone != nil || p.kind != Ordered {
@@ -63,7 +69,7 @@ func (s *Session) pace() (pace float64) {
 		return s.control.Pace(s.now)
 	}
 	for _, p := range s.paths {
-		if p.kind == Ordered && !p.closed {
+		if p.kind == Ordered && s.inUse(p) {
 			pace += float64(p.pipe.limit.Bytes()) / s.budget(p).Seconds()
 		}
 	}

@@ -143,18 +143,39 @@ func TestOrderedLonePathCarriesNewBytesWhileReceiptsAreHeldUp(t *testing.T) {
 			w := world(t, network, 1)
 			reader := w.ConnectBy(session.Ordered, 1).Transfer(up)
 			w.Run(20 * time.Second)
-			fault(t, w, "hold dir=%s for=5500ms", back)
-			var longest time.Duration
-			for last, end := w.Now, w.Now+8*time.Second; w.Now < end; {
-				before := reader.Read
-				if w.Run(50 * time.Millisecond); reader.Read > before {
-					last = w.Now
-				}
-				longest = max(longest, w.Now-last)
-			}
-			if longest > 2*time.Second {
+			if longest := waitWhileHeld(t, w, reader, back); longest > 2*time.Second {
 				t.Errorf("%s: with the way %s held, the reader waited %v", network, back, longest)
 			}
+		}
+	}
+}
+
+// waitWhileHeld holds one direction for 5.5 s, and returns the longest that the reader then waits.
+func waitWhileHeld(t *testing.T, w *model.World, reader *model.Transfer, dir string) (longest time.Duration) {
+	t.Helper()
+	fault(t, w, "hold dir=%s for=5500ms", dir)
+	for last, end := w.Now, w.Now+8*time.Second; w.Now < end; {
+		before := reader.Read
+		if w.Run(50 * time.Millisecond); reader.Read > before {
+			last = w.Now
+		}
+		longest = max(longest, w.Now-last)
+	}
+	return longest
+}
+
+// Abandoned paths stay open, in case they revive.
+func TestOrderedPathBesideAbandonedOnesIsLone(t *testing.T) {
+	for up, back := range map[bool]string{false: "up", true: "down"} {
+		w := world(t, "clean,rtt=300ms", 1)
+		reader := w.ConnectBy(session.Ordered, 3).Transfer(up)
+		w.Run(10 * time.Second)
+		for _, flow := range w.Flows()[1:] {
+			fault(t, w, "freeze flow=%d", flow.ID)
+		}
+		w.Run(10 * time.Second)
+		if longest := waitWhileHeld(t, w, reader, back); longest > 2*time.Second {
+			t.Errorf("with the way %s held, the reader waited %v", back, longest)
 		}
 	}
 }
