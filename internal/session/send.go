@@ -114,6 +114,10 @@ func (s *Session) asksAlong(p *path) bool {
 	if !p.health.Delivering() {
 		return !s.Congested() || s.now >= p.probeAt
 	}
+	// Only a round trip tells packets that are late from a clock that has stood; see measure.
+	if p.kind == Ordered && s.route.inbound.waited >= lateDatagram && !p.health.Silent() {
+		return true
+	}
 	// Beside a long queue, a path that was never measured may be a way round it.
 	return p.receipted == 0 && !p.health.Silent() && s.congestion.queue > rate.LongQueue
 }
