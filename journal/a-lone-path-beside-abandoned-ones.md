@@ -1,17 +1,20 @@
 # The last tls carrier was not treated as the only one
 
-Found by `lab sim weather --seed 202001254`, and traced by a model. On a link with no loss and no UDP, three carriers had been held, and the fourth slowed to about 20 packets a second. A fetch stood for 6.6 s.
+Found by `lab sim weather --seed 202001254`, and traced by a model. On a link with no loss and no UDP, three carriers had been held, and the fourth slowed to 10 to 20 packets a second as the round trip tripled. A fetch stood for 6.6 s.
 
 **Cause.** Abandoned paths stay open in case they revive, and two rules counted every open path. The session's pace was the sum of their limits, so it stayed near 1 MB/s and streams never shared packets as they do at a crawl.
 And the rules for [a lone path](copies-on-a-lone-tls-carrier.md) did not apply, though a carrier is most often alone just when its siblings have frozen.
 
-**Fix.** Both count only paths that are not abandoned, or the one heard last if none delivers.
+**Fix.** Both leave out an abandoned path once another has worked for 6 s in its place.
 
-| Seeds that broke P4, with the checker's limit at 3.5 s and UDP blocked | Before | After |
-|---|---|---|
-| `weather --for 25s` on `clean,rate=4M`: five carriers freeze, then a throttle of 128 or 64 kbit/s. 900 seeds | 16 | 6 |
-| `censor --for 30s` on `lossy,rtt=300ms`: three freeze. 1,000 seeds | 226 | 216 |
-| Of the latter, stalls of over 5 s wholly beside an untouched carrier | 3 | 0 |
+| Seeds that broke P4, with the checker's limit at 3.5 s and UDP blocked | Before | Kept | Leaving it out at once | or once unheard for 6 s |
+|---|---|---|---|---|
+| `weather --for 25s` on `clean,rate=4M`: five carriers freeze, then a throttle of 128 or 64 kbit/s. 900 seeds | 16 | 8 | 6 | 9 |
+| `censor --for 30s` on `lossy,rtt=300ms`: three freeze. 1,000 seeds | 226 | 229 | 216 | 229 |
+
+Behind a throttle, carriers are abandoned and revive all the time, and the second variant failed `TestStreamsMoveWhenEveryTLSCarrierIsThrottled` (over 250 seeds, 10 runs for 9). The third misses a path that is held one way.
+
+The seed itself still stands for 6.2 s, with the pace now right. By reading, the simulator's TCP keeps four segments in flight for 10 s after a round trip has tripled, and gives each message a segment, however small.
 
 **Cost.** That of the rules for a lone path, which now apply more often. Nothing else was measured.
 

@@ -38,9 +38,9 @@ func (s *Session) budget(p *path) time.Duration {
 func (s *Session) lonePipeCrawls() bool { return s.turns.crawling && s.lonePipe() != nil }
 
 // inUse reports whether p is open and not given up. An abandoned path stays open in the hope
-// that it revives, but once it has long been silent beside another, what it carried is no help.
+// that it revives, but once another has worked for long in its place, what it carried is no help.
 func (s *Session) inUse(p *path) bool {
-	return !p.closed && (p.health.State() != Abandoned || s.heardAt-p.heardAt < longestSilence)
+	return !p.closed && (p.health.State() != Abandoned || s.Worked()-p.health.Worked() < longestSilence)
 }
 
 // lonePipe returns the only path in use, if it is Ordered, or else nil.
