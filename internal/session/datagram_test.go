@@ -83,29 +83,36 @@ func TestACallNeedsFewPacketsBesideItsOwn(t *testing.T) {
 	}
 }
 
+// talker returns a function that has the client send dated datagrams for a while. That
+// returns how many arrived meanwhile, and the greatest age at which any ever has.
+func talker(w *model.World, p *model.Pair, size int, gap time.Duration) func(time.Duration) (int, time.Duration) {
+	var oldest time.Duration
+	var arrived int
+	p.Exit.OnEvent = func(e session.Event) {
+		if e.Kind == session.Datagram {
+			arrived++
+			oldest = max(oldest, w.Now-time.Duration(binary.BigEndian.Uint64(e.Data)))
+		}
+	}
+	return func(d time.Duration) (int, time.Duration) {
+		arrived = 0
+		for end := w.Now + d; w.Now < end; w.Run(gap) {
+			_ = p.Client.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint64(nil, uint64(w.Now)), make([]byte, size)...))
+			p.Client.Flush()
+		}
+		return arrived, oldest
+	}
+}
+
 func TestDatagramsDoNotWaitOutAnOutageInATCPQueue(t *testing.T) {
 	for _, size := range []int{160, 1300} {
 		w := world(t, "clean", 1)
 		p := w.ConnectBy(session.Ordered, 4)
-		var oldest time.Duration
-		arrived := 0
-		p.Exit.OnEvent = func(e session.Event) {
-			if e.Kind == session.Datagram {
-				arrived++
-				oldest = max(oldest, w.Now-time.Duration(binary.BigEndian.Uint64(e.Data)))
-			}
-		}
-		talk := func(d time.Duration) {
-			for end := w.Now + d; w.Now < end; w.Run(20 * time.Millisecond) {
-				_ = p.Client.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint64(nil, uint64(w.Now)), make([]byte, size)...))
-				p.Client.Flush()
-			}
-		}
+		talk := talker(w, p, size, 20*time.Millisecond)
 		talk(5 * time.Second)
 		fault(t, w, "hold for=10s")
 		talk(20 * time.Second)
-		arrived = 0
-		if talk(2 * time.Second); oldest > 4*time.Second || arrived < 95 {
+		if arrived, oldest := talk(2 * time.Second); oldest > 4*time.Second || arrived < 95 {
 			t.Errorf("%d bytes: one came after %v, and in the end %d of 100", size, oldest, arrived)
 		}
 	}
@@ -151,28 +158,14 @@ func TestRepairOfDatagramsDoesNotWaitOutAnOutage(t *testing.T) {
 		for seed := range uint64(20) {
 			w := world(t, "lossy,loss=15%", seed)
 			p := w.ConnectBy(kind, 4)
-			var oldest time.Duration
-			arrived := 0
-			p.Exit.OnEvent = func(e session.Event) {
-				if e.Kind == session.Datagram {
-					arrived++
-					oldest = max(oldest, w.Now-time.Duration(binary.BigEndian.Uint64(e.Data)))
-				}
-			}
-			talk := func(d time.Duration) {
-				for end := w.Now + d; w.Now < end; w.Run(10 * time.Millisecond) {
-					_ = p.Client.SendDatagram(w.Now, 1, append(binary.BigEndian.AppendUint64(nil, uint64(w.Now)), make([]byte, 400)...))
-					p.Client.Flush()
-				}
-			}
+			talk := talker(w, p, 400, 10*time.Millisecond)
 			talk(3 * time.Second)
 			fault(t, w, "blackout for=20s")
 			talk(3 * time.Second)
 			w.Run(17 * time.Second)
 			p.Dial()
 			w.Run(3 * time.Second)
-			arrived = 0
-			if talk(2 * time.Second); oldest > 4*time.Second || arrived < 100 {
+			if arrived, oldest := talk(2 * time.Second); oldest > 4*time.Second || arrived < 100 {
 				t.Errorf("kind %d, seed %d: one came after %v, and in the end %d of 200", kind, seed, oldest, arrived)
 			}
 		}
