@@ -31,3 +31,11 @@ An exit of that release says nothing of parcels, which the relay took to mean th
 The operator's commands wait 8 s more for such an exit.
 
 **Cost.** A node whose write takes over 1.5 s shows `disk-fault` meanwhile. **Test.** `TestRecordsTakeEffectWhileTheDiskStalls`.
+
+## A relay's upgrade waited for its testimony
+
+**Found by** an independent tester of the core, a model: `relay-upgrade-waits-for-disk`. With 2 s to an fsync, carriers stood for 3.9 s and clients dialled.
+
+**Cause.** The testimony was written in the course of a call, and the handover waited for that call with the sockets stopped.
+
+**Fix.** It is stored as the parcels are: in the background, and not while the folder is lent. No cost. **Test.** `TestATestimonyIsNotWrittenWhileTheFolderIsLent`.

@@ -15,7 +15,7 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
-// A depot is where a relay keeps its parcels, which it cannot read, as a file each.
+// A depot is where a relay keeps its parcels, which it cannot read, as a file each, and the testimony that it carries.
 type depot struct {
 	dir   string
 	write func(path string, data []byte) error
@@ -25,22 +25,47 @@ type depot struct {
 	swapped atomic.Bool // some exit has had other parcels
 
 	mu      sync.Mutex
-	parcels [ledger.Buckets]parcel
+	parcels [testimonySlot + 1]parcel
 	digests ledger.Digests
-	unsaved [ledger.Buckets]bool
+	unsaved [testimonySlot + 1]bool
 }
+
+// testimonySlot comes after the buckets' parcels, and is stored as they are.
+const testimonySlot = ledger.Buckets
 
 func newDepot(stateDir string) *depot {
-	return &depot{dir: filepath.Join(stateDir, "parcels"), write: statefile.Write, disk: make(chan struct{}, 1), due: make(chan struct{}, 1)}
+	d := &depot{dir: stateDir, write: statefile.Write, disk: make(chan struct{}, 1), due: make(chan struct{}, 1)}
+	d.parcels[testimonySlot], _ = os.ReadFile(d.path(testimonySlot)) // a first run has none, and the exits check its HMAC
+	return d
 }
 
-func (d *depot) path(bucket int) string { return filepath.Join(d.dir, strconv.Itoa(bucket)) }
+func (d *depot) path(slot int) string {
+	if slot == testimonySlot {
+		return filepath.Join(d.dir, "testimony")
+	}
+	return filepath.Join(d.dir, "parcels", strconv.Itoa(slot))
+}
+
+func (d *depot) carried() testimony {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return testimony(d.parcels[testimonySlot])
+}
+
+func (d *depot) carry(t testimony) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !slices.Equal(d.parcels[testimonySlot], parcel(t)) {
+		d.parcels[testimonySlot], d.unsaved[testimonySlot] = parcel(t), true
+	}
+	d.saveSoon()
+}
 
 // load need not check the files, since an exit replaces what it cannot open.
 func (d *depot) load() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for b := range d.parcels {
+	for b := range ledger.Buckets {
 		if p, err := os.ReadFile(d.path(b)); err == nil && len(p) <= maxSealed {
 			d.parcels[b], d.digests[b] = p, parcel(p).digest()
 		}
@@ -69,7 +94,7 @@ func (d *depot) keep(ctx context.Context) {
 		case <-d.due:
 		}
 		for b := range ledger.Buckets {
-			if ctx.Err() != nil || !d.save(ctx, b) {
+			if d.save(ctx, testimonySlot); ctx.Err() != nil || !d.save(ctx, b) {
 				break
 			}
 		}

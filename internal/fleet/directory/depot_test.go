@@ -1,12 +1,16 @@
 package directory
 
 import (
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/ledger"
+	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
 func TestASlowDiskHoldsUpNeitherCallsNorAnUpgrade(t *testing.T) {
@@ -38,6 +42,23 @@ func TestASlowDiskHoldsUpNeitherCallsNorAnUpgrade(t *testing.T) {
 		d.reclaim()
 		if time.Sleep(time.Hour); written.Load() != ledger.Buckets {
 			t.Errorf("%d parcels were written in all", written.Load())
+		}
+	})
+}
+
+func TestATestimonyIsNotWrittenWhileTheFolderIsLent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		w := &Watcher{config: WatchConfig{Node: &nodefile.Node{Identity: new(fleet.Identity)}}, depot: newDepot(dir), ledger: ledger.New(fleet.PublicKey{}, nil)}
+		go w.depot.keep(t.Context())
+		w.depot.lend()
+		testkit.Check(t, w.take(0, announceReply{Testimony: testimony("news")}, nil))
+		if synctest.Wait(); len(testkit.Must(os.ReadDir(dir))) > 0 {
+			t.Error("an upgrade would wait for that write with its sockets stopped")
+		}
+		w.depot.reclaim()
+		if synctest.Wait(); string(newDepot(dir).carried()) != "news" {
+			t.Error("it was never stored")
 		}
 	})
 }

@@ -59,9 +59,8 @@ type Watcher struct {
 	noteHeard func()
 	delivered chan struct{}
 
-	mu      sync.Mutex // held for each callback, and guards what follows
-	carried carried
-	lines   [lines]line
+	mu    sync.Mutex // held for each callback, and guards what follows
+	lines [lines]line
 }
 
 // A line is a relay's series of calls to one exit.
@@ -84,7 +83,7 @@ func Watch(config WatchConfig) (*Watcher, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{}), carried: loadCarried(config.StateDir)}
+	w := &Watcher{config: config, ledger: l, stop: stop, heard: make(chan struct{})}
 	w.depot, w.delivered = newDepot(config.StateDir), make(chan struct{})
 	w.noteHeard = sync.OnceFunc(func() { close(w.heard) })
 	config.OnExits(l.Exits())
@@ -136,12 +135,12 @@ type Estate struct {
 // Yield closes the watcher.
 func (w *Watcher) Yield() Estate {
 	w.Close()
-	return Estate{ledger.Signed(w.ledger.Nodes()), w.carried.testimony}
+	return Estate{ledger.Signed(w.ledger.Nodes()), w.depot.carried()}
 }
 
 // Inherit comes before the process is the head.
 func (w *Watcher) Inherit(e Estate) {
-	w.carried.testimony, w.carried.saved = e.Testimony, false
+	w.depot.carry(e.Testimony)
 	_ = w.learn(e.Records) // the last process has checked them too
 }
 
@@ -264,7 +263,7 @@ func (w *Watcher) stayWith(ctx context.Context, i int, exit fleet.Exit) (answere
 // announce completes an announcement with how the relay now is, and makes it.
 func (w *Watcher) announce(ctx context.Context, client *Client, in *announcement) (announceReply, error) {
 	w.mu.Lock()
-	in.Load, in.Testimony = w.config.Load().With(w.ledger), w.carried.testimony
+	in.Load, in.Testimony = w.config.Load().With(w.ledger), w.depot.carried()
 	w.mu.Unlock()
 	in.Load.Told, in.Parcels = w.told(), new(w.depot.sum())
 	return call[announceReply](ctx, client, callTimeout, pathAnnounce, in)
@@ -278,7 +277,7 @@ func (w *Watcher) take(i int, out announceReply, err error) error {
 		err = w.learn(out.Records)
 	}
 	if w.lines[i].answered = err == nil; err == nil {
-		w.carried.replace(out.Testimony)
+		w.depot.carry(out.Testimony)
 		w.lines[i].unseen = out.Unseen
 	}
 	return err

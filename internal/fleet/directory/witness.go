@@ -6,12 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
-	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -70,25 +67,4 @@ func (w *Witness) exchange(t testimony) testimony {
 		entries = be.AppendUint64(be.AppendUint16(entries, exit), w.serials[exit])
 	}
 	return w.sign(entries)
-}
-
-// A carried testimony is a relay's. It is not safe for concurrent use.
-type carried struct {
-	path string
-	testimony
-	saved bool
-}
-
-// loadCarried need not check the file, since the exits check the HMAC.
-func loadCarried(stateDir string) carried {
-	path := filepath.Join(stateDir, "testimony")
-	t, _ := os.ReadFile(path) // a first run has none
-	return carried{path, t, true}
-}
-
-// replace writes what has changed, and tries again at the next call if the disk is full.
-func (c *carried) replace(t testimony) {
-	if !c.saved || !bytes.Equal(t, c.testimony) {
-		c.testimony, c.saved = t, statefile.Write(c.path, t) == nil
-	}
 }
