@@ -28,7 +28,7 @@ A second dial after every lost carrier would spend two dials of six a minute whe
 Marking every relay that starts as back would need no disk, but a relay that is blocked in its first two minutes would cost each of its users a second dial.
 
 The reviewer's fourth script, `degraded-restart-looks-burned`, restarts the relay with SIGTERM while one of three is dead. It failed 4 runs of 4 before these fixes and passed 4 of 4 with them.
-It has no Go test of its own. The reviewer saw clients dial the draining relay and be refused, and that path was not examined.
+Clients dial the draining relay again, are refused and blame it, so the first row's fix covers it (`TestARelayThatRefusedADialAsItDrainedIsDialledWhenItIsBack`).
 
 ## Restarts that no exit heard of
 

@@ -42,3 +42,16 @@ func TestAnotherExitsMachineIsRefusedUntilItIsRetired(t *testing.T) {
 	r.push(x)
 	eventually(t, "a retired exit's word to lapse", func() bool { return x.egress.Permits(second) })
 }
+
+// This test too only asks the policy.
+func TestAnExitTellsTheOthersWhichAddressesItHasNow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	x, other, given := r.exits[0], r.exits[1], netip.MustParseAddrPort("100.0.0.7:22")
+	other.stop()
+	other.wg.Wait()
+	other.mesh.SetMachine([]netip.Prefix{netip.PrefixFrom(given.Addr(), 32)})
+	eventually(t, "the address to be refused", func() bool { return !x.egress.Permits(given) })
+	other.tendMachines()
+	eventually(t, "word that it has given the address up", func() bool { return x.egress.Permits(given) })
+}

@@ -41,3 +41,24 @@ func TestAnIdleClientJoinsThroughABlamedRelayThatIsBack(t *testing.T) {
 		})
 	}
 }
+
+// Of three relays one has died. Another drains, turns away the dial that was to replace its carrier, and restarts.
+func TestARelayThatRefusedADialAsItDrainedIsDialledWhenItIsBack(t *testing.T) {
+	for seed := range uint64(seedCount(3)) {
+		w := newWorldOf(t, "clean", seed, 3).settle()
+		dead, addr := w.Invite.Relays[0].Addr, w.Invite.Relays[1].Addr
+		w.fault(fmt.Sprint("burn relay=", dead))
+		w.browse(2 * time.Minute)
+		w.DrainRelay(addr)
+		w.fetch(endless)
+		w.until(time.Minute, "blame", func() bool { return w.Pilot.Record().Lookup(w.Clock(), addr).Outcome == dial.Unreachable })
+
+		rating := advice.Rating{Kinds: advice.Verdicts{advice.Blocked, advice.Blocked}, Weight: advice.EvenWeight, Back: true}
+		w.Pilot.Advise(w.Clock(), advice.Advice{{At: advice.TagOf(addr), Rating: rating}}.Marshal())
+		w.Drive()
+		before := slices.Clone(w.Pilot.Links())
+		w.until(45*second, "second dial", func() bool {
+			return slices.ContainsFunc(w.Pilot.Links(), func(l *pilot.Link) bool { return l.Addr() == addr && !slices.Contains(before, l) })
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/advice"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/carrier/endpoint"
@@ -197,4 +198,28 @@ func TestARelaySaysThatItHasRunAtItsAddressBefore(t *testing.T) {
 			t.Errorf("in run %d its bulletin is %+v", run+1, b)
 		}
 	}
+}
+
+func TestASuccessorNotesTheAddressThatAnEarlierReleaseDidNot(t *testing.T) {
+	addr := netip.MustParseAddrPort(lease.For(t).Prefix() + "1:17443")
+	m := newMover(Config{Node: testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, ""))})
+	if m.inherit(memory{}); m.pace.At != addr {
+		t.Errorf("after a crash it would take itself to have run at %v", m.pace.At)
+	}
+}
+
+func TestARelayWithNoTrunkGoesOnSayingThatItHasJustStarted(t *testing.T) {
+	addr := netip.MustParseAddrPort(lease.For(t).Prefix() + "1:17443")
+	node := testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, ""))
+	r := testkit.Must(Start(Config{Node: node, StateDir: t.TempDir()}))
+	defer r.Close()
+	e := r.forwarder.evidence
+	e.with(func(*advice.Tally) { e.began = e.began.Add(-time.Hour) })
+	testkit.Eventually(t, "a fresh bulletin an hour after the start", func() (fresh bool) {
+		e.with(func(t *advice.Tally) {
+			b := t.Review(time.Since(e.began) + 10*time.Second)
+			fresh = b != nil && b.Fresh
+		})
+		return fresh
+	})
 }
