@@ -2,6 +2,7 @@ package exit
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/exit/mesh"
@@ -52,7 +53,9 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 	switch w.Verdict {
 	case join.Answer:
 		w.PrimaryAlive, w.Overloaded = linked || h.Primary == x.self.ID, !x.hasCPU()
-		w.PrimaryIsolated = primary.Isolated
+		if w.PrimaryIsolated, w.PrimaryParted = primary.Isolated, w.HasCopy && len(primary.Ways) > 0; w.PrimaryParted {
+			w.Ways = x.relaysAmong(account, primary.Ways)
+		}
 		if w.HasCopy && !w.PrimaryAlive && h.Standby == x.self.ID {
 			x.offerTakeover(now, e, h, account, &w)
 		}
@@ -78,6 +81,16 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 		w.Untouched = e.ledger.Seal(h)
 	}
 	return w, account
+}
+
+// relaysAmong returns those of an account's relays whose ids are in a sorted list.
+func (x *Exit) relaysAmong(account fleet.Account, ids []uint16) (found []uint16) {
+	for _, r := range x.env.Fleet.Relays(account).Ranked {
+		if _, ok := slices.BinarySearch(ids, r.Relay.ID); ok {
+			found = append(found, r.Relay.ID)
+		}
+	}
+	return found
 }
 
 // verify returns a Hello's account. Its two signatures are a third of the cost

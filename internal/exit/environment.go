@@ -24,8 +24,9 @@ type Environment struct {
 	Egress Egress
 	// Notify, if set, sends a notice to a relay, as a [trunk.Listener] does.
 	Notify func(to trunk.Route, notice []byte)
-	// Isolated is as a [trunk.Listener]'s.
+	// Isolated and Ways are as a [trunk.Listener]'s.
 	Isolated func() bool
+	Ways     func() []uint16
 }
 
 // The exit's time, which starts before it does.

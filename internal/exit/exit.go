@@ -217,7 +217,7 @@ func (x *Exit) listen() (err error) {
 		return err
 	}
 	x.shares.Add(x.trunks)
-	x.env.Notify, x.env.Isolated = x.notify, x.trunks.Isolated
+	x.env.Notify, x.env.Isolated, x.env.Ways = x.notify, x.trunks.Isolated, x.trunks.Ways
 	for i := range x.senders {
 		x.senders[i].out = x.newOutbox()
 		x.spares <- x.newOutbox()

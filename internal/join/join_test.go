@@ -77,7 +77,7 @@ func TestDataFlowsBothWaysOnce(t *testing.T) {
 }
 
 func TestRefusalHasNoKeys(t *testing.T) {
-	want := Welcome{Verdict: Elsewhere, Wait: time.Second, Card: []byte("card"), Reason: "full", HasCopy: true}
+	want := Welcome{Verdict: Elsewhere, Wait: time.Second, Card: []byte("card"), Reason: "full", HasCopy: true, PrimaryParted: true, Ways: []uint16{3, 400}}
 	got, client, exit := shake(t, newStatic(t), want)
 	if !reflect.DeepEqual(got, want) || client != nil || exit != nil {
 		t.Errorf("got %+v with keys %v, %v", got, client, exit)

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -51,8 +52,12 @@ type Welcome struct {
 	// A carrier that freezes may bring nothing but its Welcome.
 	Substitutes []byte
 
+	// Ways are, if PrimaryParted, those of the account's relays that still reach the primary.
+	Ways []uint16
+
 	PrimaryAlive    bool // the exit has heard Hello.Primary within Silence
 	PrimaryIsolated bool // and that one says that no relay reaches it
+	PrimaryParted   bool // or that only some do
 	PrimaryGone     bool // that exit's port is closed, so it has died and is not merely silent
 	StandbyGone     bool // the same of Hello.Standby
 	BothDark        bool // the machines of both answer nothing, where a paused exit's would
@@ -73,8 +78,8 @@ type Welcome struct {
 
 // marshal encodes w in at most room bytes.
 func (w *Welcome) marshal(room int) ([]byte, error) {
-	const fixed = 3 + 16 + 4 + 8 + 5*2 + 1
-	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice) + len(w.Substitutes)
+	const fixed = 3 + 16 + 4 + 8 + 6*2 + 1
+	room -= fixed + len(w.Card) + len(w.Reason) + len(w.Advice) + len(w.Substitutes) + 2*len(w.Ways)
 	if room < maxFinal {
 		return nil, errors.New("join: card and reason too long for a Welcome")
 	}
@@ -96,16 +101,17 @@ func (w *Welcome) marshal(room int) ([]byte, error) {
 	addField(&b, []byte(w.Reason))
 	addField(&b, page)
 	addField(&b, w.Advice)
-	b.AddUint8(packFlags(w.BothDark, w.PrimaryIsolated))
+	b.AddUint8(packFlags(w.BothDark, w.PrimaryIsolated, w.PrimaryParted))
 	addField(&b, w.Substitutes)
+	addField(&b, AppendRelays(nil, w.Ways))
 	return b.Bytes()
 }
 
 func parseWelcome(p []byte) (Welcome, error) {
 	var (
-		w            Welcome
-		flags        uint8
-		reason, page []byte
+		w                  Welcome
+		flags              uint8
+		reason, page, ways []byte
 	)
 	s, err := afterVersion(p)
 	if err != nil {
@@ -119,12 +125,29 @@ func parseWelcome(p []byte) (Welcome, error) {
 	}
 	unpackFlags(flags, &w.PrimaryAlive, &w.HasCopy, &w.More, &w.Overloaded, &w.News, &w.IPv6, &w.PrimaryGone, &w.StandbyGone)
 	if s.ReadUint8(&flags) { // an earlier release has padding here, which is zero, or nothing
-		unpackFlags(flags, &w.BothDark, &w.PrimaryIsolated)
+		unpackFlags(flags, &w.BothDark, &w.PrimaryIsolated, &w.PrimaryParted)
 		readField(&s, &w.Substitutes)
+		readField(&s, &ways)
 	}
-	w.Reason = string(reason)
+	w.Reason, w.Ways = string(reason), ParseRelays(ways)
 	if w.Finals, err = ParseFinals(page); err != nil || w.More && len(w.Finals) == 0 {
 		return Welcome{}, ErrMalformed
 	}
 	return w, nil
+}
+
+// AppendRelays encodes relays' ids, in two bytes each.
+func AppendRelays(dst []byte, ids []uint16) []byte {
+	for _, id := range ids {
+		dst = binary.BigEndian.AppendUint16(dst, id)
+	}
+	return dst
+}
+
+// ParseRelays undoes AppendRelays.
+func ParseRelays(p []byte) (ids []uint16) {
+	for ; len(p) >= 2; p = p[2:] {
+		ids = append(ids, binary.BigEndian.Uint16(p))
+	}
+	return ids
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 )
@@ -212,22 +213,62 @@ func TestARequestOutlivesAPrimaryThatNoRelayReaches(t *testing.T) {
 	}
 }
 
+func (w *world) cutOffAllButAnUnusedRelay() {
+	spare := slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool {
+		return !slices.ContainsFunc(w.Events, func(e report.Event) bool { return e.Relay == r.Addr.String() })
+	})
+	for i, r := range w.Invite.Relays {
+		if i != spare {
+			w.primary().CutOff(r.Addr)
+		}
+	}
+}
+
 // The client has few dials left with which to look for the others.
 func TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach(t *testing.T) {
-	const issue = "a failover can cost dials if most relays, but not all, are cut off from a running exit"
-	seedsWithIssue(t, "P3.no-dial", issue, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
+	seeds(t, "lossy,rtt=200ms", func(t *testing.T, w *world) time.Duration {
 		w.fetch(quiet)
 		w.Run(w.between(15*second, 50*second))
-		spare := slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool {
-			return !slices.ContainsFunc(w.Events, func(e report.Event) bool { return e.Relay == r.Addr.String() })
-		})
-		for i, r := range w.Invite.Relays {
-			if i != spare {
+		w.cutOffAllButAnUnusedRelay()
+		return w.mustFetch(1000, 14*second)
+	})
+}
+
+func TestStreamsGoOnByTheOneRelayThatReachesThePrimary(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.Run(time.Minute)
+		w.cutOffAllButAnUnusedRelay()
+		w.Run(2 * second)
+		return w.goesOn(f)
+	})
+}
+
+func TestAnIdleClientKeepsAPrimaryThatOneOfItsRelaysReaches(t *testing.T) {
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(quiet)
+		w.Run(70 * second)
+		kept := w.status().Carriers[0].Relay
+		for _, r := range w.Invite.Relays {
+			if r.Addr.String() != kept {
 				w.primary().CutOff(r.Addr)
 			}
 		}
-		return w.mustFetch(1000, 14*second)
+		w.Run(2 * time.Minute)
+		w.expect(report.Failover, 0)
+		return 0
 	})
+}
+
+func TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst(t *testing.T) {
+	testkit.KnownIssue(t, "a failover can cost a dial if no exit at all answers for 6 s")
+	w := newWorldWithExits(t, "clean", 1, 12, 2)
+	w.busy()
+	w.Run(time.Minute)
+	w.standby().Pause(15 * second)
+	w.primary().Crash()
+	w.until(30*second, "failover", func() bool { return w.count(report.Failover) > 0 })
+	w.Run(5 * second)
 }
 
 func TestNewRequestsAreKeptFromAPrimaryThatCannotAnswer(t *testing.T) {

@@ -22,7 +22,7 @@ func (p host) Carriers(Time) []joiner.Carrier {
 	for _, l := range p.links {
 		if l.Up() {
 			carriers = append(carriers, joiner.Carrier{
-				ID: l.ID, Kind: l.Kind, Heard: l.Heard, RTT: l.RTT(),
+				ID: l.ID, Relay: l.Relay.ID, Kind: l.Kind, Heard: l.Heard, RTT: l.RTT(),
 				Confirmed: l.Confirmed, Alive: l.Alive(), Failed: !l.Alive(), Validated: l.Trusted(),
 				Paused: l.paused(), Barred: !l.Alive() || p.activity.home != nil && p.activity.home != l, Draining: l.retired(),
 			})

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
@@ -36,20 +35,6 @@ func seeds(t *testing.T, profile string, story func(*testing.T, *world) time.Dur
 	if slices.Sort(times); len(times) > 0 && times[len(times)-1] > 0 {
 		t.Logf("median %v, p90 %v, p99 %v, worst %v", times[len(times)/2], times[len(times)*9/10], times[len(times)*99/100], times[len(times)-1])
 	}
-}
-
-// seedsWithIssue is seeds for a story in which a known issue breaks one clause. All else must hold.
-func seedsWithIssue(t *testing.T, clause, issue, profile string, story func(*testing.T, *world) time.Duration) {
-	t.Run("all else", func(t *testing.T) {
-		seeds(t, profile, func(t *testing.T, w *world) time.Duration {
-			w.open = clause
-			return story(t, w)
-		})
-	})
-	t.Run(clause, func(t *testing.T) {
-		testkit.KnownIssue(t, issue)
-		seeds(t, profile, story)
-	})
 }
 
 // seedCount returns PILOT_SEEDS, or else n.

@@ -3,6 +3,7 @@ package trunk
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -20,6 +21,8 @@ const (
 	goneSeconds = 7
 	// With over isolationOdds trunks failing for each that works, other relays are not worth a client's dials.
 	isolationOdds = 8
+	// So many failing trunks may be all that some client has.
+	partitionSize = 2
 )
 
 // accepted is the exit's end of a channel.
@@ -194,13 +197,16 @@ func (l *Listener) tellUnheard(c *accepted) (told bool) {
 func (l *Listener) behind() bool { return l.cfg.Loop != nil && l.cfg.Loop.Strain() > 0 }
 
 // reviewIsolation takes a trunk for working until it is seen to fail. An idle one would
-// show that late, so when those in use fail, each of the others is made to ping.
+// show that late, so when several fail, or those in use, each of the others is made to ping.
 // A second with nothing on any trunk changes nothing.
 func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 	var idle []*accepted
+	var working []uint16
 	busy, heard := 0, false
 	for relay, c := range *l.current.Load() {
-		heard = heard || c.silence == 0
+		if heard = heard || c.silence == 0; c.silence == 0 && !failing[relay] {
+			working = append(working, relay)
+		}
 		switch forwarded := c.forwarded.Swap(false); {
 		case failing[relay]:
 		case forwarded:
@@ -209,11 +215,16 @@ func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 			idle = append(idle, c)
 		}
 	}
-	if len(failing) > isolationOdds*busy && !l.behind() {
+	calledRoll := l.callsRoll
+	if l.callsRoll = (len(failing) > isolationOdds*busy || len(failing) >= partitionSize) && !l.behind(); l.callsRoll {
 		for _, c := range idle {
 			c.signal(kindUnheard, 0)
 		}
 	}
+	if slices.Sort(working); !calledRoll || !l.callsRoll {
+		working = nil
+	}
+	l.ways.Store(&working)
 	if heard || len(failing) > 0 {
 		l.isolated.Store(len(failing) > isolationOdds*(busy+len(idle)) && !l.behind())
 	}
@@ -226,6 +237,10 @@ func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 
 // Isolated reports whether nearly all the trunks in use are seen to fail, either way.
 func (l *Listener) Isolated() bool { return l.isolated.Load() }
+
+// Ways returns, while some trunks fail, the relays whose trunks have just been seen to work.
+// They are in order, and the caller must not modify them.
+func (l *Listener) Ways() []uint16 { return *l.ways.Load() }
 
 // Unreached reports whether no trunk has worked for longer than a relay leaves an idle one silent.
 func (l *Listener) Unreached() bool { return l.unheard.Load() > goneSeconds }

@@ -68,7 +68,10 @@ type Listener struct {
 	counts   counters
 	isolated atomic.Bool
 	unheard  atomic.Int32 // seconds for which it has been that, or has heard no trunk
-	jobs     chan func()  // for the goroutine that admits
+	ways     atomic.Pointer[[]uint16]
+	jobs     chan func() // for the goroutine that admits
+	// callsRoll says that the last sweep made the idle trunks ping. It is that goroutine's too.
+	callsRoll bool
 
 	done      chan struct{}
 	closeOnce sync.Once
@@ -107,6 +110,7 @@ func Listen(cfg ListenConfig, handler Handler) (*Listener, error) {
 		channels: map[uint32]*accepted{},
 	}
 	l.hellos.init()
+	l.ways.Store(new([]uint16))
 	l.current.Store(&map[uint16]*accepted{})
 	for _, conn := range conns {
 		r := &listenReader{Listener: l, conn: conn}

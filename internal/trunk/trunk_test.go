@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -133,6 +134,37 @@ func TestAnExitThatAnIdleRelayReachesIsNotIsolated(t *testing.T) {
 			t.Fatal("it calls itself isolated")
 		}
 	}
+}
+
+func TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo(t *testing.T) {
+	t.Parallel()
+	e := startExit(t, exitID)
+	const relays, inUse, reaching = 4, 2, 3 // the others are cut off while idle
+	var taps []*tap
+	for id := range uint16(relays) {
+		taps = append(taps, startTap(t))
+		taps[id].leadTo(e.Addr())
+		startRelay(t, identity(network, fleet.RoleRelay, relayID+id), exitAt(exitID, taps[id].LocalAddr()))
+	}
+	testkit.Eventually(t, "every trunk is up", func() bool { return len(*e.current.Load()) == relays })
+	for _, p := range taps[:reaching] {
+		p.mute.Store(true)
+	}
+	var ways []uint16
+	testkit.Eventually(t, "word of the ways", func() bool {
+		for id := range uint16(inUse) {
+			e.Notify(Route{Relay: relayID + id}, nil)
+		}
+		ways = e.Ways()
+		return slices.Contains(ways, relayID+reaching)
+	})
+	if len(ways) != 1 {
+		t.Errorf("it names %v", ways)
+	}
+	for _, p := range taps {
+		p.mute.Store(false)
+	}
+	testkit.Eventually(t, "it names none once all do", func() bool { return e.Ways() == nil })
 }
 
 func TestIdleTrunksAreTriedWhenThoseInUseFail(t *testing.T) {

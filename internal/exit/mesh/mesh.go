@@ -74,6 +74,8 @@ type Status struct {
 	Returning bool
 	Sessions  uint32 // of which it is the primary
 	Capacity  uint32 // the most it could have
+	// Ways are the relays that reach it, in order. It names them only while it finds that others do not.
+	Ways []uint16 `json:"-"`
 }
 
 // Neighbour is another exit. Unless it has a live link, only Gone, Refusing, Dark or Returning is set,

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,9 +66,9 @@ func TestMessagesAndStatusCrossALink(t *testing.T) {
 			t.Fatalf("message %d came as number %d", m.Sequence, i)
 		}
 	}
-	b.SetStatus(Status{Draining: true, Sessions: 7})
+	b.SetStatus(Status{Draining: true, Sessions: 7, Ways: []uint16{3, 400}})
 	testkit.Eventually(t, "word of the drain", func() bool { return a.Peers()[0].Draining })
-	if n, _ := a.Neighbour(2); n.Sessions != 7 || !bytes.Equal(n.Card, b.cfg.Identity.Certificate) {
+	if n, _ := a.Neighbour(2); n.Sessions != 7 || len(n.Ways) != 2 || n.Ways[1] != 400 || !bytes.Equal(n.Card, b.cfg.Identity.Certificate) {
 		t.Errorf("neighbour = %+v", n)
 	}
 	a.retired.Store(true)
@@ -180,7 +181,7 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("%x became %v", body, ranges)
 		}
 		if g, ok := parseGreeting(body); ok {
-			if again, _ := parseGreeting(g.append(nil)); again.zone != g.zone || again.status != g.status || !bytes.Equal(again.card, g.card) {
+			if again, _ := parseGreeting(g.append(nil)); again.zone != g.zone || !reflect.DeepEqual(again.status, g.status) || !bytes.Equal(again.card, g.card) {
 				t.Errorf("%+v became %+v", g, again)
 			}
 		}

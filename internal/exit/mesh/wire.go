@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"larchway.example/larchway/internal/join"
 )
 
 // A frame is its kind (1 byte), the length of its body (4) and the body.
@@ -75,12 +77,13 @@ func (s *Status) append(dst []byte) []byte {
 		flags |= flagReturning
 	}
 	dst = binary.BigEndian.AppendUint32(append(dst, flags), s.Sessions)
-	return binary.BigEndian.AppendUint32(dst, s.Capacity)
+	return join.AppendRelays(binary.BigEndian.AppendUint32(dst, s.Capacity), s.Ways)
 }
 
 func parseStatus(p cryptobyte.String) (s Status, ok bool) {
 	var flags uint8
 	ok = p.ReadUint8(&flags) && p.ReadUint32(&s.Sessions) && p.ReadUint32(&s.Capacity)
+	s.Ways = join.ParseRelays(p)
 	s.Draining, s.Open, s.Isolated = flags&flagDraining != 0, flags&flagOpen != 0, flags&flagIsolated != 0
 	s.Unreached, s.Returning = flags&flagUnreached != 0, flags&flagReturning != 0
 	return s, ok

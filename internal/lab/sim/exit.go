@@ -53,7 +53,7 @@ func (x *exitNode) start(warmUp time.Duration, emptyDisk bool) {
 		readyAt: w.Now + w.between(0, warmUp), trunksAt: w.Now + w.between(0, warmUp/2),
 	}
 	r.Hosted = exit.Host(exit.Config{Node: x.node}, exit.Environment{
-		Clock: lateClock{r}, Random: rand.NewPCG(w.Random.Uint64(), 0), Fleet: r, Mesh: r, Egress: r, Isolated: r.isolated,
+		Clock: lateClock{r}, Random: rand.NewPCG(w.Random.Uint64(), 0), Fleet: r, Mesh: r, Egress: r, Isolated: r.isolated, Ways: r.ways,
 	}, outbox{r})
 	r.after(w.between(0, heartbeat), r.beat)
 	x.run = r

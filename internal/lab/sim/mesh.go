@@ -145,6 +145,24 @@ func (r *exitRun) isolated() bool {
 	})
 }
 
+// ways returns the relays that reach the exit, once it has had the time to miss two others and to call the roll.
+func (r *exitRun) ways() (reaching []uint16) {
+	w, id, missed := r.w, r.host.node.ID, 0
+	for _, o := range w.relays {
+		switch cut := w.cut(o.ID, id) || w.cut(id, o.ID); {
+		case cut && w.Now >= o.cutAt+3*trunkSilence:
+			missed++
+		case o.running():
+			reaching = append(reaching, o.ID)
+		}
+	}
+	if missed < 2 {
+		return nil
+	}
+	slices.Sort(reaching)
+	return reaching
+}
+
 // refusedBy reports whether an exit's kernel has had time to refuse a connection from r.
 func (r *exitRun) refusedBy(exit uint16) bool {
 	w, self := r.w, r.host.node.ID

@@ -150,7 +150,7 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 	explores := w.Leisurely && h.count > dial.Limit && h.luck%exploreEvery == 0
 	lowest, ready := math.Inf(1), pool.Never
 	for i, r := range relays {
-		if s.Pool.Any(func(c *pool.Carrier) bool { return c.Relay.Addr == r.Addr }) || len(s.routes(r.Addr)) == 0 {
+		if s.Pool.Any(func(c *pool.Carrier) bool { return c.Relay.Addr == r.Addr }) || len(s.routes(r.Addr)) == 0 || s.leadsNowhere(r) {
 			continue
 		}
 		cost, rested := s.cost(r.Addr, kind)
@@ -182,6 +182,11 @@ func (s *Situation) best(w *want) (best *fleet.Relay, ready Time) {
 		}
 	}
 	return best, ready
+}
+
+// leadsNowhere reports whether a relay is known to be cut off from the exit. In an outage any will do.
+func (s *Situation) leadsNowhere(r fleet.Relay) bool {
+	return len(s.Detours) > 0 && !slices.Contains(s.Detours, r.ID) && s.Pool.Any((*pool.Carrier).Alive)
 }
 
 // chance returns a number in [0, 1) that is the least among equals as often as

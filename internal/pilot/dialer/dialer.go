@@ -68,6 +68,8 @@ type Needs struct {
 	Wait bool
 	// OtherRelays says that these relays answer, but may be cut off from the exit.
 	OtherRelays bool
+	// Detours, if there are any, are the only other relays that reach it.
+	Detours []fleet.NodeID
 	// NoSession says that no exit has accepted one, or that its exits have long been silent.
 	NoSession bool
 	// Deadline is when a waiting session expires, or zero.

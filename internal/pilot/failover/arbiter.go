@@ -36,6 +36,10 @@ const (
 	// more have been dialled in vain, or if they cannot be, after waitIfUnreachable.
 	waitIfUnreachable = 8 * time.Second
 	leastNewRelays    = 2
+	// detourTime is what a dial and a join need. Later than that before a takeover, no known way is dialled.
+	detourTime = 2500 * time.Millisecond
+	// An answer from before waysKnownAfter may be too early to name the relays that reach the primary.
+	waysKnownAfter = 2750 * time.Millisecond
 	// tellingTime is how long a silence lasts before the primary counts as slow.
 	tellingTime = 700 * time.Millisecond
 
@@ -99,6 +103,7 @@ type arbiter struct {
 	gone                 bool // and of the standby too
 	newRelays            int  // of those, how many were dialled during the silence
 	warned               bool // the standby has sent notice that it has lost the primary
+	way                  way  // what is left, by the primary's own word
 	willing              int  // how many answers in a row have come from a standby with CPU to spare
 }
 
@@ -188,12 +193,8 @@ func (a *arbiter) weigh(r reading, inUse, overloaded bool) ruling {
 		}
 	case saidAlive:
 		wait, redial = waitIfAlive, r.time >= redialIfAlive && (a.vouched() || r.time >= a.aliveTo+redialIfNobodyKnows)
-		if a.unreached && a.fromStandby && a.isolated {
-			wait, redial = 0, false
-		} else if a.unreachable && a.fromStandby && a.vouched() {
-			if wait = max(waitIfUnreachable-a.deafFor, redialIfAlive); a.newRelays >= leastNewRelays {
-				wait = redialIfAlive
-			}
+		if a.fromStandby {
+			wait, redial = a.weighPartition(r, redial)
 		}
 	}
 	ask := inUse || a.doubted
@@ -203,6 +204,27 @@ func (a *arbiter) weigh(r reading, inUse, overloaded bool) ruling {
 		tryOtherRelays: redial,
 		takeOver:       (a.testimony != nobodyKnows || a.gone) && r.time >= wait && telling,
 	}
+}
+
+// weighPartition returns how long a primary is given that its standby calls alive, and
+// whether other relays are to be dialled. By the wait alone, redial says so.
+func (a *arbiter) weighPartition(r reading, redial bool) (time.Duration, bool) {
+	wait := max(waitIfUnreachable-a.deafFor, redialIfAlive)
+	switch {
+	case a.way == ownWay:
+		return waitIfAlive, r.time >= waitIfUnreachable // it may only await its turn, and a dial could replace it
+	case a.way == detour && a.unreachable:
+		wait = max(wait, redialIfAlive+detourTime)
+		return wait, a.vouched() && r.time < wait-detourTime
+	case a.unreached && a.isolated && a.way != detour:
+		return 0, false
+	case !a.unreachable || !a.vouched():
+		wait = waitIfAlive
+	case a.newRelays >= leastNewRelays:
+		wait = redialIfAlive
+	}
+	mayYetLearn := a.way == unknownWay && a.unreached && a.aliveTo < waysKnownAfter && r.time < redialIfNobodyKnows
+	return wait, redial && a.way != noWay && !mayYetLearn
 }
 
 // ruleSlow is rule for a primary that every relay still reaches. Its other

@@ -27,6 +27,8 @@ type silence struct {
 	ease      time.Duration // as last ruled
 	keeper    uint16        // an exit that has said that it holds a copy, or zero
 
+	ways ways
+
 	offer offer
 	// outrun is when a round trip to the primary should have ended, had it begun
 	// with the ping whose pong completed the evidence. It is zero until then.
@@ -91,6 +93,7 @@ func (s *Session) planSilence(now Time) {
 	}
 	s.warned = s.accused(now)
 	s.weighRelays(now)
+	s.weighWays(now)
 	s.planRace(now)
 	s.missed = s.missed || !s.Core.Idle()
 	r := s.rule(s.evidence(), s.missed, s.Core.ExitOverloaded())
@@ -122,7 +125,7 @@ func (s *Session) planSilence(now Time) {
 
 func (s *Session) handleTestimony(now Time, j *joiner.Join, w join.Welcome, keys *join.Keys) {
 	if j.Exit == s.standby {
-		s.offer = offer{}
+		s.offer, s.ways = offer{}, ways{known: w.PrimaryParted, relays: w.Ways}
 		if keys != nil {
 			s.offer = offer{j, w, keys}
 		}

@@ -27,6 +27,7 @@ const rejoinAfter = 500 * time.Millisecond
 // A Carrier is how one open carrier stands.
 type Carrier struct {
 	ID    CarrierID
+	Relay uint16
 	Kind  carrier.Kind
 	Heard Time          // from its relay
 	RTT   time.Duration // to its relay; zero if unknown
