@@ -262,11 +262,16 @@ func TestAnIdleClientKeepsAPrimaryThatOneOfItsRelaysReaches(t *testing.T) {
 
 func TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst(t *testing.T) {
 	testkit.KnownIssue(t, "a failover can cost a dial if no exit at all answers for 6 s")
-	w := newWorldWithExits(t, "clean", 1, 12, 2)
+	w := newWorld(t, "clean", 1)
 	w.busy()
 	w.Run(time.Minute)
-	w.standby().Pause(15 * second)
-	w.primary().Crash()
+	primary := w.primary()
+	for _, x := range w.Exits {
+		if x != primary {
+			x.Pause(15 * second)
+		}
+	}
+	primary.Crash()
 	w.until(30*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 	w.Run(5 * second)
 }
