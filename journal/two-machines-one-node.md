@@ -47,5 +47,6 @@ back would let any other command publish it.
 **Fix.** It still stops serving at once, but its directory answers for 4 s more, as a retired exit's does.
 
 **Cost.** For those 4 s it holds its state folder. So an exit that only changes its port, and will start again on the same machine, does not stay.
+That stranded relays as well (`new-ports-strand-relays`), so `node set` then takes 4 s longer, in which they hear from another exit.
 
-**Test.** `TestAMovedExitStillTellsItsRelaysWhereItIs`.
+**Tests.** `TestAMovedExitStillTellsItsRelaysWhereItIs`, `TestANewPortLeavesRelaysTimeToHearOfIt`.

@@ -11,9 +11,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/kit"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
@@ -23,6 +25,7 @@ type nodeSet struct {
 	name, out    string
 	keepSettings bool
 	vacated      bool
+	newPort      bool // of an exit, at the same IP address
 }
 
 func nodeSetCommand() *cobra.Command {
@@ -59,6 +62,10 @@ not drain it.`,
 		err := run(cmd, args)
 		if err != nil && s.vacated {
 			return errors.Join(err, s.reoccupy(cmd))
+		}
+		if s.vacated && s.newPort {
+			// It cannot stay to tell its relays, so they must hear from another exit before that moves too.
+			ctxtime.Sleep(cmd.Context(), directory.NewsTime)
 		}
 		return err
 	}
@@ -154,6 +161,7 @@ func (s *nodeSet) vacate(cmd *cobra.Command, c contact) error {
 		}
 		file, err := a.TryChange(s.name, s.out, p.edit)
 		moves, drainTime = err == nil && p.movesExit(file), p.settings.DrainTime
+		s.newPort = moves && file.Addr().Addr() == p.node.Addr.Addr()
 		return err
 	})
 	if err != nil || !moves {

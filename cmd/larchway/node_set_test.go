@@ -66,6 +66,18 @@ func TestAnExitFinishesItsSessionsBeforeItMoves(t *testing.T) {
 	equal(t, "the state in its file", d.file("e2.toml").Record.State, fleet.Active)
 }
 
+func TestANewPortLeavesRelaysTimeToHearOfIt(t *testing.T) {
+	d := newBusyDesk(t, "")
+	d.emptied.Store(true)
+	ended := make(chan error, 1)
+	go func() { ended <- d.execute("node set --name e2 --addr ~2:17100", io.Discard, io.Discard) }()
+	testkit.Eventually(t, "the other exit to know", func() bool { return d.e1.Peers()[0].Addr.Port() == 17100 })
+	known := time.Now()
+	if testkit.Check(t, testkit.Receive(t, ended)); time.Since(known) < directory.AnnounceInterval {
+		t.Errorf("the command ended after %v, so the other exit could move before a relay's next call", time.Since(known))
+	}
+}
+
 func TestAMoveWaitsForTheDrainTimeAtMost(t *testing.T) {
 	d := newBusyDesk(t, "--drain-time 1s")
 	d.run(moveE2)

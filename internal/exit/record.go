@@ -16,7 +16,7 @@ const (
 	recordWait = time.Second
 	// lastStay is how long the directory of a retired or moved exit answers at least. A relay
 	// that knows no other exit learns of them at its next call, and from nobody else.
-	lastStay = 2 * directory.AnnounceInterval
+	lastStay = directory.NewsTime
 )
 
 // checkAddress fails if the operator has put the exit somewhere else. Nobody calls it

@@ -19,7 +19,9 @@ import (
 const (
 	// AnnounceInterval is how often a relay calls an exit.
 	AnnounceInterval = 2 * time.Second
-	retryInterval    = 250 * time.Millisecond
+	// NewsTime is how long an exit must go on answering for its relays to have called.
+	NewsTime      = 2 * AnnounceInterval
+	retryInterval = 250 * time.Millisecond
 	// A relay moves to the next exit after this many calls, in case the one
 	// that it has is cut off from the others.
 	callsPerExit = 15
