@@ -87,14 +87,50 @@ Found by a developer, a model, in `lab chaos` (seed 7108). A NAT moved a probing
 That was taken to explain the earlier change, so no doubt held back the next outage's first dial, which was the seventh flow.
 
 A change of network now explains only a new address that is first seen after it. The dial then waits for a place, which can take most of a minute. 900 new seeds of `lab sim` pass with and without the change.
-Of 300 stories of this kind, three broke the limit, and one still does; see below. Test: `TestAChangeOfNetworkDoesNotExplainAnEarlierChangeOfAddress`.
+Of 300 stories of this kind, three broke the limit, and the next section mends the last. Test: `TestAChangeOfNetworkDoesNotExplainAnEarlierChangeOfAddress`.
+
+## Moves that the ledger let pass
+
+Developers, which were models, found these in the simulator, the last three in 200 runs of [the stress](ledger.md).
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A forgotten flow set out again, was moved twice, and ended the outage. Its moves were only doubts, which hold back no promised dial | The doubts of a flow whose relay has reported a move bind, as its certain moves do | `TestAForgottenFlowThatMovesTwiceKeepsTheLimit` |
+| A NAT moved a client's first dial, and later two of its idle flows. An idle turn overlooked the first | It counts. A pong clears that doubt if the dial was answered within one round trip, so a slow link pays nothing | `TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress` |
+| A forgotten flow was moved between its first two probes. A move within 2 s of setting out was taken for the same flow | That holds for 1 s | `TestAForgottenFlowThatMovesBeforeItsSecondProbeIsCountedTwice` |
+| Two changes came 0.3 s apart, and the word of one flow's first move was lost to the second | A flow that skips an address on which another was seen has a doubt | `TestTwoChangesWithinARoundTripAreCountedForEveryFlow` |
+| A client had been in an outage since its start. All its dials together had two doubts, and three were moved | That bound holds only for the first four dials, once a relay answers | `TestAClientThatStartsInAnOutageAllowsForThreeChanges` |
+
+**Cost.** A dial can wait up to a minute longer after such moves. On `lossy`, when two or three relays of a young idle client were blocked, 3 of 80 requests then waited over 5 s, where none had.
+
+**Letting every doubt bind** would end the collisions with a promised dial. It made 53 of 800 seeds of `lab sim censor` miss one, where 2 do, and neither way did any break the limit. So doubts still bind only after a known change.
+
+## A silence just before a kill
+
+Found by `lab sim chaos --seed 31000691`. Flows in use were saved as doubts only when their carriers failed. A kill within 3 s of an unseen change lost them, and the next process's first dial was the seventh flow.
+
+With two flows or more in the gate, they are now saved once no relay has answered for a round trip and 0.4 s, and again when one does (`pool/remains.go`). In 20 simulated runs for each delay, no kill from 1.1 s after the change on breaks the limit.
+That costs two writes for each such silence, and a client that is killed in one waits for a place, for up to a minute. Tests: `TestAChangeOfAddressJustBeforeAKillKeepsTheLimit`, `TestASilenceThatHasEndedDelaysNoRestart`.
+
+## A dial that asked again
+
+Found by `lab chaos` (seed 7107). An outage's dial that had lost a part of its answer asked for it within 40 ms. If the address had changed meanwhile, that was a second flow within the second.
+
+It now sends nothing until 1.05 s after its hello, unless the handshake is done (`carrier/quic/reply.go`). The simulator's dial waits likewise. That showed a second fault: such a flow had no doubt, and a spare's dial followed it by 0.6 s. It now has one.
+
+**Cost.** When a part is lost and the relay's own resends do not supply it, an outage ends up to a second later. At 30% loss two in three answers of three datagrams lose one. Spares and a client's first dial do not wait.
+Tests: `TestAPatientDialThatLostAPartSendsNothingMoreInItsFirstSecond`, `TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond`.
 
 ## What is left
 
 | Case | Why |
 |---|---|
-| The state folder is emptied (`TestTheCountOutlivesItsFolder`) | It looks like a new client's, which would otherwise wait a minute for its first dial |
-| Two changes in an idle client's first minute, one of them under its first dial or in a silent carrier's last 3 s (`TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress`) | Counting those costs a young client all its carriers whenever one relay dies. It showed in 2 of 2,400 seeds of `lab sim censor` |
-| The address changes under flows in use in the last seconds before a kill, no relay says so, and the gate is nearly full (`TestAChangeOfAddressJustBeforeAKillKeepsTheLimit`, `lab sim chaos --seed 31000691`) | The next process learns of it only from its first dial. To wait would cost every restart in a client's first minute the rest of that minute |
-| A forgotten flow sets out again, is moved twice in that outage, and ends it; another outage follows (`TestAForgottenFlowThatMovesTwiceKeepsTheLimit`) | Its relay shows one move. The other is only a doubt, which holds back no promised dial. No fix was tried |
-| The address changes while a dial asks again for a lost part of its answer, so that it is two flows within a second (`TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond`, `lab chaos` seed 7107) | To wait out the second would slow most dials at heavy loss. No fix was tried |
+| The state folder is emptied (`TestTheCountOutlivesItsFolder`) | Nothing in it can tell it from a new client's, which would otherwise wait a minute for its first dial. A copy in the user's cache folder would, and was not built: it would leave traces of a client that its user has just removed, and field scripts such as `own-port-loop` remove the folder to get a new client |
+| The address changes under flows in use in the last second before a kill, and the gate is nearly full (`TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimit`) | Until an answer is overdue, the process has seen just what it would have seen with no change. Only a wait after every kill in a client's first minute would be safe, for the rest of that minute |
+| A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`lab sim censor --seed 201002870`), or twice before any relay has answered, with a promised dial to follow | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address) |
+
+## Why a promised dial can still be late
+
+Take a client that has opened four flows, and whose probe then goes unanswered. If the address changed before that probe, the censor has counted five flows, or six after a second change. If it changed after, or never, it has counted four, and a dial is promised.
+The client has seen the same in each case, since the censor counts packets that no relay receives. So no rule can both keep the limit in the one and the promise in the other.
+After a known change or a restart, the limit wins. `TestAnOutageSoonAfterANewAddressHasItsPromisedDial` and `TestAClientThatRestartsInAnOutageDialsAsPromised` are of this kind.

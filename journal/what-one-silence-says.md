@@ -19,10 +19,18 @@ Giving those the third dial regardless made it 51 s, and took the p90 of `blocke
 A reviewer, a model, saw an idle client in its first minute wait 23 to 45 s after an outage of 4 to 15 s. **This is not fixed.** Its four dials and the one that the outage promises leave one place, or none if two
 idle flows have gone unanswered. The exit does not probe an idle client, so nothing says when the link is back. That place is spent after 29 s. Spending it sooner would make a longer outage last until the minute is over.
 
-Three tests that are expected to fail show what those few places cost an idle client:
+Two tests that are expected to fail show what those few places cost an idle client:
 
 | Test | What happens |
 |---|---|
 | `TestAYoungIdleClientIsBackSoonAfterAShortOutage` | The wait above |
 | `TestAYoungIdleClientKeepsACarrierBesideSilentOnes` | Silent carriers' doubts fill the gate, and a healthy one that cannot be asked is closed |
-| `TestAYoungIdleClientDialsWithin30sOfLosingTheWayUp` | The exit is still heard, so the carriers fail one by one as the gate gives them turns. The first dial comes up to 3 s late |
+
+Neither can pass while the limit holds. A blocked relay and a short outage look just like a blackout in which the address has changed. There each flow that is asked is a new one.
+After four dials and two such flows, or one and the promised dial, the censor has counted six. The next packet on another flow is the seventh, and a NAT forgets that flow before the minute is over.
+Only a start with fewer than four carriers would leave room.
+
+## A young client that lost the way up
+
+`lab chaos` (seed 7107) showed an idle client's first dial 31 s after its way up was shut. Two carriers that fail in turn mean an outage, unless a relay has been heard since. The exit's packets still came down, so the others waited for turns, which the gate held up.
+Only a round trip now counts against an outage. Test: `TestAYoungIdleClientDialsWithin30sOfLosingTheWayUp`.

@@ -96,7 +96,7 @@ func (g *Gate) Room(from Time) Time {
 	return max(from, sure.dials[roomLimit-1].since+roomWindow)
 }
 
-// Moved reports whether a NAT has made some flow in the window.
+// Moved reports whether a NAT has made, or may well have made, some flow in the window.
 func (g *Gate) Moved(now Time) bool {
 	return slices.ContainsFunc(g.recent(now), func(d counted) bool { return d.moved })
 }
@@ -169,6 +169,13 @@ func (g *Gate) Refund(p Pass) { g.remove(p) }
 // since then, as when a NAT gives a carrier a new address.
 func (g *Gate) Charge(now, since Time) {
 	g.add(now, counted{date: now, since: since, moved: since < now})
+}
+
+// MayHaveMoved counts doubts with those dates, of a flow that a NAT is known to have changed the address of.
+func (g *Gate) MayHaveMoved(dates ...Time) {
+	for _, date := range dates {
+		g.insert(counted{date: date, since: never, moved: true})
+	}
 }
 
 // Doubt takes back the certainty of a flow that was charged at that time.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/client/report"
 )
 
 // movesAfterTwoChanges has a NAT change the address twice, gap apart, at the end of a blackout of d. The machine then changes network.
@@ -30,11 +30,57 @@ func TestAChangeOfNetworkDoesNotExplainAnEarlierChangeOfAddress(t *testing.T) {
 }
 
 func TestAForgottenFlowThatMovesTwiceKeepsTheLimit(t *testing.T) {
-	testkit.KnownIssue(t, "two changes of address in one outage can make the first dial of the next a seventh flow")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.fetch(endless)
 		w.Run(29500 * time.Millisecond)
 		w.movesAfterTwoChanges(75*second, 7*second, 7*second)
+		return 0
+	})
+}
+
+// nextFlow runs until the middlebox sees one, and reports whether it was a dial.
+func (w *world) nextFlow() (dial bool) {
+	flows, dials := len(w.Dials), w.count(report.Dial)
+	w.until(time.Minute, "flow", func() bool { return len(w.Dials) > flows })
+	w.Run(time.Millisecond)
+	return w.count(report.Dial) > dials
+}
+
+func TestAForgottenFlowThatMovesBeforeItsSecondProbeIsCountedTwice(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(29500 * time.Millisecond)
+		w.fault("blackout for=5m")
+		for w.nextFlow() {
+		}
+		w.Rebind()
+		w.fault("clear")
+		w.until(2*second, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
+		for range 4 {
+			w.Run(3 * second)
+			w.Move()
+		}
+		return 0
+	})
+}
+
+// No relay has told it its address, so it never learns of them.
+func TestAClientThatStartsInAnOutageAllowsForThreeChanges(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fault("blackout for=5m")
+		w.Restart()
+		w.fetch(endless)
+		w.Run(2 * time.Minute)
+		for flows := 0; flows < 3; {
+			if !w.nextFlow() {
+				flows++
+			}
+			if flows < 3 {
+				w.Rebind()
+			}
+		}
+		w.fault("clear")
+		w.Run(30 * second)
 		return 0
 	})
 }

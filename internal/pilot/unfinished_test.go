@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/base/testkit"
 )
 
 // Its handshake would go on repeating, on a flow that a NAT could move and no gate counts.
@@ -26,7 +25,6 @@ func TestAnOutageClosesACarrierThatItsRelayHasYetToAccept(t *testing.T) {
 }
 
 func TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond(t *testing.T) {
-	testkit.KnownIssue(t, "a change of address during a dial that has lost a packet can show two flows within a second")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.busy()
 		flows := len(w.Dials)

@@ -10,18 +10,44 @@ import (
 
 // The dials of a client's start take four of the six places for its first minute.
 
-// The next process learns of the change only from its first dial.
+// killedAfterAChange restarts a young client that long after a change of address of which it has heard nothing.
+func (w *world) killedAfterAChange(d time.Duration) time.Duration {
+	w.fetch(endless)
+	w.Run(15 * second)
+	w.fault(fmt.Sprint("blackout dir=down for=", d))
+	w.Rebind()
+	w.Run(d)
+	w.Restart()
+	w.Run(time.Minute)
+	return 0
+}
+
 func TestAChangeOfAddressJustBeforeAKillKeepsTheLimit(t *testing.T) {
-	testkit.KnownIssue(t, "a change of address in the last 3 s before a kill can make the next process's first dial a seventh flow")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration { return w.killedAfterAChange(2 * second) })
+}
+
+// The next process learns of the change only from its first dial.
+func TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimit(t *testing.T) {
+	testkit.KnownIssue(t, "a change of address in the last second or so before a kill can make the next process's first dial a seventh flow")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(6 * second)
+		for _, l := range w.Pilot.Links()[:3] { // so that it makes a fifth dial
+			w.DrainRelay(l.Addr())
+		}
+		w.SlowDisk = 1500 * time.Millisecond // a dial within a second of the moved flow is excused
+		return w.killedAfterAChange(300 * time.Millisecond)
+	})
+}
+
+func TestASilenceThatHasEndedDelaysNoRestart(t *testing.T) {
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.fetch(endless)
 		w.Run(15 * second)
-		w.fault("blackout dir=down for=2s")
-		w.Rebind()
-		w.Run(2 * second)
+		w.fault("blackout for=1200ms")
+		w.Run(4 * second)
 		w.Restart()
-		w.Run(time.Minute)
-		return 0
+		return w.mustFetch(1000, 2*second)
 	})
 }
 
@@ -52,9 +78,8 @@ func TestAYoungIdleClientKeepsACarrierBesideSilentOnes(t *testing.T) {
 	})
 }
 
-// What still comes down keeps its silent carriers waiting for their turns, which the gate holds up.
+// What still comes down must not keep its carriers waiting for their turns, which the gate holds up.
 func TestAYoungIdleClientDialsWithin30sOfLosingTheWayUp(t *testing.T) {
-	testkit.KnownIssue(t, "an idle client in its first minute can dial up to 3 s late when only the way up is shut")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.Run(4 * second)
 		w.fetch(quiet)

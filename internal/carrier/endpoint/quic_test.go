@@ -239,3 +239,28 @@ func TestOnlyAClientWithTheSecretDrawsRepeatsOfALostHandshake(t *testing.T) {
 		})
 	}
 }
+
+// If a NAT had changed the address meanwhile, that would be a second new flow within the second.
+func TestAPatientDialThatLostAPartSendsNothingMoreInItsFirstSecond(t *testing.T) {
+	relay := startRelay(t)
+	const helloPackets = 4 // two datagrams, twice
+	var sent, answers int
+	var quiet time.Duration
+	began := time.Now()
+	p := newPath(t, relay.Addr(), 5*time.Millisecond, func(up bool, _ []byte) bool {
+		if !up {
+			answers++
+			return answers > 1 && sent <= helloPackets
+		}
+		if sent++; sent == helloPackets+1 {
+			quiet = time.Since(began)
+		}
+		return false
+	})
+	dial(t, p.target(), carrier.Options{Patient: true, Early: true}).echo(t, "hello")
+	p.with(func() {
+		if quiet < time.Second {
+			t.Errorf("it replied after %v", quiet)
+		}
+	})
+}

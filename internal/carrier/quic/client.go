@@ -138,9 +138,6 @@ func (c *conn) open(packet []byte) (carrier.Message, bool) {
 		c.handshake.Store(nil)
 		close(hs.welcomed)
 	} else {
-		if hs.options.Patient && hs.options.Early {
-			c.reply.hold(c.write)
-		}
 		hs.receive(packet)
 	}
 	return m, ok

@@ -403,6 +403,9 @@ func (h *handshake) receive(datagram []byte) {
 	if h.rtt == 0 {
 		h.answeredAfter = time.Since(h.began)
 		h.rtt = max(sinceHello, min(h.answeredAfter, usualRTT), 1)
+		if h.options.Patient && h.options.Early {
+			h.conn.reply.hold(max(patientQuiet-sinceHello, replyWithin), h.conn.write)
+		}
 	}
 	h.awaitRest(datagram)
 	if h.holding {

@@ -50,6 +50,10 @@ func (h *handshake) nack(id connID) {
 		return
 	}
 	h.lossy, h.nacked = true, time.Now()
+	if wait := h.conn.reply.wait(); wait > 0 {
+		h.nackTimer.Reset(wait) // those that piled up meanwhile would all go together
+		return
+	}
 	copies := h.copies()
 	if h.nacks == 0 && h.answeredAfter > h.rtt+stackDelay {
 		copies = 1 // the route may be so long that both stacks' probes are on their way

@@ -13,20 +13,27 @@ const replyWithin = 40 * time.Millisecond
 // A reply is a patient dial's second flight, kept until the carrier's first
 // message. If a NAT has moved the flow meanwhile, it then moves as a carrier's
 // does, which the dial limit excuses, and not as a second dial within a second.
-// A flight that has lost a part cannot wait for that, and leaves after replyWithin.
+// A flight that has lost a part cannot wait for that, and leaves a second after the hello.
 type reply struct {
-	begun   sync.Once
+	until   time.Time // when it leaves at the latest
 	holding atomic.Bool
 	mu      sync.Mutex
 	kept    [][]byte
 }
 
-// hold begins the wait, the first time that it is called.
-func (r *reply) hold(write func([]byte)) {
-	r.begun.Do(func() {
-		r.holding.Store(true)
-		time.AfterFunc(replyWithin, func() { r.release(write) })
-	})
+// hold begins the wait. It is called at most once.
+func (r *reply) hold(d time.Duration, write func([]byte)) {
+	r.until = time.Now().Add(d)
+	r.holding.Store(true)
+	time.AfterFunc(d, func() { r.release(write) })
+}
+
+// wait returns how much longer it may be held.
+func (r *reply) wait() time.Duration {
+	if !r.holding.Load() {
+		return 0
+	}
+	return time.Until(r.until)
 }
 
 // keeps reports whether datagram must wait, and if so keeps a copy.

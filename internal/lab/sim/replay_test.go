@@ -24,3 +24,15 @@ func TestAChaosSeedReplays(t *testing.T) {
 		t.Errorf("%v; faults: %v", err, first.Faults)
 	}
 }
+
+// One flow's relay reported both changes, and the word of another's was lost to the second.
+func TestTwoChangesWithinARoundTripAreCountedForEveryFlow(t *testing.T) {
+	t.Parallel()
+	c := schedule.Config{
+		Seed: 133116, Clients: 4, Exits: 6, Relays: 16, For: 10 * minute, Pace: 10,
+		Faults: []string{"flows", "nat", "clients"},
+	}
+	if err := must(Replay(c, "clean,loss=10%,freeze=25%", Options{})).Err(); err != nil {
+		t.Error(err)
+	}
+}

@@ -33,10 +33,9 @@ func TestAClientThatRestartsInAnOutageDialsAsPromised(t *testing.T) {
 	testkit.Check(t, run(t, must(Find("censor")), 16000859, Options{}).Err())
 }
 
-// To count the second change too would cost a young, idle client all its carriers whenever one relay dies.
+// The first change is under its first dial, before any relay has told it its address.
 func TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "two changes of address in an idle client's first minute, with a silent carrier, can show a seventh flow")
 	for _, seed := range []uint64{95000443, 95001747} {
 		if err := run(t, must(Find("censor")), seed, Options{}).Err(); err != nil {
 			t.Error(seed, err)

@@ -117,7 +117,11 @@ func (c *wire) dialQUIC(out pilot.Output) {
 		c.toClient(func() { client.pilot.HandleBegan(c.id, attempted) })
 		if partial && !asking {
 			asking = true
-			client.after(askAgain, func() {
+			wait := askAgain
+			if out.Patient {
+				wait = max(wait, attempted+dial.Gap-client.Now())
+			}
+			client.after(wait, func() {
 				partial = false
 				attempt()
 			})

@@ -35,12 +35,19 @@ type flow struct {
 
 type address struct {
 	public  netip.Addr // as the latest pong had it
+	former  netip.Addr // the one before that
 	changed Time       // when one last showed another
 	past    []exposure // of flows that send no more
 	// rerouted is when the machine's own route last changed, which explains a new address with no NAT.
 	rerouted Time
 	// disbelieved is when a move was last taken for a lie, and not charged.
 	disbelieved Time
+}
+
+func (a *address) learn(public netip.Addr) {
+	if public != a.public {
+		a.public, a.former = public, a.public
+	}
 }
 
 // leftBehind reports whether a relay has seen the client on another address than e's, and none since on that.
@@ -98,10 +105,11 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 	if c.State == Closed {
 		return
 	}
-	c.source, c.rested, p.address.public = source, 0, public
+	c.source, c.rested = source, 0
+	p.address.learn(public)
 	p.settleRemains(public)
 	vouch := func(e *exposure) bool {
-		same := e.public == public || !e.public.IsValid() && e.sure >= c.answeredAt
+		same := e.public == public || !e.public.IsValid() && (e.sure >= c.answeredAt || e.of == c.ID && c.firstAnswered())
 		if same {
 			if e.last > e.sure+outageAfter {
 				p.owner.Counted() // it may have been saved
@@ -119,6 +127,12 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 			o.parked = false
 		}
 	}
+}
+
+// firstAnswered reports whether c's dial was answered too soon for that to be the answer to a repeat.
+// The answer then came through the NAT's first mapping, and c's relay reports any move since.
+func (c *Carrier) firstAnswered() bool {
+	return c.Kind == carrier.QUIC && c.answeredAt < c.Dialled+c.least+helloTime/2
 }
 
 // move counts the new flow that c has become.
@@ -158,17 +172,21 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 		dates = append(dates, now) // it moved before its first pong, so this may be the address that it left
 	case c.reborn == 0:
 		p.Gate.Charge(now, c.sure)
-	case now > c.reborn+2*patientFor:
+	case now > c.reborn+patientFor:
 		dates = append(dates, now)
 	}
-	p.Gate = p.Gate.With(dates...)
+	p.address.learn(source.Addr())
+	if via := p.address.former; via.IsValid() && via != source.Addr() && via != c.source.Addr() && p.address.changed > c.sure && len(dates) == 0 {
+		dates = append(dates, now) // another flow was seen on an address in between
+	}
+	p.Gate.MayHaveMoved(dates...)
 	p.Gate.Started(now)
 	p.owner.Counted()
 	if source != c.source {
 		c.former = c.source
 	}
 	c.source, c.reborn, c.exposure = source, 0, exposure{of: c.ID, public: source.Addr(), sure: now}
-	p.address.public, p.address.changed = source.Addr(), now
+	p.address.changed = now
 	for _, o := range p.Carriers {
 		if o.Alive() && (p.InUse || o == c) {
 			o.Check(now)

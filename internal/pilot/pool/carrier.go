@@ -115,6 +115,11 @@ func (c *Carrier) Trusted() bool { return c.Validated || c.Expected == advice.Wo
 // Unanswered reports whether c is a dial that has had no sign of its relay.
 func (c *Carrier) Unanswered() bool { return c.State == Dialing && !c.Answered }
 
+// Listening reports whether c is a dial that sends nothing more unless it is answered.
+func (c *Carrier) Listening() bool {
+	return c.Unanswered() && c.Kind == carrier.QUIC && c.Patience <= c.silentFor()
+}
+
 // Add counts a dial at the gate, and returns its carrier, or nil if the gate is shut.
 func (p *Pool) Add(now Time, d Dial) *Carrier {
 	pass, ok := p.Gate.Take(now, now+carrier.DialTimeout)
@@ -179,7 +184,9 @@ func (p *Pool) Up(now Time, c *Carrier) {
 	if twin := p.Twin(c); twin != nil {
 		p.Close(now, twin, "replaced")
 	}
-	p.Answer(now, c)
+	if p.Answer(now, c); c.Kind == carrier.QUIC && now > c.answeredAt+helloTime {
+		p.setAside(now, c) // it has asked again, perhaps from a new address
+	}
 	c.Heard, p.heard, p.unheard, c.sent, c.watched = now, now, 0, now, now
 	if c.restart(now); c.Kind == carrier.QUIC {
 		c.sends(now)

@@ -331,11 +331,11 @@ func (p *Pool) detectOutage(now Time) {
 }
 
 // idleOutage reports whether two of an idle session's carriers have failed in turn, with no
-// word from any relay. To wait for the others' turns would put off the dial that is promised.
+// round trip on any. To wait for the others' turns would put off the dial that is promised.
 func (p *Pool) idleOutage(now Time) bool {
 	failed := 0
 	for _, c := range p.Carriers {
-		if c.State == Failed && c.Changed > p.heard && c.pinged > p.heard {
+		if c.State == Failed && c.Changed > p.worked && c.pinged > p.worked {
 			failed++
 		}
 	}

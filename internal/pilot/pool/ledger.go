@@ -138,6 +138,11 @@ func (p *Pool) Budget(now Time) dial.Gate {
 	flows := p.exposures(now, nil, func(e *exposure) bool {
 		return e.unexcused() && p.outage || !p.outage && now > e.sure+freshPing
 	})
+	for i := range flows {
+		if e := &flows[i]; e.of > Size && !e.public.IsValid() && !p.outage {
+			e.public = p.address.public // so long a start has had time for more than two changes
+		}
+	}
 	g := p.Gate.With(doubts(flows...)...)
 	for _, c := range p.Carriers {
 		g.Started(c.began())
@@ -174,13 +179,7 @@ func (p *Pool) Unverified(now Time) bool {
 
 // fitsAt returns when c may send, by the count alone, although that may begin a new flow.
 func (p *Pool) fitsAt(now Time, c *Carrier) Time {
-	// An idle session would lose all its carriers to its first dial's doubt, which only an earlier change can make true.
-	counts := func(e *exposure) bool {
-		if !e.public.IsValid() {
-			return p.outage || !c.Up()
-		}
-		return p.counts(e)
-	}
+	counts := func(e *exposure) bool { return !e.public.IsValid() || p.counts(e) }
 	flows, own := p.exposures(now, c, counts), c.exposedBy(now)
 	if c.Up() {
 		own = c.probing(now)
@@ -286,9 +285,10 @@ func (p *Pool) AffordsAt(from Time, u Use) Time {
 // the gate has those that a silence or a new address has left, and in an outage
 // one for whichever flow sends next.
 func (p *Pool) Saved(now Time) dial.Gate {
-	dates := doubts(p.exposures(now, nil, func(e *exposure) bool {
+	flows := p.exposures(now, nil, func(e *exposure) bool {
 		return e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e)
-	})...)
+	})
+	dates := append(doubts(flows...), p.hushedFlows(now, flows)...)
 	if p.Any(func(c *Carrier) bool { return c.Unanswered() && !p.CanAsk() || p.outage && c.Up() && !c.Held }) {
 		dates = append(dates, now+dialEvery)
 	}

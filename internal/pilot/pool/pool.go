@@ -93,6 +93,7 @@ type Pool struct {
 	outage         bool // the last carrier has failed, and no other has come up
 	began, ended   Time // that outage
 	reset          bool // it began as a TCP connection was ended
+	hushed         bool // see remains.go
 	lastDial       Time
 	inherited      Time // the remains
 	backlogFrom    Time
@@ -157,6 +158,7 @@ func (p *Pool) Tick(now Time, c Conditions) Time {
 			p.probe(now, c)
 		}
 	}
+	p.noteHush(now)
 	return p.wake
 }
 

@@ -30,6 +30,26 @@ func (p *Pool) Remains() Remains {
 	return r
 }
 
+// noteHush has the gate saved as a silence of all the relays begins and ends, if the flows in use could
+// fill it. The next process's first dial could then be a seventh flow, so its pong would come too late.
+func (p *Pool) noteHush(now Time) {
+	hushed := p.InUse && !p.outage && p.unheard != 0 && p.Gate.Free(now) <= Size && p.due(now, p.unheard+p.bare+minGap)
+	if hushed != p.hushed {
+		p.hushed = hushed
+		p.owner.Counted()
+	}
+}
+
+// hushedFlows returns a date for each flow that may send in such a silence, and is not among those counted.
+func (p *Pool) hushedFlows(now Time, counted []exposure) (dates []Time) {
+	for _, c := range p.Carriers {
+		if p.hushed && c.Kind == carrier.QUIC && c.Alive() && !slices.ContainsFunc(counted, func(e exposure) bool { return e.of == c.ID }) {
+			dates = append(dates, now+failAfter)
+		}
+	}
+	return dates
+}
+
 // Inherit takes the Remains of the process before, which ended by now.
 func (p *Pool) Inherit(now Time, r Remains) { p.remains, p.inherited = r, now }
 
