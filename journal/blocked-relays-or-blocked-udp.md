@@ -26,9 +26,28 @@ With UDP blocked, no tls dial came for five minutes. That swap now applies only 
 The three seconds were measured again for a lone tls carrier on real processes, frozen upwards 0.2 to 4 s after a throttle with 2 s of queue, at no loss and at 20%. All 46 were abandoned within 2.85 s.
 
 With `--save-data` a spare is not watched beside a trickle, since that watch is nearly all of the data that the option saves. `TestAClientThatSavesDataAbandonsAFrozenSpare` is expected to fail.
+A freeze shows only in a packet that goes unanswered, so no client can meet the 3 s without a round trip on each spare every 3 s, which is what it does without the option. Such a spare carries no session, so no stream waits for it.
 Behind a proxy that ends TCP, on a lossy link, the carrier may still vouch for a connection that is frozen beyond the proxy. That comes from reading the code, and was not measured.
 
 ## A network that comes back with only UDP
 
 Found by a reviewer, a model (`tcp-only-then-udp-only`). Where UDP had been blocked, every sixth dial of an outage was meant to be quic, but a later rule took back every second of those, and none came for 200 s.
-They now all come. Test: `TestALongOutageTriesUDPAgainThoughItWasBlocked`. The last call still has only one quic dial, 1.4 s before the deadline, which is too late at a round trip of 0.5 s. That is not fixed.
+They now all come. Test: `TestALongOutageTriesUDPAgainThoughItWasBlocked`.
+
+That still left two minutes between them, and the script waited 123 s. Each also repeated itself, and so took two or three places. Such a look at UDP is now a single shot, 55 s after the last or as soon after as it has a place,
+and takes no tls dial's turn unless the gate is full. `TestAnOutageFromTCPOnlyToUDPOnlyEndsSoon` shows it. Seconds from the network's return on a new address, over 100 simulated outages of 10 to 160 s:
+
+| It comes back with | Median, p90 and worst before | After |
+|---|---|---|
+| only UDP | 63, 118, 133 | 31, 52, 70 |
+| TCP | 12, 25, 29 | 13, 29, 46 |
+| TCP at 30% loss | 20, 51, 94 | 27, 53, 63 |
+
+The last two rows are the cost. [The last call](the-last-call.md#a-network-that-comes-back-slower) has two quic dials.
+
+## A young client never tried TCP
+
+Found by an independent tester of the core, a model (`young-client-udp-blocked`). With no loss, a block of UDP in a client's first seconds stalled it for 39 to 57 s. Its start had left it two dials, and an outage's first two are both quic.
+
+Where nothing is lost, a dial that comes over 16 s into an outage is now tls, unless one has been. The stall is then 32 s. That costs two more round trips if it was only the link. At heavy loss half of tls single shots fail, so there the order stays.
+Test: `TestAYoungClientTriesTCPWithItsLastDial`.

@@ -57,11 +57,33 @@ The cost is that a client with no UDP makes no dial for a minute before the last
 An independent tester of the core, a model, found that the only session at a drained exit had no last call if it carried only a call (`call-at-drained-exit-no-last-call`). It expired, and no exit would start another.
 Until the next session has started, every older one now has its last call. Test: `TestTheOnlySessionAtADrainedExitHasItsLastCall`.
 
-## Slow links, still open
+## A network that comes back slower
 
-An independent tester of outages, a model, found two ways in which the last call comes too late. **Neither is fixed.** Its slots follow each other as closely as the gate allows, so an earlier one would cost another its place after the five minutes.
+An independent tester of outages, a model, found two ways in which the last call came too late: `last-call-on-a-slower-network`, and `tcp-only-then-udp-only` with `D=280`. A developer, a model, traced five causes in the simulator.
 
-| Case | Why | Test, expected to fail |
+| Cause | Fix | Test |
 |---|---|---|
-| From a TCP-only network to a UDP-only one with a round trip of 0.5 s or more (`tcp-only-then-udp-only`, with `D=280`) | The one quic dial is in time only if its handshake takes one round trip. The two real runs that expired took two and three | `TestTheLastQUICDialIsInTimeOnASlowLink` |
-| With UDP blocked, an outage of 297 to 299 s ends on a round trip of 1.5 s, where it was 0.1 (`last-call-on-a-slower-network`) | The slots are timed by the old round trip | `TestTheLastDialsAllowForANetworkThatComesBackSlower` |
+| With UDP blocked, the long tls dial came first. SYNs paused from 298 to 299.6 s, and those just before the pause were not waited for | The long one comes last, and sends from 294 to 301 s. A single shot goes before it | `TestTheLastDialsAllowForANetworkThatComesBackSlower` |
+| The exit waited 1 s for the packet after a Welcome, which is less than such a round trip | It waits 3 s. A Hello after 304.7 s is refused as before | the same |
+| The only quic dial came at 303 s | The place that the single shot saves goes to another, at 293 s | `TestTheLastQUICDialIsInTimeOnASlowLink` |
+| A quic shot was given up after 0.95 s, or for the next dial | It sends nothing more, so it listens for 3.35 s beside the next. A client with no parked flow keeps five places for the last call, not four | `TestTheLastCallListensForASlowAnswerOverUDP` |
+| The client ended the five minutes by its own clock while a Welcome was on its way | If a carrier is up by then, it waits 2 s more | `TestAHelloThatCameInTimeResumesOnASlowLink` |
+
+Sessions that expired, before and after, by the length of a blackout in which the address changed:
+
+| Network before; after | Seeds | 280 s | 296 s | 298 s | 299.9 s |
+|---|---|---|---|---|---|
+| TCP only; the same at a round trip of 1.5 s | 8 | 0, 0 | 3, 0 | 8, 0 | 8, 8 |
+| TCP only; the same at 1 s | 8 | 0, 0 | 0, 0 | 0, 0 | 8, 0 |
+| TCP only at 0.6 s; UDP only, and a packet lost | 8 | 8, 0 | 8, 0 | 8, 0 | 8, 0 |
+| TCP only; UDP only at 1 s, and a packet lost | 8 | 8, 0 | 8, 8 | 8, 8 | 8, 8 |
+| `clean`; the same at 1.5 s | 8 | 0, 0 | 0, 0 | 0, 0 | 8, 3 |
+| `clean`; TCP only at 1 s | 8 | 0, 0 | 1, 1 | 8, 8 | 8, 8 |
+
+On `tcp-only`, of 100 sessions 0, 2 and 24 expire after 270, 295 and 299 s, where 0, 5 and 25 did. `hostile` and `lossy` changed by one session at most.
+
+**Cost.** A dial that is made 10 to 70 s before the deadline is a single shot. A session that no packet takes up is kept for up to 2 s longer.
+
+**What is left.** Over TCP a Hello reaches the exit three and a half round trips after the SYN. After an outage of 300 s, no client can meet the 305 s at a round trip over 1.4 s.
+Below that it is a matter of places: dials are a second apart, a tls dial that can wait for a slow answer takes two, and the client knows neither the kind nor the round trip to come. The likelier kind has the best seconds.
+`TestTheLastCallReachesASlowNetworkOfTheOtherKind` is expected to fail.

@@ -147,9 +147,8 @@ func TestTheOnlySessionAtADrainedExitHasItsLastCall(t *testing.T) {
 	}
 }
 
-// The last call is timed by the round trip of the network before.
+// The last call is timed by the round trip of the network before, so its SYNs must leave no gap near the end.
 func TestTheLastDialsAllowForANetworkThatComesBackSlower(t *testing.T) {
-	testkit.KnownIssue(t, "with UDP blocked, an outage of over 295 s that ends on a much slower network can expire the session")
 	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
 		f := w.fetch(endless)
 		w.Run(80 * second)
@@ -160,9 +159,8 @@ func TestTheLastDialsAllowForANetworkThatComesBackSlower(t *testing.T) {
 	})
 }
 
-// The tls dials before it leave it no time for a second round trip.
+// Its handshake takes a second round trip.
 func TestTheLastQUICDialIsInTimeOnASlowLink(t *testing.T) {
-	testkit.KnownIssue(t, "an outage of over four minutes that leads from a TCP-only network to a slow UDP-only one can expire the session")
 	seeds(t, "clean,block-udp=true,rtt=600ms", func(_ *testing.T, w *world) time.Duration {
 		f := w.fetch(endless)
 		w.Run(80 * second)
@@ -171,5 +169,42 @@ func TestTheLastQUICDialIsInTimeOnASlowLink(t *testing.T) {
 			w.fault("set block-udp=false")
 			w.Rebind()
 		})
+	})
+}
+
+// comesBackAs outlasts a blackout of d, after which the machine is on a network with those settings.
+func (w *world) comesBackAs(d time.Duration, settings string, noTCP bool) time.Duration {
+	f := w.fetch(endless)
+	w.Run(80 * second)
+	return w.outlasts(f, d, func() {
+		w.NoTCP = noTCP
+		w.fault("set " + settings)
+		w.Move()
+	})
+}
+
+func TestTheLastCallListensForASlowAnswerOverUDP(t *testing.T) {
+	for before, d := range map[string]time.Duration{"clean": 298 * second, "clean,block-udp=true": 290 * second} {
+		t.Run(before, func(t *testing.T) {
+			seeds(t, before, func(_ *testing.T, w *world) time.Duration {
+				return w.comesBackAs(d, "block-udp=false rtt=1500ms", true)
+			})
+		})
+	}
+}
+
+// The Welcome comes after the client's own deadline.
+func TestAHelloThatCameInTimeResumesOnASlowLink(t *testing.T) {
+	seeds(t, "clean,block-udp=true,rtt=600ms", func(_ *testing.T, w *world) time.Duration {
+		w.PartLost = true
+		return w.comesBackAs(299*second, "block-udp=false rtt=700ms", true)
+	})
+}
+
+// Six places cannot cover both kinds at every round trip.
+func TestTheLastCallReachesASlowNetworkOfTheOtherKind(t *testing.T) {
+	testkit.KnownIssue(t, "an outage of over 293 s can expire the session if it ends on a network that is much slower, and passes only the other of TCP and UDP")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		return w.comesBackAs(298*second, "block-udp=true rtt=1s", false)
 	})
 }

@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -54,4 +55,31 @@ func (w *world) lastDialled() (relay string) {
 		}
 	}
 	return relay
+}
+
+func TestAnOutageFromTCPOnlyToUDPOnlyEndsSoon(t *testing.T) {
+	for _, d := range []time.Duration{40 * second, 70 * second, 100 * second, 130 * second} {
+		t.Run(d.String(), func(t *testing.T) {
+			seeds(t, "clean,block-udp=true,rtt=600ms", func(_ *testing.T, w *world) time.Duration {
+				w.fetch(endless)
+				w.Run(25 * second)
+				w.fault(fmt.Sprint("blackout for=", d))
+				w.Run(d - second)
+				w.NoTCP = true
+				w.fault("set block-udp=false")
+				w.Rebind()
+				return w.until(90*second, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
+			})
+		})
+	}
+}
+
+// Its start has left it two dials for that minute.
+func TestAYoungClientTriesTCPWithItsLastDial(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(5 * second)
+		w.fault("set block-udp=true")
+		return w.until(35*second, "resume", func() bool { return w.count(report.SessionResumed) > 0 })
+	})
 }

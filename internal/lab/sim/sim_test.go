@@ -100,12 +100,16 @@ func TestASeedRepeatsExactly(t *testing.T) {
 // On a slow link, some seeds get a Hello through just before the deadline.
 func TestAnAcceptedResumeIsNotThenExpired(t *testing.T) {
 	t.Parallel()
-	sum := sweep(t, story("clean,rtt=800ms", func(w *world, c *client) {
-		c.censor("blackout", "", session.ResumeWindow+w.between(-2*second, 3*second))
-		w.schedule(w.between(minute, 4*minute), c.move)
-	}), 30, Options{})
-	if sum.Events[report.SessionResumed] == 0 || sum.Events[report.SessionExpired] == 0 {
-		t.Errorf("the runs do not straddle the deadline: %v", sum.Events)
+	var resumed, expired int
+	for _, from := range []time.Duration{-2 * second, 3 * second} {
+		sum := sweep(t, story("clean,rtt=800ms", func(w *world, c *client) {
+			c.censor("blackout", "", session.ResumeWindow+w.between(from, from+5*second))
+			w.schedule(w.between(minute, 4*minute), c.move)
+		}), 30, Options{})
+		resumed, expired = resumed+sum.Events[report.SessionResumed], expired+sum.Events[report.SessionExpired]
+	}
+	if resumed == 0 || expired == 0 {
+		t.Errorf("the runs do not straddle the deadline: %d resumed, and %d expired", resumed, expired)
 	}
 }
 

@@ -25,12 +25,13 @@ type History struct {
 	// Record is the part that outlives the process.
 	Record dial.Record
 
-	count     int  // dials
-	fruitless int  // since a relay last accepted a carrier
-	attempts  int  // likewise, but fewer once one is answered or the network changes
-	last      Time // when the last began
-	lost      Time // when a carrier last failed
-	returned  Time // when one last came back
+	count     int     // dials
+	fruitless int     // since a relay last accepted a carrier
+	attempts  int     // likewise, but fewer once one is answered or the network changes
+	last      Time    // when the last began
+	lastOf    [2]Time // by kind
+	lost      Time    // when a carrier last failed
+	returned  Time    // when one last came back
 	lastRelay netip.AddrPort
 	silent    netip.AddrPort // the relay of the last dial that went unanswered, until a carrier comes up
 	errand    Time           // when the last errand began, or zero
@@ -62,7 +63,10 @@ type History struct {
 
 // NewHistory returns the history of a client that is about to dial.
 func NewHistory(record dial.Record, luck uint64) *History {
-	return &History{Record: record, returned: -dial.Window, wanted: pool.Never, luck: luck, demerit: map[netip.AddrPort]Time{}, again: map[netip.AddrPort]Time{}}
+	return &History{
+		Record: record, returned: -dial.Window, lastOf: [2]Time{-pool.Never, -pool.Never}, wanted: pool.Never, luck: luck,
+		demerit: map[netip.AddrPort]Time{}, again: map[netip.AddrPort]Time{},
+	}
 }
 
 // AllFreeze reports whether every carrier seems to freeze.
@@ -90,7 +94,7 @@ func (h *History) Dialled(now Time, p *Plan, congested bool, luck uint64) {
 	if h.fruitless++; p.Dial.Again {
 		h.again[p.Dial.Relay.Addr] = now
 	}
-	h.triedTLS = h.triedTLS || p.Dial.Kind == carrier.TLS
+	h.triedTLS, h.lastOf[p.Dial.Kind] = h.triedTLS || p.Dial.Kind == carrier.TLS, now
 	h.lastRelay, h.everCongested = p.Dial.Relay.Addr, congested
 	if p.Errand != NoErrand {
 		h.errand = now

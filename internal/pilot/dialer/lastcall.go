@@ -43,18 +43,19 @@ var lastCalls = [...][]slot{
 		{carrier.QUIC, 6000 * time.Millisecond, singleShot},
 	},
 	carrier.TLS: {
+		{carrier.TLS, 10200 * time.Millisecond, 7400 * time.Millisecond},
+		{carrier.TLS, 14000 * time.Millisecond, singleShot},
+		{carrier.QUIC, 11500 * time.Millisecond, singleShot},
+		{carrier.QUIC, 1700 * time.Millisecond, singleShot},
 		{carrier.TLS, 4900 * time.Millisecond, shortDial},
-		{carrier.TLS, 13500 * time.Millisecond, 7400 * time.Millisecond},
-		{carrier.TLS, 8400 * time.Millisecond, shortDial},
-		{carrier.QUIC, 1400 * time.Millisecond, singleShot},
 	},
 }
 
 const (
 	// midCall is how long before the deadline the places for the slots are counted.
 	midCall = 4850 * time.Millisecond
-	// savedPlaces are kept for them at least. A parked flow has the others, or else an earlier dial.
-	savedPlaces = 4
+	// savedPlaces are kept for them at least. An earlier single shot may have the other, unless a parked flow needs it.
+	savedPlaces = 5
 )
 
 // aim returns the time from which the slots count back. They leave a quick link the
@@ -82,10 +83,10 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 		if w.notBefore = s.Deadline + 1; ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, next.kind, next.patience
 		}
-	case s.parked() || needsAll || budget.Free(call) < savedPlaces+slot{patience: w.Dial.Patience}.places():
+	case s.parked() || needsAll || budget.Free(call) < savedPlaces+1:
 		w.notBefore = call - dial.Gap
 	default:
-		w.notBefore, w.Dial.Patience = min(w.notBefore, call-dial.Gap), min(w.Dial.Patience, shortDial)
+		w.notBefore, w.Dial.Patience = min(w.notBefore, call-dial.Gap), singleShot
 	}
 }
 

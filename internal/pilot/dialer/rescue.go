@@ -25,6 +25,8 @@ const (
 	firstDial = 1300 * time.Millisecond
 	// leastWait is between the dials that are spread.
 	leastWait = 16 * time.Second
+	// lookEvery is the least time between an outage's quic dials where UDP was blocked.
+	lookEvery = 55 * time.Second
 	// savesAfter is how long an outage has lasted before a promised dial may be saved for its last call.
 	savesAfter = 221 * time.Second
 	// savingTime before a deadline, what is sent would still take a place in the last call.
@@ -91,8 +93,10 @@ func (s *Situation) rescue() want {
 	due := s.Pool.Promised()
 	switch {
 	case owed:
+	case s.looksAtUDP():
+		w.notBefore = s.Pool.AffordsAt(now, pool.Use{Dial: true})
 	case h.attempts >= quick || h.attempts > 0 && s.Pool.Congested:
-		w.notBefore = s.Pool.AffordsAt(max(now, h.last+leastWait), pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Probe: s.parked()})
+		w.notBefore = s.Pool.AffordsAt(max(now, s.lastTurn()+leastWait), pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind), Probe: s.parked()})
 	default:
 		w.notBefore = s.Pool.AffordsAt(now, pool.Use{Dial: true, Sends: s.repeats(w.Dial.Kind)})
 	}
@@ -104,7 +108,7 @@ func (s *Situation) rescue() want {
 		w.notBefore = min(w.notBefore, due) // the deadline may be earlier than that, as after a sleep
 	}
 	if w.Dial.Kind == carrier.QUIC {
-		if w.Dial.Longer = s.slowness(); h.attempts >= quick && w.Dial.Patience == singleShot && !w.lastCall {
+		if w.Dial.Longer = s.slowness(); (h.attempts >= quick || w.lastCall) && w.Dial.Patience == singleShot {
 			w.Dial.Longer = shortDial // the link may have become slower, and listening takes no place
 		}
 		w.Dial.Patience = max(w.Dial.Patience, singleShot+w.Dial.Longer)
@@ -113,7 +117,7 @@ func (s *Situation) rescue() want {
 
 	for _, c := range s.Pool.Carriers {
 		switch {
-		case owed:
+		case owed, w.lastCall && c.Listening():
 		case c.Unanswered():
 			w.notBefore = max(w.notBefore, c.Dialled+min(c.Patience, [...]time.Duration{carrier.QUIC: shortDial + c.Longer, carrier.TLS: longDial}[c.Kind]))
 		case c.State == pool.Dialing && w.lastCall:
@@ -142,8 +146,10 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 		n++
 	case n >= quickDials && !h.triedTLS, n == lastShot && s.parked():
 		return carrier.TLS // it has missed its turn, or had only single shots
-	case udpBlocked && kind == carrier.TLS && n%6 == 4:
-		return carrier.QUIC // the network that comes back may be another
+	case n > 0 && !h.triedTLS && s.Now > s.Pool.Began()+leastWait && s.Pool.Outage() && !s.Pool.Lossy() && !s.tooSlowForOneSYN():
+		return carrier.TLS // the gate is so full that its turn is a minute off, and here a single shot will do
+	case s.looksAtUDP():
+		return carrier.QUIC
 	case udpBlocked && kind == carrier.TLS:
 		return kind
 	case kind == carrier.QUIC && s.parked() && s.Pool.Lossy() && n <= lastShot && h.lost+leastWait < s.Now && n > 1:
@@ -157,6 +163,22 @@ func (s *Situation) outageKind(n int) carrier.Kind {
 		return other(kind)
 	}
 	return kind
+}
+
+// looksAtUDP reports whether a quic dial is due although UDP was blocked. The network that comes back may be another.
+func (s *Situation) looksAtUDP() bool {
+	h := s.History
+	_, blocked := h.Record.UDPBlocked()
+	last, began := h.lastOf[carrier.QUIC], s.Pool.Began()
+	return blocked && (h.attempts > quickDials && last < began || h.attempts >= quickDials && s.Now >= max(last, began)+lookEvery)
+}
+
+// lastTurn returns when the last dial began that was no mere look at UDP.
+func (s *Situation) lastTurn() Time {
+	if _, blocked := s.History.Record.UDPBlocked(); blocked {
+		return s.History.lastOf[carrier.TLS]
+	}
+	return s.History.last
 }
 
 // slowness returns by how much a single shot is too short for the link's round trip.
@@ -183,7 +205,7 @@ func (s *Situation) patience(kind carrier.Kind) time.Duration {
 	}
 	// A quic dial's single shot is as long as the link needs.
 	switch slow := s.Pool.Congested || kind == carrier.TLS && s.History.rtt > singleShot*2/3; {
-	case kind == carrier.QUIC && !slow && s.History.everUp && s.Censored():
+	case kind == carrier.QUIC && (s.looksAtUDP() || !slow && s.History.everUp && s.Censored()):
 		return singleShot // the place of its repeats is worth more to a dial to another relay
 	case !s.parked() && s.History.attempts >= quickDials && !s.Censored() && affords(carrier.DialTimeout, false):
 		return carrier.DialTimeout // or until the next dial, which costs no more

@@ -18,6 +18,8 @@ import (
 const (
 	// lapseAfter runs from noticing the loss, which takes under 3 s.
 	lapseAfter = session.ResumeWindow + 2*time.Second
+	// answerGrace follows that if a carrier has come up in time, since the exit may have accepted its Hello.
+	answerGrace = 2 * time.Second
 	// giveUpAfter ends a session for which no exit could be asked. It is well
 	// past the exit's own deadline, because the exit knows the exact offsets.
 	giveUpAfter = session.ResumeWindow + time.Minute
@@ -92,7 +94,7 @@ func (s *Session) planLapse(now Time) {
 	if !s.waiting && !s.lapsed {
 		s.lost = s.lostAt()
 	}
-	if s.waiting && !s.lapsed && s.m.host.Due(now, s.lapseAt()) {
+	if s.waiting && !s.lapsed && s.m.host.Due(now, s.lapseAt()) && (s.m.stranded(now) || s.m.host.Due(now, s.lapseAt()+answerGrace)) {
 		s.lapse(now)
 	}
 }

@@ -216,6 +216,7 @@ func (p *Pool) Knockable(now Time) bool { return p.turns.kept != nil && !p.turns
 func (p *Pool) Yield(now Time, dials bool) Time {
 	for _, c := range slices.Clone(p.Carriers) {
 		switch {
+		case c.Listening():
 		case dials && (c.Unanswered() || c.State == Dialing && c.Kind == carrier.QUIC):
 			p.Close(now, c, c.timeoutReason())
 		case c.Up() && c.Kind == carrier.QUIC:
