@@ -35,13 +35,13 @@ Found by a reviewer, a model (`tcp-only-then-udp-only`). Where UDP had been bloc
 They now all come. Test: `TestALongOutageTriesUDPAgainThoughItWasBlocked`.
 
 That still left two minutes between them, and the script waited 123 s. Each also repeated itself, and so took two or three places. Such a look at UDP is now a single shot, 55 s after the last or as soon after as it has a place,
-and takes no tls dial's turn unless the gate is full. `TestAnOutageFromTCPOnlyToUDPOnlyEndsSoon` shows it. Seconds from the network's return on a new address, over 100 simulated outages of 10 to 160 s:
+and takes no tls dial's turn unless the gate is full. Its relay gets no demerit, or the one whose tls carrier had just frozen would look best again. `TestAnOutageFromTCPOnlyToUDPOnlyEndsSoon` shows it. Seconds from the network's return on a new address, over 100 simulated outages of 10 to 160 s:
 
 | It comes back with | Median, p90 and worst before | After |
 |---|---|---|
 | only UDP | 63, 118, 133 | 31, 52, 70 |
 | TCP | 12, 25, 29 | 13, 29, 46 |
-| TCP at 30% loss | 20, 51, 94 | 27, 53, 63 |
+| TCP at 30% loss | 20, 51, 94 | 26, 53, 63 |
 
 The last two rows are the cost. [The last call](the-last-call.md#a-network-that-comes-back-slower) has two quic dials.
 

@@ -97,11 +97,12 @@ Developers, which were models, found these in the simulator, the last three in 2
 |---|---|---|
 | A forgotten flow set out again, was moved twice, and ended the outage. Its moves were only doubts, which hold back no promised dial | The doubts of a flow whose relay has reported a move bind, as its certain moves do | `TestAForgottenFlowThatMovesTwiceKeepsTheLimit` |
 | A NAT moved a client's first dial, and later two of its idle flows. An idle turn overlooked the first | It counts. A pong clears that doubt if the dial was answered within one round trip, so a slow link pays nothing | `TestAnIdleClientKeepsTheLimitThroughTwoChangesOfAddress` |
+| A first dial was moved and then answered. Its doubt was not saved, and a later process's dial was the seventh flow | It is saved | `TestAMovedFirstDialIsCountedAfterAKill` |
 | A forgotten flow was moved between its first two probes. A move within 2 s of setting out was taken for the same flow | That holds for 1 s | `TestAForgottenFlowThatMovesBeforeItsSecondProbeIsCountedTwice` |
 | Two changes came 0.3 s apart, and the word of one flow's first move was lost to the second | A flow that skips an address on which another was seen has a doubt | `TestTwoChangesWithinARoundTripAreCountedForEveryFlow` |
 | A client had been in an outage since its start. All its dials together had two doubts, and three were moved | That bound holds only for the first four dials, once a relay answers | `TestAClientThatStartsInAnOutageAllowsForThreeChanges` |
 
-**Cost.** A dial can wait up to a minute longer after such moves. On `lossy`, when two or three relays of a young idle client were blocked, 3 of 80 requests then waited over 5 s, where none had.
+**Cost.** A dial can wait up to a minute longer after such moves. A client whose first packets were lost has one dial fewer if it restarts in that minute. On `lossy`, when two or three relays of a young idle client were blocked, 3 of 80 requests then waited over 5 s, where none had.
 
 **Letting every doubt bind** would end the collisions with a promised dial. It made 53 of 800 seeds of `lab sim censor` miss one, where 2 do, and neither way did any break the limit. So doubts still bind only after a known change.
 
@@ -127,6 +128,7 @@ Tests: `TestAPatientDialThatLostAPartSendsNothingMoreInItsFirstSecond`, `TestADi
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | Nothing in it can tell it from a new client's, which would otherwise wait a minute for its first dial. A copy in the user's cache folder would, and was not built: it would leave traces of a client that its user has just removed, and field scripts such as `own-port-loop` remove the folder to get a new client |
 | The address changes under flows in use in the last second before a kill, and the gate is nearly full (`TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimit`) | Until an answer is overdue, the process has seen just what it would have seen with no change. Only a wait after every kill in a client's first minute would be safe, for the rest of that minute |
+| The address changes in the 1.3 s of a first dial that is never answered, and the client restarts with five dials in the gate | Saving that doubt would leave no dial for any restart in the first minute where UDP is blocked. This comes from reading the code |
 | A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`lab sim censor --seed 201002870`), or twice before any relay has answered, with a promised dial to follow | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address) |
 
 ## Why a promised dial can still be late

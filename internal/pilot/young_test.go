@@ -91,3 +91,17 @@ func TestAYoungIdleClientDialsWithin30sOfLosingTheWayUp(t *testing.T) {
 		return 0
 	})
 }
+
+func TestAMovedFirstDialIsCountedAfterAKill(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(25 * time.Millisecond)
+		w.Rebind()
+		w.Run(18 * second)
+		w.fault("freeze") // which draws a fifth dial
+		w.Run(9 * second)
+		w.Restart()
+		w.Run(time.Minute)
+		return 0
+	})
+}

@@ -144,6 +144,9 @@ func (h *History) Changed(now Time, c *pool.Carrier, from pool.State) {
 	case c.State == pool.Closed && c.Relay.Addr.IsValid():
 		if c.Kind == carrier.QUIC && !c.Answered {
 			h.ignored++
+			if _, blocked := h.Record.UDPBlocked(); blocked && c.Patient {
+				return // an outage's look at UDP says nothing of its relay
+			}
 		}
 		if !c.Answered && !c.Judged {
 			h.silent = c.Relay.Addr

@@ -171,8 +171,9 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 	if c.Answered {
 		return
 	}
+	c.exposure.answered = true
 	p.setAside(now, c) // it may have been repeated, perhaps from two addresses
-	c.Answered, c.Judged, c.sure, c.last = true, false, now, now
+	c.Answered, c.Judged, c.exposure.answered, c.sure, c.last = true, false, false, now, now
 	c.answeredAt = now
 	p.Gate.Settle(now, c.pass)
 	p.owner.Counted()

@@ -51,6 +51,7 @@ type exposure struct {
 	// unexcusedAt is its last packet in an outage or an idle session. The flows that were in use
 	// until an outage hold back none of its dials: there may be four, and the client needs those dials.
 	unexcusedAt Time
+	answered    bool // it is that of a dial, up to its answer
 }
 
 func (e *exposure) unexcused() bool { return e.unexcusedAt > e.sure }
@@ -286,7 +287,8 @@ func (p *Pool) AffordsAt(from Time, u Use) Time {
 // one for whichever flow sends next.
 func (p *Pool) Saved(now Time) dial.Gate {
 	flows := p.exposures(now, nil, func(e *exposure) bool {
-		return e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e)
+		early := e.answered && !e.public.IsValid() // no pong can clear a dial that repeated before the first
+		return e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e) || early
 	})
 	dates := append(doubts(flows...), p.hushedFlows(now, flows)...)
 	if p.Any(func(c *Carrier) bool { return c.Unanswered() && !p.CanAsk() || p.outage && c.Up() && !c.Held }) {

@@ -33,7 +33,7 @@ func (p *Pool) Remains() Remains {
 // noteHush has the gate saved as a silence of all the relays begins and ends, if the flows in use could
 // fill it. The next process's first dial could then be a seventh flow, so its pong would come too late.
 func (p *Pool) noteHush(now Time) {
-	hushed := p.InUse && !p.outage && p.unheard != 0 && p.Gate.Free(now) <= Size && p.due(now, p.unheard+p.bare+minGap)
+	hushed := p.InUse && !p.outage && p.unheard != 0 && p.Gate.Free(now) <= Size && now >= p.unheard+p.bare+minGap
 	if hushed != p.hushed {
 		p.hushed = hushed
 		p.owner.Counted()
