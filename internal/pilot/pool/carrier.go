@@ -171,9 +171,9 @@ func (p *Pool) Answer(now Time, c *Carrier) {
 	if c.Answered {
 		return
 	}
-	c.exposure.answered = true
+	c.ofDial = true
 	p.setAside(now, c) // it may have been repeated, perhaps from two addresses
-	c.Answered, c.Judged, c.exposure.answered, c.sure, c.last = true, false, false, now, now
+	c.Answered, c.Judged, c.ofDial, c.sure, c.last = true, false, false, now, now
 	c.answeredAt = now
 	p.Gate.Settle(now, c.pass)
 	p.owner.Counted()
@@ -188,7 +188,7 @@ func (p *Pool) Up(now Time, c *Carrier) {
 	if p.Answer(now, c); c.Kind == carrier.QUIC && now > c.answeredAt+helloTime {
 		p.setAside(now, c) // it has asked again, perhaps from a new address
 	}
-	c.Heard, p.heard, p.unheard, c.sent, c.watched = now, now, 0, now, now
+	c.Heard, p.heard, p.answered, p.unheard, c.sent, c.watched = now, now, now, 0, now, now
 	if c.restart(now); c.Kind == carrier.QUIC {
 		c.sends(now)
 	} else if !p.AllFreeze { // there a Hello waits for a pong

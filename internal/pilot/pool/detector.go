@@ -117,7 +117,7 @@ func (p *Pool) RoundTrip(now Time, c *Carrier, began Time) {
 	if began <= c.worked {
 		return
 	}
-	c.worked, c.since, p.worked = began, max(c.since, began), max(p.worked, began)
+	c.worked, c.since, p.worked, p.answered = began, max(c.since, began), max(p.worked, began), now
 	// Late answers that come all at once were held back, and say nothing of the present.
 	fresh := now-began < slowRoute && began > p.resumed
 	if c.State == Failed && (fresh || p.keepsComing(now, c)) {
@@ -335,7 +335,7 @@ func (p *Pool) detectOutage(now Time) {
 func (p *Pool) idleOutage(now Time) bool {
 	failed := 0
 	for _, c := range p.Carriers {
-		if c.State == Failed && c.Changed > p.worked && c.pinged > p.worked {
+		if c.State == Failed && c.Changed > p.answered && c.pinged > p.answered {
 			failed++
 		}
 	}

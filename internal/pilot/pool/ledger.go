@@ -51,7 +51,7 @@ type exposure struct {
 	// unexcusedAt is its last packet in an outage or an idle session. The flows that were in use
 	// until an outage hold back none of its dials: there may be four, and the client needs those dials.
 	unexcusedAt Time
-	answered    bool // it is that of a dial, up to its answer
+	ofDial      bool // it ends with that dial's answer
 }
 
 func (e *exposure) unexcused() bool { return e.unexcusedAt > e.sure }
@@ -287,7 +287,7 @@ func (p *Pool) AffordsAt(from Time, u Use) Time {
 // one for whichever flow sends next.
 func (p *Pool) Saved(now Time) dial.Gate {
 	flows := p.exposures(now, nil, func(e *exposure) bool {
-		early := e.answered && !e.public.IsValid() // no pong can clear a dial that repeated before the first
+		early := e.ofDial && !e.public.IsValid() // no pong can clear a dial that repeated before the first
 		return e.unexcused() && now > e.sure+freshPing || e.last > e.sure+outageAfter || p.leftBehind(e) || early
 	})
 	dates := append(doubts(flows...), p.hushedFlows(now, flows)...)

@@ -98,6 +98,7 @@ type Pool struct {
 	inherited      Time // the remains
 	backlogFrom    Time
 	worked         Time       // when the latest round trip began, on any carrier
+	answered       Time       // when one last ended, or a dial succeeded
 	heard          Time       // from any relay
 	unheard        Time       // the first packet sent since then
 	resumed        Time       // when the process last woke from a pause
