@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -27,10 +26,6 @@ const (
 	dnsPort, dnsOverTLSPort = 53, 853
 
 	standInTTL = 10 // seconds; short, since a stand-in is useless once we stop
-
-	// A resolver goes on to its search list within searchFollows of a "no such name".
-	searchFollows = 2 * time.Second
-	keptDenials   = 256
 )
 
 // openResolvers are Cloudflare's, Google's, Quad9's and OpenDNS's.
@@ -219,46 +214,6 @@ func addressesIn(record dnsmessage.ResourceBody) (addrs []netip.Addr) {
 		}
 	}
 	return addrs
-}
-
-// denies reports whether a name is to be said not to exist.
-func (s *Server) denies(name string) bool {
-	action, hasRule := s.rule(dest.Addr{Name: name})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if action == rules.Block || !hasRule && isLocal(name) {
-		s.denied.Put(name, time.Now(), keptDenials)
-		return true
-	}
-	// A rule that names more than the search domain shows that the name is meant as it stands.
-	ruled := 0
-	if hasRule {
-		ruled = len(s.Rules.DomainOf(name))
-	}
-	for i, c := range name {
-		if c == '.' && len(name[i+1:]) >= ruled && s.isSearchLocked(name[:i], name[i+1:]) {
-			return true
-		}
-	}
-	return false
-}
-
-// isSearchLocked reports whether a resolver has put a search domain after a name
-// that is ours to decide on. Under that spelling it would escape its rule. A guest's
-// list is unknown, and shows only by what follows a denial.
-func (s *Server) isSearchLocked(name, domain string) bool {
-	if !strings.Contains(name, ".") {
-		return false
-	}
-	at, wasDenied := s.denied.Get(name)
-	if wasDenied && time.Since(at) < searchFollows && strings.Contains(domain, ".") {
-		return true
-	}
-	action, hasRule := s.rule(dest.Addr{Name: name})
-	if !hasRule && !isLocal(name) || s.Host == nil || !s.Host.IsSearchDomain(domain) {
-		return false
-	}
-	return wasDenied || action == rules.Block || s.Host.SearchesFirst(name)
 }
 
 func isLocal(name string) bool {

@@ -1,0 +1,57 @@
+package device
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// searching returns a server on a machine that tries a name alone, and then under isp.test.
+func searching(t *testing.T, byDefault rules.Action, ruleText string) *Server {
+	s := &Server{Rules: &rules.Set{Default: byDefault}, Host: fakeHost{}, DNS: chosenResolver}
+	testkit.Check(t, s.Rules.Read(strings.NewReader(ruleText)))
+	return s
+}
+
+func expectExistence(t *testing.T, s *Server, want bool, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		reply, _ := s.answer(query(t, name+".", dnsmessage.TypeA), router)
+		if exists := questionOf(reply).head.RCode != dnsmessage.RCodeNameError; exists != want {
+			t.Errorf("%s exists: %v", name, exists)
+		}
+	}
+}
+
+func TestAnUnansweredNameDoesNotGoDirectUnderASearchDomain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := searching(t, rules.Tunnel, "direct isp.test\ndirect lan\ndirect ir\ndirect au")
+		expectExistence(t, s, true, "secret.com", "git.corp")
+		time.Sleep(time.Minute)
+		expectExistence(t, s, false, "secret.com.isp.test", "git.corp.isp.test", "secret.com.lan", "secret.com.guest.ir")
+		expectExistence(t, s, true, "printer.lan", "www.guest.ir", "www.isp.test", "secret.com.au", "secret.com.cdn.net")
+		time.Sleep(searchLasts)
+		expectExistence(t, s, true, "git.corp.isp.test")
+	})
+}
+
+func TestATunnelledNameDoesNotGoDirectWhenTheListIsSearchedFirst(t *testing.T) {
+	s := searching(t, rules.Tunnel, "direct isp.test\ndirect dev.isp.test\ndirect bank.com")
+	expectExistence(t, s, false, "secret.com.isp.test", "www.secret.co.za.isp.test", "me.github.io.isp.test", "secret.example.isp.test")
+	expectExistence(t, s, true, "www.isp.test", "smtp.mail.isp.test", "api.dev.isp.test", "bank.com.isp.test", "api.live.bank.com")
+
+	s = searching(t, rules.Direct, "tunnel secret.com\ntunnel hk\nblock ads.com")
+	expectExistence(t, s, false, "secret.com.isp.test", "news.hk.isp.test", "www.secret.com.guest.net", "secret.com.svc.cluster", "ads.com.guest.net")
+	expectExistence(t, s, true, "other.com.isp.test", "secret.com.au", "cdn.hk.shop.net")
+}
+
+func TestAGuestsOwnSearchDomainRevealsNoName(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, a guest that first tries a search domain of its own, which a direct rule covers, reveals names that have no rule")
+	expectExistence(t, searching(t, rules.Tunnel, "direct ir"), false, "secret.live.guest.ir")
+}
