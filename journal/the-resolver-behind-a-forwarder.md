@@ -25,3 +25,14 @@ source address, where a relay that only the machine can reach passes it to the d
 A later tester of the clients, a model, found that with dnsmasq sending `.lan` to the router and the rest to 1.1.1.1, `--direct printer.lan` was asked at 1.1.1.1, in the clear (`tun-split-forwarder`).
 One probe under example.com stood for every name. The probe is now a random label under the name itself, which costs one local exchange for each name.
 Tests: `TestAForwarderMayHaveAnUpstreamForEachDomain`, `TestAResolversDialKnowsItsName`.
+
+## A forwarder in a guest
+
+An independent tester of the clients, a model, found that no direct name could be reached when the machine's resolver was in a container, as Pi-hole often is
+(`tun-direct-behind-resolver-in-guest`). Its queries come to the device too, but the client went around only the machine's own addresses, and so got its own stand-in.
+
+A resolver that is reached by an interface that is no uplink is now asked for the name first. If it gives a stand-in, it is probed like any forwarder. Up to three are followed in a row, as
+from systemd-resolved to a container. Probing at once lost: the local names that only the forwarder knows would be asked of its upstream.
+
+It costs one or two more exchanges with such a resolver for each name, and a second if that is silent. A VPN's resolver counts as one.
+Tests: `TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself`, `TestAGuestIsToldFromANeighbour`.

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -19,11 +18,13 @@ import (
 )
 
 // resolvers finds whom to ask outside the tunnel, in place of the system's resolver.
-// That differs for a forwarder on this machine, such as systemd-resolved, whose own
-// query would enter the device and be given a stand-in.
+// That differs for a forwarder on this machine, such as systemd-resolved, or in a guest,
+// whose own query would enter the device and be given a stand-in.
 type resolvers struct {
 	server     *device.Server
 	readScopes func() routes.Scopes
+	isOwn      func(netip.Addr) bool
+	isGuest    func(netip.Addr) bool
 	control    func(network, address string, c syscall.RawConn) error
 
 	mu        sync.Mutex
@@ -31,6 +32,7 @@ type resolvers struct {
 	scopesAt  time.Time
 	failures  recent.Map[netip.AddrPort, time.Time] // the last of each of the scopes' resolvers
 	upstreams recent.Map[forwarded, upstream]
+	guests    recent.Map[netip.Addr, guest]
 }
 
 // A forwarded is a name at a forwarder, which may have a resolver for each domain.
@@ -45,14 +47,27 @@ type upstream struct {
 	seen time.Time
 }
 
+// A guest says whether a resolver was one when last seen.
+type guest struct {
+	is   bool
+	seen time.Time
+}
+
+const (
+	// maxForwarders bounds a chain of them, such as from systemd-resolved to a container.
+	maxForwarders = 3
+	// guestWait is long for a guest to give an answer that comes from itself or the device.
+	guestWait = time.Second
+)
+
 // upstreamLife is short, since a change of network changes it.
 const upstreamLife, keptUpstreams = 3 * time.Second, 64
 
 // dial is for a net.Resolver.
 func (r *resolvers) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	to, err := netip.ParseAddrPort(address)
-	if err == nil && routes.IsOwn(to.Addr()) {
-		to = r.behind(ctx, to)
+	if err == nil {
+		to = r.outside(ctx, to)
 		address = to.String()
 	}
 	c, err := (&net.Dialer{Control: r.control}).DialContext(ctx, network, address)
@@ -65,22 +80,66 @@ func (r *resolvers) dial(ctx context.Context, network, address string) (net.Conn
 	return c, err
 }
 
-func (r *resolvers) behind(ctx context.Context, forwarder netip.AddrPort) netip.AddrPort {
-	key := forwarded{forwarder, front.LookedUp(ctx)}
-	if server, ok := r.inScope(key.name); ok {
-		return server
+// outside follows forwarders from a resolver to the first whose answers do not come from the device.
+func (r *resolvers) outside(ctx context.Context, to netip.AddrPort) netip.AddrPort {
+	name := front.LookedUp(ctx)
+	for range maxForwarders {
+		next := r.behind(ctx, forwarded{to, name})
+		if !next.IsValid() || next == to {
+			break
+		}
+		to = next
+	}
+	return to
+}
+
+// behind returns whom to ask in a resolver's place. It is not valid if there is no need, or nobody.
+func (r *resolvers) behind(ctx context.Context, key forwarded) netip.AddrPort {
+	isOwn := r.isOwn(key.by.Addr())
+	if isOwn {
+		if server, ok := r.inScope(key.name); ok {
+			return server
+		}
+	} else if !r.inGuest(key.by.Addr()) {
+		return netip.AddrPort{}
 	}
 	r.mu.Lock()
 	up, _ := r.upstreams.Get(key)
 	r.mu.Unlock()
 	if time.Since(up.seen) > upstreamLife {
-		seen, _ := r.server.Upstream(ctx, forwarder, key.name)
-		up.addr = routes.Meant(seen)
+		var seen netip.AddrPort
+		if isOwn || key.name == "" || r.givesStandIn(ctx, key) {
+			seen, _ = r.server.Upstream(ctx, &net.Dialer{Control: r.control}, key.by, key.name)
+		}
+		up = upstream{routes.Meant(seen), time.Now()}
 		r.mu.Lock()
-		r.upstreams.Put(key, upstream{up.addr, time.Now()}, keptUpstreams)
+		r.upstreams.Put(key, up, keptUpstreams)
 		r.mu.Unlock()
 	}
-	return cmp.Or(up.addr, forwarder)
+	return up.addr
+}
+
+func (r *resolvers) inGuest(addr netip.Addr) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g, _ := r.guests.Get(addr)
+	if time.Since(g.seen) > upstreamLife {
+		g = guest{r.isGuest(addr), time.Now()}
+		r.guests.Put(addr, g, keptUpstreams)
+	}
+	return g.is
+}
+
+// givesStandIn tells a name that a guest passes to the device from one that it knows
+// by itself, as of the local network's hosts.
+func (r *resolvers) givesStandIn(ctx context.Context, key forwarded) bool {
+	ctx, cancel := context.WithTimeout(ctx, guestWait)
+	defer cancel()
+	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&net.Dialer{Control: r.control}).DialContext(ctx, network, key.by.String())
+	}}
+	addrs, _ := resolver.LookupNetIP(ctx, "ip4", key.name)
+	return slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return device.StandInRange.Contains(addr.Unmap()) })
 }
 
 // inScope returns the one of systemd-resolved's resolvers for a name that failed longest ago.

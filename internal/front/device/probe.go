@@ -22,16 +22,16 @@ const longestProbed = 200
 // probes maps each name that is being asked to a channel for whom it was asked of.
 type probes struct{ sync.Map }
 
-// Upstream returns the resolver to which a forwarder on this machine sends its queries about a domain,
+// Upstream returns the resolver to which a forwarder on this machine or a guest sends its queries about a domain,
 // if those come to the device. It asks for a name under it that no other program can know.
-func (s *Server) Upstream(ctx context.Context, forwarder netip.AddrPort, domain string) (netip.AddrPort, bool) {
+func (s *Server) Upstream(ctx context.Context, dialer *net.Dialer, forwarder netip.AddrPort, domain string) (netip.AddrPort, bool) {
 	for len(domain) > longestProbed {
 		_, domain, _ = strings.Cut(domain, ".")
 	}
 	name, found := strings.ToLower(rand.Text()+"."+cmp.Or(strings.TrimSuffix(domain, "."), "example.com")), make(chan netip.AddrPort, 1)
 	s.probes.Store(name, found)
 	defer s.probes.Delete(name)
-	c, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(forwarder))
+	c, err := dialer.DialContext(ctx, "udp", forwarder.String())
 	if err != nil {
 		return netip.AddrPort{}, false
 	}

@@ -443,3 +443,19 @@ func TestASocketThatTheKernelForgotGivesItsPlaceBack(t *testing.T) {
 	}))).Close()
 	testkit.Check(t, <-ended)
 }
+
+func TestAGuestIsToldFromANeighbour(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	for _, args := range []string{"link add box type veth peer name inner", "link set box up", "link set inner up", "addr add 172.17.0.1/16 dev box"} {
+		ip(t, args)
+	}
+	_, crash := capture(t)
+	defer crash()
+	for addr, want := range map[string]bool{"172.17.0.2": true, "172.17.0.1": false, "192.168.7.1": false, "192.0.2.1": false, "fd07::1": false, "fe80::1%lan": false} {
+		if IsGuest(netip.MustParseAddr(addr)) != want {
+			t.Errorf("%s is a guest: %v", addr, !want)
+		}
+	}
+}

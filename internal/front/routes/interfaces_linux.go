@@ -58,6 +58,17 @@ func interfaces() (l layout, err error) {
 	return l, nil
 }
 
+// IsGuest reports whether the client's own packets reach an address by an interface that is no uplink.
+func IsGuest(addr netip.Addr) bool {
+	ways, err := netlink.RouteGetWithOptions(addr.Unmap().AsSlice(), &netlink.RouteGetOptions{Mark: mark, Oif: addr.Zone()})
+	if err != nil || len(ways) == 0 || ways[0].Type != unix.RTN_UNICAST {
+		return false
+	}
+	link, err1 := netlink.LinkByIndex(ways[0].LinkIndex)
+	l, err2 := interfaces()
+	return errors.Join(err1, err2) == nil && !slices.Contains(l.uplinks, link.Attrs().Name)
+}
+
 // leadsOut reports whether a route is a default one, half of that, or by a gateway to public addresses.
 func leadsOut(route netlink.Route) bool {
 	if route.Table == table || route.Type != unix.RTN_UNICAST || route.Dst == nil {

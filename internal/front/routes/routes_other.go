@@ -40,5 +40,8 @@ func Exempt(network, address string, socket syscall.RawConn) error { return errU
 // ReadScopes knows of no resolver on this system.
 func ReadScopes() Scopes { return nil }
 
+// IsGuest is always false on this system.
+func IsGuest(netip.Addr) bool { return false }
+
 // Meant returns what it is given on this system.
 func Meant(seen netip.AddrPort) netip.AddrPort { return seen }
