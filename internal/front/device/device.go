@@ -5,6 +5,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -33,7 +34,7 @@ const (
 
 	minMTU, maxMTU = header.IPv6MinimumMTU, 65535
 
-	nic = 1
+	nic, narrowNIC = 1, 2
 )
 
 // Server serves one device. Set the exported fields before Serve.
@@ -155,15 +156,15 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 		return !ok || s.serveUDP(contexts[mayBeForwarded(pkt)], src, dst, payload)
 	})
 
-	if err := s.stack.CreateNIC(nic, link); err != nil {
-		return err
-	}
-	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic}})
 	// The stack poses as every destination: it accepts for any address, and sends from any.
-	if err := s.stack.SetPromiscuousMode(nic, true); err != nil {
+	if err := cmp.Or(s.stack.CreateNIC(nic, link), s.stack.CreateNIC(narrowNIC, link.narrow)); err != nil {
 		return err
 	}
-	return s.stack.SetSpoofing(nic, true)
+	s.stack.SetRouteTable([]tcpip.Route{
+		{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic},
+		{Destination: header.IPv6EmptySubnet, NIC: narrowNIC},
+	})
+	return cmp.Or(s.stack.SetPromiscuousMode(nic, true), s.stack.SetSpoofing(nic, true), s.stack.SetSpoofing(narrowNIC, true))
 }
 
 // enter registers a handler for stop to wait for, unless it is too late.

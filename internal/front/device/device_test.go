@@ -36,6 +36,11 @@ type host struct {
 var router, openResolver = netip.MustParseAddrPort("192.168.1.1:53"), netip.MustParseAddrPort("9.9.9.9:53")
 
 func start(t *testing.T, dns netip.AddrPort, ruleText string, options ...func(*Server)) host {
+	return startBehind(t, func(dev tun.Device, _ *Server) tun.Device { return dev }, dns, ruleText, options...)
+}
+
+// startBehind is start with something on the way to the applications.
+func startBehind(t *testing.T, way func(tun.Device, *Server) tun.Device, dns netip.AddrPort, ruleText string, options ...func(*Server)) host {
 	addrs := []netip.Addr{netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("fd00::2")}
 	dev, apps, err := netstack.CreateNetTUN(addrs, []netip.Addr{netip.MustParseAddr("192.168.1.1")}, 1500)
 	testkit.Check(t, err)
@@ -49,7 +54,7 @@ func start(t *testing.T, dns netip.AddrPort, ruleText string, options ...func(*S
 	}
 	var served sync.WaitGroup
 	served.Go(func() {
-		if err := s.Serve(t.Context(), keepOpen{dev}); err != nil {
+		if err := s.Serve(t.Context(), keepOpen{way(dev, s)}); err != nil {
 			t.Error(err)
 		}
 	})

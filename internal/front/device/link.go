@@ -7,6 +7,7 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 )
@@ -22,6 +23,7 @@ const headroom = 16
 // goroutine that feeds the tunnel.
 type link struct {
 	*channel.Endpoint
+	narrow  narrowLink
 	dev     tun.Device
 	out     chan outgoing
 	flushed chan struct{} // closed when the writer has ended
@@ -43,6 +45,7 @@ func newLink(dev tun.Device, mtu int) *link {
 		Endpoint: channel.New(0, uint32(mtu), ""), dev: dev,
 		out: make(chan outgoing, 64), flushed: make(chan struct{}), meters: map[socketPair]*meter{},
 	}
+	l.narrow = narrowLink{channel.New(0, uint32(min(mtu, ethernetMTU)), ""), l}
 	go l.write()
 	return l
 }
@@ -150,6 +153,12 @@ func (l *link) run() error {
 
 func (l *link) inject(p []byte) {
 	protocol, ok := carried(p)
+	if mtu, quoted, isTooBig := tooBigIn(p); isTooBig {
+		// The stack heeds one for TCP alone. A router splits a datagram of IPv4 by itself.
+		if ok = quoted == header.TCPProtocolNumber; !ok && protocol == header.IPv6ProtocolNumber {
+			l.narrow.SetMTU(min(l.narrow.MTU(), mtu))
+		}
+	}
 	if !ok {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
@@ -175,11 +176,11 @@ func (s *Server) closeFlowLocked(f *flow) {
 // writeUDP sends a datagram to an application. It goes through the stack and
 // not straight to the device so that a long one is fragmented.
 func (s *Server) writeUDP(from, to netip.AddrPort, payload []byte) {
-	protocol := header.IPv4ProtocolNumber
+	by, protocol := tcpip.NICID(nic), header.IPv4ProtocolNumber
 	if to.Addr().Is6() {
-		protocol = header.IPv6ProtocolNumber
+		by, protocol = narrowNIC, header.IPv6ProtocolNumber
 	}
-	route, err := s.stack.FindRoute(nic, toStack(from.Addr()), toStack(to.Addr()), protocol, false)
+	route, err := s.stack.FindRoute(by, toStack(from.Addr()), toStack(to.Addr()), protocol, false)
 	if err != nil {
 		return
 	}
