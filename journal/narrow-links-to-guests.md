@@ -9,9 +9,9 @@ over 1,452 bytes.
 own MTU of 32 KiB, though no router may split one of IPv6.
 
 **Fix.** Those two reports reach the stack when they quote TCP and name an MTU that a link can have. Datagrams of IPv6 are split at 1,500 bytes, or at the least MTU that has been
-reported for one.
+reported for one. The stack takes 1.4 s to recover from a first flight that was too big, so guests' later SYNs have their MSS lowered to what fitted.
 
-**Cost.** Behind a link under 1,500 the first long datagram of IPv6 is lost, as on any network. From then until the client restarts, the machine's own are split at that size too.
+**Cost.** One narrow link shortens the segments of all guests. Behind a link under 1,500 the first long datagram of IPv6 is lost, as on any network. From then until the client restarts, the machine's own are split at that size too.
 
 | Lost | Why |
 |---|---|

@@ -3,11 +3,11 @@ package device
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 )
@@ -27,6 +27,8 @@ type link struct {
 	dev     tun.Device
 	out     chan outgoing
 	flushed chan struct{} // closed when the writer has ended
+	// guestMSS is what fitted the link that was last reported too narrow for TCP, or zero.
+	guestMSS atomic.Uint32
 
 	mu     sync.Mutex
 	meters map[socketPair]*meter
@@ -153,16 +155,11 @@ func (l *link) run() error {
 
 func (l *link) inject(p []byte) {
 	protocol, ok := carried(p)
-	if mtu, quoted, isTooBig := tooBigIn(p); isTooBig {
-		// The stack heeds one for TCP alone. A router splits a datagram of IPv4 by itself.
-		if ok = quoted == header.TCPProtocolNumber; !ok && protocol == header.IPv6ProtocolNumber {
-			l.narrow.SetMTU(min(l.narrow.MTU(), mtu))
-		}
-	}
-	if !ok {
+	if !ok && !l.heedTooBig(p, protocol) {
 		return
 	}
 	if segment, from, to := tcpIn(p); segment != nil {
+		l.clampMSS(p, segment)
 		if m := l.meterOf(socketPair{from, to}); m != nil {
 			m.inbound(segment)
 		}

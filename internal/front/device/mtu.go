@@ -1,6 +1,8 @@
 package device
 
 import (
+	"encoding/binary"
+
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
@@ -25,6 +27,31 @@ type narrowLink struct {
 // WritePackets implements stack.LinkEndpoint.
 func (n narrowLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
 	return n.link.WritePackets(packets)
+}
+
+// heedTooBig learns from a packet if it says that one of ours was too big. It reports
+// whether the stack is to have it too, which acts on it for one TCP connection alone.
+func (l *link) heedTooBig(p []byte, version tcpip.NetworkProtocolNumber) bool {
+	mtu, quoted, ok := tooBigIn(p)
+	if ok && quoted == header.TCPProtocolNumber {
+		l.guestMSS.Store(mtu - header.IPv6MinimumSize - header.TCPMinimumSize) // it then fits either version
+		return true
+	}
+	if ok && version == header.IPv6ProtocolNumber { // a router splits a datagram of IPv4 by itself
+		l.narrow.SetMTU(min(l.narrow.MTU(), mtu))
+	}
+	return false
+}
+
+// clampMSS lowers the size that a guest's SYN asks for, which every system puts first among
+// its options. Each connection would otherwise lose its first flight, and wait for a time-out.
+func (l *link) clampMSS(p []byte, segment header.TCP) {
+	const at = header.TCPMinimumSize + 2
+	mss, options := l.guestMSS.Load(), segment.Options()
+	if mss != 0 && segment.Flags().Contains(header.TCPFlagSyn) && hasLostAHop(p) &&
+		len(options) >= header.TCPOptionMSSLength && options[0] == header.TCPOptionMSS && uint32(binary.BigEndian.Uint16(segment[at:])) > mss {
+		patch(segment, at, uint16(mss))
+	}
 }
 
 // tooBigIn reads a router's report that a packet was too big: what would fit, and that

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 
 	"golang.zx2c4.com/wireguard/tun"
@@ -19,9 +20,9 @@ import (
 // A bottleneck is a router that reports each packet over its MTU, and passes the rest.
 type bottleneck struct {
 	tun.Device
-	server   *Server
-	mtu      int
-	reported chan struct{}
+	server *Server
+	mtu    int
+	lost   *atomic.Int32
 }
 
 func (b bottleneck) Write(bufs [][]byte, offset int) (int, error) {
@@ -32,18 +33,15 @@ func (b bottleneck) Write(bufs [][]byte, offset int) (int, error) {
 	report := tooBig(p, b.mtu)
 	go func() {
 		b.server.link.inject(report)
-		select {
-		case b.reported <- struct{}{}:
-		default:
-		}
+		b.lost.Add(1)
 	}()
 	return 1, nil
 }
 
-func startNarrow(t *testing.T, mtu int) (host, chan struct{}) {
-	reported := make(chan struct{}, 1)
-	way := func(dev tun.Device, s *Server) tun.Device { return bottleneck{dev, s, mtu, reported} }
-	return startBehind(t, way, netip.AddrPort{}, "", func(s *Server) { s.MTU = MTU }), reported
+func startNarrow(t *testing.T, mtu int) (host, *atomic.Int32) {
+	lost := new(atomic.Int32)
+	way := func(dev tun.Device, s *Server) tun.Device { return bottleneck{dev, s, mtu, lost} }
+	return startBehind(t, way, netip.AddrPort{}, "", func(s *Server) { s.MTU = MTU }), lost
 }
 
 func tooBig(p []byte, mtu int) []byte {
@@ -73,27 +71,33 @@ func tooBig(p []byte, mtu int) []byte {
 }
 
 func TestADownloadPassesANarrowLink(t *testing.T) {
-	h, _ := startNarrow(t, 1400)
 	want := noise(300_000)
+	port := ft.Serve(t, func(_ context.Context, c *front.Conn) {
+		_, _ = c.Write(want)
+		_ = c.CloseWrite()
+		_, _ = io.Copy(io.Discard, c)
+	})
 	for _, addr := range []string{"192.0.2.1", "2001:db8::1"} {
-		c := h.dial(t, "tcp", addr, ft.Serve(t, func(ctx context.Context, c *front.Conn) {
-			_, _ = c.Write(want)
-			_ = c.CloseWrite()
-			c.Drain(ctx)
-		}))
-		if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, want) {
-			t.Errorf("%s: %d bytes, then %v", addr, len(got), err)
+		h, lost := startNarrow(t, 1400)
+		for _, isFirst := range []bool{true, false} {
+			before := lost.Load()
+			if got, err := io.ReadAll(h.dial(t, "tcp", addr, port)); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("%s: %d bytes, then %v", addr, len(got), err)
+			}
+			if n := lost.Load() - before; isFirst != (n > 0) {
+				t.Errorf("%s: %d packets were too big; the connection was the first: %v", addr, n, isFirst)
+			}
 		}
 	}
 }
 
 func TestALongDatagramOfIPv6IsSplitToFit(t *testing.T) {
 	for _, mtu := range []int{ethernetMTU, header.IPv6MinimumMTU} {
-		h, reported := startNarrow(t, mtu)
+		h, lost := startNarrow(t, mtu)
 		u, long := h.dial(t, "udp", "2001:db8::1", ft.ServeUDP(t, ft.EchoUDP)), string(noise(4000))
 		if mtu < ethernetMTU {
 			ft.Send(t, u, long)
-			testkit.Receive(t, reported)
+			testkit.Eventually(t, "it is reported", func() bool { return lost.Load() > 0 })
 		}
 		ft.Send(t, u, long)
 		ft.Expect(t, u, long)

@@ -60,9 +60,11 @@ func ForGuest(ctx context.Context) bool { return ctx.Value(guestKey{}) != nil }
 
 func asGuest(ctx context.Context) context.Context { return context.WithValue(ctx, guestKey{}, true) }
 
-func mayBeForwarded(pkt *stack.PacketBuffer) bool {
-	if pkt.NetworkProtocolNumber == header.IPv4ProtocolNumber {
-		return header.IPv4(pkt.NetworkHeader().Slice()).TTL() < 255
+func mayBeForwarded(pkt *stack.PacketBuffer) bool { return hasLostAHop(pkt.NetworkHeader().Slice()) }
+
+func hasLostAHop(ip []byte) bool {
+	if header.IPVersion(ip) == header.IPv4Version {
+		return header.IPv4(ip).TTL() < 255
 	}
-	return header.IPv6(pkt.NetworkHeader().Slice()).HopLimit() < 255
+	return header.IPv6(ip).HopLimit() < 255
 }
