@@ -11,6 +11,8 @@
 | `restore-old-kit-replaces-later` | After a restore, `deploy.sh` put the kit's stale file over a later one of 14d9d8e | Such a file has no revision, and the kit's was sent though `node bulk` had not written it | It is not sent | `TestARestoredKitReplacesNoLaterFileOfAnEarlierRelease` |
 | `restore-name-lost-for-good` | A node stayed known by its number, and was left out of deployments | Its file was read while a node that the folder did not know to be retired had the name, and never again | The file gives the name back once it is free | `TestAFileGivesBackANameOnceThatIsFree` |
 | `revoke-first-link-only` | `user revoke --invite-file` ended the first of three accounts, with status 0 | It read the file as a client does | A file with links to several accounts is refused | `TestAFileOfSeveralAccountsLinksIsNotRevokedInPart` |
+| none | `node set --name relay:5 --out FILE` renamed the node and failed | It looked for the number after the file had replaced it | It follows the id | `TestANodeIsChangedUnderItsNumberWithItsFile` |
+| none | `user add` did not warn of a link with no running relay, with twelve relays or fewer | It did not ask | It asks, for 1 s at most | `TestASmallNetworkWarnsOfALinkWithNoRunningRelay` |
 
 **Options that lost.** Refusing names such as `relay-4` comes too late for networks that have them. Revoking every link in a file could end, for good, an account that a forwarded message only quotes.
 

@@ -28,7 +28,7 @@ behind NAT whose public address changes needs its new file at once.
 **Cause.** Relays and standbys follow an exit's record at once, so it cannot drain once that has another address.
 
 **Fix.** `node set` drains it first, if it answers and another exit is in service. It checks the change, signs a drain, waits until the exit is empty or its drain time is over, and
-then signs the move. The folder notes that the drain is for a move, so the next `node set` ends it if the command was killed. Ctrl-C or any failure ends it at once; a tester's `failed-move-leaves-drained` showed that a file which could not be written did not at first.
+then signs the move. The folder notes that the drain is for a move, so the next `node set` ends it if the command was killed. Ctrl-C, any failure, or the death of the last other exit ends it at once; a tester's `failed-move-leaves-drained` showed that a file which could not be written did not at first.
 
 **Options that lost.** Relays and standbys that keep to the old address while it answers would give one id two live machines, which is the fault above. Signing the move first and holding it
 back would let any other command publish it.

@@ -303,3 +303,12 @@ func TestAFileOfSeveralAccountsLinksIsNotRevokedInPart(t *testing.T) {
 	d.run("user revoke --invite-file twice")
 	equal(t, "revoked accounts", strings.Count(d.run("user list"), "revoked"), 1)
 }
+
+func TestASmallNetworkWarnsOfALinkWithNoRunningRelay(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("user add --name ada")
+	d.contains("the warning", d.said, "none of this link's relays")
+	d.announce(d.file("r1.toml"), directory.Load{})
+	d.run("user add --name bob")
+	equal(t, "warned again", strings.Contains(d.said, "none of this link's relays"), false)
+}

@@ -32,7 +32,7 @@ cut off holds its session for five minutes.`,
 		if !wait {
 			return nil
 		}
-		return awaitDrained(cmd.Context(), cmd)
+		return awaitDrained(cmd.Context(), cmd, cmd.Flag("name").Value.String())
 	}
 	stateCommand(cmd, func() fleet.State {
 		if cancel {
@@ -45,12 +45,12 @@ cut off holds its session for five minutes.`,
 	return cmd
 }
 
-func awaitDrained(ctx context.Context, cmd *cobra.Command) error {
+func awaitDrained(ctx context.Context, cmd *cobra.Command, name string) error {
 	o, err := readFolder(cmd)
 	if err != nil {
 		return err
 	}
-	name, w := cmd.Flag("name").Value.String(), cmd.ErrOrStderr()
+	w := cmd.ErrOrStderr()
 	err = o.AwaitDrained(ctx, name, func(sessions int) { fmt.Fprintf(w, "%s still has %d session(s).\n", name, sessions) })
 	if err == nil {
 		fmt.Fprintf(w, "%s has no session left.\n", name)

@@ -81,8 +81,13 @@ type nodePlan struct {
 
 func (s *nodeSet) plan(flags *pflag.FlagSet, a *authority.Authority) (*nodePlan, error) {
 	s.out = cmp.Or(s.out, s.name+".toml")
+	known, _ := a.Node(s.name) // its file may yet bring the name
 	if err := a.Recover(s.out); err != nil {
 		return nil, err
+	}
+	if known != nil { // or replace its number
+		history := a.History(known.ID)
+		s.name = history[len(history)-1].Name
 	}
 	node, err := a.Node(s.name)
 	if err != nil {
@@ -190,10 +195,16 @@ func (s *nodeSet) drain(cmd *cobra.Command, limit time.Duration) error {
 	}
 	wait, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if err := awaitDrained(wait, cmd); ctx.Err() != nil {
-		return fmt.Errorf("%s has not been moved: %w", s.name, ctx.Err())
-	} else if err != nil {
-		fmt.Fprintf(w, "Moving it all the same, which resets the streams that are still open: %v\n", err)
+	unfinished := awaitDrained(wait, cmd, s.name)
+	o, err := readFolder(cmd)
+	if err == nil && !o.Survey(ctx).AnswersBesides(s.name) {
+		err = cmp.Or(ctx.Err(), errors.New("no other exit answers now, so nobody could tell the relays"))
+	}
+	if err != nil {
+		return fmt.Errorf("%s has not been moved: %w", s.name, err)
+	}
+	if unfinished != nil {
+		fmt.Fprintf(w, "Moving it all the same, which resets the streams that are still open: %v\n", unfinished)
 	}
 	return nil
 }

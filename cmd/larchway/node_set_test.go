@@ -117,3 +117,13 @@ func TestAMoveEndsItsOwnDrainAndNoOther(t *testing.T) {
 	d.run("node set --name e2 --addr ~4:17000")
 	d.wantE2("4", fleet.Draining)
 }
+
+func TestAMoveIsGivenUpIfTheOtherExitDiesMeanwhile(t *testing.T) {
+	d := newBusyDesk(t, "")
+	ended := d.beginMove()
+	d.e1.Close()
+	if d.emptied.Store(true); testkit.Receive(t, ended) == nil {
+		t.Error("it reports success")
+	}
+	d.wantE2("2", fleet.Active)
+}

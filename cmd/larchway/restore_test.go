@@ -333,3 +333,10 @@ func TestAFileGivesBackANameOnceThatIsFree(t *testing.T) {
 	d.run("node set --name r1 --pool p")
 	equal(t, "its id", d.file("r1.toml").ID, 3)
 }
+
+func TestANodeIsChangedUnderItsNumberWithItsFile(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forget("node add --role relay --name r2 --addr ~14:17443")
+	d.run("node set --name relay:3 --out r2.toml --pool p")
+	equal(t, "its name and pool", []any{d.file("r2.toml").Name, d.file("r2.toml").Record.Pool}, []any{"r2", "p"})
+}

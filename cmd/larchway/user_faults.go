@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,14 +33,20 @@ func (f *faults) await(cmd *cobra.Command, _ contact) error {
 	return cmd.Context().Err()
 }
 
-// glance is await for a new account, which is issued however the relays are. It asks only if a link cannot name them all.
+// glance is await for a new account, which is issued however the relays are. It waits only if a link cannot name them all.
 func (f *faults) glance(cmd *cobra.Command, c contact) error {
 	o, err := readFolder(cmd)
-	if err != nil || !c.answered || o.NumRelays() <= fleet.RelaysPerAccount {
+	if err != nil || !c.answered {
 		return err
 	}
-	survey := o.Survey(cmd.Context())
-	if len(survey.Failing())+len(survey.Unknown()) == len(survey.Relays) {
+	ctx, choosy := cmd.Context(), o.NumRelays() > fleet.RelaysPerAccount
+	if !choosy {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Second)
+		defer cancel()
+	}
+	survey := o.Survey(ctx)
+	if choosy && len(survey.Failing())+len(survey.Unknown()) == len(survey.Relays) {
 		survey = o.SettledSurvey(cmd.Context())
 	}
 	*f = faults{survey.Failing(), survey.Unknown()}

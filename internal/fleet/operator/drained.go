@@ -15,6 +15,11 @@ func (s Survey) CanDrain(name string) bool {
 		slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.Health != HealthDown && !e.Load.Draining })
 }
 
+// AnswersBesides reports whether any exit but one answers.
+func (s Survey) AnswersBesides(name string) bool {
+	return slices.ContainsFunc(s.Exits, func(e ExitState) bool { return e.Name != name && e.Health != HealthDown })
+}
+
 // AwaitDrained returns once an exit says that it is draining and has no session.
 // It tells progress of each new count.
 func (o *Operator) AwaitDrained(ctx context.Context, name string, progress func(sessions int)) error {
