@@ -68,3 +68,18 @@ func TestAKeepAliveThatMovedJustBeforeAKillIsCounted(t *testing.T) {
 		return 0
 	})
 }
+
+func TestAnIdleClientReplacesRelaysThatAreCutOffAndDoesNotFlap(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		w.fetch(quiet)
+		w.Run(70 * second)
+		for _, l := range w.Pilot.Links()[1:] {
+			w.primary().CutOff(l.Addr())
+		}
+		w.Run(3 * time.Minute)
+		if waits, n := w.count(report.SessionWaiting), w.delivering(); waits > 1 || n < 4 {
+			t.Errorf("the session waited %d times, and %d carriers deliver", waits, n)
+		}
+		return 0
+	})
+}

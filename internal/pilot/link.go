@@ -132,7 +132,7 @@ func (p *Pilot) readPaths(now Time, l *link) {
 		overdue := status.State == session.Abandoned || !joined && now > j.OverdueAt()
 		lost = lost || (down || overdue) && !j.Group.Troubled
 		// While an exit is silent each carrier tries once, and then one does for all.
-		l.Busy = l.Busy || !overdue && (!joined || (status.Awaiting || down) && !j.Group.Troubled) ||
+		l.Busy = l.Busy || !overdue && (!joined || (status.Awaiting || down) && !j.Group.Troubled && l.Unfit != unfitCutOff) ||
 			j.Group.Troubled && (l.Ponged() < j.Group.Changed || !l.Held && status.State == session.Benched)
 	}
 	// An idle session asks no abandoned path, and its relay must not be blamed for a silence in which nobody asked.
@@ -171,8 +171,10 @@ func (p *Pilot) tellPaths(now Time, l *link) {
 			core.ProvePath(now, j.Path)
 		}
 		// A carrier that waits for its turn would hide from a session that its exit is silent.
+		// One that was silent before the exit last answered through another shows nothing of that.
 		hides := l.Held && p.pool.Any(func(c *pool.Carrier) bool {
-			return !c.Held && c.Alive() && c.Path == pool.Silent && c.Ponged() > max(c.Changed, core.LastHeard()) && !p.pool.Any(speaks)
+			telling := c.Path == pool.Silent && c.Changed > core.Worked() && c.Ponged() > max(c.Changed, core.LastHeard())
+			return !c.Held && c.Alive() && telling && !p.pool.Any(speaks)
 		})
 		if j.State != session.Abandoned && (hides || l.paused() && !l.Alive()) {
 			core.AbandonPath(now, j.Path)
