@@ -41,3 +41,16 @@ So a thin flow loses most of its rate and tries no sooner. It was not built.
 **Why no fix exists on one kernel connection.** After a timeout the window is one segment, and only the timer resends it. The least cap that the kernel takes for that timer is 1 s.
 Each try is lost with a chance of 0.3, whatever was written before or after, so five in a row are lost in about one hole of 400, and no later byte can be read meanwhile.
 A near `TCP_USER_TIMEOUT` would shorten the timer, but the kernel ends the connection if we are late to move it on; we did not try it. What helps is a sender of our own, which is the TCP helper, or a second relay.
+
+## Loads on a lone carrier
+
+Not every wait is the timer's. In one, of 9.6 s, the link delivered 120 KB. We traced three others, with `ss` at the relay. One was five timeouts in a row. In two the carrier had dropped 29 and 56 of the session's packets, and the resends then waited behind a hole.
+In one of those TCP carried 27 KB that were not the session's. That looks like [the pilot's load](throttled-flows.md), which the simulator shows can fall on a lone tls carrier with no queue. Sparing it did not help, and was dropped.
+
+| Runs of 220 s, 26 at once on three cores of a busy machine | Runs | Waits a run over 3, 4 and 5 s | Runs that failed |
+|---|---|---|---|
+| Unchanged | 13 | 2.9, 0.9, 0.4 | 5 |
+| A lone tls carrier is compared with a new one, and not loaded | 13 | 2.4, 0.8, 0.4 | 5 |
+| No tls carrier is loaded while it is alone, new or old | 26 | 2.5, 1.1, 0.4 | 6 |
+
+Waits in which over 50 KB arrived remained in all three. So those are still to be explained, and the carrier's drops are the likeliest place to gain. On a quieter machine the unchanged case failed 2 runs of 7.
