@@ -22,7 +22,7 @@ func Host(cfg Config, env Environment, out Outbox) Hosted {
 	h.x.senders[0].out = out
 	h.x.spares <- out
 	close(h.x.started)
-	h.every(publishEvery, h.x.publish)
+	h.every(publishEvery, h.x.pulse())
 	h.every(sweepEvery, h.x.sweep)
 	return h
 }

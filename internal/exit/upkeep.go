@@ -94,7 +94,7 @@ func (x *Exit) keepHouse() {
 			}
 		})
 	}
-	every(publishEvery, x.publish)
+	every(publishEvery, x.pulse())
 	every(sweepEvery, x.sweep)
 	every(advice.TickEvery, x.advisor.board.Tick)
 	every(governEvery, x.egress.Tidy)

@@ -62,6 +62,55 @@ func TestASessionOutlivesTheSilenceOfItsExits(t *testing.T) {
 	}
 }
 
+func TestAPauseOfBothExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
+	for _, d := range []struct{ pause, outage time.Duration }{{time.Minute, 260 * second}, {100 * second, 295 * second}, {200 * second, 280 * second}} {
+		t.Run(fmt.Sprint(d), func(t *testing.T) {
+			seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+				f := w.busy()
+				w.outageAfter(d.pause, d.outage, sim.Exit.Pause)
+				return w.goesOn(f)
+			})
+		})
+	}
+}
+
+func TestAPauseOfBothExitsGivesNoMoreThanFiveMinutes(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.outageAfter(time.Minute, 306*second, sim.Exit.Pause)
+		took := w.until(time.Minute, "the stream's end", f.done)
+		w.expect(report.SessionExpired, 1)
+		return took
+	})
+}
+
+// The dials for the deadline that would hold after a cut leave none for the later one.
+func TestAShortPauseOfBothExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
+	testkit.KnownIssue(t, "an outage of nearly five minutes can expire the session, if it begins within a minute of both exits' pause")
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	w.outageAfter(20*second, 290*second, sim.Exit.Pause)
+	w.goesOn(f)
+}
+
+func TestACutBetweenRelaysAndExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
+	testkit.KnownIssue(t, "if no relay reached a session's exits just before an outage, that time counts towards its five minutes")
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	w.outageAfter(time.Minute, 260*second, sim.Exit.PartFromRelays)
+	w.goesOn(f)
+}
+
+// outageAfter begins an outage 5 s before the end of a fault of all exits, and runs until 10 s after it.
+func (w *world) outageAfter(fault, outage time.Duration, harm func(sim.Exit, time.Duration)) {
+	for _, x := range w.Exits {
+		harm(x, fault)
+	}
+	w.Run(fault - 5*second)
+	w.fault(fmt.Sprint("blackout for=", outage))
+	w.Run(outage + 10*second)
+}
+
 func TestNewStreamsDoNotWaitForExitsThatAreCutOff(t *testing.T) {
 	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
 		old := w.busy()

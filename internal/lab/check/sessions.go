@@ -145,7 +145,7 @@ func (c *client) cameInTime(o outage) (carrier, bool) {
 // carrier. One that came up in time and froze at once was a carrier too: the exit may
 // have heard the client through it, and the client no answer.
 func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
-	lost := o.latest
+	lost := c.carriedThroughPause(o, limit)
 	for _, k := range c.carriers {
 		if !k.from.After(lost) || k.from.Sub(lost) > limit {
 			continue
@@ -159,6 +159,21 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 		}
 	}
 	return lost
+}
+
+// carriedThroughPause returns o.latest, unless the client waited for a paused primary with its
+// carriers intact. Then it lost them only in the blackout that began during that pause.
+func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
+	for _, b := range c.blackouts {
+		paused := func(s span) bool {
+			f := s.by.Fault
+			return f.Kind == history.Pause && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
+		}
+		if o.blackout.from.IsZero() && b.from.After(o.latest) && b.from.Sub(o.latest) < limit && slices.ContainsFunc(c.exits, paused) {
+			return b.from
+		}
+	}
+	return o.latest
 }
 
 // mayHaveReached reports whether an exit that could keep the session may have heard

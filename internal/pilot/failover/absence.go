@@ -40,6 +40,7 @@ type absence struct {
 	welcomed Time // when a join was last accepted, which may have restarted the exit's clock
 	lapsed   bool // they are over
 	overdue  bool // its exit may never have had the session, and owes it no longer
+	outlived outlived
 }
 
 // Waiting reports whether the session has been logged as waiting for a carrier or its exit.
@@ -48,6 +49,9 @@ func (s *Session) Waiting() bool { return s.waiting }
 // Deadline is about when s can no longer resume. A Welcome does not put that
 // off, since the packet that must follow it may never arrive.
 func (s *Session) Deadline() Time {
+	if s.outlived.overtime {
+		return s.lapseAt()
+	}
 	return min(max(s.Core.Expiry(), s.entered+session.ResumeWindow), s.lapseAt())
 }
 
@@ -62,7 +66,7 @@ func (s *Session) lapseAt() Time { return max(s.lost, s.welcomed) + lapseAfter }
 
 // giveUpAt returns when s ends with no word from an exit.
 func (s *Session) giveUpAt() Time {
-	at := max(s.heard+giveUpAfter, s.m.woke+wakeGrace)
+	at := max(max(s.heard, s.outlived.redated)+giveUpAfter, s.m.woke+wakeGrace)
 	if s.lapsed && s.m.expiredAt >= s.lost+session.ResumeWindow {
 		at = min(at, s.m.expiredAt+siblingGrace)
 	}

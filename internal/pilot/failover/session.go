@@ -184,6 +184,7 @@ func (s *Session) addPath(now Time, j *joiner.Join, keys *join.Keys) {
 
 func (s *Session) plan(now Time) {
 	host := s.m.host
+	s.planOutlived(now)
 	s.planLapse(now)
 	switch {
 	case s.planLeaving(now):

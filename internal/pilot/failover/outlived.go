@@ -1,0 +1,34 @@
+package failover
+
+import "larchway.example/larchway/internal/session"
+
+// A session that waits for silent exits has not lost its carriers. If it then does, its five minutes
+// begin again. An exit that was paused grants that, and one that was cut off from the relays
+// does not. The client cannot tell which it was, so it calls before each deadline in turn.
+
+// outlived is what an absence knows of carriers that outlived its start.
+type outlived struct {
+	stranded bool // there has since been no carrier
+	redated  Time // when the last of them was lost, or zero
+	overtime bool // the deadline that runs from the exit's last word has passed
+}
+
+// planOutlived dates the loss of the last carrier, if the session was waiting by then.
+func (s *Session) planOutlived(now Time) {
+	o := &s.outlived
+	switch {
+	case s.lapsed:
+	case !s.waiting:
+		*o = outlived{stranded: s.m.stranded(now)}
+	case !o.stranded && s.m.stranded(now):
+		at := max(s.m.host.Worked()+session.LongestAbsence-lapseAfter, s.m.answers.ponged)
+		if !s.missed {
+			at = max(at, now) // an idle client asks its relays too seldom to know
+		}
+		if o.stranded = true; at > s.lost+waitingAfter {
+			s.lost, o.redated = at, at
+		}
+	case o.redated > 0 && !o.overtime:
+		o.overtime = s.m.host.Due(now, s.LastCall())
+	}
+}
