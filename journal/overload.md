@@ -87,3 +87,16 @@ They counted the drops as loss, and their estimate crept from 30% to 42%. And th
 | **Both** | 16.6 to 18.6 | 0.2 to 0.7 |
 
 Letting a ping's first retry wait for a whole timeout saved 0.3 pings a second, and raised false alarms by a sixth.
+
+## A shed session lost its flows
+
+**Found by** an independent tester of the core, a model: `shed-flow-goes-deaf`. After 20 s with too little CPU, a UDP flow that only listened heard nothing more, and calls changed their address.
+
+**Cause.** An exit shed a session with the note of a drain, which moves flows too.
+
+**Fix.** A session with flows gets the note of an upgrade, which leaves them where they are. Its client asks the same exit for the next session, and a strained one sends seven in eight elsewhere.
+Never to shed such a session lost, since with `--tun` nearly all have a flow.
+
+**Cost.** One more handshake at the strained exit, which also keeps those calls, and one such session in eight or more.
+
+**Test.** `TestASessionThatIsShedKeepsItsFlows`.

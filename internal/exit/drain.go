@@ -101,6 +101,14 @@ func (s *live) askToLeave(now, by session.Time) {
 	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: by - now, Card: other.Card}.Marshal())
 }
 
+// askToStartAgain has the client open its new streams in a new session, and keep its flows
+// in this one. It asks here first, and may be sent elsewhere.
+func (s *live) askToStartAgain(now session.Time) {
+	s.told.leave = true
+	s.reseat()
+	s.core.SetNote(now, join.NoteDrain, join.Drain{Within: session.Never, Card: s.exit.node.Certificate}.Marshal())
+}
+
 // Drain sends new sessions and new streams elsewhere, gives open streams the
 // node's drain time to finish, resets the rest, and closes the exit. It returns
 // early when nothing is left to wait for.

@@ -17,8 +17,8 @@ import (
 	"larchway.example/larchway/internal/upgrade"
 )
 
-// startFlow returns an exit with one UDP flow, and the encoded address of its peer.
-func startFlow(t *testing.T) (*Exit, []byte) {
+// startFlow returns a session with one UDP flow, and the encoded address of its peer.
+func startFlow(t *testing.T) (*player, []byte) {
 	r := newRig(t, nil)
 	x := r.exits[0]
 	feed := must(net.ListenUDP("udp", &net.UDPAddr{IP: localhost.AsSlice()}))
@@ -29,12 +29,13 @@ func startFlow(t *testing.T) (*Exit, []byte) {
 		_ = p.core.SendDatagram(x.now(), 1, to)
 		return x.stats.flows.Load() == 1
 	})
-	return x, to
+	return p, to
 }
 
 func TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent(t *testing.T) {
 	testkit.KnownIssue(t, "after an upgrade, a UDP socket that stays open keeps the exit's old process running, however long it is silent")
-	x, _ := startFlow(t)
+	p, _ := startFlow(t)
+	x := p.to
 	x.family.head.Store(linkTo(t, func(upgrade.Kind, []byte) error { return nil }))
 	defer x.family.head.Store(nil)
 	x.update(func(s *live, now session.Time) { s.closeIdleFlows(now + 24*time.Hour) })
@@ -44,7 +45,8 @@ func TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent(t *testing.T) {
 }
 
 func TestAFlowThatOnlyListensStaysOpen(t *testing.T) {
-	x, to := startFlow(t)
+	p, to := startFlow(t)
+	x := p.to
 	survives := func(f func(s *live, later session.Time)) bool {
 		x.update(func(s *live, now session.Time) {
 			later := now + 2*flowIdle

@@ -145,9 +145,7 @@ func (x *Exit) moveClients(upgraded session.Time) {
 		quiet := now > min(max(s.core.LastActive(), s.opened)+quietToMove, upgraded+moveAnyway)
 		if most > 0 && !s.told.leave && quiet && (len(s.streams)+len(s.flows) == 0 || s.lastOpen > upgraded) {
 			most--
-			s.told.leave = true
-			s.reseat()
-			s.core.SetNote(now, join.NoteDrain, join.Drain{Within: session.Never, Card: x.node.Certificate}.Marshal())
+			s.askToStartAgain(now)
 			s.flush(now)
 		}
 	})

@@ -59,7 +59,7 @@ func (s *live) noteWait(now session.Time, t loop.Turn) {
 }
 
 // shed asks a session that is in use to open its new streams at an exit that
-// keeps up, if most do. Its old streams stay for as long as they like.
+// keeps up, if most do. Its old streams and flows stay for as long as they like.
 func (s *live) shed(now session.Time) {
 	x := s.exit
 	next := x.overload.nextShed.Load()
@@ -67,7 +67,11 @@ func (s *live) shed(now session.Time) {
 		return
 	}
 	if x.straggling() && x.overload.nextShed.CompareAndSwap(next, int64(max(session.Time(next), now-time.Second)+shedGap)) {
-		s.askToLeave(now, session.Never)
+		if len(s.flows) > 0 {
+			s.askToStartAgain(now)
+		} else {
+			s.askToLeave(now, session.Never)
+		}
 		x.stats.shed.Add(1)
 	}
 }
