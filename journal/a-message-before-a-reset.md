@@ -5,6 +5,7 @@ Found by an independent tester of the clients, a model (`tls-write-and-close-los
 **Cause.** They had not read the server's session tickets, so their kernels closed with a reset. The client passed that on at once, ahead of bytes that it had acknowledged.
 
 **Fix.** The reset follows once those bytes are confirmed, for every way in. It goes at once if over 256 KiB are still to arrive, and after 10 s at the latest.
+A reviewer, a model, found that a message which did not fit the stream's buffer was still cut after 2 s (`reset-cuts-stalled-message`). It now has the same time.
 
 | Lost | Why |
 |---|---|
@@ -13,4 +14,4 @@ Found by an independent tester of the clients, a model (`tls-write-and-close-los
 
 **Cost.** A cancelled stream with bytes unconfirmed ends a round trip later, or 10 s later in an outage or with no standby.
 
-**Test:** `TestAMessageArrivesThoughItsProgramLeftAGreetingUnread`.
+**Tests:** `TestAMessageArrivesThoughItsProgramLeftAGreetingUnread`, `TestAMessageThatItsProgramsResetFollowsWaitsOutAShortOutage`.

@@ -29,6 +29,7 @@ type Conn struct {
 
 	user    atomic.Value
 	unread  []byte
+	window  windowWatch
 	crowded bool // see Via
 	whole   bool
 	behind  sync.WaitGroup // earlier uploads that may still be cut, which a clean end waits for

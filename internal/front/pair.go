@@ -72,10 +72,11 @@ type Pair struct {
 	tearDown context.CancelCauseFunc
 	release  func()
 
-	sent   atomic.Uint64 // bytes of the upload that far has taken
-	writes atomic.Uint64 // counts each write to far as it begins and as it ends
-	cutApp func() (acked uint64)
-	unread atomic.Uint64 // bytes of the download that app's socket did not take
+	sent    atomic.Uint64 // bytes of the upload that far has taken
+	writes  atomic.Uint64 // counts each write to far as it begins and as it ends
+	resetAt time.Time     // when the uploader saw the application's reset
+	cutApp  func() (acked uint64)
+	unread  atomic.Uint64 // bytes of the download that app's socket did not take
 }
 
 // An accountable is a Stream that states how far it got, as a *client.Conn does.
@@ -142,14 +143,17 @@ func (p *Pair) Abort() { p.abort(errAborted) }
 // closes a socket with bytes unread, such as TLS session tickets, behind a whole message.
 func (p *Pair) FailUpload() {
 	defer p.Abort()
-	grace, cancel := context.WithTimeout(p.ctx, abortGrace)
-	defer cancel()
-	for {
-		left := p.sent.Load() - p.far.Confirmed()
-		if left == 0 || left > maxBeforeAbort || !ctxtime.Sleep(grace, confirmPoll) {
-			return
-		}
+	for p.far.Confirmed() < p.sent.Load() && p.awaitsMessage(0) && ctxtime.Sleep(p.ctx, confirmPoll) {
 	}
+}
+
+// awaitsMessage reports whether what an application sent before its reset may
+// yet arrive, given how much of that far has not taken.
+func (p *Pair) awaitsMessage(untaken uint64) bool {
+	if p.resetAt.IsZero() {
+		p.resetAt = time.Now()
+	}
+	return p.sent.Load()+untaken-p.far.Confirmed() <= maxBeforeAbort && time.Since(p.resetAt) < abortGrace
 }
 
 type writerFunc func([]byte) (int, error)
@@ -160,7 +164,11 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 func (p *Pair) writeUp(b []byte) (written int, err error) {
 	p.writes.Add(1)
 	defer p.writes.Add(1)
-	for moved, opened := time.Now(), time.Now(); p.ctx.Err() == nil; {
+	c, isConn := p.app.(*Conn) // a device's window is so small that a longer message was cut by its own kernel
+	for moved := time.Now(); p.ctx.Err() == nil; {
+		if isConn && time.Since(moved) < orphanTimeout {
+			c.keepWindowMoving(p.ctx)
+		}
 		_ = p.far.SetWriteDeadline(time.Now().Add(stallCheck))
 		n, err := p.far.Write(b[written:])
 		p.sent.Add(uint64(n))
@@ -170,11 +178,14 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 		if n > 0 {
 			moved = time.Now()
 		}
-		if app, _ := p.app.Progress(); app.Closed && (!p.app.PeerEnded() || time.Since(moved) > orphanTimeout) {
+		switch app, _ := p.app.Progress(); {
+		case !app.Closed:
+		case p.app.PeerEnded():
+			if time.Since(moved) > orphanTimeout {
+				p.Abort()
+			}
+		case !isConn || !p.awaitsMessage(uint64(len(b)-written+len(c.unread))+c.Queued()):
 			p.Abort()
-		} else if c, ok := p.app.(*Conn); ok && time.Since(opened) > readAheadEvery && time.Since(moved) < orphanTimeout {
-			c.readAhead(p.ctx)
-			opened = time.Now()
 		}
 	}
 	return written, context.Cause(p.ctx)

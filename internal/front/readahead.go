@@ -10,11 +10,15 @@ import (
 
 // The end of an upload that its application has closed may still be in that one's
 // kernel, and Linux drops it once the window has been shut for about 330 s. Nothing
-// shows that it has closed, so any upload that stands for long has its window opened.
+// shows that it has closed, so any upload that stands or crawls for long has its window opened.
 // Package device, which sets its own windows, does the same there.
 
-// readAheadStep is a sixteenth of a large receive buffer, which is what it takes to open its window.
-const readAheadStep = 1 << 20
+const (
+	// readAheadStep is a sixteenth of a large receive buffer, which is what it takes to open its window.
+	readAheadStep = 1 << 20
+	// maxReadAhead is for one connection, and twice what Linux lets a socket hold.
+	maxReadAhead = 8 << 20
+)
 
 var (
 	readAheadEvery = 4 * time.Minute
@@ -22,15 +26,31 @@ var (
 	readAheadRation = semaphore.NewWeighted(32 << 20)
 )
 
-// readAhead takes what has arrived, for a later Read. None may be in progress. It
-// counts against the ration until ctx ends.
-func (c *Conn) readAhead(ctx context.Context) {
-	n := int64(min(c.Queued(), readAheadStep))
-	if !readAheadRation.TryAcquire(n) {
+// A windowWatch tells for how long an application has been able to send nothing.
+// That is not since the last Read, for a short one opens no window.
+type windowWatch struct {
+	looked, since time.Time
+	received      uint64
+	ahead         int64
+}
+
+// keepWindowMoving is called now and then while an upload is being written, and so no
+// Read is in progress. What it reads ahead counts against the ration until ctx ends.
+func (c *Conn) keepWindowMoving(ctx context.Context) {
+	w, now := &c.window, time.Now()
+	if now.Sub(w.looked) < stallCheck {
+		return
+	}
+	w.looked = now
+	if received := c.Received(); received != w.received {
+		w.received, w.since = received, now
+	}
+	n := min(int64(c.Queued()), readAheadStep, maxReadAhead-w.ahead)
+	if now.Sub(w.since) < readAheadEvery || n == 0 || !readAheadRation.TryAcquire(n) {
 		return
 	}
 	context.AfterFunc(ctx, func() { readAheadRation.Release(n) })
 	p := make([]byte, n)
 	read, _ := io.ReadFull(c.Conn, p) // a failure shows again at the next Read
-	c.unread = append(c.unread, p[:read]...)
+	c.unread, w.ahead, w.since = append(c.unread, p[:read]...), w.ahead+n, now
 }

@@ -7,11 +7,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/ctxtime"
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/front"
@@ -189,5 +191,63 @@ func TestTheWindowOfAnUploadThatStandsIsOpenedNowAndThen(t *testing.T) {
 	resume <- struct{}{}
 	if got := testkit.Receive(t, received); !bytes.Equal(got, want[:n]) {
 		t.Errorf("%d of %d bytes arrived, or others", len(got), n)
+	}
+}
+
+// Reads that are far shorter than a segment open no window.
+func TestTheWindowOfAnUploadThatCrawlsIsOpenedToo(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	*front.ReadAheadEvery = 3 * time.Second
+	c := testkit.Must(tcpsock.Wrap(ft.Dial(t, ft.Serve(t, func(ctx context.Context, c *front.Conn) {
+		for ctxtime.Sleep(ctx, 100*time.Millisecond) {
+			_, _ = c.Read(make([]byte, 1))
+			front.KeepWindowMoving(c, ctx)
+		}
+	}))))
+	testkit.Check(t, c.SetDeadline(time.Now().Add(2500*time.Millisecond)))
+	_, _ = c.Write(make([]byte, 64<<20))
+	stood := c.Confirmed()
+	testkit.Eventually(t, "more is acknowledged", func() bool { return c.Confirmed() > stood })
+}
+
+// outage is a network whose streams take nothing until it is over.
+type outage struct {
+	front.Direct
+	over time.Time
+}
+
+type heldStream struct {
+	front.Stream
+	over time.Time
+}
+
+func (n outage) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
+	stream, err := n.Direct.Dial(ctx, to)
+	return heldStream{stream, n.over}, err
+}
+
+func (s heldStream) Write(p []byte) (int, error) {
+	if time.Now().Before(s.over) {
+		time.Sleep(100 * time.Millisecond)
+		return 0, os.ErrDeadlineExceeded
+	}
+	return s.Stream.Write(p)
+}
+
+func TestAMessageThatItsProgramsResetFollowsWaitsOutAShortOutage(t *testing.T) {
+	received := make(chan []byte, 1)
+	to := testkit.Must(dest.New("127.0.0.1", ft.Serve(t, func(_ context.Context, c *front.Conn) {
+		_, _ = io.WriteString(c, "hello")
+		b, _ := io.ReadAll(c)
+		received <- b
+	})))
+	c, want := ft.Dial(t, ft.Serve(t, front.Forward(outage{over: time.Now().Add(3 * time.Second)}, to))), noise(1, 10_000)
+	ft.Expect(t, c, "h")
+	testkit.Must(c.Write(want))
+	c.Close()
+	if got := testkit.Receive(t, received); !bytes.Equal(got, want) {
+		t.Errorf("%d of %d bytes arrived", len(got), len(want))
 	}
 }

@@ -132,8 +132,11 @@ func (c *Stream) Read(p []byte) (int, error) {
 // Read is in progress.
 func (c *Stream) PeerEnded() bool {
 	k, err := c.kernelState()
-	return c.sawEOF.Load() || err == nil && (k.peerEnded || k.closed && k.received == c.read.Load()+c.Queued()+1)
+	return c.sawEOF.Load() || err == nil && (k.peerEnded || k.closed && k.received == c.Received()+1)
 }
+
+// Received returns how many bytes have arrived, read or not. No Read may be in progress.
+func (c *Stream) Received() uint64 { return c.read.Load() + c.Queued() }
 
 // Backlogged reports whether written bytes wait for the peer to read.
 func (c *Stream) Backlogged() bool {
