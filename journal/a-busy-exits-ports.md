@@ -22,6 +22,10 @@ In the eight minutes after an upgrade, 58,750 of 58,750 flows were then answered
 **Cost.** For five minutes after a restart or an upgrade, a flow on such a port shows a second port to about one further peer in eight. A record is 514 bytes longer.
 An older process of an earlier release is still lent no port that rests.
 
+A second reviewer, a model, found that every port in a record of an earlier release passed for rested (`upgrade-from-release-skips-rest`). Such a record has only their order, so the three quarters
+that were used last now rest from everybody. To rest them all would stop UDP for five minutes at each such upgrade. The first quarter is safe unless the exit had over 70 new flows a second.
+`TestThePortsThatAnEarlierReleaseUsedLastRest` shows it.
+
 **Still open.** If one server has had all the ports within five minutes, the rest of its class waits with it. That server has then reached its own limit.
 `TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart` is expected to fail.
 

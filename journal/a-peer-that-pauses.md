@@ -25,6 +25,9 @@ A datagram names only its source and its destination port. Let peer X be silent 
 tells X's reply from its late datagram. So the pair could never be used again, and an exit that has sent from each of its ports to a popular server could never serve
 another flow to it. Any exit that goes on working has some length of silence after which it errs. Ours is five minutes at least, and in ordinary use a round of the ports, which takes hours.
 
+The exit hears a peer only while it watches the port. So one that goes on sending every minute, in spite of the ICMP errors, counts as silent, as a reviewer, a model, showed (`talking-server-reaches-later-flow`).
+Longer watching costs sockets, as above, and moves the bound without removing it.
+
 Nor can anything be known if every exit and every relay loses its disk at once: that is a new network.
 
 **Tests** (internal/exit/egress): `TestAPeerThatPausesForMinutesReachesNoLaterFlow`, `TestABusyAccountTakesBackOnlyPortsToWhichNothingIsOwed`, `TestTheRecordIsWrittenOnceTheDiskTakesIt`,

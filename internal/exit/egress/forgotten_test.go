@@ -210,13 +210,33 @@ func TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart(t *testing.T) {
 	}
 }
 
+// afterAnEarlierRelease starts from a record that lists the idle ports and no more, and returns that list.
+func afterAnEarlierRelease(t *testing.T) (e *Egress, idle []uint16) {
+	e = narrow(200, "")
+	q, serial := &e.ports.queue, binary.BigEndian.AppendUint64(nil, 1)
+	idle = slices.Clone(q.idle)
+	plain := testkit.Must(binary.Append(nil, binary.BigEndian, append([]uint16{q.low, q.high}, idle...)))
+	return start(t, e, &keeper{deposit: append(serial, e.ports.key.Seal(nil, nil, plain, serial)...)}), idle
+}
+
+func TestThePortsThatAnEarlierReleaseUsedLastRest(t *testing.T) {
+	e, idle := afterAnEarlierRelease(t)
+	server, served := listenUDP(t), 0
+	for account := range fleet.AccountID(200) {
+		if port := place(t, e, account, server).port; slices.Contains(idle[50:], port.Port()) {
+			t.Fatalf("flow %d got a port that its peer may still send to", account)
+		} else if port.IsValid() {
+			served++
+		}
+	}
+	if served != 50 {
+		t.Errorf("%d flows got a port", served)
+	}
+}
+
 func TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease(t *testing.T) {
 	testkit.KnownIssue(t, "at an exit that has run an earlier release, a UDP flow hears only the addresses and ports that it has sent to, so TFTP fails")
-	e := narrow(200, "")
-	// Such a record lists the idle ports and no more. Here none was ever used.
-	q, serial := &e.ports.queue, binary.BigEndian.AppendUint64(nil, 1)
-	plain := testkit.Must(binary.Append(nil, binary.BigEndian, append([]uint16{q.low, q.high}, q.idle...)))
-	start(t, e, &keeper{deposit: append(serial, e.ports.key.Seal(nil, nil, plain, serial)...)})
+	e, _ := afterAnEarlierRelease(t) // which used no port
 	server, stranger := listenUDP(t), listenUDP(t)
 	c := place(t, e, 1, server)
 	stray(stranger, c.port)

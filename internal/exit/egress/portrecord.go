@@ -101,6 +101,13 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 			r.resting[p] = ^classes(group - restingGroups)
 		}
 	}
+	if group < 0 { // nor do they say which rest, but those used last come last
+		oldest := len(r.rested) / 4
+		for _, p := range r.rested[oldest:] {
+			r.resting[p] = allClasses
+		}
+		r.rested = r.rested[:oldest]
+	}
 	return r, true
 }
 
