@@ -124,7 +124,9 @@ new flows got one. The independent check did that in 20 s with one account. An o
 **Found by** a model that read the code. The newcomer took over half of the address's ports, and counted them as never used, though the other's flows had just had them.
 
 **Fix.** An exit notes whether it had used any port when it learned of a neighbour, and says so when that asks for its record of ports. A newcomer then starts as after a lost record.
+An independent tester, a model, showed two more ways in `moved-exit-shares-used-ports`. An exit that had moved there trusted its record of the old address, so the answer now has the time, and voids any earlier record.
+And an exit that restarted took a retired neighbour's ports at once, so one that starts within an hour of the retirement still leaves them alone.
 
-**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. **Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing.
+**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. **Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing. An exit that restarts within five minutes of a neighbour's move to another address takes its ports too soon.
 
-**Test.** `TestAnExitThatJoinsABusyOnesAddressIsNotNew`.
+**Tests.** `TestAnExitThatJoinsABusyOnesAddressIsNotNew`, `TestAnExitThatComesAndGoesAtABusyOnesAddress`.

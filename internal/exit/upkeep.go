@@ -36,9 +36,9 @@ func (x *Exit) watchFleet() {
 		var addrs []netip.Addr
 		for _, p := range x.fleet.Peers() {
 			addrs = append(addrs, p.Addr.Addr())
-			if p.Addr.Addr() == x.node.Addr().Addr() && p.ID != x.node.ID {
-				x.egress.ShareAddress(x.node.ID, p.ID)
-			}
+		}
+		for _, other := range x.fleet.Neighbours() {
+			x.egress.ShareAddress(x.node.ID, other)
 		}
 		x.egress.SetExits(addrs)
 		x.trunks.Expect(x.fleet.Homes())

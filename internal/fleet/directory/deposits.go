@@ -77,8 +77,8 @@ func (ds *Deposits) serial(exit fleet.NodeID) uint64 {
 type Receipt struct {
 	Previous Deposit `json:"previous"`
 	Stored   bool    `json:"stored"` // the new one is on the disk
-	// Ceded says that the keeper has the caller's IP address, and had used its ports before it knew of the caller.
-	Ceded bool `json:"ceded,omitempty"`
+	// Ceded is when, as a serial, the keeper learned that the caller had come to its IP address, if it had used any port by then.
+	Ceded uint64 `json:"ceded_at,omitempty"`
 }
 
 func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {

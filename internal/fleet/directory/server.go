@@ -37,7 +37,7 @@ type Host interface {
 	Usage() *usage.Meter
 	Deposits() *Deposits
 	// Ceded is as a Receipt's.
-	Ceded(to fleet.NodeID) bool
+	Ceded(to fleet.NodeID) uint64
 	// Unseen returns the other exits that did not answer the last visit.
 	Unseen() []fleet.NodeID
 }

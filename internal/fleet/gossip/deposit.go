@@ -39,10 +39,10 @@ func (m *Member) Withdraw(ctx context.Context, wanted <-chan struct{}) (latest u
 	for (!informed() || !m.Ready()) && ctxtime.Sleep(ctx, tickInterval/8) {
 	}
 	m.depositWithAll(ctx, nil)
-	if informed(); m.replacesAnExit() || m.inheritsPorts.Load() {
-		return max(latest, 1) // the other's deposit is sealed, and so as good as lost
+	if informed(); m.replacesAnExit() {
+		latest = max(latest, 1) // the other's deposit is sealed, and so as good as lost
 	}
-	return latest
+	return max(latest, m.inheritedPorts.Load()) // an earlier record is of another address
 }
 
 // replacesAnExit reports whether a retired exit had this one's IP address.
@@ -55,10 +55,31 @@ func (m *Member) replacesAnExit() bool {
 // noteNeighbours finds the exits that share this one's IP address, and so take over some of its ports.
 func (m *Member) noteNeighbours(records []*fleet.Record) {
 	for _, r := range records {
-		if r.Exit != nil && r.Exit.Addr.Addr() == m.config.Node.Addr().Addr() && m.config.UsedPorts != nil {
-			m.neighbours.LoadOrStore(r.Exit.ID, m.config.UsedPorts())
+		switch {
+		case r.Exit == nil:
+		case r.Exit.Addr.Addr() != m.config.Node.Addr().Addr():
+			m.neighbours.Delete(r.Exit.ID)
+		case m.config.UsedPorts != nil && m.config.UsedPorts():
+			m.neighbours.LoadOrStore(r.Exit.ID, uint64(time.Now().UnixNano()))
+		default:
+			m.neighbours.LoadOrStore(r.Exit.ID, uint64(0))
 		}
 	}
+}
+
+// retiredShare is longer than a retired exit drains, and its ports then rest.
+const retiredShare = time.Hour
+
+// Neighbours returns the other exits with which this one divides the ports of its IP address.
+// One that ran beside it keeps its part for a while after its retirement.
+func (m *Member) Neighbours() (ids []fleet.NodeID) {
+	for _, r := range m.ledger.ExitRecords() {
+		keeps := r.State != fleet.Retired || m.met.has(r.Exit) && time.Since(time.Unix(0, int64(r.Revision))) < retiredShare
+		if keeps && r.Exit.ID != m.config.Node.ID && r.Exit.Addr.Addr() == m.config.Node.Addr().Addr() {
+			ids = append(ids, r.Exit.ID)
+		}
+	}
+	return ids
 }
 
 // Deposit leaves a directory.Deposit with every exit that answers, now or later.
@@ -102,8 +123,8 @@ func (m *Member) depositWith(ctx context.Context, client *directory.Client, d di
 	if m.silent.Delete(client.Exit.ID); len(receipt.Previous) > 0 && m.config.Returned != nil {
 		m.config.Returned(receipt.Previous)
 	}
-	if receipt.Ceded {
-		m.inheritsPorts.Store(true)
+	for at := m.inheritedPorts.Load(); at < receipt.Ceded && !m.inheritedPorts.CompareAndSwap(at, receipt.Ceded); {
+		at = m.inheritedPorts.Load()
 	}
 	return receipt.Stored
 }

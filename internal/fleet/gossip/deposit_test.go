@@ -157,3 +157,32 @@ func TestAnExitThatJoinsABusyOnesAddressIsNotNew(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitThatComesAndGoesAtABusyOnesAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	host, guest, before := exits[0], exits[1], uint64(time.Now().UnixNano())
+	host.used.Store(true)
+	guest.Deposit(t.Context(), numbered(1))
+	guest.kill()
+	moved := testkit.Must(r.ChangeNode(guest.node.Name, "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.Addr = netip.AddrPortFrom(host.node.Addr().Addr(), 17100)
+		return nil
+	}))
+	r.publish()
+	if r.startExit(moved, guest.dir).Withdraw(t.Context(), wantedNow()) < before {
+		t.Error("it trusts its record of another address's ports")
+	}
+
+	r.await("the meeting to be stored", func() bool {
+		_, err := os.Stat(filepath.Join(host.dir, metFile))
+		return err == nil
+	})
+	r.setState(moved, fleet.Retired)
+	r.publish()
+	host.kill()
+	if len(r.startExit(host.node, host.dir).Neighbours()) != 1 {
+		t.Error("after a restart it takes the ports that the retired exit has just used")
+	}
+}

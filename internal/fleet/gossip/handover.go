@@ -36,20 +36,20 @@ type Estate struct {
 	Relays    []directory.RelaySeen   `json:"relays"`
 	Met       [][32]byte              `json:"met"`
 	RelayKeys map[fleet.NodeID][]byte `json:"relay_keys"`
-	Ceded     []fleet.NodeID          `json:"ceded"` // the exits that took over used ports
+	Ceded     map[fleet.NodeID]uint64 `json:"ceded_at"` // as in each neighbour's Receipt
 }
 
 // Yield follows Lend, and leaves the fleet to the successor. From then on the
 // member learns only by Add, and counts as Ready.
 func (m *Member) Yield() Estate {
 	e := Estate{Ready: m.Ready(), Alone: m.catchUp.mayBeAlone(), Relays: m.directory.Relays()}
-	e.Met, e.RelayKeys = m.met.all(), m.directory.RelayKeys()
+	e.Met, e.RelayKeys, e.Ceded = m.met.all(), m.directory.RelayKeys(), map[fleet.NodeID]uint64{}
 	for _, p := range m.Peers() {
 		if p.Alive {
 			e.Alive = append(e.Alive, p.ID)
 		}
-		if (host{m}).Ceded(p.ID) {
-			e.Ceded = append(e.Ceded, p.ID)
+		if at := (host{m}).Ceded(p.ID); at != 0 {
+			e.Ceded[p.ID] = at
 		}
 	}
 	m.yielded.Store(true)
@@ -65,8 +65,8 @@ func (m *Member) Inherit(e Estate) {
 	m.directory.InheritRelayKeys(e.RelayKeys)
 	m.directory.InheritCounts()
 	m.met.add(e.Met...)
-	for _, id := range e.Ceded {
-		m.neighbours.Store(id, true)
+	for id, at := range e.Ceded {
+		m.neighbours.Store(id, at)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

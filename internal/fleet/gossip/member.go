@@ -73,11 +73,11 @@ type Member struct {
 	lent      bool       // the state folder is another process's
 	yielded   atomic.Bool
 
-	deposits      directory.Deposits // the other exits'
-	deposit       atomic.Pointer[directory.Deposit]
-	silent        sync.Map    // has the id of each exit that did not answer the last call about one
-	neighbours    sync.Map    // by id of each exit that has come to this one's IP address, whether UsedPorts then
-	inheritsPorts atomic.Bool // another exit has Ceded some
+	deposits       directory.Deposits // the other exits'
+	deposit        atomic.Pointer[directory.Deposit]
+	silent         sync.Map      // has the id of each exit that did not answer the last call about one
+	neighbours     sync.Map      // by id of each exit at this one's IP address, what a Receipt gives it as Ceded
+	inheritedPorts atomic.Uint64 // the latest that another exit has Ceded
 
 	roster atomic.Pointer[fleet.Roster]
 	peers  atomic.Pointer[[]Peer]
@@ -302,9 +302,10 @@ func (h host) Displace(signed []byte) error {
 
 func (h host) Met(e *fleet.Exit) bool { return h.met.has(e) }
 
-func (h host) Ceded(to fleet.NodeID) bool {
-	used, _ := h.neighbours.Load(to)
-	return used == true
+func (h host) Ceded(to fleet.NodeID) uint64 {
+	at, _ := h.neighbours.Load(to)
+	serial, _ := at.(uint64)
+	return serial
 }
 
 func (h host) Deposits() *directory.Deposits { return &h.deposits }
