@@ -151,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A name under a second search domain is not found](search-lists-and-stand-ins.md)
 - [Bridged guests leaked, and routed ones and firewalld's machines had no service](guests-and-other-firewalls.md)
 - [What a real systemd-resolved showed](a-real-systemd-resolved.md)
+- [A guest behind a narrow link got no download](narrow-links-to-guests.md)
 
 ### Sessions and dials
 
@@ -189,6 +190,12 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [With one exit left, finished streams showed as open](counts-with-no-standby.md)
 - [The main job on `hostile` stood for 21 s](a-newcomers-bad-luck.md)
 - [A session that was lost while an exit held its copy](an-unanswered-query-for-exits.md)
+- [A session was lost though its copy was at the thirteenth exit](a-copy-beyond-the-twelfth-exit.md)
+- [The last tls carrier was not treated as the only one](a-lone-path-beside-abandoned-ones.md)
+- [A pause of both exits shortened the five minutes](a-pause-before-an-outage.md)
+- [An idle session flapped while some of its relays were cut off from the exit](an-idle-client-beside-cut-off-relays.md)
+- [Every datagram was late after the client's clock had stood](datagrams-after-a-clock-has-stood.md)
+- [A datagram came 20 s late, rebuilt from its repair](repair-that-outlived-its-datagrams.md)
 
 ### Exits
 
@@ -214,6 +221,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A client with 32 sessions could not fail over](a-client-with-32-sessions.md)
 - [A failover that dials, when most relays are cut off from an exit](most-relays-cut-off.md)
 - [A busy exit had no UDP after a restart or an upgrade](a-busy-exits-ports.md)
+- [The record of UDP ports waited for its disk](ports-on-a-slow-disk.md)
+- [A rival's trunk, and an old process that a silent flow keeps](what-outlives-its-use.md)
 
 ### Upgrades and relays
 
@@ -248,6 +257,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Two commands in a pipe hung, and flags were taken twice](commands-in-a-pipe.md)
 - [A stale pin, a false count, and a monitor that died with its exits](small-operator-faults.md)
 - [What the fixes of restores and of deploy.sh had missed](restoring-and-deploying-further.md)
+- [Commands that hit the wrong thing, or part of the right one](commands-that-hit-the-wrong-thing.md)
 
 ### Tests and the checker
 
