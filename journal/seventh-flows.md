@@ -129,6 +129,7 @@ Tests: `TestAPatientDialThatLostAPartSendsNothingMoreInItsFirstSecond`, `TestADi
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | Nothing in it can tell it from a new client's, which would otherwise wait a minute for its first dial. A copy in the user's cache folder would, and was not built: it would leave traces of a client that its user has just removed, and field scripts such as `own-port-loop` remove the folder to get a new client |
 | The address changes under flows in use in the last second before a kill, and the gate is nearly full (`TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimit`) | Until an answer is overdue, the process has seen just what it would have seen with no change. Only a wait after every kill in a client's first minute would be safe, for the rest of that minute |
 | The address changes in the 1.3 s of a first dial that is never answered, and the client restarts with five dials in the gate | Saving that doubt would leave no dial for any restart in the first minute where UDP is blocked. This comes from reading the code |
+| A dial from before the first pong counts twice, and an outage's dial is then the sixth of the minute. In `lab sim weather --seed 202000709` a repeated SYN crossed a dying relay's reset (`TestASYNThatCrossesAResetKeepsTheLimit`) | An outage overlooks those doubts. Counting the answered dials' did not mend this seed. Counting all would take that sixth dial from every start where UDP is blocked, and was not tried |
 | A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`TestTwoChangesOfAddressUnderOneDialKeepTheLimit`), or twice before any relay has answered, with a promised dial to follow | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address) |
 
 ## Why a promised dial can still be late

@@ -49,3 +49,10 @@ func TestTwoChangesOfAddressUnderOneDialKeepTheLimit(t *testing.T) {
 	testkit.KnownIssue(t, "two changes of address within 3 s, under a dial that gets no answer, can make a later dial a seventh flow")
 	testkit.Check(t, run(t, must(Find("censor")), 201002870, Options{}).Err())
 }
+
+// The dial came before any pong, and an outage overlooks such doubts.
+func TestASYNThatCrossesAResetKeepsTheLimit(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, "if one of a client's first dials counts twice, as when its SYN crosses a dying relay's reset, an outage in that minute can make a seventh flow")
+	testkit.Check(t, run(t, must(Find("weather")), 202000709, Options{}).Err())
+}
