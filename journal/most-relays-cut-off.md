@@ -25,7 +25,7 @@ Both fields follow the end of their messages, so 14d9d8e ignores them. With an e
 **Cost.** While two trunks fail, an exit pings each idle relay once a second, and its heartbeats grow by two bytes a relay. A client whose standby is slow to answer dials up to 2.5 s later.
 
 **Tests.** In internal/pilot, `TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach` and `TestStreamsGoOnByTheOneRelayThatReachesThePrimary` failed in 28 and 29 of 30 seeds, and now in none of 400.
-`TestAnIdleClientKeepsAPrimaryThatOneOfItsRelaysReaches` is of the rarer first row. `TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo` has real trunks.
+`TestAnIdleClientKeepsAPrimaryThatOneOfItsRelaysReaches` is of the rarer first row. `TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo` has real trunks, and `TestPartitionThatSparesOneUnusedRelay` real processes.
 
 ## What is left
 

@@ -35,10 +35,14 @@ type trial struct {
 var busy = load.Mix{Fetches: 5, Echoes: 1, Calls: 1, Downloads: 1, Uploads: 1}
 
 func startTrial(t *testing.T, attach testbed.Attachment, exits int, mix load.Mix, exitFlags ...string) *trial {
-	t.Parallel()
-	bed, client := bedtest.Start(t, "lossy", testbed.Config{
+	return startTrialOf(t, mix, testbed.Config{
 		Exits: exits, ExitFlags: exitFlags, NetworkConfig: testbed.NetworkConfig{Relays: 6, Attachment: attach, Seed: 1},
 	})
+}
+
+func startTrialOf(t *testing.T, mix load.Mix, cfg testbed.Config) *trial {
+	t.Parallel()
+	bed, client := bedtest.Start(t, "lossy", cfg)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	r := &trial{T: t, ctx: ctx, bed: bed, client: client, user: client.User()}
@@ -381,6 +385,25 @@ func TestPartitionBetweenRelaysAndPrimary(t *testing.T) {
 			r.verdict(0, 0)
 		})
 	}
+}
+
+func TestPartitionThatSparesOneUnusedRelay(t *testing.T) {
+	testkit.Long(t)
+	r := startTrialOf(t, busy, testbed.Config{Exits: 2, NetworkConfig: testbed.NetworkConfig{Relays: 12, Attachment: testbed.TUN, Seed: 1}})
+	var cut []*testbed.Host
+	for _, ev := range r.events(report.Dial) {
+		cut = append(cut, r.bed.Relay(ev.Relay).Host)
+	}
+	spared := slices.IndexFunc(r.bed.Relays, func(n *testbed.Node) bool { return !slices.Contains(cut, n.Host) })
+	for _, n := range r.bed.Relays[spared+1:] {
+		if !slices.Contains(cut, n.Host) {
+			cut = append(cut, n.Host)
+		}
+	}
+	r.recovers(func() { r.must(r.bed.Partition(r.primary().Host, cut...)) }, 30*time.Second)
+	r.uploads()
+	r.nothingBroke()
+	r.verdict(0, 0)
 }
 
 func TestWaitingSessionOutlivesItsExit(t *testing.T) {
