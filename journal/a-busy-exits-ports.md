@@ -26,7 +26,8 @@ A second reviewer, a model, found that every port in a record of an earlier rele
 that were used last now rest from everybody. To rest them all would stop UDP for five minutes at each such upgrade. The first quarter is safe unless the exit had over 70 new flows a second.
 `TestThePortsThatAnEarlierReleaseUsedLastRest` shows it.
 
-**Still open.** If one server has had all the ports within five minutes, the rest of its class waits with it. That server has then reached its own limit.
+**Still open.** A record's rests begin again at a restart. So a server that has had most of the ports within five minutes waits that long, and the rest of its class with it.
+The second reviewer saw that at two thirds of the ports, which is near that server's own limit.
 `TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart` is expected to fail.
 
 **Tests:** `TestABusyOlderProcessLeavesTheHeadItsPorts`, `TestABusyExitStillHasPortsAfterARestartOrAnUpgrade`, `TestPortsThatRestFromEverybodyHoldUpNoOthers`, `TestAnEarlierReleaseIsLentNoPortThatRests`.

@@ -4,6 +4,7 @@ Found by an independent tester of the clients, a model (`tun-direct-udp-picks-un
 
 **Cause.** The first address was used. Go sorts them by the routes of ordinary sockets, and those saw the device's route for IPv4.
 
-**Fix.** The first is used to which a direct socket has a route. It costs a system call or two for each look-up with several addresses.
+**Fix.** The first is used to which a direct socket has a route. One from a link-local address does not count, as a reviewer, a model, showed that it must not (`direct-udp-link-local-route`).
+It costs a system call or two for each look-up with several addresses.
 
-**Test:** `TestADirectDatagramGoesToAnAddressThatHasARoute`.
+**Tests:** `TestADirectDatagramGoesToAnAddressThatHasARoute`, `TestARouteFromALinkLocalAddressLeadsOnlyToOthers`.

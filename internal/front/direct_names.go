@@ -93,10 +93,16 @@ func (b *nameBook) lookUp(ctx context.Context, name string) {
 // Control, and so may have been told of a route that only the tunnel has.
 func (d Direct) hasRoute(ctx context.Context, ip netip.Addr) bool {
 	c, err := (&net.Dialer{Control: d.Control}).DialContext(ctx, "udp", netip.AddrPortFrom(ip, 1).String())
-	if err == nil {
-		c.Close()
+	if err != nil {
+		return false
 	}
-	return err == nil
+	defer c.Close()
+	return answerable(c.LocalAddr().(*net.UDPAddr).AddrPort().Addr(), ip)
+}
+
+// answerable is false for the default route that some systems make up when they get no lease.
+func answerable(from, to netip.Addr) bool {
+	return !from.IsLinkLocalUnicast() || to.IsLinkLocalUnicast()
 }
 
 func (b *nameBook) passLocked(d *directDatagram, ip netip.Addr) {

@@ -173,3 +173,13 @@ func TestADetourTakesTheNameOnceItsAddressIsKnown(t *testing.T) {
 		t.Errorf("the other network was asked for %v", dialled)
 	}
 }
+
+func TestARouteFromALinkLocalAddressLeadsOnlyToOthers(t *testing.T) {
+	for pair, want := range map[[2]string]bool{
+		{"169.254.1.1", "192.0.2.1"}: false, {"fe80::1", "2001:db8::1"}: false, {"169.254.1.1", "169.254.2.2"}: true, {"10.0.0.1", "192.0.2.1"}: true,
+	} {
+		if answerable(netip.MustParseAddr(pair[0]), netip.MustParseAddr(pair[1])) != want {
+			t.Errorf("%v: want %v", pair, want)
+		}
+	}
+}

@@ -198,7 +198,7 @@ func TestPortsThatRestFromEverybodyHoldUpNoOthers(t *testing.T) {
 }
 
 func TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart(t *testing.T) {
-	testkit.KnownIssue(t, "if one server has had all of an exit's UDP ports within five minutes, an eighth of all servers get none for five minutes after a restart or an upgrade")
+	testkit.KnownIssue(t, "if one server has had most of an exit's UDP ports within five minutes, it and an eighth of all others can get none for five minutes after a restart or an upgrade")
 	e := narrow(200, filepath.Join(t.TempDir(), "ports"))
 	crash := keep(t, e, new(keeper))
 	useAllPorts(t, e, listenUDP(t))

@@ -89,3 +89,12 @@ func TestAUserCanOverruleAClashRuleSet(t *testing.T) {
 		}
 	}
 }
+
+func TestADirectRuleLeavesAClashRuleSetsNarrowerEntries(t *testing.T) {
+	for pattern, want := range map[string]Action{"a.test": Tunnel, "*.a.test": Direct} {
+		var s Set
+		testkit.Check(t, s.ReadList(Tunnel, strings.NewReader("payload:\n  - '*.a.test'")))
+		testkit.Check(t, s.Add(Direct, pattern))
+		expect(t, &s, pattern, want, "www.a.test")
+	}
+}

@@ -87,16 +87,21 @@ func keyOf(p netip.Prefix) rangeKey {
 
 // Add adds a rule for each pattern: an IP address, a range such as 192.0.2.0/24,
 // a domain and everything under it, or full: and one host. It replaces any rule
-// for the same pattern, and a list's that is spelt as one of that pattern's forms.
+// for the same pattern, and a list's that is spelt the same. Unless it is Direct, it also
+// replaces a list's other spellings for its domain, which are narrower but do not look so.
 func (s *Set) Add(action Action, patterns ...string) error {
 	for _, pattern := range patterns {
 		if err := s.add(action, pattern); err != nil {
 			return err
 		}
-		domain, _ := cutWildcard(pattern)
+		domain, spelt := cutWildcard(pattern)
 		if name, ok := parseDomain(domain); ok {
 			rule := s.domains[digestOf(name)]
-			rule[listed], rule[children], rule[below] = 0, 0, 0
+			for _, sc := range []scope{listed, children, below} {
+				if sc == spelt || action != Direct {
+					rule[sc] = 0
+				}
+			}
 			s.domains[digestOf(name)] = rule
 		}
 	}
