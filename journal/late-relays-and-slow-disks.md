@@ -39,3 +39,13 @@ The operator's commands wait 8 s more for such an exit.
 **Cause.** The testimony was written in the course of a call, and the handover waited for that call with the sockets stopped.
 
 **Fix.** It is stored as the parcels are: in the background, and not while the folder is lent. No cost. **Test.** `TestATestimonyIsNotWrittenWhileTheFolderIsLent`.
+
+## An exit whose disk stalled shut its peer out
+
+**Found by** a reviewer of the fix for records, a model: `stalled-disk-shuts-out-peer`. The exit with the sound disk restarted, never caught up, and admitted nobody.
+
+**Cause.** Its deposit was written under a lock that the answer to each of its hellos needed.
+
+**Fix.** A goroutine writes the deposit, which is given back from memory meanwhile. After 1.5 s the caller is told that it is not stored, and offers it again at each visit.
+
+**Cost.** Visits to such an exit take 1.5 s each. It shows `disk-fault` only once a record waits too. **Test.** `TestAStalledDepositHoldsUpNoHello`.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
@@ -15,6 +16,10 @@ import (
 
 // maxDeposit has room for a list of every port.
 const maxDeposit = 192 << 10
+
+// DepositWait is how long a silent exit or a stalled disk holds up a withdrawal or a
+// deposit. A later visit makes up for either.
+const DepositWait = 1500 * time.Millisecond
 
 // A Deposit is what an exit has the others keep, so that it outlives that exit's
 // disk. All that they can read of it is its serial.
@@ -38,10 +43,11 @@ type Deposits struct {
 
 // A shelf is one exit's, so that none waits for another's write.
 type shelf struct {
-	mu      sync.Mutex
+	mu      sync.Mutex // never held during a write, since each hello takes it
 	path    string
-	serial  uint64  // of the latest, once the file has been read
-	unsaved Deposit // the latest, if the disk was full
+	serial  uint64        // of the latest, once the file has been read
+	unsaved Deposit       // the latest, until the disk has it
+	written chan struct{} // closed when the save that is under way ends; nil if none is
 }
 
 func (ds *Deposits) lock(exit fleet.NodeID) *shelf {
@@ -87,16 +93,47 @@ func (s *Server) deposit(exit member, d *Deposit) (Receipt, error) {
 	} else if len(*d) > maxDeposit {
 		return Receipt{}, errors.New("the deposit is too large")
 	}
-	shelf := s.host.Deposits().lock(exit.id)
-	defer shelf.mu.Unlock()
-	previous := shelf.read()
-	if d.Serial() > shelf.serial || d.Serial() == shelf.serial && shelf.unsaved != nil {
-		if shelf.serial, shelf.unsaved = d.Serial(), nil; statefile.Write(shelf.path, *d) != nil {
-			shelf.unsaved = *d
+	receipt := s.host.Deposits().put(exit.id, *d, statefile.Write)
+	receipt.Ceded = s.host.Ceded(exit.id)
+	return receipt, nil
+}
+
+// put keeps d, unless the shelf has a later one.
+func (ds *Deposits) put(exit fleet.NodeID, d Deposit, write func(path string, data []byte) error) Receipt {
+	s := ds.lock(exit)
+	defer s.mu.Unlock()
+	previous := s.read()
+	if d.Serial() > s.serial || d.Serial() == s.serial && s.unsaved != nil {
+		s.serial, s.unsaved = d.Serial(), d
+		if ds.Note(exit, s.serial, false); s.written == nil {
+			s.written = make(chan struct{})
+			go s.save(write)
 		}
-		s.host.Deposits().Note(exit.id, shelf.serial, false)
+		written := s.written
+		s.mu.Unlock()
+		select {
+		case <-written:
+		case <-time.After(DepositWait):
+		}
+		s.mu.Lock()
 	}
-	return Receipt{previous, d.Serial() != 0 && d.Serial() == shelf.serial && shelf.unsaved == nil, s.host.Ceded(exit.id)}, nil
+	return Receipt{Previous: previous, Stored: d.Serial() != 0 && d.Serial() == s.serial && s.unsaved == nil}
+}
+
+// save writes until the disk has the latest, or refuses it.
+func (s *shelf) save(write func(path string, data []byte) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for err := error(nil); err == nil && s.unsaved != nil; {
+		d := s.unsaved
+		s.mu.Unlock()
+		err = write(s.path, d)
+		if s.mu.Lock(); err == nil && d.Serial() == s.serial {
+			s.unsaved = nil
+		}
+	}
+	close(s.written)
+	s.written = nil
 }
 
 // Deposit leaves d with the exit, unless that has a later one. With a nil d it only asks.

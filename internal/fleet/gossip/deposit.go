@@ -12,10 +12,6 @@ import (
 	"larchway.example/larchway/internal/fleet/directory"
 )
 
-// depositWait is how long a silent exit holds up a withdrawal or a deposit. The
-// next visit that it answers makes up for either.
-const depositWait = 1500 * time.Millisecond
-
 // witnessWait is how long any running relay takes to call some exit.
 const witnessWait = directory.AnnounceInterval * 3 / 2
 
@@ -94,7 +90,7 @@ func (m *Member) Deposit(ctx context.Context, d []byte) bool {
 }
 
 func (m *Member) depositWithAll(ctx context.Context, d directory.Deposit) bool {
-	ctx, cancel := context.WithTimeout(ctx, depositWait)
+	ctx, cancel := context.WithTimeout(ctx, directory.DepositWait)
 	defer cancel()
 	var calls sync.WaitGroup
 	var stored atomic.Bool
