@@ -48,5 +48,6 @@ back would let any other command publish it.
 
 **Cost.** For those 4 s it holds its state folder. So an exit that only changes its port, and will start again on the same machine, does not stay.
 That stranded relays as well (`new-ports-strand-relays`), so `node set` then takes 4 s longer, in which they hear from another exit.
+A reviewer, a model, then showed that SIGTERM cuts the stay short (`moved-and-stopped-strands-relays`), so the command takes those 4 s after a new IP address too.
 
-**Tests.** `TestAMovedExitStillTellsItsRelaysWhereItIs`, `TestANewPortLeavesRelaysTimeToHearOfIt`.
+**Tests.** `TestAMovedExitStillTellsItsRelaysWhereItIs`, `TestANewPortLeavesRelaysTimeToHearOfIt`, `TestANewIPAddressLeavesRelaysTimeToHearOfIt`.

@@ -25,7 +25,6 @@ type nodeSet struct {
 	name, out    string
 	keepSettings bool
 	vacated      bool
-	newPort      bool // of an exit, at the same IP address
 }
 
 func nodeSetCommand() *cobra.Command {
@@ -63,8 +62,8 @@ not drain it.`,
 		if err != nil && s.vacated {
 			return errors.Join(err, s.reoccupy(cmd))
 		}
-		if s.vacated && s.newPort {
-			// It cannot stay to tell its relays, so they must hear from another exit before that moves too.
+		if s.vacated {
+			// It may be stopped before it has told its relays, so they must hear from another exit before that moves too.
 			ctxtime.Sleep(cmd.Context(), directory.NewsTime)
 		}
 		return err
@@ -166,7 +165,6 @@ func (s *nodeSet) vacate(cmd *cobra.Command, c contact) error {
 		}
 		file, err := a.TryChange(s.name, s.out, p.edit)
 		moves, drainTime = err == nil && p.movesExit(file), p.settings.DrainTime
-		s.newPort = moves && file.Addr().Addr() == p.node.Addr.Addr()
 		return err
 	})
 	if err != nil || !moves {

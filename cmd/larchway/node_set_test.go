@@ -66,11 +66,15 @@ func TestAnExitFinishesItsSessionsBeforeItMoves(t *testing.T) {
 	equal(t, "the state in its file", d.file("e2.toml").Record.State, fleet.Active)
 }
 
-func TestANewPortLeavesRelaysTimeToHearOfIt(t *testing.T) {
+func TestANewPortLeavesRelaysTimeToHearOfIt(t *testing.T) { testTimeToHear(t, "2") }
+
+func TestANewIPAddressLeavesRelaysTimeToHearOfIt(t *testing.T) { testTimeToHear(t, "3") }
+
+func testTimeToHear(t *testing.T, host string) {
 	d := newBusyDesk(t, "")
 	d.emptied.Store(true)
 	ended := make(chan error, 1)
-	go func() { ended <- d.execute("node set --name e2 --addr ~2:17100", io.Discard, io.Discard) }()
+	go func() { ended <- d.execute("node set --name e2 --addr ~"+host+":17100", io.Discard, io.Discard) }()
 	testkit.Eventually(t, "the other exit to know", func() bool { return d.e1.Peers()[0].Addr.Port() == 17100 })
 	known := time.Now()
 	if testkit.Check(t, testkit.Receive(t, ended)); time.Since(known) < directory.AnnounceInterval {
