@@ -13,6 +13,7 @@
 | `revoke-first-link-only` | `user revoke --invite-file` ended the first of three accounts, with status 0 | It read the file as a client does | A file with links to several accounts is refused | `TestAFileOfSeveralAccountsLinksIsNotRevokedInPart` |
 | none | `node set --name relay:5 --out FILE` renamed the node and failed | It looked for the number after the file had replaced it | It follows the id | `TestANodeIsChangedUnderItsNumberWithItsFile` |
 | none | `user add` did not warn of a link with no running relay, with twelve relays or fewer | It did not ask | It asks, for 1 s at most | `TestASmallNetworkWarnsOfALinkWithNoRunningRelay` |
+| `far-operator-false-warning`, by a reviewer of that fix, a model | At 400 ms from the exits, it warned of every link | A relay counted as dead if the answer took over 1 s | Once that second is up, only what an exit has said against a relay counts | `TestASlowAnswerIsNotTakenForDeadRelays` |
 
 **Options that lost.** Refusing names such as `relay-4` comes too late for networks that have them. Revoking every link in a file could end, for good, an account that a forwarded message only quotes.
 

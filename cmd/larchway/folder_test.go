@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -311,4 +312,19 @@ func TestASmallNetworkWarnsOfALinkWithNoRunningRelay(t *testing.T) {
 	d.announce(d.file("r1.toml"), directory.Load{})
 	d.run("user add --name bob")
 	equal(t, "warned again", strings.Contains(d.said, "none of this link's relays"), false)
+}
+
+func TestASlowAnswerIsNotTakenForDeadRelays(t *testing.T) {
+	d := newDesk(t)
+	d.run("node add --role exit --name e1 --addr ~1:17000 --start-alone")
+	var delay atomic.Int64
+	d.startLoadedExit(d.file("e1.toml"), t.TempDir(), func() directory.Load {
+		time.Sleep(time.Duration(delay.Load()))
+		return directory.Load{}
+	})
+	d.run("node add --role relay --name r1 --addr ~11:17443")
+	d.announce(d.file("r1.toml"), directory.Load{})
+	delay.Store(int64(1200 * time.Millisecond))
+	d.run("user add --name ada")
+	equal(t, "the warning", d.said, "")
 }

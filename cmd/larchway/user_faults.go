@@ -49,7 +49,9 @@ func (f *faults) glance(cmd *cobra.Command, c contact) error {
 	if choosy && len(survey.Failing())+len(survey.Unknown()) == len(survey.Relays) {
 		survey = o.SettledSurvey(cmd.Context())
 	}
-	*f = faults{survey.Failing(), survey.Unknown()}
+	if *f = (faults{survey.Failing(), survey.Unknown()}); ctx.Err() != nil {
+		f.unknown = nil // an exit that had no time to answer may have heard them
+	}
 	return cmd.Context().Err()
 }
 
