@@ -27,10 +27,15 @@ Both fields follow the end of their messages, so 14d9d8e ignores them. With an e
 **Tests.** In internal/pilot, `TestARequestOutlivesAPrimaryThatMostRelaysDoNotReach` and `TestStreamsGoOnByTheOneRelayThatReachesThePrimary` failed in 28 and 29 of 30 seeds, and now in none of 400.
 `TestAnIdleClientKeepsAPrimaryThatOneOfItsRelaysReaches` is of the rarer first row. `TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo` has real trunks, and `TestPartitionThatSparesOneUnusedRelay` real processes.
 
+## A primary with nothing to send
+
+A reviewer of that fix, a model, found that it held only for a busy primary (`most-relays-cut-still-dials`, 6 of 7 runs). An exit misses a trunk only once it has sent on it, where the
+simulator's sees every cut. Now a standby that is asked about a live primary tells it so, by an empty frame that 14d9d8e skips, and that one tries its idle trunks. The case then passed in 7 of 7 runs.
+It costs the same pings while any client asks. `TestAStandbyTellsAPrimaryThatItsClientHasAskedAfterIt` shows the message, and only that case the whole.
+
 ## What is left
 
-A dial can still come before a failover in three cases. In each, to hold it back would strand a client whose own relays are at fault.
+A dial can still come before a failover in two cases. In each, to hold it back would strand a client whose own relays are at fault.
 
 - No exit answers for 6 s, as when one of two is dead and the other paused (`lab sim failover`, seeds 2702490, 2711268 and 2714996). `TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst` is expected to fail.
 - The relay that reaches the primary is blocked for this client.
-- The primary has sent nothing on the trunks that are cut, and so has not missed them.

@@ -56,6 +56,9 @@ func (x *Exit) judge(r *join.Request, overloaded bool) (join.Welcome, fleet.Acco
 		if w.PrimaryIsolated, w.PrimaryParted = primary.Isolated, w.HasCopy && len(primary.Ways) > 0; w.PrimaryParted {
 			w.Ways = x.relaysAmong(account, primary.Ways)
 		}
+		if w.HasCopy && linked && !w.PrimaryParted && x.mesh != nil {
+			x.mesh.Doubt(h.Primary) // it misses a relay only once it has sent to it
+		}
 		if w.HasCopy && !w.PrimaryAlive && h.Standby == x.self.ID {
 			x.offerTakeover(now, e, h, account, &w)
 		}

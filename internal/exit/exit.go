@@ -210,7 +210,7 @@ func (x *Exit) listen() (err error) {
 	}
 	x.env.Mesh = familyMesh{x.mesh, &x.family}
 	x.trunks, err = trunk.Listen(trunk.ListenConfig{
-		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired, Home: x.fleet.Home,
+		Addr: node.BindAddr().String(), Identity: node.Identity, Retired: x.fleet.Retired, Home: x.fleet.Home, Doubted: x.mesh.Doubted,
 		Notice: x.bulletinFromTrunk, Relabelled: x.labelFromTrunk, Loop: x.loop, Sockets: sockets,
 	}, receiver{x})
 	if err != nil {

@@ -29,6 +29,17 @@ func TestADrainingExitCountsASessionOfWhichItHasTheLastCopy(t *testing.T) {
 	eventually(t, "the copy to count", func() bool { return sessions() == 1 })
 }
 
+func TestAStandbyTellsAPrimaryThatItsClientHasAskedAfterIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	primary, x := r.exits[0], r.exits[1]
+	h := r.play(primary, r.account(fleet.Account{})).hello
+	primary.trunks.Close() // so that it does not take the word itself
+	h.Intent, h.Primary, h.Standby = join.Ask, primary.self.ID, x.self.ID
+	x.judge(&join.Request{Hello: h}, false)
+	eventually(t, "word that a client has asked after it", primary.mesh.Doubted)
+}
+
 func TestAnUpgradeHandsOnWhichCopiesAreTheLast(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil)

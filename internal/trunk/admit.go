@@ -215,13 +215,13 @@ func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 			idle = append(idle, c)
 		}
 	}
-	calledRoll := l.callsRoll
-	if l.callsRoll = (len(failing) > isolationOdds*busy || len(failing) >= partitionSize) && !l.behind(); l.callsRoll {
+	calledRoll, doubted := l.callsRoll, l.cfg.Doubted != nil && l.cfg.Doubted()
+	if l.callsRoll = (doubted || len(failing) > isolationOdds*busy || len(failing) >= partitionSize) && !l.behind(); l.callsRoll {
 		for _, c := range idle {
 			c.signal(kindUnheard, 0)
 		}
 	}
-	if slices.Sort(working); !calledRoll || !l.callsRoll {
+	if slices.Sort(working); !calledRoll || !l.callsRoll || len(failing) == 0 {
 		working = nil
 	}
 	l.ways.Store(&working)

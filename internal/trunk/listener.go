@@ -48,6 +48,8 @@ type ListenConfig struct {
 	// Home, if set, returns the address in a relay's latest record. Of two machines that
 	// are both heard as one relay, that which sends from there keeps the trunk.
 	Home func(relay uint16) netip.Addr
+	// Doubted, if set, is asked once a second whether the idle trunks are to be tried.
+	Doubted func() bool
 	// Notice and Relabelled, if set, get what a relay's Notify and Relabel sent, as
 	// a Handler would. Notice must not keep the notice.
 	Notice     func(relay uint16, notice []byte)

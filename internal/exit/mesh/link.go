@@ -188,6 +188,8 @@ func (m *Mesh) read(l *link) error {
 				return err
 			}
 			m.cfg.Received(l.peer.ID, &msg)
+		case frameDoubt:
+			m.doubted.Store(true)
 		case frameMachine:
 			ranges, ok := parseMachine(body)
 			if !ok {

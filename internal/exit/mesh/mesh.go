@@ -116,6 +116,7 @@ type Mesh struct {
 	dueBack       sync.Map // by id, the time.Time until which it counts as Returning
 	held          sync.Map // by id, the *link that is that exit's vigil over this one
 	yielded       atomic.Bool
+	doubted       atomic.Bool
 
 	mu       sync.Mutex
 	serial   uint64 // begins at random, so that an exit's processes number no link alike
@@ -192,6 +193,16 @@ func (m *Mesh) Send(to uint16, msg *standby.Message) {
 		l.send(frameMessage, msg.Append)
 	}
 }
+
+// Doubt tells an exit that a client of its own does not hear it.
+func (m *Mesh) Doubt(exit uint16) {
+	if l := m.view.Load().links[exit]; l != nil {
+		l.send(frameDoubt, func(dst []byte) []byte { return dst })
+	}
+}
+
+// Doubted reports whether another exit has said that of this one since the last call.
+func (m *Mesh) Doubted() bool { return m.doubted.Swap(false) }
 
 // SetExits names the network's exits, so that those with lower ids are dialled
 // and the others watched.

@@ -21,6 +21,7 @@ const (
 	frameMessage                   // a standby.Message
 	frameMachine                   // after the greeting, and at each change: a machine
 	frameVigil                     // in place of the greeting, with its body: this is no link but a vigil; then empty, in consent
+	frameDoubt                     // empty: a client has asked whether the receiver lives
 )
 
 const (
