@@ -152,6 +152,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Bridged guests leaked, and routed ones and firewalld's machines had no service](guests-and-other-firewalls.md)
 - [What a real systemd-resolved showed](a-real-systemd-resolved.md)
 - [A guest behind a narrow link got no download](narrow-links-to-guests.md)
+- [The client's own look-ups took a name past its rule](the-clients-own-search-list.md)
 
 ### Sessions and dials
 

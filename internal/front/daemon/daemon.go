@@ -10,6 +10,7 @@ import (
 	"log"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -79,7 +80,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		clientConfig.OnEvent = events.add
 	}
 	router := &rules.Router{Rules: config.Rules}
-	router.Direct = forwards.guard(front.Direct{Control: front.SpareDescriptors, Permit: router.Permit})
+	direct := front.Direct{Control: front.SpareDescriptors, Permit: router.Permit}
+	if runtime.GOOS == "linux" && config.Rules != nil && config.Rules.Default == rules.Direct { // elsewhere only the system knows whom to ask
+		direct.Resolver = config.Rules.Resolver(new(net.Dialer).DialContext)
+	}
+	router.Direct = forwards.guard(direct)
 	var network front.Network = router
 	var whole *wholeDevice
 	if config.WholeDevice {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -67,7 +66,7 @@ func (w *wholeDevice) direct() front.Direct {
 	control := func(network, address string, c syscall.RawConn) error {
 		return errors.Join(front.SpareDescriptors(network, address, c), routes.Exempt(network, address, c))
 	}
-	return front.Direct{Control: control, Permit: w.permit, Resolver: &net.Resolver{PreferGo: true, Dial: w.resolvers.dial}}
+	return front.Direct{Control: control, Permit: w.permit, Resolver: w.router.Rules.Resolver(w.resolvers.dial)}
 }
 
 var (

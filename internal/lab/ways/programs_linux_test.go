@@ -329,3 +329,14 @@ func TestConnectStaysDeafToAnInterruptThatItsParentIgnores(t *testing.T) {
 	fronttest.Expect(t, out, "still")
 	testkit.Check(t, errors.Join(far.Close(), in.Close(), connect.Wait()))
 }
+
+func TestAShortNameDoesNotEscapeTheRuleOfItsSearchDomain(t *testing.T) {
+	t.Parallel()
+	const searching = resolver + "\nsearch office.test"
+	c := startDevice(t, startSite(t), searching, "--tunnel-only", "--tunnel", "office.test")
+	for name, direct := range map[string]bool{"site.test": true, "db.empty.test": false} {
+		if seen, _ := curl(t, c.Host, searching, "http://"+name+"/"); strings.HasPrefix(seen, c.Host.Addr.String()+":") != direct {
+			t.Errorf("%s was asked by %q", name, seen)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# The client's own look-ups took a name past its rule
+
+Found by a reviewer of `--tun`, a model (`tun-client-applies-search-list-past-rules`). With `--tunnel-only --tunnel corp.example` and `search corp.example`, a program opened `db.staging`.
+The router was asked for `db.staging.corp.example`, and that was reached in the clear. A short name reached a blocked host in the same way.
+
+**Cause.** The short name had no rule, and so was direct. The client's resolver then tried the search domains, and no rule saw those spellings.
+
+**Fix.** For a name with no rule, the resolver sends no query for a spelling that is tunnelled or blocked. That holds at the proxy port too, on Linux.
+
+| Lost | Why |
+|---|---|
+| No search list for direct names | `printer` would stop working, and with Go's resolver so would `localhost`. |
+| Go on to the longer name, through the tunnel | Only the router could say which spelling exists. |
+
+**Cost.** Such a short name is not found; give it in full. With `--tunnel-only` on Linux, the client reads `/etc/hosts` and asks DNS, and never the C library. Off Linux, the system's resolver still searches past the rules.
+
+**Tests:** `TestAResolverAsksForNoSpellingThatMustNotGoDirect`, `TestAShortNameDoesNotEscapeTheRuleOfItsSearchDomain`.
