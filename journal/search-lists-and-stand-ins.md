@@ -26,24 +26,33 @@ router was asked for it. A container with `ndots:5` did the same with no outage,
 
 **Cause.** The longer name was denied only after a denial of the shorter, or if the machine's own `ndots` put the list first.
 
-**Fix.** A name that would go direct does not exist if it can be read as a domain after a name of two labels or more that must not. The order of tries plays no part.
+**Fix.** A name that would go direct does not exist if it reads as a domain after a name of two labels or more that must not. A name is *unanswered* for five minutes
+after it was passed to a resolver, or until that says whether it has an address.
 
 | The domain | The name before it |
 |---|---|
-| is on the machine's search list | has a tunnel or block rule, or ends in a top-level domain, or was asked for in the last five minutes |
-| is any other, but not a public suffix | has such a rule of two labels or more, or was asked for in the last five minutes |
+| is on the machine's search list | is unanswered, has a tunnel or block rule, or ends in `com`, `org`, `example` or a public suffix such as `co.za` |
+| is private, such as `lan` | is unanswered, or has such a rule of two labels or more |
+| is any other, but not a top-level domain alone | is unanswered |
 
-**Cost.** With `search corp.example` and `--direct corp.example`, a real `api.dev.corp.example` is not found, since `api.dev` could be a site. A rule that names more than the search
-domain, such as `--direct dev.corp.example`, brings it back. The program now holds the list of public suffixes.
+What a resolver tries next, the denied name with a search domain after it, is denied too.
 
-**Open.** A guest may have a search domain that the machine lacks, and try it first. If a direct rule covers it, a name with no rule still leaves. Its query for `secret.live.guest.ir`
-is the same as one for a real `api.live.bank.ir`, and nothing comes before either.
+**The first fix was too wide.** It counted every top-level domain, every name lately asked for, and a rule before any domain. Another tester of `--tun`, a model, found that it lost
+`db.prod.corp.example`, `db.staging` and `shop.com.np`, and that glibc's next try could reach a wildcard's host (`tun-search-domain-hosts-lost-or-wrong`,
+`tun-direct-name-denied-after-its-prefix`).
+
+**Cost.** With `search corp.example` and `--direct corp.example`, a real `www.org.corp.example` is not found. A rule that names more than the search
+domain, such as `--direct org.corp.example`, brings it back. The program now holds the list of public suffixes.
+
+**Open.** A guest that tries its search domain first can still reveal a name. Its query for `secret.live.corp.example` has the form of one for a real `db.prod.corp.example`, and
+`secret.com.guest.net`, under a domain that the machine lacks, that of a real `shop.com.cdn.net`. Nothing comes before either.
 
 | Lost | Why |
 |---|---|
-| Remember only the names that were passed to a resolver | It misses `ndots`, a cache's denial, and a first try that met a restart. |
+| Go by unanswered names alone | It misses `ndots`, and a first try that met a restart. |
 | Tell guests from the machine by their hop limit | A forwarder on the machine asks for them, and any program can set `RES_OPTIONS`. |
 | Deny every direct name with a top-level domain inside it | `live`, `cloud`, `app` and `music` are such domains, so many real direct sites would fail. |
 
-**Tests.** `TestAnUnansweredNameDoesNotGoDirectUnderASearchDomain`, `TestATunnelledNameDoesNotGoDirectWhenTheListIsSearchedFirst`.
+**Tests.** `TestAnUnansweredNameDoesNotGoDirectUnderASearchDomain`, `TestATunnelledNameDoesNotGoDirectWhenTheListIsSearchedFirst`,
+`TestHostsTwoLabelsUnderTheSearchDomainExist`, `TestADeniedNameLeadsToNoOtherHost`, `TestADirectNameMayBeginWithATunnelledOne`.
 `TestAGuestsOwnSearchDomainRevealsNoName` is expected to fail.

@@ -72,8 +72,8 @@ type Server struct {
 	flows    map[flowKey]*flow
 	refused  recent.Map[visit, refusal]
 	denied   recent.Map[string, time.Time] // names
-	// tunnelled has the names that were last asked for and are to take the tunnel.
-	tunnelled recent.Map[string, time.Time]
+	// unanswered has the names that were passed to a resolver, which has not answered since.
+	unanswered recent.Map[string, time.Time]
 }
 
 // Exit is the part of *client.Client that tells of the exit.

@@ -137,6 +137,7 @@ func (s *Server) answer(message []byte, dst netip.AddrPort) (reply []byte, resol
 	case !resolver.IsValid():
 		reply = q.reply(dnsmessage.RCodeNotImplemented)
 	default:
+		s.noteExchange(&q)
 		return nil, resolver
 	}
 	return reply, netip.AddrPort{}
@@ -163,6 +164,7 @@ func (s *Server) vet(reply []byte) []byte {
 	if q.asked == nil {
 		return reply
 	}
+	s.noteExchange(&q)
 	var records []dnsmessage.ResourceBody
 	isAlias, anyRule := false, false
 	for record, err := q.Answer(); err == nil; record, err = q.Answer() {

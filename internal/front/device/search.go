@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/net/publicsuffix"
 
 	"larchway.example/larchway/internal/base/dest"
@@ -20,12 +21,15 @@ const (
 	keptDenials   = 256
 
 	// Within searchLasts it has waited out every silence, for every domain of its list.
-	searchLasts   = 5 * time.Minute
-	keptTunnelled = 1024
+	searchLasts    = 5 * time.Minute
+	keptUnanswered = 1024
 )
 
 // reservedDomains are top-level domains that are set aside, and so are not in the public list.
 var reservedDomains = []string{"example", "test", "internal"}
+
+// siteDomains are top-level domains that networks do not call a part of their own, as they do "dev", "net" or "us".
+var siteDomains = []string{"com", "org", "example"}
 
 // denies reports whether a name is to be said not to exist.
 func (s *Server) denies(name string) bool {
@@ -46,13 +50,26 @@ func (s *Server) denies(name string) bool {
 			continue
 		}
 		if s.isSearchLocked(name[:i], name[i+1:]) || action == rules.Direct && s.mayRevealLocked(name[:i], name[i+1:]) {
+			// The resolver may now put a search domain after this name too, and a wildcard there is another host.
+			s.denied.Put(name, time.Now(), keptDenials)
 			return true
 		}
 	}
-	if action == rules.Tunnel {
-		s.tunnelled.Put(name, time.Now(), keptTunnelled)
-	}
 	return false
+}
+
+// noteExchange keeps track of the names for which a resolver has yet to say if they have an address.
+func (s *Server) noteExchange(q *question) {
+	if q.asked == nil || q.asked[0].Type != dnsmessage.TypeA {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !q.head.Response {
+		s.unanswered.Put(q.name, time.Now(), keptUnanswered)
+	} else if q.head.RCode == dnsmessage.RCodeSuccess || q.head.RCode == dnsmessage.RCodeNameError {
+		s.unanswered.Put(q.name, time.Time{}, keptUnanswered)
+	}
 }
 
 // isSearchLocked reports whether a resolver has put a search domain after a name
@@ -60,34 +77,43 @@ func (s *Server) denies(name string) bool {
 // list is unknown, and shows only by what follows a denial.
 func (s *Server) isSearchLocked(name, domain string) bool {
 	at, wasDenied := s.denied.Get(name)
-	if wasDenied && time.Since(at) < searchFollows && strings.Contains(domain, ".") {
+	if wasDenied && time.Since(at) < searchFollows && (strings.Contains(domain, ".") || s.isSearchDomain(domain)) {
 		return true
 	}
 	action, hasRule := s.rule(dest.Addr{Name: name})
-	if !hasRule && !isLocal(name) || s.Host == nil || !s.Host.IsSearchDomain(domain) {
+	if !hasRule && !isLocal(name) || !s.isSearchDomain(domain) {
 		return false
 	}
 	return wasDenied || action == rules.Block || s.Host.SearchesFirst(name)
 }
 
-// mayRevealLocked reports whether a name that must not leave in the clear may have had a
-// search domain put after it. It assumes no order of tries: any program or guest can have
-// its own, and a cache or a restart can hide the first.
+func (s *Server) isSearchDomain(domain string) bool {
+	return s.Host != nil && s.Host.IsSearchDomain(domain)
+}
+
+// mayRevealLocked reports whether a name that must not leave in the clear has likely had a
+// search domain put after it: after a silence, or first, as any program or guest may choose.
 func (s *Server) mayRevealLocked(name, domain string) bool {
 	action, hasRule := s.rule(dest.Addr{Name: name})
 	if action == rules.Direct || !hasRule && isLocal(name) {
 		return false
 	}
-	at, wasAsked := s.tunnelled.Get(name)
-	wasAsked = wasAsked && time.Since(at) < searchLasts
-	if s.Host != nil && s.Host.IsSearchDomain(domain) {
-		return wasAsked || hasRule || hasTopLevelDomain(name)
+	at, isUnanswered := s.unanswered.Get(name)
+	isUnanswered = isUnanswered && time.Since(at) < searchLasts
+	switch {
+	case s.isSearchDomain(domain):
+		return isUnanswered || hasRule || isSite(name)
+	case !hasTopLevelDomain(name + "." + domain): // a private domain, which may be on a guest's list
+		return isUnanswered || strings.Contains(s.Rules.DomainOf(name), ".")
 	}
-	// Any other domain may be on a guest's list, but for one such as the "au" of "example.com.au".
-	if suffix, isOfficial := publicsuffix.PublicSuffix(domain); isOfficial && suffix == domain {
-		return false
-	}
-	return wasAsked || strings.Contains(s.Rules.DomainOf(name), ".")
+	// Real names are built like this too: example.com.cdn.net, and example.com.au.
+	return isUnanswered && strings.Contains(domain, ".")
+}
+
+// isSite reports whether a name is far likelier to be whole than to be short for a host of the network.
+func isSite(name string) bool {
+	suffix, _ := publicsuffix.PublicSuffix(name)
+	return strings.Contains(suffix, ".") || slices.Contains(siteDomains, suffix)
 }
 
 // hasTopLevelDomain reports whether a name could be whole as it stands.

@@ -47,11 +47,33 @@ func TestATunnelledNameDoesNotGoDirectWhenTheListIsSearchedFirst(t *testing.T) {
 	expectExistence(t, s, true, "www.isp.test", "smtp.mail.isp.test", "api.dev.isp.test", "bank.com.isp.test", "api.live.bank.com")
 
 	s = searching(t, rules.Direct, "tunnel secret.com\ntunnel hk\nblock ads.com")
-	expectExistence(t, s, false, "secret.com.isp.test", "news.hk.isp.test", "www.secret.com.guest.net", "secret.com.svc.cluster", "ads.com.guest.net")
+	expectExistence(t, s, false, "secret.com.isp.test", "news.hk.isp.test", "www.secret.com.guest", "secret.com.svc.cluster", "ads.com.guest")
 	expectExistence(t, s, true, "other.com.isp.test", "secret.com.au", "cdn.hk.shop.net")
 }
 
 func TestAGuestsOwnSearchDomainRevealsNoName(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a guest that first tries a search domain of its own, which a direct rule covers, reveals names that have no rule")
+	testkit.KnownIssue(t, "with --tun, a guest that tries its search domain first, where that goes direct, can reveal a tunnelled name")
 	expectExistence(t, searching(t, rules.Tunnel, "direct ir"), false, "secret.live.guest.ir")
+	expectExistence(t, searching(t, rules.Tunnel, "direct isp.test"), false, "secret.live.isp.test")
+	expectExistence(t, searching(t, rules.Direct, "tunnel secret.com\nblock ads.com"), false, "www.secret.com.guest.net", "ads.com.guest.net")
+}
+
+func TestHostsTwoLabelsUnderTheSearchDomainExist(t *testing.T) {
+	s := searching(t, rules.Tunnel, "direct isp.test")
+	expectExistence(t, s, true, "db.prod.isp.test", "db.us.isp.test", "db.internal.isp.test", "db.staging")
+	short := questionOf(query(t, "db.staging.", dnsmessage.TypeA))
+	s.vet(short.reply(dnsmessage.RCodeServerFailure))
+	expectExistence(t, s, false, "db.staging.isp.test")
+	s.vet(short.reply(dnsmessage.RCodeNameError))
+	expectExistence(t, s, true, "db.staging.isp.test")
+}
+
+func TestADeniedNameLeadsToNoOtherHost(t *testing.T) {
+	s := searching(t, rules.Tunnel, "direct isp.test")
+	expectExistence(t, s, false, "db.com.isp.test", "db.com.isp.test.isp.test", "db.com.isp.test.other.test")
+}
+
+func TestADirectNameMayBeginWithATunnelledOne(t *testing.T) {
+	expectExistence(t, searching(t, rules.Tunnel, "direct np"), true, "shop.com", "shop.com.np")
+	expectExistence(t, searching(t, rules.Direct, "tunnel search.com"), true, "www.search.com", "www.search.com.np", "www.search.com.kh", "www.search.com.cdn.net")
 }
