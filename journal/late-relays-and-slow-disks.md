@@ -40,6 +40,8 @@ The operator's commands wait 8 s more for such an exit.
 
 **Fix.** It is stored as the parcels are: in the background, and not while the folder is lent. No cost. **Test.** `TestATestimonyIsNotWrittenWhileTheFolderIsLent`.
 
+A reviewer, a model, found that a full disk was then tried 256 times for each call (`testimony-retries-on-full-disk`). It is tried once: `TestATestimonyThatTheDiskRefusesIsTriedOnceACall`.
+
 ## An exit whose disk stalled shut its peer out
 
 **Found by** a reviewer of the fix for records, a model: `stalled-disk-shuts-out-peer`. The exit with the sound disk restarted, never caught up, and admitted nobody.

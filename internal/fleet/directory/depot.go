@@ -93,8 +93,9 @@ func (d *depot) keep(ctx context.Context) {
 			return
 		case <-d.due:
 		}
+		hasRoom := true // for the testimony, which goes before each parcel
 		for b := range ledger.Buckets {
-			if d.save(ctx, testimonySlot); ctx.Err() != nil || !d.save(ctx, b) {
+			if hasRoom = hasRoom && d.save(ctx, testimonySlot); ctx.Err() != nil || !d.save(ctx, b) {
 				break
 			}
 		}

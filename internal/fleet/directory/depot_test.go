@@ -62,3 +62,21 @@ func TestATestimonyIsNotWrittenWhileTheFolderIsLent(t *testing.T) {
 		}
 	})
 }
+
+func TestATestimonyThatTheDiskRefusesIsTriedOnceACall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t.TempDir())
+		var tries atomic.Int64
+		d.write = func(string, []byte) error {
+			tries.Add(1)
+			return os.ErrPermission
+		}
+		go d.keep(t.Context())
+		for call := range int64(3) {
+			d.carry(testimony("news"))
+			if synctest.Wait(); tries.Load() != call+1 {
+				t.Fatalf("%d tries in %d calls", tries.Load(), call+1)
+			}
+		}
+	})
+}
