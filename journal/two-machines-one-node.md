@@ -51,3 +51,14 @@ That stranded relays as well (`new-ports-strand-relays`), so `node set` then tak
 A reviewer, a model, then showed that SIGTERM cuts the stay short (`moved-and-stopped-strands-relays`), so the command takes those 4 s after a new IP address too.
 
 **Tests.** `TestAMovedExitStillTellsItsRelaysWhereItIs`, `TestANewPortLeavesRelaysTimeToHearOfIt`, `TestANewIPAddressLeavesRelaysTimeToHearOfIt`.
+
+## The only exit that answered was moved
+
+**Found by** a reviewer of those fixes, a model: `last-exit-moves-strands-relays` and `hangup-leaves-drained`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With the other exit down, a move left every relay with no exit | The command calls only the new address, and checked for another exit only after a drain | It refuses before it signs anything | `TestTheOnlyExitThatAnswersIsNotMoved` |
+| A terminal that closed left the exit drained | SIGHUP killed the command | During the drain it counts as Ctrl-C, unless it is ignored | `TestAHangupEndsTheDrainForAMove` |
+
+**Limits.** A network's only exit is not refused, since it could never move. Its relays need new files.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +21,8 @@ import (
 	"larchway.example/larchway/internal/fleet/kit"
 	"larchway.example/larchway/internal/fleet/nodefile"
 )
+
+var errNoOtherExit = errors.New("no other exit answers now, so nobody could tell the relays")
 
 // A nodeSet is one run of "node set".
 type nodeSet struct {
@@ -174,8 +178,11 @@ func (s *nodeSet) vacate(cmd *cobra.Command, c contact) error {
 	if err != nil {
 		return err
 	}
-	if o.Survey(cmd.Context()).CanDrain(s.name) {
+	switch survey := o.Survey(cmd.Context()); {
+	case survey.CanDrain(s.name):
 		return s.drain(cmd, drainTime)
+	case o.NumExits() > 1 && survey.Answered > 0 && !survey.AnswersBesides(s.name):
+		return fmt.Errorf("%s has not been moved: %w: start another exit first, or add --offline and give each relay a new file", s.name, errNoOtherExit)
 	}
 	return cmd.Context().Err()
 }
@@ -183,6 +190,11 @@ func (s *nodeSet) vacate(cmd *cobra.Command, c contact) error {
 // drain returns when the exit is empty, silent or out of time.
 func (s *nodeSet) drain(cmd *cobra.Command, limit time.Duration) error {
 	ctx, w := cmd.Context(), cmd.ErrOrStderr()
+	if !signal.Ignored(syscall.SIGHUP) { // a terminal that closes must not leave the exit drained
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	fmt.Fprintf(w, "Draining %s at its old address, for %v at most.\n", s.name, limit)
 	err := inFolder(cmd, func(_ *cobra.Command, a *authority.Authority) error { return a.Vacate(s.name) })
 	if s.vacated = err == nil; s.vacated {
@@ -196,7 +208,7 @@ func (s *nodeSet) drain(cmd *cobra.Command, limit time.Duration) error {
 	unfinished := awaitDrained(wait, cmd, s.name)
 	o, err := readFolder(cmd)
 	if err == nil && !o.Survey(ctx).AnswersBesides(s.name) {
-		err = cmp.Or(ctx.Err(), errors.New("no other exit answers now, so nobody could tell the relays"))
+		err = cmp.Or(ctx.Err(), errNoOtherExit)
 	}
 	if err != nil {
 		return fmt.Errorf("%s has not been moved: %w", s.name, err)

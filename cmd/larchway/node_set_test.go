@@ -131,3 +131,11 @@ func TestAMoveIsGivenUpIfTheOtherExitDiesMeanwhile(t *testing.T) {
 	}
 	d.wantE2("2", fleet.Active)
 }
+
+func TestTheOnlyExitThatAnswersIsNotMoved(t *testing.T) {
+	d := newBusyDesk(t, "")
+	was := d.file("e2.toml").Addr()
+	d.e1.Close()
+	d.refuses(moveE2, "nobody could tell the relays")
+	equal(t, "the address in its file", d.file("e2.toml").Addr(), was)
+}
