@@ -126,7 +126,9 @@ new flows got one. The independent check did that in 20 s with one account. An o
 **Fix.** An exit notes whether it had used any port when it learned of a neighbour, and says so when that asks for its record of ports. A newcomer then starts as after a lost record.
 An independent tester, a model, showed two more ways in `moved-exit-shares-used-ports`. An exit that had moved there trusted its record of the old address, so the answer now has the time, and voids any earlier record.
 And an exit that restarted took a retired neighbour's ports at once, so one that starts within an hour of the retirement still leaves them alone.
+The same holds after a neighbour's move, whose record no longer shows where it was: `exits-beside.json` has the exits that have answered at this address.
+A later change to such an exit's record looks like the move, so an exit that starts within an hour of one also keeps to its own part of the ports.
 
-**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. **Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing. An exit that restarts within five minutes of a neighbour's move to another address takes its ports too soon.
+**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. **Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing.
 
-**Tests.** `TestAnExitThatJoinsABusyOnesAddressIsNotNew`, `TestAnExitThatComesAndGoesAtABusyOnesAddress`.
+**Tests.** `TestAnExitThatJoinsABusyOnesAddressIsNotNew`, `TestAnExitThatComesAndGoesAtABusyOnesAddress`, `TestAnExitThatRestartsLeavesThePortsOfOneThatHasJustMovedAway`.

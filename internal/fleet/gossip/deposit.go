@@ -63,15 +63,17 @@ func (m *Member) noteNeighbours(records []*fleet.Record) {
 	}
 }
 
-// retiredShare is longer than a retired exit drains, and its ports then rest.
-const retiredShare = time.Hour
+// leaversShare is longer than a retired exit drains, and its ports then rest.
+const leaversShare = time.Hour
 
 // Neighbours returns the other exits with which this one divides the ports of its IP address.
-// One that ran beside it keeps its part for a while after its retirement.
+// One that ran beside it keeps its part for a while after its retirement or its move.
 func (m *Member) Neighbours() (ids []fleet.NodeID) {
 	for _, r := range m.ledger.ExitRecords() {
-		keeps := r.State != fleet.Retired || m.met.has(r.Exit) && time.Since(time.Unix(0, int64(r.Revision))) < retiredShare
-		if keeps && r.Exit.ID != m.config.Node.ID && r.Exit.Addr.Addr() == m.config.Node.Addr().Addr() {
+		here := r.Exit.Addr.Addr() == m.config.Node.Addr().Addr()
+		ranBeside := m.beside.has(r.Exit) || here && m.met.has(r.Exit)
+		keeps := here && r.State != fleet.Retired || ranBeside && time.Since(time.Unix(0, int64(r.Revision))) < leaversShare
+		if keeps && r.Exit.ID != m.config.Node.ID {
 			ids = append(ids, r.Exit.ID)
 		}
 	}

@@ -186,3 +186,26 @@ func TestAnExitThatComesAndGoesAtABusyOnesAddress(t *testing.T) {
 		t.Error("after a restart it takes the ports that the retired exit has just used")
 	}
 }
+
+func TestAnExitThatRestartsLeavesThePortsOfOneThatHasJustMovedAway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits := r.startFleet(2)
+	host, far := exits[0], exits[1]
+	addr := netip.AddrPortFrom(host.node.Addr().Addr(), 17100)
+	guest := r.startExit(testkit.Must(r.AddNode(authority.NodeSpec{Role: fleet.RoleExit, Name: "guest", Addr: addr}, "")), "")
+	r.await("the meetings to be stored", func() bool {
+		_, err := os.Stat(filepath.Join(host.dir, besideFile))
+		return err == nil && host.met.has(far.node.Record.Exit)
+	})
+	guest.kill()
+	testkit.Must(r.ChangeNode("guest", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+		s.Addr = r.nextAddr()
+		return nil
+	}))
+	r.publish()
+	host.kill()
+	if got := r.startExit(host.node, host.dir).Neighbours(); !slices.Equal(got, []fleet.NodeID{guest.node.ID}) {
+		t.Errorf("it leaves ports to %v", got)
+	}
+}

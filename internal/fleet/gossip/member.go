@@ -66,7 +66,8 @@ type Member struct {
 	ledger    *ledger.Ledger
 	directory *directory.Server
 	catchUp   *catchUp
-	met       acquaintances
+	met       acquaintances // each keeps its id while it is down, whoever else claims it
+	beside    acquaintances // those that were at this exit's IP address
 	mirror    *mirror.Writer
 	usage     usage.Meter
 	saving    sync.Mutex // held while usage is stored, and guards lent
@@ -111,7 +112,7 @@ func Start(config Config) (*Member, error) {
 		changed: make(chan struct{}), alive: map[fleet.NodeID]bool{}, syncing: make(chan struct{}, 1),
 	}
 	l.Displace(node.Record) // if the id is truly another's, the exits will say so again
-	if err := m.met.load(config.StateDir); err != nil {
+	if err := cmp.Or(m.met.load(filepath.Join(config.StateDir, metFile)), m.beside.load(filepath.Join(config.StateDir, besideFile))); err != nil {
 		return nil, err
 	}
 	m.heard = make(chan struct{})
@@ -152,7 +153,8 @@ func (m *Member) run(ctx context.Context) {
 	m.tasks.Go(func() {
 		for ctxtime.Sleep(ctx, time.Second) {
 			_ = m.ledger.Saved() // tries a full disk again
-			m.met.store(m.config.StateDir)
+			m.met.store()
+			m.beside.store()
 		}
 	})
 }

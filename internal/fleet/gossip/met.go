@@ -3,7 +3,6 @@ package gossip
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -11,11 +10,11 @@ import (
 	"larchway.example/larchway/internal/fleet"
 )
 
-const metFile, metVersion = "exits-met.json", 1
+const metFile, besideFile, metVersion = "exits-met.json", "exits-beside.json", 1
 
-// acquaintances are the keys of the exits that have ever answered this one. Such an exit
-// keeps its id while it is down, whoever else claims it.
+// acquaintances are the keys of exits that have answered this one.
 type acquaintances struct {
+	path   string
 	mu     sync.Mutex
 	keys   [][32]byte // only ever appended to
 	stored int
@@ -40,8 +39,9 @@ func (a *acquaintances) add(keys ...[32]byte) {
 }
 
 // load takes a damaged file for none.
-func (a *acquaintances) load(dir string) error {
-	err := statefile.Load(filepath.Join(dir, metFile), metVersion, &a.keys)
+func (a *acquaintances) load(path string) error {
+	a.path = path
+	err := statefile.Load(path, metVersion, &a.keys)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statefile.ErrDamaged) {
 		a.keys, err = nil, nil
 	}
@@ -50,8 +50,8 @@ func (a *acquaintances) load(dir string) error {
 }
 
 // store leaves to the next call what a full disk does not take. Calls must not overlap.
-func (a *acquaintances) store(dir string) {
-	if keys := a.all(); len(keys) > a.stored && statefile.Save(filepath.Join(dir, metFile), metVersion, keys) == nil {
+func (a *acquaintances) store() {
+	if keys := a.all(); len(keys) > a.stored && statefile.Save(a.path, metVersion, keys) == nil {
 		a.stored = len(keys)
 	}
 }

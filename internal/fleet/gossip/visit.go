@@ -102,7 +102,9 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 	if err := m.add(reply.Record); err != nil || reply.Retired {
 		return err
 	}
-	m.met.add(peer.Key)
+	if m.met.add(peer.Key); peer.Addr.Addr() == m.config.Node.Addr().Addr() {
+		m.beside.add(peer.Key)
+	}
 	m.deposits.Note(m.config.Node.ID, reply.Witnessed, reply.Informed)
 	m.catchUp.heard(time.Now(), peer.ID)
 	if err := m.even(ctx, client, reply.Digest); err != nil {
