@@ -48,3 +48,4 @@ by itself, does not (`TestABlockOfANewRelayThatHasUsersCostsNoSecondDial`).
 A relay that is blocked within seconds of a SIGTERM restart had not moved after 200 s, in 3 runs of 3. Its users had left as it asked, had four carriers elsewhere, and did not dial it again, so nobody complained.
 Once they needed it, because two other relays died, it moved in 75 s (one run). That stays: it has no user meanwhile, and to learn sooner every user would spend a dial at every orderly restart.
 Until then `fleet status` shows the reports from before, and a newcomer whose link begins with it loses about a second.
+`TestARelayThatIsBlockedAsItRestartsIsBlamed` is expected to fail.

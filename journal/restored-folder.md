@@ -95,6 +95,13 @@ An exit that has never had the first node's record takes the rival's, until a co
 
 **Cost.** Whoever had a relay's last secret has 112 bits of the next to guess, not 128. A secret that 14d9d8e drew is akin to none, so if it changed `--offline`, an exit that has not heard the relay refuses it until `fleet sync`.
 
-**Limits.** One rival relay in 65,536 is akin by chance. If a rival exit runs, the exits whose files list it work with it, and the others with the first node, until `fleet sync`: each has met a node with a good certificate for the id, and only the folder can say which is meant.
+**Limits.** One rival relay in 65,536 is akin by chance. If a rival exit runs, the exits whose files list it work with it, and the others with the first node, until `fleet sync`: each has met a node with a good certificate for the id, and only the folder can say which is meant (`TestExitsAgreeOnAnIDThoughItsRivalRuns`, expected to fail).
 
 **Tests.** `cmd/larchway/rivals_test.go`.
+
+## Open: an old line revives a retired node
+
+**Found by** an independent tester of the operator's tools, a model, as a lead. A node was added, moved and retired after the backup, and the kit is lost too. `node bulk` then takes its line in the list for a new node, and gives that machine keys.
+
+The exits keep only a node's last record, which has neither its name nor its first address, so nothing tells that line from a new one. To refuse all new lines while such a node is unaccounted for would refuse them for ever.
+`TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired` is expected to fail.

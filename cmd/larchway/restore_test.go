@@ -173,6 +173,22 @@ func TestARestoredFolderRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
 	d.contains("the report", d.said, "Added 0 node(s), making 2")
 }
 
+func TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
+	testkit.KnownIssue(t, "if a node was added, moved and retired after the backup, and the kit is lost too, node bulk gives new keys to its old line in the list")
+	const bulk = "node bulk --list list --out servers"
+	d, _ := newLiveDesk(t)
+	restore := d.backup()
+	d.write("list", "r2 relay ~14:17443\n")
+	d.run(bulk)
+	d.run("node set --name r2 --addr ~15:17443")
+	d.run("node retire --name r2")
+	restore()
+	testkit.Check(t, os.RemoveAll("servers"))
+	if _, err := d.try(bulk); err == nil {
+		d.contains("the report", d.said, "Added 0 node(s)")
+	}
+}
+
 func TestARestoredFolderGoesOnEnrollingAccounts(t *testing.T) {
 	d, _ := newLiveDesk(t)
 	d.run("user add --name ada")

@@ -154,3 +154,20 @@ func TestAnExitThatWasToldOfARivalStartsAsItself(t *testing.T) {
 	first.Close()
 	equal(t, "its address", d.startExitIn(dir, "first").Self().Addr, d.file("first.toml").Addr())
 }
+
+func TestExitsAgreeOnAnIDThoughItsRivalRuns(t *testing.T) {
+	testkit.KnownIssue(t, "if a restored folder gives an exit's id out again offline, and both exits run, the others disagree on which has it until fleet sync")
+	d, e1 := newLiveDesk(t)
+	d.forget("node add --role exit --name first --addr ~31:17000")
+	first := d.startExit("first").Self()
+	has := func(m *gossip.Member) bool {
+		return slices.ContainsFunc(m.Peers(), func(p gossip.Peer) bool { return p.Addr == first.Addr && p.Alive })
+	}
+	testkit.Eventually(t, "the first two to meet", func() bool { return has(e1) })
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.run("node add --role exit --name carrier --addr ~33:17000 --offline")
+	d.startExit("second")
+	carrier := d.startExit("carrier")
+	time.Sleep(3 * time.Second)
+	equal(t, "which exits work with the first", []bool{has(e1), has(carrier)}, []bool{true, true})
+}
