@@ -33,3 +33,20 @@ A keeper asks again for the counts that it doubts, 8,192 on each visit.
 **Limits.** An exit that is down at another's retirement, and returns with no disk, gets nothing back: only it knew which part of its counts was the retired one's word.
 
 **Tests.** `TestAKeepersNextProcessGivesCountsBack`, `TestAKeeperAsksAgainAfterARetirement`.
+
+## One keeper's retirement undid what two had given back
+
+**Found by** a reviewer of those fixes, a model: `wipe-then-retire-forgives`. A wiped exit's 8 MB fell to 0 when the keeper that had called first was retired.
+
+**Cause.** Only the first teller was noted. **Fix.** Each is, and the highest word counts. After a further restart a keeper adds its name only to a higher count, since it may just repeat what this exit has told it.
+
+**Limits.** The use is still forgiven once every exit that gave it back is retired, so the script, which replaces both, still fails. To keep it would keep a seized exit's lie.
+
+**Tests.** `TestCountsThatTwoKeepersGaveBackOutliveEither`, `TestARestartPutsNoKeepersNameToAnothersWord`.
+
+## Open: a keeper that is new knows nothing of idle accounts
+
+**Found by** an independent tester of the operator's tools, a model: `quota-kept`. An exit reports an account only until a minute after its last session. A keeper that is new, has moved, or was of 14d9d8e then has nothing to give back.
+
+No fix was built. An exit's table does not say which accounts have quotas, so the keeper would have to fetch it whole, learn the use of accounts that have none, and spend its bound of 262,144 counts on them.
+`TestAKeeperThatIsNewLearnsTheUseOfIdleAccounts` is expected to fail.

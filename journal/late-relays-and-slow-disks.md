@@ -44,7 +44,7 @@ A reviewer, a model, found that a full disk was then tried 256 times for each ca
 
 ## An exit whose disk stalled shut its peer out
 
-**Found by** a reviewer of the fix for records, a model: `stalled-disk-shuts-out-peer`. The exit with the sound disk restarted, never caught up, and admitted nobody.
+**Found by** a reviewer of the fix for records, a model: `stalled-disk-shuts-out-peer`. The exit with the sound disk restarted, never caught up, and admitted nobody. In `stalled-disk-doubles-quota` a quota was spent at both.
 
 **Cause.** Its deposit was written under a lock that the answer to each of its hellos needed.
 

@@ -24,10 +24,11 @@ An independent tester of upgrades, a model, found a dozen things that an upgrade
 | vigils over other exits | made anew with the links | the same |
 | the other exits' machines' addresses | stored, and told to older processes | stored |
 | which exits have ever answered | stored and handed | stored |
+| which have answered at its own address | stored | stored |
 | relays' keys | handed | lost; their secrets tell rivals apart |
 | which of others' counts are current | stored, and handed if the disk is full | stored |
 | which exits have given its counts back | it takes no more | it asks all again |
-| the months that the clock has left, and their use | lost, so a clock that is wrong across it forgives that use | the same |
+| the months that the clock has left, and their use | handed | lost, so a clock that is wrong across it forgives that use |
 | UDP ports | stored and handed | stored here and at the others |
 | which exits at its address took over used ports | handed | lost, so one that first starts after it does not wait |
 | others' deposits, and their serials | stored; each owner renews one that is missing, and relays carry the serials | the same |

@@ -54,3 +54,53 @@ func TestASuccessorTakesNoCountsBack(t *testing.T) {
 		t.Errorf("used %d", e.Usage().Used(time.Now(), 7))
 	}
 }
+
+func TestANewExitInARetiredOnesFolderBeginsWithNoUse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	old, account := r.startFleet(2)[0], fleet.Account{ID: 7, QuotaMB: 10}
+	old.Usage().Count(time.Now(), account, 1000, 0)
+	old.kill()
+	r.setState(old.node, fleet.Retired)
+	heir := r.add(fleet.RoleExit)
+	for life := range uint64(2) {
+		e := r.startExit(heir, old.dir)
+		if used := e.Usage().Used(time.Now(), account.ID); used != life {
+			t.Errorf("used %d, want %d", used, life)
+		}
+		e.Usage().Count(time.Now(), account, 1, 0)
+		e.kill()
+	}
+}
+
+func TestAKeeperThatIsNewLearnsTheUseOfIdleAccounts(t *testing.T) {
+	testkit.KnownIssue(t, "an exit that loses its disk forgives an account's use, if all other exits were added, moved or upgraded from 14d9d8e since the account's last session")
+	r := newRig(t)
+	home, account := r.startExit(r.add(fleet.RoleExit), ""), fleet.Account{ID: 7, QuotaMB: 10}
+	home.Usage().Count(time.Now(), account, 1000, 0)
+	home.Usage().Watched(time.Now().Add(time.Hour)) // it has been idle since
+	keeper := r.startExit(r.add(fleet.RoleExit), "")
+	r.await("the two to meet", func() bool { return keeper.livePeers() == 1 })
+	time.Sleep(8 * visitInterval)
+	if used := keeper.Usage().Used(time.Now(), account.ID); used != 1000 {
+		t.Errorf("it knows of %d bytes", used)
+	}
+}
+
+func TestAnExitInAnothersFolderByMistakeDestroysNoUse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits, account := []*exit{r.startExit(r.add(fleet.RoleExit), ""), r.startExit(r.add(fleet.RoleExit), "")}, fleet.Account{ID: 7}
+	r.awaitAll(exits, "the two to meet", func(e *exit) bool { return e.livePeers() == 1 })
+	for _, e := range exits {
+		e.Usage().Count(time.Now(), account, 1000, 0)
+		e.kill()
+	}
+	for i, e := range exits {
+		r.startExit(exits[1-i].node, e.dir).kill()
+		back := r.startExit(e.node, e.dir)
+		if back.kill(); back.Usage().Used(time.Now(), account.ID) != 1000 {
+			t.Errorf("exit %d has lost its table", e.node.ID)
+		}
+	}
+}

@@ -1,6 +1,12 @@
 package usage
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"larchway.example/larchway/internal/fleet"
+)
 
 // wrongClock is how long a clock may be in another month at no loss.
 const wrongClock = 48 * time.Hour
@@ -33,4 +39,40 @@ func (m *Meter) followClockLocked(now time.Time) {
 			m.putLocked(e)
 		}
 	}
+}
+
+// A Clock is the months that a meter's clock has shown.
+type Clock struct {
+	Month  int               `json:"month"`
+	LastIn map[int]time.Time `json:"last_in"`
+}
+
+// bequeathClockLocked returns, in pieces, what a successor needs in case the clock is wrong.
+func (m *Meter) bequeathClockLocked() (pieces []Tables) {
+	var left Packed
+	for _, e := range m.left {
+		left = left.with(e)
+	}
+	for page := range slices.Chunk(left, heldPage*entrySize) {
+		pieces = append(pieces, Tables{Left: page})
+	}
+	return append(pieces, Tables{Clock: &Clock{m.month, maps.Clone(m.lastIn)}})
+}
+
+func (m *Meter) inheritClockLocked(left Packed, clock *Clock) {
+	for e := range left.Entries {
+		if m.parts[e.Account%Parts][e.Account].Total >= e.Total { // unless its file was damaged
+			m.leaveLocked(e)
+		}
+	}
+	if clock != nil {
+		m.month, m.lastIn = clock.Month, clock.LastIn
+	}
+}
+
+func (m *Meter) leaveLocked(e Entry) {
+	if m.left == nil {
+		m.left = map[fleet.AccountID]Entry{}
+	}
+	m.left[e.Account] = e
 }

@@ -64,12 +64,15 @@ func (w *elsewhere) at(now time.Time) *elsewhere {
 // set takes teller's word for an exit's count.
 func (w *elsewhere) set(teller, exit fleet.NodeID, id fleet.AccountID, bytes uint64, current bool) {
 	c := w.find(exit, id)
+	if exit == here {
+		c = w.givenBack(teller, id)
+	}
 	if c == nil && bytes == 0 {
 		return
 	} else if c == nil {
 		w.counts[id] = append(w.counts[id], count{exit: exit})
 		w.added[teller]++
-		c = w.find(exit, id)
+		c = &w.counts[id][len(w.counts[id])-1]
 	}
 	was, bytes := *c, min(bytes, maxCount)
 	if teller == exit {

@@ -29,13 +29,16 @@ func (m *Meter) Resume(now time.Time) {
 // Unsaved passes on, in pieces, those of the tables that the disk lacks.
 func (m *Meter) Unsaved(now time.Time, send func(Tables)) {
 	m.mu.Lock()
-	own, heard := m.unsaved, m.elsewhere.unsaved
+	own, heard, clock := m.unsaved, m.elsewhere.unsaved, m.bequeathClockLocked()
 	m.mu.Unlock()
 	for part := 0; own && part < Parts; part++ {
 		send(Tables{Own: m.table(part)})
 	}
 	if heard {
 		send(m.heard(now))
+	}
+	for _, piece := range clock {
+		send(piece)
 	}
 }
 

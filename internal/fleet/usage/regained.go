@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/fleet"
@@ -9,7 +10,7 @@ import (
 // An exit that has crashed, or has an old disk, knows less of its own counts than it had
 // told the others. Its word replaces theirs, so each gives back what it has before it asks again.
 //
-// The exit keeps what it lacked as its teller's hearsay, and so drops it if that one is
+// The exit keeps what it lacked as each teller's hearsay, and so drops it if those are
 // retired. Others may have heard the sum meanwhile, which is why only current counts are given back.
 // The rest are asked for again.
 
@@ -69,20 +70,36 @@ func (m *Meter) Regain(now time.Time, teller fleet.NodeID, held Packed) {
 	defer m.mu.Unlock()
 	w := m.elsewhere.at(now)
 	for e := range held.Entries {
-		counted := m.ownLocked(now, e.Account).Month - m.regainedLocked(now, e.Account).Month
-		if told := e.at(now).Month; told > counted && w.added[teller] < maxUnasked {
-			w.set(teller, here, e.Account, told-counted, false)
-			m.urgent = true
+		told, regained := e.at(now).Month, m.regainedLocked(now, e.Account).Month
+		counted := m.ownLocked(now, e.Account).Month - regained
+		// What an earlier process regained, teller may only have heard from it.
+		echo := slices.ContainsFunc(w.counts[e.Account], func(c count) bool { return c.exit == here && !c.current })
+		if told <= counted || echo && told <= counted+regained || w.added[teller] >= maxUnasked {
+			continue
 		}
+		w.set(teller, here, e.Account, told-counted, false)
+		w.givenBack(teller, e.Account).current, m.urgent = !echo, true
 	}
+}
+
+func (w *elsewhere) givenBack(teller fleet.NodeID, id fleet.AccountID) *count {
+	if i := slices.IndexFunc(w.counts[id], func(c count) bool { return c.exit == here && c.teller == teller }); i >= 0 {
+		return &w.counts[id][i]
+	}
+	return nil
 }
 
 // regainedLocked returns what an account's entry lacks, or zero. All that is known of its time is the month.
 func (m *Meter) regainedLocked(now time.Time, id fleet.AccountID) Entry {
-	c := m.elsewhere.at(now).find(here, id)
-	if c == nil {
+	var most uint64
+	for _, c := range m.elsewhere.at(now).counts[id] {
+		if c.exit == here {
+			most = max(most, c.hearsay)
+		}
+	}
+	if most == 0 {
 		return Entry{}
 	}
 	year, month, _ := now.UTC().Date()
-	return Entry{Account: id, Month: c.hearsay, Total: c.hearsay, hour: hourOf(time.Date(year, month, 1, 0, 0, 0, 0, time.UTC))}
+	return Entry{Account: id, Month: most, Total: most, hour: hourOf(time.Date(year, month, 1, 0, 0, 0, 0, time.UTC))}
 }

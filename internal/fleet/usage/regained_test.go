@@ -94,3 +94,37 @@ func TestAKeeperAsksAgainAfterARetirement(t *testing.T) {
 		t.Errorf("used %d, and still doubts %v", m.Used(january, ada.ID), keeper.Doubted(january, 1))
 	}
 }
+
+func TestCountsThatTwoKeepersGaveBackOutliveEither(t *testing.T) {
+	var wiped Meter
+	wiped.Count(january, ada, 900, 0)
+	held := keeperOf(&wiped).Held(january, 1)[0]
+	for _, order := range [][2]fleet.NodeID{{2, 3}, {3, 2}} {
+		var m, restarted Meter
+		dir := t.TempDir()
+		m.Regain(january, 2, held)
+		m.Regain(january, 3, held)
+		testkit.Check(t, m.Save(january, dir))
+		testkit.Check(t, restarted.Load(january, dir))
+		for _, m := range []*Meter{&m, &restarted} {
+			both := m.Used(january, ada.ID)
+			m.Disregard(order[0])
+			one := m.Used(january, ada.ID)
+			if m.Disregard(order[1]); both != 900 || one != 900 || m.Used(january, ada.ID) != 0 {
+				t.Errorf("used %d with both keepers, %d with one, and %d with none", both, one, m.Used(january, ada.ID))
+			}
+		}
+	}
+}
+
+func TestARestartPutsNoKeepersNameToAnothersWord(t *testing.T) {
+	var m, restarted Meter
+	m.Regain(january, 2, Packed{}.with(Entry{Account: ada.ID, Month: 900, hour: hourOf(january)}))
+	keeper, dir := keeperOf(&m), t.TempDir()
+	testkit.Check(t, m.Save(january, dir))
+	testkit.Check(t, restarted.Load(january, dir))
+	restarted.Regain(january, 3, keeper.Held(january, 1)[0])
+	if restarted.Disregard(2); restarted.Used(january, ada.ID) != 0 {
+		t.Errorf("used %d", restarted.Used(january, ada.ID))
+	}
+}

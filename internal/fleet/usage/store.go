@@ -35,6 +35,8 @@ type Tables struct {
 	Own   Packed                  `json:"own"`
 	Heard map[fleet.NodeID]Report `json:"heard"` // by teller
 	Trust Trust                   `json:"trust"` // in Heard
+	Left  Packed                  `json:"left,omitempty"`
+	Clock *Clock                  `json:"clock,omitempty"` // comes after all that is Left
 }
 
 type reserve struct {
@@ -75,6 +77,7 @@ func (m *Meter) Merge(now time.Time, t Tables) {
 			m.putLocked(e)
 		}
 	}
+	m.inheritClockLocked(t.Left, t.Clock)
 	for _, exit := range t.Trust.Retired {
 		if !slices.Contains(m.retired, exit) {
 			m.retired = append(m.retired, exit)

@@ -129,10 +129,7 @@ func (m *Meter) addLocked(now time.Time, more Entry) {
 	old := m.parts[more.Account%Parts][more.Account]
 	e := more.at(now).Plus(old.at(now))
 	if old.Month > 0 && monthOf(old.LastUse()) != monthOf(now) {
-		if m.left == nil {
-			m.left = map[fleet.AccountID]Entry{}
-		}
-		m.left[e.Account] = old
+		m.leaveLocked(old)
 	}
 	e.hour = hourOf(now)
 	m.putLocked(e)
