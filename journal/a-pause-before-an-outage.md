@@ -9,9 +9,12 @@
 **Fix.** An exit that wakes gives five minutes from then to the sessions that it still heard as the pause began (`exit/pause.go`). A client that loses its last carrier while it waits for
 its exits dates the loss from then (`failover/outlived.go`). Its own clock still ends the session 305 s later. The checker had dated such an outage from `session_waiting`, and now does from the blackout.
 
+A reviewer, a model, found that only the first loss of carriers counted, so that a short drop early in the pause undid the fix (`blip-in-pause-shortens-five-minutes`). Now each does, for the wait's first five minutes.
+The checker had the same fault, and now takes the last such blackout.
+
 **Cost.** If the client never returns, its destinations' connections stay open for up to the pause's length more.
 
-**Tests.** `TestAPauseOfBothExitsDoesNotShortenTheFiveMinutes`, `TestAPauseOfBothExitsGivesNoMoreThanFiveMinutes`.
+**Tests.** `TestADropOfTheLinkInAPauseOfBothExitsDoesNotShortenTheFiveMinutes`, `TestALinkThatFlapsDoesNotKeepStreamsWaitingForEver`, `TestAPauseOfBothExitsDoesNotShortenTheFiveMinutes`, `TestAPauseOfBothExitsGivesNoMoreThanFiveMinutes`.
 
 ## What is left
 

@@ -74,6 +74,37 @@ func TestAPauseOfBothExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
 	}
 }
 
+func TestADropOfTheLinkInAPauseOfBothExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		f := w.busy()
+		for _, x := range w.Exits {
+			x.Pause(90 * second)
+		}
+		w.Run(10 * second)
+		w.fault("blackout for=5s")
+		w.Run(75 * second)
+		w.fault("blackout for=270s")
+		w.Run(280 * second)
+		return w.goesOn(f)
+	})
+}
+
+func TestALinkThatFlapsDoesNotKeepStreamsWaitingForEver(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	for _, x := range w.Exits {
+		x.Pause(time.Hour)
+	}
+	for range 12 {
+		w.Run(50 * second)
+		w.fault("blackout for=10s")
+		w.Run(10 * second)
+	}
+	if !f.done() {
+		t.Error("the stream still waits")
+	}
+}
+
 func TestAPauseOfBothExitsGivesNoMoreThanFiveMinutes(t *testing.T) {
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		f := w.busy()

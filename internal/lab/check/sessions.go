@@ -162,9 +162,13 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 }
 
 // carriedThroughPause returns o.latest, unless the client waited for a paused primary with its
-// carriers intact. Then it lost them only in the blackout that began during that pause.
+// carriers intact. Then it lost them only in the last blackout that began during that pause,
+// on a link that was up.
 func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
-	for _, b := range c.blackouts {
+	for _, b := range slices.Backward(c.blackouts) {
+		if slices.ContainsFunc(c.blackouts, func(other span) bool { return other.covers(b.from.Add(-notice)) }) {
+			continue
+		}
 		paused := func(s span) bool {
 			f := s.by.Fault
 			return f.Kind == history.Pause && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)

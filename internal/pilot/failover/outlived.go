@@ -1,6 +1,10 @@
 package failover
 
-import "larchway.example/larchway/internal/session"
+import (
+	"cmp"
+
+	"larchway.example/larchway/internal/session"
+)
 
 // A session that waits for silent exits has not lost its carriers. If it then does, its five minutes
 // begin again. An exit that was paused grants that, and one that was cut off from the relays
@@ -8,7 +12,8 @@ import "larchway.example/larchway/internal/session"
 
 // outlived is what an absence knows of carriers that outlived its start.
 type outlived struct {
-	stranded bool // there has since been no carrier
+	began    Time // when the wait did, once that has been redated
+	stranded bool // there is no carrier
 	redated  Time // when the last of them was lost, or zero
 	overtime bool // the deadline that runs from the exit's last word has passed
 }
@@ -20,13 +25,15 @@ func (s *Session) planOutlived(now Time) {
 	case s.lapsed:
 	case !s.waiting:
 		*o = outlived{stranded: s.m.stranded(now)}
+	case o.stranded && !s.m.stranded(now) && now < cmp.Or(o.began, s.lost)+lapseAfter: // or a flapping link would keep it for ever
+		o.stranded = false
 	case !o.stranded && s.m.stranded(now):
 		at := max(s.m.host.Worked()+session.LongestAbsence-lapseAfter, s.m.answers.ponged)
 		if !s.missed {
 			at = max(at, now) // an idle client asks its relays too seldom to know
 		}
 		if o.stranded = true; at > s.lost+waitingAfter {
-			s.lost, o.redated = at, at
+			o.began, s.lost, o.redated = cmp.Or(o.began, s.lost), at, at
 		}
 	case o.redated > 0 && !o.overtime:
 		o.overtime = s.m.host.Due(now, s.LastCall())
