@@ -32,7 +32,7 @@ A keeper asks again for the counts that it doubts, 8,192 on each visit.
 
 **Limits.** An exit that is down at another's retirement, and returns with no disk, gets nothing back: only it knew which part of its counts was the retired one's word.
 
-**Tests.** `TestAKeepersNextProcessGivesCountsBack`, `TestAKeeperAsksAgainAfterARetirement`.
+**Tests.** `TestAKeepersNextProcessGivesCountsBack`, `TestAKeeperAsksAgainAfterARetirement`, `TestAVisitRenewsIdleCountsAfterARetirement`.
 
 ## One keeper's retirement undid what two had given back
 

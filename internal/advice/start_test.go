@@ -55,3 +55,13 @@ func TestARestartIsAnnouncedOnceAnExitCanHear(t *testing.T) {
 	c.pass(2 * bulletinEvery)
 	c.wantBack(true)
 }
+
+func TestARelayThatIsUpgradedBeforeAnybodyJoinsStillAnswersComplaints(t *testing.T) {
+	c := newCrowd(t)
+	c.tally.Forgetful()
+	c.pass(2 * untried)
+	c.upgrade(true)
+	c.complain(here, carrier.QUIC, 5)
+	c.pass(untried / 2)
+	c.wantBack(true)
+}

@@ -223,3 +223,15 @@ func TestARelayWithNoTrunkGoesOnSayingThatItHasJustStarted(t *testing.T) {
 		return fresh
 	})
 }
+
+func TestARelayWithAnEmptyDiskTakesAFirstComplaintForARestart(t *testing.T) {
+	addr := netip.MustParseAddrPort(lease.For(t).Prefix() + "1:17443")
+	node := testkit.Must(withSilentExit(t).AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: addr}, ""))
+	r := testkit.Must(Start(Config{Node: node, StateDir: t.TempDir()}))
+	r.Close()
+	tally := r.forwarder.evidence.tally
+	tally.Vote(time.Hour, 1, 0, advice.Vote{Voter: 1, Outcome: advice.Unreachable, Network: 1, At: advice.TagOf(addr)})
+	if b := tally.Review(time.Hour); !b.Restarted {
+		t.Errorf("its bulletin is %+v", b)
+	}
+}

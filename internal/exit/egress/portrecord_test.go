@@ -358,3 +358,17 @@ func TestAnExitThatKeepsCrashingStillHasPorts(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitKnowsWhetherAnyRunHasUsedAPort(t *testing.T) {
+	e, k := narrow(200, ""), new(keeper)
+	crash := keep(t, e, k)
+	if awaitPorts(t, e); e.UsedPorts() {
+		t.Error("a new exit has used some")
+	}
+	if place(t, e, 1, listenUDP(t)); !e.UsedPorts() {
+		t.Error("it has used none, after a flow")
+	}
+	if crash(); !start(t, narrow(200, e.cfg.PortFile), k).UsedPorts() {
+		t.Error("it has used none, after a restart")
+	}
+}

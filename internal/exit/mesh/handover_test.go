@@ -3,6 +3,7 @@ package mesh
 import (
 	"net"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
@@ -50,5 +51,21 @@ func TestASuccessorKnowsWhichExitsHaveDied(t *testing.T) {
 	testkit.Eventually(t, "the successor to know", func() bool { return successor.callsGone(dying) })
 	if n, _ := successor.Neighbour(dying.cfg.Self.ID); n.Returning {
 		t.Error("it waits for an exit that did not say that it would return")
+	}
+}
+
+func TestASuccessorKnowsWhichExitsAreDueBack(t *testing.T) {
+	t.Parallel()
+	stopped, old := linked(t, 0)
+	stopped.Close()
+	testkit.Eventually(t, "word of the stop", func() bool { return old.callsGone(stopped) })
+	old.dueBack.Store(stopped.cfg.Self.ID, time.Now().Add(time.Hour))
+
+	successor := start(t, 1, old.cfg.Self.ID)
+	successor.Inherit(old.Losses())
+	successor.meet(stopped.cfg.Self.ID, stopped.listener.Addr())
+	testkit.Eventually(t, "the successor to know", func() bool { return successor.callsGone(stopped) })
+	if n, _ := successor.Neighbour(stopped.cfg.Self.ID); !n.Returning {
+		t.Error("it does not wait for an exit that is due back")
 	}
 }

@@ -38,6 +38,20 @@ func TestAnExitThatRestartsGetsItsCountsBack(t *testing.T) {
 	}
 }
 
+func TestAVisitRenewsIdleCountsAfterARetirement(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits, account := r.startFleet(2), fleet.Account{ID: 7, QuotaMB: 10}
+	home, keeper := exits[0], exits[1]
+	home.Usage().Count(time.Now(), account, 1000, 0)
+	held := func() bool { return len(keeper.Usage().Held(time.Now(), home.node.ID)[0]) > 0 }
+	r.await("the keeper has the count", held)
+	home.Usage().Watched(time.Now().Add(time.Hour)) // the account is idle from now on
+	time.Sleep(2 * visitInterval)                   // for a report that is under way
+	keeper.Usage().Disregard(9)
+	r.await("the keeper would give it back again", held)
+}
+
 // What the others have heard may include bytes that the older process has yet to hand over.
 func TestASuccessorTakesNoCountsBack(t *testing.T) {
 	t.Parallel()
