@@ -7,7 +7,8 @@
 **Cause.** Both ends counted from the exit's last word. The client had carriers for 55 s after that, and the exit drops what has waited out a pause.
 
 **Fix.** An exit that wakes gives five minutes from then to the sessions that it still heard as the pause began (`exit/pause.go`). A client that loses its last carrier while it waits for
-its exits dates the loss from then (`failover/outlived.go`). Its own clock still ends the session 305 s later. The checker had dated such an outage from `session_waiting`, and now does from the blackout.
+its exits dates the loss from then (`failover/outlived.go`). Its own clock still ends the session 305 s later. The checker had dated such an outage from `session_waiting`, and now does from the blackout,
+or from the last carrier's failure if that came first.
 
 A reviewer, a model, found that only the first loss of carriers counted, so that a short drop early in the pause undid the fix (`blip-in-pause-shortens-five-minutes`). Now each does, for the wait's first five minutes.
 The checker had the same fault, and now takes the last such blackout.

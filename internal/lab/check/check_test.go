@@ -124,6 +124,20 @@ func (s story) briefCarrierCutOff(outward bool) {
 	s.fault("cut", 590, 610, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(11), Outward: outward})
 }
 
+// pausedBeforeBlackout has the client wait for a paused primary from 253 s, before the short
+// blackout. Its carriers freeze for good at the given time, if that is before 300 s.
+func (s story) pausedBeforeBlackout(frozen float64) {
+	s.fault("exit pause", 250, 305, history.Fault{Kind: history.Pause, Role: "exit", Target: "e3", Exits: []uint16{3}})
+	s["short wait"].Time, s["second app"].Stream.Stalls[0].From = at(253), at(250)
+	if frozen < 300 {
+		for _, n := range []int{1, 5, 6, 7} {
+			s.flow(fmt.Sprint("early freeze ", n), frozen, n, history.FlowFreeze)
+			s.carrier(frozen+3, n, evAbandoned)
+		}
+		s.tries(frozen+4, 544, 574)
+	}
+}
+
 // lostAfterStandbyFault has the session lost at 1750 s, 50 s after its primary
 // crashed. Its standby had a fault for a second from the given time.
 func (s story) lostAfterStandbyFault(kind string, from float64) {
@@ -415,6 +429,11 @@ var doctored = []struct {
 	{"late expiry, after a brief carrier that came too late", p2Expires, func(s story) { s.briefCarrier(605.1, 640) }},
 	{"late expiry, counted from a brief carrier", p2Expires, func(s story) { s.briefCarrier(600, 910.3) }},
 	{"late expiry, after a brief carrier that could not reach the exit", p2Expires, func(s story) { s.briefCarrierCutOff(false) }},
+	{"late expiry, counted from a blackout in a pause", p2Expires, func(s story) {
+		s.pausedBeforeBlackout(300)
+		s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606)
+	}},
+	{"late expiry, when the carriers froze in a pause before the blackout", p2Expires, func(s story) { s.pausedBeforeBlackout(280) }},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
 		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))
@@ -600,6 +619,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a draining session that expires after a search for its offsets":               func(s story) { s.oldSessionExpires(1338, 1338) },
 		"both exits dying, one while the client sleeps through its failover":           func(s story) { s.lostAfterSleep(1610) },
 		"a resume in time whose answer a partition held up":                            func(s story) { s.answerLate(8) },
+		"a resume in time after a blackout that began in a pause":                      func(s story) { s.pausedBeforeBlackout(300) },
 		"a resume 40 s after a brief carrier that came in time":                        func(s story) { s.briefCarrier(604.9, 645) },
 		"a destination closed as the client learns of the expiry":                      func(s story) { s.closeAfterBriefCarrier(1322) },
 		"a takeover that was decided just before a sleep":                              func(s story) { s.failoverAfterSleep(1600) },

@@ -88,7 +88,11 @@ func (c *client) checkSessions(j *judge) {
 			limit += keepAlive
 		}
 		lost := c.lastCarried(o, limit)
-		atLeast := max(c.asked(o).Sub(lost), earlier(o.blackout.to, o.ended.Time).Sub(later(o.blackout.from, lost)))
+		dark := o.blackout
+		if b, ok := overlapping(c.blackouts, lost, lost); ok && dark.from.IsZero() && !b.by.Fault.OneWay {
+			dark = b
+		}
+		atLeast := max(c.asked(o).Sub(lost), earlier(dark.to, o.ended.Time).Sub(later(dark.from, lost)))
 
 		switch {
 		case o.slept && (name != evExpired || atMost >= resumeWindow): // only an early expiry is sure to show
@@ -163,7 +167,7 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 
 // carriedThroughPause returns o.latest, unless the client waited for a paused primary with its
 // carriers intact. Then it lost them only in the last blackout that began during that pause,
-// on a link that was up.
+// on a link that was up, or as they failed before it.
 func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 	for _, b := range slices.Backward(c.blackouts) {
 		if slices.ContainsFunc(c.blackouts, func(other span) bool { return other.covers(b.from.Add(-notice)) }) {
@@ -174,10 +178,24 @@ func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 			return f.Kind == history.Pause && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
 		}
 		if o.blackout.from.IsZero() && b.from.After(o.latest) && b.from.Sub(o.latest) < limit && slices.ContainsFunc(c.exits, paused) {
-			return b.from
+			return later(o.latest, c.lastIntact(b.from))
 		}
 	}
 	return o.latest
+}
+
+// lastIntact returns the last time, up to t, at which some carrier was up and not frozen.
+func (c *client) lastIntact(t time.Time) (last time.Time) {
+	for _, k := range c.carriers {
+		end := earlier(k.to, t)
+		if f, frozen := overlapping(k.freezes, end, end); frozen {
+			end = f.from
+		}
+		if k.from.Before(end) {
+			last = later(last, end)
+		}
+	}
+	return last
 }
 
 // mayHaveReached reports whether an exit that could keep the session may have heard
