@@ -69,8 +69,12 @@ The cost falls where both exits have died, no running exit saw it, and only the 
 `TestARestartedPrimaryAwaitsAStandbyThatMayBeReturning` shows it. `TestOnlyASessionsOwnExitsTakeAClosedPortAloneForADeath` now waits out those 20 s.
 
 **Fixed: a standby that a firewall rejects for longer** (`restarted-primary-calls-rejected-standby-dead`). The restarted primary called it dead, and the session was lost where it could have failed over.
-A rejection and a closed port give a program the same error, but a closed port answers with a TCP reset, and a firewall with ICMP unless it is told otherwise. On Linux an exit now reads the
-socket's queue of errors (`mesh/knock_linux.go`), and believes only a reset. `TestARestartedPrimaryDoesNotCallALiveStandbyGone` shows it behind a real firewall, and needs root.
+A rejection and a closed port give a program the same error, but a closed port answers with a TCP reset, and a firewall with ICMP unless it is told otherwise. An exit now reads the
+socket's count of segments (`mesh/knock_linux.go`), and believes only a reset. `TestARestartedPrimaryDoesNotCallALiveStandbyGone` shows it behind a real firewall, and needs root.
+
+A reviewer, a model, found two faults in the first form of that, which looked for the ICMP message in the socket's queue of errors. Linux queues it only since 5.8 (its commit 45af29ca761c), so
+older kernels took every rejection for a reset. The count dates from 4.2, and where there is none no reset is believed: streams of two dead exits then wait out the six minutes. No older kernel was run.
+And each dial from an address that the machine had lost leaked two descriptors. `TestOnlyAClosedPortAnswersAKnockWithAReset` has IPv4 and IPv6, and `TestAKnockFromALostAddressLeavesNoDescriptor` shows the leak.
 
 **Fixed: only the standby returns** (`only-standby-returns-streams-hang`). Every exit was killed, and all but the primary restarted. Open streams waited out the six minutes, where 14d9d8e reset them in 4 s.
 A standby that has no copy now believes its primary's reset too. Had it kept its copy it would have taken over, so the streams are reset in either case. In one run that took 5 s.

@@ -248,13 +248,13 @@ func (m *Mesh) dial(ctx context.Context, exit uint16, addr netip.AddrPort) {
 			case <-l.done:
 			}
 		} else {
-			conn, rejected, err := knock(ctx, *d, addr)
+			conn, reset, err := knock(ctx, *d, addr)
 			severed, known := m.severed.Load(exit)
 			refused := errors.Is(err, syscall.ECONNREFUSED)
 			gone := refused && (severed == false || m.sawDeath(exit))
 			due, stopped := m.dueBack.Load(exit)
 			status := Status{Returning: stopped && time.Now().Before(due.(time.Time)) || !known && time.Now().Before(firstDue)}
-			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused && !rejected && !known, Dark: unanswered(err)}); err == nil {
+			if m.absent.Store(exit, Neighbour{Status: status, Gone: gone, Refusing: refused && reset && !known, Dark: unanswered(err)}); err == nil {
 				m.connected(ctx, exit, conn)
 			}
 		}
