@@ -113,9 +113,10 @@ func (s *Situation) choose(w *want) {
 		relay, ready = s.best(w)
 	}
 	if old := s.redial(w, relay); old != nil {
-		relay, w.Victim = &old.Relay, old
 		// TCP at heavy loss is silent for seconds, and mostly back before a new handshake is through.
-		if old.State == pool.Failed && old.Kind == carrier.TLS && !old.Judged && len(s.Pool.Carriers) < pool.Size {
+		// A parked flow whose relay only has its turn is still the quickest way out of a blackout.
+		kept := old.Kind == carrier.TLS || relay != nil
+		if relay, w.Victim = &old.Relay, old; kept && old.State == pool.Failed && !old.Judged && len(s.Pool.Carriers) < pool.Size {
 			w.Victim = nil
 		}
 	} else if relay == nil {
@@ -130,13 +131,18 @@ func (s *Situation) choose(w *want) {
 
 // redial returns a useless carrier whose relay is to be dialled in place of free, which may be nil.
 // An outage closes no tls carrier, so their relays must take turns with those that have ignored a dial.
-// Where some others were unreachable already, they have every second dial.
+// Where some others were unreachable already, they have every second dial. A parked flow probes its
+// relay already, but may be frozen, so that relay takes turns too once every other has ignored two dials.
 func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 	demerits := func(c *pool.Carrier) float64 { return s.History.demerits(s.Now, c.Relay.Addr) }
 	blocked := func(e dial.Entry) bool { return e.Outcome == dial.Unreachable && e.Kind == carrier.TLS }
 	turn := s.History.attempts%2 == 1 && !w.lastCall && slices.ContainsFunc(s.History.Record.Entries(), blocked)
 	useless := func(c *pool.Carrier) bool {
-		better := free == nil || w.Mode == Outage && c.Kind == carrier.TLS && (turn && demerits(c) == 0 || demerits(c) < s.History.demerits(s.Now, free.Addr))
+		better := free == nil
+		if !better && w.Mode == Outage {
+			ignored, tls := s.History.demerits(s.Now, free.Addr), c.Kind == carrier.TLS
+			better = tls && turn && demerits(c) == 0 || (tls || ignored > 2) && demerits(c) < ignored
+		}
 		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 	}
 	return s.leastValuable(func(c *pool.Carrier) bool {
