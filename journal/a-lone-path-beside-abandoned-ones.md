@@ -30,4 +30,4 @@ The seed itself still stands for 6.2 s, with the pace now right. By reading, the
 | quic at 30% loss with a throttle of 64 or 256 kbit/s on the last carrier, or the loss of a throttled one | 7 |
 | tls with no loss, as the round trip triples | 2 |
 
-In 202001003 the throttle's 2 s of queue stayed full, and half a dozen requests of up to 800 bytes had a try about once a second each. Sending repair of all waiting requests in place of copies would need fewer tries. It was not built.
+In 202001003 the throttle's 2 s of queue stayed full, and half a dozen requests of up to 800 bytes had a try about once a second each. Sending repair of all waiting requests in place of copies would need fewer tries. It was not built, and `TestStreamsMoveOnAThrottledLastCarrierAtHeavyLoss` is expected to fail.

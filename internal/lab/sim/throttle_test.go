@@ -32,3 +32,10 @@ func TestStreamsMoveOnALoneTLSCarrierAtHeavyLoss(t *testing.T) {
 	testkit.KnownIssue(t, "at 30% loss, a stream on a lone tls carrier can stand for over 5 s, above all with a long round trip, fades or no TCP helper")
 	sweep(t, must(Find("censor")), 600, Options{Network: "lossy,rtt=300ms,burst=50ms,block-udp=true; 12s: reset", Length: 15 * time.Second})
 }
+
+// The throttle's queue stays full, so each request has a try about once a second.
+func TestStreamsMoveOnAThrottledLastCarrierAtHeavyLoss(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, "at 30% loss, a stream can stand for over 5 s if the only carrier that works is throttled to 64 kbit/s on the way up")
+	testkit.Check(t, run(t, must(Find("weather")), 202001003, Options{}).Err())
+}
