@@ -122,15 +122,43 @@ It now sends nothing until 1.05 s after its hello, unless the handshake is done 
 **Cost.** When a part is lost and the relay's own resends do not supply it, an outage ends up to a second later. At 30% loss two in three answers of three datagrams lose one. Spares and a client's first dial do not wait.
 Tests: `TestAPatientDialThatLostAPartSendsNothingMoreInItsFirstSecond`, `TestADialThatAsksAgainForAPartIsNotTwoFlowsInASecond`.
 
+## A SYN that crossed a reset
+
+Found by `lab sim weather --seed 202000709`. A dying relay's reset ended a tls dial's flow at the censor just before the SYN was repeated, and the repeat began another. No NAT was involved, but the ledger treated it as a move, which a pong clears and an outage excuses.
+
+A tls dial that has repeated and is then refused or reset now keeps its doubt for the minute. That costs a place whenever a dead relay's first refusal, or the SYN before it, is lost. It holds back no promised dial.
+Tests: `TestADialThatRepeatedAndWasRefusedKeepsASecondPlace`, `TestASYNThatCrossesAResetKeepsTheLimit`.
+
+## A first dial that was moved and never answered
+
+Found by a developer, a model, from reading the code. The doubt of such a dial was not saved, so after a restart with five dials in the gate the next was the seventh flow. It is now saved, as an answered dial's is.
+
+**Cost.** A client whose first dial went unanswered has one dial fewer if it restarts in that minute. The table has the median wait for a first fetch after the restart, in seconds, over 40 simulated seeds. On `lossy` it did not change.
+
+| Restarted after | UDP blocked, no loss | UDP blocked, 30% loss |
+|---|---|---|
+| 2 s | 30, was 4.5 | 60, was 32 |
+| 3 s | 59, was 30 | 35, was 33 |
+| 15 s | 47, as before | 50, as before |
+
+Test: `TestAMovedFirstDialThatWasNeverAnsweredIsCountedAfterAKill`.
+
+## A frozen flow that moved twice
+
+Found by an independent tester of the core, a model (`seventh-flow-frozen-carrier-moves-twice`). A carrier froze, and the address changed twice, a second apart. Another's relay reported both changes, but the frozen flow had one doubt, since it failed within its spell.
+The next dial was then the seventh flow. The doubt for a skipped address was only added when the flow's own relay reported a move.
+
+When a carrier leaves an address on which another flow has yet to be seen, and that flow has sent meanwhile, it now has two doubts (`pool/address.go`). They hold back an outage's dials too, as reported moves do.
+So after two such changes a dial can wait for up to a minute.
+Test: `TestAFrozenFlowThatTwoChangesLeaveBehindIsCountedTwice`.
+
 ## What is left
 
 | Case | Why |
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | Nothing in it can tell it from a new client's, which would otherwise wait a minute for its first dial. A copy in the user's cache folder would, and was not built: it would leave traces of a client that its user has just removed, and field scripts such as `own-port-loop` remove the folder to get a new client |
 | The address changes under flows in use in the last second before a kill, and the gate is nearly full (`TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimit`) | Until an answer is overdue, the process has seen just what it would have seen with no change. Only a wait after every kill in a client's first minute would be safe, for the rest of that minute |
-| The address changes in the 1.3 s of a first dial that is never answered, and the client restarts with five dials in the gate | Saving that doubt would leave no dial for any restart in the first minute where UDP is blocked. This comes from reading the code |
-| A dial from before the first pong counts twice, and an outage's dial is then the sixth of the minute. In `lab sim weather --seed 202000709` a repeated SYN crossed a dying relay's reset (`TestASYNThatCrossesAResetKeepsTheLimit`) | An outage overlooks those doubts. Counting the answered dials' did not mend this seed. Counting all would take that sixth dial from every start where UDP is blocked, and was not tried |
-| A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`TestTwoChangesOfAddressUnderOneDialKeepTheLimit`), or twice before any relay has answered, with a promised dial to follow | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address) |
+| A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`TestTwoChangesOfAddressUnderOneDialKeepTheLimit`), or twice before any relay has answered, with a promised dial to follow (`TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit`) | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address). In both tests the seventh flow is the client's fifth dial, which would be promised had nothing moved. Two binding doubts for a dial that repeated twice under a known change did not mend the first: no pong comes in time to show the change |
 
 ## Why a promised dial can still be late
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // movesAfterTwoChanges has a NAT change the address twice, gap apart, at the end of a blackout of d. The machine then changes network.
@@ -83,4 +84,42 @@ func TestAClientThatStartsInAnOutageAllowsForThreeChanges(t *testing.T) {
 		w.Run(30 * second)
 		return 0
 	})
+}
+
+// It has seen just what it would have with no change, and its fifth dial would then be promised.
+func TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit(t *testing.T) {
+	testkit.KnownIssue(t, "two changes of address under the dials of a client that starts in an outage can make its fifth dial a seventh flow")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fault("blackout for=5m")
+		w.fetch(endless)
+		for _, nth := range []int{2, 3} {
+			w.until(30*second, "dial", func() bool { return w.count(report.Dial) >= nth })
+			w.Run(second / 2)
+			w.Rebind()
+		}
+		w.Run(time.Minute)
+		return 0
+	})
+}
+
+// Its own relay cannot say so, but the other's reports both changes.
+func TestAFrozenFlowThatTwoChangesLeaveBehindIsCountedTwice(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seedCount(3)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorldOf(t, "clean", seed, 2)
+			w.fetch(endless)
+			w.Run(8 * second)
+			w.fault(fmt.Sprint("burn for=10s relay=", w.Pilot.Links()[0].Addr()))
+			w.Rebind()
+			w.Run(second)
+			w.Rebind()
+			w.Run(9 * second)
+			w.fault("freeze") // an outage's dial waits too
+			if w.Run(30 * second); len(w.Dials) > 6 {
+				t.Errorf("%d flows in its first minute", len(w.Dials))
+			}
+			w.mustFetch(1000, time.Minute)
+		})
+	}
 }

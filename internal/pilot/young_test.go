@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
 )
 
@@ -100,6 +101,20 @@ func TestAMovedFirstDialIsCountedAfterAKill(t *testing.T) {
 		w.Run(18 * second)
 		w.fault("freeze") // which draws a fifth dial
 		w.Run(9 * second)
+		w.Restart()
+		w.Run(time.Minute)
+		return 0
+	})
+}
+
+func TestAMovedFirstDialThatWasNeverAnsweredIsCountedAfterAKill(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fault("blackout dir=down for=1250ms")
+		w.fetch(endless)
+		w.Run(100 * time.Millisecond)
+		w.Rebind()
+		w.until(20*second, "fifth dial", func() bool { return w.count(report.Dial) == 5 })
+		w.Run(5 * second)
 		w.Restart()
 		w.Run(time.Minute)
 		return 0

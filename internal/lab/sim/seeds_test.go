@@ -50,9 +50,8 @@ func TestTwoChangesOfAddressUnderOneDialKeepTheLimit(t *testing.T) {
 	testkit.Check(t, run(t, must(Find("censor")), 201002870, Options{}).Err())
 }
 
-// The dial came before any pong, and an outage overlooks such doubts.
+// The dial came before any pong, and its second flow owed nothing to a NAT.
 func TestASYNThatCrossesAResetKeepsTheLimit(t *testing.T) {
 	t.Parallel()
-	testkit.KnownIssue(t, "if one of a client's first dials counts twice, as when its SYN crosses a dying relay's reset, an outage in that minute can make a seventh flow")
 	testkit.Check(t, run(t, must(Find("weather")), 202000709, Options{}).Err())
 }

@@ -110,11 +110,11 @@ func (p *Pool) learnAddress(now Time, c *Carrier, source netip.AddrPort, asked T
 	p.settleRemains(public)
 	vouch := func(e *exposure) bool {
 		same := e.public == public || !e.public.IsValid() && (e.sure >= c.answeredAt || e.of == c.ID && c.firstAnswered())
-		if same {
+		if same && !e.refused {
 			if e.last > e.sure+outageAfter {
 				p.owner.Counted() // it may have been saved
 			}
-			e.public, e.sure = public, max(e.sure, asked)
+			e.public, e.sure, e.overtaken = public, max(e.sure, asked), false
 		}
 		return same
 	}
@@ -175,6 +175,7 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	case now > c.reborn+patientFor:
 		dates = append(dates, now)
 	}
+	p.overtake(now, c, source.Addr())
 	p.address.learn(source.Addr())
 	if via := p.address.former; via.IsValid() && via != source.Addr() && via != c.source.Addr() && p.address.changed > c.sure && len(dates) == 0 {
 		dates = append(dates, now) // another flow was seen on an address in between
@@ -194,5 +195,20 @@ func (p *Pool) move(now Time, c *Carrier, source netip.AddrPort) {
 	}
 	if lies {
 		p.Ended(now, c, errMoves)
+	}
+}
+
+// overtake marks the flows that have yet to be seen on the address which c is leaving already.
+// Their own relays may never say that they moved twice.
+func (p *Pool) overtake(now Time, c *Carrier, to netip.Addr) {
+	mark := func(e *exposure, last Time) {
+		behind := e.public.IsValid() && e.public != c.public && e.public != to && e.sure < c.sure
+		e.overtaken = e.overtaken || behind && c.public != to && last > c.sure
+	}
+	for i := range p.address.past {
+		mark(&p.address.past[i], p.address.past[i].last)
+	}
+	for _, o := range p.Carriers {
+		mark(&o.exposure, o.exposedBy(now).last)
 	}
 }

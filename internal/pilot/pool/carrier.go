@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"larchway.example/larchway/internal/advice"
@@ -219,7 +220,16 @@ func (p *Pool) Ended(now Time, c *Carrier, err error) {
 		c.Reason = reason
 		p.enter(now, c, Failed)
 	}
-	p.Close(now, c, reason)
+	refused := c.refusedBy(err)
+	if p.Close(now, c, reason); refused {
+		p.noteRefusal(c)
+	}
+}
+
+// refusedBy reports whether err is a reset that came in place of the answer to c's SYN.
+func (c *Carrier) refusedBy(err error) bool {
+	givenUp := errors.Is(err, ErrRouteGone) || errors.Is(err, context.DeadlineExceeded)
+	return c.Kind == carrier.TLS && (errors.Is(err, syscall.ECONNREFUSED) || c.Unanswered() && !givenUp)
 }
 
 func (c *Carrier) timeoutReason() string {
@@ -232,6 +242,7 @@ func (c *Carrier) timeoutReason() string {
 // Close forgets c, and has the owner close it.
 func (p *Pool) Close(now Time, c *Carrier, reason string) {
 	p.judgeClosed(now, c)
+	c.ofDial = c.Unanswered()
 	if p.setAside(now, c); c.Answered {
 		p.Gate.Started(c.began())
 	} else {

@@ -51,10 +51,16 @@ type exposure struct {
 	// unexcusedAt is its last packet in an outage or an idle session. The flows that were in use
 	// until an outage hold back none of its dials: there may be four, and the client needs those dials.
 	unexcusedAt Time
-	ofDial      bool // it ends with that dial's answer
+	ofDial      bool // it ends as that dial is answered or given up
+	// refused says that a reset ended its dial. A SYN that crossed the reset was a new
+	// flow from the same address, which no pong can clear and no outage excuses.
+	refused bool
+	// overtaken says that relays have shown two changes since it was sure, and it sent between them.
+	// It has then all but surely moved, so an outage does not excuse it.
+	overtaken bool
 }
 
-func (e *exposure) unexcused() bool { return e.unexcusedAt > e.sure }
+func (e *exposure) unexcused() bool { return e.unexcusedAt > e.sure || e.overtaken }
 
 func (e *exposure) open(now Time) bool { return e.last > e.sure && now < e.last+dial.Window }
 
@@ -104,6 +110,15 @@ func (p *Pool) setAside(now Time, c *Carrier) {
 	a.past = slices.DeleteFunc(append(a.past, c.exposedBy(now)), func(e exposure) bool { return !e.open(now) })
 }
 
+// noteRefusal marks what is set aside of c's dial, which is nothing unless it repeated.
+func (p *Pool) noteRefusal(c *Carrier) {
+	for i := range p.address.past {
+		if e := &p.address.past[i]; e.of == c.ID {
+			e.refused, e.unexcusedAt = true, Never
+		}
+	}
+}
+
 // exposures returns those that match, but for one carrier's.
 func (p *Pool) exposures(now Time, besides *Carrier, match func(*exposure) bool) []exposure {
 	flows := slices.Clone(p.address.past)
@@ -124,7 +139,7 @@ func doubts(flows ...exposure) (dates []Time) {
 		if !e.public.IsValid() {
 			list = &unplaced
 		}
-		if *list = append(*list, e.last); e.last > max(e.first, e.sure)+spell {
+		if *list = append(*list, e.last); e.last > max(e.first, e.sure)+spell || e.overtaken {
 			*list = append(*list, e.last)
 		}
 	}
