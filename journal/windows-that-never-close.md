@@ -25,7 +25,7 @@ the outage, and the download stood for up to two minutes after the resume.
 | Let a segment in now and then, to end the back-off | In five minutes that takes more than the window did. |
 | Make the server send again | A receiver has nothing to send that does so. |
 
-**What is left.** An exit whose floors are full as well still drops, and keeps its budget. `net.ipv4.tcp_shrink_window` lets Linux 6.5 take windows back, but needs root.
+**What is left.** An exit whose floors are full as well still drops, and keeps its budget.
 
 **Tests:** in internal/exit/egress `TestATrickleClosesAStalledWindow` and `TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead`; in internal/exit `TestAnIdleStreamsWindowIsHonouredWhenTheLoansAreOut`, and
 `TestAnIdleStreamsWindowIsHonouredWhenAllMemoryIsOut`, which is expected to fail.
@@ -43,6 +43,11 @@ A model tried these on bare sockets of Linux 7.3, with 1,500-byte packets at 50 
 
 Only taking bytes ends a back-off, and bytes need memory. Either cure would nearly treble a narrow stream's 35 KiB at the least. Unpaid, that breaks the budget in the very outage for which it is made.
 Paid from a reserve, it only moves the load at which the reserve is out. So neither was kept.
+
+### A third attempt
+
+Another model tried to take the window back while the stream idles, with `net.ipv4.tcp_shrink_window` on and off. After the buffer and the clamp were lowered, it sent nothing, keep-alives,
+a quick acknowledgement or a byte of data. In all 16 runs the sender's window stayed as it was, at 1.8 to 14 MB, and its burst ended in back-off. The test fails with that setting too.
 
 ## A window that the kernel offered unasked
 
