@@ -31,7 +31,7 @@ Both fields follow the end of their messages, so 14d9d8e ignores them. With an e
 
 A reviewer of that fix, a model, found that it held only for a busy primary (`most-relays-cut-still-dials`, 6 of 7 runs). An exit misses a trunk only once it has sent on it, where the
 simulator's sees every cut. Now a standby that is asked about a live primary tells it so, by an empty frame that 14d9d8e skips, and that one tries its idle trunks. The case then passed in 7 of 7 runs.
-It costs the same pings while any client asks. `TestAStandbyTellsAPrimaryThatItsClientHasAskedAfterIt` shows the message, and only that case the whole.
+It costs the same pings while any client asks. `TestAStandbyTellsAPrimaryThatItsClientHasAskedAfterIt` shows the message, and `TestPartitionThatSparesOneUnusedRelayOfAQuietPrimary` the whole.
 
 ## What is left
 

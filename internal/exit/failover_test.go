@@ -35,14 +35,14 @@ type trial struct {
 var busy = load.Mix{Fetches: 5, Echoes: 1, Calls: 1, Downloads: 1, Uploads: 1}
 
 func startTrial(t *testing.T, attach testbed.Attachment, exits int, mix load.Mix, exitFlags ...string) *trial {
-	return startTrialOf(t, mix, testbed.Config{
+	return startTrialOf(t, "lossy", mix, testbed.Config{
 		Exits: exits, ExitFlags: exitFlags, NetworkConfig: testbed.NetworkConfig{Relays: 6, Attachment: attach, Seed: 1},
 	})
 }
 
-func startTrialOf(t *testing.T, mix load.Mix, cfg testbed.Config) *trial {
+func startTrialOf(t *testing.T, profile string, mix load.Mix, cfg testbed.Config) *trial {
 	t.Parallel()
-	bed, client := bedtest.Start(t, "lossy", cfg)
+	bed, client := bedtest.Start(t, profile, cfg)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	r := &trial{T: t, ctx: ctx, bed: bed, client: client, user: client.User()}
@@ -389,7 +389,28 @@ func TestPartitionBetweenRelaysAndPrimary(t *testing.T) {
 
 func TestPartitionThatSparesOneUnusedRelay(t *testing.T) {
 	testkit.Long(t)
-	r := startTrialOf(t, busy, testbed.Config{Exits: 2, NetworkConfig: testbed.NetworkConfig{Relays: 12, Attachment: testbed.TUN, Seed: 1}})
+	r := startTrialOf(t, "lossy", busy, manyRelays)
+	r.recovers(r.spareOneUnusedRelay, 30*time.Second)
+	r.uploads()
+	r.nothingBroke()
+	r.verdict(0, 0)
+}
+
+// The primary sends nothing, so only its standby can make it miss the relays.
+func TestPartitionThatSparesOneUnusedRelayOfAQuietPrimary(t *testing.T) {
+	testkit.Long(t)
+	r := startTrialOf(t, "clean", load.Mix{}, manyRelays)
+	r.uploads()
+	time.Sleep(time.Minute) // the session falls idle, and its first dials no longer count
+	r.recovers(r.spareOneUnusedRelay, 30*time.Second)
+	r.uploads()
+	r.verdict(0, 0)
+}
+
+var manyRelays = testbed.Config{Exits: 2, NetworkConfig: testbed.NetworkConfig{Relays: 12, Attachment: testbed.TUN, Seed: 1}}
+
+// spareOneUnusedRelay cuts the primary off from all relays but one, which the client has not dialled.
+func (r *trial) spareOneUnusedRelay() {
 	var cut []*testbed.Host
 	for _, ev := range r.events(report.Dial) {
 		cut = append(cut, r.bed.Relay(ev.Relay).Host)
@@ -400,10 +421,7 @@ func TestPartitionThatSparesOneUnusedRelay(t *testing.T) {
 			cut = append(cut, n.Host)
 		}
 	}
-	r.recovers(func() { r.must(r.bed.Partition(r.primary().Host, cut...)) }, 30*time.Second)
-	r.uploads()
-	r.nothingBroke()
-	r.verdict(0, 0)
+	r.must(r.bed.Partition(r.primary().Host, cut...))
 }
 
 func TestWaitingSessionOutlivesItsExit(t *testing.T) {

@@ -3,6 +3,7 @@ package exit
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
@@ -20,7 +21,11 @@ func TestASessionThatIsShedKeepsItsFlows(t *testing.T) {
 		})
 		return p.notes[join.NoteDrain] != nil
 	})
-	if n := must(join.ParseDrain(p.notes[join.NoteDrain])); !bytes.Equal(n.Card, x.node.Certificate) {
+	n := must(join.ParseDrain(p.notes[join.NoteDrain]))
+	if !bytes.Equal(n.Card, x.node.Certificate) {
 		t.Error("its client is told to take them to another exit, where one that only listens would hear nothing")
+	}
+	if n.Within < 24*time.Hour {
+		t.Errorf("they may stay for only %v", n.Within)
 	}
 }

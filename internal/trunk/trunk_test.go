@@ -181,6 +181,26 @@ func TestIdleTrunksAreTriedWhenThoseInUseFail(t *testing.T) {
 	})
 }
 
+func TestADoubtedExitTriesItsTrunksAndNamesNoneIfAllWork(t *testing.T) {
+	t.Parallel()
+	e := startExit(t, exitID)
+	startRelay(t, identity(network, fleet.RoleRelay, relayID), exitAt(exitID, e.Addr()))
+	testkit.Eventually(t, "the idle trunk is up", func() bool { return (*e.current.Load())[relayID] != nil })
+	e.inAdmit(func() {
+		e.cfg.Doubted = func() bool { return true }
+		idle := (*e.current.Load())[relayID]
+		before := idle.sealed()
+		idle.silence = 0
+		e.reviewIsolation(nil)
+		if e.reviewIsolation(nil); idle.sealed() == before {
+			t.Error("its relay was not made to ping")
+		}
+		if ways := e.Ways(); ways != nil {
+			t.Errorf("it names %v, so its clients would dial for nothing", ways)
+		}
+	})
+}
+
 func TestAnExitWhoseAnswersAreLostIsIsolatedThoughAnIdleRelayIsHeard(t *testing.T) {
 	t.Parallel()
 	r, p, e := startTapped(t)

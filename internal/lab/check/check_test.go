@@ -434,6 +434,10 @@ var doctored = []struct {
 		s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606)
 	}},
 	{"late expiry, when the carriers froze in a pause before the blackout", p2Expires, func(s story) { s.pausedBeforeBlackout(280) }},
+	{"late expiry, when no carrier came back between two blackouts in a pause", p2Expires, func(s story) {
+		s.pausedBeforeBlackout(280)
+		s.fault("blip", 280, 285, history.Fault{Kind: history.Blackout})
+	}},
 	{"a silent expiry", p2Expires, func(s story) { delete(s, "expired") }},
 	{"a stream that hangs after expiry", p2Resets, func(s story) {
 		s.stream("third", "fetch", 999, 1340, history.Aborted, stall(1000, 1340))
@@ -615,11 +619,15 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
 			s["failover"].Event.Name = evLost
 		},
-		"both exits dying, before the news of the standby arrives":                     func(s story) { s.lateNewsOfStandby(121) },
-		"a draining session that expires after a search for its offsets":               func(s story) { s.oldSessionExpires(1338, 1338) },
-		"both exits dying, one while the client sleeps through its failover":           func(s story) { s.lostAfterSleep(1610) },
-		"a resume in time whose answer a partition held up":                            func(s story) { s.answerLate(8) },
-		"a resume in time after a blackout that began in a pause":                      func(s story) { s.pausedBeforeBlackout(300) },
+		"both exits dying, before the news of the standby arrives":           func(s story) { s.lateNewsOfStandby(121) },
+		"a draining session that expires after a search for its offsets":     func(s story) { s.oldSessionExpires(1338, 1338) },
+		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
+		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
+		"a resume in time after a blackout that began in a pause":            func(s story) { s.pausedBeforeBlackout(300) },
+		"a resume in time after the second blackout of a pause": func(s story) {
+			s.pausedBeforeBlackout(300)
+			s.fault("blip", 260, 262, history.Fault{Kind: history.Blackout})
+		},
 		"a resume 40 s after a brief carrier that came in time":                        func(s story) { s.briefCarrier(604.9, 645) },
 		"a destination closed as the client learns of the expiry":                      func(s story) { s.closeAfterBriefCarrier(1322) },
 		"a takeover that was decided just before a sleep":                              func(s story) { s.failoverAfterSleep(1600) },
