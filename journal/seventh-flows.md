@@ -141,6 +141,7 @@ Found by a developer, a model, from reading the code. The doubt of such a dial w
 | 3 s | 59, was 30 | 35, was 33 |
 | 15 s | 47, as before | 50, as before |
 
+With four dials made, the doubt also holds back a dial that Recovery promises (`lab sim chaos --seed 303000249`). That was the one new failure in 3,000 seeds.
 Test: `TestAMovedFirstDialThatWasNeverAnsweredIsCountedAfterAKill`.
 
 ## A frozen flow that moved twice
