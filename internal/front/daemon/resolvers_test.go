@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,22 +49,27 @@ func TestAResolverThatIsSilentOrRefusesYieldsToTheNext(t *testing.T) {
 	}
 }
 
-// deviceInMemory returns a running server, and a socket by which a guest reaches a resolver through it.
-func deviceInMemory(t *testing.T, resolver netip.AddrPort) (*device.Server, net.Conn) {
+// deviceInMemory returns a running server, and a function by which a guest asks a resolver through it.
+func deviceInMemory(t *testing.T) (*device.Server, func(resolver netip.AddrPort, query []byte) []byte) {
 	dev, apps, err := netstack.CreateNetTUN([]netip.Addr{netip.MustParseAddr("10.0.0.2")}, nil, 1500)
 	testkit.Check(t, err)
 	server := &device.Server{MTU: 1500, Network: &ft.Network{}}
 	var served sync.WaitGroup
 	served.Go(func() { _ = server.Serve(t.Context(), keptOpen{dev}) })
 	t.Cleanup(served.Wait)
-	c := testkit.Must(apps.DialUDPAddrPort(netip.AddrPort{}, resolver))
-	t.Cleanup(func() { c.Close() })
-	return server, c
+	return server, func(resolver netip.AddrPort, query []byte) []byte {
+		c, reply := testkit.Must(apps.DialUDPAddrPort(netip.AddrPort{}, resolver)), make([]byte, 512)
+		defer c.Close()
+		defer context.AfterFunc(t.Context(), func() { c.Close() })()
+		_, _ = c.Write(query)
+		n, _ := c.Read(reply)
+		return reply[:n]
+	}
 }
 
 func TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself(t *testing.T) {
 	router := netip.MustParseAddrPort("192.168.1.1:53")
-	server, upstream := deviceInMemory(t, router)
+	server, ask := deviceInMemory(t)
 	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) []byte {
 		var m dnsmessage.Message
 		if m.Unpack(query) == nil && m.Questions[0].Name.String() == "printer.lan." {
@@ -71,10 +77,7 @@ func TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself(t *testing.T) {
 			m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: m.Questions[0].Name, Class: dnsmessage.ClassINET}, Body: &dnsmessage.AResource{A: [4]byte{192, 168, 1, 9}}}}
 			return testkit.Must(m.Pack())
 		}
-		reply := make([]byte, 512)
-		_, _ = upstream.Write(query)
-		n, _ := upstream.Read(reply)
-		return reply[:n]
+		return ask(router, query)
 	}))
 	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback}
 	for name, want := range map[string]netip.AddrPort{"bank.test.": router, "printer.lan.": forwarder} {
@@ -87,5 +90,40 @@ func TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself(t *testing.T) {
 		if got := testkit.Receive(t, asked); got != want {
 			t.Errorf("%s is asked at %v, want %v", name, got, want)
 		}
+	}
+}
+
+func TestAForwardersDeadUpstreamYieldsToItsNext(t *testing.T) {
+	first, second := netip.MustParseAddrPort("192.168.1.1:53"), netip.MustParseAddrPort("192.168.1.2:53")
+	server, ask := deviceInMemory(t)
+	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) []byte {
+		reply := ask(first, query)
+		if head, _ := new(dnsmessage.Parser).Start(reply); head.RCode == dnsmessage.RCodeRefused {
+			return ask(second, query)
+		}
+		return reply
+	}))
+	r := resolvers{server: server, isOwn: netip.Addr.IsLoopback, isGuest: netip.Addr.IsLoopback, readScopes: func() routes.Scopes { return nil }}
+	for i, want := range []netip.AddrPort{first, second, first} {
+		if got := r.outside(t.Context(), forwarder); got != want {
+			t.Fatalf("after %d failures %v is asked, want %v", i, got, want)
+		}
+		r.setFailure(want, time.Now())
+	}
+}
+
+func TestAQueryThatAGuestLosesIsRepeated(t *testing.T) {
+	router := netip.MustParseAddrPort("192.168.1.1:53")
+	server, ask := deviceInMemory(t)
+	var queries atomic.Int32
+	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) []byte {
+		if n := queries.Add(1); n == 1 || n == 3 { // the name's first, and the probe's
+			return make([]byte, 1<<16) // too long to be sent
+		}
+		return ask(router, query)
+	}))
+	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback}
+	if got := r.behind(t.Context(), forwarded{forwarder, "bank.test."}); got != router {
+		t.Errorf("found %v, want %v", got, router)
 	}
 }
