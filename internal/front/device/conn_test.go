@@ -170,6 +170,27 @@ func TestACutResetsAnApplicationThatDroppedTheLastSegment(t *testing.T) {
 	}
 }
 
+func TestAPortCanBeUsedAgainStraightAfterAReset(t *testing.T) {
+	dev := &deaf{resets: make(chan uint32, 16)}
+	_, ours := connectThrough(t, func(real tun.Device) tun.Device { dev.Device = real; return dev })
+	dev.on.Store(true)
+	m, busy := ours.meter, ours.ep.(*tcp.Endpoint)
+	busy.LockUser()
+	for i, flags := range []header.TCPFlags{header.TCPFlagRst, header.TCPFlagSyn} {
+		segment := make(header.TCP, header.TCPMinimumSize)
+		segment.Encode(&header.TCPFields{SrcPort: m.pair.src.Port(), DstPort: m.pair.dst.Port(), SeqNum: m.its + uint32(i)<<20, DataOffset: header.TCPMinimumSize, Flags: flags})
+		m.link.inject(appendTCP(nil, m.pair.src.Addr(), m.pair.dst.Addr(), segment))
+		m.mu.Lock()
+		m.resetAt = m.resetAt.Add(2 * time.Second) // room for a starved machine
+		m.mu.Unlock()
+	}
+	busy.UnlockUser()
+	testkit.Eventually(t, "the second connection is begun or refused", func() bool { return len(dev.resets) > 0 || m.link.meterOf(m.pair) != m })
+	if len(dev.resets) > 0 {
+		t.Error("the second connection is refused")
+	}
+}
+
 func TestOnlyTCPAndUDPReachTheStack(t *testing.T) {
 	for next, want := range map[byte]bool{6: true, 17: true, 58: false} {
 		p := make(header.IPv6, header.IPv6MinimumSize+16)

@@ -2,8 +2,10 @@ package device
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
@@ -161,9 +163,18 @@ func (l *link) inject(p []byte) {
 	if segment, from, to := tcpIn(p); segment != nil {
 		l.clampMSS(p, segment)
 		if m := l.meterOf(socketPair{from, to}); m != nil {
+			if wait := m.untilReusable(segment); wait > 0 {
+				held := slices.Clone(p)
+				time.AfterFunc(wait, func() { l.deliver(protocol, held) })
+				return
+			}
 			m.inbound(segment)
 		}
 	}
+	l.deliver(protocol, p)
+}
+
+func (l *link) deliver(protocol tcpip.NetworkProtocolNumber, p []byte) {
 	pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(p)})
 	l.InjectInbound(protocol, pkt)
 	pkt.DecRef()

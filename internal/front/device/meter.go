@@ -20,6 +20,9 @@ const (
 	// shortRun segments under shortSegment, their bytes are packed together.
 	shortSegment, shortRun = 1 << 10, 32
 
+	// The stack acts on a reset in its own time, and refuses a SYN that it has queued behind one.
+	resetSettles = 50 * time.Millisecond
+
 	never = math.MaxInt64
 )
 
@@ -58,6 +61,7 @@ type meter struct {
 	trickle    *time.Timer // not nil while the window is shut
 	short      int
 	pack       func()
+	resetAt    time.Time
 }
 
 func newMeter(link *link, pair socketPair) *meter {
@@ -74,6 +78,9 @@ func (m *meter) inbound(segment header.TCP) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	flags := segment.Flags()
+	if flags.Contains(header.TCPFlagRst) {
+		m.resetAt = time.Now()
+	}
 	if !m.open || flags&(header.TCPFlagSyn|header.TCPFlagRst|header.TCPFlagAck) != header.TCPFlagAck {
 		return
 	}
@@ -92,6 +99,16 @@ func (m *meter) inbound(segment header.TCP) {
 			go m.pack()
 		}
 	}
+}
+
+// untilReusable returns how long a segment must wait, if it opens a new connection between these ports.
+func (m *meter) untilReusable(segment header.TCP) time.Duration {
+	if !segment.Flags().Contains(header.TCPFlagSyn) {
+		return 0
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Until(m.resetAt.Add(resetSettles))
 }
 
 // outbound edits a segment of the stack's, and reports whether it may leave.

@@ -1,0 +1,18 @@
+# A port that was used again straight after a reset was refused
+
+**Found by** an independent tester of `--tun`, a model: `tun-same-port-after-abort-refused`.
+
+**How it showed.** A program aborted a connection and at once connected from the same port. Of 100 such connections, 63 were refused.
+
+**Cause.** The stack queues segments for a connection and acts on them later. A SYN that is queued behind the reset finds no listener when the connection ends, and is answered with a reset.
+
+**Fix.** The link holds a SYN until 50 ms after a reset between the same ports, unless the old connection is already gone.
+
+**Cost.** Such a connection opens up to 50 ms later. A stack that is starved for longer than that could still refuse it.
+
+| Lost | Why |
+|---|---|
+| Drop the SYN | The program would wait a second to send it again. |
+| Wait for the stack in the device's reader | Every other connection would wait too. |
+
+**Test.** `TestAPortCanBeUsedAgainStraightAfterAReset`.
