@@ -197,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [An idle session flapped while some of its relays were cut off from the exit](an-idle-client-beside-cut-off-relays.md)
 - [Every datagram was late after the client's clock had stood](datagrams-after-a-clock-has-stood.md)
 - [A datagram came 20 s late, rebuilt from its repair](repair-that-outlived-its-datagrams.md)
+- [A frozen flow to the last relay](a-frozen-flow-to-the-last-relay.md)
 
 ### Exits
 
