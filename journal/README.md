@@ -153,6 +153,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [What a real systemd-resolved showed](a-real-systemd-resolved.md)
 - [A guest behind a narrow link got no download](narrow-links-to-guests.md)
 - [The client's own look-ups took a name past its rule](the-clients-own-search-list.md)
+- [A port that was used again straight after a reset was refused](a-port-reused-after-a-reset.md)
 
 ### Sessions and dials
 
