@@ -5,16 +5,16 @@ Every dial of the next five minutes went to the blocked relay, although a new fl
 
 **Cause.** An outage keeps one quic flow parked, to probe with. Its relay was dialled only if no other was free, however many dials the others had ignored. Only failed tls carriers' relays took turns.
 
-**Fix.** Once every free relay has lately ignored two dials, the parked flow's relay takes turns with them (`dialer/choose.go`). The flow stays beside that dial, so a blackout still ends with its next probe.
+**Fix.** Once every free relay has lately ignored two dials, or one if the outage has had more than six, the parked flow's relay takes turns with them (`dialer/choose.go`). The flow stays beside that dial, so a blackout still ends with its next probe.
 
-| Relays, all but one blocked | First fetch after the freeze, on `clean` (6 seeds) |
+| Relays, all but one blocked | First fetch after the freeze, on `clean` (2 seeds or more) |
 |---|---|
 | 2 | 5 s |
 | 3 | 63 s |
-| 4 | 95 to 157 s |
+| 4 | 123 s |
+| 5 | 119 s |
+| 6, 8, 12 | 60 to 65 s |
 
-Before, none came within four minutes (2 seeds each).
-
-**What is left.** An ignored dial is forgotten in two minutes, so with many blocked relays they never all have two. The parked flow's relay is then not dialled, which matters if it is the only one that works.
+Before, with up to four, none came within four minutes (2 seeds each). With five, the first condition alone did no better, since an ignored dial is forgotten in two minutes.
 
 **Test.** `TestAParkedFlowsRelayIsDialledWhenTheOthersAreBlocked` fails without the fix.

@@ -11,14 +11,17 @@ import (
 // Only a new flow to the frozen carrier's own relay can end this outage.
 func TestAParkedFlowsRelayIsDialledWhenTheOthersAreBlocked(t *testing.T) {
 	t.Parallel()
-	for _, relays := range []int{2, 3, 4} {
+	for _, relays := range []int{2, 3, 4, 5, 6, 12} {
 		for seed := range uint64(seedCount(2)) {
 			t.Run(fmt.Sprint(relays, " relays, seed ", seed), func(t *testing.T) {
 				w := newWorldOf(t, "clean", seed, relays)
 				w.fetch(endless)
 				w.Run(80 * second)
-				for _, l := range w.Pilot.Links()[1:] {
-					w.fault(fmt.Sprint("burn relay=", l.Addr()))
+				last := w.Pilot.Links()[0].Addr()
+				for _, addr := range w.Relays() {
+					if addr != last {
+						w.fault(fmt.Sprint("burn relay=", addr))
+					}
 				}
 				w.Run(10 * second)
 				w.fault("freeze")

@@ -132,7 +132,8 @@ func (s *Situation) choose(w *want) {
 // redial returns a useless carrier whose relay is to be dialled in place of free, which may be nil.
 // An outage closes no tls carrier, so their relays must take turns with those that have ignored a dial.
 // Where some others were unreachable already, they have every second dial. A parked flow probes its
-// relay already, but may be frozen, so that relay takes turns too once every other has ignored two dials.
+// relay already, but may be frozen, so that relay takes turns too once every other has ignored
+// two dials, or one if the outage has had many.
 func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 	demerits := func(c *pool.Carrier) float64 { return s.History.demerits(s.Now, c.Relay.Addr) }
 	blocked := func(e dial.Entry) bool { return e.Outcome == dial.Unreachable && e.Kind == carrier.TLS }
@@ -141,7 +142,7 @@ func (s *Situation) redial(w *want, free *fleet.Relay) *pool.Carrier {
 		better := free == nil
 		if !better && w.Mode == Outage {
 			ignored, tls := s.History.demerits(s.Now, free.Addr), c.Kind == carrier.TLS
-			better = tls && turn && demerits(c) == 0 || (tls || ignored > 2) && demerits(c) < ignored
+			better = tls && turn && demerits(c) == 0 || (tls || ignored > 2 || s.History.attempts > dial.Limit) && demerits(c) < ignored
 		}
 		return w.urgent && better && (c.State == pool.Failed || c.Unfit != "") && len(s.routes(c.Relay.Addr)) > 0 && s.Pool.Twin(c) == nil
 	}
