@@ -129,6 +129,7 @@ And an exit that restarted took a retired neighbour's ports at once, so one that
 The same holds after a neighbour's move, whose record no longer shows where it was: `exits-beside.json` has the exits that have answered at this address.
 A later change to such an exit's record looks like the move, so an exit that starts within an hour of one also keeps to its own part of the ports.
 
-**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. **Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing.
+**Cost.** There UDP other than DNS waits five minutes, once. Exits that start together do not wait. A neighbour that has restarted counts as having used its ports, even if it has not (`idle-neighbour-stops-udp`, by a reviewer, a model): its record cannot show that the reserved ones were unused.
+**Limits.** A neighbour that is down, has restarted since, or is of 14d9d8e says nothing.
 
 **Tests.** `TestAnExitThatJoinsABusyOnesAddressIsNotNew`, `TestAnExitThatComesAndGoesAtABusyOnesAddress`, `TestAnExitThatRestartsLeavesThePortsOfOneThatHasJustMovedAway`.
