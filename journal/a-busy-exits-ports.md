@@ -24,7 +24,7 @@ An older process of an earlier release is still lent no port that rests.
 
 A second reviewer, a model, found that every port in a record of an earlier release passed for rested (`upgrade-from-release-skips-rest`). Such a record has only their order, so the three quarters
 that were used last now rest from everybody. To rest them all would stop UDP for five minutes at each such upgrade. The first quarter is safe unless the exit had over 70 new flows a second.
-`TestThePortsThatAnEarlierReleaseUsedLastRest` shows it.
+The cost is that one server can have only about 5,800 new flows in those five minutes, as a third reviewer measured (`upgrade-starves-udp`). `TestThePortsThatAnEarlierReleaseUsedLastRest` shows it.
 
 **Still open.** A record's rests begin again at a restart. So a server that has had most of the ports within five minutes waits that long, and the rest of its class with it.
 The second reviewer saw that at two thirds of the ports, which is near that server's own limit.
