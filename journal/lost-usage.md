@@ -35,3 +35,4 @@ for each account that has been in use in two months. Test: `TestAnUpgradeWhileTh
 **A name that is given out again** (a lead of the same tester). A new exit under a retired one's name had its state folder, and so counted use that the manual calls forgiven.
 `usage-owner.json` now has the exit's id, and an exit empties the tables of another that it knows to be retired. Emptying those of any other id would punish a mistyped `--state`.
 A folder has no owner until an exit has started in it with this release, which an upgrade in place does not do. Tests: `TestANewExitInARetiredOnesFolderBeginsWithNoUse`, `TestAnExitInAnothersFolderByMistakeDestroysNoUse`.
+Such a mistake still counts the use twice, as a reviewer, a model, showed (`wrong-folder-doubles-use`). To refuse that start has not been tried. `TestAnExitInAnothersFolderByMistakeTakesOverNoUse` is expected to fail.

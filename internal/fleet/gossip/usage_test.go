@@ -118,3 +118,14 @@ func TestAnExitInAnothersFolderByMistakeDestroysNoUse(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitInAnothersFolderByMistakeTakesOverNoUse(t *testing.T) {
+	testkit.KnownIssue(t, "an exit that is started with another's state folder by mistake counts that one's use again")
+	r := newRig(t)
+	owner, account := r.startExit(r.add(fleet.RoleExit), ""), fleet.Account{ID: 7}
+	owner.Usage().Count(time.Now(), account, 1000, 0)
+	owner.kill()
+	if used := r.startExit(r.add(fleet.RoleExit), owner.dir).Usage().Used(time.Now(), account.ID); used != 0 {
+		t.Errorf("it has %d bytes as its own", used)
+	}
+}
