@@ -142,6 +142,8 @@ Found by a developer, a model, from reading the code. The doubt of such a dial w
 | 15 s | 47, as before | 50, as before |
 
 With four dials made, the doubt also holds back a dial that Recovery promises (`lab sim chaos --seed 303000249`). That was the one new failure in 3,000 seeds.
+A reviewer, a model, measured it on real processes with UDP open. If the first relay was blocked, a restart 12 s after the start waited 50 s, and not 0.1. With half of the relays blocked, 10 of 20 restarts
+in the first 30 s waited over 10 s, and not 4. The reviewer advised undoing the fix. It stays because the limit of six outranks waiting.
 Test: `TestAMovedFirstDialThatWasNeverAnsweredIsCountedAfterAKill`.
 
 ## A frozen flow that moved twice
