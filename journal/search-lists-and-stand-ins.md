@@ -56,3 +56,6 @@ domain, such as `--direct org.corp.example`, brings it back. The program now hol
 **Tests.** `TestAnUnansweredNameDoesNotGoDirectUnderASearchDomain`, `TestATunnelledNameDoesNotGoDirectWhenTheListIsSearchedFirst`,
 `TestHostsTwoLabelsUnderTheSearchDomainExist`, `TestADeniedNameLeadsToNoOtherHost`, `TestADirectNameMayBeginWithATunnelledOne`.
 `TestAGuestsOwnSearchDomainRevealsNoName` is expected to fail.
+
+A reviewer, a model, showed a cost of the denials (`tun-denial-leads-guest-to-a-direct-domain`). A guest with `ndots:5` goes on from a denied spelling to its next search domain. If that is public and not
+on the machine's list, the name leaves, where a stand-in would have ended the search. In the reviewer's 288 look-ups the router saw 118, ten of them new, against 196 before these fixes.

@@ -37,16 +37,12 @@ from systemd-resolved to a container. Probing at once lost: the local names that
 It costs one or two more exchanges with such a resolver for each name, and a second if that is silent. A VPN's resolver counts as one.
 Tests: `TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself`, `TestAGuestIsToldFromANeighbour`.
 
-## A dead upstream, and a lost probe
+## A dead upstream, and a lost probe: still open
 
 An independent tester of `--tun`, a model, found that with one of dnsmasq's two upstreams down, every direct name came to fail (`tun-forwarder-with-a-dead-upstream`).
-The device answers for both, so dnsmasq may prefer the dead one, and the client learnt only that. The tester also saw one lost query of a guest refuse a connection.
+The device answers for both, so dnsmasq may prefer the dead one, and the client learns only that. The tester also saw one lost query of a guest refuse a connection.
 
-For a minute after an upstream fails, or until it answers, the device refuses probes that are sent to it. The forwarder then tries its others, and the client asks the one that failed longest ago or never.
-A probe, or a question to a guest, that meets silence is sent three times, half a second apart.
+A fix had the device refuse probes to an upstream for a minute after it failed, so that the forwarder showed another. A reviewer, a model, found that one SERVFAIL for any name then sent all names to the fallback,
+and a split-horizon name to the wrong host (`tun-one-servfail-sends-names-to-fallback`). That is worse than a failure, so the fix was undone. To count failures by name has not been tried.
 
-Remembering every upstream ever seen lost: one domain's name could be asked of another's resolver.
-
-**Cost.** The look-ups that discover the failure wait out the resolver's time-out, 5 s by default, and that can recur each minute. A silent forwarder costs 1.5 s and not 1 s.
-
-**Tests.** `TestAForwardersDeadUpstreamYieldsToItsNext`, `TestAQueryThatAGuestLosesIsRepeated`.
+`TestAForwardersDeadUpstreamYieldsToItsNext` and `TestAQueryThatAGuestLosesIsRepeated` are expected to fail.

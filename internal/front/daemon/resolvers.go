@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -31,7 +30,7 @@ type resolvers struct {
 	mu        sync.Mutex
 	scopes    routes.Scopes
 	scopesAt  time.Time
-	failures  recent.Map[netip.AddrPort, time.Time] // the last of each resolver that has not answered since
+	failures  recent.Map[netip.AddrPort, time.Time] // the last of each of the scopes' resolvers
 	upstreams recent.Map[forwarded, upstream]
 	guests    recent.Map[netip.Addr, guest]
 }
@@ -42,10 +41,10 @@ type forwarded struct {
 	name string
 }
 
-// An upstream is where a forwarder was seen to send its queries. There may be several, or none.
+// An upstream is where a forwarder was seen to send its queries. It is not valid if nowhere.
 type upstream struct {
-	addrs []netip.AddrPort
-	seen  time.Time
+	addr netip.AddrPort
+	seen time.Time
 }
 
 // A guest says whether a resolver was one when last seen.
@@ -58,9 +57,7 @@ const (
 	// maxForwarders bounds a chain of them, such as from systemd-resolved to a container.
 	maxForwarders = 3
 	// guestWait is long for a guest to give an answer that comes from itself or the device.
-	guestWait, guestTries = 500 * time.Millisecond, 3
-	// For downFor after its upstream fails, a forwarder is led to show another.
-	downFor = time.Minute
+	guestWait = time.Second
 )
 
 // upstreamLife is short, since a change of network changes it.
@@ -75,10 +72,10 @@ func (r *resolvers) dial(ctx context.Context, network, address string) (net.Conn
 	}
 	c, err := (&net.Dialer{Control: r.control}).DialContext(ctx, network, address)
 	if err != nil {
-		r.setFailure(to, time.Now())
+		r.failed(to)
 	}
 	if udp, ok := c.(*net.UDPConn); ok {
-		return watchedQuery{udp, func(failedAt time.Time) { r.setFailure(to, failedAt) }}, nil
+		return watchedQuery{udp, func() { r.failed(to) }}, nil
 	}
 	return c, err
 }
@@ -108,30 +105,18 @@ func (r *resolvers) behind(ctx context.Context, key forwarded) netip.AddrPort {
 	}
 	r.mu.Lock()
 	up, _ := r.upstreams.Get(key)
-	best, failedAt := r.soundestLocked(up.addrs)
 	r.mu.Unlock()
-	if time.Since(up.seen) <= upstreamLife && failedAt.Before(up.seen) {
-		return best
-	}
-	var addrs []netip.AddrPort
-	if isOwn || key.name == "" || r.givesStandIn(ctx, key) {
-		for _, seen := range r.server.Upstreams(ctx, &net.Dialer{Control: r.control}, key.by, key.name, r.isDown) {
-			addrs = append(addrs, routes.Meant(seen))
+	if time.Since(up.seen) > upstreamLife {
+		var seen netip.AddrPort
+		if isOwn || key.name == "" || r.givesStandIn(ctx, key) {
+			seen, _ = r.server.Upstream(ctx, &net.Dialer{Control: r.control}, key.by, key.name)
 		}
+		up = upstream{routes.Meant(seen), time.Now()}
+		r.mu.Lock()
+		r.upstreams.Put(key, up, keptUpstreams)
+		r.mu.Unlock()
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.upstreams.Put(key, upstream{addrs, time.Now()}, keptUpstreams)
-	best, _ = r.soundestLocked(addrs)
-	return best
-}
-
-func (r *resolvers) isDown(seen netip.AddrPort) bool {
-	server := routes.Meant(seen)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	failedAt, _ := r.failures.Get(server)
-	return time.Since(failedAt) < downFor
+	return up.addr
 }
 
 func (r *resolvers) inGuest(addr netip.Addr) bool {
@@ -148,19 +133,12 @@ func (r *resolvers) inGuest(addr netip.Addr) bool {
 // givesStandIn tells a name that a guest passes to the device from one that it knows
 // by itself, as of the local network's hosts.
 func (r *resolvers) givesStandIn(ctx context.Context, key forwarded) bool {
+	ctx, cancel := context.WithTimeout(ctx, guestWait)
+	defer cancel()
 	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return (&net.Dialer{Control: r.control}).DialContext(ctx, network, key.by.String())
 	}}
-	var addrs []netip.Addr
-	for range guestTries {
-		try, cancel := context.WithTimeout(ctx, guestWait)
-		var err error
-		addrs, err = resolver.LookupNetIP(try, "ip4", key.name)
-		cancel()
-		if failure := new(net.DNSError); !errors.As(err, &failure) || !failure.IsTimeout {
-			break
-		}
-	}
+	addrs, _ := resolver.LookupNetIP(ctx, "ip4", key.name)
 	return slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return device.StandInRange.Contains(addr.Unmap()) })
 }
 
@@ -171,39 +149,33 @@ func (r *resolvers) inScope(name string) (netip.AddrPort, bool) {
 	if time.Since(r.scopesAt) > upstreamLife {
 		r.scopes, r.scopesAt = r.readScopes(), time.Now()
 	}
-	server, _ := r.soundestLocked(r.scopes.For(name))
-	return server, server.IsValid()
-}
-
-// soundestLocked returns the first of the servers that failed longest ago or never, and when.
-func (r *resolvers) soundestLocked(servers []netip.AddrPort) (best netip.AddrPort, failedAt time.Time) {
-	for i, server := range servers {
-		if at, _ := r.failures.Get(server); i == 0 || at.Before(failedAt) {
-			best, failedAt = server, at
-		}
+	servers := r.scopes.For(name)
+	if len(servers) == 0 {
+		return netip.AddrPort{}, false
 	}
-	return best, failedAt
+	return slices.MinFunc(servers, func(a, b netip.AddrPort) int {
+		failedA, _ := r.failures.Get(a)
+		failedB, _ := r.failures.Get(b)
+		return failedA.Compare(failedB)
+	}), true
 }
 
-func (r *resolvers) setFailure(server netip.AddrPort, at time.Time) {
+func (r *resolvers) failed(server netip.AddrPort) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.failures.Put(server, at, keptUpstreams)
+	r.failures.Put(server, time.Now(), keptUpstreams)
 }
 
-// A watchedQuery tells when it meets silence, a refusal or a failure, and tells the zero time for an answer.
-// It is still a net.PacketConn, by which a net.Resolver knows UDP.
+// A watchedQuery tells when it meets silence, a refusal or a failure. It is still a net.PacketConn, by which a net.Resolver knows UDP.
 type watchedQuery struct {
 	*net.UDPConn
-	tell func(failedAt time.Time)
+	failed func()
 }
 
 func (q watchedQuery) Read(p []byte) (int, error) {
 	n, err := q.UDPConn.Read(p)
 	if head, _ := new(dnsmessage.Parser).Start(p[:n]); err != nil || head.RCode == dnsmessage.RCodeRefused || head.RCode == dnsmessage.RCodeServerFailure {
-		q.tell(time.Now())
-	} else {
-		q.tell(time.Time{})
+		q.failed()
 	}
 	return n, err
 }

@@ -94,6 +94,7 @@ func TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself(t *testing.T) {
 }
 
 func TestAForwardersDeadUpstreamYieldsToItsNext(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, direct names can fail while one upstream of the machine's forwarder is down")
 	first, second := netip.MustParseAddrPort("192.168.1.1:53"), netip.MustParseAddrPort("192.168.1.2:53")
 	server, ask := deviceInMemory(t)
 	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) []byte {
@@ -108,11 +109,12 @@ func TestAForwardersDeadUpstreamYieldsToItsNext(t *testing.T) {
 		if got := r.outside(t.Context(), forwarder); got != want {
 			t.Fatalf("after %d failures %v is asked, want %v", i, got, want)
 		}
-		r.setFailure(want, time.Now())
+		r.failed(want)
 	}
 }
 
 func TestAQueryThatAGuestLosesIsRepeated(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, one query that a forwarder in a container loses can refuse a direct connection")
 	router := netip.MustParseAddrPort("192.168.1.1:53")
 	server, ask := deviceInMemory(t)
 	var queries atomic.Int32

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"strings"
 	"testing"
 
@@ -277,16 +276,6 @@ func TestWhatIsNoLookUpKeepsItsDestination(t *testing.T) {
 	}
 }
 
-// upstream returns the one resolver that a probe finds, if any.
-func (h host) upstream(t *testing.T, forwarder netip.AddrPort, name string) netip.AddrPort {
-	t.Helper()
-	found := h.server.Upstreams(t.Context(), new(net.Dialer), forwarder, name, func(netip.AddrPort) bool { return false })
-	if len(slices.Compact(slices.Clone(found))) > 1 {
-		t.Errorf("found %v", found)
-	}
-	return append(found, netip.AddrPort{})[0]
-}
-
 func TestAForwardersUpstreamIsFoundByAProbeAlone(t *testing.T) {
 	h := start(t, netip.AddrPort{}, "")
 	upstream, stranger := h.dial(t, "udp", "192.168.1.1", dnsPort), h.dial(t, "udp", "203.0.113.1", dnsPort)
@@ -303,7 +292,7 @@ func TestAForwardersUpstreamIsFoundByAProbeAlone(t *testing.T) {
 		return reply
 	})
 	for port, want := range map[uint16]netip.AddrPort{forwarder: router, ft.ServeUDP(t, resolve): {}} {
-		if got := h.upstream(t, netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port)), ""); got != want {
+		if got, _ := h.server.Upstream(t.Context(), new(net.Dialer), netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port)), ""); got != want {
 			t.Errorf("found %v, want %v", got, want)
 		}
 	}
@@ -322,7 +311,7 @@ func TestAForwarderMayHaveAnUpstreamForEachDomain(t *testing.T) {
 		return reply
 	}))
 	for name, want := range map[string]netip.AddrPort{"printer.lan": router, strings.Repeat("a.", 125) + "lan": router, "site.test": openResolver} {
-		if got := h.upstream(t, forwarder, name); got != want {
+		if got, _ := h.server.Upstream(t.Context(), new(net.Dialer), forwarder, name); got != want {
 			t.Errorf("%s is asked at %v, want %v", name, got, want)
 		}
 	}
