@@ -160,32 +160,112 @@ func TestARestoredFolderGivesNoListedNodeNewKeys(t *testing.T) {
 	d.contains("the report", d.said, "Added 0 node(s), making 3")
 }
 
-func TestARestoredFolderRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
-	const bulk = "node bulk --list list --out servers"
-	d, _ := newLiveDesk(t)
-	restore := d.backup()
-	d.write("list", "r2 relay ~14:17443\n")
-	d.run(bulk)
-	d.run("node set --name r2 --addr ~15:17443")
-	d.run("node retire --name r2")
-	restore()
-	d.run(bulk)
+const bulkOfList = "node bulk --list list --out servers"
+
+// forgetListed adds the node in a line of a list, runs commands, and restores the folder as it was before.
+func (d *desk) forgetListed(line string, commands ...string) {
+	d.Helper()
+	d.write("list", line+"\n")
+	d.forget(append([]string{bulkOfList}, commands...)...)
+}
+
+// addsNone runs the list again, on a folder that has newLiveDesk's nodes in service.
+func (d *desk) addsNone() {
+	d.Helper()
+	d.run(bulkOfList)
 	d.contains("the report", d.said, "Added 0 node(s), making 2")
 }
 
-func TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
-	testkit.KnownIssue(t, "if a node was added, moved and retired after the backup, and the kit is lost too, node bulk gives new keys to its old line in the list")
-	const bulk = "node bulk --list list --out servers"
+const listedR2, moveR2, retireR2 = "r2 relay ~14:17443", "node set --name r2 --addr ~15:17443", "node retire --name r2"
+
+func TestARestoredFolderRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
 	d, _ := newLiveDesk(t)
-	restore := d.backup()
-	d.write("list", "r2 relay ~14:17443\n")
-	d.run(bulk)
-	d.run("node set --name r2 --addr ~15:17443")
-	d.run("node retire --name r2")
-	restore()
+	d.forgetListed(listedR2, moveR2, retireR2)
+	d.addsNone()
+}
+
+func TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forgetListed(listedR2, moveR2, retireR2)
 	testkit.Check(t, os.RemoveAll("servers"))
-	if _, err := d.try(bulk); err == nil {
-		d.contains("the report", d.said, "Added 0 node(s)")
+	d.addsNone()
+
+	d.write("list", listedR2+"\nr3 relay ~16:17443\n")
+	d.run(bulkOfList)
+	d.contains("the report with a new line", d.said, "Added 1 node(s), making 3")
+	d.run("node add --role relay --name r2 --addr ~14:17443")
+}
+
+func TestAKitThatWasWrittenAfterAMoveRevivesNoNode(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forgetListed(listedR2, moveR2, bulkOfList, retireR2)
+	d.addsNone()
+}
+
+func TestALineForAnAddressThatTheBackupMissedRevivesNoNode(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("node add --role relay --name r2 --addr ~13:17443")
+	d.forget("node set --name r2 --addr ~14:17443", moveR2, retireR2)
+	d.write("list", listedR2)
+	d.addsNone()
+}
+
+func TestANodeThatMovedAndIsRetiredUnderItsNumberIsNotRevived(t *testing.T) {
+	t.Run("by command", func(t *testing.T) {
+		d, _ := newLiveDesk(t)
+		d.forgetListed(listedR2, moveR2)
+		testkit.Check(t, os.RemoveAll("servers"))
+		d.run("node retire --name relay:3")
+		d.addsNone()
+	})
+	t.Run("by itself", func(t *testing.T) {
+		d, exit := newLiveDesk(t)
+		d.forgetListed(listedR2 + " --spare ~15:17443")
+		relay := d.file("servers/r2.toml")
+		exit.Add([][]byte{testkit.Must(relay.Move(relay.Spares()[0])).Record.Signed})
+		testkit.Check(t, os.RemoveAll("servers"))
+		d.run("node retire --name relay:3")
+		d.addsNone()
+	})
+}
+
+func TestADrainedExitThatIsRetiredByNameIsNotRevived(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forgetListed("e2 exit ~2:17000", moveE2, "node drain --name e2", "node retire --name e2")
+	testkit.Check(t, os.RemoveAll("servers"))
+	d.addsNone()
+}
+
+func TestADrainedExitThatIsRetiredUnderItsNumberIsNotRevived(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forgetListed("e2 exit ~2:17000", moveE2, "node drain --name e2")
+	testkit.Check(t, os.RemoveAll("servers"))
+	d.run("node retire --name exit:3")
+	d.addsNone()
+}
+
+func TestADrainOfAnExitThatHasMovedKeepsItsFileGood(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	d.run(moveE2)
+	d.forget("node drain --name e2", "node drain --name e2 --cancel")
+	d.run("node set --name e2 --zone ams --out new.toml")
+}
+
+func TestARetiredNodesNameServesAnotherMachineInAList(t *testing.T) {
+	for name, retire := range map[string]func(*desk){
+		"moved, with no restore": func(d *desk) { d.run(moveR2); d.run(retireR2) },
+		"unmoved, and restored":  func(d *desk) { d.forget(retireR2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, _ := newLiveDesk(t)
+			d.write("list", listedR2)
+			d.run(bulkOfList)
+			retire(d)
+			d.write("list", "r2 relay ~16:17443")
+			d.run(bulkOfList)
+			d.contains("the report", d.said, "Added 1 node(s), making 3")
+		})
 	}
 }
 

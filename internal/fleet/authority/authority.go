@@ -140,17 +140,27 @@ func (a *Authority) sign(r fleet.Record) (*fleet.Record, error) {
 
 // restate signs what a node's record says again, in a state, and as of the same file.
 func (a *Authority) restate(r *fleet.Record, state fleet.State) (*fleet.Record, error) {
-	return a.signEdition(fleet.Record{State: state, Pool: r.Pool, Exit: r.Exit, Relay: r.Relay}, r.Edition())
+	return a.signEdition(inState(r, state), r.Edition())
+}
+
+// inState returns what a node's record says, unsigned and in a state.
+func inState(r *fleet.Record, state fleet.State) fleet.Record {
+	return fleet.Record{State: state, Pool: r.Pool, Exit: r.Exit, Relay: r.Relay}
 }
 
 func (a *Authority) signEdition(r fleet.Record, edition uint16) (*fleet.Record, error) {
+	return a.signAt(r, func(step uint64) uint64 { return step + uint64(edition) })
+}
+
+// signAt signs r at the revision that choose gives, from the first multiple of fleet.RevisionStep that is free.
+func (a *Authority) signAt(r fleet.Record, choose func(step uint64) uint64) (*fleet.Record, error) {
 	if !a.allRead {
 		if _, err := a.Records(); err != nil {
 			return nil, err
 		}
 	}
-	a.lastRevision = max(a.lastRevision+fleet.RevisionStep, uint64(time.Now().UnixNano()))
-	a.lastRevision += uint64(edition - uint16(a.lastRevision))
+	least := max(a.lastRevision+fleet.RevisionStep, uint64(time.Now().UnixNano()))
+	a.lastRevision = choose((least/fleet.RevisionStep + 1) * fleet.RevisionStep)
 	r.Revision, a.hasSigned = a.lastRevision, true
 	return a.signer.SignRecord(r)
 }

@@ -90,7 +90,7 @@ func (a *Authority) catchUpNodes(records []*fleet.Record) (news News, err error)
 		case r.Supersedes(ours.Record):
 			entries = []*Node{ours.learn(r, ours)}
 		default:
-			merged, err := a.sign(ours.merge(base.Record, r, history[slices.Index(history, base)+1:]))
+			merged, err := a.signNamed(ours.Name, ours.merge(base.Record, r, history[slices.Index(history, base)+1:]))
 			if err != nil {
 				return news, err
 			}

@@ -29,6 +29,11 @@ func (a *Authority) Newcomers(listed []NodeSpec) (newcomers []NodeSpec, skipped 
 		}) {
 			skipped = append(skipped, fmt.Sprintf("%s at %s was retired, so remove its line. "+
 				"If that machine can be trusted with new keys, \"larchway node add\" gives it some.", spec.Name, spec.Addr))
+		} else if i := slices.IndexFunc(a.nodes, func(n *Node) bool {
+			return n.State == fleet.Retired && n.Role == spec.Role && a.hasGaps(n) && a.wasNamed(n, spec.Name)
+		}); i >= 0 {
+			skipped = append(skipped, fmt.Sprintf("%s was retired at %s, and another copy of the folder may have had it at %s before. "+
+				"If that machine can be trusted with new keys, \"larchway node add\" gives it some. If not, remove its line.", spec.Name, a.nodes[i].Addr, spec.Addr))
 		} else {
 			newcomers = append(newcomers, spec)
 		}

@@ -226,7 +226,7 @@ func (a *Authority) setState(name string, state fleet.State, vacating bool) erro
 	case old.Role == fleet.RoleRelay && state == old.State:
 		return nil // a new record would only take away its leave to move
 	}
-	record, err := a.restate(old.Record, state)
+	record, err := a.signState(old, state)
 	if err != nil {
 		return err
 	}
@@ -289,7 +289,7 @@ func (a *Authority) prepare(n *Node, out string) (*nodefile.Node, error) {
 	} else {
 		record.Relay = n.relay()
 	}
-	if n.Record, err = a.sign(record); err != nil {
+	if n.Record, err = a.signNamed(n.Name, record); err != nil {
 		return nil, err
 	}
 	n.Signed, n.NewSecret, n.keepName = n.Record.Signed, false, false
