@@ -61,4 +61,6 @@ A reviewer, a model, then showed that SIGTERM cuts the stay short (`moved-and-st
 | With the other exit down, a move left every relay with no exit | The command calls only the new address, and checked for another exit only after a drain | It refuses before it signs anything | `TestTheOnlyExitThatAnswersIsNotMoved` |
 | A terminal that closed left the exit drained | SIGHUP killed the command | During the drain it counts as Ctrl-C, unless it is ignored | `TestAHangupEndsTheDrainForAMove` |
 
-**Limits.** A network's only exit is not refused, since it could never move. Its relays need new files.
+**A network's only exit** is not refused, since it could never move. Nobody can tell it or its relays, yet the command said that it would stop by itself, and nothing of the relays.
+On real processes it went on running, and once it was started at its new address no user was served until the relay had a new file. The command now says to do both
+(`TestMovingTheOnlyExitSaysThatTheRelaysNeedNewFiles`). Telling it at its old address would stop it before the new machine is ready, and still miss a relay that is down.

@@ -47,7 +47,7 @@ restart it. --spare and --move-within replace the lists that it had.
 An exit that is given another address stops when it hears of it. So one that
 answers is drained first, and its open streams have its drain time to finish, as
 after SIGTERM. For longer, run "larchway node drain --wait" first. --offline does
-not drain it.`,
+not drain it. A network's only exit cannot be told, and its relays need new files.`,
 		Example: `  larchway node set mynet --name r1 --addr 192.0.2.77:443
   larchway node set mynet --name r1 --server-name cdn.example.org --fingerprint firefox
   larchway node set mynet --name r1 --new-secret
@@ -137,6 +137,9 @@ func (s *nodeSet) change(cmd *cobra.Command, a *authority.Authority) error {
 	}
 	if len(file.Delegations) > 0 {
 		fmt.Fprintf(w, "%s cannot move by itself until it is restarted with that file.\n", s.name)
+	} else if p.movesExit(file) && len(a.ExitRecords()) == 1 {
+		fmt.Fprintf(w, "%s is the only exit, so nobody can tell it or the relays of this. Stop it, and start it with that file. "+
+			"Each relay then needs a new file and a restart: \"larchway node set\" writes one, and \"larchway node bulk\" all.\n", s.name)
 	} else if p.movesExit(file) {
 		fmt.Fprintf(w, "%s stops at its old address as soon as it hears of this. Start it with that file.\n", s.name)
 	} else if setsFileOnly(cmd.Flags(), p.node.Role) {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -138,4 +139,18 @@ func TestTheOnlyExitThatAnswersIsNotMoved(t *testing.T) {
 	d.e1.Close()
 	d.refuses(moveE2, "nobody could tell the relays")
 	equal(t, "the address in its file", d.file("e2.toml").Addr(), was)
+}
+
+func TestMovingTheOnlyExitSaysThatTheRelaysNeedNewFiles(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	was := exit.Self().Addr
+	d.refuses("node set --name e1 --addr ~3:17000", "no exit has been told")
+	d.contains("the advice", d.said, "Each relay then needs a new file")
+	equal(t, "it is said to stop by itself", strings.Contains(d.said, "as soon as it hears"), false)
+	equal(t, "the address that it believes in", exit.Self().Addr, was)
+
+	exit.Close()
+	d.startExit("e1")
+	d.run("node set --name r1")
+	d.announce(d.file("r1.toml"), directory.Load{})
 }
