@@ -99,9 +99,22 @@ An exit that has never had the first node's record takes the rival's, until a co
 
 **Tests.** `cmd/larchway/rivals_test.go`.
 
-## Open: an old line revives a retired node
+## An old line revived a retired node
 
-**Found by** an independent tester of the operator's tools, a model, as a lead. A node was added, moved and retired after the backup, and the kit is lost too. `node bulk` then takes its line in the list for a new node, and gives that machine keys.
+**Found by** an independent tester of the operator's tools, a model, as a lead. A node was added, moved and retired after the backup, and the kit was lost too. `node bulk` then took its line in the list for a new node, and gave that machine keys.
+So it did with a kit that was written after the move, and with a line for any address that the backup had missed.
 
-The exits keep only a node's last record, which has neither its name nor its first address, so nothing tells that line from a new one. To refuse all new lines while such a node is unaccounted for would refuse them for ever.
-`TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired` is expected to fail.
+**Cause.** The exits keep only a node's last record, which has neither its name nor its earlier addresses.
+
+**Fix.** A node's edition was 16 random bits of its revision. It is now a hash of the node's name and the rest of the revision, under a key of the folder's. No node can tell that from random, and a restored folder can test a name against it.
+A retired node whose addresses the folder may have missed keeps its name out of `node bulk`. If a node has moved, its retirement has a new edition, and a drain, which must keep the edition, takes the next revision that hashes to it.
+
+**Options that lost.** To refuse all new lines while a retired node is unaccounted for would refuse them for ever. A record of each node's first address would be in no node's file, so every new network
+would need `fleet sync`. Keys that follow from the line would make a rival with the same line pass for the first node.
+
+**Cost.** No format changes. In a restored folder, such a name needs `node add` to serve again, and so does one new name in 65,536 for each record of a retired node that is known only by number.
+Draining an exit that has moved takes some 65,000 hashes, and puts the folder's revisions 4 s ahead of the clock on average.
+
+**Limits.** A record that an earlier release signed has a random edition, and tells no name.
+
+**Tests.** `TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired` and the seven after it. On real processes, `old-line-revives` fails before and passes after.
