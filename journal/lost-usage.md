@@ -35,4 +35,10 @@ for each account that has been in use in two months. Test: `TestAnUpgradeWhileTh
 **A name that is given out again** (a lead of the same tester). A new exit under a retired one's name had its state folder, and so counted use that the manual calls forgiven.
 `usage-owner.json` now has the exit's id, and an exit empties the tables of another that it knows to be retired. Emptying those of any other id would punish a mistyped `--state`.
 A folder has no owner until an exit has started in it with this release, which an upgrade in place does not do. Tests: `TestANewExitInARetiredOnesFolderBeginsWithNoUse`, `TestAnExitInAnothersFolderByMistakeDestroysNoUse`.
-Such a mistake still counts the use twice, as a reviewer, a model, showed (`wrong-folder-doubles-use`). To refuse that start has not been tried. `TestAnExitInAnothersFolderByMistakeTakesOverNoUse` is expected to fail.
+
+**Another exit's folder** (`wrong-folder-doubles-use`, by a reviewer, a model). An exit that was given it by mistake took the tables for its own, so the fleet counted that use twice. It also
+removed the copies that the owner had stored, and a retired exit that was started there again had its heir empty the tables. Such a start is now refused before the exit writes anything.
+In a folder with no owner, the names of the ledgers tell who has run there. An exit still starts where the other is known to be retired, was a relay or another network's, or had an id that
+the exit's file gives to a third, as after [a restored folder](restored-folder.md). Tables kept apart for each exit would have let the mistake go on, with the owner locked out.
+The cost is that an exit which was added before a dead one was retired needs that one's folder emptied, as the error says.
+Tests: `TestAnExitInAnothersFolderByMistakeTakesOverNoUse`, `TestARetiredExitTakesNoFolderBackFromItsHeir`, `TestAnExitStartsInAFolderThatNoOtherNeeds`.

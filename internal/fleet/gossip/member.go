@@ -102,6 +102,8 @@ func Start(config Config) (*Member, error) {
 	node, succeeds, open := config.Node, config.Process.Succeeds(), ledger.Open
 	if succeeds {
 		open = ledger.OpenLent
+	} else if err := claimFolder(config.StateDir, node); err != nil {
+		return nil, err
 	}
 	l, err := open(config.StateDir, node.Identity, node.Records(), config.Log)
 	if err != nil {

@@ -28,11 +28,13 @@ var quiet = slog.New(slog.DiscardHandler)
 type rig struct {
 	testing.TB
 	*authority.Authority
-	last netip.Addr
+	folder string // the authority's
+	last   netip.Addr
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{t, testkit.Must(authority.Init(t.TempDir())), lease.For(t).Block().Next()}
+	folder := t.TempDir()
+	r := &rig{t, testkit.Must(authority.Init(folder)), folder, lease.For(t).Block().Next()}
 	t.Cleanup(func() { r.Close() })
 	probe, err := net.Listen("tcp", netip.AddrPortFrom(r.last, 0).String())
 	if err != nil {
@@ -75,17 +77,24 @@ type exit struct {
 
 // startExit gives the exit an empty disk if dir is "".
 func (r *rig) startExit(node *nodefile.Node, dir string) *exit {
+	return testkit.Must(r.tryExit(node, dir))
+}
+
+func (r *rig) tryExit(node *nodefile.Node, dir string) (_ *exit, err error) {
 	if dir == "" {
 		dir = r.TempDir()
 	}
 	e := &exit{node: node, dir: dir, returned: make(chan []byte, 64)}
 	e.load.Store(new(directory.Load))
-	e.Member = testkit.Must(Start(Config{
+	e.Member, err = Start(Config{
 		Node: node, StateDir: dir, Log: quiet, Shares: new(share.Registry),
 		Load: func() directory.Load { return *e.load.Load() }, Returned: func(d []byte) { e.returned <- d }, UsedPorts: e.used.Load,
-	}))
+	})
+	if err != nil {
+		return nil, err
+	}
 	r.Cleanup(e.kill)
-	return e
+	return e, nil
 }
 
 // kill stops the exit without a word to the others.

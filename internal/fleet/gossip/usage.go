@@ -22,11 +22,6 @@ const saveUsageEvery, saveUsageSoon = 30 * time.Second, time.Second
 func (m *Member) Usage() *usage.Meter { return &m.usage }
 
 func (m *Member) loadUsage() error {
-	if !m.config.Process.Succeeds() { // or else the folder is only lent
-		if err := usage.Claim(m.config.StateDir, m.config.Node.Identity, m.retiredByNow); err != nil {
-			return err
-		}
-	}
 	err := m.usage.Load(time.Now(), m.config.StateDir)
 	if errors.Is(err, statefile.ErrDamaged) {
 		m.config.Log.Warn("some of the accounts' use at this exit starts again from zero", "error", err)
@@ -34,12 +29,6 @@ func (m *Member) loadUsage() error {
 	}
 	m.disregardRetired(m.ledger.ExitRecords())
 	return err
-}
-
-// retiredByNow needs no other exit's word: a node's file lists every earlier exit that is in service.
-func (m *Member) retiredByNow(exit fleet.NodeID) bool {
-	listed := slices.ContainsFunc(m.config.Node.Exits, func(r *fleet.Record) bool { return r.Exit.ID == exit })
-	return m.ledger.Retired(exit) || exit < m.config.Node.ID && !listed
 }
 
 func (m *Member) disregardRetired(records []*fleet.Record) {

@@ -111,21 +111,12 @@ func TestAnExitInAnothersFolderByMistakeDestroysNoUse(t *testing.T) {
 		e.kill()
 	}
 	for i, e := range exits {
-		r.startExit(exits[1-i].node, e.dir).kill()
+		if mistaken, err := r.tryExit(exits[1-i].node, e.dir); err == nil {
+			mistaken.kill()
+		}
 		back := r.startExit(e.node, e.dir)
 		if back.kill(); back.Usage().Used(time.Now(), account.ID) != 1000 {
 			t.Errorf("exit %d has lost its table", e.node.ID)
 		}
-	}
-}
-
-func TestAnExitInAnothersFolderByMistakeTakesOverNoUse(t *testing.T) {
-	testkit.KnownIssue(t, "an exit that is started with another's state folder by mistake counts that one's use again")
-	r := newRig(t)
-	owner, account := r.startExit(r.add(fleet.RoleExit), ""), fleet.Account{ID: 7}
-	owner.Usage().Count(time.Now(), account, 1000, 0)
-	owner.kill()
-	if used := r.startExit(r.add(fleet.RoleExit), owner.dir).Usage().Used(time.Now(), account.ID); used != 0 {
-		t.Errorf("it has %d bytes as its own", used)
 	}
 }

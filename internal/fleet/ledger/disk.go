@@ -39,17 +39,38 @@ type disk struct {
 	lent     bool
 }
 
+// Signatures are not checked again on reading, so a log's name keeps out the
+// records of another network that once used this folder.
+func logName(network fleet.PublicKey, node fleet.NodeID) string {
+	return fmt.Sprintf("records-%x-%d.log", network[:6], node)
+}
+
 func logOf(dir string, id *fleet.Identity) statefile.Log {
-	// Signatures are not checked again on reading, so the name keeps out the
-	// records of another network that once used this folder.
-	name := fmt.Sprintf("records-%x-%d.log", id.Authority[:6], id.ID)
-	return statefile.Log{Path: filepath.Join(dir, name), Version: diskVersion}
+	return statefile.Log{Path: filepath.Join(dir, logName(id.Authority, id.ID)), Version: diskVersion}
+}
+
+// Holders returns the nodes of a network that have kept a ledger in dir.
+func Holders(dir string, network fleet.PublicKey) (nodes []fleet.NodeID) {
+	files, _ := os.ReadDir(dir) // Open reports a fault
+	for _, f := range files {
+		var prefix []byte
+		var node fleet.NodeID
+		if _, err := fmt.Sscanf(f.Name(), "records-%x-%d.log", &prefix, &node); err == nil && f.Name() == logName(network, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Stored returns what can be read of a node's ledger in dir, with any records that are superseded. It writes nothing.
+func Stored(dir string, network fleet.PublicKey, node fleet.NodeID) []*fleet.Record {
+	stored, _ := ReadLog(logOf(dir, &fleet.Identity{Authority: network, ID: node})) // Open reports a fault
+	return stored
 }
 
 // Own returns the node's own record as dir has it, or nil. It writes nothing.
 func Own(dir string, id *fleet.Identity) *fleet.Record {
-	stored, _ := ReadLog(logOf(dir, id)) // Open reports a fault
-	return New(id.Authority, stored).Node(id.ID)
+	return New(id.Authority, Stored(dir, id.Authority, id.ID)).Node(id.ID)
 }
 
 // Open returns the ledger that a node keeps in dir, with the records from its

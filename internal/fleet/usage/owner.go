@@ -19,23 +19,29 @@ type owner struct {
 	ID      fleet.NodeID `json:"id"`
 }
 
-// Claim comes before Load. It empties the tables in dir if they are those of another exit, which is retired.
-func Claim(dir string, self *fleet.Identity, retired func(fleet.NodeID) bool) error {
-	path := filepath.Join(dir, ownerFile)
+// Owner returns the exit of a network that last made a Claim to dir, or zero. Earlier releases made none.
+func Owner(dir string, network fleet.PublicKey) (fleet.NodeID, error) {
 	var was owner
-	err := statefile.Load(path, fileVersion, &was)
-	switch ours := err == nil && bytes.Equal(was.Network, self.Authority[:]); {
+	switch err := statefile.Load(filepath.Join(dir, ownerFile), fileVersion, &was); {
 	case errors.Is(err, statefile.ErrVersion):
-		return err
-	case ours && was.ID == self.ID:
-		return nil
-	case ours && retired(was.ID):
-		for _, name := range []string{ownFile, reserveFile, trustFile, heardFile, ownerFile} {
-			if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		return 0, err
+	case err != nil || !bytes.Equal(was.Network, network[:]):
+		return 0, nil
+	}
+	return was.ID, nil
+}
+
+// Claim makes self the Owner of the tables in dir. On a full disk that is left to the next start.
+func Claim(dir string, self *fleet.Identity) {
+	_ = statefile.Save(filepath.Join(dir, ownerFile), fileVersion, owner{self.Authority[:], self.ID})
+}
+
+// Empty removes the tables in dir, and then their Owner.
+func Empty(dir string) error {
+	for _, name := range []string{ownFile, reserveFile, trustFile, heardFile, ownerFile} {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	_ = statefile.Save(path, fileVersion, owner{self.Authority[:], self.ID}) // on a full disk the next start does it
 	return nil
 }

@@ -1,0 +1,135 @@
+package gossip
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
+)
+
+// usedFolder returns the folder of an exit that has counted 1000 bytes and stopped.
+func (r *rig) usedFolder(node *nodefile.Node, ofAnEarlierRelease bool) string {
+	e := r.startExit(node, "")
+	e.Usage().Count(time.Now(), fleet.Account{ID: 7}, 1000, 0)
+	if e.kill(); ofAnEarlierRelease {
+		testkit.Check(r, os.Remove(filepath.Join(e.dir, "usage-owner.json")))
+	}
+	return e.dir
+}
+
+func (r *rig) usedAtStart(node *nodefile.Node, dir string) uint64 {
+	e := r.startExit(node, dir)
+	defer e.kill()
+	return e.Usage().Used(time.Now(), 7)
+}
+
+func filesIn(dir string) map[string]string {
+	files := map[string]string{}
+	for _, f := range testkit.Must(os.ReadDir(dir)) {
+		content, _ := os.ReadFile(filepath.Join(dir, f.Name())) // a folder has none
+		files[f.Name()] = string(content)
+	}
+	return files
+}
+
+func TestAnExitInAnothersFolderByMistakeTakesOverNoUse(t *testing.T) {
+	t.Parallel()
+	for _, ofAnEarlierRelease := range []bool{false, true} {
+		r := newRig(t)
+		earlier, owner, later := r.add(fleet.RoleExit), r.add(fleet.RoleExit), r.add(fleet.RoleExit)
+		dir := r.usedFolder(owner, ofAnEarlierRelease)
+		before := filesIn(dir)
+		for _, node := range []*nodefile.Node{earlier, later} {
+			if e, err := r.tryExit(node, dir); err == nil {
+				t.Fatalf("exit %d has %d bytes as its own", node.ID, e.Usage().Used(time.Now(), 7))
+			} else if !strings.Contains(err.Error(), "folder of exit 2") {
+				t.Error(err)
+			}
+		}
+		if !maps.Equal(before, filesIn(dir)) {
+			t.Error("a start that was refused has changed the folder")
+		}
+		if used := r.usedAtStart(owner, dir); used != 1000 {
+			t.Errorf("its owner has %d bytes", used)
+		}
+	}
+}
+
+// Had it become the owner again, its heir would empty the tables.
+func TestARetiredExitTakesNoFolderBackFromItsHeir(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	old := r.add(fleet.RoleExit)
+	dir := r.usedFolder(old, false)
+	r.setState(old, fleet.Retired)
+	heir := r.startExit(r.add(fleet.RoleExit), dir)
+	heir.Usage().Count(time.Now(), fleet.Account{ID: 7}, 5, 0)
+	heir.kill()
+	if e, err := r.tryExit(old, dir); err == nil {
+		e.kill()
+	}
+	if used := r.usedAtStart(heir.node, dir); used != 5 {
+		t.Errorf("the heir has %d bytes", used)
+	}
+}
+
+func TestAnExitStartsInAFolderThatNoOtherNeeds(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string){
+		"its exit was retired before this one was added": func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string) {
+			old := r.add(fleet.RoleExit)
+			dir := r.usedFolder(old, ofAnEarlierRelease)
+			r.setState(old, fleet.Retired)
+			return r.add(fleet.RoleExit), dir
+		},
+		"its exit has heard of its own retirement": func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string) {
+			old, heir := r.add(fleet.RoleExit), r.add(fleet.RoleExit)
+			dir := r.usedFolder(old, ofAnEarlierRelease)
+			r.setState(old, fleet.Retired)
+			e := r.startExit(old, dir)
+			e.Add([][]byte{r.Nodes()[0].Signed})
+			if e.kill(); ofAnEarlierRelease {
+				testkit.Check(r, os.Remove(filepath.Join(dir, "usage-owner.json")))
+			}
+			return heir, dir
+		},
+		"its exit had another's id, and now has a new one": func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string) {
+			backup := filepath.Join(r.TempDir(), "backup")
+			testkit.Check(r, os.CopyFS(backup, os.DirFS(r.folder)))
+			r.add(fleet.RoleExit)
+			restored := &rig{r.TB, testkit.Must(authority.Open(backup)), backup, r.nextAddr().Addr()}
+			defer restored.Close()
+			return r.add(fleet.RoleExit), r.usedFolder(restored.add(fleet.RoleExit), ofAnEarlierRelease)
+		},
+		"it was a relay's": func(r *rig, _ bool) (*nodefile.Node, string) {
+			node := r.add(fleet.RoleExit)
+			rl := r.startRelay(r.add(fleet.RoleRelay))
+			rl.kill()
+			return node, rl.dir
+		},
+		"it was another network's": func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string) {
+			other := newRig(r.TB)
+			other.add(fleet.RoleExit)
+			return r.add(fleet.RoleExit), other.usedFolder(other.add(fleet.RoleExit), ofAnEarlierRelease)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, ofAnEarlierRelease := range []bool{false, true} {
+				r := newRig(t)
+				node, dir := prepare(r, ofAnEarlierRelease)
+				for range 2 {
+					e, err := r.tryExit(node, dir)
+					testkit.Check(t, err)
+					e.kill()
+				}
+			}
+		})
+	}
+}
