@@ -40,13 +40,25 @@ A keeper asks again for the counts that it doubts, 8,192 on each visit.
 
 **Cause.** Only the first teller was noted. **Fix.** Each is, and the highest word counts. After a further restart a keeper adds its name only to a higher count, since it may just repeat what this exit has told it.
 
-**Limits.** The use is still forgiven once every exit that gave it back is retired, so the script, which replaces both, still fails. To keep it would keep a seized exit's lie.
+**Limits.** The use is still forgiven once every exit that gave it back is retired, so the script, which replaces both, still fails. To keep it would keep a seized exit's lie:
+a wiped exit receives the same bytes whether its keeper is honest or not, and a retirement does not say why it was made. Whatever it does in one case it does in the other, and a lie that stayed would let a
+retired exit keep users out. To trust two that agree would not help a fleet of two, and one may only repeat the other's lie, which it heard from this exit before the wipe.
+`TestUseThatWasGivenBackOutlivesAllWhoGaveIt` is expected to fail.
 
 **Tests.** `TestCountsThatTwoKeepersGaveBackOutliveEither`, `TestARestartPutsNoKeepersNameToAnothersWord`.
 
-## Open: a keeper that is new knows nothing of idle accounts
+## A keeper that was new knew nothing of idle accounts
 
-**Found by** an independent tester of the operator's tools, a model: `quota-kept`. An exit reports an account only until a minute after its last session. A keeper that is new, has moved, or was of 14d9d8e then has nothing to give back.
+**Found by** an independent tester of the operator's tools, a model: `quota-kept`. A wiped exit forgave an account's use if its keepers were new, had moved, or had been of 14d9d8e at the account's last session.
 
-No fix was built. An exit's table does not say which accounts have quotas, so the keeper would have to fetch it whole, learn the use of accounts that have none, and spend its bound of 262,144 counts on them.
-`TestAKeeperThatIsNewLearnsTheUseOfIdleAccounts` is expected to fail.
+**Cause.** An exit reported an account only until a minute after its last session, and did not remember which accounts had quotas.
+
+**Fix.** `usage-quotas.json` lists them. A keeper fetches its share of their counts, a page on each visit: when either exit has started, after a visit that failed, when its place among the exits changes,
+and every ten minutes. That only raises a count, so it cannot undo one that is yet to be given back. It fills at most half of the room that an exit has at a keeper.
+
+**Cost.** One more file, and one more call between each two exits every ten minutes, in a fleet that has quotas. A folder of an earlier release does not say who has one, so every account with use in that
+month is kept until its next session there. Any exit can thus learn those accounts' ids and monthly bytes.
+
+**Limits.** A keeper needs one visit for each 8,192 counts. An account that was given its quota after its last session at an exit has no keeper for that exit's count.
+
+**Tests.** `TestAKeeperThatIsNewLearnsTheUseOfIdleAccounts`, `TestAKeeperThatIsNewGivesIdleCountsBack`, `TestAnExitThatARetirementMakesAKeeperLearnsTheUseOfIdleAccounts`, `internal/fleet/usage/kept_test.go`.

@@ -31,6 +31,18 @@ func (s *Server) quotas(caller member, in *usage.Query) (usage.Report, error) {
 	return s.host.Usage().Answer(time.Now(), s.self, in), nil
 }
 
+type keptQuery struct {
+	usage.Keeper
+	From uint `json:"from"`
+}
+
+func (s *Server) kept(caller member, in *keptQuery) (usage.Page, error) {
+	if s.ledger.Retired(caller.id) {
+		return usage.Page{}, errRetired
+	}
+	return s.host.Usage().Kept(time.Now(), in.Keeper, in.From), nil
+}
+
 // returnedCounts is a page of what the caller has Held.
 type returnedCounts struct {
 	Held usage.Packed `json:"held"`
@@ -75,6 +87,11 @@ func (c *Client) ReturnCounts(ctx context.Context, held []usage.Packed) error {
 // Quotas puts a query to the exit's meter.
 func (c *Client) Quotas(ctx context.Context, q usage.Query) (usage.Report, error) {
 	return call[usage.Report](ctx, c, pageTimeout, pathQuotas, q)
+}
+
+// Kept asks for a page of the exit's counts that a keeper should have.
+func (c *Client) Kept(ctx context.Context, keeper usage.Keeper, from uint) (usage.Page, error) {
+	return call[usage.Page](ctx, c, pageTimeout, pathKept, keptQuery{keeper, from})
 }
 
 // UsageOf asks what some accounts have used at the exit.

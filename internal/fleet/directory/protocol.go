@@ -9,6 +9,7 @@
 //	POST /v1/push      exit, operator  hand over records
 //	POST /v1/usage     exit, operator  accounts' bytes, sessions and last use
 //	POST /v1/quotas    exit            what the caller should keep of accounts that have a quota
+//	POST /v1/kept      exit            the same of idle accounts too, a page at a time
 //	POST /v1/counts    exit            give an exit that has started its own counts back
 //	POST /v1/status    operator, monitor  health, load, and clients' reports on relays
 //	POST /v1/list      monitor         the nodes, with no secret
@@ -37,6 +38,7 @@ const (
 	pathPush     = "/v1/push"
 	pathUsage    = "/v1/usage"
 	pathQuotas   = "/v1/quotas"
+	pathKept     = "/v1/kept"
 	pathCounts   = "/v1/counts"
 	pathList     = "/v1/list"
 	pathStatus   = "/v1/status"
@@ -154,6 +156,8 @@ type HelloReply struct {
 	Informed  bool   `json:"informed"`
 	// Quotas says that a call to Quotas could be worth its while.
 	Quotas bool `json:"quotas,omitempty"`
+	// Kept says the same of a call to Kept.
+	Kept bool `json:"kept,omitempty"`
 	// WantsCounts asks for a call to ReturnCounts before any about use.
 	WantsCounts bool `json:"wants_counts,omitempty"`
 }

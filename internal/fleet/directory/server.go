@@ -84,6 +84,7 @@ func Serve(listener net.Listener, node *nodefile.Node, l *ledger.Ledger, host Ho
 	route(s, mux, pathStatus, s.status, fleet.RoleOperator, fleet.RoleMonitor)
 	route(s, mux, pathUsage, s.usage, fleet.RoleExit, fleet.RoleOperator)
 	route(s, mux, pathQuotas, s.quotas, fleet.RoleExit)
+	route(s, mux, pathKept, s.kept, fleet.RoleExit)
 	route(s, mux, pathCounts, s.counts, fleet.RoleExit)
 	route(s, mux, pathList, s.list, fleet.RoleMonitor)
 	s.http = &http.Server{
@@ -209,7 +210,7 @@ func (s *Server) hello(exit member, in *hello) (HelloReply, error) {
 		out.Digest = s.ledger.Digests().Sum()
 		out.Deposit = new(s.host.Deposits().serial(exit.id))
 		out.Witnessed, out.Informed = s.host.Deposits().Latest(exit.id)
-		out.Quotas = s.host.Usage().HasQuotas()
+		out.Quotas, out.Kept = s.host.Usage().HasQuotas(), s.host.Usage().HasKept()
 		out.WantsCounts = s.wantsCounts(exit.id)
 	}
 	return out, nil

@@ -20,6 +20,7 @@ func (r *rig) usedFolder(node *nodefile.Node, ofAnEarlierRelease bool) string {
 	e.Usage().Count(time.Now(), fleet.Account{ID: 7}, 1000, 0)
 	if e.kill(); ofAnEarlierRelease {
 		testkit.Check(r, os.Remove(filepath.Join(e.dir, "usage-owner.json")))
+		testkit.Check(r, os.Remove(filepath.Join(e.dir, "usage-quotas.json")))
 	}
 	return e.dir
 }

@@ -65,11 +65,7 @@ func (m *Member) saveUsageLocked() {
 // nothing to report, or is of a release that cannot, is asked only for its own counts.
 func (m *Member) askUsage(ctx context.Context, client *directory.Client, reports bool) error {
 	peer, ids := client.Exit.ID, m.usage.Watched(time.Now())
-	defer func() {
-		if m.Retired(peer) { // while it answered
-			m.usage.Disregard(peer)
-		}
-	}()
+	defer m.disregardIfRetired(peer)
 	if asked := slices.Concat(ids, m.usage.Doubted(time.Now(), peer)); len(asked) > 0 {
 		answer, err := client.UsageOf(ctx, asked)
 		if err != nil {
@@ -80,17 +76,57 @@ func (m *Member) askUsage(ctx context.Context, client *directory.Client, reports
 	if !reports {
 		return nil
 	}
-	q, inService := usage.Query{Exits: 1}, map[fleet.NodeID]bool{}
+	q, inService := usage.Query{Keeper: m.asKeeper()}, map[fleet.NodeID]bool{}
 	for _, p := range m.Peers() {
-		if q.Exits, inService[p.ID] = q.Exits+1, true; p.ID < m.config.Node.ID {
-			q.Place++
-		}
-		if !p.Alive {
+		if inService[p.ID] = true; !p.Alive {
 			q.Silent, q.Accounts = append(q.Silent, p.ID), ids
 		}
 	}
 	report, err := client.Quotas(ctx, q)
 	maps.DeleteFunc(report, func(exit fleet.NodeID, _ usage.Packed) bool { return !inService[exit] || m.Retired(exit) })
 	m.usage.HearReport(time.Now(), peer, report)
+	return err
+}
+
+// disregardIfRetired is for a peer that may have been retired while it answered.
+func (m *Member) disregardIfRetired(peer fleet.NodeID) {
+	if m.Retired(peer) {
+		m.usage.Disregard(peer)
+	}
+}
+
+func (m *Member) asKeeper() usage.Keeper {
+	k := usage.Keeper{Exits: 1}
+	for _, p := range m.Peers() {
+		if k.Exits++; p.ID < m.config.Node.ID {
+			k.Place++
+		}
+	}
+	return k
+}
+
+// sweepEvery makes up for whatever reports a keeper has missed without noticing.
+const sweepEvery = 10 * time.Minute
+
+// A sweep is how far this exit has got with one peer's counts of idle accounts. The zero value is due.
+type sweep struct {
+	as    usage.Keeper
+	began time.Time
+	next  uint
+}
+
+// askKept fetches one page on each visit, while a sweep is due.
+func (m *Member) askKept(ctx context.Context, client *directory.Client, s *sweep) error {
+	if as := m.asKeeper(); as != s.as || time.Since(s.began) >= sweepEvery {
+		*s = sweep{as: as, began: time.Now()}
+	} else if s.next >= usage.Parts {
+		return nil
+	}
+	defer m.disregardIfRetired(client.Exit.ID)
+	page, err := client.Kept(ctx, s.as, s.next)
+	if err == nil {
+		m.usage.HearKept(time.Now(), client.Exit.ID, page.Counts)
+		s.next = page.Next
+	}
 	return err
 }

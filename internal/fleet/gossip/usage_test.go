@@ -88,7 +88,6 @@ func TestANewExitInARetiredOnesFolderBeginsWithNoUse(t *testing.T) {
 }
 
 func TestAKeeperThatIsNewLearnsTheUseOfIdleAccounts(t *testing.T) {
-	testkit.KnownIssue(t, "an exit that loses its disk forgives an account's use, if all other exits were added, moved or upgraded from 14d9d8e since the account's last session")
 	r := newRig(t)
 	home, account := r.startExit(r.add(fleet.RoleExit), ""), fleet.Account{ID: 7, QuotaMB: 10}
 	home.Usage().Count(time.Now(), account, 1000, 0)
@@ -99,6 +98,41 @@ func TestAKeeperThatIsNewLearnsTheUseOfIdleAccounts(t *testing.T) {
 	if used := keeper.Usage().Used(time.Now(), account.ID); used != 1000 {
 		t.Errorf("it knows of %d bytes", used)
 	}
+}
+
+func TestAKeeperThatIsNewGivesIdleCountsBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	node := r.add(fleet.RoleExit)
+	home := r.startExit(node, r.usedFolder(node, true)) // no file says that the account has no quota
+	keeper := r.startExit(r.add(fleet.RoleExit), "")
+	r.await("the keeper has the count", func() bool { return keeper.Usage().Used(time.Now(), 7) == 1000 })
+	home.kill()
+	wiped := r.startExit(node, "")
+	r.await("it has its count", func() bool { return wiped.Usage().Used(time.Now(), 7) == 1000 })
+}
+
+func TestAnExitThatARetirementMakesAKeeperLearnsTheUseOfIdleAccounts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	exits, accounts := r.startFleet(4), []fleet.AccountID{1, 2, 3, 4}
+	for _, id := range accounts {
+		exits[0].Usage().Count(time.Now(), fleet.Account{ID: id, QuotaMB: 10}, 1000, 0)
+	}
+	knows := func(n uint64) func(*exit) bool {
+		return func(e *exit) bool {
+			var sum uint64
+			for _, id := range accounts {
+				sum += e.Usage().Used(time.Now(), id)
+			}
+			return sum == n*1000
+		}
+	}
+	r.awaitAll(exits[1:], "each keeps three of the four", knows(3))
+	exits[0].Usage().Watched(time.Now().Add(time.Hour)) // they are idle from now on
+	r.setState(exits[3].node, fleet.Retired)
+	r.publish()
+	r.awaitAll(exits[1:3], "those that are left keep all", knows(4))
 }
 
 func TestAnExitInAnothersFolderByMistakeDestroysNoUse(t *testing.T) {

@@ -18,11 +18,12 @@ const (
 	lonelyWarning = 5 * time.Second
 )
 
-// A contact is the way to one peer. Only visitPeers touches last.
+// A contact is the way to one peer. Only visitPeers touches last, and only the visit under way sweep.
 type contact struct {
 	client *directory.Client
 	last   time.Time
 	busy   atomic.Bool
+	sweep  sweep
 }
 
 // visitPeers schedules visits and drives the catching up, until ctx ends.
@@ -60,7 +61,7 @@ func (m *Member) visitPeers(ctx context.Context) {
 				c.last = now
 				m.tasks.Go(func() {
 					defer c.busy.Store(false)
-					if err := m.visit(ctx, c.client); err != nil {
+					if err := m.visit(ctx, c); err != nil {
 						m.config.Log.Debug("a visit to an exit failed", "exit", p.ID, "error", err)
 					}
 				})
@@ -90,11 +91,14 @@ func (m *Member) updateContacts(contacts map[fleet.NodeID]*contact, peers []Peer
 }
 
 // visit makes this exit and a peer known to each other and evens their ledgers.
-func (m *Member) visit(ctx context.Context, client *directory.Client) error {
-	peer, asked := client.Exit, time.Now()
+func (m *Member) visit(ctx context.Context, c *contact) error {
+	client, peer, asked := c.client, c.client.Exit, time.Now()
 	reply, err := client.Hello(ctx, m.own())
 	if ctx.Err() == nil {
 		m.noteVisit(peer.ID, err == nil && !reply.Retired)
+	}
+	if err != nil || reply.WantsCounts {
+		c.sweep = sweep{} // it may have counted what this exit has not heard of
 	}
 	if err != nil {
 		return err
@@ -117,7 +121,10 @@ func (m *Member) visit(ctx context.Context, client *directory.Client) error {
 			return err
 		}
 	}
-	return m.askUsage(ctx, client, reply.Quotas)
+	if err := m.askUsage(ctx, client, reply.Quotas); err != nil || !reply.Kept {
+		return err
+	}
+	return m.askKept(ctx, client, &c.sweep)
 }
 
 // even exchanges records with one peer at a time, so that an exit with an

@@ -12,7 +12,7 @@ import (
 // So on each visit an exit learns from its peer:
 //
 //   - the peer's own counts for the accounts that it watches itself;
-//   - those for the accounts of which it is a keeper;
+//   - those for the accounts of which it is a keeper, and now and then for the idle ones too (kept.go);
 //   - every count for an account that the peer has found spent, so that no exit lets that in afresh;
 //   - what the peer has had from exits that are now silent, for the accounts that it watches.
 //
@@ -102,18 +102,22 @@ func (r Report) add(now time.Time, exit fleet.NodeID, id fleet.AccountID, bytes 
 	}
 }
 
-// A Query is what one exit asks of another on a visit.
-type Query struct {
-	// The caller comes at Place among so many Exits, which says whose keeper it is.
+// A Keeper is an exit that comes at Place among so many Exits, which says whose counts it keeps.
+type Keeper struct {
 	Place uint64 `json:"place"`
 	Exits uint64 `json:"exits"`
-	// It cannot ask the Silent exits themselves about these Accounts.
+}
+
+// A Query is what one exit asks of another on a visit.
+type Query struct {
+	Keeper
+	// The caller cannot ask the Silent exits themselves about these Accounts.
 	Silent   []fleet.NodeID    `json:"silent,omitempty"`
 	Accounts []fleet.AccountID `json:"accounts,omitempty"`
 }
 
-func (q *Query) keeps(id fleet.AccountID) bool {
-	return (uint64(id)%max(q.Exits, 1)+q.Place)%max(q.Exits, 1) < keepers
+func (k Keeper) keeps(id fleet.AccountID) bool {
+	return (uint64(id)%max(k.Exits, 1)+k.Place)%max(k.Exits, 1) < keepers
 }
 
 // Watch has other exits asked and told about an account, if it has a quota.
@@ -124,7 +128,7 @@ func (m *Meter) Watch(now time.Time, a fleet.Account) {
 }
 
 func (m *Meter) watchLocked(now time.Time, a fleet.Account) {
-	if a.QuotaMB == 0 {
+	if m.limited.note(a.ID, a.QuotaMB > 0); a.QuotaMB == 0 {
 		delete(m.watched, a.ID)
 		return
 	}

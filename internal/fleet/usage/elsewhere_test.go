@@ -9,7 +9,7 @@ import (
 func TestACountOutlivesItsExit(t *testing.T) {
 	var dead, keeper, standby Meter
 	dead.Count(january, ada, 900, 1)
-	keeper.HearReport(january, 1, dead.Answer(january, 1, &Query{Exits: 3}))
+	keeper.HearReport(january, 1, dead.Answer(january, 1, &Query{Keeper: Keeper{Exits: 3}}))
 	standby.Count(january, ada, 5, 1)
 	standby.HearReport(january, 2, keeper.Answer(january, 2, &Query{Silent: []fleet.NodeID{1}, Accounts: standby.Watched(january)}))
 	if used := standby.Used(january, ada.ID); used != 905 {
@@ -27,7 +27,7 @@ func TestEachAccountHasAFewKeepers(t *testing.T) {
 	for id := range fleet.AccountID(100) {
 		n := 0
 		for place := range uint64(60) {
-			if (&Query{Place: place, Exits: 60}).keeps(id) {
+			if (&Query{Keeper: Keeper{Place: place, Exits: 60}}).keeps(id) {
 				n++
 			}
 		}

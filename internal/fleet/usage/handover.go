@@ -29,10 +29,15 @@ func (m *Meter) Resume(now time.Time) {
 // Unsaved passes on, in pieces, those of the tables that the disk lacks.
 func (m *Meter) Unsaved(now time.Time, send func(Tables)) {
 	m.mu.Lock()
-	own, heard, clock := m.unsaved, m.elsewhere.unsaved, m.bequeathClockLocked()
+	own, heard, quotas, clock := m.unsaved, m.elsewhere.unsaved, !m.limited.stored, m.bequeathClockLocked()
 	m.mu.Unlock()
 	for part := 0; own && part < Parts; part++ {
 		send(Tables{Own: m.table(part)})
+	}
+	for part := 0; quotas && part < Parts; part++ {
+		if ids := m.limitedIn(part); ids != nil {
+			send(Tables{Limited: ids})
+		}
 	}
 	if heard {
 		send(m.heard(now))

@@ -79,6 +79,7 @@ func (m *Meter) Regain(now time.Time, teller fleet.NodeID, held Packed) {
 		}
 		w.set(teller, here, e.Account, told-counted, false)
 		w.givenBack(teller, e.Account).current, m.urgent = !echo, true
+		m.limited.note(e.Account, true)
 	}
 }
 

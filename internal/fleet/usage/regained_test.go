@@ -128,3 +128,13 @@ func TestARestartPutsNoKeepersNameToAnothersWord(t *testing.T) {
 		t.Errorf("used %d", restarted.Used(january, ada.ID))
 	}
 }
+
+func TestUseThatWasGivenBackOutlivesAllWhoGaveIt(t *testing.T) {
+	testkit.KnownIssue(t, "an exit that has lost its disk forgives the use from before that, once every exit that gave it back is retired")
+	var wiped, m Meter
+	wiped.Count(january, ada, 900, 0)
+	m.Regain(january, 2, keeperOf(&wiped).Held(january, 1)[0])
+	if m.Disregard(2); m.Used(january, ada.ID) != 900 {
+		t.Errorf("used %d", m.Used(january, ada.ID))
+	}
+}

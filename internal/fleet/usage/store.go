@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	ownFile   = "usage.json"       // this exit's entries
-	heardFile = "usage-heard.json" // other exits' counts
-	trustFile = "usage-trust.json" // never later than the heardFile
+	ownFile   = "usage.json"        // this exit's entries
+	heardFile = "usage-heard.json"  // other exits' counts
+	trustFile = "usage-trust.json"  // never later than the heardFile
+	quotaFile = "usage-quotas.json" // the accounts that are limited
 	// reserveFile is room that is set aside for a full disk, and then written where it
 	// lies. A crash may tear it, which leaves the ownFile as it was.
 	reserveFile = "usage-reserve.json"
@@ -32,11 +33,12 @@ const (
 
 // Tables is some of what a Meter holds.
 type Tables struct {
-	Own   Packed                  `json:"own"`
-	Heard map[fleet.NodeID]Report `json:"heard"` // by teller
-	Trust Trust                   `json:"trust"` // in Heard
-	Left  Packed                  `json:"left,omitempty"`
-	Clock *Clock                  `json:"clock,omitempty"` // comes after all that is Left
+	Own     Packed                  `json:"own"`
+	Heard   map[fleet.NodeID]Report `json:"heard"` // by teller
+	Trust   Trust                   `json:"trust"` // in Heard
+	Limited IDs                     `json:"limited,omitempty"`
+	Left    Packed                  `json:"left,omitempty"`
+	Clock   *Clock                  `json:"clock,omitempty"` // comes after all that is Left
 }
 
 type reserve struct {
@@ -49,7 +51,7 @@ type reserve struct {
 func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	var t Tables
 	var r reserve
-	for name, into := range map[string]any{ownFile: &t.Own, heardFile: &t.Heard, trustFile: &t.Trust, reserveFile: &r} {
+	for name, into := range map[string]any{ownFile: &t.Own, heardFile: &t.Heard, trustFile: &t.Trust, quotaFile: &t.Limited, reserveFile: &r} {
 		switch err := statefile.Load(filepath.Join(dir, name), fileVersion, into); {
 		case errors.Is(err, statefile.ErrDamaged):
 			damage = errors.Join(damage, err)
@@ -64,6 +66,11 @@ func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	if crc32.ChecksumIEEE(r.Own) == r.Sum {
 		m.Merge(now, Tables{Own: r.Own})
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.limited.stored = t.Limited != nil; !m.limited.stored {
+		m.presumeQuotasLocked(now)
+	}
 	return damage
 }
 
@@ -77,6 +84,7 @@ func (m *Meter) Merge(now time.Time, t Tables) {
 			m.putLocked(e)
 		}
 	}
+	m.limited.merge(t.Limited)
 	m.inheritClockLocked(t.Left, t.Clock)
 	for _, exit := range t.Trust.Retired {
 		if !slices.Contains(m.retired, exit) {
@@ -147,11 +155,11 @@ func (m *Meter) Fault() error {
 func (m *Meter) Save(now time.Time, dir string) error {
 	m.mu.Lock()
 	m.followClockLocked(now) // which an idle exit would not otherwise do
-	own, heard := m.unsaved, m.elsewhere.unsaved
-	m.unsaved, m.elsewhere.unsaved, m.urgent = false, false, false
+	own, heard, quotas := m.unsaved, m.elsewhere.unsaved, !m.limited.stored
+	m.unsaved, m.elsewhere.unsaved, m.limited.stored, m.urgent = false, false, true, false
 	m.mu.Unlock()
 
-	var ownErr, heardErr error
+	var ownErr, heardErr, quotasErr error
 	if own {
 		var p Packed
 		for part := range Parts {
@@ -165,9 +173,17 @@ func (m *Meter) Save(now time.Time, dir string) error {
 			heardErr = statefile.Save(filepath.Join(dir, trustFile), fileVersion, t.Trust)
 		}
 	}
+	if quotas {
+		ids := IDs{} // none is not the same as no word
+		for part := range Parts {
+			ids = append(ids, m.limitedIn(part)...)
+		}
+		quotasErr = statefile.Save(filepath.Join(dir, quotaFile), fileVersion, ids)
+	}
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.limited.stored = m.limited.stored && quotasErr == nil
 	m.unsaved, m.elsewhere.unsaved = m.unsaved || ownErr != nil, m.elsewhere.unsaved || heardErr != nil
 	if m.fault = nil; ownErr != nil { // the rest can be asked for again
 		m.fault = fmt.Errorf("accounts' use is in memory only, and a restart would lose it: %w", ownErr)

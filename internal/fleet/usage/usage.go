@@ -84,6 +84,7 @@ type Meter struct {
 	lastIn    map[int]time.Time // the minute that it last showed in each
 	elsewhere elsewhere
 	watched   map[fleet.AccountID]watch
+	limited   limited
 	retired   []fleet.NodeID // the exits that have been disregarded
 
 	unsaved bool  // the table has changed since the last Save
