@@ -26,11 +26,15 @@ Refusing to upgrade on a full disk would block the release that might free it.
 
 **A wrong clock** (`clock-ahead-lifts-quota`, by a later tester of the operator's tools, a model). An entry kept its highest hour, and counted as empty in any other month.
 So six seconds of a fast clock lifted a quota until that month came. An entry from the future now counts, and the meter remembers the month that an entry has left, in case
-the clock comes back. That is a second entry in memory for each account in use at a month's end. A restart while the clock is wrong forgives the month's earlier
-use of accounts that had a session. Test: `TestAClockThatIsWrongForAWhileLosesNoUse`.
+the clock comes back. That is a second entry in memory for each account in use at a month's end. Test: `TestAClockThatIsWrongForAWhileLosesNoUse`.
 
 An upgrade forgave it too, as a model found by listing [what a node holds](what-a-node-holds.md). It now hands over those entries and the months that the clock has shown, which is 30 bytes
 for each account that has been in use in two months. Test: `TestAnUpgradeWhileTheClockIsWrongLosesNoUse`.
+
+So did a restart, above all one at which the clock first went wrong. `usage-left.json` and `usage-clock.json` now hold the same, at the cost of one small write a minute.
+And a clock that fell back to the last day of a month that had run out forgave the present one, which is now set aside in its turn.
+An exit that is down across a month's start cannot tell whether a clock that showed those hours earlier was right, and then takes it to have been.
+Tests: `TestARestartWhileTheClockIsWrongLosesNoUse`, `TestARestartCarriesNoUseIntoTheNextMonth`, `TestAClockThatFallsBackToTheLastMonthsEndForgivesNoUse`.
 
 **A name that is given out again** (a lead of the same tester). A new exit under a retired one's name had its state folder, and so counted use that the manual calls forgiven.
 `usage-owner.json` now has the exit's id, and an exit empties the tables of another that it knows to be retired. Emptying those of any other id would punish a mistyped `--state`.

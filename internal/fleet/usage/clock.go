@@ -2,9 +2,11 @@ package usage
 
 import (
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -29,12 +31,17 @@ func (m *Meter) followClockLocked(now time.Time) {
 	away, ranOn := minute.Sub(last), month > was && minute.Sub(m.lastIn[was]) < time.Hour
 	leftAtOnce := monthOf(last.Add(-time.Minute)) != month // so there is no before
 	returned := (!ranOn || away >= 0 && !leftAtOnce) && away > -fastClock && away < wrongClock
+	ranOut := monthOf(last.Add(time.Minute)) != month // so it may be only now that the clock is wrong
 	for id, left := range m.left {
 		if monthOf(left.LastUse()) != month {
 			continue
 		}
 		delete(m.left, id)
-		if e := m.parts[id%Parts][id]; returned {
+		if m.leftUnsaved = true; returned {
+			e := m.parts[id%Parts][id]
+			if ranOut && e.Month > 0 && monthOf(e.LastUse()) != month {
+				m.leaveLocked(e)
+			}
 			e.Month, e.hour, m.unsaved = left.Month+e.Total-left.Total, hourOf(now), true
 			m.putLocked(e)
 		}
@@ -49,14 +56,36 @@ type Clock struct {
 
 // bequeathClockLocked returns, in pieces, what a successor needs in case the clock is wrong.
 func (m *Meter) bequeathClockLocked() (pieces []Tables) {
-	var left Packed
-	for _, e := range m.left {
-		left = left.with(e)
-	}
-	for page := range slices.Chunk(left, heldPage*entrySize) {
+	for page := range slices.Chunk(m.leftLocked(), heldPage*entrySize) {
 		pieces = append(pieces, Tables{Left: page})
 	}
 	return append(pieces, Tables{Clock: &Clock{m.month, maps.Clone(m.lastIn)}})
+}
+
+func (m *Meter) leftLocked() (left Packed) {
+	for _, e := range m.left {
+		left = left.with(e)
+	}
+	return left
+}
+
+// saveClock stores the same for the next run, whose clock may be wrong from its start. What fails is tried again.
+func (m *Meter) saveClock(dir string) {
+	m.mu.Lock()
+	clock, changed := Clock{m.month, maps.Clone(m.lastIn)}, m.leftUnsaved
+	var left Packed
+	if m.leftUnsaved = false; changed {
+		left = m.leftLocked()
+	}
+	m.mu.Unlock()
+	if changed && statefile.Save(filepath.Join(dir, leftFile), fileVersion, left) != nil {
+		m.mu.Lock()
+		m.leftUnsaved = true
+		m.mu.Unlock()
+	}
+	if minute := clock.LastIn[clock.Month]; !minute.Equal(m.savedMinute) && statefile.Save(filepath.Join(dir, clockFile), fileVersion, clock) == nil {
+		m.savedMinute = minute
+	}
 }
 
 func (m *Meter) inheritClockLocked(left Packed, clock *Clock) {
@@ -74,5 +103,5 @@ func (m *Meter) leaveLocked(e Entry) {
 	if m.left == nil {
 		m.left = map[fleet.AccountID]Entry{}
 	}
-	m.left[e.Account] = e
+	m.left[e.Account], m.leftUnsaved = e, true
 }

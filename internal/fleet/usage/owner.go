@@ -38,7 +38,7 @@ func Claim(dir string, self *fleet.Identity) {
 
 // Empty removes the tables in dir, and then their Owner.
 func Empty(dir string) error {
-	for _, name := range []string{ownFile, reserveFile, trustFile, heardFile, quotaFile, ownerFile} {
+	for _, name := range []string{ownFile, reserveFile, trustFile, heardFile, quotaFile, leftFile, clockFile, ownerFile} {
 		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

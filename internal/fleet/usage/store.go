@@ -22,6 +22,8 @@ const (
 	heardFile = "usage-heard.json"  // other exits' counts
 	trustFile = "usage-trust.json"  // never later than the heardFile
 	quotaFile = "usage-quotas.json" // the accounts that are limited
+	leftFile  = "usage-left.json"   // entries as they were before their month last changed
+	clockFile = "usage-clock.json"
 	// reserveFile is room that is set aside for a full disk, and then written where it
 	// lies. A crash may tear it, which leaves the ownFile as it was.
 	reserveFile = "usage-reserve.json"
@@ -51,7 +53,11 @@ type reserve struct {
 func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	var t Tables
 	var r reserve
-	for name, into := range map[string]any{ownFile: &t.Own, heardFile: &t.Heard, trustFile: &t.Trust, quotaFile: &t.Limited, reserveFile: &r} {
+	var left Packed
+	var clock *Clock
+	for name, into := range map[string]any{
+		ownFile: &t.Own, heardFile: &t.Heard, trustFile: &t.Trust, quotaFile: &t.Limited, leftFile: &left, clockFile: &clock, reserveFile: &r,
+	} {
 		switch err := statefile.Load(filepath.Join(dir, name), fileVersion, into); {
 		case errors.Is(err, statefile.ErrDamaged):
 			damage = errors.Join(damage, err)
@@ -68,6 +74,8 @@ func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.inheritClockLocked(left, clock)
+	m.leftUnsaved = false
 	if m.limited.stored = t.Limited != nil; !m.limited.stored {
 		m.presumeQuotasLocked(now)
 	}
@@ -173,6 +181,7 @@ func (m *Meter) Save(now time.Time, dir string) error {
 			heardErr = statefile.Save(filepath.Join(dir, trustFile), fileVersion, t.Trust)
 		}
 	}
+	m.saveClock(dir)
 	if quotas {
 		ids := IDs{} // none is not the same as no word
 		for part := range Parts {

@@ -91,6 +91,9 @@ type Meter struct {
 	urgent  bool  // an account has used up its quota since then
 	fault   error // of the last Save
 
+	leftUnsaved bool
+	savedMinute time.Time // the last that is in the clockFile; only Save touches it
+
 	// These two are nil until the table is another process's.
 	diverted map[fleet.AccountID]Entry
 	told     map[fleet.AccountID]uint64

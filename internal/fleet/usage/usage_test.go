@@ -121,3 +121,55 @@ func TestAMonthThatAFastClockShowedEarlyStillBeginsAtZero(t *testing.T) {
 		}
 	}
 }
+
+// restart returns the meter of an exit's next run.
+func restart(t *testing.T, m *Meter, dir string, stopped, started time.Time) *Meter {
+	next := new(Meter)
+	testkit.Check(t, m.Save(stopped, dir))
+	testkit.Check(t, next.Load(started, dir))
+	return next
+}
+
+func TestARestartWhileTheClockIsWrongLosesNoUse(t *testing.T) {
+	for _, days := range []int{40, -40, -20_000} {
+		wrong := january.AddDate(0, 0, days)
+		for name, clocks := range map[string][2]time.Time{"throughout": {wrong, wrong}, "from the start": {january, wrong}, "until the start": {wrong, january}} {
+			m, dir := new(Meter), t.TempDir()
+			m.Count(january, ada, 1, 0)
+			m.Count(clocks[0], ada, 20, 0)
+			m = restart(t, m, dir, clocks[0], clocks[1])
+			m.Count(clocks[1], ada, 300, 0)
+			for range 2 {
+				if used := m.Used(january, ada.ID); used != 321 {
+					t.Errorf("wrong by %d days, %s: used %d", days, name, used)
+				}
+				m = restart(t, m, dir, january, january)
+			}
+		}
+	}
+}
+
+func TestARestartCarriesNoUseIntoTheNextMonth(t *testing.T) {
+	first := time.Date(january.Year(), time.February, 1, 0, 0, 0, 0, time.UTC)
+	for _, shown := range []time.Time{january, first.Add(10 * time.Minute), first.AddDate(0, 0, 9)} {
+		m, dir := new(Meter), t.TempDir()
+		m.Count(january, ada, 1, 0)
+		m.Count(shown, ada, 20, 0)
+		m.Count(january, ada, 7000, 0)
+		m = restart(t, m, dir, first.Add(-time.Minute), first)
+		m.Count(first, ada, 300, 0)
+		if m = restart(t, m, dir, first, first.Add(time.Hour)); m.Used(first.Add(time.Hour), ada.ID) != 300 {
+			t.Errorf("after a clock that showed %v, it has used %d", shown, m.Used(first.Add(time.Hour), ada.ID))
+		}
+	}
+}
+
+func TestAClockThatFallsBackToTheLastMonthsEndForgivesNoUse(t *testing.T) {
+	var m Meter
+	later := january.AddDate(0, 0, 20)
+	m.Count(january.Add(19*time.Minute), ada, 7000, 0) // the month's last minute
+	m.Count(later, ada, 300, 0)
+	if m.Count(january, ada, 1, 0); m.Used(later, ada.ID) != 301 {
+		t.Errorf("it has used %d", m.Used(later, ada.ID))
+	}
+}
