@@ -47,6 +47,18 @@ retired exit keep users out. To trust two that agree would not help a fleet of t
 
 **Tests.** `TestCountsThatTwoKeepersGaveBackOutliveEither`, `TestARestartPutsNoKeepersNameToAnothersWord`.
 
+## A backup that was put back counted twice
+
+**Found by** an independent tester of the operator's tools, a model: `restored-state-counts-twice`. A wiped exit regained 6 MB, and was then given its backup. It showed 12 MB, and barred the account.
+
+**Cause.** What is regained was stored as a difference, with nothing to say from which table.
+
+**Fix.** `usage-trust.json` has those accounts' entries too. What a table has beyond them at a start is taken off what was regained.
+
+**Cost.** While an exit has regained counts, it writes the other exits' whenever it writes its own. If only its own are written, as on a full disk, a restart takes off too much, which the keepers give back.
+
+**Test.** `TestABackupThatIsPutBackAfterAWipeCountsOnce`.
+
 ## A keeper that was new knew nothing of idle accounts
 
 **Found by** an independent tester of the operator's tools, a model: `quota-kept`. A wiped exit forgave an account's use if its keepers were new, had moved, or had been of 14d9d8e at the account's last session.

@@ -47,16 +47,17 @@ type count struct {
 
 // elsewhere is what other exits have counted in one month.
 type elsewhere struct {
-	month   int
-	counts  map[fleet.AccountID][]count
-	added   map[fleet.NodeID]int  // how many of those each exit has caused
-	doubted map[fleet.NodeID]bool // has each exit of which some count may not be current
-	unsaved bool
+	month    int
+	counts   map[fleet.AccountID][]count
+	added    map[fleet.NodeID]int  // how many of those each exit has caused
+	doubted  map[fleet.NodeID]bool // has each exit of which some count may not be current
+	unsaved  bool
+	regained bool // some of the counts are this exit's
 }
 
 func (w *elsewhere) at(now time.Time) *elsewhere {
 	if month := monthOf(now); w.month != month {
-		*w = elsewhere{month, map[fleet.AccountID][]count{}, map[fleet.NodeID]int{}, map[fleet.NodeID]bool{}, len(w.counts) > 0}
+		*w = elsewhere{month, map[fleet.AccountID][]count{}, map[fleet.NodeID]int{}, map[fleet.NodeID]bool{}, len(w.counts) > 0, false}
 	}
 	return w
 }
@@ -65,7 +66,7 @@ func (w *elsewhere) at(now time.Time) *elsewhere {
 func (w *elsewhere) set(teller, exit fleet.NodeID, id fleet.AccountID, bytes uint64, current bool) {
 	c := w.find(exit, id)
 	if exit == here {
-		c = w.givenBack(teller, id)
+		c, w.regained = w.givenBack(teller, id), true
 	}
 	if c == nil && bytes == 0 {
 		return

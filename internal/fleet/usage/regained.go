@@ -62,6 +62,8 @@ func (m *Meter) Doubted(now time.Time, exit fleet.NodeID) (ids []fleet.AccountID
 type Trust struct {
 	Retired []fleet.NodeID `json:"retired"` // the exits that have been disregarded
 	Current []fleet.NodeID `json:"current"` // those all of whose counts are
+	// Base has the entries to which what was regained is added, as they were when that was copied.
+	Base Packed `json:"base,omitempty"`
 }
 
 // Regain raises this exit's counts to those that teller has Held.
@@ -103,4 +105,18 @@ func (m *Meter) regainedLocked(now time.Time, id fleet.AccountID) Entry {
 	}
 	year, month, _ := now.UTC().Date()
 	return Entry{Account: id, Month: most, Total: most, hour: hourOf(time.Date(year, month, 1, 0, 0, 0, 0, time.UTC))}
+}
+
+// rebaseLocked follows the loading of a table that may not be the one to which the regained counts
+// were added. What one from a backup has beyond that is what had been lost, and must not count twice.
+func (m *Meter) rebaseLocked(now time.Time, base Packed) {
+	w := m.elsewhere.at(now)
+	for e := range base.Entries {
+		was, is := e.at(now).Month, m.parts[e.Account%Parts][e.Account].at(now).Month
+		for i, c := range w.counts[e.Account] {
+			if c.exit == here && is > was {
+				w.counts[e.Account][i].hearsay, w.unsaved = c.hearsay-min(c.hearsay, is-was), true
+			}
+		}
+	}
 }

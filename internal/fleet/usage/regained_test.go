@@ -1,6 +1,8 @@
 package usage
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -136,5 +138,28 @@ func TestUseThatWasGivenBackOutlivesAllWhoGaveIt(t *testing.T) {
 	m.Regain(january, 2, keeperOf(&wiped).Held(january, 1)[0])
 	if m.Disregard(2); m.Used(january, ada.ID) != 900 {
 		t.Errorf("used %d", m.Used(january, ada.ID))
+	}
+}
+
+func TestABackupThatIsPutBackAfterAWipeCountsOnce(t *testing.T) {
+	for _, backedUp := range []uint64{400, 900} {
+		for _, since := range []uint64{0, 5} {
+			var lost, m Meter
+			backup, dir := t.TempDir(), t.TempDir()
+			lost.Count(january, ada, backedUp, 0)
+			testkit.Check(t, lost.Save(january, backup))
+			lost.Count(january, ada, 900-backedUp, 0)
+			m.Regain(january, 2, keeperOf(&lost).Held(january, 1)[0])
+			testkit.Check(t, m.Save(january, dir))
+			m.Count(january, ada, since, 0)
+			next := restart(t, &m, dir, january, january)
+			testkit.Check(t, os.Rename(filepath.Join(backup, ownFile), filepath.Join(dir, ownFile)))
+			for run := range 3 { // the first began before the backup was put back
+				if used := next.Used(january, ada.ID); used != 900+since {
+					t.Errorf("with %d backed up and %d since, run %d has %d", backedUp, since, run, used)
+				}
+				next = restart(t, next, dir, january, january)
+			}
+		}
 	}
 }

@@ -74,6 +74,7 @@ func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.rebaseLocked(now, t.Trust.Base)
 	m.inheritClockLocked(left, clock)
 	m.leftUnsaved = false
 	if m.limited.stored = t.Limited != nil; !m.limited.stored {
@@ -133,7 +134,11 @@ func (m *Meter) heard(now time.Time) Tables {
 		}
 		return heard[teller]
 	}
+	var base Packed
 	for id, counts := range m.elsewhere.at(now).counts {
+		if m.regainedLocked(now, id).Month > 0 {
+			base = base.with(Entry{Account: id, Month: m.parts[id%Parts][id].at(now).Month, hour: hourOf(now)})
+		}
 		for _, c := range counts {
 			if from(c.exit).add(now, c.exit, id, c.own); c.hearsay > 0 {
 				from(c.teller).add(now, c.exit, id, c.hearsay)
@@ -141,7 +146,7 @@ func (m *Meter) heard(now time.Time) Tables {
 		}
 	}
 	doubted := func(exit fleet.NodeID) bool { return m.elsewhere.doubted[exit] }
-	return Tables{Heard: heard, Trust: Trust{slices.Clone(m.retired), slices.DeleteFunc(slices.Sorted(maps.Keys(heard)), doubted)}}
+	return Tables{Heard: heard, Trust: Trust{slices.Clone(m.retired), slices.DeleteFunc(slices.Sorted(maps.Keys(heard)), doubted), base}}
 }
 
 // Urgent reports whether a Save should not wait: an account has used up its quota,
@@ -163,7 +168,7 @@ func (m *Meter) Fault() error {
 func (m *Meter) Save(now time.Time, dir string) error {
 	m.mu.Lock()
 	m.followClockLocked(now) // which an idle exit would not otherwise do
-	own, heard, quotas := m.unsaved, m.elsewhere.unsaved, !m.limited.stored
+	own, heard, quotas := m.unsaved, m.elsewhere.unsaved || m.unsaved && m.elsewhere.regained, !m.limited.stored
 	m.unsaved, m.elsewhere.unsaved, m.limited.stored, m.urgent = false, false, true, false
 	m.mu.Unlock()
 
