@@ -26,3 +26,20 @@ for its address is wrong behind NAT. Refusing a list with a relay behind a proxy
 refuses names that systemd cannot take.
 
 **Tests.** `cmd/larchway/deploy_linux_test.go`, `TestAnOlderFileUndoesNoSetting`, `TestTheRulesAdmitWhereverARelayMaySendFrom`.
+
+## Shared machines, and files that were edited
+
+**Found by** a later independent tester of the operator's tools, a model.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `firewall-closes-other-address` | An exit's rules cut off another network's exit, on the same port of another address | They matched the port alone | deploy.sh limits them to the address that the server's file binds, if the machine has it | `TestAnExitsRulesSpareItsMachinesOtherAddresses` |
+| `second-network-stops-first` | A second network's script stopped the first one's exits of the same name, without a word | It took any such node for one that is being replaced | It stops one only if both bind the same address, and says so. Otherwise it fails. A file with no stamp shows its network by its root certificate | `TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName` |
+| `kit-edit-never-undone` | A range that was opened in the kit's file stayed open on the server once closed there | The copy passed for one that was edited on the server | The copy gets the checksum of what was deployed | `TestAnEditInTheKitCanBeUndoneThere` |
+| `deploy-holds-back-exits` | A relay whose file was edited on its server never found the exits that had replaced the first | The file was kept whole, with its list of exits | It keeps its settings and takes the new `credentials` block. If the relay has moved and its `listen` differs, the script fails | `TestAFileThatWasEditedOnItsServerLearnsOfNewExits` |
+| `moved-relay-blocks-successor` | A relay that had moved kept the port of the next node on its old machine | Only exits were stopped there | A relay is stopped too, if the next node takes that address and the machine lacks the relay's new one | `TestARelayThatHasMovedMakesWayOnItsOldMachine` |
+
+**Options that lost.** Rules that name the address in the kit would close nothing behind NAT, where `listen` may be set only on the server. To fail whenever an edited file lacks an exit would fail at every growth.
+
+**Cost.** The script installs iproute2. An exit that is given another address of its machine by hand has its ports open there until the script runs again. The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
+A new network that keeps a node's name on its machine, with another address or port, needs the old file removed.

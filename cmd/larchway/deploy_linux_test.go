@@ -24,6 +24,11 @@ inside() { sed -E "s,/(etc|root)/,$HOST&,g"; }
 if [ "$*" = sh ]; then inside | sh; else sh -c "$(echo "$*" | inside)"; fi
 `
 
+// This ip gives a host the address that it is named for, and those in its file "addresses".
+const standInIP = `#!/bin/sh
+if [ "$3" = "${HOST##*/}" ] || grep -Fqsx "$3" "$HOST/addresses"; then echo "local $3 dev lo"; else echo "$3 dev eth0"; fi
+`
+
 const (
 	firstNodes = "e1 exit ~1:17000 --allow-dest 10.0.0.0/8\ne2 exit ~2:17000\nr1 relay ~11:17443\n"
 	bulk       = "node bulk --list list --out servers"
@@ -33,6 +38,7 @@ func newDeployedDesk(t *testing.T) *desk {
 	d := newDesk(t)
 	testkit.Check(t, os.Mkdir("bin", 0o700))
 	d.write("bin/ssh", standInSSH)
+	d.write("bin/ip", standInIP)
 	for _, name := range []string{"apt-get", "nft", "systemctl"} {
 		d.write("bin/"+name, "#!/bin/sh\necho "+name+` "$@" >>"$HOST/calls"`+"\n")
 	}

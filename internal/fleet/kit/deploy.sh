@@ -2,7 +2,7 @@
 # Usage: sh deploy.sh PACKAGE.deb [NAME...]
 # Installs the package and starts the nodes, all or those named, as root over ssh.
 # A node that is running keeps running. Its firewall is brought up to date, and so is
-# its file for the next restart, unless the server's is later or was edited there.
+# its file for the next restart, unless the server's is later. Edits that were made there stay.
 set -eu
 package=${1:?give the .deb file}
 shift
@@ -13,7 +13,7 @@ wanted=" $* " here=$(dirname "$0") failed=
 nodes='@NODES@'
 # Each line is a name, a role and an id. If that turned out to be another node's, the revision of a file follows.
 retired='@RETIRED@'
-# Each line is an exit's name, its id, and an address that it has left.
+# Each line is a name, a role, an id, an address that the node has left, and its present IP address.
 left='@LEFT@'
 
 # This runs on the server, once the node's files are there with the ending .new.
@@ -30,14 +30,44 @@ stamp() { awk -v n="$2" '/^# written for network/ { print $n }' "$1"; }
 network() { stamp "$1" 5; }
 revision() { stamp "$1" 8 | grep . || echo 0; }
 edition() { stamp "$1" 14; }
-unedited() { [ "$(sed '/^# written for network/d' "$1" | sha256sum | cut -d' ' -f1)" = "$(stamp "$1" 11)" ]; }
+checksum() { sed '/^# written for network/d' "$1" | sha256sum | cut -d' ' -f1; }
+unedited() { [ "$(checksum "$1")" = "$(stamp "$1" 11)" ]; }
 node() { sed -n 's/^# Larchway \([a-z]*\) ".*", node \([0-9]*\)\..*/\1 \2/p' "$1"; }
 settings() { sed -e '/^#/d' -e '/^credentials/,/^"""/d' "$1"; }
 # An earlier release wrote no stamp, so its file counts as unedited if the folder gave it those settings.
 as_given() { [ -z "$(network "$1")" ] && echo "$had" | grep -q "$(settings "$1" | grep -v -e '^version ' -e '^$' | sha256sum | cut -c-12)"; }
-ours() { [ -z "$(network "$1")" ] || [ -z "$(network "$2")" ] || [ "$(network "$1")" = "$(network "$2")" ]; }
+credentials() { sed -n '/^credentials = """$/,/^"""$/p' "$1"; }
+# A file with no stamp still has the network's key, after the bytes that announce an Ed25519 key in its root certificate.
+owner() {
+	network "$1" | grep . || credentials "$1" | sed '1d;$d' | base64 -d | grep -ao '"TLSRoot":"[^"]*' | cut -d'"' -f4 | base64 -d |
+		od -An -vtx1 | tr -d ' \n' | sed -n 's/.*2b6570032100\(.\{12\}\).*/\1/p'
+}
+ours() { [ -z "$(owner "$1")" ] || [ -z "$(owner "$2")" ] || [ "$(owner "$1")" = "$(owner "$2")" ]; }
 keep() { echo "$name: the file on the server stays, since $*" >&2; }
 addr() { sed -n 's/^#   addr  *//p' "$1"; }
+listen() { sed -n 's/^[[:space:]]*listen[[:space:]]*=[[:space:]]*.\([][0-9A-Fa-f.:]*\).*/\1/p' "$1"; }
+bound() { listen "$1" | grep . || addr "$1"; }
+host() { echo "${1%:*}" | tr -d '[]'; }
+anywhere() { [ "$(host "$1")" = 0.0.0.0 ] || [ "$(host "$1")" = :: ]; }
+is_local() { ip route get "$1" 2>/dev/null | grep -q '^local '; }
+# Two files are of nodes that cannot both run here.
+clash() {
+	set -- "$(bound "$1")" "$(bound "$2")"
+	[ "$1" = "$2" ] || { [ "${1##*:}" = "${2##*:}" ] && { anywhere "$1" || anywhere "$2"; }; }
+}
+# An edit that came with the kit must not pass for one that was made here.
+replace() {
+	sed -i "/^# written for network/s/sha256 [0-9a-f]*/sha256 $(checksum "$new")/" "$new"
+	mv "$new" "$old"
+}
+# The old file keeps its edits, and takes the new one's records, which say where the exits are.
+renew() {
+	text=$(sed -e '/^credentials = """$/,$d' -e '/^# written for network/d' "$old" && credentials "$new" &&
+		awk 'ended && !/^# written for network/; /^credentials = """$/ { begun = 1 } begun && /^"""$/ { ended = 1 }' "$old" &&
+		grep '^# written for network' "$new")
+	printf '%s\n' "$text" >"$new"
+	mv "$new" "$old"
+}
 # Its rules would go on closing its ports to those who call the next node there.
 stop() {
 	table=$(sed -n 's/^table inet \(.*\) {$/\1/p' "$1.nft" 2>/dev/null) || true
@@ -64,35 +94,51 @@ echo "$retired" | while read -r other its_role id only; do
 		withdraw "$other" "$its_role" </dev/null
 	fi
 done
-# An exit cannot run with the file of an address that it has left. That file stays, since it may have edits.
-echo "$left" | while read -r other id was; do
+# An exit cannot run with the file of an address that it has left. A relay can, and may have moved within
+# this machine, so it stops only if it is in the way. The file stays, since it may have edits.
+echo "$left" | while read -r other its_role id was now; do
 	[ "$other" != "$name" ] && [ -e "$other.nft" ] && [ -e "$other.toml" ] && ours "$other.toml" "$mine" || continue
-	if [ "$(node "$other.toml") $(addr "$other.toml")" = "exit $id $was" ]; then
-		stop "$other" exit </dev/null
+	[ "$(node "$other.toml") $(addr "$other.toml")" = "$its_role $id $was" ] || continue
+	if [ "$its_role" = exit ] || { [ "$(addr "$mine")" = "$was" ] && clash "$other.toml" "$mine" && ! is_local "$now"; }; then
+		stop "$other" "$its_role" </dev/null
 	fi
 done
 
 if [ ! -e "$new" ]; then
 	[ -e "$old" ]
 elif [ ! -s "$old" ]; then
-	mv "$new" "$old"
+	replace
 elif ! ours "$old" "$new"; then
+	if ! clash "$old" "$new"; then
+		keep "it is of another network's node of that name. Give this one another name, or stop that one and remove its file"
+		exit 1
+	fi
+	echo "$name: stopping another network's node of that name and address" >&2
 	withdraw "$name" "$(node "$old" | cut -d' ' -f1)" </dev/null
-	mv "$new" "$old"
+	replace
 elif [ -n "$(node "$old")" ] && [ "$(node "$old")" != "$(node "$new")" ]; then
 	keep "it is of another node, $(node "$old"), which is not retired"
 	exit 1
 elif [ "$(revision "$old")" -gt "$(revision "$new")" ]; then
 	keep 'it is later than the one here; "larchway node bulk" brings that up to date'
 elif unedited "$old" || as_given "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
-	mv "$new" "$old"
-elif [ "$(edition "$old")" != "$(edition "$new")" ] || ! unedited "$new"; then
+	replace
+elif [ "$(edition "$old")" = "$(edition "$new")" ] && unedited "$new" && [ "$(credentials "$old" | tail -n 1)" = '"""' ] &&
+	{ [ "$(addr "$old")" = "$(addr "$new")" ] || [ "$(listen "$old")" = "$(listen "$new")" ]; }; then
+	renew
+else
 	keep "it was edited there. Fetch it, run \"larchway node set --name $name\" on it, and copy it back"
 	status=1
 fi
 
 mkdir -p "/etc/systemd/system/$unit.service.d"
 mv "$name.conf.new" "/etc/systemd/system/$unit.service.d/firewall.conf"
+# The machine's other addresses may have the same ports in use. Where the node's is in doubt, all are closed.
+own=$(host "$(bound "$old")")
+if ! anywhere "$(bound "$old")" && is_local "$own"; then
+	case $own in *:*) family=ip6 ;; *) family=ip ;; esac
+	sed -i "s/[tu][cd]p dport [0-9]* drop\$/$family daddr $own &/" "$name.nft.new"
+fi
 mv "$name.nft.new" "$name.nft"
 sync "$old" "$name.nft" .
 nft -f "$name.nft"
@@ -104,7 +150,7 @@ END
 }
 
 install() {
-	ssh "root@$3" 'cat >/root/larchway.deb && apt-get install -qy /root/larchway.deb nftables && rm -f /etc/larchway/'"$1"'.*.new' <"$package" || return
+	ssh "root@$3" 'cat >/root/larchway.deb && apt-get install -qy /root/larchway.deb nftables iproute2 && rm -f /etc/larchway/'"$1"'.*.new' <"$package" || return
 	for file in "$1.toml" "$1.nft" "$1.conf"; do
 		[ "$file $4" != "$1.toml stale" ] || continue
 		[ ! -e "$here/$file" ] || ssh "root@$3" "umask 077 && mkdir -p /etc/larchway && cat >/etc/larchway/$file.new" <"$here/$file" || return

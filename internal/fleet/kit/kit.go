@@ -84,11 +84,11 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 	return append(warnings, rules.warnings()...), err
 }
 
-// formerAddresses has a line for each IP address and port of an exit on a machine that it has left.
+// formerAddresses has a line for each IP address and port of a node on a machine that it may have left.
 func formerAddresses(n *authority.Node, history []*authority.Node) (lines []string) {
 	for _, entry := range history {
-		if n.Role == fleet.RoleExit && entry.Addr.Addr() != n.Addr.Addr() {
-			lines = append(lines, fmt.Sprintf("%s %d %s", n.Name, n.ID, entry.Addr))
+		if entry.Addr.Addr() != n.Addr.Addr() {
+			lines = append(lines, fmt.Sprintf("%s %s %d %s %s", n.Name, n.Role, n.ID, entry.Addr, n.Addr.Addr()))
 		}
 	}
 	return slices.Compact(lines)

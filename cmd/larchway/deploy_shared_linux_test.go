@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet/authority"
+)
+
+func (d *desk) stopped(host string) bool {
+	return strings.Contains(d.read(d.onServer(host, "calls")), "disable")
+}
+
+func TestAnExitsRulesSpareItsMachinesOtherAddresses(t *testing.T) {
+	d := newDeployedDesk(t)
+	served, rules := d.onServer("1", "etc/larchway/e1.toml"), d.onServer("1", "etc/larchway/e1.nft")
+	for _, protocol := range []string{"tcp", "udp"} {
+		d.contains("the rules", d.read(rules), "\tip daddr ~1 "+protocol+" dport 17000 drop\n")
+	}
+	d.write(d.onServer("1", "addresses"), "10.0.0.1\n2001:db8::1\n0.0.0.0\n::\n")
+	unedited := d.read(served)
+	for listen, want := range map[string]string{
+		`"10.0.0.1:17000"`: "ip daddr 10.0.0.1 ", `'[2001:db8::1]:17000' # edited`: "ip6 daddr 2001:db8::1 ",
+		`"0.0.0.0:17000"`: "", `"[::]:17000"`: "", `"10.9.9.9:17000"`: "",
+	} {
+		d.write(served, strings.Replace(unedited, `listen = ""`, "listen = "+listen, 1))
+		d.deploy(true, "e1")
+		d.contains("the rules for "+listen, d.read(rules), "\t"+want+"udp dport 17000 drop\n")
+	}
+}
+
+func TestAFileThatWasEditedOnItsServerLearnsOfNewExits(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("11", "etc/larchway/r1.toml")
+	d.edit(served, "max-carriers = 20000", "")
+	d.write(served, d.read(served)+"max-carriers = 7 # a \\n small machine")
+	for i, line := range []string{"e3 exit ~3:17000", "e4 exit ~4:17000"} {
+		d.write("list", line)
+		d.run(bulk)
+		d.deploy(true)
+		equal(t, "its exits and its edit", []int{len(d.file(served).Exits), d.file(served).MaxCarriers}, []int{3 + i, 7})
+	}
+	d.contains("the file", d.read(served), "# a \\n small machine\n")
+	equal(t, "who else may read it", testkit.Must(os.Stat(served)).Mode().Perm()&0o077, 0)
+	d.run("node set --name r1 --offline --out " + served)
+	equal(t, "its edit after node set", d.file(served).MaxCarriers, 7)
+}
+
+func TestAnEditInTheKitCanBeUndoneThere(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("2", "etc/larchway/e2.toml")
+	d.edit("servers/e2.toml", "allow-smtp = false", "allow-smtp = true")
+	d.deploy(true)
+	equal(t, "the setting", d.file(served).AllowSMTP, true)
+	d.edit("servers/e2.toml", "allow-smtp = true", "allow-smtp = false")
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "the setting, once undone", d.file(served).AllowSMTP, false)
+}
+
+func TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("2", "etc/larchway/e2.toml")
+	stamped := d.read(served)
+	unstamped, _, _ := strings.Cut(stamped, "# written for")
+	testkit.Check(t, errors.Join(os.RemoveAll("net"), os.RemoveAll("servers")))
+	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
+	d.write("list", "x1 exit ~3:17100\ne2 exit ~2:17100\n")
+	d.run(bulk)
+	for _, first := range []string{stamped, unstamped} {
+		d.write(served, first)
+		d.deploy(false, "e2")
+		equal(t, "stopped, and its file kept", []bool{d.stopped("2"), d.read(served) == first}, []bool{false, true})
+	}
+}
+
+func TestARelayThatHasMovedMakesWayOnItsOldMachine(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run("node set --name r1 --addr ~12:17443 --offline")
+	d.write("list", firstNodes+"r2 relay ~11:17443\nr3 relay ~11:18443\n")
+	d.run(bulk)
+	d.deploy(true, "r3")
+	equal(t, "stopped for a node on another port", d.stopped("11"), false)
+
+	d.write(d.onServer("11", "addresses"), "~12\n")
+	d.deploy(true, "r2")
+	equal(t, "stopped though its new address is on that machine", d.stopped("11"), false)
+
+	d.write(d.onServer("11", "addresses"), "")
+	d.deploy(true)
+	d.contains("the calls", d.read(d.onServer("11", "calls")), "disable --now larchway-relay@r1\n")
+	equal(t, "stopped on its new machine", d.stopped("12"), false)
+}
