@@ -96,14 +96,21 @@ func TestShortUploadsGoOnWithNoStandby(t *testing.T) {
 	echoWithNoStandby(t, 1000, strings.Repeat("x", 30_000))
 }
 
-func echoWithNoStandby(t *testing.T, streams int, text string) {
+func withNoStandby(t *testing.T, config client.Config, use func(*client.Client)) {
 	withNetwork(t.TempDir(), func(invite string, stop exits) {
-		events := newResets()
-		c := testkit.Must(client.New(client.Config{Invite: invite, StateDir: t.TempDir(), OnEvent: events.add}))
+		config.Invite, config.StateDir = invite, t.TempDir()
+		c := testkit.Must(client.New(config))
 		defer c.Close()
 		testkit.Eventually(t, "there is a standby", func() bool { return c.Status().Standby != 0 })
 		stop[c.Status().Standby]()
 		testkit.Eventually(t, "it is missed", func() bool { return c.Status().Standby == 0 })
+		use(c)
+	})
+}
+
+func echoWithNoStandby(t *testing.T, streams int, text string) {
+	events := newResets()
+	withNoStandby(t, client.Config{OnEvent: events.add}, func(c *client.Client) {
 		echo := serve(t, func(c *net.TCPConn) { _, _ = io.Copy(c, c); c.Close() })
 		var last *client.Conn
 		for i := range streams {
@@ -141,4 +148,48 @@ func TestCloseWaitsForASessionThatIsStillStarting(t *testing.T) {
 	if s := testkit.Receive(t, got); s != "hello" {
 		t.Errorf("the destination read %q", s)
 	}
+}
+
+// A program that speaks TLS 1.3 and only writes leaves the server's session tickets unread.
+func TestCloseDeliversWhatWasWrittenThoughAGreetingIsUnread(t *testing.T) {
+	for name, late := range map[string]bool{"before Close": false, "after Close": true} {
+		t.Run(name, func(t *testing.T) {
+			events := newResets()
+			c := start(t, client.Config{OnEvent: events.add})
+			near, far := pipe(t, c)
+			greet := func() {
+				testkit.Must(io.WriteString(far, "hello"))
+				testkit.Eventually(t, "the greeting arrives", func() bool { return c.Status().BytesReceived >= 5 })
+			}
+			if !late {
+				greet()
+			}
+			// The destination reads nothing yet, so the end of this is still in the client.
+			_ = near.SetWriteDeadline(time.Now().Add(time.Second))
+			written, _ := near.Write(make([]byte, 64<<20))
+			if testkit.Check(t, near.Close()); late {
+				greet()
+			}
+			_ = far.SetReadDeadline(time.Now().Add(testkit.Patience))
+			if n, err := io.Copy(io.Discard, far); n != int64(written) {
+				t.Errorf("%d of %d bytes arrived, and then %v", n, written, err)
+			}
+			if e := testkit.Receive(t, events); e.Reason != "aborted" || e.UpDelivered != uint64(written) {
+				t.Errorf("of %d bytes, the event says %s, %+v", written, e.Reason, *e.Reset)
+			}
+		})
+	}
+}
+
+func TestCloseStopsADownloadWithNoStandby(t *testing.T) {
+	withNoStandby(t, client.Config{}, func(c *client.Client) {
+		near, far := pipe(t, c)
+		testkit.Must(io.WriteString(near, "a request, which nothing can confirm"))
+		testkit.Must(io.WriteString(far, "the reply"))
+		testkit.Check(t, errors.Join(near.WaitReadable(), near.Close()))
+		testkit.Eventually(t, "the destination is reset", func() bool {
+			_, err := io.WriteString(far, "more")
+			return err != nil
+		})
+	})
 }

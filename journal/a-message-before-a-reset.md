@@ -4,7 +4,7 @@ Found by an independent tester of the clients, a model (`tls-write-and-close-los
 
 **Cause.** They had not read the server's session tickets, so their kernels closed with a reset. The client passed that on at once, ahead of bytes that it had acknowledged.
 
-**Fix.** The reset follows once those bytes are confirmed, for every way in. It goes at once if over 256 KiB are still to arrive, and after 10 s at the latest.
+**Fix.** The reset follows once those bytes are confirmed. It goes at once if over 256 KiB are still to arrive, and after 10 s at the latest.
 A reviewer, a model, found that a message which did not fit the stream's buffer was still cut after 2 s (`reset-cuts-stalled-message`). It now has the same time.
 
 | Lost | Why |
@@ -15,3 +15,15 @@ A reviewer, a model, found that a message which did not fit the stream's buffer 
 **Cost.** A cancelled stream with bytes unconfirmed ends a round trip later, or 10 s later in an outage or with no standby.
 
 **Tests:** `TestAMessageArrivesThoughItsProgramLeftAGreetingUnread`, `TestAMessageThatItsProgramsResetFollowsWaitsOutAShortOutage`.
+
+## In the Go package
+
+Another independent tester of the clients, a model, found the same with `Conn.Close` (`package-write-and-close-loses-message`): 8 of 30 messages arrived.
+
+**Cause.** The stream itself reset at once if bytes were unread, and dropped what it had yet to send.
+
+**Fix.** It ends the upload, and resets once all of that is confirmed or, with no standby, delivered. Here nothing needs to be guessed, since a program that cancels has `Abort`. So there is no limit of size or time but that of any closed stream. All 30 arrive.
+
+**Cost.** A destination that reads no more until it is read from holds such a stream for 15 minutes. Reading and dropping its bytes lost: a cancelled download would go on filling the link.
+
+**Tests:** `TestCloseDeliversWhatWasWrittenThoughAGreetingIsUnread`, `TestCloseStopsADownloadWithNoStandby`.

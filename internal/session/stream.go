@@ -221,13 +221,22 @@ func (s *Session) resumeReaders() {
 }
 
 // Close is the client's close of a socket: what was written is delivered and
-// ended, but if bytes are unread, or more arrive, the stream is reset.
+// ended. If bytes are unread, or more arrive, the stream is then reset.
 func (st *Stream) Close(now Time) {
 	st.s.now, st.unread = now, true
-	if st.in.Readable() > 0 {
-		st.Reset(now, ReasonAborted, 0, false)
-	}
+	st.refuseUnread()
 	st.CloseWrite(now)
+}
+
+// refuseUnread resets a closed stream that has bytes for nobody, once that loses
+// none of the upload. Until then its window holds the destination back.
+func (st *Stream) refuseUnread() {
+	if !st.unread || st.in.Readable() == 0 {
+		return
+	}
+	if confirmed, _ := st.out.Confirmed(); confirmed == st.out.Written() || st.Delivered() || st.cut != nil {
+		st.Reset(st.s.now, ReasonAborted, 0, false)
+	}
 }
 
 func (st *Stream) wakeReader() {
@@ -326,10 +335,7 @@ func (s *Session) handleData(f wire.Data) error {
 	if s.config.Role == Client {
 		st.confirm(st.in.Contiguous(), st.in.Whole())
 	}
-	switch {
-	case st.unread && st.in.Readable() > 0:
-		st.Reset(s.now, ReasonAborted, 0, false)
-	case (st.in.Readable() > 0 || st.in.Whole()) && (st.opened || s.config.Role == Client):
+	if (st.in.Readable() > 0 || st.in.Whole()) && (st.opened || s.config.Role == Client) {
 		st.wakeReader()
 	}
 	st.review()

@@ -162,7 +162,7 @@ func (st *Stream) repayDeposit() {
 
 // review forgets a stream once neither end can need anything more of it.
 func (st *Stream) review() {
-	if st.forgotten {
+	if st.refuseUnread(); st.forgotten {
 		return
 	}
 	if st.cut != nil {
