@@ -29,7 +29,8 @@ func (p *Pilot) planDial(now Time) {
 	n.Mirror = p.dir.HasMirror()
 	n.Wait, n.OtherRelays, n.NoSession = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started() || lead.Stalled()
 	n.Wait = n.Wait || p.speed.comparing != 0 && !n.Compare
-	n.Deadline, n.Detours = p.sessions.LastCall(now), p.sessions.Detours()
+	n.Deadline, n.Reprieve = p.sessions.LastCall(now)
+	n.Detours = p.sessions.Detours()
 	plan := dialer.Next(p.situation(now))
 	p.history.Planned(now, &plan)
 	// The pool gives a parked flow the time that the dials leave.

@@ -115,9 +115,8 @@ func TestAPauseOfBothExitsGivesNoMoreThanFiveMinutes(t *testing.T) {
 	})
 }
 
-// The dials for the deadline that would hold after a cut leave none for the later one.
+// The dials for the deadline that runs from the exit's last word must leave some for the later one.
 func TestAShortPauseOfBothExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
-	testkit.KnownIssue(t, "an outage of nearly five minutes can expire the session, if it begins within a minute of both exits' pause")
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
 	w.outageAfter(20*second, 290*second, sim.Exit.Pause)
@@ -125,11 +124,65 @@ func TestAShortPauseOfBothExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
 }
 
 func TestACutBetweenRelaysAndExitsDoesNotShortenTheFiveMinutes(t *testing.T) {
-	testkit.KnownIssue(t, "if no relay reached a session's exits just before an outage, that time counts towards its five minutes")
 	w := newWorld(t, "clean", 1)
 	f := w.busy()
 	w.outageAfter(time.Minute, 260*second, sim.Exit.PartFromRelays)
 	w.goesOn(f)
+}
+
+func TestNoSilenceOfTheExitsShortensTheFiveMinutes(t *testing.T) {
+	for name, harm := range map[string]func(sim.Exit, time.Duration){"pause": sim.Exit.Pause, "cut": sim.Exit.PartFromRelays} {
+		for _, network := range []string{"clean", "clean,block-udp=true"} {
+			for _, d := range []time.Duration{9 * second, 12 * second, 40 * second, 280 * second} {
+				t.Run(fmt.Sprint(name, " ", network, " ", d), func(t *testing.T) {
+					t.Parallel()
+					w := newWorld(t, network, 1)
+					f := w.busy()
+					w.After(d+100*second, w.Rebind)
+					w.outageAfter(d, 299*second, harm)
+					w.goesOn(f)
+				})
+			}
+		}
+	}
+}
+
+func TestACutOfItsOwnRelaysDoesNotShortenASessionsFiveMinutes(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.fault(fmt.Sprint("burn relay=", w.Relays()[0])) // the only one that is not cut off
+		for _, x := range w.Exits {
+			for _, relay := range w.Relays()[1:12] {
+				x.CutOffFor(relay, time.Minute)
+			}
+		}
+		w.Run(55 * second)
+		w.fault("blackout for=280s")
+		w.Run(290 * second)
+		return w.goesOn(f)
+	})
+}
+
+func TestACutGivesNoMoreThanFiveMinutes(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		f := w.busy()
+		w.outageAfter(time.Minute, 306*second, sim.Exit.PartFromRelays)
+		took := w.until(time.Minute, "the stream's end", f.done)
+		w.expect(report.SessionExpired, 1)
+		return took
+	})
+}
+
+// The exit has seen just what it would have if the client had kept its carriers until the cut's end.
+func TestACutDoesNotPutOffTheClosingOfDestinations(t *testing.T) {
+	testkit.KnownIssue(t, "if an outage begins while no relay reaches the exit, and outlasts the session, its destinations are closed late")
+	w := newWorld(t, "clean", 1)
+	f := w.busy()
+	for _, x := range w.Exits {
+		x.PartFromRelays(time.Minute)
+	}
+	w.fault("blackout for=400s")
+	w.until(305*second, "close", f.Closed)
 }
 
 // outageAfter begins an outage 5 s before the end of a fault of all exits, and runs until 10 s after it.

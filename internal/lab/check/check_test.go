@@ -124,6 +124,15 @@ func (s story) briefCarrierCutOff(outward bool) {
 	s.fault("cut", 590, 610, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(11), Outward: outward})
 }
 
+// cutOffBeforeBlackout is pausedBeforeBlackout, with a primary that its relays cannot reach.
+func (s story) cutOffBeforeBlackout(frozen float64) {
+	s.pausedBeforeBlackout(frozen)
+	delete(s, "exit pause")
+	for _, n := range []int{1, 5, 6, 7} {
+		s.fault(fmt.Sprint("cut ", n), 250, 305, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(n)})
+	}
+}
+
 // pausedBeforeBlackout has the client wait for a paused primary from 253 s, before the short
 // blackout. Its carriers freeze for good at the given time, if that is before 300 s.
 func (s story) pausedBeforeBlackout(frozen float64) {
@@ -434,6 +443,11 @@ var doctored = []struct {
 		s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606)
 	}},
 	{"late expiry, when the carriers froze in a pause before the blackout", p2Expires, func(s story) { s.pausedBeforeBlackout(280) }},
+	{"late expiry, when the carriers froze in a cut before the blackout", p2Expires, func(s story) { s.cutOffBeforeBlackout(280) }},
+	{"late expiry, counted from a blackout in a cut", p2Expires, func(s story) {
+		s.cutOffBeforeBlackout(300)
+		s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606)
+	}},
 	{"late expiry, when no carrier came back between two blackouts in a pause", p2Expires, func(s story) {
 		s.pausedBeforeBlackout(280)
 		s.fault("blip", 280, 285, history.Fault{Kind: history.Blackout})
@@ -624,6 +638,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"both exits dying, one while the client sleeps through its failover": func(s story) { s.lostAfterSleep(1610) },
 		"a resume in time whose answer a partition held up":                  func(s story) { s.answerLate(8) },
 		"a resume in time after a blackout that began in a pause":            func(s story) { s.pausedBeforeBlackout(300) },
+		"a resume in time after a blackout that began in a cut":              func(s story) { s.cutOffBeforeBlackout(300) },
 		"a resume in time after the second blackout of a pause": func(s story) {
 			s.pausedBeforeBlackout(300)
 			s.fault("blip", 260, 262, history.Fault{Kind: history.Blackout})

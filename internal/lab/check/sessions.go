@@ -165,9 +165,9 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 	return lost
 }
 
-// carriedThroughPause returns o.latest, unless the client waited for a paused primary with its
-// carriers intact. Then it lost them only in the last blackout that began during that pause,
-// on a link that was up, or as they failed before it.
+// carriedThroughPause returns o.latest, unless the client waited with its carriers intact for a primary
+// that was paused or cut off from relays. Then it lost them only in the last blackout that began
+// during that fault, on a link that was up, or as they failed before it.
 func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 	for _, b := range slices.Backward(c.blackouts) {
 		if slices.ContainsFunc(c.blackouts, func(other span) bool { return other.covers(b.from.Add(-notice)) }) {
@@ -175,7 +175,7 @@ func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 		}
 		paused := func(s span) bool {
 			f := s.by.Fault
-			return f.Kind == history.Pause && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
+			return (f.Kind == history.Pause || f.Relay != "") && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
 		}
 		if o.blackout.from.IsZero() && b.from.After(o.latest) && b.from.Sub(o.latest) < limit && slices.ContainsFunc(c.exits, paused) {
 			return later(o.latest, c.lastIntact(b.from))

@@ -148,6 +148,12 @@ func (c Conn) Expect() {
 // Abort has the application cut the stream.
 func (c Conn) Abort() { c.stream.abort() }
 
+// Closed reports whether the exit has closed its connection to the server.
+func (c Conn) Closed() bool { return c.stream.dest.closed }
+
+// Refuse has the server cut it.
+func (c Conn) Refuse() { c.stream.dest.refuse() }
+
 // An Exit is an exit's machine on a Stage.
 type Exit struct{ x *exitNode }
 
@@ -192,8 +198,11 @@ func (e Exit) Retire() {
 func (e Exit) Isolate() { e.x.partFromExits(e.x.w.exits, bothWays, forGood) }
 
 // CutOff parts it from a relay.
-func (e Exit) CutOff(addr netip.AddrPort) {
-	e.x.partFromRelays([]*relay{e.x.w.relayAt(addr)}, bothWays, forGood)
+func (e Exit) CutOff(addr netip.AddrPort) { e.CutOffFor(addr, forGood) }
+
+// CutOffFor parts it from a relay for d.
+func (e Exit) CutOffFor(addr netip.AddrPort, d time.Duration) {
+	e.x.partFromRelays([]*relay{e.x.w.relayAt(addr)}, bothWays, d)
 }
 
 // forGood outlasts any story.

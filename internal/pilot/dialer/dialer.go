@@ -74,6 +74,8 @@ type Needs struct {
 	NoSession bool
 	// Deadline is when a waiting session expires, or zero.
 	Deadline Time
+	// Reprieve is when it does instead if its exit allows for a time in which it could not answer, or zero.
+	Reprieve Time
 	// Compare asks for one new carrier of kind Kind, to see whether it is quicker.
 	Compare bool
 	Kind    carrier.Kind

@@ -78,7 +78,7 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	case spare > singleShot:
 		w.Dial.Patience = min(w.Dial.Patience, spare)
 	case s.Now >= call-dial.Gap:
-		next, ok := s.nextSlot(budget.Free(s.aim() - midCall))
+		next, ok := s.nextSlot(budget.Free(s.aim()-midCall) - s.placesForReprieve())
 		w.lastCall, w.blocked, w.spread, w.reserve = true, true, 0, 0
 		if w.notBefore = s.Deadline + 1; ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, next.kind, next.patience
@@ -88,6 +88,19 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	default:
 		w.notBefore, w.Dial.Patience = min(w.notBefore, call-dial.Gap), singleShot
 	}
+}
+
+// placesForReprieve returns how many the last call leaves to another that would find the gate still full.
+func (s *Situation) placesForReprieve() (places int) {
+	if s.Reprieve >= s.Deadline+dial.Window {
+		return 0
+	}
+	for _, c := range lastCalls[s.likeliestKind()] {
+		if s.Reprieve-c.before > s.Deadline && places+c.places() <= dial.Limit/2 {
+			places += c.places()
+		}
+	}
+	return places
 }
 
 // nextSlot returns the earliest of the best slots that are still to come, and fit in so many places.

@@ -57,7 +57,13 @@ func (s *Session) Deadline() Time {
 
 // LastCall is the deadline for which dials are timed. An exit counts from the last heartbeat,
 // which may be seconds before the fault, and dials must still follow the five minutes.
-func (s *Session) LastCall() Time { return min(s.Deadline()+time.Second, s.lapseAt()) }
+func (s *Session) LastCall() Time {
+	at := min(s.Deadline()+time.Second, s.lapseAt())
+	if s.m.host.Worked() > s.heard+waitingAfter && s.lapseAt() < at+oneCall {
+		return s.lapseAt() // its carriers outlived the exit's last word; see outlived.go
+	}
+	return at
+}
 
 // ResumeBy is when the five minutes of a waiting session end.
 func (s *Session) ResumeBy() Time { return s.Deadline() - (lapseAfter - session.ResumeWindow) }
@@ -139,12 +145,13 @@ func (s *Session) planWaiting(now Time) {
 }
 
 // LastCall returns the earliest that is still to come, of the sessions that would be missed, or else zero.
-func (m *Manager) LastCall(now Time) (first Time) {
+// The reprieve is that session's later one, if it has two; see outlived.go.
+func (m *Manager) LastCall(now Time) (first, reprieve Time) {
 	for _, s := range m.sessions {
 		missed := s == m.Lead() || s.streams > 0 || !m.Lead().Started()
 		if at := s.LastCall(); s.Started() && s.Troubled && missed && at >= now && (first == 0 || at < first) {
-			first = at
+			first, reprieve = at, s.reprieve()
 		}
 	}
-	return first
+	return first, reprieve
 }

@@ -2,13 +2,17 @@ package failover
 
 import (
 	"cmp"
+	"time"
 
 	"larchway.example/larchway/internal/session"
 )
 
 // A session that waits for silent exits has not lost its carriers. If it then does, its five minutes
-// begin again. An exit that was paused grants that, and one that was cut off from the relays
-// does not. The client cannot tell which it was, so it calls before each deadline in turn.
+// begin again. An exit that was paused or cut off from the relays grants that, if it can tell and is not
+// of an earlier release. The client cannot be sure of it, so it calls before each deadline in turn.
+
+// oneCall is how near two deadlines are when the call for the later begins in time for both.
+const oneCall = 5 * time.Second
 
 // outlived is what an absence knows of carriers that outlived its start.
 type outlived struct {
@@ -38,4 +42,12 @@ func (s *Session) planOutlived(now Time) {
 	case o.redated > 0 && !o.overtime:
 		o.overtime = s.m.host.Due(now, s.LastCall())
 	}
+}
+
+// reprieve returns the later of the two deadlines while the earlier is still to come, or else zero.
+func (s *Session) reprieve() Time {
+	if s.outlived.redated == 0 || s.LastCall() == s.lapseAt() {
+		return 0
+	}
+	return s.lapseAt()
 }
