@@ -75,6 +75,20 @@ func TestAPausedReaderHasItsFiveMinutes(t *testing.T) {
 	})
 }
 
+func TestAResetDoesNotShortenAnIdleSessionsFiveMinutes(t *testing.T) {
+	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
+		f, other := w.settle().fetch(quiet), w.fetch(quiet)
+		w.Run(40 * second)
+		w.lull()
+		sent := w.Sent()
+		w.until(30*second, "keep-alive", func() bool { return w.Sent() > sent })
+		w.Run(2 * second)
+		other.Refuse()
+		w.Run(14 * second)
+		return w.outlasts(f, 295*second, w.Rebind)
+	})
+}
+
 func TestResumeByIsNotPutOffByAnExitThatCannotHear(t *testing.T) {
 	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
 		w.busy()

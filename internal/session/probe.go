@@ -39,8 +39,9 @@ var cleanQuestions = time.Duration(health.QuestionsAt(0, 0).ToBench)
 // client only keeps its carriers alive.
 func (s *Session) Idle() bool { return s.now-s.activeAt >= idleAfter }
 
-// use takes bytes that have yet to be sent. At the client they are a user's, who now relies on
-// the carriers. The exit may have to keep them for a reader that has paused, whose client falls idle.
+// use takes something that has yet to be sent. At the client it is a user's, who now relies on the
+// carriers. The exit counts only what wakes its client, since a busy one is given less time to return.
+// Bytes that it keeps for a paused reader do not, and nor does a reset.
 func (s *Session) use() {
 	if s.config.Role == Client {
 		s.activeAt = s.now

@@ -137,7 +137,7 @@ func (st *Stream) reset(now Time, reason Reason, delivered uint64, exact bool) {
 		st.forget()
 		return
 	}
-	s.activeAt = now
+	s.use()
 	s.raise(&c.signal)
 	st.review()
 }
