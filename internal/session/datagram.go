@@ -218,8 +218,12 @@ func (s *Session) addPieces(d *draft) {
 }
 
 func (s *Session) spendDatagramShare(size int) {
+	share := s.control.Rate() / 2
+	if limit := s.config.RateLimit; limit > 0 {
+		share = min(share, (1-streamReserve)*float64(limit))
+	}
 	if s.datagramsFirst() {
-		s.datagrams.share.Spend(s.now, size, s.control.Rate()/2)
+		s.datagrams.share.Spend(s.now, size, share)
 	}
 }
 

@@ -241,3 +241,38 @@ func TestDatagramsKeepTheirOrderOnALinkWithNoLossAndOutliveTheirPath(t *testing.
 		t.Errorf("%d of %d arrived while three paths froze", arrived, count)
 	}
 }
+
+func TestDatagramsAndStreamsShareAnAccountsRate(t *testing.T) {
+	const limit, length, size = 62_500, 30, 750
+	for _, kind := range []session.PathKind{session.Unordered, session.Ordered} {
+		for _, upload := range []bool{true, false} {
+			for _, offered := range []int{0, limit / 2, limit * 6 / 5, limit * 4} {
+				w := world(t, "clean", 1)
+				w.AccountRate = limit
+				p := w.ConnectBy(kind, 4)
+				w.Run(time.Second)
+				from, to, called := p.Exit, p.Client, 0
+				if upload {
+					from, to = to, from
+				}
+				to.OnEvent = func(e session.Event) {
+					if e.Kind == session.Datagram {
+						called += len(e.Data)
+					}
+				}
+				for i := range offered * length / size {
+					w.After(time.Duration(i*size)*time.Second/time.Duration(offered), func() {
+						_ = from.SendDatagram(w.Now, 1, make([]byte, size))
+						from.Flush()
+					})
+				}
+				transfer := p.Transfer(upload)
+				w.Run(length * time.Second)
+				streamed, called := int(transfer.Read)/length, called/length
+				if streamed < limit/8 || called < min(offered, limit/2)*9/10 || streamed+called > limit*101/100 {
+					t.Errorf("kind %d, upload %t, a call of %d: streams had %d bytes a second and the call %d, of %d", kind, upload, offered, streamed, called, limit)
+				}
+			}
+		}
+	}
+}

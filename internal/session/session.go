@@ -110,7 +110,8 @@ type Session struct {
 	control        rate.Controller
 	measured       bool // control has started from a real round trip
 	output, intake rate.Pacer
-	yieldTo        Time // see YieldToNotes
+	reserve        rate.Pacer // of the reads that intake would have held back
+	yieldTo        Time       // see YieldToNotes
 	allFreeze      bool
 	saving         bool // see SaveData
 
@@ -226,7 +227,7 @@ func (s *Session) NextTimeout() Time {
 	// A loss is worth no wake-up of its own when the next run or a call's next packet is near.
 	sendsAt := max(s.route.run.next, s.rideBy())
 	if len(s.waitingRead) > 0 {
-		t = min(t, s.intake.Wake(s.now))
+		t = min(t, s.intake.Wake(s.now), s.reserve.Wake(s.now))
 	}
 	for _, p := range s.paths {
 		if p.closed {

@@ -188,7 +188,7 @@ func (st *Stream) Read(now Time, p []byte) (int, error) {
 		st.wantsData = true
 		return 0, nil
 	}
-	if !s.intake.Ready(now) {
+	if !s.mayRead() {
 		if !st.wantsData {
 			st.wantsData = true
 			s.waitingRead = append(s.waitingRead, st)
@@ -199,11 +199,19 @@ func (st *Stream) Read(now Time, p []byte) (int, error) {
 		p = p[:min(int64(len(p)), limit/20+1)]
 	}
 	n := st.in.Read(p)
+	if !s.intake.Ready(now) {
+		s.reserve.Spend(now, n, streamReserve*float64(s.config.ReadLimit))
+	}
 	s.consumed(n)
 	st.reviewCredit()
 	st.wantsData = st.in.Readable() == 0
 	return n, nil
 }
+
+// streamReserve is the share of an account's rate, each way, that datagrams cannot take from streams.
+const streamReserve = 0.25
+
+func (s *Session) mayRead() bool { return s.intake.Ready(s.now) || s.reserve.Ready(s.now) }
 
 func (s *Session) consumed(n int) {
 	if s.config.ReadLimit > 0 {
@@ -212,7 +220,7 @@ func (s *Session) consumed(n int) {
 }
 
 func (s *Session) resumeReaders() {
-	if s.intake.Ready(s.now) {
+	if s.mayRead() {
 		for _, st := range s.waitingRead {
 			st.wakeReader()
 		}

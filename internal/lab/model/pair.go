@@ -88,7 +88,11 @@ func (p *Pair) startExit() {
 
 func (p *Pair) newEnd(role session.Role, dir middlebox.Dir, memory int64, first session.StreamID) *End {
 	e := &End{pair: p, dir: dir, Pool: budget.NewPool(memory), joined: map[session.PathID]bool{}, tcp: map[session.PathID]*tcp{}, timerAt: session.Never}
-	e.Session = session.New(p.w.Now, session.Config{Role: role, Pool: e.Pool, Seed: p.w.Random.Uint64(), FirstStream: first})
+	config := session.Config{Role: role, Pool: e.Pool, Seed: p.w.Random.Uint64(), FirstStream: first}
+	if role == session.Exit {
+		config.RateLimit, config.ReadLimit = p.w.AccountRate, p.w.AccountRate
+	}
+	e.Session = session.New(p.w.Now, config)
 	return e
 }
 

@@ -29,6 +29,8 @@ type World struct {
 	Faults []error
 	// OnEvent, if set, is given the middlebox's log.
 	OnEvent func(middlebox.Event)
+	// AccountRate, if set, limits the sessions that start from then on, in bytes a second.
+	AccountRate int64
 
 	box         *middlebox.Engine
 	relays      []netip.AddrPort
