@@ -26,7 +26,7 @@ func (p *Pilot) situation(now Time) *dialer.Situation {
 func (p *Pilot) planDial(now Time) {
 	lead, was := p.sessions.Lead(), p.next
 	n := &p.needs
-	n.Mirror = p.dir.HasMirror()
+	n.Mirror, n.Losing = p.dir.HasMirror(), lead.Core.Stats().Loss > copiesFrom
 	n.Wait, n.OtherRelays, n.NoSession = p.sessions.ExitSilent(now), p.sessions.OtherRelays(), !lead.Started() || lead.Stalled()
 	n.Wait = n.Wait || p.speed.comparing != 0 && !n.Compare
 	n.Deadline, n.Reprieve = p.sessions.LastCall(now)

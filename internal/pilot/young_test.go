@@ -113,10 +113,36 @@ func TestAMovedFirstDialThatWasNeverAnsweredIsCountedAfterAKill(t *testing.T) {
 		w.fetch(endless)
 		w.Run(100 * time.Millisecond)
 		w.Rebind()
+		w.Run(10 * second)
+		w.fault("set loss=20%") // which draws a fifth dial
 		w.until(20*second, "fifth dial", func() bool { return w.count(report.Dial) == 5 })
 		w.Run(5 * second)
 		w.Restart()
 		w.Run(time.Minute)
 		return 0
+	})
+}
+
+func TestAClientWhoseFirstRelayIsBlockedRestartsAtOnce(t *testing.T) {
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(time.Millisecond)
+		w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[0].Addr()))
+		w.Run(w.between(8*second, 50*second))
+		w.Restart()
+		return w.mustFetch(1000, second)
+	})
+}
+
+// It spends the last place on a second quic carrier, which it needs there.
+func TestAClientWhoseFirstRelayIsBlockedRestartsAtOnceOnALossyLink(t *testing.T) {
+	testkit.KnownIssue(t, "on a lossy link, a client whose first dial went unanswered and that restarts in its first minute can wait out that minute")
+	seeds(t, "lossy", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(time.Millisecond)
+		w.fault(fmt.Sprint("burn relay=", w.Pilot.Links()[0].Addr()))
+		w.Run(20 * second)
+		w.Restart()
+		return w.mustFetch(1000, 10*second)
 	})
 }

@@ -72,6 +72,8 @@ type Needs struct {
 	Detours []fleet.NodeID
 	// NoSession says that no exit has accepted one, or that its exits have long been silent.
 	NoSession bool
+	// Losing says that sessions' packets are being lost. Carriers in use are pinged too seldom for the pool to know.
+	Losing bool
 	// Deadline is when a waiting session expires, or zero.
 	Deadline Time
 	// Reprieve is when it does instead if its exit allows for a time in which it could not answer, or zero.

@@ -101,6 +101,11 @@ func (s *Situation) spare() (want, bool) {
 	case mode == Degraded && (freezes || n.hopeful == 0 || w.Dial.Kind == carrier.TLS || s.Pool.Queue(s.Now) > longQueue):
 		// A dial may freeze, and a lone carrier stall, so a spare is worth more than a reserve.
 		w.reserve, w.spread = 0, 0
+	case mode == Degraded && n.quicWorks && s.Pool.Lossless() && !s.Losing && s.Pool.Any(s.soundTLS):
+		// Here tls will do as a spare, so the reserve allows for doubts too, as the next process would.
+		if at := new(s.Pool.Saved(s.Now)).Opens(s.Now, w.reserve); at > s.Now {
+			w.notBefore = at
+		}
 	case !n.quicWorks:
 		w.reserve, w.spread = 1, 0 // each tls carrier adds its share of the rate
 	case h.count < pool.Size || freezes && n.trusted < 2:
@@ -152,6 +157,10 @@ func (s *Situation) Freezes() bool {
 		}
 	}
 	return s.History.Record.Has(dial.Froze)
+}
+
+func (s *Situation) soundTLS(c *pool.Carrier) bool {
+	return c.Kind == carrier.TLS && c.Alive() && c.Path == pool.Delivers && c.Unfit == ""
 }
 
 func (s *Situation) trustedQUIC() bool {

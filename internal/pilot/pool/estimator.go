@@ -111,5 +111,8 @@ func (l *lossRate) rate() float64 {
 // Lossy reports whether a question is likely to need repeating.
 func (p *Pool) Lossy() bool { return p.loss.rate() > 0.05 }
 
+// Lossless reports whether no ping has gone unanswered of late. That takes fewer pongs to show than that it is not Lossy.
+func (p *Pool) Lossless() bool { return p.loss.pings < p.loss.pongs+0.5 }
+
 // Loss returns the share of pings that go unanswered.
 func (p *Pool) Loss() float64 { return p.loss.rate() }
