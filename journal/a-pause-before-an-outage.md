@@ -17,10 +17,37 @@ The checker had the same fault, and now takes the last such blackout.
 
 **Tests.** `TestADropOfTheLinkInAPauseOfBothExitsDoesNotShortenTheFiveMinutes`, `TestALinkThatFlapsDoesNotKeepStreamsWaitingForEver`, `TestAPauseOfBothExitsDoesNotShortenTheFiveMinutes`, `TestAPauseOfBothExitsGivesNoMoreThanFiveMinutes`.
 
+## A cut between relays and exits
+
+Found by a developer, a model. An exit that no relay reached granted nothing, so a cut of 60 s and an outage of 260 s expired the session.
+
+An exit now treats a cut as a pause, for each session that it heard as the cut began and that has a path through a relay which it misses (`exit/pause.go`). It puts the deadline off
+each second, until the cut ends or the session's own five minutes do. The checker dates such an outage from the blackout, as it does after a pause.
+
+## Two deadlines within a minute
+
+The client cannot be sure that its exit grants the later deadline: one of an earlier release does not, after a cut. It spent all its dials on the earlier one, and P5 left none for the later.
+The earlier call now leaves up to three places to the later (`dialer/lastcall.go`), and if the two are under 5 s apart there is one call, for the later.
+
+A first form took the three from whatever was free. Promised dials can hold the other three, and at an exit that granted nothing 55 of 60 sessions on `tcp-only` then expired, where 2 had. It now counts the places that will be free by the later call, and none did.
+
+Sessions that expired on `clean`, `lossy` and `clean` with UDP blocked, before (of 30) and after (of 18). The address changed in the outage.
+
+| Fault of all exits | Outage of 290 s | 299 s |
+|---|---|---|
+| A pause of 20 s | 30, 0 | 30, 0 |
+| A cut of 20 s | 30, 0 | 30, 0 |
+| A cut of 40 s | 30, 0 | 30, 0 |
+
+On real processes, a cut of 60 s before an outage of 280 s, and a pause of 20 s before one of 295 s, each reset the stream, and no longer do.
+
+**Tests.** `TestACutBetweenRelaysAndExitsDoesNotShortenTheFiveMinutes`, `TestAShortPauseOfBothExitsDoesNotShortenTheFiveMinutes`, `TestNoSilenceOfTheExitsShortensTheFiveMinutes`,
+`TestACutOfItsOwnRelaysDoesNotShortenASessionsFiveMinutes`, `TestTheCallForALaterDeadlineLeavesOneForTheEarlier`, `TestACutGivesNoMoreThanFiveMinutes`.
+
 ## What is left
 
-An exit that no relay reaches grants nothing. If only some are cut off it cannot know, and to wait on every such doubt would keep destinations' connections open past 305 s.
-`TestACutBetweenRelaysAndExitsDoesNotShortenTheFiveMinutes` is expected to fail.
+An exit that is cut off sees the same whether its client lost its carriers as the cut began or as it ended. It must either expire the one too soon or keep the other too long, and now does the second.
+The client still refuses to resume after 305 s, but its destinations' connections stay open for up to the cut's length more, and five minutes at most. A relay that has died looks cut off for 30 s.
+`TestACutDoesNotPutOffTheClosingOfDestinations` is expected to fail.
 
-The client cannot tell that from a pause, so it times its last dials for the earlier deadline first, and `resume_by` shows that one until it has passed. If the later one follows within a minute,
-P5 leaves no dials for it. To dial only for the later one would lose sessions that resume today. `TestAShortPauseOfBothExitsDoesNotShortenTheFiveMinutes` is expected to fail.
+`resume_by` shows the earlier deadline until that has passed.

@@ -146,6 +146,13 @@ A reviewer, a model, measured it on real processes with UDP open. If the first r
 in the first 30 s waited over 10 s, and not 4. The reviewer advised undoing the fix. It stays because the limit of six outranks waiting.
 Test: `TestAMovedFirstDialThatWasNeverAnsweredIsCountedAfterAKill`.
 
+**Won back in part.** That client had made five dials: the first, two over tls, and two over quic. The fifth left one place, but only if the doubt was not counted.
+Where no packets are being lost and a tls carrier delivers, it now waits until it leaves a place beside the doubts too (`dialer/spare.go`). On `clean` the restart takes 0.3 s again (`TestAClientWhoseFirstRelayIsBlockedRestartsAtOnce`).
+Such a client has one quic carrier and two tls ones for its first minute. At 15% loss and more, and on `hostile`, the fifth dial came as before in 47 of 48 runs.
+The test above now draws its fifth dial by adding loss, and still fails if the doubt is not saved.
+
+At heavy loss a second quic carrier is worth more than a quick restart, and no relay can clear the doubt, since none saw those packets. `TestAClientWhoseFirstRelayIsBlockedRestartsAtOnceOnALossyLink` is expected to fail.
+
 ## A frozen flow that moved twice
 
 Found by an independent tester of the core, a model (`seventh-flow-frozen-carrier-moves-twice`). A carrier froze, and the address changed twice, a second apart. Another's relay reported both changes, but the frozen flow had one doubt, since it failed within its spell.

@@ -78,7 +78,7 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	case spare > singleShot:
 		w.Dial.Patience = min(w.Dial.Patience, spare)
 	case s.Now >= call-dial.Gap:
-		next, ok := s.nextSlot(budget.Free(s.aim()-midCall) - s.placesForReprieve())
+		next, ok := s.nextSlot(s.placesForCall(budget))
 		w.lastCall, w.blocked, w.spread, w.reserve = true, true, 0, 0
 		if w.notBefore = s.Deadline + 1; ok {
 			w.notBefore, w.Dial.Kind, w.Dial.Patience = s.aim()-next.before, next.kind, next.patience
@@ -90,17 +90,20 @@ func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
 	}
 }
 
-// placesForReprieve returns how many the last call leaves to another that would find the gate still full.
-func (s *Situation) placesForReprieve() (places int) {
-	if s.Reprieve >= s.Deadline+dial.Window {
-		return 0
+// placesForCall returns how many the slots may still take. If the call for a reprieve
+// follows within the minute, up to half of the gate is left to that.
+func (s *Situation) placesForCall(budget *dial.Gate) int {
+	free, later := budget.Free(s.aim()-midCall), s.Reprieve-s.Deadline
+	if later <= 0 || later >= dial.Window {
+		return free
 	}
+	left := 0
 	for _, c := range lastCalls[s.likeliestKind()] {
-		if s.Reprieve-c.before > s.Deadline && places+c.places() <= dial.Limit/2 {
-			places += c.places()
+		if c.before < later && left+c.places() <= dial.Limit/2 {
+			left += c.places()
 		}
 	}
-	return places
+	return min(free, budget.Free(s.aim()+later-midCall)-left)
 }
 
 // nextSlot returns the earliest of the best slots that are still to come, and fit in so many places.

@@ -1,0 +1,13 @@
+# A call above an account's rate stopped its streams
+
+**Found by** an independent tester of the core, a model: `call-starves-rated-streams`.
+
+**How it showed.** An account had `--rate 500kbit`, and a call sent 600 kbit/s. Every upload stood for as long as the call lasted, and a new fetch never got its request through. Downloads moved only by reinjections.
+
+**Cause.** Datagrams may run 100 ms ahead of the limit on what an exit takes in, and a stream read only when nothing was owed. On the way down, the datagrams' half share was of the link's rate, not of the account's.
+
+**Fix.** Streams have a quarter of the rate each way that datagrams cannot take (`streamReserve`). What they read counts against the limit as before, so the total is unchanged.
+
+**Cost.** Beside a bulk transfer, a call that needs over three quarters of the rate loses packets going up. Going down, one above the rate gets about half of it, where it got two thirds or more.
+
+**Test.** `TestDatagramsAndStreamsShareAnAccountsRate`. On real processes the longest wait beside the call fell from 24 s to 0.1 s.
