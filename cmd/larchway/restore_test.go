@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/carrier"
@@ -319,10 +320,52 @@ func TestARestoredFolderKnowsThatTheMirrorsHaveChanged(t *testing.T) {
 }
 
 func TestARestoredFolderKnowsLaterAccountsByName(t *testing.T) {
-	testkit.KnownIssue(t, "no node holds accounts' names, so a restored folder can revoke a later account only by its invite")
+	testkit.KnownIssue(t, "a restored folder can revoke a later account that was never used only by its invite")
 	d, _ := newLiveDesk(t)
 	d.forget("user add --name ada")
 	d.run("user revoke --name ada")
+}
+
+func TestARestoredFolderRevokesALaterAccountThatHasBeenUsedByName(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	known := d.invite("user add --name known").Account
+	d.run("user add --name again")
+	restore := d.backup()
+	d.run("user revoke --name again")
+	d.run("user bulk --count 100 --out all.csv")
+	accounts := map[string]fleet.Account{"known": known, "again": d.invite("user add --name again").Account}
+	for _, row := range strings.Fields(d.read("all.csv")) {
+		if name, link, _ := strings.Cut(row, ","); strings.HasPrefix(link, fleet.InviteScheme) {
+			accounts[name] = testkit.Must(fleet.ParseInvite(link)).Account
+		}
+	}
+	for _, account := range accounts {
+		exit.Usage().Count(time.Now(), account, 1, 0)
+	}
+	restore()
+
+	d.refuses("user revoke --name user7 --name typo", `no account named "typo"`)
+	d.refuses("user revoke --name user7 --offline", "no account named")
+	equal(t, "revoked by a command that failed", exit.Revoked(accounts["user7"].ID), false)
+	d.run("user revoke --name user7 --name known --name again")
+	d.contains("the report", d.said, "Accounts revoked: 3.")
+	for name, account := range accounts {
+		equal(t, name+" is revoked", exit.Revoked(account.ID), name == "user7" || name == "known" || name == "again")
+	}
+}
+
+func TestARestoredFolderRevokesALaterAccountThatARecordNamesByName(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	amended := d.invite("user add --name ada").Account
+	d.run("user set --name ada --quota 5MB")
+	restore()
+	d.run("mirror add --url https://files.example/m/ --ip 192.0.2.1")
+	restore = d.backup()
+	enrolled := d.invite("user add --name bob").Account
+	restore()
+	d.run("user revoke --name ada --name bob")
+	equal(t, "revoked", []bool{exit.Revoked(amended.ID), exit.Revoked(enrolled.ID)}, []bool{true, true})
 }
 
 func TestARestoredFolderKnowsFromWhereALaterRelaySends(t *testing.T) {

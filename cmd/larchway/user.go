@@ -156,17 +156,19 @@ func userRevokeCommand() *cobra.Command {
 		Short: "End accounts for good, on every exit",
 		Long: `End accounts for good. The running exits are told at once and close their
 sessions; an exit that is down learns it from the others before it admits anyone.
-The names can then be given to new accounts.`,
+The names can then be given to new accounts. A folder that was restored from a
+backup finds a later account by its name once that has been used.`,
 		Example: `  larchway user revoke mynet --name ada --name bob
   larchway user revoke mynet --names-file leavers.txt
   larchway user revoke mynet --invite-file leaked.txt`,
 	}
-	chosen := accountFlags(cmd)
+	var later laterAccounts
+	named := accountNameFlags(cmd)
 	inviteFile := inputFlag(cmd, "invite-file", "a `file` with an invite, whoever it was issued to", shortText)
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
-	return publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
-		ids, err := accountsToRevoke(cmd, a, chosen, inviteFile)
+	return later.seek(publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+		ids, err := accountsToRevoke(cmd, a, named, later, inviteFile)
 		if err != nil {
 			return err
 		}
@@ -175,14 +177,17 @@ The names can then be given to new accounts.`,
 			fmt.Fprintf(cmd.ErrOrStderr(), "Accounts revoked: %d. Revoked before: %d.\n", n, len(ids)-n)
 		}
 		return err
-	})
+	}))
 }
 
 // accountsToRevoke says whose an invite was.
-func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, chosen func(*authority.Authority) ([]authority.User, error), inviteFile *input[string]) ([]fleet.AccountID, error) {
+func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, named func(*authority.Authority) ([]string, error), later laterAccounts, inviteFile *input[string]) ([]fleet.AccountID, error) {
 	if inviteFile.path == "" {
-		users, err := chosen(a)
-		return idsOf(users), err
+		names, err := named(a)
+		if err != nil {
+			return nil, err
+		}
+		return later.find(a, names)
 	}
 	id, err := accountOfInvite(a, inviteFile)
 	if err != nil {

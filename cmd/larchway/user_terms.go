@@ -94,10 +94,22 @@ A client that has stopped because its account ran out must be started again.`,
 
 // accountFlags adds the flags that name existing accounts, and returns what finds them.
 func accountFlags(cmd *cobra.Command) func(*authority.Authority) ([]authority.User, error) {
+	named := accountNameFlags(cmd)
+	return func(a *authority.Authority) ([]authority.User, error) {
+		names, err := named(a)
+		if err != nil {
+			return nil, err
+		}
+		return a.FindUsers(names...)
+	}
+}
+
+// accountNameFlags is accountFlags for the names alone.
+func accountNameFlags(cmd *cobra.Command) func(*authority.Authority) ([]string, error) {
 	given := cmd.Flags().StringSlice("name", nil, "an account; may be repeated")
 	file := namesFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file")
-	return func(a *authority.Authority) ([]authority.User, error) {
+	return func(a *authority.Authority) ([]string, error) {
 		names, heading := *given, ""
 		if file.path != "" {
 			names, heading = file.content.names, file.content.heading
@@ -110,6 +122,6 @@ func accountFlags(cmd *cobra.Command) func(*authority.Authority) ([]authority.Us
 		if len(names) == 0 {
 			return nil, errors.New("no account is named")
 		}
-		return a.FindUsers(names...)
+		return names, nil
 	}
 }

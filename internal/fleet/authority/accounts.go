@@ -1,8 +1,6 @@
 package authority
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -38,14 +36,14 @@ const maxDraws = 10_000
 // AddUserOn is AddUser, but draws the account's id until one of its relays works, if it can.
 // To do so for many accounts would crowd them for good on the few relays that work today.
 func (a *Authority) AddUserOn(works func(fleet.Relay) bool, name string, terms fleet.Account) (invite *fleet.Invite, err error) {
-	roster, drawn := a.Roster(), terms
+	roster, drawn, key := a.Roster(), terms, a.idKey()
 	for range maxDraws {
-		drawn.ID = randomAccountID()
+		drawn.ID = key.draw(name)
 		if relays, _ := roster.Relays(drawn); slices.ContainsFunc(relays, func(r *fleet.Record) bool { return works(*r.Relay) }) {
 			break
 		}
 	}
-	err = a.issue([]string{name}, terms, func() fleet.AccountID { return drawn.ID }, func(_ string, inv *fleet.Invite) error {
+	err = a.issue([]string{name}, terms, func(string) fleet.AccountID { return drawn.ID }, func(_ string, inv *fleet.Invite) error {
 		invite = inv
 		return nil
 	})
@@ -56,10 +54,10 @@ func (a *Authority) AddUserOn(works func(fleet.Relay) bool, name string, terms f
 // order. If a name is bad or taken, none is issued. An account is on the disk
 // before its invite is seen, so every invite in the world can be revoked.
 func (a *Authority) AddUsers(names []string, terms fleet.Account, each func(name string, invite *fleet.Invite) error) error {
-	return a.issue(names, terms, randomAccountID, each)
+	return a.issue(names, terms, a.idKey().draw, each)
 }
 
-func (a *Authority) issue(names []string, terms fleet.Account, newID func() fleet.AccountID, each func(name string, invite *fleet.Invite) error) error {
+func (a *Authority) issue(names []string, terms fleet.Account, newID func(name string) fleet.AccountID, each func(name string, invite *fleet.Invite) error) error {
 	names = cleanNames(names)
 	roster := a.Roster()
 	earlier, err := a.checkNewNames(names)
@@ -77,7 +75,7 @@ func (a *Authority) issue(names []string, terms fleet.Account, newID func() flee
 	users := make([]User, len(names))
 	for i, name := range names {
 		users[i] = User{name, terms}
-		users[i].ID = newID()
+		users[i].ID = newID(name)
 	}
 	for batch, invites := range signAhead(users, func(u User) *fleet.Invite { return a.invite(roster, u.Account) }) {
 		entries := make([][]byte, len(batch))
@@ -316,12 +314,6 @@ func parseUser(entry []byte) (User, error) {
 		u.Expires = time.Unix(int64(expires), 0).UTC()
 	}
 	return u, nil
-}
-
-func randomAccountID() fleet.AccountID {
-	var id [8]byte
-	rand.Read(id[:])
-	return fleet.AccountID(binary.BigEndian.Uint64(id[:]))
 }
 
 // inParallel calls do for 0 to n-1 on all cores.

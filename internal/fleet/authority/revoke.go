@@ -11,6 +11,18 @@ import (
 	"larchway.example/larchway/internal/fleet/ledger"
 )
 
+// A LackingError has the names that FindUsers found no account of, or may have missed the latest account of.
+type LackingError struct {
+	Names []string
+	first error
+}
+
+func (e *LackingError) Error() string { return e.first.Error() }
+
+func (e *LackingError) add(name string, err error) {
+	e.Names, e.first = append(e.Names, name), cmp.Or(e.first, err)
+}
+
 // FindUsers returns the latest account of each name, one that is in service if there
 // is any. It fails if a name is unknown, or may belong to an account that the folder lacks.
 func (a *Authority) FindUsers(names ...string) ([]User, error) {
@@ -36,13 +48,17 @@ func (a *Authority) FindUsers(names ...string) ([]User, error) {
 		}
 	}
 	users, freedElsewhere := make([]User, len(names)), revokedBy(learned)
+	var lacking LackingError
 	for i, name := range names {
 		if users[i] = cmp.Or(exact[name], alike[cleanName(name)]); users[i].Name == "" {
-			return nil, fmt.Errorf("there is no account named %q", name)
+			lacking.add(name, fmt.Errorf("there is no account named %q", name))
 		} else if freedElsewhere[users[i].ID] {
-			return nil, fmt.Errorf("the account %q was revoked from another copy of this folder, which may have given the name to a new one. "+
-				"Only --invite-file can revoke that", name)
+			lacking.add(name, fmt.Errorf("the account %q was revoked from another copy of this folder, which may have given the name to a new one. "+
+				"Until that has been used, only --invite-file can revoke it", name))
 		}
+	}
+	if lacking.first != nil {
+		return nil, &lacking
 	}
 	return users, nil
 }

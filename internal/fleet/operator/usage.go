@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"larchway.example/larchway/internal/fleet"
@@ -32,6 +34,31 @@ func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (sums map[
 		return err
 	})
 	return sums, o.byName(errs)
+}
+
+// UsedBeside returns the accounts that have used an exit which answers, and that are in the same
+// part of its table as one of ids.
+func (o *Operator) UsedBeside(ctx context.Context, ids []fleet.AccountID) []fleet.AccountID {
+	parts, used := map[uint]bool{}, map[fleet.AccountID]bool{}
+	for _, id := range ids {
+		parts[uint(id%usage.Parts)] = true
+	}
+	var mu sync.Mutex
+	o.askExits(func(_ int, c *directory.Client) error {
+		for part := range parts {
+			p, err := c.UsagePart(ctx, part)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			for e := range p.Entries {
+				used[e.Account] = true
+			}
+			mu.Unlock()
+		}
+		return nil
+	})
+	return slices.Collect(maps.Keys(used))
 }
 
 // NumExits returns how many exits are in service.
