@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"log/slog"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
 	"larchway.example/larchway/internal/fleet/gossip"
+	"larchway.example/larchway/internal/fleet/ledger"
 )
 
 func TestANodeWithAnIDThatWasGivenOutAgainDisplacesNobody(t *testing.T) {
@@ -170,4 +172,30 @@ func TestExitsAgreeOnAnIDThoughItsRivalRuns(t *testing.T) {
 	carrier := d.startExit("carrier")
 	time.Sleep(3 * time.Second)
 	equal(t, "which exits work with the first", []bool{has(e1), has(carrier)}, []bool{true, true})
+}
+
+// The first node's record was signed again when the id was settled, so the rival's is now the earlier.
+func TestAnExitThatLostItsDiskBringsBackNoOustedExit(t *testing.T) {
+	d, e1 := newLiveDesk(t)
+	d.forget("node add --role exit --name first --addr ~31:17000")
+	first := d.startExit("first").Self()
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.refuses("fleet sync", "have been removed: second")
+	d.run("node add --role exit --name later --addr ~33:17000")
+	later := d.startExit("later")
+	meets := func(id fleet.NodeID) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(later.Peers(), func(p gossip.Peer) bool { return p.ID == id && p.Alive })
+		}
+	}
+	testkit.Eventually(t, "the later exit to meet the first", meets(first.ID))
+
+	e1.Close()
+	testkit.Eventually(t, "e1 to be missed", func() bool { return !meets(1)() })
+	empty := t.TempDir() // in which it has heard the rival first
+	testkit.Check(t, testkit.Must(ledger.Open(empty, d.file("e1.toml").Identity, d.file("second.toml").Records(), slog.New(slog.DiscardHandler))).Saved())
+	d.startExitIn(empty, "e1")
+	testkit.Eventually(t, "e1 to be back", meets(1))
+	time.Sleep(time.Second)
+	equal(t, "the later exit's peer", later.Peers()[1].Addr, first.Addr)
 }
