@@ -29,7 +29,7 @@ so a clock that was once ahead no longer gives two enrolments one key.
 **Options that lost.** Keeping the whole folder, sealed, at the exits would restore names too, but needs a kind of record that running
 exits refuse, and 1.5 million rows at each. Refusing every command until an exit answers would stop a network from being set up.
 
-**Limits.** Accounts issued after the backup stay unknown by name (`TestARestoredFolderKnowsLaterAccountsByName`). A backup all of
+**Limits.** Accounts issued after the backup are not listed, and are revoked by name only [once they have been used](#a-later-account-could-not-be-revoked-by-name). A backup all of
 whose exits are gone finds the fleet only through a later node's file.
 
 No fix covers every such account, since one that is issued while no exit is told exists only in the lost folder and in its link. Two partial ones were weighed, and not built.
@@ -95,9 +95,42 @@ An exit that has never had the first node's record takes the rival's, until a co
 
 **Cost.** Whoever had a relay's last secret has 112 bits of the next to guess, not 128. A secret that 14d9d8e drew is akin to none, so if it changed `--offline`, an exit that has not heard the relay refuses it until `fleet sync`.
 
-**Limits.** One rival relay in 65,536 is akin by chance. If a rival exit runs, the exits whose files list it work with it, and the others with the first node, until `fleet sync`: each has met a node with a good certificate for the id, and only the folder can say which is meant (`TestExitsAgreeOnAnIDThoughItsRivalRuns`, expected to fail).
+**Limits.** One rival relay in 65,536 is akin by chance.
 
 **Tests.** `cmd/larchway/rivals_test.go`.
+
+## Exits disagreed on a rival that ran
+
+**Found by** the author of those fixes. If a rival exit ran, the exits whose files listed it worked with it, and the others with the first node, until `fleet sync`.
+
+**Cause.** Each had met a node with a good certificate for the id, and an exit that has answered never gave way.
+
+**Fix.** An exit gives up the node in its file when it pulls an earlier record of another node for that id, from an exit whose own id is lower. That one was there before the folders parted. It then refuses the rival.
+This is what `fleet sync` will decide.
+
+That rule alone failed. A sync signs the first node's record again, so the rival's becomes the earlier, and one old exit that had lost its disk turned the others back to the rival, in three runs of three
+(`TestAnExitThatLostItsDiskBringsBackNoOustedExit`). So an exit's file now lists the ids that the folder has settled, and those never give way.
+
+**Cost.** The `credentials` of an exit may have a field `Settled`, which earlier releases ignore. After each start from such a file, an exit holds the rival until it has visited an older exit.
+
+**Open.** An exit that loses its disk and hears of the rival first keeps to it until a command reaches it (`TestAnExitThatLostItsDiskAndHeardARivalFirstAgreesWithTheOthers`). It cannot go by revisions: the true record is
+the earlier before a sync and the later after it, and its file, which is older than both, does not say whether there has been one.
+
+**Tests.** `TestExitsAgreeOnAnIDThoughItsRivalRuns`, `TestAnOlderExitWithARivalInItsNewFileReturnsToTheFirstNode`. On real processes, `rival-runs` fails before and passes after.
+
+## A later account could not be revoked by name
+
+**Found by** the first tester, above. With no invite at hand, a restored folder had no way to end an account that was issued after the backup.
+
+**Fix.** An account's id now holds 37 bits of a keyed hash of its name, all but five of them masked by a hash of the random rest. If `user revoke` lacks a name, it fetches that one of the 32 parts of the exits' tables of use in which the id must be,
+and looks for the hash there and in enrolments and amendments. No node can test a name, having no key, and a mistyped name still fails.
+
+**Cost.** A name that the folder lacks costs that fetch, and 3 s more if an exit is silent. Accounts that have had one name share five bits of their ids. One in 2^32 of the later accounts in that part passes for a name that is not its own.
+`user bulk` of 200,000 took 5.0 and 5.5 s, against 5.0 and 6.2 s before.
+
+**Open.** An account that was never used, enrolled or amended has left no trace (`TestARestoredFolderKnowsLaterAccountsByName`); the first section says why no fix covers it. Nor is one found that an earlier release issued, or that has used only exits that are gone.
+
+**Tests.** `TestARestoredFolderRevokesALaterAccountThatHasBeenUsedByName`, `TestARestoredFolderRevokesALaterAccountThatARecordNamesByName`, `TestTheIDsOfOneNameShareOnlyTheirPart`. On real processes, `later-by-name` fails before and passes after.
 
 ## An old line revived a retired node
 

@@ -158,7 +158,6 @@ func TestAnExitThatWasToldOfARivalStartsAsItself(t *testing.T) {
 }
 
 func TestExitsAgreeOnAnIDThoughItsRivalRuns(t *testing.T) {
-	testkit.KnownIssue(t, "if a restored folder gives an exit's id out again offline, and both exits run, the others disagree on which has it until fleet sync")
 	d, e1 := newLiveDesk(t)
 	d.forget("node add --role exit --name first --addr ~31:17000")
 	first := d.startExit("first").Self()
@@ -174,15 +173,16 @@ func TestExitsAgreeOnAnIDThoughItsRivalRuns(t *testing.T) {
 	equal(t, "which exits work with the first", []bool{has(e1), has(carrier)}, []bool{true, true})
 }
 
-// The first node's record was signed again when the id was settled, so the rival's is now the earlier.
-func TestAnExitThatLostItsDiskBringsBackNoOustedExit(t *testing.T) {
+// afterALostDisk has e1 hear an ousted exit before any other, beside an exit whose file was written after the
+// sync. That signed the first node's record again, so the rival's is now the earlier.
+func afterALostDisk(t *testing.T) (e1, later *gossip.Member, first fleet.Exit) {
 	d, e1 := newLiveDesk(t)
 	d.forget("node add --role exit --name first --addr ~31:17000")
-	first := d.startExit("first").Self()
+	first = d.startExit("first").Self()
 	d.run("node add --role exit --name second --addr ~32:17000 --offline")
 	d.refuses("fleet sync", "have been removed: second")
 	d.run("node add --role exit --name later --addr ~33:17000")
-	later := d.startExit("later")
+	later = d.startExit("later")
 	meets := func(id fleet.NodeID) func() bool {
 		return func() bool {
 			return slices.ContainsFunc(later.Peers(), func(p gossip.Peer) bool { return p.ID == id && p.Alive })
@@ -192,10 +192,40 @@ func TestAnExitThatLostItsDiskBringsBackNoOustedExit(t *testing.T) {
 
 	e1.Close()
 	testkit.Eventually(t, "e1 to be missed", func() bool { return !meets(1)() })
-	empty := t.TempDir() // in which it has heard the rival first
+	empty := t.TempDir()
 	testkit.Check(t, testkit.Must(ledger.Open(empty, d.file("e1.toml").Identity, d.file("second.toml").Records(), slog.New(slog.DiscardHandler))).Saved())
-	d.startExitIn(empty, "e1")
+	e1 = d.startExitIn(empty, "e1")
 	testkit.Eventually(t, "e1 to be back", meets(1))
 	time.Sleep(time.Second)
+	return e1, later, first
+}
+
+func TestAnExitThatLostItsDiskBringsBackNoOustedExit(t *testing.T) {
+	_, later, first := afterALostDisk(t)
 	equal(t, "the later exit's peer", later.Peers()[1].Addr, first.Addr)
+}
+
+func TestAnExitThatLostItsDiskAndHeardARivalFirstAgreesWithTheOthers(t *testing.T) {
+	testkit.KnownIssue(t, "an exit that loses its disk, and first hears of a rival that a restored folder gave a running exit's id, keeps to the rival until fleet sync")
+	e1, _, first := afterALostDisk(t)
+	equal(t, "its peer", e1.Peers()[0].Addr, first.Addr)
+}
+
+func TestAnOlderExitWithARivalInItsNewFileReturnsToTheFirstNode(t *testing.T) {
+	d, e1 := newLiveDesk(t)
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	d.forget("node add --role exit --name first --addr ~31:17000")
+	first := d.startExit("first").Self()
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.run("node set --name e2 --offline")
+	d.startExit("second")
+	e2 := d.startExit("e2")
+	has := func(m *gossip.Member) bool {
+		return slices.ContainsFunc(m.Peers(), func(p gossip.Peer) bool { return p.Addr == first.Addr && p.Alive })
+	}
+	time.Sleep(time.Second)
+	testkit.Eventually(t, "both exits to work with the first", func() bool { return has(e1) && has(e2) })
+	d.refuses("fleet sync", "have been removed: second")
+	time.Sleep(time.Second)
+	equal(t, "which exits work with the first after the sync", []bool{has(e1), has(e2)}, []bool{true, true})
 }
