@@ -167,7 +167,7 @@ func (p *Pair) writeUp(b []byte) (written int, err error) {
 	c, isConn := p.app.(*Conn) // a device's window is so small that a longer message was cut by its own kernel
 	for moved := time.Now(); p.ctx.Err() == nil; {
 		if isConn && time.Since(moved) < orphanTimeout {
-			c.keepWindowMoving(p.ctx)
+			c.keepWindowMoving()
 		}
 		_ = p.far.SetWriteDeadline(time.Now().Add(stallCheck))
 		n, err := p.far.Write(b[written:])

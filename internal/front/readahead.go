@@ -1,11 +1,8 @@
 package front
 
 import (
-	"context"
 	"io"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // The end of an upload that its application has closed may still be in that one's
@@ -20,11 +17,7 @@ const (
 	maxReadAhead = 8 << 20
 )
 
-var (
-	readAheadEvery = 4 * time.Minute
-	// readAheadRation is for all uploads together.
-	readAheadRation = semaphore.NewWeighted(32 << 20)
-)
+var readAheadEvery = 4 * time.Minute
 
 // A windowWatch tells for how long an application has been able to send nothing.
 // That is not since the last Read, for a short one opens no window.
@@ -35,8 +28,8 @@ type windowWatch struct {
 }
 
 // keepWindowMoving is called now and then while an upload is being written, and so no
-// Read is in progress. What it reads ahead counts against the ration until ctx ends.
-func (c *Conn) keepWindowMoving(ctx context.Context) {
+// Read is in progress. Each step is at most what the kernel holds, whose limits thus bound them all.
+func (c *Conn) keepWindowMoving() {
 	w, now := &c.window, time.Now()
 	if now.Sub(w.looked) < stallCheck {
 		return
@@ -46,10 +39,9 @@ func (c *Conn) keepWindowMoving(ctx context.Context) {
 		w.received, w.since = received, now
 	}
 	n := min(int64(c.Queued()), readAheadStep, maxReadAhead-w.ahead)
-	if now.Sub(w.since) < readAheadEvery || n == 0 || !readAheadRation.TryAcquire(n) {
+	if now.Sub(w.since) < readAheadEvery || n == 0 {
 		return
 	}
-	context.AfterFunc(ctx, func() { readAheadRation.Release(n) })
 	p := make([]byte, n)
 	read, _ := io.ReadFull(c.Conn, p) // a failure shows again at the next Read
 	c.unread, w.ahead, w.since = append(c.unread, p[:read]...), w.ahead+n, now

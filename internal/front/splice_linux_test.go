@@ -194,6 +194,31 @@ func TestTheWindowOfAnUploadThatStandsIsOpenedNowAndThen(t *testing.T) {
 	}
 }
 
+func TestTheWindowsOfManyUploadsThatStandAreAllOpened(t *testing.T) {
+	if testkit.Long(t); testkit.RanApart(t) {
+		return
+	}
+	*front.ReadAheadEvery = 3 * time.Second
+	port, upload := forwardTo(t, func(ctx context.Context, _ *front.Conn) { <-ctx.Done() }), make([]byte, 64<<20)
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	var programs sync.WaitGroup
+	for range 40 {
+		c := testkit.Must(tcpsock.Wrap(ft.Dial(t, port)))
+		testkit.Check(t, c.SetDeadline(time.Now().Add(2500*time.Millisecond)))
+		programs.Go(func() {
+			n, _ := c.Write(upload)
+			for want := min(uint64(n), c.Confirmed()+2<<20); c.Confirmed() < want; {
+				if !ctxtime.Sleep(ctx, 100*time.Millisecond) {
+					t.Errorf("%d bytes stay in the program's kernel", uint64(n)-c.Confirmed())
+					return
+				}
+			}
+		})
+	}
+	programs.Wait()
+}
+
 // Reads that are far shorter than a segment open no window.
 func TestTheWindowOfAnUploadThatCrawlsIsOpenedToo(t *testing.T) {
 	if testkit.RanApart(t) {
@@ -203,7 +228,7 @@ func TestTheWindowOfAnUploadThatCrawlsIsOpenedToo(t *testing.T) {
 	c := testkit.Must(tcpsock.Wrap(ft.Dial(t, ft.Serve(t, func(ctx context.Context, c *front.Conn) {
 		for ctxtime.Sleep(ctx, 100*time.Millisecond) {
 			_, _ = c.Read(make([]byte, 1))
-			front.KeepWindowMoving(c, ctx)
+			front.KeepWindowMoving(c)
 		}
 	}))))
 	testkit.Check(t, c.SetDeadline(time.Now().Add(2500*time.Millisecond)))
