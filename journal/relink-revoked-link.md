@@ -9,4 +9,7 @@ wait for ever, since a link is often given because no relay answers; after 5 s i
 
 An account's warning also outlived the exit that gave it, since an exit with none says nothing. It now ends with its epoch. A warning that still holds is missing for up to 5 s after a failover.
 
-Tests: `TestARevokedLinkLeavesTheOldOneInPlace`, `TestTheEndOfANewAccountSparesTheOldOnesStreams`, `TestAnAccountWarningDoesNotOutliveItsExit`.
+A later tester of the clients, a model, found that a stop ended the trial too (`relink-stop-forgets-good-link`). It removes the new account's session first, and the old one, which had started, then passed for proof.
+The way back was erased, so a revoked link stranded the client. Only a session of the link's own account now gives a verdict.
+
+Tests: `TestARevokedLinkLeavesTheOldOneInPlace`, `TestAStopGivesNoVerdictOnALink`, `TestTheEndOfANewAccountSparesTheOldOnesStreams`, `TestAnAccountWarningDoesNotOutliveItsExit`.

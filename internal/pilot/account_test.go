@@ -104,3 +104,17 @@ func TestAnOlderSessionHasItsLastCallWhileTheNextHasYetToStart(t *testing.T) {
 		return 0
 	})
 }
+
+func TestAStopGivesNoVerdictOnALink(t *testing.T) {
+	w := newWorld(t, "clean", 1)
+	w.open = "P2.streams" // the checker is not told of the stop, which resets the stream
+	w.busy()
+	w.fault("blackout for=10s")
+	w.relink(true)
+	w.Pilot.Stop(w.Clock())
+	w.Drive()
+	w.until(30*second, "stop", w.Pilot.Done)
+	if given, err := w.Pilot.InviteVerdict(); given {
+		t.Errorf("no exit has heard of the link, and the verdict is %v", err)
+	}
+}

@@ -49,7 +49,7 @@ func (p *Pilot) InviteVerdict() (given bool, err error) { return p.trial.link ==
 
 func (p *Pilot) planTrial(now Time) {
 	switch lead, t := p.sessions.Lead(), p.trial; {
-	case t.link == nil:
+	case t.link == nil, lead.Superseded(): // a stop takes the link's own session first
 	case lead.Started():
 		p.trial = trial{proven: t.link, verdict: t.verdict}
 	case lead.Refused():

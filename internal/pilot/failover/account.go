@@ -10,8 +10,8 @@ import (
 func (m *Manager) FollowAccount(now Time) {
 	lead, before := m.Lead(), m.sessions[max(len(m.sessions)-2, 0)]
 	switch {
-	case !lead.superseded():
-	case !lead.Started() && before.relinked && !before.superseded() && before.Started() && before.leaveBy == 0:
+	case !lead.Superseded():
+	case !lead.Started() && before.relinked && !before.Superseded() && before.Started() && before.leaveBy == 0:
 		before.draining, before.former, before.relinked, m.refusal = false, false, false, ""
 		lead.passUnsent(now, before)
 		m.remove(now, lead)
@@ -25,12 +25,13 @@ func (m *Manager) FollowAccount(now Time) {
 	m.host.Replan()
 }
 
-func (s *Session) superseded() bool { return s.account != s.m.dir.Account() }
+// Superseded reports whether the client has since been given a link to another account.
+func (s *Session) Superseded() bool { return s.account != s.m.dir.Account() }
 
 // endsClient reports whether the end of s's account leaves the client nothing to do.
 // It may have a link to go back to, or streams to finish under an earlier account.
 func (s *Session) endsClient() bool {
-	return !s.superseded() && !s.m.host.OnTrial() && !s.m.any(func(o *Session) bool { return o.superseded() && o.streams > 0 })
+	return !s.Superseded() && !s.m.host.OnTrial() && !s.m.any(func(o *Session) bool { return o.Superseded() && o.streams > 0 })
 }
 
 // revoke takes word that s's account is no longer served.

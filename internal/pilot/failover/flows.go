@@ -28,7 +28,7 @@ func (s *Session) lingers(now Time) bool {
 // isLastResort reports whether s may stay at its draining exit, and the next session has found no other.
 func (s *Session) isLastResort() bool {
 	lead := s.m.Lead()
-	return s.unhurried && s.search == nil && !s.superseded() && lead.TurnedAway() && !lead.Refused()
+	return s.unhurried && s.search == nil && !s.Superseded() && lead.TurnedAway() && !lead.Refused()
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can

@@ -147,7 +147,7 @@ func (s *Session) HandleNote(now Time, kind session.NoteKind, body []byte) {
 			s.log(report.Event{Name: report.AccountWarning, Reason: s.warning})
 		}
 	default:
-		if !s.superseded() { // or it would be told of another account's relays
+		if !s.Superseded() { // or it would be told of another account's relays
 			s.m.host.HandleNote(now, s.Core, kind, body)
 		}
 	}
