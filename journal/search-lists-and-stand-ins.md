@@ -45,7 +45,7 @@ What a resolver tries next, the denied name with a search domain after it, is de
 domain, such as `--direct org.corp.example`, brings it back. The program now holds the list of public suffixes.
 
 **Open.** A guest that tries its search domain first can still reveal a name. Its query for `secret.live.corp.example` has the form of one for a real `db.prod.corp.example`, and
-`secret.com.guest.net`, under a domain that the machine lacks, that of a real `shop.com.cdn.net`. Nothing comes before either.
+`secret.com.guest.net`, under a direct domain that the machine lacks, that of a real `shop.com.cdn.net`. Nothing comes before either.
 
 | Lost | Why |
 |---|---|
@@ -57,5 +57,19 @@ domain, such as `--direct org.corp.example`, brings it back. The program now hol
 `TestHostsTwoLabelsUnderTheSearchDomainExist`, `TestADeniedNameLeadsToNoOtherHost`, `TestADirectNameMayBeginWithATunnelledOne`.
 `TestAGuestsOwnSearchDomainRevealsNoName` is expected to fail.
 
-A reviewer, a model, showed a cost of the denials (`tun-denial-leads-guest-to-a-direct-domain`). A guest with `ndots:5` goes on from a denied spelling to its next search domain. If that is public and not
-on the machine's list, the name leaves, where a stand-in would have ended the search. In the reviewer's 288 look-ups the router saw 118, ten of them new, against 196 before these fixes.
+## A denial led a guest to its next search domain
+
+**Found by** a reviewer, a model (`tun-denial-leads-guest-to-a-direct-domain`). A guest with `ndots:5` went on from a denied spelling to its next search domain. If that was public, direct and not
+on the machine's list, the name left, where a stand-in would have ended the search. A resolver's "no such name" led there too.
+
+**Fix.** For 2 s after a name is denied, or a resolver gives it no address, its beginnings are remembered. Any domain that follows one of them then counts as on the machine's list, unless it is a
+public top-level domain alone. A name that is itself such a beginning is what the resolver was searching for, and exists.
+
+With `--tunnel-only`, no guess is needed. A name with no rule that begins with a tunnelled one, as `secret.com.guest.net` does, goes through the tunnel. That hides a search and still reaches a real host.
+
+**Cost.** A real, direct `shop.com.cdn.ir` is not found within 2 s of a failure of `shop.com`. With `--tun --tunnel-only --tunnel shop.com`, `shop.com.cdn.net` is tunnelled unless a rule names it.
+
+**Tests.** `TestADenialLeadsToNoDirectDomain`, `TestAResolversFailureLeadsToNoDirectDomain`, `TestASearchEndsAtTheNameItself`, `TestATunnelRuleHoldsUnderAnySearchDomain`.
+
+**What is left cannot be closed.** With `--direct corp.example`, a guest's first query for `secret.live.corp.example` is, byte for byte and with nothing before it, a query for a real host that the user
+told the client to reach directly. To deny it or to tunnel it breaks that rule. The same holds for a later try of a name such as `secret.live`, whose form is that of the short name `db.prod`.

@@ -19,6 +19,7 @@ const (
 	// A resolver goes on to its search list within searchFollows of a "no such name".
 	searchFollows = 2 * time.Second
 	keptDenials   = 256
+	keptSearched  = 1024
 
 	// Within searchLasts it has waited out every silence, for every domain of its list.
 	searchLasts    = 5 * time.Minute
@@ -37,7 +38,7 @@ func (s *Server) denies(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if action == rules.Block || !hasRule && isLocal(name) {
-		s.denied.Put(name, time.Now(), keptDenials)
+		s.noteDenialLocked(name)
 		return true
 	}
 	// A rule that names more than the search domain shows that the name is meant as it stands.
@@ -51,11 +52,36 @@ func (s *Server) denies(name string) bool {
 		}
 		if s.isSearchLocked(name[:i], name[i+1:]) || action == rules.Direct && s.mayRevealLocked(name[:i], name[i+1:]) {
 			// The resolver may now put a search domain after this name too, and a wildcard there is another host.
-			s.denied.Put(name, time.Now(), keptDenials)
+			s.noteDenialLocked(name)
 			return true
 		}
 	}
 	return false
+}
+
+func (s *Server) noteDenialLocked(name string) {
+	s.denied.Put(name, time.Now(), keptDenials)
+	s.noteSearchedLocked(withoutLastLabel(name))
+}
+
+// noteSearchedLocked notes a name, and each that it begins with, as one that a resolver may next try under another domain.
+func (s *Server) noteSearchedLocked(name string) {
+	for ; strings.Contains(name, "."); name = withoutLastLabel(name) {
+		s.searched.Put(name, time.Now(), keptSearched)
+	}
+}
+
+func withoutLastLabel(name string) string { return name[:max(0, strings.LastIndexByte(name, '.'))] }
+
+// isNextTryLocked reports whether a name under a domain follows a failure of that name, alone or under another.
+// If the whole began the name that failed, then it is itself what the resolver is searching for.
+func (s *Server) isNextTryLocked(name, domain string) bool {
+	isSearched := func(name string) bool {
+		at, ok := s.searched.Get(name)
+		return ok && time.Since(at) < searchFollows
+	}
+	whole := name + "." + domain
+	return isSearched(name) && !isSearched(whole) && (strings.Contains(domain, ".") || !hasTopLevelDomain(whole))
 }
 
 // noteExchange keeps track of the names for which a resolver has yet to say if they have an address.
@@ -67,8 +93,13 @@ func (s *Server) noteExchange(q *question) {
 	defer s.mu.Unlock()
 	if !q.head.Response {
 		s.unanswered.Put(q.name, time.Now(), keptUnanswered)
-	} else if q.head.RCode == dnsmessage.RCodeSuccess || q.head.RCode == dnsmessage.RCodeNameError {
+		return
+	}
+	if q.head.RCode == dnsmessage.RCodeSuccess || q.head.RCode == dnsmessage.RCodeNameError {
 		s.unanswered.Put(q.name, time.Time{}, keptUnanswered)
+	}
+	if rest := q.Parser; rest.SkipAnswer() != nil || q.head.RCode != dnsmessage.RCodeSuccess {
+		s.noteSearchedLocked(q.name)
 	}
 }
 
@@ -101,7 +132,7 @@ func (s *Server) mayRevealLocked(name, domain string) bool {
 	at, isUnanswered := s.unanswered.Get(name)
 	isUnanswered = isUnanswered && time.Since(at) < searchLasts
 	switch {
-	case s.isSearchDomain(domain):
+	case s.isSearchDomain(domain) || s.isNextTryLocked(name, domain):
 		return isUnanswered || hasRule || isSite(name)
 	case !hasTopLevelDomain(name + "." + domain): // a private domain, which may be on a guest's list
 		return isUnanswered || strings.Contains(s.Rules.DomainOf(name), ".")

@@ -58,6 +58,46 @@ func TestAGuestsOwnSearchDomainRevealsNoName(t *testing.T) {
 	expectExistence(t, searching(t, rules.Direct, "tunnel secret.com\nblock ads.com"), false, "www.secret.com.guest.net", "ads.com.guest.net")
 }
 
+func TestADenialLeadsToNoDirectDomain(t *testing.T) {
+	for _, first := range []string{"isp.test", "lan", "default.svc.cluster.local", "blocked.net"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := searching(t, rules.Tunnel, "direct isp.test\ndirect ir\ndirect au\ndirect corp\nblock blocked.net")
+			for _, domain := range []string{first, "guest.ir", "guest.ir", "corp", "other.ir"} {
+				expectExistence(t, s, false, "www.secret.com."+domain)
+				time.Sleep(searchFollows / 2)
+			}
+			expectExistence(t, s, true, "www.secret.com.au", "www.secret.shop.ir")
+			time.Sleep(searchFollows)
+			expectExistence(t, s, true, "www.secret.com.cdn.ir", "www.secret.com")
+		})
+	}
+}
+
+func TestAResolversFailureLeadsToNoDirectDomain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, failed := range []string{"secret.com.", "secret.com.other.net."} {
+			q := questionOf(query(t, failed, dnsmessage.TypeA))
+			for _, code := range []dnsmessage.RCode{dnsmessage.RCodeNameError, dnsmessage.RCodeServerFailure, dnsmessage.RCodeSuccess} {
+				s := searching(t, rules.Tunnel, "direct ir")
+				s.vet(q.reply(code))
+				expectExistence(t, s, false, "secret.com.guest.ir")
+			}
+			s := searching(t, rules.Tunnel, "direct ir")
+			s.vet(q.reply(dnsmessage.RCodeSuccess, &dnsmessage.AResource{A: [4]byte{192, 0, 2, 1}}))
+			expectExistence(t, s, true, "secret.com.cdn.ir")
+		}
+	})
+}
+
+func TestASearchEndsAtTheNameItself(t *testing.T) {
+	s := searching(t, rules.Tunnel, "direct ir")
+	for _, name := range []string{"shop.com.cdn.ir", "db.prod.corp.ir"} {
+		expectExistence(t, s, false, name+".lan")
+		expectExistence(t, s, true, name)
+	}
+	expectExistence(t, s, true, "db.prod.other.ir")
+}
+
 func TestHostsTwoLabelsUnderTheSearchDomainExist(t *testing.T) {
 	s := searching(t, rules.Tunnel, "direct isp.test")
 	expectExistence(t, s, true, "db.prod.isp.test", "db.us.isp.test", "db.internal.isp.test", "db.staging")

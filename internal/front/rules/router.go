@@ -16,6 +16,8 @@ type Router struct {
 	Rules  *Set
 	Tunnel front.Network
 	Direct front.Network
+	// Searched says that a name may come from a resolver, which may have put a search domain after it.
+	Searched bool
 
 	once      sync.Once
 	anyDirect bool
@@ -36,9 +38,19 @@ func (r *Router) Permit(_ context.Context, to dest.Addr, addr netip.Addr) error 
 	return nil
 }
 
+// match is Set.Match, but lets no search domain take a name from its tunnel rule to the default.
+// A real name can have that form too, and is reached as well through the tunnel.
+func (r *Router) match(to dest.Addr) Action {
+	action, found := r.Rules.Find(to)
+	if r.Searched && !found && action == Direct && r.Rules.beginsTunnelled(to.Name) {
+		return Tunnel
+	}
+	return action
+}
+
 // Dial implements front.Network.
 func (r *Router) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
-	switch r.Rules.Match(to) {
+	switch r.match(to) {
 	case Block:
 		return nil, front.ErrBlocked
 	case Direct:
@@ -50,7 +62,7 @@ func (r *Router) Dial(ctx context.Context, to dest.Addr) (front.Stream, error) {
 // Associate implements front.Network. Each datagram is routed by itself, so one that
 // goes direct does not depend on the tunnel.
 func (r *Router) Associate(ctx context.Context, receive front.Receiver) (front.Association, error) {
-	a := &association{rules: r.Rules, open: [2]func() (front.Association, error){
+	a := &association{router: r, open: [2]func() (front.Association, error){
 		Tunnel: func() (front.Association, error) { return r.Tunnel.Associate(ctx, receive) },
 		Direct: func() (front.Association, error) { return r.Direct.Associate(ctx, receive) },
 	}}
@@ -63,8 +75,8 @@ func (r *Router) Associate(ctx context.Context, receive front.Receiver) (front.A
 }
 
 type association struct {
-	rules *Set
-	open  [2]func() (front.Association, error) // by Action
+	router *Router
+	open   [2]func() (front.Association, error) // by Action
 
 	mu     sync.Mutex
 	ways   [2]front.Association // nil until one has been opened
@@ -88,7 +100,7 @@ func (a *association) way(action Action) (front.Association, error) {
 }
 
 func (a *association) Send(to dest.Addr, p []byte) {
-	if action := a.rules.Match(to); action != Block {
+	if action := a.router.match(to); action != Block {
 		if way, err := a.way(action); err == nil {
 			way.Send(to, p)
 		}

@@ -51,3 +51,34 @@ func TestASpanOfAddressesIsNoDomain(t *testing.T) {
 		}
 	}
 }
+
+// A way is a network that only tells which it is.
+type way struct {
+	Action
+	used chan Action
+}
+
+func (w way) Dial(context.Context, dest.Addr) (front.Stream, error) {
+	w.used <- w.Action
+	return nil, net.ErrClosed
+}
+
+func (w way) Associate(context.Context, front.Receiver) (front.Association, error) { return w, nil }
+func (w way) Send(dest.Addr, []byte)                                               { w.used <- w.Action }
+func (way) Close() error                                                           { return nil }
+
+func TestATunnelRuleHoldsUnderAnySearchDomain(t *testing.T) {
+	used := make(chan Action, 2)
+	r := &Router{Rules: &Set{Default: Direct}, Tunnel: way{Tunnel, used}, Direct: way{Direct, used}, Searched: true}
+	testkit.Check(t, r.Rules.Read(strings.NewReader("tunnel secret.com\ndirect open.secret.com\ntunnel hk\ndirect cdn.net")))
+	for name, want := range map[string]Action{
+		"www.secret.com.guest.net": Tunnel, "secret.com.a.guest.net": Tunnel,
+		"secret.com.au": Direct, "cdn.hk.shop.net": Direct, "open.secret.com.guest.net": Direct, "secret.com.cdn.net": Direct, "other.com.guest.net": Direct,
+	} {
+		_, _ = r.Dial(t.Context(), dest.Addr{Name: name})
+		testkit.Must(r.Associate(t.Context(), nil)).Send(dest.Addr{Name: name}, nil)
+		if stream, datagram := <-used, <-used; stream != want || datagram != want {
+			t.Errorf("%s: a stream went by %v and a datagram by %v, want %v", name, stream, datagram, want)
+		}
+	}
+}

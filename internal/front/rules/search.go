@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -30,6 +31,20 @@ func (s *Set) Resolver(dial Dial) *net.Resolver {
 		}
 		return streamQueries{c, s}, nil
 	}}
+}
+
+// beginsTunnelled reports whether a name reads as a domain after one that a rule tunnels.
+// Both that domain and the rule's have two labels or more, unlike in example.com.au and cdn.hk.shop.net.
+func (s *Set) beginsTunnelled(name string) bool {
+	name = canonical(name)
+	for i, c := range name {
+		if c == '.' && strings.Contains(name[i+1:], ".") {
+			if action, domain, _ := s.findName(name[:i]); action == Tunnel && strings.Contains(domain, ".") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // A net.Resolver knows UDP by this.
