@@ -2,14 +2,13 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
@@ -25,6 +24,7 @@ type resolvers struct {
 	readScopes func() routes.Scopes
 	isOwn      func(netip.Addr) bool
 	isGuest    func(netip.Addr) bool
+	meant      func(seen netip.AddrPort) netip.AddrPort
 	control    func(network, address string, c syscall.RawConn) error
 
 	mu        sync.Mutex
@@ -56,6 +56,8 @@ type guest struct {
 const (
 	// maxForwarders bounds a chain of them, such as from systemd-resolved to a container.
 	maxForwarders = 3
+	// maxUpstreams bounds how many of a forwarder's are sent one query.
+	maxUpstreams = 4
 	// guestWait is long for a guest to give an answer that comes from itself or the device.
 	guestWait = time.Second
 )
@@ -63,34 +65,74 @@ const (
 // upstreamLife is short, since a change of network changes it.
 const upstreamLife, keptUpstreams = 3 * time.Second, 64
 
+var errNoUpstream = errors.New("the forwarder has no other upstream")
+
 // dial is for a net.Resolver.
 func (r *resolvers) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	to, err := netip.ParseAddrPort(address)
-	if err == nil {
-		to = r.outside(ctx, to)
-		address = to.String()
-	}
-	c, err := (&net.Dialer{Control: r.control}).DialContext(ctx, network, address)
+	given, err := netip.ParseAddrPort(address)
 	if err != nil {
-		r.failed(to)
+		return (&net.Dialer{Control: r.control}).DialContext(ctx, network, address)
 	}
+	key, most := forwarded{given, front.LookedUp(ctx)}, maxUpstreams
+	if key.name == "" { // the client's own look-up, which is paced as one flow
+		most = 1
+	}
+	var tried []netip.AddrPort
+	next := func() (c net.Conn, err error) {
+		for err = errNoUpstream; err != nil && len(tried) < most; {
+			to := r.outside(ctx, key, tried)
+			if slices.Contains(tried, to) || !to.IsValid() {
+				break
+			}
+			tried = append(tried, to)
+			if c, err = (&net.Dialer{Control: r.control}).DialContext(ctx, network, to.String()); err != nil {
+				r.failed(to)
+			}
+		}
+		return c, err
+	}
+	c, err := next()
 	if udp, ok := c.(*net.UDPConn); ok {
-		return watchedQuery{udp, func() { r.failed(to) }}, nil
+		first := tried[len(tried)-1]
+		deadline, _ := ctx.Deadline()
+		return &query{UDPConn: udp, deadline: deadline, next: next, failed: func() { r.failed(first) }}, nil
 	}
 	return c, err
 }
 
 // outside follows forwarders from a resolver to the first whose answers do not come from the device.
-func (r *resolvers) outside(ctx context.Context, to netip.AddrPort) netip.AddrPort {
-	name := front.LookedUp(ctx)
+// They are told that some have failed this query. It is not valid if they then know no other.
+func (r *resolvers) outside(ctx context.Context, key forwarded, failed []netip.AddrPort) netip.AddrPort {
 	for range maxForwarders {
-		next := r.behind(ctx, forwarded{to, name})
-		if !next.IsValid() || next == to {
+		next := r.behind(ctx, key)
+		if slices.Contains(failed, next) {
+			return r.instead(ctx, key, failed)
+		}
+		if !next.IsValid() || next == key.by {
 			break
 		}
-		to = next
+		key.by = next
 	}
-	return to
+	return key.by
+}
+
+// instead returns to whom a forwarder turns when some upstreams fail. That is not kept:
+// a fallback may know other hosts by the same names, and one failure says nothing of the next query.
+func (r *resolvers) instead(ctx context.Context, key forwarded, failed []netip.AddrPort) netip.AddrPort {
+	if r.isOwn(key.by.Addr()) {
+		if _, ok := r.inScope(key.name); ok {
+			return netip.AddrPort{}
+		}
+	}
+	return r.probe(ctx, key, failed)
+}
+
+func (r *resolvers) probe(ctx context.Context, key forwarded, failed []netip.AddrPort) netip.AddrPort {
+	failed = slices.Clone(failed) // the device may read it late
+	seen, _ := r.server.Upstream(ctx, repeater{net.Dialer{Control: r.control}}, key.by, key.name, func(seen netip.AddrPort) bool {
+		return len(failed) > 0 && slices.Contains(failed, r.meant(seen))
+	})
+	return r.meant(seen)
 }
 
 // behind returns whom to ask in a resolver's place. It is not valid if there is no need, or nobody.
@@ -107,11 +149,11 @@ func (r *resolvers) behind(ctx context.Context, key forwarded) netip.AddrPort {
 	up, _ := r.upstreams.Get(key)
 	r.mu.Unlock()
 	if time.Since(up.seen) > upstreamLife {
-		var seen netip.AddrPort
+		var addr netip.AddrPort
 		if isOwn || key.name == "" || r.givesStandIn(ctx, key) {
-			seen, _ = r.server.Upstream(ctx, &net.Dialer{Control: r.control}, key.by, key.name)
+			addr = r.probe(ctx, key, nil)
 		}
-		up = upstream{routes.Meant(seen), time.Now()}
+		up = upstream{addr, time.Now()}
 		r.mu.Lock()
 		r.upstreams.Put(key, up, keptUpstreams)
 		r.mu.Unlock()
@@ -136,7 +178,7 @@ func (r *resolvers) givesStandIn(ctx context.Context, key forwarded) bool {
 	ctx, cancel := context.WithTimeout(ctx, guestWait)
 	defer cancel()
 	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return (&net.Dialer{Control: r.control}).DialContext(ctx, network, key.by.String())
+		return repeater{net.Dialer{Control: r.control}}.DialContext(ctx, network, key.by.String())
 	}}
 	addrs, _ := resolver.LookupNetIP(ctx, "ip4", key.name)
 	return slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return device.StandInRange.Contains(addr.Unmap()) })
@@ -164,18 +206,4 @@ func (r *resolvers) failed(server netip.AddrPort) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failures.Put(server, time.Now(), keptUpstreams)
-}
-
-// A watchedQuery tells when it meets silence, a refusal or a failure. It is still a net.PacketConn, by which a net.Resolver knows UDP.
-type watchedQuery struct {
-	*net.UDPConn
-	failed func()
-}
-
-func (q watchedQuery) Read(p []byte) (int, error) {
-	n, err := q.UDPConn.Read(p)
-	if head, _ := new(dnsmessage.Parser).Start(p[:n]); err != nil || head.RCode == dnsmessage.RCodeRefused || head.RCode == dnsmessage.RCodeServerFailure {
-		q.failed()
-	}
-	return n, err
 }
