@@ -16,3 +16,15 @@
 | Wait for the stack in the device's reader | Every other connection would wait too. |
 
 **Test.** `TestAPortCanBeUsedAgainStraightAfterAReset`.
+
+## And after an abandoned connect
+
+**Found by** a reviewer of `--tun`, a model. A program closed a socket that was still connecting, and connected from the same port. With under 0.3 ms between the first connect and its close, 496 of 3,000 were refused.
+
+**Cause.** Such a close sends nothing. The stack was still in the first handshake, and answers a SYN with another number by a reset that refuses the new connection.
+
+**Fix.** That reset does not leave. The old handshake still ends, and the program's kernel repeats its SYN. Of 3,000, none was refused and none took 0.5 s.
+
+**Cost.** A kernel that has not seen the stale SYN-ACK waits for its usual timer, about a second.
+
+**Test.** `TestAPortCanBeUsedAgainAfterAnAbandonedConnect`.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -188,6 +189,48 @@ func TestAPortCanBeUsedAgainStraightAfterAReset(t *testing.T) {
 	testkit.Eventually(t, "the second connection is begun or refused", func() bool { return len(dev.resets) > 0 || m.link.meterOf(m.pair) != m })
 	if len(dev.resets) > 0 {
 		t.Error("the second connection is refused")
+	}
+}
+
+// A tap is a device that only shows the TCP segments written to it.
+type tap struct {
+	tun.Device
+	segments chan header.TCP
+}
+
+func (d tap) Write(bufs [][]byte, offset int) (int, error) {
+	segment, _, _ := tcpIn(bufs[0][offset:])
+	d.segments <- slices.Clone(segment)
+	return 1, nil
+}
+
+func TestAPortCanBeUsedAgainAfterAnAbandonedConnect(t *testing.T) {
+	dev := tap{segments: make(chan header.TCP, 1000)}
+	s, link := new(Server), newLink(dev, 1500)
+	if err := s.start(t.Context(), link); err != nil {
+		t.Fatal(err)
+	}
+	defer link.flush()
+	defer s.stop()
+	open := func(seq uint32) (flags header.TCPFlags) {
+		testkit.Eventually(t, "a SYN that is repeated gets an answer", func() bool {
+			for len(dev.segments) > 0 {
+				if answer := <-dev.segments; answer.AckNumber() == seq+1 {
+					flags = answer.Flags()
+					return true
+				}
+			}
+			syn := make(header.TCP, header.TCPMinimumSize)
+			syn.Encode(&header.TCPFields{SrcPort: 5000, DstPort: dnsPort, SeqNum: seq, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
+			link.inject(appendTCP(nil, netip.MustParseAddr("10.0.0.2"), router.Addr(), syn))
+			return false
+		})
+		return flags
+	}
+	for _, seq := range []uint32{1000, 1100} {
+		if flags := open(seq); flags != header.TCPFlagSyn|header.TCPFlagAck {
+			t.Errorf("the SYN numbered %d is answered with %v", seq, flags)
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type meter struct {
 
 	mu         sync.Mutex
 	open       bool   // the SYN-ACK has passed
+	answered   bool   // and the application has acknowledged it
 	ours, its  uint32 // the sequence numbers of offset zero
 	scale      int    // of our window
 	timestamps []byte // the option of the stack's last segment, if it had one
@@ -85,7 +86,7 @@ func (m *meter) inbound(segment header.TCP) {
 		return
 	}
 	if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); ack <= m.sent {
-		m.acked = max(m.acked, ack)
+		m.acked, m.answered = max(m.acked, ack), m.answered || ack >= 0
 	}
 	start, size := offsetNear(m.arrived, m.its, segment.SequenceNumber()), int64(len(segment.Payload()))
 	if start <= m.arrived {
@@ -125,6 +126,10 @@ func (m *meter) outbound(segment header.TCP) bool {
 		return true
 	case !m.open: // it is of an earlier connection between these ports
 		return true
+	case flags == header.TCPFlagRst|header.TCPFlagAck && !m.answered && segment.AckNumber() != m.its:
+		// The application gave this handshake up, and the stack ends it by refusing the next
+		// between these ports. Unrefused, that SYN comes again.
+		return false
 	case flags.Contains(header.TCPFlagRst):
 		if m.stopAt != never { // a reset counts only if it comes next in sequence
 			seq := m.ours + uint32(m.stopAt)
