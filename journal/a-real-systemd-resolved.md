@@ -18,3 +18,15 @@ refused or failed (`tun-resolved-last-link-wins`, `tun-resolved-first-link-wins`
 **Cost.** Three runs of `resolvectl` in each 3 s that has a direct look-up. Under `--tun`, systemd-resolved checks no signatures, and a direct name is asked for without TLS.
 
 **Tests.** `TestSystemdResolvedIsPointedAtTheDevice`, `TestANameIsAskedOfTheLinkThatServesItsDomain`, `TestAResolverThatIsSilentOrRefusesYieldsToTheNext`, `TestAnAliasPutsNoNameWithARuleInACache`.
+
+## An alias in an empty answer
+
+**Found by** an independent tester of the clients, a model (`tun-empty-alias-goes-direct`). A site with no rule was an alias of a name under a `--direct` domain. Behind unbound, two visits of three left in the clear.
+
+**Cause.** Only the owners of an answer's records were checked for a rule. An answer for IPv6 at a host with none has the alias alone, which the cache kept and later followed.
+
+**Fix.** An alias's target is checked too.
+
+**Cost.** A query for the alias record itself gets an empty answer if its target has a rule.
+
+**Test.** `TestAnAnswerThatIsOnlyAnAliasNamesNoTargetWithARule`.

@@ -176,9 +176,10 @@ func (s *Server) vet(reply []byte) []byte {
 		}
 		_, hasRule := s.rule(dest.Addr{Name: record.Header.Name.String()})
 		anyRule = anyRule || hasRule
-		if kind := record.Header.Type; kind == dnsmessage.TypeCNAME {
-			isAlias = true
-		} else if kind == q.asked[0].Type {
+		if alias, ok := record.Body.(*dnsmessage.CNAMEResource); ok {
+			_, hasRule = s.rule(dest.Addr{Name: alias.CNAME.String()}) // the target may have no record here
+			isAlias, anyRule = true, anyRule || hasRule
+		} else if record.Header.Type == q.asked[0].Type {
 			records = append(records, record.Body)
 		}
 	}

@@ -125,6 +125,21 @@ func TestAnAliasPutsNoNameWithARuleInACache(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatIsOnlyAnAliasNamesNoTargetWithARule(t *testing.T) {
+	s := &Server{Rules: &rules.Set{}}
+	testkit.Check(t, s.Rules.Add(rules.Direct, "cdn.test"))
+	for target, records := range map[string]int{"edge.CDN.test.": 0, "edge.other.test.": 1} {
+		for _, kind := range []dnsmessage.Type{dnsmessage.TypeAAAA, dnsmessage.TypeHTTPS, dnsmessage.TypeCNAME} {
+			q := questionOf(query(t, "secret.test.", kind))
+			var vetted dnsmessage.Message
+			testkit.Check(t, vetted.Unpack(s.vet(q.reply(dnsmessage.RCodeSuccess, &dnsmessage.CNAMEResource{CNAME: dnsmessage.MustNewName(target)}))))
+			if len(vetted.Answers) != records {
+				t.Errorf("%v, with an alias of %s: %v", kind, target, vetted.Answers)
+			}
+		}
+	}
+}
+
 // endings is a network that tells how each of its streams was let go.
 type endings struct {
 	front.Network
