@@ -17,7 +17,6 @@ In the eight minutes after an upgrade, 58,750 of 58,750 flows were then answered
 |---|---|
 | Skip the rest | It gives one user's datagrams to another. |
 | Store the filters | A seized disk would tell whether an address had been visited. Three bits do not. |
-| Store how long each port has rested | It only shortens the stop. In a real run it did not even do that, probably because of the second cause. |
 
 **Cost.** For five minutes after a restart or an upgrade, a flow on such a port shows a second port to about one further peer in eight. A record is 514 bytes longer.
 An older process of an earlier release is still lent no port that rests.
@@ -26,8 +25,12 @@ A second reviewer, a model, found that every port in a record of an earlier rele
 that were used last now rest from everybody. To rest them all would stop UDP for five minutes at each such upgrade. The first quarter is safe unless the exit had over 70 new flows a second.
 The cost is that one server can have only about 5,800 new flows in those five minutes, as a third reviewer measured (`upgrade-starves-udp`). `TestThePortsThatAnEarlierReleaseUsedLastRest` shows it.
 
-**Still open.** A record's rests begin again at a restart. So a server that has had most of the ports within five minutes waits that long, and the rest of its class with it.
-The second reviewer saw that at two thirds of the ports, which is near that server's own limit.
+**Rests began again at a restart.** The second reviewer saw a server that had had two thirds of the ports wait for minutes, and the rest of its class with it. The record now says how long each port has rested,
+in steps of 30 s, and those that have rested longest come first. So ports come free about as they would have. On real processes, with 2,000 ports and four flows a second to one server, 470 of the 960 flows
+after a kill had been unanswered, and now none was, in one run each. A record is 4.6 KB longer. `TestAPopularServerKeepsItsRateThroughARestart` and `TestARestartShortensNoRest` show it.
+
+**Still open.** A server that has run out of ports waits for their rests, and after a restart the others of its class wait with it. To serve them the record would have to tell them from that server,
+and whoever had the disk could put the same question to it. The share of addresses that it wrongly shuts out is exactly the doubt that is left about a visit, so the two cannot both be small.
 `TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart` is expected to fail.
 
 **Tests:** `TestABusyOlderProcessLeavesTheHeadItsPorts`, `TestABusyExitStillHasPortsAfterARestartOrAnUpgrade`, `TestPortsThatRestFromEverybodyHoldUpNoOthers`, `TestAnEarlierReleaseIsLentNoPortThatRests`.

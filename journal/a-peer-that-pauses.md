@@ -81,6 +81,8 @@ A reviewer of that fix, a model, tried both on real processes.
 | Read from the old record which ports were never used | It has only their order. Nothing marks where the unused end, and each start shuffles the first half. |
 | Open a port again once it has long been quiet | An idle port has no socket, so nobody knows that it was quiet. And silence does not show that a peer has gone: the leak was one that spoke again after it. |
 
+No fix keeps isolation. That release writes a list of all ports, in random order, both when it has used none and when all have been round. In the second case any stranger may be
+another user's former peer. The new process has the same record and the same datagram in both, so it must drop it in both, or deliver it in both.
 `TestAFlowHearsAStrangerAfterAnUpgradeFromAnEarlierRelease` is expected to fail.
 
 **A busy exit had no port after a restart or an upgrade.** That has [its own entry](a-busy-exits-ports.md).

@@ -23,4 +23,8 @@ a retired exit, which keeps the key, the secrets of later relays. A seal for eac
 **What remains.** If every exit loses its disk while no relay that runs has the parcels, the only copy is in the authority's folder, which is offline: no node can tell that from a new network
 (`TestARevocationOutlivesTheDisksOfAllNodes`). A relay has a new record within 2.5 s. Sessions that were admitted meanwhile end when the record comes.
 
+**Why that cannot be fixed.** Take two networks with the same node files and the same link, and let the operator of one revoke it. Wipe every node of both. The nodes now hold the same bytes, and so does the client,
+since a link is made offline and tells no node. They must admit it in both networks or in neither. Neither means that no new network serves anybody until the authority's folder has reached an exit, which
+`fleet sync` then does no sooner for the wiped one: it turns the fault into an outage of all users. Nor would that help nodes that all come back with old disks.
+
 **Tests.** `TestRelaysBringBackWhatEveryExitHasLost`, `TestARelayCarriesARevocationToAnExitThatIsCutOff`, `TestARelayThatStartsLateHandsOverBeforeItServes`, `TestAColdStartGivesRelaysTheirSay`, `TestADamagedParcelIsReplaced`, `TestARelayStoresNoParcelDuringAnUpgrade`.

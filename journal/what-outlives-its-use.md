@@ -26,4 +26,6 @@ towards the eight. `upgrade --finish` ends it.
 | Close the flow after some silence, as 14d9d8e did | The manual promises that an upgrade changes no flow's port, and a flow may only listen (`listener-cut-by-upgrade`). |
 | Hand the socket to the new process | The flow would have to join another session, which only the client can name. That needs a new message at both ends, and old clients would still keep the process. |
 
+No limit on silence can be right: until its datagram comes, a flow that waits for one looks just like a flow that has been forgotten. So the first option trades 30 MB for a lost datagram, however long the limit.
+
 `TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent` is expected to fail.

@@ -197,6 +197,61 @@ func TestPortsThatRestFromEverybodyHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+// One server has a new flow every 3 s, so that most of the ports rest from it at any time.
+func TestAPopularServerKeepsItsRateThroughARestart(t *testing.T) {
+	e, server := narrow(200, filepath.Join(t.TempDir(), "ports")), listenUDP(t)
+	pass, crash := stopClock(e), keep(t, e, new(keeper))
+	const step = 3 * time.Second
+	last, refused := map[netip.AddrPort]time.Duration{}, 0
+	for now := time.Duration(0); now < 2*restFor; now += step {
+		if now == restFor {
+			e = rerun(t, e, crash)
+			pass = stopClock(e)
+		}
+		c := place(t, e, fleet.AccountID(now/step), server)
+		if at, ok := last[c.port]; ok && now-at < restFor {
+			t.Fatalf("after %v, a port went back to its peer in %v", now, now-at)
+		} else if c.port.IsValid() {
+			last[c.port] = now
+		} else {
+			refused++
+		}
+		c.Close()
+		pass(step)
+	}
+	if refused > 0 {
+		t.Errorf("%d flows got no port", refused)
+	}
+}
+
+func TestARestartShortensNoRest(t *testing.T) {
+	peer := somePeer(9)
+	for waited := time.Duration(0); waited < restFor; waited += 7 * time.Second {
+		e, next := narrow(200, ""), narrow(200, "")
+		stopClock(next)
+		now, port := next.ports.now(), e.ports.queue.idle[199]
+		var h history
+		h.add(now.Add(-waited-time.Minute), setOf(somePeer(10)))
+		h.add(now.Add(-waited), setOf(peer))
+		e.ports.past[port] = h
+		next.RecallPorts(e.ports.beginRecord(now).seal(e.ports.key))
+		next.ports.resume(0)
+		allows := func(after time.Duration) bool {
+			return new(next.ports.past[port].at(now.Add(after))).allows(peer, setOf(peer))
+		}
+		if left := restFor - waited; allows(left-time.Millisecond) || !allows(left+30*time.Second) {
+			t.Errorf("with %v left, the port rests until %v", left, next.ports.past[port].resting[0].until.Sub(now))
+		}
+		// A keeper that was silent at the start brings its record when the port may have a later rest.
+		h = history{}
+		h.add(now, setOf(peer))
+		next.ports.past[port] = h
+		if next.ports.inheritPastLocked(next.ports.recalled); allows(restFor - time.Millisecond) {
+			t.Errorf("a record with %v left has cut a later rest short", restFor-waited)
+		}
+	}
+}
+
 func TestAServerThatHadEveryPortShutsOutNoOtherAfterARestart(t *testing.T) {
 	testkit.KnownIssue(t, "if one server has had most of an exit's UDP ports within five minutes, it and an eighth of all others can get none for five minutes after a restart or an upgrade")
 	e := narrow(200, filepath.Join(t.TempDir(), "ports"))

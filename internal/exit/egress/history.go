@@ -37,7 +37,14 @@ func (h *history) add(now time.Time, peers peerSet) {
 	}
 	h.former.add(peers)
 	h.resting[0].peers.add(peers)
-	h.resting[0].until = now.Add(restFor)
+	if until := now.Add(restFor); until.After(h.resting[0].until) {
+		h.resting[0].until = until
+	}
+}
+
+// rested returns how much of its latest rest the port has had.
+func (h history) rested(now time.Time) time.Duration {
+	return restFor - min(max(h.resting[0].until.Sub(now), h.resting[1].until.Sub(now), 0), restFor)
 }
 
 // at returns the history for a flow that takes the port now.

@@ -130,6 +130,7 @@ func (q *portQueue) resume(r *portRecord) {
 	rested := max(len(q.idle)-len(r.resting), 0)
 	shuffle(q.idle[:min(len(q.idle)/2, rested)])
 	shuffle(q.idle[rested:]) // so that no class of peers finds only ports that rest from it
+	slices.SortStableFunc(q.idle[rested:], func(a, b uint16) int { return cmp.Compare(r.resting[b].steps, r.resting[a].steps) })
 }
 
 func shuffle(ports []uint16) {

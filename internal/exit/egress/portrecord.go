@@ -38,19 +38,31 @@ type portRecord struct {
 	portRange
 	// The idle ports, by whether they have never had a peer, have had one within restFor, or neither.
 	unused, rested []uint16
-	resting        map[uint16]classes
+	resting        map[uint16]recordedRest
 }
+
+// A recordedRest says from whom a port rests, and for how many whole restSteps it has.
+type recordedRest struct {
+	from  classes
+	steps int
+}
+
+const (
+	restSteps = 10
+	restStep  = restFor / restSteps
+)
 
 func (r *portRecord) idle() []uint16 {
 	return slices.AppendSeq(slices.Concat(r.unused, r.rested), maps.Keys(r.resting))
 }
 
-// A record lists the idle ports in groups: unused, rested, and those that rest, by the classes that they allow.
+// A record lists the idle ports in groups: unused, rested, and those that rest, by the steps that they have
+// rested and then the classes that they allow. A release that knows of no steps reads only a group's last eight bits.
 const (
 	unusedGroup = iota
 	restedGroup
 	restingGroups
-	groupCount = restingGroups + int(allClasses)
+	groupCount = restingGroups + restSteps<<8
 )
 
 func (r *portRecord) used() func(port uint16) bool {
@@ -65,8 +77,8 @@ func (r *portRecord) used() func(port uint16) bool {
 func (r *portRecord) seal(key cipher.AEAD) []byte {
 	serial := binary.BigEndian.AppendUint64(nil, r.serial)
 	groups := [groupCount][]uint16{unusedGroup: r.unused, restedGroup: r.rested}
-	for p, from := range r.resting {
-		g := &groups[restingGroups+int(^from)]
+	for p, rest := range r.resting {
+		g := &groups[restingGroups+rest.steps<<8+int(^rest.from)]
 		*g = append(*g, p)
 	}
 	var idle []uint16
@@ -87,7 +99,7 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 		return nil, false
 	}
 	_, _ = binary.Decode(plain, binary.BigEndian, ports) // it has the length
-	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}, resting: map[uint16]classes{}}
+	r = &portRecord{serial: binary.BigEndian.Uint64(sealed), portRange: portRange{ports[0], ports[1]}, resting: map[uint16]recordedRest{}}
 	group := -1 // earlier releases begin with no zero
 	for _, p := range ports[2:] {
 		switch {
@@ -98,13 +110,13 @@ func openPortRecord(key cipher.AEAD, sealed []byte) (r *portRecord, ok bool) {
 		case group < restingGroups:
 			r.rested = append(r.rested, p)
 		default:
-			r.resting[p] = ^classes(group - restingGroups)
+			r.resting[p] = recordedRest{^classes(group - restingGroups), (group - restingGroups) >> 8}
 		}
 	}
 	if group < 0 { // nor do they say which rest, but those used last come last
 		oldest := len(r.rested) / 4
 		for _, p := range r.rested[oldest:] {
-			r.resting[p] = allClasses
+			r.resting[p] = recordedRest{from: allClasses}
 		}
 		r.rested = r.rested[:oldest]
 	}
@@ -274,9 +286,9 @@ func (ps *ports) inheritPastLocked(r *portRecord) {
 		ps.forgotten[i] |= ^b
 	}
 	now := ps.now()
-	for p, from := range r.resting {
+	for p, rest := range r.resting {
 		h := ps.past[p]
-		h.add(now, everyPeer(from))
+		h.add(now.Add(-time.Duration(rest.steps)*restStep), everyPeer(rest.from))
 		ps.past[p] = h
 	}
 }
@@ -289,12 +301,12 @@ func (ps *ports) beginRecord(now time.Time) *portRecord {
 	if q.short() {
 		q.beginReserving(func(p uint16) bool { return new(ps.past[p].restsFrom(now)).broad() })
 	}
-	r := &portRecord{serial: ps.last, portRange: q.portRange, resting: map[uint16]classes{}}
+	r := &portRecord{serial: ps.last, portRange: q.portRange, resting: map[uint16]recordedRest{}}
 	for _, p := range q.idle {
 		h, used := ps.past[p]
 		switch from := h.restsFrom(now).classes; {
 		case from != 0:
-			r.resting[p] = from
+			r.resting[p] = recordedRest{from, int(h.rested(now) / restStep)}
 		case used || ps.forgotten.has(p) || !ps.ownsLocked(p):
 			r.rested = append(r.rested, p)
 		default:
