@@ -29,3 +29,16 @@ towards the eight. `upgrade --finish` ends it.
 No limit on silence can be right: until its datagram comes, a flow that waits for one looks just like a flow that has been forgotten. So the first option trades 30 MB for a lost datagram, however long the limit.
 
 `TestAnOlderProcessLetsGoOfAFlowThatHasLongBeenSilent` is expected to fail.
+
+## A 513th flow closes the stalest
+
+**Found by** an independent tester of the core, a model (`many-flows-evict`), and still open. With 520 later associations open, one that only listened went deaf, and its next datagram had another port.
+
+An exit keeps 512 flows for a session. Beyond any such bound it must close an old flow or refuse a new one, and by the same argument it cannot know which old one is still wanted.
+
+| Option, none of them built | Against |
+|---|---|
+| Refuse the new flow, at the exit or the proxy | One program that leaves its sockets open would end UDP for the whole machine, look-ups included. |
+| A higher bound | It only moves the fault, and lets such a program hold all of its account's ports, after which new flows get none. |
+
+`TestAFlowThatListensOutlivesACrowdOfLaterOnes` is expected to fail.

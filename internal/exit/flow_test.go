@@ -127,3 +127,18 @@ func TestAnAccountIsChargedForTheRepliesThatLeave(t *testing.T) {
 		t.Errorf("a reply of %d bytes was charged as %d", size, charged)
 	}
 }
+
+func TestAFlowThatListensOutlivesACrowdOfLaterOnes(t *testing.T) {
+	testkit.KnownIssue(t, "a session has 512 UDP flows; one more closes the one that has been silent for longest, with no word to its program")
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, _ session.Time) {
+		for id := range session.FlowID(512) {
+			if f := s.openFlow(2 + id); f != nil {
+				f.usedAt = session.Never
+			}
+		}
+		if s.flows[1] == nil {
+			t.Error("the first flow was closed")
+		}
+	})
+}

@@ -34,6 +34,10 @@ const (
 	dialTimeout = 20 * time.Second
 )
 
+// keepAlive finds a destination that has vanished. Its probes go on for longer than the six minutes
+// for which a session can wait, since it may be this exit that is cut off.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 26}
+
 // usualPorts is the range of RFC 6335, for a system that does not tell its own.
 var usualPorts = portRange{49152, 65535}
 
@@ -125,7 +129,7 @@ func (e *Egress) control(address string, raw syscall.RawConn) error {
 
 // dialTCP blocks until one of the destination's addresses has answered.
 func (e *Egress) dialTCP(ctx context.Context, account fleet.AccountID, to dest.Addr, wide bool) (*net.TCPConn, error) {
-	dialer := net.Dialer{KeepAlive: time.Minute, Control: func(_, address string, raw syscall.RawConn) error {
+	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(_, address string, raw syscall.RawConn) error {
 		if limitWindow(raw); !wide {
 			unpinReceive(raw, narrowReceive) // so that the first window promises no more
 		}
@@ -202,6 +206,14 @@ func reasonFor(err error) session.Reason {
 		return session.ReasonBusy
 	}
 	return session.ReasonUnreachable
+}
+
+// reasonForBreak names the cause of a failed read. A connection that times out reports any ICMP error that it has had.
+func reasonForBreak(err error) session.Reason {
+	if errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) {
+		return session.ReasonTimeout
+	}
+	return session.ReasonDestinationReset
 }
 
 // A bufferPool lends buffers of one size.

@@ -114,3 +114,37 @@ func TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead(t *testing.T) {
 	f.between(f.tcp.Writable)
 	testkit.Eventually(t, "it to be let go", func() bool { return !pinned() })
 }
+
+// deafen has a destination's kernel drop all that comes, as if the path were cut.
+func deafen(t *testing.T, c *net.TCPConn) {
+	testkit.Check(t, control(testkit.Must(c.SyscallConn()), func(fd int) error {
+		dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
+	}))
+}
+
+func TestASilentDestinationOutlastsAnyOutageAndThenTimesOut(t *testing.T) {
+	f, c := pair(t, 1<<20)
+	testkit.Eventually(t, "the connection", func() (ok bool) {
+		f.between(func() { ok = f.tcp.sock != nil })
+		return ok
+	})
+	deafen(t, c)
+	was := map[int]int{}
+	f.between(func() {
+		for _, option := range []int{unix.TCP_KEEPCNT, unix.TCP_KEEPINTVL, unix.TCP_KEEPIDLE} {
+			testkit.Check(t, control(f.tcp.sock.polled, func(fd int) (err error) {
+				was[option], err = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, option)
+				return err
+			}))
+			testkit.Check(t, setOption(f.tcp.sock.polled, unix.IPPROTO_TCP, option, 1)) // so that no minutes need pass
+		}
+	})
+	// An outage may begin just before the first probe, and must end before the last.
+	if survived := time.Duration((was[unix.TCP_KEEPCNT]-1)*was[unix.TCP_KEEPINTVL]) * time.Second; survived <= 6*time.Minute {
+		t.Errorf("an outage of over %v can end the connection", survived)
+	}
+	if got := f.outcome(); got.clean || got.reason != session.ReasonTimeout {
+		t.Errorf("outcome = %+v", got)
+	}
+}

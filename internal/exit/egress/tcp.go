@@ -197,7 +197,7 @@ func (t *TCP) Serve(now session.Time) (next session.Time) {
 	again, err := t.download(now)
 	switch {
 	case err != nil:
-		t.tunnel.Reset(session.ReasonDestinationReset, t.Cut())
+		t.tunnel.Reset(reasonForBreak(err), t.Cut())
 	case t.down.sawEOF && t.over():
 		if d := t.Cut(); d.End {
 			t.tunnel.Finished(d)
