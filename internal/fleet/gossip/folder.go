@@ -1,7 +1,9 @@
 package gossip
 
 import (
+	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"larchway.example/larchway/internal/fleet"
@@ -13,25 +15,26 @@ import (
 // claimFolder makes dir the exit's own, and empties a retired exit's tables of use. It refuses the
 // folder of an exit that may be in service, and then writes nothing: both would count that one's use.
 func claimFolder(dir string, node *nodefile.Node) error {
-	owner, err := usage.Owner(dir, node.Authority)
-	if err != nil || owner == node.ID {
+	owner, err := usage.OwnerOf(dir, node.Authority)
+	if err != nil || owner.ID == node.ID && bytes.Equal(owner.Key, node.Record.Exit.Key[:]) {
 		return err
 	}
-	// A folder with no owner is an earlier release's, and only the ledgers tell who has run there.
-	others := []fleet.NodeID{owner}
-	if owner == 0 {
-		if others = ledger.Holders(dir, node.Authority); slices.Contains(others, node.ID) {
-			others = nil
-		}
+	others := []fleet.NodeID{owner.ID}
+	if owner.ID == 0 { // the folder is an earlier release's, and only the ledgers tell who has run there
+		others = ledger.Holders(dir, node.Authority)
+	}
+	if slices.Contains(others, node.ID) {
+		others = nil
 	}
 	for _, other := range others {
 		stored := ledger.Stored(dir, node.Authority, other)
 		switch {
 		case retiredByNow(node, other, slices.Concat(stored, ledger.Stored(dir, node.Authority, node.ID))):
-			if other == owner {
+			if other == owner.ID {
 				err = usage.Empty(dir)
 			}
-		case ousted(node, other, stored), other != owner && !isExit(other, stored):
+		case namedFor(node, dir):
+		case ousted(node, other, owner.Key, stored), other != owner.ID && !isExit(other, stored):
 		default:
 			err = fmt.Errorf("%s is the state folder of exit %d, and this is exit %d: give it its own with --state, or empty this one if exit %d has been retired",
 				dir, other, node.ID, other)
@@ -42,6 +45,11 @@ func claimFolder(dir string, node *nodefile.Node) error {
 	}
 	usage.Claim(dir, node.Identity)
 	return nil
+}
+
+// namedFor reports whether dir has the node's name, alone or as the systemd unit gives it. No other node in service has that.
+func namedFor(node *nodefile.Node, dir string) bool {
+	return slices.Contains([]string{node.Name, "larchway-exit-" + node.Name}, filepath.Base(dir))
 }
 
 func recordOf(exit fleet.NodeID) func(*fleet.Record) bool {
@@ -59,7 +67,14 @@ func retiredByNow(node *nodefile.Node, exit fleet.NodeID, stored []*fleet.Record
 
 // ousted reports whether an exit had an id that the node's file gives to another. A restored folder
 // gave it out again, and the node is presumably that exit under a new one.
-func ousted(node *nodefile.Node, exit fleet.NodeID, stored []*fleet.Record) bool {
+// Its ledger may by now have only the other's record, so key is better, if it is known.
+func ousted(node *nodefile.Node, exit fleet.NodeID, key []byte, stored []*fleet.Record) bool {
 	i := slices.IndexFunc(node.Exits, recordOf(exit))
-	return i >= 0 && slices.ContainsFunc(stored, func(r *fleet.Record) bool { return recordOf(exit)(r) && !r.MayBeOfOneNode(node.Exits[i]) })
+	if i < 0 {
+		return false
+	}
+	if key != nil {
+		return !bytes.Equal(key, node.Exits[i].Exit.Key[:])
+	}
+	return slices.ContainsFunc(stored, func(r *fleet.Record) bool { return recordOf(exit)(r) && !r.MayBeOfOneNode(node.Exits[i]) })
 }

@@ -134,3 +134,29 @@ func TestAnExitStartsInAFolderThatNoOtherNeeds(t *testing.T) {
 		})
 	}
 }
+
+// An exit that has heard who truly has its id, and has then restarted, keeps no record of itself.
+func TestAnOustedExitStartsInItsFolderUnderANewID(t *testing.T) {
+	t.Parallel()
+	for _, ofAnEarlierRelease := range []bool{false, true} {
+		r := newRig(t)
+		backup := filepath.Join(t.TempDir(), "backup")
+		testkit.Check(t, os.CopyFS(backup, os.DirFS(r.folder)))
+		restored := &rig{t, testkit.Must(authority.Open(backup)), backup, r.nextAddr().Addr()}
+		loser := restored.add(fleet.RoleExit)
+		restored.Close()
+		r.nextAddr()
+		winner, again := r.add(fleet.RoleExit), r.add(fleet.RoleExit)
+		dir, theirs := r.usedFolder(loser, ofAnEarlierRelease), r.usedFolder(winner, false)
+		log := testkit.Must(filepath.Glob(filepath.Join(theirs, "records-*")))[0]
+		testkit.Check(t, os.Rename(log, filepath.Join(dir, filepath.Base(log))))
+		if ofAnEarlierRelease { // then only its name tells
+			named := filepath.Join(t.TempDir(), "larchway-exit-"+again.Name)
+			testkit.Check(t, os.Rename(dir, named))
+			dir = named
+		}
+		if used := r.usedAtStart(again, dir); used != 1000 {
+			t.Errorf("it has %d bytes", used)
+		}
+	}
+}

@@ -14,26 +14,28 @@ import (
 // ownerFile names the exit whose tables a folder holds. Folders go by names, which are given out again.
 const ownerFile = "usage-owner.json"
 
-type owner struct {
+// An Owner is the exit that last made a Claim to a folder.
+type Owner struct {
 	Network []byte       `json:"network"` // its authority's key
 	ID      fleet.NodeID `json:"id"`
+	Key     []byte       `json:"key,omitempty"` // since an id may have been given out twice
 }
 
-// Owner returns the exit of a network that last made a Claim to dir, or zero. Earlier releases made none.
-func Owner(dir string, network fleet.PublicKey) (fleet.NodeID, error) {
-	var was owner
+// OwnerOf returns zero unless dir has an Owner of this network. Earlier releases made no Claim, or none with a Key.
+func OwnerOf(dir string, network fleet.PublicKey) (Owner, error) {
+	var was Owner
 	switch err := statefile.Load(filepath.Join(dir, ownerFile), fileVersion, &was); {
 	case errors.Is(err, statefile.ErrVersion):
-		return 0, err
+		return Owner{}, err
 	case err != nil || !bytes.Equal(was.Network, network[:]):
-		return 0, nil
+		return Owner{}, nil
 	}
-	return was.ID, nil
+	return was, nil
 }
 
 // Claim makes self the Owner of the tables in dir. On a full disk that is left to the next start.
 func Claim(dir string, self *fleet.Identity) {
-	_ = statefile.Save(filepath.Join(dir, ownerFile), fileVersion, owner{self.Authority[:], self.ID})
+	_ = statefile.Save(filepath.Join(dir, ownerFile), fileVersion, Owner{self.Authority[:], self.ID, self.NoiseKey.PublicKey().Bytes()})
 }
 
 // Empty removes the tables in dir, and then their Owner.
