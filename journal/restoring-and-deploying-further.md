@@ -24,3 +24,14 @@ group gets no rights (`TestAnOwnerUpdatesAFileOfAGroupThatItIsNotIn`).
 reaches the fleet before the folder has asked, it wins. A file of 14d9d8e that was edited back to earlier settings counts as unedited.
 
 **Cost.** A relay whose id an ousted exit had needs a new file before it can move by itself.
+
+## An edit was dropped, and a move went to the old machine
+
+**Found by** a later independent tester of the operator's tools, a model.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `restore-drops-edits` | After a restore, `node set` on the server's file reopened a range that had been closed there | The lost folder had written that file, so this one had nothing to compare it with, and ignored it | If the file's checksum shows an edit, the command names each setting that differs from the latest, and fails until it is given as a flag | `TestARestoredFolderDropsNoEditInAFileThatItNeverWrote` |
+| `stale-machine-deployed` | After `node set --addr`, deploy.sh went to the old `--machine` | It stays, as any flag does that is not given | `node set` says so. It cannot know whether the machine has changed, and to forget the address would send the script to a CDN | `TestAMoveSaysThatTheScriptStillGoesToTheOldMachine` |
+
+**Limits.** A file of 14d9d8e has no checksum, so an edit in such a one is still dropped.

@@ -145,6 +145,9 @@ func (s *nodeSet) change(cmd *cobra.Command, a *authority.Authority) error {
 	} else if setsFileOnly(cmd.Flags(), p.node.Role) {
 		fmt.Fprintf(w, "Copy it to %s and restart the node, which reads its settings from there.\n", s.name)
 	}
+	if machine := file.Machine(); len(machine) > 0 && file.Addr().Addr() != p.node.Addr.Addr() && !cmd.Flags().Changed("machine") {
+		fmt.Fprintf(w, "%s still logs in to %s for %s. If that is not its machine now, give --machine again, or --machine '' for none.\n", kit.Script, machine[0], s.name)
+	}
 	if slices.ContainsFunc([]string{"addr", "machine", "listen", "spare", "move-within", "behind-proxy"}, cmd.Flags().Changed) {
 		fmt.Fprintf(w, "Exits with firewall rules from \"larchway node bulk\" drop what comes from a new address, until you run that and %s again.\n", kit.Script)
 	}

@@ -154,3 +154,12 @@ func TestMovingTheOnlyExitSaysThatTheRelaysNeedNewFiles(t *testing.T) {
 	d.run("node set --name r1")
 	d.announce(d.file("r1.toml"), directory.Load{})
 }
+
+func TestAMoveSaysThatTheScriptStillGoesToTheOldMachine(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.run("node set --name r1 --machine 192.0.2.9")
+	d.run("node set --name r1 --addr ~13:17443")
+	d.contains("the advice", d.said, "still logs in to 192.0.2.9")
+	d.run("node set --name r1 --addr ~14:17443 --machine=")
+	equal(t, "its machine's addresses", len(d.file("r1.toml").Machine()), 0)
+}

@@ -479,3 +479,18 @@ func TestANodeIsChangedUnderItsNumberWithItsFile(t *testing.T) {
 	d.run("node set --name relay:3 --out r2.toml --pool p")
 	equal(t, "its name and pool", []any{d.file("r2.toml").Name, d.file("r2.toml").Record.Pool}, []any{"r2", "p"})
 }
+
+func TestARestoredFolderDropsNoEditInAFileThatItNeverWrote(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.forget("node set --name e1 --memory 1GiB --out served.toml", "node set --name e1 --max-sessions 9")
+	d.run("node set --name e1")
+	d.write("unedited.toml", d.read("served.toml"))
+	d.run("node set --name e1 --out unedited.toml")
+
+	d.edit("served.toml", "allow-smtp = false", "allow-smtp = true")
+	d.refuses("node set --name e1 --out served.toml", "allow-smtp")
+	d.refuses("node set --name e1 --out served.toml --allow-smtp", "max-sessions")
+	d.run("node set --name e1 --out served.toml --allow-smtp --max-sessions 9")
+	e1 := d.file("served.toml")
+	equal(t, "settings", []any{e1.AllowSMTP, e1.Memory, e1.MaxSessions}, []any{true, int64(1 << 30), 9})
+}

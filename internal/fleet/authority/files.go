@@ -98,8 +98,8 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 			base = entry
 		}
 	}
-	if base == nil {
-		return &settings, nil // another copy wrote it, and signed the node again later
+	if base == nil { // another copy wrote it, and signed the node again later
+		return &settings, checkNoEditIsLost(n, file, path, settled)
 	}
 	file.Follow(file.Addr(), base.Addr) // a move since is no edit
 	later := a.history[n.ID][slices.Index(a.history[n.ID], base)+1:]
@@ -112,6 +112,21 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 			path, n.Name, strings.Join(clashes, " and "))
 	}
 	return &settings, err
+}
+
+// checkNoEditIsLost is for a file whose first settings the folder has never seen, so that an edit looks like any older value.
+func checkNoEditIsLost(n *Node, file *nodefile.Node, path string, settled func(key string) bool) error {
+	if text, err := os.ReadFile(path); err != nil || !nodefile.WasEdited(text) {
+		return err
+	}
+	file.Follow(file.Addr(), n.Addr)
+	differing, err := new(*n.Settings).Merge(n.Role, *n.Settings, file.Settings, func(string) bool { return true })
+	if differing = slices.DeleteFunc(differing, settled); len(differing) > 0 {
+		return fmt.Errorf("%s is an older file of %s, from another copy of the folder, and has been edited. It differs from the latest in %s, "+
+			"and the folder cannot tell an edit from an old value: give what you want of each to \"larchway node set\", or remove the file",
+			path, n.Name, strings.Join(differing, " and "))
+	}
+	return err
 }
 
 // Recover takes from the node's file at path, if there is one, what the folder lacks

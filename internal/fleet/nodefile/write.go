@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/netip"
+	"regexp"
 	"slices"
 
 	"github.com/spf13/pflag"
@@ -59,6 +60,14 @@ func (n *Node) Marshal() []byte {
 	fmt.Fprintf(&b, "# written for network %x at revision %d with sha256 %x in edition %d\n",
 		n.Authority[:6], n.Record.Revision, sha256.Sum256(b.Bytes()), n.Record.Edition())
 	return b.Bytes()
+}
+
+var stampPattern = regexp.MustCompile(`(?m)^# written for network .* with sha256 ([0-9a-f]+) .*\n?`)
+
+// WasEdited reports whether a file's text is no longer what its stamp says. One of an earlier release has none.
+func WasEdited(text []byte) bool {
+	stamp := stampPattern.FindSubmatch(text)
+	return stamp != nil && string(stamp[1]) != fmt.Sprintf("%x", sha256.Sum256(stampPattern.ReplaceAll(text, nil)))
 }
 
 // Checksum returns the start of the SHA-256 of the settings' lines in a file.
