@@ -20,6 +20,8 @@ const (
 	outageGap = session.KeepAlive + 3*time.Second
 	// flowCost covers a flow's names and the datagrams that wait for them.
 	flowCost = 32 << 10
+
+	dnsPort = 53
 )
 
 // A flow ties one of the client's UDP associations to its sockets.
@@ -30,6 +32,8 @@ type flow struct {
 	// usedAt is when it last carried a datagram, either way.
 	usedAt   session.Time
 	finished bool // the client has closed it
+	// beyondLookUps is set once it has sent to any port but that of DNS.
+	beyondLookUps bool
 }
 
 func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
@@ -45,19 +49,13 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 		s.lastOpen = now
 	}
 	s.countUp(len(payload))
-	f.usedAt = now
+	f.usedAt, f.beyondLookUps = now, f.beyondLookUps || to.Port != dnsPort
 	f.Send(now, to, payload)
 }
 
 func (s *live) openFlow(id session.FlowID) *flow {
 	if len(s.flows) >= maxFlows {
-		var stalest *flow
-		for _, f := range s.flows {
-			if stalest == nil || cmp.Or(cmp.Compare(f.usedAt, stalest.usedAt), cmp.Compare(f.id, stalest.id)) < 0 {
-				stalest = f
-			}
-		}
-		s.closeFlow(stalest.id)
+		s.closeFlow(s.stalestFlow().id)
 	}
 	if !s.admitsSocket(len(s.flows)) {
 		return nil
@@ -71,6 +69,30 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	s.exit.memory.floors.Add(flowCost)
 	s.exit.stats.flows.Add(1)
 	return f
+}
+
+// stalestFlow chooses among the look-ups if they hold half of the places, so that a burst of them displaces no call on hold.
+func (s *live) stalestFlow() *flow {
+	var stalest, stalestLookUp *flow
+	lookUps := 0
+	for _, f := range s.flows {
+		if f.isStalerThan(stalest) {
+			stalest = f
+		}
+		if !f.beyondLookUps {
+			if lookUps++; f.isStalerThan(stalestLookUp) {
+				stalestLookUp = f
+			}
+		}
+	}
+	if lookUps >= maxFlows/2 {
+		return stalestLookUp
+	}
+	return stalest
+}
+
+func (f *flow) isStalerThan(other *flow) bool {
+	return other == nil || cmp.Or(cmp.Compare(f.usedAt, other.usedAt), cmp.Compare(f.id, other.id)) < 0
 }
 
 // finishFlow closes a flow once what the client sent on it has left.

@@ -1,0 +1,44 @@
+package exit
+
+import (
+	"net/netip"
+	"testing"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/session"
+)
+
+// A mute is an association that sends nothing.
+type mute struct{ Association }
+
+func (mute) Send(session.Time, dest.Addr, []byte) {}
+
+func TestABurstOfLookUpsDisplacesNoCall(t *testing.T) {
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, now session.Time) {
+		last := session.FlowID(1)
+		open := func(n int, ports ...uint16) {
+			for range n {
+				last++
+				f := s.openFlow(last)
+				if f == nil {
+					t.Error("a flow was refused")
+					return
+				}
+				f.Association = mute{f.Association}
+				for _, port := range ports {
+					s.onDatagram(now, last, dest.FromAddrPort(netip.AddrPortFrom(localhost, port)).Append(nil))
+				}
+			}
+		}
+		open(1, 3478, 53)
+		if open(2*maxFlows, 53); s.flows[1] == nil || s.flows[2] == nil {
+			t.Error("look-ups displaced a call")
+		}
+		open(maxFlows, 3478)
+		open(10, 53)
+		if s.flows[last-9] == nil {
+			t.Error("a look-up was displaced, though older flows hold most places")
+		}
+	})
+}
