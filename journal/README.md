@@ -199,6 +199,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Every datagram was late after the client's clock had stood](datagrams-after-a-clock-has-stood.md)
 - [A datagram came 20 s late, rebuilt from its repair](repair-that-outlived-its-datagrams.md)
 - [A frozen flow to the last relay](a-frozen-flow-to-the-last-relay.md)
+- [A server's reset shortened an idle session's five minutes](a-reset-before-an-outage.md)
+- [A call above an account's rate stopped its streams](a-call-above-the-rate.md)
 
 ### Exits
 
@@ -226,6 +228,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A busy exit had no UDP after a restart or an upgrade](a-busy-exits-ports.md)
 - [The record of UDP ports waited for its disk](ports-on-a-slow-disk.md)
 - [A rival's trunk, and an old process that a silent flow keeps](what-outlives-its-use.md)
+- [An exit that was cut off gave up on its destinations](an-exit-that-is-cut-off.md)
 
 ### Upgrades and relays
 
