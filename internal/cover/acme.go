@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,6 +174,15 @@ func (a *acmeCertificates) fault() error {
 
 func (a *acmeCertificates) get(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return a.magic.GetCertificate(hello)
+}
+
+func (a *acmeCertificates) leaf() (latest *x509.Certificate) {
+	for _, cert := range a.cache.AllMatchingCertificates(strings.ToLower(a.config.Name)) {
+		if latest == nil || cert.Leaf.NotAfter.After(latest.NotAfter) {
+			latest = cert.Leaf
+		}
+	}
+	return latest
 }
 
 func (a *acmeCertificates) Close() error {

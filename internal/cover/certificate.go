@@ -18,6 +18,8 @@ import (
 // certificates is a source of the site's current certificate.
 type certificates interface {
 	get(*tls.ClientHelloInfo) (*tls.Certificate, error)
+	// leaf is as Site.Leaf.
+	leaf() *x509.Certificate
 }
 
 func openCertificates(config Config) (certificates, error) {
@@ -73,6 +75,11 @@ func (r *reloader) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		}
 	}
 	return r.current, nil
+}
+
+func (r *reloader) leaf() *x509.Certificate {
+	cert, _ := r.get(nil) // it always has one
+	return cert.Leaf
 }
 
 // selfSigned returns a small certificate that is valid at now. The seed sets

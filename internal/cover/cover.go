@@ -5,6 +5,7 @@ package cover
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"io"
 	"log/slog"
@@ -107,6 +108,14 @@ func (s *Site) Fault() error {
 		return acme.fault()
 	}
 	return nil
+}
+
+// Leaf returns the certificate that visitors are shown, or nil if that is generated, missing or a proxy's.
+func (s *Site) Leaf() *x509.Certificate {
+	if s.certificates == nil {
+		return nil
+	}
+	return s.certificates.leaf()
 }
 
 // Close frees a site that was never served.

@@ -161,16 +161,46 @@ func TestARelayWithNoTrunkIsNotOK(t *testing.T) {
 	f.await(operator.HealthOK)
 }
 
-func TestARelayWhoseCertificateIsNotThePinnedOneIsNotOK(t *testing.T) {
-	f, node := newSmallFleet(t)
+// certificateFile holds a new key too.
+func certificateFile(t *testing.T, name string, life time.Duration) string {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template, file := &x509.Certificate{DNSNames: []string{node.Record.Relay.ServerName}, NotAfter: time.Now().Add(time.Hour)}, filepath.Join(t.TempDir(), "site.pem")
+	template, file := &x509.Certificate{DNSNames: []string{name}, NotAfter: time.Now().Add(life)}, filepath.Join(t.TempDir(), "site.pem")
 	testkit.Check(t, os.WriteFile(file, slices.Concat(
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: testkit.Must(x509.CreateCertificate(cryptorand.Reader, template, template, public, private))}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(private))})), 0o600))
+	return file
+}
+
+func TestARelayWhoseCertificateIsNotThePinnedOneIsNotOK(t *testing.T) {
+	f, node := newSmallFleet(t)
+	file := certificateFile(t, node.Record.Relay.ServerName, time.Hour)
 	node.CertFile, node.KeyFile = file, file
 	f.serve(node)
 	f.await(operator.HealthBehind)
+}
+
+func TestARelayThatIsNotPinnedIsOKOnlyWithACertificateThatClientsTake(t *testing.T) {
+	t.Parallel()
+	for _, k := range []struct {
+		why, name string
+		life      time.Duration
+		want      string
+	}{
+		{"its name", "www.site.example", time.Hour, operator.HealthOK},
+		{"a wildcard", "*.site.example", time.Hour, operator.HealthOK},
+		{"another name", "old.site.example", time.Hour, operator.HealthBehind},
+		{"expired", "www.site.example", -time.Hour, operator.HealthBehind},
+	} {
+		t.Run(k.why, func(t *testing.T) {
+			f, _ := newSmallFleet(t)
+			file := certificateFile(t, k.name, k.life)
+			f.serve(testkit.Must(f.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+				s.ServerName, s.Settings.CertFile, s.Settings.KeyFile = "www.site.example", file, file
+				return nil
+			})))
+			f.await(k.want)
+		})
+	}
 }
 
 func TestARelayThatHasYetToGetACertificateIsNotOK(t *testing.T) {

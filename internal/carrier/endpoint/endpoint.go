@@ -3,6 +3,7 @@ package endpoint
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -148,6 +149,9 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 
 // Fault is as cover.Site's.
 func (s *Server) Fault() error { return s.site.Fault() }
+
+// Leaf is as cover.Site's.
+func (s *Server) Leaf() *x509.Certificate { return s.site.Leaf() }
 
 func (s *Server) takeOver(w http.ResponseWriter, r *http.Request) bool {
 	if r.ProtoMajor == 3 {
