@@ -64,3 +64,20 @@ A reviewer, a model, then showed that SIGTERM cuts the stay short (`moved-and-st
 **A network's only exit** is not refused, since it could never move. Nobody can tell it or its relays, yet the command said that it would stop by itself, and nothing of the relays.
 On real processes it went on running, and once it was started at its new address no user was served until the relay had a new file. The command now says to do both
 (`TestMovingTheOnlyExitSaysThatTheRelaysNeedNewFiles`). Telling it at its old address would stop it before the new machine is ready, and still miss a relay that is down.
+
+## Neither machine sent from the record's address
+
+**Found by** an independent tester of the operator's tools, a model: `old-machine-keeps-trunks` and `old-machine-passes-for-relay`.
+
+**How it showed.** A relay had a `--listen` of its own and sent from another address than its public one, as with a floating address. It was moved, and its old machine rebooted. That took the trunks, and 19 requests of 19 failed while `fleet status` said `ok`.
+
+**Cause.** The old machine could still bind, so it followed the record. Exits told the two apart only by the record's address, and otherwise took the latest handshake.
+
+**Fix.** A relay that has followed its record to another IP address than its file's, with no need to bind it, says so in its pings. Unless it sends from that address, an exit prefers any machine that does not say so. The case then lost none of 137 requests.
+
+**Cost.** Such a relay pings each exit once a second until it has its new file. Each new handshake of the old machine, every 5 to 10 minutes, still takes the trunk for 2 to 3 s, as it does behind NAT. Both the old machine and the exits need this release, and earlier ones ignore the flag.
+
+**Test.** `TestTheMachineWithARelaysLatestFileKeepsItsTrunks`.
+
+**What is left.** Until the new machine runs, the old one passes for the relay, and `user invite` can print a link that does not work yet. All that it and the exits can see is the same as behind a NAT whose public address has changed, where it does work.
+To call both `behind` would refuse links to a relay that serves, and a dial to the public address from the relay or the operator can fail where users' dials pass. `TestARelayBehindNATIsNotOKUntilItsNewMachineRuns` is expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
+	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
 const (
@@ -55,6 +56,12 @@ func (m *mover) try(record *fleet.Record, since time.Time) error {
 		m.failed.Store(&failure{record, err, since, time.Now()})
 	}
 	return err
+}
+
+// unsure reports whether node has another IP address than the relay's file, and did not have to bind
+// it. Either this machine's public address has changed, or the relay is now another machine.
+func (m *mover) unsure(node *nodefile.Node) bool {
+	return m != nil && node.Addr().Addr() != m.filed && node.Addr().Addr() != node.BindAddr().Addr()
 }
 
 // retry tries again a record that the relay could not serve. If that has another address, it meanwhile keeps off the

@@ -37,7 +37,8 @@ type smallFleet struct {
 	*authority.Authority
 	block  string
 	exits  map[*nodefile.Node]*gossip.Member
-	hellos atomic.Int64 // that reach the exits' trunks
+	trunks *trunk.Listener // one exit's
+	hellos atomic.Int64    // that reach the exits' trunks
 	refuse atomic.Bool
 }
 
@@ -56,6 +57,7 @@ func newSmallFleet(t *testing.T) (*smallFleet, *nodefile.Node) {
 			Addr: node.Addr().String(), Identity: node.Identity, Retired: func(uint16) bool { f.hellos.Add(1); return f.refuse.Load() },
 		}, f))
 		t.Cleanup(func() { trunks.Close() })
+		f.trunks = trunks
 	}
 	settings := nodefile.Defaults(fleet.RoleRelay)
 	settings.DrainTime = time.Millisecond
@@ -108,6 +110,52 @@ func TestTheMachineThatARelayHasLeftDialsNoTrunk(t *testing.T) {
 	}
 	f.moveTo(old.Addr())
 	f.await(operator.HealthOK)
+}
+
+// serveBehindNAT runs a relay that listens, and sends from, another address than its public one.
+func (f *smallFleet) serveBehindNAT(node *nodefile.Node, host int) *mover {
+	node.Listen = f.at(host)
+	m := newMover(Config{Node: node, StateDir: f.TempDir()})
+	ctx, stop := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- m.serve(ctx) }()
+	f.Cleanup(func() { stop(); testkit.Check(f, <-ended) })
+	return m
+}
+
+func TestTheMachineWithARelaysLatestFileKeepsItsTrunks(t *testing.T) {
+	f, old := newSmallFleet(t)
+	answers := func(m *mover) func() bool {
+		var before uint64
+		if r := m.current.Load(); r != nil {
+			before = r.forwarder.down.packets.Load()
+		}
+		return func() bool {
+			out := f.trunks.Batch()
+			out.Add(trunk.Route{Relay: old.ID, Carrier: 1}, []byte("down"))
+			out.Send()
+			r := m.current.Load()
+			return r != nil && r.forwarder.down.packets.Load() > before
+		}
+	}
+	latest := f.serveBehindNAT(f.moveTo(absent), 21)
+	testkit.Eventually(t, "the exit sends to the new machine", answers(latest))
+	left := f.serveBehindNAT(old, 20)
+	testkit.Eventually(t, "the old machine has heard of the move, and has trunks", func() bool {
+		r := left.current.Load()
+		return r != nil && r.node.Addr() == absent && r.forwarder.trunks.Stats().Trunks == len(f.exits)
+	})
+	time.Sleep(time.Second) // for what was on its way
+	testkit.Eventually(t, "the exit sends to the new machine again", answers(latest))
+}
+
+// To this machine and to the exits, it is the same as a NAT whose public address has changed.
+func TestARelayBehindNATIsNotOKUntilItsNewMachineRuns(t *testing.T) {
+	testkit.KnownIssue(t, "a relay with a --listen of its own that is moved to another machine looks ok before it is started there, while the old one runs")
+	f, old := newSmallFleet(t)
+	f.moveTo(absent)
+	f.serveBehindNAT(old, 20)
+	f.await(operator.HealthBehind)
 }
 
 func TestARelayTakesAnAddressThatComesFreeLater(t *testing.T) {

@@ -36,6 +36,7 @@ type mover struct {
 	burned func(*Relay) bool
 	// wasBurned is the address, if the relay was burned there when it last stopped and nobody has reached it since.
 	wasBurned netip.AddrPort
+	filed     netip.Addr // the address in the relay's file
 
 	heard  atomic.Pointer[fleet.Record] // the relay's latest, from the exits
 	failed atomic.Pointer[failure]      // nil if the relay serves the latest that it knows
@@ -58,7 +59,7 @@ func newMover(cfg Config) *mover {
 	m := &mover{cfg: cfg, burned: (*Relay).Burned, pace: newPace(cmp.Or(cfg.Node.MovesPerDay, nodefile.DefaultMovesPerDay))}
 	m.cfg.Log, m.cfg.mover = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), m
 	m.stuck.Store(new(string))
-	m.yielded = make(chan struct{})
+	m.yielded, m.filed = make(chan struct{}), cfg.Node.Addr().Addr()
 	return m
 }
 

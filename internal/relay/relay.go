@@ -118,6 +118,7 @@ func (r *Relay) start(stateDir string, lastAt netip.AddrPort) (err error) {
 		Loop:     f.loop,
 		Identity: r.node.Identity,
 		Source:   r.node.BindAddr().Addr(),
+		Unsure:   r.mover.unsure(r.node),
 		Received: f.send,
 		Label:    f.label,
 		Notice:   f.evidence.vote,

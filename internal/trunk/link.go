@@ -73,8 +73,9 @@ func (d *Dialer) stepLocked(l *link) {
 		d.rotateLocked(l, nil)
 	}
 	l.up.Store(l.watch.up())
-	if ping {
-		c.signal(kindPing, 0)
+	// An exit that sends to the wrong machine gives that no cause to ping.
+	if ping || d.cfg.Unsure && l.watch.up() && l.watch.age%unsureEvery == 0 {
+		d.ping(c)
 	}
 	if l.offerAge++; l.offer != nil && l.offerAge > helloLifetime {
 		delete(d.indexes, l.offer.index)
@@ -125,7 +126,15 @@ func (d *Dialer) welcomed(index uint32, welcome []byte) {
 	d.rotateLocked(l, c)
 	l.watch.established(rand.IntN(rekeyAfter / 2))
 	l.up.Store(true)
-	c.signal(kindPing, 0)
+	d.ping(c)
+}
+
+func (d *Dialer) ping(c *channel) {
+	if d.cfg.Unsure {
+		c.signal(kindPing, 0, flagUnsure)
+	} else {
+		c.signal(kindPing, 0)
+	}
 }
 
 // dismissed takes a trunk down because its exit said goodbye on c.

@@ -14,8 +14,9 @@ const (
 	deadAfter   = 9
 	forgetAfter = 10 * currentSeconds // by now the exit has dropped the channel
 
-	keepAlive  = 50
-	rekeyAfter = 6000
+	keepAlive   = 50
+	unsureEvery = 10
+	rekeyAfter  = 6000
 
 	// A Hello is repeated quickly at first and slowly once the exit has been
 	// away for long. It is replaced well before the exit forgets its answer.

@@ -60,7 +60,7 @@ type kind uint8
 const (
 	kindData    kind = 1 + iota // a packet of that carrier, either way
 	kindClosed                  // to the exit: that carrier has ended
-	kindPing                    // to the exit
+	kindPing                    // to the exit: its body, if any, is a byte of flags
 	kindPong                    // to the relay
 	kindBye                     // to the relay: the exit is stopping
 	kindNotice                  // either way: the body is for the node itself
@@ -68,6 +68,9 @@ const (
 	kindRelabel                 // to the exit: the same, for a carrier that it knows
 	kindUnheard                 // to the relay: the exit sends, and has had nothing from it for a second
 )
+
+// flagUnsure in a ping says that its sender is DialConfig.Unsure.
+const flagUnsure = 1
 
 // A record is the unit inside a sealed datagram:
 //
