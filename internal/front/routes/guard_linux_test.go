@@ -242,13 +242,33 @@ func TestABridgeThatIsMadeAfterTheSwitchWentOnKeepsItsGuestsIn(t *testing.T) {
 }
 
 func TestABridgeWhoseWayOutIsAVethKeepsItsGuestsIn(t *testing.T) {
-	testkit.KnownIssue(t, "where the client runs in a container, guests bridged to that one's uplink pass the kill switch while it has no route by the bridge")
 	if !isolate(t) {
 		return
 	}
 	guest, router := bridgeToTheUplink(t)
 	testkit.Check(t, Block())
 	expectFirstOut(t, guest, router, ":631")
+}
+
+func TestABridgeWithAnAddressButNoRouteKeepsItsGuestsIn(t *testing.T) {
+	testkit.KnownIssue(t, "where the client runs in a container, guests bridged to that one's uplink pass the kill switch while it has a fixed address on the bridge and no route by it")
+	if !isolate(t) {
+		return
+	}
+	guest, router := bridgeToTheUplink(t)
+	ip(t, "addr add 172.20.2.1/24 dev br0")
+	testkit.Check(t, Block())
+	expectFirstOut(t, guest, router, ":631")
+}
+
+func TestAGuestOnTheMachinesOwnBridgeMayBeAnothersGateway(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	guest, gateway := bridgeToTheUplink(t)
+	ip(t, "addr add 172.20.2.1/24 dev br0")
+	testkit.Check(t, Block())
+	expectFirstOut(t, guest, gateway, ":443")
 }
 
 // checkTheWayBack adds the rule of firewalld's IPv6_rpfilter, for both versions of IP.

@@ -3,6 +3,7 @@ package routes
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 
@@ -16,7 +17,7 @@ type layout struct {
 	// one is a stranger. Hosts on the rest are the machine's guests.
 	uplinks []string
 	bridges []string
-	ports   []string // of bridges, that may lead out: all of an uplink's, and all that are no guest's
+	ports   []string // of bridges, that may lead out: all of an uplink's, and all that may be no guest's
 }
 
 func interfaces() (l layout, err error) {
@@ -24,14 +25,20 @@ func interfaces() (l layout, err error) {
 	routes, err2 := whole(func() ([]netlink.Route, error) {
 		return netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Table: unix.RT_TABLE_UNSPEC}, netlink.RT_FILTER_TABLE)
 	})
-	addrs, err3 := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, unix.AF_INET) })
+	addrs, err3 := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) })
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return l, fmt.Errorf("listing interfaces and routes: %w", err)
 	}
-	outward := map[int]bool{}
+	outward, addressed := map[int]bool{}, map[int]bool{}
 	for _, addr := range addrs {
-		if addr.Flags&unix.IFA_F_PERMANENT == 0 {
+		if addr.IPNet == nil { // of some other family
+			continue
+		}
+		if addr.IP.To4() != nil && addr.Flags&unix.IFA_F_PERMANENT == 0 {
 			outward[addr.LinkIndex] = true
+		}
+		if !addr.IP.IsLinkLocalUnicast() {
+			addressed[addr.LinkIndex] = true
 		}
 	}
 	for _, route := range routes {
@@ -42,6 +49,7 @@ func interfaces() (l layout, err error) {
 			}
 		}
 	}
+	inContainer := !slices.ContainsFunc(links, isCard)
 	for _, link := range links {
 		if outward[link.Attrs().Index] {
 			l.uplinks = append(l.uplinks, link.Attrs().Name)
@@ -49,13 +57,23 @@ func interfaces() (l layout, err error) {
 		if link.Type() == "bridge" {
 			l.bridges = append(l.bridges, link.Attrs().Name)
 		}
-		if master := link.Attrs().MasterIndex; (outward[master] || link.Type() != "veth" && link.Type() != "tuntap") && slices.ContainsFunc(links, func(m netlink.Link) bool {
+		master := link.Attrs().MasterIndex
+		isGuests := link.Type() == "veth" || link.Type() == "tuntap"
+		// A container's own way out is a veth too. Guests on a bridge where it has no address do not go by its routes.
+		if inContainer && link.Type() == "veth" && link.Attrs().NetNsID >= 0 && !addressed[master] {
+			isGuests = false
+		}
+		if (outward[master] || !isGuests) && slices.ContainsFunc(links, func(m netlink.Link) bool {
 			return m.Attrs().Index == master && m.Type() == "bridge"
 		}) {
 			l.ports = append(l.ports, link.Attrs().Name)
 		}
 	}
 	return l, nil
+}
+
+func isCard(link netlink.Link) bool {
+	return link.Type() == "device" && link.Attrs().Flags&net.FlagLoopback == 0
 }
 
 // IsGuest reports whether the client's own packets reach an address by an interface that is no uplink.
