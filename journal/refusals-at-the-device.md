@@ -12,6 +12,7 @@
 
 **Lost.** Prodding old sockets with a SYN, for a true reset: a stateful firewall drops that. A guest could be prodded with a SYN-ACK, but
 only if its connections were known, and the kernel forgets those that it masqueraded when the device goes. To store them would keep a list of where guests went.
+That was measured on Linux 6.18: after a kill, the connection table had lost a masqueraded guest's connection, and kept only a routed one's. Docker and libvirt masquerade by default.
 
 **Cost.** Such a program sees `ECONNABORTED`. A guest's socket is in another namespace, and learns only when it next sends. IPv6 waits for the session. A
 browser that opens a second QUIC connection to a server within 30 s gets through.

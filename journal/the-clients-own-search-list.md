@@ -15,3 +15,11 @@ The router was asked for `db.staging.corp.example`, and that was reached in the 
 **Cost.** Such a short name is not found; give it in full. With `--tunnel-only` on Linux, the client reads `/etc/hosts` and asks DNS, and never the C library. Off Linux, the system's resolver still searches past the rules.
 
 **Tests:** `TestAResolverAsksForNoSpellingThatMustNotGoDirect`, `TestAShortNameDoesNotEscapeTheRuleOfItsSearchDomain`.
+
+**Open off Linux**, where `TestASearchListMeetsTheRulesOnEverySystem` is expected to fail. The system's resolver shows nobody the spellings that it tries. These were weighed, and none was run on such a system:
+
+| Option | Why not |
+|---|---|
+| Go's resolver there too | It does not know macOS's resolvers for each domain, nor Windows's search list, so a VPN's names and short ones would fail or go to the wrong server. |
+| A final dot on every name | `printer` would stop working. |
+| Check the canonical name afterwards | The query has left by then. |

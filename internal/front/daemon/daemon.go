@@ -80,10 +80,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		clientConfig.OnEvent = events.add
 	}
 	router := &rules.Router{Rules: config.Rules, Searched: config.WholeDevice}
-	direct := front.Direct{Control: front.SpareDescriptors, Permit: router.Permit}
-	if runtime.GOOS == "linux" && config.Rules != nil && config.Rules.Default == rules.Direct { // elsewhere only the system knows whom to ask
-		direct.Resolver = config.Rules.Resolver(new(net.Dialer).DialContext)
-	}
+	direct := front.Direct{Control: front.SpareDescriptors, Permit: router.Permit, Resolver: directResolver(runtime.GOOS, config.Rules)}
 	router.Direct = forwards.guard(direct)
 	var network front.Network = router
 	var whole *wholeDevice

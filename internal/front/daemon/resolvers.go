@@ -14,7 +14,16 @@ import (
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/device"
 	"larchway.example/larchway/internal/front/routes"
+	"larchway.example/larchway/internal/front/rules"
 )
+
+// directResolver returns the resolver for direct names with no device, or nil for the system's.
+func directResolver(system string, set *rules.Set) *net.Resolver {
+	if system != "linux" || set == nil || set.Default != rules.Direct { // elsewhere only the system knows whom to ask
+		return nil
+	}
+	return set.Resolver(new(net.Dialer).DialContext)
+}
 
 // resolvers finds whom to ask outside the tunnel, in place of the system's resolver.
 // That differs for a forwarder on this machine, such as systemd-resolved, or in a guest,

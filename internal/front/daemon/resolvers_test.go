@@ -18,6 +18,7 @@ import (
 	"larchway.example/larchway/internal/front/device"
 	ft "larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/front/routes"
+	"larchway.example/larchway/internal/front/rules"
 )
 
 func TestAResolverThatIsSilentOrRefusesYieldsToTheNext(t *testing.T) {
@@ -46,6 +47,29 @@ func TestAResolverThatIsSilentOrRefusesYieldsToTheNext(t *testing.T) {
 		}
 		_, _ = c.Read(make([]byte, 512))
 		c.Close()
+	}
+}
+
+func TestASearchListMeetsTheRulesOnEverySystem(t *testing.T) {
+	set := &rules.Set{Default: rules.Direct}
+	testkit.Check(t, set.Add(rules.Tunnel, "corp.test"))
+	server := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, ft.EchoUDP))
+	query := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("db.corp.test."), Type: dnsmessage.TypeA}}}
+	for _, system := range []string{"linux", "darwin", "windows"} {
+		t.Run(system, func(t *testing.T) {
+			if system != "linux" {
+				testkit.KnownIssue(t, "off Linux, with --tunnel-only, a short name can go direct under a search domain that is tunnelled or blocked")
+			}
+			r := directResolver(system, set)
+			if r == nil {
+				t.Fatal("the system's resolver is used, whose queries no rule sees")
+			}
+			c := testkit.Must(r.Dial(t.Context(), "udp", server.String()))
+			defer c.Close()
+			if _, err := c.Write(testkit.Must(query.Pack())); err == nil {
+				t.Error("a tunnelled spelling was asked for")
+			}
+		})
 	}
 }
 
