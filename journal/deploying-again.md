@@ -37,6 +37,7 @@ refuses names that systemd cannot take.
 | `second-network-stops-first` | A second network's script stopped the first one's exits of the same name, without a word | It took any such node for one that is being replaced | It stops one only if both bind the same address, and says so. Otherwise it fails. A file with no stamp shows its network by its root certificate | `TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName` |
 | `kit-edit-never-undone` | A range that was opened in the kit's file stayed open on the server once closed there | The copy passed for one that was edited on the server | The copy gets the checksum of what was deployed | `TestAnEditInTheKitCanBeUndoneThere` |
 | `deploy-holds-back-exits` | A relay whose file was edited on its server never found the exits that had replaced the first | The file was kept whole, with its list of exits | It keeps its settings and takes the new `credentials` block. If the relay has moved and its `listen` differs, the script fails | `TestAFileThatWasEditedOnItsServerLearnsOfNewExits` |
+| `restore-kit-edit-held-back` | After a restore, an edit in the kit never reached a server that had one of its own, and the script said nothing | The folder recovered the edited settings with no new edition | It notes that they were edited, and the script then fails. A new edition would take away a relay's leave to move | `TestAnEditInTheKitIsNotHeldBackInSilenceAfterARestore` |
 | `moved-relay-blocks-successor` | A relay that had moved kept the port of the next node on its old machine | Only exits were stopped there | A relay is stopped too, if the next node takes that address and the machine lacks the relay's new one | `TestARelayThatHasMovedMakesWayOnItsOldMachine` |
 
 **Options that lost.** Rules that name the address in the kit would close nothing behind NAT, where `listen` may be set only on the server. To fail whenever an edited file lacks an exit would fail at every growth.

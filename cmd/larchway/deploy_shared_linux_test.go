@@ -94,3 +94,21 @@ func TestARelayThatHasMovedMakesWayOnItsOldMachine(t *testing.T) {
 	d.contains("the calls", d.read(d.onServer("11", "calls")), "disable --now larchway-relay@r1\n")
 	equal(t, "stopped on its new machine", d.stopped("12"), false)
 }
+
+func TestAnEditInTheKitIsNotHeldBackInSilenceAfterARestore(t *testing.T) {
+	d := newDeployedDesk(t)
+	served, restore := d.onServer("2", "etc/larchway/e2.toml"), d.backup()
+	d.run("node set --name e2 --allow-smtp --offline --out servers/e2.toml")
+	d.deploy(true)
+	restore()
+	d.edit(served, "max-sessions = 0", "max-sessions = 9")
+	d.edit("servers/e2.toml", "allow-smtp = true", "allow-smtp = false")
+	for range 2 {
+		d.run(bulk)
+		d.deploy(false)
+	}
+	d.run("node set --name e2 --offline --allow-smtp=false --out " + served)
+	d.run(bulk)
+	d.deploy(true)
+	equal(t, "both edits", []any{d.file(served).AllowSMTP, d.file(served).MaxSessions}, []any{false, 9})
+}

@@ -114,10 +114,15 @@ func (a *Authority) EditedSettings(n *Node, path string, settled func(key string
 	return &settings, err
 }
 
+func wasEdited(path string) bool {
+	text, err := os.ReadFile(path)
+	return err != nil || nodefile.WasEdited(text)
+}
+
 // checkNoEditIsLost is for a file whose first settings the folder has never seen, so that an edit looks like any older value.
 func checkNoEditIsLost(n *Node, file *nodefile.Node, path string, settled func(key string) bool) error {
-	if text, err := os.ReadFile(path); err != nil || !nodefile.WasEdited(text) {
-		return err
+	if !wasEdited(path) {
+		return nil
 	}
 	file.Follow(file.Addr(), n.Addr)
 	differing, err := new(*n.Settings).Merge(n.Role, *n.Settings, file.Settings, func(string) bool { return true })
@@ -164,6 +169,7 @@ func (a *Authority) Recover(path string) error {
 	}
 	n := old.clone()
 	n.Seed, n.Settings, n.Machine, n.Unsure = new(file.Seed())[:], &file.Settings, file.Machine(), !latest
+	n.Edited = wasEdited(path)
 	if n.State == fleet.Retired { // a list may still have it under this name and address
 		n.Name, n.Addr, n.Unsure = file.Name, file.Addr(), false
 		return a.commit(n)

@@ -65,6 +65,8 @@ type Node struct {
 	// Unsure says that another copy of the folder has signed the node since the
 	// settings and spares here were noted. No record carries those.
 	Unsure bool `json:",omitempty"`
+	// Edited says that the settings were recovered from a file with edits, which other files of its edition lack.
+	Edited bool `json:",omitempty"`
 	// Vacating says that the exit drains only so that it can be given another address.
 	Vacating bool `json:",omitempty"`
 
@@ -190,7 +192,7 @@ func (a *Authority) changed(name string, edit func(*NodeSpec, *fleet.State) erro
 	if n.Settings.Listen == old.Settings.Listen && !slices.Contains(n.Given, "listen") {
 		n.Settings.Follow(old.Addr, n.Addr)
 	}
-	n.Role, n.keepName, n.Learned, n.Unsure = old.Role, old.ServerName == "", false, false
+	n.Role, n.keepName, n.Learned, n.Unsure, n.Edited = old.Role, old.ServerName == "", false, false, false
 	return n, nil
 }
 

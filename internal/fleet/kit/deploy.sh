@@ -9,7 +9,7 @@ shift
 wanted=" $* " here=$(dirname "$0") failed=
 
 # Each line is a name, a role, the address to log in to, and the checksums of the settings that it has had,
-# or "stale" if its file here may be older than the server's.
+# or "stale" if its file here may be older than the server's. ",edited" follows if it has edits that came with no new edition.
 nodes='@NODES@'
 # Each line is a name, a role and an id. If that turned out to be another node's, the revision of a file follows.
 retired='@RETIRED@'
@@ -123,8 +123,8 @@ elif [ "$(revision "$old")" -gt "$(revision "$new")" ]; then
 	keep 'it is later than the one here; "larchway node bulk" brings that up to date'
 elif unedited "$old" || as_given "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
 	replace
-elif [ "$(edition "$old")" = "$(edition "$new")" ] && unedited "$new" && [ "$(credentials "$old" | tail -n 1)" = '"""' ] &&
-	{ [ "$(addr "$old")" = "$(addr "$new")" ] || [ "$(listen "$old")" = "$(listen "$new")" ]; }; then
+elif [ "$(edition "$old")" = "$(edition "$new")" ] && unedited "$new" && [ "$had" = "${had%,edited}" ] &&
+	[ "$(credentials "$old" | tail -n 1)" = '"""' ] && { [ "$(addr "$old")" = "$(addr "$new")" ] || [ "$(listen "$old")" = "$(listen "$new")" ]; }; then
 	renew
 else
 	keep "it was edited there. Fetch it, run \"larchway node set --name $name\" on it, and copy it back"

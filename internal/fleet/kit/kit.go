@@ -69,6 +69,9 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 				warnings = append(warnings, n.Name+" has taken the edits in its file, and cannot move by itself until it is restarted with that.")
 			}
 		}
+		if n.Edited && !n.Unsure {
+			had += ",edited"
+		}
 		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], had))
 		left = append(left, formerAddresses(n, a.History(n.ID))...)
 		write(n.Name+".nft", rules.of(n))
