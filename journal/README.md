@@ -154,6 +154,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A guest behind a narrow link got no download](narrow-links-to-guests.md)
 - [The client's own look-ups took a name past its rule](the-clients-own-search-list.md)
 - [A port that was used again straight after a reset was refused](a-port-reused-after-a-reset.md)
+- [A burst of look-ups took the port of a call on hold](look-ups-displace-a-call.md)
 
 ### Sessions and dials
 
@@ -250,6 +251,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Stalls during an upgrade on a lossy network (open)](stalls-in-an-upgrade.md)
 - [While most relays did not run yet, clients and links were left without news](while-most-relays-do-not-run.md)
 - [A node could hang when it closed its loop](a-close-that-a-worker-missed.md)
+- [A relay was `ok` with a certificate that every client refused](a-certificate-that-clients-refuse.md)
 
 ### The operator's commands
 

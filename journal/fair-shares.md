@@ -114,7 +114,7 @@ So it was the exit's doing, in four ways. The two changes in each row were not m
 
 ## An exit that is seized and not yet retired
 
-It can still end a session whose id it knows, by claiming a later epoch. This is not mended. Three cures were weighed:
+It can still end a session whose id it knows, by claiming a later epoch. This is not mended (`TestAnExitThatTheClientNeverChoseCannotEndItsSession`). Three cures were weighed:
 
 | | Verdict |
 |---|---|
