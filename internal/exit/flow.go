@@ -32,8 +32,8 @@ type flow struct {
 	// usedAt is when it last carried a datagram, either way.
 	usedAt   session.Time
 	finished bool // the client has closed it
-	// beyondLookUps is set once it has sent to any port but that of DNS.
-	beyondLookUps bool
+	// It is a look-up's if it has sent to the port of DNS, and to no other.
+	sentToDNS, sentElsewhere bool
 }
 
 func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
@@ -49,7 +49,8 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 		s.lastOpen = now
 	}
 	s.countUp(len(payload))
-	f.usedAt, f.beyondLookUps = now, f.beyondLookUps || to.Port != dnsPort
+	f.usedAt = now
+	f.sentToDNS, f.sentElsewhere = f.sentToDNS || to.Port == dnsPort, f.sentElsewhere || to.Port != dnsPort
 	f.Send(now, to, payload)
 }
 
@@ -79,7 +80,7 @@ func (s *live) stalestFlow() *flow {
 		if f.isStalerThan(stalest) {
 			stalest = f
 		}
-		if !f.beyondLookUps {
+		if f.sentToDNS && !f.sentElsewhere {
 			if lookUps++; f.isStalerThan(stalestLookUp) {
 				stalestLookUp = f
 			}
