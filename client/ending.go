@@ -59,6 +59,7 @@ func (l *latch) wait() <-chan struct{} {
 
 // Close is like a TCP socket's: what was written is still delivered, and the
 // stream is then reset if the destination has sent, or sends, bytes that go unread.
+// If those are over 16 MiB, the reset does not wait for the upload.
 // A destination that has everything gets a minute to close its side, and one
 // that takes nothing for 15 minutes is reset.
 func (c *Conn) Close() error {

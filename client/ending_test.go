@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -192,4 +193,21 @@ func TestCloseStopsADownloadWithNoStandby(t *testing.T) {
 			return err != nil
 		})
 	})
+}
+
+func TestAClosedStreamEndsThoughItsDestinationWaitsToBeRead(t *testing.T) {
+	for name, behave := range map[string]func(*net.TCPConn){
+		"echo":  func(c *net.TCPConn) { _, _ = io.Copy(c, c) },
+		"flood": func(c *net.TCPConn) { _, _ = io.Copy(c, rand.Reader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, client.Config{})
+			near, far := pipe(t, c)
+			go behave(far)
+			_ = near.SetWriteDeadline(time.Now().Add(time.Second))
+			_, _ = near.Write(make([]byte, 256<<20))
+			testkit.Check(t, near.Close())
+			testkit.Eventually(t, "the stream is freed", func() bool { return c.Status().Streams == 0 })
+		})
+	}
 }

@@ -22,8 +22,10 @@ Another independent tester of the clients, a model, found the same with `Conn.Cl
 
 **Cause.** The stream itself reset at once if bytes were unread, and dropped what it had yet to send.
 
-**Fix.** It ends the upload, and resets once all of that is confirmed or, with no standby, delivered. Here nothing needs to be guessed, since a program that cancels has `Abort`. So there is no limit of size or time but that of any closed stream. All 30 arrive.
+**Fix.** It ends the upload, and resets once all of that is confirmed or, with no standby, delivered. Here nothing needs to be guessed, since a program that cancels has `Abort`. So there is no limit of time but that of any closed stream. All 30 arrive.
 
-**Cost.** A destination that reads no more until it is read from holds such a stream for 15 minutes. Reading and dropping its bytes lost: a cancelled download would go on filling the link.
+A first form left the unread bytes in the window. A reviewer, a model, showed that a server which answers as it reads then never finishes, and that requests which `net/http` had cancelled held the client's buffers (`package-cancelled-requests-starve-uploads`). They are now dropped as they come.
 
-**Tests:** `TestCloseDeliversWhatWasWrittenThoughAGreetingIsUnread`, `TestCloseStopsADownloadWithNoStandby`.
+**Cost.** Up to 16 MiB are downloaded for nobody. After that the stream is reset, with its true offset.
+
+**Tests:** `TestCloseDeliversWhatWasWrittenThoughAGreetingIsUnread`, `TestCloseStopsADownloadWithNoStandby`, `TestAClosedStreamEndsThoughItsDestinationWaitsToBeRead`.

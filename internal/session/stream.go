@@ -48,6 +48,7 @@ type Stream struct {
 	in        stream.Receiver
 	wantsData bool // the reader is waiting
 	unread    bool // client: closed, so nobody will read
+	unwanted  int  // bytes of the download that were dropped for that reason
 	window    window
 
 	openSignal signal
@@ -236,14 +237,21 @@ func (st *Stream) Close(now Time) {
 	st.CloseWrite(now)
 }
 
-// refuseUnread resets a closed stream that has bytes for nobody, once that loses
-// none of the upload. Until then its window holds the destination back.
+// maxUnread is how much of a download is dropped for the sake of a closed stream's upload.
+const maxUnread = 16 << 20
+
+// refuseUnread resets a closed stream that has had bytes for nobody, once that loses none of
+// the upload. Until then it drops them, since the destination may not read before it is read.
 func (st *Stream) refuseUnread() {
-	if !st.unread || st.in.Readable() == 0 {
+	if !st.unread || st.unwanted+st.in.Readable() == 0 {
 		return
 	}
-	if confirmed, _ := st.out.Confirmed(); confirmed == st.out.Written() || st.Delivered() || st.cut != nil {
+	st.unwanted += st.in.Readable()
+	if confirmed, _ := st.out.Confirmed(); confirmed == st.out.Written() || st.Delivered() || st.cut != nil || st.unwanted > maxUnread {
 		st.Reset(st.s.now, ReasonAborted, 0, false)
+	} else if st.in.Readable() > 0 {
+		st.in.Discard()
+		st.reviewCredit()
 	}
 }
 
