@@ -35,12 +35,13 @@ refuses names that systemd cannot take.
 |---|---|---|---|---|
 | `firewall-closes-other-address` | An exit's rules cut off another network's exit, on the same port of another address | They matched the port alone | deploy.sh limits them to the address that the server's file binds, if the machine has it | `TestAnExitsRulesSpareItsMachinesOtherAddresses` |
 | `second-network-stops-first` | A second network's script stopped the first one's exits of the same name, without a word | It took any such node for one that is being replaced | It stops one only if both bind the same address, and says so. Otherwise it fails. A file with no stamp shows its network by its root certificate | `TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName` |
-| `kit-edit-never-undone` | A range that was opened in the kit's file stayed open on the server once closed there | The copy passed for one that was edited on the server | The copy gets the checksum of what was deployed | `TestAnEditInTheKitCanBeUndoneThere` |
+| `kit-edit-never-undone` | A range that was opened in the kit's file stayed open on the server once closed there | The copy passed for one that was edited on the server | The kit notes what it has sent, in `NAME.sent`, and may replace that | `TestAnEditInTheKitCanBeUndoneThere` |
+| `deployed-edit-dropped` (a reviewer, a model) | A first form of that fix marked the server's copy as unedited, so a kit that was written anew undid the edit | The server cannot tell an edit that was undone from one that was lost | Only the kit can, and the note goes with its file | `TestAnEditThatWasDeployedOutlivesTheKit` |
 | `deploy-holds-back-exits` | A relay whose file was edited on its server never found the exits that had replaced the first | The file was kept whole, with its list of exits | It keeps its settings and takes the new `credentials` block. If the relay has moved and its `listen` differs, the script fails | `TestAFileThatWasEditedOnItsServerLearnsOfNewExits` |
 | `restore-kit-edit-held-back` | After a restore, an edit in the kit never reached a server that had one of its own, and the script said nothing | The folder recovered the edited settings with no new edition | It notes that they were edited, and the script then fails. A new edition would take away a relay's leave to move | `TestAnEditInTheKitIsNotHeldBackInSilenceAfterARestore` |
 | `moved-relay-blocks-successor` | A relay that had moved kept the port of the next node on its old machine | Only exits were stopped there | A relay is stopped too, if the next node takes that address and the machine lacks the relay's new one | `TestARelayThatHasMovedMakesWayOnItsOldMachine` |
 
 **Options that lost.** Rules that name the address in the kit would close nothing behind NAT, where `listen` may be set only on the server. To fail whenever an edited file lacks an exit would fail at every growth.
 
-**Cost.** The script installs iproute2. An exit that is given another address of its machine by hand has its ports open there until the script runs again. The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
+**Cost.** The script installs iproute2. An exit that is given another address of its machine by hand has its ports open there until the script runs again (`moved-exit-ports-open`; `TestAnExitsRulesFollowItToAnotherAddressOfItsMachine`, expected to fail). The fix stays, since the other exits' rules call for that run too, the ports answer only the network's keys, and the old rules took a whole network off the air. The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
 A new network that keeps a node's name on its machine, with another address or port, needs the old file removed.

@@ -61,6 +61,31 @@ func TestAnEditInTheKitCanBeUndoneThere(t *testing.T) {
 	equal(t, "the setting, once undone", d.file(served).AllowSMTP, false)
 }
 
+func TestAnEditThatWasDeployedOutlivesTheKit(t *testing.T) {
+	for _, lost := range []string{"servers", "servers/e2.toml"} {
+		t.Run(lost, func(t *testing.T) {
+			d := newDeployedDesk(t)
+			d.edit("servers/e2.toml", "allow-smtp = false", "allow-smtp = true")
+			d.deploy(true)
+			testkit.Check(t, os.RemoveAll(lost))
+			d.run(bulk)
+			d.deploy(true)
+			equal(t, "the setting", d.file(d.onServer("2", "etc/larchway/e2.toml")).AllowSMTP, true)
+		})
+	}
+}
+
+func TestAnExitsRulesFollowItToAnotherAddressOfItsMachine(t *testing.T) {
+	testkit.KnownIssue(t, "an exit that is moved by hand within its machine has open ports until deploy.sh runs")
+	d := newDeployedDesk(t)
+	d.write(d.onServer("1", "addresses"), "~9\n")
+	d.run("node set --name e1 --addr ~9:17000 --offline --out " + d.onServer("1", "etc/larchway/e1.toml"))
+	rules := d.read(d.onServer("1", "etc/larchway/e1.nft"))
+	if !strings.Contains(rules, "\tudp dport 17000 drop") && !strings.Contains(rules, d.prefix+"9 udp dport 17000 drop") {
+		t.Errorf("the rules that the unit loads are:\n%s", rules)
+	}
+}
+
 func TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName(t *testing.T) {
 	d := newDeployedDesk(t)
 	served := d.onServer("2", "etc/larchway/e2.toml")

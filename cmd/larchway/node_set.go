@@ -149,7 +149,7 @@ func (s *nodeSet) change(cmd *cobra.Command, a *authority.Authority) error {
 		fmt.Fprintf(w, "%s still logs in to %s for %s. If that is not its machine now, give --machine again, or --machine '' for none.\n", kit.Script, machine[0], s.name)
 	}
 	if slices.ContainsFunc([]string{"addr", "machine", "listen", "spare", "move-within", "behind-proxy"}, cmd.Flags().Changed) {
-		fmt.Fprintf(w, "Exits with firewall rules from \"larchway node bulk\" drop what comes from a new address, until you run that and %s again.\n", kit.Script)
+		fmt.Fprintf(w, "Exits with firewall rules from \"larchway node bulk\" drop what comes from a new address, and may be open at one of their own, until you run that and %s again.\n", kit.Script)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ left='@LEFT@'
 # This runs on the server, once the node's files are there with the ending .new.
 # It is one block, so that nothing happens unless all of it arrives.
 on_server() {
-	printf "name='%s' role='%s' had='%s' retired='%s' left='%s'\n" "$1" "$2" "$3" "$retired" "$left"
+	printf "name='%s' role='%s' had='%s' retired='%s' left='%s' sent='%s'\n" "$1" "$2" "$3" "$retired" "$left" "$(sort -u "$here/$1.sent" 2>/dev/null)"
 	cat <<'END'
 {
 set -eu
@@ -55,11 +55,8 @@ clash() {
 	set -- "$(bound "$1")" "$(bound "$2")"
 	[ "$1" = "$2" ] || { [ "${1##*:}" = "${2##*:}" ] && { anywhere "$1" || anywhere "$2"; }; }
 }
-# An edit that came with the kit must not pass for one that was made here.
-replace() {
-	sed -i "/^# written for network/s/sha256 [0-9a-f]*/sha256 $(checksum "$new")/" "$new"
-	mv "$new" "$old"
-}
+# An edit that came from this kit can be undone there.
+as_sent() { echo "$sent" | grep -Fqx "$(cksum <"$1")"; }
 # The old file keeps its edits, and takes the new one's records, which say where the exits are.
 renew() {
 	text=$(sed -e '/^credentials = """$/,$d' -e '/^# written for network/d' "$old" && credentials "$new" &&
@@ -107,7 +104,7 @@ done
 if [ ! -e "$new" ]; then
 	[ -e "$old" ]
 elif [ ! -s "$old" ]; then
-	replace
+	mv "$new" "$old"
 elif ! ours "$old" "$new"; then
 	if ! clash "$old" "$new"; then
 		keep "it is of another network's node of that name. Give this one another name, or stop that one and remove its file"
@@ -115,14 +112,14 @@ elif ! ours "$old" "$new"; then
 	fi
 	echo "$name: stopping another network's node of that name and address" >&2
 	withdraw "$name" "$(node "$old" | cut -d' ' -f1)" </dev/null
-	replace
+	mv "$new" "$old"
 elif [ -n "$(node "$old")" ] && [ "$(node "$old")" != "$(node "$new")" ]; then
 	keep "it is of another node, $(node "$old"), which is not retired"
 	exit 1
 elif [ "$(revision "$old")" -gt "$(revision "$new")" ]; then
 	keep 'it is later than the one here; "larchway node bulk" brings that up to date'
-elif unedited "$old" || as_given "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
-	replace
+elif unedited "$old" || as_given "$old" || as_sent "$old" || [ "$(settings "$old")" = "$(settings "$new")" ]; then
+	mv "$new" "$old"
 elif [ "$(edition "$old")" = "$(edition "$new")" ] && unedited "$new" && [ "$had" = "${had%,edited}" ] &&
 	[ "$(credentials "$old" | tail -n 1)" = '"""' ] && { [ "$(addr "$old")" = "$(addr "$new")" ] || [ "$(listen "$old")" = "$(listen "$new")" ]; }; then
 	renew
@@ -155,6 +152,7 @@ install() {
 		[ "$file $4" != "$1.toml stale" ] || continue
 		[ ! -e "$here/$file" ] || ssh "root@$3" "umask 077 && mkdir -p /etc/larchway && cat >/etc/larchway/$file.new" <"$here/$file" || return
 	done
+	[ "$4" = stale ] || [ ! -e "$here/$1.toml" ] || cksum <"$here/$1.toml" >>"$here/$1.sent"
 	on_server "$1" "$2" "$4" | ssh "root@$3" sh
 }
 

@@ -7,7 +7,9 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -109,6 +111,12 @@ func checksums(history []*authority.Node) string {
 // writeNodeFile gives the folder any edits in the kit's file of n, and the file all that the folder has.
 func writeNodeFile(dir string, a *authority.Authority, n *authority.Node) (edited bool, err error) {
 	path := NodeFile(dir, n.Name)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		// The script may replace what it has sent, but a new file does not undo a lost one's edits.
+		if err := os.RemoveAll(filepath.Join(dir, n.Name+".sent")); err != nil {
+			return false, err
+		}
+	}
 	settings, err := a.EditedSettings(n, path, func(string) bool { return false })
 	if err != nil {
 		return false, err
