@@ -33,7 +33,7 @@ func claimFolder(dir string, node *nodefile.Node) error {
 			if other == owner.ID {
 				err = usage.Empty(dir)
 			}
-		case namedFor(node, dir):
+		case namedFor(node, dir) && owner.ID < node.ID: // a later exit of that name is its heir
 		case ousted(node, other, owner.Key, stored), other != owner.ID && !isExit(other, stored):
 		default:
 			err = fmt.Errorf("%s is the state folder of exit %d, and this is exit %d: give it its own with --state, or empty this one if exit %d has been retired",

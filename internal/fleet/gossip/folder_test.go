@@ -81,6 +81,24 @@ func TestARetiredExitTakesNoFolderBackFromItsHeir(t *testing.T) {
 	}
 }
 
+func TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	old, dir := r.add(fleet.RoleExit), t.TempDir()
+	dir = filepath.Join(dir, "larchway-exit-"+old.Name)
+	testkit.Check(t, os.Rename(r.usedFolder(old, false), dir))
+	r.setState(old, fleet.Retired)
+	heir := r.startExit(r.add(fleet.RoleExit), dir)
+	heir.Usage().Count(time.Now(), fleet.Account{ID: 7}, 5, 0)
+	heir.kill()
+	if e, err := r.tryExit(old, dir); err == nil {
+		e.kill()
+	}
+	if used := r.usedAtStart(heir.node, dir); used != 5 {
+		t.Errorf("the heir has %d bytes", used)
+	}
+}
+
 func TestAnExitStartsInAFolderThatNoOtherNeeds(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string){
