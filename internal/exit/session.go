@@ -21,6 +21,7 @@ type live struct {
 	credential uint64 // of the token that account is from
 	core       *session.Session
 	opened     session.Time
+	openedOn   time.Time     // by the wall clock
 	lastOpen   session.Time  // of a stream or a flow
 	away       time.Duration // the length of the client's outages so far
 	uncounted  uint64        // payload that the account's meter has yet to hear of
@@ -57,7 +58,8 @@ type live struct {
 func (x *Exit) open(now session.Time, e *entry, o *offer) {
 	rate := int64(o.account.RateKbit) * 1000 / 8
 	s := &live{
-		entry: e, exit: x, account: o.account, opened: now, socketsAt: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
+		entry: e, exit: x, account: o.account, opened: now, openedOn: time.Now(),
+		socketsAt: session.Never, closeAt: session.Never, leaving: leaving{next: session.Never},
 		core: session.New(now, session.Config{
 			Role: session.Exit, Pool: x.memory.loans, Seed: x.random.Uint64(),
 			FirstStream: session.StreamID(o.hello.FirstStream), RateLimit: rate, ReadLimit: rate,

@@ -16,6 +16,8 @@ const (
 	// A user is warned from this long before expiry, and from this share of a quota.
 	warnBefore  = 7 * 24 * time.Hour
 	warnPercent = 80
+	// clockSlack is how far the wall clock may gain on a session's without having jumped.
+	clockSlack = time.Minute
 )
 
 // barred reports whether an account has been revoked or has run out.
@@ -89,10 +91,10 @@ func (s *live) checkAccount(now session.Time) bool {
 	}
 	s.told.revoked, s.closeAt = true, min(s.closeAt, now+revokedLinger)
 	s.reseat()
-	if barred {
+	if barred && !s.barredByAJump(now, w) {
 		s.core.SetNote(now, join.NoteRevoked, []byte(w.Reason))
 	} else {
-		s.askToLeave(now, now) // the account is still good, so its client must not stop
+		s.askToLeave(now, now) // the account may still be good, so its client must not stop
 	}
 	for _, st := range s.sortedStreams() {
 		st.abort(now, session.ReasonRevoked)
@@ -101,4 +103,10 @@ func (s *live) checkAccount(now session.Time) bool {
 		s.closeFlow(id)
 	}
 	return true
+}
+
+// barredByAJump reports whether the account has expired only because the wall clock has jumped since
+// the session opened. Either reading may be the wrong one, so the client should ask other exits.
+func (s *live) barredByAJump(now session.Time, w join.Welcome) bool {
+	return w.Verdict == join.Refused && s.account.Expired(time.Now()) && !s.account.Expired(s.openedOn.Add(now-s.opened+clockSlack))
 }
