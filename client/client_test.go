@@ -246,6 +246,19 @@ func TestWaitingStreamsAreBounded(t *testing.T) {
 	testkit.Must(c.DialContext(t.Context(), "tcp", "127.0.0.1:9"))
 }
 
+func TestOnePacketConnTooManyIsRefused(t *testing.T) {
+	c := start(t, client.Config{Control: blocked(new(atomic.Int32))})
+	var last net.PacketConn
+	for range client.MaxPacketConns {
+		last = testkit.Must(c.ListenPacket(t.Context()))
+	}
+	if _, err := c.ListenPacket(t.Context()); !errors.Is(err, client.ErrTooManyPacketConns) {
+		t.Errorf("one too many gave %v", err)
+	}
+	testkit.Check(t, last.Close())
+	testkit.Must(c.ListenPacket(t.Context()))
+}
+
 func TestBadInput(t *testing.T) {
 	invite := os.Getenv("LARCHWAY_INVITE")
 	for _, config := range []client.Config{{}, {Invite: invite[:80]}, {Invite: invite, MemoryLimit: -1}, {Invite: invite, StateDir: os.DevNull}} {

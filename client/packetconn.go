@@ -17,6 +17,9 @@ const (
 	// MaxDatagram is the largest datagram that WriteTo takes for any address.
 	MaxDatagram = session.MaxDatagram - dest.MaxLen
 
+	// MaxPacketConns is how many may be open. ListenPacket beyond that fails at once.
+	MaxPacketConns = session.MaxFlows
+
 	// Datagrams that arrive beyond these limits are dropped, as by a full socket.
 	maxQueuedBytes     = 1 << 20
 	maxQueuedDatagrams = 4096
@@ -48,6 +51,9 @@ func (c *Client) ListenPacket(ctx context.Context) (net.PacketConn, error) {
 	defer c.unlock(now)
 	if err := cmp.Or(ctx.Err(), c.pilot.Err()); err != nil {
 		return nil, &net.OpError{Op: "listen", Net: "udp", Err: err}
+	}
+	if len(c.flows) >= MaxPacketConns {
+		return nil, &net.OpError{Op: "listen", Net: "udp", Err: ErrTooManyPacketConns}
 	}
 	c.lastFlow++
 	pc := &PacketConn{deadlines: deadlines{client: c}, flow: c.lastFlow}

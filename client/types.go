@@ -15,6 +15,8 @@ var (
 	ErrRevoked = pilot.ErrRevoked
 	// ErrTooManyStreams means that MaxStreams streams are open or waiting.
 	ErrTooManyStreams = errors.New("too many open streams")
+	// ErrTooManyPacketConns means that MaxPacketConns are open.
+	ErrTooManyPacketConns = errors.New("too many open UDP sockets")
 )
 
 // An Event is one line of the event log.

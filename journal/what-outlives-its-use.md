@@ -32,13 +32,17 @@ No limit on silence can be right: until its datagram comes, a flow that waits fo
 
 ## A 513th flow closes the stalest
 
-**Found by** an independent tester of the core, a model (`many-flows-evict`), and still open. With 520 later associations open, one that only listened went deaf, and its next datagram had another port.
+**Found by** an independent tester of the core, a model (`many-flows-evict`). With 520 later associations open, one that only listened went deaf, and its next datagram had another port.
 
-An exit keeps 512 flows for a session. Beyond any such bound it must close an old flow or refuse a new one, and by the same argument it cannot know which old one is still wanted.
+**Cause.** An exit kept 512 flows for a session, and the client opened any number. Only the client can tell a program of a refusal.
 
-| Option, none of them built | Against |
-|---|---|
-| Refuse the new flow, at the exit or the proxy | One program that leaves its sockets open would end UDP for the whole machine, look-ups included. |
-| A higher bound | It only moves the fault, and lets such a program hold all of its account's ports, after which new flows get none. |
+**Fix.** The client refuses a 2,049th socket, as it does a stream. An exit keeps twice as many for an account, since closed ones stay for seconds, while its pressure is under 0.35.
 
-`TestAFlowThatListensOutlivesACrowdOfLaterOnes` is expected to fail.
+**Lost.** Refusing at 512, which programs that make an association for each look-up reach. Refusing at the exit, where nobody is told, and flows that the client has closed would count.
+
+**Cost.** A program that leaves 2,048 sockets open leaves none for others, look-ups included, and holds 330 MB of an exit's budget if that is to spare.
+
+**Still open.** Above that pressure, which an exit with the default budget reaches with about 3,300 flows, a session has 512 as before. To refuse the new flow there would be as silent.
+`TestAFlowThatListensOutlivesACrowdAtABusyExit` is expected to fail.
+
+**Tests.** `TestAFlowThatListensOutlivesACrowdOfLaterOnes`, `TestFlowsBeyondTheAssuredStayOnlyWhileThereIsRoom`, `TestOnePacketConnTooManyIsRefused`.

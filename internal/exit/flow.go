@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxFlows is the most that a session has; one more evicts the stalest.
-	maxFlows = 512
+	// A client refuses to open more than session.MaxFlows, and those that it closes stay here for
+	// seconds. Beyond maxFlows, or assuredFlows if the exit has no room to spare, one more evicts another.
+	maxFlows, assuredFlows = 2 * session.MaxFlows, 512
 	// A flow lasts until its client closes it. Only an exit that is short of memory
 	// closes one that has been silent both ways for flowIdle. That outlasts the longest
 	// outage that a session survives, so that a call keeps its port.
@@ -55,7 +56,7 @@ func (s *live) onDatagram(now session.Time, id session.FlowID, p []byte) {
 }
 
 func (s *live) openFlow(id session.FlowID) *flow {
-	if len(s.flows) >= maxFlows {
+	if len(s.flows) >= assuredFlows && !s.sparesFlow() {
 		s.closeFlow(s.stalestFlow().id)
 	}
 	if !s.admitsSocket(len(s.flows)) {
@@ -72,11 +73,21 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	return f
 }
 
-// stalestFlow chooses among the look-ups if they hold half of the places, so that a burst of them displaces no call on hold.
+// sparesFlow counts all of the account's sockets, so that its sessions together leave it some ports.
+func (s *live) sparesFlow() bool {
+	held := max(len(s.flows), int(s.exit.accounts.sockets.Held(s.holder())))
+	return held < maxFlows && s.exit.memory.pressure() < sparePressure
+}
+
+// stalestFlow looks at assuredFlows at most. It chooses among the look-ups if they are half of
+// those, so that a burst of them displaces no call on hold.
 func (s *live) stalestFlow() *flow {
 	var stalest, stalestLookUp *flow
-	lookUps := 0
+	seen, lookUps := 0, 0
 	for _, f := range s.flows {
+		if seen++; seen > assuredFlows {
+			break
+		}
 		if f.isStalerThan(stalest) {
 			stalest = f
 		}
@@ -86,7 +97,7 @@ func (s *live) stalestFlow() *flow {
 			}
 		}
 	}
-	if lookUps >= maxFlows/2 {
+	if lookUps >= assuredFlows/2 {
 		return stalestLookUp
 	}
 	return stalest

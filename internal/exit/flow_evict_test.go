@@ -42,3 +42,27 @@ func TestABurstOfLookUpsDisplacesNoCall(t *testing.T) {
 		}
 	})
 }
+
+func TestFlowsBeyondTheAssuredStayOnlyWhileThereIsRoom(t *testing.T) {
+	for _, c := range []struct {
+		pressure float64
+		kept     int
+	}{{0, maxFlows}, {sparePressure, assuredFlows}} {
+		p, _ := startFlow(t)
+		p.to.update(func(s *live, _ session.Time) {
+			m := s.exit.memory
+			taken := int64(c.pressure * float64(m.floorLimit))
+			m.floors.Add(taken)
+			defer m.floors.Add(-taken)
+			for id := range session.FlowID(maxFlows + 10) {
+				if s.openFlow(2+id) == nil {
+					t.Error("a flow was refused")
+					return
+				}
+			}
+			if len(s.flows) != c.kept {
+				t.Errorf("at a pressure of %v it keeps %d flows, want %d", c.pressure, len(s.flows), c.kept)
+			}
+		})
+	}
+}

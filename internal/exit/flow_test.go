@@ -129,9 +129,26 @@ func TestAnAccountIsChargedForTheRepliesThatLeave(t *testing.T) {
 }
 
 func TestAFlowThatListensOutlivesACrowdOfLaterOnes(t *testing.T) {
-	testkit.KnownIssue(t, "a session has 512 UDP flows; one more closes the one that has been silent for longest, with no word to its program")
 	p, _ := startFlow(t)
 	p.to.update(func(s *live, _ session.Time) {
+		for id := range session.FlowID(512) {
+			if f := s.openFlow(2 + id); f != nil {
+				f.usedAt = session.Never
+			}
+		}
+		if s.flows[1] == nil {
+			t.Error("the first flow was closed")
+		}
+	})
+}
+
+func TestAFlowThatListensOutlivesACrowdAtABusyExit(t *testing.T) {
+	testkit.KnownIssue(t, "at an exit with little room, a session's 513th UDP flow closes one that has long been silent, with no word to its program")
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, _ session.Time) {
+		m := s.exit.memory
+		m.floors.Add(m.floorLimit / 2)
+		defer m.floors.Add(-m.floorLimit / 2)
 		for id := range session.FlowID(512) {
 			if f := s.openFlow(2 + id); f != nil {
 				f.usedAt = session.Never

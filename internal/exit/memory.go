@@ -36,6 +36,7 @@ const (
 // As floors run out, those who ask for most are refused first. Each of these is
 // the pressure at which one kind of request stops being granted.
 const (
+	sparePressure       = 0.35 // for a flow beyond assuredFlows to evict none
 	narrowPressure      = 0.50 // for an idle stream to stay wide
 	widePressure        = 0.65 // for a stream to widen without a loan
 	manySocketsPressure = 0.70 // from an account that has manySockets

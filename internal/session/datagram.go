@@ -262,6 +262,9 @@ func (s *Session) finishDatagram(g *datagram) {
 	g.finished, g.whole, g.bytes = true, nil, nil
 }
 
+// MaxFlows is how many flows a client may have open.
+const MaxFlows = 2048
+
 // CloseFlow tells the exit that the client is done with a flow.
 func (s *Session) CloseFlow(now Time, flow FlowID) {
 	s.now = now
