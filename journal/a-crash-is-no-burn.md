@@ -49,3 +49,6 @@ A relay that is blocked within seconds of a SIGTERM restart had not moved after 
 Once they needed it, because two other relays died, it moved in 75 s (one run). That stays: it has no user meanwhile, and to learn sooner every user would spend a dial at every orderly restart.
 Until then `fleet status` shows the reports from before, and a newcomer whose link begins with it loses about a second.
 `TestARelayThatIsBlockedAsItRestartsIsBlamed` is expected to fail.
+
+**Tried.** A client remembered each relay that it had left for draining, and dialled it once more when it was back. The test then passed. But neither the relay nor its clients can tell a block from an orderly restart without that dial,
+so each user pays for every restart with a dial and a working carrier. Where the relay went on refusing, 20 simulated clients made 79 dials in two minutes, against 20. That is a burden on all users to spare a relay that has none, and it was not kept.

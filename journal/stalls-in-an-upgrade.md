@@ -14,4 +14,6 @@
 
 **Cause.** Not settled. The move to a new session adds no stalls in the simulator, and the one that was traced is TCP's at 30% loss. The swarm's clients were as young. But the simulator has neither the exit's pause of 66 to 191 ms nor the link between its processes, and it stalls more rarely than the swarm did.
 
+The traced stall needs no upgrade, and [no fix exists](copies-on-a-lone-tls-carrier.md#bare-tcp-on-that-link) for it on one kernel connection.
+
 **Test.** `TestNoDownloadStandsForASecondThroughAnUpgrade` is the last row with 4,500 seeds, and is expected to fail. The swarm at that size would starve every other test.
