@@ -73,11 +73,13 @@ On real processes it went on running, and once it was started at its new address
 
 **Cause.** The old machine could still bind, so it followed the record. Exits told the two apart only by the record's address, and otherwise took the latest handshake.
 
-**Fix.** A relay that has followed its record to another IP address than its file's, with no need to bind it, says so in its pings. Unless it sends from that address, an exit prefers any machine that does not say so. The case then lost none of 137 requests.
+**Fix.** A relay that has followed its record to another IP address than its file's, with no need to bind it, says so in its pings. Unless it sends from that address, an exit prefers a machine whose pings say the opposite. The case then lost none of 137 requests.
 
-**Cost.** Such a relay pings each exit once a second until it has its new file. Each new handshake of the old machine, every 5 to 10 minutes, still takes the trunk for 2 to 3 s, as it does behind NAT. Both the old machine and the exits need this release, and earlier ones ignore the flag.
+**Cost.** Such a relay pings each exit once a second until it has its new file. Each new handshake of the old machine, every 5 to 10 minutes, still takes the trunk for 2 to 3 s, as it does behind NAT. Both machines and the exits need this release, and earlier ones ignore the flags.
 
-**Test.** `TestTheMachineWithARelaysLatestFileKeepsItsTrunks`.
+At first any machine that did not say so was preferred. A reviewer, a model, showed that one of an earlier release then kept the trunks from the true one (`older-machine-outranks`).
+
+**Tests.** `TestTheMachineWithARelaysLatestFileKeepsItsTrunks`, `TestOnlyAMachineThatSaysItIsSureOutranksOneThatIsNot`.
 
 **What is left.** Until the new machine runs, the old one passes for the relay, and `user invite` can print a link that does not work yet. All that it and the exits can see is the same as behind a NAT whose public address has changed, where it does work.
 To call both `behind` would refuse links to a relay that serves, and a dial to the public address from the relay or the operator can fail where users' dials pass. `TestARelayBehindNATIsNotOKUntilItsNewMachineRuns` is expected to fail.

@@ -32,8 +32,8 @@ type accepted struct {
 	// confirmed is set by the first sealed datagram. That proves the Hello
 	// fresh and its source address real, since its sender saw the Welcome.
 	confirmed atomic.Bool
-	forwarded atomic.Bool // a client's packet, since the last sweep
-	unsure    atomic.Bool // by its latest ping
+	forwarded atomic.Bool   // a client's packet, since the last sweep
+	flags     atomic.Uint32 // of its pings
 
 	// Only admit's goroutine uses these.
 	hello, welcome []byte
@@ -140,7 +140,8 @@ func (l *Listener) fallBack(c *accepted) {
 // outranks reports whether c is from the relay's own machine and current from one that it has
 // replaced. A relay that has only just moved is heard from both, and its record may be late.
 func (l *Listener) outranks(c, current *accepted) bool {
-	return current.served >= 2 && !l.isHome(current.channel) && (l.isHome(c.channel) || current.unsure.Load() && !c.unsure.Load())
+	surer := c.flags.Load()&flagSure != 0 && current.flags.Load()&flagUnsure != 0
+	return current.served >= 2 && !l.isHome(current.channel) && (l.isHome(c.channel) || surer)
 }
 
 // isHome reports whether c is from the address in its relay's record.

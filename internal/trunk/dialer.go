@@ -30,7 +30,7 @@ type DialConfig struct {
 	// an exit that it cannot reach (one of the other IP family, or a remote one
 	// from loopback), the system picks the address too.
 	Source netip.Addr
-	// Unsure says that this may be a machine which the relay has left. Exits then prefer any other.
+	// Unsure says that this may be a machine which the relay has left. Exits then prefer one that is sure.
 	Unsure bool
 	// Received gets the exits' packets as Data messages for their carriers. It
 	// must not keep the batch or its payloads, but may overwrite them.

@@ -54,3 +54,14 @@ func TestTheMachineInARelaysRecordKeepsItsTrunk(t *testing.T) {
 		return len(r.messages) > 0
 	})
 }
+
+func TestOnlyAMachineThatSaysItIsSureOutranksOneThatIsNot(t *testing.T) {
+	l, unsure := new(Listener), &accepted{channel: new(channel), served: 2}
+	unsure.flags.Store(flagUnsure)
+	for flags, want := range map[uint32]bool{0: false, flagUnsure: false, flagSure: true} {
+		other := &accepted{channel: new(channel)}
+		if other.flags.Store(flags); l.outranks(other, unsure) != want {
+			t.Errorf("with flags %d, outranks is %t", flags, !want)
+		}
+	}
+}

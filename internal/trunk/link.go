@@ -133,7 +133,7 @@ func (d *Dialer) ping(c *channel) {
 	if d.cfg.Unsure {
 		c.signal(kindPing, 0, flagUnsure)
 	} else {
-		c.signal(kindPing, 0)
+		c.signal(kindPing, 0, flagSure)
 	}
 }
 

@@ -255,7 +255,9 @@ func (r *listenReader) readSealed(c *accepted, datagram []byte) bool {
 			r.deliver()
 			r.handler.Closed(route)
 		case kindPing:
-			c.unsure.Store(len(rec.body) > 0 && rec.body[0]&flagUnsure != 0)
+			if len(rec.body) > 0 {
+				c.flags.Store(uint32(rec.body[0]))
+			}
 			c.signal(kindPong, 0)
 		}
 	}

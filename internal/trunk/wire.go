@@ -69,8 +69,8 @@ const (
 	kindUnheard                 // to the relay: the exit sends, and has had nothing from it for a second
 )
 
-// flagUnsure in a ping says that its sender is DialConfig.Unsure.
-const flagUnsure = 1
+// A ping's flags say whether its sender is DialConfig.Unsure. Earlier releases say neither.
+const flagUnsure, flagSure = 1, 2
 
 // A record is the unit inside a sealed datagram:
 //
