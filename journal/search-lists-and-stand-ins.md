@@ -67,9 +67,12 @@ public top-level domain alone. A name that is itself such a beginning is what th
 
 With `--tunnel-only`, no guess is needed. A name with no rule that begins with a tunnelled one, as `secret.com.guest.net` does, goes through the tunnel. That hides a search and still reaches a real host.
 
-**Cost.** A real, direct `shop.com.cdn.ir` is not found within 2 s of a failure of `shop.com`. With `--tun --tunnel-only --tunnel shop.com`, `shop.com.cdn.net` is tunnelled unless a rule names it.
+**Cost.** A real, direct `shop.com.cdn.ir` is not found within 2 s of a failure of `shop.com`, or 5 s if it is asked for all the while. With `--tun --tunnel-only --tunnel shop.com`, `shop.com.cdn.net` is tunnelled unless a rule names it.
 
 **Tests.** `TestADenialLeadsToNoDirectDomain`, `TestAResolversFailureLeadsToNoDirectDomain`, `TestASearchEndsAtTheNameItself`, `TestATunnelRuleHoldsUnderAnySearchDomain`.
+
+A reviewer, a model, found that each such denial renewed its own cause, so a program that retried every second was denied for good (`tun-retries-keep-direct-name-denied`). Such denials now end
+5 s after the last failure that had another cause. Test: `TestRetriesKeepNoDirectNameDenied`.
 
 **What is left cannot be closed.** With `--direct corp.example`, a guest's first query for `secret.live.corp.example` is, byte for byte and with nothing before it, a query for a real host that the user
 told the client to reach directly. To deny it or to tunnel it breaks that rule. The same holds for a later try of a name such as `secret.live`, whose form is that of the short name `db.prod`.

@@ -72,7 +72,7 @@ type Server struct {
 	flows    map[flowKey]*flow
 	refused  recent.Map[visit, refusal]
 	denied   recent.Map[string, time.Time] // names
-	searched recent.Map[string, time.Time] // the beginnings of names that had no address
+	searched recent.Map[string, search]    // the beginnings of names that had no address
 	// unanswered has the names that were passed to a resolver, which has not answered since.
 	unanswered recent.Map[string, time.Time]
 }

@@ -21,6 +21,9 @@ const (
 	keptDenials   = 256
 	keptSearched  = 1024
 
+	// Denied tries are answered at once, so a resolver is through its list within triesLast of the failure that began them.
+	triesLast = 5 * time.Second
+
 	// Within searchLasts it has waited out every silence, for every domain of its list.
 	searchLasts    = 5 * time.Minute
 	keptUnanswered = 1024
@@ -32,13 +35,17 @@ var reservedDomains = []string{"example", "test", "internal"}
 // siteDomains are top-level domains that networks do not call a part of their own, as they do "dev", "net" or "us".
 var siteDomains = []string{"com", "org", "example"}
 
+// A search is what a resolver may be making for a name. A try that is denied only for following it
+// renews tried but not failed, or a program that retries a real name would be denied for good.
+type search struct{ failed, tried time.Time }
+
 // denies reports whether a name is to be said not to exist.
 func (s *Server) denies(name string) bool {
 	action, hasRule := s.rule(dest.Addr{Name: name})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if action == rules.Block || !hasRule && isLocal(name) {
-		s.noteDenialLocked(name)
+		s.noteDenialLocked(name, time.Now())
 		return true
 	}
 	// A rule that names more than the search domain shows that the name is meant as it stands.
@@ -50,24 +57,34 @@ func (s *Server) denies(name string) bool {
 		if c != '.' || len(name[i+1:]) < ruled || !strings.Contains(name[:i], ".") {
 			continue
 		}
-		if s.isSearchLocked(name[:i], name[i+1:]) || action == rules.Direct && s.mayRevealLocked(name[:i], name[i+1:]) {
+		head, domain := name[:i], name[i+1:]
+		if s.isSearchLocked(head, domain) || action == rules.Direct && s.mayRevealLocked(head, domain, s.isSearchDomain(domain)) {
 			// The resolver may now put a search domain after this name too, and a wildcard there is another host.
-			s.noteDenialLocked(name)
+			s.noteDenialLocked(name, time.Now())
+			return true
+		}
+		if action == rules.Direct && s.isNextTryLocked(head, domain) && s.mayRevealLocked(head, domain, true) {
+			cause, _ := s.searched.Get(head)
+			s.noteDenialLocked(name, cause.failed)
 			return true
 		}
 	}
 	return false
 }
 
-func (s *Server) noteDenialLocked(name string) {
+func (s *Server) noteDenialLocked(name string, failed time.Time) {
 	s.denied.Put(name, time.Now(), keptDenials)
-	s.noteSearchedLocked(withoutLastLabel(name))
+	s.noteSearchedLocked(withoutLastLabel(name), failed)
 }
 
 // noteSearchedLocked notes a name, and each that it begins with, as one that a resolver may next try under another domain.
-func (s *Server) noteSearchedLocked(name string) {
+func (s *Server) noteSearchedLocked(name string, failed time.Time) {
 	for ; strings.Contains(name, "."); name = withoutLastLabel(name) {
-		s.searched.Put(name, time.Now(), keptSearched)
+		known, _ := s.searched.Get(name)
+		if failed.After(known.failed) {
+			known.failed = failed
+		}
+		s.searched.Put(name, search{known.failed, time.Now()}, keptSearched)
 	}
 }
 
@@ -77,8 +94,8 @@ func withoutLastLabel(name string) string { return name[:max(0, strings.LastInde
 // If the whole began the name that failed, then it is itself what the resolver is searching for.
 func (s *Server) isNextTryLocked(name, domain string) bool {
 	isSearched := func(name string) bool {
-		at, ok := s.searched.Get(name)
-		return ok && time.Since(at) < searchFollows
+		known, ok := s.searched.Get(name)
+		return ok && time.Since(known.tried) < searchFollows && time.Since(known.failed) < triesLast
 	}
 	whole := name + "." + domain
 	return isSearched(name) && !isSearched(whole) && (strings.Contains(domain, ".") || !hasTopLevelDomain(whole))
@@ -99,7 +116,7 @@ func (s *Server) noteExchange(q *question) {
 		s.unanswered.Put(q.name, time.Time{}, keptUnanswered)
 	}
 	if rest := q.Parser; rest.SkipAnswer() != nil || q.head.RCode != dnsmessage.RCodeSuccess {
-		s.noteSearchedLocked(q.name)
+		s.noteSearchedLocked(q.name, time.Now())
 	}
 }
 
@@ -124,7 +141,7 @@ func (s *Server) isSearchDomain(domain string) bool {
 
 // mayRevealLocked reports whether a name that must not leave in the clear has likely had a
 // search domain put after it: after a silence, or first, as any program or guest may choose.
-func (s *Server) mayRevealLocked(name, domain string) bool {
+func (s *Server) mayRevealLocked(name, domain string, isListed bool) bool {
 	action, hasRule := s.rule(dest.Addr{Name: name})
 	if action == rules.Direct || !hasRule && isLocal(name) {
 		return false
@@ -132,7 +149,7 @@ func (s *Server) mayRevealLocked(name, domain string) bool {
 	at, isUnanswered := s.unanswered.Get(name)
 	isUnanswered = isUnanswered && time.Since(at) < searchLasts
 	switch {
-	case s.isSearchDomain(domain) || s.isNextTryLocked(name, domain):
+	case isListed:
 		return isUnanswered || hasRule || isSite(name)
 	case !hasTopLevelDomain(name + "." + domain): // a private domain, which may be on a guest's list
 		return isUnanswered || strings.Contains(s.Rules.DomainOf(name), ".")

@@ -89,6 +89,21 @@ func TestAResolversFailureLeadsToNoDirectDomain(t *testing.T) {
 	})
 }
 
+func TestRetriesKeepNoDirectNameDenied(t *testing.T) {
+	for _, names := range [][]string{{"shop.com.cdn.ir"}, {"shop.com.cdn.ir", "shop.com.img.ir"}, {"shop.com.eu.org.cdn.ir"}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := searching(t, rules.Tunnel, "direct ir")
+			expectExistence(t, s, false, "shop.com.lan")
+			for range triesLast / time.Second {
+				expectExistence(t, s, false, names...)
+				time.Sleep(time.Second)
+			}
+			expectExistence(t, s, true, names...)
+			expectExistence(t, s, false, "shop.com.lan", "shop.com.guest.ir")
+		})
+	}
+}
+
 func TestASearchEndsAtTheNameItself(t *testing.T) {
 	s := searching(t, rules.Tunnel, "direct ir")
 	for _, name := range []string{"shop.com.cdn.ir", "db.prod.corp.ir"} {
