@@ -37,23 +37,26 @@ from systemd-resolved to a container. Probing at once lost: the local names that
 It costs one or two more exchanges with such a resolver for each name, and a second if that is silent. A VPN's resolver counts as one.
 Tests: `TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself`, `TestAGuestIsToldFromANeighbour`.
 
-## A dead upstream, and a lost probe
+## A dead upstream: still open
 
 An independent tester of `--tun`, a model, found that with one of dnsmasq's two upstreams down, every direct name came to fail (`tun-forwarder-with-a-dead-upstream`).
-The device answers for both, so dnsmasq may prefer the dead one, and the client learns only that. The tester also saw one lost query of a guest refuse a connection.
+The device answers for both, so dnsmasq may prefer the dead one, and the client learns only that.
 
 A fix had the device refuse probes to an upstream for a minute after it failed, so that the forwarder showed another. A reviewer, a model, found that one SERVFAIL for any name then sent all names to the fallback,
 and a split-horizon name to the wrong host (`tun-one-servfail-sends-names-to-fallback`). That is worse than a failure, so the fix was undone.
 
-**Fix.** No failure is remembered. When one query meets a refusal, a failure, or silence for half of the time that it has left, the forwarder is probed again, and the device refuses that probe
-for the upstreams that this query has tried. The query goes to the one that the forwarder then shows, up to four in all, and the first answer from any counts. A query to the forwarder itself is repeated after 0.3 and 0.6 s.
-The look-up of the NAT64 prefix asks one upstream only, since it is paced as one flow.
+A second fix remembered nothing. It refused one probe for each query that met a failure or 2.5 s of silence, and sent that query on. But the forwarder remembers. A reviewer, a model, found that after one slow
+or lost answer dnsmasq kept to its fallback, and the next 7 to 10 direct names, or more, reached the wrong host (`tun-one-slow-answer-sends-names-to-fallback`). With no tunnel none did. That fix was undone too.
 
-| Lost | Why |
-|---|---|
-| Count failures by name | With `attempts:1` each name's first connection would still fail, and one lost packet would keep that name at the fallback. |
+A forwarder shows its next upstream only when it is told of a failure, and what it is told changes where it sends other names. To count failures by name would not avoid that.
 
-**Cost.** While the forwarder's first choice is silent, each look-up waits half of the resolver's timeout, 2.5 s by default. An upstream that is slower than that can be overtaken by the next.
-dnsmasq 2.90 with `strict-order` kept to its first upstream for all other queries. Without that option it may stay with the second, as it does with no tunnel.
+`TestAForwardersDeadUpstreamYieldsToItsNext` is expected to fail.
 
-**Tests.** `TestAForwardersDeadUpstreamYieldsToItsNext`, `TestOneFailureSendsNoOtherQueryToTheFallback`, `TestTheClientsOwnLookUpIsOneFlow`, `TestAQueryThatAGuestLosesIsRepeated`.
+## A query that a guest loses
+
+The same tester saw one lost query of a guest refuse a connection: with no answer, the guest was taken to know the name itself.
+
+**Fix.** A guest that has not answered is asked again after 0.3 and 0.6 s. Each is a new query from a new port, since dnsmasq takes a copy for a sign that its upstream has failed.
+A forwarder on this machine is still probed once. **Cost.** Up to four more queries to a slow guest for each name.
+
+**Tests.** `TestAQueryThatAGuestLosesIsRepeated`, `TestASlowGuestIsSentNoCopyOfAQuery`.

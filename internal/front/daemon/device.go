@@ -42,7 +42,7 @@ func captureDevice(ctx context.Context, router *rules.Router, config Config) (*w
 	w := &wholeDevice{router: router, unblock: !routes.Blocked(), server: device.Server{
 		Network: router, MTU: device.MTU, Rules: router.Rules, Host: routes.Host{}, DNS: config.DNS, HTTP3: config.HTTP3,
 	}}
-	w.resolvers = resolvers{server: &w.server, readScopes: routes.ReadScopes, isOwn: routes.IsOwn, isGuest: routes.IsGuest, meant: routes.Meant, control: routes.Exempt}
+	w.resolvers = resolvers{server: &w.server, readScopes: routes.ReadScopes, isOwn: routes.IsOwn, isGuest: routes.IsGuest, control: routes.Exempt}
 	fd, guard, err := routes.Capture(device.MTU, config.Log)
 	if w.guard = guard; err == nil {
 		if w.dev, err = device.Open(fd); err != nil {

@@ -2,13 +2,14 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
 
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front"
@@ -33,7 +34,6 @@ type resolvers struct {
 	readScopes func() routes.Scopes
 	isOwn      func(netip.Addr) bool
 	isGuest    func(netip.Addr) bool
-	meant      func(seen netip.AddrPort) netip.AddrPort
 	control    func(network, address string, c syscall.RawConn) error
 
 	mu        sync.Mutex
@@ -65,83 +65,43 @@ type guest struct {
 const (
 	// maxForwarders bounds a chain of them, such as from systemd-resolved to a container.
 	maxForwarders = 3
-	// maxUpstreams bounds how many of a forwarder's are sent one query.
-	maxUpstreams = 4
 	// guestWait is long for a guest to give an answer that comes from itself or the device.
 	guestWait = time.Second
+	// repeatAfter leaves room for three tries within guestWait, and within a probe's wait.
+	repeatAfter = 300 * time.Millisecond
 )
 
 // upstreamLife is short, since a change of network changes it.
 const upstreamLife, keptUpstreams = 3 * time.Second, 64
 
-var errNoUpstream = errors.New("the forwarder has no other upstream")
-
 // dial is for a net.Resolver.
 func (r *resolvers) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	given, err := netip.ParseAddrPort(address)
+	to, err := netip.ParseAddrPort(address)
+	if err == nil {
+		to = r.outside(ctx, to)
+		address = to.String()
+	}
+	c, err := (&net.Dialer{Control: r.control}).DialContext(ctx, network, address)
 	if err != nil {
-		return (&net.Dialer{Control: r.control}).DialContext(ctx, network, address)
+		r.failed(to)
 	}
-	key, most := forwarded{given, front.LookedUp(ctx)}, maxUpstreams
-	if key.name == "" { // the client's own look-up, which is paced as one flow
-		most = 1
-	}
-	var tried []netip.AddrPort
-	next := func() (c net.Conn, err error) {
-		for err = errNoUpstream; err != nil && len(tried) < most; {
-			to := r.outside(ctx, key, tried)
-			if slices.Contains(tried, to) || !to.IsValid() {
-				break
-			}
-			tried = append(tried, to)
-			if c, err = (&net.Dialer{Control: r.control}).DialContext(ctx, network, to.String()); err != nil {
-				r.failed(to)
-			}
-		}
-		return c, err
-	}
-	c, err := next()
 	if udp, ok := c.(*net.UDPConn); ok {
-		first := tried[len(tried)-1]
-		deadline, _ := ctx.Deadline()
-		return &query{UDPConn: udp, deadline: deadline, next: next, failed: func() { r.failed(first) }}, nil
+		return watchedQuery{udp, func() { r.failed(to) }}, nil
 	}
 	return c, err
 }
 
 // outside follows forwarders from a resolver to the first whose answers do not come from the device.
-// They are told that some have failed this query. It is not valid if they then know no other.
-func (r *resolvers) outside(ctx context.Context, key forwarded, failed []netip.AddrPort) netip.AddrPort {
+func (r *resolvers) outside(ctx context.Context, to netip.AddrPort) netip.AddrPort {
+	name := front.LookedUp(ctx)
 	for range maxForwarders {
-		next := r.behind(ctx, key)
-		if slices.Contains(failed, next) {
-			return r.instead(ctx, key, failed)
-		}
-		if !next.IsValid() || next == key.by {
+		next := r.behind(ctx, forwarded{to, name})
+		if !next.IsValid() || next == to {
 			break
 		}
-		key.by = next
+		to = next
 	}
-	return key.by
-}
-
-// instead returns to whom a forwarder turns when some upstreams fail. That is not kept:
-// a fallback may know other hosts by the same names, and one failure says nothing of the next query.
-func (r *resolvers) instead(ctx context.Context, key forwarded, failed []netip.AddrPort) netip.AddrPort {
-	if r.isOwn(key.by.Addr()) {
-		if _, ok := r.inScope(key.name); ok {
-			return netip.AddrPort{}
-		}
-	}
-	return r.probe(ctx, key, failed)
-}
-
-func (r *resolvers) probe(ctx context.Context, key forwarded, failed []netip.AddrPort) netip.AddrPort {
-	failed = slices.Clone(failed) // the device may read it late
-	seen, _ := r.server.Upstream(ctx, repeater{net.Dialer{Control: r.control}}, key.by, key.name, func(seen netip.AddrPort) bool {
-		return len(failed) > 0 && slices.Contains(failed, r.meant(seen))
-	})
-	return r.meant(seen)
+	return to
 }
 
 // behind returns whom to ask in a resolver's place. It is not valid if there is no need, or nobody.
@@ -158,16 +118,39 @@ func (r *resolvers) behind(ctx context.Context, key forwarded) netip.AddrPort {
 	up, _ := r.upstreams.Get(key)
 	r.mu.Unlock()
 	if time.Since(up.seen) > upstreamLife {
-		var addr netip.AddrPort
-		if isOwn || key.name == "" || r.givesStandIn(ctx, key) {
-			addr = r.probe(ctx, key, nil)
+		probe := func() netip.AddrPort {
+			seen, _ := r.server.Upstream(ctx, &net.Dialer{Control: r.control}, key.by, key.name)
+			return seen
 		}
-		up = upstream{addr, time.Now()}
+		var seen netip.AddrPort
+		if isOwn {
+			seen = probe()
+		} else if key.name == "" || repeated(func() bool { return r.givesStandIn(ctx, key) }) {
+			seen = repeated(probe)
+		}
+		up = upstream{routes.Meant(seen), time.Now()}
 		r.mu.Lock()
 		r.upstreams.Put(key, up, keptUpstreams)
 		r.mu.Unlock()
 	}
 	return up.addr
+}
+
+// repeated asks a guest up to twice more while its first answer is awaited. A repeat counts only if it finds something.
+// Each must be a new query: dnsmasq takes a copy to mean that its upstream has failed, and turns to another.
+func repeated[T comparable](ask func() T) T {
+	const repeats = 2
+	found := make(chan T, 1+repeats)
+	for i := range time.Duration(repeats) {
+		defer time.AfterFunc((i+1)*repeatAfter, func() {
+			var nothing T
+			if v := ask(); v != nothing {
+				found <- v
+			}
+		}).Stop()
+	}
+	go func() { found <- ask() }()
+	return <-found
 }
 
 func (r *resolvers) inGuest(addr netip.Addr) bool {
@@ -187,7 +170,7 @@ func (r *resolvers) givesStandIn(ctx context.Context, key forwarded) bool {
 	ctx, cancel := context.WithTimeout(ctx, guestWait)
 	defer cancel()
 	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return repeater{net.Dialer{Control: r.control}}.DialContext(ctx, network, key.by.String())
+		return (&net.Dialer{Control: r.control}).DialContext(ctx, network, key.by.String())
 	}}
 	addrs, _ := resolver.LookupNetIP(ctx, "ip4", key.name)
 	return slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return device.StandInRange.Contains(addr.Unmap()) })
@@ -215,4 +198,18 @@ func (r *resolvers) failed(server netip.AddrPort) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failures.Put(server, time.Now(), keptUpstreams)
+}
+
+// A watchedQuery tells when it meets silence, a refusal or a failure. It is still a net.PacketConn, by which a net.Resolver knows UDP.
+type watchedQuery struct {
+	*net.UDPConn
+	failed func()
+}
+
+func (q watchedQuery) Read(p []byte) (int, error) {
+	n, err := q.UDPConn.Read(p)
+	if head, _ := new(dnsmessage.Parser).Start(p[:n]); err != nil || head.RCode == dnsmessage.RCodeRefused || head.RCode == dnsmessage.RCodeServerFailure {
+		q.failed()
+	}
+	return n, err
 }

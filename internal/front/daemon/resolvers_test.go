@@ -103,11 +103,11 @@ func TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself(t *testing.T) {
 		}
 		return ask(router, query)
 	}))
-	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback, meant: routes.Meant}
+	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback}
 	for name, want := range map[string]netip.AddrPort{"bank.test.": router, "printer.lan.": forwarder} {
 		asked := make(chan netip.AddrPort, 100)
 		direct := front.Direct{Resolver: &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			asked <- r.outside(ctx, forwarded{forwarder, front.LookedUp(ctx)}, nil)
+			asked <- r.outside(ctx, forwarder)
 			return nil, net.ErrClosed
 		}}}
 		_, _ = direct.Dial(t.Context(), dest.Addr{Name: name, Port: 80})
@@ -117,138 +117,49 @@ func TestAForwarderInAGuestIsAskedOnlyWhatItKnowsItself(t *testing.T) {
 	}
 }
 
-// An upstreamMock says how a name is answered, and when. An answer of RCodeSuccess has the address 192.0.2.N for upstream N.
-type upstreamMock func(name string) (dnsmessage.RCode, time.Duration)
-
-func sound(string) (dnsmessage.RCode, time.Duration) { return dnsmessage.RCodeSuccess, 0 }
-
-// behindForwarder returns resolvers whose forwarder goes down a list of upstreams while they refuse. A nil one has its port closed.
-func behindForwarder(t *testing.T, mocks ...upstreamMock) (*resolvers, netip.AddrPort) {
+func TestAForwardersDeadUpstreamYieldsToItsNext(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, direct names can fail while one upstream of the machine's forwarder is down")
+	first, second := netip.MustParseAddrPort("192.168.1.1:53"), netip.MustParseAddrPort("192.168.1.2:53")
 	server, ask := deviceInMemory(t)
-	var seen []netip.AddrPort
-	meant := map[netip.AddrPort]netip.AddrPort{}
-	for i, mock := range mocks {
-		c := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2)}))
-		t.Cleanup(func() { c.Close() })
-		seen = append(seen, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 1, byte(i + 1)}), 53))
-		meant[seen[i]] = c.LocalAddr().(*net.UDPAddr).AddrPort()
-		if mock == nil { // connected to itself, it holds the port and takes nothing from others
-			c.Close()
-			own := c.LocalAddr().(*net.UDPAddr)
-			c = testkit.Must(net.DialUDP("udp", own, own))
-			continue
-		}
-		go serveMock(c, mock, [4]byte{192, 0, 2, byte(i + 1)})
-	}
-	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) (reply []byte) {
-		for _, upstream := range seen {
-			reply = ask(upstream, query)
-			if head, _ := new(dnsmessage.Parser).Start(reply); head.RCode != dnsmessage.RCodeRefused {
-				break
-			}
+	forwarder := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), ft.ServeUDP(t, func(query []byte) []byte {
+		reply := ask(first, query)
+		if head, _ := new(dnsmessage.Parser).Start(reply); head.RCode == dnsmessage.RCodeRefused {
+			return ask(second, query)
 		}
 		return reply
 	}))
-	return &resolvers{
-		server: server, readScopes: func() routes.Scopes { return nil },
-		isOwn: func(addr netip.Addr) bool { return addr == forwarder.Addr() }, isGuest: func(netip.Addr) bool { return false },
-		meant: func(seen netip.AddrPort) netip.AddrPort { return meant[seen] },
-	}, forwarder
-}
-
-func serveMock(c *net.UDPConn, mock upstreamMock, addr [4]byte) {
-	for buf := make([]byte, 1500); ; {
-		var m dnsmessage.Message
-		n, from, err := c.ReadFrom(buf)
-		if err != nil || m.Unpack(buf[:n]) != nil {
-			return
+	r := resolvers{server: server, isOwn: netip.Addr.IsLoopback, isGuest: netip.Addr.IsLoopback, readScopes: func() routes.Scopes { return nil }}
+	for i, want := range []netip.AddrPort{first, second, first} {
+		if got := r.outside(t.Context(), forwarder); got != want {
+			t.Fatalf("after %d failures %v is asked, want %v", i, got, want)
 		}
-		q := m.Questions[0]
-		code, after := mock(q.Name.String())
-		m.Response, m.RecursionAvailable, m.RCode, m.Additionals = true, true, code, nil
-		if code == dnsmessage.RCodeSuccess && q.Type == dnsmessage.TypeA {
-			m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, Body: &dnsmessage.AResource{A: addr}}}
-		}
-		time.AfterFunc(after, func() { _, _ = c.WriteTo(testkit.Must(m.Pack()), from) })
+		r.failed(want)
 	}
 }
 
-// answeredBy returns which upstream gave an address for one query of a direct name, or zero.
-func answeredBy(t *testing.T, r *resolvers, forwarder netip.AddrPort, name string) int {
-	contexts := make(chan context.Context, 100)
-	direct := front.Direct{Resolver: &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		contexts <- context.WithoutCancel(ctx)
-		<-t.Context().Done()
-		return nil, net.ErrClosed
-	}}}
-	go func() { _, _ = direct.Dial(t.Context(), dest.Addr{Name: name, Port: 80}) }()
-	return askOnce(testkit.Receive(t, contexts), r, forwarder, name)
-}
-
-const queryWait = 4 * time.Second
-
-func askOnce(ctx context.Context, r *resolvers, forwarder netip.AddrPort, name string) int {
-	ctx, cancel := context.WithTimeout(ctx, queryWait)
-	defer cancel()
-	c := testkit.Must(r.dial(ctx, "udp", forwarder.String()))
+func TestASlowGuestIsSentNoCopyOfAQuery(t *testing.T) {
+	router := netip.MustParseAddrPort("192.168.1.1:53")
+	server, ask := deviceInMemory(t)
+	var queries sync.Map
+	c := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer c.Close()
-	_ = c.SetDeadline(time.Now().Add(queryWait))
-	m := dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}
-	testkit.Must(c.Write(testkit.Must(m.Pack())))
-	buf := make([]byte, 512)
-	if n, _ := c.Read(buf); m.Unpack(buf[:n]) != nil || len(m.Answers) == 0 {
-		return 0
-	}
-	return int(m.Answers[0].Body.(*dnsmessage.AResource).A[3])
-}
-
-func TestAForwardersDeadUpstreamYieldsToItsNext(t *testing.T) {
-	always := func(code dnsmessage.RCode, after time.Duration) upstreamMock {
-		return func(string) (dnsmessage.RCode, time.Duration) { return code, after }
-	}
-	silent, failing := always(dnsmessage.RCodeSuccess, time.Hour), always(dnsmessage.RCodeServerFailure, 0)
-	for what, c := range map[string]struct {
-		upstreams []upstreamMock
-		want      int
-	}{
-		"sound":             {[]upstreamMock{sound, sound}, 1},
-		"silent":            {[]upstreamMock{silent, sound}, 2},
-		"closed":            {[]upstreamMock{nil, sound}, 2},
-		"two that fail":     {[]upstreamMock{failing, always(dnsmessage.RCodeRefused, 0), sound}, 3},
-		"all fail":          {[]upstreamMock{failing, nil}, 0},
-		"no such name":      {[]upstreamMock{always(dnsmessage.RCodeNameError, 0), sound}, 0},
-		"slow, then closed": {[]upstreamMock{always(dnsmessage.RCodeSuccess, queryWait*11/20), nil}, 1},
-	} {
-		t.Run(what, func(t *testing.T) {
-			t.Parallel()
-			r, forwarder := behindForwarder(t, c.upstreams...)
-			if got := answeredBy(t, r, forwarder, "bank.test."); got != c.want {
-				t.Errorf("answered by upstream %d, want %d", got, c.want)
+	go func() {
+		for {
+			query := make([]byte, 512)
+			n, from, err := c.ReadFrom(query)
+			if err != nil {
+				return
 			}
-		})
-	}
-}
-
-func TestOneFailureSendsNoOtherQueryToTheFallback(t *testing.T) {
-	var queries atomic.Int32
-	r, forwarder := behindForwarder(t, func(string) (dnsmessage.RCode, time.Duration) {
-		if queries.Add(1) == 1 {
-			return dnsmessage.RCodeServerFailure, 0
+			if _, isCopy := queries.LoadOrStore(from.String()+string(query[:n]), true); isCopy {
+				t.Error("a query came twice, which sends dnsmasq to its fallback")
+			}
+			reply := ask(router, query[:n])
+			time.AfterFunc(repeatAfter*3/2, func() { _, _ = c.WriteTo(reply, from) })
 		}
-		return dnsmessage.RCodeSuccess, 0
-	}, sound)
-	answeredBy(t, r, forwarder, "broken.test.")
-	for _, name := range []string{"intranet.test.", "broken.test."} {
-		if got := answeredBy(t, r, forwarder, name); got != 1 {
-			t.Errorf("%s was answered by upstream %d", name, got)
-		}
-	}
-}
-
-func TestTheClientsOwnLookUpIsOneFlow(t *testing.T) {
-	r, forwarder := behindForwarder(t, nil, sound)
-	if got := askOnce(t.Context(), r, forwarder, "ipv4only.arpa."); got != 0 {
-		t.Errorf("it went on to upstream %d", got)
+	}()
+	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback}
+	if got := r.behind(t.Context(), forwarded{c.LocalAddr().(*net.UDPAddr).AddrPort(), "bank.test."}); got != router {
+		t.Errorf("found %v, want %v", got, router)
 	}
 }
 
@@ -262,7 +173,7 @@ func TestAQueryThatAGuestLosesIsRepeated(t *testing.T) {
 		}
 		return ask(router, query)
 	}))
-	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback, meant: routes.Meant}
+	r := resolvers{server: server, isOwn: func(netip.Addr) bool { return false }, isGuest: netip.Addr.IsLoopback}
 	if got := r.behind(t.Context(), forwarded{forwarder, "bank.test."}); got != router {
 		t.Errorf("found %v, want %v", got, router)
 	}

@@ -124,16 +124,13 @@ func (q *question) reply(code dnsmessage.RCode, answers ...dnsmessage.ResourceBo
 func (s *Server) answer(message []byte, dst netip.AddrPort) (reply []byte, resolver netip.AddrPort) {
 	q, resolver := questionOf(message), s.resolverFor(dst)
 	_, hasRule := s.rule(dest.Addr{Name: q.name})
-	probed, isProbe := s.probes.seen(q.name, dst)
 	switch {
 	case q.head.Response || !isDNS(message):
 	case q.asked == nil:
 		reply = q.reply(dnsmessage.RCodeFormatError)
 	case q.head.OpCode != 0 && resolver != dst: // it is for that server alone
 		reply = q.reply(dnsmessage.RCodeNotImplemented)
-	case isProbe:
-		reply = q.reply(probed)
-	case s.denies(q.name):
+	case s.probes.seen(q.name, dst) || s.denies(q.name):
 		reply = q.reply(dnsmessage.RCodeNameError)
 	case q.forAddresses() && (hasRule || s.tunnelsOnlySome() || !resolver.IsValid()):
 		reply = s.standInReply(&q, false)

@@ -307,7 +307,7 @@ func TestAForwardersUpstreamIsFoundByAProbeAlone(t *testing.T) {
 		return reply
 	})
 	for port, want := range map[uint16]netip.AddrPort{forwarder: router, ft.ServeUDP(t, resolve): {}} {
-		if got, _ := h.server.Upstream(t.Context(), new(net.Dialer), netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port)), "", nil); got != want {
+		if got, _ := h.server.Upstream(t.Context(), new(net.Dialer), netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port)), ""); got != want {
 			t.Errorf("found %v, want %v", got, want)
 		}
 	}
@@ -326,7 +326,7 @@ func TestAForwarderMayHaveAnUpstreamForEachDomain(t *testing.T) {
 		return reply
 	}))
 	for name, want := range map[string]netip.AddrPort{"printer.lan": router, strings.Repeat("a.", 125) + "lan": router, "site.test": openResolver} {
-		if got, _ := h.server.Upstream(t.Context(), new(net.Dialer), forwarder, name, nil); got != want {
+		if got, _ := h.server.Upstream(t.Context(), new(net.Dialer), forwarder, name); got != want {
 			t.Errorf("%s is asked at %v, want %v", name, got, want)
 		}
 	}
