@@ -402,6 +402,33 @@ func TestTheNextRequestDoesNotWaitForAnUploadsEnd(t *testing.T) {
 }
 
 // At Connection: close, curl stops sending and reports success.
+func TestACutUploadTakesNothingFromALaterAnswer(t *testing.T) {
+	for name, size := range map[string]int{"being passed on": 8 << 20, "in the socket": 300 << 10} {
+		t.Run(name, func(t *testing.T) {
+			p, cut := startProxy(t), make(chan struct{})
+			c := p.request("Content-Length: 300000", func(c *net.TCPConn) {
+				_ = c.SetReadBuffer(4 << 10)
+				_, _ = c.Write(earlyReply(0, 0))
+				<-cut
+				_ = c.SetLinger(0)
+				c.Close()
+			})
+			testkit.Check(t, c.SetReadBuffer(64<<10))
+			testkit.Must(c.Write(make([]byte, 300000)))
+			ft.Expect(t, c, string(earlyReply(0, 0)))
+			want := earlyReply(size, size)
+			ft.Send(t, c, "GET http://"+serve(t, func(c *net.TCPConn) { _, _ = c.Write(want) })+"/ HTTP/1.1\r\n\r\n")
+			testkit.Eventually(t, "the answer arrives", func() bool { return p.Status().BytesReceived > 300<<10 })
+			close(cut)
+			testkit.Receive(t, p.resets)
+			time.Sleep(500 * time.Millisecond)
+			if got, err := io.ReadAll(c); !bytes.Equal(got, want) || !errors.Is(err, syscall.ECONNRESET) {
+				t.Errorf("the program read %d of %d bytes, and then %v", len(got), len(want), err)
+			}
+		})
+	}
+}
+
 func TestAnEarlyAnswerGainsNoConnectionClose(t *testing.T) {
 	const size = 300 << 10
 	for _, asks := range []string{"HTTP/1.1\r\nConnection: close", "HTTP/1.0", "HTTP/1.0\r\nConnection: keep-alive"} {

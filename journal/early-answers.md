@@ -15,7 +15,7 @@
 **Fix.** The proxy says `close` only where that cannot stop an upload, and closes only what it said it would, or what the server or the program closed.
 
 - A request with a body asks the server to close only if the program did.
-- An early answer under 300 never says `close`. After any such answer, early or not, the connection's FIN comes only once the upload has arrived. A cut upload resets it, even if it is serving the next request.
+- An early answer under 300 never says `close`. After any such answer, early or not, the connection's FIN comes only once the upload has arrived. A cut upload resets it.
 - An early answer of 300 or more says `close`, since the program may leave the rest of its body out.
 
 | Lost | Why |
@@ -24,9 +24,19 @@
 | Holding the next request back until the upload has arrived | A server that vanished after its answer held up requests to other sites (`http-next-request-waits-for-dead-server`, `TestTheNextRequestDoesNotWaitForAnUploadsEnd`). |
 | Holding the answer back until the upload has arrived | A server that streams its answer as it reads would deadlock. |
 
-**Cost.** A cut upload can take the next request on its connection with it. After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
+**Cost.** After an upload it is the exit that closes first, and so holds the port in TIME_WAIT.
 
 A first form waited until the server had acknowledged the upload's FIN too, so one that vanished with every byte held up the connection's end (`http-end-waits-for-dead-server`).
 It now ends within 2 s of the last byte's confirm, for which `client.Conn` gained `Confirmed`. With no standby there is no confirm, and the FIN is still awaited.
 
 **Tests.** `TestAConnectionEndsThoughAnEarlierServerHasVanished`, `TestAStopThatCutsAnEarlierUploadEndsNoConnectionCleanly`, `TestAnEarlyAnswerGainsNoConnectionClose`, `TestEarlyAnswersCostNoUploadAndNoLaterRequest`, `TestACutUploadThatTheProxyHadWholeResetsAKeptConnection`, `TestAnEarlyAnswerOnAKeptConnectionDoesNotHideACutUpload`.
+
+## The reset took a later answer with it
+
+**Found by** a later independent tester of the proxy, a model (`http-earlier-upload-cuts-later-answer`). An exit died under an accepted upload and, on the same connection, a later download whose reader had paused. The program got 3.5 MB, and the event stated 9.3.
+
+**Cause.** The earlier upload reset the connection at once, though its ending then belonged to the later exchange.
+
+**Fix.** That reset waits until no exchange is under way, and the program has all that was written. **Cost.** It comes as late as the later answer ends.
+
+**Test.** `TestACutUploadTakesNothingFromALaterAnswer`.

@@ -34,6 +34,7 @@ type Conn struct {
 	whole   bool
 	behind  sync.WaitGroup // earlier uploads that may still be cut, which a clean end waits for
 	cut     atomic.Bool    // one of them was
+	lent    sync.Mutex     // held while a Pair owns its ending
 
 	stopping context.Context
 	disarm   func() bool // stops the end of stopping from resetting the connection
@@ -43,14 +44,27 @@ func (c *Conn) arm() { c.disarm = context.AfterFunc(c.stopping, func() { _ = c.A
 
 // lend leaves it to a Pair to end c if the client stops.
 func (c *Conn) lend() (giveBack func()) {
+	c.lent.Lock()
 	c.disarm()
-	return c.arm
+	return func() { c.arm(); c.lent.Unlock() }
+}
+
+// reportCut resets c for an earlier upload that was cut, once it has any later answer.
+func (c *Conn) reportCut() {
+	c.lent.Lock()
+	defer c.lent.Unlock()
+	_ = c.drainAndAbort()
+}
+
+func (c *Conn) drainAndAbort() error {
+	c.Drain(c.stopping)
+	return c.Abort()
 }
 
 // Close ends the connection cleanly.
 func (c *Conn) Close() error {
 	if c.behind.Wait(); c.cut.Load() {
-		return c.Abort()
+		return c.drainAndAbort()
 	}
 	c.whole = true
 	return c.Conn.Close()
@@ -59,7 +73,7 @@ func (c *Conn) Close() error {
 // CloseWrite sends a FIN after the queued bytes.
 func (c *Conn) CloseWrite() error {
 	if c.behind.Wait(); c.cut.Load() {
-		return c.Abort()
+		return c.drainAndAbort()
 	}
 	return c.Conn.CloseWrite()
 }

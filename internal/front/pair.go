@@ -296,7 +296,7 @@ func (p *Pair) FinishBehind(app *Conn) {
 	app.behind.Go(func() {
 		if !p.deliverUpload(p.stopping) {
 			if app.cut.Store(true); p.stopping.Err() == nil { // a stop first hands over what has arrived
-				_ = app.Abort()
+				go app.reportCut() // which may wait for a Pair that waits for behind
 			}
 		}
 		p.far.Close()
