@@ -105,18 +105,12 @@ An exit that has never had the first node's record takes the rival's, until a co
 
 **Cause.** Each had met a node with a good certificate for the id, and an exit that has answered never gave way.
 
-**Fix.** An exit gives up the node in its file when it pulls an earlier record of another node for that id, from an exit whose own id is lower. That one was there before the folders parted. It then refuses the rival.
-This is what `fleet sync` will decide.
+**Tried, and undone.** An exit gave up the node in its file when it pulled an earlier record of another node for that id, from an exit whose own id is lower, and so was there before the folders parted.
+But a sync signs the first node's record again, so the rival's becomes the earlier, and one old exit that had lost its disk turned the others back to the rival (`TestAnExitThatLostItsDiskBringsBackNoOustedExit`).
+Listing the settled ids in exits' files did not cure that. A reviewer, a model, showed that files which a folder writes after another restore lack them (`settled-id-unsettled`). To undo a sync is worse than to need one.
 
-That rule alone failed. A sync signs the first node's record again, so the rival's becomes the earlier, and one old exit that had lost its disk turned the others back to the rival, in three runs of three
-(`TestAnExitThatLostItsDiskBringsBackNoOustedExit`). So an exit's file now lists the ids that the folder has settled, and those never give way.
-
-**Cost.** The `credentials` of an exit may have a field `Settled`, which earlier releases ignore. After each start from such a file, an exit holds the rival until it has visited an older exit.
-
-**Open.** An exit that loses its disk and hears of the rival first keeps to it until a command reaches it (`TestAnExitThatLostItsDiskAndHeardARivalFirstAgreesWithTheOthers`). It cannot go by revisions: the true record is
-the earlier before a sync and the later after it, and its file, which is older than both, does not say whether there has been one.
-
-**Tests.** `TestExitsAgreeOnAnIDThoughItsRivalRuns`, `TestAnOlderExitWithARivalInItsNewFileReturnsToTheFirstNode`. On real processes, `rival-runs` fails before and passes after.
+**Open.** `TestExitsAgreeOnAnIDThoughItsRivalRuns`. An exit that loses its disk and hears of the rival first also keeps to it until a command reaches it (`TestAnExitThatLostItsDiskAndHeardARivalFirstAgreesWithTheOthers`). No exit can go by revisions: the true record is
+the earlier before a sync and the later after it.
 
 ## A later account could not be revoked by name
 

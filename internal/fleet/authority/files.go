@@ -35,10 +35,6 @@ func (a *Authority) file(n *Node, credentials fleet.Credentials) (_ *nodefile.No
 	g := nodefile.Grant{Name: n.Name, Credentials: credentials, Record: n.Signed, Machine: n.Machine}
 	if n.Role == fleet.RoleExit {
 		g.RosterKey = a.rosterKey()
-		for _, entry := range a.ousted {
-			g.Settled = append(g.Settled, entry.ID)
-		}
-		g.Settled = slices.Compact(g.Settled)
 		if n.Settings.MirrorDir != "" {
 			g.MirrorKey = a.mirrorKey()
 		}

@@ -68,7 +68,7 @@ func (s *Server) rivalRelay(caller member, r *fleet.Record) bool {
 // the id until the file's exit shows itself. It must never be told that it has been replaced.
 func (s *Server) admitOwn(caller member, r *fleet.Record) error {
 	switch held := s.ledger.Node(caller.id); {
-	case s.rivalRelay(caller, r) || s.rival(r) && (!s.inFile(r) || s.isOverruled(caller.id)):
+	case s.rivalRelay(caller, r) || s.rival(r) && !s.inFile(r):
 		return errRival
 	case !s.inFile(held) || r.MayBeOfOneNode(held):
 		return nil
@@ -82,37 +82,9 @@ func (s *Server) inFile(r *fleet.Record) bool {
 	return r != nil && slices.ContainsFunc(s.fileExits, func(e *fleet.Record) bool { return bytes.Equal(e.Signed, r.Signed) })
 }
 
-// overrule gives r's node the id that this exit's file has for another, if it had the id first. That holds only
-// on the word of an exit that is older than the id, and so was there before the folders parted. Once the operator
-// has settled an id, the rival's record is the earlier.
-func (s *Server) overrule(witness fleet.NodeID, r *fleet.Record) error {
-	id := fleet.NodeID(r.Key().ID)
-	held := s.ledger.Node(id)
-	if witness >= id || !s.inFile(held) || r.MayBeOfOneNode(held) || r.Supersedes(held) || slices.Contains(s.settled, id) {
-		return nil
-	}
-	err := s.host.Displace(r.Signed)
-	if err == nil {
-		s.overruled.Store(id, true)
-	}
-	return err
-}
-
-func (s *Server) isOverruled(id fleet.NodeID) bool {
-	_, overruled := s.overruled.Load(id)
-	return overruled
-}
-
 // AddPulled takes in another exit's records but for those of rivals, which its file may have held. An exit
 // that this one has only from its own file, and has never met, gives way: the operator may have ousted it.
-func (s *Server) AddPulled(from fleet.NodeID, signed ...[]byte) error {
-	for _, one := range signed {
-		if r, err := fleet.ParseRecord(one); err == nil && (r.Exit != nil || r.Relay != nil) {
-			if err := s.overrule(from, r); err != nil {
-				return err
-			}
-		}
-	}
+func (s *Server) AddPulled(signed ...[]byte) error {
 	return s.host.Add(slices.DeleteFunc(slices.Clone(signed), func(one []byte) bool {
 		r, err := fleet.ParseRecord(one)
 		if err != nil || r.Exit == nil && r.Relay == nil || !s.rival(r) {

@@ -46,7 +46,6 @@ type Host interface {
 type Server struct {
 	self         fleet.NodeID
 	fileExits    []*fleet.Record
-	settled      []fleet.NodeID
 	host         Host
 	ledger       *ledger.Ledger
 	packer       *packer
@@ -55,7 +54,6 @@ type Server struct {
 	http         *http.Server
 	done         chan struct{}
 
-	overruled sync.Map    // has the id of each of fileExits that is known to be a rival
 	returned  sync.Map    // has the id of each exit that has given this one's counts back
 	relayKeys sync.Map    // by id, the key of the last relay to bring the record that the ledger has
 	inherited atomic.Bool // the counts come from a process that still runs, and adds to them
@@ -73,7 +71,7 @@ type sighting struct {
 func Serve(listener net.Listener, node *nodefile.Node, l *ledger.Ledger, host Host, shares *share.Registry) *Server {
 	id := node.Identity
 	s := &Server{self: id.ID, host: host, ledger: l, callers: newCallers(shares), done: make(chan struct{}), relays: map[fleet.NodeID]sighting{}}
-	s.packer, s.fileExits, s.settled = newPacker(node.RosterKey, l), node.Exits, node.Settled
+	s.packer, s.fileExits = newPacker(node.RosterKey, l), node.Exits
 	s.refusedMoves = share.NewQuota[member]("moves of relays", 1)
 	shares.Add(s.refusedMoves)
 	mux := http.NewServeMux()

@@ -142,5 +142,5 @@ func (m *Member) even(ctx context.Context, client *directory.Client, theirs uint
 	if m.ledger.Digests().Sum() == theirs {
 		return nil
 	}
-	return client.Sync(ctx, m.ledger, func(signed ...[]byte) error { return m.directory.AddPulled(client.Exit.ID, signed...) })
+	return client.Sync(ctx, m.ledger, m.directory.AddPulled)
 }

@@ -26,9 +26,6 @@ type Grant struct {
 	// Machine has the addresses from which the node sends, for a restored folder to learn.
 	Machine []netip.Addr `json:",omitempty"`
 
-	// Settled has, for an exit, the ids that the folder has found to be given out twice. Exits has their true holders.
-	Settled []fleet.NodeID `json:",omitempty"`
-
 	RosterKey [32]byte // exits only; all of a network's hold the same
 	MirrorKey [32]byte `json:",omitzero"` // only for an exit that writes the mirrors' files
 }
@@ -45,9 +42,8 @@ type Node struct {
 	Record *fleet.Record
 	// Exits are the other exits that existed then. It is empty for the first.
 	Exits []*fleet.Record
-	// Delegations and Settled are as a Grant's.
+	// Delegations are as a Grant's.
 	Delegations []*fleet.Delegation
-	Settled     []fleet.NodeID
 
 	RosterKey [32]byte // exits only
 	MirrorKey [32]byte // as a Grant's
@@ -88,7 +84,7 @@ func fromGrant(g Grant) (*Node, error) {
 	}
 	n := &Node{
 		Identity: id, Settings: Defaults(role), Name: g.Name, Record: record,
-		RosterKey: g.RosterKey, MirrorKey: g.MirrorKey, Settled: g.Settled, grant: g,
+		RosterKey: g.RosterKey, MirrorKey: g.MirrorKey, grant: g,
 	}
 	for _, signed := range g.Exits {
 		// Whoever could change these could change the authority's key beside them.
