@@ -134,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A message was lost when its program closed with bytes unread](a-message-before-a-reset.md)
 - [A Clash rule set outranked a flag with the same text](a-flag-against-a-clash-list.md)
 - [Direct UDP went to an address that had no route](direct-udp-with-no-route.md)
+- [An empty list sent its sites past the tunnel](an-empty-list.md)
 
 ### The whole device
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -49,9 +50,9 @@ func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 	set := new(rules.Set)
 	var errs []error
 	for _, a := range f.actions {
-		errs = append(errs, readEach(a.lists, func(r io.Reader) error { return set.ReadList(a.action, r) }))
+		errs = append(errs, readEach(a.lists, f.tunnelOnly && a.action == rules.Tunnel, func(r io.Reader) error { return set.ReadList(a.action, r) }))
 	}
-	errs = append(errs, readEach(f.files, set.Read))
+	errs = append(errs, readEach(f.files, f.tunnelOnly, set.Read))
 	for _, a := range f.actions {
 		if i := slices.IndexFunc(a.patterns, looksLikeFile); i >= 0 {
 			return nil, fmt.Errorf("--%s takes a domain or range, and %q looks like a file; use --%[1]s-file, or end a domain with a dot", a.name, a.patterns[i])
@@ -59,7 +60,6 @@ func (f *ruleFlags) read(resolver netip.Addr) (*rules.Set, error) {
 		errs = append(errs, set.Add(a.action, a.patterns...))
 	}
 	if f.tunnelOnly && errors.Join(errs...) == nil {
-		// A list whose download failed is empty, and would send everything past the tunnel.
 		if set.Default = rules.Direct; !set.Has(rules.Tunnel) {
 			return nil, errors.New("--tunnel-only would tunnel nothing; name sites with --tunnel, or in a --tunnel-file or --rules file")
 		}
@@ -92,13 +92,18 @@ func looksLikeFile(pattern string) bool {
 	return err == nil && info.Mode().IsRegular() || slices.Contains(extensions, strings.ToLower(filepath.Ext(pattern)))
 }
 
-func readEach(paths []string, read func(io.Reader) error) error {
+// readEach refuses a needed file that is empty, as it is if its download failed.
+func readEach(paths []string, needed bool, read func(io.Reader) error) error {
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(read(file), file.Close()); err != nil {
+		text := bufio.NewReader(file)
+		if _, end := text.Peek(1); needed && errors.Is(end, io.EOF) {
+			err = errors.New("it is empty, so --tunnel-only would tunnel nothing that it should name; fetch it again, or put a # comment in it")
+		}
+		if err := errors.Join(err, read(text), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

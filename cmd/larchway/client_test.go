@@ -33,6 +33,8 @@ func TestRuleFlags(t *testing.T) {
 		"--direct sites.ru": "use --direct-file", "--block missing.txt": "use --block-file",
 		"--rules sites.ru": "give a plain list to", "--tunnel-only": "would tunnel nothing",
 		"--tunnel-only --tunnel-file " + os.DevNull: "would tunnel nothing", "--tunnel-only --tunnel-file missing.txt": "missing.txt",
+		"--tunnel-only --tunnel chat.test --tunnel-file " + os.DevNull: os.DevNull + ": it is empty",
+		"--tunnel-only --tunnel chat.test --rules " + os.DevNull:       os.DevNull + ": it is empty",
 	} {
 		if _, err := read(args); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", args, err, want)
