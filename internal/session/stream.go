@@ -249,8 +249,8 @@ func (st *Stream) refuseUnread() {
 	st.unwanted += st.in.Readable()
 	if confirmed, _ := st.out.Confirmed(); confirmed == st.out.Written() || st.Delivered() || st.cut != nil || st.unwanted > maxUnread {
 		st.Reset(st.s.now, ReasonAborted, 0, false)
-	} else if st.in.Readable() > 0 {
-		st.in.Discard()
+	} else {
+		st.in.Skip(st.in.Readable())
 		st.reviewCredit()
 	}
 }

@@ -81,9 +81,14 @@ func (r *Receiver) fragmented() bool { return r.arrived.Len() > 32+4*r.pages.cou
 func (r *Receiver) Read(p []byte) int {
 	n := min(len(p), r.Readable())
 	r.pages.load(r.read, p[:n])
+	r.Skip(n)
+	return n
+}
+
+// Skip counts n of the bytes that are Readable as read.
+func (r *Receiver) Skip(n int) {
 	r.read += uint64(n)
 	r.pages.release(r.read, r.highest)
-	return n
 }
 
 // Credit returns the offset that the peer may send up to: a window past what
