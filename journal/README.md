@@ -231,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The record of UDP ports waited for its disk](ports-on-a-slow-disk.md)
 - [A rival's trunk, and an old process that a silent flow keeps](what-outlives-its-use.md)
 - [An exit that was cut off gave up on its destinations](an-exit-that-is-cut-off.md)
+- [One exit's clock stopped a client for good](one-exits-clock-stops-a-client.md)
 
 ### Upgrades and relays
 
@@ -253,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [While most relays did not run yet, clients and links were left without news](while-most-relays-do-not-run.md)
 - [A node could hang when it closed its loop](a-close-that-a-worker-missed.md)
 - [A relay was `ok` with a certificate that every client refused](a-certificate-that-clients-refuse.md)
+- [A busy tls carrier was abandoned during an upgrade (open)](a-busy-tls-carrier-behind-a-proxy.md)
 
 ### The operator's commands
 
