@@ -168,7 +168,7 @@ func TestTheCallForALaterDeadlineLeavesOneForTheEarlier(t *testing.T) {
 	seeds(t, "clean,block-udp=true", func(_ *testing.T, w *world) time.Duration {
 		f := w.busy()
 		w.After(150*second, w.Rebind)
-		w.outageAfter(40*second, 255*second, sim.Exit.Pause)
+		w.outageAfter(40*second, 259*second, sim.Exit.Pause)
 		if w.count(report.SessionResumed) == 0 {
 			w.t.Error("it has not resumed within 305 s of the exit's last word")
 		}
