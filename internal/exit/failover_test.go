@@ -293,6 +293,22 @@ func TestKillAllAndRestartOnlyAThirdExit(t *testing.T) {
 	r.isLost()
 }
 
+// The primary cannot tell its dead standby from one that has stored the last copy, and is on its way back.
+func TestKillBothAndRestartOnlyThePrimary(t *testing.T) {
+	testkit.Long(t)
+	testkit.KnownIssue(t, "if both of a session's exits die unseen and only the primary returns, open streams take 30 s to end")
+	r := startTrial(t, testbed.Sockets, 2, load.Mix{Echoes: 1})
+	primary, standby := r.primary(), r.standby()
+	r.must(standby.Pause())
+	primary.Kill()
+	standby.Kill()
+	r.must(primary.Start())
+	start := time.Now()
+	if r.isLost(); time.Since(start) > 10*time.Second {
+		t.Errorf("the session was reported lost after %v", time.Since(start))
+	}
+}
+
 func (r *trial) isLost() {
 	ctx, cancel := context.WithTimeout(r.ctx, 40*time.Second)
 	defer cancel()

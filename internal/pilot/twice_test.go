@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/base/testkit"
 )
 
 // movesAfterTwoChanges has a NAT change the address twice, gap apart, at the end of a blackout of d. The machine then changes network.
@@ -86,9 +85,8 @@ func TestAClientThatStartsInAnOutageAllowsForThreeChanges(t *testing.T) {
 	})
 }
 
-// It has seen just what it would have with no change, and its fifth dial would then be promised.
+// It has seen just what it would have with no change, so its doubts must leave a place for the dial that is promised.
 func TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit(t *testing.T) {
-	testkit.KnownIssue(t, "two changes of address under the dials of a client that starts in an outage can make its fifth dial a seventh flow")
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		w.fault("blackout for=5m")
 		w.fetch(endless)

@@ -269,8 +269,7 @@ func (p *Pool) Affords(at Time, u Use) bool {
 	}
 	flows = append(flows, p.exposures(at, c, p.counts)...)
 	g = g.With(doubts(flows...)...)
-	// A client that has yet to reach any relay would have too few dials to try both kinds twice.
-	inTime := !p.address.public.IsValid() && !u.Probe || g.Opens(at, 0) <= max(g.Room(last)+dialEvery, at+2*dial.Gap)
+	inTime := g.Opens(at, 0) <= max(g.Room(last)+dialEvery, at+2*dial.Gap)
 	return inTime && g.Fits(at) == at
 }
 
