@@ -162,13 +162,21 @@ When a carrier leaves an address on which another flow has yet to be seen, and t
 So after two such changes a dial can wait for up to a minute.
 Test: `TestAFrozenFlowThatTwoChangesLeaveBehindIsCountedTwice`.
 
+## Two changes before any relay has answered
+
+Found by a developer, a model. A client that started in an outage made four quick dials, which with their two doubts filled the gate. The fifth was promised, and after two changes of address it was the seventh flow.
+Such a client was excepted from the rule that an optional dial must leave a place for the promised one. It no longer is, so with two doubts it makes three quick dials.
+
+**Cost.** With half of its relays blocked, a new client had no session after 20 s in 55 of 400 simulated runs, where it was 24. It then waits for the promised dial, 29 s after its third.
+With no relay blocked, first starts and restarts on five networks changed by one run in 100 at most. Test: `TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit`.
+
 ## What is left
 
 | Case | Why |
 |---|---|
 | The state folder is emptied (`TestTheCountOutlivesItsFolder`) | Nothing in it can tell it from a new client's, which would otherwise wait a minute for its first dial. A copy in the user's cache folder would, and was not built: it would leave traces of a client that its user has just removed, and field scripts such as `own-port-loop` remove the folder to get a new client |
 | The address changes under flows in use in the last second before a kill, and the gate is nearly full (`TestAChangeOfAddressInTheMomentBeforeAKillKeepsTheLimit`) | Until an answer is overdue, the process has seen just what it would have seen with no change. Only a wait after every kill in a client's first minute would be safe, for the rest of that minute |
-| A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`TestTwoChangesOfAddressUnderOneDialKeepTheLimit`, `TestAnIdleClientWhoseKeepAliveMovesTwiceKeepsTheLimit`), or twice before any relay has answered, with a promised dial to follow (`TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit`) | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address). In both tests the seventh flow is the client's fifth dial, which would be promised had nothing moved. Two binding doubts for a dial that repeated twice under a known change did not mend the first: no pong comes in time to show the change |
+| A NAT changes the address more often than the ledger allows for: twice within 3 s under a flow that gets no answer (`TestTwoChangesOfAddressUnderOneDialKeepTheLimit`, `TestAnIdleClientWhoseKeepAliveMovesTwiceKeepsTheLimit`) | The client sees none of it. To be safe against any number of changes it would count each repeat as a flow, and so have six SYNs a minute; see [the ledger](ledger.md#how-many-changes-of-address). In both tests the seventh flow is the client's fifth dial, which would be promised had nothing moved. Two binding doubts for a dial that repeated twice under a known change did not mend the first: no pong comes in time to show the change. A second doubt after 1.9 s, not 3, mended only the second test, and broke four others, among them `TestTheLastDialsTryBothKinds` |
 
 ## Why a promised dial can still be late
 

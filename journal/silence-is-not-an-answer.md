@@ -90,3 +90,11 @@ A standby that has no copy now believes its primary's reset too. Had it kept its
 
 - If one of a session's exits crashes and restarts while the other is behind such a firewall, the session is lost, as in 14d9d8e (`TestAFirewallThatForgesResetsDoesNotPassForADeath`).
 - A third exit believes no reset, or its mere restart would end sessions whose exits both live. So if both die unseen and both stay away, open streams wait out the six minutes (`TestKillAllAndRestartOnlyAThirdExit`).
+
+No exit can do better with what it sees. The first of those tests and `TestOnlyASessionsOwnExitsTakeAClosedPortAloneForADeath` show it the same packets, and want opposite answers.
+Relays have no more to go on: trunks are UDP, and a firewall that rejects answers them with the ICMP message of a closed port. A third exit could store that its links were up when it died, but the firewall may have come while it was down.
+Where one of two must go wrong, a session whose exits both live is kept and dead streams wait. Where a restart has cost the streams anyway, the session is given up.
+
+**Open: only the primary returns.** If both exits die unseen, it waits 20 s for a standby that may have stored the last copy, and the client asks again after 25 s. Open streams end after 30 s, where 14d9d8e took 4 to 5.
+A standby that is being restarted and one that is dead both have a closed port until the first is back. To end the streams sooner would give up the failover, with its exact offsets and the requests that it can send again.
+Asking again sooner could save 10 s at most, and was not tried. `TestKillBothAndRestartOnlyThePrimary` is expected to fail.

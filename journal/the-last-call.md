@@ -87,3 +87,16 @@ On `tcp-only`, of 100 sessions 0, 2 and 24 expire after 270, 295 and 299 s, wher
 **What is left.** Over TCP a Hello reaches the exit three and a half round trips after the SYN. After an outage of 300 s, no client can meet the 305 s at a round trip over 1.4 s.
 Below that it is a matter of places: dials are a second apart, a tls dial that can wait for a slow answer takes two, and the client knows neither the kind nor the round trip to come. The likelier kind has the best seconds.
 `TestTheLastCallReachesASlowNetworkOfTheOtherKind` is expected to fail.
+
+Moving the repeating tls dial from 9.5 to 7.3 s before the deadline was tried. It passes that test, whose outage is 298 s, but loses every session at 299 s, so it moves the fault and does not end it. It was not kept.
+The table has the sessions that expired when the address had changed too. The gain is for outages of a few seconds' range, and any loss for those of most of a minute.
+
+| Network before; after | Outage | Seeds | At 9.5 s | At 7.3 s |
+|---|---|---|---|---|
+| `clean`; TCP only at 1.5 s | 297 s | 6 | 6 | 0 |
+| `clean`; TCP only at 1 s | 299 s | 6 | 6 | 6 |
+| `lossy`; TCP only | 298 s | 60 | 35 | 13 |
+| `lossy`; TCP only | 270 s | 300 | 22 | 27 |
+| `hostile`; the same | 280 s | 100 | 2 | 0 |
+| `hostile`; the same | 298 s | 100 | 0 | 5 |
+
