@@ -43,5 +43,5 @@ refuses names that systemd cannot take.
 
 **Options that lost.** Rules that name the address in the kit would close nothing behind NAT, where `listen` may be set only on the server. To fail whenever an edited file lacks an exit would fail at every growth.
 
-**Cost.** The script installs iproute2. An exit that is given another address of its machine by hand has its ports open there until the script runs again (`moved-exit-ports-open`; `TestAnExitsRulesFollowItToAnotherAddressOfItsMachine`, expected to fail). The fix stays, since the other exits' rules call for that run too, the ports answer only the network's keys, and the old rules took a whole network off the air. The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
+**Cost.** The script installs iproute2. An exit that is given another address of its machine by hand has its ports open there until the script runs again (`moved-exit-ports-open`; `TestAnExitsRulesFollowItToAnotherAddressOfItsMachine`, expected to fail). The fix stays, since the other exits' rules call for that run too, the ports answer only the network's keys, one of them is open to all by default, and the old rules took a whole network off the air. The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
 A new network that keeps a node's name on its machine, with another address or port, needs the old file removed.
