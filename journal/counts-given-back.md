@@ -55,9 +55,13 @@ retired exit keep users out. To trust two that agree would not help a fleet of t
 
 **Fix.** `usage-trust.json` has those accounts' entries too. What a table has beyond them at a start is taken off what was regained.
 
-**Cost.** While an exit has regained counts, it writes the other exits' whenever it writes its own. If only its own are written, as on a full disk, a restart takes off too much, which the keepers give back.
+**Cost.** While an exit has regained counts, it writes the other exits' whenever it writes its own.
 
-**Test.** `TestABackupThatIsPutBackAfterAWipeCountsOnce`.
+**A fault of the fix** (`full-disk-forgives-regained` and `rollback-forgives-regained`, by a reviewer, a model). Where only the exit's own table was written, later use passed for a backup's, and was forgiven.
+So the reserve is left out of the comparison, and so is an entry that was used in a later hour than the base. Within that hour, nothing tells a table that an earlier release wrote from a backup:
+`TestUseUnderAnEarlierReleaseJustAfterAWipeIsKept` is expected to fail. That is milder than the double count, which bars an account.
+
+**Tests.** `TestABackupThatIsPutBackAfterAWipeCountsOnce`, `TestUseSinceAWipeIsNotTakenForABackups`.
 
 ## A keeper that was new knew nothing of idle accounts
 

@@ -112,7 +112,11 @@ func (m *Meter) regainedLocked(now time.Time, id fleet.AccountID) Entry {
 func (m *Meter) rebaseLocked(now time.Time, base Packed) {
 	w := m.elsewhere.at(now)
 	for e := range base.Entries {
-		was, is := e.at(now).Month, m.parts[e.Account%Parts][e.Account].at(now).Month
+		loaded := m.parts[e.Account%Parts][e.Account]
+		if loaded.hour > e.hour { // no backup's, but an earlier release's, which left the base as it was
+			continue
+		}
+		was, is := e.at(now).Month, loaded.at(now).Month
 		for i, c := range w.counts[e.Account] {
 			if c.exit == here && is > was {
 				w.counts[e.Account][i].hearsay, w.unsaved = c.hearsay-min(c.hearsay, is-was), true

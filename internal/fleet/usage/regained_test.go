@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
@@ -161,5 +162,37 @@ func TestABackupThatIsPutBackAfterAWipeCountsOnce(t *testing.T) {
 				next = restart(t, next, dir, january, january)
 			}
 		}
+	}
+}
+
+// usedAfter has a wiped exit regain 900 bytes and count 300 after d, of which store keeps only its own table.
+func usedAfter(t *testing.T, d time.Duration, store func(dir string, own Packed) error) uint64 {
+	var lost, m, next Meter
+	dir, wiped := t.TempDir(), january.Add(-24*time.Hour)
+	at := wiped.Add(d)
+	lost.Count(wiped, ada, 900, 0)
+	m.Regain(wiped, 2, keeperOf(&lost).Held(wiped, 1)[0])
+	Reserve(dir, 0)
+	testkit.Check(t, m.Save(wiped, dir))
+	m.Count(at, ada, 300, 0)
+	testkit.Check(t, store(dir, m.table(int(ada.ID%Parts))))
+	testkit.Check(t, next.Load(at, dir))
+	return next.Used(at, ada.ID)
+}
+
+func TestUseSinceAWipeIsNotTakenForABackups(t *testing.T) {
+	onAFullDisk := func(dir string, own Packed) error { return fillReserve(filepath.Join(dir, reserveFile), own) }
+	if used := usedAfter(t, 0, onAFullDisk); used != 1200 {
+		t.Errorf("after a full disk it has %d", used)
+	}
+	if used := usedAfter(t, time.Hour, saveOwn); used != 1200 {
+		t.Errorf("after an earlier release it has %d", used)
+	}
+}
+
+func TestUseUnderAnEarlierReleaseJustAfterAWipeIsKept(t *testing.T) {
+	testkit.KnownIssue(t, "a wiped exit that is put back to an earlier release and upgraded again forgives use of the hour in which it went back")
+	if used := usedAfter(t, 0, saveOwn); used != 1200 {
+		t.Errorf("it has %d", used)
 	}
 }

@@ -68,13 +68,13 @@ func (m *Meter) Load(now time.Time, dir string) (damage error) {
 	m.Merge(now, t)
 	m.mu.Lock()
 	m.unsaved, m.elsewhere.unsaved = false, false
+	m.rebaseLocked(now, t.Trust.Base) // what the reserve adds was counted since
 	m.mu.Unlock()
 	if crc32.ChecksumIEEE(r.Own) == r.Sum {
 		m.Merge(now, Tables{Own: r.Own})
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.rebaseLocked(now, t.Trust.Base)
 	m.inheritClockLocked(left, clock)
 	m.leftUnsaved = false
 	if m.limited.stored = t.Limited != nil; !m.limited.stored {
