@@ -46,5 +46,6 @@ In a folder with no owner, the names of the ledgers tell who has run there. An e
 the exit's file gives to a third, as after [a restored folder](restored-folder.md). Tables kept apart for each exit would have let the mistake go on, with the owner locked out.
 The cost is that an exit which was added before a dead one was retired needs that one's folder emptied, as the error says.
 At first it also refused an exit that had lost its id and restarted, whose ledger then has only the winner's record (`ousted-exit-cannot-return`, by a tester of the operator's tools, a model).
-So the owner's key is stored too, and an exit is not refused a folder that has its own name, unless a later exit owns it: that is its heir (`retired-namesake-destroys-use`, by a reviewer, a model; `TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir`). Under another name, such a folder of an earlier release must be emptied.
+So the owner's key is stored too, and an exit is not refused a folder that has its own name, unless a later exit owns it: that is its heir (`retired-namesake-destroys-use`, by a reviewer, a model; `TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir`).
+In a folder with no owner, an heir is a later exit whose ledger has the retirement (`TestARetiredExitTakesNoFolderBackFromAnHeirOfAnEarlierRelease`). Under another name, such a folder of an earlier release must be emptied.
 Tests: `TestAnOustedExitStartsInItsFolderUnderANewID`, `TestAnExitInAnothersFolderByMistakeTakesOverNoUse`, `TestARetiredExitTakesNoFolderBackFromItsHeir`, `TestAnExitStartsInAFolderThatNoOtherNeeds`.

@@ -23,8 +23,8 @@ func claimFolder(dir string, node *nodefile.Node) error {
 	if owner.ID == 0 { // the folder is an earlier release's, and only the ledgers tell who has run there
 		others = ledger.Holders(dir, node.Authority)
 	}
-	if slices.Contains(others, node.ID) {
-		others = nil
+	if slices.Contains(others, node.ID) { // it has run there, so only an heir matters
+		others = slices.DeleteFunc(others, func(other fleet.NodeID) bool { return !isHeir(dir, node, other) })
 	}
 	for _, other := range others {
 		stored := ledger.Stored(dir, node.Authority, other)
@@ -33,7 +33,7 @@ func claimFolder(dir string, node *nodefile.Node) error {
 			if other == owner.ID {
 				err = usage.Empty(dir)
 			}
-		case namedFor(node, dir) && owner.ID < node.ID: // a later exit of that name is its heir
+		case namedFor(node, dir) && owner.ID < node.ID && !isHeir(dir, node, other): // a later exit of that name is its heir
 		case ousted(node, other, owner.Key, stored), other != owner.ID && !isExit(other, stored):
 		default:
 			err = fmt.Errorf("%s is the state folder of exit %d, and this is exit %d: give it its own with --state, or empty this one if exit %d has been retired",
@@ -50,6 +50,11 @@ func claimFolder(dir string, node *nodefile.Node) error {
 // namedFor reports whether dir has the node's name, alone or as the systemd unit gives it. No other node in service has that.
 func namedFor(node *nodefile.Node, dir string) bool {
 	return slices.Contains([]string{node.Name, "larchway-exit-" + node.Name}, filepath.Base(dir))
+}
+
+// isHeir reports whether other is a later node, which has stored in dir that this one is retired.
+func isHeir(dir string, node *nodefile.Node, other fleet.NodeID) bool {
+	return other > node.ID && ledger.New(node.Authority, ledger.Stored(dir, node.Authority, other)).Retired(node.ID)
 }
 
 func recordOf(exit fleet.NodeID) func(*fleet.Record) bool {

@@ -99,6 +99,25 @@ func TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir(t *testing.T) {
 	}
 }
 
+func TestARetiredExitTakesNoFolderBackFromAnHeirOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	old := r.add(fleet.RoleExit)
+	dir := filepath.Join(t.TempDir(), "larchway-exit-"+old.Name)
+	testkit.Check(t, os.Rename(r.usedFolder(old, true), dir))
+	r.setState(old, fleet.Retired)
+	heir := r.startExit(r.add(fleet.RoleExit), dir)
+	heir.Add([][]byte{r.Nodes()[0].Signed})
+	heir.kill()
+	testkit.Check(t, os.Remove(filepath.Join(dir, "usage-owner.json")))
+	if e, err := r.tryExit(old, dir); err == nil {
+		e.kill()
+	}
+	if used := r.usedAtStart(heir.node, dir); used != 1000 {
+		t.Errorf("the heir has %d bytes", used)
+	}
+}
+
 func TestAnExitStartsInAFolderThatNoOtherNeeds(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(r *rig, ofAnEarlierRelease bool) (*nodefile.Node, string){
