@@ -106,7 +106,7 @@ func (o outbox) Add(to trunk.Route, packet []byte) {
 	}
 	r, m := o.w.relays[to.Relay-firstRelayID], carrier.Message{Type: carrier.Data, Exit: id, Payload: bytes.Clone(packet)}
 	r.after(trunkLag, func() {
-		if c := r.carrier(to.Carrier); c != nil {
+		if c := r.carrier(to.Carrier); c != nil && r.passes(m.Payload) {
 			c.down(m)
 		}
 	})

@@ -25,7 +25,10 @@ type relay struct {
 	carriers []*wire
 	draining bool
 	cutAt    time.Duration // when it was last cut off from an exit
+	widest   int           // the largest packet that its trunks pass, if not zero
 }
+
+func (r *relay) passes(packet []byte) bool { return r.widest == 0 || len(packet) <= r.widest }
 
 func (r *relay) carrier(id uint32) *wire {
 	for _, c := range r.carriers {
@@ -68,7 +71,9 @@ func (r *relay) receive(c *wire, source netip.Addr, m carrier.Message) {
 		if r.trunkDead(x) {
 			c.down(carrier.Message{Type: carrier.NoExit, Exit: m.Exit})
 		}
-		r.forward(x, func() { x.offer(trunk.Packet{Route: c.route, Data: m.Payload}) })
+		if r.passes(m.Payload) {
+			r.forward(x, func() { x.offer(trunk.Packet{Route: c.route, Data: m.Payload}) })
+		}
 	}
 }
 

@@ -117,6 +117,12 @@ func (s *Stage) DrainRelay(addr netip.AddrPort) {
 	s.w.relayAt(addr).drain()
 }
 
+// NarrowTrunks has a relay's trunks drop packets of over size bytes from now on. The checker takes it for stopped.
+func (s *Stage) NarrowTrunks(addr netip.AddrPort, size int) {
+	s.w.note(history.Fault{Kind: history.Stop, Role: "relay", Target: addr.String()})
+	s.w.relayAt(addr).widest = size
+}
+
 // MoveRelay gives a relay a new address, and returns it.
 func (s *Stage) MoveRelay(addr netip.AddrPort) netip.AddrPort {
 	r := s.w.relayAt(addr)
