@@ -444,6 +444,11 @@ var doctored = []struct {
 	}},
 	{"late expiry, when the carriers froze in a pause before the blackout", p2Expires, func(s story) { s.pausedBeforeBlackout(280) }},
 	{"late expiry, when the carriers froze in a cut before the blackout", p2Expires, func(s story) { s.cutOffBeforeBlackout(280) }},
+	{"late expiry, when only a relay that was not in use was cut off", p2Expires, func(s story) {
+		s.pausedBeforeBlackout(300)
+		s.fault("exit pause", 250, 305, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(12)})
+		s["second app"].Stream.Stalls[0].From = at(300) // or it would break P4 too
+	}},
 	{"late expiry, counted from a blackout in a cut", p2Expires, func(s story) {
 		s.cutOffBeforeBlackout(300)
 		s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606)

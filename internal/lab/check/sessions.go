@@ -166,7 +166,7 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 }
 
 // carriedThroughPause returns o.latest, unless the client waited with its carriers intact for a primary
-// that was paused or cut off from relays. Then it lost them only in the last blackout that began
+// that was paused or cut off from their relays. Then it lost them only in the last blackout that began
 // during that fault, on a link that was up, or as they failed before it.
 func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 	for _, b := range slices.Backward(c.blackouts) {
@@ -175,7 +175,11 @@ func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 		}
 		paused := func(s span) bool {
 			f := s.by.Fault
-			return (f.Kind == history.Pause || f.Relay != "") && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
+			intact := func(k carrier) bool {
+				return k.by.Event.Relay == f.Relay && k.from.Before(b.from) && k.intactUntil(b.from).Equal(b.from)
+			}
+			hides := f.Kind == history.Pause || f.Relay != "" && slices.ContainsFunc(c.carriers, intact)
+			return hides && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
 		}
 		if o.blackout.from.IsZero() && b.from.After(o.latest) && b.from.Sub(o.latest) < limit && slices.ContainsFunc(c.exits, paused) {
 			return later(o.latest, c.lastIntact(b.from))
@@ -187,15 +191,20 @@ func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 // lastIntact returns the last time, up to t, at which some carrier was up and not frozen.
 func (c *client) lastIntact(t time.Time) (last time.Time) {
 	for _, k := range c.carriers {
-		end := earlier(k.to, t)
-		if f, frozen := overlapping(k.freezes, end, end); frozen {
-			end = f.from
-		}
-		if k.from.Before(end) {
+		if end := k.intactUntil(t); k.from.Before(end) {
 			last = later(last, end)
 		}
 	}
 	return last
+}
+
+// intactUntil returns t, or when k was closed or frozen if it is so at t.
+func (k carrier) intactUntil(t time.Time) time.Time {
+	end := earlier(k.to, t)
+	if f, frozen := overlapping(k.freezes, end, end); frozen {
+		return f.from
+	}
+	return end
 }
 
 // mayHaveReached reports whether an exit that could keep the session may have heard
