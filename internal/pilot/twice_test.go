@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 )
 
 // movesAfterTwoChanges has a NAT change the address twice, gap apart, at the end of a blackout of d. The machine then changes network.
@@ -95,6 +96,23 @@ func TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit(t *testing.T) {
 			w.Run(second / 2)
 			w.Rebind()
 		}
+		w.Run(time.Minute)
+		return 0
+	})
+}
+
+// Its keep-alive is moved twice and never answered, and then it wakes a spare.
+func TestAnIdleClientWhoseKeepAliveMovesTwiceKeepsTheLimit(t *testing.T) {
+	testkit.KnownIssue(t, "two changes of address around an outage in an idle client's first minute can show the censor a seventh flow")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.mustFetch(1000, 5*second)
+		w.Run(20 * second)
+		w.lull()
+		w.Rebind()
+		w.fault("blackout dir=down for=1m")
+		w.nextFlow()
+		w.Run(700 * time.Millisecond)
+		w.Rebind()
 		w.Run(time.Minute)
 		return 0
 	})

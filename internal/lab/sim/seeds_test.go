@@ -50,13 +50,6 @@ func TestTwoChangesOfAddressUnderOneDialKeepTheLimit(t *testing.T) {
 	testkit.Check(t, run(t, must(Find("censor")), 201002870, Options{}).Err())
 }
 
-// Its keep-alive is moved twice and never answered, and then it wakes a spare.
-func TestAnIdleClientWhoseKeepAliveMovesTwiceKeepsTheLimit(t *testing.T) {
-	t.Parallel()
-	testkit.KnownIssue(t, "two changes of address around an outage in an idle client's first minute can show the censor a seventh flow")
-	testkit.Check(t, run(t, must(Find("chaos")), 401001247, Options{}).Err())
-}
-
 // The dial came before any pong, and its second flow owed nothing to a NAT.
 func TestASYNThatCrossesAResetKeepsTheLimit(t *testing.T) {
 	t.Parallel()
