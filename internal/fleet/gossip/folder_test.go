@@ -197,3 +197,19 @@ func TestAnOustedExitStartsInItsFolderUnderANewID(t *testing.T) {
 		}
 	}
 }
+
+// A folder with a later exit's name lets that one in. Only a retirement may empty it.
+func TestAMistakenStartThatIsAdmittedDestroysNoUse(t *testing.T) {
+	t.Parallel()
+	for _, ofAnEarlierRelease := range []bool{false, true} {
+		r := newRig(t)
+		owner, other := r.add(fleet.RoleExit), r.add(fleet.RoleExit)
+		dir := filepath.Join(t.TempDir(), other.Name)
+		testkit.Check(t, os.Rename(r.usedFolder(owner, ofAnEarlierRelease), dir))
+		r.startExit(other, dir).kill()
+		testkit.Check(t, os.Remove(filepath.Join(dir, "usage-owner.json")))
+		if used := r.usedAtStart(owner, dir); used != 1000 {
+			t.Errorf("its owner has %d bytes", used)
+		}
+	}
+}
