@@ -28,3 +28,7 @@
 **Cost.** A kernel that has not seen the stale SYN-ACK waits for its usual timer, about a second.
 
 **Test.** `TestAPortCanBeUsedAgainAfterAnAbandonedConnect`.
+
+**Still open.** After one to three abandoned connects in a row, a reviewer, a model, saw 6 of 1,706 refused or reset, against 121 of 1,668 before the fix. Another run gave 1 of 1,500.
+One way is known, though not shown to be the one in those runs: if the SYN comes again while the reset still waits to be written, the new connection's meter judges that reset, and lets it leave.
+No fix has been tried. `TestAPortCanBeUsedAgainWhileTheDeviceIsSlow` is expected to fail.

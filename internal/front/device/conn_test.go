@@ -234,6 +234,36 @@ func TestAPortCanBeUsedAgainAfterAnAbandonedConnect(t *testing.T) {
 	}
 }
 
+func TestAPortCanBeUsedAgainWhileTheDeviceIsSlow(t *testing.T) {
+	testkit.KnownIssue(t, "with --tun, a connect from the port of one just abandoned is now and then refused")
+	dev := tap{segments: make(chan header.TCP)} // so the first write waits
+	s, link := new(Server), newLink(dev, 1500)
+	if err := s.start(t.Context(), link); err != nil {
+		t.Fatal(err)
+	}
+	src := netip.MustParseAddrPort("10.0.0.2:5000")
+	for _, seq := range []uint32{1000, 1100, 1100} {
+		syn := make(header.TCP, header.TCPMinimumSize)
+		syn.Encode(&header.TCPFields{SrcPort: src.Port(), DstPort: dnsPort, SeqNum: seq, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
+		link.inject(appendTCP(nil, src.Addr(), router.Addr(), syn))
+		time.Sleep(100 * time.Millisecond)
+	}
+	answer := testkit.Receive(t, dev.segments)
+	for answer.AckNumber() != 1101 {
+		answer = testkit.Receive(t, dev.segments)
+	}
+	if answer.Flags() != header.TCPFlagSyn|header.TCPFlagAck {
+		t.Errorf("the second connect is answered with %v", answer.Flags())
+	}
+	go func() {
+		s.stop()
+		link.flush()
+		close(dev.segments)
+	}()
+	for range dev.segments {
+	}
+}
+
 func TestOnlyTCPAndUDPReachTheStack(t *testing.T) {
 	for next, want := range map[byte]bool{6: true, 17: true, 58: false} {
 		p := make(header.IPv6, header.IPv6MinimumSize+16)
