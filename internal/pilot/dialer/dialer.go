@@ -111,6 +111,8 @@ type Plan struct {
 	Leisurely bool
 	// Alone says that no other flow may have sent in the second before it.
 	Alone bool
+
+	cutOff bool // it was made while the relays that answer led to no exit
 }
 
 // A want is a Plan before the gate and the relays are consulted.
@@ -129,6 +131,7 @@ type want struct {
 // Next returns the next dial.
 func Next(s *Situation) Plan {
 	w, wanted := s.want()
+	w.cutOff = s.OtherRelays
 	if v := w.Victim; v != nil && v.Alive() && !s.Pool.Any(func(c *pool.Carrier) bool { return c != v && c.Alive() }) {
 		// However poor it is, it is all that works, and the dial may fail.
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.State == pool.Failed })

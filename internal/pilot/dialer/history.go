@@ -36,6 +36,7 @@ type History struct {
 	silent    netip.AddrPort // the relay of the last dial that went unanswered, until a carrier comes up
 	errand    Time           // when the last errand began, or zero
 	wanted    Time           // since when a dial has been wanted, or pool.Never
+	cutOff    Time           // since when the relays that answer have led to no exit, or pool.Never
 	luck      uint64         // drawn anew for each dial
 
 	everUp        bool
@@ -64,7 +65,7 @@ type History struct {
 // NewHistory returns the history of a client that is about to dial.
 func NewHistory(record dial.Record, luck uint64) *History {
 	return &History{
-		Record: record, returned: -dial.Window, lastOf: [2]Time{-pool.Never, -pool.Never}, wanted: pool.Never, luck: luck,
+		Record: record, returned: -dial.Window, lastOf: [2]Time{-pool.Never, -pool.Never}, wanted: pool.Never, cutOff: pool.Never, luck: luck,
 		demerit: map[netip.AddrPort]Time{}, again: map[netip.AddrPort]Time{},
 	}
 }
@@ -82,6 +83,9 @@ func (h *History) share(d time.Duration) time.Duration { return d * time.Duratio
 func (h *History) Planned(now Time, p *Plan) {
 	if h.wanted = min(h.wanted, now); !p.Wanted {
 		h.wanted = pool.Never
+	}
+	if h.cutOff = min(h.cutOff, now); !p.cutOff {
+		h.cutOff = pool.Never
 	}
 }
 

@@ -66,10 +66,12 @@ func (s *Situation) aim() Time {
 	return s.Deadline - rounds*min(max(s.History.rtt-quick, 0), shortDial)
 }
 
+// callBegins returns the time of the first slot.
+func (s *Situation) callBegins() Time { return s.aim() - earliest(lastCalls[s.likeliestKind()]).before }
+
 // aimAtDeadline keeps dials for the last call, and then makes them.
 func (s *Situation) aimAtDeadline(w *want, budget *dial.Gate) {
-	kind := s.likeliestKind()
-	call := s.aim() - earliest(lastCalls[kind]).before
+	kind, call := s.likeliestKind(), s.callBegins()
 	// Where relays are being blocked, or a dial needs its repeats, the slots need every place.
 	needsAll := s.Freezes() || kind == carrier.TLS
 	spare := call - dial.Window - max(s.Now, w.notBefore) // a dial that ends in this time takes no place from them

@@ -239,12 +239,21 @@ func (s *Situation) parkedFlows() (n int) {
 // addErrand gives a dial to the search for a way to the relays, once plain dials have failed.
 func (s *Situation) addErrand(w *want) {
 	switch h := s.History; {
-	case w.lastCall || h.errand != 0 && s.Now < h.errand+dial.Window:
+	case w.lastCall || s.ranErrand():
 	case s.Prefix && h.attempts > 0:
 		w.Errand, w.Dial = FindPrefix, pool.Dial{Kind: carrier.QUIC, Patience: shortDial}
 	case s.Mirror && h.fruitless >= quickDials:
-		w.Errand, w.Dial = FetchRelays, pool.Dial{Kind: carrier.TLS, Patience: carrier.DialTimeout}
+		w.fetchRelays()
 	}
+}
+
+// ranErrand reports whether it is too soon for another.
+func (s *Situation) ranErrand() bool {
+	return s.History.errand != 0 && s.Now < s.History.errand+dial.Window
+}
+
+func (w *want) fetchRelays() {
+	w.Errand, w.Dial = FetchRelays, pool.Dial{Kind: carrier.TLS, Patience: carrier.DialTimeout}
 }
 
 func other(k carrier.Kind) carrier.Kind { return carrier.QUIC + carrier.TLS - k }

@@ -12,6 +12,8 @@ import (
 const (
 	// otherRelayEvery is the pace of dials in search of a relay that reaches the exit.
 	otherRelayEvery = 3 * time.Second
+	// mirrorAfter is how long that search lasts before a mirror has a turn in it.
+	mirrorAfter = 20 * time.Second
 	// longQueue is a delay that only a full link or a throttle adds.
 	longQueue = 600 * time.Millisecond
 	// congestedWait is between dials beside a lone carrier behind a queue, which may be its own.
@@ -84,6 +86,9 @@ func (s *Situation) spare() (want, bool) {
 			w.notBefore = h.last + modes[Steady].spread // more likely, every exit is down
 		}
 		w.Victim = s.leastValuable(func(c *pool.Carrier) bool { return c.Up() && c.Path != pool.Delivers })
+		if s.mirrorsTurn() {
+			w.fetchRelays()
+		}
 	case s.Wait:
 		return w, false
 	case s.Pool.Congested && (n.heard >= 2 || s.Now < h.last+congestedWait && h.everCongested):
@@ -116,6 +121,15 @@ func (s *Situation) spare() (want, bool) {
 		w.reserve = max(w.reserve, 2)
 	}
 	return w, true
+}
+
+// mirrorsTurn reports whether the search for a relay that reaches an exit should ask a mirror.
+// It goes by time, since there may be no other relay to dial. The fetch would take places
+// from a last call that is near, should the relays that answer fall silent.
+func (s *Situation) mirrorsTurn() bool {
+	h := s.History
+	saving := s.Deadline != 0 && s.Now+carrier.DialTimeout+dial.Window > s.callBegins()
+	return s.Mirror && h.cutOff <= s.Now-mirrorAfter && !s.ranErrand() && !saving
 }
 
 // spareKind is quic, unless that has been tried enough. A lone tls carrier
