@@ -42,6 +42,9 @@ relink, the file or variable counts again only once its link has changed.`,
   larchway client --direct bank.example --forward 2222=server.example:22
   sudo larchway client --invite-file invite --tun`,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := checkPasswordFlag(cmd); err != nil {
+				return err
+			}
 			// Standard input cannot be interrupted, but Ctrl-C must still work.
 			read := make(chan error, 1)
 			go func() { read <- f.read(args) }()

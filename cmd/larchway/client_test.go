@@ -19,6 +19,24 @@ func TestSpacesAroundAPasswordAreNotPartOfIt(t *testing.T) {
 	equal(t, "password", testkit.Must(readPassword("secret")), "two words")
 }
 
+func TestAnEmptyNameForThePasswordFileIsRefused(t *testing.T) {
+	for _, name := range []string{"client", "status"} {
+		cmd, _, err := root.Find([]string{name})
+		testkit.Check(t, err)
+		testkit.Check(t, cmd.ParseFlags([]string{"--state", t.TempDir(), "--password-file", ""}))
+		t.Cleanup(func() {
+			cmd.Flags().Visit(func(f *pflag.Flag) {
+				testkit.Check(t, f.Value.Set(f.DefValue))
+				f.Changed = false
+			})
+		})
+		cmd.SetContext(t.Context())
+		if err := cmd.RunE(cmd, []string{"no link"}); err == nil || !strings.Contains(err.Error(), "--password-file is empty") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestRuleFlags(t *testing.T) {
 	t.Chdir(t.TempDir())
 	testkit.Check(t, os.WriteFile("sites.ru", []byte("news.test\n"), 0o600))

@@ -6,10 +6,20 @@ import (
 	"os"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/front"
 	"larchway.example/larchway/internal/front/daemon"
 )
+
+// checkPasswordFlag refuses an empty name, as from an unset shell variable, which would pass for "none given".
+func checkPasswordFlag(cmd *cobra.Command) error {
+	if f := cmd.Flag("password-file"); f.Changed && f.Value.String() == "" {
+		return errors.New("--password-file is empty; name a file, or leave the flag out")
+	}
+	return nil
+}
 
 func readPassword(path string) (front.Password, error) {
 	text := os.Getenv(daemon.PasswordVariable)

@@ -55,6 +55,9 @@ func addClientFinder(cmd *cobra.Command) func() (daemon.Address, error) {
 	passwordFile := cmd.Flags().String("password-file", "", "with --proxy, "+passwordUsage)
 	cmd.MarkFlagsMutuallyExclusive("state", "proxy")
 	return func() (daemon.Address, error) {
+		if err := checkPasswordFlag(cmd); err != nil {
+			return daemon.Address{}, err
+		}
 		if *proxy == "" {
 			dir, err := daemon.StateDir(*state)
 			if err != nil {
