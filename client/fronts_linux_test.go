@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -402,30 +403,58 @@ func TestTheNextRequestDoesNotWaitForAnUploadsEnd(t *testing.T) {
 }
 
 // At Connection: close, curl stops sending and reports success.
+// cutUnderAnAnswer returns a kept connection whose first upload is cut while its program leaves the second answer unread.
+func cutUnderAnAnswer(p *proxied, fields string, answer []byte) *net.TCPConn {
+	cut := make(chan struct{})
+	c := p.request("Content-Length: 300000", func(c *net.TCPConn) {
+		_ = c.SetReadBuffer(4 << 10)
+		_, _ = c.Write(earlyReply(0, 0))
+		<-cut
+		_ = c.SetLinger(0)
+		c.Close()
+	})
+	testkit.Check(p.t, c.SetReadBuffer(64<<10))
+	testkit.Must(c.Write(make([]byte, 300000)))
+	ft.Expect(p.t, c, string(earlyReply(0, 0)))
+	ft.Send(p.t, c, "GET http://"+serve(p.t, func(c *net.TCPConn) { _, _ = c.Write(answer) })+"/ HTTP/1.1\r\n"+fields+"\r\n")
+	testkit.Eventually(p.t, "the answer arrives", func() bool { return p.Status().BytesReceived > 200<<10 })
+	close(cut)
+	testkit.Receive(p.t, p.resets)
+	time.Sleep(500 * time.Millisecond)
+	return c
+}
+
 func TestACutUploadTakesNothingFromALaterAnswer(t *testing.T) {
 	for name, size := range map[string]int{"being passed on": 8 << 20, "in the socket": 300 << 10} {
 		t.Run(name, func(t *testing.T) {
-			p, cut := startProxy(t), make(chan struct{})
-			c := p.request("Content-Length: 300000", func(c *net.TCPConn) {
-				_ = c.SetReadBuffer(4 << 10)
-				_, _ = c.Write(earlyReply(0, 0))
-				<-cut
-				_ = c.SetLinger(0)
-				c.Close()
-			})
-			testkit.Check(t, c.SetReadBuffer(64<<10))
-			testkit.Must(c.Write(make([]byte, 300000)))
-			ft.Expect(t, c, string(earlyReply(0, 0)))
 			want := earlyReply(size, size)
-			ft.Send(t, c, "GET http://"+serve(t, func(c *net.TCPConn) { _, _ = c.Write(want) })+"/ HTTP/1.1\r\n\r\n")
-			testkit.Eventually(t, "the answer arrives", func() bool { return p.Status().BytesReceived > 300<<10 })
-			close(cut)
-			testkit.Receive(t, p.resets)
-			time.Sleep(500 * time.Millisecond)
-			if got, err := io.ReadAll(c); !bytes.Equal(got, want) || !errors.Is(err, syscall.ECONNRESET) {
+			got, err := io.ReadAll(cutUnderAnAnswer(startProxy(t), "", want))
+			if !bytes.Equal(got, want) || !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("the program read %d of %d bytes, and then %v", len(got), len(want), err)
 			}
 		})
+	}
+}
+
+// A program repeats a request that gets no answer on a kept connection.
+func TestNoRequestIsPassedOnAfterACutUpload(t *testing.T) {
+	c := cutUnderAnAnswer(startProxy(t), "", earlyReply(8<<20, 8<<20))
+	var forwarded atomic.Int64
+	host := serve(t, func(c *net.TCPConn) { n, _ := c.Read(make([]byte, 1)); forwarded.Add(int64(n)) })
+	ft.Send(t, c, "DELETE http://"+host+"/ HTTP/1.1\r\n\r\n")
+	_, _ = io.Copy(io.Discard, c)
+	if time.Sleep(500 * time.Millisecond); forwarded.Load() > 0 {
+		t.Error("it reached its server")
+	}
+}
+
+func TestAStopStatesWhatArrivedOfALastAnswerAfterACutUpload(t *testing.T) {
+	p := startProxy(t)
+	c := cutUnderAnAnswer(p, "Connection: close\r\n", reply(210<<10, 210<<10))
+	p.stop()
+	got, err := io.ReadAll(c)
+	if e := testkit.Receive(t, p.resets); err == nil || e.DownDelivered != uint64(len(got)) {
+		t.Errorf("the program read %d bytes and %v; the event says %+v", len(got), err, *e.Reset)
 	}
 }
 

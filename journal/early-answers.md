@@ -39,4 +39,7 @@ It now ends within 2 s of the last byte's confirm, for which `client.Conn` gaine
 
 **Fix.** That reset waits until no exchange is under way, and the program has all that was written. **Cost.** It comes as late as the later answer ends.
 
-**Test.** `TestACutUploadTakesNothingFromALaterAnswer`.
+A first form still passed on a request that came while the reset waited. A reviewer, a model, showed that curl then repeated it (`http-request-sent-after-reset`). No exchange now begins after the cut.
+And a stop cut a last answer short with no event (`http-stop-after-cut-upload-false-offset`), so the wait for it is now the exchange's own.
+
+**Tests.** `TestACutUploadTakesNothingFromALaterAnswer`, `TestNoRequestIsPassedOnAfterACutUpload`, `TestAStopStatesWhatArrivedOfALastAnswerAfterACutUpload`.

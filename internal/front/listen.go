@@ -32,9 +32,10 @@ type Conn struct {
 	window  windowWatch
 	crowded bool // see Via
 	whole   bool
-	behind  sync.WaitGroup // earlier uploads that may still be cut, which a clean end waits for
-	cut     atomic.Bool    // one of them was
-	lent    sync.Mutex     // held while a Pair owns its ending
+	behind  sync.WaitGroup       // earlier uploads that may still be cut, which a clean end waits for
+	cut     atomic.Bool          // one of them was
+	lent    sync.Mutex           // held while a Pair owns its ending
+	pair    atomic.Pointer[Pair] // that one
 
 	stopping context.Context
 	disarm   func() bool // stops the end of stopping from resetting the connection
@@ -43,10 +44,11 @@ type Conn struct {
 func (c *Conn) arm() { c.disarm = context.AfterFunc(c.stopping, func() { _ = c.Abort() }) }
 
 // lend leaves it to a Pair to end c if the client stops.
-func (c *Conn) lend() (giveBack func()) {
+func (c *Conn) lend(to *Pair) (giveBack func()) {
 	c.lent.Lock()
 	c.disarm()
-	return func() { c.arm(); c.lent.Unlock() }
+	c.pair.Store(to)
+	return func() { c.pair.Store(nil); c.arm(); c.lent.Unlock() }
 }
 
 // reportCut resets c for an earlier upload that was cut, once it has any later answer.
@@ -57,7 +59,11 @@ func (c *Conn) reportCut() {
 }
 
 func (c *Conn) drainAndAbort() error {
-	c.Drain(c.stopping)
+	if p := c.pair.Load(); p == nil {
+		c.Drain(c.stopping)
+	} else if !p.Drain() {
+		return net.ErrClosed // the Pair cuts it, and states how far it got
+	}
 	return c.Abort()
 }
 

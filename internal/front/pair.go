@@ -91,7 +91,11 @@ func Join(ctx context.Context, app App, far Stream) *Pair {
 	p.ctx, p.tearDown = context.WithCancelCause(context.WithoutCancel(ctx))
 	giveBack := func() {}
 	if c, ok := app.(*Conn); ok {
-		giveBack = c.lend()
+		// A request that went on from here would get no answer, and its program would repeat it.
+		if giveBack = c.lend(p); c.cut.Load() {
+			c.Drain(ctx)
+			p.Abort()
+		}
 	}
 	unwatch := context.AfterFunc(ctx, p.stop)
 	p.release = sync.OnceFunc(func() { unwatch(); p.tearDown(errLeft); giveBack() })

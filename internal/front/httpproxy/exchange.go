@@ -72,7 +72,7 @@ func (x *exchange) run(ctx context.Context) bool {
 		keepAlive = whole && !<-ended
 	}
 	whole = whole && (!vouch || keepAlive || x.pair.DeliverUpload())
-	if !whole && accepted || (x.app.Backlogged() || !whole) && !x.pair.Drain() {
+	if !whole && accepted || (x.app.Backlogged() || !whole || ctx.Err() != nil) && !x.pair.Drain() {
 		return x.cut()
 	}
 	x.stopSending()
