@@ -37,6 +37,7 @@ refuses names that systemd cannot take.
 | `second-network-stops-first` | A second network's script stopped the first one's exits of the same name, without a word | It took any such node for one that is being replaced | It stops one only if both bind the same address, and says so. Otherwise it fails. A file with no stamp shows its network by its root certificate | `TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName` |
 | `kit-edit-never-undone` | A range that was opened in the kit's file stayed open on the server once closed there | The copy passed for one that was edited on the server | The kit notes what it has sent, in `NAME.sent`, and may replace that | `TestAnEditInTheKitCanBeUndoneThere` |
 | `deployed-edit-dropped` (a reviewer, a model) | A first form of that fix marked the server's copy as unedited, so a kit that was written anew undid the edit | The server cannot tell an edit that was undone from one that was lost | Only the kit can, and the note goes with its file | `TestAnEditThatWasDeployedOutlivesTheKit` |
+| `server-edit-taken-for-sent` (another) | The note also excused the same edit when it was made on the server later, and a file that `node set` wrote anew | It was kept for ever | It has only the last file, and holds for one edition | `TestOnlyTheKitsLatestEditIsItsToUndo` |
 | `deploy-holds-back-exits` | A relay whose file was edited on its server never found the exits that had replaced the first | The file was kept whole, with its list of exits | It keeps its settings and takes the new `credentials` block. If the relay has moved and its `listen` differs, the script fails | `TestAFileThatWasEditedOnItsServerLearnsOfNewExits` |
 | `restore-kit-edit-held-back` | After a restore, an edit in the kit never reached a server that had one of its own, and the script said nothing | The folder recovered the edited settings with no new edition | It notes that they were edited, and the script then fails. A new edition would take away a relay's leave to move | `TestAnEditInTheKitIsNotHeldBackInSilenceAfterARestore` |
 | `moved-relay-blocks-successor` | A relay that had moved kept the port of the next node on its old machine | Only exits were stopped there | A relay is stopped too, if the next node takes that address and the machine lacks the relay's new one | `TestARelayThatHasMovedMakesWayOnItsOldMachine` |

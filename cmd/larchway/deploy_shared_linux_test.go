@@ -75,6 +75,26 @@ func TestAnEditThatWasDeployedOutlivesTheKit(t *testing.T) {
 	}
 }
 
+func TestOnlyTheKitsLatestEditIsItsToUndo(t *testing.T) {
+	const on, off = "allow-smtp = true", "allow-smtp = false"
+	d := newDeployedDesk(t)
+	served := d.onServer("2", "etc/larchway/e2.toml")
+	d.edit("servers/e2.toml", off, on)
+	d.deploy(true)
+	d.edit("servers/e2.toml", on, off)
+	d.deploy(true)
+	d.edit(served, off, on)
+	d.deploy(true)
+	equal(t, "the same edit, made on the server", d.file(served).AllowSMTP, true)
+
+	d.edit("servers/e1.toml", off, on)
+	d.deploy(true)
+	testkit.Check(t, os.Remove("servers/e1.toml"))
+	d.run("node set --name e1 --offline --out servers/e1.toml")
+	d.deploy(false)
+	equal(t, "an edit that node set never saw", d.file(d.onServer("1", "etc/larchway/e1.toml")).AllowSMTP, true)
+}
+
 func TestAnExitsRulesFollowItToAnotherAddressOfItsMachine(t *testing.T) {
 	testkit.KnownIssue(t, "an exit that is moved by hand within its machine has open ports until deploy.sh runs")
 	d := newDeployedDesk(t)

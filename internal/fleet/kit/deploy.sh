@@ -56,7 +56,7 @@ clash() {
 	[ "$1" = "$2" ] || { [ "${1##*:}" = "${2##*:}" ] && { anywhere "$1" || anywhere "$2"; }; }
 }
 # An edit that came from this kit can be undone there.
-as_sent() { echo "$sent" | grep -Fqx "$(cksum <"$1")"; }
+as_sent() { [ "$(edition "$1")" = "$(edition "$new")" ] && echo "$sent" | grep -Fqx "$(cksum <"$1")"; }
 # The old file keeps its edits, and takes the new one's records, which say where the exits are.
 renew() {
 	text=$(sed -e '/^credentials = """$/,$d' -e '/^# written for network/d' "$old" && credentials "$new" &&
@@ -152,8 +152,11 @@ install() {
 		[ "$file $4" != "$1.toml stale" ] || continue
 		[ ! -e "$here/$file" ] || ssh "root@$3" "umask 077 && mkdir -p /etc/larchway && cat >/etc/larchway/$file.new" <"$here/$file" || return
 	done
-	[ "$4" = stale ] || [ ! -e "$here/$1.toml" ] || cksum <"$here/$1.toml" >>"$here/$1.sent"
-	on_server "$1" "$2" "$4" | ssh "root@$3" sh
+	# Until the server has answered, it may have this file or an earlier one.
+	sum=$([ "$4" = stale ] || [ ! -e "$here/$1.toml" ] || cksum <"$here/$1.toml")
+	echo "$sum" >>"$here/$1.sent"
+	on_server "$1" "$2" "$4" | ssh "root@$3" sh || return
+	echo "$sum" >"$here/$1.sent" || true
 }
 
 for name; do
