@@ -203,6 +203,8 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A frozen flow to the last relay](a-frozen-flow-to-the-last-relay.md)
 - [A server's reset shortened an idle session's five minutes](a-reset-before-an-outage.md)
 - [A call above an account's rate stopped its streams](a-call-above-the-rate.md)
+- [A download crawls where most trunks drop large packets](narrow-trunks.md)
+- [A client with 32 sessions can start no other](thirty-two-sessions.md)
 
 ### Exits
 
