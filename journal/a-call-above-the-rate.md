@@ -7,6 +7,7 @@
 **Cause.** Datagrams may run 100 ms ahead of the limit on what an exit takes in, and a stream read only when nothing was owed. On the way down, the datagrams' half share was of the link's rate, not of the account's.
 
 **Fix.** Streams have a quarter of the rate each way that datagrams cannot take (`streamReserve`). What they read counts against the limit as before, so the total is unchanged.
+A first form let such a read follow an ordinary one at once, and a reviewer, a model, saw calls within their share lose up to 0.7%. It now waits until no stream has read for its time (`TestACallWithinItsShareOfTheRateLosesNothingToAnUpload`).
 
 **Cost.** Beside a bulk transfer, a call that needs over three quarters of the rate loses packets going up. Going down, one above the rate gets about half of it, where it got two thirds or more.
 

@@ -276,3 +276,27 @@ func TestDatagramsAndStreamsShareAnAccountsRate(t *testing.T) {
 		}
 	}
 }
+
+func TestACallWithinItsShareOfTheRateLosesNothingToAnUpload(t *testing.T) {
+	const limit, frames, burst, size = 125_000, 750, 3, 1000
+	w := world(t, "clean", 1)
+	w.AccountRate = limit
+	p := w.ConnectBy(session.Unordered, 4)
+	w.Run(time.Second)
+	arrived := 0
+	p.Exit.OnEvent = func(e session.Event) {
+		if e.Kind == session.Datagram {
+			arrived++
+		}
+	}
+	for i := range frames * burst {
+		w.After(time.Duration(i/burst)*40*time.Millisecond, func() {
+			_ = p.Client.SendDatagram(w.Now, 1, make([]byte, size))
+			p.Client.Flush()
+		})
+	}
+	p.Transfer(true)
+	if w.Run(35 * time.Second); arrived != frames*burst {
+		t.Errorf("%d of %d arrived", arrived, frames*burst)
+	}
+}

@@ -110,7 +110,7 @@ type Session struct {
 	control        rate.Controller
 	measured       bool // control has started from a real round trip
 	output, intake rate.Pacer
-	reserve        rate.Pacer // of the reads that intake would have held back
+	reserve        rate.Pacer // lets a stream read, whatever intake says, once none has for a while
 	yieldTo        Time       // see YieldToNotes
 	allFreeze      bool
 	saving         bool // see SaveData

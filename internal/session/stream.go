@@ -200,8 +200,9 @@ func (st *Stream) Read(now Time, p []byte) (int, error) {
 		p = p[:min(int64(len(p)), limit/20+1)]
 	}
 	n := st.in.Read(p)
-	if !s.intake.Ready(now) {
-		s.reserve.Spend(now, n, streamReserve*float64(s.config.ReadLimit))
+	if limit := s.config.ReadLimit; limit > 0 {
+		s.reserve.Forgive(now, 0)
+		s.reserve.Spend(now, n, streamReserve*float64(limit))
 	}
 	s.consumed(n)
 	st.reviewCredit()
