@@ -52,3 +52,8 @@ The client still refuses to resume after 305 s, but its destinations' connection
 A relay could tell the exit, once their trunk is back, when it last heard each carrier. That needs a new message on trunks, and was not built.
 
 `resume_by` shows the earlier deadline until that has passed.
+
+## Open: an outage that begins early in a cut
+
+A reviewer, a model, found that with UDP blocked a 299 s outage expires the session if it begins 5 s into a cut (`outage-early-in-a-cut`). In the simulator, 3 of 64 starts from 1 to 17 s fail, those from 6.25 to 6.75 s.
+The dials for the earlier deadline leave none for the later. Merging deadlines that are up to 6 or 7 s apart, and not 5, changed nothing. `TestAnOutageThatBeginsEarlyInACutHasItsFiveMinutes` is expected to fail.

@@ -147,6 +147,17 @@ func TestNoSilenceOfTheExitsShortensTheFiveMinutes(t *testing.T) {
 	}
 }
 
+// The two deadlines are too far apart for one last call, and too near for two.
+func TestAnOutageThatBeginsEarlyInACutHasItsFiveMinutes(t *testing.T) {
+	testkit.KnownIssue(t, "with UDP blocked, an outage of 299 s can expire the session if it begins a few seconds into a cut between relays and exits")
+	const cut = 11500 * time.Millisecond
+	w := newWorld(t, "clean,block-udp=true", 1)
+	f := w.busy()
+	w.After(cut+100*second, w.Rebind)
+	w.outageAfter(cut, 299*second, sim.Exit.PartFromRelays)
+	w.goesOn(f)
+}
+
 func TestACutOfItsOwnRelaysDoesNotShortenASessionsFiveMinutes(t *testing.T) {
 	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
 		f := w.busy()
