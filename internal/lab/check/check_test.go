@@ -449,6 +449,11 @@ var doctored = []struct {
 		s.fault("exit pause", 250, 305, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(12)})
 		s["second app"].Stream.Stalls[0].From = at(300) // or it would break P4 too
 	}},
+	{"late expiry, when only one of the relays in use was cut off", p2Expires, func(s story) {
+		s.pausedBeforeBlackout(300)
+		s.fault("exit pause", 250, 305, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(5)})
+		s["second app"].Stream.Stalls[0].From = at(300)
+	}},
 	{"late expiry, counted from a blackout in a cut", p2Expires, func(s story) {
 		s.cutOffBeforeBlackout(300)
 		s["short blackout"].Fault.Until, s["resumed"].Time = at(605.1), at(606)

@@ -166,22 +166,26 @@ func (c *client) lastCarried(o outage, limit time.Duration) time.Time {
 }
 
 // carriedThroughPause returns o.latest, unless the client waited with its carriers intact for a primary
-// that was paused or cut off from their relays. Then it lost them only in the last blackout that began
+// that was paused or cut off from all their relays. Then it lost them only in the last blackout that began
 // during that fault, on a link that was up, or as they failed before it.
 func (c *client) carriedThroughPause(o outage, limit time.Duration) time.Time {
 	for _, b := range slices.Backward(c.blackouts) {
 		if slices.ContainsFunc(c.blackouts, func(other span) bool { return other.covers(b.from.Add(-notice)) }) {
 			continue
 		}
-		paused := func(s span) bool {
-			f := s.by.Fault
-			intact := func(k carrier) bool {
-				return k.by.Event.Relay == f.Relay && k.from.Before(b.from) && k.intactUntil(b.from).Equal(b.from)
-			}
-			hides := f.Kind == history.Pause || f.Relay != "" && slices.ContainsFunc(c.carriers, intact)
-			return hides && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
+		hidden := func(by func(*history.Fault) bool) bool {
+			return slices.ContainsFunc(c.exits, func(s span) bool {
+				f := s.by.Fault
+				return by(f) && slices.Contains(f.Exits, termBefore(c.primaries, o.latest).exit) && s.covers(o.latest) && s.covers(b.from)
+			})
 		}
-		if o.blackout.from.IsZero() && b.from.After(o.latest) && b.from.Sub(o.latest) < limit && slices.ContainsFunc(c.exits, paused) {
+		intact := func(k carrier) bool { return k.from.Before(b.from) && k.intactUntil(b.from).Equal(b.from) }
+		reaches := func(k carrier) bool {
+			return intact(k) && !hidden(func(f *history.Fault) bool { return f.Relay != "" && f.Relay == k.by.Event.Relay })
+		}
+		paused := hidden(func(f *history.Fault) bool { return f.Kind == history.Pause })
+		cutOff := slices.ContainsFunc(c.carriers, intact) && !slices.ContainsFunc(c.carriers, reaches)
+		if o.blackout.from.IsZero() && b.from.After(o.latest) && b.from.Sub(o.latest) < limit && (paused || cutOff) {
 			return later(o.latest, c.lastIntact(b.from))
 		}
 	}
