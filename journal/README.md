@@ -135,6 +135,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A Clash rule set outranked a flag with the same text](a-flag-against-a-clash-list.md)
 - [Direct UDP went to an address that had no route](direct-udp-with-no-route.md)
 - [An empty list sent its sites past the tunnel](an-empty-list.md)
+- [An empty name for the password file meant no password](an-empty-name-for-the-password-file.md)
 
 ### The whole device
 
@@ -257,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A node could hang when it closed its loop](a-close-that-a-worker-missed.md)
 - [A relay was `ok` with a certificate that every client refused](a-certificate-that-clients-refuse.md)
 - [A busy tls carrier was abandoned during an upgrade (open)](a-busy-tls-carrier-behind-a-proxy.md)
+- [A relay with no trunk hid the mirror](a-relay-that-hid-the-mirror.md)
 
 ### The operator's commands
 

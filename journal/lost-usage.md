@@ -48,4 +48,5 @@ The cost is that an exit which was added before a dead one was retired needs tha
 At first it also refused an exit that had lost its id and restarted, whose ledger then has only the winner's record (`ousted-exit-cannot-return`, by a tester of the operator's tools, a model).
 So the owner's key is stored too, and an exit is not refused a folder that has its own name, unless a later exit owns it: that is its heir (`retired-namesake-destroys-use`, by a reviewer, a model; `TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir`).
 In a folder with no owner, an heir is a later exit whose ledger has the retirement (`TestARetiredExitTakesNoFolderBackFromAnHeirOfAnEarlierRelease`). Under another name, such a folder of an earlier release must be emptied.
+A folder that has a later exit's name admits that one, and its owner then looks like a forerunner and is refused until `usage-owner.json` is removed; no use is lost (`admitted-start-locks-owner-out`, by a reviewer, a model; `TestAMistakenStartThatIsAdmittedDoesNotLockTheOwnerOut`, expected to fail).
 Tests: `TestAnOustedExitStartsInItsFolderUnderANewID`, `TestAnExitInAnothersFolderByMistakeTakesOverNoUse`, `TestARetiredExitTakesNoFolderBackFromItsHeir`, `TestAnExitStartsInAFolderThatNoOtherNeeds`.

@@ -167,7 +167,7 @@ Test: `TestAFrozenFlowThatTwoChangesLeaveBehindIsCountedTwice`.
 Found by a developer, a model. A client that started in an outage made four quick dials, which with their two doubts filled the gate. The fifth was promised, and after two changes of address it was the seventh flow.
 Such a client was excepted from the rule that an optional dial must leave a place for the promised one. It no longer is, so with two doubts it makes three quick dials.
 
-**Cost.** With half of its relays blocked, a new client had no session after 20 s in 55 of 400 simulated runs, where it was 24. It then waits for the promised dial, 29 s after its third.
+**Cost.** With half of its relays blocked, a new client had no session after 20 s in 55 of 400 simulated runs, where it was 24. It then waits for the promised dial, 29 s after its third. A reviewer, a model, measured the same wait where a client starts 12 to 22 s before its link passes packets: it is online 11 to 21 s after that, where it took under 2 s (`start-in-an-outage-waits`). The fix stays, since the limit outranks waiting.
 With no relay blocked, first starts and restarts on five networks changed by one run in 100 at most. Test: `TestTwoChangesBeforeAnyRelayHasAnsweredKeepTheLimit`.
 
 ## What is left

@@ -15,7 +15,8 @@ So such a file is still taken, but takes nothing away.
 
 `mirror-rollback` takes from 84 to 224 s (ten runs, all passing). After its outage the client knows 16 relays of which 12 stay blocked, and searches them at one dial in 16 s, the least tried
 first. Preferring the latest list would not help: those relays would then be the ones that had failed in the outage.
-In twenty later runs, five were still offline when the case's 150 s ended, with all four relays of the pool kept.
+In twenty later runs, five were still offline when the case's 150 s ended, with all four relays of the pool kept. With 11 of 12 relays blocked, 9 of 40 simulated clients take that long
+(`TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage`, expected to fail). A dial that fails in an outage says nothing of its relay, and the limit allows few more.
 
 **Cost.** A client may keep dead relays until its next list, and is sent that list again in each session meanwhile. No change on the wire.
 

@@ -1,11 +1,13 @@
 package pilot_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/sim"
 )
 
@@ -63,4 +65,17 @@ func TestAClientThatStopsAtOnceStillSendsWhatWasClosed(t *testing.T) {
 	w.Drive()
 	w.finish(f, 2*second)
 	w.until(second, "stop", w.Pilot.Done)
+}
+
+func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
+	testkit.KnownIssue(t, "where most relays are blocked, a client can take minutes after an outage to find one that works")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.mustFetch(1000, 5*second)
+		for _, relay := range w.Relays()[:11] {
+			w.fault(fmt.Sprint("burn relay=", relay))
+		}
+		w.fault("blackout for=80s")
+		w.Run(80 * second)
+		return w.mustFetch(1000, 150*second)
+	})
 }

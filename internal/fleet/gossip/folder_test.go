@@ -201,13 +201,22 @@ func TestAnOustedExitStartsInItsFolderUnderANewID(t *testing.T) {
 // A folder with a later exit's name lets that one in. Only a retirement may empty it.
 func TestAMistakenStartThatIsAdmittedDestroysNoUse(t *testing.T) {
 	t.Parallel()
+	returnAfterAnAdmittedStart(t, func(dir string) { testkit.Check(t, os.Remove(filepath.Join(dir, "usage-owner.json"))) })
+}
+
+func TestAMistakenStartThatIsAdmittedDoesNotLockTheOwnerOut(t *testing.T) {
+	testkit.KnownIssue(t, "an exit is refused its state folder if that has a later exit's name, and that one was started there")
+	returnAfterAnAdmittedStart(t, func(string) {})
+}
+
+func returnAfterAnAdmittedStart(t *testing.T, mend func(dir string)) {
 	for _, ofAnEarlierRelease := range []bool{false, true} {
 		r := newRig(t)
 		owner, other := r.add(fleet.RoleExit), r.add(fleet.RoleExit)
 		dir := filepath.Join(t.TempDir(), other.Name)
 		testkit.Check(t, os.Rename(r.usedFolder(owner, ofAnEarlierRelease), dir))
 		r.startExit(other, dir).kill()
-		testkit.Check(t, os.Remove(filepath.Join(dir, "usage-owner.json")))
+		mend(dir)
 		if used := r.usedAtStart(owner, dir); used != 1000 {
 			t.Errorf("its owner has %d bytes", used)
 		}
