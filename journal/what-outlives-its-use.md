@@ -36,13 +36,15 @@ No limit on silence can be right: until its datagram comes, a flow that waits fo
 
 **Cause.** An exit kept 512 flows for a session, and the client opened any number. Only the client can tell a program of a refusal.
 
-**Fix.** The client refuses a 2,049th socket, as it does a stream. An exit keeps twice as many for an account, since closed ones stay for seconds, while its pressure is under 0.35.
+**Fix.** The client refuses a 2,049th socket, as it does a stream. An exit keeps twice as many for an account, since closed ones stay for seconds, while its pressure is under 0.35
+and the account holds under a quarter as many UDP ports as are left. Without the last, 750 open sockets took an account's whole share at an exit with 4,096 descriptors, and new flows were dead
+(`udp-new-flows-dead-at-few-descriptors`, by a reviewer, a model; `TestAnAccountThatIsShortOfPortsKeepsOnlyTheAssuredFlows`, `TestPortsAreToSpareOnlyFarBelowAnAccountsShare`).
 
 **Lost.** Refusing at 512, which programs that make an association for each look-up reach. Refusing at the exit, where nobody is told, and flows that the client has closed would count.
 
 **Cost.** A program that leaves 2,048 sockets open leaves none for others, look-ups included, and holds 330 MB of an exit's budget if that is to spare.
 
-**Still open.** Above that pressure, which an exit with the default budget reaches with about 3,300 flows, a session has 512 as before. To refuse the new flow there would be as silent.
+**Still open.** Above that pressure, which an exit with the default budget reaches with about 3,300 flows, or with few ports, a session has 512 as before. To refuse the new flow there would be as silent.
 `TestAFlowThatListensOutlivesACrowdAtABusyExit` is expected to fail.
 
 **Tests.** `TestAFlowThatListensOutlivesACrowdOfLaterOnes`, `TestFlowsBeyondTheAssuredStayOnlyWhileThereIsRoom`, `TestOnePacketConnTooManyIsRefused`.

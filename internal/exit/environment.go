@@ -57,6 +57,7 @@ type Mesh interface {
 type Egress interface {
 	Connect(dest.Addr, egress.Tunnel) Connection
 	NewFlow(egress.FlowOwner) Association
+	SparesPorts(fleet.AccountID) bool
 	HasIPv6() bool
 }
 
@@ -98,6 +99,7 @@ type systemEgress struct{ real *egress.Egress }
 func (e systemEgress) Connect(to dest.Addr, t egress.Tunnel) Connection { return e.real.Connect(to, t) }
 func (e systemEgress) HasIPv6() bool                                    { return e.real.HasIPv6() }
 func (e systemEgress) NewFlow(o egress.FlowOwner) Association           { return e.real.NewFlow(o) }
+func (e systemEgress) SparesPorts(a fleet.AccountID) bool               { return e.real.SparesPorts(a) }
 
 type trunkOutbox struct {
 	listener *trunk.Listener

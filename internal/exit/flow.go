@@ -73,10 +73,10 @@ func (s *live) openFlow(id session.FlowID) *flow {
 	return f
 }
 
-// sparesFlow counts all of the account's sockets, so that its sessions together leave it some ports.
+// sparesFlow counts all of the account's sockets, whichever of its sessions has them.
 func (s *live) sparesFlow() bool {
 	held := max(len(s.flows), int(s.exit.accounts.sockets.Held(s.holder())))
-	return held < maxFlows && s.exit.memory.pressure() < sparePressure
+	return held < maxFlows && s.exit.memory.pressure() < sparePressure && s.exit.env.Egress.SparesPorts(s.account.ID)
 }
 
 // stalestFlow looks at assuredFlows at most. It chooses among the look-ups if they are half of

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -65,4 +66,21 @@ func TestFlowsBeyondTheAssuredStayOnlyWhileThereIsRoom(t *testing.T) {
 			}
 		})
 	}
+}
+
+type shortOfPorts struct{ Egress }
+
+func (shortOfPorts) SparesPorts(fleet.AccountID) bool { return false }
+
+func TestAnAccountThatIsShortOfPortsKeepsOnlyTheAssuredFlows(t *testing.T) {
+	p, _ := startFlow(t)
+	p.to.update(func(s *live, _ session.Time) {
+		s.exit.env.Egress = shortOfPorts{s.exit.env.Egress}
+		for id := range session.FlowID(assuredFlows + 10) {
+			s.openFlow(2 + id)
+		}
+		if len(s.flows) != assuredFlows {
+			t.Errorf("it keeps %d flows", len(s.flows))
+		}
+	})
 }

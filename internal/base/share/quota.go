@@ -28,6 +28,13 @@ func (q *Quota[H]) Take(id H, n int64) bool {
 	return true
 }
 
+// Left returns how many units nobody holds.
+func (q *Quota[H]) Left() int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.limit - q.used
+}
+
 // Charge is Take for what cannot be refused. It may pass the limit.
 func (q *Quota[H]) Charge(id H, n int64) {
 	q.mu.Lock()

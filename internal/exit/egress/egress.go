@@ -105,6 +105,12 @@ func (e *Egress) Tidy() {
 	e.tcpPorts.expire(now)
 }
 
+// SparesPorts reports whether an account is far below its share of UDP ports. Nearer to
+// it would be too late to close flows, since their ports count for as long as they are watched.
+func (e *Egress) SparesPorts(account fleet.AccountID) bool {
+	return 4*e.ports.quota.Held(account) < e.ports.quota.Left()
+}
+
 // Strays counts the datagrams that were dropped as meant for an earlier flow.
 func (e *Egress) Strays() uint64 { return e.strays.Load() }
 

@@ -9,6 +9,7 @@ import (
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/exit"
 	"larchway.example/larchway/internal/exit/egress"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/lab/history"
 	"larchway.example/larchway/internal/session"
 )
@@ -184,3 +185,5 @@ func (e *echo) Send(_ session.Time, to dest.Addr, p []byte) {
 func (*echo) Serve(session.Time) session.Time { return session.Never }
 func (*echo) Sending() bool                   { return false }
 func (e *echo) Close()                        { e.closed = true }
+
+func (*exitRun) SparesPorts(fleet.AccountID) bool { return true }
