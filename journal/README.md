@@ -206,6 +206,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A call above an account's rate stopped its streams](a-call-above-the-rate.md)
 - [A download crawls where most trunks drop large packets](narrow-trunks.md)
 - [A client with 32 sessions can start no other](thirty-two-sessions.md)
+- [A short outage cost a young client half a minute](a-spare-that-meets-an-outage.md)
 
 ### Exits
 

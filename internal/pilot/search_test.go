@@ -79,3 +79,18 @@ func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
 		return w.mustFetch(1000, 150*second)
 	})
 }
+
+func TestAShortOutageThatMeetsAYoungClientsSpareEndsAtOnce(t *testing.T) {
+	for age := 500 * time.Millisecond; age < 4*second; age += 50 * time.Millisecond {
+		t.Run(age.String(), func(t *testing.T) {
+			w := newWorld(t, "clean,rtt=20ms", 2)
+			for w.Clock() < age {
+				w.mustFetch(100, second)
+				w.Run(20 * time.Millisecond)
+			}
+			w.fault("blackout for=4s")
+			w.Run(60 * time.Millisecond)
+			w.mustFetch(1000, 10*second)
+		})
+	}
+}
