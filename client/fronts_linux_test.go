@@ -417,7 +417,7 @@ func cutUnderAnAnswer(p *proxied, fields string, answer []byte) *net.TCPConn {
 	testkit.Must(c.Write(make([]byte, 300000)))
 	ft.Expect(p.t, c, string(earlyReply(0, 0)))
 	ft.Send(p.t, c, "GET http://"+serve(p.t, func(c *net.TCPConn) { _, _ = c.Write(answer) })+"/ HTTP/1.1\r\n"+fields+"\r\n")
-	testkit.Eventually(p.t, "the answer arrives", func() bool { return p.Status().BytesReceived > 200<<10 })
+	testkit.Eventually(p.t, "the answer arrives", func() bool { return p.Status().BytesReceived > uint64(min(len(answer), 300<<10)) })
 	close(cut)
 	testkit.Receive(p.t, p.resets)
 	time.Sleep(500 * time.Millisecond)

@@ -7,7 +7,8 @@ then taken, and no old flow could probe for the link's return.
 
 **Fix.** While a link has lost nothing and its round trips are under a third of a second, the first three spares over UDP are single shots. Repeats would hardly help there.
 
-**Cost.** Such a dial to a blocked relay ends too soon to blame it, so the relay is only avoided. Where the link is lossy or slow, spares repeat as before, and such an outage can still cost the rest of the minute.
+**Cost.** Such a dial to a blocked relay ends too soon to blame it, so the relay is only avoided. Where the link is lossy or slow, spares repeat as before, and such an outage can still cost the rest of the minute (`TestAShortOutageThatMeetsASpareOnALossyLinkEndsAtOnce`, expected to fail).
+A starved machine can look so too: on the crowded one, 2 runs of 80 still fail.
 On `hostile` nothing moved: 14.8% and 15% of 400 newcomers had a p99 over 2 s.
 
 **Test.** `TestAShortOutageThatMeetsAYoungClientsSpareEndsAtOnce`.

@@ -211,3 +211,20 @@ func TestAnExitThatLostItsDiskAndHeardARivalFirstAgreesWithTheOthers(t *testing.
 	e1, _, first := afterALostDisk(t)
 	equal(t, "its peer", e1.Peers()[0].Addr, first.Addr)
 }
+
+func TestASyncReturnsAnOlderExitWithARivalInItsNewFileToTheFirstNode(t *testing.T) {
+	d, e1 := newLiveDesk(t)
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	d.forget("node add --role exit --name first --addr ~31:17000")
+	first := d.startExit("first").Self()
+	d.run("node add --role exit --name second --addr ~32:17000 --offline")
+	d.run("node set --name e2 --offline")
+	d.startExit("second")
+	e2 := d.startExit("e2")
+	has := func(m *gossip.Member) bool {
+		return slices.ContainsFunc(m.Peers(), func(p gossip.Peer) bool { return p.Addr == first.Addr && p.Alive })
+	}
+	time.Sleep(time.Second)
+	d.refuses("fleet sync", "have been removed: second")
+	testkit.Eventually(t, "both exits to work with the first", func() bool { return has(e1) && has(e2) })
+}

@@ -81,11 +81,20 @@ func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
 }
 
 func TestAShortOutageThatMeetsAYoungClientsSpareEndsAtOnce(t *testing.T) {
+	shortOutagesWhileYoung(t, "clean,rtt=20ms", second)
+}
+
+func TestAShortOutageThatMeetsASpareOnALossyLinkEndsAtOnce(t *testing.T) {
+	testkit.KnownIssue(t, "on a lossy or slow link, an outage of seconds that begins as a new client dials a spare can last the rest of its first minute")
+	shortOutagesWhileYoung(t, "lossy,rtt=20ms", 5*second)
+}
+
+func shortOutagesWhileYoung(t *testing.T, network string, fetchTime time.Duration) {
 	for age := 500 * time.Millisecond; age < 4*second; age += 50 * time.Millisecond {
 		t.Run(age.String(), func(t *testing.T) {
-			w := newWorld(t, "clean,rtt=20ms", 2)
+			w := newWorld(t, network, 2)
 			for w.Clock() < age {
-				w.mustFetch(100, second)
+				w.mustFetch(100, fetchTime)
 				w.Run(20 * time.Millisecond)
 			}
 			w.fault("blackout for=4s")
