@@ -74,8 +74,9 @@ func (s *Situation) spare() (want, bool) {
 	} else if n.trusted == 0 && w.Dial.Kind == carrier.QUIC && h.answered[carrier.QUIC] && freezes {
 		// The others may freeze meanwhile, and then nothing could show that this relay is blocked.
 		w.Dial.Patience = firstDial
-	} else if w.Dial.Kind == carrier.QUIC && n.quicWorks && h.count < pool.Size && s.oneShotWillDo() {
+	} else if w.Dial.Kind == carrier.QUIC && n.quicWorks && h.count < pool.Size && n.kept == h.count && s.oneShotWillDo() {
 		// Should an outage have begun, repeats would take a young client's last place, which its probe needs.
+		// Once a dial has failed, the next must last long enough to blame its relay.
 		w.Dial.Patient, w.Dial.Patience = true, singleShot
 	}
 
