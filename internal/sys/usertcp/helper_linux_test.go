@@ -52,6 +52,7 @@ func TestAnAdoptedConnectionGoesOnWithAKernel(t *testing.T) {
 				if host = site.Host; host.Namespace().IP("addr add 2001:db8::1/128 dev lo nodad") != nil {
 					t.Skip("needs IPv6")
 				}
+				testkit.Eventually(t, "the kernel adds its route", func() bool { return host.Namespace().IP("route get 2001:db8::1") == nil })
 				listen, public = netip.MustParseAddrPort("[2001:db8::1]:443"), netip.MustParseAddrPort("[2001:db8::1]:443")
 			}
 			ln := testkit.Must(site.Host.Listen("tcp", listen.String()))
