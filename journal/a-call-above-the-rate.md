@@ -12,3 +12,8 @@ A first form let such a read follow an ordinary one at once, and a reviewer, a m
 **Cost.** Beside a bulk transfer, a call that needs over three quarters of the rate loses packets going up. Going down, one above the rate gets about half of it, where it got two thirds or more.
 
 **Test.** `TestDatagramsAndStreamsShareAnAccountsRate`. On real processes the longest wait beside the call fell from 24 s to 0.1 s.
+
+## Open: many uploads under a rate
+
+The last independent tester of the core, a model, saw fetches wait up to 10.7 s beside 8 to 25 uploads on an account of 2 Mbit/s, in 2 runs of 7 (`rated-uploads-stall-fetches`). The second release does the same.
+By reading, `resumeReaders` wakes all who wait and gives them no turns. No fix has been tried. `TestEveryUploadMovesUnderAnAccountsRate` is expected to fail.

@@ -5,11 +5,8 @@
 **Cause.** The outage had begun just before one of the client's first spares was dialled. That dial repeated unanswered, and so took a second place in [the gate](ledger.md). With the dial that an outage is promised, all six were
 then taken, and no old flow could probe for the link's return.
 
-**Fix.** While a link has lost nothing and its round trips are under a third of a second, the first three spares over UDP are single shots. Repeats would hardly help there.
-A reviewer, a model, showed that three such shots in a row were wasted on far or blocked relays, so they end with the first dial that fails (`TestOnlyOneSpareIsGivenUpAfterASingleShot`).
+**Tried, and undone.** On a link that had lost nothing, the first three spares were single shots. Then 2 runs of 80 failed. But a reviewer, a model, showed that such a dial ends too soon to blame a blocked relay,
+which is then tried at each start, and that the quicker failures use up the gate: with most relays blocked, 7 of 8 clients waited a minute after a short outage, where none had (`quick-spares-use-up-the-gate`).
+Ending the single shots with the first failure left 6 of 8. Blocked relays are what the client is for, so the old wait is the lesser evil.
 
-**Cost.** Such a dial to a blocked relay ends too soon to blame it, so the relay is only avoided, and is tried again at the next start. One to a relay over 0.95 s away is lost. Where the link is lossy or slow, or a dial has failed, spares repeat as before, and such an outage can still cost the rest of the minute (`TestAShortOutageThatMeetsASpareOnALossyLinkEndsAtOnce`, expected to fail).
-A starved machine can look so too: on the crowded one, 2 runs of 80 still fail.
-On `hostile` nothing moved: 14.8% and 15% of 400 newcomers had a p99 over 2 s.
-
-**Test.** `TestAShortOutageThatMeetsAYoungClientsSpareEndsAtOnce`.
+**Open.** `TestAShortOutageThatMeetsAYoungClientsSpareEndsAtOnce` is expected to fail, and `TestWholeDeviceLeaksNothing` can still meet the bug on a busy machine. Not tried: a spare that falls silent after one shot, but listens for as long as before.

@@ -74,10 +74,6 @@ func (s *Situation) spare() (want, bool) {
 	} else if n.trusted == 0 && w.Dial.Kind == carrier.QUIC && h.answered[carrier.QUIC] && freezes {
 		// The others may freeze meanwhile, and then nothing could show that this relay is blocked.
 		w.Dial.Patience = firstDial
-	} else if w.Dial.Kind == carrier.QUIC && n.quicWorks && h.count < pool.Size && n.kept == h.count && s.oneShotWillDo() {
-		// Should an outage have begun, repeats would take a young client's last place, which its probe needs.
-		// Once a dial has failed, the next must last long enough to blame its relay.
-		w.Dial.Patient, w.Dial.Patience = true, singleShot
 	}
 
 	switch {
@@ -125,12 +121,6 @@ func (s *Situation) spare() (want, bool) {
 		w.reserve = max(w.reserve, 2)
 	}
 	return w, true
-}
-
-// oneShotWillDo reports whether a relay that can be reached is all but sure to answer a dial's first packets in time.
-func (s *Situation) oneShotWillDo() bool {
-	slow := func(c *pool.Carrier) bool { return c.Alive() && (c.RTT() == 0 || c.RTT() > singleShot/3) }
-	return s.Pool.Lossless() && !s.Losing && !s.Pool.Any(slow)
 }
 
 // mirrorsTurn reports whether the search for a relay that reaches an exit should ask a mirror.
