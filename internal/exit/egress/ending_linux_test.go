@@ -115,12 +115,10 @@ func TestABufferThatGoesOnStretchingUnpaidIsPinnedUntilItIsRead(t *testing.T) {
 	testkit.Eventually(t, "it to be let go", func() bool { return !pinned() })
 }
 
-// deafen has a destination's kernel drop all that comes, as if the path were cut.
+// deafen has a destination's kernel drop all that comes, as if the path were cut. It demands
+// a TTL that no packet has, since some kernels let only root put a filter on a TCP socket.
 func deafen(t *testing.T, c *net.TCPConn) {
-	testkit.Check(t, control(testkit.Must(c.SyscallConn()), func(fd int) error {
-		dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll})
-	}))
+	testkit.Check(t, setOption(testkit.Must(c.SyscallConn()), unix.IPPROTO_IP, unix.IP_MINTTL, 255))
 }
 
 func TestASilentDestinationOutlastsAnyOutageAndThenTimesOut(t *testing.T) {
