@@ -236,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A rival's trunk, and an old process that a silent flow keeps](what-outlives-its-use.md)
 - [An exit that was cut off gave up on its destinations](an-exit-that-is-cut-off.md)
 - [One exit's clock stopped a client for good](one-exits-clock-stops-a-client.md)
+- [An exit stood still while the kernel changed an interface](an-exit-that-waited-for-the-kernel.md)
 
 ### Upgrades and relays
 

@@ -2,6 +2,7 @@ package exit
 
 import (
 	"fmt"
+	"net/netip"
 	"os/exec"
 	"testing"
 	"time"
@@ -50,4 +51,19 @@ func TestARestartedPrimaryDoesNotCallALiveStandbyGone(t *testing.T) {
 	if w, _ := x.judge(&join.Request{Hello: h}, false); w.Verdict != join.NotHere || w.PrimaryGone {
 		t.Errorf("the standby answered %+v of a primary that holds the streams", w)
 	}
+}
+
+// This test only asks the policy; it sends nothing to the address.
+func TestAnAddressThatTheMachineGainsIsRefused(t *testing.T) {
+	testkit.Long(t)
+	if t.Parallel(); ranOnItsOwnMachine(t) {
+		return
+	}
+	x, gained := newRig(t, nil).exits[0], netip.MustParseAddrPort("11.22.33.2:22")
+	if !x.egress.Permits(gained) {
+		t.Fatal("the address is refused from the start")
+	}
+	testkit.Check(t, exec.Command("ip", "addr", "add", gained.Addr().String(), "dev", "lo").Run())
+	time.Sleep(sweepEvery)
+	eventually(t, "the address to be refused", func() bool { return !x.egress.Permits(gained) })
 }

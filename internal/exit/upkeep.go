@@ -97,6 +97,7 @@ func (x *Exit) keepHouse() {
 	every(publishEvery, x.pulse())
 	every(sweepEvery, x.sweep)
 	every(advice.TickEvery, x.advisor.board.Tick)
+	every(sweepEvery, x.egress.Survey)
 	every(governEvery, x.egress.Tidy)
 	every(governEvery, x.tendMachines)
 	every(governEvery, func() {

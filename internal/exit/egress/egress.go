@@ -85,6 +85,7 @@ type Egress struct {
 func New(cfg Config) *Egress {
 	e := &Egress{cfg: cfg, names: reach.New(cfg.Resolver, cfg.Source), dials: newSharedDials()}
 	e.maxSend, e.reusesTimeWait = sendLimit(), timeWaitReuse()
+	e.Survey()
 	if cfg.Watching == nil {
 		cfg.Watching = func(int) {}
 	}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 )
 
 var errForbidden = errors.New("the exit does not connect to this address")
@@ -99,7 +98,7 @@ func (e *Egress) SetMachines(ranges []netip.Prefix) {
 
 // Machine returns the public ranges that are this machine's own, the widest first.
 func (e *Egress) Machine() []netip.Prefix {
-	own := e.ownAddrs()
+	own := e.own.Load()
 	ranges := slices.Clone(own.local)
 	for _, ip := range own.addrs {
 		ranges = append(ranges, netip.PrefixFrom(ip, ip.BitLen()))
@@ -119,34 +118,29 @@ func covers(ranges []netip.Prefix, ip netip.Addr) bool {
 type ownAddrs struct {
 	addrs []netip.Addr   // of its interfaces
 	local []netip.Prefix // all that it takes for itself: whole ranges, and broadcast addresses
-	read  time.Time
 }
 
 func (e *Egress) isOwn(ip netip.Addr) bool {
-	own := e.ownAddrs()
+	own := e.own.Load()
 	return ip == e.cfg.Public.Unmap() || ip == e.cfg.Source.Unmap() || slices.Contains(own.addrs, ip) || covers(own.local, ip)
 }
 
 // HasIPv6 reports whether the machine has an address from which to reach IPv6 destinations.
 // A private one, such as a container's bridge has, counts only if it is the one that the exit was given.
 func (e *Egress) HasIPv6() bool {
-	return slices.ContainsFunc(e.ownAddrs().addrs, func(ip netip.Addr) bool {
+	return slices.ContainsFunc(e.own.Load().addrs, func(ip netip.Addr) bool {
 		return globalIPv6.Contains(ip) || ip.Is6() && ip.IsPrivate() && ip == e.cfg.Source
 	})
 }
 
-func (e *Egress) ownAddrs() *ownAddrs {
-	own := e.own.Load()
-	if own == nil || time.Since(own.read) > 5*time.Second {
-		own = readOwnAddrs(own)
-		e.own.Store(own)
-	}
-	return own
-}
+// Survey reads the machine's addresses again, and must be called every few seconds. It can take
+// many, as Linux answers only under a lock that any change to any interface holds. So nothing that
+// serves a session reads them itself.
+func (e *Egress) Survey() { e.own.Store(readOwnAddrs(e.own.Load())) }
 
 // readOwnAddrs keeps the previous list if the system will not give a new one.
 func readOwnAddrs(previous *ownAddrs) *ownAddrs {
-	own := &ownAddrs{read: time.Now()}
+	own := new(ownAddrs)
 	addrs, err := net.InterfaceAddrs()
 	if err != nil && previous != nil {
 		own.addrs = previous.addrs

@@ -3,7 +3,6 @@ package egress
 import (
 	"net/netip"
 	"testing"
-	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/lab/netns"
@@ -27,7 +26,7 @@ route add local 2a0f:1:2:3::/64 dev lo
 route add local default dev lo table 100
 `, func() {
 		e, other := New(Config{}), New(Config{})
-		other.own.Store(&ownAddrs{read: time.Now().Add(time.Hour)}) // as on another machine
+		other.own.Store(new(ownAddrs)) // as on another machine
 		other.SetMachines(append(e.Machine(), netip.MustParsePrefix("11.22.32.0/21"), netip.MustParsePrefix("2a0f:1:2::/47")))
 		for ip, want := range map[string]bool{
 			"11.22.33.7": true, "2a0f:1:2:4::7": true,
@@ -39,6 +38,22 @@ route add local default dev lo table 100
 			if got := other.Permits(netip.AddrPortFrom(netip.MustParseAddr(ip), 443)); got != want {
 				t.Errorf("at another exit, Permits(%s) = %v", ip, got)
 			}
+		}
+	})
+}
+
+// To keep the kernel from answering would stall every other test. So the questions come from
+// another machine, where whoever asked the kernel would get that one's addresses.
+func TestThePolicyAnswersWithoutAskingTheKernel(t *testing.T) {
+	var e *Egress
+	onMachine(t, "addr add 11.22.33.2/24 dev eth0\naddr add 2a0f:1::2/64 dev eth0 nodad\n", func() { e = New(Config{}) })
+	onMachine(t, "", func() {
+		own := netip.MustParseAddrPort("11.22.33.2:443")
+		if e.Permits(own) || !e.HasIPv6() || len(e.Machine()) == 0 {
+			t.Error("a question waited for the kernel's list of addresses")
+		}
+		if e.Survey(); !e.Permits(own) || e.HasIPv6() {
+			t.Error("a survey kept the old addresses")
 		}
 	})
 }

@@ -72,9 +72,13 @@ func TestWhatOtherProgramsRemoveIsPutBack(t *testing.T) {
 	requireRestored(t, before)
 }
 
+// addBridges removes them one by one. Left to the end of their namespace, they would all go under
+// one hold of the lock that the interfaces of every namespace share, some 40 ms for each.
 func addBridges(t *testing.T, n int) {
 	for i := range n {
-		testkit.Check(t, vnetlink.LinkAdd(&vnetlink.Bridge{LinkAttrs: vnetlink.LinkAttrs{Name: fmt.Sprint("br", i), TxQLen: -1}}))
+		bridge := &vnetlink.Bridge{LinkAttrs: vnetlink.LinkAttrs{Name: fmt.Sprint("br", i), TxQLen: -1}}
+		testkit.Check(t, vnetlink.LinkAdd(bridge))
+		t.Cleanup(func() { testkit.Check(t, vnetlink.LinkDel(bridge)) })
 	}
 }
 
