@@ -9,3 +9,10 @@ Found by an independent tester of the clients, a model (`empty-tunnel-file-goes-
 **Cost.** A file that is empty on purpose needs a comment. A download that was cut short between two lines cannot be told.
 
 **Test.** `cmd/larchway/client_test.go`, among the rule flags' errors.
+
+## A blank one
+
+A reviewer, a model, saw that a list of one newline passed, as `echo "$(curl …)" >list` leaves after a failure. So did spaces and a byte-order mark: the guard asked only for a byte.
+It now decodes the text as the rules' reader does, and wants more than white space. A comment still says that the file is meant so.
+
+**Test.** `TestABlankListIsAnEmptyOne`.

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"larchway.example/larchway/internal/base/textfile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/front/rules"
 )
@@ -92,18 +93,20 @@ func looksLikeFile(pattern string) bool {
 	return err == nil && info.Mode().IsRegular() || slices.Contains(extensions, strings.ToLower(filepath.Ext(pattern)))
 }
 
-// readEach refuses a needed file that is empty, as it is if its download failed.
+// readEach refuses a needed file that is empty or blank, as it is if its download failed.
 func readEach(paths []string, needed bool, read func(io.Reader) error) error {
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}
-		text := bufio.NewReader(file)
-		if _, end := text.Peek(1); needed && errors.Is(end, io.EOF) {
+		var head bytes.Buffer // it may be a pipe
+		if needed && textfile.IsBlank(io.TeeReader(file, &head)) {
 			err = errors.New("it is empty, so --tunnel-only would tunnel nothing that it should name; fetch it again, or put a # comment in it")
+		} else {
+			err = read(io.MultiReader(&head, file))
 		}
-		if err := errors.Join(err, read(text), file.Close()); err != nil {
+		if err := errors.Join(err, file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

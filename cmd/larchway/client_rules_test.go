@@ -26,6 +26,23 @@ func TestTheChosenResolverIsAlwaysTunnelled(t *testing.T) {
 	equal(t, "its action", testkit.Must(f.read(resolver)).Match(dest.Addr{IP: resolver}), rules.Tunnel)
 }
 
+func TestABlankListIsAnEmptyOne(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for text, want := range map[string]string{
+		"\n": "it is empty", " \t\r\n\r\n": "it is empty", "\u00a0\n": "it is empty", strings.Repeat("\n", 1<<17): "it is empty",
+		"\ufeff": "it is empty", "\ufeff\r\n": "it is empty", "\xff\xfe": "it is empty", "\xff\xfe\r\x00\n\x00": "it is empty",
+		"\n# none yet\n": "", "\xff\xfe#\x00": "", strings.Repeat("\n", 1<<17) + "?\n": "line 131073:",
+	} {
+		testkit.Check(t, os.WriteFile("list", []byte(text), 0o600))
+		for _, flag := range []string{"--tunnel-file", "--rules"} {
+			f, _ := parseRuleFlags(t, "--tunnel-only --tunnel chat.test "+flag+" list")
+			if _, err := f.read(netip.Addr{}); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+				t.Errorf("%s with %.20q: got %v, want %q", flag, text, err, want)
+			}
+		}
+	}
+}
+
 func TestARuleFlagsSecondValueIsNotTakenForPartOfTheLink(t *testing.T) {
 	link := strings.TrimSpace(string(testkit.Must(os.ReadFile("testdata/v2/invite"))))
 	for args, ok := range map[string]bool{

@@ -26,6 +26,15 @@ func ReadAll(r io.Reader, mebibytes int64) (string, error) {
 	return string(b), err
 }
 
+// IsBlank reports whether the text ends with nothing but white space in it. It reads little further than it must.
+func IsBlank(r io.Reader) bool {
+	for text := bufio.NewReader(decode(r)); ; {
+		if c, _, err := text.ReadRune(); err != nil || strings.TrimSpace(string(c)) != "" {
+			return errors.Is(err, io.EOF)
+		}
+	}
+}
+
 // Plain returns the text with "\n" after each line. It must be closed.
 func Plain(r io.Reader) io.ReadCloser {
 	plain, pipe := io.Pipe()
