@@ -29,6 +29,14 @@
 
 **Test.** `TestAPortCanBeUsedAgainAfterAnAbandonedConnect`.
 
-**Still open.** After one to three abandoned connects in a row, a reviewer, a model, saw 6 of 1,706 refused or reset, against 121 of 1,668 before the fix. Another run gave 1 of 1,500.
-One way is known, though not shown to be the one in those runs: if the SYN comes again while the reset still waits to be written, the new connection's meter judges that reset, and lets it leave.
-No fix has been tried. `TestAPortCanBeUsedAgainWhileTheDeviceIsSlow` is expected to fail.
+## And while the device is slow
+
+**Found by** a reviewer of `--tun`, a model. After one to three abandoned connects in a row, 6 of 1,706 were still refused or reset.
+
+**Cause.** A packet is judged as it is written. If the SYN came again while that reset still waited in the queue, the new connection's meter judged it, and let all pass before its own SYN-ACK.
+
+**Fix.** Until then it holds back resets that could refuse a SYN. The program has left the connection that they end. With six clients on two cores, 42 of 9,000 were refused before, and none of 9,000 after.
+
+**Cost.** If the stack cannot even begin a handshake, the program is not refused, and repeats its SYN.
+
+**Test.** `TestAPortCanBeUsedAgainWhileTheDeviceIsSlow`.

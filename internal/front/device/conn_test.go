@@ -235,19 +235,31 @@ func TestAPortCanBeUsedAgainAfterAnAbandonedConnect(t *testing.T) {
 }
 
 func TestAPortCanBeUsedAgainWhileTheDeviceIsSlow(t *testing.T) {
-	testkit.KnownIssue(t, "with --tun, a connect from the port of one just abandoned is now and then refused")
 	dev := tap{segments: make(chan header.TCP)} // so the first write waits
 	s, link := new(Server), newLink(dev, 1500)
 	if err := s.start(t.Context(), link); err != nil {
 		t.Fatal(err)
 	}
-	src := netip.MustParseAddrPort("10.0.0.2:5000")
-	for _, seq := range []uint32{1000, 1100, 1100} {
+	pair := socketPair{netip.MustParseAddrPort("10.0.0.2:5000"), netip.AddrPortFrom(router.Addr(), dnsPort)}
+	open := func(seq uint32) {
 		syn := make(header.TCP, header.TCPMinimumSize)
-		syn.Encode(&header.TCPFields{SrcPort: src.Port(), DstPort: dnsPort, SeqNum: seq, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
-		link.inject(appendTCP(nil, src.Addr(), router.Addr(), syn))
-		time.Sleep(100 * time.Millisecond)
+		syn.Encode(&header.TCPFields{SrcPort: pair.src.Port(), DstPort: dnsPort, SeqNum: seq, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
+		link.inject(appendTCP(nil, pair.src.Addr(), pair.dst.Addr(), syn))
 	}
+	open(1000)
+	var first *meter
+	testkit.Eventually(t, "the first answer is being written", func() bool {
+		if first = link.meterOf(pair); first == nil {
+			return false
+		}
+		first.mu.Lock()
+		defer first.mu.Unlock()
+		return first.open
+	})
+	testkit.Eventually(t, "the second connection is begun", func() bool {
+		open(1100)
+		return link.meterOf(pair) != first
+	})
 	answer := testkit.Receive(t, dev.segments)
 	for answer.AckNumber() != 1101 {
 		answer = testkit.Receive(t, dev.segments)

@@ -124,8 +124,10 @@ func (m *meter) outbound(segment header.TCP) bool {
 		m.stackEdge = max(m.stackEdge, int64(segment.WindowSize()))
 		patch(segment, header.TCPWinSizeOffset, m.announceLocked(0))
 		return true
-	case !m.open: // it is of an earlier connection between these ports
-		return true
+	case !m.open:
+		// It is of an earlier connection between these ports, which the application has left.
+		// A reset by which the stack ended that handshake would refuse this one.
+		return flags != header.TCPFlagRst|header.TCPFlagAck
 	case flags == header.TCPFlagRst|header.TCPFlagAck && !m.answered && segment.AckNumber() != m.its:
 		// The application gave this handshake up, and the stack ends it by refusing the next
 		// between these ports. Unrefused, that SYN comes again.
