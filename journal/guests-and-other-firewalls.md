@@ -32,5 +32,6 @@ Machines with a card, and bridges of virtual machines such as Whonix's, are as b
 **Open.** With a fixed address on the bridge and no route by it, the links, addresses and routes are those of Docker's own bridge with a gateway or a resolver in a container.
 `TestABridgeWithAnAddressButNoRouteKeepsItsGuestsIn`, which is expected to fail, and `TestAGuestOnTheMachinesOwnBridgeMayBeAnothersGateway` build the same network and want opposite things.
 A bridge of veths that is made while no client runs is not covered either, since the table that outlasts the client knows a port only by its name or kind.
+That shows only where `br_netfilter` is off. `TestABridgeOfVethsThatIsMadeWhileNoClientRunsKeepsItsGuestsIn` is expected to fail.
 
 **Test.** `TestABridgeWhoseWayOutIsAVethKeepsItsGuestsIn`.

@@ -265,6 +265,20 @@ func TestABridgeWithAnAddressButNoRouteKeepsItsGuestsIn(t *testing.T) {
 	expectFirstOut(t, guest, router, ":631")
 }
 
+func TestABridgeOfVethsThatIsMadeWhileNoClientRunsKeepsItsGuestsIn(t *testing.T) {
+	testkit.KnownIssue(t, "where the client runs in a container, guests bridged to that one's uplink pass the kill switch if the bridge is made while no client runs")
+	if !isolate(t) {
+		return
+	}
+	// A kernel with br_netfilter would show the frames to the inet table, which drops them.
+	if err := os.WriteFile("/proc/sys/net/bridge/bridge-nf-call-iptables", []byte("0"), 0); !errors.Is(err, os.ErrNotExist) {
+		testkit.Check(t, err)
+	}
+	testkit.Check(t, Block())
+	guest, router := bridgeToTheUplink(t)
+	expectFirstOut(t, guest, router, ":631")
+}
+
 func TestAGuestOnTheMachinesOwnBridgeMayBeAnothersGateway(t *testing.T) {
 	if !isolate(t) {
 		return
