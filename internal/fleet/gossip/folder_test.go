@@ -68,25 +68,21 @@ func TestARetiredExitTakesNoFolderBackFromItsHeir(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	old := r.add(fleet.RoleExit)
-	dir := r.usedFolder(old, false)
-	r.setState(old, fleet.Retired)
-	heir := r.startExit(r.add(fleet.RoleExit), dir)
-	heir.Usage().Count(time.Now(), fleet.Account{ID: 7}, 5, 0)
-	heir.kill()
-	if e, err := r.tryExit(old, dir); err == nil {
-		e.kill()
-	}
-	if used := r.usedAtStart(heir.node, dir); used != 5 {
-		t.Errorf("the heir has %d bytes", used)
-	}
+	r.checkHeirKeeps(old, r.usedFolder(old, false))
 }
 
 func TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	old, dir := r.add(fleet.RoleExit), t.TempDir()
-	dir = filepath.Join(dir, "larchway-exit-"+old.Name)
+	old := r.add(fleet.RoleExit)
+	dir := filepath.Join(t.TempDir(), "larchway-exit-"+old.Name)
 	testkit.Check(t, os.Rename(r.usedFolder(old, false), dir))
+	r.checkHeirKeeps(old, dir)
+}
+
+// checkHeirKeeps retires old, has a new exit count in its folder, and then tries old there again.
+func (r *rig) checkHeirKeeps(old *nodefile.Node, dir string) {
+	r.Helper()
 	r.setState(old, fleet.Retired)
 	heir := r.startExit(r.add(fleet.RoleExit), dir)
 	heir.Usage().Count(time.Now(), fleet.Account{ID: 7}, 5, 0)
@@ -95,7 +91,7 @@ func TestARetiredExitTakesNoFolderOfItsOwnNameBackFromItsHeir(t *testing.T) {
 		e.kill()
 	}
 	if used := r.usedAtStart(heir.node, dir); used != 5 {
-		t.Errorf("the heir has %d bytes", used)
+		r.Errorf("the heir has %d bytes", used)
 	}
 }
 
