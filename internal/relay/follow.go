@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// retryGap is the time between two tries at an address that the machine has, since each restarts the relay.
+	// retryGap is the time between two tries at an address that the machine has, since one may restart the relay.
 	retryGap = 10 * time.Second
 	// recordWait is how long a relay that starts waits for word of a later record before it dials the exits.
 	recordWait = time.Second

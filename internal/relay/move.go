@@ -154,6 +154,9 @@ func (m *mover) start(node *nodefile.Node) (err error) {
 		if err := checkLocal(node.BindAddr().Addr()); err != nil {
 			return err
 		}
+		if err := old.public.CheckMove(node.BindAddr(), node.Addr()); err != nil {
+			return explainBind(err)
+		}
 		if err := old.checkSite(m.cfg.StateDir); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -233,5 +234,50 @@ func TestARelayWithAnEmptyDiskTakesAFirstComplaintForARestart(t *testing.T) {
 	tally.Vote(time.Hour, 1, 0, advice.Vote{Voter: 1, Outcome: advice.Unreachable, Network: 1, At: advice.TagOf(addr)})
 	if b := tally.Review(time.Hour); !b.Restarted {
 		t.Errorf("its bulletin is %+v", b)
+	}
+}
+
+func TestARelayKeepsItsCarriersWhileItsNewAddressIsOccupied(t *testing.T) {
+	for name, occupy := range map[string]func(addr string) (io.Closer, error){
+		"tcp": func(addr string) (io.Closer, error) { return net.Listen("tcp", addr) },
+		"udp": func(addr string) (io.Closer, error) { return net.ListenPacket("udp", addr) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, block := withSilentExit(t), lease.For(t).Prefix()
+			home, next := netip.MustParseAddrPort(block+"1:17443"), netip.MustParseAddrPort(block+"2:17443")
+			node := testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: home}, ""))
+			m, taken := newMover(Config{Node: node, StateDir: t.TempDir()}), testkit.Must(occupy(next.String()))
+			defer taken.Close()
+			testkit.Check(t, m.start(node))
+			defer func() { m.current.Load().Close() }()
+			first := m.relay
+			m.heard.Store(testkit.Must(a.ChangeNode("r", "", func(s *authority.NodeSpec, _ *fleet.State) error {
+				s.Addr = next
+				return nil
+			})).Record)
+			for range 2 {
+				if testkit.Check(t, m.review(t.Context())); m.relay != first {
+					t.Fatal("it has dropped its carriers")
+				}
+				m.failed.Load().tried = time.Now().Add(-retryGap)
+			}
+			taken.Close()
+			if testkit.Check(t, m.review(t.Context())); m.relay.Addr() != next {
+				t.Errorf("once the address is free, it is at %s", m.relay.Addr())
+			}
+		})
+	}
+}
+
+func TestARelaysOwnSocketsDoNotOccupyItsNewAddress(t *testing.T) {
+	a, block := withSilentExit(t), lease.For(t).Prefix()
+	home := netip.MustParseAddrPort(block + "1:17443")
+	node := testkit.Must(a.AddNode(authority.NodeSpec{Role: fleet.RoleRelay, Name: "r", Addr: home}, ""))
+	m := newMover(Config{Node: node, StateDir: t.TempDir()})
+	testkit.Check(t, m.start(node))
+	defer func() { m.relay.Close() }()
+	everywhere := netip.AddrPortFrom(netip.IPv4Unspecified(), home.Port())
+	for _, addr := range []netip.AddrPort{home, everywhere} {
+		testkit.Check(t, m.relay.public.CheckMove(addr, home))
 	}
 }

@@ -76,6 +76,7 @@ type Config struct {
 // A Server is a web site on one address that also accepts carriers.
 type Server struct {
 	addr     netip.AddrPort
+	udpHost  netip.Addr
 	door     *login.Door
 	site     *cover.Site
 	closeWeb func()
@@ -109,7 +110,8 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp, udp, err := bind(config.Process.Sockets(), config.Addr, config.udpHost(), !config.Site.BehindProxy)
+	udpHost := config.udpHost()
+	tcp, udp, err := bind(config.Process.Sockets(), config.Addr, udpHost, !config.Site.BehindProxy)
 	if err == nil {
 		if err = udpio.Join(config.Loop, udp...); err != nil {
 			tcp.Close()
@@ -124,6 +126,7 @@ func Listen(config Config, h carrier.ServerHandler) (*Server, error) {
 		junction: j,
 		guests:   guests{carriers: map[carrier.ID]guest{}, callers: map[netip.AddrPort]*host{}, all: map[*host]bool{}},
 		addr:     udpio.Unmap(tcp.Addr().(*net.TCPAddr).AddrPort()),
+		udpHost:  udpHost,
 		door:     door,
 		site:     site,
 		tls:      tls.NewServer(door, config.Padding, j, config.Site.Shares),
@@ -203,6 +206,30 @@ func bind(set *sockets.Set, addr netip.AddrPort, udpHost netip.Addr, withUDP boo
 			return nil, nil, err
 		}
 	}
+}
+
+// CheckMove returns why a server that replaces this one could not bind addr, with public as its
+// public address. It passes over what this one's own sockets are in the way of.
+func (s *Server) CheckMove(addr, public netip.AddrPort) error {
+	apart := func(own, wanted netip.Addr) bool {
+		own, wanted = own.Unmap().WithZone(""), wanted.Unmap().WithZone("")
+		return addr.Port() != s.addr.Port() || own != wanted && !own.IsUnspecified() && !wanted.IsUnspecified()
+	}
+	if apart(s.addr.Addr(), addr.Addr()) {
+		tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+		if err != nil {
+			return err
+		}
+		tcp.Close()
+	}
+	if host := (Config{Addr: addr, Public: public}).udpHost(); s.quic != nil && apart(s.udpHost, host) {
+		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, addr.Port())))
+		if err != nil {
+			return err
+		}
+		udp.Close()
+	}
+	return nil
 }
 
 // Addr is the address that the server listens on.
