@@ -116,7 +116,7 @@ the earlier before a sync and the later after it.
 
 **Found by** the first tester, above. With no invite at hand, a restored folder had no way to end an account that was issued after the backup.
 
-**Fix.** An account's id now holds 37 bits of a keyed hash of its name, all but five of them masked by a hash of the random rest. If `user revoke` lacks a name, it fetches that one of the 32 parts of the exits' tables of use in which the id must be,
+**Fix.** An account's id now holds 37 bits of a keyed hash of its name, all but five of them masked by a hash of the random rest. For each name, `user revoke` fetches that one of the 32 parts of the exits' tables of use in which the id must be,
 and looks for the hash there and in enrolments and amendments. No node can test a name, having no key, and a mistyped name still fails.
 
 **Cost.** A name that the folder lacks costs that fetch, and 3 s more if an exit is silent. Accounts that have had one name share five bits of their ids. One in 2^32 of the later accounts in that part passes for a name that is not its own.
@@ -145,3 +145,17 @@ Draining an exit that has moved takes some 65,000 hashes, and puts the folder's 
 **Limits.** A record that an earlier release signed has a random edition, and tells no name.
 
 **Tests.** `TestARestoredFolderWithNoKitRevivesNoNodeThatWasAddedMovedAndRetired` and the seven after it. On real processes, `old-line-revives` fails before and passes after.
+
+## A name that was given out twice, or revoked twice
+
+**Found by** two independent testers of the operator's tools, models.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A later account's name was given out again after the restore. `user revoke` then succeeded, and the first link worked on (`restored-namesake-survives-revoke`) | The exits were asked only about names that the folder lacked | They are asked about every name, and the folder's account and the later ones are all revoked | `TestARestoredFolderRevokesALaterAccountThoughItHasGivenTheNameAgain` |
+| Revoking a later account a second time said "no account named", and revoked none of the others on the list | Revoked accounts were left out of the search | Only those are that another copy revoked, whose names may have gone to accounts that nobody has seen | `TestARestoredFolderRevokesALaterAccountTwice` |
+
+**Cost.** No folder knows that it was restored, so every `user revoke` by name now fetches a part of the tables of use and reads the accounts a second time. If two people were given one name, one by each copy, both lose their accounts; `--invite-file` revokes just one.
+An exit that has just been silent is passed over unless the folder lacks a name, so that it does not delay the revocation. The command names such an exit if it stays silent.
+
+On 200,000 accounts, one revocation took 0.39 and 0.42 s, against 0.21 and 0.29 s before.

@@ -354,6 +354,35 @@ func TestARestoredFolderRevokesALaterAccountThatHasBeenUsedByName(t *testing.T) 
 	}
 }
 
+func TestARestoredFolderRevokesALaterAccountThoughItHasGivenTheNameAgain(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	first, other := d.invite("user add --name ada").Account, d.invite("user add --name bob").Account
+	restore()
+	second := d.invite("user add --name ada").Account
+	for _, account := range []fleet.Account{first, second, other} {
+		exit.Usage().Count(time.Now(), account, 1, 0)
+	}
+	d.run("user revoke --name ada")
+	d.contains("the report", d.said, "Accounts revoked: 2.")
+	equal(t, "revoked", []bool{exit.Revoked(first.ID), exit.Revoked(second.ID), exit.Revoked(other.ID)}, []bool{true, true, false})
+}
+
+func TestARestoredFolderRevokesALaterAccountTwice(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	for _, name := range []string{"ada", "bob", "again"} {
+		exit.Usage().Count(time.Now(), d.invite("user add --name "+name).Account, 1, 0)
+	}
+	d.run("user revoke --name again")
+	d.run("user add --name again")
+	restore()
+	d.run("user revoke --name ada")
+	d.run("user revoke --name ada --name bob")
+	d.contains("the report", d.said, "Accounts revoked: 1. Revoked before: 1.")
+	d.refuses("user revoke --name again", "no account named") // its latest account is unused, and still works
+}
+
 func TestARestoredFolderRevokesALaterAccountThatARecordNamesByName(t *testing.T) {
 	d, exit := newLiveDesk(t)
 	restore := d.backup()

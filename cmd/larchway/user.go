@@ -167,7 +167,7 @@ backup finds a later account by its name once that has been used.`,
 	inviteFile := inputFlag(cmd, "invite-file", "a `file` with an invite, whoever it was issued to", shortText)
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
-	return later.seek(publishing(cmd, func(cmd *cobra.Command, a *authority.Authority) error {
+	return publishingAfter(cmd, later.seek(named), func(cmd *cobra.Command, a *authority.Authority) error {
 		ids, err := accountsToRevoke(cmd, a, named, later, inviteFile)
 		if err != nil {
 			return err
@@ -177,7 +177,7 @@ backup finds a later account by its name once that has been used.`,
 			fmt.Fprintf(cmd.ErrOrStderr(), "Accounts revoked: %d. Revoked before: %d.\n", n, len(ids)-n)
 		}
 		return err
-	}))
+	})
 }
 
 // accountsToRevoke says whose an invite was.

@@ -52,24 +52,21 @@ func (a *Authority) SampleIDs(names []string) (ids []fleet.AccountID) {
 	return ids
 }
 
-// LaterAccounts returns, by name, the accounts that another copy of the folder issued and that are
-// not revoked. It finds those that are among seen, or that a record from the exits enrols or amends.
+// LaterAccounts returns, by name, the accounts that another copy of the folder issued. It leaves out those
+// that such a copy revoked, since it may have given their names to accounts that nobody has seen.
+// It finds those that are among seen, or that a record from the exits enrols or amends.
 func (a *Authority) LaterAccounts(names []string, seen []fleet.AccountID) (map[string][]fleet.AccountID, error) {
 	key, wanted := a.idKey(), map[uint64]bool{}
 	for _, name := range names {
 		wanted[key.tag(name)] = true
 	}
-	revoked, err := a.Revoked()
-	if err != nil {
-		return nil, err
-	}
 	learned, err := a.readRecords(learnedFile)
 	if err != nil {
 		return nil, err
 	}
-	found := map[fleet.AccountID]bool{}
+	found, freedElsewhere := map[fleet.AccountID]bool{}, revokedBy(learned)
 	consider := func(id fleet.AccountID) {
-		if !revoked[id] && wanted[key.tagIn(id)] {
+		if !freedElsewhere[id] && wanted[key.tagIn(id)] {
 			found[id] = true
 		}
 	}

@@ -37,14 +37,17 @@ func (o *Operator) Usage(ctx context.Context, ids ...fleet.AccountID) (sums map[
 }
 
 // UsedBeside returns the accounts that have used an exit which answers, and that are in the same
-// part of its table as one of ids.
-func (o *Operator) UsedBeside(ctx context.Context, ids []fleet.AccountID) []fleet.AccountID {
+// part of its table as one of ids. It does not ask the exits that skip names.
+func (o *Operator) UsedBeside(ctx context.Context, ids []fleet.AccountID, skip map[string]error) []fleet.AccountID {
 	parts, used := map[uint]bool{}, map[fleet.AccountID]bool{}
 	for _, id := range ids {
 		parts[uint(id%usage.Parts)] = true
 	}
 	var mu sync.Mutex
-	o.askExits(func(_ int, c *directory.Client) error {
+	o.askExits(func(i int, c *directory.Client) error {
+		if _, skipped := skip[o.exits[i].Name]; skipped {
+			return nil
+		}
 		for part := range parts {
 			p, err := c.UsagePart(ctx, part)
 			if err != nil {
