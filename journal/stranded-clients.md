@@ -18,6 +18,13 @@ first. Preferring the latest list would not help: those relays would then be the
 In twenty later runs, five were still offline when the case's 150 s ended, with all four relays of the pool kept. With 11 of 12 relays blocked, 9 of 40 simulated clients take that long
 (`TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage`, expected to fail). A dial that fails in an outage says nothing of its relay, and the limit allows few more.
 
+Three of eight more runs failed in that way, and their events show why. No list was rolled back: all eight clients kept the four relays. In the 150 s each of the three made seven dials, two to the mirror
+and five to relays, all blocked. Five draws miss four good relays among 14 one time in eight. So the script's 150 s are no promise, and no part of what it was written to show; its failure is that known issue.
+To ask the mirror less often would give two more draws and still miss one time in 30, and would delay every client whose relays are replaced during its search. That was not done.
+
+**A client whose relays all freeze** may never ask a mirror, and needs none. While a carrier lasts long enough to be accepted, the exit sends the same list. With flows frozen after 6 to 20 KB, both ways together,
+and the account moved to sound relays before or after the client began, all 14 runs on real processes reached one of those within 80 s: the five at 10.5 KB or less by the mirror, and the nine above by the exit.
+
 **Cost.** A client may keep dead relays until its next list, and is sent that list again in each session meanwhile. No change on the wire.
 
 **Tests.** `TestAListDisplacesRelaysOnlyIfOneOfItsOwnWorks`, `TestARelayThatIsNeverHeardIsDown`, `TestALinkHasSubstitutesForRelaysThatNoExitHasHeard`, `TestCarriersThatNoRelayAcceptsLeadToTheMirror`, `TestAQueryGoesOnPastARelayThatKnowsNoBetter`.
