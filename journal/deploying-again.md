@@ -44,5 +44,37 @@ refuses names that systemd cannot take.
 
 **Options that lost.** Rules that name the address in the kit would close nothing behind NAT, where `listen` may be set only on the server. To fail whenever an edited file lacks an exit would fail at every growth.
 
-**Cost.** The script installs iproute2. An exit that is given another address of its machine by hand has its ports open there until the script runs again (`moved-exit-ports-open`; `TestAnExitsRulesFollowItToAnotherAddressOfItsMachine`, expected to fail). The fix stays, since the other exits' rules call for that run too, the ports answer only the network's keys, one of them is open to all by default, and the old rules took a whole network off the air. The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
+**Cost.** The script installs iproute2. An exit that moved within its machine [lost its rules](#an-exits-rules-stayed-at-its-old-address). The kit's own `.nft` files, if loaded by hand, still close the ports on all addresses.
 A new network that keeps a node's name on its machine, with another address or port, needs the old file removed.
+
+## An exit's rules stayed at its old address
+
+**Found by** a reviewer, a model: `moved-exit-ports-open`. An exit that was given another address of its machine by hand, or a wildcard `listen`, had its ports open there until deploy.sh ran again.
+
+**Cause.** The script fitted the rules to the exit's file once, though the file is read at every start.
+
+**Fix.** It leaves that step on the server as `NAME.sh`, which the exit's unit runs before it loads the rules. If the step fails, or the machine lacks the address just then, the rules are loaded as they were:
+to close every address would cut off another network's exit whenever this one's address is late or gone.
+
+**Cost.** One more file on each server. A server has it only once deploy.sh has run again. The rules keep the kit's port, and the kit's list of who may call, so a new port still needs that run.
+`systemd-analyze verify` reads the unit as meant, but it was started only by a stand-in for systemd.
+
+**Test.** `TestAnExitsRulesFollowItToAnotherAddressOfItsMachine`, which now runs the unit's commands before it reads the rules.
+
+## A second edit in the kit was taken for the server's
+
+**Found by** an independent tester of the operator's tools, a model: `kit-edited-twice`. A file was edited in the kit and deployed, edited again, and taken in by `node bulk`. deploy.sh then failed, saying that it had been edited on the server.
+
+**Cause.** `NAME.sent` held for one edition, and `node bulk` makes a new one of an edit.
+
+**Fix.** `node bulk` adds to the note which edition the kit's own file became. A file that `node set` wrote anew has no such line, and still replaces no edit.
+
+**Test.** `TestAnEditInTheKitCanBeChangedThere`.
+
+## Open: a kit that keeps no note
+
+A tester's lead, reproduced with a read-only mount (`read-only-kit`; `TestAnEditCanBeUndoneInAKitThatKeepsNoNote`, expected to fail). An edit that is deployed from a read-only kit, or from a copy made for that run,
+stays on the server when it is undone in the kit, and the script succeeds. Running `node bulk` after each edit avoids it.
+
+A note on the server cannot mend this. An edit that was undone in the original, and one that was made in a copy and lost with it, leave the same kit and the same server, and the second must stay (`deployed-edit-dropped`).
+To refuse edited files from a read-only kit would not cover copies, and would hold back an edit that closes a range.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -61,6 +62,36 @@ func TestAnEditInTheKitCanBeUndoneThere(t *testing.T) {
 	equal(t, "the setting, once undone", d.file(served).AllowSMTP, false)
 }
 
+func TestAnEditInTheKitCanBeChangedThere(t *testing.T) {
+	d := newDeployedDesk(t)
+	served := d.onServer("2", "etc/larchway/e2.toml")
+	d.edit("servers/e2.toml", "max-sessions = 0", "max-sessions = 7")
+	d.deploy(true)
+	for _, edit := range [][2]string{{"7", "8"}, {"8", "9"}} {
+		d.edit("servers/e2.toml", "max-sessions = "+edit[0], "max-sessions = "+edit[1])
+		d.run(bulk)
+	}
+	deployed := d.read(served)
+	d.edit(served, "allow-smtp = false", "allow-smtp = true")
+	d.deploy(false)
+	d.write(served, deployed)
+	d.deploy(true)
+	equal(t, "the setting", d.file(served).MaxSessions, 9)
+}
+
+// To the server, this is the same as an edit that was made in the copy and lost with it.
+func TestAnEditCanBeUndoneInAKitThatKeepsNoNote(t *testing.T) {
+	testkit.KnownIssue(t, "an edit that was deployed from a kit that is read-only, or a copy, stays on the server when it is undone in the kit")
+	d := newDeployedDesk(t)
+	note := d.read("servers/e2.sent")
+	d.edit("servers/e2.toml", "allow-smtp = false", "allow-smtp = true")
+	d.deploy(true)
+	d.write("servers/e2.sent", note)
+	d.edit("servers/e2.toml", "allow-smtp = true", "allow-smtp = false")
+	d.deploy(true)
+	equal(t, "the setting, once undone", d.file(d.onServer("2", "etc/larchway/e2.toml")).AllowSMTP, false)
+}
+
 func TestAnEditThatWasDeployedOutlivesTheKit(t *testing.T) {
 	for _, lost := range []string{"servers", "servers/e2.toml"} {
 		t.Run(lost, func(t *testing.T) {
@@ -96,14 +127,33 @@ func TestOnlyTheKitsLatestEditIsItsToUndo(t *testing.T) {
 }
 
 func TestAnExitsRulesFollowItToAnotherAddressOfItsMachine(t *testing.T) {
-	testkit.KnownIssue(t, "an exit that is moved by hand within its machine has open ports until deploy.sh runs")
 	d := newDeployedDesk(t)
-	d.write(d.onServer("1", "addresses"), "~9\n")
-	d.run("node set --name e1 --addr ~9:17000 --offline --out " + d.onServer("1", "etc/larchway/e1.toml"))
-	rules := d.read(d.onServer("1", "etc/larchway/e1.nft"))
-	if !strings.Contains(rules, "\tudp dport 17000 drop") && !strings.Contains(rules, d.prefix+"9 udp dport 17000 drop") {
-		t.Errorf("the rules that the unit loads are:\n%s", rules)
+	served, first := d.onServer("1", "etc/larchway/e1.toml"), d.rulesAtStart("1", "e1")
+	d.contains("the rules that the unit loads", first, "\tip daddr ~1 udp dport 17000 drop\n")
+	d.write(d.onServer("1", "addresses"), "~9\n2001:db8::1\n")
+	d.run("node set --name e1 --addr ~9:17000 --offline --out " + served)
+	moved := d.read(served)
+	for _, step := range [][2]string{{"", "ip daddr " + d.prefix + "9 "}, {"[2001:db8::1]:17000", "ip6 daddr 2001:db8::1 "}, {"0.0.0.0:17000", ""}} {
+		d.write(served, strings.Replace(moved, `listen = ""`, `listen = "`+step[0]+`"`, 1))
+		equal(t, "the rules with listen "+step[0], d.rulesAtStart("1", "e1"), strings.ReplaceAll(first, "ip daddr "+d.prefix+"1 ", step[1]))
 	}
+}
+
+// rulesAtStart does what systemd does before it starts an exit, and returns the rules that are loaded.
+func (d *desk) rulesAtStart(host, name string) string {
+	d.Helper()
+	calls, rules := d.onServer(host, "calls"), d.onServer(host, "etc/larchway/"+name+".nft")
+	d.write(calls, "")
+	for line := range strings.Lines(d.read(d.onServer(host, "etc/systemd/system/larchway-exit@"+name+".service.d/firewall.conf"))) {
+		if command, found := strings.CutPrefix(line, "ExecStartPre="); found {
+			command = strings.TrimPrefix(strings.TrimLeft(command, "-+"), "/usr/sbin/")
+			if out, err := exec.Command("ssh", "root@"+d.prefix+host, command).CombinedOutput(); err != nil {
+				d.Fatalf("%s: %v\n%s", command, err, out)
+			}
+		}
+	}
+	d.contains("the calls", d.read(calls), rules+"\n")
+	return d.read(rules)
 }
 
 func TestASecondNetworkStopsNoNodeThatOnlyHasTheSameName(t *testing.T) {

@@ -25,7 +25,7 @@ on_server() {
 set -eu
 cd /etc/larchway
 old=$name.toml new=$name.toml.new unit=larchway-$role@$name status=0
-trap 'rm -f "$new" "$name.nft.new" "$name.conf.new"' EXIT
+trap 'rm -f "$new" "$name.nft.new" "$name.sh.new" "$name.conf.new"' EXIT
 stamp() { awk -v n="$2" '/^# written for network/ { print $n }' "$1"; }
 network() { stamp "$1" 5; }
 revision() { stamp "$1" 8 | grep . || echo 0; }
@@ -44,19 +44,40 @@ owner() {
 }
 ours() { [ -z "$(owner "$1")" ] || [ -z "$(owner "$2")" ] || [ "$(owner "$1")" = "$(owner "$2")" ]; }
 keep() { echo "$name: the file on the server stays, since $*" >&2; }
+# An exit's unit runs this too, since its file may have been given another address by hand.
+cat >"$name.sh.new" <<'AIM'
+# Usage: sh NAME.sh NAME.toml NAME.nft
+# Limits a node's rules to the address that it binds, since the machine's others may have the same ports in use.
 addr() { sed -n 's/^#   addr  *//p' "$1"; }
 listen() { sed -n 's/^[[:space:]]*listen[[:space:]]*=[[:space:]]*.\([][0-9A-Fa-f.:]*\).*/\1/p' "$1"; }
 bound() { listen "$1" | grep . || addr "$1"; }
 host() { echo "${1%:*}" | tr -d '[]'; }
 anywhere() { [ "$(host "$1")" = 0.0.0.0 ] || [ "$(host "$1")" = :: ]; }
 is_local() { ip route get "$1" 2>/dev/null | grep -q '^local '; }
+aim() {
+	own=$(host "$(bound "$1")")
+	case $own in *:*) match="ip6 daddr $own " ;; *) match="ip daddr $own " ;; esac
+	if anywhere "$(bound "$1")"; then
+		match=
+	elif ! is_local "$own"; then
+		return 0 # it is in doubt, and rules from the kit close the ports on all
+	fi
+	rules=$(sed -E "s/^([[:space:]]*)(ip6? daddr [^ ]+ )?([tu][cd]p dport [0-9]+ drop)\$/\1$match\3/" "$2") || return
+	[ "$rules" = "$(cat "$2")" ] || { printf '%s\n' "$rules" >"$2.aimed" && sync "$2.aimed" && mv "$2.aimed" "$2"; }
+}
+[ $# -eq 0 ] || aim "$@"
+AIM
+. "./$name.sh.new"
 # Two files are of nodes that cannot both run here.
 clash() {
 	set -- "$(bound "$1")" "$(bound "$2")"
 	[ "$1" = "$2" ] || { [ "${1##*:}" = "${2##*:}" ] && { anywhere "$1" || anywhere "$2"; }; }
 }
 # An edit that came from this kit can be undone there.
-as_sent() { [ "$(edition "$1")" = "$(edition "$new")" ] && echo "$sent" | grep -Fqx "$(cksum <"$1")"; }
+as_sent() {
+	echo "$sent" | grep -Fqx "$(cksum <"$1")" || return
+	[ "$(edition "$1")" = "$(edition "$new")" ] || echo "$sent" | grep -Fqx "edition $(edition "$1") became $(edition "$new")"
+}
 # The old file keeps its edits, and takes the new one's records, which say where the exits are.
 renew() {
 	text=$(sed -e '/^credentials = """$/,$d' -e '/^# written for network/d' "$old" && credentials "$new" &&
@@ -69,7 +90,7 @@ renew() {
 stop() {
 	table=$(sed -n 's/^table inet \(.*\) {$/\1/p' "$1.nft" 2>/dev/null) || true
 	systemctl disable --now "larchway-$2@$1"
-	rm -f "$1.nft" "/etc/systemd/system/larchway-$2@$1.service.d/firewall.conf"
+	rm -f "$1.nft" "$1.sh" "/etc/systemd/system/larchway-$2@$1.service.d/firewall.conf"
 	[ -z "$table" ] || nft delete table inet "$table" 2>/dev/null || true
 }
 withdraw() {
@@ -130,14 +151,10 @@ fi
 
 mkdir -p "/etc/systemd/system/$unit.service.d"
 mv "$name.conf.new" "/etc/systemd/system/$unit.service.d/firewall.conf"
-# The machine's other addresses may have the same ports in use. Where the node's is in doubt, all are closed.
-own=$(host "$(bound "$old")")
-if ! anywhere "$(bound "$old")" && is_local "$own"; then
-	case $own in *:*) family=ip6 ;; *) family=ip ;; esac
-	sed -i "s/[tu][cd]p dport [0-9]* drop\$/$family daddr $own &/" "$name.nft.new"
-fi
+aim "$old" "$name.nft.new"
+mv "$name.sh.new" "$name.sh"
 mv "$name.nft.new" "$name.nft"
-sync "$old" "$name.nft" .
+sync "$old" "$name.nft" "$name.sh" .
 nft -f "$name.nft"
 systemctl daemon-reload
 systemctl enable --now "$unit"

@@ -19,6 +19,7 @@ import (
 	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
+	"larchway.example/larchway/internal/fleet/nodefile"
 )
 
 // Script is the name of the script that Write leaves.
@@ -77,7 +78,7 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], had))
 		left = append(left, formerAddresses(n, a.History(n.ID))...)
 		write(n.Name+".nft", rules.of(n))
-		write(n.Name+".conf", fmt.Sprintf("[Service]\nExecStartPre=+/usr/sbin/nft -f /etc/larchway/%s.nft\n", n.Name))
+		write(n.Name+".conf", dropIn(n))
 	}
 	for _, n := range a.Ousted() {
 		if CheckName(n.Name) == nil && !n.Learned {
@@ -87,6 +88,16 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 	lists := strings.NewReplacer("@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", strings.Join(retired, "\n"), "@LEFT@", strings.Join(left, "\n"))
 	write(Script, lists.Replace(script))
 	return append(warnings, rules.warnings()...), err
+}
+
+// dropIn returns the part of n's unit that loads its rules. The script leaves NAME.sh, which
+// fits them to the address in an exit's file. If that fails, they are loaded as they are.
+func dropIn(n *authority.Node) string {
+	text, path := "[Service]\n", "/etc/larchway/"+n.Name
+	if n.Role == fleet.RoleExit {
+		text += fmt.Sprintf("ExecStartPre=-+/bin/sh %s.sh %[1]s.toml %[1]s.nft\n", path)
+	}
+	return text + fmt.Sprintf("ExecStartPre=+/usr/sbin/nft -f %s.nft\n", path)
 }
 
 // formerAddresses has a line for each IP address and port of a node on a machine that it may have left.
@@ -110,13 +121,39 @@ func checksums(history []*authority.Node) string {
 
 // writeNodeFile gives the folder any edits in the kit's file of n, and the file all that the folder has.
 func writeNodeFile(dir string, a *authority.Authority, n *authority.Node) (edited bool, err error) {
-	path := NodeFile(dir, n.Name)
+	path, note := NodeFile(dir, n.Name), filepath.Join(dir, n.Name+".sent")
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		// The script may replace what it has sent, but a new file does not undo a lost one's edits.
-		if err := os.RemoveAll(filepath.Join(dir, n.Name+".sent")); err != nil {
+		if err := os.RemoveAll(note); err != nil {
 			return false, err
 		}
 	}
+	before, unreadable := nodefile.Load(path, n.Role)
+	if edited, err = mergeNodeFile(a, n, path); err != nil || unreadable != nil {
+		return edited, err
+	}
+	after, err := nodefile.Load(path, n.Role)
+	if err != nil {
+		return edited, err
+	}
+	return edited, noteEdition(note, before.Record.Edition(), after.Record.Edition())
+}
+
+// noteEdition tells the script that the kit's file has gone from one edition to another with
+// its edits taken in, so that it may still replace what it has sent.
+func noteEdition(note string, from, to uint16) error {
+	text, err := os.ReadFile(note)
+	if from == to || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	became := func(edition uint16) string { return fmt.Sprintf(" became %d\n", edition) }
+	carried := strings.ReplaceAll(string(text), became(from), became(to))
+	return statefile.Write(note, fmt.Appendf(nil, "%sedition %d%s", carried, from, became(to)))
+}
+
+func mergeNodeFile(a *authority.Authority, n *authority.Node, path string) (edited bool, err error) {
 	settings, err := a.EditedSettings(n, path, func(string) bool { return false })
 	if err != nil {
 		return false, err
