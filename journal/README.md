@@ -261,6 +261,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A relay was `ok` with a certificate that every client refused](a-certificate-that-clients-refuse.md)
 - [A busy tls carrier was abandoned during an upgrade (open)](a-busy-tls-carrier-behind-a-proxy.md)
 - [A relay with no trunk hid the mirror](a-relay-that-hid-the-mirror.md)
+- [An exit took a second move while it stored the first](a-second-move-during-a-write.md)
 
 ### The operator's commands
 

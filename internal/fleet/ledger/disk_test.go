@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"log/slog"
+	"net/netip"
 	"os"
 	"testing"
 	"time"
@@ -59,4 +60,21 @@ func TestRecordsTakeEffectWhileTheDiskStalls(t *testing.T) {
 	if stored := testkit.Must(openIn(dir)); !stored.Revoked(1) || !stored.Revoked(2) {
 		t.Error("a revocation that counts as saved is not on the disk")
 	}
+}
+
+func TestARecordHasItsTimeOfArrivalWhileTheDiskStalls(t *testing.T) {
+	l, done := testkit.Must(openIn(t.TempDir())), make(chan struct{})
+	relay := &fleet.Relay{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:443"), ServerName: "example.org"}
+	l.disk.mu.Lock()
+	go func() {
+		defer close(done)
+		testkit.Must(l.Add(testkit.Must(signer.SignRecord(fleet.Record{Revision: 1, Relay: relay})).Signed))
+	}()
+	testkit.Eventually(t, "the record to take effect", func() bool { return l.Node(relay.ID) != nil })
+	if l.Arrived(relay.ID).IsZero() {
+		t.Error("the record is in effect, and has not arrived")
+	}
+	l.disk.mu.Unlock()
+	<-done
+	testkit.Eventually(t, "the record to be saved", func() bool { return l.Saved() == nil })
 }

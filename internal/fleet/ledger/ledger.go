@@ -74,15 +74,18 @@ func (l *Ledger) Add(signed ...[]byte) (added []*fleet.Record, err error) {
 		}
 		added = append(added, r)
 	}
-	added = l.commit(added)
+	l.noteArrival(added) // first, as they are in effect while the disk is waited for
+	return l.commit(added), err
+}
+
+func (l *Ledger) noteArrival(records []*fleet.Record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, r := range added {
+	for _, r := range records {
 		if r.Relay != nil {
 			l.arrived[r.Relay.ID] = time.Now()
 		}
 	}
-	return added, err
 }
 
 // Displace puts a verified record in the place of a later one, of another node that was given the same id.
