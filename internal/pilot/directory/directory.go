@@ -19,6 +19,9 @@ import (
 // maxExits bounds the cards kept. The longest known make way, except the invite's.
 const maxExits = 256
 
+// maxFormer bounds the earlier invites for which what was learned is kept.
+const maxFormer = 3
+
 // jurorPull is a weight that outdraws all the others of a list.
 const jurorPull = 1000
 
@@ -36,6 +39,9 @@ type Saved struct {
 	Newest uint64 `json:"newest,omitempty"`
 	// Advice guides the first dial of the next run, whose Welcome replaces it.
 	Advice []byte `json:"advice,omitempty"`
+	// Former is what was learned from other invites, the latest first. By the time that
+	// one is used again, the relays that it names itself may all be gone.
+	Former []Saved `json:"former,omitempty"`
 }
 
 // A Directory is not safe for concurrent use.
@@ -60,6 +66,7 @@ type Directory struct {
 	retiredRelays []fleet.NodeID
 	// others are those of relays that the last list left out.
 	others []fleet.Relay
+	former []Saved // as in Saved; replaced whole
 
 	pages join.RelayAssembler
 	query exitsQuery
@@ -69,28 +76,53 @@ type Directory struct {
 func New(invite *fleet.Invite, saved Saved) *Directory {
 	d := &Directory{relays: invite.Relays}
 	d.adopt(invite)
-	if bytes.Equal(saved.Network, d.authority[:]) {
-		d.retired, d.retiredRelays = saved.Retired, saved.RetiredRelays
+	runs := saved.latestFirst()
+	d.keepFormer(runs)
+	if i := slices.IndexFunc(runs, func(s Saved) bool { return bytes.Equal(s.Network, d.authority[:]) }); i >= 0 {
+		d.retired, d.retiredRelays = runs[i].Retired, runs[i].RetiredRelays
 		if relays := d.unretired(invite.Relays); len(relays) > 0 {
 			d.relays = relays
-		} else if len(saved.Relays) > 0 {
-			d.relays = saved.Relays
+		} else if len(runs[i].Relays) > 0 {
+			d.relays = runs[i].Relays
 		}
 	}
-	if saved.Invite == d.invite && len(saved.Relays) > 0 {
-		d.relays, d.retired, d.newest = saved.Relays, saved.Retired, max(d.newest, saved.Newest)
-		for _, card := range saved.Exits {
-			d.add(card)
-		}
-		d.LearnAdvice(saved.Advice)
+	if i := slices.IndexFunc(runs, func(s Saved) bool { return s.Invite == d.invite && len(s.Relays) > 0 }); i >= 0 {
+		d.recall(runs[i])
 	}
 	return d
+}
+
+// recall takes what was learned from this invite, but no node that has been retired since.
+func (d *Directory) recall(saved Saved) {
+	if relays := d.unretired(saved.Relays); len(relays) > 0 {
+		d.relays = relays
+	}
+	if len(saved.Retired) > len(d.retired) { // the first release saved no Network
+		d.retired = saved.Retired
+	}
+	d.newest = max(d.newest, saved.Newest)
+	for _, card := range saved.Exits {
+		d.add(card)
+	}
+	d.LearnAdvice(saved.Advice)
+}
+
+// latestFirst returns s and its Former, each by itself.
+func (s Saved) latestFirst() []Saved {
+	former := s.Former
+	s.Former = nil
+	return append([]Saved{s}, former...)
+}
+
+func (d *Directory) keepFormer(runs []Saved) {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(s Saved) bool { return s.Invite == d.invite || len(s.Relays) == 0 })
+	d.former = runs[:min(len(runs), maxFormer)]
 }
 
 // Save returns a snapshot, which shares nothing that the Directory changes.
 func (d *Directory) Save() Saved {
 	return Saved{
-		Network: bytes.Clone(d.authority[:]), RetiredRelays: slices.Clone(d.retiredRelays),
+		Network: bytes.Clone(d.authority[:]), RetiredRelays: slices.Clone(d.retiredRelays), Former: d.former,
 		Invite: d.invite, Relays: d.relays, Exits: slices.Clone(d.exits), Retired: d.retired, Newest: d.newest, Advice: d.advice.Marshal(),
 	}
 }

@@ -38,6 +38,7 @@ func (d *Directory) Renew(invite *fleet.Invite) error {
 	if invite.Authority != d.authority {
 		return ErrOtherNetwork
 	}
+	runs := d.Save().latestFirst()
 	relays := d.unretired(invite.Relays)
 	for _, old := range d.relays {
 		if i := slices.IndexFunc(relays, func(r fleet.Relay) bool { return r.ID == old.ID }); i < 0 {
@@ -48,6 +49,7 @@ func (d *Directory) Renew(invite *fleet.Invite) error {
 	}
 	d.relays = relays[:min(len(relays), fleet.MaxRelays)]
 	d.adopt(invite)
+	d.keepFormer(runs)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/json"
 	"errors"
 	"net/netip"
 	"testing"
@@ -89,5 +90,44 @@ func TestNoRetiredRelayComesBackAsASubstitute(t *testing.T) {
 	d.AddRelays(fleet.AppendRecords(nil, []*fleet.Record{seized, third})) // from an exit that is behind
 	if d.Listed(seized.Relay.Addr) || !d.Listed(third.Relay.Addr) {
 		t.Errorf("the substitutes leave %+v", d.Relays())
+	}
+}
+
+func TestALinksRelaysOutlastOtherLinks(t *testing.T) {
+	gone, learned, seized := relayAt(1, 1, fleet.Active), relayAt(2, 2, fleet.Active), relayAt(3, 3, fleet.Active)
+	own, second, foreign := inviteTo(gone), inviteTo(relayAt(4, 4, fleet.Active)), inviteTo(relayAt(5, 5, fleet.Active))
+	foreign.Authority[0]++
+	restart := func(d *Directory, link *fleet.Invite) *Directory {
+		var saved Saved
+		testkit.Check(t, json.Unmarshal(testkit.Must(json.Marshal(d.Save())), &saved))
+		return New(link, saved)
+	}
+	for how, change := range map[string]func(*Directory) *Directory{
+		"given at a start": func(d *Directory) *Directory { return restart(d, second) },
+		"pasted":           func(d *Directory) *Directory { testkit.Check(t, d.Renew(second)); return d },
+	} {
+		d := New(own, Saved{})
+		d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{learned, seized}))
+		d = change(d)
+		d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{relayAt(3, 6, fleet.Retired)}))
+		for range 2 * maxFormer {
+			if d = restart(d, foreign); len(d.Relays()) != 1 {
+				t.Errorf("another network has the relays %+v", d.Relays())
+			}
+			d = restart(d, second)
+		}
+		if d = restart(restart(d, foreign), own); !d.Listed(learned.Relay.Addr) || d.Listed(seized.Relay.Addr) {
+			t.Errorf("after a link that was %s, the first has %+v", how, d.Relays())
+		}
+	}
+}
+
+func TestOnlyAFewFormerLinksAreKept(t *testing.T) {
+	var saved Saved
+	for step := range uint64(3 * maxFormer) {
+		saved = New(inviteTo(relayAt(1, 1+step, fleet.Active)), saved).Save()
+	}
+	if len(saved.Former) != maxFormer || saved.Former[0].Former != nil {
+		t.Errorf("it keeps %+v", saved.Former)
 	}
 }
