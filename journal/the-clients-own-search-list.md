@@ -23,3 +23,14 @@ The router was asked for `db.staging.corp.example`, and that was reached in the 
 | Go's resolver there too | It does not know macOS's resolvers for each domain, nor Windows's search list, so a VPN's names and short ones would fail or go to the wrong server. |
 | A final dot on every name | `printer` would stop working. |
 | Check the canonical name afterwards | The query has left by then. |
+
+Two narrower fixes were then built, and run on real processes on Linux with the C library's resolver standing in for the system's. The search list was `corp.test home.test`, the first tunnelled.
+It was given in `resolv.conf`, and then only to the library, as Go's resolver sees no list on Windows.
+
+| Tried | With the list in `resolv.conf` | With the list unseen |
+|---|---|---|
+| A final dot, only on a name that a search domain would take to a rule | No leak, but `printer` under `home.test` and `nas` in the hosts file were not found | All leaked, as before |
+| Go's resolver with the filter, only for names of one label | `db` was safe and the others were found, but `db.staging` leaked | `db.staging` leaked, and `printer` was not found |
+
+Each left a leak and broke names that work today, so neither was kept. The stand-in cannot say how those systems treat a final dot or a name of two labels.
+A whole fix must read each system's own lists, those of VPNs too, and be run there.
