@@ -8,3 +8,8 @@ exit. A read stops short at the urgent mark, so the exit no longer takes a short
 seen one. The byte arrives in its place but is no longer marked urgent; carrying the mark would need a new frame.
 
 It costs one system call a connection. `TestUrgentBytesStayInTheStream` shows it.
+
+## That option reset programs that ask for Multipath TCP
+
+Found by an independent tester of the clients, a model (`mptcp-program-is-reset`). Go listens with Multipath TCP by default, and such a connection refuses `SO_OOBINLINE`, so the proxy port and forwards reset it.
+They now listen with plain TCP, as relays do, and the program falls back. No dialler asks for it, and no other listener's sockets reach `tcpsock`. `TestAProgramMayAskForMultipathTCP` shows it.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -60,7 +61,13 @@ func listen(text, refusal string) (*net.TCPListener, error) {
 	if addr.Addr().Is4() {
 		network = "tcp4" // or 0.0.0.0 would open IPv6 as well
 	}
-	return net.ListenTCP(network, net.TCPAddrFromAddrPort(addr))
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // such a socket refuses package tcpsock's options; a program that asks falls back
+	l, err := config.Listen(context.Background(), network, addr.String())
+	if err != nil {
+		return nil, err
+	}
+	return l.(*net.TCPListener), nil
 }
 
 // checkLocalAddr tries the source address now. Otherwise a wrong one would show
