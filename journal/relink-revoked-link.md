@@ -13,3 +13,16 @@ A later tester of the clients, a model, found that a stop ended the trial too (`
 The way back was erased, so a revoked link stranded the client. Only a session of the link's own account now gives a verdict.
 
 Tests: `TestARevokedLinkLeavesTheOldOneInPlace`, `TestAStopGivesNoVerdictOnALink`, `TestTheEndOfANewAccountSparesTheOldOnesStreams`, `TestAnAccountWarningDoesNotOutliveItsExit`.
+
+## What the old session still owes
+
+An independent tester of the clients, a model, found two more with a good link to another account.
+
+| Case | How it showed | Fix |
+|---|---|---|
+| `relink-at-full-exits` | No exit had room for the new session, so new streams hung, while the old one worked and the status said `connected` | Once a round of exits has turned it away, new streams use the old session, as in a drain with no deadline |
+| `relink-moves-udp-port` | The old session left with its last stream, and a call's peer went on sending to a port that was gone | It keeps its UDP flows until they close, as in an upgrade. They move if its account ends or its exit dies |
+
+**Cost.** The old account is charged for those streams and flows, at its own rate, and its session keeps its place at the exit while a flow is open.
+
+Tests: `TestTheOldAccountServesWhileNoExitHasRoomForTheNew`, `TestAFlowKeepsItsPortThroughALinkToAnotherAccount`.

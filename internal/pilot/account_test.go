@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot"
 )
 
@@ -116,5 +118,47 @@ func TestAStopGivesNoVerdictOnALink(t *testing.T) {
 	w.until(30*second, "stop", w.Pilot.Done)
 	if given, err := w.Pilot.InviteVerdict(); given {
 		t.Errorf("no exit has heard of the link, and the verdict is %v", err)
+	}
+}
+
+func TestTheOldAccountServesWhileNoExitHasRoomForTheNew(t *testing.T) {
+	seeds(t, "clean", func(t *testing.T, w *world) time.Duration {
+		f := w.busy()
+		for _, x := range w.Exits {
+			x.Answer(&join.Welcome{Verdict: join.Elsewhere})
+		}
+		w.relink(false)
+		took := w.mustFetch(1000, 10*second)
+		if given, err := w.Pilot.InviteVerdict(); given {
+			t.Errorf("no exit has accepted the link, and the verdict is %v", err)
+		}
+		for _, x := range w.Exits {
+			x.Answer(nil)
+		}
+		w.until(30*second, "second session", func() bool { return w.count(report.SessionStarted) == 2 })
+		w.goesOn(f)
+		f.Abort()
+		w.until(30*second, "end of the old session", func() bool { return w.Pilot.Sessions() == 1 })
+		w.mustFetch(1000, 5*second)
+		return took
+	})
+}
+
+func TestAFlowKeepsItsPortThroughALinkToAnotherAccount(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		w := newWorld(t, "clean", 1).settle()
+		testkit.Check(t, w.Pilot.SendDatagram(w.Clock(), 1, []byte{0})) // to no address, so that nothing answers
+		w.relink(false)
+		if w.Run(10 * time.Minute); w.Pilot.Sessions() != 2 {
+			t.Fatal("the session that has the flow's port is gone")
+		}
+		if revoked {
+			w.RevokeAccount(w.Invite.Account.ID)
+		} else {
+			w.Pilot.CloseFlow(w.Clock(), 1)
+		}
+		w.Drive()
+		w.until(time.Minute, "end of the old session", func() bool { return w.Pilot.Sessions() == 1 })
+		w.mustFetch(1000, 5*second)
 	}
 }

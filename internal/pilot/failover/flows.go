@@ -9,6 +9,7 @@ import (
 
 // flows lets a draining session keep its UDP flows, and so their ports, when its
 // exit is only being upgraded. Such an exit names itself as the one to go to.
+// So does a session that drains for a link to another account.
 type flows struct {
 	open map[session.FlowID]bool // those that have sent, and are not closed; one may only listen
 	// keptIn is the epoch in which they stay, if any.
@@ -25,10 +26,10 @@ func (s *Session) lingers(now Time) bool {
 	return s.keepsFlows() && (len(s.flows.open) > 0 || !s.m.host.Due(now, s.Core.LastActive()+session.IdleAfter))
 }
 
-// isLastResort reports whether s may stay at its draining exit, and the next session has found no other.
+// isLastResort reports whether s may stay at its draining exit or under its former account, and the next session has found no exit.
 func (s *Session) isLastResort() bool {
 	lead := s.m.Lead()
-	return s.unhurried && s.search == nil && !s.Superseded() && lead.TurnedAway() && !lead.Refused()
+	return (s.unhurried || s.relinked) && s.search == nil && lead.TurnedAway() && !lead.Refused()
 }
 
 // opener returns the session for a new stream. While one that keeps its flows can
