@@ -81,8 +81,11 @@ func TestTheFewRelaysThatWorkAreFoundSoonAfterAnOutage(t *testing.T) {
 }
 
 func TestAShortOutageThatMeetsAYoungClientsSpareEndsAtOnce(t *testing.T) {
-	testkit.KnownIssue(t, "an outage of seconds that begins as a new client dials a spare can last the rest of its first minute")
 	shortOutagesWhileYoung(t, "clean,rtt=20ms", second)
+}
+
+func TestAShortOutageThatMeetsAYoungClientsSpareOnALossyLinkEndsAtOnce(t *testing.T) {
+	testkit.KnownIssue(t, "on a lossy link, an outage of seconds that begins as a new client dials a spare can last the rest of its first minute")
 	shortOutagesWhileYoung(t, "lossy,rtt=20ms", 5*second)
 }
 
@@ -99,4 +102,36 @@ func shortOutagesWhileYoung(t *testing.T, network string, fetchTime time.Duratio
 			w.mustFetch(1000, 10*second)
 		})
 	}
+}
+
+// With no request under way the outage is noticed later, and two spares are dialled into it.
+func TestAShortOutageThatMeetsTwoSparesEndsAtOnce(t *testing.T) {
+	for age := 800 * time.Millisecond; age < 1200*time.Millisecond; age += 50 * time.Millisecond {
+		t.Run(age.String(), func(t *testing.T) {
+			w := newWorld(t, "clean,rtt=80ms", 5)
+			w.mustFetch(100, second)
+			w.Run(age - w.Clock())
+			w.fault("blackout for=4s")
+			w.Run(600 * time.Millisecond)
+			w.mustFetch(1000, 10*second)
+		})
+	}
+}
+
+// A single shot tells neither a far relay from a blocked one, nor either from an outage.
+func TestASpareHasItsTimeWhileOtherRelaysAnswer(t *testing.T) {
+	seeds(t, "clean,rtt=20ms", func(t *testing.T, w *world) time.Duration {
+		w.mustFetch(100, second)
+		w.until(2*second, "first spare", func() bool { return w.delivering() == 2 })
+		for _, relay := range w.Relays() {
+			if links := w.Pilot.Links(); relay != links[0].Addr() && relay != links[1].Addr() {
+				w.fault(fmt.Sprint("burn relay=", relay))
+			}
+		}
+		w.until(2*second, "second spare", func() bool { return w.count(report.Dial) == 3 })
+		w.Run(2400 * time.Millisecond)
+		w.expect(report.DialFailed, 0)
+		w.until(second, "verdict", func() bool { return w.count(report.DialFailed) == 1 })
+		return 0
+	})
 }

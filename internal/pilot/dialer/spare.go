@@ -74,6 +74,10 @@ func (s *Situation) spare() (want, bool) {
 	} else if n.trusted == 0 && w.Dial.Kind == carrier.QUIC && h.answered[carrier.QUIC] && freezes {
 		// The others may freeze meanwhile, and then nothing could show that this relay is blocked.
 		w.Dial.Patience = firstDial
+	} else if w.Dial.Kind == carrier.QUIC && n.quicWorks && h.count > 1 && h.count < pool.Size && s.soundLink() {
+		// Should an outage have begun, repeats would take a young client's last place, which its probe needs.
+		// The first spare's repeats leave it room.
+		w.Dial.Patient, w.Dial.Wary = true, true
 	}
 
 	switch {
@@ -121,6 +125,12 @@ func (s *Situation) spare() (want, bool) {
 		w.reserve = max(w.reserve, 2)
 	}
 	return w, true
+}
+
+// soundLink reports whether a relay that can be reached is all but sure to answer well within a single shot.
+func (s *Situation) soundLink() bool {
+	slow := func(c *pool.Carrier) bool { return c.Alive() && (c.RTT() == 0 || c.RTT() > singleShot/3) }
+	return s.Pool.Lossless() && !s.Losing && !s.Pool.Any(slow)
 }
 
 // mirrorsTurn reports whether the search for a relay that reaches an exit should ask a mirror.

@@ -58,6 +58,8 @@ type Dial struct {
 	// Patient has it repeat itself only once a second, and a quic one wait for Longer at first; see carrier.Options.
 	Patient bool
 	Longer  time.Duration
+	// Wary has a patient spare given up before its first repeat, unless some relay still answers.
+	Wary bool
 	// Patience is how long it may go unanswered.
 	Patience time.Duration
 	// Again says that it is to clear the name of a relay that has restarted, and so is joined and validated even if data is saved.

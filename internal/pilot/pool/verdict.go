@@ -114,6 +114,10 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	if c.Answered {
 		return
 	}
+	if c.Wary && p.linkInDoubt(now, c) && p.due(now, repeats) {
+		p.Close(now, c, c.timeoutReason())
+		return
+	}
 	patience := promptAnswer
 	if c.Kind == carrier.TLS {
 		patience = 3 * promptAnswer // TCP repeats its first packet only once a second
@@ -128,6 +132,20 @@ func (p *Pool) judgeDial(now Time, c *Carrier) {
 	if c.Judged || p.due(now, c.Dialled+c.Patience) {
 		p.Close(now, c, c.timeoutReason())
 	}
+}
+
+// linkInDoubt reports whether no relay has been heard since the dial c was overdue, and if so asks them.
+func (p *Pool) linkInDoubt(now Time, c *Carrier) bool {
+	overdue := c.Dialled + helloTime
+	if !p.InUse || !p.due(now, overdue) || p.heard >= overdue {
+		return false
+	}
+	for _, o := range p.Carriers {
+		if o.Alive() {
+			o.Check(now)
+		}
+	}
+	return true
 }
 
 // callWitness pings an idle session's tls carriers, which need no turn, once the dial c is overdue.
