@@ -55,3 +55,10 @@ func TestASYNThatCrossesAResetKeepsTheLimit(t *testing.T) {
 	t.Parallel()
 	testkit.Check(t, run(t, must(Find("weather")), 202000709, Options{}).Err())
 }
+
+// The answer to its first hello was on the way, and the repeat left from a new address.
+func TestAChangeOfAddressUnderTheFirstHandshakeKeepsTheLimit(t *testing.T) {
+	t.Parallel()
+	testkit.KnownIssue(t, "on a slow link, a change of address under a client's first handshake can go uncounted, and make its sixth dial a seventh flow")
+	testkit.Check(t, run(t, must(Find("censor")), 501002153, Options{}).Err())
+}

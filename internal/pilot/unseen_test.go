@@ -1,0 +1,34 @@
+package pilot_test
+
+import (
+	"testing"
+	"time"
+
+	"larchway.example/larchway/client/report"
+	"larchway.example/larchway/internal/base/testkit"
+)
+
+// The flow that goes ahead as it wakes is a new one, and nothing has been saved of that.
+func TestAChangeOfAddressInASleepThatEndsJustBeforeAKillKeepsTheLimit(t *testing.T) {
+	testkit.KnownIssue(t, "a change of address in a sleep that ends just before a kill can make the next process's first dial a seventh flow")
+	seeds(t, "clean", func(_ *testing.T, w *world) time.Duration {
+		w.fetch(endless)
+		w.Run(6 * second)
+		for _, l := range w.Pilot.Links()[:3] {
+			w.DrainRelay(l.Addr())
+		}
+		w.Run(10 * second)
+		w.expect(report.Dial, 5)
+		w.Suspend()
+		w.Run(4 * second)
+		w.Rebind()
+		w.fault("blackout dir=down for=15s")
+		w.Run(5 * second)
+		w.Resume()
+		w.Run(300 * time.Millisecond)
+		w.SlowDisk = 1500 * time.Millisecond // a dial within a second of the moved flow is excused
+		w.Restart()
+		w.Run(5 * second)
+		return 0
+	})
+}
