@@ -1,8 +1,10 @@
 package uplink
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -17,8 +19,12 @@ import (
 // otherUplinks returns the interfaces that have an IPv4 default route, the preferred
 // first. It returns none if that one is a tunnel, since the user then wants no other.
 func otherUplinks() (uplinks []dial.Route) {
-	table, _ := os.ReadFile("/proc/net/route")
-	devices := defaultDevices(string(table))
+	table, err := os.Open("/proc/net/route")
+	if err != nil {
+		return nil
+	}
+	defer table.Close()
+	devices := defaultDevices(firstRoutes(table))
 	if len(devices) < 2 {
 		return nil
 	}
@@ -38,6 +44,20 @@ func otherUplinks() (uplinks []dial.Route) {
 		}
 	}
 	return uplinks
+}
+
+// firstRoutes returns the routes to 0.0.0.0, which the kernel lists first. The rest can take seconds to read.
+func firstRoutes(table io.Reader) string {
+	var first strings.Builder
+	lines := bufio.NewScanner(table)
+	lines.Scan() // the heading
+	for lines.Scan() {
+		if f := strings.Fields(lines.Text()); len(f) > 1 && f[1] != "00000000" {
+			break
+		}
+		first.WriteString(lines.Text() + "\n")
+	}
+	return first.String()
 }
 
 // defaultDevices reads the kernel's table of IPv4 routes.
