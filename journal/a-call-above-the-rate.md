@@ -13,7 +13,16 @@ A first form let such a read follow an ordinary one at once, and a reviewer, a m
 
 **Test.** `TestDatagramsAndStreamsShareAnAccountsRate`. On real processes the longest wait beside the call fell from 24 s to 0.1 s.
 
-## Open: many uploads under a rate
+## Many uploads under a rate
 
-The last independent tester of the core, a model, saw fetches wait up to 10.7 s beside 8 to 25 uploads on an account of 2 Mbit/s, in 2 runs of 7 (`rated-uploads-stall-fetches`). The second release does the same.
-By reading, `resumeReaders` wakes all who wait and gives them no turns. No fix has been tried. `TestEveryUploadMovesUnderAnAccountsRate` is expected to fail.
+**Found by** an independent tester of the core, a model: `rated-uploads-stall-fetches`.
+
+**How it showed.** Fetches waited up to 10.7 s beside 8 to 25 uploads on an account of 2 Mbit/s, in 2 runs of 7. The second release does the same. In the model, one of 25 uploads stood for over 20 s.
+
+**Cause.** `resumeReaders` woke all who waited. The first to read took the whole 50 ms of the rate, and could be first again the next time.
+
+**Fix.** Readers queue. Each 50 ms is shared among the first 8, and a sixteenth of the queue more, so that any queue goes round in 16 turns. A piece is charged when it is given, and is never more than has arrived, so a destination that does not read holds up nobody.
+
+**Cost.** Many uploads reach their destinations in smaller pieces, with a confirm for each. One upload and the total are as fast as before.
+
+**Tests.** `TestEveryUploadMovesUnderAnAccountsRate`, `TestUploadsShareAnAccountsRateEvenly`. In the model, those 25 uploads now stand for 0.7 s at most. On real processes the longest wait of a fetch was 1.2 s.

@@ -138,8 +138,8 @@ type epoch struct {
 	closed      span.Set // exit: ids that a late frame must not open again
 	streamLimit streamLimit
 	turns       schedule
-	lapseAt     Time      // the earliest time for another review of all credit
-	waitingRead []*Stream // held back by ReadLimit
+	lapseAt     Time                // the earliest time for another review of all credit
+	waitingRead ring.Queue[*Stream] // held back by ReadLimit
 
 	signals  signals
 	notes    []*note
@@ -226,7 +226,7 @@ func (s *Session) NextTimeout() Time {
 	t := min(s.wakeAt, s.tidyAt)
 	// A loss is worth no wake-up of its own when the next run or a call's next packet is near.
 	sendsAt := max(s.route.run.next, s.rideBy())
-	if len(s.waitingRead) > 0 {
+	if s.waitingRead.Len() > 0 {
 		t = min(t, s.intake.Wake(s.now), s.reserve.Wake(s.now))
 	}
 	for _, p := range s.paths {
@@ -270,7 +270,8 @@ func (s *Session) tidy() {
 	s.decoder.Expire(s.now)
 	again := []bool{
 		s.decoder.Expiry() != Never, s.incoming.tidy(s, s.now), s.datagrams.len() > 0, s.unreceiptedSources() != 0,
-		s.events.Shrink(), s.unsent.Shrink(), s.datagrams.sparse.Shrink(), s.datagrams.bulk.Shrink(), s.call.window.Shrink(),
+		s.events.Shrink(), s.unsent.Shrink(), s.waitingRead.Shrink(),
+		s.datagrams.sparse.Shrink(), s.datagrams.bulk.Shrink(), s.call.window.Shrink(),
 	}
 	if slices.Contains(again, true) {
 		s.tidySoon()

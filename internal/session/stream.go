@@ -51,6 +51,10 @@ type Stream struct {
 	unwanted  int  // bytes of the download that were dropped for that reason
 	window    window
 
+	// Under a ReadLimit.
+	waitsToRead bool // it is in waitingRead
+	paid        int  // bytes that its last turn lets it read; no more than have arrived
+
 	openSignal signal
 }
 
@@ -189,22 +193,15 @@ func (st *Stream) Read(now Time, p []byte) (int, error) {
 		st.wantsData = true
 		return 0, nil
 	}
-	if !s.mayRead() {
-		if !st.wantsData {
+	if s.config.ReadLimit > 0 {
+		if st.awaitTurn(); st.paid == 0 {
 			st.wantsData = true
-			s.waitingRead = append(s.waitingRead, st)
+			return 0, nil
 		}
-		return 0, nil
-	}
-	if limit := s.config.ReadLimit; limit > 0 {
-		p = p[:min(int64(len(p)), limit/20+1)]
+		p = p[:min(len(p), st.paid)]
+		st.paid -= len(p)
 	}
 	n := st.in.Read(p)
-	if limit := s.config.ReadLimit; limit > 0 {
-		s.reserve.Forgive(now, 0)
-		s.reserve.Spend(now, n, streamReserve*float64(limit))
-	}
-	s.consumed(n)
 	st.reviewCredit()
 	st.wantsData = st.in.Readable() == 0
 	return n, nil
@@ -221,13 +218,37 @@ func (s *Session) consumed(n int) {
 	}
 }
 
-func (s *Session) resumeReaders() {
-	if s.mayRead() {
-		for _, st := range s.waitingRead {
-			st.wakeReader()
-		}
-		s.waitingRead = nil
+// awaitTurn queues a reader that has read all that it paid for. Its turn may come at once.
+func (st *Stream) awaitTurn() {
+	if st.paid > 0 {
+		return
 	}
+	if !st.waitsToRead {
+		st.waitsToRead = true
+		st.s.waitingRead.Push(st)
+	}
+	st.wantsData = false // it is reading now, and needs no event
+	st.s.resumeReaders()
+}
+
+// resumeReaders shares a twentieth of a second of ReadLimit among those who have waited longest.
+// Each piece costs a write and a confirm, so few are served at once, but enough that
+// any queue goes round in 16 turns.
+func (s *Session) resumeReaders() {
+	waiting, limit := s.waitingRead.Len(), s.config.ReadLimit
+	if waiting == 0 || !s.mayRead() {
+		return
+	}
+	served, total := min(waiting, 8+waiting/16), 0
+	for range served {
+		st := s.waitingRead.Pop()
+		st.waitsToRead, st.paid = false, int(min(int64(st.in.Readable()), limit/20/int64(served)+1))
+		total += st.paid
+		st.wakeReader()
+	}
+	s.reserve.Forgive(s.now, 0)
+	s.reserve.Spend(s.now, total, streamReserve*float64(limit))
+	s.consumed(total)
 }
 
 // Close is the client's close of a socket: what was written is delivered and
