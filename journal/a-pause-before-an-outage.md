@@ -24,6 +24,19 @@ Found by a developer, a model. An exit that no relay reached granted nothing, so
 An exit now treats a cut as a pause, for each session that it heard as the cut began and that has a path through a relay which it misses (`exit/pause.go`). It puts the deadline off
 each second, until the cut ends or the session's own five minutes do. The checker dates such an outage from the blackout, as it does after a pause.
 
+## An older process took itself for cut off
+
+**Found by** an independent tester of the core, a model: `upgrade-doubles-expiry`. After an upgrade, a session in the older process whose client had gone still had its destinations open after 340 s.
+
+**Cause.** That process has given its trunks away, so it heard none, took that for a cut, and put off every deadline.
+
+**Fix.** The head tells it twice a second which relays reach the exit. It still counts as cut off if the head has been silent for 3 s, or is under 9 s old and a cut was under way.
+On real processes the destinations were closed after 305 s, and 311 s for a client that was killed. Two sessions in older processes outlived a cut of 60 s and an outage of 280 s.
+
+**Cost.** One more field between an exit's processes. A process of an earlier release ignores it, and so does as before; so does one whose head is of such a release.
+
+**Test.** `TestAnOlderProcessIsCutOffOnlyIfItsHeadIs`.
+
 ## Two deadlines within a minute
 
 The client cannot be sure that its exit grants the later deadline: one of an earlier release does not, after a cut. It spent all its dials on the earlier one, and P5 left none for the later.

@@ -213,7 +213,7 @@ func (o *older) hear(r olderReport) {
 // tell sends what an older process cannot see for itself.
 func (o *older) tell() {
 	x, t := o.x, &o.x.family.olders
-	r := headReport{Memory: x.memory.own(), Used: map[fleet.AccountID]uint64{}, Machines: x.machines.get()}
+	r := headReport{Memory: x.memory.own(), Used: map[fleet.AccountID]uint64{}, Machines: x.machines.get(), Trunks: new(x.viewTrunks())}
 	t.mu.Lock() // so that views of the mesh arrive in order
 	defer t.mu.Unlock()
 	for other, theirs := range t.all {

@@ -87,6 +87,7 @@ func (x upgradable) Follow(head *upgrade.Link) upgrade.Handler {
 	f.answering.Lock()
 	defer f.answering.Unlock()
 	f.head.Store(head)
+	f.followed.Store(int64(x.now()))
 	head.SendJSON(kindClaims, slices.Collect(maps.Values(f.claims)))
 	x.bindings.eachKeyed(func(b *binding) { x.wayChanged(b.route, b.slot, true) })
 	x.reportToHead()
@@ -201,6 +202,10 @@ func (x *Exit) hearHead(r headReport) {
 	if r.Machines != nil {
 		x.setMachines(r.Machines)
 	}
+	if r.Trunks != nil {
+		r.Trunks.told = x.now()
+	}
+	x.family.trunks.Store(r.Trunks)
 	if old := x.family.mesh.Swap(&r.Mesh); !slices.Equal(old.Peers, r.Mesh.Peers) {
 		x.chooseStandbys()
 	}

@@ -13,6 +13,8 @@ const (
 	cutNoticed = 9 * time.Second
 	// cutEvery is how often it then puts off the deadlines of their sessions.
 	cutEvery = time.Second
+	// headSilent is how long an older process goes by its head's last word of the trunks.
+	headSilent = 6 * tellEvery
 )
 
 // pulse returns the chore for every publishEvery. A long gap between two is a pause of the exit.
@@ -46,10 +48,35 @@ type cut struct {
 	next  session.Time // when sessions are next looked at
 }
 
+// A trunkView says which relays reach the exit.
+type trunkView struct {
+	None bool         `json:"none"`
+	Ways []uint16     `json:"ways"` // as a trunk.Listener's
+	told session.Time // when an older process heard it
+}
+
+func (x *Exit) viewTrunks() trunkView {
+	return trunkView{None: x.env.Isolated() || x.trunks != nil && x.trunks.Unreached(), Ways: x.env.Ways()}
+}
+
+// familyTrunks is the exit's own view, or in an older process the head's. An older process has no trunks,
+// so it counts as cut off while its head is silent, or is too new to have noticed a cut that was under way.
+func (x *Exit) familyTrunks(c *cut, now session.Time) trunkView {
+	v := x.family.trunks.Load()
+	switch {
+	case v == nil || now > v.told+headSilent:
+		return x.viewTrunks()
+	case c.next != 0 && now < session.Time(x.family.followed.Load())+cutNoticed:
+		return trunkView{None: true}
+	}
+	return *v
+}
+
 // allowForCut does as allowForPause for the sessions that may have a carrier to such a relay, for as long
 // as the cut lasts. It stops at a session's own deadline, after which its client has given up too.
 func (x *Exit) allowForCut(c *cut, now session.Time) {
-	all, ways := x.env.Isolated() || x.trunks != nil && x.trunks.Unreached(), x.env.Ways()
+	trunks := x.familyTrunks(c, now)
+	all, ways := trunks.None, trunks.Ways
 	switch {
 	case !all && len(ways) == 0:
 		*c = cut{}

@@ -86,6 +86,8 @@ type headReport struct {
 	Mesh   meshView                   `json:"mesh"`
 	// Machines is nil from a release that does not know them.
 	Machines map[uint16][]netip.Prefix `json:"machines"`
+	// Trunks is nil from a release that does not tell of them.
+	Trunks *trunkView `json:"trunks"`
 }
 
 // A family is what an exit knows of its other processes. The zero value is that of one with none.
@@ -98,7 +100,9 @@ type family struct {
 	claims    map[join.SessionID]claim
 	outdated  map[join.SessionID]bool // claims of which another process knows more
 	forebears atomic.Pointer[[]standby.Forebear]
-	mesh      atomic.Pointer[meshView] // the head's
+	mesh      atomic.Pointer[meshView]  // the head's
+	trunks    atomic.Pointer[trunkView] // likewise
+	followed  atomic.Int64              // when it last turned to a new head, as a session.Time
 }
 
 // upgradable is an exit as an upgrade.Node.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/standby"
@@ -61,4 +62,36 @@ func FuzzUpgradeFrames(f *testing.F) {
 		}
 		_ = parsePeerFrame(frame, func(uint16, *standby.Message) {})
 	})
+}
+
+// Were it to go by its own trunks, of which it has none, it would put off the expiry of all its sessions.
+func TestAnOlderProcessIsCutOffOnlyIfItsHeadIs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil)
+	head, x := r.exits[0], r.exits[1]
+	r.reach(head)
+	eventually(t, "an exit to miss its trunks", x.trunks.Unreached)
+	x.family.mesh.Store(new(x.viewMesh()))
+	news := make(chan headReport, 1)
+	o := &older{x: head, link: linkTo(t, func(_ upgrade.Kind, body []byte) error {
+		return upgrade.Decode(body, func(r headReport) { news <- r })
+	})}
+	cutOff := func(c cut, after time.Duration) bool {
+		x.allowForCut(&c, x.family.trunks.Load().told+after)
+		return c != cut{}
+	}
+	hear := func() {
+		o.tell()
+		x.hearHead(headReport{Mesh: x.viewMesh(), Trunks: (<-news).Trunks})
+	}
+	eventually(t, "it to learn that it is reached", func() bool { hear(); return !cutOff(cut{}, 0) })
+	if !cutOff(cut{}, 2*headSilent) {
+		t.Error("it counts as reached through a head that is silent")
+	}
+	x.family.followed.Store(int64(x.now()))
+	if !cutOff(cut{found: 1, next: 1}, 0) {
+		t.Error("a new head has ended a cut that it could not yet see")
+	}
+	r.reach()
+	eventually(t, "it to learn that it is cut off", func() bool { hear(); return cutOff(cut{}, 0) })
 }
