@@ -6,6 +6,7 @@ package operator
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,15 +59,17 @@ func (o *Operator) setNodes(nodes []*authority.Node) {
 func (o *Operator) askExits(ask func(i int, c *directory.Client) error) []error {
 	errs := make([]error, len(o.exits))
 	var wg sync.WaitGroup
-	for i, n := range o.exits {
-		wg.Go(func() {
-			c := directory.NewClient(o.identity, netip.Addr{}, *n.Record.Exit)
-			defer c.Close()
-			errs[i] = ask(i, c)
-		})
+	for i := range o.exits {
+		wg.Go(func() { errs[i] = o.askExit(i, ask) })
 	}
 	wg.Wait()
 	return errs
+}
+
+func (o *Operator) askExit(i int, ask func(i int, c *directory.Client) error) error {
+	c := directory.NewClient(o.identity, netip.Addr{}, *o.exits[i].Record.Exit)
+	defer c.Close()
+	return ask(i, c)
 }
 
 // byName returns those of askExits' errors that are not nil, by the exit's name.
@@ -82,6 +85,9 @@ func (o *Operator) byName(errs []error) map[string]error {
 
 // slowDiskWait is how long Publish waits for an exit that is still writing.
 const slowDiskWait = 8 * time.Second
+
+// loneTries is how often Publish calls one exit alone, when calling all at once has reached none.
+const loneTries = 3
 
 // A Delivery is the outcome of Publish.
 type Delivery struct {
@@ -106,9 +112,12 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 		}
 		return err
 	}
-	statuses := make([]directory.Status, len(o.exits))
-	errs := o.askExits(func(i int, c *directory.Client) (err error) {
-		err = c.Sync(ctx, o.ledger, add)
+	statuses, answered := make([]directory.Status, len(o.exits)), make([]bool, len(o.exits))
+	tell := func(i int, c *directory.Client) (err error) {
+		err = c.Sync(ctx, o.ledger, func(signed ...[]byte) error {
+			answered[i] = true
+			return add(signed...)
+		})
 		for end := time.Now().Add(slowDiskWait); err == nil; {
 			statuses[i], err = c.Status(ctx)
 			if statuses[i].Load.DiskFault != ledger.ErrStalled.Error() || time.Now().After(end) || !ctxtime.Sleep(ctx, slowDiskWait/32) {
@@ -116,7 +125,14 @@ func (o *Operator) Publish(ctx context.Context) Delivery {
 			}
 		}
 		return err
-	})
+	}
+	errs := o.askExits(tell)
+	// A line that is too slow to bring the records to all of them in time may bring them to one.
+	for i, tries := 0, 0; i < len(errs) && tries < loneTries && len(errs) > 1 && !slices.Contains(errs, nil); i++ {
+		if answered[i] {
+			errs[i], tries = o.askExit(i, tell), tries+1
+		}
+	}
 	d := Delivery{Missed: o.byName(errs), Unsaved: map[string]string{}}
 	for i, err := range errs {
 		switch name, fault := o.exits[i].Name, statuses[i].Load.DiskFault; {
