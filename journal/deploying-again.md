@@ -56,7 +56,7 @@ A new network that keeps a node's name on its machine, with another address or p
 **Fix.** It leaves that step on the server as `NAME.sh`, which the exit's unit runs before it loads the rules. If the step fails, or the machine lacks the address just then, the rules are loaded as they were:
 to close every address would cut off another network's exit whenever this one's address is late or gone.
 
-**Cost.** One more file on each server. A server has it only once deploy.sh has run again. The rules keep the kit's port, and the kit's list of who may call, so a new port still needs that run.
+**Cost.** One more file on each server. A server has it only once deploy.sh has run again. The rules keep the kit's list of who may call.
 `systemd-analyze verify` reads the unit as meant, but it was started only by a stand-in for systemd.
 
 **Test.** `TestAnExitsRulesFollowItToAnotherAddressOfItsMachine`, which now runs the unit's commands before it reads the rules.
@@ -70,6 +70,22 @@ to close every address would cut off another network's exit whenever this one's 
 **Fix.** `node bulk` adds to the note which edition the kit's own file became. A file that `node set` wrote anew has no such line, and still replaces no edit.
 
 **Test.** `TestAnEditInTheKitCanBeChangedThere`.
+
+## Edits that the rules or a pin did not follow
+
+**Found by** the same tester.
+
+| Script | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `kit-edit-misses-firewall` | After an edit of `listen` in the kit, an exit's ports were open, or a relay was dropped, until a second `node bulk` | The rules were made before the edits were taken in | They are made last | `TestTheRulesHaveTheEditsThatTheKitHasJustTakenIn` |
+| `server-edit-misses-firewall` | A port that was edited on an exit's server was never closed | Only the IP address came from the server's file | `NAME.sh` moves the port too | `TestAnExitsRulesHaveThePortThatWasEditedOnItsServer` |
+| `kit-edit-skips-pin` | `node bulk` signed a pinned relay's new `cert-file` with the old pin, and no client got in | Only `node set` checked | Both refuse | `TestAPinDoesNotOutliveItsCertificate` |
+
+## Open: an older kit
+
+The same tester's `older-kit-undoes-later` (`TestAnOlderKitUndoesNoLaterRules`, expected to fail). The script of a kit that was restored with its folder puts back rules that drop later nodes, and files that lack later exits,
+since adding a node changes no other's revision. Running `node bulk` first avoids it. A kit could carry the folder's latest revision for the server to compare, but a rightly restored folder can be behind that too,
+and would then be unable to deploy. That was not tried.
 
 ## Open: a kit that keeps no note
 

@@ -93,7 +93,8 @@ An exit that has never had the first node's record takes the rival's, until a co
 
 **Options that lost.** Storing relays' keys misses a relay that has yet to run. A tag in the revision has no room beside the edition.
 
-**Cost.** Whoever had a relay's last secret has 112 bits of the next to guess, not 128. A secret that 14d9d8e drew is akin to none, so if it changed `--offline`, an exit that has not heard the relay refuses it until `fleet sync`.
+**Cost.** Whoever had a relay's last secret has 112 bits of the next to guess, not 128. A secret that 14d9d8e drew is akin to none, so if it changed `--offline`, an exit that has not heard the relay refuses it until `fleet sync`. So do exits that all come back with older disks or none, and they call the relay down, though clients get through
+(an independent tester's `released-secret-passes-for-rival`; `TestARelayWhoseSecretAnEarlierReleaseChangedIsNoRival`, expected to fail). Such an exit has nothing by which to tell it from a rival.
 
 **Limits.** One rival relay in 65,536 is akin by chance.
 

@@ -139,6 +139,41 @@ func TestAnExitsRulesFollowItToAnotherAddressOfItsMachine(t *testing.T) {
 	}
 }
 
+func TestAnExitsRulesHaveThePortThatWasEditedOnItsServer(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.run(bulk + " --operator-from 192.0.2.0/24")
+	d.deploy(true)
+	served, first := d.onServer("1", "etc/larchway/e1.toml"), d.rulesAtStart("1", "e1")
+	d.contains("the rules", first, "tcp dport 17002 drop")
+	want := strings.NewReplacer("17000", "17002", "17002", "17004").Replace(first)
+	d.edit(served, `listen = ""`, `listen = "~1:17002"`)
+	for range 2 {
+		equal(t, "the rules at a start", d.rulesAtStart("1", "e1"), want)
+	}
+	d.deploy(true)
+	equal(t, "the rules after deploy.sh", d.read(d.onServer("1", "etc/larchway/e1.nft")), want)
+}
+
+func TestTheRulesHaveTheEditsThatTheKitHasJustTakenIn(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.edit("servers/e1.toml", `listen = ""`, `listen = "~1:17100"`)
+	d.edit("servers/r1.toml", `listen = ""`, `listen = "192.0.2.9:17443"`)
+	d.run(bulk)
+	d.contains("the exit's rules", d.read("servers/e1.nft"), "udp dport 17100 drop")
+	d.contains("the exit's rules", d.read("servers/e1.nft"), "192.0.2.9/32")
+}
+
+func TestAnOlderKitUndoesNoLaterRules(t *testing.T) {
+	testkit.KnownIssue(t, "the script of an older kit puts back rules that drop later nodes, and files that lack later exits")
+	d := newDeployedDesk(t)
+	testkit.Check(t, os.CopyFS("older", os.DirFS("servers")))
+	d.write("list", firstNodes+"r2 relay 192.0.2.9:17443\n")
+	d.run(bulk)
+	d.deploy(true)
+	t.Log(exec.Command("sh", "older/deploy.sh", os.DevNull).Run())
+	d.contains("the exit's rules", d.read(d.onServer("1", "etc/larchway/e1.nft")), "192.0.2.9/32")
+}
+
 // rulesAtStart does what systemd does before it starts an exit, and returns the rules that are loaded.
 func (d *desk) rulesAtStart(host, name string) string {
 	d.Helper()

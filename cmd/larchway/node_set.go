@@ -110,8 +110,7 @@ func (p *nodePlan) edit(spec *authority.NodeSpec, _ *fleet.State) error {
 	if err := applyNodeFlags(p.flags, spec); err != nil {
 		return err
 	}
-	if was, now := p.node.Settings, spec.Settings; spec.Pin != (carrier.Pin{}) && !p.flags.Changed("pin-cert") &&
-		(now.CertFile != was.CertFile || now.ACME != was.ACME || now.BehindProxy != was.BehindProxy) {
+	if spec.Pin != (carrier.Pin{}) && !p.flags.Changed("pin-cert") && !spec.Settings.SameCertificate(p.node.Settings) {
 		return fmt.Errorf("clients pin the certificate of %s, and would refuse another: give --pin-cert with the new one, or --pin-cert '' for none", p.node.Name)
 	}
 	return nil

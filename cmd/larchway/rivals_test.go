@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/hex"
 	"io"
 	"log/slog"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"larchway.example/larchway/internal/base/statefile"
 	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/directory"
@@ -117,6 +119,21 @@ func TestARelayThatNoExitHasHeardBringsItsOwnNewSecret(t *testing.T) {
 	relay := d.file("r1.toml")
 	directory.OwnRecord(t.Context(), relay, io.EOF)
 	equal(t, "its secret", exit.Relays(fleet.Account{}).Ranked[0].Relay.Secret, relay.Record.Relay.Secret)
+}
+
+// To an exit that has only the relay's earlier record, it looks the same as a rival.
+func TestARelayWhoseSecretAnEarlierReleaseChangedIsNoRival(t *testing.T) {
+	testkit.KnownIssue(t, "exits whose disks are older than a secret that an earlier release drew call its relay down until fleet sync")
+	d, exit := newLiveDesk(t)
+	var key string
+	testkit.Check(t, statefile.Load("net/authority.key", 1, &key))
+	signer := fleet.NewSigner(fleet.DeriveKey([32]byte(testkit.Must(hex.DecodeString(key))), "authority"))
+	relay := d.file("r1.toml")
+	entry := *relay.Record.Relay
+	entry.Secret[0]++
+	relay.Record = testkit.Must(signer.SignRecord(fleet.Record{Revision: relay.Record.Revision + fleet.RevisionStep, State: relay.Record.State, Relay: &entry}))
+	directory.OwnRecord(t.Context(), relay, io.EOF)
+	equal(t, "the exit has its secret", exit.Relays(fleet.Account{}).Ranked[0].Relay.Secret == entry.Secret, true)
 }
 
 func TestAnUpgradedExitKnowsTheKeysOfItsRelays(t *testing.T) {

@@ -47,7 +47,7 @@ keep() { echo "$name: the file on the server stays, since $*" >&2; }
 # An exit's unit runs this too, since its file may have been given another address by hand.
 cat >"$name.sh.new" <<'AIM'
 # Usage: sh NAME.sh NAME.toml NAME.nft
-# Limits a node's rules to the address that it binds, since the machine's others may have the same ports in use.
+# Fits an exit's rules to the port and the address that it binds. The machine's others may have the same ports in use.
 addr() { sed -n 's/^#   addr  *//p' "$1"; }
 listen() { sed -n 's/^[[:space:]]*listen[[:space:]]*=[[:space:]]*.\([][0-9A-Fa-f.:]*\).*/\1/p' "$1"; }
 bound() { listen "$1" | grep . || addr "$1"; }
@@ -62,7 +62,14 @@ aim() {
 	elif ! is_local "$own"; then
 		return 0 # it is in doubt, and rules from the kit close the ports on all
 	fi
-	rules=$(sed -E "s/^([[:space:]]*)(ip6? daddr [^ ]+ )?([tu][cd]p dport [0-9]+ drop)\$/\1$match\3/" "$2") || return
+	rules=$(awk -v where="$match" -v port="$(bound "$1" | sed 's/.*://')" '
+		/# The exit listens on port / { was = $NF; sub(/[0-9]+$/, port) }
+		was && $0 ~ "[tu][cd]p dport (" was "|" (was + 2) ") " {
+			sub(/ip6? daddr [^ ]+ /, "")
+			sub(/dport [0-9]+/, "dport " ($3 - was + port))
+			if ($4 == "drop") sub(/[tu][cd]p/, where "&")
+		}
+		{ print }' "$2") || return
 	[ "$rules" = "$(cat "$2")" ] || { printf '%s\n' "$rules" >"$2.aimed" && sync "$2.aimed" && mv "$2.aimed" "$2"; }
 }
 [ $# -eq 0 ] || aim "$@"

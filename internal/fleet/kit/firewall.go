@@ -121,7 +121,8 @@ func (f *firewall) of(n *authority.Node) string {
 	if n.Role == fleet.RoleExit {
 		exits, relays := f.sources[fleet.RoleExit], f.sources[fleet.RoleRelay]
 		exitsKnown, relaysKnown := f.unplaced(fleet.RoleExit, n) == nil, f.unplaced(fleet.RoleRelay, n) == nil
-		if rules = "\t\tiif lo accept\n"; relaysKnown {
+		// The script reads the comment, to move the rules to the port in the server's file.
+		if rules = fmt.Sprintf("\t\t# The exit listens on port %d\n\t\tiif lo accept\n", port); relaysKnown {
 			rules += only("udp", port, relays)
 		}
 		if exitsKnown {

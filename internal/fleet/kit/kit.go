@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"larchway.example/larchway/internal/base/statefile"
+	"larchway.example/larchway/internal/carrier"
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/fleet/nodefile"
@@ -45,7 +46,7 @@ func NodeFile(dir, name string) string { return filepath.Join(dir, name+".toml")
 // operators' ranges, or anybody if there are none.
 func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnings []string, err error) {
 	var nodes, retired, left []string
-	rules := newFirewall(a, operators)
+	listed := map[fleet.NodeID]bool{}
 	write := func(name, text string) {
 		err = errors.Join(err, statefile.Write(filepath.Join(dir, name), []byte(text)))
 	}
@@ -77,8 +78,15 @@ func Write(dir string, a *authority.Authority, operators []netip.Prefix) (warnin
 		}
 		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(machine(n), []netip.Addr{n.Addr.Addr()})[0], had))
 		left = append(left, formerAddresses(n, a.History(n.ID))...)
-		write(n.Name+".nft", rules.of(n))
-		write(n.Name+".conf", dropIn(n))
+		listed[n.ID] = true
+	}
+	// The folder now has the edits in the kit's files, and one node's may be needed in all exits' rules.
+	rules := newFirewall(a, operators)
+	for _, n := range a.Nodes() {
+		if listed[n.ID] {
+			write(n.Name+".nft", rules.of(n))
+			write(n.Name+".conf", dropIn(n))
+		}
 	}
 	for _, n := range a.Ousted() {
 		if CheckName(n.Name) == nil && !n.Learned {
@@ -162,8 +170,12 @@ func mergeNodeFile(a *authority.Authority, n *authority.Node, path string) (edit
 		return false, a.WriteFile(n, path)
 	}
 	_, err = a.ChangeNode(n.Name, path, func(spec *authority.NodeSpec, _ *fleet.State) error {
+		if spec.Pin != (carrier.Pin{}) && !settings.SameCertificate(n.Settings) {
+			return fmt.Errorf("%s: clients pin the certificate of %s, and would refuse another: "+
+				"undo the edit, or run \"larchway node set --name %[2]s --out %[1]s\" with --pin-cert", path, n.Name)
+		}
 		spec.Settings = settings
 		return nil
 	})
-	return true, err
+	return err == nil, err
 }

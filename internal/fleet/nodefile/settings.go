@@ -95,6 +95,11 @@ func (s *Settings) Flags(role fleet.Role) *pflag.FlagSet {
 	return f
 }
 
+// SameCertificate reports whether a relay takes its certificate from the same place under both settings.
+func (s *Settings) SameCertificate(other *Settings) bool {
+	return s.CertFile == other.CertFile && s.ACME == other.ACME && s.BehindProxy == other.BehindProxy
+}
+
 // OwnCertificate reports whether a relay's clients see some other certificate
 // than the generated one.
 func (s *Settings) OwnCertificate() bool {
