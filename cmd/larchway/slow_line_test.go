@@ -22,11 +22,11 @@ func (d *desk) cutFirstUpload(from, to string) {
 		}
 		defer exit.Close()
 		go func() {
-			io.Copy(caller, exit)
+			_, _ = io.Copy(caller, exit)
 			caller.Close()
 		}()
 		if _, err := io.CopyN(exit, caller, 32<<10); err == nil && cut.Swap(true) {
-			io.Copy(exit, caller)
+			_, _ = io.Copy(exit, caller)
 		}
 	}
 	go func() {
