@@ -207,6 +207,9 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A download crawls where most trunks drop large packets](narrow-trunks.md)
 - [A client with 32 sessions can start no other](thirty-two-sessions.md)
 - [A short outage cost a young client half a minute](a-spare-that-meets-an-outage.md)
+- [Two more ways to a seventh flow](two-more-seventh-flows.md)
+- [A long table of routes stopped the client](a-long-table-of-routes.md)
+- [One start with another link lost the first link's relays](another-link-on-one-folder.md)
 
 ### Exits
 
@@ -262,6 +265,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A busy tls carrier was abandoned during an upgrade (open)](a-busy-tls-carrier-behind-a-proxy.md)
 - [A relay with no trunk hid the mirror](a-relay-that-hid-the-mirror.md)
 - [An exit took a second move while it stored the first](a-second-move-during-a-write.md)
+- [A relay restarted again and again before an occupied address](an-occupied-address.md)
 
 ### The operator's commands
 
@@ -276,6 +280,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A stale pin, a false count, and a monitor that died with its exits](small-operator-faults.md)
 - [What the fixes of restores and of deploy.sh had missed](restoring-and-deploying-further.md)
 - [Commands that hit the wrong thing, or part of the right one](commands-that-hit-the-wrong-thing.md)
+- [A slow line kept every change from the exits](a-slow-line-to-the-exits.md)
 
 ### Tests and the checker
 
