@@ -132,11 +132,14 @@ func (s *Server) start(ctx context.Context, link *link) tcpip.Error {
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})
 	sack := tcpip.TCPSACKEnabled(true)
+	// With RACK, a tail loss probe takes the place of the resend timer, and after a
+	// recovery the stack may set neither again.
+	noRACK := tcpip.TCPRecovery(0)
 	// The application's own kernel never delays a segment, so there is nothing
 	// for TIME-WAIT to absorb, and a minute of it would hold many endpoints.
 	timeWait := tcpip.TCPTimeWaitTimeoutOption(time.Second)
 	for _, option := range []tcpip.SettableTransportProtocolOption{
-		&sack, &timeWait,
+		&sack, &noRACK, &timeWait,
 		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: stackRoom, Max: stackRoom},
 		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
 	} {

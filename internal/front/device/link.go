@@ -10,12 +10,18 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
+
+	"larchway.example/larchway/internal/base/recent"
 )
 
 // headroom is left before each packet for the header that some systems' devices want.
 const headroom = 16
+
+// keptScales is how many later SYNs may come while one's destination is dialled.
+const keptScales = 2048
 
 // link joins the stack to a device. It borrows a channel endpoint for all but
 // sending, because that endpoint's queue drops packets when it is full.
@@ -34,6 +40,7 @@ type link struct {
 
 	mu     sync.Mutex
 	meters map[socketPair]*meter
+	scales recent.Map[socketPair, int] // of the windows of the latest SYNs, which the stack does not reveal
 }
 
 // An outgoing is a job for the writer. It has one field set, or none to end it.
@@ -58,8 +65,16 @@ func newLink(dev tun.Device, mtu int) *link {
 func (l *link) follow(pair socketPair) *meter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.meters[pair] = newMeter(l, pair)
-	return l.meters[pair]
+	m := newMeter(l, pair)
+	m.itsScale, m.scaleKnown = l.scales.Get(pair)
+	l.meters[pair] = m
+	return m
+}
+
+func (l *link) noteScale(pair socketPair, syn header.TCP) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.scales.Put(pair, max(0, header.ParseSynOptions(syn.Options(), false).WS), keptScales)
 }
 
 func (l *link) meterOf(pair socketPair) *meter {
@@ -162,6 +177,9 @@ func (l *link) inject(p []byte) {
 	}
 	if segment, from, to := tcpIn(p); segment != nil {
 		l.clampMSS(p, segment)
+		if segment.Flags().Contains(header.TCPFlagSyn) {
+			l.noteScale(socketPair{from, to}, segment)
+		}
 		if m := l.meterOf(socketPair{from, to}); m != nil {
 			if wait := m.untilReusable(segment); wait > 0 {
 				held := slices.Clone(p)

@@ -39,6 +39,9 @@ type meter struct {
 	link *link
 	pair socketPair
 
+	itsScale   int // of the application's window
+	scaleKnown bool
+
 	mu         sync.Mutex
 	open       bool   // the SYN-ACK has passed
 	answered   bool   // and the application has acknowledged it
@@ -74,7 +77,7 @@ func offsetNear(near int64, zero, seq uint32) int64 {
 	return near + int64(int32(seq-zero-uint32(near)))
 }
 
-// inbound notes a segment from the application.
+// inbound notes a segment from the application, and may edit it.
 func (m *meter) inbound(segment header.TCP) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -87,6 +90,7 @@ func (m *meter) inbound(segment header.TCP) {
 	}
 	if ack := offsetNear(m.acked, m.ours, segment.AckNumber()); ack <= m.sent {
 		m.acked, m.answered = max(m.acked, ack), m.answered || ack >= 0
+		m.keepWindow(segment, m.sent-ack)
 	}
 	start, size := offsetNear(m.arrived, m.its, segment.SequenceNumber()), int64(len(segment.Payload()))
 	if start <= m.arrived {
@@ -99,6 +103,16 @@ func (m *meter) inbound(segment header.TCP) {
 		if m.short++; m.short%shortRun == 0 {
 			go m.pack()
 		}
+	}
+}
+
+// keepWindow hides from the stack that an open window has shrunk below what is in flight, as when
+// an application lowers its buffer. The stack would neither send again a segment that no longer
+// fits, nor split it, nor probe. A kernel takes what it can of one.
+func (m *meter) keepWindow(segment header.TCP, inFlight int64) {
+	least := (min(inFlight, int64(m.link.MTU())) + 1<<m.itsScale - 1) >> m.itsScale
+	if field := int64(segment.WindowSize()); m.scaleKnown && field > 0 && field < least {
+		patch(segment, header.TCPWinSizeOffset, uint16(least))
 	}
 }
 
