@@ -26,3 +26,7 @@ An independent tester of the clients, a model, found two more with a good link t
 **Cost.** The old account is charged for those streams and flows, at its own rate, and its session keeps its place at the exit while a flow is open.
 
 Tests: `TestTheOldAccountServesWhileNoExitHasRoomForTheNew`, `TestAFlowKeepsItsPortThroughALinkToAnotherAccount`.
+
+**Open** (`relink-keeps-old-expiry`, from the same tester). If an account is extended offline, so that only its new link says so, `relink` leaves the session with the old token, and it ends at the old date.
+A restart or `fleet sync` avoids that. No fix was built: a second session for the new token would be refused on an account of one session, and open streams would still end, since an exit takes a session's token only as it begins.
+`TestALinkWithALaterExpiryCountsAtOnce` is expected to fail.

@@ -7,6 +7,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/pilot"
 )
@@ -160,5 +161,19 @@ func TestAFlowKeepsItsPortThroughALinkToAnotherAccount(t *testing.T) {
 		w.Drive()
 		w.until(time.Minute, "end of the old session", func() bool { return w.Pilot.Sessions() == 1 })
 		w.mustFetch(1000, 5*second)
+	}
+}
+
+func TestALinkWithALaterExpiryCountsAtOnce(t *testing.T) {
+	testkit.KnownIssue(t, "a running client that is given a later expiry by a link alone is still stopped at the old date")
+	w := newWorld(t, "clean", 1).settle()
+	id := w.Invite.Account.ID + 1
+	for _, expires := range []time.Time{time.Now().Add(72 * time.Hour), {}} {
+		testkit.Check(t, w.Pilot.SetInvite(w.Clock(), w.InviteFor(fleet.Account{ID: id, Expires: expires})))
+		w.Drive()
+		w.mustFetch(1000, 5*second)
+		if w.Run(20 * second); (w.status().Warning == "") != expires.IsZero() {
+			t.Errorf("with the expiry %v, the warning is %q", expires, w.status().Warning)
+		}
 	}
 }

@@ -9,8 +9,13 @@ import (
 
 // NewInvite returns a link like the client's, to another account.
 func (s *Stage) NewInvite() *fleet.Invite {
+	return s.InviteFor(fleet.Account{ID: s.Pilot.Invite().Account.ID + 1})
+}
+
+// InviteFor returns a link to an account with these terms.
+func (s *Stage) InviteFor(account fleet.Account) *fleet.Invite {
 	invite := *s.Invite
-	invite.Account = fleet.Account{ID: s.Pilot.Invite().Account.ID + 1}
+	invite.Account = account
 	invite.Token, invite.Key = s.w.signer.SignToken(invite.Account), s.w.signer.AccountKey(invite.Account.ID)
 	return &invite
 }
@@ -27,7 +32,7 @@ func (s *Stage) RevokeAccount(id fleet.AccountID) {
 	s.w.publish()
 }
 
-// SetExpiry sets when all accounts expire, by the real clock. Zero is never.
+// SetExpiry sets when all accounts expire, by the real clock. Zero leaves it to their tokens.
 func (s *Stage) SetExpiry(at time.Time) {
 	s.w.expires = at
 	s.w.publish()

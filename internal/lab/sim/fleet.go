@@ -145,7 +145,9 @@ func (r *exitRun) Revoked(id fleet.AccountID) bool      { return slices.Contains
 func (r *exitRun) Relays(a fleet.Account) fleet.Ranking { return r.w.relaysOf(a) }
 
 func (r *exitRun) Terms(a fleet.Account) fleet.Account {
-	a.Expires = r.w.expires
+	if !r.w.expires.IsZero() {
+		a.Expires = r.w.expires
+	}
 	return a
 }
 
