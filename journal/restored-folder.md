@@ -153,10 +153,14 @@ Draining an exit that has moved takes some 65,000 hashes, and puts the folder's 
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A later account's name was given out again after the restore. `user revoke` then succeeded, and the first link worked on (`restored-namesake-survives-revoke`) | The exits were asked only about names that the folder lacked | They are asked about every name, and the folder's account and the later ones are all revoked | `TestARestoredFolderRevokesALaterAccountThoughItHasGivenTheNameAgain` |
+| A later account's name was given out again after the restore. `user revoke` then succeeded, and the first link worked on (`restored-namesake-survives-revoke`) | The exits were asked only about names that the folder lacked | They are asked about every name. The folder's account is revoked, and the command fails while a later one works; `--namesakes` ends that too | `TestARestoredFolderRevokesALaterAccountThoughItHasGivenTheNameAgain` |
 | Revoking a later account a second time said "no account named", and revoked none of the others on the list | Revoked accounts were left out of the search | Only those are that another copy revoked, whose names may have gone to accounts that nobody has seen | `TestARestoredFolderRevokesALaterAccountTwice` |
 
-**Cost.** No folder knows that it was restored, so every `user revoke` by name now fetches a part of the tables of use and reads the accounts a second time. If two people were given one name, one by each copy, both lose their accounts; `--invite-file` revokes just one.
-An exit that has just been silent is passed over unless the folder lacks a name, so that it does not delay the revocation. The command names such an exit if it stays silent.
+**Cost.** No folder knows that it was restored, so every `user revoke` by name now fetches a part of the tables of use and reads the accounts a second time.
+
+A first form revoked both unasked. A reviewer, a model, showed that this ends strangers' accounts, since `user bulk` gives the same names in both copies (`revoke-ends-a-stranger`).
+
+**Open.** A namesake is missed if the exits that it used are down (`namesake-at-a-silent-exit`; `TestARestoredFolderFindsANamesakeWhoseExitIsDown`, expected to fail). To fail whenever an exit is silent would fail most revocations in a large fleet.
+An exit that has just been silent is passed over unless the folder lacks a name, so that it does not delay the revocation.
 
 On 200,000 accounts, one revocation took 0.39 and 0.42 s, against 0.21 and 0.29 s before.

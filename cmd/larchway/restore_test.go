@@ -363,9 +363,28 @@ func TestARestoredFolderRevokesALaterAccountThoughItHasGivenTheNameAgain(t *test
 	for _, account := range []fleet.Account{first, second, other} {
 		exit.Usage().Count(time.Now(), account, 1, 0)
 	}
+	revoked := func() []bool { return []bool{exit.Revoked(first.ID), exit.Revoked(second.ID), exit.Revoked(other.ID)} }
+	for range 2 {
+		d.refuses("user revoke --name ada", "--namesakes")
+		equal(t, "revoked unasked", revoked(), []bool{false, true, false})
+	}
+	d.run("user revoke --name ada --namesakes")
+	equal(t, "revoked on request", revoked(), []bool{true, true, false})
 	d.run("user revoke --name ada")
-	d.contains("the report", d.said, "Accounts revoked: 2.")
-	equal(t, "revoked", []bool{exit.Revoked(first.ID), exit.Revoked(second.ID), exit.Revoked(other.ID)}, []bool{true, true, false})
+}
+
+func TestARestoredFolderFindsANamesakeWhoseExitIsDown(t *testing.T) {
+	testkit.KnownIssue(t, "a restored folder misses a later account of the same name if the exits that it used are down")
+	d, e1 := newLiveDesk(t)
+	d.run("node add --role exit --name e2 --addr ~2:17000")
+	e2, restore := d.startExit("e2"), d.backup()
+	first := d.invite("user add --name ada").Account
+	e2.Usage().Count(time.Now(), first, 1, 0)
+	e2.Close()
+	restore()
+	d.run("user add --name ada")
+	d.run("user revoke --name ada --namesakes")
+	equal(t, "revoked", e1.Revoked(first.ID), true)
 }
 
 func TestARestoredFolderRevokesALaterAccountTwice(t *testing.T) {

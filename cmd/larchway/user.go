@@ -167,8 +167,9 @@ backup finds a later account by its name once that has been used.`,
 	inviteFile := inputFlag(cmd, "invite-file", "a `file` with an invite, whoever it was issued to", shortText)
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
-	return publishingAfter(cmd, later.seek(named), func(cmd *cobra.Command, a *authority.Authority) error {
-		ids, err := accountsToRevoke(cmd, a, named, later, inviteFile)
+	cmd.Flags().BoolVar(&later.namesakes, "namesakes", false, "after a restore from a backup: also end the accounts to which the lost folder gave the same names")
+	return later.failIfSpared(publishingAfter(cmd, later.seek(named), func(cmd *cobra.Command, a *authority.Authority) error {
+		ids, err := accountsToRevoke(cmd, a, named, &later, inviteFile)
 		if err != nil {
 			return err
 		}
@@ -177,11 +178,11 @@ backup finds a later account by its name once that has been used.`,
 			fmt.Fprintf(cmd.ErrOrStderr(), "Accounts revoked: %d. Revoked before: %d.\n", n, len(ids)-n)
 		}
 		return err
-	})
+	}))
 }
 
 // accountsToRevoke says whose an invite was.
-func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, named func(*authority.Authority) ([]string, error), later laterAccounts, inviteFile *input[string]) ([]fleet.AccountID, error) {
+func accountsToRevoke(cmd *cobra.Command, a *authority.Authority, named func(*authority.Authority) ([]string, error), later *laterAccounts, inviteFile *input[string]) ([]fleet.AccountID, error) {
 	if inviteFile.path == "" {
 		names, err := named(a)
 		if err != nil {
