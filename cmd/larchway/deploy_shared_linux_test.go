@@ -147,11 +147,15 @@ func TestAnExitsRulesHaveThePortThatWasEditedOnItsServer(t *testing.T) {
 	d.contains("the rules", first, "tcp dport 17002 drop")
 	want := strings.NewReplacer("17000", "17002", "17002", "17004").Replace(first)
 	d.edit(served, `listen = ""`, `listen = "~1:17002"`)
+	d.deploy(true)
+	equal(t, "the rules of the exit that still runs", d.read(d.onServer("1", "etc/larchway/e1.nft")), first)
 	for range 2 {
 		equal(t, "the rules at a start", d.rulesAtStart("1", "e1"), want)
 	}
 	d.deploy(true)
 	equal(t, "the rules after deploy.sh", d.read(d.onServer("1", "etc/larchway/e1.nft")), want)
+	d.write(served, strings.ReplaceAll(d.read("servers/e1.toml"), "\n", "\r\n"))
+	equal(t, "the rules for a file with CRLF", d.rulesAtStart("1", "e1"), first)
 }
 
 func TestTheRulesHaveTheEditsThatTheKitHasJustTakenIn(t *testing.T) {

@@ -46,7 +46,7 @@ ours() { [ -z "$(owner "$1")" ] || [ -z "$(owner "$2")" ] || [ "$(owner "$1")" =
 keep() { echo "$name: the file on the server stays, since $*" >&2; }
 # An exit's unit runs this too, since its file may have been given another address by hand.
 cat >"$name.sh.new" <<'AIM'
-# Usage: sh NAME.sh NAME.toml NAME.nft
+# Usage: sh NAME.sh NAME.toml NAME.nft [PORT]
 # Fits an exit's rules to the port and the address that it binds. The machine's others may have the same ports in use.
 addr() { sed -n 's/^#   addr  *//p' "$1"; }
 listen() { sed -n 's/^[[:space:]]*listen[[:space:]]*=[[:space:]]*.\([][0-9A-Fa-f.:]*\).*/\1/p' "$1"; }
@@ -62,7 +62,7 @@ aim() {
 	elif ! is_local "$own"; then
 		return 0 # it is in doubt, and rules from the kit close the ports on all
 	fi
-	rules=$(awk -v where="$match" -v port="$(bound "$1" | sed 's/.*://')" '
+	rules=$(awk -v where="$match" -v port="${3:-$(bound "$1" | sed 's/.*://' | tr -d '\r')}" '
 		/# The exit listens on port / { was = $NF; sub(/[0-9]+$/, port) }
 		was && $0 ~ "[tu][cd]p dport (" was "|" (was + 2) ") " {
 			sub(/ip6? daddr [^ ]+ /, "")
@@ -158,7 +158,10 @@ fi
 
 mkdir -p "/etc/systemd/system/$unit.service.d"
 mv "$name.conf.new" "/etc/systemd/system/$unit.service.d/firewall.conf"
-aim "$old" "$name.nft.new"
+# An exit that runs has the port of its last start, whatever its file says now.
+port=$(sed -n 's/.*# The exit listens on port //p' "$name.nft" 2>/dev/null) || true
+[ -z "$port" ] || systemctl is-active --quiet "$unit" || port=
+aim "$old" "$name.nft.new" "$port"
 mv "$name.sh.new" "$name.sh"
 mv "$name.nft.new" "$name.nft"
 sync "$old" "$name.nft" "$name.sh" .
