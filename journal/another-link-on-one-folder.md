@@ -16,3 +16,7 @@ A `relink` during an outage and then a restart did the same, since that start be
 **Cost.** Whoever reads the state folder learns the relays of those links too. A link that four others have followed starts again from its own relays. An earlier release ignores `former`, and drops it when it saves.
 
 **Tests.** `TestALinksRelaysOutlastOtherLinks`, `TestOnlyAFewFormerLinksAreKept`.
+
+A reviewer, a model, found that a link whose own relays are all retired then lost those of the latest link, which had stood in for them (`stale-former-relays-hide-working-ones`). It now has both: `TestALinkWhoseRelaysAreRetiredHasTheLatestLinksToo`.
+
+**Open.** Only a start recalls a former link's relays, and `relink` to it drops them. `TestAFormerLinkThatIsPastedHasItsRelaysAgain` is expected to fail.

@@ -21,11 +21,14 @@ An independent tester of the clients, a model, found two more with a good link t
 | Case | How it showed | Fix |
 |---|---|---|
 | `relink-at-full-exits` | No exit had room for the new session, so new streams hung, while the old one worked and the status said `connected` | Once a round of exits has turned it away, new streams use the old session, as in a drain with no deadline |
-| `relink-moves-udp-port` | The old session left with its last stream, and a call's peer went on sending to a port that was gone | It keeps its UDP flows until they close, as in an upgrade. They move if its account ends or its exit dies |
+| `relink-moves-udp-port` | The old session left with its last stream, and a call's peer went on sending to a port that was gone | None; see below |
 
-**Cost.** The old account is charged for those streams and flows, at its own rate, and its session keeps its place at the exit while a flow is open.
+**Cost.** The old account is charged for those streams, at its own rate.
 
-Tests: `TestTheOldAccountServesWhileNoExitHasRoomForTheNew`, `TestAFlowKeepsItsPortThroughALinkToAnotherAccount`.
+Test: `TestTheOldAccountServesWhileNoExitHasRoomForTheNew`.
+
+**Open.** Keeping the old session for its UDP flows, as in an upgrade, kept the ports and was undone. A reviewer, a model, found that one open socket then held the only session of an account,
+so that going back to that link was refused (`relink-back-refused-by-own-session`). `TestAFlowKeepsItsPortThroughALinkToAnotherAccount` is expected to fail.
 
 **Open** (`relink-keeps-old-expiry`, from the same tester). If an account is extended offline, so that only its new link says so, `relink` leaves the session with the old token, and it ends at the old date.
 A restart or `fleet sync` avoids that. No fix was built: a second session for the new token would be refused on an account of one session, and open streams would still end, since an exit takes a session's token only as it begins.

@@ -8,13 +8,14 @@
 | `tun-small-receive-buffer-hangs` | A program lowered `SO_RCVBUF` after it connected, and got 32,768 bytes | Its kernel dropped a segment, and then offered a smaller window. With bytes in flight the stack will not split a segment to fit, nor probe a window that is open | The meter shows the stack an open window as covering what is in flight, up to one MTU |
 
 Afterwards, all of 36 downloads with a lowered buffer finished. With a lossy guest, 2 of about 25,000 were unfinished 70 s after the loss, against 3 of 2,142 with RACK.
-Those two were in one run on starved cores, and were not traced. They may be a long back-off; 20,000 later downloads did not repeat it.
+Those two were in one run on starved cores, as was one more in 43,000. In that one's trace all that the stack had sent was acknowledged, the window was open and only keep-alives followed,
+so no resend was owed. Where the rest of its bytes waited is not known.
 
 | Lost | Why |
 |---|---|
 | A smaller MSS | It costs CPU on every download, and a window can shrink below any size. |
 | A resend timer in the meter | It holds no bytes, and a second sender would have to agree with the first. |
 
-**Cost.** A guest's lost last segment waits for the resend timer, 200 ms at least. The link keeps the window scales of the last 2,048 SYNs; a connection whose dial outlasts that many others has its window left as it is.
+**Cost.** A guest's lost last segment waits for the resend timer, 200 ms at least. At 10% loss a reviewer, a model, saw about a quarter of the speed. The link keeps the window scales of the last 2,048 SYNs; a connection whose dial outlasts that many others has its window left as it is.
 
 **Tests.** `TestAFINThatFollowsALossIsSentUntilItArrives`, `TestASegmentIsSentAgainThoughTheWindowHasShrunk`.

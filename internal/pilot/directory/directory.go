@@ -78,23 +78,30 @@ func New(invite *fleet.Invite, saved Saved) *Directory {
 	d.adopt(invite)
 	runs := saved.latestFirst()
 	d.keepFormer(runs)
+	var standIns []fleet.Relay // for the invite's, if those are all retired
 	if i := slices.IndexFunc(runs, func(s Saved) bool { return bytes.Equal(s.Network, d.authority[:]) }); i >= 0 {
 		d.retired, d.retiredRelays = runs[i].Retired, runs[i].RetiredRelays
 		if relays := d.unretired(invite.Relays); len(relays) > 0 {
 			d.relays = relays
 		} else if len(runs[i].Relays) > 0 {
-			d.relays = runs[i].Relays
+			d.relays, standIns = runs[i].Relays, runs[i].Relays
 		}
 	}
 	if i := slices.IndexFunc(runs, func(s Saved) bool { return s.Invite == d.invite && len(s.Relays) > 0 }); i >= 0 {
-		d.recall(runs[i])
+		d.recall(runs[i], standIns)
 	}
 	return d
 }
 
 // recall takes what was learned from this invite, but no node that has been retired since.
-func (d *Directory) recall(saved Saved) {
-	if relays := d.unretired(saved.Relays); len(relays) > 0 {
+func (d *Directory) recall(saved Saved, standIns []fleet.Relay) {
+	relays := d.unretired(standIns)
+	for _, r := range d.unretired(saved.Relays) {
+		if len(relays) < fleet.MaxRelays && !slices.ContainsFunc(relays, func(o fleet.Relay) bool { return o.ID == r.ID }) {
+			relays = append(relays, r)
+		}
+	}
+	if len(relays) > 0 {
 		d.relays = relays
 	}
 	if len(saved.Retired) > len(d.retired) { // the first release saved no Network

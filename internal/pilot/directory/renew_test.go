@@ -131,3 +131,23 @@ func TestOnlyAFewFormerLinksAreKept(t *testing.T) {
 		t.Errorf("it keeps %+v", saved.Former)
 	}
 }
+
+func TestALinkWhoseRelaysAreRetiredHasTheLatestLinksToo(t *testing.T) {
+	own, learned, latest := inviteTo(relayAt(1, 1, fleet.Active)), relayAt(2, 2, fleet.Active), relayAt(3, 3, fleet.Active)
+	d := New(own, Saved{})
+	d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{learned, relayAt(1, 4, fleet.Retired)}))
+	if d = New(own, New(inviteTo(latest), d.Save()).Save()); !d.Listed(learned.Relay.Addr) || !d.Listed(latest.Relay.Addr) {
+		t.Errorf("it has %+v", d.Relays())
+	}
+}
+
+func TestAFormerLinkThatIsPastedHasItsRelaysAgain(t *testing.T) {
+	testkit.KnownIssue(t, "after a start with another link, relink to the first does not bring back the relays that it had learned")
+	own, learned := inviteTo(relayAt(1, 1, fleet.Active)), relayAt(2, 2, fleet.Active)
+	d := New(own, Saved{})
+	d.LearnRelays(fleet.AppendRecords(nil, []*fleet.Record{learned}))
+	d = New(inviteTo(relayAt(3, 3, fleet.Active)), d.Save())
+	if testkit.Check(t, d.Renew(own)); !d.Listed(learned.Relay.Addr) {
+		t.Errorf("it has %+v", d.Relays())
+	}
+}

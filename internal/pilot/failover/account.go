@@ -2,7 +2,6 @@ package failover
 
 import (
 	"larchway.example/larchway/client/report"
-	"larchway.example/larchway/internal/join"
 	"larchway.example/larchway/internal/session"
 )
 
@@ -14,16 +13,12 @@ func (m *Manager) FollowAccount(now Time) {
 	case !lead.Superseded():
 	case !lead.Started() && before.relinked && !before.Superseded() && before.Started() && before.leaveBy == 0:
 		before.draining, before.former, before.relinked, m.refusal = false, false, false, ""
-		before.flows.keptIn = join.Ticket{}
 		lead.passUnsent(now, before)
 		m.remove(now, lead)
 	case !lead.Started():
 		lead.begin(now, m.dir.FirstChoices())
 	default:
 		lead.draining, lead.former, lead.relinked = true, true, true
-		if len(lead.flows.open) > 0 {
-			lead.flows.keptIn = lead.ticket
-		}
 		m.host.CheckCarriers(now)
 		m.add(now, m.dir.FirstChoices(), m.host.Conditions(now).AllFreeze)
 	}

@@ -9,7 +9,6 @@ import (
 
 // flows lets a draining session keep its UDP flows, and so their ports, when its
 // exit is only being upgraded. Such an exit names itself as the one to go to.
-// So does a session that drains for a link to another account.
 type flows struct {
 	open map[session.FlowID]bool // those that have sent, and are not closed; one may only listen
 	// keptIn is the epoch in which they stay, if any.
