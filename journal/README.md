@@ -157,6 +157,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [The client's own look-ups took a name past its rule](the-clients-own-search-list.md)
 - [A port that was used again straight after a reset was refused](a-port-reused-after-a-reset.md)
 - [A burst of look-ups took the port of a call on hold](look-ups-displace-a-call.md)
+- [Under `--tun`, a download could stand for good](resends-that-never-came.md)
 
 ### Sessions and dials
 
@@ -210,6 +211,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Two more ways to a seventh flow](two-more-seventh-flows.md)
 - [A long table of routes stopped the client](a-long-table-of-routes.md)
 - [One start with another link lost the first link's relays](another-link-on-one-folder.md)
+- [A dial that a change of address left behind was not saved](a-dial-that-was-left-behind.md)
 
 ### Exits
 

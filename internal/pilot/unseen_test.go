@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,4 +32,29 @@ func TestAChangeOfAddressInASleepThatEndsJustBeforeAKillKeepsTheLimit(t *testing
 		w.Run(5 * second)
 		return 0
 	})
+}
+
+// The change is saved as the relays report it, before the dial that it left behind has repeated from the new address.
+func TestAChangeOfAddressUnderASpareBeforeAKillKeepsTheLimit(t *testing.T) {
+	for _, change := range []time.Duration{50, 400, 700} {
+		change *= time.Millisecond
+		t.Run(change.String(), func(t *testing.T) {
+			seeds(t, "clean,rtt=60ms", func(_ *testing.T, w *world) time.Duration {
+				w.fetch(endless)
+				w.until(3*second, "first spare", func() bool { return w.delivering() == 2 })
+				for _, relay := range w.Relays() {
+					if links := w.Pilot.Links(); relay != links[0].Addr() && relay != links[1].Addr() {
+						w.fault(fmt.Sprint("burn relay=", relay))
+					}
+				}
+				w.until(5*second, "second spare", func() bool { return w.count(report.Dial) == 3 })
+				w.Run(change)
+				w.Rebind()
+				w.Run(2200*time.Millisecond - change)
+				w.Restart()
+				w.Run(10 * second)
+				return 0
+			})
+		})
+	}
 }

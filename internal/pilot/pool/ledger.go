@@ -308,6 +308,12 @@ func (p *Pool) Saved(now Time) dial.Gate {
 	if p.Any(func(c *Carrier) bool { return c.Unanswered() && !p.CanAsk() || p.outage && c.Up() && !c.Held }) {
 		dates = append(dates, now+dialEvery)
 	}
+	for _, c := range p.Carriers {
+		// Its first repeat will be a new flow, and nothing is saved then.
+		if p.CanAsk() && c.Unanswered() && c.yetToRepeat(now) && !c.Listening() && p.leftBehind(&c.exposure) {
+			dates = append(dates, c.Dialled+c.silentFor()+helloTime)
+		}
+	}
 	return p.Gate.With(dates...)
 }
 
