@@ -160,6 +160,10 @@ Draining an exit that has moved takes some 65,000 hashes, and puts the folder's 
 
 A first form revoked both unasked. A reviewer, a model, showed that this ends strangers' accounts, since `user bulk` gives the same names in both copies (`revoke-ends-a-stranger`).
 
+It also searched before it signed, so on a slow line 100 names were revoked only after 37 s (the same reviewer's `revoke-waits-for-tables`: four exits with 300,000 accounts each, 10 Mbit/s).
+If the folder has every name, the exits are now told first, there in under 0.1 s; the command still searches for 40 s before it ends (`TestARevocationDoesNotWaitForTheSearchForNamesakes`).
+If it lacks one, the search comes first, so that a mistyped list revokes nothing. `--namesakes` was ignored beside `--offline` or `--invite-file`, and is now refused (`TestNamesakesCannotBeAskedForWhereNoneAreSought`).
+
 **Open.** A namesake is missed if the exits that it used are down (`namesake-at-a-silent-exit`; `TestARestoredFolderFindsANamesakeWhoseExitIsDown`, expected to fail). To fail whenever an exit is silent would fail most revocations in a large fleet.
 An exit that has just been silent is passed over unless the folder lacks a name, so that it does not delay the revocation.
 

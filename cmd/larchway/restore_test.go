@@ -373,6 +373,38 @@ func TestARestoredFolderRevokesALaterAccountThoughItHasGivenTheNameAgain(t *test
 	d.run("user revoke --name ada")
 }
 
+// whenTold is a command's standard error, which calls a function when the exits have been told.
+type whenTold func()
+
+func (f whenTold) Write(p []byte) (int, error) {
+	if strings.HasPrefix(string(p), "Told ") {
+		f()
+	}
+	return len(p), nil
+}
+
+func TestARevocationDoesNotWaitForTheSearchForNamesakes(t *testing.T) {
+	d, exit := newLiveDesk(t)
+	restore := d.backup()
+	first := d.invite("user add --name ada").Account
+	restore()
+	second := d.invite("user add --name ada").Account
+	// Only a search that comes after the revocation can find the namesake.
+	testkit.Check(t, d.execute("user revoke --name ada --namesakes", io.Discard, whenTold(func() {
+		equal(t, "the folder's account is revoked", exit.Revoked(second.ID), true)
+		exit.Usage().Count(time.Now(), first, 1, 0)
+	})))
+	equal(t, "the namesake is revoked", exit.Revoked(first.ID), true)
+}
+
+func TestNamesakesCannotBeAskedForWhereNoneAreSought(t *testing.T) {
+	d, _ := newLiveDesk(t)
+	d.write("invite", d.run("user add --name ada"))
+	d.refuses("user revoke --name ada --namesakes --offline", "namesakes")
+	d.refuses("user revoke --invite-file invite --namesakes", "namesakes")
+	equal(t, "revoked accounts", strings.Count(d.run("user list"), "revoked"), 0)
+}
+
 func TestARestoredFolderFindsANamesakeWhoseExitIsDown(t *testing.T) {
 	testkit.KnownIssue(t, "a restored folder misses a later account of the same name if the exits that it used are down")
 	d, e1 := newLiveDesk(t)

@@ -168,7 +168,7 @@ backup finds a later account by its name once that has been used.`,
 	cmd.MarkFlagsOneRequired("name", "names-file", "invite-file")
 	cmd.MarkFlagsMutuallyExclusive("name", "names-file", "invite-file")
 	cmd.Flags().BoolVar(&later.namesakes, "namesakes", false, "after a restore from a backup: also end the accounts to which the lost folder gave the same names")
-	return later.failIfSpared(publishingAfter(cmd, later.seek(named), func(cmd *cobra.Command, a *authority.Authority) error {
+	publishingAfter(cmd, later.seek(named), func(cmd *cobra.Command, a *authority.Authority) error {
 		ids, err := accountsToRevoke(cmd, a, named, &later, inviteFile)
 		if err != nil {
 			return err
@@ -178,7 +178,10 @@ backup finds a later account by its name once that has been used.`,
 			fmt.Fprintf(cmd.ErrOrStderr(), "Accounts revoked: %d. Revoked before: %d.\n", n, len(ids)-n)
 		}
 		return err
-	}))
+	})
+	cmd.MarkFlagsMutuallyExclusive("namesakes", "offline")
+	cmd.MarkFlagsMutuallyExclusive("namesakes", "invite-file")
+	return later.thenNamesakes(cmd)
 }
 
 // accountsToRevoke says whose an invite was.
