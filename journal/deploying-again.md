@@ -78,7 +78,7 @@ to close every address would cut off another network's exit whenever this one's 
 | Script | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
 | `kit-edit-misses-firewall` | After an edit of `listen` in the kit, an exit's ports were open, or a relay was dropped, until a second `node bulk` | The rules were made before the edits were taken in | They are made last | `TestTheRulesHaveTheEditsThatTheKitHasJustTakenIn` |
-| `server-edit-misses-firewall` | A port that was edited on an exit's server was never closed | Only the IP address came from the server's file | `NAME.sh` moves the port too, at a start. While the exit runs, deploy.sh keeps the port of its last start, or that would be open (a reviewer's `port-edit-opens-running-exit`) | `TestAnExitsRulesHaveThePortThatWasEditedOnItsServer` |
+| `server-edit-misses-firewall` | A port that was edited on an exit's server was never closed | Only the IP address came from the server's file | `NAME.sh` moves the port too, at a start. While the exit runs, deploy.sh keeps the port and the address of its last start, or they would be open (a reviewer's `port-edit-opens-running-exit` and `address-edit-opens-running-exit`) | `TestAnExitsRulesHaveThePortThatWasEditedOnItsServer`, `TestARunningExitsRulesKeepTheAddressOfItsLastStart` |
 | `kit-edit-skips-pin` | `node bulk` signed a pinned relay's new `cert-file` with the old pin, and no client got in | Only `node set` checked | Both refuse | `TestAPinDoesNotOutliveItsCertificate` |
 
 ## Open: an older kit

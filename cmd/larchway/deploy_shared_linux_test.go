@@ -22,6 +22,7 @@ func TestAnExitsRulesSpareItsMachinesOtherAddresses(t *testing.T) {
 		d.contains("the rules", d.read(rules), "\tip daddr ~1 "+protocol+" dport 17000 drop\n")
 	}
 	d.write(d.onServer("1", "addresses"), "10.0.0.1\n2001:db8::1\n0.0.0.0\n::\n")
+	d.write("bin/systemctl", "#!/bin/sh\n[ \"$1\" != is-active ]\n") // so each deployment starts it
 	unedited := d.read(served)
 	for listen, want := range map[string]string{
 		`"10.0.0.1:17000"`: "ip daddr 10.0.0.1 ", `'[2001:db8::1]:17000' # edited`: "ip6 daddr 2001:db8::1 ",
@@ -156,6 +157,20 @@ func TestAnExitsRulesHaveThePortThatWasEditedOnItsServer(t *testing.T) {
 	equal(t, "the rules after deploy.sh", d.read(d.onServer("1", "etc/larchway/e1.nft")), want)
 	d.write(served, strings.ReplaceAll(d.read("servers/e1.toml"), "\n", "\r\n"))
 	equal(t, "the rules for a file with CRLF", d.rulesAtStart("1", "e1"), first)
+}
+
+func TestARunningExitsRulesKeepTheAddressOfItsLastStart(t *testing.T) {
+	d := newDeployedDesk(t)
+	d.write(d.onServer("1", "addresses"), "~9\n2001:db8::1\n")
+	served := d.onServer("1", "etc/larchway/e1.toml")
+	unedited, running := d.read(served), d.rulesAtStart("1", "e1")
+	for _, step := range [][2]string{{"~9", "ip daddr ~9 "}, {"[2001:db8::1]", "ip6 daddr 2001:db8::1 "}, {"0.0.0.0", ""}, {"~1", "ip daddr ~1 "}} {
+		d.write(served, strings.Replace(unedited, `listen = ""`, `listen = "`+step[0]+`:17000"`, 1))
+		d.deploy(true, "e1")
+		equal(t, "the rules before a restart on "+step[0], d.read(d.onServer("1", "etc/larchway/e1.nft")), running)
+		running = d.rulesAtStart("1", "e1")
+		d.contains("the rules after it", running, "\t"+step[1]+"udp dport 17000 drop\n")
+	}
 }
 
 func TestTheRulesHaveTheEditsThatTheKitHasJustTakenIn(t *testing.T) {

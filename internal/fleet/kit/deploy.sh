@@ -46,7 +46,7 @@ ours() { [ -z "$(owner "$1")" ] || [ -z "$(owner "$2")" ] || [ "$(owner "$1")" =
 keep() { echo "$name: the file on the server stays, since $*" >&2; }
 # An exit's unit runs this too, since its file may have been given another address by hand.
 cat >"$name.sh.new" <<'AIM'
-# Usage: sh NAME.sh NAME.toml NAME.nft [PORT]
+# Usage: sh NAME.sh NAME.toml NAME.nft [PORT [IP]]
 # Fits an exit's rules to the port and the address that it binds. The machine's others may have the same ports in use.
 addr() { sed -n 's/^#   addr  *//p' "$1"; }
 listen() { sed -n 's/^[[:space:]]*listen[[:space:]]*=[[:space:]]*.\([][0-9A-Fa-f.:]*\).*/\1/p' "$1"; }
@@ -55,9 +55,9 @@ host() { echo "${1%:*}" | tr -d '[]'; }
 anywhere() { [ "$(host "$1")" = 0.0.0.0 ] || [ "$(host "$1")" = :: ]; }
 is_local() { ip route get "$1" 2>/dev/null | grep -q '^local '; }
 aim() {
-	own=$(host "$(bound "$1")")
+	own=${4:-$(host "$(bound "$1")")}
 	case $own in *:*) match="ip6 daddr $own " ;; *) match="ip daddr $own " ;; esac
-	if anywhere "$(bound "$1")"; then
+	if anywhere "$own:"; then
 		match=
 	elif ! is_local "$own"; then
 		return 0 # it is in doubt, and rules from the kit close the ports on all
@@ -158,10 +158,11 @@ fi
 
 mkdir -p "/etc/systemd/system/$unit.service.d"
 mv "$name.conf.new" "/etc/systemd/system/$unit.service.d/firewall.conf"
-# An exit that runs has the port of its last start, whatever its file says now.
+# An exit that runs has the port and the address of its last start, whatever its file says now.
 port=$(sed -n 's/.*# The exit listens on port //p' "$name.nft" 2>/dev/null) || true
 [ -z "$port" ] || systemctl is-active --quiet "$unit" || port=
-aim "$old" "$name.nft.new" "$port"
+at=$([ -z "$port" ] || awk '/ dport [0-9]+ drop$/ { print ($2 == "daddr" ? $3 : "0.0.0.0"); exit }' "$name.nft")
+aim "$old" "$name.nft.new" "$port" "$at"
 mv "$name.sh.new" "$name.sh"
 mv "$name.nft.new" "$name.nft"
 sync "$old" "$name.nft" "$name.sh" .
