@@ -3,7 +3,9 @@ package testbed
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,31 +25,37 @@ type path struct{ from, to *Host }
 
 // Cut silently drops what one server sends to others, but not what it receives.
 func (n *Network) Cut(from *Host, to ...*Host) error {
-	r, err := n.router()
-	if err != nil {
-		return err
-	}
+	var paths []path
 	for _, h := range to {
-		p := path{from, h}
-		if h == from || r.cut[p] {
-			continue
-		}
-		n.History.Add(p.record(false))
-		if err := r.ns.IP("rule add "+cutRule, from.Addr, h.Addr); err != nil {
-			return err
-		}
-		r.cut[p] = true
+		paths = append(paths, path{from, h})
 	}
-	return nil
+	return n.cutAll(paths)
 }
 
 // Partition cuts one server off from others, both ways.
 func (n *Network) Partition(h *Host, others ...*Host) error {
-	err := n.Cut(h, others...)
+	var paths []path
 	for _, other := range others {
-		err = errors.Join(err, n.Cut(other, h))
+		paths = append(paths, path{h, other}, path{other, h})
 	}
-	return err
+	return n.cutAll(paths)
+}
+
+// cutAll runs one command for all the paths. On a busy machine, one for each would spread the fault over seconds.
+func (n *Network) cutAll(paths []path) error {
+	r, err := n.router()
+	if err != nil {
+		return err
+	}
+	var script strings.Builder
+	for _, p := range paths {
+		if p.from != p.to && !r.cut[p] {
+			r.cut[p] = true
+			n.History.Add(p.record(false))
+			fmt.Fprintf(&script, "rule add "+cutRule+"\n", p.from.Addr, p.to.Addr)
+		}
+	}
+	return r.ns.IP("%s", &script)
 }
 
 // Heal undoes every Cut and Partition.
