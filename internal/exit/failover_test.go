@@ -418,6 +418,10 @@ func TestPartitionThatSparesOneUnusedRelayOfAQuietPrimary(t *testing.T) {
 	r := startTrialOf(t, "clean", load.Mix{}, manyRelays)
 	r.uploads()
 	time.Sleep(time.Minute) // the session falls idle, and its first dials no longer count
+	// The trial's own time may be up by now, if its spares had to wait a minute for the allowance of dials.
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	r.ctx = ctx
 	r.recovers(r.spareOneUnusedRelay, 30*time.Second)
 	r.uploads()
 	r.verdict(0, 0)
