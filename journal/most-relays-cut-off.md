@@ -33,9 +33,22 @@ A reviewer of that fix, a model, found that it held only for a busy primary (`mo
 simulator's sees every cut. Now a standby that is asked about a live primary tells it so, by an empty frame that 14d9d8e skips, and that one tries its idle trunks. The case then passed in 7 of 7 runs.
 It costs the same pings while any client asks. `TestAStandbyTellsAPrimaryThatItsClientHasAskedAfterIt` shows the message, and `TestPartitionThatSparesOneUnusedRelayOfAQuietPrimary` the whole.
 
+## A partition that spreads
+
+`TestPartitionThatSparesOneUnusedRelay` failed now and then on a busy machine: the client dialled a relay that was cut off, and failed over. The testbed ran one `ip` command for each of the 22 paths,
+which there took up to 2 s. The primary had heard the last relay within a second, and named it. A client in its first minute has one such dial to spend, since it keeps its sixth for an outage.
+With the cut spread over 2.2 s on purpose, 2 of 6 runs failed so. The testbed now cuts all paths by one command, which makes the fault that the test describes. The test then passed 184 of 184 runs, 72 of them with 12 fleets on three cores. The client is unchanged.
+
+The test of the quiet primary spent 60 of its trial's 120 s asleep. An idle client's spares come within 4 s, but in the simulator a stall of 4 s among them can put the last off for a minute, by the allowance
+of dials. The trial's time then ran out before the partition. That test now has 45 s from the end of its sleep, which is less than a prompt start used to leave it.
+
+Two rare ways to fail the first test remain. A client that needed a fifth dial to start has none to spend, and fails over as designed (1 of 1,500 simulated runs).
+And once, with 12 fleets on three cores, streams stalled for over 5 s after the new carrier was up, which breaks P4. The cause was not found. Those stalls grow with the machine's load.
+
 ## What is left
 
-A dial can still come before a failover in two cases. In each, to hold it back would strand a client whose own relays are at fault.
+A dial can still come before a failover in three cases. In each, to hold it back would strand a client whose own relays are at fault.
 
 - No exit answers for 6 s, as when one of two is dead and the other paused (`lab sim failover`, seeds 2702490, 2711268 and 2714996). `TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst` is expected to fail.
 - The relay that reaches the primary is blocked for this client.
+- The partition spreads to the relay that the client dials. `TestAFailoverNeedsNoDialThoughThePartitionSpreads` is expected to fail.

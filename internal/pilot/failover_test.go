@@ -213,10 +213,12 @@ func TestARequestOutlivesAPrimaryThatNoRelayReaches(t *testing.T) {
 	}
 }
 
+func (w *world) hasUsed(r fleet.Relay) bool {
+	return slices.ContainsFunc(w.Events, func(e report.Event) bool { return e.Relay == r.Addr.String() })
+}
+
 func (w *world) cutOffAllButAnUnusedRelay() {
-	spare := slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool {
-		return !slices.ContainsFunc(w.Events, func(e report.Event) bool { return e.Relay == r.Addr.String() })
-	})
+	spare := slices.IndexFunc(w.Invite.Relays, func(r fleet.Relay) bool { return !w.hasUsed(r) })
 	for i, r := range w.Invite.Relays {
 		if i != spare {
 			w.primary().CutOff(r.Addr)
@@ -274,6 +276,26 @@ func TestAFailoverNeedsNoDialThoughNoExitAnswersAtFirst(t *testing.T) {
 	primary.Crash()
 	w.until(30*second, "failover", func() bool { return w.count(report.Failover) > 0 })
 	w.Run(5 * second)
+}
+
+// The primary names two relays, and the one that the client dials is cut off next.
+func TestAFailoverNeedsNoDialThoughThePartitionSpreads(t *testing.T) {
+	testkit.KnownIssue(t, "a failover can cost a dial if a partition spreads to the relay that the client has just dialled")
+	w := newWorld(t, "clean", 1)
+	f := w.fetch(endless)
+	w.Run(10 * second)
+	var spared []fleet.Relay
+	for _, r := range w.Invite.Relays {
+		if len(spared) < 2 && !w.hasUsed(r) {
+			spared = append(spared, r)
+		} else {
+			w.primary().CutOff(r.Addr)
+		}
+	}
+	w.until(10*second, "dial", func() bool { return slices.ContainsFunc(spared, w.hasUsed) })
+	w.primary().CutOff(spared[slices.IndexFunc(spared, w.hasUsed)].Addr)
+	w.Run(2 * second)
+	w.goesOn(f)
 }
 
 func TestNewRequestsAreKeptFromAPrimaryThatCannotAnswer(t *testing.T) {
