@@ -104,7 +104,10 @@ func (s *Session) openNext() {
 }
 
 func (st *Stream) openFrame() wire.Open {
-	return wire.Open{Stream: uint64(st.id), Credit: st.offer(), Destination: st.destination}
+	if st.window.stated == 0 { // the exit takes no credit from an open that follows a window
+		st.offer()
+	}
+	return wire.Open{Stream: uint64(st.id), Credit: st.window.offered, Destination: st.destination}
 }
 
 // streamFor returns the stream that a frame is for, or nil if it is closed. At

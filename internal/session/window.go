@@ -25,6 +25,7 @@ type window struct {
 	confirmed uint64 // the end counts as one byte
 
 	offered, told uint64 // the credit and the confirm last sent
+	stated        uint64 // the version last sent
 	heard         uint64 // the version of the peer's last
 	unheardSince  Time   // the peer has had no newer version of ours since then, though there is one
 
@@ -94,7 +95,9 @@ func (st *Stream) reviewCredit() {
 	}
 	w := &st.window
 	credit := st.in.Credit(w.size)
-	if span := credit - st.in.Consumed(); credit > w.offered+span/8 && !w.signal.queued {
+	// A resend may never leave, since a late receipt cancels it. A new version will.
+	willTell := w.signal.queued && w.stated < w.signal.version
+	if span := credit - st.in.Consumed(); credit > w.offered+span/8 && !willTell {
 		st.raiseWindow(credit > w.offered+span/2)
 	}
 }
@@ -145,7 +148,7 @@ func (st *Stream) windowFrame() wire.Window {
 	if before := w.offered; st.offer() != before {
 		w.signal.version++ // a resend may state another credit
 	}
-	w.told = w.confirmed
+	w.told, w.stated = w.confirmed, w.signal.version
 	f := wire.Window{Stream: uint64(st.id), Version: w.signal.version, Confirmed: w.confirmed, Credit: w.offered}
 	if st.s.config.Role == Exit && st.finished && w.confirmed <= st.in.Contiguous() {
 		f.Credit = finishedCredit
