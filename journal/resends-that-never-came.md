@@ -9,7 +9,7 @@
 
 Afterwards, all of 36 downloads with a lowered buffer finished. With a lossy guest, 2 of about 25,000 were unfinished 70 s after the loss, against 3 of 2,142 with RACK.
 Those two were in one run on starved cores, as was one more in 43,000. In that one's trace all that the stack had sent was acknowledged, the window was open and only keep-alives followed,
-so no resend was owed. Where the rest of its bytes waited is not known.
+so no resend was owed. Downloads that stood in that way were waiting for the session: see [credit-that-was-never-told.md](credit-that-was-never-told.md).
 
 | Lost | Why |
 |---|---|
