@@ -212,6 +212,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [A long table of routes stopped the client](a-long-table-of-routes.md)
 - [One start with another link lost the first link's relays](another-link-on-one-folder.md)
 - [A dial that a change of address left behind was not saved](a-dial-that-was-left-behind.md)
+- [A stream could stand for good with no credit](credit-that-was-never-told.md)
 
 ### Exits
 

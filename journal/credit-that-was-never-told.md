@@ -11,7 +11,7 @@ the credit equalled the bytes read, every version was receipted, and one read ha
 **Fix.** A read relies on a queued frame only if its version has never been sent.
 
 Reading the code showed a second way, which no run did. An open that was sent again recorded a new credit, which the exit ignores once it has had a window frame.
-Such an open now repeats the last credit.
+Such an open now repeats the last credit. And a reviewer, a model, found the first mistake again where a writer waits to learn of a reset, which now follows the same rule.
 
 | Twelve copies of the case on four cores | Downloads finished | Standing 35 s after the loss ended |
 |---|---|---|
@@ -20,4 +20,4 @@ Such an open now repeats the last credit.
 
 **Cost.** Now and then a window frame is sent that a late receipt would have saved. The format is unchanged.
 
-**Tests.** `TestCreditIsToldThoughALateReceiptCancelsAResend`, `TestCreditIsToldThoughTheOpenWasSentAgain`.
+**Tests.** `TestCreditIsToldThoughALateReceiptCancelsAResend`, `TestCreditIsToldThoughTheOpenWasSentAgain`, `TestAWriterLearnsOfAResetThoughAResendIsWaiting`.

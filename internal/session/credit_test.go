@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"testing"
 
 	"larchway.example/larchway/internal/base/testkit"
@@ -74,4 +75,16 @@ func TestCreditIsToldThoughTheOpenWasSentAgain(t *testing.T) {
 	testkit.Check(t, d.exit.s.handleOpen(d.client.openFrame()))
 	d.readAll()
 	d.checkGoesOn()
+}
+
+// Nothing would wake a writer that waited for the resend, if a late receipt cancelled it.
+func TestAWriterLearnsOfAResetThoughAResendIsWaiting(t *testing.T) {
+	d := newSqueezedDownload(t)
+	st, g := d.client, &d.client.window.signal
+	testkit.Check(t, st.s.handleReset(wire.Reset{Stream: uint64(st.id), Reason: uint64(ReasonAborted), Size: 1 << 20}))
+	d.carryWindows()
+	st.s.signalLost(g, g.version)
+	if _, err := st.Write(0, []byte("x")); !errors.As(err, new(*ResetError)) {
+		t.Errorf("a write to the cut stream returned %v", err)
+	}
 }

@@ -87,7 +87,7 @@ func (st *Stream) Err() *ResetError {
 // wait for a reader. They may be the same, and it would wait for ever.
 func (st *Stream) writeErr() *ResetError {
 	c := st.cut
-	if c == nil || c.deaf || !c.stated || st.window.signal.queued || st.window.offered >= c.size {
+	if c == nil || c.deaf || !c.stated || st.window.willTell() || st.window.offered >= c.size {
 		return st.Err()
 	}
 	e := c.err

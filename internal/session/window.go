@@ -95,12 +95,13 @@ func (st *Stream) reviewCredit() {
 	}
 	w := &st.window
 	credit := st.in.Credit(w.size)
-	// A resend may never leave, since a late receipt cancels it. A new version will.
-	willTell := w.signal.queued && w.stated < w.signal.version
-	if span := credit - st.in.Consumed(); credit > w.offered+span/8 && !willTell {
+	if span := credit - st.in.Consumed(); credit > w.offered+span/8 && !w.willTell() {
 		st.raiseWindow(credit > w.offered+span/2)
 	}
 }
+
+// willTell reports whether a frame is sure to leave. A resend is not, since a late receipt cancels it.
+func (w *window) willTell() bool { return w.signal.queued && w.stated < w.signal.version }
 
 func (st *Stream) raiseWindow(pressing bool) {
 	s := st.s
