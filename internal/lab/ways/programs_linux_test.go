@@ -23,6 +23,7 @@ import (
 
 	"larchway.example/larchway/client/report"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/daemon"
 	"larchway.example/larchway/internal/front/fronttest"
 	"larchway.example/larchway/internal/lab/middlebox"
 	"larchway.example/larchway/internal/lab/testbed"
@@ -268,6 +269,11 @@ func TestEndingTheClientResetsABodyWithNoLength(t *testing.T) {
 	}
 }
 
+// awaitAddress waits until commands can find a client, which is a few writes after its port has opened.
+func awaitAddress(t *testing.T, c *testbed.Client) {
+	testkit.Eventually(t, "the client's address", func() bool { _, err := daemon.Find(c.StateDir); return err == nil })
+}
+
 func TestSSHLoginOutlivesAnOutage(t *testing.T) {
 	t.Parallel()
 	bedtest.Need(t, "ssh", "sshd", "ssh-keygen", "unshare")
@@ -289,6 +295,7 @@ func TestSSHLoginOutlivesAnOutage(t *testing.T) {
 		return err
 	}))
 
+	awaitAddress(t, c)
 	ssh := exec.CommandContext(ctx, "ssh", "-F", os.DevNull, "-i", key, "-o", "BatchMode=yes", "-o", "LogLevel=error",
 		"-o", "StrictHostKeyChecking=no", "-o", "UserKnownHostsFile="+os.DevNull,
 		"-o", fmt.Sprintf("ProxyCommand=%s connect --state %s %%h %%p", c.Binary, c.StateDir), bed.OriginHost.Addr.String(), "sh")
@@ -319,6 +326,7 @@ func TestConnectStaysDeafToAnInterruptThatItsParentIgnores(t *testing.T) {
 	bed, c := bedtest.Start(t, "clean", testbed.Config{})
 	server := testkit.Must(bed.OriginHost.Listen("tcp", ":7"))
 	defer server.Close()
+	awaitAddress(t, c)
 	connect := exec.CommandContext(t.Context(), "sh", "-c", `trap "" INT; exec "$@"`, "sh", c.Binary, "connect", "--state", c.StateDir, bed.OriginHost.Addr.String(), "7")
 	in, out := testkit.Must(connect.StdinPipe()), testkit.Must(connect.StdoutPipe())
 	testkit.Check(t, c.Host.Start(connect))
