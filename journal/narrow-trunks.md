@@ -17,3 +17,4 @@ Answers then dilute the loss, and hardly a packet reaches the sound path.
 A cure would test width from end to end, or count the loss of large packets apart.
 
 **Test.** `TestADownloadFindsTheOneRelayThatPassesLargePackets` is expected to fail.
+Which seeds show it moves with the timing of dials: of the first 120, now 76 and 105.
