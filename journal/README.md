@@ -136,6 +136,7 @@ Each entry says who found the bug, how it showed, its cause, the fix, the cost a
 - [Direct UDP went to an address that had no route](direct-udp-with-no-route.md)
 - [An empty list sent its sites past the tunnel](an-empty-list.md)
 - [An empty name for the password file meant no password](an-empty-name-for-the-password-file.md)
+- [Two first questions to the kernel raced](a-race-in-the-netlink-library.md)
 
 ### The whole device
 

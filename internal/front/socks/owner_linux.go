@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Package nl notes the byte order at its first use, with no lock.
+func init() { nl.NativeEndian() }
+
 // tcpOwner returns the user whose socket on this machine joins from to to.
 func tcpOwner(from, to netip.AddrPort) (uid uint32, ok bool) {
 	return owner(unix.IPPROTO_TCP, from, to)

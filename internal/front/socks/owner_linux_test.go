@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -46,4 +47,21 @@ func TestEveryKindOfSocketHasAnOwner(t *testing.T) {
 		}
 		conn.Close()
 	}
+}
+
+// These are the process's first questions to the kernel, for the race detector to watch.
+func TestOwnersMayBeAskedForAtOnce(t *testing.T) {
+	if testkit.RanApart(t) {
+		return
+	}
+	nobodys := netip.MustParseAddrPort("192.0.2.1:9")
+	var askers sync.WaitGroup
+	for range 16 {
+		askers.Go(func() {
+			if uid, ok := tcpOwner(nobodys, nobodys); ok {
+				t.Errorf("a socket that does not exist is user %d's", uid)
+			}
+		})
+	}
+	askers.Wait()
 }
