@@ -35,7 +35,7 @@ type accepted struct {
 	// fresh and its source address real, since its sender saw the Welcome.
 	confirmed atomic.Bool
 	forwarded atomic.Bool   // a client's packet, since the last sweep
-	flags     atomic.Uint32 // of its pings
+	flags     atomic.Uint32 // of its last ping; each sweep clears flagUnprompted
 
 	// Only admit's goroutine uses these.
 	hello, welcome []byte
@@ -222,7 +222,8 @@ func (l *Listener) reviewIsolation(failing map[uint16]bool) {
 	var working []uint16
 	busy, heard := 0, false
 	for relay, c := range *l.current.Load() {
-		if heard = heard || c.silence == 0; c.silence == 0 && !failing[relay] {
+		unprompted := c.flags.And(^uint32(flagUnprompted))&flagUnprompted != 0
+		if heard = heard || c.silence == 0; c.silence == 0 && !failing[relay] && !unprompted {
 			working = append(working, relay)
 		}
 		switch forwarded := c.forwarded.Swap(false); {

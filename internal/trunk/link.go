@@ -76,7 +76,7 @@ func (d *Dialer) stepLocked(l *link) {
 	l.up.Store(l.watch.up())
 	// An exit that sends to the wrong machine gives that no cause to ping.
 	if ping || d.cfg.Unsure && l.watch.up() && l.watch.age%unsureEvery == 0 {
-		d.ping(c)
+		d.pingLocked(l)
 	}
 	if hello {
 		d.helloLocked(l)
@@ -133,15 +133,18 @@ func (d *Dialer) welcomed(index uint32, welcome []byte) {
 	d.rotateLocked(l, c)
 	l.watch.established(rand.IntN(rekeyAfter / 2))
 	l.up.Store(true)
-	d.ping(c)
+	d.pingLocked(l)
 }
 
-func (d *Dialer) ping(c *channel) {
+func (d *Dialer) pingLocked(l *link) {
+	c, flags := l.current.Load(), byte(flagSure)
 	if d.cfg.Unsure {
-		c.signal(kindPing, 0, flagUnsure)
-	} else {
-		c.signal(kindPing, 0, flagSure)
+		flags = flagUnsure
 	}
+	if l.watch.quiet > deadAfter && !c.unheard.Load() {
+		flags |= flagUnprompted
+	}
+	c.signal(kindPing, 0, flags)
 }
 
 // dismissed takes a trunk down because its exit said goodbye on c.

@@ -82,6 +82,14 @@ func startRelay(t testing.TB, self *fleet.Identity, exits ...Exit) *testRelay {
 	return r
 }
 
+// answered reports whether the relay has a trunk to the exit, and awaits nothing on it.
+func (r *testRelay) answered() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	w := (*r.links.Load())[exitID].watch
+	return w.keyed && w.waiting == 0
+}
+
 func data(id carrier.ID, exit uint16, payload []byte) carrier.Envelope {
 	return carrier.Envelope{Carrier: id, Message: carrier.Message{Type: carrier.Data, Exit: exit, Payload: payload}}
 }

@@ -144,25 +144,29 @@ func TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo(t *testing.T) {
 	e := startExit(t, exitID)
 	const relays, inUse, reaching = 4, 2, 3 // the others are cut off while idle
 	var taps []*tap
+	var all []*testRelay
 	for id := range uint16(relays) {
 		taps = append(taps, startTap(t))
 		taps[id].leadTo(e.Addr())
-		startRelay(t, identity(network, fleet.RoleRelay, relayID+id), exitAt(exitID, taps[id].LocalAddr()))
+		all = append(all, startRelay(t, identity(network, fleet.RoleRelay, relayID+id), exitAt(exitID, taps[id].LocalAddr())))
+		testkit.Eventually(t, "the trunk is up at both ends", all[id].answered)
 	}
-	testkit.Eventually(t, "every trunk is up", func() bool { return len(*e.current.Load()) == relays })
 	for _, p := range taps[:reaching] {
 		p.mute.Store(true)
 	}
-	var ways []uint16
-	testkit.Eventually(t, "word of the ways", func() bool {
+	namesTheWay := func() bool {
 		for id := range uint16(inUse) {
 			e.Notify(Route{Relay: relayID + id}, nil)
 		}
-		ways = e.Ways()
-		return slices.Contains(ways, relayID+reaching)
-	})
-	if len(ways) != 1 {
-		t.Errorf("it names %v", ways)
+		ways := e.Ways()
+		if ways != nil && !slices.Equal(ways, []uint16{relayID + reaching}) {
+			t.Fatalf("it names %v", ways)
+		}
+		return ways != nil
+	}
+	testkit.Eventually(t, "word of the ways", namesTheWay)
+	for _, r := range all[:reaching] {
+		testkit.Eventually(t, "a keep-alive that the exit hears and cannot answer", func() bool { namesTheWay(); return !r.Up(exitID) })
 	}
 	for _, p := range taps {
 		p.mute.Store(false)

@@ -69,8 +69,12 @@ const (
 	kindUnheard                 // to the relay: the exit sends, and has had nothing from it for a second
 )
 
-// A ping's flags say whether its sender is DialConfig.Unsure.
-const flagUnsure, flagSure = 1, 2
+// A ping's flags. The first two say whether its sender is DialConfig.Unsure.
+const (
+	flagUnsure = 1 << iota
+	flagSure
+	flagUnprompted // its sender has not heard the exit lately, so it shows only one direction to work
+)
 
 // A record is the unit inside a sealed datagram:
 //
