@@ -270,6 +270,7 @@ func (c *client) checkStall(j *judge, app record, stall history.Span) {
 			starts = append(starts, admitted.Time.Add(time.Nanosecond))
 		}
 	}
+	slices.SortFunc(starts, time.Time.Compare)
 	for _, from := range starts {
 		to := from.Add(stallLimit)
 		if from.Before(stall.From) || !to.Before(stall.To) || c.waitsForExit(app, from, to) {

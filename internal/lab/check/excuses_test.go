@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"larchway.example/larchway/internal/lab/history"
 )
@@ -62,6 +63,15 @@ func (s story) backInTime(up float64) {
 	s.dial(up-0.3, 9)
 }
 
+// waitsForPausedExit has the client get a carrier at 580.5 s, in time to outlive the short blackout that
+// began at 300 s. Its primary is paused between the given times, and it has no standby.
+func (s story) waitsForPausedExit(from, to, resumed float64) {
+	s["short blackout"].Fault.Until = at(580)
+	s.dial(580.2, 8)
+	s.fault("exit pause", from, to, history.Fault{Kind: history.Pause, Role: "exit", Target: "e3", Exits: []uint16{3}})
+	s["resumed"].Time, s["second app"].Stream.Stalls[0].To = at(resumed), at(580) // or it could break P4 too
+}
+
 // Each pair is a history that breaks a clause, and the nearest that keeps it.
 func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 	blackout := func(s story) { s.fault("last blackout", 1600, 1660, history.Fault{Kind: history.Blackout}) }
@@ -75,6 +85,11 @@ func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 	}
 	standbyKilled := func(s story) {
 		s.fault("other kill", 131, 140, history.Fault{Kind: history.Kill, Role: "exit", Target: "e3", Exits: []uint16{3}})
+	}
+	waits := func(s story) { s.waitsForPausedExit(570, 700, 701) }
+	cutOff := func(s story, n int) {
+		waits(s)
+		s.fault("exit pause", 570, 700, history.Fault{Kind: history.Partition, Exits: []uint16{3}, Relay: relay(n)})
 	}
 	for name, c := range map[string]struct {
 		clause        string
@@ -120,6 +135,24 @@ func TestAFaultExcusesNoMoreThanItCauses(t *testing.T) {
 		"an early expiry of a client that slept": {p2Resumes,
 			func(s story) { s.expiresAfterSleep(1260) },
 			func(s story) { s.expiresAfterSleep(1303) }},
+		"a resume after over ten minutes, from a primary that was paused": {p2Expires,
+			func(s story) { s.waitsForPausedExit(570, 914, 915.1) },
+			func(s story) { s.waitsForPausedExit(570, 914, 915) }},
+		"a late resume, too long after the primary woke": {p2Expires,
+			func(s story) { s.waitsForPausedExit(570, 700, 720.1) },
+			func(s story) { s.waitsForPausedExit(570, 700, 719.9) }},
+		"five more minutes for a client that was offline before the pause": {p2Expires,
+			func(s story) { s.waitsForPausedExit(320.1, 700, 800) },
+			func(s story) { s.waitsForPausedExit(319.9, 700, 800) }},
+		"a late resume while another exit was paused": {p2Expires,
+			func(s story) { waits(s); s["exit pause"].Fault.Exits = []uint16{4} },
+			waits},
+		"a late resume while another relay was cut off": {p2Expires,
+			func(s story) { cutOff(s, 12) },
+			func(s story) { cutOff(s, 8) }},
+		"a late resume from a paused primary, with no carrier in time": {p2Expires,
+			func(s story) { waits(s); s["short blackout"].Fault.Until = at(606); s.dial(606.2, 8) },
+			waits},
 		"a takeover for a pause of a moment": {p3Needed,
 			func(s story) { s.pausedInstead(130, 130.9) },
 			func(s story) { s.pausedInstead(130, 131) }},
@@ -169,6 +202,19 @@ func (s story) failoverAfterBlackout(paused float64) {
 func (s story) lostAfterBothFaults(woke float64) {
 	s.lostAfterStandbyFault(history.Kill, 1650)
 	s.fault("last pause", 1650, woke, history.Fault{Kind: history.Pause, Role: "exit", Target: "e1", Exits: []uint16{1}})
+}
+
+func TestAStallIsMeasuredFromWhenACarrierFirstDelivered(t *testing.T) {
+	s := honest()
+	s.stream("third", "fetch", 200, 212, history.FIN, stall(200, 212))
+	for n, thaw := range map[int]float64{1: 202.5, 5: 201, 6: 202, 7: 202} {
+		s.oneWay("down", 200, thaw, n)
+	}
+	r := s.check(t)
+	v := r.Verdicts[slices.IndexFunc(r.Verdicts, func(v Verdict) bool { return v.ID == p4Progress })]
+	if v.Outcome != Broken || round(v.Longest) != 11*time.Second {
+		t.Errorf("want a stall of 11 s:\n%v", r)
+	}
 }
 
 func TestARevokedAccountsSessionMayEnd(t *testing.T) {

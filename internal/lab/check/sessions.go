@@ -99,7 +99,7 @@ func (c *client) checkSessions(j *judge) {
 		case name == evResumed || name == evFailover:
 			j.count(p2Resumes, 1)
 			j.measure(p2Resumes, "longest outage survived", atLeast)
-			if atLeast > limit && !c.waitedForExit(lost.Add(limit)) {
+			if due := lost.Add(limit); atLeast > limit && (!c.waitedForExit(due) || c.overstayed(o, due)) {
 				j.fail(p2Expires, both, "the session went on after %v with no carrier", round(atLeast))
 			} else if name == evResumed {
 				c.countResumedStreams(j, o)
@@ -132,6 +132,14 @@ func (c *client) waitedForExit(t time.Time) bool {
 		hides := func(f *history.Fault) bool { return f.Kind == history.Pause || f.Relay == k.by.Event.Relay }
 		return k.flow != nil && k.from.Before(since) && k.intactUntil(t).Equal(t) && !c.relayDown(k, since, t) && c.primaryHit(t, t, hides)
 	})
+}
+
+// overstayed reports whether a session went on later than a wait for its primary explains. That adds five minutes
+// at most. If the client was offline before the primary's fault began, it has only returnLimit after that ends.
+func (c *client) overstayed(o outage, due time.Time) bool {
+	asked := c.asked(o)
+	wasOffline := !c.primaryHit(o.earliest, due.Add(3*notice-resumeWindow), hidesFromRelay)
+	return asked.Sub(due) > expiryLimit || wasOffline && !c.primaryHit(asked.Add(-returnLimit), asked, hidesFromRelay)
 }
 
 // cameInTime returns a carrier that came up within the five minutes, and then had
