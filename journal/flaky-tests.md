@@ -64,10 +64,9 @@ These tests run with the same load, seeds and limits as before. A failure of the
 
 | Test | Check | Open bug |
 |---|---|---|
-| The failover trials | A new stream works within 3 or 5 s. At 10 s it still fails. | [Stalls pass for a queue](bugs/stalls-taken-for-a-queue.md) |
-| `TestMainJobOnHostile` | The download has 5 Mbit/s. Under 1 it still fails. | The same |
+| `TestMainJobOnHostile` | The download has 5 Mbit/s. Under 1 it still fails. | [Stalls pass for a queue](bugs/stalls-taken-for-a-queue.md) |
 | The failover trials and `TestAShortChaosKeepsEveryPromise` | `P4.progress`. A stall of 10 s still fails. | The same for the trials. The chaos broke it in CI at 271f231e. That did not come back, and is not traced. |
-| `TestAllFreezeTrickles` | The download ends in four minutes. With half of it or less, it still fails. | Loss wastes dials, in [3 of 1,000 simulated runs](a-machine-that-stalls.md#what-is-left) |
+| `TestAllFreezeTrickles` | The download ends in four minutes. With half of it or less, or with all of it and no end, it still fails. | Loss wastes dials, in [3 of 1,000 simulated runs](a-machine-that-stalls.md#what-is-left) |
 
 The price is that only the simulator now fails CI for a lesser regression in one of these.
 
@@ -77,6 +76,5 @@ The price is that only the simulator now fails CI for a lesser regression in one
 |---|---|
 | `TestAnExitThatAnIdleRelayReachesIsNotIsolated`, `TestAnExitWhoseAnswersAreLostIsIsolatedThoughAnIdleRelayIsHeard`, `TestDrainForwardsUntilClientsHaveMovedOff` and `TestABackupCountsAsStoredOnlyOnceItIsOnADisk` | Once each, and only with stops of up to 500 ms. |
 | `TestAnUpgradeBehindAFirewallIsNotTakenForADeath` | Once, with threads stopped for up to 200 ms. It then passed 320 runs with stops of up to 100 ms. The cause is not known. |
-| `TestAnExitThatSomeRelaysDoNotReachNamesThoseThatDo` | Once, with the process stopped for four fifths of the time. The exit also named two relays that it heard, but that did not hear it. |
 | `TestDistantStandbyDelaysNoRequest` and `TestSiege` | Twice and once, beside a dozen other tests on four cores. The first measured slow fetches with a standby that was near, and the siege's timers were 0.8 s late. |
 | Seven tests of `internal/exit` | Together in one run, in which other work starved them so that each took 27 to 77 s. |

@@ -140,9 +140,6 @@ func (r *trial) uploads() {
 	r.must(r.client.User().Upload(r.ctx, 200<<10))
 }
 
-// slowBacklog is more than a sender that has slowed down needs for the fetches that pile up in a failover.
-const slowBacklog = 10 * time.Second
-
 // recovers starts a fetch every 50 ms, and notes when the first succeeds. Those
 // that were sent to the dead exit are reset, and the rest wait.
 func (r *trial) recovers(harm func(), goal time.Duration) {
@@ -166,11 +163,7 @@ func (r *trial) recovers(harm func(), goal time.Duration) {
 		case <-worked:
 			took := time.Since(start)
 			r.Logf("a new stream worked after %v", took.Round(time.Millisecond))
-			switch {
-			case !testkit.IsLong() || took <= goal:
-			case took < slowBacklog:
-				testkit.KnownFailure(r, bedtest.SlowedByStalls, fmt.Sprintf("a new stream took %v, and the goal is %v", took.Round(time.Millisecond), goal))
-			default:
+			if testkit.IsLong() && took > goal {
 				r.Errorf("the goal is %v", goal)
 			}
 			return

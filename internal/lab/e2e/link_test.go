@@ -142,7 +142,7 @@ func TestAllFreezeTrickles(t *testing.T) {
 	defer cancel()
 	const size = 100_000
 	err := o.user.Download(ctx, size)
-	if got := o.user.Stats.Result().Download.Bytes; errors.Is(err, context.DeadlineExceeded) && got > size/2 {
+	if got := o.user.Stats.Result().Download.Bytes; errors.Is(err, context.DeadlineExceeded) && got > size/2 && got < size {
 		testkit.KnownFailure(t, "where every connection freezes, heavy loss can waste several dials in a row", fmt.Sprint("four minutes brought ", got, " bytes"))
 	} else if err != nil || ctx.Err() != nil {
 		t.Errorf("the download did not end: %v", err)
