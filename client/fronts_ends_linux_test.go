@@ -45,6 +45,7 @@ func TestAClosedUploadOutlivesALongAnswer(t *testing.T) {
 
 func TestACancelledDownloadStatesWhatItsProgramGot(t *testing.T) {
 	testkit.Slow(t)
+	testkit.NeedTCPFilters(t)
 	for name, open := range ways {
 		t.Run(name, func(t *testing.T) {
 			const size = 450 << 10
@@ -55,11 +56,13 @@ func TestACancelledDownloadStatesWhatItsProgramGot(t *testing.T) {
 				control(c, func(fd int) { queued, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
 				return queued > 0 && p.Status().BytesReceived > size
 			})
-			var room int
-			control(c, func(fd int) { room, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) })
+			control(c, func(fd int) {
+				testkit.Check(t, testkit.Deafen(fd)) // so that nothing arrives between the count and the close
+				queued = testkit.Must(unix.IoctlGetInt(fd, unix.SIOCINQ))
+			})
 			c.Close()
-			if e := testkit.Receive(t, p.resets); e.DownDelivered < uint64(queued) || e.DownDelivered > uint64(room) {
-				t.Errorf("the program had %d bytes, and room for %d; the event says %+v", queued, room, *e.Reset)
+			if e := testkit.Receive(t, p.resets); e.DownDelivered != uint64(queued) {
+				t.Errorf("the program had %d bytes; the event says %+v", queued, *e.Reset)
 			}
 		})
 	}

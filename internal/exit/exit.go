@@ -87,7 +87,7 @@ type Exit struct {
 
 	peerWatches sync.Map // of *peerWatch, by exit
 	overload    overload
-	pulsed      atomic.Int64              // the session.Time of the last pulse
+	pulsed      atomic.Int64              // the session.Time of the last pulse; it never goes back, so a test can move it on
 	departure   atomic.Pointer[departure] // nil unless the exit is draining
 	returning   atomic.Bool               // it is stopping, and holds copies that may be the last
 	retired     chan struct{}

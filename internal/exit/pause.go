@@ -26,10 +26,11 @@ func (x *Exit) pulse() func() {
 	return func() {
 		x.publish()
 		now := x.now()
-		if _, paused := x.pausedSince(now); paused {
+		last, paused := x.pausedSince(now)
+		if paused {
 			x.update((*live).allowForPause)
 		}
-		x.pulsed.Store(int64(now))
+		x.pulsed.CompareAndSwap(int64(last), int64(max(last, now)))
 		x.allowForCut(&c, now)
 	}
 }

@@ -17,6 +17,8 @@
 | `TestKillBoth` | About 1 in 4 | A killed exit had a heartbeat unread, and so reset its link. The client then takes both exits for silent, moves new streams after 27 s, and [keeps the old ones](silence-is-not-an-answer.md) | In that case the test restarts the exits, and requires the loss then. `TestBothExitsDie` requires a prompt one when their deaths are certain |
 | `TestAShortChaosKeepsEveryPromise` | Once, by 38 ms | Chaos raises its own process to a niceness of -20. The nodes that other tests started meanwhile inherited that, and each outweighed a client of the chaos 87 times. Beside four such tests on busy cores, `ps` showed 12 of them, and a carrier was abandoned after 5.5 s | It has a process of its own. CI also compiles, and runs the tests that take every core, before those that keep time |
 | `TestPolicies`, `blocked-8` and `tcp-reset` | Never on one commit, but any change of timing draws their samples anew | Of 1,600 seeds, 29% and 47% miss, against limits of 35% and 55%. By chance alone 160 seeds exceed those in about 4% and 2% of draws. Seeds 1 to 160 were the worst of ten sets for `blocked-8` | The same limits over seeds 1 to 480, which is three standard deviations or more |
+| `TestACancelledDownloadStatesWhatItsProgramGot` | 2 of 10 | It took `SO_RCVBUF` for the most that a socket can hold. The socket held 131,555 bytes with a buffer of 131,072, and the event rightly said so | The socket hears nothing more once its bytes are counted, and the event must give exactly that count. 0 of 60 since |
+| `TestExpiryStatesOffsetsAndFreesEverything` | Found by reading | The exit's pulse could undo the test's jump in time, which then passed for a pause | The time of the last pulse never goes back |
 | The end-to-end package, as root on two cores | Always | It passed Go's limit of ten minutes. Tests with subtests ran one after another | They run together, and the slowest are for CI |
 
 See also [ports](ports-picked-and-bound-later.md) and [TestExpiry](an-expiry-after-a-lost-dial.md).
