@@ -74,9 +74,33 @@ func (p port) rules(local string) (rules []rule) {
 		}
 	}
 	for _, subnet := range p.lan {
-		rules = append(rules, accept(fmt.Sprint("to ", subnet, " by ", p.name), leavesBy(p.name), frameGoesTo(subnet)))
+		rules = append(rules, accept(fmt.Sprintf(lanComment, subnet, p.name), leavesBy(p.name), frameGoesTo(subnet)))
 	}
 	return append(rules, jump("by "+p.name, local, leavesBy(p.name)))
+}
+
+const lanComment = "to %s by %s"
+
+// lanAt returns the subnets of the LAN at a port of a bridge that is no uplink. With no uplink in sight, the bridge may be
+// about to become it. It must then be served, or the firewall must have known the LAN before the line dropped.
+func (l layout) lanAt(port, bridge string) (lan []netip.Prefix) {
+	if l.uplinks != nil {
+		return l.subnets[bridge]
+	} else if l.served[bridge] {
+		lan = slices.Clone(l.subnets[bridge])
+	}
+	for _, table := range []*nftables.Table{bridgeFirewall, bridgeHeld} {
+		rules, _ := new(nftables.Conn).GetRules(table, &nftables.Chain{Name: portsChain}) // a table that is gone knows none
+		for _, r := range rules {
+			var to, by string
+			_, _ = fmt.Sscanf(commentOf(r), lanComment, &to, &by)
+			if subnet, err := netip.ParsePrefix(to); err == nil && by == port {
+				lan = append(lan, subnet)
+			}
+		}
+	}
+	slices.SortFunc(lan, netip.Prefix.Compare)
+	return slices.Compact(lan)
 }
 
 func (l layout) holdsBridged(c *nftables.Conn) bool {

@@ -44,7 +44,7 @@ func Block() error {
 // block takes and returns what raiseFirewall does.
 func block(l layout, filterWas string) (string, error) {
 	filterWas, err := raiseFirewall(l, filterWas)
-	if err = errors.Join(err, eachFamily(func(f family) error { return errors.Join(f.routeToGuests(l.publicGuests), f.block(l.routes)) })); err != nil {
+	if err = errors.Join(err, eachFamily(func(f family) error { return errors.Join(f.routeToGuests(l.shortcuts()), f.block(l.routes)) })); err != nil {
 		err = explain("turning on the kill switch", err)
 	}
 	return filterWas, err

@@ -34,6 +34,7 @@ type Guard struct {
 	resolved  resolvedSteering
 	refusals  refusals
 	former    formerSubnets
+	rollCalls rollCalls
 	latest    atomic.Pointer[layout]
 
 	changed chan struct{}
@@ -156,7 +157,6 @@ func (g *Guard) hold(l layout) error {
 
 func (g *Guard) block(l layout) (err error) {
 	l.near = g.former.with(l.near)
-	l.keepLANsOf(g.latest.Load())
 	g.latest.Store(&l)
 	g.filterWas, err = block(l, g.filterWas)
 	if g.held != nil {
@@ -183,9 +183,13 @@ func (g *Guard) watch(ctx context.Context) {
 		case <-g.changed:
 		case <-tick.C:
 		}
-		l, err := layoutBy(g.routes.get)
+		l, err := layoutBy(g.routes.get, servedLinks())
 		if err == nil {
 			err = errors.Join(g.block(l), g.steer(l))
+			if g.rollCalls.next(l) {
+				g.signal()
+				time.AfterFunc(rollCallPause, g.signal)
+			}
 		}
 		if err == nil {
 			last = ""

@@ -18,7 +18,10 @@ type layout struct {
 	// uplinks lead to the Internet or have a leased address, so any other host on
 	// one is a stranger. Hosts on the rest are the machine's guests.
 	uplinks   []string
-	downlinks []string // the rest that have an address, but for loopback and the device
+	downlinks []string                  // the rest that have an address, but for loopback and the device
+	subnets   map[string][]netip.Prefix // of each downlink
+	served    map[string]bool           // see servedChain
+	likeLANs  map[string]bool           // the links whose public subnets would be the guests' if they were served
 	bridges   []string
 	// The ports of bridges are split into those that may lead out, and those that lead only to a guest.
 	ports      []port
@@ -27,6 +30,7 @@ type layout struct {
 	inContainer bool
 
 	publicGuests []guestNet
+	doubtful     []doubtfulNet
 	// near has the subnets whose packets must not take the device while their own route is missing.
 	near     []netip.Prefix
 	defaults []defaultWay
@@ -39,9 +43,9 @@ type port struct {
 	lan []netip.Prefix
 }
 
-func interfaces() (layout, error) { return layoutBy(summarize) }
+func interfaces() (layout, error) { return layoutBy(summarize, servedLinks()) }
 
-func layoutBy(readRoutes func() (*summary, error)) (l layout, err error) {
+func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l layout, err error) {
 	links, err1 := whole(netlink.LinkList)
 	routes, err2 := readRoutes()
 	addrs, err3 := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) })
@@ -49,7 +53,13 @@ func layoutBy(readRoutes func() (*summary, error)) (l layout, err error) {
 		return l, fmt.Errorf("listing interfaces and routes: %w", err)
 	}
 	l.routes, l.policies = routes, append(families[0].policies(), families[1].policies()...)
+	l.served, l.subnets, l.likeLANs = served, map[string][]netip.Prefix{}, map[string]bool{}
 	outward, subnets := routes.uplinks(), map[int][]netip.Prefix{}
+	for _, link := range links {
+		if is := link.Attrs(); served[is.Name] {
+			outward[is.Index] = routes.surelyLeadsOut(is.Index)
+		}
+	}
 	for _, addr := range addrs {
 		if addr.IPNet == nil { // of some other family
 			continue
@@ -61,23 +71,23 @@ func layoutBy(readRoutes func() (*summary, error)) (l layout, err error) {
 			subnets[addr.LinkIndex] = append(subnets[addr.LinkIndex], prefixOf(addr.IPNet).Masked())
 		}
 	}
-	isBridge := map[int]bool{}
+	bridgeNames := map[int]string{}
 	for _, link := range links {
 		is := link.Attrs()
 		if outward[is.Index] {
 			l.uplinks = append(l.uplinks, is.Name)
 		} else if subnets[is.Index] != nil && is.Flags&net.FlagLoopback == 0 && is.Name != Device {
-			l.downlinks = append(l.downlinks, is.Name)
+			l.downlinks, l.subnets[is.Name] = append(l.downlinks, is.Name), subnets[is.Index]
 		}
 		l.addPrivate(is, subnets[is.Index])
 		if link.Type() == "bridge" {
-			l.bridges, isBridge[is.Index] = append(l.bridges, is.Name), true
+			l.bridges, bridgeNames[is.Index] = append(l.bridges, is.Name), is.Name
 		}
 	}
 	l.inContainer = !slices.ContainsFunc(links, isCard)
 	for _, link := range links {
 		name, bridge := link.Attrs().Name, link.Attrs().MasterIndex
-		if !isBridge[bridge] {
+		if bridgeNames[bridge] == "" {
 			continue
 		}
 		isGuests := link.Type() == "veth" || link.Type() == "tuntap"
@@ -87,10 +97,10 @@ func layoutBy(readRoutes func() (*summary, error)) (l layout, err error) {
 		switch {
 		case isGuests && !outward[bridge]:
 			l.guestPorts = append(l.guestPorts, name)
-		case outward[bridge] || l.uplinks == nil: // with no uplink in sight, this bridge may be about to become it
+		case outward[bridge]:
 			l.ports = append(l.ports, port{name: name})
 		default:
-			l.ports = append(l.ports, port{name, subnets[bridge]})
+			l.ports = append(l.ports, port{name, l.lanAt(name, bridgeNames[bridge])})
 		}
 	}
 	for _, link := range links {
@@ -134,8 +144,15 @@ func (g *Guard) IsGuest(addr netip.Addr) bool {
 		return false
 	}
 	link, err1 := netlink.LinkByIndex(ways[0].LinkIndex)
-	l, err2 := layoutBy(g.routes.get)
+	l, err2 := layoutBy(g.routes.get, g.served())
 	return errors.Join(err1, err2) == nil && !slices.Contains(l.uplinks, link.Attrs().Name)
+}
+
+func (g *Guard) served() map[string]bool {
+	if l := g.latest.Load(); l != nil {
+		return l.served
+	}
+	return nil
 }
 
 // whole repeats a listing for as long as changes interrupt it.

@@ -20,31 +20,50 @@ type guestNet struct {
 	subnet netip.Prefix
 }
 
+// A doubtfulNet may be a guestNet, or a second provider's subnet. Only replies to its hosts take its link.
+type doubtfulNet struct {
+	guestNet
+	own netip.Prefix // the machine's address there
+	// tunnelled says that nothing speaks for a LAN, so that connections to it go through the tunnel. The rest is dropped.
+	tunnelled bool
+}
+
 // addPublicGuests takes a downlink's own subnets, and those of the same provider that are routed to it.
 //
-// A second provider's link can have a fixed address too, so it takes a further sign: that the link leads only
-// to guests, or for IPv6 that it also has a private subnet. A subnet with neither is reached neither way.
+// A second provider's link can have a fixed address too, so it takes further signs: that the link leads
+// only to guests, or for IPv6 that it is served and also has a private subnet.
 func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs []netlink.Addr) {
-	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool {
-		return addr.LinkIndex == link.Index && addr.IPNet != nil && addr.IP.IsPrivate()
-	})
+	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return addr.LinkIndex != link.Index || addr.IPNet == nil })
+	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool { return addr.IP.IsPrivate() })
 	for _, route := range l.routes.toGuests[link.Index] {
-		to := prefixOf(route.Dst)
-		if slices.ContainsFunc(addrs, func(addr netlink.Addr) bool {
-			if addr.LinkIndex != link.Index || addr.IPNet == nil {
-				return false
-			}
-			own := prefixOf(addr.IPNet)
-			if hasGateway(route) {
-				own = netip.PrefixFrom(own.Addr(), min(own.Addr().BitLen()/2, 32))
-			}
-			return own.Bits() <= to.Bits() && own.Contains(to.Addr()) && l.isRouterAt(link.Name, addr)
-		}) {
-			if l.near = append(l.near, to); onlyGuests || hasPrivate && to.Bits() >= 48 {
-				l.publicGuests = append(l.publicGuests, guestNet{link.Name, to})
-			}
+		to := guestNet{link.Name, prefixOf(route.Dst)}
+		own := slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return !accountsFor(addr, route) || !l.isRouterAt(link.Name, addr) })
+		if len(own) == 0 {
+			continue
+		}
+		l.near = append(l.near, to.subnet)
+		likeLAN, served := hasPrivate && to.subnet.Bits() >= 48, l.served[link.Name]
+		if onlyGuests || likeLAN && served {
+			l.publicGuests = append(l.publicGuests, to)
+			continue
+		}
+		if likeLAN {
+			l.likeLANs[link.Name] = true
+		}
+		for _, addr := range own {
+			ip := prefixOf(addr.IPNet).Addr()
+			l.doubtful = append(l.doubtful, doubtfulNet{to, netip.PrefixFrom(ip, ip.BitLen()), !likeLAN && !served})
 		}
 	}
+}
+
+// accountsFor reports whether a route leads within an address's subnet, or by a gateway within the range of its provider.
+func accountsFor(addr netlink.Addr, route netlink.Route) bool {
+	own, to := prefixOf(addr.IPNet), prefixOf(route.Dst)
+	if hasGateway(route) {
+		own = netip.PrefixFrom(own.Addr(), min(own.Addr().BitLen()/2, 32))
+	}
+	return own.Bits() <= to.Bits() && own.Contains(to.Addr())
 }
 
 // hasOnlyGuests reports whether a link is a bridge with ports, which all lead only to guests.
@@ -105,22 +124,45 @@ func (l layout) guestsChain() chain {
 	for _, g := range l.publicGuests {
 		c.rules = append(c.rules, accept(fmt.Sprint("to ", g.subnet, " by ", g.link), leavesBy(g.link), goesTo(g.subnet)))
 	}
+	for _, d := range l.doubtful {
+		c.rules = append(c.rules, accept(fmt.Sprint("replies from ", d.own, " to ", d.subnet, " by ", d.link), leavesBy(d.link), comesFrom(d.own), goesTo(d.subnet), hasDirection(replyDirection)))
+	}
 	return c
 }
 
-// routeToGuests gives these subnets the rules that a local range has, and takes them from any other.
-func (f family) routeToGuests(guests []guestNet) error {
+// A shortcut leads past the device to a public subnet. If from is not valid, it is for every source.
+type shortcut struct{ from, to netip.Prefix }
+
+func (l layout) shortcuts() (list []shortcut) {
+	for _, g := range l.publicGuests {
+		list = append(list, shortcut{to: g.subnet})
+	}
+	for _, d := range l.doubtful {
+		list = append(list, shortcut{d.own, d.subnet})
+	}
+	return list
+}
+
+func (s shortcut) narrow(rule *netlink.Rule) *netlink.Rule {
+	if s.from.IsValid() {
+		rule.Src = ipNet(s.from.Addr(), s.from.Bits())
+	}
+	return only(s.to, rule)
+}
+
+// routeToGuests gives these the rules that a local range has, and takes them from any other.
+func (f family) routeToGuests(shortcuts []shortcut) error {
 	rules, err := f.listRules()
 	for _, r := range rules {
 		to, rank := r.destination(), r.number(unix.FRA_PRIORITY)
 		isOurs := rank == priority+1 && r.number(unix.FRA_TABLE) == unix.RT_TABLE_MAIN || rank == earlyPriority+1 && r.number(unix.FRA_GOTO) == earlyPriority+3
-		if isOurs && to.IsValid() && !isLocal(to.Addr()) && !slices.ContainsFunc(guests, func(g guestNet) bool { return g.subnet == to }) {
+		if isOurs && to.IsValid() && !isLocal(to.Addr()) && !slices.Contains(shortcuts, shortcut{r.source(), to}) {
 			err = errors.Join(err, r.send(unix.RTM_DELRULE, 0))
 		}
 	}
-	for _, g := range guests {
-		if g.subnet.Addr().BitLen() == f.address.BitLen() {
-			err = errors.Join(err, addRules(only(g.subnet, f.localRule()), only(g.subnet, f.earlyLocalRule())))
+	for _, s := range shortcuts {
+		if s.to.Addr().BitLen() == f.address.BitLen() {
+			err = errors.Join(err, addRules(s.narrow(f.localRule()), s.narrow(f.earlyLocalRule())))
 		}
 	}
 	return err
@@ -139,18 +181,6 @@ func (f formerSubnets) with(present []netip.Prefix) []netip.Prefix {
 		f[subnet] = time.Now()
 	}
 	return slices.SortedFunc(maps.Keys(f), netip.Prefix.Compare)
-}
-
-// keepLANsOf lets a router whose line has dropped go on knowing its LAN for one.
-func (l *layout) keepLANsOf(earlier *layout) {
-	if earlier == nil || l.uplinks != nil {
-		return
-	}
-	for _, was := range earlier.ports {
-		if i := slices.IndexFunc(l.ports, func(p port) bool { return p.name == was.name }); i >= 0 {
-			l.ports[i] = was
-		}
-	}
 }
 
 // HasGuests reports whether the machine has an interface behind which there may be any.

@@ -17,6 +17,7 @@ import (
 
 	"larchway.example/larchway/internal/base/testkit"
 	ft "larchway.example/larchway/internal/front/fronttest"
+	"larchway.example/larchway/internal/lab/netns"
 	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
@@ -40,6 +41,8 @@ func TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel(t *testing.T) {
 	}
 	before := ip(t, "-6 rule")
 	_, crash := capture(t)
+	awaitRoute(t, "2001:db8:1::2 mark 1", "home")
+	awaitRoute(t, "2001:db8:1:10::2 mark 1", "home")
 	for query, want := range map[string]string{
 		"2001:db8:1::2": "home", "2001:db8:1::2 mark 1": "home", "2001:db8:1:10::2": "home",
 		"2001:db8:1::2 ipproto udp dport 53": Device, "3fff::2": Device, "2001:db8:2::2": Device, "198.51.100.2": Device, "198.18.0.2": Device,
@@ -267,15 +270,34 @@ func TestWithNoClientAndNoRulesPrivateAddressesTakeNoDefaultRoute(t *testing.T) 
 }
 
 func TestARoutersLANIsWholeIfItStartsWithItsLineDown(t *testing.T) {
-	testkit.KnownIssue(t, "a router whose client starts while its line is down keeps its LAN's hosts from each other's DNS and public IPv6 until the line is up")
 	if !isolate(t) {
 		return
 	}
-	homeNetwork(t)
+	phone, server := homeNetwork(t)
+	testkit.Check(t, phone.IP("route replace default via 172.20.2.1"))
 	ip(t, "link set lan down")
-	if ports := testkit.Must(interfaces()).ports; ports[0].lan == nil {
-		t.Errorf("%s is not taken for a port of the LAN", ports[0].name)
+	_, client := serve(t)
+	c := listenIn(t, phone, ":0")
+	sendUntilHeard(t, c, "192.0.2.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
+	client.(crasher).guard.signal() // as its clock soon would
+	sendUntilHeard(t, c, "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
+	sendUntilHeard(t, c, "2001:db8:aa::2", 8000, listenIn(t, server, ":8000"))
+}
+
+func TestAQuietLANOutlastsARestartWithTheLineDown(t *testing.T) {
+	if !isolate(t) {
+		return
 	}
+	phone, server := homeNetwork(t)
+	_, client := serve(t)
+	ip(t, "link del lan")
+	restart(t, client)
+	sendUntilHeard(t, listenIn(t, phone, ":0"), "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
+}
+
+func awaitRoute(t *testing.T, query, link string) {
+	t.Helper()
+	testkit.Eventually(t, query+" uses "+link, func() bool { return strings.Contains(ip(t, "route get "+query), "dev "+link) })
 }
 
 func expectByDevice(t *testing.T, sites ...string) {
@@ -319,7 +341,6 @@ func TestThePublicSubnetsOfABridgeOfContainersAreTheGuests(t *testing.T) {
 }
 
 func TestASecondProvidersLinkWithAPrivateAddressIsNoLAN(t *testing.T) {
-	testkit.KnownIssue(t, "a second provider's link with no default route, a fixed private address and a fixed public IPv6 subnet is taken for a LAN")
 	if !isolate(t) {
 		return
 	}
@@ -329,4 +350,70 @@ func TestASecondProvidersLinkWithAPrivateAddressIsNoLAN(t *testing.T) {
 	}
 	capture(t)
 	expectByDevice(t, "3fff::2")
+}
+
+// publicLink makes a link with 198.18.0.0/24, whose host has the machine for its router.
+func publicLink(t *testing.T) *netns.Namespace {
+	host := attach(t, "cable", 1)
+	ip(t, "addr flush dev cable")
+	ip(t, "addr add 198.18.0.1/24 dev cable")
+	testkit.Check(t, host.IP("addr flush dev eth0\naddr add 198.18.0.2/24 dev eth0\nroute replace default via 198.18.0.1"))
+	return host
+}
+
+func TestAPublicSubnetIsTunnelledUntilItsHostsAreSeenToBeGuests(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	c := listenIn(t, publicLink(t), ":0")
+	_, client := serve(t)
+	site := dialFrom(t, nil, "tcp", fmt.Sprint("198.18.0.2:", ft.Serve(t, ft.Echo)))
+	ft.Send(t, site, "hello")
+	ft.Expect(t, site, "hello")
+
+	sendUntilHeard(t, c, "192.0.2.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
+	ip(t, "link add spare up type bridge") // so that the firewall is made anew
+	restart(t, client)
+	if got := testkit.Must(interfaces()).doubtful; len(got) != 1 || got[0].tunnelled {
+		t.Errorf("a connection to a guest would come back by the uplink: %v", got)
+	}
+}
+
+func TestOnlyRepliesTakeALinkThatMayBeAProviders(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	host, own := listenIn(t, publicLink(t), ":5004"), listenIn(t, nil, "198.18.0.1:53")
+	serve(t)
+	sendUntilHeard(t, host, "198.18.0.1", dnsPort, own)
+	sendTo(listenIn(t, nil, "198.18.0.1:0"), "198.18.0.2", 5004, "secret")
+	if heard := sendUntilHeard(t, own, "198.18.0.2", 5004, host); heard != nil {
+		t.Errorf("it heard %q", heard)
+	}
+}
+
+func TestWhatAProviderRoutesToTheMachineMakesItsLinkNoLAN(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	internet := publicLink(t)
+	testkit.Check(t, internet.IP("addr add %s dev eth0", outside[0]))
+	w, _ := serve(t)
+	scanner := listenIn(t, internet, outside[0]+":0")
+	testkit.Eventually(t, "a packet is forwarded", func() bool { sendTo(scanner, "192.0.2.1", 5004, "hello"); return len(w.guests) > 0 })
+	if served := servedLinks(); len(served) > 0 {
+		t.Errorf("%v are served", served)
+	}
+}
+
+func TestALANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	attachBoth(t, "home", 1, true)
+	ip(t, "route add 2001:db8:1:10::/60 via fe80::99 dev home")
+	capture(t)
+	awaitRoute(t, "2001:db8:1::2", "home")
+	ip(t, "link del lan")
+	testkit.Eventually(t, "there is no uplink", func() bool { return testkit.Must(interfaces()).uplinks == nil })
 }

@@ -124,6 +124,13 @@ func meta(key expr.MetaKey, want ...byte) []expr.Any {
 
 func isProtocol(number byte) []expr.Any { return meta(expr.MetaKeyL4PROTO, number) }
 
+// The two directions of a flow, as the kernel tracks it.
+const originalDirection, replyDirection = 0, 1
+
+func hasDirection(direction byte) []expr.Any {
+	return equals([]byte{direction}, &expr.Ct{Register: 1, Key: expr.CtKeyDIRECTION})
+}
+
 func comesBy(device string) []expr.Any { return meta(expr.MetaKeyIIFNAME, []byte(device+"\x00")...) }
 
 func leavesBy(device string) []expr.Any { return meta(expr.MetaKeyOIFNAME, []byte(device+"\x00")...) }

@@ -44,8 +44,8 @@ type counts struct{ offered, passed uint64 }
 func (g *Guard) Warning() string {
 	g.refusals.mu.Lock()
 	defer g.refusals.mu.Unlock()
-	offered := counted(offeredChain) // first, so that a packet on its way is not taken for a refused one
-	passed := counted(passedChain)
+	offered := counted(firewall, offeredChain) // first, so that a packet on its way is not taken for a refused one
+	passed := counted(firewall, passedChain)
 	var refused []string
 	latest := map[string]counts{}
 	for _, name := range slices.Sorted(maps.Keys(offered)) {
@@ -64,10 +64,10 @@ func (g *Guard) Warning() string {
 		strings.Join(refused, " or "), Device)
 }
 
-// counted returns how many packets a chain has seen from each interface.
-func counted(chain string) map[string]uint64 {
+// counted returns how many packets each rule of a chain has seen, by its comment.
+func counted(table *nftables.Table, chain string) map[string]uint64 {
 	packets := map[string]uint64{}
-	rules, _ := new(nftables.Conn).GetRules(firewall, &nftables.Chain{Name: chain}) // a table that is gone has seen none
+	rules, _ := new(nftables.Conn).GetRules(table, &nftables.Chain{Name: chain}) // a table that is gone has seen none
 	for _, r := range rules {
 		for _, e := range r.Exprs {
 			if c, ok := e.(*expr.Counter); ok {

@@ -172,7 +172,7 @@ func TestALongListOfRoutesIsReadOnlyWhenItMatters(t *testing.T) {
 	} {
 		ip(t, step.args)
 		testkit.Eventually(t, "the uplinks follow "+step.args, func() bool {
-			return slices.Contains(testkit.Must(layoutBy(guard.routes.get)).uplinks, "modem") == step.uplink && holds(new(nftables.Conn), firewall, testkit.Must(interfaces()).chains())
+			return slices.Contains(testkit.Must(layoutBy(guard.routes.get, nil)).uplinks, "modem") == step.uplink && holds(new(nftables.Conn), firewall, testkit.Must(interfaces()).chains())
 		})
 	}
 }

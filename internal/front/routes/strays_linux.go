@@ -15,6 +15,11 @@ import (
 // nearChains drop a packet for a link that is down, which would fall to the device.
 func (l layout) nearChains() []chain {
 	near := chain{nftables.Chain{Name: "near"}, []rule{accept("look-ups", goesToPort(dnsPort))}}
+	for _, d := range l.doubtful {
+		if d.tunnelled {
+			near.rules = append(near.rules, accept(fmt.Sprint("connections to ", d.subnet), isProtocol(unix.IPPROTO_TCP), goesTo(d.subnet), hasDirection(originalDirection)))
+		}
+	}
 	for _, subnet := range l.near {
 		near.rules = append(near.rules, drop(fmt.Sprint("to ", subnet), goesTo(subnet)))
 	}

@@ -118,9 +118,13 @@ func (s *summary) surelyLeadsOut(link int) bool {
 	return ok && !mayLeadToGuests(route)
 }
 
+func (s *summary) anySurelyLeadsOut() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.outward)), s.surelyLeadsOut)
+}
+
 // uplinks returns the interfaces that surely lead out, or if there are none those that may.
 func (s *summary) uplinks() map[int]bool {
-	anySure, links := slices.ContainsFunc(slices.Collect(maps.Keys(s.outward)), s.surelyLeadsOut), map[int]bool{}
+	anySure, links := s.anySurelyLeadsOut(), map[int]bool{}
 	for link := range s.outward {
 		links[link] = !anySure || s.surelyLeadsOut(link)
 	}
