@@ -5,7 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -45,6 +44,7 @@ type list struct {
 	within []string // the lists through which this one was included, and itself
 	wanted []string // tags that an entry must have, or must lack if they begin with "-"
 	clash  bool     // it has shown itself to be a Clash rule set
+	policy string   // of the latest Clash rule that had one
 }
 
 func (l list) read(r io.Reader) error {
@@ -62,8 +62,8 @@ func (l list) read(r io.Reader) error {
 
 func (l *list) add(line string) error {
 	s, action := l.set, l.action
-	if action == Direct && strings.Contains(line, ",") && notDirect.MatchString(unquote(line)) {
-		return errException
+	if err := l.checkPolicy(unquote(line)); err != nil {
+		return err
 	}
 	if expression, ok := expressionIn(unquote(line)); ok {
 		return s.addExpression(action, expression)
@@ -176,13 +176,7 @@ func (s *Set) addDnsmasq(action Action, value string) error {
 	return nil
 }
 
-var (
-	errOneALine  = errors.New("want one domain, address or range a line")
-	errException = errors.New("it is an exception to the list; remove it, and give that site a rule of its own")
-)
-
-// notDirect matches the end of a Clash rule whose own policy keeps its site off the direct way.
-var notDirect = regexp.MustCompile(`(?i),.+,\s*(proxy|reject[-\w]*)\s*(,|$)`)
+var errOneALine = errors.New("want one domain, address or range a line")
 
 func isAddr(word string) bool {
 	_, err := netip.ParseAddr(word)

@@ -152,3 +152,20 @@ func TestARegularExpressionMatchesHoweverClashWritesIt(t *testing.T) {
 		expect(t, &s, line, Direct, "b.test")
 	}
 }
+
+func TestAClashRuleWithAnotherPolicyIsAnException(t *testing.T) {
+	for _, c := range []struct {
+		action        Action
+		first, second string
+		loads         bool
+	}{
+		{Direct, "🚀 节点选择", "DIRECT", false}, {Direct, "Domestic", "[HK] Auto,no-resolve", false}, {Direct, "Proxies", "Proxies", false}, {Block, "DIRECT", "REJECT", false},
+		{Direct, "Domestic", "Domestic,no-resolve", true}, {Direct, "direct", "no-resolve", true}, {Direct, "DIRECT ; a note", "DIRECT", true},
+		{Block, "REJECT", "REJECT-DROP", true}, {Block, "DIRECT", "DIRECT", true}, {Tunnel, "Video", "Proxies", true},
+	} {
+		text := "- DOMAIN-SUFFIX,a.test," + c.first + "\n- IP-CIDR,192.0.2.0/24," + c.second
+		if err := new(Set).ReadList(c.action, strings.NewReader(text), nil); (err == nil) != c.loads {
+			t.Errorf("%v: %v", c, err)
+		}
+	}
+}
