@@ -10,6 +10,6 @@
 
 **Cost.** Packets for such a site are dropped, not tunnelled: if the link is a LAN after all, they would come back by the uplink in the clear. So a router cannot itself reach a wired LAN's public IPv4 addresses, or the IPv6 ones of a LAN with no private subnet.
 
-**Still open.** A provider's link with a fixed private address and a fixed public IPv6 subnet looks just like a LAN (`TestASecondProvidersLinkWithAPrivateAddressIsNoLAN`).
+A provider's link that also had a private address was still taken for a LAN. [A later entry](a-lan-is-known-by-its-hosts.md) deals with that, and with most of the cost.
 
 **Tests.** `TestASecondProvidersFixedSubnetIsNotTheGuests`, `TestThePublicSubnetsOfABridgeOfContainersAreTheGuests`.

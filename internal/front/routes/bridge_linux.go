@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -81,14 +82,30 @@ func (p port) rules(local string) (rules []rule) {
 
 const lanComment = "to %s by %s"
 
-// lanAt returns the subnets of the LAN at a port of a bridge that is no uplink. With no uplink in sight, the bridge may be
-// about to become it. It must then be served, or the firewall must have known the LAN before the line dropped.
-func (l layout) lanAt(port, bridge string) (lan []netip.Prefix) {
-	if l.uplinks != nil {
-		return l.subnets[bridge]
-	} else if l.served[bridge] {
-		lan = slices.Clone(l.subnets[bridge])
+// lanAt returns the subnets of the downlinks that a port belongs to: its bridge, and the VLANs on that. With no uplink in
+// sight, such a link may be about to become it. It must then be served, or have been a LAN before the line dropped.
+func (l layout) lanAt(p port, links []netlink.Link) (lan []netip.Prefix) {
+	if l.uplinks == nil {
+		lan = formerLANAt(p.name)
 	}
+	for _, link := range links {
+		is := link.Attrs()
+		if isOnBridge := is.Index == p.bridge || is.ParentIndex == p.bridge && is.NetNsID < 0; !isOnBridge || l.uplinks == nil && !l.served[is.Name] {
+			continue
+		}
+		lan = append(lan, l.subnets[is.Name]...)
+		for _, g := range l.publicGuests {
+			if g.link == is.Name {
+				lan = append(lan, g.subnet)
+			}
+		}
+	}
+	slices.SortFunc(lan, netip.Prefix.Compare)
+	return slices.Compact(lan)
+}
+
+// formerLANAt returns the subnets that the firewall has for a port, perhaps from an earlier client.
+func formerLANAt(port string) (lan []netip.Prefix) {
 	for _, table := range []*nftables.Table{bridgeFirewall, bridgeHeld} {
 		rules, _ := new(nftables.Conn).GetRules(table, &nftables.Chain{Name: portsChain}) // a table that is gone knows none
 		for _, r := range rules {
@@ -99,8 +116,7 @@ func (l layout) lanAt(port, bridge string) (lan []netip.Prefix) {
 			}
 		}
 	}
-	slices.SortFunc(lan, netip.Prefix.Compare)
-	return slices.Compact(lan)
+	return lan
 }
 
 func (l layout) holdsBridged(c *nftables.Conn) bool {

@@ -72,6 +72,7 @@ func (g *Guard) start(fd int) error {
 		return err
 	}
 	g.report(eachFamily(func(f family) error { return f.prodStranded(fd) }))
+	emptyForwarders()
 	g.running.Go(func() { g.followRoutes(ctx) })
 	g.running.Go(func() { g.watch(ctx) })
 	return nil

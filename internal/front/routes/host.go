@@ -12,9 +12,8 @@ import (
 )
 
 var (
-	resolvConf = "/etc/resolv.conf"
-	// resolvedUplinks lists the resolvers that systemd-resolved knows, while it runs.
-	resolvedUplinks = "/run/systemd/resolve/resolv.conf"
+	resolvConf      = "/etc/resolv.conf"
+	resolvedUplinks = dnsstub.ResolvedUplinks
 )
 
 // scopesLife is short, since a change of network changes them.

@@ -38,7 +38,8 @@ type layout struct {
 }
 
 type port struct {
-	name string
+	name   string
+	bridge int
 	// lan has the subnets of the port's bridge, if the machine is their way out.
 	lan []netip.Prefix
 }
@@ -71,7 +72,7 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 			subnets[addr.LinkIndex] = append(subnets[addr.LinkIndex], prefixOf(addr.IPNet).Masked())
 		}
 	}
-	bridgeNames := map[int]string{}
+	isBridge := map[int]bool{}
 	for _, link := range links {
 		is := link.Attrs()
 		if outward[is.Index] {
@@ -81,32 +82,32 @@ func layoutBy(readRoutes func() (*summary, error), served map[string]bool) (l la
 		}
 		l.addPrivate(is, subnets[is.Index])
 		if link.Type() == "bridge" {
-			l.bridges, bridgeNames[is.Index] = append(l.bridges, is.Name), is.Name
+			l.bridges, isBridge[is.Index] = append(l.bridges, is.Name), true
 		}
 	}
 	l.inContainer = !slices.ContainsFunc(links, isCard)
 	for _, link := range links {
 		name, bridge := link.Attrs().Name, link.Attrs().MasterIndex
-		if bridgeNames[bridge] == "" {
+		if !isBridge[bridge] {
 			continue
 		}
 		isGuests := link.Type() == "veth" || link.Type() == "tuntap"
 		if peer := link.Attrs().NetNsID; l.inContainer && link.Type() == "veth" && peer >= 0 {
 			isGuests = subnets[bridge] != nil && leadsOnlyHere(peer, links)
 		}
-		switch {
-		case isGuests && !outward[bridge]:
+		if isGuests && !outward[bridge] {
 			l.guestPorts = append(l.guestPorts, name)
-		case outward[bridge]:
-			l.ports = append(l.ports, port{name: name})
-		default:
-			l.ports = append(l.ports, port{name, l.lanAt(name, bridgeNames[bridge])})
+		} else {
+			l.ports = append(l.ports, port{name: name, bridge: bridge})
 		}
 	}
 	for _, link := range links {
 		if is := link.Attrs(); routes.toGuests[is.Index] != nil && slices.Contains(l.downlinks, is.Name) {
 			l.addPublicGuests(is, l.hasOnlyGuests(is.Index, links), addrs)
 		}
+	}
+	for i, p := range l.ports {
+		l.ports[i].lan = l.lanAt(p, links)
 	}
 	return l, nil
 }

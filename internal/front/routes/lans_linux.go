@@ -31,10 +31,10 @@ type doubtfulNet struct {
 // addPublicGuests takes a downlink's own subnets, and those of the same provider that are routed to it.
 //
 // A second provider's link can have a fixed address too, so it takes further signs: that the link leads
-// only to guests, or for IPv6 that it is served and also has a private subnet.
+// only to guests, or for IPv6 that it is served and also has a fixed private address.
 func (l *layout) addPublicGuests(link *netlink.LinkAttrs, onlyGuests bool, addrs []netlink.Addr) {
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return addr.LinkIndex != link.Index || addr.IPNet == nil })
-	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool { return addr.IP.IsPrivate() })
+	hasPrivate := slices.ContainsFunc(addrs, func(addr netlink.Addr) bool { return addr.IP.IsPrivate() && addr.Flags&unix.IFA_F_PERMANENT != 0 })
 	for _, route := range l.routes.toGuests[link.Index] {
 		to := guestNet{link.Name, prefixOf(route.Dst)}
 		own := slices.DeleteFunc(slices.Clone(addrs), func(addr netlink.Addr) bool { return !accountsFor(addr, route) || !l.isRouterAt(link.Name, addr) })
@@ -86,7 +86,7 @@ func (l *layout) isRouterAt(link string, addr netlink.Addr) bool {
 
 func (l *layout) addPrivate(link *netlink.LinkAttrs, subnets []netip.Prefix) {
 	for _, subnet := range subnets {
-		if !subnet.IsSingleIP() && slices.ContainsFunc(privateRanges, func(p netip.Prefix) bool { return p.Bits() <= subnet.Bits() && p.Overlaps(subnet) }) {
+		if !subnet.IsSingleIP() && isPrivate(subnet) {
 			l.near = append(l.near, subnet)
 		}
 	}

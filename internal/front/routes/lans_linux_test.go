@@ -417,3 +417,38 @@ func TestALANWithASecondRouterIsNoUplinkWhileTheLineIsDown(t *testing.T) {
 	ip(t, "link del lan")
 	testkit.Eventually(t, "there is no uplink", func() bool { return testkit.Must(interfaces()).uplinks == nil })
 }
+
+func TestAPrivateRouteThatComesAfterACrashIsTaken(t *testing.T) {
+	testkit.KnownIssue(t, "after a crash, the kill switch drops traffic on a private route that is added later by the usual gateway")
+	if !isolate(t) {
+		return
+	}
+	_, crash := capture(t)
+	crash()
+	ip(t, "route add 10.2.0.0/16 via 192.168.7.1")
+	expect(t, "after a crash", true, plain, "10.2.0.1:80")
+}
+
+// expectNoLANAtAProviderThatPosesAsAGuest gives the machine's private address on that link a lifetime.
+func expectNoLANAtAProviderThatPosesAsAGuest(t *testing.T, lifetime string) {
+	if !isolate(t) {
+		return
+	}
+	c := listenIn(t, attachBoth(t, "modem", 1, true), ":0")
+	ip(t, "-4 addr flush dev modem")
+	ip(t, fmt.Sprintf("addr add fd77::7/64 dev modem nodad valid_lft %s preferred_lft %[1]s", lifetime))
+	serve(t)
+	sendUntilHeard(t, c, "2001:db8::1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
+	if got := testkit.Must(interfaces()).publicGuests; got != nil {
+		t.Errorf("%v is reached in the clear", got)
+	}
+}
+
+func TestAProviderCannotAnnounceThatItsLinkIsALAN(t *testing.T) {
+	expectNoLANAtAProviderThatPosesAsAGuest(t, "3600")
+}
+
+func TestAProviderCannotPoseAsAGuestOnALinkWithFixedAddresses(t *testing.T) {
+	testkit.KnownIssue(t, "a second provider that sends through the machine, on a link with no default route and a fixed private address, has its IPv6 subnet taken for a LAN")
+	expectNoLANAtAProviderThatPosesAsAGuest(t, "forever")
+}

@@ -49,12 +49,15 @@ func (r listedRule) prohibits(earlier []listedRule) bool {
 
 // mayYieldTo reports whether an earlier rule, which ours overtake too, may route some of the same packets. Those belong in the tunnel.
 func (r listedRule) mayYieldTo(e listedRule) bool {
-	p, from, others := e.number(unix.FRA_PRIORITY), r.source(), e.source()
+	p := e.number(unix.FRA_PRIORITY)
 	by, othersBy := r.attributes[unix.FRA_IIFNAME], e.attributes[unix.FRA_IIFNAME]
-	areApart := from.IsValid() && others.IsValid() && !from.Overlaps(others) || by != "" && othersBy != "" && by != othersBy
+	// Past our rules, a packet for a local range takes the earlier rule's route, as it would with no tunnel.
+	areApart := areDisjoint(r.source(), e.source()) || areDisjoint(r.destination(), e.destination()) || isPrivate(e.destination()) || by != "" && othersBy != "" && by != othersBy
 	isOvertaken := p > earlyPriority+3 && (p < priority-1 || p > priority+3)
 	return isOvertaken && e.number(unix.FRA_TABLE) != unix.RT_TABLE_UNSPEC && (!areApart || r.head.Flags|e.head.Flags != 0)
 }
+
+func areDisjoint(a, b netip.Prefix) bool { return a.IsValid() && b.IsValid() && !a.Overlaps(b) }
 
 // source is not valid if the rule is for any.
 func (r listedRule) source() netip.Prefix {

@@ -69,3 +69,19 @@ func TestAProhibitionThatComesAfterOurRulesStillHolds(t *testing.T) {
 	crash()
 	requireRestored(t, before)
 }
+
+func TestAProhibitionHoldsBesideARuleForOtherDestinations(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	ip(t, "rule add uidrange 8-8 to 192.0.2.0/24 prohibit")
+	ip(t, "rule add to 198.51.100.0/24 lookup 100")
+	ip(t, "rule add uidrange 7-7 prohibit")
+	ip(t, "rule add to 10.5.0.0/16 lookup 100")
+	capture(t)
+	for _, uid := range []string{"7", "8"} {
+		if out, err := exec.Command("ip", "route", "get", "192.0.2.1", "uid", uid).Output(); err == nil {
+			t.Errorf("user %s has the route %q", uid, out)
+		}
+	}
+}

@@ -244,3 +244,26 @@ func TestGuestsBehindNATAreToldApart(t *testing.T) {
 		t.Errorf("with no flow, the sender is %v", sender)
 	}
 }
+
+func TestTheHostsOfAVLANReachEachOtherAndASecondRoutersPrefix(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	phone, server := homeNetwork(t)
+	for _, args := range []string{
+		"addr flush dev br0", "link add br0.1 link br0 up type macvlan", // since not every kernel has VLANs
+		"addr add 172.20.2.1/24 dev br0.1", "addr add 2001:db8:aa::1/64 dev br0.1 nodad", "route add 2001:db8:aa:10::/60 via 2001:db8:aa::2",
+	} {
+		ip(t, args)
+	}
+	for _, name := range []string{"ipv6/conf/all/forwarding", "ipv4/conf/all/arp_ignore"} {
+		testkit.Check(t, os.WriteFile("/proc/sys/net/"+name, []byte("1"), 0))
+	}
+	testkit.Check(t, server.IP("addr add 2001:db8:aa:10::5 dev eth0 nodad"))
+	testkit.Check(t, phone.IP("route replace default via 172.20.2.1\nroute add 2001:db8:aa:10::/60 via 2001:db8:aa::2"))
+	serve(t)
+	c := listenIn(t, phone, ":0")
+	sendUntilHeard(t, c, "198.51.100.1", int(ft.ServeUDP(t, ft.EchoUDP)), c)
+	sendUntilHeard(t, c, "172.20.2.2", dnsPort, listenIn(t, server, ":53"))
+	sendUntilHeard(t, c, "2001:db8:aa:10::5", 8000, listenIn(t, server, ":8000"))
+}

@@ -46,6 +46,10 @@ var families = []family{
 // privateRanges are the local ones that a router forwards, and so an exit may serve.
 var privateRanges = slices.DeleteFunc(slices.Concat(families[0].local, families[1].local), func(p netip.Prefix) bool { return !p.Addr().IsGlobalUnicast() })
 
+func isPrivate(subnet netip.Prefix) bool {
+	return slices.ContainsFunc(privateRanges, func(p netip.Prefix) bool { return p.Bits() <= subnet.Bits() && p.Overlaps(subnet) })
+}
+
 func isDevices(ip net.IP) bool {
 	return slices.ContainsFunc(families, func(f family) bool { return ip.Equal(f.address.AsSlice()) })
 }

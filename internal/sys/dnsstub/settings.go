@@ -27,6 +27,9 @@ type Settings struct {
 const UsualTimeout = 5 * time.Second
 
 // usual returns what resolv.conf(5) means by saying nothing.
+// ResolvedUplinks is the file that lists the resolvers which systemd-resolved knows, while it runs.
+const ResolvedUplinks = "/run/systemd/resolve/resolv.conf"
+
 func usual() Settings { return Settings{Dots: 1, Timeout: UsualTimeout} }
 
 // AddSearch puts domains at the end of the search list, unless they are on it.
