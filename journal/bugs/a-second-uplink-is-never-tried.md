@@ -6,6 +6,8 @@
 
 **Cause.** An uplink's source was its device's first address, so the real source looked like a VPN's. PPP counts as a VPN if another uplink has a route to a single host.
 
-**Fix.** The kernel is asked which address the route sends from. The second half is open: a route to a name server and one to an L2TP server can have the same gateway, metric and protocol, and to guess wrongly would show the user's address outside their VPN.
+**Fix.** The kernel is asked which address the route sends from. A route to a name server and one to an L2TP server can have the same gateway, metric and protocol. So a route is now passed over if its host is one of the system's or systemd-resolved's name servers.
 
-**Test.** `TestAnUplinksOtherAddressHidesNoSecondUplink`. `TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer` is expected to fail.
+**Cost.** A VPN whose server's public address is also a name server of the machine is taken for a DSL line. A route to any other single host still makes a DSL line look like a VPN, since to guess wrongly would show relays the user's address outside their VPN.
+
+**Tests.** `TestAnUplinksOtherAddressHidesNoSecondUplink`, `TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer`.

@@ -3,6 +3,7 @@ package uplink
 import (
 	"bufio"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larchway.example/larchway/internal/dial"
+	"larchway.example/larchway/internal/sys/dnsstub"
 )
 
 // The netlink library notes the byte order at its first use, and two goroutines must not race to do that.
@@ -98,21 +100,27 @@ func hasHostRoute(devices []string) bool {
 		return true
 	}
 	defer table.Close()
-	return listsHostRoute(table, devices)
+	return listsHostRoute(table, devices, slices.Concat(dnsstub.System().Servers, dnsstub.ReadFile(dnsstub.ResolvedUplinks).Servers)...)
 }
 
-// listsHostRoute reports whether some single host is reached through a gateway on one of the
-// devices. It assumes so of a table that would take too long to read.
-func listsHostRoute(table io.Reader, devices []string) bool {
+// listsHostRoute reports whether some single host, other than a name server, is reached through a gateway
+// on one of the devices. It assumes so of a table that would take too long to read.
+func listsHostRoute(table io.Reader, devices []string, nameServers ...netip.AddrPort) bool {
 	const mostLines = 20_000
 	lines := bufio.NewScanner(table)
 	for n := 0; lines.Scan(); n++ {
 		f := strings.Fields(lines.Text())
-		if n == mostLines || len(f) > maskColumn && f[maskColumn] == "FFFFFFFF" && f[gatewayColumn] != "00000000" && slices.Contains(devices, f[deviceColumn]) {
+		toHost := len(f) > maskColumn && f[maskColumn] == "FFFFFFFF" && f[gatewayColumn] != "00000000" && slices.Contains(devices, f[deviceColumn])
+		if n == mostLines || toHost && !slices.Contains(nameServers, netip.AddrPortFrom(addressIn(f[destinationColumn]), dnsstub.Port)) {
 			return true
 		}
 	}
 	return false
+}
+
+func addressIn(column string) netip.Addr {
+	n, _ := strconv.ParseUint(column, 16, 32)
+	return netip.AddrFrom4([4]byte(binary.NativeEndian.AppendUint32(nil, uint32(n))))
 }
 
 // firstRoutes returns the routes to 0.0.0.0, which the kernel lists first. The rest can take seconds to read.

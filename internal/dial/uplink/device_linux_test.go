@@ -1,13 +1,14 @@
 package uplink
 
 import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/vishvananda/netlink"
-
-	"larchway.example/larchway/internal/base/testkit"
 )
 
 func TestDefaultDevicesGoByMetric(t *testing.T) {
@@ -63,10 +64,10 @@ func TestOnlyALinkOverAnotherUplinkIsATunnel(t *testing.T) {
 }
 
 func TestADSLLineIsNoTunnelThoughAnotherUplinkRoutesToItsNameServer(t *testing.T) {
-	testkit.KnownIssue(t, "a dead PPP uplink is not left if another uplink has a route to a single host, since it may then be a VPN")
 	line := &netlink.GenericLink{LinkType: "ppp", LinkAttrs: netlink.LinkAttrs{EncapType: "ppp"}}
-	const toNameServer = "eth0	350071CB	010200C0	0007	0	0	101	FFFFFFFF	0	0	0\n"
-	if isTunnel(line, func() bool { return listsHostRoute(strings.NewReader(toNameServer), []string{"eth0"}) }) {
+	server := netip.MustParseAddrPort("203.0.113.53:53")
+	toNameServer := fmt.Sprintf("eth0	%08X	010200C0	0007	0	0	101	FFFFFFFF	0	0	0\n", binary.NativeEndian.Uint32(server.Addr().AsSlice()))
+	if isTunnel(line, func() bool { return listsHostRoute(strings.NewReader(toNameServer), []string{"eth0"}, server) }) {
 		t.Error("the line is taken for a VPN")
 	}
 }
