@@ -14,7 +14,7 @@
 | Neighbours on a second uplink with only a route to a /24 were carried | Only an IPv6 prefix counts as delegated |
 | `--block ::/0` blocked sites that have IPv4 too | A block of a whole family only removes those addresses |
 
-**Still open.** With `--dns` and an exit whose resolver takes 2 s, the first connection to a public name of a local host is still reset. The exit closes its first two queries after 1 s and 2 s, so it answers after 5 s, and the client waits 4 s (`TestASlowResolversFirstAnswerCounts`).
+Later entries take up [the slow resolver](the-exits-resolver-gave-up-early.md), and [bursts and AAAA](direct-names-on-a-router.md).
 
 **Tests.** `TestOnlyARoutersOwnPublicSubnetsAreReachedOutsideTheTunnel`, `TestABlockOfAllIPv6LeavesAHostItsIPv4`,
 `TestADatagramForTheRealAddressReachesOnlyTheClient`, `TestTheRouterAndWhatItHasARouteForAreReachedAsBefore`, `TestARouterWaitsForASlowLocalNameButNotForABurst`, `TestAServerThatIgnoresIPv6IsNotWaitedFor`.

@@ -43,7 +43,7 @@ func (e *Egress) find(ctx context.Context, name string, dials *Dials) (found des
 	}
 	addrs, err := e.names.LookUp(ctx, accountLookups{e.lookups, dials.Account}, name)
 	for _, addr := range addrs {
-		if found.Exists = true; addr.Is4() && e.permitsHost(addr) {
+		if found.Exists = true; addr.Is4() && e.permitsHost(addr) && !e.denies(dest.Addr{Name: name}) {
 			found.IPv4 = append(found.IPv4, addr)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/exit/reach"
 	"larchway.example/larchway/internal/session"
 	"larchway.example/larchway/internal/sys/sockerr"
 )
@@ -88,5 +90,25 @@ func TestAnAccountCannotFillTheResolver(t *testing.T) {
 		if !begins(retrier, "other.test.") {
 			t.Error("one silent domain keeps an account from all others")
 		}
+
+		names, silent := reach.New(netip.MustParseAddrPort("192.0.2.53:53"), netip.Addr{}), &silentResolver{accountLookups: accountLookups{l, 4}}
+		for i := range 1000 {
+			go func() { _, _ = names.LookUp(t.Context(), silent, fmt.Sprintf("www.n%d.test", i%100)) }()
+		}
+		if synctest.Wait(); silent.asked.Load() >= 75 {
+			t.Errorf("the resolver was sent %d questions of one family at once", silent.asked.Load())
+		}
+		time.Sleep(time.Hour)
 	})
+}
+
+type silentResolver struct {
+	accountLookups
+	asked atomic.Int32
+}
+
+func (s *silentResolver) DialResolver(context.Context, netip.Addr, string) (net.Conn, error) {
+	s.asked.Add(1)
+	conn, _ := net.Pipe()
+	return conn, nil
 }

@@ -41,7 +41,7 @@ type candidate struct {
 
 var nameSeed = maphash.MakeSeed()
 
-// Sockets are those of one account.
+// Sockets are those of one account. They are compared, to tell accounts apart.
 type Sockets interface {
 	// TakeSpare reports whether a Dial may have one more beside its first, until ReturnSpare.
 	TakeSpare() bool

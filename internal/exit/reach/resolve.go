@@ -60,6 +60,7 @@ type resolver struct {
 
 	mu      sync.Mutex
 	answers recent.Map[question, answer]
+	flights map[flightKey]*flight
 	system  []netip.AddrPort // the system's servers
 	read    time.Time
 }
@@ -111,49 +112,102 @@ func newAnswer(found []netip.Addr, ttl time.Duration) (a answer) {
 	return a
 }
 
-// ask counts the question against its account for as long as a resolver works on it, though the caller may give up sooner.
+// A flight is a question on its way, which all of one account's callers share. Another account's must not wait for this one's ports.
+type flight struct {
+	ended chan struct{}
+	found dnsstub.Answer
+	err   error
+}
+
+type flightKey struct {
+	account Sockets
+	question
+}
+
 func (r *resolver) ask(ctx context.Context, sockets Sockets, q question) (dnsstub.Answer, error) {
 	if err := sockets.BeginQuestion(ctx, q.name); err != nil {
 		return dnsstub.Answer{}, err
 	}
-	var found dnsstub.Answer
-	var err error
-	ended := make(chan struct{})
-	go func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestQuestion)
-		defer cancel()
-		began := time.Now()
-		found, err = r.askInTurn(ctx, sockets, q)
-		if close(ended); os.IsTimeout(err) {
-			time.AfterFunc(forwarderPatience-time.Since(began), func() { sockets.EndQuestion(q.name) })
-		} else {
-			sockets.EndQuestion(q.name)
-		}
-	}()
+	key := flightKey{sockets, q}
+	f, isNew := r.join(key)
+	if isNew {
+		go r.fly(context.WithoutCancel(ctx), key, f)
+	} else {
+		sockets.EndQuestion(q.name)
+	}
 	select {
-	case <-ended:
-		return found, err
+	case <-f.ended:
+		return f.found, f.err
 	case <-ctx.Done():
 		return dnsstub.Answer{}, ctx.Err()
 	}
 }
 
+func (r *resolver) join(key flightKey) (f *flight, isNew bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.flights == nil {
+		r.flights = map[flightKey]*flight{}
+	}
+	if isNew = r.flights[key] == nil; isNew {
+		r.flights[key] = &flight{ended: make(chan struct{})}
+	}
+	return r.flights[key], isNew
+}
+
+// fly counts the question against its account for as long as a resolver works on it, though the callers may give up sooner.
+func (r *resolver) fly(ctx context.Context, key flightKey, f *flight) {
+	ctx, cancel := context.WithTimeout(ctx, longestQuestion)
+	defer cancel()
+	began := time.Now()
+	f.found, f.err = r.askInTurn(ctx, key.account, key.question)
+	r.mu.Lock()
+	delete(r.flights, key)
+	r.mu.Unlock()
+	if close(f.ended); os.IsTimeout(f.err) {
+		time.AfterFunc(forwarderPatience-time.Since(began), func() { key.account.EndQuestion(key.name) })
+	} else {
+		key.account.EndQuestion(key.name)
+	}
+}
+
+// askInTurn keeps the first query to each server open beside the later ones, so that a slow server's answer counts.
 func (r *resolver) askInTurn(ctx context.Context, sockets Sockets, q question) (dnsstub.Answer, error) {
 	servers, failure := r.servers(), errors.New("the system names no resolver")
-	for _, timeout := range queryTimeouts {
+	answers := make(chan dnsstub.Answer, len(servers)*len(queryTimeouts))
+	for round, wait := range queryTimeouts {
+		timeout := wait
+		if round == 0 {
+			timeout = dnsstub.UsualTimeout
+		}
 		for _, server := range servers {
-			from := sockets.Source(server.Addr())
+			from, failed := sockets.Source(server.Addr()), make(chan error, 2)
 			dial := func(ctx context.Context, network, server string) (net.Conn, error) {
-				if network == "udp" {
-					return sockets.DialResolver(ctx, from, server)
+				if network == "tcp" {
+					return (&net.Dialer{Timeout: timeout, LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext(ctx, network, server)
 				}
-				return (&net.Dialer{Timeout: timeout, LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext(ctx, network, server)
+				conn, err := sockets.DialResolver(ctx, from, server)
+				if wait < timeout {
+					time.AfterFunc(wait, func() { failed <- os.ErrDeadlineExceeded })
+				}
+				return conn, err
 			}
-			found, err := dnsstub.Ask(ctx, dial, server, q.name, dnsmessage.Type(q.family), timeout)
-			if err == nil || ctx.Err() != nil {
-				return found, err
-			} else if !os.IsTimeout(failure) { // a silent server says more than one that has no route
-				failure = err
+			go func() {
+				if found, err := dnsstub.Ask(ctx, dial, server, q.name, dnsmessage.Type(q.family), timeout); err == nil {
+					answers <- found
+				} else {
+					failed <- err
+				}
+			}()
+			select {
+			case found := <-answers:
+				return found, nil
+			case err := <-failed:
+				if ctx.Err() != nil {
+					return dnsstub.Answer{}, err
+				} else if !os.IsTimeout(failure) { // a silent server says more than one that has no route
+					failure = err
+				}
 			}
 		}
 	}

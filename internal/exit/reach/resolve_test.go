@@ -78,7 +78,6 @@ func TestAQuestionCountsWhileTheResolverWorksOnIt(t *testing.T) {
 }
 
 func TestASlowResolversFirstAnswerCounts(t *testing.T) {
-	testkit.KnownIssue(t, "an exit whose resolver takes 2 s needs 5 s for a name, so with --dns the first connection to a local host's public name is reset")
 	synctest.Test(t, func(t *testing.T) {
 		r, began := resolver{server: slowServer}, time.Now()
 		_, err := r.ask(t.Context(), &slowNetwork{delay: 2100 * time.Millisecond}, question{"slow.test.", ipv4})
