@@ -6,6 +6,6 @@
 |---|---|---|---|
 | `tun-full-disk-stand-in-wrong-site` | After a reboot, a kept address led to another site | The place could not be saved, so each run began at the same one | It is written in place, or else removed. On a read-only disk a run begins at random |
 
-A state folder that is put back from an image still repeats the addresses that followed it. A new order at each start would avoid that, but would let every reboot repeat a few.
+A state folder that is put back from an image has [its own entry](stand-ins-after-a-restore.md).
 
 **Test.** `TestAFullDiskRepeatsNoStandIn`.

@@ -43,7 +43,7 @@ func (t *standIns) recallHeldLocked() {
 	held := make([]uint16, len(stored.Held)/2)
 	_, _ = binary.Decode(stored.Held, binary.BigEndian, held)
 	var seen [1 << 16]bool
-	for _, number := range append(held, t.place.shuffled()[int(stored.Block)*perBlock:][:perBlock]...) {
+	for _, number := range append(held, t.place.block(stored.Block)...) {
 		if days[number] == 0 {
 			days[number] = max(today(), 1)
 		}

@@ -5,6 +5,8 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync/atomic"
 
 	"larchway.example/larchway/internal/base/statefile"
@@ -31,6 +33,8 @@ type place struct {
 type storedPlace struct {
 	Seed  [32]byte
 	Block byte // of the order, which is stored only once for so many addresses
+	// Turns has the blocks of the seed's order, in the order in which they serve. If it is empty, that is the same.
+	Turns []byte `json:",omitempty"`
 	// Held has the addresses that programs may have held when that block began, in two bytes each.
 	Held []byte `json:",omitempty"`
 }
@@ -43,6 +47,7 @@ func (t *standIns) keepPlaceIn(dir string) {
 	if statefile.Load(t.place.path, placeVersion, &t.place.stored) == nil {
 		t.place.next = int(t.place.stored.Block+1) * perBlock
 		t.recallHeldLocked()
+		t.place.stir()
 		if file, err := os.OpenFile(t.place.path, os.O_WRONLY, 0); err == nil {
 			file.Close()
 		} else { // every run would begin there
@@ -63,7 +68,33 @@ func (p *place) shuffled() []uint16 {
 		p.order[i] = uint16(i/perBlock<<8 | (1 + i%perBlock))
 	}
 	mathrand.New(mathrand.NewChaCha8(p.stored.Seed)).Shuffle(len(p.order), func(i, j int) { p.order[i], p.order[j] = p.order[j], p.order[i] })
+	if len(p.stored.Turns) != blocks {
+		p.stored.Turns = make([]byte, blocks)
+		for i := range p.stored.Turns {
+			p.stored.Turns[i] = byte(i)
+		}
+	}
+	seeded := slices.Clone(p.order)
+	for turn, block := range p.stored.Turns {
+		copy(p.block(byte(turn)), seeded[int(block)*perBlock:])
+	}
 	return p.order
+}
+
+func (p *place) block(turn byte) []uint16 { return p.shuffled()[int(turn)*perBlock:][:perBlock] }
+
+// stir shuffles the half of the order that has rested longest. The folder may have been put
+// back from a copy, and this run would otherwise give out just what the one after that copy did.
+func (p *place) stir() {
+	first, turns := p.stored.Block+1, p.stored.Turns
+	for n := range byte(blocks / 2) {
+		i, j := first+n, first+n+mathrand.N(blocks/2-n)
+		turns[i], turns[j] = turns[j], turns[i]
+		drawn := slices.Clone(p.block(j))
+		mathrand.Shuffle(perBlock, reflect.Swapper(drawn))
+		copy(p.block(j), p.block(i))
+		copy(p.block(i), drawn)
+	}
 }
 
 // pass moves on past an address. It stores each new block, but keeps no query waiting for the disk.

@@ -209,18 +209,34 @@ func TestARunThatKnowsNoNamesGivesOutNoAddressOfTheLast(t *testing.T) {
 	}
 }
 
-func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
-	testkit.KnownIssue(t, "after a client's state folder is put back from a copy, a stand-in that a program kept can lead to another site")
-	boot := func(dir, name string) netip.Addr {
+// repeatsAfterARestore returns how many addresses two runs from one copy of a folder both give out.
+func repeatsAfterARestore(t *testing.T, names int) int {
+	dir, image, given := t.TempDir(), t.TempDir(), map[netip.Addr]bool{}
+	boot := func(dir string) {
 		var r Resolver
 		r.KeepPlace(dir)
 		defer r.Close()
-		return r.standIns.assign(name)
+		for i := range names {
+			given[r.standIns.assign(fmt.Sprint(i, ".test"))] = true
+		}
 	}
-	dir, image := t.TempDir(), t.TempDir()
-	boot(dir, "first.test")
+	boot(dir)
 	testkit.Check(t, os.CopyFS(image, os.DirFS(dir)))
-	if kept := boot(dir, "bank.test"); boot(image, "other.test") == kept {
-		t.Errorf("%v now leads to another name", kept)
+	boot(dir)
+	boot(image)
+	return 3*names - len(given)
+}
+
+// Chance repeats one in 32,000.
+func TestARestoredStateFolderRepeatsAStandInOnlyByChance(t *testing.T) {
+	if repeatsAfterARestore(t, 1) > 0 && repeatsAfterARestore(t, 1) > 0 {
+		t.Error("the first address now leads to another name")
+	}
+}
+
+func TestARestoredStateFolderRepeatsNoStandIn(t *testing.T) {
+	testkit.KnownIssue(t, "after a client's state folder is put back from a copy, a stand-in that a program kept can by chance lead to another site")
+	if n := repeatsAfterARestore(t, 8000); n > 0 {
+		t.Errorf("%d addresses now lead to another name", n)
 	}
 }
