@@ -6,6 +6,8 @@
 
 **Cause.** The client itself answers only queries for addresses, and passes the others to the resolver that `--dns` names. The phone names none.
 
-**Still open.** No fix has been tried.
+**Fix.** The phone sends SRV, NAPTR, TXT and MX queries for public names to Cloudflare's resolver, through the tunnel. Addresses still get stand-ins, and local names and reverse look-ups go nowhere.
 
-**Test.** There is none yet.
+**Cost.** That resolver learns those names, with the exit's address.
+
+**Tests.** `TestThePhoneDoesNotRefuseSRVTXTAndMXQueries`, `TestOnlyPublicNamesOfServicesGoToTheirResolver`.

@@ -27,6 +27,7 @@ import (
 type Config struct {
 	Rules         *rules.Set
 	DNS           netip.AddrPort // see names.Resolver
+	Services      netip.AddrPort // likewise
 	RealAddresses bool           // likewise
 	HTTP3         bool           // see device.Server
 	RollFile      string         // likewise
@@ -54,7 +55,7 @@ func New(config Config) *Core {
 	return &Core{
 		config: config,
 		router: &rules.Router{Rules: config.Rules},
-		names:  &names.Resolver{Rules: config.Rules, DNS: config.DNS, RealAddresses: config.RealAddresses, Settings: dnsstub.System},
+		names:  &names.Resolver{Rules: config.Rules, DNS: config.DNS, Services: config.Services, RealAddresses: config.RealAddresses, Settings: dnsstub.System},
 	}
 }
 
@@ -140,7 +141,8 @@ func (c *Core) permit(ctx context.Context, to dest.Addr, addr netip.Addr) error 
 		return errStandIn
 	case device.ForGuest(ctx) && c.names.Bypass.IsOwn(addr):
 		return errOwnMachine
-	case device.ForGuest(ctx) && c.names.LANs != nil && c.names.LANs.IsNear(addr):
+	case device.ForGuest(ctx) && c.names.LANs != nil && to.Name == "" && c.names.LANs.IsNear(addr),
+		device.ForGuest(ctx) && to.Name != "" && c.names.IsReachedByAddress(addr):
 		return cmp.Or(c.router.Permit(ctx, to, addr), errNear)
 	}
 	return c.router.Permit(ctx, to, addr)

@@ -29,12 +29,8 @@ import (
 
 const dnsOverTLSPort = 853
 
-const (
-	// maxEarly is how many direct names a router looks up at once to see if they are near. Each holds two of a forwarder's few places.
-	maxEarly = 8
-	// longWait is nearly as long as a stub resolver waits. It is for a host that may be local, to which a stand-in would not lead.
-	longWait = 4 * time.Second
-)
+// longWait is nearly as long as a stub resolver waits. It is for a host that may be local, to which a stand-in would not lead.
+const longWait = 4 * time.Second
 
 // openResolvers are Cloudflare's, Google's, Quad9's and OpenDNS's.
 var openResolvers = func() (list []netip.Prefix) {
@@ -99,6 +95,9 @@ func (r *Resolver) Answer(message []byte, dst netip.AddrPort, guest bool) Verdic
 	if p, ok := r.probes.Load(q.name); ok {
 		return Verdict{Later: func(ctx context.Context) []byte { return p.(*probe).answer(ctx, &q, dst) }}
 	}
+	if !resolver.IsValid() && q.forServices() && hasTopLevelDomain(q.name) && !isLocal(q.name) {
+		resolver = r.Services
+	}
 	action, hasRule := r.ruleFor(q.name)
 	switch read := r.read(q.name, guest); {
 	case read.denied:
@@ -117,7 +116,7 @@ func (r *Resolver) Answer(message []byte, dst netip.AddrPort, guest bool) Verdic
 func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 	action, hasRule := r.ruleFor(q.name)
 	wantsReal := !hasRule && action == rules.Tunnel && r.prefersAddress(q.name)
-	mayBeNear := q.forIPv4() && action == rules.Direct && r.LANs != nil && r.LANs.HasGuests() && r.early.Load() < maxEarly && r.Rules.MatchSearched(dest.Addr{Name: q.name}) == rules.Direct
+	mayBeNear := q.forIPv4() && action == rules.Direct && r.looksUpEarly(q.name)
 	if to, _ := dest.New(q.name, 0); to.Name == "" || !wantsReal && !mayBeNear && !read.searched && read.suspects == nil {
 		return Verdict{Reply: r.standInReply(q, false)}
 	}
@@ -129,9 +128,13 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 			r.early.Add(-1)
 		}
 	})
-	time.AfterFunc(longWait, ended) // the caller may drop the query
+	dropped := time.AfterFunc(longWait, ended) // the caller may drop the query
 	return Verdict{Later: func(whole context.Context) []byte {
-		defer ended()
+		defer func() {
+			if dropped.Stop() {
+				ended()
+			}
+		}()
 		ctx, cancel := context.WithTimeout(whole, checkWait)
 		defer cancel()
 		if slices.ContainsFunc(read.suspects, func(s suspect) bool { return r.isSearch(ctx, s) }) {
@@ -145,7 +148,11 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 		// Only a query for IPv4 is checked outside the tunnel. Any other gets an empty answer for the
 		// name alone too, so its resolver goes through the search list with every name that it is given.
 		if direct := action == rules.Direct; wantsReal || mayBeNear || read.searched && (!direct || q.forIPv4()) {
-			found = r.startCheck(checkKey{q.name, direct, direct && guest}).wait(ctx)
+			c := r.startCheck(checkKey{q.name, direct, direct && guest})
+			if mayBeNear && dropped.Stop() { // its probe keeps a place after the reply
+				go func() { <-c.done; ended() }()
+			}
+			found = c.wait(ctx)
 		}
 		var addrs []netip.Addr
 		switch {
@@ -168,18 +175,6 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 		}
 		return q.reply(dnsmessage.RCodeSuccess, records...)
 	}}
-}
-
-// nearOnes returns the IPv4 addresses that a direct name has on the machine's own networks.
-// The client dials those for no guest, which would so get past the machine's firewall.
-func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr) {
-	_, hasRule := r.ruleFor(name)
-	for _, addr := range r.deciding(name, addrs) {
-		if action, _ := r.rule(dest.Addr{IP: addr}); addr.Is4() && (hasRule || action == rules.Direct) && r.LANs.IsNear(addr) {
-			near = append(near, addr)
-		}
-	}
-	return near
 }
 
 // standInReply gives a stand-in to a query for IPv4, which serves for a host that has

@@ -213,3 +213,19 @@ func TestANameKeepsItsStandInWhileASocketUsesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyPublicNamesOfServicesGoToTheirResolver(t *testing.T) {
+	r := &Resolver{Services: netip.MustParseAddrPort("192.0.2.53:53")}
+	for _, c := range []struct {
+		name   string
+		kind   dnsmessage.Type
+		passes bool
+	}{
+		{"_xmpp-client._tcp.chat.test", dnsmessage.TypeSRV, true}, {"chat.test", dnsmessage.TypeTXT, true}, {"chat.test", dnsmessage.TypeMX, true},
+		{"chat.test", dnsmessage.TypeA, false}, {"_ipp._tcp.lan", dnsmessage.TypeSRV, false}, {"1.1.168.192.in-addr.arpa", dnsmessage.TypePTR, false},
+	} {
+		if to := r.Answer(query(t, c.name, c.kind), router, false).PassTo; (to == r.Services) != c.passes {
+			t.Errorf("%v goes to %v", c, to)
+		}
+	}
+}

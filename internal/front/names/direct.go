@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -33,6 +34,9 @@ func (r *Resolver) LookUpDirect(ctx context.Context, name string) ([]netip.Addr,
 		lookUp = r.lookUpAsked
 	}
 	addrs, err := lookUp(ctx, name, false)
+	if r.LANs != nil && slices.ContainsFunc(addrs, isPrivate) {
+		r.noteNear(name)
+	}
 	return r.deciding(name, addrs), err
 }
 
@@ -107,16 +111,29 @@ func (r *Resolver) lookUpWhole(ctx context.Context, name string, forGuest bool) 
 	} else if r.isForSystem(name) {
 		return r.system(ctx, name+".")
 	}
-	settings := r.settings()
-	s := search{Resolver: r, name: name, timeout: settings.Timeout, passedOn: forGuest}
-	s.ask = s.askForAddresses
-	switch found := s.inTurn(ctx, settings.Servers, maxForwarders); {
+	switch found := r.searchOnce(ctx, name, forGuest); {
 	case found.err != nil:
 		return nil, &net.DNSError{UnwrapErr: found.err, Err: found.err.Error(), Name: name, IsTimeout: found.isSilence()}
 	case len(found.addrs) == 0:
 		return nil, notFound(name)
 	default:
-		return found.addrs, nil
+		return slices.Clone(found.addrs), nil
+	}
+}
+
+// searchOnce has all who want a name at one time share a search. A forwarder cannot merge their probes, and has few places for them.
+func (r *Resolver) searchOnce(ctx context.Context, name string, forGuest bool) result {
+	settings := r.settings()
+	shared := r.searches.DoChan(fmt.Sprintln(name, forGuest, settings.Servers), func() (any, error) {
+		s := search{Resolver: r, name: name, timeout: settings.Timeout, passedOn: forGuest}
+		s.ask = s.askForAddresses
+		return s.inTurn(context.WithoutCancel(ctx), settings.Servers, maxForwarders), nil
+	})
+	select {
+	case found := <-shared:
+		return found.Val.(result)
+	case <-ctx.Done():
+		return result{err: ctx.Err()}
 	}
 }
 
@@ -147,8 +164,6 @@ func (r result) isSilence() bool {
 type failure struct {
 	at     time.Time
 	silent bool
-	// ignoresIPv6 says that it answered only for IPv4.
-	ignoresIPv6 bool
 }
 
 func (r *Resolver) failureOf(server netip.AddrPort) failure {
@@ -177,7 +192,6 @@ func (s search) askForAddresses(ctx context.Context, server netip.AddrPort) resu
 	go func() { half6 <- s.askUntilAnswered(asking, server, dnsmessage.TypeAAAA) }()
 	needs4, needs6 := s.needsFamilies(s.name)
 	var v4, v6 result
-	needs6 = needs6 && !s.failureOf(server).ignoresIPv6
 	for range 2 {
 		select {
 		case v4 = <-half4:
@@ -195,7 +209,7 @@ func (s search) askForAddresses(ctx context.Context, server netip.AddrPort) resu
 		found.addrs, found.err = nil, cmp.Or(v4.err, v6.err)
 	}
 
-	f := failure{ignoresIPv6: v4.err == nil && v6.isSilence()}
+	var f failure
 	if found.err != nil {
 		f = failure{at: time.Now(), silent: found.isSilence()}
 	}

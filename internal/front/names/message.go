@@ -54,6 +54,11 @@ func (q *question) forAddresses() bool {
 	return q.asked != nil && slices.Contains([]dnsmessage.Type{dnsmessage.TypeA, dnsmessage.TypeAAAA, dnsmessage.TypeALL, dnsmessage.TypeHTTPS, dnsmessage.TypeSVCB}, q.asked[0].Type)
 }
 
+func (q *question) forServices() bool {
+	const naptr = 35
+	return slices.Contains([]dnsmessage.Type{dnsmessage.TypeSRV, naptr, dnsmessage.TypeTXT, dnsmessage.TypeMX}, q.asked[0].Type)
+}
+
 func (q *question) forIPv4() bool {
 	return q.asked[0].Type == dnsmessage.TypeA || q.asked[0].Type == dnsmessage.TypeALL
 }

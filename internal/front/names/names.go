@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/base/recent"
 	"larchway.example/larchway/internal/front/rules"
@@ -33,6 +35,8 @@ type Resolver struct {
 	Connected func() bool
 	// DNS takes the queries that would otherwise get stand-ins.
 	DNS netip.AddrPort
+	// Services takes the queries for SRV, NAPTR, TXT and MX records, if DNS is not set. Without either they are refused.
+	Services netip.AddrPort
 	// RealAddresses has the exit look up every name that would otherwise get a stand-in. A UDP
 	// socket then shows one port to a server that it knows by two names, whatever they are. It is
 	// off because the first connection to each name then waits a round trip longer. Turn it on for a
@@ -51,7 +55,8 @@ type Resolver struct {
 	standIns standIns
 	guesses  guesses
 	early    atomic.Int32 // see maxEarly
-	probes   sync.Map     // of each probe's name, to its *probe
+	searches singleflight.Group
+	probes   sync.Map // of each probe's name, to its *probe
 
 	mu      sync.Mutex
 	checks  recent.Map[checkKey, *check]
@@ -59,6 +64,7 @@ type Resolver struct {
 	// unanswered has the names that were passed to a resolver, which has not answered since.
 	unanswered recent.Map[string, time.Time]
 	failures   recent.Map[netip.AddrPort, failure] // of the servers outside the tunnel
+	wereNear   recent.Map[string, struct{}]
 }
 
 // Exit is the part of *client.Client that tells of the exit.

@@ -115,7 +115,6 @@ func TestARouterWaitsForASlowLocalNameButNotForABurst(t *testing.T) {
 }
 
 func TestALocalHostGetsItsAddressDuringABurst(t *testing.T) {
-	testkit.KnownIssue(t, "while a router looks up eight direct names, a guest that looks up a local host is refused a connection to it")
 	synctest.Test(t, func(t *testing.T) {
 		r := ruled(t, rules.Direct, "")
 		r.LANs, r.System = everywhere{}, (&internet{hosts: "*"}).LookUp

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"log"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -132,12 +133,15 @@ type excludedApps struct {
 	Packages []string `json:"packages"`
 }
 
+// openResolver is Cloudflare's. The app has no setting by which to name another.
+var openResolver = netip.MustParseAddrPort("1.1.1.1:53")
+
 // carry starts the client and the device's server, as far as they are wanted and not running.
 func (p *phone) carry(ctx context.Context) (err error) {
 	if p.link == "" || p.system.device == noDevice || p.serving != nil {
 		return nil
 	}
-	shared := core.New(core.Config{Rules: new(rules.Set), RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
+	shared := core.New(core.Config{Rules: new(rules.Set), Services: openResolver, RollFile: filepath.Join(p.StateDir, rollFile), Log: p.Log})
 	config := client.Config{Invite: p.link, StateDir: p.StateDir, OnEvent: p.news.After(p.OnEvent)}
 	if err := shared.OpenDevice(ctx, p.system, &config); err != nil {
 		return err

@@ -1,0 +1,56 @@
+package names
+
+import (
+	"net/netip"
+
+	"larchway.example/larchway/internal/base/dest"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+// A machine's firewall decides which local hosts its guests reach, and sees only the address that a guest
+// sends to. So a direct name is looked up before its query is answered, and such a host gets its real address.
+
+const (
+	// maxEarly is how many direct names are looked up so at once. Each holds two of a forwarder's places, of which dnsmasq has 150.
+	maxEarly = 24
+	// spareEarly more may be names that have been near before.
+	spareEarly, keptNear = 8, 256
+)
+
+func (r *Resolver) looksUpEarly(name string) bool {
+	if r.LANs == nil || !r.LANs.HasGuests() || r.Rules.MatchSearched(dest.Addr{Name: name}) != rules.Direct {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, wasNear := r.wereNear.Get(name)
+	return r.early.Load() < maxEarly || wasNear && r.early.Load() < maxEarly+spareEarly
+}
+
+func (r *Resolver) noteNear(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wereNear.Put(name, struct{}{}, keptNear)
+}
+
+// nearOnes returns those IPv4 addresses of a direct name by which a guest must reach it.
+func (r *Resolver) nearOnes(name string, addrs []netip.Addr) (near []netip.Addr) {
+	_, hasRule := r.ruleFor(name)
+	for _, addr := range r.deciding(name, addrs) {
+		if action, _ := r.rule(dest.Addr{IP: addr}); !addr.Is4() || !hasRule && action != rules.Direct {
+			continue
+		}
+		if r.IsReachedByAddress(addr) || addr.IsGlobalUnicast() && r.Bypass != nil && r.Bypass.IsOwn(addr) {
+			near = append(near, addr)
+			r.noteNear(name)
+		}
+	}
+	return near
+}
+
+// IsReachedByAddress reports whether a host is on the machine's own networks, or private and direct.
+// A guest for which the client dialled it by name would get past the machine's firewall.
+func (r *Resolver) IsReachedByAddress(addr netip.Addr) bool {
+	action, _ := r.rule(dest.Addr{IP: addr})
+	return r.LANs != nil && (action == rules.Direct && isPrivate(addr) || r.LANs.IsNear(addr))
+}

@@ -1,0 +1,67 @@
+package names
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+func expectLocalHostInALongBurst(t *testing.T, known bool) {
+	synctest.Test(t, func(t *testing.T) {
+		r := ruled(t, rules.Direct, "")
+		r.LANs, r.System = everywhere{}, (&internet{hosts: "*"}).LookUp
+		if known {
+			meaning(t, r, "nas.test")
+		}
+		for i := range 100 {
+			r.Answer(query(t, fmt.Sprint("site", i, ".test"), dnsmessage.TypeA), router, false)
+		}
+		if got := meaning(t, r, "nas.test"); got != "192.0.2.1" {
+			t.Errorf("it is at %s", got)
+		}
+	})
+}
+
+func TestAKnownLocalHostGetsItsAddressInAnyBurst(t *testing.T) { expectLocalHostInALongBurst(t, true) }
+
+func TestANewLocalHostGetsItsAddressInAnyBurst(t *testing.T) {
+	testkit.KnownIssue(t, "while a router looks up 24 direct names, a guest that is the first to look up a local host is refused a connection to it")
+	expectLocalHostInALongBurst(t, false)
+}
+
+type nowhere struct{ everywhere }
+
+func (nowhere) IsNear(netip.Addr) bool { return false }
+
+func TestAPrivateHostHasItsAddressIfThatGoesDirectToo(t *testing.T) {
+	for byDefault, want := range map[rules.Action]string{rules.Direct: "192.168.100.1", rules.Tunnel: "modem.test"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := ruled(t, byDefault, "direct modem.test")
+			r.LANs, r.System = nowhere{}, func(context.Context, string) ([]netip.Addr, error) {
+				return []netip.Addr{netip.MustParseAddr("192.168.100.1")}, nil
+			}
+			if got := meaning(t, r, "modem.test"); got != want {
+				t.Errorf("it is at %s, want %s", got, want)
+			}
+		})
+	}
+}
+
+type allOwn struct{ machine }
+
+func (*allOwn) IsOwn(netip.Addr) bool { return true }
+
+func TestTheMachinesOwnNameHasItsAddressButNotLoopback(t *testing.T) {
+	r := ruled(t, rules.Tunnel, "direct git.test")
+	r.LANs, r.Bypass = nowhere{}, new(allOwn)
+	if got := r.nearOnes("git.test", []netip.Addr{netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("192.168.1.1")}); fmt.Sprint(got) != "[192.168.1.1]" {
+		t.Errorf("it is at %v", got)
+	}
+}

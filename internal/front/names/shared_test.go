@@ -1,0 +1,58 @@
+package names
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/front/rules"
+)
+
+func TestOneNameWithNoAnswerForIPv6ShortensNoOthersWait(t *testing.T) {
+	t.Parallel()
+	c := capture(t, time.Hour)
+	testkit.Check(t, c.Rules.Add(rules.Tunnel, "2001:db8::/32"))
+	c.use(serve(t, outside, func(query []byte) []byte {
+		if q := questionOf(query); q.forIPv4() {
+			return q.reply(dnsmessage.RCodeSuccess, &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}})
+		}
+		return nil
+	}))
+	c.expect("other.test", "[127.0.0.1]")
+	began := time.Now()
+	if c.expect("listed.test", "[127.0.0.1]"); time.Since(began) < time.Second {
+		t.Errorf("an address that a rule may tunnel was awaited for %v", time.Since(began))
+	}
+}
+
+// A stalledMachine holds each search up at its first step.
+type stalledMachine struct {
+	machine
+	searches atomic.Int32
+	goOn     chan struct{}
+}
+
+func (m *stalledMachine) IsOwn(netip.Addr) bool { m.searches.Add(1); <-m.goOn; return false }
+
+func TestConnectionsToOneNameShareASearch(t *testing.T) {
+	c, m := capture(t, time.Minute), &stalledMachine{goOn: make(chan struct{})}
+	c.Bypass = m
+	c.use(serve(t, outside, at(1)))
+	impatient, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	go func() {
+		defer close(m.goOn)
+		for range 20 {
+			_, _ = c.LookUpDirect(impatient, "site.test")
+		}
+	}()
+	testkit.Receive(t, m.goOn)
+	if c.expect("site.test", "[192.0.2.1]"); m.searches.Load() > 2 {
+		t.Errorf("there were %d searches", m.searches.Load())
+	}
+}
