@@ -22,8 +22,8 @@ func TestNoFlowCanHaveThePortOfAQuery(t *testing.T) {
 	resolver, cfg := listenUDP(t), loopback
 	cfg.Resolver = udpAddr(resolver)
 	e := New(cfg)
-	for range 20 {
-		connect(t, e, dest.Addr{Name: "private.test", Port: 443}, 0)
+	for i := range 20 {
+		connect(t, e, dest.Addr{Name: fmt.Sprint("private", i, ".test"), Port: 443}, 0)
 		if from := hear(t, resolver); e.ports.ownsLocked(from.Port()) {
 			t.Fatalf("a query left from port %d, where its late answer may meet a flow", from.Port())
 		}

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -120,21 +119,13 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 	if to, _ := dest.New(q.name, 0); to.Name == "" || !wantsReal && !mayBeNear && !read.searched && read.suspects == nil {
 		return Verdict{Reply: r.standInReply(q, false)}
 	}
+	release := func(*check) {}
 	if mayBeNear {
-		r.early.Add(1)
+		release = r.countEarly()
 	}
-	ended := sync.OnceFunc(func() {
-		if mayBeNear {
-			r.early.Add(-1)
-		}
-	})
-	dropped := time.AfterFunc(longWait, ended) // the caller may drop the query
 	return Verdict{Later: func(whole context.Context) []byte {
-		defer func() {
-			if dropped.Stop() {
-				ended()
-			}
-		}()
+		var c *check
+		defer func() { release(c) }()
 		ctx, cancel := context.WithTimeout(whole, checkWait)
 		defer cancel()
 		if slices.ContainsFunc(read.suspects, func(s suspect) bool { return r.isSearch(ctx, s) }) {
@@ -148,10 +139,7 @@ func (r *Resolver) answerItself(q *question, read reading, guest bool) Verdict {
 		// Only a query for IPv4 is checked outside the tunnel. Any other gets an empty answer for the
 		// name alone too, so its resolver goes through the search list with every name that it is given.
 		if direct := action == rules.Direct; wantsReal || mayBeNear || read.searched && (!direct || q.forIPv4()) {
-			c := r.startCheck(checkKey{q.name, direct, direct && guest})
-			if mayBeNear && dropped.Stop() { // its probe keeps a place after the reply
-				go func() { <-c.done; ended() }()
-			}
+			c = r.startCheck(checkKey{q.name, direct, direct && guest})
 			found = c.wait(ctx)
 		}
 		var addrs []netip.Addr

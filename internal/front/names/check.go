@@ -61,13 +61,18 @@ func (c *check) wait(ctx context.Context) finding {
 	return c.soFar()
 }
 
-func (c *check) soFar() finding {
+func (c *check) hasEnded() bool {
 	select {
 	case <-c.done:
-		if c.found.isConclusive() {
-			return c.found
-		}
+		return true
 	default:
+		return false
+	}
+}
+
+func (c *check) soFar() finding {
+	if c.hasEnded() && c.found.isConclusive() {
+		return c.found
 	}
 	found := c.earlier
 	found.crowded = !found.isConclusive() && c.queued

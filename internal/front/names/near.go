@@ -2,6 +2,7 @@ package names
 
 import (
 	"net/netip"
+	"time"
 
 	"larchway.example/larchway/internal/base/dest"
 	"larchway.example/larchway/internal/front/rules"
@@ -25,6 +26,22 @@ func (r *Resolver) looksUpEarly(name string) bool {
 	defer r.mu.Unlock()
 	_, wasNear := r.wereNear.Get(name)
 	return r.early.Load() < maxEarly || wasNear && r.early.Load() < maxEarly+spareEarly
+}
+
+// countEarly counts a look-up until it is released, or its query must have been dropped. A check
+// that goes on after the reply then counts in its stead, since its probe keeps a place.
+func (r *Resolver) countEarly() (release func(*check)) {
+	r.early.Add(1)
+	dropped := time.AfterFunc(longWait, func() { r.early.Add(-1) })
+	return func(c *check) {
+		if c != nil && !c.hasEnded() {
+			r.early.Add(1)
+			go func() { <-c.done; r.early.Add(-1) }()
+		}
+		if dropped.Stop() {
+			r.early.Add(-1)
+		}
+	}
 }
 
 func (r *Resolver) noteNear(name string) {

@@ -229,7 +229,7 @@ func repeatsAfterARestore(t *testing.T, names int) int {
 
 // Chance repeats one in 32,000.
 func TestARestoredStateFolderRepeatsAStandInOnlyByChance(t *testing.T) {
-	if repeatsAfterARestore(t, 1) > 0 && repeatsAfterARestore(t, 1) > 0 {
+	if repeatsAfterARestore(t, 1)+repeatsAfterARestore(t, 1) == 2 {
 		t.Error("the first address now leads to another name")
 	}
 }
