@@ -8,7 +8,7 @@
 
 **Fix.** Each exit says in its replies when it has made a whole pass in which the caller lacked nothing, under the same list of exits. A keeper vouches for a shard once every exit that is not down has said so, one of the shard's other keepers among them. The service and `user reset` take only such figures, wait some seconds for one, and otherwise fail. Exits still enforce quotas by whatever is known, since a sum that is too low harms no user.
 
-A tester of the fix, a model, found that the last exit vouched for nothing after an orderly restart (`last-exit-restart-stops-shop`). Each exit now stores which shards it had been given, and goes by that when their other keepers are down. That note has no age, so one that was away for long gives an old count (`stale-keeper-loses-reset`). `TestAKeeperThatWasAwayVouchesForNoOldCount` is expected to fail.
+A tester of the fix, a model, found that the last exit vouched for nothing after an orderly restart (`last-exit-restart-stops-shop`). Each exit now stores which shards it had been given, and goes by that when their other keepers are down. That note at first [had no age](a-keeper-that-was-away.md).
 
 **Cost.** A few more calls between exits after a start. The replies about use have two new fields.
 

@@ -1,7 +1,9 @@
 package usage
 
 import (
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"larchway.example/larchway/internal/fleet"
 	"larchway.example/larchway/internal/fleet/usage/sheet"
@@ -9,7 +11,15 @@ import (
 
 // An exit that has just started, or has just become a shard's keeper, may lack any of its sheets. Its sums
 // then prove only that so much was used. It vouches for them once the other exits have given it what they had.
-// If the shard's other keepers are all down, its own disk will do, provided that it had been given all before.
+// If the shard's other keepers are all down, its own disk will do, provided that it had been given all before
+// and has not been away since.
+
+const (
+	// longestAbsence allows for a restart. An exit that was stopped or paused for longer must be given all again.
+	longestAbsence = 8 * time.Second
+	// noteEvery is how often the disk is told that the exit still runs.
+	noteEvery = 2 * time.Second
+)
 
 // A pass is one trip through the shards of which a peer is a target.
 type pass struct {
@@ -51,6 +61,8 @@ func (k *Keeper) vouches(s sheet.Shard) bool {
 		h.filled.Store(false)
 		h.wasFilled.Store(false)
 		return false
+	} else if len(v.peers) > 0 && k.wasAway(k.config.Now()) {
+		return false
 	} else if h.filled.Load() {
 		return true
 	}
@@ -68,7 +80,20 @@ func (k *Keeper) vouches(s sheet.Shard) bool {
 	return true
 }
 
-// filledNote has a bit for each shard that was filled.
+// wasAway reports whether the exit may have missed counts since its last tick.
+func (k *Keeper) wasAway(now time.Time) bool {
+	return now.Sub(time.UnixMilli(k.ranAt.Load())).Abs() > longestAbsence
+}
+
+// forgetFilled must follow a new epoch, in which every peer owes again.
+func (k *Keeper) forgetFilled() {
+	for s := range k.holdings {
+		k.holdings[s].filled.Store(false)
+		k.holdings[s].wasFilled.Store(false)
+	}
+}
+
+// filledNote has a bit for each shard that was filled, and then when that was, in Unix milliseconds (8).
 const filledNote = "filled"
 
 type shardBits [sheet.Shards / 8]byte
@@ -81,15 +106,19 @@ func (k *Keeper) noteFilled() {
 			bits[s/8] |= 1 << (s % 8)
 		}
 	}
-	if bits != k.filled {
-		k.filled = bits
-		k.store.note(filledNote, bits[:])
+	at := time.UnixMilli(k.ranAt.Load()).Truncate(noteEvery)
+	if note := binary.BigEndian.AppendUint64(bits[:], uint64(at.UnixMilli())); !slices.Equal(note, k.filled) {
+		k.filled = note
+		k.store.note(filledNote, note)
 	}
 }
 
 func (k *Keeper) loadFilled(note []byte) {
-	copy(k.filled[:], note)
+	var bits shardBits
+	if at := note[copy(bits[:], note):]; len(at) == 8 {
+		k.ranAt.Store(int64(binary.BigEndian.Uint64(at)))
+	}
 	for s := range k.holdings {
-		k.holdings[s].wasFilled.Store(k.filled[s/8]>>(s%8)&1 != 0)
+		k.holdings[s].wasFilled.Store(bits[s/8]>>(s%8)&1 != 0)
 	}
 }

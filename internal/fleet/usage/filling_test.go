@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"larchway.example/larchway/internal/base/testkit"
 	"larchway.example/larchway/internal/fleet"
 )
 
@@ -69,7 +68,6 @@ func TestTheLastKeeperVouchesOnlyForADiskThatHadBeenFilled(t *testing.T) {
 }
 
 func TestAKeeperThatWasAwayVouchesForNoOldCount(t *testing.T) {
-	testkit.KnownIssue(t, "an exit that comes back while an account's other keepers are down gives its old count, and a reset by that count falls short")
 	withFleet(t, 2, func(r *rig) {
 		settle()
 		dir := r.exit(1).dir
@@ -82,5 +80,32 @@ func TestAKeeperThatWasAwayVouchesForNoOldCount(t *testing.T) {
 		if sum, whole := r.exit(1).SumOf(ada.ID); whole && sum.Total != 1000 {
 			r.Errorf("it vouches for %d bytes", sum.Total)
 		}
+	})
+}
+
+func TestAKeeperThatWasPausedVouchesOnlyOnceItHasCaughtUp(t *testing.T) {
+	withFleet(t, 2, func(r *rig) {
+		expect := func(when string, e *exit, want bool) {
+			if sum, whole := e.SumOf(ada.ID); whole != want || whole && sum.Total != 1000 {
+				r.Errorf("%s it has %d bytes, and vouches: %v", when, sum.Total, whole)
+			}
+		}
+		settle()
+		paused, other := r.exit(1), r.exit(2)
+		paused.stop()
+		other.Count(ada.ID, 1000, 0)
+		time.Sleep(time.Minute)
+		other.crash()
+		expect("before its first tick", paused, false)
+		paused.run()
+		settle()
+		expect("after the pause", paused, false)
+		paused.close()
+		restarted := r.start(1, paused.dir)
+		settle()
+		expect("after a quick restart", restarted, false)
+		r.start(2, other.dir)
+		settle()
+		expect("with the other exit back", restarted, true)
 	})
 }

@@ -84,10 +84,11 @@ type Keeper struct {
 	forgotten int
 	// leastRun is beyond every run of this exit that is known to be covered.
 	leastRun atomic.Uint64
-	migrated atomic.Bool // earlier releases' files are dealt with
+	migrated atomic.Bool  // earlier releases' files are dealt with
+	ranAt    atomic.Int64 // Unix milliseconds at the last tick, of this process or the one before
 
 	ticking  sync.Mutex // guards these four
-	filled   shardBits
+	filled   []byte     // the last filledNote
 	calendar calendar
 	ticked   time.Time
 	turn     sheet.Shard
@@ -131,7 +132,7 @@ func Open(config Config) (*Keeper, error) {
 	}
 	k.calendar = newCalendar(now.Round(0), last, jumped)
 	k.keys.add(id.Leaf())
-	k.follow()
+	k.follow(false)
 	k.followCalendar()
 	k.inherit(earlier)
 	k.held = func(id fleet.AccountID) Sum {
@@ -246,8 +247,14 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) advance() {
 	k.ticking.Lock()
 	defer k.ticking.Unlock()
+	now := k.config.Now()
+	if k.wasAway(now) {
+		k.follow(true)
+		k.forgetFilled()
+	}
+	k.ranAt.Store(now.UnixMilli())
 	k.noteFilled() // first, so that a shard which stays here stays filled if the fleet has changed
-	k.follow()
+	k.follow(false)
 	k.followCalendar()
 }
 

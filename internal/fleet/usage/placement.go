@@ -94,7 +94,8 @@ func (v *view) voids(h *sheet.Head) bool {
 }
 
 // follow brings the view up to date with the operator's records, and with which exits answer.
-func (k *Keeper) follow() {
+// It begins a new epoch if the exits in service have changed, or if it is to start afresh.
+func (k *Keeper) follow(afresh bool) {
 	old := k.view.Load()
 	v := &view{exits: slices.Sorted(slices.Values(k.fleet.Exits())), seized: slices.Sorted(slices.Values(k.fleet.Seized())), epoch: old.epoch}
 	for _, id := range v.exits {
@@ -102,7 +103,7 @@ func (k *Keeper) follow() {
 			v.down = append(v.down, id)
 		}
 	}
-	moved, voided := !slices.Equal(v.exits, old.exits), !slices.Equal(v.seized, old.seized)
+	moved, voided := afresh || !slices.Equal(v.exits, old.exits), !slices.Equal(v.seized, old.seized)
 	if !moved && !voided && slices.Equal(v.down, old.down) {
 		return
 	}
