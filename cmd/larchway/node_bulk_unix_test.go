@@ -18,7 +18,6 @@ func TestNodeBulkUnderSudoLeavesTheOwnerItsScript(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
-	testkit.KnownIssue(t, "node bulk under sudo leaves the kit's deploy.sh owned by root")
 	const owner = 1000
 	t.Chdir(t.TempDir())
 	testkit.Check(t, testkit.Must(authority.Init("net")).Close())
@@ -27,5 +26,7 @@ func TestNodeBulkUnderSudoLeavesTheOwnerItsScript(t *testing.T) {
 		return errors.Join(err, os.Chown(path, owner, owner))
 	}))
 	testkit.Check(t, addFromList(t, nodeList+"r2 relay 203.0.113.9:443"))
-	equal(t, "the script's owner", testkit.Must(os.Stat("servers/deploy.sh")).Sys().(*syscall.Stat_t).Uid, owner)
+	for _, path := range []string{"servers/deploy.sh", "servers/r2.toml"} {
+		equal(t, "the owner of "+path, testkit.Must(os.Stat(path)).Sys().(*syscall.Stat_t).Uid, owner)
+	}
 }

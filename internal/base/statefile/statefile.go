@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
 
 var (
@@ -108,7 +109,17 @@ func Write(path string, data []byte) error {
 // Create is Write for a file that must not exist yet. If it does, the error
 // matches fs.ErrExist and the file is untouched.
 func Create(path string, data []byte) error {
-	return install(path, data, os.Link)
+	return install(path, data, func(from, to string) error { return placeNew(os.Link, from, to) })
+}
+
+// placeNew renames where it cannot link, as on FAT. Only a link keeps two writers at one moment apart.
+func placeNew(link func(from, to string) error, from, to string) error {
+	if err := link(from, to); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	} else if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return os.Rename(from, to)
 }
 
 // WriteWith is Write for a file that a person has named, which must appear only if commit succeeds. It calls
@@ -145,10 +156,12 @@ func install(path string, data []byte, place func(from, to string) error) error 
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	sweepOnce(dir)
+	f, err := os.CreateTemp(dir, tempPrefix+"*")
 	if err != nil {
 		return writeError(path, err)
 	}
+	defer hold(f.Name())()
 	defer os.Remove(f.Name())
 	_, err = f.Write(data)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
@@ -192,7 +205,7 @@ func Settle(paths ...string) {
 	}
 }
 
-// SyncDir makes a folder's new names durable. Windows has no way to ask for that.
+// SyncDir makes a folder's new names durable. Windows has no way to ask for that, nor have some network and shared folders.
 func SyncDir(dir string) error {
 	if runtime.GOOS == "windows" {
 		return nil
@@ -201,5 +214,8 @@ func SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	if err = d.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, d.Close())
 }

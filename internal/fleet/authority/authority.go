@@ -150,11 +150,14 @@ func (a *Authority) Close() error {
 	if a.lock.Locked() {
 		a.nodesAtClose, _ = os.Stat(a.log(nodesFile).Path) // there may be none
 		for _, name := range []string{keyFile, lockFile, logFile, nodesFile} {
-			statefile.HandBack(filepath.Join(a.dir, name), a.keyAtOpen)
+			a.HandBack(filepath.Join(a.dir, name))
 		}
 	}
 	return a.lock.Unlock()
 }
+
+// HandBack gives a file that was written under sudo to the folder's owner.
+func (a *Authority) HandBack(path string) { statefile.HandBack(path, a.keyAtOpen) }
 
 // Reopen is Open after Close. It reads the nodes again only if they have changed, since a command
 // lets go of the folder several times while it waits for exits. a must not be used afterwards.

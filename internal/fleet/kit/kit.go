@@ -64,6 +64,7 @@ func Write(dir string, a *authority.Authority, operators *[]netip.Prefix) (warni
 		n := history[len(history)-1]
 		if !n.Unsure {
 			file, err = "fresh", errors.Join(err, a.WriteFile(n, NodeFile(dir, n.Name)))
+			a.HandBack(NodeFile(dir, n.Name))
 		}
 		nodes = append(nodes, fmt.Sprintf("%s %s %s %s", n.Name, n.Role, slices.Concat(n.MachineAddrs(), []netip.Addr{n.Addr.Addr()})[0], file))
 	}

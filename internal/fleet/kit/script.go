@@ -42,7 +42,9 @@ func writeScript(dir string, a *authority.Authority, nodes []string) error {
 	revision, retired, left := past(a)
 	lists := strings.NewReplacer("@NETWORK@", NetworkID(a), "@REVISION@", revision,
 		"@NODES@", strings.Join(nodes, "\n"), "@RETIRED@", retired, "@LEFT@", left, "@TAKEN@", takenAddresses(a), "@START@", startScript)
-	return statefile.Write(filepath.Join(dir, Script), []byte(lists.Replace(script)))
+	path := filepath.Join(dir, Script)
+	defer a.HandBack(path)
+	return statefile.Write(path, []byte(lists.Replace(script)))
 }
 
 // past returns the latest revision, and the lists of retired nodes and of exits that have moved, as deploy.sh describes them.
