@@ -4,8 +4,10 @@
 
 **How it shows.** An account whose link is in the log is revoked while the service that writes the mirror is stopped. Its file is not emptied afterwards, and a stray one is written. The link can read its last list, but no later one.
 
-**Cause.** A file's name depends on the account's link. The distributor stores only ids, and after a start it learns the links only of accounts in service.
+**Cause.** A file's name depends on the account's link. The distributor stored only ids, and after a start it learned the links only of accounts in service.
 
-**Still open.** No fix has been tried.
+**Fix.** The state now has each account's link too.
 
-**Test.** `TestTheFileOfAnAccountThatIsRevokedDuringAStopIsEmptied` is expected to fail.
+**Cost.** A link has 16 bytes. An account that is revoked during the stop for the upgrade itself still keeps its file.
+
+**Test.** `TestTheFileOfAnAccountThatIsRevokedDuringAStopIsEmptied`.

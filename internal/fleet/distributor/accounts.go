@@ -44,6 +44,7 @@ func (c *core) setAccounts(accounts []fleet.Account, enrolled int) {
 	}
 	for _, account := range accounts {
 		if a, known := c.numbers[account.ID]; known {
+			c.unsaved = c.unsaved || c.accounts[a].Link != account.Link
 			c.accounts[a], inService[a] = account, true
 			continue
 		}

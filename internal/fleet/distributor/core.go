@@ -25,6 +25,7 @@ const (
 type state struct {
 	Table     cells.State
 	IDs       []fleet.AccountID // by cells.Account
+	Links     []fleet.Link      // likewise, since they name the mirror's files; only a stored state has them
 	Addresses map[netip.AddrPort]*address
 	Lost      map[netip.AddrPort]Time
 	Stamp     uint64          // of the last list
@@ -54,7 +55,7 @@ type core struct {
 	rng    *rand.Rand
 	table  *cells.Table
 
-	accounts []fleet.Account // by cells.Account; only the ID of one that has not been in service in this run
+	accounts []fleet.Account // by cells.Account; only the ID and link of one that has not been in service in this run
 	numbers  map[fleet.AccountID]cells.Account
 	present  map[cells.Account]*presence
 	untold   map[fleet.NodeID]map[cells.Account]bool // by exit: the accounts whose lists it is to be given
@@ -95,6 +96,10 @@ func newCore(config Config, saved state, random rand.Source) *core {
 	for a, id := range c.IDs {
 		c.accounts, c.numbers[id] = append(c.accounts, fleet.Account{ID: id}), cells.Account(a)
 	}
+	for a, link := range saved.Links {
+		c.accounts[a].Link = link
+	}
+	c.Links = nil
 	c.expect(saved.Roll)
 	return c
 }

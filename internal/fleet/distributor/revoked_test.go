@@ -10,7 +10,6 @@ import (
 )
 
 func TestTheFileOfAnAccountThatIsRevokedDuringAStopIsEmptied(t *testing.T) {
-	testkit.KnownIssue(t, "an account that is revoked while the accounts service is stopped can keep its last list of addresses in the mirror")
 	config, dir := Config{MirrorDir: "m", Cells: cells.Defaults}, t.TempDir()
 	ada := fleet.Account{ID: 7, Link: fleet.Link{1}}
 	c := newCore(config, state{}, rand.NewPCG(1, 1))

@@ -31,6 +31,9 @@ func (c *core) snapshot() state {
 	for addr, a := range s.Addresses {
 		s.Addresses[addr] = &address{Entry: a.Entry, Number: a.Number, Turn: a.Turn}
 	}
+	for _, account := range c.accounts {
+		s.Links = append(s.Links, account.Link)
+	}
 	return s
 }
 
