@@ -10,8 +10,17 @@
 
 A new relay has no parcels. If it introduces itself, it stays out of the roster until the exit's next visit to a peer. The roster also gives a revoked account nothing, even in the moment before its session is ended.
 
-**Cost.** A node's change waits behind any backlog of terms. If no peer answers for 5 s, a new relay is listed all the same, since the exit may be the last. So an exit that is cut off can still tell a revoked account of a new relay, if no other relay has brought it the revocation by then.
+**Cost.** A node's change waits behind any backlog of terms.
 
 **Tests.** `TestARevokedAccountHasNoRelays`, `TestRevocationsAreSentBeforeARelaysLaterRecord`, `TestARelayBringsRevocationsAcrossACutBeforeItsLaterRecord`, `TestAnExitThatIsBehindTellsNobodyOfANewRelay`.
 
-`TestAnExitThatIsCutOffTellsNoRevokedAccountOfANewRelay` shows the exit that is cut off, and is expected to fail.
+## An exit that is cut off
+
+If no peer answered for 5 s, a new relay was at first listed all the same, since the exit might be the last. So an exit that was cut off told revoked accounts of it.
+
+A relay that was added after the newest entry in the exit's log proves that the operator has signed something that the exit lacks. Such a relay now waits for a peer or for the log, with no time limit.
+The 5 s still apply if the exit has `start-alone` or has never had a log, since it would otherwise have no relay to list.
+
+**Cost.** While all other exits are down, a relay that was added with `--offline` is not listed until `fleet sync`.
+
+**Test.** `TestAnExitThatIsCutOffTellsNoRevokedAccountOfANewRelay`.

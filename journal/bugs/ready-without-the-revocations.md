@@ -12,8 +12,16 @@ So a relay also keeps a tally, which an exit has sealed, of the accounts that it
 
 A push now starts with pages of 16 KiB, since one of 256 KiB could never arrive within its 10 s on a very slow line.
 
-**Cost.** A cold start on empty disks lasts as long as the parcels take. If the only relay that has them is lost meanwhile, the exits wait for `fleet sync` or its retirement. A tally does not cover terms, so a relay that stalls for 15 s can still leave a suspension out.
+**Cost.** A cold start on empty disks lasts as long as the parcels take. If the only relay that has them is lost meanwhile, the exits wait for `fleet sync` or its retirement.
 
 **Tests.** `TestAnExitIsNotReadyWhileARelayHoldsRevocationsThatItLacks`, `TestARelayIsWaitedForWhileItsParcelsCome`, `TestOnlyAnExitCanMakeATally`.
 
-`TestAnExitIsNotReadyWhileARelayHoldsASuspensionThatItLacks` shows the suspension that is left out, and is expected to fail.
+## Suspensions and other terms
+
+A tally at first counted only revocations, so a relay that stalled for 15 s could leave a suspension out. It now also has the stamp of the relay's newest entry.
+An exit that is catching up, and is shown a later stamp than its own, waits until some relay with such a tally has brought all its parcels, or its own log is whole and as late.
+To wait only for that entry would not do, since parcels come in random order. An exit that is already ready stays so, because beside a busy shop some relay is always a moment ahead.
+
+**Cost.** A tally has 8 more bytes. An exit of an earlier release takes such a tally for none, and gives the relay one of its own.
+
+**Test.** `TestAnExitIsNotReadyWhileARelayHoldsASuspensionThatItLacks`.

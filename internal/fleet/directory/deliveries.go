@@ -21,25 +21,26 @@ type deliveries struct {
 	first    time.Time // when a relay first called
 	progress time.Time // when a relay last brought news
 	byRelay  map[fleet.NodeID]delivery
-	most     int // no delivery has more revocations
+	most     int    // no delivery has more revocations
+	brought  uint64 // the newest stamp among the deliveries that have ended
 }
 
 type delivery struct {
-	began   time.Time // zero once it has ended
-	revoked int       // by the relay's tally
+	began  time.Time // zero once it has ended
+	extent           // by the relay's tally
 }
 
 // called notes a relay's announcement, and whether it has just the parcels that the exit would give it.
-func (d *deliveries) called(now time.Time, relay fleet.NodeID, same bool, revoked int) {
+func (d *deliveries) called(now time.Time, relay fleet.NodeID, same bool, tallied extent) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.first.IsZero() {
 		d.first, d.byRelay = now, map[fleet.NodeID]delivery{}
 	}
-	if _, known := d.byRelay[relay]; same {
-		d.byRelay[relay] = delivery{}
+	if one, known := d.byRelay[relay]; same {
+		d.byRelay[relay], d.brought = delivery{}, max(d.brought, one.newest)
 	} else if !known && !d.sure && now.Sub(d.first) < lateRelays {
-		d.byRelay[relay], d.most = delivery{now, revoked}, max(d.most, revoked)
+		d.byRelay[relay], d.most = delivery{now, tallied}, max(d.most, tallied.revoked)
 	}
 }
 
@@ -53,7 +54,7 @@ func (d *deliveries) ended(relay fleet.NodeID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if one, known := d.byRelay[relay]; known {
-		d.byRelay[relay] = delivery{revoked: one.revoked}
+		d.byRelay[relay], d.brought = delivery{extent: one.extent}, max(d.brought, one.newest)
 	}
 }
 
@@ -83,6 +84,18 @@ func (d *deliveries) above(revoked int) (relays []fleet.NodeID) {
 	return relays
 }
 
+// later returns the relays that have yet to bring an entry that is later than a stamp.
+func (d *deliveries) later(stamp uint64) (relays []fleet.NodeID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for relay, one := range d.byRelay {
+		if one.newest > max(stamp, d.brought) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
 // closed reports whether no further relay will be waited for.
 func (d *deliveries) closed(now time.Time) bool {
 	d.mu.Lock()
@@ -95,8 +108,23 @@ func (s *Server) Owing() []fleet.NodeID {
 	return slices.DeleteFunc(s.deliveries.above(s.ledger.NumRevoked()), s.ledger.Retired)
 }
 
-// AwaitsParcels reports whether some relay is Owing, or is still bringing what may bar somebody.
-func (s *Server) AwaitsParcels() bool { return len(s.Owing()) > 0 || s.deliveries.underWay(time.Now()) }
+// Awaited returns those that are Owing, and those that have shown while the exit was catching up that they hold later terms.
+func (s *Server) Awaited() []fleet.NodeID {
+	relays := s.deliveries.later(0)
+	if len(relays) > 0 {
+		if log := s.ledger.Summary(); log.Whole { // or else older entries may be missing
+			relays = s.deliveries.later(log.Head)
+		}
+	}
+	relays = append(slices.DeleteFunc(relays, s.ledger.Retired), s.Owing()...)
+	slices.Sort(relays)
+	return slices.Compact(relays)
+}
+
+// AwaitsParcels reports whether some relay is Awaited, or is still bringing what may bar somebody.
+func (s *Server) AwaitsParcels() bool {
+	return len(s.Awaited()) > 0 || s.deliveries.underWay(time.Now())
+}
 
 // Sure reports whether the relays have had their say.
 func (s *Server) Sure() bool { return s.deliveries.closed(time.Now()) && !s.AwaitsParcels() }

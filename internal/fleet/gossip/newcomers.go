@@ -11,7 +11,7 @@ import (
 // A new relay may introduce itself to an exit that is behind, as after an outage, and that would tell of it to accounts
 // which were revoked before it was added. So it stays out of the roster until the exit has next evened its log with a peer's.
 
-// newcomerWait ends that if no peer answers.
+// newcomerWait ends that if no peer answers, for a relay that showsNoGap.
 const newcomerWait = 5 * time.Second
 
 // noteNewcomers needs m.mu.
@@ -33,12 +33,19 @@ func (m *Member) renewRoster() {
 	m.roster.Store(fleet.NewRoster(m.config.Node.RosterKey, nodes))
 }
 
-// listNewcomers puts those that came before some time in the roster.
-func (m *Member) listNewcomers(before time.Time) {
+// showsNoGap is false of a relay that was added after the end of the exit's log, since the
+// other exits may then have more. The operator can say that there are none to wait for.
+func (m *Member) showsNoGap(relay fleet.NodeID) bool {
+	log, claim := m.ledger.Summary(), m.ledger.Claim(relay)
+	return claim.Logged || claim.Born <= log.Head || log.Head == 0 || len(m.Peers()) == 0 || m.config.Node.StartAlone
+}
+
+// listNewcomers puts in the roster those that came before some time, and may be listed.
+func (m *Member) listNewcomers(before time.Time, may func(fleet.NodeID) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	waiting := len(m.newcomers)
-	maps.DeleteFunc(m.newcomers, func(_ fleet.NodeID, came time.Time) bool { return came.Before(before) })
+	maps.DeleteFunc(m.newcomers, func(id fleet.NodeID, came time.Time) bool { return came.Before(before) && may(id) })
 	if len(m.newcomers) < waiting {
 		m.renewRoster()
 		m.announceChange()

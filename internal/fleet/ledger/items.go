@@ -93,13 +93,22 @@ func (l *Ledger) carriedSet() *entry.Set[item] {
 	if size > MaxCarried {
 		slices.SortFunc(entries, func(a, b *held) int { return cmp.Or(cmp.Compare(a.class, b.class), b.Compare(a.Header)) })
 	}
-	size = 0
+	size, l.carried.newest = 0, 0
 	for _, h := range entries {
 		if size += h.size; size <= MaxCarried {
 			set.Put(h.ID, item{entry: h})
+			l.carried.newest = max(l.carried.newest, h.Stamp)
 		}
 	}
 	return set
+}
+
+// NewestCarried returns the stamp of the latest entry that relays are to carry.
+func (l *Ledger) NewestCarried() uint64 {
+	l.carriedSet()
+	l.carried.Lock()
+	defer l.carried.Unlock()
+	return l.carried.newest
 }
 
 // Digests summarises the items.

@@ -45,8 +45,9 @@ type Ledger struct {
 	// carried is chosen from the items without holding up look-ups.
 	carried struct {
 		sync.Mutex
-		set  *entry.Set[item]
-		asOf uint64 // of changes
+		set    *entry.Set[item]
+		asOf   uint64 // of changes
+		newest uint64 // the latest stamp among its entries
 	}
 }
 

@@ -25,8 +25,8 @@ func happensWithin(d time.Duration, happened func() bool) bool {
 }
 
 func TestAnExitThatIsCutOffTellsNoRevokedAccountOfANewRelay(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "an exit that is cut off lists a new relay after 5 s, even to accounts whose revocation has not reached it")
 	r := newRig(t)
 	exits, _ := r.startSplitFleet(new(atomic.Bool))
 	revoked := fleet.Account{ID: 7}
@@ -38,11 +38,13 @@ func TestAnExitThatIsCutOffTellsNoRevokedAccountOfANewRelay(t *testing.T) {
 	if happensWithin(2*newcomerWait, func() bool { return slices.ContainsFunc(cutOff.Relays(revoked).Ranked, isNew) }) {
 		t.Error("it tells the revoked account of the new relay")
 	}
+	cutOff.Add(testkit.Must(r.Entries()))
+	r.await("it tells others of the relay, once it has the log", func() bool { return cutOff.tellsOf(relay.Record) })
 }
 
 func TestAnExitIsNotReadyWhileARelayHoldsASuspensionThatItLacks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
-	testkit.KnownIssue(t, "if every exit has lost its disk, a relay that stalls for 15 s can leave a suspended account served")
 	r := newRig(t)
 	var allowed atomic.Int64
 	allowed.Store(math.MaxInt64)
