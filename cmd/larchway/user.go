@@ -39,7 +39,7 @@ link has the account, and knows the addresses of its relays.`,
 	requireFlags(cmd, "name")
 	terms, show := issueFlags(cmd), inviteFlags(cmd)
 	var failing faults
-	return upToDateAfter(hurried(cmd), issuing(failing.glance), func(cmd *cobra.Command, a *authority.Authority) error {
+	return issuing(hurried(cmd), failing.glance, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms()
 		if err != nil {
 			return err

@@ -43,7 +43,7 @@ and a link, about 1.5 KB in all. If any name is bad or taken, none is issued.`,
 	cmd.MarkFlagsMutuallyExclusive("count", "names-file")
 	terms := issueFlags(cmd)
 	var failing faults
-	return upToDateAfter(cmd, issuing(failing.glance), func(cmd *cobra.Command, a *authority.Authority) error {
+	return issuing(cmd, failing.glance, func(cmd *cobra.Command, a *authority.Authority) error {
 		account, err := terms()
 		if err != nil {
 			return err

@@ -16,14 +16,19 @@ var errNamesTaken = errors.New("the accounts service or another command gave out
 
 var errNoQuorum = errors.New("no more than half of the exits answer, so the accounts service may have given out the same name")
 
-// issuing completes the errand of a command that gives out names.
-func issuing(ask errand) errand {
-	return func(cmd *cobra.Command, c contact) error {
+// issuing is upToDateAfter for a command that gives out names.
+func issuing(cmd *cobra.Command, ask errand, work folderWork) *cobra.Command {
+	heardService := false
+	return upToDateAfter(cmd, func(cmd *cobra.Command, c contact) error {
 		if c.service && !c.quorum {
 			return fmt.Errorf("%w; if you know that it has not, add --offline", errNoQuorum)
 		}
+		heardService = c.service
 		return ask(cmd, c)
-	}
+	}, func(cmd *cobra.Command, a *authority.Authority) error {
+		a.HeardService = heardService
+		return work(cmd, a)
+	})
 }
 
 // yieldNames follows the delivery of new accounts in a network that has a service. That looks again

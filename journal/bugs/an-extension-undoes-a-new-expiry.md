@@ -8,8 +8,8 @@
 
 **Fix.** A setting and an increase each leave a trace in a field of their own. If the latest increase had not heard of the latest setting, readers take that setting and add the increases that it missed. Letting the setting simply win would have let one that was made offline undo a week of payments. Stamping an increase just after the value that it builds on would have let unconfirmed ones beat a later confirmed one, after a lost database.
 
-An extension that the missed setting had overruled is still added (`extension-revives-overruled-one`, and `TestAnExtensionThatWasOverruledStaysSo`). The refused repeat is open too. Withdrawing its account would end one whose first answer did arrive.
+That left [an extension that the setting had overruled](an-overruled-extension-came-back.md), and [the refused repeat](a-refused-repeat-left-its-account.md).
 
 **Cost.** By the format, each trace adds 13 to 20 bytes to an account's row at every exit, and there are at most four.
 
-**Test.** `TestAnIncreaseDoesNotUndoASettingThatItMissed`. `TestARepeatThatIsRefusedLeavesNoAccount` is expected to fail.
+**Test.** `TestAnIncreaseDoesNotUndoASettingThatItMissed`.

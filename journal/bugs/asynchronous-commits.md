@@ -6,6 +6,6 @@
 
 **Cause.** Such a crash loses the last commits but keeps the server's start time, so the service did not catch up. In the second case, all instances share one tally of extensions, which assumes one database.
 
-**Fix.** A writer's transaction sets `synchronous_commit` to `local` if it is off. The second case is open, and no fix has been tried. It needs a tally for each database, or exits that refuse the older one.
+**Fix.** A writer's transaction sets `synchronous_commit` to `local` if it is off. The second case has [its own page](two-databases-at-once.md).
 
-**Test.** `TestACommitWaitsForTheDiskWhateverPostgreSQLIsSetTo`. `TestExtensionsThroughTwoDatabasesBothCount` is expected to fail.
+**Test.** `TestACommitWaitsForTheDiskWhateverPostgreSQLIsSetTo`.

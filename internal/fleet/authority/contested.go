@@ -38,3 +38,6 @@ func (a *Registrar) YieldNames(accounts []NewAccount) (names []string, err error
 	}
 	return names, err
 }
+
+// NameWasFree reports whether a command issued the account, and knew that the service had confirmed no other of its name.
+func (u User) NameWasFree() bool { return entry.Cells(u.attached).Has(entry.NameWasFree) }

@@ -16,6 +16,8 @@ import (
 type Registrar struct {
 	// HasCells says that the caller adds cells' addresses to invites, so that the default pool needs no relay.
 	HasCells bool
+	// HeardService says that the log has just been given all that an accounts service has confirmed.
+	HeardService bool
 
 	secrets
 	signer fleet.Signer // the root key, or nil

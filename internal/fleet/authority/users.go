@@ -55,6 +55,9 @@ func (a *Registrar) user(id fleet.AccountID, row entry.Cells) User {
 // row returns the cells with which u is issued.
 func (a *Registrar) row(u User) entry.Row {
 	cells := []entry.Cell{{Field: entry.Name, Stamp: u.issued, Value: a.sealer.sealName(u.ID, u.Name)}}
+	if a.HeardService {
+		cells = append(cells, entry.Cell{Field: entry.NameWasFree, Stamp: entry.Issued})
+	}
 	for _, f := range entry.AllTerms {
 		stamp := u.issued
 		if slices.Contains(entry.TermFields, f) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -21,6 +22,8 @@ const (
 	pageTimeout = 10 * time.Second
 	idleTimeout = 30 * time.Second
 )
+
+var errUnknownCall = errors.New("the exit does not know the call, and may be of an earlier release")
 
 // Dialer returns a dialer that sends from source, unless source is not an
 // address from which to can be reached.
@@ -77,7 +80,9 @@ func call[Out any](ctx context.Context, c *Client, timeout time.Duration, path s
 	if body, err = readBody(response.Body, response.ContentLength, maxBody); err != nil {
 		return out, err
 	}
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return out, errUnknownCall
+	} else if response.StatusCode != http.StatusOK {
 		return out, fmt.Errorf("the exit refused: %.200q", bytes.TrimSpace(body))
 	}
 	return out, decode(body, &out)

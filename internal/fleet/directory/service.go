@@ -19,6 +19,7 @@ type Store struct {
 	Writer  Writer            `json:"writer"`
 	Entries [][]byte          `json:"entries,omitempty"`
 	Ask     []fleet.AccountID `json:"ask,omitempty"`
+	Ends    []Ticket          `json:"ends,omitempty"` // the leases under which the entries were written
 }
 
 // Sums has the use of those accounts that the exit keeps.
@@ -44,6 +45,7 @@ func (s *Server) store(_ member, in *Store) (Sums, error) {
 	if len(in.Entries) > 0 {
 		s.writers.note(in.Writer)
 	}
+	s.leases.end(time.Now(), in.Ends)
 	sums := Sums{}
 	for _, id := range in.Ask {
 		if sum, keeps := s.host.Keeper().SumOf(id); keeps {

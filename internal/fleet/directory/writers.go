@@ -1,21 +1,15 @@
 package directory
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 )
 
-// pathMark lets the accounts service find out cheaply whether anyone else has written to the log.
+// pathMark is what earlier releases have in place of pathLease. It gives only the Mark.
 const pathMark = "/v2/mark"
 
 // A Writer names a database that orders changes to accounts. The operator's commands share the empty name.
 type Writer string
-
-// Mark returns a number that changes whenever the exit has confirmed a change to any other writer.
-func (c *Client) Mark(ctx context.Context, w Writer) (uint64, error) {
-	return call[uint64](ctx, c, callTimeout, pathMark, w)
-}
 
 // writers gives each write a random mark. It needs to remember only two, however many writers there are.
 type writers struct {

@@ -20,11 +20,13 @@ const (
 	Reset // its time (4) and bytes (8)
 	Suspended
 	Devices
-	Link // and the next two are the Extenders', and four more the traces
+	Link // and the next two are the Extenders', and five more the traces
 
 	Name     = FirstSealed     // its stamp orders accounts by age
 	Details  = FirstSealed + 1 // what the accounts service keeps for its callers
 	Requests = FirstSealed + 2 // and the next few: those that the service must not carry out again
+	// NameWasFree has no value. It says that the command which issued the account had heard of all that the service had confirmed.
+	NameWasFree = FirstSealed + 32
 )
 
 // TermFields are those that a token has too.
@@ -95,7 +97,7 @@ func (s Cells) Apply(a fleet.Account, since uint64) fleet.Account {
 			a.Pool = string(c.Value)
 		case Expires:
 			if a.Expires, n = (time.Time{}), s.mended(c); n != 0 {
-				a.Expires = time.Unix(int64(min(n+s.missedBy(c.Stamp), math.MaxUint32)), 0).UTC()
+				a.Expires = time.Unix(int64(min(n, math.MaxUint32)), 0).UTC()
 			}
 		case Rate:
 			a.RateKbit = uint32(n)

@@ -30,6 +30,30 @@ func (s Cells) Extension(by Extender, expiry Cell, seconds uint64) []Cell {
 	return append(s.Increase(expiry, seconds), Cell{Field(by), expiry.Stamp, binary.AppendUvarint(binary.AppendUvarint(nil, added+seconds), known)})
 }
 
+// overruled has the stamp of the expiry's latest setting, and each Extender's seconds as that knew them (uvarints).
+const overruled = firstTrace + 4
+
+// overruling returns that cell for a setting, unless there is no extension to overrule.
+func (s Cells) overruling(stamp uint64) []Cell {
+	_, commands, _ := s.tally(ByCommands)
+	_, service, _ := s.tally(ByService)
+	if commands+service == 0 {
+		return nil
+	}
+	return []Cell{{overruled, stamp, binary.AppendUvarint(binary.AppendUvarint(nil, commands), service)}}
+}
+
+// addedSince returns the seconds that the setting with this stamp did not know of, if it has said which it knew.
+func (s Cells) addedSince(setting uint64) (seconds uint64, ok bool) {
+	c, ok := s.Get(overruled)
+	for by := ByCommands; by <= ByService; by++ {
+		known, n := binary.Uvarint(c.Value)
+		_, added, _ := s.tally(by)
+		seconds, c.Value = seconds+added-min(added, known), c.Value[max(n, 0):]
+	}
+	return seconds, ok && c.Stamp == setting
+}
+
 // missedBy returns the seconds that an expiry with this stamp lacks. One that was set outright lacks none.
 func (s Cells) missedBy(expiry uint64) uint64 {
 	for by := ByCommands; by <= ByService && expiry > Issued; by++ {

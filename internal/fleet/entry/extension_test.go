@@ -25,3 +25,16 @@ func TestExtensionsThatCrossBothCountOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExtensionThatWasOverruledStaysSo(t *testing.T) {
+	expiry := func(stamp uint64, unix int64) Cell {
+		return Cell{Expires, stamp, Term(fleet.Account{Expires: time.Unix(unix, 0)}, Expires)}
+	}
+	issued := NewCells(expiry(Issued, 1000))
+	folder := issued.Merge(NewCells(issued.Extension(ByCommands, expiry(10, 1365), 365)...))
+	folder = folder.Merge(NewCells(folder.Setting([]Cell{expiry(20, 1010)})...))
+	paid := NewCells(issued.Extension(ByService, expiry(30, 1030), 30)...)
+	if got := folder.Merge(paid).Apply(fleet.Account{}, 0).Expires.Unix(); got != 1040 {
+		t.Errorf("the expiry is %d, want 1040", got)
+	}
+}

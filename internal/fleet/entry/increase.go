@@ -36,6 +36,9 @@ func (s Cells) Setting(terms []Cell) []Cell {
 			_, known, _ := s.trace(increase)
 			terms = append(terms, Cell{setting, c.Stamp, append(binary.AppendUvarint(nil, known), c.Value...)})
 		}
+		if c.Field == Expires {
+			terms = append(terms, s.overruling(c.Stamp)...)
+		}
 	}
 	return terms
 }
@@ -51,22 +54,35 @@ func (s Cells) Increase(sum Cell, more uint64) []Cell {
 // mended returns the value of an expiry's or a quota's cell. If that is an increase which
 // missed a setting, it is that setting with the increases that the setting missed.
 func (s Cells) mended(c Cell) uint64 {
+	from, more := number(c.Value), uint64(0)
+	if c.Field == Expires {
+		more = s.missedBy(c.Stamp)
+	}
 	setting, increase, _ := tracesOf(c.Field)
 	increasedAt, all, basis := s.trace(increase)
 	if increasedAt != c.Stamp {
-		return number(c.Value)
+		return raised(from, more)
 	}
 	setAt, known, value := s.trace(setting)
 	if knew, _ := binary.Uvarint(basis); setAt <= knew {
-		return number(c.Value)
+		return raised(from, more)
 	}
-	from := number(value)
-	if from == 0 { // no limit
+	from, more = number(value), more+all-min(all, known)
+	if c.Field == Expires && from != 0 {
+		from = max(from, c.Stamp*fleet.RevisionStep/uint64(time.Second)) // an extension of one that has passed counts from its own time
+		if seconds, ok := s.addedSince(setAt); ok {
+			more = seconds
+		}
+	}
+	return raised(from, more)
+}
+
+// raised adds to a limit, where zero stands for none.
+func raised(limit, more uint64) uint64 {
+	if limit == 0 {
 		return 0
-	} else if c.Field == Expires { // an extension of one that has passed counts from its own time
-		from = max(from, c.Stamp*fleet.RevisionStep/uint64(time.Second))
 	}
-	return from + all - min(all, known)
+	return limit + more
 }
 
 func number(value []byte) (n uint64) {

@@ -52,6 +52,18 @@ type DB struct {
 	Grant     *fleet.Grant // nil if Signer is the root key
 	// NameOf returns the text under which to index an account, given the value of its entry.Name.
 	NameOf func(id fleet.AccountID, sealed []byte) string
+
+	life string // the only one that transactions accept, if set
+}
+
+// ErrNewLife is the result of a transaction that During forbids.
+var ErrNewLife = errors.New("the database has restarted or been replaced, and may lack something")
+
+// During returns db for work that takes several transactions, which must all find the database in one life.
+func (db *DB) During(life string) *DB {
+	bound := *db
+	bound.life = life
+	return &bound
 }
 
 // Init creates the log if it is missing, and refuses one that a later release wrote.
@@ -127,7 +139,9 @@ func (db *DB) run(readOnly bool, f func(*Tx) error) (err error) {
 		return tx.fail(err)
 	}
 	defer func() { _ = tx.sql.Rollback() }() // unless it was committed
-	if err := f(tx); tx.err != nil {
+	if db.life != "" && db.life != tx.life {
+		return ErrNewLife
+	} else if err := f(tx); tx.err != nil {
 		return tx.err
 	} else if err != nil {
 		return err

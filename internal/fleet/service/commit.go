@@ -15,8 +15,6 @@ import (
 // Up to maxBatch jobs share a transaction, a signature and a call to each exit.
 const maxBatch, maxWaiting = 256, 4096
 
-var errNewLife = errors.New("its database has restarted, and may lack something")
-
 // ErrRevoked is the result of a job that was not run, since its admin has been revoked.
 var ErrRevoked = errors.New("the token has been revoked")
 
@@ -99,18 +97,21 @@ func (s *Service) commitAll(ctx context.Context) {
 	for batch := takeSome(ctx, s.jobs, maxBatch); batch != nil; batch = takeSome(ctx, s.jobs, maxBatch) {
 		st, _ := s.current()
 		var order directory.Store
-		err := s.hearOthers(ctx, st)
+		lease, err := takeLease(ctx, st, s.writer(st))
 		pulls := s.pulls.Load()
 		if err == nil {
-			order, err = s.commit(st, batch)
+			order, err = s.commit(st, lease, batch)
 		}
 		s.tasks.Go(func() {
 			var sums directory.Sums
 			if err == nil {
 				sums, err = s.confirm(ctx, st, order, batch)
 			}
+			if err == nil {
+				err = lease.checkKept(ctx)
+			}
 			if err == nil && slices.ContainsFunc(batch, func(j *job) bool { return j.ifRaced != nil }) {
-				err = s.hearOthers(ctx, st)
+				_, err = hearOthers(ctx, st, directory.LeaseRequest{Writer: lease.Writer})
 			}
 			for _, j := range batch {
 				j.raced = s.pulls.Load() != pulls
@@ -134,11 +135,8 @@ func takeSome[T any](ctx context.Context, queue chan T, most int) (items []T) {
 	return items
 }
 
-func (s *Service) commit(st state, batch []*job) (order directory.Store, err error) {
-	err = s.db.Update(func(tx *logdb.Tx) error {
-		if tx.Life() != st.life {
-			return errNewLife
-		}
+func (s *Service) commit(st state, lease *lease, batch []*job) (order directory.Store, err error) {
+	err = s.db.During(st.life).Update(func(tx *logdb.Tx) error {
 		registrar, err := s.registrar.Within(tx, st.roster)
 		if err != nil {
 			return err
@@ -160,11 +158,15 @@ func (s *Service) commit(st state, batch []*job) (order directory.Store, err err
 				}
 			}
 		})
-		order.Writer, order.Ask = s.writer(st), w.asked
+		if lease.contested && lease.expired() {
+			return errLeased
+		}
+		order.Writer, order.Ask, order.Ends = lease.Writer, w.asked, lease.Tickets
 		return nil
 	})
-	if err != nil && !errors.Is(err, errNewLife) {
-		s.unwritten.Store(true)
+	if err != nil {
+		lease.giveUp()
+		s.unwritten.CompareAndSwap(false, !errors.Is(err, logdb.ErrNewLife) && !errors.Is(err, errLeased))
 	}
 	return order, err
 }
@@ -178,15 +180,10 @@ func (s *Service) confirm(ctx context.Context, st state, order directory.Store, 
 	}
 	sums, err := storeAtHalf(ctx, st.exits, order, needed)
 	if now, _ := s.current(); err == nil && (now.life != st.life || now.fault != nil) {
-		err = cmp.Or(now.fault, errNewLife)
+		err = cmp.Or(now.fault, logdb.ErrNewLife)
 	}
 	if err != nil || !s.db.Remote { // a file serves one instance
 		return sums, err
 	}
-	return sums, s.db.View(func(tx *logdb.Tx) error {
-		if tx.Life() != st.life {
-			return errNewLife
-		}
-		return nil
-	})
+	return sums, s.db.During(st.life).View(func(*logdb.Tx) error { return nil })
 }

@@ -69,6 +69,7 @@ func (e *exit) deliverAll(ctx context.Context) {
 		order := directory.Store{Writer: some[len(some)-1].Writer}
 		for _, d := range some {
 			order.Entries, order.Ask = append(order.Entries, d.Entries...), append(order.Ask, d.Ask...)
+			order.Ends = append(order.Ends, d.Ends...)
 		}
 		e.calling.Store(time.Now().UnixNano())
 		sums, err := e.Store(ctx, order)
@@ -106,7 +107,7 @@ func tooFew(exits []*exit, cause error) error {
 // One that has just started takes a few seconds to, and is waited for if its account is needed.
 // The sums leave out an account for which none answers.
 func storeAtHalf(ctx context.Context, exits []*exit, order directory.Store, needed []fleet.AccountID) (directory.Sums, error) {
-	for end := time.Now().Add(storeLimit); ; order.Entries = nil {
+	for end := time.Now().Add(storeLimit); ; order.Entries, order.Ends = nil, nil {
 		sums, err := storeOnce(ctx, exits, order)
 		if !errors.Is(err, errNoKeeper) {
 			return sums, err
@@ -120,7 +121,8 @@ func lacksAny(sums directory.Sums, ids []fleet.AccountID) bool {
 	return slices.ContainsFunc(ids, func(id fleet.AccountID) bool { _, known := sums[id]; return !known })
 }
 
-func storeOnce(ctx context.Context, exits []*exit, order directory.Store) (directory.Sums, error) {
+// send gives an order to all exits, and waits for none.
+func send(exits []*exit, order directory.Store) *delivery {
 	d := &delivery{order, make(chan receipt, len(exits))}
 	for _, e := range exits {
 		select {
@@ -129,6 +131,11 @@ func storeOnce(ctx context.Context, exits []*exit, order directory.Store) (direc
 			d.receipts <- receipt{from: e, err: errFarBehind}
 		}
 	}
+	return d
+}
+
+func storeOnce(ctx context.Context, exits []*exit, order directory.Store) (directory.Sums, error) {
+	d := send(exits, order)
 	sums, answers, awaited := directory.Sums{}, map[fleet.AccountID]int{}, slices.Clone(exits)
 	answered := func(times int) bool {
 		return !slices.ContainsFunc(order.Ask, func(id fleet.AccountID) bool { return answers[id] < times })

@@ -176,12 +176,12 @@ func (s *Service) even(ctx context.Context, e *exit, life string) {
 	}
 	s.tasks.Go(func() {
 		defer e.evening.Store(false)
-		pulled, err := operator.Even(ctx, s.db, e.Client, s.fetching, s.safeToGive)
+		pulled, err := operator.Even(ctx, s.db.During(life), e.Client, s.fetching, s.safeToGive)
 		if err == nil {
 			_, err = s.nodes.Add(ledger.Marshal(pulled.Claims...)...)
 		}
 		if err == nil && e.evenIn.Load() != life { // it may have told of more exits, which catchUp must count
-			err = s.db.View(func(tx *logdb.Tx) error { return s.readTables(tx, new(state)) })
+			err = s.db.During(life).View(func(tx *logdb.Tx) error { return s.readTables(tx, new(state)) })
 		}
 		if e.note(err); err == nil {
 			e.evenIn.Store(life)

@@ -2,6 +2,8 @@ package service
 
 import (
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"larchway.example/larchway/internal/fleet/directory"
@@ -14,8 +16,15 @@ import (
 
 // A poll asks one exit for what others have written.
 type poll struct {
-	writer directory.Writer
-	done   chan error // has room for every exit's result
+	directory.LeaseRequest
+	life    string      // of the database that is to get it
+	answers chan answer // has room for every exit's
+}
+
+type answer struct {
+	from *exit
+	directory.LeaseReply
+	err error
 }
 
 func (s *Service) writer(st state) directory.Writer {
@@ -25,49 +34,73 @@ func (s *Service) writer(st state) directory.Writer {
 	return directory.Writer(s.instance + st.life)
 }
 
-// hearOthers returns once the database has all that half of the exits have confirmed to other writers.
-func (s *Service) hearOthers(ctx context.Context, st state) error {
-	p := poll{s.writer(st), make(chan error, len(st.exits))}
-	for _, e := range st.exits {
+// hearOthers returns once the database has all that half of the exits have confirmed to other writers, and they have granted the request.
+// It returns how long ago another database asked one of them for a lease.
+func hearOthers(ctx context.Context, st state, request directory.LeaseRequest) (rival time.Duration, _ error) {
+	exits := st.exits
+	p := poll{request, st.life, make(chan answer, len(exits))}
+	for _, e := range exits {
 		select {
 		case e.polls <- p:
 		default:
-			p.done <- errFarBehind
+			p.answers <- answer{from: e, err: errFarBehind}
 		}
 	}
-	limit := time.After(storeLimit)
-	for heard, failed := 0, 0; 2*heard < len(st.exits); {
+	rival = math.MaxInt64
+	limit, awaited := time.After(storeLimit), slices.Clone(exits)
+	for granted, refused, failed := 0, 0, 0; ; {
+		failing, _ := faults(awaited)
+		switch settled := failing == len(awaited); {
+		case 2*granted > len(exits), 2*granted == len(exits) && refused == 0 && (settled || rival > rivalLife): // a rival could have the other half
+			return rival, nil
+		case refused > 0 && (settled || 2*(granted+len(awaited)) <= len(exits)):
+			return rival, errLeased
+		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return rival, ctx.Err()
 		case <-limit:
-			return tooFew(st.exits, context.DeadlineExceeded)
-		case err := <-p.done:
-			if err == nil {
-				heard++
-			} else if failed++; 2*failed > len(st.exits) {
-				return tooFew(st.exits, err)
+			return rival, tooFew(exits, context.DeadlineExceeded)
+		case a := <-p.answers:
+			awaited = slices.DeleteFunc(awaited, func(e *exit) bool { return e == a.from })
+			if a.Rival != nil {
+				rival = min(rival, *a.Rival)
+			}
+			if a.Refused {
+				refused++
+			} else if a.err == nil {
+				granted++
+			} else if failed++; 2*failed > len(exits) {
+				return rival, tooFew(exits, a.err)
 			}
 		}
 	}
-	return nil
 }
 
 func (s *Service) pollAll(ctx context.Context, e *exit) {
 	var pulled uint64 // the exit's mark before the last pull
+	var life string   // of the database that got that
 	for some := takeSome(ctx, e.polls, maxQueued); some != nil; some = takeSome(ctx, e.polls, maxQueued) {
-		mark, err := e.Mark(ctx, some[len(some)-1].writer)
-		if err == nil && mark != pulled {
-			_, err = operator.Even(ctx, s.db, e.Client, s.fetching, func(operator.Pulled, []entry.ID) []entry.ID { return nil })
+		last := some[len(some)-1]
+		if last.life != life {
+			pulled, life = 0, last.life
+		}
+		request := directory.LeaseRequest{Writer: last.Writer}
+		for _, p := range some {
+			request.Tickets = append(request.Tickets, p.Tickets...)
+		}
+		reply, err := e.Lease(ctx, request)
+		if err == nil && !reply.Refused && reply.Mark != pulled {
+			_, err = operator.Even(ctx, s.db.During(life), e.Client, s.fetching, func(operator.Pulled, []entry.ID) []entry.ID { return nil })
 			if s.pulls.Add(1); err == nil {
-				pulled = mark
+				pulled = reply.Mark
 			}
 		}
 		if err != nil {
 			e.note(err)
 		}
 		for _, p := range some {
-			p.done <- err
+			p.answers <- answer{e, reply, err}
 		}
 	}
 }

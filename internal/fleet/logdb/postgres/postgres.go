@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -50,7 +51,7 @@ func Attach(db *logdb.DB, url string) error {
 	config.RuntimeParams["idle_in_transaction_session_timeout"] = idleLimit
 	config.RuntimeParams["enable_seqscan"] = "off" // or a plan that was made for an empty table would be kept as that fills
 	config.RuntimeParams["jit"] = "off"
-	p := pool{stdlib.OpenDB(*config)}
+	p := &pool{DB: stdlib.OpenDB(*config)}
 	p.SetMaxOpenConns(connections)
 	p.SetMaxIdleConns(connections)
 	db.Pool, db.Remote = p, true
@@ -58,9 +59,12 @@ func Attach(db *logdb.DB, url string) error {
 	return nil
 }
 
-type pool struct{ *sql.DB }
+type pool struct {
+	*sql.DB
+	life atomic.Value // as the last transaction found it
+}
 
-func (p pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, err error) {
+func (p *pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, err error) {
 	options := &sql.TxOptions{Isolation: sql.LevelReadCommitted} // so that it sees what the lock's last holder wrote
 	if readOnly {
 		options = &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}
@@ -84,6 +88,10 @@ func (p pool) Begin(ctx context.Context, readOnly bool) (_ *sql.Tx, _ string, er
 	if err != nil {
 		_ = tx.Rollback()
 		return nil, "", err
+	}
+	if p.life.Swap(found.String) != found.String { // the other connections may lead to another server, so this closes them
+		p.SetMaxIdleConns(0)
+		p.SetMaxIdleConns(connections)
 	}
 	return tx, found.String, nil
 }

@@ -30,13 +30,18 @@ func (s *server) create(c *call) (any, error) {
 		if err != nil {
 			return u, err
 		}
-		if isRepeat := slices.ContainsFunc(holders, func(h authority.User) bool { return h.ID == u.ID }); !isRepeat {
-			w.IfRaced(func(w *service.Work) (err error) {
-				yielded, err = yieldName(w.Registrar, u)
-				return err
-			})
-		} else if !u.Revoked && slices.ContainsFunc(holders, func(h authority.User) bool { return stillHolds(h, holders) && !issuedHere(w.Registrar, h) }) {
-			return u, errExists // a command gave the name out while the first try was kept from the exits
+		isRepeat := slices.ContainsFunc(holders, func(h authority.User) bool { return h.ID == u.ID })
+		yield := func(w *service.Work) (err error) {
+			yielded, err = yieldName(w.Registrar, u, isRepeat)
+			return err
+		}
+		if isRepeat && !u.Revoked {
+			if err := yield(w); err != nil {
+				return u, err
+			}
+		}
+		if !yielded && !u.Revoked {
+			w.IfRaced(yield)
 		}
 		return w.User(u.ID)
 	})
@@ -61,9 +66,13 @@ func (c *change) enrol(r *authority.Registrar, holders []authority.User) (u auth
 }
 
 // yieldName withdraws an account that is not yet confirmed, if another writer has given out its name at the same moment.
-func yieldName(r *authority.Registrar, u authority.User) (yielded bool, _ error) {
+// A repeat's first try may have been confirmed, unless a command has found the name free.
+func yieldName(r *authority.Registrar, u authority.User, isRepeat bool) (yielded bool, _ error) {
 	holders, err := r.Holders(u.Name)
-	if !slices.ContainsFunc(holders, func(h authority.User) bool { return h.ID != u.ID && stillHolds(h, holders) }) {
+	prevails := func(h authority.User) bool {
+		return h.ID != u.ID && stillHolds(h, holders) && (!isRepeat || h.NameWasFree())
+	}
+	if !slices.ContainsFunc(holders, prevails) {
 		return false, err
 	}
 	_, err = r.Revoke(u.ID)

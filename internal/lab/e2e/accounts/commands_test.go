@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"larchway.example/larchway/internal/base/testkit"
+	"larchway.example/larchway/internal/fleet"
+	"larchway.example/larchway/internal/fleet/authority"
 	"larchway.example/larchway/internal/lab/shop"
 )
 
@@ -101,7 +103,7 @@ func TestACommandThatReachesFewExitsRevokesButGivesOutNoName(t *testing.T) {
 }
 
 func TestARepeatThatIsRefusedLeavesNoAccount(t *testing.T) {
-	testkit.KnownIssue(t, "a repeated POST that gets 409, since a command has given out its name meanwhile, leaves its own account too")
+	testkit.Slow(t)
 	r := newRig(t)
 	r.serve(r.newKey("shop", "90d"))
 	r.ok("GET /api/users", nil)
@@ -111,5 +113,32 @@ func TestARepeatThatIsRefusedLeavesNoAccount(t *testing.T) {
 	r.operate("fleet sync")
 	if status, n := post(), r.ok("GET /api/users?search=bo", nil).Total; status == 409 && n > 1 {
 		t.Errorf("the repeat was refused, and %d accounts have the name", n)
+	}
+}
+
+func TestARepeatGivesWayToACommandThatFoundItsNameFree(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.newKey("shop", "90d"))
+	post := func() (status int) {
+		r.await("an answer", func() bool {
+			reply, err := r.Try(r.ctx, "order-1", "POST", "/api/user", shop.Fields{"username": "bo"})
+			status = reply.Code
+			return err == nil && status != 503
+		})
+		return status
+	}
+	r.operate("user add --name ada")
+	post()
+	folder := testkit.Must(authority.Open(r.bed.Net)) // to which that account is as one that reached no exit
+	folder.HeardService = testkit.Must(folder.FindUsers("ada"))[0].NameWasFree()
+	invite := testkit.Must(folder.AddUser("bo", fleet.Account{}))
+	testkit.Check(t, folder.Close())
+	r.operate("fleet sync")
+	if repeat, again := post(), post(); repeat != 409 || again != 409 {
+		t.Errorf("the repeats got %d and %d", repeat, again)
+	}
+	if list := r.ok("GET /api/users?search=bo", nil); list.Total != 1 || list.Users[0].ID != invite.Account.ID.String() {
+		t.Errorf("the name has %+v", list.Users)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -183,4 +185,54 @@ func TestAnUnconfirmedAccountThatComesBackIsNotListed(t *testing.T) {
 	if list := r.ok("GET /api/users", nil); list.Total != 1 || list.Users[0].ID != ada.ID {
 		t.Errorf("%d are listed", list.Total)
 	}
+}
+
+func TestExtensionsThroughTwoDatabasesBothCount(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t)
+	r.serve(r.newKey("one", "90d"))
+	r.serve(r.newKey("other", "90d"))
+	r.sellAtEveryInstance()
+}
+
+// sellAtEveryInstance has both extend one account, and give out one name, at the same moments.
+func (r *rig) sellAtEveryInstance() {
+	const rounds, expire = 20, 4e9
+	r.ok("POST /api/user", shop.Fields{"username": "ada", "expire": expire})
+	var issued atomic.Int32
+	for i := range rounds {
+		var both sync.WaitGroup
+		for _, url := range r.URLs {
+			both.Go(func() {
+				bot := &shop.Client{URLs: []string{url}, Token: r.Token}
+				_, extendErr := bot.Must(r.ctx, "POST", "/api/user/ada/extend", shop.Fields{"seconds": 1})
+				reply, err := bot.Do(r.ctx, "POST", "/api/user", shop.Fields{"username": fmt.Sprint("user", i)})
+				if err := errors.Join(extendErr, err); err != nil {
+					r.Error(err)
+				} else if reply.Code == 200 {
+					issued.Add(1)
+				}
+			})
+		}
+		both.Wait()
+	}
+	if added := *r.ok("GET /api/user/ada", nil).Expire - expire; added != 2*rounds || issued.Load() > rounds {
+		r.Errorf("%d extensions added %d s, and %d names were given out %d times", 2*rounds, added, rounds, issued.Load())
+	}
+}
+
+func TestAnInstanceWithConnectionsToTwoPrimariesLosesNothing(t *testing.T) {
+	testkit.Long(t)
+	postgresPrograms(t)
+	r := newRig(t)
+	first, second := r.newServer(), r.newServer()
+	first.wipe()
+	second.wipe()
+	second.start()
+	key, url := r.newKey("shop", "90d"), urlOf(first, second)+"&synchronous_commit=local"
+	r.serve(key, "--database", url)
+	r.ok("GET /api/users", nil)
+	first.start()
+	r.serve(key, "--database", url)
+	r.sellAtEveryInstance()
 }

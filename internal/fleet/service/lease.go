@@ -1,0 +1,62 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"larchway.example/larchway/internal/base/ctxtime"
+	"larchway.example/larchway/internal/fleet/directory"
+)
+
+const (
+	// rivalLife is how long another database is reckoned with after it has asked for a lease.
+	rivalLife = 30 * time.Second
+	// leaseGap is the longest pause after a refusal. It is random, since two that ask together may each get half of the exits.
+	leaseGap = 40 * time.Millisecond
+)
+
+var errLeased = errors.New("an instance with another database is changing accounts")
+
+// A lease keeps instances with other databases from changing accounts during one batch.
+type lease struct {
+	directory.LeaseRequest
+	state     state
+	began     time.Time
+	contested bool
+}
+
+// takeLease also fetches what others have written.
+func takeLease(ctx context.Context, st state, w directory.Writer) (*lease, error) {
+	for end := time.Now().Add(storeLimit); ; {
+		l := &lease{state: st, began: time.Now()}
+		l.Writer, l.Tickets = w, []directory.Ticket{directory.Ticket(rand.Uint64())}
+		rival, err := hearOthers(ctx, st, l.LeaseRequest)
+		if l.contested = rival <= rivalLife; err == nil {
+			return l, nil
+		}
+		l.giveUp()
+		if !errors.Is(err, errLeased) || time.Now().After(end) || !ctxtime.Sleep(ctx, rand.N(leaseGap)) {
+			return nil, err
+		}
+	}
+}
+
+// giveUp ends a lease whose batch will not be stored.
+func (l *lease) giveUp() { send(l.state.exits, directory.Store{Writer: l.Writer, Ends: l.Tickets}) }
+
+func (l *lease) expired() bool { return time.Since(l.began) > directory.LeaseLife }
+
+// checkKept follows the storing of the batch. It fails if another database may have had a lease before that.
+func (l *lease) checkKept(ctx context.Context) error {
+	if !l.expired() {
+		return nil
+	}
+	age := time.Since(l.began)
+	rival, err := hearOthers(ctx, l.state, directory.LeaseRequest{Writer: l.Writer})
+	if err == nil && rival < age {
+		return errLeased
+	}
+	return err
+}
