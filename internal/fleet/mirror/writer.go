@@ -4,6 +4,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -136,17 +137,17 @@ func (w *Writer) round(ctx context.Context) (files int, err error) {
 	}
 	seen := 0
 	for a, revoked := range w.Source.Accounts() {
-		wrote, err := w.put(a, revoked, files < redatedPerRound)
-		if seen++; err == nil && seen%cellsEvery == 0 {
-			err = w.followCells(ctx)
-		}
-		if err != nil {
-			return files, err
-		} else if wrote {
+		wrote, failed := w.put(a, revoked, files < redatedPerRound)
+		if err = cmp.Or(err, failed); wrote { // on a full disk, the files that exist can still be written
 			files++
 		}
+		if seen++; seen%cellsEvery == 0 {
+			if err = cmp.Or(err, w.followCells(ctx)); ctx.Err() != nil {
+				break
+			}
+		}
 	}
-	return files, nil
+	return files, err
 }
 
 // followCells uses every core, since clients may be cut off until it is done.
@@ -157,8 +158,9 @@ func (w *Writer) followCells(ctx context.Context) error {
 		changed, more = w.Cells.Changed()
 		for part := range slices.Chunk(changed, 1+len(changed)/runtime.GOMAXPROCS(0)) {
 			writers.Go(func() (err error) {
-				for i := 0; i < len(part) && err == nil; i++ {
-					_, err = w.put(part[i], false, true)
+				for _, a := range part {
+					_, failed := w.put(a, false, true)
+					err = cmp.Or(err, failed)
 				}
 				return err
 			})
@@ -178,7 +180,7 @@ func (w *Writer) put(a fleet.Account, revoked, redate bool) (wrote bool, err err
 		cellKey         *fleet.AccountKey
 		is              = edition{asOf: w.asOf}
 	)
-	served := !a.Expired(time.Now()) && !revoked
+	served := !a.Expired(time.Now()) && !a.Suspended && !revoked
 	if served {
 		if active, retired = w.roster.Relays(a); w.Cells != nil {
 			cells, cellKey = w.Cells.List(a)

@@ -125,3 +125,27 @@ func TestALinkThatWasReplacedOpensNoLaterFile(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspendedAccountsFileIsEmpty(t *testing.T) {
+	w := newWriter(t, 3, 1)
+	testkit.Must(w.round(t.Context()))
+	for _, suspended := range []bool{true, false} {
+		a := fleet.Account{Suspended: suspended}
+		testkit.Must(w.put(a, false, true))
+		key := fleet.MirrorKeyOf(w.Key, a)
+		if _, list, _, err := key.Open(testkit.Must(os.ReadFile(filepath.Join(w.Dir, key.Path())))); err != nil || (len(list) == 0) != suspended {
+			t.Errorf("suspended: %v; its list has %d bytes, %v", suspended, len(list), err)
+		}
+	}
+}
+
+func TestAFileThatCannotBeWrittenHoldsUpNoOther(t *testing.T) {
+	const accounts, blocked = 40, 20
+	w := newWriter(t, 3, accounts)
+	for id := range fleet.AccountID(blocked) {
+		testkit.Check(t, os.MkdirAll(filepath.Join(w.Dir, fleet.MirrorKeyOf(w.Key, fleet.Account{ID: id}).Path()), 0o755))
+	}
+	if files, err := w.round(t.Context()); err == nil || files != accounts-blocked {
+		t.Errorf("%d files were written: %v", files, err)
+	}
+}
